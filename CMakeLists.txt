@@ -1,0 +1,27 @@
+cmake_minimum_required(VERSION 3.25)
+project(wutong VERSION 0.1.0 LANGUAGES CXX)
+
+option(WUTONG_SANITIZE "Build with AddressSanitizer and UndefinedBehaviorSanitizer" OFF)
+
+set(CMAKE_CXX_STANDARD 23)
+set(CMAKE_CXX_STANDARD_REQUIRED ON)
+set(CMAKE_CXX_EXTENSIONS OFF)
+set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
+set(CMAKE_CXX_FLAGS_RELEASE "-O2 -gline-tables-only -gdwarf-4 -fno-omit-frame-pointer -DNDEBUG")
+add_compile_options(-Wall -Wextra -Werror -Wno-missing-field-initializers)
+add_link_options(-fuse-ld=lld-19)
+if(WUTONG_SANITIZE)
+  add_compile_options(-O1 -fsanitize=address,undefined -fno-sanitize-recover=undefined)
+  add_link_options(-fsanitize=address,undefined)
+endif()
+
+find_package(GTest REQUIRED)
+find_package(Threads REQUIRED)
+enable_testing()
+include(cmake/layer.cmake)
+
+file(GLOB layer_lists CONFIGURE_DEPENDS src/*/CMakeLists.txt)
+foreach(layer_list IN LISTS layer_lists)
+  cmake_path(GET layer_list PARENT_PATH layer_directory)
+  add_subdirectory(${layer_directory})
+endforeach()

@@ -1,0 +1,30 @@
+#!/usr/bin/env bash
+# Usage: install-dependencies.sh [build|test]
+# Installs the missing Debian 12 packages that building (default), or building and testing, needs.
+set -euo pipefail
+
+packages=(
+  ccache clang-19 cmake etcd-server fuse3 libabsl-dev libboost1.81-dev libcli11-dev
+  libcpp-httplib-dev libfmt-dev libfuse3-dev libgmock-dev libgtest-dev libisal-dev librocksdb-dev
+  libspdlog-dev libssl-dev libtomlplusplus-dev liburing-dev libxxhash-dev lld-19 ninja-build
+  nlohmann-json3-dev pkg-config
+)
+if [[ ${1:-build} == test ]]; then
+  packages+=(
+    clang-format-19 clang-tidy-19 flake8 libclang-rt-19-dev mypy python3-pytest shellcheck
+  )
+fi
+
+missing_packages=()
+for package in "${packages[@]}"; do
+  if [[ $(dpkg-query -W -f '${db:Status-Status}' "$package" 2>/dev/null) != installed ]]; then
+    missing_packages+=("$package")
+  fi
+done
+((${#missing_packages[@]} > 0)) || exit 0
+
+as_root=()
+((EUID == 0)) || as_root=(sudo)
+"${as_root[@]}" apt-get -o DPkg::Lock::Timeout=600 update
+"${as_root[@]}" env DEBIAN_FRONTEND=noninteractive apt-get -o DPkg::Lock::Timeout=600 install -y \
+  --no-install-recommends "${missing_packages[@]}"

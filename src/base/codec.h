@@ -1,0 +1,226 @@
+// The binary encoding of messages and stored structures, derived from their C++ declarations.
+//
+// An aggregate is its fields in order. Integers and enumerations are LEB128 (signed ones
+// zigzag-encoded). A string, Buffer, sequence, set or map is a count and its elements; an optional
+// is a flag and its value; a variant is an index and its alternative. Reordering, adding or
+// removing a field therefore changes the format.
+#pragma once
+
+#include <array>
+#include <boost/pfr/core.hpp>
+#include <chrono>
+#include <optional>
+#include <string>
+#include <type_traits>
+#include <variant>
+#include <vector>
+
+#include "base/buffer.h"
+#include "base/result.h"
+
+namespace wutong {
+namespace codec_internal {
+
+template <typename T, template <typename...> typename Template>
+inline constexpr bool kIsInstance = false;
+template <template <typename...> typename Template, typename... Arguments>
+inline constexpr bool kIsInstance<Template<Arguments...>, Template> = true;
+
+template <typename T>
+concept TupleLike = requires { std::tuple_size<T>::value; };
+
+template <typename T>
+struct Element {
+  using Type = typename T::value_type;
+};
+template <typename T>
+  requires requires { typename T::mapped_type; }
+struct Element<T> {
+  using Type = std::pair<typename T::key_type, typename T::mapped_type>;
+};
+
+}  // namespace codec_internal
+
+// Buffers of at least this size are referenced instead of copied, by Encoder and by Decoder.
+inline constexpr size_t kZeroCopyThreshold = 16 * kKiB;
+
+class Encoder {
+ public:
+  Encoder() { bytes_.reserve(256); }
+
+  template <typename T>
+  void Write(const T& value) {
+    using codec_internal::kIsInstance;
+    if constexpr (std::is_enum_v<T>) {
+      Write(std::to_underlying(value));
+    } else if constexpr (std::is_unsigned_v<T>) {
+      WriteVarint(value);
+    } else if constexpr (std::is_integral_v<T>) {
+      WriteVarint((static_cast<uint64_t>(value) << 1) ^ (value < 0 ? ~uint64_t{0} : 0));
+    } else if constexpr (kIsInstance<T, std::chrono::duration>) {
+      Write(value.count());
+    } else if constexpr (std::is_same_v<T, Buffer>) {
+      WriteBuffer(value);
+    } else if constexpr (std::is_same_v<T, std::string>) {
+      WriteVarint(value.size());
+      bytes_.append(value);
+    } else if constexpr (kIsInstance<T, std::optional>) {
+      Write(value.has_value());
+      if (value) Write(*value);
+    } else if constexpr (kIsInstance<T, std::variant>) {
+      WriteVarint(value.index());
+      std::visit([this](const auto& alternative) { this->Write(alternative); }, value);
+    } else if constexpr (codec_internal::TupleLike<T>) {
+      std::apply([this](const auto&... fields) { (this->Write(fields), ...); }, value);
+    } else if constexpr (requires { value.begin(); }) {
+      WriteVarint(value.size());
+      for (const auto& element : value) Write(element);
+    } else if constexpr (!std::is_empty_v<T>) {
+      boost::pfr::for_each_field(value, [this](const auto& field) { this->Write(field); });
+    }
+  }
+
+  // Returns the encoding as one buffer.
+  Buffer Finish() const;
+  // Returns the encoding in pieces, without copying large buffers.
+  std::vector<Buffer> FinishSegments() const;
+
+ private:
+  struct Reference {
+    size_t position;  // The index in `bytes_` before which `buffer` belongs.
+    Buffer buffer;
+  };
+
+  void WriteVarint(uint64_t value) {
+    for (; value >= 0x80; value >>= 7) bytes_.push_back(static_cast<char>(value | 0x80));
+    bytes_.push_back(static_cast<char>(value));
+  }
+  void WriteBuffer(const Buffer& buffer);
+
+  std::string bytes_;
+  std::vector<Reference> references_;
+};
+
+// Accepts arbitrary input: it never reads out of bounds, and allocates in proportion to the input.
+class Decoder {
+ public:
+  explicit Decoder(Buffer input) : input_(std::move(input)) {}
+
+  template <typename T>
+  void Read(T& value) {
+    using codec_internal::kIsInstance;
+    if constexpr (std::is_enum_v<T>) {
+      value = static_cast<T>(ReadValue<std::underlying_type_t<T>>());
+    } else if constexpr (std::is_unsigned_v<T>) {
+      const uint64_t raw = ReadVarint();
+      value = static_cast<T>(raw);
+      if (static_cast<uint64_t>(value) != raw) SetFailed();
+    } else if constexpr (std::is_integral_v<T>) {
+      const uint64_t raw = ReadVarint();
+      const auto wide = static_cast<int64_t>((raw >> 1) ^ -(raw & 1));
+      value = static_cast<T>(wide);
+      if (value != wide) SetFailed();
+    } else if constexpr (kIsInstance<T, std::chrono::duration>) {
+      value = T(ReadValue<typename T::rep>());
+    } else if constexpr (std::is_same_v<T, Buffer>) {
+      value = ReadBuffer();
+    } else if constexpr (std::is_same_v<T, std::string>) {
+      value = ReadBytes();
+    } else if constexpr (kIsInstance<T, std::optional>) {
+      value.reset();
+      if (ReadValue<bool>()) value = ReadValue<typename T::value_type>();
+    } else if constexpr (kIsInstance<T, std::variant>) {
+      ReadAlternative<0>(ReadVarint(), value);
+    } else if constexpr (codec_internal::TupleLike<T>) {
+      std::apply([this](auto&... fields) { (this->Read(fields), ...); }, value);
+    } else if constexpr (requires { value.begin(); }) {
+      value.clear();
+      for (size_t count = ReadCount(); count > 0 && !has_failed_; --count) {
+        value.insert(value.end(), ReadValue<typename codec_internal::Element<T>::Type>());
+      }
+    } else if constexpr (!std::is_empty_v<T>) {
+      boost::pfr::for_each_field(value, [this](auto& field) { this->Read(field); });
+    }
+  }
+
+  template <typename T>
+  T ReadValue() {
+    T value{};
+    Read(value);
+    return value;
+  }
+
+  // Reads a T that must extend to the end of the input. Fails with kCorrupt if this or any earlier
+  // read met malformed input.
+  template <typename T>
+  Result<T> ReadLastValue() {
+    T value = ReadValue<T>();
+    if (has_failed_ || position_ != input_.size()) return MakeMalformedError();
+    return value;
+  }
+
+  bool HasFailed() const { return has_failed_; }
+
+ private:
+  template <size_t kIndex, typename Variant>
+  void ReadAlternative(uint64_t index, Variant& value) {
+    if constexpr (kIndex == std::variant_size_v<Variant>) {
+      SetFailed();
+    } else if (index == kIndex) {
+      Read(value.template emplace<kIndex>());
+    } else {
+      ReadAlternative<kIndex + 1>(index, value);
+    }
+  }
+
+  uint64_t ReadVarint() {
+    uint64_t value = 0;
+    for (int shift = 0; shift < 64 && position_ < input_.size(); shift += 7) {
+      const auto byte = static_cast<uint8_t>(input_.data()[position_++]);
+      value |= uint64_t{byte & 0x7fU} << shift;
+      if (byte < 0x80) return value;
+    }
+    SetFailed();
+    return 0;
+  }
+  size_t ReadCount();
+  std::string_view ReadBytes();
+  Buffer ReadBuffer();
+  void SetFailed() { has_failed_ = true; }
+  std::unexpected<Error> MakeMalformedError() const;
+
+  Buffer input_;
+  size_t position_ = 0;
+  bool has_failed_ = false;
+};
+
+template <typename... Types>
+Buffer Encode(const Types&... values) {
+  Encoder encoder;
+  (encoder.Write(values), ...);
+  return encoder.Finish();
+}
+
+template <typename T>
+Result<T> Decode(Buffer input) {
+  return Decoder(std::move(input)).ReadLastValue<T>();
+}
+
+// A stored structure declares `static constexpr uint8_t kFormatTag`, which identifies its type and
+// format version and precedes its fields.
+template <typename T>
+Buffer EncodeTagged(const T& value) {
+  return Encode(T::kFormatTag, value);
+}
+
+template <typename T>
+Result<T> DecodeTagged(Buffer input) {
+  Decoder decoder(std::move(input));
+  if (const auto tag = decoder.ReadValue<uint8_t>(); tag != T::kFormatTag) {
+    return MakeError(ErrorCode::kCorrupt, "unsupported format tag {}, expected {}", tag,
+                     T::kFormatTag);
+  }
+  return decoder.ReadLastValue<T>();
+}
+
+}  // namespace wutong

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <cstdint>
+
+namespace wutong {
+
+using NodeId = uint32_t;       // A machine; stable across restarts. Below kMaxNodeCount.
+using Incarnation = uint64_t;  // One membership of a node, from join to fence. Unique; 0 is none.
+using Epoch = uint64_t;        // A revision of the cluster map.
+using GroupId = uint16_t;      // A placement group.
+using BlockNumber = uint64_t;  // The GroupId in the top 16 bits, then an index in the group.
+using Version = uint64_t;      // The controller's tick in the top 32 bits, then a counter.
+
+inline constexpr NodeId kMaxNodeCount = 4096;
+inline constexpr int kBlockIndexBitCount = 48;
+
+constexpr GroupId GetGroupId(BlockNumber number) { return number >> kBlockIndexBitCount; }
+
+constexpr BlockNumber MakeBlockNumber(GroupId group, uint64_t index) {
+  return (BlockNumber{group} << kBlockIndexBitCount) | index;
+}
+
+constexpr Version GetFirstVersion(uint64_t tick) { return tick << 32; }
+
+// `count` consecutive blocks of one group.
+struct BlockRange {
+  BlockNumber first = 0;
+  uint64_t count = 1;
+
+  BlockNumber GetEnd() const { return first + count; }
+  bool Contains(BlockNumber number) const { return number - first < count; }
+  friend auto operator<=>(const BlockRange&, const BlockRange&) = default;
+};
+
+}  // namespace wutong

@@ -1,0 +1,28 @@
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "base/buffer.h"
+#include "base/result.h"
+#include "runtime/task.h"
+
+namespace wutong {
+
+// A file or raw device of fixed size. Offsets, sizes and buffer addresses are multiples of
+// Buffer::kPageSize. A power loss keeps any subset of the pages written since the last completed
+// flush. A cancelled call may still take effect.
+class Disk {
+ public:
+  virtual ~Disk() = default;
+
+  virtual uint64_t GetSize() const = 0;
+  virtual Task<Result<Buffer>> Read(uint64_t offset, size_t size) = 0;
+  // Writes `segments` consecutively. With `is_durable`, it then flushes, without an intervening
+  // return to the event loop.
+  virtual Task<Result<>> Write(uint64_t offset, std::vector<Buffer> segments, bool is_durable) = 0;
+  // Makes durable every write that completed before the call.
+  virtual Task<Result<>> Flush() = 0;
+};
+
+}  // namespace wutong

@@ -1,0 +1,38 @@
+#include "runtime/event_loop.h"
+
+namespace wutong {
+
+void EventLoop::Schedule(Waiter& waiter) {
+  waiter.IntrusiveListHook::unlink();
+  waiter.set_base_hook::unlink();
+  const bool was_empty = run_queue_.empty();
+  run_queue_.push_back(waiter);
+  if (was_empty) OnWorkAdded();
+}
+
+void EventLoop::ScheduleAt(Waiter& waiter, TimePoint deadline) {
+  waiter.deadline = deadline;
+  const auto position = timers_.insert(waiter);
+  if (position == timers_.begin()) OnWorkAdded();
+}
+
+bool EventLoop::RunReadyTasks() {
+  const TimePoint now = GetTime();
+  while (!timers_.empty() && timers_.begin()->deadline <= now) Schedule(*timers_.begin());
+  if (run_queue_.empty()) return false;
+  IntrusiveList<Waiter> batch;
+  batch.swap(run_queue_);
+  while (!batch.empty()) {
+    const std::coroutine_handle<> handle = batch.front().handle;
+    batch.pop_front();
+    handle.resume();
+  }
+  return true;
+}
+
+std::optional<TimePoint> EventLoop::GetNextDeadline() const {
+  if (timers_.empty()) return std::nullopt;
+  return timers_.begin()->deadline;
+}
+
+}  // namespace wutong

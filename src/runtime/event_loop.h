@@ -1,0 +1,81 @@
+#pragma once
+
+#include <boost/intrusive/list.hpp>
+#include <boost/intrusive/set.hpp>
+#include <chrono>
+#include <coroutine>
+#include <cstdint>
+#include <functional>
+#include <optional>
+
+#include "base/metrics.h"
+
+namespace wutong {
+
+using namespace std::chrono_literals;
+
+using Duration = std::chrono::nanoseconds;
+// On the node's own monotonic clock, which also advances during a pause (CLOCK_BOOTTIME).
+using TimePoint = std::chrono::time_point<std::chrono::steady_clock, Duration>;
+
+using AutoUnlink = boost::intrusive::link_mode<boost::intrusive::auto_unlink>;
+template <typename T>
+using IntrusiveList = boost::intrusive::list<T, boost::intrusive::constant_time_size<false>>;
+using IntrusiveListHook = boost::intrusive::list_base_hook<AutoUnlink>;
+
+// A suspended coroutine. It lives in that coroutine's frame, so cancellation deregisters it.
+struct Waiter : IntrusiveListHook, boost::intrusive::set_base_hook<AutoUnlink> {
+  template <typename Promise>
+  void Bind(std::coroutine_handle<Promise> suspended) {
+    handle = suspended;
+    loop = suspended.promise().loop;
+  }
+  friend bool operator<(const Waiter& left, const Waiter& right) {
+    return left.deadline < right.deadline;
+  }
+
+  std::coroutine_handle<> handle;
+  EventLoop* loop = nullptr;
+  TimePoint deadline;
+};
+
+// The single thread on which a node's protocol state lives, with its clocks and randomness. This
+// class holds the run queue and the timers; a real or a simulated subclass drives them.
+class EventLoop {
+ public:
+  EventLoop() = default;
+  EventLoop(const EventLoop&) = delete;
+  virtual ~EventLoop() = default;
+
+  virtual TimePoint GetTime() const = 0;
+  // Time since the Unix epoch. For timestamps only: it decides nothing.
+  virtual Duration GetWallTime() const = 0;
+  // Not for secrets.
+  virtual uint64_t GenerateRandom() = 0;
+  // Runs `work` on another thread, then `completion` on this loop. Both own what they use.
+  virtual void Offload(std::move_only_function<void()> work,
+                       std::move_only_function<void()> completion) = 0;
+
+  Metrics& GetMetrics() { return metrics_; }
+
+  // Removes `waiter` from its wait list and timer, and appends it to the run queue.
+  void Schedule(Waiter& waiter);
+  // Schedules `waiter` at `deadline`, unless it is scheduled or destroyed earlier.
+  void ScheduleAt(Waiter& waiter, TimePoint deadline);
+
+ protected:
+  // Schedules the expired timers and resumes the coroutines that are then in the run queue; those
+  // that they schedule wait for the next call. Returns whether any ran.
+  bool RunReadyTasks();
+  bool HasReadyTasks() const { return !run_queue_.empty(); }
+  std::optional<TimePoint> GetNextDeadline() const;
+  // Called when the run queue becomes non-empty or the next deadline becomes earlier.
+  virtual void OnWorkAdded() {}
+
+ private:
+  IntrusiveList<Waiter> run_queue_;
+  boost::intrusive::multiset<Waiter, boost::intrusive::constant_time_size<false>> timers_;
+  Metrics metrics_;
+};
+
+}  // namespace wutong
