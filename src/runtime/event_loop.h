@@ -14,6 +14,8 @@ namespace wutong {
 
 using namespace std::chrono_literals;
 
+class EventLoop;
+
 using Duration = std::chrono::nanoseconds;
 // On the node's own monotonic clock, which also advances during a pause (CLOCK_BOOTTIME).
 using TimePoint = std::chrono::time_point<std::chrono::steady_clock, Duration>;
