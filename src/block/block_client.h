@@ -1,0 +1,45 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "base/block.h"
+#include "cluster/membership.h"
+#include "store/block_store.h"
+
+namespace wutong {
+
+struct WriteOptions {
+  Durability durability = Durability::kImmediate;  // kImmediate or kDeferred.
+  bool is_file_data = false;
+};
+
+// The replicated virtual block device, as one incarnation uses it. A call stalls and retries while
+// replicas are unreachable. Every version that it returns has been observed by the version clock.
+class BlockClient {
+ public:
+  virtual ~BlockClient() = default;
+
+  // Makes `blocks`, which may be of any groups, durable on every member of their write sets. The
+  // blocks of one group, up to 8 MiB, are applied atomically on each replica. Holds the horizon
+  // below their versions meanwhile. Returns the epoch of the oldest map under which a part
+  // succeeded: if a group's `write_set_epoch` is later, a replica that acknowledged may have left.
+  // Fails only with kNoSpace, and only for file data.
+  virtual Task<Result<Epoch>> Write(std::vector<Block> blocks, WriteOptions options = {}) = 0;
+
+  // Makes `blocks` visible at their groups' current primaries, without waiting for a flush. The
+  // caller guarantees that they are durable in its log, and writes them normally later.
+  virtual Task<> Stage(std::vector<Block> blocks) = 0;
+
+  // Reads from any complete replica, and verifies the checksums; a corrupt copy is repaired from
+  // another. An absent block is a tombstone. Fails with kCorrupt if no copy is valid. Staged blocks
+  // are not visible here: metadata is read through the lock service.
+  virtual Task<Result<Block>> Read(BlockSlice slice) = 0;
+  // Like Read. With `replica`, asks only that node, which must be complete (kUnavailable
+  // otherwise).
+  virtual Task<Result<ScanPage>> Scan(ScanRequest request, std::optional<NodeId> replica = {}) = 0;
+};
+
+std::unique_ptr<BlockClient> CreateBlockClient(Membership& membership);
+
+}  // namespace wutong

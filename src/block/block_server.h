@@ -1,0 +1,29 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "base/block.h"
+#include "cluster/membership.h"
+#include "store/block_store.h"
+
+namespace wutong {
+
+// Serves this node's replicas to block clients, and brings them up to date. The methods are for the
+// lock master of the same node. They fail with kUnavailable unless this node is the primary of the
+// group, and wait for the lease.
+class BlockServer {
+ public:
+  virtual ~BlockServer() = default;
+
+  // As BlockClient::Stage, on behalf of `writer`. Fails with kFenced if `writer` is not live.
+  virtual Task<Result<>> Stage(Incarnation writer, std::vector<Block> blocks) = 0;
+  // These see staged blocks, and repair a corrupt copy from another replica. The version of an
+  // absent block is at least that of any tombstone that it ever had.
+  virtual Task<Result<Block>> Read(BlockNumber number) = 0;
+  virtual Task<Result<ScanPage>> Scan(ScanRequest request) = 0;
+};
+
+std::unique_ptr<BlockServer> CreateBlockServer(Membership& membership, BlockStore& store);
+
+}  // namespace wutong

@@ -1,0 +1,1 @@
+wutong_add_layer(fs LAYERS lock wal LIBRARIES xxhash)

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <memory>
+
+#include "block/block_client.h"
+#include "cluster/membership.h"
+#include "fs/file_system.h"
+#include "wal/write_ahead_log.h"
+
+namespace wutong {
+
+struct FileSystemOptions {
+  // Bounds the caches, the write buffers and the lock table together.
+  size_t memory_budget_bytes = 64 * kMiB;
+  // If false, every writer takes the whole directory's lock. That is never faster, and exists to
+  // measure what per-name locks gain (journal/001-hot-directory.md).
+  bool uses_name_locks = true;
+  // Of directories that this node stripes; a power of two up to 256.
+  uint32_t stripe_count = 16;
+  // The owner of the root directory, if this node is the first to use the cluster.
+  uint32_t root_uid = 0;
+  uint32_t root_gid = 0;
+};
+
+// Every node runs one, with or without a mount, because it also runs the lock client and recovery.
+class NodeFileSystem : public FileSystem {
+ public:
+  // Starts to use a new incarnation. `previous_last_sequence` becomes available when the log of the
+  // previous incarnation of this object, if any, has been recovered: it is that log's last record.
+  virtual void Attach(Membership& membership, BlockClient& blocks, WriteAheadLog& log,
+                      Task<Sequence> previous_last_sequence) = 0;
+  // Call after the incarnation's scope is closed, and before its components are destroyed.
+  virtual void Detach() = 0;
+  // Makes all buffered data durable and writes the log home; for an orderly stop.
+  virtual Task<> Synchronize() = 0;
+};
+
+std::unique_ptr<NodeFileSystem> CreateFileSystem(EventLoop& loop, FileSystemOptions options);
+
+}  // namespace wutong

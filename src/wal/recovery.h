@@ -1,0 +1,24 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "wal/write_ahead_log.h"
+
+namespace wutong {
+
+struct RecoveredLog {
+  NodeId node = 0;
+  Incarnation incarnation = 0;
+  std::vector<BlockNumber> orphans;  // Already durable in the recoverer's log.
+  std::vector<std::pair<BlockNumber, std::string>> open_files;
+};
+
+// Replays each fenced incarnation's log that the map assigns to this incarnation, in its scope.
+// `on_replayed` runs before the log is marked recovered.
+void StartRecoveryService(Membership& membership, BlockClient& blocks, WriteAheadLog& log,
+                          std::function<Task<>(RecoveredLog)> on_replayed);
+
+}  // namespace wutong
