@@ -41,6 +41,19 @@ struct SummaryPage {
   BlockRange remainder{0, 0};
 };
 
+// The digests of a group form a tree of aligned ranges of 2^48 (the group), 2^39, 2^30, 2^21 and
+// 2^12 (a leaf) block numbers.
+inline constexpr int kDigestLeafBitCount = 12;
+inline constexpr int kDigestFanoutBitCount = 9;
+
+// The XOR of a hash of the range and version of each block and tombstone that starts in `range`.
+struct RangeDigest {
+  BlockRange range;
+  uint64_t digest = 0;
+
+  friend bool operator==(const RangeDigest&, const RangeDigest&) = default;
+};
+
 struct StoreUsage {
   uint64_t capacity_bytes = 0;  // Available to file data when the store is empty.
   uint64_t used_bytes = 0;
@@ -64,11 +77,18 @@ class BlockStore {
   virtual Task<Result<Block>> Read(BlockSlice slice) = 0;
   // Sees every write that was visible when it started. A page holds at most about 4 MiB.
   virtual Task<Result<ScanPage>> Scan(ScanRequest request) = 0;
-  // Lists blocks, and the tombstones that intersect `range`. Sees every write that was visible when
-  // it started.
+  // Lists blocks, and the tombstones that intersect `range`, unclipped: a range tombstone may recur
+  // on the next page. Sees every write that was visible when it started.
   virtual Task<Result<SummaryPage>> ListSummaries(BlockRange range, uint32_t max_count) = 0;
 
+  // Makes ListDigests cover every Write that started earlier. Costs an index flush.
+  virtual Task<Result<>> RefreshDigests() = 0;
+  // Returns the nonzero digests of the children of `parent`, an inner node of the digest tree, in
+  // ascending order. Writes since the last RefreshDigests may or may not be covered.
+  virtual Task<Result<std::vector<RangeDigest>>> ListDigests(BlockRange parent) = 0;
+
   // Removes each listed block or tombstone that still has the listed version, leaving no tombstone.
+  // Costs an index flush, so pass many at once.
   virtual Task<Result<>> Prune(std::vector<BlockSummary> summaries) = 0;
   // Removes everything of `group`, including its floor.
   virtual Task<Result<>> DropGroup(GroupId group) = 0;
