@@ -85,6 +85,36 @@ class Encoder {
   // Returns the encoding in pieces, without copying large buffers.
   std::vector<Buffer> FinishSegments() const;
 
+  // Passes the pieces of the encoding, in order, to `visit_bytes(std::string_view)` and, for large
+  // buffers, to `visit_buffer(const Buffer&)`. Allocates nothing.
+  void VisitSegments(auto visit_bytes, auto visit_buffer) const {
+    size_t position = 0;
+    for (const Reference& reference : references_) {
+      visit_bytes(std::string_view(bytes_).substr(position, reference.position - position));
+      visit_buffer(reference.buffer);
+      position = reference.position;
+    }
+    visit_bytes(std::string_view(bytes_).substr(position));
+  }
+  size_t GetSize() const {
+    size_t size = bytes_.size();
+    for (const Reference& reference : references_) size += reference.buffer.size();
+    return size;
+  }
+  // Copies the encoding to `output`, and returns the end of the copy.
+  char* CopyTo(char* output) const {
+    const auto copy = [&output](const auto& bytes) {
+      std::memcpy(output, bytes.data(), bytes.size());
+      output += bytes.size();
+    };
+    VisitSegments(copy, copy);
+    return output;
+  }
+  void Clear() {
+    bytes_.clear();
+    references_.clear();
+  }
+
  private:
   struct Reference {
     size_t position;  // The index in `bytes_` before which `buffer` belongs.
@@ -159,6 +189,8 @@ class Decoder {
     return value;
   }
 
+  // Returns the unread input without copying it.
+  Buffer GetRemainder() const { return input_.Slice(position_, input_.size() - position_); }
   bool HasFailed() const { return has_failed_; }
 
  private:

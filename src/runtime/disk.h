@@ -25,4 +25,15 @@ class Disk {
   virtual Task<Result<>> Flush() = 0;
 };
 
+// Fails with kInvalidArgument unless the range is page-aligned and inside the disk.
+inline Result<> ValidateDiskRange(uint64_t offset, size_t size, uint64_t disk_size) {
+  if ((offset | size) % Buffer::kPageSize == 0 && offset <= disk_size &&
+      size <= disk_size - offset) {
+    return {};
+  }
+  return MakeError(ErrorCode::kInvalidArgument,
+                   "disk range is unaligned or out of bounds: offset={} size={} disk_size={}",
+                   offset, size, disk_size);
+}
+
 }  // namespace wutong

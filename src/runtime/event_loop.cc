@@ -2,6 +2,12 @@
 
 namespace wutong {
 
+TimePoint EventLoop::ComputeDeadline(Duration timeout) const {
+  if (timeout == Duration::max()) return TimePoint::max();
+  const TimePoint now = GetTime();
+  return timeout > TimePoint::max() - now ? TimePoint::max() : now + timeout;
+}
+
 void EventLoop::Schedule(Waiter& waiter) {
   waiter.IntrusiveListHook::unlink();
   waiter.set_base_hook::unlink();
@@ -11,6 +17,7 @@ void EventLoop::Schedule(Waiter& waiter) {
 }
 
 void EventLoop::ScheduleAt(Waiter& waiter, TimePoint deadline) {
+  if (deadline == TimePoint::max()) return;
   waiter.deadline = deadline;
   const auto position = timers_.insert(waiter);
   if (position == timers_.begin()) OnWorkAdded();

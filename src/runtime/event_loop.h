@@ -16,6 +16,8 @@ using namespace std::chrono_literals;
 
 class EventLoop;
 
+class EventLoop;
+
 using Duration = std::chrono::nanoseconds;
 // On the node's own monotonic clock, which also advances during a pause (CLOCK_BOOTTIME).
 using TimePoint = std::chrono::time_point<std::chrono::steady_clock, Duration>;
@@ -59,6 +61,8 @@ class EventLoop {
                        std::move_only_function<void()> completion) = 0;
 
   Metrics& GetMetrics() { return metrics_; }
+  // Returns the time `timeout` from now, saturated at TimePoint::max().
+  TimePoint ComputeDeadline(Duration timeout) const;
 
   // Removes `waiter` from its wait list and timer, and appends it to the run queue.
   void Schedule(Waiter& waiter);

@@ -32,7 +32,7 @@ class Sleep : public std::suspend_always {
   void await_suspend(std::coroutine_handle<Promise> handle) {
     waiter_.Bind(handle);
     if (duration_ <= 0ns) return waiter_.loop->Schedule(waiter_);
-    waiter_.loop->ScheduleAt(waiter_, waiter_.loop->GetTime() + duration_);
+    waiter_.loop->ScheduleAt(waiter_, waiter_.loop->ComputeDeadline(duration_));
   }
 
  private:
