@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+#include <boost/container/small_vector.hpp>
 #include <map>
 #include <optional>
 #include <string>
@@ -12,18 +14,28 @@ namespace wutong {
 
 inline constexpr int kHomeGroupCount = 16;
 
+using NodeList = boost::container::small_vector<NodeId, 3>;
+
 struct NodeRecord {
   std::string name;  // Unique; chosen by the operator.
   Address address;
   std::string failure_domain;
   uint64_t disk_id = 0;         // 0 if the node has no disk.
   Incarnation incarnation = 0;  // The live one, or 0 while the node is down.
+  bool is_controller = false;
+  bool is_draining = false;  // Its replicas move to other nodes.
+  uint64_t fence_tick = 0;   // When its latest incarnation was fenced.
+  // The last sequence numbers of recovered incarnations that the node's process may ask for.
+  std::map<Incarnation, uint64_t> last_sequences;
+
+  friend bool operator==(const NodeRecord&, const NodeRecord&) = default;
 };
 
 enum class IncarnationState : uint8_t { kLive, kFenced };
 
 // Present from an incarnation's join until its log has been recovered. Numbers are issued in
-// increasing order, so an absent one that a message names has been recovered.
+// increasing order, so an absent one that a message names has been recovered. An incarnation that
+// has no log is recovered in the epoch of its fence.
 struct IncarnationRecord {
   NodeId node = 0;
   IncarnationState state = IncarnationState::kLive;
@@ -32,22 +44,46 @@ struct IncarnationRecord {
   std::optional<GroupId> spare_log_group;  // May hold an unused copy of the log.
   Incarnation recoverer = 0;               // If fenced: the live incarnation that replays the log.
   std::optional<uint64_t> last_sequence;   // If fenced: the log's last record; set once.
+  uint64_t join_id = 0;                    // Identifies retries of the join request.
+
+  friend bool operator==(const IncarnationRecord&, const IncarnationRecord&) = default;
+};
+
+enum class ReplicaRole : uint8_t {
+  kMember,      // While incomplete, it resyncs and then sends MarkComplete.
+  kSubstitute,  // Incomplete; takes only new writes. It may become a kMember.
+  kRetiring,    // Marked incomplete; leaves once its node has installed this role. No resync.
 };
 
 struct Replica {
   NodeId node = 0;
   Epoch join_epoch = 0;      // When it joined the write set.
   bool is_complete = false;  // It has every acknowledged write, and may serve reads.
+  ReplicaRole role = ReplicaRole::kMember;
+
+  bool NeedsResync() const { return !is_complete && role == ReplicaRole::kMember; }
+  friend bool operator==(const Replica&, const Replica&) = default;
 };
 
 struct GroupRecord {
   NodeId home_node = 0;
   // Every write goes to all of these. Their nodes are live. The first complete one is the primary,
-  // which is also the group's lock master.
+  // which is also the group's lock master. Empty if no complete replica is live.
   std::vector<Replica> write_set;
   Epoch write_set_epoch = 0;  // When `write_set` last gained or lost a node.
   Epoch primary_epoch = 0;    // When the primary last changed.
-  Epoch creation_epoch = 0;
+  Epoch creation_epoch = 0;   // The replicas of this epoch are complete and empty.
+
+  // Where the replicas belong when all nodes are up. The first is `home_node`.
+  NodeList assigned_nodes;
+  // Every acknowledged write is on each node of one of these sets, or of `write_set`. The latest is
+  // last. Cleared when at least two replicas are complete and none is incomplete.
+  std::vector<NodeList> past_write_sets;
+  // While `write_set` is empty: the live nodes that together have every acknowledged write, or none
+  // if there are no such nodes yet. The first merges from the others, which list their blocks after
+  // installing `merge_epoch` and draining, and then sends MarkMerged.
+  std::vector<NodeId> merge_nodes;
+  Epoch merge_epoch = 0;  // When `merge_nodes` was set.
 
   std::optional<NodeId> GetPrimary() const {
     for (const Replica& replica : write_set) {
@@ -55,6 +91,15 @@ struct GroupRecord {
     }
     return std::nullopt;
   }
+  // Returns nullptr if `node` is not in the write set.
+  const Replica* FindReplica(NodeId node) const {
+    const auto replica = std::ranges::find(write_set, node, &Replica::node);
+    return replica == write_set.end() ? nullptr : &*replica;
+  }
+  uint32_t CountCompleteReplicas() const {
+    return std::ranges::count(write_set, true, &Replica::is_complete);
+  }
+  friend bool operator==(const GroupRecord&, const GroupRecord&) = default;
 };
 
 struct ClusterMap {
@@ -63,6 +108,9 @@ struct ClusterMap {
   std::map<NodeId, NodeRecord> nodes;
   std::map<Incarnation, IncarnationRecord> incarnations;
   std::vector<GroupRecord> groups;  // Indexed by GroupId. Empty until the cluster has formed.
+  uint64_t cluster_id = 0;
+  uint64_t tick = 0;  // The controller's tick when it committed `epoch`.
+  Incarnation last_incarnation = 0;
 
   bool IsLive(Incarnation incarnation) const {
     const auto record = incarnations.find(incarnation);
@@ -74,10 +122,20 @@ struct ClusterMap {
   }
   // Whether the group has `replica_count` complete replicas.
   bool IsHealthy(GroupId group) const {
-    uint32_t complete_count = 0;
-    for (const Replica& replica : groups[group].write_set) complete_count += replica.is_complete;
-    return complete_count >= replica_count;
+    return groups[group].CountCompleteReplicas() >= replica_count;
   }
+  // Whether `node` may delete what it stores of `group`. Until then, a merge may need it.
+  bool MayDropGroup(NodeId node, GroupId group) const {
+    return IsHealthy(group) && groups[group].past_write_sets.empty() &&
+           groups[group].FindReplica(node) == nullptr;
+  }
+  // Whether every group that `node` serves has another complete replica.
+  bool IsRedundant(NodeId node) const {
+    return std::ranges::none_of(groups, [node](const GroupRecord& group) {
+      return group.GetPrimary() == node && group.CountCompleteReplicas() == 1;
+    });
+  }
+  friend bool operator==(const ClusterMap&, const ClusterMap&) = default;
 };
 
 }  // namespace wutong

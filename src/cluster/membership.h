@@ -1,34 +1,20 @@
 #pragma once
 
+#include <array>
 #include <functional>
 #include <memory>
 #include <optional>
-#include <variant>
 #include <vector>
 
+#include "base/safety_rules.h"
 #include "cluster/cluster_map.h"
+#include "cluster/cluster_status.h"
+#include "cluster/map_change.h"
 #include "cluster/version_clock.h"
 #include "rpc/rpc_endpoint.h"
 #include "runtime/sync.h"
 
 namespace wutong {
-
-// Names the groups of the sender's log.
-struct SetLogGroups {
-  GroupId log_group = 0;
-  std::optional<GroupId> spare_log_group;
-};
-// From the assigned recoverer. The first value stays; read the outcome from the map.
-struct SetLastSequence {
-  Incarnation fenced = 0;
-  uint64_t last_sequence = 0;
-};
-// From the assigned recoverer. Removes `fenced` from the map, which releases its locks.
-struct MarkRecovered {
-  Incarnation fenced = 0;
-};
-
-using MapChange = std::variant<SetLogGroups, SetLastSequence, MarkRecovered>;
 
 // One incarnation of this node in the cluster: its map, its lease and its calls to peers.
 //
@@ -67,15 +53,28 @@ class Membership {
   }
   // Set when this incarnation learns that it is fenced.
   virtual Event& GetFencedEvent() = 0;
+  // Gives up the lease and has this incarnation fenced at once; then sets the fenced event. With
+  // `waits_for_replicas`, first waits until each group that it serves has another complete replica.
+  // Stalls while no controller is active. The kernel must cache nothing under this lease.
+  virtual Task<> Leave(bool waits_for_replicas) = 0;
+  // Waits until `previous`, an earlier incarnation of this node that is not older than
+  // JoinOptions::oldest_awaited_incarnation, has been recovered. Returns the last record of its log
+  // (0 if it had none), or nullopt if the log was declared lost.
+  virtual Task<std::optional<uint64_t>> WaitForLastSequence(Incarnation previous) = 0;
 
   // The used share of a node's disk, 0 to 1, as of a few seconds ago.
   virtual double GetDiskUtilization(NodeId node) const = 0;
+  // As of the last heartbeat.
+  virtual ClusterSpace GetClusterSpace() const = 0;
+  // Heartbeats carry the latest value, for the cluster status.
+  virtual void SetResyncProgress(ResyncProgress progress) = 0;
   // Tells the controller that `node` is reachable but does not do its work.
   virtual void ReportUnresponsivePeer(NodeId node) = 0;
 
   // Calls the incarnation of `node` that is live in the current map. Fails with kUnavailable if
   // there is none, if it is fenced meanwhile, or if the connection fails. A peer that stays
-  // unreachable while calls wait is reported to the controller.
+  // unreachable while calls wait is reported to the controller. A call to this node encodes
+  // nothing and starts its handler at once. Cancelling a call does not cancel its handler.
   template <typename Request>
   ResponseTask<Request> Call(NodeId node, Request request, CallOptions options = {});
 
@@ -84,6 +83,149 @@ class Membership {
   // sender on one channel start in order.
   template <typename Request>
   void Serve(std::function<ResponseTask<Request>(CallHeader, Request)> handler);
+
+ protected:
+  // Whether calls to a peer make progress. The implementation reads and resets the flags.
+  struct PeerActivity {
+    uint32_t pending_call_count = 0;
+    bool has_response = false;
+    bool has_failure = false;
+  };
+  struct Peer {
+    const NodeRecord* record = nullptr;  // Null unless the node is live.
+    const Address* address = nullptr;    // Valid for the lifetime of this object.
+    PeerActivity activity;
+  };
+
+  explicit Membership(RpcEndpoint& rpc) : rpc_(rpc) {}
+
+  CallHeader MakeHeader(Incarnation receiver) const {
+    return {GetNodeId(), GetIncarnation(), receiver, GetMap().epoch};
+  }
+  // Whether a request from `header.sender` can be checked without a call to
+  // WaitUntilReadyForRequest.
+  virtual bool IsReadyForRequest(const CallHeader& header) const = 0;
+  // Returns when `header.epoch` is installed and the sender's earlier requests have started.
+  virtual Task<> WaitUntilReadyForRequest(CallHeader header) = 0;
+
+  RpcEndpoint& rpc_;
+  std::vector<Peer> peers_;  // Indexed by NodeId. Never shrinks.
+
+ private:
+  template <typename Request>
+  using Handler = std::function<ResponseTask<Request>(CallHeader, Request)>;
+
+  template <typename Request>
+  struct LocalCall {
+    std::optional<Result<typename Request::Response>> response;
+    Condition completed;
+  };
+
+  class PendingCall {
+   public:
+    PendingCall(std::vector<Peer>& peers, NodeId node) : peers_(peers), node_(node) {
+      ++GetActivity().pending_call_count;
+    }
+    PendingCall(const PendingCall&) = delete;
+    ~PendingCall() {
+      --GetActivity().pending_call_count;
+      (has_response ? GetActivity().has_response : GetActivity().has_failure) = true;
+    }
+
+    bool has_response = false;
+
+   private:
+    PeerActivity& GetActivity() { return peers_[node_].activity; }
+
+    std::vector<Peer>& peers_;
+    NodeId node_;
+  };
+
+  template <typename Request>
+  ResponseTask<Request> CallPeer(NodeId node, Request request, CallOptions options);
+  template <typename Request>
+  ResponseTask<Request> CallSelf(Request request, Duration timeout);
+  template <typename Request>
+  static Task<> CompleteLocalCall(ResponseTask<Request> handler,
+                                  std::shared_ptr<LocalCall<Request>> call);
+  template <typename Request>
+  ResponseTask<Request> AdmitRequest(CallHeader header, Request request);
+  template <typename Request>
+  const Handler<Request>& GetHandler() const {
+    return *static_cast<const Handler<Request>*>(handlers_[Request::kMethod].get());
+  }
+
+  std::array<std::shared_ptr<void>, 128> handlers_;  // Indexed by MethodId.
+  std::vector<std::shared_ptr<void>> registrations_;
 };
+
+template <typename Request>
+ResponseTask<Request> Membership::Call(NodeId node, Request request, CallOptions options) {
+  if (node == GetNodeId()) return CallSelf(std::move(request), options.timeout);
+  return CallPeer(node, std::move(request), options);
+}
+
+template <typename Request>
+void Membership::Serve(std::function<ResponseTask<Request>(CallHeader, Request)> handler) {
+  CHECK(handlers_.at(Request::kMethod) == nullptr);
+  handlers_[Request::kMethod] = std::make_shared<Handler<Request>>(std::move(handler));
+  registrations_.push_back(
+      rpc_.Serve<Request>(GetScope(), [this](CallHeader header, Request request) {
+        return AdmitRequest(header, std::move(request));
+      }));
+}
+
+template <typename Request>
+ResponseTask<Request> Membership::CallPeer(NodeId node, Request request, CallOptions options) {
+  if (node >= peers_.size() || peers_[node].record == nullptr) {
+    co_return MakeError(ErrorCode::kUnavailable, "node {} is down", node);
+  }
+  const Incarnation receiver = peers_[node].record->incarnation;
+  const Address& address = *peers_[node].address;
+  PendingCall call(peers_, node);
+  auto response = co_await rpc_.Call(address, MakeHeader(receiver), std::move(request), options);
+  call.has_response = response || (response.error().code != ErrorCode::kUnavailable &&
+                                   response.error().code != ErrorCode::kTimeout);
+  co_return response;
+}
+
+template <typename Request>
+ResponseTask<Request> Membership::CallSelf(Request request, Duration timeout) {
+  if (handlers_[Request::kMethod] == nullptr) {
+    co_return MakeError(ErrorCode::kUnavailable, "method {} has no handler", Request::kMethod);
+  }
+  const auto call = std::make_shared<LocalCall<Request>>();
+  GetScope().Spawn(CompleteLocalCall<Request>(
+      GetHandler<Request>()(MakeHeader(GetIncarnation()), std::move(request)), call));
+  if (!call->response) {
+    co_await call->completed.WaitUntil(timeout == Duration::max() ? TimePoint::max()
+                                                                  : GetLoop().GetTime() + timeout);
+  }
+  if (!call->response) {
+    co_return MakeError(ErrorCode::kTimeout, "local method {} timed out", Request::kMethod);
+  }
+  co_return std::move(*call->response);
+}
+
+template <typename Request>
+Task<> Membership::CompleteLocalCall(ResponseTask<Request> handler,
+                                     std::shared_ptr<LocalCall<Request>> call) {
+  call->response.emplace(co_await handler);
+  call->completed.NotifyAll();
+}
+
+template <typename Request>
+ResponseTask<Request> Membership::AdmitRequest(CallHeader header, Request request) {
+  if (header.receiver != GetIncarnation()) {
+    co_return MakeError(ErrorCode::kUnavailable, "incarnation {} has ended", header.receiver);
+  }
+  if (!IsReadyForRequest(header)) co_await WaitUntilReadyForRequest(header);
+  const NodeRecord* sender =
+      header.sender_node < peers_.size() ? peers_[header.sender_node].record : nullptr;
+  if ((sender == nullptr || sender->incarnation != header.sender) && IsRuleEnabled("fencing")) {
+    co_return MakeError(ErrorCode::kFenced, "incarnation {} is fenced", header.sender);
+  }
+  co_return co_await GetHandler<Request>()(header, std::move(request));
+}
 
 }  // namespace wutong

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "cluster/membership.h"
+
+namespace wutong {
+
+// A few small named files that belong with the node's disk. The node keeps its copy of the map in
+// them, from which the controller restores a consensus store that has lost its latest state.
+class MapStorage {
+ public:
+  virtual ~MapStorage() = default;
+
+  // Fails with kNotFound if `name` was never saved.
+  virtual Task<Result<Buffer>> Load(std::string name) = 0;
+  // Replaces the contents of `name`, atomically and durably. A cancelled call may take effect.
+  virtual Task<Result<>> Save(std::string name, Buffer contents) = 0;
+};
+
+struct JoinOptions {
+  std::string name;
+  std::string failure_domain;  // Empty means `name`.
+  std::vector<Address> controllers;
+  bool is_controller = false;  // Whether this node runs a member of the consensus store.
+
+  // For a node with a disk. `get_disk_status` is called for each heartbeat.
+  uint64_t disk_id = 0;
+  std::function<DiskStatus()> get_disk_status;
+  MapStorage* map_storage = nullptr;  // Optional. Must outlive the Membership.
+
+  // The map keeps the last sequence numbers of this node's incarnations from this one on, for
+  // Membership::WaitForLastSequence. 0 keeps none of the earlier incarnations'.
+  Incarnation oldest_awaited_incarnation = 0;
+};
+
+// Joins as a new incarnation at `rpc.GetAddress()`, and returns with a map and a lease; the map has
+// no groups until the cluster has formed. Retries while no controller is active, and waits until
+// the node's previous incarnation is fenced. Fails with kConflict if another running process has
+// the name, and with kInvalidArgument if the options are invalid or the disk belongs to another
+// cluster.
+//
+// `rpc` must outlive the result. Destroy the previous Membership of `rpc` first.
+Task<Result<std::unique_ptr<Membership>>> JoinCluster(RpcEndpoint& rpc, JoinOptions options);
+
+}  // namespace wutong

@@ -1,0 +1,66 @@
+// The changes that incarnations and operators can request of the cluster map.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "base/ids.h"
+
+namespace wutong {
+
+// Names the groups of the sender's log.
+struct SetLogGroups {
+  GroupId log_group = 0;
+  std::optional<GroupId> spare_log_group;
+};
+// From the assigned recoverer. The first value stays; read the outcome from the map.
+struct SetLastSequence {
+  Incarnation fenced = 0;
+  uint64_t last_sequence = 0;
+};
+// From the assigned recoverer. Removes `fenced` from the map, which releases its locks.
+struct MarkRecovered {
+  Incarnation fenced = 0;
+};
+
+struct GroupEpoch {
+  GroupId group = 0;
+  Epoch epoch = 0;
+};
+// The sender's replicas have resynced, durably. Each epoch is the replica's `join_epoch`. An entry
+// that no longer matches the map is ignored. Concurrent requests share one epoch.
+struct MarkComplete {
+  std::vector<GroupEpoch> groups;
+};
+// The sender has merged, durably, and becomes the complete replica. Each epoch is the group's
+// `merge_epoch`. An entry that no longer matches the map is ignored.
+struct MarkMerged {
+  std::vector<GroupEpoch> groups;
+};
+
+using MapChange =
+    std::variant<SetLogGroups, SetLastSequence, MarkRecovered, MarkComplete, MarkMerged>;
+
+// Moves the node's replicas to other nodes, or with `is_draining` false, lets it take replicas.
+struct DrainNode {
+  std::string name;
+  bool is_draining = true;
+};
+// Deletes a node that is down. Refused if an unavailable group may need its disk.
+struct RemoveNode {
+  std::string name;
+};
+// Makes an unavailable group serve whatever its live nodes store. Loses data.
+struct DeclareGroupLost {
+  GroupId group = 0;
+};
+// Releases a fenced incarnation's locks without replaying its log. Loses data.
+struct DeclareLogLost {
+  Incarnation fenced = 0;
+};
+
+using OperatorChange = std::variant<DrainNode, RemoveNode, DeclareGroupLost, DeclareLogLost>;
+
+}  // namespace wutong
