@@ -1,0 +1,87 @@
+"""Controls a cluster through the `wutong` command, as an operator would."""
+
+import json
+import os
+import signal
+import subprocess
+import time
+from pathlib import Path
+
+WUTONG = Path(os.environ.get("WUTONG_BINARY", Path(__file__).parents[1] / "build/wutong"))
+
+
+def run_wutong(*arguments, check=True, timeout=180, **options):
+    result = subprocess.run([WUTONG, *map(str, arguments)], capture_output=True, text=True,
+                            timeout=timeout, **options)
+    assert not check or result.returncode == 0, f"wutong {arguments} failed: {result.stderr}"
+    return result
+
+
+def wait_until(predicate, timeout=60):
+    deadline = time.monotonic() + timeout
+    while not predicate():
+        assert time.monotonic() < deadline, f"condition is still false after {timeout} s"
+        time.sleep(0.05)
+
+
+def is_process_running(pid):
+    """False once every thread has exited, even if the process has not been reaped."""
+    try:
+        status = Path(f"/proc/{pid}/status").read_text()
+    except (FileNotFoundError, ProcessLookupError):
+        return False
+    return "State:\tZ" not in status or "Threads:\t1\n" not in status
+
+
+class LocalCluster:
+    """`settings` maps configuration keys to values, as for `wutong local up --set`."""
+
+    def __init__(self, directory, node_count, disk_size="2G", settings=None):
+        self.directory = directory
+        self.node_count = node_count
+        self.mounts = [directory / "mnt" / str(index) for index in range(node_count)]
+        self._up_arguments = ["--nodes", node_count, "--disk-size", disk_size]
+        for key, value in (settings or {}).items():
+            self._up_arguments += ["--set", f"{key}={json.dumps(value)}"]
+
+    def start(self):
+        """Starts every node that is not running, and waits until the cluster is healthy."""
+        return run_wutong("local", "up", self.directory, *self._up_arguments)
+
+    def stop(self):
+        run_wutong("local", "down", self.directory)
+
+    def start_node(self, index):
+        run_wutong("local", "start", self.directory, index)
+
+    def get_pid(self, index):
+        return int((self.directory / "node" / str(index) / "pid").read_text())
+
+    def get_data_directory(self, index):
+        return self.directory / "node" / str(index) / "data"
+
+    def kill_nodes(self, *indexes):
+        pids = [self.get_pid(index) for index in indexes]
+        for pid in pids:
+            os.kill(pid, signal.SIGKILL)
+        wait_until(lambda: not any(map(is_process_running, pids)))
+
+    def pause_node(self, index):
+        os.kill(self.get_pid(index), signal.SIGSTOP)
+
+    def resume_node(self, index):
+        os.kill(self.get_pid(index), signal.SIGCONT)
+
+    def get_status(self, index=0):
+        return json.loads(run_wutong("status", self.mounts[index], "--json").stdout)
+
+    def get_metrics(self, index):
+        return json.loads(run_wutong("stats", self.mounts[index], "--json").stdout)
+
+    def wait_for_health(self, expected_health="ok", index=0, timeout=60):
+        wait_until(lambda: self.get_status(index)["health"] == expected_health, timeout)
+
+    def print_logs(self, line_count=40):
+        for path in sorted(self.directory.glob("node/*/log")):
+            print(f"--- {path}", *path.read_text(errors="replace").splitlines()[-line_count:],
+                  sep="\n")
