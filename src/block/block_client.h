@@ -9,6 +9,11 @@
 
 namespace wutong {
 
+// The indexes from here to the end of each group are for commit records, which are written once.
+// Resync copies blocks one by one, yet a replica that has a commit record also has the blocks below
+// this index that were in the same Write, or later versions of them.
+inline constexpr uint64_t kFirstCommitRecordIndex = uint64_t{3} << 46;
+
 struct WriteOptions {
   Durability durability = Durability::kImmediate;  // kImmediate or kDeferred.
   bool is_file_data = false;
@@ -24,7 +29,8 @@ class BlockClient {
   // blocks of one group, up to 8 MiB, are applied atomically on each replica. Holds the horizon
   // below their versions meanwhile. Returns the epoch of the oldest map under which a part
   // succeeded: if a group's `write_set_epoch` is later, a replica that acknowledged may have left.
-  // Fails only with kNoSpace, and only for file data.
+  // Fails with kNoSpace, only for file data. It also fails on a caller's bug: with kConflict if a
+  // version is already below the horizon, and with kInvalidArgument for a malformed block.
   virtual Task<Result<Epoch>> Write(std::vector<Block> blocks, WriteOptions options = {}) = 0;
 
   // Makes `blocks` visible at their groups' current primaries, without waiting for a flush. The
@@ -33,7 +39,7 @@ class BlockClient {
 
   // Reads from any complete replica, and verifies the checksums; a corrupt copy is repaired from
   // another. An absent block is a tombstone. Fails with kCorrupt if no copy is valid. Staged blocks
-  // are not visible here: metadata is read through the lock service.
+  // may not be visible here: metadata is read through the lock service.
   virtual Task<Result<Block>> Read(BlockSlice slice) = 0;
   // Like Read. With `replica`, asks only that node, which must be complete (kUnavailable
   // otherwise).

@@ -9,6 +9,14 @@
 
 namespace wutong {
 
+struct BlockServerOptions {
+  // If false, background requests ignore the foreground latency. For comparison only.
+  bool is_background_throttled = true;
+  // Scrub verifies every local block at this rate, and pauses between passes. 0 disables it.
+  size_t scrub_bytes_per_second = 4 * kMiB;
+  Duration scrub_pause = 1h;
+};
+
 // Serves this node's replicas to block clients, and brings them up to date. The methods are for the
 // lock master of the same node. They fail with kUnavailable unless this node is the primary of the
 // group, and wait for the lease.
@@ -18,12 +26,15 @@ class BlockServer {
 
   // As BlockClient::Stage, on behalf of `writer`. Fails with kFenced if `writer` is not live.
   virtual Task<Result<>> Stage(Incarnation writer, std::vector<Block> blocks) = 0;
+  // Returns once every block that is staged in `group` at the call is durable on its write set.
+  virtual Task<Result<>> PersistStaged(GroupId group) = 0;
   // These see staged blocks, and repair a corrupt copy from another replica. The version of an
   // absent block is at least that of any tombstone that it ever had.
   virtual Task<Result<Block>> Read(BlockNumber number) = 0;
   virtual Task<Result<ScanPage>> Scan(ScanRequest request) = 0;
 };
 
-std::unique_ptr<BlockServer> CreateBlockServer(Membership& membership, BlockStore& store);
+std::unique_ptr<BlockServer> CreateBlockServer(Membership& membership, BlockStore& store,
+                                               BlockServerOptions options = {});
 
 }  // namespace wutong

@@ -1,0 +1,83 @@
+#pragma once
+
+#include <array>
+#include <optional>
+#include <vector>
+
+#include "base/block.h"
+#include "runtime/sync.h"
+
+namespace wutong {
+
+// Schedules one node's background disk requests around its foreground requests.
+//
+// Without foreground load, background requests run concurrently and at full size. Under load they
+// run one at a time, preferably while the disk is idle, and a feedback controller sets their size
+// and their share of the disk's time: it compares the tail of the foreground latency with a
+// baseline that it measures while no background request runs. The share has a minimum.
+class BackgroundThrottle {
+ public:
+  enum class RequestKind : uint8_t { kRead, kWrite };
+
+  // Measures one foreground request, from construction to destruction.
+  class ForegroundTimer {
+   public:
+    ForegroundTimer(BackgroundThrottle& throttle, RequestKind kind);
+    ForegroundTimer(const ForegroundTimer&) = delete;
+    ~ForegroundTimer();
+
+   private:
+    BackgroundThrottle& throttle_;
+    RequestKind kind_;
+    TimePoint start_time_;
+  };
+
+  BackgroundThrottle(EventLoop& loop, bool is_enabled);
+
+  // Starts `request` when the schedule permits.
+  template <typename T>
+  Task<T> RunRequest(Task<T> request) {
+    const Semaphore::Permit permit = co_await WaitForTurn();
+    const TimePoint start_time = loop_.GetTime();
+    T result = co_await request;
+    ChargeRequest(start_time);
+    co_return result;
+  }
+
+  // The size that a background request should have: a multiple of kChecksumChunkSize.
+  size_t GetRequestBytes() const { return IsThrottling() ? request_bytes_ : kMaxBlockSize; }
+
+ private:
+  // The latencies of one kind of foreground request.
+  struct LatencyWindow {
+    std::vector<Duration> samples;
+    TimePoint start_time;
+    bool has_background_requests = false;
+    std::optional<Duration> baseline_tail;
+    TimePoint baseline_time;
+  };
+
+  bool IsThrottling() const { return is_enabled_ && loop_.GetTime() < load_expiry_time_; }
+  Task<Semaphore::Permit> WaitForTurn();
+  Task<> RefreshBaselines();
+  void ChargeRequest(TimePoint start_time);
+  void MarkWindowsDisturbed();
+  void RecordLatency(LatencyWindow& window, Duration latency, TimePoint now);
+  void AdjustSchedule(bool is_over_target);
+
+  EventLoop& loop_;
+  bool is_enabled_;
+  Semaphore slots_;
+  std::array<LatencyWindow, 2> windows_;
+  int foreground_request_count_ = 0;
+  Condition foreground_idle_;
+  Condition window_closed_;
+  TimePoint load_expiry_time_;
+  TimePoint next_start_time_;
+  TimePoint next_baseline_time_;
+  Duration last_request_duration_{};
+  size_t request_bytes_;
+  int64_t& share_percent_;
+};
+
+}  // namespace wutong

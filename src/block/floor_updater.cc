@@ -1,0 +1,37 @@
+#include "block/floor_updater.h"
+
+#include <algorithm>
+
+#include "base/safety_rules.h"
+
+namespace wutong {
+
+Task<> RunFloorUpdater(Membership& membership, BlockStore& store, LocalReplicas& replicas) {
+  constexpr Duration kUpdateInterval = 10s;
+  const ClusterMap& map = membership.GetMap();
+  std::map<GroupId, Version>& tombstone_versions = replicas.GetTombstoneVersions();
+  while (true) {
+    while (tombstone_versions.empty()) co_await replicas.GetTombstoneCondition().Wait();
+    co_await Sleep(kUpdateInterval);
+
+    const Version horizon = membership.GetHorizon();
+    std::vector<GroupId> groups;
+    std::erase_if(tombstone_versions, [&](const auto& entry) {
+      const auto& [group, tombstone_version] = entry;
+      const Replica* replica = FindReplica(map, group, membership.GetNodeId());
+      if (replica == nullptr) return true;
+      const bool is_pinned =
+          !std::ranges::all_of(map.groups[group].write_set, &Replica::is_complete) &&
+          IsRuleEnabled("snapshot_floor");
+      if (!replica->is_complete || is_pinned) return false;
+      if (store.GetFloor(group) < horizon) groups.push_back(group);
+      return tombstone_version < horizon;
+    });
+    if (groups.empty()) continue;
+    if (const Result<> result = co_await store.RaiseFloor(std::move(groups), horizon); !result) {
+      Log(LogLevel::kError, "raising floors to {:#x} failed: {}", horizon, result.error().message);
+    }
+  }
+}
+
+}  // namespace wutong

@@ -1,0 +1,14 @@
+#pragma once
+
+#include "block/local_replicas.h"
+
+namespace wutong {
+
+// Raises the floor of each group that holds tombstones to the horizon, which lets the store drop
+// them. Does nothing on a node that receives no discards.
+//
+// A floor stays still while its group has an incomplete member. So a resync source drops no
+// tombstone at or above the floor that it reported, and needs no snapshot.
+Task<> RunFloorUpdater(Membership& membership, BlockStore& store, LocalReplicas& replicas);
+
+}  // namespace wutong

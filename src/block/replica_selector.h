@@ -1,0 +1,25 @@
+#pragma once
+
+#include <unordered_map>
+
+#include "cluster/cluster_map.h"
+
+namespace wutong {
+
+// Ranks the replicas of a group for reading.
+class ReplicaSelector {
+ public:
+  explicit ReplicaSelector(NodeId local_node) : local_node_(local_node) {}
+
+  // Returns the complete replicas of `group`: the local one first, then by recent latency.
+  NodeList RankReplicas(const GroupRecord& group);
+  void RecordLatency(NodeId node, Duration latency);
+  // How long to wait for `node` before trying another replica.
+  Duration GetTimeout(NodeId node);
+
+ private:
+  NodeId local_node_;
+  std::unordered_map<NodeId, Duration> average_latencies_;
+};
+
+}  // namespace wutong
