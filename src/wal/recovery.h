@@ -12,7 +12,9 @@ namespace wutong {
 struct RecoveredLog {
   NodeId node = 0;
   Incarnation incarnation = 0;
-  std::vector<BlockNumber> orphans;  // Already durable in the recoverer's log.
+  // Already durable in the recoverer's log. If a recoverer dies, two incarnations may each receive
+  // the same orphan.
+  std::vector<BlockNumber> orphans;
   std::vector<std::pair<BlockNumber, std::string>> open_files;
 };
 

@@ -81,6 +81,10 @@ class WriteAheadLog {
   virtual std::vector<BlockRange> GetUnclaimedRanges() const = 0;
 };
 
+// Whether `number` is among the log addresses of an incarnation in `map`. The blocks of a recovered
+// log remain until its recoverer has written its own log home.
+bool IsBlockOfCurrentLog(const ClusterMap& map, BlockNumber number);
+
 struct WalOptions {
   size_t memory_budget_bytes = 16 * kMiB;
 };

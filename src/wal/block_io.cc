@@ -1,0 +1,47 @@
+#include "wal/block_io.h"
+
+#include <algorithm>
+#include <iterator>
+
+#include "runtime/combinators.h"
+
+namespace wutong {
+namespace {
+
+constexpr size_t kMaxBatchBytes = 4 * kMiB;
+constexpr size_t kBlockOverheadBytes = 64;
+
+}  // namespace
+
+Task<> WriteInBatches(BlockClient& client, std::vector<Block> blocks, Durability durability) {
+  std::vector<Task<Result<Epoch>>> writes;
+  std::vector<Block> batch;
+  size_t batch_bytes = 0;
+  for (Block& block : blocks) {
+    batch_bytes += kBlockOverheadBytes + block.data.size();
+    batch.push_back(std::move(block));
+    if (batch_bytes < kMaxBatchBytes && &block != &blocks.back()) continue;
+    writes.push_back(client.Write(std::exchange(batch, {}), {.durability = durability}));
+    batch_bytes = 0;
+  }
+  const Result<std::vector<Epoch>> result = co_await WhenAllSucceed(std::move(writes));
+  CHECK(result.has_value());
+}
+
+Task<> WriteAtomically(BlockClient& client, std::vector<Block> blocks) {
+  const Result<Epoch> result = co_await client.Write(std::move(blocks));
+  CHECK(result.has_value());
+}
+
+Task<Result<std::vector<Block>>> ScanRange(BlockClient& client, BlockRange range, NodeId replica) {
+  std::vector<Block> blocks;
+  while (range.count > 0) {
+    ScanPage page =
+        CO_TRY(co_await client.Scan({.range = range, .max_block_count = 8192}, replica));
+    std::ranges::move(page.blocks, std::back_inserter(blocks));
+    range = page.remainder;
+  }
+  co_return blocks;
+}
+
+}  // namespace wutong

@@ -1,0 +1,19 @@
+#pragma once
+
+#include <vector>
+
+#include "block/block_client.h"
+
+namespace wutong {
+
+// Writes any number of blocks, in parallel batches of bounded size, into the space that is reserved
+// for logs and metadata. Not atomic.
+Task<> WriteInBatches(BlockClient& client, std::vector<Block> blocks, Durability durability);
+
+// Like WriteInBatches, for up to 8 MiB of one group, and without delay.
+Task<> WriteAtomically(BlockClient& client, std::vector<Block> blocks);
+
+// Returns the present blocks of `range` on `replica`, in ascending order.
+Task<Result<std::vector<Block>>> ScanRange(BlockClient& client, BlockRange range, NodeId replica);
+
+}  // namespace wutong

@@ -1,0 +1,192 @@
+#include "wal/recovery.h"
+
+#include <set>
+
+#include "base/safety_rules.h"
+#include "runtime/combinators.h"
+#include "wal/block_io.h"
+#include "wal/block_state_map.h"
+#include "wal/log_reader.h"
+
+namespace wutong {
+namespace {
+
+constexpr Duration kMinRetryDelay = 10ms;
+constexpr Duration kMaxRetryDelay = 1s;
+// Keeps each transaction of a takeover within the log's size limit.
+constexpr size_t kMaxTakeoverItemCount = 32768;
+
+// Recovers one fenced incarnation. Every step may be repeated by a later recoverer.
+class Recovery {
+ public:
+  Recovery(Membership& membership, BlockClient& client, WriteAheadLog& own_log, Incarnation fenced)
+      : membership_(membership), client_(client), own_log_(own_log), fenced_(fenced) {}
+
+  // `attempt_index` selects the replica to read.
+  Task<Result<RecoveredLog>> ReplayAndTakeOver(size_t attempt_index) {
+    const IncarnationRecord record = membership_.GetMap().incarnations.at(fenced_);
+    StoredLog log;
+    if (record.log_group) {
+      const NodeId replica = co_await WaitForReplica(*record.log_group, attempt_index);
+      log = CO_TRY(
+          co_await ReadLog(client_, {fenced_, *record.log_group}, replica, record.last_sequence));
+    }
+    const bool commits_first = IsRuleEnabled("recovery_rewrites_first");
+    if (!record.last_sequence && commits_first) CO_TRY(co_await CommitLastSequence(log));
+    co_await Replay(log);
+    if (!record.last_sequence && !commits_first) CO_TRY(co_await CommitLastSequence(log));
+
+    LogState& state = log.checkpoint.state;
+    for (const LogRecord& stored : log.records) state.Apply(stored.changes);
+    std::vector<GroupId>& groups = log.checkpoint.retired_groups;
+    if (record.spare_log_group) groups.push_back(*record.spare_log_group);
+    if (record.log_group) co_await TakeOver(state, groups, *record.log_group);
+    co_return RecoveredLog{.node = record.node,
+                           .incarnation = fenced_,
+                           .orphans = {state.orphans.begin(), state.orphans.end()},
+                           .open_files = {state.open_files.begin(), state.open_files.end()}};
+  }
+
+ private:
+  Task<NodeId> WaitForReplica(GroupId group, size_t attempt_index) {
+    while (true) {
+      std::vector<NodeId> nodes;
+      for (const Replica& replica : membership_.GetMap().groups[group].write_set) {
+        if (replica.is_complete) nodes.push_back(replica.node);
+      }
+      if (!nodes.empty()) co_return nodes[attempt_index % nodes.size()];
+      co_await membership_.GetChangeCondition().Wait();
+    }
+  }
+
+  // Afterwards every recoverer finds the same records, whichever replica it reads. The blocks keep
+  // their versions, so that an attachment that has been discarded meanwhile stays discarded.
+  Task<Result<>> CommitLastSequence(StoredLog& log) {
+    std::vector<Task<>> writes;
+    for (std::vector<Block>& blocks : log.unconfirmed_writes) {
+      writes.push_back(WriteAtomically(client_, std::move(blocks)));
+    }
+    co_await WhenAll(std::move(writes));
+    CO_TRY(co_await membership_.ChangeMap(SetLastSequence{fenced_, log.GetLastSequence()}));
+    const auto& incarnations = membership_.GetMap().incarnations;
+    const auto record = incarnations.find(fenced_);
+    if (record != incarnations.end() && record->second.last_sequence == log.GetLastSequence()) {
+      co_return {};
+    }
+    co_return MakeError(ErrorCode::kConflict, "another recoverer set a last sequence other than {}",
+                        log.GetLastSequence());
+  }
+
+  Task<> Replay(StoredLog& log) {
+    BlockStateMap blocks;
+    for (Block& block : log.checkpoint.blocks) blocks.Insert(std::move(block));
+    for (LogRecord& record : log.records) {
+      for (Block& block : record.blocks) blocks.Insert(std::move(block));
+    }
+    membership_.GetLoop().GetMetrics().GetValue("wal_replayed_records_total") +=
+        std::ssize(log.records);
+    co_await WriteInBatches(client_, blocks.CopyBlocks(), Durability::kImmediate);
+  }
+
+  // Logs the clean-up in this incarnation's log, so that it is completed even if this node dies,
+  // and a stalled group does not delay the release of the locks. The fence advanced the tick, so
+  // the discards have higher versions than any write of the fenced incarnation.
+  Task<> TakeOver(const LogState& state, const std::vector<GroupId>& unused_groups,
+                  GroupId log_group) {
+    Transaction transaction;
+    const auto append_if_full = [&] {
+      if (transaction.discards.size() + transaction.added_orphans.size() >= kMaxTakeoverItemCount) {
+        own_log_.Append(std::exchange(transaction, {}));
+      }
+    };
+    for (const BlockNumber orphan : state.orphans) {
+      transaction.added_orphans.push_back(orphan);
+      append_if_full();
+    }
+    for (const BlockRange range : state.GetUnclaimedRanges()) {
+      if (IsRuleEnabled("discard_unclaimed_ranges")) transaction.discards.push_back(range);
+      append_if_full();
+    }
+    for (const GroupId group : unused_groups) {
+      transaction.discards.push_back(LogLocation{fenced_, group}.GetRange());
+    }
+    transaction.discards.push_back(LogLocation{fenced_, log_group}.GetRange());
+    co_await own_log_.WaitUntilDurable(own_log_.Append(std::move(transaction)).sequence);
+  }
+
+  Membership& membership_;
+  BlockClient& client_;
+  WriteAheadLog& own_log_;
+  const Incarnation fenced_;
+};
+
+class RecoveryService {
+ public:
+  RecoveryService(Membership& membership, BlockClient& client, WriteAheadLog& log,
+                  std::function<Task<>(RecoveredLog)> on_replayed)
+      : membership_(membership), client_(client), log_(log), on_replayed_(std::move(on_replayed)) {}
+
+  // Starts a task in `scope` for each newly assigned incarnation.
+  void StartRecoveries(TaskScope& scope) {
+    std::vector<Incarnation> assigned;
+    for (const auto& [incarnation, record] : membership_.GetMap().incarnations) {
+      if (IsAssigned(record) && active_.insert(incarnation).second) assigned.push_back(incarnation);
+    }
+    for (const Incarnation fenced : assigned) scope.Spawn(RecoverWhileAssigned(fenced));
+  }
+
+ private:
+  bool IsAssigned(const IncarnationRecord& record) const {
+    return record.state == IncarnationState::kFenced &&
+           record.recoverer == membership_.GetIncarnation();
+  }
+
+  Task<> RecoverWhileAssigned(Incarnation fenced) {
+    const auto& incarnations = membership_.GetMap().incarnations;
+    Duration delay = kMinRetryDelay;
+    for (size_t attempt_index = 0;
+         incarnations.contains(fenced) && IsAssigned(incarnations.at(fenced)); ++attempt_index) {
+      const Result<> result = co_await Recover(fenced, attempt_index);
+      if (result) break;
+      Log(delay == kMaxRetryDelay ? LogLevel::kError : LogLevel::kInfo,
+          "recovery of incarnation {} failed and will be retried: {}", fenced,
+          result.error().message);
+      co_await Sleep(delay);
+      delay = std::min(2 * delay, kMaxRetryDelay);
+    }
+    active_.erase(fenced);
+  }
+
+  Task<Result<>> Recover(Incarnation fenced, size_t attempt_index) {
+    Recovery recovery(membership_, client_, log_, fenced);
+    RecoveredLog recovered = CO_TRY(co_await recovery.ReplayAndTakeOver(attempt_index));
+    co_await on_replayed_(std::move(recovered));
+    ++membership_.GetLoop().GetMetrics().GetValue("wal_recoveries_total");
+    co_return co_await membership_.ChangeMap(MarkRecovered{fenced});
+  }
+
+  Membership& membership_;
+  BlockClient& client_;
+  WriteAheadLog& log_;
+  std::function<Task<>(RecoveredLog)> on_replayed_;
+  std::set<Incarnation> active_;
+};
+
+Task<> RunRecoveryService(Membership& membership, RecoveryService service) {
+  TaskScope recoveries(membership.GetLoop());
+  while (true) {
+    const Epoch epoch = membership.GetMap().epoch;
+    service.StartRecoveries(recoveries);
+    while (membership.GetMap().epoch == epoch) co_await membership.GetChangeCondition().Wait();
+  }
+}
+
+}  // namespace
+
+void StartRecoveryService(Membership& membership, BlockClient& blocks, WriteAheadLog& log,
+                          std::function<Task<>(RecoveredLog)> on_replayed) {
+  membership.GetScope().Spawn(
+      RunRecoveryService(membership, {membership, blocks, log, std::move(on_replayed)}));
+}
+
+}  // namespace wutong

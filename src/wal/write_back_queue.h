@@ -1,0 +1,55 @@
+#pragma once
+
+#include <set>
+#include <vector>
+
+#include "block/block_client.h"
+#include "wal/block_state_map.h"
+
+namespace wutong {
+
+// The block states that are durable in the log and not yet home. Writes them home in the
+// background, in batches; a group that stalls a batch is then written separately.
+class WriteBackQueue {
+ public:
+  // A batch starts early once `batch_bytes` have been added. `progress` is notified whenever blocks
+  // have reached home.
+  WriteBackQueue(Membership& membership, BlockClient& client, size_t batch_bytes,
+                 Condition& progress);
+
+  // `blocks` must have higher versions than all that were added before.
+  void Add(std::vector<Block> blocks);
+  // Starts the next batch without delay.
+  void RequestBatch();
+  // Returns when the current states in `range` are home. Waits for no other block.
+  Task<> WriteHome(BlockRange range, Durability durability);
+
+  const BlockStateMap& GetBlocks() const { return blocks_; }
+
+ private:
+  Task<> RunBatches();
+  Task<> WriteBatch(std::vector<Block> batch);
+  Task<> WriteStalledGroup(GroupId group);
+  Task<> WriteAndRemove(std::vector<Block> blocks, Durability durability);
+
+  Membership& membership_;
+  BlockClient& client_;
+  const size_t batch_bytes_;
+  Condition& progress_;
+  int64_t& batch_count_;
+  int64_t& block_count_;
+
+  BlockStateMap blocks_;
+  std::set<GroupId> stalled_groups_;
+  size_t added_bytes_ = 0;  // Since the last batch started.
+  bool has_unsent_blocks_ = false;
+  bool is_batch_requested_ = false;
+  Condition batch_condition_;
+};
+
+// Omits the last index, which no log uses, so that the end of the last group does not overflow.
+constexpr BlockRange GetGroupRange(GroupId group) {
+  return {MakeBlockNumber(group, 0), (uint64_t{1} << kBlockIndexBitCount) - 1};
+}
+
+}  // namespace wutong
