@@ -14,7 +14,7 @@
 namespace wutong {
 
 // The indexes from here to the end of each group are reserved for logs.
-inline constexpr uint64_t kFirstLogIndex = uint64_t{3} << 46;
+inline constexpr uint64_t kFirstLogIndex = kFirstCommitRecordIndex;
 
 // Numbers an incarnation's log records from 1.
 using Sequence = uint64_t;

@@ -48,7 +48,7 @@ class WriteBackQueue {
 };
 
 // Omits the last index, which no log uses, so that the end of the last group does not overflow.
-constexpr BlockRange GetGroupRange(GroupId group) {
+constexpr BlockRange GetHomeRange(GroupId group) {
   return {MakeBlockNumber(group, 0), (uint64_t{1} << kBlockIndexBitCount) - 1};
 }
 
