@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <expected>
 #include <string>
+#include <system_error>
 #include <utility>
 
 namespace wutong {
@@ -43,6 +44,11 @@ std::unexpected<Error> MakeError(ErrorCode code, fmt::format_string<Arguments...
 // A routine outcome of a file operation, such as ENOENT. Allocates nothing.
 inline std::unexpected<Error> MakePosixError(int posix_errno) {
   return std::unexpected(Error{ErrorCode::kPosix, {}, posix_errno});
+}
+
+inline std::string DescribeError(const Error& error) {
+  if (error.code != ErrorCode::kPosix || !error.message.empty()) return error.message;
+  return std::generic_category().message(error.posix_errno);
 }
 
 }  // namespace wutong

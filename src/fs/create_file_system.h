@@ -25,16 +25,16 @@ struct FileSystemOptions {
 // Every node runs one, with or without a mount, because it also runs the lock client and recovery.
 class NodeFileSystem : public FileSystem {
  public:
-  // Starts to use a new incarnation. `previous_last_sequence` becomes available when the log of the
-  // previous incarnation of this object, if any, has been recovered: it is that log's last record.
-  virtual void Attach(Membership& membership, BlockClient& blocks, WriteAheadLog& log,
-                      Task<Sequence> previous_last_sequence) = 0;
+  // Starts to use a new incarnation, which joined with GetAwaitedIncarnation.
+  virtual void Attach(Membership& membership, BlockClient& blocks, WriteAheadLog& log) = 0;
+  // The earlier incarnation whose log decides the outcome of interrupted operations; 0 if none.
+  virtual Incarnation GetAwaitedIncarnation() const = 0;
   // Call after the incarnation's scope is closed, and before its components are destroyed.
   virtual void Detach() = 0;
   // Makes all buffered data durable and writes the log home; for an orderly stop.
   virtual Task<> Synchronize() = 0;
 };
 
-std::unique_ptr<NodeFileSystem> CreateFileSystem(EventLoop& loop, FileSystemOptions options);
+std::unique_ptr<NodeFileSystem> CreateFileSystem(FileSystemOptions options);
 
 }  // namespace wutong

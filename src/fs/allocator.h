@@ -1,0 +1,56 @@
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "fs/file_system.h"
+#include "fs/group_selector.h"
+#include "fs/metadata_reader.h"
+
+namespace wutong {
+
+// Hands out block numbers that have never been used. It reserves them in bulk from the counter in
+// each group's header, whose lock is the last in the lock order.
+class Allocator {
+ public:
+  Allocator(Membership& membership, LockClient& locks, WriteAheadLog& log, MetadataReader& metadata,
+            GroupSelector& groups)
+      : membership_(membership), locks_(locks), log_(log), metadata_(metadata), groups_(groups) {}
+
+  // The rights that a node holds on a new inode before any transaction names it.
+  static constexpr LockRights kNewInodeRights = kModeX | kOpen | kNameRead;
+
+  // The inode's lock has usually been requested ahead.
+  Task<Result<InodeNumber>> AllocateInode();
+  // Returns a number that a transaction must claim. Fails with ENOSPC if every group is full.
+  Task<Result<BlockNumber>> AllocateDataBlock(std::optional<GroupId> preferred_group);
+  // Returns the first block of a range of kRangeSize near this node.
+  Task<Result<BlockNumber>> AllocateLocalRange();
+  // Returns the first blocks of `count` ranges of kRangeSize on different machines.
+  Task<Result<std::vector<BlockNumber>>> AllocateSpreadRanges(size_t count);
+
+ private:
+  struct GroupState {
+    Semaphore header_mutex;
+    Semaphore data_mutex;
+    BlockRange data{0, 0};
+  };
+
+  // The reservation is in the log on return; with `waits_until_durable`, it is durable.
+  Task<Result<BlockNumber>> ReserveRange(GroupId group, uint64_t count, bool waits_until_durable,
+                                         bool is_for_data = false);
+  Task<> PrefetchLock(InodeNumber inode);
+
+  Membership& membership_;
+  LockClient& locks_;
+  WriteAheadLog& log_;
+  MetadataReader& metadata_;
+  GroupSelector& groups_;
+
+  std::map<GroupId, GroupState> group_states_;
+  Semaphore inode_mutex_;
+  BlockRange inodes_{0, 0};
+  InodeNumber prefetch_end_ = 0;
+};
+
+}  // namespace wutong

@@ -1,0 +1,245 @@
+#include "fs/create_file_system.h"
+
+#include <sys/stat.h>
+
+#include "fs/creation.h"
+#include "fs/file_read.h"
+#include "fs/file_write.h"
+#include "fs/inode_locks.h"
+#include "fs/inode_update.h"
+#include "fs/listing.h"
+#include "fs/lookup.h"
+#include "fs/removal.h"
+#include "fs/session_runner.h"
+
+namespace wutong {
+namespace {
+
+// Maps each call to its operation, and manages handles.
+class SharedDiskFileSystem final : public NodeFileSystem {
+ public:
+  explicit SharedDiskFileSystem(FileSystemOptions options) : runner_(options) {}
+
+  void Attach(Membership& membership, BlockClient& blocks, WriteAheadLog& log) override {
+    runner_.Attach(membership, blocks, log);
+  }
+  void Detach() override { runner_.Detach(); }
+  Incarnation GetAwaitedIncarnation() const override { return runner_.GetAwaitedIncarnation(); }
+  void SetKernelCache(KernelCache* cache) override { runner_.SetKernelCache(cache); }
+
+  Task<> Synchronize() override {
+    std::ignore = co_await runner_.Run<void>([](Session& session) -> Task<Result<>> {
+      for (const auto& [inode, file] : auto(session.open_files.GetFiles())) {
+        std::ignore = co_await FlushFile(session, *file);
+      }
+      co_await session.log.Checkpoint();
+      co_return {};
+    });
+  }
+
+  TimePoint GetLeaseDeadline() const override {
+    const Session* session = runner_.GetSession();
+    return session == nullptr ? TimePoint() : session->membership.GetLeaseDeadline();
+  }
+
+  std::string DescribePath(InodeNumber inode) const override {
+    const Session* session = runner_.GetSession();
+    return session == nullptr ? fmt::format("<inode {}>", inode) : session->DescribePath(inode);
+  }
+
+  Task<Result<Entry>> Lookup(InodeNumber parent, std::string name) override {
+    co_return co_await runner_.Run<Entry>(
+        [&](Session& session) { return LookUpName(session, parent, name); });
+  }
+
+  Task<Result<Entry>> MakeInode(InodeNumber parent, std::string name, NewInode inode) override {
+    co_return co_await runner_.RunUpdate<Entry>([&](Session& session, auto& pending) {
+      return wutong::MakeInode(session, parent, name, inode, pending);
+    });
+  }
+
+  Task<Result<Entry>> Link(InodeNumber inode, InodeNumber parent, std::string name) override {
+    co_return co_await runner_.RunUpdate<Entry>([&](Session& session, auto& pending) {
+      return LinkInode(session, inode, parent, name, pending);
+    });
+  }
+
+  Task<Result<OpenedFile>> Create(InodeNumber parent, std::string name, NewInode inode) override {
+    co_return co_await runner_.RunUpdate<OpenedFile>(
+        [&](Session& session, auto&) { return CreateFile(session, parent, name, inode); });
+  }
+
+  Task<Result<>> Unlink(InodeNumber parent, std::string name) override {
+    return Remove(parent, std::move(name), false);
+  }
+
+  Task<Result<>> RemoveDirectory(InodeNumber parent, std::string name) override {
+    return Remove(parent, std::move(name), true);
+  }
+
+  Task<Result<RenameOutcome>> Rename(RenameRequest request) override {
+    co_return co_await runner_.RunUpdate<RenameOutcome>(
+        [&](Session& session, auto& pending) { return RenameEntry(session, request, pending); });
+  }
+
+  Task<Result<Attributes>> GetAttributes(InodeNumber inode) override {
+    return ReadInode<Attributes>(inode, MakeAttributes);
+  }
+
+  Task<Result<Attributes>> SetAttributes(InodeNumber inode, AttributeChanges changes) override {
+    co_return co_await runner_.RunUpdate<Attributes>([&](Session& session, auto& pending) {
+      return UpdateAttributes(session, inode, changes, pending);
+    });
+  }
+
+  Task<Result<std::string>> ReadLink(InodeNumber inode) override {
+    return ReadInode<std::string>(inode,
+                                  [](Session&, const LockedInode& locked) -> Result<std::string> {
+                                    if (!S_ISLNK(locked.GetInode().status.mode))
+                                      return MakePosixError(EINVAL);
+                                    return std::string(locked.GetInode().inline_data.GetView());
+                                  });
+  }
+
+  Task<Result<std::map<std::string, std::string>>> GetExtendedAttributes(
+      InodeNumber inode) override {
+    return ReadInode<std::map<std::string, std::string>>(
+        inode,
+        [](Session&, const LockedInode& locked) { return locked.GetInode().extended_attributes; });
+  }
+
+  Task<Result<>> SetExtendedAttribute(InodeNumber inode, std::string name,
+                                      std::optional<std::string> value, int flags) override {
+    co_return co_await runner_.RunUpdate<void>([&](Session& session, auto& pending) {
+      return ChangeExtendedAttribute(session, inode, name, value, flags, pending);
+    });
+  }
+
+  Task<Result<OpenedFile>> Open(InodeNumber inode, OpenOptions options) override {
+    const HandleId id = runner_.GetOpenFiles().AddHandle(inode, options.is_writable);
+    const Result<Attributes> attributes = co_await RunOnHandle<Attributes>(
+        id, [&](Session& session, Handle& handle) -> Task<Result<Attributes>> {
+          if (options.truncates) {
+            co_return co_await TruncateOpenFile(session, *handle.file, options.clears_set_id_bits);
+          }
+          const LockedInode locked = CO_TRY(co_await LockInodeForRead(session, inode, kOpen));
+          handle.is_directory = locked.GetInode().IsDirectory();
+          session.membership.GetScope().Spawn(session.PinOpenFile(inode));
+          co_return MakeAttributes(session, locked);
+        });
+    if (attributes) co_return OpenedFile{id, {*attributes}};
+    RemoveHandle(id);
+    co_return std::unexpected(attributes.error());
+  }
+
+  Task<Result<std::vector<Buffer>>> Read(HandleId id, uint64_t offset, size_t size) override {
+    return RunOnHandle<std::vector<Buffer>>(id, [=](Session& session, Handle& handle) {
+      return ReadFile(session, *handle.file, offset, size);
+    });
+  }
+
+  Task<Result<uint64_t>> Write(WriteRequest request) override {
+    co_return co_await RunOnHandle<uint64_t>(request.handle, [&](Session& session, Handle& handle) {
+      return WriteFile(session, handle.file, request);
+    });
+  }
+
+  Task<Result<>> Allocate(HandleId id, int mode, uint64_t offset, uint64_t size) override {
+    return RunOnHandle<void>(id, [=](Session& session, Handle& handle) {
+      return AllocateFileRange(session, *handle.file, mode, offset, size);
+    });
+  }
+
+  Task<Result<uint64_t>> Seek(HandleId id, uint64_t offset, int whence) override {
+    return RunOnHandle<uint64_t>(
+        id, [=](Session& session, Handle& handle) -> Task<Result<uint64_t>> {
+          if (handle.file->HasBufferedData()) CO_TRY(co_await FlushFile(session, *handle.file));
+          co_return co_await SeekFile(session, handle.file->inode, offset, whence);
+        });
+  }
+
+  Task<Result<>> Flush(HandleId id) override {
+    return RunOnHandle<void>(id, [](Session& session, Handle& handle) -> Task<Result<>> {
+      if (!handle.is_directory) co_return co_await FlushFile(session, *handle.file);
+      if (const std::shared_ptr<CachedInode> cached = session.inodes.Find(handle.file->inode)) {
+        co_await session.log.WaitUntilDurable(cached->sequence);
+      }
+      co_return {};
+    });
+  }
+
+  Task<> Close(HandleId id) override {
+    const std::shared_ptr<Handle> handle = runner_.GetOpenFiles().FindHandle(id);
+    if (!handle) co_return;
+    // Writes through a shared mapping arrive after the last flush. A failure has been logged.
+    if (handle->is_writable || handle->file->handle_count == 1) {
+      while (handle->file->HasUnflushedChanges()) {
+        const auto flush = [&](Session& session) { return FlushFile(session, *handle->file); };
+        if (!co_await runner_.Run<void>(flush) || handle->file->handle_count > 1) break;
+      }
+    }
+    RemoveHandle(id);
+  }
+
+  Task<Result<std::vector<DirectoryEntry>>> ReadDirectory(HandleId id, uint64_t offset,
+                                                          size_t max_count) override {
+    return RunOnHandle<std::vector<DirectoryEntry>>(id, [=](Session& session, Handle& handle) {
+      if (!handle.cursor) handle.cursor = std::make_unique<ListingCursor>();
+      return ListDirectory(session, handle.file->inode, *handle.cursor, offset, max_count);
+    });
+  }
+
+  Task<Result<SpaceUsage>> GetSpaceUsage() override {
+    return runner_.Run<SpaceUsage>(
+        [](Session& session) -> Task<Result<SpaceUsage>> { co_return session.GetSpaceUsage(); });
+  }
+
+ private:
+  Task<Result<>> Remove(InodeNumber parent, std::string name, bool expects_directory) {
+    co_return co_await runner_.RunUpdate<void>([&](Session& session, auto& pending) {
+      return RemoveName(session, parent, name, expects_directory, pending);
+    });
+  }
+
+  template <typename T, typename Reader>
+  Task<Result<T>> ReadInode(InodeNumber inode, Reader read) {
+    return runner_.Run<T>([=](Session& session) -> Task<Result<T>> {
+      co_return read(session, CO_TRY(co_await LockInodeForRead(session, inode)));
+    });
+  }
+
+  // Fails if data that was written through a handle of the file has been dropped since this one was
+  // opened.
+  template <typename T, typename Operation>
+  Task<Result<T>> RunOnHandle(HandleId id, Operation operation) {
+    const std::shared_ptr<Handle> handle = runner_.GetOpenFiles().FindHandle(id);
+    if (!handle) co_return MakePosixError(EBADF);
+    const auto has_failed = [&] {
+      return handle->is_writable && handle->failure_count != handle->file->failure_count;
+    };
+    Result<T> result = co_await runner_.Run<T>([&](Session& session) -> Task<Result<T>> {
+      if (has_failed()) co_return MakePosixError(handle->file->last_errno);
+      co_return co_await operation(session, *handle);
+    });
+    if (has_failed()) co_return MakePosixError(handle->file->last_errno);
+    co_return result;
+  }
+
+  void RemoveHandle(HandleId id) {
+    const std::shared_ptr<OpenFile> file = runner_.GetOpenFiles().FindHandle(id)->file;
+    Session* session = runner_.GetSession();
+    if (!runner_.GetOpenFiles().RemoveHandle(id) || session == nullptr) return;
+    SetListedInLog(*session, *file, false);
+    session->open_pins.erase(file->inode);
+  }
+
+  SessionRunner runner_;
+};
+
+}  // namespace
+
+std::unique_ptr<NodeFileSystem> CreateFileSystem(FileSystemOptions options) {
+  return std::make_unique<SharedDiskFileSystem>(options);
+}
+
+}  // namespace wutong

@@ -1,0 +1,98 @@
+#include "fs/directory.h"
+
+#include "fs/change.h"
+#include "runtime/combinators.h"
+
+namespace wutong {
+namespace {
+
+std::optional<StoredEntry> CopyEntry(const Bucket& bucket, const std::string& name) {
+  const StoredEntry* entry = bucket.FindEntry(name);
+  return entry == nullptr ? std::nullopt : std::optional(*entry);
+}
+
+Task<Result<bool>> IsRangeEmpty(Session& session, BlockRange range) {
+  while (range.count > 0) {
+    const ScanPage page = CO_TRY(co_await session.metadata.Scan({range, 1, false}));
+    if (!page.blocks.empty()) co_return false;
+    range = page.remainder;
+  }
+  co_return true;
+}
+
+}  // namespace
+
+Task<Result<std::optional<StoredEntry>>> FindEntry(Session& session, const LockedInode& directory,
+                                                   const std::string& name) {
+  CachedInode& cached = *directory.cached;
+  if (!cached.inode.IsStriped()) co_return CopyEntry(cached.inode.inline_bucket, name);
+  const BlockNumber number =
+      GetBucketAddress(cached.inode, GetNamePosition(cached.inode, name)).number;
+  if (const auto bucket = cached.buckets.find(number); bucket != cached.buckets.end()) {
+    co_return CopyEntry(*bucket->second, name);
+  }
+  if (cached.has_all_buckets) co_return std::nullopt;
+  if (directory.HasRights(kRead)) {
+    co_return CopyEntry(*CO_TRY(co_await LoadBucket(session, cached, number)), name);
+  }
+  const bool is_writer = (session.locks.GetRights(cached.number) & kIntentWrite) != 0;
+  const Block block = CO_TRY(co_await session.metadata.Read(
+      number, is_writer ? std::optional(cached.number) : std::nullopt));
+  co_return CopyEntry(CO_TRY(DecodeBlock<Bucket>(block)), name);
+}
+
+Task<Result<std::shared_ptr<Bucket>>> LoadBucket(Session& session, CachedInode& directory,
+                                                 BlockNumber number) {
+  for (;;) {
+    if (directory.has_all_buckets || directory.buckets.contains(number)) {
+      co_return session.inodes.InsertBucket(directory, number, {});
+    }
+    const uint64_t eviction_count = directory.eviction_count;
+    const Version version = directory.version;
+    Bucket bucket = CO_TRY(DecodeBlock<Bucket>(CO_TRY(co_await session.metadata.Read(number))));
+    // The block is outdated only if this node changed the bucket and then evicted it.
+    if (directory.eviction_count == eviction_count || directory.version == version) {
+      co_return session.inodes.InsertBucket(directory, number, std::move(bucket));
+    }
+  }
+}
+
+Task<Result<bool>> IsDirectoryEmpty(Session& session, CachedInode& directory) {
+  std::vector<Task<Result<bool>>> scans;
+  for (const BlockNumber stripe : directory.inode.stripes) {
+    scans.push_back(IsRangeEmpty(session, {stripe, kRangeSize}));
+  }
+  const std::vector<bool> results = CO_TRY(co_await WhenAllSucceed(std::move(scans)));
+  co_return directory.inode.inline_bucket.entries.empty() &&
+      std::ranges::count(results, false) == 0;
+}
+
+Task<Result<>> StripeDirectory(Session& session, CachedInode& directory) {
+  const Semaphore::Permit permit = co_await directory.content_mutex.Acquire();
+  Inode& inode = directory.inode;
+  if (inode.IsStriped()) co_return {};
+  std::vector<BlockNumber> ranges =
+      CO_TRY(co_await session.allocator.AllocateSpreadRanges(session.options.stripe_count + 1));
+  if (!directory.exists) co_return {};
+  inode.time_range = ranges.back();
+  ranges.pop_back();
+  inode.stripes = std::move(ranges);
+
+  std::map<BlockNumber, Bucket> buckets;
+  for (StoredEntry& entry : std::exchange(inode.inline_bucket.entries, {})) {
+    const BlockNumber number = GetBucketAddress(inode, GetNamePosition(inode, entry.name)).number;
+    buckets[number].entries.push_back(std::move(entry));
+  }
+  directory.has_all_buckets = directory.has_current_times = true;
+  Change change(session);
+  for (auto& [number, bucket] : buckets) {
+    change.PutBlock(number, EncodeTagged(bucket));
+    session.inodes.InsertBucket(directory, number, std::move(bucket));
+  }
+  change.PutInode(directory);
+  change.Commit();
+  ++session.loop.GetMetrics().GetValue("fs_directories_striped_total");
+  co_return {};
+}
+
+}  // namespace wutong

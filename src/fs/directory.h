@@ -1,0 +1,26 @@
+// Reads the entries of a locked directory, and stripes it.
+#pragma once
+
+#include <optional>
+
+#include "fs/inode_locks.h"
+
+namespace wutong {
+
+// Returns the latest entry of `name`. Takes no bucket lock, except on an absent name in a directory
+// that this node is changing, since a create usually follows.
+Task<Result<std::optional<StoredEntry>>> FindEntry(Session& session, const LockedInode& directory,
+                                                   const std::string& name);
+
+// Returns a bucket from the cache, loading it first if necessary. The caller must have pinned S or
+// X on the directory, or X on the bucket.
+Task<Result<std::shared_ptr<Bucket>>> LoadBucket(Session& session, CachedInode& directory,
+                                                 BlockNumber number);
+
+// Requires X. The answer holds only if `directory.version` is unchanged on return.
+Task<Result<bool>> IsDirectoryEmpty(Session& session, CachedInode& directory);
+
+// Moves an inline directory's entries into stripes, in one transaction. Requires X.
+Task<Result<>> StripeDirectory(Session& session, CachedInode& directory);
+
+}  // namespace wutong

@@ -1,0 +1,19 @@
+#pragma once
+
+#include "fs/file_map.h"
+
+namespace wutong {
+
+// Adds the bytes of `extents` to `output`. A block that has been discarded is an error, never
+// zeros.
+Task<Result<>> ReadExtents(Session& session, const CachedInode& file, std::vector<Extent> extents,
+                           ByteRanges& output);
+
+// Implements FileSystem::Read.
+Task<Result<std::vector<Buffer>>> ReadFile(Session& session, const OpenFile& file, uint64_t offset,
+                                           size_t size);
+
+// Implements FileSystem::Seek. Buffered data must have been committed.
+Task<Result<uint64_t>> SeekFile(Session& session, InodeNumber inode, uint64_t offset, int whence);
+
+}  // namespace wutong

@@ -1,0 +1,71 @@
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <map>
+#include <memory>
+
+#include "fs/layout.h"
+#include "lock/lock_client.h"
+#include "wal/write_ahead_log.h"
+
+namespace wutong {
+
+// An inode and those of its blocks that its lock, or a bucket's lock, covers. Present from a grant
+// of kIntentRead until that right has been given up; everything in it is current.
+struct CachedInode : IntrusiveListHook {
+  InodeNumber number = 0;
+  bool exists = false;
+  Inode inode;
+  Version version = 0;    // Of the latest change; for a directory, to its entries too.
+  Sequence sequence = 0;  // The record of this node's latest change.
+  size_t accounted_bytes = 0;
+  // Serializes changes to a file's contents, and the striping of a directory. Taken under X.
+  Semaphore content_mutex;
+  // Counts removals from `buckets`, after which a read that was in flight may be outdated.
+  uint64_t eviction_count = 0;
+
+  // An entry that an operation references is never evicted.
+  boost::unordered_flat_map<BlockNumber, std::shared_ptr<Bucket>> buckets;
+  bool has_all_buckets = false;    // A bucket that is not in `buckets` is empty.
+  bool has_current_times = false;  // `inode.status` includes the DirectoryTime blocks.
+  TimePoint last_write_lock_time;  // When an operation last locked the directory to change it.
+
+  std::map<uint32_t, std::shared_ptr<MapPage>> pages;
+
+  // Where this node last saw a file, for log messages.
+  InodeNumber last_parent = 0;
+  std::string last_name;
+};
+
+// Holds the cached inodes within a memory budget, by releasing the least recently used locks.
+class InodeCache {
+ public:
+  InodeCache(LockClient& locks, size_t budget_bytes) : locks_(locks), budget_bytes_(budget_bytes) {}
+
+  // Returns null if the inode is not cached.
+  std::shared_ptr<CachedInode> Find(InodeNumber number) const;
+  // Returns the cached inode, which is decoded from `block` only if there is none.
+  Result<std::shared_ptr<CachedInode>> Insert(const Block& block);
+  void Erase(InodeNumber number);
+  void MarkUsed(CachedInode& cached);
+  void SetEncodedSize(CachedInode& cached, size_t encoded_size);
+
+  // Returns the cached bucket, which is `bucket` only if there is none.
+  std::shared_ptr<Bucket> InsertBucket(CachedInode& directory, BlockNumber number, Bucket bucket);
+  // These skip buckets that an operation references.
+  void EraseBucket(CachedInode& directory, BlockNumber number);
+  void EraseBuckets(CachedInode& directory);
+
+ private:
+  void ReleaseExcessLocks();
+
+  LockClient& locks_;
+  size_t budget_bytes_;
+  size_t inode_bytes_ = 0;
+  size_t bucket_count_ = 0;
+  boost::unordered_flat_map<InodeNumber, std::shared_ptr<CachedInode>> inodes_;
+  IntrusiveList<CachedInode> recency_order_;
+  std::set<InodeNumber> directories_with_buckets_;
+};
+
+}  // namespace wutong

@@ -1,0 +1,105 @@
+#include "fs/inode_locks.h"
+
+#include <sys/stat.h>
+
+namespace wutong {
+namespace {
+
+bool NeedsDirectoryTimes(const LockedInode& locked) {
+  return locked.GetInode().IsStriped() && locked.HasRights(kRead) &&
+         !locked.cached->has_current_times;
+}
+
+// Nodes that change a directory under IX log the time in blocks of their own. The block with the
+// highest version, the inode included, has the directory's modification time.
+Task<Result<>> LoadDirectoryTimes(Session& session, CachedInode& directory) {
+  for (BlockRange range = directory.inode.GetTimeRange(); range.count > 0;) {
+    const ScanPage page = CO_TRY(co_await session.metadata.Scan({range}));
+    for (const Block& block : page.blocks) {
+      if (block.version <= directory.version) continue;
+      InodeStatus& status = directory.inode.status;
+      status.modify_time = status.change_time = CO_TRY(DecodeBlock<DirectoryTime>(block)).time;
+      directory.version = block.version;
+    }
+    range = page.remainder;
+  }
+  directory.has_current_times = true;
+  co_return {};
+}
+
+}  // namespace
+
+Task<Result<LockedInode>> LockInodeBlock(Session& session, LockRequest request) {
+  LockedInode locked{CO_TRY(co_await session.locks.Acquire(request))};
+  locked.cached = session.inodes.Find(request.name);
+  if (!locked.cached) {
+    locked.cached =
+        CO_TRY(session.inodes.Insert(CO_TRY(co_await session.metadata.Read(request.name))));
+  }
+  session.inodes.MarkUsed(*locked.cached);
+  if (NeedsDirectoryTimes(locked)) CO_TRY(co_await LoadDirectoryTimes(session, *locked.cached));
+  co_return locked;
+}
+
+Task<Result<LockedInode>> LockInode(Session& session, LockRequest request) {
+  Result<LockedInode> locked = co_await LockInodeBlock(session, request);
+  if (locked && !locked->cached->exists) co_return MakePosixError(ESTALE);
+  co_return locked;
+}
+
+std::optional<LockedInode> TryLockInode(Session& session, LockRequest request) {
+  LockedInode locked{session.locks.TryPin(request.name, request.minimum, request.preferred),
+                     session.inodes.Find(request.name)};
+  if (!locked.pin || !locked.cached || !locked.cached->exists || NeedsDirectoryTimes(locked)) {
+    return std::nullopt;
+  }
+  session.inodes.MarkUsed(*locked.cached);
+  return locked;
+}
+
+LockRequest MakeReadRequest(const Session& session, InodeNumber inode, uint32_t type,
+                            LockRights extra_rights) {
+  const bool may_share = session.options.uses_name_locks && (type == 0 || S_ISDIR(type));
+  return {.name = inode,
+          .minimum = static_cast<LockRights>((may_share ? kModeIS : kModeS) | extra_rights),
+          .preferred = kModeS};
+}
+
+Task<Result<LockedInode>> LockInodeForRead(Session& session, InodeNumber inode,
+                                           LockRights extra_rights) {
+  LockedInode locked =
+      CO_TRY(co_await LockInode(session, MakeReadRequest(session, inode, 0, extra_rights)));
+  if (locked.GetInode().IsDirectory() || locked.HasRights(kRead)) co_return locked;
+  locked = {};
+  co_return co_await LockInode(session, MakeReadRequest(session, inode, S_IFREG, extra_rights));
+}
+
+Attributes MakeAttributes(Session& session, const LockedInode& locked) {
+  const Inode& inode = locked.GetInode();
+  Attributes attributes{locked.cached->number, inode.status, inode.data_version,
+                        HasStableContents(inode, locked.pin.GetRights())};
+  InodeStatus& status = attributes.status;
+  if (inode.IsDirectory()) {
+    attributes.data_version = locked.cached->version;
+    if (!attributes.is_cacheable) {
+      // Programs that cache a listing depend on the time changing with every entry.
+      status.modify_time = status.change_time = session.GetTimestamp();
+      attributes.data_version = session.membership.GetVersionClock().IssueVersion();
+    }
+    return attributes;
+  }
+  if (inode.first_stale_page)
+    status.allocated_bytes = std::min(status.allocated_bytes, status.size);
+  status.allocated_bytes += inode.inline_data.size();
+  const std::shared_ptr<OpenFile> file = session.open_files.FindFile(attributes.inode);
+  if (file && file->HasBufferedData()) {
+    status.size = std::max({status.size, file->dirty.GetEnd(), file->uploading.GetEnd()});
+    status.allocated_bytes += file->dirty.GetByteCount() + file->uploading.GetByteCount();
+    status.modify_time = file->write_time;
+    status.change_time = std::max(status.change_time, file->write_time);
+    attributes.data_version = file->write_version;
+  }
+  return attributes;
+}
+
+}  // namespace wutong

@@ -1,0 +1,172 @@
+#include "fs/inode_update.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+
+#include "fs/file_commit.h"
+#include "fs/file_map.h"
+#include "fs/file_write.h"
+#include "fs/inode_locks.h"
+#include "fs/permissions.h"
+
+namespace wutong {
+namespace {
+
+// Takes X, and commits buffered writes so that they precede the caller's change.
+Task<Result<LockedInode>> LockForUpdate(Session& session, InodeNumber inode,
+                                        LockRights extra_rights = 0) {
+  LockedInode locked =
+      CO_TRY(co_await LockInode(session, {inode, static_cast<LockRights>(kModeX | extra_rights)}));
+  CO_TRY(co_await CommitBufferedData(session, *locked.cached));
+  co_return locked;
+}
+
+// Takes constant time: whole pages past the new end are only marked, and freed in the background.
+void Resize(Change& change, CachedInode& cached, FileMap& map, uint64_t size) {
+  Inode& inode = cached.inode;
+  if (size < inode.status.size) {
+    inode.inline_data = inode.inline_data.Slice(0, std::min(size, inode.inline_data.size()));
+    const uint32_t next_page = (size / kPageSpan) + 1;
+    map.ReplaceExtents(change, size, next_page * kPageSpan, {});
+    if (inode.map_range != 0 && inode.status.size > next_page * kPageSpan) {
+      inode.first_stale_page = std::min(next_page, inode.first_stale_page.value_or(next_page));
+      for (auto page = cached.pages.lower_bound(next_page); page != cached.pages.end(); ++page) {
+        page->second->extents.clear();
+      }
+      change.AddOrphan(cached.number);
+    }
+  }
+  inode.status.size = size;
+  inode.status.modify_time = change.GetTime();
+  map.PutPages(change);
+}
+
+Task<Result<Sequence>> CommitChanges(Session& session, CachedInode& cached,
+                                     const AttributeChanges& changes) {
+  Inode& inode = cached.inode;
+  const Semaphore::Permit permit = co_await cached.content_mutex.Acquire();
+  FileMap map(session, cached);
+  if (changes.size) {
+    if (!S_ISREG(inode.status.mode))
+      co_return MakePosixError(inode.IsDirectory() ? EISDIR : EINVAL);
+    if (*changes.size > kMaxFileSize) co_return MakePosixError(EFBIG);
+    CO_TRY(co_await map.LoadPages(*changes.size, std::min(*changes.size + 1, kMaxFileSize)));
+  }
+  Change change(session);
+  if (changes.size) Resize(change, cached, map, *changes.size);
+  if (changes.clears_set_id_bits) ClearSetIdBits(inode);
+  if (changes.mode) SetMode(inode, *changes.mode);
+  InodeStatus& status = inode.status;
+  status.uid = changes.uid.value_or(status.uid);
+  status.gid = changes.gid.value_or(status.gid);
+  status.access_time = changes.access_time.value_or(status.access_time);
+  status.modify_time = changes.modify_time.value_or(status.modify_time);
+  status.change_time = change.GetTime();
+  change.PutInode(cached);
+  if (const std::shared_ptr<OpenFile> file = session.open_files.FindFile(cached.number)) {
+    file->known_data_version = inode.data_version;
+  }
+  co_return change.Commit();
+}
+
+// Zeros the parts of [begin, end) that are not whole windows, and unmaps the rest.
+Task<Result<>> PunchHole(Session& session, CachedInode& cached, OpenFile& file, uint64_t begin,
+                         uint64_t end) {
+  if (begin >= end) co_return {};
+  const uint64_t head_end = std::min(end, (begin + kWindowSize - 1) / kWindowSize * kWindowSize);
+  const uint64_t tail_begin = std::max(head_end, end / kWindowSize * kWindowSize);
+  for (const auto& [first, last] : {std::pair(begin, head_end), std::pair(tail_begin, end)}) {
+    BufferWrite(session, cached, file, first,
+                ConcatenateBuffers(ByteRanges().GetBytes(first, last)));
+  }
+  CO_TRY(co_await CommitBufferedData(session, cached));
+
+  const Semaphore::Permit permit = co_await cached.content_mutex.Acquire();
+  for (uint64_t position = head_end; position < tail_begin;) {
+    co_await session.log.WaitForCapacity();
+    FileMap map(session, cached);
+    const std::optional<uint32_t> page = CO_TRY(co_await map.FindPage(position / kPageSpan));
+    if (!page || *page * kPageSpan >= tail_begin) break;
+    position = std::max(position, *page * kPageSpan);
+    const uint64_t step_end = std::min(tail_begin, (*page + 1) * kPageSpan);
+    CO_TRY(co_await map.LoadPages(position, step_end));
+    Change change(session);
+    if (position == 0) cached.inode.inline_data = {};
+    map.ReplaceExtents(change, position, step_end, {});
+    map.PutPages(change);
+    file.known_data_version = cached.inode.data_version;
+    change.Commit();
+    position = step_end;
+  }
+  co_return {};
+}
+
+}  // namespace
+
+Task<Result<Attributes>> UpdateAttributes(Session& session, InodeNumber inode,
+                                          const AttributeChanges& changes,
+                                          PendingResult<Attributes>& pending) {
+  const LockedInode locked = CO_TRY(co_await LockForUpdate(session, inode));
+  const Sequence sequence = CO_TRY(co_await CommitChanges(session, *locked.cached, changes));
+  // After a fence, no lock covers the pending value.
+  Attributes attributes = MakeAttributes(session, locked);
+  attributes.is_cacheable = false;
+  CO_TRY(co_await WaitForCommit<Attributes>(session, pending, sequence, attributes));
+  co_return MakeAttributes(session, locked);
+}
+
+Task<Result<Attributes>> TruncateOpenFile(Session& session, OpenFile& file,
+                                          bool clears_set_id_bits) {
+  const LockedInode locked = CO_TRY(co_await LockForUpdate(session, file.inode, kOpen));
+  session.membership.GetScope().Spawn(session.PinOpenFile(file.inode));
+  file.last_sequence = CO_TRY(co_await CommitChanges(
+      session, *locked.cached, {.size = 0, .clears_set_id_bits = clears_set_id_bits}));
+  file.truncation_sequence = file.last_sequence;
+  // The truncation supersedes them, so a fence must not bring them back.
+  file.logged.clear();
+  SetListedInLog(session, file, true);
+  co_return MakeAttributes(session, locked);
+}
+
+Task<Result<>> RedoTruncation(Session& session, CachedInode& cached, OpenFile& file) {
+  if (file.truncation_sequence == 0) co_return {};
+  file.truncation_sequence = file.last_sequence =
+      CO_TRY(co_await CommitChanges(session, cached, {.size = 0}));
+  co_return {};
+}
+
+Task<Result<>> ChangeExtendedAttribute(Session& session, InodeNumber inode, const std::string& name,
+                                       const std::optional<std::string>& value, int flags,
+                                       PendingResult<void>& pending) {
+  const LockedInode locked = CO_TRY(co_await LockForUpdate(session, inode));
+  CO_TRY(UpdateExtendedAttribute(locked.GetInode(), name, value, flags));
+  Change change(session);
+  locked.GetInode().status.change_time = change.GetTime();
+  change.PutInode(*locked.cached);
+  co_return co_await WaitForCommit<void>(session, pending, change.Commit(), {});
+}
+
+Task<Result<>> AllocateFileRange(Session& session, OpenFile& file, int mode, uint64_t offset,
+                                 uint64_t size) {
+  constexpr int kZeroingModes = FALLOC_FL_PUNCH_HOLE | FALLOC_FL_ZERO_RANGE;
+  if ((mode & ~(kZeroingModes | FALLOC_FL_KEEP_SIZE)) != 0) co_return MakePosixError(EOPNOTSUPP);
+  if (size > kMaxFileSize || offset > kMaxFileSize - size) co_return MakePosixError(EFBIG);
+  if ((mode & kZeroingModes) == 0 && size > session.GetSpaceUsage().available_bytes) {
+    co_return MakePosixError(ENOSPC);
+  }
+  const LockedInode locked = CO_TRY(co_await LockForUpdate(session, file.inode));
+  const InodeStatus& status = locked.GetInode().status;
+  AttributeChanges changes;
+  if ((mode & kZeroingModes) != 0) {
+    CO_TRY(co_await PunchHole(session, *locked.cached, file, offset,
+                              std::min(offset + size, status.size)));
+    changes.modify_time = session.GetTimestamp();
+  }
+  if ((mode & FALLOC_FL_KEEP_SIZE) == 0 && offset + size > status.size)
+    changes.size = offset + size;
+  co_await session.log.WaitUntilDurable(
+      CO_TRY(co_await CommitChanges(session, *locked.cached, changes)));
+  co_return {};
+}
+
+}  // namespace wutong

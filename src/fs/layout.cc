@@ -1,0 +1,38 @@
+#include "fs/layout.h"
+
+#include <sys/stat.h>
+#include <xxhash.h>
+
+#include <algorithm>
+#include <bit>
+
+namespace wutong {
+
+const StoredEntry* Bucket::FindEntry(std::string_view name) const {
+  const auto entry = std::ranges::find(entries, name, &StoredEntry::name);
+  return entry == entries.end() ? nullptr : &*entry;
+}
+
+bool Inode::IsDirectory() const { return S_ISDIR(status.mode); }
+
+std::vector<BlockRange> Inode::GetRanges() const {
+  std::vector<BlockRange> ranges;
+  for (const BlockNumber stripe : stripes) ranges.push_back({stripe, kRangeSize});
+  if (time_range != 0) ranges.push_back(GetTimeRange());
+  if (map_range != 0) ranges.push_back({map_range, kRangeSize});
+  return ranges;
+}
+
+uint64_t GetNamePosition(const Inode& directory, std::string_view name) {
+  return XXH3_64bits_withSeed(name.data(), name.size(), directory.hash_seed) >>
+         (64 - kPositionBitCount);
+}
+
+BucketAddress GetBucketAddress(const Inode& directory, uint64_t position) {
+  const int bit_count = kRangeBitCount + std::countr_zero(directory.stripes.size());
+  const uint64_t bucket_index = position >> (kPositionBitCount - bit_count);
+  const size_t stripe_index = bucket_index / kRangeSize;
+  return {stripe_index, directory.stripes[stripe_index] + (bucket_index % kRangeSize)};
+}
+
+}  // namespace wutong

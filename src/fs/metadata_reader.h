@@ -1,0 +1,40 @@
+#pragma once
+
+#include <vector>
+
+#include "base/codec.h"
+#include "block/block_client.h"
+#include "lock/lock_client.h"
+#include "wal/write_ahead_log.h"
+
+namespace wutong {
+
+// Reads metadata through the lock masters, including this node's changes that are not home.
+class MetadataReader {
+ public:
+  MetadataReader(LockClient& locks, BlockClient& blocks, WriteAheadLog& log)
+      : locks_(locks), blocks_(blocks), log_(log) {}
+
+  // Commits this node's changes to `ranges` and makes them visible at their masters.
+  Task<> StageRanges(std::vector<BlockRange> ranges);
+  // With `absent_lock_tag`, also locks the block if it is absent (LockClient::ReadOrAcquireAbsent).
+  Task<Result<Block>> Read(BlockNumber number, std::optional<uint64_t> absent_lock_tag = {});
+  Task<Result<ScanPage>> Scan(ScanRequest request, bool collects_from_holders = false);
+
+ private:
+  LockClient& locks_;
+  BlockClient& blocks_;
+  WriteAheadLog& log_;
+};
+
+// An absent block decodes to a default T.
+template <typename T>
+Result<T> DecodeBlock(const Block& block) {
+  if (!block.IsPresent()) return T{};
+  Result<T> value = DecodeTagged<T>(block.data);
+  if (value) return value;
+  return MakeError(ErrorCode::kCorrupt, "block {:#x}: {}", block.range.first,
+                   value.error().message);
+}
+
+}  // namespace wutong

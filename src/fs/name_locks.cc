@@ -1,0 +1,166 @@
+#include "fs/name_locks.h"
+
+#include <sys/stat.h>
+
+#include "fs/directory.h"
+
+namespace wutong {
+namespace {
+
+LockRights GetChildRights(const StoredEntry& entry) {
+  return S_ISDIR(entry.type) ? kModeX | kModeNameX : kModeX;
+}
+
+}  // namespace
+
+NameLocks::NameLocks(Session& session, std::initializer_list<NameRequest> requests,
+                     InodeNumber extra_inode)
+    : session_(session), extra_inode_(extra_inode) {
+  for (const NameRequest& request : requests) slots_.push_back({request});
+}
+
+Task<Result<>> NameLocks::Acquire() {
+  for (const Slot& slot : slots_) {
+    if (slot.request.name.size() > kMaxNameLength) co_return MakePosixError(ENAMETOOLONG);
+  }
+  InodeMap<LockRights> children;
+  for (;;) {
+    for (Slot& slot : slots_) slot = {slot.request};
+    inodes_.clear();
+    CO_TRY(co_await LockInodes(children));
+    CO_TRY(co_await LockBuckets());
+
+    children.clear();
+    for (size_t i = 0; i < slots_.size(); ++i) {
+      const Inode& parent = GetLocked(slots_[i].request.parent).GetInode();
+      if (parent.status.link_count == 0) co_return MakePosixError(ENOENT);
+      const StoredEntry* entry = GetEntry(i);
+      if (entry == nullptr || !slots_[i].request.locks_child) continue;
+      const LockRights rights = children[entry->inode] = GetChildRights(*entry);
+      if (!inodes_.contains(entry->inode)) {
+        std::optional<LockedInode> child = TryLockInode(session_, {entry->inode, rights});
+        if (!child) continue;
+        inodes_.emplace(entry->inode, std::move(*child));
+      }
+      const LockedInode& child = GetLocked(entry->inode);
+      if (!child.cached->exists) {
+        co_return MakeError(ErrorCode::kCorrupt, "entry {:?} refers to the absent inode {}",
+                            entry->name, entry->inode);
+      }
+      if (child.HasRights(rights)) slots_[i].locked_child = entry->inode;
+    }
+    if (IsCurrent()) co_return {};
+  }
+}
+
+Task<Result<>> NameLocks::LockInodes(InodeMap<LockRights> exclusive_rights) {
+  if (extra_inode_ != 0) exclusive_rights[extra_inode_] |= kModeX;
+  for (const Slot& slot : slots_) exclusive_rights.try_emplace(slot.request.parent, 0);
+  for (const auto& [inode, rights] : exclusive_rights) {
+    LockedInode locked = CO_TRY(rights == 0 ? co_await LockParent(inode)
+                                            : co_await LockInodeBlock(session_, {inode, rights}));
+    inodes_.emplace(inode, std::move(locked));
+  }
+  for (const Slot& slot : slots_) {
+    CachedInode& parent = *GetLocked(slot.request.parent).cached;
+    if (!parent.exists) co_return MakePosixError(ESTALE);
+    if (!parent.inode.IsDirectory()) co_return MakePosixError(ENOTDIR);
+    if (slot.request.may_insert &&
+        parent.inode.inline_bucket.entries.size() >= kMaxInlineEntryCount) {
+      CO_TRY(co_await StripeDirectory(session_, parent));
+    }
+  }
+  co_return {};
+}
+
+Task<Result<LockedInode>> NameLocks::LockParent(InodeNumber parent) {
+  LockRequest request{parent, session_.options.uses_name_locks ? kModeIX : kModeX, kModeX};
+  for (;;) {
+    LockedInode locked = CO_TRY(co_await LockInode(session_, request));
+    CachedInode& cached = *locked.cached;
+    if (!cached.inode.IsDirectory()) co_return MakePosixError(ENOTDIR);
+    cached.last_write_lock_time = session_.loop.GetTime();
+    // This node may be striping the directory in order to give up X.
+    if (!locked.HasRights(kWrite) && !cached.content_mutex.IsIdle()) {
+      co_await cached.content_mutex.Acquire();
+    }
+    if (locked.HasRights(kWrite) || cached.inode.IsStriped()) co_return locked;
+    // An inline directory needs X. Of many nodes that arrive together, the first to get X stripes
+    // the directory when it is revoked, and the others then fall back to IX instead of taking
+    // turns.
+    request = {.name = parent, .minimum = kModeX, .preferred = kModeX, .fallback = kModeIX};
+  }
+}
+
+Task<Result<>> NameLocks::LockBuckets() {
+  boost::container::small_vector<Slot*, 2> striped_slots;
+  for (Slot& slot : slots_) {
+    const Inode& parent = GetLocked(slot.request.parent).GetInode();
+    if (!parent.IsStriped()) continue;
+    slot.bucket_number =
+        GetBucketAddress(parent, GetNamePosition(parent, slot.request.name)).number;
+    striped_slots.push_back(&slot);
+  }
+  std::ranges::sort(striped_slots, {}, &Slot::bucket_number);
+  const Slot* previous = nullptr;
+  for (Slot* slot : striped_slots) {
+    const LockedInode& parent = GetLocked(slot->request.parent);
+    const bool is_pinned = previous != nullptr && previous->bucket_number == slot->bucket_number;
+    if (!parent.HasRights(kWrite) && !is_pinned) {
+      slot->bucket_pin = CO_TRY(co_await session_.locks.Acquire(
+          {.name = slot->bucket_number, .minimum = kModeX, .tag = slot->request.parent}));
+    }
+    slot->bucket = CO_TRY(co_await LoadBucket(session_, *parent.cached, slot->bucket_number));
+    previous = slot;
+  }
+  co_return {};
+}
+
+bool NameLocks::IsCurrent() const {
+  for (size_t i = 0; i < slots_.size(); ++i) {
+    const Slot& slot = slots_[i];
+    const Inode& parent = GetLocked(slot.request.parent).GetInode();
+    if (parent.status.link_count == 0 || (parent.IsStriped() && !slot.bucket)) return false;
+    if (!slot.request.locks_child) continue;
+    const StoredEntry* entry = GetEntry(i);
+    if ((entry == nullptr ? 0 : entry->inode) != slot.locked_child) return false;
+  }
+  return true;
+}
+
+Bucket& NameLocks::GetBucket(const Slot& slot) const {
+  return slot.bucket ? *slot.bucket : GetLocked(slot.request.parent).GetInode().inline_bucket;
+}
+
+const StoredEntry* NameLocks::GetEntry(size_t index) const {
+  return GetBucket(slots_[index]).FindEntry(slots_[index].request.name);
+}
+
+void NameLocks::SetEntry(Change& change, size_t index, InodeNumber inode, uint32_t type) {
+  const Slot& slot = slots_[index];
+  Bucket& bucket = GetBucket(slot);
+  std::erase_if(bucket.entries,
+                [&](const StoredEntry& entry) { return entry.name == slot.request.name; });
+  if (inode != 0) bucket.entries.push_back({std::string(slot.request.name), inode, type});
+  if (slot.bucket) {
+    change.PutBlock(slot.bucket_number, bucket.entries.empty() ? Buffer() : EncodeTagged(bucket));
+  }
+  const LockedInode& parent = GetLocked(slot.request.parent);
+  InodeStatus& status = parent.GetInode().status;
+  status.modify_time = status.change_time = change.GetTime();
+  if (parent.HasRights(kWrite)) {
+    change.PutInode(*parent.cached);
+  } else {
+    change.PutDirectoryTime(*parent.cached);
+  }
+}
+
+std::shared_ptr<void> NameLocks::ExtractPins() {
+  auto hold = std::make_shared<PinHold>();
+  for (auto& [number, locked] : inodes_) hold->pins.push_back(std::move(locked.pin));
+  for (Slot& slot : slots_) hold->pins.push_back(std::move(slot.bucket_pin));
+  session_.pin_holds.push_back(*hold);
+  return hold;
+}
+
+}  // namespace wutong

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+
+#include "fs/file_system.h"
+
+namespace wutong {
+
+// Keeps an inode from being freed between a lookup and the open that follows it, which can be a
+// kernel cache timeout later.
+class OpenDeadlines {
+ public:
+  static constexpr Duration kGracePeriod = 2s;
+
+  void Extend(InodeNumber inode, TimePoint now) {
+    if (now >= rotation_time_) {
+      previous_ = std::exchange(current_, {});
+      rotation_time_ = now + kGracePeriod;
+    }
+    current_[inode] = now + kGracePeriod;
+  }
+
+  TimePoint GetDeadline(InodeNumber inode) const {
+    for (const auto* generation : {&current_, &previous_}) {
+      if (const auto entry = generation->find(inode); entry != generation->end()) {
+        return entry->second;
+      }
+    }
+    return {};
+  }
+
+ private:
+  boost::unordered_flat_map<InodeNumber, TimePoint> current_;
+  boost::unordered_flat_map<InodeNumber, TimePoint> previous_;
+  TimePoint rotation_time_;
+};
+
+}  // namespace wutong

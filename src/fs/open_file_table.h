@@ -1,0 +1,113 @@
+// The state of open files. It outlives incarnations, so that a descriptor survives a fence.
+#pragma once
+
+#include <deque>
+#include <map>
+#include <memory>
+#include <optional>
+#include <unordered_map>
+
+#include "fs/byte_ranges.h"
+#include "fs/layout.h"
+#include "runtime/sync.h"
+#include "wal/write_ahead_log.h"
+
+namespace wutong {
+
+// A create that is redone if its record is lost to a fence.
+struct PendingCreate {
+  Sequence sequence = 0;
+  InodeNumber parent = 0;
+  std::string name;
+  Inode inode;
+};
+
+// A window whose data was written to `group` under the map of `epoch`.
+struct WrittenWindow {
+  uint64_t offset = 0;
+  GroupId group = 0;
+  Epoch epoch = 0;
+};
+
+// One per inode that has a handle on this node.
+struct OpenFile {
+  bool HasBufferedData() const { return !dirty.IsEmpty() || !uploading.IsEmpty(); }
+  bool HasUnflushedChanges() const {
+    return HasBufferedData() || !logged.empty() || pending_create || truncation_sequence != 0;
+  }
+
+  InodeNumber inode = 0;
+  size_t handle_count = 0;
+
+  // Written data moves from `dirty` through `uploading` to `logged`, where it stays until its
+  // record is durable. The node holds X on the inode while any of them is not empty.
+  ByteRanges dirty;
+  ByteRanges uploading;
+  std::deque<std::pair<Sequence, ByteRanges>> logged;
+  size_t accounted_bytes = 0;
+  bool is_uploading_in_background = false;
+  Condition upload_progress;
+
+  Timestamp write_time;       // Of the last write.
+  Version write_version = 0;  // Stands in for the inode's `data_version` while data is buffered.
+  Version known_data_version = 0;  // The inode's, when this node last wrote to it.
+
+  Sequence last_sequence = 0;  // The last record that a flush must wait for.
+  std::optional<PendingCreate> pending_create;
+  Sequence truncation_sequence = 0;            // Of an open with O_TRUNC that is not durable yet.
+  std::vector<WrittenWindow> written_windows;  // Since the last flush.
+  bool is_listed_in_log = false;               // As open for writing.
+  bool needs_revalidation = false;             // Has uncommitted changes from before a fence.
+
+  // Counts the times that buffered data was dropped; `last_errno` is the last cause.
+  uint64_t failure_count = 0;
+  int last_errno = 0;
+};
+
+// The fetched part of one listing.
+struct ListingCursor {
+  struct Stripe {
+    std::deque<DirectoryEntry> entries;
+    BlockRange remainder{0, 0};
+  };
+
+  std::deque<Stripe> stripes;
+  uint64_t offset = UINT64_MAX;  // Entries up to this offset have been dropped.
+  Version directory_version = 0;
+  Semaphore mutex;
+};
+
+struct Handle {
+  std::shared_ptr<OpenFile> file;
+  bool is_writable = false;
+  bool is_directory = false;
+  uint64_t failure_count = 0;  // The file's, at open. A handle fails from the next failure on.
+  std::unique_ptr<ListingCursor> cursor;
+};
+
+class OpenFileTable {
+ public:
+  HandleId AddHandle(InodeNumber inode, bool is_writable);
+  // Returns whether it was the inode's last handle.
+  bool RemoveHandle(HandleId id);
+  // Both return null if there is none.
+  std::shared_ptr<Handle> FindHandle(HandleId id) const;
+  std::shared_ptr<OpenFile> FindFile(InodeNumber inode) const;
+  const std::map<InodeNumber, std::shared_ptr<OpenFile>>& GetFiles() const { return files_; }
+
+  // Drops what records up to `durable_sequence` made durable, and updates GetBufferedBytes.
+  void UpdateBuffers(OpenFile& file, Sequence durable_sequence);
+  // Drops the buffered data, and fails the file's current handles with `posix_errno`.
+  void FailFile(OpenFile& file, int posix_errno);
+  // After a fence: makes everything dirty again that records up to `last_sequence` do not hold.
+  void RollBack(Sequence last_sequence);
+  size_t GetBufferedBytes() const { return buffered_bytes_; }
+
+ private:
+  std::unordered_map<HandleId, std::shared_ptr<Handle>> handles_;
+  std::map<InodeNumber, std::shared_ptr<OpenFile>> files_;
+  HandleId last_handle_id_ = 0;
+  size_t buffered_bytes_ = 0;
+};
+
+}  // namespace wutong

@@ -1,0 +1,78 @@
+#include "fs/orphan_reclaimer.h"
+
+#include "fs/file_map.h"
+#include "fs/inode_locks.h"
+
+namespace wutong {
+namespace {
+
+constexpr Duration kErrorRetryInterval = 60s;
+
+void FreeInode(Change& change, CachedInode& cached) {
+  DiscardPageBlocks(change, cached.inode, cached.inode.first_page);
+  for (const BlockRange range : cached.inode.GetRanges()) {
+    change.GetTransaction().discards.push_back(range);
+  }
+  cached.exists = false;
+  change.PutInode(cached);
+}
+
+}  // namespace
+
+Task<> OrphanReclaimer::Run() {
+  return session_.new_orphans.Run([this](InodeNumber inode) {
+    if (active_inodes_.insert(inode).second) session_.membership.GetScope().Spawn(Reclaim(inode));
+  });
+}
+
+Task<> OrphanReclaimer::Reclaim(InodeNumber inode) {
+  while (session_.log.GetOrphans().contains(inode)) {
+    const Result<bool> is_complete = co_await RunStep(inode);
+    if (!is_complete) {
+      Log(LogLevel::kError, "cannot free inode {}: {}", inode, DescribeError(is_complete.error()));
+      co_await Sleep(kErrorRetryInterval);
+    } else if (!*is_complete) {
+      session_.new_orphans.Push(inode);
+      break;
+    }
+  }
+  active_inodes_.erase(inode);
+}
+
+Task<Result<bool>> OrphanReclaimer::RunStep(InodeNumber inode) {
+  const auto is_in_local_use = [&] {
+    return session_.open_files.FindFile(inode) ||
+           session_.open_deadlines.GetDeadline(inode) > session_.loop.GetTime();
+  };
+  const std::shared_ptr<CachedInode> known = session_.inodes.Find(inode);
+  bool is_unlinked = known && known->inode.status.link_count == 0;
+  // Each round pins the lock anew, so that other nodes can use a large file between the steps.
+  for (;;) {
+    if (is_unlinked && is_in_local_use()) co_return false;
+    co_await session_.log.WaitForCapacity();
+    const LockedInode locked = CO_TRY(co_await LockInodeBlock(
+        session_, {inode, is_unlinked ? LockRights{kModeX | kDelete} : kModeX}));
+    CachedInode& cached = *locked.cached;
+    const Semaphore::Permit permit = co_await cached.content_mutex.Acquire();
+    if (cached.exists && cached.inode.status.link_count == 0) {
+      if (!std::exchange(is_unlinked, true) || is_in_local_use()) continue;
+      if (cached.inode.map_range != 0 && cached.inode.status.size > kPageSpan) {
+        cached.inode.status.size = kPageSpan;
+        cached.inode.first_stale_page = 1;
+        cached.pages.clear();
+      }
+    }
+    if (cached.exists && cached.inode.first_stale_page) {
+      CO_TRY(co_await FreeStalePages(session_, cached));
+      continue;
+    }
+    Change change(session_);
+    if (cached.exists && is_unlinked) FreeInode(change, cached);
+    change.GetTransaction().removed_orphans.push_back(inode);
+    change.Commit();
+    if (!cached.exists) session_.idle_locks.Push(inode);
+    co_return true;
+  }
+}
+
+}  // namespace wutong

@@ -1,0 +1,75 @@
+#pragma once
+
+#include <unordered_map>
+
+#include "fs/allocator.h"
+#include "fs/create_file_system.h"
+#include "fs/delay_queue.h"
+#include "fs/inode_cache.h"
+#include "fs/name_cache.h"
+#include "fs/open_deadlines.h"
+#include "fs/open_file_table.h"
+
+namespace wutong {
+
+// Pins that a caller of the file system keeps. They end with the session at the latest.
+struct PinHold : IntrusiveListHook {
+  std::vector<LockPin> pins;
+};
+
+// The file system's state in one incarnation. All of it is dropped at a fence.
+struct Session {
+  // Long enough for a block to go home first, so that its release need not carry it.
+  static constexpr Duration kIdleLockHoldTime = 500ms;
+
+  Session(Membership& membership, BlockClient& blocks, WriteAheadLog& log, LockClient& locks,
+          OpenFileTable& open_files, const FileSystemOptions& options);
+  Session(const Session&) = delete;
+  ~Session();
+
+  Timestamp GetTimestamp() const;
+  SpaceUsage GetSpaceUsage() const;
+  // Pins kOpen on `inode` for as long as it has a handle.
+  Task<> PinOpenFile(InodeNumber inode);
+  // Returns the last known path of `inode`; a directory that is not cached appears as its number.
+  std::string DescribePath(InodeNumber inode) const;
+
+  Membership& membership;
+  EventLoop& loop;
+  BlockClient& blocks;
+  WriteAheadLog& log;
+  LockClient& locks;
+  OpenFileTable& open_files;
+  const FileSystemOptions& options;
+
+  MetadataReader metadata{locks, blocks, log};
+  GroupSelector groups{membership};
+  Allocator allocator{membership, locks, log, metadata, groups};
+  InodeCache inodes{locks, options.memory_budget_bytes / 2};
+  NameCache names;
+  OpenDeadlines open_deadlines;
+
+  std::unordered_map<InodeNumber, LockPin> open_pins;  // kOpen on each open file.
+  IntrusiveList<PinHold> pin_holds;
+  Semaphore rename_mutex;
+  DelayQueue idle_locks{loop, kIdleLockHoldTime};  // On buckets and freed inodes.
+  DelayQueue new_orphans{loop, OpenDeadlines::kGracePeriod};
+};
+
+// The transaction of an operation that is waiting to become durable. If the node is fenced
+// meanwhile, the operation succeeded with `value` exactly if the replayed log includes `sequence`.
+template <typename T>
+struct PendingResult {
+  Sequence sequence = 0;
+  Result<T> value;
+};
+
+template <typename T>
+Task<Result<T>> WaitForCommit(Session& session, PendingResult<T>& pending, Sequence sequence,
+                              Result<T> value) {
+  pending = {sequence, std::move(value)};
+  co_await session.log.WaitUntilDurable(sequence);
+  co_return std::move(pending.value);
+}
+
+}  // namespace wutong

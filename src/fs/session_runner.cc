@@ -1,0 +1,99 @@
+#include "fs/session_runner.h"
+
+#include "fs/creation.h"
+#include "fs/lock_release.h"
+#include "fs/revalidation.h"
+
+namespace wutong {
+namespace {
+
+// The share of the memory budget that one cached lock stands for, its inode included.
+constexpr size_t kBytesPerLock = 2 * kKiB;
+
+}  // namespace
+
+void SessionRunner::Attach(Membership& membership, BlockClient& blocks, WriteAheadLog& log) {
+  locks_ = CreateLockClient(membership, *this, {options_.memory_budget_bytes / kBytesPerLock});
+  session_ = std::make_unique<Session>(membership, blocks, log, *locks_, open_files_, options_);
+  reclaimer_ = std::make_unique<OrphanReclaimer>(*session_);
+  StartRecoveryService(membership, blocks, log, [this](RecoveredLog recovered) {
+    return TakeOverLog(std::move(recovered));
+  });
+  membership.GetScope().Spawn(reclaimer_->Run());
+  membership.GetScope().Spawn(ReleaseIdleLocks());
+  membership.GetScope().Spawn(StartSession());
+}
+
+void SessionRunner::Detach() {
+  is_ready_ = false;
+  while (!attempts_.empty()) {
+    Interruptible& attempt = attempts_.front();
+    attempts_.pop_front();
+    attempt.Interrupt();
+  }
+  // The lease has ended, and with it every timeout; only pages remain.
+  if (session_ && kernel_cache_ != nullptr) {
+    for (const auto& [inode, file] : open_files_.GetFiles()) kernel_cache_->InvalidateInode(inode);
+  }
+  reclaimer_.reset();
+  session_.reset();
+  locks_.reset();
+}
+
+Task<> SessionRunner::StartSession() {
+  Membership& membership = session_->membership;
+  if (outcome_) {
+    outcome_->last_sequence = co_await membership.WaitForLastSequence(outcome_->incarnation);
+    open_files_.RollBack(outcome_->last_sequence.value_or(0));
+  }
+  outcome_ = std::make_shared<Outcome>(Outcome{membership.GetIncarnation()});
+  while (membership.GetMap().groups.empty()) co_await membership.GetChangeCondition().Wait();
+  if (const Result<> result = co_await EnsureRootDirectory(*session_); !result) {
+    Log(LogLevel::kError, "cannot read the root directory: {}", DescribeError(result.error()));
+  }
+  co_await RevalidateOpenFiles(*session_);
+  is_ready_ = true;
+  became_ready_.NotifyAll();
+}
+
+Task<bool> SessionRunner::WaitForLogCapacity() {
+  co_await session_->log.WaitForCapacity();
+  co_return true;
+}
+
+Task<> SessionRunner::ReleaseIdleLocks() {
+  return session_->idle_locks.Run([this](BlockNumber name) {
+    const LockRights rights = locks_->GetRights(name);
+    if (rights == 0) return;
+    locks_->Release(name, rights);
+    if ((locks_->GetRights(name) & kWrite) != 0) session_->idle_locks.Push(name);
+  });
+}
+
+Task<> SessionRunner::TakeOverLog(RecoveredLog log) {
+  for (const InodeNumber inode : log.orphans) session_->new_orphans.Push(inode);
+  for (const auto& [inode, path] : log.open_files) {
+    Log(LogLevel::kWarning, "node {} failed while writing {:?}", log.node, path);
+  }
+  co_return;
+}
+
+void SessionRunner::OnBlockGranted(uint64_t tag, const Block& block) {
+  CacheGrantedBlock(*session_, tag, block);
+}
+
+Task<std::optional<Block>> SessionRunner::PrepareRelease(LockRelease release) {
+  return PrepareLockRelease(*session_, kernel_cache_, release);
+}
+
+TimePoint SessionRunner::GetOpenDeadline(BlockNumber name) {
+  return session_->open_deadlines.GetDeadline(name);
+}
+
+Task<std::vector<Block>> SessionRunner::CollectBlocks(BlockRange range) {
+  return session_->log.CollectBlocks({range});
+}
+
+Task<> SessionRunner::WriteGroupHome(GroupId group) { return session_->log.WriteGroupHome(group); }
+
+}  // namespace wutong

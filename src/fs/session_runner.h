@@ -1,0 +1,118 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "fs/orphan_reclaimer.h"
+#include "fs/session.h"
+#include "wal/recovery.h"
+
+namespace wutong {
+
+// Runs operations in the current incarnation's session, and again in the next one if a fence
+// interrupts them before they have committed.
+class SessionRunner : private LockOwner {
+ public:
+  explicit SessionRunner(FileSystemOptions options) : options_(options) {}
+  ~SessionRunner() override { Detach(); }
+
+  // See NodeFileSystem.
+  void Attach(Membership& membership, BlockClient& blocks, WriteAheadLog& log);
+  void Detach();
+  Incarnation GetAwaitedIncarnation() const { return outcome_ ? outcome_->incarnation : 0; }
+  void SetKernelCache(KernelCache* cache) { kernel_cache_ = cache; }
+
+  // Null between incarnations.
+  Session* GetSession() const { return session_.get(); }
+  OpenFileTable& GetOpenFiles() { return open_files_; }
+
+  // `operation(session)` returns a Task<Result<T>> that can be repeated after a fence.
+  template <typename T, typename Operation>
+  Task<Result<T>> Run(Operation operation) {
+    return RunAttempts<T>([operation = std::move(operation)](
+                              Session& session, PendingResult<T>&) { return operation(session); },
+                          false);
+  }
+  // `operation(session, pending)` commits one transaction through WaitForCommit.
+  template <typename T, typename Operation>
+  Task<Result<T>> RunUpdate(Operation operation) {
+    return RunAttempts<T>(std::move(operation), true);
+  }
+
+ private:
+  // What became of the log of an incarnation in which operations ran.
+  struct Outcome {
+    Incarnation incarnation = 0;
+    std::optional<Sequence> last_sequence;  // Unset if the log was declared lost.
+  };
+
+  struct Interruptible : IntrusiveListHook {
+    virtual ~Interruptible() = default;
+    virtual void Interrupt() = 0;
+  };
+
+  // Awaits a task, with no detour through the event loop, or yields nullopt if Detach cancels it.
+  template <typename T>
+  struct Attempt final : Interruptible {
+    Attempt(IntrusiveList<Interruptible>& attempts, Task<T> task) : task(std::move(task)) {
+      attempts.push_back(*this);
+    }
+    void Interrupt() override {
+      task.reset();
+      waiter.loop->Schedule(waiter);
+    }
+    bool await_ready() const { return false; }
+    template <typename Promise>
+    std::coroutine_handle<> await_suspend(std::coroutine_handle<Promise> handle) {
+      waiter.Bind(handle);
+      return task->await_suspend(handle);
+    }
+    std::optional<T> await_resume() {
+      return task ? std::optional<T>(task->await_resume()) : std::nullopt;
+    }
+
+    std::optional<Task<T>> task;
+    Waiter waiter;
+  };
+
+  template <typename T, typename Operation>
+  Task<Result<T>> RunAttempts(Operation operation, bool is_update) {
+    for (;;) {
+      while (!is_ready_) co_await became_ready_.Wait();
+      if (is_update && !co_await Attempt<bool>(attempts_, WaitForLogCapacity())) continue;
+      const std::shared_ptr<const Outcome> outcome = outcome_;
+      PendingResult<T> pending;
+      std::optional<Result<T>> result =
+          co_await Attempt<Result<T>>(attempts_, operation(*session_, pending));
+      if (result) co_return std::move(*result);
+      if (pending.sequence == 0) continue;
+      while (!is_ready_) co_await became_ready_.Wait();
+      if (!outcome->last_sequence) co_return MakeError(ErrorCode::kIo, "this node's log was lost");
+      if (pending.sequence <= *outcome->last_sequence) co_return std::move(pending.value);
+    }
+  }
+
+  Task<bool> WaitForLogCapacity();
+  Task<> StartSession();
+  Task<> ReleaseIdleLocks();
+  Task<> TakeOverLog(RecoveredLog log);
+
+  void OnBlockGranted(uint64_t tag, const Block& block) override;
+  Task<std::optional<Block>> PrepareRelease(LockRelease release) override;
+  TimePoint GetOpenDeadline(BlockNumber name) override;
+  Task<std::vector<Block>> CollectBlocks(BlockRange range) override;
+  Task<> WriteGroupHome(GroupId group) override;
+
+  FileSystemOptions options_;
+  KernelCache* kernel_cache_ = nullptr;
+  OpenFileTable open_files_;
+  std::unique_ptr<LockClient> locks_;
+  std::unique_ptr<Session> session_;
+  std::unique_ptr<OrphanReclaimer> reclaimer_;
+  std::shared_ptr<Outcome> outcome_;  // Of the latest incarnation whose log open files depend on.
+  bool is_ready_ = false;
+  Condition became_ready_;
+  IntrusiveList<Interruptible> attempts_;
+};
+
+}  // namespace wutong
