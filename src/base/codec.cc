@@ -53,6 +53,15 @@ std::string_view Decoder::ReadBytes() {
 }
 
 Buffer Decoder::ReadBuffer() {
+  if (!references_.empty()) {
+    const size_t start = position_;
+    if (ReadVarint() == references_.back().buffer.size()) {
+      Buffer buffer = std::move(references_.back().buffer);
+      references_.pop_back();
+      return buffer;
+    }
+    position_ = start;
+  }
   const std::string_view bytes = ReadBytes();
   if (bytes.size() < kZeroCopyThreshold) return Buffer::CopyFrom(bytes);
   return input_.Slice(position_ - bytes.size(), bytes.size());

@@ -116,6 +116,8 @@ class Encoder {
   }
 
  private:
+  friend class Decoder;
+
   struct Reference {
     size_t position;  // The index in `bytes_` before which `buffer` belongs.
     Buffer buffer;
@@ -135,6 +137,10 @@ class Encoder {
 class Decoder {
  public:
   explicit Decoder(Buffer input) : input_(std::move(input)) {}
+  // Decodes the output of `encoder`, sharing its large buffers.
+  explicit Decoder(const Encoder& encoder)
+      : input_(Buffer::CopyFrom(encoder.bytes_)),
+        references_(encoder.references_.rbegin(), encoder.references_.rend()) {}
 
   template <typename T>
   void Read(T& value) {
@@ -189,8 +195,6 @@ class Decoder {
     return value;
   }
 
-  // Returns the unread input without copying it.
-  Buffer GetRemainder() const { return input_.Slice(position_, input_.size() - position_); }
   bool HasFailed() const { return has_failed_; }
 
  private:
@@ -222,6 +226,8 @@ class Decoder {
   std::unexpected<Error> MakeMalformedError() const;
 
   Buffer input_;
+  std::vector<Encoder::Reference>
+      references_;  // The large buffers that `input_` omits, last first.
   size_t position_ = 0;
   bool has_failed_ = false;
 };

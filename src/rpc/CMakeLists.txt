@@ -1,1 +1,1 @@
-wutong_add_layer(rpc LAYERS runtime)
+wutong_add_layer(rpc LAYERS runtime TEST_LAYERS sim_runtime)

@@ -17,12 +17,12 @@
 
 #include "base/codec.h"
 #include "base/ids.h"
+#include "runtime/network.h"
 #include "runtime/task_scope.h"
 
 namespace wutong {
 
 using MethodId = uint8_t;
-using Address = std::string;  // "host:port"
 
 inline constexpr size_t kMaxMessageSize = 16 * kMiB;
 
@@ -54,25 +54,30 @@ class RpcEndpoint {
   virtual ~RpcEndpoint() = default;
 
   // Fails with kUnavailable if the connection fails or the method has no handler, with kTimeout,
-  // or with the handler's error. Cancelling the call does not cancel the handler.
+  // with kUnauthenticated if the peer has another key or wire version, with kInvalidArgument if a
+  // message exceeds kMaxMessageSize, or with the handler's error. Cancelling the call does not
+  // cancel a handler that has started. `address` must stay valid until the task starts.
   template <typename Request>
   ResponseTask<Request> Call(const Address& address, CallHeader header, Request request,
                              CallOptions options = {}) {
     Encoder encoder;
     encoder.Write(request);
-    co_return Decode<typename Request::Response>(
-        CO_TRY(co_await CallEncoded(address, Request::kMethod, header, encoder, options)));
+    Result<Decoder> response =
+        co_await CallEncoded(address, Request::kMethod, header, encoder, options);
+    if (!response) co_return std::unexpected(std::move(response).error());
+    co_return response->ReadLastValue<typename Request::Response>();
   }
 
   // Runs `handler` in `scope` for each request, until the returned registration is destroyed. If
-  // the handler is cancelled, its caller gets kUnavailable.
+  // the handler is cancelled, its caller gets kUnavailable. A later registration of the
+  // same method replaces this one.
   template <typename Request>
   [[nodiscard]] std::shared_ptr<void> Serve(
       TaskScope& scope, std::function<ResponseTask<Request>(CallHeader, Request)> handler) {
     return ServeEncoded(
         Request::kMethod, scope,
-        [handler = std::move(handler)](CallHeader header, Buffer body) -> Task<Result<Encoder>> {
-          Request request = CO_TRY(Decode<Request>(std::move(body)));
+        [handler = std::move(handler)](CallHeader header, Decoder body) -> Task<Result<Encoder>> {
+          Request request = CO_TRY(body.ReadLastValue<Request>());
           Encoder encoder;
           encoder.Write(CO_TRY(co_await handler(header, std::move(request))));
           co_return encoder;
@@ -85,13 +90,24 @@ class RpcEndpoint {
   virtual void Disconnect(const Address& address) = 0;
 
  protected:
-  using EncodedHandler = std::function<Task<Result<Encoder>>(CallHeader, Buffer)>;
+  using EncodedHandler = std::function<Task<Result<Encoder>>(CallHeader, Decoder)>;
 
-  virtual Task<Result<Buffer>> CallEncoded(const Address& address, MethodId method,
-                                           CallHeader header, const Encoder& body,
-                                           CallOptions options) = 0;
+  virtual Task<Result<Decoder>> CallEncoded(const Address& address, MethodId method,
+                                            CallHeader header, const Encoder& body,
+                                            CallOptions options) = 0;
   virtual std::shared_ptr<void> ServeEncoded(MethodId method, TaskScope& scope,
                                              EncodedHandler handler) = 0;
 };
+
+// Listens on `listen_address`. If `advertised_address` is empty, it is the listen address with the
+// port that was bound. Calls to the advertised address use no socket.
+Result<std::unique_ptr<RpcEndpoint>> CreateRpcEndpoint(EventLoop& loop, Network& network,
+                                                       const Address& listen_address,
+                                                       Address advertised_address,
+                                                       std::string cluster_key);
+
+// An endpoint that accepts no connections. Its address is empty.
+std::unique_ptr<RpcEndpoint> CreateRpcClient(EventLoop& loop, Network& network,
+                                             std::string cluster_key);
 
 }  // namespace wutong
