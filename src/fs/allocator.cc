@@ -27,10 +27,12 @@ Task<Result<BlockNumber>> Allocator::ReserveRange(GroupId group, uint64_t count,
   LockPin pin = CO_TRY(
       co_await locks_.Acquire({.name = header_number, .minimum = kModeX, .tag = kUncachedTag}));
   auto header = CO_TRY(DecodeBlock<GroupHeader>(CO_TRY(co_await metadata_.Read(header_number))));
+  uint64_t& next_index = is_for_data ? header.next_data_index : header.next_metadata_index;
   // Ranges are aligned, so that a lock master finds the holders in a stripe by its top bits.
-  const uint64_t first_index = (header.next_index + count - 1) / count * count;
-  if (first_index + count > kFirstLogIndex) co_return MakePosixError(ENOSPC);
-  header.next_index = first_index + count;
+  const uint64_t first_index = (next_index + count - 1) / count * count;
+  next_index = first_index + count;
+  if (next_index > (is_for_data ? kFirstLogIndex : kFirstDataIndex))
+    co_return MakePosixError(ENOSPC);
 
   const BlockRange range{MakeBlockNumber(group, first_index), count};
   Transaction transaction;

@@ -8,6 +8,7 @@
 #include "fs/inode_locks.h"
 #include "fs/inode_update.h"
 #include "fs/listing.h"
+#include "fs/log_takeover.h"
 #include "fs/lookup.h"
 #include "fs/removal.h"
 #include "fs/session_runner.h"
@@ -35,6 +36,11 @@ class SharedDiskFileSystem final : public NodeFileSystem {
       co_await session.log.Checkpoint();
       co_return {};
     });
+  }
+
+  Task<Result<std::vector<InterruptedWrites>>> ListInterruptedWrites(bool removes_them) override {
+    return runner_.Run<std::vector<InterruptedWrites>>(
+        [=](Session& session) { return wutong::ListInterruptedWrites(session, removes_them); });
   }
 
   TimePoint GetLeaseDeadline() const override {

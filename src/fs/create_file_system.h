@@ -5,6 +5,7 @@
 #include "block/block_client.h"
 #include "cluster/membership.h"
 #include "fs/file_system.h"
+#include "fs/layout.h"
 #include "wal/write_ahead_log.h"
 
 namespace wutong {
@@ -33,6 +34,8 @@ class NodeFileSystem : public FileSystem {
   virtual void Detach() = 0;
   // Makes all buffered data durable and writes the log home; for an orderly stop.
   virtual Task<> Synchronize() = 0;
+  // The files that nodes were writing when they were fenced. They may be incomplete.
+  virtual Task<Result<std::vector<InterruptedWrites>>> ListInterruptedWrites(bool removes_them) = 0;
 };
 
 std::unique_ptr<NodeFileSystem> CreateFileSystem(FileSystemOptions options);

@@ -12,8 +12,12 @@
 
 namespace wutong {
 
-// Index 0 of each group is its GroupHeader. Allocation starts at kFirstAllocatedIndex.
-inline constexpr uint64_t kFirstAllocatedIndex = uint64_t{1} << 28;
+// Index 0 of each group is its GroupHeader. Metadata and file data have a region each; logs follow.
+inline constexpr uint64_t kFirstMetadataIndex = uint64_t{1} << 28;
+inline constexpr uint64_t kFirstDataIndex = uint64_t{1} << 47;
+// Block `kInterruptedWriteRange.first + I` is the InterruptedWrites of incarnation I, if it has
+// any.
+inline constexpr BlockRange kInterruptedWriteRange{uint64_t{1} << 27, uint64_t{1} << 27};
 // Names a lock only. It is held to move a directory to another parent.
 inline constexpr BlockNumber kRenameLock = 2;
 
@@ -33,7 +37,17 @@ inline constexpr uint32_t kMaxLinkCount = 65000;
 
 struct GroupHeader {
   static constexpr uint8_t kFormatTag = 0x40;
-  uint64_t next_index = kFirstAllocatedIndex;
+  uint64_t next_metadata_index = kFirstMetadataIndex;
+  uint64_t next_data_index = kFirstDataIndex;
+};
+
+// The files that had unflushed writes on a node when it was fenced.
+struct InterruptedWrites {
+  static constexpr uint8_t kFormatTag = 0x45;
+  std::string node_name;
+  Timestamp recovery_time;
+  std::vector<std::pair<InodeNumber, std::string>> paths;
+  uint64_t omitted_count = 0;  // Of files that did not fit in the block.
 };
 
 // File bytes [offset, offset + size) are at `block_offset` in `block`, which has `block_size`

@@ -2,6 +2,8 @@
 
 #include "fs/creation.h"
 #include "fs/lock_release.h"
+#include "fs/log_takeover.h"
+#include "fs/pending_work.h"
 #include "fs/revalidation.h"
 
 namespace wutong {
@@ -17,8 +19,9 @@ void SessionRunner::Attach(Membership& membership, BlockClient& blocks, WriteAhe
   session_ = std::make_unique<Session>(membership, blocks, log, *locks_, open_files_, options_);
   reclaimer_ = std::make_unique<OrphanReclaimer>(*session_);
   StartRecoveryService(membership, blocks, log, [this](RecoveredLog recovered) {
-    return TakeOverLog(std::move(recovered));
+    return TakeOverLog(*session_, std::move(recovered));
   });
+  ServePendingWork(membership, log);
   membership.GetScope().Spawn(reclaimer_->Run());
   membership.GetScope().Spawn(ReleaseIdleLocks());
   membership.GetScope().Spawn(StartSession());
@@ -68,14 +71,6 @@ Task<> SessionRunner::ReleaseIdleLocks() {
     locks_->Release(name, rights);
     if ((locks_->GetRights(name) & kWrite) != 0) session_->idle_locks.Push(name);
   });
-}
-
-Task<> SessionRunner::TakeOverLog(RecoveredLog log) {
-  for (const InodeNumber inode : log.orphans) session_->new_orphans.Push(inode);
-  for (const auto& [inode, path] : log.open_files) {
-    Log(LogLevel::kWarning, "node {} failed while writing {:?}", log.node, path);
-  }
-  co_return;
 }
 
 void SessionRunner::OnBlockGranted(uint64_t tag, const Block& block) {

@@ -95,7 +95,6 @@ class SessionRunner : private LockOwner {
   Task<bool> WaitForLogCapacity();
   Task<> StartSession();
   Task<> ReleaseIdleLocks();
-  Task<> TakeOverLog(RecoveredLog log);
 
   void OnBlockGranted(uint64_t tag, const Block& block) override;
   Task<std::optional<Block>> PrepareRelease(LockRelease release) override;

@@ -1,0 +1,16 @@
+#pragma once
+
+#include "fs/session.h"
+#include "wal/recovery.h"
+
+namespace wutong {
+
+// Schedules the orphans of a replayed log, and durably records the files that its node was writing.
+// Takes no lock, because locks may be waiting for this recovery.
+Task<> TakeOverLog(Session& session, RecoveredLog log);
+
+// Returns the records of TakeOverLog, oldest first. With `removes_them`, also discards them.
+Task<Result<std::vector<InterruptedWrites>>> ListInterruptedWrites(Session& session,
+                                                                   bool removes_them);
+
+}  // namespace wutong

@@ -1,0 +1,23 @@
+#pragma once
+
+#include <vector>
+
+#include "fs/file_system.h"
+#include "wal/write_ahead_log.h"
+
+namespace wutong {
+
+// The blocks that no directory leads to, but that a live log accounts for.
+struct PendingWork {
+  std::vector<InodeNumber> orphans;
+  std::vector<BlockRange> unclaimed_ranges;
+};
+
+// Answers CollectPendingWork for this incarnation.
+void ServePendingWork(Membership& membership, WriteAheadLog& log);
+
+// Has every live node write its log home, and returns their pending work as of just before that.
+// Fails with kUnavailable if a node does not answer or a recovery is pending.
+Task<Result<PendingWork>> CollectPendingWork(Membership& membership);
+
+}  // namespace wutong

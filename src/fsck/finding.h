@@ -1,0 +1,42 @@
+#pragma once
+
+#include <string>
+#include <string_view>
+#include <tuple>
+
+#include "base/ids.h"
+
+namespace wutong {
+
+enum class FindingKind : uint8_t {
+  kUnavailableGroup,
+  kUnreadableBlock,
+  kReplicasDiffer,
+  kTornDirectory,
+  kDanglingEntry,
+  kWrongLinkCount,
+  kDirectoryCycle,
+  kMissingBlock,
+  kBlockReferencedTwice,
+  kOrphanedBlock,
+  kUnreservedBlock,
+};
+
+// Returns a stable identifier such as "dangling_entry".
+std::string_view GetFindingName(FindingKind kind);
+
+struct Finding {
+  FindingKind kind = FindingKind::kUnavailableGroup;
+  BlockNumber block = 0;
+  // Changes whenever a concurrent operation could have caused the finding.
+  Version witness = 0;
+  std::string description;  // File names in it are quoted and escaped.
+
+  // Ignores the description, because the paths in it may change.
+  friend bool operator<(const Finding& left, const Finding& right) {
+    return std::tie(left.kind, left.block, left.witness) <
+           std::tie(right.kind, right.block, right.witness);
+  }
+};
+
+}  // namespace wutong
