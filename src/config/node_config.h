@@ -1,0 +1,66 @@
+// The configuration file of a node. docs/configuration.md describes each key.
+#pragma once
+
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/buffer.h"
+#include "config/byte_size.h"
+#include "host/socket_address.h"
+
+namespace wutong {
+
+inline constexpr const char* kDefaultConfigPath = "/etc/wutong/wutong.toml";
+inline constexpr ByteSize kMinMemoryBudget{64 * kMiB};
+
+// Each field has the name of its key.
+struct NodeConfig {
+  std::string name;
+  SocketAddress address;
+  std::vector<SocketAddress> controllers;
+  bool is_controller = false;
+  std::string failure_domain;  // Empty means `name`.
+
+  Path credentials_file = "credentials";
+  Path data_directory = "/var/lib/wutong";
+  Path runtime_directory = "/run/wutong";
+
+  bool has_disk = true;
+  Path disk_path;  // Empty means a file in `data_directory`.
+  ByteSize disk_size{16 * kGiB};
+
+  Path mount_point;  // Empty means no mount.
+  bool allows_other_users = true;
+
+  ByteSize memory_budget{kGiB};
+  bool uses_busy_polling = true;
+  bool uses_name_locks = true;
+  uint32_t stripe_count = 16;
+
+  uint32_t replica_count = 2;
+  uint32_t initial_storage_node_count = 3;
+  uint32_t backfill_delay_seconds = 600;
+
+  uint32_t stop_timeout_seconds = 30;
+  std::string log_level = "info";
+
+  friend bool operator==(const NodeConfig&, const NodeConfig&) = default;
+};
+
+// Every error below is kInvalidArgument, and names the key.
+Result<NodeConfig> ParseConfig(std::string_view text);
+// Applies "key=value". The value is TOML, but a string needs no quotes.
+Result<> ApplySetting(NodeConfig& config, std::string_view setting);
+Result<> ValidateConfig(const NodeConfig& config);
+// Omits the keys that have their default values.
+std::string FormatConfig(const NodeConfig& config);
+
+// Parses and validates the file at `path`.
+Result<NodeConfig> ReadConfigFile(const Path& path);
+// Validates `config` first.
+Result<> WriteConfigFile(const Path& path, const NodeConfig& config);
+// Returns `config` with each relative path made absolute, from the directory of `config_path`.
+NodeConfig ResolvePaths(NodeConfig config, const Path& config_path);
+
+}  // namespace wutong

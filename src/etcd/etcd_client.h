@@ -1,0 +1,76 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <mutex>
+#include <nlohmann/json_fwd.hpp>
+#include <string>
+#include <vector>
+
+#include "cluster/consensus_store.h"
+#include "etcd/certificates.h"
+#include "host/socket_address.h"
+#include "runtime/event_loop.h"
+
+namespace httplib {
+class SSLClient;
+}
+
+namespace wutong {
+
+// A controller is known by its node's address. Its etcd member listens on the next two ports.
+inline constexpr int kEtcdClientPortOffset = 1;
+inline constexpr int kEtcdPeerPortOffset = 2;
+inline constexpr int kControllerPortCount = 3;
+
+std::string GetEtcdPeerUrl(const SocketAddress& controller);
+
+struct EtcdMember {
+  std::string id;
+  SocketAddress controller;
+  bool is_learner = false;
+};
+
+// A client of etcd's JSON gateway, over mutual TLS. Calls block, and may run on several threads. A
+// call goes to the member that last answered. It moves on to the others after a failure, unless
+// repeating it could apply it twice. The process must ignore SIGPIPE.
+class EtcdClient {
+ public:
+  EtcdClient(TlsFiles tls_files, std::vector<SocketAddress> controllers);
+  ~EtcdClient();
+
+  // In order of preference.
+  void SetControllers(std::vector<SocketAddress> controllers);
+
+  // As in ConsensusStore.
+  Result<std::vector<ConsensusEntry>> ReadPrefix(const std::string& prefix);
+  Result<int64_t> Commit(const ConsensusTransaction& transaction);
+  // Writes `key` unconditionally, or deletes it.
+  Result<> WriteKey(const std::string& key, const std::optional<std::string>& value);
+
+  // Succeeds only if the answering member is in contact with a quorum.
+  Result<std::vector<EtcdMember>> ListMembers();
+  // Returns the new list of members.
+  Result<std::vector<EtcdMember>> AddLearner(const SocketAddress& controller);
+  // Fails until the learner has caught up with the leader.
+  Result<> PromoteLearner(const EtcdMember& member);
+  Result<> RemoveMember(const EtcdMember& member);
+
+ private:
+  enum class Access { kRead, kWrite };
+
+  Result<nlohmann::json> Post(const std::string& path, const nlohmann::json& request,
+                              Access access);
+  std::unique_ptr<httplib::SSLClient> TakeConnection(const SocketAddress& controller);
+  void DemoteController(const SocketAddress& controller);
+
+  const TlsFiles tls_files_;
+  std::mutex mutex_;
+  std::vector<SocketAddress> controllers_;
+  std::multimap<SocketAddress, std::unique_ptr<httplib::SSLClient>> idle_connections_;
+};
+
+// Runs each call of `client` through EventLoop::Offload.
+std::unique_ptr<ConsensusStore> CreateEtcdStore(std::shared_ptr<EtcdClient> client);
+
+}  // namespace wutong

@@ -1,0 +1,74 @@
+#pragma once
+
+#include <atomic>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <string>
+#include <thread>
+#include <vector>
+
+#include "etcd/etcd_client.h"
+
+namespace wutong {
+
+struct EtcdOptions {
+  Path directory;  // Holds the member's data, certificates and log.
+  std::string cluster_key;
+  SocketAddress address;  // This node's.
+  // Where to look for the cluster, in addition to the members that an earlier run has seen.
+  std::vector<SocketAddress> controllers;
+};
+
+// Permits the next start in `directory` to found a cluster of `controllers`. Without this, a member
+// that has no data only ever joins, so that a lost disk cannot create a second cluster.
+Result<> PrepareEtcdBootstrap(const Path& directory, const std::vector<SocketAddress>& controllers);
+// Makes the next start in `directory` remove all other members, after a majority has been lost.
+Result<> PrepareEtcdTakeover(const Path& directory);
+
+// Runs this controller's etcd member as a child process, which dies with this process, and restarts
+// it when it exits. The member's data may be old or missing: if the other members have a quorum, it
+// is discarded, and the member rejoins as a learner, which votes only after it has caught up. A new
+// controller waits for a second one if the number of members is odd, because an even number
+// tolerates no more failures. Thread-safe.
+class EtcdSupervisor {
+ public:
+  // Returns without waiting for the member.
+  static Result<std::unique_ptr<EtcdSupervisor>> Start(EtcdOptions options);
+  // Kills the member.
+  ~EtcdSupervisor();
+
+  // Works whether or not this member is running.
+  const std::shared_ptr<EtcdClient>& GetClient() const { return client_; }
+  // As last seen with a quorum; empty before that.
+  std::vector<EtcdMember> GetMembers() const;
+  // Whether the child process is running and has been seen to be a voting member.
+  bool IsVoting() const { return is_voting_; }
+  pid_t GetProcessId() const { return process_id_; }
+
+ private:
+  EtcdSupervisor(EtcdOptions options, TlsFiles tls_files);
+
+  void Run(const std::stop_token& stop);
+  // Returns the arguments that select how the member starts.
+  Result<std::vector<std::string>> PrepareStart();
+  Result<std::vector<std::string>> JoinAsLearner(EtcdClient& peers,
+                                                 const std::vector<EtcdMember>& members);
+  Result<> RunMember(std::vector<std::string> arguments, const std::stop_token& stop);
+  Result<> RefreshMembers();
+  Result<> RecordMembers(const std::vector<EtcdMember>& members);
+  std::vector<SocketAddress> ListPeers() const;
+  void UpdateClient(bool includes_self);
+
+  const EtcdOptions options_;
+  const TlsFiles tls_files_;
+  const std::shared_ptr<EtcdClient> client_;
+  std::atomic<bool> is_voting_ = false;
+  std::atomic<pid_t> process_id_ = 0;
+  std::map<std::string, TimePoint> learner_deadlines_;  // By member id.
+  mutable std::mutex mutex_;
+  std::vector<EtcdMember> members_;
+  std::jthread thread_;
+};
+
+}  // namespace wutong

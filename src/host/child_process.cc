@@ -1,0 +1,70 @@
+#include "host/child_process.h"
+
+#include <fcntl.h>
+#include <sys/prctl.h>
+#include <sys/wait.h>
+
+#include <cerrno>
+#include <csignal>
+
+namespace wutong {
+namespace {
+
+std::vector<char*> MakePointerArray(const std::vector<std::string>& strings) {
+  std::vector<char*> pointers;
+  pointers.reserve(strings.size() + 1);
+  for (const std::string& string : strings) pointers.push_back(const_cast<char*>(string.c_str()));
+  pointers.push_back(nullptr);
+  return pointers;
+}
+
+// Runs between vfork and exec, so it makes only system calls.
+[[noreturn]] void ExecuteChild(char* const* arguments, char* const* environment, int input,
+                               int output, pid_t required_parent, volatile int& exec_errno) {
+  if (required_parent == 0) {
+    setsid();
+  } else {
+    prctl(PR_SET_PDEATHSIG, SIGKILL);
+    if (getppid() != required_parent) _exit(1);
+    setpgid(0, 0);  // A terminal's SIGINT must reach only the parent, which stops in order.
+  }
+  sigset_t no_signals;
+  sigemptyset(&no_signals);
+  sigprocmask(SIG_SETMASK, &no_signals, nullptr);
+  dup2(input, STDIN_FILENO);
+  dup2(output, STDOUT_FILENO);
+  dup2(output, STDERR_FILENO);
+  close_range(STDERR_FILENO + 1, ~0U, 0);
+  execvpe(arguments[0], arguments, environment);
+  exec_errno = errno;
+  _exit(1);
+}
+
+}  // namespace
+
+Result<pid_t> StartChildProcess(const ChildOptions& options) {
+  const ScopedDescriptor input(open("/dev/null", O_RDONLY | O_CLOEXEC));
+  if (!input) return MakeSystemError("open", "/dev/null");
+  const ScopedDescriptor output(
+      open(options.log_path.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0640));
+  if (!output) return MakeSystemError("open", options.log_path);
+  const std::vector<char*> arguments = MakePointerArray(options.arguments);
+  const std::vector<char*> replacement = MakePointerArray(options.environment);
+  char* const* environment = options.environment.empty() ? environ : replacement.data();
+  const pid_t required_parent = options.dies_with_parent ? getpid() : 0;
+
+  // posix_spawn cannot set the parent-death signal, and fork would copy the node's page tables.
+  volatile int exec_errno = 0;
+  const pid_t pid = vfork();
+  if (pid == 0) {
+    ExecuteChild(arguments.data(), environment, input.Get(), output.Get(), required_parent,
+                 exec_errno);
+  }
+  if (pid < 0) return MakeSystemError("start", options.arguments[0]);
+  if (exec_errno == 0) return pid;
+  waitpid(pid, nullptr, 0);
+  errno = exec_errno;
+  return MakeSystemError("execute", options.arguments[0]);
+}
+
+}  // namespace wutong

@@ -1,0 +1,24 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <string>
+#include <vector>
+
+#include "host/files.h"
+
+namespace wutong {
+
+struct ChildOptions {
+  std::vector<std::string> arguments;  // The first is the program, searched for in this PATH.
+  // Replaces the environment, unless it is empty.
+  std::vector<std::string> environment;
+  Path log_path;  // Receives standard output and standard error.
+  // If true, the child is killed when the calling *thread* ends. If false, it gets its own session.
+  bool dies_with_parent = false;
+};
+
+// The child inherits no file descriptor and no signal mask. The caller reaps it.
+Result<pid_t> StartChildProcess(const ChildOptions& options);
+
+}  // namespace wutong
