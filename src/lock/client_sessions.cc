@@ -1,0 +1,127 @@
+#include "lock/client_sessions.h"
+
+namespace wutong::lock_internal {
+namespace {
+
+constexpr Duration kProbeInterval = 1s;
+constexpr Duration kProbeTimeout = 2s;
+// One timeout may be due to a pause of this node.
+constexpr int kTimeoutsBeforeReport = 2;
+
+}  // namespace
+
+ClientSessions::ClientSessions(Membership& membership, Handler& handler)
+    : membership_(membership), handler_(handler) {
+  membership_.Serve<StreamToClient::IncomingRequest>([this](CallHeader header, auto request) {
+    return HandleExchange(header, std::move(request));
+  });
+}
+
+ResponseTask<StreamToClient::IncomingRequest> ClientSessions::HandleExchange(
+    CallHeader header, StreamToClient::IncomingRequest request) {
+  const auto* session = FindOrOpenSession(header.sender);
+  if (session == nullptr) {
+    co_return MakeError(ErrorCode::kFenced, "incarnation {} is fenced", header.sender);
+  }
+  co_return co_await (*session)->stream->HandleExchange(std::move(request));
+}
+
+const std::shared_ptr<ClientSessions::Session>* ClientSessions::FindOrOpenSession(
+    Incarnation client) {
+  if (const auto entry = sessions_.find(client); entry != sessions_.end()) return &entry->second;
+  const ClusterMap& map = membership_.GetMap();
+  if (!map.IsLive(client)) return nullptr;
+  auto session = std::make_shared<Session>();
+  session->client = client;
+  session->node = map.incarnations.at(client).node;
+  // A stream delivers nothing once it is closed, which precedes the destruction of its session.
+  session->stream = std::make_shared<StreamToClient>(
+      membership_, session->node, [this, &session = *session](ClientMessage&& message) {
+        Receive(session, std::move(message));
+      });
+  return &sessions_.emplace(client, std::move(session)).first->second;
+}
+
+void ClientSessions::Send(Incarnation client, MasterMessage message, Urgency urgency) {
+  if (const auto* session = FindOrOpenSession(client)) {
+    (*session)->stream->Send(std::move(message), urgency);
+  }
+}
+
+void ClientSessions::CloseFencedSessions() {
+  boost::unordered::erase_if(sessions_, [this](const auto& entry) {
+    if (membership_.GetMap().IsLive(entry.first)) return false;
+    entry.second->is_closed = true;
+    entry.second->stream->Close();
+    return true;
+  });
+}
+
+void ClientSessions::Receive(Session& session, ClientMessage&& message) {
+  session.has_recent_message = true;
+  if (session.is_blocked) return session.backlog.push_back(std::move(message));
+  if (std::optional<Task<>> task = Dispatch(session.client, message)) {
+    session.is_blocked = true;
+    membership_.GetScope().Spawn(DrainBacklog(sessions_.at(session.client), *std::move(task)));
+  }
+}
+
+std::optional<Task<>> ClientSessions::Dispatch(Incarnation client, ClientMessage& message) {
+  // A message that travels on a response may be ahead of this node's map.
+  if (message.primary_epoch > membership_.GetMap().epoch) {
+    return DispatchAfterEpoch(client, std::move(message));
+  }
+  return handler_.HandleMessage(client, message);
+}
+
+Task<> ClientSessions::DispatchAfterEpoch(Incarnation client, ClientMessage message) {
+  co_await membership_.WaitForEpoch(message.primary_epoch);
+  if (!membership_.GetMap().IsLive(client)) co_return;
+  if (std::optional<Task<>> task = handler_.HandleMessage(client, message)) co_await *task;
+}
+
+Task<> ClientSessions::DrainBacklog(std::shared_ptr<Session> session, Task<> blocking_task) {
+  co_await blocking_task;
+  while (!session->backlog.empty()) {
+    for (ClientMessage& message : std::exchange(session->backlog, {})) {
+      if (session->is_closed) co_return;
+      if (std::optional<Task<>> task = Dispatch(session->client, message)) co_await *task;
+    }
+  }
+  session->is_blocked = false;
+}
+
+void ClientSessions::Monitor(Incarnation client) {
+  if (client == membership_.GetIncarnation()) return;
+  const auto* session = FindOrOpenSession(client);
+  if (session != nullptr && !std::exchange((*session)->is_monitored, true)) {
+    membership_.GetScope().Spawn(RunMonitor(*session));
+  }
+}
+
+// A client that is slow because it waits for a stalled group answers probes, and is left alone. One
+// that is unreachable is reported by Membership::Call.
+Task<> ClientSessions::RunMonitor(std::shared_ptr<Session> session) {
+  int timeout_count = 0;
+  while (true) {
+    session->has_recent_message = false;
+    co_await Sleep(kProbeInterval);
+    if (session->is_closed || !handler_.IsAwaiting(session->client)) break;
+    if (session->has_recent_message) {
+      timeout_count = 0;
+      continue;
+    }
+    const auto response =
+        co_await membership_.Call(session->node, ProbeRequest{}, {.timeout = kProbeTimeout});
+    const bool has_timed_out = !response && response.error().code == ErrorCode::kTimeout;
+    timeout_count = has_timed_out ? timeout_count + 1 : 0;
+    if (timeout_count >= kTimeoutsBeforeReport && !session->is_closed && membership_.HasLease()) {
+      Log(LogLevel::kWarning, "node {} has not answered {} lock probes", session->node,
+          timeout_count);
+      membership_.ReportUnresponsivePeer(session->node);
+    }
+  }
+  session->is_monitored = false;
+}
+
+}  // namespace wutong::lock_internal

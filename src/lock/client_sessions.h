@@ -1,0 +1,60 @@
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <functional>
+#include <memory>
+#include <vector>
+
+#include "lock/lock_messages.h"
+
+namespace wutong::lock_internal {
+
+// A lock master's streams to its live clients.
+class ClientSessions {
+ public:
+  class Handler {
+   public:
+    virtual ~Handler() = default;
+    // The client's next message is not handled until the returned task, if any, has completed.
+    virtual std::optional<Task<>> HandleMessage(Incarnation client, ClientMessage& message) = 0;
+    // Whether the master waits for a release, a collect or a report from `client`.
+    virtual bool IsAwaiting(Incarnation client) const = 0;
+  };
+
+  ClientSessions(Membership& membership, Handler& handler);
+
+  // These do nothing if `client` is not live.
+  void Send(Incarnation client, MasterMessage message, Urgency urgency);
+  // Probes `client` for as long as Handler::IsAwaiting, and reports it if it stops answering.
+  void Monitor(Incarnation client);
+
+  // Closes the sessions of incarnations that are not live.
+  void CloseFencedSessions();
+
+ private:
+  struct Session {
+    Incarnation client = 0;
+    NodeId node = 0;
+    std::shared_ptr<StreamToClient> stream;
+    std::vector<ClientMessage> backlog;  // Arrived while `is_blocked`.
+    bool is_blocked = false;
+    bool is_closed = false;
+    bool is_monitored = false;
+    bool has_recent_message = false;
+  };
+
+  const std::shared_ptr<Session>* FindOrOpenSession(Incarnation client);
+  ResponseTask<StreamToClient::IncomingRequest> HandleExchange(
+      CallHeader header, StreamToClient::IncomingRequest request);
+  void Receive(Session& session, ClientMessage&& message);
+  std::optional<Task<>> Dispatch(Incarnation client, ClientMessage& message);
+  Task<> DispatchAfterEpoch(Incarnation client, ClientMessage message);
+  Task<> DrainBacklog(std::shared_ptr<Session> session, Task<> blocking_task);
+  Task<> RunMonitor(std::shared_ptr<Session> session);
+
+  Membership& membership_;
+  Handler& handler_;
+  boost::unordered_flat_map<Incarnation, std::shared_ptr<Session>> sessions_;
+};
+
+}  // namespace wutong::lock_internal

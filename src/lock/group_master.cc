@@ -1,0 +1,165 @@
+#include "lock/group_master.h"
+
+#include "lock/stored_locks.h"
+
+namespace wutong::lock_internal {
+
+GroupMaster::GroupMaster(std::shared_ptr<Mastership> mastership, BlockClient& block_client,
+                         Duration stalled_recovery_timeout)
+    : mastership_(std::move(mastership)),
+      block_client_(block_client),
+      stalled_recovery_timeout_(stalled_recovery_timeout),
+      table_(std::make_shared<LockTable>(mastership_)),
+      collector_(std::make_shared<BlockCollector>(mastership_, table_)) {}
+
+void GroupMaster::Start() {
+  const ClusterMap& map = mastership_->membership.GetMap();
+  const GroupRecord& group = map.groups[mastership_->group];
+  for (const auto& [incarnation, record] : map.incarnations) {
+    if (IsReportRequired(group, record) && IsRuleEnabled("rebuild_waits_for_reports")) {
+      unreported_.insert(incarnation);
+      mastership_->BeginWait(incarnation);
+    }
+  }
+  if (group.primary_epoch != group.creation_epoch) Spawn(CleanUpStoredLocks(shared_from_this()));
+  ActivateIfRebuilt();
+  HandleDepartures();
+}
+
+void GroupMaster::Stop() {
+  mastership_->has_ended = true;
+  rebuilt_.Set();
+  collector_->AbandonRounds();
+}
+
+void GroupMaster::HandleDepartures() {
+  const ClusterMap& map = mastership_->membership.GetMap();
+  table_->RemoveDepartedClients();
+  collector_->RemoveDepartedClients();
+  for (const Incarnation client : std::set(unreported_)) {
+    if (!map.incarnations.contains(client)) CompleteReport(client);
+  }
+  const size_t recovered_count = std::erase_if(
+      fenced_, [&](Incarnation fenced) { return !map.incarnations.contains(fenced); });
+  if (recovered_count != 0 && may_have_stored_locks_) Spawn(CleanUpStoredLocks(shared_from_this()));
+  for (const auto& [incarnation, record] : map.incarnations) {
+    if (record.state == IncarnationState::kFenced && fenced_.insert(incarnation).second) {
+      Spawn(HandleFence(shared_from_this(), incarnation));
+    }
+  }
+}
+
+void GroupMaster::CompleteReport(Incarnation client) {
+  if (unreported_.erase(client) == 0) return;
+  mastership_->EndWait(client);
+  ActivateIfRebuilt();
+}
+
+void GroupMaster::ActivateIfRebuilt() {
+  if (!unreported_.empty()) return;
+  rebuilt_.Set();
+  table_->Activate();
+}
+
+// Uses the locks that an earlier master stored for `fenced` in place of its report, or else stores
+// them if its recovery stalls.
+Task<> GroupMaster::HandleFence(Self /*self*/, Incarnation fenced) {
+  if (!IsRuleEnabled("stored_locks")) co_return;
+  if (unreported_.contains(fenced)) {
+    const auto locks = co_await LoadStoredLocks(*mastership_, fenced);
+    if (locks && unreported_.contains(fenced) && !mastership_->has_ended) {
+      may_have_stored_locks_ = true;
+      table_->AddReportedLocks(fenced, *locks);
+      CompleteReport(fenced);
+    }
+    co_return;
+  }
+  co_await Sleep(stalled_recovery_timeout_);
+  if (mastership_->has_ended || !fenced_.contains(fenced)) co_return;
+  co_await StoreLocks(*mastership_, block_client_, fenced, table_->ListHeldLocks(fenced));
+  may_have_stored_locks_ = true;
+  if (!fenced_.contains(fenced)) co_await CleanUpStoredLocks(shared_from_this());
+}
+
+Task<> GroupMaster::CleanUpStoredLocks(Self /*self*/) {
+  co_await rebuilt_.Wait();
+  if (mastership_->has_ended) co_return;
+  may_have_stored_locks_ = false;
+  if (co_await DiscardObsoleteStoredLocks(*mastership_, block_client_) != 0) {
+    may_have_stored_locks_ = true;
+  }
+}
+
+std::optional<Task<>> GroupMaster::HandleMessage(Incarnation client, ClientBody& body) {
+  if (const auto* request = std::get_if<AcquireMessage>(&body)) {
+    table_->Acquire(client, *request);
+  } else if (const auto* release = std::get_if<ReleaseMessage>(&body)) {
+    table_->Release(client, *release);
+  } else if (const auto* read = std::get_if<ReadMessage>(&body)) {
+    if (!read->acquires_if_absent || !rebuilt_.IsSet() ||
+        !table_->TryAcquireAbsent(client, *read)) {
+      Spawn(ServeRead(shared_from_this(), client, *read));
+    }
+  } else if (auto* stage = std::get_if<StageMessage>(&body)) {
+    return StageBlock(shared_from_this(), client, std::move(stage->block));
+  } else if (const auto* scan = std::get_if<ScanMessage>(&body)) {
+    Spawn(ServeScan(shared_from_this(), client, *scan));
+  } else if (const auto* collected = std::get_if<CollectedMessage>(&body)) {
+    collector_->HandleAnswer(client, collected->round_id);
+  } else if (const auto* cancel = std::get_if<CancelMessage>(&body)) {
+    table_->Cancel(client, *cancel);
+  } else if (unreported_.contains(client)) {
+    const auto& report = std::get<ReportMessage>(body);
+    table_->AddReportedLocks(client, report.locks);
+    if (report.is_last) CompleteReport(client);
+  }
+  return std::nullopt;
+}
+
+// The release that follows must not be handled unless the block is staged, so this returns only on
+// success, or when that release will be dropped.
+Task<> GroupMaster::StageBlock(Self /*self*/, Incarnation writer, Block block) {
+  while (!mastership_->has_ended && mastership_->membership.GetMap().IsLive(writer)) {
+    const Result<> staged = co_await mastership_->CallWithRetry(
+        [&] { return mastership_->block_server.Stage(writer, {block}); });
+    if (staged || mastership_->has_ended || staged.error().code == ErrorCode::kFenced) co_return;
+    Log(LogLevel::kError, "cannot stage block {:#x} of incarnation {}: {}", block.range.first,
+        writer, staged.error().message);
+    co_await Sleep(1s);
+  }
+}
+
+Task<> GroupMaster::ServeRead(Self /*self*/, Incarnation client, ReadMessage read) {
+  if (!rebuilt_.IsSet()) {
+    co_await rebuilt_.Wait();
+    if (read.acquires_if_absent && table_->TryAcquireAbsent(client, read)) co_return;
+  }
+  co_await collector_->Collect({read.name}, client);
+  Result<Block> block = co_await mastership_->ReadBlock(read.name);
+  if (!block) co_return SendPage(client, read.id, std::unexpected(std::move(block).error()));
+  ScanPage page;
+  page.blocks.push_back(*std::move(block));
+  SendPage(client, read.id, std::move(page));
+}
+
+Task<> GroupMaster::ServeScan(Self /*self*/, Incarnation client, ScanMessage scan) {
+  co_await rebuilt_.Wait();
+  if (scan.collects_from_holders) co_await collector_->Collect(scan.request.range, client);
+  SendPage(client, scan.id, co_await mastership_->CallWithRetry([&] {
+    return mastership_->block_server.Scan(scan.request);
+  }));
+}
+
+void GroupMaster::SendPage(Incarnation client, RequestId id, Result<ScanPage> page) {
+  if (!page) return mastership_->Send(client, ReadResultMessage{.id = id, .error = page.error()});
+  for (const Block& block : page->blocks) mastership_->ObserveVersion(block);
+  mastership_->Send(client, ReadResultMessage{id, *std::move(page)});
+}
+
+LockStatus GroupMaster::GetStatus(BlockNumber name) const {
+  LockStatus status = table_->GetStatus(name);
+  status.unreported.assign(unreported_.begin(), unreported_.end());
+  return status;
+}
+
+}  // namespace wutong::lock_internal

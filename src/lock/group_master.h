@@ -1,0 +1,56 @@
+#pragma once
+
+#include <memory>
+#include <set>
+
+#include "block/block_client.h"
+#include "lock/block_collector.h"
+#include "lock/lock_table.h"
+
+namespace wutong::lock_internal {
+
+// The master of one group for one primary epoch. It first rebuilds the lock table from the clients'
+// reports, and then serves locks, reads and scans. Must be owned by a shared_ptr.
+class GroupMaster : public std::enable_shared_from_this<GroupMaster> {
+ public:
+  GroupMaster(std::shared_ptr<Mastership> mastership, BlockClient& block_client,
+              Duration stalled_recovery_timeout);
+
+  void Start();
+  void Stop();
+  // Call when incarnations have been fenced or recovered.
+  void HandleDepartures();
+
+  // See ClientSessions::Handler.
+  std::optional<Task<>> HandleMessage(Incarnation client, ClientBody& body);
+
+  const Mastership& GetMastership() const { return *mastership_; }
+  LockTable& GetTable() { return *table_; }
+  LockStatus GetStatus(BlockNumber name) const;
+
+ private:
+  using Self = std::shared_ptr<GroupMaster>;
+
+  void Spawn(Task<> task) { mastership_->membership.GetScope().Spawn(std::move(task)); }
+  Task<> StageBlock(Self self, Incarnation writer, Block block);
+  Task<> ServeRead(Self self, Incarnation client, ReadMessage read);
+  Task<> ServeScan(Self self, Incarnation client, ScanMessage scan);
+  void SendPage(Incarnation client, RequestId id, Result<ScanPage> page);
+
+  void CompleteReport(Incarnation client);
+  void ActivateIfRebuilt();
+  Task<> HandleFence(Self self, Incarnation fenced);
+  Task<> CleanUpStoredLocks(Self self);
+
+  std::shared_ptr<Mastership> mastership_;
+  BlockClient& block_client_;
+  Duration stalled_recovery_timeout_;
+  std::shared_ptr<LockTable> table_;
+  std::shared_ptr<BlockCollector> collector_;
+  std::set<Incarnation> unreported_;
+  std::set<Incarnation> fenced_;  // Those for which HandleFence has been started.
+  Event rebuilt_;                 // Also set when the mastership ends.
+  bool may_have_stored_locks_ = false;
+};
+
+}  // namespace wutong::lock_internal
