@@ -74,7 +74,8 @@ Task<Result<>> ExchangeServerFrames(Connection& connection, std::string_view key
 Task<Result<>> RunHandshake(Task<Result<>> exchange) {
   std::optional<Result<>> result = co_await RunWithTimeout(std::move(exchange), kHandshakeTimeout);
   if (!result) {
-    co_return MakeError(ErrorCode::kUnavailable, "no handshake within {} s",
+    co_return MakeError(ErrorCode::kUnavailable,
+                        "no handshake within {} s: the peer is stalled, or only it uses TLS",
                         kHandshakeTimeout / 1s);
   }
   if (!*result && result->error().code == ErrorCode::kCorrupt) {

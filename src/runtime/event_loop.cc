@@ -33,6 +33,7 @@ bool EventLoop::RunReadyTasks() {
     const std::coroutine_handle<> handle = batch.front().handle;
     batch.pop_front();
     handle.resume();
+    if (!batch.empty()) OnTaskSwitch();
   }
   return true;
 }

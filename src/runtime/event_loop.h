@@ -77,6 +77,8 @@ class EventLoop {
   std::optional<TimePoint> GetNextDeadline() const;
   // Called when the run queue becomes non-empty or the next deadline becomes earlier.
   virtual void OnWorkAdded() {}
+  // Called between two tasks of one RunReadyTasks call.
+  virtual void OnTaskSwitch() {}
 
  private:
   IntrusiveList<Waiter> run_queue_;

@@ -1,6 +1,7 @@
 // Reliable, ordered delivery of frames between processes.
 #pragma once
 
+#include <bit>
 #include <cstdint>
 #include <memory>
 #include <string>
@@ -13,6 +14,10 @@
 namespace wutong {
 
 using Address = std::string;  // "host:port" or "[IPv6 address]:port"
+
+// Precedes each frame in a byte stream.
+using FrameSize = uint32_t;
+static_assert(std::endian::native == std::endian::little);
 
 inline constexpr Duration kConnectTimeout = 3s;
 // A connection fails when the machine of its peer has acknowledged nothing for this long.
