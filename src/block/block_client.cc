@@ -17,9 +17,10 @@ constexpr size_t kBulkThresholdBytes = 128 * kKiB;
 
 GroupId GetGroupOf(const Block& block) { return GetGroupId(block.range.first); }
 
-// An upper bound on the size of `block` in a message.
+// An upper bound on the size of `block` in a message. The minimum bounds the number of blocks in a
+// batch, which must fit in one record of the store's journal.
 size_t GetEncodedSize(const Block& block) {
-  return block.data.size() + 5 * block.checksums.size() + 40;
+  return GetTransferBytes(block.data.size() + 5 * block.checksums.size() + 40);
 }
 
 // Splits `blocks` into batches that fit in a message. A group is split only if it does not fit.

@@ -26,11 +26,12 @@ class BlockClient {
   virtual ~BlockClient() = default;
 
   // Makes `blocks`, which may be of any groups, durable on every member of their write sets. The
-  // blocks of one group, up to 8 MiB, are applied atomically on each replica. Holds the horizon
-  // below their versions meanwhile. Returns the epoch of the oldest map under which a part
-  // succeeded: if a group's `write_set_epoch` is later, a replica that acknowledged may have left.
-  // Fails with kNoSpace, only for file data. It also fails on a caller's bug: with kConflict if a
-  // version is already below the horizon, and with kInvalidArgument for a malformed block.
+  // blocks of one group, up to 8 MiB (counting each as at least 4 KiB), are applied atomically on
+  // each replica. Holds the horizon below their versions meanwhile. Returns the epoch of the oldest
+  // map under which a part succeeded: if a group's `write_set_epoch` is later, a replica that
+  // acknowledged may have left. Fails with kNoSpace, only for file data. It also fails on a
+  // caller's bug: with kConflict if a version is already below the horizon, and with
+  // kInvalidArgument for a malformed block.
   virtual Task<Result<Epoch>> Write(std::vector<Block> blocks, WriteOptions options = {}) = 0;
 
   // Makes `blocks` visible at their groups' current primaries, without waiting for a flush. The

@@ -1,7 +1,9 @@
 #include "block/block_server.h"
 
 #include "block/floor_updater.h"
-#include "block/local_replicas.h"
+#include "block/resync_service.h"
+#include "block/scrubber.h"
+#include "block/sync_source.h"
 
 namespace wutong {
 namespace {
@@ -9,8 +11,7 @@ namespace {
 class BlockServerImpl final : public BlockServer {
  public:
   BlockServerImpl(Membership& membership, BlockStore& store, BlockServerOptions options)
-      : throttle_(membership.GetLoop(), options.is_background_throttled),
-        replicas_(membership, store, throttle_) {
+      : server_(membership, store, options.is_background_throttled) {
     membership.Serve<WriteBlocksRequest>([this](CallHeader header, WriteBlocksRequest request) {
       return HandleWrite(header.sender, std::move(request));
     });
@@ -18,29 +19,35 @@ class BlockServerImpl final : public BlockServer {
       return HandleWrite(header.sender, MakeStagingWrite(std::move(request.blocks)));
     });
     membership.Serve<ReadBlockRequest>([this](CallHeader, ReadBlockRequest request) {
-      return replicas_.Read(request.slice, ServingRole::kComplete);
+      return server_.replicas.Read(request.slice, ServingRole::kComplete);
     });
     membership.Serve<ScanBlocksRequest>([this](CallHeader, ScanBlocksRequest request) {
-      return replicas_.Scan(request.scan, ServingRole::kComplete);
+      return server_.replicas.Scan(request.scan, ServingRole::kComplete);
     });
     membership.Serve<ReadCopyRequest>(
         [&store](CallHeader, ReadCopyRequest request) { return store.Read({request.number}); });
-    membership.GetScope().Spawn(RunFloorUpdater(membership, store, replicas_));
+    ServeSyncRequests(server_);
+    StartResyncService(server_);
+    if (options.scrub_bytes_per_second > 0)
+      membership.GetScope().Spawn(RunScrubber(server_, options));
+    membership.GetScope().Spawn(RunFloorUpdater(membership, store, server_.replicas));
   }
 
   Task<Result<>> Stage(Incarnation writer, std::vector<Block> blocks) override {
-    CO_TRY(ValidateBlocks(blocks));
-    co_return co_await replicas_.Write(writer, MakeStagingWrite(std::move(blocks)));
+    for (const Block& block : blocks) CO_TRY(ValidateBlock(block));
+    co_return co_await server_.replicas.Write(writer, MakeStagingWrite(std::move(blocks)));
   }
 
-  Task<Result<>> PersistStaged(GroupId group) override { return replicas_.PersistStaged(group); }
+  Task<Result<>> PersistStaged(GroupId group) override {
+    return server_.replicas.PersistStaged(group);
+  }
 
   Task<Result<Block>> Read(BlockNumber number) override {
-    return replicas_.Read({number}, ServingRole::kPrimary);
+    return server_.replicas.Read({number}, ServingRole::kPrimary);
   }
 
   Task<Result<ScanPage>> Scan(ScanRequest request) override {
-    return replicas_.Scan(request, ServingRole::kPrimary);
+    return server_.replicas.Scan(request, ServingRole::kPrimary);
   }
 
  private:
@@ -49,13 +56,12 @@ class BlockServerImpl final : public BlockServer {
   }
 
   Task<Result<EmptyResponse>> HandleWrite(Incarnation writer, WriteBlocksRequest request) {
-    CO_TRY(ValidateBlocks(request.blocks));
-    CO_TRY(co_await replicas_.Write(writer, std::move(request)));
+    for (const Block& block : request.blocks) CO_TRY(ValidateBlock(block));
+    CO_TRY(co_await server_.replicas.Write(writer, std::move(request)));
     co_return EmptyResponse{};
   }
 
-  BackgroundThrottle throttle_;
-  LocalReplicas replicas_;
+  ServerContext server_;
 };
 
 }  // namespace

@@ -19,10 +19,10 @@ Task<> RunFloorUpdater(Membership& membership, BlockStore& store, LocalReplicas&
     std::erase_if(tombstone_versions, [&](const auto& entry) {
       const auto& [group, tombstone_version] = entry;
       const Replica* replica = FindReplica(map, group, membership.GetNodeId());
-      if (replica == nullptr) return true;
+      if (replica == nullptr) return map.MayDropGroup(membership.GetNodeId(), group);
       const bool is_pinned =
-          !std::ranges::all_of(map.groups[group].write_set, &Replica::is_complete) &&
-          IsRuleEnabled("snapshot_floor");
+          std::ranges::any_of(map.groups[group].write_set, &Replica::NeedsResync) &&
+          IsRuleEnabled("pinned_floor");
       if (!replica->is_complete || is_pinned) return false;
       if (store.GetFloor(group) < horizon) groups.push_back(group);
       return tombstone_version < horizon;

@@ -13,11 +13,6 @@ int64_t& GetMetric(Membership& membership, const std::string& name) {
   return membership.GetLoop().GetMetrics().GetValue(name);
 }
 
-template <typename T>
-bool IsCorrupt(const Result<T>& result) {
-  return !result && result.error().code == ErrorCode::kCorrupt;
-}
-
 }  // namespace
 
 const Replica* FindReplica(const ClusterMap& map, GroupId group, NodeId node) {
@@ -35,20 +30,16 @@ Result<> ValidateRange(BlockRange range) {
                    range.first, range.count);
 }
 
-Result<> ValidateBlocks(const std::vector<Block>& blocks) {
-  for (const Block& block : blocks) {
-    TRY(ValidateRange(block.range));
-    if (block.IsPresent() && (block.range.count != 1 || block.data.size() > kMaxBlockSize)) {
-      return MakeError(ErrorCode::kInvalidArgument,
-                       "block {:#x} has count={} size={}, expected count=1 and size <= {}",
-                       block.range.first, block.range.count, block.data.size(), kMaxBlockSize);
-    }
-    if (!block.HasValidChecksums()) {
-      return MakeError(ErrorCode::kCorrupt, "checksum mismatch in received block {:#x}",
-                       block.range.first);
-    }
+Result<> ValidateBlock(const Block& block) {
+  TRY(ValidateRange(block.range));
+  if (block.IsPresent() && (block.range.count != 1 || block.data.size() > kMaxBlockSize)) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "block {:#x} has count={} size={}, expected count=1 and size <= {}",
+                     block.range.first, block.range.count, block.data.size(), kMaxBlockSize);
   }
-  return {};
+  if (block.HasValidChecksums()) return {};
+  return MakeError(ErrorCode::kCorrupt, "checksum mismatch in received block {:#x}",
+                   block.range.first);
 }
 
 LocalReplicas::LocalReplicas(Membership& membership, BlockStore& store,
@@ -61,6 +52,10 @@ LocalReplicas::LocalReplicas(Membership& membership, BlockStore& store,
       stale_epoch_count_(GetMetric(membership, "block_stale_epoch_writes_rejected_total")),
       read_bytes_(GetMetric(membership, "block_read_bytes_total")),
       written_bytes_(GetMetric(membership, "block_written_bytes_total")) {
+  // The store may hold tombstones that the previous incarnation received.
+  for (const GroupId group : store.ListGroups()) {
+    RecordTombstone(group, membership.GetVersionClock().GetHighest());
+  }
   membership.AddMapObserver([this](const std::vector<GroupId>&) {
     const bool has_fenced_write = std::ranges::any_of(pending_writes_, [this](const auto& write) {
       return !membership_.GetMap().IsLive(write.writer);
@@ -73,13 +68,8 @@ Task<Result<>> LocalReplicas::Write(Incarnation writer, WriteBlocksRequest reque
   if (!membership_.HasLease()) co_await membership_.WaitForLease();
   // Nothing suspends between these checks and the start of the store's write.
   CO_TRY(CheckWrite(writer, request));
-  for (const Block& block : request.blocks) {
-    written_bytes_ += block.data.size();
-    if (block.IsPresent()) continue;
-    const auto [entry, is_new] = tombstone_versions_.try_emplace(GetGroupId(block.range.first));
-    entry->second = std::max(entry->second, block.version);
-    if (is_new) tombstone_added_.NotifyAll();
-  }
+  for (const Block& block : request.blocks) written_bytes_ += block.data.size();
+  RecordTombstones(request.blocks);
   if (request.durability == Durability::kVisible) staged_blocks_.AddBlocks(request.blocks);
   PendingWrite pending{.writer = writer};
   pending_writes_.push_back(pending);
@@ -87,6 +77,31 @@ Task<Result<>> LocalReplicas::Write(Incarnation writer, WriteBlocksRequest reque
   if (request.durability == Durability::kImmediate) timer.emplace(throttle_, RequestKind::kWrite);
   co_return co_await store_.Write(std::move(request.blocks),
                                   {request.durability, request.is_file_data});
+}
+
+void LocalReplicas::RecordTombstones(const std::vector<Block>& blocks) {
+  for (const Block& block : blocks) {
+    if (!block.IsPresent()) RecordTombstone(GetGroupId(block.range.first), block.version);
+  }
+}
+
+void LocalReplicas::RecordTombstone(GroupId group, Version version) {
+  const auto [entry, is_new] = tombstone_versions_.try_emplace(group);
+  entry->second = std::max(entry->second, version);
+  if (is_new) tombstone_added_.NotifyAll();
+}
+
+Task<> LocalReplicas::DropGroup(GroupId group) {
+  dropping_groups_.insert(group);
+  if (const Result<> result = co_await store_.DropGroup(group); !result) {
+    Log(LogLevel::kError, "dropping group {} failed: {}", group, result.error().message);
+  }
+  dropping_groups_.erase(dropping_groups_.find(group));
+  group_dropped_.NotifyAll();
+}
+
+Task<> LocalReplicas::WaitUntilDropped(GroupId group) {
+  while (dropping_groups_.contains(group)) co_await group_dropped_.Wait();
 }
 
 Task<Result<>> LocalReplicas::PersistStaged(GroupId group) {
@@ -122,6 +137,9 @@ Result<> LocalReplicas::CheckWrite(Incarnation writer, WriteBlocksRequest& reque
       ++stale_epoch_count_;
       return MakeError(ErrorCode::kStaleEpoch, "the write set of group {} changed after epoch {}",
                        group, request.epoch);
+    }
+    if (dropping_groups_.contains(group)) {
+      return MakeError(ErrorCode::kUnavailable, "an old copy of group {} is being dropped", group);
     }
     if (is_below_floor(block)) {
       ++GetMetric(membership_, "block_below_floor_writes_rejected_total");

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <vector>
 
 #include "block/background_throttle.h"
@@ -20,8 +21,13 @@ inline BlockRange GetGroupRange(GroupId group) {
 
 // Fails with kInvalidArgument unless `range` is non-empty and within one group.
 Result<> ValidateRange(BlockRange range);
-// Fails with kInvalidArgument if a block is malformed, or with kCorrupt if its checksums differ.
-Result<> ValidateBlocks(const std::vector<Block>& blocks);
+// Fails with kInvalidArgument if `block` is malformed, or with kCorrupt if its checksums differ.
+Result<> ValidateBlock(const Block& block);
+
+template <typename T>
+bool IsCorrupt(const Result<T>& result) {
+  return !result && result.error().code == ErrorCode::kCorrupt;
+}
 
 // What this node's replica must be to serve a request.
 enum class ServingRole : uint8_t { kComplete, kPrimary };
@@ -41,7 +47,15 @@ class LocalReplicas {
   // Replaces the corrupt local copy of block `number` with another replica's.
   Task<Result<>> RepairBlock(BlockNumber number);
 
-  // The highest version of a client's tombstone in each group. The reader removes entries.
+  // Returns when every write that the store accepted before the call is visible and durable.
+  Task<Result<>> Drain() { return drain_.Run(); }
+  // Deletes this node's copy of `group`. Writes to the group are refused meanwhile.
+  Task<> DropGroup(GroupId group);
+  Task<> WaitUntilDropped(GroupId group);
+
+  // Notes the tombstones among `blocks`, which are being written to the store.
+  void RecordTombstones(const std::vector<Block>& blocks);
+  // The highest version of a recorded tombstone in each group. The reader removes entries.
   std::map<GroupId, Version>& GetTombstoneVersions() { return tombstone_versions_; }
   // Notified when GetTombstoneVersions() gains an entry.
   Condition& GetTombstoneCondition() { return tombstone_added_; }
@@ -51,6 +65,7 @@ class LocalReplicas {
     Incarnation writer = 0;
   };
 
+  void RecordTombstone(GroupId group, Version version);
   Result<> CheckWrite(Incarnation writer, WriteBlocksRequest& request);
   Result<> CheckRole(GroupId group, ServingRole role) const;
   bool IsReadyToRead() const { return membership_.HasLease() && drained_count_ == fence_count_; }
@@ -69,6 +84,8 @@ class LocalReplicas {
   uint64_t drained_count_ = 0;
   std::map<GroupId, Version> tombstone_versions_;
   Condition tombstone_added_;
+  std::multiset<GroupId> dropping_groups_;
+  Condition group_dropped_;
   int64_t& stale_epoch_count_;
   int64_t& read_bytes_;
   int64_t& written_bytes_;

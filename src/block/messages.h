@@ -1,6 +1,8 @@
 // The requests that block servers answer.
 #pragma once
 
+#include <algorithm>
+#include <optional>
 #include <vector>
 
 #include "base/block.h"
@@ -42,5 +44,66 @@ struct ReadCopyRequest {
   using Response = Block;
   BlockNumber number = 0;
 };
+
+// What entitles the sender to copy a group. The source checks it against its map for each request.
+struct SyncContext {
+  GroupId group = 0;
+  Epoch epoch = 0;  // The sender's `join_epoch`, or for a merge the group's `merge_epoch`.
+  bool is_merge = false;
+
+  friend bool operator==(const SyncContext&, const SyncContext&) = default;
+};
+
+struct BeginSyncResponse {
+  // The source has the final state of every version below this, and every tombstone from this on.
+  Version floor = 0;
+  uint64_t average_group_bytes = 0;
+};
+
+// Returns when the source has drained the writes that it accepted before `context.epoch`.
+struct BeginSyncRequest {
+  static constexpr MethodId kMethod = 25;
+  using Response = BeginSyncResponse;
+  SyncContext context;
+};
+
+struct RefreshDigestsRequest {
+  static constexpr MethodId kMethod = 26;
+  using Response = EmptyResponse;
+};
+
+struct ListDigestsRequest {
+  static constexpr MethodId kMethod = 27;
+  static constexpr size_t kMaxParentCount = 16;
+  using Response = std::vector<RangeDigest>;  // The children of all parents, ascending.
+  SyncContext context;
+  std::vector<BlockRange> parents;  // Ascending.
+};
+
+struct RangeListing {
+  std::vector<BlockSummary> summaries;
+  std::optional<BlockNumber> resume_number;  // If set, the listing covers only lower numbers.
+};
+
+struct ListRangesRequest {
+  static constexpr MethodId kMethod = 28;
+  static constexpr size_t kMaxRangeCount = 256;
+  using Response = RangeListing;
+  SyncContext context;
+  std::vector<BlockRange> ranges;  // Ascending and disjoint.
+};
+
+// Returns the current state of each listed block, which may be later than the listed one. A block
+// that is corrupt on the source, and that it cannot repair, is returned as nullopt.
+struct FetchBlocksRequest {
+  static constexpr MethodId kMethod = 29;
+  static constexpr size_t kMaxByteCount = kMaxBlockSize;  // In the sum of GetTransferBytes.
+  using Response = std::vector<std::optional<Block>>;
+  SyncContext context;
+  std::vector<BlockSummary> blocks;
+};
+
+// The bytes that a disk transfers for a block of `size` bytes.
+constexpr size_t GetTransferBytes(size_t size) { return std::max(size, Buffer::kPageSize); }
 
 }  // namespace wutong

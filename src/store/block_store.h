@@ -90,8 +90,12 @@ class BlockStore {
   // Removes each listed block or tombstone that still has the listed version, leaving no tombstone.
   // Costs an index flush, so pass many at once.
   virtual Task<Result<>> Prune(std::vector<BlockSummary> summaries) = 0;
-  // Removes everything of `group`, including its floor.
+  // Removes everything of `group`, including its floor, atomically with respect to crashes and
+  // cancellation. Later writes to the group wait for it; concurrent reads may see a part.
   virtual Task<Result<>> DropGroup(GroupId group) = 0;
+  // In ascending order: every group that holds anything, and possibly groups that have become empty
+  // without a DropGroup.
+  virtual std::vector<GroupId> ListGroups() const = 0;
 
   // Durably raises the floor of each of `groups`, then drops their tombstones below it in the
   // background. Enforcing the floor on writes is the caller's job.

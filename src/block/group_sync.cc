@@ -1,0 +1,294 @@
+#include "block/group_sync.h"
+
+#include "base/safety_rules.h"
+#include "block/listing_difference.h"
+#include "block/store_access.h"
+#include "runtime/combinators.h"
+
+namespace wutong {
+namespace {
+
+constexpr CallOptions kBackground{Channel::kBackground};
+constexpr int kFetchWorkerCount = 4;
+// A smaller block may be metadata, which must fit on a disk that is full for file data.
+constexpr size_t kMinFileDataBytes = 16 * kKiB;
+
+// Stands for a block of which no valid copy is known: it reads as corrupt, never as absent or as an
+// older version, until a repair finds one.
+Block MakeCorruptBlock(const BlockSummary& summary) {
+  Block block = MakeBlock(summary.range.first, summary.version, Buffer::CopyFrom("corrupt"));
+  block.checksums.front() ^= 1;
+  return block;
+}
+
+// Keeps non-urgent syncs waiting for its lifetime.
+class UrgentSyncGuard {
+ public:
+  explicit UrgentSyncGuard(SyncResources& resources) : resources_(resources) {
+    ++resources_.urgent_sync_count;
+  }
+  UrgentSyncGuard(const UrgentSyncGuard&) = delete;
+  ~UrgentSyncGuard() {
+    if (--resources_.urgent_sync_count == 0) resources_.urgent_syncs_finished.NotifyAll();
+  }
+
+ private:
+  SyncResources& resources_;
+};
+
+// One pass over a group, from one source.
+class GroupCopier {
+ public:
+  GroupCopier(ServerContext& server, SyncResources& resources, SyncContext context, NodeId source,
+              SyncPolicy policy, SyncProgress& progress)
+      : server_(server),
+        resources_(resources),
+        context_(context),
+        source_(source),
+        policy_(policy),
+        progress_(progress) {
+    if (server.membership.GetMap().groups[context.group].CountCompleteReplicas() <= 1) {
+      urgent_guard_.emplace(resources);
+    }
+  }
+
+  // `expected_bytes` estimates the size of the group, for the progress of a copy from scratch.
+  Task<Result<>> CopyGroup(uint64_t expected_bytes) {
+    // Commit records are listed first and copied last. The source then had the rest of a record's
+    // write before the rest was listed, and this node has it before the record.
+    const BlockRange group_range = GetGroupRange(context_.group);
+    std::vector<BlockRange> record_ranges{
+        {group_range.first + kFirstCommitRecordIndex, group_range.count - kFirstCommitRecordIndex}};
+    const bool is_ordered = IsRuleEnabled("commit_records_last");
+    ListingDifference records;
+    while (is_ordered && !record_ranges.empty()) {
+      CO_TRY(co_await CompareNextPage(record_ranges, records));
+    }
+
+    std::vector<Task<Result<>>> refreshes;
+    refreshes.push_back(RefreshSourceDigests());
+    refreshes.push_back(server_.refresh_digests.Run());
+    CO_TRY(co_await WhenAllSucceed(std::move(refreshes)));
+    expected_bytes_ = expected_bytes;
+    std::vector<BlockRange> root{group_range};
+    CO_TRY(co_await CopySubtrees(std::move(root)));
+
+    CO_TRY(co_await CopyRanges(std::move(record_ranges)));
+    CO_TRY(co_await ApplyDifference(std::move(records)));
+    if (!policy_.is_source_authoritative) co_return {};
+    // The floor vouches for the blocks below it, so they must be durable first.
+    CO_TRY(co_await server_.replicas.Drain());
+    std::vector<GroupId> groups{context_.group};
+    co_return co_await server_.store.RaiseFloor(std::move(groups), policy_.floor);
+  }
+
+ private:
+  Task<Result<>> RefreshSourceDigests() {
+    CO_TRY(co_await server_.membership.Call(source_, RefreshDigestsRequest{}, kBackground));
+    co_return {};
+  }
+
+  // Descends from `parents`, nodes of one level of the digest tree, where the digests differ.
+  Task<Result<>> CopySubtrees(std::vector<BlockRange> parents) {
+    ListDigestsRequest request{context_, parents};
+    const auto source_digests =
+        CO_TRY(co_await server_.membership.Call(source_, std::move(request), kBackground));
+    const auto local_digests = CO_TRY(co_await ListChildDigests(server_.store, parents));
+    if (parents.front() == GetGroupRange(context_.group) && local_digests.empty()) {
+      progress_.remaining_bytes = expected_bytes_;
+    }
+
+    std::map<BlockRange, std::pair<uint64_t, uint64_t>> digests;
+    for (const RangeDigest& child : source_digests) digests[child.range].first = child.digest;
+    for (const RangeDigest& child : local_digests) digests[child.range].second = child.digest;
+    std::vector<BlockRange> inner_nodes;
+    std::vector<BlockRange> listed_ranges;
+    for (const auto& [range, pair] : digests) {
+      const auto [source_digest, local_digest] = pair;
+      const uint64_t index = range.first - MakeBlockNumber(context_.group, 0);
+      if (source_digest == local_digest || index >= kFirstCommitRecordIndex) continue;
+      const bool is_leaf = range.count <= uint64_t{1} << kDigestLeafBitCount;
+      const bool is_listed = is_leaf || source_digest == 0 || local_digest == 0;
+      (is_listed ? listed_ranges : inner_nodes).push_back(range);
+    }
+    digests.clear();
+
+    CO_TRY(co_await CopyRanges(std::move(listed_ranges)));
+    for (auto first = inner_nodes.begin(); first != inner_nodes.end();) {
+      const auto last =
+          first + std::min<size_t>(inner_nodes.end() - first, ListDigestsRequest::kMaxParentCount);
+      std::vector<BlockRange> batch(std::exchange(first, last), last);
+      CO_TRY(co_await CopySubtrees(std::move(batch)));
+    }
+    co_return {};
+  }
+
+  Task<Result<>> CopyRanges(std::vector<BlockRange> ranges) {
+    while (!ranges.empty()) {
+      ListingDifference difference;
+      CO_TRY(co_await CompareNextPage(ranges, difference));
+      CO_TRY(co_await ApplyDifference(std::move(difference)));
+    }
+    co_return {};
+  }
+
+  // Compares a prefix of `ranges`, and removes it from them.
+  Task<Result<>> CompareNextPage(std::vector<BlockRange>& ranges, ListingDifference& difference) {
+    const size_t range_count = std::min(ranges.size(), ListRangesRequest::kMaxRangeCount);
+    std::vector<BlockRange> page_ranges(ranges.begin(), ranges.begin() + range_count);
+    ListRangesRequest request{context_, page_ranges};
+    RangeListing source =
+        CO_TRY(co_await server_.membership.Call(source_, std::move(request), kBackground));
+    RangeListing local = CO_TRY(co_await ListRanges(server_.store, page_ranges));
+
+    BlockNumber last = page_ranges.back().GetEnd() - 1;
+    for (const RangeListing* listing : {&source, &local}) {
+      if (listing->resume_number) last = std::min(last, *listing->resume_number - 1);
+    }
+    for (RangeListing* listing : {&source, &local}) {
+      std::erase_if(listing->summaries,
+                    [last](const BlockSummary& summary) { return summary.range.first > last; });
+    }
+    std::erase_if(ranges, [last](BlockRange range) { return range.GetEnd() - 1 <= last; });
+    if (!ranges.empty() && ranges.front().Contains(last)) {
+      ranges.front() = {last + 1, ranges.front().GetEnd() - last - 1};
+    }
+
+    SyncPolicy policy = policy_;
+    if (!IsRuleEnabled("snapshot_floor")) policy.floor = server_.membership.GetHorizon();
+    CompareListings(local.summaries, source.summaries, policy, difference);
+    server_.GetMetric("resync_listed_entries_total") += source.summaries.size();
+    co_return {};
+  }
+
+  Task<Result<>> ApplyDifference(ListingDifference difference) {
+    if (!difference.deleted_blocks.empty()) {
+      server_.GetMetric("resync_pruned_blocks_total") += difference.deleted_blocks.size();
+      CO_TRY(co_await server_.store.Prune(std::move(difference.deleted_blocks)));
+    }
+    constexpr size_t kTombstoneBatchSize = 512;
+    for (auto& tombstones = difference.missing_tombstones; !tombstones.empty();) {
+      const auto first = tombstones.end() - std::min(tombstones.size(), kTombstoneBatchSize);
+      std::vector<Block> batch(first, tombstones.end());
+      tombstones.erase(first, tombstones.end());
+      CO_TRY(co_await WriteLocally(std::move(batch)));
+    }
+    if (difference.missing_blocks.empty()) co_return {};
+
+    uint64_t missing_bytes = 0;
+    for (const BlockSummary& summary : difference.missing_blocks) missing_bytes += summary.size;
+    progress_.remaining_bytes = std::max(progress_.remaining_bytes, missing_bytes);
+    std::span<const BlockSummary> queue = difference.missing_blocks;
+    std::vector<Task<Result<>>> workers;
+    workers.reserve(kFetchWorkerCount);
+    for (int i = 0; i < kFetchWorkerCount; ++i) workers.push_back(RunFetchWorker(queue));
+    CO_TRY(co_await WhenAllSucceed(std::move(workers)));
+    co_return {};
+  }
+
+  Task<Result<>> RunFetchWorker(std::span<const BlockSummary>& queue) {
+    while (!queue.empty()) {
+      const auto batch = TakeBatch(queue, FetchBlocksRequest::kMaxByteCount);
+      queue = queue.subspan(batch.size());
+      while (!urgent_guard_ && resources_.urgent_sync_count > 0) {
+        co_await resources_.urgent_syncs_finished.Wait();
+      }
+      const Semaphore::Permit permit = co_await resources_.transfer_slots.Acquire();
+      if (Result<> result = co_await CopyBlocks(batch); !result) {
+        queue = {};
+        co_return result;
+      }
+    }
+    co_return {};
+  }
+
+  Task<Result<>> CopyBlocks(std::span<const BlockSummary> summaries) {
+    FetchBlocksRequest request{context_, {summaries.begin(), summaries.end()}};
+    auto copies =
+        CO_TRY(co_await server_.membership.Call(source_, std::move(request), kBackground));
+    if (copies.size() != summaries.size()) {
+      co_return MakeError(ErrorCode::kCorrupt, "node {} returned {} blocks, expected {}", source_,
+                          copies.size(), summaries.size());
+    }
+    for (size_t first = 0; first < copies.size();) {
+      const size_t count =
+          TakeBatch(summaries.subspan(first), server_.throttle.GetRequestBytes()).size();
+      std::vector<Block> blocks;
+      uint64_t byte_count = 0;
+      for (const size_t end = first + count; first < end; ++first) {
+        std::optional<Block>& copy = copies[first];
+        if (!copy) {
+          Log(LogLevel::kError, "block {:#x} is corrupt on node {}, and has no other copy",
+              summaries[first].range.first, source_);
+          blocks.push_back(MakeCorruptBlock(summaries[first]));
+        } else if (copy->version > 0) {
+          CO_TRY(ValidateBlock(*copy));
+          byte_count += copy->data.size();
+          blocks.push_back(*std::move(copy));
+        }
+      }
+      if (!blocks.empty()) CO_TRY(co_await WriteLocally(std::move(blocks)));
+      progress_.copied_bytes += byte_count;
+      progress_.remaining_bytes -= std::min(progress_.remaining_bytes, byte_count);
+      server_.GetMetric("resync_copied_bytes_total") += byte_count;
+    }
+    co_return {};
+  }
+
+  Task<Result<>> WriteLocally(std::vector<Block> blocks) {
+    server_.replicas.RecordTombstones(blocks);
+    const bool is_file_data = std::ranges::any_of(blocks, [this](const Block& block) {
+      return block.data.size() >= kMinFileDataBytes &&
+             block.range.first < MakeBlockNumber(context_.group, kFirstCommitRecordIndex);
+    });
+    return server_.throttle.RunRequest(
+        server_.store.Write(std::move(blocks), {.is_file_data = is_file_data}));
+  }
+
+  ServerContext& server_;
+  SyncResources& resources_;
+  SyncContext context_;
+  NodeId source_;
+  SyncPolicy policy_;
+  SyncProgress& progress_;
+  std::optional<UrgentSyncGuard> urgent_guard_;
+  uint64_t expected_bytes_ = 0;
+};
+
+}  // namespace
+
+Task<Result<>> ResyncGroup(ServerContext& server, SyncResources& resources, SyncContext context,
+                           NodeId source, SyncProgress& progress) {
+  const BeginSyncResponse begin =
+      CO_TRY(co_await server.membership.Call(source, BeginSyncRequest{context}, kBackground));
+  // The previous incarnation's writes must be visible, or they could escape pruning.
+  CO_TRY(co_await server.replicas.Drain());
+  GroupCopier copier(server, resources, context, source, {begin.floor}, progress);
+  co_return co_await copier.CopyGroup(begin.average_group_bytes);
+}
+
+Task<Result<>> MergeGroup(ServerContext& server, SyncResources& resources, SyncContext context,
+                          SyncProgress& progress) {
+  const std::vector<NodeId> nodes = server.membership.GetMap().groups[context.group].merge_nodes;
+  std::vector<ResponseTask<BeginSyncRequest>> calls;
+  calls.reserve(nodes.size());
+  for (const NodeId node : nodes) {
+    calls.push_back(server.membership.Call(node, BeginSyncRequest{context}, kBackground));
+  }
+  const auto begins = CO_TRY(co_await WhenAllSucceed(std::move(calls)));
+  // On a tie this is the first node, which is this one.
+  const auto base = std::ranges::max_element(begins, {}, &BeginSyncResponse::floor);
+  const Version floor = IsRuleEnabled("merge_floor") ? base->floor : 0;
+
+  std::vector<NodeId> sources = nodes;
+  std::swap(sources.front(), sources[base - begins.begin()]);
+  for (const NodeId source : sources) {
+    if (source == server.membership.GetNodeId()) continue;
+    GroupCopier copier(server, resources, context, source, {floor, source == sources.front()},
+                       progress);
+    CO_TRY(co_await copier.CopyGroup(0));
+  }
+  co_return {};
+}
+
+}  // namespace wutong

@@ -1,0 +1,32 @@
+// The procedure that brings this node's copy of a group up to date from another node's.
+#pragma once
+
+#include "block/server_context.h"
+
+namespace wutong {
+
+// Shared by all groups that this node is copying.
+struct SyncResources {
+  // Bounds the memory of the blocks in transit.
+  Semaphore transfer_slots{12};
+  // The number of running syncs of groups that have at most one complete replica. Others wait.
+  int urgent_sync_count = 0;
+  Condition urgent_syncs_finished;
+};
+
+struct SyncProgress {
+  uint64_t copied_bytes = 0;
+  uint64_t remaining_bytes = 0;  // An estimate.
+};
+
+// Each makes this node's copy of `context.group` complete, durably, or fails at the first error.
+// The cost is in proportion to the difference between the copies, so a retry resumes the work.
+
+// Copies from `source`, a complete replica, while this node is in the write set.
+Task<Result<>> ResyncGroup(ServerContext& server, SyncResources& resources, SyncContext context,
+                           NodeId source, SyncProgress& progress);
+// Copies from the group's other merge nodes, while the group accepts no write.
+Task<Result<>> MergeGroup(ServerContext& server, SyncResources& resources, SyncContext context,
+                          SyncProgress& progress);
+
+}  // namespace wutong

@@ -1,0 +1,84 @@
+#include "block/replica_comparison.h"
+
+#include <deque>
+
+#include "block/local_replicas.h"
+
+namespace wutong {
+namespace {
+
+// Iterates over the present blocks of one replica.
+struct ReplicaCursor {
+  NodeId node = 0;
+  ScanRequest request;
+  std::deque<Block> blocks;
+};
+
+// Leaves `cursor.blocks` empty only at the end of the group.
+Task<Result<>> FillCursor(BlockClient& client, ReplicaCursor& cursor) {
+  while (cursor.blocks.empty() && cursor.request.range.count > 0) {
+    ScanPage page = CO_TRY(co_await client.Scan(cursor.request, cursor.node));
+    std::ranges::move(page.blocks, std::back_inserter(cursor.blocks));
+    cursor.request.range = page.remainder;
+  }
+  co_return {};
+}
+
+std::optional<Block> TakeBlock(ReplicaCursor& cursor, BlockNumber number) {
+  if (cursor.blocks.empty() || cursor.blocks.front().range.first != number) return std::nullopt;
+  Block block = std::move(cursor.blocks.front());
+  cursor.blocks.pop_front();
+  return block;
+}
+
+std::string DescribeCopy(NodeId node, const std::optional<Block>& block) {
+  if (!block) return fmt::format("absent on node {}", node);
+  return fmt::format("version {:#x} on node {}", block->version, node);
+}
+
+}  // namespace
+
+Task<Result<std::vector<ReplicaDifference>>> CompareReplicas(Membership& membership,
+                                                             BlockClient& blocks, GroupId group,
+                                                             bool compares_data,
+                                                             size_t max_difference_count) {
+  std::deque<ReplicaCursor> cursors;
+  if (group < membership.GetMap().groups.size()) {
+    for (const Replica& replica : membership.GetMap().groups[group].write_set) {
+      if (!replica.is_complete) continue;
+      cursors.push_back(
+          {replica.node, {.range = GetGroupRange(group), .includes_data = compares_data}});
+    }
+  }
+  if (cursors.empty()) {
+    co_return MakeError(ErrorCode::kUnavailable, "group {} has no complete replica", group);
+  }
+
+  std::vector<ReplicaDifference> differences;
+  while (differences.size() < max_difference_count) {
+    std::optional<BlockNumber> number;
+    for (ReplicaCursor& cursor : cursors) {
+      if (cursor.blocks.empty()) CO_TRY(co_await FillCursor(blocks, cursor));
+      if (cursor.blocks.empty()) continue;
+      const BlockNumber first = cursor.blocks.front().range.first;
+      number = std::min(first, number.value_or(first));
+    }
+    if (!number) break;
+
+    const std::optional<Block> reference = TakeBlock(cursors.front(), *number);
+    for (size_t i = 1; i < cursors.size(); ++i) {
+      const std::optional<Block> copy = TakeBlock(cursors[i], *number);
+      const bool has_same_version = reference && copy && reference->version == copy->version;
+      if ((!reference && !copy) || (has_same_version && reference->data == copy->data)) continue;
+      differences.push_back(
+          {*number, fmt::format("block {:#x}: {}, {}{}", *number,
+                                DescribeCopy(cursors.front().node, reference),
+                                DescribeCopy(cursors[i].node, copy),
+                                has_same_version ? ", with other contents" : "")});
+    }
+  }
+  differences.resize(std::min(differences.size(), max_difference_count));
+  co_return differences;
+}
+
+}  // namespace wutong

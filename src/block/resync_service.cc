@@ -1,0 +1,166 @@
+#include "block/resync_service.h"
+
+#include <set>
+
+#include "block/group_sync.h"
+#include "block/retry_backoff.h"
+
+namespace wutong {
+namespace {
+
+// The map observer only records the changes, because it may run inside a task that they cancel.
+struct MapChanges {
+  std::set<GroupId> groups;
+  Condition added;
+};
+
+class ResyncService {
+ public:
+  explicit ResyncService(ServerContext& server)
+      : server_(server),
+        map_(server.membership.GetMap()),
+        node_(server.membership.GetNodeId()),
+        scope_(server.membership.GetLoop()) {}
+
+  Task<> FollowMap(MapChanges& changes) {
+    for (const GroupId group : server_.store.ListGroups()) stored_groups_.insert(group);
+    for (size_t group = 0; group < map_.groups.size(); ++group) UpdateGroup(group);
+    scope_.Spawn(ReportProgress());
+    while (true) {
+      while (changes.groups.empty()) co_await changes.added.Wait();
+      for (const GroupId group : std::exchange(changes.groups, {})) UpdateGroup(group);
+    }
+  }
+
+ private:
+  struct Session {
+    Session(EventLoop& loop, SyncContext context) : context(context), scope(loop) {}
+
+    SyncContext context;
+    SyncProgress progress;
+    TaskScope scope;
+  };
+
+  std::optional<SyncContext> FindRequiredSync(GroupId group) const {
+    const GroupRecord& record = map_.groups[group];
+    if (!record.merge_nodes.empty() && record.merge_nodes.front() == node_) {
+      return SyncContext{group, record.merge_epoch, true};
+    }
+    const Replica* replica = record.FindReplica(node_);
+    if (replica == nullptr || !replica->NeedsResync()) return std::nullopt;
+    return SyncContext{group, replica->join_epoch, false};
+  }
+
+  void UpdateGroup(GroupId group) {
+    const std::optional<SyncContext> context = FindRequiredSync(group);
+    if (const auto session = sessions_.find(group);
+        session != sessions_.end() && session->second.context != context) {
+      finished_bytes_ += session->second.progress.copied_bytes;
+      sessions_.erase(session);
+    }
+    if (context && !sessions_.contains(group)) {
+      Session& session = sessions_.try_emplace(group, scope_.GetLoop(), *context).first->second;
+      session.scope.Spawn(RunSession(session));
+      session_added_.NotifyAll();
+    }
+    if (context || map_.groups[group].FindReplica(node_) != nullptr) {
+      stored_groups_.insert(group);
+    } else if (map_.MayDropGroup(node_, group) && stored_groups_.erase(group) > 0) {
+      scope_.Spawn(server_.replicas.DropGroup(group));
+    }
+  }
+
+  Task<Result<>> AttemptSync(Session& session, size_t attempt_index) {
+    const SyncContext context = session.context;
+    co_await server_.replicas.WaitUntilDropped(context.group);
+    if (FindRequiredSync(context.group) != context) {
+      co_return MakeError(ErrorCode::kStaleEpoch, "superseded in epoch {}", map_.epoch);
+    }
+    const std::vector<GroupEpoch> groups{{context.group, context.epoch}};
+    if (context.is_merge) {
+      CO_TRY(co_await MergeGroup(server_, resources_, context, session.progress));
+      MapChange change = MarkMerged{groups};
+      co_return co_await server_.membership.ChangeMap(std::move(change));
+    }
+    NodeList sources;
+    for (const Replica& replica : map_.groups[context.group].write_set) {
+      if (replica.is_complete) sources.push_back(replica.node);
+    }
+    if (sources.empty()) co_return MakeError(ErrorCode::kUnavailable, "no replica is complete");
+    const NodeId source = sources[(context.group + attempt_index) % sources.size()];
+    CO_TRY(co_await ResyncGroup(server_, resources_, context, source, session.progress));
+    MapChange change = MarkComplete{groups};
+    co_return co_await server_.membership.ChangeMap(std::move(change));
+  }
+
+  // Runs until the map no longer asks for `session`.
+  Task<> RunSession(Session& session) {
+    RetryBackoff backoff(server_.membership);
+    for (size_t attempt_index = 0;; ++attempt_index) {
+      const Epoch epoch = map_.epoch;
+      const Result<> result = co_await AttemptSync(session, attempt_index);
+      if (FindRequiredSync(session.context.group) != session.context) co_return;
+      if (!result) {
+        const ErrorCode code = result.error().code;
+        const bool is_transient = code == ErrorCode::kUnavailable ||
+                                  code == ErrorCode::kStaleEpoch || code == ErrorCode::kFenced;
+        Log(is_transient ? LogLevel::kDebug : LogLevel::kWarning, "resync of group {} failed: {}",
+            session.context.group, result.error().message);
+        if (!is_transient) co_await Sleep(5s);
+      }
+      co_await backoff.WaitForRetry(epoch);
+    }
+  }
+
+  Task<> ReportProgress() {
+    constexpr auto kInterval = 1s;
+    int64_t& pending_group_count = server_.GetMetric("resync_pending_groups");
+    while (true) {
+      finished_bytes_ = 0;
+      pending_group_count = 0;
+      server_.membership.SetResyncProgress({});
+      while (sessions_.empty()) co_await session_added_.Wait();
+      for (ResyncProgress previous; !sessions_.empty(); co_await Sleep(kInterval)) {
+        ResyncProgress total{.copied_bytes = finished_bytes_};
+        for (const auto& [group, session] : sessions_) {
+          total.copied_bytes += session.progress.copied_bytes;
+          total.remaining_bytes += session.progress.remaining_bytes;
+        }
+        const uint64_t rate = (total.copied_bytes - previous.copied_bytes) / kInterval.count();
+        total.bytes_per_second =
+            previous.bytes_per_second == 0 ? rate : (previous.bytes_per_second + rate) / 2;
+        pending_group_count = sessions_.size();
+        server_.membership.SetResyncProgress(total);
+        previous = total;
+      }
+    }
+  }
+
+  ServerContext& server_;
+  const ClusterMap& map_;
+  NodeId node_;
+  SyncResources resources_;
+  std::set<GroupId> stored_groups_;
+  uint64_t finished_bytes_ = 0;  // Copied by the sessions that ended since the node was last idle.
+  Condition session_added_;
+  std::map<GroupId, Session> sessions_;
+  TaskScope scope_;
+};
+
+Task<> RunResyncService(ServerContext& server, std::shared_ptr<MapChanges> changes) {
+  ResyncService service(server);
+  co_await service.FollowMap(*changes);
+}
+
+}  // namespace
+
+void StartResyncService(ServerContext& server) {
+  const auto changes = std::make_shared<MapChanges>();
+  server.membership.AddMapObserver([changes](const std::vector<GroupId>& groups) {
+    changes->groups.insert(groups.begin(), groups.end());
+    if (!groups.empty()) changes->added.NotifyAll();
+  });
+  server.membership.GetScope().Spawn(RunResyncService(server, changes));
+}
+
+}  // namespace wutong

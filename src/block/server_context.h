@@ -1,0 +1,29 @@
+#pragma once
+
+#include "block/background_throttle.h"
+#include "block/coalesced_operation.h"
+#include "block/local_replicas.h"
+
+namespace wutong {
+
+// The parts of a block server that its background services share.
+struct ServerContext {
+  ServerContext(Membership& membership, BlockStore& store, bool is_background_throttled)
+      : membership(membership),
+        store(store),
+        throttle(membership.GetLoop(), is_background_throttled),
+        replicas(membership, store, throttle),
+        refresh_digests([&store] { return store.RefreshDigests(); }) {}
+
+  int64_t& GetMetric(const std::string& name) {
+    return membership.GetLoop().GetMetrics().GetValue(name);
+  }
+
+  Membership& membership;
+  BlockStore& store;
+  BackgroundThrottle throttle;
+  LocalReplicas replicas;
+  CoalescedOperation refresh_digests;
+};
+
+}  // namespace wutong
