@@ -1,0 +1,1 @@
+wutong_add_layer(bench LAYERS base LIBRARIES Threads::Threads)

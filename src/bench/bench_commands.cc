@@ -1,0 +1,188 @@
+#include "bench/bench_commands.h"
+
+#include <fmt/format.h>
+
+#include <CLI/CLI.hpp>
+#include <algorithm>
+#include <cmath>
+#include <cstdio>
+#include <memory>
+#include <nlohmann/json.hpp>
+#include <random>
+
+#include "bench/workloads.h"
+
+namespace wutong {
+namespace {
+
+using bench::WorkloadOptions;
+
+enum ExitCode { kClean, kWrongAnswers, kSetUpFailure, kFailedCalls };
+
+struct Workload {
+  const char* name;
+  const char* description;
+  Result<bench::Report> (*run)(const WorkloadOptions&, bench::FileVerifier&);
+};
+
+constexpr Workload kPublish{
+    "publish", "Create files in shared directories; list, read, unlink them", bench::RunPublish};
+constexpr Workload kHandoff{"handoff", "Change a file on one mount and open it on the next",
+                            bench::RunHandoff};
+constexpr Workload kAssets{"assets", "Load shared assets through a search path", bench::RunAssets};
+constexpr Workload kStream{"stream", "Write and read one large file per mount", bench::RunStream};
+
+struct StandardCase {
+  const char* name;
+  const Workload* workload;
+  const char* arguments;
+};
+
+constexpr StandardCase kStandardCases[] = {
+    {"hot-directory", &kPublish, "--directories 1 --size 4096"},
+    {"shots", &kPublish, "--directories 32 --size 65536 --rename --list-interval-ms 1000"},
+    {"frames", &kPublish, "--directories 32 --size mix"},
+    {"single-task", &kPublish, "--size 65536 --writer-mounts 1 --threads 1 --seconds 3"},
+    {"handoff", &kHandoff, "--seconds 5"},
+    {"assets", &kAssets, "--seconds 5 --threads 2"},
+    {"stream", &kStream, "--max-mib 2048"},
+};
+
+void AddWorkloadOptions(CLI::App& command, WorkloadOptions& options) {
+  const auto add_number = [&](const char* name, auto& value, int64_t minimum, int64_t maximum,
+                              const char* description) {
+    using Number = std::remove_reference_t<decltype(value)>;
+    command.add_option(name, value, description)
+        ->capture_default_str()
+        ->check(CLI::Range(static_cast<Number>(minimum), static_cast<Number>(maximum)));
+  };
+  const auto set_file_size = [&options](const std::string& text) {
+    options.file_size = text == "mix" ? std::nullopt : std::optional(std::stoull(text));
+  };
+
+  command.option_defaults()->take_last();
+  command.add_option("--label", options.label, "Value of the JSON key \"case\"");
+  options.seed = std::random_device()();
+  command.add_option("--seed", options.seed,
+                     "Seed of the contents and the directory name (random)");
+  add_number("--seconds", options.seconds, 0, 1'000'000, "Duration of the main phase");
+  add_number("--threads", options.threads_per_mount, 1, 1024, "Threads per mount");
+  add_number("--writer-mounts", options.writer_mount_count, 0, 4096,
+             "publish: only the first N mounts write; 0 means all");
+  add_number("--directories", options.directory_count, 1, 1'000'000, "publish: directory count");
+  command.add_option_function<std::string>("--size", set_file_size, "publish: file size (4096)")
+      ->type_name("BYTES|mix")
+      ->check((CLI::IsMember({"mix"}) | CLI::Range(int64_t{0}, int64_t{1} << 40)).description(""));
+  add_number("--max-mib", options.max_mib, 1, 1 << 30, "MiB that this host writes at most");
+  add_number("--rate", options.rate, 0, 1'000'000'000,
+             "publish: files per second over all hosts; 0 means a closed loop");
+  add_number("--list-interval-ms", options.list_interval_ms, 0, 3'600'000,
+             "publish: list the busiest directory at this interval; 0 means never");
+  add_number("--host-index", options.host_index, 0, 4095, "publish: index of this host");
+  add_number("--host-count", options.host_count, 1, 4096, "publish: hosts that run together");
+  add_number("--start-at", options.start_time, 0, int64_t{1} << 33,
+             "publish: Unix time to start at");
+  command.add_flag("--fsync", options.uses_fsync, "Call fsync before close");
+  command.add_flag("--rename", options.uses_rename, "publish: write a temporary name, then rename");
+  command.add_flag("--keep", options.keeps_files, "publish: do not unlink the files");
+}
+
+// Four significant digits, or an integer if that has more.
+nlohmann::ordered_json RoundValue(double value) {
+  if (value >= 1000 || value == std::floor(value)) return std::llround(value);
+  return std::stod(fmt::format("{:.4g}", value));
+}
+
+ExitCode RunWorkload(const Workload& workload, const WorkloadOptions& options) {
+  bench::FileVerifier verifier(options.uses_fsync);
+  const Result<bench::Report> report = workload.run(options, verifier);
+  if (!report) {
+    fmt::print(stderr, "wutong bench {}: {}\n", workload.name, report.error().message);
+    return kSetUpFailure;
+  }
+  nlohmann::ordered_json line = {{"case", options.label.empty() ? workload.name : options.label},
+                                 {"mounts", options.mounts.size() * options.host_count},
+                                 {"seed", options.seed}};
+  for (const auto& [key, value] : report->values) line[key] = RoundValue(value);
+  line["error_count"] = verifier.GetErrorCount();
+  line["wrong_answer_count"] = verifier.GetWrongAnswerCount();
+  fmt::print("{}\n", line.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace));
+  std::fflush(stdout);
+  if (verifier.GetWrongAnswerCount() > 0) return kWrongAnswers;
+  return verifier.GetErrorCount() > 0 ? kFailedCalls : kClean;
+}
+
+// The options that were given to `suite` override those of the case.
+ExitCode RunStandardCase(const StandardCase& standard_case, const CLI::App& suite,
+                         const std::vector<std::string>& mounts) {
+  WorkloadOptions options{.mounts = mounts, .label = standard_case.name};
+  CLI::App parser;
+  AddWorkloadOptions(parser, options);
+  std::vector<std::string> arguments = CLI::detail::split(standard_case.arguments, ' ');
+  for (const CLI::Option* option : suite.parse_order()) {
+    if (option->get_positional()) continue;
+    arguments.push_back(option->get_name() + "=" + option->results().back());
+  }
+  std::ranges::reverse(arguments);  // CLI11 consumes the vector from its end.
+  parser.parse(arguments);
+  return RunWorkload(*standard_case.workload, options);
+}
+
+CLI::Validator MakeMountListValidator() {
+  return {[](const std::string& list) {
+            if (list.empty()) return std::string("the list of mount points is empty");
+            for (std::string mount : CLI::detail::split(list, ',')) {
+              if (std::string error = CLI::ExistingDirectory(mount); !error.empty()) return error;
+            }
+            return std::string();
+          },
+          "DIRECTORY,..."};
+}
+
+void AddMountsOption(CLI::App& command, const char* name, WorkloadOptions& options) {
+  command
+      .add_option_function<std::string>(
+          name,
+          [&options](const std::string& list) { options.mounts = CLI::detail::split(list, ','); },
+          "Mount points of one shared tree, one per node")
+      ->required()
+      ->check(MakeMountListValidator());
+}
+
+void AddSuiteCommand(CLI::App& bench, int& exit_code) {
+  CLI::App* const suite = bench.add_subcommand("suite", "Run the standard cases");
+  const auto options = std::make_shared<WorkloadOptions>();
+  const auto names = std::make_shared<std::vector<std::string>>();
+  for (const StandardCase& standard_case : kStandardCases) names->emplace_back(standard_case.name);
+  AddMountsOption(*suite, "mounts", *options);
+  suite->add_option("cases", *names, "Cases to run (all)")->check(CLI::IsMember(*names));
+  AddWorkloadOptions(*suite, *options);
+  suite->callback([suite, options, names, &exit_code] {
+    exit_code = kClean;
+    for (const std::string& name : *names) {
+      const ExitCode code = RunStandardCase(
+          *std::ranges::find(kStandardCases, name, &StandardCase::name), *suite, options->mounts);
+      if (code != kClean && exit_code != kWrongAnswers) exit_code = code;
+    }
+  });
+}
+
+}  // namespace
+
+void AddBenchCommands(CLI::App& app, int& exit_code) {
+  CLI::App* const bench =
+      app.add_subcommand("bench", "Measure and verify a shared file system through its mounts");
+  bench->require_subcommand(1);
+  bench->footer("Example: wutong bench suite /mnt/0,/mnt/1,/mnt/2 hot-directory --fsync");
+  for (const Workload& workload : {kPublish, kHandoff, kAssets, kStream}) {
+    CLI::App* const command = bench->add_subcommand(workload.name, workload.description);
+    const auto options = std::make_shared<WorkloadOptions>();
+    AddMountsOption(*command, "--mounts", *options);
+    AddWorkloadOptions(*command, *options);
+    command->callback(
+        [workload, options, &exit_code] { exit_code = RunWorkload(workload, *options); });
+  }
+  AddSuiteCommand(*bench, exit_code);
+}
+
+}  // namespace wutong

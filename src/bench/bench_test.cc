@@ -1,0 +1,133 @@
+#include <fmt/format.h>
+#include <gtest/gtest.h>
+
+#include <CLI/CLI.hpp>
+#include <filesystem>
+#include <fstream>
+#include <nlohmann/json.hpp>
+#include <sstream>
+#include <thread>
+
+#include "base/buffer.h"
+#include "bench/bench_commands.h"
+#include "bench/workloads.h"
+
+namespace wutong::bench {
+namespace {
+
+class BenchTest : public testing::Test {
+ protected:
+  struct CommandResult {
+    int exit_code = -1;
+    std::vector<nlohmann::json> lines;
+  };
+
+  void SetUp() override { ASSERT_NE(mkdtemp(directory_.data()), nullptr); }
+  void TearDown() override { RemoveTree(directory_); }
+
+  static CommandResult RunCommand(const std::string& arguments) {
+    CommandResult result;
+    CLI::App app;
+    AddBenchCommands(app, result.exit_code);
+    testing::internal::CaptureStdout();
+    EXPECT_NO_THROW(app.parse("bench " + arguments));
+    std::istringstream output(testing::internal::GetCapturedStdout());
+    for (std::string line; std::getline(output, line);) {
+      result.lines.push_back(nlohmann::json::parse(line));
+    }
+    return result;
+  }
+
+  std::string directory_ = testing::TempDir() + "bench_test.XXXXXX";
+  FileVerifier verifier_{/*uses_fsync=*/false};
+};
+
+TEST_F(BenchTest, VerifierDetectsOneFlippedBitAtAnyOffset) {
+  const FileContent content{7, 2 * kMiB + 3};
+  const std::string path = directory_ + "/file";
+  for (const size_t offset : {size_t{0}, kMiB - 1, kMiB, content.size - 1}) {
+    ASSERT_TRUE(verifier_.WriteFile(path, content));
+    ASSERT_TRUE(verifier_.VerifyFile(path, content));
+    std::fstream file(path, std::ios::in | std::ios::out | std::ios::binary);
+    const int byte = file.seekg(offset).get();
+    file.seekp(offset).put(static_cast<char>(byte ^ 1)).flush();
+    EXPECT_FALSE(verifier_.VerifyFile(path, content)) << "offset " << offset;
+  }
+  EXPECT_EQ(verifier_.GetWrongAnswerCount(), 4);
+  EXPECT_EQ(verifier_.GetErrorCount(), 0);
+}
+
+TEST_F(BenchTest, VerifierDetectsWrongSizeStaleContentAndWrongExistence) {
+  const std::string path = directory_ + "/file";
+  ASSERT_TRUE(verifier_.WriteFile(path, {7, 4096}));
+  EXPECT_FALSE(verifier_.VerifyFile(path, {7, 4095}));
+  EXPECT_FALSE(verifier_.VerifyFile(path, {7, 4097}));
+  EXPECT_FALSE(verifier_.VerifyFile(path, {8, 4096}));
+  EXPECT_FALSE(verifier_.VerifyOpenFails(path));
+  EXPECT_FALSE(verifier_.VerifyStatFails(path));
+  EXPECT_FALSE(verifier_.VerifyFile(path + ".absent", {7, 4096}));
+  EXPECT_EQ(verifier_.GetWrongAnswerCount(), 6);
+  EXPECT_FALSE(verifier_.WriteFile(path + "/child", {7, 1}));
+  EXPECT_EQ(verifier_.GetErrorCount(), 1);
+}
+
+TEST_F(BenchTest, SuiteIsCleanOnOneDirectoryAndRemovesItsFiles) {
+  const CommandResult result = RunCommand(fmt::format(
+      "suite {0},{0} hot-directory shots handoff stream --seconds 0.05 --max-mib 4", directory_));
+  EXPECT_EQ(result.exit_code, 0);
+  ASSERT_EQ(result.lines.size(), 4);
+  EXPECT_EQ(result.lines[1]["case"], "shots");
+  EXPECT_EQ(result.lines[1]["mounts"], 2);
+  EXPECT_GT(result.lines[1]["count"], 0);
+  EXPECT_TRUE(result.lines[1].contains("list_max_ms"));
+  EXPECT_TRUE(result.lines[3].contains("shared_read_mib_per_second"));
+  EXPECT_TRUE(std::filesystem::is_empty(directory_));
+}
+
+TEST_F(BenchTest, ReportsWrongAnswersIfMountsDoNotShareATree) {
+  std::filesystem::create_directories(directory_ + "/other/bench-1");
+  for (const char* name : {"hot-directory", "handoff", "stream"}) {
+    const CommandResult result = RunCommand(fmt::format(
+        "suite {0},{0}/other {1} --seed 1 --seconds 0.05 --max-mib 4", directory_, name));
+    EXPECT_EQ(result.exit_code, 1) << name;
+    EXPECT_GT(result.lines.at(0)["wrong_answer_count"], 0) << name;
+  }
+}
+
+TEST_F(BenchTest, HostsReportTheSameCombinedCount) {
+  WorkloadOptions options{.mounts = {directory_}, .seconds = 0.05, .max_mib = 1, .host_count = 2};
+  WorkloadOptions second_options = options;
+  second_options.host_index = 1;
+  Result<Report> second;
+  std::thread second_host([&] { second = RunPublish(second_options, verifier_); });
+  const Result<Report> first = RunPublish(options, verifier_);
+  second_host.join();
+  ASSERT_TRUE(first && second);
+  EXPECT_EQ(first->values.at(1).first, "count");
+  EXPECT_EQ(first->values.at(1), second->values.at(1));
+  EXPECT_EQ(verifier_.GetWrongAnswerCount() + verifier_.GetErrorCount(), 0);
+}
+
+TEST_F(BenchTest, RefusesInvalidOptions) {
+  for (const char* arguments : {"--threads 0", "--size -1", "--size large", "--directories 0"}) {
+    int exit_code = 0;
+    CLI::App app;
+    AddBenchCommands(app, exit_code);
+    EXPECT_THROW(app.parse(fmt::format("bench publish --mounts {} {}", directory_, arguments)),
+                 CLI::ValidationError)
+        << arguments;
+  }
+  EXPECT_EQ(RunCommand(fmt::format("publish --mounts {} --host-index 1", directory_)).exit_code, 2);
+}
+
+TEST(HistogramTest, QuantilesAreWithinTheResolution) {
+  Histogram histogram;
+  for (int milliseconds = 1; milliseconds <= 100; ++milliseconds) {
+    histogram.RecordSeconds(milliseconds / 1e3);
+  }
+  EXPECT_NEAR(histogram.GetQuantileMs(0.5), 50, 1.2);
+  EXPECT_NEAR(histogram.GetQuantileMs(1), 100, 2.4);
+}
+
+}  // namespace
+}  // namespace wutong::bench

@@ -1,0 +1,57 @@
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <string>
+#include <string_view>
+#include <unordered_set>
+
+#include "base/result.h"
+
+namespace wutong::bench {
+
+// A file whose incompressible bytes are computed from `key`.
+struct FileContent {
+  uint64_t key = 0;
+  size_t size = 0;
+};
+
+// File operations that check their results. An error is a call that failed; a wrong answer is a
+// result that contradicts an earlier successful call. It counts both and prints the first few to
+// standard error. The operations return whether there was neither. Thread-safe.
+class FileVerifier {
+ public:
+  explicit FileVerifier(bool uses_fsync) : uses_fsync_(uses_fsync) {}
+
+  bool WriteFile(const std::string& path, FileContent content);
+  // Writes `path` + ".tmp" and renames it to `path`.
+  bool WriteAndRenameFile(const std::string& path, FileContent content);
+  bool UnlinkFile(const std::string& path);
+  // Reads `path` to its end and compares every byte.
+  bool VerifyFile(const std::string& path, FileContent expected);
+  bool VerifyOpenFails(const std::string& absent_path);
+  bool VerifyStatFails(const std::string& absent_path);
+  // Returns the names that do not start with a dot. A repeated name is a wrong answer.
+  std::unordered_set<std::string> ListDirectory(const std::string& path);
+
+  void ReportWrongAnswer(std::string_view problem, const std::string& path);
+  uint64_t GetErrorCount() const { return error_count_; }
+  uint64_t GetWrongAnswerCount() const { return wrong_answer_count_; }
+
+ private:
+  void ReportError(std::string_view operation, const std::string& path, int error);
+  void ReportFailureOnExistingFile(std::string_view operation, const std::string& path, int error);
+  // `error` is 0 if the operation succeeded.
+  bool VerifyNotFound(std::string_view operation, const std::string& path, int error);
+
+  const bool uses_fsync_;
+  std::atomic<uint64_t> error_count_ = 0;
+  std::atomic<uint64_t> wrong_answer_count_ = 0;
+};
+
+// Succeeds if `path` exists. Its parent must exist.
+Result<> MakeDirectory(const std::string& path);
+// Removes the files of a finished run, and warns if it cannot.
+void RemoveTree(const std::string& path);
+
+}  // namespace wutong::bench

@@ -1,0 +1,46 @@
+// Workloads that make only POSIX calls on mount points of one shared tree, so that they measure
+// Wutong and other file systems alike. bench/README.md describes them.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/result.h"
+#include "bench/file_verifier.h"
+#include "bench/report.h"
+
+namespace wutong::bench {
+
+struct WorkloadOptions {
+  std::vector<std::string> mounts;
+  std::string label;
+  uint64_t seed = 0;
+  double seconds = 8;
+  size_t threads_per_mount = 4;
+  size_t writer_mount_count = 0;  // 0: every mount writes.
+  size_t directory_count = 1;
+  std::optional<size_t> file_size = 4096;  // Unset: the size mix of rendered frames.
+  uint64_t max_mib = 3072;
+  double rate = 0;  // Publishes per second over all hosts; 0: closed loop.
+  size_t list_interval_ms = 0;
+  size_t host_index = 0;
+  size_t host_count = 1;
+  double start_time = 0;  // Unix time; 0: now.
+  bool uses_fsync = false;
+  bool uses_rename = false;
+  bool keeps_files = false;
+
+  // The run's directory, through mount `mount_index` modulo the mount count.
+  std::string GetRoot(size_t mount_index) const {
+    return fmt::format("{}/bench-{}", mounts[mount_index % mounts.size()], seed);
+  }
+};
+
+// Each fails only if the run cannot be set up; `verifier` counts every other failure.
+Result<Report> RunPublish(const WorkloadOptions& options, FileVerifier& verifier);
+Result<Report> RunHandoff(const WorkloadOptions& options, FileVerifier& verifier);
+Result<Report> RunAssets(const WorkloadOptions& options, FileVerifier& verifier);
+Result<Report> RunStream(const WorkloadOptions& options, FileVerifier& verifier);
+
+}  // namespace wutong::bench
