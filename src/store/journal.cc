@@ -1,0 +1,113 @@
+#include "store/journal.h"
+
+#include <algorithm>
+
+namespace wutong::store {
+namespace {
+
+// Bounds the headers and the padding of one batch.
+constexpr size_t kBatchOverhead = kPageSize + 64;
+constexpr size_t kMaxPrewriteSize = kMiB;
+
+}  // namespace
+
+Journal::Journal(EventLoop& loop, StoreDisk& disk, JournalPosition tail, JournalPosition head)
+    : loop_(loop),
+      disk_(disk),
+      tail_offset_(tail.offset),
+      head_(head),
+      prewritten_offset_(head.offset),
+      durable_sequence_(head.sequence),
+      scope_(loop) {
+  scope_.Spawn(CommitBatches());
+}
+
+uint64_t Journal::GetUsedBytes() const { return head_.offset - tail_offset_ + open_.size; }
+
+bool Journal::HasRoom(size_t record_size) const {
+  // Append may seal one batch and open another, and recovery erases the page after the last batch.
+  return GetUsedBytes() + record_size + 3 * kBatchOverhead <= GetCapacity();
+}
+
+uint64_t Journal::Append(const JournalRecord& record, size_t record_size,
+                         std::vector<DiskWrite> data_writes) {
+  if (open_.size + record_size > GetMaxRecordSize()) Seal();
+  open_.records.Write(record);
+  ++open_.record_count;
+  open_.size += record_size;
+  for (DiskWrite& write : data_writes) {
+    for (Buffer& segment : write.segments) {
+      const uint64_t offset = std::exchange(write.offset, write.offset + segment.size());
+      AddDiskWrite(open_.writes, offset, std::move(segment));
+    }
+  }
+  return GetLastSequence();
+}
+
+JournalPosition Journal::Seal() {
+  if (open_.record_count == 0) return head_;
+  OpenBatch batch = std::exchange(open_, {});
+  std::vector<Buffer> payload = batch.records.FinishSegments();
+  payload.insert(payload.begin(), Encode(BatchHeader{disk_.GetSuperblock().disk_id,
+                                                     head_.sequence + 1, batch.record_count}));
+  const Buffer frame = EncodeFrame(kBatchMagic, payload);
+  AddRingWrites(batch.writes, frame);
+  head_ = {head_.sequence + 1, head_.offset + frame.size()};
+  sealed_batches_.push_back(std::move(batch.writes));
+  work_added_.NotifyAll();
+  return head_;
+}
+
+void Journal::AddRingWrites(std::vector<DiskWrite>& writes, const Buffer& frame) {
+  const uint64_t offset = head_.offset % GetCapacity();
+  const size_t size = std::min(frame.size(), GetCapacity() - offset);
+  AddDiskWrite(writes, kJournalOffset + offset, frame.Slice(0, size));
+  if (size < frame.size()) {
+    AddDiskWrite(writes, kJournalOffset, frame.Slice(size, frame.size() - size));
+  }
+
+  // Flushing a first write to a sparse file also flushes the host's metadata. During the first pass
+  // over the ring, zeros written ahead spare the following batches that cost.
+  const uint64_t end = head_.offset + frame.size();
+  if (end <= prewritten_offset_ || end >= GetCapacity()) return;
+  const size_t prewrite_size =
+      std::min(CountPages(GetCapacity() / 64) * kPageSize, kMaxPrewriteSize);
+  prewritten_offset_ = std::min(end + prewrite_size, GetCapacity());
+  Buffer zeros = Buffer::AllocateAligned(prewritten_offset_ - end);
+  std::fill_n(zeros.GetMutableData(), zeros.size(), 0);
+  AddDiskWrite(writes, kJournalOffset + end, std::move(zeros));
+}
+
+Task<Result<>> Journal::WaitUntilDurable(uint64_t sequence, Duration delay) {
+  if (sequence > head_.sequence) {
+    const TimePoint deadline = delay > 0ns ? loop_.GetTime() + delay : TimePoint::min();
+    if (deadline < open_.deadline) {
+      open_.deadline = deadline;
+      work_added_.NotifyAll();
+    }
+  }
+  while (sequence > durable_sequence_) {
+    if (has_stopped_) co_return disk_.GetStatus();
+    co_await batch_finished_.Wait();
+  }
+  co_return {};
+}
+
+Task<> Journal::CommitBatches() {
+  while (!has_stopped_) {
+    if (sealed_batches_.empty()) {
+      if (open_.deadline > loop_.GetTime()) {
+        co_await work_added_.WaitUntil(open_.deadline);
+        continue;
+      }
+      Seal();
+    }
+    std::vector<DiskWrite> writes = std::move(sealed_batches_.front());
+    sealed_batches_.pop_front();
+    has_stopped_ = !co_await disk_.Write(std::move(writes), /*is_durable=*/true);
+    if (!has_stopped_) ++durable_sequence_;
+    batch_finished_.NotifyAll();
+  }
+}
+
+}  // namespace wutong::store

@@ -1,0 +1,66 @@
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <vector>
+
+#include "runtime/sync.h"
+#include "runtime/task_scope.h"
+#include "store/format.h"
+#include "store/store_disk.h"
+
+namespace wutong::store {
+
+// The ring of record batches. Each batch takes one flush, and a batch is written only when its
+// predecessor is durable, so a crash can damage the last batch alone.
+class Journal {
+ public:
+  // The ring holds the durable batches between `tail` and `head`.
+  Journal(EventLoop& loop, StoreDisk& disk, JournalPosition tail, JournalPosition head);
+
+  uint64_t GetCapacity() const { return disk_.GetSuperblock().journal_bytes; }
+  uint64_t GetMaxRecordSize() const { return GetCapacity() / 4; }
+  uint64_t GetUsedBytes() const;
+  bool HasRoom(size_t record_size) const;
+
+  // Adds `record`, of at most `record_size` encoded bytes, to the open batch, and returns that
+  // batch's sequence number. `data_writes` are issued with the batch. Requires HasRoom.
+  uint64_t Append(const JournalRecord& record, size_t record_size,
+                  std::vector<DiskWrite> data_writes);
+  // Closes the open batch, and returns the position that separates earlier and later records.
+  JournalPosition Seal();
+  // Starts the flush of batch `sequence` within `delay`, and waits for it.
+  Task<Result<>> WaitUntilDurable(uint64_t sequence, Duration delay = 0ns);
+
+  uint64_t GetLastSequence() const { return head_.sequence + (open_.record_count > 0); }
+  uint64_t GetDurableSequence() const { return durable_sequence_; }
+  // Permits overwriting the batches before `tail`.
+  void Trim(JournalPosition tail) { tail_offset_ = tail.offset; }
+
+ private:
+  struct OpenBatch {
+    Encoder records;
+    uint32_t record_count = 0;
+    size_t size = 0;
+    std::vector<DiskWrite> writes;
+    TimePoint deadline = TimePoint::max();
+  };
+
+  void AddRingWrites(std::vector<DiskWrite>& writes, const Buffer& frame);
+  Task<> CommitBatches();
+
+  EventLoop& loop_;
+  StoreDisk& disk_;
+  uint64_t tail_offset_;
+  JournalPosition head_;  // After the last sealed batch.
+  uint64_t prewritten_offset_;
+  uint64_t durable_sequence_;
+  OpenBatch open_;
+  std::deque<std::vector<DiskWrite>> sealed_batches_;
+  Condition work_added_;
+  Condition batch_finished_;
+  bool has_stopped_ = false;
+  TaskScope scope_;
+};
+
+}  // namespace wutong::store

@@ -1,0 +1,89 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "store/format.h"
+#include "store/range_tombstones.h"
+
+namespace wutong::store {
+
+// An entry that is in the journal and not yet in the index.
+struct JournaledEntry {
+  Entry entry;
+  uint64_t sequence = 0;  // Of its batch.
+  bool is_repair = false;
+};
+
+// The effect of consecutive journal batches.
+struct Generation {
+  std::map<BlockNumber, JournaledEntry> entries;
+  std::map<GroupId, RangeTombstones> range_tombstones;
+  std::map<GroupId, Version> floors;
+  // Of superseded entries. A replay would still allocate them, so they stay allocated.
+  std::vector<Extents> obsolete_extents;
+
+  size_t memory_bytes = 0;
+  uint64_t reserved_page_count = 0;  // What destaging will allocate.
+  uint64_t direct_bytes = 0;         // Written straight to data pages.
+  bool has_entries = false;          // Even if all have been superseded.
+  bool is_frozen = false;            // A checkpoint is reading it on another thread.
+  JournalPosition end;               // Set when the next generation starts.
+};
+
+// The state of a group in the index that is also kept in memory.
+struct IndexedGroup {
+  Version floor = 0;
+  RangeTombstones range_tombstones;
+  // A lower bound on the group's keys in kExpiryTable, if it has any.
+  std::optional<IndexKey> first_expiry_key;
+  // Some entries have been removed; recovery removes the others.
+  bool is_partly_dropped = false;
+};
+// In a set of changes, null stands for a dropped group.
+using IndexedGroups = std::map<GroupId, std::shared_ptr<const IndexedGroup>>;
+
+// All that the store knows without reading the index. The state of a block is the highest version
+// here or in the index, so a write never has to read the index.
+class Memtable {
+ public:
+  explicit Memtable(IndexedGroups groups);
+
+  // Applies a record of batch `sequence`, and takes over its extents.
+  void Apply(JournalRecord record, uint64_t sequence);
+
+  // The pointer is valid until the next change.
+  const JournaledEntry* Find(BlockNumber number) const;
+  // The version of the range tombstone that covers `number`, or 0.
+  Version GetRangeTombstoneVersion(BlockNumber number) const;
+  // Every layer's range tombstones of `group`.
+  boost::container::small_vector<const RangeTombstones*, 4> GetRangeTombstones(GroupId group) const;
+  const IndexedGroup* FindIndexedGroup(GroupId group) const;
+  std::vector<GroupId> ListGroups() const;
+
+  // Oldest first. The last one takes new records.
+  const std::vector<std::shared_ptr<Generation>>& GetGenerations() const { return generations_; }
+  void StartGeneration(JournalPosition position);
+  // Drops the frozen generations, whose contents the index now holds.
+  void DropFrozenGenerations();
+  void UpdateIndexedGroups(const IndexedGroups& changed_groups);
+  // Whether a checkpoint would change blocks or could drop tombstones.
+  bool NeedsCheckpoint() const;
+
+  uint64_t Sum(uint64_t Generation::* field) const;
+
+ private:
+  using EntryIterator = std::map<BlockNumber, JournaledEntry>::iterator;
+
+  void ApplyEntry(BlockNumber number, JournaledEntry journaled);
+  void ApplyRangeTombstone(const RangeTombstone& tombstone);
+  static EntryIterator Erase(Generation& generation, EntryIterator position);
+
+  std::vector<std::shared_ptr<Generation>> generations_;
+  IndexedGroups indexed_groups_;
+};
+
+}  // namespace wutong::store

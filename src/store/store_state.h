@@ -1,0 +1,26 @@
+#pragma once
+
+#include <memory>
+
+#include "runtime/event_loop.h"
+#include "store/index.h"
+#include "store/memtable.h"
+#include "store/operation_tracker.h"
+#include "store/space_allocator.h"
+#include "store/store_disk.h"
+
+namespace wutong::store {
+
+// The state that a store's reads, writes and checkpoints share.
+struct StoreState {
+  EventLoop& loop;
+  std::shared_ptr<Index> index;
+  StoreDisk disk;
+  Memtable memtable;
+  SpaceAllocator allocator;
+  size_t max_memtable_bytes = 0;
+  // A read may use whatever it saw in the memtable or the index until it finishes.
+  OperationTracker reads;
+};
+
+}  // namespace wutong::store

@@ -1,0 +1,229 @@
+#include "store/store_writer.h"
+
+#include <algorithm>
+
+#include "store/store_reader.h"
+
+namespace wutong::store {
+namespace {
+
+constexpr Duration kDeferredDelay = 20ms;
+// Blocks of at least these sizes bypass the journal. Log records stay below the first.
+constexpr size_t kMinDirectSize = 48 * kKiB;
+constexpr size_t kMinDirectFileDataSize = 16 * kKiB;
+// More direct data than this is written before its record, so that it delays no other record.
+constexpr uint64_t kMaxBatchedPageCount = 128 * kKiB / kPageSize;
+
+// Upper bounds on encoded sizes.
+constexpr size_t kRecordOverhead = 16;
+constexpr size_t kEntryOverhead = 48;
+constexpr size_t kChecksumSize = 5;
+constexpr size_t kExtentSize = 10;
+constexpr size_t kFloorSize = 16;
+
+Result<> ValidateBlock(const Block& block) {
+  TRY(ValidateRange(block.range));
+  const size_t chunk_count = (block.data.size() + kChecksumChunkSize - 1) / kChecksumChunkSize;
+  if (block.version != 0 && block.range.count > 0 && block.data.size() <= kMaxBlockSize &&
+      block.checksums.size() == chunk_count && (!block.IsPresent() || block.range.count == 1)) {
+    return {};
+  }
+  return MakeError(ErrorCode::kInvalidArgument,
+                   "malformed block: first={:#x} count={} version={:#x} size={} checksum_count={}",
+                   block.range.first, block.range.count, block.version, block.data.size(),
+                   block.checksums.size());
+}
+
+uint64_t CountFilePages(uint64_t page_count) {
+  const uint64_t reserved_count =
+      std::clamp(page_count / 32, kMiB / kPageSize, 8 * kGiB / kPageSize);
+  return page_count - reserved_count;
+}
+
+}  // namespace
+
+StoreWriter::StoreWriter(StoreState& state, Journal& journal, Checkpointer& checkpointer)
+    : state_(state),
+      journal_(journal),
+      checkpointer_(checkpointer),
+      max_file_page_count_(CountFilePages(state.disk.GetSuperblock().data_page_count)),
+      scope_(state.loop) {}
+
+Result<StoreWriter::PreparedWrite> StoreWriter::Prepare(std::vector<Block> blocks,
+                                                        const StoreWriteOptions& options) const {
+  PreparedWrite write{.record = {.is_repair = options.is_repair}, .record_size = kRecordOverhead};
+  write.record.entries.reserve(blocks.size());
+  const size_t min_direct_size = options.is_file_data ? kMinDirectFileDataSize : kMinDirectSize;
+  size_t journaled_bytes = 0;
+  for (Block& block : blocks) {
+    TRY(ValidateBlock(block));
+    const size_t size = block.data.size();
+    Entry entry{block.version, static_cast<uint32_t>(size), std::move(block.checksums)};
+    if (block.range.count == 1) {
+      const JournaledEntry* stored = state_.memtable.Find(block.range.first);
+      if (stored != nullptr && !entry.Supersedes(stored->entry.version, options.is_repair)) {
+        write.superseding_sequence = std::max(write.superseding_sequence, stored->sequence);
+        continue;
+      }
+    }
+
+    write.record_size += kEntryOverhead + kChecksumSize * entry.checksums.size();
+    const bool is_record_full = journaled_bytes + size > journal_.GetMaxRecordSize() / 2;
+    if (size >= min_direct_size || (size > kMaxInlineSize && is_record_full)) {
+      write.direct_page_count += CountPages(size);
+      write.record_size += kExtentSize * CountPages(size);
+      write.direct_blocks.emplace_back(write.record.entries.size(), std::move(block.data));
+    } else {
+      journaled_bytes += size;
+      write.journaled_page_count += CountDataPages(size);
+      // A slice of a large message would keep the whole message in memory.
+      const bool may_be_slice = size >= kZeroCopyThreshold && blocks.size() > 1;
+      entry.data = may_be_slice ? Buffer::CopyFrom(block.data.GetView()) : std::move(block.data);
+    }
+    write.record.entries.emplace_back(block.range, std::move(entry));
+  }
+  write.record_size += journaled_bytes;
+  if (write.record_size > journal_.GetMaxRecordSize()) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "a write of {} blocks needs {} journal bytes; the limit is {}", blocks.size(),
+                     write.record_size, journal_.GetMaxRecordSize());
+  }
+  return write;
+}
+
+bool StoreWriter::HasRoom(size_t record_size) const {
+  return journal_.HasRoom(record_size) &&
+         state_.memtable.Sum(&Generation::memory_bytes) < state_.max_memtable_bytes;
+}
+
+uint64_t StoreWriter::GetUsedPageCount() const {
+  return state_.allocator.GetUsedPageCount() + unappended_page_count_ +
+         state_.memtable.Sum(&Generation::reserved_page_count);
+}
+
+StoreUsage StoreWriter::GetUsage() const {
+  return {max_file_page_count_ * kPageSize, GetUsedPageCount() * kPageSize};
+}
+
+bool StoreWriter::AllocateExtents(PreparedWrite& write) {
+  for (const auto& [index, data] : write.direct_blocks) {
+    std::optional<Extents> extents = state_.allocator.Allocate(CountPages(data.size()));
+    if (!extents) {
+      for (auto& [range, entry] : write.record.entries) {
+        state_.allocator.Release(std::exchange(entry.extents, {}));
+      }
+      return false;
+    }
+    write.record.entries[index].second.extents = std::move(*extents);
+  }
+  return true;
+}
+
+Task<Result<>> StoreWriter::Admit(PreparedWrite& write, bool is_file_data) {
+  const uint64_t page_count = write.direct_page_count + write.journaled_page_count;
+  const uint64_t max_page_count =
+      is_file_data ? max_file_page_count_ : state_.disk.GetSuperblock().data_page_count;
+  for (bool has_reclaimed = false;;) {
+    if (!HasRoom(write.record_size)) {
+      ++state_.loop.GetMetrics().GetValue("store_write_stalls_total");
+      CO_TRY(co_await checkpointer_.WaitForRoom());
+    } else if (page_count == 0 || GetUsedPageCount() + page_count <= max_page_count) {
+      if (AllocateExtents(write)) co_return {};
+      CO_TRY(co_await checkpointer_.RefillAllocator(write.direct_page_count));
+    } else if (!std::exchange(has_reclaimed, true) && !checkpointer_.IsClean()) {
+      CO_TRY(co_await checkpointer_.CheckpointAll());
+    } else {
+      co_return MakeError(
+          ErrorCode::kNoSpace, "the disk is full: requested_bytes={} used_bytes={} limit_bytes={}",
+          page_count * kPageSize, GetUsedPageCount() * kPageSize, max_page_count * kPageSize);
+    }
+  }
+}
+
+std::vector<DiskWrite> StoreWriter::TakeDataWrites(PreparedWrite& write) const {
+  std::vector<DiskWrite> writes;
+  for (const auto& [index, data] : std::exchange(write.direct_blocks, {})) {
+    state_.disk.AddDataWrites(writes, write.record.entries[index].second.extents, data);
+  }
+  return writes;
+}
+
+uint64_t StoreWriter::Append(PreparedWrite write, std::vector<DiskWrite> data_writes) {
+  const uint64_t sequence =
+      journal_.Append(write.record, write.record_size, std::move(data_writes));
+  state_.memtable.Apply(std::move(write.record), sequence);
+  checkpointer_.NoteChange();
+  return sequence;
+}
+
+Task<Result<uint64_t>> StoreWriter::WriteDataAndAppend(PreparedWrite write) {
+  CO_TRY(co_await state_.disk.Write(TakeDataWrites(write), /*is_durable=*/false));
+  while (!HasRoom(write.record_size)) CO_TRY(co_await checkpointer_.WaitForRoom());
+  co_return Append(std::move(write), {});
+}
+
+Task<> StoreWriter::RunLargeWrite(PreparedWrite write, OperationTracker::Operation operation,
+                                  std::shared_ptr<LargeWriteOutcome> outcome) {
+  const OperationTracker::Operation running = std::move(operation);
+  const uint64_t page_count = write.journaled_page_count;
+  unappended_page_count_ += page_count;
+  outcome->sequence = co_await WriteDataAndAppend(std::move(write));
+  unappended_page_count_ -= page_count;
+  outcome->finished.Set();
+}
+
+void StoreWriter::ResumeGroup(GroupId group) {
+  suspended_groups_.erase(group);
+  group_resumed_.NotifyAll();
+}
+
+Task<> StoreWriter::WaitUntilResumed(GroupId group) {
+  while (suspended_groups_.contains(group)) co_await group_resumed_.Wait();
+}
+
+Task<Result<>> StoreWriter::Write(std::vector<Block> blocks, StoreWriteOptions options) {
+  const auto is_suspended = [this](const Block& block) {
+    return suspended_groups_.contains(GetGroupId(block.range.first));
+  };
+  if (std::ranges::any_of(blocks, is_suspended)) {
+    const OperationTracker::Operation suspended(suspended_writes_);
+    while (std::ranges::any_of(blocks, is_suspended)) co_await group_resumed_.Wait();
+  }
+  std::optional<OperationTracker::Operation> operation(std::in_place, writes_);
+  CO_TRY(state_.disk.GetStatus());
+  PreparedWrite write = CO_TRY(Prepare(std::move(blocks), options));
+  uint64_t sequence = write.superseding_sequence;
+  if (!write.record.entries.empty()) {
+    CO_TRY(co_await Admit(write, options.is_file_data));
+    if (write.direct_page_count <= kMaxBatchedPageCount) {
+      std::vector<DiskWrite> data_writes = TakeDataWrites(write);
+      sequence = Append(std::move(write), std::move(data_writes));
+    } else {
+      // A separate task, because cancellation must not free pages that are being written.
+      const auto outcome = std::make_shared<LargeWriteOutcome>();
+      scope_.Spawn(RunLargeWrite(std::move(write), std::move(*operation), outcome));
+      co_await outcome->finished.Wait();
+      sequence = CO_TRY(outcome->sequence);
+    }
+  }
+  operation.reset();
+  if (options.durability == Durability::kVisible) co_return {};
+  co_return co_await journal_.WaitUntilDurable(
+      sequence, options.durability == Durability::kDeferred ? kDeferredDelay : 0ms);
+}
+
+Task<Result<>> StoreWriter::WriteFloors(std::vector<std::pair<GroupId, Version>> floors) {
+  // A write admitted under the old floor still needs the tombstones that the new one drops.
+  co_await WaitForEarlierWrites();
+  const size_t record_size = kRecordOverhead + kFloorSize * floors.size();
+  if (record_size > journal_.GetMaxRecordSize()) {
+    co_return MakeError(ErrorCode::kInvalidArgument, "{} floors exceed one journal record",
+                        floors.size());
+  }
+  while (!HasRoom(record_size)) CO_TRY(co_await checkpointer_.WaitForRoom());
+  const uint64_t sequence =
+      Append({.record = {.floors = std::move(floors)}, .record_size = record_size}, {});
+  co_return co_await journal_.WaitUntilDurable(sequence, kDeferredDelay);
+}
+
+}  // namespace wutong::store
