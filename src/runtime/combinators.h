@@ -97,8 +97,9 @@ Task<std::invoke_result_t<Function>> RunBlocking(Function function) {
   };
   const auto state = std::make_shared<State>();
   EventLoop& loop = co_await GetCurrentLoop();
-  loop.Offload([state, function = std::move(function)]() mutable { state->result = function(); },
-               [state] { state->completed.Set(); });
+  loop.Offload(
+      [state, function = std::move(function)]() mutable { state->result.emplace(function()); },
+      [state] { state->completed.Set(); });
   co_await state->completed.Wait();
   co_return std::move(*state->result);
 }

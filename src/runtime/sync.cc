@@ -4,6 +4,7 @@ namespace wutong {
 
 Task<Semaphore::Permit> Semaphore::Acquire(int64_t count) {
   Request request;
+  request.semaphore = this;
   request.count = count;
   requests_.push_back(request);
   Release(0);

@@ -103,6 +103,14 @@ class Semaphore {
 
  private:
   struct Request : IntrusiveListHook {
+    // If it is cancelled while it waits, the requests behind it may fit.
+    ~Request() {
+      if (!is_linked()) return;
+      unlink();
+      semaphore->Release(0);
+    }
+
+    Semaphore* semaphore = nullptr;
     int64_t count = 0;
     Permit permit{nullptr, {}};
     Condition granted;
