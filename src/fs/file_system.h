@@ -136,6 +136,9 @@ class KernelCache {
 
   // A peer is about to change the inode's attributes or contents. Never blocks.
   virtual void InvalidateInode(InodeNumber inode) = 0;
+  // Returns when InvalidateInode has taken effect on the attributes, which is at once unless it
+  // overtook a reply.
+  virtual Task<> WaitForInodeInvalidation(InodeNumber /*inode*/) { co_return; }
   // Returns when no entry or absence that `directory`'s lock covered is cached any more.
   virtual Task<> InvalidateEntries(InodeNumber directory) = 0;
   // Returns when the entry that names `directory` in its parent is not cached any more.

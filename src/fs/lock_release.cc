@@ -41,6 +41,7 @@ Task<> ReleaseInode(Session& session, KernelCache* kernel_cache, CachedInode& ca
       had_stable_contents && !HasStableContents(cached.inode, release.held & ~release.dropped);
   if (loses_contents || (release.dropped & kIntentRead) != 0) {
     kernel_cache->InvalidateInode(cached.number);
+    co_await kernel_cache->WaitForInodeInvalidation(cached.number);
   }
   if (loses_contents && cached.inode.IsDirectory()) {
     co_await kernel_cache->InvalidateEntries(cached.number);

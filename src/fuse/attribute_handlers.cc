@@ -1,0 +1,132 @@
+#include <linux/xattr.h>
+#include <sys/stat.h>
+
+#include "fuse/metadata_handlers.h"
+
+namespace wutong {
+namespace {
+
+// File capabilities are unsupported: the mount is nosuid, and every write would have to clear them.
+constexpr std::string_view kCapabilityAttribute = XATTR_NAME_CAPS;
+
+AttributeChanges ParseChanges(const fuse_setattr_in& arguments, Duration wall_time) {
+  const auto has_flag = [&arguments](uint32_t flag) { return (arguments.valid & flag) != 0; };
+  const Timestamp now{wall_time / 1s, static_cast<uint32_t>((wall_time % 1s).count())};
+  AttributeChanges changes{.clears_set_id_bits = has_flag(FATTR_KILL_SUIDGID)};
+  if (has_flag(FATTR_MODE)) changes.mode = arguments.mode;
+  if (has_flag(FATTR_UID)) changes.uid = arguments.uid;
+  if (has_flag(FATTR_GID)) changes.gid = arguments.gid;
+  if (has_flag(FATTR_SIZE)) changes.size = arguments.size;
+  if (has_flag(FATTR_ATIME)) {
+    const Timestamp time{static_cast<int64_t>(arguments.atime), arguments.atimensec};
+    changes.access_time = has_flag(FATTR_ATIME_NOW) ? now : time;
+  }
+  if (has_flag(FATTR_MTIME)) {
+    const Timestamp time{static_cast<int64_t>(arguments.mtime), arguments.mtimensec};
+    changes.modify_time = has_flag(FATTR_MTIME_NOW) ? now : time;
+  }
+  return changes;
+}
+
+// A `buffer_size` of 0 asks for the size of `value`.
+Result<> SendSizedValue(Request& request, std::string_view value, uint32_t buffer_size) {
+  if (buffer_size == 0) {
+    request.SendReply(fuse_getxattr_out{.size = static_cast<uint32_t>(value.size())});
+  } else if (value.size() <= buffer_size) {
+    request.SendBytes(value);
+  } else {
+    return MakePosixError(ERANGE);
+  }
+  return {};
+}
+
+Task<Result<>> ClearSetGroupIdBit(FileSystem& file_system, InodeNumber inode) {
+  const uint32_t mode = CO_TRY(co_await file_system.GetAttributes(inode)).status.mode;
+  if ((mode & S_ISGID) != 0) {
+    const AttributeChanges changes{.mode = mode & ~S_ISGID};
+    CO_TRY(co_await file_system.SetAttributes(inode, changes));
+  }
+  co_return Result<>{};
+}
+
+}  // namespace
+
+Task<Result<>> HandleGetAttributes(HandlerContext& context, Request& request) {
+  const Attributes attributes =
+      CO_TRY(co_await context.file_system.GetAttributes(request.header.nodeid));
+  context.responder.SendAttributes(request, attributes);
+  co_return Result<>{};
+}
+
+Task<Result<>> HandleSetAttributes(HandlerContext& context, Request& request) {
+  const InodeNumber inode = request.header.nodeid;
+  const AttributeChanges changes =
+      ParseChanges(request.arguments.ReadStruct<fuse_setattr_in>(), context.loop.GetWallTime());
+  const Attributes attributes = CO_TRY(co_await context.file_system.SetAttributes(inode, changes));
+  if (!context.responder.SendAttributes(request, attributes)) context.inodes.InvalidateInode(inode);
+  co_return Result<>{};
+}
+
+Task<Result<>> HandleGetExtendedAttribute(HandlerContext& context, Request& request) {
+  const InodeNumber inode = request.header.nodeid;
+  const uint32_t buffer_size = request.arguments.ReadStruct<fuse_getxattr_in>().size;
+  const std::string name = request.arguments.ReadName();
+  if (name == kCapabilityAttribute) co_return MakePosixError(ENODATA);
+  const auto values = CO_TRY(co_await context.file_system.GetExtendedAttributes(inode));
+  if (name.starts_with(XATTR_SYSTEM_PREFIX)) context.inodes.RecordAclRead(inode);
+  const auto found = values.find(name);
+  if (found == values.end()) co_return MakePosixError(ENODATA);
+  co_return SendSizedValue(request, found->second, buffer_size);
+}
+
+Task<Result<>> HandleListExtendedAttributes(HandlerContext& context, Request& request) {
+  const uint32_t buffer_size = request.arguments.ReadStruct<fuse_getxattr_in>().size;
+  const auto values =
+      CO_TRY(co_await context.file_system.GetExtendedAttributes(request.header.nodeid));
+  std::string names;
+  for (const auto& [name, value] : values) {
+    if (request.header.uid != 0 && name.starts_with(XATTR_TRUSTED_PREFIX)) continue;
+    names.append(name).push_back('\0');
+  }
+  co_return SendSizedValue(request, names, buffer_size);
+}
+
+Task<Result<>> HandleSetExtendedAttribute(HandlerContext& context, Request& request) {
+  const InodeNumber inode = request.header.nodeid;
+  const bool is_removal = request.header.opcode == FUSE_REMOVEXATTR;
+  fuse_setxattr_in arguments{};
+  if (!is_removal) arguments = request.arguments.ReadStruct<fuse_setxattr_in>();
+  const std::string name = request.arguments.ReadName();
+  if (name == kCapabilityAttribute) co_return MakePosixError(is_removal ? ENODATA : EOPNOTSUPP);
+  std::optional<std::string> value;
+  if (!is_removal) value = request.arguments.ReadBytes(arguments.size);
+
+  if ((arguments.setxattr_flags & FUSE_SETXATTR_ACL_KILL_SGID) != 0 &&
+      name == XATTR_NAME_POSIX_ACL_ACCESS) {
+    CO_TRY(co_await ClearSetGroupIdBit(context.file_system, inode));
+  }
+  const Result<> result = co_await context.file_system.SetExtendedAttribute(
+      inode, name, std::move(value), static_cast<int>(arguments.flags));
+  // On local file systems, removing an absent ACL succeeds.
+  const bool is_absent_acl = !result && is_removal && name.starts_with(XATTR_SYSTEM_PREFIX) &&
+                             GetPosixErrno(result.error()) == ENODATA;
+  if (!result && !is_absent_acl) co_return result;
+  if (!request.SendReply()) context.inodes.InvalidateInode(inode);
+  co_return Result<>{};
+}
+
+Task<Result<>> HandleGetSpaceUsage(HandlerContext& context, Request& request) {
+  constexpr uint32_t kBlockSize = Buffer::kPageSize;
+  const SpaceUsage usage = CO_TRY(co_await context.file_system.GetSpaceUsage());
+  // Inodes have no limit of their own, which a count of 0 tells df(1).
+  const fuse_statfs_out reply{.st = {.blocks = usage.capacity_bytes / kBlockSize,
+                                     .bfree = usage.available_bytes / kBlockSize,
+                                     .bavail = usage.available_bytes / kBlockSize,
+                                     .bsize = kBlockSize,
+                                     .namelen = kMaxNameLength,
+                                     .frsize = kBlockSize}};
+  request.SendReply(reply);
+  co_return Result<>{};
+}
+
+}  // namespace wutong

@@ -1,0 +1,27 @@
+// How long the kernel may cache a reply.
+#pragma once
+
+#include "fs/file_system.h"
+#include "runtime/event_loop.h"
+
+namespace wutong {
+
+inline constexpr Duration kMaxCacheTimeout = 1s;
+inline constexpr Duration kSharedDirectoryTimeout = 4ms;
+// Names in a directory that changed more recently than this are not cached.
+inline constexpr Duration kMinDirectoryAge = 10ms;
+// The time allowed for a caller to wake up and apply a reply; its timeouts start only then.
+inline constexpr Duration kReplyDeliveryMargin = 20ms;
+// Covers the rounding of a timeout to kernel ticks (at most 20 ms) and a late caller.
+inline constexpr Duration kLeaseMargin = 200ms;
+
+// A reply that is sent after the returned time must carry no timeout.
+constexpr TimePoint GetCachingCutoff(TimePoint lease_deadline) {
+  return lease_deadline - kMaxCacheTimeout - kLeaseMargin;
+}
+
+Duration ChooseAttributeTimeout(const Attributes& attributes);
+// `wall_time` is the time since the Unix epoch.
+Duration ChooseEntryTimeout(const Entry& entry, Duration wall_time);
+
+}  // namespace wutong

@@ -1,0 +1,194 @@
+#include "fuse/dispatcher.h"
+
+#include <algorithm>
+#include <ctime>
+
+#include "fuse/metadata_handlers.h"
+#include "fuse/process_status.h"
+
+namespace wutong {
+namespace {
+
+constexpr Duration kCallerCheckInterval = 100ms;
+
+constexpr std::pair<fuse_opcode, std::string_view> kOpcodeNames[] = {
+    {FUSE_LOOKUP, "lookup"},       {FUSE_FORGET, "forget"},
+    {FUSE_BATCH_FORGET, "forget"}, {FUSE_GETATTR, "getattr"},
+    {FUSE_SETATTR, "setattr"},     {FUSE_READLINK, "readlink"},
+    {FUSE_SYMLINK, "symlink"},     {FUSE_MKNOD, "mknod"},
+    {FUSE_MKDIR, "mkdir"},         {FUSE_UNLINK, "unlink"},
+    {FUSE_RMDIR, "rmdir"},         {FUSE_RENAME, "rename"},
+    {FUSE_RENAME2, "rename"},      {FUSE_LINK, "link"},
+    {FUSE_OPEN, "open"},           {FUSE_READ, "read"},
+    {FUSE_WRITE, "write"},         {FUSE_STATFS, "statfs"},
+    {FUSE_RELEASE, "release"},     {FUSE_FSYNC, "fsync"},
+    {FUSE_SETXATTR, "setxattr"},   {FUSE_GETXATTR, "getxattr"},
+    {FUSE_LISTXATTR, "listxattr"}, {FUSE_REMOVEXATTR, "removexattr"},
+    {FUSE_FLUSH, "flush"},         {FUSE_OPENDIR, "opendir"},
+    {FUSE_READDIR, "readdir"},     {FUSE_RELEASEDIR, "releasedir"},
+    {FUSE_FSYNCDIR, "fsyncdir"},   {FUSE_CREATE, "create"},
+    {FUSE_INTERRUPT, "interrupt"}, {FUSE_FALLOCATE, "fallocate"},
+    {FUSE_LSEEK, "lseek"}};
+
+int64_t* GetRequestCounter(EventLoop& loop, std::string_view opcode_name) {
+  return &loop.GetMetrics().GetValue(fmt::format("fuse_{}_requests_total", opcode_name));
+}
+
+Duration GetKernelTick() {
+  timespec resolution{};
+  CHECK(clock_getres(CLOCK_MONOTONIC_COARSE, &resolution) == 0);
+  return Duration(resolution.tv_nsec);
+}
+
+Task<Result<>> ReplyWithErrno(Request& request, int posix_errno) {
+  request.SendError(posix_errno);
+  co_return Result<>{};
+}
+
+}  // namespace
+
+RequestDispatcher::RequestDispatcher(EventLoop& loop, FileSystem& file_system, Device& device,
+                                     Notifier& notifier, TimeoutGuard& guard)
+    : device_(device),
+      entries_(loop, notifier,
+               {.kernel_tick = GetKernelTick(),
+                .is_directory_busy = std::bind_front(&RequestDispatcher::IsDirectoryBusy, this)}),
+      inodes_(loop, notifier),
+      responder_(file_system, entries_, inodes_, guard),
+      context_{loop, file_system, entries_, inodes_, responder_},
+      files_(context_, device),
+      tasks_(loop) {
+  request_counts_.fill(GetRequestCounter(loop, "other"));
+  for (const auto& [opcode, name] : kOpcodeNames) {
+    request_counts_[opcode] = GetRequestCounter(loop, name);
+  }
+  tasks_.Spawn(AbortKilledCallers());
+}
+
+void RequestDispatcher::FailRequests() {
+  while (!unanswered_requests_.empty()) unanswered_requests_.front().SendError(ENOTCONN);
+}
+
+void RequestDispatcher::DispatchMessage(DeviceMessage message) {
+  const uint32_t opcode = message.header.opcode;
+  ++*request_counts_[opcode < kOpcodeLimit ? opcode : 0];
+  if (opcode == FUSE_FORGET || opcode == FUSE_BATCH_FORGET) return HandleForget(message);
+  // Every handled signal sends one, and applications do not expect EINTR from file operations.
+  if (opcode == FUSE_INTERRUPT) return;
+  tasks_.Spawn(RunRequest(message));
+  if (!unanswered_requests_.empty()) request_suspended_.NotifyAll();
+}
+
+Task<> RequestDispatcher::RunRequest(DeviceMessage message) {
+  Request request(device_.GetDescriptor(), message);
+  request.locked_directories[0] = message.header.nodeid;
+  unanswered_requests_.push_back(request);
+  const Result<> result = co_await StartHandler(request);
+  if (result) co_return;
+  if (result.error().code != ErrorCode::kPosix) {
+    Log(LogLevel::kError, "FUSE request failed: opcode={} path={:?}: {}", request.header.opcode,
+        context_.file_system.DescribePath(request.header.nodeid), result.error().message);
+  }
+  request.SendError(GetPosixErrno(result.error()));
+}
+
+Task<Result<>> RequestDispatcher::StartHandler(Request& request) {
+  switch (request.header.opcode) {
+    case FUSE_LOOKUP:
+      return HandleLookup(context_, request);
+    case FUSE_MKNOD:
+    case FUSE_MKDIR:
+    case FUSE_SYMLINK:
+      return HandleMakeInode(context_, request);
+    case FUSE_LINK:
+      return HandleLink(context_, request);
+    case FUSE_UNLINK:
+    case FUSE_RMDIR:
+      return HandleRemove(context_, request);
+    case FUSE_RENAME:
+    case FUSE_RENAME2:
+      return HandleRename(context_, request);
+    case FUSE_READLINK:
+      return HandleReadLink(context_, request);
+    case FUSE_GETATTR:
+      return HandleGetAttributes(context_, request);
+    case FUSE_SETATTR:
+      return HandleSetAttributes(context_, request);
+    case FUSE_GETXATTR:
+      return HandleGetExtendedAttribute(context_, request);
+    case FUSE_LISTXATTR:
+      return HandleListExtendedAttributes(context_, request);
+    case FUSE_SETXATTR:
+    case FUSE_REMOVEXATTR:
+      return HandleSetExtendedAttribute(context_, request);
+    case FUSE_STATFS:
+      return HandleGetSpaceUsage(context_, request);
+    case FUSE_CREATE:
+      return files_.HandleCreate(request);
+    case FUSE_OPEN:
+    case FUSE_OPENDIR:
+      return files_.HandleOpen(request);
+    case FUSE_READ:
+      return files_.HandleRead(request);
+    case FUSE_WRITE:
+      return files_.HandleWrite(request);
+    case FUSE_FALLOCATE:
+      return files_.HandleAllocate(request);
+    case FUSE_LSEEK:
+      return files_.HandleSeek(request);
+    case FUSE_READDIR:
+      return files_.HandleReadDirectory(request);
+    case FUSE_FLUSH:
+    case FUSE_FSYNC:
+      return files_.HandleFlush(request);
+    case FUSE_RELEASE:
+    case FUSE_RELEASEDIR:
+      return files_.HandleRelease(request);
+    case FUSE_IOCTL:
+      return ReplyWithErrno(request, ENOTTY);
+    // The kernel remembers ENOSYS and uses its default. For FSYNCDIR that is success, which is
+    // right because directory changes are durable on return.
+    default:
+      return ReplyWithErrno(request, ENOSYS);
+  }
+}
+
+void RequestDispatcher::HandleForget(DeviceMessage& message) {
+  if (message.header.opcode == FUSE_FORGET) {
+    return inodes_.RecordForget(message.header.nodeid,
+                                message.arguments.ReadStruct<fuse_forget_in>().nlookup);
+  }
+  const uint32_t count = message.arguments.ReadStruct<fuse_batch_forget_in>().count;
+  for (uint32_t i = 0; i < count; ++i) {
+    const auto forget = message.arguments.ReadStruct<fuse_forget_one>();
+    inodes_.RecordForget(forget.nodeid, forget.nlookup);
+  }
+}
+
+// This polls, because the kernel sends no INTERRUPT for a second signal, nor for the FLUSH of a
+// process that is already exiting.
+Task<> RequestDispatcher::AbortKilledCallers() {
+  int64_t& aborted_count = context_.loop.GetMetrics().GetValue("fuse_aborted_requests_total");
+  while (true) {
+    if (unanswered_requests_.empty()) co_await request_suspended_.Wait();
+    co_await Sleep(kCallerCheckInterval);
+    for (auto next = unanswered_requests_.begin(); next != unanswered_requests_.end();) {
+      Request& request = *next++;
+      if (std::exchange(request.is_stalled, true) && request.is_abortable &&
+          IsThreadBeingKilled(request.header.pid)) {
+        ++aborted_count;
+        request.SendError(EINTR);
+      }
+    }
+  }
+}
+
+bool RequestDispatcher::IsDirectoryBusy(InodeNumber directory) const {
+  return std::ranges::any_of(unanswered_requests_, [directory](const Request& request) {
+    const uint32_t opcode = request.header.opcode;
+    return opcode != FUSE_GETATTR && opcode != FUSE_GETXATTR && opcode != FUSE_OPENDIR &&
+           std::ranges::count(request.locked_directories, directory) > 0;
+  });
+}
+
+}  // namespace wutong

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <array>
+
+#include "fuse/file_handlers.h"
+#include "fuse/responder.h"
+#include "runtime/task_scope.h"
+
+namespace wutong {
+
+// Runs each request of one FUSE connection as a task, and is the file system's KernelCache.
+class RequestDispatcher final : public KernelCache {
+ public:
+  RequestDispatcher(EventLoop& loop, FileSystem& file_system, Device& device, Notifier& notifier,
+                    TimeoutGuard& guard);
+
+  void DispatchMessage(DeviceMessage message);
+  // Fails the requests in progress with ENOTCONN. Their tasks run on until destruction.
+  void FailRequests();
+
+  void InvalidateInode(InodeNumber inode) override { inodes_.InvalidateInode(inode); }
+  Task<> WaitForInodeInvalidation(InodeNumber inode) override {
+    return inodes_.WaitForInvalidation(inode);
+  }
+  Task<> InvalidateEntries(InodeNumber directory) override {
+    return entries_.InvalidateEntries(directory);
+  }
+  Task<> InvalidateName(InodeNumber directory) override {
+    return entries_.InvalidateName(directory);
+  }
+
+ private:
+  static constexpr size_t kOpcodeLimit = 64;
+
+  Task<> RunRequest(DeviceMessage message);
+  Task<Result<>> StartHandler(Request& request);
+  void HandleForget(DeviceMessage& message);
+  Task<> AbortKilledCallers();
+  bool IsDirectoryBusy(InodeNumber directory) const;
+
+  Device& device_;
+  EntryCache entries_;
+  InodeCache inodes_;
+  Responder responder_;
+  HandlerContext context_;
+  FileHandlers files_;
+  std::array<int64_t*, kOpcodeLimit> request_counts_{};
+  IntrusiveList<Request> unanswered_requests_;
+  Condition request_suspended_;
+  TaskScope tasks_;
+};
+
+}  // namespace wutong

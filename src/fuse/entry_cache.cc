@@ -1,0 +1,212 @@
+#include "fuse/entry_cache.h"
+
+#include <sys/stat.h>
+
+#include <algorithm>
+
+#include "base/safety_rules.h"
+#include "fuse/cache_policy.h"
+
+namespace wutong {
+namespace {
+
+constexpr Duration kSweepInterval = 500ms;
+constexpr Duration kBusyPollInterval = 250us;
+// Invalidating the whole mount discards every cached path, so it is used only when a notification
+// has been blocked for kBlockedTimeout and the remaining wait exceeds kMaxExpiryWait.
+constexpr Duration kBlockedTimeout = 10ms;
+constexpr Duration kMaxExpiryWait = 100ms;
+
+bool IsDirectory(const Entry& entry) {
+  return entry.attributes.inode != 0 && S_ISDIR(entry.attributes.status.mode);
+}
+
+}  // namespace
+
+Duration EntryCache::ChooseTimeout(InodeNumber parent, const Entry& entry) {
+  const Duration timeout = ChooseEntryTimeout(entry, loop_.GetWallTime());
+  if (timeout == 0ns) return 0ns;
+  const auto revoke = revokes_.find(IsDirectory(entry) ? entry.attributes.inode : parent);
+  if (revoke != revokes_.end() && !revoke->second.expired()) return 0ns;
+  if (loop_.GetTime() >= next_sweep_time_) RemoveExpiredRecords();
+  return entry_count_ < options_.max_entry_count ? timeout : 0ns;
+}
+
+void EntryCache::RecordReply(const EntryKey& key, const Entry& entry, Duration timeout) {
+  if (timeout == 0ns) return;
+  const TimePoint now = loop_.GetTime();
+  // The kernel rounds the timeout up to a tick, and honours it through the end of that tick.
+  Record record{.reply_time = now,
+                .expiry = now + timeout + 2 * options_.kernel_tick + kReplyDeliveryMargin,
+                .directory = IsDirectory(entry) ? entry.attributes.inode : 0,
+                .is_negative = entry.attributes.inode == 0};
+  if (const auto previous = ExtractRecord(key)) {
+    record.expiry = std::max(record.expiry, previous->expiry);
+  }
+  InsertRecord(key, record);
+}
+
+void EntryCache::RecordRename(const RenameRequest& request) {
+  const EntryKey source{request.source_parent, request.source_name};
+  const EntryKey target{request.target_parent, request.target_name};
+  const auto source_record = ExtractRecord(source);
+  const auto target_record = ExtractRecord(target);
+  if (source_record) InsertRecord(target, *source_record);
+  if (target_record && request.mode == RenameMode::kExchange) InsertRecord(source, *target_record);
+}
+
+Task<> EntryCache::InvalidateEntries(InodeNumber directory) {
+  std::shared_ptr<void> revoke;
+  // A rename can add a record while a batch is in progress, so repeat until none is left.
+  while (true) {
+    const auto parent = parents_.find(directory);
+    if (parent == parents_.end() || parent->second.files.empty()) co_return;
+    if (!revoke) revoke = BeginRevoke(directory);
+
+    const RecordMap records = parent->second.files;
+    const auto batch = std::make_shared<NotificationBatch>();
+    batch->inode = directory;
+    const TimePoint now = loop_.GetTime();
+    TimePoint last_expiry = now;
+    for (const auto& [name, record] : records) {
+      if (record.expiry <= now) continue;
+      last_expiry = std::max(last_expiry, record.expiry);
+      // The kernel revalidates a positive entry without the directory's lock, so a reply in flight
+      // would undo a mere expiry.
+      batch->names.push_back({name, record.is_negative});
+    }
+    if (!batch->names.empty()) co_await DeliverBatch(batch, last_expiry);
+
+    const auto current_parent = parents_.find(directory);
+    if (current_parent == parents_.end()) co_return;
+    entry_count_ -= erase_if(current_parent->second.files, [&records](const auto& item) {
+      const auto delivered = records.find(item.first);
+      return delivered != records.end() && delivered->second.expiry == item.second.expiry;
+    });
+  }
+}
+
+Task<> EntryCache::InvalidateName(InodeNumber directory) {
+  std::shared_ptr<void> revoke;
+  while (directory_keys_.contains(directory)) {
+    if (!revoke) revoke = BeginRevoke(directory);
+    const EntryKey key = directory_keys_.at(directory);
+    const Record record = *FindDirectoryRecord(key);
+    // A reply that the kernel applies after the notification would renew the timeout.
+    const TimePoint start_time =
+        notifier_.SupportsExpiry() ? record.reply_time + kReplyDeliveryMargin : record.expiry;
+    if (start_time > loop_.GetTime()) co_await Sleep(start_time - loop_.GetTime());
+    if (record.expiry > loop_.GetTime()) {
+      const auto batch = std::make_shared<NotificationBatch>();
+      batch->inode = key.parent;
+      batch->names.push_back({key.name, true});
+      co_await DeliverBatch(batch, record.expiry);
+    }
+    const Record* current = FindDirectoryRecord(key);
+    if (current != nullptr && current->expiry == record.expiry) ExtractRecord(key);
+  }
+}
+
+Task<> EntryCache::InvalidateKey(EntryKey key) {
+  const Record* record = FindDirectoryRecord(key);
+  return record != nullptr ? InvalidateName(record->directory) : InvalidateEntries(key.parent);
+}
+
+Task<> EntryCache::DeliverBatch(std::shared_ptr<NotificationBatch> batch, TimePoint expiry) {
+  Metrics& metrics = loop_.GetMetrics();
+  metrics.GetValue("fuse_entry_invalidations_total") += std::ssize(batch->names);
+  if (!IsRuleEnabled("revoke_ends_at_timeout")) expiry = TimePoint::max();
+  TimePoint escalation_time = loop_.GetTime() + kBlockedTimeout;
+  if (expiry == TimePoint::max() || expiry - escalation_time < kMaxExpiryWait) {
+    escalation_time = TimePoint::max();
+  }
+
+  bool is_submitted = false;
+  while (!batch->is_complete) {
+    const TimePoint now = loop_.GetTime();
+    if (now >= expiry) {
+      ++metrics.GetValue("fuse_revokes_ended_by_expiry_total");
+      break;
+    }
+    if (now >= escalation_time) {
+      if (notifier_.InvalidateAllEntries()) {
+        ++metrics.GetValue("fuse_mount_invalidations_total");
+        break;
+      }
+      escalation_time = TimePoint::max();
+    }
+    // A thread that waits for the directory's lock cannot be killed, so avoid a certain wait.
+    if (!is_submitted && !options_.is_directory_busy(batch->inode)) {
+      notifier_.SubmitBatch(batch);
+      is_submitted = true;
+      continue;
+    }
+    const TimePoint poll_time = is_submitted ? TimePoint::max() : now + kBusyPollInterval;
+    co_await batch->completed.WaitUntil(std::min({expiry, escalation_time, poll_time}));
+  }
+  batch->is_cancelled = true;
+}
+
+std::shared_ptr<void> EntryCache::BeginRevoke(InodeNumber inode) {
+  std::shared_ptr<void> revoke = revokes_[inode].lock();
+  if (!revoke) revokes_[inode] = revoke = std::make_shared<char>();
+  return revoke;
+}
+
+void EntryCache::InsertRecord(const EntryKey& key, const Record& record) {
+  if (record.directory != 0) {
+    // The kernel keeps one entry per directory.
+    if (const auto previous = directory_keys_.find(record.directory);
+        previous != directory_keys_.end()) {
+      ExtractRecord(EntryKey(previous->second));
+    }
+    directory_keys_.emplace(record.directory, key);
+  }
+  Parent& parent = parents_[key.parent];
+  (record.directory != 0 ? parent.directories : parent.files).emplace(key.name, record);
+  ++entry_count_;
+}
+
+std::optional<EntryCache::Record> EntryCache::ExtractRecord(const EntryKey& key) {
+  const auto parent = parents_.find(key.parent);
+  if (parent == parents_.end()) return std::nullopt;
+  for (RecordMap* records : {&parent->second.files, &parent->second.directories}) {
+    const auto found = records->find(key.name);
+    if (found == records->end()) continue;
+    const Record record = found->second;
+    records->erase(found);
+    directory_keys_.erase(record.directory);
+    --entry_count_;
+    return record;
+  }
+  return std::nullopt;
+}
+
+const EntryCache::Record* EntryCache::FindDirectoryRecord(const EntryKey& key) const {
+  const auto parent = parents_.find(key.parent);
+  if (parent == parents_.end()) return nullptr;
+  const auto found = parent->second.directories.find(key.name);
+  return found == parent->second.directories.end() ? nullptr : &found->second;
+}
+
+void EntryCache::RemoveExpiredRecords() {
+  const TimePoint now = loop_.GetTime();
+  next_sweep_time_ = now + kSweepInterval;
+  const auto release_if_expired = [this, now](const auto& item) {
+    if (item.second.expiry > now) return false;
+    directory_keys_.erase(item.second.directory);
+    return true;
+  };
+  for (auto& [inode, parent] : parents_) {
+    for (RecordMap* records : {&parent.files, &parent.directories}) {
+      entry_count_ -= erase_if(*records, release_if_expired);
+      if (records->bucket_count() > 8 * records->size() + 64) records->rehash(0);
+    }
+  }
+  erase_if(parents_, [](const auto& item) {
+    return item.second.files.empty() && item.second.directories.empty();
+  });
+  erase_if(revokes_, [](const auto& item) { return item.second.expired(); });
+}
+
+}  // namespace wutong

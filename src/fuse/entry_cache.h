@@ -1,0 +1,81 @@
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <functional>
+#include <optional>
+#include <string>
+#include <utility>
+
+#include "fs/file_system.h"
+#include "fuse/notifier.h"
+
+namespace wutong {
+
+struct EntryKey {
+  InodeNumber parent = 0;
+  std::string name;
+  friend bool operator==(const EntryKey&, const EntryKey&) = default;
+};
+
+// Records which names the kernel may have cached and until when, and invalidates them.
+class EntryCache {
+ public:
+  struct Options {
+    size_t max_entry_count = 32768;
+    Duration kernel_tick = 10ms;
+    // Whether a request in progress holds the directory's kernel lock, which a notification needs.
+    std::function<bool(InodeNumber)> is_directory_busy;
+  };
+
+  EntryCache(EventLoop& loop, Notifier& notifier, Options options)
+      : loop_(loop), notifier_(notifier), options_(std::move(options)) {}
+
+  // Returns the timeout for a reply that is sent at once, followed by RecordReply.
+  Duration ChooseTimeout(InodeNumber parent, const Entry& entry);
+  void RecordReply(const EntryKey& key, const Entry& entry, Duration timeout);
+  void RecordRemoval(const EntryKey& key) { ExtractRecord(key); }
+  // Follows the kernel, which moves an entry with its timeout.
+  void RecordRename(const RenameRequest& request);
+
+  // As in KernelCache. These end when the kernel confirms or the last timeout expires.
+  Task<> InvalidateEntries(InodeNumber directory);
+  Task<> InvalidateName(InodeNumber directory);
+  // Invalidates `key` whatever it names.
+  Task<> InvalidateKey(EntryKey key);
+
+  size_t GetEntryCount() const { return entry_count_; }
+
+ private:
+  struct Record {
+    TimePoint reply_time;
+    TimePoint expiry;
+    InodeNumber directory = 0;  // The subdirectory that the entry names, if any.
+    bool is_negative = false;
+  };
+  using RecordMap = boost::unordered_flat_map<std::string, Record>;
+  struct Parent {
+    RecordMap files;  // With the negative entries.
+    RecordMap directories;
+  };
+
+  void InsertRecord(const EntryKey& key, const Record& record);
+  std::optional<Record> ExtractRecord(const EntryKey& key);
+  const Record* FindDirectoryRecord(const EntryKey& key) const;
+  void RemoveExpiredRecords();
+  std::shared_ptr<void> BeginRevoke(InodeNumber inode);
+  // Returns when `batch` has taken effect, or at `expiry`.
+  Task<> DeliverBatch(std::shared_ptr<NotificationBatch> batch, TimePoint expiry);
+
+  EventLoop& loop_;
+  Notifier& notifier_;
+  Options options_;
+  boost::unordered_flat_map<InodeNumber, Parent> parents_;
+  boost::unordered_flat_map<InodeNumber, EntryKey> directory_keys_;
+  size_t entry_count_ = 0;
+  TimePoint next_sweep_time_;
+  // While one of these is alive, no entry that the inode's lock covers gets a timeout. They are
+  // shared so that a cancelled task may outlive this object.
+  boost::unordered_flat_map<InodeNumber, std::weak_ptr<void>> revokes_;
+};
+
+}  // namespace wutong

@@ -1,0 +1,283 @@
+#include "fuse/file_handlers.h"
+
+#include <dirent.h>
+#include <fcntl.h>
+#include <linux/xattr.h>
+#include <sys/stat.h>
+
+#include <boost/container/small_vector.hpp>
+#include <climits>
+
+#include "base/safety_rules.h"
+#include "fuse/metadata_handlers.h"
+
+namespace wutong {
+namespace {
+
+// The size of a listed entry whose name has 9 to 16 bytes.
+constexpr size_t kTypicalDirentSize = FUSE_NAME_OFFSET + 16;
+
+bool IsWritable(uint32_t open_flags) { return (open_flags & O_ACCMODE) != O_RDONLY; }
+
+OpenOptions ParseOpenFlags(uint32_t flags, uint32_t fuse_flags) {
+  return {.is_writable = IsWritable(flags),
+          .truncates = (flags & O_TRUNC) != 0,
+          .clears_set_id_bits = (fuse_flags & FUSE_OPEN_KILL_SUIDGID) != 0};
+}
+
+void SendPieces(Request& request, const std::vector<Buffer>& pieces) {
+  if (pieces.size() >= IOV_MAX) {
+    std::string bytes;
+    for (const Buffer& piece : pieces) bytes.append(piece.GetView());
+    request.SendBytes(bytes);
+    return;
+  }
+  boost::container::small_vector<iovec, 8> segments;
+  for (const Buffer& piece : pieces) segments.push_back(MakeByteSegment(piece.GetView()));
+  request.SendSegments({segments.data(), segments.size()});
+}
+
+std::string EncodeListing(const std::vector<DirectoryEntry>& entries, size_t max_size) {
+  std::string listing;
+  for (const DirectoryEntry& entry : entries) {
+    const size_t end = listing.size() + FUSE_DIRENT_ALIGN(FUSE_NAME_OFFSET + entry.name.size());
+    if (end > max_size) break;
+    const fuse_dirent header{.ino = entry.inode,
+                             .off = entry.next_offset,
+                             .namelen = static_cast<uint32_t>(entry.name.size()),
+                             .type = IFTODT(entry.type)};
+    listing.append(reinterpret_cast<const char*>(&header), FUSE_NAME_OFFSET).append(entry.name);
+    listing.resize(end);
+  }
+  return listing;
+}
+
+}  // namespace
+
+bool IsOpenPermittedByMode(const InodeStatus& status, bool has_acl, uint32_t uid, uint32_t gid,
+                           uint32_t open_flags) {
+  uint32_t required = (open_flags & O_ACCMODE) != O_WRONLY ? S_IROTH : 0;
+  if (IsWritable(open_flags) || (open_flags & O_TRUNC) != 0) required |= S_IWOTH;
+  const auto is_granted = [&](int shift) {
+    return ((status.mode >> shift) & required) == required;
+  };
+  if (uid == 0) return true;
+  if (uid == status.uid) return is_granted(6);
+  return !has_acl && is_granted(3) && (gid == status.gid || is_granted(0));
+}
+
+Task<Result<>> FileHandlers::HandleCreate(Request& request) {
+  const auto arguments = request.arguments.ReadStruct<fuse_create_in>();
+  const EntryKey key{request.header.nodeid, request.arguments.ReadName()};
+  const NewInode inode{.mode = arguments.mode,
+                       .umask = arguments.umask,
+                       .uid = request.header.uid,
+                       .gid = request.header.gid};
+  std::optional<OpenedFile> opened;
+  bool is_created = false;
+  while (!opened) {
+    Result<OpenedFile> created = co_await context_.file_system.Create(key.parent, key.name, inode);
+    is_created = created.has_value();
+    if (is_created) {
+      opened = *created;
+    } else if (GetPosixErrno(created.error()) == EEXIST && (arguments.flags & O_EXCL) == 0) {
+      opened = CO_TRY(co_await OpenExistingFile(request, key, arguments));
+    } else {
+      co_return std::unexpected(std::move(created).error());
+    }
+  }
+  fuse_open_out reply = RegisterHandle(*opened, arguments.flags);
+  if (is_created) {
+    // The close makes the create durable, whatever the access mode.
+    files_.at(opened->handle).is_writable = true;
+    reply.open_flags &= ~FOPEN_NOFLUSH;
+  }
+  if (!context_.responder.SendEntry(request, key, opened->entry, &reply)) {
+    co_await InvalidateUnreportedChange(context_, key);
+    co_await CloseHandle(opened->handle);
+  }
+  co_return Result<>{};
+}
+
+// The kernel assumes that CREATE made the file, and checks no permission on it. ESTALE makes it
+// repeat the open from the lookup, with its own checks, but only once; so it is the last resort.
+Task<Result<std::optional<OpenedFile>>> FileHandlers::OpenExistingFile(const Request& request,
+                                                                       const EntryKey& key,
+                                                                       fuse_create_in arguments) {
+  FileSystem& file_system = context_.file_system;
+  const Attributes existing = CO_TRY(co_await file_system.Lookup(key.parent, key.name)).attributes;
+  if (existing.inode == 0) co_return std::nullopt;
+  if (!S_ISREG(existing.status.mode)) co_return MakePosixError(ESTALE);
+  const bool has_acl = CO_TRY(co_await file_system.GetExtendedAttributes(existing.inode))
+                           .contains(XATTR_NAME_POSIX_ACL_ACCESS);
+  if (IsRuleEnabled("checks_in_create") &&
+      !IsOpenPermittedByMode(existing.status, has_acl, request.header.uid, request.header.gid,
+                             arguments.flags)) {
+    co_return MakePosixError(ESTALE);
+  }
+  OpenedFile opened = CO_TRY(co_await file_system.Open(
+      existing.inode, ParseOpenFlags(arguments.flags, arguments.open_flags)));
+  opened.entry.is_cacheable = false;
+  co_return opened;
+}
+
+Task<Result<>> FileHandlers::HandleOpen(Request& request) {
+  const InodeNumber inode = request.header.nodeid;
+  const auto arguments = request.arguments.ReadStruct<fuse_open_in>();
+  const OpenOptions options = ParseOpenFlags(arguments.flags, arguments.open_flags);
+  const OpenedFile opened = CO_TRY(co_await context_.file_system.Open(inode, options));
+  fuse_open_out reply = RegisterHandle(opened, arguments.flags);
+  if (request.header.opcode == FUSE_OPENDIR) reply.open_flags = 0;
+  if (options.clears_set_id_bits) context_.inodes.InvalidateSetIdBits(inode);
+  if (!request.SendReply(reply)) {
+    if (options.truncates) context_.inodes.InvalidateInode(inode);
+    co_await CloseHandle(opened.handle);
+  }
+  co_return Result<>{};
+}
+
+Task<Result<>> FileHandlers::HandleRead(Request& request) {
+  const auto arguments = request.arguments.ReadStruct<fuse_read_in>();
+  const FileCall file = BeginCall(arguments.fh);
+  // An invalidation during the read must cover its pages, and so must the next one.
+  context_.inodes.RecordPageAccess(file->inode);
+  const std::vector<Buffer> pieces =
+      CO_TRY(co_await context_.file_system.Read(arguments.fh, arguments.offset, arguments.size));
+  context_.inodes.RecordPageAccess(file->inode);
+  SendPieces(request, pieces);
+  co_return Result<>{};
+}
+
+Task<Result<>> FileHandlers::HandleWrite(Request& request) {
+  const auto arguments = request.arguments.ReadStruct<fuse_write_in>();
+  const FileCall file = BeginCall(arguments.fh);
+  // The kernel writes back mapped pages in the name of an arbitrary thread.
+  const bool is_writeback = (arguments.write_flags & FUSE_WRITE_CACHE) != 0;
+  request.is_abortable = !is_writeback;
+  const bool clears_set_id_bits = (arguments.write_flags & FUSE_WRITE_KILL_SUIDGID) != 0;
+  WriteRequest write{.handle = arguments.fh,
+                     .data = device_.TakeWriteData(arguments.size),
+                     .clears_set_id_bits = clears_set_id_bits};
+  if (is_writeback || (arguments.flags & O_APPEND) == 0) write.offset = arguments.offset;
+
+  const Result<uint64_t> offset = co_await context_.file_system.Write(std::move(write));
+  if (!offset) {
+    ReportWriteFailure("write", file->inode, offset.error());
+    co_return std::unexpected(offset.error());
+  }
+  file->is_dirty = true;
+  if (!file->is_direct) context_.inodes.RecordPageAccess(file->inode);
+  if (clears_set_id_bits) context_.inodes.InvalidateSetIdBits(file->inode);
+  const bool is_sent = request.SendReply(fuse_write_out{.size = arguments.size});
+  if (!is_sent || *offset != arguments.offset) context_.inodes.InvalidateInode(file->inode);
+  co_return Result<>{};
+}
+
+Task<Result<>> FileHandlers::HandleAllocate(Request& request) {
+  const auto arguments = request.arguments.ReadStruct<fuse_fallocate_in>();
+  const FileCall file = BeginCall(arguments.fh);
+  CO_TRY(co_await context_.file_system.Allocate(arguments.fh, static_cast<int>(arguments.mode),
+                                                arguments.offset, arguments.length));
+  file->is_dirty = true;
+  if (!request.SendReply()) context_.inodes.InvalidateInode(file->inode);
+  co_return Result<>{};
+}
+
+Task<Result<>> FileHandlers::HandleSeek(Request& request) {
+  const auto arguments = request.arguments.ReadStruct<fuse_lseek_in>();
+  const FileCall file = BeginCall(arguments.fh);
+  const uint64_t offset = CO_TRY(co_await context_.file_system.Seek(
+      arguments.fh, arguments.offset, static_cast<int>(arguments.whence)));
+  request.SendReply(fuse_lseek_out{.offset = offset});
+  co_return Result<>{};
+}
+
+Task<Result<>> FileHandlers::HandleReadDirectory(Request& request) {
+  const auto arguments = request.arguments.ReadStruct<fuse_read_in>();
+  const FileCall file = BeginCall(arguments.fh);
+  const std::vector<DirectoryEntry> entries = CO_TRY(co_await context_.file_system.ReadDirectory(
+      arguments.fh, arguments.offset, arguments.size / kTypicalDirentSize + 1));
+  request.SendBytes(EncodeListing(entries, arguments.size));
+  co_return Result<>{};
+}
+
+Task<Result<>> FileHandlers::HandleFlush(Request& request) {
+  const auto handle = request.arguments.ReadStruct<HandleId>();  // The first field of both.
+  const FileCall file = BeginCall(handle);
+  const bool is_close = request.header.opcode == FUSE_FLUSH;
+  // Linux before 5.16 ignores FOPEN_NOFLUSH.
+  if (file->is_writable || !is_close) {
+    file->is_dirty = false;
+    if (const Result<> result = co_await context_.file_system.Flush(handle); !result) {
+      ReportWriteFailure(is_close ? "close" : "fsync", file->inode, result.error());
+      co_return result;
+    }
+  }
+  request.SendReply();
+  co_return Result<>{};
+}
+
+Task<Result<>> FileHandlers::HandleRelease(Request& request) {
+  const HandleId handle = request.arguments.ReadStruct<fuse_release_in>().fh;
+  // No caller waits for this reply, and until then it counts toward max_background.
+  request.SendReply();
+  // The kernel also releases the handle of an open that failed before it dropped the pages, so a
+  // release confirms nothing about them.
+  co_await CloseHandle(handle);
+  co_return Result<>{};
+}
+
+fuse_open_out FileHandlers::RegisterHandle(const OpenedFile& opened, uint32_t open_flags) {
+  const Attributes& attributes = opened.entry.attributes;
+  OpenFile& file = files_[opened.handle];
+  file.inode = attributes.inode;
+  file.is_writable = IsWritable(open_flags) || (open_flags & O_TRUNC) != 0;
+  // The page cache only adds a copy to a write-only handle, and would put appended data at the
+  // kernel's offset, which a peer's append makes wrong.
+  file.is_direct = (open_flags & O_ACCMODE) == O_WRONLY ||
+                   (IsWritable(open_flags) && (open_flags & O_APPEND) != 0);
+  fuse_open_out reply{.fh = opened.handle};
+  if (context_.inodes.RecordOpen(attributes)) {
+    reply.open_flags |= FOPEN_KEEP_CACHE;
+  } else {
+    file.unconfirmed_version = attributes.data_version;
+  }
+  if (file.is_direct) reply.open_flags |= FOPEN_DIRECT_IO;
+  if (!file.is_writable) reply.open_flags |= FOPEN_NOFLUSH;
+  return reply;
+}
+
+FileHandlers::FileCall FileHandlers::BeginCall(HandleId handle) {
+  OpenFile& file = files_.at(handle);
+  if (const auto version = std::exchange(file.unconfirmed_version, std::nullopt)) {
+    context_.inodes.RecordPagesDropped(file.inode, *version);
+  }
+  ++file.call_count;
+  return FileCall(&file);
+}
+
+Task<> FileHandlers::CloseHandle(HandleId handle) {
+  OpenFile& file = files_.at(handle);  // Only this task erases it.
+  while (file.call_count > 0) co_await file.call_ended.Wait();
+  const InodeNumber inode = file.inode;
+  // Stores through a mapping that outlived its descriptor are followed by no FLUSH.
+  const bool is_dirty = file.is_dirty;
+  files_.erase(handle);
+  context_.inodes.RecordClose(inode);
+  if (is_dirty) {
+    const Result<> result = co_await context_.file_system.Flush(handle);
+    if (!result) ReportWriteFailure("close", inode, result.error());
+  }
+  co_await context_.file_system.Close(handle);
+}
+
+// Most render tools ignore these errors, so the log may be their only record.
+void FileHandlers::ReportWriteFailure(std::string_view operation, InodeNumber inode,
+                                      const Error& error) {
+  ++failed_write_count_;
+  Log(LogLevel::kError, "{} failed: path={:?} inode={}: {}", operation,
+      context_.file_system.DescribePath(inode), inode,
+      error.message.empty() ? std::strerror(GetPosixErrno(error)) : error.message);
+}
+
+}  // namespace wutong

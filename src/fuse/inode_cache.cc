@@ -1,0 +1,159 @@
+#include "fuse/inode_cache.h"
+
+#include <sys/stat.h>
+
+#include <algorithm>
+
+#include "base/safety_rules.h"
+#include "fuse/cache_policy.h"
+
+namespace wutong {
+namespace {
+
+constexpr Duration kFirstRetryInterval = 50us;
+constexpr Duration kMaxRetryInterval = 5ms;
+
+}  // namespace
+
+Duration InodeCache::ChooseTimeout(const Attributes& attributes) {
+  if (!records_.contains(attributes.inode) && !EvictRecords()) return 0ns;
+  return ChooseAttributeTimeout(attributes);
+}
+
+void InodeCache::RecordAttributes(const Attributes& attributes, Duration timeout, bool is_lookup) {
+  if (timeout == 0ns && !records_.contains(attributes.inode) && !EvictRecords()) return;
+  Record& record = TouchRecord(attributes.inode);
+  if (is_lookup) ++record.lookup_count;
+  record.has_set_id_bits = (attributes.status.mode & (S_ISUID | S_ISGID)) != 0;
+  if (timeout == 0ns) return;
+  record.attribute_expiry =
+      std::max(record.attribute_expiry, loop_.GetTime() + timeout + kLeaseMargin);
+}
+
+void InodeCache::RecordForget(InodeNumber inode, uint64_t lookup_count) {
+  Record* record = FindRecord(inode);
+  if (record == nullptr) return;
+  record->lookup_count -= std::min<int64_t>(record->lookup_count, lookup_count);
+  // The count omits the replies that preceded the record, so it cannot end a timeout.
+  if (record->lookup_count == 0 && record->open_count == 0 &&
+      record->attribute_expiry <= loop_.GetTime()) {
+    EraseRecord(*record);
+  }
+}
+
+void InodeCache::RecordAclRead(InodeNumber inode) { TouchRecord(inode).has_acl = true; }
+
+bool InodeCache::RecordOpen(const Attributes& attributes) {
+  Record& record = TouchRecord(attributes.inode);
+  if (record.open_count++ == 0) {
+    record.unlink();
+    ++open_inode_count_;
+  }
+  return record.page_version == attributes.data_version || !IsRuleEnabled("keep_cache");
+}
+
+void InodeCache::RecordPagesDropped(InodeNumber inode, uint64_t data_version) {
+  records_.at(inode)->page_version = data_version;
+}
+
+void InodeCache::RecordPageAccess(InodeNumber inode) { records_.at(inode)->has_new_pages = true; }
+
+void InodeCache::RecordClose(InodeNumber inode) {
+  Record& record = *records_.at(inode);
+  if (--record.open_count > 0) return;
+  --open_inode_count_;
+  closed_records_.push_back(record);
+}
+
+void InodeCache::InvalidateInode(InodeNumber inode) {
+  Record* record = FindRecord(inode);
+  if (record == nullptr) return;
+  // The next open drops the stale pages of a file that is closed now.
+  if (record->open_count > 0 && std::exchange(record->has_new_pages, false)) {
+    if (const auto previous = record->page_invalidation.lock()) previous->is_cancelled = true;
+    const auto batch = std::make_shared<NotificationBatch>();
+    batch->inode = inode;
+    record->page_invalidation = batch;
+    notifier_.SubmitBatch(batch);
+  }
+  InvalidateAttributes(*record);
+}
+
+Task<> InodeCache::WaitForInvalidation(InodeNumber inode) {
+  for (const Record* record = FindRecord(inode); record != nullptr && record->is_retrying;
+       record = FindRecord(inode)) {
+    co_await retry_completed_.Wait();
+  }
+}
+
+void InodeCache::InvalidateSetIdBits(InodeNumber inode) {
+  Record* record = FindRecord(inode);
+  if (record != nullptr && record->has_set_id_bits) InvalidateAttributes(*record);
+}
+
+InodeCache::Record* InodeCache::FindRecord(InodeNumber inode) {
+  const auto found = records_.find(inode);
+  return found == records_.end() ? nullptr : found->second.get();
+}
+
+InodeCache::Record& InodeCache::TouchRecord(InodeNumber inode) {
+  Record* record = FindRecord(inode);
+  if (record == nullptr) {
+    EvictRecords();
+    record = records_.emplace(inode, std::make_unique<Record>()).first->second.get();
+    record->inode = inode;
+  }
+  if (record->open_count == 0) {
+    record->unlink();
+    closed_records_.push_back(*record);
+  }
+  return *record;
+}
+
+// Invalidating the oldest record takes about 2 us, which is less than a reply without a timeout
+// would cost.
+bool InodeCache::EvictRecords() {
+  while (records_.size() - open_inode_count_ >= max_record_count_) {
+    Record& oldest = closed_records_.front();
+    if (!TryInvalidateAttributes(oldest)) return false;
+    EraseRecord(oldest);
+  }
+  return true;
+}
+
+void InodeCache::EraseRecord(Record& record) { records_.erase(InodeNumber{record.inode}); }
+
+bool InodeCache::TryInvalidateAttributes(Record& record) {
+  const bool has_attributes = record.attribute_expiry > loop_.GetTime();
+  if (!has_attributes && !record.has_acl) return true;
+  ++invalidation_count_;
+  // If the kernel lacks the inode, it has yet to either apply a LOOKUP reply or send FORGET.
+  if (!notifier_.InvalidateAttributes(record.inode) && has_attributes && record.lookup_count > 0 &&
+      IsRuleEnabled("retry_overtaking_invalidation")) {
+    return false;
+  }
+  record.attribute_expiry = {};
+  record.has_acl = false;
+  return true;
+}
+
+void InodeCache::InvalidateAttributes(Record& record) {
+  if (TryInvalidateAttributes(record) || std::exchange(record.is_retrying, true)) return;
+  retries_.Spawn(RetryInvalidation(record.inode));
+}
+
+Task<> InodeCache::RetryInvalidation(InodeNumber inode) {
+  for (Duration interval = kFirstRetryInterval;;
+       interval = std::min(2 * interval, kMaxRetryInterval)) {
+    co_await Sleep(interval);
+    Record* record = FindRecord(inode);
+    if (record == nullptr) break;
+    if (TryInvalidateAttributes(*record)) {
+      record->is_retrying = false;
+      break;
+    }
+  }
+  retry_completed_.NotifyAll();
+}
+
+}  // namespace wutong

@@ -1,0 +1,82 @@
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <memory>
+#include <optional>
+
+#include "fs/file_system.h"
+#include "fuse/notifier.h"
+#include "runtime/task_scope.h"
+
+namespace wutong {
+
+// Records which attributes, ACLs and pages the kernel may have cached, and invalidates them. An
+// inode without a record has no valid attributes or ACL in the kernel, and pages of any version.
+class InodeCache {
+ public:
+  // The records of open files do not count toward `max_record_count`.
+  InodeCache(EventLoop& loop, Notifier& notifier, size_t max_record_count = 32768)
+      : loop_(loop), notifier_(notifier), max_record_count_(max_record_count), retries_(loop) {}
+
+  // Returns the timeout for a reply that is sent at once, followed by RecordAttributes.
+  Duration ChooseTimeout(const Attributes& attributes);
+  // `is_lookup`: the reply adds a kernel reference, which RecordForget ends.
+  void RecordAttributes(const Attributes& attributes, Duration timeout, bool is_lookup);
+  void RecordForget(InodeNumber inode, uint64_t lookup_count);
+  // The kernel caches an ACL, or its absence, without a timeout.
+  void RecordAclRead(InodeNumber inode);
+
+  // Call before replying to an open. Returns whether every page that the kernel may hold belongs to
+  // `attributes.data_version`. If not, the kernel must drop them during that open.
+  bool RecordOpen(const Attributes& attributes);
+  // A request on a handle proves that its open, which saw `data_version`, has dropped the pages.
+  void RecordPagesDropped(InodeNumber inode, uint64_t data_version);
+  void RecordPageAccess(InodeNumber inode);
+  void RecordClose(InodeNumber inode);
+
+  // As in KernelCache.
+  void InvalidateInode(InodeNumber inode);
+  Task<> WaitForInvalidation(InodeNumber inode);
+  // Call after a change that may have cleared the set-user-id or set-group-id bit.
+  void InvalidateSetIdBits(InodeNumber inode);
+
+  size_t GetRecordCount() const { return records_.size(); }
+
+ private:
+  struct Record : IntrusiveListHook {
+    InodeNumber inode = 0;
+    TimePoint attribute_expiry;
+    int64_t lookup_count = 0;
+    // Every cached page was read after the file had this data version.
+    std::optional<uint64_t> page_version;
+    std::weak_ptr<NotificationBatch> page_invalidation;
+    uint32_t open_count = 0;
+    bool has_new_pages = false;  // Since the last page invalidation began.
+    bool has_acl = false;
+    bool has_set_id_bits = false;
+    bool is_retrying = false;
+  };
+
+  Record* FindRecord(InodeNumber inode);
+  // Creates the record if necessary, and makes it the most recently used.
+  Record& TouchRecord(InodeNumber inode);
+  // Returns false if the table stays full.
+  bool EvictRecords();
+  void EraseRecord(Record& record);
+  // Returns false if a reply that the kernel has yet to apply may still cache the attributes.
+  bool TryInvalidateAttributes(Record& record);
+  void InvalidateAttributes(Record& record);
+  Task<> RetryInvalidation(InodeNumber inode);
+
+  EventLoop& loop_;
+  Notifier& notifier_;
+  size_t max_record_count_;
+  IntrusiveList<Record> closed_records_;  // The least recently used first.
+  boost::unordered_flat_map<InodeNumber, std::unique_ptr<Record>> records_;
+  size_t open_inode_count_ = 0;
+  int64_t& invalidation_count_ = loop_.GetMetrics().GetValue("fuse_attribute_invalidations_total");
+  Condition retry_completed_;
+  TaskScope retries_;
+};
+
+}  // namespace wutong

@@ -1,0 +1,136 @@
+#include "fuse/kernel_notifier.h"
+
+#include <fcntl.h>
+#include <sys/eventfd.h>
+#include <sys/ioctl.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <csignal>
+#include <utility>
+
+namespace wutong {
+namespace {
+
+constexpr size_t kMaxThreadCount = 8;
+constexpr int32_t kNotifyIncrementEpoch = 8;  // Newer than Debian 12's <linux/fuse.h>.
+
+// A thread that is blocked in a notification survives SIGKILL until the request that blocks it
+// ends. The kernel ends that request when the main descriptor is closed, so the thread must not
+// share the process's descriptor table.
+void KeepOnlyDescriptors(int first_fd, int second_fd) {
+  const auto [low_fd, high_fd] = std::minmax(first_fd, second_fd);
+  CHECK(close_range(high_fd + 1, ~0U, CLOSE_RANGE_UNSHARE) == 0);
+  if (low_fd + 1 < high_fd) close_range(low_fd + 1, high_fd - 1, 0);
+  if (STDERR_FILENO + 1 < low_fd) close_range(STDERR_FILENO + 1, low_fd - 1, 0);
+}
+
+int InvalidateInode(int fd, InodeNumber inode, bool includes_pages) {
+  const fuse_notify_inval_inode_out message{.ino = inode, .off = includes_pages ? 0 : -1};
+  return WriteMessage(fd, 0, FUSE_NOTIFY_INVAL_INODE, {{MakeSegment(message)}});
+}
+
+}  // namespace
+
+Result<std::unique_ptr<KernelNotifier>> KernelNotifier::Create(int device_fd,
+                                                               KernelFeatures features) {
+  const int cloned_fd = open("/dev/fuse", O_RDWR | O_CLOEXEC);
+  const int completion_fd = eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK);
+  auto notifier = std::make_unique<KernelNotifier>(cloned_fd, completion_fd, features);
+  if (cloned_fd < 0 || completion_fd < 0 || ioctl(cloned_fd, FUSE_DEV_IOC_CLONE, &device_fd) != 0) {
+    return MakeError(ErrorCode::kIo, "cannot clone the /dev/fuse descriptor: {}",
+                     std::strerror(errno));
+  }
+  return notifier;
+}
+
+KernelNotifier::~KernelNotifier() {
+  Disconnect();
+  close(completion_fd_);
+}
+
+void KernelNotifier::Disconnect() {
+  TryStop();
+  for (std::thread& thread : std::exchange(threads_, {})) thread.join();
+  if (cloned_fd_ >= 0) close(std::exchange(cloned_fd_, -1));
+}
+
+bool KernelNotifier::InvalidateAttributes(InodeNumber inode) {
+  return InvalidateInode(cloned_fd_, inode, /*includes_pages=*/false) != ENOENT;
+}
+
+bool KernelNotifier::InvalidateAllEntries() {
+  return features_.supports_entry_epoch &&
+         WriteMessage(cloned_fd_, 0, kNotifyIncrementEpoch, {}) == 0;
+}
+
+void KernelNotifier::SubmitBatch(std::shared_ptr<NotificationBatch> batch) {
+  if (is_stopping_) {
+    batch->is_complete = true;
+    return;
+  }
+  const std::scoped_lock lock(mutex_);
+  std::erase_if(queue_, [](const auto& queued) { return queued->is_cancelled.load(); });
+  queue_.push_back(std::move(batch));
+  if (threads_.size() < std::min(running_count_ + queue_.size(), kMaxThreadCount)) {
+    threads_.emplace_back(&KernelNotifier::RunThread, this);
+  }
+  queue_changed_.notify_one();
+}
+
+void KernelNotifier::CollectCompletions() {
+  eventfd_t ignored = 0;
+  eventfd_read(completion_fd_, &ignored);
+  const std::scoped_lock lock(mutex_);
+  for (const auto& batch : completions_) {
+    batch->is_complete = true;
+    batch->completed.NotifyAll();
+  }
+  completions_.clear();
+}
+
+bool KernelNotifier::TryStop() {
+  const std::scoped_lock lock(mutex_);
+  is_stopping_ = true;
+  queue_changed_.notify_all();
+  return running_count_ == 0;
+}
+
+void KernelNotifier::RunThread() {
+  sigset_t signals;
+  sigfillset(&signals);
+  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+  pthread_setname_np(pthread_self(), "fuse-notifier");
+  KeepOnlyDescriptors(cloned_fd_, completion_fd_);
+
+  std::unique_lock lock(mutex_);
+  while (true) {
+    queue_changed_.wait(lock, [this] { return is_stopping_ || !queue_.empty(); });
+    if (is_stopping_) return;
+    std::shared_ptr<NotificationBatch> batch = std::move(queue_.front());
+    queue_.pop_front();
+    ++running_count_;
+    lock.unlock();
+    SendBatch(*batch);
+    lock.lock();
+    --running_count_;
+    if (batch->names.empty()) continue;  // Nothing waits for a page invalidation.
+    completions_.push_back(std::move(batch));
+    eventfd_write(completion_fd_, 1);
+  }
+}
+
+// The only errors mean that the inode, the entry or the connection no longer exists.
+void KernelNotifier::SendBatch(const NotificationBatch& batch) const {
+  if (batch.names.empty()) InvalidateInode(cloned_fd_, batch.inode, /*includes_pages=*/true);
+  for (const auto& [name, expires_only] : batch.names) {
+    if (batch.is_cancelled || is_stopping_) return;
+    const fuse_notify_inval_entry_out message{.parent = batch.inode,
+                                              .namelen = static_cast<uint32_t>(name.size()),
+                                              .flags = expires_only ? FUSE_EXPIRE_ONLY : 0U};
+    WriteMessage(cloned_fd_, 0, FUSE_NOTIFY_INVAL_ENTRY,
+                 {{MakeSegment(message), MakeByteSegment({name.c_str(), name.size() + 1})}});
+  }
+}
+
+}  // namespace wutong

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <condition_variable>
+#include <deque>
+#include <mutex>
+#include <thread>
+#include <vector>
+
+#include "fuse/device.h"
+#include "fuse/notifier.h"
+
+namespace wutong {
+
+// Writes notifications to a FUSE connection. Batches run on threads of their own, started on
+// demand: on a shared pool, one could block the work that the blocking request waits for.
+class KernelNotifier final : public Notifier {
+ public:
+  static Result<std::unique_ptr<KernelNotifier>> Create(int device_fd, KernelFeatures features);
+  // Owns `cloned_fd` and `completion_fd`.
+  KernelNotifier(int cloned_fd, int completion_fd, KernelFeatures features)
+      : cloned_fd_(cloned_fd), completion_fd_(completion_fd), features_(features) {}
+  ~KernelNotifier() override;
+
+  bool InvalidateAttributes(InodeNumber inode) override;
+  bool InvalidateAllEntries() override;
+  bool SupportsExpiry() const override { return features_.supports_entry_expiry; }
+  void SubmitBatch(std::shared_ptr<NotificationBatch> batch) override;
+
+  // Call CollectCompletions on the event loop whenever this descriptor is readable.
+  int GetCompletionDescriptor() const { return completion_fd_; }
+  void CollectCompletions();
+  // Starts no more notifications. Returns false while one is still blocked in the kernel.
+  bool TryStop();
+  // Blocks until TryStop would return true, and releases the connection.
+  void Disconnect();
+
+ private:
+  void RunThread();
+  void SendBatch(const NotificationBatch& batch) const;
+
+  int cloned_fd_;
+  const int completion_fd_;
+  const KernelFeatures features_;
+  std::vector<std::thread> threads_;
+  std::atomic<bool> is_stopping_ = false;
+
+  std::mutex mutex_;
+  std::condition_variable queue_changed_;
+  std::deque<std::shared_ptr<NotificationBatch>> queue_;
+  std::vector<std::shared_ptr<NotificationBatch>> completions_;
+  size_t running_count_ = 0;
+};
+
+}  // namespace wutong

@@ -1,0 +1,31 @@
+// Handlers for the requests that need no open handle. A handler sends the successful reply itself,
+// and returns an error for its caller to send.
+#pragma once
+
+#include "fuse/responder.h"
+
+namespace wutong {
+
+Task<Result<>> HandleLookup(HandlerContext& context, Request& request);
+// MKNOD, MKDIR and SYMLINK.
+Task<Result<>> HandleMakeInode(HandlerContext& context, Request& request);
+Task<Result<>> HandleLink(HandlerContext& context, Request& request);
+// UNLINK and RMDIR.
+Task<Result<>> HandleRemove(HandlerContext& context, Request& request);
+// RENAME and RENAME2.
+Task<Result<>> HandleRename(HandlerContext& context, Request& request);
+Task<Result<>> HandleReadLink(HandlerContext& context, Request& request);
+
+Task<Result<>> HandleGetAttributes(HandlerContext& context, Request& request);
+Task<Result<>> HandleSetAttributes(HandlerContext& context, Request& request);
+Task<Result<>> HandleGetExtendedAttribute(HandlerContext& context, Request& request);
+Task<Result<>> HandleListExtendedAttributes(HandlerContext& context, Request& request);
+// SETXATTR and REMOVEXATTR.
+Task<Result<>> HandleSetExtendedAttribute(HandlerContext& context, Request& request);
+Task<Result<>> HandleGetSpaceUsage(HandlerContext& context, Request& request);
+
+// Call when a change to `key` took effect but its reply was dropped: the kernel does not know of
+// it.
+Task<> InvalidateUnreportedChange(HandlerContext& context, EntryKey key);
+
+}  // namespace wutong

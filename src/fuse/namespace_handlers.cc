@@ -1,0 +1,118 @@
+#include <sys/stat.h>
+
+#include <cstdio>
+
+#include "base/safety_rules.h"
+#include "fuse/metadata_handlers.h"
+
+namespace wutong {
+namespace {
+
+Result<RenameMode> ParseRenameFlags(uint32_t flags) {
+  if (flags == 0) return RenameMode::kReplace;
+  if (flags == RENAME_NOREPLACE) return RenameMode::kNoReplace;
+  if (flags == RENAME_EXCHANGE) return RenameMode::kExchange;
+  return MakePosixError(EINVAL);
+}
+
+}  // namespace
+
+Task<> InvalidateUnreportedChange(HandlerContext& context, EntryKey key) {
+  context.inodes.InvalidateInode(key.parent);
+  co_await context.entries.InvalidateKey(std::move(key));
+}
+
+Task<Result<>> HandleLookup(HandlerContext& context, Request& request) {
+  const EntryKey key{request.header.nodeid, request.arguments.ReadName()};
+  if (key.name.size() > kMaxNameLength) co_return MakePosixError(ENAMETOOLONG);
+  const Entry entry = CO_TRY(co_await context.file_system.Lookup(key.parent, key.name));
+  context.responder.SendEntry(request, key, entry);
+  co_return Result<>{};
+}
+
+Task<Result<>> HandleMakeInode(HandlerContext& context, Request& request) {
+  NewInode inode{
+      .mode = S_IFLNK | ACCESSPERMS, .uid = request.header.uid, .gid = request.header.gid};
+  if (request.header.opcode == FUSE_MKNOD) {
+    const auto arguments = request.arguments.ReadStruct<fuse_mknod_in>();
+    inode.mode = arguments.mode;
+    inode.umask = arguments.umask;
+    inode.device = arguments.rdev;
+  } else if (request.header.opcode == FUSE_MKDIR) {
+    const auto arguments = request.arguments.ReadStruct<fuse_mkdir_in>();
+    inode.mode = S_IFDIR | arguments.mode;
+    inode.umask = arguments.umask;
+  }
+  const EntryKey key{request.header.nodeid, request.arguments.ReadName()};
+  if (request.header.opcode == FUSE_SYMLINK) inode.symlink_target = request.arguments.ReadName();
+
+  const Entry entry =
+      CO_TRY(co_await context.file_system.MakeInode(key.parent, key.name, std::move(inode)));
+  if (!context.responder.SendEntry(request, key, entry)) {
+    co_await InvalidateUnreportedChange(context, key);
+  }
+  co_return Result<>{};
+}
+
+Task<Result<>> HandleLink(HandlerContext& context, Request& request) {
+  const InodeNumber inode = request.arguments.ReadStruct<fuse_link_in>().oldnodeid;
+  const EntryKey key{request.header.nodeid, request.arguments.ReadName()};
+  const Entry entry = CO_TRY(co_await context.file_system.Link(inode, key.parent, key.name));
+  if (!context.responder.SendEntry(request, key, entry)) {
+    context.inodes.InvalidateInode(inode);
+    co_await InvalidateUnreportedChange(context, key);
+  }
+  co_return Result<>{};
+}
+
+Task<Result<>> HandleRemove(HandlerContext& context, Request& request) {
+  const EntryKey key{request.header.nodeid, request.arguments.ReadName()};
+  Task<Result<>> removal = request.header.opcode == FUSE_RMDIR
+                               ? context.file_system.RemoveDirectory(key.parent, key.name)
+                               : context.file_system.Unlink(key.parent, key.name);
+  CO_TRY(co_await removal);
+  if (request.SendReply()) {
+    context.entries.RecordRemoval(key);
+  } else {
+    co_await InvalidateUnreportedChange(context, key);
+  }
+  co_return Result<>{};
+}
+
+Task<Result<>> HandleRename(HandlerContext& context, Request& request) {
+  RenameRequest rename{.source_parent = request.header.nodeid};
+  if (request.header.opcode == FUSE_RENAME2) {
+    const auto arguments = request.arguments.ReadStruct<fuse_rename2_in>();
+    rename.target_parent = arguments.newdir;
+    rename.mode = CO_TRY(ParseRenameFlags(arguments.flags));
+  } else {
+    rename.target_parent = request.arguments.ReadStruct<fuse_rename_in>().newdir;
+  }
+  rename.source_name = request.arguments.ReadName();
+  rename.target_name = request.arguments.ReadName();
+  request.locked_directories[1] = rename.target_parent;
+
+  // Keeps `lock_hold` until the invalidations below have ended.
+  const RenameOutcome outcome = CO_TRY(co_await context.file_system.Rename(rename));
+  const bool is_sent = request.SendReply();
+  if (is_sent) context.entries.RecordRename(rename);
+  EntryKey source{rename.source_parent, std::move(rename.source_name)};
+  EntryKey target{rename.target_parent, std::move(rename.target_name)};
+  if (!is_sent) {
+    co_await InvalidateUnreportedChange(context, std::move(source));
+    co_await InvalidateUnreportedChange(context, std::move(target));
+  } else if (!outcome.is_cacheable && IsRuleEnabled("renamed_entries")) {
+    co_await context.entries.InvalidateKey(std::move(target));
+    if (rename.mode == RenameMode::kExchange) {
+      co_await context.entries.InvalidateKey(std::move(source));
+    }
+  }
+  co_return Result<>{};
+}
+
+Task<Result<>> HandleReadLink(HandlerContext& context, Request& request) {
+  request.SendBytes(CO_TRY(co_await context.file_system.ReadLink(request.header.nodeid)));
+  co_return Result<>{};
+}
+
+}  // namespace wutong

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <atomic>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "fs/file_system.h"
+#include "runtime/sync.h"
+
+namespace wutong {
+
+// Notifications that can block behind a request in progress.
+struct NotificationBatch {
+  struct Name {
+    std::string name;
+    // Keeps the kernel's entry and only ends its timeout. Dropping a directory's entry would detach
+    // the mounts below it and make getcwd(3) fail in it.
+    bool expires_only = false;
+  };
+
+  InodeNumber inode = 0;
+  std::vector<Name> names;  // Entries of `inode`. If empty, its pages are invalidated instead.
+  std::atomic<bool> is_cancelled = false;
+
+  // Used on the event loop only.
+  bool is_complete = false;
+  Condition completed;
+};
+
+// Sends invalidations to the kernel. No call blocks.
+class Notifier {
+ public:
+  virtual ~Notifier() = default;
+
+  // Returns false if the kernel does not have the inode.
+  virtual bool InvalidateAttributes(InodeNumber inode) = 0;
+  // Invalidates every entry of the mount. Returns false before Linux 6.16.
+  virtual bool InvalidateAllEntries() = 0;
+  virtual bool SupportsExpiry() const = 0;
+  virtual void SubmitBatch(std::shared_ptr<NotificationBatch> batch) = 0;
+};
+
+}  // namespace wutong

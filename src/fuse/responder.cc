@@ -1,0 +1,78 @@
+#include "fuse/responder.h"
+
+#include <sys/stat.h>
+
+#include "fuse/cache_policy.h"
+
+namespace wutong {
+namespace {
+
+// Standard I/O libraries size their buffers from st_blksize, and each write is a request.
+constexpr uint32_t kPreferredFileIoSize = 128 * kKiB;
+constexpr uint64_t kSectorSize = 512;
+
+fuse_attr ConvertAttributes(const Attributes& attributes) {
+  const InodeStatus& status = attributes.status;
+  return {.ino = attributes.inode,
+          .size = status.size,
+          .blocks = (status.allocated_bytes + kSectorSize - 1) / kSectorSize,
+          .atime = static_cast<uint64_t>(status.access_time.seconds),
+          .mtime = static_cast<uint64_t>(status.modify_time.seconds),
+          .ctime = static_cast<uint64_t>(status.change_time.seconds),
+          .atimensec = status.access_time.nanoseconds,
+          .mtimensec = status.modify_time.nanoseconds,
+          .ctimensec = status.change_time.nanoseconds,
+          .mode = status.mode,
+          .nlink = status.link_count,
+          .uid = status.uid,
+          .gid = status.gid,
+          .rdev = static_cast<uint32_t>(status.device),
+          .blksize = S_ISREG(status.mode) ? kPreferredFileIoSize : uint32_t{Buffer::kPageSize}};
+}
+
+TimeoutGuard::Fields StoreTimeout(Duration timeout, uint64_t& seconds, uint32_t& nanoseconds) {
+  seconds = timeout / 1s;
+  nanoseconds = (timeout % 1s).count();
+  return {&seconds, &nanoseconds};
+}
+
+}  // namespace
+
+bool Responder::SendEntry(Request& request, const EntryKey& key, const Entry& entry,
+                          const fuse_open_out* opened) {
+  const Attributes& attributes = entry.attributes;
+  const bool is_present = attributes.inode != 0;
+  const Duration entry_timeout = entries_.ChooseTimeout(key.parent, entry);
+  const Duration attribute_timeout = is_present ? ChooseAttributeTimeout(request, attributes) : 0ns;
+  fuse_entry_out reply{.nodeid = attributes.inode, .attr = ConvertAttributes(attributes)};
+  guard_.BeginReply(GetCachingCutoff(file_system_.GetLeaseDeadline()),
+                    StoreTimeout(attribute_timeout, reply.attr_valid, reply.attr_valid_nsec),
+                    StoreTimeout(entry_timeout, reply.entry_valid, reply.entry_valid_nsec));
+  const bool is_sent =
+      opened != nullptr ? request.SendReply(reply, *opened) : request.SendReply(reply);
+  TimeoutGuard::EndReply();
+  if (!is_sent) return false;
+  // Recorded after the write, so that a pause before it cannot shorten the recorded expiry.
+  entries_.RecordReply(key, entry, entry_timeout);
+  if (is_present) inodes_.RecordAttributes(attributes, attribute_timeout, /*is_lookup=*/true);
+  return true;
+}
+
+bool Responder::SendAttributes(Request& request, const Attributes& attributes) {
+  const Duration timeout = ChooseAttributeTimeout(request, attributes);
+  fuse_attr_out reply{.attr = ConvertAttributes(attributes)};
+  guard_.BeginReply(GetCachingCutoff(file_system_.GetLeaseDeadline()),
+                    StoreTimeout(timeout, reply.attr_valid, reply.attr_valid_nsec), {});
+  const bool is_sent = request.SendReply(reply);
+  TimeoutGuard::EndReply();
+  if (is_sent) inodes_.RecordAttributes(attributes, timeout, /*is_lookup=*/false);
+  return is_sent;
+}
+
+// Only for these two does the kernel discard a reply that an invalidation has overtaken.
+Duration Responder::ChooseAttributeTimeout(const Request& request, const Attributes& attributes) {
+  const uint32_t opcode = request.header.opcode;
+  return opcode == FUSE_LOOKUP || opcode == FUSE_GETATTR ? inodes_.ChooseTimeout(attributes) : 0ns;
+}
+
+}  // namespace wutong

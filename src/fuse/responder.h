@@ -1,0 +1,41 @@
+#pragma once
+
+#include "fs/file_system.h"
+#include "fuse/entry_cache.h"
+#include "fuse/inode_cache.h"
+#include "fuse/request.h"
+#include "fuse/timeout_guard.h"
+
+namespace wutong {
+
+// Sends the replies that the kernel caches, and records them. Call it without suspending after the
+// FileSystem call that produced the value. Each method returns false if the reply was dropped.
+class Responder {
+ public:
+  Responder(FileSystem& file_system, EntryCache& entries, InodeCache& inodes, TimeoutGuard& guard)
+      : file_system_(file_system), entries_(entries), inodes_(inodes), guard_(guard) {}
+
+  // `opened` is set for CREATE.
+  bool SendEntry(Request& request, const EntryKey& key, const Entry& entry,
+                 const fuse_open_out* opened = nullptr);
+  bool SendAttributes(Request& request, const Attributes& attributes);
+
+ private:
+  Duration ChooseAttributeTimeout(const Request& request, const Attributes& attributes);
+
+  FileSystem& file_system_;
+  EntryCache& entries_;
+  InodeCache& inodes_;
+  TimeoutGuard& guard_;
+};
+
+// What the request handlers share.
+struct HandlerContext {
+  EventLoop& loop;
+  FileSystem& file_system;
+  EntryCache& entries;
+  InodeCache& inodes;
+  Responder& responder;
+};
+
+}  // namespace wutong
