@@ -17,10 +17,10 @@ Task<> WriteInBatches(BlockClient& client, std::vector<Block> blocks, Durability
   std::vector<Task<Result<Epoch>>> writes;
   std::vector<Block> batch;
   size_t batch_bytes = 0;
-  for (Block& block : blocks) {
-    batch_bytes += kBlockOverheadBytes + block.data.size();
-    batch.push_back(std::move(block));
-    if (batch_bytes < kMaxBatchBytes && &block != &blocks.back()) continue;
+  for (size_t i = 0; i < blocks.size(); ++i) {
+    batch_bytes += kBlockOverheadBytes + blocks[i].data.size();
+    batch.push_back(std::move(blocks[i]));
+    if (batch_bytes < kMaxBatchBytes && i + 1 < blocks.size()) continue;
     writes.push_back(client.Write(std::exchange(batch, {}), {.durability = durability}));
     batch_bytes = 0;
   }

@@ -63,6 +63,7 @@ class Recovery {
   // their versions, so that an attachment that has been discarded meanwhile stays discarded.
   Task<Result<>> CommitLastSequence(StoredLog& log) {
     std::vector<Task<>> writes;
+    writes.reserve(log.unconfirmed_writes.size());
     for (std::vector<Block>& blocks : log.unconfirmed_writes) {
       writes.push_back(WriteAtomically(client_, std::move(blocks)));
     }
