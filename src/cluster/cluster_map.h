@@ -24,6 +24,7 @@ struct NodeRecord {
   Incarnation incarnation = 0;  // The live one, or 0 while the node is down.
   bool is_controller = false;
   bool is_draining = false;  // Its replicas move to other nodes.
+  Epoch join_epoch = 0;      // Of its latest incarnation.
   uint64_t fence_tick = 0;   // When its latest incarnation was fenced.
   // The last sequence numbers of recovered incarnations that the node's process may ask for.
   std::map<Incarnation, uint64_t> last_sequences;
@@ -45,6 +46,7 @@ struct IncarnationRecord {
   Incarnation recoverer = 0;               // If fenced: the live incarnation that replays the log.
   std::optional<uint64_t> last_sequence;   // If fenced: the log's last record; set once.
   uint64_t join_id = 0;                    // Identifies retries of the join request.
+  uint64_t log_change_sequence = 0;        // Of the SetLogGroups request that was applied last.
 
   friend bool operator==(const IncarnationRecord&, const IncarnationRecord&) = default;
 };
@@ -60,6 +62,7 @@ struct Replica {
   Epoch join_epoch = 0;      // When it joined the write set.
   bool is_complete = false;  // It has every acknowledged write, and may serve reads.
   ReplicaRole role = ReplicaRole::kMember;
+  Epoch retire_epoch = 0;  // When it became kRetiring.
 
   bool NeedsResync() const { return !is_complete && role == ReplicaRole::kMember; }
   friend bool operator==(const Replica&, const Replica&) = default;

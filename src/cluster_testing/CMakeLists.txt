@@ -1,1 +1,1 @@
-wutong_add_layer(cluster_testing LAYERS cluster)
+wutong_add_layer(cluster_testing LAYERS cluster sim_runtime)

@@ -1,0 +1,86 @@
+#pragma once
+
+#include <memory>
+#include <set>
+#include <vector>
+
+#include "cluster/controller.h"
+#include "cluster/controller_term.h"
+#include "cluster/failure_detector.h"
+#include "cluster/map_verifier.h"
+#include "cluster/node_reports.h"
+#include "cluster/write_sets.h"
+#include "runtime/sync.h"
+
+namespace wutong {
+
+// Serves the controller's methods during one term.
+//
+// Requests edit a draft of the map as they arrive. Each round commits the draft, the tick and the
+// horizon in one transaction. A request is answered only after a round that started after it, so
+// concurrent changes share an epoch, and a controller that has lost its term answers nothing.
+class ActiveController {
+ public:
+  ActiveController(EventLoop& loop, RpcEndpoint& rpc, ControllerTerm& term,
+                   ControllerOptions options);
+
+  // Returns when the term is lost or, after `earliest_resignation_time`, when most nodes have
+  // fallen silent. Returns whether it resigned.
+  Task<bool> Run(TimePoint earliest_resignation_time);
+
+ private:
+  template <typename Request>
+  void Serve(ResponseTask<Request> (ActiveController::*handler)(CallHeader, Request));
+
+  Task<Result<JoinResponse>> HandleJoin(CallHeader header, JoinRequest request);
+  Task<Result<HeartbeatResponse>> HandleHeartbeat(CallHeader header, HeartbeatRequest request);
+  Task<Result<WatchMapResponse>> HandleWatchMap(CallHeader header, WatchMapRequest request);
+  Task<Result<Epoch>> HandleChangeMap(CallHeader header, ChangeMapRequest request);
+  Task<Result<bool>> HandlePrepareLeave(CallHeader header, PrepareLeaveRequest request);
+  Task<Result<EmptyResponse>> HandleLeave(CallHeader header, LeaveRequest request);
+  Task<Result<ClusterStatus>> HandleStatus(CallHeader header, ClusterStatusRequest request);
+  Task<Result<EmptyResponse>> HandleOperatorChange(CallHeader header,
+                                                   OperatorChangeRequest request);
+
+  // Returns the new incarnation, or 0 if the node cannot join yet.
+  Result<Incarnation> TryJoin(const JoinRequest& request);
+  bool IsLiveSender(const CallHeader& header) const;
+  Result<> CheckVerified() const;
+  bool IsResponsive(NodeId node) const;
+  void Fence(Incarnation incarnation);
+  void Restore(ClusterMap map);
+  // Returns when a round that starts after the call has committed.
+  Task<> WaitForRound(bool is_urgent);
+  Task<> CommitDraft();
+  TermUpdate PrepareUpdate();
+  std::optional<MapDelta> FinishEpoch();
+
+  EventLoop& loop_;
+  RpcEndpoint& rpc_;
+  ControllerTerm& term_;
+  ControllerOptions options_;
+  FailureDetector detector_;
+  MapVerifier verifier_;
+  NodeReports reports_;
+  MergeTimers merge_timers_;
+  std::set<Incarnation> leaving_incarnations_;
+
+  ClusterMap draft_;  // Its epoch is the next one to commit.
+  bool is_draft_edited_ = true;
+  bool has_fence_ = false;
+  bool has_pending_work_ = false;
+  TimePoint next_tick_time_;
+  TimePoint next_checkpoint_time_;
+
+  uint64_t started_round_count_ = 0;
+  uint64_t committed_round_count_ = 0;
+  bool is_round_requested_ = false;
+  Condition round_requested_;
+  Condition round_committed_;
+  Condition epoch_committed_;
+
+  TaskScope scope_;
+  std::vector<std::shared_ptr<void>> registrations_;
+};
+
+}  // namespace wutong

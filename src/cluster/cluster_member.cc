@@ -1,0 +1,244 @@
+#include "cluster/cluster_member.h"
+
+#include "base/checksum.h"
+#include "runtime/combinators.h"
+
+namespace wutong {
+namespace {
+
+// With no answer for this long, heartbeats go to every controller, at kSearchInterval.
+constexpr Duration kSearchDelay = 900ms;
+constexpr Duration kSearchInterval = 250ms;
+constexpr Duration kWatchRetryInterval = 250ms;
+constexpr Duration kWatchTimeout = WatchMapRequest::kMaxWait + 5s;
+
+}  // namespace
+
+ClusterMember::ClusterMember(EventLoop& loop, RpcEndpoint& rpc,
+                             std::unique_ptr<ControllerLink> link, JoinOptions options,
+                             ClusterMap map, JoinResponse admission)
+    : Membership(rpc),
+      loop_(loop),
+      link_(std::move(link)),
+      options_(std::move(options)),
+      admission_(admission),
+      map_(std::move(map)),
+      lease_deadline_(loop.GetTime()),
+      last_answer_time_(loop.GetTime()),
+      peer_monitor_(loop, rpc, map_),
+      internal_scope_(loop),
+      scope_(loop) {
+  ObserveTick(map_.tick);
+  for (const auto& [id, node] : map_.nodes) UpdatePeer(id);
+  internal_scope_.Spawn(FollowMap());
+  internal_scope_.Spawn(SendHeartbeats());
+}
+
+ClusterMember::~ClusterMember() {
+  scope_.Close();
+  internal_scope_.Close();
+}
+
+Task<> ClusterMember::WaitForEpoch(Epoch epoch) {
+  while (map_.epoch < epoch) co_await changed_.Wait();
+}
+
+Task<Result<>> ClusterMember::ChangeMap(MapChange change) {
+  const Result<Epoch> epoch =
+      co_await link_->Call(MakeHeader(0), ChangeMapRequest{++change_sequence_, std::move(change)});
+  if (!epoch && epoch.error().code == ErrorCode::kFenced) {
+    SetFenced();
+    co_await std::suspend_always();
+  }
+  co_await WaitForEpoch(CO_TRY(epoch));
+  co_return {};
+}
+
+Task<> ClusterMember::Leave(bool waits_for_replicas) {
+  // The controller paces the refusals, one per round.
+  while (waits_for_replicas && !fenced_.IsSet()) {
+    if (!map_.IsRedundant(GetNodeId())) {
+      co_await changed_.Wait();
+    } else if ((co_await link_->Call(MakeHeader(0), PrepareLeaveRequest{})).value_or(true)) {
+      break;
+    }
+  }
+  GiveUpLease();
+  // If the request fails, the incarnation is fenced when its lease expires.
+  if (!fenced_.IsSet()) std::ignore = co_await link_->Call(MakeHeader(0), LeaveRequest{});
+  SetFenced();
+}
+
+Task<std::optional<uint64_t>> ClusterMember::WaitForLastSequence(Incarnation previous) {
+  while (map_.incarnations.contains(previous)) co_await changed_.Wait();
+  const auto& last_sequences = map_.nodes.at(GetNodeId()).last_sequences;
+  const auto entry = last_sequences.find(previous);
+  co_return entry == last_sequences.end() ? std::nullopt : std::optional(entry->second);
+}
+
+double ClusterMember::GetDiskUtilization(NodeId node) const {
+  if (node >= utilization_.size()) return 0;
+  return static_cast<uint8_t>(utilization_.data()[node]) / double{kFullUtilization};
+}
+
+void ClusterMember::ReportUnresponsivePeer(NodeId node) {
+  if (node < peers_.size() && peers_[node].record != nullptr) peer_monitor_.AddReport(node);
+}
+
+bool ClusterMember::IsReadyForRequest(const CallHeader& header) const {
+  return header.epoch <= map_.epoch && !request_queues_.contains(header.sender);
+}
+
+Task<> ClusterMember::WaitUntilReadyForRequest(CallHeader header) {
+  {
+    const Semaphore::Permit permit = co_await request_queues_[header.sender].Acquire();
+    co_await WaitForEpoch(header.epoch);
+  }
+  if (request_queues_.at(header.sender).IsIdle()) request_queues_.erase(header.sender);
+}
+
+Task<> ClusterMember::FollowMap() {
+  while (!fenced_.IsSet()) {
+    const auto changes = co_await RunUntil(
+        link_->CallOnce(link_->GetActiveIndex(), {}, WatchMapRequest{map_.epoch}, kWatchTimeout),
+        link_->WaitForActiveChange());
+    if (!changes) continue;
+    if (*changes) {
+      const Result<> result = InstallChanges(**changes);
+      if (result) continue;
+      Log(LogLevel::kError, "cannot install the cluster map: {}", result.error().message);
+    }
+    co_await RunWithTimeout(link_->WaitForActiveChange(), kWatchRetryInterval);
+  }
+}
+
+Result<> ClusterMember::InstallChanges(const WatchMapResponse& changes) {
+  if (!changes.snapshot.empty()) {
+    InstallDelta(ComputeDelta(map_, TRY(DecodeSnapshot(changes.snapshot))), {});
+  }
+  for (const Buffer& encoded : changes.deltas) {
+    if (!fenced_.IsSet()) InstallDelta(TRY(DecodeDelta(encoded, map_.epoch)), encoded);
+  }
+  return {};
+}
+
+void ClusterMember::InstallDelta(const MapDelta& delta, const Buffer& encoded) {
+  // Components never see a map in which their own incarnation is fenced.
+  const auto own_record = std::ranges::find(delta.incarnations, GetIncarnation(),
+                                            [](const auto& entry) { return entry.first; });
+  const bool is_live =
+      own_record == delta.incarnations.end()
+          ? map_.IsLive(GetIncarnation())
+          : own_record->second && own_record->second->state == IncarnationState::kLive;
+  if (fenced_.IsSet() || (!is_live && delta.epoch >= admission_.epoch)) return SetFenced();
+
+  ObserveTick(delta.tick);
+  ApplyDelta(delta, map_);
+  for (const auto& [id, node] : delta.nodes) UpdatePeer(id);
+  if (persister_) {
+    persister_->RecordChange(encoded);
+  } else if (options_.map_storage != nullptr && map_.epoch >= admission_.epoch) {
+    // An earlier map may be older than the persisted one, which the controller has yet to restore.
+    persister_.emplace(loop_, *options_.map_storage, map_, tick_);
+  }
+
+  std::vector<GroupId> changed_groups;
+  changed_groups.reserve(delta.groups.size());
+  for (const auto& [id, group] : delta.groups) changed_groups.push_back(id);
+  for (const auto& observer : observers_) observer(changed_groups);
+  changed_.NotifyAll();
+}
+
+void ClusterMember::UpdatePeer(NodeId node) {
+  if (node >= peers_.size()) {
+    peers_.resize(node + 1);
+    peer_incarnations_.resize(node + 1);
+  }
+  const auto record = map_.nodes.find(node);
+  const Incarnation incarnation = record == map_.nodes.end() ? 0 : record->second.incarnation;
+  const Incarnation previous = std::exchange(peer_incarnations_[node], incarnation);
+  if (previous == incarnation) return;
+
+  Peer& peer = peers_[node];
+  if (previous != 0 && peer.activity.pending_call_count > 0) rpc_.Disconnect(*peer.address);
+  peer.record = incarnation == 0 ? nullptr : &record->second;
+  if (incarnation != 0) peer.address = &*peer_addresses_.insert(record->second.address).first;
+}
+
+void ClusterMember::ObserveTick(uint64_t tick) {
+  tick_ = std::max(tick_, tick);
+  version_clock_.Observe(GetFirstVersion(tick));
+}
+
+Task<> ClusterMember::SendHeartbeats() {
+  // Bound sources belong to components, which are destroyed once the fenced event is set.
+  while (!fenced_.IsSet()) {
+    ProbeStalledPeers();
+    const HeartbeatRequest request{
+        .renewal_count = renewal_count_,
+        .lower_bound = version_clock_.GetLowerBound(),
+        .disk = options_.get_disk_status ? options_.get_disk_status() : DiskStatus{},
+        .resync = resync_progress_,
+        .unreachable_peers = peer_monitor_.ListUnreachablePeers(),
+        .utilization_checksum = utilization_checksum_};
+    // Heartbeats overlap, so that one slow answer does not delay the next renewal.
+    const bool is_searching = loop_.GetTime() - last_answer_time_ > kSearchDelay;
+    for (size_t index = 0; index < link_->GetControllerCount(); ++index) {
+      if (is_searching || index == link_->GetActiveIndex()) {
+        internal_scope_.Spawn(SendHeartbeat(index, request));
+      }
+    }
+    co_await Sleep(is_searching ? kSearchInterval : kHeartbeatInterval);
+  }
+}
+
+Task<> ClusterMember::SendHeartbeat(size_t controller_index, HeartbeatRequest request) {
+  const TimePoint deadline = loop_.GetTime() + kLeaseDuration;
+  const Result<HeartbeatResponse> response =
+      co_await link_->CallOnce(controller_index, MakeHeader(0), std::move(request), kLeaseDuration);
+  if (!response) {
+    if (response.error().code == ErrorCode::kFenced) SetFenced();
+    co_return;
+  }
+  last_answer_time_ = loop_.GetTime();
+  co_await RunWithTimeout(WaitForEpoch(response->epoch), deadline - loop_.GetTime());
+  if (map_.epoch < response->epoch) co_return;
+
+  ObserveTick(response->tick);
+  horizon_ = std::max(horizon_, response->horizon);
+  space_ = response->space;
+  if (!response->utilization.empty()) {
+    utilization_ = response->utilization;
+    utilization_checksum_ = ComputeCrc32c(utilization_.GetView());
+  }
+  if (response->is_renewed && !has_given_up_lease_) {
+    lease_deadline_ = std::max(lease_deadline_, deadline);
+    ++renewal_count_;
+  }
+  changed_.NotifyAll();
+}
+
+void ClusterMember::ProbeStalledPeers() {
+  for (NodeId node = 0; node < peers_.size(); ++node) {
+    PeerActivity& activity = peers_[node].activity;
+    const bool has_response = std::exchange(activity.has_response, false);
+    const bool has_failure = std::exchange(activity.has_failure, false);
+    if (peers_[node].record != nullptr && !has_response &&
+        (has_failure || activity.pending_call_count > 0)) {
+      peer_monitor_.StartProbing(node);
+    }
+  }
+}
+
+void ClusterMember::GiveUpLease() {
+  has_given_up_lease_ = true;
+  lease_deadline_ = std::min(lease_deadline_, loop_.GetTime());
+}
+
+void ClusterMember::SetFenced() {
+  GiveUpLease();
+  fenced_.Set();
+  changed_.NotifyAll();
+}
+
+}  // namespace wutong

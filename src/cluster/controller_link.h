@@ -1,0 +1,79 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "rpc/rpc_endpoint.h"
+#include "runtime/sync.h"
+
+namespace wutong {
+
+// Finds the active controller and calls it. A standby fails every call with kUnavailable.
+class ControllerLink {
+ public:
+  ControllerLink(RpcEndpoint& rpc, std::vector<Address> addresses)
+      : rpc_(rpc), addresses_(std::move(addresses)) {}
+
+  // Whether `result` comes from an active controller.
+  template <typename T>
+  static bool IsDecision(const Result<T>& result) {
+    return result || (result.error().code != ErrorCode::kUnavailable &&
+                      result.error().code != ErrorCode::kTimeout);
+  }
+
+  size_t GetControllerCount() const { return addresses_.size(); }
+  // The controller that answered last.
+  size_t GetActiveIndex() const { return active_index_; }
+  Task<> WaitForActiveChange() { co_await active_changed_.Wait(); }
+
+  template <typename Request>
+  ResponseTask<Request> CallOnce(size_t index, CallHeader header, Request request,
+                                 Duration timeout) {
+    auto result = co_await rpc_.Call(addresses_[index], header, std::move(request),
+                                     {Channel::kControl, timeout});
+    if (result && std::exchange(active_index_, index) != index) active_changed_.NotifyAll();
+    co_return result;
+  }
+
+  // Retries until a controller decides. The request may be delivered several times, and late.
+  template <typename Request>
+  ResponseTask<Request> Call(CallHeader header, Request request) {
+    std::optional<Result<typename Request::Response>> decision;
+    Condition progressed;
+    EventLoop& loop = co_await GetCurrentLoop();
+    TaskScope attempts(loop);
+    const size_t first_index = active_index_;
+    attempts.Spawn(CallUntilDecided(first_index, header, request, decision, progressed));
+    if (!decision) co_await progressed.WaitUntil(loop.GetTime() + kHedgeDelay);
+    for (size_t index = 0; index < addresses_.size() && !decision; ++index) {
+      if (index == first_index) continue;
+      attempts.Spawn(CallUntilDecided(index, header, request, decision, progressed));
+    }
+    while (!decision) co_await progressed.Wait();
+    co_return std::move(*decision);
+  }
+
+ private:
+  static constexpr Duration kHedgeDelay = 300ms;
+  static constexpr Duration kAttemptTimeout = 10s;
+  static constexpr Duration kRetryInterval = 200ms;
+
+  template <typename Request>
+  Task<> CallUntilDecided(size_t index, CallHeader header, const Request& request,
+                          std::optional<Result<typename Request::Response>>& decision,
+                          Condition& progressed) {
+    while (!decision) {
+      auto result = co_await CallOnce(index, header, request, kAttemptTimeout);
+      if (IsDecision(result) && !decision) decision.emplace(std::move(result));
+      progressed.NotifyAll();
+      if (!decision) co_await Sleep(kRetryInterval);
+    }
+  }
+
+  RpcEndpoint& rpc_;
+  std::vector<Address> addresses_;
+  size_t active_index_ = 0;
+  Condition active_changed_;
+};
+
+}  // namespace wutong

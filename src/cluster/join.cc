@@ -1,0 +1,78 @@
+#include "cluster/join.h"
+
+#include "cluster/cluster_member.h"
+
+namespace wutong {
+namespace {
+
+constexpr size_t kMaxNameLength = 255;
+
+Result<> CheckOptions(const JoinOptions& options) {
+  if (options.name.empty() || options.name.size() > kMaxNameLength) {
+    return MakeError(ErrorCode::kInvalidArgument, "a node name has 1 to {} bytes, not {}",
+                     kMaxNameLength, options.name.size());
+  }
+  if (options.failure_domain.size() > kMaxNameLength) {
+    return MakeError(ErrorCode::kInvalidArgument, "a failure domain has at most {} bytes, not {}",
+                     kMaxNameLength, options.failure_domain.size());
+  }
+  if (options.controllers.empty()) {
+    return MakeError(ErrorCode::kInvalidArgument, "no controller address");
+  }
+  if (options.disk_id != 0 && !options.get_disk_status) {
+    return MakeError(ErrorCode::kInvalidArgument, "disk_id is set but get_disk_status is not");
+  }
+  return {};
+}
+
+// Returns nullptr if the node must try again.
+Task<Result<std::unique_ptr<Membership>>> TryJoin(RpcEndpoint& rpc, const JoinOptions& options,
+                                                  uint64_t join_id) {
+  auto link = std::make_unique<ControllerLink>(rpc, options.controllers);
+  ClusterMap map =
+      CO_TRY(DecodeSnapshot(CO_TRY(co_await link->Call({}, WatchMapRequest{})).snapshot));
+  JoinRequest request{
+      .identity = {.name = options.name,
+                   .address = rpc.GetAddress(),
+                   .failure_domain =
+                       options.failure_domain.empty() ? options.name : options.failure_domain,
+                   .disk_id = options.disk_id,
+                   .is_controller = options.is_controller},
+      .join_id = join_id,
+      .fetched_epoch = map.epoch,
+      .oldest_awaited_incarnation = options.oldest_awaited_incarnation};
+  if (options.map_storage != nullptr) {
+    auto& persisted = request.persisted_map = co_await LoadPersistedMap(*options.map_storage);
+    if (persisted && persisted->cluster_id == map.cluster_id && persisted->epoch <= map.epoch) {
+      persisted.reset();
+    }
+  }
+  if (options.get_disk_status) request.disk = options.get_disk_status();
+  if (!request.disk.is_making_progress) {
+    co_await Sleep(kLeaseDuration);
+    co_return nullptr;
+  }
+
+  const JoinResponse admission = CO_TRY(co_await link->Call({}, std::move(request)));
+  if (admission.incarnation == 0) co_return nullptr;
+  auto member = std::make_unique<ClusterMember>(co_await GetCurrentLoop(), rpc, std::move(link),
+                                                options, std::move(map), admission);
+  while (!member->HasLease()) {
+    if (member->GetFencedEvent().IsSet()) co_return nullptr;
+    co_await member->GetChangeCondition().Wait();
+  }
+  co_return member;
+}
+
+}  // namespace
+
+Task<Result<std::unique_ptr<Membership>>> JoinCluster(RpcEndpoint& rpc, JoinOptions options) {
+  CO_TRY(CheckOptions(options));
+  const uint64_t join_id = (co_await GetCurrentLoop()).GenerateRandom() | 1;
+  while (true) {
+    std::unique_ptr<Membership> membership = CO_TRY(co_await TryJoin(rpc, options, join_id));
+    if (membership) co_return membership;
+  }
+}
+
+}  // namespace wutong

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "cluster/join.h"
+
+namespace wutong {
+
+// Returns the last map that a MapPersister saved, or nullopt if there is no valid one.
+Task<std::optional<ClusterMap>> LoadPersistedMap(MapStorage& storage);
+
+// Keeps a node's map in a MapStorage, as a snapshot and the deltas since.
+class MapPersister {
+ public:
+  // Saves `map` in the background once it has groups. `tick` is the latest that the node knows.
+  // The arguments must outlive this object.
+  MapPersister(EventLoop& loop, MapStorage& storage, const ClusterMap& map, const uint64_t& tick);
+
+  // Records that `encoded_delta` has been applied to the map. Empty means any other change.
+  void RecordChange(const Buffer& encoded_delta);
+
+ private:
+  Task<> SaveChanges();
+  Task<Result<>> SaveCurrentMap();
+
+  MapStorage& storage_;
+  const ClusterMap& map_;
+  const uint64_t& tick_;
+  size_t snapshot_bytes_ = 0;  // 0 if the next save needs a snapshot.
+  std::vector<Buffer> deltas_;
+  size_t delta_bytes_ = 0;
+  bool is_changed_ = true;
+  Condition changed_;
+  TaskScope scope_;
+};
+
+}  // namespace wutong

@@ -1,0 +1,127 @@
+// The messages and timeouts between nodes and controllers.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "cluster/cluster_status.h"
+#include "cluster/map_change.h"
+#include "rpc/rpc_endpoint.h"
+
+namespace wutong {
+
+inline constexpr Duration kLeaseDuration = 3s;
+inline constexpr Duration kHeartbeatInterval = 500ms;
+// The longest time between two commits of the active controller.
+inline constexpr Duration kRoundInterval = 200ms;
+inline constexpr uint8_t kFullUtilization = 250;
+
+// Converts a duration on another machine's clock to an upper bound on this one's.
+constexpr Duration AddDriftMargin(Duration duration) { return duration + duration / 20; }
+
+struct NodeIdentity {
+  std::string name;
+  Address address;
+  std::string failure_domain;
+  uint64_t disk_id = 0;
+  bool is_controller = false;
+};
+
+struct JoinResponse {
+  Incarnation incarnation = 0;  // 0 if the node must send a new request.
+  NodeId node = 0;
+  Epoch epoch = 0;
+};
+
+struct JoinRequest {
+  static constexpr MethodId kMethod = 1;
+  using Response = JoinResponse;
+
+  NodeIdentity identity;
+  uint64_t join_id = 0;
+  // Of a map that was fetched before `disk` was read. A request that is older than the node's
+  // latest join is ignored, because its write counter would suggest an old disk.
+  Epoch fetched_epoch = 0;
+  DiskStatus disk;
+  Incarnation oldest_awaited_incarnation = 0;
+  // The node's persisted map, if it is later than the fetched one or of another cluster.
+  std::optional<ClusterMap> persisted_map;
+};
+
+struct HeartbeatResponse {
+  bool is_renewed = false;
+  Epoch epoch = 0;  // The renewal is usable once this epoch is installed.
+  uint64_t tick = 0;
+  Version horizon = 0;
+  ClusterSpace space;
+  // One byte per NodeId, up to kFullUtilization. Empty if the node has the current value.
+  Buffer utilization;
+};
+
+struct HeartbeatRequest {
+  static constexpr MethodId kMethod = 2;
+  using Response = HeartbeatResponse;
+
+  uint64_t renewal_count = 0;  // Of the renewals that the node has been able to use.
+  Version lower_bound = 0;
+  DiskStatus disk;
+  ResyncProgress resync;
+  std::vector<Incarnation> unreachable_peers;
+  uint32_t utilization_checksum = 0;
+};
+
+// Both parts are empty if no later epoch was committed in time.
+struct WatchMapResponse {
+  Buffer snapshot;             // A tagged MapDelta from the empty map.
+  std::vector<Buffer> deltas;  // Tagged MapDeltas, from the requested epoch on.
+};
+
+// Answered as soon as an epoch after `epoch` is committed.
+struct WatchMapRequest {
+  static constexpr MethodId kMethod = 3;
+  using Response = WatchMapResponse;
+  static constexpr Duration kMaxWait = 30s;
+
+  Epoch epoch = 0;
+};
+
+struct ChangeMapRequest {
+  static constexpr MethodId kMethod = 4;
+  using Response = Epoch;
+
+  uint64_t sequence = 0;  // Increases with each change of an incarnation.
+  MapChange change;
+};
+
+// Answered with whether the sender's groups stay available without it and the other leaving nodes.
+struct PrepareLeaveRequest {
+  static constexpr MethodId kMethod = 5;
+  using Response = bool;
+};
+
+// The sender has given up its lease for good.
+struct LeaveRequest {
+  static constexpr MethodId kMethod = 6;
+  using Response = EmptyResponse;
+};
+
+struct ClusterStatusRequest {
+  static constexpr MethodId kMethod = 7;
+  using Response = ClusterStatus;
+};
+
+struct OperatorChangeRequest {
+  static constexpr MethodId kMethod = 8;
+  using Response = EmptyResponse;
+
+  OperatorChange change;
+};
+
+// Between nodes.
+struct ProbeRequest {
+  static constexpr MethodId kMethod = 9;
+  using Response = EmptyResponse;
+};
+
+}  // namespace wutong

@@ -1,0 +1,148 @@
+// Simulated machines that run the production controller and membership, for the tests of the layers
+// above them:
+//
+//   SimulatedCluster cluster({.seed = seed, .node_count = 4});
+//   cluster.start_incarnation = [](SimulatedNode& node) {
+//     return std::make_shared<MyComponents>(*node.membership);
+//   };
+//   ASSERT_TRUE(cluster.StartAll());
+//   cluster.Kill(1);
+//   cluster.RunTask(0, cluster.GetComponents<MyComponents>(0).DoWork());
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "cluster/controller.h"
+#include "cluster/join.h"
+#include "cluster_testing/memory_consensus_store.h"
+#include "sim_runtime/simulator.h"
+
+namespace wutong {
+
+// Copy and assign it to simulate an old disk.
+struct MemoryMapStorage final : MapStorage {
+  Task<Result<Buffer>> Load(std::string name) override;
+  Task<Result<>> Save(std::string name, Buffer contents) override;
+
+  std::map<std::string, Buffer> files;
+};
+
+struct SimulatedNode {
+  size_t index = 0;  // In the cluster; not necessarily the NodeId.
+  SimulatedMachine& machine;
+  // Used by each join. By default the node has a disk, whose status is `disk_status`.
+  JoinOptions join_options;
+  DiskStatus disk_status{.capacity_bytes = kGiB};
+  MemoryMapStorage map_storage;
+
+  // These are null while the process is down.
+  std::unique_ptr<RpcEndpoint> rpc;
+  std::unique_ptr<ConsensusStore> consensus_store;  // Only on a controller.
+  std::unique_ptr<Controller> controller;           // Only on a controller.
+  std::shared_ptr<void> process_objects;            // From `start_process`.
+  // These are also null while the node joins.
+  std::unique_ptr<Membership> membership;
+  std::shared_ptr<void> components;  // From `start_incarnation`.
+  std::optional<Error> join_error;
+};
+
+struct SimulatedClusterOptions {
+  uint64_t seed = 1;
+  size_t node_count = 3;
+  // The controllers are the first nodes, or with `has_separate_controllers` further machines that
+  // follow the nodes and do not join.
+  size_t controller_count = 3;
+  bool has_separate_controllers = false;
+  size_t diskless_node_count = 0;  // The last ones of `node_count`.
+  uint32_t replica_count = 2;
+  Duration backfill_delay = 10min;
+  // For tests without a block server or a log: every incarnation reports its resyncs and merges, or
+  // the recoveries assigned to it, as done.
+  bool completes_replicas = false;
+  bool completes_recoveries = false;
+};
+
+// A node that is fenced destroys its components and rejoins. The consensus store answers a machine
+// that has working links to a majority of the running controller machines.
+class SimulatedCluster {
+ public:
+  explicit SimulatedCluster(SimulatedClusterOptions options);
+  ~SimulatedCluster();
+
+  // Runs at each process start, before the join; for example, it opens a store and sets the disk
+  // fields of `join_options`. The result is destroyed when the process ends.
+  std::function<Task<std::shared_ptr<void>>(SimulatedNode&)> start_process;
+  // Runs after each join, once the map has groups. The result is destroyed after the incarnation's
+  // scope is closed and before its Membership is destroyed.
+  std::function<std::shared_ptr<void>(SimulatedNode&)> start_incarnation;
+
+  // Starts every process that is down, and waits until every node has its components. Returns false
+  // after `timeout`.
+  [[nodiscard]] bool StartAll(Duration timeout = 1min);
+  // Adds a storage node that is not started, and returns its index.
+  size_t AddNode();
+  // These return at once. For pauses and partitions, use GetMachine and GetSimulator.
+  void Start(size_t index);
+  void Kill(size_t index);
+  void LosePower(size_t index);
+
+  Simulator& GetSimulator() { return simulator_; }
+  size_t GetNodeCount() const { return nodes_.size(); }
+  SimulatedNode& GetNode(size_t index) { return nodes_.at(index); }
+  SimulatedMachine& GetMachine(size_t index) { return GetNode(index).machine; }
+  const std::vector<Address>& GetControllerAddresses() const { return controller_addresses_; }
+  MemoryConsensusState& GetConsensusState() { return consensus_state_; }
+  // Simulates an election in the consensus store.
+  void StallConsensus(Duration duration) { stall_end_time_ = simulator_.GetTime() + duration; }
+
+  // Whether the node has joined and started its components.
+  bool IsReady(size_t index) const { return ready_flags_.at(index); }
+  // These two require IsReady(index).
+  Membership& GetMembership(size_t index);
+  template <typename T>
+  T& GetComponents(size_t index) {
+    CHECK(IsReady(index));
+    return *static_cast<T*>(GetNode(index).components.get());
+  }
+  // The latest map that a node has installed. Requires a ready node.
+  const ClusterMap& GetLatestMap();
+  // The index of the node that has `id` in the latest map.
+  size_t GetIndex(NodeId id);
+  // The index of a running controller that considers itself active.
+  std::optional<size_t> FindActiveController();
+
+  // Runs `task` in the scope of the node's process. It must not use components that are destroyed
+  // meanwhile.
+  template <typename T>
+  T RunTask(size_t index, Task<T> task, Duration timeout = 10min) {
+    return simulator_.RunTask(GetMachine(index), std::move(task), timeout);
+  }
+  // Evaluates `predicate` every 10 ms. Returns false if it is still false after `timeout`.
+  [[nodiscard]] bool WaitUntil(const std::function<bool()>& predicate, Duration timeout = 1min);
+  // Waits until every running node is ready, has a lease and the latest map, and that map is
+  // healthy and has no other live incarnation.
+  [[nodiscard]] bool WaitUntilHealthy(Duration timeout = 2min);
+
+ private:
+  bool IsMember(size_t index) const;
+  bool IsRunning(size_t index) const;
+  bool CanReachQuorum(size_t index);
+  Task<> RunProcess(SimulatedNode& node);
+  void EndIncarnation(SimulatedNode& node);
+  void EndProcess(SimulatedNode& node);
+
+  SimulatedClusterOptions options_;
+  Simulator simulator_;
+  MemoryConsensusState consensus_state_;
+  Duration stall_end_time_{};
+  size_t first_controller_index_;
+  std::vector<Address> controller_addresses_;
+  std::deque<SimulatedNode> nodes_;
+  std::vector<bool> ready_flags_;
+};
+
+}  // namespace wutong
