@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/safety_rules.h"
 #include "runtime/combinators.h"
 
 namespace wutong::store {
@@ -110,10 +111,14 @@ Task<Result<>> Checkpointer::RunCheckpoint(std::vector<IndexStep> steps) {
   const uint64_t needed_page_count = std::exchange(needed_page_count_, 0);
 
   // Later records have erased entries of these generations, so they must be durable too.
-  CO_TRY(co_await journal_.WaitUntilDurable(journal_.GetLastSequence()));
+  if (IsRuleEnabled("store_flushes_before_checkpoint")) {
+    CO_TRY(co_await journal_.WaitUntilDurable(journal_.GetLastSequence()));
+  }
   for (const auto& generation : generations) CO_TRY(co_await Destage(*generation));
   CO_TRY(co_await WriteMarker({completed_number_, number}));  // Also flushes the destaged pages.
 
+  // A read that predates a tombstone may need the index's version, which the tombstone removes.
+  co_await state_.reads.WaitForEarlierOperations();
   for (const auto& generation : generations) CO_TRY(co_await MergeGeneration(generation));
   IndexStep finish = [generations](IndexWriter& writer) -> Result<bool> {
     TRY(writer.FinishGenerations(generations));

@@ -8,6 +8,8 @@ namespace {
 // Bounds the headers and the padding of one batch.
 constexpr size_t kBatchOverhead = kPageSize + 64;
 constexpr size_t kMaxPrewriteSize = kMiB;
+// Bounds the memory held by the data writes of a batch that nobody waits for.
+constexpr size_t kMaxDelayedDataSize = kMiB;
 
 }  // namespace
 
@@ -36,12 +38,20 @@ uint64_t Journal::Append(const JournalRecord& record, size_t record_size,
   ++open_.record_count;
   open_.size += record_size;
   for (DiskWrite& write : data_writes) {
+    open_.data_size += write.size;
     for (Buffer& segment : write.segments) {
       const uint64_t offset = std::exchange(write.offset, write.offset + segment.size());
       AddDiskWrite(open_.writes, offset, std::move(segment));
     }
   }
+  if (open_.data_size > kMaxDelayedDataSize) AdvanceDeadline(TimePoint::min());
   return GetLastSequence();
+}
+
+void Journal::AdvanceDeadline(TimePoint deadline) {
+  if (deadline >= open_.deadline) return;
+  open_.deadline = deadline;
+  work_added_.NotifyAll();
 }
 
 JournalPosition Journal::Seal() {
@@ -80,11 +90,7 @@ void Journal::AddRingWrites(std::vector<DiskWrite>& writes, const Buffer& frame)
 
 Task<Result<>> Journal::WaitUntilDurable(uint64_t sequence, Duration delay) {
   if (sequence > head_.sequence) {
-    const TimePoint deadline = delay > 0ns ? loop_.GetTime() + delay : TimePoint::min();
-    if (deadline < open_.deadline) {
-      open_.deadline = deadline;
-      work_added_.NotifyAll();
-    }
+    AdvanceDeadline(delay > 0ns ? loop_.GetTime() + delay : TimePoint::min());
   }
   while (sequence > durable_sequence_) {
     if (has_stopped_) co_return disk_.GetStatus();

@@ -42,10 +42,12 @@ class Journal {
     Encoder records;
     uint32_t record_count = 0;
     size_t size = 0;
+    size_t data_size = 0;
     std::vector<DiskWrite> writes;
     TimePoint deadline = TimePoint::max();
   };
 
+  void AdvanceDeadline(TimePoint deadline);
   void AddRingWrites(std::vector<DiskWrite>& writes, const Buffer& frame);
   Task<> CommitBatches();
 

@@ -311,5 +311,14 @@ TEST(StoreModelTest, MatchesModelAcrossCrashes) {
   }
 }
 
+TEST(StoreModelTest, DetectsRemovedRules) {
+  for (const char* rule : {"store_validates_last_batch", "store_flushes_before_checkpoint"}) {
+    const ScopedRuleRemoval removal(rule);
+    uint64_t seed = 1;
+    while (seed <= 1000 && ModelRun(seed).Run()) ++seed;
+    EXPECT_LE(seed, 1000) << "rule=" << rule;
+  }
+}
+
 }  // namespace
 }  // namespace wutong

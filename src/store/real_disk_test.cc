@@ -1,0 +1,122 @@
+// Tests the RocksDB index, alone and under a store on a real file.
+#include <gtest/gtest.h>
+
+#include <cstdlib>
+#include <filesystem>
+
+#include "real_runtime/direct_disk.h"
+#include "store/open_store.h"
+
+namespace wutong {
+namespace {
+
+class RealDiskTest : public ::testing::Test {
+ protected:
+  void SetUp() override { ASSERT_NE(mkdtemp(directory_.data()), nullptr); }
+  void TearDown() override { std::filesystem::remove_all(directory_); }
+
+  Result<std::shared_ptr<Index>> OpenIndex() const {
+    return OpenRocksDbIndex(directory_ + "/index", 8 * kMiB);
+  }
+
+  // Opens the store, runs `body`, and closes the store without a checkpoint.
+  Result<> RunWithStore(Task<Result<>> (*body)(BlockStore&)) const {
+    RealEventLoop loop;
+    const auto disk = TRY(OpenDirectDisk(loop, directory_ + "/disk", 256 * kMiB));
+    const auto store = TRY(
+        loop.RunTask(OpenBlockStore(loop, *disk, TRY(OpenIndex()), {.journal_bytes = 4 * kMiB})));
+    return loop.RunTask(body(*store));
+  }
+
+  // Not in /tmp, which may be a tmpfs without direct I/O.
+  std::string directory_ = "/var/tmp/wutong_store_test_XXXXXX";
+};
+
+constexpr BlockNumber kBlockCount = 3000;
+constexpr BlockRange kDiscarded{100, 900};
+
+Block MakeNumberedBlock(BlockNumber number) {
+  const size_t size = number % 100 == 0 ? kMiB - number : 1 + number * 7 % 9000;
+  return MakeBlock(number, 1, Buffer::CopyFrom(std::string(size, static_cast<char>(number))));
+}
+
+Task<Result<>> WriteBlocks(BlockStore& store) {
+  for (BlockNumber number = 0; number < kBlockCount; ++number) {
+    CO_TRY(co_await store.Write({MakeNumberedBlock(number)}, {Durability::kVisible}));
+  }
+  co_return co_await store.Write({MakeTombstone(kDiscarded, 2)}, {});
+}
+
+Task<Result<>> CheckBlocks(BlockStore& store) {
+  uint64_t scanned_count = 0;
+  for (ScanRequest request{{0, kBlockCount}}; request.range.count > 0;) {
+    const ScanPage page = CO_TRY(co_await store.Scan(request));
+    scanned_count += page.blocks.size();
+    request.range = page.remainder;
+  }
+  EXPECT_EQ(scanned_count, kBlockCount - kDiscarded.count);
+  for (BlockNumber number = 0; number < kBlockCount; ++number) {
+    const Block block = CO_TRY(co_await store.Read({number}));
+    EXPECT_TRUE(block.data ==
+                (kDiscarded.Contains(number) ? Buffer() : MakeNumberedBlock(number).data))
+        << "number=" << number;
+  }
+  co_return {};
+}
+
+TEST_F(RealDiskTest, KeepsBlocksAcrossRestartsAndRefusesLostIndex) {
+  ASSERT_TRUE(RunWithStore(WriteBlocks));
+  ASSERT_TRUE(RunWithStore(CheckBlocks));
+  ASSERT_TRUE(RunWithStore(CheckBlocks));
+  std::filesystem::remove_all(directory_ + "/index");
+  EXPECT_EQ(RunWithStore(CheckBlocks).error().code, ErrorCode::kConflict);
+}
+
+TEST_F(RealDiskTest, CacheOnlyLookupNeverReportsAStoredKeyAsAbsent) {
+  IndexChanges changes;
+  for (uint64_t i = 0; i < 50'000; ++i)
+    changes[{1, 0, i}] = Buffer::CopyFrom(std::string(200, 'v'));
+  {
+    const auto index = OpenIndex().value();
+    ASSERT_TRUE(index->Apply(changes));
+    ASSERT_TRUE(index->Sync());
+  }
+  const auto index = OpenIndex().value();
+  int miss_count = 0;
+  for (const auto& [key, value] : changes) {
+    const std::optional<Buffer> cached = index->GetIfCached(key);
+    miss_count += !cached;
+    ASSERT_TRUE((cached ? *cached : index->Get(key).value()) == value) << "key=" << key.low;
+  }
+  EXPECT_GT(miss_count, 0);
+}
+
+TEST_F(RealDiskTest, ScanResumesAcrossDeletedKeys) {
+  // The deletions stay in the memtable, and the surviving keys fall on and around a page boundary.
+  const auto index = OpenRocksDbIndex(directory_ + "/index", 256 * kMiB).value();
+  int page_count = 0;
+  IndexChanges changes;
+  for (uint64_t i = 0; i < 60'000; ++i) changes[{1, 0, i}] = Buffer();
+  for (uint64_t survivor = 49'998; survivor < 50'005; ++survivor) {
+    changes[{1, 0, survivor - 1}] = Buffer();
+    changes[{1, 0, survivor}] = changes[{1, 0, 60'000}] = changes[{2, 0, 0}] =
+        Buffer::CopyFrom("v");
+    const uint8_t table = survivor - 49'990;
+    IndexChanges table_changes;
+    for (const auto& [key, value] : changes) table_changes[{table, key.table, key.low}] = value;
+    ASSERT_TRUE(index->Apply(table_changes));
+
+    std::vector<uint64_t> actual;
+    for (std::optional<IndexKey> next = IndexKey{table}; next;) {
+      const IndexPage page = index->Scan(*next, {table, 1, 60'000}, 100).value();
+      for (const auto& [key, value] : page.rows) actual.push_back(key.low);
+      next = page.resume_key;
+      ++page_count;
+    }
+    EXPECT_EQ(actual, (std::vector<uint64_t>{survivor, 60'000}));
+  }
+  EXPECT_GT(page_count, 7);
+}
+
+}  // namespace
+}  // namespace wutong
