@@ -47,6 +47,8 @@ uint64_t Credentials::GetClusterId() const {
   return cluster_id;
 }
 
+std::string Credentials::GetRpcKey() const { return DeriveSecret(cluster_key, "rpc"); }
+
 Credentials GenerateCredentials() { return {GenerateSecret()}; }
 
 Result<> WriteCredentials(const Path& path, const Credentials& credentials) {

@@ -15,6 +15,8 @@ struct Credentials {
 
   // Marks the cluster's disks. Not secret.
   uint64_t GetClusterId() const;
+  // Authenticates the connections between nodes.
+  std::string GetRpcKey() const;
 
   std::string cluster_key;
 };
@@ -31,7 +33,6 @@ struct JoinToken {
 
   Credentials credentials;
   std::vector<SocketAddress> controllers;
-  uint32_t replica_count = 2;
 };
 
 std::string FormatJoinToken(const JoinToken& token);

@@ -220,11 +220,13 @@ Result<> WriteConfigFile(const Path& path, const NodeConfig& config) {
 }
 
 NodeConfig ResolvePaths(NodeConfig config, const Path& config_path) {
-  const Path directory = std::filesystem::absolute(config_path).parent_path();
+  std::error_code error;
+  const Path directory = weakly_canonical(absolute(config_path).parent_path(), error);
   for (const Key& key : kKeys) {
     const auto* field = std::get_if<Path NodeConfig::*>(&key.field);
     if (field == nullptr || (config.**field).empty()) continue;
     config.** field = (directory / config.**field).lexically_normal();
+    if (!(config.**field).has_filename()) config.**field = (config.**field).parent_path();
   }
   return config;
 }

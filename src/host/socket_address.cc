@@ -8,6 +8,15 @@
 #include <random>
 
 namespace wutong {
+namespace {
+
+sockaddr_in ConvertToNative(const SocketAddress& address) {
+  sockaddr_in native = {.sin_family = AF_INET, .sin_port = htons(address.port)};
+  inet_pton(AF_INET, address.host.c_str(), &native.sin_addr);
+  return native;
+}
+
+}  // namespace
 
 Result<SocketAddress> ParseSocketAddress(std::string_view text) {
   const size_t colon = text.find(':');
@@ -29,14 +38,24 @@ Result<> CheckPortsAreFree(const SocketAddress& address, int port_count) {
   for (int offset = 0; offset < port_count; ++offset) {
     const ScopedDescriptor probe(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
     const int is_enabled = 1;
-    sockaddr_in native = {.sin_family = AF_INET, .sin_port = htons(address.port + offset)};
-    inet_pton(AF_INET, address.host.c_str(), &native.sin_addr);
+    sockaddr_in native = ConvertToNative(address.AddToPort(offset));
     if (setsockopt(probe.Get(), SOL_SOCKET, SO_REUSEADDR, &is_enabled, sizeof(is_enabled)) != 0 ||
         bind(probe.Get(), reinterpret_cast<sockaddr*>(&native), sizeof(native)) != 0) {
       return MakeSystemError("bind", address.AddToPort(offset).ToString());
     }
   }
   return {};
+}
+
+Result<std::string> FindSourceHost(const SocketAddress& destination) {
+  const ScopedDescriptor probe(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  sockaddr_in native = ConvertToNative(destination);
+  socklen_t size = sizeof(native);
+  if (connect(probe.Get(), reinterpret_cast<sockaddr*>(&native), size) != 0 ||
+      getsockname(probe.Get(), reinterpret_cast<sockaddr*>(&native), &size) != 0) {
+    return MakeSystemError("find a route to", destination.host);
+  }
+  return inet_ntoa(native.sin_addr);
 }
 
 Result<std::vector<SocketAddress>> FindFreeLoopbackAddresses(const std::vector<int>& port_counts) {

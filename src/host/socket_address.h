@@ -24,6 +24,9 @@ Result<SocketAddress> ParseSocketAddress(std::string_view text);
 // Fails unless `port_count` consecutive ports from `address` on can be bound now.
 Result<> CheckPortsAreFree(const SocketAddress& address, int port_count);
 
+// Returns the address of this machine from which it would reach `destination`. Sends nothing.
+Result<std::string> FindSourceHost(const SocketAddress& destination);
+
 // For each element of `port_counts`, returns the first of that many consecutive free ports. They
 // are below the kernel's default range for outgoing connections, and on one random address in
 // 127.0.0.0/8, so that they are still free after a restart, whatever other clusters have started.

@@ -1,0 +1,54 @@
+// What the files that define commands share.
+#pragma once
+
+#include <CLI/CLI.hpp>
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "config/node_config.h"
+#include "daemon/admin_client.h"
+
+namespace wutong {
+
+void AddInitCommand(CLI::App& app);
+void AddJoinCommand(CLI::App& app);
+void AddTokenCommand(CLI::App& app);
+void AddMountCommands(CLI::App& app);
+void AddStatusCommand(CLI::App& app);
+void AddStatsCommand(CLI::App& app);
+void AddNodeCommands(CLI::App& app);
+void AddLocalCommands(CLI::App& app);
+
+// Runs `action` when `command` is chosen. An error is printed, and the exit code is 1.
+void SetAction(CLI::App& command, std::function<Result<>()> action);
+
+// Returns a default-constructed T that lives as long as `command`, for its options to fill.
+template <typename T>
+T& CreateArguments(CLI::App& command) {
+  const auto arguments = std::make_shared<T>();
+  command.preparse_callback([arguments](size_t /*remaining_count*/) {});
+  return *arguments;
+}
+
+void AddConfigOption(CLI::App& command, std::string& config_path);
+void AddSettingsOption(CLI::App& command, std::vector<std::string>& settings);
+
+// Reads the file, and makes its paths absolute.
+Result<NodeConfig> LoadConfig(const Path& config_path);
+
+// Selects a node of this machine by one of its mounts or by its configuration file.
+struct NodeSelector {
+  void AddOptions(CLI::App& command);
+  Result<Json> Call(std::string_view command, Json arguments = Json::object()) const;
+
+  std::string mount_point;
+  std::string config_path;
+};
+
+// Adds a command that sends `request` to a node, and prints the result with `print_text`, or as
+// JSON with --json.
+CLI::App& AddQueryCommand(CLI::App& parent, const std::string& name, const std::string& description,
+                          std::string request, std::function<void(const Json&)> print_text);
+
+}  // namespace wutong

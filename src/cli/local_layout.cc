@@ -1,0 +1,138 @@
+#include "cli/local_layout.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <charconv>
+
+#include "config/credentials.h"
+#include "daemon/daemon.h"
+#include "etcd/etcd_supervisor.h"
+
+namespace wutong {
+namespace {
+
+// Written last, so its presence shows that the cluster's files are complete.
+constexpr const char* kCredentialsFile = "credentials";
+constexpr uint32_t kMaxLocalNodeCount = 1000;
+
+Path GetConfigPath(const Path& directory, size_t index) {
+  return directory / "node" / std::to_string(index) / "wutong.toml";
+}
+
+Result<size_t> CountNodes(const Path& directory) {
+  size_t node_count = 0;
+  while (IsPathPresent(GetConfigPath(directory, node_count))) ++node_count;
+  if (node_count > 0 && IsPathPresent(directory / kCredentialsFile)) return node_count;
+  return MakeError(ErrorCode::kNotFound, "{:?} holds no local cluster", directory.string());
+}
+
+// The nodes together may use half of the machine's memory.
+ByteSize ChooseMemoryBudget(uint32_t node_count) {
+  const uint64_t machine_bytes = sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE);
+  return std::clamp(ByteSize{machine_bytes / 2 / node_count / kMiB * kMiB}, kMinMemoryBudget,
+                    NodeConfig().memory_budget);
+}
+
+Result<std::vector<NodeConfig>> MakeConfigs(const LocalClusterOptions& options) {
+  const uint32_t node_count = options.node_count.value_or(0);
+  if (node_count < 2 || node_count > kMaxLocalNodeCount) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "a new cluster needs --nodes from 2 to {}: every write is stored on two nodes",
+                     kMaxLocalNodeCount);
+  }
+  const uint32_t controller_count = node_count >= 3 ? 3 : 1;
+  std::vector<int> port_counts(node_count, 1);
+  std::fill_n(port_counts.begin(), controller_count, kControllerPortCount);
+  const std::vector<SocketAddress> addresses = TRY(FindFreeLoopbackAddresses(port_counts));
+  std::vector<NodeConfig> configs;
+  configs.reserve(node_count);
+  for (uint32_t index = 0; index < node_count; ++index) {
+    configs.push_back({.name = fmt::format("node{}", index),
+                       .address = addresses[index],
+                       .controllers = {addresses.begin(), addresses.begin() + controller_count},
+                       .is_controller = index < controller_count,
+                       .credentials_file = Path("../..") / kCredentialsFile,
+                       .data_directory = "data",
+                       .runtime_directory = ".",
+                       .disk_size = TRY(ParseByteSize(options.disk_size)),
+                       .mount_point = fmt::format("../../mnt/{}", index),
+                       .memory_budget = ChooseMemoryBudget(node_count)});
+  }
+  return configs;
+}
+
+Result<> ApplySettings(std::vector<NodeConfig>& configs, const std::vector<std::string>& settings) {
+  for (const std::string_view setting : settings) {
+    size_t index = 0;
+    const auto [end, error] = std::from_chars(setting.begin(), setting.end(), index);
+    if (error != std::errc() || end == setting.end() || *end != ':') {
+      for (NodeConfig& config : configs) TRY(ApplySetting(config, setting));
+    } else if (index < configs.size()) {
+      TRY(ApplySetting(configs[index], {end + 1, setting.end()}));
+    } else {
+      return MakeError(ErrorCode::kInvalidArgument, "setting {:?}: the last node is {}", setting,
+                       configs.size() - 1);
+    }
+  }
+  for (const NodeConfig& config : configs) TRY(ValidateConfig(config));
+  return {};
+}
+
+Result<> CreateCluster(const Path& directory, const LocalClusterOptions& options) {
+  std::vector<NodeConfig> configs = TRY(MakeConfigs(options));
+  TRY(ApplySettings(configs, options.settings));
+  const uint32_t storage_node_count = std::ranges::count(configs, true, &NodeConfig::has_disk);
+  if (storage_node_count < configs[0].replica_count) {
+    return MakeError(ErrorCode::kInvalidArgument, "replica_count is {}, but {} nodes have a disk",
+                     configs[0].replica_count, storage_node_count);
+  }
+  if (IsPathPresent(directory / "node") || IsPathPresent(directory / kCredentialsFile)) {
+    return MakeError(ErrorCode::kConflict,
+                     R"({:?} is not a complete cluster, but contains "node" or "credentials")",
+                     directory.string());
+  }
+  for (size_t index = 0; index < configs.size(); ++index) {
+    const Path path = GetConfigPath(directory, index);
+    configs[index].initial_storage_node_count = storage_node_count;
+    TRY(CreateDirectories(path.parent_path()));
+    TRY(WriteConfigFile(path, configs[index]));
+    if (configs[index].is_controller) TRY(PrepareNewCluster(ResolvePaths(configs[index], path)));
+  }
+  return WriteCredentials(directory / kCredentialsFile, GenerateCredentials());
+}
+
+}  // namespace
+
+Result<std::vector<NodeProcess>> LoadLocalNodes(const Path& directory) {
+  const size_t node_count = TRY(CountNodes(directory));
+  std::vector<NodeProcess> nodes;
+  nodes.reserve(node_count);
+  for (size_t index = 0; index < node_count; ++index) {
+    nodes.push_back(TRY(NodeProcess::Load(GetConfigPath(directory, index))));
+  }
+  return nodes;
+}
+
+Result<> ConfigureLocalCluster(const Path& directory, const LocalClusterOptions& options) {
+  const Result<size_t> node_count = CountNodes(directory);
+  if (!node_count) return CreateCluster(directory, options);
+  if (options.node_count.value_or(*node_count) != *node_count) {
+    return MakeError(ErrorCode::kInvalidArgument, "--nodes is {}, but the cluster in {:?} has {}",
+                     *options.node_count, directory.string(), *node_count);
+  }
+  std::vector<NodeConfig> previous_configs;
+  previous_configs.reserve(*node_count);
+  for (size_t index = 0; index < *node_count; ++index) {
+    previous_configs.push_back(TRY(ReadConfigFile(GetConfigPath(directory, index))));
+  }
+  std::vector<NodeConfig> configs = previous_configs;
+  TRY(ApplySettings(configs, options.settings));
+  for (size_t index = 0; index < configs.size(); ++index) {
+    if (configs[index] == previous_configs[index]) continue;
+    TRY(WriteConfigFile(GetConfigPath(directory, index), configs[index]));
+  }
+  return {};
+}
+
+}  // namespace wutong

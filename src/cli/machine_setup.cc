@@ -1,0 +1,71 @@
+#include "cli/machine_setup.h"
+
+#include <fmt/format.h>
+#include <sys/utsname.h>
+
+#include "etcd/etcd_client.h"
+
+namespace wutong {
+namespace {
+
+std::string GetHostName() {
+  utsname system{};
+  uname(&system);
+  return system.nodename;
+}
+
+Result<> CheckPathsAreUnused(const Path& config_path, const NodeConfig& config) {
+  std::error_code error;
+  const bool has_data = !std::filesystem::is_empty(config.data_directory, error) && !error;
+  for (const Path& path :
+       {config_path, config.credentials_file, has_data ? config.data_directory : Path()}) {
+    if (!IsPathPresent(path)) continue;
+    return MakeError(ErrorCode::kConflict,
+                     "{:?} exists, so this machine may belong to a cluster; nothing was changed",
+                     path.string());
+  }
+  return {};
+}
+
+}  // namespace
+
+void MachineArguments::AddOptions(CLI::App& command) {
+  command.add_option("--address", address, "Where the other machines reach this one")
+      ->type_name("IP[:PORT]");
+  command.add_option("--name", name, "The node's name; by default the host name");
+  command.add_option("--disk", disk_path, "An empty block device, or a file to create")
+      ->type_name("PATH");
+  command.add_option("--disk-size", disk_size, "The size of a new disk file")->type_name("SIZE");
+  command.add_option("--mount", mount_point, "Mount here whenever the node runs")
+      ->type_name("DIRECTORY");
+  AddSettingsOption(command, settings);
+  AddConfigOption(command, config_path);
+}
+
+Result<NodeConfig> ApplyMachineArguments(NodeConfig config, const MachineArguments& arguments) {
+  config.name = arguments.name.empty() ? GetHostName() : arguments.name;
+  if (!arguments.address.empty()) {
+    config.address = TRY(ParseSocketAddress(
+        arguments.address.contains(':') ? arguments.address
+                                        : fmt::format("{}:{}", arguments.address, kDefaultPort)));
+  }
+  if (!arguments.disk_size.empty()) config.disk_size = TRY(ParseByteSize(arguments.disk_size));
+  if (!arguments.disk_path.empty()) config.disk_path = absolute(Path(arguments.disk_path));
+  if (!arguments.mount_point.empty()) config.mount_point = absolute(Path(arguments.mount_point));
+  for (const std::string& setting : arguments.settings) TRY(ApplySetting(config, setting));
+  TRY(CheckPathsAreUnused(arguments.config_path, ResolvePaths(config, arguments.config_path)));
+  return config;
+}
+
+Result<> WriteMachineFiles(const Path& config_path, const NodeConfig& config,
+                           const Credentials& credentials) {
+  TRY(ValidateConfig(config));
+  TRY(CheckPortsAreFree(config.address, config.is_controller ? kControllerPortCount : 1));
+  const Path credentials_path = ResolvePaths(config, config_path).credentials_file;
+  TRY(CreateDirectories(credentials_path.parent_path()));
+  TRY(CreateDirectories(absolute(config_path).parent_path()));
+  TRY(WriteCredentials(credentials_path, credentials));
+  return WriteConfigFile(config_path, config);
+}
+
+}  // namespace wutong

@@ -1,0 +1,30 @@
+// What `wutong init` and `wutong join` share.
+#pragma once
+
+#include "cli/command.h"
+#include "config/credentials.h"
+
+namespace wutong {
+
+inline constexpr uint16_t kDefaultPort = 7400;
+
+struct MachineArguments {
+  void AddOptions(CLI::App& command);
+
+  std::string config_path;
+  std::string address;  // "IP" or "IP:PORT".
+  std::string name;
+  std::string disk_path;
+  std::string disk_size;
+  std::string mount_point;
+  std::vector<std::string> settings;
+};
+
+// Returns `config` with the arguments applied. Fails if the machine is already configured, or has
+// data, so that nothing is overwritten.
+Result<NodeConfig> ApplyMachineArguments(NodeConfig config, const MachineArguments& arguments);
+// Writes the credentials, and then the configuration file.
+Result<> WriteMachineFiles(const Path& config_path, const NodeConfig& config,
+                           const Credentials& credentials);
+
+}  // namespace wutong

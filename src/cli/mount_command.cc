@@ -1,0 +1,36 @@
+#include "cli/command.h"
+#include "fuse/mount.h"
+
+namespace wutong {
+namespace {
+
+Result<> Unmount(const Path& path) {
+  const MountEntry mount = TRY(FindMount(path));
+  if (GetPidFileOwner(mount.runtime_directory / kPidFile) == 0) {
+    return RemoveDeadMount(mount.mount_point);
+  }
+  TRY(CallNode(mount.runtime_directory, "umount"));
+  return {};
+}
+
+}  // namespace
+
+void AddMountCommands(CLI::App& app) {
+  CLI::App& mount = *app.add_subcommand("mount", "Mount the file system of this machine's node");
+  auto& arguments = CreateArguments<NodeSelector>(mount);
+  mount.add_option("DIRECTORY", arguments.mount_point, "The mount point")->required();
+  AddConfigOption(mount, arguments.config_path);
+  mount.footer("The mount lasts until the node stops. To keep it, set mount_point in the file.");
+  SetAction(mount, [&arguments]() -> Result<> {
+    TRY(CallNode(TRY(LoadConfig(arguments.config_path)).runtime_directory, "mount",
+                 {{"mount_point", std::filesystem::absolute(arguments.mount_point).string()}}));
+    return {};
+  });
+
+  CLI::App& umount = *app.add_subcommand("umount", "Unmount; the node keeps serving its disk");
+  auto& mount_point = CreateArguments<std::string>(umount);
+  umount.add_option("MOUNT_POINT", mount_point)->required();
+  SetAction(umount, [&mount_point] { return Unmount(mount_point); });
+}
+
+}  // namespace wutong

@@ -1,0 +1,99 @@
+#include <fmt/format.h>
+
+#include <csignal>
+
+#include "cli/command.h"
+#include "cli/node_process.h"
+#include "daemon/daemon.h"
+#include "etcd/etcd_supervisor.h"
+
+namespace wutong {
+namespace {
+
+Result<> StartNode(NodeProcess& node) {
+  TRY(node.Start());
+  // A refused disk or name ends the process within moments.
+  WaitUntil([&] { return !node.IsRunning() || node.IsReady(); }, 2s);
+  if (!node.IsRunning()) WaitUntil([&] { return !node.CheckChild(); }, 10s);
+  TRY(node.CheckChild());
+  fmt::print("Node {} is running, and logs to {}.\n", node.GetConfig().name,
+             (node.GetConfig().runtime_directory / kLogFile).string());
+  return {};
+}
+
+Result<> StopNode(NodeProcess& node) {
+  TRY(node.SendSignal(SIGTERM));
+  return node.WaitForExit(std::chrono::seconds(node.GetConfig().stop_timeout_seconds) + 30s);
+}
+
+Result<> TakeOverConsensus(NodeProcess& node) {
+  if (node.IsRunning()) {
+    return MakeError(ErrorCode::kConflict, "node {:?} is running; run 'wutong node stop' first",
+                     node.GetConfig().name);
+  }
+  return PrepareEtcdTakeover(GetEtcdDirectory(node.GetConfig()));
+}
+
+CLI::App& AddProcessCommand(CLI::App& parent, const char* name, const char* description,
+                            Result<> (*action)(NodeProcess&)) {
+  CLI::App& command = *parent.add_subcommand(name, description);
+  auto& config_path = CreateArguments<std::string>(command);
+  AddConfigOption(command, config_path);
+  SetAction(command, [&config_path, action]() -> Result<> {
+    NodeProcess node = TRY(NodeProcess::Load(config_path));
+    return action(node);
+  });
+  return command;
+}
+
+void AddMemberCommand(CLI::App& parent, const char* name, const char* description) {
+  struct Arguments {
+    std::string name;
+    NodeSelector node;
+  };
+  CLI::App& command = *parent.add_subcommand(name, description);
+  auto& arguments = CreateArguments<Arguments>(command);
+  command.add_option("NAME", arguments.name, "The node, as in 'wutong node list'")->required();
+  arguments.node.AddOptions(command);
+  SetAction(command, [&arguments, name]() -> Result<> {
+    TRY(arguments.node.Call(name, {{"name", arguments.name}}));
+    return {};
+  });
+}
+
+void PrintNodes(const Json& nodes) {
+  constexpr std::string_view kRow = "{:<20} {:<21} {:<12} {:<20} {:>8} {:>10} {:>10}\n";
+  fmt::print(kRow, "NAME", "ADDRESS", "STATE", "ROLES", "REPLICAS", "USED", "CAPACITY");
+  for (const Json& node : nodes) {
+    std::string roles = node.at("is_draining") ? "draining"
+                        : node.at("has_disk")  ? "storage"
+                                               : "client";
+    if (node.at("is_controller")) roles += ",controller";
+    fmt::print(kRow, node.value("name", ""), node.value("address", ""), node.value("state", ""),
+               roles, node.value("replica_count", 0), FormatApproximateBytes(node.at("used_bytes")),
+               FormatApproximateBytes(node.at("capacity_bytes")));
+  }
+}
+
+}  // namespace
+
+void AddNodeCommands(CLI::App& app) {
+  CLI::App& node = *app.add_subcommand("node", "Run this machine's node, or manage any node");
+  node.require_subcommand(1);
+  AddProcessCommand(node, "run", "Run the node in the foreground, until SIGTERM or SIGINT",
+                    [](NodeProcess& process) { return RunDaemon(process.GetConfig()); });
+  AddProcessCommand(node, "start", "Run the node in the background", StartNode);
+  AddProcessCommand(node, "stop", "Unmount, save all data and leave the cluster", StopNode);
+  AddQueryCommand(node, "list", "List the nodes of the cluster", "nodes", PrintNodes);
+  AddMemberCommand(node, "drain", "Move a node's replicas to other nodes");
+  AddMemberCommand(node, "undrain", "Let a drained node store replicas again");
+  AddMemberCommand(node, "remove", "Delete a node that is down, and its etcd member");
+  AddProcessCommand(node, "take-over", "Make this stopped controller the only etcd member",
+                    TakeOverConsensus)
+      .add_flag("--other-controllers-are-lost",
+                "Confirms that they will never run with their present data; if one does, the "
+                "cluster splits")
+      ->required();
+}
+
+}  // namespace wutong

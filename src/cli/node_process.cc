@@ -1,0 +1,98 @@
+#include "cli/node_process.h"
+
+#include <fmt/format.h>
+#include <sys/wait.h>
+
+#include <csignal>
+#include <fstream>
+#include <thread>
+
+#include "etcd/etcd_client.h"
+#include "host/child_process.h"
+
+namespace wutong {
+namespace {
+
+// A killed process holds its files and ports for a moment.
+constexpr Duration kExitTimeout = 5s;
+constexpr Duration kStartTimeout = 120s;
+
+std::string ReadLastLine(const Path& path) {
+  std::ifstream file(path);
+  std::string last_line;
+  for (std::string line; std::getline(file, line);) last_line = line;
+  return last_line;
+}
+
+}  // namespace
+
+bool WaitUntil(const std::function<bool()>& predicate, Duration timeout) {
+  const TimePoint deadline = std::chrono::steady_clock::now() + timeout;
+  while (!predicate()) {
+    if (std::chrono::steady_clock::now() >= deadline) return false;
+    std::this_thread::sleep_for(25ms);
+  }
+  return true;
+}
+
+Result<NodeProcess> NodeProcess::Load(const Path& config_path) {
+  return NodeProcess(std::filesystem::absolute(config_path),
+                     ResolvePaths(TRY(ReadConfigFile(config_path)), config_path));
+}
+
+int NodeProcess::GetPortCount() const { return config_.is_controller ? kControllerPortCount : 1; }
+
+Result<> NodeProcess::Launch() {
+  TRY(WaitForExit(kExitTimeout));
+  TRY(CreateDirectories(config_.runtime_directory));
+  child_pid_ = TRY(StartChildProcess({.arguments = {std::filesystem::read_symlink("/proc/self/exe"),
+                                                    "node", "run", "--config", config_path_},
+                                      .log_path = config_.runtime_directory / kLogFile}));
+  return {};
+}
+
+Result<> NodeProcess::Start() {
+  TRY(Launch());
+  Result<> child;
+  if (WaitUntil([&] { return !(child = CheckChild()) || Call("ping", 1s); }, kStartTimeout)) {
+    return child;
+  }
+  return MakeError(ErrorCode::kTimeout, "node {:?} did not answer within {} s", config_.name,
+                   kStartTimeout / 1s);
+}
+
+Result<> NodeProcess::CheckChild() const {
+  if (child_pid_ == 0 || waitpid(child_pid_, nullptr, WNOHANG) == 0) return {};
+  const Path log_path = config_.runtime_directory / kLogFile;
+  return MakeError(ErrorCode::kIo, "node {:?} has exited; its log {:?} ends with:\n{}",
+                   config_.name, log_path.string(), ReadLastLine(log_path));
+}
+
+bool NodeProcess::IsReady() const {
+  const Result<Json> state = Call("ping", 1s);
+  return state && state->value("is_ready", false);
+}
+
+Result<Json> NodeProcess::Call(std::string_view command, Duration timeout) const {
+  return CallNode(config_.runtime_directory, command, Json::object(), timeout);
+}
+
+Result<> NodeProcess::SendSignal(int signal_number) const {
+  const pid_t pid = GetPidFileOwner(config_.runtime_directory / kPidFile);
+  if (pid <= 0 || kill(pid, signal_number) == 0 || errno == ESRCH) return {};
+  return MakeSystemError("signal the process of node", config_.name);
+}
+
+Result<> NodeProcess::WaitForExit(Duration timeout) const {
+  if (!WaitUntil([&] { return !IsRunning(); }, timeout)) {
+    return MakeError(ErrorCode::kConflict, "node {:?} is still running, as process {}",
+                     config_.name, GetPidFileOwner(config_.runtime_directory / kPidFile));
+  }
+  Result<> ports;
+  WaitUntil(
+      [&] { return (ports = CheckPortsAreFree(config_.address, GetPortCount())).has_value(); },
+      kExitTimeout);
+  return ports;
+}
+
+}  // namespace wutong

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <functional>
+
+#include "config/node_config.h"
+#include "daemon/admin_client.h"
+
+namespace wutong {
+
+// Polls `predicate`, and returns false if it still does not hold after `timeout`.
+bool WaitUntil(const std::function<bool()>& predicate, Duration timeout);
+
+// A node of this machine that runs in the background, seen from the command line.
+class NodeProcess {
+ public:
+  static Result<NodeProcess> Load(const Path& config_path);
+
+  const NodeConfig& GetConfig() const { return config_; }
+  bool IsRunning() const { return GetPidFileOwner(config_.runtime_directory / kPidFile) != 0; }
+  bool WasLaunched() const { return child_pid_ != 0; }
+  int GetPortCount() const;
+
+  // Starts `wutong node run` in its own session, and returns at once.
+  Result<> Launch();
+  // Launches it and waits until it answers. Fails with kConflict if it is running.
+  Result<> Start();
+  // Fails, with the end of the log, if the process that Launch started has exited.
+  Result<> CheckChild() const;
+  // Whether the node has joined and the root directory answers.
+  bool IsReady() const;
+  Result<Json> Call(std::string_view command, Duration timeout) const;
+
+  // Signals the holder of the pid file, if there is one.
+  Result<> SendSignal(int signal_number) const;
+  // Waits until the node and its etcd member have released their files and ports.
+  Result<> WaitForExit(Duration timeout) const;
+
+ private:
+  NodeProcess(Path config_path, NodeConfig config)
+      : config_path_(std::move(config_path)), config_(std::move(config)) {}
+
+  Path config_path_;
+  NodeConfig config_;
+  pid_t child_pid_ = 0;
+};
+
+}  // namespace wutong

@@ -1,0 +1,1 @@
+wutong_add_layer(daemon LAYERS config etcd fuse node real_runtime)

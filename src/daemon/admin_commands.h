@@ -1,0 +1,20 @@
+#pragma once
+
+#include "daemon/admin_server.h"
+#include "daemon/node_mount.h"
+#include "etcd/etcd_supervisor.h"
+#include "node/node.h"
+
+namespace wutong {
+
+// The parts of the process that commands act on. They must outlive the AdminServer.
+struct AdminContext {
+  RealEventLoop& loop;
+  Node& node;
+  NodeMount& mount;
+  EtcdSupervisor* etcd = nullptr;  // Null unless the node is a controller.
+};
+
+AdminCommands MakeAdminCommands(AdminContext context);
+
+}  // namespace wutong

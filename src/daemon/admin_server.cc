@@ -1,0 +1,126 @@
+#include "daemon/admin_server.h"
+
+#include <fmt/format.h>
+#include <sys/socket.h>
+#include <sys/stat.h>
+
+#include <algorithm>
+#include <array>
+
+#include "real_runtime/descriptor_watcher.h"
+
+namespace wutong {
+namespace {
+
+constexpr size_t kMaxRequestSize = 8 * kKiB;
+// With these, no user can exhaust the node's descriptors or lock another user out.
+constexpr int kMaxConnectionsPerUser = 64;
+constexpr Duration kTransferTimeout = 10s;
+
+Task<Result<std::string>> ReceiveRequest(DescriptorWatcher& watcher, int descriptor) {
+  std::string request;
+  std::array<char, kKiB> chunk;
+  while (request.size() <= kMaxRequestSize) {
+    co_await watcher.WaitUntilReadable();
+    const ssize_t size = recv(descriptor, chunk.data(), chunk.size(), 0);
+    if (size == 0) co_return request;
+    if (size > 0) request.append(chunk.data(), size);
+    if (size < 0 && errno != EAGAIN) co_return MakeSystemError("read", kAdminSocketFile);
+  }
+  co_return MakeError(ErrorCode::kInvalidArgument, "the request is longer than {} bytes",
+                      kMaxRequestSize);
+}
+
+Task<> SendResponse(DescriptorWatcher& watcher, int descriptor, std::string response) {
+  for (std::string_view rest = response; !rest.empty();) {
+    co_await watcher.WaitUntilWritable();
+    const ssize_t size = send(descriptor, rest.data(), rest.size(), MSG_NOSIGNAL);
+    if (size < 0 && errno != EAGAIN) co_return;
+    if (size > 0) rest.remove_prefix(size);
+  }
+}
+
+}  // namespace
+
+Result<std::unique_ptr<AdminServer>> AdminServer::Start(RealEventLoop& loop,
+                                                        const Path& runtime_directory,
+                                                        AdminCommands commands) {
+  const AdminSocketAddress address = TRY(AdminSocketAddress::Open(runtime_directory));
+  const Path path = runtime_directory / kAdminSocketFile;
+  unlink(path.c_str());
+  ScopedDescriptor listener(socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0));
+  if (bind(listener.Get(), address.Get(), sizeof(address.address)) != 0 ||
+      chmod(path.c_str(), 0666) != 0 || listen(listener.Get(), SOMAXCONN) != 0) {
+    return MakeSystemError("listen on", path);
+  }
+  return std::unique_ptr<AdminServer>(
+      new AdminServer(loop, path, std::move(listener), std::move(commands)));
+}
+
+AdminServer::AdminServer(RealEventLoop& loop, Path socket_path, ScopedDescriptor listener,
+                         AdminCommands commands)
+    : loop_(loop),
+      socket_path_(std::move(socket_path)),
+      listener_(std::move(listener)),
+      commands_(std::move(commands)),
+      scope_(loop) {
+  scope_.Spawn(AcceptConnections());
+}
+
+AdminServer::~AdminServer() { unlink(socket_path_.c_str()); }
+
+Task<> AdminServer::AcceptConnections() {
+  DescriptorWatcher watcher(loop_, listener_.Get());
+  while (true) {
+    co_await watcher.WaitUntilReadable();
+    ScopedDescriptor connection(accept4(listener_.Get(), nullptr, nullptr, SOCK_CLOEXEC));
+    ucred peer{};
+    socklen_t size = sizeof(peer);
+    if (!connection || getsockopt(connection.Get(), SOL_SOCKET, SO_PEERCRED, &peer, &size) != 0) {
+      co_await Sleep(10ms);  // Without free descriptors, the listener stays readable.
+    } else if (connection_counts_[peer.uid] < kMaxConnectionsPerUser) {
+      scope_.Spawn(ServeConnection(std::move(connection), peer.uid));
+    }
+  }
+}
+
+Task<> AdminServer::ServeConnection(ScopedDescriptor connection, uid_t uid) {
+  ++connection_counts_[uid];
+  DescriptorWatcher watcher(loop_, connection.Get());
+  if (std::optional<Result<std::string>> request =
+          co_await RunWithTimeout(ReceiveRequest(watcher, connection.Get()), kTransferTimeout)) {
+    Result<Json> result;
+    if (*request) {
+      result = co_await RunCommand(**std::move(request), uid);
+    } else {
+      result = std::unexpected(request->error());
+    }
+    const Json response =
+        result ? Json{{"result", *std::move(result)}}
+               : Json{{"error", result.error().message}, {"code", result.error().code}};
+    co_await RunWithTimeout(SendResponse(watcher, connection.Get(), FormatJson(response)),
+                            kTransferTimeout);
+  }
+  --connection_counts_[uid];
+}
+
+Task<Result<Json>> AdminServer::RunCommand(std::string request_text, uid_t uid) {
+  Json request = Json::parse(request_text, nullptr, /*allow_exceptions=*/false);
+  // Handlers can then read any field without an exception.
+  if (!request.is_object() || !std::ranges::all_of(request, &Json::is_string)) {
+    co_return MakeError(ErrorCode::kInvalidArgument, "the request is not a JSON object of strings");
+  }
+  const std::string name = request.value("command", "");
+  const auto command = commands_.find(name);
+  if (command == commands_.end()) {
+    co_return MakeError(ErrorCode::kInvalidArgument, "unknown command {:?}", name);
+  }
+  if (!command->second.is_read_only && uid != 0 && uid != geteuid()) {
+    co_return MakeError(ErrorCode::kUnauthenticated,
+                        "permission denied: {:?} is only for root and the node's own user (uid {})",
+                        name, geteuid());
+  }
+  co_return co_await command->second.handler(std::move(request));
+}
+
+}  // namespace wutong

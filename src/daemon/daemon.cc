@@ -1,0 +1,148 @@
+#include "daemon/daemon.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/resource.h>
+
+#include <csignal>
+
+#include "config/credentials.h"
+#include "daemon/admin_commands.h"
+#include "daemon/file_map_storage.h"
+#include "real_runtime/direct_disk.h"
+#include "real_runtime/tcp_network.h"
+
+namespace wutong {
+namespace {
+
+constexpr int kNiceValue = -10;
+
+// Renders saturate the CPUs and memory, and a node that misses its heartbeats stalls its peers.
+// Threads and the etcd child inherit the settings. The node also works where they are not permitted.
+void ConfigureProcess() {
+  std::signal(SIGPIPE, SIG_IGN);
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  limit.rlim_cur = limit.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &limit);
+  const bool has_priority = setpriority(PRIO_PROCESS, 0, kNiceValue) == 0;
+  const ScopedDescriptor oom_score(open("/proc/self/oom_score_adj", O_WRONLY | O_CLOEXEC));
+  constexpr std::string_view kNeverKill = "-1000";
+  const bool is_oom_exempt = write(oom_score.Get(), kNeverKill.data(), kNeverKill.size()) > 0;
+  Log(LogLevel::kInfo, "process {}: raised_priority={} oom_exempt={} max_open_files={}", getpid(),
+      has_priority, is_oom_exempt, limit.rlim_cur);
+}
+
+void ConfigureLogging(const NodeConfig& config) {
+  if (std::getenv("WUTONG_LOG") != nullptr) return;
+  SetLogLevel(config.log_level == "debug"     ? LogLevel::kDebug
+              : config.log_level == "info"    ? LogLevel::kInfo
+              : config.log_level == "warning" ? LogLevel::kWarning
+                                              : LogLevel::kError);
+}
+
+NodeOptions MakeNodeOptions(const NodeConfig& config, const Credentials& credentials) {
+  NodeOptions options{
+      .name = config.name,
+      .failure_domain = config.failure_domain,
+      .address = config.address.ToString(),
+      .cluster_key = credentials.GetRpcKey(),
+      .cluster_id = credentials.GetClusterId(),
+      .memory_budget_bytes = config.memory_budget.bytes,
+      .controller = {.replica_count = config.replica_count,
+                     .initial_storage_node_count = config.initial_storage_node_count,
+                     .backfill_delay = std::chrono::seconds(config.backfill_delay_seconds)},
+      .file_system = {.uses_name_locks = config.uses_name_locks,
+                      .stripe_count = config.stripe_count,
+                      .root_uid = geteuid(),
+                      .root_gid = getegid()}};
+  for (const SocketAddress& controller : config.controllers) {
+    options.controllers.push_back(controller.ToString());
+  }
+  return options;
+}
+
+// The real counterparts of a NodeEnvironment.
+struct HostResources {
+  std::unique_ptr<Network> network;
+  std::unique_ptr<Disk> disk;
+  std::shared_ptr<Index> index;
+  std::unique_ptr<MapStorage> map_storage;
+  std::unique_ptr<EtcdSupervisor> etcd;
+  std::unique_ptr<ConsensusStore> consensus_store;
+};
+
+Result<HostResources> OpenResources(RealEventLoop& loop, const NodeConfig& config,
+                                    const Credentials& credentials) {
+  const Path map_directory = config.data_directory / "map";
+  TRY(CreateDirectories(config.data_directory, 0700));
+  TRY(CreateDirectories(map_directory));
+  HostResources resources{.network = CreateTcpNetwork(loop),
+                          .map_storage = CreateFileMapStorage(map_directory)};
+  if (config.has_disk) {
+    resources.disk = TRY(OpenDirectDisk(
+        loop, config.disk_path.empty() ? config.data_directory / "disk" : config.disk_path,
+        config.disk_size.bytes));
+    const MemoryBudget budget = DivideMemoryBudget(config.memory_budget.bytes, /*has_disk=*/true);
+    resources.index = TRY(OpenRocksDbIndex(config.data_directory / "index", budget.index_bytes));
+  }
+  if (config.is_controller) {
+    resources.etcd = TRY(EtcdSupervisor::Start(
+        {GetEtcdDirectory(config), credentials.cluster_key, config.address, config.controllers}));
+    resources.consensus_store = CreateEtcdStore(resources.etcd->GetClient());
+  }
+  return resources;
+}
+
+Task<> WaitForStopSignal(RealEventLoop& loop) { co_await loop.WaitForSignal({SIGTERM, SIGINT}); }
+
+Task<Result<>> ServeUntilStopped(RealEventLoop& loop, Node& node, NodeMount& mount,
+                                 std::chrono::seconds stop_timeout) {
+  if (std::optional<Error> failure =
+          co_await RunUntil(node.WaitForFailure(), WaitForStopSignal(loop))) {
+    co_return std::unexpected(*std::move(failure));
+  }
+  Log(LogLevel::kInfo, "stopping; a second signal stops without waiting");
+  mount.Unmount();
+  const auto outcome = co_await RunUntil(
+      RunWithTimeout(node.Leave(/*waits_for_replicas=*/true), stop_timeout),
+      WaitForStopSignal(loop));
+  if (!outcome || !*outcome) {
+    Log(LogLevel::kWarning, "stopped before leaving the cluster; peers will replay the log");
+  }
+  co_return {};
+}
+
+}  // namespace
+
+Result<> RunDaemon(const NodeConfig& config) {
+  ConfigureLogging(config);
+  const Credentials credentials = TRY(ReadCredentials(config.credentials_file));
+  TRY(CreateDirectories(config.runtime_directory));
+  const ScopedDescriptor pid_file = TRY(LockPidFile(config.runtime_directory / kPidFile));
+  ConfigureProcess();
+
+  RealEventLoopOptions loop_options;
+  if (!config.uses_busy_polling) loop_options.max_poll_duration = 0ns;
+  RealEventLoop loop(loop_options);
+  const HostResources resources = TRY(OpenResources(loop, config, credentials));
+  const std::unique_ptr<Node> node =
+      TRY(Node::Start({loop, *resources.network, resources.disk.get(), resources.index,
+                       resources.consensus_store.get(), resources.map_storage.get()},
+                      MakeNodeOptions(config, credentials)));
+  // Mounted before the node has joined, so that early callers stall instead of writing into the
+  // directory underneath.
+  NodeMount mount(loop, node->GetFileSystem(), config);
+  if (!config.mount_point.empty()) TRY(mount.MountAt(config.mount_point));
+  const std::unique_ptr<AdminServer> admin_server = TRY(AdminServer::Start(
+      loop, config.runtime_directory, MakeAdminCommands({loop, *node, mount, resources.etcd.get()})));
+  return loop.RunTask(
+      ServeUntilStopped(loop, *node, mount, std::chrono::seconds(config.stop_timeout_seconds)));
+}
+
+Result<> PrepareNewCluster(const NodeConfig& config) {
+  TRY(CreateDirectories(config.data_directory, 0700));
+  return PrepareEtcdBootstrap(GetEtcdDirectory(config), config.controllers);
+}
+
+}  // namespace wutong

@@ -1,0 +1,30 @@
+#include "daemon/node_mount.h"
+
+#include <fmt/format.h>
+
+#include "daemon/admin_client.h"
+
+namespace wutong {
+
+Result<> NodeMount::MountAt(const Path& mount_point) {
+  if (!mounts_.empty() && mounts_.back()->IsMounted()) {
+    return MakeError(ErrorCode::kConflict, "node {:?} is already mounted at {:?}", config_.name,
+                     mount_point_.string());
+  }
+  Unmount();
+  TRY(CreateDirectories(mount_point));
+  mounts_.push_back(TRY(MountFileSystem(
+      loop_, file_system_,
+      {.mount_point = mount_point,
+       .source = std::string(kMountSourcePrefix) + config_.runtime_directory.string(),
+       .allows_other_users = config_.allows_other_users})));
+  mount_point_ = mount_point;
+  Log(LogLevel::kInfo, "mounted at {:?}", mount_point.string());
+  return {};
+}
+
+void NodeMount::Unmount() {
+  if (!mounts_.empty()) mounts_.back()->Unmount();
+}
+
+}  // namespace wutong

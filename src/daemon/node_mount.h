@@ -1,0 +1,32 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "config/node_config.h"
+#include "fuse/mount.h"
+
+namespace wutong {
+
+// The node's one mount, which an operator can add and remove while the node runs. Destruction
+// unmounts and cancels the requests in progress; the loop must not run again before the file
+// system's incarnation has ended.
+class NodeMount {
+ public:
+  NodeMount(RealEventLoop& loop, FileSystem& file_system, const NodeConfig& config)
+      : loop_(loop), file_system_(file_system), config_(config) {}
+
+  // Creates `mount_point` if necessary. Fails with kConflict if the node has a mount.
+  Result<> MountAt(const Path& mount_point);
+  void Unmount();
+
+ private:
+  RealEventLoop& loop_;
+  FileSystem& file_system_;
+  const NodeConfig& config_;
+  Path mount_point_;
+  // Only the last can be mounted. The others are kept, because their requests may be in progress.
+  std::vector<std::unique_ptr<Mount>> mounts_;
+};
+
+}  // namespace wutong

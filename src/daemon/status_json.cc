@@ -1,0 +1,59 @@
+#include "daemon/status_json.h"
+
+namespace wutong {
+namespace {
+
+Json ConvertResync(const ResyncProgress& resync) {
+  return {{"copied_bytes", resync.copied_bytes},
+          {"remaining_bytes", resync.remaining_bytes},
+          {"bytes_per_second", resync.bytes_per_second}};
+}
+
+std::string_view GetStateName(const NodeStatus& node) {
+  if (node.record.incarnation == 0) return "down";
+  return node.is_responsive ? "up" : "unresponsive";
+}
+
+Json ConvertNode(const NodeStatus& node) {
+  return {{"id", node.id},
+          {"name", node.record.name},
+          {"address", node.record.address},
+          {"failure_domain", node.record.failure_domain},
+          {"state", GetStateName(node)},
+          {"incarnation", node.record.incarnation},
+          {"is_controller", node.record.is_controller},
+          {"is_draining", node.record.is_draining},
+          {"has_disk", node.record.disk_id != 0},
+          {"capacity_bytes", node.disk.capacity_bytes},
+          {"used_bytes", node.disk.used_bytes},
+          {"replica_count", node.replica_count},
+          {"incomplete_replica_count", node.incomplete_replica_count},
+          {"resync", ConvertResync(node.resync)}};
+}
+
+}  // namespace
+
+Json ConvertStatusToJson(const ClusterStatus& status) {
+  Json recoveries = Json::array();
+  for (const PendingRecovery& recovery : status.pending_recoveries) {
+    recoveries.push_back({{"incarnation", recovery.incarnation},
+                          {"node_id", recovery.record.node},
+                          {"recoverer_incarnation", recovery.record.recoverer}});
+  }
+  Json nodes = Json::array();
+  for (const NodeStatus& node : status.nodes) nodes.push_back(ConvertNode(node));
+  return {{"health", GetHealthName(status.health)},
+          {"epoch", status.epoch},
+          {"active_controller", status.active_controller},
+          {"replica_count", status.replica_count},
+          {"capacity_bytes", status.space.capacity_bytes},
+          {"used_bytes", status.space.used_bytes},
+          {"group_count", status.group_count},
+          {"degraded_group_count", status.degraded_group_count},
+          {"unavailable_groups", status.unavailable_groups},
+          {"pending_recoveries", std::move(recoveries)},
+          {"resync", ConvertResync(status.resync)},
+          {"nodes", std::move(nodes)}};
+}
+
+}  // namespace wutong

@@ -1,0 +1,201 @@
+#include "node/node.h"
+
+#include <algorithm>
+
+#include "store/open_store.h"
+
+namespace wutong {
+namespace {
+
+// A lock master's table entry with one holder, including allocator overhead.
+constexpr size_t kMasterBytesPerLock = 256;
+constexpr const char* kControllersFile = "controllers";
+
+struct StoredControllers {
+  static constexpr uint8_t kFormatTag = 0xe3;
+  std::vector<Address> addresses;
+};
+
+std::vector<Address> ListControllers(const ClusterMap& map) {
+  std::vector<Address> addresses;
+  for (const auto& [id, record] : map.nodes) {
+    if (record.is_controller) addresses.push_back(record.address);
+  }
+  return addresses;
+}
+
+}  // namespace
+
+Result<std::unique_ptr<Node>> Node::Start(NodeEnvironment environment, NodeOptions options) {
+  std::unique_ptr<RpcEndpoint> rpc =
+      TRY(CreateRpcEndpoint(environment.loop, environment.network, options.address, options.address,
+                            options.cluster_key));
+  std::unique_ptr<Node> node(new Node(std::move(environment), std::move(options), std::move(rpc)));
+  node->scope_.Spawn(node->RunAndRecordFailure());
+  node->scope_.Spawn(node->DetectReadiness());
+  return {std::move(node)};
+}
+
+Node::Node(NodeEnvironment environment, NodeOptions options, std::unique_ptr<RpcEndpoint> rpc)
+    : environment_(std::move(environment)),
+      options_(std::move(options)),
+      budget_(DivideMemoryBudget(options_.memory_budget_bytes, environment_.disk != nullptr)),
+      rpc_(std::move(rpc)),
+      scope_(environment_.loop) {
+  FileSystemOptions file_system_options = options_.file_system;
+  file_system_options.memory_budget_bytes = budget_.file_system_bytes;
+  file_system_ = CreateFileSystem(file_system_options);
+  if (environment_.consensus_store != nullptr) {
+    controller_ = StartController(environment_.loop, *rpc_, *environment_.consensus_store,
+                                  options_.controller);
+  }
+}
+
+Node::~Node() {
+  scope_.Close();
+  if (incarnation_) EndIncarnation();
+}
+
+Task<Error> Node::WaitForFailure() {
+  while (!failure_) co_await state_changed_.Wait();
+  co_return *failure_;
+}
+
+Task<> Node::WaitUntilReady() {
+  while (!is_ready_) co_await state_changed_.Wait();
+}
+
+Task<> Node::Synchronize() {
+  // Before the root directory has answered, nothing can have been written.
+  if (is_ready_) co_await file_system_->Synchronize();
+}
+
+Task<> Node::Leave(bool waits_for_replicas) {
+  co_await Synchronize();
+  is_leaving_ = true;
+  if (incarnation_) {
+    Membership& membership = *incarnation_->membership;
+    membership.GetScope().Spawn(membership.Leave(waits_for_replicas));
+  }
+  while (incarnation_) co_await state_changed_.Wait();
+}
+
+std::vector<Address> Node::GetControllers() const {
+  std::vector<Address> controllers = map_controllers_;
+  for (const Address& address : options_.controllers) {
+    if (std::ranges::count(controllers, address) == 0) controllers.push_back(address);
+  }
+  return controllers;
+}
+
+Task<> Node::RunAndRecordFailure() {
+  const Result<> result = co_await Run();
+  if (!result) failure_ = result.error();
+  state_changed_.NotifyAll();
+}
+
+Task<> Node::DetectReadiness() {
+  Result<Attributes> root;
+  while (!(root = co_await file_system_->GetAttributes(kRootInode))) {
+    Log(LogLevel::kError, "cannot read the root directory: errno={} {}", root.error().posix_errno,
+        root.error().message);
+    co_await Sleep(5s);
+  }
+  is_ready_ = true;
+  state_changed_.NotifyAll();
+}
+
+Task<Result<>> Node::Run() {
+  co_await LoadControllers();
+  if (environment_.disk != nullptr) CO_TRY(co_await OpenStore());
+  while (!is_leaving_) {
+    BeginIncarnation(CO_TRY(co_await JoinCluster(*rpc_, MakeJoinOptions())));
+    const Incarnation incarnation = incarnation_->membership->GetIncarnation();
+    co_await incarnation_->membership->GetFencedEvent().Wait();
+    EndIncarnation();
+    Log(is_leaving_ ? LogLevel::kInfo : LogLevel::kWarning, "node {:?}: incarnation {} {}",
+        options_.name, incarnation, is_leaving_ ? "has left" : "was fenced; rejoining");
+  }
+  co_return {};
+}
+
+Task<Result<>> Node::OpenStore() {
+  const StoreOptions store_options{.cluster_id = options_.cluster_id,
+                                   .memory_budget_bytes = budget_.store_bytes,
+                                   .journal_bytes = options_.journal_bytes};
+  store_ = CO_TRY(co_await OpenBlockStore(environment_.loop, *environment_.disk, environment_.index,
+                                          store_options));
+  co_return {};
+}
+
+JoinOptions Node::MakeJoinOptions() {
+  JoinOptions join_options{.name = options_.name,
+                           .failure_domain = options_.failure_domain,
+                           .controllers = GetControllers(),
+                           .is_controller = controller_ != nullptr,
+                           .map_storage = environment_.map_storage,
+                           .oldest_awaited_incarnation = file_system_->GetAwaitedIncarnation()};
+  if (store_) {
+    join_options.disk_id = store_->GetDiskId();
+    join_options.get_disk_status = [&store = *store_] {
+      const StoreUsage usage = store.GetUsage();
+      return DiskStatus{usage.capacity_bytes, usage.used_bytes, store.GetWriteCounter(),
+                        store.IsMakingProgress()};
+    };
+  }
+  return join_options;
+}
+
+void Node::BeginIncarnation(std::unique_ptr<Membership> joined) {
+  incarnation_ = std::make_unique<IncarnationComponents>(std::move(joined));
+  IncarnationComponents& components = *incarnation_;
+  Membership& membership = *components.membership;
+  Log(LogLevel::kInfo, "node {:?}: joined as node {}, incarnation {}, at epoch {}", options_.name,
+      membership.GetNodeId(), membership.GetIncarnation(), membership.GetMap().epoch);
+  components.block_client = CreateBlockClient(membership);
+  if (store_) {
+    components.block_server = CreateBlockServer(membership, *store_);
+    components.lock_master =
+        CreateLockMaster(membership, *components.block_server,
+                         {.max_lock_count = budget_.lock_master_bytes / kMasterBytesPerLock});
+  }
+  components.log = CreateWriteAheadLog(membership, *components.block_client,
+                                       {.memory_budget_bytes = budget_.log_bytes});
+  file_system_->Attach(membership, *components.block_client, *components.log);
+  membership.GetScope().Spawn(TrackControllers(membership));
+  ++environment_.loop.GetMetrics().GetValue("node_incarnations_total");
+  state_changed_.NotifyAll();
+}
+
+void Node::EndIncarnation() {
+  incarnation_->membership->GetScope().Close();
+  file_system_->Detach();
+  incarnation_.reset();
+  state_changed_.NotifyAll();
+}
+
+Task<> Node::LoadControllers() {
+  if (environment_.map_storage == nullptr) co_return;
+  const Result<Buffer> contents = co_await environment_.map_storage->Load(kControllersFile);
+  if (!contents) co_return;
+  if (auto stored = DecodeTagged<StoredControllers>(*contents)) {
+    map_controllers_ = std::move(stored->addresses);
+  }
+}
+
+// Lets the node find the cluster after every configured controller has been replaced.
+Task<> Node::TrackControllers(Membership& membership) {
+  for (Epoch epoch = 0;;) {
+    while (membership.GetMap().epoch == epoch) co_await membership.GetChangeCondition().Wait();
+    epoch = membership.GetMap().epoch;
+    StoredControllers current{ListControllers(membership.GetMap())};
+    if (current.addresses == map_controllers_) continue;
+    map_controllers_ = current.addresses;
+    if (environment_.map_storage == nullptr) continue;
+    const Result<> result =
+        co_await environment_.map_storage->Save(kControllersFile, EncodeTagged(current));
+    if (!result) Log(LogLevel::kWarning, "cannot save the controllers: {}", result.error().message);
+  }
+}
+
+}  // namespace wutong

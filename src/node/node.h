@@ -1,0 +1,117 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "cluster/controller.h"
+#include "cluster/join.h"
+#include "fs/create_file_system.h"
+#include "lock/lock_master.h"
+#include "node/memory_budget.h"
+#include "runtime/disk.h"
+#include "runtime/network.h"
+#include "store/index.h"
+
+namespace wutong {
+
+// What a node runs on, real or simulated. All of it must outlive the node.
+struct NodeEnvironment {
+  EventLoop& loop;
+  Network& network;
+  Disk* disk = nullptr;                       // Null if the node stores no blocks.
+  std::shared_ptr<Index> index;               // Set if `disk` is.
+  ConsensusStore* consensus_store = nullptr;  // Null unless the node is a controller.
+  MapStorage* map_storage = nullptr;          // Optional.
+};
+
+struct NodeOptions {
+  std::string name;
+  std::string failure_domain;  // Empty means `name`.
+  Address address;
+  // Where to look for a controller, in addition to those that the node has seen in the map.
+  std::vector<Address> controllers;
+  std::string cluster_key;
+  uint64_t cluster_id = 0;
+
+  // Divided by DivideMemoryBudget, which replaces the budget in `file_system`.
+  size_t memory_budget_bytes = 64 * kMiB;
+  uint64_t journal_bytes = 0;  // As in StoreOptions.
+  ControllerOptions controller;
+  FileSystemOptions file_system;
+};
+
+// The components of one incarnation.
+struct IncarnationComponents {
+  std::unique_ptr<Membership> membership;
+  std::unique_ptr<BlockServer> block_server;  // Null without a disk.
+  std::unique_ptr<BlockClient> block_client;
+  std::unique_ptr<LockMaster> lock_master;  // Null without a disk.
+  std::unique_ptr<WriteAheadLog> log;
+};
+
+// Every role of one process. It opens the store and joins the cluster; whenever it is fenced, it
+// rebuilds its components and joins again, under the same file system object. Destroying it is
+// equivalent to a process crash; cancel all calls to it and to its file system first.
+class Node {
+ public:
+  // Fails if it cannot listen. Everything else happens in the background.
+  static Result<std::unique_ptr<Node>> Start(NodeEnvironment environment, NodeOptions options);
+  ~Node();
+
+  // Returns the reason if the node cannot continue: its disk or its join was refused.
+  Task<Error> WaitForFailure();
+  // Whether the node has joined and its file system has read the root directory. Stays true.
+  bool IsReady() const { return is_ready_; }
+  Task<> WaitUntilReady();
+  // Makes all buffered data durable. Stalls through faults.
+  Task<> Synchronize();
+  // Makes all data durable and leaves the cluster for good, so that no peer waits for a lease to
+  // expire. Stalls through faults. No kernel may cache anything from this node.
+  Task<> Leave(bool waits_for_replicas);
+
+  // Its calls stall while the node has no incarnation.
+  NodeFileSystem& GetFileSystem() { return *file_system_; }
+  RpcEndpoint& GetRpcEndpoint() { return *rpc_; }
+  const NodeOptions& GetOptions() const { return options_; }
+  // Those of the latest map that this node has seen, then the configured ones.
+  std::vector<Address> GetControllers() const;
+  bool IsActiveController() const { return controller_ && controller_->IsActive(); }
+  // Null without a disk, and until the store is open.
+  BlockStore* GetStore() { return store_.get(); }
+  // Null between incarnations. A task that keeps the result across a suspension must run in the
+  // membership's scope.
+  IncarnationComponents* GetIncarnation() { return incarnation_.get(); }
+
+ private:
+  Node(NodeEnvironment environment, NodeOptions options, std::unique_ptr<RpcEndpoint> rpc);
+
+  Task<> RunAndRecordFailure();
+  Task<> DetectReadiness();
+  Task<Result<>> Run();
+  Task<Result<>> OpenStore();
+  JoinOptions MakeJoinOptions();
+  void BeginIncarnation(std::unique_ptr<Membership> membership);
+  void EndIncarnation();
+  Task<> LoadControllers();
+  Task<> TrackControllers(Membership& membership);
+
+  NodeEnvironment environment_;
+  const NodeOptions options_;
+  const MemoryBudget budget_;
+  std::unique_ptr<RpcEndpoint> rpc_;
+  std::unique_ptr<Controller> controller_;
+  std::unique_ptr<BlockStore> store_;
+  std::unique_ptr<NodeFileSystem> file_system_;
+  std::unique_ptr<IncarnationComponents> incarnation_;
+
+  std::vector<Address> map_controllers_;
+  bool is_ready_ = false;
+  bool is_leaving_ = false;
+  std::optional<Error> failure_;
+  Condition state_changed_;
+  TaskScope scope_;
+};
+
+}  // namespace wutong
