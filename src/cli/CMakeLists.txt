@@ -1,5 +1,5 @@
 find_package(CLI11 REQUIRED)
-wutong_add_layer(cli LAYERS daemon LIBRARIES CLI11::CLI11)
+wutong_add_layer(cli LAYERS bench daemon LIBRARIES CLI11::CLI11)
 
 add_executable(wutong main.cc)
 set_target_properties(wutong PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})

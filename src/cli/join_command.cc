@@ -5,7 +5,7 @@
 
 #include "cli/machine_setup.h"
 #include "cluster/operator_client.h"
-#include "real_runtime/tcp_network.h"
+#include "daemon/daemon.h"
 
 namespace wutong {
 namespace {
@@ -14,7 +14,8 @@ constexpr size_t kDefaultControllerCount = 3;
 
 Result<ClusterStatus> QueryStatus(const JoinToken& token) {
   RealEventLoop loop;
-  const std::unique_ptr<Network> network = CreateTcpNetwork(loop);
+  const std::unique_ptr<Network> network =
+      CreateClusterNetwork(loop, token.credentials, token.uses_tls);
   const std::unique_ptr<RpcEndpoint> rpc =
       CreateRpcClient(loop, *network, token.credentials.GetRpcKey());
   std::vector<Address> controllers;
@@ -44,7 +45,7 @@ Result<> ConfigureMachine(const MachineArguments& arguments, std::string token_t
   const JoinToken token = TRY(ParseJoinToken(token_text));
   const ClusterStatus status = TRY(QueryStatus(token));
 
-  NodeConfig defaults{.replica_count = status.replica_count};
+  NodeConfig defaults{.uses_tls = token.uses_tls, .replica_count = status.replica_count};
   for (const NodeStatus& node : status.nodes) {
     if (!node.record.is_controller) continue;
     defaults.controllers.push_back(TRY(ParseSocketAddress(node.record.address)));

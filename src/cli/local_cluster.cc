@@ -47,7 +47,7 @@ Result<> CheckMount(const Path& mount_point) {
   if (mount_point.empty()) return {};
   TRY(FindMount(mount_point));
   std::packaged_task<Result<>()> check([mount_point]() -> Result<> {
-    struct stat status {};
+    struct stat status{};
     if (stat(mount_point.c_str(), &status) != 0) return MakeSystemError("access", mount_point);
     return {};
   });
@@ -143,7 +143,8 @@ Result<> StopLocalCluster(const Path& directory) {
     std::vector<std::jthread> threads;
     threads.reserve(nodes.size());
     for (const NodeProcess& node : nodes) {
-      threads.emplace_back([&node] { std::ignore = node.Call("synchronize", kSynchronizeTimeout); });
+      threads.emplace_back(
+          [&node] { std::ignore = node.Call("synchronize", kSynchronizeTimeout); });
     }
   }
   Result<> outcome;

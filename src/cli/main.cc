@@ -1,8 +1,10 @@
 #include <fmt/core.h>
 
+#include "bench/bench_commands.h"
 #include "cli/command.h"
 
 int main(int argc, char** argv) {
+  constexpr int kUsageExitCode = 2;
   CLI::App app("Wutong, a shared-disk cluster file system", "wutong");
   app.set_version_flag("--version", "wutong " WUTONG_VERSION);
   app.require_subcommand(1);
@@ -16,10 +18,13 @@ int main(int argc, char** argv) {
   wutong::AddMountCommands(app);
   wutong::AddStatusCommand(app);
   wutong::AddStatsCommand(app);
+  wutong::AddBenchCommands(app, exit_code);
   try {
     app.parse(argc, argv);
+  } catch (const CLI::RuntimeError& error) {
+    return error.get_exit_code();
   } catch (const CLI::ParseError& error) {
-    return app.exit(error);
+    return app.exit(error) == 0 ? 0 : kUsageExitCode;
   } catch (const std::exception& error) {
     fmt::print(stderr, "wutong: {}\n", error.what());
     return 1;

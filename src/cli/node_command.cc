@@ -90,9 +90,10 @@ void AddNodeCommands(CLI::App& app) {
   AddMemberCommand(node, "remove", "Delete a node that is down, and its etcd member");
   AddProcessCommand(node, "take-over", "Make this stopped controller the only etcd member",
                     TakeOverConsensus)
-      .add_flag("--other-controllers-are-lost",
-                "Confirms that they will never run with their present data; if one does, the "
-                "cluster splits")
+      .add_flag("--other-controllers-are-lost")
+      ->description(
+          "Confirms that they will never run with their present data; if one does, the "
+          "cluster splits")
       ->required();
 }
 

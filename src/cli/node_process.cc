@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "etcd/etcd_client.h"
+#include "fuse/mount.h"
 #include "host/child_process.h"
 
 namespace wutong {
@@ -38,6 +39,13 @@ bool WaitUntil(const std::function<bool()>& predicate, Duration timeout) {
 Result<NodeProcess> NodeProcess::Load(const Path& config_path) {
   return NodeProcess(std::filesystem::absolute(config_path),
                      ResolvePaths(TRY(ReadConfigFile(config_path)), config_path));
+}
+
+bool NodeProcess::IsRunning() const {
+  const pid_t pid = GetProcessId();
+  if (pid == 0) return false;
+  const Result<std::string> status = ReadWholeFile(fmt::format("/proc/{}/status", pid));
+  return !status || !status->contains("State:\tZ");
 }
 
 int NodeProcess::GetPortCount() const { return config_.is_controller ? kControllerPortCount : 1; }
@@ -78,15 +86,22 @@ Result<Json> NodeProcess::Call(std::string_view command, Duration timeout) const
 }
 
 Result<> NodeProcess::SendSignal(int signal_number) const {
-  const pid_t pid = GetPidFileOwner(config_.runtime_directory / kPidFile);
+  const pid_t pid = GetProcessId();
   if (pid <= 0 || kill(pid, signal_number) == 0 || errno == ESRCH) return {};
   return MakeSystemError("signal the process of node", config_.name);
 }
 
 Result<> NodeProcess::WaitForExit(Duration timeout) const {
-  if (!WaitUntil([&] { return !IsRunning(); }, timeout)) {
+  const auto has_exited = [&] {
+    if (GetProcessId() == 0) return true;
+    // A thread that is blocked in a FUSE notification keeps a killed process alive.
+    if (!IsRunning() && !config_.mount_point.empty())
+      std::ignore = ForceUnmount(config_.mount_point);
+    return false;
+  };
+  if (!WaitUntil(has_exited, timeout)) {
     return MakeError(ErrorCode::kConflict, "node {:?} is still running, as process {}",
-                     config_.name, GetPidFileOwner(config_.runtime_directory / kPidFile));
+                     config_.name, GetProcessId());
   }
   Result<> ports;
   WaitUntil(

@@ -16,7 +16,10 @@ class NodeProcess {
   static Result<NodeProcess> Load(const Path& config_path);
 
   const NodeConfig& GetConfig() const { return config_; }
-  bool IsRunning() const { return GetPidFileOwner(config_.runtime_directory / kPidFile) != 0; }
+  // 0 if no process holds the pid file.
+  pid_t GetProcessId() const { return GetPidFileOwner(config_.runtime_directory / kPidFile); }
+  // False once the main thread has exited.
+  bool IsRunning() const;
   bool WasLaunched() const { return child_pid_ != 0; }
   int GetPortCount() const;
 

@@ -8,7 +8,7 @@ namespace {
 
 Result<> PrintToken(const Path& config_path) {
   const NodeConfig config = TRY(LoadConfig(config_path));
-  JoinToken token{TRY(ReadCredentials(config.credentials_file))};
+  JoinToken token{TRY(ReadCredentials(config.credentials_file)), config.uses_tls};
   const Json state = TRY(CallNode(config.runtime_directory, "ping"));
   for (const std::string controller : state.at("controllers")) {
     token.controllers.push_back(TRY(ParseSocketAddress(controller)));

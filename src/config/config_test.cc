@@ -68,7 +68,7 @@ TEST(CredentialsTest, RefusesFileThatOtherUsersCanRead) {
 }
 
 TEST(CredentialsTest, RefusesEveryTruncationOfToken) {
-  const JoinToken token{GenerateCredentials(), {{"10.0.0.1", 7400}}};
+  const JoinToken token{GenerateCredentials(), false, {{"10.0.0.1", 7400}}};
   const std::string text = FormatJoinToken(token);
   EXPECT_EQ(ParseJoinToken(text + "\r\n").value().controllers, token.controllers);
   for (size_t size = 0; size < text.size(); ++size) {

@@ -32,6 +32,7 @@ struct JoinToken {
   static constexpr uint8_t kFormatTag = 0xe2;
 
   Credentials credentials;
+  bool uses_tls = false;
   std::vector<SocketAddress> controllers;
 };
 

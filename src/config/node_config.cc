@@ -32,6 +32,7 @@ constexpr auto kKeys = std::to_array<Key>({
     {"controllers", &NodeConfig::controllers},
     {"is_controller", &NodeConfig::is_controller},
     {"failure_domain", &NodeConfig::failure_domain},
+    {"uses_tls", &NodeConfig::uses_tls},
     {"credentials_file", &NodeConfig::credentials_file},
     {"data_directory", &NodeConfig::data_directory},
     {"runtime_directory", &NodeConfig::runtime_directory},
@@ -44,6 +45,8 @@ constexpr auto kKeys = std::to_array<Key>({
     {"uses_busy_polling", &NodeConfig::uses_busy_polling},
     {"uses_name_locks", &NodeConfig::uses_name_locks},
     {"stripe_count", &NodeConfig::stripe_count},
+    {"is_background_throttled", &NodeConfig::is_background_throttled},
+    {"scrub_rate", &NodeConfig::scrub_rate},
     {"replica_count", &NodeConfig::replica_count},
     {"initial_storage_node_count", &NodeConfig::initial_storage_node_count},
     {"backfill_delay_seconds", &NodeConfig::backfill_delay_seconds},
@@ -226,7 +229,7 @@ NodeConfig ResolvePaths(NodeConfig config, const Path& config_path) {
     const auto* field = std::get_if<Path NodeConfig::*>(&key.field);
     if (field == nullptr || (config.**field).empty()) continue;
     config.** field = (directory / config.**field).lexically_normal();
-    if (!(config.**field).has_filename()) config.**field = (config.**field).parent_path();
+    if (!(config.**field).has_filename()) config.** field = (config.**field).parent_path();
   }
   return config;
 }

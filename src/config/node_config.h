@@ -22,6 +22,8 @@ struct NodeConfig {
   bool is_controller = false;
   std::string failure_domain;  // Empty means `name`.
 
+  bool uses_tls = false;
+
   Path credentials_file = "credentials";
   Path data_directory = "/var/lib/wutong";
   Path runtime_directory = "/run/wutong";
@@ -37,6 +39,9 @@ struct NodeConfig {
   bool uses_busy_polling = true;
   bool uses_name_locks = true;
   uint32_t stripe_count = 16;
+
+  bool is_background_throttled = true;
+  ByteSize scrub_rate{4 * kMiB};  // Per second.
 
   uint32_t replica_count = 2;
   uint32_t initial_storage_node_count = 3;

@@ -65,7 +65,7 @@ Result<MountEntry> FindMount(const Path& path) {
 Result<Json> CallNode(const Path& runtime_directory, std::string_view command, Json arguments,
                       Duration timeout) {
   const AdminSocketAddress address = TRY(AdminSocketAddress::Open(runtime_directory));
-  const ScopedDescriptor connection(socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0));
+  const OwnedDescriptor connection(socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0));
   const timeval native_timeout{timeout / 1s, timeout % 1s / 1us};
   for (const int option : {SO_RCVTIMEO, SO_SNDTIMEO}) {
     setsockopt(connection.Get(), SOL_SOCKET, option, &native_timeout, sizeof(native_timeout));
@@ -89,7 +89,8 @@ Result<Json> CallNode(const Path& runtime_directory, std::string_view command, J
                      runtime_directory.string(), timeout / 1s);
   }
   if (response.contains("result")) return std::move(response["result"]);
-  return std::unexpected(Error{response.value("code", ErrorCode::kIo), response.value("error", "")});
+  return std::unexpected(
+      Error{response.value("code", ErrorCode::kIo), response.value("error", "")});
 }
 
 std::string FormatJson(const Json& value, int indentation) {
@@ -98,7 +99,7 @@ std::string FormatJson(const Json& value, int indentation) {
 
 Result<AdminSocketAddress> AdminSocketAddress::Open(const Path& runtime_directory) {
   AdminSocketAddress result{
-      ScopedDescriptor(open(runtime_directory.c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC))};
+      OwnedDescriptor(open(runtime_directory.c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC))};
   if (!result.directory) return MakeSystemError("open runtime directory", runtime_directory);
   result.address.sun_family = AF_UNIX;
   fmt::format_to(result.address.sun_path, "/proc/self/fd/{}/{}", result.directory.Get(),

@@ -46,7 +46,7 @@ struct AdminSocketAddress {
   static Result<AdminSocketAddress> Open(const Path& runtime_directory);
   const sockaddr* Get() const { return reinterpret_cast<const sockaddr*>(&address); }
 
-  ScopedDescriptor directory;
+  OwnedDescriptor directory;
   sockaddr_un address{};
 };
 

@@ -18,9 +18,10 @@ Task<Result<ClusterStatus>> QueryStatus(Node& node) {
 }
 
 Task<Result<Json>> Ping(AdminContext context, Json /*request*/) {
-  co_return Json{{"name", context.node.GetOptions().name},
-                 {"is_ready", context.node.IsReady() && (!context.etcd || context.etcd->IsVoting())},
-                 {"controllers", context.node.GetControllers()}};
+  co_return Json{
+      {"name", context.node.GetOptions().name},
+      {"is_ready", context.node.IsReady() && (!context.etcd || context.etcd->IsVoting())},
+      {"controllers", context.node.GetControllers()}};
 }
 
 Task<Result<Json>> GetStatus(AdminContext context, Json /*request*/) {
@@ -86,9 +87,10 @@ Task<Result<Json>> DeleteNode(AdminContext context, Json request) {
                           "node {:?} is a controller; run this command on another controller",
                           name);
     }
-    CO_TRY(co_await RunBlocking([client = context.etcd->GetClient(), address = node.record.address] {
-      return RemoveEtcdMember(*client, address);
-    }));
+    CO_TRY(
+        co_await RunBlocking([client = context.etcd->GetClient(), address = node.record.address] {
+          return RemoveEtcdMember(*client, address);
+        }));
   }
   co_return co_await ApplyChange(context.node, RemoveNode{name});
 }

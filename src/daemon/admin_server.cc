@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <array>
 
+#include "base/buffer.h"
 #include "real_runtime/descriptor_watcher.h"
 
 namespace wutong {
@@ -48,7 +49,7 @@ Result<std::unique_ptr<AdminServer>> AdminServer::Start(RealEventLoop& loop,
   const AdminSocketAddress address = TRY(AdminSocketAddress::Open(runtime_directory));
   const Path path = runtime_directory / kAdminSocketFile;
   unlink(path.c_str());
-  ScopedDescriptor listener(socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0));
+  OwnedDescriptor listener(socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0));
   if (bind(listener.Get(), address.Get(), sizeof(address.address)) != 0 ||
       chmod(path.c_str(), 0666) != 0 || listen(listener.Get(), SOMAXCONN) != 0) {
     return MakeSystemError("listen on", path);
@@ -57,7 +58,7 @@ Result<std::unique_ptr<AdminServer>> AdminServer::Start(RealEventLoop& loop,
       new AdminServer(loop, path, std::move(listener), std::move(commands)));
 }
 
-AdminServer::AdminServer(RealEventLoop& loop, Path socket_path, ScopedDescriptor listener,
+AdminServer::AdminServer(RealEventLoop& loop, Path socket_path, OwnedDescriptor listener,
                          AdminCommands commands)
     : loop_(loop),
       socket_path_(std::move(socket_path)),
@@ -73,7 +74,7 @@ Task<> AdminServer::AcceptConnections() {
   DescriptorWatcher watcher(loop_, listener_.Get());
   while (true) {
     co_await watcher.WaitUntilReadable();
-    ScopedDescriptor connection(accept4(listener_.Get(), nullptr, nullptr, SOCK_CLOEXEC));
+    OwnedDescriptor connection(accept4(listener_.Get(), nullptr, nullptr, SOCK_CLOEXEC));
     ucred peer{};
     socklen_t size = sizeof(peer);
     if (!connection || getsockopt(connection.Get(), SOL_SOCKET, SO_PEERCRED, &peer, &size) != 0) {
@@ -84,7 +85,7 @@ Task<> AdminServer::AcceptConnections() {
   }
 }
 
-Task<> AdminServer::ServeConnection(ScopedDescriptor connection, uid_t uid) {
+Task<> AdminServer::ServeConnection(OwnedDescriptor connection, uid_t uid) {
   ++connection_counts_[uid];
   DescriptorWatcher watcher(loop_, connection.Get());
   if (std::optional<Result<std::string>> request =

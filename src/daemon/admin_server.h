@@ -28,16 +28,16 @@ class AdminServer {
   ~AdminServer();
 
  private:
-  AdminServer(RealEventLoop& loop, Path socket_path, ScopedDescriptor listener,
+  AdminServer(RealEventLoop& loop, Path socket_path, OwnedDescriptor listener,
               AdminCommands commands);
 
   Task<> AcceptConnections();
-  Task<> ServeConnection(ScopedDescriptor connection, uid_t uid);
+  Task<> ServeConnection(OwnedDescriptor connection, uid_t uid);
   Task<Result<Json>> RunCommand(std::string request_text, uid_t uid);
 
   RealEventLoop& loop_;
   Path socket_path_;
-  ScopedDescriptor listener_;
+  OwnedDescriptor listener_;
   AdminCommands commands_;
   std::map<uid_t, int> connection_counts_;
   TaskScope scope_;

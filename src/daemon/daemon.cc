@@ -6,11 +6,11 @@
 
 #include <csignal>
 
-#include "config/credentials.h"
 #include "daemon/admin_commands.h"
 #include "daemon/file_map_storage.h"
 #include "real_runtime/direct_disk.h"
 #include "real_runtime/tcp_network.h"
+#include "real_runtime/tls_network.h"
 
 namespace wutong {
 namespace {
@@ -18,7 +18,8 @@ namespace {
 constexpr int kNiceValue = -10;
 
 // Renders saturate the CPUs and memory, and a node that misses its heartbeats stalls its peers.
-// Threads and the etcd child inherit the settings. The node also works where they are not permitted.
+// Threads and the etcd child inherit the settings. The node also works where they are not
+// permitted.
 void ConfigureProcess() {
   std::signal(SIGPIPE, SIG_IGN);
   rlimit limit{};
@@ -26,7 +27,7 @@ void ConfigureProcess() {
   limit.rlim_cur = limit.rlim_max;
   setrlimit(RLIMIT_NOFILE, &limit);
   const bool has_priority = setpriority(PRIO_PROCESS, 0, kNiceValue) == 0;
-  const ScopedDescriptor oom_score(open("/proc/self/oom_score_adj", O_WRONLY | O_CLOEXEC));
+  const OwnedDescriptor oom_score(open("/proc/self/oom_score_adj", O_WRONLY | O_CLOEXEC));
   constexpr std::string_view kNeverKill = "-1000";
   const bool is_oom_exempt = write(oom_score.Get(), kNeverKill.data(), kNeverKill.size()) > 0;
   Log(LogLevel::kInfo, "process {}: raised_priority={} oom_exempt={} max_open_files={}", getpid(),
@@ -52,6 +53,8 @@ NodeOptions MakeNodeOptions(const NodeConfig& config, const Credentials& credent
       .controller = {.replica_count = config.replica_count,
                      .initial_storage_node_count = config.initial_storage_node_count,
                      .backfill_delay = std::chrono::seconds(config.backfill_delay_seconds)},
+      .block_server = {.is_background_throttled = config.is_background_throttled,
+                       .scrub_bytes_per_second = config.scrub_rate.bytes},
       .file_system = {.uses_name_locks = config.uses_name_locks,
                       .stripe_count = config.stripe_count,
                       .root_uid = geteuid(),
@@ -77,7 +80,7 @@ Result<HostResources> OpenResources(RealEventLoop& loop, const NodeConfig& confi
   const Path map_directory = config.data_directory / "map";
   TRY(CreateDirectories(config.data_directory, 0700));
   TRY(CreateDirectories(map_directory));
-  HostResources resources{.network = CreateTcpNetwork(loop),
+  HostResources resources{.network = CreateClusterNetwork(loop, credentials, config.uses_tls),
                           .map_storage = CreateFileMapStorage(map_directory)};
   if (config.has_disk) {
     resources.disk = TRY(OpenDirectDisk(
@@ -104,9 +107,9 @@ Task<Result<>> ServeUntilStopped(RealEventLoop& loop, Node& node, NodeMount& mou
   }
   Log(LogLevel::kInfo, "stopping; a second signal stops without waiting");
   mount.Unmount();
-  const auto outcome = co_await RunUntil(
-      RunWithTimeout(node.Leave(/*waits_for_replicas=*/true), stop_timeout),
-      WaitForStopSignal(loop));
+  const auto outcome =
+      co_await RunUntil(RunWithTimeout(node.Leave(/*waits_for_replicas=*/true), stop_timeout),
+                        WaitForStopSignal(loop));
   if (!outcome || !*outcome) {
     Log(LogLevel::kWarning, "stopped before leaving the cluster; peers will replay the log");
   }
@@ -119,7 +122,7 @@ Result<> RunDaemon(const NodeConfig& config) {
   ConfigureLogging(config);
   const Credentials credentials = TRY(ReadCredentials(config.credentials_file));
   TRY(CreateDirectories(config.runtime_directory));
-  const ScopedDescriptor pid_file = TRY(LockPidFile(config.runtime_directory / kPidFile));
+  const OwnedDescriptor pid_file = TRY(LockPidFile(config.runtime_directory / kPidFile));
   ConfigureProcess();
 
   RealEventLoopOptions loop_options;
@@ -134,10 +137,18 @@ Result<> RunDaemon(const NodeConfig& config) {
   // directory underneath.
   NodeMount mount(loop, node->GetFileSystem(), config);
   if (!config.mount_point.empty()) TRY(mount.MountAt(config.mount_point));
-  const std::unique_ptr<AdminServer> admin_server = TRY(AdminServer::Start(
-      loop, config.runtime_directory, MakeAdminCommands({loop, *node, mount, resources.etcd.get()})));
+  const std::unique_ptr<AdminServer> admin_server =
+      TRY(AdminServer::Start(loop, config.runtime_directory,
+                             MakeAdminCommands({loop, *node, mount, resources.etcd.get()})));
   return loop.RunTask(
       ServeUntilStopped(loop, *node, mount, std::chrono::seconds(config.stop_timeout_seconds)));
+}
+
+std::unique_ptr<Network> CreateClusterNetwork(RealEventLoop& loop, const Credentials& credentials,
+                                              bool uses_tls) {
+  std::unique_ptr<Network> network = CreateTcpNetwork(loop);
+  return uses_tls ? CreateTlsNetwork(std::move(network), credentials.GetRpcKey())
+                  : std::move(network);
 }
 
 Result<> PrepareNewCluster(const NodeConfig& config) {

@@ -1,6 +1,11 @@
 #pragma once
 
+#include <memory>
+
+#include "config/credentials.h"
 #include "config/node_config.h"
+#include "real_runtime/real_event_loop.h"
+#include "runtime/network.h"
 
 namespace wutong {
 
@@ -11,6 +16,9 @@ Result<> RunDaemon(const NodeConfig& config);
 
 // Lets this controller found a cluster, together with the others in `config.controllers`.
 Result<> PrepareNewCluster(const NodeConfig& config);
+
+std::unique_ptr<Network> CreateClusterNetwork(RealEventLoop& loop, const Credentials& credentials,
+                                              bool uses_tls);
 
 inline Path GetEtcdDirectory(const NodeConfig& config) { return config.data_directory / "etcd"; }
 

@@ -1,3 +1,3 @@
 find_package(absl REQUIRED)
 find_package(OpenSSL REQUIRED)
-wutong_add_layer(host LAYERS base LIBRARIES absl::strings OpenSSL::Crypto)
+wutong_add_layer(host LAYERS real_runtime LIBRARIES absl::strings OpenSSL::Crypto)

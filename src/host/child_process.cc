@@ -43,9 +43,9 @@ std::vector<char*> MakePointerArray(const std::vector<std::string>& strings) {
 }  // namespace
 
 Result<pid_t> StartChildProcess(const ChildOptions& options) {
-  const ScopedDescriptor input(open("/dev/null", O_RDONLY | O_CLOEXEC));
+  const OwnedDescriptor input(open("/dev/null", O_RDONLY | O_CLOEXEC));
   if (!input) return MakeSystemError("open", "/dev/null");
-  const ScopedDescriptor output(
+  const OwnedDescriptor output(
       open(options.log_path.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0640));
   if (!output) return MakeSystemError("open", options.log_path);
   const std::vector<char*> arguments = MakePointerArray(options.arguments);

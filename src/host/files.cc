@@ -31,7 +31,7 @@ std::unexpected<Error> MakeSystemError(std::string_view operation, const std::st
 bool IsPathPresent(const Path& path) { return access(path.c_str(), F_OK) == 0; }
 
 Result<std::string> ReadWholeFile(const Path& path, size_t max_size) {
-  const ScopedDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  const OwnedDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
   if (!file) return MakeSystemError("open", path);
   std::string contents;
   std::array<char, 16384> chunk;
@@ -47,7 +47,7 @@ Result<std::string> ReadWholeFile(const Path& path, size_t max_size) {
 
 Result<> ReplaceFile(const Path& path, std::string_view contents, mode_t mode) {
   std::string temporary_path = path.string() + ".XXXXXX";
-  const ScopedDescriptor file(mkostemp(temporary_path.data(), O_CLOEXEC));
+  const OwnedDescriptor file(mkostemp(temporary_path.data(), O_CLOEXEC));
   if (!file) return MakeSystemError("create", path);
   Result<> result = WriteAll(file.Get(), contents, path);
   if (result && (fchmod(file.Get(), mode) != 0 || fsync(file.Get()) != 0 ||
@@ -59,7 +59,7 @@ Result<> ReplaceFile(const Path& path, std::string_view contents, mode_t mode) {
     return result;
   }
   const Path parent = std::filesystem::absolute(path).parent_path();
-  const ScopedDescriptor directory(open(parent.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  const OwnedDescriptor directory(open(parent.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
   if (!directory || fsync(directory.Get()) != 0) return MakeSystemError("synchronize", parent);
   return {};
 }
@@ -81,8 +81,8 @@ Result<> RemoveRecursively(const Path& path) {
   return MakeError(ErrorCode::kIo, "cannot remove {:?}: {}", path.string(), error.message());
 }
 
-Result<ScopedDescriptor> LockPidFile(const Path& path) {
-  ScopedDescriptor file(open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0644));
+Result<OwnedDescriptor> LockPidFile(const Path& path) {
+  OwnedDescriptor file(open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0644));
   if (!file) return MakeSystemError("open", path);
   struct flock lock = {.l_type = F_WRLCK};
   if (fcntl(file.Get(), F_SETLK, &lock) != 0) {
@@ -96,7 +96,7 @@ Result<ScopedDescriptor> LockPidFile(const Path& path) {
 }
 
 pid_t GetPidFileOwner(const Path& path) {
-  const ScopedDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  const OwnedDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
   struct flock lock = {.l_type = F_WRLCK};
   if (!file || fcntl(file.Get(), F_GETLK, &lock) != 0 || lock.l_type == F_UNLCK) return 0;
   return lock.l_pid;

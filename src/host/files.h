@@ -7,34 +7,13 @@
 #include <filesystem>
 #include <string>
 #include <string_view>
-#include <utility>
 
 #include "base/result.h"
+#include "real_runtime/posix.h"
 
 namespace wutong {
 
 using Path = std::filesystem::path;
-
-// Owns a file descriptor; a negative one is none.
-class ScopedDescriptor {
- public:
-  explicit ScopedDescriptor(int descriptor = -1) : descriptor_(descriptor) {}
-  ScopedDescriptor(ScopedDescriptor&& other) noexcept
-      : descriptor_(std::exchange(other.descriptor_, -1)) {}
-  ScopedDescriptor& operator=(ScopedDescriptor&& other) noexcept {
-    std::swap(descriptor_, other.descriptor_);
-    return *this;
-  }
-  ~ScopedDescriptor() {
-    if (descriptor_ >= 0) close(descriptor_);
-  }
-
-  int Get() const { return descriptor_; }
-  explicit operator bool() const { return descriptor_ >= 0; }
-
- private:
-  int descriptor_;
-};
 
 // Describes the current `errno`: kNotFound for ENOENT, otherwise kIo.
 std::unexpected<Error> MakeSystemError(std::string_view operation, const std::string& subject);
@@ -51,7 +30,7 @@ Result<> RemoveRecursively(const Path& path);
 
 // Takes an exclusive lock that lasts until the descriptor is closed or the process exits, and
 // writes the process id into the file. Fails with kConflict if another process holds it.
-Result<ScopedDescriptor> LockPidFile(const Path& path);
+Result<OwnedDescriptor> LockPidFile(const Path& path);
 // Returns the process that holds the lock, or 0. Unlike the file's contents, this cannot name an
 // unrelated process that has reused the id.
 pid_t GetPidFileOwner(const Path& path);

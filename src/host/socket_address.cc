@@ -36,7 +36,7 @@ Result<SocketAddress> ParseSocketAddress(std::string_view text) {
 
 Result<> CheckPortsAreFree(const SocketAddress& address, int port_count) {
   for (int offset = 0; offset < port_count; ++offset) {
-    const ScopedDescriptor probe(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
+    const OwnedDescriptor probe(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
     const int is_enabled = 1;
     sockaddr_in native = ConvertToNative(address.AddToPort(offset));
     if (setsockopt(probe.Get(), SOL_SOCKET, SO_REUSEADDR, &is_enabled, sizeof(is_enabled)) != 0 ||
@@ -48,7 +48,7 @@ Result<> CheckPortsAreFree(const SocketAddress& address, int port_count) {
 }
 
 Result<std::string> FindSourceHost(const SocketAddress& destination) {
-  const ScopedDescriptor probe(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  const OwnedDescriptor probe(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0));
   sockaddr_in native = ConvertToNative(destination);
   socklen_t size = sizeof(native);
   if (connect(probe.Get(), reinterpret_cast<sockaddr*>(&native), size) != 0 ||

@@ -154,7 +154,7 @@ void Node::BeginIncarnation(std::unique_ptr<Membership> joined) {
       membership.GetNodeId(), membership.GetIncarnation(), membership.GetMap().epoch);
   components.block_client = CreateBlockClient(membership);
   if (store_) {
-    components.block_server = CreateBlockServer(membership, *store_);
+    components.block_server = CreateBlockServer(membership, *store_, options_.block_server);
     components.lock_master =
         CreateLockMaster(membership, *components.block_server,
                          {.max_lock_count = budget_.lock_master_bytes / kMasterBytesPerLock});

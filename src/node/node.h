@@ -39,6 +39,7 @@ struct NodeOptions {
   size_t memory_budget_bytes = 64 * kMiB;
   uint64_t journal_bytes = 0;  // As in StoreOptions.
   ControllerOptions controller;
+  BlockServerOptions block_server;
   FileSystemOptions file_system;
 };
 

@@ -26,6 +26,7 @@ class OwnedDescriptor {
   }
 
   bool IsValid() const { return descriptor_ >= 0; }
+  explicit operator bool() const { return IsValid(); }
   int Get() const { return descriptor_; }
 
  private:
