@@ -34,34 +34,28 @@ int InvalidateInode(int fd, InodeNumber inode, bool includes_pages) {
 
 Result<std::unique_ptr<KernelNotifier>> KernelNotifier::Create(int device_fd,
                                                                KernelFeatures features) {
-  const int cloned_fd = open("/dev/fuse", O_RDWR | O_CLOEXEC);
-  const int completion_fd = eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK);
-  auto notifier = std::make_unique<KernelNotifier>(cloned_fd, completion_fd, features);
-  if (cloned_fd < 0 || completion_fd < 0 || ioctl(cloned_fd, FUSE_DEV_IOC_CLONE, &device_fd) != 0) {
-    return MakeError(ErrorCode::kIo, "cannot clone the /dev/fuse descriptor: {}",
-                     std::strerror(errno));
+  OwnedDescriptor cloned_fd(open("/dev/fuse", O_RDWR | O_CLOEXEC));
+  if (!cloned_fd.IsValid() || ioctl(cloned_fd.Get(), FUSE_DEV_IOC_CLONE, &device_fd) != 0) {
+    return MakeErrnoError(ErrorCode::kIo, "cannot clone the /dev/fuse descriptor");
   }
-  return notifier;
-}
-
-KernelNotifier::~KernelNotifier() {
-  Disconnect();
-  close(completion_fd_);
+  OwnedDescriptor completion_fd(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK));
+  if (!completion_fd.IsValid()) return MakeErrnoError(ErrorCode::kIo, "eventfd failed");
+  return std::make_unique<KernelNotifier>(std::move(cloned_fd), std::move(completion_fd), features);
 }
 
 void KernelNotifier::Disconnect() {
   TryStop();
   for (std::thread& thread : std::exchange(threads_, {})) thread.join();
-  if (cloned_fd_ >= 0) close(std::exchange(cloned_fd_, -1));
+  cloned_fd_ = OwnedDescriptor();
 }
 
 bool KernelNotifier::InvalidateAttributes(InodeNumber inode) {
-  return InvalidateInode(cloned_fd_, inode, /*includes_pages=*/false) != ENOENT;
+  return InvalidateInode(cloned_fd_.Get(), inode, /*includes_pages=*/false) != ENOENT;
 }
 
 bool KernelNotifier::InvalidateAllEntries() {
   return features_.supports_entry_epoch &&
-         WriteMessage(cloned_fd_, 0, kNotifyIncrementEpoch, {}) == 0;
+         WriteMessage(cloned_fd_.Get(), 0, kNotifyIncrementEpoch, {}) == 0;
 }
 
 void KernelNotifier::SubmitBatch(std::shared_ptr<NotificationBatch> batch) {
@@ -80,7 +74,7 @@ void KernelNotifier::SubmitBatch(std::shared_ptr<NotificationBatch> batch) {
 
 void KernelNotifier::CollectCompletions() {
   eventfd_t ignored = 0;
-  eventfd_read(completion_fd_, &ignored);
+  eventfd_read(completion_fd_.Get(), &ignored);
   const std::scoped_lock lock(mutex_);
   for (const auto& batch : completions_) {
     batch->is_complete = true;
@@ -101,7 +95,7 @@ void KernelNotifier::RunThread() {
   sigfillset(&signals);
   pthread_sigmask(SIG_BLOCK, &signals, nullptr);
   pthread_setname_np(pthread_self(), "fuse-notifier");
-  KeepOnlyDescriptors(cloned_fd_, completion_fd_);
+  KeepOnlyDescriptors(cloned_fd_.Get(), completion_fd_.Get());
 
   std::unique_lock lock(mutex_);
   while (true) {
@@ -116,19 +110,19 @@ void KernelNotifier::RunThread() {
     --running_count_;
     if (batch->names.empty()) continue;  // Nothing waits for a page invalidation.
     completions_.push_back(std::move(batch));
-    eventfd_write(completion_fd_, 1);
+    eventfd_write(completion_fd_.Get(), 1);
   }
 }
 
 // The only errors mean that the inode, the entry or the connection no longer exists.
 void KernelNotifier::SendBatch(const NotificationBatch& batch) const {
-  if (batch.names.empty()) InvalidateInode(cloned_fd_, batch.inode, /*includes_pages=*/true);
+  if (batch.names.empty()) InvalidateInode(cloned_fd_.Get(), batch.inode, /*includes_pages=*/true);
   for (const auto& [name, expires_only] : batch.names) {
     if (batch.is_cancelled || is_stopping_) return;
     const fuse_notify_inval_entry_out message{.parent = batch.inode,
                                               .namelen = static_cast<uint32_t>(name.size()),
                                               .flags = expires_only ? FUSE_EXPIRE_ONLY : 0U};
-    WriteMessage(cloned_fd_, 0, FUSE_NOTIFY_INVAL_ENTRY,
+    WriteMessage(cloned_fd_.Get(), 0, FUSE_NOTIFY_INVAL_ENTRY,
                  {{MakeSegment(message), MakeByteSegment({name.c_str(), name.size() + 1})}});
   }
 }

@@ -8,6 +8,7 @@
 
 #include "fuse/device.h"
 #include "fuse/notifier.h"
+#include "real_runtime/posix.h"
 
 namespace wutong {
 
@@ -16,10 +17,11 @@ namespace wutong {
 class KernelNotifier final : public Notifier {
  public:
   static Result<std::unique_ptr<KernelNotifier>> Create(int device_fd, KernelFeatures features);
-  // Owns `cloned_fd` and `completion_fd`.
-  KernelNotifier(int cloned_fd, int completion_fd, KernelFeatures features)
-      : cloned_fd_(cloned_fd), completion_fd_(completion_fd), features_(features) {}
-  ~KernelNotifier() override;
+  KernelNotifier(OwnedDescriptor cloned_fd, OwnedDescriptor completion_fd, KernelFeatures features)
+      : cloned_fd_(std::move(cloned_fd)),
+        completion_fd_(std::move(completion_fd)),
+        features_(features) {}
+  ~KernelNotifier() override { Disconnect(); }
 
   bool InvalidateAttributes(InodeNumber inode) override;
   bool InvalidateAllEntries() override;
@@ -27,7 +29,7 @@ class KernelNotifier final : public Notifier {
   void SubmitBatch(std::shared_ptr<NotificationBatch> batch) override;
 
   // Call CollectCompletions on the event loop whenever this descriptor is readable.
-  int GetCompletionDescriptor() const { return completion_fd_; }
+  int GetCompletionDescriptor() const { return completion_fd_.Get(); }
   void CollectCompletions();
   // Starts no more notifications. Returns false while one is still blocked in the kernel.
   bool TryStop();
@@ -38,8 +40,8 @@ class KernelNotifier final : public Notifier {
   void RunThread();
   void SendBatch(const NotificationBatch& batch) const;
 
-  int cloned_fd_;
-  const int completion_fd_;
+  OwnedDescriptor cloned_fd_;
+  const OwnedDescriptor completion_fd_;
   const KernelFeatures features_;
   std::vector<std::thread> threads_;
   std::atomic<bool> is_stopping_ = false;

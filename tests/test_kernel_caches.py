@@ -1,0 +1,211 @@
+"""The kernel's caches never show one mount a state that another mount has replaced."""
+
+import contextlib
+import itertools
+import mmap
+import multiprocessing
+import os
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from local_cluster import wait_until
+
+# Names in a directory are cached for as long as it has been unchanged, up to one second.
+FULL_TIMEOUT_AGE = 1.1
+NOBODY = 65534
+
+
+def create_directory(cluster, name):
+    """Returns the new directory's path on each mount."""
+    (cluster.mounts[0] / name).mkdir()
+    return [mount / name for mount in cluster.mounts]
+
+
+def count_requests(cluster, index, *opcodes):
+    metrics = cluster.get_metrics(index)
+    return [metrics[f"fuse_{opcode}_requests_total"] for opcode in opcodes]
+
+
+@contextlib.contextmanager
+def keep_creating_files(*directories):
+    """Creates files through each of `directories` for the duration of the block."""
+    stop = threading.Event()
+
+    def create_files(directory):
+        for index in itertools.takewhile(lambda _: not stop.is_set(), itertools.count()):
+            (directory / f"load.{threading.get_ident()}.{index}").touch()
+
+    with ThreadPoolExecutor(len(directories)) as pool:
+        futures = [pool.submit(create_files, directory) for directory in directories]
+        try:
+            yield
+        finally:
+            stop.set()
+        for future in futures:
+            future.result()
+
+
+@pytest.mark.parametrize("idle_seconds,round_count", [(0, 200), (0.03, 10), (FULL_TIMEOUT_AGE, 1)])
+def test_open_after_close_sees_every_change(cluster, idle_seconds, round_count):
+    writer, reader, _ = (directory / "frame" for directory in create_directory(cluster, "shot"))
+
+    def check_contents(expected):
+        """Checks at once, and again after an idle period, which fills the reader's caches."""
+        for delay in (0, idle_seconds):
+            time.sleep(delay)
+            assert reader.exists() == (expected is not None)
+            if expected is not None:
+                assert reader.stat().st_size == len(expected)
+                assert reader.read_bytes() == expected
+
+    check_contents(None)
+    for _ in range(round_count):
+        for size in (3, 70000, 70000):
+            contents = os.urandom(size)
+            writer.write_bytes(contents)
+            check_contents(contents)
+        writer.with_suffix(".tmp").write_bytes(b"replacement")
+        writer.with_suffix(".tmp").rename(writer)
+        check_contents(b"replacement")
+        writer.unlink()
+        check_contents(None)
+
+
+def test_warm_reads_and_misses_are_served_by_the_kernel(cluster):
+    writer, reader, _ = create_directory(cluster, "assets")
+    (writer / "texture").write_bytes(b"t" * 100000)
+    time.sleep(FULL_TIMEOUT_AGE)
+    (reader / "texture").read_bytes()
+    before = count_requests(cluster, 1, "read", "lookup")
+    for _ in range(500):
+        assert (reader / "texture").read_bytes() == b"t" * 100000
+        assert not (reader / "absent").exists()
+    after = count_requests(cluster, 1, "read", "lookup")
+    assert after[0] == before[0]
+    assert after[1] - before[1] < 100
+
+
+def test_crossed_unlinks_of_cached_names_do_not_deadlock(cluster):
+    directories = create_directory(cluster, "shot")[:2]
+    barrier = threading.Barrier(2)
+
+    def unlink_name(index):
+        barrier.wait()
+        (directories[index] / str(index)).unlink()
+
+    for _ in range(8):
+        for name in ("0", "1"):
+            (directories[0] / name).touch()
+        time.sleep(FULL_TIMEOUT_AGE)
+        paths = [directory / name for directory in directories for name in ("0", "1")]
+        assert all(path.exists() for path in paths)
+        pool = ThreadPoolExecutor(2)
+        list(pool.map(unlink_name, (0, 1), timeout=30))
+        assert not any(path.exists() for path in paths)
+        directories[0].rmdir()
+        directories[0].mkdir()
+
+
+def test_entry_renamed_into_shared_directory_is_not_cached(cluster):
+    quiet = create_directory(cluster, "quiet")
+    shared = create_directory(cluster, "shared")
+    with keep_creating_files(shared[1], shared[2]):
+        for index in range(5):
+            name = f"frame{index}"
+            (quiet[0] / name).write_bytes(b"old")
+            (shared[1] / "next").write_bytes(b"new")
+            time.sleep(0.5)
+            assert (quiet[0] / name).read_bytes() == b"old"
+            (quiet[0] / name).rename(shared[0] / name)
+            (shared[1] / "next").rename(shared[1] / name)
+            assert (shared[0] / name).read_bytes() == b"new"
+
+
+def test_racing_opens_see_rewrite_with_same_size_and_mtime(cluster):
+    writer, reader, _ = (mount / "texture" for mount in cluster.mounts)
+    writer.touch()
+    with ThreadPoolExecutor(4) as pool:
+        for _ in range(60):
+            contents = os.urandom(1 << 20)
+            with writer.open("r+b") as file:
+                file.write(contents)
+            os.utime(writer, (1000, 1000))
+            reads = [pool.submit(reader.read_bytes) for _ in range(4)]
+            assert [read.result() == contents for read in reads] == [True] * 4
+
+
+def open_as_nobody(path, stop):
+    os.setgroups([])
+    os.setgid(NOBODY)
+    os.setuid(NOBODY)
+    while not stop.is_set():
+        try:
+            with open(path, "wb") as file:
+                assert os.fstat(file.fileno()).st_uid == NOBODY, "opened a root-only file"
+            os.unlink(path)
+        except PermissionError:
+            pass
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="changes the user id")
+def test_create_that_races_with_peer_checks_permissions(cluster):
+    directories = create_directory(cluster, "public")
+    directories[0].chmod(0o1777)
+    path = directories[0] / "private"
+    stop = multiprocessing.Event()
+    user = multiprocessing.Process(target=open_as_nobody, args=(directories[1] / path.name, stop))
+    user.start()
+    try:
+        for _ in range(1500):
+            with contextlib.suppress(FileExistsError):
+                with open(os.open(path, os.O_CREAT | os.O_EXCL | os.O_WRONLY, 0o600), "wb") as file:
+                    file.write(b"private")
+                assert path.read_bytes() == b"private"
+                path.unlink()
+    finally:
+        stop.set()
+        user.join()
+    assert user.exitcode == 0
+
+
+def test_racing_creates_open_one_file_and_appends_do_not_overlap(cluster):
+    directories = create_directory(cluster, "logs")
+    barrier = threading.Barrier(len(directories), timeout=30)
+
+    def append_lines(index):
+        for log_index in range(100):
+            barrier.wait()
+            with open(directories[index] / str(log_index), "a") as log:
+                log.write(f"{index}\n")
+
+    with ThreadPoolExecutor(len(directories)) as pool:
+        list(pool.map(append_lines, range(len(directories))))
+    for log_index in range(100):
+        assert sorted((directories[0] / str(log_index)).read_text().split()) == ["0", "1", "2"]
+
+
+def test_renamed_directory_keeps_working_directory_usable(cluster, monkeypatch):
+    old = create_directory(cluster, "old")
+    (old[0] / "frame").write_bytes(b"frame")
+    with monkeypatch.context() as patch:
+        patch.chdir(old[1])
+        old[0].rename(cluster.mounts[0] / "new")
+        assert os.listdir() == ["frame"]
+        assert not old[1].exists()
+        assert (cluster.mounts[1] / "new/frame").read_bytes() == b"frame"
+        assert os.getcwd() == str(cluster.mounts[1] / "new")
+
+
+def test_mapped_pages_follow_peer_and_stores_reach_peer(cluster):
+    first, second, _ = (mount / "cache" for mount in cluster.mounts)
+    first.write_bytes(b"a" * 20000)
+    with second.open("r+b") as file, mmap.mmap(file.fileno(), 0) as mapping:
+        assert mapping[:1] == b"a"
+        with first.open("r+b") as peer_file:
+            peer_file.write(b"b")
+        wait_until(lambda: mapping[:1] == b"b")
+        mapping[10000:10001] = b"c"
+    assert first.read_bytes() == b"b" + b"a" * 9999 + b"c" + b"a" * 9999

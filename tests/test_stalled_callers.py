@@ -1,0 +1,68 @@
+"""A call stalls while the cluster is unavailable, and only the caller's death ends it."""
+
+import contextlib
+import signal
+import subprocess
+import sys
+
+import pytest
+
+from local_cluster import wait_until
+
+# Writes to an open file; then, after a line of input, runs the statement in argv[2].
+CALLER_SOURCE = """
+import os, signal, sys
+signal.signal(signal.SIGUSR1, lambda *_: None)
+os.chdir(sys.argv[1])
+descriptor = os.open(str(os.getpid()), os.O_CREAT | os.O_WRONLY)
+os.write(descriptor, b"frame")
+print(flush=True)
+input()
+exec(sys.argv[2])
+"""
+
+
+def start_caller(directory, statement):
+    caller = subprocess.Popen([sys.executable, "-c", CALLER_SOURCE, directory, statement],
+                              stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0)
+    assert caller.stdout.readline() == b"\n"
+    return caller
+
+
+@contextlib.contextmanager
+def stall_caller(cluster, caller):
+    """Pauses the peers of node 0 for the duration of the block, and lets `caller` proceed."""
+    for index in (1, 2):
+        cluster.pause_node(index)
+    try:
+        caller.stdin.write(b"\n")
+        with pytest.raises(subprocess.TimeoutExpired):
+            caller.wait(0.5)
+        yield
+    finally:
+        for index in (1, 2):
+            cluster.resume_node(index)
+
+
+@pytest.mark.parametrize("statement,fatal_signal", [
+    ("os.close(descriptor)", signal.SIGKILL),
+    ("os.mkdir('shot')", signal.SIGTERM),
+])
+def test_stalled_caller_can_be_killed(cluster, statement, fatal_signal):
+    caller = start_caller(cluster.mounts[0], statement)
+    with stall_caller(cluster, caller):
+        caller.send_signal(signal.SIGUSR1)  # Consumes the kernel's only FUSE_INTERRUPT.
+        caller.send_signal(fatal_signal)
+        assert caller.wait(20) == -fatal_signal
+    path = cluster.mounts[1] / str(caller.pid)
+    wait_until(lambda: path.exists() and path.read_bytes() == b"frame")
+
+
+def test_handled_signal_does_not_fail_stalled_call(cluster):
+    caller = start_caller(cluster.mounts[0], "os.mkdir('shot')")
+    with stall_caller(cluster, caller):
+        caller.send_signal(signal.SIGUSR1)
+        with pytest.raises(subprocess.TimeoutExpired):
+            caller.wait(1)
+    assert caller.wait(60) == 0
+    assert (cluster.mounts[1] / "shot").is_dir()
