@@ -1,1 +1,1 @@
-wutong_add_layer(lock LAYERS block)
+wutong_add_layer(lock LAYERS block TEST_LAYERS lock_testing)

@@ -58,7 +58,7 @@ void ClientSessions::CloseFencedSessions() {
 }
 
 void ClientSessions::Receive(Session& session, ClientMessage&& message) {
-  session.has_recent_message = true;
+  session.has_any_message = session.has_recent_message = true;
   if (session.is_blocked) return session.backlog.push_back(std::move(message));
   if (std::optional<Task<>> task = Dispatch(session.client, message)) {
     session.is_blocked = true;
@@ -107,7 +107,8 @@ Task<> ClientSessions::RunMonitor(std::shared_ptr<Session> session) {
     session->has_recent_message = false;
     co_await Sleep(kProbeInterval);
     if (session->is_closed || !handler_.IsAwaiting(session->client)) break;
-    if (session->has_recent_message) {
+    // A node that is still starting has no handler, and a failed call would count against it.
+    if (session->has_recent_message || !session->has_any_message) {
       timeout_count = 0;
       continue;
     }

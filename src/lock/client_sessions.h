@@ -40,6 +40,7 @@ class ClientSessions {
     bool is_blocked = false;
     bool is_closed = false;
     bool is_monitored = false;
+    bool has_any_message = false;
     bool has_recent_message = false;
   };
 

@@ -15,12 +15,13 @@ constexpr Duration kStatusQueryTimeout = 3s;
 
 class MultiGroupLockMaster final : public LockMaster, private ClientSessions::Handler {
  public:
-  MultiGroupLockMaster(Membership& membership, BlockServer& block_server, LockMasterOptions options)
+  MultiGroupLockMaster(Membership& membership, BlockServer& block_server,
+                       std::unique_ptr<BlockClient> block_client, LockMasterOptions options)
       : membership_(membership),
         block_server_(block_server),
         options_(options),
         lock_count_(membership.GetLoop().GetMetrics().GetValue("lock_master_locks")),
-        block_client_(CreateBlockClient(membership)),
+        block_client_(std::move(block_client)),
         sessions_(membership, *this) {
     membership_.Serve<LockStatusRequest>([this](CallHeader /*header*/, LockStatusRequest request) {
       return GetStatus(request.name);
@@ -131,7 +132,14 @@ class MultiGroupLockMaster final : public LockMaster, private ClientSessions::Ha
 
 std::unique_ptr<LockMaster> CreateLockMaster(Membership& membership, BlockServer& block_server,
                                              LockMasterOptions options) {
-  return std::make_unique<lock_internal::MultiGroupLockMaster>(membership, block_server, options);
+  return CreateLockMaster(membership, block_server, CreateBlockClient(membership), options);
+}
+
+std::unique_ptr<LockMaster> CreateLockMaster(Membership& membership, BlockServer& block_server,
+                                             std::unique_ptr<BlockClient> block_client,
+                                             LockMasterOptions options) {
+  return std::make_unique<lock_internal::MultiGroupLockMaster>(membership, block_server,
+                                                               std::move(block_client), options);
 }
 
 Task<Result<LockStatus>> QueryLockStatus(Membership& membership, BlockNumber name) {

@@ -3,6 +3,7 @@
 #include <memory>
 #include <vector>
 
+#include "block/block_client.h"
 #include "block/block_server.h"
 #include "cluster/membership.h"
 #include "lock/lock_rights.h"
@@ -27,6 +28,10 @@ struct LockMasterOptions {
 // Every incarnation that runs a BlockServer runs one.
 std::unique_ptr<LockMaster> CreateLockMaster(Membership& membership, BlockServer& block_server,
                                              LockMasterOptions options = {});
+// Writes stored locks with `block_client` instead of the result of CreateBlockClient.
+std::unique_ptr<LockMaster> CreateLockMaster(Membership& membership, BlockServer& block_server,
+                                             std::unique_ptr<BlockClient> block_client,
+                                             LockMasterOptions options);
 
 struct LockParticipant {
   NodeId node = 0;

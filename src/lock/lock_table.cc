@@ -166,19 +166,17 @@ void LockTable::RemoveDepartedClients() {
   }
 }
 
-size_t LockTable::EvictLocks(size_t count) {
-  if (!is_active_) return 0;
-  size_t evicted_count = 0;
+// A lock that is already revoked counts too. Otherwise, open files in excess of the limit, which
+// cannot be evicted, would have every other lock revoked in each call.
+void LockTable::EvictLocks(size_t count) {
+  if (!is_active_) return;
   auto lock = locks_.upper_bound(eviction_cursor_);
-  for (size_t i = 0; i < locks_.size() && evicted_count < count; ++i, ++lock) {
+  for (size_t i = 0; i < std::min(count, locks_.size()); ++i, ++lock) {
     if (lock == locks_.end()) lock = locks_.begin();
     eviction_cursor_ = lock->first;
     if (lock->second.is_reading || lock->second.state.HasRequests()) continue;
-    const auto revokes = lock->second.state.TakeEvictionRevokes(lock->first);
-    evicted_count += !revokes.empty();
-    SendRevokes(revokes);
+    SendRevokes(lock->second.state.TakeEvictionRevokes(lock->first));
   }
-  return evicted_count;
 }
 
 std::vector<Incarnation> LockTable::ListWriters(BlockRange range, Incarnation excluded) const {

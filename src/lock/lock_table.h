@@ -28,9 +28,8 @@ class LockTable : public std::enable_shared_from_this<LockTable> {
 
   // Removes the requests of incarnations that are not live, and the rights of recovered ones.
   void RemoveDepartedClients();
-  // Revokes at most `count` locks that no request waits for, continuing after those of the last
-  // call. Returns how many it revoked.
-  size_t EvictLocks(size_t count);
+  // Revokes the `count` locks after those of the last call, except any that a request waits for.
+  void EvictLocks(size_t count);
 
   size_t GetLockCount() const { return locks_.size(); }
   // The holders of kWrite in `range` other than `excluded`, sorted.

@@ -14,7 +14,8 @@ constexpr int kSharingScore = 4;
 
 void SharingPolicy::RecordRevocation(TimePoint now, bool is_between_writers) {
   if (IsShared(now)) return;
-  if (HasBeenShared() && now < shared_until_ + kMaxQuietPeriod) {
+  // A holder of IS asks for S up to one quiet period after `shared_until_`.
+  if (HasBeenShared() && now < shared_until_ + quiet_period_ + kMaxQuietPeriod) {
     quiet_period_ = std::min(2 * quiet_period_, kMaxQuietPeriod);
     shared_until_ = now + quiet_period_;
     return;

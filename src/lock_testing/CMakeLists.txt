@@ -1,0 +1,1 @@
+wutong_add_layer(lock_testing LAYERS lock sim_runtime)

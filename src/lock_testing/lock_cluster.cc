@@ -1,0 +1,98 @@
+#include "lock_testing/lock_cluster.h"
+
+namespace wutong {
+
+LockCluster::LockCluster(LockClusterOptions options) : options_(options), simulator_(options.seed) {
+  map_.epoch = map_.tick = 1;
+  for (NodeId node = 0; node < options.node_count; ++node) {
+    map_.nodes[node].address = simulator_.AddMachine().GetAddress();
+    AddIncarnation(node);
+  }
+  for (GroupId group = 0; group < options.group_count; ++group) {
+    map_.groups.push_back({.write_set = {{.node = group, .is_complete = true}},
+                           .primary_epoch = 1,
+                           .creation_epoch = 1});
+  }
+  for (NodeId node = 0; node < options.node_count; ++node) StartProcess(node);
+}
+
+LockCluster::~LockCluster() {
+  while (!processes_.empty()) KillNode(processes_.begin()->first);
+}
+
+int64_t LockCluster::GetMetric(NodeId node, const std::string& name) {
+  return simulator_.GetMachine(node).GetMetrics().GetValue(name);
+}
+
+void LockCluster::AddIncarnation(NodeId node) {
+  map_.nodes[node].incarnation = ++map_.last_incarnation;
+  map_.incarnations[map_.last_incarnation] = {.node = node, .join_epoch = map_.epoch};
+}
+
+void LockCluster::StartProcess(NodeId node) {
+  SimulatedMachine& machine = simulator_.GetMachine(node);
+  RpcEndpoint& rpc = machine.Adopt(
+      CreateRpcEndpoint(machine, machine.GetNetwork(), machine.GetAddress(), "", "test key")
+          .value());
+  auto& membership =
+      machine.Adopt(std::make_unique<ScriptedMembership>(machine.GetScope(), rpc, map_, node));
+  BlockServer& block_server = machine.Adopt(CreateModelBlockServer(membership, storage_));
+  machine.Adopt(CreateLockMaster(membership, block_server, CreateModelBlockClient(storage_),
+                                 options_.master));
+  ModelOwner& owner = machine.Adopt(std::make_unique<ModelOwner>(
+      membership, storage_, checker_, logs_[membership.GetIncarnation()], options_.client));
+  processes_[node] = {&membership, &owner};
+}
+
+void LockCluster::AnnounceMap() {
+  for (const auto& [node, process] : processes_) {
+    process.membership->ScheduleInstall(
+        std::chrono::microseconds(simulator_.GetRandom()() % 20000));
+  }
+}
+
+void LockCluster::StartNode(NodeId node) {
+  CHECK(!IsRunning(node) && map_.nodes[node].incarnation == 0);
+  ++map_.epoch;
+  AddIncarnation(node);
+  AnnounceMap();
+  StartProcess(node);
+}
+
+void LockCluster::KillNode(NodeId node) {
+  processes_.erase(node);
+  simulator_.GetMachine(node).Kill();
+}
+
+void LockCluster::FenceNode(NodeId node) {
+  if (IsRunning(node)) GetMembership(node).SetLease(false);
+  ++map_.epoch;
+  ++map_.tick;
+  map_.incarnations.at(std::exchange(map_.nodes[node].incarnation, 0)).state =
+      IncarnationState::kFenced;
+  for (GroupRecord& group : map_.groups) {
+    if (group.GetPrimary() != node) continue;
+    group.write_set.clear();
+    group.primary_epoch = map_.epoch;
+  }
+  AnnounceMap();
+}
+
+void LockCluster::RecoverNode(NodeId node) {
+  ++map_.epoch;
+  std::erase_if(map_.incarnations, [&](const auto& entry) {
+    if (entry.second.node != node || entry.second.state != IncarnationState::kFenced) return false;
+    storage_.home.ApplyAll(logs_[entry.first], kAllBlocks);
+    return true;
+  });
+  AnnounceMap();
+}
+
+void LockCluster::SetMaster(GroupId group, NodeId node) {
+  CHECK(map_.nodes[node].incarnation != 0);
+  map_.groups[group].write_set = {{.node = node, .is_complete = true}};
+  map_.groups[group].primary_epoch = ++map_.epoch;
+  AnnounceMap();
+}
+
+}  // namespace wutong
