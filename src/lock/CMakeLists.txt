@@ -1,1 +1,1 @@
-wutong_add_layer(lock LAYERS block TEST_LAYERS lock_testing)
+wutong_add_layer(lock LAYERS block TEST_LAYERS cluster_testing lock_testing)

@@ -5,8 +5,8 @@ namespace {
 
 constexpr Duration kProbeInterval = 1s;
 constexpr Duration kProbeTimeout = 2s;
-// One timeout may be due to a pause of this node.
-constexpr int kTimeoutsBeforeReport = 2;
+// One failure may be due to a pause of this node, or to a connection reset.
+constexpr int kFailuresBeforeReport = 3;
 
 }  // namespace
 
@@ -99,26 +99,24 @@ void ClientSessions::Monitor(Incarnation client) {
   }
 }
 
-// A client that is slow because it waits for a stalled group answers probes, and is left alone. One
-// that is unreachable is reported by Membership::Call.
+// A client that is slow because it waits for a stalled group answers probes, and is left alone.
 Task<> ClientSessions::RunMonitor(std::shared_ptr<Session> session) {
-  int timeout_count = 0;
+  int failure_count = 0;
   while (true) {
     session->has_recent_message = false;
     co_await Sleep(kProbeInterval);
     if (session->is_closed || !handler_.IsAwaiting(session->client)) break;
     // A node that is still starting has no handler, and a failed call would count against it.
     if (session->has_recent_message || !session->has_any_message) {
-      timeout_count = 0;
+      failure_count = 0;
       continue;
     }
     const auto response =
         co_await membership_.Call(session->node, ProbeRequest{}, {.timeout = kProbeTimeout});
-    const bool has_timed_out = !response && response.error().code == ErrorCode::kTimeout;
-    timeout_count = has_timed_out ? timeout_count + 1 : 0;
-    if (timeout_count >= kTimeoutsBeforeReport && !session->is_closed && membership_.HasLease()) {
+    failure_count = response ? 0 : failure_count + 1;
+    if (failure_count >= kFailuresBeforeReport && !session->is_closed && membership_.HasLease()) {
       Log(LogLevel::kWarning, "node {} has not answered {} lock probes", session->node,
-          timeout_count);
+          failure_count);
       membership_.ReportUnresponsivePeer(session->node);
     }
   }

@@ -4,6 +4,7 @@
 #include <cstdlib>
 
 #include "lock_testing/lock_cluster.h"
+#include "lock_testing/random_lock_workload.h"
 
 namespace wutong {
 namespace {
@@ -164,7 +165,7 @@ TEST(LockFaultTest, ReportsHolderThatAnswersNothing) {
   LockCluster cluster;
   Write(cluster, 2, kName);
   cluster.GetSimulator().GetMachine(2).Pause();
-  EXPECT_FALSE(cluster.Run(3, cluster.GetOwner(3).Lock({kName, kModeS}), 10s));
+  EXPECT_FALSE(cluster.Run(3, cluster.GetOwner(3).Lock({kName, kModeS}), 15s));
   EXPECT_THAT(cluster.GetMembership(0).GetReportedPeers(), testing::ElementsAre(2));
 }
 
@@ -214,66 +215,26 @@ class RandomLockRun {
     RunFaults();
     simulator_.GetNetwork().GetOptions() = {};
     RepairCluster();
-    is_stopping_ = true;
-    EXPECT_TRUE(simulator_.RunUntil([&] { return running_workers_.use_count() == 1; }, 60s));
-    CheckEveryLockIsAvailable();
+    workload_.Stop();
+    EXPECT_TRUE(simulator_.RunUntil([&] { return !workload_.IsRunning(); }, 60s));
+    for (const NodeId node : {0, 1}) {
+      EXPECT_TRUE(cluster_.Run(node, workload_.AcquireEveryLock(cluster_.GetOwner(node))));
+    }
     return cluster_.GetViolations();
   }
 
-  int GetOperationCount() const { return operation_count_; }
+  int GetOperationCount() const { return workload_.GetOperationCount(); }
   uint64_t GetTraceHash() { return simulator_.GetTraceHash(); }
 
  private:
   static constexpr NodeId kNodeCount = 5;
   static constexpr GroupId kGroupCount = 3;
-  static constexpr uint64_t kLocksPerGroup = 4;
 
   uint32_t Draw(uint32_t limit) { return simulator_.GetRandom()() % limit; }
-  BlockNumber DrawName() { return MakeBlockNumber(Draw(kGroupCount), Draw(kLocksPerGroup)); }
   bool IsLive(NodeId node) const { return cluster_.GetMap().nodes.at(node).incarnation != 0; }
 
-  LockRequest DrawRequest(BlockNumber name) {
-    constexpr LockRequest kRequests[] = {{0, kModeX},          {0, kModeX | kModeNameX},
-                                         {0, kModeS | kOpen},  {0, kModeS},
-                                         {0, kModeIX, kModeX}, {0, kModeIS, kModeS | kNameRead},
-                                         {0, kOpen},           {0, kModeX, 0, kModeIX},
-                                         {0, kNameRead},       {0, kModeX | kDelete}};
-    LockRequest request = kRequests[Draw(std::size(kRequests))];
-    request.name = name;
-    return request;
-  }
-
-  Task<> RunLockedOperation(ModelOwner& owner) {
-    std::vector<std::pair<BlockNumber, LockPin>> pins;
-    for (const BlockNumber name : std::set{DrawName(), DrawName()}) {
-      pins.emplace_back(name, co_await owner.Lock(DrawRequest(name)));
-    }
-    co_await Sleep(Draw(2000) * 1us);
-    for (const auto& [name, pin] : pins) {
-      if (pin.GetRights() & kWrite)
-        owner.Write(name, Draw(3) == 0 ? "" : std::to_string(Draw(1e9)));
-    }
-  }
-
-  Task<> RunWorker(ModelOwner& owner, std::shared_ptr<int> /*running*/) {
-    while (!is_stopping_) {
-      const BlockNumber name = DrawName();
-      const uint32_t choice = Draw(10);
-      if (choice < 4) co_await RunLockedOperation(owner);
-      if (choice == 4) co_await RunWithTimeout(RunLockedOperation(owner), Draw(3000) * 1us);
-      if (choice == 5) co_await owner.Read(name, /*acquires_if_absent=*/Draw(2) == 0);
-      if (choice == 6) co_await RunWithTimeout(owner.Read(name, true), Draw(1000) * 1us);
-      if (choice == 7) co_await owner.Scan({MakeBlockNumber(GetGroupId(name), 0), kLocksPerGroup});
-      if (choice >= 8) owner.GetClient().Release(name, 1 << Draw(8));
-      ++operation_count_;
-      co_await Sleep(Draw(10000) * 1us);
-    }
-  }
-
   void StartWorkers(NodeId node) {
-    for (int i = 0; i < 3; ++i) {
-      cluster_.Spawn(node, RunWorker(cluster_.GetOwner(node), running_workers_));
-    }
+    workload_.StartWorkers(cluster_.GetMembership(node).GetScope(), cluster_.GetOwner(node));
   }
 
   void RestartNode(NodeId node) {
@@ -312,19 +273,7 @@ class RandomLockRun {
     }
   }
 
-  // A right that a master records and its client does not would block this for ever.
-  void CheckEveryLockIsAvailable() {
-    for (NodeId node = 0; node < 2; ++node) {
-      for (uint64_t i = 0; i < kGroupCount * kLocksPerGroup; ++i) {
-        const BlockNumber name = MakeBlockNumber(i % kGroupCount, i / kGroupCount);
-        ASSERT_TRUE(cluster_.Run(node, cluster_.GetOwner(node).Lock({name, 0xff})));
-      }
-    }
-  }
-
-  std::shared_ptr<int> running_workers_ = std::make_shared<int>();  // Each worker has a copy.
-  bool is_stopping_ = false;
-  int operation_count_ = 0;
+  RandomLockWorkload workload_{kGroupCount};
   LockCluster cluster_;
   Simulator& simulator_;
 };

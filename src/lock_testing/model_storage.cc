@@ -7,8 +7,14 @@ class ModelBlockServer final : public BlockServer {
  public:
   ModelBlockServer(Membership& membership, ModelStorage& storage)
       : membership_(membership), storage_(storage) {
+    for (const GroupRecord& group : membership.GetMap().groups) {
+      primary_epochs_.emplace(primary_epochs_.size(), group.primary_epoch);
+    }
     membership.AddMapObserver([this](const std::vector<GroupId>& groups) {
-      for (const GroupId group : groups) staged_.EraseGroup(group);
+      for (const GroupId group : groups) {
+        const Epoch epoch = membership_.GetMap().groups[group].primary_epoch;
+        if (std::exchange(primary_epochs_[group], epoch) != epoch) staged_.EraseGroup(group);
+      }
     });
   }
 
@@ -69,7 +75,8 @@ class ModelBlockServer final : public BlockServer {
 
   Membership& membership_;
   ModelStorage& storage_;
-  BlockMap staged_;
+  BlockMap staged_;  // Lost when the group's primary changes.
+  std::map<GroupId, Epoch> primary_epochs_;
 };
 
 class ModelBlockClient final : public BlockClient {
