@@ -1,0 +1,1 @@
+wutong_add_layer(sim LAYERS node fsck sim_runtime cluster_testing)

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <gtest/gtest.h>
+
+#include <random>
+
+#include "sim/path_client.h"
+#include "sim/simulated_farm.h"
+
+namespace wutong {
+
+// Returns `size` bytes that depend only on `seed`.
+inline std::string GenerateBytes(uint64_t seed, size_t size) {
+  std::mt19937_64 random(seed);
+  std::string bytes(size, '\0');
+  for (size_t i = 0; i < size; i += sizeof(uint64_t)) {
+    const uint64_t word = random();
+    std::memcpy(&bytes[i], &word, std::min(sizeof(word), size - i));
+  }
+  return bytes;
+}
+
+// 0 on success.
+template <typename T>
+int GetErrno(const Result<T>& result) {
+  if (result) return 0;
+  return result.error().code == ErrorCode::kPosix ? result.error().posix_errno : EIO;
+}
+
+// A farm whose file operations a test calls synchronously.
+class TestFarm : public SimulatedFarm {
+ public:
+  using SimulatedFarm::SimulatedFarm;
+
+  // Runs a method of PathClient on node `index`.
+  template <typename Method, typename... Arguments>
+  auto TryCall(size_t index, Method method, Arguments... arguments) {
+    const PathClient client(GetFileSystem(index));
+    return RunTask(index, (client.*method)(std::move(arguments)...));
+  }
+
+  // Like TryCall, but the call must succeed.
+  template <typename Method, typename... Arguments>
+  auto Call(size_t index, Method method, Arguments... arguments) {
+    auto result = TryCall(index, method, std::move(arguments)...);
+    EXPECT_TRUE(result) << DescribeError(result.error()) << " seed=" << GetSimulator().GetSeed();
+    return std::move(result).value();
+  }
+
+  void ExpectClean(size_t index = 0) {
+    const Result<CheckReport> report = RunFileSystemCheck(index);
+    ASSERT_TRUE(report) << report.error().message;
+    for (const Finding& finding : report->findings) {
+      ADD_FAILURE() << finding.description << " seed=" << GetSimulator().GetSeed();
+    }
+  }
+};
+
+}  // namespace wutong

@@ -1,0 +1,119 @@
+// Random operations on one file from several nodes, compared with a sparse in-memory model.
+#include <fcntl.h>
+#include <unistd.h>
+
+#include "sim/farm_test_fixture.h"
+
+namespace wutong {
+namespace {
+
+class SparseFileModel {
+ public:
+  void Write(uint64_t offset, const std::string& data) {
+    writes_.emplace_back(offset, data);
+    size_ = std::max(size_, offset + data.size());
+  }
+  void Zero(uint64_t begin, uint64_t end) {
+    for (auto& [offset, data] : writes_) {
+      const uint64_t first = std::max(begin, offset);
+      const uint64_t last = std::min(end, offset + data.size());
+      if (first < last) std::fill_n(&data[first - offset], last - first, '\0');
+    }
+  }
+  void Truncate(uint64_t size) {
+    Zero(size, UINT64_MAX);
+    size_ = size;
+  }
+  std::string Read(uint64_t begin, size_t size) const {
+    std::string result(begin >= size_ ? 0 : std::min(size, size_ - begin), '\0');
+    for (const auto& [offset, data] : writes_) {
+      const uint64_t first = std::max(begin, offset);
+      const uint64_t last = std::min(begin + result.size(), offset + data.size());
+      if (first < last) data.copy(&result[first - begin], last - first, first - offset);
+    }
+    return result;
+  }
+  uint64_t GetSize() const { return size_; }
+
+ private:
+  std::vector<std::pair<uint64_t, std::string>> writes_;
+  uint64_t size_ = 0;
+};
+
+// Returns the trace hash.
+uint64_t RunRandomOperations(uint64_t seed) {
+  SCOPED_TRACE(fmt::format("seed={}", seed));
+  TestFarm farm({.seed = seed, .node_count = 4, .diskless_node_count = 1});
+  std::mt19937_64 random(seed);
+  const auto draw_size = [&] { return 1 + (random() % (uint64_t{1} << (4 + (random() % 19)))); };
+  // Around the inline limit, a window boundary and map page boundaries.
+  const std::vector<uint64_t> anchors = {0, kMiB, kPageSpan, 3 * kPageSpan, uint64_t{1} << 40};
+  const size_t anchor_count = 1 + (seed % anchors.size());
+  const auto draw_offset = [&] {
+    const uint64_t anchor = anchors[random() % anchor_count];
+    return anchor == 0 || random() % 2 == 0 ? anchor + draw_size() - 1 : anchor - (draw_size() % kMiB);
+  };
+
+  std::vector<HandleId> handles;
+  for (size_t i = 0; i < farm.GetNodeCount(); ++i) {
+    handles.push_back(farm.Call(i, &PathClient::Open, "/file", O_RDWR | O_CREAT));
+  }
+  const InodeNumber inode = farm.Call(0, &PathClient::GetAttributes, "/file").inode;
+  SparseFileModel model;
+  size_t node = 0;
+  for (int step = 0; step < 250 && !testing::Test::HasFailure(); ++step) {
+    if (random() % 4 == 0) node = random() % farm.GetNodeCount();
+    FileSystem& file_system = farm.GetFileSystem(node);
+    const HandleId handle = handles[node];
+    const uint64_t offset = draw_offset();
+    const size_t size = draw_size();
+    const uint64_t choice = random() % 20;
+    if (choice < 8) {
+      const std::string data = GenerateBytes(random(), size);
+      const bool appends = choice == 0;
+      farm.Call(node, &PathClient::Write, handle, appends ? std::nullopt : std::optional(offset), data);
+      model.Write(appends ? model.GetSize() : offset, data);
+    } else if (choice < 10) {
+      EXPECT_TRUE(farm.RunTask(node, file_system.Flush(handle)));
+    } else if (choice == 10) {
+      EXPECT_TRUE(farm.RunTask(node, file_system.SetAttributes(inode, {.size = offset})));
+      model.Truncate(offset);
+    } else if (choice == 11) {
+      const uint64_t length = random() % 4 == 0 ? 2 * kPageSpan : size;
+      EXPECT_TRUE(farm.RunTask(node, file_system.Allocate(
+                                         handle, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, offset, length)));
+      model.Zero(offset, offset + length);
+    } else if (choice == 12) {
+      const uint64_t data_offset =
+          farm.RunTask(node, file_system.Seek(handle, offset, SEEK_DATA)).value_or(UINT64_MAX);
+      const std::string hole = model.Read(offset, std::min(data_offset - offset, 4 * kMiB));
+      EXPECT_EQ(hole.find_first_not_of('\0'), std::string::npos) << "step=" << step;
+    } else {
+      EXPECT_TRUE(farm.Call(node, &PathClient::Read, handle, offset, size) == model.Read(offset, size))
+          << "step=" << step << " offset=" << offset << " size=" << size;
+      EXPECT_EQ(farm.Call(node, &PathClient::GetAttributes, "/file").status.size, model.GetSize());
+    }
+  }
+  for (size_t i = 0; i < handles.size(); ++i) farm.Call(i, &PathClient::Close, handles[i]);
+  farm.ExpectClean();
+  farm.Call(1, &PathClient::Unlink, "/file");
+  farm.GetSimulator().RunFor(10s);
+  const CheckReport report = farm.RunFileSystemCheck().value();
+  EXPECT_EQ(report.findings.size(), 0);
+  EXPECT_EQ(report.inode_count, 1);
+  EXPECT_EQ(report.data_block_count, 0);
+  return farm.GetSimulator().GetTraceHash();
+}
+
+TEST(FileContentsTest, RandomOperationsMatchTheModel) {
+  for (uint64_t seed = 1; seed <= 20 && !HasFailure(); ++seed) RunRandomOperations(seed);
+}
+
+TEST(FileContentsTest, TraceDependsOnlyOnTheSeed) {
+  const uint64_t trace_hash = RunRandomOperations(104);
+  EXPECT_EQ(RunRandomOperations(104), trace_hash);
+  EXPECT_NE(RunRandomOperations(109), trace_hash);
+}
+
+}  // namespace
+}  // namespace wutong

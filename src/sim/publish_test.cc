@@ -1,0 +1,112 @@
+#include <fcntl.h>
+
+#include "sim/farm_test_fixture.h"
+
+namespace wutong {
+namespace {
+
+std::string GetFrameName(size_t node, size_t frame) { return fmt::format("{}.{}", node, frame); }
+
+std::string GetFrameData(size_t node, size_t frame) {
+  return GenerateBytes((node << 32) + frame, frame % 5 == 0 ? 40 * kKiB : 1 + (frame * 97 % 4096));
+}
+
+Task<> PublishFrames(PathClient client, size_t node, size_t frame_count, size_t& finished_count) {
+  for (size_t frame = 0; frame < frame_count; ++frame) {
+    const std::string path = "/shot/" + GetFrameName(node, frame);
+    const bool uses_rename = frame % 2 == 1;
+    EXPECT_TRUE(co_await client.WriteFile(uses_rename ? path + ".tmp" : path, GetFrameData(node, frame)));
+    if (uses_rename) EXPECT_TRUE(co_await client.Rename(path + ".tmp", path));
+  }
+  ++finished_count;
+}
+
+// Every node publishes into /shot at once. Returns the simulated time that it took.
+Duration PublishFromAllNodes(TestFarm& farm, size_t frame_count) {
+  farm.Call(0, &PathClient::MakeDirectory, "/shot");
+  const Duration start = farm.GetSimulator().GetTime();
+  size_t finished_count = 0;
+  for (size_t i = 0; i < farm.GetNodeCount(); ++i) {
+    farm.GetMachine(i).GetScope().Spawn(
+        PublishFrames(PathClient(farm.GetFileSystem(i)), i, frame_count, finished_count));
+  }
+  CHECK(farm.GetSimulator().RunUntil([&] { return finished_count == farm.GetNodeCount(); }, 600s));
+  return farm.GetSimulator().GetTime() - start;
+}
+
+void VerifyFrames(TestFarm& farm, size_t frame_count) {
+  std::vector<std::string> expected_names;
+  for (size_t i = 0; i < farm.GetNodeCount(); ++i) {
+    for (size_t frame = 0; frame < frame_count; ++frame) {
+      expected_names.push_back(GetFrameName(i, frame));
+      EXPECT_TRUE(farm.Call((i + 1) % farm.GetNodeCount(), &PathClient::ReadFile,
+                            "/shot/" + expected_names.back()) == GetFrameData(i, frame));
+    }
+  }
+  std::ranges::sort(expected_names);
+  EXPECT_EQ(farm.Call(1, &PathClient::ListDirectory, "/shot"), expected_names);
+  farm.ExpectClean();
+}
+
+TEST(PublishTest, EveryNodeReadsTheFramesOfAnother) {
+  for (const bool uses_name_locks : {true, false}) {
+    TestFarm farm({.node_count = 8, .node = {.file_system = {.uses_name_locks = uses_name_locks}}});
+    PublishFromAllNodes(farm, 40);
+    VerifyFrames(farm, 40);
+  }
+}
+
+TEST(PublishTest, FramesSurviveAPowerLossOfAllNodes) {
+  TestFarm farm({.node_count = 5});
+  PublishFromAllNodes(farm, 30);
+  for (size_t i = 0; i < farm.GetNodeCount(); ++i) farm.KillNode(i, /*is_power_loss=*/true);
+  for (size_t i = 0; i < farm.GetNodeCount(); ++i) farm.StartNode(i);
+  ASSERT_TRUE(farm.WaitUntilHealthy());
+  VerifyFrames(farm, 30);
+}
+
+TEST(PublishTest, FirstReplicaIsOnTheCreatorAndSecondElsewhere) {
+  TestFarm farm({.node_count = 5});
+  for (size_t creator = 0; creator < farm.GetNodeCount(); ++creator) {
+    const std::string path = fmt::format("/{}", creator);
+    farm.Call(creator, &PathClient::WriteFile, path, GenerateBytes(creator, 3 * kMiB));
+    farm.RunTask(creator, farm.GetFileSystem(creator).Synchronize());
+    const InodeNumber inode = farm.Call(creator, &PathClient::GetAttributes, path).inode;
+    const auto read_local_block = [&](size_t index, BlockNumber number) {
+      return farm.RunTask(index, farm.GetNode(index)->GetStore()->Read({number})).value();
+    };
+    std::vector<BlockNumber> numbers = {inode};
+    const Inode stored = DecodeTagged<Inode>(read_local_block(creator, inode).data).value();
+    for (const Extent& extent : stored.first_page.extents) numbers.push_back(extent.block);
+    ASSERT_EQ(numbers.size(), 4);
+
+    for (const BlockNumber number : numbers) {
+      const GroupRecord& group = farm.GetMembership(creator).GetMap().groups[GetGroupId(number)];
+      EXPECT_EQ(farm.GetIndex(*group.GetPrimary()), creator);
+      EXPECT_TRUE(read_local_block(creator, number).IsPresent());
+      size_t copy_count = 0;
+      for (size_t i = 0; i < farm.GetNodeCount(); ++i) copy_count += read_local_block(i, number).IsPresent();
+      EXPECT_EQ(copy_count, 2);
+    }
+  }
+}
+
+TEST(PublishTest, LargeSharedDirectoryListsAndEmpties) {
+  constexpr size_t kFrameCount = 1200;
+  TestFarm farm({.node_count = 3});
+  PublishFromAllNodes(farm, kFrameCount);
+  VerifyFrames(farm, kFrameCount);
+  EXPECT_EQ(GetErrno(farm.TryCall(2, &PathClient::RemoveDirectory, "/shot")), ENOTEMPTY);
+  for (const std::string& name : farm.Call(0, &PathClient::ListDirectory, "/shot")) {
+    farm.Call(name.size() % 3, &PathClient::Unlink, "/shot/" + name);
+  }
+  farm.Call(2, &PathClient::RemoveDirectory, "/shot");
+  farm.GetSimulator().RunFor(10s);
+  const CheckReport report = farm.RunFileSystemCheck().value();
+  EXPECT_EQ(report.findings.size(), 0);
+  EXPECT_EQ(report.inode_count, 1);
+  EXPECT_EQ(report.data_block_count, 0);
+}
+
+}  // namespace
+}  // namespace wutong

@@ -1,0 +1,127 @@
+#include "sim/simulated_farm.h"
+
+namespace wutong {
+namespace {
+
+constexpr size_t kControllerCount = 3;
+
+}  // namespace
+
+Task<Result<Buffer>> SimulatedFarm::Host::Load(std::string name) {
+  if (!files.contains(name)) co_return MakeError(ErrorCode::kNotFound, "no file {:?}", name);
+  co_return files.at(name);
+}
+
+Task<Result<>> SimulatedFarm::Host::Save(std::string name, Buffer contents) {
+  co_await Sleep(1ms);
+  files[name] = std::move(contents);
+  co_return {};
+}
+
+SimulatedFarm::SimulatedFarm(FarmOptions options)
+    : options_(std::move(options)), simulator_(options_.seed) {
+  const size_t storage_node_count = options_.node_count - options_.diskless_node_count;
+  options_.node.cluster_key = "simulation";
+  options_.node.cluster_id = 1;
+  if (options_.node.journal_bytes == 0) options_.node.journal_bytes = kMiB;
+  options_.node.controller.initial_storage_node_count = storage_node_count;
+  for (size_t i = 0; i < options_.node_count; ++i) {
+    SimulatedMachine& machine = simulator_.AddMachine();
+    Host& host = *hosts_.emplace_back(std::make_unique<Host>());
+    if (i < kControllerCount) options_.node.controllers.push_back(machine.GetAddress());
+    if (i >= storage_node_count) continue;
+    machine.AddDisk(options_.disk_size);
+    host.index = std::make_shared<MemoryIndexState>();
+  }
+  for (size_t i = 0; i < options_.node_count; ++i) StartNode(i);
+  CHECK(WaitUntilHealthy());
+}
+
+SimulatedFarm::~SimulatedFarm() {
+  for (size_t i = 0; i < hosts_.size(); ++i) KillNode(i);
+}
+
+void SimulatedFarm::StartNode(size_t index) {
+  Host& host = *hosts_.at(index);
+  CHECK(host.node == nullptr);
+  SimulatedMachine& machine = GetMachine(index);
+  NodeEnvironment environment{machine, machine.GetNetwork()};
+  environment.map_storage = &host;
+  if (host.index) {
+    environment.disk = &machine.GetDisk();
+    environment.index = OpenMemoryIndex(host.index);
+  }
+  if (index < kControllerCount) {
+    environment.consensus_store = &machine.Adopt(std::make_unique<MemoryConsensusStore>(
+        consensus_state_, [this, index] { return ReachesQuorum(index); }));
+  }
+  NodeOptions options = options_.node;
+  options.name = machine.GetName();
+  options.address = machine.GetAddress();
+  host.node = &machine.Adopt(Node::Start(std::move(environment), std::move(options)).value());
+}
+
+void SimulatedFarm::KillNode(size_t index, bool is_power_loss) {
+  hosts_.at(index)->node = nullptr;
+  is_power_loss ? GetMachine(index).LosePower() : GetMachine(index).Kill();
+}
+
+bool SimulatedFarm::ReachesQuorum(size_t index) {
+  size_t member_count = 0;
+  for (size_t i = 0; i < kControllerCount; ++i) {
+    member_count += hosts_[i]->node != nullptr && !GetMachine(i).IsPaused() &&
+                    (i == index || simulator_.AreConnected(GetMachine(index), GetMachine(i)));
+  }
+  return member_count > kControllerCount / 2;
+}
+
+StorageImage SimulatedFarm::CopyStorage(size_t index) {
+  return {GetMachine(index).GetDisk().CopyImage(), *hosts_.at(index)->index, hosts_[index]->files};
+}
+
+void SimulatedFarm::RestoreStorage(size_t index, StorageImage image) {
+  Host& host = *hosts_.at(index);
+  CHECK(host.node == nullptr);
+  GetMachine(index).GetDisk().RestoreImage(std::move(image.disk));
+  host.index = std::make_shared<MemoryIndexState>(std::move(image.index));
+  host.files = std::move(image.files);
+}
+
+size_t SimulatedFarm::GetIndex(NodeId node) {
+  for (size_t i = 0; i < hosts_.size(); ++i) {
+    if (GetNode(i) != nullptr && GetNode(i)->GetIncarnation() != nullptr &&
+        GetMembership(i).GetNodeId() == node) {
+      return i;
+    }
+  }
+  AbortWithMessage(fmt::format("node {} has no incarnation", node));
+}
+
+bool SimulatedFarm::IsHealthy() {
+  const ClusterMap* map = nullptr;
+  size_t running_count = 0;
+  for (size_t i = 0; i < hosts_.size(); ++i) {
+    if (GetNode(i) == nullptr) continue;
+    if (GetNode(i)->GetIncarnation() == nullptr || !GetMembership(i).HasLease()) return false;
+    if (map != nullptr && map->epoch != GetMembership(i).GetMap().epoch) return false;
+    map = &GetMembership(i).GetMap();
+    ++running_count;
+  }
+  return map != nullptr && map->incarnations.size() == running_count &&
+         ComputeHealth(*map) == ClusterHealth::kOk;
+}
+
+bool SimulatedFarm::WaitUntilHealthy(Duration timeout) {
+  for (const Duration deadline = simulator_.GetTime() + timeout; !IsHealthy();) {
+    if (simulator_.GetTime() >= deadline) return false;
+    simulator_.RunFor(50ms);
+  }
+  return true;
+}
+
+Result<CheckReport> SimulatedFarm::RunFileSystemCheck(size_t index) {
+  const std::unique_ptr<CheckSource> source = CreateCheckSource(*GetNode(index));
+  return RunTask(index, CheckFileSystem(*source), 1h);
+}
+
+}  // namespace wutong
