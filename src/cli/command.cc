@@ -36,11 +36,13 @@ void NodeSelector::AddOptions(CLI::App& command) {
       ->excludes("--config");
 }
 
+Result<Path> NodeSelector::FindRuntimeDirectory() const {
+  return mount_point.empty() ? TRY(LoadConfig(config_path)).runtime_directory
+                             : TRY(FindMount(mount_point)).runtime_directory;
+}
+
 Result<Json> NodeSelector::Call(std::string_view command, Json arguments) const {
-  const Path runtime_directory = mount_point.empty()
-                                     ? TRY(LoadConfig(config_path)).runtime_directory
-                                     : TRY(FindMount(mount_point)).runtime_directory;
-  return CallNode(runtime_directory, command, std::move(arguments));
+  return CallNode(TRY(FindRuntimeDirectory()), command, std::move(arguments));
 }
 
 CLI::App& AddQueryCommand(CLI::App& parent, const std::string& name, const std::string& description,

@@ -19,6 +19,8 @@ void AddStatusCommand(CLI::App& app);
 void AddStatsCommand(CLI::App& app);
 void AddNodeCommands(CLI::App& app);
 void AddLocalCommands(CLI::App& app);
+void AddFsckCommand(CLI::App& app);
+void AddInterruptedCommand(CLI::App& app);
 
 // Runs `action` when `command` is chosen. An error is printed, and the exit code is 1.
 void SetAction(CLI::App& command, std::function<Result<>()> action);
@@ -40,6 +42,7 @@ Result<NodeConfig> LoadConfig(const Path& config_path);
 // Selects a node of this machine by one of its mounts or by its configuration file.
 struct NodeSelector {
   void AddOptions(CLI::App& command);
+  Result<Path> FindRuntimeDirectory() const;
   Result<Json> Call(std::string_view command, Json arguments = Json::object()) const;
 
   std::string mount_point;

@@ -18,6 +18,8 @@ int main(int argc, char** argv) {
   wutong::AddMountCommands(app);
   wutong::AddStatusCommand(app);
   wutong::AddStatsCommand(app);
+  wutong::AddFsckCommand(app);
+  wutong::AddInterruptedCommand(app);
   wutong::AddBenchCommands(app, exit_code);
   try {
     app.parse(argc, argv);

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "cluster/operator_client.h"
+#include "daemon/check_commands.h"
 #include "daemon/status_json.h"
 
 namespace wutong {
@@ -104,16 +105,18 @@ AdminCommands MakeAdminCommands(AdminContext context) {
   const auto action = [context](auto handler) {
     return AdminCommand{.is_read_only = false, .handler = std::bind_front(handler, context)};
   };
-  return {{"ping", query(Ping)},
-          {"status", query(GetStatus)},
-          {"nodes", query(ListNodes)},
-          {"stats", query(GetMetrics)},
-          {"mount", action(AddMount)},
-          {"umount", action(RemoveMount)},
-          {"synchronize", action(Synchronize)},
-          {"drain", action(SetDraining<true>)},
-          {"undrain", action(SetDraining<false>)},
-          {"remove", action(DeleteNode)}};
+  AdminCommands commands{{"ping", query(Ping)},
+                         {"status", query(GetStatus)},
+                         {"nodes", query(ListNodes)},
+                         {"stats", query(GetMetrics)},
+                         {"mount", action(AddMount)},
+                         {"umount", action(RemoveMount)},
+                         {"synchronize", action(Synchronize)},
+                         {"drain", action(SetDraining<true>)},
+                         {"undrain", action(SetDraining<false>)},
+                         {"remove", action(DeleteNode)}};
+  commands.merge(MakeCheckCommands(context.node));
+  return commands;
 }
 
 }  // namespace wutong

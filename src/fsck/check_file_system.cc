@@ -33,19 +33,18 @@ Task<Result<ClusterState>> WaitForPendingFrees(CheckSource& source) {
   co_return state;
 }
 
-Task<Result<Inventory>> RunPass(CheckSource& source, bool is_first,
-                                const ProgressCallback& report_progress) {
+Task<Result<Inventory>> RunPass(CheckSource& source, bool is_first, const CheckOptions& options) {
   ClusterState state =
       CO_TRY(is_first ? co_await WaitForPendingFrees(source) : co_await source.Synchronize());
-  co_return co_await TakeInventory(source, std::move(state), report_progress);
+  co_return co_await TakeInventory(source, std::move(state), options);
 }
 
 }  // namespace
 
-Task<Result<CheckReport>> CheckFileSystem(CheckSource& source, ProgressCallback report_progress) {
+Task<Result<CheckReport>> CheckFileSystem(CheckSource& source, CheckOptions options) {
   CheckReport report;
   for (int pass_count = 0, failure_count = 0; pass_count < kPassCount;) {
-    Result<Inventory> inventory = co_await RunPass(source, pass_count == 0, report_progress);
+    Result<Inventory> inventory = co_await RunPass(source, pass_count == 0, options);
     if (!inventory) {
       if (++failure_count == kMaxFailedPassCount) co_return std::unexpected(inventory.error());
       co_await Sleep(kRetryInterval);

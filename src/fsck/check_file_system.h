@@ -13,7 +13,6 @@ struct CheckReport {
 
 // Checks the whole file system, which may be in use. Takes no lock and changes nothing. Fails if
 // the cluster does not hold still for a scan, because nodes keep failing or a recovery is stalled.
-Task<Result<CheckReport>> CheckFileSystem(CheckSource& source,
-                                          ProgressCallback report_progress = {});
+Task<Result<CheckReport>> CheckFileSystem(CheckSource& source, CheckOptions options = {});
 
 }  // namespace wutong

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "block/block_client.h"
+#include "block/replica_comparison.h"
 #include "fs/pending_work.h"
 
 namespace wutong {
@@ -10,6 +10,11 @@ struct ClusterState {
   PendingWork pending_work;
 };
 
+struct ComparisonRequest {
+  GroupId group = 0;
+  bool compares_data = false;
+};
+
 // The checker's access to a cluster. The checker may run in another process than the node.
 class CheckSource {
  public:
@@ -17,26 +22,8 @@ class CheckSource {
 
   // As CollectPendingWork, with the map.
   virtual Task<Result<ClusterState>> Synchronize() = 0;
-  virtual Task<Result<ScanPage>> Scan(ScanRequest request, NodeId replica) = 0;
-};
-
-// Must be used in the incarnation's scope.
-class IncarnationCheckSource final : public CheckSource {
- public:
-  IncarnationCheckSource(Membership& membership, BlockClient& blocks)
-      : membership_(membership), blocks_(blocks) {}
-
-  Task<Result<ClusterState>> Synchronize() override {
-    PendingWork work = CO_TRY(co_await CollectPendingWork(membership_));
-    co_return ClusterState{membership_.GetMap(), std::move(work)};
-  }
-  Task<Result<ScanPage>> Scan(ScanRequest request, NodeId replica) override {
-    return blocks_.Scan(request, replica);
-  }
-
- private:
-  Membership& membership_;
-  BlockClient& blocks_;
+  virtual Task<Result<ScanPage>> Scan(ScanRequest request) = 0;
+  virtual Task<Result<std::vector<ReplicaDifference>>> Compare(ComparisonRequest request) = 0;
 };
 
 }  // namespace wutong

@@ -9,57 +9,42 @@ namespace {
 constexpr int64_t kConcurrentGroupCount = 16;
 constexpr uint32_t kPageBlockCount = 8192;
 
-using VersionList = std::vector<std::pair<BlockNumber, Version>>;
-
 class GroupScan {
  public:
   GroupScan(CheckSource& source, Inventory& inventory, GroupId group)
       : source_(source), inventory_(inventory), group_(group) {}
 
-  Task<Result<>> Run() {
-    const GroupRecord& record = inventory_.state.map.groups[group_];
-    const std::optional<NodeId> primary = record.GetPrimary();
-    if (!primary) {
+  Task<Result<>> Run(bool compares_data) {
+    if (!inventory_.state.map.groups[group_].GetPrimary()) {
       inventory_.unavailable_groups.insert(group_);
       AddFinding(FindingKind::kUnavailableGroup, MakeBlockNumber(group_, 0), 0,
                  fmt::format("group {} has no complete replica", group_));
       co_return {};
     }
-    const VersionList versions = CO_TRY(co_await ScanReplica(*primary, true));
-    for (const Replica& replica : record.write_set) {
-      if (!replica.is_complete || replica.node == *primary) continue;
-      VersionList differences;
-      std::ranges::set_symmetric_difference(versions,
-                                            CO_TRY(co_await ScanReplica(replica.node, false)),
-                                            std::back_inserter(differences));
-      for (const auto& [number, version] : differences) {
-        AddFinding(FindingKind::kReplicasDiffer, number, version,
-                   fmt::format("only one of nodes {} and {} has version {:#x} of block {:#x}",
-                               *primary, replica.node, version, number));
-      }
+    CO_TRY(co_await ScanRegion(0, kFirstDataIndex, true));
+    CO_TRY(co_await ScanRegion(kFirstDataIndex, uint64_t{1} << kBlockIndexBitCount, false));
+    for (ReplicaDifference& difference :
+         CO_TRY(co_await source_.Compare({group_, compares_data}))) {
+      // The tail of a live log may be on one replica only. The description names the versions.
+      if (IsBlockOfCurrentLog(inventory_.state.map, difference.number)) continue;
+      const Version witness = std::hash<std::string>()(difference.description);
+      AddFinding(FindingKind::kReplicasDiffer, difference.number, witness,
+                 std::move(difference.description));
     }
     co_return {};
   }
 
  private:
-  Task<Result<VersionList>> ScanReplica(NodeId node, bool is_primary) {
-    VersionList versions;
-    for (const bool is_metadata : {true, false}) {
-      const uint64_t first = is_metadata ? 0 : kFirstDataIndex;
-      const uint64_t end = is_metadata ? kFirstDataIndex : uint64_t{1} << kBlockIndexBitCount;
-      for (BlockRange range{MakeBlockNumber(group_, first), end - first}; range.count > 0;) {
-        const ScanPage page = CO_TRY(
-            co_await source_.Scan({range, kPageBlockCount, is_primary && is_metadata}, node));
-        for (const Block& block : page.blocks) {
-          // The tail of a live log may be on one replica only.
-          if (IsBlockOfCurrentLog(inventory_.state.map, block.range.first)) continue;
-          versions.emplace_back(block.range.first, block.version);
-          if (is_primary) AddBlock(block);
-        }
-        range = page.remainder;
+  Task<Result<>> ScanRegion(uint64_t first_index, uint64_t end_index, bool includes_data) {
+    for (BlockRange range{MakeBlockNumber(group_, first_index), end_index - first_index};
+         range.count > 0;) {
+      const ScanPage page = CO_TRY(co_await source_.Scan({range, kPageBlockCount, includes_data}));
+      for (const Block& block : page.blocks) {
+        if (!IsBlockOfCurrentLog(inventory_.state.map, block.range.first)) AddBlock(block);
       }
+      range = page.remainder;
     }
-    co_return versions;
+    co_return {};
   }
 
   void AddBlock(const Block& block) {
@@ -110,15 +95,15 @@ class GroupScan {
 Inode InventoryInode::Decode() const { return *wutong::Decode<Inode>(encoding); }
 
 Task<Result<Inventory>> TakeInventory(CheckSource& source, ClusterState state,
-                                      const ProgressCallback& report_progress) {
+                                      const CheckOptions& options) {
   Inventory inventory{std::move(state)};
   const size_t group_count = inventory.state.map.groups.size();
   size_t scanned_count = 0;
   Semaphore limit(kConcurrentGroupCount);
   const auto scan_group = [&](GroupId group) -> Task<Result<>> {
     const Semaphore::Permit permit = co_await limit.Acquire();
-    CO_TRY(co_await GroupScan(source, inventory, group).Run());
-    if (report_progress) report_progress(++scanned_count, group_count);
+    CO_TRY(co_await GroupScan(source, inventory, group).Run(options.compares_data));
+    if (options.report_progress) options.report_progress(++scanned_count, group_count);
     co_return {};
   };
   std::vector<Task<Result<>>> scans;

@@ -28,10 +28,14 @@ struct Inventory {
   std::set<Finding> findings;  // Those that concern single blocks.
 };
 
-// Receives the number of groups that have been scanned, and their total.
-using ProgressCallback = std::function<void(size_t, size_t)>;
+struct CheckOptions {
+  // Also reads every copy of the file data, verifies its checksums and compares it.
+  bool compares_data = false;
+  // Receives the number of groups that have been scanned, and their total.
+  std::function<void(size_t, size_t)> report_progress;
+};
 
 Task<Result<Inventory>> TakeInventory(CheckSource& source, ClusterState state,
-                                      const ProgressCallback& report_progress);
+                                      const CheckOptions& options);
 
 }  // namespace wutong

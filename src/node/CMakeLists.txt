@@ -1,1 +1,1 @@
-wutong_add_layer(node LAYERS fs)
+wutong_add_layer(node LAYERS fsck)

@@ -85,6 +85,27 @@ class Node {
   // membership's scope.
   IncarnationComponents* GetIncarnation() { return incarnation_.get(); }
 
+  // Runs the Task<Result<T>> that `start(components)` returns in the current incarnation's scope.
+  // Fails with kUnavailable if there is no incarnation, or if it ends first.
+  template <typename T, typename Start>
+  Task<Result<T>> RunInIncarnation(Start start) {
+    struct State {
+      std::optional<Result<T>> result;
+      Event ended;
+    };
+    if (!incarnation_) co_return MakeError(ErrorCode::kUnavailable, "the node is not a member");
+    const auto state = std::make_shared<State>();
+    // The deleter runs when the task completes, and also when it is cancelled.
+    std::shared_ptr<State> guard(state.get(), [state](State*) { state->ended.Set(); });
+    incarnation_->membership->GetScope().Spawn(
+        [](Start start, IncarnationComponents& components, std::shared_ptr<State> guard) -> Task<> {
+          guard->result = co_await start(components);
+        }(std::move(start), *incarnation_, std::move(guard)));
+    co_await state->ended.Wait();
+    if (!state->result) co_return MakeError(ErrorCode::kUnavailable, "the node was fenced");
+    co_return std::move(*state->result);
+  }
+
  private:
   Node(NodeEnvironment environment, NodeOptions options, std::unique_ptr<RpcEndpoint> rpc);
 

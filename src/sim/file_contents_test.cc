@@ -51,7 +51,8 @@ uint64_t RunRandomOperations(uint64_t seed) {
   const size_t anchor_count = 1 + (seed % anchors.size());
   const auto draw_offset = [&] {
     const uint64_t anchor = anchors[random() % anchor_count];
-    return anchor == 0 || random() % 2 == 0 ? anchor + draw_size() - 1 : anchor - (draw_size() % kMiB);
+    return anchor == 0 || random() % 2 == 0 ? anchor + draw_size() - 1
+                                            : anchor - (draw_size() % kMiB);
   };
 
   std::vector<HandleId> handles;
@@ -71,7 +72,8 @@ uint64_t RunRandomOperations(uint64_t seed) {
     if (choice < 8) {
       const std::string data = GenerateBytes(random(), size);
       const bool appends = choice == 0;
-      farm.Call(node, &PathClient::Write, handle, appends ? std::nullopt : std::optional(offset), data);
+      farm.Call(node, &PathClient::Write, handle, appends ? std::nullopt : std::optional(offset),
+                data);
       model.Write(appends ? model.GetSize() : offset, data);
     } else if (choice < 10) {
       EXPECT_TRUE(farm.RunTask(node, file_system.Flush(handle)));
@@ -80,8 +82,9 @@ uint64_t RunRandomOperations(uint64_t seed) {
       model.Truncate(offset);
     } else if (choice == 11) {
       const uint64_t length = random() % 4 == 0 ? 2 * kPageSpan : size;
-      EXPECT_TRUE(farm.RunTask(node, file_system.Allocate(
-                                         handle, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, offset, length)));
+      EXPECT_TRUE(farm.RunTask(
+          node, file_system.Allocate(handle, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, offset,
+                                     length)));
       model.Zero(offset, offset + length);
     } else if (choice == 12) {
       const uint64_t data_offset =
@@ -89,7 +92,8 @@ uint64_t RunRandomOperations(uint64_t seed) {
       const std::string hole = model.Read(offset, std::min(data_offset - offset, 4 * kMiB));
       EXPECT_EQ(hole.find_first_not_of('\0'), std::string::npos) << "step=" << step;
     } else {
-      EXPECT_TRUE(farm.Call(node, &PathClient::Read, handle, offset, size) == model.Read(offset, size))
+      EXPECT_TRUE(farm.Call(node, &PathClient::Read, handle, offset, size) ==
+                  model.Read(offset, size))
           << "step=" << step << " offset=" << offset << " size=" << size;
       EXPECT_EQ(farm.Call(node, &PathClient::GetAttributes, "/file").status.size, model.GetSize());
     }

@@ -47,7 +47,8 @@ Task<Result<HandleId>> PathClient::Open(std::string path, int flags) const {
     if (opened) co_return opened->handle;
     const int error = opened.error().posix_errno;
     // The kernel repeats the lookup once after ESTALE.
-    if (error == ESTALE ? stale_count++ > 0 : error != EEXIST) co_return std::unexpected(opened.error());
+    if (error == ESTALE ? stale_count++ > 0 : error != EEXIST)
+      co_return std::unexpected(opened.error());
   }
 }
 
@@ -62,7 +63,8 @@ Task<Result<std::string>> PathClient::Read(HandleId handle, uint64_t offset, siz
   for (size_t expected_size = 0; data.size() == expected_size && expected_size < size;) {
     const size_t count = std::min(kMaxTransferSize, size - data.size());
     expected_size += count;
-    for (const Buffer& piece : CO_TRY(co_await file_system_->Read(handle, offset + data.size(), count))) {
+    for (const Buffer& piece :
+         CO_TRY(co_await file_system_->Read(handle, offset + data.size(), count))) {
       data.append(piece.GetView());
     }
   }
@@ -72,7 +74,7 @@ Task<Result<std::string>> PathClient::Read(HandleId handle, uint64_t offset, siz
 Task<Result<>> PathClient::Write(HandleId handle, std::optional<uint64_t> offset,
                                  std::string data) const {
   for (size_t position = 0; position < data.size(); position += kMaxTransferSize) {
-    CO_TRY(co_await file_system_->Write(
+    std::ignore = CO_TRY(co_await file_system_->Write(
         {handle, offset ? std::optional(*offset + position) : std::nullopt,
          Buffer::CopyFrom(std::string_view(data).substr(position, kMaxTransferSize))}));
   }

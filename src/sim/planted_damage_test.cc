@@ -10,7 +10,8 @@ namespace {
 class PlantedDamageTest : public testing::Test {
  protected:
   void SetUp() override {
-    for (const char* path : {"/a", "/a/b", "/large"}) farm_.Call(0, &PathClient::MakeDirectory, path);
+    for (const char* path : {"/a", "/a/b", "/large"})
+      farm_.Call(0, &PathClient::MakeDirectory, path);
     for (const char* path : {"/first", "/second"}) {
       farm_.Call(0, &PathClient::WriteFile, path, GenerateBytes(1, 100 * kKiB));
     }
@@ -25,7 +26,9 @@ class PlantedDamageTest : public testing::Test {
   }
   BlockClient& GetBlocks() { return *farm_.GetNode(0)->GetIncarnation()->block_client; }
   Version IssueVersion() { return farm_.GetMembership(0).GetVersionClock().IssueVersion(); }
-  Buffer ReadBlock(BlockNumber number) { return farm_.RunTask(0, GetBlocks().Read({number}))->data; }
+  Buffer ReadBlock(BlockNumber number) {
+    return farm_.RunTask(0, GetBlocks().Read({number}))->data;
+  }
   Inode ReadInode(const std::string& path) {
     return DecodeTagged<Inode>(ReadBlock(GetNumber(path))).value();
   }

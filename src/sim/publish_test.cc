@@ -15,7 +15,8 @@ Task<> PublishFrames(PathClient client, size_t node, size_t frame_count, size_t&
   for (size_t frame = 0; frame < frame_count; ++frame) {
     const std::string path = "/shot/" + GetFrameName(node, frame);
     const bool uses_rename = frame % 2 == 1;
-    EXPECT_TRUE(co_await client.WriteFile(uses_rename ? path + ".tmp" : path, GetFrameData(node, frame)));
+    EXPECT_TRUE(
+        co_await client.WriteFile(uses_rename ? path + ".tmp" : path, GetFrameData(node, frame)));
     if (uses_rename) EXPECT_TRUE(co_await client.Rename(path + ".tmp", path));
   }
   ++finished_count;
@@ -85,7 +86,8 @@ TEST(PublishTest, FirstReplicaIsOnTheCreatorAndSecondElsewhere) {
       EXPECT_EQ(farm.GetIndex(*group.GetPrimary()), creator);
       EXPECT_TRUE(read_local_block(creator, number).IsPresent());
       size_t copy_count = 0;
-      for (size_t i = 0; i < farm.GetNodeCount(); ++i) copy_count += read_local_block(i, number).IsPresent();
+      for (size_t i = 0; i < farm.GetNodeCount(); ++i)
+        copy_count += read_local_block(i, number).IsPresent();
       EXPECT_EQ(copy_count, 2);
     }
   }

@@ -1,22 +1,13 @@
 #include "sim/simulated_farm.h"
 
+#include "node/node_check_source.h"
+
 namespace wutong {
 namespace {
 
 constexpr size_t kControllerCount = 3;
 
 }  // namespace
-
-Task<Result<Buffer>> SimulatedFarm::Host::Load(std::string name) {
-  if (!files.contains(name)) co_return MakeError(ErrorCode::kNotFound, "no file {:?}", name);
-  co_return files.at(name);
-}
-
-Task<Result<>> SimulatedFarm::Host::Save(std::string name, Buffer contents) {
-  co_await Sleep(1ms);
-  files[name] = std::move(contents);
-  co_return {};
-}
 
 SimulatedFarm::SimulatedFarm(FarmOptions options)
     : options_(std::move(options)), simulator_(options_.seed) {
@@ -46,7 +37,7 @@ void SimulatedFarm::StartNode(size_t index) {
   CHECK(host.node == nullptr);
   SimulatedMachine& machine = GetMachine(index);
   NodeEnvironment environment{machine, machine.GetNetwork()};
-  environment.map_storage = &host;
+  environment.map_storage = &host.map_storage;
   if (host.index) {
     environment.disk = &machine.GetDisk();
     environment.index = OpenMemoryIndex(host.index);
@@ -67,16 +58,20 @@ void SimulatedFarm::KillNode(size_t index, bool is_power_loss) {
 }
 
 bool SimulatedFarm::ReachesQuorum(size_t index) {
+  const SimulatedNetwork& network = simulator_.GetNetwork();
+  const SimulatedHost& host = GetMachine(index).GetNetwork();
   size_t member_count = 0;
   for (size_t i = 0; i < kControllerCount; ++i) {
     member_count += hosts_[i]->node != nullptr && !GetMachine(i).IsPaused() &&
-                    (i == index || simulator_.AreConnected(GetMachine(index), GetMachine(i)));
+                    (i == index || (!network.IsBlocked(host, GetMachine(i).GetNetwork()) &&
+                                    !network.IsBlocked(GetMachine(i).GetNetwork(), host)));
   }
   return member_count > kControllerCount / 2;
 }
 
 StorageImage SimulatedFarm::CopyStorage(size_t index) {
-  return {GetMachine(index).GetDisk().CopyImage(), *hosts_.at(index)->index, hosts_[index]->files};
+  return {GetMachine(index).GetDisk().CopyImage(), *hosts_.at(index)->index,
+          hosts_[index]->map_storage.files};
 }
 
 void SimulatedFarm::RestoreStorage(size_t index, StorageImage image) {
@@ -84,7 +79,7 @@ void SimulatedFarm::RestoreStorage(size_t index, StorageImage image) {
   CHECK(host.node == nullptr);
   GetMachine(index).GetDisk().RestoreImage(std::move(image.disk));
   host.index = std::make_shared<MemoryIndexState>(std::move(image.index));
-  host.files = std::move(image.files);
+  host.map_storage.files = std::move(image.files);
 }
 
 size_t SimulatedFarm::GetIndex(NodeId node) {
@@ -120,8 +115,8 @@ bool SimulatedFarm::WaitUntilHealthy(Duration timeout) {
 }
 
 Result<CheckReport> SimulatedFarm::RunFileSystemCheck(size_t index) {
-  const std::unique_ptr<CheckSource> source = CreateCheckSource(*GetNode(index));
-  return RunTask(index, CheckFileSystem(*source), 1h);
+  NodeCheckSource source(*GetNode(index));
+  return RunTask(index, CheckFileSystem(source, {.compares_data = true}), 1h);
 }
 
 }  // namespace wutong

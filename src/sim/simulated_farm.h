@@ -4,7 +4,7 @@
 #include <memory>
 #include <vector>
 
-#include "cluster_testing/memory_consensus_store.h"
+#include "cluster_testing/simulated_cluster.h"
 #include "fsck/check_file_system.h"
 #include "node/node.h"
 #include "sim_runtime/simulator.h"
@@ -16,7 +16,7 @@ struct FarmOptions {
   size_t node_count = 4;           // The first three are the controllers.
   size_t diskless_node_count = 0;  // The last nodes.
   uint64_t disk_size = 512 * kMiB;
-  NodeOptions node;                // The names and addresses are filled in.
+  NodeOptions node;  // The names and addresses are filled in.
 };
 
 // Everything that a machine keeps across a restart.
@@ -60,12 +60,9 @@ class SimulatedFarm {
   }
 
  private:
-  struct Host final : MapStorage {
-    Task<Result<Buffer>> Load(std::string name) override;
-    Task<Result<>> Save(std::string name, Buffer contents) override;
-
+  struct Host {
     std::shared_ptr<MemoryIndexState> index;  // Null without a disk.
-    std::map<std::string, Buffer> files;
+    MemoryMapStorage map_storage;
     Node* node = nullptr;
   };
 

@@ -1,0 +1,71 @@
+#include <fmt/core.h>
+#include <unistd.h>
+
+#include "cli/command.h"
+#include "daemon/check_commands.h"
+#include "fsck/check_file_system.h"
+
+namespace wutong {
+namespace {
+
+struct FsckArguments {
+  NodeSelector node;
+  bool compares_data = false;
+  bool prints_json = false;
+};
+
+void PrintReport(const CheckReport& report, bool prints_json) {
+  if (!prints_json) {
+    for (const Finding& finding : report.findings) {
+      fmt::print("{}: {}\n", GetFindingName(finding.kind), finding.description);
+    }
+    fmt::print("{}: {} inodes, {} data blocks, {} inodes still to be freed\n",
+               report.findings.empty() ? "clean" : "DAMAGED", report.inode_count,
+               report.data_block_count, report.pending_free_count);
+    return;
+  }
+  Json findings = Json::array();
+  for (const Finding& finding : report.findings) {
+    findings.push_back({{"kind", GetFindingName(finding.kind)},
+                        {"block", finding.block},
+                        {"description", finding.description}});
+  }
+  fmt::print("{}\n", FormatJson({{"is_clean", report.findings.empty()},
+                                 {"inode_count", report.inode_count},
+                                 {"data_block_count", report.data_block_count},
+                                 {"pending_free_count", report.pending_free_count},
+                                 {"findings", std::move(findings)}},
+                                2));
+}
+
+Result<> RunFsck(const FsckArguments& arguments) {
+  const std::unique_ptr<CheckSource> source =
+      ConnectCheckSource(TRY(arguments.node.FindRuntimeDirectory()));
+  CheckOptions options{.compares_data = arguments.compares_data};
+  if (isatty(STDERR_FILENO) != 0) {
+    options.report_progress = [](size_t count, size_t total) {
+      fmt::print(stderr, "\rscanned {} of {} groups{}", count, total, count == total ? "\n" : "");
+    };
+  }
+  RealEventLoop loop;
+  const CheckReport report = TRY(loop.RunTask(CheckFileSystem(*source, options)));
+  PrintReport(report, arguments.prints_json);
+  if (report.findings.empty()) return {};
+  return MakeError(ErrorCode::kCorrupt, "the file system has {} faults", report.findings.size());
+}
+
+}  // namespace
+
+void AddFsckCommand(CLI::App& app) {
+  CLI::App& command = *app.add_subcommand(
+      "fsck", "Check the whole file system while it is in use; changes nothing");
+  auto& arguments = CreateArguments<FsckArguments>(command);
+  arguments.node.AddOptions(command);
+  command.add_flag("--data", arguments.compares_data,
+                   "Also read and compare every copy of the data");
+  command.add_flag("--json", arguments.prints_json, "Print JSON");
+  command.footer("Exits with 0 only if the file system is clean.\n\nExample:\n  wutong fsck /farm");
+  SetAction(command, [&arguments] { return RunFsck(arguments); });
+}
+
+}  // namespace wutong

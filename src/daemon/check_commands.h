@@ -1,0 +1,16 @@
+// Lets the checker run in its own process, so that its memory and CPU time are not the node's.
+#pragma once
+
+#include "daemon/admin_server.h"
+#include "fsck/check_source.h"
+#include "node/node.h"
+
+namespace wutong {
+
+// The commands behind `wutong fsck` and `wutong interrupted`.
+AdminCommands MakeCheckCommands(Node& node);
+
+// Calls those commands on the node of `runtime_directory`.
+std::unique_ptr<CheckSource> ConnectCheckSource(Path runtime_directory);
+
+}  // namespace wutong

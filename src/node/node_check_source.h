@@ -1,0 +1,21 @@
+#pragma once
+
+#include "fsck/check_source.h"
+#include "node/node.h"
+
+namespace wutong {
+
+// Reaches the cluster through whichever incarnation `node` has at each call.
+class NodeCheckSource final : public CheckSource {
+ public:
+  explicit NodeCheckSource(Node& node) : node_(node) {}
+
+  Task<Result<ClusterState>> Synchronize() override;
+  Task<Result<ScanPage>> Scan(ScanRequest request) override;
+  Task<Result<std::vector<ReplicaDifference>>> Compare(ComparisonRequest request) override;
+
+ private:
+  Node& node_;
+};
+
+}  // namespace wutong
