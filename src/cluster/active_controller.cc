@@ -59,12 +59,13 @@ void ActiveController::Serve(ResponseTask<Request> (ActiveController::*handler)(
   registrations_.push_back(rpc_.Serve<Request>(scope_, std::bind_front(handler, this)));
 }
 
-Task<bool> ActiveController::Run(TimePoint earliest_resignation_time) {
+Task<bool> ActiveController::Run(TimePoint earliest_resignation_time, const bool& is_stopping) {
   TimePoint start_time = loop_.GetTime();
   while (true) {
     const TimePoint previous_start_time = std::exchange(start_time, loop_.GetTime());
     if (start_time - previous_start_time > kMaxRoundGap)
       detector_.RecordControllerStall(start_time);
+    if (is_stopping) co_return true;
     if (start_time >= earliest_resignation_time && detector_.HasLostMajority(start_time))
       co_return true;
 

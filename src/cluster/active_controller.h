@@ -24,9 +24,9 @@ class ActiveController {
   ActiveController(EventLoop& loop, RpcEndpoint& rpc, ControllerTerm& term,
                    ControllerOptions options);
 
-  // Returns when the term is lost or, after `earliest_resignation_time`, when most nodes have
-  // fallen silent. Returns whether it resigned.
-  Task<bool> Run(TimePoint earliest_resignation_time);
+  // Returns false when the term is lost. Returns true to resign: when `is_stopping` is set, or when
+  // most nodes have fallen silent after `earliest_resignation_time`.
+  Task<bool> Run(TimePoint earliest_resignation_time, const bool& is_stopping);
 
  private:
   template <typename Request>

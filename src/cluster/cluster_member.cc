@@ -24,7 +24,7 @@ ClusterMember::ClusterMember(EventLoop& loop, RpcEndpoint& rpc,
       admission_(admission),
       map_(std::move(map)),
       lease_deadline_(loop.GetTime()),
-      last_answer_time_(loop.GetTime()),
+      search_time_(loop.GetTime() + kSearchDelay),
       peer_monitor_(loop, rpc, map_),
       internal_scope_(loop),
       scope_(loop) {
@@ -107,6 +107,10 @@ Task<> ClusterMember::FollowMap() {
       const Result<> result = InstallChanges(**changes);
       if (result) continue;
       Log(LogLevel::kError, "cannot install the cluster map: {}", result.error().message);
+    } else if (loop_.GetTime() < search_time_) {
+      // The controller has probably resigned or died.
+      search_time_ = loop_.GetTime();
+      search_requested_.NotifyAll();
     }
     co_await RunWithTimeout(link_->WaitForActiveChange(), kWatchRetryInterval);
   }
@@ -145,6 +149,7 @@ void ClusterMember::InstallDelta(const MapDelta& delta, const Buffer& encoded) {
   std::vector<GroupId> changed_groups;
   changed_groups.reserve(delta.groups.size());
   for (const auto& [id, group] : delta.groups) changed_groups.push_back(id);
+  if (scope_.IsClosed()) observers_.clear();
   for (const auto& observer : observers_) observer(changed_groups);
   changed_.NotifyAll();
 }
@@ -171,24 +176,26 @@ void ClusterMember::ObserveTick(uint64_t tick) {
 }
 
 Task<> ClusterMember::SendHeartbeats() {
-  // Bound sources belong to components, which are destroyed once the fenced event is set.
   while (!fenced_.IsSet()) {
     ProbeStalledPeers();
+    // Bound sources and map observers belong to components, which end with the scope.
+    if (!scope_.IsClosed()) lower_bound_ = version_clock_.GetLowerBound();
     const HeartbeatRequest request{
         .renewal_count = renewal_count_,
-        .lower_bound = version_clock_.GetLowerBound(),
+        .lower_bound = lower_bound_,
         .disk = options_.get_disk_status ? options_.get_disk_status() : DiskStatus{},
         .resync = resync_progress_,
         .unreachable_peers = peer_monitor_.ListUnreachablePeers(),
         .utilization_checksum = utilization_checksum_};
     // Heartbeats overlap, so that one slow answer does not delay the next renewal.
-    const bool is_searching = loop_.GetTime() - last_answer_time_ > kSearchDelay;
+    const bool is_searching = loop_.GetTime() >= search_time_;
     for (size_t index = 0; index < link_->GetControllerCount(); ++index) {
       if (is_searching || index == link_->GetActiveIndex()) {
         internal_scope_.Spawn(SendHeartbeat(index, request));
       }
     }
-    co_await Sleep(is_searching ? kSearchInterval : kHeartbeatInterval);
+    co_await search_requested_.WaitUntil(loop_.GetTime() +
+                                         (is_searching ? kSearchInterval : kHeartbeatInterval));
   }
 }
 
@@ -200,7 +207,7 @@ Task<> ClusterMember::SendHeartbeat(size_t controller_index, HeartbeatRequest re
     if (response.error().code == ErrorCode::kFenced) SetFenced();
     co_return;
   }
-  last_answer_time_ = loop_.GetTime();
+  search_time_ = loop_.GetTime() + kSearchDelay;
   co_await RunWithTimeout(WaitForEpoch(response->epoch), deadline - loop_.GetTime());
   if (map_.epoch < response->epoch) co_return;
 

@@ -89,7 +89,9 @@ class ClusterMember final : public Membership {
   TimePoint lease_deadline_;
   bool has_given_up_lease_ = false;
   uint64_t renewal_count_ = 0;
-  TimePoint last_answer_time_;
+  Version lower_bound_ = 0;
+  TimePoint search_time_;  // From then on, heartbeats go to every controller.
+  Condition search_requested_;
   Event fenced_;
 
   PeerMonitor peer_monitor_;

@@ -9,6 +9,7 @@ namespace {
 constexpr Duration kResignationTime = 2s;
 // If the nodes are really gone, some controller must keep its term to fence them.
 constexpr Duration kMinResignationInterval = 1min;
+constexpr Duration kReleaseTimeout = 1s;
 constexpr Duration kCorruptStoreRetryInterval = 10s;
 
 class CandidateController final : public Controller {
@@ -20,6 +21,13 @@ class CandidateController final : public Controller {
   }
 
   bool IsActive() const override { return is_active_; }
+
+  Task<> Resign() override {
+    is_stopping_ = true;
+    if (is_active_) co_await term_ended_.WaitUntil(scope_.GetLoop().GetTime() + kReleaseTimeout);
+    scope_.Close();
+    is_active_ = false;
+  }
 
  private:
   Task<> RunTerms(EventLoop& loop, RpcEndpoint& rpc, ConsensusStore& store,
@@ -36,9 +44,11 @@ class CandidateController final : public Controller {
           (*term)->GetMap().epoch);
       is_active_ = true;
       auto controller = std::make_unique<ActiveController>(loop, rpc, **term, options);
-      const bool has_resigned = co_await controller->Run(earliest_resignation_time);
+      const bool has_resigned = co_await controller->Run(earliest_resignation_time, is_stopping_);
       controller.reset();
+      if (has_resigned) co_await (*term)->Release();
       is_active_ = false;
+      term_ended_.NotifyAll();
       Log(LogLevel::kInfo, "controller {} is no longer active", rpc.GetAddress());
       if (has_resigned) {
         earliest_resignation_time = loop.GetTime() + kMinResignationInterval;
@@ -48,6 +58,8 @@ class CandidateController final : public Controller {
   }
 
   bool is_active_ = false;
+  bool is_stopping_ = false;
+  Condition term_ended_;
   TaskScope scope_;
 };
 

@@ -22,6 +22,9 @@ class Controller {
  public:
   virtual ~Controller() = default;
   virtual bool IsActive() const = 0;
+  // Stops for good. If this controller is active, a standby takes over without waiting for a
+  // timeout. Returns within about a second. Call it after Membership::Leave.
+  virtual Task<> Resign() = 0;
 };
 
 // `rpc` and `store` must outlive the result. The active controller commits about four small

@@ -41,6 +41,7 @@ Task<Result<std::unique_ptr<ControllerTerm>>> ControllerTerm::Acquire(ConsensusS
 
     Record record = term->record_;
     record.holder_id = loop.GenerateRandom() | 1;
+    record.is_released = false;
     if (co_await term->CommitRecord(record, {})) co_return term;
   }
 }
@@ -69,6 +70,7 @@ Task<Result<>> ControllerTerm::WaitForIdleHolder() {
                               : now;
     record_ = record;
     revision_ = entries->front().revision;
+    if (record.is_released) co_return {};
   }
 }
 
@@ -136,6 +138,13 @@ Task<Result<>> ControllerTerm::Commit(TermUpdate update) {
     snapshot_ = std::move(snapshot);
   }
   co_return {};
+}
+
+Task<> ControllerTerm::Release() {
+  Record record = record_;
+  record.is_released = true;
+  // If it fails, another controller has the term already.
+  std::ignore = co_await CommitRecord(record, {});
 }
 
 Task<Result<>> ControllerTerm::CommitRecord(Record record, ConsensusTransaction transaction) {

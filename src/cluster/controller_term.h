@@ -41,6 +41,8 @@ class ControllerTerm {
 
   // Retries while the store is unavailable. Fails if another controller has taken the term.
   Task<Result<>> Commit(TermUpdate update);
+  // Lets a standby take over at once. No commit may follow.
+  Task<> Release();
 
   // These return committed state. The map has epoch 0 in a new cluster.
   const ClusterMap& GetMap() const { return map_; }
@@ -62,6 +64,7 @@ class ControllerTerm {
     Duration holder_time{};  // The holder's clock at the start of the commit.
     uint64_t tick = 0;
     Version horizon = 0;
+    bool is_released = false;
   };
   struct RecentDelta {
     Epoch base_epoch = 0;

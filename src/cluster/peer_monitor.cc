@@ -12,7 +12,8 @@ constexpr Duration kProbeTimeout = 1500ms;
 constexpr Duration kProbeRetryInterval = 250ms;
 constexpr Duration kReportDuration = 2500ms;
 
-Task<Result<EmptyResponse>> AnswerProbe(CallHeader /*header*/, ProbeRequest /*request*/) {
+Task<Result<EmptyResponse>> AnswerProbe(CallHeader /*header*/,
+                                        ReachabilityProbeRequest /*request*/) {
   co_return EmptyResponse{};
 }
 
@@ -22,7 +23,7 @@ PeerMonitor::PeerMonitor(EventLoop& loop, RpcEndpoint& rpc, const ClusterMap& ma
     : rpc_(rpc),
       map_(map),
       scope_(loop),
-      registration_(rpc.Serve<ProbeRequest>(scope_, AnswerProbe)) {}
+      registration_(rpc.Serve<ReachabilityProbeRequest>(scope_, AnswerProbe)) {}
 
 void PeerMonitor::StartProbing(NodeId node) {
   const NodeRecord& record = map_.nodes.at(node);
@@ -33,8 +34,8 @@ void PeerMonitor::StartProbing(NodeId node) {
 
 Task<> PeerMonitor::ProbeUntilAnswered(Incarnation peer, Address address) {
   const TimePoint report_time = scope_.GetLoop().GetTime() + kProbeTimeout;
-  while (map_.IsLive(peer) &&
-         !co_await rpc_.Call(address, {}, ProbeRequest{}, {Channel::kControl, kProbeTimeout})) {
+  while (map_.IsLive(peer) && !co_await rpc_.Call(address, {}, ReachabilityProbeRequest{},
+                                                  {Channel::kControl, kProbeTimeout})) {
     if (scope_.GetLoop().GetTime() >= report_time) unreachable_peers_.insert(peer);
     co_await Sleep(kProbeRetryInterval);
   }

@@ -119,7 +119,7 @@ struct OperatorChangeRequest {
 };
 
 // Between nodes.
-struct ProbeRequest {
+struct ReachabilityProbeRequest {
   static constexpr MethodId kMethod = 9;
   using Response = EmptyResponse;
 };

@@ -18,6 +18,7 @@ class TaskScope {
   void Close();
 
   bool IsEmpty() const { return roots_.empty(); }
+  bool IsClosed() const { return is_closed_; }
   EventLoop& GetLoop() const { return loop_; }
 
  private:
