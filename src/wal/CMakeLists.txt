@@ -1,1 +1,1 @@
-wutong_add_layer(wal LAYERS block)
+wutong_add_layer(wal LAYERS block TEST_LAYERS wal_testing)

@@ -1,0 +1,171 @@
+#include "wal_testing/log_cluster.h"
+
+#include <algorithm>
+
+#include "store/open_store.h"
+#include "wal/block_io.h"
+#include "wal/write_back_queue.h"
+
+namespace wutong {
+namespace {
+
+class StallingBlockClient final : public BlockClient {
+ public:
+  StallingBlockClient(BlockClient& client, const std::function<bool(const Block&)>& is_stalled)
+      : client_(client), is_stalled_(is_stalled) {}
+
+  Task<Result<Epoch>> Write(std::vector<Block> blocks, WriteOptions options) override {
+    if (HasStalledBlock(blocks)) {
+      std::vector<Block> other_blocks = blocks;
+      std::erase_if(other_blocks, is_stalled_);
+      CO_TRY(co_await client_.Write(std::move(other_blocks), options));
+      while (HasStalledBlock(blocks)) co_await Sleep(10ms);
+    }
+    co_return co_await client_.Write(std::move(blocks), options);
+  }
+  Task<> Stage(std::vector<Block> blocks) override { return client_.Stage(std::move(blocks)); }
+  Task<Result<Block>> Read(BlockSlice slice) override { return client_.Read(slice); }
+  Task<Result<ScanPage>> Scan(ScanRequest request, std::optional<NodeId> replica) override {
+    return client_.Scan(request, replica);
+  }
+
+ private:
+  bool HasStalledBlock(const std::vector<Block>& blocks) const {
+    return is_stalled_ && std::ranges::any_of(blocks, is_stalled_);
+  }
+
+  BlockClient& client_;
+  const std::function<bool(const Block&)>& is_stalled_;
+};
+
+struct LogComponents {
+  std::unique_ptr<BlockServer> server;
+  std::unique_ptr<BlockClient> client;
+  std::unique_ptr<BlockClient> stalling_client;
+  std::unique_ptr<WriteAheadLog> log;
+};
+
+Task<std::shared_ptr<void>> OpenStore(SimulatedNode& node,
+                                      std::shared_ptr<MemoryIndexState> index) {
+  if (node.join_options.disk_id == 0) co_return nullptr;
+  auto opened = co_await OpenBlockStore(node.machine, node.machine.GetDisk(),
+                                        OpenMemoryIndex(index), {.journal_bytes = 4 * kMiB});
+  const std::shared_ptr<BlockStore> store = std::move(opened).value();
+  node.join_options.disk_id = store->GetDiskId();
+  co_return store;
+}
+
+Task<> RecordRecovery(std::vector<RecoveredLog>& recovered_logs, RecoveredLog log) {
+  recovered_logs.push_back(std::move(log));
+  co_return;
+}
+
+}  // namespace
+
+LogCluster::LogCluster(LogClusterOptions options)
+    : node_count_(options.node_count),
+      cluster_({.seed = options.seed,
+                .node_count = options.node_count,
+                .controller_count = 1,
+                .has_separate_controllers = true,
+                .diskless_node_count = options.diskless_node_count,
+                .replica_count = options.replica_count}) {
+  for (size_t index = 0; index < node_count_; ++index) {
+    cluster_.GetMachine(index).AddDisk(256 * kMiB);
+    indexes_[index] = std::make_shared<MemoryIndexState>();
+  }
+  cluster_.start_process = [this](SimulatedNode& node) {
+    return OpenStore(node, indexes_[node.index]);
+  };
+  cluster_.start_incarnation = [this, options](SimulatedNode& node) {
+    Membership& membership = *node.membership;
+    auto components = std::make_shared<LogComponents>();
+    if (node.process_objects) {
+      components->server =
+          CreateBlockServer(membership, *static_cast<BlockStore*>(node.process_objects.get()));
+    }
+    components->client = CreateBlockClient(membership);
+    components->stalling_client =
+        std::make_unique<StallingBlockClient>(*components->client, is_write_stalled);
+    components->log = CreateWriteAheadLog(membership, *components->stalling_client, options.log);
+    StartRecoveryService(
+        membership, *components->stalling_client, *components->log,
+        [this](RecoveredLog log) { return RecordRecovery(recovered_logs, std::move(log)); });
+    return components;
+  };
+  CHECK(RestartAndWaitUntilIdle());
+}
+
+WriteAheadLog& LogCluster::GetLog(size_t index) {
+  return *cluster_.GetComponents<LogComponents>(index).log;
+}
+
+BlockClient& LogCluster::GetBlocks(size_t index) {
+  return *cluster_.GetComponents<LogComponents>(index).client;
+}
+
+int64_t LogCluster::GetMetric(size_t index, const std::string& name) {
+  return cluster_.GetMachine(index).GetMetrics().GetValue(name);
+}
+
+std::vector<size_t> LogCluster::GetReplicas(GroupId group) {
+  std::vector<size_t> indexes;
+  for (const Replica& replica : cluster_.GetLatestMap().groups.at(group).write_set) {
+    indexes.push_back(cluster_.GetIndex(replica.node));
+  }
+  return indexes;
+}
+
+GroupId LogCluster::FindGroup(std::vector<size_t> excluded_indexes, size_t rank) {
+  for (GroupId group = 0;; ++group) {
+    const std::vector<size_t> replicas = GetReplicas(group);
+    const bool is_excluded =
+        std::ranges::find_first_of(replicas, excluded_indexes) != replicas.end();
+    if (!is_excluded && rank-- == 0) return group;
+  }
+}
+
+bool LogCluster::RestartAndWaitUntilIdle() {
+  const auto is_recovered = [this] {
+    const auto& incarnations = cluster_.GetLatestMap().incarnations;
+    return incarnations.size() == node_count_ &&
+           std::ranges::all_of(incarnations, [](const auto& entry) {
+             return entry.second.log_group && !entry.second.spare_log_group;
+           });
+  };
+  if (!cluster_.StartAll() || !cluster_.WaitUntil(is_recovered) || !cluster_.WaitUntilHealthy()) {
+    return false;
+  }
+  GetSimulator().RunFor(200ms);  // For the logs to move home and discard their old copies.
+  for (size_t index = 0; index < node_count_; ++index) {
+    if (!GetSimulator().TryRunTask(cluster_.GetMachine(index), GetLog(index).Checkpoint(), 1min)) {
+      return false;
+    }
+  }
+  return true;
+}
+
+std::map<BlockNumber, Buffer> LogCluster::ReadAllBlocks(size_t replica_index) {
+  const ClusterMap map = cluster_.GetLatestMap();
+  std::map<BlockNumber, Buffer> contents;
+  for (size_t group = 0; group < map.groups.size(); ++group) {
+    const NodeId node = map.groups[group].write_set.at(replica_index).node;
+    const size_t index = cluster_.GetIndex(node);
+    const std::vector<Block> blocks =
+        cluster_.RunTask(index, ScanRange(GetBlocks(index), GetHomeRange(group), node)).value();
+    for (const Block& block : blocks) {
+      if (!IsBlockOfCurrentLog(map, block.range.first)) contents[block.range.first] = block.data;
+    }
+  }
+  return contents;
+}
+
+std::set<BlockNumber> LogCluster::GetOrphans() {
+  std::set<BlockNumber> orphans;
+  for (size_t index = 0; index < node_count_; ++index) {
+    orphans.insert(GetLog(index).GetOrphans().begin(), GetLog(index).GetOrphans().end());
+  }
+  return orphans;
+}
+
+}  // namespace wutong
