@@ -145,10 +145,16 @@ std::span<const Block> FindSlotBlocks(BlockRange slot, std::span<const Block> bl
   const size_t block_count = static_cast<uint8_t>(blocks.front().data.data()[0]);
   if (block_count > std::min<size_t>(blocks.size(), slot.count)) return {};
   for (size_t i = 0; i < block_count; ++i) {
-    if (blocks[i].range.first != slot.first + i || blocks[i].version != blocks[0].version)
-      return {};
+    if (blocks[i].range.first != slot.first + i) return {};
   }
   return blocks.first(block_count);
+}
+
+std::span<const Block> FindCheckpointBlocks(BlockRange slot, std::span<const Block> blocks) {
+  blocks = FindSlotBlocks(slot, blocks);
+  const bool is_torn =
+      std::ranges::adjacent_find(blocks, std::not_equal_to(), &Block::version) != blocks.end();
+  return is_torn ? std::span<const Block>() : blocks;
 }
 
 Buffer JoinSlotBlocks(std::span<const Block> blocks) {

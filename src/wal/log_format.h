@@ -76,7 +76,7 @@ struct LogCheckpoint {
   std::vector<GroupId> retired_groups;  // May hold unused copies of the log.
 };
 
-// A slot holds a block count in one byte, then a tagged structure, in blocks of one version.
+// A slot holds a block count in one byte, then a tagged structure.
 Buffer SetSlotBlockCount(Buffer encoded);
 template <typename T>
 Buffer EncodeSlot(const T& value) {
@@ -85,10 +85,12 @@ Buffer EncodeSlot(const T& value) {
 
 std::vector<Block> SplitIntoBlocks(BlockRange slot, Version version, const Buffer& encoded);
 
-// Returns the blocks of the last write to `slot` among the ascending `blocks`, or none if that
-// write is incomplete.
+// Returns the blocks of `slot` among the ascending `blocks`, or none if one is missing. A record
+// never changes and its slot is empty beforehand, so its blocks may come from different copies.
 std::span<const Block> FindSlotBlocks(BlockRange slot, std::span<const Block> blocks);
-// Returns the tagged structure in the non-empty result of FindSlotBlocks.
+// Like FindSlotBlocks, for a slot that is overwritten: the blocks must come from one write.
+std::span<const Block> FindCheckpointBlocks(BlockRange slot, std::span<const Block> blocks);
+// Returns the tagged structure in the non-empty result of either function.
 Buffer JoinSlotBlocks(std::span<const Block> blocks);
 
 }  // namespace wutong

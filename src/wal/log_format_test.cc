@@ -47,9 +47,10 @@ TEST(LogFormatTest, SlotOfSeveralBlocksIsReadOnlyIfComplete) {
 
   EXPECT_TRUE(FindSlotBlocks(slot, std::span(blocks).first(2)).empty());
   blocks[1].version = 8;
-  EXPECT_TRUE(FindSlotBlocks(slot, blocks).empty());
+  EXPECT_EQ(FindSlotBlocks(slot, blocks).size(), 3);
+  EXPECT_TRUE(FindCheckpointBlocks(slot, blocks).empty());
   blocks[0] = SplitIntoBlocks(slot, 9, EncodeSlot(MakeCheckpoint(1))).front();
-  EXPECT_EQ(FindSlotBlocks(slot, blocks).size(), 1);
+  EXPECT_EQ(FindCheckpointBlocks(slot, blocks).size(), 1);
 }
 
 TEST(LogFormatTest, ClaimsSplitReservedRanges) {

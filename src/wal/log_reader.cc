@@ -26,7 +26,7 @@ Task<Result<LogCheckpoint>> ReadCheckpoint(BlockClient& client, LogLocation loca
   const std::vector<Block> blocks = CO_TRY(co_await ScanRange(client, range, replica));
   std::span<const Block> newest;
   for (uint64_t slot_index = 0; slot_index < kCheckpointSlotCount; ++slot_index) {
-    const auto slot = FindSlotBlocks(location.GetCheckpointSlot(slot_index), blocks);
+    const auto slot = FindCheckpointBlocks(location.GetCheckpointSlot(slot_index), blocks);
     if (!slot.empty() && (newest.empty() || slot[0].version > newest[0].version)) newest = slot;
   }
   if (newest.empty()) co_return LogCheckpoint{};

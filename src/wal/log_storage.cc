@@ -1,6 +1,7 @@
 #include "wal/log_storage.h"
 
 #include <algorithm>
+#include <iterator>
 
 #include "base/safety_rules.h"
 #include "runtime/combinators.h"
@@ -113,21 +114,14 @@ Task<> LogStorage::Trim(Sequence sequence, Durability durability) {
 Task<> LogStorage::WriteCopy(GroupId target, const std::vector<Buffer>& records) {
   const LogLocation location = GetLocation(target);
   if (target != group_ && retired_groups_.contains(target)) co_await DiscardRetiredCopy(target);
-  std::vector<Task<>> writes;
-  std::vector<Block> single_block_records;
+  std::vector<Block> blocks;
   Sequence sequence = checkpoint_.sequence;
   for (const Buffer& record : records) {
-    std::vector<Block> blocks =
-        SplitIntoBlocks(location.GetRecordSlot(++sequence), IssueVersion(), record);
-    // If `target` is the current group, a torn write would destroy a durable record.
-    if (blocks.size() == 1) {
-      single_block_records.push_back(std::move(blocks.front()));
-    } else {
-      writes.push_back(WriteAtomically(client_, std::move(blocks)));
-    }
+    std::ranges::move(SplitIntoBlocks(location.GetRecordSlot(++sequence), IssueVersion(), record),
+                      std::back_inserter(blocks));
   }
-  writes.push_back(
-      WriteInBatches(client_, std::move(single_block_records), Durability::kImmediate));
+  std::vector<Task<>> writes;
+  writes.push_back(WriteInBatches(client_, std::move(blocks), Durability::kImmediate));
   writes.push_back(WriteCheckpointSlot(target, checkpoint_, Durability::kImmediate));
   co_await WhenAll(std::move(writes));
 }

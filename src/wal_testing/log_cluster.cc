@@ -18,7 +18,7 @@ class StallingBlockClient final : public BlockClient {
     if (HasStalledBlock(blocks)) {
       std::vector<Block> other_blocks = blocks;
       std::erase_if(other_blocks, is_stalled_);
-      CO_TRY(co_await client_.Write(std::move(other_blocks), options));
+      co_await WriteInBatches(client_, std::move(other_blocks), options.durability);
       while (HasStalledBlock(blocks)) co_await Sleep(10ms);
     }
     co_return co_await client_.Write(std::move(blocks), options);
