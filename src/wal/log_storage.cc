@@ -31,7 +31,7 @@ Task<> LogStorage::Relocate(std::vector<Buffer> records) {
   while (!IsRuleEnabled("log_opens_before_recovery") && HasFencedIncarnation(map)) {
     co_await map_changed_.Wait();
   }
-  while (true) {
+  for (bool has_spare_group = false;;) {
     std::optional<GroupId> target = ChooseLogGroup(map, membership_.GetNodeId());
     if (!target) {
       co_await map_changed_.Wait();
@@ -42,6 +42,7 @@ Task<> LogStorage::Relocate(std::vector<Buffer> records) {
     const std::vector<Replica> write_set = map.groups[*target].write_set;
 
     if (is_move) co_await SetGroups(*group_, target);
+    has_spare_group |= is_move;
     if (group_ &&
         !co_await RunUntil(WriteCopy(*target, records), WaitForLostMember(*target, write_set))) {
       if (is_move) membership_.GetScope().Spawn(DiscardRetiredCopy(*target));
@@ -49,7 +50,7 @@ Task<> LogStorage::Relocate(std::vector<Buffer> records) {
     }
     if (!IsRuleEnabled("log_is_named_before_append")) {
       membership_.GetScope().Spawn(SetGroups(*target, std::nullopt));
-    } else if (target != group_) {
+    } else if (target != group_ || has_spare_group) {
       co_await SetGroups(*target, std::nullopt);
     }
     if (is_move) {
