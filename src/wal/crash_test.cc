@@ -17,9 +17,9 @@ struct Scenario {
   std::function<bool()> is_finished;
 };
 
-class CrashTest : public testing::TestWithParam<size_t> {
+class CrashTest : public testing::TestWithParam<std::tuple<bool, uint64_t>> {
  protected:
-  // The writer is the last node, which has no disk if the parameter is 1.
+  // The writer is the last node, and the parameters are whether it has a disk and the seed.
   static constexpr size_t kWriter = 4;
 
   static void CrashAtEveryEvent(const std::function<Scenario(LogCluster&, LogWorkload&)>& start) {
@@ -28,7 +28,9 @@ class CrashTest : public testing::TestWithParam<size_t> {
       for (bool is_finished = false; !is_finished && !HasFailure();) {
         const size_t event_count = next_event_count++;
         ASSERT_LT(event_count, kMaxEventCount);
-        LogCluster cluster({.node_count = kWriter + 1, .diskless_node_count = GetParam()});
+        const auto [has_disk, seed] = GetParam();
+        LogCluster cluster(
+            {.seed = seed, .node_count = kWriter + 1, .diskless_node_count = has_disk ? 0U : 1U});
         LogWorkload workload(cluster, kWriter);
         const Scenario scenario = start(cluster, workload);
         for (size_t i = 0; i < event_count && !is_finished; ++i) {
@@ -113,9 +115,8 @@ TEST_P(CrashTest, OfTheRecoverer) {
   });
 }
 
-INSTANTIATE_TEST_SUITE_P(Writer, CrashTest, testing::Values(0, 1), [](const auto& info) {
-  return info.param == 0 ? "WithDisk" : "Diskless";
-});
+INSTANTIATE_TEST_SUITE_P(Writer, CrashTest,
+                         testing::Combine(testing::Bool(), testing::Range<uint64_t>(1, 4)));
 
 }  // namespace
 }  // namespace wutong
