@@ -77,7 +77,7 @@ class GroupCopier {
     CO_TRY(co_await ApplyDifference(std::move(records)));
     if (!policy_.is_source_authoritative) co_return {};
     // The floor vouches for the blocks below it, so they must be durable first.
-    CO_TRY(co_await server_.replicas.Drain());
+    CO_TRY(co_await server_.replicas.DrainGroup(context_.group));
     std::vector<GroupId> groups{context_.group};
     co_return co_await server_.store.RaiseFloor(std::move(groups), policy_.floor);
   }
@@ -262,7 +262,7 @@ Task<Result<>> ResyncGroup(ServerContext& server, SyncResources& resources, Sync
   const BeginSyncResponse begin =
       CO_TRY(co_await server.membership.Call(source, BeginSyncRequest{context}, kBackground));
   // The previous incarnation's writes must be visible, or they could escape pruning.
-  CO_TRY(co_await server.replicas.Drain());
+  CO_TRY(co_await server.replicas.DrainGroup(context.group));
   GroupCopier copier(server, resources, context, source, {begin.floor}, progress);
   co_return co_await copier.CopyGroup(begin.average_group_bytes);
 }

@@ -91,17 +91,11 @@ void LocalReplicas::RecordTombstone(GroupId group, Version version) {
   if (is_new) tombstone_added_.NotifyAll();
 }
 
-Task<> LocalReplicas::DropGroup(GroupId group) {
-  dropping_groups_.insert(group);
-  if (const Result<> result = co_await store_.DropGroup(group); !result) {
-    Log(LogLevel::kError, "dropping group {} failed: {}", group, result.error().message);
-  }
-  dropping_groups_.erase(dropping_groups_.find(group));
-  group_dropped_.NotifyAll();
-}
-
-Task<> LocalReplicas::WaitUntilDropped(GroupId group) {
-  while (dropping_groups_.contains(group)) co_await group_dropped_.Wait();
+Task<Result<>> LocalReplicas::DrainGroup(GroupId group) {
+  // This changes nothing, but like every write it waits for a DropGroup in progress.
+  std::vector<GroupId> groups{group};
+  CO_TRY(co_await store_.RaiseFloor(std::move(groups), 0));
+  co_return co_await drain_.Run();
 }
 
 Task<Result<>> LocalReplicas::PersistStaged(GroupId group) {
@@ -137,9 +131,6 @@ Result<> LocalReplicas::CheckWrite(Incarnation writer, WriteBlocksRequest& reque
       ++stale_epoch_count_;
       return MakeError(ErrorCode::kStaleEpoch, "the write set of group {} changed after epoch {}",
                        group, request.epoch);
-    }
-    if (dropping_groups_.contains(group)) {
-      return MakeError(ErrorCode::kUnavailable, "an old copy of group {} is being dropped", group);
     }
     if (is_below_floor(block)) {
       ++GetMetric(membership_, "block_below_floor_writes_rejected_total");

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <map>
-#include <set>
 #include <vector>
 
 #include "block/background_throttle.h"
@@ -47,11 +46,9 @@ class LocalReplicas {
   // Replaces the corrupt local copy of block `number` with another replica's.
   Task<Result<>> RepairBlock(BlockNumber number);
 
-  // Returns when every write that the store accepted before the call is visible and durable.
-  Task<Result<>> Drain() { return drain_.Run(); }
-  // Deletes this node's copy of `group`. Writes to the group are refused meanwhile.
-  Task<> DropGroup(GroupId group);
-  Task<> WaitUntilDropped(GroupId group);
+  // Returns when every change to `group` that the store accepted before the call, by this
+  // incarnation or the previous one, is visible and durable.
+  Task<Result<>> DrainGroup(GroupId group);
 
   // Notes the tombstones among `blocks`, which are being written to the store.
   void RecordTombstones(const std::vector<Block>& blocks);
@@ -84,8 +81,6 @@ class LocalReplicas {
   uint64_t drained_count_ = 0;
   std::map<GroupId, Version> tombstone_versions_;
   Condition tombstone_added_;
-  std::multiset<GroupId> dropping_groups_;
-  Condition group_dropped_;
   int64_t& stale_epoch_count_;
   int64_t& read_bytes_;
   int64_t& written_bytes_;

@@ -66,16 +66,18 @@ class ResyncService {
     if (context || map_.groups[group].FindReplica(node_) != nullptr) {
       stored_groups_.insert(group);
     } else if (map_.MayDropGroup(node_, group) && stored_groups_.erase(group) > 0) {
-      scope_.Spawn(server_.replicas.DropGroup(group));
+      scope_.Spawn(DropGroup(group));
+    }
+  }
+
+  Task<> DropGroup(GroupId group) {
+    if (const Result<> result = co_await server_.store.DropGroup(group); !result) {
+      Log(LogLevel::kError, "dropping group {} failed: {}", group, result.error().message);
     }
   }
 
   Task<Result<>> AttemptSync(Session& session, size_t attempt_index) {
     const SyncContext context = session.context;
-    co_await server_.replicas.WaitUntilDropped(context.group);
-    if (FindRequiredSync(context.group) != context) {
-      co_return MakeError(ErrorCode::kStaleEpoch, "superseded in epoch {}", map_.epoch);
-    }
     const std::vector<GroupEpoch> groups{{context.group, context.epoch}};
     if (context.is_merge) {
       CO_TRY(co_await MergeGroup(server_, resources_, context, session.progress));

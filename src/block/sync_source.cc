@@ -44,11 +44,11 @@ ResponseTask<BeginSyncRequest> BeginSync(ServerContext& server, NodeId target,
                                          BeginSyncRequest request) {
   const SyncContext context = request.context;
   CO_TRY(CheckContext(server, target, context));
-  Version floor = server.store.GetFloor(context.group);
   // Every write below the horizon has reached each complete replica, or has been abandoned.
-  if (!context.is_merge) floor = std::max(floor, server.membership.GetHorizon());
-  CO_TRY(co_await server.replicas.Drain());
+  const Version horizon = context.is_merge ? 0 : server.membership.GetHorizon();
+  CO_TRY(co_await server.replicas.DrainGroup(context.group));
   CO_TRY(CheckContext(server, target, context));
+  const Version floor = std::max(horizon, server.store.GetFloor(context.group));
   co_return BeginSyncResponse{floor, context.is_merge ? 0 : ComputeAverageGroupBytes(server)};
 }
 

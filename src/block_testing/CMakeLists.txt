@@ -1,0 +1,1 @@
+wutong_add_layer(block_testing LAYERS block cluster_testing)

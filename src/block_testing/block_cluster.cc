@@ -1,0 +1,78 @@
+#include "block_testing/block_cluster.h"
+
+namespace wutong {
+
+BlockCluster::BlockCluster(SimulatedClusterOptions options) : SimulatedCluster(options) {
+  start_process = [this](SimulatedNode& node) { return OpenStore(node); };
+  start_incarnation = [this](SimulatedNode& node) {
+    auto components = std::make_shared<BlockNode>(BlockNode{node.index, *node.membership});
+    if (node.process_objects) {
+      components->server = CreateBlockServer(*node.membership, GetStore(node.index), server_options);
+    }
+    components->client = CreateBlockClient(*node.membership);
+    if (start_upper_layers) components->upper_layers = start_upper_layers(*components);
+    return components;
+  };
+}
+
+Task<std::shared_ptr<void>> BlockCluster::OpenStore(SimulatedNode& node) {
+  if (node.join_options.disk_id == 0) co_return nullptr;
+  if (!index_states_.contains(node.index)) {
+    index_states_[node.index] = std::make_shared<MemoryIndexState>();
+    node.machine.AddDisk(disk_bytes, disk_options);
+  }
+  auto opened = co_await OpenBlockStore(node.machine, node.machine.GetDisk(),
+                                        OpenMemoryIndex(index_states_[node.index]), store_options);
+  if (!opened) AbortWithMessage(node.machine.GetName() + ": " + opened.error().message);
+  const std::shared_ptr<BlockStore> store =
+      wrap_store ? wrap_store(node.index, *std::move(opened)) : *std::move(opened);
+  node.join_options.disk_id = store->GetDiskId();
+  node.join_options.get_disk_status = [store = store.get()] {
+    const StoreUsage usage = store->GetUsage();
+    return DiskStatus{usage.capacity_bytes, usage.used_bytes, store->GetWriteCounter(),
+                      store->IsMakingProgress()};
+  };
+  co_return store;
+}
+
+BlockStore& BlockCluster::GetStore(size_t index) {
+  CHECK(GetNode(index).process_objects);
+  return *static_cast<BlockStore*>(GetNode(index).process_objects.get());
+}
+
+DiskSnapshot BlockCluster::CopyDisk(size_t index) {
+  CHECK(!GetNode(index).rpc);
+  return {GetMachine(index).GetDisk().CopyImage(), *index_states_.at(index),
+          GetNode(index).map_storage};
+}
+
+void BlockCluster::RestoreDisk(size_t index, DiskSnapshot snapshot) {
+  CHECK(!GetNode(index).rpc);
+  GetMachine(index).GetDisk().RestoreImage(std::move(snapshot.image));
+  index_states_.at(index) = std::make_shared<MemoryIndexState>(std::move(snapshot.index));
+  GetNode(index).map_storage = std::move(snapshot.map_storage);
+}
+
+GroupId BlockCluster::FindHomeGroup(size_t index) {
+  const std::vector<GroupRecord>& groups = GetLatestMap().groups;
+  const auto group =
+      std::ranges::find(groups, GetMembership(index).GetNodeId(), &GroupRecord::home_node);
+  CHECK(group != groups.end());
+  return group - groups.begin();
+}
+
+std::vector<size_t> BlockCluster::ListReplicaIndexes(GroupId group) {
+  std::vector<size_t> indexes;
+  for (const Replica& replica : GetLatestMap().groups.at(group).write_set) {
+    indexes.push_back(GetIndex(replica.node));
+  }
+  return indexes;
+}
+
+int64_t BlockCluster::SumMetric(const std::string& name) {
+  int64_t sum = 0;
+  for (size_t index = 0; index < GetNodeCount(); ++index) sum += GetMetric(index, name);
+  return sum;
+}
+
+}  // namespace wutong

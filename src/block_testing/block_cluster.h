@@ -1,0 +1,77 @@
+// A simulated cluster whose nodes also run the production store, block server and block client:
+//
+//   BlockCluster cluster({.seed = seed, .node_count = 4});
+//   cluster.start_upper_layers = [](BlockNode& node) {
+//     return std::make_shared<MyComponents>(node.membership, *node.client);
+//   };
+//   ASSERT_TRUE(cluster.StartAll());
+//   cluster.RunTask(0, cluster.GetUpperLayers<MyComponents>(0).DoWork());
+#pragma once
+
+#include "block/block_client.h"
+#include "block/block_server.h"
+#include "cluster_testing/simulated_cluster.h"
+#include "store/open_store.h"
+
+namespace wutong {
+
+// The components of one incarnation.
+struct BlockNode {
+  size_t index = 0;
+  Membership& membership;
+  std::unique_ptr<BlockServer> server;  // Null on a node without a disk.
+  std::unique_ptr<BlockClient> client;
+  std::shared_ptr<void> upper_layers;
+};
+
+// Everything that a node keeps across restarts. The default is an empty disk.
+struct DiskSnapshot {
+  SimulatedDisk::Image image;
+  MemoryIndexState index;
+  MemoryMapStorage map_storage;
+};
+
+class BlockCluster : public SimulatedCluster {
+ public:
+  explicit BlockCluster(SimulatedClusterOptions options = {});
+
+  // These apply to the processes that start later.
+  uint64_t disk_bytes = kGiB;
+  SimulatedDiskOptions disk_options;
+  StoreOptions store_options{.journal_bytes = 4 * kMiB};
+  BlockServerOptions server_options;
+  // May wrap the store of node `index`, before its block server uses it.
+  std::function<std::unique_ptr<BlockStore>(size_t index, std::unique_ptr<BlockStore>)> wrap_store;
+  // Runs after each join. The result is destroyed before the block client and server.
+  std::function<std::shared_ptr<void>(BlockNode&)> start_upper_layers;
+
+  // These require IsReady(index).
+  BlockClient& GetClient(size_t index) { return *GetComponents<BlockNode>(index).client; }
+  BlockServer& GetServer(size_t index) { return *GetComponents<BlockNode>(index).server; }
+  BlockStore& GetStore(size_t index);
+  template <typename T>
+  T& GetUpperLayers(size_t index) {
+    return *static_cast<T*>(GetComponents<BlockNode>(index).upper_layers.get());
+  }
+
+  // These require that the node has been started before, and is down.
+  DiskSnapshot CopyDisk(size_t index);
+  void RestoreDisk(size_t index, DiskSnapshot snapshot);
+
+  // The first group whose home is the ready node `index`.
+  GroupId FindHomeGroup(size_t index);
+  // The indexes of the nodes in the group's write set, in the latest map.
+  std::vector<size_t> ListReplicaIndexes(GroupId group);
+  // Counters survive restarts.
+  int64_t GetMetric(size_t index, const std::string& name) {
+    return GetMachine(index).GetMetrics().GetValue(name);
+  }
+  int64_t SumMetric(const std::string& name);
+
+ private:
+  Task<std::shared_ptr<void>> OpenStore(SimulatedNode& node);
+
+  std::map<size_t, std::shared_ptr<MemoryIndexState>> index_states_;
+};
+
+}  // namespace wutong
