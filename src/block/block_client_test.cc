@@ -60,7 +60,8 @@ TEST(BlockClientTest, WritesMoreThanOneMessageAndReadsSlices) {
   cluster.WriteBlocks(blocks);
 
   const size_t client = cluster.GetClientIndex();
-  const auto slice = cluster.RunTask(client, cluster.GetClient(client).Read({cluster.GetNumber(19), 3, 2}));
+  const auto slice =
+      cluster.RunTask(client, cluster.GetClient(client).Read({cluster.GetNumber(19), 3, 2}));
   EXPECT_EQ(slice.value().data.GetView(), std::string(2 * kChecksumChunkSize, 't'));
   EXPECT_EQ(cluster.ReadText(5099), "entry");
   EXPECT_THAT(cluster.ListDifferences(), IsEmpty());
@@ -137,9 +138,11 @@ TEST(BlockClientTest, StagedBlockIsAtPrimaryUntilPersisted) {
   const size_t client = cluster.GetClientIndex();
   const size_t second = cluster.GetSecondIndex();
   cluster.RunTask(client, cluster.GetClient(client).Stage({cluster.MakeTextBlock(1, "staged")}));
-  EXPECT_EQ(cluster.RunTask(0, cluster.GetServer(0).Read(cluster.GetNumber(1)))->data.GetView(), "staged");
-  EXPECT_EQ(cluster.RunTask(second, cluster.GetServer(second).Read(cluster.GetNumber(1))).error().code,
-            ErrorCode::kUnavailable);
+  EXPECT_EQ(cluster.RunTask(0, cluster.GetServer(0).Read(cluster.GetNumber(1)))->data.GetView(),
+            "staged");
+  EXPECT_EQ(
+      cluster.RunTask(second, cluster.GetServer(second).Read(cluster.GetNumber(1))).error().code,
+      ErrorCode::kUnavailable);
   EXPECT_THAT(cluster.ListDifferences(), ElementsAre(HasSubstr("absent on node")));
 
   ASSERT_TRUE(cluster.RunTask(0, cluster.GetServer(0).PersistStaged(cluster.GetGroup())));
@@ -178,7 +181,8 @@ std::string DeliverFencedWrite() {
   CHECK(cluster.WaitUntil([&] { return !cluster.GetMembership(0).GetMap().IsLive(writer); }));
   cluster.GetMachine(client).Resume();
   const Address address = cluster.GetMachine(0).GetAddress();
-  const auto result = cluster.RunTask(client, cluster.GetNode(client).rpc->Call(address, header, request));
+  const auto result =
+      cluster.RunTask(client, cluster.GetNode(client).rpc->Call(address, header, request));
   EXPECT_EQ(cluster.GetMetric(0, "block_fenced_writes_rejected_total"), result ? 0 : 1);
   return cluster.ReadStoredText(0, 1);
 }
@@ -205,9 +209,11 @@ bool ScanSeesAcceptedWrite() {
   CHECK(!cluster.GetSimulator().TryRunTask(cluster.GetMachine(client),
                                            cluster.GetClient(client).Write(blocks), 10ms));
   // Leaving fences the writer without waiting for its lease.
-  cluster.RunTask(client, cluster.GetMembership(client).Leave());
+  cluster.GetMembership(client).GetScope().Spawn(cluster.GetMembership(client).Leave(false));
   CHECK(cluster.WaitUntil([&] { return !cluster.GetMembership(reader).GetMap().IsLive(writer); }));
-  return !cluster.RunTask(reader, cluster.GetClient(reader).Scan(scan, primary)).value().blocks.empty();
+  return !cluster.RunTask(reader, cluster.GetClient(reader).Scan(scan, primary))
+              .value()
+              .blocks.empty();
 }
 
 TEST(BlockServerTest, ScanAfterFenceSeesAcceptedWrites) {
@@ -226,7 +232,9 @@ std::string DeliverWriteBelowFloor() {
   cluster.DiscardBlocks(1);
   const Version tombstone_version = cluster.ReadBlock(1)->version;
   cluster.GetSimulator().RunFor(30s);
-  EXPECT_THAT(cluster.RunTask(0, cluster.GetStore(0).ListSummaries({cluster.GetNumber(1), 1}, 9))->summaries, IsEmpty());
+  EXPECT_THAT(cluster.RunTask(0, cluster.GetStore(0).ListSummaries({cluster.GetNumber(1), 1}, 9))
+                  ->summaries,
+              IsEmpty());
   EXPECT_GE(cluster.ReadBlock(1)->version, tombstone_version);
   std::ignore = cluster.CallNode(0, request);
   return cluster.ReadStoredText(0, 1);

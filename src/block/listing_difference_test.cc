@@ -24,10 +24,9 @@ ListingDifference ComputeDifference(const std::vector<BlockSummary>& target,
 }
 
 TEST(ListingDifferenceTest, FetchesOnlyAbsentAndOlderBlocks) {
-  const ListingDifference difference =
-      ComputeDifference({SummarizeBlock(1, 5), SummarizeBlock(2, 5), SummarizeBlock(3, 200)},
-                        {SummarizeBlock(1, 5), SummarizeBlock(2, 6), SummarizeBlock(3, 150),
-                         SummarizeBlock(4, 7)});
+  const ListingDifference difference = ComputeDifference(
+      {SummarizeBlock(1, 5), SummarizeBlock(2, 5), SummarizeBlock(3, 200)},
+      {SummarizeBlock(1, 5), SummarizeBlock(2, 6), SummarizeBlock(3, 150), SummarizeBlock(4, 7)});
   EXPECT_THAT(difference.missing_blocks, ElementsAre(SummarizeBlock(2, 6), SummarizeBlock(4, 7)));
   EXPECT_THAT(difference.deleted_blocks, IsEmpty());
 }

@@ -13,6 +13,7 @@ namespace wutong {
 
 struct WriteBlocksRequest {
   static constexpr MethodId kMethod = 20;
+  static constexpr char kFencedMetricName[] = "block_fenced_writes_rejected_total";
   using Response = EmptyResponse;
   Epoch epoch = 0;  // Of the map from which the sender took the write sets.
   Durability durability = Durability::kImmediate;

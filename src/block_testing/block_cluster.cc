@@ -7,7 +7,8 @@ BlockCluster::BlockCluster(SimulatedClusterOptions options) : SimulatedCluster(o
   start_incarnation = [this](SimulatedNode& node) {
     auto components = std::make_shared<BlockNode>(BlockNode{node.index, *node.membership});
     if (node.process_objects) {
-      components->server = CreateBlockServer(*node.membership, GetStore(node.index), server_options);
+      components->server =
+          CreateBlockServer(*node.membership, GetStore(node.index), server_options);
     }
     components->client = CreateBlockClient(*node.membership);
     if (start_upper_layers) components->upper_layers = start_upper_layers(*components);
@@ -41,7 +42,6 @@ BlockStore& BlockCluster::GetStore(size_t index) {
 }
 
 DiskSnapshot BlockCluster::CopyDisk(size_t index) {
-  CHECK(!GetNode(index).rpc);
   return {GetMachine(index).GetDisk().CopyImage(), *index_states_.at(index),
           GetNode(index).map_storage};
 }

@@ -54,7 +54,7 @@ class BlockCluster : public SimulatedCluster {
     return *static_cast<T*>(GetComponents<BlockNode>(index).upper_layers.get());
   }
 
-  // These require that the node has been started before, and is down.
+  // These require that the node has been started before. RestoreDisk requires that it is down.
   DiskSnapshot CopyDisk(size_t index);
   void RestoreDisk(size_t index, DiskSnapshot snapshot);
 

@@ -34,7 +34,9 @@ class BlockScenario : public BlockCluster {
     const Result<Epoch> result = RunTask(client_, GetClient(client_).Write(std::move(blocks)));
     if (!result) AbortWithMessage(result.error().message);
   }
-  void WriteText(uint64_t index, std::string_view text) { WriteBlocks({MakeTextBlock(index, text)}); }
+  void WriteText(uint64_t index, std::string_view text) {
+    WriteBlocks({MakeTextBlock(index, text)});
+  }
   void DiscardBlocks(uint64_t index, uint64_t count = 1) {
     WriteBlocks({MakeTombstone({GetNumber(index), count}, IssueVersion())});
   }
@@ -63,12 +65,14 @@ class BlockScenario : public BlockCluster {
   // Starts every node that is down, and waits until each group is on its assigned nodes.
   void RestartAndSettle() {
     CHECK(StartAll() && WaitUntilHealthy(10min));
-    CHECK(WaitUntil([this] {
-      return std::ranges::all_of(GetLatestMap().groups, [](const GroupRecord& group) {
-        return std::ranges::equal(group.write_set, group.assigned_nodes, {}, &Replica::node) &&
-               group.CountCompleteReplicas() == group.write_set.size();
-      });
-    }, 10min));
+    CHECK(WaitUntil(
+        [this] {
+          return std::ranges::all_of(GetLatestMap().groups, [](const GroupRecord& group) {
+            return std::ranges::equal(group.write_set, group.assigned_nodes, {}, &Replica::node) &&
+                   group.CountCompleteReplicas() == group.write_set.size();
+          });
+        },
+        10min));
     CHECK(WaitUntilHealthy());
   }
 
@@ -76,8 +80,8 @@ class BlockScenario : public BlockCluster {
   std::vector<std::string> ListDifferences() {
     std::vector<std::string> descriptions;
     for (size_t group = 0; group < GetLatestMap().groups.size(); ++group) {
-      const auto differences =
-          RunTask(client_, CompareReplicas(GetMembership(client_), GetClient(client_), group, true));
+      const auto differences = RunTask(
+          client_, CompareReplicas(GetMembership(client_), GetClient(client_), group, true));
       if (!differences) AbortWithMessage(differences.error().message);
       for (const ReplicaDifference& difference : *differences) {
         descriptions.push_back(difference.description);

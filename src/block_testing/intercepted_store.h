@@ -6,7 +6,8 @@
 
 namespace wutong {
 
-// Forwards every call to another store. A test delays one by returning a suspending task from a hook.
+// Forwards every call to another store. A test delays one by returning a suspending task from a
+// hook.
 class InterceptedStore final : public BlockStore {
  public:
   struct Hooks {

@@ -223,6 +223,9 @@ ResponseTask<Request> Membership::AdmitRequest(CallHeader header, Request reques
   const NodeRecord* sender =
       header.sender_node < peers_.size() ? peers_[header.sender_node].record : nullptr;
   if ((sender == nullptr || sender->incarnation != header.sender) && IsRuleEnabled("fencing")) {
+    if constexpr (requires { Request::kFencedMetricName; }) {
+      ++GetLoop().GetMetrics().GetValue(Request::kFencedMetricName);
+    }
     co_return MakeError(ErrorCode::kFenced, "incarnation {} is fenced", header.sender);
   }
   co_return co_await GetHandler<Request>()(header, std::move(request));
