@@ -85,3 +85,17 @@ class LocalCluster:
         for path in sorted(self.directory.glob("node/*/log")):
             print(f"--- {path}", *path.read_text(errors="replace").splitlines()[-line_count:],
                   sep="\n")
+
+
+def publish_files(mount, prefix, sizes=(0, 1, 5000, 70_000, 3_000_000)):
+    """Writes and closes one file of random bytes per size. Returns the contents by name."""
+    contents_by_name = {f"{prefix}-{size}": os.urandom(size) for size in sizes}
+    for name, contents in contents_by_name.items():
+        (mount / name).write_bytes(contents)
+    return contents_by_name
+
+
+def verify_files(mount, contents_by_name):
+    wrong_names = [name for name, expected_contents in contents_by_name.items()
+                   if (mount / name).read_bytes() != expected_contents]
+    assert wrong_names == []

@@ -242,6 +242,7 @@ Result<> EtcdSupervisor::RefreshMembers() {
   TRY(RemoveRecursively(options_.directory / kTakeoverFile));
   UpdateClient(/*includes_self=*/true);
   is_voting_ = true;
+  Log(LogLevel::kInfo, "etcd member is voting, as one of {}", members.size());
   return {};
 }
 

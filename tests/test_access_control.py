@@ -1,0 +1,102 @@
+"""What a client without the credentials, or an ordinary user of a node, can do."""
+
+import http.client
+import json
+import os
+import shutil
+import socket
+import ssl
+import subprocess
+import tomllib
+
+import pytest
+
+from local_cluster import WUTONG, run_wutong
+
+NOBODY_UID = 65534
+
+
+def request_etcd_version(cluster, port_offset, context):
+    config = tomllib.loads((cluster.directory / "node/0/wutong.toml").read_text())
+    host, port = config["address"].split(":")
+    if context:
+        connection = http.client.HTTPSConnection(host, int(port) + port_offset, timeout=10,
+                                                 context=context)
+    else:
+        connection = http.client.HTTPConnection(host, int(port) + port_offset, timeout=10)
+    connection.request("GET", "/version")
+    return b"etcdserver" in connection.getresponse().read()
+
+
+def create_tls_context(trusted_cluster, certificate_cluster):
+    context = ssl.create_default_context(
+        cafile=trusted_cluster.get_data_directory(0) / "etcd/tls/authority.pem")
+    if certificate_cluster:
+        directory = certificate_cluster.get_data_directory(0) / "etcd/tls"
+        context.load_cert_chain(directory / "certificate.pem", directory / "key.pem")
+    return context
+
+
+def test_etcd_refuses_clients_and_peers_without_credentials(create_cluster):
+    cluster, other_cluster = create_cluster(2), create_cluster(2)
+    for port_offset in (1, 2):
+        assert request_etcd_version(cluster, port_offset, create_tls_context(cluster, cluster))
+        for context in (create_tls_context(cluster, None),
+                        create_tls_context(cluster, other_cluster), None):
+            try:
+                has_answered = request_etcd_version(cluster, port_offset, context)
+            except (ssl.SSLError, ConnectionError, http.client.HTTPException):
+                has_answered = False
+            assert not has_answered
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="changing the user requires root")
+def test_ordinary_user_can_only_query(cluster):
+    program = shutil.copy(WUTONG, cluster.directory)
+    config_path = cluster.directory / "node/0/wutong.toml"
+
+    def run_as_nobody(*arguments):
+        return subprocess.run(arguments, user=NOBODY_UID, group=NOBODY_UID, extra_groups=[],
+                              cwd="/", capture_output=True, text=True, timeout=60)
+
+    assert "ok" in run_as_nobody(program, "status", cluster.mounts[0]).stdout
+    for arguments, expected_message in [
+        ([program, "umount", cluster.mounts[0]], "permission denied"),
+        ([program, "node", "drain", "node1", cluster.mounts[0]], "permission denied"),
+        ([program, "node", "stop", "--config", config_path], "not permitted"),
+        ([program, "token", "--config", config_path], "Permission denied"),
+        (["ls", cluster.get_data_directory(0)], "Permission denied"),
+    ]:
+        result = run_as_nobody(*arguments)
+        assert result.returncode != 0 and expected_message in result.stderr
+    assert os.path.ismount(cluster.mounts[0])
+
+
+def test_admin_socket_refuses_malformed_requests(cluster):
+    for request, expected_message in [
+        (b"\xff{", "not a JSON object"),
+        (b'{"command": 7}', "not a JSON object of strings"),
+        (b'{"command": "absent"}', "unknown command"),
+        (b"[" * 9000, "longer than"),
+    ]:
+        with socket.socket(socket.AF_UNIX) as connection:
+            connection.settimeout(30)
+            connection.connect(str(cluster.directory / "node/0/admin.sock"))
+            connection.sendall(request)
+            connection.shutdown(socket.SHUT_WR)
+            assert expected_message in json.loads(connection.recv(4096))["error"]
+    assert cluster.get_status()["health"] == "ok"
+
+
+def test_node_refuses_disk_of_another_cluster(create_cluster):
+    cluster, other_cluster = create_cluster(2), create_cluster(2)
+    files_directory = other_cluster.get_data_directory(1)
+    other_cluster.stop()
+    cluster.kill_nodes(1)
+    shutil.rmtree(cluster.get_data_directory(1))
+    cluster.get_data_directory(1).symlink_to(files_directory)
+    modify_time = (files_directory / "disk").stat().st_mtime_ns
+
+    result = run_wutong("local", "start", cluster.directory, 1, check=False)
+    assert result.returncode == 1 and "cluster" in result.stderr.splitlines()[-1]
+    assert (files_directory / "disk").stat().st_mtime_ns == modify_time

@@ -1,0 +1,156 @@
+"""The steps of docs/deployment.md, with one loopback address for each machine."""
+
+import json
+import os
+import random
+import shutil
+import signal
+import tempfile
+from pathlib import Path
+
+import pytest
+
+from local_cluster import (is_process_running, publish_files, run_wutong, verify_files,
+                           wait_until)
+
+
+class Machine:
+    def __init__(self, directory, name, host):
+        self.directory = directory
+        self.name = name
+        self.host = host
+        self.mount = directory / "farm"
+        self.config_path = directory / "etc/wutong.toml"
+
+    def run_command(self, *arguments, **options):
+        return run_wutong(*arguments, "--config", self.config_path, **options)
+
+    def configure_node(self, command, *arguments, **options):
+        return self.run_command(
+            command, "--address", self.host, "--name", self.name, "--disk-size", "1G",
+            "--mount", self.mount, "--set", f"data_directory={self.directory}/data",
+            "--set", f"runtime_directory={self.directory}/run", *arguments, **options)
+
+    def join_cluster(self, member, *arguments):
+        self.configure_node("join", *arguments, input=member.run_command("token").stdout)
+        self.run_command("node", "start")
+
+    def kill_node(self):
+        pid_path = self.directory / "run/pid"
+        if not pid_path.exists():
+            return
+        pid = int(pid_path.read_text())
+        pid_path.unlink()
+        if is_process_running(pid):
+            os.kill(pid, signal.SIGKILL)
+            wait_until(lambda: not is_process_running(pid))
+        run_wutong("umount", self.mount, check=False)
+
+    def get_status(self):
+        return json.loads(self.run_command("status", "--json").stdout)
+
+    def wait_for_nodes(self, expected_states, expected_health="ok"):
+        def has_expected_status():
+            status = self.get_status()
+            states = {node["name"]: node["state"] for node in status.get("nodes", [])}
+            return states == expected_states and expected_health in (None, status["health"])
+
+        wait_until(has_expected_status)
+
+    def wait_until_voting(self):
+        wait_until(lambda: "is voting" in (self.directory / "run/log").read_text())
+
+
+@pytest.fixture
+def machines():
+    root = Path(tempfile.mkdtemp(prefix="wutong-test-", dir="/var/tmp"))
+    subnet = f"127.{random.randint(1, 254)}.{random.randint(1, 254)}"
+    machines = [Machine(root / name, name, f"{subnet}.{index + 1}")
+                for index, name in enumerate("abcde")]
+    yield machines
+    for machine in machines:
+        machine.kill_node()
+    for path in sorted(root.glob("*/run/log")):
+        print(f"--- {path}", path.read_text(errors="replace"), sep="\n")
+    shutil.rmtree(root)
+
+
+def create_three_node_cluster(machines):
+    machines[0].configure_node("init")
+    machines[0].run_command("node", "start")
+    for machine in machines[1:3]:
+        machine.join_cluster(machines[0])
+    machines[0].wait_for_nodes(dict.fromkeys("abc", "up"))
+    for machine in machines[:3]:
+        machine.wait_until_voting()
+
+
+def test_cluster_grows_and_survives_replacement_of_first_controller(machines):
+    a, b, c, d, e = machines
+    create_three_node_cluster(machines)
+    files = publish_files(a.mount, "first")
+    d.join_cluster(c, "--set", "has_disk=false")
+    verify_files(d.mount, files)
+    nodes = json.loads(run_wutong("node", "list", d.mount, "--json").stdout)
+    assert {node["name"] for node in nodes if node["is_controller"]} == set("abc")
+
+    a.kill_node()
+    b.wait_for_nodes(dict.fromkeys("bcd", "up") | {"a": "down"}, expected_health=None)
+    wait_until(lambda: b.run_command("node", "remove", "a", check=False).returncode == 0)
+    e.join_cluster(b)
+    e.wait_for_nodes(dict.fromkeys("bcde", "up"))
+    e.wait_until_voting()
+
+    b.kill_node()  # The quorum now needs the replacement.
+    files |= publish_files(d.mount, "second")
+    verify_files(e.mount, files)
+
+
+def test_controller_takes_over_after_loss_of_etcd_majority(machines):
+    a, b, c = machines[:3]
+    create_three_node_cluster(machines)
+    files = publish_files(a.mount, "frame")
+    for machine in (a, b, c):
+        machine.kill_node()
+    for machine in (a, c):
+        shutil.rmtree(machine.directory / "data/etcd")
+    b.run_command("node", "take-over", "--other-controllers-are-lost")
+    for machine in (b, a, c):
+        machine.run_command("node", "start")
+    a.wait_for_nodes(dict.fromkeys("abc", "up"))
+    verify_files(c.mount, files)
+
+
+def test_node_unmounts_mounts_and_restarts(machines):
+    a, b = machines[:2]
+    create_three_node_cluster(machines)
+    files = publish_files(a.mount, "frame")
+    assert "already mounted" in a.run_command("mount", a.directory / "x", check=False).stderr
+    run_wutong("umount", a.mount)
+    assert os.listdir(a.mount) == []
+    files |= publish_files(b.mount, "later")
+    other_mount = a.directory / "with space, comma"
+    a.run_command("mount", other_mount)
+    verify_files(other_mount, files)
+    assert "ok" in run_wutong("status", other_mount).stdout
+
+    a.run_command("node", "stop")
+    assert os.listdir(other_mount) == []
+    a.run_command("node", "start")
+    verify_files(a.mount, files)
+
+
+def test_setup_refusals_change_nothing(machines):
+    a, b = machines[:2]
+    a.configure_node("init")
+    a.run_command("node", "start")
+    a.wait_for_nodes({"a": "up"}, expected_health="unavailable")
+    token = a.run_command("token").stdout
+    assert "nothing was changed" in a.configure_node("init", check=False).stderr
+    assert a.run_command("token").stdout == token
+    assert "still running" in a.run_command("node", "start", check=False).stderr
+
+    assert "damaged" in b.configure_node("join", input=token[:-5], check=False).stderr
+    b.name = "a"
+    assert 'has node "a"' in b.configure_node("join", input=token, check=False).stderr
+    assert not b.directory.exists()
