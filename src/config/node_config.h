@@ -37,7 +37,7 @@ struct NodeConfig {
 
   ByteSize memory_budget{kGiB};
   bool uses_busy_polling = true;
-  bool uses_name_locks = false;
+  bool uses_name_locks = true;
   uint32_t stripe_count = 16;
 
   bool is_background_throttled = true;
