@@ -162,6 +162,7 @@ TEST_F(LockServiceTest, CancelledRequestLeavesTheQueue) {
 TEST_F(LockServiceTest, DeletesWaitForOpenFilesWithoutTrafficOrBlocking) {
   constexpr uint64_t kFileCount = 30000;
   std::vector<LockPin> pins;
+  pins.reserve(kFileCount);
   for (uint64_t i = 0; i < kFileCount; ++i) pins.push_back(Lock(1, {kName + i, kOpen}));
   for (uint64_t i = 0; i < kFileCount; ++i) StartLock(2, {kName + i, kModeX | kDelete});
   RunFor(5s);
@@ -247,6 +248,7 @@ TEST_F(LockServiceTest, ConcurrentScansShareCollectsAndBlockNoRequest) {
   for (uint64_t i = 0; i < 10; ++i) Write(1, kRange.first + (i << 16), "entry");
   GetOwner(1).extra_delay = 1s;
   std::vector<Task<size_t>> scans;
+  scans.reserve(20);
   for (int i = 0; i < 20; ++i) scans.push_back(GetOwner(2).Scan(kRange));
   EXPECT_EQ(cluster_->Run(2, WhenAll(std::move(scans))), std::vector<size_t>(20, 10));
   EXPECT_EQ(GetOwner(1).collect_count, 2);
