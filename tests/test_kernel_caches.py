@@ -24,6 +24,11 @@ def create_directory(cluster, name):
     return [mount / name for mount in cluster.mounts]
 
 
+def cache_name(path):
+    """Looks `path` up often enough for the kernel to cache it. Returns whether it exists."""
+    return [path.exists() for _ in range(5)][-1]
+
+
 def count_requests(cluster, index, *opcodes):
     metrics = cluster.get_metrics(index)
     return [metrics[f"fuse_{opcode}_requests_total"] for opcode in opcodes]
@@ -60,6 +65,7 @@ def test_open_after_close_sees_every_change(cluster, idle_seconds, round_count):
             if expected is not None:
                 assert reader.stat().st_size == len(expected)
                 assert reader.read_bytes() == expected
+        cache_name(reader)
 
     check_contents(None)
     for _ in range(round_count):
@@ -101,7 +107,7 @@ def test_crossed_unlinks_of_cached_names_do_not_deadlock(cluster):
             (directories[0] / name).touch()
         time.sleep(FULL_TIMEOUT_AGE)
         paths = [directory / name for directory in directories for name in ("0", "1")]
-        assert all(path.exists() for path in paths)
+        assert all(map(cache_name, paths))
         pool = ThreadPoolExecutor(2)
         list(pool.map(unlink_name, (0, 1), timeout=30))
         assert not any(path.exists() for path in paths)
@@ -118,7 +124,7 @@ def test_entry_renamed_into_shared_directory_is_not_cached(cluster):
             (quiet[0] / name).write_bytes(b"old")
             (shared[1] / "next").write_bytes(b"new")
             time.sleep(0.5)
-            assert (quiet[0] / name).read_bytes() == b"old"
+            assert cache_name(quiet[0] / name)
             (quiet[0] / name).rename(shared[0] / name)
             (shared[1] / "next").rename(shared[1] / name)
             assert (shared[0] / name).read_bytes() == b"new"

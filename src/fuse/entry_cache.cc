@@ -12,8 +12,9 @@ namespace {
 
 constexpr Duration kSweepInterval = 500ms;
 constexpr Duration kBusyPollInterval = 250us;
-// Invalidating the whole mount discards every cached path, so it is used only when a notification
-// has been blocked for kBlockedTimeout and the remaining wait exceeds kMaxExpiryWait.
+// Invalidating the whole mount discards every cached path. It is used only if the remaining wait
+// exceeds kMaxExpiryWait, and either a request has blocked the batch for kBlockedTimeout or the
+// batch has already taken kMaxExpiryWait.
 constexpr Duration kBlockedTimeout = 10ms;
 constexpr Duration kMaxExpiryWait = 100ms;
 
@@ -29,7 +30,16 @@ Duration EntryCache::ChooseTimeout(InodeNumber parent, const Entry& entry) {
   const auto revoke = revokes_.find(IsDirectory(entry) ? entry.attributes.inode : parent);
   if (revoke != revokes_.end() && !revoke->second.expired()) return 0ns;
   if (loop_.GetTime() >= next_sweep_time_) RemoveExpiredRecords();
-  return entry_count_ < options_.max_entry_count ? timeout : 0ns;
+  if (entry_count_ >= options_.max_entry_count || parents_.size() >= options_.max_entry_count)
+    return 0ns;
+  if (IsDirectory(entry)) return timeout;
+  Parent& record = parents_[parent];
+  if (std::exchange(record.change_time, entry.parent_change_time) != entry.parent_change_time) {
+    record.lookup_count = 0;
+  }
+  if (record.lookup_count == options_.uncached_lookup_count) return timeout;
+  ++record.lookup_count;
+  return 0ns;
 }
 
 void EntryCache::RecordReply(const EntryKey& key, const Entry& entry, Duration timeout) {
@@ -116,11 +126,7 @@ Task<> EntryCache::DeliverBatch(std::shared_ptr<NotificationBatch> batch, TimePo
   Metrics& metrics = loop_.GetMetrics();
   metrics.GetValue("fuse_entry_invalidations_total") += std::ssize(batch->names);
   if (!IsRuleEnabled("revoke_ends_at_timeout")) expiry = TimePoint::max();
-  TimePoint escalation_time = loop_.GetTime() + kBlockedTimeout;
-  if (expiry == TimePoint::max() || expiry - escalation_time < kMaxExpiryWait) {
-    escalation_time = TimePoint::max();
-  }
-
+  const TimePoint start_time = loop_.GetTime();
   bool is_submitted = false;
   while (!batch->is_complete) {
     const TimePoint now = loop_.GetTime();
@@ -128,21 +134,20 @@ Task<> EntryCache::DeliverBatch(std::shared_ptr<NotificationBatch> batch, TimePo
       ++metrics.GetValue("fuse_revokes_ended_by_expiry_total");
       break;
     }
-    if (now >= escalation_time) {
-      if (notifier_.InvalidateAllEntries()) {
-        ++metrics.GetValue("fuse_mount_invalidations_total");
-        break;
-      }
-      escalation_time = TimePoint::max();
+    const bool is_busy = options_.is_directory_busy(batch->inode);
+    const bool is_overdue = now - start_time >= (is_busy ? kBlockedTimeout : kMaxExpiryWait);
+    if (is_overdue && now + kMaxExpiryWait < expiry && notifier_.InvalidateAllEntries()) {
+      ++metrics.GetValue("fuse_mount_invalidations_total");
+      break;
     }
     // A thread that waits for the directory's lock cannot be killed, so avoid a certain wait.
-    if (!is_submitted && !options_.is_directory_busy(batch->inode)) {
+    if (!is_submitted && !is_busy) {
       notifier_.SubmitBatch(batch);
       is_submitted = true;
       continue;
     }
-    const TimePoint poll_time = is_submitted ? TimePoint::max() : now + kBusyPollInterval;
-    co_await batch->completed.WaitUntil(std::min({expiry, escalation_time, poll_time}));
+    const Duration poll_interval = is_submitted ? kBlockedTimeout : kBusyPollInterval;
+    co_await batch->completed.WaitUntil(std::min(expiry, now + poll_interval));
   }
   batch->is_cancelled = true;
 }

@@ -22,6 +22,9 @@ class EntryCache {
  public:
   struct Options {
     size_t max_entry_count = 32768;
+    // This many lookups of file names after a directory's change get no timeout. They usually
+    // precede a create, unlink or rename, which would block the invalidation of their own entries.
+    int uncached_lookup_count = 3;
     Duration kernel_tick = 10ms;
     // Whether a request in progress holds the directory's kernel lock, which a notification needs.
     std::function<bool(InodeNumber)> is_directory_busy;
@@ -56,6 +59,8 @@ class EntryCache {
   struct Parent {
     RecordMap files;  // With the negative entries.
     RecordMap directories;
+    Timestamp change_time;
+    int lookup_count = 0;  // Of file names and absent names, since `change_time`.
   };
 
   void InsertRecord(const EntryKey& key, const Record& record);

@@ -36,6 +36,7 @@ class EntryCacheTest : public testing::Test {
   EntryCache cache_{machine_,
                     notifier_,
                     {.max_entry_count = kMaxEntryCount,
+                     .uncached_lookup_count = 0,
                      .is_directory_busy = [this](InodeNumber) { return is_directory_busy_; }}};
   TaskScope revokes_{machine_};
 };
@@ -127,6 +128,16 @@ TEST_F(EntryCacheTest, DirectoryRevokeWaitsForExpiryOnOlderKernel) {
   EXPECT_FALSE(WaitForRevokes(1s));
   EXPECT_TRUE(WaitForRevokes(100ms));
   EXPECT_TRUE(notifier_.batches.empty());
+}
+
+TEST_F(EntryCacheTest, FirstLookupsAfterEachChangeGetNoTimeout) {
+  EntryCache cache(machine_, notifier_, {.uncached_lookup_count = 2});
+  for (const int64_t change_seconds : {1, 2}) {
+    const Entry absent{.is_cacheable = true, .parent_change_time = {change_seconds}};
+    for (const Duration expected : {0s, 0s, 1s, 1s}) {
+      EXPECT_EQ(cache.ChooseTimeout(kParent, absent), expected);
+    }
+  }
 }
 
 TEST_F(EntryCacheTest, FullTableGivesNoTimeoutUntilRecordsExpire) {
