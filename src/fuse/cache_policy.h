@@ -8,6 +8,8 @@ namespace wutong {
 
 inline constexpr Duration kMaxCacheTimeout = 1s;
 inline constexpr Duration kSharedDirectoryTimeout = 4ms;
+// Saves the GETATTR of the permission check that follows CREATE.
+inline constexpr Duration kNewFileTimeout = 1ms;
 // Names in a directory that changed more recently than this are not cached.
 inline constexpr Duration kMinDirectoryAge = 10ms;
 // The time allowed for a caller to wake up and apply a reply; its timeouts start only then.

@@ -24,6 +24,18 @@ TEST(ProcessStatusTest, OnlyUnhandledTerminatingSignalsAreFatal) {
   EXPECT_FALSE(HasFatalSignal(""));
 }
 
+TEST(ProcessStatusTest, NormalExitIsNotAKill) {
+  const auto is_killed = [](int flags, int exit_code) {
+    std::string stat = fmt::format("7 (a) b) S 1 1 1 0 -1 {}", flags);
+    for (int field = 10; field < 52; ++field) stat += " 0";
+    return IsExitingBySignal(fmt::format("{} {}\n", stat, exit_code));
+  };
+  EXPECT_TRUE(is_killed(0x404, 15));
+  EXPECT_FALSE(is_killed(0x404, 1 << 8));
+  EXPECT_FALSE(is_killed(0, 15));
+  EXPECT_FALSE(IsExitingBySignal(""));
+}
+
 TEST(OpenPermissionTest, PermitsOnlyWhatModeProves) {
   const auto is_permitted = [](uint32_t mode, uint32_t uid, uint32_t gid, uint32_t flags,
                                bool has_acl = false) {

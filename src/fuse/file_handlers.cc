@@ -117,7 +117,7 @@ Task<Result<std::optional<OpenedFile>>> FileHandlers::OpenExistingFile(const Req
   }
   OpenedFile opened = CO_TRY(co_await file_system.Open(
       existing.inode, ParseOpenFlags(arguments.flags, arguments.open_flags)));
-  opened.entry.is_cacheable = false;
+  opened.entry.is_cacheable = opened.entry.attributes.is_cacheable = false;
   co_return opened;
 }
 

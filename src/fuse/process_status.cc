@@ -1,10 +1,12 @@
 #include "fuse/process_status.h"
 
 #include <fmt/core.h>
+#include <sys/wait.h>
 
 #include <charconv>
 #include <csignal>
 #include <fstream>
+#include <sstream>
 #include <string>
 
 namespace wutong {
@@ -16,10 +18,16 @@ constexpr uint64_t kNonFatalSignals =
     GetSignalBit(SIGCHLD) | GetSignalBit(SIGCONT) | GetSignalBit(SIGSTOP) | GetSignalBit(SIGTSTP) |
     GetSignalBit(SIGTTIN) | GetSignalBit(SIGTTOU) | GetSignalBit(SIGURG) | GetSignalBit(SIGWINCH);
 
-std::string ReadStatus(uint32_t thread_id) {
-  std::string status;
-  std::getline(std::ifstream(fmt::format("/proc/{}/status", thread_id)), status, '\0');
-  return status;
+// Field numbers of proc_pid_stat(5), and the kernel's PF_EXITING.
+constexpr size_t kFirstFieldAfterName = 3;
+constexpr size_t kFlagsField = 9;
+constexpr size_t kExitCodeField = 52;
+constexpr uint64_t kExitingFlag = 0x4;
+
+std::string ReadProcessFile(uint32_t thread_id, std::string_view name) {
+  std::string text;
+  std::getline(std::ifstream(fmt::format("/proc/{}/{}", thread_id, name)), text, '\0');
+  return text;
 }
 
 uint64_t ParseMask(std::string_view status, std::string_view field) {
@@ -40,6 +48,22 @@ bool HasFatalSignal(std::string_view status) {
   return (pending & ~harmless) != 0;
 }
 
-bool IsThreadBeingKilled(uint32_t thread_id) { return HasFatalSignal(ReadStatus(thread_id)); }
+bool IsExitingBySignal(std::string_view stat) {
+  std::istringstream fields{std::string(stat.substr(stat.rfind(')') + 1))};
+  uint64_t flags = 0;
+  int exit_code = 0;
+  std::string field;
+  for (size_t number = kFirstFieldAfterName; fields >> field; ++number) {
+    const char* const end = field.data() + field.size();
+    if (number == kFlagsField) std::from_chars(field.data(), end, flags);
+    if (number == kExitCodeField) std::from_chars(field.data(), end, exit_code);
+  }
+  return (flags & kExitingFlag) != 0 && WIFSIGNALED(exit_code);
+}
+
+bool IsThreadBeingKilled(uint32_t thread_id) {
+  return HasFatalSignal(ReadProcessFile(thread_id, "status")) ||
+         IsExitingBySignal(ReadProcessFile(thread_id, "stat"));
+}
 
 }  // namespace wutong

@@ -8,6 +8,9 @@ namespace wutong {
 // Returns whether `status`, the text of /proc/PID/status, shows a pending signal that terminates
 // the thread.
 bool HasFatalSignal(std::string_view status);
+// Returns whether `stat`, the text of /proc/PID/stat, shows a thread that is exiting because of a
+// signal. It closes its files then, and the signal may no longer be pending.
+bool IsExitingBySignal(std::string_view stat);
 bool IsThreadBeingKilled(uint32_t thread_id);
 
 }  // namespace wutong

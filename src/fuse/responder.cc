@@ -69,9 +69,11 @@ bool Responder::SendAttributes(Request& request, const Attributes& attributes) {
   return is_sent;
 }
 
-// Only for these two does the kernel discard a reply that an invalidation has overtaken.
+// The kernel discards a LOOKUP or GETATTR reply that an invalidation has overtaken, but no other.
+// An invalidation that overtakes the reply for a new inode fails, and is retried.
 Duration Responder::ChooseAttributeTimeout(const Request& request, const Attributes& attributes) {
   const uint32_t opcode = request.header.opcode;
+  if (opcode == FUSE_CREATE) return std::min(inodes_.ChooseTimeout(attributes), kNewFileTimeout);
   return opcode == FUSE_LOOKUP || opcode == FUSE_GETATTR ? inodes_.ChooseTimeout(attributes) : 0ns;
 }
 
