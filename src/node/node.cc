@@ -78,6 +78,7 @@ Task<> Node::Leave(bool waits_for_replicas) {
     membership.GetScope().Spawn(membership.Leave(waits_for_replicas));
   }
   while (incarnation_) co_await state_changed_.Wait();
+  if (controller_) co_await controller_->Resign();
 }
 
 std::vector<Address> Node::GetControllers() const {
