@@ -28,6 +28,7 @@ ClusterMember::ClusterMember(EventLoop& loop, RpcEndpoint& rpc,
       peer_monitor_(loop, rpc, map_),
       internal_scope_(loop),
       scope_(loop) {
+  options_.previous_map.reset();
   ObserveTick(map_.tick);
   for (const auto& [id, node] : map_.nodes) UpdatePeer(id);
   internal_scope_.Spawn(FollowMap());
@@ -160,6 +161,9 @@ void ClusterMember::UpdatePeer(NodeId node) {
     peer_incarnations_.resize(node + 1);
   }
   const auto record = map_.nodes.find(node);
+  if (record != map_.nodes.end() && record->second.is_controller) {
+    link_->AddController(record->second.address);
+  }
   const Incarnation incarnation = record == map_.nodes.end() ? 0 : record->second.incarnation;
   const Incarnation previous = std::exchange(peer_incarnations_[node], incarnation);
   if (previous == incarnation) return;

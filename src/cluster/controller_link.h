@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+#include <deque>
 #include <optional>
 #include <vector>
 
@@ -11,8 +13,13 @@ namespace wutong {
 // Finds the active controller and calls it. A standby fails every call with kUnavailable.
 class ControllerLink {
  public:
-  ControllerLink(RpcEndpoint& rpc, std::vector<Address> addresses)
-      : rpc_(rpc), addresses_(std::move(addresses)) {}
+  ControllerLink(RpcEndpoint& rpc, const std::vector<Address>& addresses)
+      : rpc_(rpc), addresses_(addresses.begin(), addresses.end()) {}
+
+  // For a controller that the caller of the constructor did not know.
+  void AddController(const Address& address) {
+    if (std::ranges::count(addresses_, address) == 0) addresses_.push_back(address);
+  }
 
   // Whether `result` comes from an active controller.
   template <typename T>
@@ -45,11 +52,11 @@ class ControllerLink {
     const size_t first_index = active_index_;
     attempts.Spawn(CallUntilDecided(first_index, header, request, decision, progressed));
     if (!decision) co_await progressed.WaitUntil(loop.GetTime() + kHedgeDelay);
-    for (size_t index = 0; index < addresses_.size() && !decision; ++index) {
-      if (index == first_index) continue;
+    for (size_t index = 0; !decision; ++index) {
+      while (!decision && index == addresses_.size()) co_await progressed.Wait();
+      if (decision || index == first_index) continue;
       attempts.Spawn(CallUntilDecided(index, header, request, decision, progressed));
     }
-    while (!decision) co_await progressed.Wait();
     co_return std::move(*decision);
   }
 
@@ -71,7 +78,7 @@ class ControllerLink {
   }
 
   RpcEndpoint& rpc_;
-  std::vector<Address> addresses_;
+  std::deque<Address> addresses_;  // Calls in progress refer to the elements.
   size_t active_index_ = 0;
   Condition active_changed_;
 };

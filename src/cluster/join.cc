@@ -41,11 +41,14 @@ Task<Result<std::unique_ptr<Membership>>> TryJoin(RpcEndpoint& rpc, const JoinOp
       .join_id = join_id,
       .fetched_epoch = map.epoch,
       .oldest_awaited_incarnation = options.oldest_awaited_incarnation};
-  if (options.map_storage != nullptr) {
-    auto& persisted = request.persisted_map = co_await LoadPersistedMap(*options.map_storage);
-    if (persisted && persisted->cluster_id == map.cluster_id && persisted->epoch <= map.epoch) {
-      persisted.reset();
-    }
+  std::optional<ClusterMap>& persisted = request.persisted_map;
+  if (options.map_storage != nullptr) persisted = co_await LoadPersistedMap(*options.map_storage);
+  if (const auto& previous = options.previous_map;
+      previous && !previous->groups.empty() && (!persisted || persisted->epoch < previous->epoch)) {
+    persisted = *previous;
+  }
+  if (persisted && persisted->cluster_id == map.cluster_id && persisted->epoch <= map.epoch) {
+    persisted.reset();
   }
   if (options.get_disk_status) request.disk = options.get_disk_status();
   if (!request.disk.is_making_progress) {

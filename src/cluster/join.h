@@ -32,6 +32,9 @@ struct JoinOptions {
   std::function<DiskStatus()> get_disk_status;
   MapStorage* map_storage = nullptr;  // Optional. Must outlive the Membership.
 
+  // The last map of this process's previous incarnation, if any. The stored copy may lag behind it.
+  std::shared_ptr<const ClusterMap> previous_map;
+
   // The map keeps the last sequence numbers of this node's incarnations from this one on, for
   // Membership::WaitForLastSequence. 0 keeps none of the earlier incarnations'.
   Incarnation oldest_awaited_incarnation = 0;

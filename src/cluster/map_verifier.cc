@@ -29,10 +29,9 @@ Result<> MapVerifier::RecordJoin(const JoinRequest& request, TimePoint now) {
       is_verified_ = false;
     }
   }
-  if (!is_verified_) {
-    heard_names_.insert(request.identity.name);
-    first_heard_time_ = first_heard_time_.value_or(now);
-  }
+  // An empty store admits a node that has no map, before a node that has one is heard.
+  if (!is_verified_ || stored_.groups.empty()) heard_names_.insert(request.identity.name);
+  if (!is_verified_) first_heard_time_ = first_heard_time_.value_or(now);
   return {};
 }
 

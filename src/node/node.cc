@@ -113,6 +113,7 @@ Task<Result<>> Node::Run() {
     BeginIncarnation(CO_TRY(co_await JoinCluster(*rpc_, MakeJoinOptions())));
     const Incarnation incarnation = incarnation_->membership->GetIncarnation();
     co_await incarnation_->membership->GetFencedEvent().Wait();
+    previous_map_ = std::make_shared<ClusterMap>(incarnation_->membership->GetMap());
     EndIncarnation();
     Log(is_leaving_ ? LogLevel::kInfo : LogLevel::kWarning, "node {:?}: incarnation {} {}",
         options_.name, incarnation, is_leaving_ ? "has left" : "was fenced; rejoining");
@@ -135,6 +136,7 @@ JoinOptions Node::MakeJoinOptions() {
                            .controllers = GetControllers(),
                            .is_controller = controller_ != nullptr,
                            .map_storage = environment_.map_storage,
+                           .previous_map = std::move(previous_map_),
                            .oldest_awaited_incarnation = file_system_->GetAwaitedIncarnation()};
   if (store_) {
     join_options.disk_id = store_->GetDiskId();

@@ -129,6 +129,7 @@ class Node {
   std::unique_ptr<IncarnationComponents> incarnation_;
 
   std::vector<Address> map_controllers_;
+  std::shared_ptr<const ClusterMap> previous_map_;  // From a fence until the next join starts.
   bool is_ready_ = false;
   bool is_leaving_ = false;
   std::optional<Error> failure_;
