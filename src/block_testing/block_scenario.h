@@ -1,8 +1,12 @@
 #pragma once
 
+#include <fmt/format.h>
+
 #include "block/local_replicas.h"
 #include "block/replica_comparison.h"
 #include "block_testing/block_cluster.h"
+#include "block_testing/intercepted_store.h"
+#include "cluster/operator_client.h"
 
 namespace wutong {
 
@@ -11,7 +15,17 @@ namespace wutong {
 class BlockScenario : public BlockCluster {
  public:
   explicit BlockScenario(size_t storage_node_count = 4, SimulatedClusterOptions options = {})
-      : BlockCluster(AddClientNode(options, storage_node_count)), client_(storage_node_count) {}
+      : BlockCluster(AddClientNode(options, storage_node_count)), client_(storage_node_count) {
+    wrap_store = [this](size_t index, std::unique_ptr<BlockStore> store) {
+      return std::make_unique<InterceptedStore>(std::move(store), GetHooks(index));
+    };
+  }
+  // The stores refer to `hooks_`.
+  ~BlockScenario() {
+    for (size_t index = 0; index < GetNodeCount(); ++index) Kill(index);
+  }
+
+  InterceptedStore::Hooks& GetHooks(size_t index) { return hooks_[index]; }
 
   // Starts the cluster, and selects a home group of node 0 as the default group.
   void StartHealthy() {
@@ -62,17 +76,28 @@ class BlockScenario : public BlockCluster {
     Kill(index);
     CHECK(WaitUntil([&] { return !GetMembership(client_).GetMap().IsLive(incarnation); }));
   }
+  void LosePowerOfStorageNodes() {
+    for (size_t index = 0; index < client_; ++index) LosePower(index);
+  }
+  void PartitionFromControllers(size_t index) {
+    for (size_t other = 0; other < GetNodeCount(); ++other) {
+      if (GetNode(other).controller) GetSimulator().Partition(GetMachine(index), GetMachine(other));
+    }
+  }
+  // The request comes from a controller's machine, which no test partitions from the others.
+  Result<> RequestDrain(size_t index, bool is_draining = true) {
+    const DrainNode change{GetMachine(index).GetName(), is_draining};
+    return RunTask(client_ + 1, RequestOperatorChange(*GetNode(client_ + 1).rpc,
+                                                      GetControllerAddresses(), change));
+  }
   // Starts every node that is down, and waits until each group is on its assigned nodes.
   void RestartAndSettle() {
-    CHECK(StartAll() && WaitUntilHealthy(10min));
-    CHECK(WaitUntil(
-        [this] {
-          return std::ranges::all_of(GetLatestMap().groups, [](const GroupRecord& group) {
-            return std::ranges::equal(group.write_set, group.assigned_nodes, {}, &Replica::node) &&
-                   group.CountCompleteReplicas() == group.write_set.size();
-          });
-        },
-        10min));
+    CHECK(StartAll());
+    if (!WaitUntilHealthy(10min) ||
+        !WaitUntil([this] { return DescribeUnsettledGroup().empty(); }, 10min)) {
+      AbortWithMessage(fmt::format("seed {}: the cluster did not settle: {}",
+                                   GetSimulator().GetSeed(), DescribeUnsettledGroup()));
+    }
     CHECK(WaitUntilHealthy());
   }
 
@@ -98,11 +123,31 @@ class BlockScenario : public BlockCluster {
     options.has_separate_controllers = true;
     return options;
   }
+  // Returns "" if every group is complete on its assigned nodes.
+  std::string DescribeUnsettledGroup() {
+    for (const GroupRecord& group : GetLatestMap().groups) {
+      if (std::ranges::is_permutation(group.write_set, group.assigned_nodes, {}, &Replica::node) &&
+          group.GetPrimary() == group.assigned_nodes.front() &&
+          group.CountCompleteReplicas() == group.write_set.size()) {
+        continue;
+      }
+      std::string description =
+          fmt::format("group {} is assigned to nodes {}; its write set has",
+                      &group - GetLatestMap().groups.data(), fmt::join(group.assigned_nodes, ","));
+      for (const Replica& replica : group.write_set) {
+        description += fmt::format(" (node={} is_complete={} role={})", replica.node,
+                                   replica.is_complete, std::to_underlying(replica.role));
+      }
+      return description;
+    }
+    return "";
+  }
   static std::string ExtractText(const Result<Block>& block) {
     if (!block) AbortWithMessage(block.error().message);
     return std::string(block->data.GetView());
   }
 
+  std::map<size_t, InterceptedStore::Hooks> hooks_;
   size_t client_;
   GroupId group_ = 0;
   size_t second_ = 0;

@@ -1,0 +1,111 @@
+// A backfill beside a Zipf read load, on simulated disks with a bandwidth cap.
+#include <gtest/gtest.h>
+
+#include <cmath>
+
+#include "block_testing/block_scenario.h"
+
+namespace wutong {
+namespace {
+
+constexpr uint64_t kBlockCount = 256;
+constexpr uint64_t kDiskBytesPerSecond = 50 * kMiB;
+
+struct ReadLoad {
+  uint32_t chunk_count = 0;  // Per read.
+  double disk_share = 0;     // 0 for no load.
+};
+
+struct Measurement {
+  Duration baseline_p99{};
+  Duration resync_p99{};
+  double resync_bytes_per_second = 0;
+
+  double GetLatencyRatio() const { return 1.0 * resync_p99 / baseline_p99; }
+};
+
+Task<> MeasureRead(BlockClient& client, BlockSlice slice, std::vector<Duration>& latencies) {
+  EventLoop& loop = co_await GetCurrentLoop();
+  const TimePoint start_time = loop.GetTime();
+  CHECK(co_await client.Read(slice));
+  latencies.push_back(loop.GetTime() - start_time);
+}
+
+// Poisson arrivals that do not wait for earlier reads.
+Task<> RunReadLoad(BlockScenario& cluster, ReadLoad load, std::vector<Duration>& latencies) {
+  Random random(1);
+  const auto generate_fraction = [&random] { return (random.GenerateIndex(1'000'000) + 1) / 1e6; };
+  const double mean_interval_ns =
+      1e9 * load.chunk_count * kChecksumChunkSize / kDiskBytesPerSecond / load.disk_share;
+  TaskScope scope(co_await GetCurrentLoop());
+  while (true) {
+    co_await Sleep(Duration(std::llround(-std::log(generate_fraction()) * mean_interval_ns)));
+    const uint64_t index = std::llround(std::pow(kBlockCount, generate_fraction())) - 1;
+    scope.Spawn(MeasureRead(cluster.GetClient(cluster.GetClientIndex()),
+                            {cluster.GetNumber(index), 0, load.chunk_count}, latencies));
+  }
+}
+
+Duration ComputeP99(std::vector<Duration> latencies) {
+  std::ranges::sort(latencies);
+  return latencies.empty() ? 0ns : latencies[latencies.size() * 99 / 100];
+}
+
+Measurement MeasureBackfill(ReadLoad load, bool is_throttled) {
+  std::vector<Duration> latencies;
+  BlockScenario cluster;
+  cluster.server_options.is_background_throttled = is_throttled;
+  cluster.StartHealthy();
+  const Buffer data = Buffer::CopyFrom(std::string(kMaxBlockSize, 'x'));
+  for (uint64_t index = 0; index < kBlockCount; ++index) {
+    cluster.WriteBlocks({MakeBlock(cluster.GetNumber(index), cluster.IssueVersion(), data)});
+  }
+  const size_t target = cluster.GetSecondIndex();
+  cluster.KillAndFence(target);
+  cluster.RestoreDisk(target, {});
+  for (const size_t index : {size_t{0}, target}) {
+    cluster.GetMachine(index).GetDisk().GetOptions().bytes_per_second = kDiskBytesPerSecond;
+  }
+
+  Simulator& simulator = cluster.GetSimulator();
+  if (load.disk_share > 0) {
+    cluster.GetMembership(cluster.GetClientIndex())
+        .GetScope()
+        .Spawn(RunReadLoad(cluster, load, latencies));
+  }
+  simulator.RunFor(60s);
+  Measurement measurement{ComputeP99(latencies)};
+  const auto get_copied_bytes = [&] {
+    return cluster.GetMetric(target, "resync_copied_bytes_total");
+  };
+  cluster.Start(target);
+  CHECK(cluster.WaitUntil([&] { return get_copied_bytes() > 0; }));
+  latencies.clear();
+  const Duration start_time = simulator.GetTime();
+  CHECK(
+      cluster.WaitUntil([&] { return get_copied_bytes() == kBlockCount * kMaxBlockSize; }, 10min));
+  measurement.resync_p99 = ComputeP99(latencies);
+  measurement.resync_bytes_per_second =
+      1e9 * get_copied_bytes() / (simulator.GetTime() - start_time).count();
+  fmt::print("read_kib={} load={} throttled={}: p99 {} -> {} us, resync {:.1f} MiB/s\n",
+             load.chunk_count * kChecksumChunkSize / kKiB, load.disk_share, is_throttled,
+             measurement.baseline_p99 / 1us, measurement.resync_p99 / 1us,
+             measurement.resync_bytes_per_second / kMiB);
+  return measurement;
+}
+
+// The times are simulated, so the results depend only on the seed.
+TEST(BackgroundThrottleTest, BoundsForegroundLatencyAndKeepsMinimumRate) {
+  const double idle_rate = MeasureBackfill({}, true).resync_bytes_per_second;
+  EXPECT_GT(idle_rate, 0.9 * kDiskBytesPerSecond);
+  for (const ReadLoad load :
+       {ReadLoad{1, 0.3}, ReadLoad{4, 0.1}, ReadLoad{4, 0.3}, ReadLoad{4, 0.6}}) {
+    const Measurement throttled = MeasureBackfill(load, true);
+    EXPECT_LE(throttled.GetLatencyRatio(), 1.25);
+    EXPECT_GE(throttled.resync_bytes_per_second, 0.2 * idle_rate);
+  }
+  EXPECT_GT(MeasureBackfill({4, 0.3}, false).GetLatencyRatio(), 4);
+}
+
+}  // namespace
+}  // namespace wutong

@@ -1,0 +1,226 @@
+// Each test runs one execution with its safety rule, and again without it to show the failure.
+#include <gtest/gtest.h>
+
+#include "base/safety_rules.h"
+#include "block_testing/block_scenario.h"
+
+namespace wutong {
+namespace {
+
+// Suspends the listings of one store until it is opened.
+struct ListingGate {
+  // Suspends the listings of ranges that contain `number`.
+  void Install(InterceptedStore::Hooks& hooks, BlockNumber number) {
+    hooks.before_listing = [this, number](BlockRange range) {
+      return Pass(range.Contains(number));
+    };
+  }
+  Task<> Pass(bool is_gated) {
+    if (!is_gated) co_return;
+    is_reached = true;
+    co_await opened.Wait();
+  }
+
+  bool is_reached = false;
+  Event opened;
+};
+
+// A block is discarded while a replica is away, its tombstone is dropped, and the power fails.
+std::string MergeAfterDroppedTombstone(bool is_home_away) {
+  BlockScenario cluster;
+  cluster.StartHealthy();
+  cluster.WriteText(1, "revived");
+  const size_t away = is_home_away ? 0 : cluster.GetSecondIndex();
+  cluster.KillAndFence(away);
+  cluster.DiscardBlocks(1);
+  cluster.GetSimulator().RunFor(30s);
+  cluster.WriteText(2, "recent");
+  cluster.LosePowerOfStorageNodes();
+  // The substitute, which has dropped no tombstone, stays down.
+  cluster.Start(0);
+  cluster.Start(cluster.GetSecondIndex());
+  EXPECT_EQ(cluster.ReadText(2), "recent");
+  return cluster.ReadText(1);
+}
+
+TEST(ResyncRulesTest, MergeDoesNotReviveBlockBelowHighestFloor) {
+  for (const bool is_home_away : {true, false}) {
+    EXPECT_EQ(MergeAfterDroppedTombstone(is_home_away), "");
+    const ScopedRuleRemoval removal("merge_floor");
+    EXPECT_EQ(MergeAfterDroppedTombstone(is_home_away), "revived");
+  }
+}
+
+// A block is written after the source's listing, and the horizon passes it.
+std::string WriteAfterSourceListing() {
+  ListingGate gate;
+  BlockScenario cluster;
+  cluster.StartHealthy();
+  const size_t target = cluster.GetSecondIndex();
+  cluster.KillAndFence(target);
+  cluster.WriteText(1, "missed");
+  gate.Install(cluster.GetHooks(target), cluster.GetNumber(2));
+  cluster.Start(target);
+  CHECK(cluster.WaitUntil([&] { return gate.is_reached; }));
+  cluster.WriteText(2, "recent");
+  cluster.GetSimulator().RunFor(5s);
+  gate.opened.Set();
+  cluster.RestartAndSettle();
+  return cluster.ReadStoredText(target, 2);
+}
+
+TEST(ResyncRulesTest, TargetKeepsBlockWrittenAfterSourceListing) {
+  EXPECT_EQ(WriteAfterSourceListing(), "recent");
+  const ScopedRuleRemoval removal("snapshot_floor");
+  EXPECT_EQ(WriteAfterSourceListing(), "");
+}
+
+// The source reports a floor below a tombstone, and the horizon passes it before the listing.
+std::string AdvanceHorizonDuringResync() {
+  ListingGate gate;
+  Version bound = 0;
+  BlockScenario cluster;
+  cluster.StartHealthy();
+  const size_t target = cluster.GetSecondIndex();
+  bound = cluster.IssueVersion();
+  cluster.GetMembership(cluster.GetClientIndex()).GetVersionClock().AddBoundSource([&] {
+    return bound;
+  });
+  cluster.WriteText(1, "revived");
+  cluster.KillAndFence(target);
+  cluster.DiscardBlocks(1);
+  gate.Install(cluster.GetHooks(target), cluster.GetNumber(kFirstCommitRecordIndex));
+  cluster.Start(target);
+  CHECK(cluster.WaitUntil([&] { return gate.is_reached; }));
+  bound = std::numeric_limits<Version>::max();
+  cluster.GetSimulator().RunFor(30s);
+  gate.opened.Set();
+  cluster.RestartAndSettle();
+  return cluster.ReadStoredText(target, 1);
+}
+
+TEST(ResyncRulesTest, SourceKeepsTombstonesDuringResync) {
+  EXPECT_EQ(AdvanceHorizonDuringResync(), "");
+  const ScopedRuleRemoval removal("pinned_floor");
+  EXPECT_EQ(AdvanceHorizonDuringResync(), "revived");
+}
+
+// A write of a record and its data reaches only the source, just before it lists the records.
+std::string WriteRecordDuringResync() {
+  ListingGate gate;
+  BlockScenario cluster;
+  cluster.StartHealthy();
+  const size_t target = cluster.GetSecondIndex();
+  cluster.KillAndFence(target);
+  gate.Install(cluster.GetHooks(0), cluster.GetNumber(kFirstCommitRecordIndex));
+  cluster.Start(target);
+  CHECK(cluster.WaitUntil([&] { return gate.is_reached; }));
+  const WriteBlocksRequest request{
+      .epoch = cluster.GetLatestMap().epoch,
+      .blocks = {cluster.MakeTextBlock(1, "data"),
+                 cluster.MakeTextBlock(kFirstCommitRecordIndex, "record")}};
+  CHECK(cluster.CallNode(0, request));
+  gate.opened.Set();
+  cluster.RestartAndSettle();
+  EXPECT_EQ(cluster.ReadStoredText(target, kFirstCommitRecordIndex), "record");
+  return cluster.ReadStoredText(target, 1);
+}
+
+TEST(ResyncRulesTest, TargetHasDataOfEachCopiedRecord) {
+  EXPECT_EQ(WriteRecordDuringResync(), "data");
+  const ScopedRuleRemoval removal("commit_records_last");
+  EXPECT_EQ(WriteRecordDuringResync(), "");
+}
+
+// After a power loss, a replica boots from a copy of its disk that is `disk_age` old, and the other
+// replica boots `boot_delay` later.
+std::string BootOldDiskFirst(Duration disk_age, Duration boot_delay) {
+  BlockScenario cluster;
+  cluster.StartHealthy();
+  const size_t second = cluster.GetSecondIndex();
+  cluster.WriteText(1, "old");
+  const DiskSnapshot snapshot = cluster.CopyDisk(0);
+  cluster.WriteText(1, "new");
+  cluster.GetSimulator().RunFor(disk_age);
+  cluster.LosePowerOfStorageNodes();
+  cluster.RestoreDisk(0, snapshot);
+  cluster.GetSimulator().RunFor(30s);
+  for (size_t index = 0; index < cluster.GetClientIndex(); ++index) {
+    if (index != second) cluster.Start(index);
+  }
+  cluster.GetSimulator().RunFor(boot_delay);
+  cluster.RestartAndSettle();
+  return cluster.ReadText(1);
+}
+
+TEST(ResyncRulesTest, MergeWaitsForEveryMemberOfLastWriteSet) {
+  EXPECT_EQ(BootOldDiskFirst(0s, 20s), "new");
+  const ScopedRuleRemoval removal("merge_waits");
+  EXPECT_EQ(BootOldDiskFirst(0s, 20s), "old");
+}
+
+TEST(ResyncRulesTest, MergeDoesNotTrustDiskWithOldWriteCounter) {
+  EXPECT_EQ(BootOldDiskFirst(2min, 2min), "new");
+  const ScopedRuleRemoval removal("merge_checks_write_counters");
+  EXPECT_EQ(BootOldDiskFirst(2min, 2min), "old");
+}
+
+// Returns the first complete replica of the default group that is neither of its original two.
+std::optional<size_t> FindNewCompleteReplica(BlockScenario& cluster) {
+  for (const Replica& replica : cluster.GetLatestMap().groups[cluster.GetGroup()].write_set) {
+    const size_t index = cluster.GetIndex(replica.node);
+    if (replica.is_complete && index != 0 && index != cluster.GetSecondIndex()) return index;
+  }
+  return std::nullopt;
+}
+
+// A drained replica keeps its lease and its old map, and reads its own copy after a write.
+std::optional<std::string> ReadAtDrainedReplica() {
+  BlockScenario cluster;
+  cluster.StartHealthy();
+  const size_t drained = cluster.GetSecondIndex();
+  cluster.WriteText(1, "old");
+  cluster.PartitionFromControllers(drained);
+  CHECK(cluster.RequestDrain(drained));
+  CHECK(cluster.WaitUntil([&] { return FindNewCompleteReplica(cluster).has_value(); }));
+  cluster.GetSimulator().RunFor(300ms);
+  const Incarnation incarnation = cluster.GetMembership(drained).GetIncarnation();
+  cluster.WriteText(1, "new");
+  CHECK(cluster.GetMembership(drained).GetIncarnation() == incarnation);
+  const auto block = cluster.GetSimulator().TryRunTask(
+      cluster.GetMachine(drained), cluster.GetClient(drained).Read({cluster.GetNumber(1)}), 100ms);
+  if (!block) return std::nullopt;
+  return std::string(block->value().data.GetView());
+}
+
+TEST(ResyncRulesTest, DrainedReplicaServesNoStaleRead) {
+  EXPECT_NE(ReadAtDrainedReplica(), "old");
+  const ScopedRuleRemoval removal("two_epoch_removal");
+  EXPECT_EQ(ReadAtDrainedReplica(), "old");
+}
+
+// A replica joins and resyncs. Then a writer that has the old map writes.
+std::string WriteWithOldMap() {
+  BlockScenario cluster;
+  cluster.StartHealthy();
+  cluster.WriteText(1, "old");
+  cluster.PartitionFromControllers(cluster.GetClientIndex());
+  cluster.PartitionFromControllers(cluster.GetSecondIndex());
+  CHECK(cluster.RequestDrain(cluster.GetSecondIndex()));
+  CHECK(cluster.WaitUntil([&] { return FindNewCompleteReplica(cluster).has_value(); }));
+  const size_t joined = *FindNewCompleteReplica(cluster);
+  cluster.GetSimulator().ScheduleAfter(100ms, [&] { cluster.GetSimulator().GetNetwork().Heal(); });
+  cluster.WriteText(1, "new");
+  EXPECT_EQ(cluster.GetMetric(0, "block_stale_epoch_writes_rejected_total") > 0,
+            IsRuleEnabled("write_set_epoch"));
+  return cluster.ReadStoredText(joined, 1);
+}
+
+TEST(ResyncRulesTest, WriteWithOldMapReachesJoinedReplica) {
+  EXPECT_EQ(WriteWithOldMap(), "new");
+  const ScopedRuleRemoval removal("write_set_epoch");
+  EXPECT_EQ(WriteWithOldMap(), "old");
+}
+
+}  // namespace
+}  // namespace wutong
