@@ -20,7 +20,7 @@ GroupId GetGroupOf(const Block& block) { return GetGroupId(block.range.first); }
 // An upper bound on the size of `block` in a message. The minimum bounds the number of blocks in a
 // batch, which must fit in one record of the store's journal.
 size_t GetEncodedSize(const Block& block) {
-  return GetTransferBytes(block.data.size() + 5 * block.checksums.size() + 40);
+  return std::max(block.data.size() + 5 * block.checksums.size() + 40, 4 * kKiB);
 }
 
 // Splits `blocks` into batches that fit in a message. A group is split only if it does not fit.

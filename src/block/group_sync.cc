@@ -107,6 +107,7 @@ class GroupCopier {
       const auto [source_digest, local_digest] = pair;
       const uint64_t index = range.first - MakeBlockNumber(context_.group, 0);
       if (source_digest == local_digest || index >= kFirstCommitRecordIndex) continue;
+      if (source_digest == 0 && !policy_.is_source_authoritative) continue;
       const bool is_leaf = range.count <= uint64_t{1} << kDigestLeafBitCount;
       const bool is_listed = is_leaf || source_digest == 0 || local_digest == 0;
       (is_listed ? listed_ranges : inner_nodes).push_back(range);

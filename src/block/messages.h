@@ -98,13 +98,17 @@ struct ListRangesRequest {
 // that is corrupt on the source, and that it cannot repair, is returned as nullopt.
 struct FetchBlocksRequest {
   static constexpr MethodId kMethod = 29;
+  static constexpr size_t kMaxBlockCount = 256;
   static constexpr size_t kMaxByteCount = kMaxBlockSize;  // In the sum of GetTransferBytes.
   using Response = std::vector<std::optional<Block>>;
   SyncContext context;
   std::vector<BlockSummary> blocks;
 };
 
-// The bytes that a disk transfers for a block of `size` bytes.
-constexpr size_t GetTransferBytes(size_t size) { return std::max(size, Buffer::kPageSize); }
+// The bytes that a disk transfers for a block of `size` bytes. Very small blocks share index pages.
+constexpr size_t GetTransferBytes(size_t size) {
+  constexpr size_t kMaxIndexedSize = 512;
+  return size <= kMaxIndexedSize ? kMaxIndexedSize : std::max(size, Buffer::kPageSize);
+}
 
 }  // namespace wutong

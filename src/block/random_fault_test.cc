@@ -208,7 +208,7 @@ TEST(RandomFaultTest, ReadsMatchModel) {
 }
 
 TEST(RandomFaultTest, ModelDetectsRemovedRule) {
-  const ScopedRuleRemoval removal("merge_floor");
+  const ScopedRuleRemoval removal("merge_covers_past_write_sets");
   uint64_t seed = 1;
   while (seed <= 30 && RunRandomFaults(seed).empty()) ++seed;
   EXPECT_LE(seed, 30);

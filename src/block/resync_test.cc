@@ -178,6 +178,36 @@ TEST(ResyncTest, BackfillSurvivesLossOfBothOriginalReplicas) {
     ExpectStoredData(cluster, index, 10);
 }
 
+TEST(ResyncTest, SingleCopyGroupGoesFirst) {
+  BlockScenario cluster(4, {.replica_count = 3});
+  cluster.StartHealthy();
+  // Node 0 has both groups. Only the default group is also on the second node.
+  const size_t second = cluster.GetSecondIndex();
+  GroupId redundant_group = 0;
+  while (std::ranges::count(cluster.ListReplicaIndexes(redundant_group), second) > 0)
+    ++redundant_group;
+  const BlockNumber redundant_number = MakeBlockNumber(redundant_group, 1);
+  cluster.KillAndFence(0);
+  cluster.WriteText(1, "single");
+  cluster.WriteBlocks(
+      {MakeBlock(redundant_number, cluster.IssueVersion(), Buffer::CopyFrom("redundant"))});
+  cluster.KillAndFence(second);
+
+  std::vector<BlockNumber> fetched_numbers;
+  for (size_t index = 1; index < 4; ++index) {
+    cluster.GetHooks(index).before_read = [&](BlockNumber number) {
+      fetched_numbers.push_back(number);
+      return SleepFor(0s);
+    };
+    cluster.GetHooks(index).before_listing = [&](BlockRange range) {
+      return SleepFor(GetGroupId(range.first) == cluster.GetGroup() ? 2s : 0s);
+    };
+  }
+  cluster.Start(0);
+  ASSERT_TRUE(cluster.WaitUntil([&] { return fetched_numbers.size() >= 2; }));
+  EXPECT_THAT(fetched_numbers, testing::ElementsAre(cluster.GetNumber(1), redundant_number));
+}
+
 TEST(ResyncTest, DrainedNodeDropsItsGroups) {
   BlockScenario cluster;
   cluster.StartHealthy();

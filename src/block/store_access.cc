@@ -75,8 +75,9 @@ Task<std::vector<Result<Block>>> ReadInBackground(BlockStore& store, BackgroundT
 }
 
 std::span<const BlockSummary> TakeBatch(std::span<const BlockSummary> blocks, size_t max_bytes) {
+  const size_t max_count = std::min(blocks.size(), FetchBlocksRequest::kMaxBlockCount);
   size_t count = 0;
-  for (size_t byte_count = 0; count < blocks.size(); ++count) {
+  for (size_t byte_count = 0; count < max_count; ++count) {
     byte_count += GetTransferBytes(blocks[count].size);
     if (count > 0 && byte_count > max_bytes) break;
   }

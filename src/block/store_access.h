@@ -21,8 +21,8 @@ Task<Result<std::vector<RangeDigest>>> ListChildDigests(BlockStore& store,
 Task<std::vector<Result<Block>>> ReadInBackground(BlockStore& store, BackgroundThrottle& throttle,
                                                   std::vector<BlockSummary> blocks);
 
-// Returns the longest prefix of `blocks` that transfers at most `max_bytes`, but at least one
-// block.
+// Returns the longest prefix of `blocks` that fits in a FetchBlocksRequest and transfers at most
+// `max_bytes`, but at least one block.
 std::span<const BlockSummary> TakeBatch(std::span<const BlockSummary> blocks, size_t max_bytes);
 
 }  // namespace wutong

@@ -78,6 +78,7 @@ ResponseTask<FetchBlocksRequest> FetchBlocks(ServerContext& server, NodeId targe
                                              FetchBlocksRequest request) {
   size_t byte_count = 0;
   for (const BlockSummary& summary : request.blocks) byte_count += GetTransferBytes(summary.size);
+  CO_TRY(CheckLimit("block count", request.blocks.size(), request.kMaxBlockCount));
   CO_TRY(CheckLimit("byte count", byte_count, request.kMaxByteCount));
   CO_TRY(CheckContext(server, target, request.context));
 

@@ -190,7 +190,8 @@ class WriteSetPlanner {
 };
 
 bool IsAtAssignedNodes(const GroupRecord& group) {
-  return std::ranges::equal(group.write_set, group.assigned_nodes, {}, &Replica::node);
+  return std::ranges::is_permutation(group.write_set, group.assigned_nodes, {}, &Replica::node) &&
+         (group.write_set.empty() || group.write_set.front().node == group.assigned_nodes.front());
 }
 
 }  // namespace
