@@ -1,7 +1,9 @@
 #include <fcntl.h>
 #include <gtest/gtest.h>
+#include <linux/posix_acl.h>
+#include <linux/posix_acl_xattr.h>
 
-#include "fuse/file_handlers.h"
+#include "fuse/open_permission.h"
 #include "fuse/process_status.h"
 
 namespace wutong {
@@ -36,19 +38,33 @@ TEST(ProcessStatusTest, NormalExitIsNotAKill) {
   EXPECT_FALSE(IsExitingBySignal(""));
 }
 
-TEST(OpenPermissionTest, PermitsOnlyWhatModeProves) {
-  const auto is_permitted = [](uint32_t mode, uint32_t uid, uint32_t gid, uint32_t flags,
-                               bool has_acl = false) {
-    return IsOpenPermittedByMode({.mode = mode, .uid = 10, .gid = 20}, has_acl, uid, gid, flags);
-  };
-  EXPECT_TRUE(is_permitted(0000, 0, 0, O_RDWR));
-  EXPECT_TRUE(is_permitted(0600, 10, 99, O_RDWR));
-  EXPECT_FALSE(is_permitted(0466, 10, 20, O_RDONLY | O_TRUNC));
-  EXPECT_TRUE(is_permitted(0660, 11, 20, O_WRONLY));
-  EXPECT_FALSE(is_permitted(0660, 11, 99, O_WRONLY));
-  EXPECT_FALSE(is_permitted(0606, 11, 99, O_WRONLY)) << "20 may be a supplementary group";
-  EXPECT_TRUE(is_permitted(0666, 11, 99, O_WRONLY));
-  EXPECT_FALSE(is_permitted(0666, 11, 99, O_WRONLY, /*has_acl=*/true));
+// The file belongs to user 10 and group 20.
+bool IsPermitted(uint32_t mode, const Credentials& credentials, uint32_t flags,
+                 std::string_view acl = {}) {
+  return IsOpenPermitted({.mode = mode, .uid = 10, .gid = 20}, acl, credentials, flags);
+}
+
+TEST(OpenPermissionTest, UsesFirstMatchingModeClass) {
+  EXPECT_TRUE(IsPermitted(0000, {0}, O_RDWR));
+  EXPECT_TRUE(IsPermitted(0600, {10}, O_RDWR));
+  EXPECT_FALSE(IsPermitted(0466, {10, {20}}, O_RDONLY | O_TRUNC));
+  EXPECT_TRUE(IsPermitted(0660, {11, {99, 20}}, O_WRONLY));
+  EXPECT_FALSE(IsPermitted(0660, {11, {99}}, O_WRONLY));
+  EXPECT_FALSE(IsPermitted(0606, {11, {20}}, O_WRONLY));
+  EXPECT_TRUE(IsPermitted(0606, {11, {99}}, O_WRONLY));
+}
+
+TEST(OpenPermissionTest, AppliesAclEntriesAndMask) {
+  std::string acl(sizeof(posix_acl_xattr_header), '\0');
+  for (const posix_acl_xattr_entry entry :
+       {posix_acl_xattr_entry{ACL_USER, 6, 11}, {ACL_GROUP_OBJ, 0}, {ACL_GROUP, 4, 21}}) {
+    acl.append(reinterpret_cast<const char*>(&entry), sizeof(entry));
+  }
+  EXPECT_TRUE(IsPermitted(0660, {11}, O_RDWR, acl));
+  EXPECT_FALSE(IsPermitted(0646, {11}, O_RDWR, acl));
+  EXPECT_TRUE(IsPermitted(0660, {12, {20, 21}}, O_RDONLY, acl));
+  EXPECT_FALSE(IsPermitted(0666, {12, {20}}, O_RDONLY, acl));
+  EXPECT_TRUE(IsPermitted(0664, {12, {99}}, O_RDONLY, acl));
 }
 
 }  // namespace

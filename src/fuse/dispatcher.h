@@ -39,8 +39,8 @@ class RequestDispatcher final : public KernelCache {
   bool IsDirectoryBusy(InodeNumber directory) const;
 
   Device& device_;
-  EntryCache entries_;
-  InodeCache inodes_;
+  EntryTracker entries_;
+  InodeTracker inodes_;
   Responder responder_;
   HandlerContext context_;
   FileHandlers files_;

@@ -10,6 +10,8 @@
 
 #include "base/safety_rules.h"
 #include "fuse/metadata_handlers.h"
+#include "fuse/open_permission.h"
+#include "fuse/process_status.h"
 
 namespace wutong {
 namespace {
@@ -23,6 +25,19 @@ OpenOptions ParseOpenFlags(uint32_t flags, uint32_t fuse_flags) {
   return {.is_writable = IsWritable(flags),
           .truncates = (flags & O_TRUNC) != 0,
           .clears_set_id_bits = (fuse_flags & FUSE_OPEN_KILL_SUIDGID) != 0};
+}
+
+Result<> CheckOpenPermission(const fuse_in_header& caller, const InodeStatus& status,
+                             std::string_view access_acl, uint32_t open_flags) {
+  Credentials credentials{caller.uid};
+  if (caller.uid != 0 && caller.uid != status.uid) {
+    auto groups = ReadSupplementaryGroups(caller.pid);
+    if (!groups) return MakePosixError(ESTALE);
+    credentials.gids = *std::move(groups);
+    credentials.gids.push_back(caller.gid);
+  }
+  if (!IsOpenPermitted(status, access_acl, credentials, open_flags)) return MakePosixError(EACCES);
+  return {};
 }
 
 void SendPieces(Request& request, const std::vector<Buffer>& pieces) {
@@ -53,18 +68,6 @@ std::string EncodeListing(const std::vector<DirectoryEntry>& entries, size_t max
 }
 
 }  // namespace
-
-bool IsOpenPermittedByMode(const InodeStatus& status, bool has_acl, uint32_t uid, uint32_t gid,
-                           uint32_t open_flags) {
-  uint32_t required = (open_flags & O_ACCMODE) != O_WRONLY ? S_IROTH : 0;
-  if (IsWritable(open_flags) || (open_flags & O_TRUNC) != 0) required |= S_IWOTH;
-  const auto is_granted = [&](int shift) {
-    return ((status.mode >> shift) & required) == required;
-  };
-  if (uid == 0) return true;
-  if (uid == status.uid) return is_granted(6);
-  return !has_acl && is_granted(3) && (gid == status.gid || is_granted(0));
-}
 
 Task<Result<>> FileHandlers::HandleCreate(Request& request) {
   const auto arguments = request.arguments.ReadStruct<fuse_create_in>();
@@ -108,12 +111,10 @@ Task<Result<std::optional<OpenedFile>>> FileHandlers::OpenExistingFile(const Req
   const Attributes existing = CO_TRY(co_await file_system.Lookup(key.parent, key.name)).attributes;
   if (existing.inode == 0) co_return std::nullopt;
   if (!S_ISREG(existing.status.mode)) co_return MakePosixError(ESTALE);
-  const bool has_acl = CO_TRY(co_await file_system.GetExtendedAttributes(existing.inode))
-                           .contains(XATTR_NAME_POSIX_ACL_ACCESS);
-  if (IsRuleEnabled("checks_in_create") &&
-      !IsOpenPermittedByMode(existing.status, has_acl, request.header.uid, request.header.gid,
-                             arguments.flags)) {
-    co_return MakePosixError(ESTALE);
+  auto values = CO_TRY(co_await file_system.GetExtendedAttributes(existing.inode));
+  if (IsRuleEnabled("checks_in_create")) {
+    CO_TRY(CheckOpenPermission(request.header, existing.status, values[XATTR_NAME_POSIX_ACL_ACCESS],
+                               arguments.flags));
   }
   OpenedFile opened = CO_TRY(co_await file_system.Open(
       existing.inode, ParseOpenFlags(arguments.flags, arguments.open_flags)));

@@ -7,11 +7,6 @@
 
 namespace wutong {
 
-// Returns true only if the mode alone proves that the user may open the file with `open_flags`. The
-// request carries neither supplementary groups nor capabilities, so false does not mean "denied".
-bool IsOpenPermittedByMode(const InodeStatus& status, bool has_acl, uint32_t uid, uint32_t gid,
-                           uint32_t open_flags);
-
 // Handles the requests that open, use and close handles, with the conventions of
 // metadata_handlers.h.
 class FileHandlers {

@@ -6,6 +6,7 @@
 #include <charconv>
 #include <csignal>
 #include <fstream>
+#include <iterator>
 #include <sstream>
 #include <string>
 
@@ -64,6 +65,16 @@ bool IsExitingBySignal(std::string_view stat) {
 bool IsThreadBeingKilled(uint32_t thread_id) {
   return HasFatalSignal(ReadProcessFile(thread_id, "status")) ||
          IsExitingBySignal(ReadProcessFile(thread_id, "stat"));
+}
+
+std::optional<std::vector<uint32_t>> ReadSupplementaryGroups(uint32_t thread_id) {
+  constexpr std::string_view kPrefix = "\nGroups:";
+  const std::string status = ReadProcessFile(thread_id, "status");
+  const size_t position = status.find(kPrefix);
+  if (position == std::string::npos) return std::nullopt;
+  // The list ends at the name of the next field, which is not a number.
+  std::istringstream fields(status.substr(position + kPrefix.size()));
+  return std::vector<uint32_t>(std::istream_iterator<uint32_t>(fields), {});
 }
 
 }  // namespace wutong

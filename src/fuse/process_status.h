@@ -1,7 +1,9 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string_view>
+#include <vector>
 
 namespace wutong {
 
@@ -12,5 +14,7 @@ bool HasFatalSignal(std::string_view status);
 // signal. It closes its files then, and the signal may no longer be pending.
 bool IsExitingBySignal(std::string_view stat);
 bool IsThreadBeingKilled(uint32_t thread_id);
+// Returns nullopt if the thread is not visible in /proc.
+std::optional<std::vector<uint32_t>> ReadSupplementaryGroups(uint32_t thread_id);
 
 }  // namespace wutong

@@ -1,8 +1,8 @@
 #pragma once
 
 #include "fs/file_system.h"
-#include "fuse/entry_cache.h"
-#include "fuse/inode_cache.h"
+#include "fuse/entry_tracker.h"
+#include "fuse/inode_tracker.h"
 #include "fuse/request.h"
 #include "fuse/timeout_guard.h"
 
@@ -12,7 +12,8 @@ namespace wutong {
 // FileSystem call that produced the value. Each method returns false if the reply was dropped.
 class Responder {
  public:
-  Responder(FileSystem& file_system, EntryCache& entries, InodeCache& inodes, TimeoutGuard& guard)
+  Responder(FileSystem& file_system, EntryTracker& entries, InodeTracker& inodes,
+            TimeoutGuard& guard)
       : file_system_(file_system), entries_(entries), inodes_(inodes), guard_(guard) {}
 
   // `opened` is set for CREATE.
@@ -24,8 +25,8 @@ class Responder {
   Duration ChooseAttributeTimeout(const Request& request, const Attributes& attributes);
 
   FileSystem& file_system_;
-  EntryCache& entries_;
-  InodeCache& inodes_;
+  EntryTracker& entries_;
+  InodeTracker& inodes_;
   TimeoutGuard& guard_;
 };
 
@@ -33,8 +34,8 @@ class Responder {
 struct HandlerContext {
   EventLoop& loop;
   FileSystem& file_system;
-  EntryCache& entries;
-  InodeCache& inodes;
+  EntryTracker& entries;
+  InodeTracker& inodes;
   Responder& responder;
 };
 

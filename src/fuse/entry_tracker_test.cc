@@ -1,4 +1,4 @@
-#include "fuse/entry_cache.h"
+#include "fuse/entry_tracker.h"
 
 #include <gtest/gtest.h>
 #include <sys/stat.h>
@@ -15,14 +15,14 @@ constexpr InodeNumber kOtherParent = 3;
 constexpr InodeNumber kChild = 4;
 constexpr size_t kMaxEntryCount = 4;
 
-class EntryCacheTest : public testing::Test {
+class EntryTrackerTest : public testing::Test {
  protected:
   // A `type` of 0 is a negative entry. Returns the timeout of the reply.
   Duration ReplyToLookup(const std::string& name, uint32_t type = S_IFREG) {
     const Entry entry{.attributes = {.inode = type == 0 ? 0 : kChild, .status = {.mode = type}},
                       .is_cacheable = true};
-    const Duration timeout = cache_.ChooseTimeout(kParent, entry);
-    cache_.RecordReply({kParent, name}, entry, timeout);
+    const Duration timeout = tracker_.ChooseTimeout(kParent, entry);
+    tracker_.RecordReply({kParent, name}, entry, timeout);
     return timeout;
   }
   bool WaitForRevokes(Duration timeout) {
@@ -33,87 +33,87 @@ class EntryCacheTest : public testing::Test {
   SimulatedMachine& machine_ = simulator_.AddMachine();
   FakeNotifier notifier_;
   bool is_directory_busy_ = false;
-  EntryCache cache_{machine_,
-                    notifier_,
-                    {.max_entry_count = kMaxEntryCount,
-                     .uncached_lookup_count = 0,
-                     .is_directory_busy = [this](InodeNumber) { return is_directory_busy_; }}};
+  EntryTracker tracker_{machine_,
+                        notifier_,
+                        {.max_entry_count = kMaxEntryCount,
+                         .uncached_lookup_count = 0,
+                         .is_directory_busy = [this](InodeNumber) { return is_directory_busy_; }}};
   TaskScope revokes_{machine_};
 };
 
-TEST_F(EntryCacheTest, RevokeIsImmediateWhenNothingIsCached) {
+TEST_F(EntryTrackerTest, RevokeIsImmediateWhenNothingIsCached) {
   ReplyToLookup("expired");
   simulator_.RunFor(2s);
   ReplyToLookup("removed");
-  cache_.RecordRemoval({kParent, "removed"});
-  revokes_.Spawn(cache_.InvalidateEntries(kParent));
-  revokes_.Spawn(cache_.InvalidateName(kChild));
+  tracker_.RecordRemoval({kParent, "removed"});
+  revokes_.Spawn(tracker_.InvalidateEntries(kParent));
+  revokes_.Spawn(tracker_.InvalidateName(kChild));
   EXPECT_TRUE(revokes_.IsEmpty());
   EXPECT_TRUE(notifier_.batches.empty());
 }
 
-TEST_F(EntryCacheTest, RevokeWaitsForNotificationAndSkipsSubdirectories) {
+TEST_F(EntryTrackerTest, RevokeWaitsForNotificationAndSkipsSubdirectories) {
   ReplyToLookup("file");
   ReplyToLookup("absent", 0);
   ReplyToLookup("directory", S_IFDIR);
-  revokes_.Spawn(cache_.InvalidateEntries(kParent));
+  revokes_.Spawn(tracker_.InvalidateEntries(kParent));
   EXPECT_FALSE(WaitForRevokes(100ms));
   EXPECT_EQ(ReplyToLookup("during_revoke"), 0ns);
   ASSERT_EQ(notifier_.batches.size(), 1);
   EXPECT_EQ(notifier_.batches[0]->names.size(), 2);
   notifier_.CompleteBatches();
   EXPECT_TRUE(WaitForRevokes(1ms));
-  EXPECT_EQ(cache_.GetEntryCount(), 1);
+  EXPECT_EQ(tracker_.GetEntryCount(), 1);
   EXPECT_EQ(ReplyToLookup("after_revoke"), 1s);
 }
 
-TEST_F(EntryCacheTest, BlockedRevokeEndsAtExpiry) {
+TEST_F(EntryTrackerTest, BlockedRevokeEndsAtExpiry) {
   ReplyToLookup("file");
-  revokes_.Spawn(cache_.InvalidateEntries(kParent));
+  revokes_.Spawn(tracker_.InvalidateEntries(kParent));
   EXPECT_FALSE(WaitForRevokes(1s + 20ms));
   EXPECT_TRUE(WaitForRevokes(50ms));
 }
 
-TEST_F(EntryCacheTest, BlockedRevokeNeverEndsWithoutTimeoutRule) {
+TEST_F(EntryTrackerTest, BlockedRevokeNeverEndsWithoutTimeoutRule) {
   const ScopedRuleRemoval removal("revoke_ends_at_timeout");
   ReplyToLookup("file");
-  revokes_.Spawn(cache_.InvalidateEntries(kParent));
+  revokes_.Spawn(tracker_.InvalidateEntries(kParent));
   EXPECT_FALSE(WaitForRevokes(1min));
 }
 
-TEST_F(EntryCacheTest, BusyDirectoryIsInvalidatedThroughEpoch) {
+TEST_F(EntryTrackerTest, BusyDirectoryIsInvalidatedThroughEpoch) {
   notifier_.supports_epoch = is_directory_busy_ = true;
   ReplyToLookup("file");
-  revokes_.Spawn(cache_.InvalidateEntries(kParent));
+  revokes_.Spawn(tracker_.InvalidateEntries(kParent));
   EXPECT_TRUE(WaitForRevokes(20ms));
   EXPECT_EQ(notifier_.epoch, 1);
   EXPECT_TRUE(notifier_.batches.empty());
 }
 
-TEST_F(EntryCacheTest, RenamedEntryIsInvalidatedUnderNewName) {
+TEST_F(EntryTrackerTest, RenamedEntryIsInvalidatedUnderNewName) {
   ReplyToLookup("old");
-  cache_.RecordRename({kParent, "old", kOtherParent, "new"});
-  revokes_.Spawn(cache_.InvalidateEntries(kParent));
+  tracker_.RecordRename({kParent, "old", kOtherParent, "new"});
+  revokes_.Spawn(tracker_.InvalidateEntries(kParent));
   EXPECT_TRUE(revokes_.IsEmpty());
-  revokes_.Spawn(cache_.InvalidateKey({kOtherParent, "new"}));
+  revokes_.Spawn(tracker_.InvalidateKey({kOtherParent, "new"}));
   ASSERT_EQ(notifier_.batches.size(), 1);
   EXPECT_EQ(notifier_.batches[0]->inode, kOtherParent);
   EXPECT_EQ(notifier_.batches[0]->names.at(0).name, "new");
 }
 
-TEST_F(EntryCacheTest, RevokeFollowsRenameInProgress) {
+TEST_F(EntryTrackerTest, RevokeFollowsRenameInProgress) {
   ReplyToLookup("old");
-  revokes_.Spawn(cache_.InvalidateEntries(kParent));
-  cache_.RecordRename({kParent, "old", kParent, "new"});
+  revokes_.Spawn(tracker_.InvalidateEntries(kParent));
+  tracker_.RecordRename({kParent, "old", kParent, "new"});
   notifier_.CompleteBatches();
   EXPECT_FALSE(WaitForRevokes(1ms));
   ASSERT_EQ(notifier_.batches.size(), 2);
   EXPECT_EQ(notifier_.batches[1]->names.at(0).name, "new");
 }
 
-TEST_F(EntryCacheTest, DirectoryEntryIsExpiredNotDropped) {
+TEST_F(EntryTrackerTest, DirectoryEntryIsExpiredNotDropped) {
   ReplyToLookup("directory", S_IFDIR);
-  revokes_.Spawn(cache_.InvalidateName(kChild));
+  revokes_.Spawn(tracker_.InvalidateName(kChild));
   EXPECT_FALSE(WaitForRevokes(50ms));
   ASSERT_EQ(notifier_.batches.size(), 1);
   EXPECT_TRUE(notifier_.batches[0]->names.at(0).expires_only);
@@ -121,31 +121,31 @@ TEST_F(EntryCacheTest, DirectoryEntryIsExpiredNotDropped) {
   EXPECT_TRUE(WaitForRevokes(1ms));
 }
 
-TEST_F(EntryCacheTest, DirectoryRevokeWaitsForExpiryOnOlderKernel) {
+TEST_F(EntryTrackerTest, DirectoryRevokeWaitsForExpiryOnOlderKernel) {
   notifier_.supports_expiry = false;
   ReplyToLookup("directory", S_IFDIR);
-  revokes_.Spawn(cache_.InvalidateName(kChild));
+  revokes_.Spawn(tracker_.InvalidateName(kChild));
   EXPECT_FALSE(WaitForRevokes(1s));
   EXPECT_TRUE(WaitForRevokes(100ms));
   EXPECT_TRUE(notifier_.batches.empty());
 }
 
-TEST_F(EntryCacheTest, FirstLookupsAfterEachChangeGetNoTimeout) {
-  EntryCache cache(machine_, notifier_, {.uncached_lookup_count = 2});
+TEST_F(EntryTrackerTest, FirstLookupsAfterEachChangeGetNoTimeout) {
+  EntryTracker tracker(machine_, notifier_, {.uncached_lookup_count = 2});
   for (const int64_t change_seconds : {1, 2}) {
     const Entry absent{.is_cacheable = true, .parent_change_time = {change_seconds}};
     for (const Duration expected : {0s, 0s, 1s, 1s}) {
-      EXPECT_EQ(cache.ChooseTimeout(kParent, absent), expected);
+      EXPECT_EQ(tracker.ChooseTimeout(kParent, absent), expected);
     }
   }
 }
 
-TEST_F(EntryCacheTest, FullTableGivesNoTimeoutUntilRecordsExpire) {
+TEST_F(EntryTrackerTest, FullTableGivesNoTimeoutUntilRecordsExpire) {
   for (size_t i = 0; i < kMaxEntryCount; ++i) EXPECT_EQ(ReplyToLookup(std::to_string(i)), 1s);
   EXPECT_EQ(ReplyToLookup("extra"), 0ns);
   simulator_.RunFor(2s);
   EXPECT_EQ(ReplyToLookup("extra"), 1s);
-  EXPECT_EQ(cache_.GetEntryCount(), 1);
+  EXPECT_EQ(tracker_.GetEntryCount(), 1);
 }
 
 }  // namespace

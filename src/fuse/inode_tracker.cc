@@ -1,4 +1,4 @@
-#include "fuse/inode_cache.h"
+#include "fuse/inode_tracker.h"
 
 #include <sys/stat.h>
 
@@ -15,12 +15,13 @@ constexpr Duration kMaxRetryInterval = 5ms;
 
 }  // namespace
 
-Duration InodeCache::ChooseTimeout(const Attributes& attributes) {
+Duration InodeTracker::ChooseTimeout(const Attributes& attributes) {
   if (!records_.contains(attributes.inode) && !EvictRecords()) return 0ns;
   return ChooseAttributeTimeout(attributes);
 }
 
-void InodeCache::RecordAttributes(const Attributes& attributes, Duration timeout, bool is_lookup) {
+void InodeTracker::RecordAttributes(const Attributes& attributes, Duration timeout,
+                                    bool is_lookup) {
   if (timeout == 0ns && !records_.contains(attributes.inode) && !EvictRecords()) return;
   Record& record = TouchRecord(attributes.inode);
   if (is_lookup) ++record.lookup_count;
@@ -30,7 +31,7 @@ void InodeCache::RecordAttributes(const Attributes& attributes, Duration timeout
       std::max(record.attribute_expiry, loop_.GetTime() + timeout + kLeaseMargin);
 }
 
-void InodeCache::RecordForget(InodeNumber inode, uint64_t lookup_count) {
+void InodeTracker::RecordForget(InodeNumber inode, uint64_t lookup_count) {
   Record* record = FindRecord(inode);
   if (record == nullptr) return;
   record->lookup_count -= std::min<int64_t>(record->lookup_count, lookup_count);
@@ -41,9 +42,9 @@ void InodeCache::RecordForget(InodeNumber inode, uint64_t lookup_count) {
   }
 }
 
-void InodeCache::RecordAclRead(InodeNumber inode) { TouchRecord(inode).has_acl = true; }
+void InodeTracker::RecordAclRead(InodeNumber inode) { TouchRecord(inode).has_acl = true; }
 
-bool InodeCache::RecordOpen(const Attributes& attributes) {
+bool InodeTracker::RecordOpen(const Attributes& attributes) {
   Record& record = TouchRecord(attributes.inode);
   if (record.open_count++ == 0) {
     record.unlink();
@@ -52,20 +53,20 @@ bool InodeCache::RecordOpen(const Attributes& attributes) {
   return record.page_version == attributes.data_version || !IsRuleEnabled("keep_cache");
 }
 
-void InodeCache::RecordPagesDropped(InodeNumber inode, uint64_t data_version) {
+void InodeTracker::RecordPagesDropped(InodeNumber inode, uint64_t data_version) {
   records_.at(inode)->page_version = data_version;
 }
 
-void InodeCache::RecordPageAccess(InodeNumber inode) { records_.at(inode)->has_new_pages = true; }
+void InodeTracker::RecordPageAccess(InodeNumber inode) { records_.at(inode)->has_new_pages = true; }
 
-void InodeCache::RecordClose(InodeNumber inode) {
+void InodeTracker::RecordClose(InodeNumber inode) {
   Record& record = *records_.at(inode);
   if (--record.open_count > 0) return;
   --open_inode_count_;
   closed_records_.push_back(record);
 }
 
-void InodeCache::InvalidateInode(InodeNumber inode) {
+void InodeTracker::InvalidateInode(InodeNumber inode) {
   Record* record = FindRecord(inode);
   if (record == nullptr) return;
   // The next open drops the stale pages of a file that is closed now.
@@ -79,24 +80,24 @@ void InodeCache::InvalidateInode(InodeNumber inode) {
   InvalidateAttributes(*record);
 }
 
-Task<> InodeCache::WaitForInvalidation(InodeNumber inode) {
+Task<> InodeTracker::WaitForInvalidation(InodeNumber inode) {
   for (const Record* record = FindRecord(inode); record != nullptr && record->is_retrying;
        record = FindRecord(inode)) {
     co_await retry_completed_.Wait();
   }
 }
 
-void InodeCache::InvalidateSetIdBits(InodeNumber inode) {
+void InodeTracker::InvalidateSetIdBits(InodeNumber inode) {
   Record* record = FindRecord(inode);
   if (record != nullptr && record->has_set_id_bits) InvalidateAttributes(*record);
 }
 
-InodeCache::Record* InodeCache::FindRecord(InodeNumber inode) {
+InodeTracker::Record* InodeTracker::FindRecord(InodeNumber inode) {
   const auto found = records_.find(inode);
   return found == records_.end() ? nullptr : found->second.get();
 }
 
-InodeCache::Record& InodeCache::TouchRecord(InodeNumber inode) {
+InodeTracker::Record& InodeTracker::TouchRecord(InodeNumber inode) {
   Record* record = FindRecord(inode);
   if (record == nullptr) {
     EvictRecords();
@@ -112,7 +113,7 @@ InodeCache::Record& InodeCache::TouchRecord(InodeNumber inode) {
 
 // Invalidating the oldest record takes about 2 us, which is less than a reply without a timeout
 // would cost.
-bool InodeCache::EvictRecords() {
+bool InodeTracker::EvictRecords() {
   while (records_.size() - open_inode_count_ >= max_record_count_) {
     Record& oldest = closed_records_.front();
     if (!TryInvalidateAttributes(oldest)) return false;
@@ -121,9 +122,9 @@ bool InodeCache::EvictRecords() {
   return true;
 }
 
-void InodeCache::EraseRecord(Record& record) { records_.erase(InodeNumber{record.inode}); }
+void InodeTracker::EraseRecord(Record& record) { records_.erase(InodeNumber{record.inode}); }
 
-bool InodeCache::TryInvalidateAttributes(Record& record) {
+bool InodeTracker::TryInvalidateAttributes(Record& record) {
   const bool has_attributes = record.attribute_expiry > loop_.GetTime();
   if (!has_attributes && !record.has_acl) return true;
   ++invalidation_count_;
@@ -137,12 +138,12 @@ bool InodeCache::TryInvalidateAttributes(Record& record) {
   return true;
 }
 
-void InodeCache::InvalidateAttributes(Record& record) {
+void InodeTracker::InvalidateAttributes(Record& record) {
   if (TryInvalidateAttributes(record) || std::exchange(record.is_retrying, true)) return;
   retries_.Spawn(RetryInvalidation(record.inode));
 }
 
-Task<> InodeCache::RetryInvalidation(InodeNumber inode) {
+Task<> InodeTracker::RetryInvalidation(InodeNumber inode) {
   for (Duration interval = kFirstRetryInterval;;
        interval = std::min(2 * interval, kMaxRetryInterval)) {
     co_await Sleep(interval);

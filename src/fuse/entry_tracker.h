@@ -18,7 +18,7 @@ struct EntryKey {
 };
 
 // Records which names the kernel may have cached and until when, and invalidates them.
-class EntryCache {
+class EntryTracker {
  public:
   struct Options {
     size_t max_entry_count = 32768;
@@ -30,7 +30,7 @@ class EntryCache {
     std::function<bool(InodeNumber)> is_directory_busy;
   };
 
-  EntryCache(EventLoop& loop, Notifier& notifier, Options options)
+  EntryTracker(EventLoop& loop, Notifier& notifier, Options options)
       : loop_(loop), notifier_(notifier), options_(std::move(options)) {}
 
   // Returns the timeout for a reply that is sent at once, followed by RecordReply.

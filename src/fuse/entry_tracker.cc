@@ -1,4 +1,4 @@
-#include "fuse/entry_cache.h"
+#include "fuse/entry_tracker.h"
 
 #include <sys/stat.h>
 
@@ -24,7 +24,7 @@ bool IsDirectory(const Entry& entry) {
 
 }  // namespace
 
-Duration EntryCache::ChooseTimeout(InodeNumber parent, const Entry& entry) {
+Duration EntryTracker::ChooseTimeout(InodeNumber parent, const Entry& entry) {
   const Duration timeout = ChooseEntryTimeout(entry, loop_.GetWallTime());
   if (timeout == 0ns) return 0ns;
   const auto revoke = revokes_.find(IsDirectory(entry) ? entry.attributes.inode : parent);
@@ -42,7 +42,7 @@ Duration EntryCache::ChooseTimeout(InodeNumber parent, const Entry& entry) {
   return 0ns;
 }
 
-void EntryCache::RecordReply(const EntryKey& key, const Entry& entry, Duration timeout) {
+void EntryTracker::RecordReply(const EntryKey& key, const Entry& entry, Duration timeout) {
   if (timeout == 0ns) return;
   const TimePoint now = loop_.GetTime();
   // The kernel rounds the timeout up to a tick, and honours it through the end of that tick.
@@ -56,7 +56,7 @@ void EntryCache::RecordReply(const EntryKey& key, const Entry& entry, Duration t
   InsertRecord(key, record);
 }
 
-void EntryCache::RecordRename(const RenameRequest& request) {
+void EntryTracker::RecordRename(const RenameRequest& request) {
   const EntryKey source{request.source_parent, request.source_name};
   const EntryKey target{request.target_parent, request.target_name};
   const auto source_record = ExtractRecord(source);
@@ -65,7 +65,7 @@ void EntryCache::RecordRename(const RenameRequest& request) {
   if (target_record && request.mode == RenameMode::kExchange) InsertRecord(source, *target_record);
 }
 
-Task<> EntryCache::InvalidateEntries(InodeNumber directory) {
+Task<> EntryTracker::InvalidateEntries(InodeNumber directory) {
   std::shared_ptr<void> revoke;
   // A rename can add a record while a batch is in progress, so repeat until none is left.
   while (true) {
@@ -96,7 +96,7 @@ Task<> EntryCache::InvalidateEntries(InodeNumber directory) {
   }
 }
 
-Task<> EntryCache::InvalidateName(InodeNumber directory) {
+Task<> EntryTracker::InvalidateName(InodeNumber directory) {
   std::shared_ptr<void> revoke;
   while (directory_keys_.contains(directory)) {
     if (!revoke) revoke = BeginRevoke(directory);
@@ -117,12 +117,12 @@ Task<> EntryCache::InvalidateName(InodeNumber directory) {
   }
 }
 
-Task<> EntryCache::InvalidateKey(EntryKey key) {
+Task<> EntryTracker::InvalidateKey(EntryKey key) {
   const Record* record = FindDirectoryRecord(key);
   return record != nullptr ? InvalidateName(record->directory) : InvalidateEntries(key.parent);
 }
 
-Task<> EntryCache::DeliverBatch(std::shared_ptr<NotificationBatch> batch, TimePoint expiry) {
+Task<> EntryTracker::DeliverBatch(std::shared_ptr<NotificationBatch> batch, TimePoint expiry) {
   Metrics& metrics = loop_.GetMetrics();
   metrics.GetValue("fuse_entry_invalidations_total") += std::ssize(batch->names);
   if (!IsRuleEnabled("revoke_ends_at_timeout")) expiry = TimePoint::max();
@@ -152,13 +152,13 @@ Task<> EntryCache::DeliverBatch(std::shared_ptr<NotificationBatch> batch, TimePo
   batch->is_cancelled = true;
 }
 
-std::shared_ptr<void> EntryCache::BeginRevoke(InodeNumber inode) {
+std::shared_ptr<void> EntryTracker::BeginRevoke(InodeNumber inode) {
   std::shared_ptr<void> revoke = revokes_[inode].lock();
   if (!revoke) revokes_[inode] = revoke = std::make_shared<char>();
   return revoke;
 }
 
-void EntryCache::InsertRecord(const EntryKey& key, const Record& record) {
+void EntryTracker::InsertRecord(const EntryKey& key, const Record& record) {
   if (record.directory != 0) {
     // The kernel keeps one entry per directory.
     if (const auto previous = directory_keys_.find(record.directory);
@@ -172,7 +172,7 @@ void EntryCache::InsertRecord(const EntryKey& key, const Record& record) {
   ++entry_count_;
 }
 
-std::optional<EntryCache::Record> EntryCache::ExtractRecord(const EntryKey& key) {
+std::optional<EntryTracker::Record> EntryTracker::ExtractRecord(const EntryKey& key) {
   const auto parent = parents_.find(key.parent);
   if (parent == parents_.end()) return std::nullopt;
   for (RecordMap* records : {&parent->second.files, &parent->second.directories}) {
@@ -187,14 +187,14 @@ std::optional<EntryCache::Record> EntryCache::ExtractRecord(const EntryKey& key)
   return std::nullopt;
 }
 
-const EntryCache::Record* EntryCache::FindDirectoryRecord(const EntryKey& key) const {
+const EntryTracker::Record* EntryTracker::FindDirectoryRecord(const EntryKey& key) const {
   const auto parent = parents_.find(key.parent);
   if (parent == parents_.end()) return nullptr;
   const auto found = parent->second.directories.find(key.name);
   return found == parent->second.directories.end() ? nullptr : &found->second;
 }
 
-void EntryCache::RemoveExpiredRecords() {
+void EntryTracker::RemoveExpiredRecords() {
   const TimePoint now = loop_.GetTime();
   next_sweep_time_ = now + kSweepInterval;
   const auto release_if_expired = [this, now](const auto& item) {

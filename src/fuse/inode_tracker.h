@@ -12,10 +12,10 @@ namespace wutong {
 
 // Records which attributes, ACLs and pages the kernel may have cached, and invalidates them. An
 // inode without a record has no valid attributes or ACL in the kernel, and pages of any version.
-class InodeCache {
+class InodeTracker {
  public:
   // The records of open files do not count toward `max_record_count`.
-  InodeCache(EventLoop& loop, Notifier& notifier, size_t max_record_count = 32768)
+  InodeTracker(EventLoop& loop, Notifier& notifier, size_t max_record_count = 32768)
       : loop_(loop), notifier_(notifier), max_record_count_(max_record_count), retries_(loop) {}
 
   // Returns the timeout for a reply that is sent at once, followed by RecordAttributes.
