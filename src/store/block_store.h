@@ -100,7 +100,8 @@ class BlockStore {
   // Durably raises the floor of each of `groups`, then drops their tombstones below it in the
   // background. Enforcing the floor on writes is the caller's job.
   virtual Task<Result<>> RaiseFloor(std::vector<GroupId> groups, Version floor) = 0;
-  // Never below the version of a tombstone of `group` that has been dropped.
+  // Rises when RaiseFloor starts. Never below the version of a tombstone of `group` that has been
+  // dropped.
   virtual Version GetFloor(GroupId group) const = 0;
 
   // Random, assigned when the disk is formatted.

@@ -179,7 +179,7 @@ TEST_F(StoreTest, RefusesDamagedBatchThatHasASuccessor) {
 TEST_F(StoreTest, DropsLastBatchWithIncompleteData) {
   ASSERT_TRUE(Write(MakeFilledBlock(1, 1, 100)));
   ASSERT_TRUE(
-      Run(store_->Write({MakeFilledBlock(1, 2, 100), MakeFilledBlock(2, 2, 64 * kKiB)}, {})));
+      Run(store_->Write({MakeFilledBlock(1, 2, 100), MakeFilledBlock(2, 2, 200 * kKiB)}, {})));
   disk_->FlipBit(GetDataOffset());
   ASSERT_TRUE(Restart());
   EXPECT_EQ(Read(1).version, 1);
@@ -267,14 +267,24 @@ TEST_F(StoreTest, ReusesFreedPagesBeforeUntouchedOnes) {
 TEST_F(StoreTest, ConcurrentWritesShareOneFlush) {
   const uint64_t flush_count = disk_->GetStatistics().flush_count;
   std::vector<Task<Result<>>> writes;
+  writes.reserve(10);
   for (BlockNumber number = 0; number < 10; ++number) {
-    writes.push_back(store_->Write({MakeFilledBlock(number, 1, 100 + number * 10'000)},
+    writes.push_back(store_->Write({MakeFilledBlock(number, 1, 100 + number * 5'000)},
                                    {static_cast<Durability>(number % 3)}));
   }
   ASSERT_TRUE(Run(WhenAllSucceed(std::move(writes))));
-  ASSERT_TRUE(Write(MakeFilledBlock(2, 1, 20'100), {Durability::kDeferred}));
+  ASSERT_TRUE(Write(MakeFilledBlock(2, 1, 10'100), {Durability::kDeferred}));
   EXPECT_EQ(disk_->GetStatistics().flush_count, flush_count + 1);
   EXPECT_EQ(GetMetric("store_flushes_total"), 1);
+}
+
+TEST_F(StoreTest, MediumBlocksBypassTheJournalOnlyOnABusyDisk) {
+  ASSERT_TRUE(Write(MakeFilledBlock(0, 1, 64 * kKiB), {.is_file_data = true}));
+  EXPECT_LT(disk_->ListPageOffsets().back(), GetDataOffset());
+  disk_->GetOptions() = {.min_latency = 20ms, .max_latency = 20ms};
+  ASSERT_TRUE(Write(MakeFilledBlock(1, 1, 100)));
+  ASSERT_TRUE(Write(MakeFilledBlock(2, 1, 64 * kKiB), {.is_file_data = true}));
+  EXPECT_GT(disk_->ListPageOffsets().back(), GetDataOffset());
 }
 
 TEST_F(StoreTest, TrimmedLogRecordsNeverLeaveTheJournal) {

@@ -16,6 +16,9 @@ constexpr Duration kGenerationDuration = 2500ms;
 constexpr uint64_t kDestagePageCount = kMiB / kPageSize;
 // Bounds how long dropping tombstones delays the reclaiming of journal space.
 constexpr int kMaxExpiryStepCount = 64;
+constexpr Duration kBacklogGenerationDuration = 100ms;
+// Longer than for the disk, because a transaction may wait for a compaction.
+constexpr Duration kIndexStallTimeout = 30s;
 
 }  // namespace
 
@@ -51,6 +54,12 @@ uint64_t Checkpointer::GetFillLevel() const {
                    100 * state_.memtable.Sum(&Generation::direct_bytes) / max_direct_bytes_});
 }
 
+bool Checkpointer::IsUnderPressure() const { return GetFillLevel() >= kCheckpointLevel; }
+
+bool Checkpointer::IsMakingProgress() const {
+  return !steps_.HasOperationOlderThan(state_.loop.GetTime() - kIndexStallTimeout);
+}
+
 void Checkpointer::NoteChange() {
   if (is_idle_ || GetFillLevel() >= awaited_level_) changed_.NotifyAll();
 }
@@ -76,10 +85,11 @@ Task<Result<>> Checkpointer::RefillAllocator(uint64_t page_count) {
 
 Task<> Checkpointer::WaitForFillLevel(uint64_t level) {
   awaited_level_ = level;
+  const Duration duration = has_expiry_backlog_ ? kBacklogGenerationDuration : kGenerationDuration;
   TimePoint deadline = TimePoint::max();
   while (!is_requested_ && GetFillLevel() < level && state_.loop.GetTime() < deadline) {
     is_idle_ = !has_expiry_backlog_ && !state_.memtable.NeedsCheckpoint();
-    if (!is_idle_) deadline = std::min(deadline, state_.loop.GetTime() + kGenerationDuration);
+    if (!is_idle_) deadline = std::min(deadline, state_.loop.GetTime() + duration);
     co_await changed_.WaitUntil(deadline);
   }
   is_idle_ = false;
@@ -221,6 +231,7 @@ Task<Result<>> Checkpointer::MergeGeneration(std::shared_ptr<const Generation> g
 Task<Result<>> Checkpointer::RunSteps(IndexStep step) {
   const auto shared_step = std::make_shared<IndexStep>(std::move(step));
   for (bool has_more = true; has_more;) {
+    const OperationTracker::Operation running(steps_, state_.loop.GetTime());
     auto run_step = [writer = writer_, shared_step] { return (*shared_step)(*writer); };
     has_more = CO_TRY(co_await RunBlocking(std::move(run_step)));
     IndexEffects effects = writer_->TakeEffects();

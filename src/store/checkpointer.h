@@ -27,7 +27,7 @@ class Checkpointer {
 
   // Call after each change to the memtable.
   void NoteChange();
-  // Returns after the next checkpoint. The journal or the memtable must be more than 2/3 full.
+  // Returns after the next checkpoint. For a writer that found the journal or memtable full.
   Task<Result<>> WaitForRoom();
   // Checkpoints every record appended so far, with `step` as part of it.
   Task<Result<>> CheckpointAll(IndexStep step = nullptr);
@@ -35,6 +35,9 @@ class Checkpointer {
   Task<Result<>> RefillAllocator(uint64_t page_count);
   // Whether every record is checkpointed, and all its space reclaimed.
   bool IsClean() const { return journal_.GetUsedBytes() == 0 && !is_running_; }
+  // Whether a checkpoint is due or running because the journal or the memtable is filling up.
+  bool IsUnderPressure() const;
+  bool IsMakingProgress() const;
 
  private:
   // In percent of the most used of the journal, the memtable and the unreclaimed data space.
@@ -67,6 +70,7 @@ class Checkpointer {
   IndexedGroups changed_groups_;
   RegionUsage changed_usage_;
 
+  OperationTracker steps_;
   Condition changed_;
   Condition finished_;
   TaskScope scope_;

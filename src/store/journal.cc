@@ -10,6 +10,8 @@ constexpr size_t kBatchOverhead = kPageSize + 64;
 constexpr size_t kMaxPrewriteSize = kMiB;
 // Bounds the memory held by the data writes of a batch that nobody waits for.
 constexpr size_t kMaxDelayedDataSize = kMiB;
+constexpr Duration kMaxLightBatchDuration = 800us;
+constexpr size_t kMaxLightBatchSize = 256 * kKiB;
 
 }  // namespace
 
@@ -29,6 +31,11 @@ uint64_t Journal::GetUsedBytes() const { return head_.offset - tail_offset_ + op
 bool Journal::HasRoom(size_t record_size) const {
   // Append may seal one batch and open another, and recovery erases the page after the last batch.
   return GetUsedBytes() + record_size + 3 * kBatchOverhead <= GetCapacity();
+}
+
+bool Journal::IsLightlyLoaded() const {
+  return average_batch_duration_ < kMaxLightBatchDuration &&
+         open_.size + open_.data_size < kMaxLightBatchSize;
 }
 
 uint64_t Journal::Append(const JournalRecord& record, size_t record_size,
@@ -110,7 +117,9 @@ Task<> Journal::CommitBatches() {
     }
     std::vector<DiskWrite> writes = std::move(sealed_batches_.front());
     sealed_batches_.pop_front();
+    const TimePoint start_time = loop_.GetTime();
     has_stopped_ = !co_await disk_.Write(std::move(writes), /*is_durable=*/true);
+    average_batch_duration_ += (loop_.GetTime() - start_time - average_batch_duration_) / 8;
     if (!has_stopped_) ++durable_sequence_;
     batch_finished_.NotifyAll();
   }

@@ -23,6 +23,9 @@ class Journal {
   uint64_t GetUsedBytes() const;
   bool HasRoom(size_t record_size) const;
 
+  // Whether recent batches were fast and the open one is small: the disk has bandwidth to spare.
+  bool IsLightlyLoaded() const;
+
   // Adds `record`, of at most `record_size` encoded bytes, to the open batch, and returns that
   // batch's sequence number. `data_writes` are issued with the batch. Requires HasRoom.
   uint64_t Append(const JournalRecord& record, size_t record_size,
@@ -57,6 +60,7 @@ class Journal {
   JournalPosition head_;  // After the last sealed batch.
   uint64_t prewritten_offset_;
   uint64_t durable_sequence_;
+  Duration average_batch_duration_ = 0ns;
   OpenBatch open_;
   std::deque<std::vector<DiskWrite>> sealed_batches_;
   Condition work_added_;

@@ -46,7 +46,9 @@ class LocalStore final : public BlockStore {
   uint64_t GetDiskId() const override { return state_->disk.GetSuperblock().disk_id; }
   uint64_t GetWriteCounter() const override { return journal_.GetDurableSequence(); }
   StoreUsage GetUsage() const override { return writer_.GetUsage(); }
-  bool IsMakingProgress() const override { return state_->disk.IsMakingProgress(); }
+  bool IsMakingProgress() const override {
+    return state_->disk.IsMakingProgress() && checkpointer_.IsMakingProgress();
+  }
 
  private:
   Version GetIndexedFloor(GroupId group) const;

@@ -11,7 +11,7 @@
 namespace wutong {
 namespace {
 
-constexpr Duration kRunDuration = 2s;
+constexpr Duration kRunDuration = 3s;
 constexpr uint64_t kDiskSize = 8 * kGiB;
 constexpr BlockNumber kFirstLogBlock = MakeBlockNumber(1, 0);
 constexpr BlockNumber kFirstBucket = MakeBlockNumber(2, 0);
@@ -37,6 +37,7 @@ constexpr Workload kWorkloads[] = {
     {.name = "inode_200B", .client_count = 8192, .inode_size = 200},
     {.name = "inode_3KiB", .client_count = 4096, .inode_size = 3 * kKiB},
     {.name = "data_64KiB", .log_size = kKiB, .data_size = 64 * kKiB},
+    {.name = "data_64KiB", .client_count = 4, .log_size = kKiB, .data_size = 64 * kKiB},
     {.name = "data_64KiB", .client_count = 32, .log_size = kKiB, .data_size = 64 * kKiB},
     {.name = "data_1MiB", .data_size = kMiB},
     {.name = "data_1MiB", .client_count = 16, .data_size = kMiB},

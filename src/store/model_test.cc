@@ -54,7 +54,10 @@ class ModelRun {
       : simulator_(seed),
         random_(seed),
         machine_(simulator_.AddMachine()),
-        disk_(machine_.AddDisk(seed % 2 == 0 ? 6 * kMiB : 32 * kMiB)) {}
+        disk_(machine_.AddDisk(seed % 2 == 0 ? 6 * kMiB : 32 * kMiB)) {
+    // A slow disk makes medium blocks bypass the journal.
+    if (seed % 3 == 0) disk_.GetOptions().max_latency = 3ms;
+  }
   ~ModelRun() { machine_.Kill(); }
 
   // Returns the first violation.

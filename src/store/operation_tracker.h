@@ -1,8 +1,6 @@
 #pragma once
 
 #include <cstdint>
-#include <memory>
-#include <optional>
 
 #include "runtime/sync.h"
 
@@ -39,9 +37,8 @@ class OperationTracker {
     }
   }
 
-  std::optional<TimePoint> GetOldestStartTime() const {
-    if (operations_.empty()) return std::nullopt;
-    return operations_.front().start_time_;
+  bool HasOperationOlderThan(TimePoint time) const {
+    return !operations_.empty() && operations_.front().start_time_ < time;
   }
 
  private:

@@ -117,8 +117,7 @@ Task<Result<Block>> StoreDisk::ReadBlock(BlockSlice slice, Entry entry) {
 }
 
 bool StoreDisk::IsMakingProgress() const {
-  const std::optional<TimePoint> start_time = requests_.GetOldestStartTime();
-  return status_ && (!start_time || loop_.GetTime() - *start_time < kStallTimeout);
+  return status_ && !requests_.HasOperationOlderThan(loop_.GetTime() - kStallTimeout);
 }
 
 void StoreDisk::SetFailed(const Error& error) {

@@ -11,6 +11,10 @@ constexpr Duration kDeferredDelay = 20ms;
 // Blocks of at least these sizes bypass the journal. Log records stay below the first.
 constexpr size_t kMinDirectSize = 48 * kKiB;
 constexpr size_t kMinDirectFileDataSize = 16 * kKiB;
+// On a lightly loaded disk, the journal halves the latency at the cost of a second write.
+constexpr size_t kMinDirectSizeAtLowLoad = 128 * kKiB + 1;
+// The blocks of one write beyond this total bypass the journal too.
+constexpr uint64_t kMaxJournaledBytes = 512 * kKiB;
 // More direct data than this is written before its record, so that it delays no other record.
 constexpr uint64_t kMaxBatchedPageCount = 128 * kKiB / kPageSize;
 
@@ -49,11 +53,17 @@ StoreWriter::StoreWriter(StoreState& state, Journal& journal, Checkpointer& chec
       max_file_page_count_(CountFilePages(state.disk.GetSuperblock().data_page_count)),
       scope_(state.loop) {}
 
+size_t StoreWriter::SelectMinDirectSize(bool is_file_data) const {
+  if (journal_.IsLightlyLoaded() && !checkpointer_.IsUnderPressure())
+    return kMinDirectSizeAtLowLoad;
+  return is_file_data ? kMinDirectFileDataSize : kMinDirectSize;
+}
+
 Result<StoreWriter::PreparedWrite> StoreWriter::Prepare(std::vector<Block> blocks,
                                                         const StoreWriteOptions& options) const {
   PreparedWrite write{.record = {.is_repair = options.is_repair}, .record_size = kRecordOverhead};
   write.record.entries.reserve(blocks.size());
-  const size_t min_direct_size = options.is_file_data ? kMinDirectFileDataSize : kMinDirectSize;
+  const size_t min_direct_size = SelectMinDirectSize(options.is_file_data);
   size_t journaled_bytes = 0;
   for (Block& block : blocks) {
     TRY(ValidateBlock(block));
@@ -68,7 +78,8 @@ Result<StoreWriter::PreparedWrite> StoreWriter::Prepare(std::vector<Block> block
     }
 
     write.record_size += kEntryOverhead + kChecksumSize * entry.checksums.size();
-    const bool is_record_full = journaled_bytes + size > journal_.GetMaxRecordSize() / 2;
+    const bool is_record_full =
+        journaled_bytes + size > std::min(journal_.GetMaxRecordSize() / 2, kMaxJournaledBytes);
     if (size >= min_direct_size || (size > kMaxInlineSize && is_record_full)) {
       write.direct_page_count += CountPages(size);
       write.record_size += kExtentSize * CountPages(size);

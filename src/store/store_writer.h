@@ -47,6 +47,7 @@ class StoreWriter {
     Event finished;
   };
 
+  size_t SelectMinDirectSize(bool is_file_data) const;
   Result<PreparedWrite> Prepare(std::vector<Block> blocks, const StoreWriteOptions& options) const;
   bool HasRoom(size_t record_size) const;
   uint64_t GetUsedPageCount() const;
