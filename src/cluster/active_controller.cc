@@ -12,7 +12,8 @@ constexpr Duration kWriteCounterCheckpointInterval = 2s;
 constexpr Duration kMaxRoundGap = 1200ms;
 // Every epoch is sent to every node, so a large cluster batches its changes for longer.
 constexpr Duration kMinRoundIntervalPerNode = 100us;
-constexpr Duration kMaxJoinWait = 2s;
+// Exceeds a lease, so that a restarted node does not fetch the map twice.
+constexpr Duration kMaxJoinWait = 5s;
 
 std::unexpected<Error> MakeFencedError(const CallHeader& header) {
   return MakeError(ErrorCode::kFenced, "incarnation {} is fenced", header.sender);

@@ -142,6 +142,19 @@ TEST_F(WriteSetTest, MergesOldReplicaAndSubstituteAfterWaitingForLastWriteSet) {
   EXPECT_TRUE(map.IsWritable(0));
 }
 
+// Node 0 has an old disk that its write counter does not reveal, and boots first.
+TEST_F(WriteSetTest, MergesFromFirstNodeAloneOnlyIfMergeDoesNotWait) {
+  Fence(0);
+  Fence(1);
+  CommitEpoch();
+  Join(0);
+  CommitEpoch();
+  EXPECT_TRUE(GetGroup().merge_nodes.empty());
+  const ScopedRuleRemoval removal("merge_waits");
+  CommitEpoch();
+  EXPECT_EQ(GetGroup().merge_nodes, std::vector<NodeId>{0});
+}
+
 TEST_F(WriteSetTest, NeverMergesFromOldDiskUnlessDeclaredLost) {
   Fence(0);
   Fence(1);
