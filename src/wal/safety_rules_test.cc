@@ -32,7 +32,6 @@ struct Execution {
   }
   void CrashWriter() {
     nodes.LosePower(kWriter);
-    simulator.GetNetwork().Heal();
     cluster.is_write_stalled = nullptr;
   }
 };
@@ -43,6 +42,9 @@ void ExpectViolationOnlyWithoutRule(std::string_view rule, const std::string& vi
     Execution execution;
     const ScopedRuleRemoval removal(is_enabled ? "" : rule);
     run(execution);
+    // Frames that a partition holds back must not arrive before their sender is fenced.
+    execution.simulator.RunFor(10s);
+    execution.simulator.GetNetwork().Heal();
     if (is_enabled) {
       EXPECT_EQ(execution.workload.FindViolation(), "");
     } else {
@@ -70,7 +72,6 @@ TEST(SafetyRulesTest, SuccessorOfARecovererReadsTheOtherReplica) {
     run.nodes.LosePower(recoverer);
     if (recoverer != run.log_replicas[0]) run.nodes.LosePower(run.log_replicas[0]);
     run.cluster.is_write_stalled = nullptr;
-    run.simulator.RunFor(10s);
   });
 }
 
@@ -136,8 +137,6 @@ TEST(SafetyRulesTest, WriterDiesBeforeTheMapNamesItsNewLog) {
     run.simulator.PartitionOneWay(run.nodes.GetMachine(kWriter), run.nodes.GetMachine(controller));
     run.simulator.RunFor(50ms);
     run.nodes.LosePower(kWriter);
-    run.simulator.RunFor(10s);
-    run.simulator.GetNetwork().Heal();
   });
 }
 

@@ -31,7 +31,7 @@ class WriteAheadLogTest : public testing::Test {
     return std::string(nodes_.RunTask(1, cluster_.GetBlocks(1).Read({number}))->data.GetView());
   }
   int64_t GetMetric(const std::string& name) {
-    return cluster_.GetMetric(0, "wal_" + name + "_total");
+    return nodes_.GetMetric(0, "wal_" + name + "_total");
   }
   void StallGroup(GroupId group) {
     cluster_.is_write_stalled = [group](const Block& block) {
@@ -40,7 +40,7 @@ class WriteAheadLogTest : public testing::Test {
   }
 
   LogCluster cluster_{{.log = {.memory_budget_bytes = kMiB}}};
-  SimulatedCluster& nodes_ = cluster_.GetCluster();
+  BlockCluster& nodes_ = cluster_.GetCluster();
   Simulator& simulator_ = cluster_.GetSimulator();
   WriteAheadLog& log_ = cluster_.GetLog(0);
   const BlockNumber first_ = MakeBlockNumber(cluster_.FindGroup({0}, 0), 100);

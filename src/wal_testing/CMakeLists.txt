@@ -1,1 +1,1 @@
-wutong_add_layer(wal_testing LAYERS wal cluster_testing)
+wutong_add_layer(wal_testing LAYERS wal block_testing)

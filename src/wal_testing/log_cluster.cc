@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "store/open_store.h"
 #include "wal/block_io.h"
 #include "wal/write_back_queue.h"
 
@@ -39,21 +38,9 @@ class StallingBlockClient final : public BlockClient {
 };
 
 struct LogComponents {
-  std::unique_ptr<BlockServer> server;
-  std::unique_ptr<BlockClient> client;
   std::unique_ptr<BlockClient> stalling_client;
   std::unique_ptr<WriteAheadLog> log;
 };
-
-Task<std::shared_ptr<void>> OpenStore(SimulatedNode& node,
-                                      std::shared_ptr<MemoryIndexState> index) {
-  if (node.join_options.disk_id == 0) co_return nullptr;
-  auto opened = co_await OpenBlockStore(node.machine, node.machine.GetDisk(),
-                                        OpenMemoryIndex(index), {.journal_bytes = 4 * kMiB});
-  const std::shared_ptr<BlockStore> store = std::move(opened).value();
-  node.join_options.disk_id = store->GetDiskId();
-  co_return store;
-}
 
 Task<> RecordRecovery(std::vector<RecoveredLog>& recovered_logs, RecoveredLog log) {
   recovered_logs.push_back(std::move(log));
@@ -70,23 +57,12 @@ LogCluster::LogCluster(LogClusterOptions options)
                 .has_separate_controllers = true,
                 .diskless_node_count = options.diskless_node_count,
                 .replica_count = options.replica_count}) {
-  for (size_t index = 0; index < node_count_; ++index) {
-    cluster_.GetMachine(index).AddDisk(256 * kMiB);
-    indexes_[index] = std::make_shared<MemoryIndexState>();
-  }
-  cluster_.start_process = [this](SimulatedNode& node) {
-    return OpenStore(node, indexes_[node.index]);
-  };
-  cluster_.start_incarnation = [this, options](SimulatedNode& node) {
-    Membership& membership = *node.membership;
+  cluster_.disk_bytes = 256 * kMiB;
+  cluster_.start_upper_layers = [this, options](BlockNode& node) {
+    Membership& membership = node.membership;
     auto components = std::make_shared<LogComponents>();
-    if (node.process_objects) {
-      components->server =
-          CreateBlockServer(membership, *static_cast<BlockStore*>(node.process_objects.get()));
-    }
-    components->client = CreateBlockClient(membership);
     components->stalling_client =
-        std::make_unique<StallingBlockClient>(*components->client, is_write_stalled);
+        std::make_unique<StallingBlockClient>(*node.client, is_write_stalled);
     components->log = CreateWriteAheadLog(membership, *components->stalling_client, options.log);
     StartRecoveryService(
         membership, *components->stalling_client, *components->log,
@@ -97,23 +73,7 @@ LogCluster::LogCluster(LogClusterOptions options)
 }
 
 WriteAheadLog& LogCluster::GetLog(size_t index) {
-  return *cluster_.GetComponents<LogComponents>(index).log;
-}
-
-BlockClient& LogCluster::GetBlocks(size_t index) {
-  return *cluster_.GetComponents<LogComponents>(index).client;
-}
-
-int64_t LogCluster::GetMetric(size_t index, const std::string& name) {
-  return cluster_.GetMachine(index).GetMetrics().GetValue(name);
-}
-
-std::vector<size_t> LogCluster::GetReplicas(GroupId group) {
-  std::vector<size_t> indexes;
-  for (const Replica& replica : cluster_.GetLatestMap().groups.at(group).write_set) {
-    indexes.push_back(cluster_.GetIndex(replica.node));
-  }
-  return indexes;
+  return *cluster_.GetUpperLayers<LogComponents>(index).log;
 }
 
 GroupId LogCluster::FindGroup(std::vector<size_t> excluded_indexes, size_t rank) {

@@ -6,9 +6,7 @@
 #include <set>
 #include <vector>
 
-#include "block/block_server.h"
-#include "cluster_testing/simulated_cluster.h"
-#include "store/index.h"
+#include "block_testing/block_cluster.h"
 #include "wal/recovery.h"
 
 namespace wutong {
@@ -30,14 +28,13 @@ class LogCluster {
   std::function<bool(const Block&)> is_write_stalled;
   std::vector<RecoveredLog> recovered_logs;
 
-  SimulatedCluster& GetCluster() { return cluster_; }
+  BlockCluster& GetCluster() { return cluster_; }
   Simulator& GetSimulator() { return cluster_.GetSimulator(); }
   size_t GetNodeCount() const { return node_count_; }
   WriteAheadLog& GetLog(size_t index);
-  BlockClient& GetBlocks(size_t index);
-  int64_t GetMetric(size_t index, const std::string& name);
+  BlockClient& GetBlocks(size_t index) { return cluster_.GetClient(index); }
   // The node indexes of the write set, primary first.
-  std::vector<size_t> GetReplicas(GroupId group);
+  std::vector<size_t> GetReplicas(GroupId group) { return cluster_.ListReplicaIndexes(group); }
   // Returns the `rank`th group that has no replica on `excluded_indexes`.
   GroupId FindGroup(std::vector<size_t> excluded_indexes, size_t rank = 0);
 
@@ -52,8 +49,7 @@ class LogCluster {
 
  private:
   size_t node_count_;
-  std::map<size_t, std::shared_ptr<MemoryIndexState>> indexes_;
-  SimulatedCluster cluster_;
+  BlockCluster cluster_;
 };
 
 }  // namespace wutong
