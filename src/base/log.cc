@@ -37,6 +37,7 @@ void WriteLogMessage(LogLevel level, std::string_view message) {
 }
 
 void AbortWithMessage(std::string_view message, std::source_location location) {
+  SetLogLevel(LogLevel::kError);
   GetLogger().critical("{}:{}: {}", location.file_name(), location.line(), message);
   std::abort();
 }

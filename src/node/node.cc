@@ -39,7 +39,8 @@ Result<std::unique_ptr<Node>> Node::Start(NodeEnvironment environment, NodeOptio
 Node::Node(NodeEnvironment environment, NodeOptions options, std::unique_ptr<RpcEndpoint> rpc)
     : environment_(std::move(environment)),
       options_(std::move(options)),
-      budget_(DivideMemoryBudget(options_.memory_budget_bytes, environment_.disk != nullptr)),
+      budget_(options_.memory_division.value_or(
+          DivideMemoryBudget(options_.memory_budget_bytes, environment_.disk != nullptr))),
       rpc_(std::move(rpc)),
       scope_(environment_.loop) {
   FileSystemOptions file_system_options = options_.file_system;

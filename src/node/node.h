@@ -37,7 +37,8 @@ struct NodeOptions {
 
   // Divided by DivideMemoryBudget, which replaces the budget in `file_system`.
   size_t memory_budget_bytes = 64 * kMiB;
-  uint64_t journal_bytes = 0;  // As in StoreOptions.
+  std::optional<MemoryBudget> memory_division;  // If set, replaces that division; for tests.
+  uint64_t journal_bytes = 0;                   // As in StoreOptions.
   ControllerOptions controller;
   BlockServerOptions block_server;
   FileSystemOptions file_system;

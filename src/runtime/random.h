@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <initializer_list>
 #include <limits>
 
 #include "runtime/event_loop.h"
@@ -32,6 +33,10 @@ class Random {
   }
   bool GenerateBool(double probability = 0.5) {
     return probability > 0 && static_cast<double>((*this)() >> 11) * 0x1p-53 < probability;
+  }
+  template <typename T>
+  T SelectValue(std::initializer_list<T> values) {
+    return values.begin()[GenerateIndex(values.size())];
   }
 
  private:

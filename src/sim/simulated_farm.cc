@@ -1,5 +1,7 @@
 #include "sim/simulated_farm.h"
 
+#include <fmt/ranges.h>
+
 #include "node/node_check_source.h"
 
 namespace wutong {
@@ -25,7 +27,7 @@ SimulatedFarm::SimulatedFarm(FarmOptions options)
     host.index = std::make_shared<MemoryIndexState>();
   }
   for (size_t i = 0; i < options_.node_count; ++i) StartNode(i);
-  CHECK(WaitUntilHealthy());
+  if (!WaitUntilHealthy()) AbortWithMessage("the cluster did not form:" + DescribeState());
 }
 
 SimulatedFarm::~SimulatedFarm() {
@@ -50,6 +52,12 @@ void SimulatedFarm::StartNode(size_t index) {
   options.name = machine.GetName();
   options.address = machine.GetAddress();
   host.node = &machine.Adopt(Node::Start(std::move(environment), std::move(options)).value());
+  machine.GetScope().Spawn(RecordFailure(host));
+}
+
+Task<> SimulatedFarm::RecordFailure(Host& host) {
+  host.failure.clear();
+  host.failure = (co_await host.node->WaitForFailure()).message;
 }
 
 void SimulatedFarm::KillNode(size_t index, bool is_power_loss) {
@@ -114,9 +122,46 @@ bool SimulatedFarm::WaitUntilHealthy(Duration timeout) {
   return true;
 }
 
+std::string SimulatedFarm::DescribeState() {
+  constexpr size_t kMaxGroupCount = 6;
+  std::string text;
+  const ClusterMap* map = nullptr;
+  for (size_t i = 0; i < hosts_.size(); ++i) {
+    text += fmt::format("\n    node {}: ", i);
+    if (!HasIncarnation(i)) {
+      text += "no incarnation " + hosts_[i]->failure;
+      continue;
+    }
+    Membership& membership = GetMembership(i);
+    if (map == nullptr || membership.GetMap().epoch > map->epoch) map = &membership.GetMap();
+    text +=
+        fmt::format("id={} incarnation={} epoch={} has_lease={}", membership.GetNodeId(),
+                    membership.GetIncarnation(), membership.GetMap().epoch, membership.HasLease());
+  }
+  if (map == nullptr) return text;
+  for (const auto& [incarnation, record] : map->incarnations) {
+    if (record.state == IncarnationState::kLive) continue;
+    text += fmt::format("\n    fenced incarnation {}: log_group={} recoverer={}", incarnation,
+                        record.log_group.value_or(0), record.recoverer);
+  }
+  for (size_t id = 0, count = 0; id < map->groups.size() && count < kMaxGroupCount; ++id) {
+    if (map->IsHealthy(id)) continue;
+    ++count;
+    const GroupRecord& group = map->groups[id];
+    text += fmt::format("\n    group {}: past_write_sets={} merge_nodes={} write_set=", id,
+                        group.past_write_sets, group.merge_nodes);
+    for (const Replica& replica : group.write_set) {
+      text += fmt::format("{}({}) ", replica.node, replica.is_complete ? "complete" : "incomplete");
+    }
+  }
+  return text;
+}
+
 Result<CheckReport> SimulatedFarm::RunFileSystemCheck(size_t index) {
   NodeCheckSource source(*GetNode(index));
-  return RunTask(index, CheckFileSystem(source, {.compares_data = true}), 1h);
+  return simulator_
+      .TryRunTask(GetMachine(index), CheckFileSystem(source, {.compares_data = true}), 10min)
+      .value_or(MakeError(ErrorCode::kTimeout, "the check did not complete in 10 minutes"));
 }
 
 }  // namespace wutong

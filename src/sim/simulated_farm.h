@@ -39,6 +39,10 @@ class SimulatedFarm {
   // Null while the node's process is not running.
   Node* GetNode(size_t index) { return hosts_.at(index)->node; }
   NodeFileSystem& GetFileSystem(size_t index) { return GetNode(index)->GetFileSystem(); }
+  bool HasDisk(size_t index) const { return hosts_.at(index)->index != nullptr; }
+  bool HasIncarnation(size_t index) {
+    return GetNode(index) != nullptr && GetNode(index)->GetIncarnation() != nullptr;
+  }
   // These require a node that has an incarnation.
   Membership& GetMembership(size_t index) { return *GetNode(index)->GetIncarnation()->membership; }
   size_t GetIndex(NodeId node);
@@ -52,6 +56,8 @@ class SimulatedFarm {
   // Whether every running node is a member, and the latest map is healthy.
   bool IsHealthy();
   bool WaitUntilHealthy(Duration timeout = 120s);
+  // One indented line for each node, unrecovered incarnation and unhealthy group.
+  std::string DescribeState();
   Result<CheckReport> RunFileSystemCheck(size_t index = 0);
 
   template <typename T>
@@ -64,8 +70,10 @@ class SimulatedFarm {
     std::shared_ptr<MemoryIndexState> index;  // Null without a disk.
     MemoryMapStorage map_storage;
     Node* node = nullptr;
+    std::string failure;  // Why the process cannot continue.
   };
 
+  static Task<> RecordFailure(Host& host);
   bool ReachesQuorum(size_t index);
 
   FarmOptions options_;

@@ -1,0 +1,103 @@
+#include "sim/fault_campaign.h"
+
+#include "sim/fault_injector.h"
+#include "sim/history_checker.h"
+
+namespace wutong {
+namespace {
+
+// Exceeds the longest wait of any protocol: the merge without a member, and a dead connection.
+constexpr Duration kRecoveryTimeout = 120s;
+
+FarmOptions SelectFarmOptions(uint64_t seed) {
+  Random random(~seed);
+  FarmOptions options{.seed = seed,
+                      .node_count = random.SelectValue<size_t>({3, 3, 4, 4, 5, 6, 7})};
+  if (random.GenerateBool()) {
+    options.diskless_node_count = random.GenerateIndex(options.node_count - 2);
+  }
+  NodeOptions& node = options.node;
+  node.controller.replica_count = random.SelectValue({2, 2, 2, 3});
+  node.controller.backfill_delay = random.SelectValue<Duration>({2s, 10min, 10min});
+  node.memory_division = {
+      .store_bytes = random.SelectValue({kMiB, 8 * kMiB}),
+      .lock_master_bytes = random.SelectValue({4 * kKiB, 8 * kMiB, 8 * kMiB}),
+      .log_bytes = random.SelectValue({16 * kKiB, 8 * kMiB}),
+      .file_system_bytes = random.SelectValue({8 * kKiB, 128 * kKiB, 32 * kMiB, 32 * kMiB})};
+  node.journal_bytes = 256 * kKiB;
+  node.file_system.uses_name_locks = random.GenerateBool(0.85);
+  node.file_system.stripe_count = random.SelectValue({1, 2, 4, 16});
+  Log(LogLevel::kInfo,
+      "node_count={} diskless_node_count={} replica_count={} backfill_delay_s={} "
+      "lock_master_bytes={} log_bytes={} file_system_bytes={} uses_name_locks={} stripe_count={}",
+      options.node_count, options.diskless_node_count, node.controller.replica_count,
+      node.controller.backfill_delay / 1s, node.memory_division->lock_master_bytes,
+      node.memory_division->log_bytes, node.memory_division->file_system_bytes,
+      node.file_system.uses_name_locks, node.file_system.stripe_count);
+  return options;
+}
+
+std::string DescribeStall(std::string text, SimulatedFarm& farm, const History& history) {
+  std::map<size_t, std::string> pending_calls;  // By node.
+  for (const Operation& operation : history.operations) {
+    if (operation.type == OperationType::kCrash) pending_calls.erase(operation.node);
+    if (!operation.end) pending_calls[operation.node] += "\n    " + DescribeOperation(operation);
+  }
+  for (const auto& [node, calls] : pending_calls) text += calls;
+  return text + farm.DescribeState();
+}
+
+std::vector<std::string> CheckFarm(SimulatedFarm& farm, RandomWorkload& workload) {
+  const History& history = workload.GetHistory();
+  if (!workload.StopClients(kRecoveryTimeout)) {
+    return {DescribeStall("calls do not complete after the faults:", farm, history)};
+  }
+  if (!farm.WaitUntilHealthy(kRecoveryTimeout)) {
+    return {DescribeStall("the cluster does not become healthy:", farm, history)};
+  }
+  Simulator& simulator = farm.GetSimulator();
+  const size_t node = simulator.GetRandom().GenerateIndex(farm.GetNodeCount());
+  const std::optional<std::set<InodeNumber>> final_inodes =
+      simulator.TryRunTask(farm.GetMachine(node), workload.ReadTree(node), kRecoveryTimeout);
+  if (!final_inodes) return {DescribeStall("the final read does not complete:", farm, history)};
+
+  std::vector<std::string> violations = CheckHistory(history, *final_inodes);
+  const Result<CheckReport> report = farm.RunFileSystemCheck(node);
+  if (!report) {
+    violations.push_back(DescribeStall("fsck failed: " + report.error().message, farm, history));
+    return violations;
+  }
+  for (const Finding& finding : report->findings) {
+    violations.push_back(
+        fmt::format("fsck: {}: {}", GetFindingName(finding.kind), finding.description));
+  }
+  if (report->pending_free_count > 0) {
+    violations.push_back(
+        fmt::format("{} inodes are not freed, but no file is open", report->pending_free_count));
+  }
+  return violations;
+}
+
+}  // namespace
+
+SeedResult RunSeed(uint64_t seed) {
+  SimulatedFarm farm(SelectFarmOptions(seed));
+  RandomWorkload workload(farm);
+  FaultInjector(farm, workload).Run();
+  return {CheckFarm(farm, workload), workload.GetHistory().operations.size(),
+          farm.GetSimulator().GetTime(), farm.GetSimulator().GetTraceHash()};
+}
+
+std::string FormatReplayCommand(uint64_t seed) {
+  return fmt::format("build/wutong_simulate --first-seed {} --count 1 --verbose", seed);
+}
+
+std::string DescribeFailure(uint64_t seed, const SeedResult& result) {
+  std::string text;
+  for (const std::string& violation : result.violations) {
+    text += fmt::format("seed {}: {}\n", seed, violation);
+  }
+  return fmt::format("{}replay: {}\n", text, FormatReplayCommand(seed));
+}
+
+}  // namespace wutong

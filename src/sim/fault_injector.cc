@@ -1,0 +1,247 @@
+#include "sim/fault_injector.h"
+
+namespace wutong {
+namespace {
+
+constexpr size_t kMaxFaultCount = 6;
+// The margin of a lease covers two clocks that drift by this much in opposite directions.
+constexpr int64_t kMaxDriftPartsPerMillion = 20'000;
+
+}  // namespace
+
+FaultInjector::FaultInjector(SimulatedFarm& farm, RandomWorkload& workload)
+    : farm_(farm),
+      workload_(workload),
+      simulator_(farm.GetSimulator()),
+      random_(simulator_.GetRandom()()) {
+  using Self = FaultInjector;
+  if (random_.GenerateBool(0.04)) {
+    // With the other replica down, a read of a corrupt block may fail.
+    faults_ = {&Self::FlipBits, &Self::FlipBits, &Self::ResetConnections, &Self::SkewClock};
+    return;
+  }
+  while (faults_.empty()) {
+    for (const Fault fault :
+         {&Self::KillNode, &Self::CutPowerOfNode, &Self::CutPowerOfCluster, &Self::StopNode,
+          &Self::ReplaceDisk, &Self::PauseNode, &Self::PauseNode, &Self::IsolateNode,
+          &Self::PartitionCluster, &Self::BlockLinks, &Self::HangDisk, &Self::ResetConnections,
+          &Self::DelayNode, &Self::DegradeNetwork, &Self::SkewClock}) {
+      faults_.insert(faults_.end(), random_.SelectValue<size_t>({0, 0, 1, 3}), fault);
+    }
+  }
+}
+
+void FaultInjector::Run() {
+  for (size_t count = 1 + random_.GenerateIndex(kMaxFaultCount); count > 0; --count) InjectFault();
+  while (!ends_.empty()) RunFor(ends_.begin()->first - simulator_.GetTime());
+  workload_.StartBursts();
+  RunFor(random_.GenerateDuration(10ms, 1s));
+}
+
+void FaultInjector::InjectFault() {
+  std::optional<size_t> node;
+  if (!ends_.empty() && random_.GenerateBool(0.4)) {
+    node = WaitForRepair();
+  } else {
+    workload_.StartBursts();
+    RunFor(random_.GenerateDuration(0s, random_.SelectValue<Duration>({10ms, 1s, 4s, 8s})));
+  }
+  if (!node || random_.GenerateBool()) node = random_.GenerateIndex(farm_.GetNodeCount());
+  if (random_.GenerateBool(0.9)) workload_.StartBursts();
+  RunFor(random_.GenerateDuration(0s, random_.SelectValue<Duration>({1ms, 3ms, 10ms, 100ms})));
+  (this->*faults_[random_.GenerateIndex(faults_.size())])(*node);
+}
+
+void FaultInjector::RunFor(Duration duration) {
+  const Duration end_time = simulator_.GetTime() + duration;
+  while (!ends_.empty() && ends_.begin()->first <= end_time) {
+    const auto end = ends_.extract(ends_.begin());
+    simulator_.RunFor(end.key() - simulator_.GetTime());
+    end.mapped()();
+  }
+  simulator_.RunFor(end_time - simulator_.GetTime());
+}
+
+std::optional<size_t> FaultInjector::WaitForRepair() {
+  std::vector<Epoch> epochs(farm_.GetNodeCount());
+  for (const Duration deadline = simulator_.GetTime() + 8s; simulator_.GetTime() < deadline;) {
+    RunFor(1ms);
+    for (size_t node = 0; node < farm_.GetNodeCount(); ++node) {
+      if (!farm_.HasIncarnation(node)) continue;
+      const Membership& membership = farm_.GetMembership(node);
+      const ClusterMap& map = membership.GetMap();
+      const Epoch previous_epoch = std::exchange(epochs[node], map.epoch);
+      if (previous_epoch == 0 || previous_epoch == map.epoch) continue;
+      for (const auto& [incarnation, record] : map.incarnations) {
+        if (record.recoverer == membership.GetIncarnation()) return node;
+      }
+      for (const GroupRecord& group : map.groups) {
+        const Replica* replica = group.FindReplica(membership.GetNodeId());
+        if (replica != nullptr && replica->NeedsResync()) return node;
+      }
+    }
+  }
+  return std::nullopt;
+}
+
+Duration FaultInjector::SelectDuration() {
+  return random_.GenerateDuration(100ms, random_.SelectValue<Duration>({1s, 5s, 8s, 20s}));
+}
+
+void FaultInjector::ScheduleEnd(Duration delay, std::function<void()> end) {
+  ends_.emplace(simulator_.GetTime() + delay, std::move(end));
+}
+
+void FaultInjector::LogFault(std::string_view description, size_t node) {
+  Log(LogLevel::kInfo, "[{:.6f}] fault: {}, node {}", simulator_.GetTime() / 1.0s, description,
+      node);
+}
+
+void FaultInjector::EndProcess(size_t node, bool is_power_loss) {
+  if (farm_.GetNode(node) == nullptr) return;
+  LogFault(is_power_loss ? "power loss" : "kill", node);
+  farm_.KillNode(node, is_power_loss);
+  ScheduleEnd(SelectDuration(), [this, node] {
+    LogFault("restart", node);
+    workload_.RestartNode(node);
+  });
+}
+
+void FaultInjector::KillNode(size_t node) { EndProcess(node, false); }
+
+void FaultInjector::CutPowerOfNode(size_t node) { EndProcess(node, true); }
+
+void FaultInjector::CutPowerOfCluster(size_t /*node*/) {
+  for (size_t node = 0; node < farm_.GetNodeCount(); ++node) EndProcess(node, true);
+}
+
+void FaultInjector::StopNode(size_t node) {
+  if (farm_.GetNode(node) == nullptr) return;
+  LogFault("orderly stop", node);
+  workload_.Unmount(node);
+  SimulatedMachine& machine = farm_.GetMachine(node);
+  const bool waits_for_replicas = random_.GenerateBool(0.8);
+  // A stop that stalls is killed.
+  simulator_.TryRunTask(machine, farm_.GetNode(node)->Leave(waits_for_replicas), 2s);
+  EndProcess(node, false);
+}
+
+void FaultInjector::ReplaceDisk(size_t node) {
+  if (!farm_.HasDisk(node)) return;
+  if (damaged_node_ && ends_.empty() && farm_.IsHealthy()) damaged_node_.reset();
+  if (damaged_node_.value_or(node) != node) return;
+  if (random_.GenerateBool()) {
+    LogFault("disk snapshot", node);
+    old_images_[node] = farm_.CopyStorage(node);
+    workload_.StartBursts();
+    RunFor(SelectDuration());
+  }
+  damaged_node_ = node;
+  EndProcess(node, random_.GenerateBool());
+  LogFault(old_images_.contains(node) ? "old disk" : "empty disk", node);
+  farm_.RestoreStorage(node, old_images_.contains(node) ? old_images_[node] : StorageImage());
+}
+
+void FaultInjector::PauseNode(size_t node) {
+  if (farm_.GetNode(node) == nullptr) return;
+  LogFault("pause", node);
+  farm_.GetMachine(node).Pause();
+  ScheduleEnd(SelectDuration(), [this, node] {
+    LogFault("resume", node);
+    farm_.GetMachine(node).Resume();
+    if (random_.GenerateBool()) workload_.StartBursts();
+  });
+}
+
+void FaultInjector::BlockLink(size_t source, size_t destination, Duration duration) {
+  const auto set_blocked = [this, source, destination](bool is_blocked) {
+    LogFault(fmt::format("{} the link to node {}", is_blocked ? "block" : "unblock", destination),
+             source);
+    simulator_.GetNetwork().SetBlocked(farm_.GetMachine(source).GetNetwork(),
+                                       farm_.GetMachine(destination).GetNetwork(), is_blocked);
+  };
+  set_blocked(true);
+  ScheduleEnd(duration, [set_blocked] { set_blocked(false); });
+}
+
+void FaultInjector::IsolateNode(size_t node) {
+  const Duration duration = SelectDuration();
+  const uint64_t directions = random_.SelectValue({1, 2, 3, 3});
+  for (size_t peer = 0; peer < farm_.GetNodeCount(); ++peer) {
+    if (peer != node && (directions & 1) != 0) BlockLink(node, peer, duration);
+    if (peer != node && (directions & 2) != 0) BlockLink(peer, node, duration);
+  }
+}
+
+void FaultInjector::PartitionCluster(size_t /*node*/) {
+  const Duration duration = SelectDuration();
+  const uint64_t sides = random_();
+  const bool is_one_way = random_.GenerateBool(0.3);
+  for (size_t first = 0; first < farm_.GetNodeCount(); ++first) {
+    for (size_t second = 0; second < farm_.GetNodeCount(); ++second) {
+      if ((sides >> first & 1) <= (sides >> second & 1)) continue;
+      BlockLink(first, second, duration);
+      if (!is_one_way) BlockLink(second, first, duration);
+    }
+  }
+}
+
+void FaultInjector::BlockLinks(size_t node) {
+  const size_t node_count = farm_.GetNodeCount();
+  const size_t peer = (node + 1 + random_.GenerateIndex(node_count - 1)) % node_count;
+  const Duration duration = SelectDuration();
+  BlockLink(node, peer, duration);
+  if (random_.GenerateBool()) BlockLink(peer, node, duration);
+}
+
+void FaultInjector::HangDisk(size_t node) {
+  if (!farm_.HasDisk(node)) return;
+  LogFault("disk hangs", node);
+  farm_.GetMachine(node).GetDisk().SetHung(true);
+  ScheduleEnd(SelectDuration(), [this, node] {
+    LogFault("disk resumes", node);
+    farm_.GetMachine(node).GetDisk().SetHung(false);
+  });
+}
+
+void FaultInjector::ResetConnections(size_t node) {
+  LogFault("connection reset", node);
+  farm_.GetMachine(node).GetNetwork().ResetConnections();
+}
+
+void FaultInjector::DelayNode(size_t node) {
+  LogFault("latency", node);
+  SimulatedHost& host = farm_.GetMachine(node).GetNetwork();
+  host.SetExtraLatency(random_.GenerateDuration(1ms, random_.SelectValue<Duration>({20ms, 2s})));
+  ScheduleEnd(SelectDuration(), [&host] { host.SetExtraLatency(0s); });
+}
+
+void FaultInjector::DegradeNetwork(size_t node) {
+  LogFault("delay spikes and resets on all links", node);
+  SimulatedNetworkOptions& options = simulator_.GetNetwork().GetOptions();
+  options.spike_probability = random_.SelectValue({0.0, 0.01, 0.1});
+  options.max_spike_delay = random_.SelectValue<Duration>({20ms, 500ms, 4s});
+  options.reset_probability = random_.SelectValue({0.0, 0.003, 0.03});
+  ScheduleEnd(SelectDuration(),
+              [&options] { options.spike_probability = options.reset_probability = 0; });
+}
+
+void FaultInjector::SkewClock(size_t node) {
+  LogFault("clock drift and wall clock jump", node);
+  SimulatedMachine& machine = farm_.GetMachine(node);
+  machine.SetClockDrift(random_.SelectValue({-kMaxDriftPartsPerMillion, kMaxDriftPartsPerMillion}));
+  machine.SetWallClockOffset(random_.GenerateDuration(-24h, 24h));
+}
+
+void FaultInjector::FlipBits(size_t node) {
+  node = damaged_node_.value_or(node);
+  if (!farm_.HasDisk(node)) return;
+  damaged_node_ = node;
+  LogFault("bit flips", node);
+  SimulatedDisk& disk = farm_.GetMachine(node).GetDisk();
+  for (const uint64_t offset : disk.ListPageOffsets()) {
+    if (random_.GenerateBool(0.2)) disk.FlipBit(offset + random_.GenerateIndex(Buffer::kPageSize));
+  }
+}
+
+}  // namespace wutong

@@ -1,0 +1,350 @@
+#include "sim/history_checker.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "sim/register_checker.h"
+
+namespace wutong {
+namespace {
+
+using enum OperationType;
+
+// The file system promises 2 s on the node's clock, which may be fast.
+constexpr Duration kInodeRetentionTime = 1900ms;
+constexpr size_t kMaxReportedAccessCount = 14;
+
+// When an operation can have taken effect.
+struct Interval {
+  uint64_t end = 0;
+  bool is_optional = false;
+  bool is_interrupted = false;
+  Incarnation final_incarnation = 0;  // That in which its outcome was decided; 0 after a crash.
+};
+
+struct Access {
+  RegisterAccess access;
+  const Operation* operation = nullptr;
+  Interval interval;
+};
+
+using Register = std::vector<Access>;
+
+bool IsDurableByFlush(OperationType type) {
+  return type == kCreate || type == kOpenTruncating || type == kWrite || type == kAppend;
+}
+
+bool HasChangedIncarnation(const Instant& first, const Instant& second) {
+  return first.incarnation == 0 || first.incarnation != second.incarnation;
+}
+
+class HistoryChecker {
+ public:
+  HistoryChecker(const History& history, const std::set<InodeNumber>& final_inodes)
+      : history_(history), final_inodes_(final_inodes) {}
+
+  std::vector<std::string> Run() {
+    for (const Operation& operation : history_.operations) DeclareRegisters(operation);
+    for (size_t i = 0; i < history_.operations.size(); ++i) {
+      operation_ = &history_.operations[i];
+      interval_ = ComputeInterval(i);
+      operation_->error == 0 ? AddEffects() : AddFailure();
+    }
+    for (auto& [parent, registers] : names_) {
+      for (auto& [name, accesses] : registers) {
+        // Only an empty directory can be removed.
+        if (!final_inodes_.contains(parent)) {
+          accesses.push_back({{history_.last_order + 1, history_.last_order + 1, 0}});
+        }
+        CheckRegister(accesses, 0, [&] { return fmt::format("name {:#x}/{}", parent, name); });
+      }
+    }
+    for (const auto& [inode, registers] : slots_) {
+      for (const auto& [slot, accesses] : registers) {
+        CheckRegister(accesses, 0, [&] { return fmt::format("slot {} of {:#x}", slot, inode); });
+      }
+    }
+    for (const auto& [inode, accesses] : modes_) {
+      CheckRegister(accesses, kInitialMode, [&] { return fmt::format("mode of {:#x}", inode); });
+    }
+    return std::move(violations_);
+  }
+
+ private:
+  // Listings, sizes and truncations concern every register of their inode.
+  void DeclareRegisters(const Operation& operation) {
+    for (const Name& name : {operation.name, operation.target}) {
+      if (name.parent != 0) GetRegister(name);
+    }
+    for (const auto& [name, inode] : operation.entries) GetRegister({operation.inode, name});
+    if (operation.type == kTruncate)
+      truncated_sizes_.emplace(operation.inode, *operation.first_slot);
+    if (!operation.first_slot) return;
+    for (size_t i = 0; i < operation.values.size(); ++i) {
+      if (operation.values[i] != 0) slots_[operation.inode][*operation.first_slot + i];
+    }
+  }
+
+  Register& GetRegister(const Name& name) { return names_[name.parent][name.name]; }
+
+  Interval ComputeInterval(size_t index) const {
+    const Operation& operation = history_.operations[index];
+    const bool needs_flush = operation.IsSuccessful() && IsDurableByFlush(operation.type);
+    if (operation.end && !needs_flush) {
+      return {operation.end->order, false, HasChangedIncarnation(operation.start, *operation.end),
+              operation.end->incarnation};
+    }
+    const size_t open_index = operation.open_index != 0 ? operation.open_index : index;
+    for (const Operation& later : history_.operations | std::views::drop(index + 1)) {
+      if (later.type == kCrash && later.node == operation.node) {
+        return {later.start.order, true, true};
+      }
+      if (!needs_flush || later.type != kFlush || later.open_index != open_index || !later.end) {
+        continue;
+      }
+      if (!HasChangedIncarnation(operation.start, *later.end)) return {operation.end->order};
+      return {later.end->order, later.error != 0, true, later.end->incarnation};
+    }
+    return {history_.last_order, true, true};
+  }
+
+  void AddAccess(Register& accesses, std::optional<uint64_t> expected_value,
+                 std::optional<uint64_t> new_value) {
+    accesses.push_back(
+        {{operation_->start.order, interval_.end, expected_value, new_value, interval_.is_optional},
+         operation_,
+         interval_});
+  }
+
+  void AddRead(Register& accesses, uint64_t value) {
+    if (!operation_->end) return;
+    accesses.push_back({{operation_->start.order, operation_->end->order, value}, operation_});
+  }
+
+  void AddEffects() {
+    const Operation& operation = *operation_;
+    const InodeNumber inode = operation.inode;
+    switch (operation.type) {
+      case kLookup:
+        AddRead(GetRegister(operation.name), inode);
+        break;
+      case kList:
+        for (auto& [name, accesses] : names_[inode]) {
+          const auto entry = operation.entries.find(name);
+          AddRead(accesses, entry == operation.entries.end() ? 0 : entry->second);
+        }
+        break;
+      case kCreate:
+      case kMakeDirectory:
+      case kLink:
+        AddAccess(GetRegister(operation.name), 0, inode != 0 ? inode : kAnyNonzeroValue);
+        break;
+      case kUnlink:
+      case kRemoveDirectory:
+        AddAccess(GetRegister(operation.name), kAnyNonzeroValue, 0);
+        break;
+      case kRename:
+        AddRename();
+        break;
+      case kSetMode:
+        AddAccess(modes_[inode], std::nullopt, operation.mode);
+        break;
+      case kTruncate:
+      case kOpenTruncating:
+        for (auto& [slot, accesses] : slots_[inode]) {
+          if (slot >= operation.first_slot.value_or(0)) AddAccess(accesses, std::nullopt, 0);
+        }
+        break;
+      case kRead:
+      case kWrite:
+      case kAppend:
+        AddTransfer();
+        break;
+      default:
+        break;
+    }
+    if (operation.attributes) AddAttributes(*operation.attributes);
+  }
+
+  void AddRename() {
+    const Operation& operation = *operation_;
+    Register& source = GetRegister(operation.name);
+    Register& target = GetRegister(operation.target);
+    const bool is_exchange = operation.rename_mode == RenameMode::kExchange;
+    if (!operation.end) {
+      AddAccess(source, kAnyNonzeroValue, is_exchange ? kAnyNonzeroValue : 0);
+      AddAccess(target, std::nullopt, kAnyNonzeroValue);
+    } else if (operation.inode == operation.replaced_inode) {
+      AddRead(source, operation.inode);
+      AddRead(target, operation.inode);
+    } else {
+      AddAccess(source, operation.inode, is_exchange ? operation.replaced_inode : 0);
+      AddAccess(target,
+                operation.rename_mode == RenameMode::kNoReplace ? 0 : operation.replaced_inode,
+                operation.inode);
+    }
+  }
+
+  void AddTransfer() {
+    const Operation& operation = *operation_;
+    std::map<uint64_t, Register>& slots = slots_[operation.inode];
+    for (size_t i = 0; i < operation.values.size(); ++i) {
+      const SlotValue value = operation.values[i];
+      if (!operation.first_slot) {
+        for (auto& [slot, accesses] : slots) AddAccess(accesses, 0, value);
+        continue;
+      }
+      const auto slot = slots.find(*operation.first_slot + i);
+      if (slot == slots.end()) continue;
+      if (operation.type == kRead) {
+        AddRead(slot->second, value);
+      } else if (operation.type == kAppend && !interval_.is_interrupted) {
+        AddAccess(slot->second, 0, value);
+      } else {
+        AddAccess(slot->second, std::nullopt, value);
+      }
+    }
+  }
+
+  void AddAttributes(const ObservedAttributes& attributes) {
+    const InodeNumber inode = operation_->inode;
+    AddRead(modes_[inode], attributes.mode);
+    std::map<uint64_t, Register>& slots = slots_[inode];
+    for (auto& [slot, accesses] : slots) {
+      if (slot >= attributes.slot_count) AddRead(accesses, 0);
+    }
+    if (attributes.slot_count > 0 && !truncated_sizes_.contains({inode, attributes.slot_count})) {
+      AddRead(slots[attributes.slot_count - 1], kAnyNonzeroValue);
+    }
+  }
+
+  void AddFailure() {
+    if (!AddExpectedFailure()) {
+      violations_.push_back("unexpected error: " + DescribeOperation(*operation_));
+    }
+  }
+
+  // Returns false if no state of the file system justifies the error.
+  bool AddExpectedFailure() {
+    const Operation& operation = *operation_;
+    const OperationType type = operation.type;
+    const bool adds_name = type == kCreate || type == kMakeDirectory || type == kLink;
+    switch (operation.error) {
+      case EEXIST:
+        if (!adds_name && operation.rename_mode != RenameMode::kNoReplace) return false;
+        AddRead(GetRegister(adds_name ? operation.name : operation.target), kAnyNonzeroValue);
+        return true;
+      case ENOENT:
+        if (adds_name) return HasRemovedOperand();
+        if (type != kUnlink && type != kRemoveDirectory && type != kRename) return false;
+        if (operation.rename_mode != RenameMode::kExchange && !IsRemoved(operation.target.parent)) {
+          AddRead(GetRegister(operation.name), 0);
+        }
+        return true;
+      case ENOTEMPTY:
+      case EINVAL:
+        if (type != kRename && (type != kRemoveDirectory || operation.error == EINVAL))
+          return false;
+        AddRead(GetRegister(operation.name), kAnyNonzeroValue);
+        return true;
+      case ESTALE:
+        if (operation.open_index != 0) return HasRemovedOperand() && WasFencedSinceOpen();
+        return HasRemovedOperand() && !IsRetained();
+      case EIO:
+        return operation.open_index != 0 && operation.error_message.empty() &&
+               WasFencedSinceOpen() && HasConflictingChange();
+      default:
+        return false;
+    }
+  }
+
+  bool IsRemoved(InodeNumber inode) const { return inode != 0 && !final_inodes_.contains(inode); }
+
+  bool HasRemovedOperand() const {
+    return IsRemoved(operation_->inode) || IsRemoved(operation_->name.parent) ||
+           IsRemoved(operation_->target.parent);
+  }
+
+  bool IsRetained() const {
+    const std::optional<Instant>& lookup_end = operation_->lookup_end;
+    return lookup_end && operation_->end->time < lookup_end->time + kInodeRetentionTime &&
+           !HasChangedIncarnation(*lookup_end, *operation_->end);
+  }
+
+  bool WasFencedSinceOpen() const {
+    return HasChangedIncarnation(history_.operations[operation_->open_index].start,
+                                 *operation_->end);
+  }
+
+  // Whether the file is gone, or another node may have changed its contents since the open.
+  bool HasConflictingChange() const {
+    const Instant& open_start = history_.operations[operation_->open_index].start;
+    return IsRemoved(operation_->inode) ||
+           std::ranges::any_of(history_.operations, [&](const Operation& other) {
+             return other.inode == operation_->inode && other.node != operation_->node &&
+                    (IsDurableByFlush(other.type) || other.type == kTruncate) &&
+                    other.start.order < operation_->end->order &&
+                    (!other.end || other.end->order > open_start.order);
+           });
+  }
+
+  // Whether `read` may have seen a change of its own node that was rolled back.
+  static bool MayBeUncommitted(const Access& read, const Register& accesses) {
+    if (read.access.new_value || read.operation == nullptr) return false;
+    return std::ranges::any_of(accesses, [&](const Access& change) {
+      return change.interval.is_interrupted && change.operation->node == read.operation->node &&
+             change.access.start < read.access.end && read.access.start < change.access.end &&
+             (change.interval.final_incarnation == 0 ||
+              read.operation->end->incarnation != change.interval.final_incarnation);
+    });
+  }
+
+  void CheckRegister(const Register& accesses, uint64_t initial_value, auto describe_register) {
+    std::vector<RegisterAccess> checked;
+    std::vector<const Operation*> operations;
+    for (const Access& access : accesses) {
+      if (MayBeUncommitted(access, accesses)) continue;
+      checked.push_back(access.access);
+      operations.push_back(access.operation);
+    }
+    const std::optional<size_t> failed = FindNonlinearizableAccess(checked, initial_value);
+    if (!failed) return;
+
+    std::string text = describe_register() + " is not linearizable:";
+    std::vector<size_t> indexes;
+    for (size_t i = 0; i < checked.size(); ++i) {
+      if (checked[i].start <= checked[*failed].end) indexes.push_back(i);
+    }
+    for (size_t i = 0; i < indexes.size(); ++i) {
+      const size_t index = indexes[i];
+      if (i + kMaxReportedAccessCount < indexes.size() && !checked[index].new_value &&
+          index != *failed) {
+        continue;
+      }
+      text += fmt::format("\n  {} {}", index == *failed ? '>' : ' ',
+                          operations[index] != nullptr ? DescribeOperation(*operations[index])
+                                                       : "the directory is gone at the end");
+    }
+    violations_.push_back(std::move(text));
+  }
+
+  const History& history_;
+  const std::set<InodeNumber>& final_inodes_;
+  std::map<InodeNumber, std::map<std::string, Register>> names_;
+  std::map<InodeNumber, std::map<uint64_t, Register>> slots_;
+  std::map<InodeNumber, Register> modes_;
+  std::set<std::pair<InodeNumber, uint64_t>> truncated_sizes_;
+  std::vector<std::string> violations_;
+
+  const Operation* operation_ = nullptr;  // The one that is being added.
+  Interval interval_;
+};
+
+}  // namespace
+
+std::vector<std::string> CheckHistory(const History& history,
+                                      const std::set<InodeNumber>& final_inodes) {
+  return HistoryChecker(history, final_inodes).Run();
+}
+
+}  // namespace wutong

@@ -1,0 +1,286 @@
+#include "sim/recording_client.h"
+
+#include <sys/stat.h>
+
+#include "runtime/random.h"
+#include "sim/slot_format.h"
+
+namespace wutong {
+namespace {
+
+using enum OperationType;
+
+constexpr size_t kMaxSlotsPerWrite = 10;
+
+}  // namespace
+
+RecordingClient::RecordingClient(SimulatedFarm& farm, size_t node, History& history,
+                                 std::vector<size_t> slot_sizes)
+    : simulator_(farm.GetSimulator()),
+      node_(*farm.GetNode(node)),
+      node_index_(node),
+      file_system_(node_.GetFileSystem()),
+      history_(history),
+      slot_sizes_(std::move(slot_sizes)),
+      cache_(farm.GetMachine(node), file_system_) {
+  file_system_.SetKernelCache(&cache_);
+}
+
+RecordingClient::~RecordingClient() {
+  EndOperation(BeginOperation({.type = kCrash}), Result<>());
+  file_system_.SetKernelCache(nullptr);
+}
+
+size_t RecordingClient::GetSlotSize(InodeNumber inode) const {
+  return slot_sizes_[Random(inode).GenerateIndex(slot_sizes_.size())];
+}
+
+Instant RecordingClient::CreateInstant() {
+  const IncarnationComponents* components = node_.GetIncarnation();
+  return {++history_.last_order, simulator_.GetTime(),
+          components == nullptr ? 0 : components->membership->GetIncarnation()};
+}
+
+Operation& RecordingClient::BeginOperation(Operation operation) {
+  operation.node = node_index_;
+  operation.start = CreateInstant();
+  if (IsLogLevelEnabled(LogLevel::kDebug)) {
+    Log(LogLevel::kDebug, "request {}", DescribeOperation(operation));
+  }
+  return history_.operations.emplace_back(std::move(operation));
+}
+
+Operation& RecordingClient::BeginChange(Operation operation) {
+  Operation& recorded = BeginOperation(std::move(operation));
+  cache_.BeginChange(recorded);
+  return recorded;
+}
+
+template <typename T>
+void RecordingClient::EndOperation(Operation& operation, const Result<T>& result,
+                                   auto record_value) {
+  cache_.EndChange(operation);
+  operation.end = CreateInstant();
+  if (!result) {
+    const Error& error = result.error();
+    operation.error = error.code == ErrorCode::kPosix ? error.posix_errno : EIO;
+    operation.error_message = error.message;
+  } else if constexpr (!std::is_void_v<T>) {
+    record_value(*result);
+  }
+  if (IsLogLevelEnabled(LogLevel::kInfo)) Log(LogLevel::kInfo, "{}", DescribeOperation(operation));
+}
+
+template <typename T>
+void RecordingClient::EndOperation(Operation& operation, const Result<T>& result) {
+  EndOperation(operation, result, [](const auto&) {});
+}
+
+void RecordingClient::RecordAttributes(Operation& operation, const Attributes& attributes) const {
+  operation.inode = attributes.inode;
+  if (attributes.inode == 0) return;
+  const size_t slot_size = GetSlotSize(attributes.inode);
+  const uint64_t size = S_ISDIR(attributes.status.mode) ? 0 : attributes.status.size;
+  operation.attributes = {attributes.status.mode & ALLPERMS,
+                          size % slot_size == 0 ? size / slot_size : kCorruptSlot};
+}
+
+Task<InodeReference> RecordingClient::Lookup(Name name) {
+  Operation& operation = BeginOperation({.type = kLookup, .name = name});
+  if (const std::optional<InodeNumber> cached = cache_.FindEntry(name)) {
+    operation.is_cached = true;
+    operation.inode = *cached;
+    EndOperation(operation, Result<>());
+    co_return InodeReference{*cached};
+  }
+  EndOperation(operation, co_await file_system_.Lookup(name.parent, name.name),
+               [&](const Entry& entry) {
+                 RecordAttributes(operation, entry.attributes);
+                 cache_.InsertEntry(name, entry);
+               });
+  co_return InodeReference{operation.inode, operation.end};
+}
+
+Task<Result<std::vector<DirectoryEntry>>> RecordingClient::ReadEntries(InodeNumber directory,
+                                                                       size_t page_size) {
+  const HandleId handle = CO_TRY(co_await file_system_.Open(directory, {})).handle;
+  std::vector<DirectoryEntry> entries;
+  Result<std::vector<DirectoryEntry>> page;
+  for (uint64_t offset = 0;; offset = page->back().next_offset) {
+    page = co_await file_system_.ReadDirectory(handle, offset, page_size);
+    if (!page || page->empty()) break;
+    for (const DirectoryEntry& entry : *page) {
+      if (entry.name != "." && entry.name != "..") entries.push_back(entry);
+    }
+  }
+  co_await file_system_.Close(handle);
+  CO_TRY(page);
+  std::ranges::sort(entries, {}, &DirectoryEntry::name);
+  const auto duplicate = std::ranges::adjacent_find(entries, {}, &DirectoryEntry::name);
+  if (duplicate == entries.end()) co_return entries;
+  co_return MakeError(ErrorCode::kCorrupt, "{:?} is listed twice", duplicate->name);
+}
+
+Task<std::vector<DirectoryEntry>> RecordingClient::ListDirectory(InodeNumber directory,
+                                                                 size_t page_size) {
+  Operation& operation = BeginOperation({.type = kList, .inode = directory});
+  const Result<std::vector<DirectoryEntry>> result = co_await ReadEntries(directory, page_size);
+  EndOperation(operation, result, [&](const std::vector<DirectoryEntry>& entries) {
+    for (const DirectoryEntry& entry : entries) operation.entries[entry.name] = entry.inode;
+  });
+  co_return result.value_or(std::vector<DirectoryEntry>());
+}
+
+Task<std::optional<RecordedHandle>> RecordingClient::Create(Name name) {
+  const size_t index = history_.operations.size();
+  Operation& operation = BeginChange({.type = kCreate, .name = name});
+  std::optional<RecordedHandle> handle;
+  EndOperation(operation,
+               co_await file_system_.Create(name.parent, name.name, {S_IFREG | kInitialMode}),
+               [&](const OpenedFile& file) {
+                 RecordAttributes(operation, file.entry.attributes);
+                 cache_.InsertEntry(name, file.entry);
+                 handle = {file.handle, operation.inode, index};
+               });
+  co_return handle;
+}
+
+Task<InodeNumber> RecordingClient::MakeDirectory(Name name) {
+  Operation& operation = BeginChange({.type = kMakeDirectory, .name = name});
+  EndOperation(operation,
+               co_await file_system_.MakeInode(name.parent, name.name, {S_IFDIR | kInitialMode}),
+               [&](const Entry& entry) {
+                 RecordAttributes(operation, entry.attributes);
+                 cache_.InsertEntry(name, entry);
+               });
+  co_return operation.inode;
+}
+
+Task<> RecordingClient::Link(InodeNumber inode, Name name) {
+  Operation& operation = BeginChange({.type = kLink, .name = name, .inode = inode});
+  EndOperation(operation, co_await file_system_.Link(inode, name.parent, name.name),
+               [&](const Entry& entry) { cache_.InsertEntry(name, entry); });
+}
+
+Task<> RecordingClient::Unlink(Name name) {
+  Operation& operation = BeginChange({.type = kUnlink, .name = name});
+  EndOperation(operation, co_await file_system_.Unlink(name.parent, name.name));
+}
+
+Task<> RecordingClient::RemoveDirectory(Name name) {
+  Operation& operation = BeginChange({.type = kRemoveDirectory, .name = name});
+  EndOperation(operation, co_await file_system_.RemoveDirectory(name.parent, name.name));
+}
+
+Task<> RecordingClient::Rename(Name source, Name target, RenameMode mode) {
+  Operation& operation =
+      BeginChange({.type = kRename, .name = source, .target = target, .rename_mode = mode});
+  EndOperation(
+      operation,
+      co_await file_system_.Rename({source.parent, source.name, target.parent, target.name, mode}),
+      [&](const RenameOutcome& outcome) {
+        operation.inode = outcome.moved_inode;
+        operation.replaced_inode = outcome.other_inode;
+      });
+}
+
+Task<uint64_t> RecordingClient::GetAttributes(InodeReference reference) {
+  Operation& operation = BeginOperation(
+      {.type = kGetAttributes, .inode = reference.inode, .lookup_end = reference.lookup_end});
+  const std::optional<Attributes> cached = cache_.FindAttributes(reference.inode);
+  operation.is_cached = cached.has_value();
+  Result<Attributes> result = cached.value_or(Attributes());
+  if (!cached) result = co_await file_system_.GetAttributes(reference.inode);
+  EndOperation(operation, result, [&](const Attributes& attributes) {
+    RecordAttributes(operation, attributes);
+    if (!cached) cache_.InsertAttributes(attributes);
+  });
+  co_return operation.attributes.value_or(ObservedAttributes()).slot_count;
+}
+
+Task<> RecordingClient::SetMode(InodeReference reference, uint32_t mode) {
+  Operation& operation = BeginChange({.type = kSetMode,
+                                      .inode = reference.inode,
+                                      .mode = mode,
+                                      .lookup_end = reference.lookup_end});
+  EndOperation(operation, co_await file_system_.SetAttributes(reference.inode, {.mode = mode}),
+               [&](const Attributes& attributes) { cache_.InsertAttributes(attributes); });
+}
+
+Task<> RecordingClient::Truncate(InodeReference reference, uint64_t slot_count) {
+  Operation& operation = BeginChange({.type = kTruncate,
+                                      .inode = reference.inode,
+                                      .first_slot = slot_count,
+                                      .lookup_end = reference.lookup_end});
+  const AttributeChanges changes{.size = slot_count * GetSlotSize(reference.inode)};
+  EndOperation(operation, co_await file_system_.SetAttributes(reference.inode, changes),
+               [&](const Attributes& attributes) { cache_.InsertAttributes(attributes); });
+}
+
+Task<std::optional<RecordedHandle>> RecordingClient::Open(InodeReference reference,
+                                                          OpenOptions options) {
+  const size_t index = history_.operations.size();
+  Operation& operation =
+      BeginOperation({.type = options.truncates ? kOpenTruncating : OperationType::kOpen,
+                      .inode = reference.inode,
+                      .lookup_end = reference.lookup_end});
+  if (options.truncates) cache_.BeginChange(operation);
+  std::optional<RecordedHandle> handle;
+  EndOperation(operation, co_await file_system_.Open(reference.inode, options),
+               [&](const OpenedFile& file) {
+                 RecordAttributes(operation, file.entry.attributes);
+                 cache_.InsertAttributes(file.entry.attributes);
+                 handle = {file.handle, reference.inode, index};
+               });
+  co_return handle;
+}
+
+Task<> RecordingClient::Read(RecordedHandle handle, uint64_t first_slot, size_t slot_count) {
+  Operation& operation = BeginOperation({.type = OperationType::kRead,
+                                         .inode = handle.inode,
+                                         .open_index = handle.open_index,
+                                         .first_slot = first_slot});
+  const size_t slot_size = GetSlotSize(handle.inode);
+  EndOperation(
+      operation,
+      co_await file_system_.Read(handle.id, first_slot * slot_size, slot_count * slot_size),
+      [&](const std::vector<Buffer>& pieces) {
+        operation.values = DecodeSlots(pieces, slot_size);
+        operation.values.resize(std::max(slot_count, operation.values.size()));
+      });
+}
+
+Task<> RecordingClient::Write(RecordedHandle handle, std::optional<uint64_t> first_slot,
+                              size_t slot_count) {
+  CHECK(slot_count <= kMaxSlotsPerWrite);
+  std::vector<SlotValue> values;
+  for (size_t i = 0; i < slot_count; ++i) {
+    values.push_back((history_.operations.size() * kMaxSlotsPerWrite) + i);
+  }
+  const size_t slot_size = GetSlotSize(handle.inode);
+  WriteRequest request{.handle = handle.id, .data = EncodeSlots(values, slot_size)};
+  if (first_slot) request.offset = *first_slot * slot_size;
+  Operation& operation = BeginChange({.type = first_slot ? OperationType::kWrite : kAppend,
+                                      .inode = handle.inode,
+                                      .open_index = handle.open_index,
+                                      .first_slot = first_slot,
+                                      .values = std::move(values)});
+  EndOperation(operation, co_await file_system_.Write(std::move(request)),
+               [&](uint64_t offset) { operation.first_slot = offset / slot_size; });
+}
+
+Task<> RecordingClient::Flush(RecordedHandle handle) {
+  Operation& operation =
+      BeginOperation({.type = kFlush, .inode = handle.inode, .open_index = handle.open_index});
+  EndOperation(operation, co_await file_system_.Flush(handle.id));
+}
+
+Task<> RecordingClient::Close(RecordedHandle handle) {
+  co_await Flush(handle);
+  Operation& operation =
+      BeginOperation({.type = kClose, .inode = handle.inode, .open_index = handle.open_index});
+  co_await file_system_.Close(handle.id);
+  EndOperation(operation, Result<>());
+}
+
+}  // namespace wutong

@@ -1,0 +1,78 @@
+#pragma once
+
+#include "sim/history.h"
+#include "sim/model_kernel_cache.h"
+#include "sim/simulated_farm.h"
+
+namespace wutong {
+
+// An inode as a lookup or a create returned it. `inode` is 0 if the name is absent or on an error.
+struct InodeReference {
+  InodeNumber inode = 0;
+  std::optional<Instant> lookup_end;
+};
+
+struct RecordedHandle {
+  HandleId id = 0;
+  InodeNumber inode = 0;
+  size_t open_index = 0;
+};
+
+// Calls the file system of one process through a model kernel cache, and appends each request and
+// reply to a history. It must be destroyed with that process.
+class RecordingClient {
+ public:
+  // The slot size of a file is one of `slot_sizes`, selected by its inode number.
+  RecordingClient(SimulatedFarm& farm, size_t node, History& history,
+                  std::vector<size_t> slot_sizes);
+  RecordingClient(const RecordingClient&) = delete;
+  // Records the crash.
+  ~RecordingClient();
+
+  ModelKernelCache& GetKernelCache() { return cache_; }
+  size_t GetSlotSize(InodeNumber inode) const;
+
+  Task<InodeReference> Lookup(Name name);
+  Task<std::vector<DirectoryEntry>> ListDirectory(InodeNumber directory, size_t page_size);
+  Task<std::optional<RecordedHandle>> Create(Name name);
+  Task<InodeNumber> MakeDirectory(Name name);
+  Task<> Link(InodeNumber inode, Name name);
+  Task<> Unlink(Name name);
+  Task<> RemoveDirectory(Name name);
+  Task<> Rename(Name source, Name target, RenameMode mode);
+
+  // Returns the slot count.
+  Task<uint64_t> GetAttributes(InodeReference reference);
+  Task<> SetMode(InodeReference reference, uint32_t mode);
+  Task<> Truncate(InodeReference reference, uint64_t slot_count);
+
+  Task<std::optional<RecordedHandle>> Open(InodeReference reference, OpenOptions options);
+  Task<> Read(RecordedHandle handle, uint64_t first_slot, size_t slot_count);
+  // An unset `first_slot` appends.
+  Task<> Write(RecordedHandle handle, std::optional<uint64_t> first_slot, size_t slot_count);
+  Task<> Flush(RecordedHandle handle);
+  // Flushes first.
+  Task<> Close(RecordedHandle handle);
+
+ private:
+  Instant CreateInstant();
+  Operation& BeginOperation(Operation operation);
+  Operation& BeginChange(Operation operation);
+  // `record_value(value)` copies a successful result into `operation`.
+  template <typename T>
+  void EndOperation(Operation& operation, const Result<T>& result, auto record_value);
+  template <typename T>
+  void EndOperation(Operation& operation, const Result<T>& result);
+  void RecordAttributes(Operation& operation, const Attributes& attributes) const;
+  Task<Result<std::vector<DirectoryEntry>>> ReadEntries(InodeNumber directory, size_t page_size);
+
+  Simulator& simulator_;
+  Node& node_;
+  size_t node_index_;
+  FileSystem& file_system_;
+  History& history_;
+  std::vector<size_t> slot_sizes_;
+  ModelKernelCache cache_;
+};
+
+}  // namespace wutong
