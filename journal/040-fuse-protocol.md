@@ -20,7 +20,7 @@ Counted with the `fuse_*_requests_total` metrics on four mounts, Linux 7.3. `REL
 | Publish with a rename | 8: adds `LOOKUP LOOKUP RENAME` |
 | First read of a small file | 4: `LOOKUP OPEN READ RELEASE` |
 | Warm asset load with three misses | 2: `OPEN RELEASE` |
-| Create, rewrite, replace and unlink, each followed by a peer's open | 36 for the four steps, 13 of them `LOOKUP`, plus batched `FORGET`s |
+| Create, rewrite, replace and unlink, each followed by a peer's open | 37 for the four steps, 13 of them `LOOKUP`, plus batched `FORGET`s |
 | Walking through a shared directory | one `GETATTR` per mount every 4 to 8 ms |
 
 - **Wrong guess.** A `CREATE` reply first had no attribute timeout, on the belief that nothing reads a new file's
