@@ -87,6 +87,11 @@ class DataCommit {
       }
     }
 
+    // This includes the outdated windows that a truncation has emptied.
+    std::erase_if(file_.written_windows, [this](const WrittenWindow& window) {
+      const auto write = writes_.find(window.offset);
+      return write != writes_.end() && write->second.is_compaction;
+    });
     Change change(session_);
     inode.inline_data = is_inline ? ConcatenateBuffers(data.GetBytes(0, end)) : Buffer();
     for (auto& [offset, write] : writes_) ApplyWindow(change, offset, write);
@@ -127,10 +132,6 @@ class DataCommit {
     std::vector<Task<Result<>>> tasks;
     for (auto& [offset, write] : writes_) tasks.push_back(WriteWindow(offset, write));
     CO_TRY(co_await WhenAllSucceed(std::move(tasks)));
-    std::erase_if(file_.written_windows, [this](const WrittenWindow& window) {
-      const auto write = writes_.find(window.offset);
-      return write != writes_.end() && write->second.is_compaction;
-    });
     co_return {};
   }
 

@@ -26,6 +26,7 @@ struct Access {
   RegisterAccess access;
   const Operation* operation = nullptr;
   Interval interval;
+  bool is_rolled_back = false;
 };
 
 using Register = std::vector<Access>;
@@ -48,7 +49,10 @@ class HistoryChecker {
     for (size_t i = 0; i < history_.operations.size(); ++i) {
       operation_ = &history_.operations[i];
       interval_ = ComputeInterval(i);
-      operation_->error == 0 ? AddEffects() : AddFailure();
+      // An attempt before a fence may have succeeded, and have been rolled back.
+      is_rolled_back_ = operation_->error != 0;
+      if (!is_rolled_back_ || interval_.is_interrupted) AddEffects();
+      if (std::exchange(is_rolled_back_, false)) AddFailure();
     }
     for (auto& [parent, registers] : names_) {
       for (auto& [name, accesses] : registers) {
@@ -113,11 +117,12 @@ class HistoryChecker {
     accesses.push_back(
         {{operation_->start.order, interval_.end, expected_value, new_value, interval_.is_optional},
          operation_,
-         interval_});
+         interval_,
+         is_rolled_back_});
   }
 
   void AddRead(Register& accesses, uint64_t value) {
-    if (!operation_->end) return;
+    if (!operation_->end || is_rolled_back_) return;
     accesses.push_back({{operation_->start.order, operation_->end->order, value}, operation_});
   }
 
@@ -171,7 +176,7 @@ class HistoryChecker {
     Register& source = GetRegister(operation.name);
     Register& target = GetRegister(operation.target);
     const bool is_exchange = operation.rename_mode == RenameMode::kExchange;
-    if (!operation.end) {
+    if (!operation.IsSuccessful()) {
       AddAccess(source, kAnyNonzeroValue, is_exchange ? kAnyNonzeroValue : 0);
       AddAccess(target, std::nullopt, kAnyNonzeroValue);
     } else if (operation.inode == operation.replaced_inode) {
@@ -303,7 +308,7 @@ class HistoryChecker {
     std::vector<RegisterAccess> checked;
     std::vector<const Operation*> operations;
     for (const Access& access : accesses) {
-      if (MayBeUncommitted(access, accesses)) continue;
+      if (access.is_rolled_back || MayBeUncommitted(access, accesses)) continue;
       checked.push_back(access.access);
       operations.push_back(access.operation);
     }
@@ -338,6 +343,7 @@ class HistoryChecker {
 
   const Operation* operation_ = nullptr;  // The one that is being added.
   Interval interval_;
+  bool is_rolled_back_ = false;
 };
 
 }  // namespace
