@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include <cmath>
+#include <set>
 
 #include "block_testing/block_scenario.h"
 
@@ -12,8 +13,9 @@ constexpr uint64_t kBlockCount = 256;
 constexpr uint64_t kDiskBytesPerSecond = 50 * kMiB;
 
 struct ReadLoad {
-  uint32_t chunk_count = 0;  // Per read.
-  double disk_share = 0;     // 0 for no load.
+  uint32_t chunk_count = 0;   // Per read.
+  double disk_share = 0;      // 0 for no load.
+  bool is_on_target = false;  // Otherwise the load is on the source.
 };
 
 struct Measurement {
@@ -32,7 +34,8 @@ Task<> MeasureRead(BlockClient& client, BlockSlice slice, std::vector<Duration>&
 }
 
 // Poisson arrivals that do not wait for earlier reads.
-Task<> RunReadLoad(BlockScenario& cluster, ReadLoad load, std::vector<Duration>& latencies) {
+Task<> RunReadLoad(BlockClient& client, GroupId group, ReadLoad load,
+                   std::vector<Duration>& latencies) {
   Random random(1);
   const auto generate_fraction = [&random] { return (random.GenerateIndex(1'000'000) + 1) / 1e6; };
   const double mean_interval_ns =
@@ -41,8 +44,8 @@ Task<> RunReadLoad(BlockScenario& cluster, ReadLoad load, std::vector<Duration>&
   while (true) {
     co_await Sleep(Duration(std::llround(-std::log(generate_fraction()) * mean_interval_ns)));
     const uint64_t index = std::llround(std::pow(kBlockCount, generate_fraction())) - 1;
-    scope.Spawn(MeasureRead(cluster.GetClient(cluster.GetClientIndex()),
-                            {cluster.GetNumber(index), 0, load.chunk_count}, latencies));
+    scope.Spawn(
+        MeasureRead(client, {MakeBlockNumber(group, index), 0, load.chunk_count}, latencies));
   }
 }
 
@@ -53,32 +56,39 @@ Duration ComputeP99(std::vector<Duration> latencies) {
 
 Measurement MeasureBackfill(ReadLoad load, bool is_throttled) {
   std::vector<Duration> latencies;
-  BlockScenario cluster;
+  BlockScenario cluster(3);
   cluster.server_options.is_background_throttled = is_throttled;
   cluster.StartHealthy();
-  const Buffer data = Buffer::CopyFrom(std::string(kMaxBlockSize, 'x'));
-  for (uint64_t index = 0; index < kBlockCount; ++index) {
-    cluster.WriteBlocks({MakeBlock(cluster.GetNumber(index), cluster.IssueVersion(), data)});
+  // Draining the second node copies the default group from node 0 to the third node.
+  const size_t drained = cluster.GetSecondIndex();
+  const size_t target = 3 - drained;
+  GroupId load_group = cluster.GetGroup();
+  if (load.is_on_target) {
+    load_group = cluster.FindHomeGroup(target);
+    while (cluster.ListReplicaIndexes(load_group).back() == drained) ++load_group;
   }
-  const size_t target = cluster.GetSecondIndex();
-  cluster.KillAndFence(target);
-  cluster.RestoreDisk(target, {});
+  const Buffer data = Buffer::CopyFrom(std::string(kMaxBlockSize, 'x'));
+  for (const GroupId group : std::set{cluster.GetGroup(), load_group}) {
+    for (uint64_t index = 0; index < kBlockCount; ++index) {
+      cluster.WriteBlocks({MakeBlock(MakeBlockNumber(group, index), cluster.IssueVersion(), data)});
+    }
+  }
   for (const size_t index : {size_t{0}, target}) {
     cluster.GetMachine(index).GetDisk().GetOptions().bytes_per_second = kDiskBytesPerSecond;
   }
 
   Simulator& simulator = cluster.GetSimulator();
   if (load.disk_share > 0) {
-    cluster.GetMembership(cluster.GetClientIndex())
-        .GetScope()
-        .Spawn(RunReadLoad(cluster, load, latencies));
+    const size_t reader = load.is_on_target ? target : 0;
+    cluster.GetMembership(reader).GetScope().Spawn(
+        RunReadLoad(cluster.GetClient(reader), load_group, load, latencies));
   }
   simulator.RunFor(60s);
   Measurement measurement{ComputeP99(latencies)};
   const auto get_copied_bytes = [&] {
     return cluster.GetMetric(target, "resync_copied_bytes_total");
   };
-  cluster.Start(target);
+  CHECK(cluster.RequestDrain(drained));
   CHECK(cluster.WaitUntil([&] { return get_copied_bytes() > 0; }));
   latencies.clear();
   const Duration start_time = simulator.GetTime();
@@ -87,10 +97,11 @@ Measurement MeasureBackfill(ReadLoad load, bool is_throttled) {
   measurement.resync_p99 = ComputeP99(latencies);
   measurement.resync_bytes_per_second =
       1e9 * get_copied_bytes() / (simulator.GetTime() - start_time).count();
-  fmt::print("read_kib={} load={} throttled={}: p99 {} -> {} us, resync {:.1f} MiB/s\n",
-             load.chunk_count * kChecksumChunkSize / kKiB, load.disk_share, is_throttled,
-             measurement.baseline_p99 / 1us, measurement.resync_p99 / 1us,
-             measurement.resync_bytes_per_second / kMiB);
+  fmt::print(
+      "read_kib={} load={} on_target={} throttled={}: p99 {} -> {} us, resync {:.1f} MiB/s\n",
+      load.chunk_count * kChecksumChunkSize / kKiB, load.disk_share, load.is_on_target,
+      is_throttled, measurement.baseline_p99 / 1us, measurement.resync_p99 / 1us,
+      measurement.resync_bytes_per_second / kMiB);
   return measurement;
 }
 
@@ -105,6 +116,16 @@ TEST(BackgroundThrottleTest, BoundsForegroundLatencyAndKeepsMinimumRate) {
     EXPECT_GE(throttled.resync_bytes_per_second, 0.2 * idle_rate);
   }
   EXPECT_GT(MeasureBackfill({4, 0.3}, false).GetLatencyRatio(), 4);
+}
+
+// A target writes whole blocks, so its foreground reads can wait for the transfer of one block.
+TEST(BackgroundThrottleTest, TargetDelaysReadsByAtMostOneBlock) {
+  const ReadLoad load{4, 0.3, true};
+  const Duration block_duration = Duration(1s) * kMaxBlockSize / kDiskBytesPerSecond;
+  const Measurement throttled = MeasureBackfill(load, true);
+  EXPECT_LE(throttled.resync_p99, throttled.baseline_p99 + block_duration);
+  EXPECT_GE(throttled.resync_bytes_per_second, 0.2 * kDiskBytesPerSecond);
+  EXPECT_GT(MeasureBackfill(load, false).resync_p99, 2 * throttled.resync_p99);
 }
 
 }  // namespace

@@ -37,6 +37,7 @@ TEST(BlockClientTest, WriteToManyGroupsSendsOneMessagePerNode) {
   cluster.StartHealthy();
   const auto write_to_all_groups = [&] {
     std::vector<Block> blocks;
+    blocks.reserve(4 * kHomeGroupCount);
     for (GroupId group = 0; group < 4 * kHomeGroupCount; ++group) {
       blocks.push_back(
           MakeBlock(MakeBlockNumber(group, 1), cluster.IssueVersion(), Buffer::CopyFrom("entry")));
@@ -53,6 +54,7 @@ TEST(BlockClientTest, WritesMoreThanOneMessageAndReadsSlices) {
   BlockScenario cluster;
   cluster.StartHealthy();
   std::vector<Block> blocks;
+  blocks.reserve(20 + 5000);
   for (int i = 0; i < 20; ++i) {
     blocks.push_back(cluster.MakeTextBlock(i, std::string(kMaxBlockSize, 'a' + i)));
   }

@@ -224,6 +224,7 @@ TEST(ResyncTest, ColdStartKeepsEveryGroup) {
   BlockScenario cluster(kNodeCount);
   cluster.StartHealthy();
   std::vector<Block> blocks;
+  blocks.reserve(kNodeCount * kHomeGroupCount);
   for (GroupId group = 0; group < kNodeCount * kHomeGroupCount; ++group) {
     blocks.push_back(
         MakeBlock(MakeBlockNumber(group, 1), cluster.IssueVersion(), Buffer::CopyFrom("entry")));
