@@ -7,6 +7,7 @@ import shutil
 import socket
 import ssl
 import subprocess
+import tempfile
 import tomllib
 
 import pytest
@@ -100,3 +101,18 @@ def test_node_refuses_disk_of_another_cluster(create_cluster):
     result = run_wutong("local", "start", cluster.directory, 1, check=False)
     assert result.returncode == 1 and "cluster" in result.stderr.splitlines()[-1]
     assert (files_directory / "disk").stat().st_mtime_ns == modify_time
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="every other test already runs without root")
+def test_ordinary_user_can_run_local_cluster():
+    """Without mounts, because /dev/fuse may be closed to ordinary users."""
+    with tempfile.TemporaryDirectory(prefix="wutong-test-", dir="/var/tmp") as directory:
+        os.chown(directory, NOBODY_UID, NOBODY_UID)
+        options = {"executable": shutil.copy(WUTONG, directory), "cwd": directory,
+                   "user": NOBODY_UID, "group": NOBODY_UID, "extra_groups": []}
+        try:
+            run_wutong("local", "up", "cluster", "--nodes", 3, "--set", "mount_point=", **options)
+            status = run_wutong("status", "--config", "cluster/node/0/wutong.toml", **options)
+            assert status.stdout.split()[:2] == ["health", "ok"]
+        finally:
+            run_wutong("local", "down", "cluster", **options)

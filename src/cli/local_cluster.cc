@@ -26,7 +26,7 @@ constexpr Duration kKillTimeout = 60s;
 Result<> PrepareLoneController(const NodeProcess& node) {
   const NodeConfig& config = node.GetConfig();
   if (config.controllers != std::vector{config.address}) return {};
-  return IsPathPresent(config.data_directory) ? Result<>() : PrepareNewCluster(config);
+  return IsPathPresent(GetEtcdDirectory(config)) ? Result<>() : PrepareNewCluster(config);
 }
 
 // A node that was killed a moment ago can still look alive, so this is repeated while waiting.
