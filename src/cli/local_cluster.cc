@@ -70,7 +70,8 @@ Result<> WaitUntilClusterIsReady(std::vector<NodeProcess>& nodes) {
   const Duration timeout = kClusterStartTimeout + kStartTimeoutPerNode * nodes.size();
   WaitUntil(
       [&] {
-        if (!(processes = KeepNodesRunning(nodes))) return true;
+        processes = KeepNodesRunning(nodes);
+        if (!processes) return true;
         while (ready_count < nodes.size() && nodes[ready_count].IsReady()) ++ready_count;
         readiness = ready_count == nodes.size()
                         ? CheckHealth(nodes[0])

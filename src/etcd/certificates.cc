@@ -77,8 +77,7 @@ Result<TlsFiles> WriteCertificates(std::string_view cluster_key, const std::stri
                                                     {NID_ext_key_usage, "serverAuth,clientAuth"},
                                                     {NID_subject_alt_name, "IP:" + host}});
 
-  const TlsFiles files{directory / "authority.pem", directory / "certificate.pem",
-                       directory / "key.pem"};
+  TlsFiles files{directory / "authority.pem", directory / "certificate.pem", directory / "key.pem"};
   TRY(CreateDirectories(directory, 0700));
   TRY(WritePem(files.authority, [&](BIO* bio) { return PEM_write_bio_X509(bio, &*authority); }));
   TRY(WritePem(files.certificate,

@@ -55,7 +55,7 @@ Result<pid_t> StartChildProcess(const ChildOptions& options) {
 
   // posix_spawn cannot set the parent-death signal, and fork would copy the node's page tables.
   volatile int exec_errno = 0;
-  const pid_t pid = vfork();
+  const pid_t pid = vfork();  // NOLINT(bugprone-unsafe-functions)
   if (pid == 0) {
     ExecuteChild(arguments.data(), environment, input.Get(), output.Get(), required_parent,
                  exec_errno);
