@@ -11,7 +11,8 @@ packages=(
 )
 if [[ ${1:-build} == test ]]; then
   packages+=(
-    clang-format-19 clang-tidy-19 flake8 libclang-rt-19-dev mypy python3-pytest shellcheck
+    clang-format-19 clang-tidy-19 flake8 libclang-rt-19-dev mypy python3-matplotlib
+    python3-pytest shellcheck
   )
 fi
 

@@ -9,6 +9,7 @@
 #include <memory>
 #include <nlohmann/json.hpp>
 #include <random>
+#include <regex>
 
 #include "bench/workloads.h"
 
@@ -27,6 +28,8 @@ struct Workload {
 
 constexpr Workload kPublish{
     "publish", "Create files in shared directories; list, read, unlink them", bench::RunPublish};
+constexpr Workload kRace{"race", "Run mkdir -p and an exclusive create on all mounts at once",
+                         bench::RunRace};
 constexpr Workload kHandoff{"handoff", "Change a file on one mount and open it on the next",
                             bench::RunHandoff};
 constexpr Workload kAssets{"assets", "Load shared assets through a search path", bench::RunAssets};
@@ -48,6 +51,16 @@ constexpr StandardCase kStandardCases[] = {
     {"stream", &kStream, "--max-mib 2048"},
 };
 
+bench::SizeRange ParseSizeRange(const std::string& text) {
+  std::smatch match;
+  if (std::regex_match(text, match, std::regex(R"((?:(\d{1,12})-)?(\d{1,12}))"))) {
+    const bench::SizeRange range{std::stoull(match[match[1].matched ? 1 : 2]),
+                                 std::stoull(match[2])};
+    if (range.minimum <= range.maximum) return range;
+  }
+  throw CLI::ValidationError("--size", "expected BYTES, MIN-MAX or mix, but got " + text);
+}
+
 void AddWorkloadOptions(CLI::App& command, WorkloadOptions& options) {
   const auto add_number = [&](const char* name, auto& value, int64_t minimum, int64_t maximum,
                               const char* description) {
@@ -57,7 +70,7 @@ void AddWorkloadOptions(CLI::App& command, WorkloadOptions& options) {
         ->check(CLI::Range(static_cast<Number>(minimum), static_cast<Number>(maximum)));
   };
   const auto set_file_size = [&options](const std::string& text) {
-    options.file_size = text == "mix" ? std::nullopt : std::optional(std::stoull(text));
+    options.file_size = text == "mix" ? std::nullopt : std::optional(ParseSizeRange(text));
   };
 
   command.option_defaults()->take_last();
@@ -71,17 +84,24 @@ void AddWorkloadOptions(CLI::App& command, WorkloadOptions& options) {
              "publish: only the first N mounts write; 0 means all");
   add_number("--directories", options.directory_count, 1, 1'000'000, "publish: directory count");
   command.add_option_function<std::string>("--size", set_file_size, "publish: file size (4096)")
-      ->type_name("BYTES|mix")
-      ->check((CLI::IsMember({"mix"}) | CLI::Range(int64_t{0}, int64_t{1} << 40)).description(""));
+      ->type_name("BYTES|MIN-MAX|mix");
+  add_number("--files", options.file_count, 0, int64_t{1} << 40,
+             "publish: stop after this many files over all hosts; 0 means no limit");
   add_number("--max-mib", options.max_mib, 1, 1 << 30, "MiB that this host writes at most");
   add_number("--rate", options.rate, 0, 1'000'000'000,
              "publish: files per second over all hosts; 0 means a closed loop");
   add_number("--list-interval-ms", options.list_interval_ms, 0, 3'600'000,
              "publish: list the busiest directory at this interval; 0 means never");
-  add_number("--host-index", options.host_index, 0, 4095, "publish: index of this host");
-  add_number("--host-count", options.host_count, 1, 4096, "publish: hosts that run together");
+  add_number("--host-index", options.host_index, 0, 4095, "publish, race: index of this host");
+  add_number("--host-count", options.host_count, 1, 4096, "publish, race: hosts that run together");
   add_number("--start-at", options.start_time, 0, int64_t{1} << 33,
-             "publish: Unix time to start at");
+             "publish, race: Unix time to start at; 0 means when every host is ready");
+  command.add_option("--timeline", options.timeline_path,
+                     "publish: host 0 writes rate and latency over time to this CSV file");
+  command.add_flag("--list-stat", options.lists_attributes,
+                   "publish: each listing also stats its entries, like ls -l");
+  command.add_flag("--omit-latency", options.omits_latency,
+                   "publish: verify this host's files, but leave them out of rate and latency");
   command.add_flag("--fsync", options.uses_fsync, "Call fsync before close");
   command.add_flag("--rename", options.uses_rename, "publish: write a temporary name, then rename");
   command.add_flag("--keep", options.keeps_files, "publish: do not unlink the files");
@@ -95,7 +115,11 @@ nlohmann::ordered_json RoundValue(double value) {
 
 ExitCode RunWorkload(const Workload& workload, const WorkloadOptions& options) {
   bench::FileVerifier verifier(options.uses_fsync);
-  const Result<bench::Report> report = workload.run(options, verifier);
+  const Result<bench::Report> report =
+      options.host_index < options.host_count
+          ? workload.run(options, verifier)
+          : MakeError(ErrorCode::kInvalidArgument, "--host-index {} must be below --host-count {}",
+                      options.host_index, options.host_count);
   if (!report) {
     fmt::print(stderr, "wutong bench {}: {}\n", workload.name, report.error().message);
     return kSetUpFailure;
@@ -174,7 +198,7 @@ void AddBenchCommands(CLI::App& app, int& exit_code) {
       app.add_subcommand("bench", "Measure and verify a shared file system through its mounts");
   bench->require_subcommand(1);
   bench->footer("Example: wutong bench suite /mnt/0,/mnt/1,/mnt/2 hot-directory --fsync");
-  for (const Workload& workload : {kPublish, kHandoff, kAssets, kStream}) {
+  for (const Workload& workload : {kPublish, kRace, kHandoff, kAssets, kStream}) {
     CLI::App* const command = bench->add_subcommand(workload.name, workload.description);
     const auto options = std::make_shared<WorkloadOptions>();
     AddMountsOption(*command, "--mounts", *options);

@@ -1,4 +1,5 @@
 #include <fmt/format.h>
+#include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
 #include <CLI/CLI.hpp>
@@ -10,6 +11,7 @@
 
 #include "base/buffer.h"
 #include "bench/bench_commands.h"
+#include "bench/publish_results.h"
 #include "bench/workloads.h"
 
 namespace wutong::bench {
@@ -108,8 +110,40 @@ TEST_F(BenchTest, HostsReportTheSameCombinedCount) {
   EXPECT_EQ(verifier_.GetWrongAnswerCount() + verifier_.GetErrorCount(), 0);
 }
 
+TEST_F(BenchTest, PublishesAFixedCountAndWritesItsTimeline) {
+  const CommandResult result = RunCommand(
+      fmt::format("publish --mounts {0},{0} --seed 1 --files 101 --seconds 60 --size 10-20 --keep "
+                  "--list-interval-ms 1 --list-stat --timeline {0}/timeline.csv",
+                  directory_));
+  EXPECT_EQ(result.exit_code, 0);
+  EXPECT_EQ(result.lines.at(0)["count"], 101);
+  EXPECT_GT(result.lines.at(0)["first_max_ms"], 0);
+  std::set<size_t> sizes;
+  for (const auto& entry : std::filesystem::directory_iterator(directory_ + "/bench-1/shot0")) {
+    sizes.insert(entry.file_size());
+  }
+  EXPECT_THAT(sizes, testing::ElementsAre(10, 11, 12, 13, 14, 15, 16, 17, 18, 19, 20));
+
+  std::ifstream timeline(directory_ + "/timeline.csv");
+  double rate_sum = 0;
+  std::string row;
+  for (std::getline(timeline, row); std::getline(timeline, row);) {
+    rate_sum += std::stod(row.substr(row.find(',') + 1));
+  }
+  EXPECT_EQ(rate_sum * PublishResults::kIntervalSeconds, 101);
+}
+
+TEST_F(BenchTest, RaceRequiresExactlyOneExclusiveCreatePerRound) {
+  EXPECT_EQ(RunCommand(fmt::format("race --mounts {0},{0} --seconds 0", directory_)).exit_code, 0);
+  std::filesystem::create_directories(directory_ + "/other");
+  const CommandResult result =
+      RunCommand(fmt::format("race --mounts {0},{0}/other --seconds 0", directory_));
+  EXPECT_EQ(result.lines.at(0)["wrong_answer_count"], 5);
+}
+
 TEST_F(BenchTest, RefusesInvalidOptions) {
-  for (const char* arguments : {"--threads 0", "--size -1", "--size large", "--directories 0"}) {
+  for (const char* arguments :
+       {"--threads 0", "--size -1", "--size large", "--size 2-1", "--directories 0"}) {
     int exit_code = 0;
     CLI::App app;
     AddBenchCommands(app, exit_code);

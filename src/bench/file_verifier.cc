@@ -64,6 +64,20 @@ bool FileVerifier::WriteAndRenameFile(const std::string& path, FileContent conte
   return false;
 }
 
+bool FileVerifier::MakeDirectories(const std::string& path) {
+  std::error_code error;
+  std::filesystem::create_directories(path, error);
+  if (error) ReportFailureOnExistingFile("mkdir -p", path, error.value());
+  return !error;
+}
+
+bool FileVerifier::CreateFileExclusively(const std::string& path) {
+  const int descriptor = open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL, 0644);
+  if (descriptor >= 0 && close(descriptor) == 0) return true;
+  if (errno != EEXIST) ReportFailureOnExistingFile("exclusive create", path, errno);
+  return false;
+}
+
 bool FileVerifier::UnlinkFile(const std::string& path) {
   if (unlink(path.c_str()) == 0) return true;
   ReportFailureOnExistingFile("unlink", path, errno);
@@ -101,6 +115,13 @@ bool FileVerifier::VerifyFile(const std::string& path, FileContent expected) {
   } else {
     return true;
   }
+  return false;
+}
+
+bool FileVerifier::VerifyStatSucceeds(const std::string& path) {
+  struct stat attributes{};
+  if (lstat(path.c_str(), &attributes) == 0) return true;
+  ReportFailureOnExistingFile("stat", path, errno);
   return false;
 }
 

@@ -26,9 +26,14 @@ class FileVerifier {
   bool WriteFile(const std::string& path, FileContent content);
   // Writes `path` + ".tmp" and renames it to `path`.
   bool WriteAndRenameFile(const std::string& path, FileContent content);
+  // Like `mkdir -p`.
+  bool MakeDirectories(const std::string& path);
+  // Uses O_EXCL. Returns false, and counts no error, if `path` exists.
+  bool CreateFileExclusively(const std::string& path);
   bool UnlinkFile(const std::string& path);
   // Reads `path` to its end and compares every byte.
   bool VerifyFile(const std::string& path, FileContent expected);
+  bool VerifyStatSucceeds(const std::string& path);
   bool VerifyOpenFails(const std::string& absent_path);
   bool VerifyStatFails(const std::string& absent_path);
   // Returns the names that do not start with a dot. A repeated name is a wrong answer.

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <cstdio>
 #include <fstream>
 #include <thread>
@@ -9,41 +10,110 @@
 namespace wutong::bench {
 namespace {
 
-constexpr double kTimeoutSeconds = 300;
-constexpr std::chrono::milliseconds kPollInterval{200};
+constexpr double kTimeoutSeconds = 600;
+
+// Bounds the polls of all hosts together, which would otherwise disturb those that are measuring.
+std::chrono::milliseconds GetPollInterval(const WorkloadOptions& options) {
+  return std::chrono::milliseconds(20 + 2 * options.host_count);
+}
+
+Result<> WriteRecord(const std::string& path, const HostRecord& record) {
+  const std::string temporary_path = path + ".tmp";
+  std::ofstream output(temporary_path);
+  for (const uint64_t value : record.GetValues()) output << value << '\n';
+  output.close();
+  if (output && std::rename(temporary_path.c_str(), path.c_str()) == 0) return {};
+  return MakeError(ErrorCode::kIo, "cannot write {:?}", path);
+}
+
+Result<HostRecord> WaitForRecord(const WorkloadOptions& options, const std::string& path) {
+  const Clock::time_point start = Clock::now();
+  std::ifstream input(path);
+  while (!input.is_open()) {
+    if (GetSecondsSince(start) > kTimeoutSeconds) {
+      return MakeError(ErrorCode::kTimeout, "no host has written {:?} after {} s", path,
+                       kTimeoutSeconds);
+    }
+    std::this_thread::sleep_for(GetPollInterval(options));
+    input.open(path);
+  }
+  HostRecord record;
+  for (uint64_t value = 0; input >> value;) record.WriteValue(value);
+  if (input.bad()) return MakeError(ErrorCode::kIo, "cannot read {:?}", path);
+  return record;
+}
+
+std::chrono::microseconds GetUnixTime() {
+  return std::chrono::floor<std::chrono::microseconds>(
+      std::chrono::system_clock::now().time_since_epoch());
+}
 
 }  // namespace
 
-Result<std::vector<HostRecord>> ExchangeRecords(const WorkloadOptions& options,
-                                                const std::string& phase,
-                                                const HostRecord& record) {
-  const auto get_path = [&](size_t host_index) {
-    return fmt::format("{}/{}.{}", options.GetRoot(0), phase, host_index);
-  };
-  const std::string own_path = get_path(options.host_index);
-  const std::string temporary_path = own_path + ".tmp";
-  std::ofstream output(temporary_path);
-  for (const uint64_t value : record) output << value << '\n';
-  output.close();
-  if (!output || std::rename(temporary_path.c_str(), own_path.c_str()) != 0) {
-    return MakeError(ErrorCode::kIo, "cannot write {:?}", own_path);
+void HostRecord::WriteHistogram(const Histogram& histogram) {
+  WriteValue(Histogram::kBucketCount - std::ranges::count(histogram.buckets, 0));
+  for (size_t index = 0; index < Histogram::kBucketCount; ++index) {
+    if (histogram.buckets[index] == 0) continue;
+    WriteValue(index);
+    WriteValue(histogram.buckets[index]);
   }
+}
 
-  std::vector<HostRecord> records(options.host_count);
-  const Clock::time_point start = Clock::now();
-  for (size_t host_index = 0; host_index < options.host_count; ++host_index) {
-    std::ifstream input(get_path(host_index));
-    while (!input.is_open()) {
-      if (GetSecondsSince(start) > kTimeoutSeconds) {
-        return MakeError(ErrorCode::kTimeout, "no {} record from host {} after {} s", phase,
-                         host_index, kTimeoutSeconds);
-      }
-      std::this_thread::sleep_for(kPollInterval);
-      input.open(get_path(host_index));
-    }
-    for (uint64_t value = 0; input >> value;) records[host_index].push_back(value);
+void HostRecord::ReadHistogram(Histogram& histogram) {
+  for (uint64_t count = ReadValue(); count > 0 && !IsOverrun(); --count) {
+    const size_t index = ReadValue() % Histogram::kBucketCount;
+    histogram.buckets[index] += ReadValue();
   }
-  return records;
+}
+
+Result<HostRecord> CombineRecords(const WorkloadOptions& options, const std::string& phase,
+                                  HostRecord record, const RecordCombiner& combine) {
+  const std::string path = fmt::format("{}/{}", options.GetRoot(0), phase);
+  if (options.host_index != 0) {
+    TRY(WriteRecord(fmt::format("{}.{}", path, options.host_index), record));
+    return WaitForRecord(options, path);
+  }
+  std::vector<HostRecord> records = {std::move(record)};
+  while (records.size() < options.host_count) {
+    records.push_back(TRY(WaitForRecord(options, fmt::format("{}.{}", path, records.size()))));
+  }
+  HostRecord combined = combine(std::move(records));
+  if (options.host_count > 1) TRY(WriteRecord(path, combined));
+  return combined;
+}
+
+Result<std::vector<uint64_t>> SumOverHosts(const WorkloadOptions& options, const std::string& phase,
+                                           const std::vector<uint64_t>& values) {
+  HostRecord own_record;
+  for (const uint64_t value : values) own_record.WriteValue(value);
+  const auto add_records = [&](std::vector<HostRecord> records) {
+    HostRecord sums;
+    for (size_t i = 0; i < values.size(); ++i) {
+      uint64_t sum = 0;
+      for (HostRecord& record : records) sum += record.ReadValue();
+      sums.WriteValue(sum);
+    }
+    return sums;
+  };
+  std::vector<uint64_t> sums =
+      TRY(CombineRecords(options, phase, own_record, add_records)).GetValues();
+  sums.resize(values.size());
+  return sums;
+}
+
+Result<Clock::time_point> AgreeOnStartTime(const WorkloadOptions& options) {
+  if (options.start_time == 0 && options.host_count == 1) return Clock::now();
+  std::chrono::microseconds unix_time(static_cast<int64_t>(options.start_time * 1e6));
+  if (options.start_time == 0) {
+    const auto choose_time = [&](const std::vector<HostRecord>& /*records*/) {
+      HostRecord record;
+      record.WriteValue((GetUnixTime() + 5 * GetPollInterval(options)).count());
+      return record;
+    };
+    unix_time = std::chrono::microseconds(
+        TRY(CombineRecords(options, "ready", {}, choose_time)).ReadValue());
+  }
+  return Clock::now() + (unix_time - GetUnixTime());
 }
 
 }  // namespace wutong::bench

@@ -13,6 +13,10 @@ inline double GetSecondsSince(Clock::time_point start) {
   return std::chrono::duration<double>(Clock::now() - start).count();
 }
 
+inline Clock::time_point AddSeconds(Clock::time_point time, double seconds) {
+  return time + std::chrono::round<Clock::duration>(std::chrono::duration<double>(seconds));
+}
+
 // Latencies in logarithmic buckets with a resolution of about 2%.
 struct Histogram {
   static constexpr size_t kBucketsPerDoubling = 32;

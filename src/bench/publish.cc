@@ -1,12 +1,12 @@
 // Every mount publishes files into shared directories. Other mounts then list, read back and unlink
 // every file.
 #include <cmath>
-#include <set>
+#include <mutex>
 #include <thread>
 
 #include "base/buffer.h"
 #include "bench/distributions.h"
-#include "bench/host_exchange.h"
+#include "bench/publish_results.h"
 #include "bench/workloads.h"
 
 namespace wutong::bench {
@@ -20,16 +20,16 @@ struct PublishedFile {
   FileContent content;
 };
 
-struct WorkerRecord {
-  uint64_t attempt_count = 0;
-  std::set<uint64_t> failed_indexes;  // Their outcome is unknown, so they are not verified.
-};
-
 // Log-uniform within each class: 60% 4-64 KiB, 35% 64 KiB-1 MiB, 5% 1-16 MiB.
 size_t SampleMixedSize(uint64_t key) {
   const double size_class = ToUnitInterval(HashWords(key, 1));
   const double exponent = size_class < 0.6 ? 12 : size_class < 0.95 ? 16 : 20;
   return std::exp2(exponent + 4 * ToUnitInterval(HashWords(key, 2)));
+}
+
+size_t SampleSize(const std::optional<SizeRange>& range, uint64_t key) {
+  if (!range) return SampleMixedSize(key);
+  return range->minimum + HashWords(key, 1) % (range->maximum - range->minimum + 1);
 }
 
 class PublishWorkload {
@@ -41,31 +41,46 @@ class PublishWorkload {
         local_worker_count_(options.threads_per_mount * (options.writer_mount_count > 0
                                                              ? options.writer_mount_count
                                                              : options.mounts.size())),
-        workers_(local_worker_count_ * options.host_count) {}
+        worker_count_(local_worker_count_ * options.host_count) {}
 
   Result<Report> RunPhases() {
     TRY(MakeDirectory(options_.GetRoot(0)));
-    for (size_t i = 0; i < options_.directory_count; ++i) TRY(MakeDirectory(GetDirectory(0, i)));
-    std::this_thread::sleep_for(std::chrono::duration<double>(options_.start_time) -
-                                std::chrono::system_clock::now().time_since_epoch());
+    // The other hosts first touch the directories when they publish, so their locks are cold.
+    for (size_t i = 0; i < options_.directory_count && options_.host_index == 0; ++i) {
+      TRY(MakeDirectory(GetDirectory(0, i)));
+    }
+    start_time_ = TRY(AgreeOnStartTime(options_));
+    std::this_thread::sleep_until(start_time_);
 
     Report report;
-    PhaseResult publish = PublishFiles(report);
-    if (options_.host_count > 1) publish = TRY(GatherHostResults(publish));
-    report.AddMainPhase(publish);
-    report.AddValue("mib_per_second", byte_count_ / publish.seconds / kMiB);
+    PublishFiles(report);
+    TRY(CombineHostResults());
+    report.AddMainPhase(results_.phase);
+    report.AddValue("mib_per_second", results_.byte_count / results_.phase.seconds / kMiB);
+    report.AddValue("first_p50_ms", results_.first_latency.GetQuantileMs(0.5));
+    report.AddValue("first_p99_ms", results_.first_latency.GetQuantileMs(0.99));
+    report.AddValue("first_max_ms", results_.first_latency.GetQuantileMs(1));
     if (options_.host_index == 0) report.AddValue("listed_per_second", VerifyListings());
-    if (options_.host_count > 1) TRY(ExchangeRecords(options_, "listed", {}));
-    report.AddValue("readback_per_second",
-                    VisitFiles(1, [this](const std::string& path, FileContent content) {
-                      return verifier_.VerifyFile(path, content);
-                    }));
-    if (options_.keeps_files) return report;
-    report.AddValue("unlink_per_second",
-                    VisitFiles(2, [this](const std::string& path, FileContent) {
-                      return verifier_.UnlinkFile(path);
-                    }));
-    if (options_.host_count == 1) RemoveTree(options_.GetRoot(0));
+    TRY(SumOverHosts(options_, "listed", {}));
+    const PhaseResult readback =
+        VisitFiles(1, [this](const std::string& path, FileContent content) {
+          return verifier_.VerifyFile(path, content);
+        });
+    report.AddValue("readback_per_second", readback.GetRate());
+    if (!options_.keeps_files) {
+      const PhaseResult unlink = VisitFiles(
+          2, [this](const std::string& path, FileContent) { return verifier_.UnlinkFile(path); });
+      report.AddValue("unlink_per_second", unlink.GetRate());
+      if (options_.host_count == 1) RemoveTree(options_.GetRoot(0));
+    }
+    if (options_.host_count == 1) return report;
+    const std::vector<uint64_t> totals =
+        TRY(SumOverHosts(options_, "verified",
+                         {readback.latency.CountSamples(), verifier_.GetErrorCount(),
+                          verifier_.GetWrongAnswerCount()}));
+    report.AddValue("total_verified_count", totals[0]);
+    report.AddValue("total_error_count", totals[1]);
+    report.AddValue("total_wrong_answer_count", totals[2]);
     return report;
   }
 
@@ -75,14 +90,14 @@ class PublishWorkload {
   }
 
   uint64_t GetFrameNumber(size_t worker_index, uint64_t file_index) const {
-    return file_index * workers_.size() + worker_index;
+    return file_index * worker_count_ + worker_index;
   }
 
   PublishedFile DescribeFile(size_t worker_index, uint64_t file_index) const {
     const uint64_t key = HashWords(HashWords(options_.seed, worker_index), file_index);
     return {directory_distribution_.SampleIndex(key),
             fmt::format("beauty.{}.exr", GetFrameNumber(worker_index, file_index)),
-            {key, options_.file_size ? *options_.file_size : SampleMixedSize(key)}};
+            {key, SampleSize(options_.file_size, key)}};
   }
 
   bool PublishFile(size_t mount_index, const PublishedFile& file) {
@@ -94,21 +109,23 @@ class PublishWorkload {
   // With a rate, latency counts from the scheduled start, so a stall delays every queued file.
   void RunWorker(size_t thread_index, Histogram& latency) {
     const size_t worker_index = options_.host_index * local_worker_count_ + thread_index;
-    WorkerRecord& worker = workers_[worker_index];
-    const Clock::time_point start = Clock::now();
-    while (GetSecondsSince(start) < options_.seconds && byte_count_ / kMiB < options_.max_mib) {
+    WorkerRecord& worker = results_.workers[thread_index];
+    while (GetSecondsSince(start_time_) < options_.seconds &&
+           byte_count_ / kMiB < options_.max_mib) {
       const uint64_t file_index = worker.attempt_count;
+      const uint64_t frame_number = GetFrameNumber(worker_index, file_index);
+      if (options_.file_count > 0 && frame_number >= options_.file_count) return;
       Clock::time_point operation_start = Clock::now();
       if (options_.rate > 0) {
-        const double due_seconds = GetFrameNumber(worker_index, file_index) / options_.rate;
-        if (due_seconds >= options_.seconds) return;
-        operation_start = start + std::chrono::nanoseconds(std::llround(due_seconds * 1e9));
+        if (frame_number / options_.rate >= options_.seconds) return;
+        operation_start = AddSeconds(start_time_, frame_number / options_.rate);
         std::this_thread::sleep_until(operation_start);
       }
       ++worker.attempt_count;
       const PublishedFile file = DescribeFile(worker_index, file_index);
       if (PublishFile(thread_index / options_.threads_per_mount, file)) {
-        latency.RecordSince(operation_start);
+        if (!options_.omits_latency)
+          RecordLatency(GetSecondsSince(operation_start), file_index == 0, latency);
         byte_count_ += file.content.size;
       } else {
         worker.failed_indexes.insert(file_index);
@@ -117,60 +134,65 @@ class PublishWorkload {
     }
   }
 
-  PhaseResult PublishFiles(Report& report) {
-    Histogram list_latency;
-    std::jthread lister([&](const std::stop_token& stop) {
-      while (options_.list_interval_ms > 0 && !stop.stop_requested()) {
-        const Clock::time_point start = Clock::now();
-        verifier_.ListDirectory(GetDirectory(options_.mounts.size() - 1, 0));
-        list_latency.RecordSince(start);
-        std::this_thread::sleep_for(std::chrono::milliseconds(options_.list_interval_ms));
-      }
-    });
-    PhaseResult result = RunPhase(local_worker_count_, [this](size_t index, Histogram& latency) {
-      RunWorker(index, latency);
-    });
-    lister.request_stop();
-    lister.join();
-    if (options_.list_interval_ms > 0)
-      report.AddValue("list_max_ms", list_latency.GetQuantileMs(1));
-    return result;
+  void RecordLatency(double seconds, bool is_first, Histogram& worker_latency) {
+    worker_latency.RecordSeconds(seconds);
+    if (!is_first && options_.timeline_path.empty()) return;
+    const std::lock_guard lock(results_mutex_);
+    if (is_first) results_.first_latency.RecordSeconds(seconds);
+    if (!options_.timeline_path.empty())
+      results_.AddToTimeline(GetSecondsSince(start_time_), seconds);
   }
 
-  // Returns the combined result of all hosts, and fills in their workers' records.
-  Result<PhaseResult> GatherHostResults(const PhaseResult& own_result) {
-    HostRecord own_record = {static_cast<uint64_t>(own_result.seconds * 1e6), byte_count_};
-    std::ranges::copy(own_result.latency.buckets, std::back_inserter(own_record));
-    for (size_t i = 0; i < local_worker_count_; ++i) {
-      const WorkerRecord& worker = workers_[options_.host_index * local_worker_count_ + i];
-      own_record.push_back(worker.attempt_count);
-      own_record.push_back(worker.failed_indexes.size());
-      std::ranges::copy(worker.failed_indexes, std::back_inserter(own_record));
+  void RunLister(const std::stop_token& stop, Report& report) {
+    const std::string directory = GetDirectory(options_.mounts.size() - 1, 0);
+    Histogram latency;
+    uint64_t stat_count = 0;
+    while (!stop.stop_requested()) {
+      const Clock::time_point start = Clock::now();
+      for (const std::string& name : verifier_.ListDirectory(directory)) {
+        if (!options_.lists_attributes || stop.stop_requested()) break;
+        if (!name.ends_with(".tmp")) stat_count += verifier_.VerifyStatSucceeds(directory + name);
+      }
+      latency.RecordSince(start);
+      std::this_thread::sleep_for(std::chrono::milliseconds(options_.list_interval_ms));
     }
+    report.AddValue("list_count", latency.CountSamples());
+    report.AddValue("list_max_ms", latency.GetQuantileMs(1));
+    if (options_.lists_attributes) report.AddValue("list_stat_count", stat_count);
+  }
 
-    PhaseResult result;
-    byte_count_ = 0;
-    auto worker = workers_.begin();
-    for (const HostRecord& record : TRY(ExchangeRecords(options_, "published", own_record))) {
-      size_t index = 0;
-      const auto read_value = [&] { return index++ < record.size() ? record[index - 1] : 0; };
-      result.seconds = std::max(result.seconds, read_value() / 1e6);
-      byte_count_ += read_value();
-      for (uint64_t& bucket : result.latency.buckets) bucket += read_value();
-      for (size_t i = 0; i < local_worker_count_; ++i, ++worker) {
-        worker->attempt_count = read_value();
-        for (uint64_t count = read_value(); count > 0 && index <= record.size(); --count) {
-          worker->failed_indexes.insert(read_value());
-        }
-      }
-      if (index != record.size()) {
-        return MakeError(ErrorCode::kInvalidArgument,
-                         "a host reported {} values, expected {}; every host must have the same "
-                         "options and mount count",
-                         record.size(), index);
-      }
+  void PublishFiles(Report& report) {
+    std::jthread lister;
+    if (options_.list_interval_ms > 0 && options_.host_index + 1 == options_.host_count) {
+      lister = std::jthread([&](const std::stop_token& stop) { RunLister(stop, report); });
     }
-    return result;
+    results_.workers.resize(local_worker_count_);
+    results_.phase = RunPhase(local_worker_count_, [this](size_t index, Histogram& latency) {
+      RunWorker(index, latency);
+    });
+    // A host that starts late lowers the combined rate.
+    if (options_.host_count > 1) results_.phase.seconds = GetSecondsSince(start_time_);
+    if (options_.omits_latency) results_.phase.seconds = 0;
+    results_.byte_count = byte_count_;
+  }
+
+  Result<> CombineHostResults() {
+    Result<> timeline_result;
+    const auto merge_records = [&](std::vector<HostRecord> records) {
+      PublishResults all;
+      for (HostRecord& record : records) all.MergeRecord(std::move(record));
+      if (!options_.timeline_path.empty())
+        timeline_result = all.WriteTimeline(options_.timeline_path);
+      all.timeline.clear();
+      return all.EncodeRecord();
+    };
+    const HostRecord own_record = std::exchange(results_, {}).EncodeRecord();
+    results_.MergeRecord(TRY(CombineRecords(options_, "published", own_record, merge_records)));
+    if (results_.workers.size() == worker_count_) return timeline_result;
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "the hosts reported {} threads, expected {}; every host must have the same "
+                     "options and mount count",
+                     results_.workers.size(), worker_count_);
   }
 
   // Requires each listing to equal the published set. Returns the entries listed per second.
@@ -182,8 +204,8 @@ class PublishWorkload {
       entry_count += listings.emplace_back(verifier_.ListDirectory(GetDirectory(i + 1, i))).size();
     }
     const double rate = entry_count / GetSecondsSince(start);
-    for (size_t worker_index = 0; worker_index < workers_.size(); ++worker_index) {
-      const WorkerRecord& worker = workers_[worker_index];
+    for (size_t worker_index = 0; worker_index < worker_count_; ++worker_index) {
+      const WorkerRecord& worker = results_.workers[worker_index];
       for (uint64_t file_index = 0; file_index < worker.attempt_count; ++file_index) {
         const PublishedFile file = DescribeFile(worker_index, file_index);
         const bool is_listed = listings[file.directory_index].erase(file.name) > 0;
@@ -201,14 +223,14 @@ class PublishWorkload {
   }
 
   // Visits the next host's files through the mount that is `mount_offset` after the writer's.
-  // Returns the successful visits per second.
-  double VisitFiles(size_t mount_offset,
-                    const std::function<bool(const std::string&, FileContent)>& visit) {
+  // Counts the successful visits.
+  PhaseResult VisitFiles(size_t mount_offset,
+                         const std::function<bool(const std::string&, FileContent)>& visit) {
     const size_t host_index = (options_.host_index + 1) % options_.host_count;
     const auto visit_worker_files = [&](size_t thread_index, Histogram& latency) {
       const size_t worker_index = host_index * local_worker_count_ + thread_index;
       const size_t mount_index = thread_index / options_.threads_per_mount + mount_offset;
-      const WorkerRecord& worker = workers_[worker_index];
+      const WorkerRecord& worker = results_.workers[worker_index];
       for (uint64_t file_index = 0; file_index < worker.attempt_count; ++file_index) {
         if (worker.failed_indexes.contains(file_index)) continue;
         const PublishedFile file = DescribeFile(worker_index, file_index);
@@ -218,24 +240,23 @@ class PublishWorkload {
         }
       }
     };
-    return RunPhase(local_worker_count_, visit_worker_files).GetRate();
+    return RunPhase(local_worker_count_, visit_worker_files);
   }
 
   const WorkloadOptions& options_;
   FileVerifier& verifier_;
   const ZipfDistribution directory_distribution_;
   const size_t local_worker_count_;
-  std::vector<WorkerRecord> workers_;
+  const size_t worker_count_;
+  Clock::time_point start_time_;
   std::atomic<uint64_t> byte_count_ = 0;
+  std::mutex results_mutex_;
+  PublishResults results_;  // Of this host until CombineHostResults, then of all hosts.
 };
 
 }  // namespace
 
 Result<Report> RunPublish(const WorkloadOptions& options, FileVerifier& verifier) {
-  if (options.host_index >= options.host_count) {
-    return MakeError(ErrorCode::kInvalidArgument, "--host-index {} must be below --host-count {}",
-                     options.host_index, options.host_count);
-  }
   return PublishWorkload(options, verifier).RunPhases();
 }
 

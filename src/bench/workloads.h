@@ -12,6 +12,11 @@
 
 namespace wutong::bench {
 
+struct SizeRange {
+  size_t minimum = 0;
+  size_t maximum = 0;
+};
+
 struct WorkloadOptions {
   std::vector<std::string> mounts;
   std::string label;
@@ -20,16 +25,21 @@ struct WorkloadOptions {
   size_t threads_per_mount = 4;
   size_t writer_mount_count = 0;  // 0: every mount writes.
   size_t directory_count = 1;
-  std::optional<size_t> file_size = 4096;  // Unset: the size mix of rendered frames.
+  std::optional<SizeRange> file_size =
+      SizeRange{4096, 4096};  // Unset: the size mix of rendered frames.
+  uint64_t file_count = 0;    // Over all hosts; 0: no limit.
   uint64_t max_mib = 3072;
   double rate = 0;  // Publishes per second over all hosts; 0: closed loop.
   size_t list_interval_ms = 0;
   size_t host_index = 0;
   size_t host_count = 1;
-  double start_time = 0;  // Unix time; 0: now.
+  double start_time = 0;  // Unix time; 0: when every host is ready.
+  std::string timeline_path;
   bool uses_fsync = false;
   bool uses_rename = false;
   bool keeps_files = false;
+  bool lists_attributes = false;
+  bool omits_latency = false;
 
   // The run's directory, through mount `mount_index` modulo the mount count.
   std::string GetRoot(size_t mount_index) const {
@@ -39,6 +49,7 @@ struct WorkloadOptions {
 
 // Each fails only if the run cannot be set up; `verifier` counts every other failure.
 Result<Report> RunPublish(const WorkloadOptions& options, FileVerifier& verifier);
+Result<Report> RunRace(const WorkloadOptions& options, FileVerifier& verifier);
 Result<Report> RunHandoff(const WorkloadOptions& options, FileVerifier& verifier);
 Result<Report> RunAssets(const WorkloadOptions& options, FileVerifier& verifier);
 Result<Report> RunStream(const WorkloadOptions& options, FileVerifier& verifier);
