@@ -1,17 +1,17 @@
 """Fixtures that run real clusters on loopback. WUTONG_BINARY overrides build/wutong."""
 
+import contextlib
 import shutil
 import tempfile
 from pathlib import Path
 
 import pytest
 
-from local_cluster import LocalCluster
+from local_cluster import LocalCluster, run_wutong
 
 
-@pytest.fixture
-def create_cluster():
-    """Returns a function that starts a LocalCluster, which is removed after the test."""
+def manage_clusters():
+    """Yields a function that starts a LocalCluster; then removes the clusters."""
     clusters = []
 
     def start_cluster(node_count=3, **options):
@@ -29,6 +29,38 @@ def create_cluster():
 
 
 @pytest.fixture
+def create_cluster():
+    """Returns a function that starts a LocalCluster, which is removed after the test."""
+    yield from manage_clusters()
+
+
+@pytest.fixture
 def cluster(create_cluster):
     """A new cluster of three nodes with default settings."""
     return create_cluster()
+
+
+@pytest.fixture(scope="module")
+def shared_cluster():
+    """A cluster of three nodes for all tests of a module that cause no fault."""
+    with contextlib.contextmanager(manage_clusters)() as start_cluster:
+        cluster = start_cluster()
+        yield cluster
+        result = run_wutong("fsck", cluster.mounts[0], check=False)
+    assert result.returncode == 0, result.stdout + result.stderr
+
+
+@pytest.fixture
+def directories(shared_cluster):
+    """One new directory, as seen through each mount of `shared_cluster`."""
+    path = Path(tempfile.mkdtemp(dir=shared_cluster.mounts[0]))
+    path.chmod(0o755)
+    return [mount / path.name for mount in shared_cluster.mounts]
+
+
+@pytest.fixture
+def local_directory():
+    """A directory on local disk that, unlike `tmp_path`, every user can enter."""
+    with tempfile.TemporaryDirectory(prefix="wutong-test-", dir="/var/tmp") as name:
+        Path(name).chmod(0o755)
+        yield Path(name)

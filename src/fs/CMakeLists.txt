@@ -1,1 +1,1 @@
-wutong_add_layer(fs LAYERS lock wal LIBRARIES xxhash)
+wutong_add_layer(fs LAYERS file_lock lock wal LIBRARIES xxhash)

@@ -187,6 +187,35 @@ class SharedDiskFileSystem final : public NodeFileSystem {
     RemoveHandle(id);
   }
 
+  Task<Result<>> SetFileLock(FileLock lock, Event* interrupt) override {
+    return RunOnHandle<void>(lock.handle, [=](Session& session, Handle& handle) {
+      return session.file_locks.SetLock(handle.file->inode, lock, interrupt);
+    });
+  }
+
+  Task<Result<std::optional<FileLock>>> FindConflictingFileLock(FileLock lock) override {
+    return RunOnHandle<std::optional<FileLock>>(
+        lock.handle,
+        [=](Session& session, Handle& handle) -> Task<Result<std::optional<FileLock>>> {
+          co_return co_await session.file_locks.FindConflictingLock(handle.file->inode, lock);
+        });
+  }
+
+  Task<> ReleaseFileLocks(HandleId id, std::optional<uint64_t> owner) override {
+    const InodeNumber inode = runner_.GetOpenFiles().FindHandle(id)->file->inode;
+    std::ignore = co_await runner_.Run<void>([&](Session& session) -> Task<Result<>> {
+      co_await session.file_locks.ReleaseLocks(inode, [&](const FileLock& lock) {
+        return owner ? lock.owner == *owner && !lock.range.is_flock : lock.handle == id;
+      });
+      co_return {};
+    });
+  }
+
+  bool HasFileLocks(InodeNumber inode) const override {
+    const Session* session = runner_.GetSession();
+    return session != nullptr && session->file_locks.IsInUse(inode);
+  }
+
   Task<Result<std::vector<DirectoryEntry>>> ReadDirectory(HandleId id, uint64_t offset,
                                                           size_t max_count) override {
     return RunOnHandle<std::vector<DirectoryEntry>>(id, [=](Session& session, Handle& handle) {
@@ -215,13 +244,14 @@ class SharedDiskFileSystem final : public NodeFileSystem {
   }
 
   // Fails if data that was written through a handle of the file has been dropped since this one was
-  // opened.
+  // opened, or if the handle has lost a file lock.
   template <typename T, typename Operation>
   Task<Result<T>> RunOnHandle(HandleId id, Operation operation) {
     const std::shared_ptr<Handle> handle = runner_.GetOpenFiles().FindHandle(id);
     if (!handle) co_return MakePosixError(EBADF);
     const auto has_failed = [&] {
-      return handle->is_writable && handle->failure_count != handle->file->failure_count;
+      return handle->has_lost_lock ||
+             (handle->is_writable && handle->failure_count != handle->file->failure_count);
     };
     Result<T> result = co_await runner_.Run<T>([&](Session& session) -> Task<Result<T>> {
       if (has_failed()) co_return MakePosixError(handle->file->last_errno);

@@ -10,7 +10,9 @@
 #include "base/buffer.h"
 #include "base/ids.h"
 #include "base/result.h"
+#include "file_lock/file_lock.h"
 #include "runtime/event_loop.h"
+#include "runtime/sync.h"
 #include "runtime/task.h"
 
 namespace wutong {
@@ -192,6 +194,17 @@ class FileSystem {
   virtual Task<Result<>> Flush(HandleId handle) = 0;
   // Flushes and ends the handle.
   virtual Task<> Close(HandleId handle) = 0;
+
+  // Locks or unlocks through `lock.handle`; an unlock flushes the file first. On a conflict, waits
+  // until `interrupt` is set (EINTR), or fails with EAGAIN if that is null. A handle that holds a
+  // lock when the node is fenced fails with EIO from then on.
+  virtual Task<Result<>> SetFileLock(FileLock lock, Event* interrupt) = 0;
+  virtual Task<Result<std::optional<FileLock>>> FindConflictingFileLock(FileLock lock) = 0;
+  // Releases `owner`'s fcntl locks on the handle's file. Without `owner`, releases every lock that
+  // was taken through the handle, which the caller must do before Close.
+  virtual Task<> ReleaseFileLocks(HandleId handle, std::optional<uint64_t> owner) = 0;
+  // Whether a lock on `inode` is held or requested on this node.
+  virtual bool HasFileLocks(InodeNumber inode) const = 0;
 
   // Returns up to `max_count` entries from `offset` on, "." and ".." included; none at the end.
   virtual Task<Result<std::vector<DirectoryEntry>>> ReadDirectory(HandleId handle, uint64_t offset,

@@ -53,6 +53,13 @@ void OpenFileTable::FailFile(OpenFile& file, int posix_errno) {
   UpdateBuffers(file, 0);
 }
 
+void OpenFileTable::RecordLostLock(HandleId id) {
+  const std::shared_ptr<Handle> handle = FindHandle(id);
+  if (!handle) return;
+  handle->has_lost_lock = handle->file->has_lost_lock = true;
+  handle->file->last_errno = EIO;
+}
+
 void OpenFileTable::RollBack(Sequence last_sequence) {
   for (const auto& [inode, file] : files_) {
     UpdateBuffers(*file, last_sequence);
@@ -70,6 +77,7 @@ void OpenFileTable::RollBack(Sequence last_sequence) {
     file->is_uploading_in_background = false;
     file->needs_revalidation =
         file->pending_create || file->truncation_sequence != 0 || !file->dirty.IsEmpty();
+    file->has_lost_lock = file->has_lost_lock && file->needs_revalidation;
   }
 }
 

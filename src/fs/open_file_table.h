@@ -58,6 +58,7 @@ struct OpenFile {
   std::vector<WrittenWindow> written_windows;  // Since the last flush.
   bool is_listed_in_log = false;               // As open for writing.
   bool needs_revalidation = false;             // Has uncommitted changes from before a fence.
+  bool has_lost_lock = false;                  // Those changes were made under a file lock.
 
   // Counts the times that buffered data was dropped; `last_errno` is the last cause.
   uint64_t failure_count = 0;
@@ -83,6 +84,7 @@ struct Handle {
   bool is_directory = false;
   uint64_t failure_count = 0;  // The file's, at open. A handle fails from the next failure on.
   std::unique_ptr<ListingCursor> cursor;
+  bool has_lost_lock = false;  // It held a file lock when the node was fenced.
 };
 
 class OpenFileTable {
@@ -99,6 +101,8 @@ class OpenFileTable {
   void UpdateBuffers(OpenFile& file, Sequence durable_sequence);
   // Drops the buffered data, and fails the file's current handles with `posix_errno`.
   void FailFile(OpenFile& file, int posix_errno);
+  // After a fence: fails the handle, and has the file's uncommitted changes dropped.
+  void RecordLostLock(HandleId id);
   // After a fence: makes everything dirty again that records up to `last_sequence` do not hold.
   void RollBack(Sequence last_sequence);
   size_t GetBufferedBytes() const { return buffered_bytes_; }

@@ -10,6 +10,10 @@ namespace wutong {
 namespace {
 
 Task<Result<>> ResumeWrites(Session& session, OpenFile& file) {
+  // Another node may have read the file under its own lock since.
+  if (std::exchange(file.has_lost_lock, false)) {
+    co_return MakeError(ErrorCode::kConflict, "the file's flock or fcntl lock was lost");
+  }
   if (file.pending_create) co_return co_await RedoCreate(session, file);
   const LockedInode locked = CO_TRY(co_await LockInode(session, {file.inode, kModeX | kOpen}));
   // A version issued after the fence exceeds every version of the fenced incarnation.

@@ -3,12 +3,14 @@
 namespace wutong {
 
 Session::Session(Membership& membership, BlockClient& blocks, WriteAheadLog& log, LockClient& locks,
-                 OpenFileTable& open_files, const FileSystemOptions& options)
+                 FileLockClient& file_locks, OpenFileTable& open_files,
+                 const FileSystemOptions& options)
     : membership(membership),
       loop(membership.GetLoop()),
       blocks(blocks),
       log(log),
       locks(locks),
+      file_locks(file_locks),
       open_files(open_files),
       options(options) {}
 

@@ -2,6 +2,7 @@
 
 #include <unordered_map>
 
+#include "file_lock/file_lock_client.h"
 #include "fs/allocator.h"
 #include "fs/create_file_system.h"
 #include "fs/delay_queue.h"
@@ -23,7 +24,7 @@ struct Session {
   static constexpr Duration kIdleLockHoldTime = 500ms;
 
   Session(Membership& membership, BlockClient& blocks, WriteAheadLog& log, LockClient& locks,
-          OpenFileTable& open_files, const FileSystemOptions& options);
+          FileLockClient& file_locks, OpenFileTable& open_files, const FileSystemOptions& options);
   Session(const Session&) = delete;
   ~Session();
 
@@ -39,6 +40,7 @@ struct Session {
   BlockClient& blocks;
   WriteAheadLog& log;
   LockClient& locks;
+  FileLockClient& file_locks;
   OpenFileTable& open_files;
   const FileSystemOptions& options;
 

@@ -1,6 +1,7 @@
 #include "fs/session_runner.h"
 
 #include "fs/creation.h"
+#include "fs/file_write.h"
 #include "fs/lock_release.h"
 #include "fs/log_takeover.h"
 #include "fs/pending_work.h"
@@ -16,7 +17,10 @@ constexpr size_t kBytesPerLock = 2 * kKiB;
 
 void SessionRunner::Attach(Membership& membership, BlockClient& blocks, WriteAheadLog& log) {
   locks_ = CreateLockClient(membership, *this, {options_.memory_budget_bytes / kBytesPerLock});
-  session_ = std::make_unique<Session>(membership, blocks, log, *locks_, open_files_, options_);
+  file_lock_master_.emplace(membership);
+  file_locks_.emplace(membership, std::bind_front(&SessionRunner::FlushBeforeUnlock, this));
+  session_ = std::make_unique<Session>(membership, blocks, log, *locks_, *file_locks_, open_files_,
+                                       options_);
   reclaimer_ = std::make_unique<OrphanReclaimer>(*session_);
   StartRecoveryService(membership, blocks, log, [this](RecoveredLog recovered) {
     return TakeOverLog(*session_, std::move(recovered));
@@ -38,8 +42,13 @@ void SessionRunner::Detach() {
   if (session_ && kernel_cache_ != nullptr) {
     for (const auto& [inode, file] : open_files_.GetFiles()) kernel_cache_->InvalidateInode(inode);
   }
+  if (file_locks_ && IsRuleEnabled("lost_file_locks")) {
+    for (const HandleId handle : file_locks_->ListHandles()) open_files_.RecordLostLock(handle);
+  }
   reclaimer_.reset();
   session_.reset();
+  file_locks_.reset();
+  file_lock_master_.reset();
   locks_.reset();
 }
 
@@ -71,6 +80,13 @@ Task<> SessionRunner::ReleaseIdleLocks() {
     locks_->Release(name, rights);
     if ((locks_->GetRights(name) & kWrite) != 0) session_->idle_locks.Push(name);
   });
+}
+
+// Otherwise a fence could drop or delay writes that the next holder of the lock expects to read.
+Task<> SessionRunner::FlushBeforeUnlock(InodeNumber inode) {
+  const std::shared_ptr<OpenFile> file = open_files_.FindFile(inode);
+  // A failure has been logged, and has failed the file's handles.
+  if (file && file->HasUnflushedChanges()) std::ignore = co_await FlushFile(*session_, *file);
 }
 
 void SessionRunner::OnBlockGranted(uint64_t tag, const Block& block) {

@@ -3,6 +3,7 @@
 #include <memory>
 #include <optional>
 
+#include "file_lock/file_lock_master.h"
 #include "fs/orphan_reclaimer.h"
 #include "fs/session.h"
 #include "wal/recovery.h"
@@ -95,6 +96,7 @@ class SessionRunner : private LockOwner {
   Task<bool> WaitForLogCapacity();
   Task<> StartSession();
   Task<> ReleaseIdleLocks();
+  Task<> FlushBeforeUnlock(InodeNumber inode);
 
   void OnBlockGranted(uint64_t tag, const Block& block) override;
   Task<std::optional<Block>> PrepareRelease(LockRelease release) override;
@@ -106,6 +108,8 @@ class SessionRunner : private LockOwner {
   KernelCache* kernel_cache_ = nullptr;
   OpenFileTable open_files_;
   std::unique_ptr<LockClient> locks_;
+  std::optional<FileLockMaster> file_lock_master_;
+  std::optional<FileLockClient> file_locks_;
   std::unique_ptr<Session> session_;
   std::unique_ptr<OrphanReclaimer> reclaimer_;
   std::shared_ptr<Outcome> outcome_;  // Of the latest incarnation whose log open files depend on.

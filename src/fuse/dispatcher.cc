@@ -28,7 +28,8 @@ constexpr std::pair<fuse_opcode, std::string_view> kOpcodeNames[] = {
     {FUSE_READDIR, "readdir"},     {FUSE_RELEASEDIR, "releasedir"},
     {FUSE_FSYNCDIR, "fsyncdir"},   {FUSE_CREATE, "create"},
     {FUSE_INTERRUPT, "interrupt"}, {FUSE_FALLOCATE, "fallocate"},
-    {FUSE_LSEEK, "lseek"}};
+    {FUSE_LSEEK, "lseek"},         {FUSE_GETLK, "getlk"},
+    {FUSE_SETLK, "setlk"},         {FUSE_SETLKW, "setlk"}};
 
 int64_t* GetRequestCounter(EventLoop& loop, std::string_view opcode_name) {
   return &loop.GetMetrics().GetValue(fmt::format("fuse_{}_requests_total", opcode_name));
@@ -73,8 +74,10 @@ void RequestDispatcher::DispatchMessage(DeviceMessage message) {
   const uint32_t opcode = message.header.opcode;
   ++*request_counts_[opcode < kOpcodeLimit ? opcode : 0];
   if (opcode == FUSE_FORGET || opcode == FUSE_BATCH_FORGET) return HandleForget(message);
-  // Every handled signal sends one, and applications do not expect EINTR from file operations.
-  if (opcode == FUSE_INTERRUPT) return;
+  // Every handled signal sends one, and applications expect EINTR only from a wait for a lock.
+  if (opcode == FUSE_INTERRUPT) {
+    return file_locks_.InterruptWait(message.arguments.ReadStruct<fuse_interrupt_in>().unique);
+  }
   tasks_.Spawn(RunRequest(message));
   if (!unanswered_requests_.empty()) request_suspended_.NotifyAll();
 }
@@ -144,6 +147,11 @@ Task<Result<>> RequestDispatcher::StartHandler(Request& request) {
     case FUSE_RELEASE:
     case FUSE_RELEASEDIR:
       return files_.HandleRelease(request);
+    case FUSE_GETLK:
+      return file_locks_.HandleGetLock(request);
+    case FUSE_SETLK:
+    case FUSE_SETLKW:
+      return file_locks_.HandleSetLock(request);
     case FUSE_IOCTL:
       return ReplyWithErrno(request, ENOTTY);
     // The kernel remembers ENOSYS and uses its default. For FSYNCDIR that is success, which is
@@ -177,6 +185,7 @@ Task<> RequestDispatcher::AbortKilledCallers() {
       if (std::exchange(request.is_stalled, true) && request.is_abortable &&
           IsThreadBeingKilled(request.header.pid)) {
         ++aborted_count;
+        file_locks_.InterruptWait(request.header.unique);
         request.SendError(EINTR);
       }
     }

@@ -3,6 +3,7 @@
 #include <array>
 
 #include "fuse/file_handlers.h"
+#include "fuse/file_lock_handlers.h"
 #include "fuse/responder.h"
 #include "runtime/task_scope.h"
 
@@ -44,6 +45,7 @@ class RequestDispatcher final : public KernelCache {
   Responder responder_;
   HandlerContext context_;
   FileHandlers files_;
+  FileLockHandlers file_locks_{context_, files_};
   std::array<int64_t*, kOpcodeLimit> request_counts_{};
   IntrusiveList<Request> unanswered_requests_;
   Condition request_suspended_;

@@ -203,9 +203,13 @@ Task<Result<>> FileHandlers::HandleReadDirectory(Request& request) {
 }
 
 Task<Result<>> FileHandlers::HandleFlush(Request& request) {
-  const auto handle = request.arguments.ReadStruct<HandleId>();  // The first field of both.
+  const auto arguments = request.arguments.ReadStruct<fuse_flush_in>();  // FSYNC has only `fh`.
+  const HandleId handle = arguments.fh;
   const FileCall file = BeginCall(handle);
   const bool is_close = request.header.opcode == FUSE_FLUSH;
+  if (is_close && context_.file_system.HasFileLocks(file->inode)) {
+    co_await context_.file_system.ReleaseFileLocks(handle, arguments.lock_owner);
+  }
   // Linux before 5.16 ignores FOPEN_NOFLUSH.
   if (file->is_writable || !is_close) {
     file->is_dirty = false;
@@ -244,7 +248,10 @@ fuse_open_out FileHandlers::RegisterHandle(const OpenedFile& opened, uint32_t op
     file.unconfirmed_version = attributes.data_version;
   }
   if (file.is_direct) reply.open_flags |= FOPEN_DIRECT_IO;
-  if (!file.is_writable) reply.open_flags |= FOPEN_NOFLUSH;
+  // FLUSH is what releases the fcntl locks of a process that closes any descriptor of the file.
+  if (!file.is_writable && !context_.file_system.HasFileLocks(file.inode)) {
+    reply.open_flags |= FOPEN_NOFLUSH;
+  }
   return reply;
 }
 
@@ -265,6 +272,9 @@ Task<> FileHandlers::CloseHandle(HandleId handle) {
   const bool is_dirty = file.is_dirty;
   files_.erase(handle);
   context_.inodes.RecordClose(inode);
+  if (context_.file_system.HasFileLocks(inode)) {
+    co_await context_.file_system.ReleaseFileLocks(handle, std::nullopt);
+  }
   if (is_dirty) {
     const Result<> result = co_await context_.file_system.Flush(handle);
     if (!result) ReportWriteFailure("close", inode, result.error());

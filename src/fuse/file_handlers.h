@@ -27,6 +27,8 @@ class FileHandlers {
   Task<Result<>> HandleRelease(Request& request);
 
  private:
+  friend class FileLockHandlers;
+
   struct OpenFile {
     InodeNumber inode = 0;
     bool is_writable = false;

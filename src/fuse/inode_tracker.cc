@@ -71,11 +71,7 @@ void InodeTracker::InvalidateInode(InodeNumber inode) {
   if (record == nullptr) return;
   // The next open drops the stale pages of a file that is closed now.
   if (record->open_count > 0 && std::exchange(record->has_new_pages, false)) {
-    if (const auto previous = record->page_invalidation.lock()) previous->is_cancelled = true;
-    const auto batch = std::make_shared<NotificationBatch>();
-    batch->inode = inode;
-    record->page_invalidation = batch;
-    notifier_.SubmitBatch(batch);
+    InvalidatePages(*record, /*is_awaited=*/false);
   }
   InvalidateAttributes(*record);
 }
@@ -85,6 +81,25 @@ Task<> InodeTracker::WaitForInvalidation(InodeNumber inode) {
        record = FindRecord(inode)) {
     co_await retry_completed_.Wait();
   }
+}
+
+Task<> InodeTracker::WaitForPageInvalidation(InodeNumber inode) {
+  Record& record = *records_.at(inode);
+  // The notifier holds a batch until it has been sent.
+  if (record.page_invalidation.expired()) co_return;
+  const std::shared_ptr<NotificationBatch> batch = InvalidatePages(record, /*is_awaited=*/true);
+  while (!batch->is_complete) co_await batch->completed.Wait();
+}
+
+std::shared_ptr<NotificationBatch> InodeTracker::InvalidatePages(Record& record, bool is_awaited) {
+  const auto previous = record.page_invalidation.lock();
+  if (previous && !previous->awaits_pages) previous->is_cancelled = true;
+  auto batch = std::make_shared<NotificationBatch>();
+  batch->inode = record.inode;
+  batch->awaits_pages = is_awaited;
+  record.page_invalidation = batch;
+  notifier_.SubmitBatch(batch);
+  return batch;
 }
 
 void InodeTracker::InvalidateSetIdBits(InodeNumber inode) {

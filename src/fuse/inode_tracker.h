@@ -37,6 +37,8 @@ class InodeTracker {
   // As in KernelCache.
   void InvalidateInode(InodeNumber inode);
   Task<> WaitForInvalidation(InodeNumber inode);
+  // Returns when the pages of an open file that InvalidateInode covered have been dropped.
+  Task<> WaitForPageInvalidation(InodeNumber inode);
   // Call after a change that may have cleared the set-user-id or set-group-id bit.
   void InvalidateSetIdBits(InodeNumber inode);
 
@@ -60,6 +62,7 @@ class InodeTracker {
   Record* FindRecord(InodeNumber inode);
   // Creates the record if necessary, and makes it the most recently used.
   Record& TouchRecord(InodeNumber inode);
+  std::shared_ptr<NotificationBatch> InvalidatePages(Record& record, bool is_awaited);
   // Returns false if the table stays full.
   bool EvictRecords();
   void EraseRecord(Record& record);

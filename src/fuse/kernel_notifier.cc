@@ -108,7 +108,7 @@ void KernelNotifier::RunThread() {
     SendBatch(*batch);
     lock.lock();
     --running_count_;
-    if (batch->names.empty()) continue;  // Nothing waits for a page invalidation.
+    if (batch->names.empty() && !batch->awaits_pages) continue;
     completions_.push_back(std::move(batch));
     eventfd_write(completion_fd_.Get(), 1);
   }

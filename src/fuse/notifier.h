@@ -22,6 +22,7 @@ struct NotificationBatch {
   InodeNumber inode = 0;
   std::vector<Name> names;  // Entries of `inode`. If empty, its pages are invalidated instead.
   std::atomic<bool> is_cancelled = false;
+  bool awaits_pages = false;  // Without it, a page invalidation is never marked complete.
 
   // Used on the event loop only.
   bool is_complete = false;

@@ -1,0 +1,1 @@
+wutong_add_layer(file_lock LAYERS cluster)

@@ -1,0 +1,113 @@
+"""flock and fcntl locks, between processes of one node and of different nodes."""
+
+import fcntl
+import mmap
+import os
+import signal
+import struct
+
+import pytest
+
+from local_cluster import wait_until
+from posix_support import RemoteInterpreter, run_in_parallel
+
+FLOCK_FORMAT = "hhqqi"
+SUCCESS = "None"
+
+
+def make_fcntl_call(command, lock_type, start=0, length=0):
+    """An expression whose value is the resulting `struct flock`."""
+    return (f"struct.unpack('{FLOCK_FORMAT}', fcntl.fcntl(file, fcntl.{command}, "
+            f"struct.pack('{FLOCK_FORMAT}', fcntl.{lock_type}, 0, {start}, {length}, 0)))")
+
+
+def make_lock_call(kind, is_blocking=False, is_shared=False):
+    if kind == "ofd":
+        command = "F_OFD_SETLKW" if is_blocking else "F_OFD_SETLK"
+        return make_fcntl_call(command, "F_RDLCK" if is_shared else "F_WRLCK") + " and None"
+    operation = fcntl.LOCK_SH if is_shared else fcntl.LOCK_EX
+    return f"fcntl.{kind}(file, {operation | (0 if is_blocking else fcntl.LOCK_NB)})"
+
+
+@pytest.fixture(params=["same_node", "two_nodes"])
+def paths(request, directories):
+    (directories[2] / "file").write_bytes(b"0")
+    return directories[0] / "file", directories[int(request.param == "two_nodes")] / "file"
+
+
+@pytest.mark.parametrize("kind", ["flock", "lockf", "ofd"])
+def test_wait_ends_with_signal_or_with_close_of_holder(paths, kind):
+    with RemoteInterpreter(paths[0]) as holder, RemoteInterpreter(paths[1]) as waiter:
+        assert holder.evaluate_expression(make_lock_call(kind)) == SUCCESS
+        assert waiter.evaluate_expression(make_lock_call(kind, is_shared=True)) == "EAGAIN"
+        waiter.send_expression(make_lock_call(kind, is_blocking=True))
+        assert waiter.read_result(timeout=0.2) is None
+        waiter.process.send_signal(signal.SIGUSR1)
+        assert waiter.read_result() == "EINTR"
+        waiter.send_expression(make_lock_call(kind, is_blocking=True))
+        assert waiter.read_result(timeout=0.1) is None
+        holder.evaluate_expression("file.close()")
+        assert waiter.read_result() == SUCCESS
+
+
+@pytest.mark.parametrize("kind", ["flock", "lockf", "ofd"])
+def test_killed_holder_and_waiter_leave_no_lock(paths, kind):
+    with RemoteInterpreter(paths[0], "rb") as reader, RemoteInterpreter(paths[1]) as writer:
+        assert reader.evaluate_expression(make_lock_call(kind, is_shared=True)) == SUCCESS
+        assert writer.evaluate_expression(make_lock_call(kind, is_shared=True)) == SUCCESS
+        writer.send_expression(make_lock_call(kind, is_blocking=True))
+        assert writer.read_result(timeout=0.2) is None
+    with RemoteInterpreter(paths[0]) as successor:
+        assert successor.evaluate_expression(make_lock_call(kind, is_blocking=True)) == SUCCESS
+
+
+def test_query_reports_remainder_of_split_range(paths):
+    with RemoteInterpreter(paths[0]) as holder, RemoteInterpreter(paths[1]) as other:
+        holder.evaluate_expression(make_fcntl_call("F_SETLK", "F_WRLCK", 1 << 30, 100))
+        holder.evaluate_expression(make_fcntl_call("F_SETLK", "F_UNLCK", 1 << 30, 40))
+        expected_pid = holder.process.pid if paths[0] == paths[1] else 0
+        assert other.evaluate_expression(make_fcntl_call("F_GETLK", "F_RDLCK")) == repr(
+            (fcntl.F_WRLCK, 0, (1 << 30) + 40, 60, expected_pid))
+        assert other.evaluate_expression(
+            make_fcntl_call("F_GETLK", "F_WRLCK", 1 << 30, 40) + "[0]") == repr(fcntl.F_UNLCK)
+        assert other.evaluate_expression(make_lock_call("flock")) == SUCCESS
+
+
+@pytest.mark.parametrize("kind,expected", [("lockf", SUCCESS), ("ofd", "EAGAIN"),
+                                           ("flock", "EAGAIN")])
+def test_close_of_another_descriptor_releases_only_process_locks(paths, kind, expected):
+    with RemoteInterpreter(paths[0]) as holder, RemoteInterpreter(paths[1]) as other:
+        assert holder.evaluate_expression(make_lock_call(kind)) == SUCCESS
+        holder.evaluate_expression("open(path).close()")
+        assert other.evaluate_expression(make_lock_call(kind)) == expected
+
+
+def test_unlocked_data_needs_no_close(cluster):
+    (cluster.mounts[1] / "file").write_bytes(b"old")
+    with RemoteInterpreter(cluster.mounts[0] / "file") as writer:
+        for expression in (make_lock_call("flock"), "file.write(b'new')",
+                           "fcntl.flock(file, fcntl.LOCK_UN)"):
+            writer.evaluate_expression(expression)
+        cluster.kill_nodes(0)
+        wait_until(lambda: (cluster.mounts[1] / "file").read_bytes() == b"new")
+
+
+@pytest.mark.parametrize("reads_mapping", [False, True])
+def test_lock_synchronizes_descriptors_that_stay_open(directories, reads_mapping):
+    increment_count = 300
+    (directories[0] / "counter").write_bytes(bytes(8))
+
+    def increment_counter(directory):
+        with (open(directory / "counter", "r+b", buffering=0) as file,
+              mmap.mmap(file.fileno(), 8, prot=mmap.PROT_READ) as mapping):
+            for _ in range(increment_count):
+                fcntl.flock(file, fcntl.LOCK_EX)
+                [value] = struct.unpack(
+                    "q", mapping[:8] if reads_mapping else os.pread(file.fileno(), 8, 0))
+                os.pwrite(file.fileno(), struct.pack("q", value + 1), 0)
+                os.pwrite(file.fileno(), b"x", file.seek(0, os.SEEK_END))
+                fcntl.flock(file, fcntl.LOCK_UN)
+
+    run_in_parallel(increment_counter, directories)
+    total = increment_count * len(directories)
+    assert (directories[1] / "counter").read_bytes() == struct.pack("q", total) + b"x" * total
