@@ -9,7 +9,7 @@ namespace {
 constexpr int kSlotCount = 8;
 constexpr size_t kMinRequestBytes = kChecksumChunkSize;
 // Above the 20% of the idle rate that resync must reach, because small requests are less efficient.
-constexpr int64_t kMinSharePercent = 30;
+constexpr int64_t kMinSharePercent = 26;
 constexpr int64_t kTargetLatencyPercent = 115;
 
 constexpr size_t kWindowSampleCount = 200;
@@ -18,7 +18,7 @@ constexpr Duration kWindowDuration = 500ms;
 constexpr size_t kLoadSampleCount = 10;
 constexpr Duration kBaselineLifetime = 20s;
 // Disk time that background requests left unused is theirs for this long.
-constexpr Duration kCreditLifetime = 20ms;
+constexpr Duration kCreditLifetime = 200ms;
 
 // Returns the mean of the slowest 2.5% of `samples`, which is close to their 99th percentile and
 // has a lower variance.

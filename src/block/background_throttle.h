@@ -6,6 +6,7 @@
 
 #include "base/block.h"
 #include "runtime/sync.h"
+#include "store/block_store.h"
 
 namespace wutong {
 
@@ -15,7 +16,7 @@ namespace wutong {
 // run one at a time, preferably while the disk is idle, and a feedback controller sets their size
 // and their share of the disk's time: it compares the tail of the foreground latency with a
 // baseline that it measures while no background request runs. The share has a minimum.
-class BackgroundThrottle {
+class BackgroundThrottle final : public WritePacer {
  public:
   enum class RequestKind : uint8_t { kRead, kWrite };
 
@@ -44,8 +45,14 @@ class BackgroundThrottle {
     co_return result;
   }
 
+  Task<Result<>> RunWriteRequest(Task<Result<>> request) override {
+    return RunRequest(std::move(request));
+  }
+
   // The size that a background request should have: a multiple of kChecksumChunkSize.
-  size_t GetRequestBytes() const { return IsThrottling() ? request_bytes_ : kMaxBlockSize; }
+  size_t GetRequestBytes() const override {
+    return IsThrottling() ? request_bytes_ : kMaxBlockSize;
+  }
 
  private:
   // The latencies of one kind of foreground request.

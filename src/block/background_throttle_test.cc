@@ -109,23 +109,15 @@ Measurement MeasureBackfill(ReadLoad load, bool is_throttled) {
 TEST(BackgroundThrottleTest, BoundsForegroundLatencyAndKeepsMinimumRate) {
   const double idle_rate = MeasureBackfill({}, true).resync_bytes_per_second;
   EXPECT_GT(idle_rate, 0.9 * kDiskBytesPerSecond);
-  for (const ReadLoad load :
-       {ReadLoad{1, 0.3}, ReadLoad{4, 0.1}, ReadLoad{4, 0.3}, ReadLoad{4, 0.6}}) {
-    const Measurement throttled = MeasureBackfill(load, true);
-    EXPECT_LE(throttled.GetLatencyRatio(), 1.25);
-    EXPECT_GE(throttled.resync_bytes_per_second, 0.2 * idle_rate);
+  for (const bool is_on_target : {false, true}) {
+    for (ReadLoad load : {ReadLoad{1, 0.3}, ReadLoad{4, 0.1}, ReadLoad{4, 0.3}, ReadLoad{4, 0.6}}) {
+      load.is_on_target = is_on_target;
+      const Measurement throttled = MeasureBackfill(load, true);
+      EXPECT_LE(throttled.GetLatencyRatio(), 1.25);
+      EXPECT_GE(throttled.resync_bytes_per_second, 0.2 * idle_rate);
+    }
+    EXPECT_GT(MeasureBackfill({4, 0.3, is_on_target}, false).GetLatencyRatio(), 4);
   }
-  EXPECT_GT(MeasureBackfill({4, 0.3}, false).GetLatencyRatio(), 4);
-}
-
-// A target writes whole blocks, so its foreground reads can wait for the transfer of one block.
-TEST(BackgroundThrottleTest, TargetDelaysReadsByAtMostOneBlock) {
-  const ReadLoad load{4, 0.3, true};
-  const Duration block_duration = Duration(1s) * kMaxBlockSize / kDiskBytesPerSecond;
-  const Measurement throttled = MeasureBackfill(load, true);
-  EXPECT_LE(throttled.resync_p99, throttled.baseline_p99 + block_duration);
-  EXPECT_GE(throttled.resync_bytes_per_second, 0.2 * kDiskBytesPerSecond);
-  EXPECT_GT(MeasureBackfill(load, false).resync_p99, 2 * throttled.resync_p99);
 }
 
 }  // namespace

@@ -213,7 +213,7 @@ class GroupCopier {
     }
     for (size_t first = 0; first < copies.size();) {
       const size_t count =
-          TakeBatch(summaries.subspan(first), server_.throttle.GetRequestBytes()).size();
+          TakeBatch(summaries.subspan(first), server_.throttle->GetRequestBytes()).size();
       std::vector<Block> blocks;
       uint64_t byte_count = 0;
       for (const size_t end = first + count; first < end; ++first) {
@@ -242,8 +242,14 @@ class GroupCopier {
       return block.data.size() >= kMinFileDataBytes &&
              block.range.first < MakeBlockNumber(context_.group, kFirstCommitRecordIndex);
     });
-    return server_.throttle.RunRequest(
-        server_.store.Write(std::move(blocks), {.is_file_data = is_file_data}));
+    StoreWriteOptions options{.is_file_data = is_file_data};
+    if (blocks.front().data.size() <= server_.throttle->GetRequestBytes()) {
+      co_return co_await server_.throttle->RunRequest(
+          server_.store.Write(std::move(blocks), options));
+    }
+    const Semaphore::Permit permit = co_await resources_.paced_write_slot.Acquire();
+    options.pacer = server_.throttle;
+    co_return co_await server_.store.Write(std::move(blocks), options);
   }
 
   ServerContext& server_;

@@ -9,6 +9,8 @@ namespace wutong {
 struct SyncResources {
   // Bounds the memory of the blocks in transit.
   Semaphore transfer_slots{12};
+  // One paced write at a time bounds how long a drain of the store takes.
+  Semaphore paced_write_slot;
   // The number of running syncs of groups that have at most one complete replica. Others wait.
   int urgent_sync_count = 0;
   Condition urgent_syncs_finished;

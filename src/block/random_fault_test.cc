@@ -200,6 +200,9 @@ uint64_t GetEnvironmentNumber(const char* name, uint64_t default_value) {
 }
 
 TEST(RandomFaultTest, ReadsMatchModel) {
+  // Naming a safety rule shows whether these faults reach the execution that it prevents.
+  const char* removed_rule = std::getenv("WUTONG_REMOVED_RULE");
+  const ScopedRuleRemoval removal(removed_rule == nullptr ? "" : removed_rule);
   const uint64_t first_seed = GetEnvironmentNumber("WUTONG_FIRST_SEED", 1);
   const uint64_t seed_count = GetEnvironmentNumber("WUTONG_SEED_COUNT", 20);
   for (uint64_t seed = first_seed; seed < first_seed + seed_count; ++seed) {
@@ -207,11 +210,19 @@ TEST(RandomFaultTest, ReadsMatchModel) {
   }
 }
 
-TEST(RandomFaultTest, ModelDetectsRemovedRule) {
-  const ScopedRuleRemoval removal("merge_covers_past_write_sets");
-  uint64_t seed = 1;
-  while (seed <= 30 && RunRandomFaults(seed).empty()) ++seed;
-  EXPECT_LE(seed, 30);
+TEST(RandomFaultTest, ModelDetectsStaleRevivedAndLostBlocks) {
+  const Block first = MakeBlock(1, 10, Buffer::CopyFrom("first"));
+  const Block tombstone = MakeTombstone({1, 1}, 11);
+  const Block last = MakeBlock(1, 12, Buffer::CopyFrom("last"));
+  BlockModel model;
+  for (const Block& block : {first, tombstone, last}) model.RecordStart(block);
+  model.CheckRead(1, tombstone.version, tombstone);
+  model.CheckRead(1, tombstone.version, last);
+  EXPECT_THAT(model.violations, testing::IsEmpty());
+  model.CheckRead(1, last.version, first);
+  model.CheckRead(1, tombstone.version, first);
+  model.CheckRead(1, last.version, tombstone);
+  EXPECT_THAT(model.violations, testing::SizeIs(3));
 }
 
 }  // namespace

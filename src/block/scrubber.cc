@@ -13,7 +13,7 @@ bool IsCompleteHere(const ServerContext& server, GroupId group) {
 
 Task<> ScrubBlocks(ServerContext& server, std::vector<BlockSummary> blocks,
                    size_t bytes_per_second) {
-  const auto results = co_await ReadInBackground(server.store, server.throttle, blocks);
+  const auto results = co_await ReadInBackground(server.store, *server.throttle, blocks);
   size_t byte_count = 0;
   for (size_t i = 0; i < blocks.size(); ++i) {
     byte_count += GetTransferBytes(blocks[i].size);

@@ -11,8 +11,9 @@ struct ServerContext {
   ServerContext(Membership& membership, BlockStore& store, bool is_background_throttled)
       : membership(membership),
         store(store),
-        throttle(membership.GetLoop(), is_background_throttled),
-        replicas(membership, store, throttle),
+        throttle(
+            std::make_shared<BackgroundThrottle>(membership.GetLoop(), is_background_throttled)),
+        replicas(membership, store, *throttle),
         refresh_digests([&store] { return store.RefreshDigests(); }) {}
 
   int64_t& GetMetric(const std::string& name) {
@@ -21,7 +22,7 @@ struct ServerContext {
 
   Membership& membership;
   BlockStore& store;
-  BackgroundThrottle throttle;
+  std::shared_ptr<BackgroundThrottle> throttle;  // A paced store write can outlive the server.
   LocalReplicas replicas;
   CoalescedOperation refresh_digests;
 };

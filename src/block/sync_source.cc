@@ -82,7 +82,7 @@ ResponseTask<FetchBlocksRequest> FetchBlocks(ServerContext& server, NodeId targe
   CO_TRY(CheckLimit("byte count", byte_count, request.kMaxByteCount));
   CO_TRY(CheckContext(server, target, request.context));
 
-  auto results = co_await ReadInBackground(server.store, server.throttle, request.blocks);
+  auto results = co_await ReadInBackground(server.store, *server.throttle, request.blocks);
   FetchBlocksRequest::Response response;
   for (size_t i = 0; i < results.size(); ++i) {
     if (IsCorrupt(results[i])) {

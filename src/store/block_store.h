@@ -18,12 +18,25 @@ enum class Durability : uint8_t {
   kVisible,    // Return when reads see the write. It becomes durable with the next flush.
 };
 
+// Schedules the disk requests of a background write.
+class WritePacer {
+ public:
+  virtual ~WritePacer() = default;
+
+  // The maximum size of the next request: a multiple of Buffer::kPageSize.
+  virtual size_t GetRequestBytes() const = 0;
+  // Runs `request` when it is due.
+  virtual Task<Result<>> RunWriteRequest(Task<Result<>> request) = 0;
+};
+
 struct StoreWriteOptions {
   Durability durability = Durability::kImmediate;
   // File data cannot use the space that is reserved for logs and metadata.
   bool is_file_data = false;
   // Also replaces a stored block of the same version, because that copy is corrupt.
   bool is_repair = false;
+  // If set, the data of large blocks is written piece by piece. Drain waits for that too.
+  std::shared_ptr<WritePacer> pacer;
 };
 
 // A stored block (`size` > 0) or tombstone, without its data.

@@ -167,8 +167,27 @@ uint64_t StoreWriter::Append(PreparedWrite write, std::vector<DiskWrite> data_wr
   return sequence;
 }
 
+Task<Result<>> StoreWriter::WritePacedData(std::vector<DiskWrite> writes, WritePacer& pacer) {
+  for (DiskWrite& write : writes) {
+    for (const Buffer& segment : write.segments) {
+      for (size_t position = 0; position < segment.size();) {
+        const size_t size = std::min(pacer.GetRequestBytes(), segment.size() - position);
+        std::vector<DiskWrite> piece;
+        AddDiskWrite(piece, write.offset + position, segment.Slice(position, size));
+        CO_TRY(co_await pacer.RunWriteRequest(
+            state_.disk.Write(std::move(piece), /*is_durable=*/false)));
+        position += size;
+      }
+      write.offset += segment.size();
+    }
+  }
+  co_return {};
+}
+
 Task<Result<uint64_t>> StoreWriter::WriteDataAndAppend(PreparedWrite write) {
-  CO_TRY(co_await state_.disk.Write(TakeDataWrites(write), /*is_durable=*/false));
+  auto write_data = write.pacer ? WritePacedData(TakeDataWrites(write), *write.pacer)
+                                : state_.disk.Write(TakeDataWrites(write), /*is_durable=*/false);
+  CO_TRY(co_await write_data);
   while (!HasRoom(write.record_size)) CO_TRY(co_await checkpointer_.WaitForRoom());
   co_return Append(std::move(write), {});
 }
@@ -206,7 +225,8 @@ Task<Result<>> StoreWriter::Write(std::vector<Block> blocks, StoreWriteOptions o
   uint64_t sequence = write.superseding_sequence;
   if (!write.record.entries.empty()) {
     CO_TRY(co_await Admit(write, options.is_file_data));
-    if (write.direct_page_count <= kMaxBatchedPageCount) {
+    write.pacer = std::move(options.pacer);
+    if (write.direct_page_count <= (write.pacer ? 0 : kMaxBatchedPageCount)) {
       std::vector<DiskWrite> data_writes = TakeDataWrites(write);
       sequence = Append(std::move(write), std::move(data_writes));
     } else {

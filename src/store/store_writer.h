@@ -41,6 +41,7 @@ class StoreWriter {
     uint64_t journaled_page_count = 0;  // What destaging will allocate.
     // The last batch that superseded one of the blocks.
     uint64_t superseding_sequence = 0;
+    std::shared_ptr<WritePacer> pacer;
   };
   struct LargeWriteOutcome {
     Result<uint64_t> sequence;
@@ -58,6 +59,7 @@ class StoreWriter {
   Task<Result<>> Admit(PreparedWrite& write, bool is_file_data);
   std::vector<DiskWrite> TakeDataWrites(PreparedWrite& write) const;
   uint64_t Append(PreparedWrite write, std::vector<DiskWrite> data_writes);
+  Task<Result<>> WritePacedData(std::vector<DiskWrite> writes, WritePacer& pacer);
   Task<Result<uint64_t>> WriteDataAndAppend(PreparedWrite write);
   Task<> RunLargeWrite(PreparedWrite write, OperationTracker::Operation operation,
                        std::shared_ptr<LargeWriteOutcome> outcome);
