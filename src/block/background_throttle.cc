@@ -16,6 +16,7 @@ constexpr size_t kWindowSampleCount = 200;
 constexpr Duration kWindowDuration = 500ms;
 // Fewer foreground requests than this in one window are not a load.
 constexpr size_t kLoadSampleCount = 10;
+constexpr int64_t kGrowthWindowCount = 6;
 constexpr Duration kBaselineLifetime = 20s;
 // Disk time that background requests left unused is theirs for this long.
 constexpr Duration kCreditLifetime = 200ms;
@@ -131,10 +132,13 @@ void BackgroundThrottle::RecordLatency(LatencyWindow& window, Duration latency, 
 // Additive increase, multiplicative decrease.
 void BackgroundThrottle::AdjustSchedule(bool is_over_target) {
   if (is_over_target) {
+    on_target_window_count_ = 0;
     share_percent_ = std::max(kMinSharePercent, share_percent_ * 2 / 3);
     request_bytes_ = std::max<size_t>(1, request_bytes_ / kMinRequestBytes / 2) * kMinRequestBytes;
   } else {
     share_percent_ = std::min<int64_t>(100, share_percent_ + 2);
+    // The size sets the worst delay, and one window's tail is too noisy to justify raising it.
+    if (++on_target_window_count_ < kGrowthWindowCount) return;
     request_bytes_ = std::min(kMaxBlockSize, request_bytes_ + kMinRequestBytes);
   }
 }

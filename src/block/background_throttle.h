@@ -83,6 +83,7 @@ class BackgroundThrottle final : public WritePacer {
   TimePoint next_start_time_;
   TimePoint next_baseline_time_;
   Duration last_request_duration_{};
+  int64_t on_target_window_count_ = 0;  // Consecutive.
   size_t request_bytes_;
   int64_t& share_percent_;
 };
