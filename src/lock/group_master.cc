@@ -21,7 +21,7 @@ void GroupMaster::Start() {
       mastership_->BeginWait(incarnation);
     }
   }
-  if (group.primary_epoch != group.creation_epoch) Spawn(CleanUpStoredLocks(shared_from_this()));
+  may_have_stored_locks_ = group.primary_epoch != group.creation_epoch;
   ActivateIfRebuilt();
   HandleDepartures();
 }
@@ -39,14 +39,13 @@ void GroupMaster::HandleDepartures() {
   for (const Incarnation client : std::set(unreported_)) {
     if (!map.incarnations.contains(client)) CompleteReport(client);
   }
-  const size_t recovered_count = std::erase_if(
-      fenced_, [&](Incarnation fenced) { return !map.incarnations.contains(fenced); });
-  if (recovered_count != 0 && may_have_stored_locks_) Spawn(CleanUpStoredLocks(shared_from_this()));
+  std::erase_if(fenced_, [&](Incarnation fenced) { return !map.incarnations.contains(fenced); });
   for (const auto& [incarnation, record] : map.incarnations) {
     if (record.state == IncarnationState::kFenced && fenced_.insert(incarnation).second) {
       Spawn(HandleFence(shared_from_this(), incarnation));
     }
   }
+  if (may_have_stored_locks_ && fenced_.empty()) Spawn(CleanUpStoredLocks(shared_from_this()));
 }
 
 void GroupMaster::CompleteReport(Incarnation client) {
@@ -68,7 +67,6 @@ Task<> GroupMaster::HandleFence(Self /*self*/, Incarnation fenced) {
   if (unreported_.contains(fenced)) {
     const auto locks = co_await LoadStoredLocks(*mastership_, fenced);
     if (locks && unreported_.contains(fenced) && !mastership_->has_ended) {
-      may_have_stored_locks_ = true;
       table_->AddReportedLocks(fenced, *locks);
       CompleteReport(fenced);
     }
@@ -78,16 +76,12 @@ Task<> GroupMaster::HandleFence(Self /*self*/, Incarnation fenced) {
   if (mastership_->has_ended || !fenced_.contains(fenced)) co_return;
   co_await StoreLocks(*mastership_, block_client_, fenced, table_->ListHeldLocks(fenced));
   may_have_stored_locks_ = true;
-  if (!fenced_.contains(fenced)) co_await CleanUpStoredLocks(shared_from_this());
+  if (fenced_.empty()) co_await CleanUpStoredLocks(shared_from_this());
 }
 
 Task<> GroupMaster::CleanUpStoredLocks(Self /*self*/) {
-  co_await rebuilt_.Wait();
-  if (mastership_->has_ended) co_return;
   may_have_stored_locks_ = false;
-  if (co_await DiscardObsoleteStoredLocks(*mastership_, block_client_) != 0) {
-    may_have_stored_locks_ = true;
-  }
+  if (!mastership_->has_ended) co_await DiscardStoredLocks(*mastership_, block_client_);
 }
 
 std::optional<Task<>> GroupMaster::HandleMessage(Incarnation client, ClientBody& body) {

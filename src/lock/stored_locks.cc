@@ -9,7 +9,6 @@ constexpr uint64_t kIndexCount = (uint64_t{1} << 24) - kFirstIndex;
 struct StoredLocks {
   static constexpr uint8_t kFormatTag = 40;
   Incarnation holder = 0;
-  Epoch epoch = 0;  // Of a map in which `holder` is fenced.
   std::vector<HeldLock> locks;
 };
 
@@ -31,7 +30,7 @@ Task<> StoreLocks(Mastership& mastership, BlockClient& block_client, Incarnation
                   std::vector<HeldLock> locks) {
   Membership& membership = mastership.membership;
   const size_t lock_count = locks.size();
-  Buffer data = EncodeTagged(StoredLocks{fenced, membership.GetMap().epoch, std::move(locks)});
+  Buffer data = EncodeTagged(StoredLocks{fenced, std::move(locks)});
   if (data.size() > kMaxBlockSize) {
     Log(LogLevel::kWarning, "the {} locks of incarnation {} in group {} are too many to store",
         lock_count, fenced, mastership.group);
@@ -54,28 +53,10 @@ Task<std::optional<std::vector<HeldLock>>> LoadStoredLocks(Mastership& mastershi
   co_return std::move(stored->locks);
 }
 
-Task<size_t> DiscardObsoleteStoredLocks(Mastership& mastership, BlockClient& block_client) {
-  Membership& membership = mastership.membership;
-  size_t remaining_count = 0;
-  ScanRequest request{{MakeBlockNumber(mastership.group, kFirstIndex), kIndexCount}};
-  while (request.range.count > 0) {
-    const auto page =
-        co_await mastership.CallWithRetry([&] { return mastership.block_server.Scan(request); });
-    if (!page) break;
-    for (const Block& block : page->blocks) {
-      const auto stored = DecodeTagged<StoredLocks>(block.data);
-      const ClusterMap& map = membership.GetMap();
-      if (!stored || stored->epoch > map.epoch || map.incarnations.contains(stored->holder)) {
-        ++remaining_count;
-        continue;
-      }
-      mastership.ObserveVersion(block);
-      co_await WriteBlock(block_client,
-                          MakeTombstone(block.range, membership.GetVersionClock().IssueVersion()));
-    }
-    request.range = page->remainder;
-  }
-  co_return remaining_count;
+Task<> DiscardStoredLocks(Mastership& mastership, BlockClient& block_client) {
+  return WriteBlock(block_client,
+                    MakeTombstone({MakeBlockNumber(mastership.group, kFirstIndex), kIndexCount},
+                                  mastership.membership.GetVersionClock().IssueVersion()));
 }
 
 }  // namespace wutong::lock_internal

@@ -16,7 +16,8 @@ Task<> StoreLocks(Mastership& mastership, BlockClient& block_client, Incarnation
                   std::vector<HeldLock> locks);
 Task<std::optional<std::vector<HeldLock>>> LoadStoredLocks(Mastership& mastership,
                                                            Incarnation fenced);
-// Discards the blocks of incarnations that have been recovered. Returns how many blocks remain.
-Task<size_t> DiscardObsoleteStoredLocks(Mastership& mastership, BlockClient& block_client);
+// Discards the blocks of all incarnations. A master that failed may have written one to only some
+// replicas, so a scan of this replica would not tell whether there are any.
+Task<> DiscardStoredLocks(Mastership& mastership, BlockClient& block_client);
 
 }  // namespace wutong::lock_internal

@@ -106,6 +106,11 @@ class ModelBlockClient final : public BlockClient {
 }  // namespace
 
 void BlockMap::Apply(const Block& block) {
+  for (const Block& covered : List(block.range)) {
+    if (block.range.count > 1 && block.version > covered.version) {
+      blocks_[covered.range.first] = MakeTombstone({covered.range.first}, block.version);
+    }
+  }
   Block& stored = blocks_[block.range.first];
   if (block.version > stored.version) stored = block;
 }
