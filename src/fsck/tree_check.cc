@@ -27,6 +27,7 @@ class TreeCheck {
       }
     }
     for (const auto& [directory, entry] : dangling_entries_) {
+      if (inventory_.unavailable_groups.contains(GetGroupId(entry.inode))) continue;
       Report(FindingKind::kDanglingEntry, entry.inode, directory,
              "{:?} refers to the absent inode {}", GetPath(directory) + "/" + entry.name,
              entry.inode);
