@@ -48,31 +48,8 @@ DiskSnapshot BlockCluster::CopyDisk(size_t index) {
 
 void BlockCluster::RestoreDisk(size_t index, DiskSnapshot snapshot) {
   CHECK(!GetNode(index).rpc);
-  GetMachine(index).GetDisk().RestoreImage(std::move(snapshot.image));
-  index_states_.at(index) = std::make_shared<MemoryIndexState>(std::move(snapshot.index));
-  GetNode(index).map_storage = std::move(snapshot.map_storage);
-}
-
-GroupId BlockCluster::FindHomeGroup(size_t index) {
-  const std::vector<GroupRecord>& groups = GetLatestMap().groups;
-  const auto group =
-      std::ranges::find(groups, GetMembership(index).GetNodeId(), &GroupRecord::home_node);
-  CHECK(group != groups.end());
-  return group - groups.begin();
-}
-
-std::vector<size_t> BlockCluster::ListReplicaIndexes(GroupId group) {
-  std::vector<size_t> indexes;
-  for (const Replica& replica : GetLatestMap().groups.at(group).write_set) {
-    indexes.push_back(GetIndex(replica.node));
-  }
-  return indexes;
-}
-
-int64_t BlockCluster::SumMetric(const std::string& name) {
-  int64_t sum = 0;
-  for (size_t index = 0; index < GetNodeCount(); ++index) sum += GetMetric(index, name);
-  return sum;
+  std::move(snapshot).Restore(GetMachine(index).GetDisk(), index_states_.at(index),
+                              GetNode(index).map_storage);
 }
 
 }  // namespace wutong

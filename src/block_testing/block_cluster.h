@@ -10,7 +10,7 @@
 
 #include "block/block_client.h"
 #include "block/block_server.h"
-#include "cluster_testing/simulated_cluster.h"
+#include "block_testing/disk_snapshot.h"
 #include "store/open_store.h"
 
 namespace wutong {
@@ -22,13 +22,6 @@ struct BlockNode {
   std::unique_ptr<BlockServer> server;  // Null on a node without a disk.
   std::unique_ptr<BlockClient> client;
   std::shared_ptr<void> upper_layers;
-};
-
-// Everything that a node keeps across restarts. The default is an empty disk.
-struct DiskSnapshot {
-  SimulatedDisk::Image image;
-  MemoryIndexState index;
-  MemoryMapStorage map_storage;
 };
 
 class BlockCluster : public SimulatedCluster {
@@ -57,16 +50,6 @@ class BlockCluster : public SimulatedCluster {
   // These require that the node has been started before. RestoreDisk requires that it is down.
   DiskSnapshot CopyDisk(size_t index);
   void RestoreDisk(size_t index, DiskSnapshot snapshot);
-
-  // The first group whose home is the ready node `index`.
-  GroupId FindHomeGroup(size_t index);
-  // The indexes of the nodes in the group's write set, in the latest map.
-  std::vector<size_t> ListReplicaIndexes(GroupId group);
-  // Counters survive restarts.
-  int64_t GetMetric(size_t index, const std::string& name) {
-    return GetMachine(index).GetMetrics().GetValue(name);
-  }
-  int64_t SumMetric(const std::string& name);
 
  private:
   Task<std::shared_ptr<void>> OpenStore(SimulatedNode& node);

@@ -53,16 +53,11 @@ Task<Result<>> MemoryMapStorage::Save(std::string name, Buffer contents) {
 }
 
 SimulatedCluster::SimulatedCluster(SimulatedClusterOptions options)
-    : options_(options),
-      simulator_(options.seed),
-      first_controller_index_(options.has_separate_controllers ? options.node_count : 0) {
-  const size_t controller_end = first_controller_index_ + options.controller_count;
-  CHECK(options.has_separate_controllers || controller_end <= options.node_count);
-  while (nodes_.size() < std::max(options.node_count, controller_end)) AddNode();
-  for (size_t index = first_controller_index_; index < controller_end; ++index) {
-    controller_addresses_.push_back(GetMachine(index).GetAddress());
-    nodes_[index].join_options.is_controller = true;
-  }
+    : ClusterSimulation(options.seed, options.has_separate_controllers ? options.node_count : 0,
+                        options.controller_count),
+      options_(options) {
+  CHECK(options.has_separate_controllers || options.controller_count <= options.node_count);
+  while (nodes_.size() < options.node_count || IsController(nodes_.size())) AddNode();
   for (size_t i = 1; i <= options.diskless_node_count; ++i) {
     JoinOptions& join_options = nodes_[options.node_count - i].join_options;
     join_options = {.name = join_options.name, .is_controller = join_options.is_controller};
@@ -76,11 +71,12 @@ SimulatedCluster::~SimulatedCluster() {
 size_t SimulatedCluster::AddNode() {
   const size_t index = nodes_.size();
   SimulatedNode& node =
-      nodes_.emplace_back(index, simulator_.AddMachine(fmt::format("node{}", index)));
+      nodes_.emplace_back(index, GetSimulator().AddMachine(fmt::format("node{}", index)));
   node.join_options = {.name = node.machine.GetName(),
                        .disk_id = index + 1,
                        .get_disk_status = [&node] { return node.disk_status; },
                        .map_storage = &node.map_storage};
+  node.join_options.is_controller = IsController(index);
   ready_flags_.push_back(false);
   return index;
 }
@@ -107,8 +103,7 @@ void SimulatedCluster::Start(size_t index) {
                  .value();
   node.join_error.reset();
   if (node.join_options.is_controller) {
-    node.consensus_store = std::make_unique<MemoryConsensusStore>(
-        consensus_state_, [this, index] { return CanReachQuorum(index); });
+    node.consensus_store = CreateConsensusStore(index);
     node.controller = StartController(machine, *node.rpc, *node.consensus_store,
                                       {.replica_count = options_.replica_count,
                                        .initial_storage_node_count = static_cast<uint32_t>(
@@ -123,7 +118,7 @@ Task<> SimulatedCluster::RunProcess(SimulatedNode& node) {
   Incarnation first_incarnation = 0;
   while (true) {
     JoinOptions options = node.join_options;
-    options.controllers = controller_addresses_;
+    options.controllers = GetControllerAddresses();
     options.oldest_awaited_incarnation = first_incarnation;
     auto joined = co_await JoinCluster(*node.rpc, std::move(options));
     if (!joined) {
@@ -171,84 +166,6 @@ void SimulatedCluster::EndProcess(SimulatedNode& node) {
   node.controller.reset();
   node.consensus_store.reset();
   node.rpc.reset();
-}
-
-bool SimulatedCluster::IsMember(size_t index) const {
-  return !options_.has_separate_controllers || !nodes_[index].join_options.is_controller;
-}
-
-bool SimulatedCluster::IsRunning(size_t index) const {
-  return nodes_[index].rpc && !nodes_[index].machine.IsPaused();
-}
-
-bool SimulatedCluster::CanReachQuorum(size_t index) {
-  const SimulatedNetwork& network = simulator_.GetNetwork();
-  const SimulatedHost& host = GetMachine(index).GetNetwork();
-  size_t reachable_count = 0;
-  for (size_t i = 0; i < options_.controller_count; ++i) {
-    const size_t member = first_controller_index_ + i;
-    const SimulatedHost& peer = GetMachine(member).GetNetwork();
-    reachable_count += member == index || (IsRunning(member) && !network.IsBlocked(host, peer) &&
-                                           !network.IsBlocked(peer, host));
-  }
-  return simulator_.GetTime() >= stall_end_time_ && reachable_count > options_.controller_count / 2;
-}
-
-Membership& SimulatedCluster::GetMembership(size_t index) {
-  CHECK(IsReady(index));
-  return *GetNode(index).membership;
-}
-
-const ClusterMap& SimulatedCluster::GetLatestMap() {
-  const ClusterMap* latest = nullptr;
-  for (const SimulatedNode& node : nodes_) {
-    if (node.membership && (latest == nullptr || node.membership->GetMap().epoch > latest->epoch)) {
-      latest = &node.membership->GetMap();
-    }
-  }
-  CHECK(latest != nullptr);
-  return *latest;
-}
-
-size_t SimulatedCluster::GetIndex(NodeId id) {
-  const std::string& name = GetLatestMap().nodes.at(id).name;
-  return std::ranges::find_if(
-             nodes_, [&](const SimulatedNode& node) { return node.join_options.name == name; })
-      ->index;
-}
-
-std::optional<size_t> SimulatedCluster::FindActiveController() {
-  for (const SimulatedNode& node : nodes_) {
-    if (IsRunning(node.index) && node.controller && node.controller->IsActive()) return node.index;
-  }
-  return std::nullopt;
-}
-
-bool SimulatedCluster::WaitUntil(const std::function<bool()>& predicate, Duration timeout) {
-  const Duration deadline = simulator_.GetTime() + timeout;
-  while (!predicate()) {
-    if (simulator_.GetTime() >= deadline) return false;
-    simulator_.RunFor(10ms);
-  }
-  return true;
-}
-
-bool SimulatedCluster::WaitUntilHealthy(Duration timeout) {
-  return WaitUntil(
-      [this] {
-        const ClusterMap* map = nullptr;
-        size_t running_count = 0;
-        for (const SimulatedNode& node : nodes_) {
-          if (!IsMember(node.index) || !IsRunning(node.index)) continue;
-          if (!IsReady(node.index) || !node.membership->HasLease()) return false;
-          if (map != nullptr && map->epoch != node.membership->GetMap().epoch) return false;
-          map = &node.membership->GetMap();
-          ++running_count;
-        }
-        return map != nullptr && map->incarnations.size() == running_count &&
-               ComputeHealth(*map) == ClusterHealth::kOk;
-      },
-      timeout);
 }
 
 }  // namespace wutong

@@ -18,8 +18,7 @@
 
 #include "cluster/controller.h"
 #include "cluster/join.h"
-#include "cluster_testing/memory_consensus_store.h"
-#include "sim_runtime/simulator.h"
+#include "cluster_testing/cluster_simulation.h"
 
 namespace wutong {
 
@@ -66,12 +65,11 @@ struct SimulatedClusterOptions {
   bool completes_recoveries = false;
 };
 
-// A node that is fenced destroys its components and rejoins. The consensus store answers a machine
-// that has working links to a majority of the running controller machines.
-class SimulatedCluster {
+// A node that is fenced destroys its components and rejoins.
+class SimulatedCluster : public ClusterSimulation {
  public:
   explicit SimulatedCluster(SimulatedClusterOptions options);
-  ~SimulatedCluster();
+  ~SimulatedCluster() override;
 
   // Runs at each process start, before the join; for example, it opens a store and sets the disk
   // fields of `join_options`. The result is destroyed when the process ends.
@@ -90,57 +88,28 @@ class SimulatedCluster {
   void Kill(size_t index);
   void LosePower(size_t index);
 
-  Simulator& GetSimulator() { return simulator_; }
-  size_t GetNodeCount() const { return nodes_.size(); }
   SimulatedNode& GetNode(size_t index) { return nodes_.at(index); }
-  SimulatedMachine& GetMachine(size_t index) { return GetNode(index).machine; }
-  const std::vector<Address>& GetControllerAddresses() const { return controller_addresses_; }
-  MemoryConsensusState& GetConsensusState() { return consensus_state_; }
-  // Simulates an election in the consensus store.
-  void StallConsensus(Duration duration) { stall_end_time_ = simulator_.GetTime() + duration; }
-
-  // Whether the node has joined and started its components.
-  bool IsReady(size_t index) const { return ready_flags_.at(index); }
-  // These two require IsReady(index).
-  Membership& GetMembership(size_t index);
+  // Requires IsReady(index).
   template <typename T>
   T& GetComponents(size_t index) {
     CHECK(IsReady(index));
     return *static_cast<T*>(GetNode(index).components.get());
   }
-  // The latest map that a node has installed. Requires a ready node.
-  const ClusterMap& GetLatestMap();
-  // The index of the node that has `id` in the latest map.
-  size_t GetIndex(NodeId id);
-  // The index of a running controller that considers itself active.
-  std::optional<size_t> FindActiveController();
-
-  // Runs `task` in the scope of the node's process. It must not use components that are destroyed
-  // meanwhile.
-  template <typename T>
-  T RunTask(size_t index, Task<T> task, Duration timeout = 10min) {
-    return simulator_.RunTask(GetMachine(index), std::move(task), timeout);
-  }
-  // Evaluates `predicate` every 10 ms. Returns false if it is still false after `timeout`.
-  [[nodiscard]] bool WaitUntil(const std::function<bool()>& predicate, Duration timeout = 1min);
-  // Waits until every running node is ready, has a lease and the latest map, and that map is
-  // healthy and has no other live incarnation.
-  [[nodiscard]] bool WaitUntilHealthy(Duration timeout = 2min);
 
  private:
-  bool IsMember(size_t index) const;
-  bool IsRunning(size_t index) const;
-  bool CanReachQuorum(size_t index);
+  bool HasProcess(size_t index) override { return nodes_[index].rpc != nullptr; }
+  bool IsMember(size_t index) override {
+    return !options_.has_separate_controllers || !IsController(index);
+  }
+  bool IsActiveController(size_t index) override { return nodes_[index].controller->IsActive(); }
+  Membership* FindMembership(size_t index) override {
+    return ready_flags_.at(index) ? nodes_[index].membership.get() : nullptr;
+  }
   Task<> RunProcess(SimulatedNode& node);
   void EndIncarnation(SimulatedNode& node);
   void EndProcess(SimulatedNode& node);
 
   SimulatedClusterOptions options_;
-  Simulator simulator_;
-  MemoryConsensusState consensus_state_;
-  Duration stall_end_time_{};
-  size_t first_controller_index_;
-  std::vector<Address> controller_addresses_;
   std::deque<SimulatedNode> nodes_;
   std::vector<bool> ready_flags_;
 };

@@ -47,6 +47,21 @@ std::string DescribeStall(std::string text, SimulatedFarm& farm, const History& 
   return text + farm.DescribeState();
 }
 
+// An eviction that was decided during the faults can take effect seconds after them. The check then
+// sees unavailable groups, and frees that wait for the recovery.
+Result<CheckReport> CheckSettledFileSystem(SimulatedFarm& farm, size_t node) {
+  const Result<CheckReport> report = farm.RunFileSystemCheck(node);
+  const auto is_damage = [](const Finding& finding) {
+    return finding.kind != FindingKind::kUnavailableGroup;
+  };
+  if (report && (std::ranges::any_of(report->findings, is_damage) ||
+                 (report->findings.empty() && report->pending_free_count == 0))) {
+    return report;
+  }
+  farm.GetSimulator().RunFor(kRecoveryTimeout);
+  return farm.RunFileSystemCheck(node);
+}
+
 std::vector<std::string> CheckFarm(SimulatedFarm& farm, RandomWorkload& workload) {
   const History& history = workload.GetHistory();
   if (!workload.StopClients(kRecoveryTimeout)) {
@@ -62,7 +77,7 @@ std::vector<std::string> CheckFarm(SimulatedFarm& farm, RandomWorkload& workload
   if (!final_inodes) return {DescribeStall("the final read does not complete:", farm, history)};
 
   std::vector<std::string> violations = CheckHistory(history, *final_inodes);
-  const Result<CheckReport> report = farm.RunFileSystemCheck(node);
+  const Result<CheckReport> report = CheckSettledFileSystem(farm, node);
   if (!report) {
     violations.push_back(DescribeStall("fsck failed: " + report.error().message, farm, history));
     return violations;

@@ -1,11 +1,17 @@
 #include "sim/fault_injector.h"
 
+#include "cluster/operator_client.h"
+
 namespace wutong {
 namespace {
 
-constexpr size_t kMaxFaultCount = 6;
 // The margin of a lease covers two clocks that drift by this much in opposite directions.
 constexpr int64_t kMaxDriftPartsPerMillion = 20'000;
+
+Task<> SendOperatorChange(Node& node, OperatorChange change) {
+  std::ignore = co_await RequestOperatorChange(node.GetRpcEndpoint(), node.GetControllers(),
+                                               std::move(change));
+}
 
 }  // namespace
 
@@ -14,6 +20,14 @@ FaultInjector::FaultInjector(SimulatedFarm& farm, RandomWorkload& workload)
       workload_(workload),
       simulator_(farm.GetSimulator()),
       random_(simulator_.GetRandom()()) {
+  // Wide ranges reorder events that are otherwise always in the same order.
+  simulator_.GetNetwork().GetOptions().max_latency =
+      random_.SelectValue<Duration>({200us, 200us, 3ms});
+  for (size_t node = 0; node < farm_.GetNodeCount() && farm_.HasDisk(node); ++node) {
+    farm_.GetMachine(node).GetDisk().GetOptions().max_latency =
+        random_.SelectValue<Duration>({300us, 300us, 300us, 10ms});
+  }
+
   using Self = FaultInjector;
   if (random_.GenerateBool(0.04)) {
     // With the other replica down, a read of a corrupt block may fail.
@@ -25,14 +39,17 @@ FaultInjector::FaultInjector(SimulatedFarm& farm, RandomWorkload& workload)
          {&Self::KillNode, &Self::CutPowerOfNode, &Self::CutPowerOfCluster, &Self::StopNode,
           &Self::ReplaceDisk, &Self::PauseNode, &Self::PauseNode, &Self::IsolateNode,
           &Self::PartitionCluster, &Self::BlockLinks, &Self::HangDisk, &Self::ResetConnections,
-          &Self::DelayNode, &Self::DegradeNetwork, &Self::SkewClock}) {
+          &Self::DelayNode, &Self::DegradeNetwork, &Self::SkewClock, &Self::DrainNode,
+          &Self::StallConsensus, &Self::FailDisk, &Self::SlowDownDisk}) {
       faults_.insert(faults_.end(), random_.SelectValue<size_t>({0, 0, 1, 3}), fault);
     }
   }
 }
 
 void FaultInjector::Run() {
-  for (size_t count = 1 + random_.GenerateIndex(kMaxFaultCount); count > 0; --count) InjectFault();
+  for (size_t count = 1 + random_.GenerateIndex(random_.SelectValue({3, 6, 6, 16})); count > 0;
+       --count)
+    InjectFault();
   while (!ends_.empty()) RunFor(ends_.begin()->first - simulator_.GetTime());
   workload_.StartBursts();
   RunFor(random_.GenerateDuration(10ms, 1s));
@@ -48,7 +65,8 @@ void FaultInjector::InjectFault() {
   }
   if (!node || random_.GenerateBool()) node = random_.GenerateIndex(farm_.GetNodeCount());
   if (random_.GenerateBool(0.9)) workload_.StartBursts();
-  RunFor(random_.GenerateDuration(0s, random_.SelectValue<Duration>({1ms, 3ms, 10ms, 100ms})));
+  RunFor(
+      random_.GenerateDuration(0s, random_.SelectValue<Duration>({1ms, 3ms, 10ms, 30ms, 100ms})));
   (this->*faults_[random_.GenerateIndex(faults_.size())])(*node);
 }
 
@@ -67,7 +85,7 @@ std::optional<size_t> FaultInjector::WaitForRepair() {
   for (const Duration deadline = simulator_.GetTime() + 8s; simulator_.GetTime() < deadline;) {
     RunFor(1ms);
     for (size_t node = 0; node < farm_.GetNodeCount(); ++node) {
-      if (!farm_.HasIncarnation(node)) continue;
+      if (!farm_.IsReady(node)) continue;
       const Membership& membership = farm_.GetMembership(node);
       const ClusterMap& map = membership.GetMap();
       const Epoch previous_epoch = std::exchange(epochs[node], map.epoch);
@@ -132,14 +150,15 @@ void FaultInjector::ReplaceDisk(size_t node) {
   if (damaged_node_.value_or(node) != node) return;
   if (random_.GenerateBool()) {
     LogFault("disk snapshot", node);
-    old_images_[node] = farm_.CopyStorage(node);
+    old_disks_[node] = farm_.CopyDisk(node);
     workload_.StartBursts();
     RunFor(SelectDuration());
   }
   damaged_node_ = node;
+  if (random_.GenerateBool(0.3)) CutPowerOfCluster(node);
   EndProcess(node, random_.GenerateBool());
-  LogFault(old_images_.contains(node) ? "old disk" : "empty disk", node);
-  farm_.RestoreStorage(node, old_images_.contains(node) ? old_images_[node] : StorageImage());
+  LogFault(old_disks_.contains(node) ? "old disk" : "empty disk", node);
+  farm_.RestoreDisk(node, old_disks_.contains(node) ? old_disks_[node] : DiskSnapshot());
 }
 
 void FaultInjector::PauseNode(size_t node) {
@@ -202,6 +221,51 @@ void FaultInjector::HangDisk(size_t node) {
     LogFault("disk resumes", node);
     farm_.GetMachine(node).GetDisk().SetHung(false);
   });
+}
+
+void FaultInjector::FailDisk(size_t node) {
+  if (!farm_.HasDisk(node)) return;
+  LogFault("disk fails", node);
+  farm_.GetMachine(node).GetDisk().SetFailing(true);
+  // A store does not resume after an I/O error, so the operator restarts the node.
+  ScheduleEnd(SelectDuration(), [this, node] {
+    farm_.GetMachine(node).GetDisk().SetFailing(false);
+    EndProcess(node, true);
+  });
+}
+
+void FaultInjector::SlowDownDisk(size_t node) {
+  if (!farm_.HasDisk(node)) return;
+  LogFault("slow disk", node);
+  Duration& max_latency = farm_.GetMachine(node).GetDisk().GetOptions().max_latency;
+  max_latency = random_.SelectValue<Duration>({50ms, 1s, 6s});
+  ScheduleEnd(SelectDuration(),
+              [&max_latency] { max_latency = SimulatedDiskOptions().max_latency; });
+}
+
+void FaultInjector::StallConsensus(size_t node) {
+  LogFault("consensus store stalls", node);
+  const Duration duration = SelectDuration();
+  farm_.StallConsensus(duration);
+  ScheduleEnd(duration, [] {});
+}
+
+void FaultInjector::DrainNode(size_t node) {
+  if (!farm_.HasDisk(node)) return;
+  RequestDrain(node, true);
+  ScheduleEnd(SelectDuration(), [this, node] { RequestDrain(node, false); });
+}
+
+// The request is lost if the operator's node fails.
+void FaultInjector::RequestDrain(size_t node, bool is_draining) {
+  const size_t operator_node = random_.GenerateIndex(farm_.GetNodeCount());
+  Node* process = farm_.GetNode(operator_node);
+  if (process == nullptr || farm_.GetMachine(operator_node).IsPaused()) return;
+  LogFault(is_draining ? "drain" : "undrain", node);
+  farm_.GetMachine(operator_node)
+      .GetScope()
+      .Spawn(SendOperatorChange(*process,
+                                wutong::DrainNode{farm_.GetMachine(node).GetName(), is_draining}));
 }
 
 void FaultInjector::ResetConnections(size_t node) {

@@ -37,11 +37,16 @@ class FaultInjector {
   void PartitionCluster(size_t node);
   void BlockLinks(size_t node);
   void HangDisk(size_t node);
+  void FailDisk(size_t node);
+  void SlowDownDisk(size_t node);
+  void StallConsensus(size_t node);
+  void DrainNode(size_t node);
   void ResetConnections(size_t node);
   void DelayNode(size_t node);
   void DegradeNetwork(size_t node);
   void SkewClock(size_t node);
   void FlipBits(size_t node);
+  void RequestDrain(size_t node, bool is_draining);
   void BlockLink(size_t source, size_t destination, Duration duration);
 
   using Fault = void (FaultInjector::*)(size_t node);
@@ -53,7 +58,7 @@ class FaultInjector {
   std::vector<Fault> faults_;  // Each as many times as its weight.
   std::multimap<Duration, std::function<void()>> ends_;
   std::optional<size_t> damaged_node_;
-  std::map<size_t, StorageImage> old_images_;
+  std::map<size_t, DiskSnapshot> old_disks_;
 };
 
 }  // namespace wutong

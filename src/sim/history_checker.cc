@@ -203,12 +203,21 @@ class HistoryChecker {
       if (slot == slots.end()) continue;
       if (operation.type == kRead) {
         AddRead(slot->second, value);
-      } else if (operation.type == kAppend && !interval_.is_interrupted) {
+      } else if (operation.type == kAppend && !FollowsInterruptedTruncation(slot->second)) {
         AddAccess(slot->second, 0, value);
       } else {
         AddAccess(slot->second, std::nullopt, value);
       }
     }
+  }
+
+  // The kernel runs no append during a truncation of the same file, but the clients here do. After
+  // a fence, the append is restored before the truncation is repeated.
+  bool FollowsInterruptedTruncation(const Register& accesses) const {
+    return std::ranges::any_of(accesses, [this](const Access& access) {
+      return access.operation->type == kTruncate && access.operation->node == operation_->node &&
+             access.interval.is_interrupted && access.interval.end > operation_->start.order;
+    });
   }
 
   void AddAttributes(const ObservedAttributes& attributes) {

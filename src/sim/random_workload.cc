@@ -231,6 +231,7 @@ RandomWorkload::RandomWorkload(SimulatedFarm& farm)
       slot_sizes_(SelectSlotSizes(random_)),
       clients_per_node_(random_.SelectValue<size_t>({1, 1, 2, 3})),
       file_name_count_(random_.SelectValue<size_t>({1, 2, 3, 6, 20})),
+      burst_continuation_probability_(random_.SelectValue({0.5, 0.7, 0.7, 0.9})),
       private_directory_probability_(random_.SelectValue({0.0, 0.0, 0.3, 0.9})) {
   constexpr size_t kMandatoryActionCount = 4;
   for (size_t action = 0; action < Client::kActionCount; ++action) {
@@ -297,7 +298,7 @@ Task<> RandomWorkload::RunClient(Process& process, size_t node) {
       co_await Sleep(random_.GenerateDuration(0us, 500us));
       if (process.is_stopping) break;
       co_await client.RunAction(action_indexes_[random_.GenerateIndex(action_indexes_.size())]);
-    } while (random_.GenerateBool(0.6));
+    } while (random_.GenerateBool(burst_continuation_probability_));
   }
   co_await client.CloseFiles();
   --process.running_client_count;

@@ -54,6 +54,7 @@ class RandomWorkload {
   std::vector<size_t> action_indexes_;  // Each action as many times as its weight.
   size_t clients_per_node_;
   size_t file_name_count_;
+  double burst_continuation_probability_;
   double private_directory_probability_;
   std::vector<InodeNumber> shared_directories_;
   std::vector<InodeNumber> private_directories_;  // By node; other nodes use them rarely.

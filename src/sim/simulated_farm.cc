@@ -12,20 +12,20 @@ constexpr size_t kControllerCount = 3;
 }  // namespace
 
 SimulatedFarm::SimulatedFarm(FarmOptions options)
-    : options_(std::move(options)), simulator_(options_.seed) {
+    : ClusterSimulation(options.seed, 0, kControllerCount), options_(std::move(options)) {
   const size_t storage_node_count = options_.node_count - options_.diskless_node_count;
   options_.node.cluster_key = "simulation";
   options_.node.cluster_id = 1;
   if (options_.node.journal_bytes == 0) options_.node.journal_bytes = kMiB;
   options_.node.controller.initial_storage_node_count = storage_node_count;
   for (size_t i = 0; i < options_.node_count; ++i) {
-    SimulatedMachine& machine = simulator_.AddMachine();
+    SimulatedMachine& machine = GetSimulator().AddMachine();
     Host& host = *hosts_.emplace_back(std::make_unique<Host>());
-    if (i < kControllerCount) options_.node.controllers.push_back(machine.GetAddress());
     if (i >= storage_node_count) continue;
     machine.AddDisk(options_.disk_size);
     host.index = std::make_shared<MemoryIndexState>();
   }
+  options_.node.controllers = GetControllerAddresses();
   for (size_t i = 0; i < options_.node_count; ++i) StartNode(i);
   if (!WaitUntilHealthy()) AbortWithMessage("the cluster did not form:" + DescribeState());
 }
@@ -44,10 +44,8 @@ void SimulatedFarm::StartNode(size_t index) {
     environment.disk = &machine.GetDisk();
     environment.index = OpenMemoryIndex(host.index);
   }
-  if (index < kControllerCount) {
-    environment.consensus_store = &machine.Adopt(std::make_unique<MemoryConsensusStore>(
-        consensus_state_, [this, index] { return ReachesQuorum(index); }));
-  }
+  if (IsController(index))
+    environment.consensus_store = &machine.Adopt(CreateConsensusStore(index));
   NodeOptions options = options_.node;
   options.name = machine.GetName();
   options.address = machine.GetAddress();
@@ -65,61 +63,21 @@ void SimulatedFarm::KillNode(size_t index, bool is_power_loss) {
   is_power_loss ? GetMachine(index).LosePower() : GetMachine(index).Kill();
 }
 
-bool SimulatedFarm::ReachesQuorum(size_t index) {
-  const SimulatedNetwork& network = simulator_.GetNetwork();
-  const SimulatedHost& host = GetMachine(index).GetNetwork();
-  size_t member_count = 0;
-  for (size_t i = 0; i < kControllerCount; ++i) {
-    member_count += hosts_[i]->node != nullptr && !GetMachine(i).IsPaused() &&
-                    (i == index || (!network.IsBlocked(host, GetMachine(i).GetNetwork()) &&
-                                    !network.IsBlocked(GetMachine(i).GetNetwork(), host)));
-  }
-  return member_count > kControllerCount / 2;
+Membership* SimulatedFarm::FindMembership(size_t index) {
+  IncarnationComponents* components =
+      HasProcess(index) ? GetNode(index)->GetIncarnation() : nullptr;
+  return components == nullptr ? nullptr : components->membership.get();
 }
 
-StorageImage SimulatedFarm::CopyStorage(size_t index) {
-  return {GetMachine(index).GetDisk().CopyImage(), *hosts_.at(index)->index,
-          hosts_[index]->map_storage.files};
+DiskSnapshot SimulatedFarm::CopyDisk(size_t index) {
+  const Host& host = *hosts_.at(index);
+  return {GetMachine(index).GetDisk().CopyImage(), *host.index, host.map_storage};
 }
 
-void SimulatedFarm::RestoreStorage(size_t index, StorageImage image) {
+void SimulatedFarm::RestoreDisk(size_t index, DiskSnapshot snapshot) {
   Host& host = *hosts_.at(index);
   CHECK(host.node == nullptr);
-  GetMachine(index).GetDisk().RestoreImage(std::move(image.disk));
-  host.index = std::make_shared<MemoryIndexState>(std::move(image.index));
-  host.map_storage.files = std::move(image.files);
-}
-
-size_t SimulatedFarm::GetIndex(NodeId node) {
-  for (size_t i = 0; i < hosts_.size(); ++i) {
-    if (GetNode(i) != nullptr && GetNode(i)->GetIncarnation() != nullptr &&
-        GetMembership(i).GetNodeId() == node) {
-      return i;
-    }
-  }
-  AbortWithMessage(fmt::format("node {} has no incarnation", node));
-}
-
-bool SimulatedFarm::IsHealthy() {
-  const ClusterMap* map = nullptr;
-  size_t running_count = 0;
-  for (size_t i = 0; i < hosts_.size(); ++i) {
-    if (GetNode(i) == nullptr) continue;
-    if (GetNode(i)->GetIncarnation() == nullptr || !GetMembership(i).HasLease()) return false;
-    if (map != nullptr && map->epoch != GetMembership(i).GetMap().epoch) return false;
-    map = &GetMembership(i).GetMap();
-    ++running_count;
-  }
-  return map != nullptr && map->incarnations.size() == running_count &&
-         ComputeHealth(*map) == ClusterHealth::kOk;
-}
-
-bool SimulatedFarm::WaitUntilHealthy(Duration timeout) {
-  for (const Duration deadline = simulator_.GetTime() + timeout; !IsHealthy();) {
-    if (simulator_.GetTime() >= deadline) return false;
-    simulator_.RunFor(50ms);
-  }
-  return true;
+  std::move(snapshot).Restore(GetMachine(index).GetDisk(), host.index, host.map_storage);
 }
 
 std::string SimulatedFarm::DescribeState() {
@@ -128,7 +86,7 @@ std::string SimulatedFarm::DescribeState() {
   const ClusterMap* map = nullptr;
   for (size_t i = 0; i < hosts_.size(); ++i) {
     text += fmt::format("\n    node {}: ", i);
-    if (!HasIncarnation(i)) {
+    if (!IsReady(i)) {
       text += "no incarnation " + hosts_[i]->failure;
       continue;
     }
@@ -159,7 +117,7 @@ std::string SimulatedFarm::DescribeState() {
 
 Result<CheckReport> SimulatedFarm::RunFileSystemCheck(size_t index) {
   NodeCheckSource source(*GetNode(index));
-  return simulator_
+  return GetSimulator()
       .TryRunTask(GetMachine(index), CheckFileSystem(source, {.compares_data = true}), 10min)
       .value_or(MakeError(ErrorCode::kTimeout, "the check did not complete in 10 minutes"));
 }

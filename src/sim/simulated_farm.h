@@ -4,10 +4,9 @@
 #include <memory>
 #include <vector>
 
-#include "cluster_testing/simulated_cluster.h"
+#include "block_testing/disk_snapshot.h"
 #include "fsck/check_file_system.h"
 #include "node/node.h"
-#include "sim_runtime/simulator.h"
 
 namespace wutong {
 
@@ -19,51 +18,27 @@ struct FarmOptions {
   NodeOptions node;  // The names and addresses are filled in.
 };
 
-// Everything that a machine keeps across a restart.
-struct StorageImage {
-  SimulatedDisk::Image disk;
-  MemoryIndexState index;
-  std::map<std::string, Buffer> files;
-};
-
 // A whole cluster of production nodes in one simulator.
-class SimulatedFarm {
+class SimulatedFarm : public ClusterSimulation {
  public:
   // Returns when the cluster is healthy.
   explicit SimulatedFarm(FarmOptions options = {});
-  ~SimulatedFarm();
+  ~SimulatedFarm() override;
 
-  Simulator& GetSimulator() { return simulator_; }
-  size_t GetNodeCount() const { return hosts_.size(); }
-  SimulatedMachine& GetMachine(size_t index) { return simulator_.GetMachine(index); }
   // Null while the node's process is not running.
   Node* GetNode(size_t index) { return hosts_.at(index)->node; }
   NodeFileSystem& GetFileSystem(size_t index) { return GetNode(index)->GetFileSystem(); }
   bool HasDisk(size_t index) const { return hosts_.at(index)->index != nullptr; }
-  bool HasIncarnation(size_t index) {
-    return GetNode(index) != nullptr && GetNode(index)->GetIncarnation() != nullptr;
-  }
-  // These require a node that has an incarnation.
-  Membership& GetMembership(size_t index) { return *GetNode(index)->GetIncarnation()->membership; }
-  size_t GetIndex(NodeId node);
 
   void StartNode(size_t index);
   void KillNode(size_t index, bool is_power_loss = false);
-  StorageImage CopyStorage(size_t index);
-  // The node must not be running. A default image is an empty disk.
-  void RestoreStorage(size_t index, StorageImage image);
+  DiskSnapshot CopyDisk(size_t index);
+  // The node must not be running.
+  void RestoreDisk(size_t index, DiskSnapshot snapshot);
 
-  // Whether every running node is a member, and the latest map is healthy.
-  bool IsHealthy();
-  bool WaitUntilHealthy(Duration timeout = 120s);
   // One indented line for each node, unrecovered incarnation and unhealthy group.
   std::string DescribeState();
   Result<CheckReport> RunFileSystemCheck(size_t index = 0);
-
-  template <typename T>
-  T RunTask(size_t index, Task<T> task, Duration timeout = 120s) {
-    return simulator_.RunTask(GetMachine(index), std::move(task), timeout);
-  }
 
  private:
   struct Host {
@@ -74,12 +49,12 @@ class SimulatedFarm {
   };
 
   static Task<> RecordFailure(Host& host);
-  bool ReachesQuorum(size_t index);
+  bool HasProcess(size_t index) override { return GetNode(index) != nullptr; }
+  bool IsActiveController(size_t index) override { return GetNode(index)->IsActiveController(); }
+  Membership* FindMembership(size_t index) override;
 
   FarmOptions options_;
-  MemoryConsensusState consensus_state_;
   std::vector<std::unique_ptr<Host>> hosts_;
-  Simulator simulator_;
 };
 
 }  // namespace wutong
