@@ -39,6 +39,14 @@ struct BlockSlice {
   BlockNumber number = 0;
   uint32_t first_chunk = 0;
   uint32_t chunk_count = kMaxBlockSize / kChecksumChunkSize;
+
+  friend bool operator==(const BlockSlice&, const BlockSlice&) = default;
+  // NOLINTNEXTLINE(readability-identifier-naming): Boost looks it up by this name.
+  friend size_t hash_value(const BlockSlice& slice) {
+    constexpr uint64_t kGoldenRatio = 0x9e3779b97f4a7c15;
+    const uint64_t chunks = (uint64_t{slice.first_chunk} << 32) | slice.chunk_count;
+    return (slice.number + (chunks * kGoldenRatio)) * kGoldenRatio;
+  }
 };
 
 struct ScanRequest {

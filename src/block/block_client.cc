@@ -15,6 +15,13 @@ namespace {
 constexpr size_t kMaxBatchBytes = 12 * kMiB;  // Below kMaxMessageSize.
 constexpr size_t kBulkThresholdBytes = 128 * kKiB;
 
+// A bulk response can wait behind several MiB on a slow link, where a retry would add to the queue.
+constexpr Duration kMinBulkReadTimeout = 1s;
+
+Channel SelectChannel(size_t byte_count) {
+  return byte_count >= kBulkThresholdBytes ? Channel::kBulk : Channel::kForeground;
+}
+
 GroupId GetGroupOf(const Block& block) { return GetGroupId(block.range.first); }
 
 // An upper bound on the size of `block` in a message. The minimum bounds the number of blocks in a
@@ -46,6 +53,9 @@ std::vector<std::vector<Block>> SplitIntoBatches(std::vector<Block> blocks) {
 }
 
 bool HasValidChecksums(const Block& block) { return block.HasValidChecksums(); }
+bool HasValidChecksums(const BlockOrRedirect& response) {
+  return response.block.HasValidChecksums();
+}
 bool HasValidChecksums(const ScanPage& page) {
   return std::ranges::all_of(page.blocks, &Block::HasValidChecksums);
 }
@@ -90,11 +100,18 @@ class BlockClientImpl final : public BlockClient {
   }
 
   Task<Result<Block>> Read(BlockSlice slice) override {
-    const bool is_bulk = slice.chunk_count * kChecksumChunkSize >= kBulkThresholdBytes;
-    Block block = CO_TRY(co_await CallAnyReplica(GetGroupId(slice.number), ReadBlockRequest{slice},
-                                                 is_bulk ? Channel::kBulk : Channel::kForeground));
+    Block block =
+        CO_TRY(co_await CallAnyReplica(GetGroupId(slice.number), ReadBlockRequest{slice},
+                                       SelectChannel(slice.chunk_count * kChecksumChunkSize)));
     membership_.GetVersionClock().Observe(block.version);
     co_return block;
+  }
+
+  Task<Result<BlockOrRedirect>> ReadOrRedirect(BlockSlice slice, uint32_t size) override {
+    BlockOrRedirect response = CO_TRY(co_await CallAnyReplica(
+        GetGroupId(slice.number), ReadOrRedirectRequest{slice, size}, SelectChannel(size)));
+    membership_.GetVersionClock().Observe(response.block.version);
+    co_return response;
   }
 
   Task<Result<ScanPage>> Scan(ScanRequest request, std::optional<NodeId> replica) override {
@@ -202,8 +219,7 @@ class BlockClientImpl final : public BlockClient {
 
   Task<> SendDelivery(Delivery& delivery, Epoch epoch, WriteOptions options, size_t& pending_count,
                       Condition& completed) {
-    const CallOptions call_options{
-        delivery.byte_count >= kBulkThresholdBytes ? Channel::kBulk : Channel::kForeground};
+    const CallOptions call_options{SelectChannel(delivery.byte_count)};
     if (options.durability == Durability::kVisible) {
       StageBlocksRequest request{std::move(delivery.blocks)};
       delivery.result = co_await membership_.Call(delivery.node, std::move(request), call_options);
@@ -239,7 +255,9 @@ class BlockClientImpl final : public BlockClient {
       for (const NodeId node : nodes) {
         CallOptions options{channel};
         if (nodes.size() > 1 && node != membership_.GetNodeId()) {
-          options.timeout = selector_.GetTimeout(node) * (1 << std::min(round, 10));
+          const Duration minimum = channel == Channel::kBulk ? kMinBulkReadTimeout : 0ns;
+          options.timeout =
+              std::max(selector_.GetTimeout(node), minimum) * (1 << std::min(round, 10));
         }
         const TimePoint start_time = loop.GetTime();
         auto response = co_await CallReplica(node, request, options);

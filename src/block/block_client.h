@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "base/block.h"
+#include "block/hot_block_tracker.h"
 #include "cluster/membership.h"
 #include "store/block_store.h"
 
@@ -17,6 +18,11 @@ inline constexpr uint64_t kFirstCommitRecordIndex = uint64_t{3} << 46;
 struct WriteOptions {
   Durability durability = Durability::kImmediate;  // kImmediate or kDeferred.
   bool is_file_data = false;
+};
+
+struct BlockOrRedirect {
+  Block block;  // Set if `redirect.peers` is empty.
+  Redirect redirect;
 };
 
 // The replicated virtual block device, as one incarnation uses it. A call stalls and retries while
@@ -42,6 +48,11 @@ class BlockClient {
   // another. An absent block is a tombstone. Fails with kCorrupt if no copy is valid. Staged blocks
   // may not be visible here: metadata is read through the lock service.
   virtual Task<Result<Block>> Read(BlockSlice slice) = 0;
+  // Like Read, for a slice of `size` bytes of a data block. If other nodes have just read it, the
+  // replica names them instead. In either case it may redirect later readers to this node.
+  virtual Task<Result<BlockOrRedirect>> ReadOrRedirect(BlockSlice slice, uint32_t /*size*/) {
+    co_return BlockOrRedirect{CO_TRY(co_await Read(slice))};
+  }
   // Like Read. With `replica`, asks only that node, which must be complete (kUnavailable
   // otherwise).
   virtual Task<Result<ScanPage>> Scan(ScanRequest request, std::optional<NodeId> replica = {}) = 0;

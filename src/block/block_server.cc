@@ -21,6 +21,10 @@ class BlockServerImpl final : public BlockServer {
     membership.Serve<ReadBlockRequest>([this](CallHeader, ReadBlockRequest request) {
       return server_.replicas.Read(request.slice, ServingRole::kComplete);
     });
+    membership.Serve<ReadOrRedirectRequest>(
+        [this](CallHeader header, ReadOrRedirectRequest request) {
+          return HandleReadOrRedirect(header.sender_node, request);
+        });
     membership.Serve<ScanBlocksRequest>([this](CallHeader, ScanBlocksRequest request) {
       return server_.replicas.Scan(request.scan, ServingRole::kComplete);
     });
@@ -61,7 +65,22 @@ class BlockServerImpl final : public BlockServer {
     co_return EmptyResponse{};
   }
 
+  Task<Result<BlockOrRedirect>> HandleReadOrRedirect(NodeId reader, ReadOrRedirectRequest request) {
+    if (reader != server_.membership.GetNodeId()) {
+      Redirect redirect = hot_blocks_.AddReader(request.slice, request.size, reader,
+                                                server_.membership.GetLoop().GetTime());
+      if (!redirect.peers.empty()) {
+        ++redirect_count_;
+        co_return BlockOrRedirect{.redirect = std::move(redirect)};
+      }
+    }
+    co_return BlockOrRedirect{
+        CO_TRY(co_await server_.replicas.Read(request.slice, ServingRole::kComplete))};
+  }
+
   ServerContext server_;
+  HotBlockTracker hot_blocks_;
+  int64_t& redirect_count_ = server_.GetMetric("block_redirects_total");
 };
 
 }  // namespace

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/block.h"
+#include "block/block_client.h"
 #include "rpc/rpc_endpoint.h"
 #include "store/block_store.h"
 
@@ -31,6 +32,13 @@ struct ReadBlockRequest {
   static constexpr MethodId kMethod = 22;
   using Response = Block;
   BlockSlice slice;
+};
+
+struct ReadOrRedirectRequest {
+  static constexpr MethodId kMethod = 30;
+  using Response = BlockOrRedirect;
+  BlockSlice slice;
+  uint32_t size = 0;
 };
 
 struct ScanBlocksRequest {

@@ -44,6 +44,7 @@ constexpr auto kKeys = std::to_array<Key>({
     {"memory_budget", &NodeConfig::memory_budget},
     {"uses_busy_polling", &NodeConfig::uses_busy_polling},
     {"uses_name_locks", &NodeConfig::uses_name_locks},
+    {"uses_cooperative_cache", &NodeConfig::uses_cooperative_cache},
     {"stripe_count", &NodeConfig::stripe_count},
     {"is_background_throttled", &NodeConfig::is_background_throttled},
     {"scrub_rate", &NodeConfig::scrub_rate},

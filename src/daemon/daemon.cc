@@ -56,6 +56,7 @@ NodeOptions MakeNodeOptions(const NodeConfig& config, const Credentials& credent
       .block_server = {.is_background_throttled = config.is_background_throttled,
                        .scrub_bytes_per_second = config.scrub_rate.bytes},
       .file_system = {.uses_name_locks = config.uses_name_locks,
+                      .uses_cooperative_cache = config.uses_cooperative_cache,
                       .stripe_count = config.stripe_count,
                       .root_uid = geteuid(),
                       .root_gid = getegid()}};

@@ -1,1 +1,1 @@
-wutong_add_layer(fs LAYERS file_lock lock wal LIBRARIES xxhash)
+wutong_add_layer(fs LAYERS cache file_lock lock wal LIBRARIES xxhash)

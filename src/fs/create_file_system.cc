@@ -76,11 +76,17 @@ class SharedDiskFileSystem final : public NodeFileSystem {
   }
 
   Task<Result<>> Unlink(InodeNumber parent, std::string name) override {
+    CO_TRY(co_await Remove(parent, std::move(name), false));
+    co_return {};
+  }
+
+  Task<Result<InodeNumber>> UnlinkAndGetInode(InodeNumber parent, std::string name) override {
     return Remove(parent, std::move(name), false);
   }
 
   Task<Result<>> RemoveDirectory(InodeNumber parent, std::string name) override {
-    return Remove(parent, std::move(name), true);
+    CO_TRY(co_await Remove(parent, std::move(name), true));
+    co_return {};
   }
 
   Task<Result<RenameOutcome>> Rename(RenameRequest request) override {
@@ -131,6 +137,7 @@ class SharedDiskFileSystem final : public NodeFileSystem {
           const LockedInode locked = CO_TRY(co_await LockInodeForRead(session, inode, kOpen));
           handle.is_directory = locked.GetInode().IsDirectory();
           session.membership.GetScope().Spawn(session.PinOpenFile(inode));
+          if (!options.is_writable) PrefetchSmallFile(session, *locked.cached);
           co_return MakeAttributes(session, locked);
         });
     if (attributes) co_return OpenedFile{id, {*attributes}};
@@ -140,7 +147,7 @@ class SharedDiskFileSystem final : public NodeFileSystem {
 
   Task<Result<std::vector<Buffer>>> Read(HandleId id, uint64_t offset, size_t size) override {
     return RunOnHandle<std::vector<Buffer>>(id, [=](Session& session, Handle& handle) {
-      return ReadFile(session, *handle.file, offset, size);
+      return ReadFile(session, handle, offset, size);
     });
   }
 
@@ -230,8 +237,8 @@ class SharedDiskFileSystem final : public NodeFileSystem {
   }
 
  private:
-  Task<Result<>> Remove(InodeNumber parent, std::string name, bool expects_directory) {
-    co_return co_await runner_.RunUpdate<void>([&](Session& session, auto& pending) {
+  Task<Result<InodeNumber>> Remove(InodeNumber parent, std::string name, bool expects_directory) {
+    co_return co_await runner_.RunUpdate<InodeNumber>([&](Session& session, auto& pending) {
       return RemoveName(session, parent, name, expects_directory, pending);
     });
   }

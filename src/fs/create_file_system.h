@@ -16,6 +16,8 @@ struct FileSystemOptions {
   // If false, every writer takes the whole directory's lock. That is never faster, and exists to
   // measure what per-name locks gain (journal/001-hot-directory.md).
   bool uses_name_locks = true;
+  // If false, this node reads data only from replicas, never from the caches of peers.
+  bool uses_cooperative_cache = true;
   // Of directories that this node stripes; a power of two up to 256.
   uint32_t stripe_count = 16;
   // The owner of the root directory, if this node is the first to use the cluster.

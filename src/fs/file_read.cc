@@ -8,34 +8,37 @@
 namespace wutong {
 namespace {
 
+// Data that is attached to a record reaches its replicas with that record.
+bool IsDataStored(const Session& session, const CachedInode& file) {
+  return file.sequence <= session.log.GetDurableSequence();
+}
+
 // Reads the extents of one block with one request.
 Task<Result<>> ReadBlockExtents(Session& session, std::span<const Extent> extents,
-                                ByteRanges& output) {
-  const uint32_t first_chunk = extents.front().block_offset / kChecksumChunkSize;
-  const uint32_t begin = first_chunk * kChecksumChunkSize;
-  const uint32_t size = extents.back().block_offset + extents.back().size - begin;
-  const uint32_t chunk_count = (size + kChecksumChunkSize - 1) / kChecksumChunkSize;
-  const Block block =
-      CO_TRY(co_await session.blocks.Read({extents.front().block, first_chunk, chunk_count}));
-  if (block.data.size() < size) {
-    co_return MakeError(ErrorCode::kNotFound, "data block {:#x} at file offset {} is absent",
-                        extents.front().block, extents.front().offset);
-  }
+                                ByteRanges& output, bool is_sequential) {
+  const uint32_t begin = extents.front().block_offset;
+  const uint32_t end = extents.back().block_offset + extents.back().size;
+  const Buffer data = CO_TRY(co_await session.data.Read(
+      {extents.front().block, extents.front().block_size, begin, end - begin}, is_sequential));
   for (const Extent& extent : extents) {
-    output.Insert(extent.offset, block.data.Slice(extent.block_offset - begin, extent.size));
+    output.Insert(extent.offset, data.Slice(extent.block_offset - begin, extent.size));
   }
   co_return {};
+}
+
+void PrefetchExtents(Session& session, Readahead& readahead, const std::vector<Extent>& extents) {
+  for (const Extent& extent : extents) {
+    if (!session.data.Prefetch(extent.block, extent.block_size)) return;
+    readahead.RecordPrefetch(extent.GetEnd());
+  }
 }
 
 }  // namespace
 
 Task<Result<>> ReadExtents(Session& session, const CachedInode& file, std::vector<Extent> extents,
-                           ByteRanges& output) {
+                           ByteRanges& output, bool is_sequential) {
   if (extents.empty()) co_return {};
-  // Data that is attached to a record reaches its replicas with that record.
-  if (file.sequence > session.log.GetDurableSequence()) {
-    co_await session.log.WaitUntilDurable(file.sequence);
-  }
+  if (!IsDataStored(session, file)) co_await session.log.WaitUntilDurable(file.sequence);
   std::ranges::sort(extents, {}, [](const Extent& extent) {
     return std::pair(extent.block, extent.block_offset);
   });
@@ -43,23 +46,37 @@ Task<Result<>> ReadExtents(Session& session, const CachedInode& file, std::vecto
   for (auto first = extents.begin(); first != extents.end();) {
     const auto last =
         std::ranges::upper_bound(first, extents.end(), first->block, {}, &Extent::block);
-    reads.push_back(ReadBlockExtents(session, {first, last}, output));
+    reads.push_back(ReadBlockExtents(session, {first, last}, output, is_sequential));
     first = last;
   }
   CO_TRY(co_await WhenAllSucceed(std::move(reads)));
   co_return {};
 }
 
-Task<Result<std::vector<Buffer>>> ReadFile(Session& session, const OpenFile& file, uint64_t offset,
+void PrefetchSmallFile(Session& session, CachedInode& file) {
+  if (std::exchange(file.has_been_opened, true) || file.inode.status.size > kWindowSize ||
+      !IsDataStored(session, file)) {
+    return;
+  }
+  for (const Extent& extent : file.inode.first_page.extents) {
+    session.data.Prefetch(extent.block, extent.block_size);
+  }
+}
+
+Task<Result<std::vector<Buffer>>> ReadFile(Session& session, Handle& handle, uint64_t offset,
                                            size_t size) {
+  const OpenFile& file = *handle.file;
   const LockedInode locked = CO_TRY(co_await LockInode(session, {file.inode, kModeS}));
   const Inode& inode = locked.GetInode();
   if (inode.IsDirectory()) co_return MakePosixError(EISDIR);
   if (offset >= kMaxFileSize) co_return std::vector<Buffer>();
+  handle.readahead.RecordRead(offset, size);
+  const bool is_sequential = handle.readahead.IsSequential();
+  const auto [prefetch_begin, prefetch_end] = handle.readahead.GetPrefetchRange();
   for (;;) {
     const Version data_version = inode.data_version;
     FileMap map(session, *locked.cached);
-    CO_TRY(co_await map.LoadPages(offset, std::min(offset + size, inode.status.size)));
+    CO_TRY(co_await map.LoadPages(offset, std::min(prefetch_end, inode.status.size)));
     if (inode.data_version != data_version) continue;
     const uint64_t end = std::min(offset + size, MakeAttributes(session, locked).status.size);
     if (offset >= end) co_return std::vector<Buffer>();
@@ -70,8 +87,15 @@ Task<Result<std::vector<Buffer>>> ReadFile(Session& session, const OpenFile& fil
     ByteRanges bytes;
     bytes.Insert(0, inode.inline_data);
     if (buffered.GetByteCount() < end - offset) {
-      const Result<> result = co_await ReadExtents(
-          session, *locked.cached, map.GetExtents(offset, std::min(end, inode.status.size)), bytes);
+      std::vector<Extent> extents = map.GetExtents(offset, std::min(end, inode.status.size));
+      if (is_sequential && IsDataStored(session, *locked.cached)) {
+        // The requested blocks go first, so that they do not wait behind the prefetched ones.
+        PrefetchExtents(session, handle.readahead, extents);
+        PrefetchExtents(session, handle.readahead,
+                        map.GetExtents(prefetch_begin, std::min(prefetch_end, inode.status.size)));
+      }
+      const Result<> result =
+          co_await ReadExtents(session, *locked.cached, std::move(extents), bytes, is_sequential);
       // A writer on this node may have replaced the blocks meanwhile.
       if (!result && inode.data_version != data_version) continue;
       CO_TRY(result);

@@ -7,10 +7,14 @@ namespace wutong {
 // Adds the bytes of `extents` to `output`. A block that has been discarded is an error, never
 // zeros.
 Task<Result<>> ReadExtents(Session& session, const CachedInode& file, std::vector<Extent> extents,
-                           ByteRanges& output);
+                           ByteRanges& output, bool is_sequential = false);
+
+// At the first open, starts to fetch a file that fits in one window. A larger one may be read only
+// in part.
+void PrefetchSmallFile(Session& session, CachedInode& file);
 
 // Implements FileSystem::Read.
-Task<Result<std::vector<Buffer>>> ReadFile(Session& session, const OpenFile& file, uint64_t offset,
+Task<Result<std::vector<Buffer>>> ReadFile(Session& session, Handle& handle, uint64_t offset,
                                            size_t size);
 
 // Implements FileSystem::Seek. Buffered data must have been committed.

@@ -167,6 +167,7 @@ class FileSystem {
   virtual Task<Result<OpenedFile>> Create(InodeNumber parent, std::string name, NewInode inode) = 0;
 
   virtual Task<Result<>> Unlink(InodeNumber parent, std::string name) = 0;
+  virtual Task<Result<InodeNumber>> UnlinkAndGetInode(InodeNumber parent, std::string name) = 0;
   virtual Task<Result<>> RemoveDirectory(InodeNumber parent, std::string name) = 0;
   virtual Task<Result<RenameOutcome>> Rename(RenameRequest request) = 0;
 

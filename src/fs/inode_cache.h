@@ -31,6 +31,7 @@ struct CachedInode : IntrusiveListHook {
   TimePoint last_write_lock_time;  // When an operation last locked the directory to change it.
 
   std::map<uint32_t, std::shared_ptr<MapPage>> pages;
+  bool has_been_opened = false;  // For reading; if so, the kernel probably has the file's pages.
 
   // Where this node last saw a file, for log messages.
   InodeNumber last_parent = 0;

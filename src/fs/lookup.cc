@@ -65,6 +65,7 @@ Task<Result<Entry>> LookUpName(Session& session, InodeNumber parent, const std::
       continue;
     }
 
+    session.prefetcher.RecordLookup(parent, stored->inode);
     const LockRequest request = MakeReadRequest(session, stored->inode, stored->type, kOpen);
     std::optional<LockedInode> child = TryLockInode(session, request);
     if (!child) {

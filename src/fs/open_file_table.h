@@ -9,6 +9,7 @@
 
 #include "fs/byte_ranges.h"
 #include "fs/layout.h"
+#include "fs/readahead.h"
 #include "runtime/sync.h"
 #include "wal/write_ahead_log.h"
 
@@ -65,6 +66,8 @@ struct OpenFile {
   int last_errno = 0;
 };
 
+struct CachedInode;
+
 // The fetched part of one listing.
 struct ListingCursor {
   struct Stripe {
@@ -74,7 +77,11 @@ struct ListingCursor {
 
   std::deque<Stripe> stripes;
   uint64_t offset = UINT64_MAX;  // Entries up to this offset have been dropped.
+  uint64_t returned_offset = 0;  // Entries up to this offset have been returned.
+  // Set while the listing is filling this directory's bucket cache, with its state at the start.
+  std::weak_ptr<CachedInode> filled_directory;
   Version directory_version = 0;
+  uint64_t eviction_count = 0;
   Semaphore mutex;
 };
 
@@ -85,6 +92,7 @@ struct Handle {
   uint64_t failure_count = 0;  // The file's, at open. A handle fails from the next failure on.
   std::unique_ptr<ListingCursor> cursor;
   bool has_lost_lock = false;  // It held a file lock when the node was fenced.
+  Readahead readahead;
 };
 
 class OpenFileTable {

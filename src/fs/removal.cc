@@ -97,8 +97,9 @@ Sequence CommitRename(Session& session, const RenameRequest& request, NameLocks&
 
 }  // namespace
 
-Task<Result<>> RemoveName(Session& session, InodeNumber parent, const std::string& name,
-                          bool expects_directory, PendingResult<void>& pending) {
+Task<Result<InodeNumber>> RemoveName(Session& session, InodeNumber parent, const std::string& name,
+                                     bool expects_directory, PendingResult<InodeNumber>& pending) {
+  if (!expects_directory) session.prefetcher.RecordUnlink(parent);
   NameLocks names(session, {{.parent = parent, .name = name, .locks_child = true}});
   for (;;) {
     CO_TRY(co_await names.Acquire());
@@ -109,7 +110,7 @@ Task<Result<>> RemoveName(Session& session, InodeNumber parent, const std::strin
     Change change(session);
     names.SetEntry(change, 0, 0);
     DropLink(session, change, child);
-    co_return co_await WaitForCommit<void>(session, pending, change.Commit(), {});
+    co_return co_await WaitForCommit<InodeNumber>(session, pending, change.Commit(), child.number);
   }
 }
 

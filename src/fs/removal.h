@@ -5,9 +5,10 @@
 
 namespace wutong {
 
-// Implements Unlink, or RemoveDirectory if `expects_directory`.
-Task<Result<>> RemoveName(Session& session, InodeNumber parent, const std::string& name,
-                          bool expects_directory, PendingResult<void>& pending);
+// Implements Unlink, or RemoveDirectory if `expects_directory`. Returns the inode that the name
+// referred to.
+Task<Result<InodeNumber>> RemoveName(Session& session, InodeNumber parent, const std::string& name,
+                                     bool expects_directory, PendingResult<InodeNumber>& pending);
 
 Task<Result<RenameOutcome>> RenameEntry(Session& session, const RenameRequest& request,
                                         PendingResult<RenameOutcome>& pending);

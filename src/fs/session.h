@@ -2,11 +2,13 @@
 
 #include <unordered_map>
 
+#include "cache/data_cache.h"
 #include "file_lock/file_lock_client.h"
 #include "fs/allocator.h"
 #include "fs/create_file_system.h"
 #include "fs/delay_queue.h"
 #include "fs/inode_cache.h"
+#include "fs/inode_prefetcher.h"
 #include "fs/name_cache.h"
 #include "fs/open_deadlines.h"
 #include "fs/open_file_table.h"
@@ -48,6 +50,9 @@ struct Session {
   GroupSelector groups{membership};
   Allocator allocator{membership, locks, log, metadata, groups};
   InodeCache inodes{locks, options.memory_budget_bytes / 2};
+  DataCache data{
+      membership, blocks, {options.memory_budget_bytes / 4, options.uses_cooperative_cache}};
+  InodePrefetcher prefetcher{membership.GetScope(), locks, options.memory_budget_bytes / 16};
   NameCache names;
   OpenDeadlines open_deadlines;
 
@@ -59,7 +64,8 @@ struct Session {
 };
 
 // The transaction of an operation that is waiting to become durable. If the node is fenced
-// meanwhile, the operation succeeded with `value` exactly if the replayed log includes `sequence`.
+// meanwhile, the operation succeeded with `value` exactly if the replayed log includes
+// `sequence`.
 template <typename T>
 struct PendingResult {
   Sequence sequence = 0;

@@ -24,7 +24,11 @@ class SimulatedHost::Link : public std::enable_shared_from_this<Link> {
     Side& sender = sides_[side];
     if (sender.error) return;
     const Duration latency = network_.GenerateLatency(*sender.host, *sides_[1 - side].host);
-    sender.outgoing.push_back({network_.events_.GetTime() + latency, std::move(frame)});
+    const bool is_capped = sender.host->uplink_.bytes_per_second != 0 ||
+                           GetHost(1 - side).downlink_.bytes_per_second != 0;
+    const size_t unsent_size = is_capped && frame ? frame->size() : 0;
+    sender.outgoing.push_back(
+        {network_.events_.GetTime() + latency, std::move(frame), unsent_size});
     if (!sender.is_transmitting) ScheduleDelivery(side, latency);
   }
 
@@ -82,6 +86,7 @@ class SimulatedHost::Link : public std::enable_shared_from_this<Link> {
   struct Packet {
     Duration arrival_time;
     std::optional<Buffer> frame;
+    size_t unsent_size = 0;  // The bytes that have yet to pass the bandwidth limits.
   };
   // Small blocks, because a large simulation has many connections with few frames each.
   template <typename T>
@@ -118,6 +123,7 @@ class SimulatedHost::Link : public std::enable_shared_from_this<Link> {
       const Duration delay = sender.outgoing.front().arrival_time - network_.events_.GetTime();
       if (delay > 0ns) return ScheduleDelivery(side, delay);
       if (IsBlocked(side)) return Stall(side);
+      if (sender.outgoing.front().unsent_size > 0) return TransferSegment(side);
       std::optional<Buffer> frame = std::move(sender.outgoing.front().frame);
       sender.outgoing.pop_front();
       Random& random = network_.events_.GetRandom();
@@ -133,6 +139,18 @@ class SimulatedHost::Link : public std::enable_shared_from_this<Link> {
       if (is_reset) Reset();
     }
     sender.is_transmitting = false;
+  }
+
+  // One segment at a time, so that the connections of a host take turns.
+  void TransferSegment(int side) {
+    constexpr size_t kSegmentSize = 64 * kKiB;
+    size_t& unsent_size = sides_[side].outgoing.front().unsent_size;
+    const size_t size = std::min(unsent_size, kSegmentSize);
+    unsent_size -= size;
+    const Duration now = network_.events_.GetTime();
+    const Duration end_time = std::max(GetHost(side).uplink_.ReserveTransfer(now, size),
+                                       GetHost(1 - side).downlink_.ReserveTransfer(now, size));
+    ScheduleDelivery(side, end_time - now);
   }
 
   // A host answers a frame for a closed socket with a reset, which follows its own frames.
@@ -214,6 +232,12 @@ class SimulatedHost::ListeningSocket final : public Listener {
   boost::container::deque<std::unique_ptr<Connection>> backlog_;
   Condition connected_;
 };
+
+Duration SimulatedHost::BandwidthLimit::ReserveTransfer(Duration now, size_t size) {
+  if (bytes_per_second == 0) return now;
+  idle_time = std::max(idle_time, now) + Duration(size * std::nano::den / bytes_per_second);
+  return idle_time;
+}
 
 SimulatedHost::SimulatedHost(SimulatedNetwork& network, std::string name)
     : network_(network), name_(std::move(name)), index_(network.hosts_.size()) {

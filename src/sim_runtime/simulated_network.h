@@ -48,6 +48,11 @@ class SimulatedHost final : public Network {
   void CloseSockets(bool is_power_loss);
   // Adds `delay` to every frame to or from this host.
   void SetExtraLatency(Duration delay) { extra_latency_ = delay; }
+  // Caps what this host sends and receives; 0 means no cap. Connections share a cap equally.
+  void SetBandwidth(uint64_t send_bytes_per_second, uint64_t receive_bytes_per_second) {
+    uplink_.bytes_per_second = send_bytes_per_second;
+    downlink_.bytes_per_second = receive_bytes_per_second;
+  }
 
  private:
   friend class SimulatedNetwork;
@@ -55,11 +60,21 @@ class SimulatedHost final : public Network {
   class Socket;
   class ListeningSocket;
 
+  struct BandwidthLimit {
+    // Queues `size` bytes, and returns the time at which they have passed.
+    Duration ReserveTransfer(Duration now, size_t size);
+
+    uint64_t bytes_per_second = 0;
+    Duration idle_time{};
+  };
+
   SimulatedNetwork& network_;
   std::string name_;
   uint64_t index_;
   bool has_power_ = true;
   Duration extra_latency_{};
+  BandwidthLimit uplink_;
+  BandwidthLimit downlink_;
   uint16_t next_free_port_ = 32768;
   std::map<uint16_t, ListeningSocket*> listeners_;
   uint64_t next_socket_id_ = 0;
