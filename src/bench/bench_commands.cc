@@ -34,6 +34,8 @@ constexpr Workload kHandoff{"handoff", "Change a file on one mount and open it o
                             bench::RunHandoff};
 constexpr Workload kAssets{"assets", "Load shared assets through a search path", bench::RunAssets};
 constexpr Workload kStream{"stream", "Write and read one large file per mount", bench::RunStream};
+constexpr Workload kColdRead{"cold-read", "Read a new file from one mount, then another from all",
+                             bench::RunColdRead};
 
 struct StandardCase {
   const char* name;
@@ -92,8 +94,10 @@ void AddWorkloadOptions(CLI::App& command, WorkloadOptions& options) {
              "publish: files per second over all hosts; 0 means a closed loop");
   add_number("--list-interval-ms", options.list_interval_ms, 0, 3'600'000,
              "publish: list the busiest directory at this interval; 0 means never");
-  add_number("--host-index", options.host_index, 0, 4095, "publish, race: index of this host");
-  add_number("--host-count", options.host_count, 1, 4096, "publish, race: hosts that run together");
+  add_number("--host-index", options.host_index, 0, 4095,
+             "publish, race, cold-read: index of this host");
+  add_number("--host-count", options.host_count, 1, 4096,
+             "publish, race, cold-read: hosts that run together");
   add_number("--start-at", options.start_time, 0, int64_t{1} << 33,
              "publish, race: Unix time to start at; 0 means when every host is ready");
   command.add_option("--timeline", options.timeline_path,
@@ -198,7 +202,7 @@ void AddBenchCommands(CLI::App& app, int& exit_code) {
       app.add_subcommand("bench", "Measure and verify a shared file system through its mounts");
   bench->require_subcommand(1);
   bench->footer("Example: wutong bench suite /mnt/0,/mnt/1,/mnt/2 hot-directory --fsync");
-  for (const Workload& workload : {kPublish, kRace, kHandoff, kAssets, kStream}) {
+  for (const Workload& workload : {kPublish, kRace, kHandoff, kAssets, kStream, kColdRead}) {
     CLI::App* const command = bench->add_subcommand(workload.name, workload.description);
     const auto options = std::make_shared<WorkloadOptions>();
     AddMountsOption(*command, "--mounts", *options);

@@ -101,7 +101,8 @@ Result<std::vector<uint64_t>> SumOverHosts(const WorkloadOptions& options, const
   return sums;
 }
 
-Result<Clock::time_point> AgreeOnStartTime(const WorkloadOptions& options) {
+Result<Clock::time_point> AgreeOnStartTime(const WorkloadOptions& options,
+                                           const std::string& phase) {
   if (options.start_time == 0 && options.host_count == 1) return Clock::now();
   std::chrono::microseconds unix_time(static_cast<int64_t>(options.start_time * 1e6));
   if (options.start_time == 0) {
@@ -110,8 +111,8 @@ Result<Clock::time_point> AgreeOnStartTime(const WorkloadOptions& options) {
       record.WriteValue((GetUnixTime() + 5 * GetPollInterval(options)).count());
       return record;
     };
-    unix_time = std::chrono::microseconds(
-        TRY(CombineRecords(options, "ready", {}, choose_time)).ReadValue());
+    unix_time =
+        std::chrono::microseconds(TRY(CombineRecords(options, phase, {}, choose_time)).ReadValue());
   }
   return Clock::now() + (unix_time - GetUnixTime());
 }

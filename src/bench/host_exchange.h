@@ -37,6 +37,7 @@ Result<std::vector<uint64_t>> SumOverHosts(const WorkloadOptions& options, const
                                            const std::vector<uint64_t>& values);
 // Returns `options.start_time` if it is set, or else a time shortly after every host has called
 // this. Relies on synchronized wall clocks.
-Result<Clock::time_point> AgreeOnStartTime(const WorkloadOptions& options);
+Result<Clock::time_point> AgreeOnStartTime(const WorkloadOptions& options,
+                                           const std::string& phase = "ready");
 
 }  // namespace wutong::bench

@@ -52,6 +52,7 @@ Result<Report> RunPublish(const WorkloadOptions& options, FileVerifier& verifier
 Result<Report> RunRace(const WorkloadOptions& options, FileVerifier& verifier);
 Result<Report> RunHandoff(const WorkloadOptions& options, FileVerifier& verifier);
 Result<Report> RunAssets(const WorkloadOptions& options, FileVerifier& verifier);
+Result<Report> RunColdRead(const WorkloadOptions& options, FileVerifier& verifier);
 Result<Report> RunStream(const WorkloadOptions& options, FileVerifier& verifier);
 
 }  // namespace wutong::bench

@@ -19,6 +19,7 @@ void AddStatusCommand(CLI::App& app);
 void AddStatsCommand(CLI::App& app);
 void AddNodeCommands(CLI::App& app);
 void AddLocalCommands(CLI::App& app);
+void AddRemoveCommand(CLI::App& app);
 void AddFsckCommand(CLI::App& app);
 void AddInterruptedCommand(CLI::App& app);
 

@@ -18,6 +18,7 @@ int main(int argc, char** argv) {
   wutong::AddMountCommands(app);
   wutong::AddStatusCommand(app);
   wutong::AddStatsCommand(app);
+  wutong::AddRemoveCommand(app);
   wutong::AddFsckCommand(app);
   wutong::AddInterruptedCommand(app);
   wutong::AddBenchCommands(app, exit_code);

@@ -76,7 +76,7 @@ class SharedDiskFileSystem final : public NodeFileSystem {
   }
 
   Task<Result<>> Unlink(InodeNumber parent, std::string name) override {
-    CO_TRY(co_await Remove(parent, std::move(name), false));
+    std::ignore = CO_TRY(co_await Remove(parent, std::move(name), false));
     co_return {};
   }
 
@@ -85,7 +85,7 @@ class SharedDiskFileSystem final : public NodeFileSystem {
   }
 
   Task<Result<>> RemoveDirectory(InodeNumber parent, std::string name) override {
-    CO_TRY(co_await Remove(parent, std::move(name), true));
+    std::ignore = CO_TRY(co_await Remove(parent, std::move(name), true));
     co_return {};
   }
 

@@ -52,7 +52,7 @@ void InodePrefetcher::RecordListing(InodeNumber directory, std::span<const Direc
 
 void InodePrefetcher::RecordLookup(InodeNumber directory, InodeNumber file) {
   const auto listing = FindListing(directory);
-  if (listing == listings_.end()) return;
+  if (listing == listings_.end() || std::exchange(listing->last_file, file) == file) return;
   if (AdvanceTraversal(listing->listed, file, listing->is_being_deleted)) return;
   // Sorting once per listing bounds the cost for a program that follows neither order.
   if (listing->sorted.files.empty()) {
@@ -62,9 +62,12 @@ void InodePrefetcher::RecordLookup(InodeNumber directory, InodeNumber file) {
   AdvanceTraversal(listing->sorted, file, listing->is_being_deleted);
 }
 
-void InodePrefetcher::RecordUnlink(InodeNumber directory) {
+void InodePrefetcher::RecordUnlink(InodeNumber directory, InodeNumber file) {
   const auto listing = FindListing(directory);
-  if (listing != listings_.end()) listing->is_being_deleted = true;
+  if (listing == listings_.end()) return;
+  listing->is_being_deleted = true;
+  // The kernel may have answered the lookup from its cache.
+  RecordLookup(directory, file);
 }
 
 bool InodePrefetcher::AdvanceTraversal(Traversal& traversal, InodeNumber file,

@@ -20,7 +20,7 @@ class InodePrefetcher {
   void RecordListing(InodeNumber directory, std::span<const DirectoryEntry> entries, bool is_first);
   void RecordLookup(InodeNumber directory, InodeNumber file);
   // Later prefetches in `directory` take the lock that an unlink needs.
-  void RecordUnlink(InodeNumber directory);
+  void RecordUnlink(InodeNumber directory, InodeNumber file);
 
  private:
   // A program's progress through one order of the files.
@@ -34,6 +34,7 @@ class InodePrefetcher {
     InodeNumber directory = 0;
     Traversal listed;
     Traversal sorted;  // Built at the first lookup that does not match `listed`.
+    InodeNumber last_file = 0;
     bool is_being_deleted = false;
   };
 

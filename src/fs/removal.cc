@@ -99,7 +99,6 @@ Sequence CommitRename(Session& session, const RenameRequest& request, NameLocks&
 
 Task<Result<InodeNumber>> RemoveName(Session& session, InodeNumber parent, const std::string& name,
                                      bool expects_directory, PendingResult<InodeNumber>& pending) {
-  if (!expects_directory) session.prefetcher.RecordUnlink(parent);
   NameLocks names(session, {{.parent = parent, .name = name, .locks_child = true}});
   for (;;) {
     CO_TRY(co_await names.Acquire());
@@ -110,7 +109,9 @@ Task<Result<InodeNumber>> RemoveName(Session& session, InodeNumber parent, const
     Change change(session);
     names.SetEntry(change, 0, 0);
     DropLink(session, change, child);
-    co_return co_await WaitForCommit<InodeNumber>(session, pending, change.Commit(), child.number);
+    const Sequence sequence = change.Commit();
+    if (!expects_directory) session.prefetcher.RecordUnlink(parent, child.number);
+    co_return co_await WaitForCommit<InodeNumber>(session, pending, sequence, child.number);
   }
 }
 

@@ -28,8 +28,9 @@ constexpr std::pair<fuse_opcode, std::string_view> kOpcodeNames[] = {
     {FUSE_READDIR, "readdir"},     {FUSE_RELEASEDIR, "releasedir"},
     {FUSE_FSYNCDIR, "fsyncdir"},   {FUSE_CREATE, "create"},
     {FUSE_INTERRUPT, "interrupt"}, {FUSE_FALLOCATE, "fallocate"},
-    {FUSE_LSEEK, "lseek"},         {FUSE_GETLK, "getlk"},
-    {FUSE_SETLK, "setlk"},         {FUSE_SETLKW, "setlk"}};
+    {FUSE_LSEEK, "lseek"},         {FUSE_IOCTL, "ioctl"},
+    {FUSE_GETLK, "getlk"},         {FUSE_SETLK, "setlk"},
+    {FUSE_SETLKW, "setlk"}};
 
 int64_t* GetRequestCounter(EventLoop& loop, std::string_view opcode_name) {
   return &loop.GetMetrics().GetValue(fmt::format("fuse_{}_requests_total", opcode_name));
@@ -106,6 +107,7 @@ Task<Result<>> RequestDispatcher::StartHandler(Request& request) {
     case FUSE_LINK:
       return HandleLink(context_, request);
     case FUSE_UNLINK:
+      return unlinks_.HandleUnlink(request);
     case FUSE_RMDIR:
       return HandleRemove(context_, request);
     case FUSE_RENAME:
@@ -153,7 +155,7 @@ Task<Result<>> RequestDispatcher::StartHandler(Request& request) {
     case FUSE_SETLKW:
       return file_locks_.HandleSetLock(request);
     case FUSE_IOCTL:
-      return ReplyWithErrno(request, ENOTTY);
+      return unlinks_.HandleIoctl(request);
     // The kernel remembers ENOSYS and uses its default. For FSYNCDIR that is success, which is
     // right because directory changes are durable on return.
     default:

@@ -5,6 +5,7 @@
 #include "fuse/file_handlers.h"
 #include "fuse/file_lock_handlers.h"
 #include "fuse/responder.h"
+#include "fuse/unlink_batch_handler.h"
 #include "runtime/task_scope.h"
 
 namespace wutong {
@@ -45,6 +46,7 @@ class RequestDispatcher final : public KernelCache {
   Responder responder_;
   HandlerContext context_;
   FileHandlers files_;
+  UnlinkBatchHandler unlinks_{context_};
   FileLockHandlers file_locks_{context_, files_};
   std::array<int64_t*, kOpcodeLimit> request_counts_{};
   IntrusiveList<Request> unanswered_requests_;

@@ -54,6 +54,7 @@ void MasterRouter::Send(GroupId group, ClientBody body, Urgency urgency) {
   // message then names the old epoch, so the master drops it and it is not applied twice.
   if (group >= primary_epochs_.size()) return;
   if (StreamToMaster* stream = FindMasterStream(group)) {
+    ++message_count_;
     stream->Send({group, primary_epochs_[group], std::move(body)}, urgency);
   }
 }

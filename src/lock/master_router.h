@@ -65,6 +65,8 @@ class MasterRouter {
   std::vector<Epoch> primary_epochs_;  // By GroupId, as of the last map change.
   // An entry stays until it is answered, even if its caller is cancelled, since it may be granted.
   std::map<RequestId, std::shared_ptr<PendingRead>> pending_reads_;
+  int64_t& message_count_ =
+      membership_.GetLoop().GetMetrics().GetValue("lock_client_messages_total");
 };
 
 }  // namespace wutong::lock_internal

@@ -4,3 +4,8 @@ wutong_add_layer(sim LAYERS node fsck block_testing)
 add_executable(wutong_simulate main.cc)
 set_target_properties(wutong_simulate PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
 target_link_libraries(wutong_simulate PRIVATE wutong_sim CLI11::CLI11)
+
+add_executable(wutong_simulate_cold_read cold_read/main.cc)
+set_target_properties(wutong_simulate_cold_read PROPERTIES
+  RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
+target_link_libraries(wutong_simulate_cold_read PRIVATE wutong_sim CLI11::CLI11)

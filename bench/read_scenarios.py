@@ -1,0 +1,190 @@
+#!/usr/bin/env python3
+"""Measures walks, deletion and program start-up on a cluster from `wutong local up`.
+
+Each scenario prints JSON lines, and leaves no files behind.
+"""
+
+import argparse
+import json
+import os
+import random
+import shutil
+import statistics
+import subprocess
+import sys
+import tempfile
+import time
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import Any
+
+MIB = 1 << 20
+SEARCH_PATH_LENGTH = 40
+MODULES_PER_DIRECTORY = 100
+START_UP_RUN_COUNT = 21
+# Longer than the delay before an unlinked inode is freed, and than a store checkpoint.
+SETTLING_SECONDS = 10
+
+Report = dict[str, Any]
+
+
+def time_command(*arguments: object, environment: dict[str, str] | None = None) -> float:
+    start_time = time.monotonic()
+    subprocess.run([str(argument) for argument in arguments], check=True, env=environment,
+                   stdout=subprocess.DEVNULL)
+    return time.monotonic() - start_time
+
+
+def print_report(**values: Any) -> None:
+    print(json.dumps({key: round(value, 3) if isinstance(value, float) else value
+                      for key, value in values.items()}), flush=True)
+
+
+class Cluster:
+    def __init__(self, options: argparse.Namespace) -> None:
+        self.options = options
+        node_count = len(os.listdir(options.cluster / "mnt"))
+        self.mounts = [options.cluster / "mnt" / str(index) for index in range(node_count)]
+
+    def run_wutong(self, *arguments: object) -> Report:
+        command = [str(argument) for argument in (self.options.wutong, *arguments)]
+        report: Report = json.loads(subprocess.check_output(command))
+        return report
+
+    def publish_files(self, *arguments: object) -> Report:
+        """Publishes from every mount but the last, whose caches stay cold."""
+        mounts = ",".join(map(str, self.mounts[:-1]))
+        return self.run_wutong("bench", "publish", "--mounts", mounts, *arguments)
+
+    def create_tree(self, file_count: int, directory_count: int) -> tuple[Path, float]:
+        """Returns the tree's path on the last mount, and the files created per second."""
+        report = self.publish_files("--files", file_count, "--directories", directory_count,
+                                    "--size", self.options.file_size, "--seconds", 86400,
+                                    "--max-mib", 1 << 20, "--keep")
+        return self.mounts[-1] / f"bench-{report['seed']}", report["per_second"]
+
+    def remove_tree(self, tree: Path) -> float:
+        return time_command(self.options.wutong, "rm", "-r", "--rate", self.options.rate, tree)
+
+    def get_resident_mib(self, index: int, field: str = "VmRSS") -> float:
+        pid = (self.options.cluster / f"node/{index}/pid").read_text().strip()
+        status = Path(f"/proc/{pid}/status").read_text()
+        return int(status.split(f"{field}:")[1].split()[0]) / 1024
+
+    def get_usage(self) -> Report:
+        space = shutil.disk_usage(self.mounts[0])
+        resident_mib = [self.get_resident_mib(index) for index in range(len(self.mounts))]
+        return {"used_mib": space.used / MIB, "max_resident_mib": max(resident_mib),
+                "median_resident_mib": statistics.median(resident_mib)}
+
+
+def measure_walks(cluster: Cluster) -> None:
+    """du, ls -lR and wutong rm -r on a cold node, at a tenth of the counts and at the counts."""
+    options = cluster.options
+    for divisor in (10, 1):
+        file_count = options.files // divisor
+        directory_count = max(options.directories // divisor, 1)
+        tree, create_rate = cluster.create_tree(file_count, directory_count)
+        print_report(
+            files=file_count, directories=directory_count, create_per_second=create_rate,
+            cold_du_per_second=file_count / time_command("du", "-s", tree),
+            second_ls_per_second=file_count / time_command("ls", "-lRU", tree),
+            remove_per_second=file_count / cluster.remove_tree(tree),
+            peak_resident_mib=cluster.get_resident_mib(len(cluster.mounts) - 1, "VmHWM"))
+
+
+def measure_deletion(cluster: Cluster) -> None:
+    """Publish latency before, during and after `wutong rm -r` on one node."""
+    options = cluster.options
+    tree, _ = cluster.create_tree(options.files, options.directories)
+
+    def measure_p99() -> float:
+        return float(cluster.publish_files("--rate", 1000, "--seconds", 3, "--threads", 1)["p99_ms"])
+
+    time.sleep(SETTLING_SECONDS)
+    idle_p99s = [measure_p99() for _ in range(3)]
+    deletion_p99s = []
+    with ThreadPoolExecutor() as executor:
+        deletion = executor.submit(cluster.remove_tree, tree)
+        while not deletion.done():
+            deletion_p99s.append(measure_p99())
+    time.sleep(SETTLING_SECONDS)
+    idle_p99s += [measure_p99() for _ in range(3)]
+    print_report(files=options.files, remove_per_second=options.files / deletion.result(),
+                 idle_p99_ms=idle_p99s, deletion_p99_ms=deletion_p99s,
+                 ratio=statistics.median(deletion_p99s) / statistics.median(idle_p99s))
+
+
+def measure_cycles(cluster: Cluster) -> None:
+    """Speed, disk use and memory over ten cycles of creating and deleting the files."""
+    options = cluster.options
+    print_report(cycle=0, **cluster.get_usage())
+    for cycle in range(1, 11):
+        tree, create_rate = cluster.create_tree(options.files, options.directories)
+        full_mib = cluster.get_usage()["used_mib"]
+        remove_rate = options.files / cluster.remove_tree(tree)
+        time.sleep(SETTLING_SECONDS)
+        print_report(cycle=cycle, create_per_second=create_rate, remove_per_second=remove_rate,
+                     full_used_mib=full_mib, **cluster.get_usage())
+
+
+def create_search_path(root: Path) -> None:
+    """Each directory has modules, of which the programs import the first."""
+    for index in range(SEARCH_PATH_LENGTH):
+        directory = root / f"package{index}"
+        directory.mkdir(parents=True)
+        for number in range(MODULES_PER_DIRECTORY):
+            (directory / f"tool_{index}_{number}.py").write_text(
+                "".join(f"def get_value_{line}(): return {line}\n" for line in range(100)))
+
+
+def measure_start_up(cluster: Cluster) -> None:
+    """Warm start-up with the search path on Wutong and on local disk, in alternating runs."""
+    imports = "import json, logging, argparse, " + ", ".join(
+        f"tool_{index}_0" for index in range(SEARCH_PATH_LENGTH))
+    commands = {"python": [sys.executable, "-c", imports],
+                "blender": ["blender", "--background", "--factory-startup", "--python-exit-code",
+                            "1", "--python-use-system-env", "--python-expr", imports]}
+    name = f"search-path-{random.getrandbits(32)}"
+    create_search_path(cluster.mounts[0] / name)
+    with tempfile.TemporaryDirectory(dir=cluster.options.cluster) as local_root:
+        create_search_path(Path(local_root))
+        environments = [
+            {"PATH": os.defpath, "PYTHONPATH": ":".join(
+                f"{root}/package{index}" for index in range(SEARCH_PATH_LENGTH))}
+            for root in (local_root, cluster.mounts[-1] / name)]
+        for program, command in commands.items():
+            runs = [[time_command(*command, environment=environment)
+                     for environment in environments] for _ in range(START_UP_RUN_COUNT)]
+            local_ms, wutong_ms = (1000 * statistics.median(times) for times in zip(*runs[2:]))
+            print_report(program=program, local_ms=local_ms, wutong_ms=wutong_ms,
+                         ratio=wutong_ms / local_ms)
+    cluster.remove_tree(cluster.mounts[-1] / name)
+
+
+SCENARIOS: dict[str, Callable[[Cluster], None]] = {
+    "walks": measure_walks, "deletion": measure_deletion, "cycles": measure_cycles,
+    "start-up": measure_start_up}
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("scenario", choices=SCENARIOS, help=" ".join(
+        f"{name}: {function.__doc__}" for name, function in SCENARIOS.items()))
+    parser.add_argument("cluster", type=Path, help="the directory of a running local cluster")
+    parser.add_argument("--files", type=int, default=1_000_000)
+    parser.add_argument("--directories", type=int, default=1000)
+    parser.add_argument("--file-size", type=int, default=1024, help="in bytes")
+    parser.add_argument("--rate", type=int, default=0, help="for `wutong rm`")
+    parser.add_argument("--wutong", type=Path,
+                        default=Path(__file__).resolve().parents[1] / "build/wutong")
+    options = parser.parse_args()
+    options.cluster = options.cluster.resolve()
+    if not (options.cluster / "mnt/2").is_mount():
+        parser.error(f"{options.cluster} is not a running local cluster of at least 3 nodes")
+    SCENARIOS[options.scenario](Cluster(options))
+
+
+if __name__ == "__main__":
+    main()

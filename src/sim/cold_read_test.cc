@@ -1,0 +1,87 @@
+#include <gtest/gtest.h>
+
+#include "sim/cold_read_scenario.h"
+
+namespace wutong {
+namespace {
+
+constexpr ColdReadOptions kOptions{
+    .reader_count = 24, .file_size = 24 * kMiB, .link_bytes_per_second = 100 * kMiB};
+
+// How many times the replicas sent the file, or read it for their own node.
+double CountReplicaCopies(const ColdReadOptions& options) {
+  ColdReadScenario scenario(options);
+  scenario.StartAllReaders();
+  const Result<Duration> elapsed = scenario.WaitForReaders();
+  EXPECT_TRUE(elapsed) << elapsed.error().message;
+  return 1.0 * scenario.SumMetric("cache_replica_received_bytes_total") / options.file_size;
+}
+
+TEST(ColdReadTest, ReplicasSendFewCopiesOnlyWithCooperativeCache) {
+  ColdReadOptions options = kOptions;
+  EXPECT_LE(CountReplicaCopies(options), 4);
+  options.uses_cooperative_cache = false;
+  EXPECT_EQ(CountReplicaCopies(options), options.reader_count);
+}
+
+TEST(ColdReadTest, LateReadersFallBackAfterPeersHaveEvicted) {
+  ColdReadOptions options = kOptions;
+  options.memory_budget_bytes = 16 * kMiB;
+  ColdReadScenario scenario(options);
+  scenario.StartAllReaders(5s);
+  const Result<Duration> elapsed = scenario.WaitForReaders();
+  EXPECT_TRUE(elapsed) << elapsed.error().message;
+  EXPECT_GT(scenario.SumMetric("cache_peer_misses_total"), 0);
+}
+
+using Fault = void (*)(SimulatedFarm& farm, size_t index);
+
+// Applies `fault` during the read to a node with replicas and to three without.
+void ReadThroughFault(Fault fault) {
+  for (uint64_t seed = 1; seed <= 2; ++seed) {
+    ColdReadOptions options = kOptions;
+    options.seed = seed;
+    ColdReadScenario scenario(options);
+    scenario.StartAllReaders();
+    Simulator& simulator = scenario.GetFarm().GetSimulator();
+    for (const size_t index : {5, 18, 20, 22}) {
+      simulator.RunFor(simulator.GetRandom().GenerateDuration(10ms, 60ms));
+      fault(scenario.GetFarm(), index);
+    }
+    simulator.RunFor(8s);
+    simulator.GetNetwork().Heal();
+    for (size_t i = 0; i < simulator.GetMachineCount(); ++i) {
+      if (simulator.GetMachine(i).IsPaused()) simulator.GetMachine(i).Resume();
+    }
+    const Result<Duration> elapsed = scenario.WaitForReaders();
+    EXPECT_TRUE(elapsed) << elapsed.error().message << " seed=" << seed;
+    EXPECT_GT(scenario.SumMetric("cache_peer_exclusions_total"), 0) << "seed=" << seed;
+  }
+}
+
+TEST(ColdReadTest, ReadsSurviveKilledPeers) {
+  ReadThroughFault([](SimulatedFarm& farm, size_t index) { farm.KillNode(index); });
+}
+
+TEST(ColdReadTest, ReadsSurvivePeersThatLosePower) {
+  ReadThroughFault([](SimulatedFarm& farm, size_t index) { farm.KillNode(index, true); });
+}
+
+TEST(ColdReadTest, ReadsSurvivePausedPeers) {
+  ReadThroughFault([](SimulatedFarm& farm, size_t index) { farm.GetMachine(index).Pause(); });
+}
+
+TEST(ColdReadTest, ReadsSurviveIsolatedPeers) {
+  ReadThroughFault([](SimulatedFarm& farm, size_t index) {
+    farm.GetSimulator().GetNetwork().SetIsolated(farm.GetMachine(index).GetNetwork(), true);
+  });
+}
+
+TEST(ColdReadTest, ReadsSurviveSlowPeers) {
+  ReadThroughFault([](SimulatedFarm& farm, size_t index) {
+    farm.GetMachine(index).GetNetwork().SetBandwidth(kMiB, kOptions.link_bytes_per_second);
+  });
+}
+
+}  // namespace
+}  // namespace wutong

@@ -1,0 +1,96 @@
+"""What reads, walks and repeated lookups cost in requests, on real mounts."""
+
+import json
+import os
+import random
+import subprocess
+
+from local_cluster import run_wutong
+
+KIB = 1024
+MIB = 1024 * KIB
+
+
+def measure_counters(cluster, index, action):
+    """Returns how much each metric of node `index` grew during `action`."""
+    before = cluster.get_metrics(index)
+    action()
+    return {name: value - before.get(name, 0) for name, value in cluster.get_metrics(index).items()}
+
+
+def get_fetched_bytes(counters):
+    return (counters["cache_replica_received_bytes_total"]
+            + counters["cache_peer_received_bytes_total"])
+
+
+def create_library(directory, file_count):
+    directory.mkdir()
+    for index in range(file_count):
+        (directory / f"map{index}.tx").write_bytes(os.urandom(20 * KIB))
+    (directory / "latest").symlink_to("map0.tx")
+
+
+def test_warm_calls_send_no_message_and_see_changes_at_once(cluster):
+    writer, reader = cluster.mounts[0] / "library", cluster.mounts[1] / "library"
+    create_library(writer, 200)
+
+    def load_library():
+        for name in os.listdir(reader):
+            assert len((reader / name).read_bytes()) == (reader / name).stat().st_size
+            assert not (reader / f"{name}.absent").exists()
+        assert os.readlink(reader / "latest") == "map0.tx"
+
+    cold = measure_counters(cluster, 1, load_library)
+    load_library()
+    warm = measure_counters(cluster, 1, load_library)
+    assert cold["lock_client_messages_total"] > 200 and get_fetched_bytes(cold) >= 200 * 20 * KIB
+    assert warm["lock_client_messages_total"] == 0 and get_fetched_bytes(warm) == 0
+    assert warm["fuse_read_requests_total"] == 0
+
+    (writer / "map1.tx.absent").touch()
+    (writer / "map2.tx").unlink()
+    (writer / "map3.tx").write_bytes(b"new")
+    assert sorted(os.listdir(reader)) == sorted(os.listdir(writer))
+    assert (reader / "map1.tx.absent").exists() and not (reader / "map2.tx").exists()
+    assert (reader / "map3.tx").read_bytes() == b"new"
+
+
+def test_only_walks_prefetch_inodes(cluster):
+    create_library(cluster.mounts[0] / "library", 300)
+    for index, command, expects_prefetch in [(1, ["ls", "--color=never"], False),
+                                             (1, ["ls", "-l"], True), (2, ["du"], True),
+                                             (2, ["rm", "-r"], True)]:
+        command = [*command, cluster.mounts[index] / "library"]
+        count = measure_counters(cluster, index, lambda: subprocess.run(
+            command, stdout=subprocess.DEVNULL, check=True, timeout=60))["fs_prefetched_inodes_total"]
+        assert count > 280 if expects_prefetch else count == 0, command
+
+
+def test_tiles_fetch_little_and_sequential_reads_fetch_once(cluster):
+    contents = os.urandom(70 * MIB + 5)
+    (cluster.mounts[0] / "texture").write_bytes(contents)
+
+    def read_tiles():
+        with open(cluster.mounts[1] / "texture", "rb", buffering=0) as file:
+            for offset in random.sample(range(MIB, 70 * MIB, MIB), 50):
+                offset += random.randrange(0, MIB // 2, 64 * KIB)
+                assert os.pread(file.fileno(), 64 * KIB, offset) == contents[offset:][:64 * KIB]
+
+    def read_whole_file():
+        assert (cluster.mounts[2] / "texture").read_bytes() == contents
+
+    assert get_fetched_bytes(measure_counters(cluster, 1, read_tiles)) <= 2 * 50 * 64 * KIB
+    counters = measure_counters(cluster, 2, read_whole_file)
+    assert len(contents) <= get_fetched_bytes(counters) <= len(contents) + MIB
+    assert counters["cache_prefetched_bytes_total"] > 60 * MIB
+
+
+def test_cold_read_uses_peers_unless_disabled(create_cluster):
+    for is_cooperative in (True, False):
+        cluster = create_cluster(6, settings={"uses_cooperative_cache": is_cooperative})
+        report = json.loads(run_wutong("bench", "cold-read", "--max-mib", 32, "--mounts",
+                                       ",".join(map(str, cluster.mounts))).stdout)
+        assert report["all_readers_seconds"] > 0
+        peer_bytes = sum(cluster.get_metrics(index)["cache_peer_received_bytes_total"]
+                         for index in range(6))
+        assert (peer_bytes > 0) == is_cooperative

@@ -1,0 +1,136 @@
+"""`wutong rm`, and the ioctl with which it unlinks a batch of files."""
+
+import errno
+import fcntl
+import os
+import pty
+import shutil
+import subprocess
+import time
+
+import pytest
+
+from local_cluster import WUTONG, run_wutong
+
+NOBODY_UID = 65534
+BATCH_SIZE = 16000
+UNLINK_BATCH_COMMAND = 1 << 30 | BATCH_SIZE << 16 | 0xd7 << 8 | 1
+
+requires_root = pytest.mark.skipif(os.geteuid() != 0, reason="requires root")
+
+
+def create_files(directory, count):
+    directory.mkdir(parents=True)
+    for index in range(count):
+        (directory / f"frame.{index}").touch()
+
+
+def unlink_batch(directory, names):
+    descriptor = os.open(directory, os.O_RDONLY)
+    try:
+        batch = bytearray("\0".join(names).encode().ljust(BATCH_SIZE, b"\0"))
+        return fcntl.ioctl(descriptor, UNLINK_BATCH_COMMAND, batch)
+    finally:
+        os.close(descriptor)
+
+
+def test_tree_disappears_on_every_node_and_link_targets_stay(cluster):
+    writer, remover, reader = cluster.mounts
+    create_files(writer / "tree/shot/frames", 300)
+    create_files(writer / "kept", 1)
+    for index in range(70):
+        (writer / "tree" / f"{index:x>255}").touch()
+    (writer / "tree/line\nbreak").touch()
+    (writer / "tree/link").symlink_to("../kept")
+    (writer / "link").symlink_to("kept")
+    os.link(writer / "kept/frame.0", writer / "tree/shot/frames/hard-link")
+    for mount in cluster.mounts:
+        assert (mount / "kept/frame.0").stat().st_nlink == 2
+
+    result = run_wutong("rm", "-r", remover / "tree", f"{remover}/link/")
+
+    assert result.stderr == ""
+    assert cluster.get_metrics(1)["fuse_unlink_requests_total"] < 20
+    for mount in (remover, reader, writer):
+        assert os.listdir(mount) == ["kept"]
+        assert (mount / "kept/frame.0").stat().st_nlink == 1
+    run_wutong("fsck", reader)
+
+
+def test_dangerous_and_absent_paths_are_refused(cluster):
+    mount = cluster.mounts[0]
+    create_files(mount / "shot", 1)
+    for arguments, message in [(["-r", mount], "mount point"), ([mount / "shot"], "add -r"),
+                               (["-r", f"{mount}/shot/."], "refusing"),
+                               (["-r", f"{mount}/shot/.."], "refusing"),
+                               (["-r", mount / "shot", mount / "absent"], "No such file")]:
+        result = run_wutong("rm", *arguments, check=False)
+        assert result.returncode == 1 and message in result.stderr
+    assert os.listdir(mount / "shot") == ["frame.0"]
+
+
+def test_progress_bar_appears_on_terminal(tmp_path):
+    create_files(tmp_path / "tree", 99)
+    controller, terminal = pty.openpty()
+    subprocess.run([WUTONG, "rm", "-r", tmp_path / "tree"], stderr=terminal, check=True, timeout=60)
+    assert b"100" in os.read(controller, 4096)
+    assert os.listdir(tmp_path) == []
+
+
+def test_batch_needs_preceding_unlink_and_invalidates_cached_names(cluster):
+    directory, other_directory = cluster.mounts[0] / "shot", cluster.mounts[0] / "other"
+    create_files(directory, 10)
+    create_files(other_directory, 1)
+    (other_directory / "frame.0").unlink()
+    with pytest.raises(PermissionError):
+        unlink_batch(directory, ["frame.1"])
+
+    (directory / "frame.0").unlink()
+    time.sleep(0.3)  # Entries of an older directory get timeouts.
+    for _ in range(5):
+        assert (directory / "frame.1").exists()
+    assert unlink_batch(directory, ["frame.1", "absent", "..", "../other"]) == 1
+    assert not (directory / "frame.1").exists()
+    with pytest.raises(PermissionError):
+        unlink_batch(directory, ["frame.2"])
+
+    (directory / "frame.2").unlink()
+    with pytest.raises(OSError) as error:
+        unlink_batch(directory, ["frame.3"] * 257)
+    assert error.value.errno == errno.E2BIG
+
+
+@requires_root
+def test_permissions_of_caller_are_enforced(cluster):
+    tree = cluster.mounts[0] / "tree"
+    for name, mode in (("writable", 0o777), ("protected", 0o755), ("sticky", 0o1777)):
+        create_files(tree / name, 100)
+        (tree / name).chmod(mode)
+    tree.chmod(0o777)
+    for index in range(10, 100):
+        os.chown(tree / f"sticky/frame.{index}", NOBODY_UID, NOBODY_UID)
+
+    result = subprocess.run([shutil.copy(WUTONG, cluster.directory), "rm", "-r", tree],
+                            user=NOBODY_UID, group=NOBODY_UID, extra_groups=[], cwd="/",
+                            capture_output=True, text=True, timeout=60)
+
+    assert result.returncode == 1 and "110 entries could not be removed" in result.stderr
+    assert {path.name: len(os.listdir(path)) for path in tree.iterdir()} == {
+        "protected": 100, "sticky": 10}
+
+
+@requires_root
+def test_read_only_mounts_and_nested_mounts_are_respected(cluster):
+    mount = cluster.mounts[0]
+    create_files(mount / "tree/nested", 0)
+    create_files(mount / "kept", 100)
+    script = ('mount --bind -o ro kept tree/nested; ! "$0" rm -r tree/nested/frame.0; '
+              'mount --bind . "$1"; mount -o remount,bind,ro "$1"; "$0" rm -r "$1/kept"; '
+              'mount -o remount,bind,rw tree/nested; "$0" rm -r tree')
+    view = cluster.directory / "view"
+    view.mkdir()
+    result = subprocess.run(["unshare", "--mount", "sh", "-c", script, WUTONG, view], cwd=mount,
+                            capture_output=True, text=True, timeout=60)
+    assert result.stderr.count("Read-only file system") == 101
+    assert "cross-device" in result.stderr
+    assert len(os.listdir(mount / "kept")) == 100
