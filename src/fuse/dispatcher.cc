@@ -57,7 +57,7 @@ RequestDispatcher::RequestDispatcher(EventLoop& loop, FileSystem& file_system, D
                 .is_directory_busy = std::bind_front(&RequestDispatcher::IsDirectoryBusy, this)}),
       inodes_(loop, notifier),
       responder_(file_system, entries_, inodes_, guard),
-      context_{loop, file_system, entries_, inodes_, responder_},
+      context_{loop, file_system, entries_, inodes_, responder_, moved_directories_},
       files_(context_, device),
       tasks_(loop) {
   request_counts_.fill(GetRequestCounter(loop, "other"));
@@ -78,6 +78,14 @@ void RequestDispatcher::DispatchMessage(DeviceMessage message) {
   // Every handled signal sends one, and applications expect EINTR only from a wait for a lock.
   if (opcode == FUSE_INTERRUPT) {
     return file_locks_.InterruptWait(message.arguments.ReadStruct<fuse_interrupt_in>().unique);
+  }
+  if (MovedDirectories::IsProxy(message.header.nodeid)) {
+    if (opcode == FUSE_GETATTR || opcode == FUSE_GETXATTR) {
+      message.header.nodeid = moved_directories_.ResolveNode(message.header.nodeid);
+    } else if (opcode != FUSE_LOOKUP && opcode != FUSE_RENAME && opcode != FUSE_RENAME2) {
+      WriteMessage(device_.GetDescriptor(), message.header.unique, -ESTALE, {});
+      return;
+    }
   }
   tasks_.Spawn(RunRequest(message));
   if (!unanswered_requests_.empty()) request_suspended_.NotifyAll();
@@ -165,12 +173,14 @@ Task<Result<>> RequestDispatcher::StartHandler(Request& request) {
 
 void RequestDispatcher::HandleForget(DeviceMessage& message) {
   if (message.header.opcode == FUSE_FORGET) {
-    return inodes_.RecordForget(message.header.nodeid,
-                                message.arguments.ReadStruct<fuse_forget_in>().nlookup);
+    const uint64_t lookup_count = message.arguments.ReadStruct<fuse_forget_in>().nlookup;
+    moved_directories_.RecordForget(message.header.nodeid, lookup_count);
+    return inodes_.RecordForget(message.header.nodeid, lookup_count);
   }
   const uint32_t count = message.arguments.ReadStruct<fuse_batch_forget_in>().count;
   for (uint32_t i = 0; i < count; ++i) {
     const auto forget = message.arguments.ReadStruct<fuse_forget_one>();
+    moved_directories_.RecordForget(forget.nodeid, forget.nlookup);
     inodes_.RecordForget(forget.nodeid, forget.nlookup);
   }
 }

@@ -44,6 +44,7 @@ class RequestDispatcher final : public KernelCache {
   EntryTracker entries_;
   InodeTracker inodes_;
   Responder responder_;
+  MovedDirectories moved_directories_;
   HandlerContext context_;
   FileHandlers files_;
   UnlinkBatchHandler unlinks_{context_};

@@ -4,6 +4,7 @@
 
 #include "base/safety_rules.h"
 #include "fuse/metadata_handlers.h"
+#include "fuse/process_status.h"
 
 namespace wutong {
 namespace {
@@ -23,9 +24,21 @@ Task<> InvalidateUnreportedChange(HandlerContext& context, EntryKey key) {
 }
 
 Task<Result<>> HandleLookup(HandlerContext& context, Request& request) {
-  const EntryKey key{request.header.nodeid, request.arguments.ReadName()};
+  MovedDirectories& moved = context.moved_directories;
+  const uint64_t node_id = request.header.nodeid;
+  const EntryKey key{moved.ResolveNode(node_id), request.arguments.ReadName()};
   if (key.name.size() > kMaxNameLength) co_return MakePosixError(ENAMETOOLONG);
-  const Entry entry = CO_TRY(co_await context.file_system.Lookup(key.parent, key.name));
+  Entry entry = CO_TRY(co_await context.file_system.Lookup(key.parent, key.name));
+  if (node_id != key.parent) entry.is_cacheable = false;
+  if (InodeNumber& inode = entry.attributes.inode; S_ISDIR(entry.attributes.status.mode)) {
+    const bool has_moved = moved.HasMoved(inode, node_id);
+    if (has_moved) entry.is_cacheable = entry.attributes.is_cacheable = false;
+    if (has_moved && co_await IsThreadRenaming(request.header.pid)) {
+      inode = moved.AcquireProxy(inode, node_id);
+    } else {
+      moved.RecordLookup(inode, node_id);
+    }
+  }
   context.responder.SendEntry(request, key, entry);
   co_return Result<>{};
 }
@@ -48,6 +61,9 @@ Task<Result<>> HandleMakeInode(HandlerContext& context, Request& request) {
 
   const Entry entry =
       CO_TRY(co_await context.file_system.MakeInode(key.parent, key.name, std::move(inode)));
+  if (request.header.opcode == FUSE_MKDIR) {
+    context.moved_directories.RecordLookup(entry.attributes.inode, key.parent);
+  }
   if (!context.responder.SendEntry(request, key, entry)) {
     co_await InvalidateUnreportedChange(context, key);
   }
@@ -91,11 +107,26 @@ Task<Result<>> HandleRename(HandlerContext& context, Request& request) {
   rename.source_name = request.arguments.ReadName();
   rename.target_name = request.arguments.ReadName();
   request.locked_directories[1] = rename.target_parent;
+  const auto [source_node_id, target_node_id] = request.locked_directories;
+  MovedDirectories& moved = context.moved_directories;
+  rename.source_parent = moved.ResolveNode(source_node_id);
+  rename.target_parent = moved.ResolveNode(target_node_id);
 
   // Keeps `lock_hold` until the invalidations below have ended.
   const RenameOutcome outcome = CO_TRY(co_await context.file_system.Rename(rename));
+  // The kernel does not know that the entries under a proxy are also those of the directory.
+  if (source_node_id != rename.source_parent) {
+    co_await InvalidateUnreportedChange(context, {rename.source_parent, rename.source_name});
+  }
+  if (target_node_id != rename.target_parent) {
+    co_await InvalidateUnreportedChange(context, {rename.target_parent, rename.target_name});
+  }
   const bool is_sent = request.SendReply();
-  if (is_sent) context.entries.RecordRename(rename);
+  if (is_sent) {
+    context.entries.RecordRename(rename);
+    moved.RecordMove(outcome.moved_inode, source_node_id, target_node_id);
+    moved.RecordMove(outcome.other_inode, target_node_id, source_node_id);
+  }
   EntryKey source{rename.source_parent, std::move(rename.source_name)};
   EntryKey target{rename.target_parent, std::move(rename.target_name)};
   if (!is_sent) {

@@ -5,6 +5,8 @@
 #include <string_view>
 #include <vector>
 
+#include "runtime/task.h"
+
 namespace wutong {
 
 // Returns whether `status`, the text of /proc/PID/status, shows a pending signal that terminates
@@ -16,5 +18,9 @@ bool IsExitingBySignal(std::string_view stat);
 bool IsThreadBeingKilled(uint32_t thread_id);
 // Returns nullopt if the thread is not visible in /proc.
 std::optional<std::vector<uint32_t>> ReadSupplementaryGroups(uint32_t thread_id);
+
+// Whether a thread that is waiting for a reply is in one of the rename system calls. False if this
+// process may not trace it.
+Task<bool> IsThreadRenaming(uint32_t thread_id);
 
 }  // namespace wutong

@@ -3,6 +3,7 @@
 #include "fs/file_system.h"
 #include "fuse/entry_tracker.h"
 #include "fuse/inode_tracker.h"
+#include "fuse/moved_directories.h"
 #include "fuse/request.h"
 #include "fuse/timeout_guard.h"
 
@@ -37,6 +38,7 @@ struct HandlerContext {
   EntryTracker& entries;
   InodeTracker& inodes;
   Responder& responder;
+  MovedDirectories& moved_directories;
 };
 
 }  // namespace wutong
