@@ -9,6 +9,8 @@ namespace {
 
 // A group counts as fuller than the cluster beyond this margin over the emptiest one.
 constexpr double kUtilizationMargin = 0.25;
+// Data that `write` has accepted is stored up to this utilization.
+constexpr double kExhaustedUtilization = 0.99;
 constexpr Duration kRefreshInterval = 250ms;
 constexpr Duration kFullBackoff = 2s;
 
@@ -41,12 +43,12 @@ void GroupSelector::Refresh() {
     if (node.disk_id == 0 || node.incarnation == 0) continue;
     lowest_utilization = std::min(lowest_utilization, membership_.GetDiskUtilization(id));
   }
-  // Lower is better: (full, degraded, fuller than the cluster, remote).
-  using Rank = std::tuple<bool, bool, bool, bool>;
+  // Lower is better: (exhausted, full, degraded, fuller than the cluster, remote).
+  using Rank = std::tuple<bool, bool, bool, bool, bool>;
   const auto get_rank = [&](GroupId group) {
     const double utilization = GetUtilization(group);
-    return Rank{utilization >= kFullUtilization, !map.IsHealthy(group),
-                utilization > lowest_utilization + kUtilizationMargin,
+    return Rank{utilization >= kExhaustedUtilization, utilization >= kFullUtilization,
+                !map.IsHealthy(group), utilization > lowest_utilization + kUtilizationMargin,
                 map.groups[group].GetPrimary() != membership_.GetNodeId()};
   };
   const auto is_best = [&](GroupId group) {
@@ -56,7 +58,7 @@ void GroupSelector::Refresh() {
 
   // Starting at a node-specific group keeps the choice stable, and spreads nodes that spill.
   groups_.clear();
-  Rank best_rank{true, true, true, true};
+  Rank best_rank{true, true, true, true, true};
   const size_t start = membership_.GetNodeId() * size_t{2654435761};
   for (size_t i = 0; i < map.groups.size(); ++i) {
     const GroupId group = (start + (i * 65537)) % map.groups.size();
@@ -66,7 +68,8 @@ void GroupSelector::Refresh() {
     best_rank = std::min(best_rank, rank);
     if (rank == best_rank && groups_.size() < kHomeGroupCount) groups_.push_back(group);
   }
-  has_data_space_ = groups_.empty() || !std::get<0>(best_rank);
+  is_exhausted_ = !groups_.empty() && std::get<0>(best_rank);
+  has_data_space_ = groups_.empty() || !std::get<1>(best_rank);
 }
 
 Task<> GroupSelector::WaitForGroups() {
@@ -89,9 +92,9 @@ void GroupSelector::MarkFull(GroupId group) {
 }
 
 Task<std::optional<GroupId>> GroupSelector::SelectDataGroup(std::optional<GroupId> preferred) {
-  if (preferred && IsSuitable(*preferred) && has_data_space_) co_return preferred;
+  if (preferred && IsSuitable(*preferred) && !is_exhausted_) co_return preferred;
   const GroupId group = co_await SelectMetadataGroup();
-  if (!has_data_space_) co_return std::nullopt;
+  if (is_exhausted_) co_return std::nullopt;
   co_return group;
 }
 

@@ -17,10 +17,10 @@ class GroupSelector {
  public:
   explicit GroupSelector(Membership& membership) : membership_(membership) {}
 
-  // Whether file data can be stored anywhere.
+  // Whether new writes can be accepted.
   bool HasDataSpace();
-  // Returns `preferred` if it is suitable, or else the next group in rotation; nullopt if all are
-  // full.
+  // Returns `preferred` if it is suitable, or else the next group in rotation; nullopt if even
+  // the space beyond kFullUtilization is used up.
   Task<std::optional<GroupId>> SelectDataGroup(std::optional<GroupId> preferred);
   // Metadata uses reserved space, so there is always a group.
   Task<GroupId> SelectMetadataGroup();
@@ -40,6 +40,7 @@ class GroupSelector {
   Membership& membership_;
   std::vector<GroupId> groups_;
   bool has_data_space_ = true;
+  bool is_exhausted_ = false;
   size_t rotation_index_ = 0;
   Epoch refresh_epoch_ = 0;
   TimePoint refresh_deadline_;
