@@ -157,9 +157,10 @@ class SharedDiskFileSystem final : public NodeFileSystem {
     });
   }
 
-  Task<Result<>> Allocate(HandleId id, int mode, uint64_t offset, uint64_t size) override {
+  Task<Result<>> Allocate(HandleId id, int mode, uint64_t offset, uint64_t size,
+                          bool clears_set_id_bits) override {
     return RunOnHandle<void>(id, [=](Session& session, Handle& handle) {
-      return AllocateFileRange(session, *handle.file, mode, offset, size);
+      return AllocateFileRange(session, *handle.file, mode, offset, size, clears_set_id_bits);
     });
   }
 

@@ -188,7 +188,8 @@ class FileSystem {
   // Returns the offset at which the data was written.
   virtual Task<Result<uint64_t>> Write(WriteRequest request) = 0;
   // `mode` is that of fallocate(2). Reserves no space.
-  virtual Task<Result<>> Allocate(HandleId handle, int mode, uint64_t offset, uint64_t size) = 0;
+  virtual Task<Result<>> Allocate(HandleId handle, int mode, uint64_t offset, uint64_t size,
+                                  bool clears_set_id_bits = false) = 0;
   // `whence` is SEEK_DATA or SEEK_HOLE.
   virtual Task<Result<uint64_t>> Seek(HandleId handle, uint64_t offset, int whence) = 0;
   // For close(2) and fsync(2): makes the file and this node's writes to it durable.

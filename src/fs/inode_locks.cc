@@ -81,6 +81,11 @@ Attributes MakeAttributes(Session& session, const LockedInode& locked) {
   InodeStatus& status = attributes.status;
   if (inode.IsDirectory()) {
     attributes.data_version = locked.cached->version;
+    // A striped directory keeps 1, which tells programs that the subdirectory count is unknown.
+    if (status.link_count > 0 && !inode.IsStriped()) {
+      status.link_count =
+          2 + std::ranges::count(inode.inline_bucket.entries, S_IFDIR, &StoredEntry::type);
+    }
     if (!attributes.is_cacheable) {
       // Programs that cache a listing depend on the time changing with every entry.
       status.modify_time = status.change_time = session.GetTimestamp();

@@ -69,29 +69,29 @@ Task<Result<Sequence>> CommitChanges(Session& session, CachedInode& cached,
   co_return change.Commit();
 }
 
-// Zeros the parts of [begin, end) that are not whole windows, and unmaps the rest.
+void PunchInlineData(Inode& inode, uint64_t begin, uint64_t end) {
+  const uint64_t size = inode.inline_data.size();
+  if (begin >= size) return;
+  ByteRanges kept;
+  kept.Insert(0, inode.inline_data.Slice(0, begin));
+  if (end < size) kept.Insert(end, inode.inline_data.Slice(end, size - end));
+  inode.inline_data = ConcatenateBuffers(kept.GetBytes(0, end < size ? size : begin));
+}
+
+// Unmaps [begin, end), one map page per transaction.
 Task<Result<>> PunchHole(Session& session, CachedInode& cached, OpenFile& file, uint64_t begin,
                          uint64_t end) {
-  if (begin >= end) co_return {};
-  const uint64_t head_end = std::min(end, (begin + kWindowSize - 1) / kWindowSize * kWindowSize);
-  const uint64_t tail_begin = std::max(head_end, end / kWindowSize * kWindowSize);
-  for (const auto& [first, last] : {std::pair(begin, head_end), std::pair(tail_begin, end)}) {
-    BufferWrite(session, cached, file, first,
-                ConcatenateBuffers(ByteRanges().GetBytes(first, last)));
-  }
-  CO_TRY(co_await CommitBufferedData(session, cached));
-
   const Semaphore::Permit permit = co_await cached.content_mutex.Acquire();
-  for (uint64_t position = head_end; position < tail_begin;) {
+  for (uint64_t position = begin; position < end;) {
     co_await session.log.WaitForCapacity();
     FileMap map(session, cached);
     const std::optional<uint32_t> page = CO_TRY(co_await map.FindPage(position / kPageSpan));
-    if (!page || *page * kPageSpan >= tail_begin) break;
+    if (!page || *page * kPageSpan >= end) break;
     position = std::max(position, *page * kPageSpan);
-    const uint64_t step_end = std::min(tail_begin, (*page + 1) * kPageSpan);
+    const uint64_t step_end = std::min(end, (*page + 1) * kPageSpan);
     CO_TRY(co_await map.LoadPages(position, step_end));
     Change change(session);
-    if (position == 0) cached.inode.inline_data = {};
+    PunchInlineData(cached.inode, position, step_end);
     map.ReplaceExtents(change, position, step_end, {});
     map.PutPages(change);
     file.known_data_version = cached.inode.data_version;
@@ -147,7 +147,7 @@ Task<Result<>> ChangeExtendedAttribute(Session& session, InodeNumber inode, cons
 }
 
 Task<Result<>> AllocateFileRange(Session& session, OpenFile& file, int mode, uint64_t offset,
-                                 uint64_t size) {
+                                 uint64_t size, bool clears_set_id_bits) {
   constexpr int kZeroingModes = FALLOC_FL_PUNCH_HOLE | FALLOC_FL_ZERO_RANGE;
   if ((mode & ~(kZeroingModes | FALLOC_FL_KEEP_SIZE)) != 0) co_return MakePosixError(EOPNOTSUPP);
   if (size > kMaxFileSize || offset > kMaxFileSize - size) co_return MakePosixError(EFBIG);
@@ -156,7 +156,7 @@ Task<Result<>> AllocateFileRange(Session& session, OpenFile& file, int mode, uin
   }
   const LockedInode locked = CO_TRY(co_await LockForUpdate(session, file.inode));
   const InodeStatus& status = locked.GetInode().status;
-  AttributeChanges changes;
+  AttributeChanges changes{.clears_set_id_bits = clears_set_id_bits};
   if ((mode & kZeroingModes) != 0) {
     CO_TRY(co_await PunchHole(session, *locked.cached, file, offset,
                               std::min(offset + size, status.size)));

@@ -4,6 +4,7 @@
 #include <sys/xattr.h>
 
 // Must follow <sys/xattr.h>, whose definitions they then omit.
+#include <linux/limits.h>
 #include <linux/posix_acl.h>
 #include <linux/posix_acl_xattr.h>
 #include <linux/xattr.h>
@@ -102,6 +103,10 @@ Result<> UpdateExtendedAttribute(Inode& inode, const std::string& name,
   auto& attributes = inode.extended_attributes;
   const bool exists = attributes.contains(name);
   const bool is_acl = name == XATTR_NAME_POSIX_ACL_ACCESS || name == XATTR_NAME_POSIX_ACL_DEFAULT;
+  if (!is_acl && !name.starts_with(XATTR_USER_PREFIX) && !name.starts_with(XATTR_TRUSTED_PREFIX) &&
+      !name.starts_with(XATTR_SECURITY_PREFIX)) {
+    return MakePosixError(EOPNOTSUPP);
+  }
   if (exists && (flags & XATTR_CREATE) != 0) return MakePosixError(EEXIST);
   if (!exists && !is_acl && (!value || (flags & XATTR_REPLACE) != 0))
     return MakePosixError(ENODATA);
@@ -110,10 +115,14 @@ Result<> UpdateExtendedAttribute(Inode& inode, const std::string& name,
     return {};
   }
   size_t byte_count = name.size() + value->size();
+  size_t list_size = name.size() + 1;  // As listxattr(2) returns it.
   for (const auto& [other_name, other_value] : attributes) {
-    if (other_name != name) byte_count += other_name.size() + other_value.size();
+    if (other_name == name) continue;
+    byte_count += other_name.size() + other_value.size();
+    list_size += other_name.size() + 1;
   }
-  if (byte_count > kMaxExtendedAttributeBytes) return MakePosixError(ENOSPC);
+  if (byte_count > kMaxExtendedAttributeBytes || list_size > XATTR_LIST_MAX)
+    return MakePosixError(ENOSPC);
   if (name == XATTR_NAME_POSIX_ACL_ACCESS) {
     Acl(*value).ApplyTo(inode);
   } else {

@@ -160,6 +160,11 @@ Task<Result<>> FileHandlers::HandleWrite(Request& request) {
                      .data = device_.TakeWriteData(arguments.size),
                      .clears_set_id_bits = clears_set_id_bits};
   if (is_writeback || (arguments.flags & O_APPEND) == 0) write.offset = arguments.offset;
+  // A write that crosses the size limit is short. One that starts there fails.
+  if (arguments.offset < kMaxFileSize && arguments.size > kMaxFileSize - arguments.offset) {
+    write.data = write.data.Slice(0, kMaxFileSize - arguments.offset);
+  }
+  const auto size = static_cast<uint32_t>(write.data.size());
 
   const Result<uint64_t> offset = co_await context_.file_system.Write(std::move(write));
   if (!offset) {
@@ -169,7 +174,7 @@ Task<Result<>> FileHandlers::HandleWrite(Request& request) {
   file->is_dirty = true;
   if (!file->is_direct) context_.inodes.RecordPageAccess(file->inode);
   if (clears_set_id_bits) context_.inodes.InvalidateSetIdBits(file->inode);
-  const bool is_sent = request.SendReply(fuse_write_out{.size = arguments.size});
+  const bool is_sent = request.SendReply(fuse_write_out{.size = size});
   if (!is_sent || *offset != arguments.offset) context_.inodes.InvalidateInode(file->inode);
   co_return Result<>{};
 }
@@ -177,8 +182,12 @@ Task<Result<>> FileHandlers::HandleWrite(Request& request) {
 Task<Result<>> FileHandlers::HandleAllocate(Request& request) {
   const auto arguments = request.arguments.ReadStruct<fuse_fallocate_in>();
   const FileCall file = BeginCall(arguments.fh);
+  // Unlike WRITE, this request does not say whether the caller has CAP_FSETID.
+  const bool clears_set_id_bits = request.header.uid != 0;
   CO_TRY(co_await context_.file_system.Allocate(arguments.fh, static_cast<int>(arguments.mode),
-                                                arguments.offset, arguments.length));
+                                                arguments.offset, arguments.length,
+                                                clears_set_id_bits));
+  if (clears_set_id_bits) context_.inodes.InvalidateSetIdBits(file->inode);
   file->is_dirty = true;
   if (!request.SendReply()) context_.inodes.InvalidateInode(file->inode);
   co_return Result<>{};
