@@ -175,7 +175,7 @@ def test_writers_on_several_nodes_share_one_file(directories):
 
     run_in_parallel(write_records, range(3))
     expected = b"".join(b"%1001d" % index for index in range(900))
-    assert [(directory / "file").read_bytes() == expected for directory in directories] == [True] * 3
+    assert all((directory / "file").read_bytes() == expected for directory in directories)
 
 
 def test_mapping_outlives_descriptor_and_name(directories):
