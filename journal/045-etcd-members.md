@@ -29,12 +29,17 @@ What went wrong on the way:
   ids are probably derived from the URL and the time in seconds; the retry succeeds.
 - etcd 3.4 admits one learner, so two new controllers join in turn. Each registers as a candidate, and
   waits until a second exists, because two voters are less available than one.
+- After `--force-new-cluster`, a value that the survivor had already served was missing in 4 of 8 runs on a
+  loaded machine. That mode drops entries beyond the commit index in the member's own log, and a
+  follower flushes that index only with later entries. So a takeover relies on the nodes' maps.
 
 ## Failover
 
 Heartbeats every 50 ms, an election after 250 to 500 ms, pre-vote on. A client tries its own member
 first, and moves on after 300 ms for a read. A write is repeated elsewhere only if it was never
-sent; otherwise the repeat could report a conflict with itself.
+sent; otherwise the repeat could report a conflict with itself. Fixed timeouts failed a 4 MB
+transaction test under load, which would have kept a large map from ever loading. A write's timeout now
+grows with its size, and a read is repeated with 10 s if a small read shows that the member works.
 
 In eight runs that killed the active controller together with the etcd leader, at a load average of
 about 40 on 32 cores, the next controller was active after 0.98 to 1.09 s. The controller's own

@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
+#include "base/buffer.h"
 #include "runtime/combinators.h"
 
 namespace wutong {
@@ -18,6 +19,9 @@ using Json = nlohmann::json;
 // seconds. A read is cheap to repeat elsewhere; a write must also wait for two disks.
 constexpr auto kReadTimeout = 300ms;
 constexpr auto kWriteTimeout = 1000ms;
+// Encoding megabytes as JSON can take longer than those on a busy machine.
+constexpr auto kLargeReadTimeout = 10s;
+constexpr auto kWriteTimeoutPerKiB = 2ms;
 constexpr std::string_view kScheme = "https://";
 
 std::string DecodeBytes(const Json& object, const char* field) {
@@ -95,7 +99,12 @@ void EtcdClient::SetControllers(std::vector<SocketAddress> controllers) {
 Result<std::vector<ConsensusEntry>> EtcdClient::ReadPrefix(const std::string& prefix) {
   const Json request = {{"key", absl::Base64Escape(prefix.empty() ? std::string{'\0'} : prefix)},
                         {"range_end", absl::Base64Escape(GetPrefixEnd(prefix))}};
-  const Json response = TRY(Post("/v3/kv/range", request, Access::kRead));
+  Result<Json> result = Post("/v3/kv/range", request, Access::kRead);
+  if (!result) {
+    TRY(CheckQuorum());
+    result = Post("/v3/kv/range", request, Access::kLargeRead);
+  }
+  const Json response = TRY(std::move(result));
   std::vector<ConsensusEntry> entries;
   for (const Json& entry : response.value("kvs", Json::array())) {
     entries.push_back({DecodeBytes(entry, "key"), DecodeBytes(entry, "value"),
@@ -128,7 +137,7 @@ Result<> EtcdClient::WriteKey(const std::string& key, const std::optional<std::s
 
 Result<std::vector<EtcdMember>> EtcdClient::ListMembers() {
   // etcd 3.4 lists members from local state, which a linearizable read brings up to date.
-  TRY(ReadPrefix("absent"));
+  TRY(CheckQuorum());
   return DecodeMembers(TRY(Post("/v3/cluster/member/list", Json::object(), Access::kRead)));
 }
 
@@ -148,13 +157,22 @@ Result<> EtcdClient::RemoveMember(const EtcdMember& member) {
   return {};
 }
 
+Result<> EtcdClient::CheckQuorum() {
+  TRY(Post("/v3/kv/range", {{"key", absl::Base64Escape("absent")}}, Access::kRead));
+  return {};
+}
+
 Result<Json> EtcdClient::Post(const std::string& path, const Json& request, Access access) {
   const std::string body = request.dump();
+  Duration timeout = kWriteTimeout + kWriteTimeoutPerKiB * (body.size() / kKiB);
+  if (access == Access::kRead) timeout = kReadTimeout;
+  if (access == Access::kLargeRead) timeout = kLargeReadTimeout;
   const std::vector<SocketAddress> controllers = (std::lock_guard(mutex_), controllers_);
   Result<Json> result = MakeError(ErrorCode::kUnavailable, "no etcd member is known");
   for (const SocketAddress& controller : controllers) {
     std::unique_ptr<httplib::SSLClient> connection = TakeConnection(controller);
-    connection->set_read_timeout(access == Access::kRead ? kReadTimeout : kWriteTimeout);
+    connection->set_read_timeout(timeout);
+    connection->set_write_timeout(timeout);
     const httplib::Result response = connection->Post(path, body, "application/json");
     if (response && response->status == 200) {
       Json parsed = Json::parse(response->body, nullptr, /*allow_exceptions=*/false);
@@ -189,7 +207,6 @@ std::unique_ptr<httplib::SSLClient> EtcdClient::TakeConnection(const SocketAddre
   connection->set_keep_alive(true);
   connection->set_tcp_nodelay(true);
   connection->set_connection_timeout(kReadTimeout);
-  connection->set_write_timeout(kWriteTimeout);
   return connection;
 }
 

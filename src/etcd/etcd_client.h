@@ -57,8 +57,10 @@ class EtcdClient {
   Result<> RemoveMember(const EtcdMember& member);
 
  private:
-  enum class Access { kRead, kWrite };
+  enum class Access { kRead, kLargeRead, kWrite };
 
+  // Makes a small linearizable read, and leaves the member that answered first in the order.
+  Result<> CheckQuorum();
   Result<nlohmann::json> Post(const std::string& path, const nlohmann::json& request,
                               Access access);
   std::unique_ptr<httplib::SSLClient> TakeConnection(const SocketAddress& controller);

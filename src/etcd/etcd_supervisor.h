@@ -24,6 +24,8 @@ struct EtcdOptions {
 // that has no data only ever joins, so that a lost disk cannot create a second cluster.
 Result<> PrepareEtcdBootstrap(const Path& directory, const std::vector<SocketAddress>& controllers);
 // Makes the next start in `directory` remove all other members, after a majority has been lost.
+// etcd then drops the entries that this member has not durably recorded as committed, which can
+// include the last acknowledged ones. The controller restores the map from the nodes.
 Result<> PrepareEtcdTakeover(const Path& directory);
 
 // Runs this controller's etcd member as a child process, which dies with this process, and restarts

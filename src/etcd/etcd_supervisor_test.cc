@@ -147,7 +147,11 @@ TEST_F(EtcdSupervisorTest, MemberWithOldOrMissingDataRejoinsUnderNewId) {
 TEST_F(EtcdSupervisorTest, MemberWithoutDataWaitsForQuorumAndSurvivorCanTakeOver) {
   FoundCluster(3);
   ASSERT_TRUE(WriteValue(0, "kept"));
-  ASSERT_EQ(ReadValue(1), "kept");
+  // A follower records that an entry is committed only with its flush of a later entry, and may
+  // apply that one before the flush.
+  for (int i = 0; i < 2; ++i) {
+    ASSERT_TRUE(WaitUntil([&] { return GetClient(1).WriteKey("later", "").has_value(); }));
+  }
   members_ = {};
   fs::remove_all(GetDirectory(0));
   StartMember(0);

@@ -18,8 +18,8 @@ constexpr MemoryBudget DivideMemoryBudget(size_t total_bytes, bool has_disk) {
   const size_t sixteenth = total_bytes / 16;
   MemoryBudget budget{.log_bytes = 2 * sixteenth};
   if (has_disk) {
-    budget.index_bytes = 3 * sixteenth;
-    budget.store_bytes = 2 * sixteenth;
+    budget.index_bytes = 2 * sixteenth;
+    budget.store_bytes = 3 * sixteenth;
     budget.lock_master_bytes = 2 * sixteenth;
   }
   budget.file_system_bytes = total_bytes - budget.index_bytes - budget.store_bytes -
