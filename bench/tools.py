@@ -28,10 +28,10 @@ def run_tool(*arguments: object) -> str:
                           stdout=subprocess.PIPE, timeout=COMMAND_TIMEOUT_SECONDS).stdout
 
 
-def prepare_inputs(directory: Path) -> None:
+def prepare_inputs(directory: Path, file_count: int) -> None:
     """Makes a source tree, its archive and repository, and a texture."""
     generator = random.Random(1)
-    for index in range(1000):
+    for index in range(file_count):
         path = directory / f"tree/{index % 7}/{index % 8}/{index}"
         path.parent.mkdir(parents=True, exist_ok=True)
         path.write_bytes(generator.randbytes(int(generator.lognormvariate(8.5, 1.5))))
@@ -43,7 +43,7 @@ def prepare_inputs(directory: Path) -> None:
              "uint8", "-o", directory / "texture.tif")
 
 
-def commit_rows(paths: list[Path], commit_count: int = 200) -> None:
+def commit_rows(paths: list[Path], commit_count: int = 50) -> None:
     def insert_rows(path: Path) -> None:
         with contextlib.closing(sqlite3.connect(path, COMMAND_TIMEOUT_SECONDS)) as database:
             database.execute("create table if not exists frames (frame)")
@@ -59,7 +59,7 @@ def commit_rows(paths: list[Path], commit_count: int = 200) -> None:
         raise sqlite3.DatabaseError(f"row_count={row_count}, expected {commit_count * len(paths)}")
 
 
-def import_new_modules(writer: Path, importer: Path, module_count: int = 200) -> None:
+def import_new_modules(writer: Path, importer: Path, module_count: int = 100) -> None:
     (writer / "modules").mkdir()
     for index in range(module_count):
         (writer / f"modules/tool{index}.py").write_text(f"VALUE = {index}\n")
@@ -110,6 +110,7 @@ def parse_options() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--peer", action="append", choices=PEERS, default=[], dest="peers")
     parser.add_argument("--runs", type=int, default=3, help="of each case on each system")
+    parser.add_argument("--file-count", type=int, default=1000, help="of the copied tree")
     parser.add_argument("--build-target", default="wutong",
                         help="of this project, built without ccache; empty to skip the build")
     parser.add_argument("--directory", default="/var/tmp", help="holds the clusters")
@@ -125,7 +126,7 @@ def main() -> int:
     failures = set()
     with contextlib.ExitStack() as stack:
         inputs = Path(stack.enter_context(tempfile.TemporaryDirectory(dir=options.directory)))
-        prepare_inputs(inputs)
+        prepare_inputs(inputs, options.file_count)
         mounts = {name: stack.enter_context(provide_mounts(name, options)) for name in systems}
         for run_index in range(options.runs):
             for system in systems:
@@ -140,6 +141,7 @@ def main() -> int:
                         print(f"{case} failed on {system}: {error}", file=sys.stderr)
                         failures.add((case, system))
                     seconds[case][system].append(time.monotonic() - start)
+                    print(f"{system}: {case}: {seconds[case][system][-1]:.3f} s", file=sys.stderr)
                 shutil.rmtree(first)
     print("| seconds: median (range) |", " | ".join(systems), "|")
     print("| --- " * (1 + len(systems)) + "|")

@@ -94,6 +94,7 @@ def test_21_repair_survives_restart_of_source_and_target(cluster):
     shutil.rmtree(cluster.get_data_directory(2))
     cluster.start_node(2)
     for index in (0, 2):
+        assert cluster.get_status(1)["degraded_group_count"] > 0
         cluster.kill_nodes(index)
         cluster.start_node(index)
     cluster.wait_for_health(index=1, timeout=180)

@@ -69,6 +69,21 @@ Task<Result<Sequence>> CommitChanges(Session& session, CachedInode& cached,
   co_return change.Commit();
 }
 
+// Whether `changes` repeat a mode and an owner that no fence can undo. Archivers set them on every
+// file, and waiting for the new change time alone would cost a flush.
+bool IsRedundant(const Session& session, const CachedInode& cached,
+                 const AttributeChanges& changes) {
+  const InodeStatus& status = cached.inode.status;
+  const std::shared_ptr<OpenFile> file = session.open_files.FindFile(cached.number);
+  const bool is_as_created =
+      file && file->pending_create && file->pending_create->sequence == cached.sequence;
+  return (is_as_created || cached.sequence <= session.log.GetDurableSequence()) && !changes.size &&
+         !changes.access_time && !changes.modify_time && (status.mode & (S_ISUID | S_ISGID)) == 0 &&
+         ((changes.mode.value_or(status.mode) ^ status.mode) & ALLPERMS) == 0 &&
+         changes.uid.value_or(status.uid) == status.uid &&
+         changes.gid.value_or(status.gid) == status.gid;
+}
+
 void PunchInlineData(Inode& inode, uint64_t begin, uint64_t end) {
   const uint64_t size = inode.inline_data.size();
   if (begin >= size) return;
@@ -107,7 +122,9 @@ Task<Result<Attributes>> UpdateAttributes(Session& session, InodeNumber inode,
                                           const AttributeChanges& changes,
                                           PendingResult<Attributes>& pending) {
   const LockedInode locked = CO_TRY(co_await LockForUpdate(session, inode));
+  const bool is_redundant = IsRedundant(session, *locked.cached, changes);
   const Sequence sequence = CO_TRY(co_await CommitChanges(session, *locked.cached, changes));
+  if (is_redundant) co_return MakeAttributes(session, locked);
   // After a fence, no lock covers the pending value.
   Attributes attributes = MakeAttributes(session, locked);
   attributes.is_cacheable = false;
