@@ -41,7 +41,7 @@ class LocalCluster:
         self.node_count = node_count
         self.mounts = [directory / "mnt" / str(index) for index in range(node_count)]
         self._up_arguments = ["--nodes", node_count, "--disk-size", disk_size]
-        for key, value in (settings or {}).items():
+        for key, value in {"disk_prewrite_size": "0", **(settings or {})}.items():
             self._up_arguments += ["--set", f"{key}={json.dumps(value)}"]
 
     def start(self):

@@ -34,7 +34,16 @@ ByteSize ChooseMemoryBudget(uint32_t node_count) {
                     NodeConfig().memory_budget);
 }
 
-Result<std::vector<NodeConfig>> MakeConfigs(const LocalClusterOptions& options) {
+// The nodes share one disk, on which writing 8 GiB takes a few seconds.
+ByteSize ChoosePrewriteSize(const Path& directory, uint32_t node_count) {
+  std::error_code error;
+  const uint64_t total_bytes =
+      std::min(8 * kGiB, std::filesystem::space(directory, error).available / 4);
+  return {std::min(512 * kMiB, total_bytes / node_count / kMiB * kMiB)};
+}
+
+Result<std::vector<NodeConfig>> MakeConfigs(const Path& directory,
+                                            const LocalClusterOptions& options) {
   const uint32_t node_count = options.node_count.value_or(0);
   if (node_count < 2 || node_count > kMaxLocalNodeCount) {
     return MakeError(ErrorCode::kInvalidArgument,
@@ -45,6 +54,8 @@ Result<std::vector<NodeConfig>> MakeConfigs(const LocalClusterOptions& options) 
   std::vector<int> port_counts(node_count, 1);
   std::fill_n(port_counts.begin(), controller_count, kControllerPortCount);
   const std::vector<SocketAddress> addresses = TRY(FindFreeLoopbackAddresses(port_counts));
+  TRY(CreateDirectories(directory));
+  const ByteSize prewrite_size = ChoosePrewriteSize(directory, node_count);
   std::vector<NodeConfig> configs;
   configs.reserve(node_count);
   for (uint32_t index = 0; index < node_count; ++index) {
@@ -56,6 +67,7 @@ Result<std::vector<NodeConfig>> MakeConfigs(const LocalClusterOptions& options) 
                        .data_directory = "data",
                        .runtime_directory = ".",
                        .disk_size = TRY(ParseByteSize(options.disk_size)),
+                       .disk_prewrite_size = prewrite_size,
                        .mount_point = fmt::format("../../mnt/{}", index),
                        .memory_budget = ChooseMemoryBudget(node_count)});
   }
@@ -80,7 +92,7 @@ Result<> ApplySettings(std::vector<NodeConfig>& configs, const std::vector<std::
 }
 
 Result<> CreateCluster(const Path& directory, const LocalClusterOptions& options) {
-  std::vector<NodeConfig> configs = TRY(MakeConfigs(options));
+  std::vector<NodeConfig> configs = TRY(MakeConfigs(directory, options));
   TRY(ApplySettings(configs, options.settings));
   const uint32_t storage_node_count = std::ranges::count(configs, true, &NodeConfig::has_disk);
   if (storage_node_count < configs[0].replica_count) {

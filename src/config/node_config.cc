@@ -39,6 +39,7 @@ constexpr auto kKeys = std::to_array<Key>({
     {"has_disk", &NodeConfig::has_disk},
     {"disk_path", &NodeConfig::disk_path},
     {"disk_size", &NodeConfig::disk_size},
+    {"disk_prewrite_size", &NodeConfig::disk_prewrite_size},
     {"mount_point", &NodeConfig::mount_point},
     {"allows_other_users", &NodeConfig::allows_other_users},
     {"memory_budget", &NodeConfig::memory_budget},

@@ -31,6 +31,7 @@ struct NodeConfig {
   bool has_disk = true;
   Path disk_path;  // Empty means a file in `data_directory`.
   ByteSize disk_size{16 * kGiB};
+  ByteSize disk_prewrite_size{kGiB};
 
   Path mount_point;  // Empty means no mount.
   bool allows_other_users = true;

@@ -86,7 +86,7 @@ Result<HostResources> OpenResources(RealEventLoop& loop, const NodeConfig& confi
   if (config.has_disk) {
     resources.disk = TRY(OpenDirectDisk(
         loop, config.disk_path.empty() ? config.data_directory / "disk" : config.disk_path,
-        config.disk_size.bytes));
+        config.disk_size.bytes, config.disk_prewrite_size.bytes));
     const MemoryBudget budget = DivideMemoryBudget(config.memory_budget.bytes, /*has_disk=*/true);
     resources.index = TRY(OpenRocksDbIndex(config.data_directory / "index", budget.index_bytes));
   }

@@ -47,6 +47,12 @@ class DirectDisk final : public Disk, private BatchedOutput {
 
   uint64_t GetSize() const override { return size_; }
 
+  uint64_t GetAllocatedPrefixSize() const override {
+    // A block device does not support SEEK_HOLE, and has no holes.
+    const off_t hole_offset = lseek(file_.Get(), 0, SEEK_HOLE);
+    return hole_offset < 0 ? size_ : hole_offset;
+  }
+
   Task<Result<Buffer>> Read(uint64_t offset, size_t size) override {
     CO_TRY(ValidateDiskRange(offset, size, size_));
     const auto request = std::make_shared<Request>(co_await request_slots_.Acquire(), size);
@@ -181,8 +187,16 @@ class DirectDisk final : public Disk, private BatchedOutput {
   TaskScope scope_;
 };
 
-Result<> InitializeFile(int file, const std::filesystem::path& path, uint64_t size) {
+Result<> InitializeFile(int file, const std::filesystem::path& path, uint64_t size,
+                        uint64_t prewrite_size) {
   if (ftruncate(file, size) != 0) return MakeErrnoError(ErrorCode::kIo, "ftruncate");
+  Buffer zeros = Buffer::AllocateAligned(kMiB);
+  std::fill_n(zeros.GetMutableData(), zeros.size(), 0);
+  for (uint64_t offset = 0; offset + zeros.size() <= std::min(size, prewrite_size);
+       offset += zeros.size()) {
+    if (pwrite(file, zeros.data(), zeros.size(), offset) < 0)
+      return MakeErrnoError(ErrorCode::kIo, "pwrite");
+  }
   const OwnedDescriptor directory(
       open(std::filesystem::absolute(path).parent_path().c_str(), O_RDONLY | O_CLOEXEC));
   if (!directory.IsValid() || fsync(file) != 0 || fsync(directory.Get()) != 0) {
@@ -192,7 +206,7 @@ Result<> InitializeFile(int file, const std::filesystem::path& path, uint64_t si
 }
 
 Result<std::unique_ptr<Disk>> OpenAndLock(RealEventLoop& loop, const std::filesystem::path& path,
-                                          uint64_t size_if_new) {
+                                          uint64_t size_if_new, uint64_t prewrite_size) {
   // Without O_CREAT, O_EXCL claims a block device against mounts, and has no effect on a file.
   constexpr int kFlags = O_RDWR | O_DIRECT | O_CLOEXEC | O_EXCL;
   OwnedDescriptor file(open(path.c_str(), kFlags));
@@ -209,7 +223,7 @@ Result<std::unique_ptr<Disk>> OpenAndLock(RealEventLoop& loop, const std::filesy
   off_t size = lseek(file.Get(), 0, SEEK_END);
   if (size < 0) return MakeErrnoError(ErrorCode::kIo, "lseek");
   if (size == 0 && size_if_new > 0) {
-    TRY(InitializeFile(file.Get(), path, size_if_new));
+    TRY(InitializeFile(file.Get(), path, size_if_new, prewrite_size));
     size = size_if_new;
   }
   auto ring = std::make_unique<io_uring>();
@@ -223,8 +237,8 @@ Result<std::unique_ptr<Disk>> OpenAndLock(RealEventLoop& loop, const std::filesy
 }  // namespace
 
 Result<std::unique_ptr<Disk>> OpenDirectDisk(RealEventLoop& loop, const std::filesystem::path& path,
-                                             uint64_t size_if_new) {
-  Result<std::unique_ptr<Disk>> disk = OpenAndLock(loop, path, size_if_new);
+                                             uint64_t size_if_new, uint64_t prewrite_size) {
+  Result<std::unique_ptr<Disk>> disk = OpenAndLock(loop, path, size_if_new, prewrite_size);
   if (disk) return disk;
   return MakeError(disk.error().code, "cannot open disk {:?}: {}", path.string(),
                    disk.error().message);

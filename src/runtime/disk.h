@@ -17,6 +17,9 @@ class Disk {
   virtual ~Disk() = default;
 
   virtual uint64_t GetSize() const = 0;
+  // A write past this offset may be the first to a hole of a sparse file. Its flush then also
+  // writes the host's metadata, which takes about three times as long.
+  virtual uint64_t GetAllocatedPrefixSize() const { return 0; }
   virtual Task<Result<Buffer>> Read(uint64_t offset, size_t size) = 0;
   // Writes `segments` consecutively. With `is_durable`, it then flushes, without an intervening
   // return to the event loop.

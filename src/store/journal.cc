@@ -20,7 +20,8 @@ Journal::Journal(EventLoop& loop, StoreDisk& disk, JournalPosition tail, Journal
       disk_(disk),
       tail_offset_(tail.offset),
       head_(head),
-      prewritten_offset_(head.offset),
+      prewritten_offset_(std::max(head.offset + kJournalOffset, disk.GetAllocatedPrefixSize()) -
+                         kJournalOffset),
       durable_sequence_(head.sequence),
       scope_(loop) {
   scope_.Spawn(CommitBatches());

@@ -25,7 +25,7 @@ Task<Result<Superblock>> FormatDisk(EventLoop& loop, Disk& disk, StoreOptions op
   const uint64_t disk_size = disk.GetSize() / kPageSize * kPageSize;
   uint64_t journal_bytes = options.journal_bytes;
   if (journal_bytes == 0) {
-    journal_bytes = std::min(std::clamp(disk_size / 128, 16 * kMiB, 256 * kMiB), disk_size / 8);
+    journal_bytes = std::min(std::clamp(disk_size / 32, 16 * kMiB, 256 * kMiB), disk_size / 8);
   }
   if (journal_bytes < kMinJournalSize || journal_bytes > disk_size / 2) {
     co_return MakeError(ErrorCode::kInvalidArgument, "journal_bytes={} is not in [{}, {}]",

@@ -14,7 +14,7 @@ struct StoreOptions {
   uint64_t cluster_id = 0;
   // For journaled blocks and free-space bitmaps. The index has its own budget.
   size_t memory_budget_bytes = 12 * kMiB;
-  // Used when formatting; at least 256 KiB. 0 selects 1/128 of the disk within [16 MiB, 256 MiB],
+  // Used when formatting; at least 256 KiB. 0 selects 1/32 of the disk within [16 MiB, 256 MiB],
   // and at most 1/8 of the disk. The blocks of up to 512 bytes in one Write must fit in a quarter.
   uint64_t journal_bytes = 0;
 };

@@ -26,6 +26,7 @@ class StoreDisk {
  public:
   StoreDisk(EventLoop& loop, Disk& disk, const Superblock& superblock);
 
+  uint64_t GetAllocatedPrefixSize() const { return disk_.GetAllocatedPrefixSize(); }
   const Superblock& GetSuperblock() const { return superblock_; }
 
   Task<Result<Buffer>> Read(uint64_t offset, size_t size);
