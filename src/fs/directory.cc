@@ -36,6 +36,11 @@ Task<Result<std::optional<StoredEntry>>> FindEntry(Session& session, const Locke
     co_return CopyEntry(*CO_TRY(co_await LoadBucket(session, cached, number)), name);
   }
   const bool is_writer = (session.locks.GetRights(cached.number) & kIntentWrite) != 0;
+  if (is_writer && cached.removals.ExpectsUnlink()) {
+    const LockPin pin = CO_TRY(
+        co_await session.locks.Acquire({.name = number, .minimum = kModeX, .tag = cached.number}));
+    co_return CopyEntry(*CO_TRY(co_await LoadBucket(session, cached, number)), name);
+  }
   const Block block = CO_TRY(co_await session.metadata.Read(
       number, is_writer ? std::optional(cached.number) : std::nullopt));
   co_return CopyEntry(CO_TRY(DecodeBlock<Bucket>(block)), name);

@@ -7,8 +7,8 @@
 
 namespace wutong {
 
-// Returns the latest entry of `name`. Takes no bucket lock, except on an absent name in a directory
-// that this node is changing, since a create usually follows.
+// Returns the latest entry of `name`. Takes no bucket lock, except in a directory that this node is
+// changing, when a create or an unlink of the name is likely to follow.
 Task<Result<std::optional<StoredEntry>>> FindEntry(Session& session, const LockedInode& directory,
                                                    const std::string& name);
 

@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "fs/layout.h"
+#include "fs/removal_predictor.h"
 #include "lock/lock_client.h"
 #include "wal/write_ahead_log.h"
 
@@ -29,6 +30,7 @@ struct CachedInode : IntrusiveListHook {
   bool has_all_buckets = false;    // A bucket that is not in `buckets` is empty.
   bool has_current_times = false;  // `inode.status` includes the DirectoryTime blocks.
   TimePoint last_write_lock_time;  // When an operation last locked the directory to change it.
+  RemovalPredictor removals;
 
   std::map<uint32_t, std::shared_ptr<MapPage>> pages;
   bool has_been_opened = false;  // For reading; if so, the kernel probably has the file's pages.

@@ -47,7 +47,11 @@ Task<Result<Entry>> LookUpName(Session& session, InodeNumber parent, const std::
     const std::optional<StoredEntry> stored = CO_TRY(co_await FindEntry(session, directory, name));
     Entry entry{.is_cacheable = HasStableContents(directory.GetInode(), directory.pin.GetRights()),
                 .parent_change_time = directory.GetInode().status.change_time};
-    if (!stored) co_return entry;
+    RemovalPredictor& removals = directory.cached->removals;
+    if (!stored) {
+      removals.RecordMiss();
+      co_return entry;
+    }
     if (stored->inode == absent_inode) {
       co_return MakeError(ErrorCode::kCorrupt, "entry {:?} refers to the absent inode {}", name,
                           absent_inode);
@@ -66,7 +70,9 @@ Task<Result<Entry>> LookUpName(Session& session, InodeNumber parent, const std::
     }
 
     session.prefetcher.RecordLookup(parent, stored->inode);
-    const LockRequest request = MakeReadRequest(session, stored->inode, stored->type, kOpen);
+    const LockRequest request = MakeReadRequest(session, stored->inode, stored->type,
+                                                removals.ExpectsUnlink() ? kOpen | kModeX : kOpen);
+    removals.RecordLookup(stored->inode);
     std::optional<LockedInode> child = TryLockInode(session, request);
     if (!child) {
       const Version version = directory.cached->version;

@@ -107,6 +107,7 @@ Task<Result<InodeNumber>> RemoveName(Session& session, InodeNumber parent, const
     if (!CO_TRY(co_await CheckRemovable(session, child, expects_directory))) continue;
     if (!names.IsCurrent()) continue;
     Change change(session);
+    names.GetLocked(parent).cached->removals.RecordUnlink(child.number);
     names.SetEntry(change, 0, 0);
     DropLink(session, change, child);
     const Sequence sequence = change.Commit();
