@@ -1,6 +1,7 @@
 #include "fs/directory.h"
 
 #include "fs/change.h"
+#include "fs/listing.h"
 #include "runtime/combinators.h"
 
 namespace wutong {
@@ -33,6 +34,9 @@ Task<Result<std::optional<StoredEntry>>> FindEntry(Session& session, const Locke
   }
   if (cached.has_all_buckets) co_return std::nullopt;
   if (directory.HasRights(kRead)) {
+    // A writer's lookups mostly precede creates, and its scan would first have to stage its
+    // changes.
+    if ((session.locks.GetRights(cached.number) & kWrite) == 0) RecordBucketMiss(session, cached);
     co_return CopyEntry(*CO_TRY(co_await LoadBucket(session, cached, number)), name);
   }
   const bool is_writer = (session.locks.GetRights(cached.number) & kIntentWrite) != 0;

@@ -88,7 +88,22 @@ void DetectCompleteCache(const LockedInode& directory, ListingCursor& cursor) {
   }
 }
 
+Task<> LoadFirstBuckets(Session& session, LockedInode directory) {
+  ListingCursor cursor;
+  // A lookup reports any error.
+  if (co_await RestartCursor(session, directory, cursor, 0)) DetectCompleteCache(directory, cursor);
+}
+
 }  // namespace
+
+void RecordBucketMiss(Session& session, CachedInode& directory) {
+  // Scanning the stripes costs about as much as this many more misses.
+  constexpr uint64_t kPrefetchMissCount = 8;
+  if (++directory.bucket_miss_count != kPrefetchMissCount) return;
+  if (std::optional<LockedInode> locked = TryLockInode(session, {directory.number, kModeS})) {
+    session.membership.GetScope().Spawn(LoadFirstBuckets(session, *std::move(locked)));
+  }
+}
 
 Task<Result<std::vector<DirectoryEntry>>> ListDirectory(Session& session, InodeNumber inode,
                                                         ListingCursor& cursor, uint64_t offset,

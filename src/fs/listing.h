@@ -10,4 +10,8 @@ Task<Result<std::vector<DirectoryEntry>>> ListDirectory(Session& session, InodeN
                                                         ListingCursor& cursor, uint64_t offset,
                                                         size_t max_count);
 
+// Call after a lookup under S that had to read a bucket. After a few, loads the first buckets of
+// every stripe in the background, which is all of them in a directory of up to about 1,500 entries.
+void RecordBucketMiss(Session& session, CachedInode& directory);
+
 }  // namespace wutong
