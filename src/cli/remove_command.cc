@@ -14,7 +14,7 @@ using Clock = std::chrono::steady_clock;
 struct RemoveArguments {
   std::vector<std::string> paths;
   bool is_recursive = false;
-  size_t thread_count = 8;
+  size_t thread_count = 4;
   size_t max_rate = 0;
 };
 

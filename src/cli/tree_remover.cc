@@ -17,9 +17,6 @@ namespace {
 
 // Bounds the memory for a directory of any size.
 constexpr size_t kMaxListedCount = 65536;
-constexpr size_t kBatchCount = 63;  // One unlink and one ioctl.
-static_assert(kBatchCount <= kMaxUnlinkBatchCount &&
-              (kBatchCount - 1) * (NAME_MAX + 1) < sizeof(UnlinkBatch));
 
 struct StreamCloser {
   void operator()(DIR* stream) const { closedir(stream); }
@@ -147,12 +144,14 @@ void TreeRemover::ListEntries(const std::shared_ptr<Directory>& directory) {
   for (std::string& name : subdirectories) {
     PushJob({Job::Kind::kOpenSubdirectory, directory, {std::move(name)}});
   }
-  for (auto first = files.begin(); first != files.end();) {
-    const auto last = first + std::min<ptrdiff_t>(files.end() - first, kBatchCount);
-    PushJob({Job::Kind::kUnlinkFiles,
-             directory,
-             {std::move_iterator(first), std::move_iterator(last)}});
-    first = last;
+  for (auto name = files.begin(); name != files.end();) {
+    Job job{Job::Kind::kUnlinkFiles, directory};
+    for (size_t size = 0; name != files.end() && job.names.size() < kMaxUnlinkBatchCount; ++name) {
+      size += name->size() + 1;
+      if (size >= sizeof(UnlinkBatch)) break;
+      job.names.push_back(std::move(*name));
+    }
+    PushJob(std::move(job));
   }
 }
 

@@ -57,6 +57,7 @@ void InodeCache::ReleaseExcessLocks() {
     recency_order_.pop_front();
     recency_order_.push_back(oldest);
     locks_.Release(oldest.number, kModeX);
+    locks_.Release(oldest.number, kOpen);  // Separately, because an open file pins it.
   }
 }
 

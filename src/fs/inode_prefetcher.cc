@@ -95,7 +95,10 @@ bool InodePrefetcher::AdvanceTraversal(Traversal& traversal, InodeNumber file,
 
 Task<> InodePrefetcher::AcquireLock(InodeNumber file, LockRights rights) {
   // The grant puts the inode in the cache. The lookup reports any error.
-  std::ignore = co_await locks_.Acquire({.name = file, .minimum = rights});
+  std::ignore =
+      co_await locks_.Acquire({.name = file,
+                               .minimum = rights,
+                               .preferred = (rights & kWrite) != 0 ? kDelete : LockRights{0}});
 }
 
 }  // namespace wutong

@@ -57,8 +57,9 @@ Task<Result<>> NameLocks::LockInodes(InodeMap<LockRights> exclusive_rights) {
   if (extra_inode_ != 0) exclusive_rights[extra_inode_] |= kModeX;
   for (const Slot& slot : slots_) exclusive_rights.try_emplace(slot.request.parent, 0);
   for (const auto& [inode, rights] : exclusive_rights) {
-    LockedInode locked = CO_TRY(rights == 0 ? co_await LockParent(inode)
-                                            : co_await LockInodeBlock(session_, {inode, rights}));
+    LockedInode locked =
+        CO_TRY(rights == 0 ? co_await LockParent(inode)
+                           : co_await LockInodeBlock(session_, {inode, rights, preferred_rights_}));
     inodes_.emplace(inode, std::move(locked));
   }
   for (const Slot& slot : slots_) {

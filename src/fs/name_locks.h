@@ -24,6 +24,8 @@ class NameLocks {
   NameLocks(Session& session, std::initializer_list<NameRequest> requests,
             InodeNumber extra_inode = 0);
 
+  // Also asks for kDelete on the inodes that it locks in X, where no other node has them open.
+  void PreferDeleteRight() { preferred_rights_ = kDelete; }
   // On success IsCurrent holds. Fails with ENOENT if a parent has been removed.
   Task<Result<>> Acquire();
   // Whether the locks suffice for the entries as they are now. Other tasks of this node may change
@@ -59,6 +61,7 @@ class NameLocks {
 
   Session& session_;
   InodeNumber extra_inode_;
+  LockRights preferred_rights_ = 0;
   InodeMap<LockedInode> inodes_;
   boost::container::small_vector<Slot, 2> slots_;
 };

@@ -14,10 +14,26 @@ void FreeInode(Change& change, CachedInode& cached) {
     change.GetTransaction().discards.push_back(range);
   }
   cached.exists = false;
+  cached.inode.inline_data = {};
   change.PutInode(cached);
 }
 
+bool IsInLocalUse(const Session& session, InodeNumber inode) {
+  return session.open_files.FindFile(inode) ||
+         session.open_deadlines.GetDeadline(inode) > session.loop.GetTime();
+}
+
 }  // namespace
+
+void FreeOrOrphanInode(Session& session, Change& change, CachedInode& cached) {
+  if ((session.locks.GetRights(cached.number) & kDelete) == 0 || cached.inode.IsDirectory() ||
+      cached.inode.map_range != 0 || !cached.content_mutex.IsIdle() ||
+      IsInLocalUse(session, cached.number)) {
+    return change.AddOrphan(cached.number);
+  }
+  FreeInode(change, cached);
+  session.idle_locks.Push(cached.number);
+}
 
 Task<> OrphanReclaimer::Run() {
   return session_.new_orphans.Run([this](InodeNumber inode) {
@@ -40,22 +56,18 @@ Task<> OrphanReclaimer::Reclaim(InodeNumber inode) {
 }
 
 Task<Result<bool>> OrphanReclaimer::RunStep(InodeNumber inode) {
-  const auto is_in_local_use = [&] {
-    return session_.open_files.FindFile(inode) ||
-           session_.open_deadlines.GetDeadline(inode) > session_.loop.GetTime();
-  };
   const std::shared_ptr<CachedInode> known = session_.inodes.Find(inode);
   bool is_unlinked = known && known->inode.status.link_count == 0;
   // Each round pins the lock anew, so that other nodes can use a large file between the steps.
   for (;;) {
-    if (is_unlinked && is_in_local_use()) co_return false;
+    if (is_unlinked && IsInLocalUse(session_, inode)) co_return false;
     co_await session_.log.WaitForCapacity();
     const LockedInode locked = CO_TRY(co_await LockInodeBlock(
         session_, {inode, is_unlinked ? LockRights{kModeX | kDelete} : kModeX}));
     CachedInode& cached = *locked.cached;
     const Semaphore::Permit permit = co_await cached.content_mutex.Acquire();
     if (cached.exists && cached.inode.status.link_count == 0) {
-      if (!std::exchange(is_unlinked, true) || is_in_local_use()) continue;
+      if (!std::exchange(is_unlinked, true) || IsInLocalUse(session_, inode)) continue;
       if (cached.inode.map_range != 0 && cached.inode.status.size > kPageSpan) {
         cached.inode.status.size = kPageSpan;
         cached.inode.first_stale_page = 1;

@@ -2,9 +2,13 @@
 
 #include <unordered_set>
 
-#include "fs/session.h"
+#include "fs/change.h"
 
 namespace wutong {
+
+// For an inode that `change` leaves without links. Frees a small file that no node has open or has
+// just looked up; puts any other inode on the orphan list.
+void FreeOrOrphanInode(Session& session, Change& change, CachedInode& cached);
 
 // Works off the log's orphan list in the background: frees the pages that truncations left, and
 // frees each inode without links once no node has it open.

@@ -8,6 +8,7 @@
 #include "fs/file_commit.h"
 #include "fs/lock_tags.h"
 #include "fs/name_locks.h"
+#include "fs/orphan_reclaimer.h"
 
 namespace wutong {
 namespace {
@@ -30,7 +31,7 @@ Task<Result<bool>> CheckRemovable(Session& session, CachedInode& child, bool exp
 
 void DropLink(Session& session, Change& change, CachedInode& child) {
   child.inode.status.change_time = change.GetTime();
-  if (--child.inode.status.link_count == 0) change.AddOrphan(child.number);
+  if (--child.inode.status.link_count == 0) FreeOrOrphanInode(session, change, child);
   session.names.Erase(child.number);
   change.PutInode(child);
 }
@@ -100,6 +101,7 @@ Sequence CommitRename(Session& session, const RenameRequest& request, NameLocks&
 Task<Result<InodeNumber>> RemoveName(Session& session, InodeNumber parent, const std::string& name,
                                      bool expects_directory, PendingResult<InodeNumber>& pending) {
   NameLocks names(session, {{.parent = parent, .name = name, .locks_child = true}});
+  if (!expects_directory) names.PreferDeleteRight();
   for (;;) {
     CO_TRY(co_await names.Acquire());
     if (names.GetEntry(0) == nullptr) co_return MakePosixError(ENOENT);

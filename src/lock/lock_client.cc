@@ -247,7 +247,10 @@ class CachingLockClient final : public LockClient, private MasterRouter::Listene
       const GroupId group = GetGroupId(lock.name);
       const Urgency urgency = lock.requested != 0 ? Urgency::kImmediate : Urgency::kDeferred;
       if (block) router_.Send(group, StageMessage{*std::move(block)}, urgency);
-      router_.Send(group, ReleaseMessage{lock.name, dropped}, urgency);
+      router_.Send(
+          group,
+          ReleaseMessage{lock.name, static_cast<LockRights>(dropped | DropUnusedOpenRight(lock))},
+          urgency);
       lock.releasing = 0;
       if (lock.revoking == 0) {
         lock.requested = 0;
@@ -257,6 +260,17 @@ class CachingLockClient final : public LockClient, private MasterRouter::Listene
     }
     lock.has_release_task = false;
     Advance(lock);
+  }
+
+  // Without a mode, an unused kOpen saves this node no request, and costs a peer that frees the
+  // inode a revoke. Returns the right if it was dropped.
+  LockRights DropUnusedOpenRight(CachedLock& lock) {
+    if ((lock.held & (kIntentRead | kOpen)) != kOpen || lock.pinned != 0 || lock.activity ||
+        lock.has_open_task || GetTime() < owner_.GetOpenDeadline(lock.name)) {
+      return 0;
+    }
+    lock.held &= ~kOpen;
+    return kOpen;
   }
 
   void ResumeAfterRelease(CachedLock& lock) {
