@@ -98,7 +98,9 @@ class ResyncService {
   // Runs until the map no longer asks for `session`.
   Task<> RunSession(Session& session) {
     RetryBackoff backoff(server_.membership);
-    for (size_t attempt_index = 0;; ++attempt_index) {
+    // The map can change during the backoff, and before FollowMap cancels this task.
+    for (size_t attempt_index = 0; FindRequiredSync(session.context.group) == session.context;
+         ++attempt_index) {
       const Epoch epoch = map_.epoch;
       const Result<> result = co_await AttemptSync(session, attempt_index);
       if (FindRequiredSync(session.context.group) != session.context) co_return;
