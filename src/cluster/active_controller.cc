@@ -6,7 +6,6 @@
 namespace wutong {
 namespace {
 
-constexpr Duration kTickInterval = 1s;
 constexpr Duration kWriteCounterCheckpointInterval = 2s;
 // After a longer time between rounds, nodes may have been unable to reach the controller.
 constexpr Duration kMaxRoundGap = 1200ms;

@@ -104,10 +104,7 @@ class WriteSetPlanner {
       std::ranges::copy_if(nodes, std::inserter(sources, sources.end()), is_live);
     }
     if (sources.empty()) return false;
-    if (!std::ranges::all_of(group.past_write_sets.back(), is_live) && !may_skip_latecomers &&
-        IsRuleEnabled("merge_waits")) {
-      return true;
-    }
+    if (HasLatecomer(group) && !may_skip_latecomers && IsRuleEnabled("merge_waits")) return true;
     for (const NodeId node : group.assigned_nodes) {
       if (sources.erase(node) > 0) group.merge_nodes.push_back(node);
     }
@@ -120,6 +117,19 @@ class WriteSetPlanner {
   static uint32_t CountStayingReplicas(const GroupRecord& group) {
     return group.write_set.size() -
            std::ranges::count(group.write_set, ReplicaRole::kRetiring, &Replica::role);
+  }
+
+  // A disk can be a few seconds old without its write counter showing it, so a merge needs the
+  // other members too. A member of an earlier set has had its time once it has been down for
+  // kMergeDelay.
+  bool HasLatecomer(const GroupRecord& group) const {
+    return std::ranges::any_of(group.past_write_sets, [&](const NodeList& nodes) {
+      return std::ranges::any_of(nodes, [&](NodeId node) {
+        return !nodes_[node].is_live &&
+               (&nodes == &group.past_write_sets.back() ||
+                map_.tick < map_.nodes.at(node).fence_tick + (kMergeDelay / kTickInterval));
+      });
+    });
   }
 
   void AddAssignedNodes(GroupRecord& group) const {

@@ -8,7 +8,9 @@
 
 namespace wutong {
 
-// How long a merge waits for the absent members of a group's last write set.
+// How often the controller advances the version tick.
+inline constexpr Duration kTickInterval = 1s;
+// How long a merge waits for the absent members of a group's past write sets.
 inline constexpr Duration kMergeDelay = 30s;
 
 struct WriteSetInputs {
