@@ -41,12 +41,12 @@ struct IncarnationRecord {
   NodeId node = 0;
   IncarnationState state = IncarnationState::kLive;
   Epoch join_epoch = 0;
-  std::optional<GroupId> log_group;        // Unset until the incarnation opens its log.
-  std::optional<GroupId> spare_log_group;  // May hold an unused copy of the log.
-  Incarnation recoverer = 0;               // If fenced: the live incarnation that replays the log.
-  std::optional<uint64_t> last_sequence;   // If fenced: the log's last record; set once.
-  uint64_t join_id = 0;                    // Identifies retries of the join request.
-  uint64_t log_change_sequence = 0;        // Of the SetLogGroups request that was applied last.
+  std::optional<GroupId> log_group;       // Unset until the incarnation opens its log.
+  std::vector<GroupId> spare_log_groups;  // May hold unused copies of the log.
+  Incarnation recoverer = 0;              // If fenced: the live incarnation that replays the log.
+  std::optional<uint64_t> last_sequence;  // If fenced: the log's last record; set once.
+  uint64_t join_id = 0;                   // Identifies retries of the join request.
+  uint64_t log_change_sequence = 0;       // Of the SetLogGroups request that was applied last.
 
   friend bool operator==(const IncarnationRecord&, const IncarnationRecord&) = default;
 };

@@ -41,7 +41,13 @@ struct MapChangeEditor {
     if (sequence <= record.log_change_sequence) return {};
     record.log_change_sequence = sequence;
     record.log_group = change.log_group;
-    record.spare_log_group = change.spare_log_group;
+    // An abandoned copy is in no checkpoint of the log until a later move completes.
+    std::vector<GroupId>& spares = record.spare_log_groups;
+    if (!change.spare_log_group) {
+      spares.clear();
+    } else if (std::ranges::count(spares, *change.spare_log_group) == 0) {
+      spares.push_back(*change.spare_log_group);
+    }
     return {};
   }
 

@@ -155,6 +155,31 @@ TEST_F(WriteSetTest, MergesFromFirstNodeAloneOnlyIfMergeDoesNotWait) {
   EXPECT_EQ(GetGroup().merge_nodes, std::vector<NodeId>{0});
 }
 
+// Node 1 may have an old disk, and then only the substitute has the writes of their write set.
+TEST_F(WriteSetTest, MergeWaitsForRecentMemberOfEarlierWriteSet) {
+  const NodeId substitute = FenceHome();
+  Join(0);
+  CommitEpoch();
+  for (const NodeId node : {NodeId{0}, NodeId{1}, substitute}) Fence(node);
+  CommitEpoch();
+  Join(0);
+  Join(1);
+  CommitEpoch();
+  EXPECT_TRUE(GetGroup().merge_nodes.empty());
+  map.tick += kMergeDelay / kTickInterval;
+  CommitEpoch();
+  EXPECT_EQ(GetGroup().merge_nodes, (std::vector<NodeId>{0, 1}));
+}
+
+TEST_F(WriteSetTest, MapNamesEverySpareLogGroupUntilMoveCompletes) {
+  const Incarnation sender = map.nodes.at(0).incarnation;
+  ASSERT_TRUE(ApplyMapChange(map, sender, {1, SetLogGroups{0, 1}}));
+  ASSERT_TRUE(ApplyMapChange(map, sender, {2, SetLogGroups{0, 2}}));
+  EXPECT_EQ(map.incarnations.at(sender).spare_log_groups, (std::vector<GroupId>{1, 2}));
+  ASSERT_TRUE(ApplyMapChange(map, sender, {3, SetLogGroups{2}}));
+  EXPECT_TRUE(map.incarnations.at(sender).spare_log_groups.empty());
+}
+
 TEST_F(WriteSetTest, NeverMergesFromOldDiskUnlessDeclaredLost) {
   Fence(0);
   Fence(1);

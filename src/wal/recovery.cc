@@ -39,7 +39,7 @@ class Recovery {
     LogState& state = log.checkpoint.state;
     for (const LogRecord& stored : log.records) state.Apply(stored.changes);
     std::vector<GroupId>& groups = log.checkpoint.retired_groups;
-    if (record.spare_log_group) groups.push_back(*record.spare_log_group);
+    groups.insert(groups.end(), record.spare_log_groups.begin(), record.spare_log_groups.end());
     if (record.log_group) co_await TakeOver(state, groups, *record.log_group);
     co_return RecoveredLog{.node = record.node,
                            .incarnation = fenced_,

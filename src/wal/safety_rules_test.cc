@@ -131,7 +131,7 @@ TEST(SafetyRulesTest, WriterDiesBeforeTheMapNamesItsNewLog) {
     run.workload.StartCommits(3);
     const ClusterMap& map = run.nodes.GetMembership(kWriter).GetMap();
     ASSERT_TRUE(run.simulator.RunUntil(
-        [&] { return map.incarnations.at(run.location.incarnation).spare_log_group.has_value(); },
+        [&] { return !map.incarnations.at(run.location.incarnation).spare_log_groups.empty(); },
         1min));
     const size_t controller = *run.nodes.FindActiveController();
     run.simulator.PartitionOneWay(run.nodes.GetMachine(kWriter), run.nodes.GetMachine(controller));

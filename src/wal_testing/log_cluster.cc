@@ -90,7 +90,7 @@ bool LogCluster::RestartAndWaitUntilIdle() {
     const auto& incarnations = cluster_.GetLatestMap().incarnations;
     return incarnations.size() == node_count_ &&
            std::ranges::all_of(incarnations, [](const auto& entry) {
-             return entry.second.log_group && !entry.second.spare_log_group;
+             return entry.second.log_group && entry.second.spare_log_groups.empty();
            });
   };
   if (!cluster_.StartAll() || !cluster_.WaitUntil(is_recovered) || !cluster_.WaitUntilHealthy()) {
