@@ -129,8 +129,11 @@ class SharedDiskFileSystem final : public NodeFileSystem {
 
   Task<Result<OpenedFile>> Open(InodeNumber inode, OpenOptions options) override {
     const HandleId id = runner_.GetOpenFiles().AddHandle(inode, options.is_writable);
-    const Result<Attributes> attributes = co_await RunOnHandle<Attributes>(
-        id, [&](Session& session, Handle& handle) -> Task<Result<Attributes>> {
+    Handle& handle = *runner_.GetOpenFiles().FindHandle(id);
+    const Result<Attributes> attributes =
+        co_await runner_.Run<Attributes>([&](Session& session) -> Task<Result<Attributes>> {
+          // Writes that a fence dropped while this call waited are not this handle's.
+          handle.failure_count = handle.file->failure_count;
           if (options.truncates) {
             co_return co_await TruncateOpenFile(session, *handle.file, options.clears_set_id_bits);
           }
