@@ -1,5 +1,7 @@
 #include "fs/log_takeover.h"
 
+#include "fs/pending_work.h"
+
 namespace wutong {
 
 Task<> TakeOverLog(Session& session, RecoveredLog log) {
@@ -28,6 +30,9 @@ Task<> TakeOverLog(Session& session, RecoveredLog log) {
 
 Task<Result<std::vector<InterruptedWrites>>> ListInterruptedWrites(Session& session,
                                                                    bool removes_them) {
+  // No lock covers the records, so a scan finds one only once its recoverer has written it home.
+  // While a recovery is pending the list is incomplete in any case.
+  std::ignore = co_await CollectPendingWork(session.membership);
   std::vector<InterruptedWrites> records;
   for (BlockRange range = kInterruptedWriteRange; range.count > 0;) {
     const ScanPage page = CO_TRY(co_await session.metadata.Scan({range}));
