@@ -108,7 +108,7 @@ Task<Result<>> LocalReplicas::PersistStaged(GroupId group) {
 Result<> LocalReplicas::CheckWrite(Incarnation writer, WriteBlocksRequest& request) {
   const ClusterMap& map = membership_.GetMap();
   if (!map.IsLive(writer) && IsRuleEnabled("fencing")) {
-    ++GetMetric(membership_, WriteBlocksRequest::kFencedMetricName);
+    request.CountFencedRequest(membership_.GetLoop().GetMetrics());
     return MakeError(ErrorCode::kFenced, "incarnation {} is fenced in epoch {}", writer, map.epoch);
   }
   const auto is_below_floor = [this](const Block& block) {

@@ -14,8 +14,20 @@ namespace wutong {
 
 struct WriteBlocksRequest {
   static constexpr MethodId kMethod = 20;
-  static constexpr char kFencedMetricName[] = "block_fenced_writes_rejected_total";
   using Response = EmptyResponse;
+
+  void CountFencedRequest(Metrics& metrics) const {
+    ++metrics.GetValue("block_fenced_writes_rejected_total");
+    if (is_file_data) {
+      ++metrics.GetValue("block_fenced_data_writes_rejected_total");
+    } else if (std::ranges::any_of(blocks, [](const Block& block) {
+                 const BlockNumber number = block.range.first;
+                 return number >= MakeBlockNumber(GetGroupId(number), kFirstCommitRecordIndex);
+               })) {
+      ++metrics.GetValue("block_fenced_log_writes_rejected_total");
+    }
+  }
+
   Epoch epoch = 0;  // Of the map from which the sender took the write sets.
   Durability durability = Durability::kImmediate;
   bool is_file_data = false;

@@ -223,8 +223,8 @@ ResponseTask<Request> Membership::AdmitRequest(CallHeader header, Request reques
   const NodeRecord* sender =
       header.sender_node < peers_.size() ? peers_[header.sender_node].record : nullptr;
   if ((sender == nullptr || sender->incarnation != header.sender) && IsRuleEnabled("fencing")) {
-    if constexpr (requires { Request::kFencedMetricName; }) {
-      ++GetLoop().GetMetrics().GetValue(Request::kFencedMetricName);
+    if constexpr (requires { &Request::CountFencedRequest; }) {
+      request.CountFencedRequest(GetLoop().GetMetrics());
     }
     co_return MakeError(ErrorCode::kFenced, "incarnation {} is fenced", header.sender);
   }

@@ -46,6 +46,7 @@ Task<Result<BlockNumber>> Allocator::ReserveRange(GroupId group, uint64_t count,
 }
 
 Task<> Allocator::PrefetchLock(InodeNumber inode) {
+  if (!IsRuleEnabled("new_inode_locks")) co_return;
   std::ignore = co_await locks_.Acquire({.name = inode, .minimum = kNewInodeRights});
 }
 

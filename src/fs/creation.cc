@@ -2,6 +2,7 @@
 
 #include <sys/stat.h>
 
+#include "base/safety_rules.h"
 #include "fs/name_locks.h"
 #include "fs/permissions.h"
 
@@ -44,7 +45,9 @@ class NameInsertion {
   Task<Result<LockedInode>> LockNewInodeAndName(InodeNumber number = 0) {
     if (number == 0) number = CO_TRY(co_await session_.allocator.AllocateInode());
     LockedInode child =
-        CO_TRY(co_await LockInodeBlock(session_, {number, Allocator::kNewInodeRights}));
+        IsRuleEnabled("new_inode_locks")
+            ? CO_TRY(co_await LockInodeBlock(session_, {number, Allocator::kNewInodeRights}))
+            : LockedInode{{}, *session_.inodes.Insert(MakeTombstone({number, 1}, 0))};
     CO_TRY(co_await LockAbsentName());
     co_return child;
   }

@@ -2,13 +2,14 @@
 
 #include <sys/stat.h>
 
+#include "base/safety_rules.h"
 #include "fs/directory.h"
 
 namespace wutong {
 namespace {
 
 LockRights GetChildRights(const StoredEntry& entry) {
-  return S_ISDIR(entry.type) ? kModeX | kModeNameX : kModeX;
+  return S_ISDIR(entry.type) && IsRuleEnabled("name_lock") ? kModeX | kModeNameX : kModeX;
 }
 
 }  // namespace

@@ -1,5 +1,6 @@
 #include "fs/orphan_reclaimer.h"
 
+#include "base/safety_rules.h"
 #include "fs/file_map.h"
 #include "fs/inode_locks.h"
 
@@ -58,6 +59,8 @@ Task<> OrphanReclaimer::Reclaim(InodeNumber inode) {
 Task<Result<bool>> OrphanReclaimer::RunStep(InodeNumber inode) {
   const std::shared_ptr<CachedInode> known = session_.inodes.Find(inode);
   bool is_unlinked = known && known->inode.status.link_count == 0;
+  std::optional<Inode> outdated;
+  if (is_unlinked && !IsRuleEnabled("free_under_exclusive_lock")) outdated = known->inode;
   // Each round pins the lock anew, so that other nodes can use a large file between the steps.
   for (;;) {
     if (is_unlinked && IsInLocalUse(session_, inode)) co_return false;
@@ -66,6 +69,7 @@ Task<Result<bool>> OrphanReclaimer::RunStep(InodeNumber inode) {
         session_, {inode, is_unlinked ? LockRights{kModeX | kDelete} : kModeX}));
     CachedInode& cached = *locked.cached;
     const Semaphore::Permit permit = co_await cached.content_mutex.Acquire();
+    if (outdated) cached.inode = *outdated;
     if (cached.exists && cached.inode.status.link_count == 0) {
       if (!std::exchange(is_unlinked, true) || IsInLocalUse(session_, inode)) continue;
       if (cached.inode.map_range != 0 && cached.inode.status.size > kPageSpan) {

@@ -5,12 +5,13 @@
 namespace wutong {
 namespace {
 
+constexpr Duration kOperatorTimeout = 10s;
 // The margin of a lease covers two clocks that drift by this much in opposite directions.
 constexpr int64_t kMaxDriftPartsPerMillion = 20'000;
 
 Task<> SendOperatorChange(Node& node, OperatorChange change) {
   std::ignore = co_await RequestOperatorChange(node.GetRpcEndpoint(), node.GetControllers(),
-                                               std::move(change));
+                                               std::move(change), kOperatorTimeout);
 }
 
 }  // namespace
@@ -53,6 +54,10 @@ void FaultInjector::Run() {
   while (!ends_.empty()) RunFor(ends_.begin()->first - simulator_.GetTime());
   workload_.StartBursts();
   RunFor(random_.GenerateDuration(10ms, 1s));
+  if (drained_nodes_.empty()) return;
+  // The requests so far may be lost or still pending, and too few nodes cannot become healthy.
+  RunFor(kOperatorTimeout);
+  for (const size_t node : drained_nodes_) RequestDrain(node, false);
 }
 
 void FaultInjector::InjectFault() {
@@ -252,6 +257,7 @@ void FaultInjector::StallConsensus(size_t node) {
 
 void FaultInjector::DrainNode(size_t node) {
   if (!farm_.HasDisk(node)) return;
+  drained_nodes_.insert(node);
   RequestDrain(node, true);
   ScheduleEnd(SelectDuration(), [this, node] { RequestDrain(node, false); });
 }

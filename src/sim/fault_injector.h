@@ -58,6 +58,7 @@ class FaultInjector {
   std::vector<Fault> faults_;  // Each as many times as its weight.
   std::multimap<Duration, std::function<void()>> ends_;
   std::optional<size_t> damaged_node_;
+  std::set<size_t> drained_nodes_;
   std::map<size_t, DiskSnapshot> old_disks_;
 };
 

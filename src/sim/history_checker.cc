@@ -290,16 +290,21 @@ class HistoryChecker {
                                  *operation_->end);
   }
 
-  // Whether the file is gone, or another node may have changed its contents since the open.
+  // Whether the file is gone, or another node may have changed it since the open. A flush counts as
+  // part of the writes before it, because it may store their data anew.
   bool HasConflictingChange() const {
+    if (IsRemoved(operation_->inode)) return true;
     const Instant& open_start = history_.operations[operation_->open_index].start;
-    return IsRemoved(operation_->inode) ||
-           std::ranges::any_of(history_.operations, [&](const Operation& other) {
-             return other.inode == operation_->inode && other.node != operation_->node &&
-                    (IsDurableByFlush(other.type) || other.type == kTruncate) &&
-                    other.start.order < operation_->end->order &&
-                    (!other.end || other.end->order > open_start.order);
-           });
+    std::set<size_t> written_handles;
+    for (const Operation& other : history_.operations) {
+      if (other.start.order > operation_->end->order) break;
+      if (other.inode != operation_->inode || other.node == operation_->node) continue;
+      if (other.type == kWrite || other.type == kAppend) written_handles.insert(other.open_index);
+      const bool is_change = IsDurableByFlush(other.type) || other.type == kTruncate ||
+                             (other.type == kFlush && written_handles.contains(other.open_index));
+      if (is_change && (!other.end || other.end->order > open_start.order)) return true;
+    }
+    return false;
   }
 
   // Whether `read` may have seen a change of its own node that was rolled back.

@@ -5,6 +5,13 @@
 #include <algorithm>
 
 namespace wutong {
+namespace {
+
+bool HasName(const Operation& operation, const Name& name) {
+  return name.parent != 0 && (operation.name == name || operation.target == name);
+}
+
+}  // namespace
 
 Task<> ModelKernelCache::InvalidateEntries(InodeNumber directory) {
   co_await SimulateNotificationDelay();
@@ -25,13 +32,14 @@ Task<> ModelKernelCache::SimulateNotificationDelay() {
   if (choice < 100) co_await Sleep(choice == 0 ? kTimeout : choice * 3us);
 }
 
-void ModelKernelCache::InsertEntry(const Name& name, const Entry& entry) {
+void ModelKernelCache::InsertEntry(const Operation& operation, const Entry& entry) {
+  const Name& name = operation.name;
   const Attributes& attributes = entry.attributes;
   if (attributes.inode != 0) InsertAttributes(attributes);
-  const auto changes_name = [&](const Operation* change) {
-    return change->name == name || change->target == name;
-  };
-  if (!entry.is_cacheable || std::ranges::any_of(changes_, changes_name)) return;
+  const auto changes_name = [&](const Operation* change) { return HasName(*change, name); };
+  if (!entry.is_cacheable || overlapped_.contains(&operation) ||
+      std::ranges::any_of(changes_, changes_name))
+    return;
   entries_[name] = {attributes.inode, S_ISDIR(attributes.status.mode), ComputeDeadline()};
 }
 
@@ -59,6 +67,10 @@ void ModelKernelCache::BeginChange(const Operation& operation) {
   entries_.erase(operation.name);
   entries_.erase(operation.target);
   attributes_.erase(operation.inode);
+  for (const Operation* other : changes_) {
+    if (HasName(operation, other->name)) overlapped_.insert(other);
+    if (HasName(*other, operation.name)) overlapped_.insert(&operation);
+  }
   changes_.push_back(&operation);
 }
 

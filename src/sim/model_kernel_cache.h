@@ -2,6 +2,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 
 #include "runtime/sync.h"
 #include "sim/history.h"
@@ -22,7 +23,7 @@ class ModelKernelCache final : public KernelCache {
   Task<> InvalidateName(InodeNumber directory) override;
 
   // These must be called at the instant of the reply.
-  void InsertEntry(const Name& name, const Entry& entry);
+  void InsertEntry(const Operation& operation, const Entry& entry);
   void InsertAttributes(const Attributes& attributes);
   std::optional<InodeNumber> FindEntry(const Name& name) const;
   std::optional<Attributes> FindAttributes(InodeNumber inode) const;
@@ -49,6 +50,9 @@ class ModelKernelCache final : public KernelCache {
   std::map<Name, CachedEntry> entries_;
   std::map<InodeNumber, std::pair<Attributes, TimePoint>> attributes_;
   std::vector<const Operation*> changes_;
+  // Changes that overlapped another one of their name. The kernel would have serialized them, so
+  // their replies are not cached.
+  std::set<const Operation*> overlapped_;
 };
 
 }  // namespace wutong

@@ -255,6 +255,8 @@ void RandomWorkload::CreateProcess(size_t node) {
 }
 
 Task<> RandomWorkload::CreateTopDirectories(RecordingClient& client) {
+  // The index 0 in the history stands for no handle, so the first operation must open none.
+  co_await client.GetAttributes({kRootInode});
   shared_directories_.push_back(
       random_.GenerateBool(0.2) ? kRootInode : co_await client.MakeDirectory({kRootInode, "s0"}));
   if (random_.GenerateBool()) {

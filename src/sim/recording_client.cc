@@ -96,7 +96,7 @@ Task<InodeReference> RecordingClient::Lookup(Name name) {
   EndOperation(operation, co_await file_system_.Lookup(name.parent, name.name),
                [&](const Entry& entry) {
                  RecordAttributes(operation, entry.attributes);
-                 cache_.InsertEntry(name, entry);
+                 cache_.InsertEntry(operation, entry);
                });
   co_return InodeReference{operation.inode, operation.end};
 }
@@ -139,7 +139,7 @@ Task<std::optional<RecordedHandle>> RecordingClient::Create(Name name) {
                co_await file_system_.Create(name.parent, name.name, {S_IFREG | kInitialMode}),
                [&](const OpenedFile& file) {
                  RecordAttributes(operation, file.entry.attributes);
-                 cache_.InsertEntry(name, file.entry);
+                 cache_.InsertEntry(operation, file.entry);
                  handle = {file.handle, operation.inode, index};
                });
   co_return handle;
@@ -151,7 +151,7 @@ Task<InodeNumber> RecordingClient::MakeDirectory(Name name) {
                co_await file_system_.MakeInode(name.parent, name.name, {S_IFDIR | kInitialMode}),
                [&](const Entry& entry) {
                  RecordAttributes(operation, entry.attributes);
-                 cache_.InsertEntry(name, entry);
+                 cache_.InsertEntry(operation, entry);
                });
   co_return operation.inode;
 }
@@ -159,7 +159,7 @@ Task<InodeNumber> RecordingClient::MakeDirectory(Name name) {
 Task<> RecordingClient::Link(InodeNumber inode, Name name) {
   Operation& operation = BeginChange({.type = kLink, .name = name, .inode = inode});
   EndOperation(operation, co_await file_system_.Link(inode, name.parent, name.name),
-               [&](const Entry& entry) { cache_.InsertEntry(name, entry); });
+               [&](const Entry& entry) { cache_.InsertEntry(operation, entry); });
 }
 
 Task<> RecordingClient::Unlink(Name name) {

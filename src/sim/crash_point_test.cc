@@ -1,0 +1,165 @@
+// Kills a node after each simulator event of an operation, or of a recovery.
+#include <fcntl.h>
+#include <gmock/gmock.h>
+
+#include <set>
+
+#include "sim/fault_test_fixture.h"
+
+namespace wutong {
+namespace {
+
+constexpr size_t kObserver = 0;
+constexpr size_t kVictim = 3;
+
+// Without large contents, for failure messages.
+std::string DescribeTree(const Tree& tree) {
+  std::string text;
+  for (const auto& [path, contents] : tree) text += fmt::format(" {}({})", path, contents.size());
+  return text;
+}
+
+struct CrashCase {
+  std::string name;
+  std::function<Task<Result<>>(const PathClient&)> operation;
+  // The states that the operation may leave besides the initial one, as changes to that one. The
+  // last is the final state.
+  std::vector<std::function<void(Tree&)>> states;
+};
+
+std::string GetSmallContents() { return GenerateBytes(1, 100); }
+std::string GetMediumContents() { return GenerateBytes(2, 20 * kKiB); }
+
+CrashCase MakeWriteCase(std::string name, const std::string& path, const std::string& contents) {
+  return {std::move(name),
+          [=](const PathClient& client) { return client.WriteFile(path, contents); },
+          {[=](Tree& tree) { tree[path] = ""; }, [=](Tree& tree) { tree[path] = contents; }}};
+}
+
+CrashCase MakeRenameCase(std::string name, const std::string& source, const std::string& target) {
+  return {std::move(name),
+          [=](const PathClient& client) { return client.Rename(source, target); },
+          {[=](Tree& tree) {
+            for (const auto& [path, contents] : Tree(tree)) {
+              if (!path.starts_with(source)) continue;
+              tree.erase(path);
+              tree[target + path.substr(source.size())] = contents;
+            }
+          }}};
+}
+
+std::vector<CrashCase> ListCrashCases() {
+  return {MakeWriteCase("CreateInline", "/inline/new", GetSmallContents()),
+          MakeWriteCase("CreateWithAttachedData", "/shared/new", GetMediumContents()),
+          MakeWriteCase("CreateWithStreamedData", "/shared/new", GenerateBytes(3, 520 * kKiB)),
+          MakeWriteCase("Overwrite", "/shared/first", GenerateBytes(4, 30 * kKiB)),
+          {"Unlink",
+           [](const PathClient& client) { return client.Unlink("/shared/first"); },
+           {[](Tree& tree) { tree.erase("/shared/first"); }}},
+          MakeRenameCase("RenameWithinDirectory", "/shared/first", "/shared/second"),
+          MakeRenameCase("RenameAcrossDirectories", "/inline/file", "/shared/first"),
+          MakeRenameCase("RenameDirectory", "/inline", "/shared/moved")};
+}
+
+Tree CreateInitialTree(FaultTestFarm& farm) {
+  const Tree tree{{"/inline/", ""},
+                  {"/inline/file", GetSmallContents()},
+                  {"/shared/", ""},
+                  {"/shared/first", GetMediumContents()},
+                  {"/shared/second", "second"}};
+  size_t index = 0;
+  for (const auto& [path, contents] : tree) {
+    if (path.ends_with('/')) {
+      farm.Call(kObserver, &PathClient::MakeDirectory, path.substr(0, path.size() - 1));
+    } else {
+      farm.Call(++index, &PathClient::WriteFile, path, contents);
+    }
+  }
+  farm.ShareDirectory("/shared", 1, 2);
+  return tree;
+}
+
+class CrashPointTest : public testing::TestWithParam<CrashCase> {};
+
+TEST_P(CrashPointTest, OperationIsAllOrNothing) {
+  // This many events after the reply cover the write-back of the operation's blocks.
+  constexpr size_t kTrailingEventCount = 40;
+  std::set<size_t> observed_states;
+  for (size_t event_count = 0, replied_count = 0; replied_count < kTrailingEventCount;
+       ++event_count) {
+    SCOPED_TRACE(fmt::format("event_count={}", event_count));
+    FaultTestFarm farm({.node = {.journal_bytes = 256 * kKiB, .file_system = {.stripe_count = 2}}});
+    std::vector<Tree> states{CreateInitialTree(farm)};
+    for (const auto& change : GetParam().states) change(states.emplace_back(Tree(states.front())));
+
+    const PathClient client(farm.GetFileSystem(kVictim));
+    const PendingCall<void> call = farm.StartTask(kVictim, GetParam().operation(client));
+    for (size_t i = 0; i < event_count; ++i) farm.GetSimulator().Step();
+    farm.KillAndRecover(kVictim, kObserver);
+
+    const Tree tree = farm.ReadTree(kObserver);
+    const size_t state = std::ranges::find(states, tree) - states.begin();
+    ASSERT_LT(state, states.size()) << DescribeTree(tree);
+    observed_states.insert(state);
+    if (call->has_value()) {
+      ++replied_count;
+      ASSERT_TRUE(**call);
+      ASSERT_EQ(state, states.size() - 1);
+    }
+    ASSERT_TRUE(farm.IsClean(kObserver));
+  }
+  EXPECT_GE(observed_states.size(), 2);
+}
+
+INSTANTIATE_TEST_SUITE_P(Operations, CrashPointTest, testing::ValuesIn(ListCrashCases()),
+                         [](const auto& info) { return info.param.name; });
+
+std::optional<size_t> FindRecoverer(FaultTestFarm& farm, Incarnation fenced) {
+  for (size_t index = 0; index < farm.GetNodeCount(); ++index) {
+    if (!farm.IsReady(index)) continue;
+    const Membership& membership = farm.GetMembership(index);
+    const auto record = membership.GetMap().incarnations.find(fenced);
+    if (record != membership.GetMap().incarnations.end() &&
+        record->second.recoverer == membership.GetIncarnation()) {
+      return index;
+    }
+  }
+  return std::nullopt;
+}
+
+TEST(RecoveryCrashPointTest, SuccessorCompletesRecovery) {
+  for (size_t event_count = 0;; ++event_count) {
+    SCOPED_TRACE(fmt::format("event_count={}", event_count));
+    FaultTestFarm farm({.node = {.journal_bytes = 256 * kKiB, .file_system = {.stripe_count = 2}}});
+    Tree expected = CreateInitialTree(farm);
+    // The log has records that are not home, an orphan, and a record that may be on one replica.
+    farm.Call(kVictim, &PathClient::WriteFile, "/shared/temporary", GetMediumContents() + "new");
+    farm.Call(kVictim, &PathClient::Rename, "/shared/temporary", "/shared/first",
+              RenameMode::kReplace);
+    expected["/shared/first"] = GetMediumContents() + "new";
+    farm.StartCall(kVictim, &PathClient::MakeDirectory, "/shared/optional");
+    farm.RunFor(600us);
+    const Incarnation fenced = farm.GetMembership(kVictim).GetIncarnation();
+    farm.KillNode(kVictim, /*is_power_loss=*/true);
+
+    std::optional<size_t> recoverer;
+    ASSERT_TRUE(farm.GetSimulator().RunUntil(
+        [&] { return (recoverer = FindRecoverer(farm, fenced)).has_value(); }, 10s));
+    for (size_t i = 0; i < event_count; ++i) farm.GetSimulator().Step();
+    const bool is_recovered = !FindRecoverer(farm, fenced);
+    farm.KillNode(*recoverer, /*is_power_loss=*/true);
+    for (const size_t index : {kVictim, *recoverer}) farm.StartNode(index);
+
+    Tree tree = farm.ReadTree(kVictim);
+    tree.erase("/shared/optional/");
+    ASSERT_TRUE(tree == expected) << DescribeTree(tree);
+    ASSERT_TRUE(farm.WaitUntilHealthy());
+    ASSERT_TRUE(farm.IsClean());
+    if (!is_recovered) continue;
+    EXPECT_GT(event_count, 20);
+    break;
+  }
+}
+
+}  // namespace
+}  // namespace wutong
