@@ -65,6 +65,7 @@ class FaultTestFarm : public TestFarm {
 
   // Has two nodes contend for the directory, which stripes and shares it. Leaves it as it was.
   void ShareDirectory(const std::string& path, size_t first, size_t second) {
+    const ScopedRuleRemoval no_removal("");
     const InodeNumber directory = Call(first, &PathClient::GetAttributes, path).inode;
     for (int i = 0; i < 2; ++i) {
       EXPECT_TRUE(RunTask(first, GetFileSystem(first).MakeInode(directory, "fifo", {S_IFIFO})));
