@@ -8,7 +8,7 @@ import struct
 
 import pytest
 
-from local_cluster import wait_until
+from local_cluster import run_wutong, wait_until
 from posix_support import RemoteInterpreter, run_in_parallel
 
 FLOCK_FORMAT = "hhqqi"
@@ -90,6 +90,19 @@ def test_unlocked_data_needs_no_close(cluster):
             writer.evaluate_expression(expression)
         cluster.kill_nodes(0)
         wait_until(lambda: (cluster.mounts[1] / "file").read_bytes() == b"new")
+
+
+def test_unmount_releases_locks_of_open_files(cluster):
+    (cluster.mounts[1] / "file").touch()
+    with (RemoteInterpreter(cluster.mounts[0] / "file") as holder,
+          RemoteInterpreter(cluster.mounts[0] / "file") as local_waiter,
+          RemoteInterpreter(cluster.mounts[1] / "file") as waiter):
+        assert holder.evaluate_expression(make_lock_call("lockf")) == SUCCESS
+        local_waiter.send_expression(make_lock_call("lockf", is_blocking=True))
+        assert local_waiter.read_result(timeout=0.1) is None
+        run_wutong("umount", cluster.mounts[0])
+        assert local_waiter.read_result() == "ENOTCONN"
+        assert waiter.evaluate_expression(make_lock_call("lockf", is_blocking=True)) == SUCCESS
 
 
 @pytest.mark.parametrize("reads_mapping", [False, True])

@@ -68,7 +68,11 @@ RequestDispatcher::RequestDispatcher(EventLoop& loop, FileSystem& file_system, D
 }
 
 void RequestDispatcher::FailRequests() {
-  while (!unanswered_requests_.empty()) unanswered_requests_.front().SendError(ENOTCONN);
+  while (!unanswered_requests_.empty()) {
+    file_locks_.InterruptWait(unanswered_requests_.front().header.unique);
+    unanswered_requests_.front().SendError(ENOTCONN);
+  }
+  files_.CloseAllHandles(tasks_);
 }
 
 void RequestDispatcher::DispatchMessage(DeviceMessage message) {

@@ -18,6 +18,7 @@ class RequestDispatcher final : public KernelCache {
 
   void DispatchMessage(DeviceMessage message);
   // Fails the requests in progress with ENOTCONN. Their tasks run on until destruction.
+  // Closes the handles, which the kernel cannot release any more, and with them the file locks.
   void FailRequests();
 
   void InvalidateInode(InodeNumber inode) override { inodes_.InvalidateInode(inode); }

@@ -241,6 +241,13 @@ Task<Result<>> FileHandlers::HandleRelease(Request& request) {
   co_return Result<>{};
 }
 
+void FileHandlers::CloseAllHandles(TaskScope& scope) {
+  std::vector<Task<>> closes;
+  closes.reserve(files_.size());
+  for (const auto& [handle, file] : files_) closes.push_back(CloseHandle(handle));
+  for (Task<>& task : closes) scope.Spawn(std::move(task));
+}
+
 fuse_open_out FileHandlers::RegisterHandle(const OpenedFile& opened, uint32_t open_flags) {
   const Attributes& attributes = opened.entry.attributes;
   OpenFile& file = files_[opened.handle];
@@ -274,7 +281,9 @@ FileHandlers::FileCall FileHandlers::BeginCall(HandleId handle) {
 }
 
 Task<> FileHandlers::CloseHandle(HandleId handle) {
-  OpenFile& file = files_.at(handle);  // Only this task erases it.
+  const auto found = files_.find(handle);
+  if (found == files_.end() || std::exchange(found->second.is_closing, true)) co_return;
+  OpenFile& file = found->second;  // Only this task erases it.
   while (file.call_count > 0) co_await file.call_ended.Wait();
   const InodeNumber inode = file.inode;
   // Stores through a mapping that outlived its descriptor are followed by no FLUSH.

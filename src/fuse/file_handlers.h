@@ -25,6 +25,7 @@ class FileHandlers {
   Task<Result<>> HandleFlush(Request& request);
   // RELEASE and RELEASEDIR.
   Task<Result<>> HandleRelease(Request& request);
+  void CloseAllHandles(TaskScope& scope);
 
  private:
   friend class FileLockHandlers;
@@ -34,6 +35,7 @@ class FileHandlers {
     bool is_writable = false;
     bool is_direct = false;  // Bypasses the page cache.
     bool is_dirty = false;   // Written since the last flush began.
+    bool is_closing = false;
     // Set until the kernel is known to have dropped the pages during the open.
     std::optional<uint64_t> unconfirmed_version;
     // The kernel releases the handle of a killed caller while that caller's calls still run.

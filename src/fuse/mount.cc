@@ -113,6 +113,7 @@ class FuseMount final : public Mount {
           Log(LogLevel::kWarning, "the FUSE connection ended: {}",
               std::strerror(message.error().posix_errno));
           is_mounted_ = false;
+          dispatcher_.FailRequests();
           co_return;
         }
         dispatcher_.DispatchMessage(*message);
