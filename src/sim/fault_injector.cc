@@ -36,12 +36,13 @@ FaultInjector::FaultInjector(SimulatedFarm& farm, RandomWorkload& workload)
     return;
   }
   while (faults_.empty()) {
-    for (const Fault fault :
-         {&Self::KillNode, &Self::CutPowerOfNode, &Self::CutPowerOfCluster, &Self::StopNode,
-          &Self::ReplaceDisk, &Self::PauseNode, &Self::PauseNode, &Self::IsolateNode,
-          &Self::PartitionCluster, &Self::BlockLinks, &Self::HangDisk, &Self::ResetConnections,
-          &Self::DelayNode, &Self::DegradeNetwork, &Self::SkewClock, &Self::DrainNode,
-          &Self::StallConsensus, &Self::FailDisk, &Self::SlowDownDisk}) {
+    for (const Fault fault : {&Self::KillNode,     &Self::CutPowerOfNode, &Self::CutPowerOfCluster,
+                              &Self::StopNode,     &Self::ReplaceDisk,    &Self::PauseNode,
+                              &Self::PauseNode,    &Self::IsolateNode,    &Self::PartitionCluster,
+                              &Self::BlockLinks,   &Self::HangDisk,       &Self::ResetConnections,
+                              &Self::DelayNode,    &Self::DegradeNetwork, &Self::SkewClock,
+                              &Self::DrainNode,    &Self::StallConsensus, &Self::FailDisk,
+                              &Self::SlowDownDisk, &Self::AddStorageNode}) {
       faults_.insert(faults_.end(), random_.SelectValue<size_t>({0, 0, 1, 3}), fault);
     }
   }
@@ -164,6 +165,17 @@ void FaultInjector::ReplaceDisk(size_t node) {
   EndProcess(node, random_.GenerateBool());
   LogFault(old_disks_.contains(node) ? "old disk" : "empty disk", node);
   farm_.RestoreDisk(node, old_disks_.contains(node) ? old_disks_[node] : DiskSnapshot());
+}
+
+// The node gets home groups, and replicas of other groups move to it.
+void FaultInjector::AddStorageNode(size_t /*node*/) {
+  for (size_t node = 0; node < farm_.GetNodeCount(); ++node) {
+    if (farm_.HasDisk(node)) continue;
+    EndProcess(node, false);
+    LogFault("first disk", node);
+    farm_.AddDisk(node);
+    return;
+  }
 }
 
 void FaultInjector::PauseNode(size_t node) {

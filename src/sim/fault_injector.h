@@ -32,6 +32,7 @@ class FaultInjector {
   void CutPowerOfCluster(size_t node);
   void StopNode(size_t node);
   void ReplaceDisk(size_t node);
+  void AddStorageNode(size_t node);
   void PauseNode(size_t node);
   void IsolateNode(size_t node);
   void PartitionCluster(size_t node);

@@ -78,7 +78,7 @@ class FaultTestFarm : public TestFarm {
     Tree tree;
     for (const std::string& name :
          Call(index, &PathClient::ListDirectory, directory.empty() ? "/" : directory)) {
-      const std::string path = directory + "/" + name;
+      const std::string path = fmt::format("{}/{}", directory, name);
       if (S_ISDIR(Call(index, &PathClient::GetAttributes, path).status.mode)) {
         tree[path + "/"];
         tree.merge(ReadTree(index, path));

@@ -2,6 +2,8 @@
 
 #include <sys/stat.h>
 
+#include <numeric>
+
 #include "runtime/random.h"
 #include "sim/slot_format.h"
 
@@ -253,10 +255,8 @@ Task<> RecordingClient::Read(RecordedHandle handle, uint64_t first_slot, size_t 
 Task<> RecordingClient::Write(RecordedHandle handle, std::optional<uint64_t> first_slot,
                               size_t slot_count) {
   CHECK(slot_count <= kMaxSlotsPerWrite);
-  std::vector<SlotValue> values;
-  for (size_t i = 0; i < slot_count; ++i) {
-    values.push_back((history_.operations.size() * kMaxSlotsPerWrite) + i);
-  }
+  std::vector<SlotValue> values(slot_count);
+  std::iota(values.begin(), values.end(), history_.operations.size() * kMaxSlotsPerWrite);
   const size_t slot_size = GetSlotSize(handle.inode);
   WriteRequest request{.handle = handle.id, .data = EncodeSlots(values, slot_size)};
   if (first_slot) request.offset = *first_slot * slot_size;

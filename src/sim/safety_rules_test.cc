@@ -180,6 +180,7 @@ bool RenameDirectoryThatAllNodesWalkThrough() {
   History history;
   FaultTestFarm farm({.node_count = kNodeCount, .diskless_node_count = kNodeCount - 8});
   std::vector<RecordingClient*> clients;
+  clients.reserve(kNodeCount);
   for (size_t index = 0; index < kNodeCount; ++index) {
     clients.push_back(&farm.GetMachine(index).Adopt(
         std::make_unique<RecordingClient>(farm, index, history, std::vector<size_t>{16})));

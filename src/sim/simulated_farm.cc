@@ -19,11 +19,9 @@ SimulatedFarm::SimulatedFarm(FarmOptions options)
   if (options_.node.journal_bytes == 0) options_.node.journal_bytes = kMiB;
   options_.node.controller.initial_storage_node_count = storage_node_count;
   for (size_t i = 0; i < options_.node_count; ++i) {
-    SimulatedMachine& machine = GetSimulator().AddMachine();
-    Host& host = *hosts_.emplace_back(std::make_unique<Host>());
-    if (i >= storage_node_count) continue;
-    machine.AddDisk(options_.disk_size);
-    host.index = std::make_shared<MemoryIndexState>();
+    GetSimulator().AddMachine();
+    hosts_.push_back(std::make_unique<Host>());
+    if (i < storage_node_count) AddDisk(i);
   }
   options_.node.controllers = GetControllerAddresses();
   for (size_t i = 0; i < options_.node_count; ++i) StartNode(i);
@@ -67,6 +65,12 @@ Membership* SimulatedFarm::FindMembership(size_t index) {
   IncarnationComponents* components =
       HasProcess(index) ? GetNode(index)->GetIncarnation() : nullptr;
   return components == nullptr ? nullptr : components->membership.get();
+}
+
+void SimulatedFarm::AddDisk(size_t index) {
+  CHECK(!HasProcess(index) && !HasDisk(index));
+  GetMachine(index).AddDisk(options_.disk_size);
+  hosts_[index]->index = std::make_shared<MemoryIndexState>();
 }
 
 DiskSnapshot SimulatedFarm::CopyDisk(size_t index) {

@@ -33,7 +33,8 @@ class SimulatedFarm : public ClusterSimulation {
   void StartNode(size_t index);
   void KillNode(size_t index, bool is_power_loss = false);
   DiskSnapshot CopyDisk(size_t index);
-  // The node must not be running.
+  // For these, the node must not be running.
+  void AddDisk(size_t index);
   void RestoreDisk(size_t index, DiskSnapshot snapshot);
 
   // One indented line for each node, unrecovered incarnation and unhealthy group.
