@@ -78,6 +78,9 @@ class LocalCluster:
     def get_metrics(self, index):
         return json.loads(run_wutong("stats", self.mounts[index], "--json").stdout)
 
+    def get_web_url(self, index):
+        return self.get_status(index)["this_node"]["web_url"]
+
     def wait_for_health(self, expected_health="ok", index=0, timeout=60):
         wait_until(lambda: self.get_status(index)["health"] == expected_health, timeout)
 

@@ -73,7 +73,7 @@ def test_progress_bar_appears_on_terminal(tmp_path):
     create_files(tmp_path / "tree", 99)
     controller, terminal = pty.openpty()
     subprocess.run([WUTONG, "rm", "-r", tmp_path / "tree"], stderr=terminal, check=True, timeout=60)
-    assert b"100" in os.read(controller, 4096)
+    assert b"removing [" in os.read(controller, 4096)
     assert os.listdir(tmp_path) == []
 
 

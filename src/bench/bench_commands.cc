@@ -204,6 +204,7 @@ void AddBenchCommands(CLI::App& app, int& exit_code) {
   bench->footer("Example: wutong bench suite /mnt/0,/mnt/1,/mnt/2 hot-directory --fsync");
   for (const Workload& workload : {kPublish, kRace, kHandoff, kAssets, kStream, kColdRead}) {
     CLI::App* const command = bench->add_subcommand(workload.name, workload.description);
+    command->footer(fmt::format("Example: wutong bench {} --mounts /mnt/0,/mnt/1", workload.name));
     const auto options = std::make_shared<WorkloadOptions>();
     AddMountsOption(*command, "--mounts", *options);
     AddWorkloadOptions(*command, *options);

@@ -26,6 +26,24 @@ void AddSettingsOption(CLI::App& command, std::vector<std::string>& settings) {
       ->allow_extra_args(false);
 }
 
+void AddJsonFlag(CLI::App& command, bool& prints_json) {
+  command.add_flag("--json", prints_json, "Print JSON, in raw units");
+}
+
+void PrintResult(const Json& result, bool prints_json,
+                 const std::function<void(const Json&)>& print_text) {
+  if (prints_json) {
+    fmt::print("{}\n", FormatJson(result, 2));
+  } else {
+    print_text(result);
+  }
+}
+
+std::string Colorize(const std::string& text, Color color) {
+  if (isatty(STDOUT_FILENO) == 0 || std::getenv("NO_COLOR") != nullptr) return text;
+  return fmt::format("\x1b[{}m{}\x1b[0m", std::to_underlying(color), text);
+}
+
 Result<NodeConfig> LoadConfig(const Path& config_path) {
   return ResolvePaths(TRY(ReadConfigFile(config_path)), config_path);
 }
@@ -54,14 +72,9 @@ CLI::App& AddQueryCommand(CLI::App& parent, const std::string& name, const std::
   CLI::App& command = *parent.add_subcommand(name, description);
   auto& arguments = CreateArguments<Arguments>(command);
   arguments.node.AddOptions(command);
-  command.add_flag("--json", arguments.prints_json, "Print JSON, in raw units");
+  AddJsonFlag(command, arguments.prints_json);
   SetAction(command, [&arguments, request, print_text]() -> Result<> {
-    const Json result = TRY(arguments.node.Call(request));
-    if (arguments.prints_json) {
-      fmt::print("{}\n", FormatJson(result, 2));
-    } else {
-      print_text(result);
-    }
+    PrintResult(TRY(arguments.node.Call(request)), arguments.prints_json, print_text);
     return {};
   });
   return command;

@@ -17,6 +17,9 @@ void AddTokenCommand(CLI::App& app);
 void AddMountCommands(CLI::App& app);
 void AddStatusCommand(CLI::App& app);
 void AddStatsCommand(CLI::App& app);
+void AddDfCommand(CLI::App& app);
+void AddInfoCommand(CLI::App& app);
+void AddDoctorCommand(CLI::App& app);
 void AddNodeCommands(CLI::App& app);
 void AddLocalCommands(CLI::App& app);
 void AddRemoveCommand(CLI::App& app);
@@ -36,6 +39,13 @@ T& CreateArguments(CLI::App& command) {
 
 void AddConfigOption(CLI::App& command, std::string& config_path);
 void AddSettingsOption(CLI::App& command, std::vector<std::string>& settings);
+void AddJsonFlag(CLI::App& command, bool& prints_json);
+void PrintResult(const Json& result, bool prints_json,
+                 const std::function<void(const Json&)>& print_text);
+
+enum class Color : uint8_t { kRed = 31, kGreen = 32, kYellow = 33 };
+// Returns `text` unchanged unless standard output is a terminal and NO_COLOR is unset.
+std::string Colorize(const std::string& text, Color color);
 
 // Reads the file, and makes its paths absolute.
 Result<NodeConfig> LoadConfig(const Path& config_path);

@@ -1,7 +1,7 @@
 #include <fmt/core.h>
-#include <unistd.h>
 
 #include "cli/command.h"
+#include "cli/progress_bar.h"
 #include "daemon/check_commands.h"
 #include "fsck/check_file_system.h"
 
@@ -42,13 +42,11 @@ Result<> RunFsck(const FsckArguments& arguments) {
   const std::unique_ptr<CheckSource> source =
       ConnectCheckSource(TRY(arguments.node.FindRuntimeDirectory()));
   CheckOptions options{.compares_data = arguments.compares_data};
-  if (isatty(STDERR_FILENO) != 0) {
-    options.report_progress = [](size_t count, size_t total) {
-      fmt::print(stderr, "\rscanned {} of {} groups{}", count, total, count == total ? "\n" : "");
-    };
-  }
+  ProgressBar progress("scanning", "groups");
+  options.report_progress = [&](size_t count, size_t total) { progress.Update(count, total); };
   RealEventLoop loop;
   const CheckReport report = TRY(loop.RunTask(CheckFileSystem(*source, options)));
+  progress.Erase();
   PrintReport(report, arguments.prints_json);
   if (report.findings.empty()) return {};
   return MakeError(ErrorCode::kCorrupt, "the file system has {} faults", report.findings.size());

@@ -30,6 +30,7 @@ void AddLocalCommands(CLI::App& app) {
     CLI::App& command = *local.add_subcommand(name, description);
     command.add_option("DIRECTORY", arguments.directory, "Holds the cluster's data and mounts")
         ->required();
+    command.footer(fmt::format("Example:\n  wutong local {} /var/tmp/farm", name));
     return command;
   };
 
@@ -45,6 +46,7 @@ void AddLocalCommands(CLI::App& app) {
   SetAction(up, [&arguments] { return RunUp(arguments); });
 
   CLI::App& start = add_command("start", "Restart one node, also with old or missing data");
+  start.footer("Example:\n  wutong local start /var/tmp/farm 2");
   start.add_option("INDEX", arguments.node_index, "The node, from 0")->required();
   SetAction(start,
             [&arguments] { return StartLocalNode(arguments.directory, arguments.node_index); });

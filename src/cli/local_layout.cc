@@ -53,6 +53,7 @@ Result<std::vector<NodeConfig>> MakeConfigs(const Path& directory,
   const uint32_t controller_count = node_count >= 3 ? 3 : 1;
   std::vector<int> port_counts(node_count, 1);
   std::fill_n(port_counts.begin(), controller_count, kControllerPortCount);
+  port_counts.resize(2 * node_count, 1);  // The second half is for the web pages.
   const std::vector<SocketAddress> addresses = TRY(FindFreeLoopbackAddresses(port_counts));
   TRY(CreateDirectories(directory));
   const ByteSize prewrite_size = ChoosePrewriteSize(directory, node_count);
@@ -69,7 +70,8 @@ Result<std::vector<NodeConfig>> MakeConfigs(const Path& directory,
                        .disk_size = TRY(ParseByteSize(options.disk_size)),
                        .disk_prewrite_size = prewrite_size,
                        .mount_point = fmt::format("../../mnt/{}", index),
-                       .memory_budget = ChooseMemoryBudget(node_count)});
+                       .memory_budget = ChooseMemoryBudget(node_count),
+                       .web_address = addresses[node_count + index].ToString()});
   }
   return configs;
 }

@@ -19,6 +19,9 @@ int main(int argc, char** argv) {
   wutong::AddStatusCommand(app);
   wutong::AddStatsCommand(app);
   wutong::AddRemoveCommand(app);
+  wutong::AddDfCommand(app);
+  wutong::AddInfoCommand(app);
+  wutong::AddDoctorCommand(app);
   wutong::AddFsckCommand(app);
   wutong::AddInterruptedCommand(app);
   wutong::AddBenchCommands(app, exit_code);

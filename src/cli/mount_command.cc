@@ -20,7 +20,9 @@ void AddMountCommands(CLI::App& app) {
   auto& arguments = CreateArguments<NodeSelector>(mount);
   mount.add_option("DIRECTORY", arguments.mount_point, "The mount point")->required();
   AddConfigOption(mount, arguments.config_path);
-  mount.footer("The mount lasts until the node stops. To keep it, set mount_point in the file.");
+  mount.footer(
+      "The mount lasts until the node stops. To keep it, set mount_point in the file."
+      "\n\nExample:\n  sudo wutong mount /farm");
   SetAction(mount, [&arguments]() -> Result<> {
     TRY(CallNode(TRY(LoadConfig(arguments.config_path)).runtime_directory, "mount",
                  {{"mount_point", std::filesystem::absolute(arguments.mount_point).string()}}));
@@ -30,6 +32,7 @@ void AddMountCommands(CLI::App& app) {
   CLI::App& umount = *app.add_subcommand("umount", "Unmount; the node keeps serving its disk");
   auto& mount_point = CreateArguments<std::string>(umount);
   umount.add_option("MOUNT_POINT", mount_point)->required();
+  umount.footer("Example:\n  sudo wutong umount /farm");
   SetAction(umount, [&mount_point] { return Unmount(mount_point); });
 }
 

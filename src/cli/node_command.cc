@@ -1,9 +1,11 @@
 #include <fmt/format.h>
 
 #include <csignal>
+#include <thread>
 
 #include "cli/command.h"
 #include "cli/node_process.h"
+#include "cli/progress_bar.h"
 #include "daemon/daemon.h"
 #include "etcd/etcd_supervisor.h"
 
@@ -39,6 +41,7 @@ CLI::App& AddProcessCommand(CLI::App& parent, const char* name, const char* desc
   CLI::App& command = *parent.add_subcommand(name, description);
   auto& config_path = CreateArguments<std::string>(command);
   AddConfigOption(command, config_path);
+  command.footer(fmt::format("Example:\n  sudo wutong node {}", name));
   SetAction(command, [&config_path, action]() -> Result<> {
     NodeProcess node = TRY(NodeProcess::Load(config_path));
     return action(node);
@@ -46,31 +49,60 @@ CLI::App& AddProcessCommand(CLI::App& parent, const char* name, const char* desc
   return command;
 }
 
+// Status queries that fail, as during a change of controller, are repeated.
+Result<> WaitUntilDrained(const NodeSelector& selector, const std::string& name) {
+  ProgressBar progress("draining", "replicas");
+  for (uint64_t total_count = 0;; std::this_thread::sleep_for(500ms)) {
+    const Json status = TRY(selector.Call("status"));
+    if (!status.contains("nodes")) continue;
+    const Json& nodes = status.at("nodes");
+    const auto node =
+        std::ranges::find_if(nodes, [&](const Json& entry) { return entry.at("name") == name; });
+    if (node == nodes.end() || !node->at("is_draining")) {
+      return MakeError(ErrorCode::kConflict, "node {:?} is no longer draining", name);
+    }
+    const uint64_t remaining_count = node->at("replica_count");
+    if (remaining_count == 0 && status.at("degraded_group_count") == 0 &&
+        status.at("unavailable_groups").empty())
+      return {};
+    total_count = std::max(total_count, remaining_count);
+    progress.Update(total_count - remaining_count, total_count);
+  }
+}
+
 void AddMemberCommand(CLI::App& parent, const char* name, const char* description) {
   struct Arguments {
     std::string name;
     NodeSelector node;
+    bool waits = false;
   };
   CLI::App& command = *parent.add_subcommand(name, description);
   auto& arguments = CreateArguments<Arguments>(command);
   command.add_option("NAME", arguments.name, "The node, as in 'wutong node list'")->required();
   arguments.node.AddOptions(command);
+  command.footer(fmt::format("Example:\n  sudo wutong node {} render017", name));
+  if (std::string_view(name) == "drain") {
+    command.add_flag("--wait", arguments.waits,
+                     "Return once it has no replicas and no group is degraded");
+  }
   SetAction(command, [&arguments, name]() -> Result<> {
     TRY(arguments.node.Call(name, {{"name", arguments.name}}));
-    return {};
+    return arguments.waits ? WaitUntilDrained(arguments.node, arguments.name) : Result<>();
   });
 }
 
 void PrintNodes(const Json& nodes) {
-  constexpr std::string_view kRow = "{:<20} {:<21} {:<12} {:<20} {:>8} {:>10} {:>10}\n";
-  fmt::print(kRow, "NAME", "ADDRESS", "STATE", "ROLES", "REPLICAS", "USED", "CAPACITY");
+  constexpr std::string_view kRow = "{:<20} {:<21} {:<12} {:<20} {:>8} {:>10} {:>10} {:>10}\n";
+  fmt::print(kRow, "NAME", "ADDRESS", "STATE", "ROLES", "REPLICAS", "INCOMPLETE", "USED",
+             "CAPACITY");
   for (const Json& node : nodes) {
     std::string roles = node.at("is_draining") ? "draining"
                         : node.at("has_disk")  ? "storage"
                                                : "client";
     if (node.at("is_controller")) roles += ",controller";
     fmt::print(kRow, node.value("name", ""), node.value("address", ""), node.value("state", ""),
-               roles, node.value("replica_count", 0), FormatApproximateBytes(node.at("used_bytes")),
+               roles, node.value("replica_count", 0), node.value("incomplete_replica_count", 0),
+               FormatApproximateBytes(node.at("used_bytes")),
                FormatApproximateBytes(node.at("capacity_bytes")));
   }
 }
@@ -84,13 +116,15 @@ void AddNodeCommands(CLI::App& app) {
                     [](NodeProcess& process) { return RunDaemon(process.GetConfig()); });
   AddProcessCommand(node, "start", "Run the node in the background", StartNode);
   AddProcessCommand(node, "stop", "Unmount, save all data and leave the cluster", StopNode);
-  AddQueryCommand(node, "list", "List the nodes of the cluster", "nodes", PrintNodes);
+  AddQueryCommand(node, "list", "List the nodes of the cluster", "nodes", PrintNodes)
+      .footer("Example:\n  wutong node list /farm");
   AddMemberCommand(node, "drain", "Move a node's replicas to other nodes");
   AddMemberCommand(node, "undrain", "Let a drained node store replicas again");
   AddMemberCommand(node, "remove", "Delete a node that is down, and its etcd member");
   AddProcessCommand(node, "take-over", "Make this stopped controller the only etcd member",
                     TakeOverConsensus)
-      .add_flag("--other-controllers-are-lost")
+      .footer("Example:\n  sudo wutong node take-over --other-controllers-are-lost")
+      ->add_flag("--other-controllers-are-lost")
       ->description(
           "Confirms that they will never run with their present data; if one does, the "
           "cluster splits")

@@ -14,6 +14,8 @@ bool WaitUntil(const std::function<bool()>& predicate, Duration timeout);
 class NodeProcess {
  public:
   static Result<NodeProcess> Load(const Path& config_path);
+  NodeProcess(Path config_path, NodeConfig config)
+      : config_path_(std::move(config_path)), config_(std::move(config)) {}
 
   const NodeConfig& GetConfig() const { return config_; }
   // 0 if no process holds the pid file.
@@ -39,9 +41,6 @@ class NodeProcess {
   Result<> WaitForExit(Duration timeout) const;
 
  private:
-  NodeProcess(Path config_path, NodeConfig config)
-      : config_path_(std::move(config_path)), config_(std::move(config)) {}
-
   Path config_path_;
   NodeConfig config_;
   pid_t child_pid_ = 0;

@@ -1,15 +1,11 @@
-#include <fmt/core.h>
-#include <unistd.h>
-
 #include <future>
 
 #include "cli/command.h"
+#include "cli/progress_bar.h"
 #include "cli/tree_remover.h"
 
 namespace wutong {
 namespace {
-
-using Clock = std::chrono::steady_clock;
 
 struct RemoveArguments {
   std::vector<std::string> paths;
@@ -18,37 +14,21 @@ struct RemoveArguments {
   size_t max_rate = 0;
 };
 
-// The total grows while directories are being listed.
-void DrawProgressBar(const TreeRemover& remover, Clock::time_point start_time) {
-  constexpr uint64_t kWidth = 30;
-  const uint64_t removed_count = remover.GetRemovedCount();
-  const uint64_t found_count = remover.GetFoundCount();
-  const std::chrono::duration<double> elapsed = Clock::now() - start_time;
-  // The cursor returns to the start of the line, so that an error message overwrites the bar.
-  fmt::print(stderr, "[{:<{}}] {} of {} entries, {:.0f}/s\x1b[K\r",
-             std::string(kWidth * removed_count / found_count, '#'), kWidth, removed_count,
-             found_count, removed_count / elapsed.count());
-}
-
 Result<> RemovePaths(const RemoveArguments& arguments) {
   constexpr std::chrono::milliseconds kRedrawInterval{100};
   TreeRemover remover(static_cast<double>(arguments.max_rate));
   for (const std::string& path : arguments.paths)
     TRY(remover.AddPath(path, arguments.is_recursive));
-  const Clock::time_point start_time = Clock::now();
-  const bool shows_progress = isatty(STDERR_FILENO) != 0;
+  ProgressBar progress("removing", "entries");
   std::vector<std::future<void>> workers;
   while (workers.size() < arguments.thread_count) {
     workers.push_back(std::async(std::launch::async, &TreeRemover::RunWorker, &remover));
   }
   for (const std::future<void>& worker : workers) {
-    while (worker.wait_for(kRedrawInterval) != std::future_status::ready) {
-      if (shows_progress) DrawProgressBar(remover, start_time);
-    }
-  }
-  if (shows_progress) {
-    DrawProgressBar(remover, start_time);
-    fmt::print(stderr, "\n");
+    do {
+      // The total grows while directories are being listed.
+      progress.Update(remover.GetRemovedCount(), remover.GetFoundCount());
+    } while (worker.wait_for(kRedrawInterval) != std::future_status::ready);
   }
   if (remover.GetErrorCount() == 0) return {};
   return MakeError(ErrorCode::kIo, "{} entries could not be removed", remover.GetErrorCount());

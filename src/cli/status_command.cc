@@ -1,52 +1,138 @@
+#include <fmt/chrono.h>
 #include <fmt/format.h>
+#include <unistd.h>
+
+#include <thread>
 
 #include "cli/command.h"
+#include "cli/progress_bar.h"
 
 namespace wutong {
 namespace {
 
-constexpr size_t kMaxListedNodeCount = 10;
+constexpr Duration kWatchInterval = 2s;
 
-void PrintNodeSummary(const Json& nodes) {
-  std::map<std::string, std::vector<std::string>> names_by_state;
-  for (const Json& node : nodes) names_by_state[node.at("state")].push_back(node.at("name"));
-  fmt::print("nodes       {} of {} up\n", names_by_state["up"].size(), nodes.size());
-  names_by_state.erase("up");
-  for (const auto& [state, names] : names_by_state) {
-    const size_t count = std::min(names.size(), kMaxListedNodeCount);
-    fmt::print("            {} {}: {}{}\n", names.size(), state,
-               fmt::join(names.begin(), names.begin() + count, ", "),
-               count < names.size() ? ", ..." : "");
+struct StatusArguments {
+  NodeSelector node;
+  bool prints_json = false;
+  bool watches = false;
+};
+
+void PrintRow(std::string_view label, std::string_view text) {
+  fmt::print("{:<11} {}\n", label, text);
+}
+
+void PrintHealth(const Json& status) {
+  const std::string health = status.at("health");
+  const Color color = health == "ok"         ? Color::kGreen
+                      : health == "degraded" ? Color::kYellow
+                                             : Color::kRed;
+  PrintRow("health", Colorize(health, color));
+  for (const Json& warning : status.at("warnings")) {
+    fmt::print("  {} {}\n  {:<18} remedy: {}\n",
+               Colorize(fmt::format("{:<18}", warning.value("code", "")),
+                        warning.at("severity") == "critical" ? Color::kRed : Color::kYellow),
+               warning.value("detail", ""), "", warning.value("remedy", ""));
   }
 }
 
-void PrintStatus(const Json& status) {
-  fmt::print("health      {}\n", status.at("health").get<std::string>());
-  if (status.contains("reason")) fmt::print("reason      {}\n", status.value("reason", ""));
-  if (!status.contains("nodes")) return;
+void PrintNodeSummary(const Json& nodes) {
+  std::map<std::string, size_t> counts_by_state;
+  size_t controller_count = 0;
+  size_t running_controller_count = 0;
+  for (const Json& node : nodes) {
+    ++counts_by_state[node.at("state")];
+    controller_count += node.value("is_controller", false);
+    running_controller_count += node.value("is_controller", false) && node.at("state") == "up";
+  }
+  std::string text = fmt::format("{} of {} up", counts_by_state["up"], nodes.size());
+  for (const auto& [state, count] : counts_by_state) {
+    if (state != "up") text += fmt::format(", {} {}", count, state);
+  }
+  PrintRow("nodes", fmt::format("{}; {} of {} controllers up", text, running_controller_count,
+                                controller_count));
+}
+
+void PrintResync(const Json& resync) {
+  const uint64_t copied_bytes = resync.at("copied_bytes");
+  const uint64_t total_bytes = copied_bytes + resync.at("remaining_bytes").get<uint64_t>();
+  if (copied_bytes == total_bytes) return;
+  const Json& seconds = resync.at("remaining_seconds");
+  PrintRow("resync",
+           fmt::format("{} {} of {}, {}/s{}", FormatFractionBar(1.0 * copied_bytes / total_bytes),
+                       FormatApproximateBytes(copied_bytes), FormatApproximateBytes(total_bytes),
+                       FormatApproximateBytes(resync.at("bytes_per_second")),
+                       seconds.is_null() ? "" : ", " + FormatSeconds(seconds) + " left"));
+}
+
+void PrintCluster(const Json& status) {
   PrintNodeSummary(status.at("nodes"));
-  fmt::print("controller  {}, epoch {}\n", status.value("active_controller", ""),
-             status.at("epoch").get<uint64_t>());
-  fmt::print("space       {} used of {}, with {} replicas\n",
-             FormatApproximateBytes(status.at("used_bytes")),
-             FormatApproximateBytes(status.at("capacity_bytes")), status.value("replica_count", 0));
-  fmt::print("groups      {}, {} degraded, {} unavailable\n", status.value("group_count", 0),
-             status.value("degraded_group_count", 0), status.at("unavailable_groups").size());
-  if (const Json& recoveries = status.at("pending_recoveries"); !recoveries.empty()) {
-    fmt::print("recovery    {} logs to replay\n", recoveries.size());
+  std::string controller = status.at("active_controller");
+  for (const Json& node : status.at("nodes")) {
+    if (node.at("address") == controller) controller = node.at("name");
   }
-  if (const Json& resync = status.at("resync"); resync.at("remaining_bytes") != 0) {
-    fmt::print("resync      {} remaining at {}/s\n",
-               FormatApproximateBytes(resync.at("remaining_bytes")),
-               FormatApproximateBytes(resync.at("bytes_per_second")));
+  PrintRow("controller",
+           fmt::format("{}, epoch {}", controller, status.value("epoch", uint64_t{})));
+  PrintRow("space", fmt::format("{} used of {}, with {} replicas",
+                                FormatApproximateBytes(status.at("used_bytes")),
+                                FormatApproximateBytes(status.at("capacity_bytes")),
+                                status.value("replica_count", 0)));
+  PrintRow("groups", fmt::format("{}, {} degraded, {} unavailable", status.value("group_count", 0),
+                                 status.value("degraded_group_count", 0),
+                                 status.at("unavailable_groups").size()));
+  PrintResync(status.at("resync"));
+}
+
+void PrintStatus(const Json& status) {
+  PrintHealth(status);
+  if (status.contains("nodes")) PrintCluster(status);
+  const Json& node = status.at("this_node");
+  PrintRow("this node",
+           node.value("name", "") +
+               (node.at("has_lease") ? "" : ", without a lease: its mount is stalled"));
+  PrintRow("web page", node.at("web_url").is_null() ? node.value("web_error", "disabled")
+                                                    : node.value("web_url", ""));
+}
+
+// Keeps running through errors, because the node may be restarting.
+[[noreturn]] void WatchStatus(const Path& runtime_directory, bool prints_json) {
+  for (;; std::this_thread::sleep_for(kWatchInterval)) {
+    const Result<Json> status = CallNode(runtime_directory, "status");
+    if (prints_json) {
+      fmt::print("{}\n", FormatJson(status ? *status : Json{{"error", status.error().message}}));
+    } else {
+      fmt::print("{}{:%F %T}\n", isatty(STDOUT_FILENO) != 0 ? "\x1b[H\x1b[J" : "\n",
+                 fmt::localtime(std::time(nullptr)));
+      status ? PrintStatus(*status) : PrintRow("error", status.error().message);
+    }
+    std::fflush(stdout);
   }
+}
+
+Result<> RunStatus(const StatusArguments& arguments) {
+  if (arguments.watches) {
+    WatchStatus(TRY(arguments.node.FindRuntimeDirectory()), arguments.prints_json);
+  }
+  PrintResult(TRY(arguments.node.Call("status")), arguments.prints_json, PrintStatus);
+  return {};
 }
 
 }  // namespace
 
 void AddStatusCommand(CLI::App& app) {
-  AddQueryCommand(app, "status", "Show the health of the cluster", "status", PrintStatus)
-      .footer("Example:\n  wutong status /farm");
+  CLI::App& command = *app.add_subcommand("status", "Show the health of the cluster");
+  auto& arguments = CreateArguments<StatusArguments>(command);
+  arguments.node.AddOptions(command);
+  AddJsonFlag(command, arguments.prints_json);
+  command.add_flag("--watch", arguments.watches, "Refresh every 2 s; JSON is one line each time");
+  command.footer("Examples:\n  wutong status /farm\n  wutong status --watch");
+  SetAction(command, [&arguments] { return RunStatus(arguments); });
+
+  AddQueryCommand(app, "web", "Print a link to the web page that also shows directory names", "web",
+                  [](const Json& link) { fmt::print("{}\n", link.value("url", "")); })
+      .footer(
+          "Only for root and the node's own user. The link works until the node restarts.\n\n"
+          "Example:\n  sudo wutong web /farm");
 }
 
 }  // namespace wutong

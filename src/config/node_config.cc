@@ -52,6 +52,8 @@ constexpr auto kKeys = std::to_array<Key>({
     {"replica_count", &NodeConfig::replica_count},
     {"initial_storage_node_count", &NodeConfig::initial_storage_node_count},
     {"backfill_delay_seconds", &NodeConfig::backfill_delay_seconds},
+    {"web_address", &NodeConfig::web_address},
+    {"web_domain", &NodeConfig::web_domain},
     {"stop_timeout_seconds", &NodeConfig::stop_timeout_seconds},
     {"log_level", &NodeConfig::log_level},
 });
@@ -186,6 +188,11 @@ Result<> ValidateConfig(const NodeConfig& config) {
       {"initial_storage_node_count",
        config.initial_storage_node_count >= 2 && config.initial_storage_node_count <= kMaxNodeCount,
        "from 2 to 4096"},
+      {"web_address",
+       config.web_address.empty() ||
+           ParseSocketAddress(config.web_address, /*allows_wildcard=*/true).has_value(),
+       R"(an IPv4 address with a port, such as "0.0.0.0:7480", or empty)"},
+      {"web_domain", IsLabel(config.web_domain), kLabelRequirement},
       {"log_level", std::ranges::count(kLogLevels, config.log_level) == 1,
        "debug, info, warning or error"},
   });

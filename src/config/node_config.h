@@ -49,6 +49,9 @@ struct NodeConfig {
   uint32_t initial_storage_node_count = 3;
   uint32_t backfill_delay_seconds = 600;
 
+  std::string web_address = "127.0.0.1:7480";  // Empty means no metrics and no web page.
+  std::string web_domain;
+
   uint32_t stop_timeout_seconds = 30;
   std::string log_level = "info";
 

@@ -22,23 +22,23 @@ std::string UnescapeMountField(const std::string& field) {
   return text;
 }
 
-// Returns runtime directories by mount point.
-Result<std::map<Path, Path>> ListMounts() {
+}  // namespace
+
+Result<MountTable> ListMounts() {
   std::istringstream table(TRY(ReadWholeFile("/proc/self/mounts")));
-  std::map<Path, Path> mounts;
+  MountTable mounts;
   for (std::string source, mount_point, type, rest;
        table >> source >> mount_point >> type && std::getline(table, rest);) {
     if (type != "fuse.wutong" || !source.starts_with(kMountSourcePrefix)) continue;
-    mounts[UnescapeMountField(mount_point)] =
-        UnescapeMountField(source.substr(kMountSourcePrefix.size()));
+    const Path path = UnescapeMountField(mount_point);
+    mounts[path] = {path, UnescapeMountField(source.substr(kMountSourcePrefix.size())),
+                    rest.contains(",allow_other")};
   }
   return mounts;
 }
 
-}  // namespace
-
 Result<MountEntry> FindMount(const Path& path) {
-  const std::map<Path, Path> mounts = TRY(ListMounts());
+  const MountTable mounts = TRY(ListMounts());
   std::error_code error;
   const Path absolute_path = std::filesystem::absolute(path, error);
   std::deque<Path> components(absolute_path.begin(), absolute_path.end());
@@ -50,7 +50,9 @@ Result<MountEntry> FindMount(const Path& path) {
     if (component.empty() || component == ".") continue;
     const Path next = component == ".." ? resolved.parent_path() : resolved / component;
     if (const auto mount = mounts.find(next); mount != mounts.end()) {
-      return MountEntry{mount->first, mount->second};
+      MountEntry entry = mount->second;
+      for (const Path& remaining : components) entry.relative_path /= remaining;
+      return entry;
     }
     if (const Path target = std::filesystem::read_symlink(next, error); !error) {
       components.insert(components.begin(), target.begin(), target.end());
@@ -91,10 +93,6 @@ Result<Json> CallNode(const Path& runtime_directory, std::string_view command, J
   if (response.contains("result")) return std::move(response["result"]);
   return std::unexpected(
       Error{response.value("code", ErrorCode::kIo), response.value("error", "")});
-}
-
-std::string FormatJson(const Json& value, int indentation) {
-  return value.dump(indentation, ' ', /*ensure_ascii=*/false, Json::error_handler_t::replace);
 }
 
 Result<AdminSocketAddress> AdminSocketAddress::Open(const Path& runtime_directory) {

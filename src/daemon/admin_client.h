@@ -4,17 +4,16 @@
 #include <sys/socket.h>
 #include <sys/un.h>
 
-#include <nlohmann/json.hpp>
+#include <map>
 #include <string>
 #include <string_view>
 #include <vector>
 
 #include "host/files.h"
+#include "monitor/json.h"
 #include "runtime/event_loop.h"
 
 namespace wutong {
-
-using Json = nlohmann::ordered_json;
 
 // In a node's runtime directory.
 inline constexpr const char* kPidFile = "pid";
@@ -27,7 +26,14 @@ inline constexpr std::string_view kMountSourcePrefix = "wutong:";
 struct MountEntry {
   Path mount_point;
   Path runtime_directory;
+  bool allows_other_users = false;
+  Path relative_path;  // From FindMount: the rest of its argument, unresolved.
 };
+
+using MountTable = std::map<Path, MountEntry>;
+
+// Returns the Wutong mounts by mount point.
+Result<MountTable> ListMounts();
 
 // Finds the Wutong mount that contains `path`, without accessing that mount, which may be stalled.
 // Fails with kNotFound.
@@ -36,9 +42,6 @@ Result<MountEntry> FindMount(const Path& path);
 // Sends {"command": command} with the fields of `arguments`. Returns the node's result or error.
 Result<Json> CallNode(const Path& runtime_directory, std::string_view command,
                       Json arguments = Json::object(), Duration timeout = 15s);
-
-// Replaces invalid UTF-8 instead of throwing.
-std::string FormatJson(const Json& value, int indentation = -1);
 
 // Names the socket through a descriptor of its directory, because the kernel limits the path of a
 // socket to 107 bytes.

@@ -6,38 +6,17 @@
 
 #include "cluster/operator_client.h"
 #include "daemon/check_commands.h"
-#include "daemon/status_json.h"
 
 namespace wutong {
 namespace {
 
-constexpr Duration kStatusTimeout = 3s;
 constexpr Duration kSynchronizeTimeout = 10s;
-
-Task<Result<ClusterStatus>> QueryStatus(Node& node) {
-  return QueryClusterStatus(node.GetRpcEndpoint(), node.GetControllers(), kStatusTimeout);
-}
 
 Task<Result<Json>> Ping(AdminContext context, Json /*request*/) {
   co_return Json{
       {"name", context.node.GetOptions().name},
       {"is_ready", context.node.IsReady() && (!context.etcd || context.etcd->IsVoting())},
       {"controllers", context.node.GetControllers()}};
-}
-
-Task<Result<Json>> GetStatus(AdminContext context, Json /*request*/) {
-  const Result<ClusterStatus> status = co_await QueryStatus(context.node);
-  if (status) co_return ConvertStatusToJson(*status);
-  co_return Json{{"health", GetHealthName(ClusterHealth::kUnavailable)},
-                 {"reason", status.error().message}};
-}
-
-Task<Result<Json>> ListNodes(AdminContext context, Json /*request*/) {
-  co_return ConvertStatusToJson(CO_TRY(co_await QueryStatus(context.node))).at("nodes");
-}
-
-Task<Result<Json>> GetMetrics(AdminContext context, Json /*request*/) {
-  co_return Json(context.loop.GetMetrics().GetValues());
 }
 
 Task<Result<Json>> AddMount(AdminContext context, Json request) {
@@ -78,7 +57,7 @@ Result<> RemoveEtcdMember(EtcdClient& client, const Address& address) {
 // returns after all, it rejoins etcd by itself.
 Task<Result<Json>> DeleteNode(AdminContext context, Json request) {
   const std::string name = request.value("name", "");
-  const ClusterStatus status = CO_TRY(co_await QueryStatus(context.node));
+  const ClusterStatus status = CO_TRY(co_await context.monitor.observer.QueryStatus());
   for (const NodeStatus& node : status.nodes) {
     if (node.record.name != name || !node.record.is_controller || node.record.incarnation != 0) {
       continue;
@@ -106,9 +85,6 @@ AdminCommands MakeAdminCommands(AdminContext context) {
     return AdminCommand{.is_read_only = false, .handler = std::bind_front(handler, context)};
   };
   AdminCommands commands{{"ping", query(Ping)},
-                         {"status", query(GetStatus)},
-                         {"nodes", query(ListNodes)},
-                         {"stats", query(GetMetrics)},
                          {"mount", action(AddMount)},
                          {"umount", action(RemoveMount)},
                          {"synchronize", action(Synchronize)},
@@ -116,6 +92,7 @@ AdminCommands MakeAdminCommands(AdminContext context) {
                          {"undrain", action(SetDraining<false>)},
                          {"remove", action(DeleteNode)}};
   commands.merge(MakeCheckCommands(context.node));
+  commands.merge(MakeMonitorCommands(context.monitor));
   return commands;
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "daemon/admin_server.h"
+#include "daemon/monitor_commands.h"
 #include "daemon/node_mount.h"
 #include "etcd/etcd_supervisor.h"
 #include "node/node.h"
@@ -12,6 +13,7 @@ struct AdminContext {
   RealEventLoop& loop;
   Node& node;
   NodeMount& mount;
+  Monitor& monitor;
   EtcdSupervisor* etcd = nullptr;  // Null unless the node is a controller.
 };
 

@@ -9,6 +9,7 @@
 
 #include "base/buffer.h"
 #include "real_runtime/descriptor_watcher.h"
+#include "real_runtime/stream_output.h"
 
 namespace wutong {
 namespace {
@@ -32,13 +33,13 @@ Task<Result<std::string>> ReceiveRequest(DescriptorWatcher& watcher, int descrip
                       kMaxRequestSize);
 }
 
-Task<> SendResponse(DescriptorWatcher& watcher, int descriptor, std::string response) {
-  for (std::string_view rest = response; !rest.empty();) {
-    co_await watcher.WaitUntilWritable();
-    const ssize_t size = send(descriptor, rest.data(), rest.size(), MSG_NOSIGNAL);
-    if (size < 0 && errno != EAGAIN) co_return;
-    if (size > 0) rest.remove_prefix(size);
-  }
+// Returns the primary and the supplementary groups of the connection's peer.
+std::vector<gid_t> GetPeerGroups(int descriptor, gid_t primary_gid) {
+  socklen_t size = 0;
+  getsockopt(descriptor, SOL_SOCKET, SO_PEERGROUPS, nullptr, &size);  // Only stores the size.
+  std::vector<gid_t> gids(size / sizeof(gid_t) + 1, primary_gid);
+  getsockopt(descriptor, SOL_SOCKET, SO_PEERGROUPS, gids.data(), &size);
+  return gids;
 }
 
 }  // namespace
@@ -80,32 +81,33 @@ Task<> AdminServer::AcceptConnections() {
     if (!connection || getsockopt(connection.Get(), SOL_SOCKET, SO_PEERCRED, &peer, &size) != 0) {
       co_await Sleep(10ms);  // Without free descriptors, the listener stays readable.
     } else if (connection_counts_[peer.uid] < kMaxConnectionsPerUser) {
-      scope_.Spawn(ServeConnection(std::move(connection), peer.uid));
+      scope_.Spawn(ServeConnection(std::move(connection), peer.uid, peer.gid));
     }
   }
 }
 
-Task<> AdminServer::ServeConnection(OwnedDescriptor connection, uid_t uid) {
+Task<> AdminServer::ServeConnection(OwnedDescriptor connection, uid_t uid, gid_t gid) {
   ++connection_counts_[uid];
   DescriptorWatcher watcher(loop_, connection.Get());
   if (std::optional<Result<std::string>> request =
           co_await RunWithTimeout(ReceiveRequest(watcher, connection.Get()), kTransferTimeout)) {
     Result<Json> result;
     if (*request) {
-      result = co_await RunCommand(**std::move(request), uid);
+      result = co_await RunCommand(**std::move(request), uid, GetPeerGroups(connection.Get(), gid));
     } else {
       result = std::unexpected(request->error());
     }
     const Json response =
         result ? Json{{"result", *std::move(result)}}
-               : Json{{"error", result.error().message}, {"code", result.error().code}};
-    co_await RunWithTimeout(SendResponse(watcher, connection.Get(), FormatJson(response)),
+               : Json{{"error", DescribeError(result.error())}, {"code", result.error().code}};
+    co_await RunWithTimeout(SendAllBytes(watcher, connection.Get(), FormatJson(response)),
                             kTransferTimeout);
   }
   --connection_counts_[uid];
 }
 
-Task<Result<Json>> AdminServer::RunCommand(std::string request_text, uid_t uid) {
+Task<Result<Json>> AdminServer::RunCommand(std::string request_text, uid_t uid,
+                                           std::vector<gid_t> gids) {
   Json request = Json::parse(request_text, nullptr, /*allow_exceptions=*/false);
   // Handlers can then read any field without an exception.
   if (!request.is_object() || !std::ranges::all_of(request, &Json::is_string)) {
@@ -121,6 +123,7 @@ Task<Result<Json>> AdminServer::RunCommand(std::string request_text, uid_t uid) 
                         "permission denied: {:?} is only for root and the node's own user (uid {})",
                         name, geteuid());
   }
+  request["caller"] = {{"uid", uid}, {"gids", gids}};
   co_return co_await command->second.handler(std::move(request));
 }
 

@@ -13,6 +13,7 @@ namespace wutong {
 struct AdminCommand {
   // If false, only root and the user of this process may run it.
   bool is_read_only = false;
+  // The fields of `request` are strings, but the server sets "caller" to {"uid", "gids"}.
   std::function<Task<Result<Json>>(Json request)> handler;
 };
 
@@ -32,8 +33,8 @@ class AdminServer {
               AdminCommands commands);
 
   Task<> AcceptConnections();
-  Task<> ServeConnection(OwnedDescriptor connection, uid_t uid);
-  Task<Result<Json>> RunCommand(std::string request_text, uid_t uid);
+  Task<> ServeConnection(OwnedDescriptor connection, uid_t uid, gid_t gid);
+  Task<Result<Json>> RunCommand(std::string request_text, uid_t uid, std::vector<gid_t> gids);
 
   RealEventLoop& loop_;
   Path socket_path_;

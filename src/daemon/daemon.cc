@@ -138,9 +138,10 @@ Result<> RunDaemon(const NodeConfig& config) {
   // directory underneath.
   NodeMount mount(loop, node->GetFileSystem(), config);
   if (!config.mount_point.empty()) TRY(mount.MountAt(config.mount_point));
-  const std::unique_ptr<AdminServer> admin_server =
-      TRY(AdminServer::Start(loop, config.runtime_directory,
-                             MakeAdminCommands({loop, *node, mount, resources.etcd.get()})));
+  Monitor monitor(loop, *node, mount.GetStatistics(), config);
+  const std::unique_ptr<AdminServer> admin_server = TRY(
+      AdminServer::Start(loop, config.runtime_directory,
+                         MakeAdminCommands({loop, *node, mount, monitor, resources.etcd.get()})));
   return loop.RunTask(
       ServeUntilStopped(loop, *node, mount, std::chrono::seconds(config.stop_timeout_seconds)));
 }

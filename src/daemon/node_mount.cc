@@ -17,7 +17,8 @@ Result<> NodeMount::MountAt(const Path& mount_point) {
       loop_, file_system_,
       {.mount_point = mount_point,
        .source = std::string(kMountSourcePrefix) + config_.runtime_directory.string(),
-       .allows_other_users = config_.allows_other_users})));
+       .allows_other_users = config_.allows_other_users,
+       .statistics = statistics_})));
   mount_point_ = mount_point;
   Log(LogLevel::kInfo, "mounted at {:?}", mount_point.string());
   return {};

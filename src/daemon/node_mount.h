@@ -19,11 +19,14 @@ class NodeMount {
   // Creates `mount_point` if necessary. Fails with kConflict if the node has a mount.
   Result<> MountAt(const Path& mount_point);
   void Unmount();
+  // Accumulated over all mounts of this process.
+  const std::shared_ptr<RequestStatistics>& GetStatistics() const { return statistics_; }
 
  private:
   RealEventLoop& loop_;
   FileSystem& file_system_;
   const NodeConfig& config_;
+  std::shared_ptr<RequestStatistics> statistics_ = std::make_shared<RequestStatistics>();
   Path mount_point_;
   // Only the last can be mounted. The others are kept, because their requests may be in progress.
   std::vector<std::unique_ptr<Mount>> mounts_;

@@ -43,6 +43,10 @@ class SharedDiskFileSystem final : public NodeFileSystem {
         [=](Session& session) { return wutong::ListInterruptedWrites(session, removes_them); });
   }
 
+  Task<Result<Block>> ReadMetadataBlock(BlockNumber number) override {
+    return runner_.Run<Block>([=](Session& session) { return session.metadata.Read(number); });
+  }
+
   TimePoint GetLeaseDeadline() const override {
     const Session* session = runner_.GetSession();
     return session == nullptr ? TimePoint() : session->membership.GetLeaseDeadline();

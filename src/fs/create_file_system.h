@@ -38,6 +38,9 @@ class NodeFileSystem : public FileSystem {
   virtual Task<> Synchronize() = 0;
   // The files that nodes were writing when they were fenced. They may be incomplete.
   virtual Task<Result<std::vector<InterruptedWrites>>> ListInterruptedWrites(bool removes_them) = 0;
+  // Returns the latest state of a metadata block. Takes no lock, but stalls while a node that holds
+  // the block's lock for writing does not answer.
+  virtual Task<Result<Block>> ReadMetadataBlock(BlockNumber number) = 0;
 };
 
 std::unique_ptr<NodeFileSystem> CreateFileSystem(FileSystemOptions options);

@@ -47,6 +47,21 @@ class Acl {
         header_ + std::string(reinterpret_cast<const char*>(entries_.data()), GetEntryByteCount());
   }
 
+  // The access check of acl(5) for a user other than the owner. The mode holds the mask.
+  bool GrantsSearch(const InodeStatus& status, const UserIdentity& user) const {
+    const bool is_in_mask = (status.mode & S_IXGRP) != 0;
+    std::optional<bool> is_granted_to_group;
+    for (const posix_acl_xattr_entry& entry : entries_) {
+      const bool is_granted = is_in_mask && (entry.e_perm & ACL_EXECUTE) != 0;
+      if (entry.e_tag == ACL_USER && entry.e_id == user.uid) return is_granted;
+      if ((entry.e_tag == ACL_GROUP && std::ranges::count(user.gids, entry.e_id) > 0) ||
+          (entry.e_tag == ACL_GROUP_OBJ && std::ranges::count(user.gids, status.gid) > 0)) {
+        is_granted_to_group = is_granted_to_group.value_or(false) || is_granted;
+      }
+    }
+    return is_granted_to_group.value_or((status.mode & S_IXOTH) != 0);
+  }
+
  private:
   bool HasMask() const {
     return std::ranges::count(entries_, ACL_MASK, &posix_acl_xattr_entry::e_tag) > 0;
@@ -58,6 +73,16 @@ class Acl {
 };
 
 }  // namespace
+
+bool MaySearchDirectory(const Inode& directory, const UserIdentity& user) {
+  const InodeStatus& status = directory.status;
+  if (user.uid == 0) return true;
+  if (user.uid == status.uid) return (status.mode & S_IXUSR) != 0;
+  const auto acl = directory.extended_attributes.find(XATTR_NAME_POSIX_ACL_ACCESS);
+  if (acl != directory.extended_attributes.end())
+    return Acl(acl->second).GrantsSearch(status, user);
+  return (status.mode & (std::ranges::count(user.gids, status.gid) > 0 ? S_IXGRP : S_IXOTH)) != 0;
+}
 
 void InitializePermissions(Inode& inode, const NewInode& request, const Inode& parent) {
   InodeStatus& status = inode.status;

@@ -8,6 +8,14 @@
 
 namespace wutong {
 
+struct UserIdentity {
+  uint32_t uid = 0;
+  std::vector<uint32_t> gids;
+};
+
+// The kernel's check for a lookup in `directory`, for queries that do not pass through the kernel.
+bool MaySearchDirectory(const Inode& directory, const UserIdentity& user);
+
 // Sets the mode, owner and ACLs of a new inode from `request` and its parent directory.
 void InitializePermissions(Inode& inode, const NewInode& request, const Inode& parent);
 // As chmod(2): also updates the access ACL.

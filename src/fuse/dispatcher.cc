@@ -10,6 +10,7 @@ namespace wutong {
 namespace {
 
 constexpr Duration kCallerCheckInterval = 100ms;
+constexpr Duration kReportedStallDuration = 5s;
 
 constexpr std::pair<fuse_opcode, std::string_view> kOpcodeNames[] = {
     {FUSE_LOOKUP, "lookup"},       {FUSE_FORGET, "forget"},
@@ -50,8 +51,10 @@ Task<Result<>> ReplyWithErrno(Request& request, int posix_errno) {
 }  // namespace
 
 RequestDispatcher::RequestDispatcher(EventLoop& loop, FileSystem& file_system, Device& device,
-                                     Notifier& notifier, TimeoutGuard& guard)
+                                     Notifier& notifier, TimeoutGuard& guard,
+                                     RequestStatistics& statistics)
     : device_(device),
+      statistics_(statistics),
       entries_(loop, notifier,
                {.kernel_tick = GetKernelTick(),
                 .is_directory_busy = std::bind_front(&RequestDispatcher::IsDirectoryBusy, this)}),
@@ -99,7 +102,10 @@ Task<> RequestDispatcher::RunRequest(DeviceMessage message) {
   Request request(device_.GetDescriptor(), message);
   request.locked_directories[0] = message.header.nodeid;
   unanswered_requests_.push_back(request);
+  request.start_time = context_.loop.GetTime();
   const Result<> result = co_await StartHandler(request);
+  statistics_.RecordRequest(request.header.opcode, request.header.nodeid,
+                            context_.loop.GetTime() - request.start_time);
   if (result) co_return;
   if (result.error().code != ErrorCode::kPosix) {
     Log(LogLevel::kError, "FUSE request failed: opcode={} path={:?}: {}", request.header.opcode,
@@ -193,7 +199,9 @@ void RequestDispatcher::HandleForget(DeviceMessage& message) {
 // process that is already exiting.
 Task<> RequestDispatcher::AbortKilledCallers() {
   int64_t& aborted_count = context_.loop.GetMetrics().GetValue("fuse_aborted_requests_total");
+  int64_t& stalled_count = context_.loop.GetMetrics().GetValue("fuse_stalled_requests");
   while (true) {
+    stalled_count = CountStalledRequests();
     if (unanswered_requests_.empty()) co_await request_suspended_.Wait();
     co_await Sleep(kCallerCheckInterval);
     for (auto next = unanswered_requests_.begin(); next != unanswered_requests_.end();) {
@@ -206,6 +214,13 @@ Task<> RequestDispatcher::AbortKilledCallers() {
       }
     }
   }
+}
+
+int64_t RequestDispatcher::CountStalledRequests() const {
+  const TimePoint cutoff = context_.loop.GetTime() - kReportedStallDuration;
+  return std::ranges::count_if(unanswered_requests_, [cutoff](const Request& request) {
+    return request.start_time < cutoff && request.header.opcode != FUSE_SETLKW;
+  });
 }
 
 bool RequestDispatcher::IsDirectoryBusy(InodeNumber directory) const {

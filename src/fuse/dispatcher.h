@@ -4,6 +4,7 @@
 
 #include "fuse/file_handlers.h"
 #include "fuse/file_lock_handlers.h"
+#include "fuse/request_statistics.h"
 #include "fuse/responder.h"
 #include "fuse/unlink_batch_handler.h"
 #include "runtime/task_scope.h"
@@ -14,7 +15,7 @@ namespace wutong {
 class RequestDispatcher final : public KernelCache {
  public:
   RequestDispatcher(EventLoop& loop, FileSystem& file_system, Device& device, Notifier& notifier,
-                    TimeoutGuard& guard);
+                    TimeoutGuard& guard, RequestStatistics& statistics);
 
   void DispatchMessage(DeviceMessage message);
   // Fails the requests in progress with ENOTCONN. Their tasks run on until destruction.
@@ -39,9 +40,11 @@ class RequestDispatcher final : public KernelCache {
   Task<Result<>> StartHandler(Request& request);
   void HandleForget(DeviceMessage& message);
   Task<> AbortKilledCallers();
+  int64_t CountStalledRequests() const;
   bool IsDirectoryBusy(InodeNumber directory) const;
 
   Device& device_;
+  RequestStatistics& statistics_;
   EntryTracker entries_;
   InodeTracker inodes_;
   Responder responder_;

@@ -146,6 +146,7 @@ Task<Result<>> FileHandlers::HandleRead(Request& request) {
       CO_TRY(co_await context_.file_system.Read(arguments.fh, arguments.offset, arguments.size));
   context_.inodes.RecordPageAccess(file->inode);
   SendPieces(request, pieces);
+  for (const Buffer& piece : pieces) read_bytes_ += piece.size();
   co_return Result<>{};
 }
 
@@ -172,6 +173,7 @@ Task<Result<>> FileHandlers::HandleWrite(Request& request) {
     co_return std::unexpected(offset.error());
   }
   file->is_dirty = true;
+  written_bytes_ += arguments.size;
   if (!file->is_direct) context_.inodes.RecordPageAccess(file->inode);
   if (clears_set_id_bits) context_.inodes.InvalidateSetIdBits(file->inode);
   const bool is_sent = request.SendReply(fuse_write_out{.size = size});
@@ -221,11 +223,12 @@ Task<Result<>> FileHandlers::HandleFlush(Request& request) {
   }
   // Linux before 5.16 ignores FOPEN_NOFLUSH.
   if (file->is_writable || !is_close) {
-    file->is_dirty = false;
+    const bool was_dirty = std::exchange(file->is_dirty, false);
     if (const Result<> result = co_await context_.file_system.Flush(handle); !result) {
       ReportWriteFailure(is_close ? "close" : "fsync", file->inode, result.error());
       co_return result;
     }
+    publish_count_ += was_dirty;
   }
   request.SendReply();
   co_return Result<>{};

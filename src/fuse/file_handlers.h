@@ -63,6 +63,9 @@ class FileHandlers {
   HandlerContext& context_;
   Device& device_;
   std::unordered_map<HandleId, OpenFile> files_;
+  int64_t& publish_count_ = context_.loop.GetMetrics().GetValue("fuse_publishes_total");
+  int64_t& read_bytes_ = context_.loop.GetMetrics().GetValue("fuse_read_bytes_total");
+  int64_t& written_bytes_ = context_.loop.GetMetrics().GetValue("fuse_written_bytes_total");
   int64_t& failed_write_count_ = context_.loop.GetMetrics().GetValue("fuse_failed_writes_total");
 };
 

@@ -71,6 +71,7 @@ struct Connection {
   Device device;
   std::unique_ptr<KernelNotifier> notifier;
   std::unique_ptr<TimeoutGuard> guard;
+  std::shared_ptr<RequestStatistics> statistics;
 };
 
 class FuseMount final : public Mount {
@@ -80,7 +81,7 @@ class FuseMount final : public Mount {
         file_system_(file_system),
         connection_(std::move(connection)),
         dispatcher_(loop, file_system, connection_.device, *connection_.notifier,
-                    *connection_.guard),
+                    *connection_.guard, *connection_.statistics),
         readers_(loop) {
     file_system.SetKernelCache(&dispatcher_);
     readers_.Spawn(ReadRequests());
@@ -168,7 +169,8 @@ Result<std::unique_ptr<Mount>> MountFileSystem(RealEventLoop& loop, FileSystem& 
   auto guard = TRY(TimeoutGuard::Create());
   return std::make_unique<FuseMount>(
       loop, file_system,
-      Connection{std::move(session), std::move(device), std::move(notifier), std::move(guard)});
+      Connection{std::move(session), std::move(device), std::move(notifier), std::move(guard),
+                 options.statistics});
 }
 
 }  // namespace wutong

@@ -5,6 +5,7 @@
 
 #include "base/result.h"
 #include "fs/file_system.h"
+#include "fuse/request_statistics.h"
 
 namespace wutong {
 
@@ -16,6 +17,7 @@ struct MountOptions {
   // Lets other users access the mount, subject to file permissions. Takes effect for root, or if
   // /etc/fuse.conf sets user_allow_other.
   bool allows_other_users = true;
+  std::shared_ptr<RequestStatistics> statistics = std::make_shared<RequestStatistics>();
 };
 
 // A mounted file system of type "fuse.wutong". Use it on the loop's thread. Destruction unmounts

@@ -36,6 +36,7 @@ class Request : public IntrusiveListHook {
   ArgumentReader arguments;  // Valid only until the handler first suspends.
   // The directories whose kernel lock the caller holds.
   std::array<InodeNumber, 2> locked_directories{};
+  TimePoint start_time;
   bool is_abortable = true;
   bool is_stalled = false;
 

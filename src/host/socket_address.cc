@@ -18,13 +18,13 @@ sockaddr_in ConvertToNative(const SocketAddress& address) {
 
 }  // namespace
 
-Result<SocketAddress> ParseSocketAddress(std::string_view text) {
+Result<SocketAddress> ParseSocketAddress(std::string_view text, bool allows_wildcard) {
   const size_t colon = text.find(':');
   const std::string host(text.substr(0, colon));
   in_addr parsed_host{};
   uint32_t port = 0;
   if (colon == std::string_view::npos || inet_pton(AF_INET, host.c_str(), &parsed_host) != 1 ||
-      parsed_host.s_addr == INADDR_ANY ||
+      (parsed_host.s_addr == INADDR_ANY && !allows_wildcard) ||
       !absl::SimpleAtoi(std::string(text.substr(colon + 1)), &port) || port == 0 || port > 65533) {
     return MakeError(ErrorCode::kInvalidArgument,
                      "{:?} is not an IPv4 address with a port from 1 to 65533, such as "
@@ -34,16 +34,21 @@ Result<SocketAddress> ParseSocketAddress(std::string_view text) {
   return SocketAddress{host, static_cast<uint16_t>(port)};
 }
 
-Result<> CheckPortsAreFree(const SocketAddress& address, int port_count) {
-  for (int offset = 0; offset < port_count; ++offset) {
-    const OwnedDescriptor probe(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
-    const int is_enabled = 1;
-    sockaddr_in native = ConvertToNative(address.AddToPort(offset));
-    if (setsockopt(probe.Get(), SOL_SOCKET, SO_REUSEADDR, &is_enabled, sizeof(is_enabled)) != 0 ||
-        bind(probe.Get(), reinterpret_cast<sockaddr*>(&native), sizeof(native)) != 0) {
-      return MakeSystemError("bind", address.AddToPort(offset).ToString());
-    }
+Result<OwnedDescriptor> BindStreamSocket(const SocketAddress& address) {
+  OwnedDescriptor descriptor(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
+  const int is_enabled = 1;
+  sockaddr_in native = ConvertToNative(address);
+  if (setsockopt(descriptor.Get(), SOL_SOCKET, SO_REUSEADDR, &is_enabled, sizeof(is_enabled)) !=
+          0 ||
+      bind(descriptor.Get(), reinterpret_cast<sockaddr*>(&native), sizeof(native)) != 0) {
+    return MakeSystemError("bind", address.ToString());
   }
+  return descriptor;
+}
+
+Result<> CheckPortsAreFree(const SocketAddress& address, int port_count) {
+  for (int offset = 0; offset < port_count; ++offset)
+    TRY(BindStreamSocket(address.AddToPort(offset)));
   return {};
 }
 

@@ -18,8 +18,11 @@ struct SocketAddress {
   friend auto operator<=>(const SocketAddress&, const SocketAddress&) = default;
 };
 
-// Parses "10.0.0.1:7400". The wildcard address and port 0 are refused: peers must reach it.
-Result<SocketAddress> ParseSocketAddress(std::string_view text);
+// Parses "10.0.0.1:7400". Port 0 is refused, and by default the wildcard address: peers must reach
+// it.
+Result<SocketAddress> ParseSocketAddress(std::string_view text, bool allows_wildcard = false);
+
+Result<OwnedDescriptor> BindStreamSocket(const SocketAddress& address);
 
 // Fails unless `port_count` consecutive ports from `address` on can be bound now.
 Result<> CheckPortsAreFree(const SocketAddress& address, int port_count);

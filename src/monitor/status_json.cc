@@ -1,4 +1,8 @@
-#include "daemon/status_json.h"
+#include "monitor/status_json.h"
+
+#include <cstring>
+
+#include "monitor/health_warnings.h"
 
 namespace wutong {
 namespace {
@@ -6,7 +10,10 @@ namespace {
 Json ConvertResync(const ResyncProgress& resync) {
   return {{"copied_bytes", resync.copied_bytes},
           {"remaining_bytes", resync.remaining_bytes},
-          {"bytes_per_second", resync.bytes_per_second}};
+          {"bytes_per_second", resync.bytes_per_second},
+          {"remaining_seconds", resync.bytes_per_second == 0
+                                    ? Json()
+                                    : Json(resync.remaining_bytes / resync.bytes_per_second)}};
 }
 
 std::string_view GetStateName(const NodeStatus& node) {
@@ -31,9 +38,26 @@ Json ConvertNode(const NodeStatus& node) {
           {"resync", ConvertResync(node.resync)}};
 }
 
+Json ConvertWarnings(const std::vector<HealthWarning>& warnings) {
+  Json result = Json::array();
+  for (const HealthWarning& warning : warnings) {
+    result.push_back({{"code", warning.code},
+                      {"severity", warning.is_critical ? "critical" : "warning"},
+                      {"detail", warning.detail},
+                      {"remedy", warning.remedy}});
+  }
+  return result;
+}
+
 }  // namespace
 
-Json ConvertStatusToJson(const ClusterStatus& status) {
+Json ConvertStatusToJson(const Result<ClusterStatus>& result, const ClusterMap* map) {
+  if (!result) {
+    return {{"health", GetHealthName(ClusterHealth::kUnavailable)},
+            {"reason", result.error().message},
+            {"warnings", ConvertWarnings({MakeNoControllerWarning(result.error())})}};
+  }
+  const ClusterStatus& status = *result;
   Json recoveries = Json::array();
   for (const PendingRecovery& recovery : status.pending_recoveries) {
     recoveries.push_back({{"incarnation", recovery.incarnation},
@@ -42,7 +66,12 @@ Json ConvertStatusToJson(const ClusterStatus& status) {
   }
   Json nodes = Json::array();
   for (const NodeStatus& node : status.nodes) nodes.push_back(ConvertNode(node));
+  std::sort(nodes.begin(), nodes.end(), [](const Json& left, const Json& right) {
+    return strverscmp(left.at("name").get_ref<const std::string&>().c_str(),
+                      right.at("name").get_ref<const std::string&>().c_str()) < 0;
+  });
   return {{"health", GetHealthName(status.health)},
+          {"warnings", ConvertWarnings(ListHealthWarnings(status, map))},
           {"epoch", status.epoch},
           {"active_controller", status.active_controller},
           {"replica_count", status.replica_count},

@@ -1,0 +1,86 @@
+# Prometheus alert rules for one Wutong cluster. Every controller exports the cluster's metrics;
+# the rules take the most favourable view, because one controller may be cut off from the rest.
+groups:
+  - name: wutong
+    rules:
+      - alert: WutongClusterUnavailable
+        expr: min(wutong_cluster_health) == 2
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "Some files cannot be read or written, or no controller is active"
+          description: "Run 'wutong status' for the nodes to start."
+      - alert: WutongClusterDegraded
+        expr: min(wutong_cluster_health) == 1
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "Some data has fewer replicas than configured"
+          description: "Run 'wutong status' for the cause and the resync progress."
+      - alert: WutongNodeDown
+        expr: max by (node) (wutong_cluster_node_up) == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "Node {{ $labels.node }} is down"
+          description: "Start it, or run 'wutong doctor' on it."
+      - alert: WutongControllerDown
+        expr: max(wutong_cluster_warning{code="CONTROLLER_DOWN"}) == 1
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "A controller is down, and the cluster stops without a majority of them"
+          description: "Start or replace the controller that 'wutong status' names."
+      - alert: WutongClusterMetricsAbsent
+        expr: absent(wutong_cluster_health)
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "No controller can be scraped"
+          description: "Start the controllers, and check their web_address."
+      - alert: WutongNodeWithoutLease
+        expr: wutong_node_has_lease == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "The mount of {{ $labels.instance }} is stalled, because the node has no lease"
+          description: "Run 'wutong doctor' on it."
+      - alert: WutongNodeFencedRepeatedly
+        expr: increase(wutong_node_incarnations_total[30m]) > 3
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} keeps losing its membership"
+          description: "Check its network, its load and its log."
+      - alert: WutongRecoveryStalled
+        expr: min(wutong_cluster_pending_recoveries) > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "The log of a failed node is not being replayed, so the files that it had locked wait"
+          description: "Run 'wutong status', and make all groups available."
+      - alert: WutongRequestsStalled
+        expr: wutong_fuse_stalled_requests > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "File operations on {{ $labels.instance }} take more than 5 s"
+          description: "Run 'wutong info PATH' on a blocked file."
+      - alert: WutongWritesFailing
+        expr: increase(wutong_fuse_failed_writes_total[10m]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "Writes or closes failed on {{ $labels.instance }}"
+          description: "Its log names the files. Run 'wutong df'."
+      - alert: WutongDiskNearlyFull
+        expr: wutong_node_disk_used_bytes / wutong_node_disk_capacity_bytes > 0.85
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} is over 85% full"
+          description: "Delete files, or join nodes with disks."
+      - alert: WutongCorruptBlocks
+        expr: increase(wutong_block_corrupt_copies_total[1h]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} returned blocks with wrong checksums"
+          description: "Check the device, and run 'wutong fsck --data'."

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <memory>
+
+#include "monitor/activity.h"
+#include "monitor/cached_value.h"
+#include "node/node.h"
+
+namespace wutong {
+
+// Answers questions about one node and its cluster. It does nothing until it is asked.
+//
+// One node of the cluster, the collector, polls all nodes for their activity and shares the result,
+// so the load does not depend on the number of viewers. These calls bypass Membership::Call: a
+// missing report must not count toward fencing a node.
+class NodeObserver {
+ public:
+  NodeObserver(EventLoop& loop, Node& node, std::shared_ptr<RequestStatistics> statistics);
+
+  // Null while the node is not a member. Valid until the next suspension.
+  const ClusterMap* GetMap();
+  // Updates the metrics of the process, its lease and its disk first.
+  const Metrics& SampleMetrics();
+  const OperationLatencies& GetLatencies() const { return statistics_->latencies; }
+  // An argument for SubtractTotals.
+  ActivityReport SampleTotals();
+
+  Task<Result<ClusterStatus>> QueryStatus();
+  // The result of QueryStatus, up to a second old.
+  Task<Result<ClusterStatus>> GetRecentStatus();
+  // Takes over a second if nobody has asked recently.
+  Task<Result<ClusterActivity>> GetRecentActivity();
+
+ private:
+  Task<Result<ActivityReport>> TakeReport();
+  Task<Result<ClusterActivity>> QueryCollector();
+  Task<Result<ClusterActivity>> CollectActivity();
+  Task<ClusterActivity> PollNodes();
+  Task<Result<ActivityReport>> PollNode(Address address);
+
+  EventLoop& loop_;
+  Node& node_;
+  std::shared_ptr<RequestStatistics> statistics_;
+  CachedValue<Result<ClusterStatus>> recent_status_{1s};
+  CachedValue<Result<ClusterActivity>> recent_activity_{500ms};
+  CachedValue<Result<ClusterActivity>> collected_activity_{1500ms};
+
+  ActivityReport reported_totals_;
+  TimePoint poll_time_;
+
+  TaskScope scope_;
+  std::shared_ptr<void> report_registration_;
+  std::shared_ptr<void> collector_registration_;
+};
+
+}  // namespace wutong

@@ -1,0 +1,12 @@
+#pragma once
+
+#include "cluster/cluster_status.h"
+#include "monitor/json.h"
+
+namespace wutong {
+
+// The keys are stable. After a failed query, there are only "health", "reason" and "warnings".
+// `map` is as for ListHealthWarnings.
+Json ConvertStatusToJson(const Result<ClusterStatus>& status, const ClusterMap* map);
+
+}  // namespace wutong

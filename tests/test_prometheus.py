@@ -1,0 +1,159 @@
+"""The HTTP server, /metrics, and the files in packaging/monitoring with a real Prometheus."""
+
+import http.client
+import json
+import re
+import socket
+import subprocess
+import urllib.parse
+from pathlib import Path
+
+import pytest
+
+from local_cluster import publish_files, run_wutong, wait_until
+
+SOURCE_ROOT = Path(__file__).parents[1]
+MONITORING_DIRECTORY = SOURCE_ROOT / "packaging/monitoring"
+
+
+def send_request(url, path, method="GET", headers=None):
+    connection = http.client.HTTPConnection(urllib.parse.urlsplit(url).netloc, timeout=20)
+    connection.request(method, path, headers=headers or {})
+    response = connection.getresponse()
+    return response.status, response.read().decode()
+
+
+def connect_socket(url):
+    parts = urllib.parse.urlsplit(url)
+    return socket.create_connection((parts.hostname, parts.port), timeout=20)
+
+
+def list_dashboard_queries():
+    panels = json.loads((MONITORING_DIRECTORY / "grafana-dashboard.json").read_text())["panels"]
+    return [target["expr"].replace("$__rate_interval", "1m")
+            for panel in panels for target in panel["targets"]]
+
+
+class Prometheus:
+    """Runs the packaged rules, with their `for` delays shortened to two seconds."""
+
+    def __init__(self, directory, target_urls):
+        rules = (MONITORING_DIRECTORY / "alerts.yml").read_text()
+        (directory / "alerts.yml").write_text(re.sub(r"for: \w+", "for: 2s", rules))
+        targets = [urllib.parse.urlsplit(url).netloc for url in target_urls]
+        (directory / "prometheus.yml").write_text(json.dumps({
+            "global": {"scrape_interval": "1s", "evaluation_interval": "1s"},
+            "rule_files": ["alerts.yml"],
+            "scrape_configs": [{"job_name": "wutong", "static_configs": [{"targets": targets}]}]}))
+        with socket.create_server((targets[0].split(":")[0], 0)) as probe:
+            address = "{}:{}".format(*probe.getsockname())
+        self.url = f"http://{address}/"
+        self.process = subprocess.Popen(
+            ["prometheus", f"--config.file={directory}/prometheus.yml",
+             f"--storage.tsdb.path={directory}/data", f"--web.listen-address={address}"])
+
+    def is_ready(self):
+        try:
+            return send_request(self.url, "/-/ready")[0] == 200
+        except ConnectionRefusedError:
+            return False
+
+    def run_query(self, query):
+        status, body = send_request(self.url, "/api/v1/query?query=" + urllib.parse.quote(query))
+        assert status == 200, body
+        return json.loads(body)["data"]["result"]
+
+    def list_firing_alerts(self):
+        return {(sample["metric"]["alertname"], sample["metric"].get("node"))
+                for sample in self.run_query('ALERTS{alertstate="firing"}')}
+
+
+@pytest.fixture
+def prometheus(cluster, tmp_path):
+    server = Prometheus(tmp_path, [cluster.get_web_url(index) for index in range(3)])
+    try:
+        wait_until(server.is_ready)
+        yield server
+    finally:
+        server.process.terminate()
+        server.process.wait()
+
+
+def test_alerts_fire_when_node_is_killed_and_end_when_it_returns(cluster, prometheus):
+    wait_until(lambda: len(prometheus.run_query("wutong_cluster_health == 0")) == 3)
+    publish_files(cluster.mounts[0], "frame")
+    wait_until(lambda: prometheus.run_query("rate(wutong_fuse_publishes_total[1m]) > 0"))
+    empty_queries = [query for query in list_dashboard_queries() if not prometheus.run_query(query)]
+    assert empty_queries == ["topk(10, wutong_fuse_stalled_requests > 0)"]
+    wait_until(lambda: prometheus.list_firing_alerts() == set())
+
+    cluster.kill_nodes(2)
+    expected_alerts = {("WutongNodeDown", "node2"), ("WutongClusterDegraded", None),
+                       ("WutongControllerDown", None)}
+    wait_until(lambda: prometheus.list_firing_alerts() == expected_alerts)
+    cluster.start_node(2)
+    wait_until(lambda: prometheus.list_firing_alerts() == set())
+
+    cluster.kill_nodes(1, 2)
+    wait_until(lambda: prometheus.list_firing_alerts() >= {("WutongClusterUnavailable", None),
+                                                           ("WutongNodeWithoutLease", None)})
+
+
+def test_metrics_are_well_formed_and_cover_rules_and_dashboard(cluster):
+    publish_files(cluster.mounts[0], "frame", sizes=[10, 20, 30])
+    text = send_request(cluster.get_web_url(0), "/metrics")[1]
+    subprocess.run(["promtool", "check", "metrics"], input=text, text=True, check=True)
+    subprocess.run(["promtool", "check", "config", MONITORING_DIRECTORY / "prometheus.yml"],
+                   check=True)
+    assert set(text.splitlines()) >= {
+        "wutong_fuse_publishes_total 3", "wutong_fuse_written_bytes_total 60",
+        'wutong_fuse_requests_total{opcode="create"} 3',
+        'wutong_operation_duration_seconds_bucket{operation="close",le="+Inf"} 3'}
+
+    exported_names = set(re.findall(r"^(?:# TYPE )?(wutong_\w+)", text, re.MULTILINE))
+    for path in MONITORING_DIRECTORY.iterdir():
+        assert set(re.findall(r"wutong_\w+", path.read_text())) <= exported_names
+
+
+def test_every_catalogued_metric_is_set_by_the_source():
+    """A catalogued metric is exported as 0, so a renamed one would go unnoticed otherwise."""
+    catalog = SOURCE_ROOT / "src/monitor/metric_catalog.cc"
+    names = re.findall(r'\{"(\w+)",', catalog.read_text())
+    source = "".join(path.read_text() for path in SOURCE_ROOT.glob("src/*/*.[ch]*")
+                     if path != catalog and "_test" not in path.name and path.name != "activity.cc")
+    assert names and [name for name in names if f'"{name}"' not in source] == []
+
+
+def test_server_refuses_bad_requests_and_outlasts_idle_clients(create_cluster):
+    cluster = create_cluster(2, settings={"web_domain": "farm.test"})
+    url = cluster.get_web_url(0)
+    assert url.startswith("http://127.") and url != cluster.get_web_url(1)
+    for host, expected_status in [("localhost:8080", 200), ("Node0.Farm.Test", 200),
+                                  ("rebound.test", 421), ("", 421)]:
+        for path in ("/", "/metrics", "/api/overview"):
+            assert send_request(url, path, headers={"Host": host})[0] == expected_status
+    assert send_request(url, "/", "HEAD") == (200, "")
+    assert send_request(url, "/", "POST")[0] == 405
+    assert send_request(url, "/../wutong.toml")[0] == 404
+    for request, expected_status in [(b"\x16\x03\x01\xff\r\n\r\n", b"400"),
+                                     (b"GET /" + b"a" * 8187, b"431")]:
+        with connect_socket(url) as connection:
+            connection.sendall(request)
+            assert connection.recv(12).split()[1] == expected_status
+
+    idle_connections = [connect_socket(url) for _ in range(100)]
+    idle_connections[-1].sendall(b"GET /metrics HTTP/1.1\r\nHo")
+    assert send_request(url, "/metrics")[0] == 200
+    publish_files(cluster.mounts[0], "frame")
+    assert idle_connections[0].recv(1) == b""
+    idle_connections[-1].sendall(b"st: localhost\r\n\r\n")
+    assert idle_connections[-1].recv(12) == b"HTTP/1.1 200"
+
+
+def test_node_runs_when_web_port_is_taken(create_cluster):
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        cluster = create_cluster(2, settings={
+            "0:web_address": "{}:{}".format(*listener.getsockname()), "1:web_address": ""})
+        assert [cluster.get_web_url(index) for index in range(2)] == [None, None]
+        assert "set web_address to a free port" in run_wutong("doctor", cluster.mounts[0]).stdout
+        assert "web_address" not in run_wutong("doctor", cluster.mounts[1]).stdout

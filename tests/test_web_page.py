@@ -1,0 +1,133 @@
+"""The web page in headless Chromium."""
+
+import json
+import os
+import shutil
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+
+import pytest
+from selenium import webdriver
+from selenium.webdriver.chrome.service import Service
+
+import synthetic_overview
+from local_cluster import run_wutong, wait_until
+from test_prometheus import send_request
+
+HOSTILE_NAME = b'<img src=x onerror=alert(1)>"&amp;\n\x1b[2J\xe2\x80\xae\xff\xe6\xa2\xa7'
+ESCAPED_PATH = r'/<img src=x onerror=alert(1)>\"&amp;\n\x1b[2J\u202e\xff梧'
+
+
+def start_browser():
+    options = webdriver.ChromeOptions()
+    options.binary_location = shutil.which("chromium")
+    for flag in ["headless", "disable-gpu", "disable-quic", "no-first-run", "disable-sync",
+                 "disable-background-networking", "disable-component-update",
+                 "window-size=1440,1040"] + ["no-sandbox"] * (os.geteuid() == 0):
+        options.add_argument(f"--{flag}")
+    return webdriver.Chrome(service=Service(shutil.which("chromedriver")), options=options)
+
+
+@pytest.fixture(scope="module")
+def browser():
+    with start_browser() as driver:
+        yield driver
+
+
+def get_texts(browser, selector):
+    return browser.execute_script(
+        "return [...document.querySelectorAll(arguments[0])].map(node => node.textContent)",
+        selector)
+
+
+@contextmanager
+def publish_continuously(directories):
+    stopped = threading.Event()
+
+    def publish_until_stopped(index, directory):
+        while not stopped.wait(0.005):
+            (directory / f"{index}-{os.urandom(8).hex()}").write_bytes(bytes(20_000))
+
+    with ThreadPoolExecutor(len(directories)) as executor:
+        results = executor.map(publish_until_stopped, range(len(directories)), directories)
+        try:
+            yield
+        finally:
+            stopped.set()
+        list(results)
+
+
+def test_page_follows_real_cluster_and_keeps_names_as_text(cluster, browser):
+    directories = [mount / os.fsdecode(HOSTILE_NAME) for mount in cluster.mounts[:2]]
+    directories[0].mkdir()
+    url = cluster.get_web_url(1)
+    with publish_continuously(directories):
+        browser.get(url)
+        expected_cell = f"inode {directories[0].stat().st_ino}"
+        wait_until(lambda: get_texts(browser, "#directories td")[:3:2] == [expected_cell, "2"])
+        assert "onerror" not in send_request(url, "/api/overview", "GET",
+                                             {"Authorization": "Bearer " + "0" * 32})[1]
+        browser.get(run_wutong("web", cluster.mounts[1]).stdout.strip())
+        wait_until(lambda: get_texts(browser, "#directories td")[:1] == [ESCAPED_PATH])
+        assert browser.current_url == url
+        assert get_texts(browser, "img") == []
+        assert get_texts(browser, "#health, #nodes .headline") == ["ok", "3 of 3 up"]
+        assert get_texts(browser, "#latency-chart b")[0].endswith("s")
+        assert "onerror" not in send_request(url, "/metrics")[1]
+    assert browser.get_log("browser") == []
+    resources = browser.execute_script(
+        "return performance.getEntriesByType('resource').map(entry => entry.name)")
+    assert resources and all(resource.startswith(url) for resource in resources)
+
+    assert json.loads(run_wutong("info", directories[0], "--json").stdout)["path"] == ESCAPED_PATH
+    assert ESCAPED_PATH in run_wutong("info", directories[0]).stdout
+    assert ESCAPED_PATH[1:] in run_wutong("info", directories[0] / "absent", check=False).stderr
+
+    cluster.kill_nodes(2)
+    wait_until(lambda: get_texts(browser, "#map .down") == ["node2\ndown\ndisk 0% used"])
+    assert "NODE_DOWN" in get_texts(browser, "#warnings b")
+    cluster.kill_nodes(0)
+    wait_until(lambda: get_texts(browser, "#warnings b") == ["NO_CONTROLLER"])
+    cluster.kill_nodes(1)
+    wait_until(lambda: get_texts(browser, "#health") == ["this node does not answer"])
+
+
+def test_failed_write_is_counted_and_logged_with_escaped_name(create_cluster):
+    cluster = create_cluster(2, disk_size="64M")
+    with pytest.raises(OSError):
+        (cluster.mounts[0] / os.fsdecode(HOSTILE_NAME)).write_bytes(bytes(100 << 20))
+    assert cluster.get_metrics(0)["fuse_failed_writes_total"] > 0
+    log = (cluster.directory / "node/0/log").read_bytes().decode()
+    assert ESCAPED_PATH in log and "\x1b" not in log
+
+
+def test_viewers_share_one_poll_of_the_nodes(create_cluster):
+    cluster = create_cluster(4)
+    urls = [cluster.get_web_url(index) for index in range(4)] * 25
+    counter_name = "rpc_method_100_requests_total"
+    assert cluster.get_metrics(0)[counter_name] == 0
+    with ThreadPoolExecutor(20) as executor:
+        bodies = list(executor.map(lambda url: send_request(url, "/api/overview")[1], urls))
+    sample_times = {json.loads(body)["activity"]["time_milliseconds"] for body in bodies}
+    assert cluster.get_metrics(0)[counter_name] == len(sample_times) + 1 < len(urls) / 4
+
+
+@pytest.mark.parametrize("has_racks", [True, False])
+def test_map_of_600_nodes_fits_one_screen(browser, has_racks):
+    with synthetic_overview.create_server(has_racks) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        browser.get("http://{}:{}/".format(*server.server_address))
+        wait_until(lambda: len(get_texts(browser, "#map .node")) == 600)
+        assert get_texts(browser, "#map .down") == ["×"] * 4
+        assert len(get_texts(browser, "#map .domain-nodes")) == 15
+        assert get_texts(browser, "#resync .headline") == ["60%, 9 min left"]
+        assert browser.execute_script(
+            "return document.getElementById('legend').getBoundingClientRect().bottom") < 720
+        browser.find_element("id", "filter").send_keys("render342")
+        assert len(get_texts(browser, "#map .node:not(.filtered)")) == 1
+        assert get_texts(browser, "#node-detail")[0].startswith("render342 (10.0.8.22:7400): down")
+        browser.find_element("css selector", "option[value=disk]").click()
+        assert len(get_texts(browser, "#map .scaled")) == 595
+        browser.get("about:blank")
+        server.shutdown()
