@@ -100,7 +100,8 @@ def measure_deletion(cluster: Cluster) -> None:
     tree, _ = cluster.create_tree(options.files, options.directories)
 
     def measure_p99() -> float:
-        return float(cluster.publish_files("--rate", 1000, "--seconds", 3, "--threads", 1)["p99_ms"])
+        report = cluster.publish_files("--rate", 1000, "--seconds", 3, "--threads", 1)
+        return float(report["p99_ms"])
 
     time.sleep(SETTLING_SECONDS)
     idle_p99s = [measure_p99() for _ in range(3)]

@@ -61,8 +61,9 @@ def test_only_walks_prefetch_inodes(cluster):
                                              (1, ["ls", "-l"], True), (2, ["du"], True),
                                              (2, ["rm", "-r"], True)]:
         command = [*command, cluster.mounts[index] / "library"]
-        count = measure_counters(cluster, index, lambda: subprocess.run(
-            command, stdout=subprocess.DEVNULL, check=True, timeout=60))["fs_prefetched_inodes_total"]
+        counters = measure_counters(cluster, index, lambda: subprocess.run(
+            command, stdout=subprocess.DEVNULL, check=True, timeout=60))
+        count = counters["fs_prefetched_inodes_total"]
         assert count > 280 if expects_prefetch else count == 0, command
 
 

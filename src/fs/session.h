@@ -49,10 +49,10 @@ struct Session {
   MetadataReader metadata{locks, blocks, log};
   GroupSelector groups{membership};
   Allocator allocator{membership, locks, log, metadata, groups};
-  InodeCache inodes{locks, options.memory_budget_bytes / 2};
+  InodeCache inodes{locks, options.memory_budget_bytes / 8 * 3};
   DataCache data{
       membership, blocks, {options.memory_budget_bytes / 4, options.uses_cooperative_cache}};
-  InodePrefetcher prefetcher{membership.GetScope(), locks, options.memory_budget_bytes / 16};
+  InodePrefetcher prefetcher{membership.GetScope(), locks, options.memory_budget_bytes / 32};
   NameCache names;
   OpenDeadlines open_deadlines;
 
