@@ -29,4 +29,7 @@ that is intact.
   and needs two nodes with unflushed writes to one file.
 - Two changes to one name on one node complete in one record, and the model kernel cached the first
   reply last. A real kernel serializes them.
+- A write-back of 210 blocks was refused, and its sender aborted (seed 120884). The campaign had
+  journals of 256 KiB, which break the limit that `StoreOptions` states. They now have 1 MiB. The
+  block client's batches are sized for the 16 MiB of a real disk.
 - An eviction that was decided during a partition takes effect seconds after it, during `fsck`.

@@ -24,7 +24,6 @@ FarmOptions SelectFarmOptions(uint64_t seed) {
       .lock_master_bytes = random.SelectValue({4 * kKiB, 8 * kMiB, 8 * kMiB}),
       .log_bytes = random.SelectValue({16 * kKiB, 8 * kMiB}),
       .file_system_bytes = random.SelectValue({8 * kKiB, 128 * kKiB, 32 * kMiB, 32 * kMiB})};
-  node.journal_bytes = 256 * kKiB;
   node.file_system.uses_name_locks = random.GenerateBool(0.85);
   node.file_system.stripe_count = random.SelectValue({1, 2, 4, 16});
   Log(LogLevel::kInfo,
