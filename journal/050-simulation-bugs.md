@@ -13,6 +13,7 @@ found; a later commit gives other executions.
 | 6 | 10183 | `open` failed with `EIO`. | It waited through a fence that dropped another handle's writes, and took that failure for its own. | Count failures from the attempt that succeeds. | `OpenDoesNotFailForDroppedWritesOfOtherHandle` |
 | 7 | 2181 | `fsck` called an entry dangling while its inode's group was unavailable. | Only two of three checks allowed for unavailable groups. | Skip such entries. | None |
 | 8 | Directed test | The list of interrupted writes lacked a node that had just been recovered. | No lock covers the record, so a scan saw it only once it was home. | The listing has all logs written home first. | `ListsOnlyFilesWithUnflushedWrites` |
+| 9 | 2085100 | **Two exclusive creates of one name succeeded**, with no fault, and one file was lost. | A grant that crossed a cache eviction left a directory's lock with the write right but without the read right. Cached buckets were dropped only with the read right, so they outlived the write right. | Drop them with whichever of the two covers them. | None; verified with that seed. |
 
 For bug 2, waiting the full 30 s for every past write set was the simpler fix. It would have added
 30 s to each restart of a node whose partner has been down for long, which protects nothing: by then
@@ -31,5 +32,5 @@ that is intact.
   reply last. A real kernel serializes them.
 - A write-back of 210 blocks was refused, and its sender aborted (seed 120884). The campaign had
   journals of 256 KiB, which break the limit that `StoreOptions` states. They now have 1 MiB. The
-  block client's batches are sized for the 16 MiB of a real disk.
+  block client's batches are sized for a real disk, whose journal has at least 8 MiB.
 - An eviction that was decided during a partition takes effect seconds after it, during `fsck`.

@@ -29,7 +29,10 @@ Task<> ReleaseInode(Session& session, KernelCache* kernel_cache, CachedInode& ca
     if (ShouldStripe(session, cached, release))
       std::ignore = co_await StripeDirectory(session, cached);
   }
-  if ((release.dropped & (kRead | kIntentRead)) != 0) {
+  // A grant that crosses a release can leave kWrite without kRead. It then covers the buckets
+  // alone.
+  const LockRights bucket_rights = (release.held & kRead) != 0 ? kRead : kWrite;
+  if ((release.dropped & (bucket_rights | kIntentRead)) != 0) {
     session.inodes.EraseBuckets(cached);
     cached.has_current_times = false;
     cached.bucket_miss_count = 0;
