@@ -7,6 +7,7 @@ import re
 import shutil
 import struct
 import subprocess
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -60,6 +61,7 @@ def test_status_and_doctor_explain_failures(create_cluster):
     assert list_problems(cluster.mounts[4]).keys() <= {"disk"}
 
     (cluster.mounts[4] / "frame").write_bytes(b"x")
+    time.sleep(1)  # The log is written home, so the entry survives both replicas of the log.
     replicas = query_json("info", cluster.mounts[4] / "frame")["inode_group"]["replicas"]
     assert replicas[0] == {"node": "node4", "state": "complete"}
     cluster.kill_nodes(4, int(replicas[1]["node"][4:]))
@@ -71,6 +73,10 @@ def test_status_and_doctor_explain_failures(create_cluster):
     assert re.search(r"remedy: start 2 nodes \(.*node4", text)
     assert len(text.splitlines()) <= 24
     assert list_problems(mount)["GROUPS_UNAVAILABLE"]["outcome"] == "failed"
+    info = query_json("info", mount / "frame")
+    assert "no replica of group" in info["error"]
+    assert {entry["node"]: entry["state"] for entry in info["inode_group"]["replicas"]} == {
+        entry["node"]: "absent" for entry in replicas}
 
     (cluster.directory / "credentials").chmod(0o644)
     problems = list_problems(cluster.mounts[4])

@@ -95,8 +95,14 @@ def test_alerts_fire_when_node_is_killed_and_end_when_it_returns(cluster, promet
     wait_until(lambda: prometheus.list_firing_alerts() == set())
 
     cluster.kill_nodes(1, 2)
-    wait_until(lambda: prometheus.list_firing_alerts() >= {("WutongClusterUnavailable", None),
-                                                           ("WutongNodeWithoutLease", None)})
+    expected_alerts = {("WutongClusterUnavailable", None), ("WutongNodeWithoutLease", None),
+                       ("WutongRequestsStalled", None)}
+    with subprocess.Popen(["mkdir", cluster.mounts[0] / "stalled"]) as caller:
+        try:
+            wait_until(lambda: prometheus.list_firing_alerts() >= expected_alerts)
+        finally:
+            caller.kill()
+    wait_until(lambda: cluster.get_metrics(0)["fuse_stalled_requests"] == 0)
 
 
 def test_metrics_are_well_formed_and_cover_rules_and_dashboard(cluster):

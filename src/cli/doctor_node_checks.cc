@@ -88,6 +88,7 @@ std::vector<DoctorCheck> CheckNode(const NodeConfig& config, const Path& config_
   const bool is_running = ping || node.IsRunning();
   std::vector<DoctorCheck> checks;
   std::vector<Address> controllers;
+  controllers.reserve(config.controllers.size());
   for (const SocketAddress& address : config.controllers) controllers.push_back(address.ToString());
   if (ping) {
     checks.push_back({"process", kOk, fmt::format("node {} answers", config.name)});
