@@ -13,7 +13,8 @@ found; a later commit gives other executions.
 | 6 | 10183 | `open` failed with `EIO`. | It waited through a fence that dropped another handle's writes, and took that failure for its own. | Count failures from the attempt that succeeds. | `OpenDoesNotFailForDroppedWritesOfOtherHandle` |
 | 7 | 2181 | `fsck` called an entry dangling while its inode's group was unavailable. | Only two of three checks allowed for unavailable groups. | Skip such entries. | None |
 | 8 | Directed test | The list of interrupted writes lacked a node that had just been recovered. | No lock covers the record, so a scan saw it only once it was home. | The listing has all logs written home first. | `ListsOnlyFilesWithUnflushedWrites` |
-| 9 | 2085100 | **Two exclusive creates of one name succeeded**, with no fault, and one file was lost. | A grant that crossed a cache eviction left a directory's lock with the write right but without the read right. Cached buckets were dropped only with the read right, so they outlived the write right. | Drop them with whichever of the two covers them. | None; verified with that seed. |
+| 9 | 2085100 | **Two exclusive creates of one name succeeded**, with no fault, and one file was lost. | A grant that crossed a cache eviction left a directory's lock with the write right but without the read right. Cached buckets were dropped only with the read right, so they outlived the write right. | Drop them with whichever of the two covers them. | None; verified with that seed and 2087663. |
+| 10 | 2047873 | **A false `ENOENT`** for a name that the same node had created. | A node that was giving up X on a directory requested a bucket's lock before it had staged its own change to that bucket. The grant was delayed until the change was home, so nothing marked its block as outdated. | A request remembers whether the bucket had, or gets, an unstaged change. | None; verified with that seed. |
 
 For bug 2, waiting the full 30 s for every past write set was the simpler fix. It would have added
 30 s to each restart of a node whose partner has been down for long, which protects nothing: by then
@@ -24,7 +25,8 @@ that is intact.
 ## Alarms that were not bugs
 
 - A node reads the effect of its own call that is still in flight. A fence rolls the call back, and
-  its retry fails. The checker now allows that node, and no other, to have seen it.
+  its retry fails. The checker now allows that node, and no other, to have seen it. That includes
+  an `ENOENT` in a directory whose `rmdir` is rolled back (seed 3062038).
 - A fenced writer gets `EIO` although the peer only closed the file. That close stored the peer's
   earlier writes anew, because they had lost a replica, which counts as a change. The error is safe,
   and needs two nodes with unflushed writes to one file.

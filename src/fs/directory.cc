@@ -41,13 +41,22 @@ Task<Result<std::optional<StoredEntry>>> FindEntry(Session& session, const Locke
   }
   const bool is_writer = (session.locks.GetRights(cached.number) & kIntentWrite) != 0;
   if (is_writer && cached.removals.ExpectsUnlink()) {
-    const LockPin pin = CO_TRY(
-        co_await session.locks.Acquire({.name = number, .minimum = kModeX, .tag = cached.number}));
+    const LockPin pin = CO_TRY(co_await LockBucket(session, cached, number));
     co_return CopyEntry(*CO_TRY(co_await LoadBucket(session, cached, number)), name);
   }
+  // The read stages the changes so far, but not those that overlap it.
+  BucketRequest request{.number = number};
+  cached.bucket_requests.push_back(request);
   const Block block = CO_TRY(co_await session.metadata.Read(
       number, is_writer ? std::optional(cached.number) : std::nullopt));
   co_return CopyEntry(CO_TRY(DecodeBlock<Bucket>(block)), name);
+}
+
+Task<Result<LockPin>> LockBucket(Session& session, CachedInode& directory, BlockNumber number) {
+  BucketRequest request{.number = number, .is_outdated = session.log.HasPendingBlocks({number, 1})};
+  directory.bucket_requests.push_back(request);
+  co_return co_await session.locks.Acquire(
+      {.name = number, .minimum = kModeX, .tag = directory.number});
 }
 
 Task<Result<std::shared_ptr<Bucket>>> LoadBucket(Session& session, CachedInode& directory,

@@ -12,6 +12,9 @@ namespace wutong {
 Task<Result<std::optional<StoredEntry>>> FindEntry(Session& session, const LockedInode& directory,
                                                    const std::string& name);
 
+// Takes X on a bucket. The caller must have pinned `directory`.
+Task<Result<LockPin>> LockBucket(Session& session, CachedInode& directory, BlockNumber number);
+
 // Returns a bucket from the cache, loading it first if necessary. The caller must have pinned S or
 // X on the directory, or X on the bucket.
 Task<Result<std::shared_ptr<Bucket>>> LoadBucket(Session& session, CachedInode& directory,

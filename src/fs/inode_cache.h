@@ -11,6 +11,14 @@
 
 namespace wutong {
 
+// A request for a bucket's lock that is in flight.
+struct BucketRequest : IntrusiveListHook {
+  BlockNumber number = 0;
+  // The master may have read the block before it saw a change that this node made under X on the
+  // directory, and that change can be home by the time the grant arrives.
+  bool is_outdated = false;
+};
+
 // An inode and those of its blocks that its lock, or a bucket's lock, covers. Present from a grant
 // of kIntentRead until that right has been given up; everything in it is current.
 struct CachedInode : IntrusiveListHook {
@@ -28,6 +36,7 @@ struct CachedInode : IntrusiveListHook {
   // An entry that an operation references is never evicted.
   boost::unordered_flat_map<BlockNumber, std::shared_ptr<Bucket>> buckets;
   uint64_t bucket_miss_count = 0;  // Of lookups, since the directory last became readable under S.
+  IntrusiveList<BucketRequest> bucket_requests;
   bool has_all_buckets = false;    // A bucket that is not in `buckets` is empty.
   bool has_current_times = false;  // `inode.status` includes the DirectoryTime blocks.
   TimePoint last_write_lock_time;  // When an operation last locked the directory to change it.

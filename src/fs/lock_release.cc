@@ -65,7 +65,11 @@ void CacheGrantedBlock(Session& session, uint64_t tag, const Block& block) {
   // A change made under X on the directory may not have been staged.
   if (session.log.HasPendingBlocks({block.range.first, 1})) return;
   const std::shared_ptr<CachedInode> directory = session.inodes.Find(tag);
-  if (Result<Bucket> bucket = DecodeBlock<Bucket>(block); directory && bucket) {
+  const auto is_outdated = [&](const BucketRequest& request) {
+    return request.is_outdated && request.number == block.range.first;
+  };
+  if (!directory || std::ranges::any_of(directory->bucket_requests, is_outdated)) return;
+  if (Result<Bucket> bucket = DecodeBlock<Bucket>(block)) {
     session.inodes.InsertBucket(*directory, block.range.first, std::move(*bucket));
   }
 }

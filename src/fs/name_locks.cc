@@ -109,8 +109,7 @@ Task<Result<>> NameLocks::LockBuckets() {
     const LockedInode& parent = GetLocked(slot->request.parent);
     const bool is_pinned = previous != nullptr && previous->bucket_number == slot->bucket_number;
     if (!parent.HasRights(kWrite) && !is_pinned) {
-      slot->bucket_pin = CO_TRY(co_await session_.locks.Acquire(
-          {.name = slot->bucket_number, .minimum = kModeX, .tag = slot->request.parent}));
+      slot->bucket_pin = CO_TRY(co_await LockBucket(session_, *parent.cached, slot->bucket_number));
     }
     slot->bucket = CO_TRY(co_await LoadBucket(session_, *parent.cached, slot->bucket_number));
     previous = slot;
@@ -151,6 +150,9 @@ void NameLocks::SetEntry(Change& change, size_t index, InodeNumber inode, uint32
   InodeStatus& status = parent.GetInode().status;
   status.modify_time = status.change_time = change.GetTime();
   if (parent.HasRights(kWrite)) {
+    for (BucketRequest& request : parent.cached->bucket_requests) {
+      request.is_outdated |= request.number == slot.bucket_number;
+    }
     change.PutInode(*parent.cached);
   } else {
     change.PutDirectoryTime(*parent.cached);

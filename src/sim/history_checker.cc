@@ -249,9 +249,10 @@ class HistoryChecker {
         AddRead(GetRegister(adds_name ? operation.name : operation.target), kAnyNonzeroValue);
         return true;
       case ENOENT:
-        if (adds_name) return HasRemovedOperand();
+        if (adds_name) return HasRemovedOperand() || OverlapsInterruptedRemoval();
         if (type != kUnlink && type != kRemoveDirectory && type != kRename) return false;
-        if (operation.rename_mode != RenameMode::kExchange && !IsRemoved(operation.target.parent)) {
+        if (operation.rename_mode != RenameMode::kExchange && !IsRemoved(operation.target.parent) &&
+            (type != kRename || !OverlapsInterruptedRemoval())) {
           AddRead(GetRegister(operation.name), 0);
         }
         return true;
@@ -277,6 +278,23 @@ class HistoryChecker {
   bool HasRemovedOperand() const {
     return IsRemoved(operation_->inode) || IsRemoved(operation_->name.parent) ||
            IsRemoved(operation_->target.parent);
+  }
+
+  // Whether the same node may have removed an operand in a call that a fence or a crash rolled
+  // back. The kernel would have serialized the two calls.
+  bool OverlapsInterruptedRemoval() const {
+    for (size_t i = 0; i < history_.operations.size(); ++i) {
+      const Operation& other = history_.operations[i];
+      if (other.start.order > operation_->end->order) break;
+      const bool removes_operand =
+          other.type == kRemoveDirectory || (other.type == kUnlink && operation_->type == kLink) ||
+          (other.type == kRename && other.rename_mode == RenameMode::kReplace);
+      if (removes_operand && &other != operation_ && other.node == operation_->node) {
+        const Interval interval = ComputeInterval(i);
+        if (interval.is_interrupted && interval.end > operation_->start.order) return true;
+      }
+    }
+    return false;
   }
 
   bool IsRetained() const {
