@@ -1,6 +1,7 @@
 #include "block/block_server.h"
 
 #include "block/floor_updater.h"
+#include "block/recent_blocks.h"
 #include "block/resync_service.h"
 #include "block/scrubber.h"
 #include "block/sync_source.h"
@@ -8,10 +9,14 @@
 namespace wutong {
 namespace {
 
+// The store's index holds smaller blocks, and caches them itself.
+constexpr size_t kMinCachedSize = 512;
+
 class BlockServerImpl final : public BlockServer {
  public:
   BlockServerImpl(Membership& membership, BlockStore& store, BlockServerOptions options)
-      : server_(membership, store, options.is_background_throttled) {
+      : server_(membership, store, options.is_background_throttled),
+        recent_blocks_(options.metadata_cache_bytes) {
     membership.Serve<WriteBlocksRequest>([this](CallHeader header, WriteBlocksRequest request) {
       return HandleWrite(header.sender, std::move(request));
     });
@@ -47,7 +52,18 @@ class BlockServerImpl final : public BlockServer {
   }
 
   Task<Result<Block>> Read(BlockNumber number) override {
-    return server_.replicas.Read({number}, ServingRole::kPrimary);
+    std::optional<Block> block = recent_blocks_.Extract(number);
+    // A slice of no chunks yields the version without reading the disk.
+    if (!block ||
+        block->version !=
+            CO_TRY(co_await server_.replicas.Read({number, 0, 0}, ServingRole::kPrimary)).version) {
+      block = CO_TRY(co_await server_.replicas.Read({number}, ServingRole::kPrimary));
+      if (block->data.size() < kMinCachedSize) co_return *std::move(block);
+      // The bytes may be a part of a larger, page-aligned buffer.
+      block->data = Buffer::CopyFrom(block->data.GetView());
+    }
+    recent_blocks_.Insert(*block);
+    co_return *std::move(block);
   }
 
   Task<Result<ScanPage>> Scan(ScanRequest request) override {
@@ -79,6 +95,7 @@ class BlockServerImpl final : public BlockServer {
   }
 
   ServerContext server_;
+  RecentBlocks recent_blocks_;  // Those that the lock master has read.
   HotBlockTracker hot_blocks_;
   int64_t& redirect_count_ = server_.GetMetric("block_redirects_total");
 };

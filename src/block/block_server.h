@@ -15,6 +15,7 @@ struct BlockServerOptions {
   // Scrub verifies every local block at this rate, and pauses between passes. 0 disables it.
   size_t scrub_bytes_per_second = 4 * kMiB;
   Duration scrub_pause = 1h;
+  size_t metadata_cache_bytes = kMiB;
 };
 
 // Serves this node's replicas to block clients, and brings them up to date. The methods are for the

@@ -8,6 +8,7 @@ namespace wutong {
 struct MemoryBudget {
   size_t index_bytes = 0;
   size_t store_bytes = 0;
+  size_t metadata_cache_bytes = 0;
   size_t lock_master_bytes = 0;
   size_t log_bytes = 0;
   size_t file_system_bytes = 0;
@@ -20,10 +21,12 @@ constexpr MemoryBudget DivideMemoryBudget(size_t total_bytes, bool has_disk) {
   if (has_disk) {
     budget.index_bytes = 2 * sixteenth;
     budget.store_bytes = 3 * sixteenth;
+    budget.metadata_cache_bytes = sixteenth / 2;
     budget.lock_master_bytes = 2 * sixteenth;
   }
   budget.file_system_bytes = total_bytes - budget.index_bytes - budget.store_bytes -
-                             budget.lock_master_bytes - budget.log_bytes;
+                             budget.lock_master_bytes - budget.log_bytes -
+                             budget.metadata_cache_bytes;
   return budget;
 }
 

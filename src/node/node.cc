@@ -158,7 +158,9 @@ void Node::BeginIncarnation(std::unique_ptr<Membership> joined) {
       membership.GetNodeId(), membership.GetIncarnation(), membership.GetMap().epoch);
   components.block_client = CreateBlockClient(membership);
   if (store_) {
-    components.block_server = CreateBlockServer(membership, *store_, options_.block_server);
+    BlockServerOptions server_options = options_.block_server;
+    server_options.metadata_cache_bytes = budget_.metadata_cache_bytes;
+    components.block_server = CreateBlockServer(membership, *store_, server_options);
     components.lock_master =
         CreateLockMaster(membership, *components.block_server,
                          {.max_lock_count = budget_.lock_master_bytes / kMasterBytesPerLock});
