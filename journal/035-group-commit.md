@@ -19,3 +19,5 @@ commit in full. That reason is not measured. 1 needs about 35% fewer flushes per
 when many nodes share one disk.
 
 Write-back is lazy: in each run, 3,000 to 7,500 transactions of one node caused 8 home writes.
+
+**Later, on a quiet machine with 16 nodes, 4 won** and replaced 2: see 090-publish-path.md.

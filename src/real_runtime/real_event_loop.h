@@ -16,7 +16,7 @@ namespace wutong {
 
 struct RealEventLoopOptions {
   // The longest time for which the loop polls before it sleeps (see PollPolicy). 0 disables it.
-  Duration max_poll_duration = 200us;
+  Duration max_poll_duration = 1ms;
   // Offload starts a thread only when all the others are busy.
   int max_offload_thread_count = 8;
 };

@@ -13,9 +13,9 @@
 namespace wutong {
 namespace {
 
-// Each record costs a flush on every replica. A second one hides the round trip of the first; more
-// would only split the same transactions over more flushes.
-constexpr Sequence kMaxRecordsInFlight = 2;
+// The stores merge concurrent records into one flush, so a record that waits here only misses a
+// batch. More than four gain nothing (journal/035-group-commit.md).
+constexpr Sequence kMaxRecordsInFlight = 4;
 constexpr size_t kMaxRecordBytes = 4 * kMiB;
 constexpr Duration kCommitDelay = 50ms;
 constexpr Duration kCheckpointInterval = 1s;
