@@ -12,7 +12,7 @@ inline constexpr Duration kSharedDirectoryTimeout = 4ms;
 inline constexpr Duration kNewFileTimeout = 1ms;
 // Names in a directory that changed more recently than this are not cached.
 inline constexpr Duration kMinDirectoryAge = 10ms;
-// The time allowed for a caller to wake up and apply a reply; its timeouts start only then.
+// A reply's timeouts start when its caller wakes up. PendingReplies reports any later start.
 inline constexpr Duration kReplyDeliveryMargin = 20ms;
 // Covers the rounding of a timeout to kernel ticks (at most 20 ms) and a late caller.
 inline constexpr Duration kLeaseMargin = 200ms;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ctime>
 
+#include "fuse/cache_policy.h"
 #include "fuse/metadata_handlers.h"
 #include "fuse/process_status.h"
 
@@ -43,6 +44,12 @@ Duration GetKernelTick() {
   return Duration(resolution.tv_nsec);
 }
 
+// Such a request can arrive after a later request of the thread that it names.
+bool MayBeBackgroundRequest(uint32_t opcode) {
+  return opcode == FUSE_READ || opcode == FUSE_WRITE || opcode == FUSE_RELEASE ||
+         opcode == FUSE_RELEASEDIR;
+}
+
 Task<Result<>> ReplyWithErrno(Request& request, int posix_errno) {
   request.SendError(posix_errno);
   co_return Result<>{};
@@ -55,11 +62,13 @@ RequestDispatcher::RequestDispatcher(EventLoop& loop, FileSystem& file_system, D
                                      RequestStatistics& statistics)
     : device_(device),
       statistics_(statistics),
-      entries_(loop, notifier,
+      replies_(loop, notifier,
+               {ReadRunnableTime, std::bind_front(&RequestDispatcher::ExtendTimeouts, this)}),
+      entries_(loop, notifier, replies_,
                {.kernel_tick = GetKernelTick(),
                 .is_directory_busy = std::bind_front(&RequestDispatcher::IsDirectoryBusy, this)}),
-      inodes_(loop, notifier),
-      responder_(file_system, entries_, inodes_, guard),
+      inodes_(loop, notifier, replies_),
+      responder_(file_system, entries_, inodes_, replies_, guard),
       context_{loop, file_system, entries_, inodes_, responder_, moved_directories_},
       files_(context_, device),
       tasks_(loop) {
@@ -68,6 +77,7 @@ RequestDispatcher::RequestDispatcher(EventLoop& loop, FileSystem& file_system, D
     request_counts_[opcode] = GetRequestCounter(loop, name);
   }
   tasks_.Spawn(AbortKilledCallers());
+  tasks_.Spawn(replies_.RunChecks());
 }
 
 void RequestDispatcher::FailRequests() {
@@ -86,6 +96,7 @@ void RequestDispatcher::DispatchMessage(DeviceMessage message) {
   if (opcode == FUSE_INTERRUPT) {
     return file_locks_.InterruptWait(message.arguments.ReadStruct<fuse_interrupt_in>().unique);
   }
+  if (!MayBeBackgroundRequest(opcode)) replies_.RecordRequest(message.header.pid);
   if (MovedDirectories::IsProxy(message.header.nodeid)) {
     if (opcode == FUSE_GETATTR || opcode == FUSE_GETXATTR) {
       message.header.nodeid = moved_directories_.ResolveNode(message.header.nodeid);
@@ -221,6 +232,21 @@ int64_t RequestDispatcher::CountStalledRequests() const {
   return std::ranges::count_if(unanswered_requests_, [cutoff](const Request& request) {
     return request.start_time < cutoff && request.header.opcode != FUSE_SETLKW;
   });
+}
+
+void RequestDispatcher::ExtendTimeouts(PendingReply& reply) {
+  if (reply.entry_timeout > 0ns) entries_.ExtendTimeout(reply.key, reply.entry_timeout);
+  if (reply.attribute_timeout > 0ns) inodes_.ExtendTimeout(reply.inode, reply.attribute_timeout);
+  const TimePoint cutoff = GetCachingCutoff(context_.file_system.GetLeaseDeadline());
+  if (context_.loop.GetTime() <= cutoff || std::exchange(reply.is_being_invalidated, true)) return;
+  // These timeouts could outlast the lease, whose end sends no revoke.
+  inodes_.InvalidateInode(reply.inode);
+  if (reply.entry_timeout > 0ns) tasks_.Spawn(InvalidateLateEntry(reply.key));
+}
+
+Task<> RequestDispatcher::InvalidateLateEntry(EntryKey key) {
+  co_await Sleep(0ns);  // PendingReplies is iterating over its records.
+  co_await entries_.InvalidateKey(std::move(key));
 }
 
 bool RequestDispatcher::IsDirectoryBusy(InodeNumber directory) const {

@@ -41,10 +41,13 @@ class RequestDispatcher final : public KernelCache {
   void HandleForget(DeviceMessage& message);
   Task<> AbortKilledCallers();
   int64_t CountStalledRequests() const;
+  void ExtendTimeouts(PendingReply& reply);
+  Task<> InvalidateLateEntry(EntryKey key);
   bool IsDirectoryBusy(InodeNumber directory) const;
 
   Device& device_;
   RequestStatistics& statistics_;
+  PendingReplies replies_;
   EntryTracker entries_;
   InodeTracker inodes_;
   Responder responder_;

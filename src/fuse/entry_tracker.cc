@@ -44,10 +44,7 @@ Duration EntryTracker::ChooseTimeout(InodeNumber parent, const Entry& entry) {
 
 void EntryTracker::RecordReply(const EntryKey& key, const Entry& entry, Duration timeout) {
   if (timeout == 0ns) return;
-  const TimePoint now = loop_.GetTime();
-  // The kernel rounds the timeout up to a tick, and honours it through the end of that tick.
-  Record record{.reply_time = now,
-                .expiry = now + timeout + 2 * options_.kernel_tick + kReplyDeliveryMargin,
+  Record record{.expiry = ComputeExpiry(timeout),
                 .directory = IsDirectory(entry) ? entry.attributes.inode : 0,
                 .is_negative = entry.attributes.inode == 0};
   if (const auto previous = ExtractRecord(key)) {
@@ -56,7 +53,18 @@ void EntryTracker::RecordReply(const EntryKey& key, const Entry& entry, Duration
   InsertRecord(key, record);
 }
 
+void EntryTracker::ExtendTimeout(const EntryKey& key, Duration timeout) {
+  const auto parent = parents_.find(key.parent);
+  if (parent == parents_.end()) return;
+  for (RecordMap* records : {&parent->second.files, &parent->second.directories}) {
+    const auto found = records->find(key.name);
+    if (found == records->end()) continue;
+    found->second.expiry = std::max(found->second.expiry, ComputeExpiry(timeout));
+  }
+}
+
 void EntryTracker::RecordRename(const RenameRequest& request) {
+  replies_.RecordRename(request);
   const EntryKey source{request.source_parent, request.source_name};
   const EntryKey target{request.target_parent, request.target_name};
   const auto source_record = ExtractRecord(source);
@@ -69,9 +77,14 @@ Task<> EntryTracker::InvalidateEntries(InodeNumber directory) {
   std::shared_ptr<void> revoke;
   // A rename can add a record while a batch is in progress, so repeat until none is left.
   while (true) {
-    const auto parent = parents_.find(directory);
+    auto parent = parents_.find(directory);
     if (parent == parents_.end() || parent->second.files.empty()) co_return;
     if (!revoke) revoke = BeginRevoke(directory);
+    co_await replies_.WaitForEntries([directory](const PendingReply& reply) {
+      return reply.key.parent == directory && !reply.is_directory;
+    });
+    parent = parents_.find(directory);
+    if (parent == parents_.end()) co_return;
 
     const RecordMap records = parent->second.files;
     const auto batch = std::make_shared<NotificationBatch>();
@@ -81,8 +94,6 @@ Task<> EntryTracker::InvalidateEntries(InodeNumber directory) {
     for (const auto& [name, record] : records) {
       if (record.expiry <= now) continue;
       last_expiry = std::max(last_expiry, record.expiry);
-      // The kernel revalidates a positive entry without the directory's lock, so a reply in flight
-      // would undo a mere expiry.
       batch->names.push_back({name, record.is_negative});
     }
     if (!batch->names.empty()) co_await DeliverBatch(batch, last_expiry);
@@ -100,12 +111,13 @@ Task<> EntryTracker::InvalidateName(InodeNumber directory) {
   std::shared_ptr<void> revoke;
   while (directory_keys_.contains(directory)) {
     if (!revoke) revoke = BeginRevoke(directory);
+    // A reply that the kernel applied after the notification would renew the timeout.
+    co_await replies_.WaitForEntries(
+        [directory](const PendingReply& reply) { return reply.inode == directory; });
+    if (!directory_keys_.contains(directory)) break;
     const EntryKey key = directory_keys_.at(directory);
     const Record record = *FindDirectoryRecord(key);
-    // A reply that the kernel applies after the notification would renew the timeout.
-    const TimePoint start_time =
-        notifier_.SupportsExpiry() ? record.reply_time + kReplyDeliveryMargin : record.expiry;
-    if (start_time > loop_.GetTime()) co_await Sleep(start_time - loop_.GetTime());
+    if (!notifier_.SupportsExpiry()) co_await Sleep(record.expiry - loop_.GetTime());
     if (record.expiry > loop_.GetTime()) {
       const auto batch = std::make_shared<NotificationBatch>();
       batch->inode = key.parent;
@@ -158,6 +170,11 @@ std::shared_ptr<void> EntryTracker::BeginRevoke(InodeNumber inode) {
   return revoke;
 }
 
+// The kernel rounds the timeout up to a tick, and honours it through the end of that tick.
+TimePoint EntryTracker::ComputeExpiry(Duration timeout) const {
+  return loop_.GetTime() + timeout + 2 * options_.kernel_tick + kReplyDeliveryMargin;
+}
+
 void EntryTracker::InsertRecord(const EntryKey& key, const Record& record) {
   if (record.directory != 0) {
     // The kernel keeps one entry per directory.
@@ -196,6 +213,7 @@ const EntryTracker::Record* EntryTracker::FindDirectoryRecord(const EntryKey& ke
 
 void EntryTracker::RemoveExpiredRecords() {
   const TimePoint now = loop_.GetTime();
+  replies_.ExtendTimeouts();
   next_sweep_time_ = now + kSweepInterval;
   const auto release_if_expired = [this, now](const auto& item) {
     if (item.second.expiry > now) return false;

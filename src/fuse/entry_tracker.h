@@ -8,14 +8,9 @@
 
 #include "fs/file_system.h"
 #include "fuse/notifier.h"
+#include "fuse/pending_replies.h"
 
 namespace wutong {
-
-struct EntryKey {
-  InodeNumber parent = 0;
-  std::string name;
-  friend bool operator==(const EntryKey&, const EntryKey&) = default;
-};
 
 // Records which names the kernel may have cached and until when, and invalidates them.
 class EntryTracker {
@@ -30,12 +25,14 @@ class EntryTracker {
     std::function<bool(InodeNumber)> is_directory_busy;
   };
 
-  EntryTracker(EventLoop& loop, Notifier& notifier, Options options)
-      : loop_(loop), notifier_(notifier), options_(std::move(options)) {}
+  EntryTracker(EventLoop& loop, Notifier& notifier, PendingReplies& replies, Options options)
+      : loop_(loop), notifier_(notifier), replies_(replies), options_(std::move(options)) {}
 
   // Returns the timeout for a reply that is sent at once, followed by RecordReply.
   Duration ChooseTimeout(InodeNumber parent, const Entry& entry);
   void RecordReply(const EntryKey& key, const Entry& entry, Duration timeout);
+  // The kernel may start the `timeout` of an earlier reply for `key` as late as now.
+  void ExtendTimeout(const EntryKey& key, Duration timeout);
   void RecordRemoval(const EntryKey& key) { ExtractRecord(key); }
   // Follows the kernel, which moves an entry with its timeout.
   void RecordRename(const RenameRequest& request);
@@ -50,7 +47,6 @@ class EntryTracker {
 
  private:
   struct Record {
-    TimePoint reply_time;
     TimePoint expiry;
     InodeNumber directory = 0;  // The subdirectory that the entry names, if any.
     bool is_negative = false;
@@ -63,6 +59,7 @@ class EntryTracker {
     int lookup_count = 0;  // Of file names and absent names, since `change_time`.
   };
 
+  TimePoint ComputeExpiry(Duration timeout) const;
   void InsertRecord(const EntryKey& key, const Record& record);
   std::optional<Record> ExtractRecord(const EntryKey& key);
   const Record* FindDirectoryRecord(const EntryKey& key) const;
@@ -73,6 +70,7 @@ class EntryTracker {
 
   EventLoop& loop_;
   Notifier& notifier_;
+  PendingReplies& replies_;
   Options options_;
   boost::unordered_flat_map<InodeNumber, Parent> parents_;
   boost::unordered_flat_map<InodeNumber, EntryKey> directory_keys_;

@@ -13,6 +13,7 @@ namespace {
 constexpr InodeNumber kParent = 2;
 constexpr InodeNumber kOtherParent = 3;
 constexpr InodeNumber kChild = 4;
+constexpr uint32_t kCaller = 77;
 constexpr size_t kMaxEntryCount = 4;
 
 class EntryTrackerTest : public testing::Test {
@@ -25,6 +26,10 @@ class EntryTrackerTest : public testing::Test {
     tracker_.RecordReply({kParent, name}, entry, timeout);
     return timeout;
   }
+  void ReplyToStarvedCaller(const std::string& name, uint32_t type = S_IFREG) {
+    replies_.RecordReply(kCaller,
+                         {{kParent, name}, kChild, type == S_IFDIR, ReplyToLookup(name, type)});
+  }
   bool WaitForRevokes(Duration timeout) {
     return simulator_.RunUntil([this] { return revokes_.IsEmpty(); }, timeout);
   }
@@ -33,8 +38,15 @@ class EntryTrackerTest : public testing::Test {
   SimulatedMachine& machine_ = simulator_.AddMachine();
   FakeNotifier notifier_;
   bool is_directory_busy_ = false;
+  std::optional<Duration> caller_cpu_time_ = 1s;  // Empty when the caller sleeps.
+  PendingReplies replies_{
+      machine_,
+      notifier_,
+      {[this](uint32_t) { return caller_cpu_time_; },
+       [this](PendingReply& reply) { tracker_.ExtendTimeout(reply.key, reply.entry_timeout); }}};
   EntryTracker tracker_{machine_,
                         notifier_,
+                        replies_,
                         {.max_entry_count = kMaxEntryCount,
                          .uncached_lookup_count = 0,
                          .is_directory_busy = [this](InodeNumber) { return is_directory_busy_; }}};
@@ -130,8 +142,50 @@ TEST_F(EntryTrackerTest, DirectoryRevokeWaitsForExpiryOnOlderKernel) {
   EXPECT_TRUE(notifier_.batches.empty());
 }
 
+TEST_F(EntryTrackerTest, RevokeWaitsUntilCallerHasUsedCpuAndThenInvalidates) {
+  ReplyToStarvedCaller("file");
+  simulator_.RunFor(5s);
+  ReplyToLookup("removes_expired_records", S_IFDIR);
+  revokes_.Spawn(tracker_.InvalidateEntries(kParent));
+  EXPECT_FALSE(WaitForRevokes(5s));
+  EXPECT_TRUE(notifier_.batches.empty());
+  *caller_cpu_time_ += 1ms;
+  simulator_.RunFor(10ms);
+  ASSERT_EQ(notifier_.batches.size(), 1);
+  EXPECT_EQ(notifier_.batches[0]->names.at(0).name, "file");
+}
+
+TEST_F(EntryTrackerTest, RevokeMissesStarvedCallerWithoutLateCallersRule) {
+  const ScopedRuleRemoval removal("late_callers");
+  ReplyToStarvedCaller("file");
+  simulator_.RunFor(5s);
+  revokes_.Spawn(tracker_.InvalidateEntries(kParent));
+  EXPECT_TRUE(revokes_.IsEmpty());
+  EXPECT_TRUE(notifier_.batches.empty());
+}
+
+TEST_F(EntryTrackerTest, TimeoutCountsFromNextRequestOfLateCaller) {
+  ReplyToStarvedCaller("directory", S_IFDIR);
+  simulator_.RunFor(5s);
+  replies_.RecordRequest(kCaller);
+  simulator_.RunFor(900ms);
+  revokes_.Spawn(tracker_.InvalidateName(kChild));
+  EXPECT_EQ(notifier_.batches.size(), 1);
+}
+
+TEST_F(EntryTrackerTest, StarvedCallerOfRenamedEntryIsOvertakenThroughEpoch) {
+  notifier_.supports_epoch = true;
+  ReplyToStarvedCaller("old");
+  tracker_.RecordRename({kParent, "old", kOtherParent, "new"});
+  revokes_.Spawn(tracker_.InvalidateEntries(kOtherParent));
+  simulator_.RunFor(50ms);
+  EXPECT_EQ(notifier_.epoch, 0);
+  simulator_.RunFor(55ms);
+  EXPECT_EQ(notifier_.epoch, 1);
+}
+
 TEST_F(EntryTrackerTest, FirstLookupsAfterEachChangeGetNoTimeout) {
-  EntryTracker tracker(machine_, notifier_, {.uncached_lookup_count = 2});
+  EntryTracker tracker(machine_, notifier_, replies_, {.uncached_lookup_count = 2});
   for (const int64_t change_seconds : {1, 2}) {
     const Entry absent{.is_cacheable = true, .parent_change_time = {change_seconds}};
     for (const Duration expected : {0s, 0s, 1s, 1s}) {

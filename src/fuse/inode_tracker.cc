@@ -31,13 +31,19 @@ void InodeTracker::RecordAttributes(const Attributes& attributes, Duration timeo
       std::max(record.attribute_expiry, loop_.GetTime() + timeout + kLeaseMargin);
 }
 
+void InodeTracker::ExtendTimeout(InodeNumber inode, Duration timeout) {
+  Record* record = FindRecord(inode);
+  if (record == nullptr || record->attribute_expiry == TimePoint()) return;
+  record->attribute_expiry =
+      std::max(record->attribute_expiry, loop_.GetTime() + timeout + kLeaseMargin);
+}
+
 void InodeTracker::RecordForget(InodeNumber inode, uint64_t lookup_count) {
   Record* record = FindRecord(inode);
   if (record == nullptr) return;
   record->lookup_count -= std::min<int64_t>(record->lookup_count, lookup_count);
   // The count omits the replies that preceded the record, so it cannot end a timeout.
-  if (record->lookup_count == 0 && record->open_count == 0 &&
-      record->attribute_expiry <= loop_.GetTime()) {
+  if (record->lookup_count == 0 && record->open_count == 0 && !MayHaveAttributes(*record)) {
     EraseRecord(*record);
   }
 }
@@ -112,6 +118,12 @@ InodeTracker::Record* InodeTracker::FindRecord(InodeNumber inode) {
   return found == records_.end() ? nullptr : found->second.get();
 }
 
+// An invalidation resets `attribute_expiry`, and also voids the replies that are still pending.
+bool InodeTracker::MayHaveAttributes(const Record& record) const {
+  return record.attribute_expiry > loop_.GetTime() ||
+         (record.attribute_expiry != TimePoint() && replies_.HasReply(record.inode));
+}
+
 InodeTracker::Record& InodeTracker::TouchRecord(InodeNumber inode) {
   Record* record = FindRecord(inode);
   if (record == nullptr) {
@@ -140,7 +152,7 @@ bool InodeTracker::EvictRecords() {
 void InodeTracker::EraseRecord(Record& record) { records_.erase(InodeNumber{record.inode}); }
 
 bool InodeTracker::TryInvalidateAttributes(Record& record) {
-  const bool has_attributes = record.attribute_expiry > loop_.GetTime();
+  const bool has_attributes = MayHaveAttributes(record);
   if (!has_attributes && !record.has_acl) return true;
   ++invalidation_count_;
   // If the kernel lacks the inode, it has yet to either apply a LOOKUP reply or send FORGET.

@@ -6,6 +6,7 @@
 
 #include "fs/file_system.h"
 #include "fuse/notifier.h"
+#include "fuse/pending_replies.h"
 #include "runtime/task_scope.h"
 
 namespace wutong {
@@ -15,13 +16,20 @@ namespace wutong {
 class InodeTracker {
  public:
   // The records of open files do not count toward `max_record_count`.
-  InodeTracker(EventLoop& loop, Notifier& notifier, size_t max_record_count = 32768)
-      : loop_(loop), notifier_(notifier), max_record_count_(max_record_count), retries_(loop) {}
+  InodeTracker(EventLoop& loop, Notifier& notifier, PendingReplies& replies,
+               size_t max_record_count = 32768)
+      : loop_(loop),
+        notifier_(notifier),
+        replies_(replies),
+        max_record_count_(max_record_count),
+        retries_(loop) {}
 
   // Returns the timeout for a reply that is sent at once, followed by RecordAttributes.
   Duration ChooseTimeout(const Attributes& attributes);
   // `is_lookup`: the reply adds a kernel reference, which RecordForget ends.
   void RecordAttributes(const Attributes& attributes, Duration timeout, bool is_lookup);
+  // The kernel may start the `timeout` of an earlier reply for `inode` as late as now.
+  void ExtendTimeout(InodeNumber inode, Duration timeout);
   void RecordForget(InodeNumber inode, uint64_t lookup_count);
   // The kernel caches an ACL, or its absence, without a timeout.
   void RecordAclRead(InodeNumber inode);
@@ -60,6 +68,7 @@ class InodeTracker {
   };
 
   Record* FindRecord(InodeNumber inode);
+  bool MayHaveAttributes(const Record& record) const;
   // Creates the record if necessary, and makes it the most recently used.
   Record& TouchRecord(InodeNumber inode);
   std::shared_ptr<NotificationBatch> InvalidatePages(Record& record, bool is_awaited);
@@ -73,6 +82,7 @@ class InodeTracker {
 
   EventLoop& loop_;
   Notifier& notifier_;
+  PendingReplies& replies_;
   size_t max_record_count_;
   IntrusiveList<Record> closed_records_;  // The least recently used first.
   boost::unordered_flat_map<InodeNumber, std::unique_ptr<Record>> records_;

@@ -35,7 +35,8 @@ class InodeTrackerTest : public testing::Test {
   Simulator simulator_;
   SimulatedMachine& machine_ = simulator_.AddMachine();
   FakeNotifier notifier_;
-  InodeTracker tracker_{machine_, notifier_, kMaxRecordCount};
+  PendingReplies replies_{machine_, notifier_, {}};
+  InodeTracker tracker_{machine_, notifier_, replies_, kMaxRecordCount};
 };
 
 TEST_F(InodeTrackerTest, InvalidatesOnlyUnexpiredAttributes) {
@@ -46,6 +47,13 @@ TEST_F(InodeTrackerTest, InvalidatesOnlyUnexpiredAttributes) {
   EXPECT_THAT(notifier_.invalidated_inodes, IsEmpty());
   ReplyToLookup();
   tracker_.InvalidateInode(kInode);
+  tracker_.InvalidateInode(kInode);
+  EXPECT_THAT(notifier_.invalidated_inodes, ElementsAre(kInode));
+}
+
+TEST_F(InodeTrackerTest, AttributesDoNotExpireWhileReplyIsPending) {
+  replies_.RecordReply(/*thread_id=*/77, {.inode = kInode, .attribute_timeout = ReplyToLookup()});
+  simulator_.RunFor(1min);
   tracker_.InvalidateInode(kInode);
   EXPECT_THAT(notifier_.invalidated_inodes, ElementsAre(kInode));
 }

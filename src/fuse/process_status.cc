@@ -70,6 +70,14 @@ bool IsThreadBeingKilled(uint32_t thread_id) {
          IsExitingBySignal(ReadProcessFile(thread_id, "stat"));
 }
 
+std::optional<Duration> ReadRunnableTime(uint32_t thread_id) {
+  if (!ReadProcessFile(thread_id, "status").contains("\nState:\tR")) return std::nullopt;
+  const std::string statistics = ReadProcessFile(thread_id, "schedstat");
+  int64_t nanoseconds = 0;
+  std::from_chars(statistics.data(), statistics.data() + statistics.size(), nanoseconds);
+  return Duration(nanoseconds);
+}
+
 std::optional<std::vector<uint32_t>> ReadSupplementaryGroups(uint32_t thread_id) {
   constexpr std::string_view kPrefix = "\nGroups:";
   const std::string status = ReadProcessFile(thread_id, "status");

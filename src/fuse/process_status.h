@@ -5,6 +5,7 @@
 #include <string_view>
 #include <vector>
 
+#include "runtime/event_loop.h"
 #include "runtime/task.h"
 
 namespace wutong {
@@ -16,6 +17,8 @@ bool HasFatalSignal(std::string_view status);
 // signal. It closes its files then, and the signal may no longer be pending.
 bool IsExitingBySignal(std::string_view stat);
 bool IsThreadBeingKilled(uint32_t thread_id);
+// Returns the CPU time that a runnable thread has used, or nullopt if it sleeps or is not visible.
+std::optional<Duration> ReadRunnableTime(uint32_t thread_id);
 // Returns nullopt if the thread is not visible in /proc.
 std::optional<std::vector<uint32_t>> ReadSupplementaryGroups(uint32_t thread_id);
 

@@ -36,13 +36,17 @@ TimeoutGuard::Fields StoreTimeout(Duration timeout, uint64_t& seconds, uint32_t&
   return {&seconds, &nanoseconds};
 }
 
+// Nothing shows when a thread outside this process's PID namespace has applied a reply.
+bool IsCallerVisible(const Request& request) { return request.header.pid != 0; }
+
 }  // namespace
 
 bool Responder::SendEntry(Request& request, const EntryKey& key, const Entry& entry,
                           const fuse_open_out* opened) {
   const Attributes& attributes = entry.attributes;
   const bool is_present = attributes.inode != 0;
-  const Duration entry_timeout = entries_.ChooseTimeout(key.parent, entry);
+  const Duration entry_timeout =
+      IsCallerVisible(request) ? entries_.ChooseTimeout(key.parent, entry) : 0ns;
   const Duration attribute_timeout = is_present ? ChooseAttributeTimeout(request, attributes) : 0ns;
   fuse_entry_out reply{.nodeid = attributes.inode, .attr = ConvertAttributes(attributes)};
   guard_.BeginReply(GetCachingCutoff(file_system_.GetLeaseDeadline()),
@@ -55,6 +59,11 @@ bool Responder::SendEntry(Request& request, const EntryKey& key, const Entry& en
   // Recorded after the write, so that a pause before it cannot shorten the recorded expiry.
   entries_.RecordReply(key, entry, entry_timeout);
   if (is_present) inodes_.RecordAttributes(attributes, attribute_timeout, /*is_lookup=*/true);
+  if (entry_timeout > 0ns || attribute_timeout > 0ns) {
+    replies_.RecordReply(request.header.pid,
+                         {entry_timeout > 0ns ? key : EntryKey(), attributes.inode,
+                          S_ISDIR(attributes.status.mode), entry_timeout, attribute_timeout});
+  }
   return true;
 }
 
@@ -65,13 +74,19 @@ bool Responder::SendAttributes(Request& request, const Attributes& attributes) {
                     StoreTimeout(timeout, reply.attr_valid, reply.attr_valid_nsec), {});
   const bool is_sent = request.SendReply(reply);
   TimeoutGuard::EndReply();
-  if (is_sent) inodes_.RecordAttributes(attributes, timeout, /*is_lookup=*/false);
-  return is_sent;
+  if (!is_sent) return false;
+  inodes_.RecordAttributes(attributes, timeout, /*is_lookup=*/false);
+  if (timeout > 0ns) {
+    replies_.RecordReply(request.header.pid,
+                         {.inode = attributes.inode, .attribute_timeout = timeout});
+  }
+  return true;
 }
 
 // The kernel discards a LOOKUP or GETATTR reply that an invalidation has overtaken, but no other.
 // An invalidation that overtakes the reply for a new inode fails, and is retried.
 Duration Responder::ChooseAttributeTimeout(const Request& request, const Attributes& attributes) {
+  if (!IsCallerVisible(request)) return 0ns;
   const uint32_t opcode = request.header.opcode;
   if (opcode == FUSE_CREATE) return std::min(inodes_.ChooseTimeout(attributes), kNewFileTimeout);
   return opcode == FUSE_LOOKUP || opcode == FUSE_GETATTR ? inodes_.ChooseTimeout(attributes) : 0ns;

@@ -14,8 +14,12 @@ namespace wutong {
 class Responder {
  public:
   Responder(FileSystem& file_system, EntryTracker& entries, InodeTracker& inodes,
-            TimeoutGuard& guard)
-      : file_system_(file_system), entries_(entries), inodes_(inodes), guard_(guard) {}
+            PendingReplies& replies, TimeoutGuard& guard)
+      : file_system_(file_system),
+        entries_(entries),
+        inodes_(inodes),
+        replies_(replies),
+        guard_(guard) {}
 
   // `opened` is set for CREATE.
   bool SendEntry(Request& request, const EntryKey& key, const Entry& entry,
@@ -28,6 +32,7 @@ class Responder {
   FileSystem& file_system_;
   EntryTracker& entries_;
   InodeTracker& inodes_;
+  PendingReplies& replies_;
   TimeoutGuard& guard_;
 };
 

@@ -1,0 +1,107 @@
+#include "fuse/pending_replies.h"
+
+#include <algorithm>
+
+#include "base/safety_rules.h"
+#include "fuse/cache_policy.h"
+
+namespace wutong {
+namespace {
+
+// Applying a reply takes a few microseconds.
+constexpr Duration kMaxApplyCpuTime = 500us;
+// Less than kLeaseMargin, so that a late reply is noticed while the lease lasts.
+constexpr Duration kCheckInterval = 100ms;
+constexpr Duration kFirstPollInterval = 50us;
+constexpr Duration kMaxPollInterval = 2ms;
+constexpr Duration kMaxCallerWait = 100ms;
+
+}  // namespace
+
+void PendingReplies::RecordReply(uint32_t thread_id, PendingReply reply) {
+  if (!IsRuleEnabled("late_callers")) return;
+  records_.insert_or_assign(thread_id, Record{std::move(reply), loop_.GetTime()});
+  reply_added_.NotifyAll();
+}
+
+void PendingReplies::RecordRequest(uint32_t thread_id) {
+  const auto found = records_.find(thread_id);
+  if (found == records_.end()) return;
+  ExtendIfLate(found->second);
+  records_.erase(found);
+}
+
+void PendingReplies::RecordRename(const RenameRequest& request) {
+  const EntryKey source{request.source_parent, request.source_name};
+  const EntryKey target{request.target_parent, request.target_name};
+  for (auto& [thread_id, record] : records_) {
+    EntryKey& key = record.reply.key;
+    if (key == source) {
+      key = target;
+    } else if (key == target && request.mode == RenameMode::kExchange) {
+      key = source;
+    }
+  }
+}
+
+bool PendingReplies::HasReply(InodeNumber inode) const {
+  return std::ranges::any_of(
+      records_, [inode](const auto& item) { return item.second.reply.inode == inode; });
+}
+
+bool PendingReplies::CheckReplies(const Filter& filter) {
+  bool has_pending_reply = false;
+  erase_if(records_, [&](auto& item) {
+    if (!filter(item.second.reply)) return false;
+    const bool is_applied = IsApplied(item.first, item.second);
+    ExtendIfLate(item.second);
+    has_pending_reply = has_pending_reply || !is_applied;
+    return is_applied;
+  });
+  return has_pending_reply;
+}
+
+void PendingReplies::ExtendTimeouts() {
+  for (auto& [thread_id, record] : records_) ExtendIfLate(record);
+}
+
+Task<> PendingReplies::WaitForEntries(Filter filter) {
+  const Filter entry_filter = [&filter](const PendingReply& reply) {
+    return reply.entry_timeout > 0ns && filter(reply);
+  };
+  const TimePoint deadline = loop_.GetTime() + kMaxCallerWait;
+  for (Duration interval = kFirstPollInterval; CheckReplies(entry_filter);
+       interval = std::min(2 * interval, kMaxPollInterval)) {
+    // The kernel reads its epoch before it sends a request, so this covers every earlier reply.
+    if (loop_.GetTime() >= deadline && notifier_.InvalidateAllEntries()) {
+      ++loop_.GetMetrics().GetValue("fuse_mount_invalidations_total");
+      for (auto& [thread_id, record] : records_) record.reply.entry_timeout = 0ns;
+      break;
+    }
+    co_await Sleep(interval);
+  }
+}
+
+Task<> PendingReplies::RunChecks() {
+  while (true) {
+    if (records_.empty()) co_await reply_added_.Wait();
+    co_await Sleep(kCheckInterval);
+    CheckReplies([](const PendingReply&) { return true; });
+  }
+}
+
+// The write of the reply has made the thread runnable.
+bool PendingReplies::IsApplied(uint32_t thread_id, Record& record) const {
+  const std::optional<Duration> cpu_time = options_.read_runnable_time(thread_id);
+  if (!cpu_time) return true;
+  if (!record.first_cpu_time) record.first_cpu_time = cpu_time;
+  return *cpu_time - *record.first_cpu_time >= kMaxApplyCpuTime;
+}
+
+void PendingReplies::ExtendIfLate(Record& record) const {
+  if (loop_.GetTime() > record.send_time + kReplyDeliveryMargin) {
+    options_.extend_timeouts(record.reply);
+  }
+}
+
+}  // namespace wutong

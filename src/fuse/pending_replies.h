@@ -1,0 +1,81 @@
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <functional>
+#include <optional>
+#include <string>
+
+#include "fs/file_system.h"
+#include "fuse/notifier.h"
+#include "runtime/event_loop.h"
+
+namespace wutong {
+
+struct EntryKey {
+  InodeNumber parent = 0;
+  std::string name;
+  friend bool operator==(const EntryKey&, const EntryKey&) = default;
+};
+
+struct PendingReply {
+  EntryKey key;           // Meaningful only with an `entry_timeout`.
+  InodeNumber inode = 0;  // 0 for an absent name.
+  bool is_directory = false;
+  Duration entry_timeout{};
+  Duration attribute_timeout{};
+  bool is_being_invalidated = false;
+};
+
+// The replies with a timeout that the kernel may not have applied yet. The caller's own thread
+// applies a reply, and starts its timeouts, when it next gets a CPU, which can take arbitrarily
+// long. It has done so once it has sent another request, gone to sleep or used some CPU time.
+class PendingReplies {
+ public:
+  struct Options {
+    // Returns the CPU time that a thread has used, or nullopt if it sleeps or has exited.
+    std::function<std::optional<Duration>(uint32_t thread_id)> read_runnable_time;
+    // Called when a reply's timeouts may start as late as now, more than kReplyDeliveryMargin after
+    // it was sent. It must not add or remove replies.
+    std::function<void(PendingReply&)> extend_timeouts;
+  };
+  using Filter = std::function<bool(const PendingReply&)>;
+
+  PendingReplies(EventLoop& loop, Notifier& notifier, Options options)
+      : loop_(loop), notifier_(notifier), options_(std::move(options)) {}
+
+  void RecordReply(uint32_t thread_id, PendingReply reply);
+  // Call for a request that its thread waits for, which proves that the previous one has ended.
+  void RecordRequest(uint32_t thread_id);
+  // Follows the kernel, which applies a reply to its entry under the entry's new name.
+  void RecordRename(const RenameRequest& request);
+
+  // Whether a reply for `inode` was pending when last checked. Makes no system call.
+  bool HasReply(InodeNumber inode) const;
+  // Checks the threads of the replies that match `filter`, and returns whether any is pending.
+  bool CheckReplies(const Filter& filter);
+  // Calls `extend_timeouts` for every reply that is late.
+  void ExtendTimeouts();
+  // Returns when no entry that matches `filter` can still be applied. If a thread stays without a
+  // CPU, this invalidates every entry of the mount instead where the kernel can.
+  Task<> WaitForEntries(Filter filter);
+  // Checks all replies periodically while there are any.
+  Task<> RunChecks();
+
+ private:
+  struct Record {
+    PendingReply reply;
+    TimePoint send_time;
+    std::optional<Duration> first_cpu_time;
+  };
+
+  bool IsApplied(uint32_t thread_id, Record& record) const;
+  void ExtendIfLate(Record& record) const;
+
+  EventLoop& loop_;
+  Notifier& notifier_;
+  Options options_;
+  boost::unordered_flat_map<uint32_t, Record> records_;  // By thread id.
+  Condition reply_added_;
+};
+
+}  // namespace wutong
