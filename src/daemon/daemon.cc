@@ -72,6 +72,7 @@ struct HostResources {
   std::unique_ptr<Disk> disk;
   std::shared_ptr<Index> index;
   std::unique_ptr<MapStorage> map_storage;
+  std::unique_ptr<MapStorage> configuration_storage;
   std::unique_ptr<EtcdSupervisor> etcd;
   std::unique_ptr<ConsensusStore> consensus_store;
 };
@@ -81,8 +82,10 @@ Result<HostResources> OpenResources(RealEventLoop& loop, const NodeConfig& confi
   const Path map_directory = config.data_directory / "map";
   TRY(CreateDirectories(config.data_directory, 0700));
   TRY(CreateDirectories(map_directory));
-  HostResources resources{.network = CreateClusterNetwork(loop, credentials, config.uses_tls),
-                          .map_storage = CreateFileMapStorage(map_directory)};
+  HostResources resources{
+      .network = CreateClusterNetwork(loop, credentials, config.uses_tls),
+      .map_storage = CreateFileMapStorage(map_directory),
+      .configuration_storage = CreateFileMapStorage(config.credentials_file.parent_path())};
   if (config.has_disk) {
     resources.disk = TRY(OpenDirectDisk(
         loop, config.disk_path.empty() ? config.data_directory / "disk" : config.disk_path,
@@ -96,6 +99,15 @@ Result<HostResources> OpenResources(RealEventLoop& loop, const NodeConfig& confi
     resources.consensus_store = CreateEtcdStore(resources.etcd->GetClient());
   }
   return resources;
+}
+
+void ReportControllers(EtcdSupervisor* etcd, const std::vector<Address>& addresses) {
+  if (etcd == nullptr) return;
+  std::vector<SocketAddress> controllers;
+  for (const Address& address : addresses) {
+    if (const auto controller = ParseSocketAddress(address)) controllers.push_back(*controller);
+  }
+  etcd->SetMapControllers(std::move(controllers));
 }
 
 Task<> WaitForStopSignal(RealEventLoop& loop) { co_await loop.WaitForSignal({SIGTERM, SIGINT}); }
@@ -132,7 +144,9 @@ Result<> RunDaemon(const NodeConfig& config) {
   const HostResources resources = TRY(OpenResources(loop, config, credentials));
   const std::unique_ptr<Node> node =
       TRY(Node::Start({loop, *resources.network, resources.disk.get(), resources.index,
-                       resources.consensus_store.get(), resources.map_storage.get()},
+                       resources.consensus_store.get(), resources.map_storage.get(),
+                       resources.configuration_storage.get(),
+                       std::bind_front(ReportControllers, resources.etcd.get())},
                       MakeNodeOptions(config, credentials)));
   // Mounted before the node has joined, so that early callers stall instead of writing into the
   // directory underneath.

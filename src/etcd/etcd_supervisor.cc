@@ -128,6 +128,11 @@ EtcdSupervisor::EtcdSupervisor(EtcdOptions options, TlsFiles tls_files)
 
 EtcdSupervisor::~EtcdSupervisor() = default;
 
+void EtcdSupervisor::SetMapControllers(std::vector<SocketAddress> controllers) {
+  const std::lock_guard lock(mutex_);
+  map_controllers_ = std::move(controllers);
+}
+
 std::vector<EtcdMember> EtcdSupervisor::GetMembers() const {
   const std::lock_guard lock(mutex_);
   return members_;
@@ -259,8 +264,11 @@ Result<> EtcdSupervisor::RecordMembers(const std::vector<EtcdMember>& members) {
 std::vector<SocketAddress> EtcdSupervisor::ListPeers() const {
   std::vector<SocketAddress> peers =
       ReadControllerList(options_.directory / kMembersFile).value_or(std::vector<SocketAddress>());
-  for (const SocketAddress& controller : options_.controllers) {
-    if (std::ranges::count(peers, controller) == 0) peers.push_back(controller);
+  const std::lock_guard lock(mutex_);
+  for (const auto* controllers : {&options_.controllers, &map_controllers_}) {
+    for (const SocketAddress& controller : *controllers) {
+      if (std::ranges::count(peers, controller) == 0) peers.push_back(controller);
+    }
   }
   std::erase(peers, options_.address);
   return peers;

@@ -42,6 +42,9 @@ class EtcdSupervisor {
 
   // Works whether or not this member is running.
   const std::shared_ptr<EtcdClient>& GetClient() const { return client_; }
+  // Further addresses at which to look for the cluster, for a member that has lost its list of
+  // members.
+  void SetMapControllers(std::vector<SocketAddress> controllers);
   // As last seen with a quorum; empty before that.
   std::vector<EtcdMember> GetMembers() const;
   // Whether the child process is running and has been seen to be a voting member.
@@ -64,11 +67,12 @@ class EtcdSupervisor {
 
   const EtcdOptions options_;
   const TlsFiles tls_files_;
+  mutable std::mutex mutex_;  // For `map_controllers_` and `members_`.
+  std::vector<SocketAddress> map_controllers_;
   const std::shared_ptr<EtcdClient> client_;
   std::atomic<bool> is_voting_ = false;
   std::atomic<pid_t> process_id_ = 0;
   std::map<std::string, TimePoint> learner_deadlines_;  // By member id.
-  mutable std::mutex mutex_;
   std::vector<EtcdMember> members_;
   std::jthread thread_;
 };

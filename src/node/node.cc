@@ -16,6 +16,11 @@ struct StoredControllers {
   std::vector<Address> addresses;
 };
 
+// The copy can outlive its cluster, if the machine is set up again.
+std::string GetControllersCopyName(const NodeOptions& options) {
+  return fmt::format("{}-{:016x}", kControllersFile, options.cluster_id);
+}
+
 std::vector<Address> ListControllers(const ClusterMap& map) {
   std::vector<Address> addresses;
   for (const auto& [id, record] : map.nodes) {
@@ -181,26 +186,42 @@ void Node::EndIncarnation() {
 }
 
 Task<> Node::LoadControllers() {
-  if (environment_.map_storage == nullptr) co_return;
-  const Result<Buffer> contents = co_await environment_.map_storage->Load(kControllersFile);
-  if (!contents) co_return;
-  if (auto stored = DecodeTagged<StoredControllers>(*contents)) {
-    map_controllers_ = std::move(stored->addresses);
+  const std::array<std::pair<MapStorage*, std::string>, 2> files = {
+      {{environment_.map_storage, kControllersFile},
+       {environment_.configuration_storage, GetControllersCopyName(options_)}}};
+  for (const auto& [storage, name] : files) {
+    if (storage == nullptr) continue;
+    const Result<Buffer> contents = co_await storage->Load(name);
+    if (!contents) continue;
+    if (auto stored = DecodeTagged<StoredControllers>(*contents)) {
+      map_controllers_ = std::move(stored->addresses);
+      co_return;
+    }
   }
 }
 
-// Lets the node find the cluster after every configured controller has been replaced.
+Task<> Node::SaveControllers(MapStorage* storage, std::string name) {
+  if (storage == nullptr) co_return;
+  const Result<> result =
+      co_await storage->Save(std::move(name), EncodeTagged(StoredControllers{map_controllers_}));
+  if (!result) Log(LogLevel::kWarning, "cannot save the controllers: {}", result.error().message);
+}
+
+// Lets the node find the cluster after every configured controller has been replaced, and lets the
+// first controller, whose configuration names only itself, find it after losing its data.
 Task<> Node::TrackControllers(Membership& membership) {
+  std::vector<Address> saved_controllers;
   for (Epoch epoch = 0;;) {
     while (membership.GetMap().epoch == epoch) co_await membership.GetChangeCondition().Wait();
     epoch = membership.GetMap().epoch;
-    StoredControllers current{ListControllers(membership.GetMap())};
-    if (current.addresses == map_controllers_) continue;
-    map_controllers_ = current.addresses;
-    if (environment_.map_storage == nullptr) continue;
-    const Result<> result =
-        co_await environment_.map_storage->Save(kControllersFile, EncodeTagged(current));
-    if (!result) Log(LogLevel::kWarning, "cannot save the controllers: {}", result.error().message);
+    map_controllers_ = ListControllers(membership.GetMap());
+    if (std::exchange(saved_controllers, map_controllers_) == map_controllers_) continue;
+    if (environment_.on_controllers_changed) environment_.on_controllers_changed(map_controllers_);
+    co_await SaveControllers(environment_.map_storage, kControllersFile);
+    if (GetControllers().size() > options_.controllers.size()) {
+      co_await SaveControllers(environment_.configuration_storage,
+                               GetControllersCopyName(options_));
+    }
   }
 }
 

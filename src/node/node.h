@@ -24,6 +24,9 @@ struct NodeEnvironment {
   std::shared_ptr<Index> index;               // Set if `disk` is.
   ConsensusStore* consensus_store = nullptr;  // Null unless the node is a controller.
   MapStorage* map_storage = nullptr;          // Optional.
+  // Optional. Survives the loss of `map_storage`, as the configuration does.
+  MapStorage* configuration_storage = nullptr;
+  std::function<void(const std::vector<Address>&)> on_controllers_changed;  // Optional.
 };
 
 struct NodeOptions {
@@ -118,6 +121,7 @@ class Node {
   void BeginIncarnation(std::unique_ptr<Membership> membership);
   void EndIncarnation();
   Task<> LoadControllers();
+  Task<> SaveControllers(MapStorage* storage, std::string name);
   Task<> TrackControllers(Membership& membership);
 
   NodeEnvironment environment_;
