@@ -21,7 +21,8 @@ static_assert(std::endian::native == std::endian::little);
 
 inline constexpr Duration kConnectTimeout = 3s;
 // A connection fails when the machine of its peer has acknowledged nothing for this long.
-inline constexpr Duration kDeadPeerTimeout = 15s;
+// It also bounds TCP's retransmission backoff, which outlasts a partition by up to its length.
+inline constexpr Duration kDeadPeerTimeout = 4s;
 
 struct HostAndPort {
   std::string host;

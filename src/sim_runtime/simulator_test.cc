@@ -106,7 +106,7 @@ TEST(SimulatedNetworkTest, PartitionStallsFramesThenDeliversOrResets) {
   const auto outcomes = CollectOutcomes([](LinkFixture& fixture) {
     fixture.simulator.Partition(fixture.client, fixture.server);
     fixture.SendNumbers();
-    fixture.simulator.RunFor(5s);
+    fixture.simulator.RunFor(kDeadPeerTimeout / 3);
     EXPECT_EQ(fixture.received, "");
     fixture.simulator.GetNetwork().Heal();
     fixture.simulator.RunFor(2 * kDeadPeerTimeout);
