@@ -13,7 +13,7 @@ struct InterruptedArguments {
 
 Result<> ListInterrupted(const InterruptedArguments& arguments) {
   const Json failures = TRY(arguments.node.Call(
-      "interrupted", arguments.clears_list ? Json{{"clear", true}} : Json::object()));
+      "interrupted", arguments.clears_list ? Json{{"clear", "true"}} : Json::object()));
   if (arguments.prints_json) {
     fmt::print("{}\n", FormatJson(failures, 2));
     return {};

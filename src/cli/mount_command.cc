@@ -9,8 +9,11 @@ Result<> Unmount(const Path& path) {
   if (GetPidFileOwner(mount.runtime_directory / kPidFile) == 0) {
     return RemoveDeadMount(mount.mount_point);
   }
-  TRY(CallNode(mount.runtime_directory, "umount"));
-  return {};
+  const Result<Json> result = CallNode(mount.runtime_directory, "umount", Json::object(), 5s);
+  if (result) return {};
+  if (result.error().code != ErrorCode::kTimeout) return std::unexpected(result.error());
+  // The node is paused or hung. It saves the data that it has buffered if it runs again.
+  return ForceUnmount(mount.mount_point);
 }
 
 }  // namespace
