@@ -11,6 +11,7 @@ packages=(
 )
 if [[ ${1:-build} == test ]]; then
   packages+=(
+    iproute2 nftables
     clang-format-19 clang-tidy-19 flake8 libclang-rt-19-dev mypy python3-matplotlib
     python3-pytest shellcheck
     acl blender ctdb dbench ffmpeg fio git libpython3.11-testsuite openimageio-tools rsync stress-ng

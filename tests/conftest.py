@@ -1,6 +1,7 @@
 """Fixtures that run real clusters on loopback. WUTONG_BINARY overrides build/wutong."""
 
 import contextlib
+import os
 import shutil
 import tempfile
 from pathlib import Path
@@ -8,16 +9,17 @@ from pathlib import Path
 import pytest
 
 from local_cluster import LocalCluster, run_wutong
+from namespace_cluster import NamespaceCluster
 
 
 def manage_clusters():
     """Yields a function that starts a LocalCluster; then removes the clusters."""
     clusters = []
 
-    def start_cluster(node_count=3, **options):
+    def start_cluster(node_count=3, cluster_type=LocalCluster, **options):
         directory = Path(tempfile.mkdtemp(prefix="wutong-test-", dir="/var/tmp"))
         directory.chmod(0o755)
-        clusters.append(LocalCluster(directory, node_count, **options))
+        clusters.append(cluster_type(directory, node_count, **options))
         clusters[-1].start()
         return clusters[-1]
 
@@ -38,6 +40,14 @@ def create_cluster():
 def cluster(create_cluster):
     """A new cluster of three nodes with default settings."""
     return create_cluster()
+
+
+@pytest.fixture
+def namespace_cluster(create_cluster):
+    """A new cluster of five nodes that can be partitioned."""
+    if os.geteuid() != 0:
+        pytest.skip("creates network namespaces")
+    return create_cluster(5, NamespaceCluster)
 
 
 @pytest.fixture(scope="module")

@@ -3,6 +3,7 @@
 import json
 import os
 import signal
+import socket
 import subprocess
 import time
 from pathlib import Path
@@ -33,6 +34,12 @@ def is_process_running(pid):
     return "State:\tZ" not in status or "Threads:\t1\n" not in status
 
 
+def is_waiting_for_reply(pid):
+    """Whether the process sleeps in a FUSE request."""
+    function = Path(f"/proc/{pid}/wchan").read_text()
+    return "request_wait" in function or "fuse" in function
+
+
 class LocalCluster:
     """`settings` maps configuration keys to values, as for `wutong local up --set`."""
 
@@ -60,6 +67,23 @@ class LocalCluster:
     def get_data_directory(self, index):
         return self.directory / "node" / str(index) / "data"
 
+    def is_node_running(self, index):
+        try:
+            pid = self.get_pid(index)
+            # The process id of a dead node may have been reused.
+            return f"{self.directory}/".encode() in Path(f"/proc/{pid}/cmdline").read_bytes()
+        except (FileNotFoundError, ProcessLookupError, ValueError):
+            return False
+
+    def is_node_ready(self, index):
+        """Whether the node has joined and, if it is a controller, its etcd member votes."""
+        with socket.socket(socket.AF_UNIX) as connection:
+            connection.settimeout(30)
+            connection.connect(str(self.directory / f"node/{index}/admin.sock"))
+            connection.sendall(b'{"command": "ping"}')
+            connection.shutdown(socket.SHUT_WR)
+            return json.load(connection.makefile())["result"]["is_ready"]
+
     def kill_nodes(self, *indexes):
         pids = [self.get_pid(index) for index in indexes]
         for pid in pids:
@@ -83,6 +107,27 @@ class LocalCluster:
 
     def wait_for_health(self, expected_health="ok", index=0, timeout=60):
         wait_until(lambda: self.get_status(index)["health"] == expected_health, timeout)
+
+    def get_node_statuses(self, index=0):
+        """Returns the status of each member by its index, as node `index` reports it."""
+        return {int(node["name"].removeprefix("node")): node
+                for node in self.get_status(index).get("nodes", [])}
+
+    def get_active_controller(self):
+        active_controller = self.get_status()["active_controller"]
+        return next(index for index, node in self.get_node_statuses().items()
+                    if node["address"] == active_controller)
+
+    def wait_for_recovery(self, timeout=240):
+        """Waits until every node is a working member and the cluster is healthy."""
+        def has_recovered():
+            if not all(map(self.is_node_ready, range(self.node_count))):
+                return False
+            status = self.get_status()
+            return status["health"] == "ok" and (
+                [node["state"] for node in status["nodes"]] == ["up"] * self.node_count)
+
+        wait_until(has_recovered, timeout)
 
     def print_logs(self, line_count=40):
         for path in sorted(self.directory.glob("node/*/log")):

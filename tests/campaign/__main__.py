@@ -1,0 +1,128 @@
+"""The command line of scripts/campaign.sh."""
+
+import argparse
+import random
+import shutil
+import signal
+import sys
+import tempfile
+import time
+from pathlib import Path
+
+from namespace_cluster import NamespaceCluster
+
+from .checker import find_violations, format_report
+from .faults import FAULT_KINDS, draw_faults, inject_fault
+from .history import load_faults, load_operations
+from .recorded_load import RecordedLoad
+from .workload import create_tree, run_client, start_process, verify_tree
+
+
+def run_faults(cluster, load, options):
+    generator = random.Random(options.seed)
+    deadline = time.monotonic() + options.seconds
+    with load.run_clients():
+        for kind, nodes, seconds in draw_faults(cluster, options.faults, generator):
+            time.sleep(generator.uniform(1, 4))
+            if time.monotonic() > deadline:
+                break
+            print(f"{time.time():.3f} {kind} of nodes {nodes} for {seconds:.1f} s", flush=True)
+            with load.record_fault(kind, nodes):
+                inject_fault(cluster, kind, nodes, seconds)
+    # So that the final reads come from the disks.
+    inject_fault(cluster, "kill_all", list(range(cluster.node_count)), 0)
+
+
+def run_campaign(options):
+    directory = Path(tempfile.mkdtemp(prefix="wutong-campaign-", dir=options.parent_directory))
+    print(f"seed {options.seed}, directory {directory}", flush=True)
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    cluster = NamespaceCluster(directory, options.nodes, disk_size="16G")
+    try:
+        cluster.start()
+        load = RecordedLoad(cluster, options.clients_per_node)
+        run_faults(cluster, load, options)
+        has_passed = load.check_results()
+    finally:
+        cluster.stop()
+    if has_passed:
+        shutil.rmtree(directory)
+    print("passed" if has_passed else f"FAILED; the record, logs and disks are in {directory}")
+    return has_passed
+
+
+def prepare_tree(options):
+    create_tree(options.root, options.record, options.node,
+                options.nodes * options.clients_per_node)
+    return True
+
+
+def record_clients(options):
+    deadline = time.monotonic() + options.seconds
+    client_count = options.nodes * options.clients_per_node
+    clients = [start_process(run_client, options.root, options.record, options.node, index,
+                             client_count, lambda: time.monotonic() > deadline)
+               for index in range(options.node, client_count, options.nodes)]
+    for client in clients:
+        client.join()
+    return all(client.exitcode == 0 for client in clients)
+
+
+def record_verification(options):
+    verify_tree(options.root, options.record, options.node, options.nodes)
+    return True
+
+
+def check_record(options):
+    operations, faults = load_operations(options.record), load_faults(options.record)
+    if not operations:
+        sys.exit(f"{options.record} contains no operations")
+    violations = find_violations(operations, faults, options.clock_tolerance)
+    print(format_report(operations, faults, violations))
+    return not violations
+
+
+def parse_directory(text):
+    if not Path(text).is_dir():
+        raise argparse.ArgumentTypeError(f"{text!r} is not a directory")
+    return Path(text).resolve()
+
+
+def parse_options():
+    parser = argparse.ArgumentParser(prog="campaign.sh", description="See docs/promises.md.")
+    subparsers = parser.add_subparsers(required=True)
+    commands = {}
+    for name, function, description in [
+            ("run", run_campaign, "run a whole campaign on this machine; needs root"),
+            ("prepare", prepare_tree, "on one of several machines: create the initial tree"),
+            ("record", record_clients, "on each machine: run and record its clients"),
+            ("verify", record_verification, "on each machine, afterwards: read everything back"),
+            ("check", check_record, "check the merged records of all machines")]:
+        commands[name] = subparsers.add_parser(name, help=description)
+        commands[name].set_defaults(function=function)
+
+    def add_option(command_names, *flags, **settings):
+        for name in command_names.split():
+            commands[name].add_argument(*flags, **settings)
+
+    add_option("prepare record verify", "root", type=lambda text: Path(text).absolute(),
+               help="the directory on the mount that `prepare` creates")
+    add_option("prepare record verify check", "record", type=parse_directory,
+               help="a local directory for the record")
+    add_option("prepare record verify", "--node", type=int, required=True,
+               help="this machine's index, from 0")
+    add_option("run prepare record verify", "--nodes", type=int, default=6)
+    add_option("run prepare record", "--clients-per-node", type=int, default=2)
+    add_option("run record", "--seconds", type=float, default=240)
+    add_option("run", "--seed", type=int, default=random.randrange(1 << 32),
+               help="fixes the faults, but not their timing or the clients' choices")
+    add_option("run", "--faults", nargs="+", choices=FAULT_KINDS, default=list(FAULT_KINDS))
+    add_option("run", "--parent-directory", type=parse_directory, default="/var/tmp")
+    add_option("check", "--clock-tolerance", type=float, default=0, metavar="SECONDS",
+               help="the largest difference between two machines' clocks")
+    return parser.parse_args()
+
+
+if __name__ == "__main__":
+    parsed_options = parse_options()
+    sys.exit(0 if parsed_options.function(parsed_options) else 1)

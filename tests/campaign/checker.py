@@ -1,0 +1,271 @@
+"""Checks a record against the promises of docs/promises.md."""
+
+import bisect
+import math
+import os
+from collections import Counter, defaultdict
+from collections.abc import Iterator
+from dataclasses import dataclass, replace
+
+from .contents import MIXED, PARTIAL
+from .history import DISCONNECTION_ERRORS, NO_REPLY, Fault, Operation
+from .registers import ABSENT, PRESENT, Change, Read, Register, Write, apply_evidence
+
+CREATIONS = ("create", "mkdir", "symlink", "link")
+REMOVALS = ("unlink", "rmdir")
+LOOKUPS = ("stat", "read", "read_log", "list")
+MODE_SUFFIX = "\0mode"  # Appended to a path, names the register of its mode.
+MAX_EVIDENCE_COUNT = 6
+
+
+@dataclass
+class Violation:
+    kind: str
+    description: str
+    operations: list[Operation]
+
+    def __str__(self) -> str:
+        return "\n    ".join([f"{self.kind}: {self.description}", *map(str, self.operations)])
+
+
+def is_answered(operation: Operation) -> bool:
+    """Whether the operation succeeded, or was refused because of what its path names."""
+    if operation.name in CREATIONS:
+        return operation.error in (None, "EEXIST")
+    if operation.name in (*REMOVALS, *LOOKUPS, "rename"):
+        return operation.error in (None, "ENOENT")
+    return operation.error is None
+
+
+def may_have_applied(operation: Operation) -> bool:
+    return operation.error is None or not is_answered(operation)
+
+
+def list_writes(operation: Operation) -> list[tuple[str, str, tuple[str, ...]]]:
+    """Returns the register, value and transient values of each write of `operation`."""
+    name, path, arguments = operation.name, operation.path, operation.arguments
+    value = arguments.get("version") or PRESENT
+    if name in ("publish", "rewrite"):
+        return [(path, value, (PARTIAL,) if name == "publish" else (PARTIAL, MIXED))]
+    if name in (*CREATIONS, "append"):
+        return [(path, value, ())]
+    if name in REMOVALS:
+        return [(path, ABSENT, ())]
+    if name == "rename":
+        return [(path, ABSENT, ()), (arguments["target"], value, ())]
+    return [(path + MODE_SUFFIX, oct(arguments["mode"]), ())] if name == "chmod" else []
+
+
+def convert_to_read(operation: Operation) -> Read | None:
+    """Returns what the answer to `operation` says about its path."""
+    if operation.error is not None:
+        return Read(operation, PRESENT if operation.error == "EEXIST" else ABSENT)
+    if operation.name == "read":
+        return Read(operation, operation.result or MIXED)
+    if operation.name == "stat":
+        return Read(operation, PRESENT, size=operation.result[0])
+    if operation.name in (*REMOVALS, "rename", "read_log"):
+        return Read(operation, PRESENT)
+    return Read(operation, ABSENT) if operation.name in CREATIONS else None
+
+
+def build_registers(operations: list[Operation]) -> dict[str, Register]:
+    registers: dict[str, Register] = defaultdict(Register)
+    # A failed operation takes effect, if at all, before its node next completes a new creation.
+    completions = defaultdict(list)
+    for operation in operations:
+        if operation.name == "publish" and operation.error is None:
+            completions[operation.node].append((operation.start, operation.end))
+    for operation in filter(may_have_applied, operations):
+        change = Change(operation, operation.start, operation.end, operation.error is None)
+        if operation.error is not None:
+            later = completions[operation.node]
+            index = bisect.bisect_left(later, (operation.end,))
+            change.end = later[index][1] if index < len(later) else math.inf
+        for key, value, transient_values in list_writes(operation):
+            registers[key].writes.append(Write(change, value, transient_values))
+    for operation in filter(is_answered, operations):
+        if read := convert_to_read(operation):
+            registers[operation.path].reads.append(read)
+        mode_key = operation.path + MODE_SUFFIX
+        if operation.name == "stat" and operation.error is None and mode_key in registers:
+            registers[mode_key].reads.append(Read(operation, oct(operation.result[1])))
+    return dict(registers)
+
+
+def describe_invalid_read(key: str, register: Register, read: Read) -> Violation:
+    candidates = register.find_candidates(read.operation)
+    if read.value == ABSENT:
+        kind = "missing"
+    elif read.value in (PARTIAL, MIXED):
+        kind = "corrupt"
+    else:
+        kind = "stale"
+    expected_values = [write.value for write in candidates]
+    writers = [write.change.operation for write in candidates if write.change.operation]
+    return Violation(kind, f"{key!r} is {read.value}; expected one of {expected_values}",
+                     [read.operation, *writers[:MAX_EVIDENCE_COUNT]])
+
+
+def check_reads(registers: dict[str, Register]) -> Iterator[Violation]:
+    for register in registers.values():
+        register.build_index()
+    evidence = [(sources[0], read) for register in registers.values() for read in register.reads
+                if len(sources := register.find_sources(read)) == 1]
+    for write, read in evidence:
+        apply_evidence(write, read)
+    for key, register in registers.items():
+        register.build_index()
+        for read in register.reads:
+            if not register.find_sources(read):
+                yield describe_invalid_read(key, register, read)
+
+
+def check_listings(operations: list[Operation],
+                   registers: dict[str, Register]) -> Iterator[Violation]:
+    """Call after `check_reads`, which indexes the registers."""
+    children: dict[str, dict[str, Register]] = defaultdict(dict)
+    for key, register in registers.items():
+        if not key.endswith(MODE_SUFFIX):
+            directory, name = os.path.split(key)
+            children[directory or "."][name] = register
+    for listing in operations:
+        if listing.name != "list" or listing.error is not None:
+            continue
+        names, known = set(listing.result), children[listing.path]
+        if len(names) != len(listing.result) or not names <= known.keys():
+            yield Violation("listing", "a name is repeated, or no client created it", [listing])
+        reads = Read(listing, ABSENT), Read(listing, PRESENT)
+        for name, register in known.items():
+            if not register.find_sources(read := reads[name in names]):
+                yield describe_invalid_read(f"{listing.path}/{name}", register, read)
+
+
+def check_exclusion(operations: list[Operation]) -> Iterator[Violation]:
+    """On a name that only creations and removals change, successes of the two must alternate."""
+    operations_by_path = defaultdict(list)
+    other_paths = set()
+    for operation in filter(may_have_applied, operations):
+        if operation.name in (*CREATIONS, *REMOVALS):
+            operations_by_path[operation.path].append(operation)
+        else:
+            other_paths.update(key for key, _, _ in list_writes(operation))
+    for path in operations_by_path.keys() - other_paths:
+        creations = [item for item in operations_by_path[path] if item.name in CREATIONS]
+        removals = [item for item in operations_by_path[path] if item.name in REMOVALS]
+        for group, inverses, lead in ((creations, removals, 1), (removals, creations, 0)):
+            inverse_starts = [operation.start for operation in inverses]
+            successes = sorted((item for item in group if item.error is None),
+                               key=lambda operation: operation.end)
+            for count, operation in enumerate(successes, 1):
+                if count > bisect.bisect_right(inverse_starts, operation.end) + lead:
+                    yield Violation("exclusion", f"{operation.name} succeeded twice on {path!r}",
+                                    successes[max(0, count - 2):count])
+                    break
+
+
+def check_appends(operations: list[Operation]) -> Iterator[Violation]:
+    appends: dict[str, dict[str, Operation]] = defaultdict(dict)
+    for operation in operations:
+        if operation.name == "append":
+            appends[operation.path][operation.arguments["line"]] = operation
+    longest_logs: dict[str, list[str]] = defaultdict(list)
+    for read in operations:
+        if read.name != "read_log" or read.error is not None:
+            continue
+        lines, known = set(read.result), appends[read.path]
+        if len(lines) != len(read.result) or not lines <= known.keys():
+            yield Violation("append", "a line is repeated, or no client appended it", [read])
+            continue
+        lost = [append for line, append in known.items()
+                if append.error is None and append.end < read.start and line not in lines]
+        if lost:
+            yield Violation("append", "a line is missing", [read, *lost[:MAX_EVIDENCE_COUNT]])
+        acknowledged = [line for line in read.result if known[line].error is None]
+        shorter, longest_logs[read.path] = sorted([acknowledged, longest_logs[read.path]], key=len)
+        if shorter != longest_logs[read.path][:len(shorter)]:
+            yield Violation("append", "the order of lines differs from another read's", [read])
+
+
+def check_open_files(operations: list[Operation]) -> Iterator[Violation]:
+    for operation in operations:
+        if (operation.name == "read_open" and operation.error is None
+                and operation.result != operation.arguments["version"]):
+            yield Violation("open_file", "an open file's contents changed", [operation])
+
+
+def list_moved_directory_failures(operations: list[Operation]) -> list[Operation]:
+    """Returns the lookups that hit the limit on moved directories that docs/promises.md states."""
+    moves = [item for item in operations if item.name == "rename" and may_have_applied(item)
+             and item.arguments["version"] is None]
+    return [item for item in operations if item.name == "stat" and item.error == "ESTALE"
+            and any(move.node != item.node and move.start <= item.end
+                    and move.arguments["target"] == item.path for move in moves)]
+
+
+def check_errors(operations: list[Operation], faults: list[Fault]) -> Iterator[Violation]:
+    """Only a node that is itself faulty may fail an operation, and never with a wrong answer."""
+    documented_failures = list_moved_directory_failures(operations)
+    for operation in operations:
+        if is_answered(operation) or operation in documented_failures:
+            continue
+        start = operation.arguments.get("open_time", operation.start)
+        is_node_faulty = any(operation.node in fault.nodes and start <= fault.end
+                             and fault.start <= operation.end for fault in faults)
+        allowed_errors = (*DISCONNECTION_ERRORS, NO_REPLY, "EIO", "ESTALE")
+        if not is_node_faulty or operation.error not in allowed_errors:
+            yield Violation("error", f"{operation.name} failed with {operation.error}", [operation])
+
+
+def check_coverage(operations: list[Operation],
+                   registers: dict[str, Register]) -> Iterator[Violation]:
+    """Every file that should exist at the end must have been read after the last change."""
+    last_start = max((item.start for item in operations if list_writes(item)), default=0.0)
+    final_reads = [item for item in operations if item.start >= last_start and is_answered(item)]
+    read_paths = {item.path for item in final_reads if item.name == "read"}
+    end = Operation(0, "end", "", math.inf)
+    unread_paths = [key for key, register in registers.items() if key not in read_paths
+                    and all(":" in write.value for write in register.find_candidates(end))]
+    if unread_paths:
+        yield Violation("unverified", f"{len(unread_paths)} files were not read at the end, such "
+                        f"as {unread_paths[0]!r}", [])
+
+
+def find_violations(operations: list[Operation], faults: list[Fault],
+                    clock_tolerance: float = 0) -> list[Violation]:
+    """`clock_tolerance` bounds the difference, in seconds, between any two recorded clocks."""
+    operations = sorted((replace(item, end=item.end + clock_tolerance) for item in operations),
+                        key=lambda operation: operation.start)
+    faults = [replace(fault, end=fault.end + clock_tolerance) for fault in faults]
+    registers = build_registers(operations)
+    return [*check_reads(registers), *check_listings(operations, registers),
+            *check_exclusion(operations), *check_appends(operations),
+            *check_open_files(operations), *check_errors(operations, faults),
+            *check_coverage(operations, registers)]
+
+
+def measure_stall(operations: list[Operation], fault: Fault) -> float | None:
+    """Returns the duration of the longest operation during `fault` on any other node."""
+    return max((item.end - item.start for item in operations
+                if item.node not in fault.nodes and item.error != NO_REPLY
+                and item.start <= fault.end and fault.start <= item.end), default=None)
+
+
+def format_report(operations: list[Operation], faults: list[Fault],
+                  violations: list[Violation]) -> str:
+    lines = []
+    for fault in faults:
+        stall = measure_stall(operations, fault)
+        lines.append(f"{fault.kind} of nodes {fault.nodes}: healthy after "
+                     f"{fault.end - fault.start:.1f} s"
+                     + ("" if stall is None else f", longest stall elsewhere {stall:.2f} s"))
+    lines.append(f"operations: {dict(Counter(item.name for item in operations).most_common())}")
+    failures = Counter(item.error for item in operations if not is_answered(item))
+    lines.append(f"failed operations: {dict(failures)}")
+    lines.append("of which ESTALE for a directory that a peer had moved (a known limit): "
+                 f"{len(list_moved_directory_failures(operations))}")
+    for kind, count in Counter(violation.kind for violation in violations).items():
+        lines += [str(violation) for violation in violations if violation.kind == kind][:5]
+        lines.append(f"{kind}: {count} in all")
+    lines.append(f"{len(operations)} operations, {len(violations)} violations")
+    return "\n".join(lines)

@@ -1,0 +1,116 @@
+"""Faults on a NamespaceCluster. Each function returns once it has removed its fault's cause."""
+
+import os
+import random
+import shutil
+import signal
+import subprocess
+import time
+
+from local_cluster import wait_until
+
+
+def list_other_nodes(cluster, nodes):
+    return [index for index in range(cluster.node_count) if index not in nodes]
+
+
+def kill_nodes(cluster, nodes, seconds):
+    cluster.kill_nodes(*nodes)
+    time.sleep(seconds)
+    for index in nodes:
+        cluster.start_node(index)
+
+
+def stop_nodes(cluster, nodes, seconds):
+    for index in nodes:
+        os.kill(cluster.get_pid(index), signal.SIGTERM)
+    wait_until(lambda: not any(map(cluster.is_node_running, nodes)))
+    time.sleep(seconds)
+    for index in nodes:
+        cluster.start_node(index)
+
+
+def erase_disk(cluster, nodes, seconds):
+    [index] = nodes
+    cluster.kill_nodes(index)
+    shutil.rmtree(cluster.get_data_directory(index))
+    time.sleep(seconds)
+    cluster.start_node(index)
+
+
+def roll_back_disk(cluster, nodes, seconds):
+    """Restarts a node with a copy of its data from before its previous run."""
+    [index] = nodes
+    data_directory, old_copy = cluster.get_data_directory(index), cluster.directory / "old"
+    cluster.kill_nodes(index)
+    subprocess.run(["cp", "-a", "--sparse=always", data_directory, old_copy], check=True)
+    cluster.start_node(index)
+    cluster.wait_for_recovery()
+    time.sleep(seconds)
+    cluster.kill_nodes(index)
+    shutil.rmtree(data_directory)
+    old_copy.rename(data_directory)
+    cluster.start_node(index)
+
+
+def pause_nodes(cluster, nodes, seconds):
+    for index in nodes:
+        cluster.pause_node(index)
+    time.sleep(seconds)
+    for index in nodes:
+        cluster.resume_node(index)
+
+
+def drop_packets(cluster, seconds, *directions):
+    for sources, destinations in directions:
+        cluster.drop_packets(sources, destinations)
+    time.sleep(seconds)
+    cluster.heal_network()
+
+
+def isolate_nodes(cluster, nodes, seconds):
+    others = list_other_nodes(cluster, nodes)
+    drop_packets(cluster, seconds, (nodes, others), (others, nodes))
+
+
+def drop_outgoing(cluster, nodes, seconds):
+    drop_packets(cluster, seconds, (nodes, list_other_nodes(cluster, nodes)))
+
+
+def drop_incoming(cluster, nodes, seconds):
+    drop_packets(cluster, seconds, (list_other_nodes(cluster, nodes), nodes))
+
+
+def cut_link(cluster, nodes, seconds):
+    """Drops one direction between two nodes. Either may be evicted."""
+    drop_packets(cluster, seconds, (nodes[:1], nodes[1:]))
+
+
+# Name: the function, and the number of nodes that it hits (None for all).
+FAULT_KINDS = {
+    "kill": (kill_nodes, 1), "pause": (pause_nodes, 1), "isolate": (isolate_nodes, 1),
+    "stop": (stop_nodes, 1), "drop_outgoing": (drop_outgoing, 1),
+    "drop_incoming": (drop_incoming, 1), "cut_link": (cut_link, 2), "erase_disk": (erase_disk, 1),
+    "roll_back_disk": (roll_back_disk, 1), "kill_two": (kill_nodes, 2),
+    "pause_two": (pause_nodes, 2), "isolate_two": (isolate_nodes, 2),
+    "kill_all": (kill_nodes, None), "pause_all": (pause_nodes, None)}
+
+
+def inject_fault(cluster, kind, nodes, seconds):
+    """Applies a fault for `seconds`, and waits until the cluster has recovered by itself."""
+    FAULT_KINDS[kind][0](cluster, nodes, seconds)
+    cluster.wait_for_recovery()
+
+
+def draw_faults(cluster, kinds, generator: random.Random):
+    """Yields the arguments of `inject_fault` without end, using every kind before repeating one."""
+    while True:
+        for kind in generator.sample(kinds, len(kinds)):
+            node_count = FAULT_KINDS[kind][1] or cluster.node_count
+            nodes = generator.sample(range(cluster.node_count), node_count)
+            active = cluster.get_active_controller()
+            if generator.random() < 0.3 and active not in nodes:
+                nodes[0] = active
+            # Shorter than a lease, close to the fence, or well past it.
+            bounds = generator.choice([(0.1, 2.5), (2.5, 4), (4, 9), (4, 9)])
+            yield kind, nodes, generator.uniform(*bounds)

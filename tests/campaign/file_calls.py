@@ -1,0 +1,110 @@
+"""Recorded operations. Each is a few system calls on a path relative to the working directory."""
+
+import os
+import stat
+from pathlib import Path
+
+from .contents import (MIN_SIZE, generate_contents, identify_contents, parse_version, split_log)
+from .history import Operation, Recorder
+
+WRITE_SIZE = 256 * 1024
+
+
+def write_file(path: str, flags: int, contents: bytes) -> None:
+    descriptor = os.open(path, os.O_WRONLY | flags, 0o644)
+    try:
+        offset = 0
+        while offset < len(contents):
+            offset += os.write(descriptor, contents[offset:offset + WRITE_SIZE])
+    finally:
+        os.close(descriptor)
+
+
+class FileCalls:
+    def __init__(self, recorder: Recorder) -> None:
+        self._run = recorder.run_operation
+
+    def publish_file(self, path: str, version: str) -> Operation:
+        contents = generate_contents(version)
+        return self._run("publish", path, lambda: write_file(path, os.O_CREAT, contents),
+                         version=version)
+
+    def rewrite_file(self, path: str, version: str, truncates: bool) -> Operation:
+        contents, flags = generate_contents(version), os.O_TRUNC if truncates else 0
+        return self._run("rewrite", path, lambda: write_file(path, flags, contents),
+                         version=version)
+
+    def append_line(self, path: str, line: str) -> Operation:
+        flags, contents = os.O_CREAT | os.O_APPEND, line.encode() + b"\n"
+        return self._run("append", path, lambda: write_file(path, flags, contents), line=line)
+
+    def create_exclusive(self, path: str) -> Operation:
+        return self._run("create", path, lambda: write_file(path, os.O_CREAT | os.O_EXCL, b""))
+
+    def create_directory(self, path: str) -> Operation:
+        return self._run("mkdir", path, lambda: os.mkdir(path))
+
+    def create_symlink(self, path: str, target: str) -> Operation:
+        return self._run("symlink", path, lambda: os.symlink(target, path), version=target)
+
+    def link_file(self, source: str, path: str, version: str) -> Operation:
+        return self._run("link", path, lambda: os.link(source, path), version=version)
+
+    def unlink_file(self, path: str) -> Operation:
+        return self._run("unlink", path, lambda: os.unlink(path))
+
+    def remove_directory(self, path: str) -> Operation:
+        return self._run("rmdir", path, lambda: os.rmdir(path))
+
+    def rename_path(self, source: str, target: str, version: str | None = None) -> Operation:
+        """`version` is the contents of `source`, or None if it is a directory."""
+        return self._run("rename", source, lambda: os.rename(source, target), target=target,
+                         version=version)
+
+    def change_mode(self, path: str, mode: int) -> Operation:
+        return self._run("chmod", path, lambda: os.chmod(path, mode), mode=mode)
+
+    def stat_path(self, path: str) -> Operation:
+        def get_size_and_mode() -> list[int | None]:
+            status = os.lstat(path)
+            size = status.st_size if stat.S_ISREG(status.st_mode) else None
+            return [size, stat.S_IMODE(status.st_mode)]
+
+        return self._run("stat", path, get_size_and_mode)
+
+    def read_file(self, path: str) -> Operation:
+        return self._run("read", path, lambda: identify_contents(Path(path).read_bytes()))
+
+    def read_link(self, path: str) -> Operation:
+        return self._run("read", path, lambda: os.readlink(path))
+
+    def read_log(self, path: str) -> Operation:
+        return self._run("read_log", path, lambda: split_log(Path(path).read_bytes()))
+
+    def list_directory(self, path: str) -> Operation:
+        return self._run("list", path, lambda: os.listdir(path))
+
+    def open_file(self, path: str) -> tuple[int, str] | None:
+        """Returns a descriptor and the version that its header names, or None on an error."""
+        descriptors = []
+
+        def read_header() -> str | None:
+            descriptors.append(os.open(path, os.O_RDONLY))
+            return parse_version(os.read(descriptors[0], MIN_SIZE))
+
+        operation = self._run("read", path, read_header)
+        if operation.result is not None:
+            return descriptors[0], operation.result
+        for descriptor in descriptors:
+            os.close(descriptor)
+        return None
+
+    def read_open_file(self, path: str, descriptor: int, version: str, open_time: float) -> None:
+        """Reads all of `descriptor`, bypassing the pages that the kernel has, and closes it."""
+        def read_contents() -> str:
+            with open(descriptor, "rb") as file:
+                os.posix_fadvise(descriptor, 0, 0, os.POSIX_FADV_DONTNEED)
+                file.seek(0)
+                return identify_contents(file.read())
+
+        self._run("read_open", path, read_contents, version=version, open_time=open_time)

@@ -1,0 +1,66 @@
+"""Runs the workload on every mount of a cluster on this machine."""
+
+import contextlib
+import multiprocessing
+import time
+
+from local_cluster import run_wutong
+
+from .checker import find_violations, format_report
+from .history import Fault, load_operations, save_faults
+from .workload import create_tree, join_processes, run_client, start_process, verify_tree
+
+CLIENT_EXIT_TIMEOUT = 120
+VERIFICATION_TIMEOUT = 1200
+
+
+class RecordedLoad:
+    def __init__(self, cluster, clients_per_node=2):
+        self.faults = []
+        self.record_directory = cluster.directory / "record"
+        self.record_directory.mkdir()
+        self._cluster = cluster
+        self._roots = [mount / "campaign" for mount in cluster.mounts]
+        self._client_count = clients_per_node * cluster.node_count
+
+    @contextlib.contextmanager
+    def run_clients(self):
+        join_processes([start_process(create_tree, self._roots[0], self.record_directory, 0,
+                                      self._client_count)], CLIENT_EXIT_TIMEOUT)
+        is_finished = multiprocessing.RawValue("b", False)
+        clients = []
+        try:
+            for index in range(self._client_count):
+                node = index % len(self._roots)
+                clients.append(start_process(run_client, self._roots[node], self.record_directory,
+                                             node, index, self._client_count,
+                                             lambda: is_finished.value))
+            yield
+            is_finished.value = True
+            join_processes(clients, CLIENT_EXIT_TIMEOUT)
+        finally:
+            save_faults(self.record_directory, self.faults)
+            for client in clients:
+                client.kill()
+
+    @contextlib.contextmanager
+    def record_fault(self, kind, nodes):
+        """The block causes a fault and removes its cause. Then waits for the cluster to recover."""
+        start = time.time()
+        yield
+        self._cluster.wait_for_recovery()
+        self.faults.append(Fault(kind, nodes, start, time.time()))
+
+    def check_results(self):
+        """Reads every file back, and checks the record and fsck. Returns whether all is well."""
+        join_processes([start_process(verify_tree, root, self.record_directory, node,
+                                      len(self._roots)) for node, root in enumerate(self._roots)],
+                       VERIFICATION_TIMEOUT)
+        fsck = run_wutong("fsck", "--data", self._cluster.mounts[0], check=False,
+                          timeout=VERIFICATION_TIMEOUT)
+        health = self._cluster.get_status()["health"]
+        operations = load_operations(self.record_directory)
+        violations = find_violations(operations, self.faults)
+        print(format_report(operations, self.faults, violations))
+        print(f"health: {health}\nfsck: {(fsck.stdout + fsck.stderr).strip()[-3000:]}")
+        return not violations and health == "ok" and fsck.returncode == 0

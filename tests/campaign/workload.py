@@ -1,0 +1,266 @@
+"""The clients of a campaign: a render farm's night, plus contended and cached names.
+
+  frames/SHOT/    unique names, published with or without a rename, read, listed and deleted
+  assets/         never change
+  hot/            a few names that every client replaces, unlinks, opens and reads
+  quiet/N/        the same, but changed rarely, so that the kernel caches their entries and misses
+  modes/          files that every client changes the mode of
+  exclusive/      names that clients race to create and remove
+  logs/           files that every client appends to
+  owned/CLIENT/   changed only by CLIENT and read by all: rewrites, links and a moving directory
+"""
+
+import multiprocessing
+import os
+import random
+import time
+from collections.abc import Callable
+from pathlib import Path
+
+from .contents import create_version
+from .file_calls import FileCalls
+from .history import Recorder
+
+PERIOD_SECONDS = 5  # Shots, logs and exclusive names are new in each period.
+SHOTS_PER_PERIOD = 4
+FRAME_SIZES = {200: 30, 6000: 35, 60_000: 28, 400_000: 6, 3_000_000: 1}  # Upper bound: weight.
+ASSET_PATHS = [f"assets/{index}" for index in range(24)]
+HOT_PATHS = [f"hot/{index}" for index in range(4)]
+QUIET_DIRECTORIES = [f"quiet/{index}" for index in range(4)]
+QUIET_PATHS = [f"{directory}/{index}" for directory in QUIET_DIRECTORIES for index in range(2)]
+MODE_PATHS = [f"modes/{index}" for index in range(3)]
+QUIET_CHANGE_INTERVAL = 0.6  # Mean seconds between two changes in QUIET_DIRECTORIES.
+MOVING_DIRECTORY_NAMES = ["first", "second", "parent/third"]
+REWRITTEN_SIZE = 40_000
+
+
+def create_tree(root: Path, record_directory: Path, node: int, client_count: int) -> None:
+    """Creates `root`, and the files that the clients expect in it."""
+    root.mkdir()
+    calls, generator = FileCalls(Recorder(record_directory, node)), random.Random()
+    os.chdir(root)
+    owned = [f"owned/{client}" for client in range(client_count)]
+    directories = ["frames", "assets", "hot", "quiet", "modes", "exclusive", "logs", "owned",
+                   "temporary", *QUIET_DIRECTORIES, *owned,
+                   *(f"{directory}/{name}" for directory in owned for name in ("parent", "first"))]
+    sizes = {path: generator.randrange(1_500_000) for path in ASSET_PATHS}
+    sizes |= dict.fromkeys(MODE_PATHS + [f"{path}/rewritten" for path in owned], REWRITTEN_SIZE)
+    operations = [calls.create_directory(path) for path in directories]
+    operations += [calls.publish_file(path, create_version(generator, size))
+                   for path, size in sizes.items()]
+    operations += [calls.change_mode(path, 0o600) for path in MODE_PATHS]
+    assert not any(operation.error for operation in operations), "cannot create the initial tree"
+
+
+class Client:
+    def __init__(self, calls: FileCalls, index: int, client_count: int) -> None:
+        self._calls = calls
+        self._index = index
+        self._client_count = client_count
+        self._random = random.Random()
+        self._own_directory = f"owned/{index}"
+        self._created_shots: set[str] = set()
+        self._open_files: list[tuple[float, str, int, str, float]] = []
+        self._next_quiet_time = self._draw_quiet_time()
+        self._step_weights = {
+            self._publish_frame: 30, self._read_frames: 2, self._delete_frames: 1,
+            self._read_asset: 8, self._change_hot_name: 5, self._read_hot_name: 6,
+            self._read_quiet_names: 14, self._hold_file_open: 1, self._use_mode: 4,
+            self._race_for_name: 5, self._append_line: 2, self._read_log: 1,
+            self._read_owned_names: 6, self._rewrite_file: 1}
+
+    def run_step(self) -> None:
+        now = time.time()
+        for due in [item for item in self._open_files if item[0] < now]:
+            self._open_files.remove(due)
+            self._calls.read_open_file(*due[1:])
+        if now > self._next_quiet_time:
+            self._next_quiet_time = self._draw_quiet_time()
+            self._change_name(self._random.choice(QUIET_PATHS))
+            self._move_directory()
+        self._random.choices(*zip(*self._step_weights.items()))[0]()
+
+    def _draw_quiet_time(self) -> float:
+        mean_interval = QUIET_CHANGE_INTERVAL * self._client_count
+        return time.time() + self._random.expovariate(1 / mean_interval)
+
+    def _draw_version(self) -> str:
+        bound = self._random.choices(*zip(*FRAME_SIZES.items()))[0]
+        return create_version(self._random, self._random.randint(bound // 4, bound))
+
+    def _draw_name(self) -> str:
+        return f"{self._random.getrandbits(48):012x}"
+
+    def _get_period(self, age: int = 0) -> int:
+        return int(time.time() / PERIOD_SECONDS) - age
+
+    def _draw_shot(self, age: int = 0) -> str:
+        return f"frames/{self._get_period(age)}.{self._random.randrange(SHOTS_PER_PERIOD)}"
+
+    def _publish_frame(self) -> None:
+        shot = self._draw_shot()
+        if shot not in self._created_shots:
+            if self._calls.create_directory(shot).error not in (None, "EEXIST"):
+                return
+            self._created_shots.add(shot)
+        path, version = f"{shot}/{self._draw_name()}", self._draw_version()
+        if self._random.random() < 0.5:
+            self._calls.publish_file(path, version)
+        elif not self._calls.publish_file(f"{path}.tmp", version).error:
+            self._calls.rename_path(f"{path}.tmp", path, version)
+
+    def _sample_frames(self, age: int, count: int) -> list[str]:
+        shot = self._draw_shot(age)
+        names = self._calls.list_directory(shot).result or []
+        return [f"{shot}/{name}" for name in self._random.sample(names, min(count, len(names)))]
+
+    def _read_frames(self) -> None:
+        for path in self._sample_frames(self._random.choice([0, 0, 1, 4]), 10):
+            self._calls.read_file(path)
+
+    def _delete_frames(self) -> None:
+        for path in self._sample_frames(self._random.randint(1, 3), 20):
+            if not path.endswith(".tmp"):
+                self._calls.unlink_file(path)
+
+    def _read_asset(self) -> None:
+        path = ASSET_PATHS[int(len(ASSET_PATHS) * self._random.random() ** 3)]
+        self._calls.stat_path(f"{path}.absent")
+        self._calls.read_file(path)
+
+    def _change_name(self, path: str) -> None:
+        if self._random.random() < 0.3:
+            self._calls.unlink_file(path)
+            return
+        directory = self._random.choice([os.path.dirname(path), "temporary"])
+        source, version = f"{directory}/{self._draw_name()}.tmp", self._draw_version()
+        if not self._calls.publish_file(source, version).error:
+            self._calls.rename_path(source, path, version)
+
+    def _read_name(self, path: str) -> None:
+        self._random.choice([self._calls.stat_path, self._calls.read_file])(path)
+
+    def _change_hot_name(self) -> None:
+        self._change_name(self._random.choice(HOT_PATHS))
+
+    def _read_hot_name(self) -> None:
+        self._read_name(self._random.choice(HOT_PATHS))
+
+    def _read_quiet_names(self) -> None:
+        for path in self._random.sample(QUIET_PATHS, 3):
+            self._calls.stat_path(path)
+        self._read_name(path)
+        if self._random.random() < 0.1:
+            self._calls.list_directory(os.path.dirname(path))
+
+    def _hold_file_open(self) -> None:
+        path, open_time = self._random.choice(HOT_PATHS + QUIET_PATHS), time.time()
+        if opened := self._calls.open_file(path):
+            self._open_files.append(
+                (open_time + self._random.uniform(0, 8), path, *opened, open_time))
+
+    def _use_mode(self) -> None:
+        path = self._random.choice(MODE_PATHS)
+        if self._random.random() < 0.1:
+            self._calls.change_mode(path, 0o600 | self._random.randrange(0o200))
+        else:
+            self._calls.stat_path(path)
+
+    def _race_for_name(self) -> None:
+        suffix, *functions = self._random.choice([
+            ("file", self._calls.create_exclusive, self._calls.unlink_file),
+            ("directory", self._calls.create_directory, self._calls.remove_directory)])
+        self._random.choice(functions)(f"exclusive/{self._get_period()}.{suffix}")
+
+    def _append_line(self) -> None:
+        self._calls.append_line(f"logs/{self._get_period()}", f"{self._draw_name()}...")
+
+    def _read_log(self) -> None:
+        self._calls.read_log(f"logs/{self._get_period(self._random.randint(0, 1))}")
+
+    def _rewrite_file(self) -> None:
+        self._calls.rewrite_file(f"{self._own_directory}/rewritten",
+                                 create_version(self._random, REWRITTEN_SIZE),
+                                 truncates=self._random.random() < 0.5)
+
+    def _move_directory(self) -> None:
+        paths = [f"{self._own_directory}/{name}" for name in MOVING_DIRECTORY_NAMES]
+        self._random.shuffle(paths)
+        for index, path in enumerate(paths):
+            if self._calls.rename_path(path, paths[index - 1]).error != "ENOENT":
+                break
+        link, symlink = f"{self._own_directory}/link", f"{self._own_directory}/symlink"
+        source, version = f"temporary/{self._draw_name()}", self._draw_version()
+        self._calls.unlink_file(self._random.choice([link, symlink]))
+        self._calls.create_symlink(symlink, version)
+        if not self._calls.publish_file(source, version).error:
+            self._calls.link_file(source, link, version)
+            self._calls.unlink_file(source)
+
+    def _read_owned_names(self) -> None:
+        directory = f"owned/{self._random.randrange(self._client_count)}"
+        for name in MOVING_DIRECTORY_NAMES:
+            self._calls.stat_path(f"{directory}/{name}")
+        self._read_name(f"{directory}/{self._random.choice(['rewritten', 'rewritten', 'link'])}")
+        self._calls.read_link(f"{directory}/symlink")
+
+
+def enter_directory(root: Path) -> bool:
+    """Returns whether the working directory is now `root`, on a mount whose node is running."""
+    try:
+        os.chdir(root)
+        os.statvfs(".")
+    except OSError:
+        return False
+    return True
+
+
+def run_client(root: Path, record_directory: Path, node: int, index: int, client_count: int,
+               is_finished: Callable[[], bool]) -> None:
+    """Uses only relative paths, which cannot reach the local directory under a lost mount."""
+    recorder = Recorder(record_directory, node)
+    client = Client(FileCalls(recorder), index, client_count)
+    while not is_finished():
+        if not enter_directory(root):
+            time.sleep(0.1)
+            continue
+        recorder.is_disconnected = False
+        while not recorder.is_disconnected and not is_finished():
+            client.run_step()
+
+
+def verify_tree(root: Path, record_directory: Path, node: int, node_count: int) -> None:
+    """Records a listing of every directory, and this node's share of the reads of every file."""
+    calls = FileCalls(Recorder(record_directory, node))
+    os.chdir(root)
+    directories, file_count = ["."], 0
+    for directory in directories:
+        calls.list_directory(directory)
+        for entry in sorted(os.scandir(directory), key=lambda entry: entry.name):
+            path = os.path.normpath(entry.path)
+            if entry.is_dir(follow_symlinks=False):
+                directories.append(path)
+                continue
+            file_count += 1
+            if entry.is_symlink():
+                calls.read_link(path)
+            elif directory == "logs":
+                calls.read_log(path)
+            elif directory != "exclusive" and (
+                    file_count % node_count == node or not directory.startswith("frames")):
+                calls.read_file(path)
+                calls.stat_path(path)
+
+
+def start_process(function: Callable[..., None], *arguments: object) -> multiprocessing.Process:
+    process = multiprocessing.Process(target=function, args=arguments, daemon=True)
+    process.start()
+    return process
+
+
+def join_processes(processes: list[multiprocessing.Process], timeout: float) -> None:
+    deadline = time.monotonic() + timeout
+    for process in processes:
+        process.join(max(0.0, deadline - time.monotonic()))
+        assert process.exitcode is not None, f"process {process.pid} is stalled after {timeout} s"
+        assert process.exitcode == 0, f"process {process.pid} has exit code {process.exitcode}"

@@ -1,0 +1,107 @@
+"""A cluster whose nodes have their own network namespaces, so that it can be partitioned."""
+
+import contextlib
+import os
+import signal
+import subprocess
+
+from local_cluster import WUTONG, LocalCluster, run_wutong, wait_until
+
+
+class NetworkNamespace:
+    """Exists until `close`, or until this process and the namespace's other processes exit."""
+
+    def __init__(self):
+        self._holder = subprocess.Popen(["unshare", "--net", "sh", "-c", "echo; exec cat"],
+                                        stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+        assert self._holder.stdout.readline(), "cannot create a network namespace; root is needed"
+        self.pid = self._holder.pid
+
+    def run_command(self, *arguments, input=None):
+        result = subprocess.run(["nsenter", f"--net=/proc/{self.pid}/ns/net", *map(str, arguments)],
+                                input=input, capture_output=True, text=True, timeout=180)
+        assert result.returncode == 0, f"{arguments} failed: {result.stderr}"
+        return result.stdout
+
+    def configure_network(self, *commands):
+        self.run_command("ip", "-batch", "-", input="\n".join(commands))
+
+    def close(self):
+        self._holder.kill()
+        self._holder.communicate()
+
+
+def get_host(index):
+    return f"10.0.0.{index + 1}"
+
+
+class NamespaceCluster(LocalCluster):
+    """Set up as in docs/deployment.md, in the directory layout of `wutong local`."""
+
+    def __init__(self, directory, node_count, disk_size="2G"):
+        super().__init__(directory, node_count)
+        self._disk_size = disk_size
+        self._switch = NetworkNamespace()
+        self._namespaces = [NetworkNamespace() for _ in range(node_count)]
+        self._switch.configure_network("link add name switch up type bridge")
+        for index, namespace in enumerate(self._namespaces):
+            self._switch.configure_network(f"link add name port{index} master switch up type veth "
+                                           f"peer name eth0 netns {namespace.pid}")
+            namespace.configure_network("link set lo up", "link set eth0 up",
+                                        f"address add {get_host(index)}/24 dev eth0")
+
+    def start(self):
+        for index in range(self.node_count):
+            if not self._get_config_path(index).exists():
+                self._configure_node(index)
+            if not self.is_node_running(index):
+                self.start_node(index)
+        self.wait_for_recovery()
+
+    def start_node(self, index):
+        self._run_on_node(index, "node", "start")
+
+    def stop(self):
+        indexes = [index for index in range(self.node_count) if self.is_node_running(index)]
+        for index in indexes:
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(self.get_pid(index), signal.SIGKILL)
+        for mount in self.mounts:
+            run_wutong("umount", mount, check=False)
+        wait_until(lambda: not any(map(self.is_node_running, indexes)))
+        for namespace in [self._switch, *self._namespaces]:
+            namespace.close()
+
+    def drop_packets(self, sources, destinations):
+        """Silently drops what each node in `sources` sends to another in `destinations`."""
+        for index in destinations:
+            hosts = ", ".join(get_host(source) for source in sources if source != index)
+            self._namespaces[index].run_command("nft", "-f", "-", input=f"""
+                add table ip faults
+                add chain ip faults input {{ type filter hook input priority 0; }}
+                add rule ip faults input ip saddr {{ {hosts} }} drop""")
+
+    def partition_nodes(self, first_side, second_side):
+        self.drop_packets(first_side, second_side)
+        self.drop_packets(second_side, first_side)
+
+    def heal_network(self):
+        for namespace in self._namespaces:
+            namespace.run_command("nft", "flush", "ruleset")
+
+    def _get_config_path(self, index):
+        return self.directory / f"node/{index}/wutong.toml"
+
+    def _run_on_node(self, index, *arguments, input=None):
+        return self._namespaces[index].run_command(
+            WUTONG, *arguments, "--config", self._get_config_path(index), input=input)
+
+    def _configure_node(self, index):
+        options = ["--address", get_host(index), "--name", f"node{index}", "--disk-size",
+                   self._disk_size, "--mount", self.mounts[index],
+                   "--set", f"data_directory={self.get_data_directory(index)}",
+                   "--set", f"runtime_directory={self._get_config_path(index).parent}"]
+        if index == 0:
+            self._run_on_node(0, "init", *options)
+        else:
+            self._run_on_node(index, "join", *options, input=self._run_on_node(0, "token"))

@@ -1,0 +1,142 @@
+"""The campaign's checker accepts legal records and rejects a planted violation of each kind."""
+
+import math
+
+import pytest
+
+from campaign.checker import find_violations, measure_stall
+from campaign.contents import MIXED, PARTIAL, generate_contents, identify_contents
+from campaign.history import NO_REPLY, Fault, Operation, Recorder, load_operations
+
+OLD, NEW = "00000000000a:100", "00000000000b:200"
+
+
+def make_operation(node, start, end, name, path="f", result=None, error=None, **arguments):
+    return Operation(node, name, path, start, end, arguments, result, error)
+
+
+def make_read(node, start, result, path="f", name="read"):
+    """A `result` of None is ENOENT."""
+    return make_operation(node, start, start + 0.5, name, path, result,
+                          "ENOENT" if result is None else None)
+
+
+def list_kinds(operations, faults=(), clock_tolerance=0):
+    violations = find_violations(operations, list(faults), clock_tolerance)
+    return {violation.kind for violation in violations}
+
+
+PUBLISH = [make_operation(0, 0, 1, "publish", version=OLD)]
+REWRITE = [*PUBLISH, make_operation(0, 2, 5, "rewrite", version=NEW)]
+UNLINK = [*PUBLISH, make_operation(0, 2, 5, "unlink")]
+STAGED = [*PUBLISH, make_operation(0, 1, 2, "publish", "t", version=NEW)]
+REPLACE = [*STAGED, make_operation(0, 3, 9, "rename", "t", target="f", version=NEW)]
+CRASHED_REPLACE = [*STAGED, make_operation(0, 3, math.inf, "rename", "t", error=NO_REPLY,
+                                           target="f", version=NEW)]
+CHMOD = [*PUBLISH, make_operation(0, 2, 3, "chmod", mode=0o600),
+         make_operation(0, 4, 5, "chmod", mode=0o640)]
+MOVE = [make_operation(0, 0, 1, "mkdir", "a"),
+        make_operation(0, 2, 3, "rename", "a", target="b", version=None)]
+APPENDS = [make_operation(0, 0, 2, "append", line="a"), make_operation(1, 1, 3, "append", line="b")]
+NODE_0_FAULT = Fault("kill", [0], 2, 20)
+
+# Name: the expected kind, a prefix, a legal continuation, and an illegal one.
+CASES = {
+    "lost file": ("missing", PUBLISH, [make_read(1, 0.6, None)], [make_read(1, 2, None)]),
+    "truncated file": ("corrupt", PUBLISH, [make_read(1, 0.6, PARTIAL)],
+                       [make_read(1, 2, PARTIAL)]),
+    "damaged file": ("corrupt", REWRITE, [make_read(1, 3, MIXED)], [make_read(1, 6, MIXED)]),
+    "old contents": ("stale", REWRITE, [make_read(1, 4, OLD)], [make_read(1, 6, OLD)]),
+    "future contents": ("stale", REWRITE, [make_read(1, 2, NEW)], [make_read(1, 1.1, NEW)]),
+    "unlinked file": ("stale", UNLINK, [make_read(1, 4, OLD)], [make_read(1, 6, OLD)]),
+    "old size": ("stale", REPLACE, [make_read(1, 10, [200, 0o644], name="stat")],
+                 [make_read(1, 10, [100, 0o644], name="stat")]),
+    "old mode": ("stale", CHMOD, [make_read(1, 6, [100, 0o640], name="stat")],
+                 [make_read(1, 6, [100, 0o600], name="stat")]),
+    "old directory name": ("stale", MOVE, [make_read(1, 4, [None, 0o755], "b", "stat")],
+                           [make_read(1, 4, [None, 0o755], "a", "stat")]),
+    "gap in a replacement": ("missing", REPLACE, [make_read(1, 4, OLD)], [make_read(1, 4, None)]),
+    "replacement undone": ("stale", REPLACE, [make_read(1, 4, OLD), make_read(2, 5, NEW)],
+                           [make_read(1, 4, NEW), make_read(2, 5, OLD)]),
+    "rename leaves both names": ("stale", CRASHED_REPLACE,
+                                 [make_read(1, 10, NEW), make_read(1, 11, None, "t")],
+                                 [make_read(1, 10, NEW), make_read(1, 11, NEW, "t")]),
+    "rename leaves neither name": ("stale", CRASHED_REPLACE,
+                                   [make_read(1, 10, NEW, "t"), make_read(1, 11, OLD)],
+                                   [make_read(1, 10, None, "t"), make_read(1, 11, OLD)]),
+    "write after a fence": ("stale", [*CRASHED_REPLACE, make_operation(1, 10, 11, "unlink")],
+                            [make_read(1, 12, None)],
+                            [make_read(1, 9, NEW), make_read(1, 12, NEW)]),
+    "nodes disagree": ("stale", [make_operation(0, 0, 2, "publish", version=OLD),
+                                 make_operation(1, 1, 3, "publish", version=NEW)],
+                       [make_read(2, 4, OLD), make_read(3, 5, OLD)],
+                       [make_read(2, 4, OLD), make_read(3, 5, NEW)]),
+    "unlisted file": ("missing", PUBLISH, [make_read(1, 2, ["f"], ".", "list")],
+                      [make_read(1, 2, [], ".", "list")]),
+    "repeated name": ("listing", PUBLISH, [], [make_read(1, 2, ["f", "f"], ".", "list")]),
+    "unknown name": ("listing", PUBLISH, [], [make_read(1, 2, ["f", "g"], ".", "list")]),
+    "two creators": ("exclusion", [make_operation(0, 0, 2, "create")],
+                     [make_operation(1, 1, 3, "create", error="EEXIST")],
+                     [make_operation(1, 1, 3, "create")]),
+    "two removers": ("exclusion", [make_operation(0, 0, 1, "mkdir"),
+                                   make_operation(0, 2, 4, "rmdir")],
+                     [make_operation(1, 3, 5, "rmdir", error="ENOENT")],
+                     [make_operation(1, 3, 5, "rmdir")]),
+    "lost line": ("append", APPENDS, [make_read(2, 2.5, ["a"], name="read_log")],
+                  [make_read(2, 4, ["a"], name="read_log")]),
+    "repeated line": ("append", APPENDS, [], [make_read(2, 4, ["a", "b", "a"], name="read_log")]),
+    "reordered lines": ("append", [*APPENDS, make_read(2, 4, ["b", "a"], name="read_log")], [],
+                        [make_read(2, 5, ["a", "b"], name="read_log")]),
+    "changed open file": ("open_file", UNLINK,
+                          [make_operation(1, 6, 7, "read_open", result=OLD, version=OLD)],
+                          [make_operation(1, 6, 7, "read_open", result=MIXED, version=OLD)]),
+    "lost open file": ("error", UNLINK,
+                       [make_operation(0, 30, 31, "read_open", error="ESTALE", open_time=1)],
+                       [make_operation(1, 30, 31, "read_open", error="ESTALE", open_time=1)]),
+    "error elsewhere": ("error", [], [make_operation(0, 3, 4, "mkdir", error="EIO")],
+                        [make_operation(1, 3, 4, "mkdir", error="EIO")]),
+    "ESTALE without a move": ("error", MOVE, [make_operation(1, 4, 5, "stat", "b", error="ESTALE")],
+                              [make_operation(1, 4, 5, "stat", "a", error="ESTALE")]),
+    "error after recovery": ("error", [], [], [make_operation(0, 21, 22, "mkdir", error="EIO")]),
+    "false ENOENT on a faulty node": ("error", PUBLISH, [], [
+        make_operation(0, 3, 4, "chmod", error="ENOENT", mode=0o600)]),
+}
+
+
+@pytest.mark.parametrize("name", CASES)
+def test_checker_tells_planted_violation_from_legal_record(name):
+    expected_kind, prefix, legal, illegal = CASES[name]
+    assert list_kinds(prefix + legal, [NODE_0_FAULT]) - {"unverified"} == set()
+    assert list_kinds(prefix + illegal, [NODE_0_FAULT]) - {"unverified"} == {expected_kind}
+
+
+def test_acknowledged_file_must_be_read_after_last_change():
+    assert list_kinds([*REWRITE, make_read(1, 1.1, OLD)]) == {"unverified"}
+    assert list_kinds([*REWRITE, make_read(1, 6, NEW)]) == set()
+
+
+def test_clock_tolerance_excuses_only_smaller_differences():
+    operations = [*PUBLISH, make_read(1, 1.05, None), make_read(1, 2, OLD)]
+    assert list_kinds(operations, clock_tolerance=0.1) == set()
+    assert list_kinds(operations, clock_tolerance=0.01) == {"missing"}
+
+
+def test_stall_excludes_faulty_node():
+    assert measure_stall([*REPLACE, make_operation(1, 3, 7, "mkdir")], NODE_0_FAULT) == 4
+
+
+def test_contents_are_identified_by_every_byte():
+    contents = generate_contents(NEW)
+    assert identify_contents(contents) == NEW
+    assert identify_contents(contents[:-1]) == identify_contents(b"") == PARTIAL
+    for damaged in (contents + b"\0", contents[:-1] + bytes([contents[-1] ^ 1]), bytes(200)):
+        assert identify_contents(damaged) == MIXED
+
+
+def test_record_keeps_request_that_got_no_reply(tmp_path):
+    recorder = Recorder(tmp_path, node=3)
+    recorder.run_operation("rmdir", "absent", (tmp_path / "absent").rmdir)
+    with pytest.raises(ZeroDivisionError):
+        recorder.run_operation("mkdir", "a", lambda: 1 / 0)
+    assert [(operation.node, operation.error) for operation in load_operations(tmp_path)] == [
+        (3, "ENOENT"), (3, NO_REPLY)]

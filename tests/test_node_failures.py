@@ -1,0 +1,183 @@
+"""Crashes, pauses and overload of real node processes. See docs/promises.md."""
+
+import errno
+import json
+import os
+import signal
+import subprocess
+import sys
+import time
+
+import pytest
+
+from campaign.faults import inject_fault
+from campaign.recorded_load import RecordedLoad
+from local_cluster import (is_process_running, is_waiting_for_reply, publish_files, run_wutong,
+                           verify_files, wait_until)
+
+PAUSE_SECONDS = 20
+
+
+def count_rejected_writes(cluster, indexes):
+    return sum(cluster.get_metrics(index).get("block_fenced_writes_rejected_total", 0)
+               for index in indexes)
+
+
+def write_without_closing(path, contents):
+    descriptor = os.open(path, os.O_CREAT | os.O_WRONLY)
+    assert os.write(descriptor, contents) == len(contents)
+    return descriptor
+
+
+def test_node_that_wakes_after_its_fence_changes_nothing_that_peers_wrote(create_cluster):
+    cluster = create_cluster(4)
+    peer, paused = cluster.mounts[0], cluster.mounts[3]
+    for name in ("unchanged", "changed", "read"):
+        (paused / name).write_bytes(b"old")
+    contents = os.urandom(3 << 20)
+    reader = os.open(paused / "read", os.O_RDONLY)
+    unchanged, changed, created = (write_without_closing(paused / name, contents[:-1])
+                                   for name in ("unchanged", "changed", "created"))
+    # Its entries and inodes have yet to be written home when the pause begins.
+    files = publish_files(paused, "last")
+    for descriptor in (unchanged, changed, created):
+        os.write(descriptor, contents[-1:])
+    # Until it resumes, start no process: the child would flush the open files.
+    cluster.pause_node(3)
+    resume_time = time.monotonic() + PAUSE_SECONDS
+    try:
+        verify_files(peer, files)
+        committed_contents = (peer / "unchanged").read_bytes()
+        assert committed_contents == b"old" or contents.startswith(committed_contents)
+        for name in [*files, "changed"]:
+            files[name] = os.urandom(100)
+            (peer / name).write_bytes(files[name])
+        time.sleep(max(0, resume_time - time.monotonic()))
+    finally:
+        cluster.resume_node(3)
+
+    os.close(unchanged)
+    os.close(created)
+    with pytest.raises(OSError) as failure:
+        os.close(changed)
+    assert failure.value.errno == errno.EIO
+    assert os.read(reader, 10) == b"old"
+    os.close(reader)
+    assert count_rejected_writes(cluster, range(3)) > 0
+    assert "changed" in (cluster.directory / "node/3/log").read_text()
+    cluster.wait_for_recovery()
+    for mount in (peer, paused):
+        verify_files(mount, files | {"unchanged": contents, "created": contents})
+    run_wutong("fsck", "--data", peer)
+
+
+@pytest.mark.parametrize("kind", ["kill", "pause"])
+def test_failure_under_load_causes_no_error_elsewhere(create_cluster, kind):
+    cluster = create_cluster(4)
+    load = RecordedLoad(cluster)
+    with load.run_clients():
+        for is_controller in (True, False):
+            time.sleep(1)
+            index = cluster.get_active_controller() if is_controller else 3
+            with load.record_fault(kind, [index]):
+                inject_fault(cluster, kind, [index], seconds=5)
+    assert load.check_results()
+
+
+def test_busy_processors_cause_no_eviction(create_cluster):
+    cluster = create_cluster(4)
+    load = RecordedLoad(cluster, clients_per_node=1)
+    source = "import time\nend = time.monotonic() + 8\nwhile time.monotonic() < end: pass"
+    with load.run_clients():
+        # In their own sessions, because the kernel may share the processors out by session.
+        hogs = [subprocess.Popen([sys.executable, "-c", source], start_new_session=True)
+                for _ in range(2 * len(os.sched_getaffinity(0)))]
+        assert [hog.wait() for hog in hogs] == [0] * len(hogs)
+    assert [cluster.get_metrics(index)["node_incarnations_total"] for index in range(4)] == [1] * 4
+    assert load.check_results()
+
+
+def test_restart_after_crash_restores_mount_and_lists_interrupted_file(cluster):
+    mount = cluster.mounts[2]
+    files = publish_files(mount, "frame")
+    (mount / "shot").mkdir()
+    descriptor = write_without_closing(mount / "shot/interrupted", b"first half")
+    os.fsync(descriptor)
+    os.write(descriptor, b", second half")
+    (mount / "later").mkdir()  # Makes the earlier log records durable.
+    cluster.kill_nodes(2)
+    with pytest.raises(OSError) as failure:
+        os.listdir(mount)
+    assert failure.value.errno == errno.ENOTCONN
+
+    cluster.start_node(2)
+    verify_files(mount, files | {"shot/interrupted": b"first half"})
+    with pytest.raises(OSError):
+        os.close(descriptor)
+    cluster.wait_for_recovery()
+    [failed_node] = json.loads(run_wutong("interrupted", mount, "--json", "--clear").stdout)
+    assert failed_node["node"] == "node2"
+    assert [file["path"] for file in failed_node["files"]] == ["/shot/interrupted"]
+    assert json.loads(run_wutong("interrupted", cluster.mounts[0], "--json").stdout) == []
+
+
+@pytest.mark.parametrize("state", ["stalled", "paused", "killed"])
+def test_unmount_returns_and_releases_callers(cluster, state):
+    mount = cluster.mounts[0]
+    for index in (1, 2):
+        cluster.pause_node(index)
+    with subprocess.Popen(["mkdir", mount / "shot"]) as caller:
+        wait_until(lambda: is_waiting_for_reply(caller.pid))
+        if state == "paused":
+            cluster.pause_node(0)
+        elif state == "killed":
+            cluster.kill_nodes(0)
+        try:
+            run_wutong("umount", mount, timeout=60)
+            assert caller.wait(60) != 0
+        finally:
+            cluster.stop()
+    assert os.listdir(mount) == []
+
+
+def test_killed_node_exits_while_it_invalidates_names_under_load(cluster):
+    """A notification waits for a directory's kernel lock, which a request to its node holds."""
+    source = """if True:
+        import contextlib, os, sys, time
+        for index in range(10**9):
+            with contextlib.suppress(FileNotFoundError, FileExistsError):
+                if sys.argv[2] == "reader":
+                    os.stat(f"{sys.argv[1]}/absent{index % 5000}")
+                else:
+                    time.sleep(0.3)
+                    os.mkdir(f"{sys.argv[1]}/{os.getpid()}.{index}")"""
+    (cluster.mounts[0] / "shot").mkdir()
+    roles = [(0, "writer")] + [(2, "reader")] * 4
+    clients = [subprocess.Popen([sys.executable, "-c", source, cluster.mounts[index] / "shot",
+                                 role], stderr=subprocess.DEVNULL) for index, role in roles]
+    pid = cluster.get_pid(2)
+
+    def is_notifier_blocked():
+        for thread in os.scandir(f"/proc/{pid}/task"):
+            with open(f"{thread.path}/stat") as stat:
+                if "(fuse-notifier) D" in stat.read():
+                    return True
+        return False
+
+    try:
+        deadline = time.monotonic() + 60
+        while True:
+            assert time.monotonic() < deadline, "no notification blocked"
+            if not is_notifier_blocked():
+                continue
+            cluster.pause_node(2)
+            time.sleep(0.05)
+            if is_notifier_blocked():
+                break
+            cluster.resume_node(2)
+        os.kill(pid, signal.SIGKILL)
+        wait_until(lambda: not is_process_running(pid), timeout=20)
+        assert all(client.wait(20) != 0 for client in clients[1:])
+    finally:
+        for client in clients:
+            client.kill()

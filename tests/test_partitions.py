@@ -1,0 +1,128 @@
+"""Partitions and lost disks, on nodes that were set up as separate machines."""
+
+import re
+import subprocess
+import sys
+import time
+
+import pytest
+
+from campaign.faults import inject_fault, list_other_nodes
+from campaign.recorded_load import RecordedLoad
+from local_cluster import publish_files, run_wutong, verify_files, wait_until
+
+FULL_TIMEOUT_AGE = 1.1
+# Evaluates argv[2] in a loop, which keeps the kernel's caches warm. After a line of input, prints
+# the value of an evaluation that started later.
+PROBE_SOURCE = """
+import os, select, sys
+os.chdir(sys.argv[1])
+descriptor = os.open("rewritten", os.O_RDONLY)
+for _ in range(10):
+    eval(sys.argv[2])
+print(flush=True)
+while not select.select([sys.stdin], [], [], 0.01)[0]:
+    if sys.argv[3] == "True":
+        eval(sys.argv[2])
+print(eval(sys.argv[2]), end="")
+"""
+EXPECTED_VALUES = {
+    "os.path.exists('created')": "True",
+    "os.path.exists('unlinked')": "False",
+    "os.path.exists('moved/frame')": "False",
+    "os.stat('rewritten').st_size": "12",
+    "open('rewritten').read()": "new contents",
+    "open('replaced').read()": "new contents",
+    "os.pread(descriptor, 99, 0).decode()": "new contents",
+    "'created' in os.listdir()": "True",
+}
+
+
+def start_probe(directory, expression, keeps_evaluating):
+    probe = subprocess.Popen(
+        [sys.executable, "-c", PROBE_SOURCE, directory, expression, str(keeps_evaluating)],
+        stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0)
+    assert probe.stdout.readline() == b"\n"
+    return probe
+
+
+def list_members(cluster, index):
+    return {node_index for node_index, node in cluster.get_node_statuses(index).items()
+            if node["state"] != "down"}
+
+
+@pytest.mark.parametrize("role", ["active_controller", "other"])
+def test_node_cut_off_from_majority_serves_nothing_stale(namespace_cluster, role):
+    cluster = namespace_cluster
+    index = cluster.get_active_controller() if role == "active_controller" else 4
+    others = list_other_nodes(cluster, [index])
+    # The isolated node creates the files, so its own disk has a replica of each.
+    directory, peer = cluster.mounts[index] / "shot", cluster.mounts[others[0]] / "shot"
+    (directory / "moved").mkdir(parents=True)
+    for name in ("unlinked", "rewritten", "replaced", "moved/frame"):
+        (directory / name).write_text("old")
+    time.sleep(FULL_TIMEOUT_AGE)
+    # Some refresh the caches until they stall; the others only read what those have cached.
+    probes = [(expression, start_probe(directory, expression, keeps_evaluating))
+              for expression in EXPECTED_VALUES for keeps_evaluating in (True, False)]
+    try:
+        cluster.partition_nodes([index], others)
+        for name in ("created", "rewritten", "temporary"):
+            (peer / name).write_text("new contents")
+        (peer / "temporary").rename(peer / "replaced")
+        (peer / "unlinked").unlink()
+        (peer / "moved").rename(peer / "elsewhere")
+        for _, probe in probes:
+            probe.stdin.write(b"\n")
+        time.sleep(1.5)
+        assert [expression for expression, probe in probes if probe.poll() is not None] == []
+        cluster.heal_network()
+        for expression, probe in probes:
+            assert probe.communicate(timeout=120)[0].decode() == EXPECTED_VALUES[expression]
+    finally:
+        for _, probe in probes:
+            probe.kill()
+
+
+def test_read_stalls_while_both_replicas_are_unreachable(namespace_cluster):
+    cluster = namespace_cluster
+    (cluster.mounts[4] / "shot").mkdir()
+    (cluster.mounts[4] / "shot/frame").write_text("frame")
+    description = run_wutong("info", cluster.mounts[4] / "shot/frame").stdout
+    replicas = list(map(int, re.search(r"on node(\d), node(\d)", description).groups()))
+    others = list_other_nodes(cluster, replicas)
+    cluster.partition_nodes(replicas, others)
+    with subprocess.Popen(["cat", cluster.mounts[others[0]] / "shot/frame"],
+                          stdout=subprocess.PIPE) as reader:
+        try:
+            wait_until(lambda: cluster.get_status(others[0]).get("unavailable_groups"))
+            time.sleep(2)
+            assert reader.poll() is None
+            cluster.heal_network()
+            assert reader.communicate(timeout=120)[0] == b"frame"
+        finally:
+            reader.kill()
+
+
+@pytest.mark.parametrize("direction", ["incoming", "outgoing", "outgoing_except_to_controller"])
+def test_one_way_partition_evicts_only_faulty_node(namespace_cluster, direction):
+    cluster, others = namespace_cluster, [0, 1, 2, 3]
+    destinations = set(others)
+    if direction == "outgoing_except_to_controller":
+        destinations.remove(cluster.get_active_controller())
+    load = RecordedLoad(cluster, clients_per_node=1)
+    with load.run_clients(), load.record_fault(direction, [4]):
+        cluster.drop_packets(*((others, [4]) if direction == "incoming" else ([4], destinations)))
+        wait_until(lambda: list_members(cluster, 0) == set(others))
+        verify_files(cluster.mounts[1], publish_files(cluster.mounts[2], "during"))
+        cluster.heal_network()
+    assert [cluster.get_metrics(index)["node_incarnations_total"] for index in others] == [1] * 4
+    assert load.check_results()
+
+
+def test_first_controller_rejoins_after_losing_its_data_directory(namespace_cluster):
+    cluster = namespace_cluster
+    files = publish_files(cluster.mounts[0], "frame")
+    inject_fault(cluster, "erase_disk", [0], seconds=0)
+    cluster.kill_nodes(1)  # Now the quorum depends on node 0.
+    verify_files(cluster.mounts[0], files | publish_files(cluster.mounts[2], "later"))

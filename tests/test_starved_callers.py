@@ -1,0 +1,106 @@
+"""A caller that gets no CPU after a reply, and starts its timeouts late, causes no stale read."""
+
+import contextlib
+import os
+import subprocess
+import sys
+import time
+from pathlib import Path
+
+import pytest
+
+from local_cluster import is_waiting_for_reply, wait_until
+
+pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="uses real-time scheduling")
+
+FULL_TIMEOUT_AGE = 1.1
+SETUP_SOURCE = """
+import os, sys, time
+os.sched_setaffinity(0, [int(sys.argv[1])])
+os.sched_setscheduler(0, os.SCHED_FIFO, os.sched_param(int(sys.argv[2])))
+print(flush=True)
+argument = input()
+"""
+CALLER_SOURCE = SETUP_SOURCE + "os.access(argument, os.F_OK)"
+HOG_SOURCE = SETUP_SOURCE + """
+deadline = time.monotonic() + float(argument)
+print(flush=True)
+while time.monotonic() < deadline:
+    pass
+os._exit(0)
+"""
+
+
+def start_pinned_process(source, priority):
+    core = max(os.sched_getaffinity(0))
+    process = subprocess.Popen([sys.executable, "-c", source, str(core), str(priority)],
+                               stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0)
+    process.stdout.readline()
+    return process
+
+
+@contextlib.contextmanager
+def starve_lookup(cluster, index, path, seconds):
+    """Node `index` answers a lookup of `path` whose caller then gets no CPU for `seconds`."""
+    with (start_pinned_process(CALLER_SOURCE, 1) as caller,
+          start_pinned_process(HOG_SOURCE, 2) as hog):
+        # Caches the path to the parent, and uses up the lookups that get no timeout.
+        for _ in range(5):
+            path.with_name("other").exists()
+        cluster.pause_node(index)
+        try:
+            caller.stdin.write(f"{path}\n".encode())
+            wait_until(lambda: is_waiting_for_reply(caller.pid))
+            hog.stdin.write(f"{seconds}\n".encode())
+            hog.stdout.readline()
+        finally:
+            cluster.resume_node(index)
+        yield
+        hog.wait(60)
+        caller.wait(60)
+
+
+def describe_path(path):
+    return (path.stat().st_ino, path.stat().st_size) if path.exists() else None
+
+
+# Name: how node 0 creates the path, and how it then changes it.
+CHANGES = {
+    "create": (lambda path: None, Path.touch),
+    "unlink": (Path.touch, Path.unlink),
+    "write": (Path.touch, lambda path: path.write_bytes(b"frame")),
+    "rename_directory": (Path.mkdir, lambda path: path.rename(path.with_name("moved"))),
+}
+
+
+@pytest.mark.parametrize("change,is_known_to_kernel,delay", [
+    ("create", False, 0.1), ("create", False, 1.4), ("unlink", False, 0.1), ("unlink", True, 1.4),
+    ("write", False, 1.4), ("write", True, 1.4), ("rename_directory", True, 0.1)])
+def test_late_caller_caches_nothing_that_peer_has_changed(shared_cluster, directories, change,
+                                                          is_known_to_kernel, delay):
+    writer, reader, _ = (directory / "frame" for directory in directories)
+    create_path, change_path = CHANGES[change]
+    create_path(writer)
+    if is_known_to_kernel:
+        reader.stat()
+    time.sleep(FULL_TIMEOUT_AGE)
+    with starve_lookup(shared_cluster, 1, reader, delay + 0.4):
+        time.sleep(delay)
+        change_path(writer)
+    assert describe_path(reader) == describe_path(writer)
+
+
+def test_late_caller_caches_nothing_past_lease(namespace_cluster):
+    cluster = namespace_cluster
+    writer, reader = (cluster.mounts[index] / "frame" for index in (0, 4))
+    writer.touch()
+    time.sleep(FULL_TIMEOUT_AGE)
+    with starve_lookup(cluster, 4, reader, 6):
+        cluster.partition_nodes([4], range(4))
+        writer.unlink()
+    with subprocess.Popen(["test", "-e", reader]) as check:
+        try:
+            wait_until(lambda: check.poll() is not None or is_waiting_for_reply(check.pid))
+        finally:
+            cluster.heal_network()
+        assert check.wait(120) == 1
