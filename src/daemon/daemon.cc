@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <malloc.h>
 #include <sys/resource.h>
 
 #include <csignal>
@@ -32,6 +33,12 @@ void ConfigureProcess() {
   const bool is_oom_exempt = write(oom_score.Get(), kNeverKill.data(), kNeverKill.size()) > 0;
   Log(LogLevel::kInfo, "process {}: raised_priority={} oom_exempt={} max_open_files={}", getpid(),
       has_priority, is_oom_exempt, limit.rlim_cur);
+}
+
+// An arena per thread avoids contention, but their free memory adds about 20 MiB.
+void ConfigureAllocator(const NodeConfig& config) {
+  constexpr ByteSize kMaxSingleArenaBudget{128 * kMiB};
+  if (config.memory_budget <= kMaxSingleArenaBudget) mallopt(M_ARENA_MAX, 1);
 }
 
 void ConfigureLogging(const NodeConfig& config) {
@@ -137,6 +144,7 @@ Result<> RunDaemon(const NodeConfig& config) {
   TRY(CreateDirectories(config.runtime_directory));
   const OwnedDescriptor pid_file = TRY(LockPidFile(config.runtime_directory / kPidFile));
   ConfigureProcess();
+  ConfigureAllocator(config);
 
   RealEventLoopOptions loop_options;
   if (!config.uses_busy_polling) loop_options.max_poll_duration = 0ns;
