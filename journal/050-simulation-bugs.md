@@ -36,3 +36,9 @@ that is intact.
   journals of 256 KiB, which break the limit that `StoreOptions` states. They now have 1 MiB. The
   block client's batches are sized for a real disk, whose journal has at least 8 MiB.
 - An eviction that was decided during a partition takes effect seconds after it, during `fsck`.
+
+## Long run
+
+At commit 0bfbc2b, the seeds 4,000,000 to 4,099,999 are clean: 67 million calls in 2 million simulated
+seconds. Bugs 9 and 10 showed in 3 of about 100,000 seeds, so a change to locks or caches needs a run
+of this size.

@@ -10,7 +10,7 @@ states, and applies a matching read at once. A change that a crash interrupted e
 not at infinity: peers wait for the recovery, so the stricter bound holds, and no call stays pending.
 The price is that atomicity across registers is not checked here. `fsck` and the crash point tests do that.
 
-**Cost.** A seed takes about 40 ms, so 100,000 take about 7 minutes on 10 threads. Clients work in
+**Cost.** A seed takes 40 to 60 ms, so 100,000 take 7 to 10 minutes on 10 threads. Clients work in
 bursts that start just before each fault and are idle otherwise, so that few calls are spent on quiet
 periods.
 
