@@ -71,7 +71,7 @@ struct Delivery {
   std::vector<Block> blocks;
   boost::container::small_vector<GroupId, 4> groups;
   size_t byte_count = 0;
-  Result<EmptyResponse> result;
+  Result<WriteBlocksResponse> result;
 };
 using Deliveries = boost::container::small_vector<Delivery, 3>;
 
@@ -161,7 +161,10 @@ class BlockClientImpl final : public BlockClient {
         if (pending_count > 0) co_await completed.Wait();
       }
       for (Delivery& delivery : deliveries) {
-        if (delivery.result) continue;
+        if (delivery.result) {
+          membership_.RecordDiskUtilization(delivery.node, delivery.result->utilization);
+          continue;
+        }
         const Error& error = delivery.result.error();
         Log(LogLevel::kDebug, "block write to node {} failed: {}", delivery.node, error.message);
         if (!IsRetryable(error.code, options)) co_return std::unexpected(error);

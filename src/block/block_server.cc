@@ -75,10 +75,11 @@ class BlockServerImpl final : public BlockServer {
     return {.durability = Durability::kVisible, .blocks = std::move(blocks)};
   }
 
-  Task<Result<EmptyResponse>> HandleWrite(Incarnation writer, WriteBlocksRequest request) {
+  Task<Result<WriteBlocksResponse>> HandleWrite(Incarnation writer, WriteBlocksRequest request) {
     for (const Block& block : request.blocks) CO_TRY(ValidateBlock(block));
     CO_TRY(co_await server_.replicas.Write(writer, std::move(request)));
-    co_return EmptyResponse{};
+    const StoreUsage usage = server_.store.GetUsage();
+    co_return WriteBlocksResponse{EncodeUtilization(usage.used_bytes, usage.capacity_bytes)};
   }
 
   Task<Result<BlockOrRedirect>> HandleReadOrRedirect(NodeId reader, ReadOrRedirectRequest request) {

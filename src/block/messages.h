@@ -12,9 +12,13 @@
 
 namespace wutong {
 
+struct WriteBlocksResponse {
+  uint8_t utilization = 0;  // Of the server's disk, as from EncodeUtilization.
+};
+
 struct WriteBlocksRequest {
   static constexpr MethodId kMethod = 20;
-  using Response = EmptyResponse;
+  using Response = WriteBlocksResponse;
 
   void CountFencedRequest(Metrics& metrics) const {
     ++metrics.GetValue("block_fenced_writes_rejected_total");
@@ -36,7 +40,7 @@ struct WriteBlocksRequest {
 
 struct StageBlocksRequest {
   static constexpr MethodId kMethod = 21;
-  using Response = EmptyResponse;
+  using Response = WriteBlocksResponse;
   std::vector<Block> blocks;
 };
 

@@ -165,6 +165,67 @@ TEST(ResyncRulesTest, MergeDoesNotTrustDiskWithOldWriteCounter) {
   EXPECT_EQ(BootOldDiskFirst(2min, 2min), "old");
 }
 
+// A disk is copied while its node is down. The node starts, acknowledges one write and loses power
+// before its next heartbeat. It boots from the copy, and the other replica is two minutes late.
+std::string BootCopyFromBeforeLastStart() {
+  BlockScenario cluster;
+  cluster.StartHealthy();
+  cluster.WriteText(1, "old");
+  cluster.KillAndFence(0);
+  const DiskSnapshot snapshot = cluster.CopyDisk(0);
+  cluster.Start(0);
+  CHECK(cluster.WaitUntil([&] {
+    const GroupRecord& group =
+        cluster.GetMembership(cluster.GetClientIndex()).GetMap().groups[cluster.GetGroup()];
+    return std::ranges::is_permutation(group.write_set, group.assigned_nodes, {}, &Replica::node);
+  }));
+  cluster.WriteText(1, "new");
+  cluster.LosePowerOfStorageNodes();
+  cluster.RestoreDisk(0, snapshot);
+  cluster.GetSimulator().RunFor(30s);
+  for (size_t index = 0; index < cluster.GetClientIndex(); ++index) {
+    if (index != cluster.GetSecondIndex()) cluster.Start(index);
+  }
+  cluster.GetSimulator().RunFor(2min);
+  cluster.RestartAndSettle();
+  return cluster.ReadText(1);
+}
+
+TEST(ResyncRulesTest, MergeDoesNotTrustCopyFromBeforeLastStart) {
+  EXPECT_EQ(BootCopyFromBeforeLastStart(), "new");
+  const ScopedRuleRemoval removal("join_raises_write_counter");
+  EXPECT_EQ(BootCopyFromBeforeLastStart(), "old");
+}
+
+// After a power loss, the consensus store and one replica are both restored from a minute ago. The
+// other replica is two minutes late.
+std::string BootOldDiskWithOldConsensusStore() {
+  BlockScenario cluster;
+  cluster.StartHealthy();
+  cluster.WriteText(1, "old");
+  const DiskSnapshot snapshot = cluster.CopyDisk(0);
+  const MemoryConsensusState old_state = cluster.GetConsensusState();
+  cluster.Kill(cluster.GetClientIndex());
+  cluster.RestartAndSettle();
+  cluster.WriteText(1, "new");
+  cluster.GetSimulator().RunFor(1min);
+  for (size_t index = 0; index < cluster.GetNodeCount(); ++index) cluster.LosePower(index);
+  cluster.RestoreDisk(0, snapshot);
+  cluster.GetConsensusState() = old_state;
+  for (size_t index = 0; index < cluster.GetNodeCount(); ++index) {
+    if (index != cluster.GetSecondIndex()) cluster.Start(index);
+  }
+  cluster.GetSimulator().RunFor(2min);
+  cluster.RestartAndSettle();
+  return cluster.ReadText(1);
+}
+
+TEST(ResyncRulesTest, MergeDoesNotTrustOneDiskAfterLossOfWriteCounters) {
+  EXPECT_EQ(BootOldDiskWithOldConsensusStore(), "new");
+  const ScopedRuleRemoval removal("restore_distrusts_write_counters");
+  EXPECT_EQ(BootOldDiskWithOldConsensusStore(), "old");
+}
+
 // Returns the first complete replica of the default group that is neither of its original two.
 std::optional<size_t> FindNewCompleteReplica(BlockScenario& cluster) {
   for (const Replica& replica : cluster.GetLatestMap().groups[cluster.GetGroup()].write_set) {

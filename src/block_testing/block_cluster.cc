@@ -28,6 +28,8 @@ Task<std::shared_ptr<void>> BlockCluster::OpenStore(SimulatedNode& node) {
   const std::shared_ptr<BlockStore> store =
       wrap_store ? wrap_store(node.index, *std::move(opened)) : *std::move(opened);
   node.join_options.disk_id = store->GetDiskId();
+  node.join_options.raise_write_counter =
+      std::bind_front(&BlockStore::RaiseWriteCounter, store.get());
   node.join_options.get_disk_status = [store = store.get()] {
     const StoreUsage usage = store->GetUsage();
     return DiskStatus{usage.capacity_bytes, usage.used_bytes, store->GetWriteCounter(),

@@ -48,6 +48,9 @@ class InterceptedStore final : public BlockStore {
   Version GetFloor(GroupId group) const override { return store_->GetFloor(group); }
   uint64_t GetDiskId() const override { return store_->GetDiskId(); }
   uint64_t GetWriteCounter() const override { return store_->GetWriteCounter(); }
+  Task<Result<>> RaiseWriteCounter(uint64_t minimum) override {
+    return store_->RaiseWriteCounter(minimum);
+  }
   StoreUsage GetUsage() const override { return store_->GetUsage(); }
   bool IsMakingProgress() const override { return store_->IsMakingProgress(); }
 

@@ -24,6 +24,7 @@ void AddNodeCommands(CLI::App& app);
 void AddLocalCommands(CLI::App& app);
 void AddRemoveCommand(CLI::App& app);
 void AddFsckCommand(CLI::App& app);
+void AddAcceptLossCommand(CLI::App& app);
 void AddInterruptedCommand(CLI::App& app);
 
 // Runs `action` when `command` is chosen. An error is printed, and the exit code is 1.

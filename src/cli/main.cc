@@ -23,6 +23,7 @@ int main(int argc, char** argv) {
   wutong::AddInfoCommand(app);
   wutong::AddDoctorCommand(app);
   wutong::AddFsckCommand(app);
+  wutong::AddAcceptLossCommand(app);
   wutong::AddInterruptedCommand(app);
   wutong::AddBenchCommands(app, exit_code);
   try {

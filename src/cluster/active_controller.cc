@@ -1,5 +1,6 @@
 #include "cluster/active_controller.h"
 
+#include "base/safety_rules.h"
 #include "cluster/map_edits.h"
 #include "cluster/placement.h"
 
@@ -42,6 +43,7 @@ ActiveController::ActiveController(EventLoop& loop, RpcEndpoint& rpc, Controller
     detector_.AddIncarnation(node.incarnation, id, node.is_controller, term.GetLastRenewalBound());
   }
   detector_.RecordControllerStall(loop.GetTime());
+  EndIncarnationsBeforeLoss();
 
   Serve(&ActiveController::HandleJoin);
   Serve(&ActiveController::HandleHeartbeat);
@@ -140,6 +142,18 @@ void ActiveController::Fence(Incarnation incarnation) {
   is_draft_edited_ = true;
 }
 
+// They may have cached blocks that the lost groups no longer store.
+void ActiveController::EndIncarnationsBeforeLoss() {
+  Epoch loss_epoch = 0;
+  for (const GroupRecord& group : draft_.groups)
+    loss_epoch = std::max(loss_epoch, group.loss_epoch);
+  for (const auto& [id, node] : draft_.nodes) {
+    if (node.incarnation != 0 && node.join_epoch <= loss_epoch) {
+      detector_.StopRenewing(node.incarnation);
+    }
+  }
+}
+
 void ActiveController::Restore(ClusterMap map) {
   Log(LogLevel::kWarning, "the consensus store has lost epochs after {}; restoring a node's map",
       term_.GetMap().epoch);
@@ -149,6 +163,9 @@ void ActiveController::Restore(ClusterMap map) {
   is_draft_edited_ = true;
   for (const auto& [id, node] : draft_.nodes) {
     if (node.incarnation != 0) Fence(node.incarnation);
+  }
+  for (GroupRecord& group : draft_.groups) {
+    group.may_have_old_disk = IsRuleEnabled("restore_distrusts_write_counters");
   }
 }
 
@@ -197,7 +214,7 @@ Task<Result<JoinResponse>> ActiveController::HandleJoin(CallHeader /*header*/,
     }
     const NodeId node = incarnation ? draft_.incarnations.at(*incarnation).node : 0;
     co_await CommitDraft();
-    co_return JoinResponse{CO_TRY(incarnation), node, term_.GetMap().epoch};
+    co_return JoinResponse{CO_TRY(incarnation), node, term_.GetMap().epoch, term_.GetTick()};
   }
   co_return JoinResponse{};
 }
@@ -236,6 +253,7 @@ Task<Result<HeartbeatResponse>> ActiveController::HandleHeartbeat(CallHeader hea
   }
   verifier_.RecordRunningNode();
   reports_.RecordHeartbeat(draft_, header, request);
+  if (request.renewal_count == 0) next_checkpoint_time_ = loop_.GetTime();
   const bool is_renewed = !verifier_.IsRestorePending() &&
                           detector_.RecordHeartbeat(header.sender, request, loop_.GetTime());
   co_await WaitForRound(/*is_urgent=*/request.renewal_count == 0);
@@ -309,6 +327,7 @@ Task<Result<EmptyResponse>> ActiveController::HandleOperatorChange(CallHeader /*
                                                                    OperatorChangeRequest request) {
   CO_TRY(CheckVerified());
   const Result<> result = ApplyOperatorChange(draft_, request.change);
+  EndIncarnationsBeforeLoss();
   co_await CommitDraft();
   CO_TRY(result);
   co_return EmptyResponse{};

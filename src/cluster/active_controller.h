@@ -48,6 +48,7 @@ class ActiveController {
   Result<> CheckVerified() const;
   bool IsResponsive(NodeId node) const;
   void Fence(Incarnation incarnation);
+  void EndIncarnationsBeforeLoss();
   void Restore(ClusterMap map);
   // Returns when a round that starts after the call has committed.
   Task<> WaitForRound(bool is_urgent);

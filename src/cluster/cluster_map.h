@@ -87,6 +87,12 @@ struct GroupRecord {
   // installing `merge_epoch` and draining, and then sends MarkMerged.
   std::vector<NodeId> merge_nodes;
   Epoch merge_epoch = 0;  // When `merge_nodes` was set.
+  // The consensus store has lost the write counters, so a node of `past_write_sets` may have an old
+  // disk that was not recognized. A merge then needs two nodes of each set.
+  bool may_have_old_disk = false;
+  // How often an operator has accepted the loss of the group's contents, and when last.
+  uint32_t loss_count = 0;
+  Epoch loss_epoch = 0;
 
   std::optional<NodeId> GetPrimary() const {
     for (const Replica& replica : write_set) {
@@ -126,6 +132,14 @@ struct ClusterMap {
   // Whether the group has `replica_count` complete replicas.
   bool IsHealthy(GroupId group) const {
     return groups[group].CountCompleteReplicas() >= replica_count;
+  }
+  // Whether the group is unavailable, and some acknowledged writes are on no live node.
+  bool IsLost(GroupId group) const {
+    const auto is_down = [this](NodeId node) { return nodes.at(node).incarnation == 0; };
+    return groups[group].write_set.empty() && groups[group].merge_nodes.empty() &&
+           std::ranges::any_of(groups[group].past_write_sets, [&](const NodeList& write_set) {
+             return std::ranges::all_of(write_set, is_down);
+           });
   }
   // Whether `node` may delete what it stores of `group`. Until then, a merge may need it.
   bool MayDropGroup(NodeId node, GroupId group) const {

@@ -11,6 +11,9 @@ constexpr Duration kSearchDelay = 900ms;
 constexpr Duration kSearchInterval = 250ms;
 constexpr Duration kWatchRetryInterval = 250ms;
 constexpr Duration kWatchTimeout = WatchMapRequest::kMaxWait + 5s;
+constexpr uint8_t kNearlyFullUtilization = kMaxEncodedUtilization * 3 / 4;
+// By then the controller's value includes the write.
+constexpr Duration kRecentUtilizationLifetime = 3s;
 
 }  // namespace
 
@@ -78,8 +81,22 @@ Task<std::optional<uint64_t>> ClusterMember::WaitForLastSequence(Incarnation pre
 }
 
 double ClusterMember::GetDiskUtilization(NodeId node) const {
-  if (node >= utilization_.size()) return 0;
-  return static_cast<uint8_t>(utilization_.data()[node]) / double{kFullUtilization};
+  uint8_t value = node < utilization_.size() ? utilization_.data()[node] : 0;
+  if (const auto recent = recent_utilization_.find(node);
+      recent != recent_utilization_.end() && loop_.GetTime() < recent->second.second) {
+    value = recent->second.first;
+  }
+  return value / double{kMaxEncodedUtilization};
+}
+
+void ClusterMember::RecordDiskUtilization(NodeId node, uint8_t utilization) {
+  if (utilization < kNearlyFullUtilization) {
+    utilization_change_count_ += recent_utilization_.erase(node);
+    return;
+  }
+  auto& [value, expiry_time] = recent_utilization_[node];
+  utilization_change_count_ += std::exchange(value, utilization) != utilization;
+  expiry_time = loop_.GetTime() + kRecentUtilizationLifetime;
 }
 
 void ClusterMember::ReportUnresponsivePeer(NodeId node) {

@@ -43,6 +43,8 @@ class ClusterMember final : public Membership {
   Task<std::optional<uint64_t>> WaitForLastSequence(Incarnation previous) override;
 
   double GetDiskUtilization(NodeId node) const override;
+  void RecordDiskUtilization(NodeId node, uint8_t utilization) override;
+  uint64_t GetUtilizationChangeCount() const override { return utilization_change_count_; }
   ClusterSpace GetClusterSpace() const override { return space_; }
   void SetResyncProgress(ResyncProgress progress) override { resync_progress_ = progress; }
   void ReportUnresponsivePeer(NodeId node) override;
@@ -83,6 +85,9 @@ class ClusterMember final : public Membership {
   Version horizon_ = 0;
   ClusterSpace space_;
   Buffer utilization_;
+  // The values of nearly full disks that are later than `utilization_`, with their expiry times.
+  std::map<NodeId, std::pair<uint8_t, TimePoint>> recent_utilization_;
+  uint64_t utilization_change_count_ = 0;
   uint32_t utilization_checksum_ = 0;
   ResyncProgress resync_progress_;
 

@@ -14,6 +14,14 @@ struct ClusterSpace {
   uint64_t used_bytes = 0;
 };
 
+inline constexpr uint8_t kMaxEncodedUtilization = 250;
+
+// Returns the used fraction of a disk, scaled to kMaxEncodedUtilization.
+inline uint8_t EncodeUtilization(uint64_t used_bytes, uint64_t capacity_bytes) {
+  if (used_bytes >= capacity_bytes) return kMaxEncodedUtilization;
+  return used_bytes * kMaxEncodedUtilization / capacity_bytes;
+}
+
 struct DiskStatus {
   uint64_t capacity_bytes = 0;
   uint64_t used_bytes = 0;

@@ -22,9 +22,14 @@ class CandidateController final : public Controller {
 
   bool IsActive() const override { return is_active_; }
 
-  Task<> Resign() override {
+  Task<> HandOver() override {
+    if (!is_active_) co_return;
     is_stopping_ = true;
-    if (is_active_) co_await term_ended_.WaitUntil(scope_.GetLoop().GetTime() + kReleaseTimeout);
+    co_await term_ended_.WaitUntil(scope_.GetLoop().GetTime() + kReleaseTimeout);
+  }
+
+  Task<> Resign() override {
+    co_await HandOver();
     scope_.Close();
     is_active_ = false;
   }
@@ -47,7 +52,7 @@ class CandidateController final : public Controller {
       const bool has_resigned = co_await controller->Run(earliest_resignation_time, is_stopping_);
       controller.reset();
       if (has_resigned) co_await (*term)->Release();
-      is_active_ = false;
+      is_active_ = is_stopping_ = false;
       term_ended_.NotifyAll();
       Log(LogLevel::kInfo, "controller {} is no longer active", rpc.GetAddress());
       if (has_resigned) {

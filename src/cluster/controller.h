@@ -22,6 +22,9 @@ class Controller {
  public:
   virtual ~Controller() = default;
   virtual bool IsActive() const = 0;
+  // If this controller is active, releases its term, and competes again after 2 s. Returns within
+  // about a second.
+  virtual Task<> HandOver() = 0;
   // Stops for good. If this controller is active, a standby takes over without waiting for a
   // timeout. Returns within about a second. Call it after Membership::Leave.
   virtual Task<> Resign() = 0;

@@ -29,6 +29,8 @@ class FailureDetector {
   // Records that the controller has not been listening, so that silence until `now` proves nothing.
   void RecordControllerStall(TimePoint now);
 
+  // The incarnation is fenced when its lease expires, and its node may rejoin at once.
+  void StopRenewing(Incarnation incarnation) { members_.at(incarnation).is_evicted = true; }
   // Stops renewing the nodes that are common to the reports of unreachable peers.
   void EvictReportedNodes(TimePoint now);
   // Returns the incarnations to fence. Their leases have expired.

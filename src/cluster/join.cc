@@ -1,11 +1,14 @@
 #include "cluster/join.h"
 
+#include "base/safety_rules.h"
 #include "cluster/cluster_member.h"
 
 namespace wutong {
 namespace {
 
 constexpr size_t kMaxNameLength = 255;
+// More than the flushes of any disk in one tick.
+constexpr uint64_t kWriteCountPerTick = uint64_t{1} << 20;
 
 Result<> CheckOptions(const JoinOptions& options) {
   if (options.name.empty() || options.name.size() > kMaxNameLength) {
@@ -58,6 +61,11 @@ Task<Result<std::unique_ptr<Membership>>> TryJoin(RpcEndpoint& rpc, const JoinOp
 
   const JoinResponse admission = CO_TRY(co_await link->Call({}, std::move(request)));
   if (admission.incarnation == 0) co_return nullptr;
+  // The controller stores this counter before it grants a lease. Every copy of the disk from an
+  // earlier incarnation then has a lower one, however few writes this incarnation acknowledges.
+  if (options.raise_write_counter && IsRuleEnabled("join_raises_write_counter")) {
+    CO_TRY(co_await options.raise_write_counter(admission.tick * kWriteCountPerTick));
+  }
   auto member = std::make_unique<ClusterMember>(co_await GetCurrentLoop(), rpc, std::move(link),
                                                 options, std::move(map), admission);
   while (!member->HasLease()) {

@@ -30,6 +30,8 @@ struct JoinOptions {
   // For a node with a disk. `get_disk_status` is called for each heartbeat.
   uint64_t disk_id = 0;
   std::function<DiskStatus()> get_disk_status;
+  // Optional. Durably raises the disk's write counter to its argument, before the first lease.
+  std::function<Task<Result<>>(uint64_t)> raise_write_counter;
   MapStorage* map_storage = nullptr;  // Optional. Must outlive the Membership.
 
   // The last map of this process's previous incarnation, if any. The stored copy may lag behind it.

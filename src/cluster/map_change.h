@@ -52,15 +52,17 @@ struct DrainNode {
 struct RemoveNode {
   std::string name;
 };
-// Makes an unavailable group serve whatever its live nodes store. Loses data.
-struct DeclareGroupLost {
-  GroupId group = 0;
+// Makes lost groups serve whatever the live nodes store, gives up the logs in them, and ends every
+// live incarnation. Loses data. Of a group that only waits because `may_have_old_disk` is set, it
+// clears that flag instead.
+struct DeclareGroupsLost {
+  std::vector<GroupId> groups;
 };
 // Releases a fenced incarnation's locks without replaying its log. Loses data.
 struct DeclareLogLost {
   Incarnation fenced = 0;
 };
 
-using OperatorChange = std::variant<DrainNode, RemoveNode, DeclareGroupLost, DeclareLogLost>;
+using OperatorChange = std::variant<DrainNode, RemoveNode, DeclareGroupsLost, DeclareLogLost>;
 
 }  // namespace wutong

@@ -1,5 +1,7 @@
 #include "cluster/map_edits.h"
 
+#include <ranges>
+
 #include "cluster/write_sets.h"
 
 namespace wutong {
@@ -129,12 +131,26 @@ struct OperatorChangeEditor {
     return {};
   }
 
-  Result<> operator()(const DeclareGroupLost& change) const {
-    TRY(CheckGroupId(map, change.group));
-    GroupRecord& group = map.groups[change.group];
-    if (group.GetPrimary() || !group.merge_nodes.empty()) {
-      return MakeError(ErrorCode::kConflict, "group {} is not lost", change.group);
+  Result<> operator()(const DeclareGroupsLost& change) const {
+    for (const GroupId id : change.groups) {
+      TRY(CheckGroupId(map, id));
+      const GroupRecord& group = map.groups[id];
+      if (!map.IsLost(id) && (group.GetPrimary() || !group.may_have_old_disk)) {
+        return MakeError(ErrorCode::kConflict, "group {} is not lost", id);
+      }
     }
+    if (std::ranges::none_of(map.nodes | std::views::values, HasLiveDisk)) {
+      return MakeError(ErrorCode::kConflict, "no storage node is live");
+    }
+    for (const GroupId id : change.groups) {
+      map.groups[id].may_have_old_disk = false;
+      if (map.IsLost(id)) ResetLostGroup(id);
+    }
+    return {};
+  }
+
+  void ResetLostGroup(GroupId id) const {
+    GroupRecord& group = map.groups[id];
     // Each live node that may store a part of the group becomes a set that the merge must cover.
     NodeList candidates = group.assigned_nodes;
     for (const NodeList& nodes : group.past_write_sets) {
@@ -147,9 +163,13 @@ struct OperatorChangeEditor {
     for (const auto& [node, record] : map.nodes) {
       if (sets.empty() && HasLiveDisk(record)) sets.push_back({node});
     }
-    if (sets.empty()) return MakeError(ErrorCode::kConflict, "no storage node is live");
     group.past_write_sets = std::move(sets);
-    return {};
+    ++group.loss_count;
+    group.loss_epoch = map.epoch;
+    // What remains of a log may be older than blocks that have gone home.
+    std::erase_if(map.incarnations, [&](const auto& entry) {
+      return entry.second.state == IncarnationState::kFenced && entry.second.log_group == id;
+    });
   }
 
   Result<> operator()(const DeclareLogLost& change) const {

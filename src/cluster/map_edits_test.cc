@@ -48,8 +48,8 @@ TEST_F(MapEditTest, RejectsUnknownGroupsAndNodes) {
   const ClusterMap before = map_;
   EXPECT_FALSE(Change(1, SetLogGroups{0, 48}));
   EXPECT_FALSE(Change(1, MarkComplete{{{48, 1}}}));
-  EXPECT_FALSE(ApplyOperatorChange(map_, DeclareGroupLost{48}));
-  EXPECT_FALSE(ApplyOperatorChange(map_, DeclareGroupLost{0}));
+  EXPECT_FALSE(ApplyOperatorChange(map_, DeclareGroupsLost{{48}}));
+  EXPECT_FALSE(ApplyOperatorChange(map_, DeclareGroupsLost{{0}}));
   EXPECT_FALSE(ApplyOperatorChange(map_, DeclareLogLost{1}));
   EXPECT_FALSE(ApplyOperatorChange(map_, DrainNode{"d"}));
   EXPECT_FALSE(ApplyOperatorChange(map_, RemoveNode{"a"}));

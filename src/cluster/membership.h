@@ -64,6 +64,11 @@ class Membership {
 
   // The used share of a node's disk, 0 to 1, as of a few seconds ago.
   virtual double GetDiskUtilization(NodeId node) const = 0;
+  // Takes an encoded value from the node itself. The controller's is up to 2 s old, in which time a
+  // small disk can fill up.
+  virtual void RecordDiskUtilization(NodeId /*node*/, uint8_t /*utilization*/) {}
+  // Grows whenever RecordDiskUtilization changes the value of a nearly full disk.
+  virtual uint64_t GetUtilizationChangeCount() const { return 0; }
   // As of the last heartbeat.
   virtual ClusterSpace GetClusterSpace() const = 0;
   // Heartbeats carry the latest value, for the cluster status.

@@ -70,7 +70,7 @@ void NodeReports::Summarize(const ClusterMap& map) {
     const uint64_t used_bytes = std::min(disk.used_bytes, disk.capacity_bytes);
     space_.capacity_bytes += disk.capacity_bytes / map.replica_count;
     space_.used_bytes += used_bytes / map.replica_count;
-    utilization[node] = static_cast<char>(used_bytes * kFullUtilization / disk.capacity_bytes);
+    utilization[node] = static_cast<char>(EncodeUtilization(used_bytes, disk.capacity_bytes));
   }
   utilization_ = Buffer::CopyFrom(utilization);
   utilization_checksum_ = ComputeCrc32c(utilization);

@@ -15,7 +15,6 @@ inline constexpr Duration kLeaseDuration = 3s;
 inline constexpr Duration kHeartbeatInterval = 500ms;
 // The longest time between two commits of the active controller.
 inline constexpr Duration kRoundInterval = 200ms;
-inline constexpr uint8_t kFullUtilization = 250;
 
 // Converts a duration on another machine's clock to an upper bound on this one's.
 constexpr Duration AddDriftMargin(Duration duration) { return duration + duration / 20; }
@@ -32,6 +31,7 @@ struct JoinResponse {
   Incarnation incarnation = 0;  // 0 if the node must send a new request.
   NodeId node = 0;
   Epoch epoch = 0;
+  uint64_t tick = 0;  // Above that of every earlier admission of the node.
 };
 
 struct JoinRequest {
@@ -55,7 +55,7 @@ struct HeartbeatResponse {
   uint64_t tick = 0;
   Version horizon = 0;
   ClusterSpace space;
-  // One byte per NodeId, up to kFullUtilization. Empty if the node has the current value.
+  // One byte per NodeId, as from EncodeUtilization. Empty if the node has the current value.
   Buffer utilization;
 };
 

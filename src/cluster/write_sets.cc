@@ -90,6 +90,7 @@ class WriteSetPlanner {
     }
     if (group.write_set.size() >= 2 && group.CountCompleteReplicas() == group.write_set.size()) {
       group.past_write_sets.clear();
+      group.may_have_old_disk = false;
     }
   }
 
@@ -99,6 +100,10 @@ class WriteSetPlanner {
     std::set<NodeId> sources;
     for (const NodeList& nodes : group.past_write_sets) {
       if (std::ranges::none_of(nodes, is_live) && IsRuleEnabled("merge_covers_past_write_sets")) {
+        return false;
+      }
+      if (group.may_have_old_disk && nodes.size() > 1 &&
+          std::ranges::count_if(nodes, is_live) < 2) {
         return false;
       }
       std::ranges::copy_if(nodes, std::inserter(sources, sources.end()), is_live);

@@ -191,7 +191,7 @@ TEST_F(WriteSetTest, NeverMergesFromOldDiskUnlessDeclaredLost) {
   EXPECT_TRUE(GetGroup().merge_nodes.empty());
   EXPECT_EQ(ApplyOperatorChange(map, RemoveNode{"1"}).error().code, ErrorCode::kConflict);
 
-  ASSERT_TRUE(ApplyOperatorChange(map, DeclareGroupLost{0}));
+  ASSERT_TRUE(ApplyOperatorChange(map, DeclareGroupsLost{{0}}));
   CommitEpoch();
   EXPECT_EQ(GetGroup().merge_nodes, std::vector<NodeId>{0});
 }

@@ -127,7 +127,7 @@ TEST(OperatorTest, ReportsHealthSpaceAndResyncProgress) {
   ASSERT_FALSE(status.unavailable_groups.empty());
 
   const GroupId lost = status.unavailable_groups.front();
-  ASSERT_TRUE(RequestChange(cluster, DeclareGroupLost{lost}));
+  ASSERT_TRUE(RequestChange(cluster, DeclareGroupsLost{{lost}}));
   EXPECT_TRUE(
       cluster.WaitUntil([&] { return !diskless.GetMap().groups[lost].merge_nodes.empty(); }));
 }

@@ -46,6 +46,23 @@ Task<Result<Json>> ServeCompare(Node& node, Json request) {
   co_return EncodeAsJson(CO_TRY(co_await NodeCheckSource(node).Compare(comparison)));
 }
 
+Task<Result<Json>> ServeMap(Node& node, Json /*request*/) {
+  co_return EncodeAsJson(CO_TRY(co_await NodeCheckSource(node).GetMap()));
+}
+
+// The error is a part of the value, so that its code reaches the caller.
+Task<Result<Json>> ServeMapChange(Node& node, Json request) {
+  auto change = CO_TRY(DecodeFromJson<OperatorChange>(request));
+  const Result<> result = co_await NodeCheckSource(node).ChangeMap(std::move(change));
+  co_return EncodeAsJson(result ? std::nullopt : std::optional(result.error()));
+}
+
+Task<Result<Json>> ServeRepairs(Node& node, Json request) {
+  auto repairs = CO_TRY(DecodeFromJson<std::vector<Repair>>(request));
+  CO_TRY(co_await NodeCheckSource(node).ApplyRepairs(std::move(repairs)));
+  co_return EncodeAsJson(true);
+}
+
 Task<Result<Json>> ListInterrupted(Node& node, Json request) {
   Json failures = Json::array();
   for (const InterruptedWrites& record :
@@ -75,6 +92,19 @@ class RemoteCheckSource final : public CheckSource {
   Task<Result<std::vector<ReplicaDifference>>> Compare(ComparisonRequest request) override {
     return Call<std::vector<ReplicaDifference>>("check_compare", EncodeAsJson(request));
   }
+  Task<Result<ClusterMap>> GetMap() override {
+    return Call<ClusterMap>("check_map", Json::object());
+  }
+  Task<Result<>> ChangeMap(OperatorChange change) override {
+    const auto error =
+        CO_TRY(co_await Call<std::optional<Error>>("check_change_map", EncodeAsJson(change)));
+    if (error) co_return std::unexpected(*error);
+    co_return {};
+  }
+  Task<Result<>> ApplyRepairs(std::vector<Repair> repairs) override {
+    std::ignore = CO_TRY(co_await Call<bool>("check_repair", EncodeAsJson(repairs)));
+    co_return {};
+  }
 
  private:
   template <typename T>
@@ -94,9 +124,9 @@ AdminCommands MakeCheckCommands(Node& node) {
   const auto bind = [&node](auto handler) {
     return AdminCommand{.handler = std::bind_front(handler, std::ref(node))};
   };
-  return {{"check_synchronize", bind(ServeSynchronize)},
-          {"check_scan", bind(ServeScan)},
-          {"check_compare", bind(ServeCompare)},
+  return {{"check_synchronize", bind(ServeSynchronize)}, {"check_scan", bind(ServeScan)},
+          {"check_compare", bind(ServeCompare)},         {"check_map", bind(ServeMap)},
+          {"check_change_map", bind(ServeMapChange)},    {"check_repair", bind(ServeRepairs)},
           {"interrupted", bind(ListInterrupted)}};
 }
 

@@ -119,17 +119,21 @@ void ReportControllers(EtcdSupervisor* etcd, const std::vector<Address>& address
 
 Task<> WaitForStopSignal(RealEventLoop& loop) { co_await loop.WaitForSignal({SIGTERM, SIGINT}); }
 
+Task<> LeaveCluster(Node& node, const EtcdSupervisor* etcd) {
+  if (etcd != nullptr) co_await etcd->HandOverLeadership();
+  co_await node.Leave(/*waits_for_replicas=*/true);
+}
+
 Task<Result<>> ServeUntilStopped(RealEventLoop& loop, Node& node, NodeMount& mount,
-                                 std::chrono::seconds stop_timeout) {
+                                 const EtcdSupervisor* etcd, std::chrono::seconds stop_timeout) {
   if (std::optional<Error> failure =
           co_await RunUntil(node.WaitForFailure(), WaitForStopSignal(loop))) {
     co_return std::unexpected(*std::move(failure));
   }
   Log(LogLevel::kInfo, "stopping; a second signal stops without waiting");
   mount.Unmount();
-  const auto outcome =
-      co_await RunUntil(RunWithTimeout(node.Leave(/*waits_for_replicas=*/true), stop_timeout),
-                        WaitForStopSignal(loop));
+  const auto outcome = co_await RunUntil(RunWithTimeout(LeaveCluster(node, etcd), stop_timeout),
+                                         WaitForStopSignal(loop));
   if (!outcome || !*outcome) {
     Log(LogLevel::kWarning, "stopped before leaving the cluster; peers will replay the log");
   }
@@ -164,8 +168,8 @@ Result<> RunDaemon(const NodeConfig& config) {
   const std::unique_ptr<AdminServer> admin_server = TRY(
       AdminServer::Start(loop, config.runtime_directory,
                          MakeAdminCommands({loop, *node, mount, monitor, resources.etcd.get()})));
-  return loop.RunTask(
-      ServeUntilStopped(loop, *node, mount, std::chrono::seconds(config.stop_timeout_seconds)));
+  return loop.RunTask(ServeUntilStopped(loop, *node, mount, resources.etcd.get(),
+                                        std::chrono::seconds(config.stop_timeout_seconds)));
 }
 
 std::unique_ptr<Network> CreateClusterNetwork(RealEventLoop& loop, const Credentials& credentials,

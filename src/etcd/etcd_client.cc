@@ -157,6 +157,11 @@ Result<> EtcdClient::RemoveMember(const EtcdMember& member) {
   return {};
 }
 
+Result<> EtcdClient::TransferLeadership(const EtcdMember& target) {
+  TRY(Post("/v3/maintenance/transfer-leadership", {{"targetID", target.id}}, Access::kWrite));
+  return {};
+}
+
 Result<> EtcdClient::CheckQuorum() {
   TRY(Post("/v3/kv/range", {{"key", absl::Base64Escape("absent")}}, Access::kRead));
   return {};

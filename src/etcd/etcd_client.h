@@ -55,6 +55,8 @@ class EtcdClient {
   // Fails until the learner has caught up with the leader.
   Result<> PromoteLearner(const EtcdMember& member);
   Result<> RemoveMember(const EtcdMember& member);
+  // Fails unless the member that answers is the leader.
+  Result<> TransferLeadership(const EtcdMember& target);
 
  private:
   enum class Access { kRead, kLargeRead, kWrite };

@@ -12,6 +12,7 @@
 #include "base/codec.h"
 #include "host/child_process.h"
 #include "host/secrets.h"
+#include "runtime/combinators.h"
 
 namespace wutong {
 namespace {
@@ -136,6 +137,17 @@ void EtcdSupervisor::SetMapControllers(std::vector<SocketAddress> controllers) {
 std::vector<EtcdMember> EtcdSupervisor::GetMembers() const {
   const std::lock_guard lock(mutex_);
   return members_;
+}
+
+Task<> EtcdSupervisor::HandOverLeadership() const {
+  co_await RunBlocking(
+      [tls_files = tls_files_, address = options_.address, members = GetMembers()] {
+        EtcdClient own_member(tls_files, {address});
+        return std::ranges::any_of(members, [&](const EtcdMember& member) {
+          return member.controller != address && !member.is_learner &&
+                 own_member.TransferLeadership(member);
+        });
+      });
 }
 
 void EtcdSupervisor::Run(const std::stop_token& stop) {

@@ -50,6 +50,9 @@ class EtcdSupervisor {
   // Whether the child process is running and has been seen to be a voting member.
   bool IsVoting() const { return is_voting_; }
   pid_t GetProcessId() const { return process_id_; }
+  // If this member is the leader, makes another one the leader, so that stopping it needs no
+  // election.
+  Task<> HandOverLeadership() const;
 
  private:
   EtcdSupervisor(EtcdOptions options, TlsFiles tls_files);

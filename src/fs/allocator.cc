@@ -28,11 +28,13 @@ Task<Result<BlockNumber>> Allocator::ReserveRange(GroupId group, uint64_t count,
       co_await locks_.Acquire({.name = header_number, .minimum = kModeX, .tag = kUncachedTag}));
   auto header = CO_TRY(DecodeBlock<GroupHeader>(CO_TRY(co_await metadata_.Read(header_number))));
   uint64_t& next_index = is_for_data ? header.next_data_index : header.next_metadata_index;
+  const IndexRange allocatable =
+      GetAllocatableIndexes(is_for_data, membership_.GetMap().groups[group].loss_count);
+  next_index = std::max(next_index, allocatable.first);
   // Ranges are aligned, so that a lock master finds the holders in a stripe by its top bits.
   const uint64_t first_index = (next_index + count - 1) / count * count;
   next_index = first_index + count;
-  if (next_index > (is_for_data ? kFirstLogIndex : kFirstDataIndex))
-    co_return MakePosixError(ENOSPC);
+  if (next_index > allocatable.end) co_return MakePosixError(ENOSPC);
 
   const BlockRange range{MakeBlockNumber(group, first_index), count};
   Transaction transaction;

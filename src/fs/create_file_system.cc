@@ -47,6 +47,12 @@ class SharedDiskFileSystem final : public NodeFileSystem {
     return runner_.Run<Block>([=](Session& session) { return session.metadata.Read(number); });
   }
 
+  Task<Result<>> ApplyRepairs(std::vector<Repair> repairs) override {
+    return runner_.Run<void>([repairs = std::move(repairs)](Session& session) {
+      return wutong::ApplyRepairs(session, repairs);
+    });
+  }
+
   TimePoint GetLeaseDeadline() const override {
     const Session* session = runner_.GetSession();
     return session == nullptr ? TimePoint() : session->membership.GetLeaseDeadline();

@@ -6,6 +6,7 @@
 #include "cluster/membership.h"
 #include "fs/file_system.h"
 #include "fs/layout.h"
+#include "fs/repair.h"
 #include "wal/write_ahead_log.h"
 
 namespace wutong {
@@ -34,6 +35,7 @@ class NodeFileSystem : public FileSystem {
   virtual Incarnation GetAwaitedIncarnation() const = 0;
   // Call after the incarnation's scope is closed, and before its components are destroyed.
   virtual void Detach() = 0;
+  virtual Task<Result<>> ApplyRepairs(std::vector<Repair> repairs) = 0;
   // Makes all buffered data durable and writes the log home; for an orderly stop.
   virtual Task<> Synchronize() = 0;
   // The files that nodes were writing when they were fenced. They may be incomplete.

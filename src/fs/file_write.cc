@@ -73,6 +73,10 @@ void BufferWrite(Session& session, CachedInode& cached, OpenFile& file, uint64_t
 
 Task<Result<uint64_t>> WriteFile(Session& session, std::shared_ptr<OpenFile> file,
                                  const WriteRequest& request) {
+  if (file->HasBufferedData() &&
+      session.groups.IsSpaceScarce(session.open_files.GetBufferedBytes())) {
+    CO_TRY(co_await LockAndCommit(session, *file, {}));
+  }
   if (!session.groups.HasDataSpace()) co_return MakePosixError(ENOSPC);
   CO_TRY(co_await WaitForBufferSpace(session, file));
   const LockedInode locked = CO_TRY(co_await LockInode(session, {file->inode, kModeX}));

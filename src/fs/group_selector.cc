@@ -33,7 +33,11 @@ double GroupSelector::GetUtilization(GroupId group) const {
 void GroupSelector::Refresh() {
   const ClusterMap& map = membership_.GetMap();
   const TimePoint now = membership_.GetLoop().GetTime();
-  if (refresh_epoch_ == map.epoch && now < refresh_deadline_) return;
+  const uint64_t change_count = membership_.GetUtilizationChangeCount();
+  if (refresh_epoch_ == map.epoch && refresh_change_count_ == change_count &&
+      now < refresh_deadline_)
+    return;
+  refresh_change_count_ = change_count;
   refresh_epoch_ = map.epoch;
   refresh_deadline_ = now + kRefreshInterval;
   std::erase_if(full_until_, [now](const auto& entry) { return entry.second <= now; });
@@ -79,6 +83,14 @@ Task<> GroupSelector::WaitForGroups() {
 bool GroupSelector::HasDataSpace() {
   Refresh();
   return has_data_space_;
+}
+
+bool GroupSelector::IsSpaceScarce(uint64_t buffered_bytes) {
+  Refresh();
+  const uint64_t capacity_bytes = membership_.GetClusterSpace().capacity_bytes;
+  if (!has_data_space_ || groups_.empty() || capacity_bytes == 0) return false;
+  const double free_fraction = kExhaustedUtilization - GetUtilization(groups_.front());
+  return 2.0 * buffered_bytes > free_fraction * capacity_bytes;
 }
 
 bool GroupSelector::IsSuitable(GroupId group) {

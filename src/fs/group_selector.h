@@ -19,6 +19,9 @@ class GroupSelector {
 
   // Whether new writes can be accepted.
   bool HasDataSpace();
+  // Whether `buffered_bytes` may not fit in the space that remains, so that they must be stored
+  // before more are accepted.
+  bool IsSpaceScarce(uint64_t buffered_bytes);
   // Returns `preferred` if it is suitable, or else the next group in rotation; nullopt if even
   // the space beyond kFullUtilization is used up.
   Task<std::optional<GroupId>> SelectDataGroup(std::optional<GroupId> preferred);
@@ -43,6 +46,7 @@ class GroupSelector {
   bool is_exhausted_ = false;
   size_t rotation_index_ = 0;
   Epoch refresh_epoch_ = 0;
+  uint64_t refresh_change_count_ = 0;
   TimePoint refresh_deadline_;
   std::map<GroupId, TimePoint> full_until_;
 };

@@ -6,7 +6,16 @@
 #include <algorithm>
 #include <bit>
 
+#include "block/block_client.h"
+
 namespace wutong {
+
+IndexRange GetAllocatableIndexes(bool is_for_data, uint32_t loss_count) {
+  const uint64_t end = is_for_data ? kFirstCommitRecordIndex : kFirstDataIndex;
+  const uint64_t size = end - (is_for_data ? kFirstDataIndex : kFirstMetadataIndex);
+  const uint64_t remaining_size = size >> std::min<uint32_t>(loss_count, kBlockIndexBitCount);
+  return {end - remaining_size, end - (remaining_size / 2)};
+}
 
 const StoredEntry* Bucket::FindEntry(std::string_view name) const {
   const auto entry = std::ranges::find(entries, name, &StoredEntry::name);

@@ -41,6 +41,15 @@ struct GroupHeader {
   uint64_t next_data_index = kFirstDataIndex;
 };
 
+// The indexes [first, end) that a group may hand out after `loss_count` losses of its contents.
+// Each loss takes the header with it, so allocation continues in the untouched half of what
+// remains.
+struct IndexRange {
+  uint64_t first = 0;
+  uint64_t end = 0;
+};
+IndexRange GetAllocatableIndexes(bool is_for_data, uint32_t loss_count);
+
 // The files that had unflushed writes on a node when it was fenced.
 struct InterruptedWrites {
   static constexpr uint8_t kFormatTag = 0x45;

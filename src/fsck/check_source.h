@@ -1,7 +1,9 @@
 #pragma once
 
 #include "block/replica_comparison.h"
+#include "cluster/map_change.h"
 #include "fs/pending_work.h"
+#include "fs/repair.h"
 
 namespace wutong {
 
@@ -24,6 +26,11 @@ class CheckSource {
   virtual Task<Result<ClusterState>> Synchronize() = 0;
   virtual Task<Result<ScanPage>> Scan(ScanRequest request) = 0;
   virtual Task<Result<std::vector<ReplicaDifference>>> Compare(ComparisonRequest request) = 0;
+
+  // Only AcceptLoss uses these.
+  virtual Task<Result<ClusterMap>> GetMap() = 0;
+  virtual Task<Result<>> ChangeMap(OperatorChange change) = 0;
+  virtual Task<Result<>> ApplyRepairs(std::vector<Repair> repairs) = 0;
 };
 
 }  // namespace wutong

@@ -4,7 +4,7 @@
 #include <string_view>
 #include <tuple>
 
-#include "base/ids.h"
+#include "fs/repair.h"
 
 namespace wutong {
 
@@ -20,6 +20,7 @@ enum class FindingKind : uint8_t {
   kBlockReferencedTwice,
   kOrphanedBlock,
   kUnreservedBlock,
+  kUnavailablePath,
 };
 
 // Returns a stable identifier such as "dangling_entry".
@@ -31,6 +32,8 @@ struct Finding {
   // Changes whenever a concurrent operation could have caused the finding.
   Version witness = 0;
   std::string description;  // File names in it are quoted and escaped.
+  std::string path;         // If the finding concerns one. That of a directory ends in "/".
+  std::vector<Repair> repairs;
 
   // Ignores the description, because the paths in it may change.
   friend bool operator<(const Finding& left, const Finding& right) {

@@ -52,10 +52,13 @@ class GroupScan {
     const uint64_t index = number - MakeBlockNumber(group_, 0);
     if (index >= kFirstLogIndex) {
       return AddFinding(FindingKind::kOrphanedBlock, number, block.version,
-                        fmt::format("log block {:#x} belongs to no current log", number));
+                        fmt::format("log block {:#x} belongs to no current log", number),
+                        {DiscardBlock{number}});
     }
     const bool is_data = index >= kFirstDataIndex;
-    if (index >= (is_data ? header_.next_data_index : header_.next_metadata_index)) {
+    const uint32_t loss_count = inventory_.state.map.groups[group_].loss_count;
+    if (index >= std::max(is_data ? header_.next_data_index : header_.next_metadata_index,
+                          GetAllocatableIndexes(is_data, loss_count).first)) {
       AddFinding(FindingKind::kUnreservedBlock, number, 0,
                  fmt::format("block {:#x} is past its group's allocation counter", number));
     }
@@ -80,8 +83,10 @@ class GroupScan {
     return {};
   }
 
-  void AddFinding(FindingKind kind, BlockNumber block, Version witness, std::string description) {
-    inventory_.findings.insert({kind, block, witness, std::move(description)});
+  void AddFinding(FindingKind kind, BlockNumber block, Version witness, std::string description,
+                  std::vector<Repair> repairs = {}) {
+    inventory_.findings.insert(
+        {kind, block, witness, std::move(description), "", std::move(repairs)});
   }
 
   CheckSource& source_;

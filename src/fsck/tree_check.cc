@@ -15,7 +15,9 @@ class TreeCheck {
       : inventory_(std::move(inventory)), data_owners_(inventory_.data_blocks.size()) {}
 
   std::set<Finding> Run() {
-    if (!inventory_.inodes.contains(kRootInode) && IsAvailable(kRootInode)) {
+    if (!IsAvailable(kRootInode)) {
+      ReportUnavailable(kRootInode, "/");
+    } else if (!inventory_.inodes.contains(kRootInode)) {
       Report(FindingKind::kMissingBlock, kRootInode, 0, "the root directory is absent");
     }
     // Directories first, so that findings about files can give their paths.
@@ -27,10 +29,22 @@ class TreeCheck {
       }
     }
     for (const auto& [directory, entry] : dangling_entries_) {
-      if (inventory_.unavailable_groups.contains(GetGroupId(entry.inode))) continue;
-      Report(FindingKind::kDanglingEntry, entry.inode, directory,
-             "{:?} refers to the absent inode {}", GetPath(directory) + "/" + entry.name,
-             entry.inode);
+      const std::string path =
+          GetPath(directory) + "/" + entry.name + (S_ISDIR(entry.type) ? "/" : "");
+      if (!IsAvailable(entry.inode)) {
+        ReportUnavailable(entry.inode, path);
+        continue;
+      }
+      inventory_.findings.insert(
+          {FindingKind::kDanglingEntry,
+           entry.inode,
+           directory,
+           fmt::format("{:?} refers to the absent inode {}", path, entry.inode),
+           path,
+           {RemoveEntry{entry.inode, 0, directory, entry.name}}});
+    }
+    for (const auto& [directory, stripe] : unavailable_stripes_) {
+      ReportUnavailable(stripe, GetPath(directory) + "/");
     }
     // An unavailable group may hold the references that seem to be missing.
     if (inventory_.unavailable_groups.empty()) {
@@ -41,8 +55,7 @@ class TreeCheck {
   }
 
  private:
-  struct Links {
-    uint32_t count = 0;
+  struct Link {
     InodeNumber parent = 0;
     std::string name;
   };
@@ -54,6 +67,42 @@ class TreeCheck {
         {kind, block, witness, fmt::format(format, std::forward<Arguments>(arguments)...)});
   }
 
+  void ReportUnavailable(BlockNumber block, const std::string& path) {
+    inventory_.findings.insert(
+        {FindingKind::kUnavailablePath, block, std::hash<std::string>()(path),
+         fmt::format("{:?} needs the unavailable group {}", path, GetGroupId(block)), path});
+  }
+
+  std::span<const Link> GetLinks(InodeNumber inode) const {
+    const auto links = links_.find(inode);
+    return links == links_.end() ? std::span<const Link>()
+                                 : std::span(links->second.data(), links->second.size());
+  }
+
+  // The entries go first, because the last repair changes the version.
+  std::vector<Repair> PlanDeletion(InodeNumber inode) const {
+    const Version version = inventory_.inodes.at(inode).version;
+    std::vector<Repair> repairs;
+    for (const Link& link : GetLinks(inode)) {
+      repairs.emplace_back(RemoveEntry{inode, version, link.parent, link.name});
+    }
+    repairs.emplace_back(SetLinkCount{inode, version, 0});
+    return repairs;
+  }
+
+  // Only the first finding of a file has the repairs.
+  void ReportDamagedFile(InodeNumber inode, BlockNumber block, Version witness, bool is_in_use,
+                         std::string_view part) {
+    const std::string path = GetPath(inode);
+    Finding finding{FindingKind::kMissingBlock, block, witness,
+                    fmt::format("{} {:#x} of {:?} is absent", part, block, path)};
+    if (is_in_use) {
+      finding.path = path;
+      if (damaged_files_.insert(inode).second) finding.repairs = PlanDeletion(inode);
+    }
+    inventory_.findings.insert(std::move(finding));
+  }
+
   bool IsAvailable(BlockNumber number) const {
     return !inventory_.unavailable_groups.contains(GetGroupId(number));
   }
@@ -63,8 +112,8 @@ class TreeCheck {
     for (int depth = 0; inode != kRootInode; ++depth) {
       const auto links = links_.find(inode);
       if (links == links_.end() || depth > 256) return fmt::format("<inode {}>{}", inode, path);
-      path.insert(0, "/" + links->second.name);
-      inode = links->second.parent;
+      path.insert(0, "/" + links->second.back().name);
+      inode = links->second.back().parent;
     }
     return path;
   }
@@ -113,6 +162,7 @@ class TreeCheck {
     check_bucket(number, directory.inline_bucket);
     if (!directory.IsStriped()) return;
     for (const BlockNumber stripe : directory.stripes) {
+      if (!IsAvailable(stripe)) unavailable_stripes_.emplace_back(number, stripe);
       ConsumeRange<Bucket>(number, {stripe, kRangeSize}, check_bucket);
     }
     ConsumeRange<DirectoryTime>(number, directory.GetTimeRange(), [](BlockNumber, const auto&) {});
@@ -124,25 +174,32 @@ class TreeCheck {
       dangling_entries_.emplace_back(directory, entry);
       return;
     }
-    Links& links = links_[entry.inode];
-    links = {links.count + 1, directory, entry.name};
+    links_[entry.inode].push_back({directory, entry.name});
     const Inode child = stored->second.Decode();
     if (entry.type != (child.status.mode & S_IFMT) ||
         (child.IsDirectory() && (child.parent != directory || child.name != entry.name))) {
-      Report(FindingKind::kTornDirectory, entry.inode, stored->second.version,
-             "entry {:?} of directory {} disagrees with inode {}", entry.name, directory,
-             entry.inode);
+      const Version version = stored->second.version;
+      inventory_.findings.insert({FindingKind::kTornDirectory,
+                                  entry.inode,
+                                  version,
+                                  fmt::format("entry {:?} of directory {} disagrees with inode {}",
+                                              entry.name, directory, entry.inode),
+                                  GetPath(directory) + "/" + entry.name,
+                                  {RemoveEntry{entry.inode, version, directory, entry.name}}});
     }
   }
 
   void CheckFile(InodeNumber number, const Inode& file) {
+    uint64_t mapped_bytes = 0;
     const auto check_page = [&](BlockNumber page_number, const MapPage& page) {
+      const bool is_stale = page_number != number && file.first_stale_page &&
+                            page_number - file.map_range >= *file.first_stale_page;
       for (const auto& [block, size] : GetBlockSizes(page.extents)) {
+        mapped_bytes += size;
         const auto& blocks = inventory_.data_blocks;
         const auto position = std::ranges::lower_bound(blocks, block);
         if (position == blocks.end() || *position != block) {
-          Report(FindingKind::kMissingBlock, block, number, "data block {:#x} of {:?} is absent",
-                 block, GetPath(number));
+          ReportDamagedFile(number, block, number, !is_stale, "data block");
         } else if (const BlockNumber other =
                        std::exchange(data_owners_[position - blocks.begin()], page_number)) {
           Report(FindingKind::kBlockReferencedTwice, block, 0,
@@ -152,24 +209,69 @@ class TreeCheck {
       }
     };
     check_page(number, file.first_page);
-    if (file.map_range != 0)
-      ConsumeRange<MapPage>(number, {file.map_range, kRangeSize}, check_page);
+    if (file.map_range == 0) return;
+    ConsumeRange<MapPage>(number, {file.map_range, kRangeSize}, check_page);
+    // A lost map page looks like a hole, except that the sizes do not add up.
+    const bool may_be_lost = !IsAvailable(file.map_range) || IsFromBeforeLoss(file.map_range);
+    if (may_be_lost && mapped_bytes < file.status.allocated_bytes) {
+      ReportDamagedFile(number, file.map_range, inventory_.inodes.at(number).version, true,
+                        "a map page in the range");
+    }
+  }
+
+  bool IsFromBeforeLoss(BlockNumber metadata_block) const {
+    const GroupId group = GetGroupId(metadata_block);
+    const uint32_t loss_count = inventory_.state.map.groups.at(group).loss_count;
+    return metadata_block < MakeBlockNumber(group, GetAllocatableIndexes(false, loss_count).first);
+  }
+
+  // The names that remain in the buckets of absent directories.
+  std::unordered_map<InodeNumber, std::string> ListFormerNames() const {
+    std::unordered_map<InodeNumber, std::string> names;
+    for (const auto& [number, data] : inventory_.range_blocks) {
+      for (StoredEntry& entry : DecodeTagged<Bucket>(data).value_or(Bucket()).entries) {
+        names[entry.inode] = std::move(entry.name);
+      }
+    }
+    return names;
+  }
+
+  std::vector<Repair> PlanLinkRepair(InodeNumber number, const Inode& inode,
+                                     const std::string& former_name) const {
+    const Version version = inventory_.inodes.at(number).version;
+    const auto entry_count = static_cast<uint32_t>(GetLinks(number).size());
+    if (number == kRootInode || damaged_files_.contains(number)) return {};
+    if (inode.status.link_count == 0) return PlanDeletion(number);
+    if (entry_count == 0) {
+      const std::string& name = inode.IsDirectory() ? inode.name : former_name;
+      return {ReattachInode{
+          number, version,
+          fmt::format("{}{}{}", number, name.empty() ? "" : "-", name).substr(0, kMaxNameLength)}};
+    }
+    // A directory's surplus entries disagree with it, and are removed for that.
+    if (inode.IsDirectory()) return {};
+    return {SetLinkCount{number, version, entry_count}};
   }
 
   void CheckLinks() {
     const std::vector<InodeNumber>& orphan_list = inventory_.state.pending_work.orphans;
     const std::set<InodeNumber> orphans(orphan_list.begin(), orphan_list.end());
+    auto former_names = ListFormerNames();
     for (const auto& [number, stored] : inventory_.inodes) {
       const Inode inode = stored.Decode();
-      const auto links = links_.find(number);
-      const uint32_t count =
-          (links == links_.end() ? 0 : links->second.count) + (number == kRootInode);
+      const uint32_t count = GetLinks(number).size() + (number == kRootInode);
       if (count != inode.status.link_count) {
-        Report(FindingKind::kWrongLinkCount, number, stored.version,
-               "inode {} has link count {} and {} entries", number, inode.status.link_count, count);
+        inventory_.findings.insert({FindingKind::kWrongLinkCount, number, stored.version,
+                                    fmt::format("inode {} has link count {} and {} entries", number,
+                                                inode.status.link_count, count),
+                                    GetPath(number),
+                                    PlanLinkRepair(number, inode, former_names[number])});
       } else if ((count == 0 || inode.first_stale_page) && !orphans.contains(number)) {
-        Report(FindingKind::kOrphanedBlock, number, stored.version,
-               "inode {} has blocks to free but is on no orphan list", number);
+        Finding finding{
+            FindingKind::kOrphanedBlock, number, stored.version,
+            fmt::format("inode {} has blocks to free but is on no orphan list", number)};
+        finding.repairs.emplace_back(SetLinkCount{number, stored.version, count});
+        inventory_.findings.insert(std::move(finding));
       }
       if (inode.IsDirectory() && number != kRootInode) CheckCycle(number);
     }
@@ -181,17 +283,31 @@ class TreeCheck {
     InodeNumber ancestor = directory;
     while (links_.contains(ancestor) && visited.insert(ancestor).second) {
       witness = std::max(witness, inventory_.inodes.at(ancestor).version);
-      ancestor = links_.at(ancestor).parent;
+      ancestor = links_.at(ancestor).back().parent;
     }
     if (ancestor != directory || visited.empty()) return;
-    Report(FindingKind::kDirectoryCycle, directory, witness, "directory {} is its own ancestor",
-           directory);
+    const Link& link = links_.at(directory).back();
+    inventory_.findings.insert({FindingKind::kDirectoryCycle,
+                                directory,
+                                witness,
+                                fmt::format("directory {} is its own ancestor", directory),
+                                GetPath(directory),
+                                {RemoveEntry{directory, inventory_.inodes.at(directory).version,
+                                             link.parent, link.name}}});
+  }
+
+  void ReportOrphanedBlock(BlockNumber number, std::string description) {
+    inventory_.findings.insert({FindingKind::kOrphanedBlock,
+                                number,
+                                0,
+                                std::move(description),
+                                "",
+                                {DiscardBlock{number}}});
   }
 
   void CheckUnreferencedBlocks() {
     for (const auto& [number, data] : inventory_.range_blocks) {
-      Report(FindingKind::kOrphanedBlock, number, 0, "metadata block {:#x} belongs to no inode",
-             number);
+      ReportOrphanedBlock(number, fmt::format("metadata block {:#x} belongs to no inode", number));
     }
     std::vector<BlockRange>& unclaimed = inventory_.state.pending_work.unclaimed_ranges;
     std::ranges::sort(unclaimed);
@@ -200,14 +316,16 @@ class TreeCheck {
       const BlockNumber number = inventory_.data_blocks[i];
       const auto range = std::ranges::upper_bound(unclaimed, number, {}, &BlockRange::GetEnd);
       if (range != unclaimed.end() && range->Contains(number)) continue;
-      Report(FindingKind::kOrphanedBlock, number, 0, "data block {:#x} belongs to no file", number);
+      ReportOrphanedBlock(number, fmt::format("data block {:#x} belongs to no file", number));
     }
   }
 
   Inventory inventory_;
   std::vector<BlockNumber> data_owners_;  // The map page that refers to each of `data_blocks`.
   std::unordered_map<BlockNumber, InodeNumber> range_owners_;
-  std::unordered_map<InodeNumber, Links> links_;
+  std::unordered_map<InodeNumber, boost::container::small_vector<Link, 1>> links_;
+  std::set<InodeNumber> damaged_files_;
+  std::vector<std::pair<InodeNumber, BlockNumber>> unavailable_stripes_;
   std::vector<std::pair<InodeNumber, StoredEntry>> dangling_entries_;
 };
 

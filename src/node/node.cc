@@ -78,6 +78,8 @@ Task<> Node::Synchronize() {
 
 Task<> Node::Leave(bool waits_for_replicas) {
   co_await Synchronize();
+  // Peers need a controller right after the fence, to move their logs, so the failover goes first.
+  if (controller_ && map_controllers_.size() > 1) co_await controller_->HandOver();
   is_leaving_ = true;
   if (incarnation_) {
     Membership& membership = *incarnation_->membership;
@@ -146,6 +148,11 @@ JoinOptions Node::MakeJoinOptions() {
                            .oldest_awaited_incarnation = file_system_->GetAwaitedIncarnation()};
   if (store_) {
     join_options.disk_id = store_->GetDiskId();
+    // The disk can have been exchanged only before the process started.
+    if (!join_options.previous_map) {
+      join_options.raise_write_counter =
+          std::bind_front(&BlockStore::RaiseWriteCounter, store_.get());
+    }
     join_options.get_disk_status = [&store = *store_] {
       const StoreUsage usage = store.GetUsage();
       return DiskStatus{usage.capacity_bytes, usage.used_bytes, store.GetWriteCounter(),

@@ -1,5 +1,7 @@
 #include "node/node_check_source.h"
 
+#include "cluster/operator_client.h"
+
 namespace wutong {
 namespace {
 
@@ -28,6 +30,23 @@ Task<Result<std::vector<ReplicaDifference>>> NodeCheckSource::Compare(Comparison
         return CompareReplicas(*components.membership, *components.block_client, request.group,
                                request.compares_data, kMaxDifferenceCount);
       });
+}
+
+Task<Result<ClusterMap>> NodeCheckSource::GetMap() {
+  const IncarnationComponents* components = node_.GetIncarnation();
+  if (components == nullptr || !components->membership->HasLease()) {
+    co_return MakeError(ErrorCode::kUnavailable, "node {:?} has no lease; see 'wutong status'",
+                        node_.GetOptions().name);
+  }
+  co_return components->membership->GetMap();
+}
+
+Task<Result<>> NodeCheckSource::ChangeMap(OperatorChange change) {
+  return RequestOperatorChange(node_.GetRpcEndpoint(), node_.GetControllers(), std::move(change));
+}
+
+Task<Result<>> NodeCheckSource::ApplyRepairs(std::vector<Repair> repairs) {
+  return node_.GetFileSystem().ApplyRepairs(std::move(repairs));
 }
 
 }  // namespace wutong

@@ -13,6 +13,9 @@ class NodeCheckSource final : public CheckSource {
   Task<Result<ClusterState>> Synchronize() override;
   Task<Result<ScanPage>> Scan(ScanRequest request) override;
   Task<Result<std::vector<ReplicaDifference>>> Compare(ComparisonRequest request) override;
+  Task<Result<ClusterMap>> GetMap() override;
+  Task<Result<>> ChangeMap(OperatorChange change) override;
+  Task<Result<>> ApplyRepairs(std::vector<Repair> repairs) override;
 
  private:
   Node& node_;

@@ -51,7 +51,8 @@ std::string DescribeStall(std::string text, SimulatedFarm& farm, const History& 
 Result<CheckReport> CheckSettledFileSystem(SimulatedFarm& farm, size_t node) {
   const Result<CheckReport> report = farm.RunFileSystemCheck(node);
   const auto is_damage = [](const Finding& finding) {
-    return finding.kind != FindingKind::kUnavailableGroup;
+    return finding.kind != FindingKind::kUnavailableGroup &&
+           finding.kind != FindingKind::kUnavailablePath;
   };
   if (report && (std::ranges::any_of(report->findings, is_damage) ||
                  (report->findings.empty() && report->pending_free_count == 0))) {

@@ -122,6 +122,8 @@ class BlockStore {
   // Grows with every flush that completes, across restarts; an old copy of the disk has a lower
   // one.
   virtual uint64_t GetWriteCounter() const = 0;
+  // Durably raises the write counter to at least `minimum`. Costs an index flush.
+  virtual Task<Result<>> RaiseWriteCounter(uint64_t minimum) = 0;
   virtual StoreUsage GetUsage() const = 0;
   // False after an I/O error, or while a disk request has been outstanding for several seconds.
   virtual bool IsMakingProgress() const = 0;

@@ -186,7 +186,7 @@ TEST_F(StoreTest, DropsLastBatchWithIncompleteData) {
   disk_->FlipBit(GetDataOffset());
   ASSERT_TRUE(Restart());
   EXPECT_EQ(Read(2).version, 0);
-  EXPECT_EQ(store_->GetUsage().used_bytes, 0);
+  EXPECT_EQ(store_->GetUsage().used_bytes, 132);  // The row of block 1.
 }
 
 TEST_F(StoreTest, DetectsAndRepairsCorruptData) {

@@ -234,6 +234,7 @@ Task<Result<>> Checkpointer::RunSteps(IndexStep step) {
     const OperationTracker::Operation running(steps_, state_.loop.GetTime());
     auto run_step = [writer = writer_, shared_step] { return (*shared_step)(*writer); };
     has_more = CO_TRY(co_await RunBlocking(std::move(run_step)));
+    state_.inline_bytes = writer_->GetInlineBytes();
     IndexEffects effects = writer_->TakeEffects();
     for (const Extents& extents : effects.freed_extents) state_.allocator.DeferRelease(extents);
     for (const auto& [region, count] : effects.region_usage) changed_usage_[region] = count;

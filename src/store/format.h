@@ -107,6 +107,8 @@ struct IndexHeader {
   uint64_t disk_id = 0;
   uint64_t checkpoint_number = 0;
   JournalPosition replay_position;
+  uint64_t write_counter_offset = 0;  // Added to the journal's sequence number.
+  uint64_t inline_bytes = 0;          // Of the rows that hold their block's data.
 };
 
 enum IndexTable : uint8_t {

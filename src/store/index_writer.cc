@@ -28,6 +28,11 @@ Result<> VisitTable(Index& index, IndexTable table,
 
 bool IsTombstone(const Entry& entry) { return entry.version != 0 && entry.size == 0; }
 
+uint64_t CountInlineBytes(const Entry& entry) {
+  constexpr uint64_t kRowOverhead = 32;
+  return entry.size > 0 && entry.extents.empty() ? entry.size + kRowOverhead : 0;
+}
+
 }  // namespace
 
 Result<IndexState> LoadIndexState(Index& index) {
@@ -83,6 +88,7 @@ Result<> IndexWriter::ReplaceEntry(BlockNumber number, const Entry& previous, co
   if (!groups_.contains(GetGroupId(number))) EditGroup(GetGroupId(number));
   TRY(MarkExtents(previous.extents, false));
   TRY(MarkExtents(next.extents, true));
+  header_.inline_bytes += CountInlineBytes(next) - CountInlineBytes(previous);
 
   uint64_t& delta = leaf_digest_deltas_[MakeDigestKey(kDigestLeafBitCount, number).low];
   if (previous.version != 0) delta ^= ComputeDigestTerm({number, 1}, previous.version);

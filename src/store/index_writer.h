@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <functional>
 #include <map>
@@ -58,6 +59,11 @@ class IndexWriter {
   // Makes everything durable as checkpoint `checkpoint_number`.
   Result<> Sync(uint64_t checkpoint_number);
 
+  // Takes effect with the next transaction.
+  void RaiseWriteCounterOffset(uint64_t offset) {
+    header_.write_counter_offset = std::max(header_.write_counter_offset, offset);
+  }
+  uint64_t GetInlineBytes() const { return header_.inline_bytes; }
   IndexEffects TakeEffects() { return std::exchange(effects_, {}); }
 
  private:

@@ -17,7 +17,10 @@ LocalStore::LocalStore(std::unique_ptr<StoreState> state, const IndexState& inde
       checkpointer_(*state_, journal_, index_state),
       reader_(*state_, journal_),
       writer_(*state_, journal_, checkpointer_),
-      scope_(state_->loop) {}
+      write_counter_offset_(index_state.header.write_counter_offset),
+      scope_(state_->loop) {
+  state_->inline_bytes = index_state.header.inline_bytes;
+}
 
 Task<Result<>> LocalStore::FinishRecovery() {
   CO_TRY(co_await checkpointer_.CheckpointAll());
@@ -82,6 +85,18 @@ Task<Result<>> LocalStore::RaiseFloor(std::vector<GroupId> groups, Version floor
   }
   if (floors.empty()) co_return {};
   co_return co_await writer_.WriteFloors(std::move(floors));
+}
+
+Task<Result<>> LocalStore::RaiseWriteCounter(uint64_t minimum) {
+  if (minimum <= GetWriteCounter()) co_return {};
+  const uint64_t offset = minimum - journal_.GetDurableSequence();
+  Checkpointer::IndexStep raise = [offset](IndexWriter& writer) -> Result<bool> {
+    writer.RaiseWriteCounterOffset(offset);
+    return false;
+  };
+  CO_TRY(co_await checkpointer_.CheckpointAll(std::move(raise)));
+  write_counter_offset_ = std::max(write_counter_offset_, offset);
+  co_return {};
 }
 
 Version LocalStore::GetIndexedFloor(GroupId group) const {

@@ -44,7 +44,10 @@ class LocalStore final : public BlockStore {
   Version GetFloor(GroupId group) const override;
 
   uint64_t GetDiskId() const override { return state_->disk.GetSuperblock().disk_id; }
-  uint64_t GetWriteCounter() const override { return journal_.GetDurableSequence(); }
+  uint64_t GetWriteCounter() const override {
+    return write_counter_offset_ + journal_.GetDurableSequence();
+  }
+  Task<Result<>> RaiseWriteCounter(uint64_t minimum) override;
   StoreUsage GetUsage() const override { return writer_.GetUsage(); }
   bool IsMakingProgress() const override {
     return state_->disk.IsMakingProgress() && checkpointer_.IsMakingProgress();
@@ -60,6 +63,7 @@ class LocalStore final : public BlockStore {
   StoreReader reader_;
   StoreWriter writer_;
   std::map<GroupId, Version> raised_floors_;
+  uint64_t write_counter_offset_;
   TaskScope scope_;
 };
 

@@ -268,7 +268,8 @@ class ModelRun {
   Result<> CheckUsage(const Model& model) const {
     uint64_t expected_bytes = 0;
     for (const State& state : model) {
-      if (state.size > 512) expected_bytes += (state.size + 4095) / 4096 * 4096;
+      if (state.size == 0) continue;
+      expected_bytes += state.size > 512 ? (state.size + 4095) / 4096 * 4096 : state.size + 32;
     }
     if (store_->GetUsage().used_bytes == expected_bytes) return {};
     return MakeError(ErrorCode::kCorrupt, "used_bytes={} expected={}",

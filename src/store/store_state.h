@@ -21,6 +21,7 @@ struct StoreState {
   size_t max_memtable_bytes = 0;
   // A read may use whatever it saw in the memtable or the index until it finishes.
   OperationTracker reads;
+  uint64_t inline_bytes = 0;  // As in IndexHeader.
 };
 
 }  // namespace wutong::store

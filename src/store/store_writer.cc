@@ -113,7 +113,7 @@ uint64_t StoreWriter::GetUsedPageCount() const {
 }
 
 StoreUsage StoreWriter::GetUsage() const {
-  return {max_file_page_count_ * kPageSize, GetUsedPageCount() * kPageSize};
+  return {max_file_page_count_ * kPageSize, GetUsedPageCount() * kPageSize + state_.inline_bytes};
 }
 
 bool StoreWriter::AllocateExtents(PreparedWrite& write) {

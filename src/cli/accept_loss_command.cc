@@ -1,0 +1,71 @@
+#include <fmt/format.h>
+
+#include "cli/command.h"
+#include "daemon/check_commands.h"
+#include "fsck/accept_loss.h"
+
+namespace wutong {
+namespace {
+
+constexpr const char* kConfirmationFlag = "--delete-affected-files";
+
+struct AcceptLossArguments {
+  NodeSelector node;
+  std::vector<Incarnation> logs;
+  bool is_dry_run = false;
+  bool is_confirmed = false;
+};
+
+void PrintLoss(const LossReport& loss) {
+  fmt::print("lost groups: [{}]\nlost logs, by incarnation: [{}]\n", fmt::join(loss.groups, ", "),
+             fmt::join(loss.logs, ", "));
+  for (const std::string& path : loss.paths) fmt::print("affected: {:?}\n", path);
+  std::fflush(stdout);
+}
+
+void PrintRepair(const Finding& finding) {
+  if (const auto* reattach = std::get_if<ReattachInode>(&finding.repairs.front())) {
+    fmt::print("reattached: {:?}\n", fmt::format("/{}/{}", kLostAndFoundName, reattach->name));
+  } else if (std::holds_alternative<RemoveEntry>(finding.repairs.front())) {
+    fmt::print("deleted: {:?}\n", finding.path);
+  }
+}
+
+Result<> RunAcceptLoss(const AcceptLossArguments& arguments) {
+  if (!arguments.is_dry_run && !arguments.is_confirmed) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "this deletes files permanently, even if their disks return later; list them "
+                     "with --dry-run, and confirm with {}",
+                     kConfirmationFlag);
+  }
+  const std::unique_ptr<CheckSource> source =
+      ConnectCheckSource(TRY(arguments.node.FindRuntimeDirectory()));
+  RealEventLoop loop;
+  const LossReport loss = TRY(loop.RunTask(AssessLoss(*source, arguments.logs)));
+  PrintLoss(loss);
+  if (arguments.is_dry_run) return {};
+  TRY(loop.RunTask(AcceptLoss(*source, loss, PrintRepair)));
+  fmt::print("The file system is clean.\n");
+  return {};
+}
+
+}  // namespace
+
+void AddAcceptLossCommand(CLI::App& app) {
+  CLI::App& command = *app.add_subcommand(
+      "accept-loss", "Give up the data whose replicas are all gone, and repair the file system");
+  auto& arguments = CreateArguments<AcceptLossArguments>(command);
+  arguments.node.AddOptions(command);
+  command.add_flag("--dry-run", arguments.is_dry_run, "List the affected paths; change nothing");
+  command.add_flag(kConfirmationFlag, arguments.is_confirmed,
+                   "Confirms that the affected files are deleted permanently");
+  command
+      .add_option("--log", arguments.logs, "Also give up this log, whose recovery keeps failing")
+      ->type_name("INCARNATION");
+  command.footer(
+      "Every mount stalls for a few seconds and loses its file locks.\n\n"
+      "Example:\n  wutong accept-loss /farm --dry-run");
+  SetAction(command, [&arguments] { return RunAcceptLoss(arguments); });
+}
+
+}  // namespace wutong

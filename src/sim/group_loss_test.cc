@@ -1,0 +1,125 @@
+// Loses both replicas of some groups, and accepts the loss.
+#include <gtest/gtest.h>
+#include <sys/stat.h>
+
+#include "fsck/accept_loss.h"
+#include "node/node_check_source.h"
+#include "sim/farm_test_fixture.h"
+
+namespace wutong {
+namespace {
+
+using Contents = std::map<std::string, std::string>;
+
+class LossScenario : public TestFarm {
+ public:
+  explicit LossScenario(uint64_t seed) : TestFarm({.seed = seed, .node_count = 5}) {}
+
+  // Every node writes an inline directory and its part of a striped one.
+  void WriteTree(const std::string& root) {
+    Call(0, &PathClient::MakeDirectory, root);
+    for (size_t node = 0; node < GetNodeCount(); ++node) {
+      const std::string directory = fmt::format("{}/node{}", root, node);
+      Call(node, &PathClient::MakeDirectory, directory);
+      for (size_t i = 0; i < 20; ++i) {
+        WriteFile((node + i) % GetNodeCount(), fmt::format("{}/{}", directory, i), 100);
+        WriteFile(node, fmt::format("{}/{}.{}", root, node, i), i % 10 == 0 ? 3 * kMiB : 20 * kKiB);
+      }
+    }
+  }
+
+  // Restarts the nodes with empty disks.
+  void EraseDisks(const std::vector<size_t>& indexes) {
+    for (const size_t index : indexes) KillNode(index, /*is_power_loss=*/true);
+    for (const size_t index : indexes) {
+      RestoreDisk(index, {});
+      StartNode(index);
+    }
+    GetSimulator().RunFor(1min);
+  }
+
+  // Returns the affected paths, and those that the repair has deleted.
+  std::set<std::string> AcceptAssessedLoss() {
+    NodeCheckSource source(*GetNode(0));
+    const LossReport loss = RunTask(0, AssessLoss(source, {})).value();
+    EXPECT_FALSE(loss.groups.empty());
+    std::set<std::string> paths = loss.paths;
+    const auto record_path = [&paths](const Finding& finding) { paths.insert(finding.path); };
+    const Result<> result = RunTask(0, AcceptLoss(source, loss, record_path), 30min);
+    EXPECT_TRUE(result) << result.error().message << DescribeState();
+    paths.erase("");
+    return paths;
+  }
+
+  void ReadTree(size_t node, const std::string& directory, Contents& contents) {
+    for (const std::string& name :
+         Call(node, &PathClient::ListDirectory, directory.empty() ? "/" : directory)) {
+      const std::string path = directory + "/" + name;
+      if (S_ISDIR(Call(node, &PathClient::GetAttributes, path).status.mode)) {
+        ReadTree(node, path, contents);
+      } else {
+        contents[path] = Call(node, &PathClient::ReadFile, path);
+      }
+    }
+  }
+
+  Contents written_files;
+  std::multiset<InodeNumber> inodes;
+
+ private:
+  void WriteFile(size_t node, const std::string& path, size_t size) {
+    written_files[path] = GenerateBytes(inodes.size(), size);
+    Call(node, &PathClient::WriteFile, path, written_files[path]);
+    inodes.insert(Call(node, &PathClient::GetAttributes, path).inode);
+  }
+};
+
+// Returns the number of files whose inode number another file has had.
+size_t RunLossScenario(uint64_t seed, bool loses_root) {
+  SCOPED_TRACE(fmt::format("seed={} loses_root={}", seed, loses_root));
+  LossScenario farm(seed);
+  farm.WriteTree("/before");
+  farm.EraseDisks(farm.ListReplicaIndexes(
+      loses_root ? 0 : *farm.GetNode(3)->GetIncarnation()->log->GetGroup()));
+  const std::set<std::string> reported_paths = farm.AcceptAssessedLoss();
+  farm.ExpectClean();
+
+  Contents remaining_files;
+  farm.ReadTree(seed % farm.GetNodeCount(), "", remaining_files);
+  EXPECT_GT(remaining_files.size(), farm.written_files.size() / 2);
+  std::set<std::string> written_contents;
+  for (const auto& [path, contents] : farm.written_files) {
+    written_contents.insert(contents);
+    const auto is_reported = [&path](const std::string& reported) {
+      return reported.ends_with('/') ? path.starts_with(reported) : path == reported;
+    };
+    EXPECT_TRUE(remaining_files.contains(path) ? remaining_files[path] == contents
+                                               : std::ranges::any_of(reported_paths, is_reported))
+        << path;
+  }
+  for (const auto& [path, contents] : remaining_files) {
+    EXPECT_TRUE(written_contents.contains(contents)) << path;
+  }
+
+  farm.WriteTree("/after");
+  farm.ExpectClean();
+  return farm.inodes.size() - std::set(farm.inodes.begin(), farm.inodes.end()).size();
+}
+
+TEST(GroupLossTest, RepairKeepsEveryUnreportedFileAndReusesNoInodeNumber) {
+  for (uint64_t seed = 1; seed <= 6; ++seed) EXPECT_EQ(RunLossScenario(seed, seed % 2 == 0), 0);
+}
+
+TEST(GroupLossTest, AllocatableIndexesOfSuccessiveLossesAreDisjoint) {
+  for (const bool is_for_data : {false, true}) {
+    uint64_t previous_end = is_for_data ? kFirstDataIndex : kFirstMetadataIndex;
+    for (uint32_t loss_count = 0; loss_count < 100; ++loss_count) {
+      const IndexRange range = GetAllocatableIndexes(is_for_data, loss_count);
+      EXPECT_EQ(range.first, std::exchange(previous_end, range.end));
+    }
+    EXPECT_EQ(previous_end, is_for_data ? kFirstLogIndex : kFirstDataIndex);
+  }
+}
+
+}  // namespace
+}  // namespace wutong
