@@ -2,6 +2,7 @@
 
 import json
 import os
+import shutil
 import signal
 import socket
 import subprocess
@@ -18,11 +19,11 @@ def run_wutong(*arguments, check=True, timeout=180, **options):
     return result
 
 
-def wait_until(predicate, timeout=60):
+def wait_until(predicate, timeout=60, interval=0.05):
     deadline = time.monotonic() + timeout
     while not predicate():
         assert time.monotonic() < deadline, f"condition is still false after {timeout} s"
-        time.sleep(0.05)
+        time.sleep(interval)
 
 
 def is_process_running(pid):
@@ -51,8 +52,10 @@ class LocalCluster:
         for key, value in {"disk_prewrite_size": "0", **(settings or {})}.items():
             self._up_arguments += ["--set", f"{key}={json.dumps(value)}"]
 
-    def start(self):
+    def start(self, *settings):
         """Starts every node that is not running, and waits until the cluster is healthy."""
+        for setting in settings:
+            self._up_arguments += ["--set", setting]
         return run_wutong("local", "up", self.directory, *self._up_arguments)
 
     def stop(self):
@@ -60,6 +63,36 @@ class LocalCluster:
 
     def start_node(self, index):
         run_wutong("local", "start", self.directory, index)
+
+    def get_config_path(self, index):
+        return self.directory / "node" / str(index) / "wutong.toml"
+
+    def launch_nodes(self, *indexes):
+        """Starts the nodes without waiting until their mounts answer."""
+        for index in indexes:
+            run_wutong("node", "start", "--config", self.get_config_path(index))
+
+    def stop_node(self, index):
+        run_wutong("node", "stop", "--config", self.get_config_path(index))
+
+    def erase_nodes(self, *indexes):
+        """Kills the nodes, and deletes all that they store."""
+        self.kill_nodes(*indexes)
+        for index in indexes:
+            shutil.rmtree(self.get_data_directory(index))
+
+    def remove_node(self, index):
+        """Removes a node that is down, as soon as its log is recovered."""
+        wait_until(lambda: run_wutong("node", "remove", f"node{index}", self.mounts[0],
+                                      check=False).returncode == 0)
+
+    def get_node(self, index):
+        """Returns the node's entry in the status."""
+        return next(node for node in self.get_status()["nodes"] if node["name"] == f"node{index}")
+
+    def check_file_system(self, index=0):
+        result = run_wutong("fsck", "--data", self.mounts[index], check=False)
+        assert result.returncode == 0, result.stdout + result.stderr
 
     def get_pid(self, index):
         return int((self.directory / "node" / str(index) / "pid").read_text())

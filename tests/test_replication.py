@@ -6,8 +6,9 @@ import subprocess
 
 import pytest
 
-from local_cluster import publish_files, run_wutong, verify_files
+from local_cluster import publish_files, run_wutong, verify_files, wait_until
 
+MIB = 1 << 20
 STORAGE_NODE = 3  # The first three nodes are controllers too.
 
 
@@ -63,3 +64,85 @@ def test_flipped_bits_are_repaired_on_read(create_cluster):
     verify_files(cluster.mounts[STORAGE_NODE], files)
     assert cluster.get_metrics(STORAGE_NODE)["block_repairs_total"] > 0
     run_wutong("fsck", cluster.mounts[0], "--data")
+
+
+def test_files_closed_while_degraded_survive_loss_of_their_writer(create_cluster):
+    cluster = create_cluster(5)
+    cluster.kill_nodes(4)
+    files = publish_files(cluster.mounts[STORAGE_NODE], "during-fence")
+    wait_until(lambda: cluster.get_node(4)["state"] == "down")
+    files |= publish_files(cluster.mounts[STORAGE_NODE], "degraded", range(MIB, MIB + 32))
+    cluster.erase_nodes(STORAGE_NODE)
+    cluster.launch_nodes(4)
+    verify_files(cluster.mounts[0], files)
+    cluster.start()
+    assert sorted(os.listdir(cluster.mounts[4])) == sorted(files)
+    cluster.check_file_system()
+
+
+def test_merge_waits_for_the_only_current_copy(create_cluster):
+    cluster = create_cluster(5)
+    data_directory, old_copy = cluster.get_data_directory(STORAGE_NODE), cluster.directory / "old"
+    deleted_files = publish_files(cluster.mounts[STORAGE_NODE], "deleted", range(MIB, MIB + 16))
+    cluster.stop_node(STORAGE_NODE)
+    subprocess.run(["cp", "-a", "--sparse=always", data_directory, old_copy], check=True)
+    cluster.start()
+    for name in deleted_files:
+        (cluster.mounts[0] / name).unlink()
+    files = publish_files(cluster.mounts[STORAGE_NODE], "recent", range(MIB, MIB + 16))
+    cluster.kill_nodes(4, STORAGE_NODE)
+    shutil.rmtree(data_directory)
+    old_copy.rename(data_directory)
+    cluster.launch_nodes(STORAGE_NODE)
+    wait_until(lambda: "lost groups: []" not in
+               run_wutong("accept-loss", cluster.mounts[0], "--dry-run").stdout)
+    wait_until(lambda: cluster.get_node(STORAGE_NODE)["state"] == "up")
+    assert "lost groups: []" not in run_wutong("accept-loss", cluster.mounts[0], "--dry-run").stdout
+
+    cluster.start()
+    assert sorted(os.listdir(cluster.mounts[STORAGE_NODE])) == sorted(files)
+    verify_files(cluster.mounts[STORAGE_NODE], files)
+    cluster.check_file_system()
+
+
+def get_copied_bytes(cluster, index):
+    return cluster.get_metrics(index).get("resync_copied_bytes_total", 0)
+
+
+@pytest.mark.parametrize("victim", ["source", "target"])
+def test_backfill_resumes_after_a_second_failure(create_cluster, victim):
+    cluster = create_cluster(5, settings={"backfill_delay_seconds": 1, "0:has_disk": False,
+                                          "1:has_disk": False})
+    # Node 2 is lost, and nodes 3 and 4 copy its groups from each other.
+    files = {}
+    for index in (2, 3, 4):
+        files |= publish_files(cluster.mounts[index], f"asset{index}",
+                               range(16 * MIB, 16 * MIB + 16))
+    for name in publish_files(cluster.mounts[2], "deleted"):
+        (cluster.mounts[0] / name).unlink()
+    cluster.erase_nodes(2)
+    victim_index = 3 if victim == "target" else 4
+    wait_until(lambda: get_copied_bytes(cluster, 3) > 64 * MIB, interval=0)
+    cluster.kill_nodes(victim_index)
+    cluster.start_node(victim_index)
+    wait_until(lambda: cluster.get_status()["degraded_group_count"] == 0
+               and cluster.get_status()["unavailable_groups"] == [])
+    # Each of the two lacked a third of the bytes, and none is copied twice.
+    missing_bytes = sum(map(len, files.values())) / 3
+    assert get_copied_bytes(cluster, 3) < missing_bytes + (-16 if victim == "target" else 32) * MIB
+    cluster.remove_node(2)
+    assert sorted(os.listdir(cluster.mounts[1])) == sorted(files)
+    verify_files(cluster.mounts[1], files)
+    cluster.check_file_system()
+
+
+def test_loss_of_another_disk_during_resync_of_three_replicas(create_cluster):
+    cluster = create_cluster(5, settings={"replica_count": 3})
+    files = publish_files(cluster.mounts[4], "asset", range(16 * MIB, 16 * MIB + 16))
+    cluster.erase_nodes(4)
+    cluster.launch_nodes(4)
+    wait_until(lambda: get_copied_bytes(cluster, 4) > 0, interval=0)
+    cluster.erase_nodes(3)
+    cluster.start()
+    verify_files(cluster.mounts[3], files)
+    cluster.check_file_system()

@@ -1,0 +1,221 @@
+#!/usr/bin/python3
+"""Measures how a bulk resync delays a Zipf read load that is served from disk.
+
+`local` runs everything on a new local cluster. On separate machines, run `populate` on each storage
+node, then `read` on a node without a disk and `replace-disk` on a storage node at the same time,
+and give their output files to `report`. The clocks must agree within 0.1 s.
+"""
+
+import argparse
+import bisect
+import json
+import mmap
+import multiprocessing
+import os
+import random
+import shutil
+import time
+import tomllib
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import Any
+
+from resync_support import MIB, WUTONG, get_metric, local_cluster, run_wutong, wait_for_health
+
+FILE_BYTES = 64 * MIB
+READ_BYTES = 128 << 10
+READER_PROCESS_COUNT = 8
+# The load runs this long before the node stops, and again before it restarts.
+BASELINE_SECONDS = 8
+
+Record = dict[str, Any]
+Sample = tuple[float, float]  # The Unix time of a read's start, and its latency in ms.
+
+
+def make_header(path: Path, offset: int) -> bytes:
+    return f"{path.name}:{offset}:".encode()
+
+
+def populate_files(mount: Path, byte_count: int) -> None:
+    (mount / "assets").mkdir(exist_ok=True)
+    for _ in range(byte_count // FILE_BYTES):
+        path = mount / "assets" / f"{random.getrandbits(64):016x}"
+        contents = bytearray(random.randbytes(FILE_BYTES))
+        for offset in range(0, FILE_BYTES, READ_BYTES):
+            header = make_header(path, offset)
+            contents[offset:offset + len(header)] = header
+        path.write_bytes(contents)
+
+
+def read_at_rate(paths: list[Path], rate: float, end_time: float) -> list[Sample]:
+    """Poisson arrivals. A file is drawn with Zipf exponent 1, and an offset uniformly."""
+    generator = random.Random()
+    descriptors = [os.open(path, os.O_RDONLY | os.O_DIRECT) for path in paths]
+    weights = [1 / rank for rank in range(1, len(paths) + 1)]
+    buffer = mmap.mmap(-1, READ_BYTES)
+    samples = []
+    arrival_time = time.time()
+    while (arrival_time := arrival_time + generator.expovariate(rate)) < end_time > time.time():
+        index = generator.choices(range(len(paths)), weights)[0]
+        offset = generator.randrange(0, FILE_BYTES, READ_BYTES)
+        # A read that waits for its predecessor counts from its arrival.
+        start_time = arrival_time
+        if (delay := arrival_time - time.time()) > 0:
+            time.sleep(delay)
+            start_time = time.time()
+        size = os.preadv(descriptors[index], [buffer], offset)
+        samples.append((start_time, 1000 * (time.time() - start_time)))
+        header = make_header(paths[index], offset)
+        if size != READ_BYTES or buffer[:len(header)] != header:
+            raise RuntimeError(f"{paths[index]} has wrong contents at offset {offset}")
+    return samples
+
+
+def run_read_load(mount: Path, rate: float, seconds: float) -> Record:
+    paths = sorted((mount / "assets").iterdir())
+    arguments = (paths, rate / READER_PROCESS_COUNT, time.time() + seconds)
+    fetched_bytes = -get_metric(mount, "cache_replica_received_bytes_total")
+    with multiprocessing.get_context("spawn").Pool(READER_PROCESS_COUNT) as pool:
+        samples = sorted(sum(pool.starmap(read_at_rate, [arguments] * READER_PROCESS_COUNT), []))
+    fetched_bytes += get_metric(mount, "cache_replica_received_bytes_total")
+    return {"samples": samples, "disk_fraction": fetched_bytes / READ_BYTES / len(samples)}
+
+
+def replace_disk(config_path: Path, baseline_seconds: float) -> Record:
+    """Stops the node, erases its disk, restarts it and waits for its resync."""
+    config = tomllib.loads(config_path.read_text())
+    data_directory = config_path.parent / config["data_directory"]
+    events: Record = {"start": time.time()}
+    time.sleep(baseline_seconds)
+    events["stop"] = time.time()
+    run_wutong("node", "stop", "--config", config_path)
+    shutil.rmtree(data_directory / "index")
+    (data_directory / "disk").unlink()
+    events["down"] = time.time()
+    time.sleep(baseline_seconds)
+    events["restart"] = time.time()
+    run_wutong("node", "start", "--config", config_path)
+    wait_for_health(config_path)
+    events["complete"] = time.time()
+    events["copied_bytes"] = get_metric(config_path, "resync_copied_bytes_total")
+    return events
+
+
+def compute_p99(samples: list[Sample], start_time: float, end_time: float) -> float:
+    first, last = (bisect.bisect(samples, bound, key=lambda sample: sample[0])
+                   for bound in (start_time, end_time))
+    latencies = sorted(latency for _, latency in samples[first:last])
+    return latencies[len(latencies) * 99 // 100] if latencies else float("nan")
+
+
+def summarize_run(run: Record) -> Record:
+    summary = {"mb_per_second": run["copied_bytes"] / 1e6 / (run["complete"] - run["restart"]),
+               "seconds": run["complete"] - run["restart"]}
+    if samples := run.get("samples"):
+        healthy, down, resync = (compute_p99(samples, run[start] + margin, run[end])
+                                 for start, margin, end in (("start", 1, "stop"),
+                                                            ("down", 1, "restart"),
+                                                            ("restart", 0, "complete")))
+        summary |= {"healthy_p99_ms": healthy, "down_p99_ms": down, "resync_p99_ms": resync,
+                    "ratio_to_down": resync / down, "ratio_to_healthy": resync / healthy,
+                    "disk_fraction": run["disk_fraction"],
+                    "load_covers_resync": float(samples[-1][0] > run["complete"] - 1)}
+    return {name: round(value, 2) for name, value in summary.items()}
+
+
+def draw_runs(runs: dict[str, Record], output_path: Path) -> None:
+    from matplotlib import pyplot  # type: ignore[import]
+
+    figure, all_axes = pyplot.subplots(1, len(runs), sharey=True, squeeze=False,
+                                       figsize=(4.5 * len(runs), 3.2))
+    for axes, (name, run) in zip(all_axes[0], runs.items()):
+        seconds = range(1, int(run["samples"][-1][0] - run["start"]))
+        axes.plot(seconds, [compute_p99(run["samples"], run["start"] + second,
+                                        run["start"] + second + 1) for second in seconds])
+        summary = summarize_run(run)
+        for start, end, color, label in (
+                ("stop", "restart", "gray", "node down"),
+                ("restart", "complete", "orange", f"resync, {summary['mb_per_second']:.0f} MB/s")):
+            axes.axvspan(run[start] - run["start"], run[end] - run["start"], color=color,
+                         alpha=0.2, label=label)
+        axes.set(title=f"{name}: p99 {summary['ratio_to_down']:.2f}x", xlabel="seconds",
+                 yscale="log")
+        axes.legend(fontsize="small")
+        axes.grid(alpha=0.3)
+    all_axes[0][0].set_ylabel("read p99 per second, ms")
+    figure.tight_layout()
+    figure.savefig(output_path, dpi=80)
+
+
+def report_runs(runs: dict[str, Record], plot_path: Path | None) -> None:
+    for name, run in runs.items():
+        print(json.dumps({"run": name} | summarize_run(run)), flush=True)
+    if plot_path:
+        draw_runs({name: run for name, run in runs.items() if "samples" in run}, plot_path)
+
+
+def load_runs(paths: list[Path]) -> dict[str, Record]:
+    runs: dict[str, Record] = {}
+    for path in paths:
+        runs.setdefault(path.name.split(".")[0], {}).update(json.loads(path.read_text()))
+    return runs
+
+
+def run_locally(options: argparse.Namespace) -> None:
+    """Nodes 0 to 3 store the files, node 3 gets a new disk, and node 4 reads."""
+    runs = {}
+    settings = ["4:has_disk=false", "4:memory_budget=64M"]
+    with local_cluster(options.directory, 5, settings) as mounts, ThreadPoolExecutor() as executor:
+        list(executor.map(populate_files, mounts[:4], [options.mib * MIB] * 4))
+        config_path = options.directory / "node/3/wutong.toml"
+        for _ in range(options.repetitions):
+            for name in ("idle", "throttled", "unthrottled"):
+                run_wutong("local", "down", options.directory)
+                run_wutong("local", "up", options.directory, "--set",
+                           f"is_background_throttled={json.dumps(name != 'unthrottled')}")
+                if name == "idle":
+                    runs[name] = replace_disk(config_path, 1)
+                else:
+                    seconds = 2 * BASELINE_SECONDS + 5 + 6 * summarize_run(runs["idle"])["seconds"]
+                    load = executor.submit(run_read_load, mounts[4], options.rate, seconds)
+                    runs[name] = replace_disk(config_path, BASELINE_SECONDS) | load.result()
+            report_runs(runs, options.plot)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__, epilog=f"It runs {WUTONG}.")
+    subparsers = parser.add_subparsers(dest="command", required=True)
+    local, populate, read, replace, report = map(
+        subparsers.add_parser, ("local", "populate", "read", "replace-disk", "report"))
+    local.add_argument("directory", type=Path, help="must not exist; is removed afterwards")
+    local.add_argument("--repetitions", type=int, default=3)
+    for command in (populate, read):
+        command.add_argument("mount", type=Path)
+    for command in (local, populate):
+        command.add_argument("--mib", type=int, default=1024, help="written by each storage node")
+    for command in (local, read):
+        command.add_argument("--rate", type=float, default=2000, help="reads of 128 KiB per second")
+    read.add_argument("--seconds", type=float, required=True)
+    replace.add_argument("config", type=Path, help="of a node whose disk is a file")
+    replace.add_argument("--erase-this-nodes-disk", action="store_true", required=True)
+    replace.add_argument("--baseline-seconds", type=float, default=BASELINE_SECONDS)
+    report.add_argument("outputs", nargs="+", type=Path, help="named RUN.*")
+    for command in (local, report):
+        command.add_argument("--plot", type=Path, help="a .png or .svg file")
+
+    options = parser.parse_args()
+    match options.command:
+        case "local":
+            run_locally(options)
+        case "populate":
+            populate_files(options.mount, options.mib * MIB)
+        case "read":
+            print(json.dumps(run_read_load(options.mount, options.rate, options.seconds)))
+        case "replace-disk":
+            print(json.dumps(replace_disk(options.config, options.baseline_seconds)))
+        case "report":
+            report_runs(load_runs(options.outputs), options.plot)
+
+
+if __name__ == "__main__":
+    main()
