@@ -19,7 +19,9 @@ lookups per file, because names in a directory that has just changed get no time
 Other findings:
 
 - Accepted writes were dropped at the same 95% at which `write` starts to refuse, so `close` reported
-  `ENOSPC` whatever the write rate. They may now use the disk up to 99%.
+  `ENOSPC` whatever the write rate. They may now use the disk up to 99%. On 128 MiB disks
+  that margin was still less than a write buffer plus 1.3 s of reporting delay, hence its 24 MiB minimum.
+- A node whose home groups had been full refused writes forever after the space returned.
 - pjdfstest failed only on the link count of directories. An inline directory now counts its entries.
 - Punching wrote zeros up to the next 1 MiB boundary, although extents can be split at any byte.
 - The kernel leaves clearing set-id bits in `fallocate` to the file system, and sends no flag for it.

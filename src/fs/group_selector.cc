@@ -11,6 +11,11 @@ namespace {
 constexpr double kUtilizationMargin = 0.25;
 // Data that `write` has accepted is stored up to this utilization.
 constexpr double kExhaustedUtilization = 0.99;
+// The share of a disk that is kept for accepted writes. On a small disk it is larger, so that it
+// exceeds a file's write buffer and what a slow writer adds before the usage is reported.
+constexpr double kMinReservedShare = 0.05;
+constexpr double kMaxReservedShare = 0.2;
+constexpr double kReservedBytesPerDisk = 24 * kMiB;
 constexpr Duration kRefreshInterval = 250ms;
 constexpr Duration kFullBackoff = 2s;
 
@@ -30,6 +35,15 @@ double GroupSelector::GetUtilization(GroupId group) const {
   return utilization;
 }
 
+double GroupSelector::GetFullUtilization() const {
+  const ClusterMap& map = membership_.GetMap();
+  const uint64_t raw_bytes = membership_.GetClusterSpace().capacity_bytes * map.replica_count;
+  const auto disk_count =
+      std::ranges::count_if(map.nodes, [](const auto& entry) { return entry.second.disk_id != 0; });
+  const double share = kReservedBytesPerDisk * disk_count / std::max<uint64_t>(raw_bytes, 1);
+  return 1 - std::clamp(share, kMinReservedShare, kMaxReservedShare);
+}
+
 void GroupSelector::Refresh() {
   const ClusterMap& map = membership_.GetMap();
   const TimePoint now = membership_.GetLoop().GetTime();
@@ -47,18 +61,23 @@ void GroupSelector::Refresh() {
     if (node.disk_id == 0 || node.incarnation == 0) continue;
     lowest_utilization = std::min(lowest_utilization, membership_.GetDiskUtilization(id));
   }
+  const double full_utilization = GetFullUtilization();
   // Lower is better: (exhausted, full, degraded, fuller than the cluster, remote).
   using Rank = std::tuple<bool, bool, bool, bool, bool>;
   const auto get_rank = [&](GroupId group) {
     const double utilization = GetUtilization(group);
-    return Rank{utilization >= kExhaustedUtilization, utilization >= kFullUtilization,
+    return Rank{utilization >= kExhaustedUtilization, utilization >= full_utilization,
                 !map.IsHealthy(group), utilization > lowest_utilization + kUtilizationMargin,
                 map.groups[group].GetPrimary() != membership_.GetNodeId()};
   };
   const auto is_best = [&](GroupId group) {
     return IsAvailable(group) && get_rank(group) == Rank{};
   };
-  if (groups_.size() == kHomeGroupCount && std::ranges::all_of(groups_, is_best)) return;
+  if (groups_.size() == kHomeGroupCount && std::ranges::all_of(groups_, is_best)) {
+    has_data_space_ = true;
+    is_exhausted_ = false;
+    return;
+  }
 
   // Starting at a node-specific group keeps the choice stable, and spreads nodes that spill.
   groups_.clear();

@@ -8,22 +8,21 @@
 
 namespace wutong {
 
-// Below 1, so that `write` reports ENOSPC while buffered data still fits.
-inline constexpr double kFullUtilization = 0.95;
-
 // Decides in which placement groups a node allocates. It prefers its healthy home groups, and
 // spills to other nodes when those are degraded or fuller than the cluster, or it has none.
 class GroupSelector {
  public:
   explicit GroupSelector(Membership& membership) : membership_(membership) {}
 
+  // Below 1, so that `write` reports ENOSPC while buffered data still fits.
+  double GetFullUtilization() const;
   // Whether new writes can be accepted.
   bool HasDataSpace();
   // Whether `buffered_bytes` may not fit in the space that remains, so that they must be stored
   // before more are accepted.
   bool IsSpaceScarce(uint64_t buffered_bytes);
   // Returns `preferred` if it is suitable, or else the next group in rotation; nullopt if even
-  // the space beyond kFullUtilization is used up.
+  // the space beyond GetFullUtilization is used up.
   Task<std::optional<GroupId>> SelectDataGroup(std::optional<GroupId> preferred);
   // Metadata uses reserved space, so there is always a group.
   Task<GroupId> SelectMetadataGroup();

@@ -25,7 +25,8 @@ Timestamp Session::GetTimestamp() const {
 
 SpaceUsage Session::GetSpaceUsage() const {
   const ClusterSpace space = membership.GetClusterSpace();
-  const auto capacity_bytes = static_cast<uint64_t>(space.capacity_bytes * kFullUtilization);
+  const auto capacity_bytes =
+      static_cast<uint64_t>(space.capacity_bytes * groups.GetFullUtilization());
   return {capacity_bytes, capacity_bytes - std::min(capacity_bytes, space.used_bytes)};
 }
 
