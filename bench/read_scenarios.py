@@ -98,9 +98,11 @@ def measure_deletion(cluster: Cluster) -> None:
     """Publish latency before, during and after `wutong rm -r` on one node."""
     options = cluster.options
     tree, _ = cluster.create_tree(options.files, options.directories)
+    published_trees = []
 
     def measure_p99() -> float:
-        report = cluster.publish_files("--rate", 1000, "--seconds", 3, "--threads", 1)
+        report = cluster.publish_files("--rate", options.publish_rate, "--seconds", 3, "--keep")
+        published_trees.append(cluster.mounts[0] / f"bench-{report['seed']}")
         return float(report["p99_ms"])
 
     time.sleep(SETTLING_SECONDS)
@@ -112,6 +114,8 @@ def measure_deletion(cluster: Cluster) -> None:
             deletion_p99s.append(measure_p99())
     time.sleep(SETTLING_SECONDS)
     idle_p99s += [measure_p99() for _ in range(3)]
+    for published_tree in published_trees:
+        cluster.remove_tree(published_tree)
     print_report(files=options.files, remove_per_second=options.files / deletion.result(),
                  idle_p99_ms=idle_p99s, deletion_p99_ms=deletion_p99s,
                  ratio=statistics.median(deletion_p99s) / statistics.median(idle_p99s))
@@ -178,6 +182,7 @@ def main() -> None:
     parser.add_argument("--directories", type=int, default=1000)
     parser.add_argument("--file-size", type=int, default=1024, help="in bytes")
     parser.add_argument("--rate", type=int, default=0, help="for `wutong rm`")
+    parser.add_argument("--publish-rate", type=int, default=1000, help="during `deletion`")
     parser.add_argument("--wutong", type=Path,
                         default=Path(__file__).resolve().parents[1] / "build/wutong")
     options = parser.parse_args()
