@@ -36,7 +36,9 @@ def local_cluster(directory: Path, node_count: int, settings: list[str]) -> Iter
     """Yields the mounts of a new cluster in `directory`, which must not exist."""
     directory.mkdir()
     try:
-        run_wutong("local", "up", directory, "--nodes", node_count,
+        # Writing a new disk file would count as resync time.
+        run_wutong("local", "up", directory, "--nodes", node_count, "--set=disk_prewrite_size=0",
+                   "--disk-size=16G",
                    *(f"--set={setting}" for setting in settings))
         yield [directory / "mnt" / str(index) for index in range(node_count)]
     finally:

@@ -49,6 +49,7 @@ def test_accepted_loss_leaves_a_clean_file_system(create_cluster, do_nodes_retur
     wait_until(lambda: all((cluster.get_node(index)["state"] == "up") == do_nodes_return
                            for index in (3, 4)))
 
+    assert "accept-loss" in run_wutong("status", mount, check=False).stdout
     preview = run_wutong("accept-loss", mount, "--dry-run").stdout
     refusal = run_wutong("accept-loss", mount, check=False)
     assert refusal.returncode == 1 and "--delete-affected-files" in refusal.stderr

@@ -45,14 +45,25 @@ HealthWarning DescribeUnavailableGroups(const ClusterStatus& status, const Clust
     return IsDown(node) && (map == nullptr || replica_nodes.contains(node.id));
   });
   const size_t count = status.unavailable_groups.size();
-  return {"GROUPS_UNAVAILABLE", true,
-          fmt::format("{} of {} groups ({:.2g}%) cannot be written, and {} of them cannot be read",
-                      count, status.group_count, 100.0 * count / status.group_count,
-                      count - read_only_count),
-          required_names.empty()
-              ? "wait for the replicas to merge; every write needs two running nodes with a disk"
-              : fmt::format("start {}; operations on these groups wait until then",
-                            DescribeNodes(required_names))};
+  const auto is_lost = [map](GroupId id) {
+    return map != nullptr && id < map->groups.size() &&
+           (map->IsLost(id) || map->groups[id].may_have_old_disk);
+  };
+  const std::string_view last_resort =
+      std::ranges::any_of(status.unavailable_groups, is_lost)
+          ? "; 'wutong accept-loss --dry-run' lists the affected paths"
+          : "";
+  return {
+      "GROUPS_UNAVAILABLE", true,
+      fmt::format("{} of {} groups ({:.2g}%) cannot be written, and {} of them cannot be read",
+                  count, status.group_count, 100.0 * count / status.group_count,
+                  count - read_only_count),
+      required_names.empty()
+          ? fmt::format(
+                "wait for the replicas to merge; every write needs two running nodes with a disk{}",
+                last_resort)
+          : fmt::format("start {}; operations on these groups wait until then{}",
+                        DescribeNodes(required_names), last_resort)};
 }
 
 }  // namespace

@@ -54,7 +54,7 @@ class LossScenario : public TestFarm {
   void ReadTree(size_t node, const std::string& directory, Contents& contents) {
     for (const std::string& name :
          Call(node, &PathClient::ListDirectory, directory.empty() ? "/" : directory)) {
-      const std::string path = directory + "/" + name;
+      const std::string path = fmt::format("{}/{}", directory, name);
       if (S_ISDIR(Call(node, &PathClient::GetAttributes, path).status.mode)) {
         ReadTree(node, path, contents);
       } else {
