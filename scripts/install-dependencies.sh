@@ -6,7 +6,7 @@ set -euo pipefail
 packages=(
   ccache clang-19 cmake etcd-server fuse3 libabsl-dev libboost1.81-dev libcli11-dev
   libcpp-httplib-dev libfmt-dev libfuse3-dev libgmock-dev libgtest-dev libisal-dev librocksdb-dev
-  libspdlog-dev libssl-dev libtomlplusplus-dev liburing-dev libxxhash-dev lld-19 ninja-build
+  libspdlog-dev libssl-dev libsystemd-dev libtomlplusplus-dev liburing-dev libxxhash-dev lld-19 ninja-build
   nlohmann-json3-dev pkg-config
 )
 if [[ ${1:-build} == test ]]; then

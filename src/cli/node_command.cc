@@ -28,12 +28,48 @@ Result<> StopNode(NodeProcess& node) {
   return node.WaitForExit(std::chrono::seconds(node.GetConfig().stop_timeout_seconds) + 30s);
 }
 
+Result<> CheckNodeIsHealthy(const Path& runtime_directory) {
+  const Json state = TRY(CallNode(runtime_directory, "ping"));
+  const std::string name = state.at("name");
+  const bool has_joined = state.at("has_joined");
+  const std::string health = TRY(CallNode(runtime_directory, "status")).at("health");
+  if (has_joined && health == "ok") return {};
+  return MakeError(ErrorCode::kTimeout,
+                   "node {:?} has {}joined and health is {}; run 'wutong status'", name,
+                   has_joined ? "" : "not ", health);
+}
+
 Result<> TakeOverConsensus(NodeProcess& node) {
   if (node.IsRunning()) {
     return MakeError(ErrorCode::kConflict, "node {:?} is running; run 'wutong node stop' first",
                      node.GetConfig().name);
   }
+  if (!node.GetConfig().is_controller) {
+    return MakeError(ErrorCode::kInvalidArgument, "node {:?} is not a controller",
+                     node.GetConfig().name);
+  }
   return PrepareEtcdTakeover(GetEtcdDirectory(node.GetConfig()));
+}
+
+void AddWaitCommand(CLI::App& parent) {
+  struct Arguments {
+    NodeSelector node;
+    uint32_t timeout_seconds = 600;
+  };
+  CLI::App& command = *parent.add_subcommand(
+      "wait", "Wait until this node has joined and health is ok; another may then stop");
+  auto& arguments = CreateArguments<Arguments>(command);
+  arguments.node.AddOptions(command);
+  command.add_option("--timeout", arguments.timeout_seconds, "Fail after this many seconds")
+      ->capture_default_str();
+  command.footer("Example:\n  systemctl restart wutong && wutong node wait");
+  SetAction(command, [&arguments]() -> Result<> {
+    const Path directory = TRY(arguments.node.FindRuntimeDirectory());
+    Result<> result;
+    WaitUntil([&] { return (result = CheckNodeIsHealthy(directory)).has_value(); },
+              std::chrono::seconds(arguments.timeout_seconds), /*interval=*/250ms);
+    return result;
+  });
 }
 
 CLI::App& AddProcessCommand(CLI::App& parent, const char* name, const char* description,
@@ -118,6 +154,7 @@ void AddNodeCommands(CLI::App& app) {
   AddProcessCommand(node, "stop", "Unmount, save all data and leave the cluster", StopNode);
   AddQueryCommand(node, "list", "List the nodes of the cluster", "nodes", PrintNodes)
       .footer("Example:\n  wutong node list /farm");
+  AddWaitCommand(node);
   AddMemberCommand(node, "drain", "Move a node's replicas to other nodes");
   AddMemberCommand(node, "undrain", "Let a drained node store replicas again");
   AddMemberCommand(node, "remove", "Delete a node that is down, and its etcd member");

@@ -27,11 +27,11 @@ std::string ReadLastLine(const Path& path) {
 
 }  // namespace
 
-bool WaitUntil(const std::function<bool()>& predicate, Duration timeout) {
+bool WaitUntil(const std::function<bool()>& predicate, Duration timeout, Duration interval) {
   const TimePoint deadline = std::chrono::steady_clock::now() + timeout;
   while (!predicate()) {
     if (std::chrono::steady_clock::now() >= deadline) return false;
-    std::this_thread::sleep_for(25ms);
+    std::this_thread::sleep_for(interval);
   }
   return true;
 }

@@ -8,7 +8,7 @@
 namespace wutong {
 
 // Polls `predicate`, and returns false if it still does not hold after `timeout`.
-bool WaitUntil(const std::function<bool()>& predicate, Duration timeout);
+bool WaitUntil(const std::function<bool()>& predicate, Duration timeout, Duration interval = 25ms);
 
 // A node of this machine that runs in the background, seen from the command line.
 class NodeProcess {

@@ -1,6 +1,7 @@
 #include "cluster/cluster_member.h"
 
 #include "base/checksum.h"
+#include "base/safety_rules.h"
 #include "runtime/combinators.h"
 
 namespace wutong {
@@ -14,6 +15,14 @@ constexpr Duration kWatchTimeout = WatchMapRequest::kMaxWait + 5s;
 constexpr uint8_t kNearlyFullUtilization = kMaxEncodedUtilization * 3 / 4;
 // By then the controller's value includes the write.
 constexpr Duration kRecentUtilizationLifetime = 3s;
+
+// Whether the consensus store keeps every committed epoch when any one disk is lost.
+bool IsConsensusRedundant(const ClusterMap& map) {
+  constexpr int kMinControllerCount = 3;
+  return std::ranges::count_if(map.nodes, [](const auto& entry) {
+           return entry.second.is_controller;
+         }) >= kMinControllerCount;
+}
 
 }  // namespace
 
@@ -122,7 +131,8 @@ Task<> ClusterMember::FollowMap() {
         link_->WaitForActiveChange());
     if (!changes) continue;
     if (*changes) {
-      const Result<> result = InstallChanges(**changes);
+      Result<> result = co_await PersistChanges(**changes);
+      if (result) result = InstallChanges(**changes);
       if (result) continue;
       Log(LogLevel::kError, "cannot install the cluster map: {}", result.error().message);
     } else if (loop_.GetTime() < search_time_) {
@@ -132,6 +142,23 @@ Task<> ClusterMember::FollowMap() {
     }
     co_await RunWithTimeout(link_->WaitForActiveChange(), kWatchRetryInterval);
   }
+}
+
+// If the consensus store is lost, the map is restored from the nodes, so an acknowledged write must
+// not depend on an epoch that is only in memory. With a redundant store, only the controllers wait
+// for the save: it would otherwise make every node's lease depend on its system disk.
+Task<Result<>> ClusterMember::PersistChanges(const WatchMapResponse& changes) {
+  if (options_.map_storage == nullptr || (!options_.is_controller && IsConsensusRedundant(map_)) ||
+      !IsRuleEnabled("map_persisted_before_use")) {
+    co_return {};
+  }
+  ClusterMap map = changes.snapshot.empty() ? map_ : CO_TRY(DecodeSnapshot(changes.snapshot));
+  for (const Buffer& encoded : changes.deltas) {
+    ApplyDelta(CO_TRY(DecodeDelta(encoded, map.epoch)), map);
+  }
+  // An earlier map may be older than the persisted one, which the controller has yet to restore.
+  if (map.epoch == map_.epoch || map.epoch < admission_.epoch || map.groups.empty()) co_return {};
+  co_return co_await PersistNextMap(*options_.map_storage, map);
 }
 
 Result<> ClusterMember::InstallChanges(const WatchMapResponse& changes) {
@@ -207,7 +234,8 @@ Task<> ClusterMember::SendHeartbeats() {
         .disk = options_.get_disk_status ? options_.get_disk_status() : DiskStatus{},
         .resync = resync_progress_,
         .unreachable_peers = peer_monitor_.ListUnreachablePeers(),
-        .utilization_checksum = utilization_checksum_};
+        .utilization_checksum = utilization_checksum_,
+        .is_voting = options_.is_controller && (!options_.is_voting || options_.is_voting())};
     // Heartbeats overlap, so that one slow answer does not delay the next renewal.
     const bool is_searching = loop_.GetTime() >= search_time_;
     for (size_t index = 0; index < link_->GetControllerCount(); ++index) {

@@ -54,6 +54,7 @@ class ClusterMember final : public Membership {
   Task<> WaitUntilReadyForRequest(CallHeader header) override;
 
   Task<> FollowMap();
+  Task<Result<>> PersistChanges(const WatchMapResponse& changes);
   Result<> InstallChanges(const WatchMapResponse& changes);
   // `encoded` is empty if `delta` was computed here.
   void InstallDelta(const MapDelta& delta, const Buffer& encoded);

@@ -20,4 +20,18 @@ ClusterHealth ComputeHealth(const ClusterMap& map) {
   return is_degraded ? ClusterHealth::kDegraded : ClusterHealth::kOk;
 }
 
+bool IsVoterMissing(const ClusterStatus& status) {
+  int controller_count = 0;
+  int running_count = 0;
+  int voting_count = 0;
+  for (const NodeStatus& node : status.nodes) {
+    if (!node.record.is_controller) continue;
+    ++controller_count;
+    running_count += node.record.incarnation != 0;
+    voting_count += node.is_voting;
+  }
+  const int member_count = controller_count % 2 == 1 ? controller_count : controller_count - 1;
+  return voting_count < std::min(running_count, member_count);
+}
+
 }  // namespace wutong

@@ -54,6 +54,7 @@ struct NodeStatus {
   uint32_t incomplete_replica_count = 0;
   DiskStatus disk;
   ResyncProgress resync;
+  bool is_voting = false;  // It is live, and its member of the consensus store votes.
 };
 
 struct PendingRecovery {
@@ -62,7 +63,8 @@ struct PendingRecovery {
 };
 
 struct ClusterStatus {
-  // As ComputeHealth, but at best kDegraded while a live node's heartbeats are overdue.
+  // As ComputeHealth, but at best kDegraded while a live node's heartbeats are overdue, or while
+  // IsVoterMissing.
   ClusterHealth health = ClusterHealth::kUnavailable;
   Epoch epoch = 0;
   Address active_controller;
@@ -75,5 +77,9 @@ struct ClusterStatus {
   std::vector<PendingRecovery> pending_recoveries;
   ResyncProgress resync;  // The sum over all nodes.
 };
+
+// Whether a running controller has yet to vote, so that the quorum tolerates fewer failures than it
+// appears to. With an even number of controllers, one is not expected to vote.
+bool IsVoterMissing(const ClusterStatus& status);
 
 }  // namespace wutong

@@ -26,6 +26,8 @@ struct JoinOptions {
   std::string failure_domain;  // Empty means `name`.
   std::vector<Address> controllers;
   bool is_controller = false;  // Whether this node runs a member of the consensus store.
+  // Whether that member has caught up and votes. Called for each heartbeat; unset means always.
+  std::function<bool()> is_voting;
 
   // For a node with a disk. `get_disk_status` is called for each heartbeat.
   uint64_t disk_id = 0;

@@ -8,6 +8,7 @@ namespace {
 
 constexpr char kSnapshotName[] = "map";
 constexpr char kDeltasName[] = "map-deltas";
+constexpr char kNextSnapshotName[] = "map-next";
 // Coalesces bursts of epochs, which every node would otherwise flush one by one.
 constexpr Duration kMinSaveInterval = 1s;
 constexpr Duration kTickSaveInterval = 1h;
@@ -32,10 +33,8 @@ Task<Result<Buffer>> LoadWithChecksum(MapStorage& storage, std::string name) {
   co_return contents;
 }
 
-}  // namespace
-
-Task<std::optional<ClusterMap>> LoadPersistedMap(MapStorage& storage) {
-  const Result<Buffer> snapshot = co_await LoadWithChecksum(storage, kSnapshotName);
+Task<std::optional<ClusterMap>> LoadSnapshot(MapStorage& storage, std::string name) {
+  const Result<Buffer> snapshot = co_await LoadWithChecksum(storage, std::move(name));
   Result<ClusterMap> map = snapshot ? DecodeSnapshot(*snapshot) : std::unexpected(snapshot.error());
   if (!map) {
     if (map.error().code != ErrorCode::kNotFound) {
@@ -43,6 +42,20 @@ Task<std::optional<ClusterMap>> LoadPersistedMap(MapStorage& storage) {
     }
     co_return std::nullopt;
   }
+  co_return *std::move(map);
+}
+
+}  // namespace
+
+Task<Result<>> PersistNextMap(MapStorage& storage, const ClusterMap& map) {
+  return SaveWithChecksum(storage, kNextSnapshotName, EncodeSnapshot(map));
+}
+
+Task<std::optional<ClusterMap>> LoadPersistedMap(MapStorage& storage) {
+  std::optional<ClusterMap> map = co_await LoadSnapshot(storage, kSnapshotName);
+  std::optional<ClusterMap> next_map = co_await LoadSnapshot(storage, kNextSnapshotName);
+  if (!map || (next_map && next_map->epoch > map->epoch)) map = std::move(next_map);
+  if (!map) co_return std::nullopt;
   const Result<Buffer> encoded = co_await LoadWithChecksum(storage, kDeltasName);
   const auto persisted = DecodeTagged<PersistedDeltas>(encoded.value_or(Buffer()));
   if (persisted && persisted->cluster_id == map->cluster_id) {
@@ -52,7 +65,7 @@ Task<std::optional<ClusterMap>> LoadPersistedMap(MapStorage& storage) {
     }
     map->tick = std::max(map->tick, persisted->tick);
   }
-  co_return *std::move(map);
+  co_return map;
 }
 
 MapPersister::MapPersister(EventLoop& loop, MapStorage& storage, const ClusterMap& map,

@@ -7,8 +7,11 @@
 
 namespace wutong {
 
-// Returns the last map that a MapPersister saved, or nullopt if there is no valid one.
+// Returns the latest map that was saved, or nullopt if there is no valid one.
 Task<std::optional<ClusterMap>> LoadPersistedMap(MapStorage& storage);
+
+// Saves a map that the node is about to install. Independent of a MapPersister of `storage`.
+Task<Result<>> PersistNextMap(MapStorage& storage, const ClusterMap& map);
 
 // Keeps a node's map in a MapStorage, as a snapshot and the deltas since.
 class MapPersister {

@@ -5,8 +5,8 @@
 namespace wutong {
 namespace {
 
-// How long the controller waits for a majority of the storage nodes, which may be gone for good.
-constexpr Duration kMajorityTimeout = 30s;
+// How long the controller waits for nodes, which may be gone for good.
+constexpr Duration kNodeTimeout = 30s;
 // Nodes persist each epoch within seconds and the tick within an hour; this many ticks are 12 days.
 constexpr uint64_t kCounterJump = uint64_t{1} << 20;
 
@@ -35,7 +35,14 @@ Result<> MapVerifier::RecordJoin(const JoinRequest& request, TimePoint now) {
   return {};
 }
 
-bool MapVerifier::HasHeardMajority() const {
+bool MapVerifier::HasHeardEnoughNodes() const {
+  // Once epochs are known to be lost, any node that was running may be the only one with the last.
+  if (newer_map_ && IsRuleEnabled("restore_waits_for_all_nodes") &&
+      std::ranges::any_of(newer_map_->nodes, [this](const auto& entry) {
+        return entry.second.incarnation != 0 && !heard_names_.contains(entry.second.name);
+      })) {
+    return false;
+  }
   int margin = 0;
   for (const auto& [id, node] : (newer_map_ ? *newer_map_ : stored_).nodes) {
     if (node.disk_id != 0) margin += heard_names_.contains(node.name) ? 1 : -1;
@@ -45,7 +52,7 @@ bool MapVerifier::HasHeardMajority() const {
 
 std::optional<ClusterMap> MapVerifier::Update(TimePoint now) {
   if (is_verified_ || !first_heard_time_) return std::nullopt;
-  if (now < *first_heard_time_ + kMajorityTimeout && !HasHeardMajority()) return std::nullopt;
+  if (now < *first_heard_time_ + kNodeTimeout && !HasHeardEnoughNodes()) return std::nullopt;
   if (newer_map_ && now < lease_expiry_time_) return std::nullopt;
   is_verified_ = true;
   heard_names_.clear();

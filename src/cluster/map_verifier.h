@@ -30,7 +30,7 @@ class MapVerifier {
   bool IsRestorePending() const { return newer_map_.has_value(); }
 
  private:
-  bool HasHeardMajority() const;
+  bool HasHeardEnoughNodes() const;
 
   const ClusterMap& stored_;
   bool is_verified_;

@@ -26,7 +26,8 @@ void NodeReports::RecordHeartbeat(const ClusterMap& map, const CallHeader& heade
                                   const HeartbeatRequest& request) {
   const NodeId node = map.incarnations.at(header.sender).node;
   Report& report = reports_[node];
-  report = {std::max(report.installed_epoch, header.epoch), request.disk, request.resync};
+  report = {std::max(report.installed_epoch, header.epoch), request.disk, request.resync,
+            request.is_voting};
   bounds_[header.sender] = request.lower_bound;
   if (const uint64_t disk_id = map.nodes.at(node).disk_id; disk_id != 0) {
     uint64_t& counter = write_counters_.by_disk[disk_id];
@@ -105,6 +106,7 @@ ClusterStatus NodeReports::MakeStatus(const ClusterMap& map,
     }
     if (const auto report = reports_.find(id); report != reports_.end()) {
       node.disk = report->second.disk;
+      node.is_voting = record.incarnation != 0 && report->second.is_voting;
       if (node.is_responsive) node.resync = report->second.resync;
     }
     status.resync.copied_bytes += node.resync.copied_bytes;
@@ -116,6 +118,7 @@ ClusterStatus NodeReports::MakeStatus(const ClusterMap& map,
       status.pending_recoveries.push_back({incarnation, record});
     }
   }
+  if (IsVoterMissing(status)) status.health = std::max(status.health, ClusterHealth::kDegraded);
   return status;
 }
 

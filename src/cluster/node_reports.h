@@ -42,6 +42,7 @@ class NodeReports {
     Epoch installed_epoch = 0;
     DiskStatus disk;
     ResyncProgress resync;
+    bool is_voting = false;
   };
 
   std::map<NodeId, Report> reports_;

@@ -69,6 +69,7 @@ struct HeartbeatRequest {
   ResyncProgress resync;
   std::vector<Incarnation> unreachable_peers;
   uint32_t utilization_checksum = 0;
+  bool is_voting = false;  // In the consensus store.
 };
 
 // Both parts are empty if no later epoch was committed in time.

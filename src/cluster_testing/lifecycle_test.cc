@@ -233,6 +233,77 @@ TEST(ColdStartTest, RestoresMapIfConsensusStoreIsRolledBackUnderRunningNodes) {
   EXPECT_GT(cluster.GetLatestMap().epoch, epoch + 1000);
 }
 
+// The lone controller's machine loses its data, and the other node its power, as soon as an epoch
+// has named a log. Returns whether the restored map names it.
+bool DoesLogSurviveLossOfLoneController(uint64_t seed) {
+  SimulatedCluster cluster(
+      {.seed = seed, .node_count = 2, .controller_count = 1, .completes_replicas = true});
+  CHECK(cluster.StartAll());
+  Membership& writer = cluster.GetMembership(1);
+  const Incarnation incarnation = writer.GetIncarnation();
+  CHECK(cluster.RunTask(1, writer.ChangeMap(SetLogGroups{7})));
+  RemovePowerFromAll(cluster);
+  cluster.GetConsensusState() = {};
+  cluster.GetNode(0).map_storage.files.clear();
+  CHECK(cluster.StartAll());
+  const ClusterMap& map = cluster.GetLatestMap();
+  return map.incarnations.contains(incarnation) && map.incarnations.at(incarnation).log_group == 7;
+}
+
+TEST(ColdStartTest, KeepsLastEpochIfLoneControllerIsLost) {
+  for (uint64_t seed = 1; seed <= 20; ++seed) {
+    EXPECT_TRUE(DoesLogSurviveLossOfLoneController(seed)) << seed;
+  }
+  const ScopedRuleRemoval removal("map_persisted_before_use");
+  EXPECT_FALSE(DoesLogSurviveLossOfLoneController(1));
+}
+
+// The consensus store is empty after a takeover, and only the node that boots last has saved the
+// last epoch. Returns whether the restored map has that epoch's change.
+bool DoesLastEpochSurviveTakeover(uint64_t seed) {
+  SimulatedCluster cluster({.seed = seed, .node_count = 5, .completes_replicas = true});
+  CHECK(cluster.StartAll());
+  cluster.GetSimulator().RunFor(3s);
+  const MemoryMapStorage old_storage = cluster.GetNode(0).map_storage;
+  Membership& writer = cluster.GetMembership(4);
+  const Incarnation incarnation = writer.GetIncarnation();
+  CHECK(cluster.RunTask(4, writer.ChangeMap(SetLogGroups{7})));
+  cluster.GetSimulator().RunFor(10ms);
+  RemovePowerFromAll(cluster);
+  cluster.GetConsensusState() = {};
+  for (size_t index = 0; index < 4; ++index) {
+    cluster.GetNode(index).map_storage = old_storage;
+    cluster.Start(index);
+  }
+  cluster.GetSimulator().RunFor(15s);
+  CHECK(cluster.StartAll());
+  const ClusterMap& map = cluster.GetLatestMap();
+  return map.incarnations.contains(incarnation) && map.incarnations.at(incarnation).log_group == 7;
+}
+
+TEST(ColdStartTest, TakeoverKeepsEpochThatOnlyOneNodeHas) {
+  for (uint64_t seed = 1; seed <= 10; ++seed) {
+    EXPECT_TRUE(DoesLastEpochSurviveTakeover(seed)) << seed;
+  }
+  const ScopedRuleRemoval removal("restore_waits_for_all_nodes");
+  EXPECT_FALSE(DoesLastEpochSurviveTakeover(1));
+}
+
+TEST(ClusterStatusTest, IsDegradedUntilRestartedControllerVotes) {
+  for (const size_t controller_count : {2, 3}) {
+    SimulatedCluster cluster({.controller_count = controller_count, .completes_replicas = true});
+    bool is_voting = false;
+    cluster.GetNode(1).join_options.is_voting = [&] { return is_voting; };
+    ASSERT_TRUE(cluster.StartAll() && cluster.WaitUntilHealthy());
+    // The second of two controllers does not vote until there is a third.
+    EXPECT_EQ(QueryStatus(cluster).health,
+              controller_count == 3 ? ClusterHealth::kDegraded : ClusterHealth::kOk);
+    is_voting = true;
+    cluster.GetSimulator().RunFor(1s);
+    EXPECT_EQ(QueryStatus(cluster).health, ClusterHealth::kOk);
+  }
+}
+
 class ScaleTest : public testing::TestWithParam<std::pair<size_t, size_t>> {};
 
 TEST_P(ScaleTest, FormsFencesAndRestartsInFewEpochs) {

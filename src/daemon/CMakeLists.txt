@@ -1,1 +1,1 @@
-wutong_add_layer(daemon LAYERS config etcd fuse monitor node real_runtime)
+wutong_add_layer(daemon LAYERS config etcd fuse monitor node real_runtime LIBRARIES systemd)

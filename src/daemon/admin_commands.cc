@@ -15,6 +15,7 @@ constexpr Duration kSynchronizeTimeout = 10s;
 Task<Result<Json>> Ping(AdminContext context, Json /*request*/) {
   co_return Json{
       {"name", context.node.GetOptions().name},
+      {"has_joined", context.node.GetIncarnation() != nullptr},
       {"is_ready", context.node.IsReady() && (!context.etcd || context.etcd->IsVoting())},
       {"controllers", context.node.GetControllers()}};
 }

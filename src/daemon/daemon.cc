@@ -3,7 +3,9 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <malloc.h>
+#include <sys/mman.h>
 #include <sys/resource.h>
+#include <systemd/sd-daemon.h>
 
 #include <csignal>
 
@@ -31,8 +33,12 @@ void ConfigureProcess() {
   const OwnedDescriptor oom_score(open("/proc/self/oom_score_adj", O_WRONLY | O_CLOEXEC));
   constexpr std::string_view kNeverKill = "-1000";
   const bool is_oom_exempt = write(oom_score.Get(), kNeverKill.data(), kNeverKill.size()) > 0;
-  Log(LogLevel::kInfo, "process {}: raised_priority={} oom_exempt={} max_open_files={}", getpid(),
-      has_priority, is_oom_exempt, limit.rlim_cur);
+  // Keeps the pages of code that have been used. MCL_FUTURE would also keep the allocator from
+  // returning freed memory, because madvise refuses locked pages.
+  const bool is_code_locked = mlockall(MCL_CURRENT | MCL_ONFAULT) == 0;
+  Log(LogLevel::kInfo,
+      "process {}: raised_priority={} oom_exempt={} code_locked={} max_open_files={}", getpid(),
+      has_priority, is_oom_exempt, is_code_locked, limit.rlim_cur);
 }
 
 // An arena per thread avoids contention, but their free memory adds about 20 MiB.
@@ -158,16 +164,18 @@ Result<> RunDaemon(const NodeConfig& config) {
       TRY(Node::Start({loop, *resources.network, resources.disk.get(), resources.index,
                        resources.consensus_store.get(), resources.map_storage.get(),
                        resources.configuration_storage.get(),
-                       std::bind_front(ReportControllers, resources.etcd.get())},
+                       std::bind_front(ReportControllers, resources.etcd.get()),
+                       [&resources] { return resources.etcd->IsVoting(); }},
                       MakeNodeOptions(config, credentials)));
   // Mounted before the node has joined, so that early callers stall instead of writing into the
   // directory underneath.
   NodeMount mount(loop, node->GetFileSystem(), config);
-  if (!config.mount_point.empty()) TRY(mount.MountAt(config.mount_point));
+  TRY(mount.MountAtStart());
   Monitor monitor(loop, *node, mount.GetStatistics(), config);
   const std::unique_ptr<AdminServer> admin_server = TRY(
       AdminServer::Start(loop, config.runtime_directory,
                          MakeAdminCommands({loop, *node, mount, monitor, resources.etcd.get()})));
+  sd_notify(/*unset_environment=*/0, "READY=1");
   return loop.RunTask(ServeUntilStopped(loop, *node, mount, resources.etcd.get(),
                                         std::chrono::seconds(config.stop_timeout_seconds)));
 }

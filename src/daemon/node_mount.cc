@@ -6,12 +6,22 @@
 
 namespace wutong {
 
+Result<> NodeMount::MountAtStart() {
+  if (!config_.mount_point.empty()) return MountAt(config_.mount_point);
+  for (const auto& [mount_point, mount] : TRY(ListMounts())) {
+    if (mount.runtime_directory == config_.runtime_directory) return MountAt(mount_point);
+  }
+  return {};
+}
+
 Result<> NodeMount::MountAt(const Path& mount_point) {
   if (!mounts_.empty() && mounts_.back()->IsMounted()) {
+    if (mount_point == mount_point_) return {};
     return MakeError(ErrorCode::kConflict, "node {:?} is already mounted at {:?}", config_.name,
                      mount_point_.string());
   }
   Unmount();
+  TRY(RemoveDeadMount(mount_point));
   TRY(CreateDirectories(mount_point));
   mounts_.push_back(TRY(MountFileSystem(
       loop_, file_system_,

@@ -16,7 +16,10 @@ class NodeMount {
   NodeMount(RealEventLoop& loop, FileSystem& file_system, const NodeConfig& config)
       : loop_(loop), file_system_(file_system), config_(config) {}
 
-  // Creates `mount_point` if necessary. Fails with kConflict if the node has a mount.
+  // Mounts at the configured mount point. Without one, replaces the dead mount that a crash of this
+  // node has left, if there is one.
+  Result<> MountAtStart();
+  // Creates `mount_point` if necessary. Fails with kConflict if the node is mounted elsewhere.
   Result<> MountAt(const Path& mount_point);
   void Unmount();
   // Accumulated over all mounts of this process.

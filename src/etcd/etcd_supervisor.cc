@@ -20,6 +20,7 @@ namespace {
 constexpr const char* kDataDirectory = "data";
 constexpr const char* kBootstrapFile = "bootstrap";
 constexpr const char* kTakeoverFile = "takeover";
+constexpr const char* kReplacedDataDirectory = "data-before-takeover";
 constexpr const char* kMembersFile = "members";
 constexpr const char* kLogFile = "etcd.log";
 constexpr const char* kCandidatePrefix = "etcd-candidate/";
@@ -90,6 +91,14 @@ std::vector<std::string> MakeCommonArguments(const EtcdOptions& options, const T
   return arguments;
 }
 
+Result<> SetDataAside(const Path& directory) {
+  TRY(RemoveRecursively(directory / kReplacedDataDirectory));
+  if (rename((directory / kDataDirectory).c_str(), (directory / kReplacedDataDirectory).c_str())) {
+    return MakeSystemError("rename", directory / kDataDirectory);
+  }
+  return {};
+}
+
 // Returns false if a stop was requested.
 bool SleepUnlessStopped(Duration duration, const std::stop_token& stop) {
   std::mutex mutex;
@@ -107,9 +116,7 @@ Result<> PrepareEtcdBootstrap(const Path& directory,
 }
 
 Result<> PrepareEtcdTakeover(const Path& directory) {
-  if (!IsPathPresent(directory / kDataDirectory / "member/wal")) {
-    return MakeError(ErrorCode::kNotFound, "{:?} holds no etcd data", directory.string());
-  }
+  TRY(CreateDirectories(directory, 0700));
   return ReplaceFile(directory / kTakeoverFile, "");
 }
 
@@ -174,14 +181,14 @@ Result<std::vector<std::string>> EtcdSupervisor::PrepareStart() {
     TRY(RecordMembers(*members));
     return JoinAsLearner(peers, *members);
   }
+  if (IsPathPresent(options_.directory / kTakeoverFile)) {
+    if (has_data) TRY(SetDataAside(options_.directory));
+    return MakeClusterArguments({options_.address}, "new");
+  }
   if (!has_data) {
     return MakeError(ErrorCode::kUnavailable, "it has no data, and waits for a quorum to join");
   }
-  std::vector<std::string> arguments = MakeClusterArguments({options_.address}, "existing");
-  if (IsPathPresent(options_.directory / kTakeoverFile)) {
-    arguments.emplace_back("--force-new-cluster=true");
-  }
-  return arguments;
+  return MakeClusterArguments({options_.address}, "existing");
 }
 
 Result<std::vector<std::string>> EtcdSupervisor::JoinAsLearner(

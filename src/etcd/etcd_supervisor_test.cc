@@ -146,12 +146,7 @@ TEST_F(EtcdSupervisorTest, MemberWithOldOrMissingDataRejoinsUnderNewId) {
 
 TEST_F(EtcdSupervisorTest, MemberWithoutDataWaitsForQuorumAndSurvivorCanTakeOver) {
   FoundCluster(3);
-  ASSERT_TRUE(WriteValue(0, "kept"));
-  // A follower records that an entry is committed only with its flush of a later entry, and may
-  // apply that one before the flush.
-  for (int i = 0; i < 2; ++i) {
-    ASSERT_TRUE(WaitUntil([&] { return GetClient(1).WriteKey("later", "").has_value(); }));
-  }
+  ASSERT_TRUE(WriteValue(0, "before takeover"));
   members_ = {};
   fs::remove_all(GetDirectory(0));
   StartMember(0);
@@ -162,7 +157,27 @@ TEST_F(EtcdSupervisorTest, MemberWithoutDataWaitsForQuorumAndSurvivorCanTakeOver
   members_[1].reset();
   ASSERT_TRUE(PrepareEtcdTakeover(GetDirectory(1)));
   StartMember(1);
-  EXPECT_EQ(ReadValue(0), "kept");
+  // The controller trusts a store that is not empty, so a prefix of the old history must not
+  // remain.
+  EXPECT_EQ(ReadValue(0), "absent");
+  ASSERT_TRUE(WaitUntilVoting(1));
+  EXPECT_TRUE(fs::exists(GetDirectory(1) / "data-before-takeover/member/wal"));
+
+  ASSERT_TRUE(WriteValue(1, "restored"));
+  members_[1].reset();
+  StartMember(1);
+  EXPECT_EQ(ReadValue(0), "restored");
+}
+
+TEST_F(EtcdSupervisorTest, TakeoverIsIgnoredIfOtherMembersHaveQuorum) {
+  FoundCluster(3);
+  ASSERT_TRUE(WriteValue(0, "kept"));
+  members_[2].reset();
+  ASSERT_EQ(ReadValue(0), "kept");
+  ASSERT_TRUE(PrepareEtcdTakeover(GetDirectory(2)));
+  StartMember(2);
+  ASSERT_TRUE(WaitUntilVoting(2));
+  EXPECT_EQ(ReadValue(2), "kept");
 }
 
 TEST_F(EtcdSupervisorTest, GrowsToOddSizesAndReplacesMember) {

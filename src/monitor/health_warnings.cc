@@ -92,6 +92,13 @@ std::vector<HealthWarning> ListHealthWarnings(const ClusterStatus& status, const
       "CONTROLLER_DOWN", "controller down",
       "start or replace it: the cluster stops without a majority of its controllers",
       [](const NodeStatus& node) { return node.record.is_controller && IsDown(node); });
+  if (IsVoterMissing(status)) {
+    warn_about_nodes("CONTROLLER_NOT_VOTING", "etcd member not voting",
+                     "stop no controller; wait, or read etcd/etcd.log in its data directory",
+                     [](const NodeStatus& node) {
+                       return node.record.is_controller && !IsDown(node) && !node.is_voting;
+                     });
+  }
   if (status.degraded_group_count > 0) {
     warnings.push_back(
         {"GROUPS_DEGRADED", false,

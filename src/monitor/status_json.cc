@@ -29,6 +29,7 @@ Json ConvertNode(const NodeStatus& node) {
           {"state", GetStateName(node)},
           {"incarnation", node.record.incarnation},
           {"is_controller", node.record.is_controller},
+          {"is_voting", node.is_voting},
           {"is_draining", node.record.is_draining},
           {"has_disk", node.record.disk_id != 0},
           {"capacity_bytes", node.disk.capacity_bytes},

@@ -143,6 +143,7 @@ JoinOptions Node::MakeJoinOptions() {
                            .failure_domain = options_.failure_domain,
                            .controllers = GetControllers(),
                            .is_controller = controller_ != nullptr,
+                           .is_voting = environment_.is_voting,
                            .map_storage = environment_.map_storage,
                            .previous_map = std::move(previous_map_),
                            .oldest_awaited_incarnation = file_system_->GetAwaitedIncarnation()};

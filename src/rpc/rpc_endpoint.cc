@@ -2,10 +2,12 @@
 
 #include <array>
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <list>
 
 #include "rpc/call_channel.h"
 #include "rpc/dispatcher.h"
 #include "rpc/handshake.h"
+#include "runtime/combinators.h"
 
 namespace wutong {
 namespace {
@@ -26,6 +28,11 @@ struct AcceptedConnection final : ResponseSink {
 
   std::unique_ptr<Connection> connection;
   FrameWriter writer;
+};
+
+struct PendingHandshake {
+  TimePoint start_time;
+  Event displaced;
 };
 
 class NetworkRpcEndpoint final : public RpcEndpoint {
@@ -78,9 +85,29 @@ class NetworkRpcEndpoint final : public RpcEndpoint {
 
   Task<> AcceptConnections(std::unique_ptr<Listener> listener) {
     while (true) {
-      scope_.Spawn(
-          ServeConnection(std::make_shared<AcceptedConnection>(co_await listener->Accept())));
+      auto accepted = std::make_shared<AcceptedConnection>(co_await listener->Accept());
+      while (handshakes_.size() >= kMaxPendingHandshakeCount) {
+        TimePoint deadline = handshakes_.front().start_time + kMinHandshakeTime;
+        if (loop_.GetTime() >= deadline) {
+          handshakes_.front().displaced.Set();
+          deadline = TimePoint::max();
+        }
+        co_await handshake_ended_.WaitUntil(deadline);
+      }
+      scope_.Spawn(ServeConnection(std::move(accepted)));
     }
+  }
+
+  // Is cancelled only with the endpoint.
+  Task<Result<>> AuthenticatePeer(Connection& connection) {
+    const auto handshake = handshakes_.emplace(handshakes_.end(), loop_.GetTime());
+    std::optional<Result<>> result = co_await RunUntil(RunServerHandshake(connection, cluster_key_),
+                                                       handshake->displaced.Wait());
+    handshakes_.erase(handshake);
+    handshake_ended_.NotifyAll();
+    if (result) co_return *std::move(result);
+    co_return MakeError(ErrorCode::kUnauthenticated, "it is the oldest of {} pending handshakes",
+                        kMaxPendingHandshakeCount);
   }
 
   Task<> ServeConnection(std::shared_ptr<AcceptedConnection> accepted) {
@@ -94,7 +121,7 @@ class NetworkRpcEndpoint final : public RpcEndpoint {
   }
 
   Task<Result<>> ReceiveRequests(std::shared_ptr<AcceptedConnection> accepted) {
-    CO_TRY(co_await RunServerHandshake(*accepted->connection, cluster_key_));
+    CO_TRY(co_await AuthenticatePeer(*accepted->connection));
     while (true) {
       Decoder decoder(CO_TRY(co_await accepted->connection->Receive(kMaxFrameSize)));
       const auto prefix = decoder.ReadValue<RequestPrefix>();
@@ -111,6 +138,8 @@ class NetworkRpcEndpoint final : public RpcEndpoint {
   int64_t& local_call_count_;
   uint64_t last_call_id_ = 0;
   TimePoint next_rejection_log_time_;
+  std::list<PendingHandshake> handshakes_;  // Oldest first.
+  Condition handshake_ended_;
   Dispatcher dispatcher_;
   std::shared_ptr<LocalChannel> local_channel_;
   boost::unordered_flat_map<Address, std::array<std::unique_ptr<RemoteChannel>, kChannelCount>>

@@ -244,6 +244,18 @@ TEST_F(RpcTest, ClosesConnectionThatSendsNoHandshake) {
   EXPECT_EQ(std::chrono::round<std::chrono::seconds>(simulator.GetTime()), kHandshakeTimeout);
 }
 
+TEST_F(RpcTest, BoundsIdleConnectionsAndStillAdmitsPeer) {
+  constexpr int kExcessCount = 100;
+  std::vector<std::unique_ptr<Connection>> connections(kMaxPendingHandshakeCount + kExcessCount);
+  for (auto& connection : connections) connection = ConnectRaw();
+  EXPECT_TRUE(Call({}));
+  ASSERT_LT(simulator.GetTime(), kHandshakeTimeout);
+  EXPECT_EQ(GetRejectionCount(), kExcessCount + 1);
+  EXPECT_TRUE(ReceiveRaw(*connections.front()));
+  EXPECT_FALSE(ReceiveRaw(*connections.front()));
+  EXPECT_LT(simulator.GetTime(), kHandshakeTimeout);
+}
+
 TEST_F(RpcTest, MalformedBodyFailsCallAndMalformedPrefixClosesConnection) {
   const auto connection = ConnectRaw();
   ASSERT_TRUE(simulator.RunTask(client_machine, RunClientHandshake(*connection, kKey)));

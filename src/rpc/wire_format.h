@@ -15,6 +15,10 @@ inline constexpr uint32_t kWireVersion = 1;
 inline constexpr size_t kNonceSize = 16;
 inline constexpr size_t kMaxHandshakeFrameSize = 128;
 inline constexpr Duration kHandshakeTimeout = 5s;
+// Of accepted connections. At the limit, a new one displaces the oldest, once that has had
+// kMinHandshakeTime, so that idle connections neither exhaust descriptors nor lock peers out.
+inline constexpr size_t kMaxPendingHandshakeCount = 512;
+inline constexpr Duration kMinHandshakeTime = 500ms;
 inline constexpr size_t kMaxFrameSize = kMaxMessageSize + kKiB;
 
 // The first frame of each side. `proof` is empty in that of the server, which sends first.
