@@ -11,7 +11,7 @@ set(CMAKE_CXX_FLAGS_RELEASE "-O2 -gline-tables-only -gdwarf-4 -fno-omit-frame-po
 add_compile_options(-Wall -Wextra -Werror -Wno-missing-field-initializers)
 add_link_options(-fuse-ld=lld-19)
 if(WUTONG_SANITIZE)
-  add_compile_options(-O1 -fsanitize=address,undefined -fno-sanitize-recover=undefined)
+  add_compile_options(-O1 -fsanitize=address,undefined,fuzzer-no-link -fno-sanitize-recover=undefined)
   add_link_options(-fsanitize=address,undefined)
 endif()
 
@@ -25,3 +25,5 @@ foreach(layer_list IN LISTS layer_lists)
   cmake_path(GET layer_list PARENT_PATH layer_directory)
   add_subdirectory(${layer_directory})
 endforeach()
+
+include(cmake/install.cmake)

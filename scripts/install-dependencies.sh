@@ -4,18 +4,19 @@
 set -euo pipefail
 
 packages=(
-  ccache clang-19 cmake etcd-server fuse3 libabsl-dev libboost1.81-dev libcli11-dev
+  ccache clang-19 cmake dpkg-dev etcd-server file fuse3 libabsl-dev libboost1.81-dev libcli11-dev
   libcpp-httplib-dev libfmt-dev libfuse3-dev libgmock-dev libgtest-dev libisal-dev librocksdb-dev
-  libspdlog-dev libssl-dev libsystemd-dev libtomlplusplus-dev liburing-dev libxxhash-dev lld-19 ninja-build
-  nlohmann-json3-dev pkg-config
+  libspdlog-dev libssl-dev libsystemd-dev libtomlplusplus-dev liburing-dev libxxhash-dev lld-19
+  ninja-build nlohmann-json3-dev pkg-config
 )
 if [[ ${1:-build} == test ]]; then
   packages+=(
     iproute2 nftables
     clang-format-19 clang-tidy-19 flake8 libclang-rt-19-dev mypy python3-matplotlib
-    python3-pytest shellcheck
+    python3-pytest python3-pytest-xdist shellcheck
     acl blender ctdb dbench ffmpeg fio git libpython3.11-testsuite openimageio-tools rsync stress-ng
     chromium chromium-driver prometheus python3-selenium
+    iproute2 logrotate man-db systemd xz-utils
   )
 fi
 
@@ -32,3 +33,12 @@ as_root=()
 "${as_root[@]}" apt-get -o DPkg::Lock::Timeout=600 update
 "${as_root[@]}" env DEBIAN_FRONTEND=noninteractive apt-get -o DPkg::Lock::Timeout=600 install -y \
   --no-install-recommends "${missing_packages[@]}"
+
+for package in "${missing_packages[@]}"; do
+  case $package in
+    etcd-server | prometheus)
+      echo "Note: Debian starts $package as a service without authentication. Wutong needs only" \
+        "its program; to stop the service, run: systemctl disable --now ${package%-server}"
+      ;;
+  esac
+done

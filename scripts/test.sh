@@ -50,7 +50,9 @@ for check in "${!lint_pids[@]}"; do
   fi
 done
 
-run_suite pytest /usr/bin/python3 -m pytest tests -rsf --junitxml="$report_directory/pytest/all.xml"
+# Each test has its own cluster and addresses. Six cores for each keep its nodes from starving.
+run_suite pytest /usr/bin/python3 -m pytest tests -rsf --numprocesses=$(($(nproc) / 6)) \
+  --dist=loadfile --durations=10 --junitxml="$report_directory/pytest/all.xml"
 
 echo "$passed_count passed, $failed_count failed"
 ((failed_count == 0))

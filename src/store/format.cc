@@ -69,6 +69,29 @@ Extents SliceExtents(const Extents& extents, uint64_t skipped_count, uint64_t pa
   return slice;
 }
 
+bool IsValidEntry(const Entry& entry, uint64_t data_page_count) {
+  uint64_t page_count = 0;
+  for (const Extent& extent : entry.extents) {
+    if (extent.page_count == 0 || extent.first_page >= data_page_count ||
+        extent.page_count > data_page_count - extent.first_page ||
+        extent.page_count > kRegionPageCount - extent.first_page % kRegionPageCount) {
+      return false;
+    }
+    page_count += extent.page_count;
+  }
+  return entry.size <= kMaxBlockSize &&
+         entry.checksums.size() == (entry.size + kChecksumChunkSize - 1) / kChecksumChunkSize &&
+         (entry.data.empty() ? page_count == CountPages(entry.size)
+                             : page_count == 0 && entry.data.size() == entry.size);
+}
+
+Result<Entry> DecodeEntry(Result<Buffer> row, uint64_t data_page_count) {
+  Result<Entry> entry = DecodeRow<Entry>(std::move(row));
+  if (!entry || IsValidEntry(*entry, data_page_count)) return entry;
+  return MakeError(ErrorCode::kCorrupt, "inconsistent index row: version={:#x} size={}",
+                   entry->version, entry->size);
+}
+
 uint64_t ComputeDigestTerm(BlockRange range, Version version) {
   const std::array<uint64_t, 3> fields{range.first, range.count, version};
   return XXH3_64bits(fields.data(), sizeof(fields));

@@ -83,6 +83,12 @@ struct Entry {
   }
 };
 
+// Whether the parts of `entry` agree with its size, and its pages are among `data_page_count`.
+bool IsValidEntry(const Entry& entry, uint64_t data_page_count);
+// Decodes a row of kBlockTable, and fails with kCorrupt unless it is valid. An absent row has
+// version 0.
+Result<Entry> DecodeEntry(Result<Buffer> row, uint64_t data_page_count);
+
 // One atomic change.
 struct JournalRecord {
   std::vector<std::pair<BlockRange, Entry>> entries;

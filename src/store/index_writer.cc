@@ -52,7 +52,10 @@ Result<IndexState> LoadIndexState(Index& index) {
 }
 
 IndexWriter::IndexWriter(std::shared_ptr<Index> index, const IndexState& state)
-    : index_(std::move(index)), header_(state.header), groups_(state.groups) {}
+    : index_(std::move(index)),
+      data_page_count_(state.data_page_count),
+      header_(state.header),
+      groups_(state.groups) {}
 
 Version IndexWriter::GetFloor(GroupId group) const {
   const auto position = groups_.find(group);
@@ -67,8 +70,8 @@ IndexedGroup& IndexWriter::EditGroup(GroupId group) {
 
 Result<Entry> IndexWriter::ReadEntry(BlockNumber number) {
   const auto change = changes_.find(MakeBlockKey(number));
-  return DecodeRow<Entry>(change != changes_.end() ? change->second
-                                                   : index_->Get(MakeBlockKey(number)));
+  return DecodeEntry(change != changes_.end() ? change->second : index_->Get(MakeBlockKey(number)),
+                     data_page_count_);
 }
 
 Result<> IndexWriter::MarkExtents(const Extents& extents, bool is_used) {
@@ -117,7 +120,7 @@ Result<size_t> IndexWriter::RemoveEntries(BlockRange& range, std::optional<Versi
   IndexPage page = TRY(index_->Scan(MakeBlockKey(range.first), MakeBlockKey(range.GetEnd() - 1),
                                     kTransactionRowCount));
   for (auto& [key, value] : page.rows) {
-    const Entry entry = TRY(Decode<Entry>(std::move(value)));
+    const Entry entry = TRY(DecodeEntry(std::move(value), data_page_count_));
     if (!version || entry.version < *version) TRY(ReplaceEntry(key.low, entry, {}));
   }
   const BlockNumber next = page.resume_key ? page.resume_key->low : range.GetEnd();
@@ -143,7 +146,7 @@ Result<bool> IndexWriter::MergeEntries(const Generation& generation, BlockNumber
        ++position, ++count) {
     const auto& [number, journaled] = *position;
     const Entry& entry = journaled.entry;
-    const Entry previous = TRY(DecodeRow<Entry>(index_->Get(MakeBlockKey(number))));
+    const Entry previous = TRY(DecodeEntry(index_->Get(MakeBlockKey(number)), data_page_count_));
     // An interrupted checkpoint may have stored this very entry.
     if (!entry.extents.empty() && entry.extents == previous.extents) continue;
     if (!entry.Supersedes(previous.version, journaled.is_repair)) {

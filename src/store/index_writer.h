@@ -22,6 +22,7 @@ struct IndexState {
   IndexHeader header;
   IndexedGroups groups;
   RegionUsage region_usage;
+  uint64_t data_page_count = 0;  // Of the disk; set by the caller of LoadIndexState.
 };
 
 // What a series of transactions changed, for the event loop's copy of the state.
@@ -78,6 +79,7 @@ class IndexWriter {
   Result<> Commit();
 
   std::shared_ptr<Index> index_;
+  uint64_t data_page_count_;
   IndexHeader header_;
   IndexedGroups groups_;
   IndexEffects effects_;

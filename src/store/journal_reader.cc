@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/safety_rules.h"
+#include "store/store_reader.h"
 
 namespace wutong::store {
 namespace {
@@ -29,7 +30,7 @@ class JournalReader {
     std::vector<JournalRecord> records;
     for (auto count = decoder.ReadValue<BatchHeader>().record_count; count > 0; --count) {
       records.push_back(decoder.ReadValue<JournalRecord>());
-      if (decoder.HasFailed()) {
+      if (decoder.HasFailed() || !IsValidRecord(records.back())) {
         co_return MakeError(ErrorCode::kCorrupt, "journal batch {} has a malformed record",
                             position.sequence + 1);
       }
@@ -70,6 +71,14 @@ class JournalReader {
   }
 
  private:
+  bool IsValidRecord(const JournalRecord& record) const {
+    return std::ranges::all_of(record.entries, [this](const auto& change) {
+      const auto& [range, entry] = change;
+      return ValidateRange(range) && range.count > 0 && (range.count == 1 || entry.size == 0) &&
+             IsValidEntry(entry, disk_.GetSuperblock().data_page_count);
+    });
+  }
+
   // The sequence number of the batch that `page` starts, without verifying its checksum.
   std::optional<uint64_t> ParseSequence(const Buffer& page) const {
     const std::optional<uint64_t> size = GetFrameSize(kBatchMagic, page);

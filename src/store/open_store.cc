@@ -64,6 +64,14 @@ Result<Superblock> ParseSuperblock(const Buffer& page, uint64_t disk_size, uint6
     return MakeError(ErrorCode::kConflict, "the disk belongs to cluster {:016x}, not {:016x}",
                      superblock.cluster_id, cluster_id);
   }
+  constexpr uint64_t kMaxSize = uint64_t{1} << 60;
+  if (superblock.journal_bytes < kMinJournalSize || superblock.journal_bytes > kMaxSize ||
+      superblock.journal_bytes % kPageSize != 0 ||
+      superblock.data_page_count > kMaxSize / kPageSize ||
+      superblock.data_page_count < kMinDiskSize / kPageSize / 4) {
+    return MakeError(ErrorCode::kCorrupt, "invalid superblock: journal_bytes={} data_page_count={}",
+                     superblock.journal_bytes, superblock.data_page_count);
+  }
   const uint64_t formatted_size =
       superblock.GetDataOffset() + superblock.data_page_count * kPageSize;
   if (disk_size < formatted_size) {
@@ -95,6 +103,21 @@ Result<> CheckIndexMatches(const IndexHeader& header, uint64_t disk_id, Checkpoi
         header.checkpoint_number, is_older ? "older" : "newer", marker.completed_number);
   }
   return {};
+}
+
+Result<> ValidateIndexState(const IndexState& state) {
+  for (const auto& [region, used_count] : state.region_usage) {
+    const uint64_t first_page = uint64_t{region} * kRegionPageCount;
+    if (first_page >= state.data_page_count ||
+        used_count > std::min<uint64_t>(state.data_page_count - first_page, kRegionPageCount)) {
+      return MakeError(ErrorCode::kCorrupt,
+                       "the index counts {} used pages in region {}, beyond the disk's {} pages",
+                       used_count, region, state.data_page_count);
+    }
+  }
+  if (state.header.replay_position.offset % kPageSize == 0) return {};
+  return MakeError(ErrorCode::kCorrupt, "the index has the unaligned journal offset {}",
+                   state.header.replay_position.offset);
 }
 
 std::unique_ptr<StoreState> MakeState(EventLoop& loop, Disk& disk, std::shared_ptr<Index> index,
@@ -163,6 +186,8 @@ Task<Result<std::unique_ptr<BlockStore>>> OpenLocalStore(EventLoop& loop, Disk& 
     superblock = CO_TRY(co_await FormatDisk(loop, disk, options));
   }
   index_state.header.disk_id = superblock.disk_id;
+  index_state.data_page_count = superblock.data_page_count;
+  CO_TRY(ValidateIndexState(index_state));
 
   std::unique_ptr<StoreState> state =
       MakeState(loop, disk, std::move(index), superblock, index_state, options.memory_budget_bytes);

@@ -63,7 +63,8 @@ Task<Result<Block>> StoreReader::Read(BlockSlice slice) {
     auto get = [index = state_.index, key] { return index->Get(key); };
     value = CO_TRY(state_.disk.RecordFailure(co_await RunBlocking(std::move(get))));
   }
-  MergeIndexed(found, CO_TRY(DecodeRow<Entry>(std::move(*value))));
+  MergeIndexed(found,
+               CO_TRY(DecodeEntry(std::move(*value), state_.disk.GetSuperblock().data_page_count)));
 
   if (found.entry.size == 0 || range_version > found.entry.version) {
     co_return MakeTombstone({slice.number, 1}, std::max(range_version, found.entry.version));
@@ -97,7 +98,9 @@ Task<Result<StoreReader::Listing>> StoreReader::ListRange(BlockRange range, size
   IndexPage page = CO_TRY(state_.disk.RecordFailure(co_await RunBlocking(std::move(scan))));
   if (page.resume_key) listing.last = page.resume_key->low - 1;
   for (auto& [key, value] : page.rows) {
-    MergeIndexed(listing.entries[key.low], CO_TRY(Decode<Entry>(std::move(value))));
+    MergeIndexed(
+        listing.entries[key.low],
+        CO_TRY(DecodeEntry(std::move(value), state_.disk.GetSuperblock().data_page_count)));
   }
   std::erase_if(listing.entries, [&](const auto& item) {
     return item.first > listing.last ||

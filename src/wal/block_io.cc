@@ -13,7 +13,8 @@ constexpr size_t kBlockOverheadBytes = 64;
 
 }  // namespace
 
-Task<> WriteInBatches(BlockClient& client, std::vector<Block> blocks, Durability durability) {
+Task<Result<>> TryWriteInBatches(BlockClient& client, std::vector<Block> blocks,
+                                 Durability durability) {
   std::vector<Task<Result<Epoch>>> writes;
   std::vector<Block> batch;
   size_t batch_bytes = 0;
@@ -24,7 +25,12 @@ Task<> WriteInBatches(BlockClient& client, std::vector<Block> blocks, Durability
     writes.push_back(client.Write(std::exchange(batch, {}), {.durability = durability}));
     batch_bytes = 0;
   }
-  const Result<std::vector<Epoch>> result = co_await WhenAllSucceed(std::move(writes));
+  CO_TRY(co_await WhenAllSucceed(std::move(writes)));
+  co_return {};
+}
+
+Task<> WriteInBatches(BlockClient& client, std::vector<Block> blocks, Durability durability) {
+  const Result<> result = co_await TryWriteInBatches(client, std::move(blocks), durability);
   CHECK(result.has_value());
 }
 

@@ -9,6 +9,9 @@ namespace wutong {
 // Writes any number of blocks, in parallel batches of bounded size, into the space that is reserved
 // for logs and metadata. Not atomic.
 Task<> WriteInBatches(BlockClient& client, std::vector<Block> blocks, Durability durability);
+// Like WriteInBatches, for blocks that were read from a disk and that the client may refuse.
+Task<Result<>> TryWriteInBatches(BlockClient& client, std::vector<Block> blocks,
+                                 Durability durability);
 
 // Like WriteInBatches, for up to 8 MiB of one group, and without delay.
 Task<> WriteAtomically(BlockClient& client, std::vector<Block> blocks);

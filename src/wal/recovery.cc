@@ -31,9 +31,10 @@ class Recovery {
       log = CO_TRY(
           co_await ReadLog(client_, {fenced_, *record.log_group}, replica, record.last_sequence));
     }
+    CO_TRY(ValidateLog(log));
     const bool commits_first = IsRuleEnabled("recovery_rewrites_first");
     if (!record.last_sequence && commits_first) CO_TRY(co_await CommitLastSequence(log));
-    co_await Replay(log);
+    CO_TRY(co_await Replay(log));
     if (!record.last_sequence && !commits_first) CO_TRY(co_await CommitLastSequence(log));
 
     LogState& state = log.checkpoint.state;
@@ -48,6 +49,32 @@ class Recovery {
   }
 
  private:
+  // A write that the block layer refuses would crash one recoverer after another.
+  Result<> ValidateLog(const StoredLog& log) const {
+    const auto is_valid_range = [this](BlockRange range) {
+      const GroupId group = GetGroupId(range.first);
+      return group < membership_.GetMap().groups.size() && range.count > 0 &&
+             range.count <= MakeBlockNumber(group + 1, 0) - range.first;
+    };
+    const auto is_valid_block = [&](const Block& block) {
+      return is_valid_range(block.range) && block.version != 0 &&
+             (!block.IsPresent() || block.range.count == 1) && block.data.size() <= kMaxBlockSize &&
+             block.HasValidChecksums();
+    };
+    const auto is_valid_group = [&](GroupId group) {
+      return is_valid_range({MakeBlockNumber(group, 0)});
+    };
+    LogState state = log.checkpoint.state;
+    bool is_valid = std::ranges::all_of(log.checkpoint.blocks, is_valid_block) &&
+                    std::ranges::all_of(log.checkpoint.retired_groups, is_valid_group);
+    for (const LogRecord& record : log.records) {
+      is_valid &= std::ranges::all_of(record.blocks, is_valid_block);
+      state.Apply(record.changes);
+    }
+    if (is_valid && std::ranges::all_of(state.GetUnclaimedRanges(), is_valid_range)) return {};
+    return MakeError(ErrorCode::kCorrupt, "the log has a malformed block or range");
+  }
+
   Task<NodeId> WaitForReplica(GroupId group, size_t attempt_index) {
     while (true) {
       std::vector<NodeId> nodes;
@@ -78,7 +105,7 @@ class Recovery {
                         log.GetLastSequence());
   }
 
-  Task<> Replay(StoredLog& log) {
+  Task<Result<>> Replay(StoredLog& log) {
     BlockStateMap blocks;
     for (Block& block : log.checkpoint.blocks) blocks.Insert(std::move(block));
     for (LogRecord& record : log.records) {
@@ -86,7 +113,7 @@ class Recovery {
     }
     membership_.GetLoop().GetMetrics().GetValue("wal_replayed_records_total") +=
         std::ssize(log.records);
-    co_await WriteInBatches(client_, blocks.CopyBlocks(), Durability::kImmediate);
+    co_return co_await TryWriteInBatches(client_, blocks.CopyBlocks(), Durability::kImmediate);
   }
 
   // Logs the clean-up in this incarnation's log, so that it is completed even if this node dies,

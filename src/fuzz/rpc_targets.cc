@@ -1,0 +1,151 @@
+#include "block/messages.h"
+#include "cache/peer_reader.h"
+#include "cluster/protocol.h"
+#include "file_lock/messages.h"
+#include "fuzz/fuzz_targets.h"
+#include "lock/lock_messages.h"
+#include "rpc/handshake.h"
+#include "rpc/wire_format.h"
+#include "sim/path_client.h"
+#include "sim/simulated_farm.h"
+
+namespace wutong {
+namespace {
+
+constexpr const char* kClusterKey = "cluster key";
+constexpr int kMaxFrameCount = 16;
+
+template <typename Request>
+bool DecodeMessages(const Buffer& bytes) {
+  const auto check_round_trip = []<typename T>(const Result<T>& value) {
+    if (value) CHECK(Encode(Decode<T>(Encode(*value)).value()) == Encode(*value));
+    return value.has_value();
+  };
+  const bool is_request = check_round_trip(Decode<Request>(bytes));
+  return check_round_trip(Decode<typename Request::Response>(bytes)) || is_request;
+}
+
+// Sends a request from node 0 to the node that serves `Request`, as a member would.
+template <typename Request>
+bool SendRequest(SimulatedFarm& farm, FuzzInput& input) {
+  const size_t index = Request::kMethod < ReachabilityProbeRequest::kMethod
+                           ? farm.FindActiveController().value_or(1)
+                           : 1;
+  if (!farm.IsReady(0) || !farm.IsReady(index)) return false;
+  Membership& sender = farm.GetMembership(0);
+  const CallHeader header{sender.GetNodeId(), sender.GetIncarnation(),
+                          farm.GetMembership(index).GetIncarnation(), sender.GetMap().epoch};
+  const Address address = farm.GetMachine(index).GetAddress();
+  return farm
+      .RunTask(0, farm.GetNode(0)->GetRpcEndpoint().Call(
+                      address, header, input.GenerateValue<Request>(), {.timeout = 100ms}))
+      .has_value();
+}
+
+struct RequestType {
+  bool (*decode)(const Buffer&);
+  bool (*send)(SimulatedFarm&, FuzzInput&);
+};
+
+template <typename... Requests>
+constexpr auto ListRequestTypes() {
+  return std::array{RequestType{DecodeMessages<Requests>, SendRequest<Requests>}...};
+}
+
+constexpr auto kRequestTypes =
+    ListRequestTypes<JoinRequest, HeartbeatRequest, WatchMapRequest, ChangeMapRequest,
+                     PrepareLeaveRequest, LeaveRequest, ClusterStatusRequest, OperatorChangeRequest,
+                     ReachabilityProbeRequest, WriteBlocksRequest, StageBlocksRequest,
+                     ReadBlockRequest, ReadOrRedirectRequest, ScanBlocksRequest, ReadCopyRequest,
+                     BeginSyncRequest, RefreshDigestsRequest, ListDigestsRequest, ListRangesRequest,
+                     FetchBlocksRequest, ReadCachedSliceRequest,
+                     lock_internal::StreamToClient::IncomingRequest,
+                     lock_internal::StreamToMaster::IncomingRequest, lock_internal::ProbeRequest,
+                     lock_internal::LockStatusRequest, file_lock_internal::UpdateRequest,
+                     file_lock_internal::QueryRequest, file_lock_internal::ReportRequest>();
+
+// `message` is a valid prefix and body.
+void SendFrames(Connection& connection, FuzzInput& input, const auto& message) {
+  for (int i = 0; i < kMaxFrameCount && !input.IsEmpty(); ++i) {
+    Encoder frame;
+    const size_t kind = input.ReadIndex(3);
+    if (kind == 1) frame.Write(input.GenerateValue<HelloFrame>());
+    if (kind == 2) {
+      auto mutated = message;
+      input.MutateValue(mutated);
+      frame.Write(mutated);
+    }
+    for (const char byte : input.ReadString()) frame.Write(static_cast<uint8_t>(byte));
+    connection.Send(frame, Encoder());
+  }
+}
+
+Task<> ImitateServer(Listener& listener, FuzzInput& input, bool is_authenticated) {
+  const std::unique_ptr<Connection> connection = co_await listener.Accept();
+  if (is_authenticated) CHECK(co_await RunServerHandshake(*connection, kClusterKey));
+  SendFrames(*connection, input, std::pair(ResponsePrefix{1}, Block{}));
+  co_await Sleep(10ms);
+}
+
+}  // namespace
+
+bool FuzzRpcFrames(FuzzInput& input) {
+  using Request = ReadBlockRequest;
+  const bool is_authenticated = input.ReadIndex(2) == 1;
+  const bool targets_client = input.ReadIndex(2) == 1;
+  Simulator simulator;
+  SimulatedMachine& machine = simulator.AddMachine();
+  SimulatedMachine& peer = simulator.AddMachine();
+  const std::unique_ptr<RpcEndpoint> rpc =
+      CreateRpcEndpoint(machine, machine.GetNetwork(), machine.GetAddress(), "", kClusterKey)
+          .value();
+  bool is_accepted = false;
+  if (targets_client) {
+    const Address address = peer.GetAddress();
+    const std::unique_ptr<Listener> listener = peer.GetNetwork().Listen(address).value();
+    TaskScope scope(peer);
+    scope.Spawn(ImitateServer(*listener, input, is_authenticated));
+    is_accepted = simulator.RunTask(machine, rpc->Call(address, {}, Request{})).has_value();
+  } else {
+    TaskScope scope(machine);
+    const auto registration = rpc->Serve<Request>(
+        scope, [](CallHeader, Request) -> ResponseTask<Request> { co_return Block{}; });
+    const auto connection =
+        simulator.RunTask(peer, peer.GetNetwork().Connect(machine.GetAddress())).value();
+    if (is_authenticated)
+      CHECK(simulator.RunTask(peer, RunClientHandshake(*connection, kClusterKey)));
+    SendFrames(*connection, input, std::pair(RequestPrefix{1, Request::kMethod}, Request{}));
+    simulator.RunFor(10ms);
+    is_accepted = machine.GetMetrics().GetValue(
+                      fmt::format("rpc_method_{}_requests_total", Request::kMethod)) > 0;
+  }
+  CHECK(is_authenticated || !is_accepted);
+  return is_accepted;
+}
+
+bool FuzzMessages(FuzzInput& input) {
+  const RequestType& type = kRequestTypes[input.ReadIndex(kRequestTypes.size())];
+  return type.decode(Buffer::CopyFrom(input.ReadRemainder()));
+}
+
+bool FuzzRequests(FuzzInput& input) {
+  SimulatedFarm farm({.node_count = 3});
+  const PathClient client(farm.GetFileSystem(1));
+  CHECK(farm.RunTask(1, client.WriteFile("/file", std::string(20 * kKiB, 'x'))));
+  const InodeNumber inode = farm.RunTask(1, client.GetAttributes("/file")).value().inode;
+  const ClusterMap& map = farm.GetLatestMap();
+  const GroupId group = GetGroupId(inode);
+  for (const uint64_t value :
+       {kRootInode, inode, uint64_t{group}, MakeBlockNumber(group, 0), map.epoch,
+        map.groups[group].primary_epoch, farm.GetMembership(0).GetVersionClock().IssueVersion()}) {
+    input.AddKnownValue(value);
+  }
+  bool is_accepted = false;
+  for (int i = 0; i < kMaxFrameCount && !input.IsEmpty(); ++i) {
+    is_accepted |= kRequestTypes[input.ReadIndex(kRequestTypes.size())].send(farm, input);
+  }
+  farm.GetSimulator().RunFor(300ms);
+  return is_accepted;
+}
+
+}  // namespace wutong

@@ -1,0 +1,289 @@
+"""Installs the Debian package on new machines, and runs the manual's shell blocks as written."""
+
+import json
+import os
+import re
+import shutil
+import subprocess
+from pathlib import Path
+
+import pytest
+
+from local_cluster import WUTONG, run_wutong, wait_until
+from namespace_machine import DISK_PATH, Machine, Switch
+
+ROOT = Path(__file__).parents[1]
+
+needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="creating namespaces requires root")
+
+
+def read_blocks(page, heading):
+    """Returns the shell blocks of a section. A file stands in for the block device."""
+    section = (ROOT / "docs" / page).read_text().split(f"\n## {heading}\n")[1].split("\n## ")[0]
+    return [block.replace("/dev/nvme1n1", DISK_PATH)
+            for block in re.findall(r"```sh\n(.*?)```", section, re.DOTALL)]
+
+
+def read_runbook(heading):
+    return read_blocks("runbooks.md", heading)
+
+
+class Studio:
+    """Machines on one switch, and the files that have been published on their cluster."""
+
+    def __init__(self, directory, package):
+        self.machines = []
+        self._directory = directory
+        self._package = package
+        self._switch = Switch()
+        self._checksums = ""
+
+    def install_machine(self):
+        machine = Machine(self._directory, self._switch, len(self.machines) + 1)
+        self.machines.append(machine)
+        machine.power_on()
+        shutil.copy(self._package, machine.get_path(self._package.name))
+        machine.run_script(*read_blocks("deployment.md", "Install"))
+        return machine
+
+    def join_machine(self, member, script):
+        machine = self.install_machine()
+        shutil.copy(member.get_path("token.txt"), machine.get_path("token.txt"))
+        machine.run_script(script)
+        return machine
+
+    def create_cluster(self, machine_count):
+        first_script, other_script, _ = read_blocks("deployment.md", "Create a cluster")
+        assert (len(first_script.splitlines()), len(other_script.splitlines())) == (3, 2)
+        first = self.install_machine()
+        first.run_script(first_script)
+        for _ in range(machine_count - 1):
+            self.join_machine(first, other_script)
+        self.machines[-1].run_script("wutong node wait")
+        self.publish_frames(*self.machines)
+        return self.machines[:]
+
+    def publish_frames(self, *machines):
+        for machine in machines:
+            self._checksums += machine.run_script("""
+                directory=$(mktemp -d /farm/shot.XXXXXX)
+                for size in 100 20000 1500000; do
+                  head -c $size /dev/urandom > frame
+                  cp frame $directory/partial
+                  mv $directory/partial $directory/$size.exr
+                  echo "$(sha256sum < frame | cut -c 1-64)  $directory/$size.exr"
+                done""")
+
+    def verify_frames(self, *machines):
+        for machine in machines:
+            machine.run_script('sha256sum --check --quiet <<< "$checksums"',
+                               checksums=self._checksums.strip())
+
+    def destroy(self):
+        for machine in self.machines:
+            machine.power_off()
+            machine.print_journal()
+        self._switch.destroy()
+
+
+@pytest.fixture(scope="module")
+def package(tmp_path_factory):
+    """What scripts/package.sh builds, from the build under test."""
+    directory = tmp_path_factory.mktemp("package")
+    subprocess.run(["cpack", "-B", directory], cwd=WUTONG.parent, check=True, umask=0o022)
+    (path,) = directory.glob("*.deb")
+    return path
+
+
+@pytest.fixture
+def studio(local_directory, package):
+    studio = Studio(local_directory, package)
+    yield studio
+    studio.destroy()
+
+
+def get_status(machine):
+    return json.loads(machine.run_script("wutong status --json"))
+
+
+def wait_for_warnings(machine, expected_codes, absent_codes=()):
+    def has_warnings():
+        codes = {warning["code"] for warning in get_status(machine)["warnings"]}
+        return codes >= set(expected_codes) and codes.isdisjoint(absent_codes)
+
+    wait_until(has_warnings)
+
+
+def test_package_has_expected_name_and_dependencies(package):
+    version = run_wutong("--version").stdout.split()[1]
+    architecture = subprocess.check_output(["dpkg", "--print-architecture"], text=True).strip()
+    assert package.name == f"wutong_{version}_{architecture}.deb"
+    dependencies = subprocess.check_output(["dpkg-deb", "-f", package, "Depends"], text=True)
+    for name in ("etcd-server", "fuse3", "libc6", "librocksdb", "libssl3", "liburing2"):
+        assert name in dependencies
+
+
+def test_cmake_installs_under_prefix(tmp_path):
+    subprocess.run(["cmake", "--install", WUTONG.parent, "--prefix", tmp_path], check=True)
+    assert run_wutong("--version", executable=tmp_path / "bin/wutong").stdout.startswith("wutong")
+    for name in ("sbin/mount.wutong", "lib/systemd/system/wutong.service",
+                 "share/man/man8/wutong.8.gz", "share/wutong/monitoring/alerts.yml"):
+        assert (tmp_path / name).stat().st_size > 0
+
+
+@needs_root
+def test_installed_files_work(studio):
+    machine = studio.install_machine()
+    assert machine.run_script("systemd-analyze verify --man=no wutong.service") == ""
+    assert machine.run_script("logrotate --state /dev/null /etc/logrotate.d/wutong") == ""
+    manual = machine.run_script(
+        "dpkg-deb --extract wutong_*.deb files\n"  # A minimal system installs no man pages.
+        "man --warnings --local-file files/usr/share/man/man8/wutong.8.gz")
+    assert "wutong node take-over" in manual and "--disk-size" in manual
+    assert "troff:" not in manual
+    for words, expected_completion in [("no", "node"), ("node dr", "drain"),
+                                       ("local up --no", "--nodes")]:
+        assert machine.run_script(f"""
+            set +e
+            source /usr/share/bash-completion/completions/wutong
+            COMP_WORDS=(wutong {words}) COMP_CWORD={len(words.split())}
+            _wutong_complete wutong
+            echo "${{COMPREPLY[@]}}" """).split() == [expected_completion]
+
+    notice = machine.run_script("systemctl enable etcd; apt install ./wutong_*.deb")
+    assert "systemctl disable --now etcd" in notice
+    machine.run_script(read_blocks("deployment.md", "Create a cluster")[0])
+    machine.run_script("systemctl stop wutong; dpkg --purge wutong\n"
+                       "test ! -e /usr/bin/wutong -a -s /etc/wutong/credentials")
+
+
+@needs_root
+def test_cluster_publishes_frames_beside_debian_etcd_and_mounts_through_fstab(studio):
+    first, second, third = studio.create_cluster(3)
+    first.run_script("etcd --data-dir /srv/etcd > /dev/null 2>&1 &")  # As etcd.service runs it.
+    wait_until(lambda: "127.0.0.1:2379" in first.run_script("ss -ltn"))
+    first.run_script("systemctl restart wutong; wutong node wait; wutong doctor")
+    first.run_script("wutong bench publish --mounts /farm --directories 1 --rename --seconds 1")
+
+    workstation = studio.join_machine(first, read_blocks("deployment.md", "Create a cluster")[2])
+    workstation.run_script(*read_blocks("deployment.md", "Mount through fstab"))
+    studio.publish_frames(workstation)
+    studio.verify_frames(first, second, third, workstation)
+    workstation.run_script("mount --all --types wutong; umount /farm; mount /farm")
+    assert "'ro' is not supported" in workstation.run_script("mount -o ro /farm", check=False)
+
+    for machine in (workstation, third):
+        machine.run_script("""
+            pid=$(cat /run/wutong/pid)
+            kill -9 $pid
+            while [ "$(cat /run/wutong/pid)" = $pid ]; do sleep 0.1; done
+            wutong node wait""")
+        studio.verify_frames(machine)
+
+
+@needs_root
+def test_dead_node_dead_disk_and_retirement(studio):
+    first, second, third, fourth, fifth = studio.create_cluster(5)
+    list_files, remove_node = read_runbook("Dead node")
+    fifth.power_off()
+    wait_for_warnings(first, ["NODE_DOWN"], absent_codes=["RECOVERY_PENDING"])
+    first.run_script(list_files)
+    first.run_script(remove_node, node=fifth.name)
+
+    stop_node, start_node = read_runbook("Dead disk")
+    second.run_script(f"truncate --size 0 {DISK_PATH}")
+    second.run_script(stop_node)
+    second.install_empty_disk()
+    second.run_script(start_node)
+
+    drain_node, remove_node = read_runbook("Retire a node")
+    fourth.run_script(drain_node, node=fourth.name)
+    first.run_script(remove_node, node=fourth.name)
+    assert get_status(first)["warnings"] == []
+    studio.verify_frames(first, second, third)
+    second.run_script("wutong fsck /farm")
+
+
+@needs_root
+def test_replace_controller(studio):
+    first, second, third = studio.create_cluster(3)
+    remove_node, join_node = read_runbook("Replace a controller")
+    first.power_off()
+    wait_for_warnings(second, ["CONTROLLER_DOWN"], absent_codes=["RECOVERY_PENDING"])
+    second.run_script(remove_node, node=first.name)
+    replacement = studio.join_machine(second, join_node)
+
+    second.power_off()  # The quorum now needs the replacement.
+    studio.publish_frames(third)
+    studio.verify_frames(replacement)
+
+
+@needs_root
+def test_lost_majority(studio):
+    first, second, third, fourth = studio.create_cluster(4)
+    take_over, check_cluster = read_runbook("Lost majority")
+    for machine in (first, third):
+        machine.run_script("systemctl disable wutong")
+        machine.power_off()
+    for machine in (first, third):
+        machine.power_on()
+        machine.run_script("rm -r /var/lib/wutong/etcd; systemctl start wutong")
+    wait_for_warnings(fourth, ["NO_CONTROLLER"])
+    fourth.run_script("(echo written > /farm/waiting; touch finished) > /dev/null 2>&1 &")
+
+    second.run_script(take_over)
+    second.run_script(check_cluster)
+    studio.verify_frames(first, fourth)
+    wait_until(fourth.get_path("finished").exists)
+    assert third.run_script("cat /farm/waiting") == "written\n"
+
+
+@needs_root
+def test_lost_data(studio):
+    first, second, third, fourth, fifth = studio.create_cluster(5)
+    fourth.power_off()
+    fifth.power_off()
+    wait_for_warnings(first, ["NODE_DOWN", "GROUPS_UNAVAILABLE"])
+    wait_until(lambda: [node["state"] for node in get_status(first)["nodes"]].count("down") == 2)
+    assert "The file system is clean" in first.run_script(*read_runbook("Lost data"))
+    second.run_script("find /farm -type f -exec cat {} + > /dev/null; echo new > /farm/new")
+    assert third.run_script("cat /farm/new") == "new\n"
+
+
+@needs_root
+def test_full_cluster(studio):
+    first, second, third = studio.create_cluster(3)
+    assert "No space left" in first.run_script("""
+        mkdir /farm/old
+        for index in $(seq 1000); do head -c 4M /dev/zero > /farm/old/$index; done""", check=False)
+    wait_for_warnings(second, ["DISK_NEARLY_FULL"])
+    second.run_script(*read_runbook("Full cluster"), directory="/farm/old")
+    wait_for_warnings(second, [], absent_codes=["DISK_NEARLY_FULL"])
+    first.run_script("until mkdir /farm/new; do sleep 0.2; done", timeout=60)
+    studio.publish_frames(first)
+    studio.verify_frames(third)
+
+
+@needs_root
+def test_rolling_reboot_and_upgrade(studio):
+    *machines, writer = studio.create_cluster(4)
+    writer.run_script("""
+        (index=0
+         while [ ! -e stop ]; do echo $index > /farm/$index; index=$((index + 1)); sleep 0.05; done
+         echo $index > count) > /dev/null 2>&1 &""")
+    reboot, wait_for_node = read_runbook("Rolling reboot")
+    for machine in machines:
+        machine.run_script(reboot)
+        machine.power_off()
+        machine.power_on()
+        machine.run_script(wait_for_node)
+        assert [node["is_voting"] for node in get_status(machine)["nodes"]].count(True) == 3
+    for machine in machines:
+        machine.run_script(*read_runbook("Upgrade"))
+
+    writer.get_path("stop").touch()
+    wait_until(writer.get_path("count").exists)
+    file_count = int(writer.run_script("cat count"))
+    contents = machines[0].run_script(f"cd /farm; cat $(seq 0 {file_count - 1})")
+    assert contents.split() == [str(index) for index in range(file_count)]
+    studio.verify_frames(*machines)
