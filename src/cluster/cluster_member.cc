@@ -16,12 +16,11 @@ constexpr uint8_t kNearlyFullUtilization = kMaxEncodedUtilization * 3 / 4;
 // By then the controller's value includes the write.
 constexpr Duration kRecentUtilizationLifetime = 3s;
 
-// Whether the consensus store keeps every committed epoch when any one disk is lost.
-bool IsConsensusRedundant(const ClusterMap& map) {
-  constexpr int kMinControllerCount = 3;
-  return std::ranges::count_if(map.nodes, [](const auto& entry) {
-           return entry.second.is_controller;
-         }) >= kMinControllerCount;
+// Whether the consensus store runs on one node, as it does until a third controller has joined.
+bool HasLoneConsensusMember(const ClusterMap& map) {
+  const auto controller_count = std::ranges::count_if(
+      map.nodes, [](const auto& entry) { return entry.second.is_controller; });
+  return controller_count == 1 || controller_count == 2;
 }
 
 }  // namespace
@@ -148,7 +147,8 @@ Task<> ClusterMember::FollowMap() {
 // not depend on an epoch that is only in memory. With a redundant store, only the controllers wait
 // for the save: it would otherwise make every node's lease depend on its system disk.
 Task<Result<>> ClusterMember::PersistChanges(const WatchMapResponse& changes) {
-  if (options_.map_storage == nullptr || (!options_.is_controller && IsConsensusRedundant(map_)) ||
+  if (options_.map_storage == nullptr ||
+      (!options_.is_controller && !HasLoneConsensusMember(map_)) ||
       !IsRuleEnabled("map_persisted_before_use")) {
     co_return {};
   }

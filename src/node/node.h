@@ -27,7 +27,7 @@ struct NodeEnvironment {
   // Optional. Survives the loss of `map_storage`, as the configuration does.
   MapStorage* configuration_storage = nullptr;
   std::function<void(const std::vector<Address>&)> on_controllers_changed;  // Optional.
-  std::function<bool()> is_voting;  // As in JoinOptions.
+  std::function<bool()> is_voting;                                          // As in JoinOptions.
 };
 
 struct NodeOptions {
