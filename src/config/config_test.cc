@@ -38,6 +38,11 @@ TEST(NodeConfigTest, SyntaxErrorNamesLine) {
   EXPECT_THAT(ParseConfig("name = 'a'\naddress 7\n").error().message, HasSubstr("line 2"));
 }
 
+TEST(NodeConfigTest, SyntaxErrorEscapesLoneCarriageReturn) {
+  const std::string message = ParseConfig("name = \"a\"\rhas_disk = true\r").error().message;
+  EXPECT_TRUE(message.contains("line 1") && !message.contains('\r')) << message;
+}
+
 TEST(NodeConfigTest, FormatRoundTripsSettings) {
   NodeConfig config = ParseConfig(kMinimalConfig).value();
   for (const char* setting : {"name=17", "memory_budget=1536MiB", "uses_name_locks=false",

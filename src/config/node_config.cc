@@ -1,5 +1,6 @@
 #include "config/node_config.h"
 
+#include <absl/strings/str_replace.h>
 #include <fmt/format.h>
 #include <toml++/toml.h>
 
@@ -126,7 +127,7 @@ Result<toml::table> ParseToml(std::string_view text) {
     return toml::parse(text);
   } catch (const toml::parse_error& error) {
     return MakeError(ErrorCode::kInvalidArgument, "line {}: {}", error.source().begin.line,
-                     error.description());
+                     absl::StrReplaceAll(error.description(), {{"\r", "\\r"}, {"\n", "\\n"}}));
   }
 }
 
@@ -169,10 +170,11 @@ Result<> ValidateConfig(const NodeConfig& config) {
     bool is_satisfied;
     std::string_view requirement;
   };
-  constexpr std::string_view kLabelRequirement = "1 to 64 letters, digits, '.', '_' or '-'";
+  constexpr std::string_view kLabelRequirement = "1 to 64 ASCII letters, digits, '.', '_' or '-'";
   constexpr std::array<std::string_view, 4> kLogLevels = {"debug", "info", "warning", "error"};
   const auto rules = std::to_array<Rule>({
-      {"name", !config.name.empty() && IsLabel(config.name), kLabelRequirement},
+      {"name", !config.name.empty(), "set"},
+      {"name", IsLabel(config.name), kLabelRequirement},
       {"failure_domain", IsLabel(config.failure_domain), kLabelRequirement},
       {"address", config.address.port != 0, "set"},
       {"controllers", !config.controllers.empty(), "a list of at least one address"},

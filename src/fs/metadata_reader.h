@@ -4,6 +4,7 @@
 
 #include "base/codec.h"
 #include "block/block_client.h"
+#include "fs/layout_validation.h"
 #include "lock/lock_client.h"
 #include "wal/write_ahead_log.h"
 
@@ -31,7 +32,7 @@ class MetadataReader {
 template <typename T>
 Result<T> DecodeBlock(const Block& block) {
   if (!block.IsPresent()) return T{};
-  Result<T> value = DecodeTagged<T>(block.data);
+  Result<T> value = DecodeStructure<T>(block.data);
   if (value) return value;
   return MakeError(ErrorCode::kCorrupt, "block {:#x}: {}", block.range.first,
                    value.error().message);

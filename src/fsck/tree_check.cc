@@ -6,6 +6,8 @@
 
 #include "fs/file_map.h"
 
+#include "fs/layout_validation.h"
+
 namespace wutong {
 namespace {
 
@@ -128,7 +130,7 @@ class TreeCheck {
     auto& blocks = inventory_.range_blocks;
     for (auto block = blocks.lower_bound(range.first);
          block != blocks.end() && range.Contains(block->first); block = blocks.erase(block)) {
-      if (const Result<T> value = DecodeTagged<T>(block->second)) {
+      if (const Result<T> value = DecodeStructure<T>(block->second)) {
         visit(block->first, *value);
       } else {
         Report(

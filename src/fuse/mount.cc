@@ -32,7 +32,10 @@ bool MayAllowOtherUsers() {
   if (geteuid() == 0) return true;
   std::ifstream configuration("/etc/fuse.conf");
   for (std::string line; std::getline(configuration >> std::ws, line);) {
-    if (line.starts_with("user_allow_other")) return true;
+    // fusermount3 ignores the option if anything but a comment follows it.
+    line.erase(std::min(line.find('#'), line.size()));
+    line.erase(line.find_last_not_of(" \t\r") + 1);
+    if (line == "user_allow_other") return true;
   }
   return false;
 }

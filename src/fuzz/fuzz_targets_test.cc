@@ -1,4 +1,5 @@
 // A short, deterministic run of each target. scripts/fuzz.sh runs them with coverage guidance.
+// With --gtest_shuffle, each repetition has new inputs.
 #include "fuzz/fuzz_targets.h"
 
 #include <gtest/gtest.h>
@@ -27,8 +28,10 @@ TEST_P(FuzzTargetTest, SurvivesGeneratedInputs) {
   SetLogLevel(LogLevel::kOff);
   const FuzzTarget& target = GetParam();
   int accepted_count = 0;
-  for (int seed = 0; seed < target.test_input_count; ++seed) {
-    const std::string bytes = GenerateInput(seed);
+  const uint64_t run_seed =
+      GTEST_FLAG_GET(shuffle) ? testing::UnitTest::GetInstance()->random_seed() : 0;
+  for (int index = 0; index < target.test_input_count; ++index) {
+    const std::string bytes = GenerateInput((run_seed << 32) + index);
     FuzzInput input(bytes);
     accepted_count += target.run(input);
   }
