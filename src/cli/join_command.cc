@@ -6,6 +6,7 @@
 #include "cli/machine_setup.h"
 #include "cluster/operator_client.h"
 #include "daemon/daemon.h"
+#include "node/node_messages.h"
 
 namespace wutong {
 namespace {
@@ -21,6 +22,13 @@ Result<ClusterStatus> QueryStatus(const JoinToken& token) {
   std::vector<Address> controllers;
   controllers.reserve(token.controllers.size());
   for (const SocketAddress& address : token.controllers) controllers.push_back(address.ToString());
+  for (const Address& address : std::vector(controllers)) {
+    const auto current = loop.RunTask(
+        rpc->Call(address, {}, ListControllersRequest{}, {.timeout = kConnectTimeout}));
+    if (!current) continue;
+    controllers = *current;
+    break;
+  }
   Result<ClusterStatus> status = loop.RunTask(QueryClusterStatus(*rpc, controllers));
   if (status) return status;
   return MakeError(status.error().code, "no controller at {} accepted the token: {}",

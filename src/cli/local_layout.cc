@@ -35,8 +35,10 @@ ByteSize ChooseMemoryBudget(uint32_t node_count) {
 }
 
 // The nodes share one disk, on which writing 8 GiB takes a few seconds.
-ByteSize ChoosePrewriteSize(const Path& directory, uint32_t node_count) {
+ByteSize ChoosePrewriteSize(Path directory, uint32_t node_count) {
   std::error_code error;
+  directory = absolute(directory);
+  while (!IsPathPresent(directory)) directory = directory.parent_path();
   const uint64_t total_bytes =
       std::min(8 * kGiB, std::filesystem::space(directory, error).available / 4);
   return {std::min(512 * kMiB, total_bytes / node_count / kMiB * kMiB)};
@@ -55,7 +57,6 @@ Result<std::vector<NodeConfig>> MakeConfigs(const Path& directory,
   std::fill_n(port_counts.begin(), controller_count, kControllerPortCount);
   port_counts.resize(2 * node_count, 1);  // The second half is for the web pages.
   const std::vector<SocketAddress> addresses = TRY(FindFreeLoopbackAddresses(port_counts));
-  TRY(CreateDirectories(directory));
   const ByteSize prewrite_size = ChoosePrewriteSize(directory, node_count);
   std::vector<NodeConfig> configs;
   configs.reserve(node_count);

@@ -126,8 +126,9 @@ Result<toml::table> ParseToml(std::string_view text) {
   try {
     return toml::parse(text);
   } catch (const toml::parse_error& error) {
-    return MakeError(ErrorCode::kInvalidArgument, "line {}: {}", error.source().begin.line,
-                     absl::StrReplaceAll(error.description(), {{"\r", "\\r"}, {"\n", "\\n"}}));
+    return MakeError(
+        ErrorCode::kInvalidArgument, "line {}: {}", error.source().begin.line,
+        absl::StrReplaceAll(std::string(error.description()), {{"\r", "\\r"}, {"\n", "\\n"}}));
   }
 }
 

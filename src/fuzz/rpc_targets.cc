@@ -4,6 +4,7 @@
 #include "file_lock/messages.h"
 #include "fuzz/fuzz_targets.h"
 #include "lock/lock_messages.h"
+#include "node/node_messages.h"
 #include "rpc/handshake.h"
 #include "rpc/wire_format.h"
 #include "sim/path_client.h"
@@ -52,17 +53,16 @@ constexpr auto ListRequestTypes() {
   return std::array{RequestType{DecodeMessages<Requests>, SendRequest<Requests>}...};
 }
 
-constexpr auto kRequestTypes =
-    ListRequestTypes<JoinRequest, HeartbeatRequest, WatchMapRequest, ChangeMapRequest,
-                     PrepareLeaveRequest, LeaveRequest, ClusterStatusRequest, OperatorChangeRequest,
-                     ReachabilityProbeRequest, WriteBlocksRequest, StageBlocksRequest,
-                     ReadBlockRequest, ReadOrRedirectRequest, ScanBlocksRequest, ReadCopyRequest,
-                     BeginSyncRequest, RefreshDigestsRequest, ListDigestsRequest, ListRangesRequest,
-                     FetchBlocksRequest, ReadCachedSliceRequest,
-                     lock_internal::StreamToClient::IncomingRequest,
-                     lock_internal::StreamToMaster::IncomingRequest, lock_internal::ProbeRequest,
-                     lock_internal::LockStatusRequest, file_lock_internal::UpdateRequest,
-                     file_lock_internal::QueryRequest, file_lock_internal::ReportRequest>();
+constexpr auto kRequestTypes = ListRequestTypes<
+    JoinRequest, HeartbeatRequest, WatchMapRequest, ChangeMapRequest, PrepareLeaveRequest,
+    LeaveRequest, ClusterStatusRequest, OperatorChangeRequest, ReachabilityProbeRequest,
+    WriteBlocksRequest, StageBlocksRequest, ReadBlockRequest, ReadOrRedirectRequest,
+    ScanBlocksRequest, ReadCopyRequest, BeginSyncRequest, RefreshDigestsRequest, ListDigestsRequest,
+    ListRangesRequest, FetchBlocksRequest, ReadCachedSliceRequest,
+    lock_internal::StreamToClient::IncomingRequest, lock_internal::StreamToMaster::IncomingRequest,
+    lock_internal::ProbeRequest, lock_internal::LockStatusRequest,
+    file_lock_internal::UpdateRequest, file_lock_internal::QueryRequest,
+    file_lock_internal::ReportRequest, ListControllersRequest>();
 
 // `message` is a valid prefix and body.
 void SendFrames(Connection& connection, FuzzInput& input, const auto& message) {

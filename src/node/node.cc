@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "node/node_messages.h"
 #include "store/open_store.h"
 
 namespace wutong {
@@ -29,6 +30,15 @@ std::vector<Address> ListControllers(const ClusterMap& map) {
   return addresses;
 }
 
+// Keeps the registration for the lifetime of the node.
+Task<> ServeControllerList(Node& node, TaskScope& scope) {
+  const auto registration = node.GetRpcEndpoint().Serve<ListControllersRequest>(
+      scope, [&node](CallHeader, ListControllersRequest) -> ResponseTask<ListControllersRequest> {
+        co_return node.GetControllers();
+      });
+  co_await std::suspend_always();
+}
+
 }  // namespace
 
 Result<std::unique_ptr<Node>> Node::Start(NodeEnvironment environment, NodeOptions options) {
@@ -38,6 +48,7 @@ Result<std::unique_ptr<Node>> Node::Start(NodeEnvironment environment, NodeOptio
   std::unique_ptr<Node> node(new Node(std::move(environment), std::move(options), std::move(rpc)));
   node->scope_.Spawn(node->RunAndRecordFailure());
   node->scope_.Spawn(node->DetectReadiness());
+  node->scope_.Spawn(ServeControllerList(*node, node->scope_));
   return {std::move(node)};
 }
 
