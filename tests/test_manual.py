@@ -239,6 +239,32 @@ def test_lost_majority(studio):
 
 
 @needs_root
+def test_lost_majority_with_its_machines(studio):
+    first_script, other_script, diskless_script = read_blocks("deployment.md", "Create a cluster")
+    first = studio.install_machine()
+    first.run_script(first_script)
+    # The third controller has no disk, so that every file keeps a replica.
+    second = studio.join_machine(first, other_script)
+    third = studio.join_machine(first, diskless_script.replace(" --set is_controller=false", ""))
+    fourth, fifth = (studio.join_machine(first, other_script) for _ in range(2))
+    fifth.run_script("wutong node wait")
+    studio.publish_frames(first, second, fourth)
+    take_over, check_cluster = read_runbook("Lost majority")
+    remove_node, join_node = read_runbook("Replace a controller")
+    first.power_off()
+    third.power_off()
+
+    second.run_script(take_over)
+    wait_for_warnings(second, ["GROUPS_UNAVAILABLE", "CONTROLLER_DOWN"])
+    assert "deleted:" not in second.run_script(*read_runbook("Lost data"))
+    for machine in (first, third):
+        second.run_script(remove_node, node=machine.name)
+    replacements = [studio.join_machine(second, join_node) for _ in range(2)]
+    second.run_script(check_cluster)
+    studio.verify_frames(fifth, *replacements)
+
+
+@needs_root
 def test_lost_data(studio):
     first, second, third, fourth, fifth = studio.create_cluster(5)
     fourth.power_off()
