@@ -95,7 +95,24 @@ bool FailureDetector::IsSteady(Incarnation incarnation, TimePoint now) const {
          now - members_.at(incarnation).steady_since >= kLeaseDuration;
 }
 
+// A lower bound on the number of nodes whose eviction would end all reports.
+size_t FailureDetector::CountDisjointReports(TimePoint now) const {
+  std::set<Incarnation> involved;
+  for (const auto& [reporter, member] : members_) {
+    for (const auto& [peer, since] : member.reports) {
+      if (involved.contains(reporter) || involved.contains(peer)) continue;
+      if (IsSteady(reporter, now) && IsSteady(peer, now)) involved.insert({reporter, peer});
+    }
+  }
+  return involved.size() / 2;
+}
+
 void FailureDetector::EvictReportedNodes(TimePoint now) {
+  // Unrelated pairs of nodes lose contact together if the network is congested. Evictions would add
+  // recovery traffic to it.
+  if (CountDisjointReports(now) >= kMinMassFailureCount) congestion_end_ = now + kMassFailureDelay;
+  const Duration collection_time =
+      kReportCollectionTime + (now < congestion_end_ ? kMassFailureDelay : 0s);
   while (true) {
     // A report by or about a node with late heartbeats is explained by them, and left to the lease.
     std::map<Incarnation, std::set<Incarnation>> neighbors;
@@ -107,7 +124,7 @@ void FailureDetector::EvictReportedNodes(TimePoint now) {
         neighbors[reporter].insert(peer);
         neighbors[peer].insert(reporter);
         reported.insert(peer);
-        if (now - since >= kReportCollectionTime) suspects.insert({reporter, peer});
+        if (now - since >= collection_time) suspects.insert({reporter, peer});
       }
     }
     if (suspects.empty()) return;

@@ -67,10 +67,12 @@ class FailureDetector {
   };
 
   bool IsSteady(Incarnation incarnation, TimePoint now) const;
+  size_t CountDisjointReports(TimePoint now) const;
   void Evict(Incarnation incarnation, TimePoint now);
 
   std::map<Incarnation, Member> members_;
   std::map<NodeId, Eviction> evictions_;
+  TimePoint congestion_end_;
   TimePoint earliest_fence_time_ = TimePoint::min();
 };
 

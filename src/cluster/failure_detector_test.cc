@@ -1,0 +1,36 @@
+#include "cluster/failure_detector.h"
+
+#include <gtest/gtest.h>
+
+namespace wutong {
+namespace {
+
+// Six nodes send heartbeats. From 5 s on, each of the first `pair_count` odd incarnations reports
+// the next one for `duration`. Returns the number of evicted nodes.
+size_t CountEvictions(size_t pair_count, Duration duration) {
+  constexpr Incarnation kLastIncarnation = 6;
+  const TimePoint start = TimePoint(1h);
+  FailureDetector detector;
+  for (Incarnation id = 1; id <= kLastIncarnation; ++id)
+    detector.AddIncarnation(id, id, false, start);
+  TimePoint now = start;
+  for (; now < start + 30s; now += kHeartbeatInterval) {
+    const bool has_fault = now >= start + 5s && now < start + 5s + duration;
+    for (Incarnation id = 1; id <= kLastIncarnation; ++id) {
+      HeartbeatRequest request;
+      if (has_fault && id % 2 == 1 && id / 2 < pair_count) request.unreachable_peers = {id + 1};
+      std::ignore = detector.RecordHeartbeat(id, request, now);
+    }
+    detector.EvictReportedNodes(now);
+  }
+  return detector.ListExpired(now).size();
+}
+
+TEST(FailureDetectorTest, EvictsLaterIfThreeUnrelatedPairsLoseContact) {
+  EXPECT_EQ(CountEvictions(2, 5s), 2);
+  EXPECT_EQ(CountEvictions(3, 5s), 0);
+  EXPECT_EQ(CountEvictions(3, 15s), 3);
+}
+
+}  // namespace
+}  // namespace wutong
