@@ -136,7 +136,8 @@ bool FileVerifier::VerifyStatFails(const std::string& absent_path) {
   return VerifyNotFound("stat", absent_path, stat(absent_path.c_str(), &attributes) ? errno : 0);
 }
 
-std::unordered_set<std::string> FileVerifier::ListDirectory(const std::string& path) {
+std::unordered_set<std::string> FileVerifier::ListDirectory(
+    const std::string& path, const std::function<bool(const std::string&)>& visit) {
   std::unordered_set<std::string> names;
   DIR* const stream = opendir(path.c_str());
   if (stream == nullptr) {
@@ -146,12 +147,13 @@ std::unordered_set<std::string> FileVerifier::ListDirectory(const std::string& p
   while (true) {
     errno = 0;
     const dirent* const entry = readdir(stream);
+    if (entry == nullptr && errno != 0) ReportError("readdir", path, errno);
     if (entry == nullptr) break;
-    if (entry->d_name[0] != '.' && !names.insert(entry->d_name).second) {
+    if (entry->d_name[0] == '.') continue;
+    if (!names.insert(entry->d_name).second)
       ReportWrongAnswer("listed twice", path + entry->d_name);
-    }
+    if (visit && !visit(entry->d_name)) break;
   }
-  if (errno != 0) ReportError("readdir", path, errno);
   closedir(stream);
   return names;
 }

@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <cstdint>
+#include <functional>
 #include <string>
 #include <string_view>
 #include <unordered_set>
@@ -37,7 +38,9 @@ class FileVerifier {
   bool VerifyOpenFails(const std::string& absent_path);
   bool VerifyStatFails(const std::string& absent_path);
   // Returns the names that do not start with a dot. A repeated name is a wrong answer.
-  std::unordered_set<std::string> ListDirectory(const std::string& path);
+  // `visit` is called with each name as it is read, and ends the listing by returning false.
+  std::unordered_set<std::string> ListDirectory(
+      const std::string& path, const std::function<bool(const std::string&)>& visit = {});
 
   void ReportWrongAnswer(std::string_view problem, const std::string& path);
   uint64_t GetErrorCount() const { return error_count_; }

@@ -60,7 +60,9 @@ class PublishWorkload {
     report.AddValue("first_p50_ms", results_.first_latency.GetQuantileMs(0.5));
     report.AddValue("first_p99_ms", results_.first_latency.GetQuantileMs(0.99));
     report.AddValue("first_max_ms", results_.first_latency.GetQuantileMs(1));
-    if (options_.host_index == 0) report.AddValue("listed_per_second", VerifyListings());
+    if (options_.host_index < options_.directory_count) {
+      report.AddValue("listed_per_second", VerifyListings());
+    }
     TRY(SumOverHosts(options_, "listed", {}));
     const PhaseResult readback =
         VisitFiles(1, [this](const std::string& path, FileContent content) {
@@ -149,10 +151,12 @@ class PublishWorkload {
     uint64_t stat_count = 0;
     while (!stop.stop_requested()) {
       const Clock::time_point start = Clock::now();
-      for (const std::string& name : verifier_.ListDirectory(directory)) {
-        if (!options_.lists_attributes || stop.stop_requested()) break;
-        if (!name.ends_with(".tmp")) stat_count += verifier_.VerifyStatSucceeds(directory + name);
-      }
+      verifier_.ListDirectory(directory, [&](const std::string& name) {
+        if (options_.lists_attributes && !name.ends_with(".tmp")) {
+          stat_count += verifier_.VerifyStatSucceeds(directory + name);
+        }
+        return !stop.stop_requested();
+      });
       latency.RecordSince(start);
       std::this_thread::sleep_for(std::chrono::milliseconds(options_.list_interval_ms));
     }
@@ -195,19 +199,22 @@ class PublishWorkload {
                      results_.workers.size(), worker_count_);
   }
 
-  // Requires each listing to equal the published set. Returns the entries listed per second.
+  // Requires each listing to equal the published set; the hosts divide the directories.
+  // Returns the entries listed per second.
   double VerifyListings() {
-    std::vector<std::unordered_set<std::string>> listings;
+    std::vector<std::unordered_set<std::string>> listings(options_.directory_count);
     size_t entry_count = 0;
     const Clock::time_point start = Clock::now();
-    for (size_t i = 0; i < options_.directory_count; ++i) {
-      entry_count += listings.emplace_back(verifier_.ListDirectory(GetDirectory(i + 1, i))).size();
+    for (size_t i = options_.host_index; i < options_.directory_count; i += options_.host_count) {
+      listings[i] = verifier_.ListDirectory(GetDirectory(i + 1, i));
+      entry_count += listings[i].size();
     }
     const double rate = entry_count / GetSecondsSince(start);
     for (size_t worker_index = 0; worker_index < worker_count_; ++worker_index) {
       const WorkerRecord& worker = results_.workers[worker_index];
       for (uint64_t file_index = 0; file_index < worker.attempt_count; ++file_index) {
         const PublishedFile file = DescribeFile(worker_index, file_index);
+        if (file.directory_index % options_.host_count != options_.host_index) continue;
         const bool is_listed = listings[file.directory_index].erase(file.name) > 0;
         if (worker.failed_indexes.contains(file_index)) {
           listings[file.directory_index].erase(file.name + ".tmp");
