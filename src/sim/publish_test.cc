@@ -66,6 +66,36 @@ TEST(PublishTest, FramesSurviveAPowerLossOfAllNodes) {
   VerifyFrames(farm, 30);
 }
 
+// Needs several GiB and minutes.
+TEST(PublishTest, DISABLED_ThousandNodesSurviveFailuresAndAPowerLoss) {
+  constexpr size_t kFrameCount = 4;
+  TestFarm farm({.node_count = 1000, .disk_size = 64 * kMiB});
+  auto record_time = [&farm, previous = Duration()](const char* step) mutable {
+    const Duration now = farm.GetSimulator().GetTime();
+    fmt::print(stderr, "{}: {} ms of simulated time\n", step,
+               (now - std::exchange(previous, now)) / 1ms);
+  };
+  record_time("start");
+  PublishFromAllNodes(farm, kFrameCount);
+  record_time("publish");
+
+  const std::set<size_t> failed_indexes = {*farm.FindActiveController(), 100, 300, 500, 700};
+  for (const size_t index : failed_indexes) farm.KillNode(index, /*is_power_loss=*/true);
+  for (const size_t index : failed_indexes) farm.StartNode(index);
+  ASSERT_TRUE(farm.WaitUntilHealthy());
+  record_time("restart of five nodes");
+  for (size_t i = 0; i < farm.GetNodeCount(); ++i) {
+    EXPECT_EQ(farm.GetMetric(i, "node_incarnations_total"), 1 + failed_indexes.count(i))
+        << "node " << i;
+  }
+
+  for (size_t i = 0; i < farm.GetNodeCount(); ++i) farm.KillNode(i, /*is_power_loss=*/true);
+  for (size_t i = 0; i < farm.GetNodeCount(); ++i) farm.StartNode(i);
+  ASSERT_TRUE(farm.WaitUntilHealthy());
+  record_time("restart of all nodes");
+  VerifyFrames(farm, kFrameCount);
+}
+
 TEST(PublishTest, FirstReplicaIsOnTheCreatorAndSecondElsewhere) {
   TestFarm farm({.node_count = 5});
   for (size_t creator = 0; creator < farm.GetNodeCount(); ++creator) {
