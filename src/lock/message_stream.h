@@ -53,7 +53,7 @@ class MessageStream : public std::enable_shared_from_this<MessageStream<Sent, Re
     unacknowledged_.push_back(std::move(message));
     expects_reply_ |= urgency == Urgency::kExpectsReply;
     if (urgency != Urgency::kDeferred) return Flush();
-    if (call_time_ > TimePoint::min()) ScheduleCall(GetTime() + kDeferralTime);
+    if (call_time_ > TimePoint::min()) ScheduleCall(GetTime() + GetDeferralTime());
   }
 
   // Stops deferring the messages that have been passed to Send.
@@ -92,7 +92,8 @@ class MessageStream : public std::enable_shared_from_this<MessageStream<Sent, Re
   }
 
  private:
-  static constexpr Duration kDeferralTime = 30ms;
+  static constexpr Duration kMinDeferralTime = 30ms;
+  static constexpr Duration kDeferralTimePerNode = 1ms;
   static constexpr Duration kMaxResponseDelay = 200ms;
   static constexpr Duration kAcknowledgementDelay = 1s;
   static constexpr Duration kMinRetryDelay = 2ms;
@@ -108,6 +109,11 @@ class MessageStream : public std::enable_shared_from_this<MessageStream<Sent, Re
   };
 
   TimePoint GetTime() const { return membership_.GetLoop().GetTime(); }
+  // With more nodes, calls to one peer are rarer, so a message waits longer for one to share.
+  Duration GetDeferralTime() const {
+    return std::max<Duration>(kMinDeferralTime,
+                              kDeferralTimePerNode * membership_.GetMap().nodes.size());
+  }
   uint64_t GetQueuedCount() const { return acknowledged_count_ + unacknowledged_.size(); }
   bool HasUnsentMessages() const { return sent_count_ < GetQueuedCount(); }
 

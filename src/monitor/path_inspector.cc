@@ -10,6 +10,7 @@
 #include "fs/metadata_reader.h"
 #include "host/files.h"
 #include "runtime/combinators.h"
+#include "wal/write_back_queue.h"
 
 namespace wutong {
 namespace {
@@ -18,7 +19,11 @@ constexpr Duration kLatestReadTimeout = 500ms;
 constexpr Duration kStoredReadTimeout = 4s;
 // A node that holds X on an inode changes its buckets and map pages without their locks, so those
 // changes are visible here only after its write-back.
-constexpr Duration kWriteBackAllowance = 500ms;
+Task<> WaitForWriteBack(Node& node) {
+  const IncarnationComponents* components = node.GetIncarnation();
+  if (components == nullptr) co_return;
+  co_await Sleep(GetWriteBackDelay(components->membership->GetMap()) + 300ms);
+}
 constexpr long kMaxPendingReadCount = 64;
 constexpr size_t kMaxComponentCount = 256;
 constexpr uint32_t kMaxScannedPageCount = 1024;
@@ -158,7 +163,7 @@ Task<Result<std::optional<std::string>>> PathInspector::ResolvePath(std::string 
       inspection.locks.emplace_back("entry " + EscapeName(child_path), number);
       bucket = CO_TRY(co_await ReadStructure<Bucket>(number, inspection));
       if (bucket.FindEntry(*name) == nullptr && !inspection.is_possibly_outdated) {
-        co_await Sleep(kWriteBackAllowance);
+        co_await WaitForWriteBack(node_);
         bucket = CO_TRY(co_await ReadStructure<Bucket>(number, inspection));
       }
     }
@@ -205,7 +210,7 @@ Task<Result<Json>> PathInspector::DescribeData(Inode inode) {
   for (const BlockNumber stripe : inode.stripes) bytes_by_group.try_emplace(GetGroupId(stripe));
   BlockRange range{inode.map_range,
                    inode.map_range == 0 ? 0 : inode.first_stale_page.value_or(kRangeSize)};
-  if (range.count > 0) co_await Sleep(kWriteBackAllowance);
+  if (range.count > 0) co_await WaitForWriteBack(node_);
   for (uint32_t page_count = 0; range.count > 0 && page_count < kMaxScannedPageCount;) {
     const ScanPage page = CO_TRY(co_await RunStoredRead<ScanPage>(
         node_, range.first, [range](BlockClient& blocks) { return blocks.Scan({range, 64}); }));

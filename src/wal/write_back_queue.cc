@@ -6,10 +6,17 @@
 namespace wutong {
 namespace {
 
-constexpr Duration kWriteBackDelay = 200ms;
+constexpr Duration kMinWriteBackDelay = 200ms;
+// Every writer of a shared directory calls each of its replicas once per batch. A delay that grows
+// with the cluster bounds the calls that such a replica receives, at 400 a second.
+constexpr Duration kWriteBackDelayPerNode = 2500us;
 constexpr Duration kBatchTimeout = 1s;
 
 }  // namespace
+
+Duration GetWriteBackDelay(const ClusterMap& map) {
+  return std::max<Duration>(kMinWriteBackDelay, kWriteBackDelayPerNode * map.nodes.size());
+}
 
 WriteBackQueue::WriteBackQueue(Membership& membership, BlockClient& client, size_t batch_bytes,
                                Condition& progress)
@@ -48,7 +55,7 @@ Task<> WriteBackQueue::RunBatches() {
   EventLoop& loop = membership_.GetLoop();
   while (true) {
     while (!has_unsent_blocks_) co_await batch_condition_.Wait();
-    const TimePoint deadline = loop.GetTime() + kWriteBackDelay;
+    const TimePoint deadline = loop.GetTime() + GetWriteBackDelay(membership_.GetMap());
     while (!is_batch_requested_ && loop.GetTime() < deadline) {
       co_await batch_condition_.WaitUntil(deadline);
     }

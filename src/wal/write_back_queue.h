@@ -8,6 +8,9 @@
 
 namespace wutong {
 
+// How long a durable block waits for others to share its home write.
+Duration GetWriteBackDelay(const ClusterMap& map);
+
 // The block states that are durable in the log and not yet home. Writes them home in the
 // background, in batches; a group that stalls a batch is then written separately.
 class WriteBackQueue {
