@@ -4,8 +4,9 @@ import contextlib
 import os
 import signal
 import subprocess
+from pathlib import Path
 
-from local_cluster import WUTONG, LocalCluster, run_wutong, wait_until
+from local_cluster import WUTONG, LocalCluster, is_process_running, run_wutong, wait_until
 
 
 class NetworkNamespace:
@@ -62,13 +63,18 @@ class NamespaceCluster(LocalCluster):
         self._run_on_node(index, "node", "start")
 
     def stop(self):
-        indexes = [index for index in range(self.node_count) if self.is_node_running(index)]
-        for index in indexes:
+        pids = list(map(self.get_pid, filter(self.is_node_running, range(self.node_count))))
+        for pid in pids:
             with contextlib.suppress(ProcessLookupError):
-                os.kill(self.get_pid(index), signal.SIGKILL)
-        for mount in self.mounts:
-            run_wutong("umount", mount, check=False)
-        wait_until(lambda: not any(map(self.is_node_running, indexes)))
+                os.kill(pid, signal.SIGKILL)
+
+        def remove_mounts():
+            for mount in self.mounts:
+                run_wutong("umount", mount, check=False)
+            return f"{self.directory}/" not in Path("/proc/self/mounts").read_text()
+
+        wait_until(remove_mounts)
+        wait_until(lambda: not any(map(is_process_running, pids)))
         for namespace in [self._switch, *self._namespaces]:
             namespace.close()
 
@@ -98,7 +104,7 @@ class NamespaceCluster(LocalCluster):
 
     def _configure_node(self, index):
         options = ["--address", get_host(index), "--name", f"node{index}", "--disk-size",
-                   self._disk_size, "--mount", self.mounts[index],
+                   self._disk_size, "--mount", self.mounts[index], "--set", "disk_prewrite_size=0",
                    "--set", f"data_directory={self.get_data_directory(index)}",
                    "--set", f"runtime_directory={self._get_config_path(index).parent}"]
         if index == 0:

@@ -4,7 +4,7 @@ import math
 
 import pytest
 
-from campaign.checker import find_violations, measure_stall
+from campaign.checker import find_longest_stall, find_violations
 from campaign.contents import MIXED, PARTIAL, generate_contents, identify_contents
 from campaign.history import NO_REPLY, Fault, Operation, Recorder, load_operations
 
@@ -122,7 +122,8 @@ def test_clock_tolerance_excuses_only_smaller_differences():
 
 
 def test_stall_excludes_faulty_node():
-    assert measure_stall([*REPLACE, make_operation(1, 3, 7, "mkdir")], NODE_0_FAULT) == 4
+    stall = make_operation(1, 3, 7, "mkdir")
+    assert find_longest_stall([*REPLACE, stall], NODE_0_FAULT) is stall
 
 
 def test_contents_are_identified_by_every_byte():

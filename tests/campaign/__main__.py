@@ -45,7 +45,7 @@ def run_campaign(options):
         has_passed = load.check_results()
     finally:
         cluster.stop()
-    if has_passed:
+    if has_passed and not options.keep:
         shutil.rmtree(directory)
     print("passed" if has_passed else f"FAILED; the record, logs and disks are in {directory}")
     return has_passed
@@ -118,6 +118,7 @@ def parse_options():
                help="fixes the faults, but not their timing or the clients' choices")
     add_option("run", "--faults", nargs="+", choices=FAULT_KINDS, default=list(FAULT_KINDS))
     add_option("run", "--parent-directory", type=parse_directory, default="/var/tmp")
+    add_option("run", "--keep", action="store_true", help="keep the directory of a passed run")
     add_option("check", "--clock-tolerance", type=float, default=0, metavar="SECONDS",
                help="the largest difference between two machines' clocks")
     return parser.parse_args()

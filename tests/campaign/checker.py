@@ -244,21 +244,25 @@ def find_violations(operations: list[Operation], faults: list[Fault],
             *check_coverage(operations, registers)]
 
 
-def measure_stall(operations: list[Operation], fault: Fault) -> float | None:
-    """Returns the duration of the longest operation during `fault` on any other node."""
-    return max((item.end - item.start for item in operations
+def find_longest_stall(operations: list[Operation], fault: Fault) -> Operation | None:
+    """Returns the longest operation during `fault` on any other node."""
+    return max((item for item in operations
                 if item.node not in fault.nodes and item.error != NO_REPLY
-                and item.start <= fault.end and fault.start <= item.end), default=None)
+                and item.start <= fault.end and fault.start <= item.end),
+               key=lambda operation: operation.end - operation.start, default=None)
 
 
 def format_report(operations: list[Operation], faults: list[Fault],
                   violations: list[Violation]) -> str:
     lines = []
     for fault in faults:
-        stall = measure_stall(operations, fault)
+        stall = find_longest_stall(operations, fault)
         lines.append(f"{fault.kind} of nodes {fault.nodes}: healthy after "
-                     f"{fault.end - fault.start:.1f} s"
-                     + ("" if stall is None else f", longest stall elsewhere {stall:.2f} s"))
+                     f"{fault.end - fault.start:.1f} s")
+        if stall:
+            lines[-1] += (f", longest stall elsewhere {stall.end - stall.start:.2f} s "
+                          f"({stall.name} on node {stall.node}, from "
+                          f"{stall.start - fault.start:+.1f} s)")
     lines.append(f"operations: {dict(Counter(item.name for item in operations).most_common())}")
     failures = Counter(item.error for item in operations if not is_answered(item))
     lines.append(f"failed operations: {dict(failures)}")
