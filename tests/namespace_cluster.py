@@ -53,7 +53,7 @@ class NamespaceCluster(LocalCluster):
 
     def start(self):
         for index in range(self.node_count):
-            if not self._get_config_path(index).exists():
+            if not self.get_config_path(index).exists():
                 self._configure_node(index)
             if not self.is_node_running(index):
                 self.start_node(index)
@@ -95,18 +95,15 @@ class NamespaceCluster(LocalCluster):
         for namespace in self._namespaces:
             namespace.run_command("nft", "flush", "ruleset")
 
-    def _get_config_path(self, index):
-        return self.directory / f"node/{index}/wutong.toml"
-
     def _run_on_node(self, index, *arguments, input=None):
         return self._namespaces[index].run_command(
-            WUTONG, *arguments, "--config", self._get_config_path(index), input=input)
+            WUTONG, *arguments, "--config", self.get_config_path(index), input=input)
 
     def _configure_node(self, index):
         options = ["--address", get_host(index), "--name", f"node{index}", "--disk-size",
                    self._disk_size, "--mount", self.mounts[index], "--set", "disk_prewrite_size=0",
                    "--set", f"data_directory={self.get_data_directory(index)}",
-                   "--set", f"runtime_directory={self._get_config_path(index).parent}"]
+                   "--set", f"runtime_directory={self.get_config_path(index).parent}"]
         if index == 0:
             self._run_on_node(0, "init", *options)
         else:

@@ -257,7 +257,7 @@ def format_report(operations: list[Operation], faults: list[Fault],
     lines = []
     for fault in faults:
         stall = find_longest_stall(operations, fault)
-        lines.append(f"{fault.kind} of nodes {fault.nodes}: healthy after "
+        lines.append(f"{fault.kind} of nodes {fault.nodes}: ended after "
                      f"{fault.end - fault.start:.1f} s")
         if stall:
             lines[-1] += (f", longest stall elsewhere {stall.end - stall.start:.2f} s "

@@ -1,13 +1,8 @@
 """Faults on a NamespaceCluster. Each function returns once it has removed its fault's cause."""
 
-import os
 import random
-import shutil
-import signal
 import subprocess
 import time
-
-from local_cluster import wait_until
 
 
 def list_other_nodes(cluster, nodes):
@@ -23,8 +18,7 @@ def kill_nodes(cluster, nodes, seconds):
 
 def stop_nodes(cluster, nodes, seconds):
     for index in nodes:
-        os.kill(cluster.get_pid(index), signal.SIGTERM)
-    wait_until(lambda: not any(map(cluster.is_node_running, nodes)))
+        cluster.stop_node(index)
     time.sleep(seconds)
     for index in nodes:
         cluster.start_node(index)
@@ -32,8 +26,7 @@ def stop_nodes(cluster, nodes, seconds):
 
 def erase_disk(cluster, nodes, seconds):
     [index] = nodes
-    cluster.kill_nodes(index)
-    shutil.rmtree(cluster.get_data_directory(index))
+    cluster.erase_nodes(index)
     time.sleep(seconds)
     cluster.start_node(index)
 
@@ -47,8 +40,7 @@ def roll_back_disk(cluster, nodes, seconds):
     cluster.start_node(index)
     cluster.wait_for_recovery()
     time.sleep(seconds)
-    cluster.kill_nodes(index)
-    shutil.rmtree(data_directory)
+    cluster.erase_nodes(index)
     old_copy.rename(data_directory)
     cluster.start_node(index)
 
