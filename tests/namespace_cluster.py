@@ -62,6 +62,9 @@ class NamespaceCluster(LocalCluster):
     def start_node(self, index):
         self._run_on_node(index, "node", "start")
 
+    def stop_node(self, index):
+        self._run_on_node(index, "node", "stop")
+
     def stop(self):
         pids = list(map(self.get_pid, filter(self.is_node_running, range(self.node_count))))
         for pid in pids:
