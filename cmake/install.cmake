@@ -30,7 +30,7 @@ set(CPACK_STRIP_FILES ON)
 set(CPACK_PACKAGE_CONTACT "The Wutong project <root@localhost>")
 set(CPACK_PACKAGE_DESCRIPTION_SUMMARY "shared-disk cluster file system")
 set(CPACK_DEBIAN_PACKAGE_DESCRIPTION "Wutong pools the disks of many machines into one file system.
-A closed file is durable on two machines, and every machine can read it at once.")
+A closed file is durable on two machines, and visible on all at once.")
 set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
 set(CPACK_DEBIAN_PACKAGE_SECTION admin)
 set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)

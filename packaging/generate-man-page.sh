@@ -15,7 +15,7 @@ print_commands() {
       continue
     fi
     printf '.SS "%s"\n.nf\n' "wutong ${*:+$* }$name"
-    "$program" "$@" "$name" --help | sed -e '/^  -h,--help/d' -e 's/^\(  .\{27\} \)\(.\{43,\}\)/\1\n      \2/' |
+    "$program" "$@" "$name" --help | sed -e 's/^\(  .\{27\} \)\(.\{43,\}\)/\1\n      \2/' |
       fmt --split-only --width=72 | sed -e 's/ *$//; s/\\/\\e/g; s/-/\\-/g' -e "s/^[.']/\\\\\&&/"
     echo .fi
   done
@@ -60,8 +60,7 @@ Instead of \-\-mount, a line in
 can name the mount point:
 .PP
 .nf
-  /etc/wutong/wutong.toml /farm wutong _netdev,nofail,\e
-  x\-systemd.requires=wutong.service 0 0
+  /etc/wutong/wutong.toml /farm wutong _netdev,nofail,x\-systemd.requires=wutong.service 0 0
 .fi
 .SH COMMANDS
 END

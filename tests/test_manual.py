@@ -114,6 +114,11 @@ def wait_for_warnings(machine, expected_codes, absent_codes=()):
     wait_until(has_warnings)
 
 
+def wait_for_states(machine, expected_states):
+    wait_until(lambda: [node["state"] for node in get_status(machine).get("nodes", [])]
+               == expected_states, timeout=120)
+
+
 def test_package_has_expected_name_and_dependencies(package):
     version = run_wutong("--version").stdout.split()[1]
     architecture = subprocess.check_output(["dpkg", "--print-architecture"], text=True).strip()
@@ -255,7 +260,7 @@ def test_lost_majority_with_its_machines(studio):
     third.power_off()
 
     second.run_script(take_over)
-    wait_for_warnings(second, ["GROUPS_UNAVAILABLE", "CONTROLLER_DOWN"])
+    wait_for_states(second, ["down", "up", "down", "up", "up"])
     assert "deleted:" not in second.run_script(*read_runbook("Lost data"))
     for machine in (first, third):
         second.run_script(remove_node, node=machine.name)
@@ -269,8 +274,8 @@ def test_lost_data(studio):
     first, second, third, fourth, fifth = studio.create_cluster(5)
     fourth.power_off()
     fifth.power_off()
-    wait_for_warnings(first, ["NODE_DOWN", "GROUPS_UNAVAILABLE"])
-    wait_until(lambda: [node["state"] for node in get_status(first)["nodes"]].count("down") == 2)
+    wait_for_states(first, ["up", "up", "up", "down", "down"])
+    wait_for_warnings(first, ["GROUPS_UNAVAILABLE"])
     assert "The file system is clean" in first.run_script(*read_runbook("Lost data"))
     second.run_script("find /farm -type f -exec cat {} + > /dev/null; echo new > /farm/new")
     assert third.run_script("cat /farm/new") == "new\n"

@@ -26,6 +26,7 @@ bool Inode::IsDirectory() const { return S_ISDIR(status.mode); }
 
 std::vector<BlockRange> Inode::GetRanges() const {
   std::vector<BlockRange> ranges;
+  ranges.reserve(stripes.size() + 2);
   for (const BlockNumber stripe : stripes) ranges.push_back({stripe, kRangeSize});
   if (time_range != 0) ranges.push_back(GetTimeRange());
   if (map_range != 0) ranges.push_back({map_range, kRangeSize});
