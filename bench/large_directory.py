@@ -1,0 +1,77 @@
+#!/usr/bin/env python3
+"""Fills one directory from every node, compares its create rate with a small one's, and lists it."""
+
+import argparse
+import json
+import multiprocessing
+import os
+import time
+from pathlib import Path
+
+from resync_support import local_cluster
+
+PROCESSES_PER_MOUNT = 3
+SMALL_ENTRY_COUNT = 100_000
+SAMPLE_FILE_COUNT = 24_000
+
+
+def create_files(directory: Path, prefix: str, numbers: range) -> None:
+    for number in numbers:
+        descriptor = os.open(f"{directory}/{prefix}.{number}.exr",
+                             os.O_WRONLY | os.O_CREAT | os.O_EXCL)
+        os.close(descriptor)
+
+
+def measure_creates(mounts: list[Path], name: str, prefix: str, count: int) -> int:
+    """Returns the files created per second."""
+    directories = [mount / name for mount in mounts] * PROCESSES_PER_MOUNT
+    start_time = time.monotonic()
+    with multiprocessing.Pool(len(directories)) as pool:
+        pool.starmap(create_files, [(directory, prefix, range(index, count, len(directories)))
+                                    for index, directory in enumerate(directories)], chunksize=1)
+    return round(count / (time.monotonic() - start_time))
+
+
+def get_peak_resident_mib(cluster: Path) -> int:
+    statuses = [Path(f"/proc/{int(path.read_text())}/status").read_text()
+                for path in cluster.glob("node/*/pid")]
+    return max(int(status.split("VmHWM:")[1].split()[0]) for status in statuses) // 1024
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("directory", type=Path, help="for a new cluster; must not exist")
+    parser.add_argument("--entries", type=int, default=10_000_000)
+    parser.add_argument("--nodes", type=int, default=16)
+    parser.add_argument("--memory-budget", default="256M")
+    options = parser.parse_args()
+
+    def print_report(**values: object) -> None:
+        print(json.dumps({**values, "peak_resident_mib": get_peak_resident_mib(options.directory)}),
+              flush=True)
+
+    settings = [f"memory_budget={options.memory_budget}", "disk_prewrite_size=64M"]
+    with local_cluster(options.directory, options.nodes, settings) as mounts:
+        for name in ("small", "large"):
+            (mounts[0] / name).mkdir()
+        measure_creates(mounts, "small", "fill", SMALL_ENTRY_COUNT)
+        entry_count = 0
+        while entry_count < options.entries:
+            count = min(1_000_000, options.entries - entry_count)
+            rate = measure_creates(mounts, "large", f"fill{entry_count}", count)
+            entry_count += count
+            print_report(entry_count=entry_count, files_per_second=rate)
+        # Alternating, so that a drift of the machine affects both alike.
+        for run in range(3):
+            print_report(**{name: measure_creates(mounts, name, f"run{run}", SAMPLE_FILE_COUNT)
+                            for name in ("small", "large")})
+            entry_count += SAMPLE_FILE_COUNT
+        start_time = time.monotonic()
+        listed_count = sum(1 for _ in os.scandir(mounts[-1] / "large"))
+        print_report(listed_count=listed_count, seconds=round(time.monotonic() - start_time, 1))
+        if listed_count != entry_count:
+            raise SystemExit(f"listed {listed_count} entries, expected {entry_count}")
+
+
+if __name__ == "__main__":
+    main()
