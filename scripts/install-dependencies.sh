@@ -11,12 +11,11 @@ packages=(
 )
 if [[ ${1:-build} == test ]]; then
   packages+=(
-    iproute2 nftables
     clang-format-19 clang-tidy-19 flake8 libclang-rt-19-dev mypy python3-matplotlib
     python3-pytest python3-pytest-xdist shellcheck
     acl blender ctdb dbench ffmpeg fio git libpython3.11-testsuite openimageio-tools rsync stress-ng
     chromium chromium-driver prometheus python3-selenium
-    iproute2 logrotate man-db systemd xz-utils
+    iproute2 logrotate man-db nftables systemd xz-utils
   )
 fi
 

@@ -78,7 +78,8 @@ def test_node_cut_off_from_majority_serves_nothing_stale(namespace_cluster, role
         assert [expression for expression, probe in probes if probe.poll() is not None] == []
         cluster.heal_network()
         for expression, probe in probes:
-            assert probe.communicate(timeout=120)[0].decode() == EXPECTED_VALUES[expression]
+            assert probe.communicate(timeout=120)[0].decode() == EXPECTED_VALUES[expression], \
+                expression
     finally:
         for _, probe in probes:
             probe.kill()

@@ -21,7 +21,7 @@ class BlockScenario : public BlockCluster {
     };
   }
   // The stores refer to `hooks_`.
-  ~BlockScenario() {
+  ~BlockScenario() override {
     for (size_t index = 0; index < GetNodeCount(); ++index) Kill(index);
   }
 

@@ -77,6 +77,7 @@ Task<Result<std::shared_ptr<Bucket>>> LoadBucket(Session& session, CachedInode& 
 
 Task<Result<bool>> IsDirectoryEmpty(Session& session, CachedInode& directory) {
   std::vector<Task<Result<bool>>> scans;
+  scans.reserve(directory.inode.stripes.size());
   for (const BlockNumber stripe : directory.inode.stripes) {
     scans.push_back(IsRangeEmpty(session, {stripe, kRangeSize}));
   }
