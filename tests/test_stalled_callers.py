@@ -66,3 +66,16 @@ def test_handled_signal_does_not_fail_stalled_call(cluster):
             caller.wait(1)
     assert caller.wait(60) == 0
     assert (cluster.mounts[1] / "shot").is_dir()
+
+
+@pytest.mark.parametrize("statement", ["open('frame', 'w')", "os.unlink('frame')"])
+def test_killed_caller_does_not_destroy_file_after_stall(cluster, statement):
+    caller = start_caller(cluster.mounts[0], statement)
+    (cluster.mounts[1] / "frame").write_bytes(b"frame")
+    assert (cluster.mounts[0] / "frame").read_bytes() == b"frame"
+    with stall_caller(cluster, caller):
+        caller.kill()
+        assert caller.wait(20) == -signal.SIGKILL
+    # This needs the locks that the killed caller requested first.
+    (cluster.mounts[0] / "frame").chmod(0o600)
+    assert (cluster.mounts[1] / "frame").read_bytes() == b"frame"

@@ -63,6 +63,9 @@ void NodeReports::Summarize(const ClusterMap& map) {
   std::erase_if(reports_, [&](const auto& entry) { return !map.nodes.contains(entry.first); });
   std::erase_if(bounds_,
                 [&](const auto& entry) { return !map.incarnations.contains(entry.first); });
+  has_all_reports_ = std::ranges::all_of(map.nodes, [this](const auto& entry) {
+    return entry.second.incarnation == 0 || reports_.contains(entry.first);
+  });
   space_ = {};
   std::string utilization(reports_.empty() ? 0 : reports_.rbegin()->first + 1, '\0');
   for (const auto& [node, report] : reports_) {

@@ -28,7 +28,8 @@ class NodeReports {
 
   // Recomputes the values of the next two functions, and drops the reports that `map` has outlived.
   void Summarize(const ClusterMap& map);
-  ClusterSpace GetSpace() const { return space_; }
+  // Zero while a live node has not reported to this controller.
+  ClusterSpace GetSpace() const { return has_all_reports_ ? space_ : ClusterSpace(); }
   // Returns HeartbeatResponse::utilization for a node whose copy has `checksum`.
   Buffer GetUtilization(uint32_t checksum) const {
     return checksum == utilization_checksum_ ? Buffer() : utilization_;
@@ -50,6 +51,7 @@ class NodeReports {
   WriteCounters write_counters_;
   bool have_write_counters_changed_ = false;
   ClusterSpace space_;
+  bool has_all_reports_ = false;
   Buffer utilization_;
   uint32_t utilization_checksum_ = 0;
 };

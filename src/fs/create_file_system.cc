@@ -68,48 +68,56 @@ class SharedDiskFileSystem final : public NodeFileSystem {
         [&](Session& session) { return LookUpName(session, parent, name); });
   }
 
-  Task<Result<Entry>> MakeInode(InodeNumber parent, std::string name, NewInode inode) override {
-    co_return co_await runner_.RunUpdate<Entry>([&](Session& session, auto& pending) {
+  Task<Result<Entry>> MakeInode(InodeNumber parent, std::string name, NewInode inode,
+                                const CallStatus* call) override {
+    co_return co_await runner_.RunUpdate<Entry>(call, [&](Session& session, auto& pending) {
       return wutong::MakeInode(session, parent, name, inode, pending);
     });
   }
 
-  Task<Result<Entry>> Link(InodeNumber inode, InodeNumber parent, std::string name) override {
-    co_return co_await runner_.RunUpdate<Entry>([&](Session& session, auto& pending) {
+  Task<Result<Entry>> Link(InodeNumber inode, InodeNumber parent, std::string name,
+                           const CallStatus* call) override {
+    co_return co_await runner_.RunUpdate<Entry>(call, [&](Session& session, auto& pending) {
       return LinkInode(session, inode, parent, name, pending);
     });
   }
 
-  Task<Result<OpenedFile>> Create(InodeNumber parent, std::string name, NewInode inode) override {
-    co_return co_await runner_.RunUpdate<OpenedFile>(
-        [&](Session& session, auto&) { return CreateFile(session, parent, name, inode); });
+  Task<Result<OpenedFile>> Create(InodeNumber parent, std::string name, NewInode inode,
+                                  const CallStatus* call) override {
+    co_return co_await runner_.RunUpdate<OpenedFile>(call, [&](Session& session, auto&) {
+      return CreateFile(session, parent, name, inode, call);
+    });
   }
 
-  Task<Result<>> Unlink(InodeNumber parent, std::string name) override {
-    std::ignore = CO_TRY(co_await Remove(parent, std::move(name), false));
+  Task<Result<>> Unlink(InodeNumber parent, std::string name, const CallStatus* call) override {
+    std::ignore = CO_TRY(co_await Remove(parent, std::move(name), false, call));
     co_return {};
   }
 
-  Task<Result<InodeNumber>> UnlinkAndGetInode(InodeNumber parent, std::string name) override {
-    return Remove(parent, std::move(name), false);
+  Task<Result<InodeNumber>> UnlinkAndGetInode(InodeNumber parent, std::string name,
+                                              const CallStatus* call) override {
+    return Remove(parent, std::move(name), false, call);
   }
 
-  Task<Result<>> RemoveDirectory(InodeNumber parent, std::string name) override {
-    std::ignore = CO_TRY(co_await Remove(parent, std::move(name), true));
+  Task<Result<>> RemoveDirectory(InodeNumber parent, std::string name,
+                                 const CallStatus* call) override {
+    std::ignore = CO_TRY(co_await Remove(parent, std::move(name), true, call));
     co_return {};
   }
 
-  Task<Result<RenameOutcome>> Rename(RenameRequest request) override {
-    co_return co_await runner_.RunUpdate<RenameOutcome>(
-        [&](Session& session, auto& pending) { return RenameEntry(session, request, pending); });
+  Task<Result<RenameOutcome>> Rename(RenameRequest request, const CallStatus* call) override {
+    co_return co_await runner_.RunUpdate<RenameOutcome>(call, [&](Session& session, auto& pending) {
+      return RenameEntry(session, request, pending);
+    });
   }
 
   Task<Result<Attributes>> GetAttributes(InodeNumber inode) override {
     return ReadInode<Attributes>(inode, MakeAttributes);
   }
 
-  Task<Result<Attributes>> SetAttributes(InodeNumber inode, AttributeChanges changes) override {
-    co_return co_await runner_.RunUpdate<Attributes>([&](Session& session, auto& pending) {
+  Task<Result<Attributes>> SetAttributes(InodeNumber inode, AttributeChanges changes,
+                                         const CallStatus* call) override {
+    co_return co_await runner_.RunUpdate<Attributes>(call, [&](Session& session, auto& pending) {
       return UpdateAttributes(session, inode, changes, pending);
     });
   }
@@ -131,13 +139,15 @@ class SharedDiskFileSystem final : public NodeFileSystem {
   }
 
   Task<Result<>> SetExtendedAttribute(InodeNumber inode, std::string name,
-                                      std::optional<std::string> value, int flags) override {
-    co_return co_await runner_.RunUpdate<void>([&](Session& session, auto& pending) {
+                                      std::optional<std::string> value, int flags,
+                                      const CallStatus* call) override {
+    co_return co_await runner_.RunUpdate<void>(call, [&](Session& session, auto& pending) {
       return ChangeExtendedAttribute(session, inode, name, value, flags, pending);
     });
   }
 
-  Task<Result<OpenedFile>> Open(InodeNumber inode, OpenOptions options) override {
+  Task<Result<OpenedFile>> Open(InodeNumber inode, OpenOptions options,
+                                const CallStatus* call) override {
     const HandleId id = runner_.GetOpenFiles().AddHandle(inode, options.is_writable);
     Handle& handle = *runner_.GetOpenFiles().FindHandle(id);
     const Result<Attributes> attributes =
@@ -145,7 +155,8 @@ class SharedDiskFileSystem final : public NodeFileSystem {
           // Writes that a fence dropped while this call waited are not this handle's.
           handle.failure_count = handle.file->failure_count;
           if (options.truncates) {
-            co_return co_await TruncateOpenFile(session, *handle.file, options.clears_set_id_bits);
+            co_return co_await TruncateOpenFile(session, *handle.file, options.clears_set_id_bits,
+                                                call);
           }
           const LockedInode locked = CO_TRY(co_await LockInodeForRead(session, inode, kOpen));
           handle.is_directory = locked.GetInode().IsDirectory();
@@ -164,16 +175,16 @@ class SharedDiskFileSystem final : public NodeFileSystem {
     });
   }
 
-  Task<Result<uint64_t>> Write(WriteRequest request) override {
+  Task<Result<uint64_t>> Write(WriteRequest request, const CallStatus* call) override {
     co_return co_await RunOnHandle<uint64_t>(request.handle, [&](Session& session, Handle& handle) {
-      return WriteFile(session, handle.file, request);
+      return WriteFile(session, handle.file, request, call);
     });
   }
 
   Task<Result<>> Allocate(HandleId id, int mode, uint64_t offset, uint64_t size,
-                          bool clears_set_id_bits) override {
+                          bool clears_set_id_bits, const CallStatus* call) override {
     return RunOnHandle<void>(id, [=](Session& session, Handle& handle) {
-      return AllocateFileRange(session, *handle.file, mode, offset, size, clears_set_id_bits);
+      return AllocateFileRange(session, *handle.file, mode, offset, size, clears_set_id_bits, call);
     });
   }
 
@@ -246,13 +257,15 @@ class SharedDiskFileSystem final : public NodeFileSystem {
   }
 
   Task<Result<SpaceUsage>> GetSpaceUsage() override {
-    return runner_.Run<SpaceUsage>(
-        [](Session& session) -> Task<Result<SpaceUsage>> { co_return session.GetSpaceUsage(); });
+    return runner_.Run<SpaceUsage>([](Session& session) -> Task<Result<SpaceUsage>> {
+      co_return co_await session.GetSpaceUsage();
+    });
   }
 
  private:
-  Task<Result<InodeNumber>> Remove(InodeNumber parent, std::string name, bool expects_directory) {
-    co_return co_await runner_.RunUpdate<InodeNumber>([&](Session& session, auto& pending) {
+  Task<Result<InodeNumber>> Remove(InodeNumber parent, std::string name, bool expects_directory,
+                                   const CallStatus* call) {
+    co_return co_await runner_.RunUpdate<InodeNumber>(call, [&](Session& session, auto& pending) {
       return RemoveName(session, parent, name, expects_directory, pending);
     });
   }

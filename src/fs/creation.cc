@@ -110,6 +110,7 @@ Task<Result<Entry>> MakeInode(Session& session, InodeNumber parent, const std::s
   if (!session.groups.HasDataSpace()) co_return MakePosixError(ENOSPC);
   NameInsertion insertion(session, parent, name);
   const LockedInode child = CO_TRY(co_await insertion.LockNewInodeAndName());
+  CO_TRY(CheckNotAbandoned(pending.call));
   child.GetInode() = BuildInode(session, request, insertion.GetLocked(parent).GetInode());
   co_return co_await insertion.CommitDurably(child, pending);
 }
@@ -118,6 +119,7 @@ Task<Result<Entry>> LinkInode(Session& session, InodeNumber inode, InodeNumber p
                               const std::string& name, PendingResult<Entry>& pending) {
   NameInsertion insertion(session, parent, name, inode);
   CO_TRY(co_await insertion.LockAbsentName());
+  CO_TRY(CheckNotAbandoned(pending.call));
   const LockedInode& child = insertion.GetLocked(inode);
   InodeStatus& status = child.GetInode().status;
   if (!child.cached->exists) co_return MakePosixError(ESTALE);
@@ -130,10 +132,11 @@ Task<Result<Entry>> LinkInode(Session& session, InodeNumber inode, InodeNumber p
 }
 
 Task<Result<OpenedFile>> CreateFile(Session& session, InodeNumber parent, const std::string& name,
-                                    const NewInode& request) {
+                                    const NewInode& request, const CallStatus* call) {
   if (!session.groups.HasDataSpace()) co_return MakePosixError(ENOSPC);
   NameInsertion insertion(session, parent, name);
   const LockedInode child = CO_TRY(co_await insertion.LockNewInodeAndName());
+  CO_TRY(CheckNotAbandoned(call));
   const InodeNumber number = child.cached->number;
 
   child.GetInode() = BuildInode(session, request, insertion.GetLocked(parent).GetInode());

@@ -13,7 +13,7 @@ Task<Result<Entry>> LinkInode(Session& session, InodeNumber inode, InodeNumber p
 
 // Returns before the create is durable; the file's first flush shares its record.
 Task<Result<OpenedFile>> CreateFile(Session& session, InodeNumber parent, const std::string& name,
-                                    const NewInode& request);
+                                    const NewInode& request, const CallStatus* call);
 
 // Repeats `file.pending_create`, whose record a fence has lost, with the same inode number.
 Task<Result<>> RedoCreate(Session& session, OpenFile& file);

@@ -131,6 +131,12 @@ struct SpaceUsage {
   uint64_t available_bytes = 0;
 };
 
+// Lets a caller abandon a change that is stalled. It must outlive the call. A change that has not
+// taken effect by then fails with EINTR, so that it cannot undo what other nodes do afterwards.
+struct CallStatus {
+  bool is_abandoned = false;
+};
+
 // Caches above the file system. Each call precedes the release of the lock that covered the data.
 class KernelCache {
  public:
@@ -161,35 +167,46 @@ class FileSystem {
   // An inode that these return stays usable for at least 2 s, even if it is unlinked.
   virtual Task<Result<Entry>> Lookup(InodeNumber parent, std::string name) = 0;
   // Makes a directory, symbolic link, special file or empty file. Durable on return.
-  virtual Task<Result<Entry>> MakeInode(InodeNumber parent, std::string name, NewInode inode) = 0;
-  virtual Task<Result<Entry>> Link(InodeNumber inode, InodeNumber parent, std::string name) = 0;
+  virtual Task<Result<Entry>> MakeInode(InodeNumber parent, std::string name, NewInode inode,
+                                        const CallStatus* call = nullptr) = 0;
+  virtual Task<Result<Entry>> Link(InodeNumber inode, InodeNumber parent, std::string name,
+                                   const CallStatus* call = nullptr) = 0;
   // Makes and opens a file; fails with EEXIST if the name exists. Durable by Flush.
-  virtual Task<Result<OpenedFile>> Create(InodeNumber parent, std::string name, NewInode inode) = 0;
+  virtual Task<Result<OpenedFile>> Create(InodeNumber parent, std::string name, NewInode inode,
+                                          const CallStatus* call = nullptr) = 0;
 
-  virtual Task<Result<>> Unlink(InodeNumber parent, std::string name) = 0;
-  virtual Task<Result<InodeNumber>> UnlinkAndGetInode(InodeNumber parent, std::string name) = 0;
-  virtual Task<Result<>> RemoveDirectory(InodeNumber parent, std::string name) = 0;
-  virtual Task<Result<RenameOutcome>> Rename(RenameRequest request) = 0;
+  virtual Task<Result<>> Unlink(InodeNumber parent, std::string name,
+                                const CallStatus* call = nullptr) = 0;
+  virtual Task<Result<InodeNumber>> UnlinkAndGetInode(InodeNumber parent, std::string name,
+                                                      const CallStatus* call = nullptr) = 0;
+  virtual Task<Result<>> RemoveDirectory(InodeNumber parent, std::string name,
+                                         const CallStatus* call = nullptr) = 0;
+  virtual Task<Result<RenameOutcome>> Rename(RenameRequest request,
+                                             const CallStatus* call = nullptr) = 0;
 
   virtual Task<Result<Attributes>> GetAttributes(InodeNumber inode) = 0;
-  virtual Task<Result<Attributes>> SetAttributes(InodeNumber inode, AttributeChanges changes) = 0;
+  virtual Task<Result<Attributes>> SetAttributes(InodeNumber inode, AttributeChanges changes,
+                                                 const CallStatus* call = nullptr) = 0;
   virtual Task<Result<std::string>> ReadLink(InodeNumber inode) = 0;
 
   virtual Task<Result<std::map<std::string, std::string>>> GetExtendedAttributes(
       InodeNumber inode) = 0;
   // A missing `value` removes the attribute. `flags` are those of setxattr(2).
   virtual Task<Result<>> SetExtendedAttribute(InodeNumber inode, std::string name,
-                                              std::optional<std::string> value, int flags) = 0;
+                                              std::optional<std::string> value, int flags,
+                                              const CallStatus* call = nullptr) = 0;
 
   // Opens a file or a directory.
-  virtual Task<Result<OpenedFile>> Open(InodeNumber inode, OpenOptions options) = 0;
+  virtual Task<Result<OpenedFile>> Open(InodeNumber inode, OpenOptions options,
+                                        const CallStatus* call = nullptr) = 0;
   // Returns the bytes in pieces; fewer than `size` only at the end of the file.
   virtual Task<Result<std::vector<Buffer>>> Read(HandleId handle, uint64_t offset, size_t size) = 0;
   // Returns the offset at which the data was written.
-  virtual Task<Result<uint64_t>> Write(WriteRequest request) = 0;
+  virtual Task<Result<uint64_t>> Write(WriteRequest request, const CallStatus* call = nullptr) = 0;
   // `mode` is that of fallocate(2). Reserves no space.
   virtual Task<Result<>> Allocate(HandleId handle, int mode, uint64_t offset, uint64_t size,
-                                  bool clears_set_id_bits = false) = 0;
+                                  bool clears_set_id_bits = false,
+                                  const CallStatus* call = nullptr) = 0;
   // `whence` is SEEK_DATA or SEEK_HOLE.
   virtual Task<Result<uint64_t>> Seek(HandleId handle, uint64_t offset, int whence) = 0;
   // For close(2) and fsync(2): makes the file and this node's writes to it durable.

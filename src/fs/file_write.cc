@@ -72,7 +72,7 @@ void BufferWrite(Session& session, CachedInode& cached, OpenFile& file, uint64_t
 }
 
 Task<Result<uint64_t>> WriteFile(Session& session, std::shared_ptr<OpenFile> file,
-                                 const WriteRequest& request) {
+                                 const WriteRequest& request, const CallStatus* call) {
   if (file->HasBufferedData() &&
       session.groups.IsSpaceScarce(session.open_files.GetBufferedBytes())) {
     CO_TRY(co_await LockAndCommit(session, *file, {}));
@@ -80,6 +80,7 @@ Task<Result<uint64_t>> WriteFile(Session& session, std::shared_ptr<OpenFile> fil
   if (!session.groups.HasDataSpace()) co_return MakePosixError(ENOSPC);
   CO_TRY(co_await WaitForBufferSpace(session, file));
   const LockedInode locked = CO_TRY(co_await LockInode(session, {file->inode, kModeX}));
+  CO_TRY(CheckNotAbandoned(call));
   const uint64_t offset =
       request.offset ? *request.offset : MakeAttributes(session, locked).status.size;
   if (offset > kMaxFileSize - request.data.size()) co_return MakePosixError(EFBIG);

@@ -7,7 +7,7 @@ namespace wutong {
 
 // Implements FileSystem::Write.
 Task<Result<uint64_t>> WriteFile(Session& session, std::shared_ptr<OpenFile> file,
-                                 const WriteRequest& request);
+                                 const WriteRequest& request, const CallStatus* call);
 
 // Adds `data` to the file's buffer. Requires X on `cached`.
 void BufferWrite(Session& session, CachedInode& cached, OpenFile& file, uint64_t offset,

@@ -41,10 +41,13 @@ void Resize(Change& change, CachedInode& cached, FileMap& map, uint64_t size) {
   map.PutPages(change);
 }
 
+// Also extends the file to `min_size`.
 Task<Result<Sequence>> CommitChanges(Session& session, CachedInode& cached,
-                                     const AttributeChanges& changes) {
+                                     AttributeChanges changes, const CallStatus* call,
+                                     uint64_t min_size = 0) {
   Inode& inode = cached.inode;
   const Semaphore::Permit permit = co_await cached.content_mutex.Acquire();
+  if (min_size > inode.status.size) changes.size = min_size;
   FileMap map(session, cached);
   if (changes.size) {
     if (!S_ISREG(inode.status.mode))
@@ -52,6 +55,7 @@ Task<Result<Sequence>> CommitChanges(Session& session, CachedInode& cached,
     if (*changes.size > kMaxFileSize) co_return MakePosixError(EFBIG);
     CO_TRY(co_await map.LoadPages(*changes.size, std::min(*changes.size + 1, kMaxFileSize)));
   }
+  CO_TRY(CheckNotAbandoned(call));
   Change change(session);
   if (changes.size) Resize(change, cached, map, *changes.size);
   if (changes.clears_set_id_bits) ClearSetIdBits(inode);
@@ -95,7 +99,7 @@ void PunchInlineData(Inode& inode, uint64_t begin, uint64_t end) {
 
 // Unmaps [begin, end), one map page per transaction.
 Task<Result<>> PunchHole(Session& session, CachedInode& cached, OpenFile& file, uint64_t begin,
-                         uint64_t end) {
+                         uint64_t end, const CallStatus* call) {
   const Semaphore::Permit permit = co_await cached.content_mutex.Acquire();
   for (uint64_t position = begin; position < end;) {
     co_await session.log.WaitForCapacity();
@@ -105,6 +109,7 @@ Task<Result<>> PunchHole(Session& session, CachedInode& cached, OpenFile& file, 
     position = std::max(position, *page * kPageSpan);
     const uint64_t step_end = std::min(end, (*page + 1) * kPageSpan);
     CO_TRY(co_await map.LoadPages(position, step_end));
+    CO_TRY(CheckNotAbandoned(call));
     Change change(session);
     PunchInlineData(cached.inode, position, step_end);
     map.ReplaceExtents(change, position, step_end, {});
@@ -123,7 +128,8 @@ Task<Result<Attributes>> UpdateAttributes(Session& session, InodeNumber inode,
                                           PendingResult<Attributes>& pending) {
   const LockedInode locked = CO_TRY(co_await LockForUpdate(session, inode));
   const bool is_redundant = IsRedundant(session, *locked.cached, changes);
-  const Sequence sequence = CO_TRY(co_await CommitChanges(session, *locked.cached, changes));
+  const Sequence sequence =
+      CO_TRY(co_await CommitChanges(session, *locked.cached, changes, pending.call));
   if (is_redundant) co_return MakeAttributes(session, locked);
   // After a fence, no lock covers the pending value.
   Attributes attributes = MakeAttributes(session, locked);
@@ -132,12 +138,12 @@ Task<Result<Attributes>> UpdateAttributes(Session& session, InodeNumber inode,
   co_return MakeAttributes(session, locked);
 }
 
-Task<Result<Attributes>> TruncateOpenFile(Session& session, OpenFile& file,
-                                          bool clears_set_id_bits) {
+Task<Result<Attributes>> TruncateOpenFile(Session& session, OpenFile& file, bool clears_set_id_bits,
+                                          const CallStatus* call) {
   const LockedInode locked = CO_TRY(co_await LockForUpdate(session, file.inode, kOpen));
   session.membership.GetScope().Spawn(session.PinOpenFile(file.inode));
   file.last_sequence = CO_TRY(co_await CommitChanges(
-      session, *locked.cached, {.size = 0, .clears_set_id_bits = clears_set_id_bits}));
+      session, *locked.cached, {.size = 0, .clears_set_id_bits = clears_set_id_bits}, call));
   file.truncation_sequence = file.last_sequence;
   // The truncation supersedes them, so a fence must not bring them back.
   file.logged.clear();
@@ -148,7 +154,7 @@ Task<Result<Attributes>> TruncateOpenFile(Session& session, OpenFile& file,
 Task<Result<>> RedoTruncation(Session& session, CachedInode& cached, OpenFile& file) {
   if (file.truncation_sequence == 0) co_return {};
   file.truncation_sequence = file.last_sequence =
-      CO_TRY(co_await CommitChanges(session, cached, {.size = 0}));
+      CO_TRY(co_await CommitChanges(session, cached, {.size = 0}, nullptr));
   co_return {};
 }
 
@@ -156,6 +162,7 @@ Task<Result<>> ChangeExtendedAttribute(Session& session, InodeNumber inode, cons
                                        const std::optional<std::string>& value, int flags,
                                        PendingResult<void>& pending) {
   const LockedInode locked = CO_TRY(co_await LockForUpdate(session, inode));
+  CO_TRY(CheckNotAbandoned(pending.call));
   CO_TRY(UpdateExtendedAttribute(locked.GetInode(), name, value, flags));
   Change change(session);
   locked.GetInode().status.change_time = change.GetTime();
@@ -164,11 +171,11 @@ Task<Result<>> ChangeExtendedAttribute(Session& session, InodeNumber inode, cons
 }
 
 Task<Result<>> AllocateFileRange(Session& session, OpenFile& file, int mode, uint64_t offset,
-                                 uint64_t size, bool clears_set_id_bits) {
+                                 uint64_t size, bool clears_set_id_bits, const CallStatus* call) {
   constexpr int kZeroingModes = FALLOC_FL_PUNCH_HOLE | FALLOC_FL_ZERO_RANGE;
   if ((mode & ~(kZeroingModes | FALLOC_FL_KEEP_SIZE)) != 0) co_return MakePosixError(EOPNOTSUPP);
   if (size > kMaxFileSize || offset > kMaxFileSize - size) co_return MakePosixError(EFBIG);
-  if ((mode & kZeroingModes) == 0 && size > session.GetSpaceUsage().available_bytes) {
+  if ((mode & kZeroingModes) == 0 && size > (co_await session.GetSpaceUsage()).available_bytes) {
     co_return MakePosixError(ENOSPC);
   }
   const LockedInode locked = CO_TRY(co_await LockForUpdate(session, file.inode));
@@ -176,13 +183,12 @@ Task<Result<>> AllocateFileRange(Session& session, OpenFile& file, int mode, uin
   AttributeChanges changes{.clears_set_id_bits = clears_set_id_bits};
   if ((mode & kZeroingModes) != 0) {
     CO_TRY(co_await PunchHole(session, *locked.cached, file, offset,
-                              std::min(offset + size, status.size)));
+                              std::min(offset + size, status.size), call));
     changes.modify_time = session.GetTimestamp();
   }
-  if ((mode & FALLOC_FL_KEEP_SIZE) == 0 && offset + size > status.size)
-    changes.size = offset + size;
+  const uint64_t min_size = (mode & FALLOC_FL_KEEP_SIZE) == 0 ? offset + size : 0;
   co_await session.log.WaitUntilDurable(
-      CO_TRY(co_await CommitChanges(session, *locked.cached, changes)));
+      CO_TRY(co_await CommitChanges(session, *locked.cached, changes, call, min_size)));
   co_return {};
 }
 

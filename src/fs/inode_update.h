@@ -11,8 +11,8 @@ Task<Result<Attributes>> UpdateAttributes(Session& session, InodeNumber inode,
 
 // For an open with O_TRUNC. The truncation is durable by the file's next flush, whose record it
 // usually shares.
-Task<Result<Attributes>> TruncateOpenFile(Session& session, OpenFile& file,
-                                          bool clears_set_id_bits);
+Task<Result<Attributes>> TruncateOpenFile(Session& session, OpenFile& file, bool clears_set_id_bits,
+                                          const CallStatus* call);
 
 Task<Result<>> ChangeExtendedAttribute(Session& session, InodeNumber inode, const std::string& name,
                                        const std::optional<std::string>& value, int flags,
@@ -23,6 +23,6 @@ Task<Result<>> RedoTruncation(Session& session, CachedInode& cached, OpenFile& f
 
 // Implements FileSystem::Allocate. Idempotent, and not atomic across map pages.
 Task<Result<>> AllocateFileRange(Session& session, OpenFile& file, int mode, uint64_t offset,
-                                 uint64_t size, bool clears_set_id_bits);
+                                 uint64_t size, bool clears_set_id_bits, const CallStatus* call);
 
 }  // namespace wutong

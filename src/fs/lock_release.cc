@@ -29,8 +29,8 @@ Task<> ReleaseInode(Session& session, KernelCache* kernel_cache, CachedInode& ca
     if (ShouldStripe(session, cached, release))
       std::ignore = co_await StripeDirectory(session, cached);
   }
-  // A grant that crosses a release can leave kWrite without kRead. It then covers the buckets
-  // alone.
+  // A grant that crosses a release can leave kWrite without kRead. It then covers the buckets of
+  // the striping above.
   const LockRights bucket_rights = (release.held & kRead) != 0 ? kRead : kWrite;
   if ((release.dropped & (bucket_rights | kIntentRead)) != 0) {
     session.inodes.EraseBuckets(cached);
@@ -68,7 +68,10 @@ void CacheGrantedBlock(Session& session, uint64_t tag, const Block& block) {
   const auto is_outdated = [&](const BucketRequest& request) {
     return request.is_outdated && request.number == block.range.first;
   };
-  if (!directory || std::ranges::any_of(directory->bucket_requests, is_outdated)) return;
+  if (!directory || (std::ranges::any_of(directory->bucket_requests, is_outdated) &&
+                     IsRuleEnabled("outdated_bucket_grants"))) {
+    return;
+  }
   if (Result<Bucket> bucket = DecodeBlock<Bucket>(block)) {
     session.inodes.InsertBucket(*directory, block.range.first, std::move(*bucket));
   }

@@ -108,6 +108,7 @@ Task<Result<InodeNumber>> RemoveName(Session& session, InodeNumber parent, const
     CachedInode& child = *names.GetLocked(names.GetEntry(0)->inode).cached;
     if (!CO_TRY(co_await CheckRemovable(session, child, expects_directory))) continue;
     if (!names.IsCurrent()) continue;
+    CO_TRY(CheckNotAbandoned(pending.call));
     Change change(session);
     names.GetLocked(parent).cached->removals.RecordUnlink(child.number);
     names.SetEntry(change, 0, 0);
@@ -159,6 +160,7 @@ Task<Result<RenameOutcome>> RenameEntry(Session& session, const RenameRequest& r
       continue;
     }
     if (!names.IsCurrent()) continue;
+    CO_TRY(CheckNotAbandoned(pending.call));
     const Sequence sequence = CommitRename(session, request, names, *source, target);
     CO_TRY(co_await WaitForCommit<RenameOutcome>(session, pending, sequence, outcome));
 

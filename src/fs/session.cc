@@ -23,11 +23,14 @@ Timestamp Session::GetTimestamp() const {
   return {time / 1s, static_cast<uint32_t>((time % 1s).count())};
 }
 
-SpaceUsage Session::GetSpaceUsage() const {
+Task<SpaceUsage> Session::GetSpaceUsage() const {
+  while (membership.GetClusterSpace().capacity_bytes == 0) {
+    co_await membership.GetChangeCondition().Wait();
+  }
   const ClusterSpace space = membership.GetClusterSpace();
   const auto capacity_bytes =
       static_cast<uint64_t>(space.capacity_bytes * groups.GetFullUtilization());
-  return {capacity_bytes, capacity_bytes - std::min(capacity_bytes, space.used_bytes)};
+  co_return SpaceUsage{capacity_bytes, capacity_bytes - std::min(capacity_bytes, space.used_bytes)};
 }
 
 Task<> Session::PinOpenFile(InodeNumber inode) {

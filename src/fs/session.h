@@ -2,6 +2,7 @@
 
 #include <unordered_map>
 
+#include "base/safety_rules.h"
 #include "cache/data_cache.h"
 #include "file_lock/file_lock_client.h"
 #include "fs/allocator.h"
@@ -31,7 +32,8 @@ struct Session {
   ~Session();
 
   Timestamp GetTimestamp() const;
-  SpaceUsage GetSpaceUsage() const;
+  // Waits until a controller has reported it, which takes a moment in a new incarnation.
+  Task<SpaceUsage> GetSpaceUsage() const;
   // Pins kOpen on `inode` for as long as it has a handle.
   Task<> PinOpenFile(InodeNumber inode);
   // Returns the last known path of `inode`; a directory that is not cached appears as its number.
@@ -63,6 +65,12 @@ struct Session {
   DelayQueue new_orphans{loop, OpenDeadlines::kGracePeriod};
 };
 
+// An operation calls this after its last suspension before a change. `call` may be null.
+inline Result<> CheckNotAbandoned(const CallStatus* call) {
+  if (call == nullptr || !call->is_abandoned || !IsRuleEnabled("abandoned_calls")) return {};
+  return MakePosixError(EINTR);
+}
+
 // The transaction of an operation that is waiting to become durable. If the node is fenced
 // meanwhile, the operation succeeded with `value` exactly if the replayed log includes
 // `sequence`.
@@ -70,12 +78,14 @@ template <typename T>
 struct PendingResult {
   Sequence sequence = 0;
   Result<T> value;
+  const CallStatus* call = nullptr;
 };
 
 template <typename T>
 Task<Result<T>> WaitForCommit(Session& session, PendingResult<T>& pending, Sequence sequence,
                               Result<T> value) {
-  pending = {sequence, std::move(value)};
+  pending.sequence = sequence;
+  pending.value = std::move(value);
   co_await session.log.WaitUntilDurable(sequence);
   co_return std::move(pending.value);
 }

@@ -36,8 +36,8 @@ class SessionRunner : private LockOwner {
   }
   // `operation(session, pending)` commits one transaction through WaitForCommit.
   template <typename T, typename Operation>
-  Task<Result<T>> RunUpdate(Operation operation) {
-    return RunAttempts<T>(std::move(operation), true);
+  Task<Result<T>> RunUpdate(const CallStatus* call, Operation operation) {
+    return RunAttempts<T>(std::move(operation), true, call);
   }
 
  private:
@@ -77,12 +77,13 @@ class SessionRunner : private LockOwner {
   };
 
   template <typename T, typename Operation>
-  Task<Result<T>> RunAttempts(Operation operation, bool is_update) {
+  Task<Result<T>> RunAttempts(Operation operation, bool is_update,
+                              const CallStatus* call = nullptr) {
     for (;;) {
       while (!is_ready_) co_await became_ready_.Wait();
       if (is_update && !co_await Attempt<bool>(attempts_, WaitForLogCapacity())) continue;
       const std::shared_ptr<const Outcome> outcome = outcome_;
-      PendingResult<T> pending;
+      PendingResult<T> pending{.call = call};
       std::optional<Result<T>> result =
           co_await Attempt<Result<T>>(attempts_, operation(*session_, pending));
       if (result) co_return std::move(*result);

@@ -40,11 +40,12 @@ Result<> SendSizedValue(Request& request, std::string_view value, uint32_t buffe
   return {};
 }
 
-Task<Result<>> ClearSetGroupIdBit(FileSystem& file_system, InodeNumber inode) {
+Task<Result<>> ClearSetGroupIdBit(FileSystem& file_system, InodeNumber inode,
+                                  const CallStatus* call) {
   const uint32_t mode = CO_TRY(co_await file_system.GetAttributes(inode)).status.mode;
   if ((mode & S_ISGID) != 0) {
     const AttributeChanges changes{.mode = mode & ~S_ISGID};
-    CO_TRY(co_await file_system.SetAttributes(inode, changes));
+    CO_TRY(co_await file_system.SetAttributes(inode, changes, call));
   }
   co_return Result<>{};
 }
@@ -62,7 +63,8 @@ Task<Result<>> HandleSetAttributes(HandlerContext& context, Request& request) {
   const InodeNumber inode = request.header.nodeid;
   const AttributeChanges changes =
       ParseChanges(request.arguments.ReadStruct<fuse_setattr_in>(), context.loop.GetWallTime());
-  const Attributes attributes = CO_TRY(co_await context.file_system.SetAttributes(inode, changes));
+  const Attributes attributes =
+      CO_TRY(co_await context.file_system.SetAttributes(inode, changes, &request.status));
   if (!context.responder.SendAttributes(request, attributes)) context.inodes.InvalidateInode(inode);
   co_return Result<>{};
 }
@@ -103,10 +105,10 @@ Task<Result<>> HandleSetExtendedAttribute(HandlerContext& context, Request& requ
 
   if ((arguments.setxattr_flags & FUSE_SETXATTR_ACL_KILL_SGID) != 0 &&
       name == XATTR_NAME_POSIX_ACL_ACCESS) {
-    CO_TRY(co_await ClearSetGroupIdBit(context.file_system, inode));
+    CO_TRY(co_await ClearSetGroupIdBit(context.file_system, inode, &request.status));
   }
   const Result<> result = co_await context.file_system.SetExtendedAttribute(
-      inode, name, std::move(value), static_cast<int>(arguments.flags));
+      inode, name, std::move(value), static_cast<int>(arguments.flags), &request.status);
   // On local file systems, removing an absent ACL succeeds.
   const bool is_absent_acl = !result && is_removal && name.starts_with(XATTR_SYSTEM_PREFIX) &&
                              GetPosixErrno(result.error()) == ENODATA;

@@ -79,7 +79,8 @@ Task<Result<>> FileHandlers::HandleCreate(Request& request) {
   std::optional<OpenedFile> opened;
   bool is_created = false;
   while (!opened) {
-    Result<OpenedFile> created = co_await context_.file_system.Create(key.parent, key.name, inode);
+    Result<OpenedFile> created =
+        co_await context_.file_system.Create(key.parent, key.name, inode, &request.status);
     is_created = created.has_value();
     if (is_created) {
       opened = *created;
@@ -117,7 +118,7 @@ Task<Result<std::optional<OpenedFile>>> FileHandlers::OpenExistingFile(const Req
                                arguments.flags));
   }
   OpenedFile opened = CO_TRY(co_await file_system.Open(
-      existing.inode, ParseOpenFlags(arguments.flags, arguments.open_flags)));
+      existing.inode, ParseOpenFlags(arguments.flags, arguments.open_flags), &request.status));
   opened.entry.is_cacheable = opened.entry.attributes.is_cacheable = false;
   co_return opened;
 }
@@ -126,7 +127,8 @@ Task<Result<>> FileHandlers::HandleOpen(Request& request) {
   const InodeNumber inode = request.header.nodeid;
   const auto arguments = request.arguments.ReadStruct<fuse_open_in>();
   const OpenOptions options = ParseOpenFlags(arguments.flags, arguments.open_flags);
-  const OpenedFile opened = CO_TRY(co_await context_.file_system.Open(inode, options));
+  const OpenedFile opened =
+      CO_TRY(co_await context_.file_system.Open(inode, options, &request.status));
   fuse_open_out reply = RegisterHandle(opened, arguments.flags);
   if (request.header.opcode == FUSE_OPENDIR) reply.open_flags = 0;
   if (options.clears_set_id_bits) context_.inodes.InvalidateSetIdBits(inode);
@@ -167,7 +169,8 @@ Task<Result<>> FileHandlers::HandleWrite(Request& request) {
   }
   const auto size = static_cast<uint32_t>(write.data.size());
 
-  const Result<uint64_t> offset = co_await context_.file_system.Write(std::move(write));
+  const Result<uint64_t> offset =
+      co_await context_.file_system.Write(std::move(write), &request.status);
   if (!offset) {
     ReportWriteFailure("write", file->inode, offset.error());
     co_return std::unexpected(offset.error());
@@ -188,7 +191,7 @@ Task<Result<>> FileHandlers::HandleAllocate(Request& request) {
   const bool clears_set_id_bits = request.header.uid != 0;
   CO_TRY(co_await context_.file_system.Allocate(arguments.fh, static_cast<int>(arguments.mode),
                                                 arguments.offset, arguments.length,
-                                                clears_set_id_bits));
+                                                clears_set_id_bits, &request.status));
   if (clears_set_id_bits) context_.inodes.InvalidateSetIdBits(file->inode);
   file->is_dirty = true;
   if (!request.SendReply()) context_.inodes.InvalidateInode(file->inode);

@@ -59,8 +59,8 @@ Task<Result<>> HandleMakeInode(HandlerContext& context, Request& request) {
   const EntryKey key{request.header.nodeid, request.arguments.ReadName()};
   if (request.header.opcode == FUSE_SYMLINK) inode.symlink_target = request.arguments.ReadName();
 
-  const Entry entry =
-      CO_TRY(co_await context.file_system.MakeInode(key.parent, key.name, std::move(inode)));
+  const Entry entry = CO_TRY(co_await context.file_system.MakeInode(
+      key.parent, key.name, std::move(inode), &request.status));
   if (request.header.opcode == FUSE_MKDIR) {
     context.moved_directories.RecordLookup(entry.attributes.inode, key.parent);
   }
@@ -73,7 +73,8 @@ Task<Result<>> HandleMakeInode(HandlerContext& context, Request& request) {
 Task<Result<>> HandleLink(HandlerContext& context, Request& request) {
   const InodeNumber inode = request.arguments.ReadStruct<fuse_link_in>().oldnodeid;
   const EntryKey key{request.header.nodeid, request.arguments.ReadName()};
-  const Entry entry = CO_TRY(co_await context.file_system.Link(inode, key.parent, key.name));
+  const Entry entry =
+      CO_TRY(co_await context.file_system.Link(inode, key.parent, key.name, &request.status));
   if (!context.responder.SendEntry(request, key, entry)) {
     context.inodes.InvalidateInode(inode);
     co_await InvalidateUnreportedChange(context, key);
@@ -83,9 +84,10 @@ Task<Result<>> HandleLink(HandlerContext& context, Request& request) {
 
 Task<Result<>> HandleRemove(HandlerContext& context, Request& request) {
   const EntryKey key{request.header.nodeid, request.arguments.ReadName()};
-  Task<Result<>> removal = request.header.opcode == FUSE_RMDIR
-                               ? context.file_system.RemoveDirectory(key.parent, key.name)
-                               : context.file_system.Unlink(key.parent, key.name);
+  Task<Result<>> removal =
+      request.header.opcode == FUSE_RMDIR
+          ? context.file_system.RemoveDirectory(key.parent, key.name, &request.status)
+          : context.file_system.Unlink(key.parent, key.name, &request.status);
   CO_TRY(co_await removal);
   if (request.SendReply()) {
     context.entries.RecordRemoval(key);
@@ -113,7 +115,8 @@ Task<Result<>> HandleRename(HandlerContext& context, Request& request) {
   rename.target_parent = moved.ResolveNode(target_node_id);
 
   // Keeps `lock_hold` until the invalidations below have ended.
-  const RenameOutcome outcome = CO_TRY(co_await context.file_system.Rename(rename));
+  const RenameOutcome outcome =
+      CO_TRY(co_await context.file_system.Rename(rename, &request.status));
   // The kernel does not know that the entries under a proxy are also those of the directory.
   if (source_node_id != rename.source_parent) {
     co_await InvalidateUnreportedChange(context, {rename.source_parent, rename.source_name});

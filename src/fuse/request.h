@@ -16,7 +16,8 @@ inline int GetPosixErrno(const Error& error) {
 }
 
 // A request that was read from the kernel. It is in a list until it is answered. If it is answered
-// early, because its caller was killed, its handler runs on and the handler's reply is dropped.
+// early, because its caller was killed, its handler runs on, but makes no change that it has not
+// made yet, and its reply is dropped.
 class Request : public IntrusiveListHook {
  public:
   Request(int fd, const DeviceMessage& message)
@@ -30,13 +31,17 @@ class Request : public IntrusiveListHook {
     return SendSegments(segments);
   }
   bool SendBytes(std::string_view bytes) { return SendSegments({{MakeByteSegment(bytes)}}); }
-  void SendError(int posix_errno) { SendMessage(-posix_errno, {}); }
+  void SendError(int posix_errno) {
+    status.is_abandoned = true;
+    SendMessage(-posix_errno, {});
+  }
 
   const fuse_in_header header;
   ArgumentReader arguments;  // Valid only until the handler first suspends.
   // The directories whose kernel lock the caller holds.
   std::array<InodeNumber, 2> locked_directories{};
   TimePoint start_time;
+  CallStatus status;
   bool is_abortable = true;
   bool is_stalled = false;
 

@@ -53,7 +53,8 @@ Task<Result<>> UnlinkBatchHandler::HandleIoctl(Request& request) {
   std::vector<Task<Result<InodeNumber>>> unlinks;
   unlinks.reserve(names.size());
   for (std::string& name : names) {
-    unlinks.push_back(context_.file_system.UnlinkAndGetInode(directory, std::move(name)));
+    unlinks.push_back(
+        context_.file_system.UnlinkAndGetInode(directory, std::move(name), &request.status));
   }
   fuse_ioctl_out reply{};
   for (const Result<InodeNumber>& inode : co_await WhenAll(std::move(unlinks))) {

@@ -1,0 +1,90 @@
+// A job stalls on a node that is cut off, is killed, and is rerun on another node.
+#include <fcntl.h>
+
+#include "sim/fault_test_fixture.h"
+
+namespace wutong {
+namespace {
+
+constexpr size_t kCutOffNode = 3;
+
+struct CallArguments {
+  FileSystem& file_system;
+  InodeNumber inode = 0;
+  HandleId handle = 0;
+  const CallStatus* status = nullptr;
+};
+
+// Returns whether the rerun's output is intact after the node has rejoined.
+template <typename StartChange>
+bool KeepsOutputOfRerun(StartChange start_change) {
+  CallStatus status;
+  FaultTestFarm farm;
+  farm.Call(kCutOffNode, &PathClient::WriteFile, "/temporary", "first run");
+  farm.Call(kCutOffNode, &PathClient::WriteFile, "/frame", "first run");
+  const CallArguments arguments{farm.GetFileSystem(kCutOffNode),
+                                farm.Call(kCutOffNode, &PathClient::GetAttributes, "/frame").inode,
+                                farm.Call(kCutOffNode, &PathClient::Open, "/frame", O_WRONLY),
+                                &status};
+  farm.Call(0, &PathClient::ReadFile, "/frame");
+
+  const Incarnation incarnation = farm.GetMembership(kCutOffNode).GetIncarnation();
+  farm.SetIsolated(kCutOffNode, true);
+  const auto call = farm.StartTask(kCutOffNode, start_change(arguments));
+  farm.WaitForRecovery(incarnation, 0);
+  EXPECT_FALSE(call->has_value());
+  status.is_abandoned = true;
+  farm.Call(0, &PathClient::WriteFile, "/frame", "second run");
+
+  farm.SetIsolated(kCutOffNode, false);
+  const int error = GetErrno(farm.WaitForCall(call));
+  EXPECT_EQ(error, IsRuleEnabled("abandoned_calls") ? EINTR : 0);
+  return farm.TryCall(1, &PathClient::ReadFile, "/frame").value_or("") == "second run";
+}
+
+template <typename StartChange>
+void ExpectOutputOfRerunIsKept(StartChange start_change) {
+  EXPECT_TRUE(KeepsOutputOfRerun(start_change));
+  const ScopedRuleRemoval removal("abandoned_calls");
+  EXPECT_FALSE(KeepsOutputOfRerun(start_change));
+}
+
+TEST(AbandonedCallTest, OpenDoesNotTruncate) {
+  ExpectOutputOfRerunIsKept([](const CallArguments& call) {
+    return call.file_system.Open(call.inode, {.is_writable = true, .truncates = true}, call.status);
+  });
+}
+
+TEST(AbandonedCallTest, TruncationHasNoEffect) {
+  ExpectOutputOfRerunIsKept([](const CallArguments& call) {
+    return call.file_system.SetAttributes(call.inode, {.size = 1}, call.status);
+  });
+}
+
+TEST(AbandonedCallTest, UnlinkHasNoEffect) {
+  ExpectOutputOfRerunIsKept([](const CallArguments& call) {
+    return call.file_system.Unlink(kRootInode, "frame", call.status);
+  });
+}
+
+TEST(AbandonedCallTest, RenameHasNoEffect) {
+  ExpectOutputOfRerunIsKept([](const CallArguments& call) {
+    return call.file_system.Rename({kRootInode, "temporary", kRootInode, "frame"}, call.status);
+  });
+}
+
+TEST(AbandonedCallTest, WriteHasNoEffect) {
+  ExpectOutputOfRerunIsKept([](const CallArguments& call) {
+    return call.file_system.Write({call.handle, 0, Buffer::CopyFrom("first")}, call.status);
+  });
+}
+
+TEST(AbandonedCallTest, HolePunchHasNoEffect) {
+  ExpectOutputOfRerunIsKept([](const CallArguments& call) {
+    return call.file_system.Allocate(call.handle, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, 0, 4,
+                                     false, call.status);
+  });
+}
+
+}  // namespace
+}  // namespace wutong
