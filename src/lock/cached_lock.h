@@ -7,6 +7,7 @@
 #include <variant>
 #include <vector>
 
+#include "base/safety_rules.h"
 #include "lock/lock_client.h"
 #include "lock/lock_messages.h"
 #include "lock/rights_families.h"
@@ -46,9 +47,15 @@ struct LockActivity {
 // One entry of the client's table. It is in the eviction list while it is idle.
 struct CachedLock : boost::intrusive::list_base_hook<> {
   LockRights GetUsableRights() const {
-    const LockRights rights = held & ~revoking;
+    LockRights rights = held & ~revoking;
     // A grant that crosses a release can leave modes without kIntentRead, and so without the block.
-    return rights & kIntentRead ? rights : rights & ~kModeX;
+    if (!(rights & kIntentRead)) rights &= ~kModeX;
+    // It can also leave kWrite without kRead, whose release is what ends the owner's caches.
+    if (!HasAllRights(rights, kModeX) && (rights & kWrite) &&
+        IsRuleEnabled("write_needs_all_modes")) {
+      rights &= ~kWrite;
+    }
+    return rights;
   }
 
   // The rights whose PrepareRelease may start. A pin delays only the rights of its own family.

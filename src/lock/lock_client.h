@@ -105,7 +105,7 @@ class LockClient {
   virtual Task<Result<LockPin>> Acquire(LockRequest request) = 0;
   // Like Acquire, but returns an empty pin instead of waiting.
   virtual LockPin TryPin(BlockNumber name, LockRights minimum, LockRights preferred = 0) = 0;
-  // The rights that are held and not being revoked.
+  // The rights that are held and not being revoked. Here and in pins, kWrite implies kModeX.
   virtual LockRights GetRights(BlockNumber name) const = 0;
   // Gives up `rights` in the background if none of them is pinned. Releases are batched per master.
   virtual void Release(BlockNumber name, LockRights rights) = 0;

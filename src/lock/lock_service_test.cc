@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "base/safety_rules.h"
 #include "lock_testing/lock_cluster.h"
 
 namespace wutong {
@@ -283,6 +284,23 @@ TEST_F(LockServiceTest, MasterRevokesLocksBeyondItsLimit) {
   RunFor(1s);
   EXPECT_EQ(cluster_->GetMetric(0, "lock_master_locks"), 10);
   EXPECT_EQ(cluster_->GetMetric(1, "lock_client_locks"), 10);
+}
+
+TEST_F(LockServiceTest, UpgradeThatCrossesReleaseGivesNoWriteRightWithoutReadRight) {
+  Lock(1, {kName, kModeS});
+  RunFor(5s);                                               // Exceeds the quiet period.
+  EXPECT_TRUE(GetClient(1).TryPin(kName, kModeS, kModeX));  // Requests X in the background.
+  GetClient(1).Release(kName, kModeS);
+  RunFor(500ms);
+  EXPECT_EQ(GetRights(1), 0);
+
+  EXPECT_EQ(Lock(1, {kName, kModeIX}).GetRights(), kModeIX);
+  EXPECT_EQ(GetRights(1), kModeIX);
+  {
+    const ScopedRuleRemoval removal("write_needs_all_modes");
+    EXPECT_EQ(GetRights(1), kModeIX | kWrite);
+  }
+  EXPECT_EQ(Lock(1, {kName, kModeX}).GetRights(), kModeX);
 }
 
 }  // namespace
