@@ -31,7 +31,10 @@ size_t EstimateSize(const Transaction& transaction) {
                 kNumberBytes * (transaction.claimed.size() + transaction.added_orphans.size() +
                                 transaction.removed_orphans.size());
   for (const auto& [number, data] : transaction.images) size += kBlockBytes + data.size();
-  for (const auto& [number, data] : transaction.attachments) size += kBlockBytes + data.size();
+  // The minimum bounds their number, so that the block client never splits a record's write.
+  for (const auto& [number, data] : transaction.attachments) {
+    size += std::max(kBlockBytes + data.size(), 4 * kKiB);
+  }
   for (const auto& [number, path] : transaction.open_files) size += kBlockBytes + path.size();
   return size;
 }
