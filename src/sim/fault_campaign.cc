@@ -16,14 +16,19 @@ FarmOptions SelectFarmOptions(uint64_t seed) {
   if (random.GenerateBool()) {
     options.diskless_node_count = random.GenerateIndex(options.node_count - 2);
   }
+  if (random.GenerateBool(0.04)) options.disk_size = kSmallDiskSize;
   NodeOptions& node = options.node;
   node.controller.replica_count = random.SelectValue({2, 2, 2, 3});
   node.controller.backfill_delay = random.SelectValue<Duration>({2s, 10min, 10min});
   node.memory_division = {
       .store_bytes = random.SelectValue({kMiB, 8 * kMiB}),
-      .lock_master_bytes = random.SelectValue({4 * kKiB, 8 * kMiB, 8 * kMiB}),
+      .metadata_cache_bytes = random.SelectValue({4 * kKiB, kMiB}),
+      // These hold 2, 16 and 32,768 locks.
+      .lock_master_bytes = random.SelectValue({kKiB / 2, 4 * kKiB, 8 * kMiB, 8 * kMiB}),
       .log_bytes = random.SelectValue({16 * kKiB, 8 * kMiB}),
-      .file_system_bytes = random.SelectValue({8 * kKiB, 128 * kKiB, 32 * kMiB, 32 * kMiB})};
+      // These hold 1, 4, 16, 64 and 16,384 unpinned locks.
+      .file_system_bytes =
+          random.SelectValue({2 * kKiB, 8 * kKiB, 32 * kKiB, 128 * kKiB, 32 * kMiB, 32 * kMiB})};
   node.file_system.uses_name_locks = random.GenerateBool(0.85);
   node.file_system.stripe_count = random.SelectValue({1, 2, 4, 16});
   Log(LogLevel::kInfo,

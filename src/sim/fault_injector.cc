@@ -1,5 +1,7 @@
 #include "sim/fault_injector.h"
 
+#include <sys/stat.h>
+
 #include "cluster/operator_client.h"
 
 namespace wutong {
@@ -12,6 +14,22 @@ constexpr int64_t kMaxDriftPartsPerMillion = 20'000;
 Task<> SendOperatorChange(Node& node, OperatorChange change) {
   std::ignore = co_await RequestOperatorChange(node.GetRpcEndpoint(), node.GetControllers(),
                                                std::move(change), kOperatorTimeout);
+}
+
+Task<> RemoveFile(FileSystem& file_system, InodeNumber directory, std::string name) {
+  std::ignore = co_await file_system.Unlink(directory, std::move(name));
+}
+
+// Writes and flushes until that fails.
+Task<> WriteFillerFile(FileSystem& file_system, InodeNumber directory, std::string name,
+                       size_t write_size) {
+  const Result<OpenedFile> file = co_await file_system.Create(directory, name, {S_IFREG});
+  if (!file) co_return;
+  const Buffer data = Buffer::CopyFrom(std::string(write_size, 'x'));
+  while (co_await file_system.Write({.handle = file->handle, .data = data})) {
+    if (!co_await file_system.Flush(file->handle)) break;
+  }
+  co_await file_system.Close(file->handle);
 }
 
 }  // namespace
@@ -36,15 +54,19 @@ FaultInjector::FaultInjector(SimulatedFarm& farm, RandomWorkload& workload)
     return;
   }
   while (faults_.empty()) {
-    for (const Fault fault : {&Self::KillNode,     &Self::CutPowerOfNode, &Self::CutPowerOfCluster,
-                              &Self::StopNode,     &Self::ReplaceDisk,    &Self::PauseNode,
-                              &Self::PauseNode,    &Self::IsolateNode,    &Self::PartitionCluster,
-                              &Self::BlockLinks,   &Self::HangDisk,       &Self::ResetConnections,
-                              &Self::DelayNode,    &Self::DegradeNetwork, &Self::SkewClock,
-                              &Self::DrainNode,    &Self::StallConsensus, &Self::FailDisk,
-                              &Self::SlowDownDisk, &Self::AddStorageNode}) {
+    for (const Fault fault :
+         {&Self::KillNode,     &Self::CutPowerOfNode, &Self::CutPowerOfCluster,
+          &Self::StopNode,     &Self::ReplaceDisk,    &Self::PauseNode,
+          &Self::PauseNode,    &Self::IsolateNode,    &Self::PartitionCluster,
+          &Self::BlockLinks,   &Self::HangDisk,       &Self::ResetConnections,
+          &Self::DelayNode,    &Self::DegradeNetwork, &Self::SkewClock,
+          &Self::DrainNode,    &Self::StallConsensus, &Self::FailDisk,
+          &Self::SlowDownDisk, &Self::AddStorageNode, &Self::RollBackConsensus}) {
       faults_.insert(faults_.end(), random_.SelectValue<size_t>({0, 0, 1, 3}), fault);
     }
+  }
+  if (farm_.GetDiskSize() <= kSmallDiskSize) {
+    faults_.insert(faults_.end(), faults_.size(), &Self::FillDisks);
   }
 }
 
@@ -52,7 +74,8 @@ void FaultInjector::Run() {
   for (size_t count = 1 + random_.GenerateIndex(random_.SelectValue({3, 6, 6, 16})); count > 0;
        --count)
     InjectFault();
-  while (!ends_.empty()) RunFor(ends_.begin()->first - simulator_.GetTime());
+  RunUntilFaultsEnd();
+  RemoveFillerFiles();
   workload_.StartBursts();
   RunFor(random_.GenerateDuration(10ms, 1s));
   if (drained_nodes_.empty()) return;
@@ -84,6 +107,10 @@ void FaultInjector::RunFor(Duration duration) {
     end.mapped()();
   }
   simulator_.RunFor(end_time - simulator_.GetTime());
+}
+
+void FaultInjector::RunUntilFaultsEnd() {
+  while (!ends_.empty()) RunFor(ends_.begin()->first - simulator_.GetTime());
 }
 
 std::optional<size_t> FaultInjector::WaitForRepair() {
@@ -265,6 +292,43 @@ void FaultInjector::StallConsensus(size_t node) {
   const Duration duration = SelectDuration();
   farm_.StallConsensus(duration);
   ScheduleEnd(duration, [] {});
+}
+
+// Nodes save the map once a second, so the power fails only when it has been stable for longer.
+void FaultInjector::RollBackConsensus(size_t node) {
+  const MemoryConsensusState old_state =
+      random_.GenerateBool(0.8) ? farm_.GetConsensusState() : MemoryConsensusState();
+  KillNode(node);
+  RunUntilFaultsEnd();
+  if (!farm_.WaitUntilHealthy(10s)) return;
+  RunFor(3s);
+  workload_.StartBursts();
+  RunFor(random_.GenerateDuration(0s, 30ms));
+  if (!farm_.IsHealthy()) return;
+  CutPowerOfCluster(node);
+  LogFault("old consensus store", node);
+  farm_.GetConsensusState() = old_state;
+  // The merge needs two intact disks of each write set.
+  RunUntilFaultsEnd();
+  std::ignore = farm_.WaitUntilHealthy();
+}
+
+void FaultInjector::FillDisks(size_t node) {
+  if (farm_.GetNode(node) == nullptr || farm_.GetMachine(node).IsPaused()) return;
+  LogFault("full disks", node);
+  filler_names_.push_back(std::to_string(filler_names_.size()));
+  farm_.GetMachine(node).GetScope().Spawn(
+      WriteFillerFile(farm_.GetFileSystem(node), workload_.BeginFillingDisks(),
+                      filler_names_.back(), random_.SelectValue({256 * kKiB, kMiB})));
+  ScheduleEnd(SelectDuration(), [] {});
+}
+
+// A removal that stalls shows as a stall of the clients or of the final check.
+void FaultInjector::RemoveFillerFiles() {
+  for (const std::string& name : filler_names_) {
+    farm_.GetMachine(0).GetScope().Spawn(
+        RemoveFile(farm_.GetFileSystem(0), workload_.BeginFillingDisks(), name));
+  }
 }
 
 void FaultInjector::DrainNode(size_t node) {

@@ -7,6 +7,9 @@
 
 namespace wutong {
 
+// The faults include full disks if they have at most this size.
+inline constexpr uint64_t kSmallDiskSize = 12 * kMiB;
+
 // Injects random, overlapping faults into a farm under load. They stay within what the promises
 // cover: the contents of at most one disk are damaged between two healthy states.
 class FaultInjector {
@@ -20,6 +23,7 @@ class FaultInjector {
   void InjectFault();
   // Runs the simulation, and ends the faults whose time has come.
   void RunFor(Duration duration);
+  void RunUntilFaultsEnd();
   // Returns the node that replays a log or resyncs, as soon as there is one.
   std::optional<size_t> WaitForRepair();
   Duration SelectDuration();
@@ -41,6 +45,9 @@ class FaultInjector {
   void FailDisk(size_t node);
   void SlowDownDisk(size_t node);
   void StallConsensus(size_t node);
+  void RollBackConsensus(size_t node);
+  void FillDisks(size_t node);
+  void RemoveFillerFiles();
   void DrainNode(size_t node);
   void ResetConnections(size_t node);
   void DelayNode(size_t node);
@@ -59,6 +66,7 @@ class FaultInjector {
   std::vector<Fault> faults_;  // Each as many times as its weight.
   std::multimap<Duration, std::function<void()>> ends_;
   std::optional<size_t> damaged_node_;
+  std::vector<std::string> filler_names_;
   std::set<size_t> drained_nodes_;
   std::map<size_t, DiskSnapshot> old_disks_;
 };

@@ -9,8 +9,10 @@ namespace wutong {
 namespace {
 
 constexpr auto kTypeNames = std::to_array<std::string_view>(
-    {"lookup", "list", "create", "mkdir", "link", "unlink", "rmdir", "rename", "getattr", "chmod",
-     "truncate", "open", "open_truncating", "read", "write", "append", "flush", "close", "crash"});
+    {"lookup",   "list",     "create",   "mkdir",    "link",       "unlink",          "rmdir",
+     "rename",   "getattr",  "chmod",    "truncate", "open",       "open_truncating", "read",
+     "write",    "append",   "flush",    "close",    "punch_hole", "extend",          "symlink",
+     "readlink", "setxattr", "getxattr", "crash"});
 
 std::string DescribeInstant(const Instant& instant) {
   return fmt::format("{:.6f} (incarnation {})", instant.time / 1.0s, instant.incarnation);

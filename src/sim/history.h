@@ -30,6 +30,13 @@ enum class OperationType : uint8_t {
   kAppend,
   kFlush,
   kClose,
+  kPunchHole,  // Of the slots that `values`, which are 0, stand for.
+  kExtend,     // By fallocate, to at least `first_slot` slots.
+  // For these four, `values` has the link's target or the attribute's value; 0 if that is absent.
+  kMakeSymbolicLink,
+  kReadLink,
+  kSetExtendedAttribute,
+  kGetExtendedAttribute,
   kCrash,  // The end of a node's process.
 };
 
@@ -90,6 +97,7 @@ struct Operation {
 struct History {
   std::deque<Operation> operations;
   uint64_t last_order = 0;
+  std::optional<uint64_t> first_full_order;  // Disks may be full from this order on.
 };
 
 std::string DescribeOperation(const Operation& operation);

@@ -71,6 +71,9 @@ class HistoryChecker {
     for (const auto& [inode, accesses] : modes_) {
       CheckRegister(accesses, kInitialMode, [&] { return fmt::format("mode of {:#x}", inode); });
     }
+    for (const auto& [inode, accesses] : extended_attributes_) {
+      CheckRegister(accesses, 0, [&] { return fmt::format("extended attribute of {:#x}", inode); });
+    }
     return std::move(violations_);
   }
 
@@ -81,11 +84,14 @@ class HistoryChecker {
       if (name.parent != 0) GetRegister(name);
     }
     for (const auto& [name, inode] : operation.entries) GetRegister({operation.inode, name});
-    if (operation.type == kTruncate)
-      truncated_sizes_.emplace(operation.inode, *operation.first_slot);
+    if (operation.type == kTruncate || operation.type == kExtend) {
+      sizes_with_last_hole_.emplace(operation.inode, *operation.first_slot);
+    }
     if (!operation.first_slot) return;
     for (size_t i = 0; i < operation.values.size(); ++i) {
-      if (operation.values[i] != 0) slots_[operation.inode][*operation.first_slot + i];
+      const uint64_t slot = *operation.first_slot + i;
+      if (operation.values[i] != 0) slots_[operation.inode][slot];
+      if (operation.type == kPunchHole) sizes_with_last_hole_.emplace(operation.inode, slot + 1);
     }
   }
 
@@ -106,6 +112,8 @@ class HistoryChecker {
       if (!needs_flush || later.type != kFlush || later.open_index != open_index || !later.end) {
         continue;
       }
+      // The buffered writes were dropped, as in a crash.
+      if (later.error == ENOSPC && operation.type != kCreate) return {later.end->order, true, true};
       if (!HasChangedIncarnation(operation.start, *later.end)) return {operation.end->order};
       return {later.end->order, later.error != 0, true, later.end->incarnation};
     }
@@ -141,6 +149,7 @@ class HistoryChecker {
         break;
       case kCreate:
       case kMakeDirectory:
+      case kMakeSymbolicLink:
       case kLink:
         AddAccess(GetRegister(operation.name), 0, inode != 0 ? inode : kAnyNonzeroValue);
         break;
@@ -165,10 +174,38 @@ class HistoryChecker {
       case kAppend:
         AddTransfer();
         break;
+      case kPunchHole:
+        AddTransfer();
+        // It is idempotent, so after a fence it is repeated even if its record was replayed.
+        if (interval_.is_interrupted && !std::exchange(interval_.is_optional, true)) AddTransfer();
+        break;
+      case kSetExtendedAttribute:
+        AddAccess(extended_attributes_[inode], std::nullopt, operation.values.front());
+        break;
+      case kGetExtendedAttribute:
+        if (operation.IsSuccessful())
+          AddRead(extended_attributes_[inode], operation.values.front());
+        break;
+      case kReadLink:
+        if (operation.IsSuccessful()) CheckLinkTarget();
+        break;
       default:
         break;
     }
     if (operation.attributes) AddAttributes(*operation.attributes);
+  }
+
+  // A target is the index of the operation that made the link.
+  void CheckLinkTarget() {
+    const SlotValue index = operation_->values.front();
+    if (index < history_.operations.size()) {
+      const Operation& creation = history_.operations[index];
+      const bool may_be_same_inode = !creation.IsSuccessful() ||
+                                     creation.inode == operation_->inode ||
+                                     HasChangedIncarnation(creation.start, *creation.end);
+      if (creation.type == kMakeSymbolicLink && may_be_same_inode) return;
+    }
+    violations_.push_back("wrong link target: " + DescribeOperation(*operation_));
   }
 
   void AddRename() {
@@ -227,7 +264,8 @@ class HistoryChecker {
     for (auto& [slot, accesses] : slots) {
       if (slot >= attributes.slot_count) AddRead(accesses, 0);
     }
-    if (attributes.slot_count > 0 && !truncated_sizes_.contains({inode, attributes.slot_count})) {
+    if (attributes.slot_count > 0 &&
+        !sizes_with_last_hole_.contains({inode, attributes.slot_count})) {
       AddRead(slots[attributes.slot_count - 1], kAnyNonzeroValue);
     }
   }
@@ -242,7 +280,8 @@ class HistoryChecker {
   bool AddExpectedFailure() {
     const Operation& operation = *operation_;
     const OperationType type = operation.type;
-    const bool adds_name = type == kCreate || type == kMakeDirectory || type == kLink;
+    const bool adds_name =
+        type == kCreate || type == kMakeDirectory || type == kLink || type == kMakeSymbolicLink;
     switch (operation.error) {
       case EEXIST:
         if (!adds_name && operation.rename_mode != RenameMode::kNoReplace) return false;
@@ -268,6 +307,8 @@ class HistoryChecker {
       case EIO:
         return operation.open_index != 0 && operation.error_message.empty() &&
                WasFencedSinceOpen() && HasConflictingChange();
+      case ENOSPC:
+        return history_.first_full_order && operation.end->order > *history_.first_full_order;
       default:
         return false;
     }
@@ -319,6 +360,7 @@ class HistoryChecker {
       if (other.inode != operation_->inode || other.node == operation_->node) continue;
       if (other.type == kWrite || other.type == kAppend) written_handles.insert(other.open_index);
       const bool is_change = IsDurableByFlush(other.type) || other.type == kTruncate ||
+                             other.type == kPunchHole || other.type == kExtend ||
                              (other.type == kFlush && written_handles.contains(other.open_index));
       if (is_change && (!other.end || other.end->order > open_start.order)) return true;
     }
@@ -370,7 +412,8 @@ class HistoryChecker {
   std::map<InodeNumber, std::map<std::string, Register>> names_;
   std::map<InodeNumber, std::map<uint64_t, Register>> slots_;
   std::map<InodeNumber, Register> modes_;
-  std::set<std::pair<InodeNumber, uint64_t>> truncated_sizes_;
+  std::map<InodeNumber, Register> extended_attributes_;
+  std::set<std::pair<InodeNumber, uint64_t>> sizes_with_last_hole_;
   std::vector<std::string> violations_;
 
   const Operation* operation_ = nullptr;  // The one that is being added.

@@ -31,16 +31,17 @@ class RandomWorkload::Client {
   Client(RandomWorkload& workload, RecordingClient& client, size_t node)
       : workload_(workload), client_(client), random_(workload.random_), node_(node) {}
 
-  static constexpr size_t kActionCount = 16;
+  static constexpr size_t kActionCount = 19;
 
   Task<> RunAction(size_t index) {
     static constexpr std::array<Task<> (Client::*)(), kActionCount> kActions{
-        &Client::WriteFile,      &Client::PublishFile,   &Client::ReadFile,
-        &Client::UseOpenFile,    &Client::CreateFile,    &Client::AppendToFile,
-        &Client::RenameFile,     &Client::LinkFile,      &Client::UnlinkFile,
-        &Client::TruncateFile,   &Client::SetMode,       &Client::GetAttributes,
-        &Client::ListDirectory,  &Client::MakeDirectory, &Client::RemoveDirectory,
-        &Client::RenameDirectory};
+        &Client::WriteFile,       &Client::PublishFile,     &Client::ReadFile,
+        &Client::UseOpenFile,     &Client::CreateFile,      &Client::AppendToFile,
+        &Client::RenameFile,      &Client::LinkFile,        &Client::UnlinkFile,
+        &Client::TruncateFile,    &Client::SetMode,         &Client::GetAttributes,
+        &Client::ListDirectory,   &Client::MakeDirectory,   &Client::RemoveDirectory,
+        &Client::RenameDirectory, &Client::UseSymbolicLink, &Client::UseExtendedAttribute,
+        &Client::AllocateRange};
     return (this->*kActions.at(index))();
   }
 
@@ -217,6 +218,38 @@ class RandomWorkload::Client {
     if (source != target) co_await client_.Rename(source, target, SelectRenameMode());
   }
 
+  Task<> UseSymbolicLink() {
+    const Name name{co_await SelectDirectory(), "symlink"};
+    const InodeReference link = co_await client_.Lookup(name);
+    if (link.inode == 0) co_return co_await client_.MakeSymbolicLink(name);
+    co_await client_.ReadLink(link);
+    if (random_.GenerateBool()) co_await client_.Unlink(name);
+  }
+
+  Task<> UseExtendedAttribute() {
+    const InodeReference found = co_await SelectInode();
+    if (found.inode == 0) co_return;
+    co_await (random_.GenerateBool() ? client_.SetExtendedAttribute(found)
+                                     : client_.GetExtendedAttribute(found));
+  }
+
+  // Omits the slot that spans two map pages, because a hole is punched one page at a time.
+  Task<> AllocateRange() {
+    const auto handle = co_await OpenOrCreate(co_await SelectFileName(), false);
+    if (!handle) co_return;
+    const uint64_t start =
+        random_.GenerateBool() ? 0 : GetDistantSlot(client_.GetSlotSize(handle->inode)) + 2;
+    const auto select_slot = [&] { return start + random_.GenerateIndex(kSlotRangeSize - 2); };
+    if (random_.GenerateBool()) co_await client_.Write(*handle, select_slot(), 2);
+    const uint64_t slot = select_slot();
+    if (random_.GenerateBool(0.7)) {
+      co_await client_.PunchHole(*handle, slot, SelectWriteSize());
+    } else {
+      co_await client_.Extend(*handle, slot + 1);
+    }
+    co_await CloseOrKeep(*handle, true);
+  }
+
   RandomWorkload& workload_;
   RecordingClient& client_;
   Random& random_;
@@ -257,6 +290,7 @@ void RandomWorkload::CreateProcess(size_t node) {
 Task<> RandomWorkload::CreateTopDirectories(RecordingClient& client) {
   // The index 0 in the history stands for no handle, so the first operation must open none.
   co_await client.GetAttributes({kRootInode});
+  filler_directory_ = co_await client.MakeDirectory({kRootInode, "filler"});
   shared_directories_.push_back(
       random_.GenerateBool(0.2) ? kRootInode : co_await client.MakeDirectory({kRootInode, "s0"}));
   if (random_.GenerateBool()) {
@@ -276,6 +310,11 @@ Task<> RandomWorkload::CreateTopDirectories(RecordingClient& client) {
   for (size_t i = 0; i < kMaxInlineEntryCount - 3; ++i) {
     co_await client.Link(file.inode, {directory, fmt::format("link{}", i)});
   }
+}
+
+InodeNumber RandomWorkload::BeginFillingDisks() {
+  history_.first_full_order = history_.first_full_order.value_or(history_.last_order);
+  return filler_directory_;
 }
 
 void RandomWorkload::RestartNode(size_t node) {
@@ -340,11 +379,15 @@ Task<std::set<InodeNumber>> RandomWorkload::ReadTree(size_t node) {
   for (std::vector<InodeNumber> directories{kRootInode}; !directories.empty();) {
     const InodeNumber directory = directories.back();
     directories.pop_back();
+    if (directory == filler_directory_) continue;
     co_await client.GetAttributes({directory});
     for (const DirectoryEntry& entry : co_await client.ListDirectory(directory, 100)) {
       if (!inodes.insert(entry.inode).second) continue;
+      co_await client.GetExtendedAttribute({entry.inode});
       if (S_ISDIR(entry.type)) {
         directories.push_back(entry.inode);
+      } else if (S_ISLNK(entry.type)) {
+        co_await client.ReadLink({entry.inode});
       } else {
         co_await ReadFile(client, entry.inode);
       }

@@ -28,6 +28,9 @@ class RandomWorkload {
   // Reads every name, mode and slot through `node`, and returns the inodes that the root leads to.
   Task<std::set<InodeNumber>> ReadTree(size_t node);
 
+  // Permits ENOSPC from now on. Returns a directory that no client enters.
+  InodeNumber BeginFillingDisks();
+
   const History& GetHistory() const { return history_; }
 
  private:
@@ -56,6 +59,7 @@ class RandomWorkload {
   size_t file_name_count_;
   double burst_continuation_probability_;
   double private_directory_probability_;
+  InodeNumber filler_directory_ = 0;
   std::vector<InodeNumber> shared_directories_;
   std::vector<InodeNumber> private_directories_;  // By node; other nodes use them rarely.
 };

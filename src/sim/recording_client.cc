@@ -1,5 +1,6 @@
 #include "sim/recording_client.h"
 
+#include <fcntl.h>
 #include <sys/stat.h>
 
 #include <numeric>
@@ -13,6 +14,17 @@ namespace {
 using enum OperationType;
 
 constexpr size_t kMaxSlotsPerWrite = 10;
+constexpr const char* kAttributeName = "user.value";
+
+// The text of a link's target or an attribute's value. Its size depends on `value`.
+std::string EncodeText(SlotValue value) {
+  return std::string(EncodeSlots({&value, 1}, value % 3 == 0 ? 1024 : 16).GetView());
+}
+
+std::vector<SlotValue> DecodeText(const std::string& text) {
+  if (text.empty()) return {0};
+  return DecodeSlots({{Buffer::CopyFrom(text)}}, text.size());
+}
 
 }  // namespace
 
@@ -82,7 +94,7 @@ void RecordingClient::RecordAttributes(Operation& operation, const Attributes& a
   operation.inode = attributes.inode;
   if (attributes.inode == 0) return;
   const size_t slot_size = GetSlotSize(attributes.inode);
-  const uint64_t size = S_ISDIR(attributes.status.mode) ? 0 : attributes.status.size;
+  const uint64_t size = S_ISREG(attributes.status.mode) ? attributes.status.size : 0;
   operation.attributes = {attributes.status.mode & ALLPERMS,
                           size % slot_size == 0 ? size / slot_size : kCorruptSlot};
 }
@@ -164,6 +176,24 @@ Task<> RecordingClient::Link(InodeNumber inode, Name name) {
                [&](const Entry& entry) { cache_.InsertEntry(operation, entry); });
 }
 
+Task<> RecordingClient::MakeSymbolicLink(Name name) {
+  const SlotValue value = history_.operations.size();
+  Operation& operation = BeginChange({.type = kMakeSymbolicLink, .name = name, .values = {value}});
+  const NewInode link{.mode = S_IFLNK | kInitialMode, .symlink_target = EncodeText(value)};
+  EndOperation(operation, co_await file_system_.MakeInode(name.parent, name.name, link),
+               [&](const Entry& entry) {
+                 RecordAttributes(operation, entry.attributes);
+                 cache_.InsertEntry(operation, entry);
+               });
+}
+
+Task<> RecordingClient::ReadLink(InodeReference reference) {
+  Operation& operation = BeginOperation(
+      {.type = kReadLink, .inode = reference.inode, .lookup_end = reference.lookup_end});
+  EndOperation(operation, co_await file_system_.ReadLink(reference.inode),
+               [&](const std::string& target) { operation.values = DecodeText(target); });
+}
+
 Task<> RecordingClient::Unlink(Name name) {
   Operation& operation = BeginChange({.type = kUnlink, .name = name});
   EndOperation(operation, co_await file_system_.Unlink(name.parent, name.name));
@@ -207,6 +237,26 @@ Task<> RecordingClient::SetMode(InodeReference reference, uint32_t mode) {
                                       .lookup_end = reference.lookup_end});
   EndOperation(operation, co_await file_system_.SetAttributes(reference.inode, {.mode = mode}),
                [&](const Attributes& attributes) { cache_.InsertAttributes(attributes); });
+}
+
+Task<> RecordingClient::SetExtendedAttribute(InodeReference reference) {
+  const SlotValue value = history_.operations.size();
+  Operation& operation = BeginChange({.type = kSetExtendedAttribute,
+                                      .inode = reference.inode,
+                                      .values = {value},
+                                      .lookup_end = reference.lookup_end});
+  EndOperation(operation, co_await file_system_.SetExtendedAttribute(
+                              reference.inode, kAttributeName, EncodeText(value), 0));
+}
+
+Task<> RecordingClient::GetExtendedAttribute(InodeReference reference) {
+  Operation& operation = BeginOperation({.type = kGetExtendedAttribute,
+                                         .inode = reference.inode,
+                                         .lookup_end = reference.lookup_end});
+  EndOperation(operation, co_await file_system_.GetExtendedAttributes(reference.inode),
+               [&](std::map<std::string, std::string> attributes) {
+                 operation.values = DecodeText(attributes[kAttributeName]);
+               });
 }
 
 Task<> RecordingClient::Truncate(InodeReference reference, uint64_t slot_count) {
@@ -267,6 +317,28 @@ Task<> RecordingClient::Write(RecordedHandle handle, std::optional<uint64_t> fir
                                       .values = std::move(values)});
   EndOperation(operation, co_await file_system_.Write(std::move(request)),
                [&](uint64_t offset) { operation.first_slot = offset / slot_size; });
+}
+
+Task<> RecordingClient::PunchHole(RecordedHandle handle, uint64_t first_slot, size_t slot_count) {
+  Operation& operation = BeginChange({.type = kPunchHole,
+                                      .inode = handle.inode,
+                                      .open_index = handle.open_index,
+                                      .first_slot = first_slot,
+                                      .values = std::vector<SlotValue>(slot_count)});
+  const size_t slot_size = GetSlotSize(handle.inode);
+  EndOperation(operation,
+               co_await file_system_.Allocate(handle.id, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE,
+                                              first_slot * slot_size, slot_count * slot_size));
+}
+
+Task<> RecordingClient::Extend(RecordedHandle handle, uint64_t slot_count) {
+  Operation& operation = BeginChange({.type = kExtend,
+                                      .inode = handle.inode,
+                                      .open_index = handle.open_index,
+                                      .first_slot = slot_count});
+  const size_t slot_size = GetSlotSize(handle.inode);
+  EndOperation(operation, co_await file_system_.Allocate(handle.id, 0, (slot_count - 1) * slot_size,
+                                                         slot_size));
 }
 
 Task<> RecordingClient::Flush(RecordedHandle handle) {

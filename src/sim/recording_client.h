@@ -37,6 +37,8 @@ class RecordingClient {
   Task<std::optional<RecordedHandle>> Create(Name name);
   Task<InodeNumber> MakeDirectory(Name name);
   Task<> Link(InodeNumber inode, Name name);
+  Task<> MakeSymbolicLink(Name name);
+  Task<> ReadLink(InodeReference reference);
   Task<> Unlink(Name name);
   Task<> RemoveDirectory(Name name);
   Task<> Rename(Name source, Name target, RenameMode mode);
@@ -44,12 +46,17 @@ class RecordingClient {
   // Returns the slot count.
   Task<uint64_t> GetAttributes(InodeReference reference);
   Task<> SetMode(InodeReference reference, uint32_t mode);
+  // Sets the inode's one extended attribute to a unique value.
+  Task<> SetExtendedAttribute(InodeReference reference);
+  Task<> GetExtendedAttribute(InodeReference reference);
   Task<> Truncate(InodeReference reference, uint64_t slot_count);
 
   Task<std::optional<RecordedHandle>> Open(InodeReference reference, OpenOptions options);
   Task<> Read(RecordedHandle handle, uint64_t first_slot, size_t slot_count);
   // An unset `first_slot` appends.
   Task<> Write(RecordedHandle handle, std::optional<uint64_t> first_slot, size_t slot_count);
+  Task<> PunchHole(RecordedHandle handle, uint64_t first_slot, size_t slot_count);
+  Task<> Extend(RecordedHandle handle, uint64_t slot_count);
   Task<> Flush(RecordedHandle handle);
   // Flushes first.
   Task<> Close(RecordedHandle handle);

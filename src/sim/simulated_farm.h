@@ -28,6 +28,7 @@ class SimulatedFarm : public ClusterSimulation {
   // Null while the node's process is not running.
   Node* GetNode(size_t index) { return hosts_.at(index)->node; }
   NodeFileSystem& GetFileSystem(size_t index) { return GetNode(index)->GetFileSystem(); }
+  uint64_t GetDiskSize() const { return options_.disk_size; }
   bool HasDisk(size_t index) const { return hosts_.at(index)->index != nullptr; }
 
   void StartNode(size_t index);
