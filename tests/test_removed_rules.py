@@ -1,0 +1,43 @@
+"""Each test of a rule of the kernel adapter fails when the nodes run without that rule."""
+
+import os
+
+import pytest
+
+import local_cluster
+import test_kernel_caches as caches
+import test_stalled_callers as callers
+
+
+@pytest.fixture
+def create_cluster_without_rule(monkeypatch, create_cluster):
+    binary = local_cluster.WUTONG.parent / "tests/wutong_without_rule"
+    if not binary.exists():
+        pytest.skip(f"{binary} is not built")
+
+    def start_cluster(rule):
+        monkeypatch.setattr(local_cluster, "WUTONG", binary)
+        monkeypatch.setenv("WUTONG_REMOVED_RULE", rule)
+        return create_cluster()
+
+    return start_cluster
+
+
+def test_renamed_entry_is_stale_without_rule(create_cluster_without_rule):
+    cluster = create_cluster_without_rule("renamed_entries")
+    with pytest.raises(AssertionError, match="b'old' == b'new'"):
+        caches.test_entry_renamed_into_shared_directory_is_not_cached(cluster)
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="changes the user id")
+def test_create_skips_permission_check_without_rule(create_cluster_without_rule, capfd):
+    cluster = create_cluster_without_rule("checks_in_create")
+    with pytest.raises(AssertionError):
+        caches.test_create_that_races_with_peer_checks_permissions(cluster)
+    assert "opened a root-only file" in capfd.readouterr().err
+
+
+def test_killed_caller_truncates_file_without_rule(create_cluster_without_rule):
+    cluster = create_cluster_without_rule("abandoned_calls")
+    with pytest.raises(AssertionError, match="b'' == b'frame'"):
+        callers.test_killed_caller_does_not_destroy_file_after_stall(cluster, "open('frame', 'w')")
