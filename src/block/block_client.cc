@@ -4,7 +4,9 @@
 #include <limits>
 #include <ranges>
 
+#include "base/safety_rules.h"
 #include "block/messages.h"
+#include "block/read_window.h"
 #include "block/replica_selector.h"
 #include "block/retry_backoff.h"
 #include "runtime/combinators.h"
@@ -25,9 +27,9 @@ Channel SelectChannel(size_t byte_count) {
 GroupId GetGroupOf(const Block& block) { return GetGroupId(block.range.first); }
 
 // An upper bound on the size of `block` in a message. The minimum bounds the number of blocks in a
-// batch, which must fit in one record of the store's journal.
+// batch, which must fit in one record of the store's journal: 2 MiB on the smallest disk.
 size_t GetEncodedSize(const Block& block) {
-  return std::max(block.data.size() + 5 * block.checksums.size() + 40, 4 * kKiB);
+  return std::max(block.data.size() + 5 * block.checksums.size() + 40, 5 * kKiB);
 }
 
 // Splits `blocks` into batches that fit in a message. A group is split only if it does not fit.
@@ -74,6 +76,12 @@ struct Delivery {
   Result<WriteBlocksResponse> result;
 };
 using Deliveries = boost::container::small_vector<Delivery, 3>;
+
+template <typename Response>
+struct PendingResponse {
+  std::optional<Response> response;
+  Condition completed;
+};
 
 class BlockClientImpl final : public BlockClient {
  public:
@@ -245,6 +253,37 @@ class BlockClientImpl final : public BlockClient {
     co_return response;
   }
 
+  // The replica sends its response even after a timeout, so the read stays in the window until
+  // then.
+  template <typename Request>
+  ResponseTask<Request> CallInWindow(NodeId node, Request request) {
+    using Response = Result<typename Request::Response>;
+    co_await read_windows_[node].BeginRead();
+    const auto call = std::make_shared<PendingResponse<Response>>();
+    membership_.GetScope().Spawn(CompleteBulkRead(node, std::move(request), call));
+    while (!call->response) co_await call->completed.Wait();
+    co_return *std::move(call->response);
+  }
+
+  template <typename Request, typename Response>
+  Task<> CompleteBulkRead(NodeId node, Request request,
+                          std::shared_ptr<PendingResponse<Response>> call) {
+    const TimePoint start_time = membership_.GetLoop().GetTime();
+    call->response.emplace(co_await CallReplica(node, std::move(request), {Channel::kBulk}));
+    read_windows_[node].EndRead(membership_.GetLoop().GetTime() - start_time);
+    call->completed.NotifyAll();
+  }
+
+  template <typename Request>
+  ResponseTask<Request> ReadInWindow(NodeId node, Request request, Duration timeout) {
+    auto call = CallInWindow(node, std::move(request));
+    if (timeout == Duration::max()) co_return co_await call;
+    if (auto response = co_await RunWithTimeout(std::move(call), timeout)) {
+      co_return *std::move(response);
+    }
+    co_return MakeError(ErrorCode::kTimeout, "a bulk read from node {} timed out", node);
+  }
+
   template <typename Request>
   ResponseTask<Request> CallAnyReplica(GroupId group, Request request, Channel channel) {
     EventLoop& loop = membership_.GetLoop();
@@ -263,7 +302,10 @@ class BlockClientImpl final : public BlockClient {
               std::max(selector_.GetTimeout(node), minimum) * (1 << std::min(round, 10));
         }
         const TimePoint start_time = loop.GetTime();
-        auto response = co_await CallReplica(node, request, options);
+        const bool uses_window = channel == Channel::kBulk && node != membership_.GetNodeId() &&
+                                 IsRuleEnabled("bulk_read_window");
+        auto response = co_await (uses_window ? ReadInWindow(node, request, options.timeout)
+                                              : CallReplica(node, request, options));
         const Duration latency = loop.GetTime() - start_time;
         selector_.RecordLatency(node, response ? latency : std::max<Duration>(latency, 100ms));
         if (response) co_return response;
@@ -283,6 +325,7 @@ class BlockClientImpl final : public BlockClient {
       std::make_shared<IntrusiveList<HorizonHold>>();
   int64_t& write_retry_count_;
   int64_t& read_retry_count_;
+  std::map<NodeId, ReadWindow> read_windows_;
 };
 
 }  // namespace

@@ -23,6 +23,15 @@ bool HasLoneConsensusMember(const ClusterMap& map) {
   return controller_count == 1 || controller_count == 2;
 }
 
+// What installing an epoch would wait for if it included the reports to new lock masters.
+Task<> WaitForNewPrimaries(RpcEndpoint& rpc, const ClusterMap& map, Epoch previous_epoch) {
+  for (const GroupRecord& group : map.groups) {
+    if (group.primary_epoch <= previous_epoch || !group.GetPrimary()) continue;
+    const Address& address = map.nodes.at(*group.GetPrimary()).address;
+    while (!co_await rpc.Call(address, {}, ReachabilityProbeRequest{})) co_await Sleep(1s);
+  }
+}
+
 }  // namespace
 
 ClusterMember::ClusterMember(EventLoop& loop, RpcEndpoint& rpc,
@@ -130,8 +139,12 @@ Task<> ClusterMember::FollowMap() {
         link_->WaitForActiveChange());
     if (!changes) continue;
     if (*changes) {
+      const Epoch previous_epoch = map_.epoch;
       Result<> result = co_await PersistChanges(**changes);
       if (result) result = InstallChanges(**changes);
+      if (!IsRuleEnabled("install_waits_for_no_peer")) {
+        co_await WaitForNewPrimaries(rpc_, map_, previous_epoch);
+      }
       if (result) continue;
       Log(LogLevel::kError, "cannot install the cluster map: {}", result.error().message);
     } else if (loop_.GetTime() < search_time_) {
@@ -262,7 +275,7 @@ Task<> ClusterMember::SendHeartbeat(size_t controller_index, HeartbeatRequest re
 
   ObserveTick(response->tick);
   horizon_ = std::max(horizon_, response->horizon);
-  space_ = response->space;
+  if (response->space.capacity_bytes != 0) space_ = response->space;
   if (!response->utilization.empty()) {
     utilization_ = response->utilization;
     utilization_checksum_ = ComputeCrc32c(utilization_.GetView());
@@ -279,8 +292,10 @@ void ClusterMember::ProbeStalledPeers() {
     PeerActivity& activity = peers_[node].activity;
     const bool has_response = std::exchange(activity.has_response, false);
     const bool has_failure = std::exchange(activity.has_failure, false);
-    if (peers_[node].record != nullptr && !has_response &&
-        (has_failure || activity.pending_call_count > 0)) {
+    if (peers_[node].record == nullptr) continue;
+    if (has_response) {
+      peer_monitor_.RecordResponse(node);
+    } else if (has_failure || activity.pending_call_count > 0) {
       peer_monitor_.StartProbing(node);
     }
   }

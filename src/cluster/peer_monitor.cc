@@ -27,16 +27,23 @@ PeerMonitor::PeerMonitor(EventLoop& loop, RpcEndpoint& rpc, const ClusterMap& ma
 
 void PeerMonitor::StartProbing(NodeId node) {
   const NodeRecord& record = map_.nodes.at(node);
-  if (probed_peers_.insert(record.incarnation).second) {
+  const TimePoint report_time = scope_.GetLoop().GetTime() + kProbeTimeout;
+  if (probed_peers_.emplace(record.incarnation, report_time).second) {
     scope_.Spawn(ProbeUntilAnswered(record.incarnation, record.address));
   }
 }
 
+void PeerMonitor::RecordResponse(NodeId node) {
+  const auto probed = probed_peers_.find(map_.nodes.at(node).incarnation);
+  if (probed == probed_peers_.end()) return;
+  probed->second = scope_.GetLoop().GetTime() + kProbeTimeout;
+  unreachable_peers_.erase(probed->first);
+}
+
 Task<> PeerMonitor::ProbeUntilAnswered(Incarnation peer, Address address) {
-  const TimePoint report_time = scope_.GetLoop().GetTime() + kProbeTimeout;
   while (map_.IsLive(peer) && !co_await rpc_.Call(address, {}, ReachabilityProbeRequest{},
                                                   {Channel::kControl, kProbeTimeout})) {
-    if (scope_.GetLoop().GetTime() >= report_time) unreachable_peers_.insert(peer);
+    if (scope_.GetLoop().GetTime() >= probed_peers_.at(peer)) unreachable_peers_.insert(peer);
     co_await Sleep(kProbeRetryInterval);
   }
   unreachable_peers_.erase(peer);

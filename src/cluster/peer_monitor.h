@@ -18,6 +18,8 @@ class PeerMonitor {
 
   // Probes the live `node` until it answers or is fenced.
   void StartProbing(NodeId node);
+  // Any response shows that `node` is reachable, although a saturated link delays its probes.
+  void RecordResponse(NodeId node);
   // Lists the live `node` as unreachable for a few seconds.
   void AddReport(NodeId node);
   std::vector<Incarnation> ListUnreachablePeers();
@@ -27,7 +29,7 @@ class PeerMonitor {
 
   RpcEndpoint& rpc_;
   const ClusterMap& map_;
-  std::set<Incarnation> probed_peers_;
+  std::map<Incarnation, TimePoint> probed_peers_;  // With the time from which each is reported.
   std::set<Incarnation> unreachable_peers_;
   std::map<Incarnation, TimePoint> report_deadlines_;
   TaskScope scope_;

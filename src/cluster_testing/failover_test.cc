@@ -113,9 +113,10 @@ TEST(FailoverTest, ControllerThatIsCutOffFromNodesResigns) {
 }
 
 // A lock master dies, and its successor dies before it installs the first fence.
-TEST(FailoverTest, InstallsEpochsWithoutWaitingForPeers) {
+// Returns whether the third replica learns that it is the primary after the first two have failed.
+bool DoesThirdReplicaTakeOver() {
   SimulatedCluster cluster({.node_count = 6, .has_separate_controllers = true, .replica_count = 3});
-  ASSERT_TRUE(cluster.StartAll());
+  CHECK(cluster.StartAll());
   const NodeList replicas = cluster.GetLatestMap().groups[0].assigned_nodes;
   const size_t successor = cluster.GetIndex(replicas[1]);
   const ClusterMap& map = cluster.GetMembership(cluster.GetIndex(replicas[2])).GetMap();
@@ -123,10 +124,16 @@ TEST(FailoverTest, InstallsEpochsWithoutWaitingForPeers) {
   cluster.Kill(cluster.GetIndex(replicas[0]));
   cluster.GetSimulator().RunFor(2s);
   cluster.GetMachine(successor).Pause();
-  ASSERT_TRUE(cluster.WaitUntil([&] { return map.groups[0].GetPrimary() == replicas[1]; }, 2s));
+  CHECK(cluster.WaitUntil([&] { return map.groups[0].GetPrimary() == replicas[1]; }, 2s));
   const Epoch primary_epoch = map.groups[0].primary_epoch;
-  ASSERT_TRUE(cluster.WaitUntil([&] { return map.groups[0].GetPrimary() == replicas[2]; }, 3s));
-  EXPECT_GT(map.groups[0].primary_epoch, primary_epoch);
+  return cluster.WaitUntil([&] { return map.groups[0].GetPrimary() == replicas[2]; }, 3s) &&
+         map.groups[0].primary_epoch > primary_epoch;
+}
+
+TEST(FailoverTest, InstallsEpochsWithoutWaitingForPeers) {
+  EXPECT_TRUE(DoesThirdReplicaTakeOver());
+  const ScopedRuleRemoval removal("install_waits_for_no_peer");
+  EXPECT_FALSE(DoesThirdReplicaTakeOver());
 }
 
 // Returns whether a new controller lets the horizon pass a version in a dead node's log.

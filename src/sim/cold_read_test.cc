@@ -1,5 +1,8 @@
 #include <gtest/gtest.h>
 
+#include <ranges>
+
+#include "base/safety_rules.h"
 #include "sim/cold_read_scenario.h"
 
 namespace wutong {
@@ -32,6 +35,30 @@ TEST(ColdReadTest, LateReadersFallBackAfterPeersHaveEvicted) {
   const Result<Duration> elapsed = scenario.WaitForReaders();
   EXPECT_TRUE(elapsed) << elapsed.error().message;
   EXPECT_GT(scenario.SumMetric("cache_peer_misses_total"), 0);
+}
+
+// Returns how many nodes were fenced while readers saturated links that have a single queue.
+size_t CountFencedNodes(uint64_t seed) {
+  ColdReadScenario scenario({.seed = seed,
+                             .reader_count = 20,
+                             .file_size = 64 * kMiB,
+                             .link_bytes_per_second = 16 * kMiB,
+                             .uses_cooperative_cache = false});
+  SimulatedFarm& farm = scenario.GetFarm();
+  farm.GetSimulator().GetNetwork().GetOptions().has_single_send_queue = true;
+  const auto incarnations = farm.GetLatestMap().incarnations;
+  scenario.StartAllReaders();
+  const Result<Duration> elapsed = scenario.WaitForReaders();
+  EXPECT_TRUE(elapsed) << elapsed.error().message;
+  CHECK(farm.WaitUntilHealthy(10min));
+  return std::ranges::count_if(
+      incarnations, [&](const auto& entry) { return !farm.GetLatestMap().IsLive(entry.first); });
+}
+
+TEST(ColdReadTest, SaturatedLinksFenceNoNode) {
+  for (const uint64_t seed : {1, 2, 3}) EXPECT_EQ(CountFencedNodes(seed), 0) << "seed=" << seed;
+  const ScopedRuleRemoval removal("bulk_read_window");
+  EXPECT_TRUE(std::ranges::any_of(std::views::iota(1, 10), CountFencedNodes));
 }
 
 using Fault = void (*)(SimulatedFarm& farm, size_t index);

@@ -23,10 +23,14 @@ class SimulatedHost::Link : public std::enable_shared_from_this<Link> {
   void Send(int side, std::optional<Buffer> frame) {
     Side& sender = sides_[side];
     if (sender.error) return;
-    const Duration latency = network_.GenerateLatency(*sender.host, *sides_[1 - side].host);
+    Duration latency = network_.GenerateLatency(*sender.host, *sides_[1 - side].host);
     const bool is_capped = sender.host->uplink_.bytes_per_second != 0 ||
                            GetHost(1 - side).downlink_.bytes_per_second != 0;
-    const size_t unsent_size = is_capped && frame ? frame->size() : 0;
+    size_t unsent_size = is_capped && frame ? frame->size() : 0;
+    if (network_.options_.has_single_send_queue) {
+      const Duration now = network_.events_.GetTime();
+      latency += sender.host->uplink_.ReserveTransfer(now, std::exchange(unsent_size, 0)) - now;
+    }
     sender.outgoing.push_back(
         {network_.events_.GetTime() + latency, std::move(frame), unsent_size});
     if (!sender.is_transmitting) ScheduleDelivery(side, latency);

@@ -20,6 +20,9 @@ struct SimulatedNetworkOptions {
   Duration max_spike_delay = 500ms;
   // Per frame: its connection is reset at about the time of its arrival, before or after it.
   double reset_probability = 0;
+  // Whether all frames of a host share one unbounded queue at its send cap, in place of taking
+  // turns.
+  bool has_single_send_queue = false;
   // Per connection with stalled frames, when its partition ends.
   double reset_after_partition_probability = 0.25;
   Duration max_retransmission_delay = 200ms;
