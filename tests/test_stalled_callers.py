@@ -1,9 +1,11 @@
 """A call stalls while the cluster is unavailable, and only the caller's death ends it."""
 
 import contextlib
+import os
 import signal
 import subprocess
 import sys
+from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
 
@@ -79,3 +81,20 @@ def test_killed_caller_does_not_destroy_file_after_stall(cluster, statement):
     # This needs the locks that the killed caller requested first.
     (cluster.mounts[0] / "frame").chmod(0o600)
     assert (cluster.mounts[1] / "frame").read_bytes() == b"frame"
+
+
+@pytest.mark.parametrize("statement,name,exists", [
+    ("os.mkdir('new')", "new", False),
+    ("os.unlink('old')", "old", True),
+    ("os.rename('old', 'new')", "new", False),
+    ("os.rename('old', 'new')", "old", True),
+])
+def test_local_process_does_not_see_uncommitted_name(cluster, statement, name, exists):
+    directory = cluster.mounts[0]
+    (directory / "old").touch()
+    caller = start_caller(directory, statement)
+    with ThreadPoolExecutor(2) as pool, stall_caller(cluster, caller):
+        probes = [pool.submit(os.path.exists, directory / name),
+                  pool.submit(lambda: name in os.listdir(directory))]
+        assert all(probe.result() == exists for probe in wait(probes, timeout=1).done)
+    assert caller.wait(60) == 0
