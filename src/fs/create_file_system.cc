@@ -183,9 +183,14 @@ class SharedDiskFileSystem final : public NodeFileSystem {
 
   Task<Result<>> Allocate(HandleId id, int mode, uint64_t offset, uint64_t size,
                           bool clears_set_id_bits, const CallStatus* call) override {
-    return RunOnHandle<void>(id, [=](Session& session, Handle& handle) {
-      return AllocateFileRange(session, *handle.file, mode, offset, size, clears_set_id_bits, call);
-    });
+    const std::shared_ptr<Handle> handle = runner_.GetOpenFiles().FindHandle(id);
+    if (!handle) co_return MakePosixError(EBADF);
+    co_return co_await runner_.RunUpdate<void>(
+        call, [&](Session& session, auto& pending) -> Task<Result<>> {
+          CO_TRY(CheckHandle(*handle));
+          co_return co_await AllocateFileRange(session, *handle->file, mode, offset, size,
+                                               clears_set_id_bits, pending);
+        });
   }
 
   Task<Result<uint64_t>> Seek(HandleId id, uint64_t offset, int whence) override {
@@ -279,19 +284,24 @@ class SharedDiskFileSystem final : public NodeFileSystem {
 
   // Fails if data that was written through a handle of the file has been dropped since this one was
   // opened, or if the handle has lost a file lock.
+  static Result<> CheckHandle(const Handle& handle) {
+    if (handle.has_lost_lock ||
+        (handle.is_writable && handle.failure_count != handle.file->failure_count)) {
+      return MakePosixError(handle.file->last_errno);
+    }
+    return {};
+  }
+
   template <typename T, typename Operation>
   Task<Result<T>> RunOnHandle(HandleId id, Operation operation) {
     const std::shared_ptr<Handle> handle = runner_.GetOpenFiles().FindHandle(id);
     if (!handle) co_return MakePosixError(EBADF);
-    const auto has_failed = [&] {
-      return handle->has_lost_lock ||
-             (handle->is_writable && handle->failure_count != handle->file->failure_count);
-    };
+
     Result<T> result = co_await runner_.Run<T>([&](Session& session) -> Task<Result<T>> {
-      if (has_failed()) co_return MakePosixError(handle->file->last_errno);
+      CO_TRY(CheckHandle(*handle));
       co_return co_await operation(session, *handle);
     });
-    if (has_failed()) co_return MakePosixError(handle->file->last_errno);
+    CO_TRY(CheckHandle(*handle));
     co_return result;
   }
 

@@ -171,7 +171,8 @@ Task<Result<>> ChangeExtendedAttribute(Session& session, InodeNumber inode, cons
 }
 
 Task<Result<>> AllocateFileRange(Session& session, OpenFile& file, int mode, uint64_t offset,
-                                 uint64_t size, bool clears_set_id_bits, const CallStatus* call) {
+                                 uint64_t size, bool clears_set_id_bits,
+                                 PendingResult<void>& pending) {
   constexpr int kZeroingModes = FALLOC_FL_PUNCH_HOLE | FALLOC_FL_ZERO_RANGE;
   if ((mode & ~(kZeroingModes | FALLOC_FL_KEEP_SIZE)) != 0) co_return MakePosixError(EOPNOTSUPP);
   if (size > kMaxFileSize || offset > kMaxFileSize - size) co_return MakePosixError(EFBIG);
@@ -183,13 +184,13 @@ Task<Result<>> AllocateFileRange(Session& session, OpenFile& file, int mode, uin
   AttributeChanges changes{.clears_set_id_bits = clears_set_id_bits};
   if ((mode & kZeroingModes) != 0) {
     CO_TRY(co_await PunchHole(session, *locked.cached, file, offset,
-                              std::min(offset + size, status.size), call));
+                              std::min(offset + size, status.size), pending.call));
     changes.modify_time = session.GetTimestamp();
   }
   const uint64_t min_size = (mode & FALLOC_FL_KEEP_SIZE) == 0 ? offset + size : 0;
-  co_await session.log.WaitUntilDurable(
-      CO_TRY(co_await CommitChanges(session, *locked.cached, changes, call, min_size)));
-  co_return {};
+  const Sequence sequence =
+      CO_TRY(co_await CommitChanges(session, *locked.cached, changes, pending.call, min_size));
+  co_return co_await WaitForCommit<void>(session, pending, sequence, {});
 }
 
 }  // namespace wutong

@@ -23,6 +23,7 @@ Task<Result<>> RedoTruncation(Session& session, CachedInode& cached, OpenFile& f
 
 // Implements FileSystem::Allocate. Idempotent, and not atomic across map pages.
 Task<Result<>> AllocateFileRange(Session& session, OpenFile& file, int mode, uint64_t offset,
-                                 uint64_t size, bool clears_set_id_bits, const CallStatus* call);
+                                 uint64_t size, bool clears_set_id_bits,
+                                 PendingResult<void>& pending);
 
 }  // namespace wutong

@@ -152,5 +152,30 @@ TEST_P(PausedWriterTest, OpenDoesNotFailForDroppedWritesOfOtherHandle) {
 
 INSTANTIATE_TEST_SUITE_P(Sizes, PausedWriterTest, testing::Values(100, 100 * kKiB, 3 * kMiB));
 
+// The node is cut off at each moment of the call, in steps of 20 us.
+TEST(FencingTest, ReplayedHolePunchIsNotRepeated) {
+  constexpr size_t kNode = 3;
+  int replayed_count = 0;
+  for (Duration delay = 0us; delay < 1ms; delay += 20us) {
+    FaultTestFarm farm;
+    farm.Call(kNode, &PathClient::WriteFile, "/file", "old");
+    const HandleId handle = farm.Call(kNode, &PathClient::Open, "/file", O_WRONLY);
+    const Incarnation incarnation = farm.GetMembership(kNode).GetIncarnation();
+    const auto punch =
+        farm.StartTask(kNode, farm.GetFileSystem(kNode).Allocate(
+                                  handle, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, 0, 3));
+    farm.RunFor(delay);
+    farm.SetIsolated(kNode, true);
+    farm.WaitForRecovery(incarnation, 0);
+    if (punch->has_value() || farm.Call(0, &PathClient::ReadFile, "/file") == "old") continue;
+    ++replayed_count;
+    farm.Call(0, &PathClient::WriteFile, "/file", "new");
+    farm.SetIsolated(kNode, false);
+    EXPECT_TRUE(farm.WaitForCall(punch));
+    EXPECT_EQ(farm.Call(0, &PathClient::ReadFile, "/file"), "new");
+  }
+  EXPECT_GT(replayed_count, 0);
+}
+
 }  // namespace
 }  // namespace wutong

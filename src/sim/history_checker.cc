@@ -172,12 +172,8 @@ class HistoryChecker {
       case kRead:
       case kWrite:
       case kAppend:
-        AddTransfer();
-        break;
       case kPunchHole:
         AddTransfer();
-        // It is idempotent, so after a fence it is repeated even if its record was replayed.
-        if (interval_.is_interrupted && !std::exchange(interval_.is_optional, true)) AddTransfer();
         break;
       case kSetExtendedAttribute:
         AddAccess(extended_attributes_[inode], std::nullopt, operation.values.front());
