@@ -53,6 +53,7 @@ FaultInjector::FaultInjector(SimulatedFarm& farm, RandomWorkload& workload)
     faults_ = {&Self::FlipBits, &Self::FlipBits, &Self::ResetConnections, &Self::SkewClock};
     return;
   }
+  if (random_.GenerateBool(0.1)) faults_ = {&Self::DelayFrames};
   while (faults_.empty()) {
     for (const Fault fault :
          {&Self::KillNode,     &Self::CutPowerOfNode, &Self::CutPowerOfCluster,
@@ -370,6 +371,19 @@ void FaultInjector::DegradeNetwork(size_t node) {
   options.reset_probability = random_.SelectValue({0.0, 0.003, 0.03});
   ScheduleEnd(SelectDuration(),
               [&options] { options.spike_probability = options.reset_probability = 0; });
+}
+
+// Spikes that outlast a write-back but no lease, under load: grants cross releases and changes.
+void FaultInjector::DelayFrames(size_t node) {
+  LogFault("short delay spikes on all links", node);
+  SimulatedNetworkOptions& options = simulator_.GetNetwork().GetOptions();
+  options.spike_probability = random_.SelectValue({0.01, 0.03, 0.1});
+  options.max_spike_delay = random_.SelectValue<Duration>({5ms, 400ms, 400ms});
+  for (int i = 0; i < 8; ++i) {
+    workload_.StartBursts();
+    RunFor(random_.GenerateDuration(0s, 1s));
+  }
+  options.spike_probability = 0;
 }
 
 void FaultInjector::SkewClock(size_t node) {

@@ -52,6 +52,7 @@ class FaultInjector {
   void ResetConnections(size_t node);
   void DelayNode(size_t node);
   void DegradeNetwork(size_t node);
+  void DelayFrames(size_t node);
   void SkewClock(size_t node);
   void FlipBits(size_t node);
   void RequestDrain(size_t node, bool is_draining);

@@ -97,6 +97,7 @@ struct Operation {
 struct History {
   std::deque<Operation> operations;
   uint64_t last_order = 0;
+  uint64_t written_bytes = 0;
   std::optional<uint64_t> first_full_order;  // Disks may be full from this order on.
 };
 

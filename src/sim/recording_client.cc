@@ -33,6 +33,7 @@ RecordingClient::RecordingClient(SimulatedFarm& farm, size_t node, History& hist
     : simulator_(farm.GetSimulator()),
       node_(*farm.GetNode(node)),
       node_index_(node),
+      disk_size_(farm.GetDiskSize()),
       file_system_(node_.GetFileSystem()),
       history_(history),
       slot_sizes_(std::move(slot_sizes)),
@@ -309,6 +310,10 @@ Task<> RecordingClient::Write(RecordedHandle handle, std::optional<uint64_t> fir
   std::iota(values.begin(), values.end(), history_.operations.size() * kMaxSlotsPerWrite);
   const size_t slot_size = GetSlotSize(handle.inode);
   WriteRequest request{.handle = handle.id, .data = EncodeSlots(values, slot_size)};
+  history_.written_bytes += request.data.size();
+  if (history_.written_bytes > disk_size_ / 2 && !history_.first_full_order) {
+    history_.first_full_order = history_.last_order;
+  }
   if (first_slot) request.offset = *first_slot * slot_size;
   Operation& operation = BeginChange({.type = first_slot ? OperationType::kWrite : kAppend,
                                       .inode = handle.inode,

@@ -76,6 +76,7 @@ class RecordingClient {
   Simulator& simulator_;
   Node& node_;
   size_t node_index_;
+  uint64_t disk_size_;
   FileSystem& file_system_;
   History& history_;
   std::vector<size_t> slot_sizes_;
