@@ -4,7 +4,6 @@
 import argparse
 import contextlib
 import json
-import os
 import shutil
 import statistics
 import subprocess
@@ -13,9 +12,9 @@ import tempfile
 from collections import defaultdict
 from collections.abc import Iterator
 from pathlib import Path
-from typing import Any
 
-BENCH_DIRECTORY = Path(__file__).resolve().parent
+from support import PROJECT_DIRECTORY, WUTONG, Report, format_mounts, list_mounts, run_command
+
 PEERS = ["cephfs", "glusterfs", "moosefs", "seaweedfs"]
 SET_UP_FAILURE_EXIT_CODE = 2
 UNCOMPARED_KEYS = {"case", "mounts", "seed", "count"}
@@ -25,35 +24,30 @@ FAILURE_KEYS = ["error_count", "wrong_answer_count"]
 Samples = dict[tuple[str, str], list[float]]
 
 
-def run_command(*arguments: object) -> str:
-    return subprocess.run([str(argument) for argument in arguments], check=True, text=True,
-                          stdout=subprocess.PIPE).stdout
-
-
 @contextlib.contextmanager
-def start_cluster(system: str, options: argparse.Namespace) -> Iterator[str]:
-    """Yields the mount list of a new cluster, then stops it and deletes its files."""
+def start_cluster(system: str, options: argparse.Namespace) -> Iterator[list[Path]]:
+    """Yields the mounts of a new cluster, then stops it and deletes its files."""
     directory = Path(tempfile.mkdtemp(prefix=f"{system}-", dir=options.directory)).resolve()
     command = [options.wutong, "local"] if system == "wutong" else [
-        BENCH_DIRECTORY / "peers" / system]
+        PROJECT_DIRECTORY / "bench/peers" / system]
     try:
         if system == "wutong":
             run_command(*command, "up", directory, "--nodes", options.nodes,
                         "--disk-size", options.disk_size)
         else:
             run_command(*command, "up", directory, options.peer_servers, options.nodes)
-        yield ",".join(str(directory / "mnt" / str(index)) for index in range(options.nodes))
+        yield list_mounts(directory, options.nodes)
     finally:
         if any(directory.iterdir()):
             run_command(*command, "down", directory)
         shutil.rmtree(directory)
 
 
-def run_suite(system: str, options: argparse.Namespace) -> list[dict[str, Any]]:
+def run_suite(system: str, options: argparse.Namespace) -> list[Report]:
     """Returns one report per case. Failed calls and wrong answers are counted in the reports."""
     with start_cluster(system, options) as mounts:
-        command = [options.wutong, "bench", "suite", mounts, *options.cases, "--fsync",
-                   *options.suite_arguments]
+        command = [options.wutong, "bench", "suite", format_mounts(mounts), *options.cases,
+                   "--fsync", *options.suite_arguments]
         result = subprocess.run(command, text=True, stdout=subprocess.PIPE)
     if result.returncode == SET_UP_FAILURE_EXIT_CODE or not result.stdout or result.returncode < 0:
         raise subprocess.CalledProcessError(result.returncode, command)
@@ -110,8 +104,7 @@ def parse_options(arguments: list[str]) -> argparse.Namespace:
     parser.add_argument("--disk-size", default="2G", help="of each Wutong node")
     parser.add_argument("--directory", type=Path, default="/var/tmp",
                         help="parent of the clusters' temporary directories")
-    parser.add_argument("--wutong", type=Path, help="the wutong program", default=os.environ.get(
-        "WUTONG_BINARY", BENCH_DIRECTORY.parent / "build/wutong"))
+    parser.add_argument("--wutong", type=Path, default=WUTONG, help="the wutong program")
     separator_index = arguments.index("--") if "--" in arguments else len(arguments)
     options = parser.parse_intermixed_args(arguments[:separator_index])
     options.suite_arguments = arguments[separator_index + 1:]

@@ -1,14 +1,13 @@
 #!/usr/bin/env python3
-"""Fills one directory from every node, compares its create rate with a small one's, and lists it."""
+"""Fills one directory from every node, compares its create rate with a small one, and lists it."""
 
 import argparse
-import json
 import multiprocessing
 import os
 import time
 from pathlib import Path
 
-from resync_support import local_cluster
+from support import get_resident_mib, print_report, start_local_cluster
 
 PROCESSES_PER_MOUNT = 3
 SMALL_ENTRY_COUNT = 100_000
@@ -32,12 +31,6 @@ def measure_creates(mounts: list[Path], name: str, prefix: str, count: int) -> i
     return round(count / (time.monotonic() - start_time))
 
 
-def get_peak_resident_mib(cluster: Path) -> int:
-    statuses = [Path(f"/proc/{int(path.read_text())}/status").read_text()
-                for path in cluster.glob("node/*/pid")]
-    return max(int(status.split("VmHWM:")[1].split()[0]) for status in statuses) // 1024
-
-
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("directory", type=Path, help="for a new cluster; must not exist")
@@ -46,12 +39,13 @@ def main() -> None:
     parser.add_argument("--memory-budget", default="256M")
     options = parser.parse_args()
 
-    def print_report(**values: object) -> None:
-        print(json.dumps({**values, "peak_resident_mib": get_peak_resident_mib(options.directory)}),
-              flush=True)
+    def print_report_with_memory(**values: object) -> None:
+        print_report(**values, peak_resident_mib=int(max(
+            get_resident_mib(options.directory, index, is_peak=True)
+            for index in range(options.nodes))))
 
     settings = [f"memory_budget={options.memory_budget}", "disk_prewrite_size=64M"]
-    with local_cluster(options.directory, options.nodes, settings) as mounts:
+    with start_local_cluster(options.directory, options.nodes, settings) as mounts:
         for name in ("small", "large"):
             (mounts[0] / name).mkdir()
         measure_creates(mounts, "small", "fill", SMALL_ENTRY_COUNT)
@@ -60,15 +54,17 @@ def main() -> None:
             count = min(1_000_000, options.entries - entry_count)
             rate = measure_creates(mounts, "large", f"fill{entry_count}", count)
             entry_count += count
-            print_report(entry_count=entry_count, files_per_second=rate)
+            print_report_with_memory(entry_count=entry_count, files_per_second=rate)
         # Alternating, so that a drift of the machine affects both alike.
         for run in range(3):
-            print_report(**{name: measure_creates(mounts, name, f"run{run}", SAMPLE_FILE_COUNT)
-                            for name in ("small", "large")})
+            print_report_with_memory(**{
+                name: measure_creates(mounts, name, f"run{run}", SAMPLE_FILE_COUNT)
+                for name in ("small", "large")})
             entry_count += SAMPLE_FILE_COUNT
         start_time = time.monotonic()
         listed_count = sum(1 for _ in os.scandir(mounts[-1] / "large"))
-        print_report(listed_count=listed_count, seconds=round(time.monotonic() - start_time, 1))
+        print_report_with_memory(listed_count=listed_count,
+                                 seconds=round(time.monotonic() - start_time, 1))
         if listed_count != entry_count:
             raise SystemExit(f"listed {listed_count} entries, expected {entry_count}")
 

@@ -17,16 +17,15 @@ import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
-from typing import Any
 
-MIB = 1 << 20
+from support import (MIB, WUTONG, Report, format_mounts, get_resident_mib, list_mounts,
+                     print_report, run_command)
+
 SEARCH_PATH_LENGTH = 40
 MODULES_PER_DIRECTORY = 100
 START_UP_RUN_COUNT = 21
 # Longer than the delay before an unlinked inode is freed, and than a store checkpoint.
 SETTLING_SECONDS = 10
-
-Report = dict[str, Any]
 
 
 def time_command(*arguments: object, environment: dict[str, str] | None = None) -> float:
@@ -36,25 +35,18 @@ def time_command(*arguments: object, environment: dict[str, str] | None = None) 
     return time.monotonic() - start_time
 
 
-def print_report(**values: Any) -> None:
-    print(json.dumps({key: round(value, 3) if isinstance(value, float) else value
-                      for key, value in values.items()}), flush=True)
-
-
 class Cluster:
     def __init__(self, options: argparse.Namespace) -> None:
         self.options = options
-        node_count = len(os.listdir(options.cluster / "mnt"))
-        self.mounts = [options.cluster / "mnt" / str(index) for index in range(node_count)]
+        self.mounts = list_mounts(options.cluster, len(os.listdir(options.cluster / "mnt")))
 
     def run_wutong(self, *arguments: object) -> Report:
-        command = [str(argument) for argument in (self.options.wutong, *arguments)]
-        report: Report = json.loads(subprocess.check_output(command))
+        report: Report = json.loads(run_command(self.options.wutong, *arguments))
         return report
 
     def publish_files(self, *arguments: object) -> Report:
         """Publishes from every mount but the last, whose caches stay cold."""
-        mounts = ",".join(map(str, self.mounts[:-1]))
+        mounts = format_mounts(self.mounts[:-1])
         return self.run_wutong("bench", "publish", "--mounts", mounts, *arguments)
 
     def create_tree(self, file_count: int, directory_count: int) -> tuple[Path, float]:
@@ -67,14 +59,10 @@ class Cluster:
     def remove_tree(self, tree: Path) -> float:
         return time_command(self.options.wutong, "rm", "-r", "--rate", self.options.rate, tree)
 
-    def get_resident_mib(self, index: int, field: str = "VmRSS") -> float:
-        pid = (self.options.cluster / f"node/{index}/pid").read_text().strip()
-        status = Path(f"/proc/{pid}/status").read_text()
-        return int(status.split(f"{field}:")[1].split()[0]) / 1024
-
     def get_usage(self) -> Report:
         space = shutil.disk_usage(self.mounts[0])
-        resident_mib = [self.get_resident_mib(index) for index in range(len(self.mounts))]
+        resident_mib = [get_resident_mib(self.options.cluster, index)
+                        for index in range(len(self.mounts))]
         return {"used_mib": space.used / MIB, "max_resident_mib": max(resident_mib),
                 "median_resident_mib": statistics.median(resident_mib)}
 
@@ -91,7 +79,8 @@ def measure_walks(cluster: Cluster) -> None:
             cold_du_per_second=file_count / time_command("du", "-s", tree),
             second_ls_per_second=file_count / time_command("ls", "-lRU", tree),
             remove_per_second=file_count / cluster.remove_tree(tree),
-            peak_resident_mib=cluster.get_resident_mib(len(cluster.mounts) - 1, "VmHWM"))
+            peak_resident_mib=get_resident_mib(options.cluster, len(cluster.mounts) - 1,
+                                               is_peak=True))
 
 
 def measure_deletion(cluster: Cluster) -> None:
@@ -183,8 +172,7 @@ def main() -> None:
     parser.add_argument("--file-size", type=int, default=1024, help="in bytes")
     parser.add_argument("--rate", type=int, default=0, help="for `wutong rm`")
     parser.add_argument("--publish-rate", type=int, default=1000, help="during `deletion`")
-    parser.add_argument("--wutong", type=Path,
-                        default=Path(__file__).resolve().parents[1] / "build/wutong")
+    parser.add_argument("--wutong", type=Path, default=WUTONG)
     options = parser.parse_args()
     options.cluster = options.cluster.resolve()
     if not (options.cluster / "mnt/2").is_mount():

@@ -18,9 +18,9 @@ import time
 import tomllib
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
-from typing import Any
 
-from resync_support import MIB, WUTONG, get_metric, local_cluster, run_wutong, wait_for_health
+from support import (MIB, WUTONG, Report, get_metric, print_report, run_wutong, start_local_cluster,
+                     wait_for_health)
 
 FILE_BYTES = 64 * MIB
 READ_BYTES = 128 << 10
@@ -28,7 +28,6 @@ READER_PROCESS_COUNT = 8
 # The load runs this long before the node stops, and again before it restarts.
 BASELINE_SECONDS = 8
 
-Record = dict[str, Any]
 Sample = tuple[float, float]  # The Unix time of a read's start, and its latency in ms.
 
 
@@ -71,7 +70,7 @@ def read_at_rate(paths: list[Path], rate: float, end_time: float) -> list[Sample
     return samples
 
 
-def run_read_load(mount: Path, rate: float, seconds: float) -> Record:
+def run_read_load(mount: Path, rate: float, seconds: float) -> Report:
     paths = sorted((mount / "assets").iterdir())
     arguments = (paths, rate / READER_PROCESS_COUNT, time.time() + seconds)
     fetched_bytes = -get_metric(mount, "cache_replica_received_bytes_total")
@@ -81,11 +80,11 @@ def run_read_load(mount: Path, rate: float, seconds: float) -> Record:
     return {"samples": samples, "disk_fraction": fetched_bytes / READ_BYTES / len(samples)}
 
 
-def replace_disk(config_path: Path, baseline_seconds: float) -> Record:
+def replace_disk(config_path: Path, baseline_seconds: float) -> Report:
     """Stops the node, erases its disk, restarts it and waits for its resync."""
     config = tomllib.loads(config_path.read_text())
     data_directory = config_path.parent / config["data_directory"]
-    events: Record = {"start": time.time()}
+    events: Report = {"start": time.time()}
     time.sleep(baseline_seconds)
     events["stop"] = time.time()
     run_wutong("node", "stop", "--config", config_path)
@@ -108,7 +107,7 @@ def compute_p99(samples: list[Sample], start_time: float, end_time: float) -> fl
     return latencies[len(latencies) * 99 // 100] if latencies else float("nan")
 
 
-def summarize_run(run: Record) -> Record:
+def summarize_run(run: Report) -> Report:
     summary = {"mb_per_second": run["copied_bytes"] / 1e6 / (run["complete"] - run["restart"]),
                "seconds": run["complete"] - run["restart"]}
     if samples := run.get("samples"):
@@ -123,7 +122,7 @@ def summarize_run(run: Record) -> Record:
     return {name: round(value, 2) for name, value in summary.items()}
 
 
-def draw_runs(runs: dict[str, Record], output_path: Path) -> None:
+def draw_runs(runs: dict[str, Report], output_path: Path) -> None:
     from matplotlib import pyplot  # type: ignore[import]
 
     figure, all_axes = pyplot.subplots(1, len(runs), sharey=True, squeeze=False,
@@ -147,15 +146,15 @@ def draw_runs(runs: dict[str, Record], output_path: Path) -> None:
     figure.savefig(output_path, dpi=80)
 
 
-def report_runs(runs: dict[str, Record], plot_path: Path | None) -> None:
+def report_runs(runs: dict[str, Report], plot_path: Path | None) -> None:
     for name, run in runs.items():
-        print(json.dumps({"run": name} | summarize_run(run)), flush=True)
+        print_report(run=name, **summarize_run(run))
     if plot_path:
         draw_runs({name: run for name, run in runs.items() if "samples" in run}, plot_path)
 
 
-def load_runs(paths: list[Path]) -> dict[str, Record]:
-    runs: dict[str, Record] = {}
+def load_runs(paths: list[Path]) -> dict[str, Report]:
+    runs: dict[str, Report] = {}
     for path in paths:
         runs.setdefault(path.name.split(".")[0], {}).update(json.loads(path.read_text()))
     return runs
@@ -165,7 +164,8 @@ def run_locally(options: argparse.Namespace) -> None:
     """Nodes 0 to 3 store the files, node 3 gets a new disk, and node 4 reads."""
     runs = {}
     settings = ["4:has_disk=false", "4:memory_budget=64M"]
-    with local_cluster(options.directory, 5, settings) as mounts, ThreadPoolExecutor() as executor:
+    with (start_local_cluster(options.directory, 5, settings) as mounts,
+          ThreadPoolExecutor() as executor):
         list(executor.map(populate_files, mounts[:4], [options.mib * MIB] * 4))
         config_path = options.directory / "node/3/wutong.toml"
         for _ in range(options.repetitions):

@@ -6,13 +6,13 @@ index row is as large as that of a full block with its 32 checksums.
 """
 
 import argparse
-import json
 import os
 import time
 from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
-from resync_support import MIB, get_metric, local_cluster, run_wutong, wait_for_health
+from support import (MIB, get_metric, get_resident_mib, print_report, run_wutong,
+                     start_local_cluster, wait_for_health)
 
 ROW_BYTES = 160
 BLOCKS_PER_FILE = 4096
@@ -33,12 +33,10 @@ def measure_return(directory: Path, **labels: object) -> None:
     run_wutong("node", "start", "--config", config_path)
     wait_for_health(config_path)
     seconds = time.monotonic() - start_time
-    status = Path(f"/proc/{(directory / 'node/2/pid').read_text().strip()}/status").read_text()
-    print(json.dumps(labels | {
-        "seconds": round(seconds, 2),
-        "peak_resident_mib": int(status.split("VmHWM:")[1].split()[0]) // 1024,
-        **{name: get_metric(config_path, f"resync_{name}_total")
-           for name in ("copied_bytes", "listed_entries", "pruned_blocks")}}), flush=True)
+    print_report(**labels, seconds=round(seconds, 2),
+                 peak_resident_mib=int(get_resident_mib(directory, 2, is_peak=True)),
+                 **{name: get_metric(config_path, f"resync_{name}_total")
+                    for name in ("copied_bytes", "listed_entries", "pruned_blocks")})
 
 
 def main() -> None:
@@ -47,7 +45,7 @@ def main() -> None:
     parser.add_argument("--entries", type=int, default=3_000_000, help="per node; 1 MiB each")
     options = parser.parse_args()
     config_path = options.directory / "node/2/wutong.toml"
-    with local_cluster(options.directory, 3, []) as mounts:
+    with start_local_cluster(options.directory, 3, []) as mounts:
         # Each node stores two thirds of the blocks.
         file_count = options.entries * 3 // 2 // BLOCKS_PER_FILE
         paths = [mounts[index % 3] / f"sparse-{index}" for index in range(file_count)]

@@ -11,7 +11,7 @@ import subprocess
 import time
 from pathlib import Path
 
-from resync_support import WUTONG, local_cluster, run_wutong
+from support import WUTONG, format_mounts, print_report, run_wutong, start_local_cluster
 
 SECONDS_PER_NODE = 5
 
@@ -23,9 +23,9 @@ def main() -> None:
     options = parser.parse_args()
     count = options.nodes
     settings = [f"{index}:has_disk=false" for index in (count, count + 1)]
-    with local_cluster(options.directory, count + 2, settings) as mounts:
+    with start_local_cluster(options.directory, count + 2, settings) as mounts:
         timeline_path = options.directory / "timeline.csv"
-        arguments = ("bench", "publish", "--mounts", ",".join(map(str, mounts[count:])), "--rename",
+        arguments = ("bench", "publish", "--mounts", format_mounts(mounts[count:]), "--rename",
                      "--threads", 2, "--size", "1024-32768", "--directories", 8,
                      "--seconds", SECONDS_PER_NODE * count + 3, "--timeline", timeline_path)
         with subprocess.Popen([WUTONG, *map(str, arguments)], stdout=subprocess.PIPE) as load:
@@ -43,9 +43,9 @@ def main() -> None:
             for row in csv.DictReader(timeline):
                 index = min(int(max(0, float(row["seconds"]) - 2)) // SECONDS_PER_NODE, count - 1)
                 longest_ms[index] = max(longest_ms[index], float(row["max_ms"]))
-        print(json.dumps({name: report[name] for name in ("error_count", "wrong_answer_count",
-                                                          "p50_ms", "p99_ms")}
-                         | {"longest_ms_by_node": longest_ms}))
+        print_report(**{name: report[name]
+                        for name in ("error_count", "wrong_answer_count", "p50_ms", "p99_ms")},
+                     longest_ms_by_node=longest_ms)
 
 
 if __name__ == "__main__":

@@ -16,16 +16,15 @@ from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from compare import BENCH_DIRECTORY, PEERS, format_values, start_cluster
+from compare import PEERS, format_values, start_cluster
+from support import PROJECT_DIRECTORY, WUTONG, run_command
 
-PROJECT_DIRECTORY = BENCH_DIRECTORY.parent
 COMMAND_TIMEOUT_SECONDS = 1800
 GIT = ["git", "-c", "user.name=bench", "-c", "user.email=bench@localhost"]
 
 
 def run_tool(*arguments: object) -> str:
-    return subprocess.run([str(argument) for argument in arguments], check=True, text=True,
-                          stdout=subprocess.PIPE, timeout=COMMAND_TIMEOUT_SECONDS).stdout
+    return run_command(*arguments, timeout=COMMAND_TIMEOUT_SECONDS)
 
 
 def prepare_inputs(directory: Path, file_count: int) -> None:
@@ -103,7 +102,7 @@ def provide_mounts(system: str, options: argparse.Namespace) -> Iterator[list[Pa
             yield [Path(name)] * 2
     else:
         with start_cluster(system, options) as mounts:
-            yield [Path(mount) for mount in mounts.split(",")]
+            yield mounts
 
 
 def parse_options() -> argparse.Namespace:
@@ -114,7 +113,7 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--build-target", default="wutong",
                         help="of this project, built without ccache; empty to skip the build")
     parser.add_argument("--directory", default="/var/tmp", help="holds the clusters")
-    parser.add_argument("--wutong", type=Path, default=PROJECT_DIRECTORY / "build/wutong")
+    parser.add_argument("--wutong", type=Path, default=WUTONG)
     parser.set_defaults(nodes=3, peer_servers=3, disk_size="4G")
     return parser.parse_args()
 
