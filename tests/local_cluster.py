@@ -2,6 +2,7 @@
 
 import json
 import os
+import pty
 import shutil
 import signal
 import socket
@@ -10,6 +11,8 @@ import time
 from pathlib import Path
 
 WUTONG = Path(os.environ.get("WUTONG_BINARY", Path(__file__).parents[1] / "build/wutong"))
+# Names in a directory are cached for as long as it has been unchanged, up to one second.
+FULL_TIMEOUT_AGE = 1.1
 
 
 def run_wutong(*arguments, check=True, timeout=180, **options):
@@ -17,6 +20,18 @@ def run_wutong(*arguments, check=True, timeout=180, **options):
                             timeout=timeout, **options)
     assert not check or result.returncode == 0, f"wutong {arguments} failed: {result.stderr}"
     return result
+
+
+def run_on_terminal(*arguments):
+    """Returns what `wutong` writes to standard error, which is a terminal."""
+    controller, terminal = pty.openpty()
+    run = subprocess.run([WUTONG, *arguments], stderr=terminal, timeout=120)
+    os.set_blocking(controller, False)
+    output = os.read(controller, 1 << 16).decode()
+    os.close(controller)
+    os.close(terminal)
+    assert run.returncode == 0, output
+    return output
 
 
 def wait_until(predicate, timeout=60, interval=0.05):

@@ -3,33 +3,10 @@
 import contextlib
 import os
 import signal
-import subprocess
 from pathlib import Path
 
 from local_cluster import WUTONG, LocalCluster, is_process_running, run_wutong, wait_until
-
-
-class NetworkNamespace:
-    """Exists until `close`, or until this process and the namespace's other processes exit."""
-
-    def __init__(self):
-        self._holder = subprocess.Popen(["unshare", "--net", "sh", "-c", "echo; exec cat"],
-                                        stdin=subprocess.PIPE, stdout=subprocess.PIPE)
-        assert self._holder.stdout.readline(), "cannot create a network namespace; root is needed"
-        self.pid = self._holder.pid
-
-    def run_command(self, *arguments, input=None):
-        result = subprocess.run(["nsenter", f"--net=/proc/{self.pid}/ns/net", *map(str, arguments)],
-                                input=input, capture_output=True, text=True, timeout=180)
-        assert result.returncode == 0, f"{arguments} failed: {result.stderr}"
-        return result.stdout
-
-    def configure_network(self, *commands):
-        self.run_command("ip", "-batch", "-", input="\n".join(commands))
-
-    def close(self):
-        self._holder.kill()
-        self._holder.communicate()
+from network_namespace import NetworkNamespace, Switch
 
 
 def get_host(index):
@@ -42,12 +19,10 @@ class NamespaceCluster(LocalCluster):
     def __init__(self, directory, node_count, disk_size="2G"):
         super().__init__(directory, node_count)
         self._disk_size = disk_size
-        self._switch = NetworkNamespace()
+        self._switch = Switch()
         self._namespaces = [NetworkNamespace() for _ in range(node_count)]
-        self._switch.configure_network("link add name switch up type bridge")
         for index, namespace in enumerate(self._namespaces):
-            self._switch.configure_network(f"link add name port{index} master switch up type veth "
-                                           f"peer name eth0 netns {namespace.pid}")
+            self._switch.connect_namespace(namespace.pid)
             namespace.configure_network("link set lo up", "link set eth0 up",
                                         f"address add {get_host(index)}/24 dev eth0")
 

@@ -33,9 +33,10 @@ while true; do sleep 3600 & wait; done
 class Namespaces:
     """The namespaces of a shell that prints a line once they are set up."""
 
-    def __init__(self, flags, script, *arguments, directory="/"):
+    def __init__(self, script, *arguments, directory):
         self._process = subprocess.Popen(
-            ["unshare", *flags, "--pid", "--kill-child", "bash", "-ec", script, "-", *arguments],
+            ["unshare", "--net", "--mount", "--uts", "--pid", "--kill-child",
+             "bash", "-ec", script, "-", *arguments],
             cwd=directory, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, env={"PATH": PATH})
         first_line = self._process.stdout.readline()
         assert first_line == b"started\n", first_line
@@ -47,17 +48,6 @@ class Namespaces:
         os.kill(self.pid, signal.SIGKILL)
         wait_until(lambda: not is_process_running(self.pid))
         self._process.communicate()
-
-
-class Switch(Namespaces):
-    def __init__(self):
-        super().__init__(["--net"], "ip link add bridge0 up type bridge; echo started; sleep 3600")
-
-    def connect_namespace(self, pid):
-        subprocess.run(
-            ["nsenter", "--target", str(self.pid), "--net", "sh", "-ec",
-             f"ip link add port{pid} type veth peer name eth0 netns {pid}\n"
-             f"ip link set port{pid} master bridge0 up"], check=True, env={"PATH": PATH})
 
 
 class Machine:
@@ -84,8 +74,7 @@ class Machine:
             disk.truncate(size)
 
     def power_on(self):
-        self._namespaces = Namespaces(["--net", "--mount", "--uts"], BOOT_SCRIPT, self.name,
-                                      directory=self._directory)
+        self._namespaces = Namespaces(BOOT_SCRIPT, self.name, directory=self._directory)
         self._switch.connect_namespace(self._namespaces.pid)
         self.run_script(f"ip address add {self._address}/24 dev eth0; ip link set eth0 up\n"
                         "if systemctl is-enabled wutong; then systemctl start wutong; fi")

@@ -1,8 +1,9 @@
-"""Helpers for the tests of POSIX behaviour."""
+"""System calls, commands and processes for the tests on real mounts."""
 
 import ctypes
 import os
 import select
+import struct
 import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor
@@ -12,9 +13,11 @@ import pytest
 AT_FDCWD = -100
 FALLOC_FL_KEEP_SIZE = 1
 FALLOC_FL_PUNCH_HOLE = 2
+KIB = 1 << 10
 MIB = 1 << 20
+NOBODY = 65534  # A user id and a group id.
 libc = ctypes.CDLL(None, use_errno=True)
-requires_root = pytest.mark.skipif(os.geteuid() != 0, reason="changes the user id")
+requires_root = pytest.mark.skipif(os.geteuid() != 0, reason="requires root")
 
 
 def select_size(default_size, full_size):
@@ -34,6 +37,17 @@ def run_command(*arguments, timeout=600, **options):
                             errors="replace", timeout=timeout, **options)
     assert result.returncode == 0, f"{arguments}: {result.stdout[-4000:]}{result.stderr[-4000:]}"
     return result.stdout
+
+
+def run_as_user(uid, *arguments, groups=()):
+    """Runs a command with `uid` as its user id and group id. Returns the CompletedProcess."""
+    return subprocess.run(arguments, user=uid, group=uid, extra_groups=groups, cwd="/",
+                          capture_output=True, text=True, timeout=60)
+
+
+def encode_acl(*entries):
+    """Each entry is (tag, permissions, id)."""
+    return struct.pack("<I", 2) + b"".join(struct.pack("<HHi", *entry) for entry in entries)
 
 
 def get_errno(function, *arguments, **options):

@@ -6,19 +6,17 @@ import os
 import shutil
 import socket
 import ssl
-import subprocess
 import tempfile
 import tomllib
 
 import pytest
 
 from local_cluster import WUTONG, run_wutong
-
-NOBODY_UID = 65534
+from posix_support import NOBODY, requires_root, run_as_user
 
 
 def request_etcd_version(cluster, port_offset, context):
-    config = tomllib.loads((cluster.directory / "node/0/wutong.toml").read_text())
+    config = tomllib.loads(cluster.get_config_path(0).read_text())
     host, port = config["address"].split(":")
     if context:
         connection = http.client.HTTPSConnection(host, int(port) + port_offset, timeout=10,
@@ -51,16 +49,12 @@ def test_etcd_refuses_clients_and_peers_without_credentials(create_cluster):
             assert not has_answered
 
 
-@pytest.mark.skipif(os.geteuid() != 0, reason="changing the user requires root")
+@requires_root
 def test_ordinary_user_can_only_query(cluster):
     program = shutil.copy(WUTONG, cluster.directory)
-    config_path = cluster.directory / "node/0/wutong.toml"
+    config_path = cluster.get_config_path(0)
 
-    def run_as_nobody(*arguments):
-        return subprocess.run(arguments, user=NOBODY_UID, group=NOBODY_UID, extra_groups=[],
-                              cwd="/", capture_output=True, text=True, timeout=60)
-
-    assert "ok" in run_as_nobody(program, "status", cluster.mounts[0]).stdout
+    assert "ok" in run_as_user(NOBODY, program, "status", cluster.mounts[0]).stdout
     for arguments, expected_message in [
         ([program, "umount", cluster.mounts[0]], "permission denied"),
         ([program, "node", "drain", "node1", cluster.mounts[0]], "permission denied"),
@@ -68,7 +62,7 @@ def test_ordinary_user_can_only_query(cluster):
         ([program, "token", "--config", config_path], "Permission denied"),
         (["ls", cluster.get_data_directory(0)], "Permission denied"),
     ]:
-        result = run_as_nobody(*arguments)
+        result = run_as_user(NOBODY, *arguments)
         assert result.returncode != 0 and expected_message in result.stderr
     assert os.path.ismount(cluster.mounts[0])
 
@@ -107,9 +101,9 @@ def test_node_refuses_disk_of_another_cluster(create_cluster):
 def test_ordinary_user_can_run_local_cluster():
     """Without mounts, because /dev/fuse may be closed to ordinary users."""
     with tempfile.TemporaryDirectory(prefix="wutong-test-", dir="/var/tmp") as directory:
-        os.chown(directory, NOBODY_UID, NOBODY_UID)
+        os.chown(directory, NOBODY, NOBODY)
         options = {"executable": shutil.copy(WUTONG, directory), "cwd": directory,
-                   "user": NOBODY_UID, "group": NOBODY_UID, "extra_groups": []}
+                   "user": NOBODY, "group": NOBODY, "extra_groups": []}
         try:
             run_wutong("local", "up", "cluster", "--nodes", 3, "--set", "mount_point=", **options)
             status = run_wutong("status", "--config", "cluster/node/0/wutong.toml", **options)

@@ -7,8 +7,7 @@ import shutil
 import pytest
 
 from local_cluster import publish_files, run_wutong, verify_files, wait_until
-
-MIB = 1 << 20
+from posix_support import MIB
 
 
 def publish_tree(cluster):

@@ -1,38 +1,24 @@
 """File operations that depend on the FUSE adapter's translation, checked through a second mount."""
 
-import ctypes
 import errno
 import os
 import stat
-import struct
-import subprocess
 
-import pytest
+from posix_support import (NOBODY, encode_acl, get_errno, rename_with_flags, requires_root,
+                           run_as_user)
 
-AT_FDCWD = -100
 RENAME_NOREPLACE = 1
 RENAME_EXCHANGE = 2
-NOBODY = 65534
-requires_root = pytest.mark.skipif(os.geteuid() != 0, reason="changes the user id")
 
 
-def rename_with_flags(source, target, flags):
-    """Returns 0 or the errno of renameat2(2)."""
-    libc = ctypes.CDLL(None, use_errno=True)
-    result = libc.renameat2(AT_FDCWD, bytes(source), AT_FDCWD, bytes(target), flags)
-    return 0 if result == 0 else ctypes.get_errno()
-
-
-def encode_acl(nobody_permissions):
+def encode_nobody_acl(nobody_permissions):
     """user::rw-, user:nobody:`nobody_permissions`, group::---, mask::rw-, other::---"""
-    entries = [(0x01, 6, -1), (0x02, nobody_permissions, NOBODY), (0x04, 0, -1), (0x10, 6, -1),
-               (0x20, 0, -1)]
-    return struct.pack("<I", 2) + b"".join(struct.pack("<HHi", *entry) for entry in entries)
+    return encode_acl((0x01, 6, -1), (0x02, nobody_permissions, NOBODY), (0x04, 0, -1),
+                      (0x10, 6, -1), (0x20, 0, -1))
 
 
-def run_as_nobody(script, path):
-    return subprocess.run(["sh", "-c", script, "sh", path], user=NOBODY, group=NOBODY,
-                          extra_groups=[], capture_output=True, timeout=60).returncode == 0
+def can_nobody_read(path):
+    return run_as_user(NOBODY, "cat", path).returncode == 0
 
 
 def test_links_special_files_and_rename_flags(cluster):
@@ -45,8 +31,8 @@ def test_links_special_files_and_rename_flags(cluster):
     assert (peer / "hard").stat().st_nlink == 2
     assert (peer / "soft").read_text() == "a"
     assert stat.S_ISFIFO((peer / "fifo").stat().st_mode)
-    assert rename_with_flags(local / "a", local / "b", RENAME_NOREPLACE) == errno.EEXIST
-    assert rename_with_flags(local / "a", local / "b", RENAME_EXCHANGE) == 0
+    assert get_errno(rename_with_flags, local / "a", local / "b", RENAME_NOREPLACE) == errno.EEXIST
+    rename_with_flags(local / "a", local / "b", RENAME_EXCHANGE)
     assert [(peer / name).read_text() for name in ("a", "b", "soft")] == ["b", "a", "b"]
     assert os.statvfs(peer).f_bavail > 0
 
@@ -83,11 +69,11 @@ def test_extended_attributes(cluster):
 def test_acl_change_takes_effect_on_peer_at_once(cluster):
     local, peer, _ = (mount / "frame" for mount in cluster.mounts)
     local.touch(0o600)
-    assert not run_as_nobody('cat "$1"', peer)
-    os.setxattr(local, "system.posix_acl_access", encode_acl(4))
-    assert run_as_nobody('cat "$1"', peer)
-    os.setxattr(local, "system.posix_acl_access", encode_acl(0))
-    assert not run_as_nobody('cat "$1"', peer)
+    assert not can_nobody_read(peer)
+    os.setxattr(local, "system.posix_acl_access", encode_nobody_acl(4))
+    assert can_nobody_read(peer)
+    os.setxattr(local, "system.posix_acl_access", encode_nobody_acl(0))
+    assert not can_nobody_read(peer)
 
 
 @requires_root
@@ -95,5 +81,5 @@ def test_write_by_other_user_clears_set_user_id_bit(cluster):
     local, peer, _ = (mount / "tool" for mount in cluster.mounts)
     local.touch()
     local.chmod(0o4777)
-    assert run_as_nobody('echo data >> "$1"', local)
+    assert run_as_user(NOBODY, "sh", "-c", 'echo data >> "$0"', local).returncode == 0
     assert [stat.S_IMODE(path.stat().st_mode) for path in (local, peer)] == [0o777, 0o777]

@@ -11,11 +11,8 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from local_cluster import wait_until
-
-# Names in a directory are cached for as long as it has been unchanged, up to one second.
-FULL_TIMEOUT_AGE = 1.1
-NOBODY = 65534
+from local_cluster import FULL_TIMEOUT_AGE, wait_until
+from posix_support import NOBODY, requires_root
 
 
 def create_directory(cluster, name):
@@ -156,7 +153,7 @@ def open_as_nobody(path, stop):
             pass
 
 
-@pytest.mark.skipif(os.geteuid() != 0, reason="changes the user id")
+@requires_root
 def test_create_that_races_with_peer_checks_permissions(cluster):
     directories = create_directory(cluster, "public")
     directories[0].chmod(0o1777)

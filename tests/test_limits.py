@@ -6,24 +6,23 @@ import mmap
 import os
 import random
 import stat
-import subprocess
 
 import pytest
 
 from local_cluster import wait_until
 from posix_support import (FALLOC_FL_KEEP_SIZE, FALLOC_FL_PUNCH_HOLE, MIB, allocate_range,
-                           get_errno, libc, requires_root, run_command, run_in_parallel,
-                           select_size)
+                           get_errno, libc, requires_root, run_as_user, run_command,
+                           run_in_parallel, select_size)
 
 MAX_FILE_SIZE = 1 << 50
 TIB = 1 << 40
-OWNER, MEMBER, STRANGER, GROUP = 4001, 4002, 4003, 4242
+OWNER, MEMBER, OTHER, GROUP = 4001, 4002, 4003, 4242
 
 
 def try_as_user(uid, script, path):
     """Returns whether `script` succeeds. "$0" is `path`. OWNER and MEMBER are also in GROUP."""
-    return subprocess.run(["sh", "-ec", script, path], user=uid, group=uid, timeout=60,
-                          extra_groups=[] if uid == STRANGER else [GROUP]).returncode == 0
+    groups = [] if uid == OTHER else [GROUP]
+    return run_as_user(uid, "sh", "-ec", script, path, groups=groups).returncode == 0
 
 
 def list_data_ranges(descriptor):
@@ -232,8 +231,8 @@ def test_readdir_offset_is_stable_across_nodes_and_growth(directories):
 def test_sticky_directory_protects_files_of_other_users(directories):
     directories[0].chmod(0o1777)
     assert try_as_user(OWNER, 'touch "$0/frame"', directories[0])
-    assert not try_as_user(STRANGER, 'rm -f "$0/frame"', directories[1])
-    assert not try_as_user(STRANGER, 'touch "$0/new"; mv -f "$0/new" "$0/frame"', directories[1])
+    assert not try_as_user(OTHER, 'rm -f "$0/frame"', directories[1])
+    assert not try_as_user(OTHER, 'touch "$0/new"; mv -f "$0/new" "$0/frame"', directories[1])
     assert try_as_user(OWNER, 'rm "$0/frame"', directories[2])
 
 
@@ -244,7 +243,7 @@ def test_default_acl_is_inherited_and_masked_by_chmod(directories):
     run_command("sh", "-ec", 'umask 077; mkdir "$0/shot"; touch "$0/shot/frame"', peer)
     assert stat.S_IMODE((local / "shot/frame").stat().st_mode) == 0o660
     assert try_as_user(MEMBER, 'echo >> "$0"', local / "shot/frame")
-    assert not try_as_user(STRANGER, 'cat "$0"', local / "shot/frame")
+    assert not try_as_user(OTHER, 'cat "$0"', local / "shot/frame")
     (peer / "shot/frame").chmod(0o640)
     assert try_as_user(MEMBER, 'cat "$0"', local / "shot/frame")
     assert not try_as_user(MEMBER, 'echo >> "$0"', local / "shot/frame")
@@ -252,7 +251,7 @@ def test_default_acl_is_inherited_and_masked_by_chmod(directories):
 
 @requires_root
 @pytest.mark.parametrize("mode,uid", [(0o6777, 0), (0o6777, OWNER), (0o6777, MEMBER),
-                                      (0o6777, STRANGER), (0o6766, OWNER), (0o6766, MEMBER)])
+                                      (0o6777, OTHER), (0o6766, OWNER), (0o6766, MEMBER)])
 def test_set_id_bits_change_as_on_local_disk(directories, local_directory, mode, uid):
     scripts = ['echo >> "$0"', 'echo 1<> "$0"', ': > "$0"', 'truncate -s 1 "$0"',
                'fallocate -l 9 "$0"', f'chgrp {GROUP} "$0"', 'chmod g+r "$0"', 'touch "$0"',

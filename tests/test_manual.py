@@ -1,7 +1,6 @@
 """Installs the Debian package on new machines, and runs the manual's shell blocks as written."""
 
 import json
-import os
 import re
 import shutil
 import subprocess
@@ -10,11 +9,11 @@ from pathlib import Path
 import pytest
 
 from local_cluster import WUTONG, run_wutong, wait_until
-from namespace_machine import DISK_PATH, Machine, Switch
+from namespace_machine import DISK_PATH, Machine
+from network_namespace import Switch
+from posix_support import requires_root
 
 ROOT = Path(__file__).parents[1]
-
-needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="creating namespaces requires root")
 
 
 def read_blocks(page, heading):
@@ -83,7 +82,7 @@ class Studio:
         for machine in self.machines:
             machine.power_off()
             machine.print_journal()
-        self._switch.destroy()
+        self._switch.close()
 
 
 @pytest.fixture(scope="module")
@@ -136,7 +135,7 @@ def test_cmake_installs_under_prefix(tmp_path):
         assert (tmp_path / name).stat().st_size > 0
 
 
-@needs_root
+@requires_root
 def test_installed_files_work(studio):
     machine = studio.install_machine()
     assert machine.run_script("systemd-analyze verify --man=no wutong.service") == ""
@@ -162,7 +161,7 @@ def test_installed_files_work(studio):
                        "test ! -e /usr/bin/wutong -a -s /etc/wutong/credentials")
 
 
-@needs_root
+@requires_root
 def test_cluster_publishes_frames_beside_debian_etcd_and_mounts_through_fstab(studio):
     first, second, third = studio.create_cluster(3)
     first.run_script("etcd --data-dir /srv/etcd > /dev/null 2>&1 &")  # As etcd.service runs it.
@@ -186,7 +185,7 @@ def test_cluster_publishes_frames_beside_debian_etcd_and_mounts_through_fstab(st
         studio.verify_frames(machine)
 
 
-@needs_root
+@requires_root
 def test_dead_node_dead_disk_and_retirement(studio):
     first, second, third, fourth, fifth = studio.create_cluster(5)
     list_files, remove_node = read_runbook("Dead node")
@@ -209,7 +208,7 @@ def test_dead_node_dead_disk_and_retirement(studio):
     second.run_script("wutong fsck /farm")
 
 
-@needs_root
+@requires_root
 def test_replace_controller(studio):
     first, second, third = studio.create_cluster(3)
     remove_node, join_node = read_runbook("Replace a controller")
@@ -223,7 +222,7 @@ def test_replace_controller(studio):
     studio.verify_frames(replacement)
 
 
-@needs_root
+@requires_root
 def test_lost_majority(studio):
     first, second, third, fourth = studio.create_cluster(4)
     take_over, check_cluster = read_runbook("Lost majority")
@@ -243,7 +242,7 @@ def test_lost_majority(studio):
     assert third.run_script("cat /farm/waiting") == "written\n"
 
 
-@needs_root
+@requires_root
 def test_lost_majority_with_its_machines(studio):
     first_script, other_script, diskless_script = read_blocks("deployment.md", "Create a cluster")
     first = studio.install_machine()
@@ -269,7 +268,7 @@ def test_lost_majority_with_its_machines(studio):
     studio.verify_frames(fifth, *replacements)
 
 
-@needs_root
+@requires_root
 def test_lost_data(studio):
     first, second, third, fourth, fifth = studio.create_cluster(5)
     fourth.power_off()
@@ -281,7 +280,7 @@ def test_lost_data(studio):
     assert third.run_script("cat /farm/new") == "new\n"
 
 
-@needs_root
+@requires_root
 def test_full_cluster(studio):
     first, second, third = studio.create_cluster(3)
     assert "No space left" in first.run_script("""
@@ -295,7 +294,7 @@ def test_full_cluster(studio):
     studio.verify_frames(third)
 
 
-@needs_root
+@requires_root
 def test_rolling_reboot_and_upgrade(studio):
     *machines, writer = studio.create_cluster(4)
     writer.run_script("""

@@ -2,19 +2,15 @@
 
 import json
 import os
-import pty
 import re
 import shutil
-import struct
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-import pytest
+from local_cluster import WUTONG, run_on_terminal, run_wutong, wait_until
+from posix_support import NOBODY, encode_acl, requires_root, run_as_user
 
-from local_cluster import WUTONG, run_wutong, wait_until
-
-NOBODY_UID = 65534
 ARTISTS_GID = 4242
 
 
@@ -30,18 +26,6 @@ def list_problems(*selector):
     assert all(check["remedy"] for check in problems.values())
     assert result.returncode == any(check["outcome"] == "failed" for check in problems.values())
     return problems
-
-
-def run_on_terminal(*arguments):
-    """Returns what the command writes to standard error, which is a terminal."""
-    controller, terminal = pty.openpty()
-    run = subprocess.run([WUTONG, *arguments], stderr=terminal, timeout=120)
-    os.set_blocking(controller, False)
-    output = os.read(controller, 1 << 16).decode()
-    os.close(controller)
-    os.close(terminal)
-    assert run.returncode == 0, output
-    return output
 
 
 def test_every_command_has_example_in_help():
@@ -65,8 +49,8 @@ def test_status_and_doctor_explain_failures(create_cluster):
     replicas = query_json("info", cluster.mounts[4] / "frame")["inode_group"]["replicas"]
     assert replicas[0] == {"node": "node4", "state": "complete"}
     cluster.kill_nodes(4, int(replicas[1]["node"][4:]))
-    survivor = next(index for index in range(4) if f"node{index}" != replicas[1]["node"])
-    mount = cluster.mounts[survivor]
+    live_index = next(index for index in range(4) if f"node{index}" != replicas[1]["node"])
+    mount = cluster.mounts[live_index]
     wait_until(lambda: "GROUPS_UNAVAILABLE" in run_wutong("status", mount).stdout)
     text = run_wutong("status", mount).stdout
     assert text.split()[:3] == ["health", "unavailable", "GROUPS_UNAVAILABLE"]
@@ -163,24 +147,16 @@ def test_info_names_the_node_that_blocks_a_file(create_cluster):
     cluster.resume_node(3)
 
 
-def encode_acl(*entries):
-    return struct.pack("<I", 2) + b"".join(struct.pack("<HHi", *entry) for entry in entries)
-
-
-@pytest.mark.skipif(os.geteuid() != 0, reason="changing the user requires root")
+@requires_root
 def test_info_reveals_exactly_what_stat_reveals(cluster):
     program = shutil.copy(WUTONG, cluster.directory)
     mount = cluster.mounts[0]
 
-    def run_as_nobody(*arguments, groups=()):
-        return subprocess.run(arguments, user=NOBODY_UID, group=NOBODY_UID, extra_groups=groups,
-                              cwd="/", capture_output=True, text=True, timeout=60)
-
     # Each is a mode, an owner, and optionally an ACL entry (tag, permissions, id) and its mask.
-    cases = [(0o700, 0), (0o711, 0), (0o744, 0), (0o710, 0), (0o701, 0), (0o100, NOBODY_UID),
-             (0o677, NOBODY_UID), (0o700, 0, (2, 1, NOBODY_UID), 1),
-             (0o701, 0, (2, 4, NOBODY_UID), 5), (0o700, 0, (2, 1, NOBODY_UID), 4),
-             (0o700, 0, (8, 1, NOBODY_UID), 1), (0o701, 0, (8, 4, NOBODY_UID), 5)]
+    cases = [(0o700, 0), (0o711, 0), (0o744, 0), (0o710, 0), (0o701, 0), (0o100, NOBODY),
+             (0o677, NOBODY), (0o700, 0, (2, 1, NOBODY), 1),
+             (0o701, 0, (2, 4, NOBODY), 5), (0o700, 0, (2, 1, NOBODY), 4),
+             (0o700, 0, (8, 1, NOBODY), 1), (0o701, 0, (8, 4, NOBODY), 5)]
     outcomes = set()
     for index, (mode, owner, *acl) in enumerate(cases):
         directory = mount / str(index)
@@ -192,15 +168,16 @@ def test_info_reveals_exactly_what_stat_reveals(cluster):
             entries = sorted([(1, 7, -1), (4, 0, -1), acl[0], (16, acl[1], -1), (32, mode & 7, -1)])
             os.setxattr(directory, "system.posix_acl_access", encode_acl(*entries))
         for groups in ([], [ARTISTS_GID]):
-            is_allowed = run_as_nobody("stat", directory / "present", groups=groups).returncode == 0
+            is_allowed = run_as_user(NOBODY, "stat", directory / "present",
+                                     groups=groups).returncode == 0
             outcomes.add(is_allowed)
             for name in ("present", "absent"):
-                result = run_as_nobody(program, "info", directory / name, groups=groups)
+                result = run_as_user(NOBODY, program, "info", directory / name, groups=groups)
                 assert ("Permission denied" not in result.stderr) == is_allowed, (index, groups)
                 assert bool(result.stdout) == (is_allowed and name == "present")
     assert outcomes == {False, True}
 
-    assert "permission denied" in run_as_nobody(program, "web", mount).stderr
-    assert run_as_nobody(program, "info", mount).returncode == 0
+    assert "permission denied" in run_as_user(NOBODY, program, "web", mount).stderr
+    assert run_as_user(NOBODY, program, "info", mount).returncode == 0
     mount.parent.chmod(0o700)
-    assert "Permission denied" in run_as_nobody(program, "info", mount).stderr
+    assert "Permission denied" in run_as_user(NOBODY, program, "info", mount).stderr

@@ -9,9 +9,8 @@ import pytest
 
 from campaign.faults import inject_fault, list_other_nodes
 from campaign.recorded_load import RecordedLoad
-from local_cluster import publish_files, run_wutong, verify_files, wait_until
+from local_cluster import FULL_TIMEOUT_AGE, publish_files, run_wutong, verify_files, wait_until
 
-FULL_TIMEOUT_AGE = 1.1
 # Evaluates argv[2] in a loop, which keeps the kernel's caches warm. After a line of input, prints
 # the value of an evaluation that started later.
 PROBE_SOURCE = """

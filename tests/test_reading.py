@@ -6,9 +6,7 @@ import random
 import subprocess
 
 from local_cluster import run_wutong
-
-KIB = 1024
-MIB = 1024 * KIB
+from posix_support import KIB, MIB
 
 
 def measure_counters(cluster, index, action):

@@ -15,10 +15,6 @@ WIRE_VERSION = 1
 FRAME_HEADER = struct.Struct("<8sII")  # Of the store: magic, payload size, CRC32C.
 
 
-def get_config_path(cluster, index):
-    return cluster.directory / f"node/{index}/wutong.toml"
-
-
 def compute_crc32c(data):
     crc = 0xffffffff
     for byte in data:
@@ -29,7 +25,7 @@ def compute_crc32c(data):
 
 
 def connect_to_node(cluster):
-    host, port = tomllib.loads(get_config_path(cluster, 0).read_text())["address"].split(":")
+    host, port = tomllib.loads(cluster.get_config_path(0).read_text())["address"].split(":")
     return socket.create_connection((host, int(port)), timeout=30)
 
 
@@ -86,8 +82,8 @@ def test_node_refuses_disk_of_newer_format(create_cluster):
 def test_node_with_another_key_cannot_join(create_cluster):
     cluster, other_cluster = create_cluster(2), create_cluster(2)
     other_cluster.stop()
-    controllers = re.search("controllers = .*", get_config_path(cluster, 0).read_text())[0]
-    path = get_config_path(other_cluster, 1)
+    controllers = re.search("controllers = .*", cluster.get_config_path(0).read_text())[0]
+    path = other_cluster.get_config_path(1)
     path.write_text(re.sub("controllers = .*", controllers, path.read_text())
                     .replace("'node1'", "'outsider'").replace('"node1"', '"outsider"'))
     (other_cluster.get_data_directory(1) / "map/controllers").unlink()

@@ -3,20 +3,17 @@
 import errno
 import fcntl
 import os
-import pty
 import shutil
 import subprocess
 import time
 
 import pytest
 
-from local_cluster import WUTONG, run_wutong
+from local_cluster import WUTONG, run_on_terminal, run_wutong
+from posix_support import NOBODY, requires_root, run_as_user
 
-NOBODY_UID = 65534
 BATCH_SIZE = 16000
 UNLINK_BATCH_COMMAND = 1 << 30 | BATCH_SIZE << 16 | 0xd7 << 8 | 1
-
-requires_root = pytest.mark.skipif(os.geteuid() != 0, reason="requires root")
 
 
 def create_files(directory, count):
@@ -71,9 +68,7 @@ def test_dangerous_and_absent_paths_are_refused(cluster):
 
 def test_progress_bar_appears_on_terminal(tmp_path):
     create_files(tmp_path / "tree", 99)
-    controller, terminal = pty.openpty()
-    subprocess.run([WUTONG, "rm", "-r", tmp_path / "tree"], stderr=terminal, check=True, timeout=60)
-    assert b"removing [" in os.read(controller, 4096)
+    assert "removing [" in run_on_terminal("rm", "-r", tmp_path / "tree")
     assert os.listdir(tmp_path) == []
 
 
@@ -108,11 +103,9 @@ def test_permissions_of_caller_are_enforced(cluster):
         (tree / name).chmod(mode)
     tree.chmod(0o777)
     for index in range(10, 100):
-        os.chown(tree / f"sticky/frame.{index}", NOBODY_UID, NOBODY_UID)
+        os.chown(tree / f"sticky/frame.{index}", NOBODY, NOBODY)
 
-    result = subprocess.run([shutil.copy(WUTONG, cluster.directory), "rm", "-r", tree],
-                            user=NOBODY_UID, group=NOBODY_UID, extra_groups=[], cwd="/",
-                            capture_output=True, text=True, timeout=60)
+    result = run_as_user(NOBODY, shutil.copy(WUTONG, cluster.directory), "rm", "-r", tree)
 
     assert result.returncode == 1 and "110 entries could not be removed" in result.stderr
     assert {path.name: len(os.listdir(path)) for path in tree.iterdir()} == {

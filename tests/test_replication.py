@@ -7,8 +7,8 @@ import subprocess
 import pytest
 
 from local_cluster import publish_files, run_wutong, verify_files, wait_until
+from posix_support import MIB
 
-MIB = 1 << 20
 STORAGE_NODE = 3  # The first three nodes are controllers too.
 
 
@@ -109,8 +109,8 @@ def get_copied_bytes(cluster, index):
     return cluster.get_metrics(index).get("resync_copied_bytes_total", 0)
 
 
-@pytest.mark.parametrize("victim", ["source", "target"])
-def test_backfill_resumes_after_a_second_failure(create_cluster, victim):
+@pytest.mark.parametrize("role", ["source", "target"])
+def test_backfill_resumes_after_a_second_failure(create_cluster, role):
     cluster = create_cluster(5, settings={"backfill_delay_seconds": 1, "0:has_disk": False,
                                           "1:has_disk": False})
     # Node 2 is lost, and nodes 3 and 4 copy its groups from each other.
@@ -121,15 +121,15 @@ def test_backfill_resumes_after_a_second_failure(create_cluster, victim):
     for name in publish_files(cluster.mounts[2], "deleted"):
         (cluster.mounts[0] / name).unlink()
     cluster.erase_nodes(2)
-    victim_index = 3 if victim == "target" else 4
+    failed_index = 3 if role == "target" else 4
     wait_until(lambda: get_copied_bytes(cluster, 3) > 64 * MIB, interval=0)
-    cluster.kill_nodes(victim_index)
-    cluster.start_node(victim_index)
+    cluster.kill_nodes(failed_index)
+    cluster.start_node(failed_index)
     wait_until(lambda: cluster.get_status()["degraded_group_count"] == 0
                and cluster.get_status()["unavailable_groups"] == [])
     # Each of the two lacked a third of the bytes, and none is copied twice.
     missing_bytes = sum(map(len, files.values())) / 3
-    assert get_copied_bytes(cluster, 3) < missing_bytes + (-16 if victim == "target" else 32) * MIB
+    assert get_copied_bytes(cluster, 3) < missing_bytes + (-16 if role == "target" else 32) * MIB
     cluster.remove_node(2)
     assert sorted(os.listdir(cluster.mounts[1])) == sorted(files)
     verify_files(cluster.mounts[1], files)

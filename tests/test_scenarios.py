@@ -11,10 +11,8 @@ import time
 
 import pytest
 
-from posix_support import (MIB, RemoteInterpreter, get_errno, requires_root, run_command,
+from posix_support import (MIB, NOBODY, RemoteInterpreter, get_errno, requires_root, run_command,
                            run_in_parallel, select_size)
-
-NOBODY = 65534
 
 
 def test_01_simultaneous_truncating_writers_leave_one_version(directories):

@@ -9,11 +9,11 @@ from pathlib import Path
 
 import pytest
 
-from local_cluster import is_waiting_for_reply, wait_until
+from local_cluster import FULL_TIMEOUT_AGE, is_waiting_for_reply, wait_until
+from posix_support import requires_root
 
-pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="uses real-time scheduling")
+pytestmark = requires_root
 
-FULL_TIMEOUT_AGE = 1.1
 SETUP_SOURCE = """
 import os, sys, time
 os.sched_setaffinity(0, [int(sys.argv[1])])

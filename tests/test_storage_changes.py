@@ -8,9 +8,8 @@ import subprocess
 import pytest
 
 from local_cluster import publish_files, run_wutong, verify_files, wait_until
+from posix_support import MIB
 from publish_load import PublishLoad
-
-MIB = 1 << 20
 
 
 def publish_from_each(cluster, prefix, indexes):
