@@ -1,6 +1,7 @@
 # Departures from the first design
 
-Decided on paper before the first line of code, from the platform measurements.
+The first design was a draft on paper. These changes to it were decided before the first line of code, from
+measurements of the platform.
 
 | Problem | First design | Chosen | Reason and price |
 | --- | --- | --- | --- |
@@ -10,4 +11,4 @@ Decided on paper before the first line of code, from the platform measurements.
 | A lookup of a directory needs three locks. | Separate NAME lock | One lock per block with a set of rights | One request and one table entry; locks are ordered by number alone. |
 | Every call would need a path for "fenced". | Errors | All of an incarnation's tasks are cancelled, and its components rebuilt | Lower layers only stall. The file system's outer layer retries. |
 | Data beside the log costs a second serial flush. | Data inside the record, or before it | Up to 8 KiB inline in the inode; the last data of a file in the same atomic write as the record | One flush per replica and one copy. Recovery must re-replicate that data. |
-| The last unlink has two cases. | Free at once if no node has the file open | Always through the orphan list | One code path, and `unlink` waits for no OPEN revoke. |
+| The last unlink has two cases. | Free at once if no node has the file open | Always through the orphan list | One code path, and `unlink` waits for no OPEN revoke. The immediate free [came back later](061-batched-unlinks.md). |

@@ -9,7 +9,7 @@ extended attribute cannot carry it. The node resolves the path itself.
 
 The node tries the third for 0.5 s, then uses the second and marks the answer.
 
-**Wrong guess.** I expected the master's read to be current for every block. A node that holds X on
+**Wrong guess.** The master's read was expected to be current for every block. A node that holds X on
 a striped directory changes its buckets without their locks, so the master knows of no holder, and
 a test got ENOENT for a link made a moment earlier. A miss in a striped directory is now repeated
 after the write-back delay.
