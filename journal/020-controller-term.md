@@ -27,7 +27,7 @@ is unchanged.
 Four real processes with etcd, on a machine with a load average near 50 on 32 cores; one run each,
 from the signal until another node's status shows the fence:
 
-| Victim | SIGKILL | SIGSTOP | SIGTERM |
+| Failed node | SIGKILL | SIGSTOP | SIGTERM |
 | --- | --- | --- | --- |
 | Active controller | 3.17 s, 3.19 s | 3.21 s, 3.19 s | 0.23 s |
 | Standby controller | 2.73 s | 2.76 s | |
