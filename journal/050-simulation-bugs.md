@@ -13,8 +13,8 @@ found; a later commit gives other executions.
 | 6 | 10183 | `open` failed with `EIO`. | It waited through a fence that dropped another handle's writes, and took that failure for its own. | Count failures from the attempt that succeeds. | `OpenDoesNotFailForDroppedWritesOfOtherHandle` |
 | 7 | 2181 | `fsck` called an entry dangling while its inode's group was unavailable. | Only two of three checks allowed for unavailable groups. | Skip such entries. | None |
 | 8 | Directed test | The list of interrupted writes lacked a node that had just been recovered. | No lock covers the record, so a scan saw it only once it was home. | The listing has all logs written home first. | `ListsOnlyFilesWithUnflushedWrites` |
-| 9 | 2085100 | **Two exclusive creates of one name succeeded**, with no fault, and one file was lost. | A grant that crossed a cache eviction left a directory's lock with the write right but without the read right. Cached buckets were dropped only with the read right, so they outlived the write right. | Drop them with whichever of the two covers them. | None; verified with that seed and 2087663. |
-| 10 | 2047873 | **A false `ENOENT`** for a name that the same node had created. | A node that was giving up X on a directory requested a bucket's lock before it had staged its own change to that bucket. The grant was delayed until the change was home, so nothing marked its block as outdated. | A request remembers whether the bucket had, or gets, an unstaged change. | None; verified with that seed. |
+| 9 | 2085100 | **Two exclusive creates of one name succeeded**, with no fault, and one file was lost. | A grant that crossed a cache eviction left a directory's lock with the write right but without the read right. Cached buckets were dropped only with the read right, so they outlived the write right. | Drop them with whichever of the two covers them. | `UpgradeThatCrossesReleaseGivesNoWriteRightWithoutReadRight`, for the cause (bug 13) |
+| 10 | 2047873 | **A false `ENOENT`** for a name that the same node had created. | A node that was giving up X on a directory requested a bucket's lock before it had staged its own change to that bucket. The grant was delayed until the change was home, so nothing marked its block as outdated. | A request remembers whether the bucket had, or gets, an unstaged change. | `DelayedGrantDoesNotHideOwnCreate` |
 
 For bug 2, waiting the full 30 s for every past write set was the simpler fix. It would have added
 30 s to each restart of a node whose partner has been down for long, which protects nothing: by then
@@ -36,6 +36,40 @@ that is intact.
   journals of 256 KiB, which break the limit that `StoreOptions` states. They now have 1 MiB. The
   block client's batches are sized for a real disk, whose journal has at least 8 MiB.
 - An eviction that was decided during a partition takes effect seconds after it, during `fsck`.
+
+## Independent review
+
+| | Found by | Symptom | Cause | Fix | Regression test |
+| --- | --- | --- | --- | --- | --- |
+| 11 | Reading | **A closed file was truncated, unlinked or overwritten.** | A job stalls on a node that is cut off, is killed, and is rerun elsewhere. The adapter released the killed caller but let its call run, by design, whenever the node came back. No checker saw it: each treats a call without a reply as free to take effect at any time. | A call checks, after its last suspension, that its caller still waits. Cancelling the task would have broken every operation that relies on running to its end. | `AbandonedCallTest`, `test_killed_caller_does_not_destroy_file_after_stall` |
+| 12 | 2 in 24,000 seeds, once holes were punched | **A peer's closed write was zeroed**, or a punch failed with `ESTALE` although it had taken effect. | `fallocate` was repeated after a fence because it is idempotent, which it is not once a peer has written in between. | It completes if its record was replayed, like other changes. | `ReplayedHolePunchIsNotRepeated` |
+| 13 | Reading; not reproduced above the lock client | Stale names in the kernel, and directory times that are not loaded. | The fix of bug 9 treated one consequence of holding the write right without the read right. A directory that is striped in that state also skips the invalidation of its entries. | The lock client does not let the write right be used without all of X. | See bug 9 |
+| 14 | 1 in 50 seeds, once `fallocate` was called | A false `ENOSPC`, and a capacity of 0 in `statfs`. | A new incarnation had not been told the capacity, and a new controller summed only the nodes that had reported. | Publish only a complete sum, and wait for the first. | `FixedSeedsKeepPromises` |
+| 15 | Arithmetic | A write-back is refused on a disk of 64 MiB, the smallest that is allowed. | 3,072 small blocks can need 2.19 MB of a 2 MiB journal record. The fourth alarm above was a real bug. | At most 2,457 blocks per batch. | `WriteOfManySmallBlocksFitsJournalOfSmallestDisk` |
+| 16 | Reading; no loss reproduced | A record could survive a crash without its data. | With over 3,072 tiny attachments, the block client split the record's one atomic write. | An attachment counts as at least 4 KiB of the record. | `RecordAndItsAttachmentsAreOneWrite` |
+| 17 | Reading; not reproduced | `fallocate` could shrink a file. | It compared the size before it waited for a commit that extends the file. The kernel serializes the two. | Compare after the wait. | None |
+| 18 | 65 machines | Healthy nodes were evicted while links were saturated. | See below. | | `SaturatedLinksFenceNoNode` |
+
+**The other relaxations stand.** The kernel holds the parent's lock during `mkdir`, `unlink` and
+`rename`, and a failed revalidation falls back to a lookup that needs that lock, so no process sees an
+uncommitted name. The exceptions are a killed caller and `wutong rm -r`, for at most one lease; a file
+that is created on the strength of such a name fails its `close`. `EIO` after a peer's rewriting close
+drops only unflushed writes, and is reported.
+
+**Saturated links.** With connections that take turns, the simulation fenced nobody at 16 MiB/s and up.
+It did once all frames of a host shared one queue. The reachability probe waited behind the reads,
+and a read that timed out was sent again while its first response was still queued. Now a read stays
+in a per-replica window until its response arrives, and any response withdraws a report. Nodes fenced
+among 64 readers without the cooperative cache, one run each:
+
+| Link | Before | Window from 256 reads | Window from 2 reads, and withdrawn reports |
+| --- | --- | --- | --- |
+| 72 MiB/s | 1 | 1 | 0 |
+| 32 MiB/s | 8 | 9 | 4 |
+| 16 MiB/s | 3 | 3 | 2 |
+
+The remainder is the floor of one block per reader: 64 MiB are 2 s at 32 MiB/s. Removing it needs
+smaller reads, or pacing by the sender. The fix was not measured on real machines.
 
 ## Long run
 

@@ -197,5 +197,42 @@ TEST(SlotFormatTest, DetectsChangedAndPartialSlots) {
   EXPECT_THAT(DecodeSlots({&bytes, 1}, 32), testing::ElementsAre(kCorruptSlot, 0, kCorruptSlot));
 }
 
+TEST_F(HistoryCheckerTest, RejectsDataInPunchedHole) {
+  Write(0, kPunchHole);
+  Read(0);
+  ExpectValid();
+  Read(5);
+  ExpectViolation("slot 0");
+}
+
+TEST_F(HistoryCheckerTest, RejectsStaleExtendedAttribute) {
+  Add(0, {.type = kSetExtendedAttribute, .inode = kFile, .values = {7}});
+  Add(1, {.type = kGetExtendedAttribute, .inode = kFile, .values = {7}});
+  ExpectValid();
+  Add(1, {.type = kGetExtendedAttribute, .inode = kFile, .values = {0}});
+  ExpectViolation("extended attribute");
+}
+
+TEST_F(HistoryCheckerTest, RejectsTargetOfOtherLink) {
+  const SlotValue target = history_.operations.size();
+  Add(0,
+      {.type = kMakeSymbolicLink, .name = {kRootInode, "link"}, .inode = 11, .values = {target}});
+  Add(1, {.type = kReadLink, .inode = 11, .values = {target}});
+  ExpectValid();
+  Add(1, {.type = kReadLink, .inode = 12, .values = {target}});
+  ExpectViolation("wrong link target");
+}
+
+TEST_F(HistoryCheckerTest, FullDiskMayDropOnlyUnflushedWrites) {
+  Write(6);
+  Flush(ENOSPC);
+  Read(5);
+  ExpectViolation("unexpected error");
+  history_.first_full_order = 0;
+  ExpectValid();
+  Read(0);
+  ExpectViolation("slot 0");
+}
+
 }  // namespace
 }  // namespace wutong
