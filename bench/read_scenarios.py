@@ -53,7 +53,7 @@ class Cluster:
         """Returns the tree's path on the last mount, and the files created per second."""
         report = self.publish_files("--files", file_count, "--directories", directory_count,
                                     "--size", self.options.file_size, "--seconds", 86400,
-                                    "--max-mib", 1 << 20, "--keep")
+                                    "--threads", 32, "--max-mib", 1 << 20, "--keep")
         return self.mounts[-1] / f"bench-{report['seed']}", report["per_second"]
 
     def remove_tree(self, tree: Path) -> float:

@@ -12,6 +12,7 @@
 #include "fs/lookup.h"
 #include "fs/removal.h"
 #include "fs/session_runner.h"
+#include "runtime/combinators.h"
 
 namespace wutong {
 namespace {
@@ -94,9 +95,18 @@ class SharedDiskFileSystem final : public NodeFileSystem {
     co_return {};
   }
 
-  Task<Result<InodeNumber>> UnlinkAndGetInode(InodeNumber parent, std::string name,
-                                              const CallStatus* call) override {
-    return Remove(parent, std::move(name), false, call);
+  Task<std::vector<Result<InodeNumber>>> UnlinkNames(InodeNumber parent,
+                                                     std::vector<std::string> names,
+                                                     const CallStatus* call) override {
+    Semaphore window(kUnlinkWindowSize);
+    std::vector<Task<Result<InodeNumber>>> unlinks;
+    unlinks.reserve(names.size());
+    for (const std::string& name : names) {
+      unlinks.push_back(runner_.RunUpdate<InodeNumber>(call, [&](Session& session, auto& pending) {
+        return UnlinkInBatch(session, parent, name, window, pending);
+      }));
+    }
+    co_return co_await WhenAll(std::move(unlinks));
   }
 
   Task<Result<>> RemoveDirectory(InodeNumber parent, std::string name,

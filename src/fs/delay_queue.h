@@ -23,17 +23,24 @@ class DelayQueue {
     for (;;) {
       while (entries_.empty()) co_await pushed_.Wait();
       co_await Sleep(entries_.front().first - loop_.GetTime() + kBatchInterval);
-      for (const TimePoint now = loop_.GetTime();
-           !entries_.empty() && entries_.front().first <= now;) {
-        const BlockNumber number = entries_.front().second;
+      const TimePoint now = loop_.GetTime();
+      for (size_t count = 1; !entries_.empty() && entries_.front().first <= now; ++count) {
+        const auto [deadline, number] = entries_.front();
         entries_.pop_front();
         consume(number);
+        // The second condition bounds the backlog.
+        if (count % kStepSize == 0 && loop_.GetTime() < deadline + delay_) {
+          co_await Sleep(kStepInterval);
+        }
       }
     }
   }
 
  private:
   static constexpr Duration kBatchInterval = 50ms;
+  // A large batch is consumed in steps, so that it does not block the event loop.
+  static constexpr size_t kStepSize = 32;
+  static constexpr Duration kStepInterval = 500us;
 
   EventLoop& loop_;
   Duration delay_;

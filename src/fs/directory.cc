@@ -13,8 +13,10 @@ std::optional<StoredEntry> CopyEntry(const Bucket& bucket, const std::string& na
 }
 
 Task<Result<bool>> IsRangeEmpty(Session& session, BlockRange range) {
+  // A page ends after this many blocks or tombstones, and each recent unlink has left a tombstone.
+  constexpr uint32_t kPageBlockCount = 512;
   while (range.count > 0) {
-    const ScanPage page = CO_TRY(co_await session.metadata.Scan({range, 1, false}));
+    const ScanPage page = CO_TRY(co_await session.metadata.Scan({range, kPageBlockCount, false}));
     if (!page.blocks.empty()) co_return false;
     range = page.remainder;
   }

@@ -177,8 +177,11 @@ class FileSystem {
 
   virtual Task<Result<>> Unlink(InodeNumber parent, std::string name,
                                 const CallStatus* call = nullptr) = 0;
-  virtual Task<Result<InodeNumber>> UnlinkAndGetInode(InodeNumber parent, std::string name,
-                                                      const CallStatus* call = nullptr) = 0;
+  // Unlinks `names` concurrently, in steps small enough not to delay other calls. Returns for each
+  // name the inode that it referred to.
+  virtual Task<std::vector<Result<InodeNumber>>> UnlinkNames(InodeNumber parent,
+                                                             std::vector<std::string> names,
+                                                             const CallStatus* call = nullptr) = 0;
   virtual Task<Result<>> RemoveDirectory(InodeNumber parent, std::string name,
                                          const CallStatus* call = nullptr) = 0;
   virtual Task<Result<RenameOutcome>> Rename(RenameRequest request,

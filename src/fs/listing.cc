@@ -11,7 +11,7 @@ namespace {
 // Offsets 0 and 1 are those of "." and "..".
 constexpr uint64_t kFirstEntryOffset = 2;
 constexpr uint32_t kFirstPageBlockCount = 128;
-constexpr uint32_t kPageBlockCount = 2048;
+constexpr uint32_t kPageBlockCount = 512;
 // A listing of cached buckets is sorted in one step, which blocks the event loop.
 constexpr size_t kMaxSortedBucketCount = 32768;
 

@@ -96,11 +96,9 @@ Sequence CommitRename(Session& session, const RenameRequest& request, NameLocks&
   return change.Commit();
 }
 
-}  // namespace
-
-Task<Result<InodeNumber>> RemoveName(Session& session, InodeNumber parent, const std::string& name,
-                                     bool expects_directory, PendingResult<InodeNumber>& pending) {
-  NameLocks names(session, {{.parent = parent, .name = name, .locks_child = true}});
+// Logs the removal of the one name in `names`, without waiting until it is durable.
+Task<Result<>> CommitRemoval(Session& session, InodeNumber parent, NameLocks& names,
+                             bool expects_directory, PendingResult<InodeNumber>& pending) {
   if (!expects_directory) names.PreferDeleteRight();
   for (;;) {
     CO_TRY(co_await names.Acquire());
@@ -113,10 +111,40 @@ Task<Result<InodeNumber>> RemoveName(Session& session, InodeNumber parent, const
     names.GetLocked(parent).cached->removals.RecordUnlink(child.number);
     names.SetEntry(change, 0, 0);
     DropLink(session, change, child);
-    const Sequence sequence = change.Commit();
-    if (!expects_directory) session.prefetcher.RecordUnlink(parent, child.number);
-    co_return co_await WaitForCommit<InodeNumber>(session, pending, sequence, child.number);
+    pending.sequence = change.Commit();
+    pending.value = child.number;
+    co_return {};
   }
+}
+
+}  // namespace
+
+Task<Result<InodeNumber>> RemoveName(Session& session, InodeNumber parent, const std::string& name,
+                                     bool expects_directory, PendingResult<InodeNumber>& pending) {
+  NameLocks names(session, {{.parent = parent, .name = name, .locks_child = true}});
+  CO_TRY(co_await CommitRemoval(session, parent, names, expects_directory, pending));
+  if (!expects_directory) session.prefetcher.RecordUnlink(parent, *pending.value);
+  co_await session.log.WaitUntilDurable(pending.sequence);
+  co_return pending.value;
+}
+
+Task<Result<InodeNumber>> UnlinkInBatch(Session& session, InodeNumber parent,
+                                        const std::string& name, Semaphore& window,
+                                        PendingResult<InodeNumber>& pending) {
+  // Lets later unlinks join the log record, since each flush delays other nodes' commits.
+  constexpr Duration kCommitDelay = 5ms;
+  Semaphore::Permit permit = co_await window.Acquire();
+  // kRead means that no other node changes the directory. X saves a bucket lock per name, and idle
+  // holders of IS would prevent its grant as a preferred mode.
+  if ((session.locks.GetRights(parent) & (kRead | kWrite)) == kRead) {
+    std::ignore = CO_TRY(co_await session.locks.Acquire({.name = parent, .minimum = kModeX}));
+  }
+  NameLocks names(session, {{.parent = parent, .name = name, .locks_child = true}});
+  CO_TRY(co_await CommitRemoval(session, parent, names, false, pending));
+  permit.reset();
+  co_await Sleep(kCommitDelay);
+  co_await session.log.WaitUntilDurable(pending.sequence);
+  co_return pending.value;
 }
 
 Task<Result<RenameOutcome>> RenameEntry(Session& session, const RenameRequest& request,

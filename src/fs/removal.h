@@ -10,6 +10,14 @@ namespace wutong {
 Task<Result<InodeNumber>> RemoveName(Session& session, InodeNumber parent, const std::string& name,
                                      bool expects_directory, PendingResult<InodeNumber>& pending);
 
+// The unlinks of one batch that may wait for locks at a time. Each costs a master a disk read.
+inline constexpr int64_t kUnlinkWindowSize = 16;
+
+// Unlinks one name of a batch, and holds a permit of the batch's `window` while it acquires locks.
+Task<Result<InodeNumber>> UnlinkInBatch(Session& session, InodeNumber parent,
+                                        const std::string& name, Semaphore& window,
+                                        PendingResult<InodeNumber>& pending);
+
 Task<Result<RenameOutcome>> RenameEntry(Session& session, const RenameRequest& request,
                                         PendingResult<RenameOutcome>& pending);
 

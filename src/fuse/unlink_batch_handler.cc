@@ -4,7 +4,6 @@
 
 #include "fuse/metadata_handlers.h"
 #include "fuse/unlink_batch.h"
-#include "runtime/combinators.h"
 
 namespace wutong {
 namespace {
@@ -50,14 +49,9 @@ Task<Result<>> UnlinkBatchHandler::HandleIoctl(Request& request) {
   const Attributes attributes = CO_TRY(co_await context_.file_system.GetAttributes(directory));
   if ((attributes.status.mode & S_ISVTX) != 0) co_return MakePosixError(EPERM);
 
-  std::vector<Task<Result<InodeNumber>>> unlinks;
-  unlinks.reserve(names.size());
-  for (std::string& name : names) {
-    unlinks.push_back(
-        context_.file_system.UnlinkAndGetInode(directory, std::move(name), &request.status));
-  }
   fuse_ioctl_out reply{};
-  for (const Result<InodeNumber>& inode : co_await WhenAll(std::move(unlinks))) {
+  for (const Result<InodeNumber>& inode :
+       co_await context_.file_system.UnlinkNames(directory, std::move(names), &request.status)) {
     if (!inode) continue;
     ++reply.result;
     context_.inodes.InvalidateInode(*inode);

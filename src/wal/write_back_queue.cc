@@ -11,6 +11,9 @@ constexpr Duration kMinWriteBackDelay = 200ms;
 // with the cluster bounds the calls that such a replica receives, at 400 a second.
 constexpr Duration kWriteBackDelayPerNode = 2500us;
 constexpr Duration kBatchTimeout = 1s;
+// Tombstones are small, so a mass deletion would put thousands in a batch of `batch_bytes`, and
+// each receiver applies its part in one turn of its event loop.
+constexpr size_t kBatchTombstoneCount = 256;
 
 }  // namespace
 
@@ -33,10 +36,12 @@ void WriteBackQueue::Add(std::vector<Block> blocks) {
   if (blocks.empty()) return;
   for (Block& block : blocks) {
     added_bytes_ += sizeof(Block) + block.data.size();
+    added_tombstone_count_ += !block.IsPresent();
     blocks_.Insert(std::move(block));
   }
   if (!std::exchange(has_unsent_blocks_, true)) batch_condition_.NotifyAll();
-  if (added_bytes_ >= batch_bytes_) RequestBatch();
+  if (added_bytes_ >= batch_bytes_ || added_tombstone_count_ >= kBatchTombstoneCount)
+    RequestBatch();
 }
 
 void WriteBackQueue::RequestBatch() {
@@ -60,7 +65,7 @@ Task<> WriteBackQueue::RunBatches() {
       co_await batch_condition_.WaitUntil(deadline);
     }
     has_unsent_blocks_ = is_batch_requested_ = false;
-    added_bytes_ = 0;
+    added_bytes_ = added_tombstone_count_ = 0;
 
     std::vector<Block> batch;
     blocks_.ForEachEntry([&](BlockStateMap::Entry& entry) {

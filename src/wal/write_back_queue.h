@@ -45,6 +45,7 @@ class WriteBackQueue {
   BlockStateMap blocks_;
   std::set<GroupId> stalled_groups_;
   size_t added_bytes_ = 0;  // Since the last batch started.
+  size_t added_tombstone_count_ = 0;
   bool has_unsent_blocks_ = false;
   bool is_batch_requested_ = false;
   Condition batch_condition_;
