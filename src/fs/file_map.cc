@@ -147,6 +147,7 @@ Task<Result<>> FreeStalePages(Session& session, CachedInode& file) {
     scan = CO_TRY(co_await session.metadata.Scan({range, kFreedPagesPerStep}));
   }
   std::vector<MapPage> pages;
+  pages.reserve(scan.blocks.size());
   for (const Block& block : scan.blocks) pages.push_back(CO_TRY(DecodeBlock<MapPage>(block)));
 
   Change change(session);
