@@ -84,6 +84,25 @@ def test_node_cut_off_from_majority_serves_nothing_stale(namespace_cluster, role
             probe.kill()
 
 
+@pytest.mark.xfail(strict=True, reason="the fence's invalidation makes the kernel discard the "
+                   "reply to the stalled GETATTR, so the read ends at the old size")
+def test_read_that_stalls_across_fence_sees_new_size(namespace_cluster):
+    """The only reader, so that no other process refreshes the size in the kernel."""
+    cluster = namespace_cluster
+    (cluster.mounts[4] / "rewritten").write_text("old")
+    time.sleep(FULL_TIMEOUT_AGE)
+    probe = start_probe(cluster.mounts[4], "os.pread(descriptor, 99, 0).decode()", False)
+    try:
+        cluster.partition_nodes([4], range(4))
+        (cluster.mounts[0] / "rewritten").write_text("new contents")
+        probe.stdin.write(b"\n")
+        time.sleep(1.5)
+        cluster.heal_network()
+        assert probe.communicate(timeout=120)[0] == b"new contents"
+    finally:
+        probe.kill()
+
+
 def test_read_stalls_while_both_replicas_are_unreachable(namespace_cluster):
     cluster = namespace_cluster
     (cluster.mounts[4] / "shot").mkdir()
