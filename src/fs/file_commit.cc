@@ -81,7 +81,7 @@ class DataCommit {
     const bool is_inline =
         end <= kMaxInlineDataSize && inode.first_page.extents.empty() && inode.map_range == 0;
     if (!is_inline) {
-      if (const Result<> result = co_await WriteWindows(std::move(data)); !result) {
+      if (const Result<> result = co_await WriteWindows(std::exchange(data, {})); !result) {
         AbandonBlocks();
         co_return result;
       }
@@ -130,6 +130,7 @@ class DataCommit {
     }
     may_attach_ = may_attach_ && writes_.size() <= 2;
     std::vector<Task<Result<>>> tasks;
+    tasks.reserve(writes_.size());
     for (auto& [offset, write] : writes_) tasks.push_back(WriteWindow(offset, write));
     CO_TRY(co_await WhenAllSucceed(std::move(tasks)));
     co_return {};

@@ -56,6 +56,7 @@ uint64_t RunRandomOperations(uint64_t seed) {
   };
 
   std::vector<HandleId> handles;
+  handles.reserve(farm.GetNodeCount());
   for (size_t i = 0; i < farm.GetNodeCount(); ++i) {
     handles.push_back(farm.Call(i, &PathClient::Open, "/file", O_RDWR | O_CREAT));
   }
