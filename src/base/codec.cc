@@ -15,12 +15,8 @@ void Encoder::WriteBuffer(const Buffer& buffer) {
 
 Buffer Encoder::Finish() const {
   if (references_.empty()) return Buffer::CopyFrom(bytes_);
-  const std::vector<Buffer> segments = FinishSegments();
-  size_t size = 0;
-  for (const Buffer& segment : segments) size += segment.size();
-  Buffer result = Buffer::Allocate(size);
-  char* output = result.GetMutableData();
-  for (const Buffer& segment : segments) output = std::ranges::copy(segment.GetView(), output).out;
+  Buffer result = Buffer::Allocate(GetSize());
+  CopyTo(result.GetMutableData());
   return result;
 }
 

@@ -9,7 +9,6 @@
 #include <bit>
 #include <cstring>
 #include <filesystem>
-#include <system_error>
 
 #include "base/buffer.h"
 #include "base/log.h"
@@ -32,8 +31,6 @@ const char* GenerateContent(uint64_t key, size_t offset, size_t size) {
   for (size_t i = 0; i < word_count; ++i, value += kGoldenRatio) words[i] = value ^ (value >> 29);
   return reinterpret_cast<const char*>(words) + offset % kWordSize;
 }
-
-std::string DescribeErrno(int error) { return std::generic_category().message(error); }
 
 }  // namespace
 
@@ -166,7 +163,7 @@ void FileVerifier::ReportWrongAnswer(std::string_view problem, const std::string
 
 void FileVerifier::ReportError(std::string_view operation, const std::string& path, int error) {
   if (error_count_++ < kMaxPrintedFailureCount) {
-    fmt::print(stderr, "error: {} {:?}: {}\n", operation, path, DescribeErrno(error));
+    fmt::print(stderr, "error: {} {:?}: {}\n", operation, path, std::strerror(error));
   }
 }
 
@@ -187,7 +184,7 @@ bool FileVerifier::VerifyNotFound(std::string_view operation, const std::string&
 
 Result<> MakeDirectory(const std::string& path) {
   if (mkdir(path.c_str(), 0755) == 0 || errno == EEXIST) return {};
-  return MakeError(ErrorCode::kIo, "mkdir {:?}: {}", path, DescribeErrno(errno));
+  return MakeError(ErrorCode::kIo, "mkdir {:?}: {}", path, std::strerror(errno));
 }
 
 void RemoveTree(const std::string& path) {

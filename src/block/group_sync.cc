@@ -1,6 +1,7 @@
 #include "block/group_sync.h"
 
 #include "base/safety_rules.h"
+#include "block/group_range.h"
 #include "block/listing_difference.h"
 #include "block/store_access.h"
 #include "runtime/combinators.h"

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/safety_rules.h"
+#include "block/group_range.h"
 
 namespace wutong {
 namespace {

@@ -14,10 +14,6 @@ namespace wutong {
 // Returns the member of `group`'s write set that is on `node`, or nullptr.
 const Replica* FindReplica(const ClusterMap& map, GroupId group, NodeId node);
 
-inline BlockRange GetGroupRange(GroupId group) {
-  return {MakeBlockNumber(group, 0), uint64_t{1} << kBlockIndexBitCount};
-}
-
 // Fails with kInvalidArgument unless `range` is non-empty and within one group.
 Result<> ValidateRange(BlockRange range);
 // Fails with kInvalidArgument if `block` is malformed, or with kCorrupt if its checksums differ.

@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "block/group_range.h"
 #include "block/local_replicas.h"
 
 namespace wutong {

@@ -37,7 +37,4 @@ class ByteRanges {
   size_t byte_count_ = 0;
 };
 
-// Copies only if there are several buffers.
-Buffer ConcatenateBuffers(const std::vector<Buffer>& buffers);
-
 }  // namespace wutong

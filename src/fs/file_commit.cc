@@ -1,5 +1,6 @@
 #include "fs/file_commit.h"
 
+#include "base/concatenate_buffers.h"
 #include "base/safety_rules.h"
 #include "fs/file_read.h"
 #include "runtime/combinators.h"

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <sys/stat.h>
 
+#include "base/concatenate_buffers.h"
 #include "fs/file_commit.h"
 #include "fs/file_map.h"
 #include "fs/file_write.h"

@@ -1,5 +1,7 @@
 #include "lock_testing/model_storage.h"
 
+#include "block/group_range.h"
+
 namespace wutong {
 namespace {
 

@@ -25,9 +25,6 @@ class BlockMap {
   std::map<BlockNumber, Block> blocks_;
 };
 
-inline BlockRange GetGroupRange(GroupId group) {
-  return {MakeBlockNumber(group, 0), uint64_t{1} << kBlockIndexBitCount};
-}
 inline constexpr BlockRange kAllBlocks{0, ~uint64_t{0}};
 
 struct ModelStorage {

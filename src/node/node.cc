@@ -78,10 +78,6 @@ Task<Error> Node::WaitForFailure() {
   co_return *failure_;
 }
 
-Task<> Node::WaitUntilReady() {
-  while (!is_ready_) co_await state_changed_.Wait();
-}
-
 Task<> Node::Synchronize() {
   // Before the root directory has answered, nothing can have been written.
   if (is_ready_) co_await file_system_->Synchronize();

@@ -70,7 +70,6 @@ class Node {
   Task<Error> WaitForFailure();
   // Whether the node has joined and its file system has read the root directory. Stays true.
   bool IsReady() const { return is_ready_; }
-  Task<> WaitUntilReady();
   // Makes all buffered data durable. Stalls through faults.
   Task<> Synchronize();
   // Makes all data durable and leaves the cluster for good, so that no peer waits for a lease to

@@ -28,7 +28,6 @@ bool EventQueue::Step(Duration limit) {
   const Entry entry = entries_.top();
   entries_.pop();
   time_ = entry.time;
-  ++step_count_;
   AddToTrace(entry.time.count() ^ (entry.sequence << 32));
   Callback callback = std::move(callbacks_[entry.callback_index]);
   free_callback_indexes_.push_back(entry.callback_index);

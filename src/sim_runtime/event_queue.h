@@ -26,7 +26,6 @@ class EventQueue {
   // Runs the next event if it is due by `limit`. Otherwise advances the time to `limit`, unless
   // that is Duration::max(), and returns false.
   bool Step(Duration limit = Duration::max());
-  uint64_t GetStepCount() const { return step_count_; }
 
   // The trace hash covers the time and order of all events, and the values added here.
   void AddToTrace(uint64_t value) { trace_hash_ = Random(trace_hash_ ^ value)(); }
@@ -47,7 +46,6 @@ class EventQueue {
   Random random_;
   Duration time_{};
   uint64_t next_sequence_ = 0;
-  uint64_t step_count_ = 0;
   uint64_t trace_hash_ = 0;
   bool is_in_event_ = false;
   // The callbacks are outside the heap so that reordering it moves only plain entries.

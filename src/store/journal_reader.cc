@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/concatenate_buffers.h"
 #include "base/safety_rules.h"
 #include "store/store_reader.h"
 
@@ -98,10 +99,7 @@ class JournalReader {
       window_offset_ = offset;
       if (first_size < window_size) {
         const Buffer rest = CO_TRY(co_await disk_.Read(kJournalOffset, window_size - first_size));
-        Buffer joined = Buffer::Allocate(window_size);
-        std::copy_n(rest.data(), rest.size(),
-                    std::copy_n(window_.data(), first_size, joined.GetMutableData()));
-        window_ = std::move(joined);
+        window_ = ConcatenateBuffers({window_, rest});
       }
     }
     co_return window_.Slice(offset - window_offset_, size);

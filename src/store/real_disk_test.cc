@@ -97,11 +97,11 @@ TEST_F(RealDiskTest, ScanResumesAcrossDeletedKeys) {
   int page_count = 0;
   IndexChanges changes;
   for (uint64_t i = 0; i < 60'000; ++i) changes[{1, 0, i}] = Buffer();
-  for (uint64_t survivor = 49'998; survivor < 50'005; ++survivor) {
-    changes[{1, 0, survivor - 1}] = Buffer();
-    changes[{1, 0, survivor}] = changes[{1, 0, 60'000}] = changes[{2, 0, 0}] =
+  for (uint64_t kept_index = 49'998; kept_index < 50'005; ++kept_index) {
+    changes[{1, 0, kept_index - 1}] = Buffer();
+    changes[{1, 0, kept_index}] = changes[{1, 0, 60'000}] = changes[{2, 0, 0}] =
         Buffer::CopyFrom("v");
-    const uint8_t table = survivor - 49'990;
+    const uint8_t table = kept_index - 49'990;
     IndexChanges table_changes;
     for (const auto& [key, value] : changes) table_changes[{table, key.table, key.low}] = value;
     ASSERT_TRUE(index->Apply(table_changes));
@@ -113,7 +113,7 @@ TEST_F(RealDiskTest, ScanResumesAcrossDeletedKeys) {
       next = page.resume_key;
       ++page_count;
     }
-    EXPECT_EQ(actual, (std::vector<uint64_t>{survivor, 60'000}));
+    EXPECT_EQ(actual, (std::vector<uint64_t>{kept_index, 60'000}));
   }
   EXPECT_GT(page_count, 7);
 }

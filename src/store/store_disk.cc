@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/concatenate_buffers.h"
 #include "runtime/combinators.h"
 
 namespace wutong::store {
@@ -79,18 +80,12 @@ void StoreDisk::AddDataWrites(std::vector<DiskWrite>& writes, const Extents& ext
 
 Task<Result<Buffer>> StoreDisk::ReadExtents(Extents extents) {
   std::vector<Task<Result<Buffer>>> tasks;
-  size_t size = 0;
   for (const Extent& extent : extents) {
     tasks.push_back(Read(superblock_.GetDataOffset() + extent.first_page * kPageSize,
                          extent.page_count * kPageSize));
-    size += extent.page_count * kPageSize;
   }
   if (tasks.size() == 1) co_return co_await tasks.front();
-  const std::vector<Buffer> pieces = CO_TRY(co_await WhenAllSucceed(std::move(tasks)));
-  Buffer joined = Buffer::Allocate(size);
-  char* output = joined.GetMutableData();
-  for (const Buffer& piece : pieces) output = std::copy_n(piece.data(), piece.size(), output);
-  co_return joined;
+  co_return ConcatenateBuffers(CO_TRY(co_await WhenAllSucceed(std::move(tasks))));
 }
 
 Task<Result<Block>> StoreDisk::ReadBlock(BlockSlice slice, Entry entry) {

@@ -13,7 +13,7 @@ constexpr size_t kThreadCount = 8;
 constexpr size_t kMaxEventCount = 5000;
 
 struct Scenario {
-  size_t victim_index = 0;
+  size_t failed_index = 0;
   std::function<bool()> is_finished;
 };
 
@@ -37,7 +37,7 @@ class CrashTest : public testing::TestWithParam<std::tuple<bool, uint64_t>> {
           cluster.GetSimulator().Step();
           is_finished = scenario.is_finished();
         }
-        cluster.GetCluster().LosePower(scenario.victim_index);
+        cluster.GetCluster().LosePower(scenario.failed_index);
         ASSERT_EQ(workload.FindViolation(), "") << "power loss after event " << event_count;
       }
     };

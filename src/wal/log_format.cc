@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <iterator>
 
+#include "base/concatenate_buffers.h"
+
 namespace wutong {
 namespace {
 
@@ -158,12 +160,9 @@ std::span<const Block> FindCheckpointBlocks(BlockRange slot, std::span<const Blo
 }
 
 Buffer JoinSlotBlocks(std::span<const Block> blocks) {
-  Buffer encoded = blocks.front().data;
-  if (blocks.size() > 1) {
-    std::string bytes;
-    for (const Block& block : blocks) bytes += block.data.GetView();
-    encoded = Buffer::CopyFrom(bytes);
-  }
+  std::vector<Buffer> pieces;
+  for (const Block& block : blocks) pieces.push_back(block.data);
+  const Buffer encoded = ConcatenateBuffers(pieces);
   return encoded.Slice(1, encoded.size() - 1);
 }
 

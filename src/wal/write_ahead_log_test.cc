@@ -240,12 +240,12 @@ TEST(LogMoveTest, RandomPowerLossesDuringCommitsLoseNothing) {
     Simulator& simulator = cluster.GetSimulator();
     LogWorkload workload(cluster, 0);
     for (int round = 0; round < 4 && cluster.GetCluster().IsReady(0); ++round) {
-      const size_t victim = round % 2 == 0
-                                ? cluster.GetReplicas(*cluster.GetLog(0).GetGroup()).back()
-                                : 1 + simulator.GetRandom()() % 4;
+      const size_t failed_index = round % 2 == 0
+                                      ? cluster.GetReplicas(*cluster.GetLog(0).GetGroup()).back()
+                                      : 1 + simulator.GetRandom()() % 4;
       for (int i = 0; i < 3; ++i) workload.StartCommits(20);
       simulator.RunFor(simulator.GetRandom()() % 10'000 * 1us);
-      if (victim != 0) cluster.GetCluster().LosePower(victim);
+      if (failed_index != 0) cluster.GetCluster().LosePower(failed_index);
       simulator.RunFor(simulator.GetRandom()() % 7000 * 1ms);
       ASSERT_TRUE(cluster.GetCluster().StartAll());
     }
