@@ -1,12 +1,11 @@
 """Each test of a rule of the kernel adapter fails when the nodes run without that rule."""
 
-import os
-
 import pytest
 
 import local_cluster
 import test_kernel_caches as caches
 import test_stalled_callers as callers
+from posix_support import requires_root
 
 
 @pytest.fixture
@@ -29,7 +28,7 @@ def test_renamed_entry_is_stale_without_rule(create_cluster_without_rule):
         caches.test_entry_renamed_into_shared_directory_is_not_cached(cluster)
 
 
-@pytest.mark.skipif(os.geteuid() != 0, reason="changes the user id")
+@requires_root
 def test_create_skips_permission_check_without_rule(create_cluster_without_rule, capfd):
     cluster = create_cluster_without_rule("checks_in_create")
     with pytest.raises(AssertionError):

@@ -34,20 +34,20 @@ TEST_P(SingleFaultTest, FencesOnlyFaultyNodeWithinBound) {
     Simulator& simulator = cluster.GetSimulator();
     ASSERT_TRUE(cluster.StartAll());
     simulator.RunFor(5s + simulator.GetRandom()() % 1000 * 1ms);
-    const size_t victim = (*cluster.FindActiveController() + !is_active_controller) % 3;
-    const Incarnation incarnation = cluster.GetMembership(victim).GetIncarnation();
+    const size_t failed_index = (*cluster.FindActiveController() + !is_active_controller) % 3;
+    const Incarnation incarnation = cluster.GetMembership(failed_index).GetIncarnation();
     const Duration start_time = simulator.GetTime();
 
-    InjectFault(cluster, victim, fault);
+    InjectFault(cluster, failed_index, fault);
     cluster.StallConsensus(election_time);
     for (size_t index = 0; index < cluster.GetNodeCount(); ++index) {
-      if (index == victim) continue;
+      if (index == failed_index) continue;
       const ClusterMap& map = cluster.GetMembership(index).GetMap();
       ASSERT_TRUE(cluster.WaitUntil([&] { return !map.IsLive(incarnation); }));
       EXPECT_EQ(map.incarnations.size(), cluster.GetNodeCount() - 1);
       EXPECT_NE(ComputeHealth(map), ClusterHealth::kUnavailable);
     }
-    EXPECT_FALSE(cluster.IsReady(victim) && cluster.GetMembership(victim).HasLease());
+    EXPECT_FALSE(cluster.IsReady(failed_index) && cluster.GetMembership(failed_index).HasLease());
     longest_time = std::max(longest_time, simulator.GetTime() - start_time);
   }
   RecordProperty("longest_fence_ms", longest_time / 1ms);
@@ -168,14 +168,14 @@ TEST(HorizonTest, VersionsAfterFenceExceedThoseOfFencedNode) {
   SimulatedCluster cluster({.node_count = 4});
   ASSERT_TRUE(cluster.StartAll());
   Membership& leaver = cluster.GetMembership(3);
-  Membership& survivor = cluster.GetMembership(0);
+  Membership& live_member = cluster.GetMembership(0);
   const Incarnation incarnation = leaver.GetIncarnation();
   const Version version = leaver.GetVersionClock().GetHighest() + 1000;
   leaver.GetVersionClock().Observe(version);
   std::optional<Version> first_version;
-  survivor.AddMapObserver([&](const std::vector<GroupId>& /*groups*/) {
-    if (!first_version && !survivor.GetMap().IsLive(incarnation)) {
-      first_version = survivor.GetVersionClock().IssueVersion();
+  live_member.AddMapObserver([&](const std::vector<GroupId>& /*groups*/) {
+    if (!first_version && !live_member.GetMap().IsLive(incarnation)) {
+      first_version = live_member.GetVersionClock().IssueVersion();
     }
   });
   leaver.GetScope().Spawn(leaver.Leave(/*waits_for_replicas=*/true));

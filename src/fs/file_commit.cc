@@ -1,6 +1,7 @@
 #include "fs/file_commit.h"
 
 #include "base/concatenate_buffers.h"
+#include "base/posix_errno.h"
 #include "base/safety_rules.h"
 #include "fs/file_read.h"
 #include "runtime/combinators.h"
@@ -228,8 +229,7 @@ Task<Result<>> CommitBufferedData(Session& session, CachedInode& file, CommitOpt
     const Error& error = result.error();
     Log(LogLevel::kError, "dropped the buffered writes to {:?}: {}",
         session.DescribePath(file.number), DescribeError(error));
-    session.open_files.FailFile(*open_file,
-                                error.code == ErrorCode::kPosix ? error.posix_errno : EIO);
+    session.open_files.FailFile(*open_file, GetPosixErrno(error));
   }
   session.open_files.UpdateBuffers(*open_file, session.log.GetDurableSequence());
   open_file->upload_progress.NotifyAll();

@@ -1,4 +1,4 @@
-// The file system's stored structures and their addresses. See docs/file-system-format.md.
+// The file system's stored structures and their addresses. See docs/file-system.md.
 #pragma once
 
 #include <map>

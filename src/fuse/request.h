@@ -4,16 +4,12 @@
 #include <cerrno>
 #include <initializer_list>
 
+#include "base/posix_errno.h"
 #include "fs/file_system.h"
 #include "fuse/device.h"
 #include "runtime/event_loop.h"
 
 namespace wutong {
-
-// Returns the errno that the caller sees for `error`.
-inline int GetPosixErrno(const Error& error) {
-  return error.code == ErrorCode::kPosix ? error.posix_errno : EIO;
-}
 
 // A request that was read from the kernel. It is in a list until it is answered. If it is answered
 // early, because its caller was killed, its handler runs on, but makes no change that it has not

@@ -83,19 +83,20 @@ TEST_P(SingleNodeFaultTest, OtherNodesSeeNoErrorAndStallUnderSixSeconds) {
     RandomWorkload workload(farm);
     RunLoad(farm, workload, 1s + (seed * 250ms));
     const size_t controller = farm.FindActiveController().value();
-    const size_t victim = (controller + (seed / 3)) % farm.GetNodeCount();
-    controller_fault_count += victim == controller;
-    GetParam() == NodeFault::kPause ? farm.GetMachine(victim).Pause()
-                                    : farm.KillNode(victim, GetParam() == NodeFault::kPowerLoss);
+    const size_t failed_index = (controller + (seed / 3)) % farm.GetNodeCount();
+    controller_fault_count += failed_index == controller;
+    GetParam() == NodeFault::kPause
+        ? farm.GetMachine(failed_index).Pause()
+        : farm.KillNode(failed_index, GetParam() == NodeFault::kPowerLoss);
     RunLoad(farm, workload, 8s);
-    farm.GetMachine(victim).Resume();
+    farm.GetMachine(failed_index).Resume();
     ASSERT_TRUE(workload.StopClients(1min));
 
-    const size_t reader = (victim + 1) % farm.GetNodeCount();
+    const size_t reader = (failed_index + 1) % farm.GetNodeCount();
     const std::set<InodeNumber> inodes = farm.RunTask(reader, workload.ReadTree(reader));
     EXPECT_THAT(CheckHistory(workload.GetHistory(), inodes), IsEmpty());
     for (const Operation& operation : workload.GetHistory().operations) {
-      if (operation.node == victim) continue;
+      if (operation.node == failed_index) continue;
       EXPECT_NE(operation.error, EIO) << DescribeOperation(operation);
       const Duration stall = operation.end.value().time - operation.start.time;
       EXPECT_LT(stall, 6s) << DescribeOperation(operation);

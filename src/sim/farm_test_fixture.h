@@ -4,6 +4,7 @@
 
 #include <random>
 
+#include "base/posix_errno.h"
 #include "sim/path_client.h"
 #include "sim/simulated_farm.h"
 
@@ -23,8 +24,7 @@ inline std::string GenerateBytes(uint64_t seed, size_t size) {
 // 0 on success.
 template <typename T>
 int GetErrno(const Result<T>& result) {
-  if (result) return 0;
-  return result.error().code == ErrorCode::kPosix ? result.error().posix_errno : EIO;
+  return result ? 0 : GetPosixErrno(result.error());
 }
 
 // A farm whose file operations a test calls synchronously.

@@ -5,6 +5,7 @@
 
 #include <numeric>
 
+#include "base/posix_errno.h"
 #include "runtime/random.h"
 #include "sim/slot_format.h"
 
@@ -78,7 +79,7 @@ void RecordingClient::EndOperation(Operation& operation, const Result<T>& result
   operation.end = CreateInstant();
   if (!result) {
     const Error& error = result.error();
-    operation.error = error.code == ErrorCode::kPosix ? error.posix_errno : EIO;
+    operation.error = GetPosixErrno(error);
     operation.error_message = error.message;
   } else if constexpr (!std::is_void_v<T>) {
     record_value(*result);

@@ -14,7 +14,7 @@ namespace wutong {
 namespace {
 
 // The stores merge concurrent records into one flush, so a record that waits here only misses a
-// batch. More than four gain nothing (journal/035-group-commit.md).
+// batch. More than four gain nothing (journal/090-publish-path.md).
 constexpr Sequence kMaxRecordsInFlight = 4;
 constexpr size_t kMaxRecordBytes = 4 * kMiB;
 constexpr Duration kCommitDelay = 50ms;
