@@ -8,8 +8,10 @@ namespace {
 TEST(BatchLimitsTest, WriteOfManySmallBlocksFitsJournalOfSmallestDisk) {
   FaultTestFarm farm({.disk_size = 64 * kMiB, .node = {.journal_bytes = 8 * kMiB}});
   const Version version = farm.GetMembership(0).GetVersionClock().IssueVersion();
+  constexpr uint64_t kBlockCount = 3072;
   std::vector<Block> blocks;
-  for (uint64_t i = 0; i < 3072; ++i) {
+  blocks.reserve(kBlockCount);
+  for (uint64_t i = 0; i < kBlockCount; ++i) {
     blocks.push_back(MakeBlock(MakeBlockNumber(0, kFirstDataIndex + i), version,
                                Buffer::CopyFrom(std::string(i < 131 ? 4000 : 512, 'x'))));
   }
