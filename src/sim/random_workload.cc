@@ -184,7 +184,13 @@ class RandomWorkload::Client {
     if (file.inode != 0) co_await client_.Link(file.inode, co_await SelectFileName());
   }
 
-  Task<> UnlinkFile() { co_await client_.Unlink(co_await SelectFileName()); }
+  Task<> UnlinkFile() {
+    const Name name = co_await SelectFileName();
+    if (random_.GenerateBool(0.75)) co_return co_await client_.Unlink(name);
+    std::set<std::string> names{name.name};
+    for (int i = 0; i < 3; ++i) names.insert(MakeFileName(name.parent).name);
+    co_await client_.UnlinkNames(name.parent, {names.begin(), names.end()});
+  }
 
   Task<> TruncateFile() {
     const InodeReference file = co_await SelectFile();

@@ -201,6 +201,16 @@ Task<> RecordingClient::Unlink(Name name) {
   EndOperation(operation, co_await file_system_.Unlink(name.parent, name.name));
 }
 
+Task<> RecordingClient::UnlinkNames(InodeNumber parent, std::vector<std::string> names) {
+  std::vector<Operation*> operations;
+  operations.reserve(names.size());
+  for (const std::string& name : names) {
+    operations.push_back(&BeginChange({.type = kUnlink, .name = {parent, name}}));
+  }
+  const auto results = co_await file_system_.UnlinkNames(parent, std::move(names));
+  for (size_t i = 0; i < results.size(); ++i) EndOperation(*operations[i], results[i]);
+}
+
 Task<> RecordingClient::RemoveDirectory(Name name) {
   Operation& operation = BeginChange({.type = kRemoveDirectory, .name = name});
   EndOperation(operation, co_await file_system_.RemoveDirectory(name.parent, name.name));

@@ -40,6 +40,8 @@ class RecordingClient {
   Task<> MakeSymbolicLink(Name name);
   Task<> ReadLink(InodeReference reference);
   Task<> Unlink(Name name);
+  // Records one unlink per name.
+  Task<> UnlinkNames(InodeNumber parent, std::vector<std::string> names);
   Task<> RemoveDirectory(Name name);
   Task<> Rename(Name source, Name target, RenameMode mode);
 
