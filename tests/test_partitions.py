@@ -84,8 +84,6 @@ def test_node_cut_off_from_majority_serves_nothing_stale(namespace_cluster, role
             probe.kill()
 
 
-@pytest.mark.xfail(strict=True, reason="the fence's invalidation makes the kernel discard the "
-                   "reply to the stalled GETATTR, so the read ends at the old size")
 def test_read_that_stalls_across_fence_sees_new_size(namespace_cluster):
     """The only reader, so that no other process refreshes the size in the kernel."""
     cluster = namespace_cluster

@@ -144,6 +144,10 @@ class KernelCache {
 
   // A peer is about to change the inode's attributes or contents. Never blocks.
   virtual void InvalidateInode(InodeNumber inode) = 0;
+  // A fence has ended the lock of an open file, after its attributes expired. Its pages are dropped
+  // once the kernel has current attributes: before that, it would discard the reply with the new
+  // size.
+  virtual void RecordLostLock(InodeNumber inode) { InvalidateInode(inode); }
   // Returns when InvalidateInode has taken effect on the attributes, which is at once unless it
   // overtook a reply.
   virtual Task<> WaitForInodeInvalidation(InodeNumber /*inode*/) { co_return; }

@@ -40,7 +40,7 @@ void SessionRunner::Detach() {
   }
   // The lease has ended, and with it every timeout; only pages remain.
   if (session_ && kernel_cache_ != nullptr) {
-    for (const auto& [inode, file] : open_files_.GetFiles()) kernel_cache_->InvalidateInode(inode);
+    for (const auto& [inode, file] : open_files_.GetFiles()) kernel_cache_->RecordLostLock(inode);
   }
   if (file_locks_ && IsRuleEnabled("lost_file_locks")) {
     for (const HandleId handle : file_locks_->ListHandles()) open_files_.RecordLostLock(handle);

@@ -22,6 +22,7 @@ class RequestDispatcher final : public KernelCache {
   // Closes the handles, which the kernel cannot release any more, and with them the file locks.
   void FailRequests();
 
+  void RecordLostLock(InodeNumber inode) override { inodes_.RecordLostLock(inode); }
   void InvalidateInode(InodeNumber inode) override { inodes_.InvalidateInode(inode); }
   Task<> WaitForInodeInvalidation(InodeNumber inode) override {
     return inodes_.WaitForInvalidation(inode);

@@ -127,6 +127,9 @@ Task<Result<>> FileHandlers::HandleOpen(Request& request) {
   const InodeNumber inode = request.header.nodeid;
   const auto arguments = request.arguments.ReadStruct<fuse_open_in>();
   const OpenOptions options = ParseOpenFlags(arguments.flags, arguments.open_flags);
+  // A late invalidation would make the kernel discard the size that the first read asks for. A
+  // truncating open must not wait: it blocks the write-back that the invalidation may need.
+  if (!options.truncates) co_await context_.inodes.WaitForPageInvalidation(inode);
   const OpenedFile opened =
       CO_TRY(co_await context_.file_system.Open(inode, options, &request.status));
   fuse_open_out reply = RegisterHandle(opened, arguments.flags);

@@ -26,6 +26,10 @@ void InodeTracker::RecordAttributes(const Attributes& attributes, Duration timeo
   Record& record = TouchRecord(attributes.inode);
   if (is_lookup) ++record.lookup_count;
   record.has_set_id_bits = (attributes.status.mode & (S_ISUID | S_ISGID)) != 0;
+  record.has_new_size |=
+      std::exchange(record.size, attributes.status.size) != attributes.status.size;
+  if (std::exchange(record.has_uncovered_pages, false))
+    StartRetries(record, /*includes_pages=*/true);
   if (timeout == 0ns) return;
   record.attribute_expiry =
       std::max(record.attribute_expiry, loop_.GetTime() + timeout + kLeaseMargin);
@@ -75,11 +79,29 @@ void InodeTracker::RecordClose(InodeNumber inode) {
 void InodeTracker::InvalidateInode(InodeNumber inode) {
   Record* record = FindRecord(inode);
   if (record == nullptr) return;
-  // The next open drops the stale pages of a file that is closed now.
-  if (record->open_count > 0 && std::exchange(record->has_new_pages, false)) {
-    InvalidatePages(*record, /*is_awaited=*/false);
-  }
+  if (HasUnappliedSize(*record)) return StartRetries(*record, /*includes_pages=*/true);
+  InvalidateNewPages(*record);
   InvalidateAttributes(*record);
+}
+
+void InodeTracker::RecordLostLock(InodeNumber inode) {
+  if (Record* record = FindRecord(inode)) record->has_uncovered_pages = record->has_new_pages;
+}
+
+// Any invalidation makes the kernel discard the replies that it has yet to apply. Their callers
+// then continue with the previous size, at which a read would end.
+bool InodeTracker::HasUnappliedSize(Record& record) {
+  record.has_new_size =
+      record.has_new_size &&
+      replies_.CheckReplies([&](const PendingReply& reply) { return reply.inode == record.inode; });
+  return record.has_new_size;
+}
+
+void InodeTracker::InvalidateNewPages(Record& record) {
+  // The next open drops the stale pages of a file that is closed now.
+  if (record.open_count > 0 && std::exchange(record.has_new_pages, false)) {
+    InvalidatePages(record, /*is_awaited=*/false);
+  }
 }
 
 Task<> InodeTracker::WaitForInvalidation(InodeNumber inode) {
@@ -90,10 +112,10 @@ Task<> InodeTracker::WaitForInvalidation(InodeNumber inode) {
 }
 
 Task<> InodeTracker::WaitForPageInvalidation(InodeNumber inode) {
-  Record& record = *records_.at(inode);
+  Record* record = FindRecord(inode);
   // The notifier holds a batch until it has been sent.
-  if (record.page_invalidation.expired()) co_return;
-  const std::shared_ptr<NotificationBatch> batch = InvalidatePages(record, /*is_awaited=*/true);
+  if (record == nullptr || record->page_invalidation.expired()) co_return;
+  const std::shared_ptr<NotificationBatch> batch = InvalidatePages(*record, /*is_awaited=*/true);
   while (!batch->is_complete) co_await batch->completed.Wait();
 }
 
@@ -166,8 +188,12 @@ bool InodeTracker::TryInvalidateAttributes(Record& record) {
 }
 
 void InodeTracker::InvalidateAttributes(Record& record) {
-  if (TryInvalidateAttributes(record) || std::exchange(record.is_retrying, true)) return;
-  retries_.Spawn(RetryInvalidation(record.inode));
+  if (!TryInvalidateAttributes(record)) StartRetries(record, /*includes_pages=*/false);
+}
+
+void InodeTracker::StartRetries(Record& record, bool includes_pages) {
+  record.retry_includes_pages |= includes_pages;
+  if (!std::exchange(record.is_retrying, true)) retries_.Spawn(RetryInvalidation(record.inode));
 }
 
 Task<> InodeTracker::RetryInvalidation(InodeNumber inode) {
@@ -176,6 +202,8 @@ Task<> InodeTracker::RetryInvalidation(InodeNumber inode) {
     co_await Sleep(interval);
     Record* record = FindRecord(inode);
     if (record == nullptr) break;
+    if (HasUnappliedSize(*record)) continue;
+    if (std::exchange(record->retry_includes_pages, false)) InvalidateNewPages(*record);
     if (TryInvalidateAttributes(*record)) {
       record->is_retrying = false;
       break;
