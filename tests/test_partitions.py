@@ -14,15 +14,20 @@ from local_cluster import FULL_TIMEOUT_AGE, publish_files, run_wutong, verify_fi
 # Evaluates argv[2] in a loop, which keeps the kernel's caches warm. After a line of input, prints
 # the value of an evaluation that started later.
 PROBE_SOURCE = """
-import os, select, sys
+import errno, os, select, sys
 os.chdir(sys.argv[1])
 descriptor = os.open("rewritten", os.O_RDONLY)
 for _ in range(10):
     eval(sys.argv[2])
 print(flush=True)
 while not select.select([sys.stdin], [], [], 0.01)[0]:
-    if sys.argv[3] == "True":
-        eval(sys.argv[2])
+    try:
+        if sys.argv[3] == "True":
+            eval(sys.argv[2])
+    except OSError as error:
+        # A fenced node loses a file that was open when a peer replaced it.
+        if error.errno != errno.ESTALE or "replaced" not in sys.argv[2]:
+            raise
 print(eval(sys.argv[2]), end="")
 """
 EXPECTED_VALUES = {

@@ -130,6 +130,10 @@ std::shared_ptr<NotificationBatch> InodeTracker::InvalidatePages(Record& record,
   return batch;
 }
 
+void InodeTracker::InvalidateLateReply(InodeNumber inode) {
+  if (Record* record = FindRecord(inode)) InvalidateAttributes(*record);
+}
+
 void InodeTracker::InvalidateSetIdBits(InodeNumber inode) {
   Record* record = FindRecord(inode);
   if (record != nullptr && record->has_set_id_bits) InvalidateAttributes(*record);
