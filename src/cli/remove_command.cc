@@ -10,7 +10,8 @@ namespace {
 struct RemoveArguments {
   std::vector<std::string> paths;
   bool is_recursive = false;
-  size_t thread_count = 4;
+  // More threads delete little faster, and raise the latency of other calls.
+  size_t thread_count = 2;
   size_t max_rate = 0;
 };
 
