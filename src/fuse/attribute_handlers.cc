@@ -53,8 +53,12 @@ Task<Result<>> ClearSetGroupIdBit(FileSystem& file_system, InodeNumber inode,
 }  // namespace
 
 Task<Result<>> HandleGetAttributes(HandlerContext& context, Request& request) {
-  const Attributes attributes =
-      CO_TRY(co_await context.file_system.GetAttributes(request.header.nodeid));
+  const InodeNumber inode = request.header.nodeid;
+  Attributes attributes = CO_TRY(co_await context.file_system.GetAttributes(inode));
+  while (context.inodes.IsDroppingPages(inode)) {
+    co_await context.inodes.WaitUntilPagesDropped(inode);
+    attributes = CO_TRY(co_await context.file_system.GetAttributes(inode));
+  }
   context.responder.SendAttributes(request, attributes);
   co_return Result<>{};
 }

@@ -16,7 +16,10 @@ constexpr Duration kMaxRetryInterval = 5ms;
 }  // namespace
 
 Duration InodeTracker::ChooseTimeout(const Attributes& attributes) {
-  if (!records_.contains(attributes.inode) && !EvictRecords()) return 0ns;
+  const Record* record = FindRecord(attributes.inode);
+  if (record == nullptr ? !EvictRecords()
+                        : record->has_uncovered_pages || record->is_dropping_pages)
+    return 0ns;
   return ChooseAttributeTimeout(attributes);
 }
 
@@ -28,8 +31,10 @@ void InodeTracker::RecordAttributes(const Attributes& attributes, Duration timeo
   record.has_set_id_bits = (attributes.status.mode & (S_ISUID | S_ISGID)) != 0;
   record.has_new_size |=
       std::exchange(record.size, attributes.status.size) != attributes.status.size;
-  if (std::exchange(record.has_uncovered_pages, false))
-    StartRetries(record, /*includes_pages=*/true);
+  if (std::exchange(record.has_uncovered_pages, false)) {
+    record.is_dropping_pages = true;
+    retries_.Spawn(DropUncoveredPages(record.inode));
+  }
   if (timeout == 0ns) return;
   record.attribute_expiry =
       std::max(record.attribute_expiry, loop_.GetTime() + timeout + kLeaseMargin);
@@ -88,12 +93,37 @@ void InodeTracker::RecordLostLock(InodeNumber inode) {
   if (Record* record = FindRecord(inode)) record->has_uncovered_pages = record->has_new_pages;
 }
 
+bool InodeTracker::IsDroppingPages(InodeNumber inode) {
+  const Record* record = FindRecord(inode);
+  return record != nullptr && record->is_dropping_pages;
+}
+
+Task<> InodeTracker::WaitUntilPagesDropped(InodeNumber inode) {
+  while (IsDroppingPages(inode)) co_await retry_completed_.Wait();
+}
+
+// The first reply after a fence gives the kernel the new size, and its caller then drops the pages.
+// Until then another caller would combine that size with the old pages, so its reply has to wait.
+Task<> InodeTracker::DropUncoveredPages(InodeNumber inode) {
+  do {
+    co_await Sleep(kMaxRetryInterval);
+  } while (HasPendingReply(inode));
+  if (Record* record = FindRecord(inode)) {
+    const std::shared_ptr<NotificationBatch> batch = InvalidatePages(*record, /*is_awaited=*/true);
+    while (!batch->is_complete) co_await batch->completed.Wait();
+  }
+  if (Record* record = FindRecord(inode)) record->is_dropping_pages = false;
+  retry_completed_.NotifyAll();
+}
+
+bool InodeTracker::HasPendingReply(InodeNumber inode) {
+  return replies_.CheckReplies([inode](const PendingReply& reply) { return reply.inode == inode; });
+}
+
 // Any invalidation makes the kernel discard the replies that it has yet to apply. Their callers
 // then continue with the previous size, at which a read would end.
 bool InodeTracker::HasUnappliedSize(Record& record) {
-  record.has_new_size =
-      record.has_new_size &&
-      replies_.CheckReplies([&](const PendingReply& reply) { return reply.inode == record.inode; });
+  record.has_new_size = record.has_new_size && HasPendingReply(record.inode);
   return record.has_new_size;
 }
 

@@ -45,6 +45,10 @@ class InodeTracker {
   // As in KernelCache.
   void InvalidateInode(InodeNumber inode);
   void RecordLostLock(InodeNumber inode);
+  // From the first reply after RecordLostLock until the pages are gone. No LOOKUP or GETATTR of the
+  // inode may be answered meanwhile.
+  bool IsDroppingPages(InodeNumber inode);
+  Task<> WaitUntilPagesDropped(InodeNumber inode);
   Task<> WaitForInvalidation(InodeNumber inode);
   // Returns when the pages of an open file that InvalidateInode covered have been dropped.
   Task<> WaitForPageInvalidation(InodeNumber inode);
@@ -69,6 +73,7 @@ class InodeTracker {
     bool has_set_id_bits = false;
     bool is_retrying = false;
     bool retry_includes_pages = false;
+    bool is_dropping_pages = false;
     bool has_uncovered_pages = false;  // Cached under a lock that a fence has ended.
     uint64_t size = 0;                 // In the latest reply.
     bool has_new_size = false;         // A reply that changed `size` may still be pending.
@@ -85,6 +90,8 @@ class InodeTracker {
   // Returns false if a reply that the kernel has yet to apply may still cache the attributes.
   bool TryInvalidateAttributes(Record& record);
   void InvalidateAttributes(Record& record);
+  Task<> DropUncoveredPages(InodeNumber inode);
+  bool HasPendingReply(InodeNumber inode);
   bool HasUnappliedSize(Record& record);
   void InvalidateNewPages(Record& record);
   void StartRetries(Record& record, bool includes_pages);

@@ -29,6 +29,10 @@ Task<Result<>> HandleLookup(HandlerContext& context, Request& request) {
   const EntryKey key{moved.ResolveNode(node_id), request.arguments.ReadName()};
   if (key.name.size() > kMaxNameLength) co_return MakePosixError(ENAMETOOLONG);
   Entry entry = CO_TRY(co_await context.file_system.Lookup(key.parent, key.name));
+  while (context.inodes.IsDroppingPages(entry.attributes.inode)) {
+    co_await context.inodes.WaitUntilPagesDropped(entry.attributes.inode);
+    entry = CO_TRY(co_await context.file_system.Lookup(key.parent, key.name));
+  }
   if (node_id != key.parent) entry.is_cacheable = false;
   if (InodeNumber& inode = entry.attributes.inode; S_ISDIR(entry.attributes.status.mode)) {
     const bool has_moved = moved.HasMoved(inode, node_id);

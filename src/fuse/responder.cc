@@ -59,7 +59,7 @@ bool Responder::SendEntry(Request& request, const EntryKey& key, const Entry& en
   // Recorded after the write, so that a pause before it cannot shorten the recorded expiry.
   entries_.RecordReply(key, entry, entry_timeout);
   if (is_present) inodes_.RecordAttributes(attributes, attribute_timeout, /*is_lookup=*/true);
-  if (entry_timeout > 0ns || attribute_timeout > 0ns) {
+  if (entry_timeout > 0ns || attribute_timeout > 0ns || inodes_.IsDroppingPages(attributes.inode)) {
     replies_.RecordReply(request.header.pid,
                          {entry_timeout > 0ns ? key : EntryKey(), attributes.inode,
                           S_ISDIR(attributes.status.mode), entry_timeout, attribute_timeout});
@@ -76,7 +76,7 @@ bool Responder::SendAttributes(Request& request, const Attributes& attributes) {
   TimeoutGuard::EndReply();
   if (!is_sent) return false;
   inodes_.RecordAttributes(attributes, timeout, /*is_lookup=*/false);
-  if (timeout > 0ns) {
+  if (timeout > 0ns || inodes_.IsDroppingPages(attributes.inode)) {
     replies_.RecordReply(request.header.pid,
                          {.inode = attributes.inode, .attribute_timeout = timeout});
   }
