@@ -49,6 +49,7 @@ that is intact.
 | 16 | Reading; no loss reproduced | A record could survive a crash without its data. | With over 3,072 tiny attachments, the block client split the record's one atomic write. | An attachment counts as at least 4 KiB of the record. | `RecordAndItsAttachmentsAreOneWrite` |
 | 17 | Reading; not reproduced | `fallocate` could shrink a file. | It compared the size before it waited for a commit that extends the file. The kernel serializes the two. | Compare after the wait. | None |
 | 18 | 65 machines | Healthy nodes were evicted while links were saturated. | See below. | | `SaturatedLinksFenceNoNode` |
+| 19 | Seed 556371 | **A read of an open file ended early**, at 64 MiB, with no error. | The reader had been fenced and the file unlinked. Freeing a large file starts by cutting its size, and the reader rejoined between two steps. | The first step marks the inode with a `data_version` of 0, which gives `ESTALE`. | `PartlyFreedFileIsNotRead` |
 
 **The other relaxations stand.** The kernel holds the parent's lock during `mkdir`, `unlink` and
 `rename`, and a failed revalidation falls back to a lookup that needs that lock, so no process sees an

@@ -22,6 +22,12 @@ struct BucketRequest : IntrusiveListHook {
 // An inode and those of its blocks that its lock, or a bucket's lock, covers. Present from a grant
 // of kIntentRead until that right has been given up; everything in it is current.
 struct CachedInode : IntrusiveListHook {
+  // A large file is freed in steps. The first sets its `data_version` to 0, so that a node that
+  // lost kOpen to a fence cannot read what remains.
+  bool IsUsable() const {
+    return exists && (inode.status.link_count > 0 || inode.data_version != 0);
+  }
+
   InodeNumber number = 0;
   bool exists = false;
   Inode inode;

@@ -43,14 +43,14 @@ Task<Result<LockedInode>> LockInodeBlock(Session& session, LockRequest request) 
 
 Task<Result<LockedInode>> LockInode(Session& session, LockRequest request) {
   Result<LockedInode> locked = co_await LockInodeBlock(session, request);
-  if (locked && !locked->cached->exists) co_return MakePosixError(ESTALE);
+  if (locked && !locked->cached->IsUsable()) co_return MakePosixError(ESTALE);
   co_return locked;
 }
 
 std::optional<LockedInode> TryLockInode(Session& session, LockRequest request) {
   LockedInode locked{session.locks.TryPin(request.name, request.minimum, request.preferred),
                      session.inodes.Find(request.name)};
-  if (!locked.pin || !locked.cached || !locked.cached->exists || NeedsDirectoryTimes(locked)) {
+  if (!locked.pin || !locked.cached || !locked.cached->IsUsable() || NeedsDirectoryTimes(locked)) {
     return std::nullopt;
   }
   session.inodes.MarkUsed(*locked.cached);

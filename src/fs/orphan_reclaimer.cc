@@ -75,6 +75,7 @@ Task<Result<bool>> OrphanReclaimer::RunStep(InodeNumber inode) {
       if (cached.inode.map_range != 0 && cached.inode.status.size > kPageSpan) {
         cached.inode.status.size = kPageSpan;
         cached.inode.first_stale_page = 1;
+        if (IsRuleEnabled("partly_freed_is_stale")) cached.inode.data_version = 0;  // See IsUsable.
         cached.pages.clear();
       }
     }

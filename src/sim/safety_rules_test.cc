@@ -208,5 +208,45 @@ TEST(SafetyRulesTest, RenameInvalidatesDirectoryEntryOnAllNodes) {
   ExpectRuleIsNeeded("name_lock", RenameDirectoryThatAllNodesWalkThrough);
 }
 
+// The reader is fenced, and rejoins between two steps of freeing its open file.
+bool FailsReadOfPartlyFreedFile() {
+  constexpr size_t kRemover = 3;
+  constexpr size_t kReader = 4;
+  constexpr uint64_t kPageCount = 200;
+  FaultTestFarm farm({.node_count = 5, .diskless_node_count = 2});
+  const HandleId writer = farm.Call(kRemover, &PathClient::Open, "/file", O_WRONLY | O_CREAT);
+  for (uint64_t page = 0; page < kPageCount; ++page) {
+    EXPECT_TRUE(farm.TryCall(kRemover, &PathClient::Write, writer, page * kPageSpan, "data"));
+  }
+  EXPECT_TRUE(farm.TryCall(kRemover, &PathClient::Close, writer));
+  const HandleId reader = farm.Call(kReader, &PathClient::Open, "/file", O_RDONLY);
+  const Incarnation incarnation = farm.GetMembership(kReader).GetIncarnation();
+  farm.GetMachine(kReader).Pause();
+  farm.WaitForRecovery(incarnation, 0);
+  farm.RunFor(5s);
+
+  farm.Call(kRemover, &PathClient::Unlink, "/file");
+  const auto count_transactions = [&] {
+    return farm.GetMetric(kRemover, "wal_transactions_total");
+  };
+  const int64_t transaction_count = count_transactions();
+  CHECK(
+      farm.GetSimulator().RunUntil([&] { return count_transactions() > transaction_count; }, 10s));
+  farm.GetMachine(kRemover).Pause();
+  farm.GetMachine(kReader).Resume();
+  const auto read = farm.StartCall(kReader, &PathClient::Read, reader, kPageSpan, size_t{4});
+  farm.RunFor(2s);
+  farm.GetMachine(kRemover).Resume();
+  const int error = GetErrno(farm.WaitForCall(read));
+  std::ignore = farm.TryCall(kReader, &PathClient::Close, reader);
+  farm.RunFor(10s);
+  EXPECT_EQ(farm.RunFileSystemCheck().value().pending_free_count, 0);
+  return error == ESTALE;
+}
+
+TEST(SafetyRulesTest, PartlyFreedFileIsNotRead) {
+  ExpectRuleIsNeeded("partly_freed_is_stale", FailsReadOfPartlyFreedFile);
+}
+
 }  // namespace
 }  // namespace wutong
