@@ -26,7 +26,7 @@ FILE_BYTES = 64 * MIB
 READ_BYTES = 128 << 10
 READER_PROCESS_COUNT = 8
 # The load runs this long before the node stops, and again before it restarts.
-BASELINE_SECONDS = 8
+BASELINE_SECONDS = 20
 
 Sample = tuple[float, float]  # The Unix time of a read's start, and its latency in ms.
 
@@ -176,9 +176,10 @@ def run_locally(options: argparse.Namespace) -> None:
                 if name == "idle":
                     runs[name] = replace_disk(config_path, 1)
                 else:
-                    seconds = 2 * BASELINE_SECONDS + 5 + 6 * summarize_run(runs["idle"])["seconds"]
+                    idle_seconds = summarize_run(runs["idle"])["seconds"]
+                    seconds = 2 * options.baseline_seconds + 5 + 10 * idle_seconds
                     load = executor.submit(run_read_load, mounts[4], options.rate, seconds)
-                    runs[name] = replace_disk(config_path, BASELINE_SECONDS) | load.result()
+                    runs[name] = replace_disk(config_path, options.baseline_seconds) | load.result()
             report_runs(runs, options.plot)
 
 
@@ -198,7 +199,8 @@ def main() -> None:
     read.add_argument("--seconds", type=float, required=True)
     replace.add_argument("config", type=Path, help="of a node whose disk is a file")
     replace.add_argument("--erase-this-nodes-disk", action="store_true", required=True)
-    replace.add_argument("--baseline-seconds", type=float, default=BASELINE_SECONDS)
+    for command in (local, replace):
+        command.add_argument("--baseline-seconds", type=float, default=BASELINE_SECONDS)
     report.add_argument("outputs", nargs="+", type=Path, help="named RUN.*")
     for command in (local, report):
         command.add_argument("--plot", type=Path, help="a .png or .svg file")
