@@ -50,6 +50,7 @@ that is intact.
 | 17 | Reading; not reproduced | `fallocate` could shrink a file. | It compared the size before it waited for a commit that extends the file. The kernel serializes the two. | Compare after the wait. | None |
 | 18 | 65 machines | Healthy nodes were evicted while links were saturated. | See below. | | `SaturatedLinksFenceNoNode` |
 | 19 | Seed 556371 | **A read of an open file ended early**, at 64 MiB, with no error. | The reader had been fenced and the file unlinked. Freeing a large file starts by cutting its size, and the reader rejoined between two steps. | The first step marks the inode with a `data_version` of 0, which gives `ESTALE`. | `PartlyFreedFileIsNotRead` |
+| 20 | Seed 7008021 | After a power loss of all nodes, every call stalled for good. | A merge's target was the first assigned node, which was still resyncing and had a full disk. No file could be deleted before that merge. | Prefer a target that was complete. A target that cannot hold even the last writes would still stall. | `MergeWaitsForRecentMemberOfEarlierWriteSet` checks the target |
 
 **The other relaxations stand.** The kernel holds the parent's lock during `mkdir`, `unlink` and
 `rename`, and a failed revalidation falls back to a lookup that needs that lock, so no process sees an

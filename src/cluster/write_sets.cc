@@ -114,6 +114,13 @@ class WriteSetPlanner {
       if (sources.erase(node) > 0) group.merge_nodes.push_back(node);
     }
     group.merge_nodes.insert(group.merge_nodes.end(), sources.begin(), sources.end());
+    // The first node is the target. One that was still resyncing may have no space for the rest.
+    const auto target = std::ranges::find_if(group.merge_nodes, [&](NodeId node) {
+      return std::ranges::all_of(group.past_write_sets,
+                                 [node](const NodeList& nodes) { return Contains(nodes, node); });
+    });
+    if (target != group.merge_nodes.end())
+      std::rotate(group.merge_nodes.begin(), target, target + 1);
     group.merge_epoch = map_.epoch;
     return false;
   }

@@ -168,7 +168,8 @@ TEST_F(WriteSetTest, MergeWaitsForRecentMemberOfEarlierWriteSet) {
   EXPECT_TRUE(GetGroup().merge_nodes.empty());
   map.tick += kMergeDelay / kTickInterval;
   CommitEpoch();
-  EXPECT_EQ(GetGroup().merge_nodes, (std::vector<NodeId>{0, 1}));
+  // The target is node 1, because node 0 was still resyncing.
+  EXPECT_EQ(GetGroup().merge_nodes, (std::vector<NodeId>{1, 0}));
 }
 
 TEST_F(WriteSetTest, MapNamesEverySpareLogGroupUntilMoveCompletes) {
