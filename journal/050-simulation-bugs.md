@@ -78,3 +78,6 @@ smaller reads, or pacing by the sender. The fix was not measured on real machine
 At commit 0bfbc2b, the seeds 4,000,000 to 4,099,999 are clean: 67 million calls in 2 million simulated
 seconds. Bugs 9 and 10 showed in 3 of about 100,000 seeds, so a change to locks or caches needs a run
 of this size.
+
+At commit 522ac46, with the wider campaign, the seeds 8,000,000 to 8,099,999 are clean: 102 million
+calls. Bugs 19 and 20 each showed once in the roughly 130,000 seeds before, so rarer ones may remain.
