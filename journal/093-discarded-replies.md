@@ -17,3 +17,10 @@ invalidation in progress. The first version of that check re-entered the table o
 
 The same runs showed a fault in the test. Its warm-up loop could have a file open when a peer replaced it during the fence,
 which P8 excludes. That loop now accepts `ESTALE` for that one file; the checked evaluation accepts nothing.
+
+## A mode that went back
+
+The last campaign, on a busy machine, reported 13 violations with one cause. A `chmod` had been answered, but its thread had
+not run yet. A peer read the new mode, and 0.2 ms later another local process read the old one from the kernel: giving up X
+for S invalidates nothing. The node now invalidates the attributes before it answers `SETATTR`. Sizes after a `write`, and
+names, have the same window until their call returns; `docs/promises.md` says so.

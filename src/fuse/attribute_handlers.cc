@@ -69,6 +69,9 @@ Task<Result<>> HandleSetAttributes(HandlerContext& context, Request& request) {
       ParseChanges(request.arguments.ReadStruct<fuse_setattr_in>(), context.loop.GetWallTime());
   const Attributes attributes =
       CO_TRY(co_await context.file_system.SetAttributes(inode, changes, &request.status));
+  // A peer can see the change before the caller has run and applied the reply. Other local threads
+  // must not see the old attributes after that.
+  context.inodes.InvalidateAttributesNow(inode);
   if (!context.responder.SendAttributes(request, attributes)) context.inodes.InvalidateInode(inode);
   co_return Result<>{};
 }

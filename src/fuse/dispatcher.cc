@@ -240,7 +240,7 @@ void RequestDispatcher::ExtendTimeouts(PendingReply& reply) {
   const TimePoint cutoff = GetCachingCutoff(context_.file_system.GetLeaseDeadline());
   if (context_.loop.GetTime() <= cutoff || std::exchange(reply.is_being_invalidated, true)) return;
   // These timeouts could outlast the lease, whose end sends no revoke.
-  inodes_.InvalidateLateReply(reply.inode);
+  inodes_.InvalidateAttributesNow(reply.inode);
   if (reply.entry_timeout > 0ns) tasks_.Spawn(InvalidateLateEntry(reply.key));
 }
 

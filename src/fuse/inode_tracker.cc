@@ -160,7 +160,7 @@ std::shared_ptr<NotificationBatch> InodeTracker::InvalidatePages(Record& record,
   return batch;
 }
 
-void InodeTracker::InvalidateLateReply(InodeNumber inode) {
+void InodeTracker::InvalidateAttributesNow(InodeNumber inode) {
   if (Record* record = FindRecord(inode)) InvalidateAttributes(*record);
 }
 

@@ -53,7 +53,7 @@ class InodeTracker {
   // Returns when the pages of an open file that InvalidateInode covered have been dropped.
   Task<> WaitForPageInvalidation(InodeNumber inode);
   // Invalidates only the attributes, at once. PendingReplies may call it while it iterates.
-  void InvalidateLateReply(InodeNumber inode);
+  void InvalidateAttributesNow(InodeNumber inode);
   // Call after a change that may have cleared the set-user-id or set-group-id bit.
   void InvalidateSetIdBits(InodeNumber inode);
 
