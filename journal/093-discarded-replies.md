@@ -24,3 +24,6 @@ The last campaign, on a busy machine, reported 13 violations with one cause. A `
 not run yet. A peer read the new mode, and 0.2 ms later another local process read the old one from the kernel: giving up X
 for S invalidates nothing. The node now invalidates the attributes before it answers `SETATTR`. Sizes after a `write`, and
 names, have the same window until their call returns; `docs/promises.md` says so.
+
+After that fix, a campaign with a new seed had no violation in 1,167,763 operations. An outside timeout ended it during the
+check of the record, which was then repeated alone; its final `fsck` did not run.
