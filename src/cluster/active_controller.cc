@@ -29,6 +29,7 @@ ActiveController::ActiveController(EventLoop& loop, RpcEndpoint& rpc, Controller
       options_(options),
       verifier_(term.GetMap()),
       reports_(term.GetWriteCounters()),
+      relay_(loop, term.GetMap()),
       draft_(term.GetMap()),
       next_tick_time_(loop.GetTime()),
       next_checkpoint_time_(loop.GetTime()),
@@ -53,6 +54,8 @@ ActiveController::ActiveController(EventLoop& loop, RpcEndpoint& rpc, Controller
   Serve(&ActiveController::HandleLeave);
   Serve(&ActiveController::HandleStatus);
   Serve(&ActiveController::HandleOperatorChange);
+  Serve(&ActiveController::HandlePublishEmptyReport);
+  Serve(&ActiveController::HandleCollectEmptyReports);
 }
 
 template <typename Request>
@@ -98,6 +101,7 @@ TermUpdate ActiveController::PrepareUpdate() {
   const bool has_new_tick = std::exchange(has_fence_, false) || now >= next_tick_time_;
   if (has_new_tick) {
     ++draft_.tick;
+    relay_.RemoveExpiredReports();
     next_tick_time_ = std::clamp(next_tick_time_ + kTickInterval, now, now + kTickInterval);
   }
 
@@ -207,6 +211,9 @@ Task<Result<JoinResponse>> ActiveController::HandleJoin(CallHeader /*header*/,
   if (request.persisted_map) co_await WaitForRound(/*is_urgent=*/true);
   CO_TRY(verifier_.RecordJoin(request, loop_.GetTime()));
   for (const TimePoint deadline = loop_.GetTime() + kMaxJoinWait; loop_.GetTime() < deadline;) {
+    if (std::vector<Address> peers = ListPeersToProbe(request); !peers.empty()) {
+      co_return JoinResponse{.peers_to_probe = std::move(peers)};
+    }
     const Result<Incarnation> incarnation = TryJoin(request);
     if (incarnation == 0) {
       co_await WaitForRound(/*is_urgent=*/false);
@@ -217,6 +224,20 @@ Task<Result<JoinResponse>> ActiveController::HandleJoin(CallHeader /*header*/,
     co_return JoinResponse{CO_TRY(incarnation), node, term_.GetMap().epoch, term_.GetTick()};
   }
   co_return JoinResponse{};
+}
+
+// A node that rejoins over a link that is still cut stalls its peers again. That is the lesser cost
+// only if a group may need its disk.
+std::vector<Address> ActiveController::ListPeersToProbe(const JoinRequest& request) const {
+  const std::optional<NodeId> node = FindNodeByName(draft_, request.identity.name);
+  if (!node || request.has_reached_peers) return {};
+  std::vector<Address> addresses;
+  for (const NodeId peer : detector_.ListUnreachedPeers(*node)) {
+    if (IsResponsive(peer)) addresses.push_back(draft_.nodes.at(peer).address);
+  }
+  const auto is_unavailable = [](const GroupRecord& group) { return group.write_set.empty(); };
+  if (!addresses.empty() && std::ranges::any_of(draft_.groups, is_unavailable)) return {};
+  return addresses;
 }
 
 Result<Incarnation> ActiveController::TryJoin(const JoinRequest& request) {
@@ -254,12 +275,14 @@ Task<Result<HeartbeatResponse>> ActiveController::HandleHeartbeat(CallHeader hea
   verifier_.RecordRunningNode();
   reports_.RecordHeartbeat(draft_, header, request);
   if (request.renewal_count == 0) next_checkpoint_time_ = loop_.GetTime();
-  const bool is_renewed = !verifier_.IsRestorePending() &&
-                          detector_.RecordHeartbeat(header.sender, request, loop_.GetTime());
+  const Duration lease_duration =
+      verifier_.IsRestorePending()
+          ? 0s
+          : detector_.RecordHeartbeat(header.sender, request, loop_.GetTime());
   co_await WaitForRound(/*is_urgent=*/request.renewal_count == 0);
   if (!term_.GetMap().IsLive(header.sender)) co_return MakeFencedError(header);
-  if (is_renewed) detector_.RecordRenewalSent(header.sender, request, loop_.GetTime());
-  co_return HeartbeatResponse{.is_renewed = is_renewed,
+  if (lease_duration > 0s) detector_.RecordRenewalSent(header.sender, request, loop_.GetTime());
+  co_return HeartbeatResponse{.lease_duration = lease_duration,
                               .epoch = term_.GetMap().epoch,
                               .tick = term_.GetTick(),
                               .horizon = term_.GetHorizon(),
@@ -331,6 +354,21 @@ Task<Result<EmptyResponse>> ActiveController::HandleOperatorChange(CallHeader /*
   co_await CommitDraft();
   CO_TRY(result);
   co_return EmptyResponse{};
+}
+
+// These two need no check of the term: a report is a fact about its sender.
+Task<Result<EmptyResponse>> ActiveController::HandlePublishEmptyReport(
+    CallHeader header, PublishEmptyReportRequest request) {
+  CO_TRY(CheckVerified());
+  CO_TRY(relay_.AddReport(header.sender, std::move(request.report)));
+  co_return EmptyResponse{};
+}
+
+Task<Result<CollectedEmptyReports>> ActiveController::HandleCollectEmptyReports(
+    CallHeader header, CollectEmptyReportsRequest request) {
+  CO_TRY(CheckVerified());
+  if (!IsLiveSender(header)) co_return MakeFencedError(header);
+  co_return co_await relay_.CollectReports(std::move(request));
 }
 
 }  // namespace wutong

@@ -9,6 +9,7 @@
 #include "cluster/failure_detector.h"
 #include "cluster/map_verifier.h"
 #include "cluster/node_reports.h"
+#include "cluster/report_relay.h"
 #include "cluster/write_sets.h"
 #include "runtime/sync.h"
 
@@ -41,9 +42,14 @@ class ActiveController {
   Task<Result<ClusterStatus>> HandleStatus(CallHeader header, ClusterStatusRequest request);
   Task<Result<EmptyResponse>> HandleOperatorChange(CallHeader header,
                                                    OperatorChangeRequest request);
+  Task<Result<EmptyResponse>> HandlePublishEmptyReport(CallHeader header,
+                                                       PublishEmptyReportRequest request);
+  Task<Result<CollectedEmptyReports>> HandleCollectEmptyReports(CallHeader header,
+                                                                CollectEmptyReportsRequest request);
 
   // Returns the new incarnation, or 0 if the node cannot join yet.
   Result<Incarnation> TryJoin(const JoinRequest& request);
+  std::vector<Address> ListPeersToProbe(const JoinRequest& request) const;
   bool IsLiveSender(const CallHeader& header) const;
   Result<> CheckVerified() const;
   bool IsResponsive(NodeId node) const;
@@ -63,6 +69,7 @@ class ActiveController {
   FailureDetector detector_;
   MapVerifier verifier_;
   NodeReports reports_;
+  ReportRelay relay_;
   MergeTimers merge_timers_;
   std::set<Incarnation> leaving_incarnations_;
 

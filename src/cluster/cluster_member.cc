@@ -12,6 +12,7 @@ constexpr Duration kSearchDelay = 900ms;
 constexpr Duration kSearchInterval = 250ms;
 constexpr Duration kWatchRetryInterval = 250ms;
 constexpr Duration kWatchTimeout = WatchMapRequest::kMaxWait + 5s;
+constexpr Duration kRelayTimeout = 2s;
 constexpr uint8_t kNearlyFullUtilization = kMaxEncodedUtilization * 3 / 4;
 // By then the controller's value includes the write.
 constexpr Duration kRecentUtilizationLifetime = 3s;
@@ -118,6 +119,18 @@ void ClusterMember::RecordDiskUtilization(NodeId node, uint8_t utilization) {
 
 void ClusterMember::ReportUnresponsivePeer(NodeId node) {
   if (node < peers_.size() && peers_[node].record != nullptr) peer_monitor_.AddReport(node);
+}
+
+Task<Result<EmptyResponse>> ClusterMember::PublishEmptyReport(EmptyReport report) {
+  return link_->CallOnce(link_->GetActiveIndex(), MakeHeader(0),
+                         PublishEmptyReportRequest{std::move(report)}, kRelayTimeout);
+}
+
+Task<Result<CollectedEmptyReports>> ClusterMember::CollectEmptyReports(
+    Epoch primary_epoch, std::vector<GroupId> groups) {
+  return link_->CallOnce(link_->GetActiveIndex(), MakeHeader(0),
+                         CollectEmptyReportsRequest{primary_epoch, std::move(groups)},
+                         kRelayTimeout);
 }
 
 bool ClusterMember::IsReadyForRequest(const CallHeader& header) const {
@@ -246,7 +259,7 @@ Task<> ClusterMember::SendHeartbeats() {
         .lower_bound = lower_bound_,
         .disk = options_.get_disk_status ? options_.get_disk_status() : DiskStatus{},
         .resync = resync_progress_,
-        .unreachable_peers = peer_monitor_.ListUnreachablePeers(),
+        .silent_peers = peer_monitor_.ListSilentPeers(),
         .utilization_checksum = utilization_checksum_,
         .is_voting = options_.is_controller && (!options_.is_voting || options_.is_voting())};
     // Heartbeats overlap, so that one slow answer does not delay the next renewal.
@@ -262,7 +275,7 @@ Task<> ClusterMember::SendHeartbeats() {
 }
 
 Task<> ClusterMember::SendHeartbeat(size_t controller_index, HeartbeatRequest request) {
-  const TimePoint deadline = loop_.GetTime() + kLeaseDuration;
+  const TimePoint send_time = loop_.GetTime();
   const Result<HeartbeatResponse> response =
       co_await link_->CallOnce(controller_index, MakeHeader(0), std::move(request), kLeaseDuration);
   if (!response) {
@@ -270,7 +283,8 @@ Task<> ClusterMember::SendHeartbeat(size_t controller_index, HeartbeatRequest re
     co_return;
   }
   search_time_ = loop_.GetTime() + kSearchDelay;
-  co_await RunWithTimeout(WaitForEpoch(response->epoch), deadline - loop_.GetTime());
+  co_await RunWithTimeout(WaitForEpoch(response->epoch),
+                          send_time + kLeaseDuration - loop_.GetTime());
   if (map_.epoch < response->epoch) co_return;
 
   ObserveTick(response->tick);
@@ -280,8 +294,8 @@ Task<> ClusterMember::SendHeartbeat(size_t controller_index, HeartbeatRequest re
     utilization_ = response->utilization;
     utilization_checksum_ = ComputeCrc32c(utilization_.GetView());
   }
-  if (response->is_renewed && !has_given_up_lease_) {
-    lease_deadline_ = std::max(lease_deadline_, deadline);
+  if (response->lease_duration > 0s && !has_given_up_lease_) {
+    lease_deadline_ = std::max(lease_deadline_, send_time + response->lease_duration);
     ++renewal_count_;
   }
   changed_.NotifyAll();
@@ -293,11 +307,7 @@ void ClusterMember::ProbeStalledPeers() {
     const bool has_response = std::exchange(activity.has_response, false);
     const bool has_failure = std::exchange(activity.has_failure, false);
     if (peers_[node].record == nullptr) continue;
-    if (has_response) {
-      peer_monitor_.RecordResponse(node);
-    } else if (has_failure || activity.pending_call_count > 0) {
-      peer_monitor_.StartProbing(node);
-    }
+    peer_monitor_.UpdatePeer(node, has_response, has_failure || activity.pending_call_count > 0);
   }
 }
 

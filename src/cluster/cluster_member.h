@@ -48,6 +48,9 @@ class ClusterMember final : public Membership {
   ClusterSpace GetClusterSpace() const override { return space_; }
   void SetResyncProgress(ResyncProgress progress) override { resync_progress_ = progress; }
   void ReportUnresponsivePeer(NodeId node) override;
+  Task<Result<EmptyResponse>> PublishEmptyReport(EmptyReport report) override;
+  Task<Result<CollectedEmptyReports>> CollectEmptyReports(Epoch primary_epoch,
+                                                          std::vector<GroupId> groups) override;
 
  private:
   bool IsReadyForRequest(const CallHeader& header) const override;

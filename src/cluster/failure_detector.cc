@@ -1,5 +1,8 @@
 #include "cluster/failure_detector.h"
 
+#include <fmt/ranges.h>
+
+#include <ranges>
 #include <set>
 #include <tuple>
 
@@ -16,19 +19,25 @@ constexpr Duration kReconnectTime = 1s;
 constexpr Duration kMassFailureDelay = 10s;
 constexpr size_t kMinMassFailureCount = 3;
 // A node that cannot use this many renewals in this time receives no answers or no map.
-constexpr int kMaxUnusedRenewalCount = 4;
-constexpr Duration kMaxUnusedRenewalTime = kLeaseDuration;
-// Lets the other reports about the same fault arrive before a node is blamed.
-constexpr Duration kReportCollectionTime = 1s;
-constexpr Duration kFirstRejoinDelay = 10s;
-constexpr int kMaxRejoinDelayDoublings = 4;
+constexpr int kMaxUnusedRenewalCount = 2;
+constexpr Duration kMaxUnusedRenewalTime = 700ms;
+// Younger reports are usually about a probe that is still in flight.
+constexpr Duration kMinReportAge = 750ms;
+constexpr Duration kSecondRejoinDelay = 2500ms;
+constexpr int kMaxRejoinDelayDoublings = 6;
+constexpr size_t kMaxUnreachedPeerCount = 8;
 
 }  // namespace
 
 void FailureDetector::AddIncarnation(Incarnation incarnation, NodeId node, bool is_controller,
                                      TimePoint renewal_bound) {
-  members_[incarnation] = {
-      .node = node, .is_controller = is_controller, .last_renewal = renewal_bound};
+  members_[incarnation] = {.node = node,
+                           .is_controller = is_controller,
+                           .last_renewal = renewal_bound,
+                           .lease_start = renewal_bound};
+  if (const auto eviction = evictions_.find(node); eviction != evictions_.end()) {
+    eviction->second.unreached_peers.clear();
+  }
 }
 
 void FailureDetector::RecordContact(Incarnation incarnation, TimePoint now) {
@@ -39,12 +48,13 @@ void FailureDetector::RecordContact(Incarnation incarnation, TimePoint now) {
   member.last_contact = now;
 }
 
-bool FailureDetector::RecordHeartbeat(Incarnation incarnation, const HeartbeatRequest& request,
-                                      TimePoint now) {
-  RecordContact(incarnation, now);
+Duration FailureDetector::RecordHeartbeat(Incarnation incarnation, const HeartbeatRequest& request,
+                                          TimePoint now) {
   Member& member = members_.at(incarnation);
+  const bool is_late = member.last_contact && now - *member.last_contact > kMaxHeartbeatGap;
+  RecordContact(incarnation, now);
   std::map<Incarnation, TimePoint> reports;
-  for (const Incarnation peer : request.unreachable_peers) {
+  for (const Incarnation peer : request.silent_peers) {
     const auto previous = member.reports.find(peer);
     reports[peer] = previous == member.reports.end() ? now : previous->second;
   }
@@ -54,11 +64,15 @@ bool FailureDetector::RecordHeartbeat(Incarnation incarnation, const HeartbeatRe
     member.renewal_count = request.renewal_count;
     member.unused_renewal_count = 0;
   }
-  const bool misses_renewals = member.unused_renewal_count >= kMaxUnusedRenewalCount &&
-                               now - member.first_unused_renewal > kMaxUnusedRenewalTime;
-  if (member.is_evicted || misses_renewals || !request.disk.is_making_progress) return false;
+  member.misses_renewals = member.unused_renewal_count >= kMaxUnusedRenewalCount &&
+                           now - member.first_unused_renewal > kMaxUnusedRenewalTime;
+  // A process that has just resumed has not yet seen its disk requests complete.
+  const bool has_disk_fault = !request.disk.is_making_progress && !is_late;
+  if (member.is_evicted || member.misses_renewals || has_disk_fault) return 0s;
   member.last_renewal = now;
-  return true;
+  if (is_late) member.oldest_report_start.reset();
+  member.lease_start = std::max(member.lease_start, member.oldest_report_start.value_or(now));
+  return std::max<Duration>(0s, member.lease_start + kLeaseDuration - now);
 }
 
 void FailureDetector::RecordRenewalSent(Incarnation incarnation, const HeartbeatRequest& request,
@@ -95,56 +109,86 @@ bool FailureDetector::IsSteady(Incarnation incarnation, TimePoint now) const {
          now - members_.at(incarnation).steady_since >= kLeaseDuration;
 }
 
-// A lower bound on the number of nodes whose eviction would end all reports.
-size_t FailureDetector::CountDisjointReports(TimePoint now) const {
-  std::set<Incarnation> involved;
+// A report by or about a node with late heartbeats is explained by them, and left to the lease.
+std::vector<FailureDetector::Report> FailureDetector::ListReports(TimePoint now) const {
+  std::vector<Report> reports;
   for (const auto& [reporter, member] : members_) {
     for (const auto& [peer, since] : member.reports) {
-      if (involved.contains(reporter) || involved.contains(peer)) continue;
-      if (IsSteady(reporter, now) && IsSteady(peer, now)) involved.insert({reporter, peer});
+      if (peer == reporter || !IsResponsive(reporter, now) || !IsResponsive(peer, now)) continue;
+      const TimePoint start =
+          std::max({since, member.steady_since, members_.at(peer).steady_since});
+      reports.push_back({reporter, peer, start, *member.last_contact - start});
+    }
+  }
+  return reports;
+}
+
+// A lower bound on the number of nodes whose eviction would end all lasting reports.
+size_t FailureDetector::CountDisjointReports(const std::vector<Report>& reports) {
+  std::set<Incarnation> involved;
+  for (const Report& report : reports) {
+    if (report.age >= kMinReportAge && !involved.contains(report.reporter) &&
+        !involved.contains(report.peer)) {
+      involved.insert({report.reporter, report.peer});
     }
   }
   return involved.size() / 2;
 }
 
 void FailureDetector::EvictReportedNodes(TimePoint now) {
+  std::vector<Report> reports = ListReports(now);
   // Unrelated pairs of nodes lose contact together if the network is congested. Evictions would add
   // recovery traffic to it.
-  if (CountDisjointReports(now) >= kMinMassFailureCount) congestion_end_ = now + kMassFailureDelay;
-  const Duration collection_time =
-      kReportCollectionTime + (now < congestion_end_ ? kMassFailureDelay : 0s);
-  while (true) {
-    // A report by or about a node with late heartbeats is explained by them, and left to the lease.
-    std::map<Incarnation, std::set<Incarnation>> neighbors;
-    std::set<Incarnation> suspects;
-    std::set<Incarnation> reported;
-    for (const auto& [reporter, member] : members_) {
-      for (const auto& [peer, since] : member.reports) {
-        if (peer == reporter || !IsSteady(reporter, now) || !IsSteady(peer, now)) continue;
-        neighbors[reporter].insert(peer);
-        neighbors[peer].insert(reporter);
-        reported.insert(peer);
-        if (now - since >= collection_time) suspects.insert({reporter, peer});
-      }
+  if (CountDisjointReports(reports) >= kMinMassFailureCount) {
+    congestion_end_ = now + kMassFailureDelay;
+  }
+  const bool is_congested = now < congestion_end_;
+  const Duration eviction_age = kEvictionReportAge + (is_congested ? kMassFailureDelay : 0s);
+  while (EvictMostReportedNode(reports, eviction_age, now)) reports = ListReports(now);
+
+  for (auto& [incarnation, member] : members_) member.oldest_report_start.reset();
+  if (is_congested) return;
+  for (const Report& report : reports) {
+    for (const Incarnation end : {report.reporter, report.peer}) {
+      std::optional<TimePoint>& start = members_.at(end).oldest_report_start;
+      start = std::min(start.value_or(now), report.start);
     }
-    if (suspects.empty()) return;
-    const auto get_blame = [&](Incarnation suspect) {
-      return std::tuple(neighbors[suspect].size(), reported.contains(suspect),
-                        !members_.at(suspect).is_controller);
-    };
-    Evict(std::ranges::max(suspects, {}, get_blame), now);
   }
 }
 
-void FailureDetector::Evict(Incarnation incarnation, TimePoint now) {
-  Member& member = members_.at(incarnation);
-  Log(LogLevel::kWarning, "evicting node {}: it and its peers cannot reach each other",
-      member.node);
+bool FailureDetector::EvictMostReportedNode(const std::vector<Report>& reports,
+                                            Duration eviction_age, TimePoint now) {
+  std::map<Incarnation, std::set<Incarnation>> neighbors;
+  std::set<Incarnation> suspects;
+  std::set<Incarnation> reported;
+  for (const auto& [reporter, peer, start, age] : reports) {
+    if (age < kMinReportAge) continue;
+    neighbors[reporter].insert(peer);
+    neighbors[peer].insert(reporter);
+    reported.insert(peer);
+    if (age >= eviction_age) suspects.insert({reporter, peer});
+  }
+  if (suspects.empty()) return false;
+  const Incarnation evicted = std::ranges::max(suspects, {}, [&](Incarnation suspect) {
+    return std::tuple(neighbors[suspect].size(), reported.contains(suspect),
+                      !members_.at(suspect).is_controller);
+  });
+
+  Member& member = members_.at(evicted);
   member.is_evicted = true;
   Eviction& eviction = evictions_[member.node];
+  for (const Incarnation peer : neighbors[evicted] | std::views::take(kMaxUnreachedPeerCount)) {
+    eviction.unreached_peers.push_back(members_.at(peer).node);
+  }
+  Log(LogLevel::kWarning, "evicting node {}: it and the nodes {} cannot reach each other",
+      member.node, eviction.unreached_peers);
   if (now > eviction.rejoin_time + 10min) eviction.count = 0;
-  eviction.rejoin_time =
-      now + kFirstRejoinDelay * (1 << std::min(eviction.count++, kMaxRejoinDelayDoublings));
+  eviction.rejoin_time = now;
+  if (eviction.count++ > 0) {
+    eviction.rejoin_time +=
+        kSecondRejoinDelay * (1 << std::min(eviction.count - 2, kMaxRejoinDelayDoublings));
+  }
+  return true;
 }
 
 std::vector<Incarnation> FailureDetector::ListExpired(TimePoint now) const {
@@ -162,7 +206,10 @@ std::vector<Incarnation> FailureDetector::ListExpired(TimePoint now) const {
     Duration timeout = AddDriftMargin(kLeaseDuration);
     if (!IsRuleEnabled("fence_waits_for_lease")) timeout = kMaxHeartbeatGap;
     if (is_mass_failure && !member.is_evicted && !is_replaced) timeout += kMassFailureDelay;
-    if (now >= member.last_renewal + timeout) expired.push_back(incarnation);
+    // A shortened lease only lapses, unless the node's fault lasts.
+    const TimePoint start =
+        member.is_evicted || member.misses_renewals ? member.lease_start : member.last_renewal;
+    if (now >= start + timeout) expired.push_back(incarnation);
   }
   return expired;
 }
@@ -177,6 +224,11 @@ bool FailureDetector::HasLostMajority(TimePoint now) const {
 bool FailureDetector::MayJoin(NodeId node, TimePoint now) const {
   const auto eviction = evictions_.find(node);
   return eviction == evictions_.end() || now >= eviction->second.rejoin_time;
+}
+
+std::vector<NodeId> FailureDetector::ListUnreachedPeers(NodeId node) const {
+  const auto eviction = evictions_.find(node);
+  return eviction == evictions_.end() ? std::vector<NodeId>() : eviction->second.unreached_peers;
 }
 
 }  // namespace wutong

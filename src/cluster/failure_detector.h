@@ -19,8 +19,8 @@ class FailureDetector {
 
   // Records that the incarnation's node was heard without a heartbeat.
   void RecordContact(Incarnation incarnation, TimePoint now);
-  // Returns whether the lease is renewed.
-  bool RecordHeartbeat(Incarnation incarnation, const HeartbeatRequest& request, TimePoint now);
+  // Returns the duration of the renewed lease, or 0.
+  Duration RecordHeartbeat(Incarnation incarnation, const HeartbeatRequest& request, TimePoint now);
   // Records that the answer to `request` is being sent with a renewal.
   void RecordRenewalSent(Incarnation incarnation, const HeartbeatRequest& request, TimePoint now);
   // Records that join `join_id` waits for the fence of `incarnation`. Returns false if
@@ -31,7 +31,8 @@ class FailureDetector {
 
   // The incarnation is fenced when its lease expires, and its node may rejoin at once.
   void StopRenewing(Incarnation incarnation) { members_.at(incarnation).is_evicted = true; }
-  // Stops renewing the nodes that are common to the reports of unreachable peers.
+  // Stops renewing the nodes that are common to the lasting reports of silent peers. The leases of
+  // both ends of a report count from its start, so they run out while the controller waits.
   void EvictReportedNodes(TimePoint now);
   // Returns the incarnations to fence. Their leases have expired.
   std::vector<Incarnation> ListExpired(TimePoint now) const;
@@ -40,8 +41,10 @@ class FailureDetector {
   // Whether most nodes have fallen silent in this term, which suggests that the controller is the
   // one that is cut off.
   bool HasLostMajority(TimePoint now) const;
-  // An evicted node waits longer after each eviction, because its fault probably persists.
+  // A node waits longer after each repeated eviction, because its fault probably persists.
   bool MayJoin(NodeId node, TimePoint now) const;
+  // The other ends of the reports for which `node` was evicted, unless it has joined since.
+  std::vector<NodeId> ListUnreachedPeers(NodeId node) const;
 
  private:
   struct Member {
@@ -49,6 +52,8 @@ class FailureDetector {
     bool is_controller = false;
     bool is_evicted = false;
     TimePoint last_renewal;
+    TimePoint lease_start;  // Before `last_renewal` if a report has shortened the lease.
+    std::optional<TimePoint> oldest_report_start;  // As of the last round.
     std::optional<TimePoint> last_contact;
     TimePoint steady_since;  // No heartbeat has been late since then.
 
@@ -56,6 +61,7 @@ class FailureDetector {
     uint64_t renewal_count = 0;
     int unused_renewal_count = 0;
     TimePoint first_unused_renewal;
+    bool misses_renewals = false;
 
     std::map<Incarnation, TimePoint> reports;  // With the time of each first report.
     uint64_t replacement_id = 0;
@@ -64,11 +70,21 @@ class FailureDetector {
   struct Eviction {
     int count = 0;
     TimePoint rejoin_time;
+    std::vector<NodeId> unreached_peers;
+  };
+  struct Report {
+    Incarnation reporter = 0;
+    Incarnation peer = 0;
+    TimePoint start;
+    Duration age{};  // At the reporter's last heartbeat.
   };
 
   bool IsSteady(Incarnation incarnation, TimePoint now) const;
-  size_t CountDisjointReports(TimePoint now) const;
-  void Evict(Incarnation incarnation, TimePoint now);
+  std::vector<Report> ListReports(TimePoint now) const;
+  static size_t CountDisjointReports(const std::vector<Report>& reports);
+  // Returns whether a report had reached `eviction_age`.
+  bool EvictMostReportedNode(const std::vector<Report>& reports, Duration eviction_age,
+                             TimePoint now);
 
   std::map<Incarnation, Member> members_;
   std::map<NodeId, Eviction> evictions_;

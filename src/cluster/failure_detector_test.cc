@@ -18,7 +18,7 @@ size_t CountEvictions(size_t pair_count, Duration duration) {
     const bool has_fault = now >= start + 5s && now < start + 5s + duration;
     for (Incarnation id = 1; id <= kLastIncarnation; ++id) {
       HeartbeatRequest request;
-      if (has_fault && id % 2 == 1 && id / 2 < pair_count) request.unreachable_peers = {id + 1};
+      if (has_fault && id % 2 == 1 && id / 2 < pair_count) request.silent_peers = {id + 1};
       std::ignore = detector.RecordHeartbeat(id, request, now);
     }
     detector.EvictReportedNodes(now);

@@ -1,12 +1,16 @@
 #include "cluster/join.h"
 
+#include <fmt/ranges.h>
+
 #include "base/safety_rules.h"
 #include "cluster/cluster_member.h"
+#include "runtime/combinators.h"
 
 namespace wutong {
 namespace {
 
 constexpr size_t kMaxNameLength = 255;
+constexpr Duration kProbeRoundTime = 5s;
 // More than the flushes of any disk in one tick.
 constexpr uint64_t kWriteCountPerTick = uint64_t{1} << 20;
 
@@ -28,9 +32,24 @@ Result<> CheckOptions(const JoinOptions& options) {
   return {};
 }
 
+Task<> ProbeUntilAnswered(RpcEndpoint& rpc, Address peer) {
+  while (!co_await ProbePeer(rpc, peer)) co_await Sleep(kHeartbeatInterval);
+}
+
+// Returns whether all `peers` answer within a few seconds.
+Task<bool> ProbePeers(RpcEndpoint& rpc, const std::vector<Address>& peers) {
+  std::vector<Task<>> probes;
+  probes.reserve(peers.size());
+  for (const Address& peer : peers) probes.push_back(ProbeUntilAnswered(rpc, peer));
+  if (co_await RunWithTimeout(WhenAll(std::move(probes)), kProbeRoundTime)) co_return true;
+  Log(LogLevel::kWarning, "cannot rejoin: one of the nodes at {} is still unreachable",
+      fmt::join(peers, ", "));
+  co_return false;
+}
+
 // Returns nullptr if the node must try again.
 Task<Result<std::unique_ptr<Membership>>> TryJoin(RpcEndpoint& rpc, const JoinOptions& options,
-                                                  uint64_t join_id) {
+                                                  uint64_t join_id, bool& has_reached_peers) {
   auto link = std::make_unique<ControllerLink>(rpc, options.controllers);
   ClusterMap map =
       CO_TRY(DecodeSnapshot(CO_TRY(co_await link->Call({}, WatchMapRequest{})).snapshot));
@@ -43,7 +62,8 @@ Task<Result<std::unique_ptr<Membership>>> TryJoin(RpcEndpoint& rpc, const JoinOp
                    .is_controller = options.is_controller},
       .join_id = join_id,
       .fetched_epoch = map.epoch,
-      .oldest_awaited_incarnation = options.oldest_awaited_incarnation};
+      .oldest_awaited_incarnation = options.oldest_awaited_incarnation,
+      .has_reached_peers = std::exchange(has_reached_peers, false)};
   std::optional<ClusterMap>& persisted = request.persisted_map;
   if (options.map_storage != nullptr) persisted = co_await LoadPersistedMap(*options.map_storage);
   if (const auto& previous = options.previous_map;
@@ -55,11 +75,14 @@ Task<Result<std::unique_ptr<Membership>>> TryJoin(RpcEndpoint& rpc, const JoinOp
   }
   if (options.get_disk_status) request.disk = options.get_disk_status();
   if (!request.disk.is_making_progress) {
-    co_await Sleep(kLeaseDuration);
+    co_await Sleep(2 * kHeartbeatInterval);
     co_return nullptr;
   }
 
   const JoinResponse admission = CO_TRY(co_await link->Call({}, std::move(request)));
+  if (!admission.peers_to_probe.empty()) {
+    has_reached_peers = co_await ProbePeers(rpc, admission.peers_to_probe);
+  }
   if (admission.incarnation == 0) co_return nullptr;
   // The controller stores this counter before it grants a lease. Every copy of the disk from an
   // earlier incarnation then has a lower one, however few writes this incarnation acknowledges.
@@ -80,8 +103,9 @@ Task<Result<std::unique_ptr<Membership>>> TryJoin(RpcEndpoint& rpc, const JoinOp
 Task<Result<std::unique_ptr<Membership>>> JoinCluster(RpcEndpoint& rpc, JoinOptions options) {
   CO_TRY(CheckOptions(options));
   const uint64_t join_id = (co_await GetCurrentLoop()).GenerateRandom() | 1;
-  while (true) {
-    std::unique_ptr<Membership> membership = CO_TRY(co_await TryJoin(rpc, options, join_id));
+  for (bool has_reached_peers = false;;) {
+    std::unique_ptr<Membership> membership =
+        CO_TRY(co_await TryJoin(rpc, options, join_id, has_reached_peers));
     if (membership) co_return membership;
   }
 }

@@ -9,6 +9,7 @@
 #include "base/safety_rules.h"
 #include "cluster/cluster_map.h"
 #include "cluster/cluster_status.h"
+#include "cluster/empty_report.h"
 #include "cluster/map_change.h"
 #include "cluster/version_clock.h"
 #include "rpc/rpc_endpoint.h"
@@ -75,6 +76,10 @@ class Membership {
   virtual void SetResyncProgress(ResyncProgress progress) = 0;
   // Tells the controller that `node` is reachable but does not do its work.
   virtual void ReportUnresponsivePeer(NodeId node) = 0;
+  // These make one attempt at the active controller. Even a published report may be lost.
+  virtual Task<Result<EmptyResponse>> PublishEmptyReport(EmptyReport report) = 0;
+  virtual Task<Result<CollectedEmptyReports>> CollectEmptyReports(Epoch primary_epoch,
+                                                                  std::vector<GroupId> groups) = 0;
 
   // Calls the incarnation of `node` that is live in the current map. Fails with kUnavailable if
   // there is none, if it is fenced meanwhile, or if the connection fails. A peer that stays

@@ -2,7 +2,6 @@
 
 #include <map>
 #include <memory>
-#include <set>
 #include <vector>
 
 #include "cluster/cluster_map.h"
@@ -16,24 +15,30 @@ class PeerMonitor {
   // Answers the peers' probes. `map` must outlive this object.
   PeerMonitor(EventLoop& loop, RpcEndpoint& rpc, const ClusterMap& map);
 
-  // Probes the live `node` until it answers or is fenced.
-  void StartProbing(NodeId node);
-  // Any response shows that `node` is reachable, although a saturated link delays its probes.
-  void RecordResponse(NodeId node);
-  // Lists the live `node` as unreachable for a few seconds.
+  // Ends a heartbeat interval for the live `node`. If nothing came from it in that interval while a
+  // call or a probe waited, it is listed as silent, and probed until it answers or is fenced.
+  void UpdatePeer(NodeId node, bool has_response, bool has_unanswered_call);
+  // Lists the live `node` as silent for long enough to have it evicted.
   void AddReport(NodeId node);
-  std::vector<Incarnation> ListUnreachablePeers();
+  std::vector<Incarnation> ListSilentPeers();
 
  private:
+  struct Probe {
+    bool is_answered = false;
+    bool is_peer_silent = true;
+  };
+
   Task<> ProbeUntilAnswered(Incarnation peer, Address address);
 
   RpcEndpoint& rpc_;
   const ClusterMap& map_;
-  std::map<Incarnation, TimePoint> probed_peers_;  // With the time from which each is reported.
-  std::set<Incarnation> unreachable_peers_;
+  std::map<Incarnation, Probe> probes_;
   std::map<Incarnation, TimePoint> report_deadlines_;
   TaskScope scope_;
   std::shared_ptr<void> registration_;
 };
+
+// Returns whether the node at `address` answers one probe.
+Task<bool> ProbePeer(RpcEndpoint& rpc, Address address);
 
 }  // namespace wutong

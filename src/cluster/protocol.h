@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "cluster/cluster_status.h"
+#include "cluster/empty_report.h"
 #include "cluster/map_change.h"
 #include "rpc/rpc_endpoint.h"
 
@@ -15,6 +16,8 @@ inline constexpr Duration kLeaseDuration = 3s;
 inline constexpr Duration kHeartbeatInterval = 500ms;
 // The longest time between two commits of the active controller.
 inline constexpr Duration kRoundInterval = 200ms;
+// A node is evicted when consecutive heartbeats over this time have listed one peer as silent.
+inline constexpr Duration kEvictionReportAge = 2250ms;
 
 // Converts a duration on another machine's clock to an upper bound on this one's.
 constexpr Duration AddDriftMargin(Duration duration) { return duration + duration / 20; }
@@ -32,6 +35,8 @@ struct JoinResponse {
   NodeId node = 0;
   Epoch epoch = 0;
   uint64_t tick = 0;  // Above that of every earlier admission of the node.
+  // The node was evicted, and has to reach these peers before it sends the new request.
+  std::vector<Address> peers_to_probe;
 };
 
 struct JoinRequest {
@@ -47,11 +52,12 @@ struct JoinRequest {
   Incarnation oldest_awaited_incarnation = 0;
   // The node's persisted map, if it is later than the fetched one or of another cluster.
   std::optional<ClusterMap> persisted_map;
+  bool has_reached_peers = false;  // The `peers_to_probe` of the previous response.
 };
 
 struct HeartbeatResponse {
-  bool is_renewed = false;
-  Epoch epoch = 0;  // The renewal is usable once this epoch is installed.
+  Duration lease_duration{};  // From when the heartbeat was sent; 0 if it is not renewed.
+  Epoch epoch = 0;            // The renewal is usable once this epoch is installed.
   uint64_t tick = 0;
   Version horizon = 0;
   ClusterSpace space;
@@ -67,7 +73,8 @@ struct HeartbeatRequest {
   Version lower_bound = 0;
   DiskStatus disk;
   ResyncProgress resync;
-  std::vector<Incarnation> unreachable_peers;
+  // Those that have left calls unanswered since the previous heartbeat, and sent no response.
+  std::vector<Incarnation> silent_peers;
   uint32_t utilization_checksum = 0;
   bool is_voting = false;  // In the consensus store.
 };
@@ -117,6 +124,22 @@ struct OperatorChangeRequest {
   using Response = EmptyResponse;
 
   OperatorChange change;
+};
+
+struct PublishEmptyReportRequest {
+  static constexpr MethodId kMethod = 10;
+  using Response = EmptyResponse;
+
+  EmptyReport report;
+};
+
+// From the lock master of `groups` since `primary_epoch`.
+struct CollectEmptyReportsRequest {
+  static constexpr MethodId kMethod = 11;
+  using Response = CollectedEmptyReports;
+
+  Epoch primary_epoch = 0;
+  std::vector<GroupId> groups;
 };
 
 // Between nodes.

@@ -29,7 +29,7 @@ bool DecodeMessages(const Buffer& bytes) {
 // Sends a request from node 0 to the node that serves `Request`, as a member would.
 template <typename Request>
 bool SendRequest(SimulatedFarm& farm, FuzzInput& input) {
-  const size_t index = Request::kMethod < ReachabilityProbeRequest::kMethod
+  const size_t index = Request::kMethod <= CollectEmptyReportsRequest::kMethod
                            ? farm.FindActiveController().value_or(1)
                            : 1;
   if (!farm.IsReady(0) || !farm.IsReady(index)) return false;
@@ -56,13 +56,13 @@ constexpr auto ListRequestTypes() {
 constexpr auto kRequestTypes = ListRequestTypes<
     JoinRequest, HeartbeatRequest, WatchMapRequest, ChangeMapRequest, PrepareLeaveRequest,
     LeaveRequest, ClusterStatusRequest, OperatorChangeRequest, ReachabilityProbeRequest,
-    WriteBlocksRequest, StageBlocksRequest, ReadBlockRequest, ReadOrRedirectRequest,
-    ScanBlocksRequest, ReadCopyRequest, BeginSyncRequest, RefreshDigestsRequest, ListDigestsRequest,
-    ListRangesRequest, FetchBlocksRequest, ReadCachedSliceRequest,
-    lock_internal::StreamToClient::IncomingRequest, lock_internal::StreamToMaster::IncomingRequest,
-    lock_internal::ProbeRequest, lock_internal::LockStatusRequest,
-    file_lock_internal::UpdateRequest, file_lock_internal::QueryRequest,
-    file_lock_internal::ReportRequest, ListControllersRequest>();
+    PublishEmptyReportRequest, CollectEmptyReportsRequest, WriteBlocksRequest, StageBlocksRequest,
+    ReadBlockRequest, ReadOrRedirectRequest, ScanBlocksRequest, ReadCopyRequest, BeginSyncRequest,
+    RefreshDigestsRequest, ListDigestsRequest, ListRangesRequest, FetchBlocksRequest,
+    ReadCachedSliceRequest, lock_internal::StreamToClient::IncomingRequest,
+    lock_internal::StreamToMaster::IncomingRequest, lock_internal::ProbeRequest,
+    lock_internal::LockStatusRequest, file_lock_internal::UpdateRequest,
+    file_lock_internal::QueryRequest, file_lock_internal::ReportRequest, ListControllersRequest>();
 
 // `message` is a valid prefix and body.
 void SendFrames(Connection& connection, FuzzInput& input, const auto& message) {

@@ -18,7 +18,6 @@ void GroupMaster::Start() {
   for (const auto& [incarnation, record] : map.incarnations) {
     if (IsReportRequired(group, record) && IsRuleEnabled("rebuild_waits_for_reports")) {
       unreported_.insert(incarnation);
-      mastership_->BeginWait(incarnation);
     }
   }
   may_have_stored_locks_ = group.primary_epoch != group.creation_epoch;
@@ -50,8 +49,20 @@ void GroupMaster::HandleDepartures() {
 
 void GroupMaster::CompleteReport(Incarnation client) {
   if (unreported_.erase(client) == 0) return;
-  mastership_->EndWait(client);
+  if (has_requested_reports_) mastership_->EndWait(client);
   ActivateIfRebuilt();
+}
+
+bool GroupMaster::RequestReports() {
+  if (mastership_->has_ended) return false;
+  bool has_live_client = false;
+  for (const Incarnation client : unreported_) {
+    if (!has_requested_reports_) mastership_->BeginWait(client);
+    mastership_->Send(client, RequestReportMessage{});
+    has_live_client |= mastership_->membership.GetMap().IsLive(client);
+  }
+  has_requested_reports_ = true;
+  return has_live_client;
 }
 
 void GroupMaster::ActivateIfRebuilt() {

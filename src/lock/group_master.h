@@ -20,6 +20,11 @@ class GroupMaster : public std::enable_shared_from_this<GroupMaster> {
   void Stop();
   // Call when incarnations have been fenced or recovered.
   void HandleDepartures();
+  // Records that `client` has nothing more to report.
+  void CompleteReport(Incarnation client);
+  // Asks the live clients that have not reported. Returns false if there are none.
+  bool RequestReports();
+  bool IsRebuilt() const { return rebuilt_.IsSet(); }
 
   // See ClientSessions::Handler.
   std::optional<Task<>> HandleMessage(Incarnation client, ClientBody& body);
@@ -37,7 +42,6 @@ class GroupMaster : public std::enable_shared_from_this<GroupMaster> {
   Task<> ServeScan(Self self, Incarnation client, ScanMessage scan);
   void SendPage(Incarnation client, RequestId id, Result<ScanPage> page);
 
-  void CompleteReport(Incarnation client);
   void ActivateIfRebuilt();
   Task<> HandleFence(Self self, Incarnation fenced);
   Task<> CleanUpStoredLocks(Self self);
@@ -48,6 +52,7 @@ class GroupMaster : public std::enable_shared_from_this<GroupMaster> {
   std::shared_ptr<LockTable> table_;
   std::shared_ptr<BlockCollector> collector_;
   std::set<Incarnation> unreported_;
+  bool has_requested_reports_ = false;
   std::set<Incarnation> fenced_;  // Those for which HandleFence has been started.
   Event rebuilt_;                 // Also set when the mastership ends.
   bool may_have_stored_locks_ = false;

@@ -5,6 +5,7 @@
 #include <numeric>
 
 #include "lock/group_master.h"
+#include "lock/report_collection.h"
 
 namespace wutong {
 namespace lock_internal {
@@ -80,11 +81,18 @@ class MultiGroupLockMaster final : public LockMaster, private ClientSessions::Ha
     if (UpdateIncarnationStates()) {
       for (const auto& [group, master] : groups_) master->HandleDepartures();
     }
+    std::map<Epoch, GroupMasters> rebuilding;  // By primary epoch.
     for (const GroupId group : new_groups) {
       groups_[group] = std::make_shared<GroupMaster>(
           std::make_shared<Mastership>(membership_, block_server_, sessions_, group),
           *block_client_, options_.stalled_recovery_timeout);
       groups_[group]->Start();
+      if (!groups_[group]->IsRebuilt()) {
+        rebuilding[map.groups[group].primary_epoch][group] = groups_[group];
+      }
+    }
+    for (auto& [epoch, masters] : rebuilding) {
+      membership_.GetScope().Spawn(CollectReports(membership_, epoch, std::move(masters)));
     }
   }
 
@@ -122,7 +130,7 @@ class MultiGroupLockMaster final : public LockMaster, private ClientSessions::Ha
   int64_t& lock_count_;
   std::unique_ptr<BlockClient> block_client_;
   ClientSessions sessions_;
-  std::map<GroupId, std::shared_ptr<GroupMaster>> groups_;
+  GroupMasters groups_;
   std::vector<std::pair<Incarnation, IncarnationState>> incarnation_states_;  // Sorted.
   bool has_table_size_check_ = false;
 };

@@ -89,9 +89,13 @@ struct CollectMessage {
   BlockRange range;
 };
 
+// The client's report has not arrived. If it was sent through the controller, it is sent again.
+struct RequestReportMessage {};
+
 using ClientBody = std::variant<AcquireMessage, CancelMessage, StageMessage, ReleaseMessage,
                                 ReadMessage, ScanMessage, CollectedMessage, ReportMessage>;
-using MasterBody = std::variant<GrantMessage, RevokeMessage, ReadResultMessage, CollectMessage>;
+using MasterBody = std::variant<GrantMessage, RevokeMessage, ReadResultMessage, CollectMessage,
+                                RequestReportMessage>;
 
 // Upper bounds on the encoded size.
 size_t EstimateSize(const ClientBody& body);

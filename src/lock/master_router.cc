@@ -97,6 +97,8 @@ void MasterRouter::HandleMessage(MasterMessage&& message) {
     listener_.OnRevoke(*revoke);
   } else if (auto* result = std::get_if<ReadResultMessage>(&message.body)) {
     HandleReadResult(std::move(*result));
+  } else if (std::holds_alternative<RequestReportMessage>(message.body)) {
+    ResendRelayedReport(message.group);
   } else {
     membership_.GetScope().Spawn(AnswerCollect(message.group, message.primary_epoch,
                                                std::get<CollectMessage>(message.body)));
@@ -141,16 +143,23 @@ void MasterRouter::HandleMapChange(const std::vector<GroupId>& changed_groups) {
 
   const IncarnationRecord& self = map.incarnations.at(membership_.GetIncarnation());
   primary_epochs_.resize(map.groups.size(), kUnknownEpoch);
+  is_relayed_.resize(map.groups.size());
+  const Epoch previous_epoch = std::exchange(last_epoch_, map.epoch);
   std::vector<GroupId> moved_groups;
+  std::vector<GroupId> reported_groups;
   for (const GroupId group : changed_groups) {
     const GroupRecord& record = map.groups[group];
     if (std::exchange(primary_epochs_[group], record.primary_epoch) == record.primary_epoch) {
       continue;
     }
     moved_groups.push_back(group);
-    if (record.GetPrimary() && IsReportRequired(record, self)) {
-      membership_.GetScope().Spawn(Report(group, record.primary_epoch));
-    }
+    is_relayed_[group] = false;
+    if (record.GetPrimary() && IsReportRequired(record, self)) reported_groups.push_back(group);
+  }
+  if (!reported_groups.empty()) {
+    std::ranges::sort(reported_groups);
+    membership_.GetScope().Spawn(
+        ReportToNewMasters(std::move(reported_groups), {previous_epoch + 1, map.epoch}));
   }
   if (moved_groups.empty()) return;
   std::ranges::sort(moved_groups);
@@ -162,14 +171,46 @@ void MasterRouter::HandleMapChange(const std::vector<GroupId>& changed_groups) {
   listener_.OnMastersChanged(moved_groups);
 }
 
+// Most nodes have nothing to report on most groups. If each opened a connection to say so, one
+// failure would open 16 on every node, in the way of the few that the recovery needs.
+Task<> MasterRouter::ReportToNewMasters(std::vector<GroupId> groups, EmptyReport report) {
+  co_await Sleep(0ns);
+  const auto has_same_master = [&](GroupId group) {
+    return primary_epochs_[group] <= report.last_epoch;
+  };
+  is_starting_reports_ = true;
+  for (const GroupId group : groups) {
+    if (has_same_master(group)) membership_.GetScope().Spawn(Report(group, primary_epochs_[group]));
+    if (!has_same_master(group) || !is_relayed_[group]) report.excluded_groups.push_back(group);
+  }
+  is_starting_reports_ = false;
+  report.highest_version = membership_.GetVersionClock().GetHighest();
+  if (co_await membership_.PublishEmptyReport(report)) co_return;
+  for (const GroupId group : groups) {
+    if (has_same_master(group)) ResendRelayedReport(group);
+  }
+}
+
 // A block that was released before the master changed was durable in the log by then, so it is home
 // before the report. One that is released later is staged at the new master.
 Task<> MasterRouter::Report(GroupId group, Epoch primary_epoch) {
-  co_await Sleep(0ns);
   if (IsRuleEnabled("write_home_before_report")) co_await owner_.WriteGroupHome(group);
   if (!IsCurrent(group, primary_epoch)) co_return;
+  const std::vector<HeldLock> locks = listener_.ListHeldLocks(group);
+  is_relayed_[group] = locks.empty() && is_starting_reports_;
+  if (!is_relayed_[group]) SendReport(group, locks);
+}
+
+// The master has granted nothing yet, or else it ignores the report.
+void MasterRouter::ResendRelayedReport(GroupId group) {
+  if (!is_relayed_.at(group)) return;
+  is_relayed_[group] = false;
+  SendReport(group, {});
+}
+
+void MasterRouter::SendReport(GroupId group, const std::vector<HeldLock>& locks) {
   ReportMessage report;
-  for (const HeldLock& lock : listener_.ListHeldLocks(group)) {
+  for (const HeldLock& lock : locks) {
     report.locks.push_back(lock);
     if (report.locks.size() == kMaxLocksPerReport) {
       Send(group, std::exchange(report, {}), Urgency::kImmediate);

@@ -55,7 +55,12 @@ class MasterRouter {
   Task<> AnswerCollect(GroupId group, Epoch primary_epoch, CollectMessage collect);
 
   void HandleMapChange(const std::vector<GroupId>& changed_groups);
+  // `groups` is ascending. Their masters have changed since `report.first_epoch`.
+  Task<> ReportToNewMasters(std::vector<GroupId> groups, EmptyReport report);
+  // Sends no report if it is empty before the first suspension, but sets `is_relayed_[group]`.
   Task<> Report(GroupId group, Epoch primary_epoch);
+  void SendReport(GroupId group, const std::vector<HeldLock>& locks);
+  void ResendRelayedReport(GroupId group);
 
   Membership& membership_;
   LockOwner& owner_;
@@ -63,6 +68,9 @@ class MasterRouter {
   RequestId last_request_id_ = 0;
   boost::unordered_flat_map<Incarnation, std::shared_ptr<StreamToMaster>> streams_;
   std::vector<Epoch> primary_epochs_;  // By GroupId, as of the last map change.
+  std::vector<bool> is_relayed_;       // By GroupId: the report went only to the controller.
+  Epoch last_epoch_ = 0;
+  bool is_starting_reports_ = false;
   // An entry stays until it is answered, even if its caller is cancelled, since it may be granted.
   std::map<RequestId, std::shared_ptr<PendingRead>> pending_reads_;
   int64_t& message_count_ =

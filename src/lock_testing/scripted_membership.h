@@ -33,6 +33,13 @@ class ScriptedMembership final : public Membership {
     return has_lease_ ? TimePoint::max() : TimePoint::min();
   }
   void ReportUnresponsivePeer(NodeId node) override { reported_peers_.insert(node); }
+  Task<Result<EmptyResponse>> PublishEmptyReport(EmptyReport /*report*/) override {
+    co_return MakeError(ErrorCode::kUnavailable, "ScriptedMembership has no controller");
+  }
+  Task<Result<CollectedEmptyReports>> CollectEmptyReports(
+      Epoch /*primary_epoch*/, std::vector<GroupId> /*groups*/) override {
+    co_return MakeError(ErrorCode::kUnavailable, "ScriptedMembership has no controller");
+  }
 
   // The lock service uses none of these.
   Version GetHorizon() const override { AbortUnsupportedCall(); }

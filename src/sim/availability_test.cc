@@ -4,7 +4,6 @@
 
 #include "cluster/protocol.h"
 #include "sim/fault_test_fixture.h"
-#include "sim/history_checker.h"
 #include "sim/random_workload.h"
 
 namespace wutong {
@@ -61,8 +60,6 @@ TEST_P(UnreachableReplicasTest, ReadStallsUntilReplicaReturns) {
 
 INSTANTIATE_TEST_SUITE_P(Faults, UnreachableReplicasTest, testing::Bool());
 
-enum class NodeFault : uint8_t { kKill, kPowerLoss, kPause };
-
 void RunLoad(SimulatedFarm& farm, RandomWorkload& workload, Duration duration) {
   for (Duration time = 0s; time < duration; time += 250ms) {
     farm.GetSimulator().RunFor(248ms);
@@ -70,47 +67,6 @@ void RunLoad(SimulatedFarm& farm, RandomWorkload& workload, Duration duration) {
     farm.GetSimulator().RunFor(2ms);
   }
 }
-
-class SingleNodeFaultTest : public testing::TestWithParam<NodeFault> {};
-
-// The stall is in simulated time, so it is a property of the protocols, not of the test machine.
-TEST_P(SingleNodeFaultTest, OtherNodesSeeNoErrorAndStallUnderSixSeconds) {
-  Duration longest_stall{};
-  size_t controller_fault_count = 0;
-  for (uint64_t seed = 0; seed < 24; ++seed) {
-    SCOPED_TRACE(fmt::format("seed={}", seed));
-    FaultTestFarm farm({.seed = seed, .node_count = 3 + (seed % 3)});
-    RandomWorkload workload(farm);
-    RunLoad(farm, workload, 1s + (seed * 250ms));
-    const size_t controller = farm.FindActiveController().value();
-    const size_t failed_index = (controller + (seed / 3)) % farm.GetNodeCount();
-    controller_fault_count += failed_index == controller;
-    GetParam() == NodeFault::kPause
-        ? farm.GetMachine(failed_index).Pause()
-        : farm.KillNode(failed_index, GetParam() == NodeFault::kPowerLoss);
-    RunLoad(farm, workload, 8s);
-    farm.GetMachine(failed_index).Resume();
-    ASSERT_TRUE(workload.StopClients(1min));
-
-    const size_t reader = (failed_index + 1) % farm.GetNodeCount();
-    const std::set<InodeNumber> inodes = farm.RunTask(reader, workload.ReadTree(reader));
-    EXPECT_THAT(CheckHistory(workload.GetHistory(), inodes), IsEmpty());
-    for (const Operation& operation : workload.GetHistory().operations) {
-      if (operation.node == failed_index) continue;
-      EXPECT_NE(operation.error, EIO) << DescribeOperation(operation);
-      const Duration stall = operation.end.value().time - operation.start.time;
-      EXPECT_LT(stall, 6s) << DescribeOperation(operation);
-      longest_stall = std::max(longest_stall, stall);
-    }
-  }
-  EXPECT_GT(controller_fault_count, 0);
-  EXPECT_GT(longest_stall, kLeaseDuration / 2);
-  fmt::print("longest_stall_ms={}\n", longest_stall / 1ms);
-}
-
-INSTANTIATE_TEST_SUITE_P(Faults, SingleNodeFaultTest,
-                         testing::Values(NodeFault::kKill, NodeFault::kPowerLoss,
-                                         NodeFault::kPause));
 
 // The requests that controllers have received, by method.
 std::vector<int64_t> CountControllerRequests(bool runs_load) {

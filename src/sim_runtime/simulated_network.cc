@@ -76,11 +76,20 @@ class SimulatedHost::Link : public std::enable_shared_from_this<Link> {
   bool TryResume(int side) {
     Side& sender = sides_[side];
     if (!sender.outgoing.empty() && IsBlocked(side)) return false;
-    ++sender.resume_count;
     const SimulatedNetworkOptions& options = network_.options_;
-    Random& random = network_.events_.GetRandom();
-    if (random.GenerateBool(options.reset_after_partition_probability)) Reset();
-    ScheduleDelivery(side, random.GenerateDuration(0ns, options.max_retransmission_delay));
+    if (network_.events_.GetRandom().GenerateBool(options.reset_after_partition_probability)) {
+      Reset();
+    }
+    const Duration stall_duration = network_.events_.GetTime() - sender.stall_time;
+    Duration next_attempt = options.first_retransmission_timeout;
+    while (next_attempt < stall_duration) {
+      next_attempt = 2 * next_attempt + options.first_retransmission_timeout;
+    }
+    // Otherwise the connection times out first.
+    if (next_attempt < options.dead_peer_timeout) {
+      ++sender.resume_count;
+      ScheduleDelivery(side, next_attempt - stall_duration);
+    }
     return true;
   }
 
@@ -101,6 +110,7 @@ class SimulatedHost::Link : public std::enable_shared_from_this<Link> {
     SimulatedHost* host = nullptr;
     Queue<Packet> outgoing;
     bool is_transmitting = false;  // A delivery is scheduled or stalled.
+    Duration stall_time{};
     uint64_t resume_count = 0;
     Queue<Buffer> incoming;
     const char* error = nullptr;
@@ -166,6 +176,7 @@ class SimulatedHost::Link : public std::enable_shared_from_this<Link> {
   }
 
   void Stall(int side) {
+    sides_[side].stall_time = network_.events_.GetTime();
     network_.stalled_links_.emplace_back(shared_from_this(), side);
     network_.events_.ScheduleAfter(
         network_.options_.dead_peer_timeout,

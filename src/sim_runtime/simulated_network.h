@@ -25,7 +25,8 @@ struct SimulatedNetworkOptions {
   bool has_single_send_queue = false;
   // Per connection with stalled frames, when its partition ends.
   double reset_after_partition_probability = 0.25;
-  Duration max_retransmission_delay = 200ms;
+  // Stalled frames resume at their next retransmission. As in TCP, each doubles the timeout.
+  Duration first_retransmission_timeout = 200ms;
   Duration connect_timeout = kConnectTimeout;
   // A connection fails after its frames have been stalled, or its peer without power, this long.
   Duration dead_peer_timeout = kDeadPeerTimeout;

@@ -9,6 +9,8 @@ namespace wutong::store {
 namespace {
 
 constexpr Duration kStallTimeout = 5s;
+// Applies while no request completes. With a lease added, it bounds the stall of other nodes.
+constexpr Duration kHangTimeout = 1250ms;
 constexpr size_t kMaxSegmentCount = 64;
 
 // Returns `data` in whole aligned pages, padded with zeros.
@@ -44,7 +46,7 @@ Task<Result<Buffer>> StoreDisk::Read(uint64_t offset, size_t size) {
   CO_TRY(status_);
   const OperationTracker::Operation request(requests_, loop_.GetTime());
   read_bytes_ += size;
-  co_return RecordFailure(co_await disk_.Read(offset, size));
+  co_return RecordCompletion(co_await disk_.Read(offset, size));
 }
 
 Task<Result<>> StoreDisk::Write(std::vector<DiskWrite> writes, bool is_durable) {
@@ -54,7 +56,7 @@ Task<Result<>> StoreDisk::Write(std::vector<DiskWrite> writes, bool is_durable) 
   write_count_ += writes.size();
   flush_count_ += is_durable;
   if (writes.size() == 1) {
-    co_return RecordFailure(
+    co_return RecordCompletion(
         co_await disk_.Write(writes[0].offset, std::move(writes[0].segments), is_durable));
   }
   std::vector<Task<Result<>>> tasks;
@@ -62,8 +64,8 @@ Task<Result<>> StoreDisk::Write(std::vector<DiskWrite> writes, bool is_durable) 
   for (DiskWrite& write : writes) {
     tasks.push_back(disk_.Write(write.offset, std::move(write.segments), /*is_durable=*/false));
   }
-  CO_TRY(RecordFailure(co_await WhenAllSucceed(std::move(tasks))));
-  if (is_durable) co_return RecordFailure(co_await disk_.Flush());
+  CO_TRY(RecordCompletion(co_await WhenAllSucceed(std::move(tasks))));
+  if (is_durable) co_return RecordCompletion(co_await disk_.Flush());
   co_return {};
 }
 
@@ -112,7 +114,10 @@ Task<Result<Block>> StoreDisk::ReadBlock(BlockSlice slice, Entry entry) {
 }
 
 bool StoreDisk::IsMakingProgress() const {
-  return status_ && !requests_.HasOperationOlderThan(loop_.GetTime() - kStallTimeout);
+  const TimePoint now = loop_.GetTime();
+  const Duration timeout =
+      now - last_completion_time_ > kHangTimeout ? kHangTimeout : kStallTimeout;
+  return status_ && !requests_.HasOperationOlderThan(now - timeout);
 }
 
 void StoreDisk::SetFailed(const Error& error) {

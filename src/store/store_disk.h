@@ -49,6 +49,11 @@ class StoreDisk {
   bool IsMakingProgress() const;
 
  private:
+  template <typename T>
+  Result<T> RecordCompletion(Result<T> result) {
+    last_completion_time_ = loop_.GetTime();
+    return RecordFailure(std::move(result));
+  }
   void SetFailed(const Error& error);
   Task<Result<Buffer>> ReadExtents(Extents extents);
 
@@ -57,6 +62,7 @@ class StoreDisk {
   Superblock superblock_;
   Result<> status_;
   OperationTracker requests_;
+  TimePoint last_completion_time_;
   int64_t& flush_count_;
   int64_t& write_count_;
   int64_t& written_bytes_;

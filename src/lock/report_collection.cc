@@ -1,0 +1,59 @@
+#include "lock/report_collection.h"
+
+#include <algorithm>
+
+#include "runtime/combinators.h"
+
+namespace wutong::lock_internal {
+namespace {
+
+constexpr Duration kRelayTimeout = 1500ms;
+constexpr Duration kRelayRetryInterval = 100ms;
+constexpr Duration kRequestInterval = 1s;
+
+// Returns whether every live client has published its report. Some may have excluded groups.
+bool ApplyReports(Membership& membership, const CollectedEmptyReports& reports,
+                  const GroupMasters& masters) {
+  membership.GetVersionClock().Observe(reports.highest_version);
+  for (const GroupId group : reports.groups) {
+    const auto master = masters.find(group);
+    if (master == masters.end() || master->second->IsRebuilt()) continue;
+    for (const auto& [client, excluded_groups] : reports.excluded_groups_by_client) {
+      if (std::ranges::count(excluded_groups, group) == 0) master->second->CompleteReport(client);
+    }
+  }
+  const Epoch primary_epoch = masters.begin()->second->GetMastership().primary_epoch;
+  return std::ranges::all_of(membership.GetMap().incarnations, [&](const auto& entry) {
+    return entry.second.state != IncarnationState::kLive ||
+           entry.second.join_epoch >= primary_epoch ||
+           reports.excluded_groups_by_client.contains(entry.first);
+  });
+}
+
+Task<> CollectRelayedReports(Membership& membership, Epoch primary_epoch,
+                             const GroupMasters& masters) {
+  for (;; co_await Sleep(kRelayRetryInterval)) {
+    std::vector<GroupId> groups;
+    for (const auto& [group, master] : masters) {
+      if (!master->IsRebuilt()) groups.push_back(group);
+    }
+    if (groups.empty()) co_return;
+    const auto reports = co_await membership.CollectEmptyReports(primary_epoch, std::move(groups));
+    if (reports && ApplyReports(membership, *reports, masters)) co_return;
+  }
+}
+
+}  // namespace
+
+Task<> CollectReports(Membership& membership, Epoch primary_epoch, GroupMasters masters) {
+  if (co_await RunWithTimeout(CollectRelayedReports(membership, primary_epoch, masters),
+                              kRelayTimeout)) {
+    co_await Sleep(kRequestInterval);
+  }
+  // A request is dropped by a client that has not installed `primary_epoch` yet.
+  for (; !masters.empty(); co_await Sleep(kRequestInterval)) {
+    std::erase_if(masters, [](const auto& entry) { return !entry.second->RequestReports(); });
+  }
+}
+
+}  // namespace wutong::lock_internal
