@@ -20,6 +20,8 @@ constexpr int64_t kGrowthWindowCount = 6;
 constexpr Duration kBaselineLifetime = 20s;
 // Disk time that background requests left unused is theirs for this long.
 constexpr Duration kCreditLifetime = 200ms;
+// Requests that were in flight while the disk hung would otherwise stop a resync for minutes.
+constexpr Duration kMaxRequestDelay = 2s;
 
 // Returns the mean of the slowest 2.5% of `samples`, which is close to their 99th percentile and
 // has a lower variance.
@@ -101,6 +103,7 @@ void BackgroundThrottle::ChargeRequest(TimePoint start_time) {
   last_request_duration_ = loop_.GetTime() - start_time;
   next_start_time_ = std::max(next_start_time_, start_time - kCreditLifetime) +
                      last_request_duration_ * 100 / share_percent_;
+  next_start_time_ = std::min(next_start_time_, loop_.GetTime() + kMaxRequestDelay);
 }
 
 void BackgroundThrottle::MarkWindowsDisturbed() {

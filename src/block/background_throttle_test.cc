@@ -4,6 +4,7 @@
 #include <cmath>
 #include <set>
 
+#include "block/background_throttle.h"
 #include "block_testing/block_scenario.h"
 
 namespace wutong {
@@ -118,6 +119,28 @@ TEST(BackgroundThrottleTest, BoundsForegroundLatencyAndKeepsMinimumRate) {
     }
     EXPECT_GT(MeasureBackfill({4, 0.3, is_on_target}, false).GetLatencyRatio(), 4);
   }
+}
+
+Task<> RunForegroundRequests(BackgroundThrottle& throttle) {
+  for (;; co_await Sleep(10ms)) {
+    const BackgroundThrottle::ForegroundTimer timer(throttle,
+                                                    BackgroundThrottle::RequestKind::kRead);
+  }
+}
+
+Task<Result<>> RunDiskRequest(Duration duration) {
+  co_await Sleep(duration);
+  co_return {};
+}
+
+TEST(BackgroundThrottleTest, SlowRequestDelaysNextOneByBoundedTime) {
+  Simulator simulator(1);
+  SimulatedMachine& machine = simulator.AddMachine();
+  auto& throttle = machine.Adopt(std::make_unique<BackgroundThrottle>(machine, true));
+  machine.GetScope().Spawn(RunForegroundRequests(throttle));
+  simulator.RunFor(1s);
+  ASSERT_TRUE(simulator.RunTask(machine, throttle.RunRequest(RunDiskRequest(20s))));
+  EXPECT_TRUE(simulator.TryRunTask(machine, throttle.RunRequest(RunDiskRequest(1ms)), 5s));
 }
 
 }  // namespace

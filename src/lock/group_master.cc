@@ -90,9 +90,13 @@ Task<> GroupMaster::HandleFence(Self /*self*/, Incarnation fenced) {
   if (fenced_.empty()) co_await CleanUpStoredLocks(shared_from_this());
 }
 
+// The previous master's report makes the tombstone's version exceed those of the stored locks.
 Task<> GroupMaster::CleanUpStoredLocks(Self /*self*/) {
   may_have_stored_locks_ = false;
-  if (!mastership_->has_ended) co_await DiscardStoredLocks(*mastership_, block_client_);
+  if (IsRuleEnabled("discard_after_rebuild")) co_await rebuilt_.Wait();
+  may_have_stored_locks_ |= !fenced_.empty();
+  if (!mastership_->has_ended && fenced_.empty())
+    co_await DiscardStoredLocks(*mastership_, block_client_);
 }
 
 std::optional<Task<>> GroupMaster::HandleMessage(Incarnation client, ClientBody& body) {

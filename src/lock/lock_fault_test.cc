@@ -148,6 +148,25 @@ TEST(LockFaultTest, StoredLocksReplaceReportOfUnrecoveredNode) {
   EXPECT_FALSE(RunWithoutRule("stored_locks", MoveMasterDuringStalledRecovery));
 }
 
+// Returns whether the next master removes the locks that one with higher versions has stored.
+bool MoveMasterAfterStalledRecovery() {
+  LockCluster cluster;
+  Write(cluster, 2, kName);
+  CrashNode(cluster, 2);
+  cluster.GetSimulator().RunFor(2s);
+  for (int i = 0; i < 100; ++i) cluster.GetMembership(0).GetVersionClock().IssueVersion();
+  cluster.GetSimulator().RunFor(8s);
+  cluster.RecoverNode(2);
+  cluster.SetMaster(0, 1);
+  cluster.GetSimulator().RunFor(1s);
+  return cluster.Run(3, cluster.GetOwner(3).Scan({MakeBlockNumber(0, 1 << 20), 1 << 24})) == 0;
+}
+
+TEST(LockFaultTest, NextMasterDiscardsStoredLocks) {
+  EXPECT_TRUE(MoveMasterAfterStalledRecovery());
+  EXPECT_FALSE(RunWithoutRule("discard_after_rebuild", MoveMasterAfterStalledRecovery));
+}
+
 bool IsSlowHolderReported() {
   LockCluster cluster;
   Write(cluster, 2, kName);
