@@ -1,4 +1,4 @@
-"""What programs see when a node crashes, freezes or stalls under them."""
+"""What programs see when a node crashes, freezes, is cut off or stalls under them."""
 
 import os
 import shutil
@@ -6,12 +6,6 @@ import subprocess
 
 from local_cluster import publish_files, run_wutong, verify_files, wait_until
 from posix_support import MIB, RemoteInterpreter, run_command
-
-
-def pause_until_fenced(cluster, index, observer_index):
-    cluster.pause_node(index)
-    wait_until(lambda: any(node["name"] == f"node{index}" and node["state"] != "up"
-                           for node in cluster.get_status(observer_index)["nodes"]))
 
 
 def test_02_renamed_file_survives_crash_without_fsync(cluster):
@@ -60,11 +54,13 @@ def test_13_frozen_lock_holder_gets_error_and_overwrites_nothing(cluster):
     assert [(mount / "file").read_bytes() for mount in cluster.mounts] == [b"bbb"] * 3
 
 
-def test_14_mount_works_again_after_lease_expiry(cluster):
+def test_14_mount_works_again_after_lease_expiry(namespace_cluster):
+    cluster = namespace_cluster
     files = publish_files(cluster.mounts[0], "before")
-    pause_until_fenced(cluster, 0, observer_index=1)
+    cluster.partition_nodes([0], range(1, cluster.node_count))
+    wait_until(lambda: cluster.get_node_statuses(1)[0]["state"] == "down")
     files |= publish_files(cluster.mounts[1], "before")
-    cluster.resume_node(0)
+    cluster.heal_network()
     verify_files(cluster.mounts[0], files)
     verify_files(cluster.mounts[1], publish_files(cluster.mounts[0], "after"))
     run_command("fusermount3", "-u", cluster.mounts[0], timeout=60)
