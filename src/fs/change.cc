@@ -8,8 +8,11 @@ void Change::PutInode(CachedInode& cached) {
   if (std::ranges::find(inodes_, &cached) == inodes_.end()) inodes_.push_back(&cached);
 }
 
-void Change::PutDirectoryTime(CachedInode& directory) {
-  shared_directories_.push_back(&directory);
+void Change::PutBucket(CachedInode& directory, BlockNumber number, const Bucket& bucket,
+                       bool is_exclusive) {
+  buckets_.push_back({&directory, number, is_exclusive});
+  PutBlock(number, bucket.entries.empty() ? Buffer() : EncodeTagged(bucket));
+  if (is_exclusive) return;
   PutBlock(directory.inode.time_range + session_.membership.GetNodeId(),
            EncodeTagged(DirectoryTime{time_}));
 }
@@ -29,19 +32,36 @@ void Change::AddOrphan(InodeNumber inode) {
   session_.new_orphans.Push(inode);
 }
 
-Sequence Change::Commit() {
-  for (CachedInode* cached : inodes_) {
-    Buffer image = cached->exists ? EncodeTagged(cached->inode) : Buffer();
-    session_.inodes.SetEncodedSize(*cached, image.size());
-    PutBlock(cached->number, std::move(image));
+void Change::EncodeInode(CachedInode& cached) {
+  Buffer image = cached.exists ? EncodeTagged(cached.inode) : Buffer();
+  session_.inodes.SetEncodedSize(cached, image.size());
+  PutBlock(cached.number, std::move(image));
+}
+
+Sequence Change::Commit(Visibility visibility) {
+  for (CachedInode* cached : inodes_) EncodeInode(*cached);
+  const CachedInode* encoded_directory = nullptr;
+  for (const BucketChange& bucket : buckets_) {
+    if (!bucket.is_exclusive || bucket.directory == encoded_directory) continue;
+    EncodeInode(*bucket.directory);
+    encoded_directory = bucket.directory;
   }
-  const AppendResult result = session_.log.Append(std::move(transaction_));
-  inodes_.insert(inodes_.end(), shared_directories_.begin(), shared_directories_.end());
+  const auto [sequence, version] = session_.log.Append(std::move(transaction_));
+  const bool is_provisional = visibility == Visibility::kWhenDurable;
+  if (is_provisional) session_.provisional.RecordChange(sequence);
   for (CachedInode* cached : inodes_) {
-    cached->version = result.version;
-    cached->sequence = result.sequence;
+    cached->version = version;
+    cached->sequence = sequence;
+    if (is_provisional) cached->provisional_sequence = sequence;
   }
-  return result.sequence;
+  for (const BucketChange& bucket : buckets_) {
+    bucket.directory->version = version;
+    bucket.directory->sequence = sequence;
+    if (!is_provisional) continue;
+    bucket.directory->provisional_bucket_sequence = sequence;
+    session_.provisional.RecordBucketChange(bucket.number, sequence);
+  }
+  return sequence;
 }
 
 }  // namespace wutong

@@ -6,6 +6,12 @@
 
 namespace wutong {
 
+// When other calls on this node may observe a change. See provisional_changes.h.
+enum class Visibility : uint8_t {
+  kWhenDurable,
+  kImmediate,  // For a change that is restored after a fence, or that no call can observe.
+};
+
 // Builds one transaction. The caller modifies cached blocks, records them here and commits, all
 // without suspending, so that no other task sees a part of the change.
 class Change {
@@ -17,21 +23,31 @@ class Change {
 
   // Logs the inode as it is at Commit, or its removal if it does not exist.
   void PutInode(CachedInode& cached);
-  // Logs a change to the directory's entries without writing its inode.
-  void PutDirectoryTime(CachedInode& directory);
+  // Logs `bucket` as block `number` of a striped directory, and the directory's modification time:
+  // in its inode if `is_exclusive`, and otherwise in this node's DirectoryTime.
+  void PutBucket(CachedInode& directory, BlockNumber number, const Bucket& bucket,
+                 bool is_exclusive);
   // Logs `data` as the contents of `number`, or its removal if `data` is empty.
   void PutBlock(BlockNumber number, Buffer data);
   // Has the inode's stale pages freed later, and the inode too if it has no links.
   void AddOrphan(InodeNumber inode);
 
-  Sequence Commit();
+  Sequence Commit(Visibility visibility = Visibility::kWhenDurable);
 
  private:
+  struct BucketChange {
+    CachedInode* directory = nullptr;
+    BlockNumber number = 0;
+    bool is_exclusive = false;
+  };
+
+  void EncodeInode(CachedInode& cached);
+
   Session& session_;
   Timestamp time_;
   Transaction transaction_;
   boost::container::small_vector<CachedInode*, 4> inodes_;
-  boost::container::small_vector<CachedInode*, 2> shared_directories_;
+  boost::container::small_vector<BucketChange, 2> buckets_;
 };
 
 }  // namespace wutong

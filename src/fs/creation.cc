@@ -3,6 +3,7 @@
 #include <sys/stat.h>
 
 #include "base/safety_rules.h"
+#include "fs/directory.h"
 #include "fs/name_locks.h"
 #include "fs/permissions.h"
 
@@ -36,7 +37,13 @@ class NameInsertion {
         names_(session, {{.parent = parent, .name = name, .may_insert = true}}, existing_inode) {}
 
   Task<Result<>> LockAbsentName() {
-    CO_TRY(co_await names_.Acquire());
+    for (;;) {
+      CO_TRY(co_await names_.Acquire());
+      // A create is visible at once, and shows that the name was absent.
+      const Sequence sequence = GetEntrySequence(session_, *GetLocked(parent_).cached, name_);
+      if (!session_.provisional.IsProvisional(sequence)) break;
+      co_await session_.log.WaitUntilDurable(sequence);
+    }
     if (names_.GetEntry(0) != nullptr) co_return MakePosixError(EEXIST);
     co_return {};
   }
@@ -74,7 +81,7 @@ class NameInsertion {
                                                     session_.DescribePath(child.number));
     file->is_listed_in_log = true;
     file->known_data_version = child.inode.data_version;
-    file->last_sequence = change.Commit();
+    file->last_sequence = change.Commit(Visibility::kImmediate);
     file->pending_create = {file->last_sequence, parent_, name_, child.inode};
     return file->last_sequence;
   }
@@ -93,7 +100,11 @@ class NameInsertion {
     Entry entry = MakeEntry(child);
     entry.is_cacheable = entry.attributes.is_cacheable = false;
     CO_TRY(co_await WaitForCommit<Entry>(session_, pending, sequence, entry));
-    co_return MakeEntry(child);
+    // The pending value stands in if another call has changed the inode or the name meanwhile.
+    const Sequence later_sequence =
+        std::max(child.cached->provisional_sequence,
+                 GetEntrySequence(session_, *GetLocked(parent_).cached, name_));
+    co_return session_.provisional.IsProvisional(later_sequence) ? entry : MakeEntry(child);
   }
 
  private:

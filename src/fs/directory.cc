@@ -54,6 +54,16 @@ Task<Result<std::optional<StoredEntry>>> FindEntry(Session& session, const Locke
   co_return CopyEntry(CO_TRY(DecodeBlock<Bucket>(block)), name);
 }
 
+Sequence GetEntrySequence(const Session& session, const CachedInode& directory,
+                          std::string_view name) {
+  if (!session.provisional.IsProvisional(directory.provisional_bucket_sequence)) {
+    return directory.provisional_sequence;
+  }
+  const BlockNumber bucket =
+      GetBucketAddress(directory.inode, GetNamePosition(directory.inode, name)).number;
+  return std::max(directory.provisional_sequence, session.provisional.GetBucketSequence(bucket));
+}
+
 Task<Result<LockPin>> LockBucket(Session& session, CachedInode& directory, BlockNumber number) {
   BucketRequest request{.number = number, .is_outdated = session.log.HasPendingBlocks({number, 1})};
   directory.bucket_requests.push_back(request);
@@ -111,7 +121,7 @@ Task<Result<>> StripeDirectory(Session& session, CachedInode& directory) {
     session.inodes.InsertBucket(directory, number, std::move(bucket));
   }
   change.PutInode(directory);
-  change.Commit();
+  change.Commit(Visibility::kImmediate);
   ++session.loop.GetMetrics().GetValue("fs_directories_striped_total");
   co_return {};
 }

@@ -12,6 +12,11 @@ namespace wutong {
 Task<Result<std::optional<StoredEntry>>> FindEntry(Session& session, const LockedInode& directory,
                                                    const std::string& name);
 
+// Returns the record of the latest provisional change that the entry or absence of `name` depends
+// on.
+Sequence GetEntrySequence(const Session& session, const CachedInode& directory,
+                          std::string_view name);
+
 // Takes X on a bucket. The caller must have pinned `directory`.
 Task<Result<LockPin>> LockBucket(Session& session, CachedInode& directory, BlockNumber number);
 

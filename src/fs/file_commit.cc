@@ -104,7 +104,7 @@ class DataCommit {
     }
     map_.PutPages(change);
     file_.known_data_version = inode.data_version;
-    file_.last_sequence = change.Commit();
+    file_.last_sequence = change.Commit(Visibility::kImmediate);
     file_.logged.emplace_back(file_.last_sequence, std::exchange(file_.uploading, {}));
     co_return {};
   }
@@ -122,13 +122,13 @@ class DataCommit {
     if (end > kPageSpan && inode.map_range == 0) {
       inode.map_range = CO_TRY(co_await session_.allocator.AllocateLocalRange());
     }
-    while (inode.first_stale_page && end > *inode.first_stale_page * kPageSpan) {
-      CO_TRY(co_await FreeStalePages(session_, cached_));
-    }
     may_attach_ = data.GetByteCount() <= kMaxAttachedBytes;
     while (!data.IsEmpty()) {
       const uint64_t offset = data.GetBegin() / kWindowSize * kWindowSize;
       writes_[offset].data = data.ExtractPrefix(offset + kWindowSize);
+      while (inode.IsPageStale(offset / kPageSpan)) {
+        CO_TRY(co_await FreeStalePages(session_, cached_, offset / kPageSpan));
+      }
     }
     may_attach_ = may_attach_ && writes_.size() <= 2;
     std::vector<Task<Result<>>> tasks;

@@ -7,9 +7,29 @@ namespace {
 
 constexpr size_t kMaxCachedPageCount = 32;
 constexpr uint32_t kFreedPagesPerStep = 16;
+// Bounds the size of an inode. A truncation may add one more.
+constexpr size_t kMaxStaleRangeCount = 64;
 
 bool IsPageStored(const Inode& inode, uint32_t index) {
-  return inode.map_range != 0 && index < inode.first_stale_page.value_or(kRangeSize);
+  return inode.map_range != 0 && !inode.IsPageStale(index);
+}
+
+void InsertPageRange(std::vector<PageRange>& ranges, PageRange added) {
+  const auto first = std::ranges::lower_bound(ranges, added.first, {}, &PageRange::end);
+  const auto last = std::ranges::upper_bound(ranges, added.end, {}, &PageRange::first);
+  if (first != last) {
+    added = {std::min(added.first, first->first), std::max(added.end, std::prev(last)->end)};
+  }
+  ranges.insert(ranges.erase(first, last), added);
+}
+
+// `removed` must lie within one of `ranges`.
+void ErasePageRange(std::vector<PageRange>& ranges, PageRange removed) {
+  const auto position = std::ranges::upper_bound(ranges, removed.first, {}, &PageRange::end);
+  const PageRange previous = *position;
+  ranges.erase(position);
+  if (previous.first < removed.first) InsertPageRange(ranges, {previous.first, removed.first});
+  if (removed.end < previous.end) InsertPageRange(ranges, {removed.end, previous.end});
 }
 
 Extent ClipExtent(Extent extent, uint64_t begin, uint64_t end) {
@@ -71,13 +91,18 @@ Task<Result<>> FileMap::LoadPages(uint64_t begin, uint64_t end) {
 Task<Result<std::optional<uint32_t>>> FileMap::FindPage(uint32_t first_page) {
   const Inode& inode = file_.inode;
   if (first_page == 0) co_return 0;
-  if (!IsPageStored(inode, first_page)) co_return std::nullopt;
-  BlockRange range{inode.map_range + first_page,
-                   inode.first_stale_page.value_or(kRangeSize) - first_page};
-  while (range.count > 0) {
-    const ScanPage page = CO_TRY(co_await session_.metadata.Scan({range, 1, false}));
+  if (inode.map_range == 0) co_return std::nullopt;
+  for (uint32_t index = first_page; index < kRangeSize;) {
+    const auto stale = std::ranges::upper_bound(inode.stale_pages, index, {}, &PageRange::end);
+    const uint32_t end = stale == inode.stale_pages.end() ? kRangeSize : stale->first;
+    if (end <= index) {
+      index = stale->end;
+      continue;
+    }
+    const ScanPage page =
+        CO_TRY(co_await session_.metadata.Scan({{inode.map_range + index, end - index}, 1, false}));
     if (!page.blocks.empty()) co_return page.blocks.front().range.first - inode.map_range;
-    range = page.remainder;
+    index = end - page.remainder.count;
   }
   co_return std::nullopt;
 }
@@ -121,6 +146,33 @@ void FileMap::ReplaceExtents(Change& change, uint64_t begin, uint64_t end,
   if (index > 0 && IsPageStored(file_.inode, index)) changed_pages_.insert(index);
 }
 
+Task<Result<>> FileMap::PrepareRemoval(uint64_t begin, uint64_t end) {
+  if (begin >= end) co_return {};
+  CO_TRY(co_await LoadPages(begin, begin + 1));
+  if (end == kMaxFileSize) co_return {};
+  while (file_.inode.stale_pages.size() >= kMaxStaleRangeCount) {
+    CO_TRY(co_await FreeStalePages(session_, file_));
+  }
+  co_return co_await LoadPages(end, end + 1);
+}
+
+void FileMap::RemoveRange(Change& change, uint64_t begin, uint64_t end) {
+  if (begin >= end) return;
+  Inode& inode = file_.inode;
+  const PageRange whole_pages(begin / kPageSpan + 1, end / kPageSpan);
+  ReplaceExtents(change, begin, std::min(end, whole_pages.first * kPageSpan), {});
+  if (inode.map_range == 0 || inode.status.size <= whole_pages.first * kPageSpan) return;
+  if (whole_pages.first <= whole_pages.end && end % kPageSpan != 0) {
+    ReplaceExtents(change, whole_pages.end * kPageSpan, end, {});
+  }
+  if (whole_pages.first >= whole_pages.end) return;
+  InsertPageRange(inode.stale_pages, whole_pages);
+  for (auto& [index, page] : file_.pages) {
+    if (inode.IsPageStale(index)) page->extents.clear();
+  }
+  change.AddOrphan(file_.number);
+}
+
 void FileMap::PutPages(Change& change) {
   for (const uint32_t index : std::exchange(changed_pages_, {})) {
     const MapPage& page = GetPage(index);
@@ -138,10 +190,14 @@ void DiscardPageBlocks(Change& change, Inode& inode, const MapPage& page) {
   }
 }
 
-Task<Result<>> FreeStalePages(Session& session, CachedInode& file) {
+Task<Result<>> FreeStalePages(Session& session, CachedInode& file, uint32_t first_page) {
   Inode& inode = file.inode;
   co_await session.log.WaitForCapacity();
-  BlockRange range{inode.map_range + *inode.first_stale_page, kRangeSize - *inode.first_stale_page};
+  PageRange freed = *std::ranges::upper_bound(inode.stale_pages, first_page, {}, &PageRange::end);
+  // Starting inside the range splits it.
+  if (inode.stale_pages.size() < kMaxStaleRangeCount)
+    freed.first = std::max(freed.first, first_page);
+  BlockRange range{inode.map_range + freed.first, freed.end - freed.first};
   ScanPage scan;
   for (; scan.blocks.empty() && range.count > 0; range = scan.remainder) {
     scan = CO_TRY(co_await session.metadata.Scan({range, kFreedPagesPerStep}));
@@ -156,10 +212,10 @@ Task<Result<>> FreeStalePages(Session& session, CachedInode& file) {
     change.GetTransaction().discards.push_back(scan.blocks[i].range);
   }
   // The pages below the remainder are now absent, which also reads as empty.
-  inode.first_stale_page.reset();
-  if (range.count > 0) inode.first_stale_page = range.first - inode.map_range;
+  freed.end -= range.count;
+  ErasePageRange(inode.stale_pages, freed);
   change.PutInode(file);
-  change.Commit();
+  change.Commit(Visibility::kImmediate);
   co_return {};
 }
 

@@ -23,6 +23,11 @@ class FileMap {
   // blocks that are no longer referenced.
   void ReplaceExtents(Change& change, uint64_t begin, uint64_t end,
                       std::span<const Extent> extents);
+  // Prepares RemoveRange with the same arguments. Requires X and `content_mutex`.
+  Task<Result<>> PrepareRemoval(uint64_t begin, uint64_t end);
+  // Removes the extents in [begin, end) in constant time: the pages between the first and the last
+  // are only marked as stale.
+  void RemoveRange(Change& change, uint64_t begin, uint64_t end);
   // Logs the changed pages and the inode.
   void PutPages(Change& change);
 
@@ -43,7 +48,8 @@ std::map<BlockNumber, uint32_t> GetBlockSizes(std::span<const Extent> extents);
 
 // Discards the blocks of `page`, which is being dropped as a whole.
 void DiscardPageBlocks(Change& change, Inode& inode, const MapPage& page);
-// Frees a bounded part of the pages that a truncation left. Requires X and `content_mutex`.
-Task<Result<>> FreeStalePages(Session& session, CachedInode& file);
+// Frees a bounded number of stale pages, if possible from `first_page` on. There must be one at or
+// after `first_page`. Requires X and `content_mutex`.
+Task<Result<>> FreeStalePages(Session& session, CachedInode& file, uint32_t first_page = 0);
 
 }  // namespace wutong

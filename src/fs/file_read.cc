@@ -33,6 +33,32 @@ void PrefetchExtents(Session& session, Readahead& readahead, const std::vector<E
   }
 }
 
+Task<Result<uint64_t>> FindDataOrHole(Session& session, const LockedInode& locked, uint64_t offset,
+                                      int whence) {
+  const uint64_t size = locked.GetInode().status.size;
+  const uint64_t inline_size = locked.GetInode().inline_data.size();
+  if (offset >= size) co_return MakePosixError(ENXIO);
+  if (offset < inline_size) co_return whence == SEEK_DATA ? offset : inline_size;
+
+  uint64_t position = offset;
+  while (position < size) {
+    FileMap map(session, *locked.cached);
+    const std::optional<uint32_t> page = CO_TRY(co_await map.FindPage(position / kPageSpan));
+    if (!page || (whence == SEEK_HOLE && *page != position / kPageSpan)) break;
+    position = std::max(position, *page * kPageSpan);
+    const uint64_t page_end = (*page + 1) * kPageSpan;
+    CO_TRY(co_await map.LoadPages(position, page_end));
+    for (const Extent& extent : map.GetExtents(position, page_end)) {
+      if (whence == SEEK_DATA) co_return extent.offset;
+      if (extent.offset == position) position = extent.GetEnd();
+    }
+    if (whence == SEEK_HOLE && position < page_end) break;
+    position = page_end;
+  }
+  if (whence == SEEK_DATA) co_return MakePosixError(ENXIO);
+  co_return std::min(position, size);
+}
+
 }  // namespace
 
 Task<Result<>> ReadExtents(Session& session, const CachedInode& file, std::vector<Extent> extents,
@@ -77,6 +103,7 @@ Task<Result<std::vector<Buffer>>> ReadFile(Session& session, Handle& handle, uin
     const Version data_version = inode.data_version;
     FileMap map(session, *locked.cached);
     CO_TRY(co_await map.LoadPages(offset, std::min(prefetch_end, inode.status.size)));
+    co_await WaitForProvisionalChanges(session, *locked.cached);
     if (inode.data_version != data_version) continue;
     const uint64_t end = std::min(offset + size, MakeAttributes(session, locked).status.size);
     if (offset >= end) co_return std::vector<Buffer>();
@@ -107,28 +134,9 @@ Task<Result<std::vector<Buffer>>> ReadFile(Session& session, Handle& handle, uin
 
 Task<Result<uint64_t>> SeekFile(Session& session, InodeNumber inode, uint64_t offset, int whence) {
   const LockedInode locked = CO_TRY(co_await LockInode(session, {inode, kModeS}));
-  const uint64_t size = locked.GetInode().status.size;
-  const uint64_t inline_size = locked.GetInode().inline_data.size();
-  if (offset >= size) co_return MakePosixError(ENXIO);
-  if (offset < inline_size) co_return whence == SEEK_DATA ? offset : inline_size;
-
-  uint64_t position = offset;
-  while (position < size) {
-    FileMap map(session, *locked.cached);
-    const std::optional<uint32_t> page = CO_TRY(co_await map.FindPage(position / kPageSpan));
-    if (!page || (whence == SEEK_HOLE && *page != position / kPageSpan)) break;
-    position = std::max(position, *page * kPageSpan);
-    const uint64_t page_end = (*page + 1) * kPageSpan;
-    CO_TRY(co_await map.LoadPages(position, page_end));
-    for (const Extent& extent : map.GetExtents(position, page_end)) {
-      if (whence == SEEK_DATA) co_return extent.offset;
-      if (extent.offset == position) position = extent.GetEnd();
-    }
-    if (whence == SEEK_HOLE && position < page_end) break;
-    position = page_end;
-  }
-  if (whence == SEEK_DATA) co_return MakePosixError(ENXIO);
-  co_return std::min(position, size);
+  const Result<uint64_t> position = co_await FindDataOrHole(session, locked, offset, whence);
+  co_await session.WaitUntilObservable(locked.cached->provisional_sequence);
+  co_return position;
 }
 
 }  // namespace wutong

@@ -61,6 +61,16 @@ void SetListedInLog(Session& session, OpenFile& file, bool is_listed) {
   session.log.Append(std::move(transaction));
 }
 
+Task<Result<>> ClearSetIdBitsDurably(Session& session, CachedInode& cached,
+                                     const CallStatus* call) {
+  CO_TRY(CheckNotAbandoned(call));
+  if (!ClearSetIdBits(cached.inode)) co_return {};
+  Change change(session);
+  change.PutInode(cached);
+  co_await session.WaitUntilObservable(change.Commit());
+  co_return {};
+}
+
 void BufferWrite(Session& session, CachedInode& cached, OpenFile& file, uint64_t offset,
                  Buffer data) {
   SetListedInLog(session, file, true);
@@ -80,16 +90,16 @@ Task<Result<uint64_t>> WriteFile(Session& session, std::shared_ptr<OpenFile> fil
   if (!session.groups.HasDataSpace()) co_return MakePosixError(ENOSPC);
   CO_TRY(co_await WaitForBufferSpace(session, file));
   const LockedInode locked = CO_TRY(co_await LockInode(session, {file->inode, kModeX}));
+  if (request.clears_set_id_bits && !request.data.empty()) {
+    CO_TRY(co_await ClearSetIdBitsDurably(session, *locked.cached, call));
+  }
+  // The offset of an append shows the size.
+  co_await WaitForProvisionalChanges(session, *locked.cached);
   CO_TRY(CheckNotAbandoned(call));
   const uint64_t offset =
       request.offset ? *request.offset : MakeAttributes(session, locked).status.size;
   if (offset > kMaxFileSize - request.data.size()) co_return MakePosixError(EFBIG);
   if (request.data.empty()) co_return offset;
-  if (request.clears_set_id_bits && ClearSetIdBits(locked.GetInode())) {
-    Change change(session);
-    change.PutInode(*locked.cached);
-    change.Commit();
-  }
   BufferWrite(session, *locked.cached, *file, offset, request.data);
   if (!file->is_uploading_in_background && file->dirty.GetMemoryUsage() >= kUploadThresholdBytes) {
     session.membership.GetScope().Spawn(UploadInBackground(session, file));

@@ -9,6 +9,10 @@ namespace wutong {
 Task<Result<uint64_t>> WriteFile(Session& session, std::shared_ptr<OpenFile> file,
                                  const WriteRequest& request, const CallStatus* call);
 
+// Precedes a write or an O_TRUNC, which a fence restores. The mode change is durable on return, so
+// that the restored contents never have set-id bits. Requires X.
+Task<Result<>> ClearSetIdBitsDurably(Session& session, CachedInode& cached, const CallStatus* call);
+
 // Adds `data` to the file's buffer. Requires X on `cached`.
 void BufferWrite(Session& session, CachedInode& cached, OpenFile& file, uint64_t offset,
                  Buffer data);

@@ -33,6 +33,10 @@ struct CachedInode : IntrusiveListHook {
   Inode inode;
   Version version = 0;    // Of the latest change; for a directory, to its entries too.
   Sequence sequence = 0;  // The record of this node's latest change.
+  // The records of the latest provisional changes: to the inode, which includes inline entries, and
+  // to any entry of a striped directory.
+  Sequence provisional_sequence = 0;
+  Sequence provisional_bucket_sequence = 0;
   size_t accounted_bytes = 0;
   // Serializes changes to a file's contents, and the striping of a directory. Taken under X.
   Semaphore content_mutex;

@@ -43,8 +43,9 @@ Task<Result<LockedInode>> LockInodeBlock(Session& session, LockRequest request) 
 
 Task<Result<LockedInode>> LockInode(Session& session, LockRequest request) {
   Result<LockedInode> locked = co_await LockInodeBlock(session, request);
-  if (locked && !locked->cached->IsUsable()) co_return MakePosixError(ESTALE);
-  co_return locked;
+  if (!locked || locked->cached->IsUsable()) co_return locked;
+  co_await WaitForProvisionalChanges(session, *locked->cached);
+  co_return MakePosixError(ESTALE);
 }
 
 std::optional<LockedInode> TryLockInode(Session& session, LockRequest request) {
@@ -69,9 +70,20 @@ Task<Result<LockedInode>> LockInodeForRead(Session& session, InodeNumber inode,
                                            LockRights extra_rights) {
   LockedInode locked =
       CO_TRY(co_await LockInode(session, MakeReadRequest(session, inode, 0, extra_rights)));
-  if (locked.GetInode().IsDirectory() || locked.HasRights(kRead)) co_return locked;
-  locked = {};
-  co_return co_await LockInode(session, MakeReadRequest(session, inode, S_IFREG, extra_rights));
+  if (!locked.GetInode().IsDirectory() && !locked.HasRights(kRead)) {
+    locked = {};
+    locked =
+        CO_TRY(co_await LockInode(session, MakeReadRequest(session, inode, S_IFREG, extra_rights)));
+  }
+  co_await WaitForProvisionalChanges(session, *locked.cached);
+  if (!locked.cached->IsUsable()) co_return MakePosixError(ESTALE);
+  co_return locked;
+}
+
+Task<> WaitForProvisionalChanges(Session& session, const CachedInode& cached) {
+  while (HasProvisionalChange(session, cached)) {
+    co_await session.log.WaitUntilDurable(cached.provisional_sequence);
+  }
 }
 
 Attributes MakeAttributes(Session& session, const LockedInode& locked) {
@@ -86,6 +98,10 @@ Attributes MakeAttributes(Session& session, const LockedInode& locked) {
       status.link_count =
           2 + std::ranges::count(inode.inline_bucket.entries, S_IFDIR, &StoredEntry::type);
     }
+    // Waiting instead would delay every path walk through a busy directory, without a bound.
+    if (session.provisional.IsProvisional(locked.cached->provisional_bucket_sequence)) {
+      attributes.is_cacheable = false;
+    }
     if (!attributes.is_cacheable) {
       // Programs that cache a listing depend on the time changing with every entry.
       status.modify_time = status.change_time = session.GetTimestamp();
@@ -93,7 +109,7 @@ Attributes MakeAttributes(Session& session, const LockedInode& locked) {
     }
     return attributes;
   }
-  if (inode.first_stale_page)
+  if (!inode.stale_pages.empty())
     status.allocated_bytes = std::min(status.allocated_bytes, status.size);
   status.allocated_bytes += inode.inline_data.size();
   const std::shared_ptr<OpenFile> file = session.open_files.FindFile(attributes.inode);

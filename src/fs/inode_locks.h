@@ -26,9 +26,15 @@ std::optional<LockedInode> TryLockInode(Session& session, LockRequest request);
 // The request that lets a node read an inode of file type `type`, or of unknown type if that is 0.
 LockRequest MakeReadRequest(const Session& session, InodeNumber inode, uint32_t type,
                             LockRights extra_rights = 0);
-// Locks an inode whose type is not known for reading.
+// Locks an inode whose type is not known for reading. It has no provisional change on return.
 Task<Result<LockedInode>> LockInodeForRead(Session& session, InodeNumber inode,
                                            LockRights extra_rights = 0);
+
+inline bool HasProvisionalChange(const Session& session, const CachedInode& cached) {
+  return session.provisional.IsProvisional(cached.provisional_sequence);
+}
+// HasProvisionalChange is false on return, until the caller next suspends.
+Task<> WaitForProvisionalChanges(Session& session, const CachedInode& cached);
 
 // Whether, under `rights`, no other node can change the inode's contents or entries. An inline
 // directory changes only under X.

@@ -22,58 +22,6 @@ Task<Result<LockedInode>> LockForUpdate(Session& session, InodeNumber inode,
   co_return locked;
 }
 
-// Takes constant time: whole pages past the new end are only marked, and freed in the background.
-void Resize(Change& change, CachedInode& cached, FileMap& map, uint64_t size) {
-  Inode& inode = cached.inode;
-  if (size < inode.status.size) {
-    inode.inline_data = inode.inline_data.Slice(0, std::min(size, inode.inline_data.size()));
-    const uint32_t next_page = (size / kPageSpan) + 1;
-    map.ReplaceExtents(change, size, next_page * kPageSpan, {});
-    if (inode.map_range != 0 && inode.status.size > next_page * kPageSpan) {
-      inode.first_stale_page = std::min(next_page, inode.first_stale_page.value_or(next_page));
-      for (auto page = cached.pages.lower_bound(next_page); page != cached.pages.end(); ++page) {
-        page->second->extents.clear();
-      }
-      change.AddOrphan(cached.number);
-    }
-  }
-  inode.status.size = size;
-  inode.status.modify_time = change.GetTime();
-  map.PutPages(change);
-}
-
-// Also extends the file to `min_size`.
-Task<Result<Sequence>> CommitChanges(Session& session, CachedInode& cached,
-                                     AttributeChanges changes, const CallStatus* call,
-                                     uint64_t min_size = 0) {
-  Inode& inode = cached.inode;
-  const Semaphore::Permit permit = co_await cached.content_mutex.Acquire();
-  if (min_size > inode.status.size) changes.size = min_size;
-  FileMap map(session, cached);
-  if (changes.size) {
-    if (!S_ISREG(inode.status.mode))
-      co_return MakePosixError(inode.IsDirectory() ? EISDIR : EINVAL);
-    if (*changes.size > kMaxFileSize) co_return MakePosixError(EFBIG);
-    CO_TRY(co_await map.LoadPages(*changes.size, std::min(*changes.size + 1, kMaxFileSize)));
-  }
-  CO_TRY(CheckNotAbandoned(call));
-  Change change(session);
-  if (changes.size) Resize(change, cached, map, *changes.size);
-  if (changes.clears_set_id_bits) ClearSetIdBits(inode);
-  if (changes.mode) SetMode(inode, *changes.mode);
-  InodeStatus& status = inode.status;
-  status.uid = changes.uid.value_or(status.uid);
-  status.gid = changes.gid.value_or(status.gid);
-  status.access_time = changes.access_time.value_or(status.access_time);
-  status.modify_time = changes.modify_time.value_or(status.modify_time);
-  status.change_time = change.GetTime();
-  change.PutInode(cached);
-  if (const std::shared_ptr<OpenFile> file = session.open_files.FindFile(cached.number)) {
-    file->known_data_version = inode.data_version;
-  }
-  co_return change.Commit();
-}
-
 // Whether `changes` repeat a mode and an owner that no fence can undo. Archivers set them on every
 // file, and waiting for the new change time alone would cost a flush.
 bool IsRedundant(const Session& session, const CachedInode& cached,
@@ -91,34 +39,80 @@ bool IsRedundant(const Session& session, const CachedInode& cached,
 
 void PunchInlineData(Inode& inode, uint64_t begin, uint64_t end) {
   const uint64_t size = inode.inline_data.size();
-  if (begin >= size) return;
+  if (begin >= std::min(size, end)) return;
   ByteRanges kept;
   kept.Insert(0, inode.inline_data.Slice(0, begin));
   if (end < size) kept.Insert(end, inode.inline_data.Slice(end, size - end));
   inode.inline_data = ConcatenateBuffers(kept.GetBytes(0, end < size ? size : begin));
 }
 
-// Unmaps [begin, end), one map page per transaction.
-Task<Result<>> PunchHole(Session& session, CachedInode& cached, OpenFile& file, uint64_t begin,
-                         uint64_t end, const CallStatus* call) {
+// One transaction on one inode.
+struct InodeUpdate {
+  AttributeChanges changes;
+  uint64_t min_size = 0;    // A shorter file is extended.
+  uint64_t hole_begin = 0;  // [hole_begin, hole_end) becomes a hole. Excludes `changes.size`.
+  uint64_t hole_end = 0;
+  Visibility visibility = Visibility::kWhenDurable;
+};
+
+void ApplyAttributeChanges(Inode& inode, const AttributeChanges& changes) {
+  if (changes.clears_set_id_bits) ClearSetIdBits(inode);
+  if (changes.mode) SetMode(inode, *changes.mode);
+  InodeStatus& status = inode.status;
+  status.size = changes.size.value_or(status.size);
+  status.uid = changes.uid.value_or(status.uid);
+  status.gid = changes.gid.value_or(status.gid);
+  status.access_time = changes.access_time.value_or(status.access_time);
+  status.modify_time = changes.modify_time.value_or(status.modify_time);
+}
+
+// Takes constant time at any size. On success, an update with Visibility::kImmediate leaves the
+// inode without a provisional change.
+Task<Result<Sequence>> CommitUpdate(Session& session, CachedInode& cached, InodeUpdate update,
+                                    const CallStatus* call) {
+  Inode& inode = cached.inode;
+  AttributeChanges& changes = update.changes;
   const Semaphore::Permit permit = co_await cached.content_mutex.Acquire();
-  for (uint64_t position = begin; position < end;) {
-    co_await session.log.WaitForCapacity();
-    FileMap map(session, cached);
-    const std::optional<uint32_t> page = CO_TRY(co_await map.FindPage(position / kPageSpan));
-    if (!page || *page * kPageSpan >= end) break;
-    position = std::max(position, *page * kPageSpan);
-    const uint64_t step_end = std::min(end, (*page + 1) * kPageSpan);
-    CO_TRY(co_await map.LoadPages(position, step_end));
-    CO_TRY(CheckNotAbandoned(call));
-    Change change(session);
-    PunchInlineData(cached.inode, position, step_end);
-    map.ReplaceExtents(change, position, step_end, {});
-    map.PutPages(change);
-    file.known_data_version = cached.inode.data_version;
-    change.Commit();
-    position = step_end;
+  if (changes.size) {
+    if (!S_ISREG(inode.status.mode))
+      co_return MakePosixError(inode.IsDirectory() ? EISDIR : EINVAL);
+    if (*changes.size > kMaxFileSize) co_return MakePosixError(EFBIG);
+    update.hole_begin = *changes.size;
+    update.hole_end = kMaxFileSize;
   }
+  if (update.min_size > inode.status.size) changes.size = update.min_size;
+  const bool changes_contents = changes.size || update.hole_begin < update.hole_end;
+  // No byte past the size is mapped.
+  if (update.hole_end >= inode.status.size) {
+    update.hole_end = update.hole_begin < inode.status.size ? kMaxFileSize : 0;
+  }
+  FileMap map(session, cached);
+  CO_TRY(co_await map.PrepareRemoval(update.hole_begin, update.hole_end));
+  if (update.visibility == Visibility::kImmediate) {
+    co_await WaitForProvisionalChanges(session, cached);
+  }
+  CO_TRY(CheckNotAbandoned(call));
+
+  Change change(session);
+  if (changes_contents) {
+    PunchInlineData(inode, update.hole_begin, update.hole_end);
+    map.RemoveRange(change, update.hole_begin, update.hole_end);
+    map.PutPages(change);
+    inode.status.modify_time = change.GetTime();
+  }
+  ApplyAttributeChanges(inode, changes);
+  inode.status.change_time = change.GetTime();
+  change.PutInode(cached);
+  if (const std::shared_ptr<OpenFile> file = session.open_files.FindFile(cached.number)) {
+    file->known_data_version = inode.data_version;
+  }
+  co_return change.Commit(update.visibility);
+}
+
+Task<Result<>> CommitOpenTruncation(Session& session, CachedInode& cached, OpenFile& file,
+                                    const CallStatus* call) {
+  file.truncation_sequence = file.last_sequence = CO_TRY(co_await CommitUpdate(
+      session, cached, {.changes = {.size = 0}, .visibility = Visibility::kImmediate}, call));
   co_return {};
 }
 
@@ -128,14 +122,21 @@ Task<Result<Attributes>> UpdateAttributes(Session& session, InodeNumber inode,
                                           const AttributeChanges& changes,
                                           PendingResult<Attributes>& pending) {
   const LockedInode locked = CO_TRY(co_await LockForUpdate(session, inode));
-  const bool is_redundant = IsRedundant(session, *locked.cached, changes);
+  if (IsRedundant(session, *locked.cached, changes)) {
+    CO_TRY(CheckNotAbandoned(pending.call));
+    Change change(session);
+    locked.GetInode().status.change_time = change.GetTime();
+    change.PutInode(*locked.cached);
+    change.Commit(Visibility::kImmediate);
+    co_return MakeAttributes(session, locked);
+  }
   const Sequence sequence =
-      CO_TRY(co_await CommitChanges(session, *locked.cached, changes, pending.call));
-  if (is_redundant) co_return MakeAttributes(session, locked);
+      CO_TRY(co_await CommitUpdate(session, *locked.cached, {changes}, pending.call));
   // After a fence, no lock covers the pending value.
   Attributes attributes = MakeAttributes(session, locked);
   attributes.is_cacheable = false;
   CO_TRY(co_await WaitForCommit<Attributes>(session, pending, sequence, attributes));
+  co_await WaitForProvisionalChanges(session, *locked.cached);
   co_return MakeAttributes(session, locked);
 }
 
@@ -143,9 +144,8 @@ Task<Result<Attributes>> TruncateOpenFile(Session& session, OpenFile& file, bool
                                           const CallStatus* call) {
   const LockedInode locked = CO_TRY(co_await LockForUpdate(session, file.inode, kOpen));
   session.membership.GetScope().Spawn(session.PinOpenFile(file.inode));
-  file.last_sequence = CO_TRY(co_await CommitChanges(
-      session, *locked.cached, {.size = 0, .clears_set_id_bits = clears_set_id_bits}, call));
-  file.truncation_sequence = file.last_sequence;
+  if (clears_set_id_bits) CO_TRY(co_await ClearSetIdBitsDurably(session, *locked.cached, call));
+  CO_TRY(co_await CommitOpenTruncation(session, *locked.cached, file, call));
   // The truncation supersedes them, so a fence must not bring them back.
   file.logged.clear();
   SetListedInLog(session, file, true);
@@ -154,9 +154,7 @@ Task<Result<Attributes>> TruncateOpenFile(Session& session, OpenFile& file, bool
 
 Task<Result<>> RedoTruncation(Session& session, CachedInode& cached, OpenFile& file) {
   if (file.truncation_sequence == 0) co_return {};
-  file.truncation_sequence = file.last_sequence =
-      CO_TRY(co_await CommitChanges(session, cached, {.size = 0}, nullptr));
-  co_return {};
+  co_return co_await CommitOpenTruncation(session, cached, file, nullptr);
 }
 
 Task<Result<>> ChangeExtendedAttribute(Session& session, InodeNumber inode, const std::string& name,
@@ -181,17 +179,25 @@ Task<Result<>> AllocateFileRange(Session& session, OpenFile& file, int mode, uin
     co_return MakePosixError(ENOSPC);
   }
   const LockedInode locked = CO_TRY(co_await LockForUpdate(session, file.inode));
-  const InodeStatus& status = locked.GetInode().status;
-  AttributeChanges changes{.clears_set_id_bits = clears_set_id_bits};
+  CachedInode& cached = *locked.cached;
+  InodeUpdate update{{.clears_set_id_bits = clears_set_id_bits}};
+  if ((mode & FALLOC_FL_KEEP_SIZE) == 0) update.min_size = offset + size;
   if ((mode & kZeroingModes) != 0) {
-    CO_TRY(co_await PunchHole(session, *locked.cached, file, offset,
-                              std::min(offset + size, status.size), pending.call));
-    changes.modify_time = session.GetTimestamp();
+    update.hole_begin = offset;
+    update.hole_end = offset + size;
   }
-  const uint64_t min_size = (mode & FALLOC_FL_KEEP_SIZE) == 0 ? offset + size : 0;
-  const Sequence sequence =
-      CO_TRY(co_await CommitChanges(session, *locked.cached, changes, pending.call, min_size));
-  co_return co_await WaitForCommit<void>(session, pending, sequence, {});
+  const Sequence sequence = CO_TRY(co_await CommitUpdate(session, cached, update, pending.call));
+  CO_TRY(co_await WaitForCommit<void>(session, pending, sequence, {}));
+
+  // One step makes st_blocks exact after all but the largest holes. The orphan reclaimer does the
+  // rest, and reports any error.
+  const uint32_t first_whole_page = (offset / kPageSpan) + 1;
+  if (!cached.inode.IsPageStale(first_whole_page)) co_return {};
+  const Semaphore::Permit permit = co_await cached.content_mutex.Acquire();
+  if (cached.inode.IsPageStale(first_whole_page)) {
+    std::ignore = co_await FreeStalePages(session, cached, first_whole_page);
+  }
+  co_return {};
 }
 
 }  // namespace wutong

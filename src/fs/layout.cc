@@ -24,6 +24,11 @@ const StoredEntry* Bucket::FindEntry(std::string_view name) const {
 
 bool Inode::IsDirectory() const { return S_ISDIR(status.mode); }
 
+bool Inode::IsPageStale(uint32_t index) const {
+  const auto range = std::ranges::upper_bound(stale_pages, index, {}, &PageRange::end);
+  return range != stale_pages.end() && range->first <= index;
+}
+
 std::vector<BlockRange> Inode::GetRanges() const {
   std::vector<BlockRange> ranges;
   ranges.reserve(stripes.size() + 2);

@@ -76,6 +76,12 @@ struct MapPage {
   std::vector<Extent> extents;  // Disjoint and ascending.
 };
 
+// The map pages [first, end) of a file.
+struct PageRange {
+  uint32_t first = 0;
+  uint32_t end = 0;
+};
+
 struct StoredEntry {
   std::string name;
   InodeNumber inode = 0;
@@ -106,8 +112,9 @@ struct Inode {
   Buffer inline_data;
   MapPage first_page;
   BlockNumber map_range = 0;  // Page I > 0 is block `map_range + I`. 0 until one is needed.
-  // Pages from this one on were truncated away. They read as empty until they have been freed.
-  std::optional<uint32_t> first_stale_page;
+  // Pages that were truncated or punched away. They read as empty until they have been freed. The
+  // ranges are ascending, and neither overlap nor touch.
+  std::vector<PageRange> stale_pages;
 
   // Directories. `parent` and `name` locate the directory's own entry.
   InodeNumber parent = 0;
@@ -119,6 +126,7 @@ struct Inode {
 
   bool IsDirectory() const;
   bool IsStriped() const { return !stripes.empty(); }
+  bool IsPageStale(uint32_t index) const;
   BlockRange GetTimeRange() const { return {time_range, kMaxNodeCount}; }
   // The ranges that belong to this inode: its stripes, time range and map range.
   std::vector<BlockRange> GetRanges() const;

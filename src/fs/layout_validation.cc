@@ -13,6 +13,17 @@ bool IsMetadataRange(BlockRange range) {
   return index >= kFirstMetadataIndex && index + range.count <= kFirstDataIndex;
 }
 
+bool HasValidStalePages(const Inode& inode) {
+  uint32_t previous_end = 0;  // Page 0 is in the inode, and is never stale.
+  for (const auto [first, end] : inode.stale_pages) {
+    if (inode.map_range == 0 || first <= previous_end || first >= end || end > kRangeSize) {
+      return false;
+    }
+    previous_end = end;
+  }
+  return true;
+}
+
 }  // namespace
 
 bool IsWellFormed(const GroupHeader& header) {
@@ -40,8 +51,7 @@ bool IsWellFormed(const Inode& inode) {
   };
   return inode.status.size <= kMaxFileSize && IsWellFormed(inode.first_page) &&
          (inode.map_range == 0 || IsMetadataRange({inode.map_range, kRangeSize})) &&
-         (!inode.first_stale_page ||
-          (inode.map_range != 0 && *inode.first_stale_page <= kRangeSize)) &&
+         HasValidStalePages(inode) &&
          (inode.time_range == 0 || IsMetadataRange(inode.GetTimeRange())) &&
          (inode.stripes.empty() || std::has_single_bit(inode.stripes.size())) &&
          std::ranges::all_of(inode.stripes, is_valid_stripe);

@@ -72,7 +72,12 @@ Task<Result<>> RestartCursor(Session& session, const LockedInode& directory, Lis
       fetches.push_back(FetchPage(session, directory, cursor, stripe, true));
     }
     CO_TRY(co_await WhenAllSucceed(std::move(fetches)));
+    co_return {};
   }
+  // A scan returns only durable entries, but the cache does not. The cursor outlives a fence, so
+  // its offset stays invalid until this wait has ended.
+  co_await session.WaitUntilObservable(std::max(directory.cached->provisional_sequence,
+                                                directory.cached->provisional_bucket_sequence));
   co_return {};
 }
 
@@ -109,8 +114,8 @@ Task<Result<std::vector<DirectoryEntry>>> ListDirectory(Session& session, InodeN
                                                         ListingCursor& cursor, uint64_t offset,
                                                         size_t max_count) {
   const Semaphore::Permit permit = co_await cursor.mutex.Acquire();
-  const LockedInode directory =
-      CO_TRY(co_await LockInode(session, MakeReadRequest(session, inode, S_IFDIR)));
+  const LockedInode directory = CO_TRY(co_await LockInodeForRead(session, inode));
+  const InodeNumber parent = directory.GetInode().parent;
   std::vector<DirectoryEntry> entries;
   if (directory.GetInode().status.link_count == 0) co_return entries;
   if (offset == 0 || offset < cursor.offset) {
@@ -120,7 +125,7 @@ Task<Result<std::vector<DirectoryEntry>>> ListDirectory(Session& session, InodeN
   if (offset == 0) cursor.returned_offset = 0;
 
   if (offset < 1) entries.push_back({".", inode, S_IFDIR, 1});
-  if (offset < 2) entries.push_back({"..", directory.GetInode().parent, S_IFDIR, 2});
+  if (offset < 2) entries.push_back({"..", parent, S_IFDIR, 2});
   for (ListingCursor::Stripe& stripe : cursor.stripes) {
     for (size_t index = 0; entries.size() < max_count;) {
       if (index == stripe.entries.size()) {

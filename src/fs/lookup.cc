@@ -16,6 +16,7 @@ Task<Result<std::optional<Entry>>> LookUpDirectory(Session& session, InodeNumber
                                                    NameCache::Location location) {
   const LockedInode locked = CO_TRY(co_await LockInodeBlock(
       session, MakeReadRequest(session, directory, S_IFDIR, kNameRead | kOpen)));
+  co_await WaitForProvisionalChanges(session, *locked.cached);
   const Inode& inode = locked.GetInode();
   if (inode.status.link_count == 0 || inode.parent != location.first ||
       inode.name != location.second) {
@@ -44,7 +45,13 @@ Task<Result<Entry>> LookUpName(Session& session, InodeNumber parent, const std::
     LockedInode directory =
         CO_TRY(co_await LockInode(session, MakeReadRequest(session, parent, S_IFDIR)));
     if (!directory.GetInode().IsDirectory()) co_return MakePosixError(ENOTDIR);
-    const std::optional<StoredEntry> stored = CO_TRY(co_await FindEntry(session, directory, name));
+    std::optional<StoredEntry> stored;
+    for (;;) {
+      stored = CO_TRY(co_await FindEntry(session, directory, name));
+      const Sequence sequence = GetEntrySequence(session, *directory.cached, name);
+      if (!session.provisional.IsProvisional(sequence)) break;
+      co_await session.log.WaitUntilDurable(sequence);
+    }
     Entry entry{.is_cacheable = HasStableContents(directory.GetInode(), directory.pin.GetRights()),
                 .parent_change_time = directory.GetInode().status.change_time};
     RemovalPredictor& removals = directory.cached->removals;
@@ -74,10 +81,11 @@ Task<Result<Entry>> LookUpName(Session& session, InodeNumber parent, const std::
                                                 removals.ExpectsUnlink() ? kOpen | kModeX : kOpen);
     removals.RecordLookup(stored->inode);
     std::optional<LockedInode> child = TryLockInode(session, request);
-    if (!child) {
+    if (!child || HasProvisionalChange(session, *child->cached)) {
       const Version version = directory.cached->version;
       directory.pin = {};
-      child = CO_TRY(co_await LockInodeBlock(session, request));
+      if (!child) child = CO_TRY(co_await LockInodeBlock(session, request));
+      co_await WaitForProvisionalChanges(session, *child->cached);
       entry.is_cacheable =
           entry.is_cacheable && session.inodes.Find(parent) == directory.cached &&
           directory.cached->version == version &&

@@ -143,19 +143,14 @@ void NameLocks::SetEntry(Change& change, size_t index, InodeNumber inode, uint32
   std::erase_if(bucket.entries,
                 [&](const StoredEntry& entry) { return entry.name == slot.request.name; });
   if (inode != 0) bucket.entries.push_back({std::string(slot.request.name), inode, type});
-  if (slot.bucket) {
-    change.PutBlock(slot.bucket_number, bucket.entries.empty() ? Buffer() : EncodeTagged(bucket));
-  }
   const LockedInode& parent = GetLocked(slot.request.parent);
   InodeStatus& status = parent.GetInode().status;
   status.modify_time = status.change_time = change.GetTime();
-  if (parent.HasRights(kWrite)) {
-    for (BucketRequest& request : parent.cached->bucket_requests) {
-      request.is_outdated |= request.number == slot.bucket_number;
-    }
-    change.PutInode(*parent.cached);
-  } else {
-    change.PutDirectoryTime(*parent.cached);
+  if (!slot.bucket) return change.PutInode(*parent.cached);
+  change.PutBucket(*parent.cached, slot.bucket_number, bucket, parent.HasRights(kWrite));
+  if (!parent.HasRights(kWrite)) return;
+  for (BucketRequest& request : parent.cached->bucket_requests) {
+    request.is_outdated |= request.number == slot.bucket_number;
   }
 }
 

@@ -74,12 +74,12 @@ Task<Result<bool>> OrphanReclaimer::RunStep(InodeNumber inode) {
       if (!std::exchange(is_unlinked, true) || IsInLocalUse(session_, inode)) continue;
       if (cached.inode.map_range != 0 && cached.inode.status.size > kPageSpan) {
         cached.inode.status.size = kPageSpan;
-        cached.inode.first_stale_page = 1;
+        cached.inode.stale_pages = {{1, kRangeSize}};
         if (IsRuleEnabled("partly_freed_is_stale")) cached.inode.data_version = 0;  // See IsUsable.
         cached.pages.clear();
       }
     }
-    if (cached.exists && cached.inode.first_stale_page) {
+    if (cached.exists && !cached.inode.stale_pages.empty()) {
       CO_TRY(co_await FreeStalePages(session_, cached));
       continue;
     }

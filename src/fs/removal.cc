@@ -167,6 +167,7 @@ Task<Result<RenameOutcome>> RenameEntry(Session& session, const RenameRequest& r
       co_return MakePosixError(EEXIST);
     RenameOutcome outcome{source->number, target == nullptr ? 0 : target->number};
     if (source == target) {
+      co_await session.WaitUntilObservable(session.provisional.GetLastSequence());
       outcome.lock_hold = names.ExtractPins();
       co_return outcome;
     }

@@ -61,7 +61,7 @@ Task<Result<Version>> EditInode(Session& session, InodeNumber inode, Version ver
 Task<Result<>> ApplyRepair(Session& session, const SetLinkCount& repair) {
   const auto edit = [&repair](Change& change, Inode& inode) {
     inode.status.link_count = repair.link_count;
-    if (repair.link_count == 0 || inode.first_stale_page) change.AddOrphan(repair.inode);
+    if (repair.link_count == 0 || !inode.stale_pages.empty()) change.AddOrphan(repair.inode);
   };
   std::ignore = CO_TRY(co_await EditInode(session, repair.inode, repair.version, edit));
   co_return {};

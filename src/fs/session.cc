@@ -33,6 +33,10 @@ Task<SpaceUsage> Session::GetSpaceUsage() const {
   co_return SpaceUsage{capacity_bytes, capacity_bytes - std::min(capacity_bytes, space.used_bytes)};
 }
 
+Task<> Session::WaitUntilObservable(Sequence sequence) {
+  if (provisional.IsProvisional(sequence)) co_await log.WaitUntilDurable(sequence);
+}
+
 Task<> Session::PinOpenFile(InodeNumber inode) {
   if (open_pins.contains(inode)) co_return;
   Result<LockPin> pin = co_await locks.Acquire({inode, kOpen});

@@ -13,6 +13,7 @@
 #include "fs/name_cache.h"
 #include "fs/open_deadlines.h"
 #include "fs/open_file_table.h"
+#include "fs/provisional_changes.h"
 
 namespace wutong {
 
@@ -34,6 +35,8 @@ struct Session {
   Timestamp GetTimestamp() const;
   // Waits until a controller has reported it, which takes a moment in a new incarnation.
   Task<SpaceUsage> GetSpaceUsage() const;
+  // Returns when the changes recorded with `sequence` are not provisional.
+  Task<> WaitUntilObservable(Sequence sequence);
   // Pins kOpen on `inode` for as long as it has a handle.
   Task<> PinOpenFile(InodeNumber inode);
   // Returns the last known path of `inode`; a directory that is not cached appears as its number.
@@ -57,6 +60,7 @@ struct Session {
   InodePrefetcher prefetcher{membership.GetScope(), locks, options.memory_budget_bytes / 32};
   NameCache names;
   OpenDeadlines open_deadlines;
+  ProvisionalChanges provisional{log};
 
   std::unordered_map<InodeNumber, LockPin> open_pins;  // kOpen on each open file.
   IntrusiveList<PinHold> pin_holds;

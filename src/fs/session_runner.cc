@@ -73,6 +73,11 @@ Task<bool> SessionRunner::WaitForLogCapacity() {
   co_return true;
 }
 
+Task<bool> SessionRunner::WaitForProvisionalChanges() {
+  co_await session_->WaitUntilObservable(session_->provisional.GetLastSequence());
+  co_return true;
+}
+
 Task<> SessionRunner::ReleaseIdleLocks() {
   return session_->idle_locks.Run([this](BlockNumber name) {
     const LockRights rights = locks_->GetRights(name);

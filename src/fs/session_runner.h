@@ -86,6 +86,11 @@ class SessionRunner : private LockOwner {
       PendingResult<T> pending{.call = call};
       std::optional<Result<T>> result =
           co_await Attempt<Result<T>>(attempts_, operation(*session_, pending));
+      // An error, such as EEXIST, may result from a provisional change.
+      if (result && is_update && !*result && pending.sequence == 0 &&
+          !co_await Attempt<bool>(attempts_, WaitForProvisionalChanges())) {
+        continue;
+      }
       if (result) co_return std::move(*result);
       if (pending.sequence == 0) continue;
       while (!is_ready_) co_await became_ready_.Wait();
@@ -95,6 +100,7 @@ class SessionRunner : private LockOwner {
   }
 
   Task<bool> WaitForLogCapacity();
+  Task<bool> WaitForProvisionalChanges();
   Task<> StartSession();
   Task<> ReleaseIdleLocks();
   Task<> FlushBeforeUnlock(InodeNumber inode);

@@ -194,8 +194,7 @@ class TreeCheck {
   void CheckFile(InodeNumber number, const Inode& file) {
     uint64_t mapped_bytes = 0;
     const auto check_page = [&](BlockNumber page_number, const MapPage& page) {
-      const bool is_stale = page_number != number && file.first_stale_page &&
-                            page_number - file.map_range >= *file.first_stale_page;
+      const bool is_stale = page_number != number && file.IsPageStale(page_number - file.map_range);
       for (const auto& [block, size] : GetBlockSizes(page.extents)) {
         mapped_bytes += size;
         const auto& blocks = inventory_.data_blocks;
@@ -268,7 +267,7 @@ class TreeCheck {
                                                 inode.status.link_count, count),
                                     GetPath(number),
                                     PlanLinkRepair(number, inode, former_names[number])});
-      } else if ((count == 0 || inode.first_stale_page) && !orphans.contains(number)) {
+      } else if ((count == 0 || !inode.stale_pages.empty()) && !orphans.contains(number)) {
         Finding finding{
             FindingKind::kOrphanedBlock, number, stored.version,
             fmt::format("inode {} has blocks to free but is on no orphan list", number)};

@@ -208,13 +208,15 @@ Task<Result<Json>> PathInspector::DescribeData(Inode inode) {
   };
   add_page(inode.first_page);
   for (const BlockNumber stripe : inode.stripes) bytes_by_group.try_emplace(GetGroupId(stripe));
-  BlockRange range{inode.map_range,
-                   inode.map_range == 0 ? 0 : inode.first_stale_page.value_or(kRangeSize)};
+  BlockRange range{inode.map_range, inode.map_range == 0 ? 0 : kRangeSize};
   if (range.count > 0) co_await WaitForWriteBack(node_);
   for (uint32_t page_count = 0; range.count > 0 && page_count < kMaxScannedPageCount;) {
     const ScanPage page = CO_TRY(co_await RunStoredRead<ScanPage>(
         node_, range.first, [range](BlockClient& blocks) { return blocks.Scan({range, 64}); }));
-    for (const Block& block : page.blocks) add_page(CO_TRY(DecodeBlock<MapPage>(block)));
+    for (const Block& block : page.blocks) {
+      if (inode.IsPageStale(block.range.first - inode.map_range)) continue;
+      add_page(CO_TRY(DecodeBlock<MapPage>(block)));
+    }
     page_count += std::max<size_t>(page.blocks.size(), 1);
     range = page.remainder;
   }

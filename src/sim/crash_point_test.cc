@@ -114,6 +114,45 @@ TEST_P(CrashPointTest, OperationIsAllOrNothing) {
 INSTANTIATE_TEST_SUITE_P(Operations, CrashPointTest, testing::ValuesIn(ListCrashCases()),
                          [](const auto& info) { return info.param.name; });
 
+TEST(HolePunchCrashPointTest, HoleInManyMapPagesIsAllOrNothing) {
+  constexpr uint64_t kPageCount = 20;  // More than one step frees.
+  constexpr size_t kTrailingEventCount = 10;
+  std::set<std::string> observed_states;
+  for (size_t event_count = 0, replied_count = 0; replied_count < kTrailingEventCount;
+       ++event_count) {
+    SCOPED_TRACE(fmt::format("event_count={}", event_count));
+    FaultTestFarm farm({.node = {.journal_bytes = 256 * kKiB}});
+    const HandleId handle = farm.Call(kVictim, &PathClient::Open, "/file", O_RDWR | O_CREAT);
+    for (uint64_t page = 0; page < kPageCount; ++page) {
+      farm.Call(kVictim, &PathClient::Write, handle, page * kPageSpan, "ab");
+    }
+    FileSystem& file_system = farm.GetFileSystem(kVictim);
+    ASSERT_TRUE(farm.RunTask(kVictim, file_system.Flush(handle)));
+    const PendingCall<void> call = farm.StartTask(
+        kVictim, file_system.Allocate(handle, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, 1,
+                                      (kPageCount - 1) * kPageSpan));
+    for (size_t i = 0; i < event_count; ++i) farm.GetSimulator().Step();
+    farm.KillAndRecover(kVictim, kObserver);
+
+    const HandleId reader = farm.Call(kObserver, &PathClient::Open, "/file", O_RDONLY);
+    std::string bytes;
+    std::string unchanged_bytes;
+    for (uint64_t page = 0; page < kPageCount; ++page) {
+      bytes += farm.Call(kObserver, &PathClient::Read, reader, page * kPageSpan, 2);
+      unchanged_bytes += "ab";
+    }
+    replied_count += call->has_value();
+    const bool is_punched = bytes == 'a' + std::string((2 * kPageCount) - 2, '\0') + 'b';
+    ASSERT_TRUE(is_punched || (bytes == unchanged_bytes && !call->has_value()))
+        << testing::PrintToString(bytes);
+    observed_states.insert(bytes);
+    const CheckReport report = farm.RunFileSystemCheck(kObserver).value();
+    ASSERT_THAT(report.findings, testing::IsEmpty());
+    ASSERT_EQ(report.data_block_count, is_punched ? 2 : kPageCount);
+  }
+  EXPECT_EQ(observed_states.size(), 2);
+}
+
 std::optional<size_t> FindRecoverer(FaultTestFarm& farm, Incarnation fenced) {
   for (size_t index = 0; index < farm.GetNodeCount(); ++index) {
     if (!farm.IsReady(index)) continue;

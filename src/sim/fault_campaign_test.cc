@@ -40,6 +40,10 @@ TEST_F(FaultCampaignTest, DetectsLostUpdate) {
   EXPECT_TRUE(IsViolationFound("locks_held_until_recovery", "is not linearizable"));
 }
 
+TEST_F(FaultCampaignTest, DetectsRollbackOfObservedChange) {
+  EXPECT_TRUE(IsViolationFound("durable_observations", "is not linearizable"));
+}
+
 TEST_F(FaultCampaignTest, DetectsStaleKernelCache) {
   EXPECT_TRUE(IsViolationFound("name_lock", " cached\n"));
 }

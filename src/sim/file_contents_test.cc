@@ -114,6 +114,36 @@ TEST(FileContentsTest, RandomOperationsMatchTheModel) {
   for (uint64_t seed = 1; seed <= 20 && !HasFailure(); ++seed) RunRandomOperations(seed);
 }
 
+// Each hole and each write adds a range of stale pages, until the inode's limit is reached.
+TEST(FileContentsTest, WritesIntoManyLargeHolesExposeNoOldData) {
+  constexpr uint64_t kHoleCount = 100;
+  constexpr uint64_t kHoleSpacing = 32 * kPageSpan;
+  TestFarm farm;
+  FileSystem& file_system = farm.GetFileSystem(0);
+  const HandleId handle = farm.Call(0, &PathClient::Open, "/file", O_RDWR | O_CREAT);
+  SparseFileModel model;
+  const auto write = [&](uint64_t offset, const std::string& data) {
+    farm.Call(0, &PathClient::Write, handle, offset, data);
+    model.Write(offset, data);
+  };
+  for (uint64_t offset = 0; offset < kHoleCount * kHoleSpacing; offset += kPageSpan) {
+    write(offset, "old");
+  }
+  for (uint64_t begin = 1; begin < kHoleCount * kHoleSpacing; begin += kHoleSpacing) {
+    const uint64_t size = 30 * kPageSpan;
+    ASSERT_TRUE(farm.RunTask(
+        0, file_system.Allocate(handle, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, begin, size)));
+    model.Zero(begin, begin + size);
+    write(begin + (25 * kPageSpan), "n");
+  }
+  farm.Call(0, &PathClient::Close, handle);
+  const HandleId reader = farm.Call(1, &PathClient::Open, "/file", O_RDONLY);
+  for (uint64_t offset = 0; offset < model.GetSize(); offset += kPageSpan) {
+    ASSERT_EQ(farm.Call(1, &PathClient::Read, reader, offset, 3), model.Read(offset, 3)) << offset;
+  }
+  farm.ExpectClean();
+}
+
 TEST(FileContentsTest, TraceDependsOnlyOnTheSeed) {
   const uint64_t trace_hash = RunRandomOperations(104);
   EXPECT_EQ(RunRandomOperations(104), trace_hash);

@@ -84,6 +84,8 @@ struct Operation {
   std::optional<Instant> lookup_end;
   bool is_cached = false;  // The kernel cache answered.
 
+  CallStatus status;  // Only attribute changes, unlinks and renames can be abandoned.
+
   size_t node = 0;
   Instant start;
   std::optional<Instant> end;  // Unset without a reply.

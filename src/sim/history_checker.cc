@@ -26,7 +26,6 @@ struct Access {
   RegisterAccess access;
   const Operation* operation = nullptr;
   Interval interval;
-  bool is_rolled_back = false;
 };
 
 using Register = std::vector<Access>;
@@ -49,10 +48,11 @@ class HistoryChecker {
     for (size_t i = 0; i < history_.operations.size(); ++i) {
       operation_ = &history_.operations[i];
       interval_ = ComputeInterval(i);
-      // An attempt before a fence may have succeeded, and have been rolled back.
-      is_rolled_back_ = operation_->error != 0;
-      if (!is_rolled_back_ || interval_.is_interrupted) AddEffects();
-      if (std::exchange(is_rolled_back_, false)) AddFailure();
+      if (operation_->error == 0) {
+        AddEffects();
+      } else {
+        AddFailure();
+      }
     }
     for (auto& [parent, registers] : names_) {
       for (auto& [name, accesses] : registers) {
@@ -125,12 +125,11 @@ class HistoryChecker {
     accesses.push_back(
         {{operation_->start.order, interval_.end, expected_value, new_value, interval_.is_optional},
          operation_,
-         interval_,
-         is_rolled_back_});
+         interval_});
   }
 
   void AddRead(Register& accesses, uint64_t value) {
-    if (!operation_->end || is_rolled_back_) return;
+    if (!operation_->end) return;
     accesses.push_back({{operation_->start.order, operation_->end->order, value}, operation_});
   }
 
@@ -236,21 +235,12 @@ class HistoryChecker {
       if (slot == slots.end()) continue;
       if (operation.type == kRead) {
         AddRead(slot->second, value);
-      } else if (operation.type == kAppend && !FollowsInterruptedTruncation(slot->second)) {
+      } else if (operation.type == kAppend) {
         AddAccess(slot->second, 0, value);
       } else {
         AddAccess(slot->second, std::nullopt, value);
       }
     }
-  }
-
-  // The kernel runs no append during a truncation of the same file, but the clients here do. After
-  // a fence, the append is restored before the truncation is repeated.
-  bool FollowsInterruptedTruncation(const Register& accesses) const {
-    return std::ranges::any_of(accesses, [this](const Access& access) {
-      return access.operation->type == kTruncate && access.operation->node == operation_->node &&
-             access.interval.is_interrupted && access.interval.end > operation_->start.order;
-    });
   }
 
   void AddAttributes(const ObservedAttributes& attributes) {
@@ -284,10 +274,9 @@ class HistoryChecker {
         AddRead(GetRegister(adds_name ? operation.name : operation.target), kAnyNonzeroValue);
         return true;
       case ENOENT:
-        if (adds_name) return HasRemovedOperand() || OverlapsInterruptedRemoval();
+        if (adds_name) return HasRemovedOperand();
         if (type != kUnlink && type != kRemoveDirectory && type != kRename) return false;
-        if (operation.rename_mode != RenameMode::kExchange && !IsRemoved(operation.target.parent) &&
-            (type != kRename || !OverlapsInterruptedRemoval())) {
+        if (operation.rename_mode != RenameMode::kExchange && !IsRemoved(operation.target.parent)) {
           AddRead(GetRegister(operation.name), 0);
         }
         return true;
@@ -303,6 +292,8 @@ class HistoryChecker {
       case EIO:
         return operation.open_index != 0 && operation.error_message.empty() &&
                WasFencedSinceOpen() && HasConflictingChange();
+      case EINTR:
+        return operation.status.is_abandoned;
       case ENOSPC:
         return history_.first_full_order && operation.end->order > *history_.first_full_order;
       default:
@@ -315,23 +306,6 @@ class HistoryChecker {
   bool HasRemovedOperand() const {
     return IsRemoved(operation_->inode) || IsRemoved(operation_->name.parent) ||
            IsRemoved(operation_->target.parent);
-  }
-
-  // Whether the same node may have removed an operand in a call that a fence or a crash rolled
-  // back. The kernel would have serialized the two calls.
-  bool OverlapsInterruptedRemoval() const {
-    for (size_t i = 0; i < history_.operations.size(); ++i) {
-      const Operation& other = history_.operations[i];
-      if (other.start.order > operation_->end->order) break;
-      const bool removes_operand =
-          other.type == kRemoveDirectory || (other.type == kUnlink && operation_->type == kLink) ||
-          (other.type == kRename && other.rename_mode == RenameMode::kReplace);
-      if (removes_operand && &other != operation_ && other.node == operation_->node) {
-        const Interval interval = ComputeInterval(i);
-        if (interval.is_interrupted && interval.end > operation_->start.order) return true;
-      }
-    }
-    return false;
   }
 
   bool IsRetained() const {
@@ -363,11 +337,13 @@ class HistoryChecker {
     return false;
   }
 
-  // Whether `read` may have seen a change of its own node that was rolled back.
+  // Whether `read` may have seen a create, a write or an O_TRUNC of its own node that was
+  // rolled back.
   static bool MayBeUncommitted(const Access& read, const Register& accesses) {
     if (read.access.new_value || read.operation == nullptr) return false;
     return std::ranges::any_of(accesses, [&](const Access& change) {
-      return change.interval.is_interrupted && change.operation->node == read.operation->node &&
+      return change.interval.is_interrupted && IsDurableByFlush(change.operation->type) &&
+             change.operation->node == read.operation->node &&
              change.access.start < read.access.end && read.access.start < change.access.end &&
              (change.interval.final_incarnation == 0 ||
               read.operation->end->incarnation != change.interval.final_incarnation);
@@ -378,7 +354,7 @@ class HistoryChecker {
     std::vector<RegisterAccess> checked;
     std::vector<const Operation*> operations;
     for (const Access& access : accesses) {
-      if (access.is_rolled_back || MayBeUncommitted(access, accesses)) continue;
+      if (MayBeUncommitted(access, accesses)) continue;
       checked.push_back(access.access);
       operations.push_back(access.operation);
     }
@@ -414,7 +390,6 @@ class HistoryChecker {
 
   const Operation* operation_ = nullptr;  // The one that is being added.
   Interval interval_;
-  bool is_rolled_back_ = false;
 };
 
 }  // namespace

@@ -15,8 +15,8 @@ namespace wutong {
 // with these exceptions. A change is *interrupted* if its node's incarnation ended before it was
 // confirmed as durable: by its reply, or for a create, a write and O_TRUNC by the next flush of
 // its handle. An interrupted change may take effect at any time up to that confirmation, or up to
-// the failure of the flush or the crash, and in the last two cases not at all. Until its rollback,
-// only its own node may have seen it.
+// the failure of the flush or the crash, and in the last two cases not at all. Only its own node
+// may have seen a create, a write or O_TRUNC before its rollback, and no node any other change.
 std::vector<std::string> CheckHistory(const History& history,
                                       const std::set<InodeNumber>& final_inodes);
 

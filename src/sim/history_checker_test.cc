@@ -139,6 +139,16 @@ TEST_F(HistoryCheckerTest, ConcurrentUnlinkTakesEffectOnce) {
   ExpectViolation("name 0x1/file");
 }
 
+TEST_F(HistoryCheckerTest, RejectsRollbackOfUnlinkThatItsOwnNodeHasSeen) {
+  Operation& unlink = Begin(0, {.type = kUnlink, .name = name_});
+  Add(0, {.type = kLookup, .name = name_});
+  ExpectValid();
+  incarnations_[0] = 3;
+  Lookup(kFile);
+  End(unlink);
+  ExpectViolation("name 0x1/file");
+}
+
 TEST_F(HistoryCheckerTest, RejectsAbsenceOfTargetDuringRename) {
   const Name temporary{kRootInode, "temporary"};
   Add(0, {.type = kLink, .name = temporary, .inode = kFile + 1});

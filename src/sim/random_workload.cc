@@ -4,6 +4,8 @@
 
 #include <array>
 
+#include "runtime/combinators.h"
+
 namespace wutong {
 namespace {
 
@@ -31,17 +33,20 @@ class RandomWorkload::Client {
   Client(RandomWorkload& workload, RecordingClient& client, size_t node)
       : workload_(workload), client_(client), random_(workload.random_), node_(node) {}
 
-  static constexpr size_t kActionCount = 19;
+  static constexpr size_t kActionCount = 20;
 
   Task<> RunAction(size_t index) {
     static constexpr std::array<Task<> (Client::*)(), kActionCount> kActions{
-        &Client::WriteFile,       &Client::PublishFile,     &Client::ReadFile,
-        &Client::UseOpenFile,     &Client::CreateFile,      &Client::AppendToFile,
-        &Client::RenameFile,      &Client::LinkFile,        &Client::UnlinkFile,
-        &Client::TruncateFile,    &Client::SetMode,         &Client::GetAttributes,
-        &Client::ListDirectory,   &Client::MakeDirectory,   &Client::RemoveDirectory,
-        &Client::RenameDirectory, &Client::UseSymbolicLink, &Client::UseExtendedAttribute,
-        &Client::AllocateRange};
+        &Client::WriteFile,       &Client::PublishFile,
+        &Client::ReadFile,        &Client::UseOpenFile,
+        &Client::CreateFile,      &Client::AppendToFile,
+        &Client::RenameFile,      &Client::LinkFile,
+        &Client::UnlinkFile,      &Client::TruncateFile,
+        &Client::SetMode,         &Client::GetAttributes,
+        &Client::ListDirectory,   &Client::MakeDirectory,
+        &Client::RemoveDirectory, &Client::RenameDirectory,
+        &Client::UseSymbolicLink, &Client::UseExtendedAttribute,
+        &Client::AllocateRange,   &Client::ObserveAbandonedChange};
     return (this->*kActions.at(index))();
   }
 
@@ -239,13 +244,12 @@ class RandomWorkload::Client {
                                      : client_.GetExtendedAttribute(found));
   }
 
-  // Omits the slot that spans two map pages, because a hole is punched one page at a time.
   Task<> AllocateRange() {
     const auto handle = co_await OpenOrCreate(co_await SelectFileName(), false);
     if (!handle) co_return;
     const uint64_t start =
-        random_.GenerateBool() ? 0 : GetDistantSlot(client_.GetSlotSize(handle->inode)) + 2;
-    const auto select_slot = [&] { return start + random_.GenerateIndex(kSlotRangeSize - 2); };
+        random_.GenerateBool() ? 0 : GetDistantSlot(client_.GetSlotSize(handle->inode));
+    const auto select_slot = [&] { return start + random_.GenerateIndex(kSlotRangeSize); };
     if (random_.GenerateBool()) co_await client_.Write(*handle, select_slot(), 2);
     const uint64_t slot = select_slot();
     if (random_.GenerateBool(0.7)) {
@@ -254,6 +258,46 @@ class RandomWorkload::Client {
       co_await client_.Extend(*handle, slot + 1);
     }
     co_await CloseOrKeep(*handle, true);
+  }
+
+  // A second thread uses the file while a change to it is running, whose caller has been killed.
+  Task<> ObserveAbandonedChange() {
+    const Name name = co_await SelectFileName();
+    const auto handle = co_await OpenOrCreate(name, false);
+    if (!handle) co_return;
+    co_await client_.Write(*handle, 0, 1);
+    co_await client_.Flush(*handle);
+    // The locks stay cached, so a node that is cut off meanwhile still starts the change.
+    co_await Sleep(random_.GenerateDuration(0ms, 400ms));
+    std::vector<Task<>> tasks;
+    tasks.push_back(ChangeFile(name, {handle->inode}));
+    tasks.push_back(AbandonAndObserve(workload_.history_.operations.size(), name, *handle));
+    co_await WhenAll(std::move(tasks));
+    co_await client_.Close(*handle);
+  }
+
+  Task<> ChangeFile(Name name, InodeReference file) {
+    switch (random_.GenerateIndex(5)) {
+      case 0:
+        return client_.SetMode(file, 1 + random_.GenerateIndex(ACCESSPERMS));
+      case 1:
+        return client_.Truncate(file, 0);
+      case 2:
+        return client_.SetExtendedAttribute(file);
+      case 3:
+        return client_.Unlink(name);
+      default:
+        return client_.Rename(name, {name.parent, "renamed"}, RenameMode::kReplace);
+    }
+  }
+
+  Task<> AbandonAndObserve(size_t operation_index, Name name, RecordedHandle handle) {
+    co_await Sleep(random_.GenerateDuration(1us, 300us));
+    workload_.history_.operations[operation_index].status.is_abandoned = true;
+    co_await client_.GetAttributes({handle.inode});
+    co_await client_.GetExtendedAttribute({handle.inode});
+    co_await client_.Lookup(name);
+    co_await client_.Read(handle, 0, kSlotRangeSize);
   }
 
   RandomWorkload& workload_;

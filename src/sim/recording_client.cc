@@ -198,7 +198,7 @@ Task<> RecordingClient::ReadLink(InodeReference reference) {
 
 Task<> RecordingClient::Unlink(Name name) {
   Operation& operation = BeginChange({.type = kUnlink, .name = name});
-  EndOperation(operation, co_await file_system_.Unlink(name.parent, name.name));
+  EndOperation(operation, co_await file_system_.Unlink(name.parent, name.name, &operation.status));
 }
 
 Task<> RecordingClient::UnlinkNames(InodeNumber parent, std::vector<std::string> names) {
@@ -221,7 +221,8 @@ Task<> RecordingClient::Rename(Name source, Name target, RenameMode mode) {
       BeginChange({.type = kRename, .name = source, .target = target, .rename_mode = mode});
   EndOperation(
       operation,
-      co_await file_system_.Rename({source.parent, source.name, target.parent, target.name, mode}),
+      co_await file_system_.Rename({source.parent, source.name, target.parent, target.name, mode},
+                                   &operation.status),
       [&](const RenameOutcome& outcome) {
         operation.inode = outcome.moved_inode;
         operation.replaced_inode = outcome.other_inode;
@@ -247,8 +248,10 @@ Task<> RecordingClient::SetMode(InodeReference reference, uint32_t mode) {
                                       .inode = reference.inode,
                                       .mode = mode,
                                       .lookup_end = reference.lookup_end});
-  EndOperation(operation, co_await file_system_.SetAttributes(reference.inode, {.mode = mode}),
-               [&](const Attributes& attributes) { cache_.InsertAttributes(attributes); });
+  EndOperation(
+      operation,
+      co_await file_system_.SetAttributes(reference.inode, {.mode = mode}, &operation.status),
+      [&](const Attributes& attributes) { cache_.InsertAttributes(attributes); });
 }
 
 Task<> RecordingClient::SetExtendedAttribute(InodeReference reference) {
@@ -257,8 +260,9 @@ Task<> RecordingClient::SetExtendedAttribute(InodeReference reference) {
                                       .inode = reference.inode,
                                       .values = {value},
                                       .lookup_end = reference.lookup_end});
-  EndOperation(operation, co_await file_system_.SetExtendedAttribute(
-                              reference.inode, kAttributeName, EncodeText(value), 0));
+  EndOperation(operation,
+               co_await file_system_.SetExtendedAttribute(reference.inode, kAttributeName,
+                                                          EncodeText(value), 0, &operation.status));
 }
 
 Task<> RecordingClient::GetExtendedAttribute(InodeReference reference) {
@@ -277,7 +281,8 @@ Task<> RecordingClient::Truncate(InodeReference reference, uint64_t slot_count) 
                                       .first_slot = slot_count,
                                       .lookup_end = reference.lookup_end});
   const AttributeChanges changes{.size = slot_count * GetSlotSize(reference.inode)};
-  EndOperation(operation, co_await file_system_.SetAttributes(reference.inode, changes),
+  EndOperation(operation,
+               co_await file_system_.SetAttributes(reference.inode, changes, &operation.status),
                [&](const Attributes& attributes) { cache_.InsertAttributes(attributes); });
 }
 
