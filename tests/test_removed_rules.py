@@ -36,6 +36,12 @@ def test_create_skips_permission_check_without_rule(create_cluster_without_rule,
     assert "opened a root-only file" in capfd.readouterr().err
 
 
+def test_open_keeps_stale_pages_without_rule(create_cluster_without_rule):
+    cluster = create_cluster_without_rule("keep_cache")
+    with pytest.raises(AssertionError):
+        caches.test_racing_opens_see_rewrite_with_same_size_and_mtime(cluster)
+
+
 def test_killed_caller_truncates_file_without_rule(create_cluster_without_rule):
     cluster = create_cluster_without_rule("abandoned_calls")
     with pytest.raises(AssertionError, match="b'' == b'frame'"):

@@ -154,6 +154,17 @@ TEST_P(PeerCallTest, EvictsOneOfTwoNodesThatReportEachOther) {
   EXPECT_LE(ListFencedNodes().front(), 1);
 }
 
+TEST_P(PeerCallTest, EvictedNodeRejoinsWhenItsLinkWorksAndNotBefore) {
+  StartTraffic();
+  simulator_.Partition(cluster_.GetMachine(0), cluster_.GetMachine(1));
+  const Incarnation last_incarnation = cluster_.GetLatestMap().last_incarnation;
+  simulator_.RunFor(5min);
+  EXPECT_EQ(cluster_.GetLatestMap().last_incarnation, last_incarnation);
+  simulator_.GetNetwork().Heal();
+  EXPECT_TRUE(cluster_.WaitUntil(
+      [&] { return cluster_.GetLatestMap().last_incarnation > last_incarnation; }, 3s));
+}
+
 TEST_P(PeerCallTest, EvictsNodeThatIsReportedUnresponsive) {
   cluster_.GetMembership(0).ReportUnresponsivePeer(ids_[3]);
   simulator_.RunFor(6s);

@@ -94,6 +94,9 @@ class DataCommit {
       const auto write = writes_.find(window.offset);
       return write != writes_.end() && write->second.is_compaction;
     });
+    // A new `data_version` would fail the uncommitted writes of a fenced peer for no change.
+    const auto has_block = [](const auto& entry) { return entry.second.block != 0; };
+    if (file_.uploading.IsEmpty() && std::ranges::none_of(writes_, has_block)) co_return {};
     Change change(session_);
     inode.inline_data = is_inline ? ConcatenateBuffers(data.GetBytes(0, end)) : Buffer();
     for (auto& [offset, write] : writes_) ApplyWindow(change, offset, write);

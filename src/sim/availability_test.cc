@@ -98,6 +98,23 @@ TEST(ControllerTrafficTest, FileOperationsSendNothingToController) {
   EXPECT_EQ(CountControllerRequests(true), idle_counts);
 }
 
+// The failed node's 16 groups get 16 new masters, and its other 16 replicas get substitutes.
+TEST(FailoverTrafficTest, NodesWithoutLocksOpenNoConnectionToNewMasters) {
+  constexpr int64_t kNodeCount = 60;
+  constexpr size_t kFailedNode = 5;
+  FaultTestFarm farm({.node_count = kNodeCount});
+  farm.Call(kFailedNode, &PathClient::MakeDirectory, "/directory");
+  farm.Call(kFailedNode, &PathClient::WriteFile, "/directory/file", "contents");
+  farm.RunFor(5s);
+  farm.GetMachine(kFailedNode).Pause();
+  const int64_t attempt_count = farm.SumMetric("rpc_connection_attempts_total");
+  EXPECT_EQ(farm.Call(0, &PathClient::ReadFile, "/directory/file"), "contents");
+  farm.RunFor(5s);
+  const int64_t new_count = farm.SumMetric("rpc_connection_attempts_total") - attempt_count;
+  fmt::print("connection_attempt_count={}\n", new_count);
+  EXPECT_LT(new_count, 3 * kNodeCount);
+}
+
 TEST(DurabilityTest, FilesClosedWhileNodeIsDownSurviveLossOfTheirWriter) {
   constexpr size_t kDownNode = 3;
   constexpr size_t kWriter = 4;

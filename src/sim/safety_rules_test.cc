@@ -106,6 +106,46 @@ TEST(SafetyRulesTest, CloseEndsIfDataThatLostReplicaWasTruncated) {
   EXPECT_TRUE(close->has_value() && **close);
 }
 
+TEST(SafetyRulesTest, CloseThatRewritesNothingKeepsWritesOfFencedPeer) {
+  constexpr size_t kWriter = 3;
+  FaultTestFarm farm({.node_count = 6});
+  const HandleId handle = WriteDataAndLoseReplica(farm, kWriter);
+  for (size_t index = 0; index < farm.GetNodeCount(); ++index) {
+    if (farm.GetNode(index) == nullptr) farm.StartNode(index);
+  }
+  ASSERT_TRUE(farm.WaitUntilHealthy());
+  constexpr size_t kPeer = 4;
+  const HandleId peer_handle = farm.Call(kPeer, &PathClient::Open, "/file", O_WRONLY | O_TRUNC);
+  farm.RunFor(200ms);
+  farm.Call(kPeer, &PathClient::Write, peer_handle, 0, "uncommitted");
+  farm.GetMachine(kPeer).Pause();
+  farm.Call(kWriter, &PathClient::Close, handle);
+  farm.GetMachine(kPeer).Resume();
+  farm.Call(kPeer, &PathClient::Close, peer_handle);
+  EXPECT_EQ(farm.Call(kWriter, &PathClient::ReadFile, "/file"), "uncommitted");
+}
+
+// Data blocks that no durable record has reserved are not discarded by the recovery, and their
+// addresses are allocated again.
+bool CutPowerDuringFirstDataWrite(Duration delay) {
+  constexpr size_t kWriter = 3;
+  FaultTestFarm farm({.node_count = 5});
+  const HandleId handle = farm.Call(kWriter, &PathClient::Open, "/file", O_WRONLY | O_CREAT);
+  farm.RunFor(1s);
+  farm.StartCall(kWriter, &PathClient::Write, handle, 0, GenerateBytes(1, 4 * kMiB));
+  farm.RunFor(delay);
+  farm.KillAndRecover(kWriter, 0);
+  farm.StartNode(kWriter);
+  return farm.WaitUntilHealthy() && farm.IsClean();
+}
+
+TEST(SafetyRulesTest, DataIsWrittenOnlyToDurablyReservedBlocks) {
+  ExpectRuleIsNeeded("durable_data_reservation", [] {
+    return std::ranges::all_of(std::array{250us, 500us, 1000us, 2000us},
+                               CutPowerDuringFirstDataWrite);
+  });
+}
+
 bool AppendToUnlinkedFile() {
   FaultTestFarm farm;
   farm.Call(1, &PathClient::WriteFile, "/file", GenerateBytes(1, 20 * kKiB));
