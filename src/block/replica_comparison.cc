@@ -2,11 +2,12 @@
 
 #include <deque>
 
-#include "block/group_range.h"
 #include "block/local_replicas.h"
 
 namespace wutong {
 namespace {
+
+constexpr size_t kMaxDifferenceCount = 1024;
 
 // Iterates over the present blocks of one replica.
 struct ReplicaCursor {
@@ -15,7 +16,7 @@ struct ReplicaCursor {
   std::deque<Block> blocks;
 };
 
-// Leaves `cursor.blocks` empty only at the end of the group.
+// Leaves `cursor.blocks` empty only at the end of the range.
 Task<Result<>> FillCursor(BlockClient& client, ReplicaCursor& cursor) {
   while (cursor.blocks.empty() && cursor.request.range.count > 0) {
     ScanPage page = CO_TRY(co_await client.Scan(cursor.request, cursor.node));
@@ -39,16 +40,15 @@ std::string DescribeCopy(NodeId node, const std::optional<Block>& block) {
 
 }  // namespace
 
-Task<Result<std::vector<ReplicaDifference>>> CompareReplicas(Membership& membership,
-                                                             BlockClient& blocks, GroupId group,
-                                                             bool compares_data,
-                                                             size_t max_difference_count) {
+Task<Result<ReplicaComparison>> CompareReplicas(Membership& membership, BlockClient& blocks,
+                                                BlockRange range, bool compares_data,
+                                                TimePoint deadline) {
+  const GroupId group = GetGroupId(range.first);
   std::deque<ReplicaCursor> cursors;
   if (group < membership.GetMap().groups.size()) {
     for (const Replica& replica : membership.GetMap().groups[group].write_set) {
       if (!replica.is_complete) continue;
-      cursors.push_back(
-          {replica.node, {.range = GetGroupRange(group), .includes_data = compares_data}});
+      cursors.push_back({replica.node, {.range = range, .includes_data = compares_data}});
     }
   }
   if (cursors.empty()) {
@@ -56,15 +56,18 @@ Task<Result<std::vector<ReplicaDifference>>> CompareReplicas(Membership& members
   }
 
   std::vector<ReplicaDifference> differences;
-  while (differences.size() < max_difference_count) {
+  for (bool is_overdue = false;;) {
     std::optional<BlockNumber> number;
     for (ReplicaCursor& cursor : cursors) {
-      if (cursor.blocks.empty()) CO_TRY(co_await FillCursor(blocks, cursor));
+      if (cursor.blocks.empty() && cursor.request.range.count > 0) {
+        CO_TRY(co_await FillCursor(blocks, cursor));
+        is_overdue = membership.GetLoop().GetTime() >= deadline;
+      }
       if (cursor.blocks.empty()) continue;
       const BlockNumber first = cursor.blocks.front().range.first;
       number = std::min(first, number.value_or(first));
     }
-    if (!number) break;
+    if (!number) co_return ReplicaComparison{std::move(differences)};
 
     const std::optional<Block> reference = TakeBlock(cursors.front(), *number);
     for (size_t i = 1; i < cursors.size(); ++i) {
@@ -77,9 +80,11 @@ Task<Result<std::vector<ReplicaDifference>>> CompareReplicas(Membership& members
                                 DescribeCopy(cursors[i].node, copy),
                                 has_same_version ? ", with other contents" : "")});
     }
+    if (is_overdue || differences.size() >= kMaxDifferenceCount) {
+      co_return ReplicaComparison{std::move(differences),
+                                  {*number + 1, range.GetEnd() - (*number + 1)}};
+    }
   }
-  differences.resize(std::min(differences.size(), max_difference_count));
-  co_return differences;
 }
 
 }  // namespace wutong

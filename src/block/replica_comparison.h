@@ -12,13 +12,17 @@ struct ReplicaDifference {
   std::string description;  // Names the two nodes, and the version that each has.
 };
 
-// Compares the present blocks of `group` on its complete replicas: their versions, and with
-// `compares_data` their contents too, which reads and verifies every copy. Returns at most
-// `max_difference_count` differences. A write in progress or a staged block is a difference, so
-// the result is meaningful only while the group receives none.
-Task<Result<std::vector<ReplicaDifference>>> CompareReplicas(Membership& membership,
-                                                             BlockClient& blocks, GroupId group,
-                                                             bool compares_data = false,
-                                                             size_t max_difference_count = 100);
+struct ReplicaComparison {
+  std::vector<ReplicaDifference> differences;
+  BlockRange remainder{0, 0};  // What is left to compare.
+};
+
+// Compares the present blocks of `range` on the complete replicas of its group: their versions, and
+// with `compares_data` their contents too, which reads and verifies every copy. Stops early at
+// `deadline`, or after about a thousand differences. A write in progress or a staged block is a
+// difference, so the result is meaningful only while the range receives none.
+Task<Result<ReplicaComparison>> CompareReplicas(Membership& membership, BlockClient& blocks,
+                                                BlockRange range, bool compares_data,
+                                                TimePoint deadline = TimePoint::max());
 
 }  // namespace wutong

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "block/group_range.h"
 #include "block/local_replicas.h"
 #include "block/replica_comparison.h"
 #include "block_testing/block_cluster.h"
@@ -105,10 +106,11 @@ class BlockScenario : public BlockCluster {
   std::vector<std::string> ListDifferences() {
     std::vector<std::string> descriptions;
     for (size_t group = 0; group < GetLatestMap().groups.size(); ++group) {
-      const auto differences = RunTask(
-          client_, CompareReplicas(GetMembership(client_), GetClient(client_), group, true));
-      if (!differences) AbortWithMessage(differences.error().message);
-      for (const ReplicaDifference& difference : *differences) {
+      const auto comparison = RunTask(
+          client_,
+          CompareReplicas(GetMembership(client_), GetClient(client_), GetGroupRange(group), true));
+      if (!comparison) AbortWithMessage(comparison.error().message);
+      for (const ReplicaDifference& difference : comparison->differences) {
         descriptions.push_back(difference.description);
       }
     }

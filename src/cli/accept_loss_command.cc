@@ -38,9 +38,9 @@ Result<> RunAcceptLoss(const AcceptLossArguments& arguments) {
                      "with --dry-run, and confirm with {}",
                      kConfirmationFlag);
   }
-  const std::unique_ptr<CheckSource> source =
-      ConnectCheckSource(TRY(arguments.node.FindRuntimeDirectory()));
   RealEventLoop loop;
+  const std::unique_ptr<CheckSource> source =
+      TRY(ConnectCheckSource(loop, TRY(arguments.node.FindRuntimeDirectory())));
   const LossReport loss = TRY(loop.RunTask(AssessLoss(*source, arguments.logs)));
   PrintLoss(loss);
   if (arguments.is_dry_run) return {};

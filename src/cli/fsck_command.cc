@@ -28,23 +28,25 @@ void PrintReport(const CheckReport& report, bool prints_json) {
   for (const Finding& finding : report.findings) {
     findings.push_back({{"kind", GetFindingName(finding.kind)},
                         {"block", finding.block},
+                        {"path", finding.path},
                         {"description", finding.description}});
   }
   fmt::print("{}\n", FormatJson({{"is_clean", report.findings.empty()},
                                  {"inode_count", report.inode_count},
                                  {"data_block_count", report.data_block_count},
                                  {"pending_free_count", report.pending_free_count},
+                                 {"scan_count", report.scan_count},
                                  {"findings", std::move(findings)}},
                                 2));
 }
 
 Result<> RunFsck(const FsckArguments& arguments) {
+  RealEventLoop loop;
   const std::unique_ptr<CheckSource> source =
-      ConnectCheckSource(TRY(arguments.node.FindRuntimeDirectory()));
+      TRY(ConnectCheckSource(loop, TRY(arguments.node.FindRuntimeDirectory())));
   CheckOptions options{.compares_data = arguments.compares_data};
   ProgressBar progress("scanning", "groups");
   options.report_progress = [&](size_t count, size_t total) { progress.Update(count, total); };
-  RealEventLoop loop;
   const CheckReport report = TRY(loop.RunTask(CheckFileSystem(*source, options)));
   progress.Erase();
   PrintReport(report, arguments.prints_json);

@@ -92,7 +92,7 @@ AdminCommands MakeAdminCommands(AdminContext context) {
                          {"drain", action(SetDraining<true>)},
                          {"undrain", action(SetDraining<false>)},
                          {"remove", action(DeleteNode)}};
-  commands.merge(MakeCheckCommands(context.node));
+  commands.merge(MakeCheckCommands(context.node, context.config));
   commands.merge(MakeMonitorCommands(context.monitor));
   return commands;
 }

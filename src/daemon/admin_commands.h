@@ -11,6 +11,7 @@ namespace wutong {
 // The parts of the process that commands act on. They must outlive the AdminServer.
 struct AdminContext {
   RealEventLoop& loop;
+  const NodeConfig& config;
   Node& node;
   NodeMount& mount;
   Monitor& monitor;

@@ -2,6 +2,7 @@
 
 #include <boost/beast/core/detail/base64.hpp>
 
+#include "daemon/daemon.h"
 #include "node/node_check_source.h"
 
 namespace wutong {
@@ -9,7 +10,7 @@ namespace {
 
 namespace base64 = boost::beast::detail::base64;
 
-// A comparison reads a whole group.
+// A repair stalls while a group is unavailable.
 constexpr Duration kCallTimeout = 24h;
 
 template <typename T>
@@ -36,14 +37,10 @@ Task<Result<Json>> ServeSynchronize(Node& node, Json /*request*/) {
   co_return EncodeAsJson(CO_TRY(co_await NodeCheckSource(node).Synchronize()));
 }
 
-Task<Result<Json>> ServeScan(Node& node, Json request) {
-  const auto scan = CO_TRY(DecodeFromJson<ScanRequest>(request));
-  co_return EncodeAsJson(CO_TRY(co_await NodeCheckSource(node).Scan(scan)));
-}
-
-Task<Result<Json>> ServeCompare(Node& node, Json request) {
-  const auto comparison = CO_TRY(DecodeFromJson<ComparisonRequest>(request));
-  co_return EncodeAsJson(CO_TRY(co_await NodeCheckSource(node).Compare(comparison)));
+// The caller reads the file itself, so that no secret passes through the socket.
+Task<Result<Json>> DescribeNetwork(const NodeConfig& config, Json /*request*/) {
+  co_return Json{{"credentials_file", config.credentials_file.string()},
+                 {"uses_tls", config.uses_tls}};
 }
 
 Task<Result<Json>> ServeMap(Node& node, Json /*request*/) {
@@ -80,18 +77,16 @@ Task<Result<Json>> ListInterrupted(Node& node, Json request) {
 
 class RemoteCheckSource final : public CheckSource {
  public:
-  explicit RemoteCheckSource(Path runtime_directory)
-      : runtime_directory_(std::move(runtime_directory)) {}
+  RemoteCheckSource(RealEventLoop& loop, Path runtime_directory, const Credentials& credentials,
+                    bool uses_tls)
+      : runtime_directory_(std::move(runtime_directory)),
+        network_(CreateClusterNetwork(loop, credentials, uses_tls)),
+        rpc_(CreateRpcClient(loop, *network_, credentials.GetRpcKey())) {}
 
   Task<Result<ClusterState>> Synchronize() override {
     return Call<ClusterState>("check_synchronize", Json::object());
   }
-  Task<Result<ScanPage>> Scan(ScanRequest request) override {
-    return Call<ScanPage>("check_scan", EncodeAsJson(request));
-  }
-  Task<Result<std::vector<ReplicaDifference>>> Compare(ComparisonRequest request) override {
-    return Call<std::vector<ReplicaDifference>>("check_compare", EncodeAsJson(request));
-  }
+  RpcEndpoint& GetRpcEndpoint() override { return *rpc_; }
   Task<Result<ClusterMap>> GetMap() override {
     return Call<ClusterMap>("check_map", Json::object());
   }
@@ -115,23 +110,32 @@ class RemoteCheckSource final : public CheckSource {
   }
 
   Path runtime_directory_;
+  std::unique_ptr<Network> network_;
+  std::unique_ptr<RpcEndpoint> rpc_;
 };
 
 }  // namespace
 
-AdminCommands MakeCheckCommands(Node& node) {
+AdminCommands MakeCheckCommands(Node& node, const NodeConfig& config) {
   // None is open to other users: each reveals file names or contents.
   const auto bind = [&node](auto handler) {
     return AdminCommand{.handler = std::bind_front(handler, std::ref(node))};
   };
-  return {{"check_synchronize", bind(ServeSynchronize)}, {"check_scan", bind(ServeScan)},
-          {"check_compare", bind(ServeCompare)},         {"check_map", bind(ServeMap)},
-          {"check_change_map", bind(ServeMapChange)},    {"check_repair", bind(ServeRepairs)},
+  return {{"check_synchronize", bind(ServeSynchronize)},
+          {"check_network", {.handler = std::bind_front(DescribeNetwork, std::cref(config))}},
+          {"check_map", bind(ServeMap)},
+          {"check_change_map", bind(ServeMapChange)},
+          {"check_repair", bind(ServeRepairs)},
           {"interrupted", bind(ListInterrupted)}};
 }
 
-std::unique_ptr<CheckSource> ConnectCheckSource(Path runtime_directory) {
-  return std::make_unique<RemoteCheckSource>(std::move(runtime_directory));
+Result<std::unique_ptr<CheckSource>> ConnectCheckSource(RealEventLoop& loop,
+                                                        const Path& runtime_directory) {
+  const Json network = TRY(CallNode(runtime_directory, "check_network"));
+  const Credentials credentials = TRY(ReadCredentials(network.value("credentials_file", "")));
+  ConfigureSockets();
+  return std::make_unique<RemoteCheckSource>(loop, runtime_directory, credentials,
+                                             network.value("uses_tls", false));
 }
 
 }  // namespace wutong

@@ -1,6 +1,7 @@
 // Lets the checker run in its own process, so that its memory and CPU time are not the node's.
 #pragma once
 
+#include "config/node_config.h"
 #include "daemon/admin_server.h"
 #include "fsck/check_source.h"
 #include "node/node.h"
@@ -8,9 +9,10 @@
 namespace wutong {
 
 // The commands behind `wutong fsck` and `wutong interrupted`.
-AdminCommands MakeCheckCommands(Node& node);
+AdminCommands MakeCheckCommands(Node& node, const NodeConfig& config);
 
-// Calls those commands on the node of `runtime_directory`.
-std::unique_ptr<CheckSource> ConnectCheckSource(Path runtime_directory);
+// Calls those commands on the node of `runtime_directory`, and the storage nodes directly.
+Result<std::unique_ptr<CheckSource>> ConnectCheckSource(RealEventLoop& loop,
+                                                        const Path& runtime_directory);
 
 }  // namespace wutong

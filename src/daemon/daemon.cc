@@ -24,11 +24,7 @@ constexpr int kNiceValue = -10;
 // Threads and the etcd child inherit the settings. The node also works where they are not
 // permitted.
 void ConfigureProcess() {
-  std::signal(SIGPIPE, SIG_IGN);
-  rlimit limit{};
-  getrlimit(RLIMIT_NOFILE, &limit);
-  limit.rlim_cur = limit.rlim_max;
-  setrlimit(RLIMIT_NOFILE, &limit);
+  const uint64_t max_open_file_count = ConfigureSockets();
   const bool has_priority = setpriority(PRIO_PROCESS, 0, kNiceValue) == 0;
   const OwnedDescriptor oom_score(open("/proc/self/oom_score_adj", O_WRONLY | O_CLOEXEC));
   constexpr std::string_view kNeverKill = "-1000";
@@ -38,7 +34,7 @@ void ConfigureProcess() {
   const bool is_code_locked = mlockall(MCL_CURRENT | MCL_ONFAULT) == 0;
   Log(LogLevel::kInfo,
       "process {}: raised_priority={} oom_exempt={} code_locked={} max_open_files={}", getpid(),
-      has_priority, is_oom_exempt, is_code_locked, limit.rlim_cur);
+      has_priority, is_oom_exempt, is_code_locked, max_open_file_count);
 }
 
 // An arena per thread avoids contention, but their free memory adds about 20 MiB.
@@ -172,12 +168,21 @@ Result<> RunDaemon(const NodeConfig& config) {
   NodeMount mount(loop, node->GetFileSystem(), config);
   TRY(mount.MountAtStart());
   Monitor monitor(loop, *node, mount.GetStatistics(), config);
-  const std::unique_ptr<AdminServer> admin_server = TRY(
-      AdminServer::Start(loop, config.runtime_directory,
-                         MakeAdminCommands({loop, *node, mount, monitor, resources.etcd.get()})));
+  const std::unique_ptr<AdminServer> admin_server = TRY(AdminServer::Start(
+      loop, config.runtime_directory,
+      MakeAdminCommands({loop, config, *node, mount, monitor, resources.etcd.get()})));
   sd_notify(/*unset_environment=*/0, "READY=1");
   return loop.RunTask(ServeUntilStopped(loop, *node, mount, resources.etcd.get(),
                                         std::chrono::seconds(config.stop_timeout_seconds)));
+}
+
+uint64_t ConfigureSockets() {
+  std::signal(SIGPIPE, SIG_IGN);
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  limit.rlim_cur = limit.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &limit);
+  return limit.rlim_cur;
 }
 
 std::unique_ptr<Network> CreateClusterNetwork(RealEventLoop& loop, const Credentials& credentials,

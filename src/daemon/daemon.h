@@ -17,6 +17,10 @@ Result<> RunDaemon(const NodeConfig& config);
 // Lets this controller found a cluster, together with the others in `config.controllers`.
 Result<> PrepareNewCluster(const NodeConfig& config);
 
+// Prepares this process for connections to every node: ignores SIGPIPE, and raises the limit on
+// open files, which it returns.
+uint64_t ConfigureSockets();
+
 std::unique_ptr<Network> CreateClusterNetwork(RealEventLoop& loop, const Credentials& credentials,
                                               bool uses_tls);
 

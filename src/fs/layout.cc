@@ -24,9 +24,9 @@ const StoredEntry* Bucket::FindEntry(std::string_view name) const {
 
 bool Inode::IsDirectory() const { return S_ISDIR(status.mode); }
 
-bool Inode::IsPageStale(uint32_t index) const {
-  const auto range = std::ranges::upper_bound(stale_pages, index, {}, &PageRange::end);
-  return range != stale_pages.end() && range->first <= index;
+bool ContainsPage(const std::vector<PageRange>& ranges, uint32_t index) {
+  const auto range = std::ranges::upper_bound(ranges, index, {}, &PageRange::end);
+  return range != ranges.end() && range->first <= index;
 }
 
 std::vector<BlockRange> Inode::GetRanges() const {
@@ -38,14 +38,13 @@ std::vector<BlockRange> Inode::GetRanges() const {
   return ranges;
 }
 
-uint64_t GetNamePosition(const Inode& directory, std::string_view name) {
-  return XXH3_64bits_withSeed(name.data(), name.size(), directory.hash_seed) >>
-         (64 - kPositionBitCount);
+uint64_t HashName(uint64_t hash_seed, std::string_view name) {
+  return XXH3_64bits_withSeed(name.data(), name.size(), hash_seed) >> (64 - kPositionBitCount);
 }
 
 BucketAddress GetBucketAddress(const Inode& directory, uint64_t position) {
-  const int bit_count = kRangeBitCount + std::countr_zero(directory.stripes.size());
-  const uint64_t bucket_index = position >> (kPositionBitCount - bit_count);
+  const uint64_t bucket_index =
+      GetBucketIndex(position, std::countr_zero(directory.stripes.size()));
   const size_t stripe_index = bucket_index / kRangeSize;
   return {stripe_index, directory.stripes[stripe_index] + (bucket_index % kRangeSize)};
 }

@@ -81,6 +81,8 @@ struct PageRange {
   uint32_t first = 0;
   uint32_t end = 0;
 };
+// `ranges` are ascending and disjoint.
+bool ContainsPage(const std::vector<PageRange>& ranges, uint32_t index);
 
 struct StoredEntry {
   std::string name;
@@ -126,7 +128,7 @@ struct Inode {
 
   bool IsDirectory() const;
   bool IsStriped() const { return !stripes.empty(); }
-  bool IsPageStale(uint32_t index) const;
+  bool IsPageStale(uint32_t index) const { return ContainsPage(stale_pages, index); }
   BlockRange GetTimeRange() const { return {time_range, kMaxNodeCount}; }
   // The ranges that belong to this inode: its stripes, time range and map range.
   std::vector<BlockRange> GetRanges() const;
@@ -134,7 +136,14 @@ struct Inode {
 
 // A name's position is a 62-bit keyed hash. It orders listings, and its top bits select the bucket.
 inline constexpr int kPositionBitCount = 62;
-uint64_t GetNamePosition(const Inode& directory, std::string_view name);
+uint64_t HashName(uint64_t hash_seed, std::string_view name);
+inline uint64_t GetNamePosition(const Inode& directory, std::string_view name) {
+  return HashName(directory.hash_seed, name);
+}
+// Counts through the buckets of all 2^`stripe_bit_count` stripes.
+inline uint64_t GetBucketIndex(uint64_t position, int stripe_bit_count) {
+  return position >> (kPositionBitCount - kRangeBitCount - stripe_bit_count);
+}
 
 struct BucketAddress {
   size_t stripe_index = 0;

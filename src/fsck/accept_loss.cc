@@ -1,7 +1,5 @@
 #include "fsck/accept_loss.h"
 
-#include "fsck/tree_check.h"
-
 namespace wutong {
 namespace {
 
@@ -59,8 +57,7 @@ Task<Result<size_t>> RepairFindings(CheckSource& source, const std::vector<Findi
 }  // namespace
 
 Task<Result<LossReport>> AssessLoss(CheckSource& source, std::vector<Incarnation> logs) {
-  ClusterState state{CO_TRY(co_await source.GetMap())};
-  const ClusterMap& map = state.map;
+  const ClusterMap map = CO_TRY(co_await source.GetMap());
   LossReport loss;
   for (size_t id = 0; id < map.groups.size(); ++id) {
     const GroupRecord& group = map.groups[id];
@@ -79,9 +76,8 @@ Task<Result<LossReport>> AssessLoss(CheckSource& source, std::vector<Incarnation
   }
   if (loss.groups.empty()) co_return loss;
 
-  const CheckOptions options;
-  for (const Finding& finding :
-       CheckTree(CO_TRY(co_await TakeInventory(source, std::move(state), options)))) {
+  const CheckReport report = CO_TRY(co_await CheckFileSystem(source, {.writes_logs_home = false}));
+  for (const Finding& finding : report.findings) {
     if (!finding.path.empty() &&
         std::ranges::binary_search(loss.groups, GetGroupId(finding.block))) {
       loss.paths.insert(finding.path);

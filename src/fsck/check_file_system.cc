@@ -1,6 +1,8 @@
 #include "fsck/check_file_system.h"
 
-#include "fsck/tree_check.h"
+#include <bit>
+
+#include "fsck/reference_check.h"
 
 namespace wutong {
 namespace {
@@ -8,8 +10,16 @@ namespace {
 // A scan sees parts of concurrent transactions. All logs go home between scans, so a finding is
 // real if it is in three consecutive ones with the same witness: the first shows that its cause
 // preceded the second, and the third that nothing changed during the second.
-constexpr int kPassCount = 3;
-constexpr int kMaxFailedPassCount = 30;
+constexpr int kListingScanCount = 3;
+constexpr int kMaxFailedScanCount = 30;
+constexpr int kMaxAttemptCount = 5;
+// The CellMapping::shift of each scan that sums. Concurrent operations mostly touch runs of
+// consecutive numbers, so they unbalance few cells while a cell takes 2^12 numbers at a time.
+constexpr std::array<uint8_t, 6> kCellShifts = {12, 12, 0, 0, 0, 0};
+// For each cell that was unbalanced in the previous scan.
+constexpr size_t kCellsPerImbalance = 64;
+// With the levels of the filter, they must fit in a request.
+constexpr size_t kMaxExtraInodeCount = 1'000'000;
 constexpr Duration kRetryInterval = 1s;
 // Longer than the time for which an unlinked inode is kept for a possible open.
 constexpr Duration kFreeProgressTimeout = 5s;
@@ -33,33 +43,123 @@ Task<Result<ClusterState>> WaitForPendingFrees(CheckSource& source) {
   co_return state;
 }
 
-Task<Result<Inventory>> RunPass(CheckSource& source, bool is_first, const CheckOptions& options) {
-  ClusterState state =
-      CO_TRY(is_first ? co_await WaitForPendingFrees(source) : co_await source.Synchronize());
-  co_return co_await TakeInventory(source, std::move(state), options);
+std::vector<BlockNumber> ListDifferingBlocks(const std::set<Finding>& findings) {
+  std::vector<BlockNumber> blocks;
+  for (const Finding& finding : findings) {
+    if (finding.kind == FindingKind::kReplicasDiffer) blocks.push_back(finding.block);
+  }
+  return blocks;
 }
+
+std::vector<InodeNumber> ListAffectedInodes(const std::set<Finding>& findings) {
+  std::set<InodeNumber> inodes;
+  for (const Finding& finding : findings) {
+    if (finding.affected_inode != 0 && inodes.size() < kMaxExtraInodeCount) {
+      inodes.insert(finding.affected_inode);
+    }
+  }
+  return {inodes.begin(), inodes.end()};
+}
+
+class FileSystemCheck {
+ public:
+  FileSystemCheck(CheckSource& source, CheckOptions options)
+      : source_(source),
+        options_(std::move(options)),
+        plan_{.compares_data = options_.compares_data,
+              .report_progress = options_.report_progress} {}
+
+  Task<Result<CheckReport>> Run() {
+    if (!CO_TRY(co_await NarrowTargets())) CO_TRY(co_await ConfirmFindings());
+    co_return std::move(report_);
+  }
+
+ private:
+  Task<Result<Inventory>> AttemptScan() {
+    ClusterState state;
+    if (!options_.writes_logs_home) {
+      state.map = CO_TRY(co_await source_.GetMap());
+    } else if (report_.scan_count == 0) {
+      state = CO_TRY(co_await WaitForPendingFrees(source_));
+    } else {
+      state = CO_TRY(co_await source_.Synchronize());
+    }
+    co_return co_await TakeInventory(source_, std::move(state), plan_);
+  }
+
+  Task<Result<Inventory>> RunScan() {
+    Result<Inventory> inventory;
+    while (!(inventory = co_await AttemptScan())) {
+      if (++failure_count_ == kMaxFailedScanCount) co_return inventory;
+      co_await Sleep(kRetryInterval);
+    }
+    if (report_.scan_count++ == 0) unavailable_groups_ = inventory->unavailable_groups;
+    // The filter does not select the damage in a group that an earlier scan has left out.
+    if (inventory->unavailable_groups != unavailable_groups_) {
+      co_return MakeError(ErrorCode::kStaleEpoch, "the set of unavailable groups keeps changing");
+    }
+    report_.inode_count = inventory->inode_count;
+    report_.data_block_count = inventory->data_block_count;
+    report_.pending_free_count = inventory->state.pending_work.orphans.size();
+    plan_.compared_blocks = ListDifferingBlocks(inventory->findings);
+    co_return inventory;
+  }
+
+  // A damaged target unbalances its cell in every scan, and one that was being changed does not.
+  // Returns whether the file system is already known to be clean.
+  Task<Result<bool>> NarrowTargets() {
+    TargetFilter& filter = plan_.mode.filter;
+    uint8_t bit_count = options_.min_cell_bit_count;
+    for (const uint8_t shift : kCellShifts) {
+      const CellMapping cells{static_cast<uint8_t>(filter.levels.size()), shift, bit_count};
+      plan_.mode.cells = cells;
+      Inventory inventory = CO_TRY(co_await RunScan());
+      const size_t imbalance_count = filter.AddLevel(cells, inventory.sums);
+      if (imbalance_count == 0) co_return CheckReferences(std::move(inventory)).empty();
+      // A cell has the targets that unbalanced it, their references, and its share of all others.
+      const uint64_t count_per_cell =
+          (uint64_t{2} << shift) + (inventory.selected_count >> bit_count);
+      if (imbalance_count * count_per_cell <= options_.max_listed_count) break;
+      bit_count = std::clamp<uint8_t>(std::bit_width(imbalance_count * kCellsPerImbalance),
+                                      options_.min_cell_bit_count, kMaxCellBitCount);
+    }
+    co_return false;
+  }
+
+  Task<Result<>> ConfirmFindings() {
+    plan_.mode.cells.reset();
+    std::set<Finding> findings;
+    for (int i = 0; i < kListingScanCount; ++i) {
+      // The latest are kept, because only they have the paths of `extra_inodes`.
+      std::set<Finding> latest = CheckReferences(CO_TRY(co_await RunScan()));
+      if (i > 0) {
+        std::erase_if(latest, [&](const Finding& finding) { return !findings.contains(finding); });
+      }
+      findings = std::move(latest);
+      if (findings.empty()) break;
+      plan_.mode.filter.extra_inodes = ListAffectedInodes(findings);
+    }
+    report_.findings.assign(findings.begin(), findings.end());
+    co_return {};
+  }
+
+  CheckSource& source_;
+  const CheckOptions options_;
+  ScanPlan plan_;
+  CheckReport report_;
+  std::set<GroupId> unavailable_groups_;  // In the first scan.
+  int failure_count_ = 0;
+};
 
 }  // namespace
 
 Task<Result<CheckReport>> CheckFileSystem(CheckSource& source, CheckOptions options) {
-  CheckReport report;
-  for (int pass_count = 0, failure_count = 0; pass_count < kPassCount;) {
-    Result<Inventory> inventory = co_await RunPass(source, pass_count == 0, options);
-    if (!inventory) {
-      if (++failure_count == kMaxFailedPassCount) co_return std::unexpected(inventory.error());
-      co_await Sleep(kRetryInterval);
-      continue;
+  for (int attempt = 1;; ++attempt) {
+    Result<CheckReport> report = co_await FileSystemCheck(source, options).Run();
+    if (report || report.error().code != ErrorCode::kStaleEpoch || attempt == kMaxAttemptCount) {
+      co_return report;
     }
-    report.inode_count = inventory->inodes.size();
-    report.data_block_count = inventory->data_blocks.size();
-    report.pending_free_count = inventory->state.pending_work.orphans.size();
-    const std::set<Finding> findings = CheckTree(std::move(*inventory));
-    if (pass_count++ == 0) report.findings.assign(findings.begin(), findings.end());
-    std::erase_if(report.findings,
-                  [&](const Finding& finding) { return !findings.contains(finding); });
-    if (report.findings.empty()) break;
   }
-  co_return report;
 }
 
 }  // namespace wutong

@@ -1,6 +1,5 @@
 #pragma once
 
-#include "block/replica_comparison.h"
 #include "cluster/map_change.h"
 #include "fs/pending_work.h"
 #include "fs/repair.h"
@@ -12,11 +11,6 @@ struct ClusterState {
   PendingWork pending_work;
 };
 
-struct ComparisonRequest {
-  GroupId group = 0;
-  bool compares_data = false;
-};
-
 // The checker's access to a cluster. The checker may run in another process than the node.
 class CheckSource {
  public:
@@ -24,11 +18,11 @@ class CheckSource {
 
   // As CollectPendingWork, with the map.
   virtual Task<Result<ClusterState>> Synchronize() = 0;
-  virtual Task<Result<ScanPage>> Scan(ScanRequest request) = 0;
-  virtual Task<Result<std::vector<ReplicaDifference>>> Compare(ComparisonRequest request) = 0;
+  virtual Task<Result<ClusterMap>> GetMap() = 0;
+  // Reaches the CheckService of each storage node.
+  virtual RpcEndpoint& GetRpcEndpoint() = 0;
 
   // Only AcceptLoss uses these.
-  virtual Task<Result<ClusterMap>> GetMap() = 0;
   virtual Task<Result<>> ChangeMap(OperatorChange change) = 0;
   virtual Task<Result<>> ApplyRepairs(std::vector<Repair> repairs) = 0;
 };

@@ -12,4 +12,9 @@ std::string_view GetFindingName(FindingKind kind) {
   return kNames.at(static_cast<size_t>(kind));
 }
 
+Finding MakeUnavailablePathFinding(BlockNumber block, Version witness, const std::string& path) {
+  return {FindingKind::kUnavailablePath, block, witness,
+          fmt::format("{:?} needs the unavailable group {}", path, GetGroupId(block)), path};
+}
+
 }  // namespace wutong

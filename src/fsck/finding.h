@@ -34,6 +34,7 @@ struct Finding {
   std::string description;  // File names in it are quoted and escaped.
   std::string path;         // If the finding concerns one. That of a directory ends in "/".
   std::vector<Repair> repairs;
+  InodeNumber affected_inode = 0;  // If set, the checker looks up its path for `path`.
 
   // Ignores the description, because the paths in it may change.
   friend bool operator<(const Finding& left, const Finding& right) {
@@ -41,5 +42,8 @@ struct Finding {
            std::tie(right.kind, right.block, right.witness);
   }
 };
+
+// For a `path` that needs `block`, whose group is unavailable.
+Finding MakeUnavailablePathFinding(BlockNumber block, Version witness, const std::string& path);
 
 }  // namespace wutong

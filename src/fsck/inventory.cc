@@ -1,122 +1,217 @@
 #include "fsck/inventory.h"
 
-#include "fs/metadata_reader.h"
+#include <span>
+
+#include "block/group_range.h"
+#include "fsck/range_table.h"
 #include "runtime/combinators.h"
 
 namespace wutong {
 namespace {
 
-constexpr int64_t kConcurrentGroupCount = 16;
-constexpr uint32_t kPageBlockCount = 8192;
+constexpr size_t kMaxItemCount = 4096;  // In one request.
+constexpr int kMaxAttemptCount = 4;
+constexpr Duration kRetryInterval = 2s;
+// For more blocks of one group, comparing all from the first to the last takes fewer round trips.
+constexpr size_t kMaxSingleComparisonCount = 256;
+// Of one group. Far above the number of writes in progress, which count as differences too.
+constexpr size_t kMaxDifferenceCount = 100'000;
 
-class GroupScan {
+template <typename T>
+void AppendAll(std::vector<T>& target, std::vector<T>& source) {
+  target.insert(target.end(), std::move_iterator(source.begin()), std::move_iterator(source.end()));
+}
+
+class ClusterScan {
  public:
-  GroupScan(CheckSource& source, Inventory& inventory, GroupId group)
-      : source_(source), inventory_(inventory), group_(group) {}
+  ClusterScan(CheckSource& source, ClusterState state, const ScanPlan& plan)
+      : source_(source),
+        plan_(plan),
+        inventory_{std::move(state)},
+        occupied_ranges_(GetMap().groups.size()) {}
 
-  Task<Result<>> Run(bool compares_data) {
-    if (!inventory_.state.map.groups[group_].GetPrimary()) {
-      inventory_.unavailable_groups.insert(group_);
-      AddFinding(FindingKind::kUnavailableGroup, MakeBlockNumber(group_, 0), 0,
-                 fmt::format("group {} has no complete replica", group_));
-      co_return {};
+  Task<Result<Inventory>> Run() {
+    if (plan_.mode.cells) inventory_.sums.resize(plan_.mode.cells->GetCellCount());
+    for (size_t group = 0; group < GetMap().groups.size(); ++group) {
+      if (const std::optional<NodeId> primary = GetMap().groups[group].GetPrimary()) {
+        groups_by_primary_[*primary].push_back(group);
+        continue;
+      }
+      inventory_.unavailable_groups.insert(group);
+      inventory_.findings.insert({FindingKind::kUnavailableGroup, MakeBlockNumber(group, 0), 0,
+                                  fmt::format("group {} has no complete replica", group)});
     }
-    CO_TRY(co_await ScanRegion(0, kFirstDataIndex, true));
-    CO_TRY(co_await ScanRegion(kFirstDataIndex, uint64_t{1} << kBlockIndexBitCount, false));
-    for (ReplicaDifference& difference :
-         CO_TRY(co_await source_.Compare({group_, compares_data}))) {
-      // The tail of a live log may be on one replica only. The description names the versions.
-      if (IsBlockOfCurrentLog(inventory_.state.map, difference.number)) continue;
-      const Version witness = std::hash<std::string>()(difference.description);
-      AddFinding(FindingKind::kReplicasDiffer, difference.number, witness,
-                 std::move(difference.description));
-    }
-    co_return {};
+    CO_TRY(co_await RunForAllGroups(&ClusterScan::ScanInodes));
+    inventory_.directories = DirectoryTree(std::move(directories_));
+    range_table_.emplace(std::move(range_owners_), inventory_);
+    CO_TRY(co_await RunForAllGroups(&ClusterScan::ScanRanges));
+    CO_TRY(co_await RunForAllGroups(&ClusterScan::CompareGroup));
+    inventory_.incomplete_maps = range_table_->FindIncompleteMaps(mapped_bytes_, inventory_);
+    co_return std::move(inventory_);
   }
 
  private:
-  Task<Result<>> ScanRegion(uint64_t first_index, uint64_t end_index, bool includes_data) {
-    for (BlockRange range{MakeBlockNumber(group_, first_index), end_index - first_index};
-         range.count > 0;) {
-      const ScanPage page = CO_TRY(co_await source_.Scan({range, kPageBlockCount, includes_data}));
-      for (const Block& block : page.blocks) {
-        if (!IsBlockOfCurrentLog(inventory_.state.map, block.range.first)) AddBlock(block);
+  using Phase = Task<Result<>> (ClusterScan::*)(GroupId);
+  static constexpr size_t kPhaseCount = 3;
+
+  const ClusterMap& GetMap() const { return inventory_.state.map; }
+
+  // All nodes work at once, each on one group.
+  Task<Result<>> RunForAllGroups(Phase phase) {
+    std::vector<Task<>> tasks;
+    for (const auto& [node, groups] : groups_by_primary_)
+      tasks.push_back(RunForGroups(phase, groups));
+    co_await WhenAll(std::move(tasks));
+    co_return status_;
+  }
+
+  Task<> RunForGroups(Phase phase, std::vector<GroupId> groups) {
+    for (const GroupId group : groups) {
+      if (const Result<> result = co_await (this->*phase)(group); status_) status_ = result;
+      if (!status_) co_return;
+      ++step_count_;
+      if (plan_.report_progress) {
+        plan_.report_progress(step_count_ / kPhaseCount, GetMap().groups.size());
       }
-      range = page.remainder;
+    }
+  }
+
+  // After a failure, asks for the group's new primary, so that the scan need not start again.
+  template <typename Request>
+  ResponseTask<Request> CallPrimary(GroupId group, const Request& request) {
+    std::optional<ClusterMap> later_map;
+    for (int attempt = 1;; ++attempt) {
+      const ClusterMap& map = later_map ? *later_map : GetMap();
+      const std::optional<NodeId> primary = map.groups[group].GetPrimary();
+      if (!primary) co_return MakeError(ErrorCode::kUnavailable, "group {} has no primary", group);
+      const NodeRecord& node = map.nodes.at(*primary);
+      auto response = co_await source_.GetRpcEndpoint().Call(
+          node.address, {}, request, {Channel::kBackground, kCheckRequestTimeout + kRetryInterval});
+      if (response) co_return response;
+      if (attempt == kMaxAttemptCount || !status_) {
+        co_return MakeError(response.error().code, "cannot scan group {} on node {:?}: {}", group,
+                            node.name, response.error().message);
+      }
+      co_await Sleep(kRetryInterval);
+      later_map = CO_TRY(co_await source_.GetMap());
+    }
+  }
+
+  // Sends `request` with a part of `items` until all are done, or `add_response` returns false.
+  template <typename Request, typename Item>
+  Task<Result<>> ProcessItems(GroupId group, Request request, std::vector<Item> items,
+                              auto add_response) {
+    request.epoch = GetMap().epoch;
+    for (std::span<Item> remainder = items; !remainder.empty() && status_;) {
+      const std::span<Item> batch = remainder.first(std::min(remainder.size(), kMaxItemCount));
+      request.items.assign(batch.begin(), batch.end());
+      auto response = CO_TRY(co_await CallPrimary(group, request));
+      if (!add_response(response)) break;
+      remainder = remainder.subspan(std::min<size_t>(response.progress.item_count, batch.size()));
+      if (const BlockNumber next = response.progress.next_number; next != 0 && !remainder.empty()) {
+        remainder.front().range = {next, remainder.front().range.GetEnd() - next};
+      }
     }
     co_return {};
   }
 
-  void AddBlock(const Block& block) {
-    const BlockNumber number = block.range.first;
-    const uint64_t index = number - MakeBlockNumber(group_, 0);
-    if (index >= kFirstLogIndex) {
-      return AddFinding(FindingKind::kOrphanedBlock, number, block.version,
-                        fmt::format("log block {:#x} belongs to no current log", number),
-                        {DiscardBlock{number}});
-    }
-    const bool is_data = index >= kFirstDataIndex;
-    const uint32_t loss_count = inventory_.state.map.groups[group_].loss_count;
-    if (index >= std::max(is_data ? header_.next_data_index : header_.next_metadata_index,
-                          GetAllocatableIndexes(is_data, loss_count).first)) {
-      AddFinding(FindingKind::kUnreservedBlock, number, 0,
-                 fmt::format("block {:#x} is past its group's allocation counter", number));
-    }
-    if (is_data) return inventory_.data_blocks.push_back(number);
-    if (index > 0 && index < kFirstMetadataIndex && number != kRootInode) return;
-    if (const Result<> result = AddMetadata(block, index); !result) {
-      AddFinding(FindingKind::kUnreadableBlock, number, block.version, result.error().message);
-    }
+  void AddOutput(ScanOutput& output) {
+    for (const auto& [cell, sum] : output.sums) inventory_.sums.at(cell) += sum;
+    ReferenceList& references = inventory_.references;
+    AppendAll(references.inodes, output.references.inodes);
+    AppendAll(references.entries, output.references.entries);
+    AppendAll(references.data_blocks, output.references.data_blocks);
+    AppendAll(references.data_references, output.references.data_references);
+    inventory_.selected_count += output.selected_count;
+    for (Finding& finding : output.findings) inventory_.findings.insert(std::move(finding));
   }
 
-  Result<> AddMetadata(const Block& block, uint64_t index) {
-    if (index == 0) {
-      header_ = TRY(DecodeBlock<GroupHeader>(block));
-    } else if (Decoder(block.data).ReadValue<uint8_t>() == Inode::kFormatTag) {
-      Inode inode = TRY(DecodeBlock<Inode>(block));
-      inode.inline_data = {};
-      inode.extended_attributes.clear();
-      inventory_.inodes[block.range.first] = {block.version, Encode(inode)};
-    } else {
-      inventory_.range_blocks[block.range.first] = block.data;
-    }
-    return {};
+  Task<Result<>> ScanInodes(GroupId group) {
+    const BlockRange range = GetGroupRange(group);
+    std::vector<RangeItem> items = {
+        {{range.first, kFirstDataIndex}},
+        {{range.first + kFirstDataIndex, range.count - kFirstDataIndex}}};
+    return ProcessItems(group, ScanGroupRequest{.mode = plan_.mode}, std::move(items),
+                        [this, group](ScanGroupResponse& response) {
+                          AddOutput(response.output);
+                          inventory_.inode_count += response.inode_count;
+                          inventory_.data_block_count += response.data_block_count;
+                          AppendAll(directories_, response.directories);
+                          AppendAll(range_owners_, response.range_owners);
+                          AppendAll(occupied_ranges_[group], response.occupied_ranges);
+                          return true;
+                        });
   }
 
-  void AddFinding(FindingKind kind, BlockNumber block, Version witness, std::string description,
-                  std::vector<Repair> repairs = {}) {
-    inventory_.findings.insert(
-        {kind, block, witness, std::move(description), "", std::move(repairs)});
+  // Whether the blocks of `range`, which has no owner, are to be listed now. A directory that is
+  // striped during a scan looks the same, and can be large, so the range is a target like others.
+  bool SelectUnownedRange(BlockRange range) {
+    const BlockNumber target = range.first / kRangeSize * kRangeSize;
+    // An unavailable group may hold the owner.
+    if (!inventory_.unavailable_groups.empty() || !plan_.mode.filter.IsSelected(target))
+      return false;
+    if (plan_.mode.cells) ++inventory_.sums[plan_.mode.cells->GetCell(target)];
+    return !plan_.mode.cells;
+  }
+
+  Task<Result<>> ScanRanges(GroupId group) {
+    std::vector<OwnedRangeItem> items;
+    for (const BlockRange range : std::exchange(occupied_ranges_[group], {})) {
+      range_table_->AppendItems(range, items);
+    }
+    std::erase_if(items, [this](const OwnedRangeItem& item) {
+      return item.kind == RangeKind::kUnowned && !SelectUnownedRange(item.range);
+    });
+    return ProcessItems(group, ScanRangesRequest{.mode = plan_.mode}, std::move(items),
+                        [this](ScanRangesResponse& response) {
+                          AddOutput(response.output);
+                          for (const auto& [file, byte_count] : response.mapped_bytes) {
+                            mapped_bytes_[file] += byte_count;
+                          }
+                          return true;
+                        });
+  }
+
+  std::vector<RangeItem> ListComparedRanges(GroupId group) const {
+    if (!plan_.compared_blocks) return {{GetGroupRange(group)}};
+    const auto blocks = std::ranges::equal_range(*plan_.compared_blocks, group, {}, GetGroupId);
+    if (blocks.size() > kMaxSingleComparisonCount) {
+      return {{{blocks.front(), blocks.back() + 1 - blocks.front()}}};
+    }
+    std::vector<RangeItem> items;
+    for (const BlockNumber number : blocks) items.push_back({{number, 1}});
+    return items;
+  }
+
+  Task<Result<>> CompareGroup(GroupId group) {
+    return ProcessItems(
+        group, CompareReplicasRequest{.compares_data = plan_.compares_data},
+        ListComparedRanges(group),
+        [this, difference_count = size_t{0}](CompareReplicasResponse& response) mutable {
+          for (Finding& finding : response.findings) inventory_.findings.insert(std::move(finding));
+          difference_count += response.findings.size();
+          return difference_count < kMaxDifferenceCount;
+        });
   }
 
   CheckSource& source_;
-  Inventory& inventory_;
-  GroupId group_;
-  GroupHeader header_;
+  const ScanPlan& plan_;
+  Inventory inventory_;
+  Result<> status_;  // The first failure, which ends the other nodes' work too.
+  size_t step_count_ = 0;
+  std::map<NodeId, std::vector<GroupId>> groups_by_primary_;
+  std::vector<InodeRecord> directories_;
+  std::vector<RangeOwner> range_owners_;
+  std::vector<std::vector<BlockRange>> occupied_ranges_;  // By group.
+  std::optional<RangeTable> range_table_;
+  std::map<InodeNumber, uint64_t> mapped_bytes_;
 };
 
 }  // namespace
 
-Inode InventoryInode::Decode() const { return *wutong::Decode<Inode>(encoding); }
-
 Task<Result<Inventory>> TakeInventory(CheckSource& source, ClusterState state,
-                                      const CheckOptions& options) {
-  Inventory inventory{std::move(state)};
-  const size_t group_count = inventory.state.map.groups.size();
-  size_t scanned_count = 0;
-  Semaphore limit(kConcurrentGroupCount);
-  const auto scan_group = [&](GroupId group) -> Task<Result<>> {
-    const Semaphore::Permit permit = co_await limit.Acquire();
-    CO_TRY(co_await GroupScan(source, inventory, group).Run(options.compares_data));
-    if (options.report_progress) options.report_progress(++scanned_count, group_count);
-    co_return {};
-  };
-  std::vector<Task<Result<>>> scans;
-  scans.reserve(group_count);
-  for (size_t group = 0; group < group_count; ++group) scans.push_back(scan_group(group));
-  CO_TRY(co_await WhenAllSucceed(std::move(scans)));
-  std::ranges::sort(inventory.data_blocks);
-  co_return inventory;
+                                      const ScanPlan& plan) {
+  co_return co_await ClusterScan(source, std::move(state), plan).Run();
 }
 
 }  // namespace wutong

@@ -1,41 +1,50 @@
+// The checker's side of one scan of all storage nodes.
 #pragma once
 
 #include <functional>
-#include <map>
 #include <set>
 
-#include "fs/layout.h"
 #include "fsck/check_source.h"
-#include "fsck/finding.h"
+#include "fsck/directory_tree.h"
 
 namespace wutong {
 
-// What the checker keeps of an inode: its structure, without contents or extended attributes.
-struct InventoryInode {
-  Version version = 0;
-  Buffer encoding;
-
-  Inode Decode() const;
-};
-
-// Every block of the cluster as one scan found it. The scan is not a snapshot.
-struct Inventory {
-  ClusterState state;
-  std::map<InodeNumber, InventoryInode> inodes;
-  std::map<BlockNumber, Buffer> range_blocks;  // Buckets, directory times and map pages.
-  std::vector<BlockNumber> data_blocks;        // Ascending.
-  std::set<GroupId> unavailable_groups;
-  std::set<Finding> findings;  // Those that concern single blocks.
-};
-
-struct CheckOptions {
-  // Also reads every copy of the file data, verifies its checksums and compares it.
+struct ScanPlan {
+  ScanMode mode;
+  // The blocks whose replicas are compared, ascending. If unset, all.
+  std::optional<std::vector<BlockNumber>> compared_blocks;
   bool compares_data = false;
-  // Receives the number of groups that have been scanned, and their total.
+  // Optional. Receives the number of groups that have been scanned, and their total.
   std::function<void(size_t, size_t)> report_progress;
 };
 
+// A file whose map pages refer to less data than its inode counts, in a group that has had a loss.
+struct IncompleteMap {
+  InodeNumber file = 0;
+  Version version = 0;
+  BlockNumber map_range = 0;
+};
+
+// What one scan found. The scan is not a snapshot.
+struct Inventory {
+  ClusterState state;
+  std::vector<uint64_t> sums;  // By cell, if the plan has cells.
+  ReferenceList references;    // Otherwise.
+  uint64_t selected_count = 0;
+  uint64_t inode_count = 0;
+  uint64_t data_block_count = 0;
+  DirectoryTree directories;
+  std::vector<IncompleteMap> incomplete_maps;
+  std::set<GroupId> unavailable_groups;
+  std::set<Finding> findings;  // Those that need no `references`.
+
+  bool IsAvailable(BlockNumber number) const {
+    return !unavailable_groups.contains(GetGroupId(number));
+  }
+};
+
+// Has the primary of each group scan it.
 Task<Result<Inventory>> TakeInventory(CheckSource& source, ClusterState state,
-                                      const CheckOptions& options);
+                                      const ScanPlan& plan);
 
 }  // namespace wutong

@@ -184,6 +184,8 @@ void Node::BeginIncarnation(std::unique_ptr<Membership> joined) {
     components.lock_master =
         CreateLockMaster(membership, *components.block_server,
                          {.max_lock_count = budget_.lock_master_bytes / kMasterBytesPerLock});
+    components.check_service =
+        std::make_unique<CheckService>(*rpc_, membership, *components.block_client);
   }
   components.log = CreateWriteAheadLog(membership, *components.block_client,
                                        {.memory_budget_bytes = budget_.log_bytes});

@@ -8,6 +8,7 @@
 #include "cluster/controller.h"
 #include "cluster/join.h"
 #include "fs/create_file_system.h"
+#include "fsck/check_service.h"
 #include "lock/lock_master.h"
 #include "node/memory_budget.h"
 #include "runtime/disk.h"
@@ -55,6 +56,7 @@ struct IncarnationComponents {
   std::unique_ptr<BlockClient> block_client;
   std::unique_ptr<LockMaster> lock_master;  // Null without a disk.
   std::unique_ptr<WriteAheadLog> log;
+  std::unique_ptr<CheckService> check_service;  // Null without a disk.
 };
 
 // Every role of one process. It opens the store and joins the cluster; whenever it is fenced, it

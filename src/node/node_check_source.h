@@ -11,8 +11,7 @@ class NodeCheckSource final : public CheckSource {
   explicit NodeCheckSource(Node& node) : node_(node) {}
 
   Task<Result<ClusterState>> Synchronize() override;
-  Task<Result<ScanPage>> Scan(ScanRequest request) override;
-  Task<Result<std::vector<ReplicaDifference>>> Compare(ComparisonRequest request) override;
+  RpcEndpoint& GetRpcEndpoint() override { return node_.GetRpcEndpoint(); }
   Task<Result<ClusterMap>> GetMap() override;
   Task<Result<>> ChangeMap(OperatorChange change) override;
   Task<Result<>> ApplyRepairs(std::vector<Repair> repairs) override;

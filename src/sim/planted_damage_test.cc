@@ -43,12 +43,24 @@ class PlantedDamageTest : public testing::Test {
     edit(inode);
     WriteBlock(GetNumber(path), EncodeTagged(inode));
   }
-  void ExpectFindings(const std::set<std::string_view>& expected_kinds) {
-    const CheckReport report = farm_.RunFileSystemCheck(1).value();
-    std::set<std::string_view> kinds;
-    for (const Finding& finding : report.findings) kinds.insert(GetFindingName(finding.kind));
-    EXPECT_EQ(kinds, expected_kinds);
+  // Also checks with so few cells that they collide, and with every narrowing scan.
+  void ExpectFindings(const std::set<std::string_view>& expected_kinds,
+                      const std::optional<std::set<std::string>>& expected_paths = {}) {
+    for (const CheckOptions& options :
+         {CheckOptions{.compares_data = true},
+          CheckOptions{.min_cell_bit_count = 1, .max_listed_count = 0}}) {
+      const CheckReport report = farm_.RunFileSystemCheck(1, options).value();
+      std::set<std::string_view> kinds;
+      std::set<std::string> paths;
+      for (const Finding& finding : report.findings) {
+        kinds.insert(GetFindingName(finding.kind));
+        if (!finding.path.empty()) paths.insert(finding.path);
+      }
+      EXPECT_EQ(kinds, expected_kinds);
+      EXPECT_EQ(paths, expected_paths.value_or(paths));
+    }
   }
+  void StartLoad();
 
   TestFarm farm_;
 };
@@ -58,17 +70,17 @@ TEST_F(PlantedDamageTest, FindsAnEntryInTheWrongBucket) {
   const BlockNumber bucket = GetBucketAddress(directory, GetNamePosition(directory, "7")).number;
   WriteBlock(bucket ^ 1, ReadBlock(bucket));
   WriteBlock(bucket, {});
-  ExpectFindings({"torn_directory"});
+  ExpectFindings({"torn_directory"}, {{"/large/"}});
 }
 
 TEST_F(PlantedDamageTest, FindsADanglingEntry) {
   WriteBlock(GetNumber("/large/3"), {});
-  ExpectFindings({"dangling_entry"});
+  ExpectFindings({"dangling_entry"}, {{"/large/3"}});
 }
 
 TEST_F(PlantedDamageTest, FindsAWrongLinkCount) {
   EditInode("/first", [](Inode& inode) { ++inode.status.link_count; });
-  ExpectFindings({"wrong_link_count"});
+  ExpectFindings({"wrong_link_count"}, {{"/first"}});
 }
 
 TEST_F(PlantedDamageTest, FindsADirectoryCycle) {
@@ -85,12 +97,12 @@ TEST_F(PlantedDamageTest, FindsADirectoryCycle) {
 TEST_F(PlantedDamageTest, FindsABlockReferencedTwiceAndTheOneItReplaced) {
   const MapPage page = ReadInode("/first").first_page;
   EditInode("/second", [&](Inode& inode) { inode.first_page = page; });
-  ExpectFindings({"block_referenced_twice", "orphaned_block"});
+  ExpectFindings({"block_referenced_twice", "orphaned_block"}, {{"/second"}});
 }
 
 TEST_F(PlantedDamageTest, FindsAMissingDataBlockWhichReadsAsAnError) {
   WriteBlock(ReadInode("/first").first_page.extents.at(0).block, {});
-  ExpectFindings({"missing_block"});
+  ExpectFindings({"missing_block"}, {{"/first"}});
   EXPECT_EQ(GetErrno(farm_.TryCall(1, &PathClient::ReadFile, "/first")), EIO);
 }
 
@@ -113,6 +125,73 @@ TEST_F(PlantedDamageTest, FindsReplicasThatDiffer) {
   ExpectFindings({"replicas_differ"});
 }
 
+TEST_F(PlantedDamageTest, FindsEntriesThatDisagreeWithTheirInodes) {
+  EditInode("/a/b", [](Inode& inode) { inode.name = "c"; });
+  EditInode("/first", [](Inode& inode) { inode.status.mode = S_IFLNK | 0777; });
+  ExpectFindings({"torn_directory"}, {{"/a/b", "/first"}});
+}
+
+TEST_F(PlantedDamageTest, FindsAnEntryThatRefersToAnotherFile) {
+  const InodeNumber second = GetNumber("/second");
+  EditInode("/", [&](Inode& inode) {
+    std::ranges::find(inode.inline_bucket.entries, "first", &StoredEntry::name)->inode = second;
+  });
+  ExpectFindings({"wrong_link_count"});
+}
+
+TEST_F(PlantedDamageTest, FindsAnUnlinkedInodeThatIsOnNoOrphanList) {
+  EditInode("/first", [](Inode& inode) { inode.status.link_count = 0; });
+  EditInode("/", [](Inode& inode) {
+    std::erase_if(inode.inline_bucket.entries,
+                  [](const auto& entry) { return entry.name == "first"; });
+  });
+  ExpectFindings({"orphaned_block"});
+}
+
+TEST_F(PlantedDamageTest, FindsABlockPastTheEndOfATimeRange) {
+  const BlockRange range = ReadInode("/large").GetTimeRange();
+  WriteBlock(range.first + 100, EncodeTagged(DirectoryTime()));
+  WriteBlock(range.GetEnd(), EncodeTagged(DirectoryTime()));
+  ExpectFindings({"orphaned_block"});
+  EXPECT_THAT(farm_.RunFileSystemCheck(1)->findings,
+              testing::ElementsAre(testing::Field(&Finding::block, range.GetEnd())));
+}
+
+TEST_F(PlantedDamageTest, FindsARangeThatHasTwoOwners) {
+  const BlockNumber stripe = ReadInode("/large").stripes.front();
+  EditInode("/second", [&](Inode& inode) { inode.map_range = stripe; });
+  ExpectFindings({"block_referenced_twice"}, {{"/second"}});
+}
+
+TEST_F(PlantedDamageTest, NeedsOneScanIfNothingChanges) {
+  EXPECT_EQ(farm_.RunFileSystemCheck(1)->scan_count, 1);
+}
+
+// The directories do not fit in one response, so the scan of their group is resumed.
+TEST_F(PlantedDamageTest, FindsDamageAfterTheFirstResponse) {
+  constexpr size_t kDirectoryCount = 4000;
+  std::string path;
+  for (size_t i = 0; i < kDirectoryCount; ++i) {
+    path = fmt::format("/a/{:0255}", i);
+    farm_.Call(0, &PathClient::MakeDirectory, path);
+  }
+  const CheckReport report = farm_.RunFileSystemCheck(1).value();
+  EXPECT_EQ(report.scan_count, 1);
+  EXPECT_EQ(report.inode_count, kDirectoryCount + kMaxInlineEntryCount + 7);
+  WriteBlock(GetNumber(path), {});
+  ExpectFindings({"dangling_entry"}, {{path + "/"}});
+}
+
+TEST_F(PlantedDamageTest, ContinuesAfterANodeFails) {
+  WriteBlock(GetNumber("/large/3"), {});
+  CheckOptions options;
+  options.report_progress = [&](size_t /*count*/, size_t /*total*/) {
+    if (farm_.GetNode(2) != nullptr) farm_.KillNode(2);
+  };
+  EXPECT_THAT(farm_.RunFileSystemCheck(1, options)->findings,
+              testing::ElementsAre(testing::Field(&Finding::path, "/large/3")));
+}
+
 Task<> ChurnFiles(PathClient client, std::string prefix) {
   for (uint64_t round = 0;; ++round) {
     const std::string path = fmt::format("/large/{}{}", prefix, round % 5);
@@ -121,12 +200,23 @@ Task<> ChurnFiles(PathClient client, std::string prefix) {
   }
 }
 
-TEST_F(PlantedDamageTest, RaisesNoAlarmUnderLoad) {
+void PlantedDamageTest::StartLoad() {
   for (size_t i = 0; i < farm_.GetNodeCount(); ++i) {
     farm_.GetMachine(i).GetScope().Spawn(
         ChurnFiles(PathClient(farm_.GetFileSystem(i)), fmt::format("node{}.", i)));
   }
+}
+
+TEST_F(PlantedDamageTest, RaisesNoAlarmUnderLoad) {
+  StartLoad();
   for (int i = 0; i < 3; ++i) farm_.ExpectClean();
+  ExpectFindings({});
+}
+
+TEST_F(PlantedDamageTest, FindsOnlyTheDamageUnderLoad) {
+  WriteBlock(GetNumber("/large/3"), {});
+  StartLoad();
+  ExpectFindings({"dangling_entry"}, {{"/large/3"}});
 }
 
 }  // namespace

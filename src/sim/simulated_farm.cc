@@ -119,10 +119,10 @@ std::string SimulatedFarm::DescribeState() {
   return text;
 }
 
-Result<CheckReport> SimulatedFarm::RunFileSystemCheck(size_t index) {
+Result<CheckReport> SimulatedFarm::RunFileSystemCheck(size_t index, CheckOptions options) {
   NodeCheckSource source(*GetNode(index));
   return GetSimulator()
-      .TryRunTask(GetMachine(index), CheckFileSystem(source, {.compares_data = true}), 10min)
+      .TryRunTask(GetMachine(index), CheckFileSystem(source, std::move(options)), 10min)
       .value_or(MakeError(ErrorCode::kTimeout, "the check did not complete in 10 minutes"));
 }
 

@@ -40,7 +40,8 @@ class SimulatedFarm : public ClusterSimulation {
 
   // One indented line for each node, unrecovered incarnation and unhealthy group.
   std::string DescribeState();
-  Result<CheckReport> RunFileSystemCheck(size_t index = 0);
+  Result<CheckReport> RunFileSystemCheck(size_t index = 0,
+                                         CheckOptions options = {.compares_data = true});
 
  private:
   struct Host {
