@@ -4,6 +4,7 @@
 import argparse
 import multiprocessing
 import os
+import signal
 import time
 from pathlib import Path
 
@@ -12,6 +13,16 @@ from support import get_resident_mib, print_report, start_local_cluster
 PROCESSES_PER_MOUNT = 3
 SMALL_ENTRY_COUNT = 100_000
 SAMPLE_FILE_COUNT = 24_000
+
+
+def ignore_interrupts() -> None:
+    signal.signal(signal.SIGINT, signal.SIG_IGN)
+
+
+def exit_on_interrupt(signal_number: int, _frame: object) -> None:
+    """`timeout` sends the signal twice, and the second must not interrupt the cleanup."""
+    ignore_interrupts()
+    raise SystemExit(128 + signal_number)
 
 
 def create_files(directory: Path, prefix: str, numbers: range) -> None:
@@ -25,7 +36,8 @@ def measure_creates(mounts: list[Path], name: str, prefix: str, count: int) -> i
     """Returns the files created per second."""
     directories = [mount / name for mount in mounts] * PROCESSES_PER_MOUNT
     start_time = time.monotonic()
-    with multiprocessing.Pool(len(directories)) as pool:
+    # A worker that is interrupted while it holds a lock of the pool would block its termination.
+    with multiprocessing.Pool(len(directories), initializer=ignore_interrupts) as pool:
         pool.starmap(create_files, [(directory, prefix, range(index, count, len(directories)))
                                     for index, directory in enumerate(directories)], chunksize=1)
     return round(count / (time.monotonic() - start_time))
@@ -38,6 +50,7 @@ def main() -> None:
     parser.add_argument("--nodes", type=int, default=16)
     parser.add_argument("--memory-budget", default="256M")
     options = parser.parse_args()
+    signal.signal(signal.SIGINT, exit_on_interrupt)
 
     def print_report_with_memory(**values: object) -> None:
         print_report(**values, peak_resident_mib=int(max(

@@ -115,7 +115,10 @@ class FileSystemCheck {
       plan_.mode.cells = cells;
       Inventory inventory = CO_TRY(co_await RunScan());
       const size_t imbalance_count = filter.AddLevel(cells, inventory.sums);
-      if (imbalance_count == 0) co_return CheckReferences(std::move(inventory)).empty();
+      if (imbalance_count == 0) {
+        const bool is_clean = CheckReferences(std::move(inventory)).empty();
+        co_return is_clean;
+      }
       // A cell has the targets that unbalanced it, their references, and its share of all others.
       const uint64_t count_per_cell =
           (uint64_t{2} << shift) + (inventory.selected_count >> bit_count);

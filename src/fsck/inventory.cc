@@ -59,6 +59,7 @@ class ClusterScan {
   // All nodes work at once, each on one group.
   Task<Result<>> RunForAllGroups(Phase phase) {
     std::vector<Task<>> tasks;
+    tasks.reserve(groups_by_primary_.size());
     for (const auto& [node, groups] : groups_by_primary_)
       tasks.push_back(RunForGroups(phase, groups));
     co_await WhenAll(std::move(tasks));

@@ -2,6 +2,7 @@
 #include "cache/peer_reader.h"
 #include "cluster/protocol.h"
 #include "file_lock/messages.h"
+#include "fsck/messages.h"
 #include "fuzz/fuzz_targets.h"
 #include "lock/lock_messages.h"
 #include "node/node_messages.h"
@@ -62,7 +63,8 @@ constexpr auto kRequestTypes = ListRequestTypes<
     ReadCachedSliceRequest, lock_internal::StreamToClient::IncomingRequest,
     lock_internal::StreamToMaster::IncomingRequest, lock_internal::ProbeRequest,
     lock_internal::LockStatusRequest, file_lock_internal::UpdateRequest,
-    file_lock_internal::QueryRequest, file_lock_internal::ReportRequest, ListControllersRequest>();
+    file_lock_internal::QueryRequest, file_lock_internal::ReportRequest, ListControllersRequest,
+    ScanGroupRequest, ScanRangesRequest, CompareReplicasRequest>();
 
 // `message` is a valid prefix and body.
 void SendFrames(Connection& connection, FuzzInput& input, const auto& message) {

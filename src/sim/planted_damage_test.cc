@@ -174,6 +174,8 @@ TEST_F(PlantedDamageTest, FindsDamageAfterTheFirstResponse) {
   for (size_t i = 0; i < kDirectoryCount; ++i) {
     path = fmt::format("/a/{:0255}", i);
     farm_.Call(0, &PathClient::MakeDirectory, path);
+    // A larger write-back would exceed one record of the simulated disk's small journal.
+    if (i % 200 == 0) farm_.GetSimulator().RunFor(1s);
   }
   const CheckReport report = farm_.RunFileSystemCheck(1).value();
   EXPECT_EQ(report.scan_count, 1);
