@@ -6,22 +6,30 @@
 namespace wutong {
 
 // Disables one safety rule on this thread, so that a test can show the failure that the rule
-// prevents. Only tests construct it; no option of the product does.
+// prevents. Only tests construct it; no option of the product does. Removals nest, and an empty
+// name suspends the outer ones.
 class ScopedRuleRemoval {
  public:
-  explicit ScopedRuleRemoval(std::string_view rule) : previous_(std::exchange(removed_, rule)) {}
+  explicit ScopedRuleRemoval(std::string_view rule)
+      : rule_(rule), outer_(std::exchange(innermost_, this)) {}
   ScopedRuleRemoval(const ScopedRuleRemoval&) = delete;
-  ~ScopedRuleRemoval() { removed_ = previous_; }
+  ~ScopedRuleRemoval() { innermost_ = outer_; }
 
-  static std::string_view GetRemovedRule() { return removed_; }
+  static bool IsRemoved(std::string_view rule) {
+    for (const ScopedRuleRemoval* removal = innermost_; removal != nullptr;
+         removal = removal->outer_) {
+      if (removal->rule_.empty()) break;
+      if (removal->rule_ == rule) return true;
+    }
+    return false;
+  }
 
  private:
-  static inline thread_local std::string_view removed_;
-  std::string_view previous_;
+  static inline thread_local const ScopedRuleRemoval* innermost_ = nullptr;
+  std::string_view rule_;
+  const ScopedRuleRemoval* outer_;
 };
 
-inline bool IsRuleEnabled(std::string_view rule) {
-  return ScopedRuleRemoval::GetRemovedRule() != rule;
-}
+inline bool IsRuleEnabled(std::string_view rule) { return !ScopedRuleRemoval::IsRemoved(rule); }
 
 }  // namespace wutong

@@ -12,16 +12,20 @@ Task<> RunFloorUpdater(Membership& membership, BlockStore& store, LocalReplicas&
   std::map<GroupId, Version>& tombstone_versions = replicas.GetTombstoneVersions();
   while (true) {
     while (tombstone_versions.empty()) co_await replicas.GetTombstoneCondition().Wait();
+    // After a failure, a substitute copies the tombstones of the last seconds, so the floor lags.
+    const Version horizon = membership.GetHorizon();
     co_await Sleep(kUpdateInterval);
 
-    const Version horizon = membership.GetHorizon();
     std::vector<GroupId> groups;
     std::erase_if(tombstone_versions, [&](const auto& entry) {
       const auto& [group, tombstone_version] = entry;
       const Replica* replica = FindReplica(map, group, membership.GetNodeId());
       if (replica == nullptr) return map.MayDropGroup(membership.GetNodeId(), group);
       const bool is_pinned =
-          std::ranges::any_of(map.groups[group].write_set, &Replica::NeedsResync) &&
+          std::ranges::any_of(map.groups[group].write_set,
+                              [](const Replica& other) {
+                                return other.NeedsResync() || other.NeedsRecentWrites();
+                              }) &&
           IsRuleEnabled("pinned_floor");
       if (!replica->is_complete || is_pinned) return false;
       if (store.GetFloor(group) < horizon) groups.push_back(group);

@@ -66,13 +66,8 @@ class GroupCopier {
       CO_TRY(co_await CompareNextPage(record_ranges, records));
     }
 
-    std::vector<Task<Result<>>> refreshes;
-    refreshes.push_back(RefreshSourceDigests());
-    refreshes.push_back(server_.refresh_digests.Run());
-    CO_TRY(co_await WhenAllSucceed(std::move(refreshes)));
     expected_bytes_ = expected_bytes;
-    std::vector<BlockRange> root{group_range};
-    CO_TRY(co_await CopySubtrees(std::move(root)));
+    CO_TRY(co_await CopyOtherThanRecords(group_range));
 
     CO_TRY(co_await CopyRanges(std::move(record_ranges)));
     CO_TRY(co_await ApplyDifference(std::move(records)));
@@ -84,6 +79,20 @@ class GroupCopier {
   }
 
  private:
+  Task<Result<>> CopyOtherThanRecords(BlockRange group_range) {
+    std::vector<BlockRange> ranges{group_range};
+    // Digests cover all versions, so they do not locate the recent ones.
+    if (context_.kind == SyncKind::kRecentWrites) {
+      ranges.front().count = kFirstCommitRecordIndex;
+      co_return co_await CopyRanges(std::move(ranges));
+    }
+    std::vector<Task<Result<>>> refreshes;
+    refreshes.push_back(RefreshSourceDigests());
+    refreshes.push_back(server_.refresh_digests.Run());
+    CO_TRY(co_await WhenAllSucceed(std::move(refreshes)));
+    co_return co_await CopySubtrees(std::move(ranges));
+  }
+
   Task<Result<>> RefreshSourceDigests() {
     CO_TRY(co_await server_.membership.Call(source_, RefreshDigestsRequest{}, kBackground));
     co_return {};
@@ -138,7 +147,8 @@ class GroupCopier {
   Task<Result<>> CompareNextPage(std::vector<BlockRange>& ranges, ListingDifference& difference) {
     const size_t range_count = std::min(ranges.size(), ListRangesRequest::kMaxRangeCount);
     std::vector<BlockRange> page_ranges(ranges.begin(), ranges.begin() + range_count);
-    ListRangesRequest request{context_, page_ranges};
+    ListRangesRequest request{context_, page_ranges,
+                              policy_.is_source_authoritative ? 0 : policy_.floor};
     RangeListing source =
         CO_TRY(co_await server_.membership.Call(source_, std::move(request), kBackground));
     RangeListing local = CO_TRY(co_await ListRanges(server_.store, page_ranges));
@@ -157,9 +167,12 @@ class GroupCopier {
     }
 
     SyncPolicy policy = policy_;
-    if (!IsRuleEnabled("snapshot_floor")) policy.floor = server_.membership.GetHorizon();
+    if (!IsRuleEnabled("snapshot_floor") && context_.kind == SyncKind::kResync)
+      policy.floor = server_.membership.GetHorizon();
     CompareListings(local.summaries, source.summaries, policy, difference);
-    server_.GetMetric("resync_listed_entries_total") += source.summaries.size();
+    if (context_.kind != SyncKind::kRecentWrites) {
+      server_.GetMetric("resync_listed_entries_total") += source.summaries.size();
+    }
     co_return {};
   }
 
@@ -232,9 +245,19 @@ class GroupCopier {
       if (!blocks.empty()) CO_TRY(co_await WriteLocally(std::move(blocks)));
       progress_.copied_bytes += byte_count;
       progress_.remaining_bytes -= std::min(progress_.remaining_bytes, byte_count);
-      server_.GetMetric("resync_copied_bytes_total") += byte_count;
+      server_.GetMetric(context_.kind == SyncKind::kRecentWrites ? "resync_recent_bytes_total"
+                                                                 : "resync_copied_bytes_total") +=
+          byte_count;
     }
     co_return {};
+  }
+
+  // Nothing in a group can be deleted before its merge ends, so a merge may use at most half of the
+  // space that the store reserves for logs and metadata.
+  bool MayUseReserve() const {
+    if (context_.kind != SyncKind::kMerge) return false;
+    const StoreUsage usage = server_.store.GetUsage();
+    return usage.used_bytes + kMaxBlockSize < usage.capacity_bytes + (usage.reserved_bytes / 2);
   }
 
   Task<Result<>> WriteLocally(std::vector<Block> blocks) {
@@ -243,7 +266,7 @@ class GroupCopier {
       return block.data.size() >= kMinFileDataBytes &&
              block.range.first < MakeBlockNumber(context_.group, kFirstCommitRecordIndex);
     });
-    StoreWriteOptions options{.is_file_data = is_file_data};
+    StoreWriteOptions options{.is_file_data = is_file_data && !MayUseReserve()};
     if (blocks.front().data.size() <= server_.throttle->GetRequestBytes()) {
       co_return co_await server_.throttle->RunRequest(
           server_.store.Write(std::move(blocks), options));
@@ -297,6 +320,22 @@ Task<Result<>> MergeGroup(ServerContext& server, SyncResources& resources, SyncC
     CO_TRY(co_await copier.CopyGroup(0));
   }
   co_return {};
+}
+
+Task<Result<Version>> CopyRecentWrites(ServerContext& server, SyncResources& resources,
+                                       SyncContext context, NodeId source, SyncProgress& progress) {
+  const BeginSyncResponse begin =
+      CO_TRY(co_await server.membership.Call(source, BeginSyncRequest{context}, kBackground));
+  // The source may have dropped tombstones below its floor.
+  const Version first_version = std::max(
+      begin.floor, std::min(server.membership.GetHorizon(),
+                            server.membership.GetMap().GetLowestUnverifiedVersion(context.group)));
+  CO_TRY(co_await server.replicas.DrainGroup(context.group));
+  GroupCopier copier(server, resources, context, source, {first_version, false}, progress);
+  if (IsRuleEnabled("substitute_copies_recent_writes")) CO_TRY(co_await copier.CopyGroup(0));
+  // A block that was found here, and so not copied, may not be durable yet.
+  CO_TRY(co_await server.replicas.DrainGroup(context.group));
+  co_return first_version;
 }
 
 }  // namespace wutong

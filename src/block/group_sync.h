@@ -31,4 +31,9 @@ Task<Result<>> ResyncGroup(ServerContext& server, SyncResources& resources, Sync
 Task<Result<>> MergeGroup(ServerContext& server, SyncResources& resources, SyncContext context,
                           SyncProgress& progress);
 
+// Copies from `source` to this node, a substitute, the writes that a failed replica may lack if its
+// disk is restored. Returns the version from which this node durably has every write.
+Task<Result<Version>> CopyRecentWrites(ServerContext& server, SyncResources& resources,
+                                       SyncContext context, NodeId source, SyncProgress& progress);
+
 }  // namespace wutong

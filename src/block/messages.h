@@ -70,11 +70,13 @@ struct ReadCopyRequest {
   BlockNumber number = 0;
 };
 
+enum class SyncKind : uint8_t { kResync, kMerge, kRecentWrites };
+
 // What entitles the sender to copy a group. The source checks it against its map for each request.
 struct SyncContext {
   GroupId group = 0;
   Epoch epoch = 0;  // The sender's `join_epoch`, or for a merge the group's `merge_epoch`.
-  bool is_merge = false;
+  SyncKind kind = SyncKind::kResync;
 
   friend bool operator==(const SyncContext&, const SyncContext&) = default;
 };
@@ -116,6 +118,7 @@ struct ListRangesRequest {
   using Response = RangeListing;
   SyncContext context;
   std::vector<BlockRange> ranges;  // Ascending and disjoint.
+  Version first_version = 0;       // Lower versions are left out.
 };
 
 // Returns the current state of each listed block, which may be later than the listed one. A block

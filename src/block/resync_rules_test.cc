@@ -39,6 +39,8 @@ std::string MergeAfterDroppedTombstone(bool is_home_away) {
   // The substitute, which has dropped no tombstone, stays down.
   cluster.Start(0);
   cluster.Start(cluster.GetSecondIndex());
+  cluster.GetSimulator().RunFor(1min);
+  CHECK(cluster.RequestChange(TrustLiveDisks{}));
   EXPECT_EQ(cluster.ReadText(2), "recent");
   return cluster.ReadText(1);
 }
@@ -153,13 +155,23 @@ std::string BootOldDiskFirst(Duration disk_age, Duration boot_delay) {
   return cluster.ReadText(1);
 }
 
+TEST(ResyncRulesTest, MergeDoesNotRelyOnOneDiskAfterItsCrash) {
+  EXPECT_EQ(BootOldDiskFirst(0s, 10min), "new");
+  const ScopedRuleRemoval removal("merge_needs_verified_disk");
+  EXPECT_EQ(BootOldDiskFirst(0s, 10min), "old");
+}
+
+// The rule above also stops the next executions. Their own rules protect an operator who overrides
+// it.
 TEST(ResyncRulesTest, MergeWaitsForEveryMemberOfLastWriteSet) {
+  const ScopedRuleRemoval operator_override("merge_needs_verified_disk");
   EXPECT_EQ(BootOldDiskFirst(0s, 20s), "new");
   const ScopedRuleRemoval removal("merge_waits");
   EXPECT_EQ(BootOldDiskFirst(0s, 20s), "old");
 }
 
 TEST(ResyncRulesTest, MergeDoesNotTrustDiskWithOldWriteCounter) {
+  const ScopedRuleRemoval operator_override("merge_needs_verified_disk");
   EXPECT_EQ(BootOldDiskFirst(2min, 2min), "new");
   const ScopedRuleRemoval removal("merge_checks_write_counters");
   EXPECT_EQ(BootOldDiskFirst(2min, 2min), "old");
@@ -192,6 +204,8 @@ std::string BootCopyFromBeforeLastStart() {
 }
 
 TEST(ResyncRulesTest, MergeDoesNotTrustCopyFromBeforeLastStart) {
+  const ScopedRuleRemoval no_later_counter("copies_are_counted");
+  const ScopedRuleRemoval operator_override("merge_needs_verified_disk");
   EXPECT_EQ(BootCopyFromBeforeLastStart(), "new");
   const ScopedRuleRemoval removal("join_raises_write_counter");
   EXPECT_EQ(BootCopyFromBeforeLastStart(), "old");
@@ -221,6 +235,7 @@ std::string BootOldDiskWithOldConsensusStore() {
 }
 
 TEST(ResyncRulesTest, MergeDoesNotTrustOneDiskAfterLossOfWriteCounters) {
+  const ScopedRuleRemoval operator_override("merge_needs_verified_disk");
   EXPECT_EQ(BootOldDiskWithOldConsensusStore(), "new");
   const ScopedRuleRemoval removal("restore_distrusts_write_counters");
   EXPECT_EQ(BootOldDiskWithOldConsensusStore(), "old");

@@ -8,6 +8,8 @@
 namespace wutong {
 namespace {
 
+constexpr Duration kFailureRetryInterval = 5s;
+
 // The map observer only records the changes, because it may run inside a task that they cancel.
 struct MapChanges {
   std::set<GroupId> groups;
@@ -44,11 +46,13 @@ class ResyncService {
   std::optional<SyncContext> FindRequiredSync(GroupId group) const {
     const GroupRecord& record = map_.groups[group];
     if (!record.merge_nodes.empty() && record.merge_nodes.front() == node_) {
-      return SyncContext{group, record.merge_epoch, true};
+      return SyncContext{group, record.merge_epoch, SyncKind::kMerge};
     }
     const Replica* replica = record.FindReplica(node_);
-    if (replica == nullptr || !replica->NeedsResync()) return std::nullopt;
-    return SyncContext{group, replica->join_epoch, false};
+    if (replica == nullptr || !(replica->NeedsResync() || replica->NeedsRecentWrites()))
+      return std::nullopt;
+    return SyncContext{group, replica->join_epoch,
+                       replica->NeedsResync() ? SyncKind::kResync : SyncKind::kRecentWrites};
   }
 
   void UpdateGroup(GroupId group) {
@@ -76,22 +80,46 @@ class ResyncService {
     }
   }
 
+  Task<Result<>> AttemptMerge(Session& session) {
+    const GroupEpoch group{session.context.group, session.context.epoch};
+    const Result<> result =
+        co_await MergeGroup(server_, resources_, session.context, session.progress);
+    MapChange change = MarkMerged{{group}};
+    if (!result) {
+      if (result.error().code != ErrorCode::kNoSpace) co_return result;
+      Log(LogLevel::kWarning, "declining to merge group {}: {}", group.group,
+          result.error().message);
+      const GroupRecord& record = map_.groups[group.group];
+      const auto has_this_node = [this](const PastWriteSet& set) { return set.Contains(node_); };
+      if (record.is_merge_target_full &&
+          std::ranges::none_of(record.past_write_sets, has_this_node)) {
+        co_await DropGroup(group.group);
+      }
+      // Limits the rate of epochs while no node has space.
+      if (map_.groups[group.group].is_merge_target_full) co_await Sleep(kFailureRetryInterval);
+      change = DeclineMerge{group};
+    }
+    co_return co_await server_.membership.ChangeMap(std::move(change));
+  }
+
   Task<Result<>> AttemptSync(Session& session, size_t attempt_index) {
     const SyncContext context = session.context;
     const std::vector<GroupEpoch> groups{{context.group, context.epoch}};
-    if (context.is_merge) {
-      CO_TRY(co_await MergeGroup(server_, resources_, context, session.progress));
-      MapChange change = MarkMerged{groups};
-      co_return co_await server_.membership.ChangeMap(std::move(change));
-    }
+    if (context.kind == SyncKind::kMerge) co_return co_await AttemptMerge(session);
     NodeList sources;
     for (const Replica& replica : map_.groups[context.group].write_set) {
       if (replica.is_complete) sources.push_back(replica.node);
     }
     if (sources.empty()) co_return MakeError(ErrorCode::kUnavailable, "no replica is complete");
     const NodeId source = sources[(context.group + attempt_index) % sources.size()];
-    CO_TRY(co_await ResyncGroup(server_, resources_, context, source, session.progress));
     MapChange change = MarkComplete{groups};
+    if (context.kind == SyncKind::kResync) {
+      CO_TRY(co_await ResyncGroup(server_, resources_, context, source, session.progress));
+    } else {
+      const Version first_version =
+          CO_TRY(co_await CopyRecentWrites(server_, resources_, context, source, session.progress));
+      change = MarkRecentWritesCopied{groups.front(), first_version};
+    }
     co_return co_await server_.membership.ChangeMap(std::move(change));
   }
 
@@ -110,7 +138,7 @@ class ResyncService {
                                   code == ErrorCode::kStaleEpoch || code == ErrorCode::kFenced;
         Log(is_transient ? LogLevel::kDebug : LogLevel::kWarning, "resync of group {} failed: {}",
             session.context.group, result.error().message);
-        if (!is_transient) co_await Sleep(5s);
+        if (!is_transient) co_await Sleep(kFailureRetryInterval);
       }
       co_await backoff.WaitForRetry(epoch);
     }

@@ -13,7 +13,7 @@ Result<> CheckContext(const ServerContext& server, NodeId target, SyncContext co
     const GroupRecord& group = map.groups[context.group];
     const Replica* source_replica = group.FindReplica(source);
     const Replica* target_replica = group.FindReplica(target);
-    if (context.is_merge
+    if (context.kind == SyncKind::kMerge
             ? group.merge_epoch == context.epoch &&
                   std::ranges::count(group.merge_nodes, source) > 0
             : source_replica != nullptr && source_replica->is_complete &&
@@ -45,11 +45,12 @@ ResponseTask<BeginSyncRequest> BeginSync(ServerContext& server, NodeId target,
   const SyncContext context = request.context;
   CO_TRY(CheckContext(server, target, context));
   // Every write below the horizon has reached each complete replica, or has been abandoned.
-  const Version horizon = context.is_merge ? 0 : server.membership.GetHorizon();
+  const bool is_resync = context.kind == SyncKind::kResync;
+  const Version horizon = is_resync ? server.membership.GetHorizon() : 0;
   CO_TRY(co_await server.replicas.DrainGroup(context.group));
   CO_TRY(CheckContext(server, target, context));
   const Version floor = std::max(horizon, server.store.GetFloor(context.group));
-  co_return BeginSyncResponse{floor, context.is_merge ? 0 : ComputeAverageGroupBytes(server)};
+  co_return BeginSyncResponse{floor, is_resync ? ComputeAverageGroupBytes(server) : 0};
 }
 
 ResponseTask<RefreshDigestsRequest> RefreshDigests(ServerContext& server) {
@@ -69,8 +70,11 @@ ResponseTask<ListRangesRequest> ListRequestedRanges(ServerContext& server, NodeI
                                                     ListRangesRequest request) {
   CO_TRY(CheckLimit("range count", request.ranges.size(), request.kMaxRangeCount));
   for (const BlockRange range : request.ranges) CO_TRY(ValidateRange(range));
-  auto listing = co_await ListRanges(server.store, std::move(request.ranges));
+  RangeListing listing = CO_TRY(co_await ListRanges(server.store, std::move(request.ranges)));
   CO_TRY(CheckContext(server, target, request.context));
+  std::erase_if(listing.summaries, [&](const BlockSummary& summary) {
+    return summary.version < request.first_version;
+  });
   co_return listing;
 }
 

@@ -85,9 +85,11 @@ class BlockScenario : public BlockCluster {
       if (GetNode(other).controller) GetSimulator().Partition(GetMachine(index), GetMachine(other));
     }
   }
-  // The request comes from a controller's machine, which no test partitions from the others.
   Result<> RequestDrain(size_t index, bool is_draining = true) {
-    const DrainNode change{GetMachine(index).GetName(), is_draining};
+    return RequestChange(DrainNode{GetMachine(index).GetName(), is_draining});
+  }
+  // The request comes from a controller's machine, which no test partitions from the others.
+  Result<> RequestChange(const OperatorChange& change) {
     return RunTask(client_ + 1, RequestOperatorChange(*GetNode(client_ + 1).rpc,
                                                       GetControllerAddresses(), change));
   }

@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 
 #include "cli/command.h"
+#include "cluster/write_sets.h"
 #include "daemon/check_commands.h"
 #include "fsck/accept_loss.h"
 
@@ -14,6 +15,7 @@ struct AcceptLossArguments {
   std::vector<Incarnation> logs;
   bool is_dry_run = false;
   bool is_confirmed = false;
+  bool trusts_running_nodes = false;
 };
 
 void PrintLoss(const LossReport& loss) {
@@ -31,7 +33,17 @@ void PrintRepair(const Finding& finding) {
   }
 }
 
+Result<> TrustRunningNodes(const NodeSelector& node) {
+  const std::unique_ptr<CheckSource> source = ConnectCheckSource(TRY(node.FindRuntimeDirectory()));
+  RealEventLoop loop;
+  TRY(loop.RunTask(source->ChangeMap(TrustLiveDisks{})));
+  fmt::print("Groups with a copy on the running nodes merge within {} s; see 'wutong status'.\n",
+             kMergeDelay / 1s);
+  return {};
+}
+
 Result<> RunAcceptLoss(const AcceptLossArguments& arguments) {
+  if (arguments.trusts_running_nodes) return TrustRunningNodes(arguments.node);
   if (!arguments.is_dry_run && !arguments.is_confirmed) {
     return MakeError(ErrorCode::kInvalidArgument,
                      "this deletes files permanently, even if their disks return later; list them "
@@ -62,8 +74,14 @@ void AddAcceptLossCommand(CLI::App& app) {
   command
       .add_option("--log", arguments.logs, "Also give up this log, whose recovery keeps failing")
       ->type_name("INCARNATION");
+  command
+      .add_flag("--trust-running-nodes", arguments.trusts_running_nodes,
+                "Only stop waiting for a second copy after a crash. This loses writes if a running "
+                "node's disk was restored from a copy")
+      ->excludes("--dry-run", kConfirmationFlag, "--log");
   command.footer(
-      "Every mount stalls for a few seconds and loses its file locks.\n\n"
+      "With --delete-affected-files, every mount stalls for a few seconds and loses its file "
+      "locks.\n\n"
       "Example:\n  wutong accept-loss /farm --dry-run");
   SetAction(command, [&arguments] { return RunAcceptLoss(arguments); });
 }

@@ -123,7 +123,8 @@ std::optional<MapDelta> ActiveController::FinishEpoch() {
       .now = loop_.GetTime(),
       .backfill_delay_ticks = static_cast<uint64_t>(options_.backfill_delay / kTickInterval),
       .is_responsive = std::bind_front(&ActiveController::IsResponsive, this),
-      .get_installed_epoch = std::bind_front(&NodeReports::GetInstalledEpoch, &reports_)};
+      .get_installed_epoch = std::bind_front(&NodeReports::GetInstalledEpoch, &reports_),
+      .get_free_bytes = std::bind_front(&NodeReports::GetFreeBytes, &reports_)};
   UpdateAssignments(draft_, options_.initial_storage_node_count);
   has_pending_work_ = UpdateWriteSets(draft_, inputs, merge_timers_);
   has_pending_work_ |= AssignRecoverers(draft_, inputs.is_responsive);
@@ -137,8 +138,11 @@ std::optional<MapDelta> ActiveController::FinishEpoch() {
 }
 
 void ActiveController::Fence(Incarnation incarnation) {
-  Log(LogLevel::kInfo, "fencing incarnation {} of node {:?} in epoch {}", incarnation,
-      draft_.nodes.at(draft_.incarnations.at(incarnation).node).name, draft_.epoch);
+  NodeRecord& node = draft_.nodes.at(draft_.incarnations.at(incarnation).node);
+  Log(LogLevel::kInfo, "fencing incarnation {} of node {:?} in epoch {}", incarnation, node.name,
+      draft_.epoch);
+  // The write counters are stored in the same transaction as this epoch.
+  node.counted_horizon = reports_.GetCountedHorizon(node);
   FenceIncarnation(draft_, incarnation);
   detector_.RemoveIncarnation(incarnation);
   leaving_incarnations_.erase(incarnation);
@@ -262,7 +266,7 @@ Result<Incarnation> ActiveController::TryJoin(const JoinRequest& request) {
   detector_.AddIncarnation(incarnation, draft_.incarnations.at(incarnation).node,
                            request.identity.is_controller, now);
   detector_.RecordContact(incarnation, now);
-  reports_.RecordJoin(draft_, incarnation, request.disk);
+  reports_.RecordJoin(draft_, incarnation, request.disk, term_.GetHorizon());
   return incarnation;
 }
 
@@ -303,8 +307,13 @@ Task<Result<WatchMapResponse>> ActiveController::HandleWatchMap(CallHeader /*hea
 
 Task<Result<Epoch>> ActiveController::HandleChangeMap(CallHeader header, ChangeMapRequest request) {
   CO_TRY(CheckVerified());
-  const Result<> result = IsLiveSender(header) ? ApplyMapChange(draft_, header.sender, request)
-                                               : MakeFencedError(header);
+  Result<> result = MakeFencedError(header);
+  if (IsLiveSender(header)) {
+    result = ApplyMapChange(draft_, header.sender, request);
+    const NodeRecord& node = draft_.nodes.at(draft_.incarnations.at(header.sender).node);
+    if (IsRuleEnabled("copies_are_counted"))
+      reports_.RaiseWriteCounter(node, {request.write_counter});
+  }
   co_await CommitDraft();
   CO_TRY(result);
   co_return term_.GetMap().epoch;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <boost/container/small_vector.hpp>
+#include <limits>
 #include <map>
 #include <optional>
 #include <string>
@@ -13,6 +14,8 @@
 namespace wutong {
 
 inline constexpr int kHomeGroupCount = 16;
+
+inline constexpr Version kUnboundedVersion = std::numeric_limits<Version>::max();
 
 using NodeList = boost::container::small_vector<NodeId, 3>;
 
@@ -26,6 +29,8 @@ struct NodeRecord {
   bool is_draining = false;  // Its replicas move to other nodes.
   Epoch join_epoch = 0;      // Of its latest incarnation.
   uint64_t fence_tick = 0;   // When its latest incarnation was fenced.
+  // As of that fence: its stored write counter covers its acknowledged writes below this version.
+  Version counted_horizon = 0;
   // The last sequence numbers of recovered incarnations that the node's process may ask for.
   std::map<Incarnation, uint64_t> last_sequences;
 
@@ -53,7 +58,7 @@ struct IncarnationRecord {
 
 enum class ReplicaRole : uint8_t {
   kMember,      // While incomplete, it resyncs and then sends MarkComplete.
-  kSubstitute,  // Incomplete; takes only new writes. It may become a kMember.
+  kSubstitute,  // Incomplete; takes recent and new writes. It may become a kMember.
   kRetiring,    // Marked incomplete; leaves once its node has installed this role. No resync.
 };
 
@@ -62,10 +67,33 @@ struct Replica {
   Epoch join_epoch = 0;      // When it joined the write set.
   bool is_complete = false;  // It has every acknowledged write, and may serve reads.
   ReplicaRole role = ReplicaRole::kMember;
-  Epoch retire_epoch = 0;  // When it became kRetiring.
+  Epoch retire_epoch = 0;          // When it became kRetiring.
+  bool has_recent_writes = false;  // A substitute has sent MarkRecentWritesCopied.
 
+  bool NeedsRecentWrites() const { return role == ReplicaRole::kSubstitute && !has_recent_writes; }
   bool NeedsResync() const { return !is_complete && role == ReplicaRole::kMember; }
   friend bool operator==(const Replica&, const Replica&) = default;
+};
+
+struct PastMember {
+  NodeId node = 0;
+  // The node's disk is known to have the set's writes below this version. It has the later ones
+  // too, unless it was restored to a state from just before a crash, which no write counter
+  // reveals.
+  Version verified_version = kUnboundedVersion;
+
+  friend bool operator==(const PastMember&, const PastMember&) = default;
+};
+
+struct PastWriteSet {
+  boost::container::small_vector<PastMember, 3> members;  // Ascending.
+  Version end_version =
+      kUnboundedVersion;  // Its writes from this version on are in a later set too.
+
+  bool Contains(NodeId node) const {
+    return std::ranges::count(members, node, &PastMember::node) > 0;
+  }
+  friend bool operator==(const PastWriteSet&, const PastWriteSet&) = default;
 };
 
 struct GroupRecord {
@@ -81,14 +109,15 @@ struct GroupRecord {
   NodeList assigned_nodes;
   // Every acknowledged write is on each node of one of these sets, or of `write_set`. The latest is
   // last. Cleared when at least two replicas are complete and none is incomplete.
-  std::vector<NodeList> past_write_sets;
+  std::vector<PastWriteSet> past_write_sets;
   // While `write_set` is empty: the live nodes that together have every acknowledged write, or none
   // if there are no such nodes yet. The first merges from the others, which list their blocks after
   // installing `merge_epoch` and draining, and then sends MarkMerged.
   std::vector<NodeId> merge_nodes;
   Epoch merge_epoch = 0;  // When `merge_nodes` was set.
-  // The consensus store has lost the write counters, so a node of `past_write_sets` may have an old
-  // disk that was not recognized. A merge then needs two nodes of each set.
+  // The usual target of the merge has declined it, so the next is the node with most free space.
+  bool is_merge_target_full = false;
+  // The consensus store has lost the write counters, so no `verified_version` can be trusted.
   bool may_have_old_disk = false;
   // How often an operator has accepted the loss of the group's contents, and when last.
   uint32_t loss_count = 0;
@@ -135,11 +164,42 @@ struct ClusterMap {
   }
   // Whether the group is unavailable, and some acknowledged writes are on no live node.
   bool IsLost(GroupId group) const {
-    const auto is_down = [this](NodeId node) { return nodes.at(node).incarnation == 0; };
     return groups[group].write_set.empty() && groups[group].merge_nodes.empty() &&
-           std::ranges::any_of(groups[group].past_write_sets, [&](const NodeList& write_set) {
-             return std::ranges::all_of(write_set, is_down);
-           });
+           std::ranges::any_of(groups[group].past_write_sets,
+                               [this](const auto& set) { return CountLiveMembers(set) == 0; });
+  }
+  // Whether the group is unavailable, because its only live copy of some writes may lack the last
+  // ones, and a node that is down has another copy.
+  bool IsUnverified(GroupId group) const {
+    const GroupRecord& record = groups[group];
+    const auto is_unverified = [&](const PastWriteSet& set) {
+      return set.members.size() > 1 && CountLiveMembers(set) == 1 &&
+             std::ranges::any_of(set.members, [&](const PastMember& member) {
+               return nodes.at(member.node).incarnation != 0 &&
+                      (record.may_have_old_disk || member.verified_version < set.end_version);
+             });
+    };
+    return record.write_set.empty() && record.merge_nodes.empty() &&
+           std::ranges::any_of(record.past_write_sets, is_unverified);
+  }
+  size_t CountLiveMembers(const PastWriteSet& set) const {
+    return std::ranges::count_if(set.members, [this](const PastMember& member) {
+      return nodes.at(member.node).incarnation != 0;
+    });
+  }
+  // The lowest version that a substitute must copy, so that a merge can trust any one member of
+  // each past write set.
+  Version GetLowestUnverifiedVersion(GroupId group) const {
+    Version lowest = kUnboundedVersion;
+    for (const PastWriteSet& set : groups[group].past_write_sets) {
+      for (const PastMember& member : set.members) {
+        const NodeRecord& node = nodes.at(member.node);
+        Version version = member.verified_version;
+        if (node.incarnation == 0) version = std::min(version, node.counted_horizon);
+        if (version < set.end_version) lowest = std::min(lowest, version);
+      }
+    }
+    return lowest;
   }
   // Whether `node` may delete what it stores of `group`. Until then, a merge may need it.
   bool MayDropGroup(NodeId node, GroupId group) const {

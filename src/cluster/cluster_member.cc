@@ -66,8 +66,9 @@ Task<> ClusterMember::WaitForEpoch(Epoch epoch) {
 }
 
 Task<Result<>> ClusterMember::ChangeMap(MapChange change) {
-  const Result<Epoch> epoch =
-      co_await link_->Call(MakeHeader(0), ChangeMapRequest{++change_sequence_, std::move(change)});
+  ChangeMapRequest request{++change_sequence_, std::move(change),
+                           options_.get_disk_status ? options_.get_disk_status().write_counter : 0};
+  const Result<Epoch> epoch = co_await link_->Call(MakeHeader(0), std::move(request));
   if (!epoch && epoch.error().code == ErrorCode::kFenced) {
     SetFenced();
     co_await std::suspend_always();
@@ -261,7 +262,8 @@ Task<> ClusterMember::SendHeartbeats() {
         .resync = resync_progress_,
         .silent_peers = peer_monitor_.ListSilentPeers(),
         .utilization_checksum = utilization_checksum_,
-        .is_voting = options_.is_controller && (!options_.is_voting || options_.is_voting())};
+        .is_voting = options_.is_controller && (!options_.is_voting || options_.is_voting()),
+        .horizon = horizon_};
     // Heartbeats overlap, so that one slow answer does not delay the next renewal.
     const bool is_searching = loop_.GetTime() >= search_time_;
     for (size_t index = 0; index < link_->GetControllerCount(); ++index) {

@@ -13,10 +13,15 @@
 
 namespace wutong {
 
+struct WriteCounter {
+  uint64_t value = 0;
+  Version horizon = 0;  // `value` covers the disk's acknowledged writes below this version.
+};
+
 // The highest write counter that each disk has reported, by disk id.
 struct WriteCounters {
   static constexpr uint8_t kFormatTag = 0x12;
-  std::map<uint64_t, uint64_t> by_disk;
+  std::map<uint64_t, WriteCounter> by_disk;
 };
 
 // What one commit of the active controller changes.

@@ -74,6 +74,13 @@ Task<Result<std::unique_ptr<Membership>>> TryJoin(RpcEndpoint& rpc, const JoinOp
     persisted.reset();
   }
   if (options.get_disk_status) request.disk = options.get_disk_status();
+  if (options.map_storage != nullptr) {
+    const Result<DiskSeal> seal = co_await LoadDiskSeal(*options.map_storage);
+    if (seal && seal->disk_id == options.disk_id &&
+        seal->write_counter <= request.disk.write_counter) {
+      request.sealed_join_epoch = seal->join_epoch;
+    }
+  }
   if (!request.disk.is_making_progress) {
     co_await Sleep(2 * kHeartbeatInterval);
     co_return nullptr;
@@ -107,6 +114,14 @@ Task<Result<std::unique_ptr<Membership>>> JoinCluster(RpcEndpoint& rpc, JoinOpti
     std::unique_ptr<Membership> membership =
         CO_TRY(co_await TryJoin(rpc, options, join_id, has_reached_peers));
     if (membership) co_return membership;
+  }
+}
+
+Task<> SealDisk(JoinOptions options, Epoch join_epoch) {
+  if (options.disk_id == 0 || options.map_storage == nullptr) co_return;
+  const DiskSeal seal{options.disk_id, join_epoch, options.get_disk_status().write_counter};
+  if (const Result<> result = co_await SaveDiskSeal(*options.map_storage, seal); !result) {
+    Log(LogLevel::kWarning, "cannot save the disk's seal: {}", result.error().message);
   }
 }
 

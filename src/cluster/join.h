@@ -53,4 +53,9 @@ struct JoinOptions {
 // `rpc` must outlive the result. Destroy the previous Membership of `rpc` first.
 Task<Result<std::unique_ptr<Membership>>> JoinCluster(RpcEndpoint& rpc, JoinOptions options);
 
+// Saves the proof that the disk has every write that the incarnation which joined in `join_epoch`
+// has acknowledged. Call it once that incarnation can acknowledge no more. After the next join, a
+// merge can then rely on this disk alone.
+Task<> SealDisk(JoinOptions options, Epoch join_epoch);
+
 }  // namespace wutong

@@ -39,9 +39,19 @@ struct MarkComplete {
 struct MarkMerged {
   std::vector<GroupEpoch> groups;
 };
+// The sender, a substitute since `group.epoch`, durably has the group's writes from `first_version`
+// on. Ignored if it no longer matches the map.
+struct MarkRecentWritesCopied {
+  GroupEpoch group;
+  Version first_version = 0;
+};
+// The sender has no space for the merge that was planned in `group.epoch`.
+struct DeclineMerge {
+  GroupEpoch group;
+};
 
-using MapChange =
-    std::variant<SetLogGroups, SetLastSequence, MarkRecovered, MarkComplete, MarkMerged>;
+using MapChange = std::variant<SetLogGroups, SetLastSequence, MarkRecovered, MarkComplete,
+                               MarkMerged, MarkRecentWritesCopied, DeclineMerge>;
 
 // Moves the node's replicas to other nodes, or with `is_draining` false, lets it take replicas.
 struct DrainNode {
@@ -53,8 +63,7 @@ struct RemoveNode {
   std::string name;
 };
 // Makes lost groups serve whatever the live nodes store, gives up the logs in them, and ends every
-// live incarnation. Loses data. Of a group that only waits because `may_have_old_disk` is set, it
-// clears that flag instead.
+// live incarnation. Loses data. For a group that is only unverified, it acts as TrustLiveDisks.
 struct DeclareGroupsLost {
   std::vector<GroupId> groups;
 };
@@ -62,7 +71,11 @@ struct DeclareGroupsLost {
 struct DeclareLogLost {
   Incarnation fenced = 0;
 };
+// Lets every unverified group merge without the nodes that are down. Loses data if the disk of a
+// live node has been restored to an earlier state.
+struct TrustLiveDisks {};
 
-using OperatorChange = std::variant<DrainNode, RemoveNode, DeclareGroupsLost, DeclareLogLost>;
+using OperatorChange =
+    std::variant<DrainNode, RemoveNode, DeclareGroupsLost, DeclareLogLost, TrustLiveDisks>;
 
 }  // namespace wutong

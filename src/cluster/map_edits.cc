@@ -71,6 +71,16 @@ struct MapChangeEditor {
   Result<> operator()(const MarkMerged& change) const {
     return EditGroups(change.groups, CompleteMerge);
   }
+  Result<> operator()(const MarkRecentWritesCopied& change) const {
+    return EditGroups({change.group},
+                      [&](GroupRecord& group, NodeId node, Epoch join_epoch, Epoch) {
+                        CompleteRecentCopy(group, node, join_epoch, change.first_version);
+                      });
+  }
+  Result<> operator()(const DeclineMerge& change) const {
+    return EditGroups({change.group}, [](GroupRecord& group, NodeId node, Epoch merge_epoch,
+                                         Epoch) { ReplaceMergeTarget(group, node, merge_epoch); });
+  }
 
   // Returns nullptr if `fenced` has been recovered.
   Result<IncarnationRecord*> FindAssignedLog(Incarnation fenced) const {
@@ -115,8 +125,8 @@ struct OperatorChangeEditor {
     for (size_t id = 0; id < map.groups.size(); ++id) {
       const GroupRecord& group = map.groups[id];
       if (group.GetPrimary()) continue;
-      for (const NodeList& nodes : group.past_write_sets) {
-        if (std::ranges::count(nodes, node) == 0) continue;
+      for (const PastWriteSet& set : group.past_write_sets) {
+        if (!set.Contains(node)) continue;
         return MakeError(ErrorCode::kConflict,
                          "group {} is unavailable and may need the disk of node {:?}", id,
                          change.name);
@@ -134,8 +144,7 @@ struct OperatorChangeEditor {
   Result<> operator()(const DeclareGroupsLost& change) const {
     for (const GroupId id : change.groups) {
       TRY(CheckGroupId(map, id));
-      const GroupRecord& group = map.groups[id];
-      if (!map.IsLost(id) && (group.GetPrimary() || !group.may_have_old_disk)) {
+      if (!map.IsLost(id) && !map.IsUnverified(id)) {
         return MakeError(ErrorCode::kConflict, "group {} is not lost", id);
       }
     }
@@ -143,8 +152,15 @@ struct OperatorChangeEditor {
       return MakeError(ErrorCode::kConflict, "no storage node is live");
     }
     for (const GroupId id : change.groups) {
-      map.groups[id].may_have_old_disk = false;
+      TrustLiveMembers(map, id);
       if (map.IsLost(id)) ResetLostGroup(id);
+    }
+    return {};
+  }
+
+  Result<> operator()(const TrustLiveDisks& /*change*/) const {
+    for (size_t id = 0; id < map.groups.size(); ++id) {
+      if (map.IsUnverified(id)) TrustLiveMembers(map, id);
     }
     return {};
   }
@@ -153,15 +169,15 @@ struct OperatorChangeEditor {
     GroupRecord& group = map.groups[id];
     // Each live node that may store a part of the group becomes a set that the merge must cover.
     NodeList candidates = group.assigned_nodes;
-    for (const NodeList& nodes : group.past_write_sets) {
-      candidates.insert(candidates.end(), nodes.begin(), nodes.end());
+    for (const PastWriteSet& set : group.past_write_sets) {
+      for (const PastMember& member : set.members) candidates.push_back(member.node);
     }
-    std::vector<NodeList> sets;
+    std::vector<PastWriteSet> sets;
     for (const NodeId node : candidates) {
-      if (HasLiveDisk(map.nodes.at(node))) sets.push_back({node});
+      if (HasLiveDisk(map.nodes.at(node))) sets.push_back({.members = {{node}}});
     }
     for (const auto& [node, record] : map.nodes) {
-      if (sets.empty() && HasLiveDisk(record)) sets.push_back({node});
+      if (sets.empty() && HasLiveDisk(record)) sets.push_back({.members = {{node}}});
     }
     group.past_write_sets = std::move(sets);
     ++group.loss_count;
@@ -209,6 +225,8 @@ Result<Incarnation> AddIncarnation(ClusterMap& map, const JoinRequest& request, 
   NodeRecord& node = map.nodes[id];
   CHECK(node.incarnation == 0);
   if (known_id && (node.disk_id != identity.disk_id || is_disk_old)) ForgetDisk(map, id);
+  if (request.sealed_join_epoch != node.join_epoch)
+    LimitVerifiedVersion(map, id, node.counted_horizon);
 
   node.name = identity.name;
   node.address = identity.address;

@@ -9,6 +9,7 @@ namespace {
 constexpr char kSnapshotName[] = "map";
 constexpr char kDeltasName[] = "map-deltas";
 constexpr char kNextSnapshotName[] = "map-next";
+constexpr char kSealName[] = "disk-seal";
 // Coalesces bursts of epochs, which every node would otherwise flush one by one.
 constexpr Duration kMinSaveInterval = 1s;
 constexpr Duration kTickSaveInterval = 1h;
@@ -49,6 +50,14 @@ Task<std::optional<ClusterMap>> LoadSnapshot(MapStorage& storage, std::string na
 
 Task<Result<>> PersistNextMap(MapStorage& storage, const ClusterMap& map) {
   return SaveWithChecksum(storage, kNextSnapshotName, EncodeSnapshot(map));
+}
+
+Task<Result<>> SaveDiskSeal(MapStorage& storage, DiskSeal seal) {
+  return SaveWithChecksum(storage, kSealName, EncodeTagged(seal));
+}
+
+Task<Result<DiskSeal>> LoadDiskSeal(MapStorage& storage) {
+  co_return DecodeTagged<DiskSeal>(CO_TRY(co_await LoadWithChecksum(storage, kSealName)));
 }
 
 Task<std::optional<ClusterMap>> LoadPersistedMap(MapStorage& storage) {

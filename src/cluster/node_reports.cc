@@ -7,17 +7,18 @@ namespace wutong {
 
 bool NodeReports::IsDiskOld(const JoinRequest& request) const {
   const auto counter = write_counters_.by_disk.find(request.identity.disk_id);
-  return counter != write_counters_.by_disk.end() && request.disk.write_counter < counter->second &&
+  return counter != write_counters_.by_disk.end() &&
+         request.disk.write_counter < counter->second.value &&
          IsRuleEnabled("merge_checks_write_counters");
 }
 
-void NodeReports::RecordJoin(const ClusterMap& map, Incarnation incarnation,
-                             const DiskStatus& disk) {
+void NodeReports::RecordJoin(const ClusterMap& map, Incarnation incarnation, const DiskStatus& disk,
+                             Version horizon) {
   const NodeId node = map.incarnations.at(incarnation).node;
   reports_[node] = {.disk = disk};
   bounds_[incarnation] = GetFirstVersion(map.tick);
   if (const uint64_t disk_id = map.nodes.at(node).disk_id; disk_id != 0) {
-    write_counters_.by_disk[disk_id] = disk.write_counter;
+    write_counters_.by_disk[disk_id] = {disk.write_counter, horizon};
     have_write_counters_changed_ = true;
   }
 }
@@ -29,11 +30,26 @@ void NodeReports::RecordHeartbeat(const ClusterMap& map, const CallHeader& heade
   report = {std::max(report.installed_epoch, header.epoch), request.disk, request.resync,
             request.is_voting};
   bounds_[header.sender] = request.lower_bound;
-  if (const uint64_t disk_id = map.nodes.at(node).disk_id; disk_id != 0) {
-    uint64_t& counter = write_counters_.by_disk[disk_id];
-    have_write_counters_changed_ |= request.disk.write_counter > counter;
-    counter = std::max(counter, request.disk.write_counter);
-  }
+  RaiseWriteCounter(map.nodes.at(node), {request.disk.write_counter, request.horizon});
+}
+
+void NodeReports::RaiseWriteCounter(const NodeRecord& node, WriteCounter counter) {
+  if (node.disk_id == 0) return;
+  WriteCounter& stored = write_counters_.by_disk[node.disk_id];
+  have_write_counters_changed_ |= counter.value > stored.value || counter.horizon > stored.horizon;
+  stored = {std::max(stored.value, counter.value), std::max(stored.horizon, counter.horizon)};
+}
+
+Version NodeReports::GetCountedHorizon(const NodeRecord& node) const {
+  const auto counter = write_counters_.by_disk.find(node.disk_id);
+  return counter == write_counters_.by_disk.end() ? 0 : counter->second.horizon;
+}
+
+uint64_t NodeReports::GetFreeBytes(NodeId node) const {
+  const auto report = reports_.find(node);
+  if (report == reports_.end()) return 0;
+  const DiskStatus& disk = report->second.disk;
+  return disk.capacity_bytes - std::min(disk.used_bytes, disk.capacity_bytes);
 }
 
 Version NodeReports::ComputeLowestBound(const ClusterMap& map) const {

@@ -16,13 +16,18 @@ class NodeReports {
   // Whether the joining node's disk is an old copy of one that has reported before.
   bool IsDiskOld(const JoinRequest& request) const;
   // `incarnation` has been added to `map`.
-  void RecordJoin(const ClusterMap& map, Incarnation incarnation, const DiskStatus& disk);
+  void RecordJoin(const ClusterMap& map, Incarnation incarnation, const DiskStatus& disk,
+                  Version horizon);
   void RecordHeartbeat(const ClusterMap& map, const CallHeader& header,
                        const HeartbeatRequest& request);
+  void RaiseWriteCounter(const NodeRecord& node, WriteCounter counter);
 
   // The lowest version that an incarnation of `map` may still send; 0 if one has not reported.
   Version ComputeLowestBound(const ClusterMap& map) const;
   Epoch GetInstalledEpoch(NodeId node) const;
+  uint64_t GetFreeBytes(NodeId node) const;
+  // Returns WriteCounter::horizon of the node's disk.
+  Version GetCountedHorizon(const NodeRecord& node) const;
   // Returns the counters if they have changed since the last call.
   std::optional<WriteCounters> TakeChangedWriteCounters();
 

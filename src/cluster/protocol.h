@@ -53,6 +53,8 @@ struct JoinRequest {
   // The node's persisted map, if it is later than the fetched one or of another cluster.
   std::optional<ClusterMap> persisted_map;
   bool has_reached_peers = false;  // The `peers_to_probe` of the previous response.
+  // The disk has every write that was acknowledged by the incarnation with this `join_epoch`.
+  Epoch sealed_join_epoch = 0;
 };
 
 struct HeartbeatResponse {
@@ -77,6 +79,7 @@ struct HeartbeatRequest {
   std::vector<Incarnation> silent_peers;
   uint32_t utilization_checksum = 0;
   bool is_voting = false;  // In the consensus store.
+  Version horizon = 0;     // As the node knew it when it read `disk`.
 };
 
 // Both parts are empty if no later epoch was committed in time.
@@ -100,6 +103,8 @@ struct ChangeMapRequest {
 
   uint64_t sequence = 0;  // Increases with each change of an incarnation.
   MapChange change;
+  uint64_t write_counter =
+      0;  // Is stored with the change, so it covers the copies that it reports.
 };
 
 // Answered with whether the sender's groups stay available without it and the other leaving nodes.

@@ -28,17 +28,39 @@ class PrimaryTracker {
   std::optional<NodeId> primary_;
 };
 
+// Returns the member of `set` that is on `node`, which is added if necessary.
+PastMember& InsertMember(PastWriteSet& set, NodeId node) {
+  const auto member = std::ranges::lower_bound(set.members, node, {}, &PastMember::node);
+  if (member != set.members.end() && member->node == node) return *member;
+  return *set.members.insert(member, {node});
+}
+
+// An earlier set of the same nodes becomes a part of the new one.
+void AppendPastWriteSet(GroupRecord& group, PastWriteSet set) {
+  for (auto earlier = group.past_write_sets.begin(); earlier != group.past_write_sets.end();) {
+    if (!std::ranges::equal(earlier->members, set.members, {}, &PastMember::node,
+                            &PastMember::node)) {
+      ++earlier;
+      continue;
+    }
+    for (const auto& [node, version] : earlier->members) {
+      Version& verified_version = InsertMember(set, node).verified_version;
+      if (version < earlier->end_version) verified_version = std::min(verified_version, version);
+    }
+    earlier = group.past_write_sets.erase(earlier);
+  }
+  group.past_write_sets.push_back(std::move(set));
+}
+
 // Precedes each change of a write set's nodes. A set that was never committed, or that has fewer
 // than two nodes, has acknowledged no write.
 void ArchiveWriteSet(GroupRecord& group, Epoch epoch) {
   const bool is_committed = group.write_set_epoch < epoch || group.past_write_sets.empty();
   group.write_set_epoch = epoch;
   if (!is_committed || group.write_set.size() < 2) return;
-  NodeList nodes;
-  for (const Replica& replica : group.write_set) nodes.push_back(replica.node);
-  std::ranges::sort(nodes);
-  std::erase(group.past_write_sets, nodes);
-  group.past_write_sets.push_back(std::move(nodes));
+  PastWriteSet set;
+  for (const Replica& replica : group.write_set) InsertMember(set, replica.node);
+  AppendPastWriteSet(group, std::move(set));
 }
 
 void AddReplica(GroupRecord& group, NodeId node, ReplicaRole role, Epoch epoch) {
@@ -56,11 +78,15 @@ void MarkReplicaComplete(GroupRecord& group, Replica& replica) {
   replica.is_complete = true;
   replica.role = ReplicaRole::kMember;
   replica.retire_epoch = 0;
-  for (NodeList& nodes : group.past_write_sets) {
-    if (!Contains(nodes, replica.node)) {
-      nodes.insert(std::ranges::upper_bound(nodes, replica.node), replica.node);
-    }
+  replica.has_recent_writes = false;
+  for (PastWriteSet& set : group.past_write_sets) {
+    InsertMember(set, replica.node).verified_version = kUnboundedVersion;
   }
+}
+
+bool IsMergeTarget(const GroupRecord& group, NodeId node, Epoch merge_epoch) {
+  return !group.merge_nodes.empty() && group.merge_nodes.front() == node &&
+         group.merge_epoch == merge_epoch;
 }
 
 class WriteSetPlanner {
@@ -95,18 +121,18 @@ class WriteSetPlanner {
   }
 
   // Returns whether the group could be merged, but waits for a latecomer.
-  bool PlanMerge(GroupRecord& group, bool may_skip_latecomers) const {
-    const auto is_live = [this](NodeId node) { return nodes_[node].is_live; };
+  bool PlanMerge(GroupId id, bool may_skip_latecomers) const {
+    GroupRecord& group = map_.groups[id];
+    if (map_.IsLost(id) && IsRuleEnabled("merge_covers_past_write_sets")) return false;
+    if (map_.IsUnverified(id) &&
+        (group.may_have_old_disk || IsRuleEnabled("merge_needs_verified_disk"))) {
+      return false;
+    }
     std::set<NodeId> sources;
-    for (const NodeList& nodes : group.past_write_sets) {
-      if (std::ranges::none_of(nodes, is_live) && IsRuleEnabled("merge_covers_past_write_sets")) {
-        return false;
+    for (const PastWriteSet& set : group.past_write_sets) {
+      for (const PastMember& member : set.members) {
+        if (nodes_[member.node].is_live) sources.insert(member.node);
       }
-      if (group.may_have_old_disk && nodes.size() > 1 &&
-          std::ranges::count_if(nodes, is_live) < 2) {
-        return false;
-      }
-      std::ranges::copy_if(nodes, std::inserter(sources, sources.end()), is_live);
     }
     if (sources.empty()) return false;
     if (HasLatecomer(group) && !may_skip_latecomers && IsRuleEnabled("merge_waits")) return true;
@@ -114,13 +140,9 @@ class WriteSetPlanner {
       if (sources.erase(node) > 0) group.merge_nodes.push_back(node);
     }
     group.merge_nodes.insert(group.merge_nodes.end(), sources.begin(), sources.end());
-    // The first node is the target. One that was still resyncing may have no space for the rest.
-    const auto target = std::ranges::find_if(group.merge_nodes, [&](NodeId node) {
-      return std::ranges::all_of(group.past_write_sets,
-                                 [node](const NodeList& nodes) { return Contains(nodes, node); });
-    });
-    if (target != group.merge_nodes.end())
-      std::rotate(group.merge_nodes.begin(), target, target + 1);
+    const NodeId target = SelectMergeTarget(group);
+    std::erase(group.merge_nodes, target);
+    group.merge_nodes.insert(group.merge_nodes.begin(), target);
     group.merge_epoch = map_.epoch;
     return false;
   }
@@ -131,15 +153,31 @@ class WriteSetPlanner {
            std::ranges::count(group.write_set, ReplicaRole::kRetiring, &Replica::role);
   }
 
-  // A disk can be a few seconds old without its write counter showing it, so a merge needs the
-  // other members too. A member of an earlier set has had its time once it has been down for
-  // kMergeDelay.
+  NodeId SelectMergeTarget(const GroupRecord& group) const {
+    // A member of every set has least to copy.
+    const auto member = std::ranges::find_if(group.merge_nodes, [&](NodeId node) {
+      return std::ranges::all_of(group.past_write_sets,
+                                 [node](const PastWriteSet& set) { return set.Contains(node); });
+    });
+    const NodeId usual_target =
+        member == group.merge_nodes.end() ? group.merge_nodes.front() : *member;
+    if (!group.is_merge_target_full) return usual_target;
+    std::pair<uint64_t, NodeId> emptiest{0, usual_target};
+    for (const auto& [replica_count, node] : candidates_) {
+      const uint64_t free_bytes = inputs_.get_free_bytes(node);
+      if (node != usual_target && free_bytes > emptiest.first) emptiest = {free_bytes, node};
+    }
+    return emptiest.second;
+  }
+
+  // Nodes boot at different speeds, and each one that a merge includes is one more copy to rely on.
+  // A member of an earlier set has had its time once it has been down for kMergeDelay.
   bool HasLatecomer(const GroupRecord& group) const {
-    return std::ranges::any_of(group.past_write_sets, [&](const NodeList& nodes) {
-      return std::ranges::any_of(nodes, [&](NodeId node) {
-        return !nodes_[node].is_live &&
-               (&nodes == &group.past_write_sets.back() ||
-                map_.tick < map_.nodes.at(node).fence_tick + (kMergeDelay / kTickInterval));
+    return std::ranges::any_of(group.past_write_sets, [&](const PastWriteSet& set) {
+      return std::ranges::any_of(set.members, [&](const PastMember& member) {
+        return !nodes_[member.node].is_live &&
+               (&set == &group.past_write_sets.back() ||
+                map_.tick < map_.nodes.at(member.node).fence_tick + (kMergeDelay / kTickInterval));
       });
     });
   }
@@ -229,7 +267,7 @@ bool UpdateWriteSets(ClusterMap& map, const WriteSetInputs& inputs, MergeTimers&
     } else if (group.merge_nodes.empty()) {
       const auto timer = merge_timers.find(id);
       const TimePoint start = timer == merge_timers.end() ? inputs.now : timer->second;
-      if (planner.PlanMerge(group, inputs.now >= start + kMergeDelay)) running_timers[id] = start;
+      if (planner.PlanMerge(id, inputs.now >= start + kMergeDelay)) running_timers[id] = start;
     }
     has_pending_work |= !IsAtAssignedNodes(group);
   }
@@ -253,8 +291,29 @@ void RemoveReplicas(ClusterMap& map, NodeId node) {
 
 void ForgetDisk(ClusterMap& map, NodeId node) {
   for (GroupRecord& group : map.groups) {
-    for (NodeList& nodes : group.past_write_sets) {
-      nodes.erase(std::remove(nodes.begin(), nodes.end(), node), nodes.end());
+    for (PastWriteSet& set : group.past_write_sets) {
+      const auto member = std::ranges::find(set.members, node, &PastMember::node);
+      if (member != set.members.end()) set.members.erase(member);
+    }
+  }
+}
+
+void LimitVerifiedVersion(ClusterMap& map, NodeId node, Version version) {
+  for (GroupRecord& group : map.groups) {
+    for (PastWriteSet& set : group.past_write_sets) {
+      for (PastMember& member : set.members) {
+        if (member.node == node)
+          member.verified_version = std::min(member.verified_version, version);
+      }
+    }
+  }
+}
+
+void TrustLiveMembers(ClusterMap& map, GroupId group) {
+  map.groups[group].may_have_old_disk = false;
+  for (PastWriteSet& set : map.groups[group].past_write_sets) {
+    for (PastMember& member : set.members) {
+      if (map.nodes.at(member.node).incarnation != 0) member.verified_version = kUnboundedVersion;
     }
   }
 }
@@ -269,14 +328,36 @@ void CompleteResync(GroupRecord& group, NodeId node, Epoch join_epoch, Epoch epo
 }
 
 void CompleteMerge(GroupRecord& group, NodeId node, Epoch merge_epoch, Epoch epoch) {
-  if (group.merge_nodes.empty() || group.merge_nodes.front() != node ||
-      group.merge_epoch != merge_epoch) {
-    return;
-  }
+  if (!IsMergeTarget(group, node, merge_epoch)) return;
   const PrimaryTracker tracker(group, epoch);
   group.merge_nodes.clear();
+  group.is_merge_target_full = false;
   AddReplica(group, node, ReplicaRole::kMember, epoch);
   MarkReplicaComplete(group, group.write_set.front());
+}
+
+void CompleteRecentCopy(GroupRecord& group, NodeId node, Epoch join_epoch, Version first_version) {
+  const auto substitute = std::ranges::find(group.write_set, node, &Replica::node);
+  if (substitute == group.write_set.end() || substitute->join_epoch != join_epoch ||
+      !substitute->NeedsRecentWrites()) {
+    return;
+  }
+  substitute->has_recent_writes = true;
+  for (PastWriteSet& set : group.past_write_sets) {
+    set.end_version = std::min(set.end_version, first_version);
+  }
+  PastWriteSet holders{.members = {{node}}};
+  for (const Replica& replica : group.write_set) {
+    if (replica.is_complete) InsertMember(holders, replica.node);
+  }
+  AppendPastWriteSet(group, std::move(holders));
+}
+
+void ReplaceMergeTarget(GroupRecord& group, NodeId node, Epoch merge_epoch) {
+  if (!IsMergeTarget(group, node, merge_epoch)) return;
+  group.merge_nodes.clear();
+  // If the replacement is full too, the usual target may have gained space meanwhile.
+  group.is_merge_target_full = !group.is_merge_target_full;
 }
 
 }  // namespace wutong

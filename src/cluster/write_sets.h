@@ -19,6 +19,7 @@ struct WriteSetInputs {
   // Whether a live node's heartbeats arrive. Only such a node becomes a substitute.
   std::function<bool(NodeId)> is_responsive;
   std::function<Epoch(NodeId)> get_installed_epoch;
+  std::function<uint64_t(NodeId)> get_free_bytes;
 };
 
 // Since when each group that waits for a latecomer could have been merged without it.
@@ -32,9 +33,15 @@ bool UpdateWriteSets(ClusterMap& map, const WriteSetInputs& inputs, MergeTimers&
 void RemoveReplicas(ClusterMap& map, NodeId node);
 // Records that a node that is down no longer has the writes that it acknowledged.
 void ForgetDisk(ClusterMap& map, NodeId node);
+// Records that a node's disk may lack its acknowledged writes from `version` on.
+void LimitVerifiedVersion(ClusterMap& map, NodeId node, Version version);
+// Takes the operator's word that the live nodes have every write of `group` that they acknowledged.
+void TrustLiveMembers(ClusterMap& map, GroupId group);
 
-// These two ignore a report that no longer matches `group`.
+// These ignore a report that no longer matches `group`.
 void CompleteResync(GroupRecord& group, NodeId node, Epoch join_epoch, Epoch epoch);
 void CompleteMerge(GroupRecord& group, NodeId node, Epoch merge_epoch, Epoch epoch);
+void CompleteRecentCopy(GroupRecord& group, NodeId node, Epoch join_epoch, Version first_version);
+void ReplaceMergeTarget(GroupRecord& group, NodeId node, Epoch merge_epoch);
 
 }  // namespace wutong

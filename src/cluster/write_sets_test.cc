@@ -22,9 +22,13 @@ class MapModel {
     CommitEpoch();
   }
 
-  void Join(NodeId node, bool is_disk_old = false) {
+  // The node's disk is sealed, unless it `has_crashed`.
+  void Join(NodeId node, bool is_disk_old = false, bool has_crashed = false) {
     const std::string name = std::to_string(node);
-    CHECK(AddIncarnation(map, {.identity = {name, name, name, node + 1}}, is_disk_old));
+    JoinRequest request{.identity = {name, name, name, node + 1}};
+    if (map.nodes.contains(node) && !has_crashed)
+      request.sealed_join_epoch = map.nodes.at(node).join_epoch;
+    CHECK(AddIncarnation(map, request, is_disk_old));
   }
   void Fence(NodeId node) { FenceIncarnation(map, map.nodes.at(node).incarnation); }
   void CommitEpoch() {
@@ -197,6 +201,27 @@ TEST_F(WriteSetTest, NeverMergesFromOldDiskUnlessDeclaredLost) {
   EXPECT_EQ(GetGroup().merge_nodes, std::vector<NodeId>{0});
 }
 
+TEST_F(WriteSetTest, MergesFromOneCrashedNodeOnlyIfOperatorTrustsIt) {
+  Fence(0);
+  Fence(1);
+  CommitEpoch();
+  Join(0, /*is_disk_old=*/false, /*has_crashed=*/true);
+  for (int hour = 0; hour < 2; ++hour, now += 1h) CommitEpoch();
+  EXPECT_TRUE(map.IsUnverified(0));
+  EXPECT_FALSE(map.IsLost(0));
+
+  // An orderly restart proves nothing about the earlier incarnation.
+  Fence(0);
+  CommitEpoch();
+  Join(0);
+  for (int hour = 0; hour < 2; ++hour, now += 1h) CommitEpoch();
+  EXPECT_TRUE(map.IsUnverified(0));
+
+  ASSERT_TRUE(ApplyOperatorChange(map, TrustLiveDisks{}));
+  for (int hour = 0; hour < 2; ++hour, now += 1h) CommitEpoch();
+  EXPECT_EQ(GetGroup().merge_nodes, std::vector<NodeId>{0});
+}
+
 // Applies random faults to a model in which each node stores a set of writes per group. Returns
 // whether every complete replica had every acknowledged write, and every group healed at the end.
 class RandomHistory : MapModel {
@@ -248,8 +273,8 @@ class RandomHistory : MapModel {
 
   bool IsDiskExpendable(NodeId node) const {
     for (GroupId id = 0; id < kHomeGroupCount; ++id) {
-      for (const NodeList& nodes : map.groups[id].past_write_sets) {
-        if (nodes.size() < 2 && std::ranges::count(nodes, node) > 0) return false;
+      for (const PastWriteSet& set : map.groups[id].past_write_sets) {
+        if (set.members.size() < 2 && set.Contains(node)) return false;
       }
     }
     return true;

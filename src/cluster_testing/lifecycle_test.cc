@@ -177,6 +177,9 @@ bool DoesOldDiskBecomeSource() {
 
 TEST(ColdStartTest, WaitsForCurrentReplicaIfOtherHasOldDisk) {
   EXPECT_FALSE(DoesOldDiskBecomeSource());
+  // The write counter alone suffices for a disk that is this old.
+  const ScopedRuleRemoval operator_override("merge_needs_verified_disk");
+  EXPECT_FALSE(DoesOldDiskBecomeSource());
   const ScopedRuleRemoval removal("merge_checks_write_counters");
   EXPECT_TRUE(DoesOldDiskBecomeSource());
 }

@@ -139,7 +139,9 @@ Task<> SimulatedCluster::RunProcess(SimulatedNode& node) {
       ready_flags_[node.index] = true;
       co_await membership.GetFencedEvent().Wait();
     }
+    const Epoch join_epoch = membership.GetMap().nodes.at(membership.GetNodeId()).join_epoch;
     EndIncarnation(node);
+    co_await SealDisk(node.join_options, join_epoch);
   }
 }
 

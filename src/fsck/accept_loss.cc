@@ -60,9 +60,7 @@ Task<Result<LossReport>> AssessLoss(CheckSource& source, std::vector<Incarnation
   const ClusterMap map = CO_TRY(co_await source.GetMap());
   LossReport loss;
   for (size_t id = 0; id < map.groups.size(); ++id) {
-    const GroupRecord& group = map.groups[id];
-    const bool is_waiting = !group.GetPrimary() && group.merge_nodes.empty();
-    if (map.IsLost(id) || (is_waiting && group.may_have_old_disk)) loss.groups.push_back(id);
+    if (map.IsLost(id) || map.IsUnverified(id)) loss.groups.push_back(id);
   }
   for (const auto& [incarnation, record] : map.incarnations) {
     if (record.state != IncarnationState::kFenced) continue;

@@ -37,22 +37,25 @@ HealthWarning DescribeUnavailableGroups(const ClusterStatus& status, const Clust
     const GroupRecord& group = map->groups[id];
     read_only_count += group.GetPrimary().has_value();
     replica_nodes.insert(group.assigned_nodes.begin(), group.assigned_nodes.end());
-    for (const NodeList& nodes : group.past_write_sets) {
-      replica_nodes.insert(nodes.begin(), nodes.end());
+    for (const PastWriteSet& set : group.past_write_sets) {
+      for (const PastMember& member : set.members) replica_nodes.insert(member.node);
     }
   }
   const Names required_names = SelectNodes(status, [&](const NodeStatus& node) {
     return IsDown(node) && (map == nullptr || replica_nodes.contains(node.id));
   });
   const size_t count = status.unavailable_groups.size();
-  const auto is_lost = [map](GroupId id) {
-    return map != nullptr && id < map->groups.size() &&
-           (map->IsLost(id) || map->groups[id].may_have_old_disk);
-  };
-  const std::string_view last_resort =
-      std::ranges::any_of(status.unavailable_groups, is_lost)
-          ? "; 'wutong accept-loss --dry-run' lists the affected paths"
-          : "";
+  std::string_view last_resort;
+  for (const GroupId id : status.unavailable_groups) {
+    if (map == nullptr || id >= map->groups.size()) continue;
+    if (map->IsLost(id)) {
+      last_resort = "; 'wutong accept-loss --dry-run' lists the affected paths";
+    } else if (map->IsUnverified(id) && last_resort.empty()) {
+      last_resort =
+          "; if no running node's disk was restored from a copy, 'wutong accept-loss "
+          "--trust-running-nodes' continues without loss";
+    }
+  }
   return {
       "GROUPS_UNAVAILABLE", true,
       fmt::format("{} of {} groups ({:.2g}%) cannot be written, and {} of them cannot be read",

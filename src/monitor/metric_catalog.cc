@@ -54,6 +54,7 @@ constexpr MetricDescription kCatalog[] = {
     {"resync_listed_entries_total", "Block summaries that were listed to compare replicas."},
     {"resync_pending_groups", "Replicas that this node is bringing up to date."},
     {"resync_pruned_blocks_total", "Obsolete blocks that resync removed."},
+    {"resync_recent_bytes_total", "Bytes of recent writes that this node copied as a substitute."},
     {"rpc_connection_attempts_total", "Connections that this node tried to open."},
     {"rpc_local_calls_total", "Calls to this node's own endpoint."},
     {"rpc_rejected_connections_total", "Incoming connections that failed authentication."},

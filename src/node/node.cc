@@ -92,7 +92,7 @@ Task<> Node::Leave(bool waits_for_replicas) {
     Membership& membership = *incarnation_->membership;
     membership.GetScope().Spawn(membership.Leave(waits_for_replicas));
   }
-  while (incarnation_) co_await state_changed_.Wait();
+  while (incarnation_ || is_sealing_) co_await state_changed_.Wait();
   if (controller_) co_await controller_->Resign();
 }
 
@@ -125,11 +125,18 @@ Task<Result<>> Node::Run() {
   co_await LoadControllers();
   if (environment_.disk != nullptr) CO_TRY(co_await OpenStore());
   while (!is_leaving_) {
-    BeginIncarnation(CO_TRY(co_await JoinCluster(*rpc_, MakeJoinOptions())));
+    JoinOptions join_options = MakeJoinOptions();
+    BeginIncarnation(CO_TRY(co_await JoinCluster(*rpc_, join_options)));
+    join_options.previous_map.reset();
     const Incarnation incarnation = incarnation_->membership->GetIncarnation();
     co_await incarnation_->membership->GetFencedEvent().Wait();
     previous_map_ = std::make_shared<ClusterMap>(incarnation_->membership->GetMap());
+    is_sealing_ = true;
     EndIncarnation();
+    co_await SealDisk(std::move(join_options),
+                      previous_map_->incarnations.at(incarnation).join_epoch);
+    is_sealing_ = false;
+    state_changed_.NotifyAll();
     Log(is_leaving_ ? LogLevel::kInfo : LogLevel::kWarning, "node {:?}: incarnation {} {}",
         options_.name, incarnation, is_leaving_ ? "has left" : "was fenced; rejoining");
   }

@@ -139,6 +139,7 @@ class Node {
   std::shared_ptr<const ClusterMap> previous_map_;  // From a fence until the next join starts.
   bool is_ready_ = false;
   bool is_leaving_ = false;
+  bool is_sealing_ = false;
   std::optional<Error> failure_;
   Condition state_changed_;
   TaskScope scope_;

@@ -110,8 +110,15 @@ std::string SimulatedFarm::DescribeState() {
     if (map->IsHealthy(id)) continue;
     ++count;
     const GroupRecord& group = map->groups[id];
-    text += fmt::format("\n    group {}: past_write_sets={} merge_nodes={} write_set=", id,
-                        group.past_write_sets, group.merge_nodes);
+    text += fmt::format("\n    group {}: past_write_sets=", id);
+    for (const PastWriteSet& set : group.past_write_sets) {
+      text += "[";
+      for (const auto& [node, version] : set.members) {
+        text += fmt::format("{}({}) ", node, version < set.end_version ? "unverified" : "verified");
+      }
+      text += "] ";
+    }
+    text += fmt::format("merge_nodes={} write_set=", group.merge_nodes);
     for (const Replica& replica : group.write_set) {
       text += fmt::format("{}({}) ", replica.node, replica.is_complete ? "complete" : "incomplete");
     }

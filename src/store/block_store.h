@@ -70,6 +70,7 @@ struct RangeDigest {
 struct StoreUsage {
   uint64_t capacity_bytes = 0;  // Available to file data when the store is empty.
   uint64_t used_bytes = 0;
+  uint64_t reserved_bytes = 0;  // Beyond `capacity_bytes`, for blocks other than file data.
 };
 
 // The versioned blocks of one disk. Knows nothing of replicas or the cluster map. Call it from one

@@ -113,7 +113,8 @@ uint64_t StoreWriter::GetUsedPageCount() const {
 }
 
 StoreUsage StoreWriter::GetUsage() const {
-  return {max_file_page_count_ * kPageSize, GetUsedPageCount() * kPageSize + state_.inline_bytes};
+  return {max_file_page_count_ * kPageSize, GetUsedPageCount() * kPageSize + state_.inline_bytes,
+          (state_.disk.GetSuperblock().data_page_count - max_file_page_count_) * kPageSize};
 }
 
 bool StoreWriter::AllocateExtents(PreparedWrite& write) {
