@@ -112,3 +112,14 @@ def test_accept_loss_changes_nothing_in_a_degraded_cluster(cluster):
     assert "lost groups: []" in output and "deleted" not in output
     assert cluster.get_metrics(0)["node_incarnations_total"] == 1
     verify_files(cluster.mounts[0], files)
+
+
+def test_operator_trusts_the_only_copy_after_a_crash(create_cluster):
+    cluster = create_cluster(5)
+    files = publish_tree(cluster)
+    cluster.kill_nodes(3, 4)
+    cluster.launch_nodes(3)
+    wait_until(lambda: "--trust-running-nodes" in
+               run_wutong("status", cluster.mounts[0], check=False).stdout)
+    run_wutong("accept-loss", cluster.mounts[0], "--trust-running-nodes")
+    verify_files(cluster.mounts[0], files)

@@ -57,6 +57,9 @@ LocalReplicas::LocalReplicas(Membership& membership, BlockStore& store,
   for (const GroupId group : store.ListGroups()) {
     RecordTombstone(group, membership.GetVersionClock().GetHighest());
   }
+  membership.SetOldestWriteEpochSource([this] {
+    return pending_writes_.empty() ? membership_.GetMap().epoch : pending_writes_.front().epoch;
+  });
   membership.AddMapObserver([this](const std::vector<GroupId>&) {
     const bool has_fenced_write = std::ranges::any_of(pending_writes_, [this](const auto& write) {
       return !membership_.GetMap().IsLive(write.writer);
@@ -72,7 +75,7 @@ Task<Result<>> LocalReplicas::Write(Incarnation writer, WriteBlocksRequest reque
   for (const Block& block : request.blocks) written_bytes_ += block.data.size();
   RecordTombstones(request.blocks);
   if (request.durability == Durability::kVisible) staged_blocks_.AddBlocks(request.blocks);
-  PendingWrite pending{.writer = writer};
+  PendingWrite pending{.writer = writer, .epoch = membership_.GetMap().epoch};
   pending_writes_.push_back(pending);
   std::optional<BackgroundThrottle::ForegroundTimer> timer;
   if (request.durability == Durability::kImmediate) timer.emplace(throttle_, RequestKind::kWrite);

@@ -56,6 +56,7 @@ class LocalReplicas {
  private:
   struct PendingWrite : IntrusiveListHook {
     Incarnation writer = 0;
+    Epoch epoch = 0;
   };
 
   void RecordTombstone(GroupId group, Version version);

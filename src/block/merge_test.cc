@@ -53,13 +53,20 @@ TEST(MergeTest, SubstituteHasWritesThatRestoredDiskLacks) {
 }
 
 TEST(MergeTest, SurvivesPowerLossWhileReplicaIsDown) {
-  BlockScenario cluster;
+  // A substitute that backfills makes no separate copy of the recent writes.
+  BlockScenario cluster(4, {.backfill_delay = 1s});
   cluster.StartHealthy();
   cluster.WriteText(1, "before");
+  for (size_t index = 1; index < cluster.GetClientIndex(); ++index) {
+    cluster.GetHooks(index).before_listing = [](BlockRange /*range*/) -> Task<> {
+      co_await Sleep(20s);
+    };
+  }
   cluster.KillAndFence(0);
   cluster.WriteText(2, "during");
-  cluster.GetSimulator().RunFor(10s);
+  cluster.GetSimulator().RunFor(3s);
   cluster.LosePowerOfStorageNodes();
+  for (size_t index = 1; index < cluster.GetClientIndex(); ++index) cluster.GetHooks(index) = {};
   cluster.GetSimulator().RunFor(30s);
   StartAllExcept(cluster, 0);
   ASSERT_TRUE(WaitUntilMerged(cluster));

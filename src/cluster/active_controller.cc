@@ -142,7 +142,7 @@ void ActiveController::Fence(Incarnation incarnation) {
   Log(LogLevel::kInfo, "fencing incarnation {} of node {:?} in epoch {}", incarnation, node.name,
       draft_.epoch);
   // The write counters are stored in the same transaction as this epoch.
-  node.counted_horizon = reports_.GetCountedHorizon(node);
+  node.counted_writes = reports_.GetCountedWrites(node);
   FenceIncarnation(draft_, incarnation);
   detector_.RemoveIncarnation(incarnation);
   leaving_incarnations_.erase(incarnation);

@@ -19,6 +19,15 @@ inline constexpr Version kUnboundedVersion = std::numeric_limits<Version>::max()
 
 using NodeList = boost::container::small_vector<NodeId, 3>;
 
+// The acknowledged writes of an incarnation that its disk's stored write counter covers: those
+// below version `horizon`, and those that it accepted before it installed `epoch`.
+struct CountedWrites {
+  Version horizon = 0;
+  Epoch epoch = 0;
+
+  friend bool operator==(const CountedWrites&, const CountedWrites&) = default;
+};
+
 struct NodeRecord {
   std::string name;  // Unique; chosen by the operator.
   Address address;
@@ -26,11 +35,10 @@ struct NodeRecord {
   uint64_t disk_id = 0;         // 0 if the node has no disk.
   Incarnation incarnation = 0;  // The live one, or 0 while the node is down.
   bool is_controller = false;
-  bool is_draining = false;  // Its replicas move to other nodes.
-  Epoch join_epoch = 0;      // Of its latest incarnation.
-  uint64_t fence_tick = 0;   // When its latest incarnation was fenced.
-  // As of that fence: its stored write counter covers its acknowledged writes below this version.
-  Version counted_horizon = 0;
+  bool is_draining = false;      // Its replicas move to other nodes.
+  Epoch join_epoch = 0;          // Of its latest incarnation.
+  uint64_t fence_tick = 0;       // When its latest incarnation was fenced.
+  CountedWrites counted_writes;  // As of that fence.
   // The last sequence numbers of recovered incarnations that the node's process may ask for.
   std::map<Incarnation, uint64_t> last_sequences;
 
@@ -67,10 +75,10 @@ struct Replica {
   Epoch join_epoch = 0;      // When it joined the write set.
   bool is_complete = false;  // It has every acknowledged write, and may serve reads.
   ReplicaRole role = ReplicaRole::kMember;
-  Epoch retire_epoch = 0;          // When it became kRetiring.
-  bool has_recent_writes = false;  // A substitute has sent MarkRecentWritesCopied.
+  Epoch retire_epoch = 0;            // When it became kRetiring.
+  bool needs_recent_writes = false;  // Until a substitute sends MarkRecentWritesCopied.
 
-  bool NeedsRecentWrites() const { return role == ReplicaRole::kSubstitute && !has_recent_writes; }
+  bool NeedsRecentWrites() const { return role == ReplicaRole::kSubstitute && needs_recent_writes; }
   bool NeedsResync() const { return !is_complete && role == ReplicaRole::kMember; }
   friend bool operator==(const Replica&, const Replica&) = default;
 };
@@ -87,6 +95,7 @@ struct PastMember {
 
 struct PastWriteSet {
   boost::container::small_vector<PastMember, 3> members;  // Ascending.
+  Epoch end_epoch = 0;  // A member that has installed it accepts no more writes of this set.
   Version end_version =
       kUnboundedVersion;  // Its writes from this version on are in a later set too.
 
@@ -195,7 +204,7 @@ struct ClusterMap {
       for (const PastMember& member : set.members) {
         const NodeRecord& node = nodes.at(member.node);
         Version version = member.verified_version;
-        if (node.incarnation == 0) version = std::min(version, node.counted_horizon);
+        if (node.incarnation == 0) version = std::min(version, node.counted_writes.horizon);
         if (version < set.end_version) lowest = std::min(lowest, version);
       }
     }

@@ -263,7 +263,9 @@ Task<> ClusterMember::SendHeartbeats() {
         .silent_peers = peer_monitor_.ListSilentPeers(),
         .utilization_checksum = utilization_checksum_,
         .is_voting = options_.is_controller && (!options_.is_voting || options_.is_voting()),
-        .horizon = horizon_};
+        .counted_writes = {horizon_, get_oldest_write_epoch_ && !scope_.IsClosed()
+                                         ? get_oldest_write_epoch_()
+                                         : 0}};
     // Heartbeats overlap, so that one slow answer does not delay the next renewal.
     const bool is_searching = loop_.GetTime() >= search_time_;
     for (size_t index = 0; index < link_->GetControllerCount(); ++index) {

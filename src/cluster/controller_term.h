@@ -15,7 +15,7 @@ namespace wutong {
 
 struct WriteCounter {
   uint64_t value = 0;
-  Version horizon = 0;  // `value` covers the disk's acknowledged writes below this version.
+  CountedWrites counted_writes;
 };
 
 // The highest write counter that each disk has reported, by disk id.

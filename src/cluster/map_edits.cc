@@ -73,8 +73,8 @@ struct MapChangeEditor {
   }
   Result<> operator()(const MarkRecentWritesCopied& change) const {
     return EditGroups({change.group},
-                      [&](GroupRecord& group, NodeId node, Epoch join_epoch, Epoch) {
-                        CompleteRecentCopy(group, node, join_epoch, change.first_version);
+                      [&](GroupRecord& group, NodeId node, Epoch join_epoch, Epoch epoch) {
+                        CompleteRecentCopy(group, node, join_epoch, change.first_version, epoch);
                       });
   }
   Result<> operator()(const DeclineMerge& change) const {
@@ -226,7 +226,7 @@ Result<Incarnation> AddIncarnation(ClusterMap& map, const JoinRequest& request, 
   CHECK(node.incarnation == 0);
   if (known_id && (node.disk_id != identity.disk_id || is_disk_old)) ForgetDisk(map, id);
   if (request.sealed_join_epoch != node.join_epoch)
-    LimitVerifiedVersion(map, id, node.counted_horizon);
+    LimitVerifiedVersion(map, id, node.counted_writes);
 
   node.name = identity.name;
   node.address = identity.address;

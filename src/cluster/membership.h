@@ -94,6 +94,12 @@ class Membership {
   template <typename Request>
   void Serve(std::function<ResponseTask<Request>(CallHeader, Request)> handler);
 
+  // `get_epoch` returns the epoch that was installed when this node accepted its oldest write that
+  // is not durable yet, or the current one. It is called until the scope closes.
+  void SetOldestWriteEpochSource(std::function<Epoch()> get_epoch) {
+    get_oldest_write_epoch_ = std::move(get_epoch);
+  }
+
  protected:
   // Whether calls to a peer make progress. The implementation reads and resets the flags.
   struct PeerActivity {
@@ -120,6 +126,7 @@ class Membership {
 
   RpcEndpoint& rpc_;
   std::vector<Peer> peers_;  // Indexed by NodeId. Never shrinks.
+  std::function<Epoch()> get_oldest_write_epoch_;
 
  private:
   template <typename Request>

@@ -18,7 +18,7 @@ void NodeReports::RecordJoin(const ClusterMap& map, Incarnation incarnation, con
   reports_[node] = {.disk = disk};
   bounds_[incarnation] = GetFirstVersion(map.tick);
   if (const uint64_t disk_id = map.nodes.at(node).disk_id; disk_id != 0) {
-    write_counters_.by_disk[disk_id] = {disk.write_counter, horizon};
+    write_counters_.by_disk[disk_id] = {disk.write_counter, {horizon, map.epoch}};
     have_write_counters_changed_ = true;
   }
 }
@@ -30,19 +30,25 @@ void NodeReports::RecordHeartbeat(const ClusterMap& map, const CallHeader& heade
   report = {std::max(report.installed_epoch, header.epoch), request.disk, request.resync,
             request.is_voting};
   bounds_[header.sender] = request.lower_bound;
-  RaiseWriteCounter(map.nodes.at(node), {request.disk.write_counter, request.horizon});
+  RaiseWriteCounter(map.nodes.at(node), {request.disk.write_counter, request.counted_writes});
 }
 
 void NodeReports::RaiseWriteCounter(const NodeRecord& node, WriteCounter counter) {
   if (node.disk_id == 0) return;
   WriteCounter& stored = write_counters_.by_disk[node.disk_id];
-  have_write_counters_changed_ |= counter.value > stored.value || counter.horizon > stored.horizon;
-  stored = {std::max(stored.value, counter.value), std::max(stored.horizon, counter.horizon)};
+  const auto raise = [this](uint64_t& field, uint64_t value) {
+    have_write_counters_changed_ |= value > field;
+    field = std::max(field, value);
+  };
+  raise(stored.value, counter.value);
+  raise(stored.counted_writes.horizon, counter.counted_writes.horizon);
+  raise(stored.counted_writes.epoch, counter.counted_writes.epoch);
 }
 
-Version NodeReports::GetCountedHorizon(const NodeRecord& node) const {
+CountedWrites NodeReports::GetCountedWrites(const NodeRecord& node) const {
   const auto counter = write_counters_.by_disk.find(node.disk_id);
-  return counter == write_counters_.by_disk.end() ? 0 : counter->second.horizon;
+  return counter == write_counters_.by_disk.end() ? CountedWrites()
+                                                  : counter->second.counted_writes;
 }
 
 uint64_t NodeReports::GetFreeBytes(NodeId node) const {

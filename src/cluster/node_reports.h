@@ -26,8 +26,7 @@ class NodeReports {
   Version ComputeLowestBound(const ClusterMap& map) const;
   Epoch GetInstalledEpoch(NodeId node) const;
   uint64_t GetFreeBytes(NodeId node) const;
-  // Returns WriteCounter::horizon of the node's disk.
-  Version GetCountedHorizon(const NodeRecord& node) const;
+  CountedWrites GetCountedWrites(const NodeRecord& node) const;
   // Returns the counters if they have changed since the last call.
   std::optional<WriteCounters> TakeChangedWriteCounters();
 

@@ -78,8 +78,8 @@ struct HeartbeatRequest {
   // Those that have left calls unanswered since the previous heartbeat, and sent no response.
   std::vector<Incarnation> silent_peers;
   uint32_t utilization_checksum = 0;
-  bool is_voting = false;  // In the consensus store.
-  Version horizon = 0;     // As the node knew it when it read `disk`.
+  bool is_voting = false;        // In the consensus store.
+  CountedWrites counted_writes;  // By the write counter of `disk`.
 };
 
 // Both parts are empty if no later epoch was committed in time.

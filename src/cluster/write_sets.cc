@@ -58,14 +58,17 @@ void ArchiveWriteSet(GroupRecord& group, Epoch epoch) {
   const bool is_committed = group.write_set_epoch < epoch || group.past_write_sets.empty();
   group.write_set_epoch = epoch;
   if (!is_committed || group.write_set.size() < 2) return;
-  PastWriteSet set;
+  PastWriteSet set{.end_epoch = epoch};
   for (const Replica& replica : group.write_set) InsertMember(set, replica.node);
   AppendPastWriteSet(group, std::move(set));
 }
 
 void AddReplica(GroupRecord& group, NodeId node, ReplicaRole role, Epoch epoch) {
   ArchiveWriteSet(group, epoch);
-  group.write_set.push_back({.node = node, .join_epoch = epoch, .role = role});
+  group.write_set.push_back({.node = node,
+                             .join_epoch = epoch,
+                             .role = role,
+                             .needs_recent_writes = role == ReplicaRole::kSubstitute});
 }
 
 void RemoveReplica(GroupRecord& group, NodeId node, Epoch epoch) {
@@ -78,7 +81,7 @@ void MarkReplicaComplete(GroupRecord& group, Replica& replica) {
   replica.is_complete = true;
   replica.role = ReplicaRole::kMember;
   replica.retire_epoch = 0;
-  replica.has_recent_writes = false;
+  replica.needs_recent_writes = false;
   for (PastWriteSet& set : group.past_write_sets) {
     InsertMember(set, replica.node).verified_version = kUnboundedVersion;
   }
@@ -225,6 +228,8 @@ class WriteSetPlanner {
       });
       if (candidate == candidates_.end()) break;
       AddReplica(group, candidate->second, ReplicaRole::kSubstitute, map_.epoch);
+      // A backfill that starts with the next tick would cancel the copy.
+      if (inputs_.backfill_delay_ticks <= 1) group.write_set.back().needs_recent_writes = false;
       auto entry = candidates_.extract(candidate);
       ++entry.value().first;
       candidates_.insert(std::move(entry));
@@ -298,12 +303,13 @@ void ForgetDisk(ClusterMap& map, NodeId node) {
   }
 }
 
-void LimitVerifiedVersion(ClusterMap& map, NodeId node, Version version) {
+void LimitVerifiedVersion(ClusterMap& map, NodeId node, CountedWrites counted) {
   for (GroupRecord& group : map.groups) {
     for (PastWriteSet& set : group.past_write_sets) {
+      if (set.end_epoch <= counted.epoch) continue;
       for (PastMember& member : set.members) {
         if (member.node == node)
-          member.verified_version = std::min(member.verified_version, version);
+          member.verified_version = std::min(member.verified_version, counted.horizon);
       }
     }
   }
@@ -336,17 +342,18 @@ void CompleteMerge(GroupRecord& group, NodeId node, Epoch merge_epoch, Epoch epo
   MarkReplicaComplete(group, group.write_set.front());
 }
 
-void CompleteRecentCopy(GroupRecord& group, NodeId node, Epoch join_epoch, Version first_version) {
+void CompleteRecentCopy(GroupRecord& group, NodeId node, Epoch join_epoch, Version first_version,
+                        Epoch epoch) {
   const auto substitute = std::ranges::find(group.write_set, node, &Replica::node);
   if (substitute == group.write_set.end() || substitute->join_epoch != join_epoch ||
       !substitute->NeedsRecentWrites()) {
     return;
   }
-  substitute->has_recent_writes = true;
+  substitute->needs_recent_writes = false;
   for (PastWriteSet& set : group.past_write_sets) {
     set.end_version = std::min(set.end_version, first_version);
   }
-  PastWriteSet holders{.members = {{node}}};
+  PastWriteSet holders{.members = {{node}}, .end_epoch = epoch};
   for (const Replica& replica : group.write_set) {
     if (replica.is_complete) InsertMember(holders, replica.node);
   }

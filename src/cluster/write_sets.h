@@ -33,15 +33,16 @@ bool UpdateWriteSets(ClusterMap& map, const WriteSetInputs& inputs, MergeTimers&
 void RemoveReplicas(ClusterMap& map, NodeId node);
 // Records that a node that is down no longer has the writes that it acknowledged.
 void ForgetDisk(ClusterMap& map, NodeId node);
-// Records that a node's disk may lack its acknowledged writes from `version` on.
-void LimitVerifiedVersion(ClusterMap& map, NodeId node, Version version);
+// Records that a node's disk may lack its acknowledged writes other than `counted`.
+void LimitVerifiedVersion(ClusterMap& map, NodeId node, CountedWrites counted);
 // Takes the operator's word that the live nodes have every write of `group` that they acknowledged.
 void TrustLiveMembers(ClusterMap& map, GroupId group);
 
 // These ignore a report that no longer matches `group`.
 void CompleteResync(GroupRecord& group, NodeId node, Epoch join_epoch, Epoch epoch);
 void CompleteMerge(GroupRecord& group, NodeId node, Epoch merge_epoch, Epoch epoch);
-void CompleteRecentCopy(GroupRecord& group, NodeId node, Epoch join_epoch, Version first_version);
+void CompleteRecentCopy(GroupRecord& group, NodeId node, Epoch join_epoch, Version first_version,
+                        Epoch epoch);
 void ReplaceMergeTarget(GroupRecord& group, NodeId node, Epoch merge_epoch);
 
 }  // namespace wutong

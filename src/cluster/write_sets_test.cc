@@ -75,7 +75,7 @@ TEST_F(WriteSetTest, AddsSubstituteInEpochOfFence) {
   EXPECT_EQ(GetGroup().primary_epoch, epoch);
   EXPECT_EQ(GetGroup().write_set_epoch, epoch);
   EXPECT_EQ(*GetGroup().FindReplica(substitute),
-            (Replica{substitute, epoch, false, ReplicaRole::kSubstitute}));
+            (Replica{substitute, epoch, false, ReplicaRole::kSubstitute, 0, true}));
 }
 
 TEST_F(WriteSetTest, ReturnsHomeAfterResync) {
