@@ -34,8 +34,9 @@ void PrintRepair(const Finding& finding) {
 }
 
 Result<> TrustRunningNodes(const NodeSelector& node) {
-  const std::unique_ptr<CheckSource> source = ConnectCheckSource(TRY(node.FindRuntimeDirectory()));
   RealEventLoop loop;
+  const std::unique_ptr<CheckSource> source =
+      TRY(ConnectCheckSource(loop, TRY(node.FindRuntimeDirectory())));
   TRY(loop.RunTask(source->ChangeMap(TrustLiveDisks{})));
   fmt::print("Groups with a copy on the running nodes merge within {} s; see 'wutong status'.\n",
              kMergeDelay / 1s);
