@@ -47,21 +47,23 @@ Sequence Change::Commit(Visibility visibility) {
     encoded_directory = bucket.directory;
   }
   const auto [sequence, version] = session_.log.Append(std::move(transaction_));
-  const bool is_provisional = visibility == Visibility::kWhenDurable;
-  if (is_provisional) session_.provisional.RecordChange(sequence);
-  for (CachedInode* cached : inodes_) {
-    cached->version = version;
-    cached->sequence = sequence;
-    if (is_provisional) cached->provisional_sequence = sequence;
-  }
+  const auto record_change = [&](CachedInode& cached) {
+    cached.version = version;
+    cached.sequence = sequence;
+  };
+  for (CachedInode* cached : inodes_) record_change(*cached);
+  for (const BucketChange& bucket : buckets_) record_change(*bucket.directory);
+  if (visibility == Visibility::kWhenDurable) MarkProvisional(sequence);
+  return sequence;
+}
+
+void Change::MarkProvisional(Sequence sequence) {
+  session_.provisional.RecordChange(sequence);
+  for (CachedInode* cached : inodes_) cached->provisional_sequence = sequence;
   for (const BucketChange& bucket : buckets_) {
-    bucket.directory->version = version;
-    bucket.directory->sequence = sequence;
-    if (!is_provisional) continue;
     bucket.directory->provisional_bucket_sequence = sequence;
     session_.provisional.RecordBucketChange(bucket.number, sequence);
   }
-  return sequence;
 }
 
 }  // namespace wutong

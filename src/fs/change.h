@@ -33,6 +33,8 @@ class Change {
   void AddOrphan(InodeNumber inode);
 
   Sequence Commit(Visibility visibility = Visibility::kWhenDurable);
+  // Turns a Commit with Visibility::kImmediate, which returned `sequence`, into the other kind.
+  void MarkProvisional(Sequence sequence);
 
  private:
   struct BucketChange {

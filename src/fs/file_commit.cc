@@ -72,6 +72,7 @@ class DataCommit {
   Task<Result<>> Run(CommitOptions options) {
     file_.uploading = file_.dirty.ExtractPrefix(options.end);
     const Timestamp write_time = file_.write_time;
+    const Timestamp modify_time = file_.modify_time;
     if (options.restores_redundancy) AddOutdatedWindows();
     if (file_.uploading.IsEmpty() && writes_.empty()) co_return {};
 
@@ -102,7 +103,7 @@ class DataCommit {
     for (auto& [offset, write] : writes_) ApplyWindow(change, offset, write);
     inode.status.size = std::max(inode.status.size, end);
     if (!file_.uploading.IsEmpty()) {
-      inode.status.modify_time = write_time;
+      inode.status.modify_time = modify_time;
       inode.status.change_time = std::max(inode.status.change_time, write_time);
     }
     map_.PutPages(change);

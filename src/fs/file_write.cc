@@ -75,7 +75,7 @@ void BufferWrite(Session& session, CachedInode& cached, OpenFile& file, uint64_t
                  Buffer data) {
   SetListedInLog(session, file, true);
   file.dirty.Insert(offset, std::move(data));
-  file.write_time = session.GetTimestamp();
+  file.write_time = file.modify_time = session.GetTimestamp();
   file.write_version = session.membership.GetVersionClock().IssueVersion();
   file.known_data_version = cached.inode.data_version;
   session.open_files.UpdateBuffers(file, session.log.GetDurableSequence());

@@ -116,7 +116,7 @@ Attributes MakeAttributes(Session& session, const LockedInode& locked) {
   if (file && file->HasBufferedData()) {
     status.size = std::max({status.size, file->dirty.GetEnd(), file->uploading.GetEnd()});
     status.allocated_bytes += file->dirty.GetByteCount() + file->uploading.GetByteCount();
-    status.modify_time = file->write_time;
+    status.modify_time = file->modify_time;
     status.change_time = std::max(status.change_time, file->write_time);
     attributes.data_version = file->write_version;
   }

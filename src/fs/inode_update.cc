@@ -27,11 +27,8 @@ Task<Result<LockedInode>> LockForUpdate(Session& session, InodeNumber inode,
 bool IsRedundant(const Session& session, const CachedInode& cached,
                  const AttributeChanges& changes) {
   const InodeStatus& status = cached.inode.status;
-  const std::shared_ptr<OpenFile> file = session.open_files.FindFile(cached.number);
-  const bool is_as_created =
-      file && file->pending_create && file->pending_create->sequence == cached.sequence;
-  return (is_as_created || cached.sequence <= session.log.GetDurableSequence()) && !changes.size &&
-         !changes.access_time && !changes.modify_time && (status.mode & (S_ISUID | S_ISGID)) == 0 &&
+  return !HasProvisionalChange(session, cached) && !changes.size && !changes.access_time &&
+         !changes.modify_time && (status.mode & (S_ISUID | S_ISGID)) == 0 &&
          ((changes.mode.value_or(status.mode) ^ status.mode) & ALLPERMS) == 0 &&
          changes.uid.value_or(status.uid) == status.uid &&
          changes.gid.value_or(status.gid) == status.gid;
@@ -55,6 +52,27 @@ struct InodeUpdate {
   Visibility visibility = Visibility::kWhenDurable;
 };
 
+// Commits a change to the attributes of `cached`. Returns the record to wait for, or 0 if that is
+// the record of the file's create: a crash then keeps both or neither, and a fence restores both.
+// Archivers set the times and the mode of each file before they close it.
+Sequence CommitAttributeChange(Session& session, Change& change, CachedInode& cached) {
+  const std::shared_ptr<OpenFile> file = session.open_files.FindFile(cached.number);
+  if (!file || !file->pending_create || HasProvisionalChange(session, cached)) {
+    return change.Commit();
+  }
+  const Sequence sequence = change.Commit(Visibility::kImmediate);
+  if (sequence != file->pending_create->sequence && IsRuleEnabled("attributes_with_create")) {
+    change.MarkProvisional(sequence);
+    return sequence;
+  }
+  Inode& created = file->pending_create->inode;
+  created.status = cached.inode.status;
+  created.status.size = created.status.allocated_bytes = 0;  // The writes are restored separately.
+  created.extended_attributes = cached.inode.extended_attributes;
+  if (!file->HasBufferedData()) file->modify_time = created.status.modify_time;
+  return 0;
+}
+
 void ApplyAttributeChanges(Inode& inode, const AttributeChanges& changes) {
   if (changes.clears_set_id_bits) ClearSetIdBits(inode);
   if (changes.mode) SetMode(inode, *changes.mode);
@@ -66,8 +84,8 @@ void ApplyAttributeChanges(Inode& inode, const AttributeChanges& changes) {
   status.modify_time = changes.modify_time.value_or(status.modify_time);
 }
 
-// Takes constant time at any size. On success, an update with Visibility::kImmediate leaves the
-// inode without a provisional change.
+// Takes constant time at any size. Returns 0 like CommitAttributeChange. On success, an update with
+// Visibility::kImmediate leaves the inode without a provisional change.
 Task<Result<Sequence>> CommitUpdate(Session& session, CachedInode& cached, InodeUpdate update,
                                     const CallStatus* call) {
   Inode& inode = cached.inode;
@@ -106,6 +124,7 @@ Task<Result<Sequence>> CommitUpdate(Session& session, CachedInode& cached, Inode
   if (const std::shared_ptr<OpenFile> file = session.open_files.FindFile(cached.number)) {
     file->known_data_version = inode.data_version;
   }
+  if (!changes_contents) co_return CommitAttributeChange(session, change, cached);
   co_return change.Commit(update.visibility);
 }
 
@@ -132,6 +151,7 @@ Task<Result<Attributes>> UpdateAttributes(Session& session, InodeNumber inode,
   }
   const Sequence sequence =
       CO_TRY(co_await CommitUpdate(session, *locked.cached, {changes}, pending.call));
+  if (sequence == 0) co_return MakeAttributes(session, locked);
   // After a fence, no lock covers the pending value.
   Attributes attributes = MakeAttributes(session, locked);
   attributes.is_cacheable = false;
@@ -166,7 +186,8 @@ Task<Result<>> ChangeExtendedAttribute(Session& session, InodeNumber inode, cons
   Change change(session);
   locked.GetInode().status.change_time = change.GetTime();
   change.PutInode(*locked.cached);
-  co_return co_await WaitForCommit<void>(session, pending, change.Commit(), {});
+  co_return co_await WaitForCommit<void>(
+      session, pending, CommitAttributeChange(session, change, *locked.cached), {});
 }
 
 Task<Result<>> AllocateFileRange(Session& session, OpenFile& file, int mode, uint64_t offset,

@@ -50,6 +50,7 @@ struct OpenFile {
   Condition upload_progress;
 
   Timestamp write_time;       // Of the last write.
+  Timestamp modify_time;      // The same, unless a call has set another since.
   Version write_version = 0;  // Stands in for the inode's `data_version` while data is buffered.
   Version known_data_version = 0;  // The inode's, when this node last wrote to it.
 

@@ -153,6 +153,69 @@ INSTANTIATE_TEST_SUITE_P(Calls, ProvisionalChangeTest,
                              {"RemovalOfDirectoryByLookup", RemoveDirectory, LookUpDirectory}}),
                          [](const auto& info) { return info.param.name; });
 
+// Sets every attribute of an open file, as an archiver does.
+Task<Result<>> SetAllAttributes(FileSystem& file_system, InodeNumber inode) {
+  CO_TRY(co_await file_system.SetAttributes(inode, {.modify_time = Timestamp{5, 6}}));
+  CO_TRY(co_await file_system.SetAttributes(inode, {.mode = kChangedMode, .uid = 7}));
+  co_return co_await file_system.SetExtendedAttribute(inode, "user.name", "value", 0);
+}
+
+// Returns whether node 0 sees what SetAllAttributes sets.
+bool HasAllAttributes(FaultTestFarm& farm, const std::string& path) {
+  const Attributes attributes = farm.Call(0, &PathClient::GetAttributes, path);
+  const InodeStatus& status = attributes.status;
+  return status.modify_time == Timestamp{5, 6} && (status.mode & ALLPERMS) == kChangedMode &&
+         status.uid == 7 &&
+         farm.RunTask(0, farm.GetFileSystem(0).GetExtendedAttributes(attributes.inode))->size() ==
+             1;
+}
+
+// Creates "/new" with `data`, and leaves it open.
+OpenedFile CreateOpenFile(FaultTestFarm& farm, const std::string& data) {
+  const OpenedFile file =
+      farm.RunTask(kCutOffNode,
+                   farm.GetFileSystem(kCutOffNode).Create(kRootInode, "new", {S_IFREG}))
+          .value();
+  farm.Call(kCutOffNode, &PathClient::Write, file.handle, 0, data);
+  return file;
+}
+
+TEST(NewFileAttributesTest, NeedNoFlushAndAreRestoredAfterFence) {
+  for (const size_t size : {size_t{0}, size_t{100}, 20 * kKiB}) {
+    FaultTestFarm farm;
+    const std::string data = GenerateBytes(1, size);
+    farm.Call(kCutOffNode, &PathClient::WriteFile, "/first", data);  // Reserves block numbers.
+    farm.RunFor(1s);
+    const Incarnation incarnation = farm.GetMembership(kCutOffNode).GetIncarnation();
+    const OpenedFile file = CreateOpenFile(farm, data);
+    farm.SetIsolated(kCutOffNode, true);
+    const PendingCall<void> call = farm.StartTask(
+        kCutOffNode,
+        SetAllAttributes(farm.GetFileSystem(kCutOffNode), file.entry.attributes.inode));
+    farm.WaitForRecovery(incarnation, 0);
+    ASSERT_TRUE(call->has_value() && **call) << "size=" << size;
+    EXPECT_EQ(GetErrno(farm.TryCall(0, &PathClient::GetAttributes, "/new")), ENOENT);
+
+    farm.SetIsolated(kCutOffNode, false);
+    farm.Call(kCutOffNode, &PathClient::Close, file.handle);
+    EXPECT_TRUE(HasAllAttributes(farm, "/new")) << "size=" << size;
+    EXPECT_TRUE(farm.Call(0, &PathClient::ReadFile, "/new") == data) << "size=" << size;
+    farm.ExpectClean();
+  }
+}
+
+TEST(NewFileAttributesTest, SurviveCrashIfTheCreateDoes) {
+  ExpectRuleIsNeeded("attributes_with_create", [] {
+    FaultTestFarm farm;
+    const OpenedFile file = CreateOpenFile(farm, "");
+    farm.RunFor(100ms);  // The create's record is sent after 50 ms.
+    EXPECT_TRUE(farm.RunTask(kCutOffNode, SetAllAttributes(farm.GetFileSystem(kCutOffNode),
+                                                           file.entry.attributes.inode)));
+    farm.KillAndRecover(kCutOffNode, 0);
+    return HasAllAttributes(farm, "/new");
+  });
+}
+
 // Otherwise a fence would restore the written data in a file that has its set-user-id bit again.
 TEST(SetIdBitsTest, StayClearedWhenWriteIsRestored) {
   ExpectRuleIsNeeded("durable_observations", [] {

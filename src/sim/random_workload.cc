@@ -97,6 +97,7 @@ class RandomWorkload::Client {
   uint64_t SelectRangeStart(InodeNumber inode) {
     return random_.GenerateBool(0.1) ? GetDistantSlot(client_.GetSlotSize(inode)) : 0;
   }
+  uint32_t SelectMode() { return 1 + random_.GenerateIndex(ACCESSPERMS); }
   size_t SelectWriteSize() { return 1 + random_.GenerateIndex(2); }
 
   Task<std::optional<RecordedHandle>> OpenOrCreate(Name name, bool truncates) {
@@ -131,6 +132,8 @@ class RandomWorkload::Client {
     const auto handle = co_await client_.Create(co_await SelectFileName());
     if (!handle) co_return;
     co_await WriteSequentially(*handle);
+    if (random_.GenerateBool(0.3)) co_await client_.SetMode({handle->inode}, SelectMode());
+    if (random_.GenerateBool(0.3)) co_await client_.SetExtendedAttribute({handle->inode});
     co_await CloseOrKeep(*handle, true);
   }
 
@@ -206,7 +209,7 @@ class RandomWorkload::Client {
 
   Task<> SetMode() {
     const InodeReference found = co_await SelectInode();
-    if (found.inode != 0) co_await client_.SetMode(found, 1 + random_.GenerateIndex(ACCESSPERMS));
+    if (found.inode != 0) co_await client_.SetMode(found, SelectMode());
   }
 
   Task<> GetAttributes() {
@@ -279,7 +282,7 @@ class RandomWorkload::Client {
   Task<> ChangeFile(Name name, InodeReference file) {
     switch (random_.GenerateIndex(5)) {
       case 0:
-        return client_.SetMode(file, 1 + random_.GenerateIndex(ACCESSPERMS));
+        return client_.SetMode(file, SelectMode());
       case 1:
         return client_.Truncate(file, 0);
       case 2:
