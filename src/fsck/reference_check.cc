@@ -97,9 +97,20 @@ class ReferenceCheck {
     return repairs;
   }
 
-  // Only the first finding of a file has the repairs.
+  // Only the first finding of a file has the repairs. A block that is merely unavailable causes
+  // none.
   void ReportDamagedFile(InodeNumber file, BlockNumber block, Version witness, bool is_in_use,
                          std::string_view part) {
+    if (!inventory_.IsAvailable(block)) {
+      if (is_in_use)
+        Report({.kind = FindingKind::kUnavailablePath,
+                .block = block,
+                .witness = witness,
+                .description = fmt::format("{} {:#x} is in the unavailable group {}", part, block,
+                                           GetGroupId(block)),
+                .affected_inode = file});
+      return;
+    }
     Finding finding{FindingKind::kMissingBlock, block, witness,
                     fmt::format("{} {:#x} of inode {} is absent", part, block, file)};
     if (is_in_use) {

@@ -110,6 +110,22 @@ TEST(GroupLossTest, RepairKeepsEveryUnreportedFileAndReusesNoInodeNumber) {
   for (uint64_t seed = 1; seed <= 6; ++seed) EXPECT_EQ(RunLossScenario(seed, seed % 2 == 0), 0);
 }
 
+TEST(GroupLossTest, AnUnavailableGroupCausesNoRepair) {
+  LossScenario farm(1);
+  farm.WriteTree("/before");
+  farm.ExpectClean();
+  farm.EraseDisks(farm.ListReplicaIndexes(*farm.GetNode(3)->GetIncarnation()->log->GetGroup()));
+  size_t unavailable_data_count = 0;
+  const CheckReport report = farm.RunFileSystemCheck(0, {.writes_logs_home = false}).value();
+  for (const Finding& finding : report.findings) {
+    EXPECT_TRUE(finding.repairs.empty()) << finding.description;
+    unavailable_data_count +=
+        finding.kind == FindingKind::kUnavailablePath &&
+        finding.block >= MakeBlockNumber(GetGroupId(finding.block), kFirstDataIndex);
+  }
+  EXPECT_GT(unavailable_data_count, 0);
+}
+
 TEST(GroupLossTest, AllocatableIndexesOfSuccessiveLossesAreDisjoint) {
   for (const bool is_for_data : {false, true}) {
     uint64_t previous_end = is_for_data ? kFirstDataIndex : kFirstMetadataIndex;
