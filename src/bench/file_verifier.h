@@ -42,12 +42,12 @@ class FileVerifier {
   std::unordered_set<std::string> ListDirectory(
       const std::string& path, const std::function<bool(const std::string&)>& visit = {});
 
+  void ReportError(std::string_view operation, const std::string& path, int error);
   void ReportWrongAnswer(std::string_view problem, const std::string& path);
   uint64_t GetErrorCount() const { return error_count_; }
   uint64_t GetWrongAnswerCount() const { return wrong_answer_count_; }
 
  private:
-  void ReportError(std::string_view operation, const std::string& path, int error);
   void ReportFailureOnExistingFile(std::string_view operation, const std::string& path, int error);
   // `error` is 0 if the operation succeeded.
   bool VerifyNotFound(std::string_view operation, const std::string& path, int error);

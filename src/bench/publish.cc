@@ -55,11 +55,8 @@ class PublishWorkload {
     Report report;
     PublishFiles(report);
     TRY(CombineHostResults());
-    report.AddMainPhase(results_.phase);
+    results_.AddToReport(report);
     report.AddValue("mib_per_second", results_.byte_count / results_.phase.seconds / kMiB);
-    report.AddValue("first_p50_ms", results_.first_latency.GetQuantileMs(0.5));
-    report.AddValue("first_p99_ms", results_.first_latency.GetQuantileMs(0.99));
-    report.AddValue("first_max_ms", results_.first_latency.GetQuantileMs(1));
     if (options_.host_index < options_.directory_count) {
       report.AddValue("listed_per_second", VerifyListings());
     }
@@ -181,18 +178,8 @@ class PublishWorkload {
   }
 
   Result<> CombineHostResults() {
-    Result<> timeline_result;
-    const auto merge_records = [&](std::vector<HostRecord> records) {
-      PublishResults all;
-      for (HostRecord& record : records) all.MergeRecord(std::move(record));
-      if (!options_.timeline_path.empty())
-        timeline_result = all.WriteTimeline(options_.timeline_path);
-      all.timeline.clear();
-      return all.EncodeRecord();
-    };
-    const HostRecord own_record = std::exchange(results_, {}).EncodeRecord();
-    results_.MergeRecord(TRY(CombineRecords(options_, "published", own_record, merge_records)));
-    if (results_.workers.size() == worker_count_) return timeline_result;
+    TRY(results_.CombineOverHosts(options_));
+    if (results_.workers.size() == worker_count_) return {};
     return MakeError(ErrorCode::kInvalidArgument,
                      "the hosts reported {} threads, expected {}; every host must have the same "
                      "options and mount count",

@@ -12,6 +12,27 @@ void PublishResults::AddToTimeline(double end_seconds, double latency_seconds) {
   timeline[index].RecordSeconds(latency_seconds);
 }
 
+Result<> PublishResults::CombineOverHosts(const WorkloadOptions& options) {
+  Result<> timeline_result;
+  const auto merge_records = [&](std::vector<HostRecord> records) {
+    PublishResults all;
+    for (HostRecord& record : records) all.MergeRecord(std::move(record));
+    if (!options.timeline_path.empty()) timeline_result = all.WriteTimeline(options.timeline_path);
+    all.timeline.clear();
+    return all.EncodeRecord();
+  };
+  const HostRecord own_record = std::exchange(*this, {}).EncodeRecord();
+  MergeRecord(TRY(CombineRecords(options, "published", own_record, merge_records)));
+  return timeline_result;
+}
+
+void PublishResults::AddToReport(Report& report) const {
+  report.AddMainPhase(phase);
+  report.AddValue("first_p50_ms", first_latency.GetQuantileMs(0.5));
+  report.AddValue("first_p99_ms", first_latency.GetQuantileMs(0.99));
+  report.AddValue("first_max_ms", first_latency.GetQuantileMs(1));
+}
+
 Result<> PublishResults::WriteTimeline(const std::string& path) const {
   std::ofstream output(path);
   output << "seconds,per_second,p50_ms,p99_ms,max_ms\n";

@@ -35,6 +35,8 @@ struct WorkloadOptions {
   size_t host_count = 1;
   double start_time = 0;  // Unix time; 0: when every host is ready.
   std::string timeline_path;
+  std::string address = "127.0.0.1";  // With an optional port.
+  size_t server_count = 16;  // Per directory.
   bool uses_fsync = false;
   bool uses_rename = false;
   bool keeps_files = false;
@@ -53,6 +55,7 @@ Result<Report> RunRace(const WorkloadOptions& options, FileVerifier& verifier);
 Result<Report> RunHandoff(const WorkloadOptions& options, FileVerifier& verifier);
 Result<Report> RunAssets(const WorkloadOptions& options, FileVerifier& verifier);
 Result<Report> RunColdRead(const WorkloadOptions& options, FileVerifier& verifier);
+Result<Report> RunTcpLimit(const WorkloadOptions& options, FileVerifier& verifier);
 Result<Report> RunStream(const WorkloadOptions& options, FileVerifier& verifier);
 
 }  // namespace wutong::bench
