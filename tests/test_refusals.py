@@ -98,18 +98,19 @@ def test_node_with_another_key_cannot_join(create_cluster):
 def test_request_without_the_key_gets_no_response(shared_cluster, method, key):
     rejection_count = shared_cluster.get_metrics(0).get("rpc_rejected_connections_total", 0)
     with connect_to_node(shared_cluster) as connection:
-        server_nonce = connection.recv(23, socket.MSG_WAITALL)[6:22]
+        nonce = bytes(16)
+        connection.sendall(encode_frame(bytes([WIRE_VERSION, 16]) + nonce + bytes([0, 0])))
+        server_nonce = connection.recv(56, socket.MSG_WAITALL)[6:22]
         frames = b""
         if key:
-            nonce = bytes(16)
             proof = hmac.digest(key, b"wutong client " + server_nonce + nonce, hashlib.sha256)
-            frames = encode_frame(bytes([WIRE_VERSION, 16]) + nonce + bytes([32]) + proof)
-        connection.sendall(frames + encode_frame(bytes([1, method, 0, 1, 1, 1, 1, 0, 1])))
-        assert receive_frames(connection) in ([], [b"\0"])  # At most the empty proof.
+            frames = encode_frame(bytes([32]) + proof)
+        connection.sendall(frames + encode_frame(bytes([0, 1, method, 0, 1, 1, 1, 1, 0, 1])))
+        assert receive_frames(connection) == []
     assert shared_cluster.get_metrics(0)["rpc_rejected_connections_total"] == rejection_count + 1
 
 
-@pytest.mark.parametrize("data", [b"\xff\xff\xff\x7f", encode_frame(bytes(129)), encode_frame(b""),
+@pytest.mark.parametrize("data", [b"\xff\xff\xff\x7f", encode_frame(bytes(513)), encode_frame(b""),
                                   encode_frame(b"\xff" * 20), b"GET / HTTP/1.0\r\n\r\n"],
                          ids=["2GiB", "oversized", "empty", "malformed", "http"])
 def test_bad_frame_closes_connection(shared_cluster, directories, data):

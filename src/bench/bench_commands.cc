@@ -36,7 +36,8 @@ constexpr Workload kAssets{"assets", "Load shared assets through a search path",
 constexpr Workload kStream{"stream", "Write and read one large file per mount", bench::RunStream};
 constexpr Workload kColdRead{"cold-read", "Read a new file from one mount, then another from all",
                              bench::RunColdRead};
-constexpr Workload kTcpLimit{"tcp-limit", "Make the round trips of publish over plain TCP", bench::RunTcpLimit};
+constexpr Workload kTcpLimit{"tcp-limit", "Make the round trips of publish over plain TCP",
+                             bench::RunTcpLimit};
 
 struct StandardCase {
   const char* name;
@@ -104,7 +105,8 @@ void AddWorkloadOptions(CLI::App& command, WorkloadOptions& options) {
   command.add_option("--timeline", options.timeline_path,
                      "publish: host 0 writes rate and latency over time to this CSV file");
   command.add_option("--address", options.address, "tcp-limit: where this host listens")
-      ->capture_default_str()->type_name("IP[:PORT]");
+      ->capture_default_str()
+      ->type_name("IP[:PORT]");
   add_number("--servers", options.server_count, 1, 4096, "tcp-limit: servers per directory");
   command.add_flag("--list-stat", options.lists_attributes,
                    "publish: each listing also stats its entries, like ls -l");
@@ -206,7 +208,8 @@ void AddBenchCommands(CLI::App& app, int& exit_code) {
       app.add_subcommand("bench", "Measure and verify a shared file system through its mounts");
   bench->require_subcommand(1);
   bench->footer("Example: wutong bench suite /mnt/0,/mnt/1,/mnt/2 hot-directory --fsync");
-  for (const Workload& workload : {kPublish, kRace, kHandoff, kAssets, kStream, kColdRead, kTcpLimit}) {
+  for (const Workload& workload :
+       {kPublish, kRace, kHandoff, kAssets, kStream, kColdRead, kTcpLimit}) {
     CLI::App* const command = bench->add_subcommand(workload.name, workload.description);
     command->footer(fmt::format("Example: wutong bench {} --mounts /mnt/0,/mnt/1", workload.name));
     const auto options = std::make_shared<WorkloadOptions>();

@@ -1,10 +1,11 @@
-// The round trips of `publish` over plain TCP, with no file system, disk or authentication: an upper
-// limit that the network and the processors set. The mounts serve only to coordinate the hosts.
+// The round trips of `publish` over plain TCP, with no file system, disk or authentication: an
+// upper limit that the network and the processors set. The mounts serve only to coordinate the
+// hosts.
 #include <boost/asio/co_spawn.hpp>
-#include <boost/asio/use_awaitable.hpp>
 #include <boost/asio/detached.hpp>
 #include <boost/asio/ip/tcp.hpp>
 #include <boost/asio/read.hpp>
+#include <boost/asio/use_awaitable.hpp>
 #include <boost/asio/write.hpp>
 #include <deque>
 #include <mutex>
@@ -45,8 +46,7 @@ asio::awaitable<void> AcceptConnections(Tcp::acceptor& acceptor) {
 class RoundTripClient {
  public:
   RoundTripClient(asio::io_context& context, Tcp::endpoint peer)
-      : socket_(context), peer_(std::move(peer))
-      {}
+      : socket_(context), peer_(std::move(peer)) {}
 
   void CallPeer(size_t request_size) {
     const std::lock_guard lock(mutex_);

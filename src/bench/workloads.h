@@ -36,7 +36,7 @@ struct WorkloadOptions {
   double start_time = 0;  // Unix time; 0: when every host is ready.
   std::string timeline_path;
   std::string address = "127.0.0.1";  // With an optional port.
-  size_t server_count = 16;  // Per directory.
+  size_t server_count = 16;           // Per directory.
   bool uses_fsync = false;
   bool uses_rename = false;
   bool keeps_files = false;

@@ -88,6 +88,12 @@ class Membership {
   template <typename Request>
   ResponseTask<Request> Call(NodeId node, Request request, CallOptions options = {});
 
+  // Starts to connect to `node`, for calls that are likely to follow.
+  void PrepareConnection(NodeId node) {
+    if (node < peers_.size() && peers_[node].record != nullptr)
+      rpc_.PrepareConnection(*peers_[node].address);
+  }
+
   // Serves `Request` in this incarnation's scope. `handler` starts once the sender's epoch is
   // installed, and only if the sender is live; otherwise the caller gets kFenced. Requests of one
   // sender on one channel start in order.

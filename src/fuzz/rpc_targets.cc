@@ -85,7 +85,7 @@ void SendFrames(Connection& connection, FuzzInput& input, const auto& message) {
 Task<> ImitateServer(Listener& listener, FuzzInput& input, bool is_authenticated) {
   const std::unique_ptr<Connection> connection = co_await listener.Accept();
   if (is_authenticated) CHECK(co_await RunServerHandshake(*connection, kClusterKey));
-  SendFrames(*connection, input, std::pair(ResponsePrefix{1}, Block{}));
+  SendFrames(*connection, input, std::pair(CallPrefix(ResponsePrefix{1}), Block{}));
   co_await Sleep(10ms);
 }
 
@@ -116,7 +116,8 @@ bool FuzzRpcFrames(FuzzInput& input) {
         simulator.RunTask(peer, peer.GetNetwork().Connect(machine.GetAddress())).value();
     if (is_authenticated)
       CHECK(simulator.RunTask(peer, RunClientHandshake(*connection, kClusterKey)));
-    SendFrames(*connection, input, std::pair(RequestPrefix{1, Request::kMethod}, Request{}));
+    SendFrames(*connection, input,
+               std::pair(CallPrefix(RequestPrefix{1, Request::kMethod}), Request{}));
     simulator.RunFor(10ms);
     is_accepted = machine.GetMetrics().GetValue(
                       fmt::format("rpc_method_{}_requests_total", Request::kMethod)) > 0;

@@ -58,9 +58,10 @@ Result<OwnedDescriptor> CreateSocket(const SocketAddress& address) {
     int name;
     int value;
   };
-  constexpr std::array<Option, 6> kOptions = {{
+  constexpr std::array<Option, 7> kOptions = {{
       {SOL_SOCKET, SO_REUSEADDR, 1},
       {IPPROTO_TCP, TCP_NODELAY, 1},
+      {IPPROTO_TCP, TCP_QUICKACK, 0},  // The last packet of a connect carries the first frame.
       {SOL_SOCKET, SO_KEEPALIVE, 1},
       {IPPROTO_TCP, TCP_KEEPIDLE, kKeepaliveIdleTime / 1s},
       {IPPROTO_TCP, TCP_KEEPINTVL, kKeepaliveInterval / 1s},

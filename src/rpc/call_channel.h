@@ -3,7 +3,6 @@
 
 #include <boost/intrusive/set.hpp>
 #include <memory>
-#include <string_view>
 
 #include "rpc/dispatcher.h"
 #include "rpc/wire_format.h"
@@ -43,27 +42,6 @@ class CallChannel {
   boost::intrusive::set<PendingCall, boost::intrusive::constant_time_size<false>,
                         boost::intrusive::key_of_value<GetCallId>>
       calls_;
-};
-
-// Connects on the first call, and again on the first call after a failure. No call is sent twice.
-class RemoteChannel final : public CallChannel {
- public:
-  // `cluster_key` must outlive this object.
-  RemoteChannel(EventLoop& loop, Network& network, Address address, std::string_view cluster_key)
-      : network_(network), address_(std::move(address)), cluster_key_(cluster_key), scope_(loop) {}
-
-  void StartCall(PendingCall& call) override;
-
- private:
-  Task<> RunConnection();
-  Task<Result<>> ConnectAndReceive();
-
-  Network& network_;
-  Address address_;
-  std::string_view cluster_key_;
-  std::unique_ptr<Connection> connection_;  // Null until it is authenticated.
-  FrameWriter writer_;
-  TaskScope scope_;
 };
 
 // Calls the endpoint's own handlers. As with a remote call, they never run on the caller's stack,

@@ -21,7 +21,8 @@ std::string GenerateNonce() {
 // `role` differs between the sides, so that a proof cannot be reflected.
 std::string ComputeProof(std::string_view key, std::string_view role, const HelloFrame& server,
                          const HelloFrame& client) {
-  return ComputeHmacSha256(key, fmt::format("wutong {} {}{}", role, server.nonce, client.nonce));
+  return ComputeHmacSha256(key, fmt::format("wutong {} {}{}{}", role, server.nonce, client.nonce,
+                                            client.return_address));
 }
 
 Result<> VerifyProof(std::string_view proof, std::string_view expected) {
@@ -30,10 +31,6 @@ Result<> VerifyProof(std::string_view proof, std::string_view expected) {
     return {};
   }
   return MakeError(ErrorCode::kUnauthenticated, "the peer has a different cluster key");
-}
-
-void SendFrame(Connection& connection, const auto& frame) {
-  FrameWriter().Send(connection, frame, Encoder());
 }
 
 Task<Result<HelloFrame>> ReceiveHello(Connection& connection) {
@@ -51,28 +48,32 @@ Task<Result<HelloFrame>> ReceiveHello(Connection& connection) {
   co_return hello;
 }
 
-Task<Result<>> ExchangeClientFrames(Connection& connection, std::string_view key) {
-  const HelloFrame server = CO_TRY(co_await ReceiveHello(connection));
-  HelloFrame client{.nonce = GenerateNonce()};
-  client.proof = ComputeProof(key, "client", server, client);
+Task<Result<>> ExchangeClientFrames(Connection& connection, std::string_view key,
+                                    Address return_address) {
+  const HelloFrame client{.nonce = GenerateNonce(), .return_address = std::move(return_address)};
   SendFrame(connection, client);
-  Buffer frame = CO_TRY(co_await connection.Receive(kMaxHandshakeFrameSize));
-  const HandshakeResultFrame result = CO_TRY(Decode<HandshakeResultFrame>(std::move(frame)));
-  co_return VerifyProof(result.proof, ComputeProof(key, "server", server, client));
-}
-
-Task<Result<>> ExchangeServerFrames(Connection& connection, std::string_view key) {
-  const HelloFrame server{.nonce = GenerateNonce()};
-  SendFrame(connection, server);
-  const HelloFrame client = CO_TRY(co_await ReceiveHello(connection));
-  Result<> verified = VerifyProof(client.proof, ComputeProof(key, "client", server, client));
+  const HelloFrame server = CO_TRY(co_await ReceiveHello(connection));
+  Result<> verified = VerifyProof(server.proof, ComputeProof(key, "server", server, client));
   SendFrame(connection,
-            HandshakeResultFrame{verified ? ComputeProof(key, "server", server, client) : ""});
+            ClientProofFrame{verified ? ComputeProof(key, "client", server, client) : ""});
   co_return verified;
 }
 
-Task<Result<>> RunHandshake(Task<Result<>> exchange) {
-  std::optional<Result<>> result = co_await RunWithTimeout(std::move(exchange), kHandshakeTimeout);
+Task<Result<Address>> ExchangeServerFrames(Connection& connection, std::string_view key) {
+  Result<HelloFrame> client = co_await ReceiveHello(connection);
+  HelloFrame server{.nonce = GenerateNonce()};
+  if (client) server.proof = ComputeProof(key, "server", server, *client);
+  SendFrame(connection, server);  // Also tells a client of another version which one this is.
+  if (!client) co_return std::unexpected(std::move(client).error());
+  Buffer frame = CO_TRY(co_await connection.Receive(kMaxHandshakeFrameSize));
+  const ClientProofFrame answer = CO_TRY(Decode<ClientProofFrame>(std::move(frame)));
+  CO_TRY(VerifyProof(answer.proof, ComputeProof(key, "client", server, *client)));
+  co_return std::move(client->return_address);
+}
+
+template <typename T>
+Task<Result<T>> RunHandshake(Task<Result<T>> exchange) {
+  std::optional<Result<T>> result = co_await RunWithTimeout(std::move(exchange), kHandshakeTimeout);
   if (!result) {
     co_return MakeError(ErrorCode::kUnavailable,
                         "no handshake within {} s: the peer is stalled, or only it uses TLS",
@@ -87,11 +88,12 @@ Task<Result<>> RunHandshake(Task<Result<>> exchange) {
 
 }  // namespace
 
-Task<Result<>> RunClientHandshake(Connection& connection, std::string_view cluster_key) {
-  return RunHandshake(ExchangeClientFrames(connection, cluster_key));
+Task<Result<>> RunClientHandshake(Connection& connection, std::string_view cluster_key,
+                                  Address return_address) {
+  return RunHandshake(ExchangeClientFrames(connection, cluster_key, std::move(return_address)));
 }
 
-Task<Result<>> RunServerHandshake(Connection& connection, std::string_view cluster_key) {
+Task<Result<Address>> RunServerHandshake(Connection& connection, std::string_view cluster_key) {
   return RunHandshake(ExchangeServerFrames(connection, cluster_key));
 }
 

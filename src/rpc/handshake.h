@@ -9,7 +9,9 @@ namespace wutong {
 
 // Both fail with kUnauthenticated if the peer has another key or wire version or sends a malformed
 // frame, and with kUnavailable if the connection fails or kHandshakeTimeout expires.
-Task<Result<>> RunClientHandshake(Connection& connection, std::string_view cluster_key);
-Task<Result<>> RunServerHandshake(Connection& connection, std::string_view cluster_key);
+Task<Result<>> RunClientHandshake(Connection& connection, std::string_view cluster_key,
+                                  Address return_address = {});
+// Returns the client's `return_address`.
+Task<Result<Address>> RunServerHandshake(Connection& connection, std::string_view cluster_key);
 
 }  // namespace wutong

@@ -1,5 +1,7 @@
 #include "rpc/rpc_endpoint.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <array>
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <list>
@@ -7,6 +9,7 @@
 #include "rpc/call_channel.h"
 #include "rpc/dispatcher.h"
 #include "rpc/handshake.h"
+#include "rpc/remote_channel.h"
 #include "runtime/combinators.h"
 
 namespace wutong {
@@ -14,21 +17,10 @@ namespace {
 
 constexpr size_t kChannelCount = std::to_underlying(Channel::kControl) + 1;
 constexpr Duration kRejectionLogInterval = 10s;
-
-struct AcceptedConnection final : ResponseSink {
-  explicit AcceptedConnection(std::unique_ptr<Connection> accepted)
-      : connection(std::move(accepted)) {}
-
-  void SendResponse(uint64_t call_id, const Result<Encoder>& response) override {
-    if (response) return writer.Send(*connection, ResponsePrefix{call_id}, *response);
-    Encoder error;
-    error.Write(response.error());
-    writer.Send(*connection, ResponsePrefix{call_id, /*is_error=*/true}, error);
-  }
-
-  std::unique_ptr<Connection> connection;
-  FrameWriter writer;
-};
+// A connection is closed after one to two of these without a call. The foreground one stays longer,
+// because opening it again delays a file operation.
+constexpr Duration kForegroundIdleTime = 10min;
+constexpr Duration kIdleTime = 15s;
 
 struct PendingHandshake {
   TimePoint start_time;
@@ -45,6 +37,7 @@ class NetworkRpcEndpoint final : public RpcEndpoint {
         cluster_key_(std::move(cluster_key)),
         remote_call_count_(loop.GetMetrics().GetValue("rpc_remote_calls_total")),
         local_call_count_(loop.GetMetrics().GetValue("rpc_local_calls_total")),
+        connection_count_(loop.GetMetrics().GetValue("rpc_connections")),
         dispatcher_(loop.GetMetrics()),
         local_channel_(std::make_shared<LocalChannel>(loop, dispatcher_)),
         scope_(loop) {
@@ -52,7 +45,19 @@ class NetworkRpcEndpoint final : public RpcEndpoint {
   }
 
   const Address& GetAddress() const override { return address_; }
-  void Disconnect(const Address& address) override { peers_.erase(address); }
+
+  void PrepareConnection(const Address& address) override {
+    if (address != address_) GetRemoteChannel(address, Channel::kForeground);
+  }
+
+  void Disconnect(const Address& address) override {
+    const auto peer = peers_.find(address);
+    if (peer == peers_.end()) return;
+    for (const std::weak_ptr<RemoteChannel>& slot : peer->second) {
+      const std::shared_ptr<RemoteChannel> remote = slot.lock();
+      if (remote) remote->Close({ErrorCode::kUnavailable, "disconnected by the caller"});
+    }
+  }
 
  private:
   Task<Result<Decoder>> CallEncoded(const Address& address, MethodId method, CallHeader header,
@@ -78,14 +83,58 @@ class NetworkRpcEndpoint final : public RpcEndpoint {
       return *local_channel_;
     }
     ++remote_call_count_;
-    std::unique_ptr<RemoteChannel>& remote = peers_[address][std::to_underlying(channel)];
-    if (!remote) remote = std::make_unique<RemoteChannel>(loop_, network_, address, cluster_key_);
+    return GetRemoteChannel(address, channel);
+  }
+
+  static RemoteChannel* FindOpenChannel(const std::weak_ptr<RemoteChannel>& slot) {
+    const std::shared_ptr<RemoteChannel> remote = slot.lock();
+    return remote && !remote->IsClosed() ? remote.get() : nullptr;
+  }
+
+  RemoteChannel& GetRemoteChannel(const Address& address, Channel channel) {
+    std::weak_ptr<RemoteChannel>& slot = peers_[address][std::to_underlying(channel)];
+    if (RemoteChannel* remote = FindOpenChannel(slot)) return *remote;
+    const auto remote = std::make_shared<RemoteChannel>(dispatcher_);
+    slot = remote;
+    scope_.Spawn(OwnChannel(remote, RunOutgoingChannel(*remote, address, channel),
+                            channel == Channel::kForeground ? kForegroundIdleTime : kIdleTime));
     return *remote;
+  }
+
+  // Runs `task` until `remote` is closed, so that any task may close it.
+  Task<> OwnChannel(std::shared_ptr<RemoteChannel> remote, Task<> task, Duration idle_time) {
+    ++connection_count_;
+    const absl::Cleanup uncount = [this] { --connection_count_; };
+    TaskScope scope(loop_);
+    scope.Spawn(std::move(task));
+    while (!remote->IsClosed()) {
+      co_await remote->WaitUntilClosed(loop_.ComputeDeadline(idle_time));
+      if (!remote->CheckActivity()) remote->Close({ErrorCode::kUnavailable, "idle"});
+    }
+  }
+
+  Task<> RunOutgoingChannel(RemoteChannel& remote, Address address, Channel channel) {
+    ++loop_.GetMetrics().GetValue("rpc_connection_attempts_total");
+    co_await Sleep(0ns);  // The first call is queued before the attempt can fail.
+    auto connection = co_await OpenConnection(address, channel);
+    Error error = connection ? (co_await remote.ExchangeFrames(*std::move(connection))).error()
+                             : std::move(connection).error();
+    if (error.code != ErrorCode::kUnauthenticated) error.code = ErrorCode::kUnavailable;
+    error.message = fmt::format("connection to {} failed: {}", address, error.message);
+    Log(LogLevel::kDebug, "{}", error.message);
+    remote.Close(error);
+  }
+
+  Task<Result<std::unique_ptr<Connection>>> OpenConnection(Address address, Channel channel) {
+    std::unique_ptr<Connection> connection = CO_TRY(co_await network_.Connect(std::move(address)));
+    CO_TRY(co_await RunClientHandshake(*connection, cluster_key_,
+                                       channel == Channel::kForeground ? address_ : Address()));
+    co_return connection;
   }
 
   Task<> AcceptConnections(std::unique_ptr<Listener> listener) {
     while (true) {
-      auto accepted = std::make_shared<AcceptedConnection>(co_await listener->Accept());
+      std::unique_ptr<Connection> connection = co_await listener->Accept();
       while (handshakes_.size() >= kMaxPendingHandshakeCount) {
         TimePoint deadline = handshakes_.front().start_time + kMinHandshakeTime;
         if (loop_.GetTime() >= deadline) {
@@ -94,15 +143,17 @@ class NetworkRpcEndpoint final : public RpcEndpoint {
         }
         co_await handshake_ended_.WaitUntil(deadline);
       }
-      scope_.Spawn(ServeConnection(std::move(accepted)));
+      const auto remote = std::make_shared<RemoteChannel>(dispatcher_);
+      scope_.Spawn(
+          OwnChannel(remote, RunIncomingChannel(*remote, std::move(connection)), Duration::max()));
     }
   }
 
   // Is cancelled only with the endpoint.
-  Task<Result<>> AuthenticatePeer(Connection& connection) {
+  Task<Result<Address>> AuthenticatePeer(Connection& connection) {
     const auto handshake = handshakes_.emplace(handshakes_.end(), loop_.GetTime());
-    std::optional<Result<>> result = co_await RunUntil(RunServerHandshake(connection, cluster_key_),
-                                                       handshake->displaced.Wait());
+    std::optional<Result<Address>> result = co_await RunUntil(
+        RunServerHandshake(connection, cluster_key_), handshake->displaced.Wait());
     handshakes_.erase(handshake);
     handshake_ended_.NotifyAll();
     if (result) co_return *std::move(result);
@@ -110,24 +161,24 @@ class NetworkRpcEndpoint final : public RpcEndpoint {
                         kMaxPendingHandshakeCount);
   }
 
-  Task<> ServeConnection(std::shared_ptr<AcceptedConnection> accepted) {
-    const Error error = (co_await ReceiveRequests(accepted)).error();
+  Task<> RunIncomingChannel(RemoteChannel& remote, std::unique_ptr<Connection> connection) {
+    const Address peer_address = connection->GetPeerAddress();
+    const Result<Address> return_address = co_await AuthenticatePeer(*connection);
+    if (return_address && !return_address->empty()) {
+      // Replacing an open channel would reorder calls.
+      auto& slot = peers_[*return_address][std::to_underlying(Channel::kForeground)];
+      if (FindOpenChannel(slot) == nullptr) slot = remote.weak_from_this();
+    }
+    const Error error = return_address
+                            ? (co_await remote.ExchangeFrames(std::move(connection))).error()
+                            : return_address.error();
+    remote.Close({ErrorCode::kUnavailable,
+                  fmt::format("connection from {} failed: {}", peer_address, error.message)});
     if (error.code == ErrorCode::kUnavailable) co_return;
     ++loop_.GetMetrics().GetValue("rpc_rejected_connections_total");
     if (loop_.GetTime() < next_rejection_log_time_) co_return;
     next_rejection_log_time_ = loop_.GetTime() + kRejectionLogInterval;
-    Log(LogLevel::kWarning, "rejected the connection from {}: {}",
-        accepted->connection->GetPeerAddress(), error.message);
-  }
-
-  Task<Result<>> ReceiveRequests(std::shared_ptr<AcceptedConnection> accepted) {
-    CO_TRY(co_await AuthenticatePeer(*accepted->connection));
-    while (true) {
-      Decoder decoder(CO_TRY(co_await accepted->connection->Receive(kMaxFrameSize)));
-      const auto prefix = decoder.ReadValue<RequestPrefix>();
-      if (decoder.HasFailed()) co_return MakeError(ErrorCode::kCorrupt, "malformed request prefix");
-      dispatcher_.Dispatch(prefix, std::move(decoder), accepted);
-    }
+    Log(LogLevel::kWarning, "rejected the connection from {}: {}", peer_address, error.message);
   }
 
   EventLoop& loop_;
@@ -136,13 +187,14 @@ class NetworkRpcEndpoint final : public RpcEndpoint {
   std::string cluster_key_;
   int64_t& remote_call_count_;
   int64_t& local_call_count_;
+  int64_t& connection_count_;
   uint64_t last_call_id_ = 0;
   TimePoint next_rejection_log_time_;
   std::list<PendingHandshake> handshakes_;  // Oldest first.
   Condition handshake_ended_;
   Dispatcher dispatcher_;
   std::shared_ptr<LocalChannel> local_channel_;
-  boost::unordered_flat_map<Address, std::array<std::unique_ptr<RemoteChannel>, kChannelCount>>
+  boost::unordered_flat_map<Address, std::array<std::weak_ptr<RemoteChannel>, kChannelCount>>
       peers_;
   TaskScope scope_;
 };

@@ -29,6 +29,7 @@ inline constexpr size_t kMaxMessageSize = 16 * kMiB;
 struct EmptyResponse {};
 
 // Each channel to a peer is its own connection, so that no class of traffic delays another.
+// Two endpoints share one foreground connection, unless both open it at the same time.
 enum class Channel : uint8_t { kForeground, kBulk, kBackground, kControl };
 
 // Travels with every request. Opaque to this layer.
@@ -86,6 +87,8 @@ class RpcEndpoint {
 
   // The address at which peers reach this endpoint.
   virtual const Address& GetAddress() const = 0;
+  // Starts to open the foreground connection to `address`, for calls that are likely to follow.
+  virtual void PrepareConnection(const Address& address) = 0;
   // Closes the connections to `address`; their calls fail with kUnavailable.
   virtual void Disconnect(const Address& address) = 0;
 

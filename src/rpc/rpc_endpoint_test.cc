@@ -8,6 +8,7 @@
 
 #include "rpc/handshake.h"
 #include "rpc/wire_format.h"
+#include "runtime/hmac.h"
 #include "sim_runtime/simulator.h"
 
 namespace wutong {
@@ -68,9 +69,6 @@ class RpcFixture {
   std::unique_ptr<Connection> ConnectRaw() {
     return simulator.RunTask(client_machine, client_machine.GetNetwork().Connect(address)).value();
   }
-  void SendRaw(Connection& connection, const auto& value) {
-    FrameWriter().Send(connection, value, Encoder());
-  }
   Result<Buffer> ReceiveRaw(Connection& connection) {
     return simulator.RunTask(client_machine, connection.Receive(kMaxFrameSize));
   }
@@ -108,6 +106,44 @@ TEST_F(RpcTest, OpensOneConnectionPerChannel) {
     ASSERT_TRUE(Call({}, {.channel = channel}));
   }
   EXPECT_EQ(client_machine.GetMetrics().GetValue("rpc_connection_attempts_total"), 2);
+}
+
+TEST_F(RpcTest, ForegroundConnectionCarriesCallsInBothDirections) {
+  const Address peer_address = client_machine.GetAddress();
+  client = CreateRpcEndpoint(client_machine, client_machine.GetNetwork(), peer_address, "", kKey)
+               .value();
+  TaskScope scope(client_machine);
+  const auto peer_registration = client->Serve<EchoRequest>(
+      scope, [](CallHeader, EchoRequest request) -> ResponseTask<EchoRequest> {
+        co_await Sleep(request.delay);
+        co_return request.payloads;
+      });
+  const auto call_peer = [&](Duration delay) {
+    return simulator.RunTask(server_machine,
+                             server->Call(peer_address, {}, EchoRequest{.delay = delay}));
+  };
+  const int64_t& attempt_count =
+      server_machine.GetMetrics().GetValue("rpc_connection_attempts_total");
+  client->PrepareConnection(address);
+  simulator.RunFor(100ms);
+  EXPECT_TRUE(call_peer(40min));  // A running handler keeps the connection open.
+  EXPECT_EQ(attempt_count, 0);
+  simulator.ScheduleAfter(100ms, [&] { client->Disconnect(address); });
+  EXPECT_EQ(call_peer(1s).error().code, ErrorCode::kUnavailable);
+  EXPECT_TRUE(call_peer(0s));
+  EXPECT_EQ(attempt_count, 1);
+}
+
+TEST_F(RpcTest, ClosesIdleConnections) {
+  const int64_t& connection_count = server_machine.GetMetrics().GetValue("rpc_connections");
+  ASSERT_TRUE(Call({}));
+  ASSERT_TRUE(Call({.delay = 1min}, {.channel = Channel::kBulk}));
+  EXPECT_EQ(connection_count, 2);
+  simulator.RunFor(1min);
+  EXPECT_EQ(connection_count, 1);
+  simulator.RunFor(1h);
+  EXPECT_EQ(connection_count, 0);
+  EXPECT_TRUE(Call({}));
 }
 
 TEST_F(RpcTest, LocalCallSendsNoFrameAndSharesLargeBuffers) {
@@ -193,45 +229,65 @@ TEST_F(RpcTest, RejectsWrongKey) {
   const Error error = Call({}).error();
   EXPECT_EQ(error.code, ErrorCode::kUnauthenticated);
   EXPECT_THAT(error.message, HasSubstr("cluster key"));
+  simulator.RunFor(10ms);
   EXPECT_THAT(sequences, IsEmpty());
   EXPECT_EQ(GetRejectionCount(), 1);
 }
 
-// Sends `hello`, then answers with the client's own proof, which it stores in `client_hello`.
-Task<> RunMockServer(Listener& listener, HelloFrame hello, HelloFrame& client_hello) {
+// Answers the client's hello with `hello`.
+Task<> RunMockServer(Listener& listener, HelloFrame hello) {
   const std::unique_ptr<Connection> connection = co_await listener.Accept();
-  FrameWriter().Send(*connection, hello, Encoder());
+  EXPECT_TRUE(co_await connection->Receive(kMaxFrameSize));
+  SendFrame(*connection, hello);
   const Result<Buffer> frame = co_await connection->Receive(kMaxFrameSize);
   if (!frame) co_return;
-  client_hello = Decode<HelloFrame>(*frame).value();
-  FrameWriter().Send(*connection, HandshakeResultFrame{client_hello.proof}, Encoder());
+  EXPECT_THAT(Decode<ClientProofFrame>(*frame).value().proof, IsEmpty());
   EXPECT_FALSE(co_await connection->Receive(kMaxFrameSize)) << "the client sent its request";
 }
 
 TEST_F(RpcTest, ClientRejectsServerWithoutKeyOrWithAnotherVersion) {
+  const auto connection = ConnectRaw();
+  SendFrame(*connection, HelloFrame{.nonce = std::string(kNonceSize, 'n')});
+  const auto hello_for_another_client = Decode<HelloFrame>(ReceiveRaw(*connection).value()).value();
   server_machine.Kill();
   Listener& listener = server_machine.Adopt(server_machine.GetNetwork().Listen(address).value());
-  HelloFrame client_hello;
-  server_machine.GetScope().Spawn(
-      RunMockServer(listener, {.nonce = std::string(kNonceSize, 'n')}, client_hello));
+  server_machine.GetScope().Spawn(RunMockServer(listener, hello_for_another_client));
   EXPECT_EQ(Call({}).error().code, ErrorCode::kUnauthenticated);
-  server_machine.GetScope().Spawn(RunMockServer(listener, {.wire_version = 99}, client_hello));
+  server_machine.GetScope().Spawn(RunMockServer(listener, {.wire_version = 99}));
   EXPECT_THAT(Call({}).error().message, HasSubstr("wire version 99"));
+}
 
-  // A proof is valid only for the server nonce that it answered.
-  server_machine.Kill();
-  StartServer();
-  const auto connection = ConnectRaw();
-  SendRaw(*connection, client_hello);
-  simulator.RunFor(10ms);
-  EXPECT_EQ(GetRejectionCount(), 1);
+TEST_F(RpcTest, ServerAcceptsOnlyTheProofOfThisHandshake) {
+  const HelloFrame client_hello{.nonce = std::string(kNonceSize, 'n'), .return_address = "a:1"};
+  // Returns the proof that it sent.
+  const auto run_handshake = [&](const auto& make_proof) {
+    const auto connection = ConnectRaw();
+    SendFrame(*connection, client_hello);
+    const std::string proof =
+        make_proof(Decode<HelloFrame>(ReceiveRaw(*connection).value()).value());
+    SendFrame(*connection, ClientProofFrame{proof});
+    simulator.RunFor(10ms);
+    return proof;
+  };
+  const auto compute_proof = [&](const HelloFrame& hello, const Address& return_address) {
+    return ComputeHmacSha256(kKey,
+                             "wutong client " + hello.nonce + client_hello.nonce + return_address);
+  };
+  const std::string valid_proof =
+      run_handshake([&](const HelloFrame& hello) { return compute_proof(hello, "a:1"); });
+  EXPECT_EQ(GetRejectionCount(), 0);
+  run_handshake([&](const HelloFrame& /*hello*/) { return valid_proof; });
+  run_handshake([&](const HelloFrame& hello) { return hello.proof; });
+  run_handshake([&](const HelloFrame& hello) { return compute_proof(hello, "b:1"); });
+  EXPECT_EQ(GetRejectionCount(), 3);
 }
 
 TEST_F(RpcTest, RejectsInvalidFramesBeforeAuthentication) {
-  SendRaw(*ConnectRaw(), HelloFrame{.nonce = std::string(kMaxHandshakeFrameSize, 'n')});
-  SendRaw(*ConnectRaw(), HelloFrame{.nonce = "short"});
-  SendRaw(*ConnectRaw(), HelloFrame{.wire_version = kWireVersion + 1});
-  SendRaw(*ConnectRaw(), std::pair(RequestPrefix{1, EchoRequest::kMethod}, EchoRequest{}));
+  SendFrame(*ConnectRaw(), HelloFrame{.nonce = std::string(kMaxHandshakeFrameSize, 'n')});
+  SendFrame(*ConnectRaw(), HelloFrame{.nonce = "short"});
+  SendFrame(*ConnectRaw(), HelloFrame{.wire_version = kWireVersion + 1});
+  SendFrame(*ConnectRaw(),
+            std::pair(CallPrefix(RequestPrefix{1, EchoRequest::kMethod}), EchoRequest{}));
   simulator.RunFor(10ms);
   EXPECT_EQ(GetRejectionCount(), 4);
   EXPECT_THAT(sequences, IsEmpty());
@@ -239,7 +295,6 @@ TEST_F(RpcTest, RejectsInvalidFramesBeforeAuthentication) {
 
 TEST_F(RpcTest, ClosesConnectionThatSendsNoHandshake) {
   const auto connection = ConnectRaw();
-  ASSERT_TRUE(ReceiveRaw(*connection));
   EXPECT_FALSE(ReceiveRaw(*connection));
   EXPECT_EQ(std::chrono::round<std::chrono::seconds>(simulator.GetTime()), kHandshakeTimeout);
 }
@@ -251,7 +306,6 @@ TEST_F(RpcTest, BoundsIdleConnectionsAndStillAdmitsPeer) {
   EXPECT_TRUE(Call({}));
   ASSERT_LT(simulator.GetTime(), kHandshakeTimeout);
   EXPECT_EQ(GetRejectionCount(), kExcessCount + 1);
-  EXPECT_TRUE(ReceiveRaw(*connections.front()));
   EXPECT_FALSE(ReceiveRaw(*connections.front()));
   EXPECT_LT(simulator.GetTime(), kHandshakeTimeout);
 }
@@ -259,12 +313,12 @@ TEST_F(RpcTest, BoundsIdleConnectionsAndStillAdmitsPeer) {
 TEST_F(RpcTest, MalformedBodyFailsCallAndMalformedPrefixClosesConnection) {
   const auto connection = ConnectRaw();
   ASSERT_TRUE(simulator.RunTask(client_machine, RunClientHandshake(*connection, kKey)));
-  SendRaw(*connection, RequestPrefix{7, EchoRequest::kMethod});
+  SendFrame(*connection, CallPrefix(RequestPrefix{7, EchoRequest::kMethod}));
   const auto [prefix, error] =
-      Decode<std::pair<ResponsePrefix, Error>>(ReceiveRaw(*connection).value()).value();
-  EXPECT_EQ(prefix.call_id, 7);
+      Decode<std::pair<CallPrefix, Error>>(ReceiveRaw(*connection).value()).value();
+  EXPECT_EQ(std::get<ResponsePrefix>(prefix).call_id, 7);
   EXPECT_EQ(error.code, ErrorCode::kCorrupt);
-  SendRaw(*connection, uint8_t{8});
+  SendFrame(*connection, uint8_t{8});
   EXPECT_FALSE(ReceiveRaw(*connection));
   EXPECT_THAT(sequences, IsEmpty());
 }

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <optional>
 #include <string>
+#include <variant>
 
 #include "rpc/rpc_endpoint.h"
 
@@ -13,23 +14,28 @@ namespace wutong {
 inline constexpr uint32_t kWireVersion = 1;
 
 inline constexpr size_t kNonceSize = 16;
-inline constexpr size_t kMaxHandshakeFrameSize = 128;
+inline constexpr size_t kMaxHandshakeFrameSize = 512;
 inline constexpr Duration kHandshakeTimeout = 5s;
 // Of accepted connections. At the limit, a new one displaces the oldest, once that has had
 // kMinHandshakeTime, so that idle connections neither exhaust descriptors nor lock peers out.
-inline constexpr size_t kMaxPendingHandshakeCount = 512;
+// The limit lets every node of the largest cluster open two connections at once.
+inline constexpr size_t kMaxPendingHandshakeCount = 2048;
 inline constexpr Duration kMinHandshakeTime = 500ms;
 inline constexpr size_t kMaxFrameSize = kMaxMessageSize + kKiB;
 
-// The first frame of each side. `proof` is empty in that of the server, which sends first.
+// The first frame of each side. The client sends first.
 struct HelloFrame {
   uint32_t wire_version = kWireVersion;
   std::string nonce;
-  std::string proof;
+  std::string proof;  // Of the server.
+  // Of the client. If it is not empty, the server may send its own foreground calls to that address
+  // on this connection.
+  Address return_address;
 };
 
-// The second frame of the server. `proof` is empty if it rejects the client's.
-struct HandshakeResultFrame {
+// The second frame of the client, which its requests follow at once. `proof` is empty if it rejects
+// the server's.
+struct ClientProofFrame {
   std::string proof;
 };
 
@@ -46,23 +52,20 @@ struct ResponsePrefix {
   bool is_error = false;
 };
 
+// Starts every frame after the handshake.
+using CallPrefix = std::variant<RequestPrefix, ResponsePrefix>;
+
 inline Result<> ValidateMessageSize(const Encoder& message) {
   if (message.GetSize() <= kMaxMessageSize) return {};
   return MakeError(ErrorCode::kInvalidArgument, "message of {} bytes exceeds the limit of {}",
                    message.GetSize(), kMaxMessageSize);
 }
 
-// Sends frames without allocating for their prefixes.
-class FrameWriter {
- public:
-  void Send(Connection& connection, const auto& prefix, const Encoder& body) {
-    encoder_.Clear();
-    encoder_.Write(prefix);
-    connection.Send(encoder_, body);
-  }
-
- private:
-  Encoder encoder_;
-};
+void SendFrame(Connection& connection, const auto& prefix, const Encoder& body = {}) {
+  thread_local Encoder encoder;  // Reused, so that a frame allocates nothing for its prefix.
+  encoder.Clear();
+  encoder.Write(prefix);
+  connection.Send(encoder, body);
+}
 
 }  // namespace wutong
