@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "cluster/protocol.h"
+#include "cluster/write_sets.h"
 #include "sim/fault_test_fixture.h"
 #include "sim/random_workload.h"
 
@@ -131,6 +132,8 @@ TEST(DurabilityTest, FilesClosedWhileNodeIsDownSurviveLossOfTheirWriter) {
   farm.RestoreDisk(kWriter, {});
   farm.StartNode(kDownNode);
   EXPECT_TRUE(farm.ReadTree(0) == expected);
+  // The merge of a group that holds none of the files still waits for the writer.
+  farm.RunFor(kMergeDelay + 1s);
   farm.ExpectClean();
 }
 

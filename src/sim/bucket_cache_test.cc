@@ -15,6 +15,13 @@ bool RejectsEverySecondCreate() {
   SimulatedNetworkOptions& network = farm.GetSimulator().GetNetwork().GetOptions();
   for (size_t index = 0; index < kCreator; ++index) {
     farm.GetMachine(index).GetDisk().GetOptions().max_latency = 20ms;
+    // Both open a connection at once. On a single one, the home write cannot overtake the grant.
+    RpcEndpoint& creator = farm.GetNode(kCreator)->GetRpcEndpoint();
+    RpcEndpoint& master = farm.GetNode(index)->GetRpcEndpoint();
+    creator.Disconnect(master.GetAddress());
+    master.Disconnect(creator.GetAddress());
+    creator.PrepareConnection(master.GetAddress());
+    master.PrepareConnection(creator.GetAddress());
   }
   for (int round = 0; round < kRoundCount; ++round) {
     const std::string path = fmt::format("/{}", round);

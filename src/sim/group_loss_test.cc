@@ -5,6 +5,7 @@
 #include "fsck/accept_loss.h"
 #include "node/node_check_source.h"
 #include "sim/farm_test_fixture.h"
+#include "wal/write_back_queue.h"
 
 namespace wutong {
 namespace {
@@ -30,6 +31,14 @@ class LossScenario : public TestFarm {
 
   // Restarts the nodes with empty disks.
   void EraseDisks(const std::vector<size_t>& indexes) {
+    // A change that is only in a lost log cannot be reported. The margin is for the home write.
+    const Duration earliest_time =
+        GetSimulator().GetTime() - GetWriteBackDelay(GetLatestMap()) - 20ms;
+    for (const size_t index : indexes) {
+      for (const auto& [time, path] : writes_[index]) {
+        if (time >= earliest_time) unreportable_paths.insert(path);
+      }
+    }
     for (const size_t index : indexes) KillNode(index, /*is_power_loss=*/true);
     for (const size_t index : indexes) {
       RestoreDisk(index, {});
@@ -64,6 +73,7 @@ class LossScenario : public TestFarm {
   }
 
   Contents written_files;
+  std::set<std::string> unreportable_paths;
   std::multiset<InodeNumber> inodes;
 
  private:
@@ -71,7 +81,10 @@ class LossScenario : public TestFarm {
     written_files[path] = GenerateBytes(inodes.size(), size);
     Call(node, &PathClient::WriteFile, path, written_files[path]);
     inodes.insert(Call(node, &PathClient::GetAttributes, path).inode);
+    writes_[node].emplace_back(GetSimulator().GetTime(), path);
   }
+
+  std::map<size_t, std::vector<std::pair<Duration, std::string>>> writes_;  // By node.
 };
 
 // Returns the number of files whose inode number another file has had.
@@ -93,8 +106,10 @@ size_t RunLossScenario(uint64_t seed, bool loses_root) {
     const auto is_reported = [&path](const std::string& reported) {
       return reported.ends_with('/') ? path.starts_with(reported) : path == reported;
     };
-    EXPECT_TRUE(remaining_files.contains(path) ? remaining_files[path] == contents
-                                               : std::ranges::any_of(reported_paths, is_reported))
+    EXPECT_TRUE(remaining_files.contains(path)
+                    ? remaining_files[path] == contents
+                    : farm.unreportable_paths.contains(path) ||
+                          std::ranges::any_of(reported_paths, is_reported))
         << path;
   }
   for (const auto& [path, contents] : remaining_files) {

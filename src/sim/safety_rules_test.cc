@@ -217,18 +217,18 @@ Task<> WalkThroughDirectory(RecordingClient& client) {
   }
 }
 
-bool RenameDirectoryThatAllNodesWalkThrough() {
-  constexpr size_t kNodeCount = 600;
+bool RenameDirectoryThatAllNodesWalkThrough(size_t node_count, uint64_t seed) {
   History history;
-  FaultTestFarm farm({.node_count = kNodeCount, .diskless_node_count = kNodeCount - 8});
+  FaultTestFarm farm(
+      {.seed = seed, .node_count = node_count, .diskless_node_count = node_count - 8});
   std::vector<RecordingClient*> clients;
-  clients.reserve(kNodeCount);
-  for (size_t index = 0; index < kNodeCount; ++index) {
+  clients.reserve(node_count);
+  for (size_t index = 0; index < node_count; ++index) {
     clients.push_back(&farm.GetMachine(index).Adopt(
         std::make_unique<RecordingClient>(farm, index, history, std::vector<size_t>{16})));
   }
   const InodeNumber directory = farm.RunTask(0, clients[0]->MakeDirectory({kRootInode, "before"}));
-  for (size_t index = 1; index < kNodeCount; ++index) {
+  for (size_t index = 1; index < node_count; ++index) {
     farm.GetMachine(index).GetScope().Spawn(WalkThroughDirectory(*clients[index]));
   }
   farm.RunFor(100ms);
@@ -243,11 +243,17 @@ bool RenameDirectoryThatAllNodesWalkThrough() {
     if (operation.inode == directory) return false;
     miss_count += operation.IsSuccessful();
   }
-  return miss_count >= kNodeCount;
+  return miss_count >= node_count;
 }
 
 TEST(SafetyRulesTest, RenameInvalidatesDirectoryEntryOnAllNodes) {
-  ExpectRuleIsNeeded("name_lock", RenameDirectoryThatAllNodesWalkThrough);
+  EXPECT_TRUE(RenameDirectoryThatAllNodesWalkThrough(600, 1));
+  // Among 600 nodes, one nearly always delays the rename until every cached entry has expired.
+  ExpectRuleIsNeeded("name_lock", [] {
+    return std::ranges::all_of(std::array{1, 2, 3}, [](uint64_t seed) {
+      return RenameDirectoryThatAllNodesWalkThrough(16, seed);
+    });
+  });
 }
 
 // The reader is fenced, and rejoins between two steps of freeing its open file.
