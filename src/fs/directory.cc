@@ -1,11 +1,16 @@
 #include "fs/directory.h"
 
+#include <bit>
+
 #include "fs/change.h"
 #include "fs/listing.h"
 #include "runtime/combinators.h"
 
 namespace wutong {
 namespace {
+
+// A node that publishes a single file needs only one or two of the stripes.
+constexpr uint64_t kConnectLookupCount = 3;
 
 std::optional<StoredEntry> CopyEntry(const Bucket& bucket, const std::string& name) {
   const StoredEntry* entry = bucket.FindEntry(name);
@@ -21,6 +26,29 @@ Task<Result<bool>> IsRangeEmpty(Session& session, BlockRange range) {
     range = page.remainder;
   }
   co_return true;
+}
+
+// Any number of nodes may follow a second writer, and a directory is striped only once.
+size_t ChooseStripeCount(const Session& session, bool is_shared) {
+  constexpr size_t kNodeCountPerFactor = 32;
+  constexpr size_t kMaxFactor = 4;
+  constexpr size_t kMaxStripeCount = 256;
+  if (!is_shared) return session.options.stripe_count;
+  const size_t factor = std::bit_floor(std::clamp<size_t>(
+      session.membership.GetMap().nodes.size() / kNodeCountPerFactor, 1, kMaxFactor));
+  return std::min(factor * session.options.stripe_count, kMaxStripeCount);
+}
+
+// Otherwise each first contact delays the other creates of this mount in `directory`, which the
+// kernel serializes.
+void ConnectToStripeMasters(Session& session, const Inode& directory) {
+  const ClusterMap& map = session.membership.GetMap();
+  for (const BlockNumber stripe : directory.stripes) {
+    const GroupId group = GetGroupId(stripe);
+    if (group >= map.groups.size()) continue;
+    if (const auto master = map.groups[group].GetPrimary())
+      session.membership.PrepareConnection(*master);
+  }
 }
 
 }  // namespace
@@ -46,6 +74,8 @@ Task<Result<std::optional<StoredEntry>>> FindEntry(Session& session, const Locke
     const LockPin pin = CO_TRY(co_await LockBucket(session, cached, number));
     co_return CopyEntry(*CO_TRY(co_await LoadBucket(session, cached, number)), name);
   }
+  if (is_writer && ++cached.shared_lookup_count == kConnectLookupCount)
+    ConnectToStripeMasters(session, cached.inode);
   // The read stages the changes so far, but not those that overlap it.
   BucketRequest request{.number = number};
   cached.bucket_requests.push_back(request);
@@ -98,12 +128,12 @@ Task<Result<bool>> IsDirectoryEmpty(Session& session, CachedInode& directory) {
       std::ranges::count(results, false) == 0;
 }
 
-Task<Result<>> StripeDirectory(Session& session, CachedInode& directory) {
+Task<Result<>> StripeDirectory(Session& session, CachedInode& directory, bool is_shared) {
   const Semaphore::Permit permit = co_await directory.content_mutex.Acquire();
   Inode& inode = directory.inode;
   if (inode.IsStriped()) co_return {};
-  std::vector<BlockNumber> ranges =
-      CO_TRY(co_await session.allocator.AllocateSpreadRanges(session.options.stripe_count + 1));
+  std::vector<BlockNumber> ranges = CO_TRY(
+      co_await session.allocator.AllocateSpreadRanges(ChooseStripeCount(session, is_shared) + 1));
   if (!directory.exists) co_return {};
   inode.time_range = ranges.back();
   ranges.pop_back();

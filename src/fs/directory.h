@@ -28,7 +28,8 @@ Task<Result<std::shared_ptr<Bucket>>> LoadBucket(Session& session, CachedInode& 
 // Requires X. The answer holds only if `directory.version` is unchanged on return.
 Task<Result<bool>> IsDirectoryEmpty(Session& session, CachedInode& directory);
 
-// Moves an inline directory's entries into stripes, in one transaction. Requires X.
-Task<Result<>> StripeDirectory(Session& session, CachedInode& directory);
+// Moves an inline directory's entries into stripes, in one transaction. Requires X. With
+// `is_shared`, a large cluster gets more stripes.
+Task<Result<>> StripeDirectory(Session& session, CachedInode& directory, bool is_shared);
 
 }  // namespace wutong

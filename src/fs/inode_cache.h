@@ -46,6 +46,7 @@ struct CachedInode : IntrusiveListHook {
   // An entry that an operation references is never evicted.
   boost::unordered_flat_map<BlockNumber, std::shared_ptr<Bucket>> buckets;
   uint64_t bucket_miss_count = 0;  // Of lookups, since the directory last became readable under S.
+  uint64_t shared_lookup_count = 0;  // Under IX.
   IntrusiveList<BucketRequest> bucket_requests;
   bool has_all_buckets = false;    // A bucket that is not in `buckets` is empty.
   bool has_current_times = false;  // `inode.status` includes the DirectoryTime blocks.

@@ -69,14 +69,23 @@ Task<Result<>> NameLocks::LockInodes(InodeMap<LockRights> exclusive_rights) {
     if (!parent.inode.IsDirectory()) co_return MakePosixError(ENOTDIR);
     if (slot.request.may_insert &&
         parent.inode.inline_bucket.entries.size() >= kMaxInlineEntryCount) {
-      CO_TRY(co_await StripeDirectory(session_, parent));
+      CO_TRY(co_await StripeDirectory(session_, parent, /*is_shared=*/false));
     }
   }
   co_return {};
 }
 
 Task<Result<LockedInode>> NameLocks::LockParent(InodeNumber parent) {
+  // An inline directory needs X. Of many nodes that arrive together, the first to get X stripes the
+  // directory when it is revoked, and the others then fall back to IX instead of taking turns.
+  const LockRequest inline_request{
+      .name = parent, .minimum = kModeX, .preferred = kModeX, .fallback = kModeIX};
   LockRequest request{parent, session_.options.uses_name_locks ? kModeIX : kModeX, kModeX};
+  if (const auto known = session_.inodes.Find(parent);
+      known && (session_.locks.GetRights(parent) & kIntentRead) != 0 &&
+      known->inode.IsDirectory() && !known->inode.IsStriped() && session_.options.uses_name_locks) {
+    request = inline_request;
+  }
   for (;;) {
     LockedInode locked = CO_TRY(co_await LockInode(session_, request));
     CachedInode& cached = *locked.cached;
@@ -87,10 +96,7 @@ Task<Result<LockedInode>> NameLocks::LockParent(InodeNumber parent) {
       co_await cached.content_mutex.Acquire();
     }
     if (locked.HasRights(kWrite) || cached.inode.IsStriped()) co_return locked;
-    // An inline directory needs X. Of many nodes that arrive together, the first to get X stripes
-    // the directory when it is revoked, and the others then fall back to IX instead of taking
-    // turns.
-    request = {.name = parent, .minimum = kModeX, .preferred = kModeX, .fallback = kModeIX};
+    request = inline_request;
   }
 }
 

@@ -93,7 +93,8 @@ class MessageStream : public std::enable_shared_from_this<MessageStream<Sent, Re
 
  private:
   static constexpr Duration kMinDeferralTime = 30ms;
-  static constexpr Duration kDeferralTimePerNode = 1ms;
+  static constexpr Duration kDeferralTimePerNode = 4ms;
+  static constexpr size_t kMaxSmallClusterSize = 30;
   static constexpr Duration kMaxResponseDelay = 200ms;
   static constexpr Duration kAcknowledgementDelay = 1s;
   static constexpr Duration kMinRetryDelay = 2ms;
@@ -111,8 +112,8 @@ class MessageStream : public std::enable_shared_from_this<MessageStream<Sent, Re
   TimePoint GetTime() const { return membership_.GetLoop().GetTime(); }
   // With more nodes, calls to one peer are rarer, so a message waits longer for one to share.
   Duration GetDeferralTime() const {
-    return std::max<Duration>(kMinDeferralTime,
-                              kDeferralTimePerNode * membership_.GetMap().nodes.size());
+    const size_t node_count = std::max(membership_.GetMap().nodes.size(), kMaxSmallClusterSize);
+    return kMinDeferralTime + (kDeferralTimePerNode * (node_count - kMaxSmallClusterSize));
   }
   uint64_t GetQueuedCount() const { return acknowledged_count_ + unacknowledged_.size(); }
   bool HasUnsentMessages() const { return sent_count_ < GetQueuedCount(); }

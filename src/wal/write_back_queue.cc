@@ -6,10 +6,11 @@
 namespace wutong {
 namespace {
 
-constexpr Duration kMinWriteBackDelay = 200ms;
-// Every writer of a shared directory calls each of its replicas once per batch. A delay that grows
-// with the cluster bounds the calls that such a replica receives, at 400 a second.
-constexpr Duration kWriteBackDelayPerNode = 2500us;
+constexpr Duration kBatchInterval = 200ms;
+// Every writer of a shared directory calls each of its replicas once per delay. A delay that grows
+// with the cluster bounds the calls that such a replica receives (journal/120-burst.md).
+constexpr Duration kWriteBackDelayPerNode = 10ms;
+constexpr Duration kMaxWriteBackDelay = 4s;
 constexpr Duration kBatchTimeout = 1s;
 // Tombstones are small, so a mass deletion would put thousands in a batch of `batch_bytes`, and
 // each receiver applies its part in one turn of its event loop.
@@ -18,7 +19,8 @@ constexpr size_t kBatchTombstoneCount = 256;
 }  // namespace
 
 Duration GetWriteBackDelay(const ClusterMap& map) {
-  return std::max<Duration>(kMinWriteBackDelay, kWriteBackDelayPerNode * map.nodes.size());
+  return std::clamp<Duration>(kWriteBackDelayPerNode * map.nodes.size(), kBatchInterval,
+                              kMaxWriteBackDelay);
 }
 
 WriteBackQueue::WriteBackQueue(Membership& membership, BlockClient& client, size_t batch_bytes,
@@ -60,20 +62,48 @@ Task<> WriteBackQueue::RunBatches() {
   EventLoop& loop = membership_.GetLoop();
   while (true) {
     while (!has_unsent_blocks_) co_await batch_condition_.Wait();
-    const TimePoint deadline = loop.GetTime() + GetWriteBackDelay(membership_.GetMap());
+    const TimePoint deadline = loop.GetTime() + kBatchInterval;
     while (!is_batch_requested_ && loop.GetTime() < deadline) {
       co_await batch_condition_.WaitUntil(deadline);
     }
-    has_unsent_blocks_ = is_batch_requested_ = false;
-    added_bytes_ = added_tombstone_count_ = 0;
-
-    std::vector<Block> batch;
-    blocks_.ForEachEntry([&](BlockStateMap::Entry& entry) {
-      if (stalled_groups_.contains(GetGroupId(entry.block.range.first))) return;
-      if (!std::exchange(entry.is_being_written, true)) batch.push_back(entry.block);
-    });
+    std::vector<Block> batch = TakeBatch();
     if (!batch.empty()) membership_.GetScope().Spawn(WriteBatch(std::move(batch)));
   }
+}
+
+// A group without a replica on this node waits for a random number of batches, so that nodes which
+// started together do not write together.
+uint64_t WriteBackQueue::ChooseSkippedBatchCount(GroupId group) const {
+  const ClusterMap& map = membership_.GetMap();
+  const uint64_t max_count = (GetWriteBackDelay(map) / kBatchInterval) - 1;
+  if (max_count == 0 || group >= map.groups.size() ||
+      std::ranges::count(map.groups[group].write_set, membership_.GetNodeId(), &Replica::node) >
+          0) {
+    return 0;
+  }
+  return max_count - (membership_.GetLoop().GenerateRandom() % ((max_count / 2) + 1));
+}
+
+std::vector<Block> WriteBackQueue::TakeBatch() {
+  const bool takes_all = std::exchange(is_batch_requested_, false);
+  added_bytes_ = added_tombstone_count_ = 0;
+  std::vector<Block> batch;
+  blocks_.ForEachEntry([&](BlockStateMap::Entry& entry) {
+    const GroupId group = GetGroupId(entry.block.range.first);
+    if (entry.is_being_written || stalled_groups_.contains(group)) return;
+    if (!takes_all) {
+      const auto [remaining_count, is_new] = skipped_batch_counts_.try_emplace(group);
+      if (is_new) remaining_count->second = ChooseSkippedBatchCount(group);
+      if (remaining_count->second > 0) return;
+    }
+    entry.is_being_written = true;
+    batch.push_back(entry.block);
+  });
+  std::erase_if(skipped_batch_counts_,
+                [&](const auto& entry) { return takes_all || entry.second == 0; });
+  for (auto& [group, remaining_count] : skipped_batch_counts_) --remaining_count;
+  has_unsent_blocks_ = !skipped_batch_counts_.empty();
+  return batch;
 }
 
 Task<> WriteBackQueue::WriteBatch(std::vector<Block> batch) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <set>
 #include <vector>
 
@@ -8,7 +9,7 @@
 
 namespace wutong {
 
-// How long a durable block waits for others to share its home write.
+// The longest time that a durable block waits for others to share its home write.
 Duration GetWriteBackDelay(const ClusterMap& map);
 
 // The block states that are durable in the log and not yet home. Writes them home in the
@@ -31,6 +32,8 @@ class WriteBackQueue {
 
  private:
   Task<> RunBatches();
+  uint64_t ChooseSkippedBatchCount(GroupId group) const;
+  std::vector<Block> TakeBatch();
   Task<> WriteBatch(std::vector<Block> batch);
   Task<> WriteStalledGroup(GroupId group);
   Task<> WriteAndRemove(std::vector<Block> blocks, Durability durability);
@@ -44,7 +47,8 @@ class WriteBackQueue {
 
   BlockStateMap blocks_;
   std::set<GroupId> stalled_groups_;
-  size_t added_bytes_ = 0;  // Since the last batch started.
+  std::map<GroupId, uint64_t> skipped_batch_counts_;  // Until the unsent blocks of a group are due.
+  size_t added_bytes_ = 0;                            // Since the last batch started.
   size_t added_tombstone_count_ = 0;
   bool has_unsent_blocks_ = false;
   bool is_batch_requested_ = false;
