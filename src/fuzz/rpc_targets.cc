@@ -66,7 +66,7 @@ constexpr auto kRequestTypes = ListRequestTypes<
     file_lock_internal::QueryRequest, file_lock_internal::ReportRequest, ListControllersRequest,
     ScanGroupRequest, ScanRangesRequest, CompareReplicasRequest>();
 
-// `message` is a valid prefix and body.
+// `message` is a valid index of CallPrefix, prefix and body.
 void SendFrames(Connection& connection, FuzzInput& input, const auto& message) {
   for (int i = 0; i < kMaxFrameCount && !input.IsEmpty(); ++i) {
     Encoder frame;
@@ -85,7 +85,7 @@ void SendFrames(Connection& connection, FuzzInput& input, const auto& message) {
 Task<> ImitateServer(Listener& listener, FuzzInput& input, bool is_authenticated) {
   const std::unique_ptr<Connection> connection = co_await listener.Accept();
   if (is_authenticated) CHECK(co_await RunServerHandshake(*connection, kClusterKey));
-  SendFrames(*connection, input, std::pair(CallPrefix(ResponsePrefix{1}), Block{}));
+  SendFrames(*connection, input, std::tuple(uint8_t{1}, ResponsePrefix{1}, Block{}));
   co_await Sleep(10ms);
 }
 
@@ -117,7 +117,7 @@ bool FuzzRpcFrames(FuzzInput& input) {
     if (is_authenticated)
       CHECK(simulator.RunTask(peer, RunClientHandshake(*connection, kClusterKey)));
     SendFrames(*connection, input,
-               std::pair(CallPrefix(RequestPrefix{1, Request::kMethod}), Request{}));
+               std::tuple(uint8_t{0}, RequestPrefix{1, Request::kMethod}, Request{}));
     simulator.RunFor(10ms);
     is_accepted = machine.GetMetrics().GetValue(
                       fmt::format("rpc_method_{}_requests_total", Request::kMethod)) > 0;
