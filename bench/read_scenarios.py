@@ -44,20 +44,33 @@ class Cluster:
         report: Report = json.loads(run_command(self.options.wutong, *arguments))
         return report
 
-    def publish_files(self, *arguments: object) -> Report:
-        """Publishes from every mount but the last, whose caches stay cold."""
-        mounts = format_mounts(self.mounts[:-1])
-        return self.run_wutong("bench", "publish", "--mounts", mounts, *arguments)
+    def publish_files(self, mounts: list[Path], *arguments: object) -> Report:
+        return self.run_wutong("bench", "publish", "--mounts", format_mounts(mounts), "--keep",
+                               *arguments)
 
     def create_tree(self, file_count: int, directory_count: int) -> tuple[Path, float]:
-        """Returns the tree's path on the last mount, and the files created per second."""
-        report = self.publish_files("--files", file_count, "--directories", directory_count,
-                                    "--size", self.options.file_size, "--seconds", 86400,
-                                    "--threads", 32, "--max-mib", 1 << 20, "--keep")
+        """Returns the tree's path on the last mount, whose caches stay cold, and files/s."""
+        report = self.publish_files(self.mounts[:-1], "--files", file_count, "--directories",
+                                    directory_count, "--size", self.options.file_size,
+                                    "--seconds", 86400, "--threads", 32, "--max-mib", 1 << 20)
         return self.mounts[-1] / f"bench-{report['seed']}", report["per_second"]
 
     def remove_tree(self, tree: Path) -> float:
         return time_command(self.options.wutong, "rm", "-r", "--rate", self.options.rate, tree)
+
+    def remove_tree_with_rm(self, tree: Path, process_count: int) -> float:
+        """Divides the subdirectories among `rm -rf` processes, which rotate over the mounts."""
+        start_time = time.monotonic()
+        names = os.listdir(tree)
+
+        def remove_share(index: int) -> None:
+            root = self.mounts[-1 - index % len(self.mounts)] / tree.name
+            run_command("rm", "-rf", *(root / name for name in names[index::process_count]))
+
+        with ThreadPoolExecutor(process_count) as executor:
+            list(executor.map(remove_share, range(process_count)))
+        tree.rmdir()
+        return time.monotonic() - start_time
 
     def get_usage(self) -> Report:
         space = shutil.disk_usage(self.mounts[0])
@@ -68,7 +81,7 @@ class Cluster:
 
 
 def measure_walks(cluster: Cluster) -> None:
-    """du, ls -lR and wutong rm -r on a cold node, at a tenth of the counts and at the counts."""
+    """du, ls -lR, find and wutong rm -r on a cold node, at a tenth of the counts and at the counts."""
     options = cluster.options
     for divisor in (10, 1):
         file_count = options.files // divisor
@@ -78,36 +91,44 @@ def measure_walks(cluster: Cluster) -> None:
             files=file_count, directories=directory_count, create_per_second=create_rate,
             cold_du_per_second=file_count / time_command("du", "-s", tree),
             second_ls_per_second=file_count / time_command("ls", "-lRU", tree),
+            find_per_second=file_count / time_command("find", tree, "-name", "*.tmp"),
             remove_per_second=file_count / cluster.remove_tree(tree),
             peak_resident_mib=get_resident_mib(options.cluster, len(cluster.mounts) - 1,
                                                is_peak=True))
 
 
 def measure_deletion(cluster: Cluster) -> None:
-    """Publish latency before, during and after `wutong rm -r` on one node."""
+    """Publish latency on all nodes before, during and after the deletion of the files."""
     options = cluster.options
+    empty_mib = cluster.get_usage()["used_mib"]
     tree, _ = cluster.create_tree(options.files, options.directories)
     published_trees = []
 
     def measure_p99() -> float:
-        report = cluster.publish_files("--rate", options.publish_rate, "--seconds", 3, "--keep")
+        report = cluster.publish_files(cluster.mounts, "--rate", options.publish_rate,
+                                       "--seconds", 3)
         published_trees.append(cluster.mounts[0] / f"bench-{report['seed']}")
-        return float(report["p99_ms"])
+        return round(float(report["p99_ms"]), 1)
 
     time.sleep(SETTLING_SECONDS)
+    full_mib = cluster.get_usage()["used_mib"]
     idle_p99s = [measure_p99() for _ in range(3)]
     deletion_p99s = []
     with ThreadPoolExecutor() as executor:
-        deletion = executor.submit(cluster.remove_tree, tree)
+        deletion = (executor.submit(cluster.remove_tree_with_rm, tree, options.rm_processes)
+                    if options.rm_processes else executor.submit(cluster.remove_tree, tree))
         while not deletion.done():
             deletion_p99s.append(measure_p99())
     time.sleep(SETTLING_SECONDS)
     idle_p99s += [measure_p99() for _ in range(3)]
     for published_tree in published_trees:
         cluster.remove_tree(published_tree)
+    time.sleep(SETTLING_SECONDS)
     print_report(files=options.files, remove_per_second=options.files / deletion.result(),
                  idle_p99_ms=idle_p99s, deletion_p99_ms=deletion_p99s,
-                 ratio=statistics.median(deletion_p99s) / statistics.median(idle_p99s))
+                 ratio=statistics.median(deletion_p99s) / statistics.median(idle_p99s),
+                 used_mib=[round(mib) for mib in (empty_mib, full_mib,
+                                                  cluster.get_usage()["used_mib"])])
 
 
 def measure_cycles(cluster: Cluster) -> None:
@@ -171,6 +192,8 @@ def main() -> None:
     parser.add_argument("--directories", type=int, default=1000)
     parser.add_argument("--file-size", type=int, default=1024, help="in bytes")
     parser.add_argument("--rate", type=int, default=0, help="for `wutong rm`")
+    parser.add_argument("--rm-processes", type=int, default=0,
+                        help="`deletion` uses this many `rm -rf` instead of `wutong rm`")
     parser.add_argument("--publish-rate", type=int, default=1000, help="during `deletion`")
     parser.add_argument("--wutong", type=Path, default=WUTONG)
     options = parser.parse_args()

@@ -6,6 +6,7 @@
 #include <sys/stat.h>
 #include <sys/syscall.h>
 
+#include <algorithm>
 #include <filesystem>
 #include <thread>
 
@@ -128,7 +129,7 @@ void TreeRemover::OpenSubdirectory(const std::shared_ptr<Directory>& parent,
 
 void TreeRemover::ListEntries(const std::shared_ptr<Directory>& directory) {
   std::vector<std::string> subdirectories;
-  std::vector<std::string> files;
+  std::vector<std::pair<ino_t, std::string>> files;
   while (directory->stream && subdirectories.size() + files.size() < kMaxListedCount) {
     errno = 0;
     const dirent* entry = readdir(directory->stream.get());
@@ -136,7 +137,11 @@ void TreeRemover::ListEntries(const std::shared_ptr<Directory>& directory) {
       if (errno != 0) ReportError(*directory, ".", errno);
       directory->stream.reset();
     } else if (const std::string_view name = entry->d_name; name != "." && name != "..") {
-      (IsDirectory(directory->stream.get(), *entry) ? subdirectories : files).emplace_back(name);
+      if (IsDirectory(directory->stream.get(), *entry)) {
+        subdirectories.emplace_back(name);
+      } else {
+        files.emplace_back(entry->d_ino, name);
+      }
       ++found_count_;
     }
   }
@@ -144,12 +149,14 @@ void TreeRemover::ListEntries(const std::shared_ptr<Directory>& directory) {
   for (std::string& name : subdirectories) {
     PushJob({Job::Kind::kOpenSubdirectory, directory, {std::move(name)}});
   }
-  for (auto name = files.begin(); name != files.end();) {
+  // Neighbouring inodes have the same lock master, so their requests share messages.
+  std::ranges::sort(files);
+  for (auto file = files.begin(); file != files.end();) {
     Job job{Job::Kind::kUnlinkFiles, directory};
-    for (size_t size = 0; name != files.end() && job.names.size() < kMaxUnlinkBatchCount; ++name) {
-      size += name->size() + 1;
+    for (size_t size = 0; file != files.end() && job.names.size() < kMaxUnlinkBatchCount; ++file) {
+      size += file->second.size() + 1;
       if (size >= sizeof(UnlinkBatch)) break;
-      job.names.push_back(std::move(*name));
+      job.names.push_back(std::move(file->second));
     }
     PushJob(std::move(job));
   }
