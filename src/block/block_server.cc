@@ -53,6 +53,7 @@ class BlockServerImpl final : public BlockServer {
 
   Task<Result<Block>> Read(BlockNumber number) override {
     std::optional<Block> block = recent_blocks_.Extract(number);
+    if (!block && copy_source_) block = copy_source_(number);
     // A slice of no chunks yields the version without reading the disk.
     if (!block ||
         block->version !=
@@ -68,6 +69,15 @@ class BlockServerImpl final : public BlockServer {
 
   Task<Result<ScanPage>> Scan(ScanRequest request) override {
     return server_.replicas.Scan(request, ServingRole::kPrimary);
+  }
+
+  void CacheBlock(Block block) override {
+    recent_blocks_.Extract(block.range.first);
+    recent_blocks_.Insert(std::move(block));
+  }
+
+  void SetCopySource(std::function<std::optional<Block>(BlockNumber)> source) override {
+    copy_source_ = std::move(source);
   }
 
  private:
@@ -97,6 +107,7 @@ class BlockServerImpl final : public BlockServer {
 
   ServerContext server_;
   RecentBlocks recent_blocks_;  // Those that the lock master has read.
+  std::function<std::optional<Block>(BlockNumber)> copy_source_;
   HotBlockTracker hot_blocks_;
   int64_t& redirect_count_ = server_.GetMetric("block_redirects_total");
 };

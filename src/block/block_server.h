@@ -1,6 +1,8 @@
 #pragma once
 
+#include <functional>
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "base/block.h"
@@ -33,6 +35,11 @@ class BlockServer {
   // absent block is at least that of any tombstone that it ever had.
   virtual Task<Result<Block>> Read(BlockNumber number) = 0;
   virtual Task<Result<ScanPage>> Scan(ScanRequest request) = 0;
+
+  // These offer copies from this node's other caches. One that has the stored version saves Read a
+  // disk request. `source` must stay valid for as long as the incarnation's scope is open.
+  virtual void CacheBlock(Block block) = 0;
+  virtual void SetCopySource(std::function<std::optional<Block>(BlockNumber)> source) = 0;
 };
 
 std::unique_ptr<BlockServer> CreateBlockServer(Membership& membership, BlockStore& store,

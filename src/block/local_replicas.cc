@@ -183,7 +183,10 @@ Task<Result<Block>> LocalReplicas::Read(BlockSlice slice, ServingRole role) {
   // A group that left this node meanwhile may have been dropped from the store.
   CO_TRY(CheckRole(group, role));
   if (block) {
-    if (!block->IsPresent()) block->version = std::max(block->version, store_.GetFloor(group));
+    // A slice of no chunks has no data even if the block is present, and asks for its version.
+    if (!block->IsPresent() && slice.chunk_count > 0) {
+      block->version = std::max(block->version, store_.GetFloor(group));
+    }
     read_bytes_ += block->data.size();
   }
   co_return block;

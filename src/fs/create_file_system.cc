@@ -22,8 +22,9 @@ class SharedDiskFileSystem final : public NodeFileSystem {
  public:
   explicit SharedDiskFileSystem(FileSystemOptions options) : runner_(options) {}
 
-  void Attach(Membership& membership, BlockClient& blocks, WriteAheadLog& log) override {
-    runner_.Attach(membership, blocks, log);
+  void Attach(Membership& membership, BlockClient& blocks, BlockServer* local_server,
+              WriteAheadLog& log) override {
+    runner_.Attach(membership, blocks, local_server, log);
   }
   void Detach() override { runner_.Detach(); }
   Incarnation GetAwaitedIncarnation() const override { return runner_.GetAwaitedIncarnation(); }

@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "block/block_client.h"
+#include "block/block_server.h"
 #include "cluster/membership.h"
 #include "fs/file_system.h"
 #include "fs/layout.h"
@@ -29,8 +30,10 @@ struct FileSystemOptions {
 // Every node runs one, with or without a mount, because it also runs the lock client and recovery.
 class NodeFileSystem : public FileSystem {
  public:
-  // Starts to use a new incarnation, which joined with GetAwaitedIncarnation.
-  virtual void Attach(Membership& membership, BlockClient& blocks, WriteAheadLog& log) = 0;
+  // Starts to use a new incarnation, which joined with GetAwaitedIncarnation. `local_server` is
+  // null on a node without a disk.
+  virtual void Attach(Membership& membership, BlockClient& blocks, BlockServer* local_server,
+                      WriteAheadLog& log) = 0;
   // The earlier incarnation whose log decides the outcome of interrupted operations; 0 if none.
   virtual Incarnation GetAwaitedIncarnation() const = 0;
   // Call after the incarnation's scope is closed, and before its components are destroyed.

@@ -135,6 +135,9 @@ struct SpaceUsage {
 // taken effect by then fails with EINTR, so that it cannot undo what other nodes do afterwards.
 struct CallStatus {
   bool is_abandoned = false;
+  // Of Unlink: the caller has just looked the name up, only in order to remove it. That lookup does
+  // not keep the file from being freed.
+  bool follows_own_lookup = false;
 };
 
 // Caches above the file system. Each call precedes the release of the lock that covered the data.

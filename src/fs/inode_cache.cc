@@ -37,6 +37,15 @@ void InodeCache::Erase(InodeNumber number) {
   inodes_.erase(number);
 }
 
+std::optional<Block> InodeCache::CopyInlineFile(InodeNumber number) const {
+  const std::shared_ptr<CachedInode> cached = Find(number);
+  if (!cached || !cached->exists || cached->inode.inline_data.empty() ||
+      !cached->content_mutex.IsIdle()) {
+    return std::nullopt;
+  }
+  return MakeBlock(number, cached->version, EncodeTagged(cached->inode));
+}
+
 void InodeCache::MarkUsed(CachedInode& cached) {
   cached.unlink();
   recency_order_.push_back(cached);

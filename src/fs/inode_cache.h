@@ -71,6 +71,8 @@ class InodeCache {
   // Returns the cached inode, which is decoded from `block` only if there is none.
   Result<std::shared_ptr<CachedInode>> Insert(const Block& block);
   void Erase(InodeNumber number);
+  // Returns the block of a cached inode that has inline data, unless a change to it is in progress.
+  std::optional<Block> CopyInlineFile(InodeNumber number) const;
   void MarkUsed(CachedInode& cached);
   void SetEncodedSize(CachedInode& cached, size_t encoded_size);
 

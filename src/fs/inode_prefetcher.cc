@@ -70,6 +70,10 @@ void InodePrefetcher::RecordUnlink(InodeNumber directory, InodeNumber file) {
   RecordLookup(directory, file);
 }
 
+void InodePrefetcher::PrefetchForUnlink(InodeNumber file) {
+  if (!HasAllRights(locks_.GetRights(file), kModeX)) scope_.Spawn(AcquireLock(file, kModeX));
+}
+
 bool InodePrefetcher::AdvanceTraversal(Traversal& traversal, InodeNumber file,
                                        bool is_being_deleted) {
   const std::span<const InodeNumber> remaining =

@@ -21,6 +21,9 @@ class InodePrefetcher {
   void RecordLookup(InodeNumber directory, InodeNumber file);
   // Later prefetches in `directory` take the lock that an unlink needs.
   void RecordUnlink(InodeNumber directory, InodeNumber file);
+  // Requests the lock that the unlink of `file` needs. The lookup before it waits only for S, so
+  // the revokes of other nodes' locks overlap its reply and the kernel's next request.
+  void PrefetchForUnlink(InodeNumber file);
 
  private:
   // A program's progress through one order of the files.

@@ -52,6 +52,19 @@ Task<> ReleaseInode(Session& session, KernelCache* kernel_cache, CachedInode& ca
   }
 }
 
+// The creator of a file is usually the master of its lock, and is about to read the inode for the
+// peer's grant.
+void PassInodeToLocalMaster(Session& session, InodeNumber number) {
+  const Membership& membership = session.membership;
+  if (session.local_server == nullptr ||
+      membership.GetMap().groups[GetGroupId(number)].GetPrimary() != membership.GetNodeId()) {
+    return;
+  }
+  if (std::optional<Block> block = session.inodes.CopyInlineFile(number)) {
+    session.local_server->CacheBlock(*std::move(block));
+  }
+}
+
 }  // namespace
 
 void CacheGrantedBlock(Session& session, uint64_t tag, const Block& block) {
@@ -100,7 +113,10 @@ Task<std::optional<Block>> PrepareLockRelease(Session& session, KernelCache* ker
     if (const auto file = session.open_files.FindFile(release.name)) {
       session.open_files.UpdateBuffers(*file, session.log.GetDurableSequence());
     }
-    if ((release.dropped & kIntentRead) != 0) session.inodes.Erase(release.name);
+    if ((release.dropped & kIntentRead) != 0) {
+      if (release.requested != 0 && !pending) PassInodeToLocalMaster(session, release.name);
+      session.inodes.Erase(release.name);
+    }
   } else if (const std::shared_ptr<CachedInode> directory = session.inodes.Find(release.tag)) {
     session.inodes.EraseBucket(*directory, release.name);
   }

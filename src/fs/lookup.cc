@@ -77,8 +77,8 @@ Task<Result<Entry>> LookUpName(Session& session, InodeNumber parent, const std::
     }
 
     session.prefetcher.RecordLookup(parent, stored->inode);
-    const LockRequest request = MakeReadRequest(session, stored->inode, stored->type,
-                                                removals.ExpectsUnlink() ? kOpen | kModeX : kOpen);
+    if (removals.ExpectsUnlink()) session.prefetcher.PrefetchForUnlink(stored->inode);
+    const LockRequest request = MakeReadRequest(session, stored->inode, stored->type, kOpen);
     removals.RecordLookup(stored->inode);
     std::optional<LockedInode> child = TryLockInode(session, request);
     if (!child || HasProvisionalChange(session, *child->cached)) {

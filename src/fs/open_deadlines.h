@@ -17,21 +17,37 @@ class OpenDeadlines {
       previous_ = std::exchange(current_, {});
       rotation_time_ = now + kGracePeriod;
     }
-    current_[inode] = now + kGracePeriod;
+    const TimePoint preceding = GetDeadline(inode);
+    current_[inode] = {now + kGracePeriod, preceding};
+  }
+
+  // Undoes the latest Extend of `inode`.
+  void UndoExtension(InodeNumber inode) {
+    for (auto* generation : {&current_, &previous_}) {
+      if (const auto entry = generation->find(inode); entry != generation->end()) {
+        entry->second.latest = entry->second.preceding;
+        return;
+      }
+    }
   }
 
   TimePoint GetDeadline(InodeNumber inode) const {
     for (const auto* generation : {&current_, &previous_}) {
       if (const auto entry = generation->find(inode); entry != generation->end()) {
-        return entry->second;
+        return entry->second.latest;
       }
     }
     return {};
   }
 
  private:
-  boost::unordered_flat_map<InodeNumber, TimePoint> current_;
-  boost::unordered_flat_map<InodeNumber, TimePoint> previous_;
+  struct Deadlines {
+    TimePoint latest;
+    TimePoint preceding;
+  };
+
+  boost::unordered_flat_map<InodeNumber, Deadlines> current_;
+  boost::unordered_flat_map<InodeNumber, Deadlines> previous_;
   TimePoint rotation_time_;
 };
 

@@ -107,6 +107,9 @@ Task<Result<>> CommitRemoval(Session& session, InodeNumber parent, NameLocks& na
     if (!CO_TRY(co_await CheckRemovable(session, child, expects_directory))) continue;
     if (!names.IsCurrent()) continue;
     CO_TRY(CheckNotAbandoned(pending.call));
+    if (pending.call != nullptr && pending.call->follows_own_lookup) {
+      session.open_deadlines.UndoExtension(child.number);
+    }
     Change change(session);
     names.GetLocked(parent).cached->removals.RecordUnlink(child.number);
     names.SetEntry(change, 0, 0);

@@ -50,6 +50,7 @@ struct Session {
   FileLockClient& file_locks;
   OpenFileTable& open_files;
   const FileSystemOptions& options;
+  BlockServer* local_server = nullptr;
 
   MetadataReader metadata{locks, blocks, log};
   GroupSelector groups{membership};

@@ -15,12 +15,17 @@ constexpr size_t kBytesPerLock = 2 * kKiB;
 
 }  // namespace
 
-void SessionRunner::Attach(Membership& membership, BlockClient& blocks, WriteAheadLog& log) {
+void SessionRunner::Attach(Membership& membership, BlockClient& blocks, BlockServer* local_server,
+                           WriteAheadLog& log) {
   locks_ = CreateLockClient(membership, *this, {options_.memory_budget_bytes / kBytesPerLock});
   file_lock_master_.emplace(membership);
   file_locks_.emplace(membership, std::bind_front(&SessionRunner::FlushBeforeUnlock, this));
   session_ = std::make_unique<Session>(membership, blocks, log, *locks_, *file_locks_, open_files_,
                                        options_);
+  session_->local_server = local_server;
+  if (local_server != nullptr) {
+    local_server->SetCopySource(std::bind_front(&InodeCache::CopyInlineFile, &session_->inodes));
+  }
   reclaimer_ = std::make_unique<OrphanReclaimer>(*session_);
   StartRecoveryService(membership, blocks, log, [this](RecoveredLog recovered) {
     return TakeOverLog(*session_, std::move(recovered));

@@ -18,7 +18,8 @@ class SessionRunner : private LockOwner {
   ~SessionRunner() override { Detach(); }
 
   // See NodeFileSystem.
-  void Attach(Membership& membership, BlockClient& blocks, WriteAheadLog& log);
+  void Attach(Membership& membership, BlockClient& blocks, BlockServer* local_server,
+              WriteAheadLog& log);
   void Detach();
   Incarnation GetAwaitedIncarnation() const { return outcome_ ? outcome_->incarnation : 0; }
   void SetKernelCache(KernelCache* cache) { kernel_cache_ = cache; }

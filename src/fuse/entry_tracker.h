@@ -43,6 +43,11 @@ class EntryTracker {
   // Invalidates `key` whatever it names.
   Task<> InvalidateKey(EntryKey key);
 
+  // If false, the kernel sends a LOOKUP before it uses the file name `key`.
+  bool MayHaveFileEntry(const EntryKey& key) const {
+    const auto parent = parents_.find(key.parent);
+    return parent != parents_.end() && parent->second.files.contains(key.name);
+  }
   size_t GetEntryCount() const { return entry_count_; }
 
  private:

@@ -88,6 +88,8 @@ Task<Result<>> HandleLink(HandlerContext& context, Request& request) {
 
 Task<Result<>> HandleRemove(HandlerContext& context, Request& request) {
   const EntryKey key{request.header.nodeid, request.arguments.ReadName()};
+  request.status.follows_own_lookup =
+      request.header.opcode == FUSE_UNLINK && !context.entries.MayHaveFileEntry(key);
   Task<Result<>> removal =
       request.header.opcode == FUSE_RMDIR
           ? context.file_system.RemoveDirectory(key.parent, key.name, &request.status)

@@ -53,6 +53,9 @@ class ModelBlockServer final : public BlockServer {
     co_return page;
   }
 
+  void CacheBlock(Block /*block*/) override {}
+  void SetCopySource(std::function<std::optional<Block>(BlockNumber)> /*source*/) override {}
+
  private:
   Task<> DelayRandomly() {
     const auto microseconds = membership_.GetLoop().GenerateRandom() % 1000;

@@ -196,7 +196,8 @@ void Node::BeginIncarnation(std::unique_ptr<Membership> joined) {
   }
   components.log = CreateWriteAheadLog(membership, *components.block_client,
                                        {.memory_budget_bytes = budget_.log_bytes});
-  file_system_->Attach(membership, *components.block_client, *components.log);
+  file_system_->Attach(membership, *components.block_client, components.block_server.get(),
+                       *components.log);
   membership.GetScope().Spawn(TrackControllers(membership));
   ++environment_.loop.GetMetrics().GetValue("node_incarnations_total");
   state_changed_.NotifyAll();
