@@ -1,5 +1,8 @@
 #include "daemon/check_commands.h"
 
+#include <fcntl.h>
+#include <sched.h>
+
 #include <boost/beast/core/detail/base64.hpp>
 
 #include "daemon/daemon.h"
@@ -37,10 +40,30 @@ Task<Result<Json>> ServeSynchronize(Node& node, Json /*request*/) {
   co_return EncodeAsJson(CO_TRY(co_await NodeCheckSource(node).Synchronize()));
 }
 
+// Returns a name such as "net:[4026531840]", or "" if `process` is not accessible.
+std::string GetNetworkNamespace(const std::string& process) {
+  std::error_code error;
+  return std::filesystem::read_symlink(fmt::format("/proc/{}/ns/net", process), error);
+}
+
+// The addresses in the cluster map are those of the node's network namespace.
+Result<> EnterNetworkNamespace(const std::string& name, pid_t pid) {
+  if (GetNetworkNamespace("self") == name) return {};
+  if (GetNetworkNamespace(std::to_string(pid)) == name) {
+    const OwnedDescriptor descriptor(
+        open(fmt::format("/proc/{}/ns/net", pid).c_str(), O_RDONLY | O_CLOEXEC));
+    if (setns(descriptor.Get(), CLONE_NEWNET) == 0) return {};
+  }
+  return MakeError(ErrorCode::kUnavailable,
+                   "cannot enter the node's network namespace {}; run this command there", name);
+}
+
 // The caller reads the file itself, so that no secret passes through the socket.
 Task<Result<Json>> DescribeNetwork(const NodeConfig& config, Json /*request*/) {
   co_return Json{{"credentials_file", config.credentials_file.string()},
-                 {"uses_tls", config.uses_tls}};
+                 {"uses_tls", config.uses_tls},
+                 {"namespace", GetNetworkNamespace("self")},
+                 {"pid", getpid()}};
 }
 
 Task<Result<Json>> ServeMap(Node& node, Json /*request*/) {
@@ -133,6 +156,7 @@ Result<std::unique_ptr<CheckSource>> ConnectCheckSource(RealEventLoop& loop,
                                                         const Path& runtime_directory) {
   const Json network = TRY(CallNode(runtime_directory, "check_network"));
   const Credentials credentials = TRY(ReadCredentials(network.value("credentials_file", "")));
+  TRY(EnterNetworkNamespace(network.value("namespace", ""), network.value("pid", 0)));
   ConfigureSockets();
   return std::make_unique<RemoteCheckSource>(loop, runtime_directory, credentials,
                                              network.value("uses_tls", false));

@@ -11,7 +11,8 @@ namespace wutong {
 // The commands behind `wutong fsck` and `wutong interrupted`.
 AdminCommands MakeCheckCommands(Node& node, const NodeConfig& config);
 
-// Calls those commands on the node of `runtime_directory`, and the storage nodes directly.
+// Calls those commands on the node of `runtime_directory`, and the storage nodes directly. Moves
+// the calling thread, which must be that of `loop`, to the node's network namespace.
 Result<std::unique_ptr<CheckSource>> ConnectCheckSource(RealEventLoop& loop,
                                                         const Path& runtime_directory);
 

@@ -11,7 +11,8 @@ namespace {
 // real if it is in three consecutive ones with the same witness: the first shows that its cause
 // preceded the second, and the third that nothing changed during the second.
 constexpr int kListingScanCount = 3;
-constexpr int kMaxFailedScanCount = 30;
+constexpr int kMaxFailedSynchronizationCount = 30;
+constexpr int kMaxFailedScanCount = 5;
 constexpr int kMaxAttemptCount = 5;
 // The CellMapping::shift of each scan that sums. Concurrent operations mostly touch runs of
 // consecutive numbers, so they unbalance few cells while a cell takes 2^12 numbers at a time.
@@ -75,24 +76,27 @@ class FileSystemCheck {
   }
 
  private:
-  Task<Result<Inventory>> AttemptScan() {
-    ClusterState state;
-    if (!options_.writes_logs_home) {
-      state.map = CO_TRY(co_await source_.GetMap());
-    } else if (report_.scan_count == 0) {
-      state = CO_TRY(co_await WaitForPendingFrees(source_));
-    } else {
-      state = CO_TRY(co_await source_.Synchronize());
+  Task<Result<ClusterState>> FetchState() {
+    if (!options_.writes_logs_home) co_return ClusterState{CO_TRY(co_await source_.GetMap())};
+    co_return co_await (report_.scan_count == 0 ? WaitForPendingFrees(source_)
+                                                : source_.Synchronize());
+  }
+
+  Task<Result<ClusterState>> WaitForState() {
+    for (int attempt = 1;; ++attempt) {
+      Result<ClusterState> state = co_await FetchState();
+      if (state || attempt == kMaxFailedSynchronizationCount) co_return state;
+      co_await Sleep(kRetryInterval);
     }
-    co_return co_await TakeInventory(source_, std::move(state), plan_);
   }
 
   Task<Result<Inventory>> RunScan() {
     Result<Inventory> inventory;
-    while (!(inventory = co_await AttemptScan())) {
-      if (++failure_count_ == kMaxFailedScanCount) co_return inventory;
-      co_await Sleep(kRetryInterval);
-    }
+    do {
+      ClusterState state = CO_TRY(co_await WaitForState());
+      inventory = co_await TakeInventory(source_, std::move(state), plan_);
+    } while (!inventory && ++failure_count_ < kMaxFailedScanCount);
+    if (!inventory) co_return inventory;
     if (report_.scan_count++ == 0) unavailable_groups_ = inventory->unavailable_groups;
     // The filter does not select the damage in a group that an earlier scan has left out.
     if (inventory->unavailable_groups != unavailable_groups_) {
