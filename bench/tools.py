@@ -68,7 +68,7 @@ def import_new_modules(writer: Path, importer: Path, module_count: int = 100) ->
 
 
 def build_project(directory: Path, target: str) -> None:
-    run_tool("git", "clone", "-q", PROJECT_DIRECTORY, directory)
+    shutil.copytree(PROJECT_DIRECTORY, directory, ignore=shutil.ignore_patterns(".*", "build*"))
     run_tool("cmake", "-S", directory, "--preset", "default")
     run_tool("env", "CCACHE_DISABLE=1", "ninja", "-C", directory / "build", "-j8", target)
 
