@@ -1,5 +1,5 @@
-// Every mount resolves Zipf-distributed assets through a search path (three misses, then a hit five
-// directories deep) and reads them whole.
+#include "bench/assets.h"
+
 #include <fmt/format.h>
 
 #include <array>
@@ -7,7 +7,6 @@
 #include <filesystem>
 
 #include "bench/distributions.h"
-#include "bench/workloads.h"
 
 namespace wutong::bench {
 namespace {
@@ -30,6 +29,8 @@ FileContent GetAssetContent(uint64_t seed, size_t asset_index) {
           static_cast<size_t>(std::exp2(10 + 10 * ToUnitInterval(HashWords(asset_index))))};
 }
 
+}  // namespace
+
 Result<> CreateAssets(const WorkloadOptions& options, FileVerifier& verifier) {
   const std::string root = options.GetRoot(0);
   TRY(MakeDirectory(root));
@@ -51,23 +52,26 @@ Result<> CreateAssets(const WorkloadOptions& options, FileVerifier& verifier) {
   return MakeError(ErrorCode::kIo, "{} assets could not be written", verifier.GetErrorCount());
 }
 
-}  // namespace
+bool LoadAsset(const WorkloadOptions& options, size_t mount_index, uint64_t key,
+               FileVerifier& verifier) {
+  static const ZipfDistribution distribution(kAssetCount);
+  const std::string root = options.GetRoot(mount_index);
+  const size_t index = distribution.SampleIndex(key);
+  for (size_t i = 0; i + 1 < kSearchPath.size(); ++i) {
+    verifier.VerifyStatFails(root + kSearchPath[i] + GetAssetPath(index));
+  }
+  return verifier.VerifyFile(root + kSearchPath.back() + GetAssetPath(index),
+                             GetAssetContent(options.seed, index));
+}
 
 Result<Report> RunAssets(const WorkloadOptions& options, FileVerifier& verifier) {
   TRY(CreateAssets(options, verifier));
-  const ZipfDistribution distribution(kAssetCount);
   const auto load_assets = [&](size_t thread_index, Histogram& latency) {
-    const std::string root = options.GetRoot(thread_index / options.threads_per_mount);
     const Clock::time_point start = Clock::now();
     for (uint64_t round = 0; GetSecondsSince(start) < options.seconds; ++round) {
-      const size_t index =
-          distribution.SampleIndex(HashWords(HashWords(options.seed, thread_index), round));
+      const uint64_t key = HashWords(HashWords(options.seed, thread_index), round);
       const Clock::time_point load_start = Clock::now();
-      for (size_t i = 0; i + 1 < kSearchPath.size(); ++i) {
-        verifier.VerifyStatFails(root + kSearchPath[i] + GetAssetPath(index));
-      }
-      if (verifier.VerifyFile(root + kSearchPath.back() + GetAssetPath(index),
-                              GetAssetContent(options.seed, index))) {
+      if (LoadAsset(options, thread_index / options.threads_per_mount, key, verifier)) {
         latency.RecordSince(load_start);
       }
     }

@@ -28,6 +28,8 @@ struct Workload {
 
 constexpr Workload kPublish{
     "publish", "Create files in shared directories; list, read, unlink them", bench::RunPublish};
+constexpr Workload kNight{"night", "Load assets, publish, verify and delete; resume after a crash",
+                          bench::RunNight};
 constexpr Workload kRace{"race", "Run mkdir -p and an exclusive create on all mounts at once",
                          bench::RunRace};
 constexpr Workload kHandoff{"handoff", "Change a file on one mount and open it on the next",
@@ -96,10 +98,9 @@ void AddWorkloadOptions(CLI::App& command, WorkloadOptions& options) {
              "publish: files per second over all hosts; 0 means a closed loop");
   add_number("--list-interval-ms", options.list_interval_ms, 0, 3'600'000,
              "publish: list the busiest directory at this interval; 0 means never");
-  add_number("--host-index", options.host_index, 0, 4095,
-             "publish, race, cold-read: index of this host");
+  add_number("--host-index", options.host_index, 0, 4095, "Index of this host");
   add_number("--host-count", options.host_count, 1, 4096,
-             "publish, race, cold-read: hosts that run together");
+             "Hosts that run together; not for handoff, assets and stream");
   add_number("--start-at", options.start_time, 0, int64_t{1} << 33,
              "publish, race: Unix time to start at; 0 means when every host is ready");
   command.add_option("--timeline", options.timeline_path,
@@ -107,6 +108,11 @@ void AddWorkloadOptions(CLI::App& command, WorkloadOptions& options) {
   command.add_option("--address", options.address, "tcp-limit: where this host listens")
       ->capture_default_str()
       ->type_name("IP[:PORT]");
+  command.add_option("--state-directory", options.state_directory,
+                     "night: a local directory for this host's progress");
+  add_number("--retain", options.retained_count, 0, int64_t{1} << 40,
+             "night: how many of each thread's latest frames are not yet deleted");
+  add_number("--asset-loads", options.asset_load_count, 0, 1000, "night: assets loaded per frame");
   add_number("--servers", options.server_count, 1, 4096, "tcp-limit: servers per directory");
   command.add_flag("--list-stat", options.lists_attributes,
                    "publish: each listing also stats its entries, like ls -l");
@@ -209,7 +215,7 @@ void AddBenchCommands(CLI::App& app, int& exit_code) {
   bench->require_subcommand(1);
   bench->footer("Example: wutong bench suite /mnt/0,/mnt/1,/mnt/2 hot-directory --fsync");
   for (const Workload& workload :
-       {kPublish, kRace, kHandoff, kAssets, kStream, kColdRead, kTcpLimit}) {
+       {kPublish, kNight, kRace, kHandoff, kAssets, kStream, kColdRead, kTcpLimit}) {
     CLI::App* const command = bench->add_subcommand(workload.name, workload.description);
     command->footer(fmt::format("Example: wutong bench {} --mounts /mnt/0,/mnt/1", workload.name));
     const auto options = std::make_shared<WorkloadOptions>();

@@ -141,6 +141,36 @@ TEST_F(BenchTest, RaceRequiresExactlyOneExclusiveCreatePerRound) {
   EXPECT_EQ(result.lines.at(0)["wrong_answer_count"], 5);
 }
 
+TEST_F(BenchTest, NightVerifiesEveryFrameAndDetectsALossAfterARestart) {
+  const std::string command = fmt::format(
+      "night --mounts {0} --state-directory {0}/state --seconds 0.2 --rate 1000 --retain 4 "
+      "--asset-loads 0 --directories 3 --threads 1",
+      directory_);
+  const CommandResult clean = RunCommand(command + " --seed 1");
+  EXPECT_EQ(clean.exit_code, 0);
+  EXPECT_GT(clean.lines.at(0)["total_verified_count"], 0);
+  EXPECT_EQ(clean.lines.at(0)["total_verified_count"], clean.lines.at(0)["total_published_count"]);
+
+  // The state of a killed process that had published 5 frames, which the tree does not have.
+  for (const char* name : {"shot0", "shot1", "shot2", "progress"}) {
+    std::filesystem::create_directories(directory_ + "/bench-2/" + name);
+  }
+  ASSERT_TRUE(
+      WriteRecord(directory_ + "/state/2.start", {static_cast<uint64_t>(GetUnixTime().count())}));
+  ASSERT_TRUE(WriteRecord(directory_ + "/state/2.0", {5}));
+  const CommandResult resumed = RunCommand(command + " --seed 2");
+  EXPECT_EQ(resumed.exit_code, 1);
+  EXPECT_EQ(resumed.lines.at(0)["total_wrong_answer_count"], 10);  // Each open and each unlink.
+}
+
+TEST_F(BenchTest, TcpLimitCompletesEveryRoundTrip) {
+  const CommandResult result =
+      RunCommand(fmt::format("tcp-limit --mounts {} --files 101", directory_));
+  EXPECT_EQ(result.exit_code, 0);
+  EXPECT_EQ(result.lines.at(0)["count"], 101);
+  EXPECT_EQ(RunCommand(fmt::format("tcp-limit --mounts {} --address x", directory_)).exit_code, 2);
+}
+
 TEST_F(BenchTest, RefusesInvalidOptions) {
   for (const char* arguments :
        {"--threads 0", "--size -1", "--size large", "--size 2-1", "--directories 0"}) {

@@ -17,6 +17,25 @@ std::chrono::milliseconds GetPollInterval(const WorkloadOptions& options) {
   return std::chrono::milliseconds(20 + 2 * options.host_count);
 }
 
+Result<HostRecord> WaitForRecord(const WorkloadOptions& options, const std::string& path) {
+  const Clock::time_point start = Clock::now();
+  while (true) {
+    if (std::optional<HostRecord> record = ReadRecord(path)) return *std::move(record);
+    if (GetSecondsSince(start) > kTimeoutSeconds) {
+      return MakeError(ErrorCode::kTimeout, "no host has written {:?} after {} s", path,
+                       kTimeoutSeconds);
+    }
+    std::this_thread::sleep_for(GetPollInterval(options));
+  }
+}
+
+}  // namespace
+
+std::chrono::microseconds GetUnixTime() {
+  return std::chrono::floor<std::chrono::microseconds>(
+      std::chrono::system_clock::now().time_since_epoch());
+}
+
 Result<> WriteRecord(const std::string& path, const HostRecord& record) {
   const std::string temporary_path = path + ".tmp";
   std::ofstream output(temporary_path);
@@ -26,29 +45,14 @@ Result<> WriteRecord(const std::string& path, const HostRecord& record) {
   return MakeError(ErrorCode::kIo, "cannot write {:?}", path);
 }
 
-Result<HostRecord> WaitForRecord(const WorkloadOptions& options, const std::string& path) {
-  const Clock::time_point start = Clock::now();
+std::optional<HostRecord> ReadRecord(const std::string& path) {
   std::ifstream input(path);
-  while (!input.is_open()) {
-    if (GetSecondsSince(start) > kTimeoutSeconds) {
-      return MakeError(ErrorCode::kTimeout, "no host has written {:?} after {} s", path,
-                       kTimeoutSeconds);
-    }
-    std::this_thread::sleep_for(GetPollInterval(options));
-    input.open(path);
-  }
+  if (!input.is_open()) return std::nullopt;
   HostRecord record;
   for (uint64_t value = 0; input >> value;) record.WriteValue(value);
-  if (input.bad()) return MakeError(ErrorCode::kIo, "cannot read {:?}", path);
+  if (input.bad()) return std::nullopt;
   return record;
 }
-
-std::chrono::microseconds GetUnixTime() {
-  return std::chrono::floor<std::chrono::microseconds>(
-      std::chrono::system_clock::now().time_since_epoch());
-}
-
-}  // namespace
 
 void HostRecord::WriteHistogram(const Histogram& histogram) {
   WriteValue(Histogram::kBucketCount - std::ranges::count(histogram.buckets, 0));
@@ -114,6 +118,7 @@ Result<Clock::time_point> AgreeOnStartTime(const WorkloadOptions& options,
     unix_time =
         std::chrono::microseconds(TRY(CombineRecords(options, phase, {}, choose_time)).ReadValue());
   }
+  if (options.host_count > 1) fmt::print(stderr, "start_time={:.3f}\n", unix_time.count() / 1e6);
   return Clock::now() + (unix_time - GetUnixTime());
 }
 

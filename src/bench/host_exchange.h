@@ -12,6 +12,9 @@ namespace wutong::bench {
 // A sequence of numbers that is read in the order in which it was written.
 class HostRecord {
  public:
+  HostRecord() = default;
+  HostRecord(std::initializer_list<uint64_t> values) : values_(values) {}
+
   void WriteValue(uint64_t value) { values_.push_back(value); }
   void WriteHistogram(const Histogram& histogram);
   // Returns 0 past the end.
@@ -25,6 +28,13 @@ class HostRecord {
   std::vector<uint64_t> values_;
   size_t read_count_ = 0;
 };
+
+// Replaces `path` atomically.
+Result<> WriteRecord(const std::string& path, const HostRecord& record);
+// Returns nullopt, with errno set, if `path` cannot be read.
+std::optional<HostRecord> ReadRecord(const std::string& path);
+
+std::chrono::microseconds GetUnixTime();
 
 using RecordCombiner = std::function<HostRecord(std::vector<HostRecord>)>;
 

@@ -1,11 +1,10 @@
 // Every mount publishes files into shared directories. Other mounts then list, read back and unlink
 // every file.
-#include <cmath>
 #include <mutex>
 #include <thread>
 
 #include "base/buffer.h"
-#include "bench/distributions.h"
+#include "bench/frames.h"
 #include "bench/publish_results.h"
 #include "bench/workloads.h"
 
@@ -14,41 +13,21 @@ namespace {
 
 constexpr std::chrono::milliseconds kFailureDelay{100};
 
-struct PublishedFile {
-  size_t directory_index = 0;
-  std::string name;
-  FileContent content;
-};
-
-// Log-uniform within each class: 60% 4-64 KiB, 35% 64 KiB-1 MiB, 5% 1-16 MiB.
-size_t SampleMixedSize(uint64_t key) {
-  const double size_class = ToUnitInterval(HashWords(key, 1));
-  const double exponent = size_class < 0.6 ? 12 : size_class < 0.95 ? 16 : 20;
-  return std::exp2(exponent + 4 * ToUnitInterval(HashWords(key, 2)));
-}
-
-size_t SampleSize(const std::optional<SizeRange>& range, uint64_t key) {
-  if (!range) return SampleMixedSize(key);
-  return range->minimum + HashWords(key, 1) % (range->maximum - range->minimum + 1);
-}
-
 class PublishWorkload {
  public:
   PublishWorkload(const WorkloadOptions& options, FileVerifier& verifier)
       : options_(options),
         verifier_(verifier),
-        directory_distribution_(options.directory_count),
         local_worker_count_(options.threads_per_mount * (options.writer_mount_count > 0
                                                              ? options.writer_mount_count
                                                              : options.mounts.size())),
-        worker_count_(local_worker_count_ * options.host_count) {}
+        worker_count_(local_worker_count_ * options.host_count),
+        frames_(options, worker_count_) {}
 
   Result<Report> RunPhases() {
     TRY(MakeDirectory(options_.GetRoot(0)));
     // The other hosts first touch the directories when they publish, so their locks are cold.
-    for (size_t i = 0; i < options_.directory_count && options_.host_index == 0; ++i) {
-      TRY(MakeDirectory(GetDirectory(0, i)));
-    }
+    if (options_.host_index == 0) TRY(frames_.MakeDirectories());
     start_time_ = TRY(AgreeOnStartTime(options_));
     std::this_thread::sleep_until(start_time_);
 
@@ -84,23 +63,8 @@ class PublishWorkload {
   }
 
  private:
-  std::string GetDirectory(size_t mount_index, size_t directory_index) const {
-    return fmt::format("{}/shot{}/", options_.GetRoot(mount_index), directory_index);
-  }
-
-  uint64_t GetFrameNumber(size_t worker_index, uint64_t file_index) const {
-    return file_index * worker_count_ + worker_index;
-  }
-
-  PublishedFile DescribeFile(size_t worker_index, uint64_t file_index) const {
-    const uint64_t key = HashWords(HashWords(options_.seed, worker_index), file_index);
-    return {directory_distribution_.SampleIndex(key),
-            fmt::format("beauty.{}.exr", GetFrameNumber(worker_index, file_index)),
-            {key, SampleSize(options_.file_size, key)}};
-  }
-
   bool PublishFile(size_t mount_index, const PublishedFile& file) {
-    const std::string path = GetDirectory(mount_index, file.directory_index) + file.name;
+    const std::string path = frames_.GetPath(mount_index, file);
     return options_.uses_rename ? verifier_.WriteAndRenameFile(path, file.content)
                                 : verifier_.WriteFile(path, file.content);
   }
@@ -112,7 +76,7 @@ class PublishWorkload {
     while (GetSecondsSince(start_time_) < options_.seconds &&
            byte_count_ / kMiB < options_.max_mib) {
       const uint64_t file_index = worker.attempt_count;
-      const uint64_t frame_number = GetFrameNumber(worker_index, file_index);
+      const uint64_t frame_number = frames_.GetFrameNumber(worker_index, file_index);
       if (options_.file_count > 0 && frame_number >= options_.file_count) return;
       Clock::time_point operation_start = Clock::now();
       if (options_.rate > 0) {
@@ -121,7 +85,7 @@ class PublishWorkload {
         std::this_thread::sleep_until(operation_start);
       }
       ++worker.attempt_count;
-      const PublishedFile file = DescribeFile(worker_index, file_index);
+      const PublishedFile file = frames_.DescribeFile(worker_index, file_index);
       if (PublishFile(thread_index / options_.threads_per_mount, file)) {
         if (!options_.omits_latency)
           RecordLatency(GetSecondsSince(operation_start), file_index == 0, latency);
@@ -143,7 +107,7 @@ class PublishWorkload {
   }
 
   void RunLister(const std::stop_token& stop, Report& report) {
-    const std::string directory = GetDirectory(options_.mounts.size() - 1, 0);
+    const std::string directory = frames_.GetDirectory(options_.mounts.size() - 1, 0);
     Histogram latency;
     uint64_t stat_count = 0;
     while (!stop.stop_requested()) {
@@ -193,14 +157,14 @@ class PublishWorkload {
     size_t entry_count = 0;
     const Clock::time_point start = Clock::now();
     for (size_t i = options_.host_index; i < options_.directory_count; i += options_.host_count) {
-      listings[i] = verifier_.ListDirectory(GetDirectory(i + 1, i));
+      listings[i] = verifier_.ListDirectory(frames_.GetDirectory(i + 1, i));
       entry_count += listings[i].size();
     }
     const double rate = entry_count / GetSecondsSince(start);
     for (size_t worker_index = 0; worker_index < worker_count_; ++worker_index) {
       const WorkerRecord& worker = results_.workers[worker_index];
       for (uint64_t file_index = 0; file_index < worker.attempt_count; ++file_index) {
-        const PublishedFile file = DescribeFile(worker_index, file_index);
+        const PublishedFile file = frames_.DescribeFile(worker_index, file_index);
         if (file.directory_index % options_.host_count != options_.host_index) continue;
         const bool is_listed = listings[file.directory_index].erase(file.name) > 0;
         if (worker.failed_indexes.contains(file_index)) {
@@ -227,9 +191,9 @@ class PublishWorkload {
       const WorkerRecord& worker = results_.workers[worker_index];
       for (uint64_t file_index = 0; file_index < worker.attempt_count; ++file_index) {
         if (worker.failed_indexes.contains(file_index)) continue;
-        const PublishedFile file = DescribeFile(worker_index, file_index);
+        const PublishedFile file = frames_.DescribeFile(worker_index, file_index);
         const Clock::time_point start = Clock::now();
-        if (visit(GetDirectory(mount_index, file.directory_index) + file.name, file.content)) {
+        if (visit(frames_.GetPath(mount_index, file), file.content)) {
           latency.RecordSince(start);
         }
       }
@@ -239,9 +203,9 @@ class PublishWorkload {
 
   const WorkloadOptions& options_;
   FileVerifier& verifier_;
-  const ZipfDistribution directory_distribution_;
   const size_t local_worker_count_;
   const size_t worker_count_;
+  const FrameSequences frames_;
   Clock::time_point start_time_;
   std::atomic<uint64_t> byte_count_ = 0;
   std::mutex results_mutex_;

@@ -35,6 +35,9 @@ struct WorkloadOptions {
   size_t host_count = 1;
   double start_time = 0;  // Unix time; 0: when every host is ready.
   std::string timeline_path;
+  std::string state_directory;
+  uint64_t retained_count = 64;       // Of each thread's latest frames.
+  size_t asset_load_count = 1;        // Per frame.
   std::string address = "127.0.0.1";  // With an optional port.
   size_t server_count = 16;           // Per directory.
   bool uses_fsync = false;
@@ -51,6 +54,7 @@ struct WorkloadOptions {
 
 // Each fails only if the run cannot be set up; `verifier` counts every other failure.
 Result<Report> RunPublish(const WorkloadOptions& options, FileVerifier& verifier);
+Result<Report> RunNight(const WorkloadOptions& options, FileVerifier& verifier);
 Result<Report> RunRace(const WorkloadOptions& options, FileVerifier& verifier);
 Result<Report> RunHandoff(const WorkloadOptions& options, FileVerifier& verifier);
 Result<Report> RunAssets(const WorkloadOptions& options, FileVerifier& verifier);
