@@ -397,5 +397,31 @@ TEST_F(StoreTest, ReportsHungAndFailedDisk) {
   EXPECT_EQ(Run(store_->DropGroup(0)).error().code, ErrorCode::kIo);
 }
 
+TEST_F(StoreTest, LargeRangeIsSweptOverSeveralCheckpoints) {
+  constexpr BlockRange kRange{0, 300'000};
+  constexpr BlockNumber kLast = kRange.count - 1;
+  for (BlockNumber number = 0; number < kRange.count;) {
+    std::vector<Block> blocks(500);
+    for (Block& block : blocks) block = MakeFilledBlock(number++, 1, 8);
+    ASSERT_TRUE(Run(store_->Write(std::move(blocks), {})));
+  }
+  Checkpoint();
+  const uint64_t used_bytes = store_->GetUsage().used_bytes;
+  ASSERT_TRUE(Write(MakeTombstone(kRange, 2)));
+  ASSERT_TRUE(Write(MakeFilledBlock(kLast - 1, 4, 8)));
+  ASSERT_TRUE(Run(store_->RaiseFloor({0}, 3)));
+
+  // Opening runs one checkpoint. The floor must not drop the tombstone while it hides rows.
+  for (int restart_count = 0; restart_count < 2; ++restart_count) {
+    ASSERT_TRUE(Restart());
+    EXPECT_GT(store_->GetUsage().used_bytes, used_bytes / 2);
+    EXPECT_FALSE(Read(kLast).IsPresent());
+  }
+  // The digests wait for the rest.
+  Checkpoint();
+  EXPECT_LT(store_->GetUsage().used_bytes, 100);
+  EXPECT_THAT(ListSummaries(), ElementsAre(testing::Field(&BlockSummary::version, 4)));
+}
+
 }  // namespace
 }  // namespace wutong

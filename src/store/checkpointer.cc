@@ -16,6 +16,8 @@ constexpr Duration kGenerationDuration = 2500ms;
 constexpr uint64_t kDestagePageCount = kMiB / kPageSize;
 // Bounds how long dropping tombstones delays the reclaiming of journal space.
 constexpr int kMaxExpiryStepCount = 64;
+// Likewise for the rows under range tombstones, both those of a generation and the deferred ones.
+constexpr int kMaxSweepStepCount = 16;
 constexpr Duration kBacklogGenerationDuration = 100ms;
 // Longer than for the disk, because a transaction may wait for a compaction.
 constexpr Duration kIndexStallTimeout = 30s;
@@ -85,10 +87,10 @@ Task<Result<>> Checkpointer::RefillAllocator(uint64_t page_count) {
 
 Task<> Checkpointer::WaitForFillLevel(uint64_t level) {
   awaited_level_ = level;
-  const Duration duration = has_expiry_backlog_ ? kBacklogGenerationDuration : kGenerationDuration;
+  const Duration duration = has_backlog_ ? kBacklogGenerationDuration : kGenerationDuration;
   TimePoint deadline = TimePoint::max();
   while (!is_requested_ && GetFillLevel() < level && state_.loop.GetTime() < deadline) {
-    is_idle_ = !has_expiry_backlog_ && !state_.memtable.NeedsCheckpoint();
+    is_idle_ = !has_backlog_ && !state_.memtable.NeedsCheckpoint();
     if (!is_idle_) deadline = std::min(deadline, state_.loop.GetTime() + duration);
     co_await changed_.WaitUntil(deadline);
   }
@@ -141,12 +143,15 @@ Task<Result<>> Checkpointer::RunCheckpoint(std::vector<IndexStep> steps) {
   // A read that saw a frozen entry needs the index's higher version to hide it, so removals wait.
   co_await state_.reads.WaitForEarlierOperations();
   for (IndexStep& step : steps) CO_TRY(co_await RunSteps(std::move(step)));
+  IndexStep sweep = [count = 0](IndexWriter& writer) mutable -> Result<bool> {
+    return TRY(writer.SweepDeferredRanges()) && ++count < kMaxSweepStepCount;
+  };
+  if (state_.memtable.HasUnsweptRanges()) CO_TRY(co_await RunSteps(std::move(sweep)));
   const auto expiry_step_count = std::make_shared<int>();
   IndexStep expire = [expiry_step_count](IndexWriter& writer) -> Result<bool> {
     return TRY(writer.ExpireTombstones()) && ++*expiry_step_count < kMaxExpiryStepCount;
   };
   CO_TRY(co_await RunSteps(std::move(expire)));
-  has_expiry_backlog_ = *expiry_step_count == kMaxExpiryStepCount;
   IndexStep sync =
       [number, generations = std::move(generations)](IndexWriter& writer) mutable -> Result<bool> {
     generations.clear();  // Frees the entries off the event loop.
@@ -155,6 +160,7 @@ Task<Result<>> Checkpointer::RunCheckpoint(std::vector<IndexStep> steps) {
   };
   CO_TRY(co_await RunSteps(std::move(sync)));
   state_.memtable.UpdateIndexedGroups(std::exchange(changed_groups_, {}));
+  has_backlog_ = *expiry_step_count == kMaxExpiryStepCount || state_.memtable.HasUnsweptRanges();
 
   // Space is reused only when neither an older index nor a running read can refer to it.
   CO_TRY(co_await WriteMarker({number, number}));
@@ -214,8 +220,11 @@ Task<Result<>> Checkpointer::MergeGeneration(std::shared_ptr<const Generation> g
     std::ranges::copy(ranges.ListAll(group), std::back_inserter(tombstones));
   }
   if (!tombstones.empty()) {
-    IndexStep sweep = [tombstones = std::move(tombstones)](IndexWriter& writer) mutable {
-      return writer.SweepRanges(tombstones);
+    IndexStep sweep = [tombstones = std::move(tombstones),
+                       count = 0](IndexWriter& writer) mutable -> Result<bool> {
+      if (count++ < kMaxSweepStepCount) return writer.SweepRanges(tombstones);
+      TRY(writer.DeferSweep(tombstones));
+      return false;
     };
     CO_TRY(co_await RunSteps(std::move(sweep)));
   }

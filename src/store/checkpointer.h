@@ -59,7 +59,7 @@ class Checkpointer {
   bool is_running_ = false;
   bool is_idle_ = false;
   bool has_stopped_ = false;
-  bool has_expiry_backlog_ = false;
+  bool has_backlog_ = false;
   uint64_t awaited_level_ = 0;
 
   bool is_requested_ = false;

@@ -14,6 +14,7 @@ struct GroupRow {
   std::vector<RangeTombstone> range_tombstones;
   std::optional<IndexKey> first_expiry_key;
   bool is_partly_dropped = false;
+  std::vector<RangeTombstone> unswept_ranges;
 };
 
 Result<> VisitTable(Index& index, IndexTable table,
@@ -41,6 +42,7 @@ Result<IndexState> LoadIndexState(Index& index) {
     const GroupRow row = TRY(Decode<GroupRow>(std::move(value)));
     IndexedGroup indexed{row.floor, {}, row.first_expiry_key, row.is_partly_dropped};
     for (const auto& tombstone : row.range_tombstones) indexed.range_tombstones.Add(tombstone);
+    for (const auto& tombstone : row.unswept_ranges) indexed.unswept_ranges.Add(tombstone);
     state.groups[group] = std::make_shared<IndexedGroup>(std::move(indexed));
     return {};
   }));
@@ -128,7 +130,7 @@ Result<size_t> IndexWriter::RemoveEntries(BlockRange& range, std::optional<Versi
   return page.rows.size();
 }
 
-Result<bool> IndexWriter::SweepRanges(std::vector<RangeTombstone>& tombstones) {
+Result<> IndexWriter::RemoveSupersededEntries(std::vector<RangeTombstone>& tombstones) {
   // A seek costs about as much as this many rows.
   constexpr size_t kSeekCost = 8;
   for (size_t cost = 0; !tombstones.empty() && cost < kTransactionRowCount;) {
@@ -136,8 +138,34 @@ Result<bool> IndexWriter::SweepRanges(std::vector<RangeTombstone>& tombstones) {
     if (tombstones.back().range.count > 0) break;
     tombstones.pop_back();
   }
+  return {};
+}
+
+Result<bool> IndexWriter::SweepRanges(std::vector<RangeTombstone>& tombstones) {
+  TRY(RemoveSupersededEntries(tombstones));
   TRY(Commit());
   return !tombstones.empty();
+}
+
+Result<> IndexWriter::DeferSweep(std::span<const RangeTombstone> tombstones) {
+  for (const RangeTombstone& tombstone : tombstones) {
+    EditGroup(GetGroupId(tombstone.range.first)).unswept_ranges.Add(tombstone);
+  }
+  return Commit();
+}
+
+Result<bool> IndexWriter::SweepDeferredRanges() {
+  const auto position = std::ranges::find_if(
+      groups_, [](const auto& entry) { return !entry.second->unswept_ranges.IsEmpty(); });
+  if (position == groups_.end()) return false;
+  const GroupId group = position->first;
+  std::vector<RangeTombstone> tombstones = position->second->unswept_ranges.ListAll(group);
+  TRY(RemoveSupersededEntries(tombstones));
+  RangeTombstones& remainder = EditGroup(group).unswept_ranges = {};
+  for (const RangeTombstone& tombstone : tombstones) remainder.Add(tombstone);
+  DropExpiredRangeTombstones();
+  TRY(Commit());
+  return true;
 }
 
 Result<bool> IndexWriter::MergeEntries(const Generation& generation, BlockNumber& cursor) {
@@ -176,12 +204,19 @@ Result<> IndexWriter::FinishGenerations(std::span<const std::shared_ptr<Generati
     }
     header_.replay_position = generation->end;
   }
+  DropExpiredRangeTombstones();
+  return Commit();
+}
+
+void IndexWriter::DropExpiredRangeTombstones() {
   for (auto& [group, state] : edited_groups_) {
     for (const RangeTombstone& tombstone : state.range_tombstones.ListAll(group)) {
-      if (tombstone.version < state.floor) state.range_tombstones.Remove(tombstone);
+      if (tombstone.version < state.floor &&
+          state.unswept_ranges.List(tombstone.range, 1).empty()) {
+        state.range_tombstones.Remove(tombstone);
+      }
     }
   }
-  return Commit();
 }
 
 Result<bool> IndexWriter::ExpireTombstones() {
@@ -209,6 +244,11 @@ Result<bool> IndexWriter::ExpireTombstones() {
 }
 
 Result<bool> IndexWriter::Prune(std::vector<BlockSummary>& summaries) {
+  // Without its tombstone, an unswept row would be visible again.
+  if (std::ranges::any_of(summaries,
+                          [](const BlockSummary& summary) { return summary.size == 0; }) &&
+      TRY(SweepDeferredRanges()))
+    return true;
   for (size_t count = 0; !summaries.empty() && count < kTransactionRowCount; ++count) {
     const BlockSummary summary = summaries.back();
     summaries.pop_back();
@@ -265,7 +305,7 @@ Result<> IndexWriter::Commit() {
   for (auto& [group, state] : std::exchange(edited_groups_, {})) {
     changes_[{kGroupTable, 0, group}] =
         Encode(GroupRow{state.floor, state.range_tombstones.ListAll(group), state.first_expiry_key,
-                        state.is_partly_dropped});
+                        state.is_partly_dropped, state.unswept_ranges.ListAll(group)});
     effects_.groups[group] = groups_[group] = std::make_shared<IndexedGroup>(std::move(state));
   }
   changes_[kHeaderKey] = Encode(header_);

@@ -45,6 +45,8 @@ class IndexWriter {
 
   // Removes the entries that `tombstones` supersede, starting from the last.
   Result<bool> SweepRanges(std::vector<RangeTombstone>& tombstones);
+  // Like SweepRanges, for the tombstones that DeferSweep has recorded.
+  Result<bool> SweepDeferredRanges();
   // Stores the entries from number `cursor` that supersede the index's. All must be destaged.
   Result<bool> MergeEntries(const Generation& generation, BlockNumber& cursor);
   // Drops single-block tombstones below their group's floor.
@@ -54,6 +56,8 @@ class IndexWriter {
   // Removes the entries of `range`, which extends to the end of its group, and then the group.
   Result<bool> DropGroup(BlockRange& range);
 
+  // Leaves `tombstones` to SweepDeferredRanges. No floor drops them until then.
+  Result<> DeferSweep(std::span<const RangeTombstone> tombstones);
   // Stores the floors and range tombstones of `generations`, and moves the replay position past
   // them.
   Result<> FinishGenerations(std::span<const std::shared_ptr<Generation>> generations);
@@ -76,6 +80,8 @@ class IndexWriter {
   Result<> MarkExtents(const Extents& extents, bool is_used);
   // Removes one page of entries below `version` (all if nullopt), and shrinks `range`.
   Result<size_t> RemoveEntries(BlockRange& range, std::optional<Version> version);
+  Result<> RemoveSupersededEntries(std::vector<RangeTombstone>& tombstones);
+  void DropExpiredRangeTombstones();
   Result<> Commit();
 
   std::shared_ptr<Index> index_;

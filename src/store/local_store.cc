@@ -40,8 +40,10 @@ Task<Result<>> LocalStore::Drain() {
 
 Task<Result<>> LocalStore::RefreshDigests() {
   CO_TRY(co_await Drain());
-  if (checkpointer_.IsClean()) co_return state_->disk.GetStatus();
-  co_return co_await checkpointer_.CheckpointAll();
+  if (!checkpointer_.IsClean()) CO_TRY(co_await checkpointer_.CheckpointAll());
+  // Digests cover unswept rows, so a replica that still has those blocks would look the same.
+  while (state_->memtable.HasUnsweptRanges()) CO_TRY(co_await checkpointer_.CheckpointAll());
+  co_return state_->disk.GetStatus();
 }
 
 Task<Result<>> LocalStore::Prune(std::vector<BlockSummary> summaries) {

@@ -49,6 +49,10 @@ class Benchmark {
 
   Task<Result<>> Run(Workload workload) {
     CO_TRY(co_await store_.RefreshDigests());
+    co_return co_await MeasureWorkload(workload);
+  }
+
+  Task<Result<>> MeasureWorkload(Workload workload) {
     const Metrics before = loop_.GetMetrics();
     const TimePoint start_time = loop_.GetTime();
     latencies_.clear();
@@ -65,12 +69,35 @@ class Benchmark {
     };
     std::ranges::sort(latencies_);
     fmt::print(
-        "{:<18} clients={:<4} ops/s={:<7.0f} p50_us={:<7.1f} p99_us={:<7} flushes/s={:<5.0f} "
+        "{:<18} clients={:<4} ops/s={:<7.0f} p50_us={:<7.1f} p99_us={:<7} max_ms={:<5} "
+        "flushes/s={:<5.0f} "
         "disk_MiB/s={:<5.0f} indexed/s={:<6.0f} cache_misses/s={:.0f}\n",
         workload.name, workload.client_count, latencies_.size() / seconds,
         latencies_[latencies_.size() / 2] / 1.0us, latencies_[latencies_.size() * 99 / 100] / 1us,
-        get_rate("store_flushes_total"), get_rate("store_written_bytes_total") / kMiB,
-        get_rate("store_checkpointed_entries_total"), get_rate("store_index_cache_misses_total"));
+        latencies_.back() / 1ms, get_rate("store_flushes_total"),
+        get_rate("store_written_bytes_total") / kMiB, get_rate("store_checkpointed_entries_total"),
+        get_rate("store_index_cache_misses_total"));
+    co_return {};
+  }
+
+  // Discards kDiscardedRowCount rows with one tombstone, beside writes of log records.
+  Task<Result<>> RunRangeDiscard() {
+    constexpr uint64_t kDiscardedRowCount = 4'000'000;
+    constexpr BlockRange kRange{MakeBlockNumber(5, 0), kDiscardedRowCount};
+    for (BlockNumber number = kRange.first; number < kRange.GetEnd();) {
+      std::vector<Block> blocks(1000);
+      for (Block& block : blocks) block = MakeBlock(number++, ++version_, payload_.Slice(0, 60));
+      CO_TRY(co_await store_.Write(std::move(blocks), {Durability::kVisible}));
+    }
+    CO_TRY(co_await store_.RefreshDigests());
+    std::vector<Block> tombstone{MakeTombstone(kRange, ++version_)};
+    CO_TRY(co_await store_.Write(std::move(tombstone), {}));
+    const TimePoint start_time = loop_.GetTime();
+    const Workload workload{.name = "range_discard", .client_count = 16, .log_size = 32 * kKiB};
+    CO_TRY(co_await MeasureWorkload(workload));
+    CO_TRY(co_await store_.RefreshDigests());
+    fmt::print("range_discard      rows={} removed_after_ms={}\n", kDiscardedRowCount,
+               (loop_.GetTime() - start_time) / 1ms);
     co_return {};
   }
 
@@ -139,6 +166,8 @@ Result<> RunWorkloads(const std::filesystem::path& directory, std::string_view p
   for (const Workload& workload : kWorkloads) {
     if (workload.name.starts_with(prefix)) TRY(loop.RunTask(benchmark.Run(workload)));
   }
+  if (std::string_view("range_discard").starts_with(prefix))
+    TRY(loop.RunTask(benchmark.RunRangeDiscard()));
   return {};
 }
 

@@ -156,6 +156,11 @@ bool Memtable::NeedsCheckpoint() const {
   return false;
 }
 
+bool Memtable::HasUnsweptRanges() const {
+  return std::ranges::any_of(
+      indexed_groups_, [](const auto& entry) { return !entry.second->unswept_ranges.IsEmpty(); });
+}
+
 uint64_t Memtable::Sum(uint64_t Generation::* field) const {
   uint64_t sum = 0;
   for (const auto& generation : generations_) sum += (*generation).*field;

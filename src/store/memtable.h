@@ -42,6 +42,8 @@ struct IndexedGroup {
   std::optional<IndexKey> first_expiry_key;
   // Some entries have been removed; recovery removes the others.
   bool is_partly_dropped = false;
+  // The parts of `range_tombstones` whose superseded rows are still in the index.
+  RangeTombstones unswept_ranges;
 };
 // In a set of changes, null stands for a dropped group.
 using IndexedGroups = std::map<GroupId, std::shared_ptr<const IndexedGroup>>;
@@ -72,6 +74,8 @@ class Memtable {
   void UpdateIndexedGroups(const IndexedGroups& changed_groups);
   // Whether a checkpoint would change blocks or could drop tombstones.
   bool NeedsCheckpoint() const;
+
+  bool HasUnsweptRanges() const;
 
   uint64_t Sum(uint64_t Generation::* field) const;
 
