@@ -11,6 +11,8 @@ namespace wutong::bench {
 namespace {
 
 constexpr double kTimeoutSeconds = 600;
+// Each record is on another machine, and the first contact with one is slow.
+constexpr size_t kReaderCount = 16;
 
 // Bounds the polls of all hosts together, which would otherwise disturb those that are measuring.
 std::chrono::milliseconds GetPollInterval(const WorkloadOptions& options) {
@@ -77,10 +79,16 @@ Result<HostRecord> CombineRecords(const WorkloadOptions& options, const std::str
     TRY(WriteRecord(fmt::format("{}.{}", path, options.host_index), record));
     return WaitForRecord(options, path);
   }
-  std::vector<HostRecord> records = {std::move(record)};
-  while (records.size() < options.host_count) {
-    records.push_back(TRY(WaitForRecord(options, fmt::format("{}.{}", path, records.size()))));
-  }
+  std::vector<Result<HostRecord>> results(options.host_count, std::move(record));
+  RunPhase(std::min(kReaderCount, options.host_count - 1), [&](size_t thread_index, Histogram&) {
+    for (size_t i = thread_index + 1; i < results.size(); i += kReaderCount) {
+      results[i] = WaitForRecord(options, fmt::format("{}.{}", path, i));
+      if (!results[i]) return;
+    }
+  });
+  std::vector<HostRecord> records;
+  records.reserve(results.size());
+  for (Result<HostRecord>& result : results) records.push_back(TRY(std::move(result)));
   HostRecord combined = combine(std::move(records));
   if (options.host_count > 1) TRY(WriteRecord(path, combined));
   return combined;
