@@ -12,6 +12,9 @@ constexpr uint64_t kDataReservationSize = uint64_t{1} << 24;
 // Small, so that a node's inodes rotate over its groups.
 constexpr uint64_t kInodeReservationSize = uint64_t{1} << 14;
 constexpr uint64_t kInodePrefetchCount = 32;
+// In a smaller cluster, one master suffices, and a local inode saves mkdir a round trip.
+constexpr size_t kMinSpreadNodeCount = 32;
+constexpr size_t kDirectoryRangeCount = 32;
 
 BlockNumber TakeFirst(BlockRange& range) {
   --range.count;
@@ -68,6 +71,22 @@ Task<Result<InodeNumber>> Allocator::AllocateInode() {
     }
   }
   co_return inode;
+}
+
+Task<Result<InodeNumber>> Allocator::AllocateDirectoryInode() {
+  const ClusterMap& map = membership_.GetMap();
+  // The first is local, because many nodes may race to create the same directory.
+  if (map.groups.size() < kMinSpreadNodeCount * kHomeGroupCount || directory_count_++ == 0) {
+    co_return co_await AllocateInode();
+  }
+  const size_t index = directory_count_ % kDirectoryRangeCount;
+  BlockRange& range = directory_inodes_.try_emplace(index, BlockRange{0, 0}).first->second;
+  if (range.count == 0 || !map.IsHealthy(GetGroupId(range.first))) {
+    const GroupId group = (co_await groups_.SelectSpreadGroups(1)).front();
+    const BlockNumber first = CO_TRY(co_await ReserveRange(group, kInodeReservationSize, true));
+    range = {first, kInodeReservationSize};
+  }
+  co_return TakeFirst(range);
 }
 
 Task<Result<BlockNumber>> Allocator::AllocateDataBlock(std::optional<GroupId> preferred_group) {

@@ -22,6 +22,9 @@ class Allocator {
 
   // The inode's lock has usually been requested ahead.
   Task<Result<InodeNumber>> AllocateInode();
+  // In a large cluster, spreads this node's directories over other nodes. Otherwise it would master
+  // the lock of each, which every node that uses the directory needs.
+  Task<Result<InodeNumber>> AllocateDirectoryInode();
   // Returns a number that a transaction must claim. Fails with ENOSPC if every group is full.
   Task<Result<BlockNumber>> AllocateDataBlock(std::optional<GroupId> preferred_group);
   // Returns the first block of a range of kRangeSize near this node.
@@ -51,6 +54,8 @@ class Allocator {
   Semaphore inode_mutex_;
   BlockRange inodes_{0, 0};
   InodeNumber prefetch_end_ = 0;
+  uint64_t directory_count_ = 0;
+  std::map<size_t, BlockRange> directory_inodes_;  // Used in rotation.
 };
 
 }  // namespace wutong

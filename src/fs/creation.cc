@@ -120,7 +120,9 @@ Task<Result<Entry>> MakeInode(Session& session, InodeNumber parent, const std::s
                               const NewInode& request, PendingResult<Entry>& pending) {
   if (!session.groups.HasDataSpace()) co_return MakePosixError(ENOSPC);
   NameInsertion insertion(session, parent, name);
-  const LockedInode child = CO_TRY(co_await insertion.LockNewInodeAndName());
+  const InodeNumber number =
+      S_ISDIR(request.mode) ? CO_TRY(co_await session.allocator.AllocateDirectoryInode()) : 0;
+  const LockedInode child = CO_TRY(co_await insertion.LockNewInodeAndName(number));
   CO_TRY(CheckNotAbandoned(pending.call));
   child.GetInode() = BuildInode(session, request, insertion.GetLocked(parent).GetInode());
   co_return co_await insertion.CommitDurably(child, pending);

@@ -224,7 +224,7 @@ class CachingLockClient final : public LockClient, private MasterRouter::Listene
     router_.Send(
         GetGroupId(lock.name),
         AcquireMessage{id, lock.name, request.minimum, request.preferred, request.fallback},
-        Urgency::kExpectsReply);
+        request.minimum == 0 ? Urgency::kDeferred : Urgency::kExpectsReply);
     return id;
   }
 

@@ -225,6 +225,22 @@ TEST_F(LockServiceTest, QuietPeriodDoublesWhileSKeepsBeingRevoked) {
   }
 }
 
+TEST_F(LockServiceTest, ManyWritersSendFewRequestsAndReleaseWhenIdle) {
+  constexpr NodeId kWriterCount = 240;
+  CreateCluster({.node_count = kWriterCount + 1});
+  const auto use_lock_for = [&](int seconds) {
+    for (int i = 0; i < seconds; ++i) {
+      for (NodeId node = 1; node <= kWriterCount; ++node) StartLock(node, kDirectoryWrite);
+      RunFor(1s);
+    }
+  };
+  use_lock_for(10);
+  const int64_t request_count = cluster_->GetMetric(1, "lock_requests_total");
+  use_lock_for(20);
+  EXPECT_LE(cluster_->GetMetric(1, "lock_requests_total") - request_count, 2);
+  EXPECT_LE(ReadUntilUpgraded(1), 35s);
+}
+
 TEST_F(LockServiceTest, ReadCollectsFromWriterWithoutRevoking) {
   Write(1, kName, "contents");
   EXPECT_EQ(cluster_->Run(2, GetOwner(2).Read(kName, true))->data.GetView(), "contents");

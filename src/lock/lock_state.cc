@@ -150,10 +150,11 @@ LockState::Grants LockState::TakeGrants(BlockNumber name, TimePoint now) {
     rights &= ~GetHolder(request.client).rights;
     AddRights(request.client, rights);
     held.Add(request.client, rights);
-    grants.push_back(
-        {request.client,
-         {request.id, name, rights, request.uses_fallback, policy.GetQuietPeriodSeconds()}});
+    grants.push_back({request.client, {request.id, name, rights, request.uses_fallback}});
   }
+  const uint8_t quiet_period_seconds = policy.GetQuietPeriodSeconds(std::ranges::count_if(
+      holders_, [](const Holder& holder) { return (holder.rights & kIntentWrite) != 0; }));
+  for (Grant& grant : grants) grant.message.quiet_period_seconds = quiet_period_seconds;
   queue_->requests.resize(remaining_count);
   return grants;
 }

@@ -9,8 +9,14 @@ namespace {
 constexpr Duration kConflictInterval = 5s;
 // Reached by four alternations between X and S, or two between writers.
 constexpr int kSharingScore = 4;
+constexpr size_t kWritersPerQuietSecond = 24;
 
 }  // namespace
+
+uint8_t SharingPolicy::GetQuietPeriodSeconds(size_t writer_count) const {
+  const std::chrono::seconds period(writer_count / kWritersPerQuietSecond);
+  return std::clamp(period, quiet_period_, kMaxQuietPeriod).count();
+}
 
 void SharingPolicy::RecordRevocation(TimePoint now, bool is_between_writers) {
   if (IsShared(now)) return;

@@ -16,7 +16,8 @@ class SharingPolicy {
 
   bool IsShared(TimePoint now) const { return now < shared_until_; }
   bool HasHistory() const { return conflict_score_ != 0 || HasBeenShared(); }
-  uint8_t GetQuietPeriodSeconds() const { return quiet_period_.count(); }
+  // Each holder may call the master once per period, so it grows with `writer_count`.
+  uint8_t GetQuietPeriodSeconds(size_t writer_count = 0) const;
 
   // A request with a preferred mode or a fallback has to revoke S or X.
   void RecordRevocation(TimePoint now, bool is_between_writers);

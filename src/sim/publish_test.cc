@@ -66,6 +66,24 @@ TEST(PublishTest, FramesSurviveAPowerLossOfAllNodes) {
   VerifyFrames(farm, 30);
 }
 
+TEST(PublishTest, LargeClusterSpreadsDirectoriesAndSurvivesAPowerLossBeforeTheHomeWrites) {
+  TestFarm farm({.node_count = 64, .disk_size = 64 * kMiB});
+  std::set<NodeId> masters;
+  for (int i = 0; i < 20; ++i) {
+    const std::string path = fmt::format("/{}", i);
+    farm.Call(5, &PathClient::MakeDirectory, path);
+    const InodeNumber inode = farm.Call(5, &PathClient::GetAttributes, path).inode;
+    masters.insert(*farm.GetLatestMap().groups[GetGroupId(inode)].GetPrimary());
+  }
+  EXPECT_GE(masters.size(), 10);
+  PublishFromAllNodes(farm, 6);
+  farm.KillNode(5, /*is_power_loss=*/true);
+  farm.StartNode(5);
+  ASSERT_TRUE(farm.WaitUntilHealthy());
+  EXPECT_EQ(farm.Call(1, &PathClient::ListDirectory, "/").size(), 21);
+  VerifyFrames(farm, 6);
+}
+
 // Needs several GiB and minutes.
 TEST(PublishTest, DISABLED_ThousandNodesSurviveFailuresAndAPowerLoss) {
   constexpr size_t kFrameCount = 4;
