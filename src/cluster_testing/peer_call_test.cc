@@ -1,7 +1,6 @@
 // Calls between incarnations, and the eviction of nodes that fail them.
 #include <gtest/gtest.h>
 
-#include "cluster/protocol.h"
 #include "cluster_testing/simulated_cluster.h"
 
 namespace wutong {
@@ -190,23 +189,15 @@ TEST_P(PeerCallTest, KeepsBusyNodes) {
 
 TEST_P(PeerCallTest, KeepsNodesThatAreStarvedOfCpu) {
   StartTraffic();
-  // A node that pauses right after the active controller gets no renewal during either pause.
-  std::vector<size_t> expired_nodes;
-  Duration controller_pause{};
   for (int i = 0; i < 100; ++i) {
-    const size_t index = simulator_.GetRandom()() % 8;
-    const Duration pause = simulator_.GetRandom()() % 2400 * 1ms;
-    if (controller_pause + pause + kHeartbeatInterval > kLeaseDuration)
-      expired_nodes.push_back(index);
-    controller_pause = cluster_.FindActiveController() == index ? pause : 0s;
-    cluster_.GetMachine(index).Pause();
-    simulator_.RunFor(pause);
-    cluster_.GetMachine(index).Resume();
+    SimulatedMachine& machine = cluster_.GetMachine(simulator_.GetRandom()() % 8);
+    machine.Pause();
+    simulator_.RunFor(simulator_.GetRandom()() % 2400 * 1ms);
+    machine.Resume();
     simulator_.RunFor(20ms);
   }
   simulator_.RunFor(10s);
-  for (const size_t index : ListFencedNodes())
-    EXPECT_GT(std::ranges::count(expired_nodes, index), 0);
+  EXPECT_TRUE(ListFencedNodes().empty());
 }
 
 TEST_P(PeerCallTest, WaitsLongerWhenManyNodesAreSilent) {
