@@ -195,6 +195,8 @@ class Decoder {
     return value;
   }
 
+  // Of an input that is one buffer.
+  size_t GetRemainingSize() const { return input_.size() - position_; }
   bool HasFailed() const { return has_failed_; }
 
  private:

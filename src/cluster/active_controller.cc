@@ -41,9 +41,10 @@ ActiveController::ActiveController(EventLoop& loop, RpcEndpoint& rpc, Controller
   draft_.tick = term.GetTick();
   for (const auto& [id, node] : draft_.nodes) {
     if (node.incarnation == 0) continue;
-    // Only a controller's failure explains a takeover. Another node's heartbeats were lost in it, so
-    // its silence counts from now.
-    detector_.AddIncarnation(node.incarnation, id, node.is_controller, node.is_controller ? term.GetLastRenewalBound() : loop.GetTime());
+    // Only a controller's failure explains a takeover. Another node's heartbeats were lost in it,
+    // so its silence counts from now.
+    detector_.AddIncarnation(node.incarnation, id, node.is_controller,
+                             node.is_controller ? term.GetLastRenewalBound() : loop.GetTime());
   }
   detector_.RecordControllerStall(loop.GetTime());
   EndIncarnationsBeforeLoss();

@@ -1,8 +1,10 @@
 #pragma once
 
+#include <list>
 #include <memory>
 
 #include "rpc/call_channel.h"
+#include "rpc/send_window.h"
 
 namespace wutong {
 
@@ -12,7 +14,8 @@ class RemoteChannel final : public CallChannel,
                             public ResponseSink,
                             public std::enable_shared_from_this<RemoteChannel> {
  public:
-  explicit RemoteChannel(Dispatcher& dispatcher) : dispatcher_(dispatcher) {}
+  RemoteChannel(EventLoop& loop, Dispatcher& dispatcher, SendWindow& window)
+      : dispatcher_(dispatcher), window_(window), queue_sender_(loop) {}
 
   // The call is queued until ExchangeFrames starts.
   void StartCall(PendingCall& call) override;
@@ -28,14 +31,31 @@ class RemoteChannel final : public CallChannel,
   bool CheckActivity();
 
  private:
+  struct QueuedFrame {
+    CallPrefix prefix;
+    Encoder body;
+  };
+
+  // Requests keep their order. A small response may overtake other frames.
+  void SendOrQueueFrame(const CallPrefix& prefix, const Encoder& body);
+  void SendMessage(const CallPrefix& prefix, const Encoder& body);
+  bool HasOverdueFrame() const {
+    return !unacknowledged_.empty() && window_.IsOverdue(unacknowledged_.front());
+  }
+  Task<> SendQueuedFrames();
   Result<> HandleFrame(Buffer frame);
 
   Dispatcher& dispatcher_;
+  SendWindow& window_;
   std::unique_ptr<Connection> connection_;
+  std::list<QueuedFrame> queue_;
+  std::list<SendWindow::Frame> unacknowledged_;
+  Condition acknowledged_;
   uint32_t running_handler_count_ = 0;
   bool has_activity_ = false;
   bool is_closed_ = false;
   Condition closed_;
+  TaskScope queue_sender_;
 };
 
 }  // namespace wutong

@@ -39,6 +39,7 @@ class NetworkRpcEndpoint final : public RpcEndpoint {
         local_call_count_(loop.GetMetrics().GetValue("rpc_local_calls_total")),
         connection_count_(loop.GetMetrics().GetValue("rpc_connections")),
         dispatcher_(loop.GetMetrics()),
+        send_window_(loop),
         local_channel_(std::make_shared<LocalChannel>(loop, dispatcher_)),
         scope_(loop) {
     if (listener) scope_.Spawn(AcceptConnections(std::move(listener)));
@@ -94,7 +95,7 @@ class NetworkRpcEndpoint final : public RpcEndpoint {
   RemoteChannel& GetRemoteChannel(const Address& address, Channel channel) {
     std::weak_ptr<RemoteChannel>& slot = peers_[address][std::to_underlying(channel)];
     if (RemoteChannel* remote = FindOpenChannel(slot)) return *remote;
-    const auto remote = std::make_shared<RemoteChannel>(dispatcher_);
+    const auto remote = std::make_shared<RemoteChannel>(loop_, dispatcher_, send_window_);
     slot = remote;
     scope_.Spawn(OwnChannel(remote, RunOutgoingChannel(*remote, address, channel),
                             channel == Channel::kForeground ? kForegroundIdleTime : kIdleTime));
@@ -143,7 +144,7 @@ class NetworkRpcEndpoint final : public RpcEndpoint {
         }
         co_await handshake_ended_.WaitUntil(deadline);
       }
-      const auto remote = std::make_shared<RemoteChannel>(dispatcher_);
+      const auto remote = std::make_shared<RemoteChannel>(loop_, dispatcher_, send_window_);
       scope_.Spawn(
           OwnChannel(remote, RunIncomingChannel(*remote, std::move(connection)), Duration::max()));
     }
@@ -193,6 +194,7 @@ class NetworkRpcEndpoint final : public RpcEndpoint {
   std::list<PendingHandshake> handshakes_;  // Oldest first.
   Condition handshake_ended_;
   Dispatcher dispatcher_;
+  SendWindow send_window_;
   std::shared_ptr<LocalChannel> local_channel_;
   boost::unordered_flat_map<Address, std::array<std::weak_ptr<RemoteChannel>, kChannelCount>>
       peers_;

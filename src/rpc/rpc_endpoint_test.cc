@@ -101,6 +101,42 @@ TEST_F(RpcTest, CarriesHeaderPayloadsAndErrors) {
   EXPECT_EQ(server_machine.GetMetrics().GetValue("rpc_method_200_requests_total"), 2);
 }
 
+Task<> SendPayload(RpcEndpoint& client, Address address, uint64_t sequence, size_t size) {
+  std::ignore = co_await client.Call(
+      address, {}, EchoRequest{.sequence = sequence, .payloads = {MakePayload(size, 'a')}});
+}
+
+TEST_F(RpcTest, LargeRequestsKeepOrderAndDoNotFillQueueOfLink) {
+  constexpr uint64_t kRequestCount = 200;
+  simulator.GetNetwork().GetOptions().has_single_send_queue = true;
+  client_machine.GetNetwork().SetBandwidth(20 * kMiB, 0);
+  for (uint64_t sequence = 0; sequence < kRequestCount; ++sequence) {
+    client_machine.GetScope().Spawn(
+        SendPayload(*client, address, sequence, sequence % 2 == 0 ? kMiB : 10));
+  }
+  simulator.RunFor(2s);
+  EXPECT_TRUE(Call({.sequence = kRequestCount}, {Channel::kControl, /*timeout=*/1500ms}));
+  simulator.RunFor(4s);
+  std::erase(sequences, kRequestCount);
+  EXPECT_EQ(sequences.size(), kRequestCount);
+  EXPECT_TRUE(std::ranges::is_sorted(sequences));
+}
+
+TEST_F(RpcTest, PausedPeerDoesNotBlockLargeRequestsToOthers) {
+  SimulatedMachine& paused = simulator.AddMachine();
+  paused.Adopt(
+      CreateRpcEndpoint(paused, paused.GetNetwork(), paused.GetAddress(), "", kKey).value());
+  client->PrepareConnection(paused.GetAddress());
+  simulator.RunFor(100ms);
+  paused.Pause();
+  for (int i = 0; i < 50; ++i) {
+    client_machine.GetScope().Spawn(SendPayload(*client, paused.GetAddress(), 0, kMiB));
+  }
+  const Duration start_time = simulator.GetTime();
+  for (int i = 0; i < 20; ++i) ASSERT_TRUE(Call({.payloads = {MakePayload(kMiB, 'a')}}));
+  EXPECT_LT(simulator.GetTime() - start_time, 1s);
+}
+
 TEST_F(RpcTest, OpensOneConnectionPerChannel) {
   for (const Channel channel : {Channel::kBulk, Channel::kControl, Channel::kBulk}) {
     ASSERT_TRUE(Call({}, {.channel = channel}));

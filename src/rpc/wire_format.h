@@ -22,6 +22,8 @@ inline constexpr Duration kHandshakeTimeout = 5s;
 inline constexpr size_t kMaxPendingHandshakeCount = 2048;
 inline constexpr Duration kMinHandshakeTime = 500ms;
 inline constexpr size_t kMaxFrameSize = kMaxMessageSize + kKiB;
+// A request or response of at least this size passes the SendWindow, and is acknowledged.
+inline constexpr size_t kLargeMessageSize = 128 * kKiB;
 
 // The first frame of each side. The client sends first.
 struct HelloFrame {
@@ -52,8 +54,11 @@ struct ResponsePrefix {
   bool is_error = false;
 };
 
+// Says that the oldest unacknowledged large frame of the connection has arrived.
+struct AcknowledgementPrefix {};
+
 // Starts every frame after the handshake.
-using CallPrefix = std::variant<RequestPrefix, ResponsePrefix>;
+using CallPrefix = std::variant<RequestPrefix, ResponsePrefix, AcknowledgementPrefix>;
 
 inline Result<> ValidateMessageSize(const Encoder& message) {
   if (message.GetSize() <= kMaxMessageSize) return {};

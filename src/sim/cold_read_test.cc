@@ -38,10 +38,10 @@ TEST(ColdReadTest, LateReadersFallBackAfterPeersHaveEvicted) {
 }
 
 // Returns how many nodes were fenced while readers saturated links that have a single queue.
-size_t CountFencedNodes(uint64_t seed) {
+size_t CountFencedNodes(uint64_t seed, size_t reader_count, size_t file_size) {
   ColdReadScenario scenario({.seed = seed,
-                             .reader_count = 20,
-                             .file_size = 64 * kMiB,
+                             .reader_count = reader_count,
+                             .file_size = file_size,
                              .link_bytes_per_second = 16 * kMiB,
                              .uses_cooperative_cache = false});
   SimulatedFarm& farm = scenario.GetFarm();
@@ -56,9 +56,21 @@ size_t CountFencedNodes(uint64_t seed) {
 }
 
 TEST(ColdReadTest, SaturatedLinksFenceNoNode) {
-  for (const uint64_t seed : {1, 2, 3}) EXPECT_EQ(CountFencedNodes(seed), 0) << "seed=" << seed;
-  const ScopedRuleRemoval removal("bulk_read_window");
-  EXPECT_TRUE(std::ranges::any_of(std::views::iota(1, 10), CountFencedNodes));
+  for (const uint64_t seed : {1, 2, 3}) {
+    EXPECT_EQ(CountFencedNodes(seed, 20, 64 * kMiB), 0) << "seed=" << seed;
+  }
+  const ScopedRuleRemoval send_window_removal("send_window");
+  const ScopedRuleRemoval read_window_removal("bulk_read_window");
+  EXPECT_TRUE(std::ranges::any_of(std::views::iota(1, 10), [](uint64_t seed) {
+    return CountFencedNodes(seed, 20, 64 * kMiB) > 0;
+  }));
+}
+
+// One block for each reader is 6 s of a replica's link.
+TEST(ColdReadTest, ManyReadersOfOneReplicaFenceNoNode) {
+  EXPECT_EQ(CountFencedNodes(1, 100, 8 * kMiB), 0);
+  const ScopedRuleRemoval removal("send_window");
+  EXPECT_GT(CountFencedNodes(1, 100, 8 * kMiB), 0);
 }
 
 using Fault = void (*)(SimulatedFarm& farm, size_t index);
