@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <vector>
 
+#include "base/bit_mixing.h"
 #include "base/buffer.h"
 #include "base/ids.h"
 
@@ -43,7 +44,6 @@ struct BlockSlice {
   friend bool operator==(const BlockSlice&, const BlockSlice&) = default;
   // NOLINTNEXTLINE(readability-identifier-naming): Boost looks it up by this name.
   friend size_t hash_value(const BlockSlice& slice) {
-    constexpr uint64_t kGoldenRatio = 0x9e3779b97f4a7c15;
     const uint64_t chunks = (uint64_t{slice.first_chunk} << 32) | slice.chunk_count;
     return (slice.number + (chunks * kGoldenRatio)) * kGoldenRatio;
   }

@@ -5,18 +5,13 @@
 #include <cstdint>
 #include <vector>
 
+#include "base/bit_mixing.h"
+
 namespace wutong::bench {
 
-inline constexpr uint64_t kGoldenRatio = 0x9e3779b97f4a7c15;
-
 inline uint64_t HashWords(uint64_t first, uint64_t second = 0) {
-  uint64_t value = first * kGoldenRatio + second + 1;
-  value = (value ^ (value >> 30)) * 0xbf58476d1ce4e5b9;
-  value = (value ^ (value >> 27)) * 0x94d049bb133111eb;
-  return value ^ (value >> 31);
+  return MixBits(first * kGoldenRatio + second + 1);
 }
-
-inline double ToUnitInterval(uint64_t key) { return static_cast<double>(key >> 11) * 0x1p-53; }
 
 // Exponent 1, over [0, item_count).
 class ZipfDistribution {

@@ -6,7 +6,6 @@
 
 #include <array>
 #include <cerrno>
-#include <cstring>
 
 namespace wutong {
 namespace {
@@ -24,8 +23,8 @@ Result<> WriteAll(int descriptor, std::string_view contents, const Path& path) {
 
 std::unexpected<Error> MakeSystemError(std::string_view operation, const std::string& subject) {
   const int error_number = errno;
-  return MakeError(error_number == ENOENT ? ErrorCode::kNotFound : ErrorCode::kIo,
-                   "cannot {} {:?}: {}", operation, subject, std::strerror(error_number));
+  return MakeErrnoError(error_number == ENOENT ? ErrorCode::kNotFound : ErrorCode::kIo,
+                        fmt::format("cannot {} {:?}", operation, subject), error_number);
 }
 
 bool IsPathPresent(const Path& path) { return access(path.c_str(), F_OK) == 0; }

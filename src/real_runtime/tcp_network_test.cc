@@ -26,9 +26,7 @@ ResponseTask<EchoRequest> EchoPayloads(CallHeader /*header*/, EchoRequest reques
 }
 
 Buffer GeneratePayload(Random& random, size_t size) {
-  Buffer payload = Buffer::Allocate(size);
-  for (size_t i = 0; i < size; ++i) payload.GetMutableData()[i] = random();
-  return payload;
+  return Buffer::CopyFrom(random.GenerateBytes(size));
 }
 
 // The parameter is whether TLS is on.

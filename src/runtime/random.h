@@ -1,9 +1,13 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
+#include <cstring>
 #include <initializer_list>
 #include <limits>
+#include <string>
 
+#include "base/bit_mixing.h"
 #include "runtime/event_loop.h"
 
 namespace wutong {
@@ -18,12 +22,7 @@ class Random {
 
   static constexpr uint64_t min() { return 0; }
   static constexpr uint64_t max() { return std::numeric_limits<uint64_t>::max(); }
-  uint64_t operator()() {
-    uint64_t value = state_ += 0x9e3779b97f4a7c15;
-    value = (value ^ (value >> 30)) * 0xbf58476d1ce4e5b9;
-    value = (value ^ (value >> 27)) * 0x94d049bb133111eb;
-    return value ^ (value >> 31);
-  }
+  uint64_t operator()() { return MixBits(state_ += kGoldenRatio); }
 
   // In [0, count).
   uint64_t GenerateIndex(uint64_t count) { return (__uint128_t{(*this)()} * count) >> 64; }
@@ -32,7 +31,15 @@ class Random {
     return minimum + Duration(GenerateIndex((maximum - minimum).count() + 1));
   }
   bool GenerateBool(double probability = 0.5) {
-    return probability > 0 && static_cast<double>((*this)() >> 11) * 0x1p-53 < probability;
+    return probability > 0 && ToUnitInterval((*this)()) < probability;
+  }
+  std::string GenerateBytes(size_t size) {
+    std::string bytes(size, '\0');
+    for (size_t offset = 0; offset < size; offset += sizeof(uint64_t)) {
+      const uint64_t word = (*this)();
+      std::memcpy(&bytes[offset], &word, std::min(sizeof(word), size - offset));
+    }
+    return bytes;
   }
   template <typename T>
   T SelectValue(std::initializer_list<T> values) {

@@ -2,9 +2,8 @@
 
 #include <gtest/gtest.h>
 
-#include <random>
-
 #include "base/posix_errno.h"
+#include "runtime/random.h"
 #include "sim/path_client.h"
 #include "sim/simulated_farm.h"
 
@@ -12,13 +11,7 @@ namespace wutong {
 
 // Returns `size` bytes that depend only on `seed`.
 inline std::string GenerateBytes(uint64_t seed, size_t size) {
-  std::mt19937_64 random(seed);
-  std::string bytes(size, '\0');
-  for (size_t i = 0; i < size; i += sizeof(uint64_t)) {
-    const uint64_t word = random();
-    std::memcpy(&bytes[i], &word, std::min(sizeof(word), size - i));
-  }
-  return bytes;
+  return Random(seed).GenerateBytes(size);
 }
 
 // 0 on success.

@@ -2,6 +2,8 @@
 #include <fcntl.h>
 #include <unistd.h>
 
+#include <random>
+
 #include "sim/farm_test_fixture.h"
 
 namespace wutong {

@@ -1,5 +1,7 @@
 #include <fcntl.h>
 
+#include <random>
+
 #include "file_lock/file_lock_client.h"
 #include "sim/farm_test_fixture.h"
 

@@ -2,12 +2,14 @@
 
 #include <cstring>
 
+#include "base/bit_mixing.h"
+
 namespace wutong {
 namespace {
 
 // Every word depends on the value and on its position. The value 0 gives zeros.
 void FillSlot(SlotValue value, char* bytes, size_t slot_size) {
-  const uint64_t step = value * 0x9e3779b97f4a7c15;
+  const uint64_t step = value * kGoldenRatio;
   for (size_t offset = 0; offset < slot_size; offset += sizeof(value), value += step) {
     std::memcpy(bytes + offset, &value, sizeof(value));
   }
