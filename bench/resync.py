@@ -177,7 +177,8 @@ def run_locally(options: argparse.Namespace) -> None:
                     runs[name] = replace_disk(config_path, 1)
                 else:
                     idle_seconds = summarize_run(runs["idle"])["seconds"]
-                    seconds = 2 * options.baseline_seconds + 5 + 10 * idle_seconds
+                    slowdown = 8 if name == "throttled" else 2
+                    seconds = 2 * options.baseline_seconds + 5 + slowdown * idle_seconds
                     load = executor.submit(run_read_load, mounts[4], options.rate, seconds)
                     runs[name] = replace_disk(config_path, options.baseline_seconds) | load.result()
             report_runs(runs, options.plot)

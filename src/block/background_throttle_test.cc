@@ -55,7 +55,7 @@ Duration ComputeP99(std::vector<Duration> latencies) {
   return latencies.empty() ? 0ns : latencies[latencies.size() * 99 / 100];
 }
 
-Measurement MeasureBackfill(ReadLoad load, bool is_throttled) {
+Measurement MeasureBackfill(ReadLoad load, bool is_throttled, Duration quota_period = {}) {
   std::vector<Duration> latencies;
   BlockScenario cluster(3);
   cluster.server_options.is_background_throttled = is_throttled;
@@ -76,6 +76,7 @@ Measurement MeasureBackfill(ReadLoad load, bool is_throttled) {
   }
   for (const size_t index : {size_t{0}, target}) {
     cluster.GetMachine(index).GetDisk().GetOptions().bytes_per_second = kDiskBytesPerSecond;
+    cluster.GetMachine(index).GetDisk().GetOptions().quota_period = quota_period;
   }
 
   Simulator& simulator = cluster.GetSimulator();
@@ -121,6 +122,39 @@ TEST(BackgroundThrottleTest, BoundsForegroundLatencyAndKeepsMinimumRate) {
   }
 }
 
+TEST(BackgroundThrottleTest, StaysWithinBandwidthQuota) {
+  constexpr Duration kPeriod = 100ms;
+  const double idle_rate = MeasureBackfill({}, true, kPeriod).resync_bytes_per_second;
+  for (const ReadLoad load : {ReadLoad{1, 0.3}, ReadLoad{4, 0.3}, ReadLoad{4, 0.3, true}}) {
+    const Measurement throttled = MeasureBackfill(load, true, kPeriod);
+    EXPECT_LE(throttled.GetLatencyRatio(), 1.25);
+    EXPECT_GE(throttled.resync_bytes_per_second, 0.2 * idle_rate);
+  }
+  EXPECT_GT(MeasureBackfill({4, 0.3}, false, kPeriod).GetLatencyRatio(), 4);
+}
+
+// A node gets its first reads when one group has returned to it, while it still copies another.
+TEST(BackgroundThrottleTest, ReadsOfReturnedGroupDoNotWaitForPacedWrites) {
+  std::vector<Duration> latencies;
+  BlockScenario cluster(2);
+  cluster.StartHealthy();
+  const Buffer data = Buffer::CopyFrom(std::string(kMaxBlockSize, 'x'));
+  for (uint64_t index = 0; index < kBlockCount; ++index) {
+    cluster.WriteBlocks(
+        {MakeBlock(MakeBlockNumber(cluster.GetGroup() + (index < 16 ? 0 : 1), index),
+                   cluster.IssueVersion(), data)});
+  }
+  cluster.KillAndFence(0);
+  cluster.RestoreDisk(0, {});
+  const size_t reader = cluster.GetClientIndex();
+  cluster.GetMembership(reader).GetScope().Spawn(
+      RunReadLoad(cluster.GetClient(reader), cluster.GetGroup(), {4, 2}, latencies));
+  cluster.GetSimulator().RunFor(2s);
+  cluster.RestartAndSettle();
+  EXPECT_GT(cluster.GetMetric(0, "block_read_bytes_total"), 0);
+  EXPECT_LT(std::ranges::max(latencies), 10ms);
+}
+
 Task<> RunForegroundRequests(BackgroundThrottle& throttle) {
   for (;; co_await Sleep(10ms)) {
     const BackgroundThrottle::ForegroundTimer timer(throttle,
@@ -139,8 +173,8 @@ TEST(BackgroundThrottleTest, SlowRequestDelaysNextOneByBoundedTime) {
   auto& throttle = machine.Adopt(std::make_unique<BackgroundThrottle>(machine, true));
   machine.GetScope().Spawn(RunForegroundRequests(throttle));
   simulator.RunFor(1s);
-  ASSERT_TRUE(simulator.RunTask(machine, throttle.RunRequest(RunDiskRequest(20s))));
-  EXPECT_TRUE(simulator.TryRunTask(machine, throttle.RunRequest(RunDiskRequest(1ms)), 5s));
+  ASSERT_TRUE(simulator.RunTask(machine, throttle.RunRequest(RunDiskRequest(20s), kKiB)));
+  EXPECT_TRUE(simulator.TryRunTask(machine, throttle.RunRequest(RunDiskRequest(1ms), kKiB), 5s));
 }
 
 }  // namespace

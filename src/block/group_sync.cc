@@ -37,6 +37,25 @@ class UrgentSyncGuard {
   SyncResources& resources_;
 };
 
+// Limits writes to the request size of a throttled source. This node may have no foreground load of
+// its own, and yet share a device with nodes that have.
+class SourceLimitedPacer final : public WritePacer {
+ public:
+  SourceLimitedPacer(std::shared_ptr<WritePacer> throttle, size_t max_request_bytes)
+      : throttle_(std::move(throttle)), max_request_bytes_(max_request_bytes) {}
+
+  size_t GetRequestBytes() const override {
+    return std::min(max_request_bytes_, throttle_->GetRequestBytes());
+  }
+  Task<Result<>> RunWriteRequest(Task<Result<>> request, size_t byte_count) override {
+    return throttle_->RunWriteRequest(std::move(request), byte_count);
+  }
+
+ private:
+  std::shared_ptr<WritePacer> throttle_;
+  size_t max_request_bytes_;
+};
+
 // One pass over a group, from one source.
 class GroupCopier {
  public:
@@ -218,9 +237,28 @@ class GroupCopier {
   }
 
   Task<Result<>> CopyBlocks(std::span<const BlockSummary> summaries) {
-    FetchBlocksRequest request{context_, {summaries.begin(), summaries.end()}};
-    auto copies =
-        CO_TRY(co_await server_.membership.Call(source_, std::move(request), kBackground));
+    FetchBlocksRequest::Response copies;
+    size_t max_write_bytes = kMaxBlockSize;
+    // Sending a whole large block would occupy the event loop of a source under load for too long.
+    if (summaries.size() == 1 && summaries.front().size > kChecksumChunkSize) {
+      auto assembled = CO_TRY(
+          co_await AssembleBlock(summaries.front(), [this](BlockSlice slice, size_t byte_count) {
+            return server_.membership.Call(
+                source_, FetchSliceRequest{context_, slice, static_cast<uint32_t>(byte_count)},
+                kBackground);
+          }));
+      if (assembled) {
+        if (assembled->slice_bytes < summaries.front().size) {
+          max_write_bytes =
+              std::max<size_t>(1, assembled->slice_bytes / kChecksumChunkSize) * kChecksumChunkSize;
+        }
+        copies.emplace_back(std::move(assembled->block));
+      }
+    }
+    if (copies.empty()) {
+      FetchBlocksRequest request{context_, {summaries.begin(), summaries.end()}};
+      copies = CO_TRY(co_await server_.membership.Call(source_, std::move(request), kBackground));
+    }
     if (copies.size() != summaries.size()) {
       co_return MakeError(ErrorCode::kCorrupt, "node {} returned {} blocks, expected {}", source_,
                           copies.size(), summaries.size());
@@ -242,7 +280,7 @@ class GroupCopier {
           blocks.push_back(*std::move(copy));
         }
       }
-      if (!blocks.empty()) CO_TRY(co_await WriteLocally(std::move(blocks)));
+      if (!blocks.empty()) CO_TRY(co_await WriteLocally(std::move(blocks), max_write_bytes));
       progress_.copied_bytes += byte_count;
       progress_.remaining_bytes -= std::min(progress_.remaining_bytes, byte_count);
       server_.GetMetric(context_.kind == SyncKind::kRecentWrites ? "resync_recent_bytes_total"
@@ -260,19 +298,22 @@ class GroupCopier {
     return usage.used_bytes + kMaxBlockSize < usage.capacity_bytes + (usage.reserved_bytes / 2);
   }
 
-  Task<Result<>> WriteLocally(std::vector<Block> blocks) {
+  Task<Result<>> WriteLocally(std::vector<Block> blocks, size_t max_write_bytes = kMaxBlockSize) {
     server_.replicas.RecordTombstones(blocks);
     const bool is_file_data = std::ranges::any_of(blocks, [this](const Block& block) {
       return block.data.size() >= kMinFileDataBytes &&
              block.range.first < MakeBlockNumber(context_.group, kFirstCommitRecordIndex);
     });
     StoreWriteOptions options{.is_file_data = is_file_data && !MayUseReserve()};
-    if (blocks.front().data.size() <= server_.throttle->GetRequestBytes()) {
+    if (blocks.front().data.size() <=
+        std::min(max_write_bytes, server_.throttle->GetRequestBytes())) {
+      size_t byte_count = 0;
+      for (const Block& block : blocks) byte_count += GetTransferBytes(block.data.size());
       co_return co_await server_.throttle->RunRequest(
-          server_.store.Write(std::move(blocks), options));
+          server_.store.Write(std::move(blocks), options), byte_count);
     }
-    const Semaphore::Permit permit = co_await resources_.paced_write_slot.Acquire();
-    options.pacer = server_.throttle;
+    const Semaphore::Permit permit = co_await resources_.paced_write_slots.Acquire();
+    options.pacer = std::make_shared<SourceLimitedPacer>(server_.throttle, max_write_bytes);
     co_return co_await server_.store.Write(std::move(blocks), options);
   }
 

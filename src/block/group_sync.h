@@ -9,8 +9,8 @@ namespace wutong {
 struct SyncResources {
   // Bounds the memory of the blocks in transit.
   Semaphore transfer_slots{12};
-  // One paced write at a time bounds how long a drain of the store takes.
-  Semaphore paced_write_slot;
+  // A drain of the store waits for these. With two, one writes its pieces while the other flushes.
+  Semaphore paced_write_slots{2};
   // The number of running syncs of groups that have at most one complete replica. Others wait.
   int urgent_sync_count = 0;
   Condition urgent_syncs_finished;

@@ -72,13 +72,17 @@ Task<Result<>> LocalReplicas::Write(Incarnation writer, WriteBlocksRequest reque
   if (!membership_.HasLease()) co_await membership_.WaitForLease();
   // Nothing suspends between these checks and the start of the store's write.
   CO_TRY(CheckWrite(writer, request));
-  for (const Block& block : request.blocks) written_bytes_ += block.data.size();
+  size_t byte_count = 0;
+  for (const Block& block : request.blocks) byte_count += block.data.size();
+  written_bytes_ += byte_count;
   RecordTombstones(request.blocks);
   if (request.durability == Durability::kVisible) staged_blocks_.AddBlocks(request.blocks);
   PendingWrite pending{.writer = writer, .epoch = membership_.GetMap().epoch};
   pending_writes_.push_back(pending);
   std::optional<BackgroundThrottle::ForegroundTimer> timer;
-  if (request.durability == Durability::kImmediate) timer.emplace(throttle_, RequestKind::kWrite);
+  if (request.durability == Durability::kImmediate) {
+    timer.emplace(throttle_, RequestKind::kWrite).SetByteCount(byte_count);
+  }
   co_return co_await store_.Write(std::move(request.blocks),
                                   {request.durability, request.is_file_data});
 }
@@ -96,10 +100,13 @@ void LocalReplicas::RecordTombstone(GroupId group, Version version) {
 }
 
 Task<Result<>> LocalReplicas::DrainGroup(GroupId group) {
+  const uint64_t fence_count = fence_count_;
   // This changes nothing, but like every write it waits for a DropGroup in progress.
   std::vector<GroupId> groups{group};
   CO_TRY(co_await store_.RaiseFloor(std::move(groups), 0));
-  co_return co_await drain_.Run();
+  CO_TRY(co_await drain_.Run());
+  drained_count_ = std::max(drained_count_, fence_count);
+  co_return {};
 }
 
 Task<Result<>> LocalReplicas::PersistStaged(GroupId group) {
@@ -162,6 +169,8 @@ Result<> LocalReplicas::CheckRole(GroupId group, ServingRole role) const {
 Task<Result<>> LocalReplicas::WaitUntilReadyToRead() {
   while (!IsReadyToRead()) {
     if (const uint64_t fence_count = fence_count_; drained_count_ < fence_count) {
+      // The drain includes a paced write of a resync.
+      const BackgroundThrottle::Suspension suspension(throttle_);
       CO_TRY(co_await drain_.Run());
       drained_count_ = std::max(drained_count_, fence_count);
     }
@@ -174,7 +183,7 @@ Task<Result<Block>> LocalReplicas::Read(BlockSlice slice, ServingRole role) {
   const GroupId group = GetGroupId(slice.number);
   if (!IsReadyToRead()) CO_TRY(co_await WaitUntilReadyToRead());
   CO_TRY(CheckRole(group, role));
-  const BackgroundThrottle::ForegroundTimer timer(throttle_, RequestKind::kRead);
+  BackgroundThrottle::ForegroundTimer timer(throttle_, RequestKind::kRead);
   Result<Block> block = co_await store_.Read(slice);
   if (IsCorrupt(block)) {
     CO_TRY(co_await RepairBlock(slice.number));
@@ -188,6 +197,7 @@ Task<Result<Block>> LocalReplicas::Read(BlockSlice slice, ServingRole role) {
       block->version = std::max(block->version, store_.GetFloor(group));
     }
     read_bytes_ += block->data.size();
+    timer.SetByteCount(block->data.size());
   }
   co_return block;
 }

@@ -52,6 +52,8 @@ struct ReadBlockRequest {
 
 struct ReadOrRedirectRequest {
   static constexpr MethodId kMethod = 30;
+  // The block is immutable and durable, and a replica that has a lease may serve it under any map.
+  static constexpr bool kDependsOnlyOnIncarnations = true;
   using Response = BlockOrRedirect;
   BlockSlice slice;
   uint32_t size = 0;
@@ -130,6 +132,15 @@ struct FetchBlocksRequest {
   using Response = std::vector<std::optional<Block>>;
   SyncContext context;
   std::vector<BlockSummary> blocks;
+};
+
+// Returns a prefix of `slice`, of the size that the source's throttle permits.
+struct FetchSliceRequest {
+  static constexpr MethodId kMethod = 32;
+  using Response = Block;
+  SyncContext context;
+  BlockSlice slice;
+  uint32_t byte_count = 0;  // From the start of `slice` to the end of the block.
 };
 
 // The bytes that a disk transfers for a block of `size` bytes. Very small blocks share index pages.

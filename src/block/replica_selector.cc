@@ -3,6 +3,11 @@
 #include <algorithm>
 
 namespace wutong {
+namespace {
+
+constexpr int kSlowReplicaFactor = 3;
+
+}  // namespace
 
 NodeList ReplicaSelector::RankReplicas(const GroupRecord& group) {
   NodeList nodes;
@@ -12,11 +17,17 @@ NodeList ReplicaSelector::RankReplicas(const GroupRecord& group) {
   std::ranges::sort(nodes, {}, [this](NodeId node) {
     return std::pair(node == local_node_ ? Duration::min() : average_latencies_[node], node);
   });
+  // Sending every read to the fastest replica would saturate its disk while the other's is idle.
+  if (nodes.size() > 1 && nodes[0] != local_node_ &&
+      average_latencies_[nodes[1]] <= kSlowReplicaFactor * average_latencies_[nodes[0]]) {
+    if (last_read_numbers_[nodes[1]] < last_read_numbers_[nodes[0]]) std::swap(nodes[0], nodes[1]);
+  }
   // The average of an unused replica decays, so that it is eventually sampled again.
   for (size_t i = 1; i < nodes.size(); ++i) {
     Duration& average = average_latencies_[nodes[i]];
     average -= average / 64;
   }
+  if (!nodes.empty()) last_read_numbers_[nodes[0]] = ++read_count_;
   return nodes;
 }
 

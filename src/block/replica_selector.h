@@ -11,7 +11,8 @@ class ReplicaSelector {
  public:
   explicit ReplicaSelector(NodeId local_node) : local_node_(local_node) {}
 
-  // Returns the complete replicas of `group`: the local one first, then by recent latency.
+  // Returns the complete replicas of `group`: the local one first, then by recent latency. Of two
+  // with similar latencies, the one that was read less recently is first.
   NodeList RankReplicas(const GroupRecord& group);
   void RecordLatency(NodeId node, Duration latency);
   // How long to wait for `node` before trying another replica.
@@ -20,6 +21,8 @@ class ReplicaSelector {
  private:
   NodeId local_node_;
   std::unordered_map<NodeId, Duration> average_latencies_;
+  std::unordered_map<NodeId, uint64_t> last_read_numbers_;
+  uint64_t read_count_ = 0;
 };
 
 }  // namespace wutong

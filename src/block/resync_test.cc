@@ -277,6 +277,44 @@ TEST(RepairTest, ReadFailsIfEveryCopyIsCorrupt) {
   EXPECT_TRUE(IsCorrupt(cluster.ReadBlock(0)));
 }
 
+Task<> ReadRepeatedly(BlockClient& client, BlockNumber number) {
+  while (true) {
+    CHECK(co_await client.Read({number}));
+    co_await Sleep(5ms);
+  }
+}
+
+TEST(ResyncTest, SourceUnderLoadSendsSlicesThatBecomeDurable) {
+  constexpr uint64_t kBlockCount = 4;
+  BlockScenario cluster;
+  cluster.StartHealthy();
+  std::vector<std::string> contents;
+  for (uint64_t index = 0; index <= kBlockCount; ++index) {
+    contents.push_back(MakeData(index));
+    contents.back().resize(kMaxBlockSize, 'y');
+    cluster.WriteText(index, contents.back());
+  }
+  const size_t source = cluster.GetSecondIndex();
+  CorruptData(cluster, source, kBlockCount);
+  cluster.KillAndFence(0);
+  cluster.RestoreDisk(0, {});
+  cluster.GetMembership(source).GetScope().Spawn(
+      ReadRepeatedly(cluster.GetClient(source), cluster.GetNumber(0)));
+  cluster.GetSimulator().RunFor(1s);
+  ASSERT_TRUE(cluster.StartAll());
+  ASSERT_TRUE(cluster.WaitUntilHealthy());
+  const std::string metric =
+      fmt::format("rpc_method_{}_requests_total", FetchSliceRequest::kMethod);
+  EXPECT_GE(cluster.GetMetric(source, metric), 8 * kBlockCount);
+
+  cluster.LosePowerOfStorageNodes();
+  cluster.RestartAndSettle();
+  for (uint64_t index = 0; index < kBlockCount; ++index) {
+    EXPECT_TRUE(cluster.ReadStoredText(0, index) == contents[index]) << index;
+  }
+  EXPECT_TRUE(IsCorrupt(cluster.ReadBlock(kBlockCount)));
+}
+
 TEST(RepairTest, CorruptOnlyCopyStaysAnErrorAfterResync) {
   BlockScenario cluster;
   cluster.StartHealthy();

@@ -1,5 +1,6 @@
 #include "block/store_access.h"
 
+#include "block/local_replicas.h"
 #include "runtime/combinators.h"
 
 namespace wutong {
@@ -10,20 +11,11 @@ constexpr uint32_t kMaxSummaryCount = 4096;
 // Reads a block that is larger than one background request.
 Task<Result<Block>> ReadInSlices(BlockStore& store, BackgroundThrottle& throttle,
                                  BlockSummary summary) {
-  Block block{summary.range, summary.version, Buffer::Allocate(summary.size)};
-  for (size_t offset = 0; offset < summary.size;) {
-    const BlockSlice slice{summary.range.first, static_cast<uint32_t>(offset / kChecksumChunkSize),
-                           static_cast<uint32_t>(throttle.GetRequestBytes() / kChecksumChunkSize)};
-    const Block part = CO_TRY(co_await throttle.RunRequest(store.Read(slice)));
-    if (part.version != summary.version || !part.IsPresent() ||
-        offset + part.data.size() > summary.size) {
-      co_return co_await throttle.RunRequest(store.Read({summary.range.first}));
-    }
-    std::memcpy(block.data.GetMutableData() + offset, part.data.data(), part.data.size());
-    block.checksums.insert(block.checksums.end(), part.checksums.begin(), part.checksums.end());
-    offset += part.data.size();
-  }
-  co_return block;
+  auto assembled = CO_TRY(co_await AssembleBlock(summary, [&](BlockSlice slice, size_t byte_count) {
+    return ReadSlicePrefix(store, throttle, slice, byte_count);
+  }));
+  if (assembled) co_return std::move(assembled->block);
+  co_return co_await throttle.RunRequest(store.Read({summary.range.first}), summary.size);
 }
 
 }  // namespace
@@ -55,6 +47,38 @@ Task<Result<std::vector<RangeDigest>>> ListChildDigests(BlockStore& store,
   co_return digests;
 }
 
+Task<Result<Block>> ReadSlicePrefix(BlockStore& store, BackgroundThrottle& throttle,
+                                    BlockSlice slice, size_t byte_count) {
+  slice.chunk_count = throttle.GetRequestBytes() / kChecksumChunkSize;
+  return throttle.RunRequest(store.Read(slice),
+                             std::min(byte_count, slice.chunk_count * kChecksumChunkSize));
+}
+
+Task<Result<std::optional<AssembledBlock>>> AssembleBlock(
+    BlockSummary summary, std::function<Task<Result<Block>>(BlockSlice, size_t)> read_prefix) {
+  AssembledBlock result{{summary.range, summary.version}};
+  Block& block = result.block;
+  for (size_t offset = 0; offset < summary.size;) {
+    const BlockSlice slice{summary.range.first, static_cast<uint32_t>(offset / kChecksumChunkSize)};
+    Result<Block> response = co_await read_prefix(slice, summary.size - offset);
+    if (IsCorrupt(response)) co_return std::nullopt;
+    Block part = CO_TRY(std::move(response));
+    const size_t size = part.data.size();
+    if (part.version != summary.version || size == 0 || offset + size > summary.size) {
+      co_return std::nullopt;
+    }
+    if (size == summary.size) co_return AssembledBlock{std::move(part), size};
+    if (offset == 0) {
+      block.data = Buffer::AllocateAligned(summary.size);
+      result.slice_bytes = size;
+    }
+    std::memcpy(block.data.GetMutableData() + offset, part.data.data(), size);
+    block.checksums.insert(block.checksums.end(), part.checksums.begin(), part.checksums.end());
+    offset += size;
+  }
+  co_return result;
+}
+
 Task<std::vector<Result<Block>>> ReadInBackground(BlockStore& store, BackgroundThrottle& throttle,
                                                   std::vector<BlockSummary> blocks) {
   std::vector<Result<Block>> results;
@@ -66,9 +90,13 @@ Task<std::vector<Result<Block>>> ReadInBackground(BlockStore& store, BackgroundT
       continue;
     }
     std::vector<Task<Result<Block>>> reads;
-    for (const BlockSummary& summary : batch) reads.push_back(store.Read({summary.range.first}));
+    size_t byte_count = 0;
+    for (const BlockSummary& summary : batch) {
+      reads.push_back(store.Read({summary.range.first}));
+      byte_count += GetTransferBytes(summary.size);
+    }
     std::vector<Result<Block>> batch_results =
-        co_await throttle.RunRequest(WhenAll(std::move(reads)));
+        co_await throttle.RunRequest(WhenAll(std::move(reads)), byte_count);
     std::ranges::move(batch_results, std::back_inserter(results));
   }
   co_return results;

@@ -1,6 +1,7 @@
 // Bulk operations on the local store that resync sources, resync targets and scrub share.
 #pragma once
 
+#include <functional>
 #include <span>
 #include <vector>
 
@@ -16,6 +17,21 @@ Task<Result<RangeListing>> ListRanges(BlockStore& store, std::vector<BlockRange>
 // Returns the digests of the children of all `parents`.
 Task<Result<std::vector<RangeDigest>>> ListChildDigests(BlockStore& store,
                                                         std::vector<BlockRange> parents);
+
+// Reads as much of the `byte_count` bytes from the start of `slice` as one request of `throttle`
+// permits.
+Task<Result<Block>> ReadSlicePrefix(BlockStore& store, BackgroundThrottle& throttle,
+                                    BlockSlice slice, size_t byte_count);
+
+struct AssembledBlock {
+  Block block;
+  size_t slice_bytes = 0;  // The size of the first slice.
+};
+
+// Joins the slices that `read_prefix` returns. The result is empty if the block no longer matches
+// `summary`, or if a slice is corrupt.
+Task<Result<std::optional<AssembledBlock>>> AssembleBlock(
+    BlockSummary summary, std::function<Task<Result<Block>>(BlockSlice, size_t)> read_prefix);
 
 // Reads the current state of each of `blocks`, in requests of the size that `throttle` permits.
 Task<std::vector<Result<Block>>> ReadInBackground(BlockStore& store, BackgroundThrottle& throttle,

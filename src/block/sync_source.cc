@@ -105,6 +105,15 @@ ResponseTask<FetchBlocksRequest> FetchBlocks(ServerContext& server, NodeId targe
   co_return response;
 }
 
+ResponseTask<FetchSliceRequest> FetchSlice(ServerContext& server, NodeId target,
+                                           FetchSliceRequest request) {
+  CO_TRY(CheckContext(server, target, request.context));
+  Result<Block> part =
+      co_await ReadSlicePrefix(server.store, *server.throttle, request.slice, request.byte_count);
+  CO_TRY(CheckContext(server, target, request.context));
+  co_return part;
+}
+
 template <typename Request>
 void Serve(ServerContext& server,
            ResponseTask<Request> (*handler)(ServerContext&, NodeId, Request)) {
@@ -120,6 +129,7 @@ void ServeSyncRequests(ServerContext& server) {
   Serve(server, ListDigests);
   Serve(server, ListRequestedRanges);
   Serve(server, FetchBlocks);
+  Serve(server, FetchSlice);
   server.membership.Serve<RefreshDigestsRequest>(
       [&server](CallHeader, RefreshDigestsRequest) { return RefreshDigests(server); });
 }

@@ -238,6 +238,7 @@ void ClusterMember::UpdatePeer(NodeId node) {
   const Incarnation incarnation = record == map_.nodes.end() ? 0 : record->second.incarnation;
   const Incarnation previous = std::exchange(peer_incarnations_[node], incarnation);
   if (previous == incarnation) return;
+  incarnation_epoch_ = map_.epoch;
 
   Peer& peer = peers_[node];
   if (previous != 0 && peer.activity.pending_call_count > 0) rpc_.Disconnect(*peer.address);

@@ -17,6 +17,12 @@
 
 namespace wutong {
 
+// Such a request waits neither for the sender's earlier requests, nor for the receiver to install
+// an epoch that starts or fences no incarnation. A controller saves each epoch before it installs
+// it.
+template <typename Request>
+concept DependsOnlyOnIncarnations = Request::kDependsOnlyOnIncarnations;
+
 // One incarnation of this node in the cluster: its map, its lease and its calls to peers.
 //
 // Every component of an incarnation (block client and server, locks, log, file system caches) runs
@@ -132,6 +138,8 @@ class Membership {
 
   RpcEndpoint& rpc_;
   std::vector<Peer> peers_;  // Indexed by NodeId. Never shrinks.
+  // The latest epoch in which an incarnation joined or was fenced, or an upper bound.
+  Epoch incarnation_epoch_ = std::numeric_limits<Epoch>::max();
   std::function<Epoch()> get_oldest_write_epoch_;
 
  private:
@@ -206,7 +214,10 @@ ResponseTask<Request> Membership::CallPeer(NodeId node, Request request, CallOpt
   const Incarnation receiver = peers_[node].record->incarnation;
   const Address& address = *peers_[node].address;
   PendingCall call(peers_, node);
-  auto response = co_await rpc_.Call(address, MakeHeader(receiver), std::move(request), options);
+  CallHeader header = MakeHeader(receiver);
+  if constexpr (DependsOnlyOnIncarnations<Request>)
+    header.epoch = std::min(header.epoch, incarnation_epoch_);
+  auto response = co_await rpc_.Call(address, header, std::move(request), options);
   call.has_response = response || (response.error().code != ErrorCode::kUnavailable &&
                                    response.error().code != ErrorCode::kTimeout);
   co_return response;
@@ -242,7 +253,8 @@ ResponseTask<Request> Membership::AdmitRequest(CallHeader header, Request reques
   if (header.receiver != GetIncarnation()) {
     co_return MakeError(ErrorCode::kUnavailable, "incarnation {} has ended", header.receiver);
   }
-  if (!IsReadyForRequest(header)) co_await WaitUntilReadyForRequest(header);
+  const bool skips_queue = DependsOnlyOnIncarnations<Request> && header.epoch <= GetMap().epoch;
+  if (!skips_queue && !IsReadyForRequest(header)) co_await WaitUntilReadyForRequest(header);
   const NodeRecord* sender =
       header.sender_node < peers_.size() ? peers_[header.sender_node].record : nullptr;
   if ((sender == nullptr || sender->incarnation != header.sender) && IsRuleEnabled("fencing")) {

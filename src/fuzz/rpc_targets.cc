@@ -60,7 +60,7 @@ constexpr auto kRequestTypes = ListRequestTypes<
     PublishEmptyReportRequest, CollectEmptyReportsRequest, WriteBlocksRequest, StageBlocksRequest,
     ReadBlockRequest, ReadOrRedirectRequest, ScanBlocksRequest, ReadCopyRequest, BeginSyncRequest,
     RefreshDigestsRequest, ListDigestsRequest, ListRangesRequest, FetchBlocksRequest,
-    ReadCachedSliceRequest, lock_internal::StreamToClient::IncomingRequest,
+    FetchSliceRequest, ReadCachedSliceRequest, lock_internal::StreamToClient::IncomingRequest,
     lock_internal::StreamToMaster::IncomingRequest, lock_internal::ProbeRequest,
     lock_internal::LockStatusRequest, file_lock_internal::UpdateRequest,
     file_lock_internal::QueryRequest, file_lock_internal::ReportRequest, ListControllersRequest,

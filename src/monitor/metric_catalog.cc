@@ -4,6 +4,8 @@ namespace wutong {
 namespace {
 
 constexpr MetricDescription kCatalog[] = {
+    {"background_rate_limit_bytes_per_second",
+     "The limit on resync and scrub under foreground load."},
     {"background_disk_share_percent", "Share of disk time that resync and scrub may use."},
     {"block_below_floor_writes_rejected_total", "Writes refused for a version below the floor."},
     {"block_corrupt_copies_total", "Copies of blocks that failed their checksum."},

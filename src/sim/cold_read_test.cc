@@ -59,10 +59,12 @@ TEST(ColdReadTest, SaturatedLinksFenceNoNode) {
   for (const uint64_t seed : {1, 2, 3}) {
     EXPECT_EQ(CountFencedNodes(seed, 20, 64 * kMiB), 0) << "seed=" << seed;
   }
+  // Readers alternate between the two replicas, so each link carries the reads of 20.
+  EXPECT_EQ(CountFencedNodes(1, 40, 64 * kMiB), 0);
   const ScopedRuleRemoval send_window_removal("send_window");
   const ScopedRuleRemoval read_window_removal("bulk_read_window");
   EXPECT_TRUE(std::ranges::any_of(std::views::iota(1, 10), [](uint64_t seed) {
-    return CountFencedNodes(seed, 20, 64 * kMiB) > 0;
+    return CountFencedNodes(seed, 40, 64 * kMiB) > 0;
   }));
 }
 

@@ -68,9 +68,12 @@ Task<Result<Buffer>> SimulatedDisk::Execute(std::shared_ptr<Operation> operation
   operation->position = operations_.insert(operations_.end(), operation);
   Duration queue_delay{};
   if (options_.bytes_per_second > 0) {
-    transfer_end_time_ = std::max(transfer_end_time_, events_.GetTime()) +
+    const auto round_down = [period = std::max(options_.quota_period, 1ns)](Duration time) {
+      return time - (time % period);
+    };
+    transfer_end_time_ = std::max(transfer_end_time_, round_down(events_.GetTime())) +
                          Duration(operation->size * 1'000'000'000 / options_.bytes_per_second);
-    queue_delay = transfer_end_time_ - events_.GetTime();
+    queue_delay = std::max(0ns, round_down(transfer_end_time_) - events_.GetTime());
   }
   ScheduleCompletion(operation, queue_delay);
   co_await operation->completed.Wait();

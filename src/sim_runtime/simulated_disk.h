@@ -16,6 +16,8 @@ struct SimulatedDiskOptions {
   Duration max_latency = 300us;
   // Transfers queue behind each other at this rate. 0 is unlimited.
   uint64_t bytes_per_second = 0;
+  // If set, that rate is a quota instead: each period's first bytes take no time, and others wait.
+  Duration quota_period{};
 };
 
 // A sparse in-memory disk with a volatile write cache. Concurrent operations complete in any order.

@@ -26,7 +26,7 @@ class WritePacer {
   // The maximum size of the next request: a multiple of Buffer::kPageSize.
   virtual size_t GetRequestBytes() const = 0;
   // Runs `request` when it is due.
-  virtual Task<Result<>> RunWriteRequest(Task<Result<>> request) = 0;
+  virtual Task<Result<>> RunWriteRequest(Task<Result<>> request, size_t byte_count) = 0;
 };
 
 struct StoreWriteOptions {

@@ -176,7 +176,7 @@ Task<Result<>> StoreWriter::WritePacedData(std::vector<DiskWrite> writes, WriteP
         std::vector<DiskWrite> piece;
         AddDiskWrite(piece, write.offset + position, segment.Slice(position, size));
         CO_TRY(co_await pacer.RunWriteRequest(
-            state_.disk.Write(std::move(piece), /*is_durable=*/false)));
+            state_.disk.Write(std::move(piece), /*is_durable=*/false), size));
         position += size;
       }
       write.offset += segment.size();
