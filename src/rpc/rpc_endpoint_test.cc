@@ -299,8 +299,7 @@ TEST_F(RpcTest, ServerAcceptsOnlyTheProofOfThisHandshake) {
   const auto run_handshake = [&](const auto& make_proof) {
     const auto connection = ConnectRaw();
     SendFrame(*connection, client_hello);
-    const std::string proof =
-        make_proof(Decode<HelloFrame>(ReceiveRaw(*connection).value()).value());
+    std::string proof = make_proof(Decode<HelloFrame>(ReceiveRaw(*connection).value()).value());
     SendFrame(*connection, ClientProofFrame{proof});
     simulator.RunFor(10ms);
     return proof;
@@ -309,7 +308,7 @@ TEST_F(RpcTest, ServerAcceptsOnlyTheProofOfThisHandshake) {
     return ComputeHmacSha256(kKey,
                              "wutong client " + hello.nonce + client_hello.nonce + return_address);
   };
-  const std::string valid_proof =
+  std::string valid_proof =
       run_handshake([&](const HelloFrame& hello) { return compute_proof(hello, "a:1"); });
   EXPECT_EQ(GetRejectionCount(), 0);
   run_handshake([&](const HelloFrame& /*hello*/) { return valid_proof; });
