@@ -13,8 +13,8 @@ namespace {
 constexpr int64_t kInitialBytesPerSecond = 8 * kMiB;
 constexpr int64_t kMinBytesPerSecond = kMiB;
 // A margin above the 20% of the idle rate that a resync must reach.
-constexpr int64_t kQuotaPercent = 25;
-// The rate grows by 1/kGrowthDivisor in each interval in which half of it is used.
+constexpr int64_t kQuotaPercent = 23;
+// The rate grows by 1/kGrowthDivisor in each interval in which 3/4 of it is used.
 constexpr int64_t kGrowthDivisor = 5;
 constexpr Duration kGrowthInterval = 100ms;
 // Timers fire late, so a request may make up for this much.
@@ -73,7 +73,7 @@ void RateLimiter::RecordBackgroundRequest(size_t byte_count, TimePoint start_tim
   if (now < growth_start_time_ + kGrowthInterval) return;
   const int64_t achieved_rate =
       ComputeRate(std::exchange(growth_bytes_, 0), now - std::exchange(growth_start_time_, now));
-  if (now >= hold_end_time_ && 2 * achieved_rate >= bytes_per_second_) {
+  if (now >= hold_end_time_ && 4 * achieved_rate >= 3 * bytes_per_second_) {
     bytes_per_second_ += bytes_per_second_ / kGrowthDivisor;
   }
 }
