@@ -133,6 +133,13 @@ TEST(BackgroundThrottleTest, StaysWithinBandwidthQuota) {
   EXPECT_GT(MeasureBackfill({4, 0.3}, false, kPeriod).GetLatencyRatio(), 4);
 }
 
+Task<> RunWriteLoad(BlockScenario& cluster) {
+  for (;; co_await Sleep(10ms)) {
+    std::vector<Block> blocks{cluster.MakeTextBlock(kBlockCount, "record")};
+    CHECK(co_await cluster.GetClient(cluster.GetClientIndex()).Write(std::move(blocks)));
+  }
+}
+
 // A node gets its first reads when one group has returned to it, while it still copies another.
 TEST(BackgroundThrottleTest, ReadsOfReturnedGroupDoNotWaitForPacedWrites) {
   std::vector<Duration> latencies;
@@ -146,13 +153,16 @@ TEST(BackgroundThrottleTest, ReadsOfReturnedGroupDoNotWaitForPacedWrites) {
   }
   cluster.KillAndFence(0);
   cluster.RestoreDisk(0, {});
+  cluster.GetMachine(0).GetDisk().GetOptions().bytes_per_second = kDiskBytesPerSecond;
   const size_t reader = cluster.GetClientIndex();
+  // Writes make the node throttle itself before it serves a read.
+  cluster.GetMembership(reader).GetScope().Spawn(RunWriteLoad(cluster));
   cluster.GetMembership(reader).GetScope().Spawn(
-      RunReadLoad(cluster.GetClient(reader), cluster.GetGroup(), {4, 2}, latencies));
+      RunReadLoad(cluster.GetClient(reader), cluster.GetGroup(), {4, 0.3}, latencies));
   cluster.GetSimulator().RunFor(2s);
   cluster.RestartAndSettle();
   EXPECT_GT(cluster.GetMetric(0, "block_read_bytes_total"), 0);
-  EXPECT_LT(std::ranges::max(latencies), 10ms);
+  EXPECT_LT(std::ranges::max(latencies), 30ms);
 }
 
 Task<> RunForegroundRequests(BackgroundThrottle& throttle) {
