@@ -135,6 +135,9 @@ def test_node_unmounts_mounts_and_restarts(machines):
     assert "ok" in run_wutong("status", other_mount).stdout
 
     a.run_command("node", "stop")
+    with pytest.raises(OSError, match="not connected"):
+        os.listdir(other_mount)
+    run_wutong("umount", other_mount)
     assert os.listdir(other_mount) == []
     a.run_command("node", "start")
     verify_files(a.mount, files)

@@ -123,7 +123,7 @@ def test_status_answers_while_mount_is_stalled(cluster):
     cluster.wait_for_health("unavailable")
 
 
-def test_sigterm_saves_open_file_and_unmounts(cluster):
+def test_sigterm_saves_open_file(cluster):
     pid = cluster.get_pid(1)
     descriptor = os.open(cluster.mounts[1] / "open", os.O_WRONLY | os.O_CREAT)
     os.write(descriptor, b"not closed")
@@ -131,7 +131,6 @@ def test_sigterm_saves_open_file_and_unmounts(cluster):
     wait_until(lambda: not is_process_running(pid))
     with pytest.raises(OSError):
         os.close(descriptor)
-    assert str(cluster.mounts[1]) not in Path("/proc/self/mounts").read_text()
     assert "has left" in (cluster.directory / "node/1/log").read_text()
     assert (cluster.mounts[0] / "open").read_bytes() == b"not closed"
 

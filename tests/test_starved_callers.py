@@ -1,9 +1,7 @@
 """A caller that gets no CPU after a reply, and starts its timeouts late, causes no stale read."""
 
 import contextlib
-import os
 import subprocess
-import sys
 import time
 from pathlib import Path
 
@@ -11,53 +9,20 @@ import pytest
 
 from local_cluster import FULL_TIMEOUT_AGE, is_waiting_for_reply, wait_until
 from posix_support import requires_root
+from starved_caller import StarvedCaller
 
 pytestmark = requires_root
-
-SETUP_SOURCE = """
-import os, sys, time
-os.sched_setaffinity(0, [int(sys.argv[1])])
-os.sched_setscheduler(0, os.SCHED_FIFO, os.sched_param(int(sys.argv[2])))
-print(flush=True)
-argument = input()
-"""
-CALLER_SOURCE = SETUP_SOURCE + "os.access(argument, os.F_OK)"
-HOG_SOURCE = SETUP_SOURCE + """
-deadline = time.monotonic() + float(argument)
-print(flush=True)
-while time.monotonic() < deadline:
-    pass
-os._exit(0)
-"""
-
-
-def start_pinned_process(source, priority):
-    core = max(os.sched_getaffinity(0))
-    process = subprocess.Popen([sys.executable, "-c", source, str(core), str(priority)],
-                               stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0)
-    process.stdout.readline()
-    return process
 
 
 @contextlib.contextmanager
 def starve_lookup(cluster, index, path, seconds):
     """Node `index` answers a lookup of `path` whose caller then gets no CPU for `seconds`."""
-    with (start_pinned_process(CALLER_SOURCE, 1) as caller,
-          start_pinned_process(HOG_SOURCE, 2) as hog):
+    with StarvedCaller() as caller:
         # Caches the path to the parent, and uses up the lookups that get no timeout.
         for _ in range(5):
             path.with_name("other").exists()
-        cluster.pause_node(index)
-        try:
-            caller.stdin.write(f"{path}\n".encode())
-            wait_until(lambda: is_waiting_for_reply(caller.pid))
-            hog.stdin.write(f"{seconds}\n".encode())
-            hog.stdout.readline()
-        finally:
-            cluster.resume_node(index)
+        caller.start_call(f"os.access({str(path)!r}, os.F_OK)", cluster, [index], seconds)
         yield
-        hog.wait(60)
-        caller.wait(60)
 
 
 def describe_path(path):

@@ -10,7 +10,7 @@
 
 #include "cli/local_layout.h"
 #include "daemon/daemon.h"
-#include "fuse/mount.h"
+#include "fuse/mount_point.h"
 
 namespace wutong {
 namespace {

@@ -1,5 +1,5 @@
 #include "cli/command.h"
-#include "fuse/mount.h"
+#include "fuse/mount_point.h"
 
 namespace wutong {
 namespace {
@@ -24,7 +24,8 @@ void AddMountCommands(CLI::App& app) {
   mount.add_option("DIRECTORY", arguments.mount_point, "The mount point")->required();
   AddConfigOption(mount, arguments.config_path);
   mount.footer(
-      "The mount lasts until the node stops. To keep it, set mount_point in the file."
+      "The mount lasts until it is unmounted. To keep it across reboots, set mount_point in the "
+      "file."
       "\n\nExample:\n  sudo wutong mount /farm");
   SetAction(mount, [&arguments]() -> Result<> {
     TRY(CallNode(TRY(LoadConfig(arguments.config_path)).runtime_directory, "mount",

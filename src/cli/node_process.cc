@@ -8,7 +8,7 @@
 #include <thread>
 
 #include "etcd/etcd_client.h"
-#include "fuse/mount.h"
+#include "fuse/mount_point.h"
 #include "host/child_process.h"
 
 namespace wutong {
@@ -102,7 +102,7 @@ Result<> NodeProcess::WaitForExit(Duration timeout) const {
     if (GetProcessId() == 0) return true;
     // A thread that is blocked in a FUSE notification keeps a killed process alive.
     if (!IsRunning() && !config_.mount_point.empty())
-      std::ignore = ForceUnmount(config_.mount_point);
+      std::ignore = AbortConnection(config_.mount_point);
     return false;
   };
   if (!WaitUntil(has_exited, timeout)) {

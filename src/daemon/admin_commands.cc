@@ -26,7 +26,7 @@ Task<Result<Json>> AddMount(AdminContext context, Json request) {
 }
 
 Task<Result<Json>> RemoveMount(AdminContext context, Json /*request*/) {
-  context.mount.Unmount();
+  CO_TRY(context.mount.Unmount());
   co_return Json();
 }
 

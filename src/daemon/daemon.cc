@@ -133,7 +133,7 @@ Task<Result<>> ServeUntilStopped(RealEventLoop& loop, Node& node, NodeMount& mou
     co_return std::unexpected(*std::move(failure));
   }
   Log(LogLevel::kInfo, "stopping; a second signal stops without waiting");
-  mount.Unmount();
+  mount.Disconnect();
   const auto outcome = co_await RunUntil(RunWithTimeout(LeaveCluster(node, etcd), stop_timeout),
                                          WaitForStopSignal(loop));
   if (!outcome || !*outcome) {

@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 
 #include "daemon/admin_client.h"
+#include "fuse/mount_point.h"
+#include "fuse/mount_table.h"
 
 namespace wutong {
 
@@ -20,9 +22,8 @@ Result<> NodeMount::MountAt(const Path& mount_point) {
     return MakeError(ErrorCode::kConflict, "node {:?} is already mounted at {:?}", config_.name,
                      mount_point_.string());
   }
-  Unmount();
-  TRY(RemoveDeadMount(mount_point));
-  TRY(CreateDirectories(mount_point));
+  Disconnect();
+  if (!FindMountDevice(ResolveMountPoint(mount_point))) TRY(CreateDirectories(mount_point));
   mounts_.push_back(TRY(MountFileSystem(
       loop_, file_system_,
       {.mount_point = mount_point,
@@ -34,8 +35,13 @@ Result<> NodeMount::MountAt(const Path& mount_point) {
   return {};
 }
 
-void NodeMount::Unmount() {
-  if (!mounts_.empty()) mounts_.back()->Unmount();
+void NodeMount::Disconnect() {
+  if (!mounts_.empty()) mounts_.back()->Disconnect();
+}
+
+Result<> NodeMount::Unmount() {
+  Disconnect();
+  return mounts_.empty() ? Result<>() : RemoveDeadMount(mount_point_);
 }
 
 }  // namespace wutong

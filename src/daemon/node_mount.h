@@ -9,19 +9,21 @@
 namespace wutong {
 
 // The node's one mount, which an operator can add and remove while the node runs. Destruction
-// unmounts and cancels the requests in progress; the loop must not run again before the file
+// disconnects and cancels the requests in progress; the loop must not run again before the file
 // system's incarnation has ended.
 class NodeMount {
  public:
   NodeMount(RealEventLoop& loop, FileSystem& file_system, const NodeConfig& config)
       : loop_(loop), file_system_(file_system), config_(config) {}
 
-  // Mounts at the configured mount point. Without one, replaces the dead mount that a crash of this
-  // node has left, if there is one.
+  // Mounts at the configured mount point. Without one, replaces the dead mount that this node
+  // has left, if there is one.
   Result<> MountAtStart();
   // Creates `mount_point` if necessary. Fails with kConflict if the node is mounted elsewhere.
   Result<> MountAt(const Path& mount_point);
-  void Unmount();
+  // Leaves a dead mount, which keeps programs out of the local directory until the next start.
+  void Disconnect();
+  Result<> Unmount();
   // Accumulated over all mounts of this process.
   const std::shared_ptr<RequestStatistics>& GetStatistics() const { return statistics_; }
 

@@ -91,9 +91,9 @@ class SharedDiskFileSystem final : public NodeFileSystem {
     });
   }
 
-  Task<Result<>> Unlink(InodeNumber parent, std::string name, const CallStatus* call) override {
-    std::ignore = CO_TRY(co_await Remove(parent, std::move(name), false, call));
-    co_return {};
+  Task<Result<InodeNumber>> Unlink(InodeNumber parent, std::string name,
+                                   const CallStatus* call) override {
+    return Remove(parent, std::move(name), false, call);
   }
 
   Task<std::vector<Result<InodeNumber>>> UnlinkNames(InodeNumber parent,
@@ -110,10 +110,9 @@ class SharedDiskFileSystem final : public NodeFileSystem {
     co_return co_await WhenAll(std::move(unlinks));
   }
 
-  Task<Result<>> RemoveDirectory(InodeNumber parent, std::string name,
-                                 const CallStatus* call) override {
-    std::ignore = CO_TRY(co_await Remove(parent, std::move(name), true, call));
-    co_return {};
+  Task<Result<InodeNumber>> RemoveDirectory(InodeNumber parent, std::string name,
+                                            const CallStatus* call) override {
+    return Remove(parent, std::move(name), true, call);
   }
 
   Task<Result<RenameOutcome>> Rename(RenameRequest request, const CallStatus* call) override {

@@ -158,6 +158,12 @@ class KernelCache {
   virtual Task<> InvalidateEntries(InodeNumber directory) = 0;
   // Returns when the entry that names `directory` in its parent is not cached any more.
   virtual Task<> InvalidateName(InodeNumber directory) = 0;
+
+  // A peer is about to see this node's changes, also those whose callers have not yet returned.
+  // These two return when the state before the completed calls is not cached any more: for `inode`
+  // and its entries, or only for the entries of `directory` (if unset, of any directory).
+  virtual Task<> WaitForInodeChanges(InodeNumber /*inode*/) { co_return; }
+  virtual Task<> WaitForNameChanges(std::optional<InodeNumber> /*directory*/) { co_return; }
 };
 
 // The file system as one node sees it, across its incarnations. Calls stall through faults. Errors
@@ -182,15 +188,16 @@ class FileSystem {
   virtual Task<Result<OpenedFile>> Create(InodeNumber parent, std::string name, NewInode inode,
                                           const CallStatus* call = nullptr) = 0;
 
-  virtual Task<Result<>> Unlink(InodeNumber parent, std::string name,
-                                const CallStatus* call = nullptr) = 0;
+  // Like RemoveDirectory, returns the inode that `name` referred to.
+  virtual Task<Result<InodeNumber>> Unlink(InodeNumber parent, std::string name,
+                                           const CallStatus* call = nullptr) = 0;
   // Unlinks `names` concurrently, in steps small enough not to delay other calls. Returns for each
   // name the inode that it referred to.
   virtual Task<std::vector<Result<InodeNumber>>> UnlinkNames(InodeNumber parent,
                                                              std::vector<std::string> names,
                                                              const CallStatus* call = nullptr) = 0;
-  virtual Task<Result<>> RemoveDirectory(InodeNumber parent, std::string name,
-                                         const CallStatus* call = nullptr) = 0;
+  virtual Task<Result<InodeNumber>> RemoveDirectory(InodeNumber parent, std::string name,
+                                                    const CallStatus* call = nullptr) = 0;
   virtual Task<Result<RenameOutcome>> Rename(RenameRequest request,
                                              const CallStatus* call = nullptr) = 0;
 

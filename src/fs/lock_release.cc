@@ -41,6 +41,9 @@ Task<> ReleaseInode(Session& session, KernelCache* kernel_cache, CachedInode& ca
     co_await session.metadata.StageRanges(cached.inode.GetRanges());
   }
   if (kernel_cache == nullptr) co_return;
+  if ((release.dropped & (kWrite | kIntentWrite)) != 0) {
+    co_await kernel_cache->WaitForInodeChanges(cached.number);
+  }
   const bool loses_contents =
       had_stable_contents && !HasStableContents(cached.inode, release.held & ~release.dropped);
   if (loses_contents || (release.dropped & kIntentRead) != 0) {
@@ -101,6 +104,8 @@ Task<std::optional<Block>> PrepareLockRelease(Session& session, KernelCache* ker
         kernel_cache != nullptr) {
       co_await kernel_cache->InvalidateName(release.name);
     }
+  } else if (release.tag != kUncachedTag && kernel_cache != nullptr) {
+    co_await kernel_cache->WaitForNameChanges(release.tag);
   }
 
   std::optional<Block> pending;

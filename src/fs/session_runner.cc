@@ -112,7 +112,11 @@ TimePoint SessionRunner::GetOpenDeadline(BlockNumber name) {
 }
 
 Task<std::vector<Block>> SessionRunner::CollectBlocks(BlockRange range) {
-  return session_->log.CollectBlocks({range});
+  std::vector<Block> blocks = co_await session_->log.CollectBlocks({range});
+  // An operation that waited for the same flush has yet to send its reply to the kernel.
+  if (kernel_cache_ != nullptr && !blocks.empty()) co_await Sleep(0ns);
+  if (kernel_cache_ != nullptr) co_await kernel_cache_->WaitForNameChanges(std::nullopt);
+  co_return blocks;
 }
 
 Task<> SessionRunner::WriteGroupHome(GroupId group) { return session_->log.WriteGroupHome(group); }

@@ -53,7 +53,7 @@ Task<Result<>> ClearSetGroupIdBit(FileSystem& file_system, InodeNumber inode,
 }  // namespace
 
 Task<Result<>> HandleGetAttributes(HandlerContext& context, Request& request) {
-  const InodeNumber inode = request.header.nodeid;
+  const InodeNumber inode = request.inode;
   Attributes attributes = CO_TRY(co_await context.file_system.GetAttributes(inode));
   while (context.inodes.IsDroppingPages(inode)) {
     co_await context.inodes.WaitUntilPagesDropped(inode);
@@ -64,25 +64,29 @@ Task<Result<>> HandleGetAttributes(HandlerContext& context, Request& request) {
 }
 
 Task<Result<>> HandleSetAttributes(HandlerContext& context, Request& request) {
-  const InodeNumber inode = request.header.nodeid;
+  const InodeNumber inode = request.inode;
   const AttributeChanges changes =
       ParseChanges(request.arguments.ReadStruct<fuse_setattr_in>(), context.loop.GetWallTime());
   const Attributes attributes =
       CO_TRY(co_await context.file_system.SetAttributes(inode, changes, &request.status));
-  // A peer can see the change before the caller has run and applied the reply. Other local threads
-  // must not see the old attributes after that.
-  context.inodes.InvalidateAttributesNow(inode);
-  if (!context.responder.SendAttributes(request, attributes)) context.inodes.InvalidateInode(inode);
+  if (changes.size) {
+    context.changes.RecordContentChange(request.header.pid, inode);
+  } else {
+    context.changes.RecordAttributeChange(request.header.pid, inode);
+  }
+  if (!context.responder.SendAttributes(request, attributes)) {
+    context.inodes.InvalidateInode(request.header.nodeid);
+  }
   co_return Result<>{};
 }
 
 Task<Result<>> HandleGetExtendedAttribute(HandlerContext& context, Request& request) {
-  const InodeNumber inode = request.header.nodeid;
+  const InodeNumber inode = request.inode;
   const uint32_t buffer_size = request.arguments.ReadStruct<fuse_getxattr_in>().size;
   const std::string name = request.arguments.ReadName();
   if (name == kCapabilityAttribute) co_return MakePosixError(ENODATA);
   const auto values = CO_TRY(co_await context.file_system.GetExtendedAttributes(inode));
-  if (name.starts_with(XATTR_SYSTEM_PREFIX)) context.inodes.RecordAclRead(inode);
+  if (name.starts_with(XATTR_SYSTEM_PREFIX)) context.inodes.RecordAclRead(request.header.nodeid);
   const auto found = values.find(name);
   if (found == values.end()) co_return MakePosixError(ENODATA);
   co_return SendSizedValue(request, found->second, buffer_size);
@@ -90,8 +94,7 @@ Task<Result<>> HandleGetExtendedAttribute(HandlerContext& context, Request& requ
 
 Task<Result<>> HandleListExtendedAttributes(HandlerContext& context, Request& request) {
   const uint32_t buffer_size = request.arguments.ReadStruct<fuse_getxattr_in>().size;
-  const auto values =
-      CO_TRY(co_await context.file_system.GetExtendedAttributes(request.header.nodeid));
+  const auto values = CO_TRY(co_await context.file_system.GetExtendedAttributes(request.inode));
   std::string names;
   for (const auto& [name, value] : values) {
     if (request.header.uid != 0 && name.starts_with(XATTR_TRUSTED_PREFIX)) continue;
@@ -101,7 +104,7 @@ Task<Result<>> HandleListExtendedAttributes(HandlerContext& context, Request& re
 }
 
 Task<Result<>> HandleSetExtendedAttribute(HandlerContext& context, Request& request) {
-  const InodeNumber inode = request.header.nodeid;
+  const InodeNumber inode = request.inode;
   const bool is_removal = request.header.opcode == FUSE_REMOVEXATTR;
   fuse_setxattr_in arguments{};
   if (!is_removal) arguments = request.arguments.ReadStruct<fuse_setxattr_in>();
@@ -113,6 +116,8 @@ Task<Result<>> HandleSetExtendedAttribute(HandlerContext& context, Request& requ
   if ((arguments.setxattr_flags & FUSE_SETXATTR_ACL_KILL_SGID) != 0 &&
       name == XATTR_NAME_POSIX_ACL_ACCESS) {
     CO_TRY(co_await ClearSetGroupIdBit(context.file_system, inode, &request.status));
+    // A peer can see this step before the reply tells the kernel of it.
+    context.inodes.InvalidateChangedAttributes(request.header.nodeid);
   }
   const Result<> result = co_await context.file_system.SetExtendedAttribute(
       inode, name, std::move(value), static_cast<int>(arguments.flags), &request.status);
@@ -120,7 +125,8 @@ Task<Result<>> HandleSetExtendedAttribute(HandlerContext& context, Request& requ
   const bool is_absent_acl = !result && is_removal && name.starts_with(XATTR_SYSTEM_PREFIX) &&
                              GetPosixErrno(result.error()) == ENODATA;
   if (!result && !is_absent_acl) co_return result;
-  if (!request.SendReply()) context.inodes.InvalidateInode(inode);
+  context.changes.RecordAttributeChange(request.header.pid, inode);
+  if (!request.SendReply()) context.inodes.InvalidateInode(request.header.nodeid);
   co_return Result<>{};
 }
 

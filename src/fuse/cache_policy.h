@@ -17,6 +17,15 @@ inline constexpr Duration kReplyDeliveryMargin = 20ms;
 // Covers the rounding of a timeout to kernel ticks (at most 20 ms) and a late caller.
 inline constexpr Duration kLeaseMargin = 200ms;
 
+// The period of the checks of callers in /proc. Less than kLeaseMargin, so that a late reply is
+// noticed while the lease lasts.
+inline constexpr Duration kCallerCheckInterval = 100ms;
+// While a peer waits for a caller to run, the interval between checks doubles within these bounds.
+inline constexpr Duration kFirstCallerPollInterval = 50us;
+inline constexpr Duration kMaxCallerPollInterval = 2ms;
+// After this wait for a caller's names, every entry of the mount is invalidated instead.
+inline constexpr Duration kMaxCallerWait = 100ms;
+
 // A reply that is sent after the returned time must carry no timeout.
 constexpr TimePoint GetCachingCutoff(TimePoint lease_deadline) {
   return lease_deadline - kMaxCacheTimeout - kLeaseMargin;

@@ -10,7 +10,6 @@
 namespace wutong {
 namespace {
 
-constexpr Duration kCallerCheckInterval = 100ms;
 constexpr Duration kReportedStallDuration = 5s;
 
 constexpr std::pair<fuse_opcode, std::string_view> kOpcodeNames[] = {
@@ -50,6 +49,11 @@ bool MayBeBackgroundRequest(uint32_t opcode) {
          opcode == FUSE_RELEASEDIR;
 }
 
+bool MayBelongToPathWalk(uint32_t opcode) {
+  return opcode == FUSE_LOOKUP || opcode == FUSE_GETATTR || opcode == FUSE_GETXATTR ||
+         opcode == FUSE_READLINK;
+}
+
 Task<Result<>> ReplyWithErrno(Request& request, int posix_errno) {
   request.SendError(posix_errno);
   co_return Result<>{};
@@ -68,8 +72,13 @@ RequestDispatcher::RequestDispatcher(EventLoop& loop, FileSystem& file_system, D
                {.kernel_tick = GetKernelTick(),
                 .is_directory_busy = std::bind_front(&RequestDispatcher::IsDirectoryBusy, this)}),
       inodes_(loop, notifier, replies_),
-      responder_(file_system, entries_, inodes_, replies_, guard),
-      context_{loop, file_system, entries_, inodes_, responder_, moved_directories_},
+      nodes_(loop),
+      changes_(loop, replies_, entries_, inodes_, nodes_),
+      responder_(file_system, entries_, inodes_, replies_, nodes_, guard),
+      context_{loop,       file_system,
+               entries_,   inodes_,
+               responder_, nodes_,
+               changes_,   std::bind_front(&RequestDispatcher::IsDirectoryBusy, this)},
       files_(context_, device),
       tasks_(loop) {
   request_counts_.fill(GetRequestCounter(loop, "other"));
@@ -78,6 +87,7 @@ RequestDispatcher::RequestDispatcher(EventLoop& loop, FileSystem& file_system, D
   }
   tasks_.Spawn(AbortKilledCallers());
   tasks_.Spawn(replies_.RunChecks());
+  tasks_.Spawn(changes_.RunChecks());
 }
 
 void RequestDispatcher::FailRequests() {
@@ -86,6 +96,24 @@ void RequestDispatcher::FailRequests() {
     unanswered_requests_.front().SendError(ENOTCONN);
   }
   files_.CloseAllHandles(tasks_);
+  inodes_.InvalidateAllAttributes();
+}
+
+void RequestDispatcher::InvalidateInode(InodeNumber inode) {
+  for (const FuseNodeId node : nodes_.ListNodes(inode)) inodes_.InvalidateInode(node);
+}
+
+Task<> RequestDispatcher::WaitForInodeInvalidation(InodeNumber inode) {
+  for (const FuseNodeId node : nodes_.ListNodes(inode)) co_await inodes_.WaitForInvalidation(node);
+}
+
+Task<> RequestDispatcher::InvalidateEntries(InodeNumber directory) {
+  for (const FuseNodeId node : nodes_.ListNodes(directory))
+    co_await entries_.InvalidateEntries(node);
+}
+
+Task<> RequestDispatcher::InvalidateName(InodeNumber directory) {
+  for (const FuseNodeId node : nodes_.ListNodes(directory)) co_await entries_.InvalidateName(node);
 }
 
 void RequestDispatcher::DispatchMessage(DeviceMessage message) {
@@ -96,31 +124,28 @@ void RequestDispatcher::DispatchMessage(DeviceMessage message) {
   if (opcode == FUSE_INTERRUPT) {
     return file_locks_.InterruptWait(message.arguments.ReadStruct<fuse_interrupt_in>().unique);
   }
-  if (!MayBeBackgroundRequest(opcode)) replies_.RecordRequest(message.header.pid);
-  if (MovedDirectories::IsProxy(message.header.nodeid)) {
-    if (opcode == FUSE_GETATTR || opcode == FUSE_GETXATTR) {
-      message.header.nodeid = moved_directories_.ResolveNode(message.header.nodeid);
-    } else if (opcode != FUSE_LOOKUP && opcode != FUSE_RENAME && opcode != FUSE_RENAME2) {
-      WriteMessage(device_.GetDescriptor(), message.header.unique, -ESTALE, {});
-      return;
-    }
+  if (!MayBeBackgroundRequest(opcode)) {
+    replies_.RecordRequest(message.header.pid);
+    changes_.RecordRequest(message.header.pid);
+    nodes_.RecordRequest(message.header.pid, message.header.nodeid, MayBelongToPathWalk(opcode));
   }
   tasks_.Spawn(RunRequest(message));
   if (!unanswered_requests_.empty()) request_suspended_.NotifyAll();
 }
 
 Task<> RequestDispatcher::RunRequest(DeviceMessage message) {
-  Request request(device_.GetDescriptor(), message);
+  Request request(device_.GetDescriptor(), message, nodes_.ResolveNode(message.header.nodeid));
   request.locked_directories[0] = message.header.nodeid;
   unanswered_requests_.push_back(request);
   request.start_time = context_.loop.GetTime();
   const Result<> result = co_await StartHandler(request);
-  statistics_.RecordRequest(request.header.opcode, request.header.nodeid,
+  if (!MayBeBackgroundRequest(request.header.opcode)) nodes_.RecordReply(request.header.pid);
+  statistics_.RecordRequest(request.header.opcode, request.inode,
                             context_.loop.GetTime() - request.start_time);
   if (result) co_return;
   if (result.error().code != ErrorCode::kPosix) {
     Log(LogLevel::kError, "FUSE request failed: opcode={} path={:?}: {}", request.header.opcode,
-        context_.file_system.DescribePath(request.header.nodeid), result.error().message);
+        context_.file_system.DescribePath(request.inode), result.error().message);
   }
   request.SendError(GetPosixErrno(result.error()));
 }
@@ -195,13 +220,13 @@ Task<Result<>> RequestDispatcher::StartHandler(Request& request) {
 void RequestDispatcher::HandleForget(DeviceMessage& message) {
   if (message.header.opcode == FUSE_FORGET) {
     const uint64_t lookup_count = message.arguments.ReadStruct<fuse_forget_in>().nlookup;
-    moved_directories_.RecordForget(message.header.nodeid, lookup_count);
+    nodes_.RecordForget(message.header.nodeid, lookup_count);
     return inodes_.RecordForget(message.header.nodeid, lookup_count);
   }
   const uint32_t count = message.arguments.ReadStruct<fuse_batch_forget_in>().count;
   for (uint32_t i = 0; i < count; ++i) {
     const auto forget = message.arguments.ReadStruct<fuse_forget_one>();
-    moved_directories_.RecordForget(forget.nodeid, forget.nlookup);
+    nodes_.RecordForget(forget.nodeid, forget.nlookup);
     inodes_.RecordForget(forget.nodeid, forget.nlookup);
   }
 }
@@ -237,6 +262,7 @@ int64_t RequestDispatcher::CountStalledRequests() const {
 void RequestDispatcher::ExtendTimeouts(PendingReply& reply) {
   if (reply.entry_timeout > 0ns) entries_.ExtendTimeout(reply.key, reply.entry_timeout);
   if (reply.attribute_timeout > 0ns) inodes_.ExtendTimeout(reply.inode, reply.attribute_timeout);
+  nodes_.ExtendAttempts(reply.inode);
   const TimePoint cutoff = GetCachingCutoff(context_.file_system.GetLeaseDeadline());
   if (context_.loop.GetTime() <= cutoff || std::exchange(reply.is_being_invalidated, true)) return;
   // These timeouts could outlast the lease, whose end sends no revoke.

@@ -20,18 +20,19 @@ class RequestDispatcher final : public KernelCache {
   void DispatchMessage(DeviceMessage message);
   // Fails the requests in progress with ENOTCONN. Their tasks run on until destruction.
   // Closes the handles, which the kernel cannot release any more, and with them the file locks.
+  // Invalidates all attributes, so that the kernel answers no later call from its caches.
   void FailRequests();
 
   void RecordLostLock(InodeNumber inode) override { inodes_.RecordLostLock(inode); }
-  void InvalidateInode(InodeNumber inode) override { inodes_.InvalidateInode(inode); }
-  Task<> WaitForInodeInvalidation(InodeNumber inode) override {
-    return inodes_.WaitForInvalidation(inode);
+  void InvalidateInode(InodeNumber inode) override;
+  Task<> WaitForInodeInvalidation(InodeNumber inode) override;
+  Task<> InvalidateEntries(InodeNumber directory) override;
+  Task<> InvalidateName(InodeNumber directory) override;
+  Task<> WaitForInodeChanges(InodeNumber inode) override {
+    return changes_.WaitForInodeChanges(inode);
   }
-  Task<> InvalidateEntries(InodeNumber directory) override {
-    return entries_.InvalidateEntries(directory);
-  }
-  Task<> InvalidateName(InodeNumber directory) override {
-    return entries_.InvalidateName(directory);
+  Task<> WaitForNameChanges(std::optional<InodeNumber> directory) override {
+    return changes_.WaitForNameChanges(directory);
   }
 
  private:
@@ -51,8 +52,9 @@ class RequestDispatcher final : public KernelCache {
   PendingReplies replies_;
   EntryTracker entries_;
   InodeTracker inodes_;
+  DirectoryNodes nodes_;
+  LocalChanges changes_;
   Responder responder_;
-  MovedDirectories moved_directories_;
   HandlerContext context_;
   FileHandlers files_;
   UnlinkBatchHandler unlinks_{context_};

@@ -54,13 +54,16 @@ void EntryTracker::RecordReply(const EntryKey& key, const Entry& entry, Duration
 }
 
 void EntryTracker::ExtendTimeout(const EntryKey& key, Duration timeout) {
-  const auto parent = parents_.find(key.parent);
-  if (parent == parents_.end()) return;
-  for (RecordMap* records : {&parent->second.files, &parent->second.directories}) {
-    const auto found = records->find(key.name);
-    if (found == records->end()) continue;
-    found->second.expiry = std::max(found->second.expiry, ComputeExpiry(timeout));
+  if (Record* record = FindRecord(key)) {
+    record->expiry = std::max(record->expiry, ComputeExpiry(timeout));
   }
+}
+
+bool EntryTracker::MayBeCached(const EntryKey& key) {
+  const Record* record = FindRecord(key);
+  if (record == nullptr) return false;
+  if (record->expiry <= loop_.GetTime()) replies_.ExtendTimeouts();
+  return record->expiry > loop_.GetTime();
 }
 
 void EntryTracker::RecordRename(const RenameRequest& request) {
@@ -202,6 +205,15 @@ std::optional<EntryTracker::Record> EntryTracker::ExtractRecord(const EntryKey& 
     return record;
   }
   return std::nullopt;
+}
+
+EntryTracker::Record* EntryTracker::FindRecord(const EntryKey& key) {
+  const auto parent = parents_.find(key.parent);
+  if (parent == parents_.end()) return nullptr;
+  for (RecordMap* records : {&parent->second.files, &parent->second.directories}) {
+    if (const auto found = records->find(key.name); found != records->end()) return &found->second;
+  }
+  return nullptr;
 }
 
 const EntryTracker::Record* EntryTracker::FindDirectoryRecord(const EntryKey& key) const {

@@ -12,7 +12,8 @@
 
 namespace wutong {
 
-// Records which names the kernel may have cached and until when, and invalidates them.
+// Records which names the kernel may have cached and until when, and invalidates them. Here and in
+// InodeTracker, each node of a directory (see DirectoryNodes) counts as an inode.
 class EntryTracker {
  public:
   struct Options {
@@ -36,6 +37,10 @@ class EntryTracker {
   void RecordRemoval(const EntryKey& key) { ExtractRecord(key); }
   // Follows the kernel, which moves an entry with its timeout.
   void RecordRename(const RenameRequest& request);
+
+  bool MayBeCached(const EntryKey& key);
+  // While the result is alive, no entry that the inode's lock covers gets a timeout.
+  std::shared_ptr<void> BeginRevoke(InodeNumber inode);
 
   // As in KernelCache. These end when the kernel confirms or the last timeout expires.
   Task<> InvalidateEntries(InodeNumber directory);
@@ -67,9 +72,9 @@ class EntryTracker {
   TimePoint ComputeExpiry(Duration timeout) const;
   void InsertRecord(const EntryKey& key, const Record& record);
   std::optional<Record> ExtractRecord(const EntryKey& key);
+  Record* FindRecord(const EntryKey& key);
   const Record* FindDirectoryRecord(const EntryKey& key) const;
   void RemoveExpiredRecords();
-  std::shared_ptr<void> BeginRevoke(InodeNumber inode);
   // Returns when `batch` has taken effect, or at `expiry`.
   Task<> DeliverBatch(std::shared_ptr<NotificationBatch> batch, TimePoint expiry);
 
@@ -81,8 +86,7 @@ class EntryTracker {
   boost::unordered_flat_map<InodeNumber, EntryKey> directory_keys_;
   size_t entry_count_ = 0;
   TimePoint next_sweep_time_;
-  // While one of these is alive, no entry that the inode's lock covers gets a timeout. They are
-  // shared so that a cancelled task may outlive this object.
+  // The results of BeginRevoke, which are shared so that a cancelled task may outlive this object.
   boost::unordered_flat_map<InodeNumber, std::weak_ptr<void>> revokes_;
 };
 

@@ -9,7 +9,6 @@
 #include <climits>
 
 #include "base/safety_rules.h"
-#include "fuse/metadata_handlers.h"
 #include "fuse/open_permission.h"
 #include "fuse/process_status.h"
 
@@ -76,11 +75,12 @@ Task<Result<>> FileHandlers::HandleCreate(Request& request) {
                        .umask = arguments.umask,
                        .uid = request.header.uid,
                        .gid = request.header.gid};
+  co_await context_.changes.PrepareNameChange(key);
   std::optional<OpenedFile> opened;
   bool is_created = false;
   while (!opened) {
     Result<OpenedFile> created =
-        co_await context_.file_system.Create(key.parent, key.name, inode, &request.status);
+        co_await context_.file_system.Create(request.inode, key.name, inode, &request.status);
     is_created = created.has_value();
     if (is_created) {
       opened = *created;
@@ -95,9 +95,12 @@ Task<Result<>> FileHandlers::HandleCreate(Request& request) {
     // The close makes the create durable, whatever the access mode.
     files_.at(opened->handle).is_writable = true;
     reply.open_flags &= ~FOPEN_NOFLUSH;
+    context_.changes.RecordNameChange(request.header.pid, {&key, 1});
+  } else if ((arguments.flags & O_TRUNC) != 0) {
+    RecordWrite(request, files_.at(opened->handle));
   }
   if (!context_.responder.SendEntry(request, key, opened->entry, &reply)) {
-    co_await InvalidateUnreportedChange(context_, key);
+    co_await context_.changes.InvalidateNameChange({&key, 1}, {&opened->entry.attributes.inode, 1});
     co_await CloseHandle(opened->handle);
   }
   co_return Result<>{};
@@ -109,7 +112,8 @@ Task<Result<std::optional<OpenedFile>>> FileHandlers::OpenExistingFile(const Req
                                                                        const EntryKey& key,
                                                                        fuse_create_in arguments) {
   FileSystem& file_system = context_.file_system;
-  const Attributes existing = CO_TRY(co_await file_system.Lookup(key.parent, key.name)).attributes;
+  const Attributes existing =
+      CO_TRY(co_await file_system.Lookup(request.inode, key.name)).attributes;
   if (existing.inode == 0) co_return std::nullopt;
   if (!S_ISREG(existing.status.mode)) co_return MakePosixError(ESTALE);
   auto values = CO_TRY(co_await file_system.GetExtendedAttributes(existing.inode));
@@ -124,7 +128,7 @@ Task<Result<std::optional<OpenedFile>>> FileHandlers::OpenExistingFile(const Req
 }
 
 Task<Result<>> FileHandlers::HandleOpen(Request& request) {
-  const InodeNumber inode = request.header.nodeid;
+  const InodeNumber inode = request.inode;
   const auto arguments = request.arguments.ReadStruct<fuse_open_in>();
   const OpenOptions options = ParseOpenFlags(arguments.flags, arguments.open_flags);
   // A late invalidation would make the kernel discard the size that the first read asks for. A
@@ -135,6 +139,7 @@ Task<Result<>> FileHandlers::HandleOpen(Request& request) {
   fuse_open_out reply = RegisterHandle(opened, arguments.flags);
   if (request.header.opcode == FUSE_OPENDIR) reply.open_flags = 0;
   if (options.clears_set_id_bits) context_.inodes.InvalidateSetIdBits(inode);
+  if (options.truncates) RecordWrite(request, files_.at(opened.handle));
   if (!request.SendReply(reply)) {
     if (options.truncates) context_.inodes.InvalidateInode(inode);
     co_await CloseHandle(opened.handle);
@@ -182,6 +187,8 @@ Task<Result<>> FileHandlers::HandleWrite(Request& request) {
   written_bytes_ += arguments.size;
   if (!file->is_direct) context_.inodes.RecordPageAccess(file->inode);
   if (clears_set_id_bits) context_.inodes.InvalidateSetIdBits(file->inode);
+  // The kernel already has the data and the size of a write-back.
+  if (!is_writeback) RecordWrite(request, *file);
   const bool is_sent = request.SendReply(fuse_write_out{.size = size});
   if (!is_sent || *offset != arguments.offset) context_.inodes.InvalidateInode(file->inode);
   co_return Result<>{};
@@ -197,6 +204,7 @@ Task<Result<>> FileHandlers::HandleAllocate(Request& request) {
                                                 clears_set_id_bits, &request.status));
   if (clears_set_id_bits) context_.inodes.InvalidateSetIdBits(file->inode);
   file->is_dirty = true;
+  context_.changes.RecordContentChange(request.header.pid, file->inode);
   if (!request.SendReply()) context_.inodes.InvalidateInode(file->inode);
   co_return Result<>{};
 }
@@ -278,6 +286,16 @@ fuse_open_out FileHandlers::RegisterHandle(const OpenedFile& opened, uint32_t op
     reply.open_flags |= FOPEN_NOFLUSH;
   }
   return reply;
+}
+
+// If no handle can read the cached pages, old attributes are all that a process could see: a later
+// open drops the pages.
+void FileHandlers::RecordWrite(const Request& request, const OpenFile& file) {
+  if (file.is_direct && context_.inodes.GetOpenCount(file.inode) == 1) {
+    context_.changes.RecordAttributeChange(request.header.pid, file.inode);
+  } else {
+    context_.changes.RecordContentChange(request.header.pid, file.inode);
+  }
 }
 
 FileHandlers::FileCall FileHandlers::BeginCall(HandleId handle) {

@@ -164,6 +164,17 @@ void InodeTracker::InvalidateAttributesNow(InodeNumber inode) {
   if (Record* record = FindRecord(inode)) InvalidateAttributes(*record);
 }
 
+void InodeTracker::InvalidateChangedAttributes(InodeNumber inode) {
+  Record* record = FindRecord(inode);
+  if (record == nullptr) return;
+  if (HasUnappliedSize(*record)) return StartRetries(*record, /*includes_pages=*/false);
+  InvalidateAttributes(*record);
+}
+
+void InodeTracker::InvalidateAllAttributes() {
+  for (const auto& [inode, record] : records_) TryInvalidateAttributes(*record);
+}
+
 void InodeTracker::InvalidateSetIdBits(InodeNumber inode) {
   Record* record = FindRecord(inode);
   if (record != nullptr && record->has_set_id_bits) InvalidateAttributes(*record);

@@ -41,6 +41,7 @@ class InodeTracker {
   void RecordPagesDropped(InodeNumber inode, uint64_t data_version);
   void RecordPageAccess(InodeNumber inode);
   void RecordClose(InodeNumber inode);
+  uint32_t GetOpenCount(InodeNumber inode) const { return records_.at(inode)->open_count; }
 
   // As in KernelCache.
   void InvalidateInode(InodeNumber inode);
@@ -54,6 +55,10 @@ class InodeTracker {
   Task<> WaitForPageInvalidation(InodeNumber inode);
   // Invalidates only the attributes, at once. PendingReplies may call it while it iterates.
   void InvalidateAttributesNow(InodeNumber inode);
+  // Like InvalidateInode, but keeps the pages.
+  void InvalidateChangedAttributes(InodeNumber inode);
+  // Makes every later path walk, `stat` and `read` send a request.
+  void InvalidateAllAttributes();
   // Call after a change that may have cleared the set-user-id or set-group-id bit.
   void InvalidateSetIdBits(InodeNumber inode);
 

@@ -7,7 +7,10 @@
 
 #include <algorithm>
 #include <csignal>
+#include <fstream>
 #include <utility>
+
+#include "fuse/mount_table.h"
 
 namespace wutong {
 namespace {
@@ -33,14 +36,16 @@ int InvalidateInode(int fd, InodeNumber inode, bool includes_pages) {
 }  // namespace
 
 Result<std::unique_ptr<KernelNotifier>> KernelNotifier::Create(int device_fd,
-                                                               KernelFeatures features) {
+                                                               KernelFeatures features,
+                                                               std::string mount_device) {
   OwnedDescriptor cloned_fd(open("/dev/fuse", O_RDWR | O_CLOEXEC));
   if (!cloned_fd.IsValid() || ioctl(cloned_fd.Get(), FUSE_DEV_IOC_CLONE, &device_fd) != 0) {
     return MakeErrnoError(ErrorCode::kIo, "cannot clone the /dev/fuse descriptor");
   }
   OwnedDescriptor completion_fd(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK));
   if (!completion_fd.IsValid()) return MakeErrnoError(ErrorCode::kIo, "eventfd failed");
-  return std::make_unique<KernelNotifier>(std::move(cloned_fd), std::move(completion_fd), features);
+  return std::make_unique<KernelNotifier>(std::move(cloned_fd), std::move(completion_fd), features,
+                                          std::move(mount_device));
 }
 
 void KernelNotifier::Disconnect() {
@@ -54,8 +59,14 @@ bool KernelNotifier::InvalidateAttributes(InodeNumber inode) {
 }
 
 bool KernelNotifier::InvalidateAllEntries() {
-  return features_.supports_entry_epoch &&
-         WriteMessage(cloned_fd_.Get(), 0, kNotifyIncrementEpoch, {}) == 0;
+  const auto now = std::chrono::steady_clock::now();
+  if (!features_.supports_entry_epoch || now < next_submount_check_time_) return false;
+  // The kernel would detach these mounts. The caller polls, so a refusal lasts for a while.
+  if (std::ifstream mount_info("/proc/self/mountinfo"); HasSubmounts(mount_info, mount_device_)) {
+    next_submount_check_time_ = now + std::chrono::seconds(1);
+    return false;
+  }
+  return WriteMessage(cloned_fd_.Get(), 0, kNotifyIncrementEpoch, {}) == 0;
 }
 
 void KernelNotifier::SubmitBatch(std::shared_ptr<NotificationBatch> batch) {

@@ -16,11 +16,15 @@ namespace wutong {
 // demand: on a shared pool, one could block the work that the blocking request waits for.
 class KernelNotifier final : public Notifier {
  public:
-  static Result<std::unique_ptr<KernelNotifier>> Create(int device_fd, KernelFeatures features);
-  KernelNotifier(OwnedDescriptor cloned_fd, OwnedDescriptor completion_fd, KernelFeatures features)
+  // `mount_device` is the "MAJOR:MINOR" of the mount.
+  static Result<std::unique_ptr<KernelNotifier>> Create(int device_fd, KernelFeatures features,
+                                                        std::string mount_device);
+  KernelNotifier(OwnedDescriptor cloned_fd, OwnedDescriptor completion_fd, KernelFeatures features,
+                 std::string mount_device)
       : cloned_fd_(std::move(cloned_fd)),
         completion_fd_(std::move(completion_fd)),
-        features_(features) {}
+        features_(features),
+        mount_device_(std::move(mount_device)) {}
   ~KernelNotifier() override { Disconnect(); }
 
   bool InvalidateAttributes(InodeNumber inode) override;
@@ -43,6 +47,8 @@ class KernelNotifier final : public Notifier {
   OwnedDescriptor cloned_fd_;
   const OwnedDescriptor completion_fd_;
   const KernelFeatures features_;
+  const std::string mount_device_;
+  std::chrono::steady_clock::time_point next_submount_check_time_;
   std::vector<std::thread> threads_;
   std::atomic<bool> is_stopping_ = false;
 

@@ -24,8 +24,4 @@ Task<Result<>> HandleListExtendedAttributes(HandlerContext& context, Request& re
 Task<Result<>> HandleSetExtendedAttribute(HandlerContext& context, Request& request);
 Task<Result<>> HandleGetSpaceUsage(HandlerContext& context, Request& request);
 
-// Call when a change to `key` took effect but its reply was dropped: the kernel does not know of
-// it.
-Task<> InvalidateUnreportedChange(HandlerContext& context, EntryKey key);
-
 }  // namespace wutong

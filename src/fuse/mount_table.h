@@ -14,6 +14,9 @@ std::optional<std::string> FindMountDevice(std::istream& mount_info,
                                            const std::filesystem::path& mount_point);
 std::optional<std::string> FindMountDevice(const std::filesystem::path& mount_point);
 
+// Whether anything is mounted on a file or subdirectory of the file system `device`.
+bool HasSubmounts(std::istream& mount_info, std::string_view device);
+
 // Returns the canonical form of `mount_point`, even if the mount there is dead or stalled.
 std::filesystem::path ResolveMountPoint(const std::filesystem::path& mount_point);
 

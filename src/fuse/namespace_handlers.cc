@@ -1,10 +1,10 @@
 #include <sys/stat.h>
 
+#include <algorithm>
 #include <cstdio>
 
 #include "base/safety_rules.h"
 #include "fuse/metadata_handlers.h"
-#include "fuse/process_status.h"
 
 namespace wutong {
 namespace {
@@ -16,33 +16,24 @@ Result<RenameMode> ParseRenameFlags(uint32_t flags) {
   return MakePosixError(EINVAL);
 }
 
-}  // namespace
-
-Task<> InvalidateUnreportedChange(HandlerContext& context, EntryKey key) {
-  context.inodes.InvalidateInode(key.parent);
-  co_await context.entries.InvalidateKey(std::move(key));
+// The kernel would not apply that request's change to an entry under `request`'s node.
+bool IsOtherNodeBusy(const HandlerContext& context, const Request& request) {
+  return std::ranges::any_of(context.nodes.ListNodes(request.inode), [&](FuseNodeId node) {
+    return node != request.header.nodeid && context.is_directory_busy(node);
+  });
 }
 
+}  // namespace
+
 Task<Result<>> HandleLookup(HandlerContext& context, Request& request) {
-  MovedDirectories& moved = context.moved_directories;
-  const uint64_t node_id = request.header.nodeid;
-  const EntryKey key{moved.ResolveNode(node_id), request.arguments.ReadName()};
+  const EntryKey key{request.header.nodeid, request.arguments.ReadName()};
   if (key.name.size() > kMaxNameLength) co_return MakePosixError(ENAMETOOLONG);
-  Entry entry = CO_TRY(co_await context.file_system.Lookup(key.parent, key.name));
+  Entry entry = CO_TRY(co_await context.file_system.Lookup(request.inode, key.name));
   while (context.inodes.IsDroppingPages(entry.attributes.inode)) {
     co_await context.inodes.WaitUntilPagesDropped(entry.attributes.inode);
-    entry = CO_TRY(co_await context.file_system.Lookup(key.parent, key.name));
+    entry = CO_TRY(co_await context.file_system.Lookup(request.inode, key.name));
   }
-  if (node_id != key.parent) entry.is_cacheable = false;
-  if (InodeNumber& inode = entry.attributes.inode; S_ISDIR(entry.attributes.status.mode)) {
-    const bool has_moved = moved.HasMoved(inode, node_id);
-    if (has_moved) entry.is_cacheable = entry.attributes.is_cacheable = false;
-    if (has_moved && co_await IsThreadRenaming(request.header.pid)) {
-      inode = moved.AcquireProxy(inode, node_id);
-    } else {
-      moved.RecordLookup(inode, node_id);
-    }
-  }
+  if (IsOtherNodeBusy(context, request)) entry.is_cacheable = false;
   context.responder.SendEntry(request, key, entry);
   co_return Result<>{};
 }
@@ -63,13 +54,12 @@ Task<Result<>> HandleMakeInode(HandlerContext& context, Request& request) {
   const EntryKey key{request.header.nodeid, request.arguments.ReadName()};
   if (request.header.opcode == FUSE_SYMLINK) inode.symlink_target = request.arguments.ReadName();
 
+  co_await context.changes.PrepareNameChange(key);
   const Entry entry = CO_TRY(co_await context.file_system.MakeInode(
-      key.parent, key.name, std::move(inode), &request.status));
-  if (request.header.opcode == FUSE_MKDIR) {
-    context.moved_directories.RecordLookup(entry.attributes.inode, key.parent);
-  }
+      request.inode, key.name, std::move(inode), &request.status));
+  context.changes.RecordNameChange(request.header.pid, {&key, 1});
   if (!context.responder.SendEntry(request, key, entry)) {
-    co_await InvalidateUnreportedChange(context, key);
+    co_await context.changes.InvalidateNameChange({&key, 1});
   }
   co_return Result<>{};
 }
@@ -77,11 +67,12 @@ Task<Result<>> HandleMakeInode(HandlerContext& context, Request& request) {
 Task<Result<>> HandleLink(HandlerContext& context, Request& request) {
   const InodeNumber inode = request.arguments.ReadStruct<fuse_link_in>().oldnodeid;
   const EntryKey key{request.header.nodeid, request.arguments.ReadName()};
+  co_await context.changes.PrepareNameChange(key);
   const Entry entry =
-      CO_TRY(co_await context.file_system.Link(inode, key.parent, key.name, &request.status));
+      CO_TRY(co_await context.file_system.Link(inode, request.inode, key.name, &request.status));
+  context.changes.RecordNameChange(request.header.pid, {&key, 1}, {&inode, 1});
   if (!context.responder.SendEntry(request, key, entry)) {
-    context.inodes.InvalidateInode(inode);
-    co_await InvalidateUnreportedChange(context, key);
+    co_await context.changes.InvalidateNameChange({&key, 1}, {&inode, 1});
   }
   co_return Result<>{};
 }
@@ -90,15 +81,17 @@ Task<Result<>> HandleRemove(HandlerContext& context, Request& request) {
   const EntryKey key{request.header.nodeid, request.arguments.ReadName()};
   request.status.follows_own_lookup =
       request.header.opcode == FUSE_UNLINK && !context.entries.MayHaveFileEntry(key);
-  Task<Result<>> removal =
+  co_await context.changes.PrepareNameChange(key);
+  Task<Result<InodeNumber>> removal =
       request.header.opcode == FUSE_RMDIR
-          ? context.file_system.RemoveDirectory(key.parent, key.name, &request.status)
-          : context.file_system.Unlink(key.parent, key.name, &request.status);
-  CO_TRY(co_await removal);
+          ? context.file_system.RemoveDirectory(request.inode, key.name, &request.status)
+          : context.file_system.Unlink(request.inode, key.name, &request.status);
+  const InodeNumber inode = CO_TRY(co_await removal);
+  context.changes.RecordNameChange(request.header.pid, {&key, 1}, {&inode, 1});
   if (request.SendReply()) {
     context.entries.RecordRemoval(key);
   } else {
-    co_await InvalidateUnreportedChange(context, key);
+    co_await context.changes.InvalidateNameChange({&key, 1}, {&inode, 1});
   }
   co_return Result<>{};
 }
@@ -115,37 +108,31 @@ Task<Result<>> HandleRename(HandlerContext& context, Request& request) {
   rename.source_name = request.arguments.ReadName();
   rename.target_name = request.arguments.ReadName();
   request.locked_directories[1] = rename.target_parent;
-  const auto [source_node_id, target_node_id] = request.locked_directories;
-  MovedDirectories& moved = context.moved_directories;
-  rename.source_parent = moved.ResolveNode(source_node_id);
-  rename.target_parent = moved.ResolveNode(target_node_id);
+  const std::array<EntryKey, 2> keys{
+      {{rename.source_parent, rename.source_name}, {rename.target_parent, rename.target_name}}};
+  const auto& [source, target] = keys;
+  rename.source_parent = request.inode;
+  rename.target_parent = context.nodes.ResolveNode(target.parent);
 
+  for (const EntryKey& key : keys) co_await context.changes.PrepareNameChange(key);
   // Keeps `lock_hold` until the invalidations below have ended.
   const RenameOutcome outcome =
       CO_TRY(co_await context.file_system.Rename(rename, &request.status));
-  // The kernel does not know that the entries under a proxy are also those of the directory.
-  if (source_node_id != rename.source_parent) {
-    co_await InvalidateUnreportedChange(context, {rename.source_parent, rename.source_name});
+  const std::array inodes{outcome.moved_inode, outcome.other_inode};
+  context.changes.RecordNameChange(request.header.pid, keys, inodes);
+  if (!request.SendReply()) {
+    co_await context.changes.InvalidateNameChange(keys, inodes);
+    co_return Result<>{};
   }
-  if (target_node_id != rename.target_parent) {
-    co_await InvalidateUnreportedChange(context, {rename.target_parent, rename.target_name});
-  }
-  const bool is_sent = request.SendReply();
-  if (is_sent) {
-    context.entries.RecordRename(rename);
-    moved.RecordMove(outcome.moved_inode, source_node_id, target_node_id);
-    moved.RecordMove(outcome.other_inode, target_node_id, source_node_id);
-  }
-  EntryKey source{rename.source_parent, std::move(rename.source_name)};
-  EntryKey target{rename.target_parent, std::move(rename.target_name)};
-  if (!is_sent) {
-    co_await InvalidateUnreportedChange(context, std::move(source));
-    co_await InvalidateUnreportedChange(context, std::move(target));
-  } else if (!outcome.is_cacheable && IsRuleEnabled("renamed_entries")) {
-    co_await context.entries.InvalidateKey(std::move(target));
-    if (rename.mode == RenameMode::kExchange) {
-      co_await context.entries.InvalidateKey(std::move(source));
-    }
+  const bool is_exchange = rename.mode == RenameMode::kExchange;
+  rename.source_parent = source.parent;
+  rename.target_parent = target.parent;
+  context.entries.RecordRename(rename);
+  context.nodes.RecordRename(outcome.moved_inode, source.parent, target.parent);
+  if (is_exchange) context.nodes.RecordRename(outcome.other_inode, target.parent, source.parent);
+  if (!outcome.is_cacheable && IsRuleEnabled("renamed_entries")) {
+    co_await context.entries.InvalidateKey(target);
+    if (is_exchange) co_await context.entries.InvalidateKey(source);
   }
   co_return Result<>{};
 }

@@ -36,7 +36,8 @@ class Notifier {
 
   // Returns false if the kernel does not have the inode.
   virtual bool InvalidateAttributes(InodeNumber inode) = 0;
-  // Invalidates every entry of the mount. Returns false before Linux 6.16.
+  // Invalidates every entry of the mount. Returns false before Linux 6.16, or if that would detach
+  // another mount.
   virtual bool InvalidateAllEntries() = 0;
   virtual bool SupportsExpiry() const = 0;
   virtual void SubmitBatch(std::shared_ptr<NotificationBatch> batch) = 0;

@@ -10,11 +10,6 @@ namespace {
 
 // Applying a reply takes a few microseconds.
 constexpr Duration kMaxApplyCpuTime = 500us;
-// Less than kLeaseMargin, so that a late reply is noticed while the lease lasts.
-constexpr Duration kCheckInterval = 100ms;
-constexpr Duration kFirstPollInterval = 50us;
-constexpr Duration kMaxPollInterval = 2ms;
-constexpr Duration kMaxCallerWait = 100ms;
 
 }  // namespace
 
@@ -53,7 +48,7 @@ bool PendingReplies::CheckReplies(const Filter& filter) {
   bool has_pending_reply = false;
   erase_if(records_, [&](auto& item) {
     if (!filter(item.second.reply)) return false;
-    const bool is_applied = IsApplied(item.first, item.second);
+    const bool is_applied = HasThreadRun(item.first, item.second.first_cpu_time);
     ExtendIfLate(item.second);
     has_pending_reply = has_pending_reply || !is_applied;
     return is_applied;
@@ -70,32 +65,36 @@ Task<> PendingReplies::WaitForEntries(Filter filter) {
     return reply.entry_timeout > 0ns && filter(reply);
   };
   const TimePoint deadline = loop_.GetTime() + kMaxCallerWait;
-  for (Duration interval = kFirstPollInterval; CheckReplies(entry_filter);
-       interval = std::min(2 * interval, kMaxPollInterval)) {
-    // The kernel reads its epoch before it sends a request, so this covers every earlier reply.
-    if (loop_.GetTime() >= deadline && notifier_.InvalidateAllEntries()) {
-      ++loop_.GetMetrics().GetValue("fuse_mount_invalidations_total");
-      for (auto& [thread_id, record] : records_) record.reply.entry_timeout = 0ns;
-      break;
-    }
+  for (Duration interval = kFirstCallerPollInterval; CheckReplies(entry_filter);
+       interval = std::min(2 * interval, kMaxCallerPollInterval)) {
+    if (loop_.GetTime() >= deadline && InvalidateAllEntries()) break;
     co_await Sleep(interval);
   }
+}
+
+// The kernel reads its epoch before it sends a request, so this covers every earlier reply.
+bool PendingReplies::InvalidateAllEntries() {
+  if (!notifier_.InvalidateAllEntries()) return false;
+  ++loop_.GetMetrics().GetValue("fuse_mount_invalidations_total");
+  for (auto& [thread_id, record] : records_) record.reply.entry_timeout = 0ns;
+  return true;
 }
 
 Task<> PendingReplies::RunChecks() {
   while (true) {
     if (records_.empty()) co_await reply_added_.Wait();
-    co_await Sleep(kCheckInterval);
+    co_await Sleep(kCallerCheckInterval);
     CheckReplies([](const PendingReply&) { return true; });
   }
 }
 
 // The write of the reply has made the thread runnable.
-bool PendingReplies::IsApplied(uint32_t thread_id, Record& record) const {
+bool PendingReplies::HasThreadRun(uint32_t thread_id,
+                                  std::optional<Duration>& first_cpu_time) const {
   const std::optional<Duration> cpu_time = options_.read_runnable_time(thread_id);
   if (!cpu_time) return true;
-  if (!record.first_cpu_time) record.first_cpu_time = cpu_time;
-  return *cpu_time - *record.first_cpu_time >= kMaxApplyCpuTime;
+  if (!first_cpu_time) first_cpu_time = cpu_time;
+  return *cpu_time - *first_cpu_time >= kMaxApplyCpuTime;
 }
 
 void PendingReplies::ExtendIfLate(Record& record) const {

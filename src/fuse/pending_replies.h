@@ -58,6 +58,11 @@ class PendingReplies {
   // Returns when no entry that matches `filter` can still be applied. If a thread stays without a
   // CPU, this invalidates every entry of the mount instead where the kernel can.
   Task<> WaitForEntries(Filter filter);
+  // Returns false if the kernel cannot.
+  bool InvalidateAllEntries();
+  // Whether the thread has applied its last reply. Pass the same `first_cpu_time`, initially unset,
+  // to every check of that reply.
+  bool HasThreadRun(uint32_t thread_id, std::optional<Duration>& first_cpu_time) const;
   // Checks all replies periodically while there are any.
   Task<> RunChecks();
 
@@ -68,7 +73,6 @@ class PendingReplies {
     std::optional<Duration> first_cpu_time;
   };
 
-  bool IsApplied(uint32_t thread_id, Record& record) const;
   void ExtendIfLate(Record& record) const;
 
   EventLoop& loop_;

@@ -1,7 +1,6 @@
 #include "fuse/process_status.h"
 
 #include <fmt/core.h>
-#include <sys/syscall.h>
 #include <sys/wait.h>
 
 #include <charconv>
@@ -10,8 +9,6 @@
 #include <iterator>
 #include <sstream>
 #include <string>
-
-#include "runtime/sync.h"
 
 namespace wutong {
 namespace {
@@ -86,20 +83,6 @@ std::optional<std::vector<uint32_t>> ReadSupplementaryGroups(uint32_t thread_id)
   // The list ends at the name of the next field, which is not a number.
   std::istringstream fields(status.substr(position + kPrefix.size()));
   return std::vector<uint32_t>(std::istream_iterator<uint32_t>(fields), {});
-}
-
-Task<bool> IsThreadRenaming(uint32_t thread_id) {
-  // The file shows "running" until the thread has gone to sleep.
-  std::string number = "running";
-  for (Duration delay = 0ns; number == "running" && delay < 1s; delay = (2 * delay) + 50us) {
-    co_await Sleep(delay);
-    const std::string text = ReadProcessFile(thread_id, "syscall");
-    number = text.substr(0, text.find_first_of(" \n"));
-  }
-#ifdef SYS_rename
-  if (number == std::to_string(SYS_rename)) co_return true;
-#endif
-  co_return number == std::to_string(SYS_renameat) || number == std::to_string(SYS_renameat2);
 }
 
 }  // namespace wutong

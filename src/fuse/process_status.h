@@ -6,7 +6,6 @@
 #include <vector>
 
 #include "runtime/event_loop.h"
-#include "runtime/task.h"
 
 namespace wutong {
 
@@ -21,9 +20,5 @@ bool IsThreadBeingKilled(uint32_t thread_id);
 std::optional<Duration> ReadRunnableTime(uint32_t thread_id);
 // Returns nullopt if the thread is not visible in /proc.
 std::optional<std::vector<uint32_t>> ReadSupplementaryGroups(uint32_t thread_id);
-
-// Whether a thread that is waiting for a reply is in one of the rename system calls. False if this
-// process may not trace it.
-Task<bool> IsThreadRenaming(uint32_t thread_id);
 
 }  // namespace wutong

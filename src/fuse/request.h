@@ -16,8 +16,8 @@ namespace wutong {
 // made yet, and its reply is dropped.
 class Request : public IntrusiveListHook {
  public:
-  Request(int fd, const DeviceMessage& message)
-      : header(message.header), arguments(message.arguments), fd_(fd) {}
+  Request(int fd, const DeviceMessage& message, InodeNumber inode)
+      : header(message.header), inode(inode), arguments(message.arguments), fd_(fd) {}
 
   // Returns false if the kernel did not receive the reply.
   bool SendSegments(std::span<const iovec> segments) { return SendMessage(0, segments); }
@@ -33,8 +33,9 @@ class Request : public IntrusiveListHook {
   }
 
   const fuse_in_header header;
+  const InodeNumber inode;   // Of `header.nodeid`, which can be an alias.
   ArgumentReader arguments;  // Valid only until the handler first suspends.
-  // The directories whose kernel lock the caller holds.
+  // The nodes of the directories whose kernel lock the caller holds.
   std::array<InodeNumber, 2> locked_directories{};
   TimePoint start_time;
   CallStatus status;

@@ -41,35 +41,46 @@ bool IsCallerVisible(const Request& request) { return request.header.pid != 0; }
 
 }  // namespace
 
-bool Responder::SendEntry(Request& request, const EntryKey& key, const Entry& entry,
+bool Responder::SendEntry(Request& request, const EntryKey& key, Entry entry,
                           const fuse_open_out* opened) {
-  const Attributes& attributes = entry.attributes;
+  if (request.status.is_abandoned) return false;
+  Attributes& attributes = entry.attributes;
+  fuse_entry_out reply{.attr = ConvertAttributes(attributes)};
   const bool is_present = attributes.inode != 0;
+  const bool is_directory = is_present && S_ISDIR(attributes.status.mode);
+  DirectoryNodes::Selection selection{attributes.inode};
+  if (is_directory)
+    selection = nodes_.AcquireNode(attributes.inode, key.parent, request.header.pid);
+  reply.nodeid = attributes.inode = selection.node;  // The trackers know only nodes.
   const Duration entry_timeout =
       IsCallerVisible(request) ? entries_.ChooseTimeout(key.parent, entry) : 0ns;
-  const Duration attribute_timeout = is_present ? ChooseAttributeTimeout(request, attributes) : 0ns;
-  fuse_entry_out reply{.nodeid = attributes.inode, .attr = ConvertAttributes(attributes)};
+  const Duration attribute_timeout =
+      is_present && !selection.is_attempt ? ChooseAttributeTimeout(request, attributes) : 0ns;
   guard_.BeginReply(GetCachingCutoff(file_system_.GetLeaseDeadline()),
                     StoreTimeout(attribute_timeout, reply.attr_valid, reply.attr_valid_nsec),
                     StoreTimeout(entry_timeout, reply.entry_valid, reply.entry_valid_nsec));
   const bool is_sent =
       opened != nullptr ? request.SendReply(reply, *opened) : request.SendReply(reply);
   TimeoutGuard::EndReply();
-  if (!is_sent) return false;
+  if (!is_sent) {
+    if (is_directory) nodes_.RecordForget(selection.node, 1);
+    return false;
+  }
   // Recorded after the write, so that a pause before it cannot shorten the recorded expiry.
   entries_.RecordReply(key, entry, entry_timeout);
   if (is_present) inodes_.RecordAttributes(attributes, attribute_timeout, /*is_lookup=*/true);
   if (entry_timeout > 0ns || attribute_timeout > 0ns || inodes_.IsDroppingPages(attributes.inode)) {
     replies_.RecordReply(request.header.pid,
-                         {entry_timeout > 0ns ? key : EntryKey(), attributes.inode,
-                          S_ISDIR(attributes.status.mode), entry_timeout, attribute_timeout});
+                         {entry_timeout > 0ns ? key : EntryKey(), attributes.inode, is_directory,
+                          entry_timeout, attribute_timeout});
   }
   return true;
 }
 
-bool Responder::SendAttributes(Request& request, const Attributes& attributes) {
-  const Duration timeout = ChooseAttributeTimeout(request, attributes);
+bool Responder::SendAttributes(Request& request, Attributes attributes) {
   fuse_attr_out reply{.attr = ConvertAttributes(attributes)};
+  attributes.inode = request.header.nodeid;
+  const Duration timeout = ChooseAttributeTimeout(request, attributes);
   guard_.BeginReply(GetCachingCutoff(file_system_.GetLeaseDeadline()),
                     StoreTimeout(timeout, reply.attr_valid, reply.attr_valid_nsec), {});
   const bool is_sent = request.SendReply(reply);

@@ -1,9 +1,12 @@
 #pragma once
 
+#include <functional>
+
 #include "fs/file_system.h"
+#include "fuse/directory_nodes.h"
 #include "fuse/entry_tracker.h"
 #include "fuse/inode_tracker.h"
-#include "fuse/moved_directories.h"
+#include "fuse/local_changes.h"
 #include "fuse/request.h"
 #include "fuse/timeout_guard.h"
 
@@ -14,17 +17,18 @@ namespace wutong {
 class Responder {
  public:
   Responder(FileSystem& file_system, EntryTracker& entries, InodeTracker& inodes,
-            PendingReplies& replies, TimeoutGuard& guard)
+            PendingReplies& replies, DirectoryNodes& nodes, TimeoutGuard& guard)
       : file_system_(file_system),
         entries_(entries),
         inodes_(inodes),
         replies_(replies),
+        nodes_(nodes),
         guard_(guard) {}
 
-  // `opened` is set for CREATE.
-  bool SendEntry(Request& request, const EntryKey& key, const Entry& entry,
+  // `key.parent` is the request's node. `opened` is set for CREATE.
+  bool SendEntry(Request& request, const EntryKey& key, Entry entry,
                  const fuse_open_out* opened = nullptr);
-  bool SendAttributes(Request& request, const Attributes& attributes);
+  bool SendAttributes(Request& request, Attributes attributes);
 
  private:
   Duration ChooseAttributeTimeout(const Request& request, const Attributes& attributes);
@@ -33,6 +37,7 @@ class Responder {
   EntryTracker& entries_;
   InodeTracker& inodes_;
   PendingReplies& replies_;
+  DirectoryNodes& nodes_;
   TimeoutGuard& guard_;
 };
 
@@ -43,7 +48,10 @@ struct HandlerContext {
   EntryTracker& entries;
   InodeTracker& inodes;
   Responder& responder;
-  MovedDirectories& moved_directories;
+  DirectoryNodes& nodes;
+  LocalChanges& changes;
+  // Whether a request in progress holds the kernel lock of a directory's node.
+  std::function<bool(FuseNodeId)> is_directory_busy;
 };
 
 }  // namespace wutong

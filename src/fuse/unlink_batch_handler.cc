@@ -43,12 +43,19 @@ Task<Result<>> UnlinkBatchHandler::HandleIoctl(Request& request) {
     co_return MakePosixError(ENOTTY);
   }
   request.locked_directories = {};
-  const InodeNumber directory = request.header.nodeid;
+  const InodeNumber directory = request.inode;
   std::vector<std::string> names = CO_TRY(ParseNames(request.arguments));
   if (!ConsumeAuthorization(request.header)) co_return MakePosixError(EPERM);
   const Attributes attributes = CO_TRY(co_await context_.file_system.GetAttributes(directory));
   if ((attributes.status.mode & S_ISVTX) != 0) co_return MakePosixError(EPERM);
 
+  // The kernel applies none of these unlinks, so it must not have their names meanwhile.
+  const std::shared_ptr<void> batch = context_.changes.BeginUnlinkBatch();
+  std::vector<std::shared_ptr<void>> revokes;
+  for (const FuseNodeId node : context_.nodes.ListNodes(directory)) {
+    revokes.push_back(context_.entries.BeginRevoke(node));
+    co_await context_.entries.InvalidateEntries(node);
+  }
   fuse_ioctl_out reply{};
   for (const Result<InodeNumber>& inode :
        co_await context_.file_system.UnlinkNames(directory, std::move(names), &request.status)) {
@@ -56,8 +63,10 @@ Task<Result<>> UnlinkBatchHandler::HandleIoctl(Request& request) {
     ++reply.result;
     context_.inodes.InvalidateInode(*inode);
   }
-  context_.inodes.InvalidateInode(directory);
-  co_await context_.entries.InvalidateEntries(directory);
+  for (const FuseNodeId node : context_.nodes.ListNodes(directory)) {
+    context_.inodes.InvalidateInode(node);
+    co_await context_.entries.InvalidateEntries(node);
+  }
   request.SendReply(reply);
   co_return Result<>{};
 }

@@ -121,12 +121,14 @@ Task<Result<>> PathClient::MakeDirectory(std::string path) const {
 
 Task<Result<>> PathClient::RemoveDirectory(std::string path) const {
   const Location location = CO_TRY(co_await ResolveParent(std::move(path)));
-  co_return co_await file_system_->RemoveDirectory(location.parent, location.name);
+  std::ignore = CO_TRY(co_await file_system_->RemoveDirectory(location.parent, location.name));
+  co_return {};
 }
 
 Task<Result<>> PathClient::Unlink(std::string path) const {
   const Location location = CO_TRY(co_await ResolveParent(std::move(path)));
-  co_return co_await file_system_->Unlink(location.parent, location.name);
+  std::ignore = CO_TRY(co_await file_system_->Unlink(location.parent, location.name));
+  co_return {};
 }
 
 Task<Result<>> PathClient::Link(std::string existing_path, std::string path) const {

@@ -47,7 +47,9 @@ Task<Result<>> RenameFile(Operands call) {
   co_return {};
 }
 Task<Result<>> RemoveDirectory(Operands call) {
-  return call.file_system.RemoveDirectory(call.directory, "empty", call.status);
+  std::ignore =
+      CO_TRY(co_await call.file_system.RemoveDirectory(call.directory, "empty", call.status));
+  co_return {};
 }
 
 bool IsUnchanged(const Attributes& attributes) {

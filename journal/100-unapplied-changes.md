@@ -1,0 +1,28 @@
+# Local changes that the kernel has not applied yet
+
+**Problem.** The kernel updates its caches after a write, unlink or rename in the caller's thread. Until that thread runs, a peer
+can see the change while other local processes get the old state. Giving up X for S invalidated nothing, and a peer reads the
+buckets of a shared directory without taking any lock from this node. `wutong rm -r` had the same window for a whole batch.
+
+| Option | Verdict |
+| --- | --- |
+| Invalidate before each reply, as was done for `SETATTR` | One system call per write. It cannot work for names, because the notification needs the directory lock that the caller holds. A truncation also makes the kernel ignore new sizes until it ends, so an open descriptor still read the old bytes. |
+| Invalidate at every downgrade | The same gaps, and one `GETATTR` more after each. |
+| Keep the locks pinned until the caller has run | Needs a `/proc` read per call, and pins do not stop reads without a lock. |
+| **Record each change until its thread's next request; act only if a peer asks before that** | **Chosen.** |
+
+Recording is a vector insertion. When a peer asks, attributes are invalidated, which never waits. The peer waits for the caller
+only if a changed name had an unexpired timeout, or if a descriptor can read cached pages. A publish has neither: its names are in
+a directory that has just changed, and its only descriptor bypasses the page cache. The `SETATTR` notification is gone again.
+
+## What the tests showed
+
+- **The first tests passed on the old code.** They ran their real-time hog on the last core, which on this machine handles the
+  disk's interrupts. Every flush then waited for the hog, so the peer saw nothing until the caller had run. The older tests of
+  starved callers used the same core. The hog now takes the core with the fewest device interrupts; 18 of 20 cases then failed
+  on the old code. The other two are the `SETATTR` cases.
+- The campaign had found only the `chmod` case, by luck. It now makes some changes from an idle-priority thread on a busy core,
+  and all clients poll the file that is being changed. Starving the existing, rare changes of names found nothing in 198,474
+  operations. With polling, the old code had 1,019 `stale` and 3,289 `missing` reads in 250,818.
+- The wait for a caller ends with `INC_EPOCH` after 100 ms, which detached a tmpfs on a subdirectory. The node now reads its mount
+  table first, and waits instead, as on older kernels.

@@ -1,0 +1,88 @@
+#include "fuse/directory_nodes.h"
+
+#include <gmock/gmock.h>
+
+#include "sim_runtime/simulator.h"
+
+namespace wutong {
+namespace {
+
+using testing::ElementsAre;
+
+constexpr InodeNumber kOldParent = 2;
+constexpr InodeNumber kNewParent = 3;
+constexpr InodeNumber kDirectory = 4;
+constexpr uint32_t kThread = 100;
+constexpr uint32_t kOtherThread = 101;
+
+class DirectoryNodesTest : public testing::Test {
+ protected:
+  DirectoryNodesTest() {
+    LookUp(kOldParent, kRootInode);
+    LookUp(kNewParent, kRootInode);
+    LookUp(kDirectory, kOldParent);
+  }
+  DirectoryNodes::Selection LookUp(InodeNumber directory = kDirectory,
+                                   FuseNodeId parent = kNewParent, uint32_t thread_id = kThread) {
+    nodes_.RecordRequest(thread_id, parent, /*is_path_walk=*/true);
+    const DirectoryNodes::Selection selection = nodes_.AcquireNode(directory, parent, thread_id);
+    nodes_.RecordReply(thread_id);
+    return selection;
+  }
+
+  Simulator simulator_;
+  DirectoryNodes nodes_{simulator_.AddMachine()};
+};
+
+TEST_F(DirectoryNodesTest, RequestForNodeConfirmsMove) {
+  EXPECT_TRUE(LookUp().is_attempt);
+  nodes_.RecordRequest(kThread, kDirectory, /*is_path_walk=*/true);
+  EXPECT_FALSE(LookUp().is_attempt);
+  EXPECT_EQ(LookUp().node, kDirectory);
+}
+
+TEST_F(DirectoryNodesTest, RetryGetsAliasThatLastsUntilForgotten) {
+  LookUp();
+  const FuseNodeId alias = LookUp().node;
+  EXPECT_EQ(LookUp(kDirectory, kNewParent, kOtherThread).node, alias);
+  nodes_.RecordForget(alias, 1);
+  EXPECT_EQ(nodes_.ResolveNode(alias), kDirectory);
+  EXPECT_THAT(nodes_.ListNodes(kDirectory), ElementsAre(kDirectory, alias));
+  nodes_.RecordForget(alias, 1);
+  EXPECT_FALSE(nodes_.HasAliases(kDirectory));
+}
+
+TEST_F(DirectoryNodesTest, EachThreadGetsItsOwnAttempt) {
+  LookUp();
+  EXPECT_TRUE(LookUp(kDirectory, kNewParent, kOtherThread).is_attempt);
+  EXPECT_NE(LookUp(kDirectory, kNewParent, kOtherThread).node, kDirectory);
+}
+
+TEST_F(DirectoryNodesTest, RevalidationAfterTimeoutIsNoRetry) {
+  LookUp();
+  simulator_.RunFor(1s);
+  EXPECT_EQ(LookUp().node, kDirectory);
+}
+
+TEST_F(DirectoryNodesTest, StalledRetryGetsAlias) {
+  LookUp();
+  nodes_.RecordRequest(kThread, kRootInode, /*is_path_walk=*/true);
+  simulator_.RunFor(20s);
+  LookUp(kOldParent, kRootInode, kOtherThread);
+  nodes_.RecordReply(kThread);
+  EXPECT_NE(LookUp().node, kDirectory);
+}
+
+TEST_F(DirectoryNodesTest, AncestorAndInvisibleCallerGetAliasAtOnce) {
+  EXPECT_NE(LookUp(kOldParent, kDirectory).node, kOldParent);
+  EXPECT_NE(LookUp(kDirectory, kNewParent, /*thread_id=*/0).node, kDirectory);
+}
+
+TEST_F(DirectoryNodesTest, LocalRenameNeedsNoAttempt) {
+  nodes_.RecordRename(kDirectory, kOldParent, kNewParent);
+  EXPECT_FALSE(LookUp().is_attempt);
+  EXPECT_EQ(LookUp().node, kDirectory);
+}
+
+}  // namespace
+}  // namespace wutong

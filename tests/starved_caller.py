@@ -1,0 +1,78 @@
+"""A process that gets no CPU between a node's reply and the end of its system call."""
+
+import fcntl
+import os
+import subprocess
+import sys
+import time
+from pathlib import Path
+
+from local_cluster import is_waiting_for_reply, wait_until
+
+SETUP_SOURCE = """
+import os, sys, time
+os.sched_setaffinity(0, [int(sys.argv[1])])
+os.sched_setscheduler(0, os.SCHED_FIFO, os.sched_param(int(sys.argv[2])))
+"""
+CALLER_SOURCE = SETUP_SOURCE + """
+exec(sys.argv[3])
+print(flush=True)
+exec(input())
+"""
+HOG_SOURCE = SETUP_SOURCE + """
+print(flush=True)
+deadline = float(input()) + time.monotonic()
+print(flush=True)
+while time.monotonic() < deadline:
+    pass
+os._exit(0)
+"""
+
+
+def find_quiet_core():
+    """A hog on a core that handles a disk's interrupts would also stall the nodes' flushes."""
+    header, *rows = map(str.split, Path("/proc/interrupts").read_text().splitlines())
+    device_rows = [row for row in rows if row[0].removesuffix(":").isdigit()]
+    return min(sorted(os.sched_getaffinity(0), reverse=True), key=lambda core: sum(
+        int(row[1 + header.index(f"CPU{core}")]) for row in device_rows))
+
+
+def start_pinned_process(source, core, priority, *arguments):
+    process = subprocess.Popen([sys.executable, "-c", source, str(core), str(priority), *arguments],
+                               stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0)
+    process.stdout.readline()
+    return process
+
+
+class StarvedCaller:
+    """Runs the statement `setup` at once. Needs root. Leaving the block waits for the call."""
+
+    def __init__(self, setup=""):
+        self._lock_file = open(__file__)  # Parallel tests would starve each other's callers.
+        fcntl.flock(self._lock_file, fcntl.LOCK_EX)
+        core = find_quiet_core()
+        self._caller = start_pinned_process(CALLER_SOURCE, core, 1, setup)
+        self._hog = start_pinned_process(HOG_SOURCE, core, 2)
+
+    def __enter__(self):
+        return self
+
+    def __exit__(self, exception_type, *_):
+        with self._lock_file:
+            for process in (self._hog, self._caller):
+                process.communicate(timeout=60)
+        assert exception_type or self._caller.returncode == 0
+
+    def start_call(self, statement, cluster, paused_nodes, seconds):
+        """Starves the caller for `seconds` from the first request that `paused_nodes` stall."""
+        for index in paused_nodes:
+            cluster.pause_node(index)
+        try:
+            self._caller.stdin.write(f"{statement}\n".encode())
+            time.sleep(0.05)  # For the earlier requests of the same call.
+            wait_until(lambda: is_waiting_for_reply(self._caller.pid))
+            self._hog.stdin.write(f"{seconds}\n".encode())
+            self._hog.stdout.readline()
+        finally:
+            for index in paused_nodes:
+                cluster.resume_node(index)

@@ -1,0 +1,77 @@
+"""No program reaches the local directory under a mount while its node stops or restarts."""
+
+import contextlib
+import errno
+import os
+import shutil
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pytest
+
+from local_cluster import run_wutong, wait_until
+from posix_support import get_errno, requires_root, run_command
+
+
+def list_mount_options(mount):
+    lines = map(str.split, Path("/proc/self/mounts").read_text().splitlines())
+    return [fields[3] for fields in lines if fields[1] == str(mount)]
+
+
+@contextlib.contextmanager
+def keep_publishing(directory):
+    """Yields the list of the names whose `close` has succeeded."""
+    stop, names = threading.Event(), []
+
+    def publish_files():
+        while not stop.is_set():
+            with contextlib.suppress(OSError):
+                (directory / str(len(names))).write_bytes(b"frame")
+                names.append(str(len(names)))
+
+    with ThreadPoolExecutor(1) as pool:
+        future = pool.submit(publish_files)
+        try:
+            yield names
+        finally:
+            stop.set()
+        future.result()
+
+
+@requires_root
+@pytest.mark.parametrize("stop_method", ["stop_node", "kill_nodes"])
+def test_every_publish_across_restarts_reaches_cluster(cluster, stop_method):
+    options = list_mount_options(cluster.mounts[1])
+    with keep_publishing(cluster.mounts[1]) as names:
+        for _ in range(2):
+            getattr(cluster, stop_method)(1)
+            cluster.start_node(1)
+            count = len(names)
+            wait_until(lambda: len(names) > count)
+    assert set(names) <= set(os.listdir(cluster.mounts[0]))
+    assert list_mount_options(cluster.mounts[1])[-1:] == options
+    cluster.stop()
+    assert os.listdir(cluster.mounts[1]) == []
+
+
+def test_kernel_answers_nothing_from_caches_after_disconnection(cluster):
+    mount = cluster.mounts[1]
+    (mount / "frame").write_bytes(b"frame")
+    with (mount / "frame").open("rb", buffering=0) as file:
+        assert file.read() == b"frame" and mount.stat()
+        run_wutong("umount", mount)
+        assert get_errno(os.pread, file.fileno(), 5, 0) == errno.ENOTCONN
+
+
+@pytest.mark.parametrize("is_running", [False, True], ids=["stopped", "restarted"])
+def test_mount_point_is_removable_after_unmount(cluster, is_running):
+    mount = cluster.mounts[1]
+    cluster.stop_node(1)
+    assert get_errno(os.mkdir, mount / "shot") == errno.ENOTCONN
+    if is_running:
+        cluster.start_node(1)
+    run_wutong("umount", mount)
+    run_command("rm", "-rf", mount)
+    cluster.stop()
+    shutil.rmtree(mount.parent)

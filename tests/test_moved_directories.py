@@ -1,0 +1,108 @@
+"""A directory that a peer has moved to another parent stays usable, whichever locks the kernel
+would need to move its own entry."""
+
+import contextlib
+import os
+import time
+
+import pytest
+
+from local_cluster import FULL_TIMEOUT_AGE
+from posix_support import requires_root, run_command
+from starved_caller import StarvedCaller
+from test_kernel_caches import cache_name
+
+
+@pytest.fixture
+def trees(directories):
+    """The same tree on the local mount and on a peer's."""
+    for name in ("draft/shot/frames", "draft/other", "review", "final"):
+        (directories[0] / name).mkdir(parents=True)
+    for name in ("draft/notes", "final/notes", "draft/shot/frames/1"):
+        (directories[0] / name).touch()
+    return directories[:2]
+
+
+@contextlib.contextmanager
+def open_directory(path):
+    """Keeps the kernel's entry of `path` in use."""
+    descriptor = os.open(path, os.O_DIRECTORY)
+    try:
+        yield descriptor
+    finally:
+        os.close(descriptor)
+
+
+def count_aliases(cluster):
+    return cluster.get_metrics(0)["fuse_directory_aliases_total"]
+
+
+@requires_root
+@pytest.mark.parametrize("statement", ["os.rename('final/notes', 'notes')",
+                                       "os.unlink('draft/notes')"],
+                         ids=["rename_lock", "old_parent_lock"])
+def test_lookup_succeeds_while_kernel_lock_is_held(shared_cluster, trees, statement):
+    local, peer = trees
+    inode = (local / "draft/shot").stat().st_ino
+    with (open_directory(local / "draft/shot"), open_directory(local / "review") as review,
+          StarvedCaller(f"os.chdir({str(local)!r})") as caller):
+        (peer / "draft/shot").rename(peer / "review/shot")
+        assert cache_name(local / "draft/notes") and cache_name(local / "final/notes")
+        caller.start_call(statement, shared_cluster, [1, 2], 0.5)
+        assert os.stat("shot", dir_fd=review).st_ino == inode
+        assert os.stat("shot/frames/1", dir_fd=review).st_size == 0
+
+
+def test_uncontended_lookup_moves_working_directory(shared_cluster, trees, monkeypatch):
+    local, peer = trees
+    alias_count = count_aliases(shared_cluster)
+    with monkeypatch.context() as patch:
+        patch.chdir(local / "draft/shot/frames")
+        (peer / "draft/shot").rename(peer / "review/shot")
+        for delay in (0, 0, FULL_TIMEOUT_AGE):
+            time.sleep(delay)
+            assert (local / "review/shot").is_dir()
+            assert os.getcwd() == str(local / "review/shot/frames")
+    assert count_aliases(shared_cluster) == alias_count
+
+
+def test_rename_with_two_moved_operands(trees):
+    local, peer = trees
+    with open_directory(local / "draft/shot"), open_directory(local / "draft/other"):
+        (peer / "draft/shot").rename(peer / "review/shot")
+        (peer / "draft/other").rename(peer / "final/other")
+        (local / "review/shot").rename(local / "final/other")
+    assert [os.listdir(root / "final/other/frames") for root in trees] == [["1"]] * 2
+
+
+def test_directory_that_peer_has_moved_below_its_child(trees):
+    local, peer = trees
+    with open_directory(local / "draft/shot") as shot:
+        (peer / "draft/shot").rename(peer / "shot")
+        (peer / "draft").rename(peer / "shot/draft")
+        assert os.stat("draft/notes", dir_fd=shot).st_size == 0
+
+
+def test_old_and_new_kernel_inode_of_directory_stay_coherent(shared_cluster, trees):
+    local, peer = trees
+    alias_count = count_aliases(shared_cluster)
+    with open_directory(local / "draft/shot") as descriptor:
+        (peer / "draft/shot").rename(peer / "review/shot")
+        (local / "review/shot").rename(local / "final/shot")
+        assert count_aliases(shared_cluster) > alias_count
+        views = [local / "final/shot", local / f"/proc/{os.getpid()}/fd/{descriptor}",
+                 peer / "final/shot"]
+
+        def describe_view(view):
+            status = view.stat()
+            return (status.st_ino, status.st_mode, status.st_mtime_ns, sorted(os.listdir(view)),
+                    [cache_name(view / name) for name in ("a", "b", "frames/1", "frames/2")])
+
+        for view in views:
+            for command in ("touch a", "mv a b", "mv frames/1 frames/2", "chmod 700 .", "rm b",
+                            "mkdir a", "mv a b", "rmdir b", "mv frames/2 frames/1", "chmod 755 ."):
+                time.sleep(0.05)  # Gives names a timeout of 50 ms.
+                old_states = list(map(describe_view, views[:2]))
+                run_command("sh", "-c", command, cwd=view)
+                states = list(map(describe_view, views))
+                assert states[0] == states[1] == states[2] != old_states[0], (view, command)
