@@ -33,6 +33,8 @@ STAGED = [*PUBLISH, make_operation(0, 1, 2, "publish", "t", version=NEW)]
 REPLACE = [*STAGED, make_operation(0, 3, 9, "rename", "t", target="f", version=NEW)]
 CRASHED_REPLACE = [*STAGED, make_operation(0, 3, math.inf, "rename", "t", error=NO_REPLY,
                                            target="f", version=NEW)]
+EXTEND = [make_operation(0, 0, 1, "create"), make_operation(0, 2, 3, "extend", size=10),
+          make_operation(0, 4, 9, "extend", size=20)]
 CHMOD = [*PUBLISH, make_operation(0, 2, 3, "chmod", mode=0o600),
          make_operation(0, 4, 5, "chmod", mode=0o640)]
 MOVE = [make_operation(0, 0, 1, "mkdir", "a"),
@@ -95,8 +97,11 @@ CASES = {
                        [make_operation(1, 30, 31, "read_open", error="ESTALE", open_time=1)]),
     "error elsewhere": ("error", [], [make_operation(0, 3, 4, "mkdir", error="EIO")],
                         [make_operation(1, 3, 4, "mkdir", error="EIO")]),
-    "ESTALE without a move": ("error", MOVE, [make_operation(1, 4, 5, "stat", "b", error="ESTALE")],
-                              [make_operation(1, 4, 5, "stat", "a", error="ESTALE")]),
+    "ESTALE after a move": ("error", MOVE, [],
+                            [make_operation(1, 4, 5, "stat", "b", error="ESTALE")]),
+    "size that a peer has seen replaced": (
+        "stale", [*EXTEND, make_read(1, 5, [20, 0o644], name="stat")],
+        [make_read(0, 4.2, [10, 0o644], name="stat")], [make_read(0, 6, [10, 0o644], name="stat")]),
     "error after recovery": ("error", [], [], [make_operation(0, 21, 22, "mkdir", error="EIO")]),
     "false ENOENT on a faulty node": ("error", PUBLISH, [], [
         make_operation(0, 3, 4, "chmod", error="ENOENT", mode=0o600)]),

@@ -14,7 +14,9 @@ from .registers import ABSENT, PRESENT, Change, Read, Register, Write, apply_evi
 CREATIONS = ("create", "mkdir", "symlink", "link")
 REMOVALS = ("unlink", "rmdir")
 LOOKUPS = ("stat", "read", "read_log", "list")
-MODE_SUFFIX = "\0mode"  # Appended to a path, names the register of its mode.
+# Appended to a path, these name the registers of its attributes.
+MODE_SUFFIX = "\0mode"
+SIZE_SUFFIX = "\0size"
 MAX_EVIDENCE_COUNT = 6
 
 
@@ -53,6 +55,8 @@ def list_writes(operation: Operation) -> list[tuple[str, str, tuple[str, ...]]]:
         return [(path, ABSENT, ())]
     if name == "rename":
         return [(path, ABSENT, ()), (arguments["target"], value, ())]
+    if name == "extend":
+        return [(path + SIZE_SUFFIX, str(arguments["size"]), ())]
     return [(path + MODE_SUFFIX, oct(arguments["mode"]), ())] if name == "chmod" else []
 
 
@@ -87,9 +91,11 @@ def build_registers(operations: list[Operation]) -> dict[str, Register]:
     for operation in filter(is_answered, operations):
         if read := convert_to_read(operation):
             registers[operation.path].reads.append(read)
-        mode_key = operation.path + MODE_SUFFIX
-        if operation.name == "stat" and operation.error is None and mode_key in registers:
-            registers[mode_key].reads.append(Read(operation, oct(operation.result[1])))
+        if operation.name == "stat" and operation.error is None:
+            size, mode = operation.result
+            for suffix, value in ((SIZE_SUFFIX, str(size)), (MODE_SUFFIX, oct(mode))):
+                if operation.path + suffix in registers:
+                    registers[operation.path + suffix].reads.append(Read(operation, value))
     return dict(registers)
 
 
@@ -126,7 +132,7 @@ def check_listings(operations: list[Operation],
     """Call after `check_reads`, which indexes the registers."""
     children: dict[str, dict[str, Register]] = defaultdict(dict)
     for key, register in registers.items():
-        if not key.endswith(MODE_SUFFIX):
+        if not key.endswith((MODE_SUFFIX, SIZE_SUFFIX)):
             directory, name = os.path.split(key)
             children[directory or "."][name] = register
     for listing in operations:
@@ -194,20 +200,10 @@ def check_open_files(operations: list[Operation]) -> Iterator[Violation]:
             yield Violation("open_file", "an open file's contents changed", [operation])
 
 
-def list_moved_directory_failures(operations: list[Operation]) -> list[Operation]:
-    """Returns the lookups that hit the limit on moved directories that docs/promises.md states."""
-    moves = [item for item in operations if item.name == "rename" and may_have_applied(item)
-             and item.arguments["version"] is None]
-    return [item for item in operations if item.name == "stat" and item.error == "ESTALE"
-            and any(move.node != item.node and move.start <= item.end
-                    and move.arguments["target"] == item.path for move in moves)]
-
-
 def check_errors(operations: list[Operation], faults: list[Fault]) -> Iterator[Violation]:
     """Only a node that is itself faulty may fail an operation, and never with a wrong answer."""
-    documented_failures = list_moved_directory_failures(operations)
     for operation in operations:
-        if is_answered(operation) or operation in documented_failures:
+        if is_answered(operation):
             continue
         start = operation.arguments.get("open_time", operation.start)
         is_node_faulty = any(operation.node in fault.nodes and start <= fault.end
@@ -266,8 +262,6 @@ def format_report(operations: list[Operation], faults: list[Fault],
     lines.append(f"operations: {dict(Counter(item.name for item in operations).most_common())}")
     failures = Counter(item.error for item in operations if not is_answered(item))
     lines.append(f"failed operations: {dict(failures)}")
-    lines.append("of which ESTALE for a directory that a peer had moved (a known limit): "
-                 f"{len(list_moved_directory_failures(operations))}")
     for kind, count in Counter(violation.kind for violation in violations).items():
         lines += [str(violation) for violation in violations if violation.kind == kind][:5]
         lines.append(f"{kind}: {count} in all")

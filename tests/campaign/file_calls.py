@@ -64,6 +64,20 @@ class FileCalls:
     def change_mode(self, path: str, mode: int) -> Operation:
         return self._run("chmod", path, lambda: os.chmod(path, mode), mode=mode)
 
+    def extend_file(self, path: str, size: int, flags: int, truncates: bool) -> Operation:
+        """`size` must exceed the current size."""
+        def set_size() -> None:
+            descriptor = os.open(path, flags)
+            try:
+                if truncates:
+                    os.ftruncate(descriptor, size)
+                else:
+                    os.pwrite(descriptor, b"\n", size - 1)
+            finally:
+                os.close(descriptor)
+
+        return self._run("extend", path, set_size, size=size)
+
     def stat_path(self, path: str) -> Operation:
         def get_size_and_mode() -> list[int | None]:
             status = os.lstat(path)

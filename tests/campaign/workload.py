@@ -5,12 +5,17 @@
   hot/            a few names that every client replaces, unlinks, opens and reads
   quiet/N/        the same, but changed rarely, so that the kernel caches their entries and misses
   modes/          files that every client changes the mode of
+  sizes/CLIENT    a sparse file that only CLIENT extends, in its turn, while all others stat it
+  watched/CLIENT  the same, but replaced and unlinked
   exclusive/      names that clients race to create and remove
   logs/           files that every client appends to
   owned/CLIENT/   changed only by CLIENT and read by all: rewrites, links and a moving directory
+
+Changes of cached names, modes and sizes get little CPU time, so that the kernel applies them late.
 """
 
 import multiprocessing
+import operator
 import os
 import random
 import time
@@ -20,6 +25,7 @@ from pathlib import Path
 from .contents import create_version
 from .file_calls import FileCalls
 from .history import Recorder
+from .starvation import call_starved
 
 PERIOD_SECONDS = 5  # Shots, logs and exclusive names are new in each period.
 SHOTS_PER_PERIOD = 4
@@ -40,8 +46,8 @@ def create_tree(root: Path, record_directory: Path, node: int, client_count: int
     calls, generator = FileCalls(Recorder(record_directory, node)), random.Random()
     os.chdir(root)
     owned = [f"owned/{client}" for client in range(client_count)]
-    directories = ["frames", "assets", "hot", "quiet", "modes", "exclusive", "logs", "owned",
-                   "temporary", *QUIET_DIRECTORIES, *owned,
+    directories = ["frames", "assets", "hot", "quiet", "modes", "sizes", "exclusive", "logs",
+                   "watched", "owned", "temporary", *QUIET_DIRECTORIES, *owned,
                    *(f"{directory}/{name}" for directory in owned for name in ("parent", "first"))]
     sizes = {path: generator.randrange(1_500_000) for path in ASSET_PATHS}
     sizes |= dict.fromkeys(MODE_PATHS + [f"{path}/rewritten" for path in owned], REWRITTEN_SIZE)
@@ -49,6 +55,9 @@ def create_tree(root: Path, record_directory: Path, node: int, client_count: int
     operations += [calls.publish_file(path, create_version(generator, size))
                    for path, size in sizes.items()]
     operations += [calls.change_mode(path, 0o600) for path in MODE_PATHS]
+    for client in range(client_count):
+        operations += [calls.create_exclusive(f"sizes/{client}"),
+                       calls.extend_file(f"sizes/{client}", 1, os.O_WRONLY, truncates=True)]
     assert not any(operation.error for operation in operations), "cannot create the initial tree"
 
 
@@ -61,13 +70,15 @@ class Client:
         self._own_directory = f"owned/{index}"
         self._created_shots: set[str] = set()
         self._open_files: list[tuple[float, str, int, str, float]] = []
+        self._last_size = 0
         self._next_quiet_time = self._draw_quiet_time()
         self._step_weights = {
             self._publish_frame: 30, self._read_frames: 2, self._delete_frames: 1,
             self._read_asset: 8, self._change_hot_name: 5, self._read_hot_name: 6,
             self._read_quiet_names: 14, self._hold_file_open: 1, self._use_mode: 4,
             self._race_for_name: 5, self._append_line: 2, self._read_log: 1,
-            self._read_owned_names: 6, self._rewrite_file: 1}
+            self._read_owned_names: 6, self._rewrite_file: 1, self._use_size: 8,
+            self._use_watched_name: 8}
 
     def run_step(self) -> None:
         now = time.time()
@@ -129,13 +140,14 @@ class Client:
         self._calls.read_file(path)
 
     def _change_name(self, path: str) -> None:
+        call = operator.call if path in HOT_PATHS else call_starved
         if self._random.random() < 0.3:
-            self._calls.unlink_file(path)
+            call(self._calls.unlink_file, path)
             return
         directory = self._random.choice([os.path.dirname(path), "temporary"])
         source, version = f"{directory}/{self._draw_name()}.tmp", self._draw_version()
         if not self._calls.publish_file(source, version).error:
-            self._calls.rename_path(source, path, version)
+            call(self._calls.rename_path, source, path, version)
 
     def _read_name(self, path: str) -> None:
         self._random.choice([self._calls.stat_path, self._calls.read_file])(path)
@@ -162,9 +174,31 @@ class Client:
     def _use_mode(self) -> None:
         path = self._random.choice(MODE_PATHS)
         if self._random.random() < 0.1:
-            self._calls.change_mode(path, 0o600 | self._random.randrange(0o200))
+            call = call_starved if self._random.random() < 0.1 else operator.call
+            call(self._calls.change_mode, path, 0o600 | self._random.randrange(0o200))
         else:
             self._calls.stat_path(path)
+
+    def _get_turn_owner(self) -> int:
+        return int(time.time()) % self._client_count
+
+    def _use_watched_name(self) -> None:
+        owner = self._get_turn_owner()
+        if owner == self._index and self._random.random() < 0.3:
+            self._change_name(f"watched/{owner}")
+            return
+        for _ in range(4):  # The first three lookups after a change are not cached.
+            self._calls.stat_path(f"watched/{owner}")
+
+    def _use_size(self) -> None:
+        owner = self._get_turn_owner()
+        if owner != self._index or self._random.random() < 0.5:
+            self._calls.stat_path(f"sizes/{owner}")
+            return
+        # The time exceeds every earlier size, also that of a failed call.
+        self._last_size = max(self._last_size + 1, int(time.time() * 1000))
+        call_starved(self._calls.extend_file, f"sizes/{owner}", self._last_size,
+                     self._random.choice([os.O_WRONLY, os.O_RDWR]), self._random.random() < 0.3)
 
     def _race_for_name(self) -> None:
         suffix, *functions = self._random.choice([
@@ -187,7 +221,7 @@ class Client:
         paths = [f"{self._own_directory}/{name}" for name in MOVING_DIRECTORY_NAMES]
         self._random.shuffle(paths)
         for index, path in enumerate(paths):
-            if self._calls.rename_path(path, paths[index - 1]).error != "ENOENT":
+            if call_starved(self._calls.rename_path, path, paths[index - 1]).error != "ENOENT":
                 break
         link, symlink = f"{self._own_directory}/link", f"{self._own_directory}/symlink"
         source, version = f"temporary/{self._draw_name()}", self._draw_version()
@@ -217,7 +251,6 @@ def enter_directory(root: Path) -> bool:
 
 def run_client(root: Path, record_directory: Path, node: int, index: int, client_count: int,
                is_finished: Callable[[], bool]) -> None:
-    """Uses only relative paths, which cannot reach the local directory under a lost mount."""
     recorder = Recorder(record_directory, node)
     client = Client(FileCalls(recorder), index, client_count)
     while not is_finished():
@@ -246,6 +279,8 @@ def verify_tree(root: Path, record_directory: Path, node: int, node_count: int) 
                 calls.read_link(path)
             elif directory == "logs":
                 calls.read_log(path)
+            elif directory == "sizes":
+                calls.stat_path(path)
             elif directory != "exclusive" and (
                     file_count % node_count == node or not directory.startswith("frames")):
                 calls.read_file(path)
