@@ -227,6 +227,8 @@ class GroupCopier {
       while (!urgent_guard_ && resources_.urgent_sync_count > 0) {
         co_await resources_.urgent_syncs_finished.Wait();
       }
+      const Semaphore::Permit source_permit =
+          co_await resources_.source_slots[source_].semaphore.Acquire();
       const Semaphore::Permit permit = co_await resources_.transfer_slots.Acquire();
       if (Result<> result = co_await CopyBlocks(batch); !result) {
         queue = {};

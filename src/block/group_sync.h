@@ -1,6 +1,8 @@
 // The procedure that brings this node's copy of a group up to date from another node's.
 #pragma once
 
+#include <map>
+
 #include "block/server_context.h"
 
 namespace wutong {
@@ -9,6 +11,11 @@ namespace wutong {
 struct SyncResources {
   // Bounds the memory of the blocks in transit.
   Semaphore transfer_slots{12};
+  // Consecutive groups often share a source, which would take every slot while the others idle.
+  struct SourceSlots {
+    Semaphore semaphore{4};
+  };
+  std::map<NodeId, SourceSlots> source_slots;
   // A drain of the store waits for these. With two, one writes its pieces while the other flushes.
   Semaphore paced_write_slots{2};
   // The number of running syncs of groups that have at most one complete replica. Others wait.
