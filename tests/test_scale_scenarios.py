@@ -9,6 +9,8 @@ import threading
 import time
 from pathlib import Path
 
+import pytest
+
 from local_cluster import run_wutong, wait_until
 from posix_support import MIB, get_errno, run_command, run_in_parallel, select_size
 
@@ -91,16 +93,26 @@ def test_10_fresh_mount_reads_every_file_of_many_writers(create_cluster):
             for name in expected_names] == expected_names
 
 
-def test_18_mass_deletion_returns_space_also_on_full_volume(create_cluster):
-    cluster = create_cluster(disk_size=select_size("128M", "2G"))
+@pytest.mark.parametrize("is_full", [False, True], ids=["free_volume", "full_volume"])
+def test_18_mass_deletion_returns_space(create_cluster, is_full):
+    # The kernel runs one create or unlink at a time in each directory of a mount.
+    cluster = create_cluster(select_size(3, 8), disk_size=select_size("128M", "1G"))
     initial_used_bytes = cluster.get_status()["used_bytes"]
-    for is_full in (False, True):
-        create_empty_files(cluster.mounts, select_size(5000, 2_000_000))
-        if is_full:
-            fill_volume(cluster.mounts[0])
-        remove_entries(cluster.mounts)
-        assert os.listdir(cluster.mounts[1]) == []
-        wait_for_free_space(cluster, initial_used_bytes)
+    start = time.monotonic()
+
+    def print_progress(step):
+        print(f"{step} after {time.monotonic() - start:.0f} s", flush=True)
+
+    create_empty_files(cluster.mounts, select_size(5000, 2_000_000))
+    print_progress("created")
+    if is_full:
+        fill_volume(cluster.mounts[0])
+        print_progress("filled")
+    remove_entries(cluster.mounts)
+    print_progress("removed")
+    assert os.listdir(cluster.mounts[1]) == []
+    wait_for_free_space(cluster, initial_used_bytes)
+    print_progress("freed")
 
 
 def test_19_failed_creates_on_full_volume_leak_nothing(create_cluster):

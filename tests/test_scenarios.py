@@ -8,6 +8,7 @@ import stat
 import subprocess
 import threading
 import time
+from concurrent.futures import ProcessPoolExecutor
 
 import pytest
 
@@ -110,33 +111,36 @@ def test_12_alternating_overwrites_never_fail(directories, uses_rename):
     assert [(directory / "frame").read_text() for directory in directories] == ["999"] * 3
 
 
+def recreate_files(directory, names):
+    """Returns the duration in seconds."""
+    start = time.monotonic()
+    for name in names:
+        (directory / name).unlink()
+        (directory / name).touch()
+    return time.monotonic() - start
+
+
 def test_16_listing_and_recreating_make_progress_together(directories):
     writer, reader, _ = directories
     names = [f"frame{index}" for index in range(select_size(1000, 10_000))]
     for name in names:
         (writer / name).touch()
 
-    def recreate_names():
-        start = time.monotonic()
-        for name in names:
-            (writer / name).unlink()
-            (writer / name).touch()
-        return time.monotonic() - start
-
     def list_names():
         start = time.monotonic()
         listing = os.listdir(reader)
+        seconds = time.monotonic() - start
         assert len(listing) == len(set(listing)) and set(listing) <= set(names)
-        return time.monotonic() - start
+        return seconds
 
-    recreate_seconds, list_seconds = recreate_names(), list_names()
-    durations = []
-    thread = threading.Thread(target=lambda: durations.append(recreate_names()))
-    thread.start()
-    list_durations = [list_names()]
-    while thread.is_alive():
-        list_durations.append(list_names())
-    print(f"recreate: {recreate_seconds:.2f} s alone, {durations[0]:.2f} s together; list: "
+    recreate_seconds, list_seconds = recreate_files(writer, names), list_names()
+    # A thread would wait for the interpreter lock after each system call.
+    with ProcessPoolExecutor(1) as executor:
+        recreation = executor.submit(recreate_files, writer, names)
+        list_durations = [list_names()]
+        while not recreation.done():
+            list_durations.append(list_names())
+    print(f"recreate: {recreate_seconds:.2f} s alone, {recreation.result():.2f} s together; list: "
           f"{list_seconds:.3f} s alone, {sum(list_durations) / len(list_durations):.3f} s together")
     assert sorted(os.listdir(reader)) == sorted(names)
 
