@@ -12,6 +12,7 @@ namespace {
 constexpr uint64_t kFirstEntryOffset = 2;
 constexpr uint32_t kFirstPageBlockCount = 128;
 constexpr uint32_t kPageBlockCount = 512;
+constexpr size_t kBucketsPerStep = 32;
 // A listing of cached buckets is sorted in one step, which blocks the event loop.
 constexpr size_t kMaxSortedBucketCount = 32768;
 
@@ -32,9 +33,12 @@ Task<Result<>> FetchPage(Session& session, const LockedInode& directory, Listing
   const ScanPage page = CO_TRY(co_await session.metadata.Scan(
       {stripe.remainder, is_first ? kFirstPageBlockCount : kPageBlockCount},
       is_first && !directory.HasRights(kRead)));
-  for (const Block& block : page.blocks) {
+  for (size_t count = 0; const Block& block : page.blocks) {
+    if (++count % kBucketsPerStep == 0) co_await YieldToOtherTasks();
     Bucket bucket = CO_TRY(DecodeBlock<Bucket>(block));
     AppendEntries(cached.inode, bucket, stripe);
+    // A fence can cancel this task between two steps, and the cursor outlives it.
+    stripe.remainder = {block.range.GetEnd(), stripe.remainder.GetEnd() - block.range.GetEnd()};
     if (directory.HasRights(kRead) && cached.version == version) {
       session.inodes.InsertBucket(cached, block.range.first, std::move(bucket));
     }

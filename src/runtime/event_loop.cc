@@ -1,6 +1,11 @@
 #include "runtime/event_loop.h"
 
 namespace wutong {
+namespace {
+
+constexpr Duration kMaxLowPriorityDelay = 100us;
+
+}  // namespace
 
 TimePoint EventLoop::ComputeDeadline(Duration timeout) const {
   if (timeout == Duration::max()) return TimePoint::max();
@@ -16,6 +21,12 @@ void EventLoop::Schedule(Waiter& waiter) {
   if (was_empty) OnWorkAdded();
 }
 
+void EventLoop::ScheduleWithLowPriority(Waiter& waiter) {
+  const bool was_idle = !HasReadyTasks();
+  low_priority_queue_.push_back(waiter);
+  if (was_idle) OnWorkAdded();
+}
+
 void EventLoop::ScheduleAt(Waiter& waiter, TimePoint deadline) {
   if (deadline == TimePoint::max()) return;
   waiter.deadline = deadline;
@@ -26,6 +37,10 @@ void EventLoop::ScheduleAt(Waiter& waiter, TimePoint deadline) {
 bool EventLoop::RunReadyTasks() {
   const TimePoint now = GetTime();
   while (!timers_.empty() && timers_.begin()->deadline <= now) Schedule(*timers_.begin());
+  if (!low_priority_queue_.empty() && (run_queue_.empty() || now >= low_priority_deadline_)) {
+    low_priority_deadline_ = now + kMaxLowPriorityDelay;
+    Schedule(low_priority_queue_.front());
+  }
   if (run_queue_.empty()) return false;
   IntrusiveList<Waiter> batch;
   batch.swap(run_queue_);

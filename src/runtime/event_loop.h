@@ -66,6 +66,8 @@ class EventLoop {
 
   // Removes `waiter` from its wait list and timer, and appends it to the run queue.
   void Schedule(Waiter& waiter);
+  // Appends `waiter` to the low-priority queue. See YieldToOtherTasks.
+  void ScheduleWithLowPriority(Waiter& waiter);
   // Schedules `waiter` at `deadline`, unless it is scheduled or destroyed earlier.
   void ScheduleAt(Waiter& waiter, TimePoint deadline);
 
@@ -73,7 +75,7 @@ class EventLoop {
   // Schedules the expired timers and resumes the coroutines that are then in the run queue; those
   // that they schedule wait for the next call. Returns whether any ran.
   bool RunReadyTasks();
-  bool HasReadyTasks() const { return !run_queue_.empty(); }
+  bool HasReadyTasks() const { return !run_queue_.empty() || !low_priority_queue_.empty(); }
   std::optional<TimePoint> GetNextDeadline() const;
   // Called when the run queue becomes non-empty or the next deadline becomes earlier.
   virtual void OnWorkAdded() {}
@@ -82,6 +84,8 @@ class EventLoop {
 
  private:
   IntrusiveList<Waiter> run_queue_;
+  IntrusiveList<Waiter> low_priority_queue_;
+  TimePoint low_priority_deadline_;  // From then on, its first task runs even if others are ready.
   boost::intrusive::multiset<Waiter, boost::intrusive::constant_time_size<false>> timers_;
   Metrics metrics_;
 };

@@ -40,6 +40,21 @@ class Sleep : public std::suspend_always {
   Waiter waiter_;
 };
 
+// `co_await YieldToOtherTasks()` divides a long computation into steps of some 20 µs, so that it
+// does not delay requests. The loop runs one such step per turn if nothing else is ready, and
+// otherwise one per 100 µs.
+class YieldToOtherTasks : public std::suspend_always {
+ public:
+  template <typename Promise>
+  void await_suspend(std::coroutine_handle<Promise> handle) {
+    waiter_.Bind(handle);
+    waiter_.loop->ScheduleWithLowPriority(waiter_);
+  }
+
+ private:
+  Waiter waiter_;
+};
+
 // A condition variable: `while (!predicate) co_await condition.Wait();`.
 class Condition {
  public:

@@ -45,6 +45,22 @@ TEST_F(SyncTest, TimersExpireInDeadlineOrderAndMaxDurationNeverExpires) {
   EXPECT_THAT(ids_, ElementsAre(2, 4, 0));
 }
 
+TEST_F(SyncTest, LowPriorityStepFollowsReadyTasksButIsNotStarved) {
+  const auto yield = []() -> Task<> { co_await YieldToOtherTasks(); };
+  const auto stay_ready = [](Duration duration) -> Task<> {
+    const EventLoop& loop = co_await GetCurrentLoop();
+    for (const TimePoint end = loop.GetTime() + duration; loop.GetTime() < end;)
+      co_await Sleep(0ns);
+  };
+  // The first step is due at once, and the second 100 µs later.
+  scope_.Spawn(RecordAfter(yield(), 1));
+  scope_.Spawn(RecordAfter(yield(), 2));
+  scope_.Spawn(RecordAfter(stay_ready(50us), 3));
+  scope_.Spawn(RecordAfter(stay_ready(1ms), 4));
+  simulator_.RunFor(1s);
+  EXPECT_THAT(ids_, ElementsAre(1, 3, 2, 4));
+}
+
 TEST_F(SyncTest, NotificationIsNotInlineAndSkipsCancelledWaiter) {
   scope_.Spawn(RecordAfter(WaitOnCondition(), 1));
   other_scope_.Spawn(RecordAfter(WaitOnCondition(), 2));

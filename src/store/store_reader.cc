@@ -11,6 +11,8 @@ namespace {
 
 constexpr size_t kMaxPageRowCount = 8192;
 constexpr size_t kMaxPageBytes = 4 * kMiB;
+// A whole page would block the event loop for about a millisecond.
+constexpr size_t kRowsPerStep = 32;
 
 BlockRange GetRemainder(BlockRange range, BlockNumber last) {
   return {last + 1, range.GetEnd() - (last + 1)};
@@ -75,6 +77,7 @@ Task<Result<Block>> StoreReader::Read(BlockSlice slice) {
 Task<Result<StoreReader::Listing>> StoreReader::ListRange(BlockRange range, size_t max_count) {
   CO_TRY(state_.disk.GetStatus());
   CO_TRY(ValidateRange(range));
+  if (max_count >= kRowsPerStep) co_await YieldToOtherTasks();
   Listing listing{.last = range.GetEnd() - 1};
   for (const auto& generation : state_.memtable.GetGenerations()) {
     auto position = generation->entries.lower_bound(range.first);
@@ -97,7 +100,8 @@ Task<Result<StoreReader::Listing>> StoreReader::ListRange(BlockRange range, size
   };
   IndexPage page = CO_TRY(state_.disk.RecordFailure(co_await RunBlocking(std::move(scan))));
   if (page.resume_key) listing.last = page.resume_key->low - 1;
-  for (auto& [key, value] : page.rows) {
+  for (size_t count = 0; auto& [key, value] : page.rows) {
+    if (++count % kRowsPerStep == 0) co_await YieldToOtherTasks();
     MergeIndexed(
         listing.entries[key.low],
         CO_TRY(DecodeEntry(std::move(value), state_.disk.GetSuperblock().data_page_count)));
@@ -116,23 +120,29 @@ Task<Result<ScanPage>> StoreReader::Scan(ScanRequest request) {
   Listing listing = CO_TRY(co_await ListRange(request.range, max_count));
 
   ScanPage page;
-  std::vector<Task<Result<Block>>> reads;
+  std::vector<Task<Result<Block>>> disk_reads;
+  std::vector<size_t> disk_read_indexes;
   size_t page_bytes = 0;
   for (auto& [number, found] : listing.entries) {
     if (found.entry.size == 0) continue;
-    if (page.blocks.size() + reads.size() == max_count || page_bytes >= kMaxPageBytes) {
+    if (page.blocks.size() == max_count || page_bytes >= kMaxPageBytes) {
       listing.last = number - 1;
       break;
     }
-    if (request.includes_data) {
-      page_bytes +=
-          std::max<size_t>(found.entry.size, CountDataPages(found.entry.size) * kPageSize);
-      reads.push_back(ReadBlock({number}, std::move(found)));
+    page.blocks.push_back({{number, 1}, found.entry.version});
+    if (!request.includes_data) continue;
+    if (page.blocks.size() % kRowsPerStep == 0) co_await YieldToOtherTasks();
+    page_bytes += std::max<size_t>(found.entry.size, CountDataPages(found.entry.size) * kPageSize);
+    if (found.entry.data.empty()) {
+      disk_read_indexes.push_back(page.blocks.size() - 1);
+      disk_reads.push_back(ReadBlock({number}, std::move(found)));
     } else {
-      page.blocks.push_back({{number, 1}, found.entry.version});
+      page.blocks.back() = CO_TRY(co_await state_.disk.ReadBlock({number}, std::move(found.entry)));
     }
   }
-  if (!reads.empty()) page.blocks = CO_TRY(co_await WhenAllSucceed(std::move(reads)));
+  std::vector<Block> blocks = CO_TRY(co_await WhenAllSucceed(std::move(disk_reads)));
+  for (size_t i = 0; i < blocks.size(); ++i)
+    page.blocks[disk_read_indexes[i]] = std::move(blocks[i]);
   page.remainder = GetRemainder(request.range, listing.last);
   co_return page;
 }
