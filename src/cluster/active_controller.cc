@@ -41,12 +41,9 @@ ActiveController::ActiveController(EventLoop& loop, RpcEndpoint& rpc, Controller
   draft_.tick = term.GetTick();
   for (const auto& [id, node] : draft_.nodes) {
     if (node.incarnation == 0) continue;
-    // Only a controller's failure explains a takeover. Another node's heartbeats were lost in it,
-    // so its silence counts from now.
-    detector_.AddIncarnation(node.incarnation, id, node.is_controller,
-                             node.is_controller ? term.GetLastRenewalBound() : loop.GetTime());
+    detector_.AddIncarnation(node.incarnation, id, node.is_controller, term.GetLastRenewalBound());
   }
-  detector_.RecordControllerStall(loop.GetTime());
+  detector_.RecordTakeover(loop.GetTime());
   EndIncarnationsBeforeLoss();
 
   Serve(&ActiveController::HandleJoin);

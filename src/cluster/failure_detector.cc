@@ -98,6 +98,14 @@ void FailureDetector::RecordControllerStall(TimePoint now) {
   for (auto& [incarnation, member] : members_) member.unused_renewal_count = 0;
 }
 
+// Only a controller's failure explains a takeover. The heartbeats of other nodes were lost in it.
+void FailureDetector::RecordTakeover(TimePoint now) {
+  RecordControllerStall(now);
+  for (auto& [incarnation, member] : members_) {
+    if (!member.is_controller) member.last_renewal = now;
+  }
+}
+
 bool FailureDetector::IsResponsive(Incarnation incarnation, TimePoint now) const {
   const auto entry = members_.find(incarnation);
   return entry != members_.end() && !entry->second.is_evicted && entry->second.last_contact &&
@@ -182,7 +190,7 @@ bool FailureDetector::EvictMostReportedNode(const std::vector<Report>& reports,
   }
   Log(LogLevel::kWarning, "evicting node {}: it and the nodes {} cannot reach each other",
       member.node, eviction.unreached_peers);
-  if (now > eviction.rejoin_time + 10min) eviction.count = 0;
+  if (now > eviction.rejoin_time + 1min) eviction.count = 0;
   eviction.rejoin_time = now;
   if (eviction.count++ > 0) {
     eviction.rejoin_time +=
@@ -207,8 +215,8 @@ std::vector<Incarnation> FailureDetector::ListExpired(TimePoint now) const {
     if (!IsRuleEnabled("fence_waits_for_lease")) timeout = kMaxHeartbeatGap;
     if (is_mass_failure && !member.is_evicted && !is_replaced) timeout += kMassFailureDelay;
     // A shortened lease only lapses, unless the node's fault lasts.
-    const TimePoint start =
-        member.is_evicted || member.misses_renewals ? member.lease_start : member.last_renewal;
+    const bool has_fault = member.is_evicted || member.misses_renewals;
+    const TimePoint start = has_fault ? member.lease_start : member.last_renewal;
     if (now >= start + timeout) expired.push_back(incarnation);
   }
   return expired;

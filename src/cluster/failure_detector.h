@@ -28,6 +28,8 @@ class FailureDetector {
   bool RecordReplacement(Incarnation incarnation, uint64_t join_id, TimePoint now);
   // Records that the controller has not been listening, so that silence until `now` proves nothing.
   void RecordControllerStall(TimePoint now);
+  // Records the start of the term, after the incarnations of the previous one have been added.
+  void RecordTakeover(TimePoint now);
 
   // The incarnation is fenced when its lease expires, and its node may rejoin at once.
   void StopRenewing(Incarnation incarnation) { members_.at(incarnation).is_evicted = true; }
@@ -52,7 +54,7 @@ class FailureDetector {
     bool is_controller = false;
     bool is_evicted = false;
     TimePoint last_renewal;
-    TimePoint lease_start;  // Before `last_renewal` if a report has shortened the lease.
+    TimePoint lease_start;  // Before `last_renewal` after a report or a takeover.
     std::optional<TimePoint> oldest_report_start;  // As of the last round.
     std::optional<TimePoint> last_contact;
     TimePoint steady_since;  // No heartbeat has been late since then.
