@@ -302,6 +302,8 @@ Task<> ClusterMember::SendHeartbeat(size_t controller_index, HeartbeatRequest re
   if (response->lease_duration > 0s && !has_given_up_lease_) {
     lease_deadline_ = std::max(lease_deadline_, send_time + response->lease_duration);
     ++renewal_count_;
+  } else if (renewal_count_ > 0) {
+    ++renewal_count_;  // Otherwise the loss of a few renewals would end them for good.
   }
   changed_.NotifyAll();
 }

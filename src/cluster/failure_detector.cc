@@ -69,8 +69,11 @@ Duration FailureDetector::RecordHeartbeat(Incarnation incarnation, const Heartbe
   // A process that has just resumed has not yet seen its disk requests complete.
   const bool has_disk_fault = !request.disk.is_making_progress && !is_late;
   if (member.is_evicted || member.misses_renewals || has_disk_fault) return 0s;
-  member.last_renewal = now;
-  if (is_late) member.oldest_report_start.reset();
+  // The reports since the last renewal have not shortened this lease, so they start again.
+  if (now - std::exchange(member.last_renewal, now) > kMaxHeartbeatGap) {
+    member.steady_since = now;
+    member.oldest_report_start.reset();
+  }
   member.lease_start = std::max(member.lease_start, member.oldest_report_start.value_or(now));
   return std::max<Duration>(0s, member.lease_start + kLeaseDuration - now);
 }

@@ -71,7 +71,8 @@ struct HeartbeatRequest {
   static constexpr MethodId kMethod = 2;
   using Response = HeartbeatResponse;
 
-  uint64_t renewal_count = 0;  // Of the renewals that the node has been able to use.
+  // Of the answers whose epoch the node has installed in time, from its first renewal on.
+  uint64_t renewal_count = 0;
   Version lower_bound = 0;
   DiskStatus disk;
   ResyncProgress resync;

@@ -181,6 +181,15 @@ TEST_P(PeerCallTest, EvictsNodeWithHungDiskUntilItRecovers) {
   EXPECT_TRUE(cluster_.WaitUntilHealthy());
 }
 
+TEST_P(PeerCallTest, KeepsNodeWhoseRenewalsWereLostForShortTime) {
+  simulator_.GetNetwork().GetOptions().reset_after_partition_probability = 1;
+  PartitionFromControllers(1);
+  simulator_.RunFor(1900ms);
+  simulator_.GetNetwork().Heal();
+  simulator_.RunFor(10s);
+  EXPECT_TRUE(ListFencedNodes().empty());
+}
+
 TEST_P(PeerCallTest, KeepsBusyNodes) {
   StartTraffic(/*delay=*/20s);
   simulator_.RunFor(1min);
