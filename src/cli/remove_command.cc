@@ -10,9 +10,9 @@ namespace {
 struct RemoveArguments {
   std::vector<std::string> paths;
   bool is_recursive = false;
-  // More threads delete little faster, and raise the latency of other calls.
-  size_t thread_count = 2;
-  size_t max_rate = 0;
+  size_t thread_count = 4;
+  // A higher rate raises the latency of other calls (journal/131-pacing-deletion.md).
+  size_t max_rate = 13'000;
 };
 
 Result<> RemovePaths(const RemoveArguments& arguments) {

@@ -103,9 +103,10 @@ class SharedDiskFileSystem final : public NodeFileSystem {
     std::vector<Task<Result<InodeNumber>>> unlinks;
     unlinks.reserve(names.size());
     for (const std::string& name : names) {
-      unlinks.push_back(runner_.RunUpdate<InodeNumber>(call, [&](Session& session, auto& pending) {
+      auto unlink = runner_.RunUpdate<InodeNumber>(call, [&](Session& session, auto& pending) {
         return UnlinkInBatch(session, parent, name, window, pending);
-      }));
+      });
+      unlinks.push_back(RunAfterDelay(std::move(unlink), GetUnlinkDelay(unlinks.size())));
     }
     co_return co_await WhenAll(std::move(unlinks));
   }

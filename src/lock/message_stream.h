@@ -52,7 +52,8 @@ class MessageStream : public std::enable_shared_from_this<MessageStream<Sent, Re
     if (is_closed_) return;
     unacknowledged_.push_back(std::move(message));
     expects_reply_ |= urgency == Urgency::kExpectsReply;
-    if (urgency != Urgency::kDeferred) return Flush();
+    if (urgency != Urgency::kDeferred || GetQueuedCount() - sent_count_ >= kMaxDeferredCount)
+      return Flush();
     if (call_time_ > TimePoint::min()) ScheduleCall(GetTime() + GetDeferralTime());
   }
 
@@ -92,6 +93,8 @@ class MessageStream : public std::enable_shared_from_this<MessageStream<Sent, Re
   }
 
  private:
+  // The peer handles a batch in one turn of its event loop.
+  static constexpr uint64_t kMaxDeferredCount = 64;
   static constexpr Duration kMinDeferralTime = 30ms;
   static constexpr Duration kDeferralTimePerNode = 4ms;
   static constexpr size_t kMaxSmallClusterSize = 30;
