@@ -86,7 +86,10 @@ class BlockServerImpl final : public BlockServer {
   }
 
   Task<Result<WriteBlocksResponse>> HandleWrite(Incarnation writer, WriteBlocksRequest request) {
-    for (const Block& block : request.blocks) CO_TRY(ValidateBlock(block));
+    for (const Block& block : request.blocks) {
+      CO_TRY(ValidateBlock(block));
+      if (!block.IsPresent()) recent_blocks_.EraseRange(block.range);
+    }
     CO_TRY(co_await server_.replicas.Write(writer, std::move(request)));
     const StoreUsage usage = server_.store.GetUsage();
     co_return WriteBlocksResponse{EncodeUtilization(usage.used_bytes, usage.capacity_bytes)};

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <boost/multi_index/hashed_index.hpp>
+#include <boost/multi_index/ordered_index.hpp>
 #include <boost/multi_index/sequenced_index.hpp>
 #include <boost/multi_index_container.hpp>
 
@@ -22,6 +22,14 @@ class RecentBlocks {
     return std::move(node.value());
   }
 
+  void EraseRange(BlockRange range) {
+    const auto& by_number = blocks_.get<1>();
+    for (auto block = by_number.lower_bound(range.first);
+         block != by_number.end() && range.Contains(block->range.first);) {
+      Extract((block++)->range.first);
+    }
+  }
+
   void Insert(Block block) {
     const size_t byte_count = GetMemoryBytes(block);
     if (blocks_.push_back(std::move(block)).second) byte_count_ += byte_count;
@@ -40,7 +48,7 @@ class RecentBlocks {
   size_t byte_count_ = 0;
   boost::multi_index_container<
       Block, boost::multi_index::indexed_by<boost::multi_index::sequenced<>,
-                                            boost::multi_index::hashed_unique<NumberOf>>>
+                                            boost::multi_index::ordered_unique<NumberOf>>>
       blocks_;
 };
 

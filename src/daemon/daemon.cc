@@ -2,7 +2,6 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
-#include <malloc.h>
 #include <sys/mman.h>
 #include <sys/resource.h>
 #include <systemd/sd-daemon.h>
@@ -35,12 +34,6 @@ void ConfigureProcess() {
   Log(LogLevel::kInfo,
       "process {}: raised_priority={} oom_exempt={} code_locked={} max_open_files={}", getpid(),
       has_priority, is_oom_exempt, is_code_locked, max_open_file_count);
-}
-
-// An arena per thread avoids contention, but their free memory adds about 20 MiB.
-void ConfigureAllocator(const NodeConfig& config) {
-  constexpr ByteSize kMaxSingleArenaBudget{128 * kMiB};
-  if (config.memory_budget <= kMaxSingleArenaBudget) mallopt(M_ARENA_MAX, 1);
 }
 
 void ConfigureLogging(const NodeConfig& config) {
@@ -150,7 +143,6 @@ Result<> RunDaemon(const NodeConfig& config) {
   TRY(CreateDirectories(config.runtime_directory));
   const OwnedDescriptor pid_file = TRY(LockPidFile(config.runtime_directory / kPidFile));
   ConfigureProcess();
-  ConfigureAllocator(config);
 
   RealEventLoopOptions loop_options;
   if (!config.uses_busy_polling) loop_options.max_poll_duration = 0ns;

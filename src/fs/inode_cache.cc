@@ -1,5 +1,6 @@
 #include "fs/inode_cache.h"
 
+#include "base/shrink_table.h"
 #include "fs/metadata_reader.h"
 
 namespace wutong {
@@ -35,6 +36,7 @@ void InodeCache::Erase(InodeNumber number) {
   inode_bytes_ -= cached->accounted_bytes;
   cached->unlink();
   inodes_.erase(number);
+  ShrinkIfSparse(inodes_);
 }
 
 std::optional<Block> InodeCache::CopyInlineFile(InodeNumber number) const {

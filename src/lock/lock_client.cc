@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <boost/unordered/unordered_flat_map.hpp>
 
+#include "base/shrink_table.h"
 #include "lock/cached_lock.h"
 #include "lock/master_router.h"
 
@@ -178,6 +179,7 @@ class CachingLockClient final : public LockClient, private MasterRouter::Listene
         !lock.has_idle_task) {
       --cached_count_;
       locks_.erase(BlockNumber{lock.name});
+      ShrinkIfSparse(locks_);
     }
   }
 

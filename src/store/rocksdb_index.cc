@@ -1,6 +1,7 @@
 #include <rocksdb/cache.h>
 #include <rocksdb/db.h>
 #include <rocksdb/filter_policy.h>
+#include <rocksdb/listener.h>
 #include <rocksdb/table.h>
 #include <rocksdb/utilities/table_properties_collectors.h>
 
@@ -129,6 +130,24 @@ class RocksDbIndex final : public Index {
   std::unique_ptr<rocksdb::DB> database_;
 };
 
+// The cache keeps the blocks of deleted files until others displace them. After a mass deletion
+// none do, so it is emptied once it has far more bytes than the database.
+class DeadBlockEraser final : public rocksdb::EventListener {
+ public:
+  explicit DeadBlockEraser(std::shared_ptr<rocksdb::Cache> cache) : cache_(std::move(cache)) {}
+
+  void OnCompactionCompleted(rocksdb::DB* database, const rocksdb::CompactionJobInfo&) override {
+    uint64_t live_bytes = 0;
+    if (database->GetIntProperty(rocksdb::DB::Properties::kLiveSstFilesSize, &live_bytes) &&
+        cache_->GetUsage() > (2 * live_bytes) + kMiB) {
+      cache_->EraseUnRefEntries();
+    }
+  }
+
+ private:
+  std::shared_ptr<rocksdb::Cache> cache_;
+};
+
 rocksdb::Options MakeOptions(size_t memory_budget_bytes) {
   const size_t write_buffer_bytes = std::clamp(memory_budget_bytes / 4, kMiB, 64 * kMiB);
 
@@ -144,6 +163,7 @@ rocksdb::Options MakeOptions(size_t memory_budget_bytes) {
 
   rocksdb::Options options;
   options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(table));
+  options.listeners.push_back(std::make_shared<DeadBlockEraser>(table.block_cache));
   options.create_if_missing = true;
   options.write_buffer_size = write_buffer_bytes;
   options.memtable_whole_key_filtering = true;
