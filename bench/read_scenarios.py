@@ -26,6 +26,10 @@ MODULES_PER_DIRECTORY = 100
 START_UP_RUN_COUNT = 21
 # Longer than the delay before an unlinked inode is freed, and than a store checkpoint.
 SETTLING_SECONDS = 10
+# Longer than the expiry of tombstones, the compaction after it and the return of free memory.
+CYCLE_SETTLING_SECONDS = 40
+# Every interval includes a store checkpoint.
+PUBLISH_SECONDS = 5
 
 
 def time_command(*arguments: object, environment: dict[str, str] | None = None) -> float:
@@ -56,7 +60,8 @@ class Cluster:
         return self.mounts[-1] / f"bench-{report['seed']}", report["per_second"]
 
     def remove_tree(self, tree: Path) -> float:
-        return time_command(self.options.wutong, "rm", "-r", "--rate", self.options.rate, tree)
+        rate_option = [] if self.options.rate is None else ["--rate", self.options.rate]
+        return time_command(self.options.wutong, "rm", "-r", *rate_option, tree)
 
     def remove_tree_with_rm(self, tree: Path, process_count: int) -> float:
         """Divides the subdirectories among `rm -rf` processes, which rotate over the mounts."""
@@ -81,17 +86,19 @@ class Cluster:
 
 
 def measure_walks(cluster: Cluster) -> None:
-    """du, ls -lR, find and wutong rm -r on a cold node, at a tenth of the counts and at the counts."""
+    """du, ls -lR, find and wutong rm -r at a tenth of the counts and at the counts."""
     options = cluster.options
     for divisor in (10, 1):
         file_count = options.files // divisor
         directory_count = max(options.directories // divisor, 1)
         tree, create_rate = cluster.create_tree(file_count, directory_count)
+        # Otherwise only the small tree would be in the cache from the preceding walk.
+        ls_tree, find_tree = (mount / tree.name for mount in cluster.mounts[:2])
         print_report(
             files=file_count, directories=directory_count, create_per_second=create_rate,
-            cold_du_per_second=file_count / time_command("du", "-s", tree),
-            second_ls_per_second=file_count / time_command("ls", "-lRU", tree),
-            find_per_second=file_count / time_command("find", tree, "-name", "*.tmp"),
+            du_per_second=file_count / time_command("du", "-s", tree),
+            ls_per_second=file_count / time_command("ls", "-lRU", ls_tree),
+            find_per_second=file_count / time_command("find", find_tree, "-name", "*.tmp"),
             remove_per_second=file_count / cluster.remove_tree(tree),
             peak_resident_mib=get_resident_mib(options.cluster, len(cluster.mounts) - 1,
                                                is_peak=True))
@@ -106,7 +113,7 @@ def measure_deletion(cluster: Cluster) -> None:
 
     def measure_p99() -> float:
         report = cluster.publish_files(cluster.mounts, "--rate", options.publish_rate,
-                                       "--seconds", 3)
+                                       "--seconds", PUBLISH_SECONDS)
         published_trees.append(cluster.mounts[0] / f"bench-{report['seed']}")
         return round(float(report["p99_ms"]), 1)
 
@@ -139,7 +146,7 @@ def measure_cycles(cluster: Cluster) -> None:
         tree, create_rate = cluster.create_tree(options.files, options.directories)
         full_mib = cluster.get_usage()["used_mib"]
         remove_rate = options.files / cluster.remove_tree(tree)
-        time.sleep(SETTLING_SECONDS)
+        time.sleep(CYCLE_SETTLING_SECONDS)
         print_report(cycle=cycle, create_per_second=create_rate, remove_per_second=remove_rate,
                      full_used_mib=full_mib, **cluster.get_usage())
 
@@ -191,7 +198,7 @@ def main() -> None:
     parser.add_argument("--files", type=int, default=1_000_000)
     parser.add_argument("--directories", type=int, default=1000)
     parser.add_argument("--file-size", type=int, default=1024, help="in bytes")
-    parser.add_argument("--rate", type=int, default=0, help="for `wutong rm`")
+    parser.add_argument("--rate", type=int, help="for `wutong rm`")
     parser.add_argument("--rm-processes", type=int, default=0,
                         help="`deletion` uses this many `rm -rf` instead of `wutong rm`")
     parser.add_argument("--publish-rate", type=int, default=1000, help="during `deletion`")
