@@ -17,8 +17,9 @@ class Allocator {
             GroupSelector& groups)
       : membership_(membership), locks_(locks), log_(log), metadata_(metadata), groups_(groups) {}
 
-  // The rights that a node holds on a new inode before any transaction names it.
-  static constexpr LockRights kNewInodeRights = kModeX | kOpen | kNameRead;
+  // The rights that a node holds on a new inode before any transaction names it. A directory also
+  // needs kNameRead; on a file no peer would revoke that, and the lock would outlive the inode.
+  static constexpr LockRights kNewInodeRights = kModeX | kOpen;
 
   // The inode's lock has usually been requested ahead.
   Task<Result<InodeNumber>> AllocateInode();

@@ -49,11 +49,12 @@ class NameInsertion {
   }
 
   // No other node can name the new inode yet, so its lock is outside the lock order.
-  Task<Result<LockedInode>> LockNewInodeAndName(InodeNumber number = 0) {
+  Task<Result<LockedInode>> LockNewInodeAndName(InodeNumber number = 0, bool is_directory = false) {
     if (number == 0) number = CO_TRY(co_await session_.allocator.AllocateInode());
+    const LockRights rights = Allocator::kNewInodeRights | (is_directory ? kNameRead : 0);
     LockedInode child =
         IsRuleEnabled("new_inode_locks")
-            ? CO_TRY(co_await LockInodeBlock(session_, {number, Allocator::kNewInodeRights}))
+            ? CO_TRY(co_await LockInodeBlock(session_, {number, rights}))
             : LockedInode{{}, *session_.inodes.Insert(MakeTombstone({number, 1}, 0))};
     CO_TRY(co_await LockAbsentName());
     co_return child;
@@ -122,7 +123,8 @@ Task<Result<Entry>> MakeInode(Session& session, InodeNumber parent, const std::s
   NameInsertion insertion(session, parent, name);
   const InodeNumber number =
       S_ISDIR(request.mode) ? CO_TRY(co_await session.allocator.AllocateDirectoryInode()) : 0;
-  const LockedInode child = CO_TRY(co_await insertion.LockNewInodeAndName(number));
+  const LockedInode child =
+      CO_TRY(co_await insertion.LockNewInodeAndName(number, S_ISDIR(request.mode)));
   CO_TRY(CheckNotAbandoned(pending.call));
   child.GetInode() = BuildInode(session, request, insertion.GetLocked(parent).GetInode());
   co_return co_await insertion.CommitDurably(child, pending);

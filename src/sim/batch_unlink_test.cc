@@ -57,6 +57,13 @@ TEST_F(BatchUnlinkTest, NeedsOneLockPerFileAndSharesLogRecords) {
   EXPECT_LT(farm_.SumMetric("wal_records_total") - record_count, 8);
 }
 
+TEST_F(BatchUnlinkTest, LeavesNoLockOnFreedFiles) {
+  EXPECT_GE(farm_.SumMetric("lock_client_locks"), kFileCount);
+  EXPECT_EQ(farm_.WaitForCall(StartBatch(names_)).value(), std::vector(kFileCount, 0));
+  farm_.RunFor(10s);
+  EXPECT_LT(farm_.SumMetric("lock_client_locks"), kFileCount / 2);
+}
+
 TEST_F(BatchUnlinkTest, RemovingEmptiedDirectoryNeedsNoMessagePerTombstone) {
   EXPECT_EQ(farm_.WaitForCall(StartBatch(names_)).value(), std::vector(kFileCount, 0));
   farm_.RunFor(1s);
