@@ -55,6 +55,11 @@ Result<> NodeProcess::Launch() {
   TRY(CreateDirectories(config_.runtime_directory));
   std::vector<std::string> arguments = {std::filesystem::read_symlink("/proc/self/exe"), "node",
                                         "run", "--config", config_path_};
+  // Huge pages save page faults and disk request segments, at a few MiB per process. jemalloc reads
+  // the setting only at exec.
+  if (config_.memory_budget.bytes >= 256 * kMiB) {
+    arguments.insert(arguments.begin(), {"env", "MALLOC_CONF=thp:always"});
+  }
   child_pid_ = TRY(StartChildProcess(
       {.arguments = std::move(arguments), .log_path = config_.runtime_directory / kLogFile}));
   return {};
