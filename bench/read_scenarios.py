@@ -105,7 +105,7 @@ def measure_walks(cluster: Cluster) -> None:
 
 
 def measure_deletion(cluster: Cluster) -> None:
-    """Publish latency on all nodes before, during and after the deletion of the files."""
+    """Publish latency on all nodes before and during the deletion of the files."""
     options = cluster.options
     empty_mib = cluster.get_usage()["used_mib"]
     tree, _ = cluster.create_tree(options.files, options.directories)
@@ -126,8 +126,6 @@ def measure_deletion(cluster: Cluster) -> None:
                     if options.rm_processes else executor.submit(cluster.remove_tree, tree))
         while not deletion.done():
             deletion_p99s.append(measure_p99())
-    time.sleep(SETTLING_SECONDS)
-    idle_p99s += [measure_p99() for _ in range(3)]
     for published_tree in published_trees:
         cluster.remove_tree(published_tree)
     time.sleep(SETTLING_SECONDS)

@@ -12,7 +12,7 @@ struct RemoveArguments {
   bool is_recursive = false;
   size_t thread_count = 4;
   // A higher rate raises the latency of other calls (journal/131-pacing-deletion.md).
-  size_t max_rate = 13'000;
+  size_t max_rate = 12'000;
 };
 
 Result<> RemovePaths(const RemoveArguments& arguments) {

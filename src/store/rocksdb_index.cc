@@ -175,6 +175,8 @@ rocksdb::Options MakeOptions(size_t memory_budget_bytes) {
   // Compacts a file with 8,192 deletions among 16,384 consecutive keys, which would slow scans.
   options.table_properties_collector_factories.push_back(
       rocksdb::NewCompactOnDeletionCollectorFactory(16384, 8192));
+  // Otherwise the fsync of a new file writes all of it at once, and delays the journal's flushes.
+  options.bytes_per_sync = 256 * kKiB;
   options.max_open_files = 512;
   options.max_file_opening_threads = 1;
   options.skip_stats_update_on_db_open = true;
