@@ -159,7 +159,7 @@ def test_26_memory_levels_off_under_churn(create_cluster):
     cluster = create_cluster(settings={"memory_budget": "64M"})
     mount = cluster.mounts[0]
     usages = []
-    for round_index in range(select_size(6, 200)):
+    for round_index in range(select_size(6, 400)):
         start = time.monotonic()
         directories = [mount / f"{round_index}.{index}" for index in range(4)]
         for directory in directories:

@@ -11,8 +11,8 @@ namespace {
 // Offsets 0 and 1 are those of "." and "..".
 constexpr uint64_t kFirstEntryOffset = 2;
 constexpr uint32_t kFirstPageBlockCount = 128;
-constexpr uint32_t kPageBlockCount = 512;
-constexpr size_t kBucketsPerStep = 32;
+constexpr uint32_t kPageBlockCount = 256;
+constexpr size_t kBucketsPerStep = 16;
 // A listing of cached buckets is sorted in one step, which blocks the event loop.
 constexpr size_t kMaxSortedBucketCount = 32768;
 

@@ -12,7 +12,7 @@ namespace {
 constexpr size_t kMaxPageRowCount = 8192;
 constexpr size_t kMaxPageBytes = 4 * kMiB;
 // A whole page would block the event loop for about a millisecond.
-constexpr size_t kRowsPerStep = 32;
+constexpr size_t kRowsPerStep = 16;
 
 BlockRange GetRemainder(BlockRange range, BlockNumber last) {
   return {last + 1, range.GetEnd() - (last + 1)};
