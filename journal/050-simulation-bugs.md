@@ -73,6 +73,20 @@ among 64 readers without the cooperative cache, one run each:
 The remainder is the floor of one block per reader: 64 MiB are 2 s at 32 MiB/s. Removing it needs
 smaller reads, or pacing by the sender. The fix was not measured on real machines.
 
+The sender now paces itself ([112](112-send-window.md)).
+
+## A million seeds
+
+The seeds 10,000,000 to 10,999,999 at commit b4b4228 made 1.02 billion calls. Ten failed, from four causes. No call returned wrong
+data, and none lost a confirmed write.
+
+| | Seeds | Symptom | Cause | Fix | Regression test |
+| --- | --- | --- | --- | --- | --- |
+| 21 | 10110742 and six more | `fsck` called intact data absent, **and planned the file's deletion**. | Its group was unavailable for a few seconds, after late evictions. | Such a path is unavailable, and has no repair. | `AnUnavailableGroupCausesNoRepair` |
+| 22 | 10511106 | Replicas differed in a block of stored locks. | A new master discarded them before it had the previous master's report, so its tombstone had the same version as the block. A lower version would have leaked it. | Discard after the rebuild. | `NextMasterDiscardsStoredLocks` |
+| 23 | 10534213 | A resync stopped for over 2 minutes. | The throttle charged each request that was in flight on a slow disk four times its duration, and the next one waited 124 s. | The delay is at most 2 s. | `SlowRequestDelaysNextOneByBoundedTime` |
+| 24 | 10962740 | A fenced writer got `EIO`, although no peer had changed the file. | A peer's close meant to rewrite data that had lost a replica. The data had been truncated, and the empty commit changed the data version. | No commit without data. | `CloseThatRewritesNothingKeepsWritesOfFencedPeer` |
+
 ## Long run
 
 At commit 0bfbc2b, the seeds 4,000,000 to 4,099,999 are clean: 67 million calls in 2 million simulated

@@ -29,8 +29,8 @@ that the end which stays may be without a lease for a few tenths of a second.
 
 On real processes, 16 cuts of one link stalled the others for at most 4.2 s, and one-way partitions for at most 4.3 s.
 
-**The 13.7 s stall** of journal 076 was not reproduced as such, in 16 erased or rolled-back disks on that code (at most 3.4 s).
-Its guessed cause was: eight cuts of 3.1 to 3.5 s each evicted a node around the time of the repair, and that node's calls then stalled
+**The 13.7 s stall** of journal 076 was not reproduced as such, in 18 erased or rolled-back disks on that code (at most 3.4 s).
+Its guessed cause does exist: eight cuts of 3.1 to 3.5 s each evicted a node around the time of the repair, and that node's calls then stalled
 for 7 to 37 s on a working network, because it could not rejoin for 10 s, doubling. The campaign attributes such a call to the next
 fault if they overlap. An evicted node now rejoins as soon as the peers of its reports answer its probes, and not before, so a
 link that stays cut stalls the others once and not every 160 s. The same cuts then cost it 3.9 to 4.3 s. A second and third
@@ -44,5 +44,5 @@ only while no request at all completes.
   could never use one. A cut of 1.3 s fenced it, once in 1,536 runs. Any answer now counts.
 - `KeepsNodesThatAreStarvedOfCpu` failed on 32 of 600 seeds, and passed only because its ten seeds were lucky. A node that paused
   for 2 s right after the active controller had paused was fenced for the sum. Only a controller's failure explains a takeover,
-  so other nodes now get a whole lease after one: 0 of 1,200 seeds. A cold start takes 1.2 s longer. Exempting restarted nodes
-  won that back, but fenced the nodes of one power loss in different epochs, and was dropped.
+  so other nodes now get a whole lease after one: 0 of 1,200 seeds. A cold start takes about 1 s longer. Exempting restarted nodes
+  fenced the nodes of one power loss in different epochs, and was dropped.

@@ -20,7 +20,7 @@ connection with an overdue frame sends no further one. 8 MiB/s are always allowe
 | The same: seconds | 47 | 41, 37 | 48, 37, 32 |
 | 600 Mbit/s, 256 MiB: fences; seconds | 0; 20.6 | | 0; 19.7 |
 
-The active controller still changed twice during the first of the final runs, because etcd's election timeout is 250 ms.
+The active controller still changed twice during the first of the final runs, probably because etcd's election timeout is 250 ms.
 
 On loopback, calls of 1 MiB with 8 in flight gave 2,900 to 3,400 MiB/s before and 2,500 to 3,000 MiB/s after, in three alternating
 runs on a machine with a load average of 40, which cannot resolve a cost of a few percent.
