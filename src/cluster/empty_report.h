@@ -5,8 +5,13 @@
 #include <vector>
 
 #include "base/ids.h"
+#include "runtime/event_loop.h"
 
 namespace wutong {
+
+// The limits on how long a lock master relies on the controller before it asks each client.
+inline constexpr Duration kMinRelayTimeout = 1500ms;
+inline constexpr Duration kMaxRelayTimeout = 30s;
 
 // Covers each group whose `primary_epoch`, in the map of `last_epoch`, is at least `first_epoch`:
 // the sender holds no lock in it, and its logged blocks are home.

@@ -6,7 +6,7 @@ namespace wutong {
 namespace {
 
 constexpr Duration kMaxCollectionTime = 500ms;
-constexpr Duration kReportLifetime = 10s;
+constexpr Duration kReportLifetime = kMaxRelayTimeout + 10s;
 
 }  // namespace
 

@@ -4,10 +4,13 @@
 #include <limits>
 #include <numeric>
 
+#include "lock/report_collection.h"
+
 namespace wutong::lock_internal {
 namespace {
 
 constexpr size_t kMaxLocksPerReport = 8192;
+constexpr Duration kPublishRetryInterval = 500ms;
 constexpr Epoch kUnknownEpoch = std::numeric_limits<Epoch>::max();
 
 ResponseTask<ProbeRequest> AnswerProbe(CallHeader /*header*/, ProbeRequest /*request*/) {
@@ -185,7 +188,14 @@ Task<> MasterRouter::ReportToNewMasters(std::vector<GroupId> groups, EmptyReport
   }
   is_starting_reports_ = false;
   report.highest_version = membership_.GetVersionClock().GetHighest();
-  if (co_await membership_.PublishEmptyReport(report)) co_return;
+  EventLoop& loop = membership_.GetLoop();
+  const TimePoint last_retry_time = loop.GetTime() +
+                                    ComputeRelayTimeout(membership_.GetMap(), report.first_epoch) -
+                                    kMinRelayTimeout;
+  for (;; co_await Sleep(kPublishRetryInterval)) {
+    if (co_await membership_.PublishEmptyReport(report)) co_return;
+    if (loop.GetTime() >= last_retry_time) break;
+  }
   for (const GroupId group : groups) {
     if (has_same_master(group)) ResendRelayedReport(group);
   }

@@ -7,9 +7,9 @@
 namespace wutong::lock_internal {
 namespace {
 
-constexpr Duration kRelayTimeout = 1500ms;
-constexpr Duration kRelayRetryInterval = 100ms;
-constexpr Duration kRequestInterval = 1s;
+// Each of this many groups adds kMinRelayTimeout. One node masters about kHomeGroupCount.
+constexpr size_t kGroupsPerTimeoutStep = 4 * kHomeGroupCount;
+constexpr int kRelayAttemptCount = 15;
 
 // Returns whether every live client has published its report. Some may have excluded groups.
 bool ApplyReports(Membership& membership, const CollectedEmptyReports& reports,
@@ -31,8 +31,8 @@ bool ApplyReports(Membership& membership, const CollectedEmptyReports& reports,
 }
 
 Task<> CollectRelayedReports(Membership& membership, Epoch primary_epoch,
-                             const GroupMasters& masters) {
-  for (;; co_await Sleep(kRelayRetryInterval)) {
+                             const GroupMasters& masters, Duration retry_interval) {
+  for (;; co_await Sleep(retry_interval)) {
     std::vector<GroupId> groups;
     for (const auto& [group, master] : masters) {
       if (!master->IsRebuilt()) groups.push_back(group);
@@ -45,13 +45,24 @@ Task<> CollectRelayedReports(Membership& membership, Epoch primary_epoch,
 
 }  // namespace
 
+Duration ComputeRelayTimeout(const ClusterMap& map, Epoch primary_epoch) {
+  const size_t group_count = std::ranges::count_if(map.groups, [&](const GroupRecord& group) {
+    return group.primary_epoch >= primary_epoch || !group.GetPrimary();
+  });
+  return std::min<Duration>(kMinRelayTimeout * (1 + (group_count / kGroupsPerTimeoutStep)),
+                            kMaxRelayTimeout);
+}
+
 Task<> CollectReports(Membership& membership, Epoch primary_epoch, GroupMasters masters) {
-  if (co_await RunWithTimeout(CollectRelayedReports(membership, primary_epoch, masters),
-                              kRelayTimeout)) {
-    co_await Sleep(kRequestInterval);
+  const Duration timeout = ComputeRelayTimeout(membership.GetMap(), primary_epoch);
+  const Duration request_interval = timeout * 2 / 3;
+  if (co_await RunWithTimeout(
+          CollectRelayedReports(membership, primary_epoch, masters, timeout / kRelayAttemptCount),
+          timeout)) {
+    co_await Sleep(request_interval);
   }
   // A request is dropped by a client that has not installed `primary_epoch` yet.
-  for (; !masters.empty(); co_await Sleep(kRequestInterval)) {
+  for (; !masters.empty(); co_await Sleep(request_interval)) {
     std::erase_if(masters, [](const auto& entry) { return !entry.second->RequestReports(); });
   }
 }
