@@ -4,6 +4,8 @@ import random
 import subprocess
 import time
 
+CONTROLLER_COUNT = 3  # The first nodes.
+
 
 def list_other_nodes(cluster, nodes):
     return [index for index in range(cluster.node_count) if index not in nodes]
@@ -103,6 +105,9 @@ def draw_faults(cluster, kinds, generator: random.Random):
             active = cluster.get_active_controller()
             if generator.random() < 0.3 and active not in nodes:
                 nodes[0] = active
+            # The same partition, named by the side that has no majority of the controllers.
+            if kind == "isolate_two" and max(nodes) < CONTROLLER_COUNT:
+                nodes = list_other_nodes(cluster, nodes)
             # Shorter than a lease, close to the fence, or well past it.
             bounds = generator.choice([(0.1, 2.5), (2.5, 4), (4, 9), (4, 9)])
             yield kind, nodes, generator.uniform(*bounds)
