@@ -4,7 +4,12 @@
 `store_benchmark DIRECTORY range_discard` discards 4 million rows with one tombstone, beside 16 writers of
 32 KiB log records, with 20 MiB of memory.
 
-RESULTS
+| Three alternating runs on 8 cores | Longest write | Writes/s | Rows gone after |
+| --- | --- | --- | --- |
+| One checkpoint | 6.8, 9.8, 8.4 s | 38 to 54 | 6.9 to 9.8 s |
+| Several checkpoints | 0.67, 0.42, 0.20 s | 2,500 to 2,800 | 9.7 to 11.1 s |
+
+The writers fill the journal in well under a second, so they still wait for single checkpoints.
 
 **Choice.** A checkpoint sweeps about 32,000 rows per generation, and stores the remaining ranges in the
 group's row. Reads already hid those rows. Two things had assumed that they were gone:
