@@ -26,3 +26,15 @@ a directory that has just changed, and its only descriptor bypasses the page cac
   operations. With polling, the old code had 1,019 `stale` and 3,289 `missing` reads in 250,818.
 - The wait for a caller ends with `INC_EPOCH` after 100 ms, which detached a tmpfs on a subdirectory. The node now reads its mount
   table first, and waits instead, as on older kernels.
+
+## Cost
+
+FUSE requests per operation on three nodes, one thread, three alternating runs. No peer waited for a caller in any of them, and the
+count of invalidations did not change.
+
+| Operation | Before | After |
+| --- | --- | --- |
+| Create, write, close and rename, from one node | 8.003 | 8.003 |
+| The same from three nodes in one directory | 8.72 to 8.80 | 8.72 to 8.80 |
+| A miss, then a read of an asset | 3.161 | 3.161 |
+| Rewrite on one node, read on the next | 12.03 to 12.04 | 12.03 to 12.04 |

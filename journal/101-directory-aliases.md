@@ -21,5 +21,14 @@ The trackers of names and attributes count each node as an inode. A revoke goes 
 invalidates its name under the other nodes, which give no timeouts meanwhile. The table of nodes was cleared at 50,000
 directories; it now follows the kernel's `FORGET`s, at 24 bytes per directory that the kernel caches plus hash table slack.
 
+A stress run moves three directories among three parents from both nodes, while six kinds of call use them (15 s per run):
+
+| Version | `ESTALE` |
+| --- | --- |
+| Proxies | 2,326 in 21,718 calls |
+| Aliases; an attempt without a retry counts as a success | 31 in 39,518 |
+| Only the thread's next request confirms; no move while another lookup's reply is pending | 30 in 65,523 |
+| A local rename of a directory with aliases confirms no node, since a trace showed that the kernel had moved another one | 0 in 241,740 |
+
 **Not solved.** If the retry's own path starts in the moved directory, its permission check looks like a success, and the second
 attempt can fail too.

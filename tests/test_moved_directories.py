@@ -3,12 +3,13 @@ would need to move its own entry."""
 
 import contextlib
 import os
+import random
 import time
 
 import pytest
 
 from local_cluster import FULL_TIMEOUT_AGE
-from posix_support import requires_root, run_command
+from posix_support import requires_root, run_command, run_in_parallel
 from starved_caller import StarvedCaller
 from test_kernel_caches import cache_name
 
@@ -106,3 +107,36 @@ def test_old_and_new_kernel_inode_of_directory_stay_coherent(shared_cluster, tre
                 run_command("sh", "-c", command, cwd=view)
                 states = list(map(describe_view, views))
                 assert states[0] == states[1] == states[2] != old_states[0], (view, command)
+
+
+def test_calls_that_race_with_moves_on_both_nodes(directories):
+    local, peer, _ = directories
+    for parent in "abc":
+        (local / parent).mkdir()
+    (local / "a/shot/frames").mkdir(parents=True)
+    (local / "a/notes").touch()
+    deadline = time.monotonic() + 4
+
+    def draw_path(root, name):
+        return root / random.choice("abc") / name
+
+    def move_name(root, name):
+        draw_path(root, name).rename(draw_path(root, name))
+
+    def hold_directory_open():
+        with open_directory(draw_path(local, "shot/frames")) as descriptor:
+            time.sleep(0.01)
+            assert os.listdir(descriptor) == []
+
+    def count_successes(call):
+        count = 0
+        while time.monotonic() < deadline:
+            with contextlib.suppress(FileNotFoundError):
+                call()
+                count += 1
+        return count
+
+    assert all(run_in_parallel(count_successes, [
+        lambda: move_name(peer, "shot"), lambda: move_name(local, "shot"),
+        lambda: move_name(local, "notes"), lambda: draw_path(local, "shot").stat(),
+        lambda: draw_path(local, "shot/log").touch(), hold_directory_open]))

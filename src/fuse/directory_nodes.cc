@@ -1,6 +1,7 @@
 #include "fuse/directory_nodes.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/safety_rules.h"
 #include "fuse/cache_policy.h"
@@ -33,6 +34,7 @@ DirectoryNodes::Selection DirectoryNodes::AcquireNode(InodeNumber directory, Fus
   const Selection selection = SelectNode(directory, parent, thread_id);
   Node& node = nodes_[selection.node];
   node.parent = parent;
+  node.is_confirmed = !selection.is_attempt;
   ++node.lookup_count;
   return selection;
 }
@@ -51,30 +53,28 @@ DirectoryNodes::Selection DirectoryNodes::SelectNode(InodeNumber directory, Fuse
     is_under_other_parent_node |= ResolveNode(found->second.parent) == ResolveNode(parent);
   }
   if (candidate == 0 || !IsRuleEnabled("directory_aliases")) return {directory};
-  if (is_under_parent && std::ranges::count(attempts_, candidate, &Attempt::node) == 0) {
-    return {candidate};
-  }
+  if (is_under_parent && nodes_.at(candidate).is_confirmed) return {candidate};
 
   // A thread with an unconfirmed attempt may be in its only retry, whichever directory failed.
-  const auto attempt = std::ranges::find(attempts_, thread_id, &Attempt::thread_id);
-  if (attempt == attempts_.end() && thread_id != 0 &&
+  if (thread_id != 0 && std::ranges::count(attempts_, thread_id, &Attempt::thread_id) == 0 &&
       (is_under_parent || (!is_under_other_parent_node && CanMove(candidate, parent)))) {
-    attempts_.push_back({thread_id, candidate, loop_.GetTime() + kAttemptTimeout});
+    attempts_.push_back({thread_id, candidate, parent, loop_.GetTime() + kAttemptTimeout});
     return {candidate, /*is_attempt=*/true};
   }
   if (is_under_parent) nodes_.at(candidate).parent = kUnknownParent;
-  if (attempt != attempts_.end() && attempt->node == candidate) attempt->node = 0;
   return {CreateAlias(directory)};
 }
 
-// The kernel fails with ELOOP, and does not retry, if its entry of `node` is above `parent`.
-bool DirectoryNodes::CanMove(FuseNodeId node, FuseNodeId parent) const {
+bool DirectoryNodes::CanMove(FuseNodeId node, FuseNodeId parent) {
+  // The kernel fails with ELOOP, and does not retry, if its entry of `node` is above `parent`.
   for (int count = 0; parent != kRootInode; ++count) {
     const auto found = nodes_.find(parent);
     if (parent == node || found == nodes_.end() || count == kMaxAncestorCount) return false;
     parent = found->second.parent;
   }
-  return true;
+  // The caller of an earlier lookup would move the entry back when it applies its reply.
+  return !replies_.CheckReplies(
+      [node](const PendingReply& reply) { return reply.inode == node && reply.is_directory; });
 }
 
 FuseNodeId DirectoryNodes::CreateAlias(InodeNumber directory) {
@@ -102,24 +102,30 @@ void DirectoryNodes::RecordForget(FuseNodeId node, uint64_t lookup_count) {
 void DirectoryNodes::RecordRename(InodeNumber inode, FuseNodeId old_parent, FuseNodeId parent) {
   for (const FuseNodeId node : ListNodes(inode)) {
     const auto found = nodes_.find(node);
-    if (found == nodes_.end() || found->second.parent != old_parent) continue;
-    found->second.parent = parent;
-    return ConfirmMove(node);
+    if (found == nodes_.end()) continue;
+    const bool was_under_old_parent = found->second.parent == old_parent;
+    if (was_under_old_parent) found->second.parent = parent;
+    // The request does not say which of several nodes the kernel has moved.
+    found->second.is_confirmed = was_under_old_parent && !HasAliases(inode);
   }
 }
 
 void DirectoryNodes::RecordRequest(uint32_t thread_id, FuseNodeId node, bool is_path_walk) {
   if (attempts_.empty()) return;
   const TimePoint now = loop_.GetTime();
-  // No retry has followed these, so their moves have succeeded.
-  std::erase_if(attempts_, [=](const Attempt& attempt) {
-    return (attempt.deadline < now && !attempt.request_time) ||
-           (attempt.thread_id == thread_id && !is_path_walk);
+  if (const auto attempt = std::ranges::find(attempts_, thread_id, &Attempt::thread_id);
+      attempt != attempts_.end() && (attempt->deadline >= now || attempt->request_time)) {
+    attempt->request_time = now;
+    const bool has_succeeded = std::exchange(attempt->node, 0) == node;
+    const auto found = nodes_.find(node);
+    if (has_succeeded && found != nodes_.end() && found->second.parent == attempt->parent) {
+      found->second.is_confirmed = true;
+    }
+    if (has_succeeded || !is_path_walk) attempts_.erase(attempt);
+  }
+  std::erase_if(attempts_, [now](const Attempt& attempt) {
+    return attempt.deadline < now && !attempt.request_time;
   });
-  const auto attempt = std::ranges::find(attempts_, thread_id, &Attempt::thread_id);
-  if (attempt == attempts_.end()) return;
-  attempt->request_time = now;
-  if (attempt->node == node) ConfirmMove(node);
 }
 
 void DirectoryNodes::RecordReply(uint32_t thread_id) {
@@ -134,10 +140,6 @@ void DirectoryNodes::ExtendAttempts(FuseNodeId node) {
     if (attempt.node != node) continue;
     attempt.deadline = std::max(attempt.deadline, loop_.GetTime() + kAttemptTimeout);
   }
-}
-
-void DirectoryNodes::ConfirmMove(FuseNodeId node) {
-  std::erase_if(attempts_, [node](const Attempt& attempt) { return attempt.node == node; });
 }
 
 }  // namespace wutong

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "fs/file_system.h"
+#include "fuse/pending_replies.h"
 
 namespace wutong {
 
@@ -17,11 +18,11 @@ using FuseNodeId = uint64_t;
 //
 // The kernel keeps one entry per directory node, and moves it when a lookup finds the node under
 // another parent. The move fails with ESTALE if the mount's rename lock or the old parent's lock is
-// held, and the kernel then repeats the path walk once. A thread's first lookup therefore
-// *attempts* the move, which keeps getcwd(3) correct for the processes in the directory. A request
-// of that thread for the node confirms the move. If the thread repeats the lookup instead, it gets
-// an *alias*: a new node of the same directory, which needs no move. Each node stays usable until
-// the kernel forgets it. See journal/101-directory-aliases.md.
+// held, and the kernel then repeats the path walk once. Until a move is confirmed, a thread's first
+// lookup *attempts* it, which keeps getcwd(3) correct for the processes in the directory. If that
+// thread's next request is for the node, the move has succeeded. If the thread repeats the lookup
+// instead, it gets an *alias*: a new node of the same directory, which needs no move. Each node
+// stays usable until the kernel forgets it. See journal/101-directory-aliases.md.
 class DirectoryNodes {
  public:
   using NodeList = boost::container::small_vector<FuseNodeId, 2>;
@@ -32,7 +33,7 @@ class DirectoryNodes {
     bool is_attempt = false;
   };
 
-  explicit DirectoryNodes(EventLoop& loop) : loop_(loop) {}
+  DirectoryNodes(EventLoop& loop, PendingReplies& replies) : loop_(loop), replies_(replies) {}
 
   // Returns the inode of `node`, or `node` itself if it is an alias that has been forgotten.
   InodeNumber ResolveNode(FuseNodeId node) const;
@@ -60,22 +61,24 @@ class DirectoryNodes {
   static constexpr FuseNodeId kUnknownParent = 0;
 
   struct Node {
-    FuseNodeId parent = kUnknownParent;  // During an attempt, the new parent.
-    uint64_t lookup_count = 0;
+    FuseNodeId parent = kUnknownParent;
+    uint64_t lookup_count : 63 = 0;
+    bool is_confirmed : 1 = false;  // Otherwise the kernel may have the node under another parent.
   };
   struct Attempt {
     uint32_t thread_id = 0;
-    FuseNodeId node = 0;  // 0 once the thread has got an alias instead.
+    FuseNodeId node = 0;  // 0 after the thread's next request, which alone can confirm the move.
+    FuseNodeId parent = 0;
     TimePoint deadline;
     std::optional<TimePoint> request_time;  // Set while the thread waits for a reply.
   };
 
   Selection SelectNode(InodeNumber directory, FuseNodeId parent, uint32_t thread_id);
-  bool CanMove(FuseNodeId node, FuseNodeId parent) const;
+  bool CanMove(FuseNodeId node, FuseNodeId parent);
   FuseNodeId CreateAlias(InodeNumber directory);
-  void ConfirmMove(FuseNodeId node);
 
   EventLoop& loop_;
+  PendingReplies& replies_;
   // Every directory node that the kernel has, except the root.
   boost::unordered_flat_map<FuseNodeId, Node> nodes_;
   boost::unordered_flat_map<InodeNumber, std::vector<FuseNodeId>> aliases_;

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "fuse/fake_notifier.h"
 #include "sim_runtime/simulator.h"
 
 namespace wutong {
@@ -31,7 +32,10 @@ class DirectoryNodesTest : public testing::Test {
   }
 
   Simulator simulator_;
-  DirectoryNodes nodes_{simulator_.AddMachine()};
+  SimulatedMachine& machine_ = simulator_.AddMachine();
+  FakeNotifier notifier_;
+  PendingReplies replies_{machine_, notifier_, {[](uint32_t) { return Duration(0); }}};
+  DirectoryNodes nodes_{machine_, replies_};
 };
 
 TEST_F(DirectoryNodesTest, RequestForNodeConfirmsMove) {
@@ -62,6 +66,24 @@ TEST_F(DirectoryNodesTest, RevalidationAfterTimeoutIsNoRetry) {
   LookUp();
   simulator_.RunFor(1s);
   EXPECT_EQ(LookUp().node, kDirectory);
+}
+
+TEST_F(DirectoryNodesTest, UnconfirmedMoveIsAttemptedAgain) {
+  LookUp();
+  nodes_.RecordRequest(kThread, kRootInode, /*is_path_walk=*/false);
+  EXPECT_TRUE(LookUp().is_attempt);
+}
+
+TEST_F(DirectoryNodesTest, NodeWithPendingLookupIsNotMoved) {
+  replies_.RecordReply(kOtherThread, {.inode = kDirectory, .is_directory = true});
+  EXPECT_NE(LookUp().node, kDirectory);
+}
+
+TEST_F(DirectoryNodesTest, RenameOfDirectoryWithAliasConfirmsNoNode) {
+  LookUp();
+  LookUp();
+  nodes_.RecordRename(kDirectory, kNewParent, kOldParent);
+  EXPECT_TRUE(LookUp(kDirectory, kOldParent, kOtherThread).is_attempt);
 }
 
 TEST_F(DirectoryNodesTest, StalledRetryGetsAlias) {

@@ -72,7 +72,7 @@ RequestDispatcher::RequestDispatcher(EventLoop& loop, FileSystem& file_system, D
                {.kernel_tick = GetKernelTick(),
                 .is_directory_busy = std::bind_front(&RequestDispatcher::IsDirectoryBusy, this)}),
       inodes_(loop, notifier, replies_),
-      nodes_(loop),
+      nodes_(loop, replies_),
       changes_(loop, replies_, entries_, inodes_, nodes_),
       responder_(file_system, entries_, inodes_, replies_, nodes_, guard),
       context_{loop,       file_system,

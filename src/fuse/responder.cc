@@ -69,7 +69,8 @@ bool Responder::SendEntry(Request& request, const EntryKey& key, Entry entry,
   // Recorded after the write, so that a pause before it cannot shorten the recorded expiry.
   entries_.RecordReply(key, entry, entry_timeout);
   if (is_present) inodes_.RecordAttributes(attributes, attribute_timeout, /*is_lookup=*/true);
-  if (entry_timeout > 0ns || attribute_timeout > 0ns || inodes_.IsDroppingPages(attributes.inode)) {
+  if (entry_timeout > 0ns || attribute_timeout > 0ns || is_directory ||
+      inodes_.IsDroppingPages(attributes.inode)) {
     replies_.RecordReply(request.header.pid,
                          {entry_timeout > 0ns ? key : EntryKey(), attributes.inode, is_directory,
                           entry_timeout, attribute_timeout});
