@@ -26,6 +26,16 @@ struct RingDeleter {
 };
 using Ring = std::unique_ptr<io_uring, RingDeleter>;
 
+Result<Ring> CreateRing() {
+  auto ring = std::make_unique<io_uring>();
+  // The event loop enters the kernel often enough to collect completions without an interrupt,
+  // which the CPU that serves the disk would have to send. Linux before 5.19 lacks the flag.
+  int result = io_uring_queue_init(kRingEntryCount, ring.get(), IORING_SETUP_COOP_TASKRUN);
+  if (result == -EINVAL) result = io_uring_queue_init(kRingEntryCount, ring.get(), 0);
+  if (result < 0) return MakeErrnoError(ErrorCode::kIo, "io_uring_setup", -result);
+  return Ring(ring.release());
+}
+
 class DirectDisk final : public Disk, private BatchedOutput {
  public:
   DirectDisk(RealEventLoop& loop, OwnedDescriptor file, uint64_t size, Ring ring)
@@ -226,12 +236,9 @@ Result<std::unique_ptr<Disk>> OpenAndLock(RealEventLoop& loop, const std::filesy
     TRY(InitializeFile(file.Get(), path, size_if_new, prewrite_size));
     size = size_if_new;
   }
-  auto ring = std::make_unique<io_uring>();
-  if (const int result = io_uring_queue_init(kRingEntryCount, ring.get(), 0); result < 0) {
-    return MakeErrnoError(ErrorCode::kIo, "io_uring_setup", -result);
-  }
+  Ring ring = TRY(CreateRing());
   return std::make_unique<DirectDisk>(loop, std::move(file), size - size % Buffer::kPageSize,
-                                      Ring(ring.release()));
+                                      std::move(ring));
 }
 
 }  // namespace
