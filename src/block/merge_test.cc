@@ -53,6 +53,20 @@ TEST(MergeTest, SubstituteHasWritesThatRestoredDiskLacks) {
 }
 
 TEST(MergeTest, SurvivesPowerLossWhileReplicaIsDown) {
+  BlockScenario cluster;
+  cluster.StartHealthy();
+  cluster.WriteText(1, "before");
+  cluster.KillAndFence(0);
+  cluster.WriteText(2, "during");
+  cluster.GetSimulator().RunFor(10s);
+  cluster.LosePowerOfStorageNodes();
+  cluster.GetSimulator().RunFor(30s);
+  StartAllExcept(cluster, 0);
+  ASSERT_TRUE(WaitUntilMerged(cluster));
+  EXPECT_EQ(cluster.ReadText(1) + cluster.ReadText(2), "beforeduring");
+}
+
+TEST(MergeTest, SurvivesPowerLossDuringBackfill) {
   // A substitute that backfills makes no separate copy of the recent writes.
   BlockScenario cluster(4, {.backfill_delay = 1s});
   cluster.StartHealthy();

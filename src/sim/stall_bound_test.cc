@@ -31,6 +31,10 @@ class SingleFaultRun {
 
   void KillNode() { RestartNode(/*is_power_loss=*/false, std::nullopt); }
   void CutPower() { RestartNode(/*is_power_loss=*/true, std::nullopt); }
+  // In every seed of these three, the other nodes have to continue without the faulty one.
+  void KillNodePastFence() { RunPastFence(&SingleFaultRun::KillNode); }
+  void CutPowerPastFence() { RunPastFence(&SingleFaultRun::CutPower); }
+  void PauseNodePastFence() { RunPastFence(&SingleFaultRun::PauseNode); }
   void EraseDisk() { RestartNode(random_.GenerateBool(), DiskSnapshot()); }
   void RollBackDisk() {
     DiskSnapshot old_disk = farm_.CopyDisk(node_);
@@ -107,6 +111,11 @@ class SingleFaultRun {
       workload_.StartBursts();
       farm_.RunFor(2ms);
     }
+  }
+
+  void RunPastFence(void (SingleFaultRun::*inject_and_repair)()) {
+    duration_ = 8s;
+    (this->*inject_and_repair)();
   }
 
   void RestartNode(bool is_power_loss, std::optional<DiskSnapshot> disk) {
@@ -187,6 +196,9 @@ INSTANTIATE_TEST_SUITE_P(Faults, SingleNodeFaultTest,
                          testing::ValuesIn<std::vector<SingleFault>>(
                              {{"Kill", &SingleFaultRun::KillNode},
                               {"PowerLoss", &SingleFaultRun::CutPower},
+                              {"KillPastFence", &SingleFaultRun::KillNodePastFence},
+                              {"PowerLossPastFence", &SingleFaultRun::CutPowerPastFence},
+                              {"PausePastFence", &SingleFaultRun::PauseNodePastFence},
                               {"EmptyDisk", &SingleFaultRun::EraseDisk},
                               {"OldDisk", &SingleFaultRun::RollBackDisk},
                               {"OrderlyStop", &SingleFaultRun::StopNode},
