@@ -25,8 +25,9 @@ while not select.select([sys.stdin], [], [], 0.01)[0]:
         if sys.argv[3] == "True":
             eval(sys.argv[2])
     except OSError as error:
-        # A fenced node loses a file that was open when a peer replaced it.
-        if error.errno != errno.ESTALE or "replaced" not in sys.argv[2]:
+        # A fenced node loses a file that was open when a peer replaced it. A failed open, whose
+        # error has a file name, is not excused.
+        if error.errno != errno.ESTALE or error.filename or "replaced" not in sys.argv[2]:
             raise
 print(eval(sys.argv[2]), end="")
 """

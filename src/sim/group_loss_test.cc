@@ -29,14 +29,17 @@ class LossScenario : public TestFarm {
     }
   }
 
+  // The time after which a closed file no longer depends on its writer's log.
+  Duration GetHomeWriteTime() { return GetWriteBackDelay(GetLatestMap()) + 20ms; }
+
   // Restarts the nodes with empty disks.
   void EraseDisks(const std::vector<size_t>& indexes) {
-    // A change that is only in a lost log cannot be reported. The margin is for the home write.
-    const Duration earliest_time =
-        GetSimulator().GetTime() - GetWriteBackDelay(GetLatestMap()) - 20ms;
     for (const size_t index : indexes) {
+      const GroupId log_group = *GetNode(index)->GetIncarnation()->log->GetGroup();
+      if (!std::ranges::is_permutation(ListReplicaIndexes(log_group), indexes)) continue;
+      // A change that is only in a lost log cannot be reported.
       for (const auto& [time, path] : writes_[index]) {
-        if (time >= earliest_time) unreportable_paths.insert(path);
+        if (GetSimulator().GetTime() < time + GetHomeWriteTime()) unreportable_paths.insert(path);
       }
     }
     for (const size_t index : indexes) KillNode(index, /*is_power_loss=*/true);
@@ -88,12 +91,15 @@ class LossScenario : public TestFarm {
 };
 
 // Returns the number of files whose inode number another file has had.
-size_t RunLossScenario(uint64_t seed, bool loses_root) {
-  SCOPED_TRACE(fmt::format("seed={} loses_root={}", seed, loses_root));
+size_t RunLossScenario(uint64_t seed, bool loses_root, bool is_written_home) {
+  SCOPED_TRACE(
+      fmt::format("seed={} loses_root={} is_written_home={}", seed, loses_root, is_written_home));
   LossScenario farm(seed);
   farm.WriteTree("/before");
+  if (is_written_home) farm.GetSimulator().RunFor(farm.GetHomeWriteTime());
   farm.EraseDisks(farm.ListReplicaIndexes(
       loses_root ? 0 : *farm.GetNode(3)->GetIncarnation()->log->GetGroup()));
+  EXPECT_EQ(farm.unreportable_paths.empty(), is_written_home);
   const std::set<std::string> reported_paths = farm.AcceptAssessedLoss();
   farm.ExpectClean();
 
@@ -122,7 +128,11 @@ size_t RunLossScenario(uint64_t seed, bool loses_root) {
 }
 
 TEST(GroupLossTest, RepairKeepsEveryUnreportedFileAndReusesNoInodeNumber) {
-  for (uint64_t seed = 1; seed <= 6; ++seed) EXPECT_EQ(RunLossScenario(seed, seed % 2 == 0), 0);
+  for (uint64_t seed = 1; seed <= 6; ++seed) {
+    for (const bool is_written_home : {false, true}) {
+      EXPECT_EQ(RunLossScenario(seed, seed % 2 == 0, is_written_home), 0);
+    }
+  }
 }
 
 TEST(GroupLossTest, AnUnavailableGroupCausesNoRepair) {

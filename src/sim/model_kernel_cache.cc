@@ -29,7 +29,8 @@ Task<> ModelKernelCache::InvalidateName(InodeNumber directory) {
 // A notification can block until the cached entries expire.
 Task<> ModelKernelCache::SimulateNotificationDelay() {
   const uint64_t choice = loop_.GenerateRandom() % 200;
-  if (choice < 100) co_await Sleep(choice == 0 ? kTimeout : choice * 3us);
+  if (choice < 100)
+    co_await Sleep(choice == 0 && may_block_notifications_ ? kTimeout : choice * 3us);
 }
 
 void ModelKernelCache::InsertEntry(const Operation& operation, const Entry& entry) {

@@ -33,6 +33,8 @@ class ModelKernelCache final : public KernelCache {
   void EndChange(const Operation& operation);
   // Like an unmount: caches nothing from now on.
   void Disable();
+  // No later notification takes kTimeout, during which every node's entries would expire.
+  void DisableBlockedNotifications() { may_block_notifications_ = false; }
 
  private:
   struct CachedEntry {
@@ -47,6 +49,7 @@ class ModelKernelCache final : public KernelCache {
   EventLoop& loop_;
   FileSystem& file_system_;
   bool is_enabled_ = true;
+  bool may_block_notifications_ = true;
   std::map<Name, CachedEntry> entries_;
   std::map<InodeNumber, std::pair<Attributes, TimePoint>> attributes_;
   std::vector<const Operation*> changes_;

@@ -217,18 +217,19 @@ Task<> WalkThroughDirectory(RecordingClient& client) {
   }
 }
 
-bool RenameDirectoryThatAllNodesWalkThrough(size_t node_count, uint64_t seed) {
+bool RenameDirectoryThatAllNodesWalkThrough() {
+  constexpr size_t kNodeCount = 600;
   History history;
-  FaultTestFarm farm(
-      {.seed = seed, .node_count = node_count, .diskless_node_count = node_count - 8});
+  FaultTestFarm farm({.node_count = kNodeCount, .diskless_node_count = kNodeCount - 8});
   std::vector<RecordingClient*> clients;
-  clients.reserve(node_count);
-  for (size_t index = 0; index < node_count; ++index) {
+  clients.reserve(kNodeCount);
+  for (size_t index = 0; index < kNodeCount; ++index) {
     clients.push_back(&farm.GetMachine(index).Adopt(
         std::make_unique<RecordingClient>(farm, index, history, std::vector<size_t>{16})));
+    clients.back()->GetKernelCache().DisableBlockedNotifications();
   }
   const InodeNumber directory = farm.RunTask(0, clients[0]->MakeDirectory({kRootInode, "before"}));
-  for (size_t index = 1; index < node_count; ++index) {
+  for (size_t index = 1; index < kNodeCount; ++index) {
     farm.GetMachine(index).GetScope().Spawn(WalkThroughDirectory(*clients[index]));
   }
   farm.RunFor(100ms);
@@ -243,17 +244,11 @@ bool RenameDirectoryThatAllNodesWalkThrough(size_t node_count, uint64_t seed) {
     if (operation.inode == directory) return false;
     miss_count += operation.IsSuccessful();
   }
-  return miss_count >= node_count;
+  return miss_count >= kNodeCount;
 }
 
 TEST(SafetyRulesTest, RenameInvalidatesDirectoryEntryOnAllNodes) {
-  EXPECT_TRUE(RenameDirectoryThatAllNodesWalkThrough(600, 1));
-  // Among 600 nodes, one nearly always delays the rename until every cached entry has expired.
-  ExpectRuleIsNeeded("name_lock", [] {
-    return std::ranges::all_of(std::array{1, 2, 3}, [](uint64_t seed) {
-      return RenameDirectoryThatAllNodesWalkThrough(16, seed);
-    });
-  });
+  ExpectRuleIsNeeded("name_lock", RenameDirectoryThatAllNodesWalkThrough);
 }
 
 // The reader is fenced, and rejoins between two steps of freeing its open file.
