@@ -95,14 +95,20 @@ CASES = {
     "lost open file": ("error", UNLINK,
                        [make_operation(0, 30, 31, "read_open", error="ESTALE", open_time=1)],
                        [make_operation(1, 30, 31, "read_open", error="ESTALE", open_time=1)]),
-    "error elsewhere": ("error", [], [make_operation(0, 3, 4, "mkdir", error="EIO")],
-                        [make_operation(1, 3, 4, "mkdir", error="EIO")]),
+    "error elsewhere": ("error", [], [make_operation(0, 3, 4, "create", error="EIO")],
+                        [make_operation(1, 3, 4, "create", error="EIO")]),
+    "error without an open file": ("error", [],
+                                   [make_operation(0, 3, 4, "mkdir", error="ENOTCONN")],
+                                   [make_operation(0, 3, 4, "mkdir", error="ESTALE")]),
+    "rename that only its node has seen": ("stale", CRASHED_REPLACE,
+                                           [make_read(0, 4, OLD), make_read(1, 10, OLD)],
+                                           [make_read(0, 4, NEW), make_read(1, 10, OLD)]),
     "ESTALE after a move": ("error", MOVE, [],
                             [make_operation(1, 4, 5, "stat", "b", error="ESTALE")]),
     "size that a peer has seen replaced": (
         "stale", [*EXTEND, make_read(1, 5, [20, 0o644], name="stat")],
         [make_read(0, 4.2, [10, 0o644], name="stat")], [make_read(0, 6, [10, 0o644], name="stat")]),
-    "error after recovery": ("error", [], [], [make_operation(0, 21, 22, "mkdir", error="EIO")]),
+    "error after recovery": ("error", [], [], [make_operation(0, 21, 22, "create", error="EIO")]),
     "false ENOENT on a faulty node": ("error", PUBLISH, [], [
         make_operation(0, 3, 4, "chmod", error="ENOENT", mode=0o600)]),
 }

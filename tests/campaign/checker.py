@@ -14,6 +14,8 @@ from .registers import ABSENT, PRESENT, Change, Read, Register, Write, apply_evi
 CREATIONS = ("create", "mkdir", "symlink", "link")
 REMOVALS = ("unlink", "rmdir")
 LOOKUPS = ("stat", "read", "read_log", "list")
+# These open no file, so a fence gives them no reason to fail.
+PATH_OPERATIONS = ("stat", "mkdir", "symlink", "link", "chmod", "rename", *REMOVALS)
 # Appended to a path, these name the registers of its attributes.
 MODE_SUFFIX = "\0mode"
 SIZE_SUFFIX = "\0size"
@@ -208,7 +210,8 @@ def check_errors(operations: list[Operation], faults: list[Fault]) -> Iterator[V
         start = operation.arguments.get("open_time", operation.start)
         is_node_faulty = any(operation.node in fault.nodes and start <= fault.end
                              and fault.start <= operation.end for fault in faults)
-        allowed_errors = (*DISCONNECTION_ERRORS, NO_REPLY, "EIO", "ESTALE")
+        fence_errors = () if operation.name in PATH_OPERATIONS else ("EIO", "ESTALE")
+        allowed_errors = (*DISCONNECTION_ERRORS, NO_REPLY, *fence_errors)
         if not is_node_faulty or operation.error not in allowed_errors:
             yield Violation("error", f"{operation.name} failed with {operation.error}", [operation])
 

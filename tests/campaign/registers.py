@@ -16,6 +16,8 @@ from .history import Operation
 
 ABSENT = "absent"
 PRESENT = "present"  # Written for a directory or an empty file; read if only existence is known.
+# Their own node can see these before they are durable, and a fault can then undo them.
+BUFFERED_OPERATIONS = ("publish", "rewrite", "create", "append", "extend")
 
 
 @dataclass(eq=False, slots=True)
@@ -101,9 +103,9 @@ class Register:
 def apply_evidence(write: Write, read: Read) -> None:
     """`write` is the only one that explains `read`."""
     writer, reader = write.change.operation, read.operation
-    # A node's own clients can see a change that is not durable yet, and that a fault then undoes.
-    is_local_preview = writer is not None and writer.node == reader.node and (
-        writer.error is not None or reader.start <= writer.end)
+    is_local_preview = (writer is not None and writer.name in BUFFERED_OPERATIONS
+                        and writer.node == reader.node
+                        and (writer.error is not None or reader.start <= writer.end))
     if is_local_preview or is_transient_match(write, read):
         return
     write.change.is_certain = True
