@@ -9,10 +9,11 @@ namespace {
 // Exceeds the longest wait of any protocol: the merge without a member, and a dead connection.
 constexpr Duration kRecoveryTimeout = 120s;
 
-FarmOptions SelectFarmOptions(uint64_t seed) {
+FarmOptions SelectFarmOptions(uint64_t seed, size_t node_count) {
   Random random(~seed);
   FarmOptions options{.seed = seed,
                       .node_count = random.SelectValue<size_t>({3, 3, 4, 4, 5, 6, 7})};
+  if (node_count != 0) options.node_count = node_count;
   if (random.GenerateBool()) {
     options.diskless_node_count = random.GenerateIndex(options.node_count - 2);
   }
@@ -100,24 +101,21 @@ std::vector<std::string> CheckFarm(SimulatedFarm& farm, RandomWorkload& workload
 
 }  // namespace
 
-SeedResult RunSeed(uint64_t seed) {
-  SimulatedFarm farm(SelectFarmOptions(seed));
+SeedResult RunSeed(uint64_t seed, size_t node_count) {
+  SimulatedFarm farm(SelectFarmOptions(seed, node_count));
   RandomWorkload workload(farm);
   FaultInjector(farm, workload).Run();
   return {CheckFarm(farm, workload), workload.GetHistory().operations.size(),
           farm.GetSimulator().GetTime(), farm.GetSimulator().GetTraceHash()};
 }
 
-std::string FormatReplayCommand(uint64_t seed) {
-  return fmt::format("build/wutong_simulate --first-seed {} --count 1 --verbose", seed);
-}
-
-std::string DescribeFailure(uint64_t seed, const SeedResult& result) {
+std::string DescribeFailure(uint64_t seed, const SeedResult& result, size_t node_count) {
   std::string text;
   for (const std::string& violation : result.violations) {
     text += fmt::format("seed {}: {}\n", seed, violation);
   }
-  return fmt::format("{}replay: {}\n", text, FormatReplayCommand(seed));
+  return fmt::format("{}replay: build/wutong_simulate --first-seed {} --count 1 --verbose{}\n",
+                     text, seed, node_count == 0 ? "" : fmt::format(" --nodes {}", node_count));
 }
 
 }  // namespace wutong

@@ -17,11 +17,10 @@ struct SeedResult {
 
 // Runs a random workload under random faults on a cluster with a random configuration. Once the
 // faults have ended, every call must complete and the cluster must become healthy. Then checks the
-// history and runs fsck.
-SeedResult RunSeed(uint64_t seed);
+// history and runs fsck. A `node_count` of 0 lets the seed select a small one.
+SeedResult RunSeed(uint64_t seed, size_t node_count = 0);
 
 // Lists the violations and the command that replays the seed.
-std::string DescribeFailure(uint64_t seed, const SeedResult& result);
-std::string FormatReplayCommand(uint64_t seed);
+std::string DescribeFailure(uint64_t seed, const SeedResult& result, size_t node_count = 0);
 
 }  // namespace wutong

@@ -30,6 +30,15 @@ TEST_F(FaultCampaignTest, FixedSeedsKeepPromises) {
   }
 }
 
+// Write-back delays, release delays, stripe counts and inode placement depend on the node count.
+TEST_F(FaultCampaignTest, FixedSeedsKeepPromisesInLargeCluster) {
+  constexpr size_t kNodeCount = 64;
+  for (uint64_t seed = 1; seed <= 5; ++seed) {
+    const SeedResult result = RunSeed(seed, kNodeCount);
+    EXPECT_TRUE(result.violations.empty()) << DescribeFailure(seed, result, kNodeCount);
+  }
+}
+
 TEST_F(FaultCampaignTest, SeedDeterminesExecution) {
   for (uint64_t seed = 1; seed <= 10; ++seed) {
     EXPECT_EQ(RunSeed(seed).trace_hash, RunSeed(seed).trace_hash) << "seed=" << seed;

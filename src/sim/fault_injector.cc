@@ -94,6 +94,9 @@ void FaultInjector::InjectFault() {
     RunFor(random_.GenerateDuration(0s, random_.SelectValue<Duration>({10ms, 1s, 4s, 8s})));
   }
   if (!node || random_.GenerateBool()) node = random_.GenerateIndex(farm_.GetNodeCount());
+  if (const size_t stride = workload_.GetClientNodeStride(); stride > 1 && random_.GenerateBool()) {
+    *node -= *node % stride;
+  }
   if (random_.GenerateBool(0.9)) workload_.StartBursts();
   RunFor(
       random_.GenerateDuration(0s, random_.SelectValue<Duration>({1ms, 3ms, 10ms, 30ms, 100ms})));

@@ -18,6 +18,7 @@ struct Campaign {
   uint64_t first_seed = 1;
   uint64_t seed_count = 1000;
   uint64_t max_failure_count = 20;
+  size_t node_count = 0;
   std::string removed_rule;
 
   std::atomic<uint64_t> started_count;
@@ -61,15 +62,16 @@ void RunSeeds(Campaign& campaign) {
     const uint64_t index = campaign.started_count++;
     if (index >= campaign.seed_count) return;
     const uint64_t seed = campaign.first_seed + index;
-    crash_message = DescribeFailure(seed, {{"the simulation crashed or did not terminate"}});
+    crash_message = DescribeFailure(seed, {{"the simulation crashed or did not terminate"}},
+                                    campaign.node_count);
     const CpuTimeout timeout;
-    const SeedResult result = RunSeed(seed);
+    const SeedResult result = RunSeed(seed, campaign.node_count);
     ++campaign.completed_count;
     campaign.operation_count += result.operation_count;
     campaign.simulated_seconds += result.simulated_time / 1s;
     if (result.violations.empty()) continue;
     ++campaign.failure_count;
-    fmt::print("{}", DescribeFailure(seed, result));
+    fmt::print("{}", DescribeFailure(seed, result, campaign.node_count));
     std::ignore = std::fflush(stdout);
   }
 }
@@ -83,6 +85,9 @@ int RunProgram(int argument_count, char** arguments) {
   app.add_option("--first-seed", campaign.first_seed, "The first seed");
   app.add_option("--count", campaign.seed_count, "The number of consecutive seeds");
   app.add_option("--threads", thread_count, "The number of threads")->check(CLI::Range(1, 1024));
+  app.add_option("--nodes", campaign.node_count, "The number of nodes, instead of 3 to 7")
+      ->check(CLI::Range(3, 64))
+      ->default_str("");
   app.add_option("--max-failures", campaign.max_failure_count, "Stop after this many failed seeds");
   app.add_option("--remove-rule", campaign.removed_rule, "A safety rule to disable");
   app.add_flag("--verbose", verbosity, "Log faults and replies; if repeated, also requests");

@@ -376,7 +376,14 @@ void RandomWorkload::RestartNode(size_t node) {
   StartClients(node);
 }
 
+size_t RandomWorkload::GetClientNodeStride() const {
+  // The time of the linearizability check is exponential in the number of concurrent calls.
+  constexpr size_t kMaxClientNodeCount = 7;
+  return (farm_.GetNodeCount() + kMaxClientNodeCount - 1) / kMaxClientNodeCount;
+}
+
 void RandomWorkload::StartClients(size_t node) {
+  if (node % GetClientNodeStride() != 0) return;
   for (size_t i = 0; i < clients_per_node_; ++i) {
     farm_.GetMachine(node).GetScope().Spawn(RunClient(*processes_[node], node));
   }

@@ -33,6 +33,9 @@ class RandomWorkload {
 
   const History& GetHistory() const { return history_; }
 
+  // Clients run on the nodes whose index is a multiple of this. It is 1 for up to 7 nodes.
+  size_t GetClientNodeStride() const;
+
  private:
   struct Process {
     RecordingClient client;
