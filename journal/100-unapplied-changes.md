@@ -38,3 +38,7 @@ count of invalidations did not change.
 | The same from three nodes in one directory | 8.72 to 8.80 | 8.72 to 8.80 |
 | A miss, then a read of an asset | 3.161 | 3.161 |
 | Rewrite on one node, read on the next | 12.03 to 12.04 | 12.03 to 12.04 |
+
+The campaign's starvation was unbounded at first. On a saturated machine, renames then took up to 8.5 s around single faults, and
+were reported as stalls. With a bound of 0.2 s the longest was 3.6 s, and the old code still had 3,718 violations in 180,250
+operations. The final code had none in 751,060 operations and 22 faults.
