@@ -1,4 +1,4 @@
-# Independent review of changed fault tests and of the code since b4b4228
+# Independent review of changed fault tests and of the code from b4b4228 to a7b6665
 
 The reviewer is a model that wrote none of the reviewed changes.
 
@@ -31,6 +31,7 @@ Each restored test passes, so none of these changes hid a fault of the system.
 | Latency limit of a returned group, 10 to 30 ms (5edc93a) | With a capped disk and a write load that the first version lacked. |
 | Handshake and refusal tests (edf0dc6) | Follow the new frames. Replay and reflection stay covered. |
 | Scenario 14 (2273217), scenarios 16, 18 and 26, stopped mounts (9c98a3b), planted damage (d52a742) | As strict or stricter. Scenario 13 still covers a pause. |
+| Starvation in the campaign bounded at 0.2 s (a7b6665) | Milder, for a good reason: the test's own delay counted as a stall. Its author reports that the old code still fails; `test_starved_callers.py` covers longer starvation. |
 
 ## Product code
 
@@ -47,5 +48,5 @@ sliced scans, the distributed `fsck` or the kernel adapter. The adapter got the 
   small clusters, 6,000 seeds and the stall test passed (at most 5.4 s). `--nodes 64` is new, and its
   seeds 1 to 1,000 passed. With clients on all 64 nodes the linearizability check did not end, so 7 run them.
 - Not explained: one `rename` took 6.5 s during a one-way partition of another node, on a machine that
-  other work saturated. It may have been a call that the campaign starves on purpose. In 15 more such
+  other work saturated. Probably the campaign had starved it, without a bound until a7b6665. In 15 more such
   partitions the longest stall was 3.9 s.
