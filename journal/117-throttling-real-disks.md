@@ -55,3 +55,12 @@ so only the rates are meaningful.
 | 256 KiB | 35% | 1 | 324 MB/s, at 2.1x |
 
 With one write at a time, the target was the limit: eight pieces and a flush take 4 to 5 ms.
+
+## What remains
+
+On a quiet 32-core machine the rate is 27% to 34% of idle, but p99 rises from 1.8 to about 3.7 ms. This
+was not profiled. The likely cause is that five nodes share one device there, so a read can queue behind
+three sources and two writes, each of which found its own node's disk idle. The rate has slack to trade.
+On a busy machine with baselines of 4 to 5 ms, single runs gave 1.17x at 34% with the present settings, and
+0.90x at 30% with a fixed share of 26%. Two runs without the target's flush per block were void, because
+other programs loaded the disk. A lower share and fewer flushes are the next things to measure.
