@@ -1,1 +1,1 @@
-wutong_add_layer(cluster LAYERS rpc)
+wutong_add_layer(cluster LAYERS rpc LIBRARIES zstd)

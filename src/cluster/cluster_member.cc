@@ -2,6 +2,7 @@
 
 #include "base/checksum.h"
 #include "base/safety_rules.h"
+#include "cluster/compression.h"
 #include "runtime/combinators.h"
 
 namespace wutong {
@@ -31,6 +32,12 @@ Task<> WaitForNewPrimaries(RpcEndpoint& rpc, const ClusterMap& map, Epoch previo
     const Address& address = map.nodes.at(*group.GetPrimary()).address;
     while (!co_await rpc.Call(address, {}, ReachabilityProbeRequest{})) co_await Sleep(1s);
   }
+}
+
+Result<> DecompressChanges(WatchMapResponse& changes) {
+  if (!changes.snapshot.empty()) changes.snapshot = TRY(DecompressBuffer(changes.snapshot));
+  for (Buffer& delta : changes.deltas) delta = TRY(DecompressBuffer(delta));
+  return {};
 }
 
 }  // namespace
@@ -148,13 +155,14 @@ Task<> ClusterMember::WaitUntilReadyForRequest(CallHeader header) {
 
 Task<> ClusterMember::FollowMap() {
   while (!fenced_.IsSet()) {
-    const auto changes = co_await RunUntil(
+    auto changes = co_await RunUntil(
         link_->CallOnce(link_->GetActiveIndex(), {}, WatchMapRequest{map_.epoch}, kWatchTimeout),
         link_->WaitForActiveChange());
     if (!changes) continue;
     if (*changes) {
       const Epoch previous_epoch = map_.epoch;
-      Result<> result = co_await PersistChanges(**changes);
+      Result<> result = DecompressChanges(**changes);
+      if (result) result = co_await PersistChanges(**changes);
       if (result) result = InstallChanges(**changes);
       if (!IsRuleEnabled("install_waits_for_no_peer")) {
         co_await WaitForNewPrimaries(rpc_, map_, previous_epoch);

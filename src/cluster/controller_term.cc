@@ -1,5 +1,6 @@
 #include "cluster/controller_term.h"
 
+#include "cluster/compression.h"
 #include "runtime/sync.h"
 
 namespace wutong {
@@ -135,7 +136,7 @@ Task<Result<>> ControllerTerm::Commit(TermUpdate update) {
       recent_delta_bytes_ = 0;
     }
     ApplyDelta(*update.delta, map_);
-    snapshot_ = std::move(snapshot);
+    snapshot_ = {};
   }
   co_return {};
 }
@@ -175,6 +176,7 @@ Task<Result<>> ControllerTerm::CommitRecord(Record record, ConsensusTransaction 
 }
 
 void ControllerTerm::AddRecentDelta(Epoch base_epoch, Buffer encoded) {
+  encoded = CompressBuffer(encoded);
   recent_delta_bytes_ += encoded.size();
   recent_deltas_.push_back({base_epoch, std::move(encoded)});
   while (recent_deltas_.size() > kMaxRecentDeltaCount ||
@@ -190,7 +192,7 @@ WatchMapResponse ControllerTerm::GetChangesSince(Epoch epoch) {
   if (epoch > 0 && delta != recent_deltas_.end() && delta->base_epoch == epoch) {
     for (; delta != recent_deltas_.end(); ++delta) response.deltas.push_back(delta->encoded);
   } else {
-    if (snapshot_.empty()) snapshot_ = EncodeSnapshot(map_);
+    if (snapshot_.empty()) snapshot_ = CompressBuffer(EncodeSnapshot(map_));
     response.snapshot = snapshot_;
   }
   return response;

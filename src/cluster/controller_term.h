@@ -94,7 +94,7 @@ class ControllerTerm {
   size_t stored_delta_bytes_ = 0;
   std::vector<std::string> stored_delta_keys_;
 
-  Buffer snapshot_;  // Of `map_`; empty until a node needs it.
+  Buffer snapshot_;  // Of `map_`, compressed; empty until a node needs it.
   std::deque<RecentDelta> recent_deltas_;
   size_t recent_delta_bytes_ = 0;
 };

@@ -4,6 +4,7 @@
 
 #include "base/safety_rules.h"
 #include "cluster/cluster_member.h"
+#include "cluster/compression.h"
 #include "runtime/combinators.h"
 
 namespace wutong {
@@ -51,8 +52,8 @@ Task<bool> ProbePeers(RpcEndpoint& rpc, const std::vector<Address>& peers) {
 Task<Result<std::unique_ptr<Membership>>> TryJoin(RpcEndpoint& rpc, const JoinOptions& options,
                                                   uint64_t join_id, bool& has_reached_peers) {
   auto link = std::make_unique<ControllerLink>(rpc, options.controllers);
-  ClusterMap map =
-      CO_TRY(DecodeSnapshot(CO_TRY(co_await link->Call({}, WatchMapRequest{})).snapshot));
+  const WatchMapResponse fetched = CO_TRY(co_await link->Call({}, WatchMapRequest{}));
+  ClusterMap map = CO_TRY(DecodeSnapshot(CO_TRY(DecompressBuffer(fetched.snapshot))));
   JoinRequest request{
       .identity = {.name = options.name,
                    .address = rpc.GetAddress(),

@@ -83,7 +83,7 @@ struct HeartbeatRequest {
   CountedWrites counted_writes;  // By the write counter of `disk`.
 };
 
-// Both parts are empty if no later epoch was committed in time.
+// Both parts are empty if no later epoch was committed in time. Each buffer is compressed.
 struct WatchMapResponse {
   Buffer snapshot;             // A tagged MapDelta from the empty map.
   std::vector<Buffer> deltas;  // Tagged MapDeltas, from the requested epoch on.

@@ -4,6 +4,7 @@ namespace wutong {
 
 void RemoteChannel::StartCall(PendingCall& call) {
   calls_.push_back(call);
+  channel_ = call.prefix.channel;
   has_activity_ = true;
   if (connection_) SendOrQueueFrame(CallPrefix(call.prefix), call.body);
 }
@@ -28,7 +29,8 @@ void RemoteChannel::SendOrQueueFrame(const CallPrefix& prefix, const Encoder& bo
   const bool may_send = body.GetSize() < kLargeMessageSize
                             ? queue_.empty() || std::holds_alternative<ResponsePrefix>(prefix)
                             : queue_.empty() && !HasOverdueFrame() && window_.IsOpen();
-  if (may_send) return SendMessage(prefix, body);
+  // A node that waits for a map cannot use its lease renewals, and would be fenced.
+  if (may_send || channel_ == Channel::kControl) return SendMessage(prefix, body);
   queue_.push_back({prefix, body});
   if (queue_.size() == 1) queue_sender_.Spawn(SendQueuedFrames());
 }
@@ -69,6 +71,7 @@ Result<> RemoteChannel::HandleFrame(Buffer frame) {
     acknowledged_.NotifyAll();
   } else if (const auto* request = std::get_if<RequestPrefix>(&prefix)) {
     ++running_handler_count_;
+    channel_ = request->channel;
     dispatcher_.Dispatch(*request, std::move(decoder), weak_from_this());
   } else if (const auto& response = std::get<ResponsePrefix>(prefix); response.is_error) {
     Error error = TRY(decoder.ReadLastValue<Error>());

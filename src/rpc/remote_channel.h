@@ -47,6 +47,7 @@ class RemoteChannel final : public CallChannel,
 
   Dispatcher& dispatcher_;
   SendWindow& window_;
+  Channel channel_ = Channel::kForeground;  // That of the calls so far.
   std::unique_ptr<Connection> connection_;
   std::list<QueuedFrame> queue_;
   std::list<SendWindow::Frame> unacknowledged_;

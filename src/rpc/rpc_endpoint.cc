@@ -65,7 +65,7 @@ class NetworkRpcEndpoint final : public RpcEndpoint {
                                     const Encoder& body, CallOptions options) override {
     CO_TRY(ValidateMessageSize(body));
     const TimePoint deadline = loop_.ComputeDeadline(options.timeout);
-    PendingCall call({++last_call_id_, method, header}, body);
+    PendingCall call({++last_call_id_, method, header, options.channel}, body);
     SelectChannel(address, options.channel).StartCall(call);
     if (!call.result) co_await call.completed.WaitUntil(deadline);
     if (call.result) co_return *std::move(call.result);

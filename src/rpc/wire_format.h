@@ -46,6 +46,7 @@ struct RequestPrefix {
   uint64_t call_id = 0;
   MethodId method = 0;
   CallHeader header;
+  Channel channel = Channel::kForeground;
 };
 
 // Followed by the response, or by an Error if `is_error`.
