@@ -264,7 +264,7 @@ Task<> ClusterMember::SendHeartbeats() {
     ProbeStalledPeers();
     // Bound sources and map observers belong to components, which end with the scope.
     if (!scope_.IsClosed()) lower_bound_ = version_clock_.GetLowerBound();
-    const HeartbeatRequest request{
+    HeartbeatRequest request{
         .renewal_count = renewal_count_,
         .lower_bound = lower_bound_,
         .disk = options_.get_disk_status ? options_.get_disk_status() : DiskStatus{},
@@ -275,6 +275,7 @@ Task<> ClusterMember::SendHeartbeats() {
         .counted_writes = {horizon_, get_oldest_write_epoch_ && !scope_.IsClosed()
                                          ? get_oldest_write_epoch_()
                                          : 0}};
+    request.accepted_connection_count = loop_.GetMetrics().GetValue(kAcceptedConnectionsMetric);
     // Heartbeats overlap, so that one slow answer does not delay the next renewal.
     const bool is_searching = loop_.GetTime() >= search_time_;
     for (size_t index = 0; index < link_->GetControllerCount(); ++index) {

@@ -23,6 +23,8 @@ constexpr int kMaxUnusedRenewalCount = 2;
 constexpr Duration kMaxUnusedRenewalTime = 700ms;
 // Younger reports are usually about a probe that is still in flight.
 constexpr Duration kMinReportAge = 750ms;
+// A node that accepts this many connections between two heartbeats is slow, but reachable.
+constexpr uint64_t kMinConnectionBurstSize = 16;
 constexpr Duration kSecondRejoinDelay = 2500ms;
 constexpr int kMaxRejoinDelayDoublings = 6;
 constexpr size_t kMaxUnreachedPeerCount = 8;
@@ -59,6 +61,11 @@ Duration FailureDetector::RecordHeartbeat(Incarnation incarnation, const Heartbe
     reports[peer] = previous == member.reports.end() ? now : previous->second;
   }
   member.reports = std::move(reports);
+  if (request.accepted_connection_count >=
+      member.accepted_connection_count + kMinConnectionBurstSize) {
+    member.last_connection_burst_time = now;
+  }
+  member.accepted_connection_count = request.accepted_connection_count;
 
   if (request.renewal_count > member.renewal_count) {
     member.renewal_count = request.renewal_count;
@@ -126,8 +133,10 @@ std::vector<FailureDetector::Report> FailureDetector::ListReports(TimePoint now)
   for (const auto& [reporter, member] : members_) {
     for (const auto& [peer, since] : member.reports) {
       if (peer == reporter || !IsResponsive(reporter, now) || !IsResponsive(peer, now)) continue;
+      const Member& other = members_.at(peer);
       const TimePoint start =
-          std::max({since, member.steady_since, members_.at(peer).steady_since});
+          std::max({since, member.steady_since, other.steady_since,
+                    member.last_connection_burst_time, other.last_connection_burst_time});
       reports.push_back({reporter, peer, start, *member.last_contact - start});
     }
   }

@@ -66,6 +66,8 @@ class FailureDetector {
     bool misses_renewals = false;
 
     std::map<Incarnation, TimePoint> reports;  // With the time of each first report.
+    uint64_t accepted_connection_count = 0;
+    TimePoint last_connection_burst_time;
     uint64_t replacement_id = 0;
     TimePoint replacement_time;
   };

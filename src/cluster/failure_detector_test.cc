@@ -7,7 +7,7 @@ namespace {
 
 // Six nodes send heartbeats. From 5 s on, each of the first `pair_count` odd incarnations reports
 // the next one for `duration`. Returns the number of evicted nodes.
-size_t CountEvictions(size_t pair_count, Duration duration) {
+size_t CountEvictions(size_t pair_count, Duration duration, uint64_t connections_per_second = 0) {
   constexpr Incarnation kLastIncarnation = 6;
   const TimePoint start = TimePoint(1h);
   FailureDetector detector;
@@ -19,6 +19,7 @@ size_t CountEvictions(size_t pair_count, Duration duration) {
     for (Incarnation id = 1; id <= kLastIncarnation; ++id) {
       HeartbeatRequest request;
       if (has_fault && id % 2 == 1 && id / 2 < pair_count) request.silent_peers = {id + 1};
+      request.accepted_connection_count = connections_per_second * (now - start) / 1s;
       std::ignore = detector.RecordHeartbeat(id, request, now);
     }
     detector.EvictReportedNodes(now);
@@ -30,6 +31,11 @@ TEST(FailureDetectorTest, EvictsLaterIfThreeUnrelatedPairsLoseContact) {
   EXPECT_EQ(CountEvictions(2, 5s), 2);
   EXPECT_EQ(CountEvictions(3, 5s), 0);
   EXPECT_EQ(CountEvictions(3, 15s), 3);
+}
+
+TEST(FailureDetectorTest, KeepsNodesWhileTheyAcceptManyConnections) {
+  EXPECT_EQ(CountEvictions(1, 5s, 10), 1);
+  EXPECT_EQ(CountEvictions(1, 5s, 100), 0);
 }
 
 }  // namespace

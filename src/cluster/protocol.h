@@ -79,8 +79,9 @@ struct HeartbeatRequest {
   // Those that have left calls unanswered since the previous heartbeat, and sent no response.
   std::vector<Incarnation> silent_peers;
   uint32_t utilization_checksum = 0;
-  bool is_voting = false;        // In the consensus store.
-  CountedWrites counted_writes;  // By the write counter of `disk`.
+  bool is_voting = false;                  // In the consensus store.
+  CountedWrites counted_writes;            // By the write counter of `disk`.
+  uint64_t accepted_connection_count = 0;  // Since the process started.
 };
 
 // Both parts are empty if no later epoch was committed in time. Each buffer is compressed.

@@ -59,6 +59,7 @@ constexpr MetricDescription kCatalog[] = {
     {"resync_pending_groups", "Replicas that this node is bringing up to date."},
     {"resync_pruned_blocks_total", "Obsolete blocks that resync removed."},
     {"resync_recent_bytes_total", "Bytes of recent writes that this node copied as a substitute."},
+    {"rpc_accepted_connections_total", "Incoming connections, before authentication."},
     {"rpc_connection_attempts_total", "Connections that this node tried to open."},
     {"rpc_connections", "Connections to and from this node, including those being opened."},
     {"rpc_local_calls_total", "Calls to this node's own endpoint."},

@@ -25,6 +25,7 @@ namespace wutong {
 using MethodId = uint8_t;
 
 inline constexpr size_t kMaxMessageSize = 16 * kMiB;
+inline constexpr const char* kAcceptedConnectionsMetric = "rpc_accepted_connections_total";
 
 struct EmptyResponse {};
 
