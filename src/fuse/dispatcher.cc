@@ -218,16 +218,19 @@ Task<Result<>> RequestDispatcher::StartHandler(Request& request) {
 }
 
 void RequestDispatcher::HandleForget(DeviceMessage& message) {
+  const auto record_forget = [this](FuseNodeId node, uint64_t lookup_count) {
+    nodes_.RecordForget(node, lookup_count);
+    inodes_.RecordForget(node, lookup_count);
+    replies_.GetKernelInodeCounter().RecordForget(node, lookup_count);
+  };
   if (message.header.opcode == FUSE_FORGET) {
-    const uint64_t lookup_count = message.arguments.ReadStruct<fuse_forget_in>().nlookup;
-    nodes_.RecordForget(message.header.nodeid, lookup_count);
-    return inodes_.RecordForget(message.header.nodeid, lookup_count);
+    return record_forget(message.header.nodeid,
+                         message.arguments.ReadStruct<fuse_forget_in>().nlookup);
   }
   const uint32_t count = message.arguments.ReadStruct<fuse_batch_forget_in>().count;
   for (uint32_t i = 0; i < count; ++i) {
     const auto forget = message.arguments.ReadStruct<fuse_forget_one>();
-    nodes_.RecordForget(forget.nodeid, forget.nlookup);
-    inodes_.RecordForget(forget.nodeid, forget.nlookup);
+    record_forget(forget.nodeid, forget.nlookup);
   }
 }
 

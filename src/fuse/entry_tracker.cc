@@ -151,8 +151,8 @@ Task<> EntryTracker::DeliverBatch(std::shared_ptr<NotificationBatch> batch, Time
     }
     const bool is_busy = options_.is_directory_busy(batch->inode);
     const bool is_overdue = now - start_time >= (is_busy ? kBlockedTimeout : kMaxExpiryWait);
-    if (is_overdue && now + kMaxExpiryWait < expiry && notifier_.InvalidateAllEntries()) {
-      ++metrics.GetValue("fuse_mount_invalidations_total");
+    if (is_overdue && now + kMaxExpiryWait < expiry &&
+        replies_.InvalidateAllEntries(expiry - now)) {
       break;
     }
     // A thread that waits for the directory's lock cannot be killed, so avoid a certain wait.

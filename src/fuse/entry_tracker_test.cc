@@ -102,6 +102,18 @@ TEST_F(EntryTrackerTest, BusyDirectoryIsInvalidatedThroughEpoch) {
   EXPECT_TRUE(notifier_.batches.empty());
 }
 
+TEST_F(EntryTrackerTest, LargeKernelCacheIsNotDroppedToAvoidShorterWait) {
+  notifier_.supports_epoch = is_directory_busy_ = true;
+  for (InodeNumber inode = 1; inode <= 200000; ++inode) {
+    replies_.GetKernelInodeCounter().RecordLookup(inode);
+  }
+  ReplyToLookup("file");
+  revokes_.Spawn(tracker_.InvalidateEntries(kParent));
+  EXPECT_FALSE(WaitForRevokes(900ms));
+  EXPECT_TRUE(WaitForRevokes(300ms));
+  EXPECT_EQ(notifier_.epoch, 0);
+}
+
 TEST_F(EntryTrackerTest, RenamedEntryIsInvalidatedUnderNewName) {
   ReplyToLookup("old");
   tracker_.RecordRename({kParent, "old", kOtherParent, "new"});

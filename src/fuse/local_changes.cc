@@ -117,8 +117,9 @@ Task<> LocalChanges::WaitForRecords(Filter filter) {
        interval = std::min(2 * interval, kMaxCallerPollInterval)) {
     std::erase_if(records_,
                   [&](Record& record) { return is_awaited(record) && IsApplied(record); });
-    if (loop_.GetTime() >= start_time + kMaxCallerWait &&
-        std::ranges::any_of(records_, is_awaited_name) && replies_.InvalidateAllEntries()) {
+    const Duration elapsed = loop_.GetTime() - start_time;
+    if (elapsed >= kMaxCallerWait && std::ranges::any_of(records_, is_awaited_name) &&
+        replies_.InvalidateAllEntries(elapsed)) {
       for (Record& record : records_) {
         if (record.kind == Kind::kCachedName) record.kind = Kind::kAttributes;
       }

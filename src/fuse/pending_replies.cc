@@ -64,17 +64,23 @@ Task<> PendingReplies::WaitForEntries(Filter filter) {
   const Filter entry_filter = [&filter](const PendingReply& reply) {
     return reply.entry_timeout > 0ns && filter(reply);
   };
-  const TimePoint deadline = loop_.GetTime() + kMaxCallerWait;
+  const TimePoint start_time = loop_.GetTime();
   for (Duration interval = kFirstCallerPollInterval; CheckReplies(entry_filter);
        interval = std::min(2 * interval, kMaxCallerPollInterval)) {
-    if (loop_.GetTime() >= deadline && InvalidateAllEntries()) break;
+    const Duration elapsed = loop_.GetTime() - start_time;
+    if (elapsed >= kMaxCallerWait && InvalidateAllEntries(elapsed)) break;
     co_await Sleep(interval);
   }
 }
 
 // The kernel reads its epoch before it sends a request, so this covers every earlier reply.
-bool PendingReplies::InvalidateAllEntries() {
-  if (!notifier_.InvalidateAllEntries()) return false;
+bool PendingReplies::InvalidateAllEntries(Duration max_duration) {
+  // The next lookup of a directory drops its whole subtree, while other callers spin.
+  constexpr Duration kInodeDropDuration = 10us;
+  if (kInodeDropDuration * static_cast<int64_t>(kernel_inodes_.GetCount()) > max_duration ||
+      !notifier_.InvalidateAllEntries()) {
+    return false;
+  }
   ++loop_.GetMetrics().GetValue("fuse_mount_invalidations_total");
   for (auto& [thread_id, record] : records_) record.reply.entry_timeout = 0ns;
   return true;

@@ -6,6 +6,7 @@
 #include <string>
 
 #include "fs/file_system.h"
+#include "fuse/kernel_inode_counter.h"
 #include "fuse/notifier.h"
 #include "runtime/event_loop.h"
 
@@ -58,8 +59,10 @@ class PendingReplies {
   // Returns when no entry that matches `filter` can still be applied. If a thread stays without a
   // CPU, this invalidates every entry of the mount instead where the kernel can.
   Task<> WaitForEntries(Filter filter);
-  // Returns false if the kernel cannot.
-  bool InvalidateAllEntries();
+  // Returns false if the kernel cannot, or if the next callers would spend more than `max_duration`
+  // on dropping its cached inodes.
+  bool InvalidateAllEntries(Duration max_duration);
+  KernelInodeCounter& GetKernelInodeCounter() { return kernel_inodes_; }
   // Whether the thread has applied its last reply. Pass the same `first_cpu_time`, initially unset,
   // to every check of that reply.
   bool HasThreadRun(uint32_t thread_id, std::optional<Duration>& first_cpu_time) const;
@@ -77,6 +80,7 @@ class PendingReplies {
 
   EventLoop& loop_;
   Notifier& notifier_;
+  KernelInodeCounter kernel_inodes_;
   Options options_;
   boost::unordered_flat_map<uint32_t, Record> records_;  // By thread id.
   Condition reply_added_;

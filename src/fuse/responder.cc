@@ -68,7 +68,10 @@ bool Responder::SendEntry(Request& request, const EntryKey& key, Entry entry,
   }
   // Recorded after the write, so that a pause before it cannot shorten the recorded expiry.
   entries_.RecordReply(key, entry, entry_timeout);
-  if (is_present) inodes_.RecordAttributes(attributes, attribute_timeout, /*is_lookup=*/true);
+  if (is_present) {
+    inodes_.RecordAttributes(attributes, attribute_timeout, /*is_lookup=*/true);
+    replies_.GetKernelInodeCounter().RecordLookup(attributes.inode);
+  }
   if (entry_timeout > 0ns || attribute_timeout > 0ns || is_directory ||
       inodes_.IsDroppingPages(attributes.inode)) {
     replies_.RecordReply(request.header.pid,
