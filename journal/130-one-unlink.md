@@ -33,3 +33,8 @@ Without any lock time, the last row would reach 14,600/s.
 | Prefetch the locks of the following inode numbers | 225 µs | Helps only if files are unlinked in the order of their creation, without a listing |
 | Answer the lookup without the inode, and drop the link after the flush | 225 µs | The kernel checks ownership against the attributes in that reply; recovery would have to drop each link exactly once |
 | Put the logs on fewer stores, so that records merge | Unknown | Helps only where all stores share one disk |
+
+**Side by side, the gain was not confirmed.** Three later runs with `--seconds 4 --fsync` gave 5,565, 4,220 and 4,925/s against
+MooseFS's 12,837, 8,258 and 15,314. The vCPUs waited 69 to 102 s for the host in each 45 s run, against under 5 s above, and the
+cluster of a preceding run may still have been up. That build has the same requests, messages and flushes per file as the last row,
+but a regression has not been excluded.
