@@ -95,3 +95,7 @@ of this size.
 
 At commit 522ac46, with the wider campaign, the seeds 8,000,000 to 8,099,999 are clean: 102 million
 calls. Bugs 19 and 20 each showed once in the roughly 130,000 seeds before, so rarer ones may remain.
+
+After the fixes of bugs 21 to 24, 315,000 fresh seeds at commit 52233b8 and the seeds 18,000,000 to 18,099,999 at
+commit 2fd0685 are clean. So are 1,536 fresh runs of each of the 13 single faults at 52233b8, whose longest stall was
+5.6 s. That includes the model kernel's blocked notifications; an earlier commit reached 6.003 s once, with two of them.

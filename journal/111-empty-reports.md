@@ -25,3 +25,6 @@ master, so the controller serves only the current one (`relay_checks_mastership`
 | All nodes restart | 47,000 | 11,000 |
 
 The second column also has connections that carry calls in both directions, which can at most halve a count.
+
+**What failed.** With a fixed timeout of 1.5 s, a restart of 600 processes on one machine collapsed: every master asked every node,
+once a second. The timeout now grows with the number of groups that change their master.
