@@ -4,7 +4,9 @@ import pytest
 
 import local_cluster
 import test_kernel_caches as caches
+import test_moved_directories as moves
 import test_stalled_callers as callers
+import test_unapplied_changes as changes
 from posix_support import requires_root
 
 
@@ -46,3 +48,20 @@ def test_killed_caller_truncates_file_without_rule(create_cluster_without_rule):
     cluster = create_cluster_without_rule("abandoned_calls")
     with pytest.raises(AssertionError, match="b'' == b'frame'"):
         callers.test_killed_caller_does_not_destroy_file_after_stall(cluster, "open('frame', 'w')")
+
+
+def test_lookup_of_moved_directory_fails_without_rule(create_cluster_without_rule):
+    mounts = create_cluster_without_rule("directory_aliases").mounts
+    (mounts[0] / "draft/shot").mkdir(parents=True)
+    (mounts[0] / "draft/notes").touch()
+    with pytest.raises(OSError, match="Too many levels of symbolic links"):
+        moves.test_directory_that_peer_has_moved_below_its_child(mounts[:2])
+
+
+@requires_root
+def test_open_descriptor_reads_stale_pages_without_rule(create_cluster_without_rule, monkeypatch):
+    cluster = create_cluster_without_rule("unapplied_changes")
+    # The stale read must precede the end of the starvation, also on a busy machine.
+    monkeypatch.setattr(changes, "STARVATION_SECONDS", 3)
+    with pytest.raises(AssertionError, match="== b'fr'"):
+        changes.test_open_descriptor_reads_what_peer_has_read(cluster, cluster.mounts)
