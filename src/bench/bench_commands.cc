@@ -102,7 +102,7 @@ void AddWorkloadOptions(CLI::App& command, WorkloadOptions& options) {
   add_number("--host-count", options.host_count, 1, 4096,
              "Hosts that run together; not for handoff, assets and stream");
   add_number("--start-at", options.start_time, 0, int64_t{1} << 33,
-             "publish, race: Unix time to start at; 0 means when every host is ready");
+             "Unix time to start at; 0 means when every host is ready");
   command.add_option("--timeline", options.timeline_path,
                      "publish: host 0 writes rate and latency over time to this CSV file");
   command.add_option("--address", options.address, "tcp-limit: where this host listens")

@@ -25,8 +25,7 @@ void AddMountCommands(CLI::App& app) {
   AddConfigOption(mount, arguments.config_path);
   mount.footer(
       "The mount lasts until it is unmounted. To keep it across reboots, set mount_point in the "
-      "file."
-      "\n\nExample:\n  sudo wutong mount /farm");
+      "configuration file.\n\nExample:\n  sudo wutong mount /farm");
   SetAction(mount, [&arguments]() -> Result<> {
     TRY(CallNode(TRY(LoadConfig(arguments.config_path)).runtime_directory, "mount",
                  {{"mount_point", std::filesystem::absolute(arguments.mount_point).string()}}));

@@ -99,8 +99,9 @@ Result<> WaitUntilDrained(const NodeSelector& selector, const std::string& name)
     }
     const uint64_t remaining_count = node->at("replica_count");
     if (remaining_count == 0 && status.at("degraded_group_count") == 0 &&
-        status.at("unavailable_groups").empty())
+        status.at("unavailable_groups").empty()) {
       return {};
+    }
     total_count = std::max(total_count, remaining_count);
     progress.Update(total_count - remaining_count, total_count);
   }
@@ -151,7 +152,8 @@ void AddNodeCommands(CLI::App& app) {
   AddProcessCommand(node, "run", "Run the node in the foreground, until SIGTERM or SIGINT",
                     [](NodeProcess& process) { return RunDaemon(process.GetConfig()); });
   AddProcessCommand(node, "start", "Run the node in the background", StartNode);
-  AddProcessCommand(node, "stop", "Unmount, save all data and leave the cluster", StopNode);
+  AddProcessCommand(node, "stop", "Disconnect the mount, save all data and leave the cluster",
+                    StopNode);
   AddQueryCommand(node, "list", "List the nodes of the cluster", "nodes", PrintNodes)
       .footer("Example:\n  wutong node list /farm");
   AddWaitCommand(node);

@@ -4,11 +4,13 @@ namespace wutong {
 namespace {
 
 constexpr MetricDescription kCatalog[] = {
+    {"background_disk_share_percent", "Share of disk time that resync and scrub may use."},
     {"background_rate_limit_bytes_per_second",
      "The limit on resync and scrub under foreground load."},
-    {"background_disk_share_percent", "Share of disk time that resync and scrub may use."},
     {"block_below_floor_writes_rejected_total", "Writes refused for a version below the floor."},
     {"block_corrupt_copies_total", "Copies of blocks that failed their checksum."},
+    {"block_fenced_data_writes_rejected_total", "Writes of file data refused from fenced senders."},
+    {"block_fenced_log_writes_rejected_total", "Writes of logs refused from fenced senders."},
     {"block_fenced_writes_rejected_total", "Writes refused because their sender was fenced."},
     {"block_read_bytes_total", "Bytes of blocks that this node's replicas served."},
     {"block_read_retries_total", "Block reads that were repeated."},
