@@ -2,7 +2,7 @@
 
 #include "cli/command.h"
 #include "cluster/write_sets.h"
-#include "daemon/check_commands.h"
+#include "daemon/remote_check_source.h"
 #include "fsck/accept_loss.h"
 
 namespace wutong {

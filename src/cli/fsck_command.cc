@@ -2,7 +2,7 @@
 
 #include "cli/command.h"
 #include "cli/progress_bar.h"
-#include "daemon/check_commands.h"
+#include "daemon/remote_check_source.h"
 #include "fsck/check_file_system.h"
 
 namespace wutong {

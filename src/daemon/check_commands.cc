@@ -1,61 +1,14 @@
 #include "daemon/check_commands.h"
 
-#include <fcntl.h>
-#include <sched.h>
-
-#include <boost/beast/core/detail/base64.hpp>
-
-#include "daemon/daemon.h"
+#include "daemon/json_codec.h"
+#include "host/network_namespace.h"
 #include "node/node_check_source.h"
 
 namespace wutong {
 namespace {
 
-namespace base64 = boost::beast::detail::base64;
-
-// A repair stalls while a group is unavailable.
-constexpr Duration kCallTimeout = 24h;
-
-template <typename T>
-Json EncodeAsJson(const T& value) {
-  const Buffer bytes = Encode(value);
-  std::string text(base64::encoded_size(bytes.size()), '\0');
-  base64::encode(text.data(), bytes.data(), bytes.size());
-  return Json{{"value", std::move(text)}};
-}
-
-template <typename T>
-Result<T> DecodeFromJson(const Json& message) {
-  const auto value = message.find("value");
-  if (value == message.end() || !value->is_string()) {
-    return MakeError(ErrorCode::kInvalidArgument, "the message has no string \"value\"");
-  }
-  const auto& text = value->get_ref<const std::string&>();
-  Buffer bytes = Buffer::Allocate(text.size());
-  return Decode<T>(
-      bytes.Slice(0, base64::decode(bytes.GetMutableData(), text.data(), text.size()).first));
-}
-
 Task<Result<Json>> ServeSynchronize(Node& node, Json /*request*/) {
   co_return EncodeAsJson(CO_TRY(co_await NodeCheckSource(node).Synchronize()));
-}
-
-// Returns a name such as "net:[4026531840]", or "" if `process` is not accessible.
-std::string GetNetworkNamespace(const std::string& process) {
-  std::error_code error;
-  return std::filesystem::read_symlink(fmt::format("/proc/{}/ns/net", process), error);
-}
-
-// The addresses in the cluster map are those of the node's network namespace.
-Result<> EnterNetworkNamespace(const std::string& name, pid_t pid) {
-  if (GetNetworkNamespace("self") == name) return {};
-  if (GetNetworkNamespace(std::to_string(pid)) == name) {
-    const OwnedDescriptor descriptor(
-        open(fmt::format("/proc/{}/ns/net", pid).c_str(), O_RDONLY | O_CLOEXEC));
-    if (setns(descriptor.Get(), CLONE_NEWNET) == 0) return {};
-  }
-  return MakeError(ErrorCode::kUnavailable,
-                   "cannot enter the node's network namespace {}; run this command there", name);
 }
 
 // The caller reads the file itself, so that no secret passes through the socket.
@@ -88,8 +41,9 @@ Task<Result<Json>> ListInterrupted(Node& node, Json request) {
   for (const InterruptedWrites& record :
        CO_TRY(co_await node.GetFileSystem().ListInterruptedWrites(request.contains("clear")))) {
     Json files = Json::array();
-    for (const auto& [inode, path] : record.paths)
+    for (const auto& [inode, path] : record.paths) {
       files.push_back({{"inode", inode}, {"path", path}});
+    }
     failures.push_back({{"node", record.node_name},
                         {"recovery_time", record.recovery_time.seconds},
                         {"files", std::move(files)},
@@ -97,45 +51,6 @@ Task<Result<Json>> ListInterrupted(Node& node, Json request) {
   }
   co_return failures;
 }
-
-class RemoteCheckSource final : public CheckSource {
- public:
-  RemoteCheckSource(RealEventLoop& loop, Path runtime_directory, const Credentials& credentials,
-                    bool uses_tls)
-      : runtime_directory_(std::move(runtime_directory)),
-        network_(CreateClusterNetwork(loop, credentials, uses_tls)),
-        rpc_(CreateRpcClient(loop, *network_, credentials.GetRpcKey())) {}
-
-  Task<Result<ClusterState>> Synchronize() override {
-    return Call<ClusterState>("check_synchronize", Json::object());
-  }
-  RpcEndpoint& GetRpcEndpoint() override { return *rpc_; }
-  Task<Result<ClusterMap>> GetMap() override {
-    return Call<ClusterMap>("check_map", Json::object());
-  }
-  Task<Result<>> ChangeMap(OperatorChange change) override {
-    const auto error =
-        CO_TRY(co_await Call<std::optional<Error>>("check_change_map", EncodeAsJson(change)));
-    if (error) co_return std::unexpected(*error);
-    co_return {};
-  }
-  Task<Result<>> ApplyRepairs(std::vector<Repair> repairs) override {
-    std::ignore = CO_TRY(co_await Call<bool>("check_repair", EncodeAsJson(repairs)));
-    co_return {};
-  }
-
- private:
-  template <typename T>
-  Task<Result<T>> Call(std::string command, Json arguments) {
-    return RunBlocking([directory = runtime_directory_, command, arguments]() -> Result<T> {
-      return DecodeFromJson<T>(TRY(CallNode(directory, command, arguments, kCallTimeout)));
-    });
-  }
-
-  Path runtime_directory_;
-  std::unique_ptr<Network> network_;
-  std::unique_ptr<RpcEndpoint> rpc_;
-};
 
 }  // namespace
 
@@ -150,16 +65,6 @@ AdminCommands MakeCheckCommands(Node& node, const NodeConfig& config) {
           {"check_change_map", bind(ServeMapChange)},
           {"check_repair", bind(ServeRepairs)},
           {"interrupted", bind(ListInterrupted)}};
-}
-
-Result<std::unique_ptr<CheckSource>> ConnectCheckSource(RealEventLoop& loop,
-                                                        const Path& runtime_directory) {
-  const Json network = TRY(CallNode(runtime_directory, "check_network"));
-  const Credentials credentials = TRY(ReadCredentials(network.value("credentials_file", "")));
-  TRY(EnterNetworkNamespace(network.value("namespace", ""), network.value("pid", 0)));
-  ConfigureSockets();
-  return std::make_unique<RemoteCheckSource>(loop, runtime_directory, credentials,
-                                             network.value("uses_tls", false));
 }
 
 }  // namespace wutong
