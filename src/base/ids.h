@@ -13,8 +13,10 @@ using Version = uint64_t;      // The controller's tick in the top 32 bits, then
 
 inline constexpr NodeId kMaxNodeCount = 4096;
 inline constexpr int kBlockIndexBitCount = 48;
+inline constexpr uint64_t kGroupBlockCount = uint64_t{1} << kBlockIndexBitCount;
 
 constexpr GroupId GetGroupId(BlockNumber number) { return number >> kBlockIndexBitCount; }
+constexpr uint64_t GetBlockIndex(BlockNumber number) { return number % kGroupBlockCount; }
 
 constexpr BlockNumber MakeBlockNumber(GroupId group, uint64_t index) {
   return (BlockNumber{group} << kBlockIndexBitCount) | index;
@@ -29,7 +31,14 @@ struct BlockRange {
 
   BlockNumber GetEnd() const { return first + count; }
   bool Contains(BlockNumber number) const { return number - first < count; }
+  bool IsWithinGroup() const { return count <= kGroupBlockCount - GetBlockIndex(first); }
+  // The part from `number` on. `number` must be in the range, or be its end.
+  BlockRange GetSuffix(BlockNumber number) const { return {number, GetEnd() - number}; }
   friend auto operator<=>(const BlockRange&, const BlockRange&) = default;
 };
+
+constexpr BlockRange GetGroupRange(GroupId group) {
+  return {MakeBlockNumber(group, 0), kGroupBlockCount};
+}
 
 }  // namespace wutong

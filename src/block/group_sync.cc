@@ -1,7 +1,6 @@
 #include "block/group_sync.h"
 
 #include "base/safety_rules.h"
-#include "block/group_range.h"
 #include "block/listing_difference.h"
 #include "block/store_access.h"
 #include "runtime/combinators.h"
@@ -134,7 +133,7 @@ class GroupCopier {
     std::vector<BlockRange> listed_ranges;
     for (const auto& [range, pair] : digests) {
       const auto [source_digest, local_digest] = pair;
-      const uint64_t index = range.first - MakeBlockNumber(context_.group, 0);
+      const uint64_t index = GetBlockIndex(range.first);
       if (source_digest == local_digest || index >= kFirstCommitRecordIndex) continue;
       if (source_digest == 0 && !policy_.is_source_authoritative) continue;
       const bool is_leaf = range.count <= uint64_t{1} << kDigestLeafBitCount;
@@ -182,7 +181,7 @@ class GroupCopier {
     }
     std::erase_if(ranges, [last](BlockRange range) { return range.GetEnd() - 1 <= last; });
     if (!ranges.empty() && ranges.front().Contains(last)) {
-      ranges.front() = {last + 1, ranges.front().GetEnd() - last - 1};
+      ranges.front() = ranges.front().GetSuffix(last + 1);
     }
 
     SyncPolicy policy = policy_;

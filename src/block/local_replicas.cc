@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/safety_rules.h"
-#include "block/group_range.h"
 
 namespace wutong {
 namespace {
@@ -22,10 +21,7 @@ const Replica* FindReplica(const ClusterMap& map, GroupId group, NodeId node) {
 }
 
 Result<> ValidateRange(BlockRange range) {
-  if (range.count > 0 &&
-      range.count <= GetGroupRange(GetGroupId(range.first)).GetEnd() - range.first) {
-    return {};
-  }
+  if (range.count > 0 && range.IsWithinGroup()) return {};
   return MakeError(ErrorCode::kInvalidArgument,
                    "block range first={:#x} count={} is empty or crosses a group boundary",
                    range.first, range.count);

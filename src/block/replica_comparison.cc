@@ -81,8 +81,7 @@ Task<Result<ReplicaComparison>> CompareReplicas(Membership& membership, BlockCli
                                 has_same_version ? ", with other contents" : "")});
     }
     if (is_overdue || differences.size() >= kMaxDifferenceCount) {
-      co_return ReplicaComparison{std::move(differences),
-                                  {*number + 1, range.GetEnd() - (*number + 1)}};
+      co_return ReplicaComparison{std::move(differences), range.GetSuffix(*number + 1)};
     }
   }
 }

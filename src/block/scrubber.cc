@@ -1,6 +1,5 @@
 #include "block/scrubber.h"
 
-#include "block/group_range.h"
 #include "block/store_access.h"
 
 namespace wutong {

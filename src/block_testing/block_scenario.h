@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 
-#include "block/group_range.h"
 #include "block/local_replicas.h"
 #include "block/replica_comparison.h"
 #include "block_testing/block_cluster.h"

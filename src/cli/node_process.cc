@@ -101,8 +101,9 @@ Result<> NodeProcess::WaitForExit(Duration timeout) const {
   const auto has_exited = [&] {
     if (GetProcessId() == 0) return true;
     // A thread that is blocked in a FUSE notification keeps a killed process alive.
-    if (!IsRunning() && !config_.mount_point.empty())
+    if (!IsRunning() && !config_.mount_point.empty()) {
       std::ignore = AbortConnection(config_.mount_point);
+    }
     return false;
   };
   if (!WaitUntil(has_exited, timeout)) {

@@ -18,8 +18,9 @@ struct RemoveArguments {
 Result<> RemovePaths(const RemoveArguments& arguments) {
   constexpr std::chrono::milliseconds kRedrawInterval{100};
   TreeRemover remover(static_cast<double>(arguments.max_rate));
-  for (const std::string& path : arguments.paths)
+  for (const std::string& path : arguments.paths) {
     TRY(remover.AddPath(path, arguments.is_recursive));
+  }
   ProgressBar progress("removing", "entries");
   std::vector<std::future<void>> workers;
   while (workers.size() < arguments.thread_count) {

@@ -96,8 +96,8 @@ struct PastMember {
 struct PastWriteSet {
   boost::container::small_vector<PastMember, 3> members;  // Ascending.
   Epoch end_epoch = 0;  // A member that has installed it accepts no more writes of this set.
-  Version end_version =
-      kUnboundedVersion;  // Its writes from this version on are in a later set too.
+  // Its writes from this version on are in a later set too.
+  Version end_version = kUnboundedVersion;
 
   bool Contains(NodeId node) const {
     return std::ranges::count(members, node, &PastMember::node) > 0;

@@ -105,8 +105,8 @@ struct ChangeMapRequest {
 
   uint64_t sequence = 0;  // Increases with each change of an incarnation.
   MapChange change;
-  uint64_t write_counter =
-      0;  // Is stored with the change, so it covers the copies that it reports.
+  // Is stored with the change, so it covers the copies that it reports.
+  uint64_t write_counter = 0;
 };
 
 // Answered with whether the sender's groups stay available without it and the other leaving nodes.

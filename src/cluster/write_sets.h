@@ -35,7 +35,8 @@ void RemoveReplicas(ClusterMap& map, NodeId node);
 void ForgetDisk(ClusterMap& map, NodeId node);
 // Records that a node's disk may lack its acknowledged writes other than `counted`.
 void LimitVerifiedVersion(ClusterMap& map, NodeId node, CountedWrites counted);
-// Takes the operator's word that the live nodes have every write of `group` that they acknowledged.
+// Records the operator's confirmation that the live nodes have every write of `group` that they
+// acknowledged.
 void TrustLiveMembers(ClusterMap& map, GroupId group);
 
 // These ignore a report that no longer matches `group`.

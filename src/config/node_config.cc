@@ -224,8 +224,9 @@ std::string FormatConfig(const NodeConfig& config) {
 Result<NodeConfig> ReadConfigFile(const Path& path) {
   Result<NodeConfig> config = ParseConfig(TRY(ReadWholeFile(path, kMaxConfigSize)));
   const Result<> check = config ? ValidateConfig(*config) : std::unexpected(config.error());
-  if (!check)
+  if (!check) {
     return MakeError(check.error().code, "{:?}: {}", path.string(), check.error().message);
+  }
   return config;
 }
 

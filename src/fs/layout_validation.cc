@@ -6,10 +6,8 @@
 namespace wutong {
 namespace {
 
-constexpr uint64_t kGroupSize = uint64_t{1} << kBlockIndexBitCount;
-
 bool IsMetadataRange(BlockRange range) {
-  const uint64_t index = range.first % kGroupSize;
+  const uint64_t index = GetBlockIndex(range.first);
   return index >= kFirstMetadataIndex && index + range.count <= kFirstDataIndex;
 }
 
@@ -29,14 +27,14 @@ bool HasValidStalePages(const Inode& inode) {
 bool IsWellFormed(const GroupHeader& header) {
   return header.next_metadata_index >= kFirstMetadataIndex &&
          header.next_metadata_index <= kFirstDataIndex &&
-         header.next_data_index >= kFirstDataIndex && header.next_data_index <= kGroupSize;
+         header.next_data_index >= kFirstDataIndex && header.next_data_index <= kGroupBlockCount;
 }
 
 bool IsWellFormed(const MapPage& page) {
   uint64_t previous_end = 0;
   for (const Extent& extent : page.extents) {
     if (extent.offset < previous_end || extent.offset >= kMaxFileSize ||
-        extent.block % kGroupSize < kFirstDataIndex || extent.block_size > kMaxBlockSize ||
+        GetBlockIndex(extent.block) < kFirstDataIndex || extent.block_size > kMaxBlockSize ||
         uint64_t{extent.block_offset} + extent.size > extent.block_size || extent.size == 0) {
       return false;
     }

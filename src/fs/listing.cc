@@ -38,7 +38,7 @@ Task<Result<>> FetchPage(Session& session, const LockedInode& directory, Listing
     Bucket bucket = CO_TRY(DecodeBlock<Bucket>(block));
     AppendEntries(cached.inode, bucket, stripe);
     // A fence can cancel this task between two steps, and the cursor outlives it.
-    stripe.remainder = {block.range.GetEnd(), stripe.remainder.GetEnd() - block.range.GetEnd()};
+    stripe.remainder = stripe.remainder.GetSuffix(block.range.GetEnd());
     if (directory.HasRights(kRead) && cached.version == version) {
       session.inodes.InsertBucket(cached, block.range.first, std::move(bucket));
     }

@@ -2,7 +2,6 @@
 
 #include <boost/container/flat_map.hpp>
 #include <boost/container/small_vector.hpp>
-#include <optional>
 
 #include "fs/change.h"
 #include "fs/inode_locks.h"

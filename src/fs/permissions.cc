@@ -10,7 +10,6 @@
 #include <linux/xattr.h>
 
 #include <algorithm>
-#include <cstring>
 
 namespace wutong {
 namespace {

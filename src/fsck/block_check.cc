@@ -7,10 +7,6 @@
 namespace wutong {
 namespace {
 
-uint64_t GetBlockIndex(BlockNumber number) {
-  return number - MakeBlockNumber(GetGroupId(number), 0);
-}
-
 bool HasInodeTag(const Block& block) {
   return Decoder(block.data).ReadValue<uint8_t>() == Inode::kFormatTag;
 }

@@ -31,8 +31,8 @@ struct CheckReport {
 
 // Checks the whole file system, which may be in use. Takes no lock and changes nothing. The storage
 // nodes scan their own blocks; the caller's memory grows only with the number of directories, of
-// files that have map pages, and of findings. Fails if the cluster does not hold still for a scan,
-// because nodes keep failing or a recovery is stalled.
+// files that have map pages, and of findings. Fails if a scan cannot complete, because nodes keep
+// failing or a recovery is stalled.
 Task<Result<CheckReport>> CheckFileSystem(CheckSource& source, CheckOptions options = {});
 
 }  // namespace wutong

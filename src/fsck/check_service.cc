@@ -28,8 +28,7 @@ class ItemCursor {
   const Item& GetItem() const { return items_[progress_.item_count]; }
   // What is left of the current item.
   BlockRange GetRange() const {
-    const BlockNumber first = std::max(GetItem().range.first, progress_.next_number);
-    return {first, GetItem().range.GetEnd() - first};
+    return GetItem().range.GetSuffix(std::max(GetItem().range.first, progress_.next_number));
   }
   void SetRemainder(BlockRange remainder) {
     progress_.item_count += remainder.count == 0;
@@ -64,14 +63,14 @@ CheckService::CheckService(RpcEndpoint& rpc, Membership& membership, BlockClient
 template <typename Request>
 ResponseTask<Request> CheckService::AdmitRequest(Request request) {
   for (const auto& item : request.items) CO_TRY(ValidateRange(item.range));
-  auto response = co_await RunWithTimeout(RunInTurn(std::move(request)), kCheckRequestTimeout);
+  auto response = co_await RunWithTimeout(RunExclusively(std::move(request)), kCheckRequestTimeout);
   if (response) co_return *std::move(response);
   co_return MakeError(ErrorCode::kTimeout, "node {} did not complete a scan in {} s",
                       membership_.GetNodeId(), kCheckRequestTimeout / 1s);
 }
 
 template <typename Request>
-ResponseTask<Request> CheckService::RunInTurn(Request request) {
+ResponseTask<Request> CheckService::RunExclusively(Request request) {
   co_await membership_.WaitForEpoch(request.epoch);
   const Semaphore::Permit permit = co_await mutex_.Acquire();
   co_return co_await HandleRequest(std::move(request));
@@ -91,7 +90,7 @@ Task<Result<ScanGroupResponse>> CheckService::HandleRequest(ScanGroupRequest req
     const BlockRange range = cursor.GetRange();
     const BlockNumber header_number = MakeBlockNumber(GetGroupId(range.first), 0);
     const ScanPage page =
-        CO_TRY(co_await ReadPage(range, range.first - header_number < kFirstDataIndex));
+        CO_TRY(co_await ReadPage(range, GetBlockIndex(range.first) < kFirstDataIndex));
     bool is_header_current = false;
     for (const Block& block : page.blocks) {
       // The counters advance during the scan.

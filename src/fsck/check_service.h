@@ -15,7 +15,7 @@ class CheckService {
   template <typename Request>
   ResponseTask<Request> AdmitRequest(Request request);
   template <typename Request>
-  ResponseTask<Request> RunInTurn(Request request);
+  ResponseTask<Request> RunExclusively(Request request);
 
   Task<Result<ScanGroupResponse>> HandleRequest(ScanGroupRequest request);
   Task<Result<ScanRangesResponse>> HandleRequest(ScanRangesRequest request);

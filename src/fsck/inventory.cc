@@ -2,7 +2,6 @@
 
 #include <span>
 
-#include "block/group_range.h"
 #include "fsck/range_table.h"
 #include "runtime/combinators.h"
 
@@ -60,8 +59,9 @@ class ClusterScan {
   Task<Result<>> RunForAllGroups(Phase phase) {
     std::vector<Task<>> tasks;
     tasks.reserve(groups_by_primary_.size());
-    for (const auto& [node, groups] : groups_by_primary_)
+    for (const auto& [node, groups] : groups_by_primary_) {
       tasks.push_back(RunForGroups(phase, groups));
+    }
     co_await WhenAll(std::move(tasks));
     co_return status_;
   }
@@ -110,7 +110,7 @@ class ClusterScan {
       if (!add_response(response)) break;
       remainder = remainder.subspan(std::min<size_t>(response.progress.item_count, batch.size()));
       if (const BlockNumber next = response.progress.next_number; next != 0 && !remainder.empty()) {
-        remainder.front().range = {next, remainder.front().range.GetEnd() - next};
+        remainder.front().range = remainder.front().range.GetSuffix(next);
       }
     }
     co_return {};
@@ -129,9 +129,8 @@ class ClusterScan {
 
   Task<Result<>> ScanInodes(GroupId group) {
     const BlockRange range = GetGroupRange(group);
-    std::vector<RangeItem> items = {
-        {{range.first, kFirstDataIndex}},
-        {{range.first + kFirstDataIndex, range.count - kFirstDataIndex}}};
+    std::vector<RangeItem> items = {{{range.first, kFirstDataIndex}},
+                                    {range.GetSuffix(range.first + kFirstDataIndex)}};
     return ProcessItems(group, ScanGroupRequest{.mode = plan_.mode}, std::move(items),
                         [this, group](ScanGroupResponse& response) {
                           AddOutput(response.output);
@@ -149,8 +148,9 @@ class ClusterScan {
   bool SelectUnownedRange(BlockRange range) {
     const BlockNumber target = range.first / kRangeSize * kRangeSize;
     // An unavailable group may hold the owner.
-    if (!inventory_.unavailable_groups.empty() || !plan_.mode.filter.IsSelected(target))
+    if (!inventory_.unavailable_groups.empty() || !plan_.mode.filter.IsSelected(target)) {
       return false;
+    }
     if (plan_.mode.cells) ++inventory_.sums[plan_.mode.cells->GetCell(target)];
     return !plan_.mode.cells;
   }

@@ -102,13 +102,14 @@ class ReferenceCheck {
   void ReportDamagedFile(InodeNumber file, BlockNumber block, Version witness, bool is_in_use,
                          std::string_view part) {
     if (!inventory_.IsAvailable(block)) {
-      if (is_in_use)
+      if (is_in_use) {
         Report({.kind = FindingKind::kUnavailablePath,
                 .block = block,
                 .witness = witness,
                 .description = fmt::format("{} {:#x} is in the unavailable group {}", part, block,
                                            GetGroupId(block)),
                 .affected_inode = file});
+      }
       return;
     }
     Finding finding{FindingKind::kMissingBlock, block, witness,

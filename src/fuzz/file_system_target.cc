@@ -70,7 +70,7 @@ std::vector<Block> ListStoredBlocks(SimulatedFarm& farm) {
   std::vector<Block> blocks;
   int bucket_count = 0;
   for (size_t group = 0; group < farm.GetLatestMap().groups.size(); ++group) {
-    BlockRange range{MakeBlockNumber(group, 0), uint64_t{1} << kBlockIndexBitCount};
+    BlockRange range = GetGroupRange(group);
     while (range.count > 0) {
       const ScanPage page = farm.RunTask(1, client.Scan({range})).value();
       for (const Block& block : page.blocks) {

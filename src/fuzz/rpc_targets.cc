@@ -114,8 +114,9 @@ bool FuzzRpcFrames(FuzzInput& input) {
         scope, [](CallHeader, Request) -> ResponseTask<Request> { co_return Block{}; });
     const auto connection =
         simulator.RunTask(peer, peer.GetNetwork().Connect(machine.GetAddress())).value();
-    if (is_authenticated)
+    if (is_authenticated) {
       CHECK(simulator.RunTask(peer, RunClientHandshake(*connection, kClusterKey)));
+    }
     SendFrames(*connection, input,
                std::tuple(uint8_t{0}, RequestPrefix{1, Request::kMethod}, Request{}));
     simulator.RunFor(10ms);

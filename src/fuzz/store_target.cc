@@ -21,7 +21,7 @@ Task<> WriteBlocks(BlockStore& store, BlockNumber first_number) {
 
 Task<> ExerciseStore(BlockStore& store) {
   for (const GroupId group : store.ListGroups()) {
-    const BlockRange range{MakeBlockNumber(group, 0), kGroupBlockCount};
+    const BlockRange range = GetGroupRange(group);
     std::ignore = co_await store.Scan({range});
     std::ignore = co_await store.ListSummaries(range, 100);
     std::ignore = co_await store.ListDigests(range);

@@ -47,8 +47,9 @@ Result<OwnedDescriptor> BindStreamSocket(const SocketAddress& address) {
 }
 
 Result<> CheckPortsAreFree(const SocketAddress& address, int port_count) {
-  for (int offset = 0; offset < port_count; ++offset)
+  for (int offset = 0; offset < port_count; ++offset) {
     TRY(BindStreamSocket(address.AddToPort(offset)));
+  }
   return {};
 }
 

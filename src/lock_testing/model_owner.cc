@@ -1,7 +1,5 @@
 #include "lock_testing/model_owner.h"
 
-#include "block/group_range.h"
-
 namespace wutong {
 
 ModelOwner::ModelOwner(Membership& membership, ModelStorage& storage, LockChecker& checker,

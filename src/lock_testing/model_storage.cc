@@ -1,7 +1,5 @@
 #include "lock_testing/model_storage.h"
 
-#include "block/group_range.h"
-
 namespace wutong {
 namespace {
 

@@ -38,8 +38,9 @@ void ScriptedMembership::InstallLatestMap() {
     peers_[node].address = &addresses_.try_emplace(node, record.address).first->second;
   }
   for (const auto& [node, record] : previous.nodes) {
-    if (record.incarnation != 0 && !map_.IsLive(record.incarnation))
+    if (record.incarnation != 0 && !map_.IsLive(record.incarnation)) {
       rpc_.Disconnect(record.address);
+    }
   }
   std::vector<GroupId> changed_groups;
   for (size_t group = 0; group < previous.groups.size(); ++group) {

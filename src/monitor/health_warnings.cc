@@ -84,8 +84,9 @@ std::vector<HealthWarning> ListHealthWarnings(const ClusterStatus& status, const
     warnings.push_back({"CLUSTER_NOT_FORMED", true, "too few nodes with a disk have joined",
                         "join more machines with 'wutong join', up to initial_storage_node_count"});
   }
-  if (!status.unavailable_groups.empty())
+  if (!status.unavailable_groups.empty()) {
     warnings.push_back(DescribeUnavailableGroups(status, map));
+  }
   warn_about_nodes("NODE_DOWN", "down", "start it, or delete it with 'wutong node remove NAME'",
                    IsDown);
   warn_about_nodes("NODE_UNRESPONSIVE", "heartbeats overdue",

@@ -67,8 +67,9 @@ Result<std::unique_ptr<HttpServer>> HttpServer::Start(RealEventLoop& loop,
                                                       const SocketAddress& address,
                                                       Handler handler) {
   OwnedDescriptor listener = TRY(BindStreamSocket(address));
-  if (listen(listener.Get(), SOMAXCONN) != 0)
+  if (listen(listener.Get(), SOMAXCONN) != 0) {
     return MakeSystemError("listen on", address.ToString());
+  }
   return std::unique_ptr<HttpServer>(new HttpServer(loop, std::move(listener), std::move(handler)));
 }
 

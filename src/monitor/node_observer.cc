@@ -97,8 +97,9 @@ Task<Result<ActivityReport>> NodeObserver::TakeReport() {
 
 Task<Result<ClusterActivity>> NodeObserver::QueryCollector() {
   const NodeRecord* collector = GetMap() == nullptr ? nullptr : ChooseCollector(*GetMap());
-  if (collector == nullptr)
+  if (collector == nullptr) {
     co_return MakeError(ErrorCode::kUnavailable, "the node is not a member");
+  }
   const Address address = collector->address;
   co_return co_await node_.GetRpcEndpoint().Call(address, {}, ClusterActivityRequest{},
                                                  {Channel::kControl, kCollectorTimeout});

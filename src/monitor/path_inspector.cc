@@ -203,8 +203,9 @@ Task<Result<T>> PathInspector::ReadStructure(BlockNumber number, Inspection& ins
 Task<Result<Json>> PathInspector::DescribeData(Inode inode) {
   std::map<GroupId, uint64_t> bytes_by_group;
   const auto add_page = [&](const MapPage& page) {
-    for (const Extent& extent : page.extents)
+    for (const Extent& extent : page.extents) {
       bytes_by_group[GetGroupId(extent.block)] += extent.size;
+    }
   };
   add_page(inode.first_page);
   for (const BlockNumber stripe : inode.stripes) bytes_by_group.try_emplace(GetGroupId(stripe));

@@ -1,7 +1,5 @@
 #include "monitor/status_json.h"
 
-#include <cstring>
-
 #include "monitor/health_warnings.h"
 
 namespace wutong {

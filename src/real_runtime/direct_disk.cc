@@ -204,8 +204,9 @@ Result<> InitializeFile(int file, const std::filesystem::path& path, uint64_t si
   std::fill_n(zeros.GetMutableData(), zeros.size(), 0);
   for (uint64_t offset = 0; offset + zeros.size() <= std::min(size, prewrite_size);
        offset += zeros.size()) {
-    if (pwrite(file, zeros.data(), zeros.size(), offset) < 0)
+    if (pwrite(file, zeros.data(), zeros.size(), offset) < 0) {
       return MakeErrnoError(ErrorCode::kIo, "pwrite");
+    }
   }
   const OwnedDescriptor directory(
       open(std::filesystem::absolute(path).parent_path().c_str(), O_RDONLY | O_CLOEXEC));

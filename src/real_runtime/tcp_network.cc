@@ -131,8 +131,9 @@ class TcpNetwork final : public Network {
   Task<Result<std::unique_ptr<Connection>>> Connect(Address address) override {
     const HostAndPort target = CO_TRY(ParseAddress(address));
     Result<std::vector<SocketAddress>> candidates = ResolveAddress(target, AI_NUMERICHOST);
-    if (!candidates)
+    if (!candidates) {
       candidates = co_await RunBlocking([target] { return ResolveAddress(target, 0); });
+    }
     if (!candidates) co_return std::unexpected(candidates.error());
     Error error;
     for (const SocketAddress& candidate : *candidates) {

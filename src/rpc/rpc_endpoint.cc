@@ -105,7 +105,7 @@ class NetworkRpcEndpoint final : public RpcEndpoint {
   // Runs `task` until `remote` is closed, so that any task may close it.
   Task<> OwnChannel(std::shared_ptr<RemoteChannel> remote, Task<> task, Duration idle_time) {
     ++connection_count_;
-    const absl::Cleanup uncount = [this] { --connection_count_; };
+    const absl::Cleanup decrement_count = [this] { --connection_count_; };
     TaskScope scope(loop_);
     scope.Spawn(std::move(task));
     while (!remote->IsClosed()) {

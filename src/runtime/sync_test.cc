@@ -49,8 +49,9 @@ TEST_F(SyncTest, LowPriorityStepFollowsReadyTasksButIsNotStarved) {
   const auto yield = []() -> Task<> { co_await YieldToOtherTasks(); };
   const auto stay_ready = [](Duration duration) -> Task<> {
     const EventLoop& loop = co_await GetCurrentLoop();
-    for (const TimePoint end = loop.GetTime() + duration; loop.GetTime() < end;)
+    for (const TimePoint end = loop.GetTime() + duration; loop.GetTime() < end;) {
       co_await Sleep(0ns);
+    }
   };
   // The first step is due at once, and the second 100 µs later.
   scope_.Spawn(RecordAfter(yield(), 1));

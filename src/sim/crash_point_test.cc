@@ -10,7 +10,7 @@ namespace wutong {
 namespace {
 
 constexpr size_t kObserver = 0;
-constexpr size_t kVictim = 3;
+constexpr size_t kCrashingNode = 3;
 
 // Without large contents, for failure messages.
 std::string DescribeTree(const Tree& tree) {
@@ -92,10 +92,10 @@ TEST_P(CrashPointTest, OperationIsAllOrNothing) {
     std::vector<Tree> states{CreateInitialTree(farm)};
     for (const auto& change : GetParam().states) change(states.emplace_back(Tree(states.front())));
 
-    const PathClient client(farm.GetFileSystem(kVictim));
-    const PendingCall<void> call = farm.StartTask(kVictim, GetParam().operation(client));
+    const PathClient client(farm.GetFileSystem(kCrashingNode));
+    const PendingCall<void> call = farm.StartTask(kCrashingNode, GetParam().operation(client));
     for (size_t i = 0; i < event_count; ++i) farm.GetSimulator().Step();
-    farm.KillAndRecover(kVictim, kObserver);
+    farm.KillAndRecover(kCrashingNode, kObserver);
 
     const Tree tree = farm.ReadTree(kObserver);
     const size_t state = std::ranges::find(states, tree) - states.begin();
@@ -122,17 +122,17 @@ TEST(HolePunchCrashPointTest, HoleInManyMapPagesIsAllOrNothing) {
        ++event_count) {
     SCOPED_TRACE(fmt::format("event_count={}", event_count));
     FaultTestFarm farm({.node = {.journal_bytes = 256 * kKiB}});
-    const HandleId handle = farm.Call(kVictim, &PathClient::Open, "/file", O_RDWR | O_CREAT);
+    const HandleId handle = farm.Call(kCrashingNode, &PathClient::Open, "/file", O_RDWR | O_CREAT);
     for (uint64_t page = 0; page < kPageCount; ++page) {
-      farm.Call(kVictim, &PathClient::Write, handle, page * kPageSpan, "ab");
+      farm.Call(kCrashingNode, &PathClient::Write, handle, page * kPageSpan, "ab");
     }
-    FileSystem& file_system = farm.GetFileSystem(kVictim);
-    ASSERT_TRUE(farm.RunTask(kVictim, file_system.Flush(handle)));
+    FileSystem& file_system = farm.GetFileSystem(kCrashingNode);
+    ASSERT_TRUE(farm.RunTask(kCrashingNode, file_system.Flush(handle)));
     const PendingCall<void> call = farm.StartTask(
-        kVictim, file_system.Allocate(handle, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, 1,
-                                      (kPageCount - 1) * kPageSpan));
+        kCrashingNode, file_system.Allocate(handle, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, 1,
+                                            (kPageCount - 1) * kPageSpan));
     for (size_t i = 0; i < event_count; ++i) farm.GetSimulator().Step();
-    farm.KillAndRecover(kVictim, kObserver);
+    farm.KillAndRecover(kCrashingNode, kObserver);
 
     const HandleId reader = farm.Call(kObserver, &PathClient::Open, "/file", O_RDONLY);
     std::string bytes;
@@ -172,14 +172,15 @@ TEST(RecoveryCrashPointTest, SuccessorCompletesRecovery) {
     FaultTestFarm farm({.node = {.journal_bytes = 256 * kKiB, .file_system = {.stripe_count = 2}}});
     Tree expected = CreateInitialTree(farm);
     // The log has records that are not home, an orphan, and a record that may be on one replica.
-    farm.Call(kVictim, &PathClient::WriteFile, "/shared/temporary", GetMediumContents() + "new");
-    farm.Call(kVictim, &PathClient::Rename, "/shared/temporary", "/shared/first",
+    farm.Call(kCrashingNode, &PathClient::WriteFile, "/shared/temporary",
+              GetMediumContents() + "new");
+    farm.Call(kCrashingNode, &PathClient::Rename, "/shared/temporary", "/shared/first",
               RenameMode::kReplace);
     expected["/shared/first"] = GetMediumContents() + "new";
-    farm.StartCall(kVictim, &PathClient::MakeDirectory, "/shared/optional");
+    farm.StartCall(kCrashingNode, &PathClient::MakeDirectory, "/shared/optional");
     farm.RunFor(600us);
-    const Incarnation fenced = farm.GetMembership(kVictim).GetIncarnation();
-    farm.KillNode(kVictim, /*is_power_loss=*/true);
+    const Incarnation fenced = farm.GetMembership(kCrashingNode).GetIncarnation();
+    farm.KillNode(kCrashingNode, /*is_power_loss=*/true);
 
     std::optional<size_t> recoverer;
     ASSERT_TRUE(farm.GetSimulator().RunUntil(
@@ -187,9 +188,9 @@ TEST(RecoveryCrashPointTest, SuccessorCompletesRecovery) {
     for (size_t i = 0; i < event_count; ++i) farm.GetSimulator().Step();
     const bool is_recovered = !FindRecoverer(farm, fenced);
     farm.KillNode(*recoverer, /*is_power_loss=*/true);
-    for (const size_t index : {kVictim, *recoverer}) farm.StartNode(index);
+    for (const size_t index : {kCrashingNode, *recoverer}) farm.StartNode(index);
 
-    Tree tree = farm.ReadTree(kVictim);
+    Tree tree = farm.ReadTree(kCrashingNode);
     tree.erase("/shared/optional/");
     ASSERT_TRUE(tree == expected) << DescribeTree(tree);
     ASSERT_TRUE(farm.WaitUntilHealthy());

@@ -73,8 +73,9 @@ FaultInjector::FaultInjector(SimulatedFarm& farm, RandomWorkload& workload)
 
 void FaultInjector::Run() {
   for (size_t count = 1 + random_.GenerateIndex(random_.SelectValue({3, 6, 6, 16})); count > 0;
-       --count)
+       --count) {
     InjectFault();
+  }
   RunUntilFaultsEnd();
   RemoveFillerFiles();
   workload_.StartBursts();

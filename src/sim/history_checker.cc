@@ -178,8 +178,9 @@ class HistoryChecker {
         AddAccess(extended_attributes_[inode], std::nullopt, operation.values.front());
         break;
       case kGetExtendedAttribute:
-        if (operation.IsSuccessful())
+        if (operation.IsSuccessful()) {
           AddRead(extended_attributes_[inode], operation.values.front());
+        }
         break;
       case kReadLink:
         if (operation.IsSuccessful()) CheckLinkTarget();
@@ -282,8 +283,9 @@ class HistoryChecker {
         return true;
       case ENOTEMPTY:
       case EINVAL:
-        if (type != kRename && (type != kRemoveDirectory || operation.error == EINVAL))
+        if (type != kRename && (type != kRemoveDirectory || operation.error == EINVAL)) {
           return false;
+        }
         AddRead(GetRegister(operation.name), kAnyNonzeroValue);
         return true;
       case ESTALE:

@@ -29,8 +29,9 @@ Task<> ModelKernelCache::InvalidateName(InodeNumber directory) {
 // A notification can block until the cached entries expire.
 Task<> ModelKernelCache::SimulateNotificationDelay() {
   const uint64_t choice = loop_.GenerateRandom() % 200;
-  if (choice < 100)
+  if (choice < 100) {
     co_await Sleep(choice == 0 && may_block_notifications_ ? kTimeout : choice * 3us);
+  }
 }
 
 void ModelKernelCache::InsertEntry(const Operation& operation, const Entry& entry) {
@@ -39,8 +40,9 @@ void ModelKernelCache::InsertEntry(const Operation& operation, const Entry& entr
   if (attributes.inode != 0) InsertAttributes(attributes);
   const auto changes_name = [&](const Operation* change) { return HasName(*change, name); };
   if (!entry.is_cacheable || overlapped_.contains(&operation) ||
-      std::ranges::any_of(changes_, changes_name))
+      std::ranges::any_of(changes_, changes_name)) {
     return;
+  }
   entries_[name] = {attributes.inode, S_ISDIR(attributes.status.mode), ComputeDeadline()};
 }
 

@@ -47,8 +47,9 @@ Task<Result<HandleId>> PathClient::Open(std::string path, int flags) const {
     if (opened) co_return opened->handle;
     const int error = opened.error().posix_errno;
     // The kernel repeats the lookup once after ESTALE.
-    if (error == ESTALE ? stale_count++ > 0 : error != EEXIST)
+    if (error == ESTALE ? stale_count++ > 0 : error != EEXIST) {
       co_return std::unexpected(opened.error());
+    }
   }
 }
 

@@ -10,8 +10,9 @@ namespace {
 class PlantedDamageTest : public testing::Test {
  protected:
   void SetUp() override {
-    for (const char* path : {"/a", "/a/b", "/large"})
+    for (const char* path : {"/a", "/a/b", "/large"}) {
       farm_.Call(0, &PathClient::MakeDirectory, path);
+    }
     for (const char* path : {"/first", "/second"}) {
       farm_.Call(0, &PathClient::WriteFile, path, GenerateBytes(1, 100 * kKiB));
     }

@@ -134,8 +134,9 @@ TEST(PublishTest, FirstReplicaIsOnTheCreatorAndSecondElsewhere) {
       EXPECT_EQ(farm.GetIndex(*group.GetPrimary()), creator);
       EXPECT_TRUE(read_local_block(creator, number).IsPresent());
       size_t copy_count = 0;
-      for (size_t i = 0; i < farm.GetNodeCount(); ++i)
+      for (size_t i = 0; i < farm.GetNodeCount(); ++i) {
         copy_count += read_local_block(i, number).IsPresent();
+      }
       EXPECT_EQ(copy_count, 2);
     }
   }

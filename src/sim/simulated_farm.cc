@@ -42,8 +42,9 @@ void SimulatedFarm::StartNode(size_t index) {
     environment.disk = &machine.GetDisk();
     environment.index = OpenMemoryIndex(host.index);
   }
-  if (IsController(index))
+  if (IsController(index)) {
     environment.consensus_store = &machine.Adopt(CreateConsensusStore(index));
+  }
   NodeOptions options = options_.node;
   options.name = machine.GetName();
   options.address = machine.GetAddress();

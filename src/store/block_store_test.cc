@@ -12,7 +12,7 @@ using ::testing::ElementsAre;
 using ::testing::HasSubstr;
 using ::testing::IsEmpty;
 
-constexpr BlockRange kGroup{MakeBlockNumber(0, 0), uint64_t{1} << kBlockIndexBitCount};
+constexpr BlockRange kGroup = GetGroupRange(0);
 
 Block MakeFilledBlock(BlockNumber number, Version version, size_t size) {
   std::string bytes(size, 0);

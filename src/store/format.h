@@ -127,7 +127,6 @@ enum IndexTable : uint8_t {
   kBlockTable,
 };
 
-inline constexpr uint64_t kGroupBlockCount = uint64_t{1} << kBlockIndexBitCount;
 inline constexpr IndexKey kHeaderKey{kHeaderTable};
 
 constexpr IndexKey MakeBlockKey(BlockNumber number) { return {kBlockTable, 0, number}; }
@@ -140,7 +139,7 @@ constexpr IndexKey MakeDigestKey(int bit_count, BlockNumber number) {
 // Orders single-block tombstones by group, then version, then number.
 constexpr IndexKey MakeExpiryKey(BlockNumber number, Version version) {
   return {kExpiryTable, MakeBlockNumber(GetGroupId(number), version >> 16),
-          (version << kBlockIndexBitCount) | (number % kGroupBlockCount)};
+          (version << kBlockIndexBitCount) | GetBlockIndex(number)};
 }
 
 // The contribution of a block or tombstone to the digests that contain `range.first`.

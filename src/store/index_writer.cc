@@ -126,7 +126,7 @@ Result<size_t> IndexWriter::RemoveEntries(BlockRange& range, std::optional<Versi
     if (!version || entry.version < *version) TRY(ReplaceEntry(key.low, entry, {}));
   }
   const BlockNumber next = page.resume_key ? page.resume_key->low : range.GetEnd();
-  range = {next, range.GetEnd() - next};
+  range = range.GetSuffix(next);
   return page.rows.size();
 }
 

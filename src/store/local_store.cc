@@ -58,8 +58,7 @@ Task<Result<>> LocalStore::Prune(std::vector<BlockSummary> summaries) {
 Task<> LocalStore::RunDrop(GroupId group) {
   co_await writer_.WaitForEarlierWrites();
   raised_floors_.erase(group);
-  const auto range =
-      std::make_shared<BlockRange>(BlockRange{MakeBlockNumber(group, 0), kGroupBlockCount});
+  const auto range = std::make_shared<BlockRange>(GetGroupRange(group));
   for (Result<> result; result && range->count > 0;) {
     Checkpointer::IndexStep drop = [range, count = 0](IndexWriter& writer) mutable -> Result<bool> {
       return TRY(writer.DropGroup(*range)) && ++count < kMaxDropStepCount;

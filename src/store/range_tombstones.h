@@ -27,7 +27,7 @@ class RangeTombstones {
   }
 
   // Returns 0 if no tombstone covers `number`.
-  Version GetVersion(BlockNumber number) const { return versions_(number % kGroupBlockCount); }
+  Version GetVersion(BlockNumber number) const { return versions_(GetBlockIndex(number)); }
 
   // The first tombstones that intersect `range`, unclipped.
   std::vector<RangeTombstone> List(BlockRange range,
@@ -42,9 +42,7 @@ class RangeTombstones {
     return tombstones;
   }
 
-  std::vector<RangeTombstone> ListAll(GroupId group) const {
-    return List({MakeBlockNumber(group, 0), kGroupBlockCount});
-  }
+  std::vector<RangeTombstone> ListAll(GroupId group) const { return List(GetGroupRange(group)); }
 
   bool IsEmpty() const { return versions_.empty(); }
 
@@ -53,7 +51,7 @@ class RangeTombstones {
 
   // Indexes within the group, because the end of the last group overflows a BlockNumber.
   static Interval MakeInterval(BlockRange range) {
-    return {range.first % kGroupBlockCount, range.first % kGroupBlockCount + range.count};
+    return {GetBlockIndex(range.first), GetBlockIndex(range.first) + range.count};
   }
 
   boost::icl::interval_map<uint64_t, Version, boost::icl::partial_absorber, std::less,

@@ -14,10 +14,6 @@ constexpr size_t kMaxPageBytes = 4 * kMiB;
 // A whole page would block the event loop for about a millisecond.
 constexpr size_t kRowsPerStep = 16;
 
-BlockRange GetRemainder(BlockRange range, BlockNumber last) {
-  return {last + 1, range.GetEnd() - (last + 1)};
-}
-
 // Replaces `found` by the index's entry unless it supersedes that entry.
 void MergeIndexed(JournaledEntry& found, Entry indexed) {
   if (!found.entry.Supersedes(indexed.version, found.is_repair)) found = {std::move(indexed)};
@@ -32,7 +28,7 @@ BlockSummary Summarize(BlockNumber number, const Entry& entry) {
 }  // namespace
 
 Result<> ValidateRange(BlockRange range) {
-  if (range.count <= kGroupBlockCount - range.first % kGroupBlockCount) return {};
+  if (range.IsWithinGroup()) return {};
   return MakeError(ErrorCode::kInvalidArgument,
                    "block range extends beyond its group: first={:#x} count={}", range.first,
                    range.count);
@@ -143,7 +139,7 @@ Task<Result<ScanPage>> StoreReader::Scan(ScanRequest request) {
   std::vector<Block> blocks = CO_TRY(co_await WhenAllSucceed(std::move(disk_reads)));
   for (size_t i = 0; i < blocks.size(); ++i)
     page.blocks[disk_read_indexes[i]] = std::move(blocks[i]);
-  page.remainder = GetRemainder(request.range, listing.last);
+  page.remainder = request.range.GetSuffix(listing.last + 1);
   co_return page;
 }
 
@@ -169,7 +165,7 @@ Task<Result<SummaryPage>> StoreReader::ListSummaries(BlockRange range, uint32_t 
     std::erase_if(page.summaries,
                   [&](const auto& item) { return item.range.first > listing.last; });
   }
-  page.remainder = GetRemainder(range, listing.last);
+  page.remainder = range.GetSuffix(listing.last + 1);
   co_return page;
 }
 

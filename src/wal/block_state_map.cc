@@ -21,7 +21,7 @@ void BlockStateMap::Insert(Block block) {
                {MakeTombstone({old_range.first, range.first - old_range.first}, old_version)});
     }
     if (old_range.GetEnd() > range.GetEnd()) {
-      const BlockRange suffix{range.GetEnd(), old_range.GetEnd() - range.GetEnd()};
+      const BlockRange suffix = old_range.GetSuffix(range.GetEnd());
       next = AddEntry(next, {MakeTombstone(suffix, old_version)});
     }
   }

@@ -9,8 +9,7 @@ namespace wutong {
 namespace {
 
 constexpr uint64_t kLogBlockCount = uint64_t{1} << 22;
-constexpr uint64_t kLogCount =
-    ((uint64_t{1} << kBlockIndexBitCount) - kFirstLogIndex) / kLogBlockCount;
+constexpr uint64_t kLogCount = (kGroupBlockCount - kFirstLogIndex) / kLogBlockCount;
 constexpr uint64_t kRingOffset = 256;
 static_assert(kCheckpointSlotCount * kCheckpointSlotBlockCount <= kRingOffset);
 static_assert(kRingOffset + kRecordSlotCount * kRecordSlotBlockCount <= kLogBlockCount);

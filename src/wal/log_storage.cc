@@ -130,8 +130,9 @@ Task<> LogStorage::WriteCopy(GroupId target, const std::vector<Buffer>& records)
 Task<> LogStorage::WriteCheckpointSlot(GroupId group, LogCheckpoint& checkpoint,
                                        Durability durability) {
   checkpoint.retired_groups.clear();
-  for (const auto& [retired, version] : retired_groups_)
+  for (const auto& [retired, version] : retired_groups_) {
     checkpoint.retired_groups.push_back(retired);
+  }
   if (group != group_) checkpoint.retired_groups.push_back(*group_);
   const BlockRange slot = GetLocation(group).GetCheckpointSlot(next_checkpoint_slot_);
   co_await WriteInBatches(client_, SplitIntoBlocks(slot, IssueVersion(), EncodeSlot(checkpoint)),
@@ -159,8 +160,9 @@ Task<> LogStorage::DiscardRetiredCopy(GroupId group) {
   co_await WriteInBatches(client_, {MakeTombstone(GetLocation(group).GetRange(), version)},
                           Durability::kDeferred);
   const auto retired = retired_groups_.find(group);
-  if (retired != retired_groups_.end() && retired->second == version)
+  if (retired != retired_groups_.end() && retired->second == version) {
     retired_groups_.erase(retired);
+  }
 }
 
 }  // namespace wutong

@@ -98,12 +98,13 @@ TEST(SafetyRulesTest, CrashInterruptsATrim) {
 }
 
 TEST(SafetyRulesTest, AllNodesRestart) {
-  ExpectViolationOnlyWithoutRule("log_opens_before_recovery", "did not recover",
-                                 [](Execution& run) {
-                                   ASSERT_TRUE(run.workload.Commit(5));
-                                   for (size_t index = 0; index < run.nodes.GetNodeCount(); ++index)
-                                     run.nodes.LosePower(index);
-                                 });
+  ExpectViolationOnlyWithoutRule(
+      "log_opens_before_recovery", "did not recover", [](Execution& run) {
+        ASSERT_TRUE(run.workload.Commit(5));
+        for (size_t index = 0; index < run.nodes.GetNodeCount(); ++index) {
+          run.nodes.LosePower(index);
+        }
+      });
 }
 
 Task<> WriteData(BlockClient& blocks, Block block) {

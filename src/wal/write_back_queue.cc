@@ -42,8 +42,9 @@ void WriteBackQueue::Add(std::vector<Block> blocks) {
     blocks_.Insert(std::move(block));
   }
   if (!std::exchange(has_unsent_blocks_, true)) batch_condition_.NotifyAll();
-  if (added_bytes_ >= batch_bytes_ || added_tombstone_count_ >= kBatchTombstoneCount)
+  if (added_bytes_ >= batch_bytes_ || added_tombstone_count_ >= kBatchTombstoneCount) {
     RequestBatch();
+  }
 }
 
 void WriteBackQueue::RequestBatch() {

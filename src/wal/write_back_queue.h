@@ -57,7 +57,7 @@ class WriteBackQueue {
 
 // Omits the last index, which no log uses, so that the end of the last group does not overflow.
 constexpr BlockRange GetHomeRange(GroupId group) {
-  return {MakeBlockNumber(group, 0), (uint64_t{1} << kBlockIndexBitCount) - 1};
+  return {MakeBlockNumber(group, 0), kGroupBlockCount - 1};
 }
 
 }  // namespace wutong

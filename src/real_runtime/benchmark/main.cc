@@ -44,8 +44,9 @@ void MeasureCases(RealEventLoop& loop, std::string_view label, std::vector<Bench
     std::vector<Duration> latencies;
     std::vector<Task<>> tasks;
     tasks.reserve(concurrency);
-    for (int i = 0; i < concurrency; ++i)
+    for (int i = 0; i < concurrency; ++i) {
       tasks.push_back(RepeatOperation(operation, payload, latencies));
+    }
     const TimePoint start = loop.GetTime();
     loop.RunTask(WhenAll(std::move(tasks)));
     const double rate = latencies.size() / ((loop.GetTime() - start) / 1.0s);
