@@ -147,8 +147,9 @@ std::unordered_set<std::string> FileVerifier::ListDirectory(
     if (entry == nullptr && errno != 0) ReportError("readdir", path, errno);
     if (entry == nullptr) break;
     if (entry->d_name[0] == '.') continue;
-    if (!names.insert(entry->d_name).second)
+    if (!names.insert(entry->d_name).second) {
       ReportWrongAnswer("listed twice", path + entry->d_name);
+    }
     if (visit && !visit(entry->d_name)) break;
   }
   closedir(stream);

@@ -87,8 +87,9 @@ class PublishWorkload {
       ++worker.attempt_count;
       const PublishedFile file = frames_.DescribeFile(worker_index, file_index);
       if (PublishFile(thread_index / options_.threads_per_mount, file)) {
-        if (!options_.omits_latency)
+        if (!options_.omits_latency) {
           RecordLatency(GetSecondsSince(operation_start), file_index == 0, latency);
+        }
         byte_count_ += file.content.size;
       } else {
         worker.failed_indexes.insert(file_index);
@@ -102,8 +103,9 @@ class PublishWorkload {
     if (!is_first && options_.timeline_path.empty()) return;
     const std::lock_guard lock(results_mutex_);
     if (is_first) results_.first_latency.RecordSeconds(seconds);
-    if (!options_.timeline_path.empty())
+    if (!options_.timeline_path.empty()) {
       results_.AddToTimeline(GetSecondsSince(start_time_), seconds);
+    }
   }
 
   void RunLister(const std::stop_token& stop, Report& report) {

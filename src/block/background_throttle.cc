@@ -80,8 +80,9 @@ Task<Semaphore::Permit> BackgroundThrottle::WaitForTurn() {
   Semaphore::Permit permit = co_await slots_.Acquire(kSlotCount);
   co_await RefreshBaselines();
   const TimePoint start_time = std::max(next_start_time_, rate_limiter_.GetNextStartTime());
-  while (suspension_count_ == 0 && loop_.GetTime() < start_time)
+  while (suspension_count_ == 0 && loop_.GetTime() < start_time) {
     co_await suspended_.WaitUntil(start_time);
+  }
   const TimePoint deadline = start_time + std::max(kCreditLifetime, last_request_duration_);
   while (suspension_count_ == 0 && foreground_request_count_ > 0 && loop_.GetTime() < deadline) {
     co_await foreground_idle_.WaitUntil(deadline);
@@ -133,8 +134,9 @@ void BackgroundThrottle::AdjustRequestSize(Duration duration, size_t byte_count)
   if (++full_size_request_count_ < kSizeSampleCount) return;
   std::optional<Duration> tail;
   for (const LatencyWindow& window : windows_) {
-    if (window.baseline_tail)
+    if (window.baseline_tail) {
       tail = std::min(tail.value_or(Duration::max()), *window.baseline_tail);
+    }
   }
   const Duration limit = std::max(kShortRequestDuration, tail.value_or(0ns) / kTailDivisor);
   if (shortest_duration_ > limit) {

@@ -37,8 +37,9 @@ class BlockServerImpl final : public BlockServer {
         [&store](CallHeader, ReadCopyRequest request) { return store.Read({request.number}); });
     ServeSyncRequests(server_);
     StartResyncService(server_);
-    if (options.scrub_bytes_per_second > 0)
+    if (options.scrub_bytes_per_second > 0) {
       membership.GetScope().Spawn(RunScrubber(server_, options));
+    }
     membership.GetScope().Spawn(RunFloorUpdater(membership, store, server_.replicas));
   }
 

@@ -185,8 +185,9 @@ class GroupCopier {
     }
 
     SyncPolicy policy = policy_;
-    if (!IsRuleEnabled("snapshot_floor") && context_.kind == SyncKind::kResync)
+    if (!IsRuleEnabled("snapshot_floor") && context_.kind == SyncKind::kResync) {
       policy.floor = server_.membership.GetHorizon();
+    }
     CompareListings(local.summaries, source.summaries, policy, difference);
     if (context_.kind != SyncKind::kRecentWrites) {
       server_.GetMetric("resync_listed_entries_total") += source.summaries.size();

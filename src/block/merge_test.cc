@@ -40,14 +40,16 @@ std::string RestoreDiskAndLoseOtherReplica(uint64_t seed) {
   cluster.KillAndFence(cluster.GetSecondIndex());
   cluster.RestoreDisk(0, snapshot);
   cluster.Start(0);
-  if (!WaitUntilMerged(cluster))
+  if (!WaitUntilMerged(cluster)) {
     return cluster.GetLatestMap().IsLost(cluster.GetGroup()) ? "lost" : "unverified";
+  }
   return cluster.ReadText(1) + cluster.ReadText(2);
 }
 
 TEST(MergeTest, SubstituteHasWritesThatRestoredDiskLacks) {
-  for (uint64_t seed = 1; seed <= 16; ++seed)
+  for (uint64_t seed = 1; seed <= 16; ++seed) {
     EXPECT_EQ(RestoreDiskAndLoseOtherReplica(seed), "new") << seed;
+  }
   const ScopedRuleRemoval removal("substitute_copies_recent_writes");
   EXPECT_EQ(RestoreDiskAndLoseOtherReplica(1), "old+revived");
 }
@@ -172,8 +174,9 @@ size_t MergeWithFullDisk(uint64_t missed_mib) {
   for (uint64_t index = 0; cluster.RunTask(
            0, cluster.GetStore(0).Write(
                   {MakeBlock(MakeBlockNumber(filler, index), version + (uint64_t{1} << 60), data)},
-                  {.is_file_data = true}));)
+                  {.is_file_data = true}));) {
     ++index;
+  }
   cluster.KillAndFence(0);
   for (uint64_t index = 0; index < missed_mib; ++index) cluster.WriteText(2 + index, contents);
   cluster.GetSimulator().RunFor(1s);
@@ -181,8 +184,9 @@ size_t MergeWithFullDisk(uint64_t missed_mib) {
   cluster.Start(0);
   EXPECT_TRUE(WaitUntilMerged(cluster));
   EXPECT_EQ(cluster.ReadText(1), "before");
-  for (uint64_t index = 0; index < missed_mib; ++index)
+  for (uint64_t index = 0; index < missed_mib; ++index) {
     EXPECT_TRUE(cluster.ReadText(2 + index) == contents) << index;
+  }
   cluster.DiscardBlocks(2, missed_mib);
   return cluster.GetIndex(GetGroupRecord(cluster).GetPrimary().value());
 }

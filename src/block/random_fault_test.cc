@@ -163,8 +163,9 @@ std::vector<std::string> RunRandomFaults(uint64_t seed) {
   Random& random = simulator.GetRandom();
   cluster.disk_options.max_latency = random.GenerateBool() ? 300us : 30ms;
   cluster.start_upper_layers = [&](BlockNode& node) {
-    for (int i = 0; i < 2; ++i)
+    for (int i = 0; i < 2; ++i) {
       node.membership.GetScope().Spawn(RunWorkload(node, model, random, is_running));
+    }
     return nullptr;
   };
   cluster.StartHealthy();

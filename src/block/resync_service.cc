@@ -49,8 +49,9 @@ class ResyncService {
       return SyncContext{group, record.merge_epoch, SyncKind::kMerge};
     }
     const Replica* replica = record.FindReplica(node_);
-    if (replica == nullptr || !(replica->NeedsResync() || replica->NeedsRecentWrites()))
+    if (replica == nullptr || !(replica->NeedsResync() || replica->NeedsRecentWrites())) {
       return std::nullopt;
+    }
     return SyncContext{group, replica->join_epoch,
                        replica->NeedsResync() ? SyncKind::kResync : SyncKind::kRecentWrites};
   }

@@ -17,8 +17,9 @@ std::string MakeData(uint64_t index, std::string_view generation = "first") {
 }
 
 void WriteData(BlockScenario& cluster, uint64_t count, std::string_view generation = "first") {
-  for (uint64_t index = 0; index < count; ++index)
+  for (uint64_t index = 0; index < count; ++index) {
     cluster.WriteText(index, MakeData(index, generation));
+  }
 }
 
 void ExpectStoredData(BlockScenario& cluster, size_t node, uint64_t count,
@@ -47,8 +48,9 @@ TEST(ResyncTest, CostFollowsWhatChanged) {
   cluster.StartHealthy();
   std::vector<Block> blocks;
   blocks.reserve(kBlockCount);
-  for (uint64_t i = 0; i < kBlockCount; ++i)
+  for (uint64_t i = 0; i < kBlockCount; ++i) {
     blocks.push_back(cluster.MakeTextBlock(i * kStride, "entry"));
+  }
   cluster.WriteBlocks(std::move(blocks));
 
   for (const uint64_t change_count : {0, 10, 100}) {
@@ -174,8 +176,9 @@ TEST(ResyncTest, BackfillSurvivesLossOfBothOriginalReplicas) {
     cluster.KillAndFence(index);
     ASSERT_TRUE(cluster.WaitUntilHealthy());
   }
-  for (const size_t index : cluster.ListReplicaIndexes(cluster.GetGroup()))
+  for (const size_t index : cluster.ListReplicaIndexes(cluster.GetGroup())) {
     ExpectStoredData(cluster, index, 10);
+  }
 }
 
 TEST(ResyncTest, SingleCopyGroupGoesFirst) {
@@ -184,8 +187,9 @@ TEST(ResyncTest, SingleCopyGroupGoesFirst) {
   // Node 0 has both groups. Only the default group is also on the second node.
   const size_t second = cluster.GetSecondIndex();
   GroupId redundant_group = 0;
-  while (std::ranges::count(cluster.ListReplicaIndexes(redundant_group), second) > 0)
+  while (std::ranges::count(cluster.ListReplicaIndexes(redundant_group), second) > 0) {
     ++redundant_group;
+  }
   const BlockNumber redundant_number = MakeBlockNumber(redundant_group, 1);
   cluster.KillAndFence(0);
   cluster.WriteText(1, "single");
@@ -215,8 +219,9 @@ TEST(ResyncTest, DrainedNodeDropsItsGroups) {
   ASSERT_TRUE(cluster.RequestDrain(0));
   ASSERT_TRUE(cluster.WaitUntil([&] { return cluster.GetStore(0).ListGroups().empty(); }));
   EXPECT_EQ(cluster.ReadStoredText(0, 0), "");
-  for (const size_t index : cluster.ListReplicaIndexes(cluster.GetGroup()))
+  for (const size_t index : cluster.ListReplicaIndexes(cluster.GetGroup())) {
     ExpectStoredData(cluster, index, 10);
+  }
 }
 
 TEST(ResyncTest, ColdStartKeepsEveryGroup) {

@@ -68,11 +68,13 @@ Task<bool> ActiveController::Run(TimePoint earliest_resignation_time, const bool
   TimePoint start_time = loop_.GetTime();
   while (true) {
     const TimePoint previous_start_time = std::exchange(start_time, loop_.GetTime());
-    if (start_time - previous_start_time > kMaxRoundGap)
+    if (start_time - previous_start_time > kMaxRoundGap) {
       detector_.RecordControllerStall(start_time);
+    }
     if (is_stopping) co_return true;
-    if (start_time >= earliest_resignation_time && detector_.HasLostMajority(start_time))
+    if (start_time >= earliest_resignation_time && detector_.HasLostMajority(start_time)) {
       co_return true;
+    }
 
     ++started_round_count_;
     is_round_requested_ = false;
@@ -153,8 +155,9 @@ void ActiveController::Fence(Incarnation incarnation) {
 // They may have cached blocks that the lost groups no longer store.
 void ActiveController::EndIncarnationsBeforeLoss() {
   Epoch loss_epoch = 0;
-  for (const GroupRecord& group : draft_.groups)
+  for (const GroupRecord& group : draft_.groups) {
     loss_epoch = std::max(loss_epoch, group.loss_epoch);
+  }
   for (const auto& [id, node] : draft_.nodes) {
     if (node.incarnation != 0 && node.join_epoch <= loss_epoch) {
       detector_.StopRenewing(node.incarnation);
@@ -311,8 +314,9 @@ Task<Result<Epoch>> ActiveController::HandleChangeMap(CallHeader header, ChangeM
   if (IsLiveSender(header)) {
     result = ApplyMapChange(draft_, header.sender, request);
     const NodeRecord& node = draft_.nodes.at(draft_.incarnations.at(header.sender).node);
-    if (IsRuleEnabled("copies_are_counted"))
+    if (IsRuleEnabled("copies_are_counted")) {
       reports_.RaiseWriteCounter(node, {request.write_counter});
+    }
   }
   co_await CommitDraft();
   CO_TRY(result);

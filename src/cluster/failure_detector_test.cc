@@ -11,8 +11,9 @@ size_t CountEvictions(size_t pair_count, Duration duration, uint64_t connections
   constexpr Incarnation kLastIncarnation = 6;
   const TimePoint start = TimePoint(1h);
   FailureDetector detector;
-  for (Incarnation id = 1; id <= kLastIncarnation; ++id)
+  for (Incarnation id = 1; id <= kLastIncarnation; ++id) {
     detector.AddIncarnation(id, id, false, start);
+  }
   TimePoint now = start;
   for (; now < start + 30s; now += kHeartbeatInterval) {
     const bool has_fault = now >= start + 5s && now < start + 5s + duration;

@@ -225,8 +225,9 @@ Result<Incarnation> AddIncarnation(ClusterMap& map, const JoinRequest& request, 
   NodeRecord& node = map.nodes[id];
   CHECK(node.incarnation == 0);
   if (known_id && (node.disk_id != identity.disk_id || is_disk_old)) ForgetDisk(map, id);
-  if (request.sealed_join_epoch != node.join_epoch)
+  if (request.sealed_join_epoch != node.join_epoch) {
     LimitVerifiedVersion(map, id, node.counted_writes);
+  }
 
   node.name = identity.name;
   node.address = identity.address;

@@ -96,8 +96,9 @@ class Membership {
 
   // Starts to connect to `node`, for calls that are likely to follow.
   void PrepareConnection(NodeId node) {
-    if (node < peers_.size() && peers_[node].record != nullptr)
+    if (node < peers_.size() && peers_[node].record != nullptr) {
       rpc_.PrepareConnection(*peers_[node].address);
+    }
   }
 
   // Serves `Request` in this incarnation's scope. `handler` starts once the sender's epoch is
@@ -215,8 +216,9 @@ ResponseTask<Request> Membership::CallPeer(NodeId node, Request request, CallOpt
   const Address& address = *peers_[node].address;
   PendingCall call(peers_, node);
   CallHeader header = MakeHeader(receiver);
-  if constexpr (DependsOnlyOnIncarnations<Request>)
+  if constexpr (DependsOnlyOnIncarnations<Request>) {
     header.epoch = std::min(header.epoch, incarnation_epoch_);
+  }
   auto response = co_await rpc_.Call(address, header, std::move(request), options);
   call.has_response = response || (response.error().code != ErrorCode::kUnavailable &&
                                    response.error().code != ErrorCode::kTimeout);

@@ -12,8 +12,9 @@ namespace {
 template <typename Request>
 ResponseTask<Request> CallActiveController(RpcEndpoint& rpc, std::vector<Address> controllers,
                                            Request request, Duration timeout) {
-  if (controllers.empty())
+  if (controllers.empty()) {
     co_return MakeError(ErrorCode::kInvalidArgument, "no controller address");
+  }
   ControllerLink link(rpc, controllers);
   auto result = co_await RunWithTimeout(link.Call({}, std::move(request)), timeout);
   if (result) co_return std::move(*result);

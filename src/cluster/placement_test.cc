@@ -33,8 +33,9 @@ int ComputeImbalance(const ClusterMap& map) {
 void ExpectDistinctDomains(const ClusterMap& map) {
   for (const GroupRecord& group : map.groups) {
     std::set<std::string> domains;
-    for (const NodeId node : group.assigned_nodes)
+    for (const NodeId node : group.assigned_nodes) {
       domains.insert(map.nodes.at(node).failure_domain);
+    }
     ASSERT_EQ(domains.size(), map.replica_count);
     ASSERT_EQ(group.assigned_nodes.front(), group.home_node);
   }

@@ -308,8 +308,9 @@ void LimitVerifiedVersion(ClusterMap& map, NodeId node, CountedWrites counted) {
     for (PastWriteSet& set : group.past_write_sets) {
       if (set.end_epoch <= counted.epoch) continue;
       for (PastMember& member : set.members) {
-        if (member.node == node)
+        if (member.node == node) {
           member.verified_version = std::min(member.verified_version, counted.horizon);
+        }
       }
     }
   }

@@ -26,8 +26,9 @@ class MapModel {
   void Join(NodeId node, bool is_disk_old = false, bool has_crashed = false) {
     const std::string name = std::to_string(node);
     JoinRequest request{.identity = {name, name, name, node + 1}};
-    if (map.nodes.contains(node) && !has_crashed)
+    if (map.nodes.contains(node) && !has_crashed) {
       request.sealed_join_epoch = map.nodes.at(node).join_epoch;
+    }
     CHECK(AddIncarnation(map, request, is_disk_old));
   }
   void Fence(NodeId node) { FenceIncarnation(map, map.nodes.at(node).incarnation); }
@@ -246,8 +247,9 @@ class RandomHistory : MapModel {
       }
     }
     for (GroupId id = 0; id < kHomeGroupCount; ++id) {
-      if (!map.IsHealthy(id) || map.groups[id].GetPrimary() != map.groups[id].home_node)
+      if (!map.IsHealthy(id) || map.groups[id].GetPrimary() != map.groups[id].home_node) {
         return false;
+      }
     }
     return true;
   }

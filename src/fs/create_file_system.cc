@@ -136,8 +136,9 @@ class SharedDiskFileSystem final : public NodeFileSystem {
   Task<Result<std::string>> ReadLink(InodeNumber inode) override {
     return ReadInode<std::string>(inode,
                                   [](Session&, const LockedInode& locked) -> Result<std::string> {
-                                    if (!S_ISLNK(locked.GetInode().status.mode))
+                                    if (!S_ISLNK(locked.GetInode().status.mode)) {
                                       return MakePosixError(EINVAL);
+                                    }
                                     return std::string(locked.GetInode().inline_data.GetView());
                                   });
   }

@@ -46,8 +46,9 @@ void ConnectToStripeMasters(Session& session, const Inode& directory) {
   for (const BlockNumber stripe : directory.stripes) {
     const GroupId group = GetGroupId(stripe);
     if (group >= map.groups.size()) continue;
-    if (const auto master = map.groups[group].GetPrimary())
+    if (const auto master = map.groups[group].GetPrimary()) {
       session.membership.PrepareConnection(*master);
+    }
   }
 }
 
@@ -74,8 +75,9 @@ Task<Result<std::optional<StoredEntry>>> FindEntry(Session& session, const Locke
     const LockPin pin = CO_TRY(co_await LockBucket(session, cached, number));
     co_return CopyEntry(*CO_TRY(co_await LoadBucket(session, cached, number)), name);
   }
-  if (is_writer && ++cached.shared_lookup_count == kConnectLookupCount)
+  if (is_writer && ++cached.shared_lookup_count == kConnectLookupCount) {
     ConnectToStripeMasters(session, cached.inode);
+  }
   // The read stages the changes so far, but not those that overlap it.
   BucketRequest request{.number = number};
   cached.bucket_requests.push_back(request);

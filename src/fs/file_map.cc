@@ -195,8 +195,9 @@ Task<Result<>> FreeStalePages(Session& session, CachedInode& file, uint32_t firs
   co_await session.log.WaitForCapacity();
   PageRange freed = *std::ranges::upper_bound(inode.stale_pages, first_page, {}, &PageRange::end);
   // Starting inside the range splits it.
-  if (inode.stale_pages.size() < kMaxStaleRangeCount)
+  if (inode.stale_pages.size() < kMaxStaleRangeCount) {
     freed.first = std::max(freed.first, first_page);
+  }
   BlockRange range{inode.map_range + freed.first, freed.end - freed.first};
   ScanPage scan;
   for (; scan.blocks.empty() && range.count > 0; range = scan.remainder) {

@@ -116,8 +116,9 @@ Task<Result<>> FlushFile(Session& session, OpenFile& file) {
     // In the same record as the data, so that a closed file is never reported.
     if (!file.HasBufferedData()) SetListedInLog(session, file, false);
     const Sequence sequence = file.last_sequence;
-    if (sequence > session.log.GetDurableSequence())
+    if (sequence > session.log.GetDurableSequence()) {
       co_await session.log.WaitUntilDurable(sequence);
+    }
     has_lost_replica = HasLostReplica(session, file);
     if (!has_lost_replica && sequence == file.last_sequence) file.written_windows.clear();
   } while (has_lost_replica);

@@ -49,8 +49,9 @@ void GroupSelector::Refresh() {
   const TimePoint now = membership_.GetLoop().GetTime();
   const uint64_t change_count = membership_.GetUtilizationChangeCount();
   if (refresh_epoch_ == map.epoch && refresh_change_count_ == change_count &&
-      now < refresh_deadline_)
+      now < refresh_deadline_) {
     return;
+  }
   refresh_change_count_ = change_count;
   refresh_epoch_ = map.epoch;
   refresh_deadline_ = now + kRefreshInterval;

@@ -120,8 +120,9 @@ Attributes MakeAttributes(Session& session, const LockedInode& locked) {
     }
     return attributes;
   }
-  if (!inode.stale_pages.empty())
+  if (!inode.stale_pages.empty()) {
     status.allocated_bytes = std::min(status.allocated_bytes, status.size);
+  }
   status.allocated_bytes += inode.inline_data.size();
   const std::shared_ptr<OpenFile> file = session.open_files.FindFile(attributes.inode);
   if (file && file->HasBufferedData()) {

@@ -92,8 +92,9 @@ Task<Result<Sequence>> CommitUpdate(Session& session, CachedInode& cached, Inode
   AttributeChanges& changes = update.changes;
   const Semaphore::Permit permit = co_await cached.content_mutex.Acquire();
   if (changes.size) {
-    if (!S_ISREG(inode.status.mode))
+    if (!S_ISREG(inode.status.mode)) {
       co_return MakePosixError(inode.IsDirectory() ? EISDIR : EINVAL);
+    }
     if (*changes.size > kMaxFileSize) co_return MakePosixError(EFBIG);
     update.hole_begin = *changes.size;
     update.hole_end = kMaxFileSize;

@@ -60,8 +60,9 @@ Task<Result<>> RestartCursor(Session& session, const LockedInode& directory, Lis
   } else if (directory.HasRights(kRead) && directory.cached->has_all_buckets &&
              directory.cached->buckets.size() <= kMaxSortedBucketCount) {
     ListingCursor::Stripe& stripe = cursor.stripes.emplace_back();
-    for (const auto& [number, bucket] : directory.cached->buckets)
+    for (const auto& [number, bucket] : directory.cached->buckets) {
       AppendEntries(inode, *bucket, stripe);
+    }
     std::ranges::sort(stripe.entries, {}, &DirectoryEntry::next_offset);
   } else if (position >> kPositionBitCount == 0) {
     if (position == 0) cursor.filled_directory = directory.cached;

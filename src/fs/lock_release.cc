@@ -26,8 +26,9 @@ Task<> ReleaseInode(Session& session, KernelCache* kernel_cache, CachedInode& ca
   if ((release.dropped & kWrite) != 0) {
     // A failed commit has failed the file's handles. A directory that stays inline is only slower.
     std::ignore = co_await CommitBufferedData(session, cached);
-    if (ShouldStripe(session, cached, release))
+    if (ShouldStripe(session, cached, release)) {
       std::ignore = co_await StripeDirectory(session, cached, /*is_shared=*/true);
+    }
   }
   // A grant that crosses a release can leave kWrite without kRead. It then covers the buckets of
   // the striping above.

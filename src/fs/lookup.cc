@@ -97,8 +97,9 @@ Task<Result<Entry>> LookUpName(Session& session, InodeNumber parent, const std::
       absent_inode = stored->inode;
       continue;
     }
-    if (child->GetInode().status.link_count == 0 && attempt_count < kMaxUnlinkedRetryCount)
+    if (child->GetInode().status.link_count == 0 && attempt_count < kMaxUnlinkedRetryCount) {
       continue;
+    }
     child->cached->last_parent = parent;
     child->cached->last_name = name;
     session.open_deadlines.Extend(stored->inode, session.loop.GetTime());

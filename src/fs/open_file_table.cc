@@ -64,8 +64,9 @@ void OpenFileTable::RollBack(Sequence last_sequence) {
   for (const auto& [inode, file] : files_) {
     UpdateBuffers(*file, last_sequence);
     ByteRanges uncommitted;
-    for (const auto& [sequence, data] : std::exchange(file->logged, {}))
+    for (const auto& [sequence, data] : std::exchange(file->logged, {})) {
       uncommitted.InsertFrom(data);
+    }
     uncommitted.InsertFrom(std::exchange(file->uploading, {}));
     uncommitted.InsertFrom(file->dirty);
     file->dirty = std::move(uncommitted);

@@ -78,8 +78,9 @@ bool MaySearchDirectory(const Inode& directory, const UserIdentity& user) {
   if (user.uid == 0) return true;
   if (user.uid == status.uid) return (status.mode & S_IXUSR) != 0;
   const auto acl = directory.extended_attributes.find(XATTR_NAME_POSIX_ACL_ACCESS);
-  if (acl != directory.extended_attributes.end())
+  if (acl != directory.extended_attributes.end()) {
     return Acl(acl->second).GrantsSearch(status, user);
+  }
   return (status.mode & (std::ranges::count(user.gids, status.gid) > 0 ? S_IXGRP : S_IXOTH)) != 0;
 }
 
@@ -132,8 +133,9 @@ Result<> UpdateExtendedAttribute(Inode& inode, const std::string& name,
     return MakePosixError(EOPNOTSUPP);
   }
   if (exists && (flags & XATTR_CREATE) != 0) return MakePosixError(EEXIST);
-  if (!exists && !is_acl && (!value || (flags & XATTR_REPLACE) != 0))
+  if (!exists && !is_acl && (!value || (flags & XATTR_REPLACE) != 0)) {
     return MakePosixError(ENODATA);
+  }
   if (!value) {
     attributes.erase(name);
     return {};
@@ -145,8 +147,9 @@ Result<> UpdateExtendedAttribute(Inode& inode, const std::string& name,
     byte_count += other_name.size() + other_value.size();
     list_size += other_name.size() + 1;
   }
-  if (byte_count > kMaxExtendedAttributeBytes || list_size > XATTR_LIST_MAX)
+  if (byte_count > kMaxExtendedAttributeBytes || list_size > XATTR_LIST_MAX) {
     return MakePosixError(ENOSPC);
+  }
   if (name == XATTR_NAME_POSIX_ACL_ACCESS) {
     Acl(*value).ApplyTo(inode);
   } else {

@@ -166,8 +166,9 @@ Task<Result<RenameOutcome>> RenameEntry(Session& session, const RenameRequest& r
     CachedInode* const source = get_child(kSource);
     CachedInode* const target = get_child(kTarget);
     if (source == nullptr || (is_exchange && target == nullptr)) co_return MakePosixError(ENOENT);
-    if (target != nullptr && request.mode == RenameMode::kNoReplace)
+    if (target != nullptr && request.mode == RenameMode::kNoReplace) {
       co_return MakePosixError(EEXIST);
+    }
     RenameOutcome outcome{source->number, target == nullptr ? 0 : target->number};
     if (source == target) {
       co_await session.WaitUntilObservable(session.provisional.GetLastSequence());

@@ -56,8 +56,9 @@ std::string Session::DescribePath(InodeNumber inode) const {
       parent = cached->inode.IsDirectory() ? cached->inode.parent : cached->last_parent;
       name = cached->inode.IsDirectory() ? &cached->inode.name : &cached->last_name;
     }
-    if (parent == 0 || path.size() > kMaxPathLength)
+    if (parent == 0 || path.size() > kMaxPathLength) {
       return fmt::format("<inode {}>{}", inode, path);
+    }
     path.insert(0, *name).insert(0, 1, '/');
     inode = parent;
   }

@@ -108,8 +108,9 @@ Task<> RequestDispatcher::WaitForInodeInvalidation(InodeNumber inode) {
 }
 
 Task<> RequestDispatcher::InvalidateEntries(InodeNumber directory) {
-  for (const FuseNodeId node : nodes_.ListNodes(directory))
+  for (const FuseNodeId node : nodes_.ListNodes(directory)) {
     co_await entries_.InvalidateEntries(node);
+  }
 }
 
 Task<> RequestDispatcher::InvalidateName(InodeNumber directory) {

@@ -30,8 +30,9 @@ Duration EntryTracker::ChooseTimeout(InodeNumber parent, const Entry& entry) {
   const auto revoke = revokes_.find(IsDirectory(entry) ? entry.attributes.inode : parent);
   if (revoke != revokes_.end() && !revoke->second.expired()) return 0ns;
   if (loop_.GetTime() >= next_sweep_time_) RemoveExpiredRecords();
-  if (entry_count_ >= options_.max_entry_count || parents_.size() >= options_.max_entry_count)
+  if (entry_count_ >= options_.max_entry_count || parents_.size() >= options_.max_entry_count) {
     return 0ns;
+  }
   if (IsDirectory(entry)) return timeout;
   Parent& record = parents_[parent];
   if (std::exchange(record.change_time, entry.parent_change_time) != entry.parent_change_time) {

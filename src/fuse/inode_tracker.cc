@@ -18,8 +18,9 @@ constexpr Duration kMaxRetryInterval = 5ms;
 Duration InodeTracker::ChooseTimeout(const Attributes& attributes) {
   const Record* record = FindRecord(attributes.inode);
   if (record == nullptr ? !EvictRecords()
-                        : record->has_uncovered_pages || record->is_dropping_pages)
+                        : record->has_uncovered_pages || record->is_dropping_pages) {
     return 0ns;
+  }
   return ChooseAttributeTimeout(attributes);
 }
 

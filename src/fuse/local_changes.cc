@@ -59,8 +59,9 @@ void LocalChanges::RecordRequest(uint32_t thread_id) {
 Task<> LocalChanges::WaitForInodeChanges(InodeNumber inode) {
   // Removing an applied record leaves nothing to invalidate.
   co_await WaitForRecords([inode](const Record& record) { return record.inode == inode; });
-  if (std::ranges::count(records_, inode, &Record::inode) == 0 && unlink_batch_.expired())
+  if (std::ranges::count(records_, inode, &Record::inode) == 0 && unlink_batch_.expired()) {
     co_return;
+  }
   InvalidateAttributes(inode);
   for (const FuseNodeId node : nodes_.ListNodes(inode)) co_await inodes_.WaitForInvalidation(node);
 }

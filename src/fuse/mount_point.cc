@@ -160,8 +160,9 @@ Result<> AbortConnection(const std::string& mount_point) {
   if (geteuid() != 0 || !FindMountDevice(path)) return ForceUnmount(path);
   // MNT_FORCE aborts the connection, and then fails because this descriptor keeps the mount busy.
   const OwnedDescriptor root(open(path.c_str(), O_PATH | O_CLOEXEC));
-  if (root && (umount2(path.c_str(), MNT_FORCE | UMOUNT_NOFOLLOW) == 0 || errno == EBUSY))
+  if (root && (umount2(path.c_str(), MNT_FORCE | UMOUNT_NOFOLLOW) == 0 || errno == EBUSY)) {
     return {};
+  }
   return MakeErrnoError(ErrorCode::kIo, fmt::format("cannot abort the mount {:?}", path.native()));
 }
 

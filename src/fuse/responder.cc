@@ -49,8 +49,9 @@ bool Responder::SendEntry(Request& request, const EntryKey& key, Entry entry,
   const bool is_present = attributes.inode != 0;
   const bool is_directory = is_present && S_ISDIR(attributes.status.mode);
   DirectoryNodes::Selection selection{attributes.inode};
-  if (is_directory)
+  if (is_directory) {
     selection = nodes_.AcquireNode(attributes.inode, key.parent, request.header.pid);
+  }
   reply.nodeid = attributes.inode = selection.node;  // The trackers know only nodes.
   const Duration entry_timeout =
       IsCallerVisible(request) ? entries_.ChooseTimeout(key.parent, entry) : 0ns;

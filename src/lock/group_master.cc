@@ -95,8 +95,9 @@ Task<> GroupMaster::CleanUpStoredLocks(Self /*self*/) {
   may_have_stored_locks_ = false;
   if (IsRuleEnabled("discard_after_rebuild")) co_await rebuilt_.Wait();
   may_have_stored_locks_ |= !fenced_.empty();
-  if (!mastership_->has_ended && fenced_.empty())
+  if (!mastership_->has_ended && fenced_.empty()) {
     co_await DiscardStoredLocks(*mastership_, block_client_);
+  }
 }
 
 std::optional<Task<>> GroupMaster::HandleMessage(Incarnation client, ClientBody& body) {

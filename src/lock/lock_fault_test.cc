@@ -287,8 +287,9 @@ class RandomLockRun {
       if (recovers) cluster_.RecoverNode(node);
     }
     for (GroupId group = 0; group < kGroupCount; ++group) {
-      if (!cluster_.GetMap().groups[group].GetPrimary())
+      if (!cluster_.GetMap().groups[group].GetPrimary()) {
         cluster_.SetMaster(group, Draw(kNodeCount));
+      }
     }
   }
 

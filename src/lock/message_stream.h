@@ -52,8 +52,9 @@ class MessageStream : public std::enable_shared_from_this<MessageStream<Sent, Re
     if (is_closed_) return;
     unacknowledged_.push_back(std::move(message));
     expects_reply_ |= urgency == Urgency::kExpectsReply;
-    if (urgency != Urgency::kDeferred || GetQueuedCount() - sent_count_ >= kMaxDeferredCount)
+    if (urgency != Urgency::kDeferred || GetQueuedCount() - sent_count_ >= kMaxDeferredCount) {
       return Flush();
+    }
     if (call_time_ > TimePoint::min()) ScheduleCall(GetTime() + GetDeferralTime());
   }
 

@@ -84,8 +84,9 @@ Result<> RemoteChannel::HandleFrame(Buffer frame) {
 
 void RemoteChannel::Close(const Error& error) {
   is_closed_ = true;
-  for (const SendWindow::Frame& frame : std::exchange(unacknowledged_, {}))
+  for (const SendWindow::Frame& frame : std::exchange(unacknowledged_, {})) {
     window_.RemoveFrame(frame);
+  }
   FailCalls(error);
   closed_.NotifyAll();
 }

@@ -48,8 +48,9 @@ class RpcFixture {
           if (request.delay > 0ns) co_await Sleep(request.delay);
           ++completed_count;
           if (request.should_fail) co_return MakePosixError(ENOENT);
-          if (request.padding_size)
+          if (request.padding_size) {
             request.payloads.push_back(MakePayload(request.padding_size, 0));
+          }
           co_return request.payloads;
         });
   }
@@ -366,8 +367,9 @@ uint64_t RunCallsUnderFaults(uint64_t seed) {
   TaskScope calls(fixture.client_machine);
   for (uint64_t sequence = 1; sequence <= 200; ++sequence) {
     calls.Spawn(CallAndDiscard(*fixture.client, fixture.address, sequence));
-    if (sequence % 50 == 10)
+    if (sequence % 50 == 10) {
       simulator.PartitionOneWay(fixture.server_machine, fixture.client_machine);
+    }
     if (sequence % 50 == 20) simulator.GetNetwork().Heal();
     simulator.RunFor(simulator.GetRandom().GenerateDuration(0ms, 20ms));
   }

@@ -35,8 +35,9 @@ Buffer EncodeFrame(std::string_view magic, std::span<const Buffer> payload) {
   Buffer frame =
       Buffer::AllocateAligned(CountPages(kFrameHeaderSize + header.payload_size) * kPageSize);
   char* output = frame.GetMutableData() + kFrameHeaderSize;
-  for (const Buffer& segment : payload)
+  for (const Buffer& segment : payload) {
     output = std::copy_n(segment.data(), segment.size(), output);
+  }
   std::fill(output, frame.GetMutableData() + frame.size(), 0);
   header.checksum = ComputeCrc32c(frame.GetView().substr(kFrameHeaderSize, header.payload_size));
   std::memcpy(frame.GetMutableData(), &header, sizeof(header));

@@ -247,8 +247,9 @@ Result<bool> IndexWriter::Prune(std::vector<BlockSummary>& summaries) {
   // Without its tombstone, an unswept row would be visible again.
   if (std::ranges::any_of(summaries,
                           [](const BlockSummary& summary) { return summary.size == 0; }) &&
-      TRY(SweepDeferredRanges()))
+      TRY(SweepDeferredRanges())) {
     return true;
+  }
   for (size_t count = 0; !summaries.empty() && count < kTransactionRowCount; ++count) {
     const BlockSummary summary = summaries.back();
     summaries.pop_back();

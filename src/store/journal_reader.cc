@@ -125,8 +125,9 @@ Task<Result<JournalPosition>> ReplayJournal(StoreDisk& disk, JournalPosition sta
     auto successor = CO_TRY(co_await reader.ReadBatch(next));
     // A batch shares its flush with its data pages, so the last one may have survived without them.
     if (!successor && IsRuleEnabled("store_validates_last_batch") &&
-        !CO_TRY(co_await reader.HasIntactData(*batch)))
+        !CO_TRY(co_await reader.HasIntactData(*batch))) {
       break;
+    }
     for (JournalRecord& record : *batch) {
       // A slice would keep the whole read-ahead window in memory.
       for (auto& [range, entry] : record.entries) {

@@ -25,8 +25,9 @@ LocalStore::LocalStore(std::unique_ptr<StoreState> state, const IndexState& inde
 Task<Result<>> LocalStore::FinishRecovery() {
   CO_TRY(co_await checkpointer_.CheckpointAll());
   for (const GroupId group : ListGroups()) {
-    if (state_->memtable.FindIndexedGroup(group)->is_partly_dropped)
+    if (state_->memtable.FindIndexedGroup(group)->is_partly_dropped) {
       CO_TRY(co_await DropGroup(group));
+    }
   }
   co_return {};
 }

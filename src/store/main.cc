@@ -166,8 +166,9 @@ Result<> RunWorkloads(const std::filesystem::path& directory, std::string_view p
   for (const Workload& workload : kWorkloads) {
     if (workload.name.starts_with(prefix)) TRY(loop.RunTask(benchmark.Run(workload)));
   }
-  if (std::string_view("range_discard").starts_with(prefix))
+  if (std::string_view("range_discard").starts_with(prefix)) {
     TRY(loop.RunTask(benchmark.RunRangeDiscard()));
+  }
   return {};
 }
 

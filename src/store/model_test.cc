@@ -121,8 +121,9 @@ class ModelRun {
     if (Draw(3) == 0) recent_changes_ = changes;
     std::vector<Block> blocks;
     for (const auto& [first, count, state] : changes) {
-      for (uint64_t i = first; i < first + count && state.size == 0; ++i)
+      for (uint64_t i = first; i < first + count && state.size == 0; ++i) {
         tombstone_versions_[i].insert(state.version);
+      }
       blocks.push_back(state.size > 0
                            ? MakeBlock(kRange.first + first, state.version, MakeData(state))
                            : MakeTombstone({kRange.first + first, count}, state.version));

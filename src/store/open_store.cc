@@ -192,8 +192,9 @@ Task<Result<std::unique_ptr<BlockStore>>> OpenLocalStore(EventLoop& loop, Disk& 
   std::unique_ptr<StoreState> state =
       MakeState(loop, disk, std::move(index), superblock, index_state, options.memory_budget_bytes);
   JournalPosition head;
-  if (is_formatted)
+  if (is_formatted) {
     head = CO_TRY(co_await RecoverState(*state, index_state.header.replay_position));
+  }
   auto store = std::make_unique<LocalStore>(std::move(state), index_state, head);
   if (is_formatted) CO_TRY(co_await store->FinishRecovery());
   co_return store;

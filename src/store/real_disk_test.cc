@@ -74,8 +74,9 @@ TEST_F(RealDiskTest, KeepsBlocksAcrossRestartsAndRefusesLostIndex) {
 
 TEST_F(RealDiskTest, CacheOnlyLookupNeverReportsAStoredKeyAsAbsent) {
   IndexChanges changes;
-  for (uint64_t i = 0; i < 50'000; ++i)
+  for (uint64_t i = 0; i < 50'000; ++i) {
     changes[{1, 0, i}] = Buffer::CopyFrom(std::string(200, 'v'));
+  }
   {
     const auto index = OpenIndex().value();
     ASSERT_TRUE(index->Apply(changes));

@@ -137,8 +137,9 @@ Task<Result<ScanPage>> StoreReader::Scan(ScanRequest request) {
     }
   }
   std::vector<Block> blocks = CO_TRY(co_await WhenAllSucceed(std::move(disk_reads)));
-  for (size_t i = 0; i < blocks.size(); ++i)
+  for (size_t i = 0; i < blocks.size(); ++i) {
     page.blocks[disk_read_indexes[i]] = std::move(blocks[i]);
+  }
   page.remainder = request.range.GetSuffix(listing.last + 1);
   co_return page;
 }

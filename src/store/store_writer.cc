@@ -54,8 +54,9 @@ StoreWriter::StoreWriter(StoreState& state, Journal& journal, Checkpointer& chec
       scope_(state.loop) {}
 
 size_t StoreWriter::SelectMinDirectSize(bool is_file_data) const {
-  if (journal_.IsLightlyLoaded() && !checkpointer_.IsUnderPressure())
+  if (journal_.IsLightlyLoaded() && !checkpointer_.IsUnderPressure()) {
     return kMinDirectSizeAtLowLoad;
+  }
   return is_file_data ? kMinDirectFileDataSize : kMinDirectSize;
 }
 
