@@ -166,12 +166,11 @@ class NetworkRpcEndpoint final : public RpcEndpoint {
   Task<> RunIncomingChannel(RemoteChannel& remote, std::unique_ptr<Connection> connection) {
     const Address peer_address = connection->GetPeerAddress();
     const Result<Address> return_address = co_await AuthenticatePeer(*connection);
-    if (!getenv("X_NOSHARE"))  // TMP
-      if (return_address && !return_address->empty()) {
-        // Replacing an open channel would reorder calls.
-        auto& slot = peers_[*return_address][std::to_underlying(Channel::kForeground)];
-        if (FindOpenChannel(slot) == nullptr) slot = remote.weak_from_this();
-      }
+    if (return_address && !return_address->empty()) {
+      // Replacing an open channel would reorder calls.
+      auto& slot = peers_[*return_address][std::to_underlying(Channel::kForeground)];
+      if (FindOpenChannel(slot) == nullptr) slot = remote.weak_from_this();
+    }
     const Error error = return_address
                             ? (co_await remote.ExchangeFrames(std::move(connection))).error()
                             : return_address.error();
