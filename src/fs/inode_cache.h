@@ -50,6 +50,7 @@ struct CachedInode : IntrusiveListHook {
   IntrusiveList<BucketRequest> bucket_requests;
   bool has_all_buckets = false;    // A bucket that is not in `buckets` is empty.
   bool has_current_times = false;  // `inode.status` includes the DirectoryTime blocks.
+  Semaphore time_mutex;            // Lets concurrent operations share one load of those blocks.
   TimePoint last_write_lock_time;  // When an operation last locked the directory to change it.
   RemovalPredictor removals;
 

@@ -13,6 +13,8 @@ bool NeedsDirectoryTimes(const LockedInode& locked) {
 // Nodes that change a directory under IX log the time in blocks of their own. The block with the
 // highest version, the inode included, has the directory's modification time.
 Task<Result<>> LoadDirectoryTimes(Session& session, CachedInode& directory) {
+  const Semaphore::Permit permit = co_await directory.time_mutex.Acquire();
+  if (directory.has_current_times) co_return {};
   // Every reader of the directory may do this at once, so the master reads only the latest block.
   BlockNumber latest_number = 0;
   Version latest_version = directory.version;

@@ -155,9 +155,24 @@ Task<> GroupMaster::ServeRead(Self /*self*/, Incarnation client, ReadMessage rea
 Task<> GroupMaster::ServeScan(Self /*self*/, Incarnation client, ScanMessage scan) {
   co_await rebuilt_.Wait();
   if (scan.collects_from_holders) co_await collector_->Collect(scan.request.range, client);
-  SendPage(client, scan.id, co_await mastership_->CallWithRetry([&] {
-    return mastership_->block_server.Scan(scan.request);
-  }));
+  SendPage(client, scan.id, co_await ScanOrShare(scan.request));
+}
+
+// Hundreds of clients may scan one range at once. Each needs a scan that starts after its request.
+Task<Result<ScanPage>> GroupMaster::ScanOrShare(ScanRequest request) {
+  const ScanKey key{request.range, request.max_block_count, request.includes_data};
+  SharedScan& shared = shared_scans_[key];
+  const uint64_t earlier_count = shared.started_count;
+  Semaphore::Permit permit = co_await shared.mutex.Acquire();
+  if (shared.started_count == earlier_count) {
+    ++shared.started_count;
+    ++mastership_->membership.GetLoop().GetMetrics().GetValue("lock_master_scans_total");
+    shared.page = co_await mastership_->CallWithRetry(
+        [&] { return mastership_->block_server.Scan(request); });
+  }
+  permit.reset();
+  if (!shared.mutex.IsIdle()) co_return shared.page;
+  co_return std::move(shared_scans_.extract(key).mapped().page);
 }
 
 void GroupMaster::SendPage(Incarnation client, RequestId id, Result<ScanPage> page) {

@@ -48,6 +48,7 @@ constexpr MetricDescription kCatalog[] = {
     {"lock_client_messages_total", "Messages that this node sent to lock masters."},
     {"lock_grants_total", "Grants that this node sent as a master."},
     {"lock_master_locks", "Locks that this node masters."},
+    {"lock_master_scans_total", "Scans that this node ran as a master; equal requests share one."},
     {"lock_requests_total", "Lock requests that this node sent."},
     {"lock_revokes_total", "Revokes that this node sent as a master."},
     {"node_cpu_microseconds_total", "User and system CPU time of the node process, without etcd."},

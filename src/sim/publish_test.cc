@@ -84,6 +84,24 @@ TEST(PublishTest, LargeClusterSpreadsDirectoriesAndSurvivesAPowerLossBeforeTheHo
   VerifyFrames(farm, 6);
 }
 
+Task<> PollAttributes(FileSystem& file_system, InodeNumber inode) {
+  for (;; co_await Sleep(20ms)) EXPECT_TRUE(co_await file_system.GetAttributes(inode));
+}
+
+TEST(PublishTest, ReadersOfAFormerlySharedDirectoryShareTheScanOfItsTimes) {
+  constexpr size_t kNodeCount = 24;
+  TestFarm farm({.node_count = kNodeCount, .disk_size = 64 * kMiB});
+  PublishFromAllNodes(farm, 4);
+  const InodeNumber directory = farm.Call(0, &PathClient::GetAttributes, "/shot").inode;
+  const int64_t scan_count = farm.SumMetric("lock_master_scans_total");
+  for (size_t i = 0; i < 8 * kNodeCount; ++i) {
+    farm.GetMachine(i / 8).GetScope().Spawn(PollAttributes(farm.GetFileSystem(i / 8), directory));
+  }
+  farm.GetSimulator().RunFor(10s);
+  EXPECT_GT(farm.SumMetric("lock_master_scans_total"), scan_count);
+  EXPECT_LE(farm.SumMetric("lock_master_scans_total"), scan_count + kNodeCount);
+}
+
 // Needs several GiB and minutes.
 TEST(PublishTest, DISABLED_ThousandNodesSurviveFailuresAndAPowerLoss) {
   constexpr size_t kFrameCount = 4;
