@@ -164,6 +164,7 @@ TEST(ResyncRulesTest, MergeDoesNotRelyOnOneDiskAfterItsCrash) {
 // The rule above also stops the next executions. Their own rules protect an operator who overrides
 // it.
 TEST(ResyncRulesTest, MergeWaitsForEveryMemberOfLastWriteSet) {
+  EXPECT_EQ(BootOldDiskFirst(0s, 20s), "new");
   const ScopedRuleRemoval operator_override("merge_needs_verified_disk");
   EXPECT_EQ(BootOldDiskFirst(0s, 20s), "new");
   const ScopedRuleRemoval removal("merge_waits");
@@ -171,6 +172,7 @@ TEST(ResyncRulesTest, MergeWaitsForEveryMemberOfLastWriteSet) {
 }
 
 TEST(ResyncRulesTest, MergeDoesNotTrustDiskWithOldWriteCounter) {
+  EXPECT_EQ(BootOldDiskFirst(2min, 2min), "new");
   const ScopedRuleRemoval operator_override("merge_needs_verified_disk");
   EXPECT_EQ(BootOldDiskFirst(2min, 2min), "new");
   const ScopedRuleRemoval removal("merge_checks_write_counters");
@@ -204,6 +206,7 @@ std::string BootCopyFromBeforeLastStart() {
 }
 
 TEST(ResyncRulesTest, MergeDoesNotTrustCopyFromBeforeLastStart) {
+  EXPECT_EQ(BootCopyFromBeforeLastStart(), "new");
   const ScopedRuleRemoval no_later_counter("copies_are_counted");
   const ScopedRuleRemoval operator_override("merge_needs_verified_disk");
   EXPECT_EQ(BootCopyFromBeforeLastStart(), "new");
@@ -235,6 +238,7 @@ std::string BootOldDiskWithOldConsensusStore() {
 }
 
 TEST(ResyncRulesTest, MergeDoesNotTrustOneDiskAfterLossOfWriteCounters) {
+  EXPECT_EQ(BootOldDiskWithOldConsensusStore(), "new");
   const ScopedRuleRemoval operator_override("merge_needs_verified_disk");
   EXPECT_EQ(BootOldDiskWithOldConsensusStore(), "new");
   const ScopedRuleRemoval removal("restore_distrusts_write_counters");

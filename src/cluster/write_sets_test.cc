@@ -229,7 +229,9 @@ class RandomHistory : MapModel {
  public:
   static constexpr NodeId kNodeCount = 5;
 
-  explicit RandomHistory(uint64_t seed) : MapModel(kNodeCount, 2 + seed % 2), random_(seed) {}
+  // If `has_crashes`, no node seals its disk before it stops.
+  explicit RandomHistory(uint64_t seed, bool has_crashes = false)
+      : MapModel(kNodeCount, 2 + seed % 2), random_(seed), has_crashes_(has_crashes) {}
 
   bool Run() {
     ClusterMap follower = map;
@@ -237,7 +239,7 @@ class RandomHistory : MapModel {
       if (step < 150) {
         for (uint64_t count = random_() % 3; count > 0; --count) InjectFault();
       } else if (const NodeId node = step % kNodeCount; map.nodes.at(node).incarnation == 0) {
-        Join(node);
+        Join(node, /*is_disk_old=*/false, has_crashes_);
       }
       CommitEpoch();
       ApplyDelta(ComputeDelta(follower, map), follower);
@@ -267,9 +269,9 @@ class RandomHistory : MapModel {
       Fence(node);
     } else if (random_() % 4 == 0 && IsDiskExpendable(node)) {
       for (auto& copies : stored_) copies[node].clear();
-      Join(node, /*is_disk_old=*/true);
+      Join(node, /*is_disk_old=*/true, has_crashes_);
     } else {
-      Join(node);
+      Join(node, /*is_disk_old=*/false, has_crashes_);
     }
   }
 
@@ -312,12 +314,19 @@ class RandomHistory : MapModel {
   }
 
   std::mt19937_64 random_;
+  bool has_crashes_;
   std::array<std::array<Writes, kNodeCount>, kHomeGroupCount> stored_;
   std::array<Writes, kHomeGroupCount> acknowledged_;
 };
 
 TEST(RandomHistoryTest, LosesNoAcknowledgedWrite) {
   for (uint64_t seed = 0; seed < 200; ++seed) ASSERT_TRUE(RandomHistory(seed).Run()) << seed;
+}
+
+TEST(RandomHistoryTest, LosesNoAcknowledgedWriteAfterCrashes) {
+  for (uint64_t seed = 0; seed < 200; ++seed) {
+    ASSERT_TRUE(RandomHistory(seed, /*has_crashes=*/true).Run()) << seed;
+  }
 }
 
 TEST(RandomHistoryTest, LosesWritesIfMergeNeedNotCoverPastWriteSets) {

@@ -62,10 +62,9 @@ TEST(ColdReadTest, SaturatedLinksFenceNoNode) {
   // Readers alternate between the two replicas, so each link carries the reads of 20.
   EXPECT_EQ(CountFencedNodes(1, 40, 64 * kMiB), 0);
   const ScopedRuleRemoval send_window_removal("send_window");
+  EXPECT_EQ(CountFencedNodes(1, 40, 64 * kMiB), 0) << "bulk_read_window alone must suffice";
   const ScopedRuleRemoval read_window_removal("bulk_read_window");
-  EXPECT_TRUE(std::ranges::any_of(std::views::iota(1, 10), [](uint64_t seed) {
-    return CountFencedNodes(seed, 40, 64 * kMiB) > 0;
-  }));
+  EXPECT_GT(CountFencedNodes(1, 40, 64 * kMiB), 0);
 }
 
 // One block for each reader is 6 s of a replica's link.

@@ -93,6 +93,7 @@ bool CloseAfterLossOfReplica() {
 }
 
 TEST(SafetyRulesTest, CloseRewritesDataThatLostReplica) {
+  EXPECT_TRUE(CloseAfterLossOfReplica());
   // A substitute would copy this data, but not that of a file which has been open for longer.
   const ScopedRuleRemoval no_copy("substitute_copies_recent_writes");
   ExpectRuleIsNeeded("rewrite_at_close", CloseAfterLossOfReplica);
