@@ -4,6 +4,10 @@
 `local` runs everything on a new local cluster. On separate machines, run `populate` on each storage
 node, then `read` on a node without a disk and `replace-disk` on a storage node at the same time,
 and give their output files to `report`. The clocks must agree within 0.1 s.
+
+`local` also has two controls. It reads a file outside the cluster during each run, so that a stall
+of the device can be told from a stall of Wutong. And it replaces the resync with a plain `fio` copy
+at the same rate, which shows the delay that the device itself causes.
 """
 
 import argparse
@@ -19,12 +23,14 @@ import tomllib
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from support import (MIB, WUTONG, Report, get_metric, print_report, run_wutong, start_local_cluster,
-                     wait_for_health)
+from support import (MIB, WUTONG, Report, get_metric, print_report, run_command, run_wutong,
+                     start_local_cluster, wait_for_health)
 
 FILE_BYTES = 64 * MIB
 READ_BYTES = 128 << 10
 READER_PROCESS_COUNT = 8
+PROBE_BYTES = 4096
+PROBE_INTERVAL_SECONDS = 0.005
 # The load runs this long before the node stops, and again before it restarts.
 BASELINE_SECONDS = 20
 
@@ -80,6 +86,36 @@ def run_read_load(mount: Path, rate: float, seconds: float) -> Report:
     return {"samples": samples, "disk_fraction": fetched_bytes / READ_BYTES / len(samples)}
 
 
+def probe_device(path: Path, seconds: float) -> list[Sample]:
+    descriptor = os.open(path, os.O_RDONLY | os.O_DIRECT)
+    buffer = mmap.mmap(-1, PROBE_BYTES)
+    samples = []
+    end_time = time.time() + seconds
+    while (start_time := time.time()) < end_time:
+        os.preadv(descriptor, [buffer], 0)
+        samples.append((start_time, 1000 * (time.time() - start_time)))
+        time.sleep(PROBE_INTERVAL_SECONDS)
+    os.close(descriptor)
+    return samples
+
+
+def copy_with_fio(source_path: Path, mb_per_second: float, baseline_seconds: float) -> Report:
+    """Like `replace_disk`, with a copy into a sparse file in place of the restart."""
+    target_path = source_path.with_name("copy")
+    events: Report = dict.fromkeys(("start", "down"), time.time())
+    time.sleep(baseline_seconds)
+    events["stop"] = events["restart"] = time.time()
+    output = run_command(
+        "fio", "--output-format=json", "--direct=1", f"--bs={READ_BYTES}", "--time_based",
+        f"--runtime={baseline_seconds:.0f}", f"--rate={mb_per_second * 1e6:.0f}",
+        "--name=source", f"--filename={source_path}", "--rw=read",
+        "--name=target", f"--filename={target_path}", "--rw=write", "--size=16G",
+        "--fallocate=truncate", f"--fdatasync={16 * MIB // READ_BYTES}")
+    events["complete"] = time.time()
+    events["copied_bytes"] = json.loads(output)["jobs"][1]["write"]["io_bytes"]
+    return events
+
+
 def replace_disk(config_path: Path, baseline_seconds: float) -> Report:
     """Stops the node, erases its disk, restarts it and waits for its resync."""
     config = tomllib.loads(config_path.read_text())
@@ -119,6 +155,9 @@ def summarize_run(run: Report) -> Report:
                     "ratio_to_down": resync / down, "ratio_to_healthy": resync / healthy,
                     "disk_fraction": run["disk_fraction"],
                     "load_covers_resync": float(samples[-1][0] > run["complete"] - 1)}
+    if samples := run.get("device_samples"):
+        summary |= {"device_down_p99_ms": compute_p99(samples, run["down"] + 1, run["restart"]),
+                    "device_resync_p99_ms": compute_p99(samples, run["restart"], run["complete"])}
     return {name: round(value, 2) for name, value in summary.items()}
 
 
@@ -168,19 +207,28 @@ def run_locally(options: argparse.Namespace) -> None:
           ThreadPoolExecutor() as executor):
         list(executor.map(populate_files, mounts[:4], [options.mib * MIB] * 4))
         config_path = options.directory / "node/3/wutong.toml"
+        control_path = options.directory / "control"
+        control_path.write_bytes(random.randbytes(FILE_BYTES))
         for _ in range(options.repetitions):
-            for name in ("idle", "throttled", "unthrottled"):
+            for name in ("idle", "throttled", *options.controls):
                 run_wutong("local", "down", options.directory)
                 run_wutong("local", "up", options.directory, "--set",
                            f"is_background_throttled={json.dumps(name != 'unthrottled')}")
                 if name == "idle":
                     runs[name] = replace_disk(config_path, 1)
+                    continue
+                slowdown = {"throttled": 7, "unthrottled": 2, "fio": 0}[name]
+                seconds = (2 * options.baseline_seconds + 5
+                           + slowdown * summarize_run(runs["idle"])["seconds"])
+                load = executor.submit(run_read_load, mounts[4], options.rate, seconds)
+                probe = executor.submit(probe_device, control_path, seconds)
+                if name == "fio":
+                    rate = summarize_run(runs["throttled"])["mb_per_second"]
+                    events = copy_with_fio(control_path, rate, options.baseline_seconds)
                 else:
-                    idle_seconds = summarize_run(runs["idle"])["seconds"]
-                    slowdown = 8 if name == "throttled" else 2
-                    seconds = 2 * options.baseline_seconds + 5 + slowdown * idle_seconds
-                    load = executor.submit(run_read_load, mounts[4], options.rate, seconds)
-                    runs[name] = replace_disk(config_path, options.baseline_seconds) | load.result()
+                    events = replace_disk(config_path, options.baseline_seconds)
+                runs[name] = events | load.result() | {"device_samples": probe.result()}
+                control_path.with_name("copy").unlink(missing_ok=True)
             report_runs(runs, options.plot)
 
 
@@ -191,6 +239,8 @@ def main() -> None:
         subparsers.add_parser, ("local", "populate", "read", "replace-disk", "report"))
     local.add_argument("directory", type=Path, help="must not exist; is removed afterwards")
     local.add_argument("--repetitions", type=int, default=3)
+    local.add_argument("--controls", nargs="*", choices=("fio", "unthrottled"),
+                       default=["fio", "unthrottled"], help="the runs after each throttled one")
     for command in (populate, read):
         command.add_argument("mount", type=Path)
     for command in (local, populate):
