@@ -69,9 +69,10 @@ class NamespaceCluster(LocalCluster):
         self.drop_packets(first_side, second_side)
         self.drop_packets(second_side, first_side)
 
-    def heal_network(self):
-        for namespace in self._namespaces:
-            namespace.run_command("nft", "flush", "ruleset")
+    def heal_network(self, destinations=None):
+        """Stops dropping packets to the nodes in `destinations`, by default to all."""
+        for index in range(self.node_count) if destinations is None else destinations:
+            self._namespaces[index].run_command("nft", "flush", "ruleset")
 
     def _run_on_node(self, index, *arguments, input=None):
         return self._namespaces[index].run_command(
