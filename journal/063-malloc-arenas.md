@@ -12,4 +12,4 @@ four nodes showed that much of it was free memory in glibc's per-thread arenas:
 A node with a budget of up to 128 MiB now uses one arena. Larger nodes keep the default, because the
 event loop would share that arena's lock with the index threads; that cost was not measured.
 
-**jemalloc later replaced this setting**: see 132-returning-memory.md.
+jemalloc replaced this setting for a while, and lost: see 132-returning-memory.md.

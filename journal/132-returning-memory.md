@@ -34,3 +34,21 @@ jemalloc alone did not return the memory (390 MiB remained), because the cached 
 **Choice.** jemalloc, with `thp:always` where glibc had huge pages: in nodes of at least 256 MiB that the `wutong` command starts in
 the background. It has two costs. With huge pages, 75 to 115 MiB stay resident after a deletion instead of 45. And the peak at a
 64 MiB budget is about 10 MiB higher: 75 against 66 MiB after `frames`. A decay time of 1 s instead of 5 did not lower it.
+
+## The choice was wrong for the main job
+
+The two runs of `frames` above lasted 2 s on a cold cluster, and their spread hid a loss. Three alternating runs of the
+reference load at its full length, on 16 nodes, all with huge pages:
+
+| Files/s | jemalloc | jemalloc, decay time 30 s | glibc |
+| --- | --- | --- | --- |
+| `frames` | 2,167; 1,956; 1,433 (contended host) | 2,669; 2,328; 2,254 | 2,936; 2,847; 2,848 |
+| its read-backs | 4,794; 5,051; 3,064 | 6,295; 5,631; 5,848 | 6,845; 6,514; 6,908 |
+| `shots` | 8,647; 8,538; 6,432 | 9,107; 8,781; 8,398 | 9,060; 8,793; 8,446 |
+| `hot-directory` | 22,606; 23,240; 16,667 | 24,342; 23,670; 21,600 | 23,353; 22,385; 23,263 |
+
+jemalloc returns pages while the node is busy, and its peak was about 25 MiB higher, so it faults in more memory; a longer decay
+time recovers half of the loss. The send window, the first suspect, made no difference.
+
+**Final choice.** glibc with huge pages, and `malloc_trim` once the process has been idle for 10 s. The price is jemalloc's
+fifth in the deleting node's CPU time. The fixes to the caches above stay.

@@ -5,9 +5,6 @@ add_executable(wutong main.cc)
 set_target_properties(wutong PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
 target_compile_definitions(wutong PRIVATE WUTONG_VERSION="${PROJECT_VERSION}")
 target_link_libraries(wutong PRIVATE wutong_cli)
-if(NOT WUTONG_SANITIZE)
-  target_link_libraries(wutong PRIVATE jemalloc)
-endif()
 
 add_executable(wutong_without_rule main.cc ${PROJECT_SOURCE_DIR}/tests/remove_rule.cc)
 set_target_properties(wutong_without_rule PROPERTIES

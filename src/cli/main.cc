@@ -3,11 +3,6 @@
 #include "bench/bench_commands.h"
 #include "cli/command.h"
 
-// Read by jemalloc. Its thread returns the pages that have been free for 5 s, also on an idle node.
-// More arenas would each keep free pages of their own (journal/132-returning-memory.md).
-extern "C" const char* const malloc_conf =  // NOLINT(readability-identifier-naming)
-    "narenas:1,background_thread:true,dirty_decay_ms:5000";
-
 int main(int argc, char** argv) {
   constexpr int kUsageExitCode = 2;
   CLI::App app("Wutong, a shared-disk cluster file system", "wutong");

@@ -10,6 +10,7 @@
 
 #include "daemon/admin_commands.h"
 #include "daemon/file_map_storage.h"
+#include "daemon/heap.h"
 #include "real_runtime/direct_disk.h"
 #include "real_runtime/tcp_network.h"
 #include "real_runtime/tls_network.h"
@@ -143,6 +144,7 @@ Result<> RunDaemon(const NodeConfig& config) {
   TRY(CreateDirectories(config.runtime_directory));
   const OwnedDescriptor pid_file = TRY(LockPidFile(config.runtime_directory / kPidFile));
   ConfigureProcess();
+  ConfigureHeap(config.memory_budget.bytes);
 
   RealEventLoopOptions loop_options;
   if (!config.uses_busy_polling) loop_options.max_poll_duration = 0ns;
@@ -163,6 +165,8 @@ Result<> RunDaemon(const NodeConfig& config) {
   const std::unique_ptr<AdminServer> admin_server = TRY(AdminServer::Start(
       loop, config.runtime_directory,
       MakeAdminCommands({loop, config, *node, mount, monitor, resources.etcd.get()})));
+  TaskScope upkeep(loop);
+  upkeep.Spawn(TrimHeapWhenIdle());
   sd_notify(/*unset_environment=*/0, "READY=1");
   return loop.RunTask(ServeUntilStopped(loop, *node, mount, resources.etcd.get(),
                                         std::chrono::seconds(config.stop_timeout_seconds)));
