@@ -10,6 +10,21 @@ was rejected, because 600 processes on one machine would hold 180,000 idle conne
 
 With every peer contacted, the median of 600 nodes has 708 descriptors.
 
+**Cost at 16 nodes.** The changes of 120 to 122 together, on a quiet machine, in three alternating runs of 2 s:
+
+| Case, per second | Before | After |
+| --- | --- | --- |
+| `hot-directory` | 22,245, 23,204, 23,112 | 24,905, 23,200, 23,395 |
+| `shots` | 9,494, 10,252, 9,909 | 9,334, 9,294, 9,217 |
+| `handoff` | 6,513, 6,214, 6,155 | 6,078, 5,842, 5,749 |
+| `frames` | 3,529, 3,574, 3,030 | 3,604, 3,282, 3,612 |
+| `single-task` | 1,327, 1,303, 1,260 | 1,235, 1,230, 1,380 |
+| `assets` | 50,844, 49,963, 45,794 | 48,715, 48,252, 52,963 |
+
+`shots` and `handoff` lost about 6%, and the cause is not established. Both send 64 KiB writes on the foreground connection, where
+a response may now wait for BBR's pacing behind one. Runs without sharing, and with CUBIC, were made only on a busy machine, whose
+noise was larger than the effect.
+
 **Wrong guess.** Connections were blamed for 121 MiB after a restart. One takes 4.4 KB of heap (23 KB with TLS), so 2,490 explain 11 MB.
 
 **Tests that had passed by timing.** The shorter handshake changed every simulated schedule, and five tests failed. One needed a grant and a
