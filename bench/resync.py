@@ -24,11 +24,12 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from support import (MIB, WUTONG, Report, get_metric, print_report, run_command, run_wutong,
-                     start_local_cluster, wait_for_health)
+                     start_local_cluster)
 
 FILE_BYTES = 64 * MIB
 READ_BYTES = 128 << 10
 READER_PROCESS_COUNT = 8
+RESYNC_TIMEOUT_SECONDS = 3600
 PROBE_BYTES = 4096
 PROBE_INTERVAL_SECONDS = 0.005
 # The load runs this long before the node stops, and again before it restarts.
@@ -110,7 +111,7 @@ def copy_with_fio(source_path: Path, mb_per_second: float, baseline_seconds: flo
         f"--runtime={baseline_seconds:.0f}", f"--rate={mb_per_second * 1e6:.0f}",
         "--name=source", f"--filename={source_path}", "--rw=read",
         "--name=target", f"--filename={target_path}", "--rw=write", "--size=16G",
-        "--fallocate=truncate", f"--fdatasync={16 * MIB // READ_BYTES}")
+        "--fallocate=truncate", f"--fdatasync={MIB // READ_BYTES}")
     events["complete"] = time.time()
     events["copied_bytes"] = json.loads(output)["jobs"][1]["write"]["io_bytes"]
     return events
@@ -130,7 +131,8 @@ def replace_disk(config_path: Path, baseline_seconds: float) -> Report:
     time.sleep(baseline_seconds)
     events["restart"] = time.time()
     run_wutong("node", "start", "--config", config_path)
-    wait_for_health(config_path)
+    # One process: starting `wutong status` every 100 ms would itself delay the reads.
+    run_wutong("node", "wait", "--config", config_path, "--timeout", RESYNC_TIMEOUT_SECONDS)
     events["complete"] = time.time()
     events["copied_bytes"] = get_metric(config_path, "resync_copied_bytes_total")
     return events
