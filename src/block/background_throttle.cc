@@ -16,7 +16,7 @@ constexpr Duration kShortRequestDuration = 400us;
 constexpr int kTailDivisor = 8;
 constexpr int kSizeSampleCount = 16;
 // Above the 20% of the idle rate that resync must reach, because small requests are less efficient.
-constexpr int64_t kMinSharePercent = 35;
+constexpr int64_t kMinSharePercent = 26;
 constexpr int64_t kTargetLatencyPercent = 115;
 
 constexpr size_t kWindowSampleCount = 200;
