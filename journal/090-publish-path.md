@@ -52,3 +52,31 @@ A raw device, or a file in steady use, has no holes. Past the pre-written part, 
 **What is left.** A batch with direct data is two writes and a flush. A log-structured store, whose journal is the data's final
 location, would make it one, worth an estimated 25% in `shots`. Forwarding creates to a stripe's owner was not built, because
 bucket locks reach the target and the disk, not the lock round trip, is the limit.
+
+## A second look, with kernel tracing
+
+Tracepoints of the block layer, the work queues and io_uring, over 0.5 s of each case. Means in µs:
+
+| | `handoff` | `hot-directory` | `shots` |
+| --- | --- | --- | --- |
+| One write, from submission to completion | 597 | 867 | 683, then 714 for the flush |
+| The device: write; flush | 109; 68 | 139; 84 | 363; 212 |
+| Waiting for the kernel worker that completes direct writes | 151 | 253 | 197 |
+
+The device is not the only serial resource. The disk has one interrupt, and the kernel completes every write and starts every
+flush on that CPU, which was 78% busy. A sixth of its time went to interrupts that it sent to other CPUs. This ext4 has no journal, so
+a fifth of the flushes also write the file's inode first, for its new mtime; no unprivileged call prevents that.
+
+| Change | Result | Kept |
+| --- | --- | --- |
+| `IORING_SETUP_COOP_TASKRUN`, three alternating runs | `handoff` 5,637 (4,910–6,498) → 6,645 (6,244–6,916); `hot-directory` 19,427 (17,556–22,620) → 23,364 (22,023–23,936); its unlinks 9,499 (8,202–11,040) → 11,481 (10,544–13,425); `shots` within the noise. It won every pair, but the ranges overlap. | Yes |
+| Keep the nodes off the interrupt's CPU, two runs | +1% | No |
+| Data always before its record; a lower load limit for journaled data; 3 ms of polling; one run each | Within the noise | No |
+
+**The floor of `handoff`.** A step has 1.26 log records of 0.85 to 0.93 ms each, 8.5 FUSE requests whose callers must be woken on
+idle vCPUs, and about 8 network hops. At an estimated 60 and 50 µs for the last two, that is 2.0 ms; three times the peer's rate
+allows 1.8 ms, at a disk load that would lengthen each flush. Forwarding a lookup's reply, or granting the inode with the entry,
+would save at most 5%, and was not built.
+
+**Sustained `frames` is limited by the disk.** `fio` alone, writing one file with flushes, gets 1,500 MiB/s for the first
+28 GiB and 450 MiB/s from then on.
