@@ -42,3 +42,26 @@ Which of the two failed in that run is not known. The test now partitions the no
 every peer, pauses it, and keeps it from the active controller until a peer has rejected a write. This
 needs root. Two attempts failed first: dropping only outgoing packets still delivers the fence, and writes
 cannot be left in the socket, because TCP gives up after 4 s.
+
+## The final campaigns
+
+| Commit | Seed | Operations | Faults | Violations |
+| --- | --- | --- | --- | --- |
+| 6615eab | 1656149333 | 1,343,951 | 22 | 1 (`append`) |
+| f693b62 | 1470490606 | 919,994 | 21 | 0; the cause below was not fixed in between |
+
+pjdfstest (8,798 tests) and 100,000 operations of fsx passed at both commits.
+
+The violation was a read that overlapped an append on the same node, and got a zero for the first new byte.
+Later reads were right. Write-only and appending descriptors use `FOPEN_DIRECT_IO`, and after such a write the
+kernel raises the size before it drops the cached last page, whose tail is zeros. No fault is needed: one
+writer of 16-byte pieces and two readers that poll the end of the file show it.
+
+| Writer | Writes | Reads with zeros |
+| --- | --- | --- |
+| `O_WRONLY` or `O_APPEND` | 198,000 | 32 |
+| The same, if the node drops the pages before it replies and holds back `GETATTR` meanwhile | 179,000 | 0 |
+
+An `O_RDWR` writer, and a writer on another node, showed none in shorter runs. The second row's change was
+not part of either commit. Beside polling readers it makes a write take about 5 ms instead of 0.1 ms, and a
+reader that already holds the page can in theory still see the new size.
