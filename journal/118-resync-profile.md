@@ -23,10 +23,11 @@ A quiet 32-core machine, 2,000 reads/s, an idle rate of 841 MB/s, two resyncs, 3
 The tail was as high with no transfer at all, so the guess of journal 117, queueing at the device, was wrong.
 The benchmark started `wutong status` every 100 ms to see the end of the resync, and only in that phase.
 It now starts one `wutong node wait`. The polling was tested alone only on two 8-core machines, without a
-clear result (1.20x and 0.91x).
+clear result (1.20x and 0.91x). Without it, and with the lower share below, a 32-core machine gave
+p99s of 2.2 to 2.6 ms in the resync.
 
 The share stayed near its minimum, and gave up to 55% of the idle rate. The minimum is now 26%. A lower one
-fails the rate: simulated disks give 22%, and one real run gave 20%.
+fails the rate: simulated disks give 22%, and one real run gave 19.95%.
 
 Fewer flushes were built and dropped. They helped `fio` on this machine, but in five paired
 measurements on three machines the resync's p99 was higher in four.
