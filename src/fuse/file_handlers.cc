@@ -156,7 +156,10 @@ Task<Result<>> FileHandlers::HandleRead(Request& request) {
       CO_TRY(co_await context_.file_system.Read(arguments.fh, arguments.offset, arguments.size));
   context_.inodes.RecordPageAccess(file->inode);
   SendPieces(request, pieces);
-  for (const Buffer& piece : pieces) read_bytes_ += piece.size();
+  size_t size = 0;
+  for (const Buffer& piece : pieces) size += piece.size();
+  read_bytes_ += size;
+  if (size < arguments.size) context_.inodes.RecordPaddedPage(file->inode);
   co_return Result<>{};
 }
 
@@ -185,6 +188,10 @@ Task<Result<>> FileHandlers::HandleWrite(Request& request) {
   }
   file->is_dirty = true;
   written_bytes_ += arguments.size;
+  if (file->is_direct && !is_writeback && context_.inodes.GetOpenCount(file->inode) > 1 &&
+      context_.inodes.HasPaddedPage(file->inode)) {
+    co_await context_.inodes.DropPaddedPage(file->inode);
+  }
   if (!file->is_direct) context_.inodes.RecordPageAccess(file->inode);
   if (clears_set_id_bits) context_.inodes.InvalidateSetIdBits(file->inode);
   // The kernel already has the data and the size of a write-back.

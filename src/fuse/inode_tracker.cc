@@ -106,15 +106,31 @@ Task<> InodeTracker::WaitUntilPagesDropped(InodeNumber inode) {
 // The first reply after a fence gives the kernel the new size, and its caller then drops the pages.
 // Until then another caller would combine that size with the old pages, so its reply has to wait.
 Task<> InodeTracker::DropUncoveredPages(InodeNumber inode) {
-  do {
-    co_await Sleep(kMaxRetryInterval);
-  } while (HasPendingReply(inode));
+  co_await Sleep(kMaxRetryInterval);
+  co_await DropPagesAfterReplies(inode);
+}
+
+// Ends the state `is_dropping_pages`.
+Task<> InodeTracker::DropPagesAfterReplies(InodeNumber inode) {
+  for (Duration interval = kFirstRetryInterval; HasPendingReply(inode);
+       interval = std::min(2 * interval, kMaxRetryInterval)) {
+    co_await Sleep(interval);
+  }
   if (Record* record = FindRecord(inode)) {
     const std::shared_ptr<NotificationBatch> batch = InvalidatePages(*record, /*is_awaited=*/true);
     while (!batch->is_complete) co_await batch->completed.Wait();
   }
   if (Record* record = FindRecord(inode)) record->is_dropping_pages = false;
   retry_completed_.NotifyAll();
+}
+
+Task<> InodeTracker::DropPaddedPage(InodeNumber inode) {
+  co_await WaitUntilPagesDropped(inode);
+  Record& record = *records_.at(inode);  // The writer's handle keeps it.
+  record.has_padded_page = false;
+  record.is_dropping_pages = true;
+  retries_.Spawn(DropPagesAfterReplies(inode));
+  co_await WaitUntilPagesDropped(inode);
 }
 
 bool InodeTracker::HasPendingReply(InodeNumber inode) {

@@ -40,6 +40,12 @@ class InodeTracker {
   // A request on a handle proves that its open, which saw `data_version`, has dropped the pages.
   void RecordPagesDropped(InodeNumber inode, uint64_t data_version);
   void RecordPageAccess(InodeNumber inode);
+  // A READ has reached the end of the file, so the kernel pads its last page with zeros.
+  void RecordPaddedPage(InodeNumber inode) { records_.at(inode)->has_padded_page = true; }
+  bool HasPaddedPage(InodeNumber inode) const { return records_.at(inode)->has_padded_page; }
+  // Call between a write that bypasses the page cache and its reply. The kernel raises the size
+  // before it drops the written pages, so a concurrent read would return the padding as data.
+  Task<> DropPaddedPage(InodeNumber inode);
   void RecordClose(InodeNumber inode);
   uint32_t GetOpenCount(InodeNumber inode) const { return records_.at(inode)->open_count; }
 
@@ -74,6 +80,7 @@ class InodeTracker {
     std::weak_ptr<NotificationBatch> page_invalidation;
     uint32_t open_count = 0;
     bool has_new_pages = false;  // Since the last page invalidation began.
+    bool has_padded_page = false;
     bool has_acl = false;
     bool has_set_id_bits = false;
     bool is_retrying = false;
@@ -96,6 +103,7 @@ class InodeTracker {
   bool TryInvalidateAttributes(Record& record);
   void InvalidateAttributes(Record& record);
   Task<> DropUncoveredPages(InodeNumber inode);
+  Task<> DropPagesAfterReplies(InodeNumber inode);
   bool HasPendingReply(InodeNumber inode);
   bool HasUnappliedSize(Record& record);
   void InvalidateNewPages(Record& record);
