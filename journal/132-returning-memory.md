@@ -52,3 +52,6 @@ time recovers half of the loss. The send window, the first suspect, made no diff
 
 **Final choice.** glibc with huge pages, and `malloc_trim` once the process has been idle for 10 s. The price is jemalloc's
 fifth in the deleting node's CPU time. The fixes to the caches above stay.
+Less memory returns, too: about 160 MiB stay resident after a million files, where ten cycles with jemalloc ended at 46 MiB
+(creation 45 s in the first cycle and 43 s in the last, deletion 26 and 28 s). jemalloc for small objects, with a pool for large
+buffers, might give both; it was not built.
