@@ -58,6 +58,22 @@ TEST_F(InodeTrackerTest, AttributesDoNotExpireWhileReplyIsPending) {
   EXPECT_THAT(notifier_.invalidated_inodes, ElementsAre(kInode));
 }
 
+TEST_F(InodeTrackerTest, DroppingPaddedPageWaitsForKernel) {
+  ReplyToLookup();
+  tracker_.RecordOpen(MakeAttributes(1));
+  tracker_.RecordPageAccess(kInode);
+  tracker_.RecordPaddedPage(kInode);
+  TaskScope writes(machine_);
+  writes.Spawn(tracker_.DropPaddedPage(kInode));
+  simulator_.RunFor(1s);
+  EXPECT_FALSE(writes.IsEmpty());
+  EXPECT_EQ(notifier_.batches.size(), 1);
+  notifier_.CompleteBatches();
+  simulator_.RunFor(1ms);
+  EXPECT_TRUE(writes.IsEmpty());
+  EXPECT_FALSE(tracker_.HasPaddedPage(kInode));
+}
+
 TEST_F(InodeTrackerTest, AclOutlivesAttributeTimeout) {
   tracker_.RecordAclRead(kInode);
   simulator_.RunFor(1min);
