@@ -29,3 +29,7 @@ noise was larger than the effect.
 
 **Tests that had passed by timing.** The shorter handshake changed every simulated schedule, and five tests failed. One needed a grant and a
 home write on different connections, which now happens only if both nodes connect at once. See 135 for their review.
+
+**400 processes on one machine.** All the changes for many machines together cost `hot-directory` 10% there, in three alternating
+runs: 20,257 (19,572–20,350) before and 18,316 (17,776–18,438) after. The 64 stripes are the first suspect; they were not isolated.
+The version before them had 21,544 files/s beside MooseFS's 2,587, in alternating runs.

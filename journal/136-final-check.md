@@ -66,4 +66,4 @@ An `O_RDWR` writer, and a writer on another node, showed none in shorter runs. T
 not part of either commit. Beside polling readers it makes a write take about 5 ms instead of 0.1 ms, and a
 reader that already holds the page can in theory still see the new size.
 
-The mitigation was then merged, with a unit test of its wait. The remaining window needs a reader that caches the last page again between the invalidation and the reply.
+The mitigation was then merged, with a unit test of its wait.
