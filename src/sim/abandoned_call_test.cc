@@ -1,4 +1,4 @@
-// A job stalls on a node that is cut off, is killed, and is rerun on another node.
+// A job stalls on a node that is isolated, is killed, and is rerun on another node.
 #include <fcntl.h>
 
 #include "sim/fault_test_fixture.h"
@@ -6,7 +6,7 @@
 namespace wutong {
 namespace {
 
-constexpr size_t kCutOffNode = 3;
+constexpr size_t kIsolatedNode = 3;
 
 struct CallArguments {
   FileSystem& file_system;
@@ -20,23 +20,23 @@ template <typename StartChange>
 bool KeepsOutputOfRerun(StartChange start_change) {
   CallStatus status;
   FaultTestFarm farm;
-  farm.Call(kCutOffNode, &PathClient::WriteFile, "/temporary", "first run");
-  farm.Call(kCutOffNode, &PathClient::WriteFile, "/frame", "first run");
-  const CallArguments arguments{farm.GetFileSystem(kCutOffNode),
-                                farm.Call(kCutOffNode, &PathClient::GetAttributes, "/frame").inode,
-                                farm.Call(kCutOffNode, &PathClient::Open, "/frame", O_WRONLY),
-                                &status};
+  farm.Call(kIsolatedNode, &PathClient::WriteFile, "/temporary", "first run");
+  farm.Call(kIsolatedNode, &PathClient::WriteFile, "/frame", "first run");
+  const CallArguments arguments{
+      farm.GetFileSystem(kIsolatedNode),
+      farm.Call(kIsolatedNode, &PathClient::GetAttributes, "/frame").inode,
+      farm.Call(kIsolatedNode, &PathClient::Open, "/frame", O_WRONLY), &status};
   farm.Call(0, &PathClient::ReadFile, "/frame");
 
-  const Incarnation incarnation = farm.GetMembership(kCutOffNode).GetIncarnation();
-  farm.SetIsolated(kCutOffNode, true);
-  const auto call = farm.StartTask(kCutOffNode, start_change(arguments));
+  const Incarnation incarnation = farm.GetMembership(kIsolatedNode).GetIncarnation();
+  farm.SetIsolated(kIsolatedNode, true);
+  const auto call = farm.StartTask(kIsolatedNode, start_change(arguments));
   farm.WaitForRecovery(incarnation, 0);
   EXPECT_FALSE(call->has_value());
   status.is_abandoned = true;
   farm.Call(0, &PathClient::WriteFile, "/frame", "second run");
 
-  farm.SetIsolated(kCutOffNode, false);
+  farm.SetIsolated(kIsolatedNode, false);
   const int error = GetErrno(farm.WaitForCall(call));
   EXPECT_EQ(error, IsRuleEnabled("abandoned_calls") ? EINTR : 0);
   return farm.TryCall(1, &PathClient::ReadFile, "/frame").value_or("") == "second run";

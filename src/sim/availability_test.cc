@@ -1,4 +1,4 @@
-// What the other nodes, and a node that is cut off, experience during a fault.
+// What the other nodes, and a node that is isolated, experience during a fault.
 #include <fcntl.h>
 #include <gmock/gmock.h>
 
@@ -12,7 +12,7 @@ namespace {
 
 using testing::IsEmpty;
 
-TEST(CutOffNodeTest, ServesNothingFromCacheWithoutMajority) {
+TEST(IsolatedNodeTest, ServesNothingFromCacheWithoutMajority) {
   constexpr size_t kReader = 3;
   FaultTestFarm farm;
   farm.Call(0, &PathClient::WriteFile, "/changed", "old");
@@ -61,14 +61,6 @@ TEST_P(UnreachableReplicasTest, ReadStallsUntilReplicaReturns) {
 
 INSTANTIATE_TEST_SUITE_P(Faults, UnreachableReplicasTest, testing::Bool());
 
-void RunLoad(SimulatedFarm& farm, RandomWorkload& workload, Duration duration) {
-  for (Duration time = 0s; time < duration; time += 250ms) {
-    farm.GetSimulator().RunFor(248ms);
-    workload.StartBursts();
-    farm.GetSimulator().RunFor(2ms);
-  }
-}
-
 // The requests that controllers have received, by method.
 std::vector<int64_t> CountControllerRequests(bool runs_load) {
   FaultTestFarm farm({.node_count = 5});
@@ -85,7 +77,7 @@ std::vector<int64_t> CountControllerRequests(bool runs_load) {
   std::vector<int64_t> counts = count_requests();
   std::optional<RandomWorkload> workload;
   if (runs_load) {
-    RunLoad(farm, workload.emplace(farm), 9s);
+    workload.emplace(farm).RunBursts(9s);
     EXPECT_GT(workload->GetHistory().operations.size(), 1000);
   }
   farm.RunFor(end_time - farm.GetSimulator().GetTime());

@@ -10,7 +10,7 @@ namespace wutong {
 namespace {
 
 constexpr size_t kMaxStorageNodeCount = 17;
-constexpr const char* kScenePath = "/scene";
+constexpr const char* kSharedFilePath = "/scene";
 
 FarmOptions MakeFarmOptions(const ColdReadOptions& options) {
   const size_t node_count = options.reader_count + 1;
@@ -30,25 +30,25 @@ ColdReadScenario::ColdReadScenario(const ColdReadOptions& options)
       reading_flags_(options.reader_count + 1),
       farm_(MakeFarmOptions(options)) {
   std::ranges::generate(contents_, std::minstd_rand(options.seed));
-  CHECK(farm_.RunTask(0, WriteScene(), 1h).has_value());
+  CHECK(farm_.RunTask(0, WriteSharedFile(), 1h).has_value());
   for (size_t i = 0; i < farm_.GetNodeCount(); ++i) {
     farm_.GetMachine(i).GetNetwork().SetBandwidth(options.link_bytes_per_second,
                                                   options.link_bytes_per_second);
   }
 }
 
-Task<Result<>> ColdReadScenario::WriteScene() {
+Task<Result<>> ColdReadScenario::WriteSharedFile() {
   const PathClient client(farm_.GetFileSystem(0));
-  const HandleId handle = CO_TRY(co_await client.Open(kScenePath, O_WRONLY | O_CREAT));
+  const HandleId handle = CO_TRY(co_await client.Open(kSharedFilePath, O_WRONLY | O_CREAT));
   for (size_t offset = 0; offset < contents_.size(); offset += kMiB) {
     CO_TRY(co_await client.Write(handle, offset, contents_.substr(offset, kMiB)));
   }
   co_return co_await client.Close(handle);
 }
 
-Task<Result<>> ColdReadScenario::VerifyScene(size_t index) {
+Task<Result<>> ColdReadScenario::VerifySharedFile(size_t index) {
   const PathClient client(farm_.GetFileSystem(index));
-  const HandleId handle = CO_TRY(co_await client.Open(kScenePath, O_RDONLY));
+  const HandleId handle = CO_TRY(co_await client.Open(kSharedFilePath, O_RDONLY));
   for (size_t offset = 0; offset < contents_.size();) {
     const size_t begin = offset;
     for (const Buffer& piece : CO_TRY(co_await client.GetFileSystem().Read(handle, offset, kMiB))) {
@@ -64,7 +64,7 @@ Task<Result<>> ColdReadScenario::VerifyScene(size_t index) {
 
 Task<> ColdReadScenario::RunReader(size_t index, Duration delay) {
   co_await Sleep(delay);
-  if (Result<> result = co_await VerifyScene(index); !result) status_ = std::move(result);
+  if (Result<> result = co_await VerifySharedFile(index); !result) status_ = std::move(result);
   reading_flags_[index] = false;
 }
 
@@ -100,14 +100,6 @@ Result<Duration> ColdReadScenario::MeasureOneReader() {
   farm_.GetSimulator().RunFor(10s);
   if (!farm_.WaitUntilHealthy()) return MakeError(ErrorCode::kTimeout, "the farm stays degraded");
   return elapsed;
-}
-
-int64_t ColdReadScenario::SumMetric(const std::string& name) {
-  int64_t sum = 0;
-  for (size_t i = 0; i < farm_.GetNodeCount(); ++i) {
-    sum += farm_.GetMachine(i).GetMetrics().GetValue(name);
-  }
-  return sum;
 }
 
 }  // namespace wutong

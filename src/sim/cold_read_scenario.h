@@ -33,11 +33,10 @@ class ColdReadScenario {
   Result<Duration> MeasureOneReader();
   // Starts every node but the writer, at times that are spread evenly over `start_spread`.
   void StartAllReaders(Duration start_spread = {});
-  int64_t SumMetric(const std::string& name);
 
  private:
-  Task<Result<>> WriteScene();
-  Task<Result<>> VerifyScene(size_t index);
+  Task<Result<>> WriteSharedFile();
+  Task<Result<>> VerifySharedFile(size_t index);
   Task<> RunReader(size_t index, Duration delay);
 
   ColdReadOptions options_;

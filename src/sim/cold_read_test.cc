@@ -17,7 +17,8 @@ double CountReplicaCopies(const ColdReadOptions& options) {
   scenario.StartAllReaders();
   const Result<Duration> elapsed = scenario.WaitForReaders();
   EXPECT_TRUE(elapsed) << elapsed.error().message;
-  return 1.0 * scenario.SumMetric("cache_replica_received_bytes_total") / options.file_size;
+  return 1.0 * scenario.GetFarm().SumMetric("cache_replica_received_bytes_total") /
+         options.file_size;
 }
 
 TEST(ColdReadTest, ReplicasSendFewCopiesOnlyWithCooperativeCache) {
@@ -34,7 +35,7 @@ TEST(ColdReadTest, LateReadersFallBackAfterPeersHaveEvicted) {
   scenario.StartAllReaders(5s);
   const Result<Duration> elapsed = scenario.WaitForReaders();
   EXPECT_TRUE(elapsed) << elapsed.error().message;
-  EXPECT_GT(scenario.SumMetric("cache_peer_misses_total"), 0);
+  EXPECT_GT(scenario.GetFarm().SumMetric("cache_peer_misses_total"), 0);
 }
 
 // Returns how many nodes were fenced while readers saturated links that have a single queue.
@@ -95,7 +96,7 @@ void ReadThroughFault(Fault fault) {
     }
     const Result<Duration> elapsed = scenario.WaitForReaders();
     EXPECT_TRUE(elapsed) << elapsed.error().message << " seed=" << seed;
-    EXPECT_GT(scenario.SumMetric("cache_peer_exclusions_total"), 0) << "seed=" << seed;
+    EXPECT_GT(scenario.GetFarm().SumMetric("cache_peer_exclusions_total"), 0) << "seed=" << seed;
   }
 }
 

@@ -54,7 +54,7 @@ std::string DescribeStall(std::string text, SimulatedFarm& farm, const History& 
 
 // An eviction that was decided during the faults can take effect seconds after them. The check then
 // sees unavailable groups, and frees that wait for the recovery.
-Result<CheckReport> CheckSettledFileSystem(SimulatedFarm& farm, size_t node) {
+Result<CheckReport> CheckFileSystemAfterRecovery(SimulatedFarm& farm, size_t node) {
   const Result<CheckReport> report = farm.RunFileSystemCheck(node);
   const auto is_damage = [](const Finding& finding) {
     return finding.kind != FindingKind::kUnavailableGroup &&
@@ -83,7 +83,7 @@ std::vector<std::string> CheckFarm(SimulatedFarm& farm, RandomWorkload& workload
   if (!final_inodes) return {DescribeStall("the final read does not complete:", farm, history)};
 
   std::vector<std::string> violations = CheckHistory(history, *final_inodes);
-  const Result<CheckReport> report = CheckSettledFileSystem(farm, node);
+  const Result<CheckReport> report = CheckFileSystemAfterRecovery(farm, node);
   if (!report) {
     violations.push_back(DescribeStall("fsck failed: " + report.error().message, farm, history));
     return violations;

@@ -1,4 +1,4 @@
-// A node is paused for 20 s, fenced meanwhile, and woken.
+// A node is paused for 20 s, fenced meanwhile, and resumed.
 #include <fcntl.h>
 #include <gmock/gmock.h>
 
@@ -17,7 +17,7 @@ struct RejectedWrites {
   int64_t data_count = 0;
 };
 
-RejectedWrites WakeWriterWithPendingWrites() {
+RejectedWrites ResumeWriterWithPendingWrites() {
   FaultTestFarm farm({.node_count = 5, .diskless_node_count = 1});
   const std::string large = GenerateBytes(1, 3 * kMiB);
   // This reserves data addresses in each group that the writer uses.
@@ -57,7 +57,7 @@ RejectedWrites WakeWriterWithPendingWrites() {
 }
 
 TEST(FencingTest, RejectsStaleMetadataLogAndDataWrites) {
-  const RejectedWrites rejected = WakeWriterWithPendingWrites();
+  const RejectedWrites rejected = ResumeWriterWithPendingWrites();
   EXPECT_GT(rejected.metadata_count, 0);
   EXPECT_GT(rejected.log_count, 0);
   EXPECT_GT(rejected.data_count, 0);
@@ -94,7 +94,7 @@ TEST(FencingTest, StaleWriteChangesNoBlock) {
 TEST(FencingDeathTest, StaleWritesPassWithoutFencingRule) {
   const ScopedRuleRemoval removal("fencing");
   const auto has_failed = [](int status) { return status != 0; };
-  EXPECT_EXIT(std::exit(WakeWriterWithPendingWrites().log_count > 0 ? 0 : 1), has_failed, "");
+  EXPECT_EXIT(std::exit(ResumeWriterWithPendingWrites().log_count > 0 ? 0 : 1), has_failed, "");
 }
 
 // The parameter is the size of the writes.
@@ -152,7 +152,7 @@ TEST_P(PausedWriterTest, OpenDoesNotFailForDroppedWritesOfOtherHandle) {
 
 INSTANTIATE_TEST_SUITE_P(Sizes, PausedWriterTest, testing::Values(100, 100 * kKiB, 3 * kMiB));
 
-// The node is cut off at each moment of the call, in steps of 20 us.
+// The node is isolated at each moment of the call, in steps of 20 us.
 TEST(FencingTest, ReplayedHolePunchIsNotRepeated) {
   constexpr size_t kNode = 3;
   int replayed_count = 0;

@@ -15,7 +15,7 @@ class SparseFileModel {
     writes_.emplace_back(offset, data);
     size_ = std::max(size_, offset + data.size());
   }
-  void Zero(uint64_t begin, uint64_t end) {
+  void ZeroRange(uint64_t begin, uint64_t end) {
     for (auto& [offset, data] : writes_) {
       const uint64_t first = std::max(begin, offset);
       const uint64_t last = std::min(end, offset + data.size());
@@ -23,7 +23,7 @@ class SparseFileModel {
     }
   }
   void Truncate(uint64_t size) {
-    Zero(size, UINT64_MAX);
+    ZeroRange(size, UINT64_MAX);
     size_ = size;
   }
   std::string Read(uint64_t begin, size_t size) const {
@@ -47,14 +47,16 @@ uint64_t RunRandomOperations(uint64_t seed) {
   SCOPED_TRACE(fmt::format("seed={}", seed));
   TestFarm farm({.seed = seed, .node_count = 4, .diskless_node_count = 1});
   std::mt19937_64 random(seed);
-  const auto draw_size = [&] { return 1 + (random() % (uint64_t{1} << (4 + (random() % 19)))); };
+  const auto generate_size = [&] {
+    return 1 + (random() % (uint64_t{1} << (4 + (random() % 19))));
+  };
   // Around the inline limit, a window boundary and map page boundaries.
   const std::vector<uint64_t> anchors = {0, kMiB, kPageSpan, 3 * kPageSpan, uint64_t{1} << 40};
   const size_t anchor_count = 1 + (seed % anchors.size());
-  const auto draw_offset = [&] {
+  const auto generate_offset = [&] {
     const uint64_t anchor = anchors[random() % anchor_count];
-    return anchor == 0 || random() % 2 == 0 ? anchor + draw_size() - 1
-                                            : anchor - (draw_size() % kMiB);
+    return anchor == 0 || random() % 2 == 0 ? anchor + generate_size() - 1
+                                            : anchor - (generate_size() % kMiB);
   };
 
   std::vector<HandleId> handles;
@@ -69,8 +71,8 @@ uint64_t RunRandomOperations(uint64_t seed) {
     if (random() % 4 == 0) node = random() % farm.GetNodeCount();
     FileSystem& file_system = farm.GetFileSystem(node);
     const HandleId handle = handles[node];
-    const uint64_t offset = draw_offset();
-    const size_t size = draw_size();
+    const uint64_t offset = generate_offset();
+    const size_t size = generate_size();
     const uint64_t choice = random() % 20;
     if (choice < 8) {
       const std::string data = GenerateBytes(random(), size);
@@ -88,7 +90,7 @@ uint64_t RunRandomOperations(uint64_t seed) {
       EXPECT_TRUE(farm.RunTask(
           node, file_system.Allocate(handle, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, offset,
                                      length)));
-      model.Zero(offset, offset + length);
+      model.ZeroRange(offset, offset + length);
     } else if (choice == 12) {
       const uint64_t data_offset =
           farm.RunTask(node, file_system.Seek(handle, offset, SEEK_DATA)).value_or(UINT64_MAX);
@@ -135,7 +137,7 @@ TEST(FileContentsTest, WritesIntoManyLargeHolesExposeNoOldData) {
     const uint64_t size = 30 * kPageSpan;
     ASSERT_TRUE(farm.RunTask(
         0, file_system.Allocate(handle, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, begin, size)));
-    model.Zero(begin, begin + size);
+    model.ZeroRange(begin, begin + size);
     write(begin + (25 * kPageSpan), "n");
   }
   farm.Call(0, &PathClient::Close, handle);

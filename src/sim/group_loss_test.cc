@@ -1,20 +1,17 @@
 // Loses both replicas of some groups, and accepts the loss.
 #include <gtest/gtest.h>
-#include <sys/stat.h>
 
 #include "fsck/accept_loss.h"
 #include "node/node_check_source.h"
-#include "sim/farm_test_fixture.h"
+#include "sim/fault_test_fixture.h"
 #include "wal/write_back_queue.h"
 
 namespace wutong {
 namespace {
 
-using Contents = std::map<std::string, std::string>;
-
-class LossScenario : public TestFarm {
+class LossScenario : public FaultTestFarm {
  public:
-  explicit LossScenario(uint64_t seed) : TestFarm({.seed = seed, .node_count = 5}) {}
+  explicit LossScenario(uint64_t seed) : FaultTestFarm({.seed = seed, .node_count = 5}) {}
 
   // Every node writes an inline directory and its part of a striped one.
   void WriteTree(const std::string& root) {
@@ -63,19 +60,7 @@ class LossScenario : public TestFarm {
     return paths;
   }
 
-  void ReadTree(size_t node, const std::string& directory, Contents& contents) {
-    for (const std::string& name :
-         Call(node, &PathClient::ListDirectory, directory.empty() ? "/" : directory)) {
-      const std::string path = fmt::format("{}/{}", directory, name);
-      if (S_ISDIR(Call(node, &PathClient::GetAttributes, path).status.mode)) {
-        ReadTree(node, path, contents);
-      } else {
-        contents[path] = Call(node, &PathClient::ReadFile, path);
-      }
-    }
-  }
-
-  Contents written_files;
+  Tree written_files;
   std::set<std::string> unreportable_paths;
   std::multiset<InodeNumber> inodes;
 
@@ -103,8 +88,8 @@ size_t RunLossScenario(uint64_t seed, bool loses_root, bool is_written_home) {
   const std::set<std::string> reported_paths = farm.AcceptAssessedLoss();
   farm.ExpectClean();
 
-  Contents remaining_files;
-  farm.ReadTree(seed % farm.GetNodeCount(), "", remaining_files);
+  Tree remaining_files = farm.ReadTree(seed % farm.GetNodeCount());
+  std::erase_if(remaining_files, [](const auto& entry) { return entry.first.ends_with('/'); });
   EXPECT_GT(remaining_files.size(), farm.written_files.size() / 2);
   std::set<std::string> written_contents;
   for (const auto& [path, contents] : farm.written_files) {

@@ -9,8 +9,26 @@ namespace wutong {
 namespace {
 
 constexpr size_t kMaxTransferSize = kMiB;
+constexpr size_t kListingPageSize = 50;
 
 }  // namespace
+
+Task<Result<std::vector<DirectoryEntry>>> ListAndCloseDirectory(FileSystem& file_system,
+                                                                HandleId handle, size_t page_size) {
+  std::vector<DirectoryEntry> entries;
+  Result<std::vector<DirectoryEntry>> page;
+  for (uint64_t offset = 0;; offset = page->back().next_offset) {
+    page = co_await file_system.ReadDirectory(handle, offset, page_size);
+    if (!page || page->empty()) break;
+    for (const DirectoryEntry& entry : *page) {
+      if (entry.name != "." && entry.name != "..") entries.push_back(entry);
+    }
+  }
+  co_await file_system.Close(handle);
+  CO_TRY(page);
+  std::ranges::sort(entries, {}, &DirectoryEntry::name);
+  co_return entries;
+}
 
 Task<Result<PathClient::Location>> PathClient::ResolveParent(std::string path) const {
   const size_t separator = path.rfind('/');
@@ -100,17 +118,10 @@ Task<Result<std::vector<std::string>>> PathClient::ListDirectory(std::string pat
   if (!S_ISDIR(CO_TRY(co_await GetAttributes(path)).status.mode)) co_return MakePosixError(ENOTDIR);
   const HandleId handle = CO_TRY(co_await Open(std::move(path), O_RDONLY));
   std::vector<std::string> names;
-  Result<std::vector<DirectoryEntry>> entries;
-  for (uint64_t offset = 0;; offset = entries->back().next_offset) {
-    entries = co_await file_system_->ReadDirectory(handle, offset, 50);
-    if (!entries || entries->empty()) break;
-    for (const DirectoryEntry& entry : *entries) {
-      if (entry.name != "." && entry.name != "..") names.push_back(entry.name);
-    }
+  for (DirectoryEntry& entry :
+       CO_TRY(co_await ListAndCloseDirectory(*file_system_, handle, kListingPageSize))) {
+    names.push_back(std::move(entry.name));
   }
-  co_await file_system_->Close(handle);
-  CO_TRY(entries);
-  std::ranges::sort(names);
   co_return names;
 }
 

@@ -7,6 +7,11 @@
 
 namespace wutong {
 
+// Lists the directory of `handle` in pages of `page_size`, and closes the handle. Returns the
+// entries other than "." and "..", sorted by name.
+Task<Result<std::vector<DirectoryEntry>>> ListAndCloseDirectory(FileSystem& file_system,
+                                                                HandleId handle, size_t page_size);
+
 // Makes the calls that the kernel makes for path-based system calls, without any cache. Paths are
 // absolute, and symbolic links are not followed.
 class PathClient {

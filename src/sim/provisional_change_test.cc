@@ -1,4 +1,4 @@
-// A change starts on a node that is cut off, its caller is killed, and a fence rolls it back. No
+// A change starts on a node that is isolated, its caller is killed, and a fence rolls it back. No
 // other call on that node may observe the change meanwhile.
 #include <fcntl.h>
 #include <unistd.h>
@@ -8,7 +8,7 @@
 namespace wutong {
 namespace {
 
-constexpr size_t kCutOffNode = 3;
+constexpr size_t kIsolatedNode = 3;
 constexpr uint32_t kChangedMode = 0600;
 
 // "/directory/file" has four bytes, and "/directory/empty" is an empty directory.
@@ -97,7 +97,7 @@ struct ObservationCase {
 };
 
 Operands CreateOperands(FaultTestFarm& farm, bool is_striped) {
-  const auto call = [&](auto... arguments) { return farm.Call(kCutOffNode, arguments...); };
+  const auto call = [&](auto... arguments) { return farm.Call(kIsolatedNode, arguments...); };
   call(&PathClient::MakeDirectory, "/directory");
   call(&PathClient::MakeDirectory, "/directory/empty");
   call(&PathClient::WriteFile, "/directory/file", "data");
@@ -106,7 +106,7 @@ Operands CreateOperands(FaultTestFarm& farm, bool is_striped) {
   }
   // Caches every lock that the change and the observer need.
   call(&PathClient::ListDirectory, "/directory");
-  return {farm.GetFileSystem(kCutOffNode), call(&PathClient::GetAttributes, "/directory").inode,
+  return {farm.GetFileSystem(kIsolatedNode), call(&PathClient::GetAttributes, "/directory").inode,
           call(&PathClient::GetAttributes, "/directory/file").inode,
           call(&PathClient::Open, "/directory/file", O_RDWR)};
 }
@@ -116,14 +116,14 @@ bool ObservesOnlyDurableState(const ObservationCase& test_case, bool is_striped)
   FaultTestFarm farm;
   Operands operands = CreateOperands(farm, is_striped);
   operands.status = &status;
-  const Incarnation incarnation = farm.GetMembership(kCutOffNode).GetIncarnation();
-  farm.SetIsolated(kCutOffNode, true);
-  const PendingCall<void> change = farm.StartTask(kCutOffNode, test_case.change(operands));
+  const Incarnation incarnation = farm.GetMembership(kIsolatedNode).GetIncarnation();
+  farm.SetIsolated(kIsolatedNode, true);
+  const PendingCall<void> change = farm.StartTask(kIsolatedNode, test_case.change(operands));
   farm.RunFor(20ms);
   status.is_abandoned = true;
-  const PendingCall<bool> observation = farm.StartTask(kCutOffNode, test_case.observe(operands));
+  const PendingCall<bool> observation = farm.StartTask(kIsolatedNode, test_case.observe(operands));
   farm.WaitForRecovery(incarnation, 0);
-  farm.SetIsolated(kCutOffNode, false);
+  farm.SetIsolated(kIsolatedNode, false);
   EXPECT_FALSE(farm.WaitForCall(change));
   return farm.WaitForCall(observation).value_or(false);
 }
@@ -175,10 +175,10 @@ bool HasAllAttributes(FaultTestFarm& farm, const std::string& path) {
 // Creates "/new" with `data`, and leaves it open.
 OpenedFile CreateOpenFile(FaultTestFarm& farm, const std::string& data) {
   const OpenedFile file =
-      farm.RunTask(kCutOffNode,
-                   farm.GetFileSystem(kCutOffNode).Create(kRootInode, "new", {S_IFREG}))
+      farm.RunTask(kIsolatedNode,
+                   farm.GetFileSystem(kIsolatedNode).Create(kRootInode, "new", {S_IFREG}))
           .value();
-  farm.Call(kCutOffNode, &PathClient::Write, file.handle, 0, data);
+  farm.Call(kIsolatedNode, &PathClient::Write, file.handle, 0, data);
   return file;
 }
 
@@ -186,20 +186,20 @@ TEST(NewFileAttributesTest, NeedNoFlushAndAreRestoredAfterFence) {
   for (const size_t size : {size_t{0}, size_t{100}, 20 * kKiB}) {
     FaultTestFarm farm;
     const std::string data = GenerateBytes(1, size);
-    farm.Call(kCutOffNode, &PathClient::WriteFile, "/first", data);  // Reserves block numbers.
+    farm.Call(kIsolatedNode, &PathClient::WriteFile, "/first", data);  // Reserves block numbers.
     farm.RunFor(1s);
-    const Incarnation incarnation = farm.GetMembership(kCutOffNode).GetIncarnation();
+    const Incarnation incarnation = farm.GetMembership(kIsolatedNode).GetIncarnation();
     const OpenedFile file = CreateOpenFile(farm, data);
-    farm.SetIsolated(kCutOffNode, true);
+    farm.SetIsolated(kIsolatedNode, true);
     const PendingCall<void> call = farm.StartTask(
-        kCutOffNode,
-        SetAllAttributes(farm.GetFileSystem(kCutOffNode), file.entry.attributes.inode));
+        kIsolatedNode,
+        SetAllAttributes(farm.GetFileSystem(kIsolatedNode), file.entry.attributes.inode));
     farm.WaitForRecovery(incarnation, 0);
     ASSERT_TRUE(call->has_value() && **call) << "size=" << size;
     EXPECT_EQ(GetErrno(farm.TryCall(0, &PathClient::GetAttributes, "/new")), ENOENT);
 
-    farm.SetIsolated(kCutOffNode, false);
-    farm.Call(kCutOffNode, &PathClient::Close, file.handle);
+    farm.SetIsolated(kIsolatedNode, false);
+    farm.Call(kIsolatedNode, &PathClient::Close, file.handle);
     EXPECT_TRUE(HasAllAttributes(farm, "/new")) << "size=" << size;
     EXPECT_TRUE(farm.Call(0, &PathClient::ReadFile, "/new") == data) << "size=" << size;
     farm.ExpectClean();
@@ -211,9 +211,9 @@ TEST(NewFileAttributesTest, SurviveCrashIfTheCreateDoes) {
     FaultTestFarm farm;
     const OpenedFile file = CreateOpenFile(farm, "");
     farm.RunFor(100ms);  // The create's record is sent after 50 ms.
-    EXPECT_TRUE(farm.RunTask(kCutOffNode, SetAllAttributes(farm.GetFileSystem(kCutOffNode),
-                                                           file.entry.attributes.inode)));
-    farm.KillAndRecover(kCutOffNode, 0);
+    EXPECT_TRUE(farm.RunTask(kIsolatedNode, SetAllAttributes(farm.GetFileSystem(kIsolatedNode),
+                                                             file.entry.attributes.inode)));
+    farm.KillAndRecover(kIsolatedNode, 0);
     return HasAllAttributes(farm, "/new");
   });
 }
@@ -225,15 +225,15 @@ TEST(SetIdBitsTest, StayClearedWhenWriteIsRestored) {
     const Operands operands = CreateOperands(farm, false);
     FileSystem& file_system = operands.file_system;
     EXPECT_TRUE(
-        farm.RunTask(kCutOffNode, file_system.SetAttributes(operands.file, {.mode = 04755})));
-    const Incarnation incarnation = farm.GetMembership(kCutOffNode).GetIncarnation();
-    farm.SetIsolated(kCutOffNode, true);
+        farm.RunTask(kIsolatedNode, file_system.SetAttributes(operands.file, {.mode = 04755})));
+    const Incarnation incarnation = farm.GetMembership(kIsolatedNode).GetIncarnation();
+    farm.SetIsolated(kIsolatedNode, true);
     const PendingCall<uint64_t> write = farm.StartTask(
-        kCutOffNode, file_system.Write({operands.handle, 0, Buffer::CopyFrom("code"), true}));
+        kIsolatedNode, file_system.Write({operands.handle, 0, Buffer::CopyFrom("code"), true}));
     farm.WaitForRecovery(incarnation, 0);
-    farm.SetIsolated(kCutOffNode, false);
+    farm.SetIsolated(kIsolatedNode, false);
     EXPECT_TRUE(farm.WaitForCall(write));
-    farm.Call(kCutOffNode, &PathClient::Close, operands.handle);
+    farm.Call(kIsolatedNode, &PathClient::Close, operands.handle);
     EXPECT_EQ(farm.Call(0, &PathClient::ReadFile, "/directory/file"), "code");
     return (farm.Call(0, &PathClient::GetAttributes, "/directory/file").status.mode & S_ISUID) == 0;
   });

@@ -2,8 +2,7 @@
 
 #include <set>
 
-#include "runtime/random.h"
-#include "sim/recording_client.h"
+#include "sim/random_client.h"
 
 namespace wutong {
 
@@ -23,6 +22,9 @@ class RandomWorkload {
   void Unmount(size_t node);
   // Makes every idle client start a burst now.
   void StartBursts() { burst_requested_.NotifyAll(); }
+  // Runs the simulation for about `duration`, with StartBursts every 250 ms. Returns during a
+  // burst.
+  void RunBursts(Duration duration);
   // Returns whether every client has closed its files and ended within `timeout`.
   bool StopClients(Duration timeout);
   // Reads every name, mode and slot through `node`, and returns the inodes that the root leads to.
@@ -42,7 +44,6 @@ class RandomWorkload {
     size_t running_client_count = 0;
     bool is_stopping = false;
   };
-  class Client;
 
   Task<> CreateTopDirectories(RecordingClient& client);
   Task<> RunClient(Process& process, size_t node);
@@ -59,12 +60,9 @@ class RandomWorkload {
   std::vector<size_t> slot_sizes_;
   std::vector<size_t> action_indexes_;  // Each action as many times as its weight.
   size_t clients_per_node_;
-  size_t file_name_count_;
+  NameProfile profile_;
   double burst_continuation_probability_;
-  double private_directory_probability_;
   InodeNumber filler_directory_ = 0;
-  std::vector<InodeNumber> shared_directories_;
-  std::vector<InodeNumber> private_directories_;  // By node; other nodes use them rarely.
 };
 
 }  // namespace wutong

@@ -7,6 +7,7 @@
 
 #include "base/posix_errno.h"
 #include "runtime/random.h"
+#include "sim/path_client.h"
 #include "sim/slot_format.h"
 
 namespace wutong {
@@ -101,6 +102,11 @@ void RecordingClient::RecordAttributes(Operation& operation, const Attributes& a
                           size % slot_size == 0 ? size / slot_size : kCorruptSlot};
 }
 
+void RecordingClient::RecordEntry(Operation& operation, const Entry& entry) {
+  RecordAttributes(operation, entry.attributes);
+  cache_.InsertEntry(operation, entry);
+}
+
 Task<InodeReference> RecordingClient::Lookup(Name name) {
   Operation& operation = BeginOperation({.type = kLookup, .name = name});
   if (const std::optional<InodeNumber> cached = cache_.FindEntry(name)) {
@@ -110,28 +116,15 @@ Task<InodeReference> RecordingClient::Lookup(Name name) {
     co_return InodeReference{*cached};
   }
   EndOperation(operation, co_await file_system_.Lookup(name.parent, name.name),
-               [&](const Entry& entry) {
-                 RecordAttributes(operation, entry.attributes);
-                 cache_.InsertEntry(operation, entry);
-               });
+               [&](const Entry& entry) { RecordEntry(operation, entry); });
   co_return InodeReference{operation.inode, operation.end};
 }
 
 Task<Result<std::vector<DirectoryEntry>>> RecordingClient::ReadEntries(InodeNumber directory,
                                                                        size_t page_size) {
   const HandleId handle = CO_TRY(co_await file_system_.Open(directory, {})).handle;
-  std::vector<DirectoryEntry> entries;
-  Result<std::vector<DirectoryEntry>> page;
-  for (uint64_t offset = 0;; offset = page->back().next_offset) {
-    page = co_await file_system_.ReadDirectory(handle, offset, page_size);
-    if (!page || page->empty()) break;
-    for (const DirectoryEntry& entry : *page) {
-      if (entry.name != "." && entry.name != "..") entries.push_back(entry);
-    }
-  }
-  co_await file_system_.Close(handle);
-  CO_TRY(page);
-  std::ranges::sort(entries, {}, &DirectoryEntry::name);
+  const std::vector<DirectoryEntry> entries =
+      CO_TRY(co_await ListAndCloseDirectory(file_system_, handle, page_size));
   const auto duplicate = std::ranges::adjacent_find(entries, {}, &DirectoryEntry::name);
   if (duplicate == entries.end()) co_return entries;
   co_return MakeError(ErrorCode::kCorrupt, "{:?} is listed twice", duplicate->name);
@@ -154,8 +147,7 @@ Task<std::optional<RecordedHandle>> RecordingClient::Create(Name name) {
   EndOperation(operation,
                co_await file_system_.Create(name.parent, name.name, {S_IFREG | kInitialMode}),
                [&](const OpenedFile& file) {
-                 RecordAttributes(operation, file.entry.attributes);
-                 cache_.InsertEntry(operation, file.entry);
+                 RecordEntry(operation, file.entry);
                  handle = {file.handle, operation.inode, index};
                });
   co_return handle;
@@ -165,10 +157,7 @@ Task<InodeNumber> RecordingClient::MakeDirectory(Name name) {
   Operation& operation = BeginChange({.type = kMakeDirectory, .name = name});
   EndOperation(operation,
                co_await file_system_.MakeInode(name.parent, name.name, {S_IFDIR | kInitialMode}),
-               [&](const Entry& entry) {
-                 RecordAttributes(operation, entry.attributes);
-                 cache_.InsertEntry(operation, entry);
-               });
+               [&](const Entry& entry) { RecordEntry(operation, entry); });
   co_return operation.inode;
 }
 
@@ -183,10 +172,7 @@ Task<> RecordingClient::MakeSymbolicLink(Name name) {
   Operation& operation = BeginChange({.type = kMakeSymbolicLink, .name = name, .values = {value}});
   const NewInode link{.mode = S_IFLNK | kInitialMode, .symlink_target = EncodeText(value)};
   EndOperation(operation, co_await file_system_.MakeInode(name.parent, name.name, link),
-               [&](const Entry& entry) {
-                 RecordAttributes(operation, entry.attributes);
-                 cache_.InsertEntry(operation, entry);
-               });
+               [&](const Entry& entry) { RecordEntry(operation, entry); });
 }
 
 Task<> RecordingClient::ReadLink(InodeReference reference) {

@@ -73,6 +73,8 @@ class RecordingClient {
   template <typename T>
   void EndOperation(Operation& operation, const Result<T>& result);
   void RecordAttributes(Operation& operation, const Attributes& attributes) const;
+  // Also offers `entry` to the kernel cache.
+  void RecordEntry(Operation& operation, const Entry& entry);
   Task<Result<std::vector<DirectoryEntry>>> ReadEntries(InodeNumber directory, size_t page_size);
 
   Simulator& simulator_;

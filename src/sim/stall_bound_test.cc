@@ -17,12 +17,12 @@ class SingleFaultRun {
  public:
   explicit SingleFaultRun(uint64_t seed)
       : farm_({.seed = seed, .node_count = 3 + (seed % 3)}), workload_(farm_), random_(seed) {
-    RunLoad(1s + (seed % kSeedCount * 250ms));
+    workload_.RunBursts(1s + (seed % kSeedCount * 250ms));
     const size_t node_count = farm_.GetNodeCount();
     const size_t controller = farm_.FindActiveController().value();
     node_ = (controller + (seed / 3)) % node_count;
     peer_ = (node_ + 1 + random_.GenerateIndex(node_count - 1)) % node_count;
-    hits_active_controller_ = node_ == controller;
+    affects_active_controller_ = node_ == controller;
     // Shorter than a lease, close to the fence, or well past it.
     duration_ = random_.SelectValue<Duration>({random_.GenerateDuration(100ms, 2500ms),
                                                random_.GenerateDuration(2500ms, 5s),
@@ -38,7 +38,7 @@ class SingleFaultRun {
   void EraseDisk() { RestartNode(random_.GenerateBool(), DiskSnapshot()); }
   void RollBackDisk() {
     DiskSnapshot old_disk = farm_.CopyDisk(node_);
-    RunLoad(random_.GenerateDuration(0s, 4s));
+    workload_.RunBursts(random_.GenerateDuration(0s, 4s));
     RestartNode(random_.GenerateBool(), std::move(old_disk));
   }
   void StopNode() {
@@ -48,17 +48,17 @@ class SingleFaultRun {
   }
   void PauseNode() {
     farm_.GetMachine(node_).Pause();
-    RunLoad(duration_);
+    workload_.RunBursts(duration_);
     farm_.GetMachine(node_).Resume();
   }
   void HangDisk() {
     farm_.GetMachine(node_).GetDisk().SetHung(true);
-    RunLoad(duration_);
+    workload_.RunBursts(duration_);
     farm_.GetMachine(node_).GetDisk().SetHung(false);
   }
   void FailDisk() {
     farm_.GetMachine(node_).GetDisk().SetFailing(true);
-    RunLoad(kMaxStall + duration_);  // The restart would otherwise be a second fault.
+    workload_.RunBursts(kMaxStall + duration_);  // The restart would otherwise be a second fault.
     farm_.GetMachine(node_).GetDisk().SetFailing(false);
     farm_.KillNode(node_, /*is_power_loss=*/true);
     workload_.RestartNode(node_);
@@ -72,11 +72,11 @@ class SingleFaultRun {
   // Runs on through the faulty node's return. Returns the longest call of the other nodes.
   Duration CheckCalls() {
     const Duration repair_time = farm_.GetSimulator().GetTime();
-    RunLoad(2s);
+    workload_.RunBursts(2s);
     while (!farm_.IsHealthy() && farm_.GetSimulator().GetTime() < repair_time + 1min) {
-      RunLoad(250ms);
+      workload_.RunBursts(250ms);
     }
-    RunLoad(1s);
+    workload_.RunBursts(1s);
     EXPECT_TRUE(farm_.IsHealthy()) << farm_.DescribeState();
     EXPECT_TRUE(workload_.StopClients(1min));
     const std::set<InodeNumber> inodes = farm_.RunTask(peer_, workload_.ReadTree(peer_));
@@ -98,21 +98,13 @@ class SingleFaultRun {
     return longest_stall;
   }
 
-  bool HitsActiveController() const { return hits_active_controller_; }
-  std::string Describe() const {
-    return fmt::format("node={} peer={} duration_ms={} hits_active_controller={}", node_, peer_,
-                       duration_ / 1ms, hits_active_controller_);
+  bool AffectsActiveController() const { return affects_active_controller_; }
+  std::string DescribeFault() const {
+    return fmt::format("node={} peer={} duration_ms={} affects_active_controller={}", node_, peer_,
+                       duration_ / 1ms, affects_active_controller_);
   }
 
  private:
-  void RunLoad(Duration duration) {
-    for (; duration > 0s; duration -= 250ms) {
-      farm_.RunFor(std::min<Duration>(duration, 248ms));
-      workload_.StartBursts();
-      farm_.RunFor(2ms);
-    }
-  }
-
   void RunPastFence(void (SingleFaultRun::*inject_and_repair)()) {
     duration_ = 8s;
     (this->*inject_and_repair)();
@@ -121,7 +113,7 @@ class SingleFaultRun {
   void RestartNode(bool is_power_loss, std::optional<DiskSnapshot> disk) {
     farm_.KillNode(node_, is_power_loss);
     if (disk) farm_.RestoreDisk(node_, *std::move(disk));
-    RunLoad(duration_);
+    workload_.RunBursts(duration_);
     workload_.RestartNode(node_);
   }
 
@@ -140,7 +132,7 @@ class SingleFaultRun {
       if (blocks_outgoing) simulator.PartitionOneWay(machine, farm_.GetMachine(peer));
       if (blocks_incoming) simulator.PartitionOneWay(farm_.GetMachine(peer), machine);
     }
-    RunLoad(duration_);
+    workload_.RunBursts(duration_);
     simulator.GetNetwork().Heal();
   }
 
@@ -149,7 +141,7 @@ class SingleFaultRun {
     const Incarnation peer_incarnation = farm_.GetMembership(peer_).GetIncarnation();
     BlockLinks({peer_}, true, is_two_way);
     const auto is_peer_fenced = [&] { return !farm_.GetLatestMap().IsLive(peer_incarnation); };
-    for (int i = 0; i < 8 && !is_peer_fenced(); ++i) RunLoad(250ms);
+    for (int i = 0; i < 8 && !is_peer_fenced(); ++i) workload_.RunBursts(250ms);
     if (is_peer_fenced()) std::swap(node_, peer_);
   }
 
@@ -158,7 +150,7 @@ class SingleFaultRun {
   Random random_;
   size_t node_;
   size_t peer_;
-  bool hits_active_controller_;
+  bool affects_active_controller_;
   Duration duration_;
 };
 
@@ -178,11 +170,11 @@ TEST_P(SingleNodeFaultTest, OtherNodesSeeNoErrorAndStallUnderSixSeconds) {
   size_t controller_fault_count = 0;
   for (uint64_t seed = first_seed; seed < first_seed + kSeedCount; ++seed) {
     SingleFaultRun run(seed);
-    SCOPED_TRACE(fmt::format("seed={} {}", seed, run.Describe()));
+    SCOPED_TRACE(fmt::format("seed={} {}", seed, run.DescribeFault()));
     (run.*GetParam().inject_and_repair)();
     const Duration stall = run.CheckCalls();
     if (stall > longest_stall) std::tie(longest_stall, slowest_seed) = std::pair(stall, seed);
-    controller_fault_count += run.HitsActiveController();
+    controller_fault_count += run.AffectsActiveController();
   }
   EXPECT_GT(controller_fault_count, 0);
   if (GetParam().inject_and_repair != &SingleFaultRun::StopNode) {

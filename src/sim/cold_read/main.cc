@@ -27,9 +27,11 @@ Result<> CompareReaders(const ColdReadOptions& options, Duration start_spread,
       "reader_count={} one_reader_seconds={:.3f} all_readers_seconds={:.3f} ratio={:.2f} "
       "replica_copies={:.1f} peer_misses={} peer_exclusions={}\n",
       options.reader_count, one_seconds, all_seconds, all_seconds / one_seconds,
-      (1.0 * scenario.SumMetric("cache_replica_received_bytes_total") / options.file_size) - 1,
-      scenario.SumMetric("cache_peer_misses_total"),
-      scenario.SumMetric("cache_peer_exclusions_total"));
+      (1.0 * scenario.GetFarm().SumMetric("cache_replica_received_bytes_total") /
+       options.file_size) -
+          1,
+      scenario.GetFarm().SumMetric("cache_peer_misses_total"),
+      scenario.GetFarm().SumMetric("cache_peer_exclusions_total"));
   return {};
 }
 

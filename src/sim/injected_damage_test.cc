@@ -1,4 +1,4 @@
-// Plants each kind of damage below the file system, and expects the checker to name it.
+// Injects each kind of damage below the file system, and expects the checker to name it.
 #include <gmock/gmock.h>
 #include <sys/stat.h>
 
@@ -7,7 +7,7 @@
 namespace wutong {
 namespace {
 
-class PlantedDamageTest : public testing::Test {
+class InjectedDamageTest : public testing::Test {
  protected:
   void SetUp() override {
     for (const char* path : {"/a", "/a/b", "/large"}) {
@@ -66,7 +66,7 @@ class PlantedDamageTest : public testing::Test {
   TestFarm farm_;
 };
 
-TEST_F(PlantedDamageTest, FindsAnEntryInTheWrongBucket) {
+TEST_F(InjectedDamageTest, FindsAnEntryInTheWrongBucket) {
   const Inode directory = ReadInode("/large");
   const BlockNumber bucket = GetBucketAddress(directory, GetNamePosition(directory, "7")).number;
   WriteBlock(bucket ^ 1, ReadBlock(bucket));
@@ -74,17 +74,17 @@ TEST_F(PlantedDamageTest, FindsAnEntryInTheWrongBucket) {
   ExpectFindings({"torn_directory"}, {{"/large/"}});
 }
 
-TEST_F(PlantedDamageTest, FindsADanglingEntry) {
+TEST_F(InjectedDamageTest, FindsADanglingEntry) {
   WriteBlock(GetNumber("/large/3"), {});
   ExpectFindings({"dangling_entry"}, {{"/large/3"}});
 }
 
-TEST_F(PlantedDamageTest, FindsAWrongLinkCount) {
+TEST_F(InjectedDamageTest, FindsAWrongLinkCount) {
   EditInode("/first", [](Inode& inode) { ++inode.status.link_count; });
   ExpectFindings({"wrong_link_count"}, {{"/first"}});
 }
 
-TEST_F(PlantedDamageTest, FindsADirectoryCycle) {
+TEST_F(InjectedDamageTest, FindsADirectoryCycle) {
   const InodeNumber outer = GetNumber("/a");
   const InodeNumber inner = GetNumber("/a/b");
   EditInode("/a/b", [&](Inode& inode) { inode.inline_bucket.entries = {{"a", outer, S_IFDIR}}; });
@@ -95,29 +95,29 @@ TEST_F(PlantedDamageTest, FindsADirectoryCycle) {
   ExpectFindings({"directory_cycle"});
 }
 
-TEST_F(PlantedDamageTest, FindsABlockReferencedTwiceAndTheOneItReplaced) {
+TEST_F(InjectedDamageTest, FindsABlockReferencedTwiceAndTheOneItReplaced) {
   const MapPage page = ReadInode("/first").first_page;
   EditInode("/second", [&](Inode& inode) { inode.first_page = page; });
   ExpectFindings({"block_referenced_twice", "orphaned_block"}, {{"/second"}});
 }
 
-TEST_F(PlantedDamageTest, FindsAMissingDataBlockWhichReadsAsAnError) {
+TEST_F(InjectedDamageTest, FindsAMissingDataBlockWhichReadsAsAnError) {
   WriteBlock(ReadInode("/first").first_page.extents.at(0).block, {});
   ExpectFindings({"missing_block"}, {{"/first"}});
   EXPECT_EQ(GetErrno(farm_.TryCall(1, &PathClient::ReadFile, "/first")), EIO);
 }
 
-TEST_F(PlantedDamageTest, FindsAnUnreadableInode) {
+TEST_F(InjectedDamageTest, FindsAnUnreadableInode) {
   WriteBlock(GetNumber("/large/3"), Encode(Inode::kFormatTag, 1));
   ExpectFindings({"unreadable_block", "dangling_entry"});
 }
 
-TEST_F(PlantedDamageTest, FindsABlockPastTheAllocationCounter) {
+TEST_F(InjectedDamageTest, FindsABlockPastTheAllocationCounter) {
   WriteBlock(MakeBlockNumber(3, kFirstLogIndex - 1), Buffer::CopyFrom("x"));
   ExpectFindings({"unreserved_block", "orphaned_block"});
 }
 
-TEST_F(PlantedDamageTest, FindsReplicasThatDiffer) {
+TEST_F(InjectedDamageTest, FindsReplicasThatDiffer) {
   const InodeNumber inode = GetNumber("/first");
   const size_t index =
       farm_.GetIndex(farm_.GetMembership(0).GetMap().groups[GetGroupId(inode)].write_set[1].node);
@@ -126,13 +126,13 @@ TEST_F(PlantedDamageTest, FindsReplicasThatDiffer) {
   ExpectFindings({"replicas_differ"});
 }
 
-TEST_F(PlantedDamageTest, FindsEntriesThatDisagreeWithTheirInodes) {
+TEST_F(InjectedDamageTest, FindsEntriesThatDisagreeWithTheirInodes) {
   EditInode("/a/b", [](Inode& inode) { inode.name = "c"; });
   EditInode("/first", [](Inode& inode) { inode.status.mode = S_IFLNK | 0777; });
   ExpectFindings({"torn_directory"}, {{"/a/b", "/first"}});
 }
 
-TEST_F(PlantedDamageTest, FindsAnEntryThatRefersToAnotherFile) {
+TEST_F(InjectedDamageTest, FindsAnEntryThatRefersToAnotherFile) {
   const InodeNumber second = GetNumber("/second");
   EditInode("/", [&](Inode& inode) {
     std::ranges::find(inode.inline_bucket.entries, "first", &StoredEntry::name)->inode = second;
@@ -140,7 +140,7 @@ TEST_F(PlantedDamageTest, FindsAnEntryThatRefersToAnotherFile) {
   ExpectFindings({"wrong_link_count"});
 }
 
-TEST_F(PlantedDamageTest, FindsAnUnlinkedInodeThatIsOnNoOrphanList) {
+TEST_F(InjectedDamageTest, FindsAnUnlinkedInodeThatIsOnNoOrphanList) {
   EditInode("/first", [](Inode& inode) { inode.status.link_count = 0; });
   EditInode("/", [](Inode& inode) {
     std::erase_if(inode.inline_bucket.entries,
@@ -149,7 +149,7 @@ TEST_F(PlantedDamageTest, FindsAnUnlinkedInodeThatIsOnNoOrphanList) {
   ExpectFindings({"orphaned_block"});
 }
 
-TEST_F(PlantedDamageTest, FindsABlockPastTheEndOfATimeRange) {
+TEST_F(InjectedDamageTest, FindsABlockPastTheEndOfATimeRange) {
   const BlockRange range = ReadInode("/large").GetTimeRange();
   WriteBlock(range.first + 100, EncodeTagged(DirectoryTime()));
   WriteBlock(range.GetEnd(), EncodeTagged(DirectoryTime()));
@@ -158,18 +158,18 @@ TEST_F(PlantedDamageTest, FindsABlockPastTheEndOfATimeRange) {
               testing::ElementsAre(testing::Field(&Finding::block, range.GetEnd())));
 }
 
-TEST_F(PlantedDamageTest, FindsARangeThatHasTwoOwners) {
+TEST_F(InjectedDamageTest, FindsARangeThatHasTwoOwners) {
   const BlockNumber stripe = ReadInode("/large").stripes.front();
   EditInode("/second", [&](Inode& inode) { inode.map_range = stripe; });
   ExpectFindings({"block_referenced_twice"}, {{"/second"}});
 }
 
-TEST_F(PlantedDamageTest, NeedsOneScanIfNothingChanges) {
+TEST_F(InjectedDamageTest, NeedsOneScanIfNothingChanges) {
   EXPECT_EQ(farm_.RunFileSystemCheck(1)->scan_count, 1);
 }
 
 // The directories do not fit in one response, so the scan of their group is resumed.
-TEST_F(PlantedDamageTest, FindsDamageAfterTheFirstResponse) {
+TEST_F(InjectedDamageTest, FindsDamageAfterTheFirstResponse) {
   constexpr size_t kDirectoryCount = 4000;
   std::string path;
   for (size_t i = 0; i < kDirectoryCount; ++i) {
@@ -185,7 +185,7 @@ TEST_F(PlantedDamageTest, FindsDamageAfterTheFirstResponse) {
   ExpectFindings({"dangling_entry"}, {{path + "/"}});
 }
 
-TEST_F(PlantedDamageTest, ContinuesAfterANodeFails) {
+TEST_F(InjectedDamageTest, ContinuesAfterANodeFails) {
   WriteBlock(GetNumber("/large/3"), {});
   CheckOptions options;
   options.report_progress = [&](size_t /*count*/, size_t /*total*/) {
@@ -195,7 +195,7 @@ TEST_F(PlantedDamageTest, ContinuesAfterANodeFails) {
               testing::ElementsAre(testing::Field(&Finding::path, "/large/3")));
 }
 
-Task<> ChurnFiles(PathClient client, std::string prefix) {
+Task<> ReplaceFilesRepeatedly(PathClient client, std::string prefix) {
   for (uint64_t round = 0;; ++round) {
     const std::string path = fmt::format("/large/{}{}", prefix, round % 5);
     EXPECT_TRUE(co_await client.WriteFile(path, GenerateBytes(round, 20 * kKiB)));
@@ -203,20 +203,20 @@ Task<> ChurnFiles(PathClient client, std::string prefix) {
   }
 }
 
-void PlantedDamageTest::StartLoad() {
+void InjectedDamageTest::StartLoad() {
   for (size_t i = 0; i < farm_.GetNodeCount(); ++i) {
     farm_.GetMachine(i).GetScope().Spawn(
-        ChurnFiles(PathClient(farm_.GetFileSystem(i)), fmt::format("node{}.", i)));
+        ReplaceFilesRepeatedly(PathClient(farm_.GetFileSystem(i)), fmt::format("node{}.", i)));
   }
 }
 
-TEST_F(PlantedDamageTest, RaisesNoAlarmUnderLoad) {
+TEST_F(InjectedDamageTest, ReportsNoFindingUnderLoad) {
   StartLoad();
   for (int i = 0; i < 3; ++i) farm_.ExpectClean();
   ExpectFindings({});
 }
 
-TEST_F(PlantedDamageTest, FindsOnlyTheDamageUnderLoad) {
+TEST_F(InjectedDamageTest, FindsOnlyTheDamageUnderLoad) {
   WriteBlock(GetNumber("/large/3"), {});
   StartLoad();
   ExpectFindings({"dangling_entry"}, {{"/large/3"}});
