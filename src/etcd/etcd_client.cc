@@ -9,6 +9,7 @@
 
 #include "base/buffer.h"
 #include "runtime/combinators.h"
+#include "runtime/network.h"
 
 namespace wutong {
 namespace {
@@ -54,9 +55,11 @@ Result<std::vector<EtcdMember>> DecodeMembers(const Json& response) {
   std::vector<EtcdMember> members;
   for (const Json& member : response.value("members", Json::array())) {
     const std::string url = member.at("peerURLs").at(0);
-    const SocketAddress peer = TRY(ParseSocketAddress(url.substr(kScheme.size())));
-    members.push_back(
-        {member.at("ID"), peer.AddToPort(-kEtcdPeerPortOffset), member.value("isLearner", false)});
+    // ParseSocketAddress refuses the two highest ports, which a peer URL may have.
+    const HostAndPort peer = TRY(ParseAddress(url.substr(kScheme.size())));
+    members.push_back({member.at("ID"),
+                       SocketAddress{peer.host, peer.port}.AddToPort(-kEtcdPeerPortOffset),
+                       member.value("isLearner", false)});
   }
   std::ranges::sort(members, {}, &EtcdMember::controller);
   return members;

@@ -91,7 +91,7 @@ std::vector<std::string> MakeCommonArguments(const EtcdOptions& options, const T
   return arguments;
 }
 
-Result<> SetDataAside(const Path& directory) {
+Result<> RenameDataDirectory(const Path& directory) {
   TRY(RemoveRecursively(directory / kReplacedDataDirectory));
   if (rename((directory / kDataDirectory).c_str(), (directory / kReplacedDataDirectory).c_str())) {
     return MakeSystemError("rename", directory / kDataDirectory);
@@ -182,7 +182,7 @@ Result<std::vector<std::string>> EtcdSupervisor::PrepareStart() {
     return JoinAsLearner(peers, *members);
   }
   if (IsPathPresent(options_.directory / kTakeoverFile)) {
-    if (has_data) TRY(SetDataAside(options_.directory));
+    if (has_data) TRY(RenameDataDirectory(options_.directory));
     return MakeClusterArguments({options_.address}, "new");
   }
   if (!has_data) {

@@ -20,12 +20,12 @@ struct EtcdOptions {
   std::vector<SocketAddress> controllers;
 };
 
-// Permits the next start in `directory` to found a cluster of `controllers`. Without this, a member
-// that has no data only ever joins, so that a lost disk cannot create a second cluster.
+// Permits the next start in `directory` to bootstrap a cluster of `controllers`. Without this, a
+// member that has no data only ever joins, so that a lost disk cannot create a second cluster.
 Result<> PrepareEtcdBootstrap(const Path& directory, const std::vector<SocketAddress>& controllers);
-// Makes the next start in `directory` found an empty cluster of one member, unless the others have
-// a quorum. A survivor's own data can lack the last acknowledged entries, and the controller could
-// not tell; from an empty store, it always restores the latest of the nodes' maps.
+// Makes the next start in `directory` bootstrap an empty cluster of one member, unless the others
+// have a quorum. A survivor's own data can lack the last acknowledged entries, and the controller
+// could not tell; from an empty store, it always restores the latest of the nodes' maps.
 Result<> PrepareEtcdTakeover(const Path& directory);
 
 // Runs this controller's etcd member as a child process, which dies with this process, and restarts

@@ -48,7 +48,7 @@ class EtcdSupervisorTest : public testing::Test {
             {GetDirectory(index), cluster_key_, addresses_[index], {addresses_[0], addresses_[1]}})
             .value();
   }
-  void FoundCluster(int member_count) {
+  void BootstrapCluster(int member_count) {
     for (int index = 0; index < member_count; ++index) {
       ASSERT_TRUE(PrepareEtcdBootstrap(GetDirectory(index),
                                        {addresses_.begin(), addresses_.begin() + member_count}));
@@ -83,7 +83,7 @@ class EtcdSupervisorTest : public testing::Test {
 };
 
 TEST_F(EtcdSupervisorTest, CommitsOnlyIfGuardHolds) {
-  FoundCluster(1);
+  BootstrapCluster(1);
   EtcdClient& client = GetClient(0);
   const std::string binary_value("\0\xff\n", 3);
   ConsensusTransaction transaction{"a/0", 0, {{"a/0", binary_value}, {"b", "outside"}}};
@@ -102,8 +102,14 @@ TEST_F(EtcdSupervisorTest, CommitsOnlyIfGuardHolds) {
   EXPECT_EQ(client.ReadPrefix("").value().size(), 999);
 }
 
+TEST_F(EtcdSupervisorTest, WorksAtHighestValidPort) {
+  addresses_[0] = ParseSocketAddress(addresses_[0].host + ":65533").value();
+  BootstrapCluster(1);
+  EXPECT_EQ(GetClient(0).ListMembers().value().at(0).controller, addresses_[0]);
+}
+
 TEST_F(EtcdSupervisorTest, RefusesCertificateOfAnotherCluster) {
-  FoundCluster(1);
+  BootstrapCluster(1);
   const TlsFiles own = WriteCertificates(cluster_key_, "127.0.0.1", root_ / "own").value();
   TlsFiles foreign = WriteCertificates(GenerateSecret(), "127.0.0.1", root_ / "foreign").value();
   foreign.authority = own.authority;  // So that it is the server that refuses.
@@ -112,7 +118,7 @@ TEST_F(EtcdSupervisorTest, RefusesCertificateOfAnotherCluster) {
 }
 
 TEST_F(EtcdSupervisorTest, ClientAvoidsPausedMemberAndKilledMemberRestarts) {
-  FoundCluster(3);
+  BootstrapCluster(3);
   const pid_t pid = members_[0]->GetProcessId();
   ASSERT_EQ(kill(pid, SIGSTOP), 0);
   ASSERT_TRUE(WriteValue(0, "during pause"));
@@ -124,7 +130,7 @@ TEST_F(EtcdSupervisorTest, ClientAvoidsPausedMemberAndKilledMemberRestarts) {
 }
 
 TEST_F(EtcdSupervisorTest, MemberWithOldOrMissingDataRejoinsUnderNewId) {
-  FoundCluster(3);
+  BootstrapCluster(3);
   members_[2].reset();
   fs::copy(GetDirectory(2), root_ / "old", fs::copy_options::recursive);
   for (const std::string state : {"old", "missing"}) {
@@ -145,7 +151,7 @@ TEST_F(EtcdSupervisorTest, MemberWithOldOrMissingDataRejoinsUnderNewId) {
 }
 
 TEST_F(EtcdSupervisorTest, MemberWithoutDataWaitsForQuorumAndSurvivorCanTakeOver) {
-  FoundCluster(3);
+  BootstrapCluster(3);
   ASSERT_TRUE(WriteValue(0, "before takeover"));
   members_ = {};
   fs::remove_all(GetDirectory(0));
@@ -170,7 +176,7 @@ TEST_F(EtcdSupervisorTest, MemberWithoutDataWaitsForQuorumAndSurvivorCanTakeOver
 }
 
 TEST_F(EtcdSupervisorTest, TakeoverIsIgnoredIfOtherMembersHaveQuorum) {
-  FoundCluster(3);
+  BootstrapCluster(3);
   ASSERT_TRUE(WriteValue(0, "kept"));
   members_[2].reset();
   ASSERT_EQ(ReadValue(0), "kept");
@@ -181,7 +187,7 @@ TEST_F(EtcdSupervisorTest, TakeoverIsIgnoredIfOtherMembersHaveQuorum) {
 }
 
 TEST_F(EtcdSupervisorTest, GrowsToOddSizesAndReplacesMember) {
-  FoundCluster(1);
+  BootstrapCluster(1);
   ASSERT_TRUE(WriteValue(0, "kept"));
   StartMember(1);
   EXPECT_FALSE(WaitUntil([&] { return members_[1]->GetProcessId() != 0; }, 1s));

@@ -1,9 +1,9 @@
 #include "host/secrets.h"
 
-#include <openssl/hmac.h>
 #include <openssl/rand.h>
 
 #include "base/log.h"
+#include "runtime/hmac.h"
 
 namespace wutong {
 
@@ -14,11 +14,7 @@ std::string GenerateSecret() {
 }
 
 std::string DeriveSecret(std::string_view secret, std::string_view purpose) {
-  std::string derived(kSecretSize, '\0');
-  CHECK(HMAC(EVP_sha256(), secret.data(), secret.size(),
-             reinterpret_cast<const unsigned char*>(purpose.data()), purpose.size(),
-             reinterpret_cast<unsigned char*>(derived.data()), nullptr) != nullptr);
-  return derived;
+  return ComputeHmacSha256(secret, purpose);
 }
 
 }  // namespace wutong

@@ -18,8 +18,8 @@ struct SocketAddress {
   friend auto operator<=>(const SocketAddress&, const SocketAddress&) = default;
 };
 
-// Parses "10.0.0.1:7400". Port 0 is refused, and by default the wildcard address: peers must reach
-// it.
+// Parses "10.0.0.1:7400". Refuses port 0, and a port above 65533 because a controller also uses the
+// next two. By default it refuses the wildcard address, which peers cannot reach.
 Result<SocketAddress> ParseSocketAddress(std::string_view text, bool allows_wildcard = false);
 
 Result<OwnedDescriptor> BindStreamSocket(const SocketAddress& address);
