@@ -1,6 +1,8 @@
 #pragma once
 
+#include <cstddef>
 #include <cstdint>
+#include <limits>
 
 namespace wutong {
 
@@ -12,6 +14,8 @@ using BlockNumber = uint64_t;  // The GroupId in the top 16 bits, then an index 
 using Version = uint64_t;      // The controller's tick in the top 32 bits, then a counter.
 
 inline constexpr NodeId kMaxNodeCount = 4096;
+// The highest GroupId is not used, because the end of that group would overflow a BlockNumber.
+inline constexpr size_t kMaxGroupCount = std::numeric_limits<GroupId>::max();
 inline constexpr int kBlockIndexBitCount = 48;
 inline constexpr uint64_t kGroupBlockCount = uint64_t{1} << kBlockIndexBitCount;
 
@@ -29,6 +33,7 @@ struct BlockRange {
   BlockNumber first = 0;
   uint64_t count = 1;
 
+  // Wraps to 0 only in a group that no cluster has; see kMaxGroupCount.
   BlockNumber GetEnd() const { return first + count; }
   bool Contains(BlockNumber number) const { return number - first < count; }
   bool IsWithinGroup() const { return count <= kGroupBlockCount - GetBlockIndex(first); }

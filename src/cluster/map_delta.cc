@@ -34,7 +34,7 @@ void ApplyRecords(const RecordChanges<Key, Record>& changes, std::map<Key, Recor
 }
 
 bool HasValidKeys(const MapDelta& delta) {
-  return delta.group_count <= std::numeric_limits<GroupId>::max() + 1U &&
+  return delta.group_count <= kMaxGroupCount &&
          std::ranges::all_of(delta.groups,
                              [&](const auto& group) { return group.first < delta.group_count; }) &&
          std::ranges::all_of(delta.nodes,

@@ -7,7 +7,6 @@
 namespace wutong {
 namespace {
 
-constexpr size_t kMaxGroupCount = size_t{std::numeric_limits<GroupId>::max()} + 1;
 // Moving a replica copies a whole group, so smaller differences in replica counts are kept.
 constexpr int kMaxImbalance = 2;
 
@@ -34,10 +33,10 @@ class Assigner {
       if (home_groups_[node].empty()) homes.push_back(node);
     }
     const size_t first_id = map_.groups.size();
-    homes.resize(std::min(homes.size(), (kMaxGroupCount - first_id) / kHomeGroupCount));
     if (domains.size() < 2 || (first_id == 0 && homes.size() < initial_storage_node_count)) {
       return false;
     }
+    homes.resize(std::min(homes.size(), (kMaxGroupCount - first_id) / kHomeGroupCount));
 
     for (const NodeId home : homes) {
       for (int i = 0; i < kHomeGroupCount; ++i) {

@@ -137,5 +137,15 @@ TEST(PlacementTest, KeepsDrainingNodeThatHasNoReplacement) {
   EXPECT_EQ(CountReplicas(map)[1], 2 * kHomeGroupCount);
 }
 
+TEST(PlacementTest, CreatesNoGroupWhoseEndOverflows) {
+  ClusterMap map;
+  AddNodes(map, kMaxNodeCount);
+  UpdateAssignments(map, kMaxNodeCount);
+  const BlockRange last_range = GetGroupRange(map.groups.size() - 1);
+  EXPECT_GT(last_range.GetEnd(), last_range.first);
+  EXPECT_EQ(map.groups.size(), (kMaxNodeCount - 1) * kHomeGroupCount);
+  EXPECT_GT(CountReplicas(map).back(), 0);
+}
+
 }  // namespace
 }  // namespace wutong
