@@ -14,6 +14,14 @@ import pytest
 from local_cluster import WUTONG, run_wutong
 from posix_support import NOBODY, requires_root, run_as_user
 
+LONG_REQUEST_SOURCE = """
+import socket, sys
+connection = socket.socket(socket.AF_UNIX)
+connection.connect(sys.argv[1])
+connection.sendall(b"[" * 9000)
+print(connection.recv(4096))
+"""
+
 
 def request_etcd_version(cluster, port_offset, context):
     config = tomllib.loads(cluster.get_config_path(0).read_text())
@@ -65,6 +73,9 @@ def test_ordinary_user_can_only_query(cluster):
         result = run_as_user(NOBODY, *arguments)
         assert result.returncode != 0 and expected_message in result.stderr
     assert os.path.ismount(cluster.mounts[0])
+    assert "longer than 8192" in run_as_user(
+        NOBODY, "/usr/bin/python3", "-c", LONG_REQUEST_SOURCE,
+        cluster.directory / "node/0/admin.sock").stdout
 
 
 def test_admin_socket_refuses_malformed_requests(cluster):
@@ -72,7 +83,7 @@ def test_admin_socket_refuses_malformed_requests(cluster):
         (b"\xff{", "not a JSON object"),
         (b'{"command": 7}', "not a JSON object of strings"),
         (b'{"command": "absent"}', "unknown command"),
-        (b"[" * 9000, "longer than"),
+        (b"[" * (512 * 1024 + 1), "longer than"),
     ]:
         with socket.socket(socket.AF_UNIX) as connection:
             connection.settimeout(30)

@@ -18,4 +18,27 @@ Block MakeBlock(BlockNumber number, Version version, Buffer data) {
   return {{number, 1}, version, std::move(data), std::move(checksums)};
 }
 
+Result<> ValidateRange(BlockRange range) {
+  if (range.count > 0 && range.IsWithinGroup()) return {};
+  return MakeError(ErrorCode::kInvalidArgument,
+                   "block range first={:#x} count={} is empty or crosses a group boundary",
+                   range.first, range.count);
+}
+
+Result<> ValidateBlockSize(const Block& block) {
+  TRY(ValidateRange(block.range));
+  if (!block.IsPresent() || (block.range.count == 1 && block.data.size() <= kMaxBlockSize))
+    return {};
+  return MakeError(ErrorCode::kInvalidArgument,
+                   "block {:#x} has count={} size={}, expected count=1 and size <= {}",
+                   block.range.first, block.range.count, block.data.size(), kMaxBlockSize);
+}
+
+Result<> ValidateBlock(const Block& block) {
+  TRY(ValidateBlockSize(block));
+  if (block.HasValidChecksums()) return {};
+  return MakeError(ErrorCode::kCorrupt, "checksum mismatch in received block {:#x}",
+                   block.range.first);
+}
+
 }  // namespace wutong

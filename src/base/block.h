@@ -7,6 +7,7 @@
 #include "base/bit_mixing.h"
 #include "base/buffer.h"
 #include "base/ids.h"
+#include "base/result.h"
 
 namespace wutong {
 
@@ -33,6 +34,14 @@ struct Block {
 
 Block MakeBlock(BlockNumber number, Version version, Buffer data);
 inline Block MakeTombstone(BlockRange range, Version version) { return {range, version}; }
+
+// Fails with kInvalidArgument unless `range` is non-empty and within one group.
+Result<> ValidateRange(BlockRange range);
+// Fails with kInvalidArgument if the range is not valid, or if `block` has data and covers several
+// numbers or exceeds kMaxBlockSize.
+Result<> ValidateBlockSize(const Block& block);
+// As ValidateBlockSize, and fails with kCorrupt if the checksums differ.
+Result<> ValidateBlock(const Block& block);
 
 // Selects the checksum chunks [first_chunk, first_chunk + chunk_count) of a block, clipped to its
 // size. The Block that a read returns holds only those chunks and their checksums.

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include <optional>
 #include <source_location>
 #include <string_view>
 
@@ -9,8 +10,13 @@ namespace wutong {
 
 enum class LogLevel { kDebug, kInfo, kWarning, kError, kOff };
 
-// Messages go to standard error. The initial level is kWarning, or that named by the environment
-// variable WUTONG_LOG (debug, info, warning, error, off). Thread-safe.
+// Accepts debug, info, warning, error and off.
+std::optional<LogLevel> ParseLogLevel(std::string_view name);
+// The level that the environment variable WUTONG_LOG names, if it is set and valid.
+std::optional<LogLevel> GetEnvironmentLogLevel();
+
+// Messages go to standard error. The initial level is GetEnvironmentLogLevel(), or else kWarning.
+// Thread-safe.
 void SetLogLevel(LogLevel level);
 bool IsLogLevelEnabled(LogLevel level);
 void WriteLogMessage(LogLevel level, std::string_view message);

@@ -118,6 +118,12 @@ class BlockServerImpl final : public BlockServer {
 
 }  // namespace
 
+DiskStatus GetDiskStatus(const BlockStore& store) {
+  const StoreUsage usage = store.GetUsage();
+  return {usage.capacity_bytes, usage.used_bytes, store.GetWriteCounter(),
+          store.IsMakingProgress()};
+}
+
 std::unique_ptr<BlockServer> CreateBlockServer(Membership& membership, BlockStore& store,
                                                BlockServerOptions options) {
   return std::make_unique<BlockServerImpl>(membership, store, options);

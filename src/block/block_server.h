@@ -42,6 +42,9 @@ class BlockServer {
   virtual void SetCopySource(std::function<std::optional<Block>(BlockNumber)> source) = 0;
 };
 
+// For JoinOptions::get_disk_status.
+DiskStatus GetDiskStatus(const BlockStore& store);
+
 std::unique_ptr<BlockServer> CreateBlockServer(Membership& membership, BlockStore& store,
                                                BlockServerOptions options = {});
 

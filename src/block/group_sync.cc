@@ -90,7 +90,7 @@ class GroupCopier {
     CO_TRY(co_await CopyRanges(std::move(record_ranges)));
     CO_TRY(co_await ApplyDifference(std::move(records)));
     if (!policy_.is_source_authoritative) co_return {};
-    // The floor vouches for the blocks below it, so they must be durable first.
+    // The floor declares the blocks below it final, so they must be durable first.
     CO_TRY(co_await server_.replicas.DrainGroup(context_.group));
     std::vector<GroupId> groups{context_.group};
     co_return co_await server_.store.RaiseFloor(std::move(groups), policy_.floor);

@@ -20,25 +20,6 @@ const Replica* FindReplica(const ClusterMap& map, GroupId group, NodeId node) {
   return map.groups[group].FindReplica(node);
 }
 
-Result<> ValidateRange(BlockRange range) {
-  if (range.count > 0 && range.IsWithinGroup()) return {};
-  return MakeError(ErrorCode::kInvalidArgument,
-                   "block range first={:#x} count={} is empty or crosses a group boundary",
-                   range.first, range.count);
-}
-
-Result<> ValidateBlock(const Block& block) {
-  TRY(ValidateRange(block.range));
-  if (block.IsPresent() && (block.range.count != 1 || block.data.size() > kMaxBlockSize)) {
-    return MakeError(ErrorCode::kInvalidArgument,
-                     "block {:#x} has count={} size={}, expected count=1 and size <= {}",
-                     block.range.first, block.range.count, block.data.size(), kMaxBlockSize);
-  }
-  if (block.HasValidChecksums()) return {};
-  return MakeError(ErrorCode::kCorrupt, "checksum mismatch in received block {:#x}",
-                   block.range.first);
-}
-
 LocalReplicas::LocalReplicas(Membership& membership, BlockStore& store,
                              BackgroundThrottle& throttle)
     : membership_(membership),

@@ -14,11 +14,6 @@ namespace wutong {
 // Returns the member of `group`'s write set that is on `node`, or nullptr.
 const Replica* FindReplica(const ClusterMap& map, GroupId group, NodeId node);
 
-// Fails with kInvalidArgument unless `range` is non-empty and within one group.
-Result<> ValidateRange(BlockRange range);
-// Fails with kInvalidArgument if `block` is malformed, or with kCorrupt if its checksums differ.
-Result<> ValidateBlock(const Block& block);
-
 template <typename T>
 bool IsCorrupt(const Result<T>& result) {
   return !result && result.error().code == ErrorCode::kCorrupt;

@@ -16,14 +16,8 @@ bool WaitUntilMerged(BlockScenario& cluster) {
                            5min);
 }
 
-void StartAllExcept(BlockScenario& cluster, size_t absent_index) {
-  for (size_t index = 0; index < cluster.GetClientIndex(); ++index) {
-    if (index != absent_index) cluster.Start(index);
-  }
-}
-
 // Node 0 crashes, and its disk is restored to the state before its last two writes. The second
-// replica is then lost for good. Returns the two blocks.
+// replica is then lost permanently. Returns the two blocks.
 std::string RestoreDiskAndLoseOtherReplica(uint64_t seed) {
   BlockScenario cluster(4, {.seed = seed});
   cluster.StartHealthy();
@@ -63,7 +57,7 @@ TEST(MergeTest, SurvivesPowerLossWhileReplicaIsDown) {
   cluster.GetSimulator().RunFor(10s);
   cluster.LosePowerOfStorageNodes();
   cluster.GetSimulator().RunFor(30s);
-  StartAllExcept(cluster, 0);
+  cluster.StartStorageNodesExcept(0);
   ASSERT_TRUE(WaitUntilMerged(cluster));
   EXPECT_EQ(cluster.ReadText(1) + cluster.ReadText(2), "beforeduring");
 }
@@ -84,7 +78,7 @@ TEST(MergeTest, SurvivesPowerLossDuringBackfill) {
   cluster.LosePowerOfStorageNodes();
   for (size_t index = 1; index < cluster.GetClientIndex(); ++index) cluster.GetHooks(index) = {};
   cluster.GetSimulator().RunFor(30s);
-  StartAllExcept(cluster, 0);
+  cluster.StartStorageNodesExcept(0);
   ASSERT_TRUE(WaitUntilMerged(cluster));
   EXPECT_EQ(cluster.ReadText(1) + cluster.ReadText(2), "beforeduring");
 }
@@ -108,7 +102,7 @@ bool MergeAfterPowerLoss(uint32_t replica_count) {
   cluster.WriteText(1, "new");
   cluster.LosePowerOfStorageNodes();
   cluster.GetSimulator().RunFor(30s);
-  StartAllExcept(cluster, 0);
+  cluster.StartStorageNodesExcept(0);
   const bool has_merged = WaitUntilMerged(cluster);
   EXPECT_TRUE(cluster.RequestChange(TrustLiveDisks{}));
   EXPECT_TRUE(WaitUntilMerged(cluster));

@@ -6,6 +6,7 @@
 
 #include "base/safety_rules.h"
 #include "block_testing/block_scenario.h"
+#include "sim_runtime/test_settings.h"
 
 namespace wutong {
 namespace {
@@ -193,11 +194,6 @@ std::vector<std::string> RunRandomFaults(uint64_t seed) {
   EXPECT_GT(model.read_count, 500);
   std::ranges::copy(cluster.ListDifferences(), std::back_inserter(model.violations));
   return model.violations;
-}
-
-uint64_t GetEnvironmentNumber(const char* name, uint64_t default_value) {
-  const char* value = std::getenv(name);
-  return value == nullptr ? default_value : std::stoull(value);
 }
 
 TEST(RandomFaultTest, ReadsMatchModel) {

@@ -2,8 +2,6 @@
 
 #include <deque>
 
-#include "block/local_replicas.h"
-
 namespace wutong {
 namespace {
 

@@ -12,10 +12,10 @@ struct ListingGate {
   // Suspends the listings of ranges that contain `number`.
   void Install(InterceptedStore::Hooks& hooks, BlockNumber number) {
     hooks.before_listing = [this, number](BlockRange range) {
-      return Pass(range.Contains(number));
+      return WaitIfGated(range.Contains(number));
     };
   }
-  Task<> Pass(bool is_gated) {
+  Task<> WaitIfGated(bool is_gated) {
     if (!is_gated) co_return;
     is_reached = true;
     co_await opened.Wait();
@@ -139,7 +139,6 @@ TEST(ResyncRulesTest, TargetHasDataOfEachCopiedRecord) {
 std::string BootOldDiskFirst(Duration disk_age, Duration boot_delay) {
   BlockScenario cluster;
   cluster.StartHealthy();
-  const size_t second = cluster.GetSecondIndex();
   cluster.WriteText(1, "old");
   const DiskSnapshot snapshot = cluster.CopyDisk(0);
   cluster.WriteText(1, "new");
@@ -147,9 +146,7 @@ std::string BootOldDiskFirst(Duration disk_age, Duration boot_delay) {
   cluster.LosePowerOfStorageNodes();
   cluster.RestoreDisk(0, snapshot);
   cluster.GetSimulator().RunFor(30s);
-  for (size_t index = 0; index < cluster.GetClientIndex(); ++index) {
-    if (index != second) cluster.Start(index);
-  }
+  cluster.StartStorageNodesExcept(cluster.GetSecondIndex());
   cluster.GetSimulator().RunFor(boot_delay);
   cluster.RestartAndSettle();
   return cluster.ReadText(1);
@@ -197,9 +194,7 @@ std::string BootCopyFromBeforeLastStart() {
   cluster.LosePowerOfStorageNodes();
   cluster.RestoreDisk(0, snapshot);
   cluster.GetSimulator().RunFor(30s);
-  for (size_t index = 0; index < cluster.GetClientIndex(); ++index) {
-    if (index != cluster.GetSecondIndex()) cluster.Start(index);
-  }
+  cluster.StartStorageNodesExcept(cluster.GetSecondIndex());
   cluster.GetSimulator().RunFor(2min);
   cluster.RestartAndSettle();
   return cluster.ReadText(1);

@@ -262,7 +262,7 @@ TEST(RepairTest, ReadAndScanRepairCorruptCopy) {
   EXPECT_EQ(cluster.GetMetric(0, "block_repairs_total"), 2);
 }
 
-TEST(RepairTest, ScrubRepairsBlockThatNobodyReads) {
+TEST(RepairTest, ScrubRepairsUnreadBlock) {
   BlockScenario cluster;
   cluster.server_options.scrub_pause = 1min;
   cluster.StartHealthy();

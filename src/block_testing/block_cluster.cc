@@ -30,11 +30,7 @@ Task<std::shared_ptr<void>> BlockCluster::OpenStore(SimulatedNode& node) {
   node.join_options.disk_id = store->GetDiskId();
   node.join_options.raise_write_counter =
       std::bind_front(&BlockStore::RaiseWriteCounter, store.get());
-  node.join_options.get_disk_status = [store = store.get()] {
-    const StoreUsage usage = store->GetUsage();
-    return DiskStatus{usage.capacity_bytes, usage.used_bytes, store->GetWriteCounter(),
-                      store->IsMakingProgress()};
-  };
+  node.join_options.get_disk_status = std::bind_front(GetDiskStatus, std::cref(*store));
   co_return store;
 }
 

@@ -79,6 +79,12 @@ class BlockScenario : public BlockCluster {
   void LosePowerOfStorageNodes() {
     for (size_t index = 0; index < client_; ++index) LosePower(index);
   }
+  void StartStorageNodesExcept(size_t absent_index) {
+    for (size_t index = 0; index < client_; ++index) {
+      if (index != absent_index) Start(index);
+    }
+  }
+
   void PartitionFromControllers(size_t index) {
     for (size_t other = 0; other < GetNodeCount(); ++other) {
       if (GetNode(other).controller) GetSimulator().Partition(GetMachine(index), GetMachine(other));

@@ -2,6 +2,7 @@
 
 #include "cli/doctor_checks.h"
 #include "cli/node_process.h"
+#include "daemon/mount_lookup.h"
 #include "real_runtime/tcp_network.h"
 
 namespace wutong {

@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 
 #include "cli/command.h"
+#include "daemon/mount_lookup.h"
 
 namespace wutong {
 namespace {

@@ -10,6 +10,7 @@
 
 #include "cli/local_layout.h"
 #include "daemon/daemon.h"
+#include "daemon/mount_lookup.h"
 #include "fuse/mount_point.h"
 
 namespace wutong {

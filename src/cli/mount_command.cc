@@ -1,4 +1,5 @@
 #include "cli/command.h"
+#include "daemon/mount_lookup.h"
 #include "fuse/mount_point.h"
 
 namespace wutong {

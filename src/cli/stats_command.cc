@@ -1,9 +1,9 @@
-#include <absl/strings/escaping.h>
 #include <fmt/format.h>
 
 #include <thread>
 
 #include "cli/command.h"
+#include "daemon/json_codec.h"
 #include "monitor/activity.h"
 
 namespace wutong {
@@ -23,8 +23,7 @@ void PrintMetrics(const Json& metrics) {
 }
 
 Result<ActivityReport> QueryTotals(const Path& runtime_directory) {
-  const std::string text = TRY(CallNode(runtime_directory, "activity"));
-  return Decode<ActivityReport>(Buffer::CopyFrom(absl::HexStringToBytes(text)));
+  return DecodeFromJson<ActivityReport>(TRY(CallNode(runtime_directory, "activity")));
 }
 
 std::string FormatLatency(double seconds) {

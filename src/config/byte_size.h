@@ -17,7 +17,7 @@ struct ByteSize {
 Result<ByteSize> ParseByteSize(std::string_view text);
 // The exact inverse of ParseByteSize, in the largest unit that divides the size.
 std::string FormatByteSize(ByteSize size);
-// Rounded for people: "1.5 GiB".
+// Rounded for display: "1.5 GiB".
 std::string FormatApproximateBytes(uint64_t bytes);
 
 }  // namespace wutong

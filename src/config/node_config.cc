@@ -172,7 +172,6 @@ Result<> ValidateConfig(const NodeConfig& config) {
     std::string_view requirement;
   };
   constexpr std::string_view kLabelRequirement = "1 to 64 ASCII letters, digits, '.', '_' or '-'";
-  constexpr std::array<std::string_view, 4> kLogLevels = {"debug", "info", "warning", "error"};
   const auto rules = std::to_array<Rule>({
       {"name", !config.name.empty(), "set"},
       {"name", IsLabel(config.name), kLabelRequirement},
@@ -196,7 +195,7 @@ Result<> ValidateConfig(const NodeConfig& config) {
            ParseSocketAddress(config.web_address, /*allows_wildcard=*/true).has_value(),
        R"(an IPv4 address with a port, such as "0.0.0.0:7480", or empty)"},
       {"web_domain", IsLabel(config.web_domain), kLabelRequirement},
-      {"log_level", std::ranges::count(kLogLevels, config.log_level) == 1,
+      {"log_level", ParseLogLevel(config.log_level).value_or(LogLevel::kOff) != LogLevel::kOff,
        "debug, info, warning or error"},
   });
   for (const Rule& rule : rules) {

@@ -1,67 +1,13 @@
 #include "daemon/admin_client.h"
 
-#include <absl/strings/escaping.h>
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/socket.h>
 
+#include <unistd.h>
 #include <array>
-#include <deque>
-#include <sstream>
 
 namespace wutong {
-namespace {
-
-constexpr int kMaxSymbolicLinkCount = 40;
-
-// The mount table escapes white space and backslashes in octal.
-std::string UnescapeMountField(const std::string& field) {
-  std::string text;
-  absl::CUnescape(field, &text);
-  return text;
-}
-
-}  // namespace
-
-Result<MountTable> ListMounts() {
-  std::istringstream table(TRY(ReadWholeFile("/proc/self/mounts")));
-  MountTable mounts;
-  for (std::string source, mount_point, type, rest;
-       table >> source >> mount_point >> type && std::getline(table, rest);) {
-    if (type != "fuse.wutong" || !source.starts_with(kMountSourcePrefix)) continue;
-    const Path path = UnescapeMountField(mount_point);
-    mounts[path] = {path, UnescapeMountField(source.substr(kMountSourcePrefix.size())),
-                    rest.contains(",allow_other")};
-  }
-  return mounts;
-}
-
-Result<MountEntry> FindMount(const Path& path) {
-  const MountTable mounts = TRY(ListMounts());
-  std::error_code error;
-  const Path absolute_path = std::filesystem::absolute(path, error);
-  std::deque<Path> components(absolute_path.begin(), absolute_path.end());
-  // Like realpath, but it consults the mount table before it touches each component.
-  Path resolved;
-  for (int link_count = 0; !components.empty() && link_count < kMaxSymbolicLinkCount;) {
-    const Path component = std::move(components.front());
-    components.pop_front();
-    if (component.empty() || component == ".") continue;
-    const Path next = component == ".." ? resolved.parent_path() : resolved / component;
-    if (const auto mount = mounts.find(next); mount != mounts.end()) {
-      MountEntry entry = mount->second;
-      for (const Path& remaining : components) entry.relative_path /= remaining;
-      return entry;
-    }
-    if (const Path target = std::filesystem::read_symlink(next, error); !error) {
-      components.insert(components.begin(), target.begin(), target.end());
-      ++link_count;
-    } else {
-      resolved = next;
-    }
-  }
-  return MakeError(ErrorCode::kNotFound, "{:?} is not on a Wutong mount", path.string());
-}
 
 Result<Json> CallNode(const Path& runtime_directory, std::string_view command, Json arguments,
                       Duration timeout) {
@@ -80,7 +26,10 @@ Result<Json> CallNode(const Path& runtime_directory, std::string_view command, J
   }
   std::string text;
   std::array<char, 16384> chunk;
-  for (ssize_t size = 0; (size = recv(connection.Get(), chunk.data(), chunk.size(), 0)) > 0;) {
+  while (true) {
+    // With SO_RCVTIMEO, even a SIGSTOP and a SIGCONT make recv fail with EINTR.
+    const ssize_t size = TEMP_FAILURE_RETRY(recv(connection.Get(), chunk.data(), chunk.size(), 0));
+    if (size <= 0) break;
     text.append(chunk.data(), size);
   }
   Json response = Json::parse(text, nullptr, /*allow_exceptions=*/false);

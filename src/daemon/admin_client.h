@@ -4,7 +4,6 @@
 #include <sys/socket.h>
 #include <sys/un.h>
 
-#include <map>
 #include <string>
 #include <string_view>
 
@@ -18,25 +17,6 @@ namespace wutong {
 inline constexpr const char* kPidFile = "pid";
 inline constexpr const char* kLogFile = "log";
 inline constexpr const char* kAdminSocketFile = "admin.sock";
-
-// The source of a mount, in the mount table, is this prefix and its node's runtime directory.
-inline constexpr std::string_view kMountSourcePrefix = "wutong:";
-
-struct MountEntry {
-  Path mount_point;
-  Path runtime_directory;
-  bool allows_other_users = false;
-  Path relative_path;  // From FindMount: the rest of its argument, unresolved.
-};
-
-using MountTable = std::map<Path, MountEntry>;
-
-// Returns the Wutong mounts by mount point.
-Result<MountTable> ListMounts();
-
-// Finds the Wutong mount that contains `path`, without accessing that mount, which may be stalled.
-// Fails with kNotFound.
-Result<MountEntry> FindMount(const Path& path);
 
 // Sends {"command": command} with the fields of `arguments`. Returns the node's result or error.
 Result<Json> CallNode(const Path& runtime_directory, std::string_view command,

@@ -15,22 +15,26 @@ namespace wutong {
 namespace {
 
 constexpr size_t kMaxRequestSize = 8 * kKiB;
+// Fits a DeclareGroupsLost that names every group.
+constexpr size_t kMaxPrivilegedRequestSize = 512 * kKiB;
 // With these, no user can exhaust the node's descriptors or lock another user out.
 constexpr int kMaxConnectionsPerUser = 64;
 constexpr Duration kTransferTimeout = 10s;
 
-Task<Result<std::string>> ReceiveRequest(DescriptorWatcher& watcher, int descriptor) {
+bool IsPrivileged(uid_t uid) { return uid == 0 || uid == geteuid(); }
+
+Task<Result<std::string>> ReceiveRequest(DescriptorWatcher& watcher, int descriptor, uid_t uid) {
+  const size_t max_size = IsPrivileged(uid) ? kMaxPrivilegedRequestSize : kMaxRequestSize;
   std::string request;
   std::array<char, kKiB> chunk;
-  while (request.size() <= kMaxRequestSize) {
+  while (request.size() <= max_size) {
     co_await watcher.WaitUntilReadable();
     const ssize_t size = recv(descriptor, chunk.data(), chunk.size(), 0);
     if (size == 0) co_return request;
     if (size > 0) request.append(chunk.data(), size);
     if (size < 0 && errno != EAGAIN) co_return MakeSystemError("read", kAdminSocketFile);
   }
-  co_return MakeError(ErrorCode::kInvalidArgument, "the request is longer than {} bytes",
-                      kMaxRequestSize);
+  co_return MakeError(ErrorCode::kInvalidArgument, "the request is longer than {} bytes", max_size);
 }
 
 // Returns the primary and the supplementary groups of the connection's peer.
@@ -89,8 +93,8 @@ Task<> AdminServer::AcceptConnections() {
 Task<> AdminServer::ServeConnection(OwnedDescriptor connection, uid_t uid, gid_t gid) {
   ++connection_counts_[uid];
   DescriptorWatcher watcher(loop_, connection.Get());
-  if (std::optional<Result<std::string>> request =
-          co_await RunWithTimeout(ReceiveRequest(watcher, connection.Get()), kTransferTimeout)) {
+  if (std::optional<Result<std::string>> request = co_await RunWithTimeout(
+          ReceiveRequest(watcher, connection.Get(), uid), kTransferTimeout)) {
     Result<Json> result;
     if (*request) {
       result = co_await RunCommand(**std::move(request), uid, GetPeerGroups(connection.Get(), gid));
@@ -118,7 +122,7 @@ Task<Result<Json>> AdminServer::RunCommand(std::string request_text, uid_t uid,
   if (command == commands_.end()) {
     co_return MakeError(ErrorCode::kInvalidArgument, "unknown command {:?}", name);
   }
-  if (!command->second.is_read_only && uid != 0 && uid != geteuid()) {
+  if (!command->second.is_read_only && !IsPrivileged(uid)) {
     co_return MakeError(ErrorCode::kUnauthenticated,
                         "permission denied: {:?} is only for root and the node's own user (uid {})",
                         name, geteuid());

@@ -23,17 +23,16 @@ Task<Result<Json>> ServeMap(Node& node, Json /*request*/) {
   co_return EncodeAsJson(CO_TRY(co_await NodeCheckSource(node).GetMap()));
 }
 
-// The error is a part of the value, so that its code reaches the caller.
 Task<Result<Json>> ServeMapChange(Node& node, Json request) {
   auto change = CO_TRY(DecodeFromJson<OperatorChange>(request));
-  const Result<> result = co_await NodeCheckSource(node).ChangeMap(std::move(change));
-  co_return EncodeAsJson(result ? std::nullopt : std::optional(result.error()));
+  CO_TRY(co_await NodeCheckSource(node).ChangeMap(std::move(change)));
+  co_return EncodeAsJson(EmptyResponse{});
 }
 
 Task<Result<Json>> ServeRepairs(Node& node, Json request) {
   auto repairs = CO_TRY(DecodeFromJson<std::vector<Repair>>(request));
   CO_TRY(co_await NodeCheckSource(node).ApplyRepairs(std::move(repairs)));
-  co_return EncodeAsJson(true);
+  co_return EncodeAsJson(EmptyResponse{});
 }
 
 Task<Result<Json>> ListInterrupted(Node& node, Json request) {

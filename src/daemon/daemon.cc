@@ -37,14 +37,6 @@ void ConfigureProcess() {
       has_priority, is_oom_exempt, is_code_locked, max_open_file_count);
 }
 
-void ConfigureLogging(const NodeConfig& config) {
-  if (std::getenv("WUTONG_LOG") != nullptr) return;
-  SetLogLevel(config.log_level == "debug"     ? LogLevel::kDebug
-              : config.log_level == "info"    ? LogLevel::kInfo
-              : config.log_level == "warning" ? LogLevel::kWarning
-                                              : LogLevel::kError);
-}
-
 NodeOptions MakeNodeOptions(const NodeConfig& config, const Credentials& credentials) {
   NodeOptions options{
       .name = config.name,
@@ -139,7 +131,7 @@ Task<Result<>> ServeUntilStopped(RealEventLoop& loop, Node& node, NodeMount& mou
 }  // namespace
 
 Result<> RunDaemon(const NodeConfig& config) {
-  ConfigureLogging(config);
+  SetLogLevel(GetEnvironmentLogLevel().value_or(ParseLogLevel(config.log_level).value()));
   const Credentials credentials = TRY(ReadCredentials(config.credentials_file));
   TRY(CreateDirectories(config.runtime_directory));
   const OwnedDescriptor pid_file = TRY(LockPidFile(config.runtime_directory / kPidFile));
@@ -165,8 +157,8 @@ Result<> RunDaemon(const NodeConfig& config) {
   const std::unique_ptr<AdminServer> admin_server = TRY(AdminServer::Start(
       loop, config.runtime_directory,
       MakeAdminCommands({loop, config, *node, mount, monitor, resources.etcd.get()})));
-  TaskScope upkeep(loop);
-  upkeep.Spawn(TrimHeapWhenIdle());
+  TaskScope background_scope(loop);
+  background_scope.Spawn(TrimHeapWhenIdle());
   sd_notify(/*unset_environment=*/0, "READY=1");
   return loop.RunTask(ServeUntilStopped(loop, *node, mount, resources.etcd.get(),
                                         std::chrono::seconds(config.stop_timeout_seconds)));

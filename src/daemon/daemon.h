@@ -9,12 +9,12 @@
 
 namespace wutong {
 
-// The paths of each `config` are absolute.
+// Each `config` is valid, and its paths are absolute.
 
 // Runs a node in this process, until SIGTERM, SIGINT or a failure.
 Result<> RunDaemon(const NodeConfig& config);
 
-// Lets this controller found a cluster, together with the others in `config.controllers`.
+// Lets this controller bootstrap a cluster, together with the others in `config.controllers`.
 Result<> PrepareNewCluster(const NodeConfig& config);
 
 // Prepares this process for connections to every node: ignores SIGPIPE, and raises the limit on

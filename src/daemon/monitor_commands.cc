@@ -5,6 +5,8 @@
 #include <sys/stat.h>
 #include <sys/xattr.h>
 
+#include "daemon/json_codec.h"
+#include "daemon/mount_lookup.h"
 #include "monitor/status_json.h"
 
 namespace wutong {
@@ -37,8 +39,7 @@ Task<Result<Json>> GetMetrics(Monitor& monitor, Json /*request*/) {
 
 // The counters and histograms in the binary encoding, for the client to subtract.
 Task<Result<Json>> GetActivityTotals(Monitor& monitor, Json /*request*/) {
-  const ActivityReport totals = monitor.observer.SampleTotals();
-  co_return Json(absl::BytesToHexString(std::string(Encode(totals).GetView())));
+  co_return EncodeAsJson(monitor.observer.SampleTotals());
 }
 
 Task<Result<Json>> GetWebLink(Monitor& monitor, Json /*request*/) {

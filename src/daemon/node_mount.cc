@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include "daemon/admin_client.h"
+#include "daemon/mount_lookup.h"
 #include "fuse/mount_point.h"
 #include "fuse/mount_table.h"
 

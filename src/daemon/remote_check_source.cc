@@ -1,5 +1,6 @@
 #include "daemon/remote_check_source.h"
 
+#include "daemon/admin_client.h"
 #include "daemon/daemon.h"
 #include "daemon/json_codec.h"
 #include "host/network_namespace.h"
@@ -26,13 +27,11 @@ class RemoteCheckSource final : public CheckSource {
     return Call<ClusterMap>("check_map", Json::object());
   }
   Task<Result<>> ChangeMap(OperatorChange change) override {
-    const auto error =
-        CO_TRY(co_await Call<std::optional<Error>>("check_change_map", EncodeAsJson(change)));
-    if (error) co_return std::unexpected(*error);
+    CO_TRY(co_await Call<EmptyResponse>("check_change_map", EncodeAsJson(change)));
     co_return {};
   }
   Task<Result<>> ApplyRepairs(std::vector<Repair> repairs) override {
-    std::ignore = CO_TRY(co_await Call<bool>("check_repair", EncodeAsJson(repairs)));
+    CO_TRY(co_await Call<EmptyResponse>("check_repair", EncodeAsJson(repairs)));
     co_return {};
   }
 

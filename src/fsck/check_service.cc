@@ -1,6 +1,5 @@
 #include "fsck/check_service.h"
 
-#include "block/local_replicas.h"
 #include "block/replica_comparison.h"
 #include "fsck/block_check.h"
 #include "runtime/combinators.h"

@@ -5,6 +5,7 @@
 
 #include "lock_testing/lock_cluster.h"
 #include "lock_testing/random_lock_workload.h"
+#include "sim_runtime/test_settings.h"
 
 namespace wutong {
 namespace {
@@ -299,8 +300,7 @@ class RandomLockRun {
 };
 
 TEST(LockFaultTest, RandomFaultsPreserveExclusionAndLatestValues) {
-  const char* seed_count_text = std::getenv("WUTONG_LOCK_SEED_COUNT");
-  const uint64_t seed_count = seed_count_text != nullptr ? std::stoull(seed_count_text) : 200;
+  const uint64_t seed_count = GetEnvironmentNumber("WUTONG_LOCK_SEED_COUNT", 200);
   int64_t operation_count = 0;
   for (uint64_t seed = 1; seed <= seed_count && !HasFailure(); ++seed) {
     SCOPED_TRACE(fmt::format("seed={}", seed));

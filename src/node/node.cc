@@ -168,11 +168,7 @@ JoinOptions Node::MakeJoinOptions() {
       join_options.raise_write_counter =
           std::bind_front(&BlockStore::RaiseWriteCounter, store_.get());
     }
-    join_options.get_disk_status = [&store = *store_] {
-      const StoreUsage usage = store.GetUsage();
-      return DiskStatus{usage.capacity_bytes, usage.used_bytes, store.GetWriteCounter(),
-                        store.IsMakingProgress()};
-    };
+    join_options.get_disk_status = std::bind_front(GetDiskStatus, std::cref(*store_));
   }
   return join_options;
 }

@@ -74,7 +74,7 @@ class Node {
   bool IsReady() const { return is_ready_; }
   // Makes all buffered data durable. Stalls through faults.
   Task<> Synchronize();
-  // Makes all data durable and leaves the cluster for good, so that no peer waits for a lease to
+  // Makes all data durable and leaves the cluster permanently, so that no peer waits for a lease to
   // expire. Stalls through faults. No kernel may cache anything from this node.
   Task<> Leave(bool waits_for_replicas);
 

@@ -16,8 +16,6 @@ using namespace std::chrono_literals;
 
 class EventLoop;
 
-class EventLoop;
-
 using Duration = std::chrono::nanoseconds;
 // On the node's own monotonic clock, which also advances during a pause (CLOCK_BOOTTIME).
 using TimePoint = std::chrono::time_point<std::chrono::steady_clock, Duration>;

@@ -175,9 +175,7 @@ void SimulatedDisk::AbandonOperations() {
 void SimulatedDisk::LosePower() {
   AbandonOperations();
   Random& random = events_.GetRandom();
-  constexpr std::array kLossProbabilities = {0.0, 0.1, 0.5, 0.5, 1.0};
-  const double loss_probability =
-      kLossProbabilities[random.GenerateIndex(kLossProbabilities.size())];
+  const double loss_probability = random.SelectValue({0.0, 0.1, 0.5, 0.5, 1.0});
   std::set<uint64_t> kept_page_indexes;
   for (; !unflushed_writes_.empty(); unflushed_writes_.pop_back()) {
     const UnflushedWrite& write = unflushed_writes_.back();

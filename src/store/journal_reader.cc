@@ -4,7 +4,6 @@
 
 #include "base/concatenate_buffers.h"
 #include "base/safety_rules.h"
-#include "store/store_reader.h"
 
 namespace wutong::store {
 namespace {
@@ -75,7 +74,7 @@ class JournalReader {
   bool IsValidRecord(const JournalRecord& record) const {
     return std::ranges::all_of(record.entries, [this](const auto& change) {
       const auto& [range, entry] = change;
-      return ValidateRange(range) && range.count > 0 && (range.count == 1 || entry.size == 0) &&
+      return ValidateRange(range) && (range.count == 1 || entry.size == 0) &&
              IsValidEntry(entry, disk_.GetSuperblock().data_page_count);
     });
   }

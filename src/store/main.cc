@@ -102,7 +102,9 @@ class Benchmark {
   }
 
  private:
-  BlockNumber DrawBucket() { return kFirstBucket + loop_.GenerateRandom() % (uint64_t{1} << 28); }
+  BlockNumber SelectRandomBucket() {
+    return kFirstBucket + loop_.GenerateRandom() % (uint64_t{1} << 28);
+  }
 
   // Trims the whole log and discards the file data, as a file system would.
   Task<Result<>> DiscardOldBlocks(TimePoint end_time) {
@@ -133,12 +135,13 @@ class Benchmark {
     for (TimePoint time = loop_.GetTime(); time < end_time; time = loop_.GetTime()) {
       std::vector<Block> blocks = prototypes;
       for (Block& block : blocks) {
-        block.range.first = workload.bucket_size > 0 ? DrawBucket() : block.range.first + count_;
+        block.range.first =
+            workload.bucket_size > 0 ? SelectRandomBucket() : block.range.first + count_;
         block.version = ++version_;
       }
       ++count_;
       if (blocks.empty()) {
-        std::ignore = CO_TRY(co_await store_.Read({DrawBucket()}));
+        std::ignore = CO_TRY(co_await store_.Read({SelectRandomBucket()}));
       } else {
         CO_TRY(co_await store_.Write(std::move(blocks), options));
       }

@@ -8,6 +8,7 @@
 
 #include "base/safety_rules.h"
 #include "sim_runtime/simulator.h"
+#include "sim_runtime/test_settings.h"
 #include "store/open_store.h"
 
 namespace wutong {
@@ -64,14 +65,16 @@ class ModelRun {
   Result<> Run() {
     for (int round = 0; round < 8; ++round) {
       // Some crashes interrupt recovery.
-      while (Draw(3) == 0) {
-        simulator_.TryRunTask(machine_, Open(), Draw(3000) * 1us);
+      while (GenerateBelow(3) == 0) {
+        simulator_.TryRunTask(machine_, Open(), GenerateBelow(3000) * 1us);
         Crash();
       }
       TRY(simulator_.RunTask(machine_, Open()));
       TRY(simulator_.RunTask(machine_, CheckRecovery()));
-      for (uint64_t count = 1 + Draw(6); count > 0; --count) machine_.GetScope().Spawn(RunClient());
-      for (uint64_t count = Draw(1500); count > 0 && violation_; --count) simulator_.Step();
+      for (uint64_t count = 1 + GenerateBelow(6); count > 0; --count)
+        machine_.GetScope().Spawn(RunClient());
+      for (uint64_t count = GenerateBelow(1500); count > 0 && violation_; --count)
+        simulator_.Step();
       TRY(violation_);
       Crash();
     }
@@ -81,11 +84,11 @@ class ModelRun {
   }
 
  private:
-  uint64_t Draw(uint64_t limit) { return random_() % limit; }
+  uint64_t GenerateBelow(uint64_t limit) { return random_() % limit; }
 
   void Crash() {
     store_ = nullptr;
-    Draw(4) == 0 ? machine_.Kill() : machine_.LosePower();
+    GenerateBelow(4) == 0 ? machine_.Kill() : machine_.LosePower();
   }
 
   Task<Result<>> Open() {
@@ -96,29 +99,31 @@ class ModelRun {
   }
 
   // Versions are unique, arrive out of order, and are at or above the floor.
-  Change DrawChange() {
+  Change GenerateChange() {
     static constexpr std::array<uint32_t, 8> kMaxSizes{0, 0, 60, 512, 9000, 40000, 70000, 300000};
-    Change change{.first = Draw(kBlockCount)};
+    Change change{.first = GenerateBelow(kBlockCount)};
     ++version_count_;
-    change.state.version = std::max(floor_ >> 20, version_count_ + Draw(60)) << 20 | version_count_;
-    const uint32_t max_size = kMaxSizes[Draw(kMaxSizes.size())];
-    if (max_size > 0) change.state.size = 1 + Draw(max_size);
-    if (max_size == 0 && Draw(3) == 0) {
-      change.count = 1 + Draw(std::min<uint64_t>(20, kBlockCount - change.first));
+    change.state.version =
+        std::max(floor_ >> 20, version_count_ + GenerateBelow(60)) << 20 | version_count_;
+    const uint32_t max_size = kMaxSizes[GenerateBelow(kMaxSizes.size())];
+    if (max_size > 0) change.state.size = 1 + GenerateBelow(max_size);
+    if (max_size == 0 && GenerateBelow(3) == 0) {
+      change.count = 1 + GenerateBelow(std::min<uint64_t>(20, kBlockCount - change.first));
     }
     return change;
   }
 
   Task<Result<>> WriteRandomly() {
     std::vector<Change> changes;
-    if (!recent_changes_.empty() && Draw(5) == 0) {
+    if (!recent_changes_.empty() && GenerateBelow(5) == 0) {
       changes = recent_changes_;
       std::erase_if(changes, [&](const Change& change) { return change.state.version < floor_; });
     }
     if (changes.empty()) {
-      for (uint64_t count = 1 + Draw(4); count > 0; --count) changes.push_back(DrawChange());
+      for (uint64_t count = 1 + GenerateBelow(4); count > 0; --count)
+        changes.push_back(GenerateChange());
     }
-    if (Draw(3) == 0) recent_changes_ = changes;
+    if (GenerateBelow(3) == 0) recent_changes_ = changes;
     std::vector<Block> blocks;
     for (const auto& [first, count, state] : changes) {
       for (uint64_t i = first; i < first + count && state.size == 0; ++i) {
@@ -128,10 +133,11 @@ class ModelRun {
                            ? MakeBlock(kRange.first + first, state.version, MakeData(state))
                            : MakeTombstone({kRange.first + first, count}, state.version));
     }
-    const StoreWriteOptions options{static_cast<Durability>(Draw(3)), Draw(2) == 0, Draw(8) == 0};
+    const StoreWriteOptions options{static_cast<Durability>(GenerateBelow(3)),
+                                    GenerateBelow(2) == 0, GenerateBelow(8) == 0};
     const uint64_t id = next_write_id_++;
     unacknowledged_[id] = changes;
-    const Duration timeout = Draw(10) == 0 ? Draw(500) * 1us : 1h;
+    const Duration timeout = GenerateBelow(10) == 0 ? GenerateBelow(500) * 1us : 1h;
     const auto result = co_await RunWithTimeout(store_->Write(std::move(blocks), options), timeout);
     if (!result) co_return {};
     if (!*result && result->error().code != ErrorCode::kNoSpace) co_return *result;
@@ -158,7 +164,7 @@ class ModelRun {
   }
 
   Task<Result<>> ReadRandomly() {
-    const uint64_t index = Draw(kBlockCount);
+    const uint64_t index = GenerateBelow(kBlockCount);
     const State expected = visible_[index];
     const State actual = CO_TRY(co_await ReadState(index));
     if (Covers(index, actual, expected)) co_return {};
@@ -168,7 +174,7 @@ class ModelRun {
 
   Task<Result<Model>> ScanAll() {
     Model model;
-    ScanRequest request{kRange, static_cast<uint32_t>(1 + Draw(40))};
+    ScanRequest request{kRange, static_cast<uint32_t>(1 + GenerateBelow(40))};
     while (request.range.count > 0) {
       const ScanPage page = CO_TRY(co_await store_->Scan(request));
       for (const Block& block : page.blocks) {
@@ -184,7 +190,7 @@ class ModelRun {
   Task<Result<Model>> SummarizeAll() {
     Model model;
     for (BlockRange range = kRange; range.count > 0;) {
-      const SummaryPage page = CO_TRY(co_await store_->ListSummaries(range, 1 + Draw(40)));
+      const SummaryPage page = CO_TRY(co_await store_->ListSummaries(range, 1 + GenerateBelow(40)));
       for (const auto& [blocks, version, size, checksum] : page.summaries) {
         ApplyChanges(model, {{blocks.first - kRange.first, blocks.count, {version, size}}});
       }
@@ -205,26 +211,26 @@ class ModelRun {
   }
 
   Task<Result<>> RunRandomOperation() {
-    const uint64_t choice = Draw(100);
+    const uint64_t choice = GenerateBelow(100);
     if (choice < 60) co_return co_await WriteRandomly();
     if (choice < 85) co_return co_await ReadRandomly();
     if (choice < 88) co_return co_await SummarizeConcurrently();
     if (choice < 90) co_return co_await store_->RefreshDigests();
     if (choice < 95) {
-      floor_ = std::max(floor_, (version_count_ + Draw(30)) << 20);
+      floor_ = std::max(floor_, (version_count_ + GenerateBelow(30)) << 20);
       co_return co_await store_->RaiseFloor({GetGroupId(kRange.first)}, floor_);
     }
     const Model visible = visible_;
     CO_TRY(co_await store_->Drain());
     for (uint64_t i = 0; i < kBlockCount; ++i) ApplyChanges(durable_, {{i, 1, visible[i]}});
-    if (choice == 99) co_await Sleep(Draw(6000) * 1ms);
+    if (choice == 99) co_await Sleep(GenerateBelow(6000) * 1ms);
     co_return {};
   }
 
   Task<> RunClient() {
     while (violation_) {
       if (const Result<> result = co_await RunRandomOperation(); !result) violation_ = result;
-      co_await Sleep(Draw(100) * 1us);
+      co_await Sleep(GenerateBelow(100) * 1us);
     }
   }
 
@@ -308,8 +314,7 @@ class ModelRun {
 };
 
 TEST(StoreModelTest, MatchesModelAcrossCrashes) {
-  const char* setting = std::getenv("WUTONG_STORE_SEED_COUNT");
-  const uint64_t seed_count = setting != nullptr ? std::stoull(setting) : 100;
+  const uint64_t seed_count = GetEnvironmentNumber("WUTONG_STORE_SEED_COUNT", 100);
   for (uint64_t seed = 1; seed <= seed_count; ++seed) {
     const Result<> result = ModelRun(seed).Run();
     EXPECT_TRUE(result) << "seed=" << seed << ": " << result.error().message;

@@ -27,13 +27,6 @@ BlockSummary Summarize(BlockNumber number, const Entry& entry) {
 
 }  // namespace
 
-Result<> ValidateRange(BlockRange range) {
-  if (range.IsWithinGroup()) return {};
-  return MakeError(ErrorCode::kInvalidArgument,
-                   "block range extends beyond its group: first={:#x} count={}", range.first,
-                   range.count);
-}
-
 StoreReader::StoreReader(StoreState& state, Journal& journal)
     : state_(state),
       journal_(journal),

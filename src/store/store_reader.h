@@ -9,9 +9,6 @@
 
 namespace wutong::store {
 
-// Fails with kInvalidArgument unless `range` lies in one group.
-Result<> ValidateRange(BlockRange range);
-
 // Implements the read calls of BlockStore. Each one reads the memtable before the index, so that it
 // cannot miss an entry that a checkpoint moves meanwhile.
 class StoreReader {

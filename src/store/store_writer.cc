@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "store/store_reader.h"
-
 namespace wutong::store {
 namespace {
 
@@ -25,13 +23,10 @@ constexpr size_t kChecksumSize = 5;
 constexpr size_t kExtentSize = 10;
 constexpr size_t kFloorSize = 16;
 
-Result<> ValidateBlock(const Block& block) {
-  TRY(ValidateRange(block.range));
+Result<> ValidateStoredBlock(const Block& block) {
+  TRY(ValidateBlockSize(block));
   const size_t chunk_count = (block.data.size() + kChecksumChunkSize - 1) / kChecksumChunkSize;
-  if (block.version != 0 && block.range.count > 0 && block.data.size() <= kMaxBlockSize &&
-      block.checksums.size() == chunk_count && (!block.IsPresent() || block.range.count == 1)) {
-    return {};
-  }
+  if (block.version != 0 && block.checksums.size() == chunk_count) return {};
   return MakeError(ErrorCode::kInvalidArgument,
                    "malformed block: first={:#x} count={} version={:#x} size={} checksum_count={}",
                    block.range.first, block.range.count, block.version, block.data.size(),
@@ -67,7 +62,7 @@ Result<StoreWriter::PreparedWrite> StoreWriter::Prepare(std::vector<Block> block
   const size_t min_direct_size = SelectMinDirectSize(options.is_file_data);
   size_t journaled_bytes = 0;
   for (Block& block : blocks) {
-    TRY(ValidateBlock(block));
+    TRY(ValidateStoredBlock(block));
     const size_t size = block.data.size();
     Entry entry{block.version, static_cast<uint32_t>(size), std::move(block.checksums)};
     if (block.range.count == 1) {
