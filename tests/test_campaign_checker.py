@@ -1,14 +1,22 @@
 """The campaign's checker accepts legal records and rejects a planted violation of each kind."""
 
+import errno
 import math
+import os
+import time
 
 import pytest
 
-from campaign.checker import find_longest_stall, find_violations
+from campaign.checker import find_violations
 from campaign.contents import MIXED, PARTIAL, generate_contents, identify_contents
-from campaign.history import NO_REPLY, Fault, Operation, Recorder, load_operations
+from campaign.descriptor_calls import poll_contents
+from campaign.history import NO_REPLY, XATTR_SUFFIX, Fault, Operation, Recorder, load_operations
+from campaign.mappings import copy_memory, map_file
+from campaign.report import find_longest_stall
 
 OLD, NEW = "00000000000a:100", "00000000000b:200"
+SHORT = "00000000000c:50"
+XATTR = "f" + XATTR_SUFFIX
 
 
 def make_operation(node, start, end, name, path="f", result=None, error=None, **arguments):
@@ -19,6 +27,16 @@ def make_read(node, start, result, path="f", name="read"):
     """A `result` of None is ENOENT."""
     return make_operation(node, start, start + 0.5, name, path, result,
                           "ENOENT" if result is None else None)
+
+
+def make_stat(node, start, size, mode=0o644, link_count=1, path="f"):
+    return make_read(node, start, [size, mode, link_count], path, "stat")
+
+
+def make_getxattr(node, start, result):
+    """A `result` of None is ENODATA."""
+    return make_operation(node, start, start + 0.5, "getxattr", XATTR, result,
+                          "ENODATA" if result is None else None)
 
 
 def list_kinds(operations, faults=(), clock_tolerance=0):
@@ -40,6 +58,15 @@ CHMOD = [*PUBLISH, make_operation(0, 2, 3, "chmod", mode=0o600),
 MOVE = [make_operation(0, 0, 1, "mkdir", "a"),
         make_operation(0, 2, 3, "rename", "a", target="b", version=None)]
 APPENDS = [make_operation(0, 0, 2, "append", line="a"), make_operation(1, 1, 3, "append", line="b")]
+FSYNC = [make_operation(0, 0, 1, "fsync", version=OLD)]
+MSYNC = [*PUBLISH, make_operation(0, 2, 5, "msync", version=NEW)]
+TRUNCATE = [*PUBLISH, make_operation(0, 2, 5, "truncate", version=SHORT)]
+SETXATTR = [make_operation(0, 0, 1, "setxattr", XATTR, version=OLD),
+            make_operation(0, 2, 5, "setxattr", XATTR, version=NEW)]
+LINKS = [*PUBLISH, make_operation(0, 1, 2, "link", "g", source="f", link_count=2),
+         make_operation(0, 3, 9, "link", "h", source="f", link_count=3)]
+LOCKED_APPEND = [make_operation(0, 0, 3, "locked_append", result=[1, 2], line="a")]
+GROWTH = [make_operation(0, 0, 5, "publish", version=OLD)]
 NODE_0_FAULT = Fault("kill", [0], 2, 20)
 
 # Name: the expected kind, a prefix, a legal continuation, and an illegal one.
@@ -51,12 +78,12 @@ CASES = {
     "old contents": ("stale", REWRITE, [make_read(1, 4, OLD)], [make_read(1, 6, OLD)]),
     "future contents": ("stale", REWRITE, [make_read(1, 2, NEW)], [make_read(1, 1.1, NEW)]),
     "unlinked file": ("stale", UNLINK, [make_read(1, 4, OLD)], [make_read(1, 6, OLD)]),
-    "old size": ("stale", REPLACE, [make_read(1, 10, [200, 0o644], name="stat")],
-                 [make_read(1, 10, [100, 0o644], name="stat")]),
-    "old mode": ("stale", CHMOD, [make_read(1, 6, [100, 0o640], name="stat")],
-                 [make_read(1, 6, [100, 0o600], name="stat")]),
-    "old directory name": ("stale", MOVE, [make_read(1, 4, [None, 0o755], "b", "stat")],
-                           [make_read(1, 4, [None, 0o755], "a", "stat")]),
+    "old size": ("stale", REPLACE, [make_stat(1, 10, 200)],
+                 [make_stat(1, 10, 100)]),
+    "old mode": ("stale", CHMOD, [make_stat(1, 6, 100, mode=0o640)],
+                 [make_stat(1, 6, 100, mode=0o600)]),
+    "old directory name": ("stale", MOVE, [make_stat(1, 4, None, path="b")],
+                           [make_stat(1, 4, None, path="a")]),
     "gap in a replacement": ("missing", REPLACE, [make_read(1, 4, OLD)], [make_read(1, 4, None)]),
     "replacement undone": ("stale", REPLACE, [make_read(1, 4, OLD), make_read(2, 5, NEW)],
                            [make_read(1, 4, NEW), make_read(2, 5, OLD)]),
@@ -106,11 +133,46 @@ CASES = {
     "ESTALE after a move": ("error", MOVE, [],
                             [make_operation(1, 4, 5, "stat", "b", error="ESTALE")]),
     "size that a peer has seen replaced": (
-        "stale", [*EXTEND, make_read(1, 5, [20, 0o644], name="stat")],
-        [make_read(0, 4.2, [10, 0o644], name="stat")], [make_read(0, 6, [10, 0o644], name="stat")]),
+        "stale", [*EXTEND, make_stat(1, 5, 20)],
+        [make_stat(0, 4.2, 10)], [make_stat(0, 6, 10)]),
     "error after recovery": ("error", [], [], [make_operation(0, 21, 22, "create", error="EIO")]),
     "false ENOENT on a faulty node": ("error", PUBLISH, [], [
         make_operation(0, 3, 4, "chmod", error="ENOENT", mode=0o600)]),
+    "data lost after fsync": ("corrupt", FSYNC, [make_read(1, 0.6, PARTIAL)],
+                              [make_read(1, 2, PARTIAL)]),
+    "stores lost after msync": ("stale", MSYNC, [make_read(1, 4, OLD)], [make_read(1, 6, OLD)]),
+    "some stores lost after msync": ("corrupt", MSYNC, [make_read(1, 4, MIXED)],
+                                     [make_read(1, 6, MIXED)]),
+    "failed close after fsync": ("error", FSYNC,
+                                 [make_operation(0, 30, 31, "close", error="EIO", open_time=0)],
+                                 [make_operation(1, 30, 31, "close", error="EIO", open_time=0)]),
+    "truncation undone": ("stale", TRUNCATE, [make_read(1, 4, NEW), make_read(1, 6, SHORT)],
+                          [make_read(1, 6, OLD)]),
+    "size in the middle of a truncation": ("stale", TRUNCATE, [make_stat(1, 3, 50)],
+                                           [make_stat(1, 3, 70)]),
+    "hole partly punched at a crash": (
+        "stale", [*PUBLISH, make_operation(0, 2, 5, "punch", error="ENOTCONN", version=NEW)],
+        [make_read(1, 6, NEW)], [make_read(1, 6, SHORT)]),
+    "old extended attribute": ("stale", SETXATTR, [make_getxattr(1, 4, OLD)],
+                               [make_getxattr(1, 6, OLD)]),
+    "torn extended attribute": ("corrupt", SETXATTR, [], [make_getxattr(1, 4, MIXED)]),
+    "lost extended attribute": ("missing", [*SETXATTR,
+                                            make_operation(0, 7, 8, "removexattr", XATTR)],
+                                [make_getxattr(1, 9, None)], [make_getxattr(1, 6, None)]),
+    "old link count": ("stale", LINKS, [make_stat(1, 10, 100, link_count=3)],
+                       [make_stat(1, 10, 100, link_count=2)]),
+    "link without its count": ("stale", [*LINKS, make_stat(1, 4, 100, path="h")],
+                               [make_stat(2, 5, 100, link_count=3)],
+                               [make_stat(2, 5, 100, link_count=2)]),
+    "two lock holders": ("lock", LOCKED_APPEND,
+                         [make_operation(1, 0, 4, "locked_append", result=[2.5, 3], line="b")],
+                         [make_operation(1, 0, 4, "locked_append", result=[1.5, 3], line="b")]),
+    "write lost after an unlock": ("append", LOCKED_APPEND, [make_read(1, 2, [], name="read_log")],
+                                   [make_read(1, 4, [], name="read_log")]),
+    "zeros in a growing file": ("corrupt", GROWTH, [make_read(0, 1, PARTIAL, name="follow")],
+                                [make_read(0, 1, MIXED, name="follow")]),
+    "follower at an old size": ("corrupt", GROWTH, [make_read(1, 6, OLD, name="follow")],
+                                [make_read(1, 6, PARTIAL, name="follow")]),
 }
 
 
@@ -143,6 +205,24 @@ def test_contents_are_identified_by_every_byte():
     assert identify_contents(contents[:-1]) == identify_contents(b"") == PARTIAL
     for damaged in (contents + b"\0", contents[:-1] + bytes([contents[-1] ^ 1]), bytes(200)):
         assert identify_contents(damaged) == MIXED
+
+
+def test_follower_reports_zero_after_correct_prefix(tmp_path):
+    prefix = generate_contents(NEW)[:100]
+    for contents, expected in ((prefix, PARTIAL), (prefix + b"\0", MIXED)):
+        (tmp_path / "file").write_bytes(contents)
+        with open(tmp_path / "file", "rb") as file:
+            assert poll_contents(file.fileno(), time.monotonic() + 0.2) == expected
+
+
+@pytest.mark.parametrize("remaining_size", [0, 4096])
+def test_failed_page_fault_is_error(tmp_path, remaining_size):
+    (tmp_path / "file").write_bytes(bytes(8192))
+    with open(tmp_path / "file", "r+b") as file, map_file(file.fileno(), True) as mapping:
+        os.ftruncate(file.fileno(), remaining_size)
+        for buffers in ((bytes(8192), mapping), (mapping, bytearray(8192))):
+            with pytest.raises(OSError, match=f"Errno {errno.EIO}"):
+                copy_memory(*buffers)
 
 
 def test_record_keeps_request_that_got_no_reply(tmp_path):

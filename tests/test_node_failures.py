@@ -11,9 +11,9 @@ import time
 
 import pytest
 
+from campaign.client_processes import join_processes, start_process
 from campaign.faults import inject_fault
 from campaign.recorded_load import RecordedLoad
-from campaign.workload import join_processes, start_process
 from local_cluster import (is_process_running, is_waiting_for_reply, publish_files, run_wutong,
                            verify_files, wait_until)
 from namespace_cluster import NamespaceCluster

@@ -11,11 +11,13 @@ from pathlib import Path
 
 from namespace_cluster import NamespaceCluster
 
-from .checker import find_violations, format_report
+from .checker import find_violations
+from .client_processes import run_client, start_process, verify_tree
 from .faults import FAULT_KINDS, draw_faults, inject_fault
 from .history import load_faults, load_operations
 from .recorded_load import RecordedLoad
-from .workload import create_tree, run_client, start_process, verify_tree
+from .report import format_report
+from .workload import create_tree
 
 
 def run_faults(cluster, load, options):
@@ -60,7 +62,7 @@ def prepare_tree(options):
 def record_clients(options):
     deadline = time.monotonic() + options.seconds
     client_count = options.nodes * options.clients_per_node
-    clients = [start_process(run_client, options.root, options.record, options.node, index,
+    clients = [start_process(run_client, options.root, options.record, index, options.nodes,
                              client_count, lambda: time.monotonic() > deadline)
                for index in range(options.node, client_count, options.nodes)]
     for client in clients:

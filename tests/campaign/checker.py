@@ -1,24 +1,33 @@
 """Checks a record against the promises of docs/promises.md."""
 
 import bisect
+import itertools
 import math
 import os
-from collections import Counter, defaultdict
+from collections import defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass, replace
 
 from .contents import MIXED, PARTIAL
-from .history import DISCONNECTION_ERRORS, NO_REPLY, Fault, Operation
-from .registers import ABSENT, PRESENT, Change, Read, Register, Write, apply_evidence
+from .history import DISCONNECTION_ERRORS, NO_REPLY, XATTR_SUFFIX, Fault, Operation
+from .registers import (ABSENT, IN_PLACE_OPERATIONS, PRESENT, Change, Read, Register, Write,
+                        apply_evidence)
 
 CREATIONS = ("create", "mkdir", "symlink", "link")
-REMOVALS = ("unlink", "rmdir")
-LOOKUPS = ("stat", "read", "read_log", "list")
+REMOVALS = ("unlink", "rmdir", "removexattr")
+APPENDS = ("append", "locked_append")
+CONTENT_READS = ("read", "follow", "getxattr")
+LOOKUPS = ("stat", "read_log", "list", *CONTENT_READS)
 # These open no file, so a fence gives them no reason to fail.
-PATH_OPERATIONS = ("stat", "mkdir", "symlink", "link", "chmod", "rename", *REMOVALS)
+PATH_OPERATIONS = ("stat", "mkdir", "symlink", "link", "chmod", "rename", "truncate", "setxattr",
+                   "getxattr", *REMOVALS)
+# What a read may see during each operation that writes a whole file.
+TRANSIENT_VALUES = {"publish": (PARTIAL,), "fsync": (PARTIAL,), "rewrite": (PARTIAL, MIXED),
+                    "msync": (PARTIAL, MIXED)}
 # Appended to a path, these name the registers of its attributes.
 MODE_SUFFIX = "\0mode"
 SIZE_SUFFIX = "\0size"
+LINK_COUNT_SUFFIX = "\0links"
 MAX_EVIDENCE_COUNT = 6
 
 
@@ -37,7 +46,8 @@ def is_answered(operation: Operation) -> bool:
     if operation.name in CREATIONS:
         return operation.error in (None, "EEXIST")
     if operation.name in (*REMOVALS, *LOOKUPS, "rename"):
-        return operation.error in (None, "ENOENT")
+        return operation.error in (
+            None, "ENODATA" if operation.path.endswith(XATTR_SUFFIX) else "ENOENT")
     return operation.error is None
 
 
@@ -49,12 +59,14 @@ def list_writes(operation: Operation) -> list[tuple[str, str, tuple[str, ...]]]:
     """Returns the register, value and transient values of each write of `operation`."""
     name, path, arguments = operation.name, operation.path, operation.arguments
     value = arguments.get("version") or PRESENT
-    if name in ("publish", "rewrite"):
-        return [(path, value, (PARTIAL,) if name == "publish" else (PARTIAL, MIXED))]
-    if name in (*CREATIONS, "append"):
-        return [(path, value, ())]
     if name in REMOVALS:
-        return [(path, ABSENT, ())]
+        value = ABSENT
+    if "link_count" in arguments:
+        return [(path, value, ()),
+                (arguments["source"] + LINK_COUNT_SUFFIX, str(arguments["link_count"]), ())]
+    if name in (*TRANSIENT_VALUES, *CREATIONS, *REMOVALS, *APPENDS, *IN_PLACE_OPERATIONS,
+                "setxattr"):
+        return [(path, value, TRANSIENT_VALUES.get(name, ()))]
     if name == "rename":
         return [(path, ABSENT, ()), (arguments["target"], value, ())]
     if name == "extend":
@@ -66,7 +78,7 @@ def convert_to_read(operation: Operation) -> Read | None:
     """Returns what the answer to `operation` says about its path."""
     if operation.error is not None:
         return Read(operation, PRESENT if operation.error == "EEXIST" else ABSENT)
-    if operation.name == "read":
+    if operation.name in CONTENT_READS:
         return Read(operation, operation.result or MIXED)
     if operation.name == "stat":
         return Read(operation, PRESENT, size=operation.result[0])
@@ -94,8 +106,9 @@ def build_registers(operations: list[Operation]) -> dict[str, Register]:
         if read := convert_to_read(operation):
             registers[operation.path].reads.append(read)
         if operation.name == "stat" and operation.error is None:
-            size, mode = operation.result
-            for suffix, value in ((SIZE_SUFFIX, str(size)), (MODE_SUFFIX, oct(mode))):
+            size, mode, link_count = operation.result
+            for suffix, value in ((SIZE_SUFFIX, str(size)), (MODE_SUFFIX, oct(mode)),
+                                  (LINK_COUNT_SUFFIX, str(link_count))):
                 if operation.path + suffix in registers:
                     registers[operation.path + suffix].reads.append(Read(operation, value))
     return dict(registers)
@@ -134,7 +147,7 @@ def check_listings(operations: list[Operation],
     """Call after `check_reads`, which indexes the registers."""
     children: dict[str, dict[str, Register]] = defaultdict(dict)
     for key, register in registers.items():
-        if not key.endswith((MODE_SUFFIX, SIZE_SUFFIX)):
+        if "\0" not in key:
             directory, name = os.path.split(key)
             children[directory or "."][name] = register
     for listing in operations:
@@ -175,7 +188,7 @@ def check_exclusion(operations: list[Operation]) -> Iterator[Violation]:
 def check_appends(operations: list[Operation]) -> Iterator[Violation]:
     appends: dict[str, dict[str, Operation]] = defaultdict(dict)
     for operation in operations:
-        if operation.name == "append":
+        if operation.name in APPENDS:
             appends[operation.path][operation.arguments["line"]] = operation
     longest_logs: dict[str, list[str]] = defaultdict(list)
     for read in operations:
@@ -193,6 +206,16 @@ def check_appends(operations: list[Operation]) -> Iterator[Violation]:
         shorter, longest_logs[read.path] = sorted([acknowledged, longest_logs[read.path]], key=len)
         if shorter != longest_logs[read.path][:len(shorter)]:
             yield Violation("append", "the order of lines differs from another read's", [read])
+
+
+def check_locks(operations: list[Operation], clock_tolerance: float) -> Iterator[Violation]:
+    """The intervals in which successful operations held one exclusive lock must not overlap."""
+    holders = sorted((item for item in operations
+                      if item.name == "locked_append" and item.error is None),
+                     key=lambda operation: (operation.path, operation.result))
+    for first, second in itertools.pairwise(holders):
+        if first.path == second.path and second.result[0] + clock_tolerance < first.result[1]:
+            yield Violation("lock", "two processes held an exclusive lock", [first, second])
 
 
 def check_open_files(operations: list[Operation]) -> Iterator[Violation]:
@@ -221,7 +244,7 @@ def check_coverage(operations: list[Operation],
     """Every file that should exist at the end must have been read after the last change."""
     last_start = max((item.start for item in operations if list_writes(item)), default=0.0)
     final_reads = [item for item in operations if item.start >= last_start and is_answered(item)]
-    read_paths = {item.path for item in final_reads if item.name == "read"}
+    read_paths = {item.path for item in final_reads if item.name in CONTENT_READS}
     end = Operation(0, "end", "", math.inf)
     unread_paths = [key for key, register in registers.items() if key not in read_paths
                     and all(":" in write.value for write in register.find_candidates(end))]
@@ -239,34 +262,5 @@ def find_violations(operations: list[Operation], faults: list[Fault],
     registers = build_registers(operations)
     return [*check_reads(registers), *check_listings(operations, registers),
             *check_exclusion(operations), *check_appends(operations),
-            *check_open_files(operations), *check_errors(operations, faults),
-            *check_coverage(operations, registers)]
-
-
-def find_longest_stall(operations: list[Operation], fault: Fault) -> Operation | None:
-    """Returns the longest operation during `fault` on any other node."""
-    return max((item for item in operations
-                if item.node not in fault.nodes and item.error != NO_REPLY
-                and item.start <= fault.end and fault.start <= item.end),
-               key=lambda operation: operation.end - operation.start, default=None)
-
-
-def format_report(operations: list[Operation], faults: list[Fault],
-                  violations: list[Violation]) -> str:
-    lines = []
-    for fault in faults:
-        stall = find_longest_stall(operations, fault)
-        lines.append(f"{fault.kind} of nodes {fault.nodes}: ended after "
-                     f"{fault.end - fault.start:.1f} s")
-        if stall:
-            lines[-1] += (f", longest stall elsewhere {stall.end - stall.start:.2f} s "
-                          f"({stall.name} on node {stall.node}, from "
-                          f"{stall.start - fault.start:+.1f} s)")
-    lines.append(f"operations: {dict(Counter(item.name for item in operations).most_common())}")
-    failures = Counter(item.error for item in operations if not is_answered(item))
-    lines.append(f"failed operations: {dict(failures)}")
-    for kind, count in Counter(violation.kind for violation in violations).items():
-        lines += [str(violation) for violation in violations if violation.kind == kind][:5]
-        lines.append(f"{kind}: {count} in all")
-    lines.append(f"{len(operations)} operations, {len(violations)} violations")
-    return "\n".join(lines)
+            *check_locks(operations, clock_tolerance), *check_open_files(operations),
+            *check_errors(operations, faults), *check_coverage(operations, registers)]

@@ -1,5 +1,6 @@
 """File contents that identify themselves, so that a reader needs no contact with the writer."""
 
+import hashlib
 import random
 import re
 
@@ -39,6 +40,11 @@ def identify_contents(contents: bytes) -> str:
     if contents == expected:
         return version
     return PARTIAL if expected.startswith(contents) else MIXED
+
+
+def compute_digest(contents: bytes) -> str:
+    """Names any contents in the form of a version, for files whose writer keeps a copy."""
+    return f"{hashlib.sha256(contents).hexdigest()[:12]}:{len(contents)}"
 
 
 def split_log(contents: bytes) -> list[str]:

@@ -4,10 +4,15 @@ import os
 import stat
 from pathlib import Path
 
-from .contents import (MIN_SIZE, generate_contents, identify_contents, parse_version, split_log)
-from .history import Operation, Recorder
+from posix_support import FALLOC_FL_KEEP_SIZE, FALLOC_FL_PUNCH_HOLE, allocate_range
+
+from .contents import (MIN_SIZE, compute_digest, generate_contents, identify_contents,
+                       parse_version, split_log)
+from .history import XATTR_SUFFIX, Operation, Recorder
+from .mappings import copy_memory, map_file
 
 WRITE_SIZE = 256 * 1024
+XATTR_NAME = "user.version"
 
 
 def write_file(path: str, flags: int, contents: bytes) -> None:
@@ -53,6 +58,12 @@ class FileCalls:
     def unlink_file(self, path: str) -> Operation:
         return self._run("unlink", path, lambda: os.unlink(path))
 
+    def set_link_count(self, source: str, path: str, link_count: int, creates: bool) -> Operation:
+        """Creates or removes `path` as a link to `source`, which then has `link_count` links."""
+        return self._run("link" if creates else "unlink", path,
+                         lambda: os.link(source, path) if creates else os.unlink(path),
+                         source=source, link_count=link_count)
+
     def remove_directory(self, path: str) -> Operation:
         return self._run("rmdir", path, lambda: os.rmdir(path))
 
@@ -78,16 +89,55 @@ class FileCalls:
 
         return self._run("extend", path, set_size, size=size)
 
+    def truncate_file(self, path: str, new_contents: bytes) -> Operation:
+        return self._run("truncate", path, lambda: os.truncate(path, len(new_contents)),
+                         version=compute_digest(new_contents))
+
+    def punch_hole(self, path: str, offset: int, size: int, new_contents: bytes) -> Operation:
+        def deallocate_range() -> None:
+            with open(path, "r+b", buffering=0) as file:
+                allocate_range(file.fileno(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, offset,
+                               size)
+
+        return self._run("punch", path, deallocate_range, version=compute_digest(new_contents))
+
+    def set_xattr(self, path: str, version: str) -> Operation:
+        value = generate_contents(version)
+        return self._run("setxattr", path + XATTR_SUFFIX,
+                         lambda: os.setxattr(path, XATTR_NAME, value), version=version)
+
+    def remove_xattr(self, path: str) -> Operation:
+        return self._run("removexattr", path + XATTR_SUFFIX,
+                         lambda: os.removexattr(path, XATTR_NAME))
+
+    def get_xattr(self, path: str) -> Operation:
+        return self._run("getxattr", path + XATTR_SUFFIX,
+                         lambda: identify_contents(os.getxattr(path, XATTR_NAME)))
+
     def stat_path(self, path: str) -> Operation:
-        def get_size_and_mode() -> list[int | None]:
+        def get_attributes() -> list[int | None]:
             status = os.lstat(path)
             size = status.st_size if stat.S_ISREG(status.st_mode) else None
-            return [size, stat.S_IMODE(status.st_mode)]
+            return [size, stat.S_IMODE(status.st_mode), status.st_nlink]
 
-        return self._run("stat", path, get_size_and_mode)
+        return self._run("stat", path, get_attributes)
 
-    def read_file(self, path: str) -> Operation:
-        return self._run("read", path, lambda: identify_contents(Path(path).read_bytes()))
+    def read_file(self, path: str, hard_link: str | None = None) -> Operation:
+        """Opens `hard_link`, if given, which must be a permanent link to `path`."""
+        return self._run("read", path,
+                         lambda: identify_contents(Path(hard_link or path).read_bytes()))
+
+    def read_digest(self, path: str) -> Operation:
+        return self._run("read", path, lambda: compute_digest(Path(path).read_bytes()))
+
+    def read_mapping(self, path: str) -> Operation:
+        """`path` must name a file that is not empty, and whose contents never change."""
+        def copy_contents() -> str:
+            with open(path, "rb") as file, map_file(file.fileno(), is_writable=False) as mapping:
+                copy_memory(mapping, contents := bytearray(len(mapping)))
+            return identify_contents(bytes(contents))
+
+        return self._run("read", path, copy_contents)
 
     def read_link(self, path: str) -> Operation:
         return self._run("read", path, lambda: os.readlink(path))

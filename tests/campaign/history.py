@@ -12,6 +12,7 @@ from typing import Any
 NO_REPLY = "no reply"
 DISCONNECTION_ERRORS = ("ENOTCONN", "ECONNABORTED")
 FAULTS_FILE = "faults.json"
+XATTR_SUFFIX = "\0xattr"  # Appended to a path, names its extended attribute.
 
 
 @dataclass(eq=False, slots=True)

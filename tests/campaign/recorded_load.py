@@ -6,9 +6,11 @@ import time
 
 from local_cluster import run_wutong
 
-from .checker import find_violations, format_report
+from .checker import find_violations
+from .client_processes import join_processes, run_client, start_process, verify_tree
 from .history import Fault, load_operations, save_faults
-from .workload import create_tree, join_processes, run_client, start_process, verify_tree
+from .report import format_report
+from .workload import create_tree
 
 CLIENT_EXIT_TIMEOUT = 120
 VERIFICATION_TIMEOUT = 1200
@@ -31,10 +33,9 @@ class RecordedLoad:
         clients = []
         try:
             for index in range(self._client_count):
-                node = index % len(self._roots)
-                clients.append(start_process(run_client, self._roots[node], self.record_directory,
-                                             node, index, self._client_count,
-                                             lambda: is_finished.value))
+                clients.append(start_process(
+                    run_client, self._roots[index % len(self._roots)], self.record_directory, index,
+                    len(self._roots), self._client_count, lambda: is_finished.value))
             yield
             is_finished.value = True
             join_processes(clients, CLIENT_EXIT_TIMEOUT)

@@ -17,7 +17,10 @@ from .history import Operation
 ABSENT = "absent"
 PRESENT = "present"  # Written for a directory or an empty file; read if only existence is known.
 # Their own node can see these before they are durable, and a fault can then undo them.
-BUFFERED_OPERATIONS = ("publish", "rewrite", "create", "append", "extend")
+BUFFERED_OPERATIONS = ("publish", "fsync", "rewrite", "msync", "create", "append", "locked_append",
+                       "extend")
+# These are atomic, but reading a file takes several system calls, between which they can occur.
+IN_PLACE_OPERATIONS = ("truncate", "punch")
 
 
 @dataclass(eq=False, slots=True)
@@ -48,7 +51,12 @@ class Read:
 
 def is_transient_match(write: Write, read: Read) -> bool:
     operation = write.change.operation
-    return (operation is not None and bool(write.transient_values)
+    if operation is None:
+        return False
+    if operation.name in IN_PLACE_OPERATIONS:
+        return (read.operation.name == "read" and read.value != ABSENT
+                and read.operation.start <= operation.end)
+    return (bool(write.transient_values)
             and (read.value == PRESENT or read.value in write.transient_values)
             and (operation.error is not None or read.operation.start <= operation.end))
 

@@ -1,20 +1,23 @@
 """The clients of a campaign: a render farm's night, plus contended and cached names.
 
-  frames/SHOT/    unique names, published with or without a rename, read, listed and deleted
+  frames/SHOT/    unique names, published by close, rename, fsync or msync; read, listed, deleted
   assets/         never change
   hot/            a few names that every client replaces, unlinks, opens and reads
   quiet/N/        the same, but changed rarely, so that the kernel caches their entries and misses
-  modes/          files that every client changes the mode of
+  modes/          files that every client changes the mode and an extended attribute of
   sizes/CLIENT    a sparse file that only CLIENT extends, in its turn, while all others stat it
   watched/CLIENT  the same, but replaced and unlinked
   exclusive/      names that clients race to create and remove
-  logs/           files that every client appends to
+  logs/           files that every client appends to, with O_APPEND or under a file lock
   owned/CLIENT/   changed only by CLIENT and read by all: rewrites, links and a moving directory
+  links/          hard links to owned/CLIENT/rewritten: one is permanent, the other comes and goes
+  resized/CLIENT  a file that only CLIENT truncates and punches holes in, and that all read
+  growing/SECOND  written in small pieces, while threads on the same node and on a peer poll its end
 
 Changes of cached names, modes and sizes get little CPU time, so that the kernel applies them late.
 """
 
-import multiprocessing
+import functools
 import operator
 import os
 import random
@@ -22,7 +25,8 @@ import time
 from collections.abc import Callable
 from pathlib import Path
 
-from .contents import create_version
+from .contents import compute_digest, create_version, generate_contents
+from .descriptor_calls import GROWING_FILE_SIZE, LOCK_FUNCTIONS, DescriptorCalls
 from .file_calls import FileCalls
 from .history import Recorder
 from .starvation import call_starved
@@ -47,7 +51,8 @@ def create_tree(root: Path, record_directory: Path, node: int, client_count: int
     os.chdir(root)
     owned = [f"owned/{client}" for client in range(client_count)]
     directories = ["frames", "assets", "hot", "quiet", "modes", "sizes", "exclusive", "logs",
-                   "watched", "owned", "temporary", *QUIET_DIRECTORIES, *owned,
+                   "watched", "owned", "temporary", "links", "resized", "growing",
+                   *QUIET_DIRECTORIES, *owned,
                    *(f"{directory}/{name}" for directory in owned for name in ("parent", "first"))]
     sizes = {path: generator.randrange(1_500_000) for path in ASSET_PATHS}
     sizes |= dict.fromkeys(MODE_PATHS + [f"{path}/rewritten" for path in owned], REWRITTEN_SIZE)
@@ -57,19 +62,25 @@ def create_tree(root: Path, record_directory: Path, node: int, client_count: int
     operations += [calls.change_mode(path, 0o600) for path in MODE_PATHS]
     for client in range(client_count):
         operations += [calls.create_exclusive(f"sizes/{client}"),
-                       calls.extend_file(f"sizes/{client}", 1, os.O_WRONLY, truncates=True)]
+                       calls.extend_file(f"sizes/{client}", 1, os.O_WRONLY, truncates=True),
+                       calls.set_link_count(f"owned/{client}/rewritten",
+                                            f"links/{client}.permanent", 2, creates=True)]
     assert not any(operation.error for operation in operations), "cannot create the initial tree"
 
 
 class Client:
-    def __init__(self, calls: FileCalls, index: int, client_count: int) -> None:
-        self._calls = calls
+    def __init__(self, recorder: Recorder, index: int, node_count: int, client_count: int) -> None:
+        self._calls = FileCalls(recorder)
+        self._descriptor_calls = DescriptorCalls(recorder)
         self._index = index
+        self._node_count = node_count
         self._client_count = client_count
         self._random = random.Random()
         self._own_directory = f"owned/{index}"
         self._created_shots: set[str] = set()
-        self._open_files: list[tuple[float, str, int, str, float]] = []
+        self._deferred_calls: list[tuple[float, Callable[[], object]]] = []  # With their times.
+        self._resized_contents: bytes | None = None  # None if they are unknown.
+        self._last_growth_second = 0
         self._last_size = 0
         self._next_quiet_time = self._draw_quiet_time()
         self._step_weights = {
@@ -78,18 +89,27 @@ class Client:
             self._read_quiet_names: 14, self._hold_file_open: 1, self._use_mode: 4,
             self._race_for_name: 5, self._append_line: 2, self._read_log: 1,
             self._read_owned_names: 6, self._rewrite_file: 1, self._use_size: 8,
-            self._use_watched_name: 8}
+            self._use_watched_name: 8, self._flush_frame: 4, self._use_xattr: 4,
+            self._use_locked_log: 4, self._use_hard_link: 3, self._use_resized_file: 4}
 
     def run_step(self) -> None:
         now = time.time()
-        for due in [item for item in self._open_files if item[0] < now]:
-            self._open_files.remove(due)
-            self._calls.read_open_file(*due[1:])
+        for due in [item for item in self._deferred_calls if item[0] < now]:
+            self._deferred_calls.remove(due)
+            due[1]()
+        if int(now) > self._last_growth_second:
+            self._use_growing_file(int(now))
         if now > self._next_quiet_time:
             self._next_quiet_time = self._draw_quiet_time()
             self._change_name(self._random.choice(QUIET_PATHS))
             self._move_directory()
         self._random.choices(*zip(*self._step_weights.items()))[0]()
+
+    def close_lock_descriptors(self) -> None:
+        self._descriptor_calls.close_lock_descriptors()
+
+    def _defer_call(self, call: Callable[[], object], max_delay: float = 8) -> None:
+        self._deferred_calls.append((time.time() + self._random.uniform(0, max_delay), call))
 
     def _draw_quiet_time(self) -> float:
         mean_interval = QUIET_CHANGE_INTERVAL * self._client_count
@@ -108,13 +128,25 @@ class Client:
     def _draw_shot(self, age: int = 0) -> str:
         return f"frames/{self._get_period(age)}.{self._random.randrange(SHOTS_PER_PERIOD)}"
 
-    def _publish_frame(self) -> None:
+    def _prepare_frame_path(self) -> str | None:
+        """Returns a new path, or None if its directory cannot be created."""
         shot = self._draw_shot()
         if shot not in self._created_shots:
             if self._calls.create_directory(shot).error not in (None, "EEXIST"):
-                return
+                return None
             self._created_shots.add(shot)
-        path, version = f"{shot}/{self._draw_name()}", self._draw_version()
+        return f"{shot}/{self._draw_name()}"
+
+    def _flush_frame(self) -> None:
+        """The file stays open, so that its durability at a fault depends on the flush alone."""
+        if path := self._prepare_frame_path():
+            self._defer_call(self._descriptor_calls.flush_file(
+                path, self._draw_version(), uses_mapping=self._random.random() < 0.5))
+
+    def _publish_frame(self) -> None:
+        path, version = self._prepare_frame_path(), self._draw_version()
+        if path is None:
+            return
         if self._random.random() < 0.5:
             self._calls.publish_file(path, version)
         elif not self._calls.publish_file(f"{path}.tmp", version).error:
@@ -137,7 +169,7 @@ class Client:
     def _read_asset(self) -> None:
         path = ASSET_PATHS[int(len(ASSET_PATHS) * self._random.random() ** 3)]
         self._calls.stat_path(f"{path}.absent")
-        self._calls.read_file(path)
+        (self._calls.read_mapping if self._random.random() < 0.2 else self._calls.read_file)(path)
 
     def _change_name(self, path: str) -> None:
         call = operator.call if path in HOT_PATHS else call_starved
@@ -150,7 +182,10 @@ class Client:
             call(self._calls.rename_path, source, path, version)
 
     def _read_name(self, path: str) -> None:
-        self._random.choice([self._calls.stat_path, self._calls.read_file])(path)
+        readers = [self._calls.stat_path, self._calls.read_file]
+        if not path.endswith("rewritten"):
+            readers.append(self._calls.read_mapping)
+        self._random.choice(readers)(path)
 
     def _change_hot_name(self) -> None:
         self._change_name(self._random.choice(HOT_PATHS))
@@ -168,8 +203,8 @@ class Client:
     def _hold_file_open(self) -> None:
         path, open_time = self._random.choice(HOT_PATHS + QUIET_PATHS), time.time()
         if opened := self._calls.open_file(path):
-            self._open_files.append(
-                (open_time + self._random.uniform(0, 8), path, *opened, open_time))
+            self._defer_call(
+                functools.partial(self._calls.read_open_file, path, *opened, open_time))
 
     def _use_mode(self) -> None:
         path = self._random.choice(MODE_PATHS)
@@ -178,6 +213,16 @@ class Client:
             call(self._calls.change_mode, path, 0o600 | self._random.randrange(0o200))
         else:
             self._calls.stat_path(path)
+
+    def _use_xattr(self) -> None:
+        path, draw = self._random.choice(MODE_PATHS), self._random.random()
+        if draw < 0.1:
+            size = self._random.choice([50, 2000, 60_000])
+            self._calls.set_xattr(path, create_version(self._random, size))
+        elif draw < 0.13:
+            self._calls.remove_xattr(path)
+        else:
+            self._calls.get_xattr(path)
 
     def _get_turn_owner(self) -> int:
         return int(time.time()) % self._client_count
@@ -212,10 +257,76 @@ class Client:
     def _read_log(self) -> None:
         self._calls.read_log(f"logs/{self._get_period(self._random.randint(0, 1))}")
 
+    def _use_locked_log(self) -> None:
+        path = f"logs/{self._get_period()}{self._random.choice(list(LOCK_FUNCTIONS))}"
+        if self._random.random() < 0.6:
+            self._descriptor_calls.append_under_lock(path, f"{self._draw_name()}...")
+        else:
+            self._descriptor_calls.read_under_lock(path)
+
     def _rewrite_file(self) -> None:
-        self._calls.rewrite_file(f"{self._own_directory}/rewritten",
-                                 create_version(self._random, REWRITTEN_SIZE),
-                                 truncates=self._random.random() < 0.5)
+        path = f"{self._own_directory}/rewritten"
+        version = create_version(self._random, REWRITTEN_SIZE)
+        if self._random.random() < 0.3:
+            self._defer_call(self._descriptor_calls.flush_file(path, version, uses_mapping=True),
+                             max_delay=0.5)
+        else:
+            self._calls.rewrite_file(path, version, truncates=self._random.random() < 0.5)
+
+    def _use_hard_link(self) -> None:
+        if self._random.random() < 0.2:
+            creates = self._random.random() < 0.5
+            self._calls.set_link_count(f"{self._own_directory}/rewritten",
+                                       f"links/{self._index}.temporary", 2 + creates, creates)
+            return
+        owner = self._random.randrange(self._client_count)
+        self._calls.stat_path(f"links/{owner}.temporary")
+        self._calls.stat_path(f"owned/{owner}/rewritten")
+        self._calls.read_file(f"owned/{owner}/rewritten", hard_link=f"links/{owner}.permanent")
+
+    def _use_resized_file(self) -> None:
+        owner = self._get_turn_owner()
+        path = f"resized/{owner}"
+        if owner != self._index or self._random.random() < 0.3:
+            self._random.choice([self._calls.stat_path, self._calls.read_digest])(path)
+        elif self._resized_contents is None or self._random.random() < 0.2:
+            self._replace_resized_file(path)
+        else:
+            self._resize_file(path, self._resized_contents)
+
+    def _replace_resized_file(self, path: str) -> None:
+        source, version = f"temporary/{self._draw_name()}", self._draw_version()
+        contents = generate_contents(version)
+        has_failed = (self._calls.publish_file(source, version).error
+                      or self._calls.rename_path(source, path, compute_digest(contents)).error)
+        self._resized_contents = None if has_failed else contents
+
+    def _resize_file(self, path: str, contents: bytes) -> None:
+        offset = self._random.randint(len(contents) // 2, len(contents) * 3 // 2)
+        call = call_starved if self._random.random() < 0.3 else operator.call
+        if offset < len(contents) and self._random.random() < 0.4:
+            size = self._random.randint(1, len(contents) - offset)
+            contents = contents[:offset] + bytes(size) + contents[offset + size:]
+            operation = call(self._calls.punch_hole, path, offset, size, contents)
+        else:
+            contents = contents[:offset].ljust(offset, b"\0")
+            operation = call(self._calls.truncate_file, path, contents)
+        self._resized_contents = None if operation.error else contents
+
+    def _use_growing_file(self, second: int) -> None:
+        """All clients derive the same roles from `second`."""
+        roles, path = random.Random(second), f"growing/{second}"
+        distance = (self._index - roles.randrange(self._client_count)) % self._client_count
+        follower_distances = roles.choice([[self._node_count], [1], [self._node_count, 1]])
+        if distance == 0:
+            flags = roles.choice([os.O_WRONLY, os.O_WRONLY | os.O_APPEND, os.O_RDWR])
+            self._descriptor_calls.grow_file(
+                path, create_version(self._random, GROWING_FILE_SIZE), flags)
+        elif distance in follower_distances:
+            if (read_again := self._descriptor_calls.follow_file(path)) is None:
+                return  # The next step tries again.
+            self._defer_call(read_again, max_delay=0.5)
+        self._last_growth_second = second
 
     def _move_directory(self) -> None:
         paths = [f"{self._own_directory}/{name}" for name in MOVING_DIRECTORY_NAMES]
@@ -237,65 +348,3 @@ class Client:
             self._calls.stat_path(f"{directory}/{name}")
         self._read_name(f"{directory}/{self._random.choice(['rewritten', 'rewritten', 'link'])}")
         self._calls.read_link(f"{directory}/symlink")
-
-
-def enter_directory(root: Path) -> bool:
-    """Returns whether the working directory is now `root`, on a mount whose node is running."""
-    try:
-        os.chdir(root)
-        os.statvfs(".")
-    except OSError:
-        return False
-    return True
-
-
-def run_client(root: Path, record_directory: Path, node: int, index: int, client_count: int,
-               is_finished: Callable[[], bool]) -> None:
-    recorder = Recorder(record_directory, node)
-    client = Client(FileCalls(recorder), index, client_count)
-    while not is_finished():
-        if not enter_directory(root):
-            time.sleep(0.1)
-            continue
-        recorder.is_disconnected = False
-        while not recorder.is_disconnected and not is_finished():
-            client.run_step()
-
-
-def verify_tree(root: Path, record_directory: Path, node: int, node_count: int) -> None:
-    """Records a listing of every directory, and this node's share of the reads of every file."""
-    calls = FileCalls(Recorder(record_directory, node))
-    os.chdir(root)
-    directories, file_count = ["."], 0
-    for directory in directories:
-        calls.list_directory(directory)
-        for entry in sorted(os.scandir(directory), key=lambda entry: entry.name):
-            path = os.path.normpath(entry.path)
-            if entry.is_dir(follow_symlinks=False):
-                directories.append(path)
-                continue
-            file_count += 1
-            if entry.is_symlink():
-                calls.read_link(path)
-            elif directory == "logs":
-                calls.read_log(path)
-            elif directory == "sizes":
-                calls.stat_path(path)
-            elif directory != "exclusive" and (
-                    file_count % node_count == node or not directory.startswith("frames")):
-                calls.read_file(path)
-                calls.stat_path(path)
-
-
-def start_process(function: Callable[..., None], *arguments: object) -> multiprocessing.Process:
-    process = multiprocessing.Process(target=function, args=arguments, daemon=True)
-    process.start()
-    return process
-
-
-def join_processes(processes: list[multiprocessing.Process], timeout: float) -> None:
-    deadline = time.monotonic() + timeout
-    for process in processes:
-        process.join(max(0.0, deadline - time.monotonic()))
-        assert process.exitcode is not None, f"process {process.pid} is stalled after {timeout} s"
-        assert process.exitcode == 0, f"process {process.pid} has exit code {process.exitcode}"

@@ -1,0 +1,79 @@
+"""The processes that run the workload on a mount, and read its results back."""
+
+import multiprocessing
+import os
+import time
+from collections.abc import Callable
+from pathlib import Path
+
+from .file_calls import FileCalls
+from .history import Recorder
+from .workload import Client
+
+
+def enter_directory(root: Path) -> bool:
+    """Returns whether the working directory is now `root`, on a mount whose node is running."""
+    try:
+        os.chdir(root)
+        os.statvfs(".")
+    except OSError:
+        return False
+    return True
+
+
+def run_client(root: Path, record_directory: Path, index: int, node_count: int, client_count: int,
+               is_finished: Callable[[], bool]) -> None:
+    """Client `index` runs on node `index % node_count`."""
+    recorder = Recorder(record_directory, index % node_count)
+    client = Client(recorder, index, node_count, client_count)
+    while not is_finished():
+        if not enter_directory(root):
+            time.sleep(0.1)
+            continue
+        recorder.is_disconnected = False
+        while not recorder.is_disconnected and not is_finished():
+            client.run_step()
+        client.close_lock_descriptors()
+
+
+def verify_tree(root: Path, record_directory: Path, node: int, node_count: int) -> None:
+    """Records a listing of every directory, and this node's share of the reads of every file."""
+    calls = FileCalls(Recorder(record_directory, node))
+    os.chdir(root)
+    directories, file_count = ["."], 0
+    for directory in directories:
+        calls.list_directory(directory)
+        for entry in sorted(os.scandir(directory), key=lambda entry: entry.name):
+            path = os.path.normpath(entry.path)
+            if entry.is_dir(follow_symlinks=False):
+                directories.append(path)
+                continue
+            file_count += 1
+            if directory == "modes":
+                calls.get_xattr(path)
+            if entry.is_symlink():
+                calls.read_link(path)
+            elif directory == "logs":
+                calls.read_log(path)
+            elif directory in ("sizes", "links"):
+                calls.stat_path(path)
+            elif directory == "resized":
+                calls.read_digest(path)
+            elif directory != "exclusive" and (
+                    file_count % node_count == node or not directory.startswith("frames")):
+                calls.read_file(path)
+                calls.stat_path(path)
+
+
+def start_process(function: Callable[..., None], *arguments: object) -> multiprocessing.Process:
+    process = multiprocessing.Process(target=function, args=arguments, daemon=True)
+    process.start()
+    return process
+
+
+def join_processes(processes: list[multiprocessing.Process], timeout: float) -> None:
+    deadline = time.monotonic() + timeout
+    for process in processes:
+        process.join(max(0.0, deadline - time.monotonic()))
+        assert process.exitcode is not None, f"process {process.pid} is stalled after {timeout} s"
+        assert process.exitcode == 0, f"process {process.pid} has exit code {process.exitcode}"
