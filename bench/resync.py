@@ -23,8 +23,8 @@ import tomllib
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from support import (MIB, WUTONG, Report, get_metric, print_report, run_command, run_wutong,
-                     start_local_cluster)
+from support import (MIB, WUTONG, Report, get_config_path, get_metric, print_report, run_command,
+                     run_wutong, start_local_cluster)
 
 FILE_BYTES = 64 * MIB
 READ_BYTES = 128 << 10
@@ -208,7 +208,7 @@ def run_locally(options: argparse.Namespace) -> None:
     with (start_local_cluster(options.directory, 5, settings) as mounts,
           ThreadPoolExecutor() as executor):
         list(executor.map(populate_files, mounts[:4], [options.mib * MIB] * 4))
-        config_path = options.directory / "node/3/wutong.toml"
+        config_path = get_config_path(options.directory, 3)
         control_path = options.directory / "control"
         control_path.write_bytes(random.randbytes(FILE_BYTES))
         for _ in range(options.repetitions):

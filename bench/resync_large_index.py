@@ -11,7 +11,7 @@ import time
 from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
-from support import (MIB, get_metric, get_resident_mib, print_report, run_wutong,
+from support import (MIB, get_config_path, get_metric, get_resident_mib, print_report, run_wutong,
                      start_local_cluster, wait_for_health)
 
 ROW_BYTES = 160
@@ -28,7 +28,7 @@ def write_sparse_file(path: Path) -> None:
 
 
 def measure_return(directory: Path, **labels: object) -> None:
-    config_path = directory / "node/2/wutong.toml"
+    config_path = get_config_path(directory, 2)
     start_time = time.monotonic()
     run_wutong("node", "start", "--config", config_path)
     wait_for_health(config_path)
@@ -44,7 +44,7 @@ def main() -> None:
     parser.add_argument("directory", type=Path, help="must not exist; is removed afterwards")
     parser.add_argument("--entries", type=int, default=3_000_000, help="per node; 1 MiB each")
     options = parser.parse_args()
-    config_path = options.directory / "node/2/wutong.toml"
+    config_path = get_config_path(options.directory, 2)
     with start_local_cluster(options.directory, 3, []) as mounts:
         # Each node stores two thirds of the blocks.
         file_count = options.entries * 3 // 2 // BLOCKS_PER_FILE

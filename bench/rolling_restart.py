@@ -11,7 +11,8 @@ import subprocess
 import time
 from pathlib import Path
 
-from support import WUTONG, format_mounts, print_report, run_wutong, start_local_cluster
+from support import (WUTONG, format_mounts, get_config_path, print_report, run_wutong,
+                     start_local_cluster)
 
 SECONDS_PER_NODE = 5
 
@@ -32,8 +33,7 @@ def main() -> None:
             start_time = time.monotonic()
             for index in range(count):
                 time.sleep(max(0, start_time + 2 + SECONDS_PER_NODE * index - time.monotonic()))
-                run_wutong("node", "stop", "--config",
-                           options.directory / f"node/{index}/wutong.toml")
+                run_wutong("node", "stop", "--config", get_config_path(options.directory, index))
                 run_wutong("local", "start", options.directory, index)
             if load.poll() is not None:
                 raise SystemExit("the load ended before the last restart")

@@ -49,6 +49,10 @@ def list_mounts(cluster: Path, node_count: int) -> list[Path]:
     return [cluster / "mnt" / str(index) for index in range(node_count)]
 
 
+def get_config_path(cluster: Path, index: int) -> Path:
+    return cluster / f"node/{index}/wutong.toml"
+
+
 def format_mounts(mounts: list[Path]) -> str:
     """Returns the mount list of `wutong bench`."""
     return ",".join(map(str, mounts))

@@ -1,5 +1,6 @@
 """Controls a cluster through the `wutong` command, as an operator would."""
 
+import contextlib
 import json
 import os
 import pty
@@ -8,6 +9,7 @@ import signal
 import socket
 import subprocess
 import time
+import tomllib
 from pathlib import Path
 
 WUTONG = Path(os.environ.get("WUTONG_BINARY", Path(__file__).parents[1] / "build/wutong"))
@@ -63,15 +65,16 @@ class LocalCluster:
         self.directory = directory
         self.node_count = node_count
         self.mounts = [directory / "mnt" / str(index) for index in range(node_count)]
-        self._up_arguments = ["--nodes", node_count, "--disk-size", disk_size]
-        for key, value in {"disk_prewrite_size": "0", **(settings or {})}.items():
-            self._up_arguments += ["--set", f"{key}={json.dumps(value)}"]
+        self._disk_size = disk_size
+        self._settings = [f"{key}={json.dumps(value)}"
+                          for key, value in {"disk_prewrite_size": "0", **(settings or {})}.items()]
 
     def start(self, *settings):
         """Starts every node that is not running, and waits until the cluster is healthy."""
-        for setting in settings:
-            self._up_arguments += ["--set", setting]
-        return run_wutong("local", "up", self.directory, *self._up_arguments)
+        self._settings += settings
+        return run_wutong("local", "up", self.directory, "--nodes", self.node_count,
+                          "--disk-size", self._disk_size,
+                          *(f"--set={setting}" for setting in self._settings))
 
     def stop(self):
         run_wutong("local", "down", self.directory)
@@ -79,8 +82,18 @@ class LocalCluster:
     def start_node(self, index):
         run_wutong("local", "start", self.directory, index)
 
+    def get_node_directory(self, index):
+        return self.directory / "node" / str(index)
+
     def get_config_path(self, index):
-        return self.directory / "node" / str(index) / "wutong.toml"
+        return self.get_node_directory(index) / "wutong.toml"
+
+    def get_address(self, index):
+        host, port = tomllib.loads(self.get_config_path(index).read_text())["address"].split(":")
+        return host, int(port)
+
+    def read_log(self, index):
+        return (self.get_node_directory(index) / "log").read_text()
 
     def launch_nodes(self, *indexes):
         """Starts the nodes without waiting until their mounts answer."""
@@ -96,6 +109,15 @@ class LocalCluster:
         for index in indexes:
             shutil.rmtree(self.get_data_directory(index))
 
+    def back_up_node(self, index):
+        """Copies all that the node stores. It must not be running."""
+        subprocess.run(["cp", "-a", "--sparse=always", self.get_data_directory(index),
+                        self.get_node_directory(index) / "backup"], check=True)
+
+    def restore_node(self, index):
+        """Gives an erased node the copy of `back_up_node`."""
+        (self.get_node_directory(index) / "backup").rename(self.get_data_directory(index))
+
     def remove_node(self, index):
         """Removes a node that is down, as soon as its log is recovered."""
         wait_until(lambda: run_wutong("node", "remove", f"node{index}", self.mounts[0],
@@ -103,17 +125,17 @@ class LocalCluster:
 
     def get_node(self, index):
         """Returns the node's entry in the status."""
-        return next(node for node in self.get_status()["nodes"] if node["name"] == f"node{index}")
+        return self.get_node_statuses()[index]
 
     def check_file_system(self, index=0):
         result = run_wutong("fsck", "--data", self.mounts[index], check=False)
         assert result.returncode == 0, result.stdout + result.stderr
 
     def get_pid(self, index):
-        return int((self.directory / "node" / str(index) / "pid").read_text())
+        return int((self.get_node_directory(index) / "pid").read_text())
 
     def get_data_directory(self, index):
-        return self.directory / "node" / str(index) / "data"
+        return self.get_node_directory(index) / "data"
 
     def is_node_running(self, index):
         try:
@@ -123,14 +145,17 @@ class LocalCluster:
         except (FileNotFoundError, ProcessLookupError, ValueError):
             return False
 
-    def is_node_ready(self, index):
-        """Whether the node has joined and, if it is a controller, its etcd member votes."""
+    def send_admin_request(self, index, request):
         with socket.socket(socket.AF_UNIX) as connection:
             connection.settimeout(30)
-            connection.connect(str(self.directory / f"node/{index}/admin.sock"))
-            connection.sendall(b'{"command": "ping"}')
+            connection.connect(str(self.get_node_directory(index) / "admin.sock"))
+            connection.sendall(request)
             connection.shutdown(socket.SHUT_WR)
-            return json.load(connection.makefile())["result"]["is_ready"]
+            return json.loads(connection.makefile().readline())
+
+    def is_node_ready(self, index):
+        """Whether the node has joined and, if it is a controller, its etcd member votes."""
+        return self.send_admin_request(index, b'{"command": "ping"}')["result"]["is_ready"]
 
     def kill_nodes(self, *indexes):
         pids = [self.get_pid(index) for index in indexes]
@@ -144,11 +169,28 @@ class LocalCluster:
     def resume_node(self, index):
         os.kill(self.get_pid(index), signal.SIGCONT)
 
+    @contextlib.contextmanager
+    def keep_nodes_paused(self, *indexes):
+        for index in indexes:
+            self.pause_node(index)
+        try:
+            yield
+        finally:
+            for index in indexes:
+                self.resume_node(index)
+
     def get_status(self, index=0):
         return json.loads(run_wutong("status", self.mounts[index], "--json").stdout)
 
     def get_metrics(self, index):
         return json.loads(run_wutong("stats", self.mounts[index], "--json").stdout)
+
+    def measure_counters(self, index, action):
+        """Returns how much each metric of node `index` grew during `action`."""
+        before = self.get_metrics(index)
+        action()
+        return {name: value - before.get(name, 0)
+                for name, value in self.get_metrics(index).items()}
 
     def get_web_url(self, index):
         return self.get_status(index)["this_node"]["web_url"]

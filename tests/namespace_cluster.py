@@ -5,7 +5,8 @@ import os
 import signal
 from pathlib import Path
 
-from local_cluster import WUTONG, LocalCluster, is_process_running, run_wutong, wait_until
+import local_cluster
+from local_cluster import LocalCluster, is_process_running, run_wutong, wait_until
 from network_namespace import NetworkNamespace, Switch
 
 
@@ -16,9 +17,8 @@ def get_host(index):
 class NamespaceCluster(LocalCluster):
     """Set up as in docs/deployment.md, in the directory layout of `wutong local`."""
 
-    def __init__(self, directory, node_count, disk_size="2G"):
-        super().__init__(directory, node_count)
-        self._disk_size = disk_size
+    def __init__(self, directory, node_count, disk_size="2G", settings=None):
+        super().__init__(directory, node_count, disk_size, settings)
         self._switch = Switch()
         self._namespaces = [NetworkNamespace() for _ in range(node_count)]
         for index, namespace in enumerate(self._namespaces):
@@ -76,13 +76,16 @@ class NamespaceCluster(LocalCluster):
 
     def _run_on_node(self, index, *arguments, input=None):
         return self._namespaces[index].run_command(
-            WUTONG, *arguments, "--config", self.get_config_path(index), input=input)
+            local_cluster.WUTONG, *arguments, "--config", self.get_config_path(index), input=input)
 
     def _configure_node(self, index):
         options = ["--address", get_host(index), "--name", f"node{index}", "--disk-size",
-                   self._disk_size, "--mount", self.mounts[index], "--set", "disk_prewrite_size=0",
+                   self._disk_size, "--mount", self.mounts[index],
                    "--set", f"data_directory={self.get_data_directory(index)}",
-                   "--set", f"runtime_directory={self.get_config_path(index).parent}"]
+                   "--set", f"runtime_directory={self.get_node_directory(index)}"]
+        for setting in self._settings:
+            if not setting[0].isdigit() or setting.startswith(f"{index}:"):
+                options += ["--set", setting.removeprefix(f"{index}:")]
         if index == 0:
             self._run_on_node(0, "init", *options)
         else:

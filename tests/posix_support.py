@@ -1,11 +1,9 @@
-"""System calls, commands and processes for the tests on real mounts."""
+"""System calls and commands for the tests on real mounts."""
 
 import ctypes
 import os
-import select
 import struct
 import subprocess
-import sys
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -59,6 +57,12 @@ def get_errno(function, *arguments, **options):
     return 0
 
 
+def write_without_closing(path, contents):
+    descriptor = os.open(path, os.O_CREAT | os.O_WRONLY)
+    assert os.write(descriptor, contents) == len(contents)
+    return descriptor
+
+
 def call_libc(name, *arguments):
     if getattr(libc, name)(*arguments) != 0:
         raise OSError(ctypes.get_errno(), name)
@@ -72,45 +76,6 @@ def allocate_range(descriptor, mode, offset, size):
     call_libc("fallocate", descriptor, mode, ctypes.c_int64(offset), ctypes.c_int64(size))
 
 
-class RemoteInterpreter:
-    """A Python process with `file` open on `path`. It has its own locks, and can stall or die."""
-
-    SOURCE = """
-import errno, fcntl, os, signal, struct, sys
-def raise_interrupted(*_):
-    raise OSError(errno.EINTR, "interrupted")
-signal.signal(signal.SIGUSR1, raise_interrupted)
-path = sys.argv[1]
-file = open(path, sys.argv[2], buffering=0)
-print("ready", flush=True)
-for line in sys.stdin:
-    try:
-        print(repr(eval(line)), flush=True)
-    except OSError as error:
-        print(errno.errorcode[error.errno], flush=True)
-"""
-
-    def __init__(self, path, mode="r+b"):
-        self.process = subprocess.Popen([sys.executable, "-c", self.SOURCE, path, mode],
-                                        stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0)
-        assert self.read_result() == "ready"
-
-    def __enter__(self):
-        return self
-
-    def __exit__(self, *_):
-        self.process.kill()
-        self.process.wait(60)
-
-    def send_expression(self, expression):
-        self.process.stdin.write(f"{expression}\n".encode())
-
-    def read_result(self, timeout=60):
-        """Returns the repr() of the value, the name of the errno, or None after `timeout`."""
-        if not select.select([self.process.stdout], [], [], timeout)[0]:
-            return None
-        return self.process.stdout.readline().decode().strip()
-
-    def evaluate_expression(self, expression):
-        self.send_expression(expression)
-        return self.read_result()
+def cache_name(path):
+    """Looks `path` up often enough for the kernel to cache it. Returns whether it exists."""
+    return [path.exists() for _ in range(5)][-1]

@@ -65,14 +65,9 @@ class StarvedCaller:
 
     def start_call(self, statement, cluster, paused_nodes, seconds):
         """Starves the caller for `seconds` from the first request that `paused_nodes` stall."""
-        for index in paused_nodes:
-            cluster.pause_node(index)
-        try:
+        with cluster.keep_nodes_paused(*paused_nodes):
             self._caller.stdin.write(f"{statement}\n".encode())
             time.sleep(0.05)  # For the earlier requests of the same call.
             wait_until(lambda: is_waiting_for_reply(self._caller.pid))
             self._hog.stdin.write(f"{seconds}\n".encode())
             self._hog.stdout.readline()
-        finally:
-            for index in paused_nodes:
-                cluster.resume_node(index)

@@ -1,4 +1,4 @@
-"""Serves the web page with the status of a made-up cluster of 600 nodes."""
+"""Serves the web page with the status of a synthetic cluster of 600 nodes."""
 
 import json
 import random

@@ -1,13 +1,10 @@
 """What a client without the credentials, or an ordinary user of a node, can do."""
 
 import http.client
-import json
 import os
 import shutil
-import socket
 import ssl
 import tempfile
-import tomllib
 
 import pytest
 
@@ -24,13 +21,12 @@ print(connection.recv(4096))
 
 
 def request_etcd_version(cluster, port_offset, context):
-    config = tomllib.loads(cluster.get_config_path(0).read_text())
-    host, port = config["address"].split(":")
+    host, port = cluster.get_address(0)
     if context:
-        connection = http.client.HTTPSConnection(host, int(port) + port_offset, timeout=10,
+        connection = http.client.HTTPSConnection(host, port + port_offset, timeout=10,
                                                  context=context)
     else:
-        connection = http.client.HTTPConnection(host, int(port) + port_offset, timeout=10)
+        connection = http.client.HTTPConnection(host, port + port_offset, timeout=10)
     connection.request("GET", "/version")
     return b"etcdserver" in connection.getresponse().read()
 
@@ -62,7 +58,8 @@ def test_ordinary_user_can_only_query(cluster):
     program = shutil.copy(WUTONG, cluster.directory)
     config_path = cluster.get_config_path(0)
 
-    assert "ok" in run_as_user(NOBODY, program, "status", cluster.mounts[0]).stdout
+    status = run_as_user(NOBODY, program, "status", cluster.mounts[0])
+    assert status.stdout.split()[:2] == ["health", "ok"]
     for arguments, expected_message in [
         ([program, "umount", cluster.mounts[0]], "permission denied"),
         ([program, "node", "drain", "node1", cluster.mounts[0]], "permission denied"),
@@ -85,12 +82,7 @@ def test_admin_socket_refuses_malformed_requests(cluster):
         (b'{"command": "absent"}', "unknown command"),
         (b"[" * (512 * 1024 + 1), "longer than"),
     ]:
-        with socket.socket(socket.AF_UNIX) as connection:
-            connection.settimeout(30)
-            connection.connect(str(cluster.directory / "node/0/admin.sock"))
-            connection.sendall(request)
-            connection.shutdown(socket.SHUT_WR)
-            assert expected_message in json.loads(connection.recv(4096))["error"]
+        assert expected_message in cluster.send_admin_request(0, request)["error"]
     assert cluster.get_status()["health"] == "ok"
 
 
@@ -98,8 +90,7 @@ def test_node_refuses_disk_of_another_cluster(create_cluster):
     cluster, other_cluster = create_cluster(2), create_cluster(2)
     files_directory = other_cluster.get_data_directory(1)
     other_cluster.stop()
-    cluster.kill_nodes(1)
-    shutil.rmtree(cluster.get_data_directory(1))
+    cluster.erase_nodes(1)
     cluster.get_data_directory(1).symlink_to(files_directory)
     modify_time = (files_directory / "disk").stat().st_mtime_ns
 

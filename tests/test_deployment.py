@@ -5,8 +5,6 @@ import os
 import random
 import shutil
 import signal
-import tempfile
-from pathlib import Path
 
 import pytest
 
@@ -62,17 +60,15 @@ class Machine:
 
 
 @pytest.fixture
-def machines():
-    root = Path(tempfile.mkdtemp(prefix="wutong-test-", dir="/var/tmp"))
+def machines(local_directory):
     subnet = f"127.{random.randint(1, 254)}.{random.randint(1, 254)}"
-    machines = [Machine(root / name, name, f"{subnet}.{index + 1}")
+    machines = [Machine(local_directory / name, name, f"{subnet}.{index + 1}")
                 for index, name in enumerate("abcde")]
     yield machines
     for machine in machines:
         machine.kill_node()
-    for path in sorted(root.glob("*/run/log")):
+    for path in sorted(local_directory.glob("*/run/log")):
         print(f"--- {path}", path.read_text(errors="replace"), sep="\n")
-    shutil.rmtree(root)
 
 
 def create_three_node_cluster(machines):
@@ -132,7 +128,7 @@ def test_node_unmounts_mounts_and_restarts(machines):
     other_mount = a.directory / "with space, comma"
     a.run_command("mount", other_mount)
     verify_files(other_mount, files)
-    assert "ok" in run_wutong("status", other_mount).stdout
+    assert run_wutong("status", other_mount).stdout.split()[:2] == ["health", "ok"]
 
     a.run_command("node", "stop")
     with pytest.raises(OSError, match="not connected"):

@@ -1,11 +1,11 @@
 """What programs see when a node crashes, freezes, is cut off or stalls under them."""
 
 import os
-import shutil
 import subprocess
 
 from local_cluster import publish_files, run_wutong, verify_files, wait_until
-from posix_support import MIB, RemoteInterpreter, run_command
+from posix_support import MIB, run_command
+from remote_interpreter import RemoteInterpreter
 
 
 def test_02_renamed_file_survives_crash_without_fsync(cluster):
@@ -43,12 +43,9 @@ def test_13_frozen_lock_holder_gets_error_and_overwrites_nothing(cluster):
           RemoteInterpreter(cluster.mounts[1] / "file") as successor):
         assert late_writer.evaluate_expression("fcntl.lockf(file, fcntl.LOCK_EX)") == "None"
         assert late_writer.evaluate_expression("file.write(b'aaa')") == "3"
-        cluster.pause_node(0)
-        try:
+        with cluster.keep_nodes_paused(0):
             assert successor.evaluate_expression("fcntl.lockf(file, fcntl.LOCK_EX)") == "None"
             assert successor.evaluate_expression("file.write(b'bbb'), file.close()") == "(3, None)"
-        finally:
-            cluster.resume_node(0)
         for expression in ("file.write(b'a')", "os.pread(file.fileno(), 3, 0)", "file.close()"):
             assert late_writer.evaluate_expression(expression) == "EIO"
     assert [(mount / "file").read_bytes() for mount in cluster.mounts] == [b"bbb"] * 3
@@ -70,24 +67,18 @@ def test_15_stalled_writer_can_be_killed_and_mount_removed(cluster):
     path = cluster.mounts[0] / "cache"
     writer = subprocess.Popen(["dd", "if=/dev/zero", f"of={path}", "bs=1M", "count=1500"])
     wait_until(lambda: path.exists() and path.stat().st_size > 0)
-    for index in (1, 2):
-        cluster.pause_node(index)
-    try:
+    with cluster.keep_nodes_paused(1, 2):
         wait_until(lambda: cluster.get_status()["health"] != "ok")
         assert writer.poll() is None
         writer.kill()
         writer.wait(20)
         unmount_command = ["umount", "-f", "-c"] if os.geteuid() == 0 else ["fusermount3", "-uz"]
         run_command(*unmount_command, cluster.mounts[0], timeout=20)
-    finally:
-        for index in (1, 2):
-            cluster.resume_node(index)
 
 
 def test_21_repair_survives_restart_of_source_and_target(cluster):
     files = publish_files(cluster.mounts[0], "asset", range(4 * MIB, 4 * MIB + 48))
-    cluster.kill_nodes(2)
-    shutil.rmtree(cluster.get_data_directory(2))
+    cluster.erase_nodes(2)
     cluster.start_node(2)
     for index in (0, 2):
         assert cluster.get_status(1)["degraded_group_count"] > 0
@@ -95,7 +86,7 @@ def test_21_repair_survives_restart_of_source_and_target(cluster):
         cluster.start_node(index)
     cluster.wait_for_health(index=1, timeout=180)
     assert cluster.get_status()["degraded_group_count"] == 0
-    run_wutong("fsck", "--data", cluster.mounts[1])
+    cluster.check_file_system(1)
     cluster.kill_nodes(0)  # The writer, which has the first copy of everything.
     verify_files(cluster.mounts[2], files)
 

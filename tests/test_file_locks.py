@@ -9,7 +9,8 @@ import struct
 import pytest
 
 from local_cluster import run_wutong, wait_until
-from posix_support import RemoteInterpreter, run_in_parallel
+from posix_support import run_in_parallel
+from remote_interpreter import RemoteInterpreter
 
 FLOCK_FORMAT = "hhqqi"
 SUCCESS = "None"

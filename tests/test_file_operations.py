@@ -1,24 +1,15 @@
 """File operations that depend on the FUSE adapter's translation, checked through a second mount."""
 
+import ctypes
 import errno
+import mmap
 import os
 import stat
 
-from posix_support import (NOBODY, encode_acl, get_errno, rename_with_flags, requires_root,
-                           run_as_user)
+from posix_support import MIB, get_errno, libc, rename_with_flags, run_in_parallel
 
 RENAME_NOREPLACE = 1
 RENAME_EXCHANGE = 2
-
-
-def encode_nobody_acl(nobody_permissions):
-    """user::rw-, user:nobody:`nobody_permissions`, group::---, mask::rw-, other::---"""
-    return encode_acl((0x01, 6, -1), (0x02, nobody_permissions, NOBODY), (0x04, 0, -1),
-                      (0x10, 6, -1), (0x20, 0, -1))
-
-
-def can_nobody_read(path):
-    return run_as_user(NOBODY, "cat", path).returncode == 0
 
 
 def test_links_special_files_and_rename_flags(cluster):
@@ -65,21 +56,64 @@ def test_extended_attributes(cluster):
     assert os.listxattr(local) == []
 
 
-@requires_root
-def test_acl_change_takes_effect_on_peer_at_once(cluster):
-    local, peer, _ = (mount / "frame" for mount in cluster.mounts)
-    local.touch(0o600)
-    assert not can_nobody_read(peer)
-    os.setxattr(local, "system.posix_acl_access", encode_nobody_acl(4))
-    assert can_nobody_read(peer)
-    os.setxattr(local, "system.posix_acl_access", encode_nobody_acl(0))
-    assert not can_nobody_read(peer)
+def test_writers_on_several_nodes_share_one_file(directories):
+    (directories[0] / "file").touch()
+
+    def write_records(node):
+        with open(directories[node] / "file", "r+b", buffering=0) as file:
+            for index in range(node, 900, 3):
+                os.pwrite(file.fileno(), b"%1001d" % index, 1001 * index)
+
+    run_in_parallel(write_records, range(3))
+    expected = b"".join(b"%1001d" % index for index in range(900))
+    assert all((directory / "file").read_bytes() == expected for directory in directories)
 
 
-@requires_root
-def test_write_by_other_user_clears_set_user_id_bit(cluster):
-    local, peer, _ = (mount / "tool" for mount in cluster.mounts)
-    local.touch()
-    local.chmod(0o4777)
-    assert run_as_user(NOBODY, "sh", "-c", 'echo data >> "$0"', local).returncode == 0
-    assert [stat.S_IMODE(path.stat().st_mode) for path in (local, peer)] == [0o777, 0o777]
+def test_mapping_outlives_descriptor_and_name(directories):
+    contents = os.urandom(3 * MIB)
+    (directories[0] / "scene").write_bytes(contents)
+    with open(directories[1] / "scene", "rb") as file:
+        mapping = mmap.mmap(file.fileno(), 0, flags=mmap.MAP_PRIVATE, prot=mmap.PROT_READ)
+    (directories[0] / "scene").unlink()
+    with mapping:
+        assert mapping[:] == contents
+
+
+def test_copy_file_range_with_huge_length(directories):
+    contents = os.urandom(2 * MIB + 5)
+    (directories[0] / "source").write_bytes(contents)
+    with open(directories[1] / "source") as source, open(directories[1] / "copy", "w") as copy:
+        while os.copy_file_range(source.fileno(), copy.fileno(), (1 << 63) - (1 << 30)):
+            pass
+    assert (directories[2] / "copy").read_bytes() == contents
+
+
+def test_readdir_offset_is_stable_across_nodes_and_growth(directories):
+    class Dirent(ctypes.Structure):
+        _fields_ = [("inode", ctypes.c_uint64), ("next_offset", ctypes.c_int64),
+                    ("size", ctypes.c_uint16), ("type", ctypes.c_uint8),
+                    ("name", ctypes.c_char * 256)]
+
+    def list_from_offset(directory, offset):
+        descriptor = os.open(directory, os.O_RDONLY)
+        os.lseek(descriptor, offset, os.SEEK_SET)
+        buffer = ctypes.create_string_buffer(MIB)
+        entries = []
+        while (size := libc.getdents64(descriptor, buffer, MIB // 2)) > 0:
+            position = 0
+            while position < size:
+                entry = Dirent.from_buffer(buffer, position)
+                entries.append((entry.name, entry.inode, entry.next_offset))
+                position += entry.size
+        os.close(descriptor)
+        return entries
+
+    for index in range(40):
+        (directories[0] / f"old{index}").touch()
+    entries = list_from_offset(directories[0], 0)
+    for index in range(500):  # Stripes the directory.
+        (directories[1] / f"new{index}").touch()
+    resumed = list_from_offset(directories[2], entries[20][2])
+    assert [entry for entry in resumed if entry[0].startswith(b"old")] == entries[21:]
+    assert all(os.stat(bytes(directories[2]) + b"/" + name).st_ino == inode
+               for name, inode, _ in entries)

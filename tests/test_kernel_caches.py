@@ -1,7 +1,6 @@
 """The kernel's caches never show one mount a state that another mount has replaced."""
 
 import contextlib
-import itertools
 import mmap
 import multiprocessing
 import os
@@ -11,43 +10,15 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
+from background_load import keep_creating_files
 from local_cluster import FULL_TIMEOUT_AGE, wait_until
-from posix_support import NOBODY, requires_root
+from posix_support import NOBODY, cache_name, requires_root
 
 
 def create_directory(cluster, name):
     """Returns the new directory's path on each mount."""
     (cluster.mounts[0] / name).mkdir()
     return [mount / name for mount in cluster.mounts]
-
-
-def cache_name(path):
-    """Looks `path` up often enough for the kernel to cache it. Returns whether it exists."""
-    return [path.exists() for _ in range(5)][-1]
-
-
-def count_requests(cluster, index, *opcodes):
-    metrics = cluster.get_metrics(index)
-    return [metrics[f"fuse_{opcode}_requests_total"] for opcode in opcodes]
-
-
-@contextlib.contextmanager
-def keep_creating_files(*directories):
-    """Creates files through each of `directories` for the duration of the block."""
-    stop = threading.Event()
-
-    def create_files(directory):
-        for index in itertools.takewhile(lambda _: not stop.is_set(), itertools.count()):
-            (directory / f"load.{threading.get_ident()}.{index}").touch()
-
-    with ThreadPoolExecutor(len(directories)) as pool:
-        futures = [pool.submit(create_files, directory) for directory in directories]
-        try:
-            yield
-        finally:
-            stop.set()
-        for future in futures:
-            future.result()
 
 
 @pytest.mark.parametrize("idle_seconds,round_count", [(0, 200), (0.03, 10), (FULL_TIMEOUT_AGE, 1)])
@@ -82,13 +53,15 @@ def test_warm_reads_and_misses_are_served_by_the_kernel(cluster):
     (writer / "texture").write_bytes(b"t" * 100000)
     time.sleep(FULL_TIMEOUT_AGE)
     (reader / "texture").read_bytes()
-    before = count_requests(cluster, 1, "read", "lookup")
-    for _ in range(500):
-        assert (reader / "texture").read_bytes() == b"t" * 100000
-        assert not (reader / "absent").exists()
-    after = count_requests(cluster, 1, "read", "lookup")
-    assert after[0] == before[0]
-    assert after[1] - before[1] < 100
+
+    def read_repeatedly():
+        for _ in range(500):
+            assert (reader / "texture").read_bytes() == b"t" * 100000
+            assert not (reader / "absent").exists()
+
+    counters = cluster.measure_counters(1, read_repeatedly)
+    assert counters["fuse_read_requests_total"] == 0
+    assert counters["fuse_lookup_requests_total"] < 100
 
 
 def test_crossed_unlinks_of_cached_names_do_not_deadlock(cluster):

@@ -1,14 +1,11 @@
 """`wutong local`, `status` and `stats`."""
 
 import os
-import shutil
-import signal
-import subprocess
 from pathlib import Path
 
 import pytest
 
-from local_cluster import is_process_running, publish_files, run_wutong, verify_files, wait_until
+from local_cluster import publish_files, run_wutong, verify_files, wait_until
 
 
 def list_processes(directory):
@@ -79,60 +76,11 @@ def test_down_works_after_crash_and_pause_and_ends_only_own_processes(create_clu
     verify_files(cluster.mounts[2], files)
 
 
-def test_closed_files_survive_kill_of_all_nodes(cluster):
-    files = {}
-    for round_index in range(2):
-        for index, mount in enumerate(cluster.mounts):
-            files |= publish_files(mount, f"round{round_index}-node{index}")
-        cluster.kill_nodes(0, 1, 2)
-        cluster.start()
-        for mount in cluster.mounts:
-            assert sorted(os.listdir(mount)) == sorted(files)
-            verify_files(mount, files)
-
-
-@pytest.mark.parametrize("node_count", [2, 3])
-@pytest.mark.parametrize("data_state", ["old", "missing"])
-def test_controller_restarts_with_old_or_missing_data(create_cluster, node_count, data_state):
-    cluster = create_cluster(node_count)
-    data_directory, old_copy = cluster.get_data_directory(0), cluster.directory / "old"
-    files = publish_files(cluster.mounts[0], "before")
-    if data_state == "old":
-        cluster.kill_nodes(0)
-        subprocess.run(["cp", "-a", "--sparse=always", data_directory, old_copy], check=True)
-        cluster.start()
-    files |= publish_files(cluster.mounts[0], "after")
-    cluster.kill_nodes(0)
-    shutil.rmtree(data_directory)
-    if data_state == "old":
-        old_copy.rename(data_directory)
-
-    cluster.start_node(0)
-    cluster.wait_for_health()
-    verify_files(cluster.mounts[0], files)
-    if node_count == 3:
-        cluster.kill_nodes(1)  # Now the quorum and some of the data depend on node 0.
-    files |= publish_files(cluster.mounts[0], "last")
-    verify_files(cluster.mounts[-1], files)
-
-
 def test_status_answers_while_mount_is_stalled(cluster):
     cluster.pause_node(1)
     cluster.wait_for_health("degraded")
     cluster.pause_node(2)
     cluster.wait_for_health("unavailable")
-
-
-def test_sigterm_saves_open_file(cluster):
-    pid = cluster.get_pid(1)
-    descriptor = os.open(cluster.mounts[1] / "open", os.O_WRONLY | os.O_CREAT)
-    os.write(descriptor, b"not closed")
-    os.kill(pid, signal.SIGTERM)
-    wait_until(lambda: not is_process_running(pid))
-    with pytest.raises(OSError):
-        os.close(descriptor)
-    assert "has left" in (cluster.directory / "node/1/log").read_text()
-    assert (cluster.mounts[0] / "open").read_bytes() == b"not closed"
 
 
 def test_nodes_without_disk_or_mount_at_smallest_budget_over_tls(create_cluster):

@@ -27,7 +27,7 @@ def read_runbook(heading):
     return read_blocks("runbooks.md", heading)
 
 
-class Studio:
+class Farm:
     """Machines on one switch, and the files that have been published on their cluster."""
 
     def __init__(self, directory, package):
@@ -95,10 +95,10 @@ def package(tmp_path_factory):
 
 
 @pytest.fixture
-def studio(local_directory, package):
-    studio = Studio(local_directory, package)
-    yield studio
-    studio.destroy()
+def farm(local_directory, package):
+    farm = Farm(local_directory, package)
+    yield farm
+    farm.destroy()
 
 
 def get_status(machine):
@@ -136,8 +136,8 @@ def test_cmake_installs_under_prefix(tmp_path):
 
 
 @requires_root
-def test_installed_files_work(studio):
-    machine = studio.install_machine()
+def test_installed_files_work(farm):
+    machine = farm.install_machine()
     assert machine.run_script("systemd-analyze verify --man=no wutong.service") == ""
     assert machine.run_script("logrotate --state /dev/null /etc/logrotate.d/wutong") == ""
     manual = machine.run_script(
@@ -159,20 +159,21 @@ def test_installed_files_work(studio):
     machine.run_script(read_blocks("deployment.md", "Create a cluster")[0])
     machine.run_script("systemctl stop wutong; dpkg --purge wutong\n"
                        "test ! -e /usr/bin/wutong -a -s /etc/wutong/credentials")
+    assert "fuse.wutong" not in machine.run_script("cat /proc/self/mounts")
 
 
 @requires_root
-def test_cluster_publishes_frames_beside_debian_etcd_and_mounts_through_fstab(studio):
-    first, second, third = studio.create_cluster(3)
+def test_cluster_publishes_frames_beside_debian_etcd_and_mounts_through_fstab(farm):
+    first, second, third = farm.create_cluster(3)
     first.run_script("etcd --data-dir /srv/etcd > /dev/null 2>&1 &")  # As etcd.service runs it.
     wait_until(lambda: "127.0.0.1:2379" in first.run_script("ss -ltn"))
     first.run_script("systemctl restart wutong; wutong node wait; wutong doctor")
     first.run_script("wutong bench publish --mounts /farm --directories 1 --rename --seconds 1")
 
-    workstation = studio.join_machine(first, read_blocks("deployment.md", "Create a cluster")[2])
+    workstation = farm.join_machine(first, read_blocks("deployment.md", "Create a cluster")[2])
     workstation.run_script(*read_blocks("deployment.md", "Mount through fstab"))
-    studio.publish_frames(workstation)
-    studio.verify_frames(first, second, third, workstation)
+    farm.publish_frames(workstation)
+    farm.verify_frames(first, second, third, workstation)
     workstation.run_script("mount --all --types wutong; umount /farm; mount /farm")
     assert "'ro' is not supported" in workstation.run_script("mount -o ro /farm", check=False)
 
@@ -182,12 +183,12 @@ def test_cluster_publishes_frames_beside_debian_etcd_and_mounts_through_fstab(st
             kill -9 $pid
             while [ "$(cat /run/wutong/pid)" = $pid ]; do sleep 0.1; done
             wutong node wait""")
-        studio.verify_frames(machine)
+        farm.verify_frames(machine)
 
 
 @requires_root
-def test_dead_node_dead_disk_and_retirement(studio):
-    first, second, third, fourth, fifth = studio.create_cluster(5)
+def test_dead_node_dead_disk_and_retirement(farm):
+    first, second, third, fourth, fifth = farm.create_cluster(5)
     list_files, remove_node = read_runbook("Dead node")
     fifth.power_off()
     wait_for_warnings(first, ["NODE_DOWN"], absent_codes=["RECOVERY_PENDING"])
@@ -204,27 +205,27 @@ def test_dead_node_dead_disk_and_retirement(studio):
     fourth.run_script(drain_node, node=fourth.name)
     first.run_script(remove_node, node=fourth.name)
     assert get_status(first)["warnings"] == []
-    studio.verify_frames(first, second, third)
+    farm.verify_frames(first, second, third)
     second.run_script("wutong fsck /farm")
 
 
 @requires_root
-def test_replace_controller(studio):
-    first, second, third = studio.create_cluster(3)
+def test_replace_controller(farm):
+    first, second, third = farm.create_cluster(3)
     remove_node, join_node = read_runbook("Replace a controller")
     first.power_off()
     wait_for_warnings(second, ["CONTROLLER_DOWN"], absent_codes=["RECOVERY_PENDING"])
     second.run_script(remove_node, node=first.name)
-    replacement = studio.join_machine(second, join_node)
+    replacement = farm.join_machine(second, join_node)
 
     second.power_off()  # The quorum now needs the replacement.
-    studio.publish_frames(third)
-    studio.verify_frames(replacement)
+    farm.publish_frames(third)
+    farm.verify_frames(replacement)
 
 
 @requires_root
-def test_lost_majority(studio):
-    first, second, third, fourth = studio.create_cluster(4)
+def test_lost_majority(farm):
+    first, second, third, fourth = farm.create_cluster(4)
     take_over, check_cluster = read_runbook("Lost majority")
     for machine in (first, third):
         machine.run_script("systemctl disable wutong")
@@ -237,22 +238,22 @@ def test_lost_majority(studio):
 
     second.run_script(take_over)
     second.run_script(check_cluster)
-    studio.verify_frames(first, fourth)
+    farm.verify_frames(first, fourth)
     wait_until(fourth.get_path("finished").exists)
     assert third.run_script("cat /farm/waiting") == "written\n"
 
 
 @requires_root
-def test_lost_majority_with_its_machines(studio):
+def test_lost_majority_with_its_machines(farm):
     first_script, other_script, diskless_script = read_blocks("deployment.md", "Create a cluster")
-    first = studio.install_machine()
+    first = farm.install_machine()
     first.run_script(first_script)
     # The third controller has no disk, so that every file keeps a replica.
-    second = studio.join_machine(first, other_script)
-    third = studio.join_machine(first, diskless_script.replace(" --set is_controller=false", ""))
-    fourth, fifth = (studio.join_machine(first, other_script) for _ in range(2))
+    second = farm.join_machine(first, other_script)
+    third = farm.join_machine(first, diskless_script.replace(" --set is_controller=false", ""))
+    fourth, fifth = (farm.join_machine(first, other_script) for _ in range(2))
     fifth.run_script("wutong node wait")
-    studio.publish_frames(first, second, fourth)
+    farm.publish_frames(first, second, fourth)
     take_over, check_cluster = read_runbook("Lost majority")
     remove_node, join_node = read_runbook("Replace a controller")
     first.power_off()
@@ -263,14 +264,14 @@ def test_lost_majority_with_its_machines(studio):
     assert "deleted:" not in second.run_script(*read_runbook("Lost data"))
     for machine in (first, third):
         second.run_script(remove_node, node=machine.name)
-    replacements = [studio.join_machine(second, join_node) for _ in range(2)]
+    replacements = [farm.join_machine(second, join_node) for _ in range(2)]
     second.run_script(check_cluster)
-    studio.verify_frames(fifth, *replacements)
+    farm.verify_frames(fifth, *replacements)
 
 
 @requires_root
-def test_lost_data(studio):
-    first, second, third, fourth, fifth = studio.create_cluster(5)
+def test_lost_data(farm):
+    first, second, third, fourth, fifth = farm.create_cluster(5)
     fourth.power_off()
     fifth.power_off()
     wait_for_states(first, ["up", "up", "up", "down", "down"])
@@ -281,8 +282,8 @@ def test_lost_data(studio):
 
 
 @requires_root
-def test_full_cluster(studio):
-    first, second, third = studio.create_cluster(3)
+def test_full_cluster(farm):
+    first, second, third = farm.create_cluster(3)
     assert "No space left" in first.run_script("""
         mkdir /farm/old
         for index in $(seq 1000); do head -c 4M /dev/zero > /farm/old/$index; done""", check=False)
@@ -290,13 +291,13 @@ def test_full_cluster(studio):
     second.run_script(*read_runbook("Full cluster"), directory="/farm/old")
     wait_for_warnings(second, [], absent_codes=["DISK_NEARLY_FULL"])
     first.run_script("until mkdir /farm/new; do sleep 0.2; done", timeout=60)
-    studio.publish_frames(first)
-    studio.verify_frames(third)
+    farm.publish_frames(first)
+    farm.verify_frames(third)
 
 
 @requires_root
-def test_rolling_reboot_and_upgrade(studio):
-    *machines, writer = studio.create_cluster(4)
+def test_rolling_reboot_and_upgrade(farm):
+    *machines, writer = farm.create_cluster(4)
     writer.run_script("""
         (index=0
          while [ ! -e stop ]; do echo $index > /farm/$index; index=$((index + 1)); sleep 0.05; done
@@ -316,4 +317,4 @@ def test_rolling_reboot_and_upgrade(studio):
     file_count = int(writer.run_script("cat count"))
     contents = machines[0].run_script(f"cd /farm; cat $(seq 0 {file_count - 1})")
     assert contents.split() == [str(index) for index in range(file_count)]
-    studio.verify_frames(*machines)
+    farm.verify_frames(*machines)

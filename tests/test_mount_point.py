@@ -4,12 +4,11 @@ import contextlib
 import errno
 import os
 import shutil
-import threading
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
 
+from background_load import repeat_in_background
 from local_cluster import run_wutong, wait_until
 from posix_support import get_errno, requires_root, run_command
 
@@ -19,31 +18,18 @@ def list_mount_options(mount):
     return [fields[3] for fields in lines if fields[1] == str(mount)]
 
 
-@contextlib.contextmanager
-def keep_publishing(directory):
-    """Yields the list of the names whose `close` has succeeded."""
-    stop, names = threading.Event(), []
-
-    def publish_files():
-        while not stop.is_set():
-            with contextlib.suppress(OSError):
-                (directory / str(len(names))).write_bytes(b"frame")
-                names.append(str(len(names)))
-
-    with ThreadPoolExecutor(1) as pool:
-        future = pool.submit(publish_files)
-        try:
-            yield names
-        finally:
-            stop.set()
-        future.result()
-
-
 @requires_root
 @pytest.mark.parametrize("stop_method", ["stop_node", "kill_nodes"])
 def test_every_publish_across_restarts_reaches_cluster(cluster, stop_method):
     options = list_mount_options(cluster.mounts[1])
-    with keep_publishing(cluster.mounts[1]) as names:
+    names = []  # Of the files whose `close` has succeeded.
+
+    def publish_file(directory):
+        with contextlib.suppress(OSError):
+            (directory / str(len(names))).write_bytes(b"frame")
+            names.append(str(len(names)))
+
+    with repeat_in_background(publish_file, [cluster.mounts[1]]):
         for _ in range(2):
             getattr(cluster, stop_method)(1)
             cluster.start_node(1)

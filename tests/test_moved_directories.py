@@ -9,9 +9,8 @@ import time
 import pytest
 
 from local_cluster import FULL_TIMEOUT_AGE
-from posix_support import requires_root, run_command, run_in_parallel
+from posix_support import cache_name, requires_root, run_command, run_in_parallel
 from starved_caller import StarvedCaller
-from test_kernel_caches import cache_name
 
 
 @pytest.fixture
@@ -140,3 +139,15 @@ def test_calls_that_race_with_moves_on_both_nodes(directories):
         lambda: move_name(peer, "shot"), lambda: move_name(local, "shot"),
         lambda: move_name(local, "notes"), lambda: draw_path(local, "shot").stat(),
         lambda: draw_path(local, "shot/log").touch(), hold_directory_open]))
+
+
+@requires_root
+@pytest.mark.parametrize("target", ["final/shot", "draft/shot"])
+def test_rename_of_directory_that_peer_has_moved(directories, target):
+    local, peer, _ = directories
+    for name in ("draft/shot/frames", "review", "final"):
+        (local / name).mkdir(parents=True)
+    with open(local / "draft/shot/frames/1", "w"):  # Pins the kernel's entry of the directory.
+        (peer / "draft/shot").rename(peer / "review/shot")
+        (local / "review/shot").rename(local / target)
+        assert [os.listdir(root / target / "frames") for root in (local, peer)] == [["1"]] * 2

@@ -2,7 +2,6 @@
 
 import errno
 import json
-import multiprocessing
 import os
 import signal
 import subprocess
@@ -11,110 +10,11 @@ import time
 
 import pytest
 
-from campaign.client_processes import join_processes, start_process
 from campaign.faults import inject_fault
 from campaign.recorded_load import RecordedLoad
 from local_cluster import (is_process_running, is_waiting_for_reply, publish_files, run_wutong,
                            verify_files, wait_until)
-from namespace_cluster import NamespaceCluster
-from posix_support import requires_root
-
-PAUSE_SECONDS = 20
-PIECE_SIZE = 4096
-PIECE_OFFSETS = range(0, 520 << 20, 1 << 20)
-
-
-def count_rejected_writes(cluster, indexes):
-    return sum(cluster.get_metrics(index).get("block_fenced_writes_rejected_total", 0)
-               for index in indexes)
-
-
-def write_without_closing(path, contents):
-    descriptor = os.open(path, os.O_CREAT | os.O_WRONLY)
-    assert os.write(descriptor, contents) == len(contents)
-    return descriptor
-
-
-def write_pieces(descriptor, piece):
-    """Buffers over 2 MiB, which starts an upload with one small block write per piece."""
-    for offset in PIECE_OFFSETS:
-        os.pwrite(descriptor, piece, offset)
-
-
-def isolate_and_resume_node(cluster, barrier):
-    """Isolates node 3, and later resumes it so that it retries its unacknowledged writes."""
-    peers, controller = range(3), cluster.get_active_controller()
-    barrier.wait()
-    cluster.partition_nodes([3], peers)
-    try:
-        barrier.wait()
-        barrier.wait()  # The pause has ended, and the node's connections have timed out.
-        # Without the active controller, the node cannot learn of its fence.
-        cluster.heal_network(set(range(4)) - {controller})
-        assert count_rejected_writes(cluster, peers) == 0
-        cluster.resume_node(3)
-        wait_until(lambda: count_rejected_writes(cluster, peers) > 0)
-    finally:
-        cluster.heal_network()
-
-
-@requires_root
-def test_node_that_wakes_after_its_fence_changes_nothing_that_peers_wrote(create_cluster):
-    cluster = create_cluster(4, NamespaceCluster)
-    peer, paused = cluster.mounts[0], cluster.mounts[3]
-    # Until the node resumes, this process starts no other: the child would flush the open files.
-    barrier = multiprocessing.Barrier(2, timeout=120)
-    fault_process = start_process(isolate_and_resume_node, cluster, barrier)
-    for name in ("unchanged", "changed", "read"):
-        (paused / name).write_bytes(b"old")
-    contents = os.urandom(3 << 20)
-    reader = os.open(paused / "read", os.O_RDONLY)
-    uploading = os.open(paused / "uploading", os.O_CREAT | os.O_WRONLY)
-    # Reserves addresses in every group, so that the second upload does not wait for the log.
-    write_pieces(uploading, bytes(PIECE_SIZE))
-    os.fsync(uploading)
-    unchanged, changed, created = (write_without_closing(paused / name, contents[:-1])
-                                   for name in ("unchanged", "changed", "created"))
-    # Its entries and inodes have yet to be written home when the pause begins.
-    files = publish_files(paused, "last")
-    for descriptor in (unchanged, changed, created):
-        os.write(descriptor, contents[-1:])
-    barrier.wait()
-    barrier.wait()  # The node is isolated, so the next upload stays unacknowledged.
-    piece = contents[:PIECE_SIZE]
-    write_pieces(uploading, piece)
-    cluster.pause_node(3)
-    resume_time = time.monotonic() + PAUSE_SECONDS
-    try:
-        verify_files(peer, files)
-        committed_contents = (peer / "unchanged").read_bytes()
-        assert committed_contents == b"old" or contents.startswith(committed_contents)
-        for name in [*files, "changed"]:
-            files[name] = os.urandom(100)
-            (peer / name).write_bytes(files[name])
-        time.sleep(max(0, resume_time - time.monotonic()))
-        barrier.wait()
-        join_processes([fault_process], timeout=180)
-    finally:
-        barrier.abort()
-        cluster.resume_node(3)
-
-    os.close(uploading)
-    os.close(unchanged)
-    os.close(created)
-    with pytest.raises(OSError) as failure:
-        os.close(changed)
-    assert failure.value.errno == errno.EIO
-    assert os.read(reader, 10) == b"old"
-    os.close(reader)
-    assert "changed" in (cluster.directory / "node/3/log").read_text()
-    cluster.wait_for_recovery()
-    for mount in (peer, paused):
-        verify_files(mount, files | {"unchanged": contents, "created": contents})
-        with open(mount / "uploading", "rb") as file:
-            assert all(os.pread(file.fileno(), PIECE_SIZE, offset) == piece
-                       for offset in PIECE_OFFSETS)
-    run_wutong("fsck", "--data", peer)
+from posix_support import write_without_closing
 
 
 @pytest.mark.parametrize("kind", ["kill", "pause"])

@@ -7,7 +7,7 @@ import pytest
 
 from posix_support import run_command, select_size
 
-SECONDS = select_size(2, 5)
+RUN_SECONDS = select_size(2, 5)
 CPYTHON_TESTS = ["test_os", "test_posix", "test_shutil", "test_fileio", "test_mmap", "test_fcntl",
                  "test_tempfile", "test_glob", "test_pathlib"]
 
@@ -27,13 +27,13 @@ def test_fio_verifies_random_writes(directories, options):
 def test_stress_ng(directories):
     stressors = ["dentry", "dir", "rename", "link", "symlink", "hdd", "fallocate", "flock", "lockf",
                  "lockofd", "fcntl", "xattr", "utime"]
-    run_command("stress-ng", "--temp-path", directories[0], "--verify", "-t", SECONDS,
+    run_command("stress-ng", "--temp-path", directories[0], "--verify", "-t", RUN_SECONDS,
                 "--hdd-bytes", "64m", "--fallocate-bytes", "64m",
                 *(f"--{stressor}=1" for stressor in stressors))
 
 
 def test_dbench(directories):
-    output = run_command("dbench", "-D", directories[0], "-t", SECONDS, 4)
+    output = run_command("dbench", "-D", directories[0], "-t", RUN_SECONDS, 4)
     assert "Throughput" in output and not re.search(r"ERROR|\[\d+\].*failed", output), output
 
 
@@ -44,8 +44,8 @@ def test_cpython_file_tests(directories):
 
 
 def test_ping_pong_sees_increment_of_every_node(directories):
-    runners = [subprocess.Popen(["timeout", str(SECONDS + 1), "stdbuf", "-oL", "ping_pong", "-rw",
-                                 directory / "data", str(len(directories) + 1)],
+    runners = [subprocess.Popen(["timeout", str(RUN_SECONDS + 1), "stdbuf", "-oL", "ping_pong",
+                                 "-rw", directory / "data", str(len(directories) + 1)],
                                 stdout=subprocess.PIPE, text=True) for directory in directories]
     for output in [runner.communicate(timeout=60)[0] for runner in runners]:
         assert "failed" not in output

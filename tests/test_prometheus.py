@@ -1,6 +1,5 @@
-"""The HTTP server, /metrics, and the files in packaging/monitoring with a real Prometheus."""
+"""/metrics, and the files in packaging/monitoring with a real Prometheus."""
 
-import http.client
 import json
 import re
 import socket
@@ -10,22 +9,11 @@ from pathlib import Path
 
 import pytest
 
-from local_cluster import publish_files, run_wutong, wait_until
+from http_client import send_request
+from local_cluster import publish_files, wait_until
 
 SOURCE_ROOT = Path(__file__).parents[1]
 MONITORING_DIRECTORY = SOURCE_ROOT / "packaging/monitoring"
-
-
-def send_request(url, path, method="GET", headers=None):
-    connection = http.client.HTTPConnection(urllib.parse.urlsplit(url).netloc, timeout=20)
-    connection.request(method, path, headers=headers or {})
-    response = connection.getresponse()
-    return response.status, response.read().decode()
-
-
-def connect_socket(url):
-    parts = urllib.parse.urlsplit(url)
-    return socket.create_connection((parts.hostname, parts.port), timeout=20)
 
 
 def list_dashboard_queries():
@@ -128,38 +116,3 @@ def test_every_catalogued_metric_is_set_by_the_source():
     source = "".join(path.read_text() for path in SOURCE_ROOT.glob("src/*/*.[ch]*")
                      if path != catalog and "_test" not in path.name and path.name != "activity.cc")
     assert names and [name for name in names if f'"{name}"' not in source] == []
-
-
-def test_server_refuses_bad_requests_and_outlasts_idle_clients(create_cluster):
-    cluster = create_cluster(2, settings={"web_domain": "farm.test"})
-    url = cluster.get_web_url(0)
-    assert url.startswith("http://127.") and url != cluster.get_web_url(1)
-    for host, expected_status in [("localhost:8080", 200), ("Node0.Farm.Test", 200),
-                                  ("rebound.test", 421), ("", 421)]:
-        for path in ("/", "/metrics", "/api/overview"):
-            assert send_request(url, path, headers={"Host": host})[0] == expected_status
-    assert send_request(url, "/", "HEAD") == (200, "")
-    assert send_request(url, "/", "POST")[0] == 405
-    assert send_request(url, "/../wutong.toml")[0] == 404
-    for request, expected_status in [(b"\x16\x03\x01\xff\r\n\r\n", b"400"),
-                                     (b"GET /" + b"a" * 8187, b"431")]:
-        with connect_socket(url) as connection:
-            connection.sendall(request)
-            assert connection.recv(12).split()[1] == expected_status
-
-    idle_connections = [connect_socket(url) for _ in range(100)]
-    idle_connections[-1].sendall(b"GET /metrics HTTP/1.1\r\nHo")
-    assert send_request(url, "/metrics")[0] == 200
-    publish_files(cluster.mounts[0], "frame")
-    assert idle_connections[0].recv(1) == b""
-    idle_connections[-1].sendall(b"st: localhost\r\n\r\n")
-    assert idle_connections[-1].recv(12) == b"HTTP/1.1 200"
-
-
-def test_node_runs_when_web_port_is_taken(create_cluster):
-    with socket.create_server(("127.0.0.1", 0)) as listener:
-        cluster = create_cluster(2, settings={
-            "0:web_address": "{}:{}".format(*listener.getsockname()), "1:web_address": ""})
-        assert [cluster.get_web_url(index) for index in range(2)] == [None, None]
-        assert "set web_address to a free port" in run_wutong("doctor", cluster.mounts[0]).stdout
-        assert "web_address" not in run_wutong("doctor", cluster.mounts[1]).stdout

@@ -9,13 +9,6 @@ from local_cluster import run_wutong
 from posix_support import KIB, MIB
 
 
-def measure_counters(cluster, index, action):
-    """Returns how much each metric of node `index` grew during `action`."""
-    before = cluster.get_metrics(index)
-    action()
-    return {name: value - before.get(name, 0) for name, value in cluster.get_metrics(index).items()}
-
-
 def get_fetched_bytes(counters):
     return (counters["cache_replica_received_bytes_total"]
             + counters["cache_peer_received_bytes_total"])
@@ -38,9 +31,9 @@ def test_warm_calls_send_no_message_and_see_changes_at_once(cluster):
             assert not (reader / f"{name}.absent").exists()
         assert os.readlink(reader / "latest") == "map0.tx"
 
-    cold = measure_counters(cluster, 1, load_library)
+    cold = cluster.measure_counters(1, load_library)
     load_library()
-    warm = measure_counters(cluster, 1, load_library)
+    warm = cluster.measure_counters(1, load_library)
     assert cold["lock_client_messages_total"] > 200 and get_fetched_bytes(cold) >= 200 * 20 * KIB
     assert warm["lock_client_messages_total"] == 0 and get_fetched_bytes(warm) == 0
     assert warm["fuse_read_requests_total"] == 0
@@ -59,7 +52,7 @@ def test_only_walks_prefetch_inodes(cluster):
                                              (1, ["ls", "-l"], True), (2, ["du"], True),
                                              (2, ["rm", "-r"], True)]:
         command = [*command, cluster.mounts[index] / "library"]
-        counters = measure_counters(cluster, index, lambda: subprocess.run(
+        counters = cluster.measure_counters(index, lambda: subprocess.run(
             command, stdout=subprocess.DEVNULL, check=True, timeout=60))
         count = counters["fs_prefetched_inodes_total"]
         assert count > 280 if expects_prefetch else count == 0, command
@@ -78,8 +71,8 @@ def test_tiles_fetch_little_and_sequential_reads_fetch_once(cluster):
     def read_whole_file():
         assert (cluster.mounts[2] / "texture").read_bytes() == contents
 
-    assert get_fetched_bytes(measure_counters(cluster, 1, read_tiles)) <= 2 * 50 * 64 * KIB
-    counters = measure_counters(cluster, 2, read_whole_file)
+    assert get_fetched_bytes(cluster.measure_counters(1, read_tiles)) <= 2 * 50 * 64 * KIB
+    counters = cluster.measure_counters(2, read_whole_file)
     assert len(contents) <= get_fetched_bytes(counters) <= len(contents) + MIB
     assert counters["cache_prefetched_bytes_total"] > 60 * MIB
 

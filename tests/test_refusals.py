@@ -5,7 +5,6 @@ import hmac
 import re
 import socket
 import struct
-import tomllib
 
 import pytest
 
@@ -25,8 +24,7 @@ def compute_crc32c(data):
 
 
 def connect_to_node(cluster):
-    host, port = tomllib.loads(cluster.get_config_path(0).read_text())["address"].split(":")
-    return socket.create_connection((host, int(port)), timeout=30)
+    return socket.create_connection(cluster.get_address(0), timeout=30)
 
 
 def encode_frame(payload):

@@ -1,8 +1,11 @@
-"""Each test of a rule of the kernel adapter fails when the nodes run without that rule."""
+"""Each test of a safety rule on real mounts fails when the nodes run without that rule."""
+
+import functools
 
 import pytest
 
 import local_cluster
+import test_fencing as fencing
 import test_kernel_caches as caches
 import test_moved_directories as moves
 import test_stalled_callers as callers
@@ -16,10 +19,10 @@ def create_cluster_without_rule(monkeypatch, create_cluster):
     if not binary.exists():
         pytest.skip(f"{binary} is not built")
 
-    def start_cluster(rule):
+    def start_cluster(rule, *arguments, **options):
         monkeypatch.setattr(local_cluster, "WUTONG", binary)
         monkeypatch.setenv("WUTONG_REMOVED_RULE", rule)
-        return create_cluster()
+        return create_cluster(*arguments, **options)
 
     return start_cluster
 
@@ -65,3 +68,12 @@ def test_open_descriptor_reads_stale_pages_without_rule(create_cluster_without_r
     monkeypatch.setattr(changes, "STARVATION_SECONDS", 3)
     with pytest.raises(AssertionError, match="== b'fr'"):
         changes.test_open_descriptor_reads_what_peer_has_read(cluster, cluster.mounts)
+
+
+@requires_root
+def test_stale_write_passes_fence_without_rule(create_cluster_without_rule, capfd):
+    # The node exits when a peer rejects the versions of its write.
+    with pytest.raises((AssertionError, ProcessLookupError)):
+        fencing.check_woken_node(functools.partial(create_cluster_without_rule, "fencing"),
+                                 has_disk=False, expected_kinds=fencing.ALL_KINDS)
+    assert "a stale write has passed the fence" in capfd.readouterr().err

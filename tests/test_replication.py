@@ -2,7 +2,6 @@
 
 import os
 import shutil
-import subprocess
 
 import pytest
 
@@ -26,12 +25,11 @@ def flip_bits_of_copies(disk_path, prefix):
 @pytest.mark.parametrize("disk_state", ["current", "old", "empty"])
 def test_returning_disk_loses_and_revives_nothing(create_cluster, disk_state):
     cluster = create_cluster(4)
-    data_directory, old_copy = cluster.get_data_directory(STORAGE_NODE), cluster.directory / "old"
     files = publish_files(cluster.mounts[STORAGE_NODE], "kept")
     deleted_files = publish_files(cluster.mounts[STORAGE_NODE], "deleted")
     if disk_state == "old":
         cluster.kill_nodes(STORAGE_NODE)
-        subprocess.run(["cp", "-a", "--sparse=always", data_directory, old_copy], check=True)
+        cluster.back_up_node(STORAGE_NODE)
         cluster.start()
     files |= publish_files(cluster.mounts[STORAGE_NODE], "later")
     cluster.kill_nodes(STORAGE_NODE)
@@ -39,14 +37,14 @@ def test_returning_disk_loses_and_revives_nothing(create_cluster, disk_state):
         (cluster.mounts[0] / name).unlink()
     files |= publish_files(cluster.mounts[0], "degraded")
     if disk_state != "current":
-        shutil.rmtree(data_directory)
+        shutil.rmtree(cluster.get_data_directory(STORAGE_NODE))
     if disk_state == "old":
-        old_copy.rename(data_directory)
+        cluster.restore_node(STORAGE_NODE)
 
     cluster.start()
     assert sorted(os.listdir(cluster.mounts[STORAGE_NODE])) == sorted(files)
     verify_files(cluster.mounts[STORAGE_NODE], files)
-    run_wutong("fsck", cluster.mounts[0], "--data")
+    cluster.check_file_system()
 
 
 def test_flipped_bits_are_repaired_on_read(create_cluster):
@@ -63,7 +61,7 @@ def test_flipped_bits_are_repaired_on_read(create_cluster):
     cluster.start()
     verify_files(cluster.mounts[STORAGE_NODE], files)
     assert cluster.get_metrics(STORAGE_NODE)["block_repairs_total"] > 0
-    run_wutong("fsck", cluster.mounts[0], "--data")
+    cluster.check_file_system()
 
 
 def test_files_closed_while_degraded_survive_loss_of_their_writer(create_cluster):
@@ -82,17 +80,16 @@ def test_files_closed_while_degraded_survive_loss_of_their_writer(create_cluster
 
 def test_merge_waits_for_the_only_current_copy(create_cluster):
     cluster = create_cluster(5)
-    data_directory, old_copy = cluster.get_data_directory(STORAGE_NODE), cluster.directory / "old"
     deleted_files = publish_files(cluster.mounts[STORAGE_NODE], "deleted", range(MIB, MIB + 16))
     cluster.stop_node(STORAGE_NODE)
-    subprocess.run(["cp", "-a", "--sparse=always", data_directory, old_copy], check=True)
+    cluster.back_up_node(STORAGE_NODE)
     cluster.start()
     for name in deleted_files:
         (cluster.mounts[0] / name).unlink()
     files = publish_files(cluster.mounts[STORAGE_NODE], "recent", range(MIB, MIB + 16))
     cluster.kill_nodes(4, STORAGE_NODE)
-    shutil.rmtree(data_directory)
-    old_copy.rename(data_directory)
+    shutil.rmtree(cluster.get_data_directory(STORAGE_NODE))
+    cluster.restore_node(STORAGE_NODE)
     cluster.launch_nodes(STORAGE_NODE)
     wait_until(lambda: "lost groups: []" not in
                run_wutong("accept-loss", cluster.mounts[0], "--dry-run").stdout)

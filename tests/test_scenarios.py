@@ -12,11 +12,12 @@ from concurrent.futures import ProcessPoolExecutor
 
 import pytest
 
-from posix_support import (MIB, NOBODY, RemoteInterpreter, get_errno, requires_root, run_command,
-                           run_in_parallel, select_size)
+from posix_support import (MIB, NOBODY, get_errno, requires_root, run_command, run_in_parallel,
+                           select_size)
+from remote_interpreter import RemoteInterpreter
 
 
-def test_01_simultaneous_truncating_writers_leave_one_version(directories):
+def test_01_simultaneous_truncating_writers_leave_same_contents_everywhere(directories):
     for round_index in range(20):
         def write_frame(directory, byte):
             with open(directory / "frame", "wb", buffering=0) as file:

@@ -34,16 +34,11 @@ def start_caller(directory, statement):
 @contextlib.contextmanager
 def stall_caller(cluster, caller):
     """Pauses the peers of node 0 for the duration of the block, and lets `caller` proceed."""
-    for index in (1, 2):
-        cluster.pause_node(index)
-    try:
+    with cluster.keep_nodes_paused(1, 2):
         caller.stdin.write(b"\n")
         with pytest.raises(subprocess.TimeoutExpired):
             caller.wait(0.5)
         yield
-    finally:
-        for index in (1, 2):
-            cluster.resume_node(index)
 
 
 @pytest.mark.parametrize("statement,fatal_signal", [

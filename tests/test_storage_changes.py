@@ -7,9 +7,9 @@ import subprocess
 
 import pytest
 
+from background_load import PublishLoad
 from local_cluster import publish_files, run_wutong, verify_files, wait_until
-from posix_support import MIB
-from publish_load import PublishLoad
+from posix_support import MIB, requires_root
 
 
 def publish_from_each(cluster, prefix, indexes):
@@ -23,7 +23,8 @@ def publish_from_each(cluster, prefix, indexes):
 def test_node_is_added_drained_removed_and_replaced_under_load(create_cluster):
     cluster = create_cluster(5, settings={"4:has_disk": False})
     files = publish_from_each(cluster, "first", range(4))
-    with PublishLoad(cluster.mounts[:2]) as load:
+    load = PublishLoad(cluster.mounts[:2])
+    with load.run_publishers():
         cluster.stop_node(4)
         cluster.start("4:has_disk=true")
         wait_until(lambda: cluster.get_node(4)["replica_count"] > 16)
@@ -90,6 +91,7 @@ def loop_device(local_directory):
     subprocess.run(["losetup", "--detach", device], check=True)
 
 
+@requires_root
 def test_raw_device_keeps_its_replicas_across_a_crash(loop_device, create_cluster):
     cluster = create_cluster(3, settings={"2:disk_path": loop_device})
     files = publish_from_each(cluster, "frame", [2])
@@ -158,7 +160,8 @@ def test_small_files_count_as_used_space(cluster):
 
 def test_rolling_restart_under_load_gives_no_error(create_cluster):
     cluster = create_cluster(6, settings={"4:has_disk": False, "5:has_disk": False})
-    with PublishLoad(cluster.mounts[4:]) as load:
+    load = PublishLoad(cluster.mounts[4:])
+    with load.run_publishers():
         for index in range(4):
             cluster.stop_node(index)
             cluster.start_node(index)

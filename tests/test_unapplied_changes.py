@@ -7,10 +7,10 @@ import time
 
 import pytest
 
+from background_load import keep_creating_files
 from local_cluster import FULL_TIMEOUT_AGE, WUTONG, wait_until
-from posix_support import requires_root, run_command
+from posix_support import cache_name, requires_root, run_command
 from starved_caller import StarvedCaller
-from test_kernel_caches import cache_name, keep_creating_files
 
 pytestmark = requires_root
 

@@ -4,16 +4,15 @@ import json
 import os
 import shutil
 import threading
-from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
 
 import pytest
 from selenium import webdriver
 from selenium.webdriver.chrome.service import Service
 
 import synthetic_overview
+from background_load import keep_creating_files
+from http_client import send_request
 from local_cluster import run_wutong, wait_until
-from test_prometheus import send_request
 
 HOSTILE_NAME = b'<img src=x onerror=alert(1)>"&amp;\n\x1b[2J\xe2\x80\xae\xff\xe6\xa2\xa7'
 ESCAPED_PATH = r'/<img src=x onerror=alert(1)>\"&amp;\n\x1b[2J\u202e\xff梧'
@@ -41,28 +40,11 @@ def get_texts(browser, selector):
         selector)
 
 
-@contextmanager
-def publish_continuously(directories):
-    stopped = threading.Event()
-
-    def publish_until_stopped(index, directory):
-        while not stopped.wait(0.005):
-            (directory / f"{index}-{os.urandom(8).hex()}").write_bytes(bytes(20_000))
-
-    with ThreadPoolExecutor(len(directories)) as executor:
-        results = executor.map(publish_until_stopped, range(len(directories)), directories)
-        try:
-            yield
-        finally:
-            stopped.set()
-        list(results)
-
-
 def test_page_follows_real_cluster_and_keeps_names_as_text(cluster, browser):
     directories = [mount / os.fsdecode(HOSTILE_NAME) for mount in cluster.mounts[:2]]
     directories[0].mkdir()
     url = cluster.get_web_url(1)
-    with publish_continuously(directories):
+    with keep_creating_files(*directories, size=20_000, interval=0.005):
         browser.get(url)
         expected_cell = f"inode {directories[0].stat().st_ino}"
         wait_until(lambda: get_texts(browser, "#directories td")[:3:2] == [expected_cell, "2"])
@@ -98,19 +80,8 @@ def test_failed_write_is_counted_and_logged_with_escaped_name(create_cluster):
     with pytest.raises(OSError):
         (cluster.mounts[0] / os.fsdecode(HOSTILE_NAME)).write_bytes(bytes(100 << 20))
     assert cluster.get_metrics(0)["fuse_failed_writes_total"] > 0
-    log = (cluster.directory / "node/0/log").read_bytes().decode()
+    log = cluster.read_log(0)
     assert ESCAPED_PATH in log and "\x1b" not in log
-
-
-def test_viewers_share_one_poll_of_the_nodes(create_cluster):
-    cluster = create_cluster(4)
-    urls = [cluster.get_web_url(index) for index in range(4)] * 25
-    counter_name = "rpc_method_100_requests_total"
-    assert cluster.get_metrics(0)[counter_name] == 0
-    with ThreadPoolExecutor(20) as executor:
-        bodies = list(executor.map(lambda url: send_request(url, "/api/overview")[1], urls))
-    sample_times = {json.loads(body)["activity"]["time_milliseconds"] for body in bodies}
-    assert cluster.get_metrics(0)[counter_name] == len(sample_times) + 1 < len(urls) / 4
 
 
 @pytest.mark.parametrize("has_racks", [True, False])

@@ -93,8 +93,7 @@ TEST(FencingTest, StaleWriteChangesNoBlock) {
 // The stale writes then reach the check of their versions, whose failure is fatal to their sender.
 TEST(FencingDeathTest, StaleWritesPassWithoutFencingRule) {
   const ScopedRuleRemoval removal("fencing");
-  const auto has_failed = [](int status) { return status != 0; };
-  EXPECT_EXIT(std::exit(ResumeWriterWithPendingWrites().log_count > 0 ? 0 : 1), has_failed, "");
+  EXPECT_DEATH(ResumeWriterWithPendingWrites(), "block_io.cc:[0-9]+: check failed");
 }
 
 // The parameter is the size of the writes.

@@ -174,12 +174,12 @@ def check_exclusion(operations: list[Operation]) -> Iterator[Violation]:
     for path in operations_by_path.keys() - other_paths:
         creations = [item for item in operations_by_path[path] if item.name in CREATIONS]
         removals = [item for item in operations_by_path[path] if item.name in REMOVALS]
-        for group, inverses, lead in ((creations, removals, 1), (removals, creations, 0)):
+        for group, inverses, allowed_excess in ((creations, removals, 1), (removals, creations, 0)):
             inverse_starts = [operation.start for operation in inverses]
             successes = sorted((item for item in group if item.error is None),
                                key=lambda operation: operation.end)
             for count, operation in enumerate(successes, 1):
-                if count > bisect.bisect_right(inverse_starts, operation.end) + lead:
+                if count > bisect.bisect_right(inverse_starts, operation.end) + allowed_excess:
                     yield Violation("exclusion", f"{operation.name} succeeded twice on {path!r}",
                                     successes[max(0, count - 2):count])
                     break

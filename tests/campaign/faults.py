@@ -1,7 +1,6 @@
 """Faults on a NamespaceCluster. Each function returns once it has removed its fault's cause."""
 
 import random
-import subprocess
 import time
 
 CONTROLLER_COUNT = 3  # The first nodes.
@@ -36,23 +35,19 @@ def erase_disk(cluster, nodes, seconds):
 def roll_back_disk(cluster, nodes, seconds):
     """Restarts a node with a copy of its data from before its previous run."""
     [index] = nodes
-    data_directory, old_copy = cluster.get_data_directory(index), cluster.directory / "old"
     cluster.kill_nodes(index)
-    subprocess.run(["cp", "-a", "--sparse=always", data_directory, old_copy], check=True)
+    cluster.back_up_node(index)
     cluster.start_node(index)
     cluster.wait_for_recovery()
     time.sleep(seconds)
     cluster.erase_nodes(index)
-    old_copy.rename(data_directory)
+    cluster.restore_node(index)
     cluster.start_node(index)
 
 
 def pause_nodes(cluster, nodes, seconds):
-    for index in nodes:
-        cluster.pause_node(index)
-    time.sleep(seconds)
-    for index in nodes:
-        cluster.resume_node(index)
+    with cluster.keep_nodes_paused(*nodes):
+        time.sleep(seconds)
 
 
 def drop_packets(cluster, seconds, *directions):
