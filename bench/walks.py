@@ -1,0 +1,122 @@
+#!/usr/bin/env python3
+"""Times find, du and ls -lR on trees of several shapes and sizes, and prints JSON lines.
+
+The cluster is restarted before each walk, so no node has a cached lock or block.
+"""
+
+import argparse
+import itertools
+import os
+import time
+from collections.abc import Iterator
+from concurrent.futures import ProcessPoolExecutor
+from pathlib import Path
+from typing import NamedTuple
+
+from support import WUTONG, get_resident_mib, list_mounts, print_report, run_command
+
+NODE_COUNT = 4
+WRITER_COUNT = 24
+FILES_PER_TASK = 1000
+FILE_CONTENTS = bytes(1024)
+
+
+class Shape(NamedTuple):
+    files_per_directory: int
+    subdirectory_count: int
+
+
+SHAPES = {"flat": Shape(1000, 1 << 30), "wide": Shape(1 << 30, 1), "deep": Shape(4, 2),
+          "bushy": Shape(25, 8)}
+PROGRAMS = {"find": ["find", "-name", "*.exr"], "du": ["du", "--inodes", "-s"],
+            "ls": ["ls", "-lR"]}
+
+
+def list_levels(shape: Shape, directory_count: int) -> Iterator[list[str]]:
+    """Yields the relative paths of the directories at each depth."""
+    level = ["."]
+    while level:
+        yield level
+        directory_count -= len(level)
+        children = (f"{parent}/d{index}" for parent in level
+                    for index in range(shape.subdirectory_count))
+        level = list(itertools.islice(children, directory_count))
+
+
+def create_files(directory: Path, indexes: range) -> None:
+    for index in indexes:
+        (directory / f"frame.{index:07}.exr").write_bytes(FILE_CONTENTS)
+
+
+def create_tree(mounts: list[Path], name: str, shape: Shape, file_count: int) -> None:
+    files_per_directory = min(shape.files_per_directory, file_count)
+    indexes = range(files_per_directory)
+    roots = itertools.cycle(mount / f"{name}.partial" for mount in mounts)
+    with ProcessPoolExecutor(WRITER_COUNT) as executor:
+        for level in list_levels(shape, file_count // files_per_directory):
+            list(executor.map(os.makedirs, [next(roots) / path for path in level]))
+            tasks = [(next(roots) / path, indexes[first:first + FILES_PER_TASK])
+                     for path in level for first in indexes[::FILES_PER_TASK]]
+            list(executor.map(create_files, *zip(*tasks)))
+    (mounts[0] / f"{name}.partial").rename(mounts[0] / name)
+
+
+def restart_cluster(wutong: Path, cluster: Path) -> None:
+    if cluster.exists():
+        run_command(wutong, "local", "down", cluster)
+    run_command(wutong, "local", "up", cluster, "--nodes", NODE_COUNT, "--disk-size=8G",
+                "--set=disk_prewrite_size=0")
+
+
+def time_walk(program: str, tree: Path, file_count: int) -> float:
+    """Returns the duration in seconds."""
+    start_time = time.monotonic()
+    output = run_command("env", "-C", tree, "LC_ALL=C", *PROGRAMS[program])
+    seconds = time.monotonic() - start_time
+    # du also counts the directories.
+    found_count = int(output.split()[0]) if program == "du" else output.count(".exr\n")
+    if found_count < file_count:
+        raise RuntimeError(f"{program} in {tree}: found_count={found_count}, expected {file_count}")
+    return seconds
+
+
+def parse_options() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("cluster", type=Path,
+                        help="directory of the cluster; a later run reuses its trees")
+    parser.add_argument("--shapes", nargs="+", choices=SHAPES, default=["flat"])
+    parser.add_argument("--files", nargs="+", type=int, default=[100_000, 1_000_000],
+                        help="file counts, each a multiple of 1000")
+    parser.add_argument("--programs", nargs="+", choices=PROGRAMS, default=list(PROGRAMS))
+    parser.add_argument("--runs", type=int, default=3, help="0 only creates the trees")
+    parser.add_argument("--wutong", nargs="+", type=Path, default=[WUTONG],
+                        help="several programs are run alternately")
+    options = parser.parse_args()
+    if any(count <= 0 or count % 1000 for count in options.files):
+        parser.error(f"--files must be positive multiples of 1000, got {options.files}")
+    return options
+
+
+def main() -> None:
+    options = parse_options()
+    cluster = options.cluster.resolve()
+    mounts = list_mounts(cluster, NODE_COUNT)
+    trees = list(itertools.product(options.shapes, options.files))
+    restart_cluster(options.wutong[0], cluster)
+    try:
+        for shape, file_count in trees:
+            if not (mounts[0] / f"{shape}-{file_count}").exists():
+                create_tree(mounts, f"{shape}-{file_count}", SHAPES[shape], file_count)
+        for _, (shape, file_count), program, wutong in itertools.product(
+                range(options.runs), trees, options.programs, options.wutong):
+            restart_cluster(wutong, cluster)
+            seconds = time_walk(program, mounts[-1] / f"{shape}-{file_count}", file_count)
+            print_report(wutong=wutong.name, shape=shape, files=file_count, program=program,
+                         per_second=round(file_count / seconds),
+                         peak_resident_mib=round(get_resident_mib(cluster, NODE_COUNT - 1, True)))
+    finally:
+        run_command(options.wutong[0], "local", "down", cluster)
+
+
+if __name__ == "__main__":
+    main()
