@@ -31,8 +31,8 @@ Result<std::shared_ptr<CachedInode>> InodeCache::Insert(const Block& block) {
 void InodeCache::Erase(InodeNumber number) {
   const std::shared_ptr<CachedInode> cached = Find(number);
   if (!cached) return;
-  if (!cached->buckets.empty()) directories_with_buckets_.erase(number);
   bucket_count_ -= std::exchange(cached->buckets, {}).size();
+  UpdateBucketRecency(*cached);
   inode_bytes_ -= cached->accounted_bytes;
   cached->unlink();
   inodes_.erase(number);
@@ -51,6 +51,7 @@ std::optional<Block> InodeCache::CopyInlineFile(InodeNumber number) const {
 void InodeCache::MarkUsed(CachedInode& cached) {
   cached.unlink();
   recency_order_.push_back(cached);
+  UpdateBucketRecency(cached);
   if (inode_bytes_ > budget_bytes_ / 4 * 3) ReleaseExcessLocks();
 }
 
@@ -72,15 +73,31 @@ void InodeCache::ReleaseExcessLocks() {
   }
 }
 
+void InodeCache::UpdateBucketRecency(CachedInode& directory) {
+  std::list<InodeNumber>& order = directories_with_buckets_;
+  auto& position = directory.bucket_recency;
+  if (directory.buckets.empty()) {
+    if (position) order.erase(*position);
+    position.reset();
+  } else if (position) {
+    order.splice(order.end(), order, *position);
+  } else {
+    position = order.insert(order.end(), directory.number);
+  }
+}
+
+size_t InodeCache::GetMaxBucketCount() const { return budget_bytes_ / 4 / kBucketBytes; }
+
 std::shared_ptr<Bucket> InodeCache::InsertBucket(CachedInode& directory, BlockNumber number,
                                                  Bucket bucket) {
   std::shared_ptr<Bucket>& slot = directory.buckets[number];
   if (slot) return slot;
   const std::shared_ptr<Bucket> inserted = slot = std::make_shared<Bucket>(std::move(bucket));
-  if (directory.buckets.size() == 1) directories_with_buckets_.insert(directory.number);
-  if (++bucket_count_ * kBucketBytes > budget_bytes_ / 4) {
-    const auto get_size = [this](InodeNumber inode) { return Find(inode)->buckets.size(); };
-    EraseBuckets(*Find(std::ranges::max(directories_with_buckets_, {}, get_size)));
+  UpdateBucketRecency(directory);
+  if (++bucket_count_ > GetMaxBucketCount()) {
+    // One large directory does not displace all others.
+    const bool is_too_large = directory.buckets.size() > GetMaxBucketCount() / 4 * 3;
+    EraseBuckets(is_too_large ? directory : *Find(directories_with_buckets_.front()));
   }
   return inserted;
 }
@@ -92,7 +109,7 @@ void InodeCache::EraseBucket(CachedInode& directory, BlockNumber number) {
   directory.has_all_buckets = false;
   directory.buckets.erase(bucket);
   --bucket_count_;
-  if (directory.buckets.empty()) directories_with_buckets_.erase(directory.number);
+  UpdateBucketRecency(directory);
 }
 
 void InodeCache::EraseBuckets(CachedInode& directory) {
@@ -101,7 +118,8 @@ void InodeCache::EraseBuckets(CachedInode& directory) {
   bucket_count_ -= boost::unordered::erase_if(
       directory.buckets, [](const auto& entry) { return entry.second.use_count() == 1; });
   directory.buckets.rehash(0);
-  if (directory.buckets.empty()) directories_with_buckets_.erase(directory.number);
+  directory.bucket_miss_count = 0;
+  UpdateBucketRecency(directory);
 }
 
 }  // namespace wutong

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <list>
 #include <map>
 #include <memory>
 
@@ -45,7 +46,9 @@ struct CachedInode : IntrusiveListHook {
 
   // An entry that an operation references is never evicted.
   boost::unordered_flat_map<BlockNumber, std::shared_ptr<Bucket>> buckets;
-  uint64_t bucket_miss_count = 0;  // Of lookups, since the directory last became readable under S.
+  std::optional<std::list<InodeNumber>::iterator> bucket_recency;  // Set if `buckets` has any.
+  uint64_t bucket_miss_count = 0;    // Of lookups, since `buckets` was last emptied.
+  Semaphore prefetch_mutex;          // Held while `buckets` is loaded in the background.
   uint64_t shared_lookup_count = 0;  // Under IX.
   IntrusiveList<BucketRequest> bucket_requests;
   bool has_all_buckets = false;    // A bucket that is not in `buckets` is empty.
@@ -77,6 +80,7 @@ class InodeCache {
   void MarkUsed(CachedInode& cached);
   void SetEncodedSize(CachedInode& cached, size_t encoded_size);
 
+  size_t GetMaxBucketCount() const;
   // Returns the cached bucket, which is `bucket` only if there is none.
   std::shared_ptr<Bucket> InsertBucket(CachedInode& directory, BlockNumber number, Bucket bucket);
   // These skip buckets that an operation references.
@@ -85,6 +89,8 @@ class InodeCache {
 
  private:
   void ReleaseExcessLocks();
+  // Makes `directory` the most recently used of those with buckets, or removes it from them.
+  void UpdateBucketRecency(CachedInode& directory);
 
   LockClient& locks_;
   size_t budget_bytes_;
@@ -92,7 +98,7 @@ class InodeCache {
   size_t bucket_count_ = 0;
   boost::unordered_flat_map<InodeNumber, std::shared_ptr<CachedInode>> inodes_;
   IntrusiveList<CachedInode> recency_order_;
-  std::set<InodeNumber> directories_with_buckets_;
+  std::list<InodeNumber> directories_with_buckets_;  // The least recently used first.
 };
 
 }  // namespace wutong

@@ -2,107 +2,142 @@
 
 #include <sys/stat.h>
 
-#include <algorithm>
+#include "fs/inode_locks.h"
 
 namespace wutong {
 namespace {
 
-constexpr size_t kMaxListingCount = 32;
+constexpr size_t kMaxListingCount = 64;
+constexpr size_t kMaxAncestorCount = 32;
 // The kernel answers some lookups from its cache.
-constexpr size_t kMaxSkippedCount = 16;
+constexpr size_t kMaxSkippedFileCount = 15;
+// Lower, because every path walk looks up directories.
+constexpr size_t kMaxSkippedDirectoryCount = 1;
 constexpr size_t kMinMatchCount = 2;
 constexpr size_t kWindowGrowthFactor = 8;
 constexpr size_t kMaxWindowSize = 128;
 
-}  // namespace
-
-InodePrefetcher::InodePrefetcher(TaskScope& scope, LockClient& locks, size_t memory_budget_bytes)
-    : scope_(scope),
-      locks_(locks),
-      max_file_count_(memory_budget_bytes / (2 * sizeof(InodeNumber))),
-      prefetch_count_(scope.GetLoop().GetMetrics().GetValue("fs_prefetched_inodes_total")) {}
-
-std::list<InodePrefetcher::Listing>::iterator InodePrefetcher::FindListing(InodeNumber directory) {
-  const auto listing = std::ranges::find(listings_, directory, &Listing::directory);
-  if (listing != listings_.end()) listings_.splice(listings_.begin(), listings_, listing);
-  return listing;
+// The grant puts the inode in the cache. The lookup reports any error.
+Task<> AcquireLock(Session& session, LockRequest request) {
+  if ((request.minimum & kNameRead) != 0) {
+    std::ignore = co_await LockInodeBlock(session, request);  // Also loads a directory's times.
+  } else {
+    std::ignore = co_await session.locks.Acquire(request);
+  }
 }
 
-void InodePrefetcher::RecordListing(InodeNumber directory, std::span<const DirectoryEntry> entries,
-                                    bool is_first) {
-  if (FindListing(directory) == listings_.end()) listings_.push_front({directory});
+}  // namespace
+
+InodePrefetcher::InodePrefetcher(Session& session, size_t memory_budget_bytes)
+    : session_(session),
+      max_entry_count_(memory_budget_bytes / (2 * sizeof(InodeNumber))),
+      prefetch_count_(session.loop.GetMetrics().GetValue("fs_prefetched_inodes_total")) {}
+
+InodePrefetcher::Listing* InodePrefetcher::TouchListing(InodeNumber directory) {
+  const auto found = listings_by_directory_.find(directory);
+  if (found == listings_by_directory_.end()) return nullptr;
+  listings_.splice(listings_.begin(), listings_, found->second);
+  return &listings_.front();
+}
+
+void InodePrefetcher::RecordListing(InodeNumber directory, InodeNumber parent,
+                                    std::span<const DirectoryEntry> entries, bool is_first) {
+  // A depth-first walk returns to the remaining entries of the ancestors.
+  InodeNumber ancestor = parent;
+  for (size_t count = 0; is_first && count < kMaxAncestorCount; ++count) {
+    const Listing* listing = TouchListing(ancestor);
+    if (listing == nullptr || listing->parent == ancestor) break;
+    ancestor = listing->parent;
+  }
+  if (TouchListing(directory) == nullptr) {
+    listings_.push_front({directory, parent});
+    listings_by_directory_.emplace(directory, listings_.begin());
+  }
   Listing& listing = listings_.front();
-  std::vector<InodeNumber>& files = listing.listed.files;
   // The second condition keeps the prefetch going in a directory of any size.
-  if (is_first || (!files.empty() && files.size() + entries.size() > max_file_count_)) {
-    file_count_ -= files.size();
-    listing = {directory};
+  if (is_first || listing.GetSize() + entries.size() > max_entry_count_) {
+    entry_count_ -= listing.GetSize();
+    listing = {directory, parent};
   }
   for (const DirectoryEntry& entry : entries) {
-    if (S_ISDIR(entry.type)) continue;
-    files.push_back(entry.inode);
-    ++file_count_;
+    (S_ISDIR(entry.type) ? listing.subdirectories : listing.files)
+        .listed.inodes.push_back(entry.inode);
   }
+  entry_count_ += entries.size();
   while (listings_.size() > kMaxListingCount ||
-         (file_count_ > max_file_count_ && listings_.size() > 1)) {
-    file_count_ -= listings_.back().listed.files.size();
+         (entry_count_ > max_entry_count_ && listings_.size() > 1)) {
+    entry_count_ -= listings_.back().GetSize();
+    listings_by_directory_.erase(listings_.back().directory);
     listings_.pop_back();
   }
 }
 
-void InodePrefetcher::RecordLookup(InodeNumber directory, InodeNumber file) {
-  const auto listing = FindListing(directory);
-  if (listing == listings_.end() || std::exchange(listing->last_file, file) == file) return;
-  if (AdvanceTraversal(listing->listed, file, listing->is_being_deleted)) return;
-  // Sorting once per listing bounds the cost for a program that follows neither order.
-  if (listing->sorted.files.empty()) {
-    listing->sorted.files = listing->listed.files;
-    std::ranges::sort(listing->sorted.files);
+void InodePrefetcher::RecordLookup(InodeNumber directory, InodeNumber inode, uint32_t type) {
+  Listing* listing = TouchListing(directory);
+  if (listing == nullptr) return;
+  const bool is_directory = S_ISDIR(type);
+  const std::span<const InodeNumber> upcoming =
+      is_directory ? AdvanceEntries(listing->subdirectories, inode, kMaxSkippedDirectoryCount)
+                   : AdvanceEntries(listing->files, inode, kMaxSkippedFileCount);
+  for (const InodeNumber next : upcoming) {
+    if (listing->is_being_deleted && !is_directory) {
+      PrefetchLock({next, kModeX | kOpen, kDelete});
+    } else {
+      PrefetchForLookup(next, type);
+    }
   }
-  AdvanceTraversal(listing->sorted, file, listing->is_being_deleted);
 }
 
 void InodePrefetcher::RecordUnlink(InodeNumber directory, InodeNumber file) {
-  const auto listing = FindListing(directory);
-  if (listing == listings_.end()) return;
+  Listing* listing = TouchListing(directory);
+  if (listing == nullptr) return;
   listing->is_being_deleted = true;
   // The kernel may have answered the lookup from its cache.
-  RecordLookup(directory, file);
+  RecordLookup(directory, file, S_IFREG);
 }
 
 void InodePrefetcher::PrefetchForUnlink(InodeNumber file) {
-  if (!HasAllRights(locks_.GetRights(file), kModeX)) scope_.Spawn(AcquireLock(file, kModeX));
+  if (HasAllRights(session_.locks.GetRights(file), kModeX)) return;
+  session_.membership.GetScope().Spawn(AcquireLock(session_, {file, kModeX, kDelete}));
 }
 
-bool InodePrefetcher::AdvanceTraversal(Traversal& traversal, InodeNumber file,
-                                       bool is_being_deleted) {
-  const std::span<const InodeNumber> remaining =
-      std::span(traversal.files).subspan(traversal.next_index);
-  const auto candidates = remaining.first(std::min(remaining.size(), kMaxSkippedCount));
-  const auto match = std::ranges::find(candidates, file);
-  if (match == candidates.end()) return false;
-  traversal.next_index += match - candidates.begin() + 1;
-  // A file that matched by chance must not make this node revoke the locks of its neighbours.
-  if (++traversal.match_count < kMinMatchCount) return true;
+void InodePrefetcher::PrefetchForLookup(InodeNumber inode, uint32_t type) {
+  PrefetchLock(MakeReadRequest(session_, inode, type, S_ISDIR(type) ? kNameRead | kOpen : kOpen));
+}
 
-  const size_t window_size = std::min(kWindowGrowthFactor * traversal.match_count, kMaxWindowSize);
-  size_t& index = traversal.prefetch_end = std::max(traversal.prefetch_end, traversal.next_index);
-  if (index > traversal.next_index + (window_size / 2)) return true;
-  const LockRights rights = (is_being_deleted ? kModeX : kModeS) | kOpen;
-  for (; index < std::min(traversal.files.size(), traversal.next_index + window_size); ++index) {
-    if (HasAllRights(locks_.GetRights(traversal.files[index]), rights)) continue;
-    ++prefetch_count_;
-    scope_.Spawn(AcquireLock(traversal.files[index], rights));
+std::span<const InodeNumber> InodePrefetcher::AdvanceEntries(Entries& entries, InodeNumber inode,
+                                                             size_t max_skipped_count) {
+  if (std::exchange(entries.last_inode, inode) == inode) return {};
+  Order* order = &entries.listed;
+  if (!order->Advance(inode, max_skipped_count)) {
+    order = &entries.sorted;
+    if (!order->Advance(inode, max_skipped_count)) {
+      // fts(3) reads and sorts up to 100,000 entries at a time. Sorting each entry only once bounds
+      // the cost for a program that follows neither order.
+      const std::vector<InodeNumber>& listed = entries.listed.inodes;
+      if (entries.sorted_end == listed.size()) return {};
+      *order = {};
+      order->inodes.assign(listed.begin() + std::exchange(entries.sorted_end, listed.size()),
+                           listed.end());
+      std::ranges::sort(order->inodes);
+      if (!order->Advance(inode, max_skipped_count)) return {};
+    }
   }
-  return true;
+  // An entry that matched by chance must not make this node revoke the locks of its neighbours.
+  if (order->match_count < kMinMatchCount) return {};
+  const size_t window_size = std::min(kWindowGrowthFactor * order->match_count, kMaxWindowSize);
+  const size_t prefetched_count =
+      std::max(order->prefetch_end, order->next_index) - order->next_index;
+  if (prefetched_count > window_size / 2) return {};
+  const std::span<const InodeNumber> window = order->GetUpcoming(window_size);
+  order->prefetch_end = order->next_index + window.size();
+  return window.subspan(prefetched_count);
 }
 
-Task<> InodePrefetcher::AcquireLock(InodeNumber file, LockRights rights) {
-  // The grant puts the inode in the cache. The lookup reports any error.
-  std::ignore =
-      co_await locks_.Acquire({.name = file,
-                               .minimum = rights,
-                               .preferred = (rights & kWrite) != 0 ? kDelete : LockRights{0}});
+void InodePrefetcher::PrefetchLock(LockRequest request) {
+  if (HasAllRights(session_.locks.GetRights(request.name), request.minimum)) return;
+  ++prefetch_count_;
+  session_.membership.GetScope().Spawn(AcquireLock(session_, request));
 }
 
 }  // namespace wutong

@@ -8,42 +8,84 @@
 namespace wutong {
 namespace {
 
+using Segment = ListingCursor::Segment;
+
 // Offsets 0 and 1 are those of "." and "..".
 constexpr uint64_t kFirstEntryOffset = 2;
 constexpr uint32_t kFirstPageBlockCount = 128;
 constexpr uint32_t kPageBlockCount = 256;
+constexpr size_t kMaxConcurrentPageCount = 32;
 constexpr size_t kBucketsPerStep = 16;
 // A listing of cached buckets is sorted in one step, which blocks the event loop.
 constexpr size_t kMaxSortedBucketCount = 32768;
 
-void AppendEntries(const Inode& directory, const Bucket& bucket, ListingCursor::Stripe& stripe) {
+void AppendEntries(const Inode& directory, const Bucket& bucket, Segment& segment) {
   for (const StoredEntry& entry : bucket.entries) {
-    stripe.entries.push_back({entry.name, entry.inode, entry.type,
-                              kFirstEntryOffset + GetNamePosition(directory, entry.name) + 1});
+    segment.entries.push_back({entry.name, entry.inode, entry.type,
+                               kFirstEntryOffset + GetNamePosition(directory, entry.name) + 1});
   }
-  std::ranges::sort(stripe.entries.end() - bucket.entries.size(), stripe.entries.end(), {},
+  std::ranges::sort(segment.entries.end() - bucket.entries.size(), segment.entries.end(), {},
                     &DirectoryEntry::next_offset);
 }
 
+// A large listing evicts its oldest buckets and keeps the latest, whose names fts(3) looks up after
+// it has read up to 100,000 of them.
+void CacheBucket(Session& session, CachedInode& directory, ListingCursor& cursor,
+                 BlockNumber number, Bucket bucket) {
+  if (directory.has_all_buckets) return;
+  if (cursor.cached_buckets.size() >= session.inodes.GetMaxBucketCount() / 3 * 2) {
+    session.inodes.EraseBucket(directory, cursor.cached_buckets.front());
+    cursor.cached_buckets.pop_front();
+  }
+  cursor.cached_buckets.push_back(number);
+  session.inodes.InsertBucket(directory, number, std::move(bucket));
+}
+
 Task<Result<>> FetchPage(Session& session, const LockedInode& directory, ListingCursor& cursor,
-                         ListingCursor::Stripe& stripe, bool is_first) {
+                         Segment& segment, bool is_first) {
   CachedInode& cached = *directory.cached;
   const Version version = cached.version;
   if (!directory.HasRights(kRead)) cursor.filled_directory.reset();
-  const ScanPage page = CO_TRY(co_await session.metadata.Scan(
-      {stripe.remainder, is_first ? kFirstPageBlockCount : kPageBlockCount},
-      is_first && !directory.HasRights(kRead)));
+  const ScanRequest request{segment.remainder, is_first ? kFirstPageBlockCount : kPageBlockCount};
+  const ScanPage page =
+      CO_TRY(co_await session.metadata.Scan(request, is_first && !directory.HasRights(kRead)));
   for (size_t count = 0; const Block& block : page.blocks) {
     if (++count % kBucketsPerStep == 0) co_await YieldToOtherTasks();
     Bucket bucket = CO_TRY(DecodeBlock<Bucket>(block));
-    AppendEntries(cached.inode, bucket, stripe);
+    AppendEntries(cached.inode, bucket, segment);
     // A fence can cancel this task between two steps, and the cursor outlives it.
-    stripe.remainder = stripe.remainder.GetSuffix(block.range.GetEnd());
+    segment.remainder = segment.remainder.GetSuffix(block.range.GetEnd());
     if (directory.HasRights(kRead) && cached.version == version) {
-      session.inodes.InsertBucket(cached, block.range.first, std::move(bucket));
+      CacheBucket(session, cached, cursor, block.range.first, std::move(bucket));
     }
   }
-  stripe.remainder = page.remainder;
+  segment.remainder = page.remainder;
+  // Hashes are uniform, so a range that would fill three quarters of a page rarely overflows it.
+  const uint64_t span = request.range.count - page.remainder.count;
+  segment.page_span =
+      std::max<uint64_t>(span * (kPageBlockCount / 4 * 3) / request.max_block_count, 1);
+  co_return {};
+}
+
+// Fetches the pages from `segment` on in parallel, by splitting remainders into ranges of about one
+// page. The last range is not split, so it corrects a `page_span` that is too small.
+Task<Result<>> FetchNextPages(Session& session, const LockedInode& directory, ListingCursor& cursor,
+                              std::list<Segment>::iterator segment) {
+  std::vector<Task<Result<>>> fetches;
+  for (size_t count = 1; count <= kMaxConcurrentPageCount && segment != cursor.segments.end();
+       ++count, ++segment) {
+    BlockRange& remainder = segment->remainder;
+    if (remainder.count == 0) continue;
+    if (remainder.count > segment->page_span && count < kMaxConcurrentPageCount) {
+      cursor.segments.insert(
+          std::next(segment),
+          {.remainder = remainder.GetSuffix(remainder.first + segment->page_span),
+           .page_span = segment->page_span});
+      remainder.count = segment->page_span;
+    }
+    fetches.push_back(FetchPage(session, directory, cursor, *segment, false));
+  }
+  CO_TRY(co_await WhenAllSucceed(std::move(fetches)));
   co_return {};
 }
 
@@ -53,17 +95,18 @@ Task<Result<>> RestartCursor(Session& session, const LockedInode& directory, Lis
   const Inode& inode = directory.GetInode();
   cursor.offset = UINT64_MAX;
   cursor.filled_directory.reset();
-  cursor.stripes.clear();
+  cursor.segments.clear();
+  cursor.cached_buckets.clear();
   const uint64_t position = std::max(offset, kFirstEntryOffset) - kFirstEntryOffset;
   if (!inode.IsStriped()) {
-    AppendEntries(inode, inode.inline_bucket, cursor.stripes.emplace_back());
+    AppendEntries(inode, inode.inline_bucket, cursor.segments.emplace_back());
   } else if (directory.HasRights(kRead) && directory.cached->has_all_buckets &&
              directory.cached->buckets.size() <= kMaxSortedBucketCount) {
-    ListingCursor::Stripe& stripe = cursor.stripes.emplace_back();
+    Segment& segment = cursor.segments.emplace_back();
     for (const auto& [number, bucket] : directory.cached->buckets) {
-      AppendEntries(inode, *bucket, stripe);
+      AppendEntries(inode, *bucket, segment);
     }
-    std::ranges::sort(stripe.entries, {}, &DirectoryEntry::next_offset);
+    std::ranges::sort(segment.entries, {}, &DirectoryEntry::next_offset);
   } else if (position >> kPositionBitCount == 0) {
     if (position == 0) cursor.filled_directory = directory.cached;
     cursor.directory_version = directory.cached->version;
@@ -72,9 +115,9 @@ Task<Result<>> RestartCursor(Session& session, const LockedInode& directory, Lis
     std::vector<Task<Result<>>> fetches;
     for (size_t i = start.stripe_index; i < inode.stripes.size(); ++i) {
       const BlockNumber first = i == start.stripe_index ? start.number : inode.stripes[i];
-      ListingCursor::Stripe& stripe = cursor.stripes.emplace_back();
-      stripe.remainder = {first, inode.stripes[i] + kRangeSize - first};
-      fetches.push_back(FetchPage(session, directory, cursor, stripe, true));
+      Segment& segment = cursor.segments.emplace_back();
+      segment.remainder = {first, inode.stripes[i] + kRangeSize - first};
+      fetches.push_back(FetchPage(session, directory, cursor, segment, true));
     }
     CO_TRY(co_await WhenAllSucceed(std::move(fetches)));
     co_return {};
@@ -88,8 +131,8 @@ Task<Result<>> RestartCursor(Session& session, const LockedInode& directory, Lis
 
 // Once a listing has put every bucket in the cache, listings and misses need no message.
 void DetectCompleteCache(const LockedInode& directory, ListingCursor& cursor) {
-  const auto has_remainder = [](const auto& stripe) { return stripe.remainder.count > 0; };
-  if (std::ranges::any_of(cursor.stripes, has_remainder)) return;
+  const auto has_remainder = [](const auto& segment) { return segment.remainder.count > 0; };
+  if (std::ranges::any_of(cursor.segments, has_remainder)) return;
   CachedInode& cached = *directory.cached;
   if (std::exchange(cursor.filled_directory, {}).lock() == directory.cached &&
       directory.HasRights(kRead) && cached.version == cursor.directory_version &&
@@ -98,10 +141,30 @@ void DetectCompleteCache(const LockedInode& directory, ListingCursor& cursor) {
   }
 }
 
-Task<> LoadFirstBuckets(Session& session, LockedInode directory) {
+// Loads the first page of every stripe, and then the others if that makes at most `max_page_count`.
+// Returns the cursor's segments, or none if another task has loaded the directory.
+Task<Result<std::list<Segment>>> LoadBuckets(Session& session, LockedInode directory,
+                                             size_t max_page_count) {
+  const Semaphore::Permit permit = co_await directory.cached->prefetch_mutex.Acquire();
   ListingCursor cursor;
-  // A lookup reports any error.
-  if (co_await RestartCursor(session, directory, cursor, 0)) DetectCompleteCache(directory, cursor);
+  if (directory.cached->has_all_buckets) co_return {};
+  CO_TRY(co_await RestartCursor(session, directory, cursor, 0));
+  size_t page_count = 0;
+  for (const Segment& segment : cursor.segments) {
+    page_count += (segment.remainder.count + segment.page_span - 1) / segment.page_span;
+  }
+  for (auto segment = cursor.segments.begin();
+       page_count <= max_page_count && segment != cursor.segments.end(); ++segment) {
+    while (segment->remainder.count > 0) {
+      CO_TRY(co_await FetchNextPages(session, directory, cursor, segment));
+    }
+  }
+  DetectCompleteCache(directory, cursor);
+  co_return std::move(cursor.segments);
+}
+
+Task<> LoadFirstBuckets(Session& session, LockedInode directory) {
+  std::ignore = co_await LoadBuckets(session, std::move(directory), 0);  // A lookup reports errors.
 }
 
 }  // namespace
@@ -115,6 +178,26 @@ void RecordBucketMiss(Session& session, CachedInode& directory) {
   }
 }
 
+Task<std::vector<DirectoryEntry>> PrefetchDirectory(Session& session, InodeNumber inode) {
+  std::vector<DirectoryEntry> entries;
+  // The walk reports any error.
+  Result<LockedInode> directory =
+      co_await LockInode(session, MakeReadRequest(session, inode, S_IFDIR, kNameRead | kOpen));
+  if (!directory) co_return entries;
+  std::list<Segment> segments;
+  if (const Inode& contents = directory->GetInode(); !contents.IsStriped()) {
+    AppendEntries(contents, contents.inline_bucket, segments.emplace_back());
+  } else if (directory->HasRights(kRead)) {
+    // A sixteenth of the cache, which is about 10,000 entries by default.
+    const size_t max_page_count =
+        std::min(session.inodes.GetMaxBucketCount() / 16, kMaxSortedBucketCount) / kPageBlockCount;
+    auto loaded = co_await LoadBuckets(session, *std::move(directory), max_page_count);
+    if (loaded) segments = *std::move(loaded);
+  }
+  for (Segment& segment : segments) std::ranges::move(segment.entries, std::back_inserter(entries));
+  co_return entries;
+}
+
 Task<Result<std::vector<DirectoryEntry>>> ListDirectory(Session& session, InodeNumber inode,
                                                         ListingCursor& cursor, uint64_t offset,
                                                         size_t max_count) {
@@ -123,33 +206,40 @@ Task<Result<std::vector<DirectoryEntry>>> ListDirectory(Session& session, InodeN
   const InodeNumber parent = directory.GetInode().parent;
   std::vector<DirectoryEntry> entries;
   if (directory.GetInode().status.link_count == 0) co_return entries;
+  if (offset == 0) session.tree_prefetcher.RecordListingStart(inode, parent);
   if (offset == 0 || offset < cursor.offset) {
+    co_await directory.cached->prefetch_mutex.Acquire();
     CO_TRY(co_await RestartCursor(session, directory, cursor, offset));
   }
   cursor.offset = offset;
-  if (offset == 0) cursor.returned_offset = 0;
+  if (offset == 0) cursor.returned_offset = kFirstEntryOffset;
 
   if (offset < 1) entries.push_back({".", inode, S_IFDIR, 1});
   if (offset < 2) entries.push_back({"..", parent, S_IFDIR, 2});
-  for (ListingCursor::Stripe& stripe : cursor.stripes) {
+  for (auto segment = cursor.segments.begin();
+       segment != cursor.segments.end() && entries.size() < max_count;) {
     for (size_t index = 0; entries.size() < max_count;) {
-      if (index == stripe.entries.size()) {
-        if (stripe.remainder.count == 0) break;
-        CO_TRY(co_await FetchPage(session, directory, cursor, stripe, false));
-      } else if (stripe.entries[index].next_offset <= offset) {
-        stripe.entries.pop_front();
+      if (index == segment->entries.size()) {
+        if (segment->remainder.count == 0) break;
+        CO_TRY(co_await FetchNextPages(session, directory, cursor, segment));
+      } else if (segment->entries[index].next_offset <= offset) {
+        segment->entries.pop_front();
       } else {
-        entries.push_back(stripe.entries[index++]);
+        entries.push_back(segment->entries[index++]);
       }
     }
+    const bool is_consumed = segment->entries.empty() && segment->remainder.count == 0;
+    segment = is_consumed ? cursor.segments.erase(segment) : std::next(segment);
   }
   DetectCompleteCache(directory, cursor);
   if (entries.size() > max_count) entries.resize(max_count);
   // The kernel asks again for the entries that did not fit in its buffer.
-  const auto first_new =
-      std::ranges::upper_bound(entries, cursor.returned_offset, {}, &DirectoryEntry::next_offset);
-  session.prefetcher.RecordListing(inode, {first_new, entries.end()}, offset == 0);
-  if (first_new != entries.end()) cursor.returned_offset = entries.back().next_offset;
+  const std::span<const DirectoryEntry> new_entries(
+      std::ranges::upper_bound(entries, cursor.returned_offset, {}, &DirectoryEntry::next_offset),
+      entries.end());
+  if (!new_entries.empty()) cursor.returned_offset = entries.back().next_offset;
+  session.inode_prefetcher.RecordListing(inode, parent, new_entries, offset == 0);
+  session.tree_prefetcher.RecordEntries(inode, new_entries, entries.size() < max_count);
   co_return entries;
 }
 

@@ -10,6 +10,11 @@ Task<Result<std::vector<DirectoryEntry>>> ListDirectory(Session& session, InodeN
                                                         ListingCursor& cursor, uint64_t offset,
                                                         size_t max_count);
 
+// Locks `inode` as a lookup would, and caches its entries unless it is large or other nodes are
+// changing it. Returns them, or nothing if its buckets were cached already. They may be
+// provisional.
+Task<std::vector<DirectoryEntry>> PrefetchDirectory(Session& session, InodeNumber inode);
+
 // Call after a lookup under S that had to read a bucket. After a few, loads the first buckets of
 // every stripe in the background, which is all of them in a directory of up to about 1,500 entries.
 void RecordBucketMiss(Session& session, CachedInode& directory);

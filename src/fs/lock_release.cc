@@ -36,7 +36,6 @@ Task<> ReleaseInode(Session& session, KernelCache* kernel_cache, CachedInode& ca
   if ((release.dropped & (bucket_rights | kIntentRead)) != 0) {
     session.inodes.EraseBuckets(cached);
     cached.has_current_times = false;
-    cached.bucket_miss_count = 0;
   }
   if ((release.dropped & (kWrite | kIntentWrite)) != 0 && IsRuleEnabled("directory_release")) {
     co_await session.metadata.StageRanges(cached.inode.GetRanges());

@@ -14,6 +14,7 @@ constexpr int kMaxUnlinkedRetryCount = 3;
 // Returns nullopt if `directory` is no longer at `location`. Needs no lock on the parent.
 Task<Result<std::optional<Entry>>> LookUpDirectory(Session& session, InodeNumber directory,
                                                    NameCache::Location location) {
+  session.inode_prefetcher.RecordLookup(location.first, directory, S_IFDIR);
   const LockedInode locked = CO_TRY(co_await LockInodeBlock(
       session, MakeReadRequest(session, directory, S_IFDIR, kNameRead | kOpen)));
   co_await WaitForProvisionalChanges(session, *locked.cached);
@@ -76,8 +77,9 @@ Task<Result<Entry>> LookUpName(Session& session, InodeNumber parent, const std::
       continue;
     }
 
-    session.prefetcher.RecordLookup(parent, stored->inode);
-    if (removals.ExpectsUnlink()) session.prefetcher.PrefetchForUnlink(stored->inode);
+    session.inode_prefetcher.RecordLookup(parent, stored->inode, stored->type);
+    session.tree_prefetcher.RecordFileLookup(parent);
+    if (removals.ExpectsUnlink()) session.inode_prefetcher.PrefetchForUnlink(stored->inode);
     const LockRequest request = MakeReadRequest(session, stored->inode, stored->type, kOpen);
     removals.RecordLookup(stored->inode);
     std::optional<LockedInode> child = TryLockInode(session, request);

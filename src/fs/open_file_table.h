@@ -2,6 +2,7 @@
 #pragma once
 
 #include <deque>
+#include <list>
 #include <map>
 #include <memory>
 #include <optional>
@@ -71,14 +72,17 @@ struct CachedInode;
 
 // The fetched part of one listing.
 struct ListingCursor {
-  struct Stripe {
+  // A stripe, or a part of one.
+  struct Segment {
     std::deque<DirectoryEntry> entries;
     BlockRange remainder{0, 0};
+    uint64_t page_span = 1;  // How many block numbers of `remainder` are likely to fit in a page.
   };
 
-  std::deque<Stripe> stripes;
-  uint64_t offset = UINT64_MAX;  // Entries up to this offset have been dropped.
-  uint64_t returned_offset = 0;  // Entries up to this offset have been returned.
+  std::list<Segment> segments;             // In the order of the listing.
+  std::deque<BlockNumber> cached_buckets;  // Those that this listing has cached, oldest first.
+  uint64_t offset = UINT64_MAX;            // Entries up to this offset have been dropped.
+  uint64_t returned_offset = 0;            // Entries up to this offset have been returned.
   // Set while the listing is filling this directory's bucket cache, with its state at the start.
   std::weak_ptr<CachedInode> filled_directory;
   Version directory_version = 0;

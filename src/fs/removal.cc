@@ -126,7 +126,10 @@ Task<Result<InodeNumber>> RemoveName(Session& session, InodeNumber parent, const
                                      bool expects_directory, PendingResult<InodeNumber>& pending) {
   NameLocks names(session, {{.parent = parent, .name = name, .locks_child = true}});
   CO_TRY(co_await CommitRemoval(session, parent, names, expects_directory, pending));
-  if (!expects_directory) session.prefetcher.RecordUnlink(parent, *pending.value);
+  if (!expects_directory) {
+    session.inode_prefetcher.RecordUnlink(parent, *pending.value);
+    session.tree_prefetcher.RecordUnlink(parent);
+  }
   co_await session.log.WaitUntilDurable(pending.sequence);
   co_return pending.value;
 }

@@ -14,6 +14,7 @@
 #include "fs/open_deadlines.h"
 #include "fs/open_file_table.h"
 #include "fs/provisional_changes.h"
+#include "fs/tree_prefetcher.h"
 
 namespace wutong {
 
@@ -58,7 +59,9 @@ struct Session {
   InodeCache inodes{locks, options.memory_budget_bytes / 8 * 3};
   DataCache data{
       membership, blocks, {options.memory_budget_bytes / 4, options.uses_cooperative_cache}};
-  InodePrefetcher prefetcher{membership.GetScope(), locks, options.memory_budget_bytes / 32};
+  InodePrefetcher inode_prefetcher{*this, options.memory_budget_bytes / 64};
+  TreePrefetcher tree_prefetcher{*this, options.memory_budget_bytes / 64,
+                                 inodes.GetMaxBucketCount()};
   NameCache names;
   OpenDeadlines open_deadlines;
   ProvisionalChanges provisional{log};

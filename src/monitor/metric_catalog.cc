@@ -30,6 +30,7 @@ constexpr MetricDescription kCatalog[] = {
     {"cache_replica_received_bytes_total", "File bytes received from replicas."},
     {"event_loop_sleeps_total", "Times that the event loop blocked to wait for events."},
     {"fs_directories_striped_total", "Directories that this node split into stripes."},
+    {"fs_prefetched_directories_total", "Directories loaded ahead of a tree walk."},
     {"fs_prefetched_inodes_total", "Inodes loaded ahead of use after a listing."},
     {"fuse_aborted_requests_total", "Stalled requests that ended because their caller was killed."},
     {"fuse_attribute_invalidations_total", "Inodes invalidated in the kernel's cache."},
