@@ -15,7 +15,7 @@ import sys
 import tempfile
 import time
 from collections.abc import Callable
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from pathlib import Path
 
 from support import (MIB, WUTONG, Report, format_mounts, get_resident_mib, list_mounts,
@@ -24,6 +24,7 @@ from support import (MIB, WUTONG, Report, format_mounts, get_resident_mib, list_
 SEARCH_PATH_LENGTH = 40
 MODULES_PER_DIRECTORY = 100
 START_UP_RUN_COUNT = 21
+RECREATION_COUNT = 4000
 # Longer than the delay before an unlinked inode is freed, and than a store checkpoint.
 SETTLING_SECONDS = 10
 # Longer than the expiry of tombstones, the compaction after it and the return of free memory.
@@ -183,9 +184,50 @@ def measure_start_up(cluster: Cluster) -> None:
     cluster.remove_tree(cluster.mounts[-1] / name)
 
 
+def recreate_files(directory: Path, names: list[str]) -> float:
+    """Returns the duration in seconds."""
+    start_time = time.monotonic()
+    for name in names:
+        (directory / name).unlink()
+        (directory / name).touch()
+    return time.monotonic() - start_time
+
+
+def time_listing(directory: Path) -> float:
+    start_time = time.monotonic()
+    os.listdir(directory)
+    return time.monotonic() - start_time
+
+
+def measure_listing(cluster: Cluster) -> None:
+    """One node recreates a directory's names, alone and while another lists it in a loop."""
+    for name_count in (1000, 10_000):
+        directory_name = f"listing-{random.getrandbits(32)}"
+        writer, reader = (cluster.mounts[index] / directory_name for index in (0, 1))
+        names = [f"frame{index}" for index in range(name_count)]
+        writer.mkdir()
+        for name in names:
+            (writer / name).touch()
+        recreated_names = (names * RECREATION_COUNT)[:RECREATION_COUNT]
+        alone_seconds = recreate_files(writer, recreated_names)
+        first_seconds = time_listing(reader)
+        cached_seconds = statistics.median(time_listing(reader) for _ in range(9))
+        # A thread would wait for the interpreter lock after each system call.
+        with ProcessPoolExecutor(1) as executor:
+            recreation = executor.submit(recreate_files, writer, recreated_names)
+            list_seconds = []
+            while not recreation.done():
+                list_seconds.append(time_listing(reader))
+        print_report(names=name_count, alone_per_second=RECREATION_COUNT / alone_seconds,
+                     writer_slowdown=recreation.result() / alone_seconds,
+                     first_listing_ms=1000 * first_seconds, cached_listing_ms=1000 * cached_seconds,
+                     concurrent_listing_ms=1000 * statistics.mean(list_seconds))
+        cluster.remove_tree(writer)
+
+
 SCENARIOS: dict[str, Callable[[Cluster], None]] = {
     "walks": measure_walks, "deletion": measure_deletion, "cycles": measure_cycles,
-    "start-up": measure_start_up}
+    "start-up": measure_start_up, "listing": measure_listing}
 
 
 def main() -> None:

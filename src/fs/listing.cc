@@ -33,7 +33,7 @@ void AppendEntries(const Inode& directory, const Bucket& bucket, Segment& segmen
 void CacheBucket(Session& session, CachedInode& directory, ListingCursor& cursor,
                  BlockNumber number, Bucket bucket) {
   if (directory.has_all_buckets) return;
-  if (cursor.cached_buckets.size() >= session.inodes.GetMaxBucketCount() / 3 * 2) {
+  if (cursor.cached_buckets.size() > session.inodes.GetMaxBucketCount() / 3 * 2) {
     session.inodes.EraseBucket(directory, cursor.cached_buckets.front());
     cursor.cached_buckets.pop_front();
   }

@@ -1,4 +1,5 @@
 #include <set>
+#include <span>
 
 #include "sim/fault_test_fixture.h"
 
@@ -64,12 +65,13 @@ class TreeWalkTest : public testing::Test {
   // Each directory at depth I has `fanouts[I]` subdirectories.
   void CreateTree(const std::string& path, std::span<const size_t> fanouts, size_t file_count) {
     FileSystem& file_system = farm_.GetFileSystem(0);
-    const InodeNumber directory = farm_.Call(0, &PathClient::GetAttributes, path + "/").inode;
+    const InodeNumber directory =
+        farm_.Call(0, &PathClient::GetAttributes, path.empty() ? "/" : path).inode;
     std::vector<PendingCall<Entry>> creates;
     for (size_t i = 0; i < file_count; ++i) {
       const std::string name = fmt::format("file{}", i);
       creates.push_back(farm_.StartTask(0, file_system.MakeInode(directory, name, {S_IFIFO})));
-      paths_.insert(path + "/" + name);
+      paths_.insert(fmt::format("{}/{}", path, name));
     }
     for (const auto& create : creates) ASSERT_TRUE(farm_.WaitForCall(create));
     for (size_t i = 0; !fanouts.empty() && i < fanouts.front(); ++i) {
