@@ -63,6 +63,10 @@ class StarvedCaller:
                 process.communicate(timeout=60)
         assert exception_type or self._caller.returncode == 0
 
+    def is_runnable(self):
+        """Whether the caller has been answered, and has not finished."""
+        return "\nState:\tR" in Path(f"/proc/{self._caller.pid}/status").read_text()
+
     def start_call(self, statement, cluster, paused_nodes, seconds):
         """Starves the caller for `seconds` from the first request that `paused_nodes` stall."""
         with cluster.keep_nodes_paused(*paused_nodes):

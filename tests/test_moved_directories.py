@@ -41,15 +41,18 @@ def count_aliases(cluster):
 @pytest.mark.parametrize("statement", ["os.rename('final/notes', 'notes')",
                                        "os.unlink('draft/notes')"],
                          ids=["rename_lock", "old_parent_lock"])
-def test_lookup_succeeds_while_kernel_lock_is_held(shared_cluster, trees, statement):
+@pytest.mark.parametrize("starts_inside", [False, True], ids=["from_parent", "from_inside"])
+def test_lookup_succeeds_while_kernel_lock_is_held(shared_cluster, trees, statement,
+                                                   starts_inside):
     local, peer = trees
     inode = (local / "draft/shot").stat().st_ino
-    with (open_directory(local / "draft/shot"), open_directory(local / "review") as review,
+    with (open_directory(local / "draft/shot") as shot, open_directory(local / "review") as review,
           StarvedCaller(f"os.chdir({str(local)!r})") as caller):
         (peer / "draft/shot").rename(peer / "review/shot")
         assert cache_name(local / "draft/notes") and cache_name(local / "final/notes")
         caller.start_call(statement, shared_cluster, [1, 2], 0.5)
-        assert os.stat("shot", dir_fd=review).st_ino == inode
+        path, start = ("../../review/shot", shot) if starts_inside else ("shot", review)
+        assert os.stat(path, dir_fd=start).st_ino == inode
         assert os.stat("shot/frames/1", dir_fd=review).st_size == 0
 
 

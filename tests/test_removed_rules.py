@@ -9,6 +9,7 @@ import test_fencing as fencing
 import test_kernel_caches as caches
 import test_moved_directories as moves
 import test_stalled_callers as callers
+import test_starved_callers as starved
 import test_unapplied_changes as changes
 from posix_support import requires_root
 
@@ -77,3 +78,10 @@ def test_stale_write_passes_fence_without_rule(create_cluster_without_rule, capf
         fencing.check_woken_node(functools.partial(create_cluster_without_rule, "fencing"),
                                  has_disk=False, expected_kinds=fencing.ALL_KINDS)
     assert "a stale write has passed the fence" in capfd.readouterr().err
+
+
+@requires_root
+def test_late_caller_of_paused_node_causes_stale_read_without_rule(create_cluster_without_rule):
+    cluster = create_cluster_without_rule("watchdog")
+    with pytest.raises(AssertionError, match="b'old' == b'new'"):
+        starved.test_late_caller_caches_nothing_past_lease_of_paused_node(cluster)

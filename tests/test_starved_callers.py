@@ -1,8 +1,10 @@
 """A caller that gets no CPU after a reply, and starts its timeouts late, causes no stale read."""
 
 import contextlib
+import os
 import subprocess
 import time
+from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
 
 import pytest
@@ -69,3 +71,22 @@ def test_late_caller_caches_nothing_past_lease(namespace_cluster):
         finally:
             cluster.heal_network()
         assert check.wait(120) == 1
+
+
+def test_late_caller_caches_nothing_past_lease_of_paused_node(cluster):
+    writer, reader = (cluster.mounts[index] / "frame" for index in (0, 2))
+    writer.write_bytes(b"old")
+    with open(reader, "rb", buffering=0) as file:
+        assert os.pread(file.fileno(), 3, 0) == b"old"
+        with ThreadPoolExecutor(1) as pool, contextlib.ExitStack() as pause:
+            with StarvedCaller(f"descriptor = os.open({str(reader)!r}, os.O_PATH)") as caller:
+                time.sleep(FULL_TIMEOUT_AGE + 0.2)
+                caller.start_call("os.fstat(descriptor)", cluster, [2], 8)
+                wait_until(caller.is_runnable, interval=0.001)
+                cluster.pause_node(2)
+                pause.callback(cluster.resume_node, 2)
+                writer.write_bytes(b"new")
+                assert caller.is_runnable()
+            read = pool.submit(os.pread, file.fileno(), 3, 0)
+            wait([read], timeout=1)
+        assert read.result() == b"new"

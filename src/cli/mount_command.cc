@@ -1,6 +1,7 @@
 #include "cli/command.h"
 #include "daemon/mount_lookup.h"
 #include "fuse/mount_point.h"
+#include "fuse/watchdog.h"
 
 namespace wutong {
 namespace {
@@ -38,6 +39,9 @@ void AddMountCommands(CLI::App& app) {
   umount.add_option("MOUNT_POINT", mount_point)->required();
   umount.footer("Example:\n  sudo wutong umount /farm");
   SetAction(umount, [&mount_point] { return Unmount(mount_point); });
+
+  // The empty group hides this command, which only a node runs.
+  SetAction(*app.add_subcommand(kWatchdogCommand)->group(""), RunWatchdog);
 }
 
 }  // namespace wutong

@@ -62,6 +62,7 @@ struct OpenFile {
   bool is_listed_in_log = false;               // As open for writing.
   bool needs_revalidation = false;             // Has uncommitted changes from before a fence.
   bool has_lost_lock = false;                  // Those changes were made under a file lock.
+  std::string path_at_fence;  // For messages: the next incarnation has no cached names.
 
   // Counts the times that buffered data was dropped; `last_errno` is the last cause.
   uint64_t failure_count = 0;

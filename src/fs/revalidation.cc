@@ -30,8 +30,7 @@ Task<> RevalidateFile(Session& session, std::shared_ptr<OpenFile> file) {
   const Result<> result = co_await ResumeWrites(session, *file);
   if (result) co_return;
   Log(LogLevel::kError, "dropped the uncommitted writes to {:?} after this node was fenced: {}",
-      file->pending_create ? file->pending_create->name : session.DescribePath(file->inode),
-      DescribeError(result.error()));
+      session.DescribePath(file->inode), DescribeError(result.error()));
   file->pending_create.reset();
   file->truncation_sequence = 0;
   file->needs_revalidation = false;

@@ -45,6 +45,7 @@ Task<> Session::PinOpenFile(InodeNumber inode) {
 
 std::string Session::DescribePath(InodeNumber inode) const {
   constexpr size_t kMaxPathLength = 4096;
+  const std::shared_ptr<OpenFile> file = open_files.FindFile(inode);
   std::string path;
   while (inode != kRootInode) {
     const std::string* name = nullptr;
@@ -57,6 +58,7 @@ std::string Session::DescribePath(InodeNumber inode) const {
       name = cached->inode.IsDirectory() ? &cached->inode.name : &cached->last_name;
     }
     if (parent == 0 || path.size() > kMaxPathLength) {
+      if (file && !file->path_at_fence.empty()) return file->path_at_fence;
       return fmt::format("<inode {}>{}", inode, path);
     }
     path.insert(0, *name).insert(0, 1, '/');

@@ -43,6 +43,9 @@ void SessionRunner::Detach() {
     attempts_.pop_front();
     attempt.Interrupt();
   }
+  for (const auto& [inode, file] : open_files_.GetFiles()) {
+    if (session_) file->path_at_fence = session_->DescribePath(inode);
+  }
   // The lease has ended, and with it every timeout; only pages remain.
   if (session_ && kernel_cache_ != nullptr) {
     for (const auto& [inode, file] : open_files_.GetFiles()) kernel_cache_->RecordLostLock(inode);

@@ -54,11 +54,12 @@ Task<Result<>> ClearSetGroupIdBit(FileSystem& file_system, InodeNumber inode,
 
 Task<Result<>> HandleGetAttributes(HandlerContext& context, Request& request) {
   const InodeNumber inode = request.inode;
+  const uint32_t flags = request.arguments.ReadStruct<fuse_getattr_in>().getattr_flags;
   Attributes attributes = CO_TRY(co_await context.file_system.GetAttributes(inode));
-  while (context.inodes.IsDroppingPages(inode)) {
-    co_await context.inodes.WaitUntilPagesDropped(inode);
-    attributes = CO_TRY(co_await context.file_system.GetAttributes(inode));
+  if (context.inodes.MustDelayReply(attributes)) {
+    attributes = CO_TRY(co_await context.responder.PrepareAttributes(attributes));
   }
+  if ((flags & FUSE_GETATTR_FH) != 0) context.readers.RecordRead(inode, request.header.pid);
   context.responder.SendAttributes(request, attributes);
   co_return Result<>{};
 }
@@ -67,11 +68,14 @@ Task<Result<>> HandleSetAttributes(HandlerContext& context, Request& request) {
   const InodeNumber inode = request.inode;
   const AttributeChanges changes =
       ParseChanges(request.arguments.ReadStruct<fuse_setattr_in>(), context.loop.GetWallTime());
-  const Attributes attributes =
+  Attributes attributes =
       CO_TRY(co_await context.file_system.SetAttributes(inode, changes, &request.status));
   if (changes.size) {
+    // A truncation must not wait for an invalidation: it blocks the write-back that one may need.
+    context.inodes.RecordPaddedPage(inode, *changes.size);
     context.changes.RecordContentChange(request.header.pid, inode);
   } else {
+    attributes = CO_TRY(co_await context.responder.PrepareAttributes(attributes));
     context.changes.RecordAttributeChange(request.header.pid, inode);
   }
   if (!context.responder.SendAttributes(request, attributes)) {

@@ -1,6 +1,8 @@
 // How long the kernel may cache a reply.
 #pragma once
 
+#include <algorithm>
+
 #include "fs/file_system.h"
 #include "runtime/event_loop.h"
 
@@ -23,6 +25,9 @@ inline constexpr Duration kCallerCheckInterval = 100ms;
 // While a peer waits for a caller to run, the interval between checks doubles within these bounds.
 inline constexpr Duration kFirstCallerPollInterval = 50us;
 inline constexpr Duration kMaxCallerPollInterval = 2ms;
+constexpr Duration GetNextPollInterval(Duration interval) {
+  return std::min(2 * interval, kMaxCallerPollInterval);
+}
 // After this wait for a caller's names, every entry of the mount is invalidated instead.
 inline constexpr Duration kMaxCallerWait = 100ms;
 

@@ -1,10 +1,13 @@
 #include <fcntl.h>
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 #include <linux/posix_acl.h>
 #include <linux/posix_acl_xattr.h>
+#include <sys/mman.h>
+#include <sys/stat.h>
 
 #include "fuse/open_permission.h"
 #include "fuse/process_status.h"
+#include "real_runtime/posix.h"
 
 namespace wutong {
 namespace {
@@ -36,6 +39,15 @@ TEST(ProcessStatusTest, NormalExitIsNotAKill) {
   EXPECT_FALSE(is_killed(0x404, 1 << 8));
   EXPECT_FALSE(is_killed(0, 15));
   EXPECT_FALSE(IsExitingBySignal(""));
+}
+
+TEST(ProcessStatusTest, ListsThreadsOnlyWhileTheirProcessHasFileOpen) {
+  OwnedDescriptor file(memfd_create("file", MFD_CLOEXEC));
+  struct stat status{};
+  ASSERT_EQ(fstat(file.Get(), &status), 0);
+  EXPECT_THAT(ListThreadsWithOpenFile(status.st_ino), testing::Contains(gettid()));
+  file = OwnedDescriptor();
+  EXPECT_THAT(ListThreadsWithOpenFile(status.st_ino), testing::Not(testing::Contains(gettid())));
 }
 
 // The file belongs to user 10 and group 20.

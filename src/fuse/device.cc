@@ -43,7 +43,7 @@ int WriteMessage(int fd, uint64_t unique, int32_t code, std::span<const iovec> s
 
 Device::Device(int fd) : fd_(fd), buffer_(Buffer::AllocateAligned(kBufferSize)) {}
 
-Result<KernelFeatures> Device::NegotiateFeatures() {
+Result<> Device::NegotiateFeatures() {
   Result<DeviceMessage> message = ReadMessage();
   if (!message || message->header.opcode != FUSE_INIT) {
     return MakeError(ErrorCode::kIo, "the kernel did not send FUSE_INIT");
@@ -70,8 +70,10 @@ Result<KernelFeatures> Device::NegotiateFeatures() {
     return MakeError(ErrorCode::kIo, "the reply to FUSE_INIT failed: {}", std::strerror(error));
   }
   CHECK(fcntl(fd_, F_SETFL, O_NONBLOCK) == 0);
-  return KernelFeatures{.supports_entry_expiry = (offered_flags & FUSE_HAS_EXPIRE_ONLY) != 0,
-                        .supports_entry_epoch = offer.minor >= kEntryEpochMinorVersion};
+  features_ = {.supports_entry_expiry = (offered_flags & FUSE_HAS_EXPIRE_ONLY) != 0,
+               .supports_entry_epoch = offer.minor >= kEntryEpochMinorVersion,
+               .supports_direct_mappings = (flags & kDirectIoAllowMmap) != 0};
+  return {};
 }
 
 Result<DeviceMessage> Device::ReadMessage() {

@@ -63,6 +63,7 @@ struct DeviceMessage {
 struct KernelFeatures {
   bool supports_entry_expiry = false;
   bool supports_entry_epoch = false;
+  bool supports_direct_mappings = false;  // A descriptor that bypasses the cache can be mapped.
 };
 
 // Reads the requests of a mounted FUSE connection. Does not own `fd`.
@@ -71,16 +72,18 @@ class Device {
   explicit Device(int fd);
 
   // Answers the INIT request, and makes the descriptor non-blocking.
-  Result<KernelFeatures> NegotiateFeatures();
+  Result<> NegotiateFeatures();
   // Fails with the errno of read(2): EAGAIN if no request is waiting, ENODEV after an unmount.
   Result<DeviceMessage> ReadMessage();
   // Returns the data of the WRITE request that was read last, and invalidates its arguments.
   Buffer TakeWriteData(size_t size);
 
   int GetDescriptor() const { return fd_; }
+  const KernelFeatures& GetFeatures() const { return features_; }
 
  private:
   int fd_;
+  KernelFeatures features_;
   Buffer buffer_;
 };
 

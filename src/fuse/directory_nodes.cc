@@ -33,6 +33,7 @@ DirectoryNodes::Selection DirectoryNodes::AcquireNode(InodeNumber directory, Fus
                                                       uint32_t thread_id) {
   const Selection selection = SelectNode(directory, parent, thread_id);
   Node& node = nodes_[selection.node];
+  if (node.parent != parent) DiscardSuccesses(selection.node);
   node.parent = parent;
   node.is_confirmed = !selection.is_attempt;
   ++node.lookup_count;
@@ -55,14 +56,29 @@ DirectoryNodes::Selection DirectoryNodes::SelectNode(InodeNumber directory, Fuse
   if (candidate == 0 || !IsRuleEnabled("directory_aliases")) return {directory};
   if (is_under_parent && nodes_.at(candidate).is_confirmed) return {candidate};
 
-  // A thread with an unconfirmed attempt may be in its only retry, whichever directory failed.
-  if (thread_id != 0 && std::ranges::count(attempts_, thread_id, &Attempt::thread_id) == 0 &&
+  if (thread_id != 0 && PrepareAttempt(thread_id, candidate, parent) &&
       (is_under_parent || (!is_under_other_parent_node && CanMove(candidate, parent)))) {
     attempts_.push_back({thread_id, candidate, parent, loop_.GetTime() + kAttemptTimeout});
     return {candidate, /*is_attempt=*/true};
   }
   if (is_under_parent) nodes_.at(candidate).parent = kUnknownParent;
   return {CreateAlias(directory)};
+}
+
+bool DirectoryNodes::PrepareAttempt(uint32_t thread_id, FuseNodeId node, FuseNodeId parent) {
+  bool may_be_retrying = false;
+  for (Attempt& attempt : attempts_) {
+    if (attempt.thread_id != thread_id) continue;
+    if (attempt.node == node && attempt.parent == parent) attempt.seems_successful = false;
+    may_be_retrying |= attempt.seems_successful != true;
+  }
+  return !may_be_retrying;
+}
+
+void DirectoryNodes::DiscardSuccesses(FuseNodeId node) {
+  std::erase_if(attempts_, [node](const Attempt& attempt) {
+    return attempt.node == node && attempt.seems_successful == true;
+  });
 }
 
 bool DirectoryNodes::CanMove(FuseNodeId node, FuseNodeId parent) {
@@ -103,6 +119,7 @@ void DirectoryNodes::RecordRename(InodeNumber inode, FuseNodeId old_parent, Fuse
   for (const FuseNodeId node : ListNodes(inode)) {
     const auto found = nodes_.find(node);
     if (found == nodes_.end()) continue;
+    DiscardSuccesses(node);
     const bool was_under_old_parent = found->second.parent == old_parent;
     if (was_under_old_parent) found->second.parent = parent;
     // The request does not say which of several nodes the kernel has moved.
@@ -113,26 +130,28 @@ void DirectoryNodes::RecordRename(InodeNumber inode, FuseNodeId old_parent, Fuse
 void DirectoryNodes::RecordRequest(uint32_t thread_id, FuseNodeId node, bool is_path_walk) {
   if (attempts_.empty()) return;
   const TimePoint now = loop_.GetTime();
-  if (const auto attempt = std::ranges::find(attempts_, thread_id, &Attempt::thread_id);
-      attempt != attempts_.end() && (attempt->deadline >= now || attempt->request_time)) {
-    attempt->request_time = now;
-    const bool has_succeeded = std::exchange(attempt->node, 0) == node;
-    const auto found = nodes_.find(node);
-    if (has_succeeded && found != nodes_.end() && found->second.parent == attempt->parent) {
+  std::erase_if(attempts_, [&](Attempt& attempt) {
+    bool has_ended = attempt.deadline < now && !attempt.request_time;
+    if (attempt.thread_id == thread_id && !has_ended) {
+      if (!attempt.seems_successful) attempt.seems_successful = attempt.node == node;
+      // Otherwise a busy thread would keep the attempt until its entry needs a revalidation.
+      if (attempt.seems_successful == false) attempt.request_time = now;
+      has_ended = !is_path_walk;
+    }
+    if (!has_ended || attempt.seems_successful != true) return has_ended;
+    const auto found = nodes_.find(attempt.node);
+    if (found != nodes_.end() && found->second.parent == attempt.parent) {
       found->second.is_confirmed = true;
     }
-    if (has_succeeded || !is_path_walk) attempts_.erase(attempt);
-  }
-  std::erase_if(attempts_, [now](const Attempt& attempt) {
-    return attempt.deadline < now && !attempt.request_time;
+    return true;
   });
 }
 
 void DirectoryNodes::RecordReply(uint32_t thread_id) {
-  const auto attempt = std::ranges::find(attempts_, thread_id, &Attempt::thread_id);
-  if (attempt == attempts_.end() || !attempt->request_time) return;
-  attempt->deadline += loop_.GetTime() - *attempt->request_time;
-  attempt->request_time.reset();
+  for (Attempt& attempt : attempts_) {
+    if (attempt.thread_id != thread_id || !attempt.request_time) continue;
+    attempt.deadline += loop_.GetTime() - *std::exchange(attempt.request_time, std::nullopt);
+  }
 }
 
 void DirectoryNodes::ExtendAttempts(FuseNodeId node) {

@@ -20,9 +20,9 @@ using FuseNodeId = uint64_t;
 // another parent. The move fails with ESTALE if the mount's rename lock or the old parent's lock is
 // held, and the kernel then repeats the path walk once. Until a move is confirmed, a thread's first
 // lookup *attempts* it, which keeps getcwd(3) correct for the processes in the directory. If that
-// thread's next request is for the node, the move has succeeded. If the thread repeats the lookup
-// instead, it gets an *alias*: a new node of the same directory, which needs no move. Each node
-// stays usable until the kernel forgets it. See journal/101-directory-aliases.md.
+// thread's next request is for the node, and no repetition follows, the move has succeeded. If the
+// thread repeats the lookup, it gets an *alias*: a new node of the same directory, which needs no
+// move. Each node stays usable until the kernel forgets it. See journal/101-directory-aliases.md.
 class DirectoryNodes {
  public:
   using NodeList = boost::container::small_vector<FuseNodeId, 2>;
@@ -67,13 +67,19 @@ class DirectoryNodes {
   };
   struct Attempt {
     uint32_t thread_id = 0;
-    FuseNodeId node = 0;  // 0 after the thread's next request, which alone can confirm the move.
+    FuseNodeId node = 0;
     FuseNodeId parent = 0;
     TimePoint deadline;
+    // Whether the thread's next request was for `node`. A retry from inside it also sends one.
+    std::optional<bool> seems_successful;
     std::optional<TimePoint> request_time;  // Set while the thread waits for a reply.
   };
 
   Selection SelectNode(InodeNumber directory, FuseNodeId parent, uint32_t thread_id);
+  // Returns false if the thread may be in its only retry.
+  bool PrepareAttempt(uint32_t thread_id, FuseNodeId node, FuseNodeId parent);
+  // Call when the parent of `node` changes, which earlier attempts must not confirm.
+  void DiscardSuccesses(FuseNodeId node);
   bool CanMove(FuseNodeId node, FuseNodeId parent);
   FuseNodeId CreateAlias(InodeNumber directory);
 
@@ -84,7 +90,7 @@ class DirectoryNodes {
   boost::unordered_flat_map<InodeNumber, std::vector<FuseNodeId>> aliases_;
   boost::unordered_flat_map<FuseNodeId, InodeNumber> inodes_by_alias_;
   uint64_t alias_count_ = 0;
-  std::vector<Attempt> attempts_;  // At most one per thread.
+  std::vector<Attempt> attempts_;
   int64_t& created_alias_count_ = loop_.GetMetrics().GetValue("fuse_directory_aliases_total");
 };
 

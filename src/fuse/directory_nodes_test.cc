@@ -34,15 +34,23 @@ class DirectoryNodesTest : public testing::Test {
   Simulator simulator_;
   SimulatedMachine& machine_ = simulator_.AddMachine();
   FakeNotifier notifier_;
-  PendingReplies replies_{machine_, notifier_, {[](uint32_t) { return Duration(0); }}};
+  PendingReplies replies_{
+      machine_, notifier_, {[](uint32_t) { return ThreadState{ThreadActivity::kRunnable}; }}};
   DirectoryNodes nodes_{machine_, replies_};
 };
 
 TEST_F(DirectoryNodesTest, RequestForNodeConfirmsMove) {
   EXPECT_TRUE(LookUp().is_attempt);
   nodes_.RecordRequest(kThread, kDirectory, /*is_path_walk=*/true);
+  simulator_.RunFor(1s);
   EXPECT_FALSE(LookUp().is_attempt);
   EXPECT_EQ(LookUp().node, kDirectory);
+}
+
+TEST_F(DirectoryNodesTest, RetryThatStartsInMovedDirectoryGetsAlias) {
+  LookUp();
+  nodes_.RecordRequest(kThread, kDirectory, /*is_path_walk=*/true);
+  EXPECT_NE(LookUp().node, kDirectory);
 }
 
 TEST_F(DirectoryNodesTest, RetryGetsAliasThatLastsUntilForgotten) {

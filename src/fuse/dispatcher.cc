@@ -62,23 +62,23 @@ Task<Result<>> ReplyWithErrno(Request& request, int posix_errno) {
 }  // namespace
 
 RequestDispatcher::RequestDispatcher(EventLoop& loop, FileSystem& file_system, Device& device,
-                                     Notifier& notifier, TimeoutGuard& guard,
+                                     Notifier& notifier, TimeoutGuard& guard, Watchdog& watchdog,
                                      RequestStatistics& statistics)
     : device_(device),
       statistics_(statistics),
       replies_(loop, notifier,
-               {ReadRunnableTime, std::bind_front(&RequestDispatcher::ExtendTimeouts, this)}),
+               {ReadThreadState, std::bind_front(&RequestDispatcher::ExtendTimeouts, this)}),
       entries_(loop, notifier, replies_,
                {.kernel_tick = GetKernelTick(),
                 .is_directory_busy = std::bind_front(&RequestDispatcher::IsDirectoryBusy, this)}),
-      inodes_(loop, notifier, replies_),
+      readers_(loop, {ListThreadsWithOpenFile, ReadThreadState}),
+      inodes_(loop, notifier, replies_, readers_),
       nodes_(loop, replies_),
       changes_(loop, replies_, entries_, inodes_, nodes_),
-      responder_(file_system, entries_, inodes_, replies_, nodes_, guard),
-      context_{loop,       file_system,
-               entries_,   inodes_,
-               responder_, nodes_,
-               changes_,   std::bind_front(&RequestDispatcher::IsDirectoryBusy, this)},
+      responder_(file_system, entries_, inodes_, replies_, nodes_, guard, watchdog),
+      context_{loop,    file_system, entries_,
+               inodes_, readers_,    responder_,
+               nodes_,  changes_,    std::bind_front(&RequestDispatcher::IsDirectoryBusy, this)},
       files_(context_, device),
       tasks_(loop) {
   request_counts_.fill(GetRequestCounter(loop, "other"));
@@ -222,7 +222,7 @@ void RequestDispatcher::HandleForget(DeviceMessage& message) {
   const auto record_forget = [this](FuseNodeId node, uint64_t lookup_count) {
     nodes_.RecordForget(node, lookup_count);
     inodes_.RecordForget(node, lookup_count);
-    replies_.GetKernelInodeCounter().RecordForget(node, lookup_count);
+    replies_.RecordForget(node, lookup_count);
   };
   if (message.header.opcode == FUSE_FORGET) {
     return record_forget(message.header.nodeid,

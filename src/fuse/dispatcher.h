@@ -15,7 +15,7 @@ namespace wutong {
 class RequestDispatcher final : public KernelCache {
  public:
   RequestDispatcher(EventLoop& loop, FileSystem& file_system, Device& device, Notifier& notifier,
-                    TimeoutGuard& guard, RequestStatistics& statistics);
+                    TimeoutGuard& guard, Watchdog& watchdog, RequestStatistics& statistics);
 
   void DispatchMessage(DeviceMessage message);
   // Fails the requests in progress with ENOTCONN. Their tasks run on until destruction.
@@ -51,6 +51,7 @@ class RequestDispatcher final : public KernelCache {
   RequestStatistics& statistics_;
   PendingReplies replies_;
   EntryTracker entries_;
+  ReaderThreads readers_;
   InodeTracker inodes_;
   DirectoryNodes nodes_;
   LocalChanges changes_;

@@ -38,11 +38,11 @@ class EntryTrackerTest : public testing::Test {
   SimulatedMachine& machine_ = simulator_.AddMachine();
   FakeNotifier notifier_;
   bool is_directory_busy_ = false;
-  std::optional<Duration> caller_cpu_time_ = 1s;  // Empty when the caller sleeps.
+  ThreadState caller_{ThreadActivity::kRunnable, 1s};
   PendingReplies replies_{
       machine_,
       notifier_,
-      {[this](uint32_t) { return caller_cpu_time_; },
+      {[this](uint32_t) { return caller_; },
        [this](PendingReply& reply) { tracker_.ExtendTimeout(reply.key, reply.entry_timeout); }}};
   EntryTracker tracker_{machine_,
                         notifier_,
@@ -105,7 +105,7 @@ TEST_F(EntryTrackerTest, BusyDirectoryIsInvalidatedThroughEpoch) {
 TEST_F(EntryTrackerTest, LargeKernelCacheIsNotDroppedToAvoidShorterWait) {
   notifier_.supports_epoch = is_directory_busy_ = true;
   for (InodeNumber inode = 1; inode <= 200000; ++inode) {
-    replies_.GetKernelInodeCounter().RecordLookup(inode);
+    replies_.RecordLookup(inode);
   }
   ReplyToLookup("file");
   revokes_.Spawn(tracker_.InvalidateEntries(kParent));
@@ -161,10 +161,31 @@ TEST_F(EntryTrackerTest, RevokeWaitsUntilCallerHasUsedCpuAndThenInvalidates) {
   revokes_.Spawn(tracker_.InvalidateEntries(kParent));
   EXPECT_FALSE(WaitForRevokes(5s));
   EXPECT_TRUE(notifier_.batches.empty());
-  *caller_cpu_time_ += 1ms;
+  caller_.cpu_time += 1ms;
   simulator_.RunFor(10ms);
   ASSERT_EQ(notifier_.batches.size(), 1);
   EXPECT_EQ(notifier_.batches[0]->names.at(0).name, "file");
+}
+
+TEST_F(EntryTrackerTest, RevokeWaitsWhileCallerIsBlockedWithoutItsInode) {
+  ReplyToStarvedCaller("file");
+  caller_ = {ThreadActivity::kBlocked};
+  notifier_.has_inode = false;
+  revokes_.Spawn(tracker_.InvalidateEntries(kParent));
+  EXPECT_FALSE(WaitForRevokes(5s));
+  EXPECT_TRUE(notifier_.batches.empty());
+  notifier_.has_inode = true;
+  simulator_.RunFor(10ms);
+  EXPECT_EQ(notifier_.batches.size(), 1);
+}
+
+TEST_F(EntryTrackerTest, RevokeDoesNotWaitForBlockedCallerWhoseInodeWasForgotten) {
+  ReplyToStarvedCaller("file");
+  caller_ = {ThreadActivity::kBlocked};
+  notifier_.has_inode = false;
+  replies_.RecordForget(kChild, 1);
+  revokes_.Spawn(tracker_.InvalidateEntries(kParent));
+  EXPECT_EQ(notifier_.batches.size(), 1);
 }
 
 TEST_F(EntryTrackerTest, RevokeMissesStarvedCallerWithoutLateCallersRule) {

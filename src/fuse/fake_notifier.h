@@ -8,6 +8,7 @@ namespace wutong {
 
 // For tests: records notifications. A batch stays blocked until CompleteBatches.
 struct FakeNotifier final : Notifier {
+  bool HasInode(InodeNumber /*inode*/) override { return has_inode; }
   bool InvalidateAttributes(InodeNumber inode) override {
     invalidated_inodes.push_back(inode);
     return has_inode;

@@ -123,6 +123,12 @@ Task<Result<std::optional<OpenedFile>>> FileHandlers::OpenExistingFile(const Req
   }
   OpenedFile opened = CO_TRY(co_await file_system.Open(
       existing.inode, ParseOpenFlags(arguments.flags, arguments.open_flags), &request.status));
+  if ((arguments.flags & O_TRUNC) == 0) {
+    Attributes& attributes = opened.entry.attributes;
+    const Result<Attributes> prepared = co_await context_.responder.PrepareAttributes(attributes);
+    if (!prepared) co_await file_system.Close(opened.handle);
+    attributes = CO_TRY(prepared);
+  }
   opened.entry.is_cacheable = opened.entry.attributes.is_cacheable = false;
   co_return opened;
 }
@@ -150,16 +156,31 @@ Task<Result<>> FileHandlers::HandleOpen(Request& request) {
 Task<Result<>> FileHandlers::HandleRead(Request& request) {
   const auto arguments = request.arguments.ReadStruct<fuse_read_in>();
   const FileCall file = BeginCall(arguments.fh);
+  const bool fills_pages = (arguments.read_flags & FUSE_READ_LOCKOWNER) == 0;
   // An invalidation during the read must cover its pages, and so must the next one.
-  context_.inodes.RecordPageAccess(file->inode);
-  const std::vector<Buffer> pieces =
-      CO_TRY(co_await context_.file_system.Read(arguments.fh, arguments.offset, arguments.size));
-  context_.inodes.RecordPageAccess(file->inode);
-  SendPieces(request, pieces);
+  if (fills_pages) context_.inodes.RecordPageAccess(file->inode);
+  std::vector<Buffer> pieces;
   size_t size = 0;
-  for (const Buffer& piece : pieces) size += piece.size();
+  uint32_t write_count = 0;
+  // The kernel would pad a page over the bytes that a local write has appended meanwhile.
+  do {
+    write_count = context_.inodes.GetWriteCount(file->inode);
+    std::vector<Buffer> remainder = CO_TRY(co_await context_.file_system.Read(
+        arguments.fh, arguments.offset + size, arguments.size - size));
+    for (const Buffer& piece : remainder) size += piece.size();
+    if (pieces.empty()) {
+      pieces = std::move(remainder);
+    } else {
+      std::ranges::move(remainder, std::back_inserter(pieces));
+    }
+  } while (fills_pages && size < arguments.size &&
+           write_count != context_.inodes.GetWriteCount(file->inode));
+  if (fills_pages) {
+    context_.inodes.RecordPageAccess(file->inode);
+    context_.inodes.RecordPaddedPage(file->inode, arguments.offset + size);
+  }
+  SendPieces(request, pieces);
   read_bytes_ += size;
-  if (size < arguments.size) context_.inodes.RecordPaddedPage(file->inode);
   co_return Result<>{};
 }
 
@@ -188,11 +209,12 @@ Task<Result<>> FileHandlers::HandleWrite(Request& request) {
   }
   file->is_dirty = true;
   written_bytes_ += arguments.size;
-  if (file->is_direct && !is_writeback && context_.inodes.GetOpenCount(file->inode) > 1 &&
-      context_.inodes.HasPaddedPage(file->inode)) {
-    co_await context_.inodes.DropPaddedPage(file->inode);
+  context_.inodes.RecordWrite(file->inode);
+  if (!file->is_direct) {
+    context_.inodes.RecordPageAccess(file->inode);
+  } else if (!is_writeback) {
+    co_await context_.inodes.PrepareDirectWriteReply(file->inode, *offset + size);
   }
-  if (!file->is_direct) context_.inodes.RecordPageAccess(file->inode);
   if (clears_set_id_bits) context_.inodes.InvalidateSetIdBits(file->inode);
   // The kernel already has the data and the size of a write-back.
   if (!is_writeback) RecordWrite(request, *file);
@@ -250,6 +272,7 @@ Task<Result<>> FileHandlers::HandleFlush(Request& request) {
       co_return result;
     }
     publish_count_ += was_dirty;
+    context_.inodes.RecordFlush(file->inode);
   }
   request.SendReply();
   co_return Result<>{};
@@ -278,11 +301,13 @@ fuse_open_out FileHandlers::RegisterHandle(const OpenedFile& opened, uint32_t op
   file.inode = attributes.inode;
   file.is_writable = IsWritable(open_flags) || (open_flags & O_TRUNC) != 0;
   // The page cache only adds a copy to a write-only handle, and would put appended data at the
-  // kernel's offset, which a peer's append makes wrong.
-  file.is_direct = (open_flags & O_ACCMODE) == O_WRONLY ||
-                   (IsWritable(open_flags) && (open_flags & O_APPEND) != 0);
+  // kernel's offset, which a peer's append makes wrong. Cached reads end at the kernel's size.
+  file.is_direct =
+      (open_flags & O_ACCMODE) == O_WRONLY ||
+      (IsWritable(open_flags) && (open_flags & O_APPEND) != 0) ||
+      (context_.inodes.IsChanging(file.inode) && device_.GetFeatures().supports_direct_mappings);
   fuse_open_out reply{.fh = opened.handle};
-  if (context_.inodes.RecordOpen(attributes)) {
+  if (context_.inodes.RecordOpen(attributes, file.is_direct)) {
     reply.open_flags |= FOPEN_KEEP_CACHE;
   } else {
     file.unconfirmed_version = attributes.data_version;

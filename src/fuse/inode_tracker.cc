@@ -8,20 +8,83 @@
 #include "fuse/cache_policy.h"
 
 namespace wutong {
-namespace {
 
-constexpr Duration kFirstRetryInterval = 50us;
-constexpr Duration kMaxRetryInterval = 5ms;
-
-}  // namespace
-
-Duration InodeTracker::ChooseTimeout(const Attributes& attributes) {
-  const Record* record = FindRecord(attributes.inode);
+Duration InodeTracker::ChooseTimeout(const Attributes& attributes, uint32_t thread_id) {
+  Record* record = FindRecord(attributes.inode);
   if (record == nullptr ? !EvictRecords()
-                        : record->has_uncovered_pages || record->is_dropping_pages) {
+                        : record->has_uncovered_pages || record->is_dropping_pages ||
+                              !TryConfirmSize(*record, thread_id)) {
     return 0ns;
   }
   return ChooseAttributeTimeout(attributes);
+}
+
+// A thread sends its second request after the first reply, and so after the invalidation.
+bool InodeTracker::TryConfirmSize(Record& record, uint32_t thread_id) {
+  if (!record.has_unconfirmed_size) return true;
+  if (!record.page_invalidation.expired() || readers_.IsWatched(record.inode)) return false;
+  if (std::ranges::count(record.answered_threads, thread_id) == 0) {
+    record.answered_threads.push_back(thread_id);
+    return false;
+  }
+  record.answered_threads = std::vector<uint32_t>();
+  record.has_unconfirmed_size = false;
+  record.has_new_size = true;
+  return true;
+}
+
+void InodeTracker::MarkSizeUnconfirmed(Record& record) {
+  record.has_unconfirmed_size = record.is_regular_file && IsRuleEnabled("unconfirmed_size");
+  record.answered_threads.clear();
+}
+
+bool InodeTracker::MayDropPages(const Attributes& attributes) {
+  const Record* record = FindRecord(attributes.inode);
+  if (record == nullptr) return false;
+  const bool is_changed = record->size != attributes.status.size ||
+                          record->modify_time != attributes.status.modify_time;
+  return record->has_new_pages ? is_changed : !record->page_invalidation.expired();
+}
+
+bool InodeTracker::MustDelayReply(const Attributes& attributes) {
+  const Record* record = FindRecord(attributes.inode);
+  return record != nullptr &&
+         (record->is_dropping_pages || attributes.status.size > record->stale_padding_offset);
+}
+
+Task<> InodeTracker::PrepareReply(InodeNumber inode) {
+  Record* record = FindRecord(inode);
+  if (record != nullptr && record->stale_padding_offset != kNoPadding &&
+      !std::exchange(record->is_dropping_pages, true)) {
+    retries_.Spawn(RetireStalePadding(inode));
+  }
+  while (IsDroppingPages(inode)) co_await retry_completed_.Wait();
+}
+
+Task<> InodeTracker::RetireStalePadding(InodeNumber inode) {
+  Record& record = *records_.at(inode);
+  record.stale_padding_offset = kNoPadding;
+  TryInvalidateAttributes(record);
+  MarkSizeUnconfirmed(record);
+  for (Duration interval = kFirstCallerPollInterval;
+       IsInvalidatingPages(inode) || HasPendingReply(inode) || replies_.HasReply(inode);
+       interval = GetNextPollInterval(interval)) {
+    co_await Sleep(interval);
+  }
+  co_await readers_.WaitForReaders(inode);
+  EndDroppingPages(inode);
+}
+
+// The notifier holds a batch until it has been sent.
+bool InodeTracker::IsInvalidatingPages(InodeNumber inode) {
+  const Record* record = FindRecord(inode);
+  return record != nullptr && !record->page_invalidation.expired();
+}
+
+void InodeTracker::MarkPaddingStale(Record& record) {
+  if (record.open_count == 0 || !IsRuleEnabled("stale_padding")) return;
+  record.stale_padding_offset =
+      std::min(record.stale_padding_offset, std::exchange(record.padding_offset, kNoPadding));
 }
 
 void InodeTracker::RecordAttributes(const Attributes& attributes, Duration timeout,
@@ -30,8 +93,12 @@ void InodeTracker::RecordAttributes(const Attributes& attributes, Duration timeo
   Record& record = TouchRecord(attributes.inode);
   if (is_lookup) ++record.lookup_count;
   record.has_set_id_bits = (attributes.status.mode & (S_ISUID | S_ISGID)) != 0;
+  record.is_regular_file = S_ISREG(attributes.status.mode);
+  record.modify_time = attributes.status.modify_time;
   record.has_new_size |=
-      std::exchange(record.size, attributes.status.size) != attributes.status.size;
+      std::exchange(record.size, attributes.status.size) != attributes.status.size ||
+      (record.has_unconfirmed_size && record.has_cached_handle);
+  if (record.has_new_size && record.has_cached_handle) RecordPaddedPage(record.inode, record.size);
   if (std::exchange(record.has_uncovered_pages, false)) {
     record.is_dropping_pages = true;
     retries_.Spawn(DropUncoveredPages(record.inode));
@@ -60,11 +127,14 @@ void InodeTracker::RecordForget(InodeNumber inode, uint64_t lookup_count) {
 
 void InodeTracker::RecordAclRead(InodeNumber inode) { TouchRecord(inode).has_acl = true; }
 
-bool InodeTracker::RecordOpen(const Attributes& attributes) {
+bool InodeTracker::RecordOpen(const Attributes& attributes, bool is_direct) {
   Record& record = TouchRecord(attributes.inode);
+  record.is_regular_file = S_ISREG(attributes.status.mode);
+  record.has_cached_handle |= !is_direct && record.is_regular_file;
   if (record.open_count++ == 0) {
     record.unlink();
     ++open_inode_count_;
+    if (record.page_version != attributes.data_version) record.padding_offset = kNoPadding;
   }
   return record.page_version == attributes.data_version || !IsRuleEnabled("keep_cache");
 }
@@ -75,23 +145,71 @@ void InodeTracker::RecordPagesDropped(InodeNumber inode, uint64_t data_version) 
 
 void InodeTracker::RecordPageAccess(InodeNumber inode) { records_.at(inode)->has_new_pages = true; }
 
+void InodeTracker::RecordPaddedPage(InodeNumber inode, uint64_t file_size) {
+  Record* record = FindRecord(inode);
+  if (record == nullptr || !(record->has_new_pages || record->has_cached_handle) ||
+      file_size % Buffer::kPageSize == 0)
+    return;
+  record->padding_offset = std::min(record->padding_offset, file_size);
+  if (!record->page_invalidation.expired()) {
+    record->stale_padding_offset = std::min(record->stale_padding_offset, file_size);
+  }
+}
+
+void InodeTracker::RecordWrite(InodeNumber inode) {
+  Record& record = *records_.at(inode);
+  ++record.write_count;
+  // Applying a write also makes the kernel discard earlier replies.
+  if (record.has_unconfirmed_size || (record.has_new_size && replies_.HasReply(inode))) {
+    MarkSizeUnconfirmed(record);
+  }
+}
+
+Task<> InodeTracker::PrepareDirectWriteReply(InodeNumber inode, uint64_t end) {
+  Record& record = *records_.at(inode);  // The writer's handle keeps it.
+  record.has_unflushed_direct_write = true;
+  // The next open drops the pages, and until then no reader has them.
+  if (record.open_count == 1) record.padding_offset = record.stale_padding_offset = kNoPadding;
+  if (end > record.padding_offset) InvalidatePages(record, /*is_awaited=*/false);
+  while (record.is_dropping_pages || end > record.stale_padding_offset) {
+    co_await PrepareReply(inode);
+  }
+}
+
+bool InodeTracker::IsChanging(InodeNumber inode) {
+  const Record* record = FindRecord(inode);
+  return record != nullptr && (record->has_unconfirmed_size || record->has_unflushed_direct_write);
+}
+
 void InodeTracker::RecordClose(InodeNumber inode) {
   Record& record = *records_.at(inode);
   if (--record.open_count > 0) return;
   --open_inode_count_;
+  record.stale_padding_offset = kNoPadding;
+  record.has_unflushed_direct_write = record.has_cached_handle = false;
   closed_records_.push_back(record);
 }
 
 void InodeTracker::InvalidateInode(InodeNumber inode) {
   Record* record = FindRecord(inode);
   if (record == nullptr) return;
+  if (record->open_count > 0 || record->has_unconfirmed_size) MarkSizeUnconfirmed(*record);
   if (HasUnappliedSize(*record)) return StartRetries(*record, /*includes_pages=*/true);
   InvalidateNewPages(*record);
   InvalidateAttributes(*record);
 }
 
 void InodeTracker::RecordLostLock(InodeNumber inode) {
-  if (Record* record = FindRecord(inode)) record->has_uncovered_pages = record->has_new_pages;
+  Record* record = FindRecord(inode);
+  if (record == nullptr) return;
+  record->has_uncovered_pages = record->has_new_pages;
+  MarkSizeUnconfirmed(*record);
+}
+
+bool InodeTracker::MustAwaitReply(InodeNumber inode) {
+  const Record* record = FindRecord(inode);
+  return record != nullptr &&
+         (record->is_dropping_pages || (record->has_new_size && record->has_cached_handle));
 }
 
 bool InodeTracker::IsDroppingPages(InodeNumber inode) {
@@ -99,38 +217,22 @@ bool InodeTracker::IsDroppingPages(InodeNumber inode) {
   return record != nullptr && record->is_dropping_pages;
 }
 
-Task<> InodeTracker::WaitUntilPagesDropped(InodeNumber inode) {
-  while (IsDroppingPages(inode)) co_await retry_completed_.Wait();
-}
-
 // The first reply after a fence gives the kernel the new size, and its caller then drops the pages.
 // Until then another caller would combine that size with the old pages, so its reply has to wait.
 Task<> InodeTracker::DropUncoveredPages(InodeNumber inode) {
-  co_await Sleep(kMaxRetryInterval);
-  co_await DropPagesAfterReplies(inode);
-}
-
-// Ends the state `is_dropping_pages`.
-Task<> InodeTracker::DropPagesAfterReplies(InodeNumber inode) {
-  for (Duration interval = kFirstRetryInterval; HasPendingReply(inode);
-       interval = std::min(2 * interval, kMaxRetryInterval)) {
-    co_await Sleep(interval);
-  }
+  do {
+    co_await Sleep(kMaxCallerPollInterval);
+  } while (HasPendingReply(inode));
   if (Record* record = FindRecord(inode)) {
     const std::shared_ptr<NotificationBatch> batch = InvalidatePages(*record, /*is_awaited=*/true);
     while (!batch->is_complete) co_await batch->completed.Wait();
   }
-  if (Record* record = FindRecord(inode)) record->is_dropping_pages = false;
-  retry_completed_.NotifyAll();
+  EndDroppingPages(inode);
 }
 
-Task<> InodeTracker::DropPaddedPage(InodeNumber inode) {
-  co_await WaitUntilPagesDropped(inode);
-  Record& record = *records_.at(inode);  // The writer's handle keeps it.
-  record.has_padded_page = false;
-  record.is_dropping_pages = true;
-  retries_.Spawn(DropPagesAfterReplies(inode));
-  co_await WaitUntilPagesDropped(inode);
+void InodeTracker::EndDroppingPages(InodeNumber inode) {
+  if (Record* record = FindRecord(inode)) record->is_dropping_pages = false;
+  retry_completed_.NotifyAll();
 }
 
 bool InodeTracker::HasPendingReply(InodeNumber inode) {
@@ -145,6 +247,7 @@ bool InodeTracker::HasUnappliedSize(Record& record) {
 }
 
 void InodeTracker::InvalidateNewPages(Record& record) {
+  MarkPaddingStale(record);
   // The next open drops the stale pages of a file that is closed now.
   if (record.open_count > 0 && std::exchange(record.has_new_pages, false)) {
     InvalidatePages(record, /*is_awaited=*/false);
@@ -159,14 +262,15 @@ Task<> InodeTracker::WaitForInvalidation(InodeNumber inode) {
 }
 
 Task<> InodeTracker::WaitForPageInvalidation(InodeNumber inode) {
-  Record* record = FindRecord(inode);
-  // The notifier holds a batch until it has been sent.
-  if (record == nullptr || record->page_invalidation.expired()) co_return;
-  const std::shared_ptr<NotificationBatch> batch = InvalidatePages(*record, /*is_awaited=*/true);
+  if (!IsInvalidatingPages(inode)) co_return;
+  const std::shared_ptr<NotificationBatch> batch =
+      InvalidatePages(*records_.at(inode), /*is_awaited=*/true);
   while (!batch->is_complete) co_await batch->completed.Wait();
 }
 
 std::shared_ptr<NotificationBatch> InodeTracker::InvalidatePages(Record& record, bool is_awaited) {
+  MarkSizeUnconfirmed(record);
+  MarkPaddingStale(record);
   const auto previous = record.page_invalidation.lock();
   if (previous && !previous->awaits_pages) previous->is_cancelled = true;
   auto batch = std::make_shared<NotificationBatch>();
@@ -244,6 +348,7 @@ bool InodeTracker::TryInvalidateAttributes(Record& record) {
       IsRuleEnabled("retry_overtaking_invalidation")) {
     return false;
   }
+  MarkSizeUnconfirmed(record);
   record.attribute_expiry = {};
   record.has_acl = false;
   return true;
@@ -259,8 +364,7 @@ void InodeTracker::StartRetries(Record& record, bool includes_pages) {
 }
 
 Task<> InodeTracker::RetryInvalidation(InodeNumber inode) {
-  for (Duration interval = kFirstRetryInterval;;
-       interval = std::min(2 * interval, kMaxRetryInterval)) {
+  for (Duration interval = kFirstCallerPollInterval;; interval = GetNextPollInterval(interval)) {
     co_await Sleep(interval);
     Record* record = FindRecord(inode);
     if (record == nullptr) break;

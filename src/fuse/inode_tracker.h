@@ -1,31 +1,49 @@
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <limits>
 #include <memory>
 #include <optional>
+#include <vector>
 
 #include "fs/file_system.h"
 #include "fuse/notifier.h"
 #include "fuse/pending_replies.h"
+#include "fuse/reader_threads.h"
 #include "runtime/task_scope.h"
 
 namespace wutong {
 
 // Records which attributes, ACLs and pages the kernel may have cached, and invalidates them. An
 // inode without a record has no valid attributes or ACL in the kernel, and pages of any version.
+//
+// A cached read ends at the kernel's copy of the size, which two rules keep safe. See
+// journal/137-growing-files.md.
+// - The kernel discards every reply whose request predates an invalidation. A file's size is then
+//   *unconfirmed*, until one thread has been answered twice. Its attributes get no timeout
+//   meanwhile, so that they need no further invalidation.
+// - The kernel pads the last page with zeros, when it reads it and when it applies a new size. It
+// raises the size before it drops that page. A
+//   reply that would expose stale padding waits until no reader has the page.
 class InodeTracker {
  public:
   // The records of open files do not count toward `max_record_count`.
-  InodeTracker(EventLoop& loop, Notifier& notifier, PendingReplies& replies,
+  InodeTracker(EventLoop& loop, Notifier& notifier, PendingReplies& replies, ReaderThreads& readers,
                size_t max_record_count = 32768)
       : loop_(loop),
         notifier_(notifier),
         replies_(replies),
+        readers_(readers),
         max_record_count_(max_record_count),
         retries_(loop) {}
 
   // Returns the timeout for a reply that is sent at once, followed by RecordAttributes.
-  Duration ChooseTimeout(const Attributes& attributes);
+  Duration ChooseTimeout(const Attributes& attributes, uint32_t thread_id);
+  // Whether the kernel may drop pages while it applies `attributes`, which can block for long.
+  bool MayDropPages(const Attributes& attributes);
+  // Whether a reply with `attributes` must first await PrepareReply, and then get them again.
+  bool MustDelayReply(const Attributes& attributes);
+  Task<> PrepareReply(InodeNumber inode);
   // `is_lookup`: the reply adds a kernel reference, which RecordForget ends.
   void RecordAttributes(const Attributes& attributes, Duration timeout, bool is_lookup);
   // The kernel may start the `timeout` of an earlier reply for `inode` as late as now.
@@ -36,26 +54,29 @@ class InodeTracker {
 
   // Call before replying to an open. Returns whether every page that the kernel may hold belongs to
   // `attributes.data_version`. If not, the kernel must drop them during that open.
-  bool RecordOpen(const Attributes& attributes);
+  bool RecordOpen(const Attributes& attributes, bool is_direct = false);
   // A request on a handle proves that its open, which saw `data_version`, has dropped the pages.
   void RecordPagesDropped(InodeNumber inode, uint64_t data_version);
   void RecordPageAccess(InodeNumber inode);
-  // A READ has reached the end of the file, so the kernel pads its last page with zeros.
-  void RecordPaddedPage(InodeNumber inode) { records_.at(inode)->has_padded_page = true; }
-  bool HasPaddedPage(InodeNumber inode) const { return records_.at(inode)->has_padded_page; }
-  // Call between a write that bypasses the page cache and its reply. The kernel raises the size
-  // before it drops the written pages, so a concurrent read would return the padding as data.
-  Task<> DropPaddedPage(InodeNumber inode);
+  // The kernel may cache the page at offset `file_size`, padded with zeros.
+  void RecordPaddedPage(InodeNumber inode, uint64_t file_size);
+  // Call between a write and its reply, without suspending.
+  void RecordWrite(InodeNumber inode);
+  // Follows RecordWrite if the write bypassed the page cache, and ended at offset `end`.
+  Task<> PrepareDirectWriteReply(InodeNumber inode, uint64_t end);
+  void RecordFlush(InodeNumber inode) { records_.at(inode)->has_unflushed_direct_write = false; }
+  uint32_t GetWriteCount(InodeNumber inode) const { return records_.at(inode)->write_count; }
+  // Whether a new handle should bypass the page cache, because the file is changing.
+  bool IsChanging(InodeNumber inode);
   void RecordClose(InodeNumber inode);
   uint32_t GetOpenCount(InodeNumber inode) const { return records_.at(inode)->open_count; }
 
   // As in KernelCache.
   void InvalidateInode(InodeNumber inode);
   void RecordLostLock(InodeNumber inode);
-  // From the first reply after RecordLostLock until the pages are gone. No LOOKUP or GETATTR of the
-  // inode may be answered meanwhile.
-  bool IsDroppingPages(InodeNumber inode);
-  Task<> WaitUntilPagesDropped(InodeNumber inode);
+  // Whether the last reply belongs in PendingReplies even without a timeout, because the kernel may
+  // truncate or drop pages when it applies that reply.
+  bool MustAwaitReply(InodeNumber inode);
   Task<> WaitForInvalidation(InodeNumber inode);
   // Returns when the pages of an open file that InvalidateInode covered have been dropped.
   Task<> WaitForPageInvalidation(InodeNumber inode);
@@ -71,6 +92,8 @@ class InodeTracker {
   size_t GetRecordCount() const { return records_.size(); }
 
  private:
+  static constexpr uint64_t kNoPadding = std::numeric_limits<uint64_t>::max();
+
   struct Record : IntrusiveListHook {
     InodeNumber inode = 0;
     TimePoint attribute_expiry;
@@ -80,15 +103,24 @@ class InodeTracker {
     std::weak_ptr<NotificationBatch> page_invalidation;
     uint32_t open_count = 0;
     bool has_new_pages = false;  // Since the last page invalidation began.
-    bool has_padded_page = false;
     bool has_acl = false;
     bool has_set_id_bits = false;
     bool is_retrying = false;
     bool retry_includes_pages = false;
     bool is_dropping_pages = false;
     bool has_uncovered_pages = false;  // Cached under a lock that a fence has ended.
-    uint64_t size = 0;                 // In the latest reply.
-    bool has_new_size = false;         // A reply that changed `size` may still be pending.
+    bool is_regular_file = false;
+    bool has_cached_handle = false;  // Since the file was last closed.
+    bool has_unflushed_direct_write = false;
+    bool has_new_size = false;  // A reply that changed or confirmed `size` may still be pending.
+    bool has_unconfirmed_size = false;
+    std::vector<uint32_t> answered_threads;  // Since the size last became unconfirmed.
+    uint32_t write_count = 0;
+    uint64_t size = 0;  // In the latest reply, like `modify_time`.
+    Timestamp modify_time;
+    // Where the padding begins in the cached pages, and in the outdated ones that readers may hold.
+    uint64_t padding_offset = kNoPadding;
+    uint64_t stale_padding_offset = kNoPadding;
   };
 
   Record* FindRecord(InodeNumber inode);
@@ -103,7 +135,13 @@ class InodeTracker {
   bool TryInvalidateAttributes(Record& record);
   void InvalidateAttributes(Record& record);
   Task<> DropUncoveredPages(InodeNumber inode);
-  Task<> DropPagesAfterReplies(InodeNumber inode);
+  Task<> RetireStalePadding(InodeNumber inode);
+  bool IsInvalidatingPages(InodeNumber inode);
+  bool IsDroppingPages(InodeNumber inode);
+  void EndDroppingPages(InodeNumber inode);
+  static void MarkPaddingStale(Record& record);
+  static void MarkSizeUnconfirmed(Record& record);
+  bool TryConfirmSize(Record& record, uint32_t thread_id);
   bool HasPendingReply(InodeNumber inode);
   bool HasUnappliedSize(Record& record);
   void InvalidateNewPages(Record& record);
@@ -113,6 +151,7 @@ class InodeTracker {
   EventLoop& loop_;
   Notifier& notifier_;
   PendingReplies& replies_;
+  ReaderThreads& readers_;
   size_t max_record_count_;
   IntrusiveList<Record> closed_records_;  // The least recently used first.
   boost::unordered_flat_map<InodeNumber, std::unique_ptr<Record>> records_;

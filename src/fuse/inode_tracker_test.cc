@@ -14,6 +14,9 @@ using testing::ElementsAre;
 using testing::IsEmpty;
 
 constexpr InodeNumber kInode = 2;
+constexpr uint32_t kThread = 77;
+constexpr uint32_t kReader = 78;
+constexpr uint64_t kFileSize = 100;
 constexpr size_t kMaxRecordCount = 3;
 
 Attributes MakeAttributes(uint64_t data_version, InodeNumber inode = kInode) {
@@ -22,11 +25,18 @@ Attributes MakeAttributes(uint64_t data_version, InodeNumber inode = kInode) {
 
 class InodeTrackerTest : public testing::Test {
  protected:
-  Duration ReplyToLookup(InodeNumber inode = kInode) {
-    const Duration timeout = tracker_.ChooseTimeout(MakeAttributes(1, inode));
+  Duration ReplyToLookup(InodeNumber inode = kInode, uint32_t thread_id = kThread) {
+    const Duration timeout = tracker_.ChooseTimeout(MakeAttributes(1, inode), thread_id);
     tracker_.RecordAttributes(MakeAttributes(1, inode), timeout, /*is_lookup=*/true);
     return timeout;
   }
+  void ReadPaddedPage() {
+    ReplyToLookup();
+    tracker_.RecordOpen(MakeAttributes(1));
+    tracker_.RecordPageAccess(kInode);
+    tracker_.RecordPaddedPage(kInode, kFileSize);
+  }
+  bool MustDelayReply(uint64_t size) { return tracker_.MustDelayReply({kInode, {.size = size}}); }
   bool WaitForInvalidation(Duration timeout) {
     return simulator_.TryRunTask(machine_, tracker_.WaitForInvalidation(kInode), timeout)
         .has_value();
@@ -35,8 +45,13 @@ class InodeTrackerTest : public testing::Test {
   Simulator simulator_;
   SimulatedMachine& machine_ = simulator_.AddMachine();
   FakeNotifier notifier_;
-  PendingReplies replies_{machine_, notifier_, {}};
-  InodeTracker tracker_{machine_, notifier_, replies_, kMaxRecordCount};
+  ThreadState reader_{ThreadActivity::kRunnable};
+  PendingReplies replies_{
+      machine_, notifier_, {[this](uint32_t) { return reader_; }, [](PendingReply&) {}}};
+  ReaderThreads readers_{
+      machine_,
+      {[](InodeNumber) { return std::vector{kReader}; }, [this](uint32_t) { return reader_; }}};
+  InodeTracker tracker_{machine_, notifier_, replies_, readers_, kMaxRecordCount};
 };
 
 TEST_F(InodeTrackerTest, InvalidatesOnlyUnexpiredAttributes) {
@@ -52,26 +67,90 @@ TEST_F(InodeTrackerTest, InvalidatesOnlyUnexpiredAttributes) {
 }
 
 TEST_F(InodeTrackerTest, AttributesDoNotExpireWhileReplyIsPending) {
-  replies_.RecordReply(/*thread_id=*/77, {.inode = kInode, .attribute_timeout = ReplyToLookup()});
+  replies_.RecordReply(kThread, {.inode = kInode, .attribute_timeout = ReplyToLookup()});
   simulator_.RunFor(1min);
   tracker_.InvalidateInode(kInode);
   EXPECT_THAT(notifier_.invalidated_inodes, ElementsAre(kInode));
 }
 
-TEST_F(InodeTrackerTest, DroppingPaddedPageWaitsForKernel) {
+TEST_F(InodeTrackerTest, InvalidatedSizeGetsNoTimeoutUntilOneThreadIsAnsweredTwice) {
   ReplyToLookup();
+  tracker_.InvalidateInode(kInode);
+  EXPECT_EQ(ReplyToLookup(kInode, kThread), 0s);
+  EXPECT_EQ(ReplyToLookup(kInode, kReader), 0s);
+  tracker_.InvalidateInode(kInode);
+  EXPECT_THAT(notifier_.invalidated_inodes, ElementsAre(kInode));
+  EXPECT_EQ(ReplyToLookup(kInode, kThread), 0s);
+  EXPECT_TRUE(tracker_.IsChanging(kInode));
+  EXPECT_EQ(ReplyToLookup(kInode, kThread), 1s);
+  EXPECT_FALSE(tracker_.IsChanging(kInode));
+}
+
+TEST_F(InodeTrackerTest, DiscardedReplyCausesInvalidationWithoutUnconfirmedSizeRule) {
+  const ScopedRuleRemoval removal("unconfirmed_size");
+  for (int i = 0; i < 2; ++i) {
+    ReplyToLookup();
+    tracker_.InvalidateInode(kInode);
+  }
+  EXPECT_THAT(notifier_.invalidated_inodes, ElementsAre(kInode, kInode));
+}
+
+TEST_F(InodeTrackerTest, DirectAppendWaitsForInvalidationAndThenForReaders) {
+  ReadPaddedPage();
   tracker_.RecordOpen(MakeAttributes(1));
-  tracker_.RecordPageAccess(kInode);
-  tracker_.RecordPaddedPage(kInode);
   TaskScope writes(machine_);
-  writes.Spawn(tracker_.DropPaddedPage(kInode));
+  writes.Spawn(tracker_.PrepareDirectWriteReply(kInode, kFileSize));
+  EXPECT_TRUE(writes.IsEmpty());
+  writes.Spawn(tracker_.PrepareDirectWriteReply(kInode, kFileSize + 1));
+  simulator_.RunFor(1s);
+  reader_.cpu_time += 1s;  // The reader can still take the page after this.
+  simulator_.RunFor(1s);
+  ASSERT_EQ(std::exchange(notifier_.batches, {}).size(), 1);
   simulator_.RunFor(1s);
   EXPECT_FALSE(writes.IsEmpty());
-  EXPECT_EQ(notifier_.batches.size(), 1);
-  notifier_.CompleteBatches();
-  simulator_.RunFor(1ms);
+  EXPECT_TRUE(MustDelayReply(kFileSize));
+  reader_.cpu_time += 1ms;
+  simulator_.RunFor(10ms);
   EXPECT_TRUE(writes.IsEmpty());
-  EXPECT_FALSE(tracker_.HasPaddedPage(kInode));
+  EXPECT_FALSE(MustDelayReply(kFileSize + 1));
+}
+
+TEST_F(InodeTrackerTest, SizeFromPeerWaitsForReadersWhichThenSendRequests) {
+  ReadPaddedPage();
+  EXPECT_FALSE(MustDelayReply(kFileSize + 1));
+  tracker_.InvalidateInode(kInode);
+  EXPECT_FALSE(MustDelayReply(kFileSize));
+  EXPECT_TRUE(MustDelayReply(kFileSize + 1));
+  notifier_.batches.clear();
+  reader_ = {ThreadActivity::kSleeping};
+  EXPECT_TRUE(simulator_.TryRunTask(machine_, tracker_.PrepareReply(kInode), 1s));
+  EXPECT_FALSE(MustDelayReply(kFileSize + 1));
+  for (int i = 0; i < 3; ++i) EXPECT_EQ(ReplyToLookup(), 0s);
+  simulator_.RunFor(1min);
+  ReplyToLookup();
+  EXPECT_EQ(ReplyToLookup(), 1s);
+}
+
+TEST_F(InodeTrackerTest, LargerSizeWaitsForThreadThatMayStillTruncateToEarlierSize) {
+  tracker_.RecordOpen(MakeAttributes(1));
+  tracker_.RecordAttributes({kInode, {.mode = S_IFREG, .size = kFileSize}}, 0s,
+                            /*is_lookup=*/false);
+  ASSERT_TRUE(tracker_.MustAwaitReply(kInode));
+  replies_.RecordReply(kThread, {.inode = kInode});
+  reader_ = {ThreadActivity::kWaitingForPage};
+  tracker_.InvalidateInode(kInode);
+  EXPECT_TRUE(WaitForInvalidation(1ms)) << "the page's READ may be waiting for this revoke";
+  ASSERT_TRUE(MustDelayReply(kFileSize + 1));
+  EXPECT_FALSE(simulator_.TryRunTask(machine_, tracker_.PrepareReply(kInode), 1s));
+  reader_ = {ThreadActivity::kSleeping};
+  EXPECT_TRUE(simulator_.TryRunTask(machine_, tracker_.PrepareReply(kInode), 1s));
+}
+
+TEST_F(InodeTrackerTest, SizeExposesPaddingWithoutStalePaddingRule) {
+  const ScopedRuleRemoval removal("stale_padding");
+  ReadPaddedPage();
+  tracker_.InvalidateInode(kInode);
+  EXPECT_FALSE(MustDelayReply(kFileSize + 1));
 }
 
 TEST_F(InodeTrackerTest, AclOutlivesAttributeTimeout) {

@@ -54,6 +54,12 @@ void KernelNotifier::Disconnect() {
   cloned_fd_ = OwnedDescriptor();
 }
 
+// Storing no bytes changes nothing.
+bool KernelNotifier::HasInode(InodeNumber inode) {
+  const fuse_notify_store_out message{.nodeid = inode};
+  return WriteMessage(cloned_fd_.Get(), 0, FUSE_NOTIFY_STORE, {{MakeSegment(message)}}) != ENOENT;
+}
+
 bool KernelNotifier::InvalidateAttributes(InodeNumber inode) {
   return InvalidateInode(cloned_fd_.Get(), inode, /*includes_pages=*/false) != ENOENT;
 }

@@ -27,6 +27,7 @@ class KernelNotifier final : public Notifier {
         mount_device_(std::move(mount_device)) {}
   ~KernelNotifier() override { Disconnect(); }
 
+  bool HasInode(InodeNumber inode) override;
   bool InvalidateAttributes(InodeNumber inode) override;
   bool InvalidateAllEntries() override;
   bool SupportsExpiry() const override { return features_.supports_entry_expiry; }

@@ -102,7 +102,7 @@ void LocalChanges::InvalidateAttributes(InodeNumber inode) {
 bool LocalChanges::IsApplied(Record& record) const {
   if (record.kind == Kind::kDroppedReply) return record.invalidation.expired();
   if (record.thread_id == 0) return loop_.GetTime() > record.time + kMaxCacheTimeout + kLeaseMargin;
-  return replies_.HasThreadRun(record.thread_id, record.first_cpu_time);
+  return replies_.HasThreadRun(record.thread_id, record.progress);
 }
 
 template <typename Filter>
@@ -114,8 +114,7 @@ Task<> LocalChanges::WaitForRecords(Filter filter) {
   const auto is_awaited_name = [&](const Record& record) {
     return record.kind == Kind::kCachedName && is_awaited(record);
   };
-  for (Duration interval = kFirstCallerPollInterval;;
-       interval = std::min(2 * interval, kMaxCallerPollInterval)) {
+  for (Duration interval = kFirstCallerPollInterval;; interval = GetNextPollInterval(interval)) {
     std::erase_if(records_,
                   [&](Record& record) { return is_awaited(record) && IsApplied(record); });
     const Duration elapsed = loop_.GetTime() - start_time;

@@ -58,7 +58,7 @@ class LocalChanges {
     uint32_t thread_id = 0;
     Kind kind = Kind::kAttributes;
     TimePoint time;
-    std::optional<Duration> first_cpu_time;
+    ThreadProgress progress;
     std::weak_ptr<void> invalidation;  // For kDroppedReply: expires when it has ended.
   };
 

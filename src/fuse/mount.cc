@@ -28,6 +28,7 @@ struct Connection {
   Device device;
   std::unique_ptr<KernelNotifier> notifier;
   std::unique_ptr<TimeoutGuard> guard;
+  std::unique_ptr<Watchdog> watchdog;
   std::shared_ptr<RequestStatistics> statistics;
 };
 
@@ -38,7 +39,7 @@ class FuseMount final : public Mount {
         file_system_(file_system),
         connection_(std::move(connection)),
         dispatcher_(loop, file_system, connection_.device, *connection_.notifier,
-                    *connection_.guard, *connection_.statistics),
+                    *connection_.guard, *connection_.watchdog, *connection_.statistics),
         readers_(loop) {
     file_system.SetKernelCache(&dispatcher_);
     readers_.Spawn(ReadRequests());
@@ -54,6 +55,7 @@ class FuseMount final : public Mount {
     dispatcher_.FailRequests();
     while (!connection_.notifier->TryStop()) FailNextRequest();
     connection_.notifier->Disconnect();
+    connection_.watchdog->Stop();
     connection_.descriptor = OwnedDescriptor();
   }
 
@@ -112,15 +114,17 @@ Result<std::unique_ptr<Mount>> MountFileSystem(RealEventLoop& loop, FileSystem& 
   OwnedDescriptor descriptor = TRY(AttachMount(path, options.source, options.allows_other_users));
   // Not libfuse's loop: version 3.14 cannot negotiate the features that Device needs.
   Device device(descriptor.Get());
-  const KernelFeatures features = TRY(device.NegotiateFeatures());
+  TRY(device.NegotiateFeatures());
   const std::string mount_device = FindMountDevice(path).value_or("");
   RaiseReadAhead(mount_device);
-  auto notifier = TRY(KernelNotifier::Create(device.GetDescriptor(), features, mount_device));
+  auto notifier =
+      TRY(KernelNotifier::Create(device.GetDescriptor(), device.GetFeatures(), mount_device));
   auto guard = TRY(TimeoutGuard::Create());
+  auto watchdog = TRY(Watchdog::Start(device.GetDescriptor()));
   return std::make_unique<FuseMount>(
       loop, file_system,
       Connection{std::move(descriptor), std::move(device), std::move(notifier), std::move(guard),
-                 options.statistics});
+                 std::move(watchdog), options.statistics});
 }
 
 }  // namespace wutong

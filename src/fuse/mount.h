@@ -36,8 +36,8 @@ class Mount {
 };
 
 // Mounts `file_system`, which is served on `loop`, and registers itself as its KernelCache.
-// Replaces a dead mount. Call it on the loop's thread, and never access the mount from that thread:
-// that deadlocks.
+// Replaces a dead mount, and runs this executable's kWatchdogCommand. Call it on the loop's thread,
+// and never access the mount from that thread: that deadlocks.
 Result<std::unique_ptr<Mount>> MountFileSystem(RealEventLoop& loop, FileSystem& file_system,
                                                const MountOptions& options);
 

@@ -34,6 +34,7 @@ class Notifier {
  public:
   virtual ~Notifier() = default;
 
+  virtual bool HasInode(InodeNumber inode) = 0;
   // Returns false if the kernel does not have the inode.
   virtual bool InvalidateAttributes(InodeNumber inode) = 0;
   // Invalidates every entry of the mount. Returns false before Linux 6.16, or if that would detach

@@ -6,16 +6,23 @@
 #include "fuse/cache_policy.h"
 
 namespace wutong {
-namespace {
 
-// Applying a reply takes a few microseconds.
-constexpr Duration kMaxApplyCpuTime = 500us;
-
-}  // namespace
+// The write of the reply has made the thread runnable.
+bool HasAppliedReply(Notifier& notifier, const ThreadState& state, InodeNumber new_inode,
+                     ThreadProgress& progress) {
+  const bool is_blocked = state.activity == ThreadActivity::kBlocked ||
+                          state.activity == ThreadActivity::kWaitingForPage;
+  // A blocked thread that has its inode may need a lock whose holder waits for this check.
+  if (is_blocked && new_inode != 0) {
+    return notifier.HasInode(new_inode);
+  }
+  return progress.HasRun(state);
+}
 
 void PendingReplies::RecordReply(uint32_t thread_id, PendingReply reply) {
   if (!IsRuleEnabled("late_callers")) return;
-  records_.insert_or_assign(thread_id, Record{std::move(reply), loop_.GetTime()});
+  const InodeNumber inode = reply.inode;
+  records_.insert_or_assign(thread_id, Record{std::move(reply), loop_.GetTime(), inode});
   reply_added_.NotifyAll();
 }
 
@@ -24,6 +31,13 @@ void PendingReplies::RecordRequest(uint32_t thread_id) {
   if (found == records_.end()) return;
   ExtendIfLate(found->second);
   records_.erase(found);
+}
+
+void PendingReplies::RecordForget(InodeNumber inode, uint64_t lookup_count) {
+  kernel_inodes_.RecordForget(inode, lookup_count);
+  for (auto& [thread_id, record] : records_) {
+    if (record.new_inode == inode) record.new_inode = 0;
+  }
 }
 
 void PendingReplies::RecordRename(const RenameRequest& request) {
@@ -47,11 +61,15 @@ bool PendingReplies::HasReply(InodeNumber inode) const {
 bool PendingReplies::CheckReplies(const Filter& filter) {
   bool has_pending_reply = false;
   erase_if(records_, [&](auto& item) {
-    if (!filter(item.second.reply)) return false;
-    const bool is_applied = HasThreadRun(item.first, item.second.first_cpu_time);
-    ExtendIfLate(item.second);
+    auto& [thread_id, record] = item;
+    if (!filter(record.reply)) return false;
+    const ThreadState state = options_.read_thread_state(thread_id);
+    const bool is_applied = HasAppliedReply(notifier_, state, record.new_inode, record.progress);
+    ExtendIfLate(record);
     has_pending_reply = has_pending_reply || !is_applied;
-    return is_applied;
+    if (!is_applied || state.activity != ThreadActivity::kWaitingForPage) return is_applied;
+    record.reply = {.inode = record.reply.inode};
+    return false;
   });
   return has_pending_reply;
 }
@@ -66,7 +84,7 @@ Task<> PendingReplies::WaitForEntries(Filter filter) {
   };
   const TimePoint start_time = loop_.GetTime();
   for (Duration interval = kFirstCallerPollInterval; CheckReplies(entry_filter);
-       interval = std::min(2 * interval, kMaxCallerPollInterval)) {
+       interval = GetNextPollInterval(interval)) {
     const Duration elapsed = loop_.GetTime() - start_time;
     if (elapsed >= kMaxCallerWait && InvalidateAllEntries(elapsed)) break;
     co_await Sleep(interval);
@@ -92,15 +110,6 @@ Task<> PendingReplies::RunChecks() {
     co_await Sleep(kCallerCheckInterval);
     CheckReplies([](const PendingReply&) { return true; });
   }
-}
-
-// The write of the reply has made the thread runnable.
-bool PendingReplies::HasThreadRun(uint32_t thread_id,
-                                  std::optional<Duration>& first_cpu_time) const {
-  const std::optional<Duration> cpu_time = options_.read_runnable_time(thread_id);
-  if (!cpu_time) return true;
-  if (!first_cpu_time) first_cpu_time = cpu_time;
-  return *cpu_time - *first_cpu_time >= kMaxApplyCpuTime;
 }
 
 void PendingReplies::ExtendIfLate(Record& record) const {

@@ -2,12 +2,13 @@
 
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <functional>
-#include <optional>
 #include <string>
 
 #include "fs/file_system.h"
 #include "fuse/kernel_inode_counter.h"
 #include "fuse/notifier.h"
+#include "fuse/process_status.h"
+#include "fuse/reply_table.h"
 #include "runtime/event_loop.h"
 
 namespace wutong {
@@ -24,17 +25,23 @@ struct PendingReply {
   bool is_directory = false;
   Duration entry_timeout{};
   Duration attribute_timeout{};
+  ReplyTable::SlotHandle watchdog_slot;
   bool is_being_invalidated = false;
 };
 
+// Whether a thread in `state` has applied its last reply, which may have made the kernel allocate
+// `new_inode` (0 for none). Pass the same `progress` to every check of that reply.
+bool HasAppliedReply(Notifier& notifier, const ThreadState& state, InodeNumber new_inode,
+                     ThreadProgress& progress);
+
 // The replies with a timeout that the kernel may not have applied yet. The caller's own thread
 // applies a reply, and starts its timeouts, when it next gets a CPU, which can take arbitrarily
-// long. It has done so once it has sent another request, gone to sleep or used some CPU time.
+// long. It has done so once it has sent another request, used some CPU time or gone to sleep,
+// unless it sleeps for the memory of the reply's inode.
 class PendingReplies {
  public:
   struct Options {
-    // Returns the CPU time that a thread has used, or nullopt if it sleeps or has exited.
-    std::function<std::optional<Duration>(uint32_t thread_id)> read_runnable_time;
+    ThreadStateReader read_thread_state;
     // Called when a reply's timeouts may start as late as now, more than kReplyDeliveryMargin after
     // it was sent. It must not add or remove replies.
     std::function<void(PendingReply&)> extend_timeouts;
@@ -47,10 +54,14 @@ class PendingReplies {
   void RecordReply(uint32_t thread_id, PendingReply reply);
   // Call for a request that its thread waits for, which proves that the previous one has ended.
   void RecordRequest(uint32_t thread_id);
+  // These two follow the kernel's references to `inode`.
+  void RecordLookup(InodeNumber inode) { kernel_inodes_.RecordLookup(inode); }
+  void RecordForget(InodeNumber inode, uint64_t lookup_count);
   // Follows the kernel, which applies a reply to its entry under the entry's new name.
   void RecordRename(const RenameRequest& request);
 
-  // Whether a reply for `inode` was pending when last checked. Makes no system call.
+  // Whether a reply for `inode` was pending when last checked, or its thread was waiting for a
+  // page, which it may then truncate. Makes no system call.
   bool HasReply(InodeNumber inode) const;
   // Checks the threads of the replies that match `filter`, and returns whether any is pending.
   bool CheckReplies(const Filter& filter);
@@ -62,10 +73,9 @@ class PendingReplies {
   // Returns false if the kernel cannot, or if the next callers would spend more than `max_duration`
   // on dropping its cached inodes.
   bool InvalidateAllEntries(Duration max_duration);
-  KernelInodeCounter& GetKernelInodeCounter() { return kernel_inodes_; }
-  // Whether the thread has applied its last reply. Pass the same `first_cpu_time`, initially unset,
-  // to every check of that reply.
-  bool HasThreadRun(uint32_t thread_id, std::optional<Duration>& first_cpu_time) const;
+  bool HasThreadRun(uint32_t thread_id, ThreadProgress& progress) const {
+    return progress.HasRun(options_.read_thread_state(thread_id));
+  }
   // Checks all replies periodically while there are any.
   Task<> RunChecks();
 
@@ -73,7 +83,8 @@ class PendingReplies {
   struct Record {
     PendingReply reply;
     TimePoint send_time;
-    std::optional<Duration> first_cpu_time;
+    InodeNumber new_inode = 0;  // `reply.inode`, until the kernel forgets it.
+    ThreadProgress progress;
   };
 
   void ExtendIfLate(Record& record) const;

@@ -3,8 +3,10 @@
 #include <fmt/core.h>
 #include <sys/wait.h>
 
+#include <algorithm>
 #include <charconv>
 #include <csignal>
+#include <filesystem>
 #include <fstream>
 #include <iterator>
 #include <sstream>
@@ -31,6 +33,21 @@ std::string ReadProcessFile(uint32_t thread_id, std::string_view name) {
   return text;
 }
 
+// A directory of a process that exits ends early.
+std::vector<uint32_t> ListNumericNames(const std::filesystem::path& directory) {
+  std::vector<uint32_t> numbers;
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(directory, error), end; entry != end;
+       entry.increment(error)) {
+    const std::string name = entry->path().filename();
+    uint32_t number = 0;
+    if (std::from_chars(name.data(), name.data() + name.size(), number).ec == std::errc()) {
+      numbers.push_back(number);
+    }
+  }
+  return numbers;
+}
+
 uint64_t ParseMask(std::string_view status, std::string_view field) {
   const std::string prefix = fmt::format("\n{}:\t", field);
   const size_t position = status.find(prefix);
@@ -41,6 +58,13 @@ uint64_t ParseMask(std::string_view status, std::string_view field) {
 }
 
 }  // namespace
+
+bool ThreadProgress::HasRun(const ThreadState& state) {
+  constexpr Duration kMaxSectionCpuTime = 500us;
+  if (state.activity != ThreadActivity::kRunnable) return true;
+  if (!first_cpu_time_) first_cpu_time_ = state.cpu_time;
+  return state.cpu_time - *first_cpu_time_ >= kMaxSectionCpuTime;
+}
 
 bool HasFatalSignal(std::string_view status) {
   const uint64_t pending = ParseMask(status, "SigPnd") | ParseMask(status, "ShdPnd");
@@ -67,12 +91,41 @@ bool IsThreadBeingKilled(uint32_t thread_id) {
          IsExitingBySignal(ReadProcessFile(thread_id, "stat"));
 }
 
-std::optional<Duration> ReadRunnableTime(uint32_t thread_id) {
-  if (!ReadProcessFile(thread_id, "status").contains("\nState:\tR")) return std::nullopt;
+ThreadState ReadThreadState(uint32_t thread_id) {
+  const std::string status = ReadProcessFile(thread_id, "status");
+  if (status.empty()) return {ThreadActivity::kAbsent};
+  if (status.contains("\nState:\tD")) {
+    // Such as folio_wait_bit_common, or wait_on_page_bit_common before Linux 5.16.
+    const std::string function = ReadProcessFile(thread_id, "wchan");
+    if (function.contains("folio") || function.contains("page"))
+      return {ThreadActivity::kWaitingForPage};
+    // The thread has woken up since, or the kernel has no symbols.
+    if (function == "0" && !ReadProcessFile(thread_id, "status").contains("\nState:\tD"))
+      return ReadThreadState(thread_id);
+    return {ThreadActivity::kBlocked};
+  }
+  if (!status.contains("\nState:\tR")) return {ThreadActivity::kSleeping};
   const std::string statistics = ReadProcessFile(thread_id, "schedstat");
   int64_t nanoseconds = 0;
   std::from_chars(statistics.data(), statistics.data() + statistics.size(), nanoseconds);
-  return Duration(nanoseconds);
+  return {ThreadActivity::kRunnable, Duration(nanoseconds)};
+}
+
+// Following the links in /proc/PID/fd instead could block on the file system of each file.
+std::vector<uint32_t> ListThreadsWithOpenFile(uint64_t inode_number) {
+  const std::string line = fmt::format("\nino:\t{}\n", inode_number);
+  std::vector<uint32_t> threads;
+  for (const uint32_t process_id : ListNumericNames("/proc")) {
+    const auto is_file = [&](uint32_t fd) {
+      return ReadProcessFile(process_id, fmt::format("fdinfo/{}", fd)).contains(line);
+    };
+    if (std::ranges::any_of(ListNumericNames(fmt::format("/proc/{}/fdinfo", process_id)),
+                            is_file)) {
+      std::ranges::copy(ListNumericNames(fmt::format("/proc/{}/task", process_id)),
+                        std::back_inserter(threads));
+    }
+  }
+  return threads;
 }
 
 std::optional<std::vector<uint32_t>> ReadSupplementaryGroups(uint32_t thread_id) {

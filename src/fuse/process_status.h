@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <optional>
 #include <string_view>
 #include <vector>
@@ -9,6 +10,30 @@
 
 namespace wutong {
 
+enum class ThreadActivity : uint8_t {
+  kRunnable,
+  kWaitingForPage,  // In an uninterruptible sleep for the lock of a cached page.
+  kBlocked,         // In another uninterruptible sleep, such as for a kernel lock or for memory.
+  kSleeping,        // In an interruptible sleep, or stopped.
+  kAbsent,          // Exited, or not visible in /proc.
+};
+
+struct ThreadState {
+  ThreadActivity activity = ThreadActivity::kAbsent;
+  Duration cpu_time{};  // Set for kRunnable.
+};
+using ThreadStateReader = std::function<ThreadState(uint32_t thread_id)>;
+
+// Follows a thread through a section of kernel code that takes microseconds and does not sleep.
+class ThreadProgress {
+ public:
+  // Returns whether the thread sleeps, or has used enough CPU time since the first call.
+  bool HasRun(const ThreadState& state);
+
+ private:
+  std::optional<Duration> first_cpu_time_;
+};
+
 // Returns whether `status`, the text of /proc/PID/status, shows a pending signal that terminates
 // the thread.
 bool HasFatalSignal(std::string_view status);
@@ -16,8 +41,10 @@ bool HasFatalSignal(std::string_view status);
 // signal. It closes its files then, and the signal may no longer be pending.
 bool IsExitingBySignal(std::string_view stat);
 bool IsThreadBeingKilled(uint32_t thread_id);
-// Returns the CPU time that a runnable thread has used, or nullopt if it sleeps or is not visible.
-std::optional<Duration> ReadRunnableTime(uint32_t thread_id);
+ThreadState ReadThreadState(uint32_t thread_id);
+// Returns the threads of the visible processes that have a file with `inode_number` open, on any
+// file system. Reads a file for every descriptor on the machine.
+std::vector<uint32_t> ListThreadsWithOpenFile(uint64_t inode_number);
 // Returns nullopt if the thread is not visible in /proc.
 std::optional<std::vector<uint32_t>> ReadSupplementaryGroups(uint32_t thread_id);
 

@@ -53,13 +53,16 @@ bool Responder::SendEntry(Request& request, const EntryKey& key, Entry entry,
     selection = nodes_.AcquireNode(attributes.inode, key.parent, request.header.pid);
   }
   reply.nodeid = attributes.inode = selection.node;  // The trackers know only nodes.
-  const Duration entry_timeout =
-      IsCallerVisible(request) ? entries_.ChooseTimeout(key.parent, entry) : 0ns;
+  // The kernel starts the entry's timeout only after it has dropped the pages.
+  const Duration entry_timeout = IsCallerVisible(request) && !inodes_.MayDropPages(attributes)
+                                     ? entries_.ChooseTimeout(key.parent, entry)
+                                     : 0ns;
   const Duration attribute_timeout =
       is_present && !selection.is_attempt ? ChooseAttributeTimeout(request, attributes) : 0ns;
-  guard_.BeginReply(GetCachingCutoff(file_system_.GetLeaseDeadline()),
-                    StoreTimeout(attribute_timeout, reply.attr_valid, reply.attr_valid_nsec),
-                    StoreTimeout(entry_timeout, reply.entry_valid, reply.entry_valid_nsec));
+  ReplyTable::SlotHandle slot =
+      BeginReply(request, attributes.inode,
+                 StoreTimeout(attribute_timeout, reply.attr_valid, reply.attr_valid_nsec),
+                 StoreTimeout(entry_timeout, reply.entry_valid, reply.entry_valid_nsec));
   const bool is_sent =
       opened != nullptr ? request.SendReply(reply, *opened) : request.SendReply(reply);
   TimeoutGuard::EndReply();
@@ -71,13 +74,13 @@ bool Responder::SendEntry(Request& request, const EntryKey& key, Entry entry,
   entries_.RecordReply(key, entry, entry_timeout);
   if (is_present) {
     inodes_.RecordAttributes(attributes, attribute_timeout, /*is_lookup=*/true);
-    replies_.GetKernelInodeCounter().RecordLookup(attributes.inode);
+    replies_.RecordLookup(attributes.inode);
   }
   if (entry_timeout > 0ns || attribute_timeout > 0ns || is_directory ||
-      inodes_.IsDroppingPages(attributes.inode)) {
+      inodes_.MustAwaitReply(attributes.inode)) {
     replies_.RecordReply(request.header.pid,
                          {entry_timeout > 0ns ? key : EntryKey(), attributes.inode, is_directory,
-                          entry_timeout, attribute_timeout});
+                          entry_timeout, attribute_timeout, std::move(slot)});
   }
   return true;
 }
@@ -86,17 +89,28 @@ bool Responder::SendAttributes(Request& request, Attributes attributes) {
   fuse_attr_out reply{.attr = ConvertAttributes(attributes)};
   attributes.inode = request.header.nodeid;
   const Duration timeout = ChooseAttributeTimeout(request, attributes);
-  guard_.BeginReply(GetCachingCutoff(file_system_.GetLeaseDeadline()),
-                    StoreTimeout(timeout, reply.attr_valid, reply.attr_valid_nsec), {});
+  ReplyTable::SlotHandle slot =
+      BeginReply(request, attributes.inode,
+                 StoreTimeout(timeout, reply.attr_valid, reply.attr_valid_nsec), {});
   const bool is_sent = request.SendReply(reply);
   TimeoutGuard::EndReply();
   if (!is_sent) return false;
   inodes_.RecordAttributes(attributes, timeout, /*is_lookup=*/false);
-  if (timeout > 0ns || inodes_.IsDroppingPages(attributes.inode)) {
-    replies_.RecordReply(request.header.pid,
-                         {.inode = attributes.inode, .attribute_timeout = timeout});
+  if (timeout > 0ns || inodes_.MustAwaitReply(attributes.inode)) {
+    replies_.RecordReply(request.header.pid, {.inode = attributes.inode,
+                                              .attribute_timeout = timeout,
+                                              .watchdog_slot = std::move(slot)});
   }
   return true;
+}
+
+ReplyTable::SlotHandle Responder::BeginReply(const Request& request, InodeNumber inode,
+                                             TimeoutGuard::Fields attribute_timeout,
+                                             TimeoutGuard::Fields entry_timeout) {
+  const TimePoint cutoff = GetCachingCutoff(file_system_.GetLeaseDeadline());
+  guard_.BeginReply(cutoff, attribute_timeout, entry_timeout);
+  if (*attribute_timeout.seconds == 0 && *attribute_timeout.nanoseconds == 0) return nullptr;
+  return watchdog_.WatchReply(cutoff, request.header.pid, inode);
 }
 
 // The kernel discards a LOOKUP or GETATTR reply that an invalidation has overtaken, but no other.
@@ -104,8 +118,17 @@ bool Responder::SendAttributes(Request& request, Attributes attributes) {
 Duration Responder::ChooseAttributeTimeout(const Request& request, const Attributes& attributes) {
   if (!IsCallerVisible(request)) return 0ns;
   const uint32_t opcode = request.header.opcode;
-  if (opcode == FUSE_CREATE) return std::min(inodes_.ChooseTimeout(attributes), kNewFileTimeout);
-  return opcode == FUSE_LOOKUP || opcode == FUSE_GETATTR ? inodes_.ChooseTimeout(attributes) : 0ns;
+  if (opcode != FUSE_LOOKUP && opcode != FUSE_GETATTR && opcode != FUSE_CREATE) return 0ns;
+  const Duration timeout = inodes_.ChooseTimeout(attributes, request.header.pid);
+  return opcode == FUSE_CREATE ? std::min(timeout, kNewFileTimeout) : timeout;
+}
+
+Task<Result<Attributes>> Responder::PrepareAttributes(Attributes attributes) {
+  while (inodes_.MustDelayReply(attributes)) {
+    co_await inodes_.PrepareReply(attributes.inode);
+    attributes = CO_TRY(co_await file_system_.GetAttributes(attributes.inode));
+  }
+  co_return attributes;
 }
 
 }  // namespace wutong

@@ -9,6 +9,7 @@
 #include "fuse/local_changes.h"
 #include "fuse/request.h"
 #include "fuse/timeout_guard.h"
+#include "fuse/watchdog.h"
 
 namespace wutong {
 
@@ -17,20 +18,27 @@ namespace wutong {
 class Responder {
  public:
   Responder(FileSystem& file_system, EntryTracker& entries, InodeTracker& inodes,
-            PendingReplies& replies, DirectoryNodes& nodes, TimeoutGuard& guard)
+            PendingReplies& replies, DirectoryNodes& nodes, TimeoutGuard& guard, Watchdog& watchdog)
       : file_system_(file_system),
         entries_(entries),
         inodes_(inodes),
         replies_(replies),
         nodes_(nodes),
-        guard_(guard) {}
+        guard_(guard),
+        watchdog_(watchdog) {}
 
+  // Returns `attributes`, or newer ones, when the kernel may be given them.
+  Task<Result<Attributes>> PrepareAttributes(Attributes attributes);
   // `key.parent` is the request's node. `opened` is set for CREATE.
   bool SendEntry(Request& request, const EntryKey& key, Entry entry,
                  const fuse_open_out* opened = nullptr);
   bool SendAttributes(Request& request, Attributes attributes);
 
  private:
+  // Keeps the timeouts within the lease. The result must last until the kernel has applied them.
+  ReplyTable::SlotHandle BeginReply(const Request& request, InodeNumber inode,
+                                    TimeoutGuard::Fields attribute_timeout,
+                                    TimeoutGuard::Fields entry_timeout);
   Duration ChooseAttributeTimeout(const Request& request, const Attributes& attributes);
 
   FileSystem& file_system_;
@@ -39,6 +47,7 @@ class Responder {
   PendingReplies& replies_;
   DirectoryNodes& nodes_;
   TimeoutGuard& guard_;
+  Watchdog& watchdog_;
 };
 
 // What the request handlers share.
@@ -47,6 +56,7 @@ struct HandlerContext {
   FileSystem& file_system;
   EntryTracker& entries;
   InodeTracker& inodes;
+  ReaderThreads& readers;
   Responder& responder;
   DirectoryNodes& nodes;
   LocalChanges& changes;

@@ -64,8 +64,7 @@ void TimeoutGuard::BeginReply(TimePoint cutoff, Fields attribute_timeout, Fields
   std::atomic_signal_fence(std::memory_order_seq_cst);
   if (ReadBootTime() >= cutoff) return ClearTimeouts(0);
   if (std::exchange(armed_cutoff_, cutoff) == cutoff) return;
-  const Duration time = cutoff.time_since_epoch();
-  const itimerspec expiry{.it_value = {time / 1s, (time % 1s).count()}};
+  const itimerspec expiry = MakeTimerExpiry(cutoff);
   CHECK(timer_settime(timer_, TIMER_ABSTIME, &expiry, nullptr) == 0);
 }
 

@@ -8,6 +8,10 @@
 
 namespace wutong {
 
+constexpr itimerspec MakeTimerExpiry(TimePoint time) {
+  return {.it_value = {time.time_since_epoch() / 1s, (time.time_since_epoch() % 1s).count()}};
+}
+
 // Keeps the timeouts of a reply within the lease. The process can be paused between a check of the
 // clock and the write of the reply, so a timer signal, which is handled before the thread resumes,
 // zeroes them at the cutoff. Use it on the thread that created it.

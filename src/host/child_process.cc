@@ -6,6 +6,7 @@
 
 #include <cerrno>
 #include <csignal>
+#include <span>
 
 namespace wutong {
 namespace {
@@ -19,8 +20,9 @@ std::vector<char*> MakePointerArray(const std::vector<std::string>& strings) {
 }
 
 // Runs between vfork and exec, so it makes only system calls.
-[[noreturn]] void ExecuteChild(char* const* arguments, char* const* environment, int input,
-                               int output, pid_t required_parent, volatile int& exec_errno) {
+[[noreturn]] void ExecuteChild(char* const* arguments, char* const* environment,
+                               std::span<const OwnedDescriptor> descriptors, pid_t required_parent,
+                               volatile int& exec_errno) {
   if (required_parent == 0) {
     setsid();
   } else {
@@ -31,10 +33,8 @@ std::vector<char*> MakePointerArray(const std::vector<std::string>& strings) {
   sigset_t no_signals;
   sigemptyset(&no_signals);
   sigprocmask(SIG_SETMASK, &no_signals, nullptr);
-  dup2(input, STDIN_FILENO);
-  dup2(output, STDOUT_FILENO);
-  dup2(output, STDERR_FILENO);
-  close_range(STDERR_FILENO + 1, ~0U, 0);
+  for (int fd = 0; fd < std::ssize(descriptors); ++fd) dup2(descriptors[fd].Get(), fd);
+  close_range(descriptors.size(), ~0U, 0);
   execvpe(arguments[0], arguments, environment);
   exec_errno = errno;
   _exit(1);
@@ -46,8 +46,20 @@ Result<pid_t> StartChildProcess(const ChildOptions& options) {
   const OwnedDescriptor input(open("/dev/null", O_RDONLY | O_CLOEXEC));
   if (!input) return MakeSystemError("open", "/dev/null");
   const OwnedDescriptor output(
-      open(options.log_path.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0640));
+      options.log_path.empty()
+          ? fcntl(STDERR_FILENO, F_DUPFD_CLOEXEC, 0)
+          : open(options.log_path.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0640));
   if (!output) return MakeSystemError("open", options.log_path);
+  std::vector<int> sources = {input.Get(), output.Get(), output.Get()};
+  sources.insert(sources.end(), options.descriptors.begin(), options.descriptors.end());
+  // The copies are above the child's numbers, so that moving one there cannot close another.
+  std::vector<OwnedDescriptor> descriptors;
+  for (const int source : sources) {
+    if (!descriptors.emplace_back(
+            fcntl(source, F_DUPFD_CLOEXEC, static_cast<int>(sources.size())))) {
+      return MakeSystemError("start", options.arguments[0]);
+    }
+  }
   const std::vector<char*> arguments = MakePointerArray(options.arguments);
   const std::vector<char*> replacement = MakePointerArray(options.environment);
   char* const* environment = options.environment.empty() ? environ : replacement.data();
@@ -57,8 +69,7 @@ Result<pid_t> StartChildProcess(const ChildOptions& options) {
   volatile int exec_errno = 0;
   const pid_t pid = vfork();  // NOLINT(bugprone-unsafe-functions)
   if (pid == 0) {
-    ExecuteChild(arguments.data(), environment, input.Get(), output.Get(), required_parent,
-                 exec_errno);
+    ExecuteChild(arguments.data(), environment, descriptors, required_parent, exec_errno);
   }
   if (pid < 0) return MakeSystemError("start", options.arguments[0]);
   if (exec_errno == 0) return pid;

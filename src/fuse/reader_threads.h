@@ -1,0 +1,49 @@
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <functional>
+#include <set>
+#include <vector>
+
+#include "fs/file_system.h"
+#include "fuse/process_status.h"
+#include "runtime/event_loop.h"
+
+namespace wutong {
+
+// Provides a grace period for the threads that read a file from the page cache. Such a thread takes
+// a page and then reads the file's size, so it can combine a dropped page with a later size. It
+// does not sleep in between.
+//
+// A cached read sends no request. The first grace period of a file therefore finds its readers in
+// /proc. The file is then *watched* for a while: its attributes must get no timeout, so that every
+// read begins with a GETATTR, which names its thread.
+class ReaderThreads {
+ public:
+  struct Options {
+    // Returns the threads of the processes that have the file open. May block.
+    std::function<std::vector<uint32_t>(InodeNumber)> list_threads;
+    ThreadStateReader read_thread_state;
+  };
+
+  ReaderThreads(EventLoop& loop, Options options) : loop_(loop), options_(std::move(options)) {}
+
+  bool IsWatched(InodeNumber inode) const;
+  void RecordRead(InodeNumber inode, uint32_t thread_id);
+  // Returns when no thread holds a page that was dropped before the call. The kernel must have no
+  // valid attributes of `inode`, and get none during the call.
+  Task<> WaitForReaders(InodeNumber inode);
+
+ private:
+  struct File {
+    std::set<uint32_t> threads;
+    TimePoint expiry;
+  };
+
+  EventLoop& loop_;
+  Options options_;
+  boost::unordered_flat_map<InodeNumber, File> files_;
+  int64_t& scan_count_ = loop_.GetMetrics().GetValue("fuse_reader_scans_total");
+};
+
+}  // namespace wutong

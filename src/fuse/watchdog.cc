@@ -1,0 +1,98 @@
+#include "fuse/watchdog.h"
+
+#include <sys/prctl.h>
+#include <sys/timerfd.h>
+#include <sys/wait.h>
+
+#include <csignal>
+#include <thread>
+
+#include "base/safety_rules.h"
+#include "fuse/cache_policy.h"
+#include "fuse/kernel_notifier.h"
+#include "fuse/pending_replies.h"
+#include "fuse/timeout_guard.h"
+#include "host/child_process.h"
+
+namespace wutong {
+namespace {
+
+// The descriptors of the watchdog process.
+constexpr int kDeviceDescriptor = STDERR_FILENO + 1;
+constexpr int kTableDescriptor = kDeviceDescriptor + 1;
+constexpr int kTimerDescriptor = kTableDescriptor + 1;
+
+struct WatchedReply {
+  uint32_t thread_id = 0;
+  InodeNumber inode = 0;
+  ThreadProgress progress;
+};
+
+// Only the node arms the timer, and it then checks its replies itself.
+bool IsTimerArmed() {
+  itimerspec timer{};
+  CHECK(timerfd_gettime(kTimerDescriptor, &timer) == 0);
+  return timer.it_value.tv_sec != 0 || timer.it_value.tv_nsec != 0;
+}
+
+void InvalidateLateReplies(const ReplyTable& table, Notifier& notifier) {
+  std::vector<WatchedReply> replies;
+  for (const ReplyTable::Slot& slot : table.GetSlots()) {
+    if (const uint32_t thread_id = slot.thread_id) {
+      replies.push_back({thread_id, slot.inode});
+    }
+  }
+  const auto deadline = std::chrono::steady_clock::now() + kCallerCheckInterval;
+  while (!replies.empty() && !IsTimerArmed()) {
+    std::erase_if(replies, [&](WatchedReply& reply) {
+      const bool is_applied =
+          HasAppliedReply(notifier, ReadThreadState(reply.thread_id), reply.inode, reply.progress);
+      // This repeats, because a first lookup's inode does not exist before the reply is applied.
+      if (std::chrono::steady_clock::now() >= deadline) notifier.InvalidateAttributes(reply.inode);
+      return is_applied;
+    });
+    std::this_thread::sleep_for(kMaxCallerPollInterval);
+  }
+}
+
+}  // namespace
+
+Result<> RunWatchdog() {
+  prctl(PR_SET_NAME, "wutong-watchdog");
+  const auto notifier = TRY(KernelNotifier::Create(kDeviceDescriptor, {}, ""));
+  close(kDeviceDescriptor);  // The node's exit then ends the requests that it has read.
+  const auto table = TRY(ReplyTable::Attach(OwnedDescriptor(kTableDescriptor)));
+  for (uint64_t count = 0; read(kTimerDescriptor, &count, sizeof(count)) > 0;) {
+    if (IsRuleEnabled("watchdog")) InvalidateLateReplies(*table, *notifier);
+  }
+  return MakeErrnoError(ErrorCode::kIo, "cannot read the watchdog's timer");
+}
+
+Result<std::unique_ptr<Watchdog>> Watchdog::Start(int device_fd) {
+  auto table = TRY(ReplyTable::Create());
+  OwnedDescriptor timer(timerfd_create(CLOCK_BOOTTIME, TFD_CLOEXEC));
+  if (!timer) return MakeErrnoError(ErrorCode::kIo, "timerfd_create failed");
+  const pid_t pid =
+      TRY(StartChildProcess({.arguments = {"/proc/self/exe", kWatchdogCommand},
+                             .descriptors = {device_fd, table->GetDescriptor(), timer.Get()},
+                             .dies_with_parent = true}));
+  return std::make_unique<Watchdog>(std::move(table), std::move(timer), pid);
+}
+
+ReplyTable::SlotHandle Watchdog::WatchReply(TimePoint cutoff, uint32_t thread_id,
+                                            InodeNumber inode) {
+  if (std::exchange(armed_cutoff_, cutoff) != cutoff) {
+    // The write of the last reply before the cutoff has ended by then.
+    const itimerspec expiry = MakeTimerExpiry(cutoff + kReplyDeliveryMargin);
+    CHECK(timerfd_settime(timer_.Get(), TFD_TIMER_ABSTIME, &expiry, nullptr) == 0);
+  }
+  return table_->AddReply(thread_id, inode);
+}
+
+void Watchdog::Stop() {
+  if (pid_ == 0) return;
+  kill(pid_, SIGKILL);
+  waitpid(std::exchange(pid_, 0), nullptr, 0);
+}
+
+}  // namespace wutong

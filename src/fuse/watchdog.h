@@ -1,0 +1,45 @@
+// A caller that gets no CPU applies its reply late, and its timeouts can then outlast the lease.
+// The node invalidates such a reply while it runs. A second process does that for a node that is
+// paused or hung. It invalidates only attributes: the kernel uses a name only after a permission
+// check, which needs the attributes of its directory. See journal/138-watchdog.md.
+#pragma once
+
+#include <sys/types.h>
+
+#include <memory>
+
+#include "fuse/reply_table.h"
+#include "runtime/event_loop.h"
+
+namespace wutong {
+
+// The command of this executable that calls RunWatchdog.
+inline constexpr char kWatchdogCommand[] = "watch-mount";
+
+// Runs as a child of Watchdog, and returns only on failure.
+Result<> RunWatchdog();
+
+// Owns the watchdog process, which keeps the connection open. The process also ends with the thread
+// that created it.
+class Watchdog {
+ public:
+  static Result<std::unique_ptr<Watchdog>> Start(int device_fd);
+  Watchdog(std::unique_ptr<ReplyTable> table, OwnedDescriptor timer, pid_t pid)
+      : table_(std::move(table)), timer_(std::move(timer)), pid_(pid) {}
+  Watchdog(const Watchdog&) = delete;
+  ~Watchdog() { Stop(); }
+
+  // Call before sending a reply with an attribute timeout, and keep the result until the kernel has
+  // applied it. `cutoff` is the CLOCK_BOOTTIME after which its timeouts must not start.
+  ReplyTable::SlotHandle WatchReply(TimePoint cutoff, uint32_t thread_id, InodeNumber inode);
+  // Returns when the process has exited. Idempotent.
+  void Stop();
+
+ private:
+  std::unique_ptr<ReplyTable> table_;
+  OwnedDescriptor timer_;
+  pid_t pid_;
+  TimePoint armed_cutoff_;
+};
+
+}  // namespace wutong
