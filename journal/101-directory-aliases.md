@@ -30,5 +30,5 @@ A stress run moves three directories among three parents from both nodes, while 
 | Only the thread's next request confirms; no move while another lookup's reply is pending | 30 in 65,523 |
 | A local rename of a directory with aliases confirms no node, since a trace showed that the kernel had moved another one | 0 in 241,740 |
 
-**Not solved.** If the retry's own path starts in the moved directory, its permission check looks like a success, and the second
-attempt can fail too.
+If the retry's own path starts in the moved directory, its permission check looks like a success. A move is therefore confirmed
+only when the attempt ends without a repeated lookup: at the thread's next request outside a path walk, or after 0.5 s.

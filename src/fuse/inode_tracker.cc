@@ -19,23 +19,19 @@ Duration InodeTracker::ChooseTimeout(const Attributes& attributes, uint32_t thre
   return ChooseAttributeTimeout(attributes);
 }
 
-// A thread sends its second request after the first reply, and so after the invalidation.
 bool InodeTracker::TryConfirmSize(Record& record, uint32_t thread_id) {
-  if (!record.has_unconfirmed_size) return true;
-  if (!record.page_invalidation.expired() || readers_.IsWatched(record.inode)) return false;
-  if (std::ranges::count(record.answered_threads, thread_id) == 0) {
-    record.answered_threads.push_back(thread_id);
+  if (record.size_confirmation.IsConfirmed()) return true;
+  if (!record.page_invalidation.expired() || readers_.IsWatched(record.inode) ||
+      !record.size_confirmation.RecordReply(thread_id)) {
     return false;
   }
-  record.answered_threads = std::vector<uint32_t>();
-  record.has_unconfirmed_size = false;
   record.has_new_size = true;
   return true;
 }
 
 void InodeTracker::MarkSizeUnconfirmed(Record& record) {
-  record.has_unconfirmed_size = record.is_regular_file && IsRuleEnabled("unconfirmed_size");
-  record.answered_threads.clear();
+  if (record.is_regular_file && IsRuleEnabled("unconfirmed_size"))
+    record.size_confirmation.RecordInvalidation();
 }
 
 bool InodeTracker::MayDropPages(const Attributes& attributes) {
@@ -48,13 +44,13 @@ bool InodeTracker::MayDropPages(const Attributes& attributes) {
 
 bool InodeTracker::MustDelayReply(const Attributes& attributes) {
   const Record* record = FindRecord(attributes.inode);
-  return record != nullptr &&
-         (record->is_dropping_pages || attributes.status.size > record->stale_padding_offset);
+  return record != nullptr && (record->is_dropping_pages ||
+                               record->padding.HasStalePaddingBelow(attributes.status.size));
 }
 
 Task<> InodeTracker::PrepareReply(InodeNumber inode) {
   Record* record = FindRecord(inode);
-  if (record != nullptr && record->stale_padding_offset != kNoPadding &&
+  if (record != nullptr && record->padding.HasStalePadding() &&
       !std::exchange(record->is_dropping_pages, true)) {
     retries_.Spawn(RetireStalePadding(inode));
   }
@@ -63,7 +59,7 @@ Task<> InodeTracker::PrepareReply(InodeNumber inode) {
 
 Task<> InodeTracker::RetireStalePadding(InodeNumber inode) {
   Record& record = *records_.at(inode);
-  record.stale_padding_offset = kNoPadding;
+  record.padding.ClearStalePadding();
   TryInvalidateAttributes(record);
   MarkSizeUnconfirmed(record);
   for (Duration interval = kFirstCallerPollInterval;
@@ -82,9 +78,7 @@ bool InodeTracker::IsInvalidatingPages(InodeNumber inode) {
 }
 
 void InodeTracker::MarkPaddingStale(Record& record) {
-  if (record.open_count == 0 || !IsRuleEnabled("stale_padding")) return;
-  record.stale_padding_offset =
-      std::min(record.stale_padding_offset, std::exchange(record.padding_offset, kNoPadding));
+  if (record.open_count > 0 && IsRuleEnabled("stale_padding")) record.padding.MarkStale();
 }
 
 void InodeTracker::RecordAttributes(const Attributes& attributes, Duration timeout,
@@ -97,7 +91,7 @@ void InodeTracker::RecordAttributes(const Attributes& attributes, Duration timeo
   record.modify_time = attributes.status.modify_time;
   record.has_new_size |=
       std::exchange(record.size, attributes.status.size) != attributes.status.size ||
-      (record.has_unconfirmed_size && record.has_cached_handle);
+      (!record.size_confirmation.IsConfirmed() && record.has_cached_handle);
   if (record.has_new_size && record.has_cached_handle) RecordPaddedPage(record.inode, record.size);
   if (std::exchange(record.has_uncovered_pages, false)) {
     record.is_dropping_pages = true;
@@ -134,7 +128,7 @@ bool InodeTracker::RecordOpen(const Attributes& attributes, bool is_direct) {
   if (record.open_count++ == 0) {
     record.unlink();
     ++open_inode_count_;
-    if (record.page_version != attributes.data_version) record.padding_offset = kNoPadding;
+    if (record.page_version != attributes.data_version) record.padding = {};
   }
   return record.page_version == attributes.data_version || !IsRuleEnabled("keep_cache");
 }
@@ -147,12 +141,8 @@ void InodeTracker::RecordPageAccess(InodeNumber inode) { records_.at(inode)->has
 
 void InodeTracker::RecordPaddedPage(InodeNumber inode, uint64_t file_size) {
   Record* record = FindRecord(inode);
-  if (record == nullptr || !(record->has_new_pages || record->has_cached_handle) ||
-      file_size % Buffer::kPageSize == 0)
-    return;
-  record->padding_offset = std::min(record->padding_offset, file_size);
-  if (!record->page_invalidation.expired()) {
-    record->stale_padding_offset = std::min(record->stale_padding_offset, file_size);
+  if (record != nullptr && (record->has_new_pages || record->has_cached_handle)) {
+    record->padding.RecordPadding(file_size, /*is_stale=*/!record->page_invalidation.expired());
   }
 }
 
@@ -160,7 +150,8 @@ void InodeTracker::RecordWrite(InodeNumber inode) {
   Record& record = *records_.at(inode);
   ++record.write_count;
   // Applying a write also makes the kernel discard earlier replies.
-  if (record.has_unconfirmed_size || (record.has_new_size && replies_.HasReply(inode))) {
+  if (!record.size_confirmation.IsConfirmed() ||
+      (record.has_new_size && replies_.HasReply(inode))) {
     MarkSizeUnconfirmed(record);
   }
 }
@@ -169,23 +160,24 @@ Task<> InodeTracker::PrepareDirectWriteReply(InodeNumber inode, uint64_t end) {
   Record& record = *records_.at(inode);  // The writer's handle keeps it.
   record.has_unflushed_direct_write = true;
   // The next open drops the pages, and until then no reader has them.
-  if (record.open_count == 1) record.padding_offset = record.stale_padding_offset = kNoPadding;
-  if (end > record.padding_offset) InvalidatePages(record, /*is_awaited=*/false);
-  while (record.is_dropping_pages || end > record.stale_padding_offset) {
+  if (record.open_count == 1) record.padding = {};
+  if (record.padding.HasCurrentPaddingBelow(end)) InvalidatePages(record, /*is_awaited=*/false);
+  while (record.is_dropping_pages || record.padding.HasStalePaddingBelow(end)) {
     co_await PrepareReply(inode);
   }
 }
 
 bool InodeTracker::IsChanging(InodeNumber inode) {
   const Record* record = FindRecord(inode);
-  return record != nullptr && (record->has_unconfirmed_size || record->has_unflushed_direct_write);
+  return record != nullptr &&
+         (!record->size_confirmation.IsConfirmed() || record->has_unflushed_direct_write);
 }
 
 void InodeTracker::RecordClose(InodeNumber inode) {
   Record& record = *records_.at(inode);
   if (--record.open_count > 0) return;
   --open_inode_count_;
-  record.stale_padding_offset = kNoPadding;
+  record.padding.ClearStalePadding();
   record.has_unflushed_direct_write = record.has_cached_handle = false;
   closed_records_.push_back(record);
 }
@@ -193,7 +185,8 @@ void InodeTracker::RecordClose(InodeNumber inode) {
 void InodeTracker::InvalidateInode(InodeNumber inode) {
   Record* record = FindRecord(inode);
   if (record == nullptr) return;
-  if (record->open_count > 0 || record->has_unconfirmed_size) MarkSizeUnconfirmed(*record);
+  if (record->open_count > 0 || !record->size_confirmation.IsConfirmed())
+    MarkSizeUnconfirmed(*record);
   if (HasUnappliedSize(*record)) return StartRetries(*record, /*includes_pages=*/true);
   InvalidateNewPages(*record);
   InvalidateAttributes(*record);

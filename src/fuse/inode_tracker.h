@@ -1,12 +1,11 @@
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
-#include <limits>
 #include <memory>
 #include <optional>
-#include <vector>
 
 #include "fs/file_system.h"
+#include "fuse/kernel_file_size.h"
 #include "fuse/notifier.h"
 #include "fuse/pending_replies.h"
 #include "fuse/reader_threads.h"
@@ -16,15 +15,6 @@ namespace wutong {
 
 // Records which attributes, ACLs and pages the kernel may have cached, and invalidates them. An
 // inode without a record has no valid attributes or ACL in the kernel, and pages of any version.
-//
-// A cached read ends at the kernel's copy of the size, which two rules keep safe. See
-// journal/137-growing-files.md.
-// - The kernel discards every reply whose request predates an invalidation. A file's size is then
-//   *unconfirmed*, until one thread has been answered twice. Its attributes get no timeout
-//   meanwhile, so that they need no further invalidation.
-// - The kernel pads the last page with zeros, when it reads it and when it applies a new size. It
-// raises the size before it drops that page. A
-//   reply that would expose stale padding waits until no reader has the page.
 class InodeTracker {
  public:
   // The records of open files do not count toward `max_record_count`.
@@ -37,15 +27,20 @@ class InodeTracker {
         max_record_count_(max_record_count),
         retries_(loop) {}
 
-  // Returns the timeout for a reply that is sent at once, followed by RecordAttributes.
+  // Returns the timeout for a reply that is sent at once, followed by RecordAttributes. An
+  // unconfirmed size gets none, so that no further invalidation can discard the next reply.
   Duration ChooseTimeout(const Attributes& attributes, uint32_t thread_id);
   // Whether the kernel may drop pages while it applies `attributes`, which can block for long.
   bool MayDropPages(const Attributes& attributes);
-  // Whether a reply with `attributes` must first await PrepareReply, and then get them again.
+  // Whether `attributes` could expose stale padding. If so, await PrepareReply and get them again.
   bool MustDelayReply(const Attributes& attributes);
+  // Returns when no reader has a page with stale padding.
   Task<> PrepareReply(InodeNumber inode);
   // `is_lookup`: the reply adds a kernel reference, which RecordForget ends.
   void RecordAttributes(const Attributes& attributes, Duration timeout, bool is_lookup);
+  // Whether the last reply belongs in PendingReplies even without a timeout, because the kernel may
+  // truncate or drop pages when it applies that reply.
+  bool MustAwaitReply(InodeNumber inode);
   // The kernel may start the `timeout` of an earlier reply for `inode` as late as now.
   void ExtendTimeout(InodeNumber inode, Duration timeout);
   void RecordForget(InodeNumber inode, uint64_t lookup_count);
@@ -74,9 +69,6 @@ class InodeTracker {
   // As in KernelCache.
   void InvalidateInode(InodeNumber inode);
   void RecordLostLock(InodeNumber inode);
-  // Whether the last reply belongs in PendingReplies even without a timeout, because the kernel may
-  // truncate or drop pages when it applies that reply.
-  bool MustAwaitReply(InodeNumber inode);
   Task<> WaitForInvalidation(InodeNumber inode);
   // Returns when the pages of an open file that InvalidateInode covered have been dropped.
   Task<> WaitForPageInvalidation(InodeNumber inode);
@@ -92,8 +84,6 @@ class InodeTracker {
   size_t GetRecordCount() const { return records_.size(); }
 
  private:
-  static constexpr uint64_t kNoPadding = std::numeric_limits<uint64_t>::max();
-
   struct Record : IntrusiveListHook {
     InodeNumber inode = 0;
     TimePoint attribute_expiry;
@@ -113,14 +103,11 @@ class InodeTracker {
     bool has_cached_handle = false;  // Since the file was last closed.
     bool has_unflushed_direct_write = false;
     bool has_new_size = false;  // A reply that changed or confirmed `size` may still be pending.
-    bool has_unconfirmed_size = false;
-    std::vector<uint32_t> answered_threads;  // Since the size last became unconfirmed.
     uint32_t write_count = 0;
     uint64_t size = 0;  // In the latest reply, like `modify_time`.
     Timestamp modify_time;
-    // Where the padding begins in the cached pages, and in the outdated ones that readers may hold.
-    uint64_t padding_offset = kNoPadding;
-    uint64_t stale_padding_offset = kNoPadding;
+    SizeConfirmation size_confirmation;
+    PagePadding padding;
   };
 
   Record* FindRecord(InodeNumber inode);
