@@ -13,7 +13,11 @@ class VersionClock {
  public:
   // Exceeds every version that was issued or observed.
   Version IssueVersion() { return ++highest_; }
-  void Observe(Version version) { highest_ = std::max(highest_, version); }
+  // Ignores a version from kFirstInvalidVersion on. Only a malformed message or block has one, and
+  // it would spread to every node and make the clocks wrap around to 0.
+  void Observe(Version version) {
+    if (version > highest_ && version < kFirstInvalidVersion) highest_ = version;
+  }
   Version GetHighest() const { return highest_; }
 
   // `source` returns the lowest version that its component, or a replay of its log, may still send,
@@ -27,6 +31,8 @@ class VersionClock {
   }
 
  private:
+  static constexpr Version kFirstInvalidVersion = GetFirstVersion(0xff00'0000);
+
   Version highest_ = 0;
   std::vector<std::function<Version()>> sources_;
 };

@@ -7,11 +7,6 @@ namespace {
 
 constexpr Duration kCheckpointTimeout = 30s;
 
-struct PendingWorkRequest {
-  static constexpr MethodId kMethod = 70;
-  using Response = PendingWork;
-};
-
 Task<Result<PendingWork>> ReportPendingWork(WriteAheadLog& log) {
   PendingWork work{{log.GetOrphans().begin(), log.GetOrphans().end()}, log.GetUnclaimedRanges()};
   co_await log.Checkpoint();

@@ -13,6 +13,11 @@ struct PendingWork {
   std::vector<BlockRange> unclaimed_ranges;
 };
 
+struct PendingWorkRequest {
+  static constexpr MethodId kMethod = 70;
+  using Response = PendingWork;
+};
+
 // Answers CollectPendingWork for this incarnation.
 void ServePendingWork(Membership& membership, WriteAheadLog& log);
 

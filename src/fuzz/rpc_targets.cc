@@ -2,9 +2,11 @@
 #include "cache/peer_reader.h"
 #include "cluster/protocol.h"
 #include "file_lock/messages.h"
+#include "fs/pending_work.h"
 #include "fsck/messages.h"
 #include "fuzz/fuzz_targets.h"
 #include "lock/lock_messages.h"
+#include "monitor/activity.h"
 #include "node/node_messages.h"
 #include "rpc/handshake.h"
 #include "rpc/wire_format.h"
@@ -64,9 +66,11 @@ constexpr auto kRequestTypes = ListRequestTypes<
     lock_internal::StreamToMaster::IncomingRequest, lock_internal::ProbeRequest,
     lock_internal::LockStatusRequest, file_lock_internal::UpdateRequest,
     file_lock_internal::QueryRequest, file_lock_internal::ReportRequest, ListControllersRequest,
-    ScanGroupRequest, ScanRangesRequest, CompareReplicasRequest>();
+    ScanGroupRequest, ScanRangesRequest, CompareReplicasRequest, PendingWorkRequest,
+    ActivityReportRequest, ClusterActivityRequest>();
 
-// `message` is a valid index of CallPrefix, prefix and body.
+// `message` is a valid frame, as a tuple of the variant index of its CallPrefix, the prefix and the
+// body.
 void SendFrames(Connection& connection, FuzzInput& input, const auto& message) {
   for (int i = 0; i < kMaxFrameCount && !input.IsEmpty(); ++i) {
     Encoder frame;

@@ -11,6 +11,12 @@ namespace {
 constexpr size_t kMaxBatchBytes = 4 * kMiB;
 constexpr size_t kBlockOverheadBytes = 64;
 
+// BlockClient::Write refuses a log or metadata block only because of a bug in its caller.
+template <typename T>
+void AbortIfRefused(const Result<T>& result) {
+  if (!result) AbortWithMessage("cannot write log or metadata blocks: " + result.error().message);
+}
+
 }  // namespace
 
 Task<Result<>> TryWriteInBatches(BlockClient& client, std::vector<Block> blocks,
@@ -30,13 +36,11 @@ Task<Result<>> TryWriteInBatches(BlockClient& client, std::vector<Block> blocks,
 }
 
 Task<> WriteInBatches(BlockClient& client, std::vector<Block> blocks, Durability durability) {
-  const Result<> result = co_await TryWriteInBatches(client, std::move(blocks), durability);
-  CHECK(result.has_value());
+  AbortIfRefused(co_await TryWriteInBatches(client, std::move(blocks), durability));
 }
 
 Task<> WriteAtomically(BlockClient& client, std::vector<Block> blocks) {
-  const Result<Epoch> result = co_await client.Write(std::move(blocks));
-  CHECK(result.has_value());
+  AbortIfRefused(co_await client.Write(std::move(blocks)));
 }
 
 Task<Result<std::vector<Block>>> ScanRange(BlockClient& client, BlockRange range, NodeId replica) {
