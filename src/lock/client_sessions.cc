@@ -37,7 +37,7 @@ const std::shared_ptr<ClientSessions::Session>* ClientSessions::FindOrOpenSessio
   // A stream delivers nothing once it is closed, which precedes the destruction of its session.
   session->stream = std::make_shared<StreamToClient>(
       membership_, session->node, [this, &session = *session](ClientMessage&& message) {
-        Receive(session, std::move(message));
+        ReceiveMessage(session, std::move(message));
       });
   return &sessions_.emplace(client, std::move(session)).first->second;
 }
@@ -57,16 +57,16 @@ void ClientSessions::CloseFencedSessions() {
   });
 }
 
-void ClientSessions::Receive(Session& session, ClientMessage&& message) {
+void ClientSessions::ReceiveMessage(Session& session, ClientMessage&& message) {
   session.has_any_message = session.has_recent_message = true;
   if (session.is_blocked) return session.backlog.push_back(std::move(message));
-  if (std::optional<Task<>> task = Dispatch(session.client, message)) {
+  if (std::optional<Task<>> task = DispatchMessage(session.client, message)) {
     session.is_blocked = true;
     membership_.GetScope().Spawn(DrainBacklog(sessions_.at(session.client), *std::move(task)));
   }
 }
 
-std::optional<Task<>> ClientSessions::Dispatch(Incarnation client, ClientMessage& message) {
+std::optional<Task<>> ClientSessions::DispatchMessage(Incarnation client, ClientMessage& message) {
   // A message that travels on a response may be ahead of this node's map.
   if (message.primary_epoch > membership_.GetMap().epoch) {
     return DispatchAfterEpoch(client, std::move(message));
@@ -85,13 +85,13 @@ Task<> ClientSessions::DrainBacklog(std::shared_ptr<Session> session, Task<> blo
   while (!session->backlog.empty()) {
     for (ClientMessage& message : std::exchange(session->backlog, {})) {
       if (session->is_closed) co_return;
-      if (std::optional<Task<>> task = Dispatch(session->client, message)) co_await *task;
+      if (std::optional<Task<>> task = DispatchMessage(session->client, message)) co_await *task;
     }
   }
   session->is_blocked = false;
 }
 
-void ClientSessions::Monitor(Incarnation client) {
+void ClientSessions::MonitorClient(Incarnation client) {
   if (client == membership_.GetIncarnation()) return;
   const auto* session = FindOrOpenSession(client);
   if (session != nullptr && !std::exchange((*session)->is_monitored, true)) {
@@ -99,7 +99,7 @@ void ClientSessions::Monitor(Incarnation client) {
   }
 }
 
-// A client that is slow because it waits for a stalled group answers probes, and is left alone.
+// A client that is slow because it waits for a stalled group answers probes, and is not reported.
 Task<> ClientSessions::RunMonitor(std::shared_ptr<Session> session) {
   int failure_count = 0;
   while (true) {

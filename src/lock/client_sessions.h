@@ -25,7 +25,7 @@ class ClientSessions {
   // These do nothing if `client` is not live.
   void Send(Incarnation client, MasterMessage message, Urgency urgency);
   // Probes `client` for as long as Handler::IsAwaiting, and reports it if it stops answering.
-  void Monitor(Incarnation client);
+  void MonitorClient(Incarnation client);
 
   // Closes the sessions of incarnations that are not live.
   void CloseFencedSessions();
@@ -46,8 +46,8 @@ class ClientSessions {
   const std::shared_ptr<Session>* FindOrOpenSession(Incarnation client);
   ResponseTask<StreamToClient::IncomingRequest> HandleExchange(
       CallHeader header, StreamToClient::IncomingRequest request);
-  void Receive(Session& session, ClientMessage&& message);
-  std::optional<Task<>> Dispatch(Incarnation client, ClientMessage& message);
+  void ReceiveMessage(Session& session, ClientMessage&& message);
+  std::optional<Task<>> DispatchMessage(Incarnation client, ClientMessage& message);
   Task<> DispatchAfterEpoch(Incarnation client, ClientMessage message);
   Task<> DrainBacklog(std::shared_ptr<Session> session, Task<> blocking_task);
   Task<> RunMonitor(std::shared_ptr<Session> session);

@@ -4,17 +4,15 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 
 #include "base/shrink_table.h"
-#include "lock/cached_lock.h"
-#include "lock/master_router.h"
+#include "lock/lock_releaser.h"
 
 namespace wutong {
 namespace lock_internal {
 namespace {
 
-// LockOwner::GetOpenDeadline is called again after at most this time.
-constexpr Duration kOpenDeadlineCheckInterval = 5s;
-
-class CachingLockClient final : public LockClient, private MasterRouter::Listener {
+class CachingLockClient final : public LockClient,
+                                private MasterRouter::Listener,
+                                private LockReleaser::Listener {
  public:
   CachingLockClient(Membership& membership, LockOwner& owner, LockClientOptions options)
       : membership_(membership),
@@ -22,7 +20,8 @@ class CachingLockClient final : public LockClient, private MasterRouter::Listene
         options_(options),
         cached_count_(membership.GetLoop().GetMetrics().GetValue("lock_client_locks")),
         request_count_(membership.GetLoop().GetMetrics().GetValue("lock_requests_total")),
-        router_(membership, owner, *this) {
+        router_(membership, owner, *this),
+        releaser_(membership, owner, router_, *this) {
     cached_count_ = 0;
   }
 
@@ -38,7 +37,7 @@ class CachingLockClient final : public LockClient, private MasterRouter::Listene
     AcquireWaiter waiter;
     waiter.request = request;
     lock.GetActivity().waiters.push_back(waiter);
-    Advance(lock);
+    AdvanceLock(lock);
     while (!waiter.result) co_await waiter.completed.Wait();
     if (!membership_.HasLease()) co_await membership_.WaitForLease();
     co_return std::move(*waiter.result);
@@ -60,17 +59,7 @@ class CachingLockClient final : public LockClient, private MasterRouter::Listene
 
   void Release(BlockNumber name, LockRights rights) override {
     CachedLock* lock = FindLock(name);
-    if (lock == nullptr) return;
-    rights = AddDependentRights(rights) & lock->held;
-    if (rights & lock->pinned) return;
-    lock->revoking |= rights & ~kOpen;
-    if (rights & kOpen) {
-      lock->is_open_unused = true;
-      if (const auto wait = open_waits_.find(name); wait != open_waits_.end()) {
-        wait->second->NotifyAll();
-      }
-    }
-    Advance(*lock);
+    if (lock != nullptr && releaser_.MarkForRelease(*lock, rights)) AdvanceLock(*lock);
   }
 
   Task<Result<Block>> Read(BlockNumber name) override { return ReadBlock(name, std::nullopt); }
@@ -84,10 +73,10 @@ class CachingLockClient final : public LockClient, private MasterRouter::Listene
   }
 
  private:
-  // Cancels the requests, and frees the state, that only a departed waiter needed.
+  // Cancels the requests, and frees the state, that only a cancelled or completed waiter needed.
   struct WaiterCleanup {
     ~WaiterCleanup() {
-      if (CachedLock* lock = client.FindLock(name)) client.Advance(*lock);
+      if (CachedLock* lock = client.FindLock(name)) client.AdvanceLock(*lock);
     }
     CachingLockClient& client;
     BlockNumber name;
@@ -125,7 +114,7 @@ class CachingLockClient final : public LockClient, private MasterRouter::Listene
     co_return co_await router_.Read(name, tag);
   }
 
-  LockPin Pin(CachedLock& lock, LockRights requested) {
+  LockPin PinRights(CachedLock& lock, LockRights requested) {
     const LockRights rights = lock.GetUsableRights() & requested;
     lock.AddPins(rights);
     if (rights & kIntentWrite) lock.was_intent_write_pinned = true;
@@ -136,12 +125,12 @@ class CachingLockClient final : public LockClient, private MasterRouter::Listene
   // Also asks in the background, at most once per quiet period, for a preferred mode that is
   // absent.
   LockPin PinCachedLock(CachedLock& lock, LockRights minimum, LockRights preferred) {
-    LockPin pin = Pin(lock, minimum | preferred);
+    LockPin pin = PinRights(lock, minimum | preferred);
     if ((preferred & kModeX & ~lock.held) && (pin.GetRights() & kIntentRead) && !lock.activity &&
         !lock.has_release_task && GetTime() >= lock.next_upgrade_time) {
       SendRequest(lock, {.preferred = static_cast<LockRights>(preferred & kModeX)});
     }
-    Advance(lock);
+    AdvanceLock(lock);
     return pin;
   }
 
@@ -149,30 +138,18 @@ class CachingLockClient final : public LockClient, private MasterRouter::Listene
     if (rights == 0) return;
     CachedLock& lock = *FindLock(name);
     lock.RemovePins(rights);
-    Advance(lock);
+    AdvanceLock(lock);
     EvictExcessLocks();
   }
 
   // Does whatever the state of `lock` allows, and may erase it. Never calls the owner, so that the
   // owner may call this class from anywhere.
-  void Advance(CachedLock& lock) {
+  void AdvanceLock(CachedLock& lock) override {
     if (lock.activity) AdvanceWaiters(lock);
-    TaskScope& scope = membership_.GetScope();
-    if (lock.revoking != 0 && !lock.has_release_task && lock.GetReleasableRights() != 0) {
-      lock.has_release_task = true;
-      scope.Spawn(RunReleases(lock));
-    }
-    if (!lock.has_open_task && ShouldReleaseOpen(lock)) {
-      lock.has_open_task = true;
-      scope.Spawn(ReleaseOpenAtDeadline(lock));
-    }
-    if (!lock.has_idle_task && HasOnlyIntentWrite(lock)) {
-      lock.has_idle_task = true;
-      scope.Spawn(ReleaseIdleIntentWrite(lock));
-    }
+    releaser_.StartDueReleases(lock);
 
-    const LockRights leaving = lock.revoking | (lock.has_open_task ? kOpen : 0);
-    const bool is_idle = lock.pinned == 0 && !lock.activity && (lock.held & ~leaving) != 0;
+    const LockRights outgoing_rights = lock.revoking | (lock.has_open_task ? kOpen : 0);
+    const bool is_idle = lock.pinned == 0 && !lock.activity && (lock.held & ~outgoing_rights) != 0;
     if (is_idle && !lock.is_linked()) idle_locks_.push_back(lock);
     if (!is_idle && lock.is_linked()) idle_locks_.erase(idle_locks_.iterator_to(lock));
     if (lock.held == 0 && !lock.activity && !lock.has_release_task && !lock.has_open_task &&
@@ -189,7 +166,7 @@ class CachingLockClient final : public LockClient, private MasterRouter::Listene
       AcquireWaiter& waiter = *next++;
       const LockRequest& request = waiter.request;
       if (HasAllRights(lock.GetUsableRights(), request.minimum)) {
-        CompleteWaiter(waiter, Pin(lock, request.minimum | request.preferred));
+        CompleteWaiter(waiter, PinRights(lock, request.minimum | request.preferred));
       } else if (waiter.request_id == 0 && !(request.minimum & (lock.revoking | lock.releasing))) {
         const auto shared = std::ranges::find_if(activity.requests, [&](const auto& outstanding) {
           return outstanding.minimum == request.minimum &&
@@ -236,46 +213,7 @@ class CachingLockClient final : public LockClient, private MasterRouter::Listene
     }
   }
 
-  Task<> RunReleases(CachedLock& lock) {
-    co_await Sleep(0ns);
-    while (const LockRights dropped = lock.GetReleasableRights()) {
-      const LockRelease release{lock.name, lock.tag,       lock.held,
-                                dropped,   lock.requested, lock.has_fallback};
-      lock.held &= ~dropped;
-      lock.revoking &= ~dropped;
-      lock.releasing = dropped;
-      std::optional<Block> block = co_await owner_.PrepareRelease(release);
-
-      const GroupId group = GetGroupId(lock.name);
-      const Urgency urgency = lock.requested != 0 ? Urgency::kImmediate : Urgency::kDeferred;
-      if (block) router_.Send(group, StageMessage{*std::move(block)}, urgency);
-      router_.Send(
-          group,
-          ReleaseMessage{lock.name, static_cast<LockRights>(dropped | DropUnusedOpenRight(lock))},
-          urgency);
-      lock.releasing = 0;
-      if (lock.revoking == 0) {
-        lock.requested = 0;
-        lock.has_fallback = false;
-      }
-      if (lock.activity) ResumeAfterRelease(lock);
-    }
-    lock.has_release_task = false;
-    Advance(lock);
-  }
-
-  // Without a mode, an unused kOpen saves this node no request, and costs a peer that frees the
-  // inode a revoke. Returns the right if it was dropped.
-  LockRights DropUnusedOpenRight(CachedLock& lock) {
-    if ((lock.held & (kIntentRead | kOpen)) != kOpen || lock.pinned != 0 || lock.activity ||
-        lock.has_open_task || GetTime() < owner_.GetOpenDeadline(lock.name)) {
-      return 0;
-    }
-    lock.held &= ~kOpen;
-    return kOpen;
-  }
-
-  void ResumeAfterRelease(CachedLock& lock) {
+  void ResumeAfterRelease(CachedLock& lock) override {
     lock.activity->released.NotifyAll();
     for (auto& message : std::exchange(lock.activity->postponed_messages, {})) {
       if (auto* grant = std::get_if<GrantMessage>(&message)) {
@@ -284,53 +222,7 @@ class CachingLockClient final : public LockClient, private MasterRouter::Listene
         OnRevoke(std::get<RevokeMessage>(message));
       }
     }
-    Advance(lock);
-  }
-
-  static bool ShouldReleaseOpen(const CachedLock& lock) {
-    return (lock.is_open_revoked || lock.is_open_unused) && !(lock.pinned & kOpen);
-  }
-
-  Task<> ReleaseOpenAtDeadline(CachedLock& lock) {
-    co_await Sleep(0ns);
-    Condition wake;
-    while (ShouldReleaseOpen(lock)) {
-      const TimePoint deadline = owner_.GetOpenDeadline(lock.name);
-      if (const TimePoint now = GetTime(); now < deadline) {
-        open_waits_[lock.name] = &wake;
-        const OpenWaitCleanup cleanup{*this, lock.name};
-        co_await wake.WaitUntil(std::min(deadline, now + kOpenDeadlineCheckInterval));
-        continue;
-      }
-      router_.Send(GetGroupId(lock.name), ReleaseMessage{lock.name, kOpen},
-                   lock.is_open_revoked ? Urgency::kImmediate : Urgency::kDeferred);
-      lock.held &= ~kOpen;
-      lock.is_open_revoked = lock.is_open_unused = false;
-    }
-    lock.has_open_task = false;
-    Advance(lock);
-  }
-
-  struct OpenWaitCleanup {
-    ~OpenWaitCleanup() { client.open_waits_.erase(name); }
-    CachingLockClient& client;
-    BlockNumber name;
-  };
-
-  static bool HasOnlyIntentWrite(const CachedLock& lock) {
-    return (lock.held & ~lock.revoking & (kIntentWrite | kWrite)) == kIntentWrite;
-  }
-
-  Task<> ReleaseIdleIntentWrite(CachedLock& lock) {
-    while (HasOnlyIntentWrite(lock)) {
-      lock.was_intent_write_pinned = (lock.pinned & kIntentWrite) != 0;
-      co_await Sleep(std::chrono::seconds(lock.quiet_period_seconds));
-      if (HasOnlyIntentWrite(lock) && !lock.was_intent_write_pinned) {
-        Release(lock.name, kIntentWrite);
-      }
-    }
-    lock.has_idle_task = false;
-    Advance(lock);
+    AdvanceLock(lock);
   }
 
   void StartQuietPeriod(CachedLock& lock, uint8_t seconds) {
@@ -352,7 +244,7 @@ class CachingLockClient final : public LockClient, private MasterRouter::Listene
     if (lock.activity) AdvanceWaiters(lock);
     // The owner may call this class, which erases no entry that holds rights.
     if (grant.rights & kIntentRead) owner_.OnBlockGranted(lock.tag, *grant.block);
-    Advance(lock);
+    AdvanceLock(lock);
     EvictExcessLocks();
   }
 
@@ -389,7 +281,7 @@ class CachingLockClient final : public LockClient, private MasterRouter::Listene
     lock->revoking |= revoke.rights & lock->held & ~kOpen;
     if (revoke.rights & lock->held & kOpen) lock->is_open_revoked = true;
     StartQuietPeriod(*lock, revoke.quiet_period_seconds);
-    Advance(*lock);
+    AdvanceLock(*lock);
   }
 
   void OnMastersChanged(const std::vector<GroupId>& groups) override {
@@ -403,7 +295,7 @@ class CachingLockClient final : public LockClient, private MasterRouter::Listene
       lock->activity->requests.clear();
       lock->activity->postponed_messages.clear();
       for (AcquireWaiter& waiter : lock->activity->waiters) waiter.request_id = 0;
-      Advance(*lock);
+      AdvanceLock(*lock);
     }
   }
 
@@ -425,9 +317,8 @@ class CachingLockClient final : public LockClient, private MasterRouter::Listene
   int64_t& request_count_;
   boost::unordered_flat_map<BlockNumber, std::unique_ptr<CachedLock>> locks_;
   boost::intrusive::list<CachedLock> idle_locks_;  // Least recently used first.
-  // Wakes the task that waits for a lock's open deadline.
-  boost::unordered_flat_map<BlockNumber, Condition*> open_waits_;
   MasterRouter router_;
+  LockReleaser releaser_;
 };
 
 }  // namespace

@@ -17,28 +17,28 @@ LockTable::LockTable(std::shared_ptr<Mastership> mastership)
 
 void LockTable::Activate() {
   is_active_ = true;
-  for (auto next = locks_.begin(); next != locks_.end();) Advance(next++);
+  for (auto next = locks_.begin(); next != locks_.end();) AdvanceLock(next++);
 }
 
 void LockTable::Acquire(Incarnation client, const AcquireMessage& request) {
   const auto lock = locks_.try_emplace(request.name).first;
   lock->second.state.AddRequest(
       {client, request.id, request.minimum, request.preferred, request.fallback});
-  Advance(lock);
+  AdvanceLock(lock);
 }
 
 void LockTable::Cancel(Incarnation client, const CancelMessage& cancel) {
   const auto lock = locks_.find(cancel.name);
   if (lock == locks_.end() || !lock->second.state.RemoveRequests(client, cancel.id)) return;
   mastership_->Send(client, GrantMessage{cancel.id, cancel.name});
-  Advance(lock);
+  AdvanceLock(lock);
 }
 
 void LockTable::Release(Incarnation client, const ReleaseMessage& release) {
   const auto lock = locks_.find(release.name);
   if (lock == locks_.end()) return;
   RemoveRights(lock->second.state, client, release.rights);
-  Advance(lock);
+  AdvanceLock(lock);
 }
 
 void LockTable::RemoveRights(LockState& state, Incarnation client, LockRights rights) {
@@ -52,7 +52,7 @@ void LockTable::AddReportedLocks(Incarnation client, const std::vector<HeldLock>
 }
 
 // Grants and revokes what it can, and may erase `lock`.
-void LockTable::Advance(Iterator lock) {
+void LockTable::AdvanceLock(Iterator lock) {
   auto& [name, entry] = *lock;
   if (entry.is_reading || mastership_->has_ended) return;
   if (is_active_ && entry.state.HasRequests()) {
@@ -90,7 +90,7 @@ Task<> LockTable::GrantWithBlock(std::shared_ptr<LockTable> /*self*/, Iterator l
   // Before the next grants, so that a stream of them cannot postpone a revoke.
   SendRevokes(entry.state.TakeRevokes(name, mastership_->GetTime()));
   entry.is_reading = false;
-  Advance(lock);
+  AdvanceLock(lock);
 }
 
 bool LockTable::TryAcquireAbsent(Incarnation client, const ReadMessage& read) {
@@ -127,7 +127,7 @@ Task<> LockTable::GrantIfAbsent(std::shared_ptr<LockTable> /*self*/, Iterator lo
   }
   mastership_->Send(client, std::move(result));
   entry.is_reading = false;
-  Advance(lock);
+  AdvanceLock(lock);
 }
 
 void LockTable::SendGrants(LockState::Grants& grants) {
@@ -162,7 +162,7 @@ void LockTable::RemoveDepartedClients() {
       RemoveRights(state, holder.client, holder.rights);
       has_changed = true;
     }
-    if (has_changed) Advance(lock);
+    if (has_changed) AdvanceLock(lock);
   }
 }
 

@@ -46,7 +46,7 @@ class LockTable : public std::enable_shared_from_this<LockTable> {
   };
   using Iterator = std::map<BlockNumber, Entry>::iterator;
 
-  void Advance(Iterator lock);
+  void AdvanceLock(Iterator lock);
   Task<> GrantWithBlock(std::shared_ptr<LockTable> self, Iterator lock, LockState::Grants grants);
   Task<> GrantIfAbsent(std::shared_ptr<LockTable> self, Iterator lock, Incarnation client,
                        RequestId id);

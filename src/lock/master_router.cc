@@ -175,7 +175,7 @@ void MasterRouter::HandleMapChange(const std::vector<GroupId>& changed_groups) {
 }
 
 // Most nodes have nothing to report on most groups. If each opened a connection to say so, one
-// failure would open 16 on every node, in the way of the few that the recovery needs.
+// failure would open 16 on every node, which would delay the few that the recovery needs.
 Task<> MasterRouter::ReportToNewMasters(std::vector<GroupId> groups, EmptyReport report) {
   co_await Sleep(0ns);
   const auto has_same_master = [&](GroupId group) {
@@ -183,7 +183,8 @@ Task<> MasterRouter::ReportToNewMasters(std::vector<GroupId> groups, EmptyReport
   };
   is_starting_reports_ = true;
   for (const GroupId group : groups) {
-    if (has_same_master(group)) membership_.GetScope().Spawn(Report(group, primary_epochs_[group]));
+    if (has_same_master(group))
+      membership_.GetScope().Spawn(ReportGroup(group, primary_epochs_[group]));
     if (!has_same_master(group) || !is_relayed_[group]) report.excluded_groups.push_back(group);
   }
   is_starting_reports_ = false;
@@ -203,7 +204,7 @@ Task<> MasterRouter::ReportToNewMasters(std::vector<GroupId> groups, EmptyReport
 
 // A block that was released before the master changed was durable in the log by then, so it is home
 // before the report. One that is released later is staged at the new master.
-Task<> MasterRouter::Report(GroupId group, Epoch primary_epoch) {
+Task<> MasterRouter::ReportGroup(GroupId group, Epoch primary_epoch) {
   if (IsRuleEnabled("write_home_before_report")) co_await owner_.WriteGroupHome(group);
   if (!IsCurrent(group, primary_epoch)) co_return;
   const std::vector<HeldLock> locks = listener_.ListHeldLocks(group);

@@ -58,7 +58,7 @@ class MasterRouter {
   // `groups` is ascending. Their masters have changed since `report.first_epoch`.
   Task<> ReportToNewMasters(std::vector<GroupId> groups, EmptyReport report);
   // Sends no report if it is empty before the first suspension, but sets `is_relayed_[group]`.
-  Task<> Report(GroupId group, Epoch primary_epoch);
+  Task<> ReportGroup(GroupId group, Epoch primary_epoch);
   void SendReport(GroupId group, const std::vector<HeldLock>& locks);
   void ResendRelayedReport(GroupId group);
 

@@ -25,10 +25,10 @@ class Mastership {
     if (!has_ended) sessions_.Send(client, {group, primary_epoch, std::move(body)}, urgency);
   }
 
-  // Count the answers that a client owes, so that one which hangs is reported.
+  // These count the answers that are pending from a client, so that one which hangs is reported.
   void BeginWait(Incarnation client) {
     ++wait_counts_[client];
-    sessions_.Monitor(client);
+    sessions_.MonitorClient(client);
   }
   void EndWait(Incarnation client) {
     if (--wait_counts_.at(client) == 0) wait_counts_.erase(client);

@@ -95,7 +95,7 @@ void ModelOwner::OnBlockGranted(uint64_t /*tag*/, const Block& block) {
   if (!cached_versions_.emplace(name, block.version).second) AddViolation(name, "repeated grant");
 }
 
-Task<> ModelOwner::Delay() {
+Task<> ModelOwner::DelayRandomly() {
   co_await Sleep(extra_delay +
                  std::chrono::microseconds(membership_.GetLoop().GenerateRandom() % 1000));
 }
@@ -105,7 +105,7 @@ Task<std::optional<Block>> ModelOwner::PrepareRelease(LockRelease release) {
   releases.push_back(release);
   if (!releasing_.insert(name).second) AddViolation(name, "concurrent PrepareRelease");
   if (client_->GetRights(name) & release.dropped) AddViolation(name, "dropped rights are usable");
-  co_await Delay();
+  co_await DelayRandomly();
   releasing_.erase(name);
   if (release.dropped & kIntentRead) cached_versions_.erase(name);
   const Block logged = log_.Get(name);
@@ -118,13 +118,13 @@ Task<std::optional<Block>> ModelOwner::PrepareRelease(LockRelease release) {
 Task<std::vector<Block>> ModelOwner::CollectBlocks(BlockRange range) {
   ++collect_count;
   const std::vector<Block> blocks = log_.List(range);
-  co_await Delay();
+  co_await DelayRandomly();
   co_return blocks;
 }
 
 Task<> ModelOwner::WriteGroupHome(GroupId group) {
   const std::vector<Block> blocks = log_.List(GetGroupRange(group));
-  co_await Delay();
+  co_await DelayRandomly();
   co_await membership_.WaitForLease();
   for (const Block& block : blocks) storage_.home.Apply(block);
 }

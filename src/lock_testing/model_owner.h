@@ -13,7 +13,7 @@ namespace wutong {
 
 class ModelOwner;
 
-// What the owners of all nodes share: the truth, and the departures from it.
+// What the owners of all nodes share: the expected state, and the violations that they have found.
 struct LockChecker {
   BlockMap latest;  // Every write that has been made.
   std::map<Incarnation, ModelOwner*> owners;
@@ -53,7 +53,7 @@ class ModelOwner final : public LockOwner {
   int collect_count = 0;
 
  private:
-  Task<> Delay();
+  Task<> DelayRandomly();
   void CheckVersion(BlockNumber name, Version actual, Version expected);
   void AddViolation(BlockNumber name, std::string_view description);
 

@@ -9,50 +9,50 @@ constexpr uint64_t kLocksPerGroup = 4;
 constexpr int kWorkersPerNode = 3;
 constexpr LockRights kAllRights = 0xff;
 
-uint32_t Draw(EventLoop& loop, uint32_t limit) { return loop.GenerateRandom() % limit; }
+uint32_t GenerateIndex(EventLoop& loop, uint32_t limit) { return loop.GenerateRandom() % limit; }
 
-LockRequest DrawRequest(EventLoop& loop, BlockNumber name) {
+LockRequest GenerateRequest(EventLoop& loop, BlockNumber name) {
   const LockRequest requests[] = {{name, kModeX},          {name, kModeX | kModeNameX},
                                   {name, kModeS | kOpen},  {name, kModeS},
                                   {name, kModeIX, kModeX}, {name, kModeIS, kModeS | kNameRead},
                                   {name, kOpen},           {name, kModeX, 0, kModeIX},
                                   {name, kNameRead},       {name, kModeX | kDelete}};
-  return requests[Draw(loop, std::size(requests))];
+  return requests[GenerateIndex(loop, std::size(requests))];
 }
 
 }  // namespace
 
-BlockNumber RandomLockWorkload::DrawName(EventLoop& loop) const {
-  const GroupId group = Draw(loop, group_count_) * group_stride_;
-  return MakeBlockNumber(group, Draw(loop, kLocksPerGroup));
+BlockNumber RandomLockWorkload::GenerateName(EventLoop& loop) const {
+  const GroupId group = GenerateIndex(loop, group_count_) * group_stride_;
+  return MakeBlockNumber(group, GenerateIndex(loop, kLocksPerGroup));
 }
 
 Task<> RandomLockWorkload::RunLockedOperation(EventLoop& loop, ModelOwner& owner) const {
   std::vector<std::pair<BlockNumber, LockPin>> pins;
-  for (const BlockNumber name : std::set{DrawName(loop), DrawName(loop)}) {
-    pins.emplace_back(name, co_await owner.Lock(DrawRequest(loop, name)));
+  for (const BlockNumber name : std::set{GenerateName(loop), GenerateName(loop)}) {
+    pins.emplace_back(name, co_await owner.Lock(GenerateRequest(loop, name)));
   }
-  co_await Sleep(Draw(loop, 2000) * 1us);
+  co_await Sleep(GenerateIndex(loop, 2000) * 1us);
   for (const auto& [name, pin] : pins) {
     if (!(pin.GetRights() & kWrite)) continue;
-    owner.Write(name, Draw(loop, 3) == 0 ? "" : std::to_string(loop.GenerateRandom()));
+    owner.Write(name, GenerateIndex(loop, 3) == 0 ? "" : std::to_string(loop.GenerateRandom()));
   }
 }
 
 Task<> RandomLockWorkload::RunWorker(EventLoop& loop, ModelOwner& owner,
                                      std::shared_ptr<int> /*token*/) {
   while (!is_stopping_) {
-    const BlockNumber name = DrawName(loop);
-    const Duration timeout = Draw(loop, 2000) * 1us;
-    const uint32_t choice = Draw(loop, 10);
+    const BlockNumber name = GenerateName(loop);
+    const Duration timeout = GenerateIndex(loop, 2000) * 1us;
+    const uint32_t choice = GenerateIndex(loop, 10);
     if (choice < 4) co_await RunLockedOperation(loop, owner);
     if (choice == 4) co_await RunWithTimeout(RunLockedOperation(loop, owner), timeout);
-    if (choice == 5) co_await owner.Read(name, /*acquires_if_absent=*/Draw(loop, 2) == 0);
+    if (choice == 5) co_await owner.Read(name, /*acquires_if_absent=*/GenerateIndex(loop, 2) == 0);
     if (choice == 6) co_await RunWithTimeout(owner.Read(name, true), timeout);
     if (choice == 7) co_await owner.Scan({MakeBlockNumber(GetGroupId(name), 0), kLocksPerGroup});
-    if (choice >= 8) owner.GetClient().Release(name, 1 << Draw(loop, 8));
+    if (choice >= 8) owner.GetClient().Release(name, 1 << GenerateIndex(loop, 8));
     ++operation_count_;
-    co_await Sleep(Draw(loop, 10000) * 1us);
+    co_await Sleep(GenerateIndex(loop, 10000) * 1us);
   }
 }
 

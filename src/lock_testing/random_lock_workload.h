@@ -24,7 +24,7 @@ class RandomLockWorkload {
   Task<> AcquireEveryLock(ModelOwner& owner) const;
 
  private:
-  BlockNumber DrawName(EventLoop& loop) const;
+  BlockNumber GenerateName(EventLoop& loop) const;
   Task<> RunLockedOperation(EventLoop& loop, ModelOwner& owner) const;
   Task<> RunWorker(EventLoop& loop, ModelOwner& owner, std::shared_ptr<int> token);
 
