@@ -1,8 +1,49 @@
 #include "fs/log_takeover.h"
 
+#include <charconv>
+#include <climits>
+
 #include "fs/pending_work.h"
+#include "runtime/combinators.h"
 
 namespace wutong {
+namespace {
+
+// A read stalls while its group is unavailable.
+constexpr Duration kPathCompletionTimeout = 5s;
+
+// By inode number: the parent and name of a directory. The parent is 0 for any other inode.
+using DirectoryLocations = std::map<InodeNumber, NameCache::Location>;
+
+// Replaces the "<inode N>" with which Session::DescribePath starts a path, if N is a directory.
+Task<> CompletePath(Session& session, std::string& path, DirectoryLocations& locations) {
+  constexpr std::string_view kPrefix = "<inode ";
+  if (!path.starts_with(kPrefix)) co_return;
+  InodeNumber number = 0;
+  std::from_chars(path.data() + kPrefix.size(), path.data() + path.size(), number);
+  std::string completed = path.substr(path.find('>') + 1);
+  while (number != kRootInode) {
+    if (!locations.contains(number)) {
+      const Result<Block> block = co_await session.metadata.Read(number);
+      Inode inode = DecodeBlock<Inode>(block.value_or(Block())).value_or(Inode());
+      locations[number] = {inode.status.link_count > 0 ? inode.parent : 0, std::move(inode.name)};
+    }
+    const auto& [parent, name] = locations.at(number);
+    if (parent == 0 || completed.size() > PATH_MAX) co_return;
+    completed.insert(0, "/" + name);
+    number = parent;
+  }
+  path = std::move(completed);
+}
+
+Task<> CompletePaths(Session& session, std::vector<InterruptedWrites>& records) {
+  DirectoryLocations locations;
+  for (InterruptedWrites& record : records) {
+    for (auto& [inode, path] : record.paths) co_await CompletePath(session, path, locations);
+  }
+}
+
+}  // namespace
 
 Task<> TakeOverLog(Session& session, RecoveredLog log) {
   for (const InodeNumber inode : log.orphans) session.new_orphans.Push(inode);
@@ -47,6 +88,7 @@ Task<Result<std::vector<InterruptedWrites>>> ListInterruptedWrites(Session& sess
     }
     range = page.remainder;
   }
+  co_await RunWithTimeout(CompletePaths(session, records), kPathCompletionTimeout);
   co_return records;
 }
 

@@ -10,6 +10,7 @@ namespace wutong {
 Task<> TakeOverLog(Session& session, RecoveredLog log);
 
 // Returns the records of TakeOverLog, oldest first. With `removes_them`, also discards them.
+// Where the writer had not cached a file's ancestors, the path has their current names.
 Task<Result<std::vector<InterruptedWrites>>> ListInterruptedWrites(Session& session,
                                                                    bool removes_them);
 

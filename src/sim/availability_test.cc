@@ -158,5 +158,25 @@ TEST(InterruptedWritesTest, ListsOnlyFilesWithUnflushedWrites) {
   EXPECT_THAT(list_records(2, false), IsEmpty());
 }
 
+// The writer reaches the directory by its inode number, as a process does its working directory.
+TEST(InterruptedWritesTest, ListsFullPathIfWriterHadNotCachedTheAncestors) {
+  constexpr size_t kWriter = 3;
+  FaultTestFarm farm;
+  for (const char* path : {"/show", "/show/shot", "/show/shot/frames"}) {
+    farm.Call(0, &PathClient::MakeDirectory, path);
+  }
+  const InodeNumber directory = farm.Call(0, &PathClient::GetAttributes, "/show/shot/frames").inode;
+  ASSERT_TRUE(
+      farm.RunTask(kWriter, farm.GetFileSystem(kWriter).Create(directory, "partial", {S_IFREG})));
+  farm.RunFor(200ms);
+  farm.KillAndRecover(kWriter, 0);
+
+  const std::vector<InterruptedWrites> records =
+      farm.RunTask(1, farm.GetFileSystem(1).ListInterruptedWrites(false)).value();
+  ASSERT_EQ(records.size(), 1);
+  EXPECT_THAT(records[0].paths,
+              testing::ElementsAre(testing::Pair(testing::_, "/show/shot/frames/partial")));
+}
+
 }  // namespace
 }  // namespace wutong
