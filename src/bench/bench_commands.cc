@@ -24,6 +24,7 @@ struct Workload {
   const char* name;
   const char* description;
   Result<bench::Report> (*run)(const WorkloadOptions&, bench::FileVerifier&);
+  bool supports_several_hosts = true;
 };
 
 constexpr Workload kPublish{
@@ -33,9 +34,11 @@ constexpr Workload kNight{"night", "Load assets, publish, verify and delete; res
 constexpr Workload kRace{"race", "Run mkdir -p and an exclusive create on all mounts at once",
                          bench::RunRace};
 constexpr Workload kHandoff{"handoff", "Change a file on one mount and open it on the next",
-                            bench::RunHandoff};
-constexpr Workload kAssets{"assets", "Load shared assets through a search path", bench::RunAssets};
-constexpr Workload kStream{"stream", "Write and read one large file per mount", bench::RunStream};
+                            bench::RunHandoff, /*supports_several_hosts=*/false};
+constexpr Workload kAssets{"assets", "Load shared assets through a search path", bench::RunAssets,
+                           /*supports_several_hosts=*/false};
+constexpr Workload kStream{"stream", "Write and read one large file per mount", bench::RunStream,
+                           /*supports_several_hosts=*/false};
 constexpr Workload kColdRead{"cold-read", "Read a new file from one mount, then another from all",
                              bench::RunColdRead};
 constexpr Workload kTcpLimit{"tcp-limit", "Make the round trips of publish over plain TCP",
@@ -123,19 +126,29 @@ void AddWorkloadOptions(CLI::App& command, WorkloadOptions& options) {
   command.add_flag("--keep", options.keeps_files, "publish: do not unlink the files");
 }
 
-// Four significant digits, or an integer if that has more.
+// Four significant digits, or an integer if that has more. A rate over no time is null.
 nlohmann::ordered_json RoundValue(double value) {
+  if (!std::isfinite(value)) return nullptr;
   if (value >= 1000 || value == std::floor(value)) return std::llround(value);
   return std::stod(fmt::format("{:.4g}", value));
 }
 
+Result<bench::Report> ValidateAndRunWorkload(const Workload& workload,
+                                             const WorkloadOptions& options,
+                                             bench::FileVerifier& verifier) {
+  if (options.host_index >= options.host_count) {
+    return MakeError(ErrorCode::kInvalidArgument, "--host-index {} must be below --host-count {}",
+                     options.host_index, options.host_count);
+  }
+  if (options.host_count == 1 || workload.supports_several_hosts)
+    return workload.run(options, verifier);
+  return MakeError(ErrorCode::kInvalidArgument,
+                   "--host-count is {}, but this workload runs on one host", options.host_count);
+}
+
 ExitCode RunWorkload(const Workload& workload, const WorkloadOptions& options) {
   bench::FileVerifier verifier(options.uses_fsync);
-  const Result<bench::Report> report =
-      options.host_index < options.host_count
-          ? workload.run(options, verifier)
-          : MakeError(ErrorCode::kInvalidArgument, "--host-index {} must be below --host-count {}",
-                      options.host_index, options.host_count);
+  const Result<bench::Report> report = ValidateAndRunWorkload(workload, options, verifier);
   if (!report) {
     fmt::print(stderr, "wutong bench {}: {}\n", workload.name, report.error().message);
     return kSetUpFailure;

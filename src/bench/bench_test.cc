@@ -184,6 +184,22 @@ TEST_F(BenchTest, RefusesInvalidOptions) {
   EXPECT_EQ(RunCommand(fmt::format("publish --mounts {} --host-index 1", directory_)).exit_code, 2);
 }
 
+// The hosts would overwrite and remove each other's files, and report that as wrong answers.
+TEST_F(BenchTest, RefusesSeveralHostsForWorkloadsOfOneHost) {
+  for (const char* name : {"handoff", "assets", "stream"}) {
+    const CommandResult result = RunCommand(
+        fmt::format("{} --mounts {} --host-count 2 --seconds 0 --max-mib 1", name, directory_));
+    EXPECT_EQ(result.exit_code, 2) << name;
+  }
+}
+
+TEST_F(BenchTest, RateIsNullIfEveryHostOmitsItsLatency) {
+  const CommandResult result =
+      RunCommand(fmt::format("publish --mounts {} --files 4 --omit-latency", directory_));
+  EXPECT_EQ(result.exit_code, 0);
+  EXPECT_EQ(result.lines.at(0).at("mib_per_second"), nullptr);
+}
+
 TEST(HistogramTest, QuantilesAreWithinTheResolution) {
   Histogram histogram;
   for (int milliseconds = 1; milliseconds <= 100; ++milliseconds) {

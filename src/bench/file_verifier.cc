@@ -164,7 +164,8 @@ void FileVerifier::ReportWrongAnswer(std::string_view problem, const std::string
 
 void FileVerifier::ReportError(std::string_view operation, const std::string& path, int error) {
   if (error_count_++ < kMaxPrintedFailureCount) {
-    fmt::print(stderr, "error: {} {:?}: {}\n", operation, path, std::strerror(error));
+    fmt::print(stderr, "error: {} {:?}: {}\n", operation, path,
+               std::generic_category().message(error));
   }
 }
 
@@ -185,7 +186,7 @@ bool FileVerifier::VerifyNotFound(std::string_view operation, const std::string&
 
 Result<> MakeDirectory(const std::string& path) {
   if (mkdir(path.c_str(), 0755) == 0 || errno == EEXIST) return {};
-  return MakeError(ErrorCode::kIo, "mkdir {:?}: {}", path, std::strerror(errno));
+  return MakeError(ErrorCode::kIo, "mkdir {:?}: {}", path, std::generic_category().message(errno));
 }
 
 void RemoveTree(const std::string& path) {
