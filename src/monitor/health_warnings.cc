@@ -32,6 +32,7 @@ bool IsDown(const NodeStatus& node) { return node.record.incarnation == 0; }
 HealthWarning DescribeUnavailableGroups(const ClusterStatus& status, const ClusterMap* map) {
   std::set<NodeId> replica_nodes;
   size_t read_only_count = 0;
+  std::string_view loss_remedy;
   for (const GroupId id : status.unavailable_groups) {
     if (map == nullptr || id >= map->groups.size()) continue;
     const GroupRecord& group = map->groups[id];
@@ -40,33 +41,29 @@ HealthWarning DescribeUnavailableGroups(const ClusterStatus& status, const Clust
     for (const PastWriteSet& set : group.past_write_sets) {
       for (const PastMember& member : set.members) replica_nodes.insert(member.node);
     }
+    if (map->IsLost(id)) {
+      loss_remedy = "; 'wutong accept-loss --dry-run' lists the affected paths";
+    } else if (map->IsUnverified(id) && loss_remedy.empty()) {
+      loss_remedy =
+          "; if no running node's disk was restored from a copy, 'wutong accept-loss "
+          "--trust-running-nodes' continues without loss";
+    }
   }
   const Names required_names = SelectNodes(status, [&](const NodeStatus& node) {
     return IsDown(node) && (map == nullptr || replica_nodes.contains(node.id));
   });
   const size_t count = status.unavailable_groups.size();
-  std::string_view last_resort;
-  for (const GroupId id : status.unavailable_groups) {
-    if (map == nullptr || id >= map->groups.size()) continue;
-    if (map->IsLost(id)) {
-      last_resort = "; 'wutong accept-loss --dry-run' lists the affected paths";
-    } else if (map->IsUnverified(id) && last_resort.empty()) {
-      last_resort =
-          "; if no running node's disk was restored from a copy, 'wutong accept-loss "
-          "--trust-running-nodes' continues without loss";
-    }
-  }
   return {
       "GROUPS_UNAVAILABLE", true,
-      fmt::format("{} of {} groups ({:.2g}%) cannot be written, and {} of them cannot be read",
+      fmt::format("{} of {} groups ({:.3g}%) cannot be written, and {} of them cannot be read",
                   count, status.group_count, 100.0 * count / status.group_count,
                   count - read_only_count),
       required_names.empty()
           ? fmt::format(
                 "wait for the replicas to merge; every write needs two running nodes with a disk{}",
-                last_resort)
+                loss_remedy)
           : fmt::format("start {}; operations on these groups wait until then{}",
-                        DescribeNodes(required_names), last_resort)};
+                        DescribeNodes(required_names), loss_remedy)};
 }
 
 }  // namespace

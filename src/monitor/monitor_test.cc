@@ -60,6 +60,14 @@ TEST(HealthWarningsTest, NamesOnlyTheNodesThatUnavailableGroupsNeed) {
   EXPECT_THAT(ListHealthWarnings(status, &map)[0].remedy, HasSubstr("2 nodes (node3, node5)"));
 }
 
+TEST(HealthWarningsTest, ShareOfUnavailableGroupsHasNoExponent) {
+  ClusterStatus status = MakeHealthyStatus(6);
+  for (const auto& [count, expected] : {std::pair{1, "(0.0104%)"}, {9600, "(100%)"}}) {
+    status.unavailable_groups.resize(count);
+    EXPECT_THAT(ListHealthWarnings(status, nullptr)[0].detail, HasSubstr(expected));
+  }
+}
+
 TEST(ActivityTest, SumsNodesAndIgnoresReportOfLongerInterval) {
   std::vector<std::pair<NodeId, ActivityReport>> reports;
   for (NodeId id = 0; id < 600; ++id) {

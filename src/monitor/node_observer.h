@@ -28,7 +28,7 @@ class NodeObserver {
   Task<Result<ClusterStatus>> QueryStatus();
   // The result of QueryStatus, up to a second old.
   Task<Result<ClusterStatus>> GetRecentStatus();
-  // Takes over a second if nobody has asked recently.
+  // Takes more than 1 s if there was no call in the last 10 s.
   Task<Result<ClusterActivity>> GetRecentActivity();
 
  private:

@@ -17,6 +17,10 @@ namespace {
 
 constexpr Duration kLatestReadTimeout = 500ms;
 constexpr Duration kStoredReadTimeout = 4s;
+constexpr long kMaxPendingReadCount = 64;
+constexpr size_t kMaxComponentCount = 256;
+constexpr uint32_t kMaxScannedPageCount = 1024;
+
 // A node that holds X on an inode changes its buckets and map pages without their locks, so those
 // changes are visible here only after its write-back.
 Task<> WaitForWriteBack(Node& node) {
@@ -24,9 +28,6 @@ Task<> WaitForWriteBack(Node& node) {
   if (components == nullptr) co_return;
   co_await Sleep(GetWriteBackDelay(components->membership->GetMap()) + 300ms);
 }
-constexpr long kMaxPendingReadCount = 64;
-constexpr size_t kMaxComponentCount = 256;
-constexpr uint32_t kMaxScannedPageCount = 1024;
 
 // The task of `start` is cancelled at the timeout.
 template <typename T, typename Start>

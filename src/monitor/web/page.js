@@ -184,7 +184,7 @@ function renderMap() {
     requests: {getFraction: node => getRate(node) / maxRate, maxLabel: `${formatCount(maxRate)}/s`},
   }[getElement("map-mode").value];
   const filter = getElement("filter").value.toLowerCase();
-  const isLarge = nodes.length <= MAX_LABELLED_NODE_COUNT;
+  const hasLargeCells = nodes.length <= MAX_LABELLED_NODE_COUNT;
   const counts = {};
 
   const createCell = node => {
@@ -194,7 +194,7 @@ function renderMap() {
     if (!isScaled) counts[kind] = (counts[kind] ?? 0) + 1;
     const cell = isScaled ? createScaledCell(scale.getFraction(node))
                           : createElement("span", `node ${kind}`);
-    cell.textContent = !isLarge ? (isScaled ? "" : NODE_SYMBOLS[kind]) : [
+    cell.textContent = !hasLargeCells ? (isScaled ? "" : NODE_SYMBOLS[kind]) : [
       node.name, kind === "up" ? `${formatCount(getRate(node))} requests/s` : kind,
       node.has_disk ? `disk ${formatPercent(getUtilization(node))} used` : "no disk"].join("\n");
     cell.classList.toggle("controller", node.is_controller);
@@ -208,7 +208,7 @@ function renderMap() {
     if (node.id === selectedNodeId || node.name.toLowerCase() === filter) cell.onpointerenter();
     return cell;
   };
-  getElement("map").className = isLarge ? "large" : "";
+  getElement("map").className = hasLargeCells ? "large" : "";
   getElement("map").replaceChildren(...groupNodes(nodes).map(([label, members]) => createElement(
     "div", "", createElement("div", "secondary", label),
     createElement("div", "domain-nodes", ...members.map(createCell)))));
