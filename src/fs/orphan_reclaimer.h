@@ -10,7 +10,7 @@ namespace wutong {
 // just looked up; puts any other inode on the orphan list.
 void FreeOrOrphanInode(Session& session, Change& change, CachedInode& cached);
 
-// Works off the log's orphan list in the background: frees the pages that truncations left, and
+// Processes the log's orphan list in the background: frees the pages that truncations left, and
 // frees each inode without links once no node has it open.
 class OrphanReclaimer {
  public:

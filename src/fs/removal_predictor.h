@@ -9,20 +9,23 @@ namespace wutong {
 class RemovalPredictor {
  public:
   void RecordLookup(InodeNumber file) {
-    if (looked_up_ != 0 && looked_up_ != file) streak_ = 0;
+    if (looked_up_ != 0 && looked_up_ != file) consecutive_count_ = 0;
     looked_up_ = file;
   }
-  void RecordMiss() { streak_ = 0; }
+  void RecordMiss() { consecutive_count_ = 0; }
   void RecordUnlink(InodeNumber file) {
-    if (std::exchange(looked_up_, 0) == file) streak_ = std::min(streak_ + 1, kMinStreak);
+    if (std::exchange(looked_up_, 0) == file)
+      consecutive_count_ = std::min(consecutive_count_ + 1, kMinConsecutiveCount);
   }
-  bool ExpectsUnlink() const { return streak_ == kMinStreak && looked_up_ == 0; }
+  bool ExpectsUnlink() const {
+    return consecutive_count_ == kMinConsecutiveCount && looked_up_ == 0;
+  }
 
  private:
-  static constexpr int kMinStreak = 3;
+  static constexpr int kMinConsecutiveCount = 3;
 
   InodeNumber looked_up_ = 0;
-  int streak_ = 0;
+  int consecutive_count_ = 0;
 };
 
 }  // namespace wutong

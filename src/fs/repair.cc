@@ -9,7 +9,7 @@
 namespace wutong {
 namespace {
 
-// The cached version does not serve: that of a striped directory also follows its entries.
+// The cached version is unsuitable: that of a striped directory also follows its entries.
 Task<Result<bool>> HasVersion(Session& session, InodeNumber inode, Version version) {
   const Block block = CO_TRY(co_await session.metadata.Read(inode));
   co_return (block.IsPresent() ? block.version : 0) == version;

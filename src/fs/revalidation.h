@@ -4,7 +4,7 @@
 
 namespace wutong {
 
-// After a fence: retakes the locks of the open files. A file carries on with its uncommitted
+// After a fence: retakes the locks of the open files. A file keeps its uncommitted
 // create, truncation and writes if no other node has changed it since; otherwise its handles fail
 // with EIO.
 Task<> RevalidateOpenFiles(Session& session);

@@ -9,8 +9,8 @@
 namespace wutong {
 
 struct LossReport {
-  std::vector<GroupId> groups;
-  std::vector<Incarnation> logs;  // Those in `groups`, and those that the caller has named.
+  std::vector<GroupId> groups;    // Lost or unverified; see ClusterMap.
+  std::vector<Incarnation> logs;  // Those in lost groups, and those that the caller has named.
   // Files that have a block in `groups`, and directories, ending in "/", that lose entries.
   std::set<std::string> paths;
 };

@@ -11,14 +11,6 @@ bool HasInodeTag(const Block& block) {
   return Decoder(block.data).ReadValue<uint8_t>() == Inode::kFormatTag;
 }
 
-Finding MakeOrphanedBlockFinding(BlockNumber number, Version witness, std::string description) {
-  return {.kind = FindingKind::kOrphanedBlock,
-          .block = number,
-          .witness = witness,
-          .description = std::move(description),
-          .repairs = {DiscardBlock{number}}};
-}
-
 // `is_allowed(name)` tells whether the bucket may hold that name.
 void CheckBucket(InodeNumber directory, BlockNumber number, const Bucket& bucket,
                  ReferenceRecorder& recorder, const auto& is_allowed) {

@@ -12,6 +12,14 @@ std::string_view GetFindingName(FindingKind kind) {
   return kNames.at(static_cast<size_t>(kind));
 }
 
+Finding MakeOrphanedBlockFinding(BlockNumber number, Version witness, std::string description) {
+  return {.kind = FindingKind::kOrphanedBlock,
+          .block = number,
+          .witness = witness,
+          .description = std::move(description),
+          .repairs = {DiscardBlock{number}}};
+}
+
 Finding MakeUnavailablePathFinding(BlockNumber block, Version witness, const std::string& path) {
   return {FindingKind::kUnavailablePath, block, witness,
           fmt::format("{:?} needs the unavailable group {}", path, GetGroupId(block)), path};

@@ -43,6 +43,8 @@ struct Finding {
   }
 };
 
+// For a block that nothing refers to. Its repair discards the block.
+Finding MakeOrphanedBlockFinding(BlockNumber number, Version witness, std::string description);
 // For a `path` that needs `block`, whose group is unavailable.
 Finding MakeUnavailablePathFinding(BlockNumber block, Version witness, const std::string& path);
 

@@ -32,9 +32,9 @@ class ReferenceCheck {
 
   std::set<Finding> Run() {
     if (!inventory_.IsAvailable(kRootInode)) {
-      Report(MakeUnavailablePathFinding(kRootInode, 0, "/"));
+      AddFinding(MakeUnavailablePathFinding(kRootInode, 0, "/"));
     } else if (!inventory_.directories.Contains(kRootInode)) {
-      Report({FindingKind::kMissingBlock, kRootInode, 0, "the root directory is absent"});
+      AddFinding({FindingKind::kMissingBlock, kRootInode, 0, "the root directory is absent"});
     }
     for (const EntryRecord& record : references_.entries) CheckEntry(record);
     CheckDataReferences();
@@ -51,7 +51,7 @@ class ReferenceCheck {
   }
 
  private:
-  void Report(Finding finding) { inventory_.findings.insert(std::move(finding)); }
+  void AddFinding(Finding finding) { inventory_.findings.insert(std::move(finding)); }
 
   const InodeRecord* FindInode(InodeNumber number) const {
     const auto found =
@@ -103,12 +103,12 @@ class ReferenceCheck {
                          std::string_view part) {
     if (!inventory_.IsAvailable(block)) {
       if (is_in_use) {
-        Report({.kind = FindingKind::kUnavailablePath,
-                .block = block,
-                .witness = witness,
-                .description = fmt::format("{} {:#x} is in the unavailable group {}", part, block,
-                                           GetGroupId(block)),
-                .affected_inode = file});
+        AddFinding({.kind = FindingKind::kUnavailablePath,
+                    .block = block,
+                    .witness = witness,
+                    .description = fmt::format("{} {:#x} is in the unavailable group {}", part,
+                                               block, GetGroupId(block)),
+                    .affected_inode = file});
       }
       return;
     }
@@ -121,7 +121,7 @@ class ReferenceCheck {
         finding.repairs = PlanDeletion(*inode);
       }
     }
-    Report(std::move(finding));
+    AddFinding(std::move(finding));
   }
 
   void CheckEntry(const EntryRecord& record) {
@@ -133,12 +133,12 @@ class ReferenceCheck {
       return;
     }
     const std::string path = GetEntryPath(record);
-    Report({FindingKind::kTornDirectory,
-            entry.inode,
-            child->version,
-            fmt::format("{:?} disagrees with inode {}", path, entry.inode),
-            path,
-            {RemoveEntry{entry.inode, child->version, directory, entry.name}}});
+    AddFinding({FindingKind::kTornDirectory,
+                entry.inode,
+                child->version,
+                fmt::format("{:?} disagrees with inode {}", path, entry.inode),
+                path,
+                {RemoveEntry{entry.inode, child->version, directory, entry.name}}});
   }
 
   void ReportDanglingEntry(const EntryRecord& record) {
@@ -146,14 +146,14 @@ class ReferenceCheck {
     const std::string path = GetEntryPath(record) + (S_ISDIR(entry.type) ? "/" : "");
     if (!inventory_.IsAvailable(entry.inode)) {
       const Version witness = directory ^ std::hash<std::string>()(entry.name);
-      return Report(MakeUnavailablePathFinding(entry.inode, witness, path));
+      return AddFinding(MakeUnavailablePathFinding(entry.inode, witness, path));
     }
-    Report({FindingKind::kDanglingEntry,
-            entry.inode,
-            directory,
-            fmt::format("{:?} refers to the absent inode {}", path, entry.inode),
-            path,
-            {RemoveEntry{entry.inode, 0, directory, entry.name}}});
+    AddFinding({FindingKind::kDanglingEntry,
+                entry.inode,
+                directory,
+                fmt::format("{:?} refers to the absent inode {}", path, entry.inode),
+                path,
+                {RemoveEntry{entry.inode, 0, directory, entry.name}}});
   }
 
   void CheckDataReferences() {
@@ -163,11 +163,11 @@ class ReferenceCheck {
         ReportDamagedFile(reference.file, reference.block, reference.file, !reference.is_stale,
                           "data block");
       } else if (previous != nullptr && previous->block == reference.block) {
-        Report({.kind = FindingKind::kBlockReferencedTwice,
-                .block = reference.block,
-                .description = fmt::format("inodes {} and {} both refer to data block {:#x}",
-                                           previous->file, reference.file, reference.block),
-                .affected_inode = reference.file});
+        AddFinding({.kind = FindingKind::kBlockReferencedTwice,
+                    .block = reference.block,
+                    .description = fmt::format("inodes {} and {} both refer to data block {:#x}",
+                                               previous->file, reference.file, reference.block),
+                    .affected_inode = reference.file});
       }
       previous = &reference;
     }
@@ -181,10 +181,8 @@ class ReferenceCheck {
     const std::vector<BlockRange>& unclaimed = inventory_.state.pending_work.unclaimed_ranges;
     const auto range = std::ranges::upper_bound(unclaimed, number, {}, &BlockRange::GetEnd);
     if (range != unclaimed.end() && range->Contains(number)) return;
-    Report({.kind = FindingKind::kOrphanedBlock,
-            .block = number,
-            .description = fmt::format("data block {:#x} belongs to no file", number),
-            .repairs = {DiscardBlock{number}}});
+    AddFinding(MakeOrphanedBlockFinding(
+        number, 0, fmt::format("data block {:#x} belongs to no file", number)));
   }
 
   std::vector<Repair> PlanLinkRepair(const InodeRecord& inode) {
@@ -205,21 +203,21 @@ class ReferenceCheck {
   void CheckLinkCount(const InodeRecord& inode) {
     const uint32_t count = GetLinks(inode.number).size() + (inode.number == kRootInode);
     if (count != inode.link_count) {
-      Report({.kind = FindingKind::kWrongLinkCount,
-              .block = inode.number,
-              .witness = inode.version,
-              .description = fmt::format("inode {} has link count {} and {} entries", inode.number,
-                                         inode.link_count, count),
-              .repairs = PlanLinkRepair(inode),
-              .affected_inode = inode.number});
+      AddFinding({.kind = FindingKind::kWrongLinkCount,
+                  .block = inode.number,
+                  .witness = inode.version,
+                  .description = fmt::format("inode {} has link count {} and {} entries",
+                                             inode.number, inode.link_count, count),
+                  .repairs = PlanLinkRepair(inode),
+                  .affected_inode = inode.number});
     } else if ((count == 0 || inode.has_stale_pages) &&
                !std::ranges::binary_search(inventory_.state.pending_work.orphans, inode.number)) {
-      Report({.kind = FindingKind::kOrphanedBlock,
-              .block = inode.number,
-              .witness = inode.version,
-              .description =
-                  fmt::format("inode {} has blocks to free but is on no orphan list", inode.number),
-              .repairs = {SetLinkCount{inode.number, inode.version, count}}});
+      AddFinding({.kind = FindingKind::kOrphanedBlock,
+                  .block = inode.number,
+                  .witness = inode.version,
+                  .description = fmt::format("inode {} has blocks to free but is on no orphan list",
+                                             inode.number),
+                  .repairs = {SetLinkCount{inode.number, inode.version, count}}});
     }
   }
 
