@@ -2,6 +2,7 @@
 
 import contextlib
 import fcntl
+import operator
 import os
 import random
 import struct
@@ -12,12 +13,14 @@ from pathlib import Path
 
 from .contents import (MIN_SIZE, MIXED, PARTIAL, generate_contents, identify_contents,
                        split_log)
+from .file_calls import read_to_end
 from .history import Recorder
 from .mappings import copy_memory, map_file
+from .starvation import call_starved
 
 GROWING_FILE_SIZE = 200_000
 GROWTH_SECONDS = 0.3
-FOLLOWER_THREAD_COUNT = 3
+FOLLOWER_CALLS = (operator.call, operator.call, call_starved)  # One for each thread.
 
 
 def set_ofd_lock(descriptor: int, operation: int) -> None:
@@ -29,13 +32,6 @@ def set_ofd_lock(descriptor: int, operation: int) -> None:
 # By the suffix of the path that they lock.
 LOCK_FUNCTIONS: dict[str, Callable[[int, int], object]] = {
     ".flock": fcntl.flock, ".lockf": fcntl.lockf, ".ofd": set_ofd_lock}
-
-
-def read_to_end(descriptor: int) -> bytes:
-    contents = b""
-    while piece := os.pread(descriptor, 1 << 20, len(contents)):
-        contents += piece
-    return contents
 
 
 def poll_contents(descriptor: int, deadline: float) -> str:
@@ -131,9 +127,9 @@ class DescriptorCalls:
         def poll_in_threads() -> str:
             descriptors.append(os.open(path, os.O_RDONLY))
             deadline = time.monotonic() + GROWTH_SECONDS
-            with ThreadPoolExecutor(FOLLOWER_THREAD_COUNT) as pool:
-                results = set(pool.map(lambda _: poll_contents(descriptors[0], deadline),
-                                       range(FOLLOWER_THREAD_COUNT)))
+            with ThreadPoolExecutor(len(FOLLOWER_CALLS)) as pool:
+                results = set(pool.map(lambda call: call(poll_contents, descriptors[0], deadline),
+                                       FOLLOWER_CALLS))
             return next((value for value in (MIXED, PARTIAL) if value in results), min(results))
 
         def read_again() -> str:

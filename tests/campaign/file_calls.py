@@ -11,7 +11,7 @@ from .contents import (MIN_SIZE, compute_digest, generate_contents, identify_con
 from .history import XATTR_SUFFIX, Operation, Recorder
 from .mappings import copy_memory, map_file
 
-WRITE_SIZE = 256 * 1024
+READ_SIZE = WRITE_SIZE = 256 * 1024
 XATTR_NAME = "user.version"
 
 
@@ -23,6 +23,14 @@ def write_file(path: str, flags: int, contents: bytes) -> None:
             offset += os.write(descriptor, contents[offset:offset + WRITE_SIZE])
     finally:
         os.close(descriptor)
+
+
+def read_to_end(descriptor: int) -> bytes:
+    """Stops at the first short read, because a second one could hide an outdated size."""
+    contents = b""
+    while len(piece := os.pread(descriptor, READ_SIZE, len(contents))) == READ_SIZE:
+        contents += piece
+    return contents + piece
 
 
 class FileCalls:
@@ -143,7 +151,14 @@ class FileCalls:
         return self._run("read", path, lambda: os.readlink(path))
 
     def read_log(self, path: str) -> Operation:
-        return self._run("read_log", path, lambda: split_log(Path(path).read_bytes()))
+        def read_lines() -> list[str]:
+            descriptor = os.open(path, os.O_RDONLY)  # No `fstat`, which would refresh the size.
+            try:
+                return split_log(read_to_end(descriptor))
+            finally:
+                os.close(descriptor)
+
+        return self._run("read_log", path, read_lines)
 
     def list_directory(self, path: str) -> Operation:
         return self._run("list", path, lambda: os.listdir(path))

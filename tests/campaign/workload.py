@@ -26,7 +26,7 @@ from collections.abc import Callable
 from pathlib import Path
 
 from .contents import compute_digest, create_version, generate_contents
-from .descriptor_calls import GROWING_FILE_SIZE, LOCK_FUNCTIONS, DescriptorCalls
+from .descriptor_calls import GROWING_FILE_SIZE, GROWTH_SECONDS, LOCK_FUNCTIONS, DescriptorCalls
 from .file_calls import FileCalls
 from .history import Recorder
 from .starvation import call_starved
@@ -251,11 +251,11 @@ class Client:
             ("directory", self._calls.create_directory, self._calls.remove_directory)])
         self._random.choice(functions)(f"exclusive/{self._get_period()}.{suffix}")
 
-    def _append_line(self) -> None:
-        self._calls.append_line(f"logs/{self._get_period()}", f"{self._draw_name()}...")
+    def _append_line(self, path: str | None = None) -> None:
+        self._calls.append_line(path or f"logs/{self._get_period()}", f"{self._draw_name()}...")
 
-    def _read_log(self) -> None:
-        self._calls.read_log(f"logs/{self._get_period(self._random.randint(0, 1))}")
+    def _read_log(self, path: str | None = None) -> None:
+        self._calls.read_log(path or f"logs/{self._get_period(self._random.randint(0, 1))}")
 
     def _use_locked_log(self) -> None:
         path = f"logs/{self._get_period()}{self._random.choice(list(LOCK_FUNCTIONS))}"
@@ -314,15 +314,23 @@ class Client:
         self._resized_contents = None if operation.error else contents
 
     def _use_growing_file(self, second: int) -> None:
-        """All clients derive the same roles from `second`."""
+        """One client extends a file while others read its end in a loop.
+
+        Either all reopen it for each call, or none does. They derive their roles from `second`.
+        """
         roles, path = random.Random(second), f"growing/{second}"
         distance = (self._index - roles.randrange(self._client_count)) % self._client_count
-        follower_distances = roles.choice([[self._node_count], [1], [self._node_count, 1]])
-        if distance == 0:
+        reader_offsets = roles.choice([[0], [1], [1], [0, 1]])  # From the writer's node.
+        is_reader = distance % self._node_count in reader_offsets
+        if roles.random() < 0.5:
+            deadline = time.monotonic() + GROWTH_SECONDS
+            while (distance == 0 or is_reader) and time.monotonic() < deadline:
+                (self._append_line if distance == 0 else self._read_log)(f"logs/{second}.burst")
+        elif distance == 0:
             flags = roles.choice([os.O_WRONLY, os.O_WRONLY | os.O_APPEND, os.O_RDWR])
             self._descriptor_calls.grow_file(
                 path, create_version(self._random, GROWING_FILE_SIZE), flags)
-        elif distance in follower_distances:
+        elif is_reader:
             if (read_again := self._descriptor_calls.follow_file(path)) is None:
                 return  # The next step tries again.
             self._defer_call(read_again, max_delay=0.5)
