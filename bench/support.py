@@ -58,21 +58,24 @@ def format_mounts(mounts: list[Path]) -> str:
     return ",".join(map(str, mounts))
 
 
+def get_pid(cluster: Path, index: int) -> int:
+    return int((cluster / f"node/{index}/pid").read_text())
+
+
 def get_resident_mib(cluster: Path, index: int, is_peak: bool = False) -> float:
-    pid = int((cluster / f"node/{index}/pid").read_text())
-    status = Path(f"/proc/{pid}/status").read_text()
+    status = Path(f"/proc/{get_pid(cluster, index)}/status").read_text()
     return int(status.split("VmHWM:" if is_peak else "VmRSS:")[1].split()[0]) / 1024
 
 
 @contextlib.contextmanager
-def start_local_cluster(directory: Path, node_count: int,
-                        settings: list[str]) -> Iterator[list[Path]]:
+def start_local_cluster(directory: Path, node_count: int, settings: list[str],
+                        disk_size: str = "16G") -> Iterator[list[Path]]:
     """Yields the mounts of a new cluster in `directory`, which must not exist."""
     directory.mkdir()
     try:
         # Writing a new disk file would count as resync time.
         run_wutong("local", "up", directory, "--nodes", node_count, "--set=disk_prewrite_size=0",
-                   "--disk-size=16G", *(f"--set={setting}" for setting in settings))
+                   f"--disk-size={disk_size}", *(f"--set={setting}" for setting in settings))
         yield list_mounts(directory, node_count)
     finally:
         run_wutong("local", "down", directory)

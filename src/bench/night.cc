@@ -15,7 +15,8 @@
 namespace wutong::bench {
 namespace {
 
-// A writer announces its count in the shared tree after this many frames.
+// A writer announces its count in the shared tree after this many frames. The batches of different
+// writers are staggered, so that the checkers do not all start together.
 constexpr uint64_t kBatchSize = 16;
 constexpr std::chrono::milliseconds kRetryDelay{100};
 constexpr std::chrono::milliseconds kPollInterval{500};
@@ -157,7 +158,9 @@ class NightWorkload {
     for (bool is_resuming = is_resumed_;
          std::exchange(is_resuming, false) || GetSecondsSince(start_time_) < options_.seconds;
          next_time = AddSeconds(next_time, interval)) {
-      if (worker.frame_count % kBatchSize == 0) AnnounceProgress(worker, worker_index, false);
+      if ((worker.frame_count + worker_index) % kBatchSize == 0) {
+        AnnounceProgress(worker, worker_index, false);
+      }
       std::this_thread::sleep_until(next_time);
       const PublishedFile file = frames_.DescribeFile(worker_index, worker.frame_count);
       for (size_t i = 0; i < options_.asset_load_count; ++i) {
@@ -180,7 +183,7 @@ class NightWorkload {
   // Updates `count`, the writer's last announced count, and returns whether it is final.
   bool ReadProgress(Worker& worker, size_t worker_index, uint64_t& count) const {
     // The writer announces a batch before it publishes the first frame of the next.
-    const uint64_t next_count = (count / kBatchSize + 1) * kBatchSize;
+    const uint64_t next_count = count + kBatchSize - ((count + worker_index) % kBatchSize);
     const std::string next_path =
         frames_.GetPath(1, frames_.DescribeFile(worker_index, next_count));
     const uint64_t min_count = access(next_path.c_str(), F_OK) == 0 ? next_count : count;

@@ -1,5 +1,6 @@
 #include "fs/allocator.h"
 
+#include "base/bit_mixing.h"
 #include "base/safety_rules.h"
 #include "fs/layout.h"
 #include "fs/lock_tags.h"
@@ -21,6 +22,14 @@ BlockNumber TakeFirst(BlockRange& range) {
   return range.first++;
 }
 
+// The kernel's hash of an inode number ignores the top bits, which hold the group. If all groups
+// started at one index, their inodes would share hash chains, which one global spinlock protects.
+uint64_t ComputeFirstIndex(GroupId group, IndexRange allocatable) {
+  constexpr uint64_t kMaxOffsetDivisor = 256;
+  const uint64_t max_offset = (allocatable.end - allocatable.first) / kMaxOffsetDivisor;
+  return allocatable.first + (MixBits(group) % (max_offset + 1));
+}
+
 }  // namespace
 
 Task<Result<BlockNumber>> Allocator::ReserveRange(GroupId group, uint64_t count,
@@ -33,7 +42,7 @@ Task<Result<BlockNumber>> Allocator::ReserveRange(GroupId group, uint64_t count,
   uint64_t& next_index = is_for_data ? header.next_data_index : header.next_metadata_index;
   const IndexRange allocatable =
       GetAllocatableIndexes(is_for_data, membership_.GetMap().groups[group].loss_count);
-  next_index = std::max(next_index, allocatable.first);
+  next_index = std::max(next_index, ComputeFirstIndex(group, allocatable));
   // Ranges are aligned, so that a lock master finds the holders in a stripe by its top bits.
   const uint64_t first_index = (next_index + count - 1) / count * count;
   next_index = first_index + count;
