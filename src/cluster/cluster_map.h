@@ -57,9 +57,12 @@ struct IncarnationRecord {
   std::optional<GroupId> log_group;       // Unset until the incarnation opens its log.
   std::vector<GroupId> spare_log_groups;  // May hold unused copies of the log.
   Incarnation recoverer = 0;              // If fenced: the live incarnation that replays the log.
-  std::optional<uint64_t> last_sequence;  // If fenced: the log's last record; set once.
+  std::optional<uint64_t> last_sequence;  // Once the log is replayed: its last record.
   uint64_t join_id = 0;                   // Identifies retries of the join request.
   uint64_t log_change_sequence = 0;       // Of the SetLogGroups request that was applied last.
+
+  // Whether all that the fenced incarnation has logged is home. It then holds no lock.
+  bool IsReplayed() const { return last_sequence.has_value(); }
 
   friend bool operator==(const IncarnationRecord&, const IncarnationRecord&) = default;
 };
@@ -162,6 +165,11 @@ struct ClusterMap {
   bool IsLive(Incarnation incarnation) const {
     const auto record = incarnations.find(incarnation);
     return record != incarnations.end() && record->second.state == IncarnationState::kLive;
+  }
+  // Whether the incarnation is live, or fenced with a log that has not been replayed.
+  bool MayHoldLocks(Incarnation incarnation) const {
+    const auto record = incarnations.find(incarnation);
+    return record != incarnations.end() && !record->second.IsReplayed();
   }
   // Whether a write can be durable on enough machines.
   bool IsWritable(GroupId group) const {

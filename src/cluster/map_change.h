@@ -15,12 +15,13 @@ struct SetLogGroups {
   GroupId log_group = 0;
   std::optional<GroupId> spare_log_group;
 };
-// From the assigned recoverer. The first value stays; read the outcome from the map.
-struct SetLastSequence {
+// From the assigned recoverer: the records up to `last_sequence` are home. Releases the locks of
+// `fenced`. The first value stays; read the outcome from the map.
+struct MarkReplayed {
   Incarnation fenced = 0;
   uint64_t last_sequence = 0;
 };
-// From the assigned recoverer. Removes `fenced` from the map, which releases its locks.
+// From the assigned recoverer. Removes `fenced` from the map.
 struct MarkRecovered {
   Incarnation fenced = 0;
 };
@@ -50,7 +51,7 @@ struct DeclineMerge {
   GroupEpoch group;
 };
 
-using MapChange = std::variant<SetLogGroups, SetLastSequence, MarkRecovered, MarkComplete,
+using MapChange = std::variant<SetLogGroups, MarkReplayed, MarkRecovered, MarkComplete,
                                MarkMerged, MarkRecentWritesCopied, DeclineMerge>;
 
 // Moves the node's replicas to other nodes, or with `is_draining` false, lets it take replicas.

@@ -53,7 +53,7 @@ struct MapChangeEditor {
     return {};
   }
 
-  Result<> operator()(const SetLastSequence& change) const {
+  Result<> operator()(const MarkReplayed& change) const {
     IncarnationRecord* record = TRY(FindAssignedLog(change.fenced));
     if (record != nullptr && !record->last_sequence) record->last_sequence = change.last_sequence;
     return {};

@@ -59,10 +59,10 @@ TEST_F(MapEditTest, RejectsUnknownGroupsAndNodes) {
 TEST_F(MapEditTest, KeepsFirstLastSequenceAcrossRecoverers) {
   const Incarnation first = FenceWithLog(1);
   const Incarnation second = first == 2 ? 3 : 2;
-  EXPECT_EQ(Change(second, SetLastSequence{1, 6}).error().code, ErrorCode::kConflict);
-  ASSERT_TRUE(Change(first, SetLastSequence{1, 7}));
+  EXPECT_EQ(Change(second, MarkReplayed{1, 6}).error().code, ErrorCode::kConflict);
+  ASSERT_TRUE(Change(first, MarkReplayed{1, 7}));
   FenceWithLog(first);
-  ASSERT_TRUE(Change(second, SetLastSequence{1, 8}));
+  ASSERT_TRUE(Change(second, MarkReplayed{1, 8}));
   ASSERT_TRUE(Change(second, MarkRecovered{1}));
   ASSERT_TRUE(Change(second, MarkRecovered{1}));
   EXPECT_EQ(map_.nodes.at(0).last_sequences.at(1), 7);

@@ -75,7 +75,7 @@ TEST(JoinTest, ReturnsLastSequenceAfterTwoFences) {
   const size_t index =
       cluster.GetIndex(map.incarnations.at(map.incarnations.at(first).recoverer).node);
   Membership& recoverer = cluster.GetMembership(index);
-  ASSERT_TRUE(cluster.RunTask(index, recoverer.ChangeMap(SetLastSequence{first, 42})));
+  ASSERT_TRUE(cluster.RunTask(index, recoverer.ChangeMap(MarkReplayed{first, 42})));
   ASSERT_TRUE(cluster.RunTask(index, recoverer.ChangeMap(MarkRecovered{first})));
 
   for (int i = 0; i < 2; ++i) {

@@ -36,11 +36,11 @@ void GroupMaster::HandleDepartures() {
   table_->RemoveDepartedClients();
   collector_->RemoveDepartedClients();
   for (const Incarnation client : std::set(unreported_)) {
-    if (!map.incarnations.contains(client)) CompleteReport(client);
+    if (!map.MayHoldLocks(client)) CompleteReport(client);
   }
-  std::erase_if(fenced_, [&](Incarnation fenced) { return !map.incarnations.contains(fenced); });
+  std::erase_if(fenced_, [&](Incarnation fenced) { return !map.MayHoldLocks(fenced); });
   for (const auto& [incarnation, record] : map.incarnations) {
-    if (record.state == IncarnationState::kFenced && fenced_.insert(incarnation).second) {
+    if (record.state == IncarnationState::kFenced && !record.IsReplayed() && fenced_.insert(incarnation).second) {
       Spawn(HandleFence(shared_from_this(), incarnation));
     }
   }

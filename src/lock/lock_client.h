@@ -3,7 +3,7 @@
 //
 // A holder need not wait for a disk to give up a lock: it *stages* the block, which is durable in
 // its log, at the master. So metadata is read only through masters, and a new master serves nothing
-// until every incarnation has written its logged blocks of that group home, or has been recovered.
+// until every incarnation has written its logged blocks of that group home, or its log is replayed.
 #pragma once
 
 #include <memory>

@@ -120,6 +120,22 @@ TEST(LockFaultTest, KeepsLocksOfFencedHolderUntilRecovery) {
               Contains(HasSubstr("stale block")));
 }
 
+TEST(LockFaultTest, ReplayReleasesLocksAndReplacesReportBeforeRecoveryEnds) {
+  enum class MasterChange : uint8_t { kNone, kBeforeReplay, kAfterReplay };
+  for (const MasterChange change :
+       {MasterChange::kNone, MasterChange::kBeforeReplay, MasterChange::kAfterReplay}) {
+    LockCluster cluster;
+    Write(cluster, 2, kName);
+    CrashNode(cluster, 2);
+    if (change == MasterChange::kBeforeReplay) cluster.SetMaster(0, 1);
+    cluster.GetSimulator().RunFor(1s);
+    cluster.ReplayLogs(2);
+    if (change == MasterChange::kAfterReplay) cluster.SetMaster(0, 1);
+    Write(cluster, 3, kName);
+    EXPECT_THAT(cluster.GetViolations(), IsEmpty());
+  }
+}
+
 // Returns whether a new master serves a group while the recovery of node 2 is stalled.
 bool MoveMasterDuringStalledRecovery() {
   LockCluster cluster;

@@ -96,11 +96,12 @@ class MultiGroupLockMaster final : public LockMaster, private ClientSessions::Ha
     }
   }
 
-  // Returns whether an incarnation has been fenced or recovered since the last call.
+  // Returns whether an incarnation has been fenced or replayed since the last call.
   bool UpdateIncarnationStates() {
     std::vector<std::pair<Incarnation, IncarnationState>> states;
     bool has_new_fence = false;
     for (const auto& [incarnation, record] : membership_.GetMap().incarnations) {
+      if (record.IsReplayed()) continue;
       states.emplace_back(incarnation, record.state);
       has_new_fence |= record.state == IncarnationState::kFenced &&
                        !std::ranges::binary_search(incarnation_states_, states.back());

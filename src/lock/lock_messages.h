@@ -129,10 +129,10 @@ struct LockStatusRequest {
   BlockNumber name = 0;
 };
 
-// Whether the master of `group` serves nothing until `incarnation` has reported or been recovered.
+// Whether the master of `group` serves nothing until `incarnation` has reported or been replayed.
 inline bool IsReportRequired(const GroupRecord& group, const IncarnationRecord& incarnation) {
   return group.primary_epoch != group.creation_epoch &&
-         incarnation.join_epoch < group.primary_epoch;
+         incarnation.join_epoch < group.primary_epoch && !incarnation.IsReplayed();
 }
 
 }  // namespace wutong::lock_internal

@@ -155,7 +155,7 @@ void LockTable::RemoveDepartedClients() {
       if (!map.IsLive(request.client)) has_changed |= state.RemoveRequests(request.client, 0);
     }
     for (const LockState::Holder& holder : LockState::Holders(state.GetHolders())) {
-      if (IsRuleEnabled("locks_held_until_recovery") ? map.incarnations.contains(holder.client)
+      if (IsRuleEnabled("locks_held_until_recovery") ? map.MayHoldLocks(holder.client)
                                                      : map.IsLive(holder.client)) {
         continue;
       }

@@ -78,12 +78,21 @@ void LockCluster::FenceNode(NodeId node) {
   AnnounceMap();
 }
 
+void LockCluster::ReplayLogs(NodeId node) {
+  ++map_.epoch;
+  for (auto& [incarnation, record] : map_.incarnations) {
+    if (record.node != node || record.state != IncarnationState::kFenced) continue;
+    storage_.home.ApplyAll(logs_[incarnation], kAllBlocks);
+    record.last_sequence = 0;
+  }
+  AnnounceMap();
+}
+
 void LockCluster::RecoverNode(NodeId node) {
+  ReplayLogs(node);
   ++map_.epoch;
   std::erase_if(map_.incarnations, [&](const auto& entry) {
-    if (entry.second.node != node || entry.second.state != IncarnationState::kFenced) return false;
-    storage_.home.ApplyAll(logs_[entry.first], kAllBlocks);
-    return true;
+    return entry.second.node == node && entry.second.IsReplayed();
   });
   AnnounceMap();
 }

@@ -49,6 +49,8 @@ class LockCluster {
   // Ends the node's lease and fences it; its process may keep running. Its groups have no master
   // until SetMaster.
   void FenceNode(NodeId node);
+  // Replays the logs of the node's fenced incarnations, which stay in the map.
+  void ReplayLogs(NodeId node);
   // Replays the logs of the node's fenced incarnations, and removes them from the map.
   void RecoverNode(NodeId node);
   void SetMaster(GroupId group, NodeId node);

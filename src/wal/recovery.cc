@@ -32,10 +32,14 @@ class Recovery {
           co_await ReadLog(client_, {fenced_, *record.log_group}, replica, record.last_sequence));
     }
     CO_TRY(ValidateLog(log));
-    const bool commits_first = IsRuleEnabled("recovery_rewrites_first");
-    if (!record.last_sequence && commits_first) CO_TRY(co_await CommitLastSequence(log));
-    CO_TRY(co_await Replay(log));
-    if (!record.last_sequence && !commits_first) CO_TRY(co_await CommitLastSequence(log));
+    FinishStep("read");
+    if (!record.IsReplayed()) {
+      const bool rewrites_first = IsRuleEnabled("recovery_rewrites_first");
+      if (rewrites_first) co_await RewriteUnconfirmedRecords(log);
+      CO_TRY(co_await Replay(log));
+      if (!rewrites_first) co_await RewriteUnconfirmedRecords(log);
+      CO_TRY(co_await MarkLogReplayed(log));
+    }
 
     LogState& state = log.checkpoint.state;
     for (const LogRecord& stored : log.records) state.Apply(stored.changes);
@@ -47,6 +51,13 @@ class Recovery {
                            .orphans = {state.orphans.begin(), state.orphans.end()},
                            .open_files = {state.open_files.begin(), state.open_files.end()}};
   }
+
+  // Records the time since the previous step.
+  void FinishStep(std::string_view name) {
+    const TimePoint now = membership_.GetLoop().GetTime();
+    step_times_ += fmt::format(" {}_ms={}", name, (now - std::exchange(step_start_, now)) / 1ms);
+  }
+  const std::string& GetStepTimes() const { return step_times_; }
 
  private:
   // A write that the block layer refuses would crash one recoverer after another.
@@ -86,16 +97,22 @@ class Recovery {
     }
   }
 
-  // Afterwards every recoverer finds the same records, whichever replica it reads. The blocks keep
-  // their versions, so that an attachment that has been discarded meanwhile stays discarded.
-  Task<Result<>> CommitLastSequence(StoredLog& log) {
+  // Afterwards every recoverer finds at least these records, whichever replica it reads. The blocks
+  // keep their versions, so that an attachment that has been discarded meanwhile stays discarded.
+  Task<> RewriteUnconfirmedRecords(StoredLog& log) {
     std::vector<Task<>> writes;
     writes.reserve(log.unconfirmed_writes.size());
     for (std::vector<Block>& blocks : log.unconfirmed_writes) {
       writes.push_back(WriteAtomically(client_, std::move(blocks)));
     }
     co_await WhenAll(std::move(writes));
-    CO_TRY(co_await membership_.ChangeMap(SetLastSequence{fenced_, log.GetLastSequence()}));
+    FinishStep("rewrite");
+  }
+
+  // Releases the locks, and makes every later recoverer ignore any further records.
+  Task<Result<>> MarkLogReplayed(const StoredLog& log) {
+    CO_TRY(co_await membership_.ChangeMap(MarkReplayed{fenced_, log.GetLastSequence()}));
+    FinishStep("release_locks");
     const auto& incarnations = membership_.GetMap().incarnations;
     const auto record = incarnations.find(fenced_);
     if (record != incarnations.end() && record->second.last_sequence == log.GetLastSequence()) {
@@ -113,11 +130,13 @@ class Recovery {
     }
     membership_.GetLoop().GetMetrics().GetValue("wal_replayed_records_total") +=
         std::ssize(log.records);
-    co_return co_await TryWriteInBatches(client_, blocks.CopyBlocks(), Durability::kImmediate);
+    CO_TRY(co_await TryWriteInBatches(client_, blocks.CopyBlocks(), Durability::kImmediate));
+    FinishStep("replay");
+    co_return {};
   }
 
   // Logs the clean-up in this incarnation's log, so that it is completed even if this node dies,
-  // and a stalled group does not delay the release of the locks. The fence advanced the tick, so
+  // and a stalled group does not delay the recovery. The fence advanced the tick, so
   // the discards have higher versions than any write of the fenced incarnation.
   Task<> TakeOver(const LogState& state, const std::vector<GroupId>& unused_groups,
                   GroupId log_group) {
@@ -146,6 +165,8 @@ class Recovery {
   BlockClient& client_;
   WriteAheadLog& own_log_;
   const Incarnation fenced_;
+  TimePoint step_start_ = membership_.GetLoop().GetTime();
+  std::string step_times_;
 };
 
 class RecoveryService {
@@ -190,7 +211,11 @@ class RecoveryService {
     RecoveredLog recovered = CO_TRY(co_await recovery.ReplayAndTakeOver(attempt_index));
     co_await on_replayed_(std::move(recovered));
     ++membership_.GetLoop().GetMetrics().GetValue("wal_recoveries_total");
-    co_return co_await membership_.ChangeMap(MarkRecovered{fenced});
+    recovery.FinishStep("takeover");
+    CO_TRY(co_await membership_.ChangeMap(MarkRecovered{fenced}));
+    recovery.FinishStep("mark_recovered");
+    Log(LogLevel::kInfo, "recovered incarnation {}:{}", fenced, recovery.GetStepTimes());
+    co_return {};
   }
 
   Membership& membership_;
