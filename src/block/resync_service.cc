@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "block/coalesced_operation.h"
 #include "block/group_sync.h"
 #include "block/retry_backoff.h"
 
@@ -40,6 +41,7 @@ class ResyncService {
 
     SyncContext context;
     SyncProgress progress;
+    bool is_copy_complete = false;
     TaskScope scope;
   };
 
@@ -81,31 +83,40 @@ class ResyncService {
     }
   }
 
+  // Sends one Change for all sessions of `kind` whose copy is complete.
+  template <typename Change>
+  Task<Result<>> ReportCompleteCopies(SyncKind kind) {
+    Change change;
+    for (const auto& [group, session] : sessions_) {
+      if (session.is_copy_complete && session.context.kind == kind) {
+        change.groups.push_back({group, session.context.epoch});
+      }
+    }
+    return server_.membership.ChangeMap(std::move(change));
+  }
+
   Task<Result<>> AttemptMerge(Session& session) {
     const GroupEpoch group{session.context.group, session.context.epoch};
     const Result<> result =
         co_await MergeGroup(server_, resources_, session.context, session.progress);
-    MapChange change = MarkMerged{{group}};
-    if (!result) {
-      if (result.error().code != ErrorCode::kNoSpace) co_return result;
-      Log(LogLevel::kWarning, "declining to merge group {}: {}", group.group,
-          result.error().message);
-      const GroupRecord& record = map_.groups[group.group];
-      const auto has_this_node = [this](const PastWriteSet& set) { return set.Contains(node_); };
-      if (record.is_merge_target_full &&
-          std::ranges::none_of(record.past_write_sets, has_this_node)) {
-        co_await DropGroup(group.group);
-      }
-      // Limits the rate of epochs while no node has space.
-      if (map_.groups[group.group].is_merge_target_full) co_await Sleep(kFailureRetryInterval);
-      change = DeclineMerge{group};
+    session.is_copy_complete = result.has_value();
+    if (result) co_return co_await merge_report_.Run();
+    if (result.error().code != ErrorCode::kNoSpace) co_return result;
+    Log(LogLevel::kWarning, "declining to merge group {}: {}", group.group, result.error().message);
+    const GroupRecord& record = map_.groups[group.group];
+    const auto has_this_node = [this](const PastWriteSet& set) { return set.Contains(node_); };
+    if (record.is_merge_target_full &&
+        std::ranges::none_of(record.past_write_sets, has_this_node)) {
+      co_await DropGroup(group.group);
     }
-    co_return co_await server_.membership.ChangeMap(std::move(change));
+    // Limits the rate of epochs while no node has space.
+    if (map_.groups[group.group].is_merge_target_full) co_await Sleep(kFailureRetryInterval);
+    co_return co_await server_.membership.ChangeMap(DeclineMerge{group});
   }
 
   Task<Result<>> AttemptSync(Session& session, size_t attempt_index) {
     const SyncContext context = session.context;
-    const std::vector<GroupEpoch> groups{{context.group, context.epoch}};
+    session.is_copy_complete = false;
     if (context.kind == SyncKind::kMerge) co_return co_await AttemptMerge(session);
     NodeList sources;
     for (const Replica& replica : map_.groups[context.group].write_set) {
@@ -113,15 +124,15 @@ class ResyncService {
     }
     if (sources.empty()) co_return MakeError(ErrorCode::kUnavailable, "no replica is complete");
     const NodeId source = sources[(context.group + attempt_index) % sources.size()];
-    MapChange change = MarkComplete{groups};
     if (context.kind == SyncKind::kResync) {
       CO_TRY(co_await ResyncGroup(server_, resources_, context, source, session.progress));
-    } else {
-      const Version first_version =
-          CO_TRY(co_await CopyRecentWrites(server_, resources_, context, source, session.progress));
-      change = MarkRecentWritesCopied{groups.front(), first_version};
+      session.is_copy_complete = true;
+      co_return co_await resync_report_.Run();
     }
-    co_return co_await server_.membership.ChangeMap(std::move(change));
+    const Version first_version =
+        CO_TRY(co_await CopyRecentWrites(server_, resources_, context, source, session.progress));
+    co_return co_await server_.membership.ChangeMap(
+        MarkRecentWritesCopied{{context.group, context.epoch}, first_version});
   }
 
   // Runs until the map no longer asks for `session`.
@@ -176,6 +187,11 @@ class ResyncService {
   std::set<GroupId> stored_groups_;
   uint64_t finished_bytes_ = 0;  // Copied by the sessions that ended since the node was last idle.
   Condition session_added_;
+  // When a cluster restarts, the controller would otherwise hold one request for each group.
+  CoalescedOperation merge_report_{
+      [this] { return ReportCompleteCopies<MarkMerged>(SyncKind::kMerge); }};
+  CoalescedOperation resync_report_{
+      [this] { return ReportCompleteCopies<MarkComplete>(SyncKind::kResync); }};
   std::map<GroupId, Session> sessions_;
   TaskScope scope_;
 };

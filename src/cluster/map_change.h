@@ -51,8 +51,8 @@ struct DeclineMerge {
   GroupEpoch group;
 };
 
-using MapChange = std::variant<SetLogGroups, MarkReplayed, MarkRecovered, MarkComplete,
-                               MarkMerged, MarkRecentWritesCopied, DeclineMerge>;
+using MapChange = std::variant<SetLogGroups, MarkReplayed, MarkRecovered, MarkComplete, MarkMerged,
+                               MarkRecentWritesCopied, DeclineMerge>;
 
 // Moves the node's replicas to other nodes, or with `is_draining` false, lets it take replicas.
 struct DrainNode {

@@ -39,11 +39,20 @@ void GroupMaster::HandleDepartures() {
     if (!map.MayHoldLocks(client)) CompleteReport(client);
   }
   std::erase_if(fenced_, [&](Incarnation fenced) { return !map.MayHoldLocks(fenced); });
+  // One task for each list, because a restart of the cluster fences every node at once.
+  std::vector<Incarnation> unreported_fenced;
+  std::vector<Incarnation> reported_fenced;
   for (const auto& [incarnation, record] : map.incarnations) {
-    if (record.state == IncarnationState::kFenced && !record.IsReplayed() && fenced_.insert(incarnation).second) {
-      Spawn(HandleFence(shared_from_this(), incarnation));
+    if (record.state == IncarnationState::kFenced && !record.IsReplayed() &&
+        fenced_.insert(incarnation).second && IsRuleEnabled("stored_locks")) {
+      (unreported_.contains(incarnation) ? unreported_fenced : reported_fenced)
+          .push_back(incarnation);
     }
   }
+  if (!unreported_fenced.empty())
+    Spawn(LoadFencedLocks(shared_from_this(), std::move(unreported_fenced)));
+  if (!reported_fenced.empty())
+    Spawn(StoreFencedLocks(shared_from_this(), std::move(reported_fenced)));
   if (may_have_stored_locks_ && fenced_.empty()) Spawn(CleanUpStoredLocks(shared_from_this()));
 }
 
@@ -71,23 +80,27 @@ void GroupMaster::ActivateIfRebuilt() {
   table_->Activate();
 }
 
-// Uses the locks that an earlier master stored for `fenced` in place of its report, or else stores
-// them if its recovery stalls.
-Task<> GroupMaster::HandleFence(Self /*self*/, Incarnation fenced) {
-  if (!IsRuleEnabled("stored_locks")) co_return;
-  if (unreported_.contains(fenced)) {
+// Uses the locks that an earlier master stored for each of `incarnations` in place of its report.
+Task<> GroupMaster::LoadFencedLocks(Self /*self*/, std::vector<Incarnation> incarnations) {
+  for (const Incarnation fenced : incarnations) {
+    if (!unreported_.contains(fenced)) continue;
     const auto locks = co_await LoadStoredLocks(*mastership_, fenced);
-    if (locks && unreported_.contains(fenced) && !mastership_->has_ended) {
-      table_->AddReportedLocks(fenced, *locks);
-      CompleteReport(fenced);
-    }
-    co_return;
+    if (mastership_->has_ended) co_return;
+    if (!locks || !unreported_.contains(fenced)) continue;
+    table_->AddReportedLocks(fenced, *locks);
+    CompleteReport(fenced);
   }
+}
+
+// Stores the locks of those of `incarnations` whose recovery stalls.
+Task<> GroupMaster::StoreFencedLocks(Self /*self*/, std::vector<Incarnation> incarnations) {
   co_await Sleep(stalled_recovery_timeout_);
-  if (mastership_->has_ended || !fenced_.contains(fenced)) co_return;
-  co_await StoreLocks(*mastership_, block_client_, fenced, table_->ListHeldLocks(fenced));
-  may_have_stored_locks_ = true;
-  if (fenced_.empty()) co_await CleanUpStoredLocks(shared_from_this());
+  for (const Incarnation fenced : incarnations) {
+    if (mastership_->has_ended || !fenced_.contains(fenced)) continue;
+    co_await StoreLocks(*mastership_, block_client_, fenced, table_->ListHeldLocks(fenced));
+    may_have_stored_locks_ = true;
+    if (fenced_.empty()) co_await CleanUpStoredLocks(shared_from_this());
+  }
 }
 
 // The previous master's report makes the tombstone's version exceed those of the stored locks.

@@ -20,7 +20,7 @@ class GroupMaster : public std::enable_shared_from_this<GroupMaster> {
 
   void Start();
   void Stop();
-  // Call when incarnations have been fenced or recovered.
+  // Call when incarnations have been fenced or replayed.
   void HandleDepartures();
   // Records that `client` has nothing more to report.
   void CompleteReport(Incarnation client);
@@ -53,7 +53,8 @@ class GroupMaster : public std::enable_shared_from_this<GroupMaster> {
   void SendPage(Incarnation client, RequestId id, Result<ScanPage> page);
 
   void ActivateIfRebuilt();
-  Task<> HandleFence(Self self, Incarnation fenced);
+  Task<> LoadFencedLocks(Self self, std::vector<Incarnation> incarnations);
+  Task<> StoreFencedLocks(Self self, std::vector<Incarnation> incarnations);
   Task<> CleanUpStoredLocks(Self self);
 
   std::shared_ptr<Mastership> mastership_;
@@ -64,7 +65,7 @@ class GroupMaster : public std::enable_shared_from_this<GroupMaster> {
   std::map<ScanKey, SharedScan> shared_scans_;
   std::set<Incarnation> unreported_;
   bool has_requested_reports_ = false;
-  std::set<Incarnation> fenced_;  // Those for which HandleFence has been started.
+  std::set<Incarnation> fenced_;  // Those whose logs are not replayed.
   Event rebuilt_;                 // Also set when the mastership ends.
   bool may_have_stored_locks_ = false;
 };
