@@ -61,3 +61,13 @@ def test_mount_point_is_removable_after_unmount(cluster, is_running):
     run_command("rm", "-rf", mount)
     cluster.stop()
     shutil.rmtree(mount.parent)
+
+
+def test_umount_refuses_path_inside_mount(cluster):
+    mount = cluster.mounts[0]
+    (mount / "shot").mkdir()
+    result = run_wutong("umount", mount / "shot", check=False)
+    assert result.returncode == 1 and "is not a mount point" in result.stderr
+    assert os.listdir(mount) == ["shot"]
+    run_wutong("umount", f"{cluster.mounts[1]}/./")
+    assert not os.path.ismount(cluster.mounts[1])

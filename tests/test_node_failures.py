@@ -67,6 +67,21 @@ def test_restart_after_crash_restores_mount_and_lists_interrupted_file(cluster):
     assert json.loads(run_wutong("interrupted", cluster.mounts[0], "--json").stdout) == []
 
 
+def test_interrupted_escapes_name_that_is_not_utf8(cluster):
+    mount = cluster.mounts[2]
+    descriptor = os.open(bytes(mount) + b"/frame\xff", os.O_WRONLY | os.O_CREAT)
+    os.write(descriptor, b"first half")
+    (mount / "later").mkdir()  # Makes the earlier log records durable.
+    cluster.kill_nodes(2)
+    with pytest.raises(OSError):
+        os.close(descriptor)
+    cluster.start_node(2)
+    cluster.wait_for_recovery()
+    [failed_node] = json.loads(run_wutong("interrupted", mount, "--json").stdout)
+    assert [file["path"] for file in failed_node["files"]] == [r"/frame\xff"]
+    assert r'"/frame\xff"' in run_wutong("interrupted", mount).stdout
+
+
 @pytest.mark.parametrize("state", ["stalled", "paused", "killed"])
 def test_unmount_returns_and_releases_callers(cluster, state):
     mount = cluster.mounts[0]

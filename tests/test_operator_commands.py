@@ -4,7 +4,9 @@ import json
 import os
 import re
 import shutil
+import socket
 import subprocess
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -67,6 +69,29 @@ def test_status_and_doctor_explain_failures(create_cluster):
     assert "wutong node start" in problems["process"]["remedy"]
     assert "chmod 600" in problems["credentials"]["remedy"]
     assert problems["mount"]["outcome"] == "failed"
+
+
+def answer_only_ping(server):
+    """Serves the two requests of `doctor`, and closes the connection of the second."""
+    for _ in range(2):
+        with server.accept()[0] as connection:
+            if b"ping" in connection.recv(4096):
+                connection.sendall(b'{"result": {"is_ready": true}}')
+
+
+def test_doctor_fails_if_status_query_fails(cluster, monkeypatch):
+    monkeypatch.chdir(cluster.directory / "node/0")  # A socket's path has at most 107 bytes.
+    os.rename("admin.sock", "node.sock")
+    try:
+        with socket.socket(socket.AF_UNIX) as server:
+            server.bind("admin.sock")
+            server.listen()
+            threading.Thread(target=answer_only_ping, args=(server,), daemon=True).start()
+            result = run_wutong("doctor", cluster.mounts[0], "--json", check=False)
+    finally:
+        os.rename("node.sock", "admin.sock")
+    failed = [check["check"] for check in json.loads(result.stdout) if check["outcome"] == "failed"]
+    assert (result.returncode, failed) == (1, ["cluster"])
 
 
 def test_doctor_names_configuration_errors(tmp_path):

@@ -9,7 +9,7 @@ void SetAction(CLI::App& command, std::function<Result<>()> action) {
   command.callback([action = std::move(action)] {
     const Result<> result = action();
     if (result) return;
-    fmt::print(stderr, "wutong: {}\n", result.error().message);
+    fmt::print(stderr, "wutong: {}\n", DescribeError(result.error()));
     throw CLI::RuntimeError(1);
   });
 }
@@ -43,10 +43,6 @@ void PrintResult(const Json& result, bool prints_json,
 std::string Colorize(const std::string& text, Color color) {
   if (isatty(STDOUT_FILENO) == 0 || std::getenv("NO_COLOR") != nullptr) return text;
   return fmt::format("\x1b[{}m{}\x1b[0m", std::to_underlying(color), text);
-}
-
-Result<NodeConfig> LoadConfig(const Path& config_path) {
-  return ResolvePaths(TRY(ReadConfigFile(config_path)), config_path);
 }
 
 void NodeSelector::AddOptions(CLI::App& command) {

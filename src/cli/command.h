@@ -48,9 +48,6 @@ enum class Color : uint8_t { kRed = 31, kGreen = 32, kYellow = 33 };
 // Returns `text` unchanged unless standard output is a terminal and NO_COLOR is unset.
 std::string Colorize(const std::string& text, Color color);
 
-// Reads the file, and makes its paths absolute.
-Result<NodeConfig> LoadConfig(const Path& config_path);
-
 // Selects a node of this machine by one of its mounts or by its configuration file.
 struct NodeSelector {
   void AddOptions(CLI::App& command);

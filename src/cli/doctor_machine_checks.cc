@@ -6,6 +6,8 @@
 
 #include "cli/doctor_checks.h"
 #include "config/credentials.h"
+#include "daemon/daemon.h"
+#include "host/memory.h"
 
 namespace wutong {
 namespace {
@@ -65,7 +67,7 @@ DoctorCheck CheckIoUring() {
 
 // A disk file is sparse, so its file system must have room for the part that is still unwritten.
 DoctorCheck CheckDisk(const NodeConfig& config) {
-  const Path path = config.disk_path.empty() ? config.data_directory / "disk" : config.disk_path;
+  const Path path = GetDiskPath(config);
   struct stat status{};
   struct statvfs space{};
   if (stat(path.c_str(), &status) != 0 || statvfs(path.c_str(), &space) != 0) {
@@ -87,7 +89,7 @@ DoctorCheck CheckDisk(const NodeConfig& config) {
 }
 
 DoctorCheck CheckMemory(const NodeConfig& config) {
-  const uint64_t machine_bytes = sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE);
+  const uint64_t machine_bytes = GetPhysicalMemoryBytes();
   const std::string detail =
       fmt::format("memory_budget is {} of {}", FormatApproximateBytes(config.memory_budget.bytes),
                   FormatApproximateBytes(machine_bytes));

@@ -88,9 +88,7 @@ std::vector<DoctorCheck> CheckNode(const NodeConfig& config, const Path& config_
   const Result<Json> ping = node.Call("ping", 2s);
   const bool is_running = ping || node.IsRunning();
   std::vector<DoctorCheck> checks;
-  std::vector<Address> controllers;
-  controllers.reserve(config.controllers.size());
-  for (const SocketAddress& address : config.controllers) controllers.push_back(address.ToString());
+  std::vector<Address> controllers = FormatSocketAddresses(config.controllers);
   if (ping) {
     checks.push_back({"process", kOk, fmt::format("node {} answers", config.name)});
   } else if (is_running) {
@@ -115,7 +113,13 @@ std::vector<DoctorCheck> CheckNode(const NodeConfig& config, const Path& config_
     }
   }
   checks.push_back(CheckControllerConnections(controllers));
-  if (status) CheckCluster(*status, checks);
+  if (status) {
+    CheckCluster(*status, checks);
+  } else if (ping) {
+    checks.push_back({"cluster", kFailed,
+                      "the status query failed: " + DescribeError(status.error()),
+                      "run this command again; if it fails again, read the node's log"});
+  }
   return checks;
 }
 

@@ -28,7 +28,7 @@ void PrintReport(const CheckReport& report, bool prints_json) {
   for (const Finding& finding : report.findings) {
     findings.push_back({{"kind", GetFindingName(finding.kind)},
                         {"block", finding.block},
-                        {"path", finding.path},
+                        {"path", EscapeName(finding.path)},
                         {"description", finding.description}});
   }
   fmt::print("{}\n", FormatJson({{"is_clean", report.findings.empty()},
@@ -63,7 +63,7 @@ void AddFsckCommand(CLI::App& app) {
   arguments.node.AddOptions(command);
   command.add_flag("--data", arguments.compares_data,
                    "Also read and compare every copy of the data");
-  command.add_flag("--json", arguments.prints_json, "Print JSON");
+  AddJsonFlag(command, arguments.prints_json);
   command.footer("Exits with 0 only if the file system is clean.\n\nExample:\n  wutong fsck /farm");
   SetAction(command, [&arguments] { return RunFsck(arguments); });
 }

@@ -11,23 +11,23 @@ struct InterruptedArguments {
   bool prints_json = false;
 };
 
-Result<> ListInterrupted(const InterruptedArguments& arguments) {
-  const Json failures = TRY(arguments.node.Call(
-      "interrupted", arguments.clears_list ? Json{{"clear", "true"}} : Json::object()));
-  if (arguments.prints_json) {
-    fmt::print("{}\n", FormatJson(failures, 2));
-    return {};
-  }
+void PrintFailures(const Json& failures) {
   for (const Json& failure : failures) {
     fmt::print("node {:?}, recovered at {:%F %T}:\n", failure.at("node").get<std::string>(),
                fmt::localtime(failure.at("recovery_time").get<time_t>()));
     for (const Json& file : failure.at("files")) {
-      fmt::print("  {:?}\n", file.at("path").get<std::string>());
+      fmt::print("  \"{}\"\n", file.at("path").get<std::string>());
     }
     if (const auto count = failure.at("omitted_count").get<uint64_t>(); count > 0) {
       fmt::print("  and {} more, named in the recovering node's log\n", count);
     }
   }
+}
+
+Result<> ListInterrupted(const InterruptedArguments& arguments) {
+  const Json request = arguments.clears_list ? Json{{"clear", "true"}} : Json::object();
+  PrintResult(TRY(arguments.node.Call("interrupted", request)), arguments.prints_json,
+              PrintFailures);
   return {};
 }
 
@@ -40,7 +40,7 @@ void AddInterruptedCommand(CLI::App& app) {
   auto& arguments = CreateArguments<InterruptedArguments>(command);
   arguments.node.AddOptions(command);
   command.add_flag("--clear", arguments.clears_list, "Then empty the list; the files stay");
-  command.add_flag("--json", arguments.prints_json, "Print JSON");
+  AddJsonFlag(command, arguments.prints_json);
   command.footer("Example:\n  wutong interrupted /farm");
   SetAction(command, [&arguments] { return ListInterrupted(arguments); });
 }

@@ -19,9 +19,7 @@ Result<ClusterStatus> QueryStatus(const JoinToken& token) {
       CreateClusterNetwork(loop, token.credentials, token.uses_tls);
   const std::unique_ptr<RpcEndpoint> rpc =
       CreateRpcClient(loop, *network, token.credentials.GetRpcKey());
-  std::vector<Address> controllers;
-  controllers.reserve(token.controllers.size());
-  for (const SocketAddress& address : token.controllers) controllers.push_back(address.ToString());
+  std::vector<Address> controllers = FormatSocketAddresses(token.controllers);
   for (const Address& address : std::vector(controllers)) {
     const auto current = loop.RunTask(
         rpc->Call(address, {}, ListControllersRequest{}, {.timeout = kConnectTimeout}));

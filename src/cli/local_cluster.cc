@@ -22,9 +22,9 @@ constexpr Duration kRejoinTimeout = 20s;
 constexpr Duration kSynchronizeTimeout = 3s;
 constexpr Duration kKillTimeout = 60s;
 
-// The lone controller of a two-node cluster has no peer to copy from. It starts an empty etcd, and
-// restores the map from the other node.
-Result<> PrepareLoneController(const NodeProcess& node) {
+// The single controller of a two-node cluster has no peer to copy from. It starts an empty etcd,
+// and restores the map from the other node.
+Result<> PrepareSingleController(const NodeProcess& node) {
   const NodeConfig& config = node.GetConfig();
   if (config.controllers != std::vector{config.address}) return {};
   return IsPathPresent(GetEtcdDirectory(config)) ? Result<>() : PrepareNewCluster(config);
@@ -36,7 +36,7 @@ Result<> KeepNodesRunning(std::vector<NodeProcess>& nodes) {
     if (node.WasLaunched()) {
       TRY(node.CheckChild());
     } else if (!node.IsRunning()) {
-      TRY(PrepareLoneController(node));
+      TRY(PrepareSingleController(node));
       TRY(node.Launch());
     }
   }
@@ -124,13 +124,12 @@ Result<> StartLocalNode(const Path& directory, uint32_t index) {
                      nodes.size() - 1);
   }
   NodeProcess& node = nodes[index];
-  TRY(PrepareLoneController(node));
+  TRY(PrepareSingleController(node));
   TRY(node.Start());
   // The caller may be starting several nodes in turn, of which this one cannot work alone.
   WaitUntil([&] { return !node.IsRunning() || node.IsReady() || !HasControllerMajority(nodes); },
             kRejoinTimeout);
-  if (!node.IsRunning()) WaitUntil([&] { return !node.CheckChild(); }, kRejoinTimeout);
-  TRY(node.CheckChild());
+  TRY(node.CheckStartedChild());
   if (!node.IsReady()) {
     fmt::print(stderr, "wutong: node {} is running, and waits for the cluster\n", index);
   }

@@ -8,6 +8,7 @@
 #include "config/credentials.h"
 #include "daemon/daemon.h"
 #include "etcd/etcd_supervisor.h"
+#include "host/memory.h"
 
 namespace wutong {
 namespace {
@@ -29,7 +30,7 @@ Result<size_t> CountNodes(const Path& directory) {
 
 // The nodes together may use half of the machine's memory.
 ByteSize ChooseMemoryBudget(uint32_t node_count) {
-  const uint64_t machine_bytes = sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE);
+  const uint64_t machine_bytes = GetPhysicalMemoryBytes();
   return std::clamp(ByteSize{machine_bytes / 2 / node_count / kMiB * kMiB}, kMinMemoryBudget,
                     NodeConfig().memory_budget);
 }

@@ -8,6 +8,10 @@ namespace {
 
 Result<> Unmount(const Path& path) {
   const MountEntry mount = TRY(FindMount(path));
+  if (!mount.relative_path.empty() && mount.relative_path.lexically_normal() != ".") {
+    return MakeError(ErrorCode::kInvalidArgument, "{:?} is not a mount point; it is inside {:?}",
+                     path.string(), mount.mount_point.string());
+  }
   if (GetPidFileOwner(mount.runtime_directory / kPidFile) == 0) {
     return RemoveDeadMount(mount.mount_point);
   }

@@ -16,8 +16,7 @@ Result<> StartNode(NodeProcess& node) {
   TRY(node.Start());
   // A refused disk or name ends the process within moments.
   WaitUntil([&] { return !node.IsRunning() || node.IsReady(); }, 2s);
-  if (!node.IsRunning()) WaitUntil([&] { return !node.CheckChild(); }, 10s);
-  TRY(node.CheckChild());
+  TRY(node.CheckStartedChild());
   fmt::print("Node {} is running, and logs to {}.\n", node.GetConfig().name,
              (node.GetConfig().runtime_directory / kLogFile).string());
   return {};

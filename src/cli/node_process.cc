@@ -16,6 +16,7 @@ namespace {
 
 // A killed process holds its files and ports for a moment.
 constexpr Duration kExitTimeout = 5s;
+constexpr Duration kChildExitTimeout = 20s;
 constexpr Duration kStartTimeout = 120s;
 
 std::string ReadLastLine(const Path& path) {
@@ -37,8 +38,7 @@ bool WaitUntil(const std::function<bool()>& predicate, Duration timeout, Duratio
 }
 
 Result<NodeProcess> NodeProcess::Load(const Path& config_path) {
-  return NodeProcess(std::filesystem::absolute(config_path),
-                     ResolvePaths(TRY(ReadConfigFile(config_path)), config_path));
+  return NodeProcess(std::filesystem::absolute(config_path), TRY(LoadConfig(config_path)));
 }
 
 bool NodeProcess::IsRunning() const {
@@ -80,6 +80,11 @@ Result<> NodeProcess::CheckChild() const {
   const Path log_path = config_.runtime_directory / kLogFile;
   return MakeError(ErrorCode::kIo, "node {:?} has exited; its log {:?} ends with:\n{}",
                    config_.name, log_path.string(), ReadLastLine(log_path));
+}
+
+Result<> NodeProcess::CheckStartedChild() const {
+  if (!IsRunning()) WaitUntil([this] { return !CheckChild(); }, kChildExitTimeout);
+  return CheckChild();
 }
 
 bool NodeProcess::IsReady() const {

@@ -31,6 +31,8 @@ class NodeProcess {
   Result<> Start();
   // Fails, with the end of the log, if the process that Launch started has exited.
   Result<> CheckChild() const;
+  // CheckChild after Start. If the node is exiting, first waits until it has.
+  Result<> CheckStartedChild() const;
   // Whether the node has joined and the root directory answers.
   bool IsReady() const;
   Result<Json> Call(std::string_view command, Duration timeout) const;

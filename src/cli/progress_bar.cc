@@ -4,8 +4,7 @@
 #include <unistd.h>
 
 #include <algorithm>
-
-#include "config/byte_size.h"
+#include <utility>
 
 namespace wutong {
 
@@ -15,7 +14,7 @@ ProgressBar::ProgressBar(std::string label, std::string unit)
       is_enabled_(isatty(STDERR_FILENO) != 0),
       start_time_(std::chrono::steady_clock::now()) {}
 
-void ProgressBar::Update(uint64_t count, uint64_t total_count, uint64_t byte_count) {
+void ProgressBar::Update(uint64_t count, uint64_t total_count) {
   if (!is_enabled_) return;
   const TimePoint now = std::chrono::steady_clock::now();
   if (is_visible_ && now < draw_time_ + 100ms) return;
@@ -25,10 +24,8 @@ void ProgressBar::Update(uint64_t count, uint64_t total_count, uint64_t byte_cou
                          ? fmt::format("{} {}", count, unit_)
                          : fmt::format("{} {}/{} {}", FormatFractionBar(1.0 * count / total_count),
                                        count, total_count, unit_);
-  if (byte_count > 0) line += ", " + FormatApproximateBytes(byte_count);
   if (const double seconds = (now - start_time_) / 1.0s; seconds >= 1 && count > 0) {
-    line += byte_count > 0 ? fmt::format(", {}/s", FormatApproximateBytes(byte_count / seconds))
-                           : fmt::format(", {:.1f}/s", count / seconds);
+    line += fmt::format(", {:.1f}/s", count / seconds);
     if (total_count > count) {
       line += fmt::format(", {} left", FormatSeconds(seconds * (total_count - count) / count));
     }

@@ -6,7 +6,7 @@
 
 namespace wutong {
 
-// Shows the count, bytes, rate and time left of long work, on one line of standard error. It prints
+// Shows the count, rate and time left of long work, on one line of standard error. It prints
 // nothing unless that is a terminal. Destruction erases the line.
 class ProgressBar {
  public:
@@ -16,7 +16,7 @@ class ProgressBar {
   ~ProgressBar() { Erase(); }
 
   // `total_count` is 0 if it is unknown. Redraws at most ten times a second.
-  void Update(uint64_t count, uint64_t total_count, uint64_t byte_count = 0);
+  void Update(uint64_t count, uint64_t total_count);
   // Call it before printing anything else. The next Update draws the line again.
   void Erase();
 

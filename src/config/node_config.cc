@@ -246,4 +246,8 @@ NodeConfig ResolvePaths(NodeConfig config, const Path& config_path) {
   return config;
 }
 
+Result<NodeConfig> LoadConfig(const Path& config_path) {
+  return ResolvePaths(TRY(ReadConfigFile(config_path)), config_path);
+}
+
 }  // namespace wutong

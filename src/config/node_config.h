@@ -72,5 +72,7 @@ Result<NodeConfig> ReadConfigFile(const Path& path);
 Result<> WriteConfigFile(const Path& path, const NodeConfig& config);
 // Returns `config` with each relative path made absolute, from the directory of `config_path`.
 NodeConfig ResolvePaths(NodeConfig config, const Path& config_path);
+// ReadConfigFile, then ResolvePaths.
+Result<NodeConfig> LoadConfig(const Path& config_path);
 
 }  // namespace wutong

@@ -41,7 +41,7 @@ Task<Result<Json>> ListInterrupted(Node& node, Json request) {
        CO_TRY(co_await node.GetFileSystem().ListInterruptedWrites(request.contains("clear")))) {
     Json files = Json::array();
     for (const auto& [inode, path] : record.paths) {
-      files.push_back({{"inode", inode}, {"path", path}});
+      files.push_back({{"inode", inode}, {"path", EscapeName(path)}});
     }
     failures.push_back({{"node", record.node_name},
                         {"recovery_time", record.recovery_time.seconds},

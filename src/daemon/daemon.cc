@@ -55,9 +55,7 @@ NodeOptions MakeNodeOptions(const NodeConfig& config, const Credentials& credent
                       .stripe_count = config.stripe_count,
                       .root_uid = geteuid(),
                       .root_gid = getegid()}};
-  for (const SocketAddress& controller : config.controllers) {
-    options.controllers.push_back(controller.ToString());
-  }
+  options.controllers = FormatSocketAddresses(config.controllers);
   return options;
 }
 
@@ -82,9 +80,8 @@ Result<HostResources> OpenResources(RealEventLoop& loop, const NodeConfig& confi
       .map_storage = CreateFileMapStorage(map_directory),
       .configuration_storage = CreateFileMapStorage(config.credentials_file.parent_path())};
   if (config.has_disk) {
-    resources.disk = TRY(OpenDirectDisk(
-        loop, config.disk_path.empty() ? config.data_directory / "disk" : config.disk_path,
-        config.disk_size.bytes, config.disk_prewrite_size.bytes));
+    resources.disk = TRY(OpenDirectDisk(loop, GetDiskPath(config), config.disk_size.bytes,
+                                        config.disk_prewrite_size.bytes));
     const MemoryBudget budget = DivideMemoryBudget(config.memory_budget.bytes, /*has_disk=*/true);
     resources.index = TRY(OpenRocksDbIndex(config.data_directory / "index", budget.index_bytes));
   }

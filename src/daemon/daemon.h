@@ -24,6 +24,9 @@ uint64_t ConfigureSockets();
 std::unique_ptr<Network> CreateClusterNetwork(RealEventLoop& loop, const Credentials& credentials,
                                               bool uses_tls);
 
+inline Path GetDiskPath(const NodeConfig& config) {
+  return config.disk_path.empty() ? config.data_directory / "disk" : config.disk_path;
+}
 inline Path GetEtcdDirectory(const NodeConfig& config) { return config.data_directory / "etcd"; }
 
 }  // namespace wutong

@@ -18,6 +18,13 @@ sockaddr_in ConvertToNative(const SocketAddress& address) {
 
 }  // namespace
 
+std::vector<std::string> FormatSocketAddresses(const std::vector<SocketAddress>& addresses) {
+  std::vector<std::string> texts;
+  texts.reserve(addresses.size());
+  for (const SocketAddress& address : addresses) texts.push_back(address.ToString());
+  return texts;
+}
+
 Result<SocketAddress> ParseSocketAddress(std::string_view text, bool allows_wildcard) {
   const size_t colon = text.find(':');
   const std::string host(text.substr(0, colon));

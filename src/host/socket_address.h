@@ -18,6 +18,8 @@ struct SocketAddress {
   friend auto operator<=>(const SocketAddress&, const SocketAddress&) = default;
 };
 
+std::vector<std::string> FormatSocketAddresses(const std::vector<SocketAddress>& addresses);
+
 // Parses "10.0.0.1:7400". Refuses port 0, and a port above 65533 because a controller also uses the
 // next two. By default it refuses the wildcard address, which peers cannot reach.
 Result<SocketAddress> ParseSocketAddress(std::string_view text, bool allows_wildcard = false);
