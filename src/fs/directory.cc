@@ -58,8 +58,7 @@ Task<Result<std::optional<StoredEntry>>> FindEntry(Session& session, const Locke
                                                    const std::string& name) {
   CachedInode& cached = *directory.cached;
   if (!cached.inode.IsStriped()) co_return CopyEntry(cached.inode.inline_bucket, name);
-  const BlockNumber number =
-      GetBucketAddress(cached.inode, GetNamePosition(cached.inode, name)).number;
+  const BlockNumber number = GetBucketNumber(cached.inode, name);
   if (const auto bucket = cached.buckets.find(number); bucket != cached.buckets.end()) {
     co_return CopyEntry(*bucket->second, name);
   }
@@ -91,8 +90,7 @@ Sequence GetEntrySequence(const Session& session, const CachedInode& directory,
   if (!session.provisional.IsProvisional(directory.provisional_bucket_sequence)) {
     return directory.provisional_sequence;
   }
-  const BlockNumber bucket =
-      GetBucketAddress(directory.inode, GetNamePosition(directory.inode, name)).number;
+  const BlockNumber bucket = GetBucketNumber(directory.inode, name);
   return std::max(directory.provisional_sequence, session.provisional.GetBucketSequence(bucket));
 }
 
@@ -143,7 +141,7 @@ Task<Result<>> StripeDirectory(Session& session, CachedInode& directory, bool is
 
   std::map<BlockNumber, Bucket> buckets;
   for (StoredEntry& entry : std::exchange(inode.inline_bucket.entries, {})) {
-    const BlockNumber number = GetBucketAddress(inode, GetNamePosition(inode, entry.name)).number;
+    const BlockNumber number = GetBucketNumber(inode, entry.name);
     buckets[number].entries.push_back(std::move(entry));
   }
   directory.has_all_buckets = directory.has_current_times = true;

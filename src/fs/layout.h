@@ -149,5 +149,9 @@ struct BucketAddress {
   BlockNumber number = 0;
 };
 BucketAddress GetBucketAddress(const Inode& directory, uint64_t position);
+// The block that holds `name` in the striped `directory`.
+inline BlockNumber GetBucketNumber(const Inode& directory, std::string_view name) {
+  return GetBucketAddress(directory, GetNamePosition(directory, name)).number;
+}
 
 }  // namespace wutong

@@ -105,8 +105,7 @@ Task<Result<>> NameLocks::LockBuckets() {
   for (Slot& slot : slots_) {
     const Inode& parent = GetLocked(slot.request.parent).GetInode();
     if (!parent.IsStriped()) continue;
-    slot.bucket_number =
-        GetBucketAddress(parent, GetNamePosition(parent, slot.request.name)).number;
+    slot.bucket_number = GetBucketNumber(parent, slot.request.name);
     striped_slots.push_back(&slot);
   }
   std::ranges::sort(striped_slots, {}, &Slot::bucket_number);

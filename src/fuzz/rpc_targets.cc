@@ -148,9 +148,9 @@ bool FuzzRequests(FuzzInput& input) {
         map.groups[group].primary_epoch, farm.GetMembership(0).GetVersionClock().IssueVersion()}) {
     input.AddKnownValue(value);
   }
-  bool is_accepted = false;
+  bool is_accepted = false;  // Of the last request: nearly every input has some valid one.
   for (int i = 0; i < kMaxFrameCount && !input.IsEmpty(); ++i) {
-    is_accepted |= kRequestTypes[input.ReadIndex(kRequestTypes.size())].send(farm, input);
+    is_accepted = kRequestTypes[input.ReadIndex(kRequestTypes.size())].send(farm, input);
   }
   farm.GetSimulator().RunFor(300ms);
   return is_accepted;

@@ -24,7 +24,7 @@ auto RunWithoutRule(std::string_view rule, Function function) {
   return function();
 }
 
-void Write(LockCluster& cluster, NodeId node, BlockNumber name) {
+void WriteUnderLock(LockCluster& cluster, NodeId node, BlockNumber name) {
   EXPECT_TRUE(cluster.Run(node, cluster.GetOwner(node).LockAndWrite(name, "contents")));
 }
 
@@ -57,16 +57,16 @@ Violations DelayGrantOfOldMaster() {
   LockCluster cluster;
   Simulator& simulator = cluster.GetSimulator();
   simulator.GetNetwork().GetOptions().reset_after_partition_probability = 0;
-  Write(cluster, 2, kOtherName);
+  WriteUnderLock(cluster, 2, kOtherName);
   simulator.PartitionOneWay(simulator.GetMachine(0), simulator.GetMachine(2));
   cluster.Spawn(2, cluster.GetOwner(2).LockAndWrite(kName, "first"));
   simulator.RunFor(50ms);
   cluster.SetMaster(0, 1);
   simulator.RunFor(100ms);
-  Write(cluster, 3, kName);
+  WriteUnderLock(cluster, 3, kName);
   simulator.GetNetwork().Heal();
   simulator.RunFor(500ms);
-  Write(cluster, 2, kName);
+  WriteUnderLock(cluster, 2, kName);
   return cluster.GetViolations();
 }
 
@@ -79,8 +79,8 @@ TEST(LockFaultTest, DropsGrantOfPreviousMastership) {
 // kName is held by node 3. The latest state of kOtherName is staged at node 0 and in node 3's log.
 Violations KillSuccessorDuringReports() {
   LockCluster cluster({.node_count = 5, .group_count = 1});
-  Write(cluster, 3, kName);
-  Write(cluster, 3, kOtherName);
+  WriteUnderLock(cluster, 3, kName);
+  WriteUnderLock(cluster, 3, kOtherName);
   cluster.GetOwner(3).GetClient().Release(kOtherName, kModeX);
   cluster.GetSimulator().RunFor(100ms);
   cluster.GetOwner(3).extra_delay = 1s;
@@ -90,8 +90,8 @@ Violations KillSuccessorDuringReports() {
     cluster.RecoverNode(master);
     cluster.GetSimulator().RunFor(200ms);
   }
-  Write(cluster, 4, kName);
-  Write(cluster, 4, kOtherName);
+  WriteUnderLock(cluster, 4, kName);
+  WriteUnderLock(cluster, 4, kOtherName);
   return cluster.GetViolations();
 }
 
@@ -105,12 +105,12 @@ TEST(LockFaultTest, RebuildsAfterSuccessorDiesDuringReports) {
 
 Violations AcquireLockOfFencedHolder() {
   LockCluster cluster;
-  Write(cluster, 2, kName);
+  WriteUnderLock(cluster, 2, kName);
   CrashNode(cluster, 2);
   cluster.Spawn(3, cluster.GetOwner(3).LockAndWrite(kName, "second"));
   cluster.GetSimulator().RunFor(2s);
   cluster.RecoverNode(2);
-  Write(cluster, 3, kName);
+  WriteUnderLock(cluster, 3, kName);
   return cluster.GetViolations();
 }
 
@@ -139,8 +139,8 @@ TEST(LockFaultTest, ReplayReleasesLocksAndReplacesReportBeforeRecoveryEnds) {
 // Returns whether a new master serves a group while the recovery of node 2 is stalled.
 bool MoveMasterDuringStalledRecovery() {
   LockCluster cluster;
-  Write(cluster, 2, kName);
-  Write(cluster, 2, kOtherName);
+  WriteUnderLock(cluster, 2, kName);
+  WriteUnderLock(cluster, 2, kOtherName);
   cluster.GetOwner(2).GetClient().Release(kOtherName, kModeX);
   cluster.GetSimulator().RunFor(100ms);
   CrashNode(cluster, 2);
@@ -153,7 +153,7 @@ bool MoveMasterDuringStalledRecovery() {
   const bool is_served = cluster.Run(3, owner.LockAndWrite(kOtherName, "second")).has_value();
   EXPECT_FALSE(cluster.Run(3, owner.LockAndWrite(kName, "second")));
   cluster.RecoverNode(2);
-  Write(cluster, 3, kName);
+  WriteUnderLock(cluster, 3, kName);
   cluster.GetSimulator().RunFor(1s);
   EXPECT_EQ(cluster.Run(3, owner.Scan({MakeBlockNumber(0, 1 << 20), 1 << 24})), 0);
   EXPECT_THAT(cluster.GetViolations(), IsEmpty());
@@ -168,7 +168,7 @@ TEST(LockFaultTest, StoredLocksReplaceReportOfUnrecoveredNode) {
 // Returns whether the next master removes the locks that one with higher versions has stored.
 bool MoveMasterAfterStalledRecovery() {
   LockCluster cluster;
-  Write(cluster, 2, kName);
+  WriteUnderLock(cluster, 2, kName);
   CrashNode(cluster, 2);
   cluster.GetSimulator().RunFor(2s);
   for (int i = 0; i < 100; ++i) cluster.GetMembership(0).GetVersionClock().IssueVersion();
@@ -186,9 +186,9 @@ TEST(LockFaultTest, NextMasterDiscardsStoredLocks) {
 
 bool IsSlowHolderReported() {
   LockCluster cluster;
-  Write(cluster, 2, kName);
+  WriteUnderLock(cluster, 2, kName);
   cluster.GetOwner(2).extra_delay = 20s;
-  Write(cluster, 3, kName);
+  WriteUnderLock(cluster, 3, kName);
   return cluster.GetMembership(0).GetReportedPeers().contains(2);
 }
 
@@ -199,7 +199,7 @@ TEST(LockFaultTest, BusyHolderIsNotReported) {
 
 TEST(LockFaultTest, ReportsHolderThatAnswersNothing) {
   LockCluster cluster;
-  Write(cluster, 2, kName);
+  WriteUnderLock(cluster, 2, kName);
   cluster.GetSimulator().GetMachine(2).Pause();
   EXPECT_FALSE(cluster.Run(3, cluster.GetOwner(3).Lock({kName, kModeS}), 15s));
   EXPECT_THAT(cluster.GetMembership(0).GetReportedPeers(), testing::ElementsAre(2));
@@ -208,7 +208,7 @@ TEST(LockFaultTest, ReportsHolderThatAnswersNothing) {
 TEST(LockFaultTest, ServesNothingWithoutLease) {
   LockCluster cluster;
   ModelOwner& owner = cluster.GetOwner(2);
-  Write(cluster, 2, kName);
+  WriteUnderLock(cluster, 2, kName);
   cluster.GetMembership(2).SetLease(false);
   EXPECT_FALSE(owner.GetClient().TryPin(kName, kModeS));
   EXPECT_FALSE(cluster.Run(2, owner.Lock({kName, kModeS})));
@@ -240,8 +240,8 @@ class RandomLockRun {
     network.spike_probability = 0.01;
     network.max_spike_delay = 30ms;
     for (int i = 0; i < 60; ++i) {
-      simulator_.RunFor(Draw(150) * 1ms);
-      InjectFault(Draw(kNodeCount));
+      simulator_.RunFor(GenerateIndex(150) * 1ms);
+      InjectFault(GenerateIndex(kNodeCount));
     }
     return cluster_.GetViolations();
   }
@@ -266,7 +266,7 @@ class RandomLockRun {
   static constexpr NodeId kNodeCount = 5;
   static constexpr GroupId kGroupCount = 3;
 
-  uint32_t Draw(uint32_t limit) { return simulator_.GetRandom()() % limit; }
+  uint32_t GenerateIndex(uint32_t limit) { return simulator_.GetRandom()() % limit; }
   bool IsLive(NodeId node) const { return cluster_.GetMap().nodes.at(node).incarnation != 0; }
 
   void StartWorkers(NodeId node) {
@@ -282,16 +282,18 @@ class RandomLockRun {
 
   void InjectFault(NodeId node) {
     SimulatedMachine& machine = simulator_.GetMachine(node);
-    const uint32_t choice = Draw(20);
+    const uint32_t choice = GenerateIndex(20);
     if (choice == 0 && cluster_.IsRunning(node)) cluster_.KillNode(node);
     if (choice == 1 && IsLive(node)) cluster_.FenceNode(node);
     if (choice == 2) RestartNode(node);
     if (choice == 3 && cluster_.IsRunning(node)) machine.Pause();
-    if (choice == 4) simulator_.PartitionOneWay(machine, simulator_.GetMachine(Draw(kNodeCount)));
+    if (choice == 4)
+      simulator_.PartitionOneWay(machine, simulator_.GetMachine(GenerateIndex(kNodeCount)));
     if (choice == 5 && cluster_.IsRunning(node)) cluster_.GetMembership(node).SetLease(false);
     if (choice == 6) cluster_.RecoverNode(node);
     if (choice == 7 || choice == 8) machine.GetNetwork().ResetConnections();
-    if (choice >= 9 && choice < 13 && IsLive(node)) cluster_.SetMaster(Draw(kGroupCount), node);
+    if (choice >= 9 && choice < 13 && IsLive(node))
+      cluster_.SetMaster(GenerateIndex(kGroupCount), node);
     if (choice >= 13) RepairCluster(/*recovers=*/choice >= 15);
   }
 
@@ -305,7 +307,7 @@ class RandomLockRun {
     }
     for (GroupId group = 0; group < kGroupCount; ++group) {
       if (!cluster_.GetMap().groups[group].GetPrimary()) {
-        cluster_.SetMaster(group, Draw(kNodeCount));
+        cluster_.SetMaster(group, GenerateIndex(kNodeCount));
       }
     }
   }

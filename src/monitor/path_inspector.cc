@@ -160,7 +160,7 @@ Task<Result<std::optional<std::string>>> PathInspector::ResolvePath(std::string 
     const std::string child_path = Path(steps.back().path) / *name;
     Bucket bucket = inode.inline_bucket;
     if (inode.IsStriped()) {
-      const BlockNumber number = GetBucketAddress(inode, GetNamePosition(inode, *name)).number;
+      const BlockNumber number = GetBucketNumber(inode, *name);
       inspection.locks.emplace_back("entry " + EscapeName(child_path), number);
       bucket = CO_TRY(co_await ReadStructure<Bucket>(number, inspection));
       if (bucket.FindEntry(*name) == nullptr && !inspection.is_possibly_outdated) {

@@ -68,7 +68,7 @@ class InjectedDamageTest : public testing::Test {
 
 TEST_F(InjectedDamageTest, FindsAnEntryInTheWrongBucket) {
   const Inode directory = ReadInode("/large");
-  const BlockNumber bucket = GetBucketAddress(directory, GetNamePosition(directory, "7")).number;
+  const BlockNumber bucket = GetBucketNumber(directory, "7");
   WriteBlock(bucket ^ 1, ReadBlock(bucket));
   WriteBlock(bucket, {});
   ExpectFindings({"torn_directory"}, {{"/large/"}});

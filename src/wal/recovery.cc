@@ -62,18 +62,15 @@ class Recovery {
  private:
   // A write that the block layer refuses would crash one recoverer after another.
   Result<> ValidateLog(const StoredLog& log) const {
-    const auto is_valid_range = [this](BlockRange range) {
-      const GroupId group = GetGroupId(range.first);
-      return group < membership_.GetMap().groups.size() && range.count > 0 &&
-             range.count <= MakeBlockNumber(group + 1, 0) - range.first;
+    const auto is_valid_group = [this](GroupId group) {
+      return group < membership_.GetMap().groups.size();
+    };
+    const auto is_valid_range = [&](BlockRange range) {
+      return is_valid_group(GetGroupId(range.first)) && ValidateRange(range);
     };
     const auto is_valid_block = [&](const Block& block) {
-      return is_valid_range(block.range) && block.version != 0 &&
-             (!block.IsPresent() || block.range.count == 1) && block.data.size() <= kMaxBlockSize &&
-             block.HasValidChecksums();
-    };
-    const auto is_valid_group = [&](GroupId group) {
-      return is_valid_range({MakeBlockNumber(group, 0)});
+      return is_valid_group(GetGroupId(block.range.first)) && block.version != 0 &&
+             ValidateBlock(block);
     };
     LogState state = log.checkpoint.state;
     bool is_valid = std::ranges::all_of(log.checkpoint.blocks, is_valid_block) &&

@@ -127,7 +127,7 @@ class WriteAheadLogImpl final : public WriteAheadLog {
   }
 
   Task<> WriteGroupHome(GroupId group) override {
-    return write_back_.WriteHome(GetHomeRange(group), Durability::kImmediate);
+    return write_back_.WriteHome(GetGroupRange(group), Durability::kImmediate);
   }
 
   Task<> Checkpoint() override {

@@ -122,10 +122,10 @@ Task<> WriteBackQueue::WriteBatch(std::vector<Block> batch) {
 }
 
 Task<> WriteBackQueue::WriteStalledGroup(GroupId group) {
-  co_await WriteHome(GetHomeRange(group), Durability::kDeferred);
+  co_await WriteHome(GetGroupRange(group), Durability::kDeferred);
   stalled_groups_.erase(group);
   // Batches skipped the blocks that were added to the group meanwhile.
-  if (blocks_.Intersects(GetHomeRange(group))) {
+  if (blocks_.Intersects(GetGroupRange(group))) {
     has_unsent_blocks_ = true;
     RequestBatch();
   }

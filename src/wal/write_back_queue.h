@@ -55,9 +55,4 @@ class WriteBackQueue {
   Condition batch_condition_;
 };
 
-// Omits the last index, which no log uses, so that the end of the last group does not overflow.
-constexpr BlockRange GetHomeRange(GroupId group) {
-  return {MakeBlockNumber(group, 0), kGroupBlockCount - 1};
-}
-
 }  // namespace wutong

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "wal/block_io.h"
-#include "wal/write_back_queue.h"
 
 namespace wutong {
 namespace {
@@ -112,7 +111,7 @@ std::map<BlockNumber, Buffer> LogCluster::ReadAllBlocks(size_t replica_index) {
     const NodeId node = map.groups[group].write_set.at(replica_index).node;
     const size_t index = cluster_.GetIndex(node);
     const std::vector<Block> blocks =
-        cluster_.RunTask(index, ScanRange(GetBlocks(index), GetHomeRange(group), node)).value();
+        cluster_.RunTask(index, ScanRange(GetBlocks(index), GetGroupRange(group), node)).value();
     for (const Block& block : blocks) {
       if (!IsBlockOfCurrentLog(map, block.range.first)) contents[block.range.first] = block.data;
     }
