@@ -22,8 +22,9 @@ Task<std::shared_ptr<void>> BlockCluster::OpenStore(SimulatedNode& node) {
     index_states_[node.index] = std::make_shared<MemoryIndexState>();
     node.machine.AddDisk(disk_bytes, disk_options);
   }
-  auto opened = co_await OpenBlockStore(node.machine, node.machine.GetDisk(),
-                                        OpenMemoryIndex(index_states_[node.index]), store_options);
+  std::shared_ptr<Index> index = OpenMemoryIndex(index_states_[node.index]);
+  if (wrap_index) index = wrap_index(node.index, std::move(index));
+  auto opened = co_await OpenBlockStore(node.machine, node.machine.GetDisk(), index, store_options);
   if (!opened) AbortWithMessage(node.machine.GetName() + ": " + opened.error().message);
   const std::shared_ptr<BlockStore> store =
       wrap_store ? wrap_store(node.index, *std::move(opened)) : *std::move(opened);

@@ -35,6 +35,8 @@ class BlockCluster : public SimulatedCluster {
   BlockServerOptions server_options;
   // May wrap the store of node `index`, before its block server uses it.
   std::function<std::unique_ptr<BlockStore>(size_t index, std::unique_ptr<BlockStore>)> wrap_store;
+  // Likewise for its index, before its store uses it.
+  std::function<std::shared_ptr<Index>(size_t index, std::shared_ptr<Index>)> wrap_index;
   // Runs after each join. The result is destroyed before the block client and server.
   std::function<std::shared_ptr<void>(BlockNode&)> start_upper_layers;
 

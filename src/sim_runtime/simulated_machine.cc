@@ -33,9 +33,21 @@ void SimulatedMachine::Offload(std::move_only_function<void()> work,
                          completion = std::move(completion)]() mutable {
                           if (process_id != process_id_) return;
                           work();
-                          completions_.push_back(std::move(completion));
-                          OnWorkAdded();
+                          QueueCompletion(process_id, std::move(completion));
                         });
+}
+
+void SimulatedMachine::QueueCompletion(uint64_t process_id,
+                                       std::move_only_function<void()> completion) {
+  if (completion_delay_ > 0ns) {
+    events_.ScheduleAfter(std::exchange(completion_delay_, 0ns),
+                          [this, process_id, completion = std::move(completion)]() mutable {
+                            QueueCompletion(process_id, std::move(completion));
+                          });
+  } else if (process_id == process_id_) {
+    completions_.push_back(std::move(completion));
+    OnWorkAdded();
+  }
 }
 
 SimulatedDisk& SimulatedMachine::AddDisk(uint64_t size, SimulatedDiskOptions options) {

@@ -31,6 +31,9 @@ class SimulatedMachine final : public EventLoop {
   void Offload(std::move_only_function<void()> work,
                std::move_only_function<void()> completion) override;
 
+  // For the `work` of Offload: simulates that it blocks, by delaying its completion.
+  void DelayCompletion(Duration delay) { completion_delay_ += delay; }
+
   const std::string& GetName() const { return name_; }
   Address GetAddress(uint16_t port = 7000) const { return FormatAddress({name_, port}); }
   SimulatedHost& GetNetwork() { return host_; }
@@ -68,6 +71,7 @@ class SimulatedMachine final : public EventLoop {
  private:
   void OnWorkAdded() override;
   void RunTurn();
+  void QueueCompletion(uint64_t process_id, std::move_only_function<void()> completion);
   void EndProcess(bool is_power_loss);
   TimePoint ConvertToLocalTime(Duration true_time) const;
   Duration ConvertToTrueTime(TimePoint local_time) const;
@@ -88,6 +92,7 @@ class SimulatedMachine final : public EventLoop {
   // added, so no event needs to be cancelled.
   std::vector<Duration> turn_times_;
   uint64_t process_id_ = 0;
+  Duration completion_delay_{};
   std::vector<std::move_only_function<void()>> completions_;
   std::vector<std::shared_ptr<void>> objects_;
   IntrusiveList<ProcessScope> scopes_;

@@ -126,7 +126,8 @@ class BlockStore {
   // Durably raises the write counter to at least `minimum`. Costs an index flush.
   virtual Task<Result<>> RaiseWriteCounter(uint64_t minimum) = 0;
   virtual StoreUsage GetUsage() const = 0;
-  // False after an I/O error, or while a disk request is outstanding for too long.
+  // False after an I/O error, or while a request to the disk or the index is outstanding for too
+  // long.
   virtual bool IsMakingProgress() const = 0;
 };
 

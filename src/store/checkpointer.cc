@@ -19,8 +19,6 @@ constexpr int kMaxExpiryStepCount = 64;
 // Likewise for the rows under range tombstones, both those of a generation and the deferred ones.
 constexpr int kMaxSweepStepCount = 16;
 constexpr Duration kBacklogGenerationDuration = 100ms;
-// Longer than for the disk, because a transaction may wait for a compaction.
-constexpr Duration kIndexStallTimeout = 30s;
 
 }  // namespace
 
@@ -34,7 +32,7 @@ Task<Result<>> LoadRegions(StoreState& state, std::vector<uint32_t> regions) {
     }
     return bitmaps;
   };
-  const auto bitmaps = CO_TRY(co_await RunBlocking(std::move(read_bitmaps)));
+  const auto bitmaps = CO_TRY(co_await state.index_monitor.RunCall(std::move(read_bitmaps)));
   for (size_t i = 0; i < regions.size(); ++i) state.allocator.AddRegion(regions[i], bitmaps[i]);
   co_return {};
 }
@@ -58,10 +56,6 @@ uint64_t Checkpointer::GetFillLevel() const {
 
 bool Checkpointer::IsUnderPressure() const { return GetFillLevel() >= kCheckpointLevel; }
 
-bool Checkpointer::IsMakingProgress() const {
-  return !steps_.HasOperationOlderThan(state_.loop.GetTime() - kIndexStallTimeout);
-}
-
 void Checkpointer::NoteChange() {
   if (is_idle_ || GetFillLevel() >= awaited_level_) changed_.NotifyAll();
 }
@@ -72,7 +66,7 @@ Task<Result<>> Checkpointer::WaitForCheckpoint(uint64_t number) {
   co_return state_.disk.GetStatus();
 }
 
-Task<Result<>> Checkpointer::WaitForRoom() { return WaitForCheckpoint(completed_number_ + 1); }
+Task<Result<>> Checkpointer::WaitForCapacity() { return WaitForCheckpoint(completed_number_ + 1); }
 
 Task<Result<>> Checkpointer::CheckpointAll(IndexStep step) {
   is_requested_ = true;
@@ -240,9 +234,8 @@ Task<Result<>> Checkpointer::MergeGeneration(std::shared_ptr<const Generation> g
 Task<Result<>> Checkpointer::RunSteps(IndexStep step) {
   const auto shared_step = std::make_shared<IndexStep>(std::move(step));
   for (bool has_more = true; has_more;) {
-    const OperationTracker::Operation running(steps_, state_.loop.GetTime());
     auto run_step = [writer = writer_, shared_step] { return (*shared_step)(*writer); };
-    has_more = CO_TRY(co_await RunBlocking(std::move(run_step)));
+    has_more = CO_TRY(co_await state_.index_monitor.RunCall(std::move(run_step)));
     state_.inline_bytes = writer_->GetInlineBytes();
     IndexEffects effects = writer_->TakeEffects();
     for (const Extents& extents : effects.freed_extents) state_.allocator.DeferRelease(extents);

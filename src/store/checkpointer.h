@@ -28,7 +28,7 @@ class Checkpointer {
   // Call after each change to the memtable.
   void NoteChange();
   // Returns after the next checkpoint. For a writer that found the journal or memtable full.
-  Task<Result<>> WaitForRoom();
+  Task<Result<>> WaitForCapacity();
   // Checkpoints every record appended so far, with `step` as part of it.
   Task<Result<>> CheckpointAll(IndexStep step = nullptr);
   // Like CheckpointAll, and then `page_count` pages can be allocated if that many are free.
@@ -37,7 +37,6 @@ class Checkpointer {
   bool IsClean() const { return journal_.GetUsedBytes() == 0 && !is_running_; }
   // Whether a checkpoint is due or running because the journal or the memtable is filling up.
   bool IsUnderPressure() const;
-  bool IsMakingProgress() const;
 
  private:
   // In percent of the most used of the journal, the memtable and the unreclaimed data space.
@@ -70,7 +69,6 @@ class Checkpointer {
   IndexedGroups changed_groups_;
   RegionUsage changed_usage_;
 
-  OperationTracker steps_;
   Condition changed_;
   Condition finished_;
   TaskScope scope_;

@@ -44,6 +44,10 @@ class Index {
   // Atomic. A crash keeps a prefix of the calls made since the last Sync.
   virtual Result<> Apply(const IndexChanges& changes) = 0;
   virtual Result<> Sync() = 0;
+
+  // Returns when the device under the index has answered one small read, even with an error. Waits
+  // for no cache, lock or compaction of the index.
+  virtual void ProbeDevice() = 0;
 };
 
 // Opens or creates the RocksDB database in `directory`, whose parent must exist. Blocks.

@@ -29,7 +29,7 @@ Journal::Journal(EventLoop& loop, StoreDisk& disk, JournalPosition tail, Journal
 
 uint64_t Journal::GetUsedBytes() const { return head_.offset - tail_offset_ + open_.size; }
 
-bool Journal::HasRoom(size_t record_size) const {
+bool Journal::HasCapacity(size_t record_size) const {
   // Append may seal one batch and open another, and recovery erases the page after the last batch.
   return GetUsedBytes() + record_size + 3 * kBatchOverhead <= GetCapacity();
 }

@@ -21,13 +21,13 @@ class Journal {
   uint64_t GetCapacity() const { return disk_.GetSuperblock().journal_bytes; }
   uint64_t GetMaxRecordSize() const { return GetCapacity() / 4; }
   uint64_t GetUsedBytes() const;
-  bool HasRoom(size_t record_size) const;
+  bool HasCapacity(size_t record_size) const;
 
   // Whether recent batches were fast and the open one is small: the disk has bandwidth to spare.
   bool IsLightlyLoaded() const;
 
   // Adds `record`, of at most `record_size` encoded bytes, to the open batch, and returns that
-  // batch's sequence number. `data_writes` are issued with the batch. Requires HasRoom.
+  // batch's sequence number. `data_writes` are issued with the batch. Requires HasCapacity.
   uint64_t Append(const JournalRecord& record, size_t record_size,
                   std::vector<DiskWrite> data_writes);
   // Closes the open batch, and returns the position that separates earlier and later records.

@@ -50,7 +50,7 @@ class LocalStore final : public BlockStore {
   Task<Result<>> RaiseWriteCounter(uint64_t minimum) override;
   StoreUsage GetUsage() const override { return writer_.GetUsage(); }
   bool IsMakingProgress() const override {
-    return state_->disk.IsMakingProgress() && checkpointer_.IsMakingProgress();
+    return state_->disk.IsMakingProgress() && state_->index_monitor.IsMakingProgress();
   }
 
  private:

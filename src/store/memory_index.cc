@@ -62,6 +62,8 @@ class MemoryIndex final : public Index {
     return {};
   }
 
+  void ProbeDevice() override {}
+
  private:
   // Like RocksDB, this index sometimes misses its cache and sometimes flushes unasked.
   static constexpr uint64_t kCacheMissInterval = 16;

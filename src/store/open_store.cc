@@ -125,7 +125,8 @@ std::unique_ptr<StoreState> MakeState(EventLoop& loop, Disk& disk, std::shared_p
                                       size_t memory_budget_bytes) {
   const size_t bitmap_bytes = memory_budget_bytes / 16;
   return std::unique_ptr<StoreState>(new StoreState{
-      loop, std::move(index), StoreDisk(loop, disk, superblock), Memtable(index_state.groups),
+      loop, index, IndexMonitor(loop, index), StoreDisk(loop, disk, superblock),
+      Memtable(index_state.groups),
       SpaceAllocator(superblock.data_page_count, bitmap_bytes, index_state.region_usage),
       memory_budget_bytes - bitmap_bytes});
 }

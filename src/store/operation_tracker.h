@@ -37,6 +37,7 @@ class OperationTracker {
     }
   }
 
+  bool IsEmpty() const { return operations_.empty(); }
   bool HasOperationOlderThan(TimePoint time) const {
     return !operations_.empty() && operations_.front().start_time_ < time;
   }

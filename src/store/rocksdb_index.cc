@@ -1,9 +1,11 @@
+#include <fcntl.h>
 #include <rocksdb/cache.h>
 #include <rocksdb/db.h>
 #include <rocksdb/filter_policy.h>
 #include <rocksdb/listener.h>
 #include <rocksdb/table.h>
 #include <rocksdb/utilities/table_properties_collectors.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <array>
@@ -108,6 +110,16 @@ class RocksDbIndex final : public Index {
   }
 
   Result<> Sync() override { return Check(database_->Flush({})); }
+
+  void ProbeDevice() override {
+    // Not a write, which could wait for the journal of a file system that is merely busy.
+    const int file = open((database_->GetName() + "/CURRENT").c_str(),
+                          O_RDONLY | O_DIRECT | O_NOATIME | O_CLOEXEC);
+    if (file < 0) return;
+    Buffer page = Buffer::AllocateAligned(Buffer::kPageSize);
+    std::ignore = read(file, page.GetMutableData(), page.size());
+    close(file);
+  }
 
  private:
   static constexpr uint64_t kMaxSkippedKeyCount = 50'000;

@@ -8,9 +8,6 @@
 namespace wutong::store {
 namespace {
 
-constexpr Duration kStallTimeout = 5s;
-// Applies while no request completes. With a lease added, it bounds the stall of other nodes.
-constexpr Duration kHangTimeout = 1250ms;
 constexpr size_t kMaxSegmentCount = 64;
 
 // Returns `data` in whole aligned pages, padded with zeros.

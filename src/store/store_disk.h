@@ -10,6 +10,11 @@
 
 namespace wutong::store {
 
+// A device makes no progress while a request is older than this.
+inline constexpr Duration kStallTimeout = 5s;
+// Applies while no request completes. With a lease added, it bounds the stall of other nodes.
+inline constexpr Duration kHangTimeout = 1250ms;
+
 // Page-aligned buffers for consecutive bytes of the disk.
 struct DiskWrite {
   uint64_t offset = 0;

@@ -52,7 +52,8 @@ Task<Result<Block>> StoreReader::Read(BlockSlice slice) {
   if (!value) {
     ++cache_miss_count_;
     auto get = [index = state_.index, key] { return index->Get(key); };
-    value = CO_TRY(state_.disk.RecordFailure(co_await RunBlocking(std::move(get))));
+    value =
+        CO_TRY(state_.disk.RecordFailure(co_await state_.index_monitor.RunCall(std::move(get))));
   }
   MergeIndexed(found,
                CO_TRY(DecodeEntry(std::move(*value), state_.disk.GetSuperblock().data_page_count)));
@@ -87,7 +88,8 @@ Task<Result<StoreReader::Listing>> StoreReader::ListRange(BlockRange range, size
   auto scan = [index = state_.index, first = range.first, last = listing.last, max_count] {
     return index->Scan(MakeBlockKey(first), MakeBlockKey(last), max_count);
   };
-  IndexPage page = CO_TRY(state_.disk.RecordFailure(co_await RunBlocking(std::move(scan))));
+  IndexPage page =
+      CO_TRY(state_.disk.RecordFailure(co_await state_.index_monitor.RunCall(std::move(scan))));
   if (page.resume_key) listing.last = page.resume_key->low - 1;
   for (size_t count = 0; auto& [key, value] : page.rows) {
     if (++count % kRowsPerStep == 0) co_await YieldToOtherTasks();
@@ -180,7 +182,8 @@ Task<Result<std::vector<RangeDigest>>> StoreReader::ListDigests(BlockRange paren
     auto scan = [index = state_.index, first_key = *next, last_key] {
       return index->Scan(first_key, last_key, kMaxPageRowCount);
     };
-    IndexPage page = CO_TRY(state_.disk.RecordFailure(co_await RunBlocking(std::move(scan))));
+    IndexPage page =
+        CO_TRY(state_.disk.RecordFailure(co_await state_.index_monitor.RunCall(std::move(scan))));
     for (auto& [key, value] : page.rows) digests[key] = CO_TRY(Decode<uint64_t>(std::move(value)));
     next = page.resume_key;
   }

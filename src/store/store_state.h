@@ -4,6 +4,7 @@
 
 #include "runtime/event_loop.h"
 #include "store/index.h"
+#include "store/index_monitor.h"
 #include "store/memtable.h"
 #include "store/operation_tracker.h"
 #include "store/space_allocator.h"
@@ -15,6 +16,7 @@ namespace wutong::store {
 struct StoreState {
   EventLoop& loop;
   std::shared_ptr<Index> index;
+  IndexMonitor index_monitor;
   StoreDisk disk;
   Memtable memtable;
   SpaceAllocator allocator;

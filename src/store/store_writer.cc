@@ -98,8 +98,8 @@ Result<StoreWriter::PreparedWrite> StoreWriter::Prepare(std::vector<Block> block
   return write;
 }
 
-bool StoreWriter::HasRoom(size_t record_size) const {
-  return journal_.HasRoom(record_size) &&
+bool StoreWriter::HasCapacity(size_t record_size) const {
+  return journal_.HasCapacity(record_size) &&
          state_.memtable.Sum(&Generation::memory_bytes) < state_.max_memtable_bytes;
 }
 
@@ -132,9 +132,9 @@ Task<Result<>> StoreWriter::Admit(PreparedWrite& write, bool is_file_data) {
   const uint64_t max_page_count =
       is_file_data ? max_file_page_count_ : state_.disk.GetSuperblock().data_page_count;
   for (bool has_reclaimed = false;;) {
-    if (!HasRoom(write.record_size)) {
+    if (!HasCapacity(write.record_size)) {
       ++state_.loop.GetMetrics().GetValue("store_write_stalls_total");
-      CO_TRY(co_await checkpointer_.WaitForRoom());
+      CO_TRY(co_await checkpointer_.WaitForCapacity());
     } else if (page_count == 0 || GetUsedPageCount() + page_count <= max_page_count) {
       if (AllocateExtents(write)) co_return {};
       CO_TRY(co_await checkpointer_.RefillAllocator(write.direct_page_count));
@@ -185,7 +185,7 @@ Task<Result<uint64_t>> StoreWriter::WriteDataAndAppend(PreparedWrite write) {
   auto write_data = write.pacer ? WritePacedData(TakeDataWrites(write), *write.pacer)
                                 : state_.disk.Write(TakeDataWrites(write), /*is_durable=*/false);
   CO_TRY(co_await write_data);
-  while (!HasRoom(write.record_size)) CO_TRY(co_await checkpointer_.WaitForRoom());
+  while (!HasCapacity(write.record_size)) CO_TRY(co_await checkpointer_.WaitForCapacity());
   co_return Append(std::move(write), {});
 }
 
@@ -248,7 +248,7 @@ Task<Result<>> StoreWriter::WriteFloors(std::vector<std::pair<GroupId, Version>>
     co_return MakeError(ErrorCode::kInvalidArgument, "{} floors exceed one journal record",
                         floors.size());
   }
-  while (!HasRoom(record_size)) CO_TRY(co_await checkpointer_.WaitForRoom());
+  while (!HasCapacity(record_size)) CO_TRY(co_await checkpointer_.WaitForCapacity());
   const uint64_t sequence =
       Append({.record = {.floors = std::move(floors)}, .record_size = record_size}, {});
   co_return co_await journal_.WaitUntilDurable(sequence, kDeferredDelay);

@@ -50,11 +50,11 @@ class StoreWriter {
 
   size_t SelectMinDirectSize(bool is_file_data) const;
   Result<PreparedWrite> Prepare(std::vector<Block> blocks, const StoreWriteOptions& options) const;
-  bool HasRoom(size_t record_size) const;
+  bool HasCapacity(size_t record_size) const;
   uint64_t GetUsedPageCount() const;
   // Sets the extents of all direct blocks, or of none.
   bool AllocateExtents(PreparedWrite& write);
-  // Waits for journal room and allocates the extents. The caller must not suspend before using
+  // Waits for journal capacity and allocates the extents. The caller must not suspend before using
   // them.
   Task<Result<>> Admit(PreparedWrite& write, bool is_file_data);
   std::vector<DiskWrite> TakeDataWrites(PreparedWrite& write) const;
