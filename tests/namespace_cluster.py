@@ -56,14 +56,15 @@ class NamespaceCluster(LocalCluster):
         for namespace in [self._switch, *self._namespaces]:
             namespace.close()
 
-    def drop_packets(self, sources, destinations):
-        """Silently drops what each node in `sources` sends to another in `destinations`."""
+    def drop_packets(self, sources, destinations, min_size=0):
+        """Silently drops what each node in `sources` sends to another in `destinations`, in
+        packets of at least `min_size` bytes."""
         for index in destinations:
             hosts = ", ".join(get_host(source) for source in sources if source != index)
             self._namespaces[index].run_command("nft", "-f", "-", input=f"""
                 add table ip faults
                 add chain ip faults input {{ type filter hook input priority 0; }}
-                add rule ip faults input ip saddr {{ {hosts} }} drop""")
+                add rule ip faults input ip saddr {{ {hosts} }} meta length >= {min_size} drop""")
 
     def partition_nodes(self, first_side, second_side):
         self.drop_packets(first_side, second_side)

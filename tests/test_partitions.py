@@ -143,6 +143,20 @@ def test_one_way_partition_evicts_only_faulty_node(namespace_cluster, direction)
     assert load.check_results()
 
 
+def test_path_that_drops_large_packets_evicts_one_end(namespace_cluster):
+    cluster = namespace_cluster
+    load = RecordedLoad(cluster, clients_per_node=1)
+    with load.run_clients(), load.record_fault("wrong_mtu", [3, 4]):
+        cluster.drop_packets([3], [4], min_size=1400)
+        wait_until(lambda: list_members(cluster, 0) in ({0, 1, 2, 3}, {0, 1, 2, 4}))
+        members = list_members(cluster, 0)
+        verify_files(cluster.mounts[1], publish_files(cluster.mounts[max(members)], "during"))
+        assert list_members(cluster, 0) == members
+        cluster.heal_network()
+    assert [cluster.get_metrics(index)["node_incarnations_total"] for index in members] == [1] * 4
+    assert load.check_results()
+
+
 def test_first_controller_rejoins_after_losing_its_data_directory(namespace_cluster):
     cluster = namespace_cluster
     files = publish_files(cluster.mounts[0], "frame")

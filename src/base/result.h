@@ -29,7 +29,7 @@ enum class ErrorCode : uint8_t {
 struct Error {
   ErrorCode code = ErrorCode::kIo;
   std::string message;
-  int32_t posix_errno = 0;
+  int32_t posix_errno = 0;  // With another code than kPosix, it only details the cause.
 };
 
 template <typename T = void>

@@ -26,7 +26,7 @@ class ActiveController {
                    ControllerOptions options);
 
   // Returns false when the term is lost. Returns true to resign: when `is_stopping` is set, or when
-  // most nodes have fallen silent after `earliest_resignation_time`.
+  // most nodes have stopped sending heartbeats after `earliest_resignation_time`.
   Task<bool> Run(TimePoint earliest_resignation_time, const bool& is_stopping);
 
  private:

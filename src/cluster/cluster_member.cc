@@ -19,7 +19,7 @@ constexpr uint8_t kNearlyFullUtilization = kMaxEncodedUtilization * 3 / 4;
 constexpr Duration kRecentUtilizationLifetime = 3s;
 
 // Whether the consensus store runs on one node, as it does until a third controller has joined.
-bool HasLoneConsensusMember(const ClusterMap& map) {
+bool HasSingleConsensusMember(const ClusterMap& map) {
   const auto controller_count = std::ranges::count_if(
       map.nodes, [](const auto& entry) { return entry.second.is_controller; });
   return controller_count == 1 || controller_count == 2;
@@ -93,7 +93,7 @@ Task<> ClusterMember::Leave(bool waits_for_replicas) {
       break;
     }
   }
-  GiveUpLease();
+  ReleaseLease();
   // If the request fails, the incarnation is fenced when its lease expires.
   if (!fenced_.IsSet()) std::ignore = co_await link_->Call(MakeHeader(0), LeaveRequest{});
   SetFenced();
@@ -183,7 +183,7 @@ Task<> ClusterMember::FollowMap() {
 // for the save: it would otherwise make every node's lease depend on its system disk.
 Task<Result<>> ClusterMember::PersistChanges(const WatchMapResponse& changes) {
   if (options_.map_storage == nullptr ||
-      (!options_.is_controller && !HasLoneConsensusMember(map_)) ||
+      (!options_.is_controller && !HasSingleConsensusMember(map_)) ||
       !IsRuleEnabled("map_persisted_before_use")) {
     co_return {};
   }
@@ -308,11 +308,11 @@ Task<> ClusterMember::SendHeartbeat(size_t controller_index, HeartbeatRequest re
     utilization_ = response->utilization;
     utilization_checksum_ = ComputeCrc32c(utilization_.GetView());
   }
-  if (response->lease_duration > 0s && !has_given_up_lease_) {
+  if (response->lease_duration > 0s && !has_released_lease_) {
     lease_deadline_ = std::max(lease_deadline_, send_time + response->lease_duration);
     ++renewal_count_;
   } else if (renewal_count_ > 0) {
-    ++renewal_count_;  // Otherwise the loss of a few renewals would end them for good.
+    ++renewal_count_;  // Otherwise the loss of a few renewals would end them permanently.
   }
   changed_.NotifyAll();
 }
@@ -322,18 +322,20 @@ void ClusterMember::ProbeStalledPeers() {
     PeerActivity& activity = peers_[node].activity;
     const bool has_response = std::exchange(activity.has_response, false);
     const bool has_failure = std::exchange(activity.has_failure, false);
+    const bool has_lost_connection = std::exchange(activity.has_lost_connection, false);
     if (peers_[node].record == nullptr) continue;
+    if (has_lost_connection) peer_monitor_.CheckPath(node);
     peer_monitor_.UpdatePeer(node, has_response, has_failure || activity.pending_call_count > 0);
   }
 }
 
-void ClusterMember::GiveUpLease() {
-  has_given_up_lease_ = true;
+void ClusterMember::ReleaseLease() {
+  has_released_lease_ = true;
   lease_deadline_ = std::min(lease_deadline_, loop_.GetTime());
 }
 
 void ClusterMember::SetFenced() {
-  GiveUpLease();
+  ReleaseLease();
   fenced_.Set();
   changed_.NotifyAll();
 }

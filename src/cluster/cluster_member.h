@@ -67,7 +67,7 @@ class ClusterMember final : public Membership {
   Task<> SendHeartbeats();
   Task<> SendHeartbeat(size_t controller_index, HeartbeatRequest request);
   void ProbeStalledPeers();
-  void GiveUpLease();
+  void ReleaseLease();
   void SetFenced();
 
   EventLoop& loop_;
@@ -96,7 +96,7 @@ class ClusterMember final : public Membership {
   ResyncProgress resync_progress_;
 
   TimePoint lease_deadline_;
-  bool has_given_up_lease_ = false;
+  bool has_released_lease_ = false;
   uint64_t renewal_count_ = 0;
   Version lower_bound_ = 0;
   TimePoint search_time_;  // From then on, heartbeats go to every controller.

@@ -25,12 +25,12 @@ class Controller {
   // If this controller is active, releases its term, and competes again after 2 s. Returns within
   // about a second.
   virtual Task<> HandOver() = 0;
-  // Stops for good. If this controller is active, a standby takes over without waiting for a
+  // Stops permanently. If this controller is active, a standby takes over without waiting for a
   // timeout. Returns within about a second. Call it after Membership::Leave.
   virtual Task<> Resign() = 0;
 };
 
-// `rpc` and `store` must outlive the result. The active controller commits about four small
+// `rpc` and `store` must outlive the result. The active controller commits at least five small
 // transactions a second, so `store` must compact its history.
 std::unique_ptr<Controller> StartController(EventLoop& loop, RpcEndpoint& rpc,
                                             ConsensusStore& store, ControllerOptions options);

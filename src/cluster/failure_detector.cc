@@ -176,6 +176,13 @@ void FailureDetector::EvictReportedNodes(TimePoint now) {
   }
 }
 
+size_t FailureDetector::CountEvictedCounterparts(NodeId node) const {
+  return std::ranges::count_if(evictions_, [node](const auto& entry) {
+    const std::vector<NodeId>& peers = entry.second.unreached_peers;
+    return peers.size() == 1 && peers.front() == node;
+  });
+}
+
 bool FailureDetector::EvictMostReportedNode(const std::vector<Report>& reports,
                                             Duration eviction_age, TimePoint now) {
   std::map<Incarnation, std::set<Incarnation>> neighbors;
@@ -190,8 +197,9 @@ bool FailureDetector::EvictMostReportedNode(const std::vector<Report>& reports,
   }
   if (suspects.empty()) return false;
   const Incarnation evicted = std::ranges::max(suspects, {}, [&](Incarnation suspect) {
-    return std::tuple(neighbors[suspect].size(), reported.contains(suspect),
-                      !members_.at(suspect).is_controller);
+    return std::tuple(neighbors[suspect].size(),
+                      CountEvictedCounterparts(members_.at(suspect).node),
+                      reported.contains(suspect), !members_.at(suspect).is_controller);
   });
 
   Member& member = members_.at(evicted);

@@ -17,7 +17,7 @@ class FailureDetector {
                       TimePoint renewal_bound);
   void RemoveIncarnation(Incarnation incarnation) { members_.erase(incarnation); }
 
-  // Records that the incarnation's node was heard without a heartbeat.
+  // Records that the incarnation's node sent a request other than a heartbeat.
   void RecordContact(Incarnation incarnation, TimePoint now);
   // Returns the duration of the renewed lease, or 0.
   Duration RecordHeartbeat(Incarnation incarnation, const HeartbeatRequest& request, TimePoint now);
@@ -40,8 +40,8 @@ class FailureDetector {
   std::vector<Incarnation> ListExpired(TimePoint now) const;
 
   bool IsResponsive(Incarnation incarnation, TimePoint now) const;
-  // Whether most nodes have fallen silent in this term, which suggests that the controller is the
-  // one that is cut off.
+  // Whether most nodes have stopped sending heartbeats in this term, which suggests that the
+  // controller is the one that is cut off.
   bool HasLostMajority(TimePoint now) const;
   // A node waits longer after each repeated eviction, because its fault probably persists.
   bool MayJoin(NodeId node, TimePoint now) const;
@@ -86,6 +86,9 @@ class FailureDetector {
   bool IsSteady(Incarnation incarnation, TimePoint now) const;
   std::vector<Report> ListReports(TimePoint now) const;
   static size_t CountDisjointReports(const std::vector<Report>& reports);
+  // The nodes that have not rejoined since they were evicted for their link to `node` only. A
+  // faulty node that calls one peer at a time would otherwise have each of them evicted in turn.
+  size_t CountEvictedCounterparts(NodeId node) const;
   // Returns whether a report had reached `eviction_age`.
   bool EvictMostReportedNode(const std::vector<Report>& reports, Duration eviction_age,
                              TimePoint now);

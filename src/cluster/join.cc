@@ -34,7 +34,7 @@ Result<> CheckOptions(const JoinOptions& options) {
 }
 
 Task<> ProbeUntilAnswered(RpcEndpoint& rpc, Address peer) {
-  while (!co_await ProbePeer(rpc, peer)) co_await Sleep(kHeartbeatInterval);
+  while (!co_await ProbePath(rpc, peer)) co_await Sleep(kHeartbeatInterval);
 }
 
 // Returns whether all `peers` answer within a few seconds.

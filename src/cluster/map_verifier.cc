@@ -5,7 +5,7 @@
 namespace wutong {
 namespace {
 
-// How long the controller waits for nodes, which may be gone for good.
+// How long the controller waits for nodes, which may be gone permanently.
 constexpr Duration kNodeTimeout = 30s;
 // Nodes persist each epoch within seconds and the tick within an hour; this many ticks are 12 days.
 constexpr uint64_t kCounterJump = uint64_t{1} << 20;
@@ -23,39 +23,39 @@ Result<> MapVerifier::RecordJoin(const JoinRequest& request, TimePoint now) {
     if (map->epoch > newest.epoch || newest.groups.empty()) {
       if (!newer_map_) {
         lease_expiry_time_ = now + AddDriftMargin(kLeaseDuration);
-        first_heard_time_ = now;
+        first_request_time_ = now;
       }
       newer_map_ = map;
       is_verified_ = false;
     }
   }
-  // An empty store admits a node that has no map, before a node that has one is heard.
-  if (!is_verified_ || stored_.groups.empty()) heard_names_.insert(request.identity.name);
-  if (!is_verified_) first_heard_time_ = first_heard_time_.value_or(now);
+  // An empty store admits a node that has no map, before a node that has one asks to join.
+  if (!is_verified_ || stored_.groups.empty()) requesting_names_.insert(request.identity.name);
+  if (!is_verified_) first_request_time_ = first_request_time_.value_or(now);
   return {};
 }
 
-bool MapVerifier::HasHeardEnoughNodes() const {
+bool MapVerifier::HasEnoughJoinRequests() const {
   // Once epochs are known to be lost, any node that was running may be the only one with the last.
   if (newer_map_ && IsRuleEnabled("restore_waits_for_all_nodes") &&
       std::ranges::any_of(newer_map_->nodes, [this](const auto& entry) {
-        return entry.second.incarnation != 0 && !heard_names_.contains(entry.second.name);
+        return entry.second.incarnation != 0 && !requesting_names_.contains(entry.second.name);
       })) {
     return false;
   }
   int margin = 0;
   for (const auto& [id, node] : (newer_map_ ? *newer_map_ : stored_).nodes) {
-    if (node.disk_id != 0) margin += heard_names_.contains(node.name) ? 1 : -1;
+    if (node.disk_id != 0) margin += requesting_names_.contains(node.name) ? 1 : -1;
   }
   return margin > 0;
 }
 
 std::optional<ClusterMap> MapVerifier::Update(TimePoint now) {
-  if (is_verified_ || !first_heard_time_) return std::nullopt;
-  if (now < *first_heard_time_ + kNodeTimeout && !HasHeardEnoughNodes()) return std::nullopt;
+  if (is_verified_ || !first_request_time_) return std::nullopt;
+  if (now < *first_request_time_ + kNodeTimeout && !HasEnoughJoinRequests()) return std::nullopt;
   if (newer_map_ && now < lease_expiry_time_) return std::nullopt;
   is_verified_ = true;
-  heard_names_.clear();
+  requesting_names_.clear();
   std::optional<ClusterMap> map = std::exchange(newer_map_, std::nullopt);
   if (map) {
     map->epoch = std::max(map->epoch, stored_.epoch) + kCounterJump;

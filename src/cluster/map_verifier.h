@@ -21,7 +21,7 @@ class MapVerifier {
   // Records a heartbeat of a live incarnation that has installed no epoch after the stored one.
   void RecordRunningNode() { is_verified_ = !newer_map_; }
 
-  // Returns the map to restore, once, when enough nodes have been heard and every lease has
+  // Returns the map to restore, once, when enough nodes have asked to join and every lease has
   // expired. Its epoch, tick and incarnation counters exceed any that the lost epochs used.
   std::optional<ClusterMap> Update(TimePoint now);
 
@@ -30,12 +30,12 @@ class MapVerifier {
   bool IsRestorePending() const { return newer_map_.has_value(); }
 
  private:
-  bool HasHeardEnoughNodes() const;
+  bool HasEnoughJoinRequests() const;
 
   const ClusterMap& stored_;
   bool is_verified_;
-  std::set<std::string> heard_names_;
-  std::optional<TimePoint> first_heard_time_;
+  std::set<std::string> requesting_names_;
+  std::optional<TimePoint> first_request_time_;
   std::optional<ClusterMap> newer_map_;
   TimePoint lease_expiry_time_;
 };

@@ -60,7 +60,7 @@ class Membership {
   }
   // Set when this incarnation learns that it is fenced.
   virtual Event& GetFencedEvent() = 0;
-  // Gives up the lease and has this incarnation fenced at once; then sets the fenced event. With
+  // Releases the lease and has this incarnation fenced at once; then sets the fenced event. With
   // `waits_for_replicas`, first waits until each group that it serves has another complete replica.
   // Stalls while no controller is active. The kernel must cache nothing under this lease.
   virtual Task<> Leave(bool waits_for_replicas) = 0;
@@ -119,6 +119,7 @@ class Membership {
     uint32_t pending_call_count = 0;
     bool has_response = false;
     bool has_failure = false;
+    bool has_lost_connection = false;
   };
   struct Peer {
     const NodeRecord* record = nullptr;  // Null unless the node is live.
@@ -222,6 +223,9 @@ ResponseTask<Request> Membership::CallPeer(NodeId node, Request request, CallOpt
   auto response = co_await rpc_.Call(address, header, std::move(request), options);
   call.has_response = response || (response.error().code != ErrorCode::kUnavailable &&
                                    response.error().code != ErrorCode::kTimeout);
+  if (!call.has_response && IsConnectionLoss(response.error())) {
+    peers_[node].activity.has_lost_connection = true;
+  }
   co_return response;
 }
 
@@ -233,10 +237,7 @@ ResponseTask<Request> Membership::CallSelf(Request request, Duration timeout) {
   const auto call = std::make_shared<LocalCall<Request>>();
   GetScope().Spawn(CompleteLocalCall<Request>(
       GetHandler<Request>()(MakeHeader(GetIncarnation()), std::move(request)), call));
-  if (!call->response) {
-    co_await call->completed.WaitUntil(timeout == Duration::max() ? TimePoint::max()
-                                                                  : GetLoop().GetTime() + timeout);
-  }
+  if (!call->response) co_await call->completed.WaitUntil(GetLoop().ComputeDeadline(timeout));
   if (!call->response) {
     co_return MakeError(ErrorCode::kTimeout, "local method {} timed out", Request::kMethod);
   }

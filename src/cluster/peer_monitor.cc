@@ -8,18 +8,24 @@ namespace {
 
 constexpr Duration kProbeRetryInterval = 100ms;
 constexpr Duration kReportDuration = kEvictionReportAge + 2 * kHeartbeatInterval;
+// Exceeds a jumbo frame.
+constexpr size_t kLargeProbeSize = 10 * kKiB;
 
-Task<Result<EmptyResponse>> AnswerProbe(CallHeader /*header*/,
-                                        ReachabilityProbeRequest /*request*/) {
-  co_return EmptyResponse{};
+Task<Result<Buffer>> AnswerProbe(CallHeader /*header*/, ReachabilityProbeRequest request) {
+  co_return std::move(request.padding);
+}
+
+Task<bool> SendProbe(RpcEndpoint& rpc, Address address, Channel channel, size_t size = 0) {
+  ReachabilityProbeRequest request{Buffer::CopyFrom(std::string(size, '\0'))};
+  co_return (co_await rpc.Call(address, {}, std::move(request), {channel, kLeaseDuration}))
+      .has_value();
 }
 
 }  // namespace
 
-Task<bool> ProbePeer(RpcEndpoint& rpc, Address address) {
-  co_return (co_await rpc.Call(address, {}, ReachabilityProbeRequest{},
-                               {Channel::kControl, kLeaseDuration}))
-      .has_value();
+// On its own connection, because a packet that is dropped blocks the heartbeats behind it.
+Task<bool> ProbePath(RpcEndpoint& rpc, Address address) {
+  return SendProbe(rpc, std::move(address), Channel::kPathProbe, kLargeProbeSize);
 }
 
 PeerMonitor::PeerMonitor(EventLoop& loop, RpcEndpoint& rpc, const ClusterMap& map)
@@ -41,10 +47,28 @@ void PeerMonitor::UpdatePeer(NodeId node, bool has_response, bool has_unanswered
 }
 
 Task<> PeerMonitor::ProbeUntilAnswered(Incarnation peer, Address address) {
-  while (map_.IsLive(peer) && !co_await ProbePeer(rpc_, address)) {
+  while (map_.IsLive(peer) && !co_await SendProbe(rpc_, address, Channel::kControl)) {
     co_await Sleep(kProbeRetryInterval);
   }
   if (map_.IsLive(peer)) probes_.at(peer).is_answered = true;
+}
+
+void PeerMonitor::CheckPath(NodeId node) {
+  const NodeRecord& record = map_.nodes.at(node);
+  if (path_report_times_.emplace(record.incarnation, TimePoint::max()).second) {
+    scope_.Spawn(ProbePathUntilAnswered(record.incarnation, record.address));
+  }
+}
+
+Task<> PeerMonitor::ProbePathUntilAnswered(Incarnation peer, Address address) {
+  for (; map_.IsLive(peer); co_await Sleep(kHeartbeatInterval)) {
+    // A peer that answers nothing is left to UpdatePeer, and gets no large probes.
+    if (!co_await SendProbe(rpc_, address, Channel::kPathProbe)) continue;
+    TimePoint& report_time = path_report_times_.at(peer);
+    report_time = std::min(report_time, scope_.GetLoop().GetTime() + kLeaseDuration);
+    if (co_await ProbePath(rpc_, address)) break;
+  }
+  path_report_times_.erase(peer);
 }
 
 void PeerMonitor::AddReport(NodeId node) {
@@ -60,6 +84,9 @@ std::vector<Incarnation> PeerMonitor::ListSilentPeers() {
     if (probe.is_peer_silent) peers.push_back(peer);
   }
   for (const auto& [peer, deadline] : report_deadlines_) peers.push_back(peer);
+  for (const auto& [peer, report_time] : path_report_times_) {
+    if (now >= report_time) peers.push_back(peer);
+  }
   return peers;
 }
 

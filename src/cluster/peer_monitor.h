@@ -18,6 +18,9 @@ class PeerMonitor {
   // Ends a heartbeat interval for the live `node`. If nothing came from it in that interval while a
   // call or a probe waited, it is listed as silent, and probed until it answers or is fenced.
   void UpdatePeer(NodeId node, bool has_response, bool has_unanswered_call);
+  // Sends large probes to the live `node` until one is answered. If it answers only small ones, as
+  // on a path with a wrong MTU, it is listed as silent whatever other responses arrive.
+  void CheckPath(NodeId node);
   // Lists the live `node` as silent for long enough to have it evicted.
   void AddReport(NodeId node);
   std::vector<Incarnation> ListSilentPeers();
@@ -29,16 +32,20 @@ class PeerMonitor {
   };
 
   Task<> ProbeUntilAnswered(Incarnation peer, Address address);
+  Task<> ProbePathUntilAnswered(Incarnation peer, Address address);
 
   RpcEndpoint& rpc_;
   const ClusterMap& map_;
   std::map<Incarnation, Probe> probes_;
   std::map<Incarnation, TimePoint> report_deadlines_;
+  // For each running CheckPath, the time from which the peer is listed as silent.
+  std::map<Incarnation, TimePoint> path_report_times_;
   TaskScope scope_;
   std::shared_ptr<void> registration_;
 };
 
-// Returns whether the node at `address` answers one probe.
-Task<bool> ProbePeer(RpcEndpoint& rpc, Address address);
+// Returns whether the node at `address` answers one probe that needs full-size packets in both
+// directions.
+Task<bool> ProbePath(RpcEndpoint& rpc, Address address);
 
 }  // namespace wutong

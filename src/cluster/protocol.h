@@ -115,7 +115,7 @@ struct PrepareLeaveRequest {
   using Response = bool;
 };
 
-// The sender has given up its lease for good.
+// The sender has released its lease permanently.
 struct LeaveRequest {
   static constexpr MethodId kMethod = 6;
   using Response = EmptyResponse;
@@ -152,7 +152,8 @@ struct CollectEmptyReportsRequest {
 // Between nodes.
 struct ReachabilityProbeRequest {
   static constexpr MethodId kMethod = 9;
-  using Response = EmptyResponse;
+  using Response = Buffer;  // `padding`.
+  Buffer padding;
 };
 
 }  // namespace wutong

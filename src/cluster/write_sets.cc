@@ -123,8 +123,8 @@ class WriteSetPlanner {
     }
   }
 
-  // Returns whether the group could be merged, but waits for a latecomer.
-  bool PlanMerge(GroupId id, bool may_skip_latecomers) const {
+  // Returns whether the group could be merged, but waits for an absent member.
+  bool PlanMerge(GroupId id, bool may_skip_absent_members) const {
     GroupRecord& group = map_.groups[id];
     if (map_.IsLost(id) && IsRuleEnabled("merge_covers_past_write_sets")) return false;
     if (map_.IsUnverified(id) &&
@@ -138,7 +138,8 @@ class WriteSetPlanner {
       }
     }
     if (sources.empty()) return false;
-    if (HasLatecomer(group) && !may_skip_latecomers && IsRuleEnabled("merge_waits")) return true;
+    if (HasAwaitedMember(group) && !may_skip_absent_members && IsRuleEnabled("merge_waits"))
+      return true;
     for (const NodeId node : group.assigned_nodes) {
       if (sources.erase(node) > 0) group.merge_nodes.push_back(node);
     }
@@ -165,17 +166,17 @@ class WriteSetPlanner {
     const NodeId usual_target =
         member == group.merge_nodes.end() ? group.merge_nodes.front() : *member;
     if (!group.is_merge_target_full) return usual_target;
-    std::pair<uint64_t, NodeId> emptiest{0, usual_target};
+    std::pair<uint64_t, NodeId> best_target{0, usual_target};
     for (const auto& [replica_count, node] : candidates_) {
       const uint64_t free_bytes = inputs_.get_free_bytes(node);
-      if (node != usual_target && free_bytes > emptiest.first) emptiest = {free_bytes, node};
+      if (node != usual_target && free_bytes > best_target.first) best_target = {free_bytes, node};
     }
-    return emptiest.second;
+    return best_target.second;
   }
 
   // Nodes boot at different speeds, and each one that a merge includes is one more copy to rely on.
-  // A member of an earlier set has had its time once it has been down for kMergeDelay.
-  bool HasLatecomer(const GroupRecord& group) const {
+  // A member of an earlier set is no longer awaited once it has been down for kMergeDelay.
+  bool HasAwaitedMember(const GroupRecord& group) const {
     return std::ranges::any_of(group.past_write_sets, [&](const PastWriteSet& set) {
       return std::ranges::any_of(set.members, [&](const PastMember& member) {
         return !nodes_[member.node].is_live &&

@@ -22,7 +22,7 @@ struct WriteSetInputs {
   std::function<uint64_t(NodeId)> get_free_bytes;
 };
 
-// Since when each group that waits for a latecomer could have been merged without it.
+// Since when each group that waits for an absent member could have been merged without it.
 using MergeTimers = std::map<GroupId, TimePoint>;
 
 // Adds assigned nodes and substitutes, removes surplus replicas, and plans merges. Returns whether

@@ -29,6 +29,11 @@ void RestartAndHeal(SimulatedCluster& cluster, size_t index) {
   CHECK(cluster.WaitUntilHealthy());
 }
 
+bool HasLogGroup(const ClusterMap& map, Incarnation incarnation, GroupId group) {
+  return map.incarnations.contains(incarnation) &&
+         map.incarnations.at(incarnation).log_group == group;
+}
+
 TEST(JoinTest, RefusesNameOfRunningNode) {
   SimulatedCluster cluster({});
   ASSERT_TRUE(cluster.StartAll());
@@ -207,8 +212,7 @@ bool DoesMapSurviveRollback(uint64_t seed, bool is_store_empty) {
   cluster.GetSimulator().RunFor(15s);
   CHECK(cluster.StartAll());
   const ClusterMap& map = cluster.GetLatestMap();
-  return map.incarnations.contains(incarnation) &&
-         map.incarnations.at(incarnation).log_group == 7 &&
+  return HasLogGroup(map, incarnation, 7) &&
          cluster.GetMembership(0).GetVersionClock().IssueVersion() > version &&
          cluster.WaitUntil([&] { return ComputeHealth(map) == ClusterHealth::kDegraded; });
 }
@@ -236,9 +240,9 @@ TEST(ColdStartTest, RestoresMapIfConsensusStoreIsRolledBackUnderRunningNodes) {
   EXPECT_GT(cluster.GetLatestMap().epoch, epoch + 1000);
 }
 
-// The lone controller's machine loses its data, and the other node its power, as soon as an epoch
+// The only controller's machine loses its data, and the other node its power, as soon as an epoch
 // has named a log. Returns whether the restored map names it.
-bool DoesLogSurviveLossOfLoneController(uint64_t seed) {
+bool DoesLogSurviveLossOfOnlyController(uint64_t seed) {
   SimulatedCluster cluster(
       {.seed = seed, .node_count = 2, .controller_count = 1, .completes_replicas = true});
   CHECK(cluster.StartAll());
@@ -249,16 +253,15 @@ bool DoesLogSurviveLossOfLoneController(uint64_t seed) {
   cluster.GetConsensusState() = {};
   cluster.GetNode(0).map_storage.files.clear();
   CHECK(cluster.StartAll());
-  const ClusterMap& map = cluster.GetLatestMap();
-  return map.incarnations.contains(incarnation) && map.incarnations.at(incarnation).log_group == 7;
+  return HasLogGroup(cluster.GetLatestMap(), incarnation, 7);
 }
 
-TEST(ColdStartTest, KeepsLastEpochIfLoneControllerIsLost) {
+TEST(ColdStartTest, KeepsLastEpochIfOnlyControllerIsLost) {
   for (uint64_t seed = 1; seed <= 20; ++seed) {
-    EXPECT_TRUE(DoesLogSurviveLossOfLoneController(seed)) << seed;
+    EXPECT_TRUE(DoesLogSurviveLossOfOnlyController(seed)) << seed;
   }
   const ScopedRuleRemoval removal("map_persisted_before_use");
-  EXPECT_FALSE(DoesLogSurviveLossOfLoneController(1));
+  EXPECT_FALSE(DoesLogSurviveLossOfOnlyController(1));
 }
 
 // The consensus store is empty after a takeover, and only the node that boots last has saved the
@@ -280,8 +283,7 @@ bool DoesLastEpochSurviveTakeover(uint64_t seed) {
   }
   cluster.GetSimulator().RunFor(15s);
   CHECK(cluster.StartAll());
-  const ClusterMap& map = cluster.GetLatestMap();
-  return map.incarnations.contains(incarnation) && map.incarnations.at(incarnation).log_group == 7;
+  return HasLogGroup(cluster.GetLatestMap(), incarnation, 7);
 }
 
 TEST(ColdStartTest, TakeoverKeepsEpochThatOnlyOneNodeHas) {

@@ -37,6 +37,18 @@ Task<> CallRepeatedly(Membership& membership, NodeId peer, Duration delay) {
   }
 }
 
+// Calls the first of `peers` that is live, with a request and a response that need full-size
+// packets.
+Task<> SendBulkCalls(Membership& membership, std::vector<NodeId> peers) {
+  const EchoRequest request{Buffer::CopyFrom(std::string(64 * kKiB, 'x'))};
+  for (;; co_await Sleep(100ms)) {
+    const auto peer = std::ranges::find_if(
+        peers, [&](NodeId node) { return membership.GetMap().nodes.at(node).incarnation != 0; });
+    if (peer != peers.end())
+      std::ignore = co_await membership.Call(*peer, request, {Channel::kBulk});
+  }
+}
+
 // The parameter is the seed. The machines after the nodes are controllers.
 class PeerCallTest : public testing::TestWithParam<uint64_t> {
  protected:
@@ -70,6 +82,11 @@ class PeerCallTest : public testing::TestWithParam<uint64_t> {
       simulator_.PartitionOneWay(cluster_.GetMachine(controller), cluster_.GetMachine(index));
     }
   }
+  void StartBulkCalls(size_t sender, std::vector<NodeId> peers) {
+    Membership& membership = cluster_.GetMembership(sender);
+    membership.GetScope().Spawn(SendBulkCalls(membership, std::move(peers)));
+  }
+
   std::vector<size_t> ListFencedNodes() {
     std::vector<size_t> indexes;
     for (size_t index = 0; index < kNodeCount; ++index) {
@@ -163,6 +180,47 @@ TEST_P(PeerCallTest, EvictedNodeRejoinsWhenItsLinkWorksAndNotBefore) {
   simulator_.GetNetwork().Heal();
   EXPECT_TRUE(cluster_.WaitUntil(
       [&] { return cluster_.GetLatestMap().last_incarnation > last_incarnation; }, 3s));
+}
+
+TEST_P(PeerCallTest, EvictsOneEndOfPathThatDropsLargePacketsUntilItIsRepaired) {
+  StartTraffic();
+  StartBulkCalls(0, {ids_[1]});
+  // Either the requests or the responses are dropped.
+  const size_t source = GetParam() % 2;
+  simulator_.GetNetwork().LimitFrameSize(cluster_.GetMachine(source).GetNetwork(),
+                                         cluster_.GetMachine(1 - source).GetNetwork(), 1400);
+  const Incarnation last_incarnation = cluster_.GetLatestMap().last_incarnation;
+  simulator_.RunFor(12s);
+  EXPECT_EQ(ListFencedNodes(), std::vector<size_t>{1});
+  simulator_.RunFor(2min);
+  EXPECT_EQ(ListFencedNodes(), std::vector<size_t>{1});
+  EXPECT_EQ(cluster_.GetLatestMap().last_incarnation, last_incarnation);
+  simulator_.GetNetwork().Heal();
+  EXPECT_TRUE(cluster_.WaitUntilHealthy());
+}
+
+TEST_P(PeerCallTest, EvictsFaultyCallerInsteadOfEachPeerInTurn) {
+  for (size_t peer = 1; peer < kNodeCount; ++peer) {
+    simulator_.Partition(cluster_.GetMachine(0), cluster_.GetMachine(peer));
+  }
+  StartBulkCalls(0, {ids_.begin() + 1, ids_.end()});
+  simulator_.RunFor(1min);
+  // The first report cannot show which end is faulty.
+  EXPECT_EQ(ListFencedNodes(), (std::vector<size_t>{0, 1}));
+  EXPECT_TRUE(cluster_.IsReady(1));
+}
+
+TEST_P(PeerCallTest, KeepsSlowNodeWhoseConnectionsAreReset) {
+  SimulatedHost& host = cluster_.GetMachine(1).GetNetwork();
+  host.SetBandwidth(256 * kKiB, 256 * kKiB);
+  host.SetExtraLatency(50ms);
+  StartTraffic();
+  for (const size_t sender : {0, 2, 3}) StartBulkCalls(sender, {ids_[1]});
+  for (int i = 0; i < 10; ++i) {
+    simulator_.RunFor(10s);
+    host.ResetConnections();
+  }
+  EXPECT_TRUE(ListFencedNodes().empty());
 }
 
 TEST_P(PeerCallTest, EvictsNodeThatIsReportedUnresponsive) {

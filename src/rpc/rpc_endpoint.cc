@@ -15,7 +15,7 @@
 namespace wutong {
 namespace {
 
-constexpr size_t kChannelCount = std::to_underlying(Channel::kControl) + 1;
+constexpr size_t kChannelCount = std::to_underlying(Channel::kPathProbe) + 1;
 constexpr Duration kRejectionLogInterval = 10s;
 // A connection is closed after one to two of these without a call. The foreground one stays longer,
 // because opening it again delays a file operation.
@@ -121,6 +121,7 @@ class NetworkRpcEndpoint final : public RpcEndpoint {
     Error error = connection ? (co_await remote.ExchangeFrames(*std::move(connection))).error()
                              : std::move(connection).error();
     if (error.code != ErrorCode::kUnauthenticated) error.code = ErrorCode::kUnavailable;
+    if (connection) error.posix_errno = ECONNRESET;
     error.message = fmt::format("connection to {} failed: {}", address, error.message);
     Log(LogLevel::kDebug, "{}", error.message);
     remote.Close(error);
@@ -175,7 +176,8 @@ class NetworkRpcEndpoint final : public RpcEndpoint {
                             ? (co_await remote.ExchangeFrames(std::move(connection))).error()
                             : return_address.error();
     remote.Close({ErrorCode::kUnavailable,
-                  fmt::format("connection from {} failed: {}", peer_address, error.message)});
+                  fmt::format("connection from {} failed: {}", peer_address, error.message),
+                  ECONNRESET});
     if (error.code == ErrorCode::kUnavailable) co_return;
     ++loop_.GetMetrics().GetValue("rpc_rejected_connections_total");
     if (loop_.GetTime() < next_rejection_log_time_) co_return;

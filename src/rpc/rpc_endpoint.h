@@ -11,6 +11,7 @@
 // Method ranges: 1-19 cluster, 20-39 block, 40-59 lock, 60-69 wal, 70-89 fs, 90-119 node.
 #pragma once
 
+#include <cerrno>
 #include <functional>
 #include <memory>
 #include <string>
@@ -31,7 +32,7 @@ struct EmptyResponse {};
 
 // Each channel to a peer is its own connection, so that no class of traffic delays another.
 // Two endpoints share one foreground connection, unless both open it at the same time.
-enum class Channel : uint8_t { kForeground, kBulk, kBackground, kControl };
+enum class Channel : uint8_t { kForeground, kBulk, kBackground, kControl, kPathProbe };
 
 // Travels with every request. Opaque to this layer.
 struct CallHeader {
@@ -45,6 +46,11 @@ struct CallOptions {
   Channel channel = Channel::kForeground;
   Duration timeout = Duration::max();
 };
+
+// Whether a call failed because its connection did, after it had been established.
+inline bool IsConnectionLoss(const Error& error) {
+  return error.code == ErrorCode::kUnavailable && error.posix_errno == ECONNRESET;
+}
 
 template <typename Request>
 using ResponseTask = Task<Result<typename Request::Response>>;

@@ -117,7 +117,14 @@ class SimulatedHost::Link : public std::enable_shared_from_this<Link> {
     Condition readable;
   };
 
-  bool IsBlocked(int side) const { return network_.IsBlocked(GetHost(side), GetHost(1 - side)); }
+  // Whether the first outgoing packet of `side` cannot pass.
+  bool IsBlocked(int side) const {
+    const auto limit = network_.max_frame_sizes_.find(
+        SimulatedNetwork::MakePairKey(GetHost(side), GetHost(1 - side)));
+    const std::optional<Buffer>& frame = sides_[side].outgoing.front().frame;
+    return (limit != network_.max_frame_sizes_.end() && frame && frame->size() > limit->second) ||
+           network_.IsBlocked(GetHost(side), GetHost(1 - side));
+  }
 
   void Fail(int side, const char* error) {
     if (!sides_[side].error) sides_[side].error = error;
@@ -327,6 +334,7 @@ void SimulatedNetwork::SetIsolated(const SimulatedHost& host, bool is_isolated) 
 void SimulatedNetwork::Heal() {
   blocked_pairs_.clear();
   isolated_hosts_.clear();
+  max_frame_sizes_.clear();
   ResumeStalledLinks();
 }
 

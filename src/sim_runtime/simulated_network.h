@@ -20,7 +20,7 @@ struct SimulatedNetworkOptions {
   Duration max_spike_delay = 500ms;
   // Per frame: its connection is reset at about the time of its arrival, before or after it.
   double reset_probability = 0;
-  // Whether all frames of a host share one unbounded queue at its send cap, in place of taking
+  // Whether all frames of a host share one unbounded queue at its send cap, instead of taking
   // turns.
   bool has_single_send_queue = false;
   // Per connection with stalled frames, when its partition ends.
@@ -99,7 +99,12 @@ class SimulatedNetwork {
   void SetBlocked(const SimulatedHost& source, const SimulatedHost& destination, bool is_blocked);
   // Stalls or resumes all frames between `host` and other hosts.
   void SetIsolated(const SimulatedHost& host, bool is_isolated);
-  // Ends every block and isolation.
+  // Stalls each frame above `size` bytes from `source` to `destination`, and those behind it on its
+  // connection, as a path with a wrong MTU does.
+  void LimitFrameSize(const SimulatedHost& source, const SimulatedHost& destination, size_t size) {
+    max_frame_sizes_[MakePairKey(source, destination)] = size;
+  }
+  // Ends every block, isolation and frame size limit.
   void Heal();
   bool IsBlocked(const SimulatedHost& source, const SimulatedHost& destination) const;
 
@@ -120,6 +125,7 @@ class SimulatedNetwork {
   std::map<std::string, SimulatedHost*> hosts_;
   boost::unordered_flat_set<uint64_t> blocked_pairs_;
   boost::unordered_flat_set<uint64_t> isolated_hosts_;
+  std::map<uint64_t, size_t> max_frame_sizes_;
   std::vector<std::pair<std::shared_ptr<SimulatedHost::Link>, int>> stalled_links_;
   uint64_t frame_count_ = 0;
   uint64_t byte_count_ = 0;
