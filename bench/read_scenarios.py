@@ -24,7 +24,8 @@ from support import (MIB, WUTONG, Report, format_mounts, get_resident_mib, list_
 SEARCH_PATH_LENGTH = 40
 MODULES_PER_DIRECTORY = 100
 START_UP_RUN_COUNT = 21
-RECREATION_COUNT = 4000
+RECREATION_COUNT = 2500
+LISTING_INTERVAL_SECONDS = 0.2
 # Longer than the delay before an unlinked inode is freed, and than a store checkpoint.
 SETTLING_SECONDS = 10
 # Longer than the expiry of tombstones, the compaction after it and the return of free memory.
@@ -199,8 +200,22 @@ def time_listing(directory: Path) -> float:
     return time.monotonic() - start_time
 
 
+def time_recreation_and_listing(writer: Path, reader: Path, names: list[str],
+                                interval_seconds: float) -> tuple[float, float]:
+    """Returns the seconds of the recreation, and the mean seconds of a concurrent listing."""
+    # A thread would wait for the interpreter lock after each system call.
+    with ProcessPoolExecutor(1) as executor:
+        recreation = executor.submit(recreate_files, writer, names)
+        list_seconds = []
+        while not recreation.done():
+            list_seconds.append(time_listing(reader))
+            time.sleep(interval_seconds)
+    return recreation.result(), statistics.mean(list_seconds)
+
+
 def measure_listing(cluster: Cluster) -> None:
-    """One node recreates a directory's names, alone and while another lists it in a loop."""
+    """One node recreates a directory's names: alone, while another node lists it in a loop, and
+    while that node lists it five times per second."""
     for name_count in (1000, 10_000):
         directory_name = f"listing-{random.getrandbits(32)}"
         writer, reader = (cluster.mounts[index] / directory_name for index in (0, 1))
@@ -208,20 +223,20 @@ def measure_listing(cluster: Cluster) -> None:
         writer.mkdir()
         for name in names:
             (writer / name).touch()
-        recreated_names = (names * RECREATION_COUNT)[:RECREATION_COUNT]
-        alone_seconds = recreate_files(writer, recreated_names)
+        names = (names * RECREATION_COUNT)[:RECREATION_COUNT]
+        # Unlinked inodes are freed 2 s later, which a first run would not include.
+        _, alone_seconds = (recreate_files(writer, names) for _ in range(2))
         first_seconds = time_listing(reader)
         cached_seconds = statistics.median(time_listing(reader) for _ in range(9))
-        # A thread would wait for the interpreter lock after each system call.
-        with ProcessPoolExecutor(1) as executor:
-            recreation = executor.submit(recreate_files, writer, recreated_names)
-            list_seconds = []
-            while not recreation.done():
-                list_seconds.append(time_listing(reader))
+        loop_seconds, loop_listing_seconds = time_recreation_and_listing(writer, reader, names, 0)
+        periodic_seconds, periodic_listing_seconds = time_recreation_and_listing(
+            writer, reader, names, LISTING_INTERVAL_SECONDS)
         print_report(names=name_count, alone_per_second=RECREATION_COUNT / alone_seconds,
-                     writer_slowdown=recreation.result() / alone_seconds,
+                     loop_slowdown=loop_seconds / alone_seconds,
+                     periodic_slowdown=periodic_seconds / alone_seconds,
                      first_listing_ms=1000 * first_seconds, cached_listing_ms=1000 * cached_seconds,
-                     concurrent_listing_ms=1000 * statistics.mean(list_seconds))
+                     loop_listing_ms=1000 * loop_listing_seconds,
+                     periodic_listing_ms=1000 * periodic_listing_seconds)
         cluster.remove_tree(writer)
 
 

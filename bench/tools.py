@@ -70,7 +70,7 @@ def import_new_modules(writer: Path, importer: Path, module_count: int = 100) ->
 def build_project(directory: Path, target: str) -> None:
     shutil.copytree(PROJECT_DIRECTORY, directory, ignore=shutil.ignore_patterns(".*", "build*"))
     run_tool("cmake", "-S", directory, "--preset", "default")
-    run_tool("env", "CCACHE_DISABLE=1", "ninja", "-C", directory / "build", "-j8", target)
+    run_tool("env", "CCACHE_DISABLE=1", "ninja", "-C", directory / "build", target)
 
 
 def list_cases(inputs: Path, first: Path, second: Path,

@@ -170,10 +170,18 @@ class SharedDiskFileSystem final : public NodeFileSystem {
             co_return co_await TruncateOpenFile(session, *handle.file, options.clears_set_id_bits,
                                                 call);
           }
+          // Not in the listing, during which the kernel blocks this mount's creates.
+          if (const auto cached = session.inodes.Find(inode);
+              cached && cached->next_open_time > session.loop.GetTime()) {
+            co_await Sleep(cached->next_open_time - session.loop.GetTime());
+          }
           const LockedInode locked = CO_TRY(co_await LockInodeForRead(session, inode, kOpen));
           handle.is_directory = locked.GetInode().IsDirectory();
           session.membership.GetScope().Spawn(session.PinOpenFile(inode));
-          if (!options.is_writable) PrefetchSmallFile(session, *locked.cached);
+          if (!options.is_writable && !handle.is_directory) {
+            PrefetchSmallFile(session, *locked.cached);
+            session.inode_prefetcher.RecordOpen(locked.cached->last_parent, inode);
+          }
           co_return MakeAttributes(session, locked);
         });
     if (attributes) co_return OpenedFile{id, {*attributes}};

@@ -86,6 +86,13 @@ void InodeCache::UpdateBucketRecency(CachedInode& directory) {
   }
 }
 
+void InodeCache::DemoteBuckets(InodeNumber directory) {
+  const std::shared_ptr<CachedInode> cached = Find(directory);
+  if (!cached || !cached->bucket_recency) return;
+  std::list<InodeNumber>& order = directories_with_buckets_;
+  order.splice(order.begin(), order, *cached->bucket_recency);
+}
+
 size_t InodeCache::GetMaxBucketCount() const { return budget_bytes_ / 4 / kBucketBytes; }
 
 std::shared_ptr<Bucket> InodeCache::InsertBucket(CachedInode& directory, BlockNumber number,

@@ -55,6 +55,9 @@ struct CachedInode : IntrusiveListHook {
   bool has_current_times = false;  // `inode.status` includes the DirectoryTime blocks.
   Semaphore time_mutex;            // Lets concurrent operations share one load of those blocks.
   TimePoint last_write_lock_time;  // When an operation last locked the directory to change it.
+  // A listing of a shared directory interrupts every writer. The next open waits for as long as it
+  // took, so that a loop of listings does that for at most half of the time.
+  TimePoint next_open_time;
   RemovalPredictor removals;
 
   std::map<uint32_t, std::shared_ptr<MapPage>> pages;
@@ -86,6 +89,8 @@ class InodeCache {
   // These skip buckets that an operation references.
   void EraseBucket(CachedInode& directory, BlockNumber number);
   void EraseBuckets(CachedInode& directory);
+  // Makes the buckets of `directory`, if it has any, the next to be evicted.
+  void DemoteBuckets(InodeNumber directory);
 
  private:
   void ReleaseExcessLocks();

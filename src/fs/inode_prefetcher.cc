@@ -2,7 +2,8 @@
 
 #include <sys/stat.h>
 
-#include "fs/inode_locks.h"
+#include "fs/file_read.h"
+#include "fs/listing.h"
 
 namespace wutong {
 namespace {
@@ -13,6 +14,10 @@ constexpr size_t kMaxAncestorCount = 32;
 constexpr size_t kMaxSkippedFileCount = 15;
 // Lower, because every path walk looks up directories.
 constexpr size_t kMaxSkippedDirectoryCount = 1;
+constexpr size_t kMaxSkippedNameCount = 3;
+// The sort blocks the event loop.
+constexpr size_t kMaxSortedNameCount = 8192;
+constexpr size_t kDataWindowSize = 8;
 constexpr size_t kMinMatchCount = 2;
 constexpr size_t kWindowGrowthFactor = 8;
 constexpr size_t kMaxWindowSize = 128;
@@ -30,7 +35,7 @@ Task<> AcquireLock(Session& session, LockRequest request) {
 
 InodePrefetcher::InodePrefetcher(Session& session, size_t memory_budget_bytes)
     : session_(session),
-      max_entry_count_(memory_budget_bytes / (2 * sizeof(InodeNumber))),
+      max_entry_count_(memory_budget_bytes / (3 * sizeof(InodeNumber))),
       prefetch_count_(session.loop.GetMetrics().GetValue("fs_prefetched_inodes_total")) {}
 
 InodePrefetcher::Listing* InodePrefetcher::TouchListing(InodeNumber directory) {
@@ -76,15 +81,32 @@ void InodePrefetcher::RecordLookup(InodeNumber directory, InodeNumber inode, uin
   Listing* listing = TouchListing(directory);
   if (listing == nullptr) return;
   const bool is_directory = S_ISDIR(type);
-  const std::span<const InodeNumber> upcoming =
-      is_directory ? AdvanceEntries(listing->subdirectories, inode, kMaxSkippedDirectoryCount)
-                   : AdvanceEntries(listing->files, inode, kMaxSkippedFileCount);
-  for (const InodeNumber next : upcoming) {
+  Entries& entries = is_directory ? listing->subdirectories : listing->files;
+  if (entries.last_inode == inode) return;
+  if (!is_directory && listing->last_opened_file != entries.last_inode) listing->opened_count = 0;
+  AdvanceOrders(directory, entries, inode, is_directory);
+  entries.last_inode = inode;
+  if (entries.current_order == nullptr) return;
+  for (const InodeNumber next : ExtendWindow(entries.*entries.current_order)) {
     if (listing->is_being_deleted && !is_directory) {
       PrefetchLock({next, kModeX | kOpen, kDelete});
     } else {
       PrefetchForLookup(next, type);
     }
+  }
+}
+
+void InodePrefetcher::RecordOpen(InodeNumber directory, InodeNumber file) {
+  Listing* listing = TouchListing(directory);
+  if (listing == nullptr) return;
+  const Entries& files = listing->files;
+  if (files.last_inode != file || std::exchange(listing->last_opened_file, file) == file) return;
+  if (++listing->opened_count < kMinMatchCount || files.current_order == nullptr) return;
+  const Order& order = files.*files.current_order;
+  if (order.match_count < kMinMatchCount) return;
+  for (const InodeNumber next :
+       order.GetUpcoming(std::min(listing->opened_count, kDataWindowSize))) {
+    if (const auto cached = session_.inodes.Find(next)) PrefetchSmallFile(session_, *cached);
   }
 }
 
@@ -105,32 +127,68 @@ void InodePrefetcher::PrefetchForLookup(InodeNumber inode, uint32_t type) {
   PrefetchLock(MakeReadRequest(session_, inode, type, S_ISDIR(type) ? kNameRead | kOpen : kOpen));
 }
 
-std::span<const InodeNumber> InodePrefetcher::AdvanceEntries(Entries& entries, InodeNumber inode,
-                                                             size_t max_skipped_count) {
-  if (std::exchange(entries.last_inode, inode) == inode) return {};
-  Order* order = &entries.listed;
-  if (!order->Advance(inode, max_skipped_count)) {
-    order = &entries.sorted;
-    if (!order->Advance(inode, max_skipped_count)) {
-      // fts(3) reads and sorts up to 100,000 entries at a time. Sorting each entry only once bounds
-      // the cost for a program that follows neither order.
-      const std::vector<InodeNumber>& listed = entries.listed.inodes;
-      if (entries.sorted_end == listed.size()) return {};
-      *order = {};
-      order->inodes.assign(listed.begin() + std::exchange(entries.sorted_end, listed.size()),
-                           listed.end());
-      std::ranges::sort(order->inodes);
-      if (!order->Advance(inode, max_skipped_count)) return {};
-    }
+void InodePrefetcher::AdvanceOrders(InodeNumber directory, Entries& entries, InodeNumber inode,
+                                    bool is_directory) {
+  const size_t max_skipped_count = is_directory ? kMaxSkippedDirectoryCount : kMaxSkippedFileCount;
+  Order Entries::*& best = entries.current_order = nullptr;
+  bool is_predicted = false;
+  const auto advance = [&](Order Entries::* member, size_t max_count) {
+    Order& order = entries.*member;
+    const size_t previous_index = order.next_index;
+    if (!order.Advance(inode, max_count)) return;
+    // In a small directory, most orders match by chance at first.
+    is_predicted |=
+        order.next_index == previous_index + 1 || order.match_count > kMinMatchCount + 1;
+    if (best == nullptr || order.match_count >= (entries.*best).match_count) best = member;
+  };
+  advance(&Entries::listed, max_skipped_count);
+  advance(&Entries::by_inode, max_skipped_count);
+  advance(&Entries::by_name, std::min(max_skipped_count, kMaxSkippedNameCount));
+  if (is_predicted) return;
+
+  // fts(3) reads and sorts up to 100,000 entries at a time. Sorting each entry only once bounds the
+  // cost for a program that follows no order.
+  const std::vector<InodeNumber>& listed = entries.listed.inodes;
+  if (entries.sorted_end < listed.size()) {
+    entries.by_inode = {};
+    entries.by_inode.inodes.assign(listed.begin() + entries.sorted_end, listed.end());
+    entries.sorted_end = listed.size();
+    std::ranges::sort(entries.by_inode.inodes);
+    advance(&Entries::by_inode, max_skipped_count);
   }
+  if (!std::exchange(entries.has_name_order, true)) {
+    entries.by_name.inodes = SortByName(directory, inode, is_directory);
+    advance(&Entries::by_name, 0);
+  }
+}
+
+std::vector<InodeNumber> InodePrefetcher::SortByName(InodeNumber directory, InodeNumber first,
+                                                     bool selects_directories) const {
+  const std::shared_ptr<CachedInode> cached = session_.inodes.Find(directory);
+  if (!cached || (cached->inode.IsStriped() && !cached->has_all_buckets) ||
+      cached->buckets.size() > kMaxSortedNameCount) {
+    return {};
+  }
+  std::vector<const StoredEntry*> entries;
+  for (const auto [position, entry] : ListCachedEntries(*cached)) {
+    if (S_ISDIR(entry->type) == selects_directories) entries.push_back(entry);
+  }
+  std::ranges::sort(entries, {}, &StoredEntry::name);
+  std::vector<InodeNumber> inodes;
+  for (const StoredEntry* entry : entries) {
+    if (entry->inode == first || !inodes.empty()) inodes.push_back(entry->inode);
+  }
+  return inodes;
+}
+
+std::span<const InodeNumber> InodePrefetcher::ExtendWindow(Order& order) {
   // An entry that matched by chance must not make this node revoke the locks of its neighbours.
-  if (order->match_count < kMinMatchCount) return {};
-  const size_t window_size = std::min(kWindowGrowthFactor * order->match_count, kMaxWindowSize);
-  const size_t prefetched_count =
-      std::max(order->prefetch_end, order->next_index) - order->next_index;
+  if (order.match_count < kMinMatchCount) return {};
+  const size_t window_size = std::min(kWindowGrowthFactor * order.match_count, kMaxWindowSize);
+  const size_t prefetched_count = std::max(order.prefetch_end, order.next_index) - order.next_index;
   if (prefetched_count > window_size / 2) return {};
-  const std::span<const InodeNumber> window = order->GetUpcoming(window_size);
-  order->prefetch_end = order->next_index + window.size();
+  const std::span<const InodeNumber> window = order.GetUpcoming(window_size);
+  order.prefetch_end = order.next_index + window.size();
   return window.subspan(prefetched_count);
 }
 

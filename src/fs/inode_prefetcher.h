@@ -12,8 +12,9 @@ namespace wutong {
 struct Session;
 
 // Requests the locks of listed entries ahead of a program that looks them up in the order of the
-// listing (ls -l) or of their inode numbers (find, du and rm in large directories). The lock client
-// batches the requests per master. A listing alone, or a lookup out of order, prefetches nothing.
+// listing (ls -l), of their inode numbers (find, du and rm in large directories) or of their names
+// (diff -r, rsync, a frame sequence). The lock client batches the requests per master. A listing
+// alone, or a lookup out of order, prefetches nothing.
 class InodePrefetcher {
  public:
   InodePrefetcher(Session& session, size_t memory_budget_bytes);
@@ -23,6 +24,9 @@ class InodePrefetcher {
                      std::span<const DirectoryEntry> entries, bool is_first);
   // `type` has the S_IFMT bits of `inode`.
   void RecordLookup(InodeNumber directory, InodeNumber inode, uint32_t type);
+  // Call when `file` is opened for reading. If the program opens the files that it looks up, also
+  // prefetches the data of the next few.
+  void RecordOpen(InodeNumber directory, InodeNumber file);
   // Later prefetches in `directory` take the lock that an unlink needs.
   void RecordUnlink(InodeNumber directory, InodeNumber file);
   // Requests the lock that the unlink of `file` needs. The lookup before it waits only for S, so
@@ -38,8 +42,12 @@ class InodePrefetcher {
   // The files, or the subdirectories, of one listing.
   struct Entries {
     Order listed;
-    Order sorted;           // Built at a lookup that matches neither order.
-    size_t sorted_end = 0;  // `sorted` has the inodes of `listed` that precede this index.
+    // These two are built at a lookup that no other order predicts.
+    Order by_inode;
+    Order by_name;
+    size_t sorted_end = 0;  // `by_inode` has the inodes of `listed` that precede this index.
+    bool has_name_order = false;
+    Order Entries::* current_order = nullptr;  // The one that predicted the last lookup.
     InodeNumber last_inode = 0;
   };
   struct Listing {
@@ -51,14 +59,19 @@ class InodePrefetcher {
     InodeNumber parent = 0;
     Entries files;
     Entries subdirectories;
+    InodeNumber last_opened_file = 0;
+    size_t opened_count = 0;  // Of consecutive files that were looked up and opened.
     bool is_being_deleted = false;
   };
 
   // Makes the listing the most recently used. Returns null if there is none.
   Listing* TouchListing(InodeNumber directory);
+  void AdvanceOrders(InodeNumber directory, Entries& entries, InodeNumber inode, bool is_directory);
+  // Returns the files or subdirectories by name, from `first` on, if all of them are cached.
+  std::vector<InodeNumber> SortByName(InodeNumber directory, InodeNumber first,
+                                      bool selects_directories) const;
   // Returns the inodes to prefetch now.
-  static std::span<const InodeNumber> AdvanceEntries(Entries& entries, InodeNumber inode,
-                                                     size_t max_skipped_count);
+  static std::span<const InodeNumber> ExtendWindow(Order& order);
   void PrefetchLock(LockRequest request);
 
   Session& session_;

@@ -2,7 +2,6 @@
 
 #include <sys/stat.h>
 
-#include "fs/inode_locks.h"
 #include "runtime/combinators.h"
 
 namespace wutong {
@@ -18,11 +17,18 @@ constexpr size_t kMaxConcurrentPageCount = 32;
 constexpr size_t kBucketsPerStep = 16;
 // A listing of cached buckets is sorted in one step, which blocks the event loop.
 constexpr size_t kMaxSortedBucketCount = 32768;
+// The longest delay of a listing by the previous one.
+constexpr Duration kMaxListingDelay = 50ms;
 
-void AppendEntries(const Inode& directory, const Bucket& bucket, Segment& segment) {
+void AppendEntry(PositionedEntry positioned, Segment& segment) {
+  const StoredEntry& entry = *positioned.entry;
+  segment.entries.push_back(
+      {entry.name, entry.inode, entry.type, kFirstEntryOffset + positioned.position + 1});
+}
+
+void AppendBucket(const Inode& directory, const Bucket& bucket, Segment& segment) {
   for (const StoredEntry& entry : bucket.entries) {
-    segment.entries.push_back({entry.name, entry.inode, entry.type,
-                               kFirstEntryOffset + GetNamePosition(directory, entry.name) + 1});
+    AppendEntry({GetNamePosition(directory, entry.name), &entry}, segment);
   }
   std::ranges::sort(segment.entries.end() - bucket.entries.size(), segment.entries.end(), {},
                     &DirectoryEntry::next_offset);
@@ -52,7 +58,7 @@ Task<Result<>> FetchPage(Session& session, const LockedInode& directory, Listing
   for (size_t count = 0; const Block& block : page.blocks) {
     if (++count % kBucketsPerStep == 0) co_await YieldToOtherTasks();
     Bucket bucket = CO_TRY(DecodeBlock<Bucket>(block));
-    AppendEntries(cached.inode, bucket, segment);
+    if (!cursor.is_prefetch) AppendBucket(cached.inode, bucket, segment);
     // A fence can cancel this task between two steps, and the cursor outlives it.
     segment.remainder = segment.remainder.GetSuffix(block.range.GetEnd());
     if (directory.HasRights(kRead) && cached.version == version) {
@@ -98,15 +104,12 @@ Task<Result<>> RestartCursor(Session& session, const LockedInode& directory, Lis
   cursor.segments.clear();
   cursor.cached_buckets.clear();
   const uint64_t position = std::max(offset, kFirstEntryOffset) - kFirstEntryOffset;
-  if (!inode.IsStriped()) {
-    AppendEntries(inode, inode.inline_bucket, cursor.segments.emplace_back());
-  } else if (directory.HasRights(kRead) && directory.cached->has_all_buckets &&
-             directory.cached->buckets.size() <= kMaxSortedBucketCount) {
+  if (!inode.IsStriped() || (directory.HasRights(kRead) && directory.cached->has_all_buckets &&
+                             directory.cached->buckets.size() <= kMaxSortedBucketCount)) {
     Segment& segment = cursor.segments.emplace_back();
-    for (const auto& [number, bucket] : directory.cached->buckets) {
-      AppendEntries(inode, *bucket, segment);
+    for (const PositionedEntry entry : ListCachedEntries(*directory.cached)) {
+      AppendEntry(entry, segment);
     }
-    std::ranges::sort(segment.entries, {}, &DirectoryEntry::next_offset);
   } else if (position >> kPositionBitCount == 0) {
     if (position == 0) cursor.filled_directory = directory.cached;
     cursor.directory_version = directory.cached->version;
@@ -142,12 +145,11 @@ void DetectCompleteCache(const LockedInode& directory, ListingCursor& cursor) {
 }
 
 // Loads the first page of every stripe, and then the others if that makes at most `max_page_count`.
-// Returns the cursor's segments, or none if another task has loaded the directory.
-Task<Result<std::list<Segment>>> LoadBuckets(Session& session, LockedInode directory,
-                                             size_t max_page_count) {
+Task<Result<>> LoadBuckets(Session& session, const LockedInode& directory, size_t max_page_count) {
   const Semaphore::Permit permit = co_await directory.cached->prefetch_mutex.Acquire();
-  ListingCursor cursor;
   if (directory.cached->has_all_buckets) co_return {};
+  ListingCursor cursor;
+  cursor.is_prefetch = true;
   CO_TRY(co_await RestartCursor(session, directory, cursor, 0));
   size_t page_count = 0;
   for (const Segment& segment : cursor.segments) {
@@ -160,11 +162,11 @@ Task<Result<std::list<Segment>>> LoadBuckets(Session& session, LockedInode direc
     }
   }
   DetectCompleteCache(directory, cursor);
-  co_return std::move(cursor.segments);
+  co_return {};
 }
 
 Task<> LoadFirstBuckets(Session& session, LockedInode directory) {
-  std::ignore = co_await LoadBuckets(session, std::move(directory), 0);  // A lookup reports errors.
+  std::ignore = co_await LoadBuckets(session, directory, 0);  // A lookup reports errors.
 }
 
 }  // namespace
@@ -178,24 +180,30 @@ void RecordBucketMiss(Session& session, CachedInode& directory) {
   }
 }
 
-Task<std::vector<DirectoryEntry>> PrefetchDirectory(Session& session, InodeNumber inode) {
-  std::vector<DirectoryEntry> entries;
-  // The walk reports any error.
-  Result<LockedInode> directory =
-      co_await LockInode(session, MakeReadRequest(session, inode, S_IFDIR, kNameRead | kOpen));
-  if (!directory) co_return entries;
-  std::list<Segment> segments;
-  if (const Inode& contents = directory->GetInode(); !contents.IsStriped()) {
-    AppendEntries(contents, contents.inline_bucket, segments.emplace_back());
-  } else if (directory->HasRights(kRead)) {
-    // A sixteenth of the cache, which is about 10,000 entries by default.
-    const size_t max_page_count =
-        std::min(session.inodes.GetMaxBucketCount() / 16, kMaxSortedBucketCount) / kPageBlockCount;
-    auto loaded = co_await LoadBuckets(session, *std::move(directory), max_page_count);
-    if (loaded) segments = *std::move(loaded);
+std::vector<PositionedEntry> ListCachedEntries(const CachedInode& directory) {
+  std::vector<PositionedEntry> entries;
+  entries.reserve(directory.inode.inline_bucket.entries.size() + directory.buckets.size());
+  const auto append_bucket = [&](const Bucket& bucket) {
+    for (const StoredEntry& entry : bucket.entries) {
+      entries.push_back({GetNamePosition(directory.inode, entry.name), &entry});
+    }
+  };
+  append_bucket(directory.inode.inline_bucket);
+  for (const auto& [number, bucket] : directory.buckets) append_bucket(*bucket);
+  std::ranges::sort(entries, {}, &PositionedEntry::position);
+  return entries;
+}
+
+Task<Result<LockedInode>> PrefetchDirectory(Session& session, InodeNumber inode) {
+  LockedInode directory = CO_TRY(
+      co_await LockInode(session, MakeReadRequest(session, inode, S_IFDIR, kNameRead | kOpen)));
+  if (directory.GetInode().IsStriped() && directory.HasRights(kRead)) {
+    // A sixteenth of the cache is about 10,000 entries by default.
+    const size_t max_count =
+        std::min(session.inodes.GetMaxBucketCount() / 16, kMaxSortedBucketCount);
+    CO_TRY(co_await LoadBuckets(session, directory, max_count / kPageBlockCount));
   }
-  for (Segment& segment : segments) std::ranges::move(segment.entries, std::back_inserter(entries));
-  co_return entries;
+  co_return directory;
 }
 
 Task<Result<std::vector<DirectoryEntry>>> ListDirectory(Session& session, InodeNumber inode,
@@ -206,7 +214,11 @@ Task<Result<std::vector<DirectoryEntry>>> ListDirectory(Session& session, InodeN
   const InodeNumber parent = directory.GetInode().parent;
   std::vector<DirectoryEntry> entries;
   if (directory.GetInode().status.link_count == 0) co_return entries;
-  if (offset == 0) session.tree_prefetcher.RecordListingStart(inode, parent);
+  const TimePoint start_time = session.loop.GetTime();
+  if (offset == 0) {
+    cursor.duration = 0ns;
+    session.tree_prefetcher.RecordListingStart(inode, parent);
+  }
   if (offset == 0 || offset < cursor.offset) {
     co_await directory.cached->prefetch_mutex.Acquire();
     CO_TRY(co_await RestartCursor(session, directory, cursor, offset));
@@ -232,6 +244,11 @@ Task<Result<std::vector<DirectoryEntry>>> ListDirectory(Session& session, InodeN
     segment = is_consumed ? cursor.segments.erase(segment) : std::next(segment);
   }
   DetectCompleteCache(directory, cursor);
+  if (!HasStableContents(directory.GetInode(), directory.pin.GetRights())) {
+    const TimePoint now = session.loop.GetTime();
+    cursor.duration += now - start_time;
+    directory.cached->next_open_time = now + std::min(cursor.duration, kMaxListingDelay);
+  }
   if (entries.size() > max_count) entries.resize(max_count);
   // The kernel asks again for the entries that did not fit in its buffer.
   const std::span<const DirectoryEntry> new_entries(

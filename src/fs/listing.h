@@ -1,6 +1,6 @@
 #pragma once
 
-#include "fs/session.h"
+#include "fs/inode_locks.h"
 
 namespace wutong {
 
@@ -10,10 +10,17 @@ Task<Result<std::vector<DirectoryEntry>>> ListDirectory(Session& session, InodeN
                                                         ListingCursor& cursor, uint64_t offset,
                                                         size_t max_count);
 
-// Locks `inode` as a lookup would, and caches its entries unless it is large or other nodes are
-// changing it. Returns them, or nothing if its buckets were cached already. They may be
-// provisional.
-Task<std::vector<DirectoryEntry>> PrefetchDirectory(Session& session, InodeNumber inode);
+struct PositionedEntry {
+  uint64_t position = 0;
+  const StoredEntry* entry = nullptr;
+};
+// Returns the entries of `directory` that are cached, in the order of a listing. They may be
+// provisional, and the pointers are valid until the caller suspends.
+std::vector<PositionedEntry> ListCachedEntries(const CachedInode& directory);
+
+// Locks `inode` as a lookup would, and caches its entries unless other nodes are changing it. Of a
+// large directory it caches only some.
+Task<Result<LockedInode>> PrefetchDirectory(Session& session, InodeNumber inode);
 
 // Call after a lookup under S that had to read a bucket. After a few, loads the first buckets of
 // every stripe in the background, which is all of them in a directory of up to about 1,500 entries.

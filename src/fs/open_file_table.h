@@ -88,6 +88,8 @@ struct ListingCursor {
   std::weak_ptr<CachedInode> filled_directory;
   Version directory_version = 0;
   uint64_t eviction_count = 0;
+  Duration duration{};       // The time spent in the calls of this listing.
+  bool is_prefetch = false;  // Only fills the cache, and keeps no entries.
   Semaphore mutex;
 };
 

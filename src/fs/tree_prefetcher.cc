@@ -21,6 +21,8 @@ constexpr size_t kMaxSubtreeLimit = 64;
 constexpr size_t kMaxSiblingCount = 16;
 constexpr size_t kMaxSkippedSiblingCount = 4;
 
+// In a larger directory, a few round trips are a small part of the walk's time.
+constexpr size_t kMaxExaminedEntryCount = 512;
 constexpr size_t kSampledFileCount = 8;
 // InodePrefetcher continues from there.
 constexpr size_t kPrefetchedFileCount = 32;
@@ -68,7 +70,12 @@ void TreePrefetcher::RecordListingStart(InodeNumber directory, InodeNumber paren
   walk.subdirectory_count -= record.subdirectories.size();
   record = {.state = State::kBeingListed};
   walk.last_listing_time = now;
+  const InodeNumber previous = std::exchange(walk.last_directory, directory);
   if (parent_record == nullptr) return;
+  // A walk that exceeds the cache then displaces its own directories, not those of other programs.
+  if (previous != parent && walk.listing_count >= kMinListingCount) {
+    session_.inodes.DemoteBuckets(previous);
+  }
   record.parent = parent;
   record.depth = parent_record->depth + 1;
   walk.max_depth = std::max(walk.max_depth, record.depth);
@@ -188,11 +195,15 @@ Task<> TreePrefetcher::LoadDirectory(std::weak_ptr<Walk> weak_walk, InodeNumber 
   ++prefetch_count_;
   // The caller's reply to the kernel goes first.
   co_await YieldToOtherTasks();
-  const std::vector<DirectoryEntry> entries = co_await PrefetchDirectory(session_, number);
+  // The walk reports any error.
+  const Result<LockedInode> directory = co_await PrefetchDirectory(session_, number);
 
   const std::shared_ptr<Walk> walk = weak_walk.lock();
-  if (!walk) co_return;
-  walk->available_cost += estimated_cost - static_cast<int64_t>(kDirectoryCost + entries.size());
+  if (!walk || !directory) co_return;
+  const CachedInode& cached = *directory->cached;
+  const size_t entry_count = cached.buckets.size() + cached.inode.inline_bucket.entries.size();
+  walk->available_cost += estimated_cost - static_cast<int64_t>(kDirectoryCost + entry_count);
+  if (entry_count > kMaxExaminedEntryCount) co_return;
   const auto found = walk->directories.find(number);
   if (found == walk->directories.end() || found->second.state != State::kLoading) co_return;
   Directory& record = found->second;
@@ -201,7 +212,8 @@ Task<> TreePrefetcher::LoadDirectory(std::weak_ptr<Walk> weak_walk, InodeNumber 
   const bool looks_up_files = !walk->is_deleting && walk->sampled_lookup_count > 0 &&
                               3 * walk->sampled_lookup_count >= walk->sampled_file_count;
   size_t remaining_file_count = looks_up_files ? kPrefetchedFileCount : 0;
-  for (const DirectoryEntry& entry : entries) {
+  for (const PositionedEntry positioned : ListCachedEntries(cached)) {
+    const StoredEntry& entry = *positioned.entry;
     if (!S_ISDIR(entry.type)) {
       if (remaining_file_count == 0) continue;
       --remaining_file_count;

@@ -50,6 +50,7 @@ class TreePrefetcher {
     std::unordered_map<InodeNumber, Directory> directories;
     size_t subdirectory_count = 0;  // Sum over `directories`.
     TimePoint last_listing_time;
+    InodeNumber last_directory = 0;
     size_t listing_count = 0;
     size_t listed_cost = 0;
     size_t max_depth = 0;

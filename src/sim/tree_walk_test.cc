@@ -1,3 +1,5 @@
+#include <fcntl.h>
+
 #include <set>
 #include <span>
 
@@ -7,11 +9,13 @@ namespace wutong {
 namespace {
 
 constexpr size_t kWalker = 3;
+constexpr size_t kFileSize = 20 * kKiB;
 constexpr Duration kLatency = 500us;  // One way.
 constexpr Duration kCallInterval = 100us;
 
 struct WalkOptions {
   bool looks_up_files = false;
+  bool reads_files = false;
   enum class Order : uint8_t { kListing, kName, kInode } order = Order::kListing;
   size_t max_depth = SIZE_MAX;
   std::string skipped_name;
@@ -49,6 +53,12 @@ struct Walker {
       if (descends || options.looks_up_files) {
         EXPECT_EQ((co_await MakeCall(file_system.Lookup(directory, entry.name))).attributes.inode,
                   entry.inode);
+      }
+      if (options.reads_files && S_ISREG(entry.type)) {
+        const HandleId file = (co_await MakeCall(file_system.Open(entry.inode, {}))).handle;
+        const std::vector<Buffer> pieces = co_await MakeCall(file_system.Read(file, 0, kMiB));
+        EXPECT_EQ(pieces.at(0).GetView(), GenerateBytes(entry.inode, kFileSize));
+        co_await file_system.Close(file);
       }
       if (descends) co_await WalkTree(entry.inode, path + "/" + entry.name, depth + 1);
     }
@@ -115,6 +125,20 @@ TEST_P(SiblingOrderTest, PrefetchesStripedDirectoriesButNoFile) {
   EXPECT_LT(walker.wait_count, 50);
   EXPECT_LT(farm_.SumMetric("lock_requests_total") - request_count, 120);
 }
+
+// Without prefetching, each of the 200 files needs 2 calls that wait.
+TEST_P(SiblingOrderTest, PrefetchesLocksAndDataOfFilesThatAreRead) {
+  for (size_t i = 0; i < 200; ++i) {
+    // The order of the names differs from that of the inode numbers.
+    const std::string path = fmt::format("/frame{}", i * 77 % 200);
+    farm_.Call(0, &PathClient::WriteFile, path, "");
+    const InodeNumber inode = farm_.Call(0, &PathClient::GetAttributes, path).inode;
+    farm_.Call(0, &PathClient::WriteFile, path, GenerateBytes(inode, kFileSize));
+  }
+  EXPECT_LT(RunWalk({.looks_up_files = true, .reads_files = true, .order = GetParam()}).wait_count,
+            50);
+}
+
 INSTANTIATE_TEST_SUITE_P(, SiblingOrderTest,
                          testing::Values(WalkOptions::Order::kListing, WalkOptions::Order::kName,
                                          WalkOptions::Order::kInode));
@@ -152,6 +176,27 @@ TEST_F(TreeWalkTest, ChangesToPrefetchedDirectoriesAreListed) {
     paths_.insert(path + "renamed");
   }
   EXPECT_EQ(RunWalk({}).paths, paths_);
+}
+
+TEST_F(TreeWalkTest, LookupsWithoutOpensPrefetchNoData) {
+  for (size_t i = 0; i < 20; ++i) {
+    farm_.Call(0, &PathClient::WriteFile, fmt::format("/{}", i), GenerateBytes(i, kFileSize));
+  }
+  RunWalk({.looks_up_files = true});
+  EXPECT_GT(farm_.SumMetric("fs_prefetched_inodes_total"), 10);
+  EXPECT_EQ(farm_.SumMetric("cache_prefetched_bytes_total"), 0);
+}
+
+TEST_F(TreeWalkTest, OnlyListingsOfSharedDirectoriesDelayTheNextOpen) {
+  CreateTree("", std::array<size_t, 1>{2}, 70);
+  farm_.ShareDirectory("/directory1", 0, 1);
+  for (const bool is_shared : {false, true}) {
+    const std::string path = is_shared ? "/directory1" : "/directory0";
+    farm_.Call(kWalker, &PathClient::ListDirectory, path);
+    const TimePoint start_time = farm_.GetMachine(kWalker).GetTime();
+    farm_.Call(kWalker, &PathClient::Open, path, O_RDONLY);
+    EXPECT_EQ(farm_.GetMachine(kWalker).GetTime() > start_time + 100us, is_shared);
+  }
 }
 
 // Fetching one page at a time, the listing would wait 48 times.
