@@ -21,7 +21,7 @@ constexpr uint64_t kBatchSize = 16;
 constexpr std::chrono::milliseconds kRetryDelay{100};
 constexpr std::chrono::milliseconds kPollInterval{500};
 constexpr double kSlowOperationSeconds = 3;
-// A checker gives up if its writer has not finished this long after the end of the run.
+// A checker times out if its writer has not finished this long after the end of the run.
 constexpr double kMaxOverrunSeconds = 600;
 
 // One thread's progress and failures. They outlive the process, though not the local disk's cache.

@@ -73,7 +73,7 @@ void PrintLock(const Json& lock) {
   fmt::print("  holders {}\n  waiters {}\n", JoinItems(holders, FormatParticipant),
              JoinItems(lock.at("waiters"), FormatParticipant));
   if (const Json& nodes = lock.at("unreported_nodes"); !nodes.empty()) {
-    fmt::print("  the master grants nothing until these have reported or been recovered: {}\n",
+    fmt::print("  the master grants nothing until these report or their logs are replayed: {}\n",
                JoinItems(nodes, [](const Json& name) { return name.get<std::string>(); }));
   }
 }

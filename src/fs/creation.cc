@@ -101,7 +101,7 @@ class NameInsertion {
     Entry entry = MakeEntry(child);
     entry.is_cacheable = entry.attributes.is_cacheable = false;
     CO_TRY(co_await WaitForCommit<Entry>(session_, pending, sequence, entry));
-    // The pending value stands in if another call has changed the inode or the name meanwhile.
+    // Returns the pending value if another call has changed the inode or the name meanwhile.
     const Sequence later_sequence =
         std::max(child.cached->provisional_sequence,
                  GetEntrySequence(session_, *GetLocked(parent_).cached, name_));

@@ -167,7 +167,7 @@ Task<Result<Attributes>> TruncateOpenFile(Session& session, OpenFile& file, bool
   session.membership.GetScope().Spawn(session.PinOpenFile(file.inode));
   if (clears_set_id_bits) CO_TRY(co_await ClearSetIdBitsDurably(session, *locked.cached, call));
   CO_TRY(co_await CommitOpenTruncation(session, *locked.cached, file, call));
-  // The truncation supersedes them, so a fence must not bring them back.
+  // The truncation supersedes them, so a fence must not restore them.
   file.logged.clear();
   SetListedInLog(session, file, true);
   co_return MakeAttributes(session, locked);

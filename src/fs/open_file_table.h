@@ -50,9 +50,9 @@ struct OpenFile {
   bool is_uploading_in_background = false;
   Condition upload_progress;
 
-  Timestamp write_time;       // Of the last write.
-  Timestamp modify_time;      // The same, unless a call has set another since.
-  Version write_version = 0;  // Stands in for the inode's `data_version` while data is buffered.
+  Timestamp write_time;            // Of the last write.
+  Timestamp modify_time;           // The same, unless a call has set another since.
+  Version write_version = 0;       // Replaces the inode's `data_version` while data is buffered.
   Version known_data_version = 0;  // The inode's, when this node last wrote to it.
 
   Sequence last_sequence = 0;  // The last record that a flush must wait for.

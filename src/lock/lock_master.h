@@ -20,8 +20,8 @@ class LockMaster {
 struct LockMasterOptions {
   // Beyond this count, over all groups, the master revokes locks that no request waits for.
   size_t max_lock_count = 65536;
-  // When a fenced incarnation is still not recovered after this time, its locks are stored in each
-  // group, so that a later master of the group need not wait for its recovery.
+  // If a fenced incarnation's log is not replayed after this time, its locks are stored in each
+  // group, so that a later master of the group need not wait for the replay.
   Duration stalled_recovery_timeout = 5s;
 };
 
@@ -43,7 +43,7 @@ struct LockStatus {
   NodeId master = 0;
   std::vector<LockParticipant> holders;
   std::vector<LockParticipant> waiters;  // In queue order.
-  // The incarnations whose report or recovery the master still needs. While there are any, it
+  // The incarnations whose report or replay the master still needs. While there are any, it
   // grants nothing and `holders` may be incomplete.
   std::vector<Incarnation> unreported;
 };

@@ -12,7 +12,7 @@ namespace {
 constexpr size_t kNodeCount = 4;
 
 struct Model {
-  // Stands in for log replay.
+  // A model of log replay.
   void ReplayRecoveredLogs(const ClusterMap& map) {
     for (const auto& [incarnation, log] : logs) {
       if (incarnation <= map.last_incarnation && !map.incarnations.contains(incarnation)) {

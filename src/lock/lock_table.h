@@ -26,7 +26,7 @@ class LockTable : public std::enable_shared_from_this<LockTable> {
   bool TryAcquireAbsent(Incarnation client, const ReadMessage& read);
   void AddReportedLocks(Incarnation client, const std::vector<HeldLock>& locks);
 
-  // Removes the requests of incarnations that are not live, and the rights of recovered ones.
+  // Removes the requests of incarnations that are not live, and the rights of replayed ones.
   void RemoveDepartedClients();
   // Revokes the `count` locks after those of the last call, except any that a request waits for.
   void EvictLocks(size_t count);

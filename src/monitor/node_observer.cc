@@ -107,7 +107,7 @@ Task<Result<ClusterActivity>> NodeObserver::QueryCollector() {
 
 Task<Result<ClusterActivity>> NodeObserver::CollectActivity() {
   if (loop_.GetTime() - poll_time_ > kMaxInterval) {
-    co_await PollNodes();  // These reports cover the time in which nobody watched.
+    co_await PollNodes();  // These reports cover the time without a viewer.
     co_await Sleep(poll_time_ + kMinInterval - loop_.GetTime());
   }
   co_return co_await PollNodes();

@@ -47,6 +47,14 @@ class TestFarm : public SimulatedFarm {
       ADD_FAILURE() << finding.description << " seed=" << GetSimulator().GetSeed();
     }
   }
+
+  void ExpectOnlyRootAfterFrees() {
+    GetSimulator().RunFor(10s);
+    const CheckReport report = RunFileSystemCheck().value();
+    EXPECT_EQ(report.findings.size(), 0);
+    EXPECT_EQ(report.inode_count, 1);
+    EXPECT_EQ(report.data_block_count, 0);
+  }
 };
 
 }  // namespace wutong

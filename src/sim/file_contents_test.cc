@@ -106,11 +106,7 @@ uint64_t RunRandomOperations(uint64_t seed) {
   for (size_t i = 0; i < handles.size(); ++i) farm.Call(i, &PathClient::Close, handles[i]);
   farm.ExpectClean();
   farm.Call(1, &PathClient::Unlink, "/file");
-  farm.GetSimulator().RunFor(10s);
-  const CheckReport report = farm.RunFileSystemCheck().value();
-  EXPECT_EQ(report.findings.size(), 0);
-  EXPECT_EQ(report.inode_count, 1);
-  EXPECT_EQ(report.data_block_count, 0);
+  farm.ExpectOnlyRootAfterFrees();
   return farm.GetSimulator().GetTraceHash();
 }
 

@@ -170,11 +170,7 @@ TEST(PublishTest, LargeSharedDirectoryListsAndEmpties) {
     farm.Call(name.size() % 3, &PathClient::Unlink, "/shot/" + name);
   }
   farm.Call(2, &PathClient::RemoveDirectory, "/shot");
-  farm.GetSimulator().RunFor(10s);
-  const CheckReport report = farm.RunFileSystemCheck().value();
-  EXPECT_EQ(report.findings.size(), 0);
-  EXPECT_EQ(report.inode_count, 1);
-  EXPECT_EQ(report.data_block_count, 0);
+  farm.ExpectOnlyRootAfterFrees();
 }
 
 }  // namespace
