@@ -125,13 +125,13 @@ TEST(LockFaultTest, ReplayReleasesLocksAndReplacesReportBeforeRecoveryEnds) {
   for (const MasterChange change :
        {MasterChange::kNone, MasterChange::kBeforeReplay, MasterChange::kAfterReplay}) {
     LockCluster cluster;
-    Write(cluster, 2, kName);
+    WriteUnderLock(cluster, 2, kName);
     CrashNode(cluster, 2);
     if (change == MasterChange::kBeforeReplay) cluster.SetMaster(0, 1);
     cluster.GetSimulator().RunFor(1s);
     cluster.ReplayLogs(2);
     if (change == MasterChange::kAfterReplay) cluster.SetMaster(0, 1);
-    Write(cluster, 3, kName);
+    WriteUnderLock(cluster, 3, kName);
     EXPECT_THAT(cluster.GetViolations(), IsEmpty());
   }
 }
