@@ -127,7 +127,7 @@ def check_woken_node(create_cluster, has_disk, expected_kinds):
     assert failure.value.errno == errno.EIO
     assert os.read(reader, 10) == b"old"
     os.close(reader)
-    assert "another node has changed the file" in cluster.read_log(PAUSED_NODE)
+    assert 'close failed: path="/changed"' in cluster.read_log(PAUSED_NODE)
     cluster.wait_for_recovery()
     for mount in (peer, paused):
         verify_files(mount, files | {"unchanged": contents, "created": contents})
