@@ -118,10 +118,11 @@ class NetworkRpcEndpoint final : public RpcEndpoint {
     ++loop_.GetMetrics().GetValue("rpc_connection_attempts_total");
     co_await Sleep(0ns);  // The first call is queued before the attempt can fail.
     auto connection = co_await OpenConnection(address, channel);
-    Error error = connection ? (co_await remote.ExchangeFrames(*std::move(connection))).error()
-                             : std::move(connection).error();
+    const bool is_established = connection.has_value();
+    Error error = is_established ? (co_await remote.ExchangeFrames(*std::move(connection))).error()
+                                 : std::move(connection).error();
     if (error.code != ErrorCode::kUnauthenticated) error.code = ErrorCode::kUnavailable;
-    if (connection) error.posix_errno = ECONNRESET;
+    if (is_established) error.posix_errno = ECONNRESET;
     error.message = fmt::format("connection to {} failed: {}", address, error.message);
     Log(LogLevel::kDebug, "{}", error.message);
     remote.Close(error);
