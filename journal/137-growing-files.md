@@ -35,13 +35,38 @@ version, so a descriptor that is opened in that state reads directly, which does
 waits for a page's references, so the node provides a grace period: the page is dropped, then each thread that may hold it is
 seen sleeping or using CPU time, and only then is the larger size sent.
 
-- A cached read sends no request, so the readers are found in `/proc/*/fdinfo`. That takes tens of milliseconds, too long for
-  each append. Afterwards the file gets no timeouts, and each `read` names its thread in a `GETATTR`.
+- A cached read sends no request, so the readers are found in `/proc`. Reading `fdinfo` of every descriptor took 4.5 s beside
+  300,000 of them, and blocked the store's threads; now only active threads count, and one scan runs at a time. That is still too
+  slow for each append. Afterwards the file gets no timeouts, and each `read` names its thread in a `GETATTR`.
 - **The first version failed in half of its test runs.** `truncate_pagecache` also pads: a thread that applies size 100 late
   zeroes the tail of a page that has since been read at size 116. Every reply with a new size now counts as padding, and the
   grace period first waits for that thread. A thread that sleeps for a page lock has not finished, but a revoke must not wait
   for it, because the page's `READ` may need that revoke. `wchan` tells that sleep from others.
 - A `READ` that overlaps a local append is continued to the new end, or the kernel would pad over the appended bytes.
+
+## Locks and SEEK_END
+
+A second stress run tried 17 pairs of a change and a check. Two failed: `lseek(SEEK_END)` after `open`, and a read under a
+byte-range lock while a peer extends the file elsewhere (142 in 11,338). Both use the kernel's size after one request, which
+another descriptor's page invalidation can make the kernel discard. `NOTIFY_STORE` raises the size *before* it copies, in every
+kernel from 5.14 to 7.3, so a store of one byte from a null address sets the size and changes no page. Nothing lowers the size in
+that way: after a peer's truncation, `SEEK_END` was stale once in 14,000 tries.
+
+## Lost writes
+
+The same run then showed zeros that did not go away. **A write through the page cache could be stored as zeros**, also on the
+earlier code (1 in 12,000 writes). The kernel copies the bytes into the page and unlocks it; another thread applies a new size
+from a peer and zeroes the page's tail; the node then reads the request's data from that page.
+
+| Option | Result |
+| --- | --- |
+| Raise the size with a store before each reply, so that the kernel truncates nothing | Fixed growth: 0 in 14,000. After a peer's truncation, 36 in 8,247 were still lost. |
+| Keep the page out of the cache until the reply is applied | Not built: a write of a whole page needs no request first. |
+| **Every writable descriptor bypasses the page cache** | **Chosen.** 0 in 3,053 after a truncation. |
+
+That makes reads through `O_RDWR` descriptors requests, and before Linux 6.6 it forbids their shared mappings. A loud failure on
+old kernels is better than a silent loss, and one write path is less code. A write now drops its range again if a mapping may
+have read it meanwhile, because older kernels drop it only beforehand.
 
 **Cost.** Beside three polling followers and a CPU hog that all share the descriptor, an append takes 4 ms, as before; with a
 load average above 60 it took up to 60 ms. The followers' polls are now requests. A reader that starts after the writer bypasses

@@ -1,5 +1,6 @@
-"""Reads of a file that grows on this node or a peer return all closed bytes, and no padding."""
+"""A change of a file's size, on this node or a peer, causes no wrong read and no lost write."""
 
+import fcntl
 import multiprocessing
 import os
 import time
@@ -57,6 +58,56 @@ def test_reads_race_with_appends(directories, writer_indexes, has_followers):
             functions += [lambda: follow_file(followed.fileno())] * 3
         assert not any(run_in_processes(functions))
     assert closed_size.value > 1
+
+
+def poll_file(descriptor, deadline):
+    while time.monotonic() < deadline:
+        os.pread(descriptor, 4096, max(os.fstat(descriptor).st_size - 100, 0))
+
+
+@pytest.mark.parametrize("change", ["grow", "shrink"])
+def test_write_survives_new_size_from_peer(directories, change):
+    """The kernel zeroes a cached page beyond each new size that a reader's request brings."""
+    local_path, peer_path, _ = (directory / "table" for directory in directories)
+    local_path.write_bytes(RECORD)
+    deadline = time.monotonic() + DURATION_SECONDS
+
+    def write_records():
+        size = len(RECORD)
+        while time.monotonic() < deadline:
+            size += 2 * len(RECORD) if change == "grow" else 0
+            peer.truncate(size)
+            os.pwrite(local.fileno(), RECORD, size)
+            assert os.pread(peer.fileno(), len(RECORD), size) == RECORD
+
+    with (open(local_path, "r+b", buffering=0) as local, open(peer_path, "a+b") as peer,
+          open(local_path, "rb") as polled):
+        pollers = [lambda: poll_file(polled.fileno(), deadline)] * 3
+        assert not any(run_in_processes([write_records, *pollers]))
+
+
+def test_file_lock_shows_growth_that_continues_outside_its_range(directories):
+    local_path, peer_path, _ = (directory / "table" for directory in directories)
+    local_path.write_bytes(RECORD)
+    written_size = multiprocessing.RawValue("q", len(RECORD))
+    deadline = time.monotonic() + DURATION_SECONDS
+
+    def append_records():
+        with open(peer_path, "ab", buffering=0) as file:
+            while time.monotonic() < deadline:
+                written_size.value += file.write(RECORD)
+                time.sleep(0.0003)
+
+    def read_with_lock():
+        while time.monotonic() < deadline:
+            offset = written_size.value - len(RECORD)
+            fcntl.lockf(local, fcntl.LOCK_SH, 1)
+            assert os.pread(local.fileno(), len(RECORD), offset) == RECORD
+            fcntl.lockf(local, fcntl.LOCK_UN, 1)
+
+    with open(local_path, "rb") as local:
+        pollers = [lambda: poll_file(local.fileno(), deadline)] * 2
+        assert not any(run_in_processes([append_records, read_with_lock, *pollers]))
 
 
 def test_file_is_cached_again_after_a_peer_has_changed_it(shared_cluster, directories):

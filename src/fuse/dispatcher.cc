@@ -71,7 +71,7 @@ RequestDispatcher::RequestDispatcher(EventLoop& loop, FileSystem& file_system, D
       entries_(loop, notifier, replies_,
                {.kernel_tick = GetKernelTick(),
                 .is_directory_busy = std::bind_front(&RequestDispatcher::IsDirectoryBusy, this)}),
-      readers_(loop, {ListThreadsWithOpenFile, ReadThreadState}),
+      readers_(loop, {ListActiveThreadsWithFile, ReadThreadState}),
       inodes_(loop, notifier, replies_, readers_),
       nodes_(loop, replies_),
       changes_(loop, replies_, entries_, inodes_, nodes_),

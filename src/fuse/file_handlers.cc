@@ -145,7 +145,13 @@ Task<Result<>> FileHandlers::HandleOpen(Request& request) {
   fuse_open_out reply = RegisterHandle(opened, arguments.flags);
   if (request.header.opcode == FUSE_OPENDIR) reply.open_flags = 0;
   if (options.clears_set_id_bits) context_.inodes.InvalidateSetIdBits(inode);
-  if (options.truncates) RecordWrite(request, files_.at(opened.handle));
+  if (options.truncates) {
+    RecordWrite(request, files_.at(opened.handle));
+  } else if (context_.inodes.GetOpenCount(inode) > 1) {
+    // The reads and writes of other handles can make the kernel discard any reply.
+    const FileCall file = HoldHandle(opened.handle);
+    std::ignore = co_await context_.responder.UpdateSize(inode);
+  }
   if (!request.SendReply(reply)) {
     if (options.truncates) context_.inodes.InvalidateInode(inode);
     co_await CloseHandle(opened.handle);
@@ -177,6 +183,7 @@ Task<Result<>> FileHandlers::HandleRead(Request& request) {
            write_count != context_.inodes.GetWriteCount(file->inode));
   if (fills_pages) {
     context_.inodes.RecordPageAccess(file->inode);
+    context_.readers.RecordRead(file->inode, request.header.pid);
     context_.inodes.RecordPaddedPage(file->inode, arguments.offset + size);
   }
   SendPieces(request, pieces);
@@ -209,12 +216,7 @@ Task<Result<>> FileHandlers::HandleWrite(Request& request) {
   }
   file->is_dirty = true;
   written_bytes_ += arguments.size;
-  context_.inodes.RecordWrite(file->inode);
-  if (!file->is_direct) {
-    context_.inodes.RecordPageAccess(file->inode);
-  } else if (!is_writeback) {
-    co_await context_.inodes.PrepareDirectWriteReply(file->inode, *offset + size);
-  }
+  if (!is_writeback) co_await context_.inodes.PrepareWriteReply(file->inode, *offset, size);
   if (clears_set_id_bits) context_.inodes.InvalidateSetIdBits(file->inode);
   // The kernel already has the data and the size of a write-back.
   if (!is_writeback) RecordWrite(request, *file);
@@ -300,12 +302,10 @@ fuse_open_out FileHandlers::RegisterHandle(const OpenedFile& opened, uint32_t op
   OpenFile& file = files_[opened.handle];
   file.inode = attributes.inode;
   file.is_writable = IsWritable(open_flags) || (open_flags & O_TRUNC) != 0;
-  // The page cache only adds a copy to a write-only handle, and would put appended data at the
-  // kernel's offset, which a peer's append makes wrong. Cached reads end at the kernel's size.
-  file.is_direct =
-      (open_flags & O_ACCMODE) == O_WRONLY ||
-      (IsWritable(open_flags) && (open_flags & O_APPEND) != 0) ||
-      (context_.inodes.IsChanging(file.inode) && device_.GetFeatures().supports_direct_mappings);
+  // The kernel sends a cached write from its page, which another thread's reply can truncate first.
+  // A cached read ends at the kernel's size.
+  file.is_direct = IsWritable(open_flags) || (context_.inodes.IsChanging(file.inode) &&
+                                              device_.GetFeatures().supports_direct_mappings);
   fuse_open_out reply{.fh = opened.handle};
   if (context_.inodes.RecordOpen(attributes, file.is_direct)) {
     reply.open_flags |= FOPEN_KEEP_CACHE;
@@ -335,6 +335,11 @@ FileHandlers::FileCall FileHandlers::BeginCall(HandleId handle) {
   if (const auto version = std::exchange(file.unconfirmed_version, std::nullopt)) {
     context_.inodes.RecordPagesDropped(file.inode, *version);
   }
+  return HoldHandle(handle);
+}
+
+FileHandlers::FileCall FileHandlers::HoldHandle(HandleId handle) {
+  OpenFile& file = files_.at(handle);
   ++file.call_count;
   return FileCall(&file);
 }

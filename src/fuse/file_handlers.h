@@ -53,6 +53,7 @@ class FileHandlers {
   fuse_open_out RegisterHandle(const OpenedFile& opened, uint32_t open_flags);
   void RecordWrite(const Request& request, const OpenFile& file);
   FileCall BeginCall(HandleId handle);
+  FileCall HoldHandle(HandleId handle);
   Task<> CloseHandle(HandleId handle);
   // Opens the file that a peer created after the kernel found `key` absent. Returns nullopt if the
   // name is absent again.

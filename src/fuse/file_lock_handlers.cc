@@ -42,6 +42,7 @@ Task<Result<>> FileLockHandlers::HandleSetLock(Request& request) {
   CO_TRY(result);
   if (lock.range.type != FileLockType::kUnlocked) {
     co_await context_.inodes.WaitForPageInvalidation(file->inode);
+    std::ignore = co_await context_.responder.UpdateSize(file->inode);
   }
   // The caller was killed, and its descriptors may have been closed before the lock was granted.
   if (!request.SendReply() && !lock.range.is_flock) {

@@ -137,7 +137,10 @@ void InodeTracker::RecordPagesDropped(InodeNumber inode, uint64_t data_version) 
   records_.at(inode)->page_version = data_version;
 }
 
-void InodeTracker::RecordPageAccess(InodeNumber inode) { records_.at(inode)->has_new_pages = true; }
+void InodeTracker::RecordPageAccess(InodeNumber inode) {
+  Record& record = *records_.at(inode);
+  record.has_new_pages = record.has_pages_since_write = true;
+}
 
 void InodeTracker::RecordPaddedPage(InodeNumber inode, uint64_t file_size) {
   Record* record = FindRecord(inode);
@@ -146,22 +149,29 @@ void InodeTracker::RecordPaddedPage(InodeNumber inode, uint64_t file_size) {
   }
 }
 
-void InodeTracker::RecordWrite(InodeNumber inode) {
-  Record& record = *records_.at(inode);
+Task<> InodeTracker::PrepareWriteReply(InodeNumber inode, uint64_t offset, uint64_t length) {
+  Record& record = *records_.at(inode);  // The writer's handle keeps it.
+  const uint64_t end = offset + length;
   ++record.write_count;
   // Applying a write also makes the kernel discard earlier replies.
   if (!record.size_confirmation.IsConfirmed() ||
       (record.has_new_size && replies_.HasReply(inode))) {
     MarkSizeUnconfirmed(record);
   }
-}
-
-Task<> InodeTracker::PrepareDirectWriteReply(InodeNumber inode, uint64_t end) {
-  Record& record = *records_.at(inode);  // The writer's handle keeps it.
-  record.has_unflushed_direct_write = true;
+  record.has_unflushed_write = true;
   // The next open drops the pages, and until then no reader has them.
   if (record.open_count == 1) record.padding = {};
-  if (record.padding.HasCurrentPaddingBelow(end)) InvalidatePages(record, /*is_awaited=*/false);
+  const bool may_overlap_read = std::exchange(record.has_pages_since_write, false);
+  if (record.padding.HasCurrentPaddingBelow(end)) {
+    InvalidatePages(record, /*is_awaited=*/false);
+  } else if (may_overlap_read) {
+    // Older kernels drop these pages only before the write, and a mapping may have read them since.
+    const auto batch = std::make_shared<NotificationBatch>();
+    batch->inode = inode;
+    batch->offset = offset;
+    batch->length = length;
+    co_await SendBatch(batch);
+  }
   while (record.is_dropping_pages || record.padding.HasStalePaddingBelow(end)) {
     co_await PrepareReply(inode);
   }
@@ -170,7 +180,29 @@ Task<> InodeTracker::PrepareDirectWriteReply(InodeNumber inode, uint64_t end) {
 bool InodeTracker::IsChanging(InodeNumber inode) {
   const Record* record = FindRecord(inode);
   return record != nullptr &&
-         (!record->size_confirmation.IsConfirmed() || record->has_unflushed_direct_write);
+         (!record->size_confirmation.IsConfirmed() || record->has_unflushed_write);
+}
+
+Task<> InodeTracker::RaiseSize(InodeNumber inode, uint64_t size) {
+  if (size == 0 || !IsRuleEnabled("raise_size")) co_return;
+  const auto batch = std::make_shared<NotificationBatch>();
+  batch->inode = inode;
+  batch->min_size = size;
+  co_await SendBatch(batch);
+  if (Record* record = FindRecord(inode)) MarkSizeUnconfirmed(*record);
+}
+
+Task<> InodeTracker::SendBatch(std::shared_ptr<NotificationBatch> batch) {
+  batch->awaits_pages = true;
+  notifier_.SubmitBatch(batch);
+  while (!batch->is_complete) co_await batch->completed.Wait();
+}
+
+Task<> InodeTracker::DropPages(InodeNumber inode) {
+  Record* record = FindRecord(inode);
+  if (record == nullptr) co_return;
+  const std::shared_ptr<NotificationBatch> batch = InvalidatePages(*record, /*is_awaited=*/true);
+  while (!batch->is_complete) co_await batch->completed.Wait();
 }
 
 void InodeTracker::RecordClose(InodeNumber inode) {
@@ -178,7 +210,7 @@ void InodeTracker::RecordClose(InodeNumber inode) {
   if (--record.open_count > 0) return;
   --open_inode_count_;
   record.padding.ClearStalePadding();
-  record.has_unflushed_direct_write = record.has_cached_handle = false;
+  record.has_unflushed_write = record.has_cached_handle = false;
   closed_records_.push_back(record);
 }
 
@@ -216,10 +248,7 @@ Task<> InodeTracker::DropUncoveredPages(InodeNumber inode) {
   do {
     co_await Sleep(kMaxCallerPollInterval);
   } while (HasPendingReply(inode));
-  if (Record* record = FindRecord(inode)) {
-    const std::shared_ptr<NotificationBatch> batch = InvalidatePages(*record, /*is_awaited=*/true);
-    while (!batch->is_complete) co_await batch->completed.Wait();
-  }
+  co_await DropPages(inode);
   EndDroppingPages(inode);
 }
 
@@ -255,10 +284,7 @@ Task<> InodeTracker::WaitForInvalidation(InodeNumber inode) {
 }
 
 Task<> InodeTracker::WaitForPageInvalidation(InodeNumber inode) {
-  if (!IsInvalidatingPages(inode)) co_return;
-  const std::shared_ptr<NotificationBatch> batch =
-      InvalidatePages(*records_.at(inode), /*is_awaited=*/true);
-  while (!batch->is_complete) co_await batch->completed.Wait();
+  if (IsInvalidatingPages(inode)) co_await DropPages(inode);
 }
 
 std::shared_ptr<NotificationBatch> InodeTracker::InvalidatePages(Record& record, bool is_awaited) {

@@ -55,14 +55,17 @@ class InodeTracker {
   void RecordPageAccess(InodeNumber inode);
   // The kernel may cache the page at offset `file_size`, padded with zeros.
   void RecordPaddedPage(InodeNumber inode, uint64_t file_size);
-  // Call between a write and its reply, without suspending.
-  void RecordWrite(InodeNumber inode);
-  // Follows RecordWrite if the write bypassed the page cache, and ended at offset `end`.
-  Task<> PrepareDirectWriteReply(InodeNumber inode, uint64_t end);
-  void RecordFlush(InodeNumber inode) { records_.at(inode)->has_unflushed_direct_write = false; }
+  // Call between a write that bypassed the page cache and its reply, without suspending.
+  Task<> PrepareWriteReply(InodeNumber inode, uint64_t offset, uint64_t length);
+  void RecordFlush(InodeNumber inode) { records_.at(inode)->has_unflushed_write = false; }
   uint32_t GetWriteCount(InodeNumber inode) const { return records_.at(inode)->write_count; }
   // Whether a new handle should bypass the page cache, because the file is changing.
   bool IsChanging(InodeNumber inode);
+  bool IsSizeConfirmed(InodeNumber inode) const {
+    return records_.at(inode)->size_confirmation.IsConfirmed();
+  }
+  // Returns when the kernel's size is at least `size`, which MustDelayReply must permit.
+  Task<> RaiseSize(InodeNumber inode, uint64_t size);
   void RecordClose(InodeNumber inode);
   uint32_t GetOpenCount(InodeNumber inode) const { return records_.at(inode)->open_count; }
 
@@ -93,6 +96,7 @@ class InodeTracker {
     std::weak_ptr<NotificationBatch> page_invalidation;
     uint32_t open_count = 0;
     bool has_new_pages = false;  // Since the last page invalidation began.
+    bool has_pages_since_write = false;
     bool has_acl = false;
     bool has_set_id_bits = false;
     bool is_retrying = false;
@@ -101,7 +105,7 @@ class InodeTracker {
     bool has_uncovered_pages = false;  // Cached under a lock that a fence has ended.
     bool is_regular_file = false;
     bool has_cached_handle = false;  // Since the file was last closed.
-    bool has_unflushed_direct_write = false;
+    bool has_unflushed_write = false;
     bool has_new_size = false;  // A reply that changed or confirmed `size` may still be pending.
     uint32_t write_count = 0;
     uint64_t size = 0;  // In the latest reply, like `modify_time`.
@@ -121,6 +125,8 @@ class InodeTracker {
   // Returns false if a reply that the kernel has yet to apply may still cache the attributes.
   bool TryInvalidateAttributes(Record& record);
   void InvalidateAttributes(Record& record);
+  Task<> SendBatch(std::shared_ptr<NotificationBatch> batch);
+  Task<> DropPages(InodeNumber inode);
   Task<> DropUncoveredPages(InodeNumber inode);
   Task<> RetireStalePadding(InodeNumber inode);
   bool IsInvalidatingPages(InodeNumber inode);

@@ -99,9 +99,7 @@ TEST_F(InodeTrackerTest, DirectAppendWaitsForInvalidationAndThenForReaders) {
   ReadPaddedPage();
   tracker_.RecordOpen(MakeAttributes(1));
   TaskScope writes(machine_);
-  writes.Spawn(tracker_.PrepareDirectWriteReply(kInode, kFileSize));
-  EXPECT_TRUE(writes.IsEmpty());
-  writes.Spawn(tracker_.PrepareDirectWriteReply(kInode, kFileSize + 1));
+  writes.Spawn(tracker_.PrepareWriteReply(kInode, kFileSize, 1));
   simulator_.RunFor(1s);
   reader_.cpu_time += 1s;  // The reader can still take the page after this.
   simulator_.RunFor(1s);
@@ -113,6 +111,20 @@ TEST_F(InodeTrackerTest, DirectAppendWaitsForInvalidationAndThenForReaders) {
   simulator_.RunFor(10ms);
   EXPECT_TRUE(writes.IsEmpty());
   EXPECT_FALSE(MustDelayReply(kFileSize + 1));
+}
+
+TEST_F(InodeTrackerTest, OverwriteDropsItsRangeOnlyIfPagesWereReadSinceLastWrite) {
+  ReadPaddedPage();
+  TaskScope writes(machine_);
+  writes.Spawn(tracker_.PrepareWriteReply(kInode, 10, 20));
+  ASSERT_EQ(notifier_.batches.size(), 1);
+  EXPECT_EQ(notifier_.batches[0]->offset, 10);
+  EXPECT_EQ(notifier_.batches[0]->length, 20);
+  EXPECT_FALSE(writes.IsEmpty());
+  notifier_.CompleteBatches();
+  simulator_.RunFor(1ms);
+  writes.Spawn(tracker_.PrepareWriteReply(kInode, 10, 20));
+  EXPECT_TRUE(writes.IsEmpty());
 }
 
 TEST_F(InodeTrackerTest, SizeFromPeerWaitsForReadersWhichThenSendRequests) {

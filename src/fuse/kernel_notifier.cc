@@ -28,9 +28,17 @@ void KeepOnlyDescriptors(int first_fd, int second_fd) {
   if (STDERR_FILENO + 1 < low_fd) close_range(STDERR_FILENO + 1, low_fd - 1, 0);
 }
 
-int InvalidateInode(int fd, InodeNumber inode, bool includes_pages) {
-  const fuse_notify_inval_inode_out message{.ino = inode, .off = includes_pages ? 0 : -1};
+// A negative `offset` keeps the pages.
+int InvalidateInode(int fd, InodeNumber inode, int64_t offset, int64_t length) {
+  const fuse_notify_inval_inode_out message{.ino = inode, .off = offset, .len = length};
   return WriteMessage(fd, 0, FUSE_NOTIFY_INVAL_INODE, {{MakeSegment(message)}});
+}
+
+// The kernel raises the size before it copies the stored bytes. The copy from a null address then
+// fails, so that no cached byte is overwritten.
+void RaiseSize(int fd, InodeNumber inode, uint64_t size) {
+  const fuse_notify_store_out message{.nodeid = inode, .offset = size - 1, .size = 1};
+  WriteMessage(fd, 0, FUSE_NOTIFY_STORE, {{MakeSegment(message), iovec{nullptr, 1}}});
 }
 
 }  // namespace
@@ -61,7 +69,7 @@ bool KernelNotifier::HasInode(InodeNumber inode) {
 }
 
 bool KernelNotifier::InvalidateAttributes(InodeNumber inode) {
-  return InvalidateInode(cloned_fd_.Get(), inode, /*includes_pages=*/false) != ENOENT;
+  return InvalidateInode(cloned_fd_.Get(), inode, /*offset=*/-1, /*length=*/0) != ENOENT;
 }
 
 bool KernelNotifier::InvalidateAllEntries() {
@@ -133,7 +141,9 @@ void KernelNotifier::RunThread() {
 
 // The only errors mean that the inode, the entry or the connection no longer exists.
 void KernelNotifier::SendBatch(const NotificationBatch& batch) const {
-  if (batch.names.empty()) InvalidateInode(cloned_fd_.Get(), batch.inode, /*includes_pages=*/true);
+  if (batch.min_size > 0) return RaiseSize(cloned_fd_.Get(), batch.inode, batch.min_size);
+  if (batch.names.empty())
+    InvalidateInode(cloned_fd_.Get(), batch.inode, batch.offset, batch.length);
   for (const auto& [name, expires_only] : batch.names) {
     if (batch.is_cancelled || is_stopping_) return;
     const fuse_notify_inval_entry_out message{.parent = batch.inode,

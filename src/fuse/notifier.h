@@ -20,7 +20,10 @@ struct NotificationBatch {
   };
 
   InodeNumber inode = 0;
-  std::vector<Name> names;  // Entries of `inode`. If empty, its pages are invalidated instead.
+  std::vector<Name> names;  // Entries of `inode`. If empty, its pages are invalidated instead:
+  uint64_t offset = 0;      // those from this offset,
+  uint64_t length = 0;      // for this length, or with 0 to the end.
+  uint64_t min_size = 0;    // If set, nothing is invalidated: the kernel's size is raised to this.
   std::atomic<bool> is_cancelled = false;
   bool awaits_pages = false;  // Without it, a page invalidation is never marked complete.
 

@@ -34,11 +34,12 @@ std::string ReadProcessFile(uint32_t thread_id, std::string_view name) {
 }
 
 // A directory of a process that exits ends early.
-std::vector<uint32_t> ListNumericNames(const std::filesystem::path& directory) {
+std::vector<uint32_t> ListNumericNames(const std::filesystem::path& directory,
+                                       size_t max_count = SIZE_MAX) {
   std::vector<uint32_t> numbers;
   std::error_code error;
-  for (std::filesystem::directory_iterator entry(directory, error), end; entry != end;
-       entry.increment(error)) {
+  for (std::filesystem::directory_iterator entry(directory, error), end;
+       entry != end && numbers.size() < max_count; entry.increment(error)) {
     const std::string name = entry->path().filename();
     uint32_t number = 0;
     if (std::from_chars(name.data(), name.data() + name.size(), number).ec == std::errc()) {
@@ -46,6 +47,18 @@ std::vector<uint32_t> ListNumericNames(const std::filesystem::path& directory) {
     }
   }
   return numbers;
+}
+
+// Following the links in /proc/PID/fd instead could block on the file system of each file.
+bool MayHaveOpenFile(uint32_t thread_id, uint64_t inode_number) {
+  constexpr size_t kMaxCheckedCount = 256;  // Each takes about 15 us.
+  const std::vector<uint32_t> descriptors =
+      ListNumericNames(fmt::format("/proc/{}/fdinfo", thread_id), kMaxCheckedCount);
+  const std::string line = fmt::format("\nino:\t{}\n", inode_number);
+  return descriptors.size() == kMaxCheckedCount ||
+         std::ranges::any_of(descriptors, [&](uint32_t fd) {
+           return ReadProcessFile(thread_id, fmt::format("fdinfo/{}", fd)).contains(line);
+         });
 }
 
 uint64_t ParseMask(std::string_view status, std::string_view field) {
@@ -111,21 +124,20 @@ ThreadState ReadThreadState(uint32_t thread_id) {
   return {ThreadActivity::kRunnable, Duration(nanoseconds)};
 }
 
-// Following the links in /proc/PID/fd instead could block on the file system of each file.
-std::vector<uint32_t> ListThreadsWithOpenFile(uint64_t inode_number) {
-  const std::string line = fmt::format("\nino:\t{}\n", inode_number);
-  std::vector<uint32_t> threads;
+std::vector<uint32_t> ListActiveThreadsWithFile(uint64_t inode_number) {
+  const auto is_inactive = [](uint32_t thread_id) {
+    const ThreadActivity activity = ReadThreadState(thread_id).activity;
+    return activity == ThreadActivity::kSleeping || activity == ThreadActivity::kAbsent;
+  };
+  std::vector<uint32_t> result;
   for (const uint32_t process_id : ListNumericNames("/proc")) {
-    const auto is_file = [&](uint32_t fd) {
-      return ReadProcessFile(process_id, fmt::format("fdinfo/{}", fd)).contains(line);
-    };
-    if (std::ranges::any_of(ListNumericNames(fmt::format("/proc/{}/fdinfo", process_id)),
-                            is_file)) {
-      std::ranges::copy(ListNumericNames(fmt::format("/proc/{}/task", process_id)),
-                        std::back_inserter(threads));
+    std::vector<uint32_t> threads = ListNumericNames(fmt::format("/proc/{}/task", process_id));
+    std::erase_if(threads, is_inactive);
+    if (!threads.empty() && MayHaveOpenFile(threads.front(), inode_number)) {
+      result.insert(result.end(), threads.begin(), threads.end());
     }
   }
-  return threads;
+  return result;
 }
 
 std::optional<std::vector<uint32_t>> ReadSupplementaryGroups(uint32_t thread_id) {

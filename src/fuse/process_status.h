@@ -42,9 +42,9 @@ bool HasFatalSignal(std::string_view status);
 bool IsExitingBySignal(std::string_view stat);
 bool IsThreadBeingKilled(uint32_t thread_id);
 ThreadState ReadThreadState(uint32_t thread_id);
-// Returns the threads of the visible processes that have a file with `inode_number` open, on any
-// file system. Reads a file for every descriptor on the machine.
-std::vector<uint32_t> ListThreadsWithOpenFile(uint64_t inode_number);
+// Returns the runnable and blocked threads of the visible processes that may have a file with
+// `inode_number` open, on any file system. Reads the state of every thread on the machine.
+std::vector<uint32_t> ListActiveThreadsWithFile(uint64_t inode_number);
 // Returns nullopt if the thread is not visible in /proc.
 std::optional<std::vector<uint32_t>> ReadSupplementaryGroups(uint32_t thread_id);
 

@@ -21,14 +21,16 @@ void ReaderThreads::RecordRead(InodeNumber inode, uint32_t thread_id) {
 }
 
 Task<> ReaderThreads::WaitForReaders(InodeNumber inode) {
-  if (!IsWatched(inode)) {
+  erase_if(files_, [this](const auto& item) { return item.second.expiry <= loop_.GetTime(); });
+  const bool was_watched = files_.contains(inode);
+  files_[inode].expiry = TimePoint::max();
+  if (!was_watched) {
     ++scan_count_;
+    const auto permit = co_await scan_mutex_.Acquire();
     const std::vector<uint32_t> threads =
         co_await RunBlocking(std::bind_front(options_.list_threads, inode));
-    erase_if(files_, [this](const auto& item) { return item.second.expiry <= loop_.GetTime(); });
-    files_[inode].threads = {threads.begin(), threads.end()};
+    files_[inode].threads.insert(threads.begin(), threads.end());
   }
-  files_[inode].expiry = TimePoint::max();
 
   boost::unordered_flat_map<uint32_t, ThreadProgress> remaining;
   for (const uint32_t thread_id : files_[inode].threads) remaining[thread_id];

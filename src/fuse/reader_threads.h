@@ -8,6 +8,7 @@
 #include "fs/file_system.h"
 #include "fuse/process_status.h"
 #include "runtime/event_loop.h"
+#include "runtime/sync.h"
 
 namespace wutong {
 
@@ -21,7 +22,8 @@ namespace wutong {
 class ReaderThreads {
  public:
   struct Options {
-    // Returns the threads of the processes that have the file open. May block.
+    // Returns the threads that may be reading the file, except those that wait for a reply. May
+    // block.
     std::function<std::vector<uint32_t>(InodeNumber)> list_threads;
     ThreadStateReader read_thread_state;
   };
@@ -29,6 +31,7 @@ class ReaderThreads {
   ReaderThreads(EventLoop& loop, Options options) : loop_(loop), options_(std::move(options)) {}
 
   bool IsWatched(InodeNumber inode) const;
+  // Call when answering a request that belongs to a cached read.
   void RecordRead(InodeNumber inode, uint32_t thread_id);
   // Returns when no thread holds a page that was dropped before the call. The kernel must have no
   // valid attributes of `inode`, and get none during the call.
@@ -43,6 +46,7 @@ class ReaderThreads {
   EventLoop& loop_;
   Options options_;
   boost::unordered_flat_map<InodeNumber, File> files_;
+  Semaphore scan_mutex_;  // The store needs the other threads of the pool.
   int64_t& scan_count_ = loop_.GetMetrics().GetValue("fuse_reader_scans_total");
 };
 

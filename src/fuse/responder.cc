@@ -123,6 +123,13 @@ Duration Responder::ChooseAttributeTimeout(const Request& request, const Attribu
   return opcode == FUSE_CREATE ? std::min(timeout, kNewFileTimeout) : timeout;
 }
 
+Task<Result<>> Responder::UpdateSize(InodeNumber inode) {
+  if (inodes_.IsSizeConfirmed(inode)) co_return Result<>{};
+  const Attributes attributes = CO_TRY(co_await file_system_.GetAttributes(inode));
+  co_await inodes_.RaiseSize(inode, CO_TRY(co_await PrepareAttributes(attributes)).status.size);
+  co_return Result<>{};
+}
+
 Task<Result<Attributes>> Responder::PrepareAttributes(Attributes attributes) {
   while (inodes_.MustDelayReply(attributes)) {
     co_await inodes_.PrepareReply(attributes.inode);

@@ -29,6 +29,9 @@ class Responder {
 
   // Returns `attributes`, or newer ones, when the kernel may be given them.
   Task<Result<Attributes>> PrepareAttributes(Attributes attributes);
+  // Gives the kernel the size of an open file that has grown, in a way that it cannot discard.
+  // After an error, the caller's next request for the attributes fails too.
+  Task<Result<>> UpdateSize(InodeNumber inode);
   // `key.parent` is the request's node. `opened` is set for CREATE.
   bool SendEntry(Request& request, const EntryKey& key, Entry entry,
                  const fuse_open_out* opened = nullptr);
