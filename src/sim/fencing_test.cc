@@ -93,7 +93,8 @@ TEST(FencingTest, StaleWriteChangesNoBlock) {
 // The stale writes then reach the check of their versions, whose failure is fatal to their sender.
 TEST(FencingDeathTest, StaleWritesPassWithoutFencingRule) {
   const ScopedRuleRemoval removal("fencing");
-  EXPECT_DEATH(ResumeWriterWithPendingWrites(), "cannot write log or metadata blocks: .* below horizon");
+  EXPECT_DEATH(ResumeWriterWithPendingWrites(),
+               "cannot write log or metadata blocks: .* below horizon");
 }
 
 // The parameter is the size of the writes.
