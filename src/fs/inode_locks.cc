@@ -15,26 +15,12 @@ bool NeedsDirectoryTimes(const LockedInode& locked) {
 Task<Result<>> LoadDirectoryTimes(Session& session, CachedInode& directory) {
   const Semaphore::Permit permit = co_await directory.time_mutex.Acquire();
   if (directory.has_current_times) co_return {};
-  // Every reader of the directory may do this at once, so the master reads only the latest block.
-  BlockNumber latest_number = 0;
-  Version latest_version = directory.version;
-  for (BlockRange range = directory.inode.GetTimeRange(); range.count > 0;) {
-    const ScanPage page =
-        CO_TRY(co_await session.metadata.Scan({.range = range, .includes_data = false}));
-    for (const Block& block : page.blocks) {
-      if (block.version <= latest_version) continue;
-      latest_version = block.version;
-      latest_number = block.range.first;
-    }
-    range = page.remainder;
-  }
-  if (latest_number != 0) {
-    const Block block = CO_TRY(co_await session.metadata.Read(latest_number));
-    if (block.version > directory.version) {
-      InodeStatus& status = directory.inode.status;
-      status.modify_time = status.change_time = CO_TRY(DecodeBlock<DirectoryTime>(block)).time;
-      directory.version = block.version;
-    }
+  const std::optional<Block> block = CO_TRY(
+      co_await session.metadata.ReadLatestAfter(directory.inode.GetTimeRange(), directory.version));
+  if (block && block->version > directory.version) {
+    InodeStatus& status = directory.inode.status;
+    status.modify_time = status.change_time = CO_TRY(DecodeBlock<DirectoryTime>(*block)).time;
+    directory.version = block->version;
   }
   directory.has_current_times = true;
   co_return {};

@@ -21,6 +21,8 @@ class MetadataReader {
   // With `absent_lock_tag`, also locks the block if it is absent (LockClient::ReadOrAcquireAbsent).
   Task<Result<Block>> Read(BlockNumber number, std::optional<uint64_t> absent_lock_tag = {});
   Task<Result<ScanPage>> Scan(ScanRequest request, bool collects_from_holders = false);
+  // Returns the block of `range` with the highest version, if that exceeds `version`.
+  Task<Result<std::optional<Block>>> ReadLatestAfter(BlockRange range, Version version);
 
  private:
   LockClient& locks_;

@@ -168,7 +168,11 @@ Task<> GroupMaster::ServeRead(Self /*self*/, Incarnation client, ReadMessage rea
 Task<> GroupMaster::ServeScan(Self /*self*/, Incarnation client, ScanMessage scan) {
   co_await rebuilt_.Wait();
   if (scan.collects_from_holders) co_await collector_->Collect(scan.request.range, client);
-  SendPage(client, scan.id, co_await ScanOrShare(scan.request));
+  Result<ScanPage> page = co_await ScanOrShare(scan.request);
+  if (scan.keeps_only_latest && page && !page->blocks.empty()) {
+    page->blocks = std::vector{*std::ranges::max_element(page->blocks, {}, &Block::version)};
+  }
+  SendPage(client, scan.id, std::move(page));
 }
 
 // Hundreds of clients may scan one range at once. Each needs a scan that starts after its request.

@@ -69,7 +69,10 @@ class CachingLockClient final : public LockClient,
   }
 
   Task<Result<ScanPage>> Scan(ScanRequest request, bool collects_from_holders) override {
-    return router_.Scan(request, collects_from_holders);
+    return router_.Scan({.request = request, .collects_from_holders = collects_from_holders});
+  }
+  Task<Result<ScanPage>> ScanForLatest(BlockRange range) override {
+    return router_.Scan({.request = {.range = range, .includes_data = false}, .keeps_only_latest = true});
   }
 
  private:

@@ -119,6 +119,8 @@ class LockClient {
   // Scans at the master. With `collects_from_holders`, the master first does what Read does for
   // every lock in the range, with one message per holder. No lock request waits for it.
   virtual Task<Result<ScanPage>> Scan(ScanRequest request, bool collects_from_holders) = 0;
+  // Scans without data, but returns only the block of the page that has the highest version.
+  virtual Task<Result<ScanPage>> ScanForLatest(BlockRange range) = 0;
 
  private:
   friend class LockPin;

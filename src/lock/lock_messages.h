@@ -51,6 +51,7 @@ struct ScanMessage {
   RequestId id = 0;
   ScanRequest request;
   bool collects_from_holders = false;
+  bool keeps_only_latest = false;  // The page has only its block with the highest version.
 };
 // Follows the StageMessages that answer a CollectMessage.
 struct CollectedMessage {

@@ -84,10 +84,9 @@ Task<Result<Block>> MasterRouter::Read(BlockNumber name, std::optional<uint64_t>
   co_return std::move(CO_TRY(std::move(*read->result)).blocks.at(0));
 }
 
-Task<Result<ScanPage>> MasterRouter::Scan(ScanRequest request, bool collects_from_holders) {
-  const RequestId id = IssueRequestId();
-  const auto read = StartRead(id, GetGroupId(request.range.first),
-                              ScanMessage{id, request, collects_from_holders});
+Task<Result<ScanPage>> MasterRouter::Scan(ScanMessage scan) {
+  scan.id = IssueRequestId();
+  const auto read = StartRead(scan.id, GetGroupId(scan.request.range.first), scan);
   co_await read->completed.Wait();
   co_return std::move(*read->result);
 }

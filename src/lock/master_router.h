@@ -34,7 +34,8 @@ class MasterRouter {
 
   // With `tag`, also acquires the lock of an absent block, and passes the tag to OnGrant.
   Task<Result<Block>> Read(BlockNumber name, std::optional<uint64_t> tag);
-  Task<Result<ScanPage>> Scan(ScanRequest request, bool collects_from_holders);
+  // Sets `scan.id`.
+  Task<Result<ScanPage>> Scan(ScanMessage scan);
 
  private:
   struct PendingRead {
