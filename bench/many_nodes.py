@@ -10,6 +10,7 @@ import signal
 import statistics
 import time
 from collections.abc import Iterator
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from pathlib import Path
 
 from night_load import NightLoad
@@ -21,10 +22,30 @@ DOWNTIME_SECONDS = 7
 # Each fault's start, in seconds of the load.
 FAULT_TIMES = {"pause": 8, "kill": 34, "kill_controller": 48, "old_disk": 62}
 FAULT_LOAD_SECONDS = 78
+STAT_THREADS_PER_NODE = 8
+STAT_INTERVAL_SECONDS = 2
 
 
 def sleep_until(unix_time: float) -> None:
     time.sleep(max(0, unix_time - time.time()))
+
+
+def stat_until_cacheable(directory: Path) -> float:
+    """Returns the seconds of the slowest call. All threads make their calls at the same times."""
+    longest_seconds = 0.0
+    while True:
+        time.sleep(-time.time() % STAT_INTERVAL_SECONDS)
+        start_time = time.time()
+        # A directory that is not cacheable reports the current time.
+        is_cacheable = directory.stat().st_mtime < start_time - 1
+        longest_seconds = max(longest_seconds, time.time() - start_time)
+        if is_cacheable:
+            return longest_seconds
+
+
+def stat_from_threads(directory: Path) -> float:
+    with ThreadPoolExecutor(STAT_THREADS_PER_NODE) as executor:
+        return max(executor.map(stat_until_cacheable, [directory] * STAT_THREADS_PER_NODE))
 
 
 class Benchmark:
@@ -127,12 +148,23 @@ class Benchmark:
                      median_peak_resident_mib=statistics.median(peaks),
                      peak_resident_mib=max(peaks))
 
+    def measure_quiet_directory(self) -> None:
+        """Every node writes into a directory, and then stats it until it is cacheable again."""
+        directories = [mount / "quiet" for mount in self.mounts]
+        directories[-1].mkdir()
+        # Thousands of threads in one process would measure the interpreter's lock.
+        with ProcessPoolExecutor(len(directories)) as executor:
+            list(executor.map(Path.touch, [path / path.parent.name for path in directories]))
+            latencies = list(executor.map(stat_from_threads, directories))
+        peaks = self.list_peak_memory()
+        print_report(longest_stat_seconds=max(latencies), peak_resident_mib=max(peaks),
+                     median_peak_resident_mib=statistics.median(peaks))
+
     def measure_burst(self) -> None:
-        """Publishes from every node into one new directory, first with no open connections."""
-        for label in ("cold", "connected"):
-            print(run_wutong("bench", "publish", "--mounts", format_mounts(self.mounts), "--label",
-                             label, "--files", 160 * len(self.mounts), "--seconds", 60, "--size",
-                             "1-8192", "--keep"), end="", flush=True)
+        """Publishes from every node into one new directory."""
+        print(run_wutong("bench", "publish", "--mounts", format_mounts(self.mounts), "--files",
+                         320 * len(self.mounts), "--seconds", 60, "--size", "1-8192", "--keep"),
+              end="", flush=True)
 
     def measure_restart(self) -> None:
         """Kills and restarts every node, after each has published."""
@@ -168,7 +200,8 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("directory", type=Path,
                         help="must not exist; receives timeline.csv and nodes.log")
-    parser.add_argument("scenarios", nargs="+", choices=("faults", "night", "burst", "restart"),
+    parser.add_argument("scenarios", nargs="+",
+                        choices=("faults", "night", "quiet_directory", "burst", "restart"),
                         help="run in turn on one cluster; at most one of faults and night")
     parser.add_argument("--nodes", type=int, default=400, help="at least 10")
     parser.add_argument("--rate", type=int, default=1200, help="faults, night: publishes/s")
