@@ -72,7 +72,8 @@ class CachingLockClient final : public LockClient,
     return router_.Scan({.request = request, .collects_from_holders = collects_from_holders});
   }
   Task<Result<ScanPage>> ScanForLatest(BlockRange range) override {
-    return router_.Scan({.request = {.range = range, .includes_data = false}, .keeps_only_latest = true});
+    return router_.Scan(
+        {.request = {.range = range, .includes_data = false}, .keeps_only_latest = true});
   }
 
  private:

@@ -274,6 +274,16 @@ TEST_F(LockServiceTest, ConcurrentScansShareCollectsAndBlockNoRequest) {
   EXPECT_TRUE(cluster_->Run(3, GetOwner(3).Lock({kName, kModeX}), 10ms));
 }
 
+TEST_F(LockServiceTest, ScanForLatestReturnsOnlyTheHighestVersion) {
+  constexpr BlockRange kRange{MakeBlockNumber(0, 0), 1 << 24};
+  EXPECT_TRUE(cluster_->Run(2, GetClient(2).ScanForLatest(kRange))->value().blocks.empty());
+  for (const uint64_t index : {1, 9, 5}) Write(1, kRange.first + index, "time");
+  cluster_->Run(1, GetOwner(1).WriteGroupHome(0));
+  const ScanPage page = cluster_->Run(2, GetClient(2).ScanForLatest(kRange))->value();
+  ASSERT_EQ(page.blocks.size(), 1);
+  EXPECT_EQ(page.blocks.front().range.first, kRange.first + 5);
+}
+
 TEST_F(LockServiceTest, CorruptBlockFailsRequestAndLeavesNoHolder) {
   cluster_->GetStorage().corrupt_blocks.insert(kName);
   EXPECT_EQ(cluster_->Run(1, GetClient(1).Acquire({kName, kModeX}))->error().code,

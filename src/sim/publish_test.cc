@@ -1,5 +1,6 @@
 #include <fcntl.h>
 
+#include "cluster/protocol.h"
 #include "sim/farm_test_fixture.h"
 
 namespace wutong {
@@ -64,6 +65,30 @@ TEST(PublishTest, FramesSurviveAPowerLossOfAllNodes) {
   for (size_t i = 0; i < farm.GetNodeCount(); ++i) farm.StartNode(i);
   ASSERT_TRUE(farm.WaitUntilHealthy());
   VerifyFrames(farm, 30);
+}
+
+TEST(PublishTest, RestartedNodeReportsSeveralMergedGroupsPerRequest) {
+  TestFarm farm({.node_count = 5});
+  PublishFromAllNodes(farm, 2);
+  const std::string metric = fmt::format("rpc_method_{}_requests_total", ChangeMapRequest::kMethod);
+  const int64_t initial_count = farm.SumMetric(metric);
+  for (size_t i = 0; i < farm.GetNodeCount(); ++i) farm.KillNode(i, /*is_power_loss=*/true);
+  for (size_t i = 0; i < farm.GetNodeCount(); ++i) farm.StartNode(i);
+  ASSERT_TRUE(farm.WaitUntilHealthy());
+  EXPECT_GT(farm.SumMetric(metric), initial_count);
+  EXPECT_LT(farm.SumMetric(metric) - initial_count, farm.GetLatestMap().groups.size());
+}
+
+TEST(PublishTest, InodeNumbersOfDifferentGroupsDifferInTheBitsThatTheKernelHashes) {
+  constexpr uint64_t kHashedBitMask = (uint64_t{1} << 36) - 1;
+  TestFarm farm({.node_count = 8});
+  PublishFromAllNodes(farm, 1);
+  std::set<uint64_t> hashed_values;
+  for (size_t i = 0; i < farm.GetNodeCount(); ++i) {
+    const std::string path = "/shot/" + GetFrameName(i, 0);
+    hashed_values.insert(farm.Call(0, &PathClient::GetAttributes, path).inode & kHashedBitMask);
+  }
+  EXPECT_EQ(hashed_values.size(), farm.GetNodeCount());
 }
 
 TEST(PublishTest, LargeClusterSpreadsDirectoriesAndSurvivesAPowerLossBeforeTheHomeWrites) {
