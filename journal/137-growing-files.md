@@ -52,6 +52,20 @@ another descriptor's page invalidation can make the kernel discard. `NOTIFY_STOR
 kernel from 5.14 to 7.3, so a store of one byte from a null address sets the size and changes no page. Nothing lowers the size in
 that way: after a peer's truncation, `SEEK_END` was stale once in 14,000 tries.
 
+## Permissions
+
+The kernel checks permissions against its copy too. With two followers and a peer that alternates `chmod` and writes, 196 of 2,080
+opens were wrongly denied and 4 wrongly allowed.
+
+| Option | Result |
+| --- | --- |
+| A revoke waits for all pending replies and for the page invalidation | No gain: the next revoke still discards a queued request. |
+| The node checks permissions in `OPEN` | Not built: it cannot undo the kernel's denial. |
+| The node sends itself a `SETATTR`, whose reply is never discarded | Not built: it needs the inode's lock, which the waiting caller may hold. |
+| **The caller waits while a thread of the node calls `statx` on the inode, through `open_by_handle_at`** | **Chosen.** 0 in 2,052 opens; `SEEK_END` 0 in 226,000. |
+
+It runs only when the mode, the owner or a smaller size is at stake. The store remains for growth, since it needs no capability.
+
 ## Lost writes
 
 The same run then showed zeros that did not go away. **A write through the page cache could be stored as zeros**, also on the

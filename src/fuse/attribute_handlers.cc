@@ -56,6 +56,10 @@ Task<Result<>> HandleGetAttributes(HandlerContext& context, Request& request) {
   const InodeNumber inode = request.inode;
   const uint32_t flags = request.arguments.ReadStruct<fuse_getattr_in>().getattr_flags;
   Attributes attributes = CO_TRY(co_await context.file_system.GetAttributes(inode));
+  if (context.inodes.MustRefresh(attributes, request.header.pid)) {
+    co_await context.inodes.RefreshAttributes(attributes, request.header.pid);
+    attributes = CO_TRY(co_await context.file_system.GetAttributes(inode));
+  }
   if (context.inodes.MustDelayReply(attributes)) {
     attributes = CO_TRY(co_await context.responder.PrepareAttributes(attributes));
   }

@@ -17,6 +17,7 @@ struct FakeNotifier final : Notifier {
     epoch += supports_epoch ? 1 : 0;
     return supports_epoch;
   }
+  bool IsOwnThread(uint32_t /*thread_id*/) override { return false; }
   bool SupportsExpiry() const override { return supports_expiry; }
   void SubmitBatch(std::shared_ptr<NotificationBatch> batch) override { batches.push_back(batch); }
 

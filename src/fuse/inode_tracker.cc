@@ -29,7 +29,8 @@ bool InodeTracker::TryConfirmSize(Record& record, uint32_t thread_id) {
   return true;
 }
 
-void InodeTracker::MarkSizeUnconfirmed(Record& record) {
+void InodeTracker::RecordPossibleDiscard(Record& record) {
+  ++record.invalidation_count;
   if (record.is_regular_file && IsRuleEnabled("unconfirmed_size"))
     record.size_confirmation.RecordInvalidation();
 }
@@ -57,11 +58,49 @@ Task<> InodeTracker::PrepareReply(InodeNumber inode) {
   while (IsDroppingPages(inode)) co_await retry_completed_.Wait();
 }
 
+bool InodeTracker::MustRefresh(const Attributes& attributes, uint32_t thread_id) {
+  const Record* record = FindRecord(attributes.inode);
+  if (record == nullptr || record->invalidation_count == 0) return false;
+  const bool may_conflict = record->applied.MayHaveOtherPermissions(attributes.status) ||
+                            (record->open_count > 0 && !record->size_confirmation.IsConfirmed() &&
+                             record->applied.MayExceedSize(attributes.status.size));
+  return may_conflict && thread_id != 0 && !notifier_.IsOwnThread(thread_id) &&
+         IsRuleEnabled("refresh");
+}
+
+Task<> InodeTracker::RefreshAttributes(Attributes attributes, uint32_t thread_id) {
+  // The callers that wait cause no further invalidation, but a mapping can.
+  constexpr int kMaxAttemptCount = 10;
+  const InodeNumber inode = attributes.inode;
+  // A refresh can wait for a page invalidation, which needs another thread of the notifier.
+  const Semaphore::Permit permit = co_await refresh_mutex_.Acquire();
+  if (!MustRefresh(attributes, thread_id)) co_return;
+  ++refresh_count_;
+  refreshed_inode_ = inode;
+  for (int attempt = 0; attempt < kMaxAttemptCount; ++attempt) {
+    co_await WaitForPageInvalidation(inode);
+    Record* record = FindRecord(inode);
+    if (record == nullptr) break;
+    const uint32_t invalidation_count = record->invalidation_count;
+    const auto batch = std::make_shared<NotificationBatch>();
+    batch->inode = inode;
+    batch->refreshes = true;
+    co_await SendBatch(batch);
+    record = FindRecord(inode);
+    if (record != nullptr && record->invalidation_count == invalidation_count) {
+      record->applied.KeepLatestReply();
+      break;
+    }
+  }
+  refreshed_inode_ = 0;
+  retry_completed_.NotifyAll();
+}
+
 Task<> InodeTracker::RetireStalePadding(InodeNumber inode) {
   Record& record = *records_.at(inode);
   record.padding.ClearStalePadding();
   TryInvalidateAttributes(record);
-  MarkSizeUnconfirmed(record);
+  RecordPossibleDiscard(record);
   for (Duration interval = kFirstCallerPollInterval;
        IsInvalidatingPages(inode) || HasPendingReply(inode) || replies_.HasReply(inode);
        interval = GetNextPollInterval(interval)) {
@@ -89,6 +128,8 @@ void InodeTracker::RecordAttributes(const Attributes& attributes, Duration timeo
   record.has_set_id_bits = (attributes.status.mode & (S_ISUID | S_ISGID)) != 0;
   record.is_regular_file = S_ISREG(attributes.status.mode);
   record.modify_time = attributes.status.modify_time;
+  record.applied.RecordReply(attributes.status);
+  if (record.invalidation_count == 0) record.applied.KeepLatestReply();
   record.has_new_size |=
       std::exchange(record.size, attributes.status.size) != attributes.status.size ||
       (!record.size_confirmation.IsConfirmed() && record.has_cached_handle);
@@ -153,10 +194,11 @@ Task<> InodeTracker::PrepareWriteReply(InodeNumber inode, uint64_t offset, uint6
   Record& record = *records_.at(inode);  // The writer's handle keeps it.
   const uint64_t end = offset + length;
   ++record.write_count;
+  record.applied.RecordWrite(end);
   // Applying a write also makes the kernel discard earlier replies.
   if (!record.size_confirmation.IsConfirmed() ||
       (record.has_new_size && replies_.HasReply(inode))) {
-    MarkSizeUnconfirmed(record);
+    RecordPossibleDiscard(record);
   }
   record.has_unflushed_write = true;
   // The next open drops the pages, and until then no reader has them.
@@ -172,6 +214,7 @@ Task<> InodeTracker::PrepareWriteReply(InodeNumber inode, uint64_t offset, uint6
     batch->length = length;
     co_await SendBatch(batch);
   }
+  while (refreshed_inode_ == inode) co_await retry_completed_.Wait();
   while (record.is_dropping_pages || record.padding.HasStalePaddingBelow(end)) {
     co_await PrepareReply(inode);
   }
@@ -189,7 +232,7 @@ Task<> InodeTracker::RaiseSize(InodeNumber inode, uint64_t size) {
   batch->inode = inode;
   batch->min_size = size;
   co_await SendBatch(batch);
-  if (Record* record = FindRecord(inode)) MarkSizeUnconfirmed(*record);
+  if (Record* record = FindRecord(inode)) RecordPossibleDiscard(*record);
 }
 
 Task<> InodeTracker::SendBatch(std::shared_ptr<NotificationBatch> batch) {
@@ -218,7 +261,7 @@ void InodeTracker::InvalidateInode(InodeNumber inode) {
   Record* record = FindRecord(inode);
   if (record == nullptr) return;
   if (record->open_count > 0 || !record->size_confirmation.IsConfirmed())
-    MarkSizeUnconfirmed(*record);
+    RecordPossibleDiscard(*record);
   if (HasUnappliedSize(*record)) return StartRetries(*record, /*includes_pages=*/true);
   InvalidateNewPages(*record);
   InvalidateAttributes(*record);
@@ -228,7 +271,7 @@ void InodeTracker::RecordLostLock(InodeNumber inode) {
   Record* record = FindRecord(inode);
   if (record == nullptr) return;
   record->has_uncovered_pages = record->has_new_pages;
-  MarkSizeUnconfirmed(*record);
+  RecordPossibleDiscard(*record);
 }
 
 bool InodeTracker::MustAwaitReply(InodeNumber inode) {
@@ -288,7 +331,7 @@ Task<> InodeTracker::WaitForPageInvalidation(InodeNumber inode) {
 }
 
 std::shared_ptr<NotificationBatch> InodeTracker::InvalidatePages(Record& record, bool is_awaited) {
-  MarkSizeUnconfirmed(record);
+  RecordPossibleDiscard(record);
   MarkPaddingStale(record);
   const auto previous = record.page_invalidation.lock();
   if (previous && !previous->awaits_pages) previous->is_cancelled = true;
@@ -367,7 +410,7 @@ bool InodeTracker::TryInvalidateAttributes(Record& record) {
       IsRuleEnabled("retry_overtaking_invalidation")) {
     return false;
   }
-  MarkSizeUnconfirmed(record);
+  RecordPossibleDiscard(record);
   record.attribute_expiry = {};
   record.has_acl = false;
   return true;

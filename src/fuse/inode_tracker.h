@@ -5,7 +5,7 @@
 #include <optional>
 
 #include "fs/file_system.h"
-#include "fuse/kernel_file_size.h"
+#include "fuse/kernel_attributes.h"
 #include "fuse/notifier.h"
 #include "fuse/pending_replies.h"
 #include "fuse/reader_threads.h"
@@ -36,6 +36,11 @@ class InodeTracker {
   bool MustDelayReply(const Attributes& attributes);
   // Returns when no reader has a page with stale padding.
   Task<> PrepareReply(InodeNumber inode);
+  // Whether the kernel may keep other permissions than `attributes`, or a larger size, if it
+  // discards their reply. If so, await RefreshAttributes and get them again.
+  bool MustRefresh(const Attributes& attributes, uint32_t thread_id);
+  // Returns when the kernel has applied attributes that were current after the call.
+  Task<> RefreshAttributes(Attributes attributes, uint32_t thread_id);
   // `is_lookup`: the reply adds a kernel reference, which RecordForget ends.
   void RecordAttributes(const Attributes& attributes, Duration timeout, bool is_lookup);
   // Whether the last reply belongs in PendingReplies even without a timeout, because the kernel may
@@ -110,6 +115,8 @@ class InodeTracker {
     uint32_t write_count = 0;
     uint64_t size = 0;  // In the latest reply, like `modify_time`.
     Timestamp modify_time;
+    AppliedAttributes applied;
+    uint32_t invalidation_count = 0;
     SizeConfirmation size_confirmation;
     PagePadding padding;
   };
@@ -133,7 +140,8 @@ class InodeTracker {
   bool IsDroppingPages(InodeNumber inode);
   void EndDroppingPages(InodeNumber inode);
   static void MarkPaddingStale(Record& record);
-  static void MarkSizeUnconfirmed(Record& record);
+  // The kernel may discard the replies to the requests that it has made so far.
+  static void RecordPossibleDiscard(Record& record);
   bool TryConfirmSize(Record& record, uint32_t thread_id);
   bool HasPendingReply(InodeNumber inode);
   bool HasUnappliedSize(Record& record);
@@ -150,6 +158,9 @@ class InodeTracker {
   boost::unordered_flat_map<InodeNumber, std::unique_ptr<Record>> records_;
   size_t open_inode_count_ = 0;
   int64_t& invalidation_count_ = loop_.GetMetrics().GetValue("fuse_attribute_invalidations_total");
+  int64_t& refresh_count_ = loop_.GetMetrics().GetValue("fuse_attribute_refreshes_total");
+  Semaphore refresh_mutex_;
+  InodeNumber refreshed_inode_ = 0;  // Its writes get no reply until the refresh has ended.
   Condition retry_completed_;
   TaskScope retries_;
 };

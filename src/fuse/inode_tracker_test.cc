@@ -95,6 +95,27 @@ TEST_F(InodeTrackerTest, DiscardedReplyCausesInvalidationWithoutUnconfirmedSizeR
   EXPECT_THAT(notifier_.invalidated_inodes, ElementsAre(kInode, kInode));
 }
 
+TEST_F(InodeTrackerTest, NewModeAfterInvalidationIsRefreshedUntilNothingInterferes) {
+  Attributes changed = MakeAttributes(1);
+  changed.status.mode |= S_IRUSR;
+  ReplyToLookup();
+  EXPECT_FALSE(tracker_.MustRefresh(changed, kThread));
+  tracker_.InvalidateInode(kInode);
+  EXPECT_FALSE(tracker_.MustRefresh(MakeAttributes(1), kThread));
+  TaskScope lookups(machine_);
+  for (int i = 0; i < 2; ++i) lookups.Spawn(tracker_.RefreshAttributes(changed, kThread));
+  for (const bool is_disturbed : {true, false}) {
+    EXPECT_TRUE(tracker_.MustRefresh(changed, kThread));
+    tracker_.RecordAttributes(changed, 0s, /*is_lookup=*/false);
+    if (is_disturbed) tracker_.InvalidateInode(kInode);
+    notifier_.CompleteBatches();
+    simulator_.RunFor(1ms);
+  }
+  EXPECT_TRUE(lookups.IsEmpty());
+  EXPECT_EQ(notifier_.batches.size(), 2);
+  EXPECT_FALSE(tracker_.MustRefresh(changed, kThread));
+}
+
 TEST_F(InodeTrackerTest, DirectAppendWaitsForInvalidationAndThenForReaders) {
   ReadPaddedPage();
   tracker_.RecordOpen(MakeAttributes(1));

@@ -3,9 +3,11 @@
 #include <fcntl.h>
 #include <sys/eventfd.h>
 #include <sys/ioctl.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
+#include <array>
 #include <csignal>
 #include <fstream>
 #include <utility>
@@ -41,11 +43,29 @@ void RaiseSize(int fd, InodeNumber inode, uint64_t size) {
   WriteMessage(fd, 0, FUSE_NOTIFY_STORE, {{MakeSegment(message), iovec{nullptr, 1}}});
 }
 
+// Needs CAP_DAC_READ_SEARCH. No kernel lock is taken, so the callers that wait cannot block this.
+void RefreshAttributes(const std::string& mount_point, InodeNumber inode) {
+  constexpr int kFuseHandleType = 0x81;
+  // A struct file_handle with the two halves of the node id, and the generation.
+  std::array<uint32_t, 5> handle = {3 * sizeof(uint32_t), kFuseHandleType,
+                                    static_cast<uint32_t>(inode >> 32),
+                                    static_cast<uint32_t>(inode), 0};
+  const OwnedDescriptor root(open(mount_point.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  const OwnedDescriptor file(open_by_handle_at(
+      root.Get(), reinterpret_cast<file_handle*>(handle.data()), O_PATH | O_CLOEXEC));
+  // A write or a reply that was still pending can make the kernel discard one of the two.
+  for (int i = 0; file && i < 2; ++i) {
+    struct statx status{};
+    statx(file.Get(), "", AT_EMPTY_PATH | AT_STATX_FORCE_SYNC, STATX_BASIC_STATS, &status);
+  }
+}
+
 }  // namespace
 
 Result<std::unique_ptr<KernelNotifier>> KernelNotifier::Create(int device_fd,
                                                                KernelFeatures features,
-                                                               std::string mount_device) {
+                                                               std::string mount_device,
+                                                               std::string mount_point) {
   OwnedDescriptor cloned_fd(open("/dev/fuse", O_RDWR | O_CLOEXEC));
   if (!cloned_fd.IsValid() || ioctl(cloned_fd.Get(), FUSE_DEV_IOC_CLONE, &device_fd) != 0) {
     return MakeErrnoError(ErrorCode::kIo, "cannot clone the /dev/fuse descriptor");
@@ -53,7 +73,7 @@ Result<std::unique_ptr<KernelNotifier>> KernelNotifier::Create(int device_fd,
   OwnedDescriptor completion_fd(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK));
   if (!completion_fd.IsValid()) return MakeErrnoError(ErrorCode::kIo, "eventfd failed");
   return std::make_unique<KernelNotifier>(std::move(cloned_fd), std::move(completion_fd), features,
-                                          std::move(mount_device));
+                                          std::move(mount_device), std::move(mount_point));
 }
 
 void KernelNotifier::Disconnect() {
@@ -81,6 +101,10 @@ bool KernelNotifier::InvalidateAllEntries() {
     return false;
   }
   return WriteMessage(cloned_fd_.Get(), 0, kNotifyIncrementEpoch, {}) == 0;
+}
+
+bool KernelNotifier::IsOwnThread(uint32_t thread_id) {
+  return thread_id != 0 && tgkill(getpid(), static_cast<pid_t>(thread_id), 0) == 0;
 }
 
 void KernelNotifier::SubmitBatch(std::shared_ptr<NotificationBatch> batch) {
@@ -141,6 +165,7 @@ void KernelNotifier::RunThread() {
 
 // The only errors mean that the inode, the entry or the connection no longer exists.
 void KernelNotifier::SendBatch(const NotificationBatch& batch) const {
+  if (batch.refreshes) return RefreshAttributes(mount_point_, batch.inode);
   if (batch.min_size > 0) return RaiseSize(cloned_fd_.Get(), batch.inode, batch.min_size);
   if (batch.names.empty())
     InvalidateInode(cloned_fd_.Get(), batch.inode, batch.offset, batch.length);

@@ -18,18 +18,21 @@ class KernelNotifier final : public Notifier {
  public:
   // `mount_device` is the "MAJOR:MINOR" of the mount.
   static Result<std::unique_ptr<KernelNotifier>> Create(int device_fd, KernelFeatures features,
-                                                        std::string mount_device);
+                                                        std::string mount_device,
+                                                        std::string mount_point);
   KernelNotifier(OwnedDescriptor cloned_fd, OwnedDescriptor completion_fd, KernelFeatures features,
-                 std::string mount_device)
+                 std::string mount_device, std::string mount_point)
       : cloned_fd_(std::move(cloned_fd)),
         completion_fd_(std::move(completion_fd)),
         features_(features),
-        mount_device_(std::move(mount_device)) {}
+        mount_device_(std::move(mount_device)),
+        mount_point_(std::move(mount_point)) {}
   ~KernelNotifier() override { Disconnect(); }
 
   bool HasInode(InodeNumber inode) override;
   bool InvalidateAttributes(InodeNumber inode) override;
   bool InvalidateAllEntries() override;
+  bool IsOwnThread(uint32_t thread_id) override;
   bool SupportsExpiry() const override { return features_.supports_entry_expiry; }
   void SubmitBatch(std::shared_ptr<NotificationBatch> batch) override;
 
@@ -49,6 +52,7 @@ class KernelNotifier final : public Notifier {
   const OwnedDescriptor completion_fd_;
   const KernelFeatures features_;
   const std::string mount_device_;
+  const std::string mount_point_;
   std::chrono::steady_clock::time_point next_submount_check_time_;
   std::vector<std::thread> threads_;
   std::atomic<bool> is_stopping_ = false;

@@ -118,7 +118,7 @@ Result<std::unique_ptr<Mount>> MountFileSystem(RealEventLoop& loop, FileSystem& 
   const std::string mount_device = FindMountDevice(path).value_or("");
   RaiseReadAhead(mount_device);
   auto notifier =
-      TRY(KernelNotifier::Create(device.GetDescriptor(), device.GetFeatures(), mount_device));
+      TRY(KernelNotifier::Create(device.GetDescriptor(), device.GetFeatures(), mount_device, path));
   auto guard = TRY(TimeoutGuard::Create());
   auto watchdog = TRY(Watchdog::Start(device.GetDescriptor()));
   return std::make_unique<FuseMount>(

@@ -29,6 +29,10 @@ Task<Result<>> HandleLookup(HandlerContext& context, Request& request) {
   const EntryKey key{request.header.nodeid, request.arguments.ReadName()};
   if (key.name.size() > kMaxNameLength) co_return MakePosixError(ENAMETOOLONG);
   Entry entry = CO_TRY(co_await context.file_system.Lookup(request.inode, key.name));
+  if (context.inodes.MustRefresh(entry.attributes, request.header.pid)) {
+    co_await context.inodes.RefreshAttributes(entry.attributes, request.header.pid);
+    entry = CO_TRY(co_await context.file_system.Lookup(request.inode, key.name));
+  }
   while (context.inodes.MustDelayReply(entry.attributes)) {
     co_await context.inodes.PrepareReply(entry.attributes.inode);
     entry = CO_TRY(co_await context.file_system.Lookup(request.inode, key.name));

@@ -24,6 +24,7 @@ struct NotificationBatch {
   uint64_t offset = 0;      // those from this offset,
   uint64_t length = 0;      // for this length, or with 0 to the end.
   uint64_t min_size = 0;    // If set, nothing is invalidated: the kernel's size is raised to this.
+  bool refreshes = false;   // If set, nothing is invalidated: the kernel requests the attributes.
   std::atomic<bool> is_cancelled = false;
   bool awaits_pages = false;  // Without it, a page invalidation is never marked complete.
 
@@ -43,6 +44,8 @@ class Notifier {
   // Invalidates every entry of the mount. Returns false before Linux 6.16, or if that would detach
   // another mount.
   virtual bool InvalidateAllEntries() = 0;
+  // Whether a request of this thread belongs to a batch that `refreshes`.
+  virtual bool IsOwnThread(uint32_t thread_id) = 0;
   virtual bool SupportsExpiry() const = 0;
   virtual void SubmitBatch(std::shared_ptr<NotificationBatch> batch) = 0;
 };

@@ -59,7 +59,7 @@ void InvalidateLateReplies(const ReplyTable& table, Notifier& notifier) {
 
 Result<> RunWatchdog() {
   prctl(PR_SET_NAME, "wutong-watchdog");
-  const auto notifier = TRY(KernelNotifier::Create(kDeviceDescriptor, {}, ""));
+  const auto notifier = TRY(KernelNotifier::Create(kDeviceDescriptor, {}, "", ""));
   close(kDeviceDescriptor);  // The node's exit then ends the requests that it has read.
   const auto table = TRY(ReplyTable::Attach(OwnedDescriptor(kTableDescriptor)));
   for (uint64_t count = 0; read(kTimerDescriptor, &count, sizeof(count)) > 0;) {

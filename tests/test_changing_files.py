@@ -1,11 +1,15 @@
-"""A change of a file's size, on this node or a peer, causes no wrong read and no lost write."""
+"""A file that keeps changing, on this node or a peer, causes no wrong answer and no lost write."""
 
+import errno
 import fcntl
+import itertools
 import multiprocessing
 import os
 import time
 
 import pytest
+
+from posix_support import NOBODY, get_errno, requires_root
 
 RECORD = b"x" * 16
 DURATION_SECONDS = 4
@@ -108,6 +112,35 @@ def test_file_lock_shows_growth_that_continues_outside_its_range(directories):
     with open(local_path, "rb") as local:
         pollers = [lambda: poll_file(local.fileno(), deadline)] * 2
         assert not any(run_in_processes([append_records, read_with_lock, *pollers]))
+
+
+@requires_root
+def test_open_sees_mode_and_smaller_size_while_file_keeps_changing(directories):
+    local_path, peer_path, _ = (directory / "table" for directory in directories)
+    local_path.write_bytes(RECORD)
+    deadline = time.monotonic() + DURATION_SECONDS
+
+    def overwrite_file():
+        while time.monotonic() < deadline:
+            os.pwrite(busy.fileno(), b"y", 0)
+            time.sleep(0.0003)
+
+    def change_and_open_file():
+        for step in itertools.takewhile(lambda _: time.monotonic() < deadline, itertools.count()):
+            size, is_readable = 1000 - step % 900, step % 2 == 0
+            peer.truncate(size)
+            os.fchmod(peer.fileno(), 0o644 if is_readable else 0o600)
+            os.seteuid(NOBODY)
+            assert get_errno(local_path.read_bytes) == (0 if is_readable else errno.EACCES)
+            os.seteuid(0)
+            peer.truncate(size - 1)
+            with open(local_path, "rb", buffering=0) as file:
+                assert file.seek(0, os.SEEK_END) == size - 1
+
+    with (open(local_path, "rb") as polled, open(peer_path, "r+b") as peer,
+          open(directories[2] / "table", "r+b") as busy):
+        pollers = [lambda: poll_file(polled.fileno(), deadline)] * 2
+        assert not any(run_in_processes([overwrite_file, change_and_open_file, *pollers]))
 
 
 def test_file_is_cached_again_after_a_peer_has_changed_it(shared_cluster, directories):

@@ -1,14 +1,17 @@
-// A cached read ends at the kernel's copy of the file's size. These two classes record when that
-// copy may be too small, and when it must not grow yet. See journal/137-growing-files.md.
+// The kernel's copy of an inode's attributes bounds cached reads and decides permission checks.
+// These classes record when it may be outdated, and when its size must not grow yet. See
+// journal/137-growing-files.md.
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <cstdint>
 #include <limits>
 #include <utility>
 #include <vector>
 
 #include "base/buffer.h"
+#include "fs/file_system.h"
 
 namespace wutong {
 
@@ -35,6 +38,41 @@ class SizeConfirmation {
  private:
   bool is_confirmed_ = true;
   std::vector<uint32_t> answered_threads_;
+};
+
+// What the kernel may have kept in place of a reply that it has discarded. It checks permissions
+// against those, and a store can only raise its size.
+class AppliedAttributes {
+ public:
+  void RecordReply(const InodeStatus& status) {
+    has_mixed_permissions_ |=
+        std::exchange(permissions_, GetPermissions(status)) != GetPermissions(status);
+    size_ = status.size;
+    max_size_ = std::max(max_size_, size_);
+  }
+  // The kernel is known to have applied the latest reply.
+  void KeepLatestReply() {
+    has_mixed_permissions_ = false;
+    max_size_ = size_;
+  }
+  void RecordWrite(uint64_t end) {
+    size_ = std::max(size_, end);
+    max_size_ = std::max(max_size_, end);
+  }
+  bool MayHaveOtherPermissions(const InodeStatus& status) const {
+    return has_mixed_permissions_ || permissions_ != GetPermissions(status);
+  }
+  bool MayExceedSize(uint64_t size) const { return max_size_ > size; }
+
+ private:
+  static std::array<uint32_t, 3> GetPermissions(const InodeStatus& status) {
+    return {status.mode, status.uid, status.gid};
+  }
+
+  std::array<uint32_t, 3> permissions_{};
+  bool has_mixed_permissions_ = false;
+  uint64_t size_ = 0;
+  uint64_t max_size_ = 0;
 };
 
 // The kernel pads a file's last page with zeros when it reads that page, and when it applies a new
