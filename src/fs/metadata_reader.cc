@@ -21,7 +21,8 @@ Task<Result<ScanPage>> MetadataReader::Scan(ScanRequest request, bool collects_f
   co_return co_await locks_.Scan(request, collects_from_holders);
 }
 
-Task<Result<std::optional<Block>>> MetadataReader::ReadLatestAfter(BlockRange range, Version version) {
+Task<Result<std::optional<Block>>> MetadataReader::ReadLatestAfter(BlockRange range,
+                                                                   Version version) {
   co_await StageRanges({range});
   std::optional<BlockNumber> latest_number;
   while (range.count > 0) {
