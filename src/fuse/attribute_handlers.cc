@@ -60,7 +60,7 @@ Task<Result<>> HandleGetAttributes(HandlerContext& context, Request& request) {
     co_await context.inodes.RefreshAttributes(attributes, request.header.pid);
     attributes = CO_TRY(co_await context.file_system.GetAttributes(inode));
   }
-  if (context.inodes.MustDelayReply(attributes)) {
+  if (context.pages.MustDelayReply(attributes)) {
     attributes = CO_TRY(co_await context.responder.PrepareAttributes(attributes));
   }
   if ((flags & FUSE_GETATTR_FH) != 0) context.readers.RecordRead(inode, request.header.pid);
@@ -76,7 +76,7 @@ Task<Result<>> HandleSetAttributes(HandlerContext& context, Request& request) {
       CO_TRY(co_await context.file_system.SetAttributes(inode, changes, &request.status));
   if (changes.size) {
     // A truncation must not wait for an invalidation: it blocks the write-back that one may need.
-    context.inodes.RecordPaddedPage(inode, *changes.size);
+    context.pages.RecordPaddedPage(inode, *changes.size);
     context.changes.RecordContentChange(request.header.pid, inode);
   } else {
     attributes = CO_TRY(co_await context.responder.PrepareAttributes(attributes));

@@ -72,13 +72,17 @@ RequestDispatcher::RequestDispatcher(EventLoop& loop, FileSystem& file_system, D
                {.kernel_tick = GetKernelTick(),
                 .is_directory_busy = std::bind_front(&RequestDispatcher::IsDirectoryBusy, this)}),
       readers_(loop, {ListActiveThreadsWithFile, ReadThreadState}),
-      inodes_(loop, notifier, replies_, readers_),
+      records_(loop, notifier, replies_),
+      pages_(loop, notifier, replies_, readers_, records_),
+      inodes_(loop, notifier, replies_, readers_, records_, pages_),
       nodes_(loop, replies_),
       changes_(loop, replies_, entries_, inodes_, nodes_),
-      responder_(file_system, entries_, inodes_, replies_, nodes_, guard, watchdog),
-      context_{loop,    file_system, entries_,
-               inodes_, readers_,    responder_,
-               nodes_,  changes_,    std::bind_front(&RequestDispatcher::IsDirectoryBusy, this)},
+      responder_(file_system, entries_, inodes_, pages_, replies_, nodes_, guard, watchdog),
+      context_{loop,       file_system,
+               entries_,   inodes_,
+               pages_,     readers_,
+               responder_, nodes_,
+               changes_,   std::bind_front(&RequestDispatcher::IsDirectoryBusy, this)},
       files_(context_, device),
       tasks_(loop) {
   request_counts_.fill(GetRequestCounter(loop, "other"));
@@ -96,7 +100,7 @@ void RequestDispatcher::FailRequests() {
     unanswered_requests_.front().SendError(ENOTCONN);
   }
   files_.CloseAllHandles(tasks_);
-  inodes_.InvalidateAllAttributes();
+  records_.InvalidateAllAttributes();
 }
 
 void RequestDispatcher::InvalidateInode(InodeNumber inode) {

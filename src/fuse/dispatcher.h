@@ -52,6 +52,8 @@ class RequestDispatcher final : public KernelCache {
   PendingReplies replies_;
   EntryTracker entries_;
   ReaderThreads readers_;
+  InodeRecordTable records_;
+  PageTracker pages_;
   InodeTracker inodes_;
   DirectoryNodes nodes_;
   LocalChanges changes_;

@@ -139,7 +139,7 @@ Task<Result<>> FileHandlers::HandleOpen(Request& request) {
   const OpenOptions options = ParseOpenFlags(arguments.flags, arguments.open_flags);
   // A late invalidation would make the kernel discard the size that the first read asks for. A
   // truncating open must not wait: it blocks the write-back that the invalidation may need.
-  if (!options.truncates) co_await context_.inodes.WaitForPageInvalidation(inode);
+  if (!options.truncates) co_await context_.pages.WaitForPageInvalidation(inode);
   const OpenedFile opened =
       CO_TRY(co_await context_.file_system.Open(inode, options, &request.status));
   fuse_open_out reply = RegisterHandle(opened, arguments.flags);
@@ -164,7 +164,7 @@ Task<Result<>> FileHandlers::HandleRead(Request& request) {
   const FileCall file = BeginCall(arguments.fh);
   const bool fills_pages = (arguments.read_flags & FUSE_READ_LOCKOWNER) == 0;
   // An invalidation during the read must cover its pages, and so must the next one.
-  if (fills_pages) context_.inodes.RecordPageAccess(file->inode);
+  if (fills_pages) context_.pages.RecordPageAccess(file->inode);
   std::vector<Buffer> pieces;
   size_t size = 0;
   uint32_t write_count = 0;
@@ -182,9 +182,9 @@ Task<Result<>> FileHandlers::HandleRead(Request& request) {
   } while (fills_pages && size < arguments.size &&
            write_count != context_.inodes.GetWriteCount(file->inode));
   if (fills_pages) {
-    context_.inodes.RecordPageAccess(file->inode);
+    context_.pages.RecordPageAccess(file->inode);
     context_.readers.RecordRead(file->inode, request.header.pid);
-    context_.inodes.RecordPaddedPage(file->inode, arguments.offset + size);
+    context_.pages.RecordPaddedPage(file->inode, arguments.offset + size);
   }
   SendPieces(request, pieces);
   read_bytes_ += size;
@@ -333,7 +333,7 @@ void FileHandlers::RecordWrite(const Request& request, const OpenFile& file) {
 FileHandlers::FileCall FileHandlers::BeginCall(HandleId handle) {
   OpenFile& file = files_.at(handle);
   if (const auto version = std::exchange(file.unconfirmed_version, std::nullopt)) {
-    context_.inodes.RecordPagesDropped(file.inode, *version);
+    context_.pages.RecordPagesDropped(file.inode, *version);
   }
   return HoldHandle(handle);
 }

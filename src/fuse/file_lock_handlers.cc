@@ -41,7 +41,7 @@ Task<Result<>> FileLockHandlers::HandleSetLock(Request& request) {
   interrupts_.erase(unique);
   CO_TRY(result);
   if (lock.range.type != FileLockType::kUnlocked) {
-    co_await context_.inodes.WaitForPageInvalidation(file->inode);
+    co_await context_.pages.WaitForPageInvalidation(file->inode);
     std::ignore = co_await context_.responder.UpdateSize(file->inode);
   }
   // The caller was killed, and its descriptors may have been closed before the lock was granted.

@@ -33,10 +33,10 @@ class InodeTrackerTest : public testing::Test {
   void ReadPaddedPage() {
     ReplyToLookup();
     tracker_.RecordOpen(MakeAttributes(1));
-    tracker_.RecordPageAccess(kInode);
-    tracker_.RecordPaddedPage(kInode, kFileSize);
+    pages_.RecordPageAccess(kInode);
+    pages_.RecordPaddedPage(kInode, kFileSize);
   }
-  bool MustDelayReply(uint64_t size) { return tracker_.MustDelayReply({kInode, {.size = size}}); }
+  bool MustDelayReply(uint64_t size) { return pages_.MustDelayReply({kInode, {.size = size}}); }
   bool WaitForInvalidation(Duration timeout) {
     return simulator_.TryRunTask(machine_, tracker_.WaitForInvalidation(kInode), timeout)
         .has_value();
@@ -51,7 +51,9 @@ class InodeTrackerTest : public testing::Test {
   ReaderThreads readers_{
       machine_,
       {[](InodeNumber) { return std::vector{kReader}; }, [this](uint32_t) { return reader_; }}};
-  InodeTracker tracker_{machine_, notifier_, replies_, readers_, kMaxRecordCount};
+  InodeRecordTable records_{machine_, notifier_, replies_, kMaxRecordCount};
+  PageTracker pages_{machine_, notifier_, replies_, readers_, records_};
+  InodeTracker tracker_{machine_, notifier_, replies_, readers_, records_, pages_};
 };
 
 TEST_F(InodeTrackerTest, InvalidatesOnlyUnexpiredAttributes) {
@@ -156,7 +158,7 @@ TEST_F(InodeTrackerTest, SizeFromPeerWaitsForReadersWhichThenSendRequests) {
   EXPECT_TRUE(MustDelayReply(kFileSize + 1));
   notifier_.batches.clear();
   reader_ = {ThreadActivity::kSleeping};
-  EXPECT_TRUE(simulator_.TryRunTask(machine_, tracker_.PrepareReply(kInode), 1s));
+  EXPECT_TRUE(simulator_.TryRunTask(machine_, pages_.PrepareReply(kInode), 1s));
   EXPECT_FALSE(MustDelayReply(kFileSize + 1));
   for (int i = 0; i < 3; ++i) EXPECT_EQ(ReplyToLookup(), 0s);
   simulator_.RunFor(1min);
@@ -174,9 +176,9 @@ TEST_F(InodeTrackerTest, LargerSizeWaitsForThreadThatMayStillTruncateToEarlierSi
   tracker_.InvalidateInode(kInode);
   EXPECT_TRUE(WaitForInvalidation(1ms)) << "the page's READ may be waiting for this revoke";
   ASSERT_TRUE(MustDelayReply(kFileSize + 1));
-  EXPECT_FALSE(simulator_.TryRunTask(machine_, tracker_.PrepareReply(kInode), 1s));
+  EXPECT_FALSE(simulator_.TryRunTask(machine_, pages_.PrepareReply(kInode), 1s));
   reader_ = {ThreadActivity::kSleeping};
-  EXPECT_TRUE(simulator_.TryRunTask(machine_, tracker_.PrepareReply(kInode), 1s));
+  EXPECT_TRUE(simulator_.TryRunTask(machine_, pages_.PrepareReply(kInode), 1s));
 }
 
 TEST_F(InodeTrackerTest, SizeExposesPaddingWithoutStalePaddingRule) {
@@ -220,19 +222,19 @@ TEST_F(InodeTrackerTest, ForgetEndsRetries) {
 
 TEST_F(InodeTrackerTest, KeepsPagesOnlyAfterTheyWereDroppedForThatVersion) {
   EXPECT_FALSE(tracker_.RecordOpen(MakeAttributes(1)));
-  tracker_.RecordPagesDropped(kInode, 1);
+  pages_.RecordPagesDropped(kInode, 1);
   EXPECT_TRUE(tracker_.RecordOpen(MakeAttributes(1)));
   EXPECT_FALSE(tracker_.RecordOpen(MakeAttributes(2)));
   EXPECT_FALSE(tracker_.RecordOpen(MakeAttributes(2)))
       << "the first open may still be dropping pages";
-  tracker_.RecordPagesDropped(kInode, 2);
+  pages_.RecordPagesDropped(kInode, 2);
   EXPECT_TRUE(tracker_.RecordOpen(MakeAttributes(2)));
 }
 
 TEST_F(InodeTrackerTest, KeepsStalePagesWithoutKeepCacheRule) {
   const ScopedRuleRemoval removal("keep_cache");
   tracker_.RecordOpen(MakeAttributes(1));
-  tracker_.RecordPagesDropped(kInode, 1);
+  pages_.RecordPagesDropped(kInode, 1);
   EXPECT_TRUE(tracker_.RecordOpen(MakeAttributes(2)));
 }
 
@@ -240,10 +242,10 @@ TEST_F(InodeTrackerTest, InvalidatesPagesOnlyOfOpenFilesThatWereRead) {
   tracker_.RecordOpen(MakeAttributes(1));
   tracker_.InvalidateInode(kInode);
   EXPECT_THAT(notifier_.batches, IsEmpty());
-  tracker_.RecordPageAccess(kInode);
+  pages_.RecordPageAccess(kInode);
   tracker_.InvalidateInode(kInode);
   EXPECT_EQ(notifier_.batches.size(), 1);
-  tracker_.RecordPageAccess(kInode);
+  pages_.RecordPageAccess(kInode);
   tracker_.RecordClose(kInode);
   tracker_.InvalidateInode(kInode);
   EXPECT_EQ(notifier_.batches.size(), 1);
@@ -254,7 +256,7 @@ TEST_F(InodeTrackerTest, EvictionInvalidatesOldestClosedInode) {
   tracker_.RecordOpen(MakeAttributes(1));
   for (InodeNumber inode = 10; inode < 15; ++inode) EXPECT_EQ(ReplyToLookup(inode), 1s);
   EXPECT_THAT(notifier_.invalidated_inodes, ElementsAre(10, 11));
-  EXPECT_EQ(tracker_.GetRecordCount(), kMaxRecordCount + 1);
+  EXPECT_EQ(records_.GetRecordCount(), kMaxRecordCount + 1);
 }
 
 }  // namespace

@@ -33,8 +33,8 @@ Task<Result<>> HandleLookup(HandlerContext& context, Request& request) {
     co_await context.inodes.RefreshAttributes(entry.attributes, request.header.pid);
     entry = CO_TRY(co_await context.file_system.Lookup(request.inode, key.name));
   }
-  while (context.inodes.MustDelayReply(entry.attributes)) {
-    co_await context.inodes.PrepareReply(entry.attributes.inode);
+  while (context.pages.MustDelayReply(entry.attributes)) {
+    co_await context.pages.PrepareReply(entry.attributes.inode);
     entry = CO_TRY(co_await context.file_system.Lookup(request.inode, key.name));
   }
   if (IsOtherNodeBusy(context, request)) entry.is_cacheable = false;
@@ -71,7 +71,7 @@ Task<Result<>> HandleMakeInode(HandlerContext& context, Request& request) {
 Task<Result<>> HandleLink(HandlerContext& context, Request& request) {
   const InodeNumber inode = request.arguments.ReadStruct<fuse_link_in>().oldnodeid;
   const EntryKey key{request.header.nodeid, request.arguments.ReadName()};
-  co_await context.inodes.PrepareReply(inode);
+  co_await context.pages.PrepareReply(inode);
   co_await context.changes.PrepareNameChange(key);
   const Entry entry =
       CO_TRY(co_await context.file_system.Link(inode, request.inode, key.name, &request.status));

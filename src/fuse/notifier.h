@@ -48,6 +48,13 @@ class Notifier {
   virtual bool IsOwnThread(uint32_t thread_id) = 0;
   virtual bool SupportsExpiry() const = 0;
   virtual void SubmitBatch(std::shared_ptr<NotificationBatch> batch) = 0;
+
+  // Submits `batch`, and returns when it is complete.
+  Task<> RunBatch(std::shared_ptr<NotificationBatch> batch) {
+    batch->awaits_pages = true;
+    SubmitBatch(batch);
+    while (!batch->is_complete) co_await batch->completed.Wait();
+  }
 };
 
 }  // namespace wutong

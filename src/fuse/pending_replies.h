@@ -65,6 +65,9 @@ class PendingReplies {
   bool HasReply(InodeNumber inode) const;
   // Checks the threads of the replies that match `filter`, and returns whether any is pending.
   bool CheckReplies(const Filter& filter);
+  bool CheckInodeReplies(InodeNumber inode) {
+    return CheckReplies([inode](const PendingReply& reply) { return reply.inode == inode; });
+  }
   // Calls `extend_timeouts` for every reply that is late.
   void ExtendTimeouts();
   // Returns when no entry that matches `filter` can still be applied. If a thread stays without a

@@ -54,7 +54,7 @@ bool Responder::SendEntry(Request& request, const EntryKey& key, Entry entry,
   }
   reply.nodeid = attributes.inode = selection.node;  // The trackers know only nodes.
   // The kernel starts the entry's timeout only after it has dropped the pages.
-  const Duration entry_timeout = IsCallerVisible(request) && !inodes_.MayDropPages(attributes)
+  const Duration entry_timeout = IsCallerVisible(request) && !pages_.MayDropPages(attributes)
                                      ? entries_.ChooseTimeout(key.parent, entry)
                                      : 0ns;
   const Duration attribute_timeout =
@@ -131,8 +131,8 @@ Task<Result<>> Responder::UpdateSize(InodeNumber inode) {
 }
 
 Task<Result<Attributes>> Responder::PrepareAttributes(Attributes attributes) {
-  while (inodes_.MustDelayReply(attributes)) {
-    co_await inodes_.PrepareReply(attributes.inode);
+  while (pages_.MustDelayReply(attributes)) {
+    co_await pages_.PrepareReply(attributes.inode);
     attributes = CO_TRY(co_await file_system_.GetAttributes(attributes.inode));
   }
   co_return attributes;

@@ -18,10 +18,12 @@ namespace wutong {
 class Responder {
  public:
   Responder(FileSystem& file_system, EntryTracker& entries, InodeTracker& inodes,
-            PendingReplies& replies, DirectoryNodes& nodes, TimeoutGuard& guard, Watchdog& watchdog)
+            PageTracker& pages, PendingReplies& replies, DirectoryNodes& nodes, TimeoutGuard& guard,
+            Watchdog& watchdog)
       : file_system_(file_system),
         entries_(entries),
         inodes_(inodes),
+        pages_(pages),
         replies_(replies),
         nodes_(nodes),
         guard_(guard),
@@ -47,6 +49,7 @@ class Responder {
   FileSystem& file_system_;
   EntryTracker& entries_;
   InodeTracker& inodes_;
+  PageTracker& pages_;
   PendingReplies& replies_;
   DirectoryNodes& nodes_;
   TimeoutGuard& guard_;
@@ -59,6 +62,7 @@ struct HandlerContext {
   FileSystem& file_system;
   EntryTracker& entries;
   InodeTracker& inodes;
+  PageTracker& pages;
   ReaderThreads& readers;
   Responder& responder;
   DirectoryNodes& nodes;

@@ -1,0 +1,89 @@
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <memory>
+#include <optional>
+
+#include "fuse/kernel_attributes.h"
+#include "fuse/notifier.h"
+#include "fuse/pending_replies.h"
+
+namespace wutong {
+
+// What the kernel may have cached of one inode.
+struct InodeRecord : IntrusiveListHook {
+  // The kernel may discard the replies to the requests that it has made so far.
+  void RecordPossibleDiscard();
+  // Whether the kernel must not be given `new_size` yet.
+  bool MustDelaySize(uint64_t new_size) const {
+    return is_dropping_pages || padding.HasStalePaddingBelow(new_size);
+  }
+
+  InodeNumber inode = 0;
+  TimePoint attribute_expiry;
+  int64_t lookup_count = 0;
+  // Every cached page was read after the file had this data version.
+  std::optional<uint64_t> page_version;
+  std::weak_ptr<NotificationBatch> page_invalidation;
+  uint32_t open_count = 0;
+  bool has_new_pages = false;  // Since the last page invalidation began.
+  bool has_pages_since_write = false;
+  bool has_acl = false;
+  bool has_set_id_bits = false;
+  bool is_retrying = false;
+  bool retry_includes_pages = false;
+  bool is_dropping_pages = false;
+  bool has_uncovered_pages = false;  // Cached under a lock that a fence has ended.
+  bool is_regular_file = false;
+  bool has_cached_handle = false;  // Since the file was last closed.
+  bool has_unflushed_write = false;
+  bool has_new_size = false;  // A reply that changed or confirmed `size` may still be pending.
+  uint32_t write_count = 0;
+  uint64_t size = 0;  // In the latest reply, like `modify_time`.
+  Timestamp modify_time;
+  AppliedAttributes applied;
+  uint32_t invalidation_count = 0;
+  SizeConfirmation size_confirmation;
+  PagePadding padding;
+};
+
+// The bounded set of records that InodeTracker and PageTracker share. An inode without a record has
+// no valid attributes or ACL in the kernel, and pages of any version. The record of a closed file
+// can be erased at any suspension; that of an open file keeps its address.
+class InodeRecordTable {
+ public:
+  // The records of open files do not count toward `max_record_count`.
+  InodeRecordTable(EventLoop& loop, Notifier& notifier, PendingReplies& replies,
+                   size_t max_record_count = 32768)
+      : loop_(loop), notifier_(notifier), replies_(replies), max_record_count_(max_record_count) {}
+
+  InodeRecord* FindRecord(InodeNumber inode);
+  // `inode` must have a record, as an open file does.
+  InodeRecord& GetRecord(InodeNumber inode) const { return *records_.at(inode); }
+  // Creates the record if necessary, and makes it the most recently used.
+  InodeRecord& TouchRecord(InodeNumber inode);
+  void AddHandle(InodeRecord& record);
+  void RemoveHandle(InodeRecord& record);
+  // Returns false if the table stays full.
+  bool EvictRecords();
+  void EraseRecord(InodeRecord& record);
+  size_t GetRecordCount() const { return records_.size(); }
+
+  bool MayHaveAttributes(const InodeRecord& record) const;
+  // Returns false if a reply that the kernel has yet to apply may still cache the attributes.
+  bool TryInvalidateAttributes(InodeRecord& record);
+  // Makes every later path walk, `stat` and `read` send a request.
+  void InvalidateAllAttributes();
+
+ private:
+  EventLoop& loop_;
+  Notifier& notifier_;
+  PendingReplies& replies_;
+  size_t max_record_count_;
+  IntrusiveList<InodeRecord> closed_records_;  // The least recently used first.
+  boost::unordered_flat_map<InodeNumber, std::unique_ptr<InodeRecord>> records_;
+  size_t open_inode_count_ = 0;
+  int64_t& invalidation_count_ = loop_.GetMetrics().GetValue("fuse_attribute_invalidations_total");
+};
+
+}  // namespace wutong

@@ -1,0 +1,146 @@
+#include "fuse/page_tracker.h"
+
+#include "base/safety_rules.h"
+#include "fuse/cache_policy.h"
+
+namespace wutong {
+
+bool PageTracker::MayDropPages(const Attributes& attributes) {
+  const InodeRecord* record = records_.FindRecord(attributes.inode);
+  if (record == nullptr) return false;
+  const bool is_changed = record->size != attributes.status.size ||
+                          record->modify_time != attributes.status.modify_time;
+  return record->has_new_pages ? is_changed : !record->page_invalidation.expired();
+}
+
+bool PageTracker::MustDelayReply(const Attributes& attributes) {
+  const InodeRecord* record = records_.FindRecord(attributes.inode);
+  return record != nullptr && record->MustDelaySize(attributes.status.size);
+}
+
+Task<> PageTracker::PrepareReply(InodeNumber inode) {
+  InodeRecord* record = records_.FindRecord(inode);
+  if (record != nullptr && record->padding.HasStalePadding() &&
+      !std::exchange(record->is_dropping_pages, true)) {
+    drops_.Spawn(RetireStalePadding(inode));
+  }
+  while (IsDroppingPages(inode)) co_await drop_completed_.Wait();
+}
+
+Task<> PageTracker::RetireStalePadding(InodeNumber inode) {
+  InodeRecord& record = records_.GetRecord(inode);
+  record.padding.ClearStalePadding();
+  records_.TryInvalidateAttributes(record);
+  record.RecordPossibleDiscard();
+  for (Duration interval = kFirstCallerPollInterval;
+       IsInvalidatingPages(inode) || replies_.CheckInodeReplies(inode) || replies_.HasReply(inode);
+       interval = GetNextPollInterval(interval)) {
+    co_await Sleep(interval);
+  }
+  co_await readers_.WaitForReaders(inode);
+  EndDroppingPages(inode);
+}
+
+void PageTracker::MarkPaddingStale(InodeRecord& record) {
+  if (record.open_count > 0 && IsRuleEnabled("stale_padding")) record.padding.MarkStale();
+}
+
+void PageTracker::RecordPagesDropped(InodeNumber inode, uint64_t data_version) {
+  records_.GetRecord(inode).page_version = data_version;
+}
+
+void PageTracker::RecordPageAccess(InodeNumber inode) {
+  InodeRecord& record = records_.GetRecord(inode);
+  record.has_new_pages = record.has_pages_since_write = true;
+}
+
+void PageTracker::RecordPaddedPage(InodeNumber inode, uint64_t file_size) {
+  InodeRecord* record = records_.FindRecord(inode);
+  if (record != nullptr && (record->has_new_pages || record->has_cached_handle)) {
+    record->padding.RecordPadding(file_size, /*is_stale=*/!record->page_invalidation.expired());
+  }
+}
+
+std::shared_ptr<NotificationBatch> PageTracker::RecordWrite(InodeRecord& record, uint64_t offset,
+                                                            uint64_t length) {
+  // The next open drops the pages, and until then no reader has them.
+  if (record.open_count == 1) record.padding = {};
+  const bool may_overlap_read = std::exchange(record.has_pages_since_write, false);
+  if (record.padding.HasCurrentPaddingBelow(offset + length)) {
+    InvalidatePages(record, /*is_awaited=*/false);
+    return nullptr;
+  }
+  if (!may_overlap_read) return nullptr;
+  // Older kernels drop these pages only before the write, and a mapping may have read them since.
+  auto batch = std::make_shared<NotificationBatch>();
+  batch->inode = record.inode;
+  batch->offset = offset;
+  batch->length = length;
+  return batch;
+}
+
+void PageTracker::InvalidateNewPages(InodeRecord& record) {
+  MarkPaddingStale(record);
+  // The next open drops the stale pages of a file that is closed now.
+  if (record.open_count > 0 && std::exchange(record.has_new_pages, false)) {
+    InvalidatePages(record, /*is_awaited=*/false);
+  }
+}
+
+std::shared_ptr<NotificationBatch> PageTracker::InvalidatePages(InodeRecord& record,
+                                                                bool is_awaited) {
+  record.RecordPossibleDiscard();
+  MarkPaddingStale(record);
+  const auto previous = record.page_invalidation.lock();
+  if (previous && !previous->awaits_pages) previous->is_cancelled = true;
+  auto batch = std::make_shared<NotificationBatch>();
+  batch->inode = record.inode;
+  batch->awaits_pages = is_awaited;
+  record.page_invalidation = batch;
+  notifier_.SubmitBatch(batch);
+  return batch;
+}
+
+// The notifier holds a batch until it has been sent.
+bool PageTracker::IsInvalidatingPages(InodeNumber inode) {
+  const InodeRecord* record = records_.FindRecord(inode);
+  return record != nullptr && !record->page_invalidation.expired();
+}
+
+Task<> PageTracker::WaitForPageInvalidation(InodeNumber inode) {
+  if (IsInvalidatingPages(inode)) co_await DropPages(inode);
+}
+
+Task<> PageTracker::DropPages(InodeNumber inode) {
+  InodeRecord* record = records_.FindRecord(inode);
+  if (record == nullptr) co_return;
+  const std::shared_ptr<NotificationBatch> batch = InvalidatePages(*record, /*is_awaited=*/true);
+  while (!batch->is_complete) co_await batch->completed.Wait();
+}
+
+void PageTracker::StartDroppingUncoveredPages(InodeRecord& record) {
+  record.is_dropping_pages = true;
+  drops_.Spawn(DropUncoveredPages(record.inode));
+}
+
+// The first reply after a fence gives the kernel the new size, and its caller then drops the pages.
+// Until then another caller would combine that size with the old pages, so its reply has to wait.
+Task<> PageTracker::DropUncoveredPages(InodeNumber inode) {
+  do {
+    co_await Sleep(kMaxCallerPollInterval);
+  } while (replies_.CheckInodeReplies(inode));
+  co_await DropPages(inode);
+  EndDroppingPages(inode);
+}
+
+bool PageTracker::IsDroppingPages(InodeNumber inode) {
+  const InodeRecord* record = records_.FindRecord(inode);
+  return record != nullptr && record->is_dropping_pages;
+}
+
+void PageTracker::EndDroppingPages(InodeNumber inode) {
+  if (InodeRecord* record = records_.FindRecord(inode)) record->is_dropping_pages = false;
+  drop_completed_.NotifyAll();
+}
+
+}  // namespace wutong

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <memory>
+
+#include "fuse/inode_record_table.h"
+#include "fuse/reader_threads.h"
+#include "runtime/task_scope.h"
+
+namespace wutong {
+
+// Records which pages of a file the kernel may have cached, drops them, and delays the replies
+// whose size would expose their padding. See journal/137-growing-files.md.
+class PageTracker {
+ public:
+  PageTracker(EventLoop& loop, Notifier& notifier, PendingReplies& replies, ReaderThreads& readers,
+              InodeRecordTable& records)
+      : notifier_(notifier),
+        replies_(replies),
+        readers_(readers),
+        records_(records),
+        drops_(loop) {}
+
+  // Whether the kernel may drop pages while it applies `attributes`, which can block for long.
+  bool MayDropPages(const Attributes& attributes);
+  // Whether `attributes` could expose stale padding. If so, await PrepareReply and get them again.
+  bool MustDelayReply(const Attributes& attributes);
+  // Returns when no reader has a page with stale padding.
+  Task<> PrepareReply(InodeNumber inode);
+  // A request on a handle proves that its open, which saw `data_version`, has dropped the pages.
+  void RecordPagesDropped(InodeNumber inode, uint64_t data_version);
+  void RecordPageAccess(InodeNumber inode);
+  // The kernel may cache the page at offset `file_size`, padded with zeros.
+  void RecordPaddedPage(InodeNumber inode, uint64_t file_size);
+  // Returns when the pages of an open file that InvalidateInode covered have been dropped.
+  Task<> WaitForPageInvalidation(InodeNumber inode);
+
+  // For InodeTracker. A batch that RecordWrite returns must be run before the write's reply.
+  std::shared_ptr<NotificationBatch> RecordWrite(InodeRecord& record, uint64_t offset,
+                                                 uint64_t length);
+  void InvalidateNewPages(InodeRecord& record);
+  // Call at the first reply after a fence.
+  void StartDroppingUncoveredPages(InodeRecord& record);
+
+ private:
+  std::shared_ptr<NotificationBatch> InvalidatePages(InodeRecord& record, bool is_awaited);
+  Task<> DropPages(InodeNumber inode);
+  Task<> DropUncoveredPages(InodeNumber inode);
+  Task<> RetireStalePadding(InodeNumber inode);
+  bool IsInvalidatingPages(InodeNumber inode);
+  bool IsDroppingPages(InodeNumber inode);
+  void EndDroppingPages(InodeNumber inode);
+  static void MarkPaddingStale(InodeRecord& record);
+
+  Notifier& notifier_;
+  PendingReplies& replies_;
+  ReaderThreads& readers_;
+  InodeRecordTable& records_;
+  Condition drop_completed_;
+  TaskScope drops_;
+};
+
+}  // namespace wutong
