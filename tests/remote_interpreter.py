@@ -9,7 +9,7 @@ class RemoteInterpreter:
     """A Python process with `file` open on `path`. It has its own locks, and can stall or die."""
 
     SOURCE = """
-import errno, fcntl, os, signal, struct, sys
+import errno, fcntl, itertools, mmap, os, signal, struct, sys
 def raise_interrupted(*_):
     raise OSError(errno.EINTR, "interrupted")
 signal.signal(signal.SIGUSR1, raise_interrupted)

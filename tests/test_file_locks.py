@@ -1,5 +1,6 @@
 """flock and fcntl locks, between processes of one node and of different nodes."""
 
+import contextlib
 import fcntl
 import mmap
 import os
@@ -104,6 +105,26 @@ def test_unmount_releases_locks_of_open_files(cluster):
         run_wutong("umount", cluster.mounts[0])
         assert local_waiter.read_result() == "ENOTCONN"
         assert waiter.evaluate_expression(make_lock_call("lockf", is_blocking=True)) == SUCCESS
+
+
+def test_unmount_releases_locks_of_writers_that_wait_for_page_invalidation(cluster):
+    """The mapping reads the page again after each write, so the next write invalidates it."""
+    names = [f"file{index}" for index in range(8)]
+    for name in names:
+        (cluster.mounts[1] / name).write_bytes(bytes(4096))
+    with contextlib.ExitStack() as stack:
+        for name in names:
+            holder = stack.enter_context(RemoteInterpreter(cluster.mounts[0] / name))
+            assert holder.evaluate_expression(make_lock_call("flock")) == SUCCESS
+            holder.send_expression(
+                "(lambda mapping: all(os.pwrite(file.fileno(), b'x', 0) + mapping[0] "
+                "for _ in itertools.count()))(mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ))")
+            assert holder.read_result(timeout=0.05) is None
+        run_wutong("umount", cluster.mounts[0])
+        for name in names:
+            with RemoteInterpreter(cluster.mounts[1] / name) as waiter:
+                assert waiter.evaluate_expression(
+                    make_lock_call("flock", is_blocking=True)) == SUCCESS
 
 
 @pytest.mark.parametrize("reads_mapping", [False, True])

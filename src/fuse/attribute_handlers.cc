@@ -56,8 +56,9 @@ Task<Result<>> HandleGetAttributes(HandlerContext& context, Request& request) {
   const InodeNumber inode = request.inode;
   const uint32_t flags = request.arguments.ReadStruct<fuse_getattr_in>().getattr_flags;
   Attributes attributes = CO_TRY(co_await context.file_system.GetAttributes(inode));
-  if (context.inodes.MustRefresh(attributes, request.header.pid)) {
-    co_await context.inodes.RefreshAttributes(attributes, request.header.pid);
+  const Attributes node_attributes{request.header.nodeid, attributes.status};  // May be an alias.
+  if (context.inodes.MustRefresh(node_attributes, request.header.pid)) {
+    co_await context.inodes.RefreshAttributes(node_attributes, request.header.pid);
     attributes = CO_TRY(co_await context.file_system.GetAttributes(inode));
   }
   if (context.pages.MustDelayReply(attributes)) {

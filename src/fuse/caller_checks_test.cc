@@ -45,9 +45,12 @@ TEST(ProcessStatusTest, ListsThreadsOnlyWhileTheirProcessHasFileOpen) {
   OwnedDescriptor file(memfd_create("file", MFD_CLOEXEC));
   struct stat status{};
   ASSERT_EQ(fstat(file.Get(), &status), 0);
-  EXPECT_THAT(ListActiveThreadsWithFile(status.st_ino), testing::Contains(gettid()));
+  const auto list_threads = [&] {
+    return ListActiveThreadsWithFiles({status.st_ino})[status.st_ino];
+  };
+  EXPECT_THAT(list_threads(), testing::Contains(gettid()));
   file = OwnedDescriptor();
-  EXPECT_THAT(ListActiveThreadsWithFile(status.st_ino), testing::Not(testing::Contains(gettid())));
+  EXPECT_THAT(list_threads(), testing::Not(testing::Contains(gettid())));
 }
 
 // The file belongs to user 10 and group 20.

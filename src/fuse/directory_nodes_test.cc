@@ -47,6 +47,13 @@ TEST_F(DirectoryNodesTest, RequestForNodeConfirmsMove) {
   EXPECT_EQ(LookUp().node, kDirectory);
 }
 
+TEST_F(DirectoryNodesTest, RequestOutsidePathWalkConfirmsMoveAtOnce) {
+  EXPECT_TRUE(LookUp().is_attempt);
+  nodes_.RecordRequest(kThread, kDirectory, /*is_path_walk=*/false);
+  EXPECT_FALSE(LookUp().is_attempt);
+  EXPECT_EQ(LookUp().node, kDirectory);
+}
+
 TEST_F(DirectoryNodesTest, RetryThatStartsInMovedDirectoryGetsAlias) {
   LookUp();
   nodes_.RecordRequest(kThread, kDirectory, /*is_path_walk=*/true);

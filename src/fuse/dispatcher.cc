@@ -71,7 +71,7 @@ RequestDispatcher::RequestDispatcher(EventLoop& loop, FileSystem& file_system, D
       entries_(loop, notifier, replies_,
                {.kernel_tick = GetKernelTick(),
                 .is_directory_busy = std::bind_front(&RequestDispatcher::IsDirectoryBusy, this)}),
-      readers_(loop, {ListActiveThreadsWithFile, ReadThreadState}),
+      readers_(loop, {ListActiveThreadsWithFiles, ReadThreadState}),
       records_(loop, notifier, replies_),
       pages_(loop, notifier, replies_, readers_, records_),
       inodes_(loop, notifier, replies_, readers_, records_, pages_),

@@ -10,6 +10,7 @@
 namespace wutong {
 
 Duration InodeTracker::ChooseTimeout(const Attributes& attributes, uint32_t thread_id) {
+  if (readers_.IsWatched(attributes.inode)) return 0ns;
   InodeRecord* record = records_.FindRecord(attributes.inode);
   if (record == nullptr ? !records_.EvictRecords()
                         : record->has_uncovered_pages || record->is_dropping_pages ||
@@ -21,8 +22,7 @@ Duration InodeTracker::ChooseTimeout(const Attributes& attributes, uint32_t thre
 
 bool InodeTracker::TryConfirmSize(InodeRecord& record, uint32_t thread_id) {
   if (record.size_confirmation.IsConfirmed()) return true;
-  if (!record.page_invalidation.expired() || readers_.IsWatched(record.inode) ||
-      !record.size_confirmation.RecordReply(thread_id)) {
+  if (!record.page_invalidation.expired() || !record.size_confirmation.RecordReply(thread_id)) {
     return false;
   }
   record.has_new_size = true;

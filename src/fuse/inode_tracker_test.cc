@@ -3,6 +3,8 @@
 #include <gmock/gmock.h>
 #include <sys/stat.h>
 
+#include <deque>
+
 #include "base/safety_rules.h"
 #include "fuse/fake_notifier.h"
 #include "sim_runtime/simulator.h"
@@ -21,6 +23,12 @@ constexpr size_t kMaxRecordCount = 3;
 
 Attributes MakeAttributes(uint64_t data_version, InodeNumber inode = kInode) {
   return {inode, {.mode = S_IFREG}, data_version, /*is_cacheable=*/true};
+}
+
+ThreadsByInode ListReaders(const std::set<InodeNumber>& inodes) {
+  ThreadsByInode readers;
+  for (const InodeNumber inode : inodes) readers[inode] = {kReader};
+  return readers;
 }
 
 class InodeTrackerTest : public testing::Test {
@@ -48,9 +56,7 @@ class InodeTrackerTest : public testing::Test {
   ThreadState reader_{ThreadActivity::kRunnable};
   PendingReplies replies_{
       machine_, notifier_, {[this](uint32_t) { return reader_; }, [](PendingReply&) {}}};
-  ReaderThreads readers_{
-      machine_,
-      {[](InodeNumber) { return std::vector{kReader}; }, [this](uint32_t) { return reader_; }}};
+  ReaderThreads readers_{machine_, {ListReaders, [this](uint32_t) { return reader_; }}};
   InodeRecordTable records_{machine_, notifier_, replies_, kMaxRecordCount};
   PageTracker pages_{machine_, notifier_, replies_, readers_, records_};
   InodeTracker tracker_{machine_, notifier_, replies_, readers_, records_, pages_};
@@ -164,6 +170,34 @@ TEST_F(InodeTrackerTest, SizeFromPeerWaitsForReadersWhichThenSendRequests) {
   simulator_.RunFor(1min);
   ReplyToLookup();
   EXPECT_EQ(ReplyToLookup(), 1s);
+}
+
+// The next grace period does not scan /proc, so it would miss a reader that sent no request.
+TEST_F(InodeTrackerTest, WatchedFileGetsNoTimeoutAfterKernelForgetsIt) {
+  ReadPaddedPage();
+  tracker_.InvalidateInode(kInode);
+  notifier_.batches.clear();
+  reader_ = {ThreadActivity::kSleeping};
+  ASSERT_TRUE(simulator_.TryRunTask(machine_, pages_.PrepareReply(kInode), 1s));
+  tracker_.RecordClose(kInode);
+  tracker_.RecordForget(kInode, 1);
+  ASSERT_EQ(records_.GetRecordCount(), 0);
+  for (int i = 0; i < 3; ++i) EXPECT_EQ(ReplyToLookup(), 0s);
+  simulator_.RunFor(1min);
+  EXPECT_EQ(ReplyToLookup(), 1s);
+}
+
+TEST_F(InodeTrackerTest, ConcurrentGracePeriodsShareScan) {
+  std::deque<TaskScope> waits;
+  for (InodeNumber inode = 10; inode < 110; ++inode) {
+    waits.emplace_back(machine_).Spawn(readers_.WaitForReaders(inode));
+  }
+  simulator_.RunFor(1s);
+  EXPECT_EQ(std::ranges::count_if(waits, &TaskScope::IsEmpty), 0);
+  reader_ = {ThreadActivity::kSleeping};
+  simulator_.RunFor(10ms);
+  EXPECT_EQ(std::ranges::count_if(waits, &TaskScope::IsEmpty), waits.size());
+  EXPECT_EQ(machine_.GetMetrics().GetValue("fuse_reader_scans_total"), 2);
 }
 
 TEST_F(InodeTrackerTest, LargerSizeWaitsForThreadThatMayStillTruncateToEarlierSize) {

@@ -17,7 +17,10 @@
 namespace wutong {
 namespace {
 
-constexpr size_t kMaxThreadCount = 8;
+// A batch of names can block behind a lookup that waits for a refresh, which in turn can wait for a
+// page invalidation. Two threads therefore stay free of names.
+constexpr size_t kMaxNameThreadCount = 8;
+constexpr size_t kMaxThreadCount = kMaxNameThreadCount + 2;
 constexpr int32_t kNotifyIncrementEpoch = 8;  // Newer than Debian 12's <linux/fuse.h>.
 
 // A thread that is blocked in a notification survives SIGKILL until the request that blocks it
@@ -80,6 +83,9 @@ void KernelNotifier::Disconnect() {
   TryStop();
   for (std::thread& thread : std::exchange(threads_, {})) thread.join();
   cloned_fd_ = OwnedDescriptor();
+  completions_.insert(completions_.end(), queue_.begin(), queue_.end());
+  queue_.clear();
+  CollectCompletions();
 }
 
 // Storing no bytes changes nothing.
@@ -147,17 +153,25 @@ void KernelNotifier::RunThread() {
   KeepOnlyDescriptors(cloned_fd_.Get(), completion_fd_.Get());
 
   std::unique_lock lock(mutex_);
-  while (true) {
-    queue_changed_.wait(lock, [this] { return is_stopping_ || !queue_.empty(); });
-    if (is_stopping_) return;
-    std::shared_ptr<NotificationBatch> batch = std::move(queue_.front());
-    queue_.pop_front();
+  while (!is_stopping_) {
+    const auto next = std::ranges::find_if(queue_, [this](const auto& queued) {
+      return queued->names.empty() || running_name_count_ < kMaxNameThreadCount;
+    });
+    if (next == queue_.end()) {
+      queue_changed_.wait(lock);
+      continue;
+    }
+    std::shared_ptr<NotificationBatch> batch = std::move(*next);
+    queue_.erase(next);
+    const bool has_names = !batch->names.empty();
     ++running_count_;
+    running_name_count_ += has_names;
     lock.unlock();
     SendBatch(*batch);
     lock.lock();
     --running_count_;
-    if (batch->names.empty() && !batch->awaits_pages) continue;
+    running_name_count_ -= has_names;
+    if (!has_names && !batch->is_awaited) continue;
     completions_.push_back(std::move(batch));
     eventfd_write(completion_fd_.Get(), 1);
   }

@@ -41,7 +41,7 @@ class KernelNotifier final : public Notifier {
   void CollectCompletions();
   // Starts no more notifications. Returns false while one is still blocked in the kernel.
   bool TryStop();
-  // Blocks until TryStop would return true, and releases the connection.
+  // Blocks until TryStop would return true, releases the connection, and completes every batch.
   void Disconnect();
 
  private:
@@ -62,6 +62,7 @@ class KernelNotifier final : public Notifier {
   std::deque<std::shared_ptr<NotificationBatch>> queue_;
   std::vector<std::shared_ptr<NotificationBatch>> completions_;
   size_t running_count_ = 0;
+  size_t running_name_count_ = 0;  // Of the running batches, those with names.
 };
 
 }  // namespace wutong

@@ -26,7 +26,7 @@ struct NotificationBatch {
   uint64_t min_size = 0;    // If set, nothing is invalidated: the kernel's size is raised to this.
   bool refreshes = false;   // If set, nothing is invalidated: the kernel requests the attributes.
   std::atomic<bool> is_cancelled = false;
-  bool awaits_pages = false;  // Without it, a page invalidation is never marked complete.
+  bool is_awaited = false;  // Without it, a batch without names need not be marked complete.
 
   // Used on the event loop only.
   bool is_complete = false;
@@ -51,7 +51,7 @@ class Notifier {
 
   // Submits `batch`, and returns when it is complete.
   Task<> RunBatch(std::shared_ptr<NotificationBatch> batch) {
-    batch->awaits_pages = true;
+    batch->is_awaited = true;
     SubmitBatch(batch);
     while (!batch->is_complete) co_await batch->completed.Wait();
   }

@@ -92,10 +92,10 @@ std::shared_ptr<NotificationBatch> PageTracker::InvalidatePages(InodeRecord& rec
   record.RecordPossibleDiscard();
   MarkPaddingStale(record);
   const auto previous = record.page_invalidation.lock();
-  if (previous && !previous->awaits_pages) previous->is_cancelled = true;
+  if (previous && !previous->is_awaited) previous->is_cancelled = true;
   auto batch = std::make_shared<NotificationBatch>();
   batch->inode = record.inode;
-  batch->awaits_pages = is_awaited;
+  batch->is_awaited = is_awaited;
   record.page_invalidation = batch;
   notifier_.SubmitBatch(batch);
   return batch;

@@ -49,25 +49,34 @@ std::vector<uint32_t> ListNumericNames(const std::filesystem::path& directory,
   return numbers;
 }
 
-// Following the links in /proc/PID/fd instead could block on the file system of each file.
-bool MayHaveOpenFile(uint32_t thread_id, uint64_t inode_number) {
+// Returns 0 if `text` lacks the field.
+uint64_t ParseField(std::string_view text, std::string_view field, int base) {
+  const std::string prefix = fmt::format("\n{}:\t", field);
+  const size_t position = text.find(prefix);
+  if (position == std::string_view::npos) return 0;
+  uint64_t value = 0;
+  std::from_chars(text.begin() + position + prefix.size(), text.end(), value, base);
+  return value;
+}
+
+// Returns those of `inode_numbers` that the thread may have open. Following the links in
+// /proc/PID/fd instead could block on the file system of each file.
+std::set<uint64_t> SelectOpenFiles(uint32_t thread_id, const std::set<uint64_t>& inode_numbers) {
   constexpr size_t kMaxCheckedCount = 256;  // Each takes about 15 us.
   const std::vector<uint32_t> descriptors =
       ListNumericNames(fmt::format("/proc/{}/fdinfo", thread_id), kMaxCheckedCount);
-  const std::string line = fmt::format("\nino:\t{}\n", inode_number);
-  return descriptors.size() == kMaxCheckedCount ||
-         std::ranges::any_of(descriptors, [&](uint32_t fd) {
-           return ReadProcessFile(thread_id, fmt::format("fdinfo/{}", fd)).contains(line);
-         });
+  if (descriptors.size() == kMaxCheckedCount) return inode_numbers;
+  std::set<uint64_t> open_numbers;
+  for (const uint32_t fd : descriptors) {
+    const uint64_t number =
+        ParseField(ReadProcessFile(thread_id, fmt::format("fdinfo/{}", fd)), "ino", 10);
+    if (inode_numbers.contains(number)) open_numbers.insert(number);
+  }
+  return open_numbers;
 }
 
 uint64_t ParseMask(std::string_view status, std::string_view field) {
-  const std::string prefix = fmt::format("\n{}:\t", field);
-  const size_t position = status.find(prefix);
-  if (position == std::string_view::npos) return 0;
-  uint64_t mask = 0;
-  std::from_chars(status.begin() + position + prefix.size(), status.end(), mask, 16);
-  return mask;
+  return ParseField(status, field, 16);
 }
 
 }  // namespace
@@ -124,17 +133,18 @@ ThreadState ReadThreadState(uint32_t thread_id) {
   return {ThreadActivity::kRunnable, Duration(nanoseconds)};
 }
 
-std::vector<uint32_t> ListActiveThreadsWithFile(uint64_t inode_number) {
+ThreadsByInode ListActiveThreadsWithFiles(const std::set<uint64_t>& inode_numbers) {
   const auto is_inactive = [](uint32_t thread_id) {
     const ThreadActivity activity = ReadThreadState(thread_id).activity;
     return activity == ThreadActivity::kSleeping || activity == ThreadActivity::kAbsent;
   };
-  std::vector<uint32_t> result;
+  ThreadsByInode result;
   for (const uint32_t process_id : ListNumericNames("/proc")) {
     std::vector<uint32_t> threads = ListNumericNames(fmt::format("/proc/{}/task", process_id));
     std::erase_if(threads, is_inactive);
-    if (!threads.empty() && MayHaveOpenFile(threads.front(), inode_number)) {
-      result.insert(result.end(), threads.begin(), threads.end());
+    if (threads.empty()) continue;
+    for (const uint64_t number : SelectOpenFiles(threads.front(), inode_numbers)) {
+      std::ranges::copy(threads, std::back_inserter(result[number]));
     }
   }
   return result;

@@ -2,7 +2,9 @@
 
 #include <cstdint>
 #include <functional>
+#include <map>
 #include <optional>
+#include <set>
 #include <string_view>
 #include <vector>
 
@@ -23,6 +25,7 @@ struct ThreadState {
   Duration cpu_time{};  // Set for kRunnable.
 };
 using ThreadStateReader = std::function<ThreadState(uint32_t thread_id)>;
+using ThreadsByInode = std::map<uint64_t, std::vector<uint32_t>>;
 
 // Follows a thread through a section of kernel code that takes microseconds and does not sleep.
 class ThreadProgress {
@@ -42,9 +45,9 @@ bool HasFatalSignal(std::string_view status);
 bool IsExitingBySignal(std::string_view stat);
 bool IsThreadBeingKilled(uint32_t thread_id);
 ThreadState ReadThreadState(uint32_t thread_id);
-// Returns the runnable and blocked threads of the visible processes that may have a file with
-// `inode_number` open, on any file system. Reads the state of every thread on the machine.
-std::vector<uint32_t> ListActiveThreadsWithFile(uint64_t inode_number);
+// Returns the runnable and blocked threads of the visible processes that may have a file with one
+// of `inode_numbers` open, on any file system. Reads the state of every thread on the machine.
+ThreadsByInode ListActiveThreadsWithFiles(const std::set<uint64_t>& inode_numbers);
 // Returns nullopt if the thread is not visible in /proc.
 std::optional<std::vector<uint32_t>> ReadSupplementaryGroups(uint32_t thread_id);
 

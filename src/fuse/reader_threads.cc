@@ -20,17 +20,22 @@ void ReaderThreads::RecordRead(InodeNumber inode, uint32_t thread_id) {
   if (IsWatched(inode)) files_[inode].threads.insert(thread_id);
 }
 
+Task<> ReaderThreads::ScanReaders(InodeNumber inode) {
+  unscanned_inodes_.insert(inode);
+  const Semaphore::Permit permit = co_await scan_mutex_.Acquire();
+  if (!unscanned_inodes_.contains(inode)) co_return;
+  ++scan_count_;
+  const ThreadsByInode readers = co_await RunBlocking(
+      std::bind_front(options_.list_threads, std::exchange(unscanned_inodes_, {})));
+  for (const auto& [file, threads] : readers)
+    files_[file].threads.insert(threads.begin(), threads.end());
+}
+
 Task<> ReaderThreads::WaitForReaders(InodeNumber inode) {
   erase_if(files_, [this](const auto& item) { return item.second.expiry <= loop_.GetTime(); });
   const bool was_watched = files_.contains(inode);
   files_[inode].expiry = TimePoint::max();
-  if (!was_watched) {
-    ++scan_count_;
-    const auto permit = co_await scan_mutex_.Acquire();
-    const std::vector<uint32_t> threads =
-        co_await RunBlocking(std::bind_front(options_.list_threads, inode));
-    files_[inode].threads.insert(threads.begin(), threads.end());
-  }
+  if (!was_watched) co_await ScanReaders(inode);
 
   boost::unordered_flat_map<uint32_t, ThreadProgress> remaining;
   for (const uint32_t thread_id : files_[inode].threads) remaining[thread_id];

@@ -22,9 +22,8 @@ namespace wutong {
 class ReaderThreads {
  public:
   struct Options {
-    // Returns the threads that may be reading the file, except those that wait for a reply. May
-    // block.
-    std::function<std::vector<uint32_t>(InodeNumber)> list_threads;
+    // Returns the threads that may be reading each file, except those that sleep. May block.
+    std::function<ThreadsByInode(const std::set<InodeNumber>&)> list_threads;
     ThreadStateReader read_thread_state;
   };
 
@@ -43,9 +42,13 @@ class ReaderThreads {
     TimePoint expiry;
   };
 
+  // Adds the readers that /proc shows to `files_`. One scan serves all the calls that wait for it.
+  Task<> ScanReaders(InodeNumber inode);
+
   EventLoop& loop_;
   Options options_;
   boost::unordered_flat_map<InodeNumber, File> files_;
+  std::set<InodeNumber> unscanned_inodes_;
   Semaphore scan_mutex_;  // The store needs the other threads of the pool.
   int64_t& scan_count_ = loop_.GetMetrics().GetValue("fuse_reader_scans_total");
 };
