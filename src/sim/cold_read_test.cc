@@ -39,7 +39,8 @@ TEST(ColdReadTest, LateReadersFallBackAfterPeersHaveEvicted) {
 }
 
 // Returns how many nodes were fenced while readers saturated links that have a single queue.
-size_t CountFencedNodes(uint64_t seed, size_t reader_count, size_t file_size) {
+size_t CountFencedNodes(uint64_t seed, size_t reader_count, size_t file_size,
+                        Duration idle_time = 0s) {
   ColdReadScenario scenario({.seed = seed,
                              .reader_count = reader_count,
                              .file_size = file_size,
@@ -47,6 +48,7 @@ size_t CountFencedNodes(uint64_t seed, size_t reader_count, size_t file_size) {
                              .uses_cooperative_cache = false});
   SimulatedFarm& farm = scenario.GetFarm();
   farm.GetSimulator().GetNetwork().GetOptions().has_single_send_queue = true;
+  if (idle_time > 0s) farm.GetSimulator().RunFor(idle_time);
   const auto incarnations = farm.GetLatestMap().incarnations;
   scenario.StartAllReaders();
   const Result<Duration> elapsed = scenario.WaitForReaders();
@@ -62,9 +64,18 @@ TEST(ColdReadTest, SaturatedLinksFenceNoNode) {
     // Readers alternate between the two replicas, so each link carries the reads of 20.
     EXPECT_EQ(CountFencedNodes(seed, 40, 64 * kMiB), 0) << "seed=" << seed;
   }
-  const ScopedRuleRemoval send_window_removal("send_window");
-  const ScopedRuleRemoval read_window_removal("bulk_read_window");
-  EXPECT_GT(CountFencedNodes(1, 40, 64 * kMiB), 0);
+}
+
+// Without the rules, 40 readers fence a node on only half of the seeds.
+TEST(ColdReadTest, SaturatedLinksFenceNodesOnlyWithoutWindows) {
+  // The writer's send window then no longer reflects the uncapped link that it wrote through.
+  constexpr Duration kIdleTime = 200ms;
+  for (const uint64_t seed : {1, 2}) {
+    EXPECT_EQ(CountFencedNodes(seed, 60, 64 * kMiB, kIdleTime), 0) << "seed=" << seed;
+    const ScopedRuleRemoval send_window_removal("send_window");
+    const ScopedRuleRemoval read_window_removal("bulk_read_window");
+    EXPECT_GT(CountFencedNodes(seed, 60, 64 * kMiB, kIdleTime), 0) << "seed=" << seed;
+  }
 }
 
 // One block for each reader is 6 s of a replica's link.
