@@ -38,6 +38,14 @@ InodePrefetcher::InodePrefetcher(Session& session, size_t memory_budget_bytes)
       max_entry_count_(memory_budget_bytes / (3 * sizeof(InodeNumber))),
       prefetch_count_(session.loop.GetMetrics().GetValue("fs_prefetched_inodes_total")) {}
 
+void InodePrefetcher::Entries::DropOlderHalf() {
+  const size_t count = listed.inodes.size() / 2;
+  listed.inodes.erase(listed.inodes.begin(), listed.inodes.begin() + count);
+  for (size_t* index : {&listed.next_index, &listed.prefetch_end, &sorted_end}) {
+    *index -= std::min(*index, count);
+  }
+}
+
 InodePrefetcher::Listing* InodePrefetcher::TouchListing(InodeNumber directory) {
   const auto found = listings_by_directory_.find(directory);
   if (found == listings_by_directory_.end()) return nullptr;
@@ -59,16 +67,18 @@ void InodePrefetcher::RecordListing(InodeNumber directory, InodeNumber parent,
     listings_by_directory_.emplace(directory, listings_.begin());
   }
   Listing& listing = listings_.front();
-  // The second condition keeps the prefetch going in a directory of any size.
-  if (is_first || listing.GetSize() + entries.size() > max_entry_count_) {
-    entry_count_ -= listing.GetSize();
-    listing = {directory, parent};
+  entry_count_ -= listing.GetSize();
+  if (is_first) listing = {directory, parent};
+  // Keeps the prefetch going in a directory of any size.
+  if (listing.GetSize() + entries.size() > max_entry_count_) {
+    listing.files.DropOlderHalf();
+    listing.subdirectories.DropOlderHalf();
   }
   for (const DirectoryEntry& entry : entries) {
     (S_ISDIR(entry.type) ? listing.subdirectories : listing.files)
         .listed.inodes.push_back(entry.inode);
   }
-  entry_count_ += entries.size();
+  entry_count_ += listing.GetSize();
   while (listings_.size() > kMaxListingCount ||
          (entry_count_ > max_entry_count_ && listings_.size() > 1)) {
     entry_count_ -= listings_.back().GetSize();

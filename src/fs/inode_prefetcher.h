@@ -41,6 +41,8 @@ class InodePrefetcher {
   };
   // The files, or the subdirectories, of one listing.
   struct Entries {
+    void DropOlderHalf();
+
     Order listed;
     // These two are built at a lookup that no other order predicts.
     Order by_inode;

@@ -77,12 +77,15 @@ Task<Result<>> FetchPage(Session& session, const LockedInode& directory, Listing
 // page. The last range is not split, so it corrects a `page_span` that is too small.
 Task<Result<>> FetchNextPages(Session& session, const LockedInode& directory, ListingCursor& cursor,
                               std::list<Segment>::iterator segment) {
+  // The pages must not displace buckets that the program has yet to look up.
+  const size_t max_count = std::clamp<size_t>(
+      session.inodes.GetMaxBucketCount() / 8 / kPageBlockCount, 2, kMaxConcurrentPageCount);
   std::vector<Task<Result<>>> fetches;
-  for (size_t count = 1; count <= kMaxConcurrentPageCount && segment != cursor.segments.end();
+  for (size_t count = 1; count <= max_count && segment != cursor.segments.end();
        ++count, ++segment) {
     BlockRange& remainder = segment->remainder;
     if (remainder.count == 0) continue;
-    if (remainder.count > segment->page_span && count < kMaxConcurrentPageCount) {
+    if (remainder.count > segment->page_span && count < max_count) {
       cursor.segments.insert(
           std::next(segment),
           {.remainder = remainder.GetSuffix(remainder.first + segment->page_span),

@@ -19,6 +19,7 @@ struct WalkOptions {
   enum class Order : uint8_t { kListing, kName, kInode } order = Order::kListing;
   size_t max_depth = SIZE_MAX;
   std::string skipped_name;
+  size_t batch_size = SIZE_MAX;  // Of entries that are read before the first is visited.
 };
 
 // Makes the calls of find(1) or du(1), and counts those that wait for the network.
@@ -36,13 +37,22 @@ struct Walker {
   Task<> WalkTree(InodeNumber directory, std::string path, size_t depth) {
     const HandleId handle = (co_await MakeCall(file_system.Open(directory, {}))).handle;
     std::vector<DirectoryEntry> entries;
-    for (uint64_t offset = 0;; offset = entries.back().next_offset) {
-      const auto batch = co_await MakeCall(file_system.ReadDirectory(handle, offset, 100));
-      if (batch.empty()) break;
-      entries.insert(entries.end(), batch.begin(), batch.end());
+    for (uint64_t offset = 0;;) {
+      const auto page = co_await MakeCall(file_system.ReadDirectory(handle, offset, 100));
+      for (const DirectoryEntry& entry : page) {
+        if (entry.name != "." && entry.name != "..") entries.push_back(entry);
+      }
+      if (page.empty() || entries.size() >= options.batch_size) {
+        co_await VisitEntries(directory, std::exchange(entries, {}), path, depth);
+      }
+      if (page.empty()) break;
+      offset = page.back().next_offset;
     }
     co_await file_system.Close(handle);
-    entries.erase(entries.begin(), entries.begin() + 2);
+  }
+
+  Task<> VisitEntries(InodeNumber directory, std::vector<DirectoryEntry> entries, std::string path,
+                      size_t depth) {
     using enum WalkOptions::Order;
     if (options.order == kName) std::ranges::sort(entries, {}, &DirectoryEntry::name);
     if (options.order == kInode) std::ranges::sort(entries, {}, &DirectoryEntry::inode);
@@ -72,6 +82,9 @@ struct Walker {
 
 class TreeWalkTest : public testing::Test {
  protected:
+  explicit TreeWalkTest(NodeOptions node = {})
+      : farm_({.diskless_node_count = 1, .node = std::move(node)}) {}
+
   // Each directory at depth I has `fanouts[I]` subdirectories.
   void CreateTree(const std::string& path, std::span<const size_t> fanouts, size_t file_count) {
     FileSystem& file_system = farm_.GetFileSystem(0);
@@ -102,7 +115,7 @@ class TreeWalkTest : public testing::Test {
 
   int64_t GetDirectoryPrefetchCount() { return farm_.SumMetric("fs_prefetched_directories_total"); }
 
-  FaultTestFarm farm_{{.diskless_node_count = 1}};
+  FaultTestFarm farm_;
   std::multiset<std::string> paths_;
 };
 
@@ -199,12 +212,32 @@ TEST_F(TreeWalkTest, OnlyListingsOfSharedDirectoriesDelayTheNextOpen) {
   }
 }
 
-// Fetching one page at a time, the listing would wait 48 times.
+// Fetching one page at a time, the listing would wait about 40 times.
 TEST_F(TreeWalkTest, LargeListingFetchesPagesInParallel) {
   CreateTree("", {}, 12'000);
   const Walker walker = RunWalk({});
   EXPECT_EQ(walker.paths, paths_);
   EXPECT_LT(walker.wait_count, 12);
+}
+
+// The walker caches 3,584 buckets, and its prefetcher records 4,778 entries.
+class SmallCacheWalkTest : public TreeWalkTest {
+ protected:
+  SmallCacheWalkTest() : TreeWalkTest(MakeOptions()) {}
+
+  static NodeOptions MakeOptions() {
+    MemoryBudget budget = DivideMemoryBudget(64 * kMiB, /*has_disk=*/true);
+    budget.file_system_bytes = 7 * kMiB;
+    return {.memory_division = budget, .file_system = {.stripe_count = 1}};
+  }
+};
+
+TEST_F(SmallCacheWalkTest, SortedBatchesArePrefetchedBeyondTheCacheSize) {
+  CreateTree("", {}, 7000);
+  const Walker walker =
+      RunWalk({.looks_up_files = true, .order = WalkOptions::Order::kInode, .batch_size = 1000});
+  EXPECT_EQ(walker.paths, paths_);
+  EXPECT_LT(walker.wait_count, 100);
 }
 
 }  // namespace
