@@ -2,7 +2,8 @@
 
 ## Faults in `src/fuse`
 
-Each was found by reading. The unit tests of the first three failed before their fixes.
+Each was found by reading. The unit tests of the first three failed before their fixes. On real mounts, the first left a lock held in one of
+two runs before its fix, and in none of nine after it.
 
 | Fault | Fix |
 | --- | --- |
