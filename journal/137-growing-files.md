@@ -79,8 +79,12 @@ from a peer and zeroes the page's tail; the node then reads the request's data f
 | **Every writable descriptor bypasses the page cache** | **Chosen.** 0 in 3,053 after a truncation. |
 
 That makes reads through `O_RDWR` descriptors requests, and before Linux 6.6 it forbids their shared mappings. A loud failure on
-old kernels is better than a silent loss, and one write path is less code. A write now drops its range again if a mapping may
-have read it meanwhile, because older kernels drop it only beforehand.
+old kernels is better than a silent loss, and one write path is less code.
+
+An independent stress run then lost a third of the writes beside a shared mapping of the same page (the earlier code lost 2%).
+The kernel drops the page before a direct write; the mapping reads the old page again and dirties it; its write-back undoes the
+write. A write now drops its range again before it returns, and until then its bytes are laid over every write-back: 0 lost in
+5,126. Holding back the page's `READ` instead would deadlock with the drop, which needs that page's lock.
 
 **Cost.** Beside three polling followers and a CPU hog that all share the descriptor, an append takes 4 ms, as before; with a
 load average above 60 it took up to 60 ms. The followers' polls are now requests. A reader that starts after the writer bypasses

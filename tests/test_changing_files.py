@@ -3,6 +3,7 @@
 import errno
 import fcntl
 import itertools
+import mmap
 import multiprocessing
 import os
 import time
@@ -88,6 +89,30 @@ def test_write_survives_new_size_from_peer(directories, change):
           open(local_path, "rb") as polled):
         pollers = [lambda: poll_file(polled.fileno(), deadline)] * 3
         assert not any(run_in_processes([write_records, *pollers]))
+
+
+def test_write_and_mapped_store_to_one_page_both_survive(directories):
+    local_path, peer_path, _ = (directory / "table" for directory in directories)
+    slot_count, size = 1024, len(RECORD)
+    local_path.write_bytes(bytes(2 * size * slot_count))
+    barrier = multiprocessing.Barrier(2, timeout=60)
+
+    def store_records():
+        with open(local_path, "r+b") as file, mmap.mmap(file.fileno(), 0) as mapping:
+            for offset in range(0, len(mapping), 2 * size):
+                barrier.wait()
+                for _ in range(20):
+                    mapping[offset:offset + size] = RECORD
+                    time.sleep(0)
+
+    def write_records():
+        with open(local_path, "r+b") as file:
+            for index in range(slot_count):
+                barrier.wait()
+                os.pwrite(file.fileno(), RECORD, (2 * index + 1) * size)
+
+    assert not any(run_in_processes([store_records, write_records]))
+    assert peer_path.read_bytes() == RECORD * 2 * slot_count
 
 
 def test_file_lock_shows_growth_that_continues_outside_its_range(directories):

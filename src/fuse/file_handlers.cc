@@ -208,8 +208,13 @@ Task<Result<>> FileHandlers::HandleWrite(Request& request) {
   }
   const auto size = static_cast<uint32_t>(write.data.size());
 
+  WriteOverlay::Write ordered{
+      .inode = file->inode, .is_writeback = is_writeback, .data = write.data};
+  if (overlay_.BeginWrite(ordered)) co_await overlay_.WaitForEarlierWrites(ordered);
+  if (is_writeback) write.data = overlay_.OverlayWrites(ordered, arguments.offset);
   const Result<uint64_t> offset =
       co_await context_.file_system.Write(std::move(write), &request.status);
+  overlay_.EndWrite(ordered, offset ? std::optional(*offset) : std::nullopt);
   if (!offset) {
     ReportWriteFailure("write", file->inode, offset.error());
     co_return std::unexpected(offset.error());

@@ -4,6 +4,7 @@
 #include <unordered_map>
 
 #include "fuse/responder.h"
+#include "fuse/write_overlay.h"
 
 namespace wutong {
 
@@ -65,6 +66,7 @@ class FileHandlers {
   HandlerContext& context_;
   Device& device_;
   std::unordered_map<HandleId, OpenFile> files_;
+  WriteOverlay overlay_;
   int64_t& publish_count_ = context_.loop.GetMetrics().GetValue("fuse_publishes_total");
   int64_t& read_bytes_ = context_.loop.GetMetrics().GetValue("fuse_read_bytes_total");
   int64_t& written_bytes_ = context_.loop.GetMetrics().GetValue("fuse_written_bytes_total");

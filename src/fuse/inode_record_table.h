@@ -27,7 +27,7 @@ struct InodeRecord : IntrusiveListHook {
   std::weak_ptr<NotificationBatch> page_invalidation;
   uint32_t open_count = 0;
   bool has_new_pages = false;  // Since the last page invalidation began.
-  bool has_pages_since_write = false;
+  bool has_pages_since_open = false;
   bool has_acl = false;
   bool has_set_id_bits = false;
   bool is_retrying = false;

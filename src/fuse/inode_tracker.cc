@@ -157,7 +157,7 @@ void InodeTracker::RecordClose(InodeNumber inode) {
   records_.RemoveHandle(record);
   if (record.open_count > 0) return;
   record.padding.ClearStalePadding();
-  record.has_unflushed_write = record.has_cached_handle = false;
+  record.has_unflushed_write = record.has_cached_handle = record.has_pages_since_open = false;
 }
 
 void InodeTracker::InvalidateInode(InodeNumber inode) {

@@ -142,7 +142,7 @@ TEST_F(InodeTrackerTest, DirectAppendWaitsForInvalidationAndThenForReaders) {
   EXPECT_FALSE(MustDelayReply(kFileSize + 1));
 }
 
-TEST_F(InodeTrackerTest, OverwriteDropsItsRangeOnlyIfPagesWereReadSinceLastWrite) {
+TEST_F(InodeTrackerTest, OverwriteDropsItsRangeOnlyIfPagesWereReadSinceOpen) {
   ReadPaddedPage();
   TaskScope writes(machine_);
   writes.Spawn(tracker_.PrepareWriteReply(kInode, 10, 20));
@@ -152,6 +152,8 @@ TEST_F(InodeTrackerTest, OverwriteDropsItsRangeOnlyIfPagesWereReadSinceLastWrite
   EXPECT_FALSE(writes.IsEmpty());
   notifier_.CompleteBatches();
   simulator_.RunFor(1ms);
+  tracker_.RecordClose(kInode);
+  tracker_.RecordOpen(MakeAttributes(1));
   writes.Spawn(tracker_.PrepareWriteReply(kInode, 10, 20));
   EXPECT_TRUE(writes.IsEmpty());
 }

@@ -51,7 +51,7 @@ void PageTracker::RecordPagesDropped(InodeNumber inode, uint64_t data_version) {
 
 void PageTracker::RecordPageAccess(InodeNumber inode) {
   InodeRecord& record = records_.GetRecord(inode);
-  record.has_new_pages = record.has_pages_since_write = true;
+  record.has_new_pages = record.has_pages_since_open = true;
 }
 
 void PageTracker::RecordPaddedPage(InodeNumber inode, uint64_t file_size) {
@@ -65,13 +65,12 @@ std::shared_ptr<NotificationBatch> PageTracker::RecordWrite(InodeRecord& record,
                                                             uint64_t length) {
   // The next open drops the pages, and until then no reader has them.
   if (record.open_count == 1) record.padding = {};
-  const bool may_overlap_read = std::exchange(record.has_pages_since_write, false);
   if (record.padding.HasCurrentPaddingBelow(offset + length)) {
     InvalidatePages(record, /*is_awaited=*/false);
     return nullptr;
   }
-  if (!may_overlap_read) return nullptr;
-  // Older kernels drop these pages only before the write, and a mapping may have read them since.
+  if (!record.has_pages_since_open) return nullptr;
+  // The kernel has dropped these pages before the write, but a mapping may have read them since.
   auto batch = std::make_shared<NotificationBatch>();
   batch->inode = record.inode;
   batch->offset = offset;

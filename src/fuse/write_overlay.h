@@ -1,0 +1,40 @@
+#pragma once
+
+#include <optional>
+
+#include "base/buffer.h"
+#include "fs/file_system.h"
+#include "runtime/sync.h"
+
+namespace wutong {
+
+// Keeps the write-back of a mapped page from undoing a `write`. A mapping can read the old page and
+// dirty it while the `write`, which bypasses the page cache, is on its way. Until the node has
+// dropped that page, each write-back therefore gets the bytes of the `write` laid over its own.
+class WriteOverlay {
+ public:
+  // A WRITE request in progress. It takes part from BeginWrite until its destruction.
+  struct Write : IntrusiveListHook {
+    InodeNumber inode = 0;
+    bool is_writeback = false;
+    Buffer data;
+    std::optional<uint64_t> applied_offset;
+    bool has_ended = false;  // FileSystem::Write has returned.
+  };
+
+  // Returns whether the caller must first await WaitForEarlierWrites.
+  bool BeginWrite(Write& write);
+  Task<> WaitForEarlierWrites(const Write& write);
+  // Call without suspending before FileSystem::Write. Returns the data to write at `offset`.
+  Buffer OverlayWrites(const Write& writeback, uint64_t offset) const;
+  // `offset` is unset if the write has failed.
+  void EndWrite(Write& write, std::optional<uint64_t> offset);
+
+ private:
+  bool HasEarlierWrite(const Write& write) const;
+
+  IntrusiveList<Write> writes_;  // In order of arrival.
+  Condition write_ended_;
+};
+
+}  // namespace wutong
