@@ -86,6 +86,11 @@ The kernel drops the page before a direct write; the mapping reads the old page 
 write. A write now drops its range again before it returns, and until then its bytes are laid over every write-back: 0 lost in
 5,126. Holding back the page's `READ` instead would deadlock with the drop, which needs that page's lock.
 
+A second run, with `munmap` in place of `msync`, found two more cases. A punched byte returned (26%), because `fallocate` had no
+overlay. An appended byte was zeroed (0.4%): a write-back zeroes its page beyond the kernel's size, which the writer's thread raises
+only after the reply. The node now raises that size itself before it drops the range. That left 1 in 1,060, when the first fault came
+after the reply; such a `READ` now waits until the writer has run.
+
 **Cost.** Beside three polling followers and a CPU hog that all share the descriptor, an append takes 4 ms, as before; with a
 load average above 60 it took up to 60 ms. The followers' polls are now requests. A reader that starts after the writer bypasses
 the cache, and costs the writer nothing.

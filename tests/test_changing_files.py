@@ -1,5 +1,6 @@
 """A file that keeps changing, on this node or a peer, causes no wrong answer and no lost write."""
 
+import contextlib
 import errno
 import fcntl
 import itertools
@@ -10,7 +11,7 @@ import time
 
 import pytest
 
-from posix_support import NOBODY, get_errno, requires_root
+from posix_support import NOBODY, allocate_range, get_errno, requires_root
 
 RECORD = b"x" * 16
 DURATION_SECONDS = 4
@@ -113,6 +114,32 @@ def test_write_and_mapped_store_to_one_page_both_survive(directories):
 
     assert not any(run_in_processes([store_records, write_records]))
     assert peer_path.read_bytes() == RECORD * 2 * slot_count
+
+
+@pytest.mark.parametrize("change", ["append", "punch"])
+def test_change_survives_write_back_at_unmap(directories, change):
+    local_path, peer_path, _ = (directory / "table" for directory in directories)
+    size, punch_hole_mode = 4000 if change == "punch" else 1, 3
+    local_path.write_bytes(b"x" * size)
+    is_finished = multiprocessing.Event()
+
+    def dirty_first_page():
+        with open(local_path, "r+b") as file:
+            while not is_finished.is_set():
+                with mmap.mmap(file.fileno(), 1) as mapping:
+                    mapping[0] = ord("x")
+
+    def change_each_byte():
+        with contextlib.ExitStack() as cleanup, open(local_path, "a+b", buffering=0) as file:
+            cleanup.callback(is_finished.set)
+            for offset in range(1, 2000):
+                if change == "append":
+                    file.write(b"y")
+                else:
+                    allocate_range(file.fileno(), punch_hole_mode, offset, 1)
+
+    assert not any(run_in_processes([dirty_first_page, change_each_byte]))
+    assert peer_path.read_bytes()[:2000] == b"x" + (b"y" if change == "append" else b"\0") * 1999
 
 
 def test_file_lock_shows_growth_that_continues_outside_its_range(directories):

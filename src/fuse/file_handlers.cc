@@ -165,6 +165,9 @@ Task<Result<>> FileHandlers::HandleRead(Request& request) {
   const bool fills_pages = (arguments.read_flags & FUSE_READ_LOCKOWNER) == 0;
   // An invalidation during the read must cover its pages, and so must the next one.
   if (fills_pages) context_.pages.RecordPageAccess(file->inode);
+  if (fills_pages && context_.inodes.HasPendingWriter(file->inode)) {
+    co_await context_.inodes.WaitForWriter(file->inode);
+  }
   std::vector<Buffer> pieces;
   size_t size = 0;
   uint32_t write_count = 0;
@@ -221,7 +224,8 @@ Task<Result<>> FileHandlers::HandleWrite(Request& request) {
   }
   file->is_dirty = true;
   written_bytes_ += arguments.size;
-  if (!is_writeback) co_await context_.inodes.PrepareWriteReply(file->inode, *offset, size);
+  if (!is_writeback)
+    co_await context_.inodes.PrepareWriteReply(file->inode, *offset, size, request.header.pid);
   if (clears_set_id_bits) context_.inodes.InvalidateSetIdBits(file->inode);
   // The kernel already has the data and the size of a write-back.
   if (!is_writeback) RecordWrite(request, *file);
@@ -235,9 +239,17 @@ Task<Result<>> FileHandlers::HandleAllocate(Request& request) {
   const FileCall file = BeginCall(arguments.fh);
   // Unlike WRITE, this request does not say whether the caller has CAP_FSETID.
   const bool clears_set_id_bits = request.header.uid != 0;
-  CO_TRY(co_await context_.file_system.Allocate(arguments.fh, static_cast<int>(arguments.mode),
-                                                arguments.offset, arguments.length,
-                                                clears_set_id_bits, &request.status));
+  const bool is_zeroing = (arguments.mode & (FALLOC_FL_PUNCH_HOLE | FALLOC_FL_ZERO_RANGE)) != 0;
+  WriteOverlay::Write ordered{.inode = file->inode,
+                              .zero_count = is_zeroing ? arguments.length : 0};
+  if (overlay_.BeginWrite(ordered)) co_await overlay_.WaitForEarlierWrites(ordered);
+  const Result<> result = co_await context_.file_system.Allocate(
+      arguments.fh, static_cast<int>(arguments.mode), arguments.offset, arguments.length,
+      clears_set_id_bits, &request.status);
+  overlay_.EndWrite(ordered, result ? std::optional(arguments.offset) : std::nullopt);
+  CO_TRY(result);
+  co_await context_.pages.DropChangedRange(file->inode, arguments.offset, ordered.zero_count,
+                                           /*min_size=*/0);
   if (clears_set_id_bits) context_.inodes.InvalidateSetIdBits(file->inode);
   file->is_dirty = true;
   context_.changes.RecordContentChange(request.header.pid, file->inode);

@@ -28,6 +28,7 @@ struct InodeRecord : IntrusiveListHook {
   uint32_t open_count = 0;
   bool has_new_pages = false;  // Since the last page invalidation began.
   bool has_pages_since_open = false;
+  uint32_t writer_thread = 0;  // May have yet to raise the kernel's size after its write.
   bool has_acl = false;
   bool has_set_id_bits = false;
   bool is_retrying = false;

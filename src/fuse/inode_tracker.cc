@@ -119,7 +119,8 @@ bool InodeTracker::RecordOpen(const Attributes& attributes, bool is_direct) {
   return record.page_version == attributes.data_version || !IsRuleEnabled("keep_cache");
 }
 
-Task<> InodeTracker::PrepareWriteReply(InodeNumber inode, uint64_t offset, uint64_t length) {
+Task<> InodeTracker::PrepareWriteReply(InodeNumber inode, uint64_t offset, uint64_t length,
+                                       uint32_t thread_id) {
   InodeRecord& record = records_.GetRecord(inode);  // The writer's handle keeps it.
   const uint64_t end = offset + length;
   ++record.write_count;
@@ -130,11 +131,22 @@ Task<> InodeTracker::PrepareWriteReply(InodeNumber inode, uint64_t offset, uint6
     record.RecordPossibleDiscard();
   }
   record.has_unflushed_write = true;
-  if (auto batch = pages_.RecordWrite(record, offset, length)) {
-    co_await notifier_.RunBatch(std::move(batch));
-  }
+  pages_.RecordWrite(record, end);
   while (refreshed_inode_ == inode) co_await refresh_completed_.Wait();
   while (record.MustDelaySize(end)) co_await pages_.PrepareReply(inode);
+  record.writer_thread = record.has_pages_since_open ? 0 : thread_id;
+  if (record.has_pages_since_open) co_await pages_.DropChangedRange(inode, offset, length, end);
+}
+
+Task<> InodeTracker::WaitForWriter(InodeNumber inode) {
+  InodeRecord& record = records_.GetRecord(inode);
+  const uint32_t thread_id = record.writer_thread;
+  ThreadProgress progress;
+  for (Duration interval = kFirstCallerPollInterval; !replies_.HasThreadRun(thread_id, progress);
+       interval = GetNextPollInterval(interval)) {
+    co_await Sleep(interval);
+  }
+  if (record.writer_thread == thread_id) record.writer_thread = 0;
 }
 
 bool InodeTracker::IsChanging(InodeNumber inode) {
@@ -157,6 +169,7 @@ void InodeTracker::RecordClose(InodeNumber inode) {
   records_.RemoveHandle(record);
   if (record.open_count > 0) return;
   record.padding.ClearStalePadding();
+  record.writer_thread = 0;
   record.has_unflushed_write = record.has_cached_handle = record.has_pages_since_open = false;
 }
 

@@ -41,7 +41,11 @@ class InodeTracker {
   // `attributes.data_version`. If not, the kernel must drop them during that open.
   bool RecordOpen(const Attributes& attributes, bool is_direct = false);
   // Call between a write that bypassed the page cache and its reply, without suspending.
-  Task<> PrepareWriteReply(InodeNumber inode, uint64_t offset, uint64_t length);
+  Task<> PrepareWriteReply(InodeNumber inode, uint64_t offset, uint64_t length, uint32_t thread_id);
+  // If true, await WaitForWriter before filling pages: a mapping could write them back, which
+  // zeroes them beyond the kernel's size.
+  bool HasPendingWriter(InodeNumber inode) { return records_.GetRecord(inode).writer_thread != 0; }
+  Task<> WaitForWriter(InodeNumber inode);
   void RecordFlush(InodeNumber inode) { records_.GetRecord(inode).has_unflushed_write = false; }
   uint32_t GetWriteCount(InodeNumber inode) const { return records_.GetRecord(inode).write_count; }
   // Whether a new handle should bypass the page cache, because the file is changing.

@@ -128,7 +128,7 @@ TEST_F(InodeTrackerTest, DirectAppendWaitsForInvalidationAndThenForReaders) {
   ReadPaddedPage();
   tracker_.RecordOpen(MakeAttributes(1));
   TaskScope writes(machine_);
-  writes.Spawn(tracker_.PrepareWriteReply(kInode, kFileSize, 1));
+  writes.Spawn(tracker_.PrepareWriteReply(kInode, kFileSize, 1, kThread));
   simulator_.RunFor(1s);
   reader_.cpu_time += 1s;  // The reader can still take the page after this.
   simulator_.RunFor(1s);
@@ -138,6 +138,11 @@ TEST_F(InodeTrackerTest, DirectAppendWaitsForInvalidationAndThenForReaders) {
   EXPECT_TRUE(MustDelayReply(kFileSize));
   reader_.cpu_time += 1ms;
   simulator_.RunFor(10ms);
+  EXPECT_FALSE(writes.IsEmpty());
+  ASSERT_EQ(notifier_.batches.size(), 1);
+  EXPECT_EQ(notifier_.batches[0]->min_size, kFileSize + 1);
+  notifier_.CompleteBatches();
+  simulator_.RunFor(1ms);
   EXPECT_TRUE(writes.IsEmpty());
   EXPECT_FALSE(MustDelayReply(kFileSize + 1));
 }
@@ -145,7 +150,7 @@ TEST_F(InodeTrackerTest, DirectAppendWaitsForInvalidationAndThenForReaders) {
 TEST_F(InodeTrackerTest, OverwriteDropsItsRangeOnlyIfPagesWereReadSinceOpen) {
   ReadPaddedPage();
   TaskScope writes(machine_);
-  writes.Spawn(tracker_.PrepareWriteReply(kInode, 10, 20));
+  writes.Spawn(tracker_.PrepareWriteReply(kInode, 10, 20, kThread));
   ASSERT_EQ(notifier_.batches.size(), 1);
   EXPECT_EQ(notifier_.batches[0]->offset, 10);
   EXPECT_EQ(notifier_.batches[0]->length, 20);
@@ -154,8 +159,15 @@ TEST_F(InodeTrackerTest, OverwriteDropsItsRangeOnlyIfPagesWereReadSinceOpen) {
   simulator_.RunFor(1ms);
   tracker_.RecordClose(kInode);
   tracker_.RecordOpen(MakeAttributes(1));
-  writes.Spawn(tracker_.PrepareWriteReply(kInode, 10, 20));
+  writes.Spawn(tracker_.PrepareWriteReply(kInode, 10, 20, kThread));
   EXPECT_TRUE(writes.IsEmpty());
+  ASSERT_TRUE(tracker_.HasPendingWriter(kInode));
+  writes.Spawn(tracker_.WaitForWriter(kInode));
+  simulator_.RunFor(1s);
+  EXPECT_FALSE(writes.IsEmpty());
+  reader_ = {ThreadActivity::kSleeping};
+  simulator_.RunFor(10ms);
+  EXPECT_FALSE(tracker_.HasPendingWriter(kInode));
 }
 
 TEST_F(InodeTrackerTest, SizeFromPeerWaitsForReadersWhichThenSendRequests) {

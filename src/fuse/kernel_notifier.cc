@@ -180,7 +180,8 @@ void KernelNotifier::RunThread() {
 // The only errors mean that the inode, the entry or the connection no longer exists.
 void KernelNotifier::SendBatch(const NotificationBatch& batch) const {
   if (batch.refreshes) return RefreshAttributes(mount_point_, batch.inode);
-  if (batch.min_size > 0) return RaiseSize(cloned_fd_.Get(), batch.inode, batch.min_size);
+  if (batch.min_size > 0) RaiseSize(cloned_fd_.Get(), batch.inode, batch.min_size);
+  if (batch.min_size > 0 && batch.length == 0) return;
   if (batch.names.empty())
     InvalidateInode(cloned_fd_.Get(), batch.inode, batch.offset, batch.length);
   for (const auto& [name, expires_only] : batch.names) {

@@ -23,8 +23,9 @@ struct NotificationBatch {
   std::vector<Name> names;  // Entries of `inode`. If empty, its pages are invalidated instead:
   uint64_t offset = 0;      // those from this offset,
   uint64_t length = 0;      // for this length, or with 0 to the end.
-  uint64_t min_size = 0;    // If set, nothing is invalidated: the kernel's size is raised to this.
-  bool refreshes = false;   // If set, nothing is invalidated: the kernel requests the attributes.
+  uint64_t min_size =
+      0;  // If set, the kernel's size is raised to this first, and only a `length` is invalidated.
+  bool refreshes = false;  // If set, nothing is invalidated: the kernel requests the attributes.
   std::atomic<bool> is_cancelled = false;
   bool is_awaited = false;  // Without it, a batch without names need not be marked complete.
 

@@ -61,21 +61,21 @@ void PageTracker::RecordPaddedPage(InodeNumber inode, uint64_t file_size) {
   }
 }
 
-std::shared_ptr<NotificationBatch> PageTracker::RecordWrite(InodeRecord& record, uint64_t offset,
-                                                            uint64_t length) {
+void PageTracker::RecordWrite(InodeRecord& record, uint64_t end) {
   // The next open drops the pages, and until then no reader has them.
   if (record.open_count == 1) record.padding = {};
-  if (record.padding.HasCurrentPaddingBelow(offset + length)) {
-    InvalidatePages(record, /*is_awaited=*/false);
-    return nullptr;
-  }
-  if (!record.has_pages_since_open) return nullptr;
-  // The kernel has dropped these pages before the write, but a mapping may have read them since.
-  auto batch = std::make_shared<NotificationBatch>();
-  batch->inode = record.inode;
+  if (record.padding.HasCurrentPaddingBelow(end)) InvalidatePages(record, /*is_awaited=*/false);
+}
+
+Task<> PageTracker::DropChangedRange(InodeNumber inode, uint64_t offset, uint64_t length,
+                                     uint64_t min_size) {
+  if (length == 0 || !records_.GetRecord(inode).has_pages_since_open) co_return;
+  const auto batch = std::make_shared<NotificationBatch>();
+  batch->inode = inode;
+  batch->min_size = min_size;
   batch->offset = offset;
   batch->length = length;
-  return batch;
+  co_await notifier_.RunBatch(batch);
 }
 
 void PageTracker::InvalidateNewPages(InodeRecord& record) {

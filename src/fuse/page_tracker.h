@@ -34,9 +34,13 @@ class PageTracker {
   // Returns when the pages of an open file that InvalidateInode covered have been dropped.
   Task<> WaitForPageInvalidation(InodeNumber inode);
 
-  // For InodeTracker. A batch that RecordWrite returns must be run before the write's reply.
-  std::shared_ptr<NotificationBatch> RecordWrite(InodeRecord& record, uint64_t offset,
-                                                 uint64_t length);
+  // Call before replying to a change of this range, whose old pages a mapping may have read after
+  // the kernel dropped them. First raises the kernel's size to `min_size`, because a write-back
+  // zeroes its page beyond that size.
+  Task<> DropChangedRange(InodeNumber inode, uint64_t offset, uint64_t length, uint64_t min_size);
+
+  // For InodeTracker.
+  void RecordWrite(InodeRecord& record, uint64_t end);
   void InvalidateNewPages(InodeRecord& record);
   // Call at the first reply after a fence.
   void StartDroppingUncoveredPages(InodeRecord& record);

@@ -28,11 +28,16 @@ Buffer WriteOverlay::OverlayWrites(const Write& writeback, uint64_t offset) cons
   for (const Write& write : writes_) {
     if (write.inode != writeback.inode || write.is_writeback || !write.applied_offset) continue;
     const uint64_t begin = std::max(offset, *write.applied_offset);
-    const uint64_t end = std::min(offset + data.size(), *write.applied_offset + write.data.size());
+    const uint64_t end = std::min(offset + data.size(),
+                                  *write.applied_offset + write.data.size() + write.zero_count);
     if (begin >= end || !IsRuleEnabled("write_overlay")) continue;
     data = Buffer::CopyFrom(data.GetView());
-    std::copy_n(write.data.data() + (begin - *write.applied_offset), end - begin,
-                data.GetMutableData() + (begin - offset));
+    char* const target = data.GetMutableData() + (begin - offset);
+    if (write.zero_count > 0) {
+      std::fill_n(target, end - begin, 0);
+    } else {
+      std::copy_n(write.data.data() + (begin - *write.applied_offset), end - begin, target);
+    }
   }
   return data;
 }

@@ -13,13 +13,15 @@ namespace wutong {
 // dropped that page, each write-back therefore gets the bytes of the `write` laid over its own.
 class WriteOverlay {
  public:
-  // A WRITE request in progress. It takes part from BeginWrite until its destruction.
+  // A WRITE, or a FALLOCATE that zeroes, in progress. It takes part from BeginWrite until its
+  // destruction.
   struct Write : IntrusiveListHook {
     InodeNumber inode = 0;
     bool is_writeback = false;
     Buffer data;
+    uint64_t zero_count = 0;  // Instead of `data`.
     std::optional<uint64_t> applied_offset;
-    bool has_ended = false;  // FileSystem::Write has returned.
+    bool has_ended = false;  // The FileSystem call has returned.
   };
 
   // Returns whether the caller must first await WaitForEarlierWrites.
