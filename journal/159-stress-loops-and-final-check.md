@@ -48,3 +48,4 @@ only the bytes closed before their `open` got none in 7,014 appends, so P2 holds
 - SQLite with four writers, in WAL mode on one node and with a rollback journal across nodes: 3,357 commits.
 - The campaign: seed 1391689566, 936,288 operations, 23 faults, no violation, a clean `fsck --data`. One failed node or link stalled the others for at most 3.6 s.
 - pjdfstest: all 8,798 tests.
+- fsx: 9,323,738 operations in 900 s, as eight processes on three mounts (seeds 1591 to 1598; two with `-e 1`), then a clean `fsck --data`.
