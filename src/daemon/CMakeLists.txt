@@ -1,1 +1,1 @@
-wutong_add_layer(daemon LAYERS config etcd fuse monitor node real_runtime LIBRARIES systemd)
+wutong_add_layer(daemon LAYERS config etcd fuse monitor node real_runtime LIBRARIES jemalloc systemd)
