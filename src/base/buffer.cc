@@ -1,13 +1,16 @@
 #include "base/buffer.h"
 
 #include <algorithm>
-#include <cstdint>
+#include <new>
 
 namespace wutong {
 
 Buffer Buffer::AllocateAligned(size_t size) {
-  const Buffer padded = Allocate(size + kPageSize - 1);
-  return padded.Slice(-reinterpret_cast<uintptr_t>(padded.data()) % kPageSize, size);
+  // Padding for the alignment would move a power of two to the allocator's next size class.
+  static constexpr std::align_val_t kAlignment{kPageSize};
+  return {{static_cast<char*>(::operator new(size, kAlignment)),
+           [](char* bytes) { ::operator delete(bytes, kAlignment); }},
+          size};
 }
 
 Buffer Buffer::CopyFrom(std::string_view bytes) {

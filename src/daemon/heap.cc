@@ -10,9 +10,9 @@
 #include "runtime/combinators.h"
 
 // Read by jemalloc. Only PurgeFreePages returns pages, those of the largest buffers included. More
-// arenas would each keep free pages of their own.
+// arenas would each keep free pages of their own, and so would a limit on splitting free extents.
 const char* malloc_conf =  // NOLINT(readability-identifier-naming)
-    "narenas:1,dirty_decay_ms:-1,oversize_threshold:0";
+    "narenas:1,dirty_decay_ms:-1,oversize_threshold:0,lg_extent_max_active_fit:32";
 
 namespace wutong {
 namespace {

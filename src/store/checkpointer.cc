@@ -15,9 +15,9 @@ constexpr uint64_t kCheckpointLevel = 66;
 constexpr Duration kGenerationDuration = 2500ms;
 constexpr uint64_t kDestagePageCount = kMiB / kPageSize;
 // Bounds how long dropping tombstones delays the reclaiming of journal space.
-constexpr int kMaxExpiryStepCount = 64;
+constexpr int kMaxExpiryStepCount = 512;
 // Likewise for the rows under range tombstones, both those of a generation and the deferred ones.
-constexpr int kMaxSweepStepCount = 16;
+constexpr int kMaxSweepStepCount = 128;
 constexpr Duration kBacklogGenerationDuration = 100ms;
 
 }  // namespace

@@ -3,10 +3,13 @@
 #include <algorithm>
 #include <limits>
 
+#include "store/cpu_yield.h"
+
 namespace wutong::store {
 namespace {
 
-constexpr size_t kTransactionRowCount = 2048;
+// Applying a transaction does not yield the CPU, and takes about 2 us per row.
+constexpr size_t kTransactionRowCount = 256;
 constexpr uint64_t kMaxKeyPart = std::numeric_limits<uint64_t>::max();
 
 struct GroupRow {
@@ -89,6 +92,7 @@ Result<> IndexWriter::MarkExtents(const Extents& extents, bool is_used) {
 }
 
 Result<> IndexWriter::ReplaceEntry(BlockNumber number, const Entry& previous, const Entry& next) {
+  YieldCpuPeriodically();
   if (previous.version == 0 && next.version == 0) return {};
   if (!groups_.contains(GetGroupId(number))) EditGroup(GetGroupId(number));
   TRY(MarkExtents(previous.extents, false));
@@ -119,6 +123,7 @@ Result<> IndexWriter::ReplaceEntry(BlockNumber number, const Entry& previous, co
 }
 
 Result<size_t> IndexWriter::RemoveEntries(BlockRange& range, std::optional<Version> version) {
+  YieldCpuPeriodically();
   IndexPage page = TRY(index_->Scan(MakeBlockKey(range.first), MakeBlockKey(range.GetEnd() - 1),
                                     kTransactionRowCount));
   for (auto& [key, value] : page.rows) {
@@ -294,6 +299,7 @@ Result<> IndexWriter::Commit() {
     }
   }
   for (const auto& [key, delta] : digest_deltas) {
+    YieldCpuPeriodically();
     const uint64_t digest = TRY(DecodeRow<uint64_t>(index_->Get(key))) ^ delta;
     changes_[key] = digest == 0 ? Buffer() : Encode(digest);
   }

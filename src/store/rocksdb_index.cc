@@ -11,6 +11,7 @@
 #include <array>
 #include <boost/endian/conversion.hpp>
 
+#include "store/cpu_yield.h"
 #include "store/index.h"
 
 namespace wutong {
@@ -160,6 +161,27 @@ class DeadBlockEraser final : public rocksdb::EventListener {
   std::shared_ptr<rocksdb::Cache> cache_;
 };
 
+// RocksDB calls a collector for each key that a flush or a compaction writes.
+class CpuYieldingCollector final : public rocksdb::TablePropertiesCollector {
+ public:
+  rocksdb::Status AddUserKey(const rocksdb::Slice&, const rocksdb::Slice&, rocksdb::EntryType,
+                             rocksdb::SequenceNumber, uint64_t) override {
+    store::YieldCpuPeriodically();
+    return {};
+  }
+  rocksdb::Status Finish(rocksdb::UserCollectedProperties*) override { return {}; }
+  rocksdb::UserCollectedProperties GetReadableProperties() const override { return {}; }
+  const char* Name() const override { return "CpuYieldingCollector"; }
+};
+
+class CpuYieldingCollectorFactory final : public rocksdb::TablePropertiesCollectorFactory {
+ public:
+  rocksdb::TablePropertiesCollector* CreateTablePropertiesCollector(Context) override {
+    return new CpuYieldingCollector;
+  }
+  const char* Name() const override { return "CpuYieldingCollectorFactory"; }
+};
+
 rocksdb::Options MakeOptions(size_t memory_budget_bytes) {
   const size_t write_buffer_bytes = std::clamp(memory_budget_bytes / 4, kMiB, 64 * kMiB);
 
@@ -187,6 +209,8 @@ rocksdb::Options MakeOptions(size_t memory_budget_bytes) {
   // Compacts a file with 8,192 deletions among 16,384 consecutive keys, which would slow scans.
   options.table_properties_collector_factories.push_back(
       rocksdb::NewCompactOnDeletionCollectorFactory(16384, 8192));
+  options.table_properties_collector_factories.push_back(
+      std::make_shared<CpuYieldingCollectorFactory>());
   // Otherwise the fsync of a new file writes all of it at once, and delays the journal's flushes.
   options.bytes_per_sync = 256 * kKiB;
   options.max_open_files = 512;
