@@ -5,6 +5,7 @@ Each scenario prints JSON lines, and leaves no files behind.
 """
 
 import argparse
+import contextlib
 import json
 import os
 import random
@@ -18,8 +19,8 @@ from collections.abc import Callable
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from pathlib import Path
 
-from support import (MIB, WUTONG, Report, format_mounts, get_resident_mib, list_mounts,
-                     print_report, run_command)
+from support import (MIB, WUTONG, Report, format_mounts, get_metric, get_resident_mib,
+                     list_mounts, print_report, run_command)
 
 SEARCH_PATH_LENGTH = 40
 MODULES_PER_DIRECTORY = 100
@@ -65,25 +66,28 @@ class Cluster:
         rate_option = [] if self.options.rate is None else ["--rate", self.options.rate]
         return time_command(self.options.wutong, "rm", "-r", *rate_option, tree)
 
-    def remove_tree_with_rm(self, tree: Path, process_count: int) -> float:
-        """Divides the subdirectories among `rm -rf` processes, which rotate over the mounts."""
+    def remove_trees_with_rm(self, trees: list[Path]) -> float:
+        """Runs one `rm -rf` per tree; the processes rotate over the mounts."""
         start_time = time.monotonic()
-        names = os.listdir(tree)
-
-        def remove_share(index: int) -> None:
-            root = self.mounts[-1 - index % len(self.mounts)] / tree.name
-            run_command("rm", "-rf", *(root / name for name in names[index::process_count]))
-
-        with ThreadPoolExecutor(process_count) as executor:
-            list(executor.map(remove_share, range(process_count)))
-        tree.rmdir()
+        paths = [self.mounts[-1 - index % len(self.mounts)] / tree.name
+                 for index, tree in enumerate(trees)]
+        with ThreadPoolExecutor(len(paths)) as executor:
+            list(executor.map(lambda path: run_command("rm", "-rf", path), paths))
         return time.monotonic() - start_time
+
+    def get_cpu_seconds(self) -> float:
+        return sum(get_metric(mount, "node_cpu_microseconds_total") for mount in self.mounts) / 1e6
 
     def get_usage(self) -> Report:
         space = shutil.disk_usage(self.mounts[0])
         resident_mib = [get_resident_mib(self.options.cluster, index)
                         for index in range(len(self.mounts))]
-        return {"used_mib": space.used / MIB, "max_resident_mib": max(resident_mib),
+        index_bytes = 0
+        for path in self.options.cluster.glob("node/*/data/index/*"):
+            with contextlib.suppress(FileNotFoundError):  # A compaction has deleted it.
+                index_bytes += path.stat().st_size
+        return {"used_mib": space.used / MIB, "index_mib": index_bytes / MIB,
+                "max_resident_mib": max(resident_mib),
                 "median_resident_mib": statistics.median(resident_mib)}
 
 
@@ -110,7 +114,10 @@ def measure_deletion(cluster: Cluster) -> None:
     """Publish latency on all nodes before and during the deletion of the files."""
     options = cluster.options
     empty_mib = cluster.get_usage()["used_mib"]
-    tree, _ = cluster.create_tree(options.files, options.directories)
+    tree_count = max(options.rm_processes, 1)
+    trees = [cluster.create_tree(options.files // tree_count,
+                                 max(options.directories // tree_count, 1))[0]
+             for _ in range(tree_count)]
     published_trees = []
 
     def measure_p99() -> float:
@@ -124,8 +131,8 @@ def measure_deletion(cluster: Cluster) -> None:
     idle_p99s = [measure_p99() for _ in range(3)]
     deletion_p99s = []
     with ThreadPoolExecutor() as executor:
-        deletion = (executor.submit(cluster.remove_tree_with_rm, tree, options.rm_processes)
-                    if options.rm_processes else executor.submit(cluster.remove_tree, tree))
+        deletion = (executor.submit(cluster.remove_trees_with_rm, trees)
+                    if options.rm_processes else executor.submit(cluster.remove_tree, trees[0]))
         while not deletion.done():
             deletion_p99s.append(measure_p99())
     for published_tree in published_trees:
@@ -143,11 +150,13 @@ def measure_cycles(cluster: Cluster) -> None:
     options = cluster.options
     print_report(cycle=0, **cluster.get_usage())
     for cycle in range(1, 11):
+        start_cpu_seconds = cluster.get_cpu_seconds()
         tree, create_rate = cluster.create_tree(options.files, options.directories)
         full_mib = cluster.get_usage()["used_mib"]
         remove_rate = options.files / cluster.remove_tree(tree)
         time.sleep(CYCLE_SETTLING_SECONDS)
         print_report(cycle=cycle, create_per_second=create_rate, remove_per_second=remove_rate,
+                     node_cpu_seconds=cluster.get_cpu_seconds() - start_cpu_seconds,
                      full_used_mib=full_mib, **cluster.get_usage())
 
 

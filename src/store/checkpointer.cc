@@ -14,6 +14,8 @@ constexpr uint64_t kAgingLevel = 33;
 constexpr uint64_t kCheckpointLevel = 66;
 constexpr Duration kGenerationDuration = 2500ms;
 constexpr uint64_t kDestagePageCount = kMiB / kPageSize;
+// A call on another thread costs two wake-ups, and the index waits for the event loop meanwhile.
+constexpr int kStepsPerCall = 8;
 // Bounds how long dropping tombstones delays the reclaiming of journal space.
 constexpr int kMaxExpiryStepCount = 512;
 // Likewise for the rows under range tombstones, both those of a generation and the deferred ones.
@@ -234,8 +236,13 @@ Task<Result<>> Checkpointer::MergeGeneration(std::shared_ptr<const Generation> g
 Task<Result<>> Checkpointer::RunSteps(IndexStep step) {
   const auto shared_step = std::make_shared<IndexStep>(std::move(step));
   for (bool has_more = true; has_more;) {
-    auto run_step = [writer = writer_, shared_step] { return (*shared_step)(*writer); };
-    has_more = CO_TRY(co_await state_.index_monitor.RunCall(std::move(run_step)));
+    auto run_steps = [writer = writer_, shared_step]() -> Result<bool> {
+      for (int count = 0; count < kStepsPerCall; ++count) {
+        if (!TRY((*shared_step)(*writer))) return false;
+      }
+      return true;
+    };
+    has_more = CO_TRY(co_await state_.index_monitor.RunCall(std::move(run_steps)));
     state_.inline_bytes = writer_->GetInlineBytes();
     IndexEffects effects = writer_->TakeEffects();
     for (const Extents& extents : effects.freed_extents) state_.allocator.DeferRelease(extents);
