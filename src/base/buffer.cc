@@ -1,16 +1,13 @@
 #include "base/buffer.h"
 
 #include <algorithm>
-#include <new>
+#include <cstdint>
 
 namespace wutong {
 
 Buffer Buffer::AllocateAligned(size_t size) {
-  // Padding for the alignment would move a power of two to the allocator's next size class.
-  static constexpr std::align_val_t kAlignment{kPageSize};
-  return {{static_cast<char*>(::operator new(size, kAlignment)),
-           [](char* bytes) { ::operator delete(bytes, kAlignment); }},
-          size};
+  const Buffer padded = Allocate(size + kPageSize - 1);
+  return padded.Slice(-reinterpret_cast<uintptr_t>(padded.data()) % kPageSize, size);
 }
 
 Buffer Buffer::CopyFrom(std::string_view bytes) {

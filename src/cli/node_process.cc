@@ -55,10 +55,10 @@ Result<> NodeProcess::Launch() {
   TRY(CreateDirectories(config_.runtime_directory));
   std::vector<std::string> arguments = {std::filesystem::read_symlink("/proc/self/exe"), "node",
                                         "run", "--config", config_path_};
-  // Huge pages save page faults and disk request segments, at a few MiB per process. jemalloc reads
+  // Huge pages save page faults and disk request segments, at a few MiB per process. glibc reads
   // the setting only at exec.
   if (config_.memory_budget.bytes >= 256 * kMiB) {
-    arguments.insert(arguments.begin(), {"env", "MALLOC_CONF=thp:always"});
+    arguments.insert(arguments.begin(), {"env", "GLIBC_TUNABLES=glibc.malloc.hugetlb=1"});
   }
   child_pid_ = TRY(StartChildProcess(
       {.arguments = std::move(arguments), .log_path = config_.runtime_directory / kLogFile}));

@@ -133,6 +133,7 @@ Result<> RunDaemon(const NodeConfig& config) {
   TRY(CreateDirectories(config.runtime_directory));
   const OwnedDescriptor pid_file = TRY(LockPidFile(config.runtime_directory / kPidFile));
   ConfigureProcess();
+  ConfigureHeap(config.memory_budget.bytes);
 
   RealEventLoopOptions loop_options;
   if (!config.uses_busy_polling) loop_options.max_poll_duration = 0ns;

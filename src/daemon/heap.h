@@ -1,12 +1,17 @@
-// Settings and upkeep of the allocator, jemalloc (journal/140-allocator.md).
+// Settings and upkeep of glibc's allocator (journal/140-allocator.md).
 #pragma once
+
+#include <cstdint>
 
 #include "runtime/task.h"
 
 namespace wutong {
 
-// Returns free pages to the kernel while the process is idle. A busy process keeps them, because it
-// would have to fault them in again.
+// Call it before any thread starts.
+void ConfigureHeap(uint64_t memory_budget_bytes);
+
+// Returns free pages to the kernel while the process is idle. glibc by itself returns only the top
+// of a heap, and a busy node would have to fault the pages in again.
 Task<> TrimHeapWhenIdle();
 
 }  // namespace wutong

@@ -1,7 +1,6 @@
 #include "daemon/heap.h"
 
 #include <gtest/gtest.h>
-#include <jemalloc/jemalloc.h>
 #include <sys/prctl.h>
 
 #include <fstream>
@@ -21,19 +20,15 @@ size_t GetResidentBytes() {
 
 bool AreHugePagesDisabled() { return prctl(PR_GET_THP_DISABLE, 0, 0, 0, 0) == 1; }
 
-// Calls jemalloc by name, because the sanitizers replace malloc.
-void* AllocateResidentBytes(size_t size) { return std::memset(mallocx(size, 0), 1, size); }
-
 TEST(HeapTest, ReturnsPagesBetweenSurvivingObjectsOnlyWhileIdle) {
-  constexpr size_t kObjectCount = 32768;
+#if __has_feature(address_sanitizer)
+  GTEST_SKIP() << "the sanitizer replaces malloc";
+#endif
   const size_t initial_bytes = GetResidentBytes();
-  std::vector<void*> records;
-  std::vector<void*> buffers;
-  for (size_t i = 0; i < kObjectCount; ++i) {
-    records.push_back(AllocateResidentBytes(100));
-    buffers.push_back(AllocateResidentBytes(4 * kKiB));
+  std::vector<std::string> buffers(2048, std::string(64 * kKiB, 'x'));
+  for (size_t i = 0; i < buffers.size(); ++i) {
+    if (i % 32 != 31) std::string().swap(buffers[i]);
   }
-  for (void* buffer : buffers) dallocx(buffer, 0);
 
   Simulator simulator;
   SimulatedMachine::ProcessScope scope(simulator.AddMachine());
@@ -48,7 +43,6 @@ TEST(HeapTest, ReturnsPagesBetweenSurvivingObjectsOnlyWhileIdle) {
   }
   simulator.RunFor(2s);
   EXPECT_FALSE(AreHugePagesDisabled());
-  for (void* record : records) dallocx(record, 0);
 }
 
 }  // namespace

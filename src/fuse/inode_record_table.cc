@@ -18,7 +18,8 @@ InodeRecord& InodeRecordTable::TouchRecord(InodeNumber inode) {
   InodeRecord* record = FindRecord(inode);
   if (record == nullptr) {
     EvictRecords();
-    record = records_.emplace(inode, std::make_unique<InodeRecord>()).first->second.get();
+    record = std::pmr::polymorphic_allocator<>(&record_pool_).new_object<InodeRecord>();
+    records_.emplace(inode, RecordPointer(record, {&record_pool_}));
     record->inode = inode;
   }
   if (record->open_count == 0) {

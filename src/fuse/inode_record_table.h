@@ -2,6 +2,7 @@
 
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <memory>
+#include <memory_resource>
 #include <optional>
 
 #include "fuse/kernel_attributes.h"
@@ -77,12 +78,22 @@ class InodeRecordTable {
   void InvalidateAllAttributes();
 
  private:
+  struct RecordDeleter {
+    void operator()(InodeRecord* record) const {
+      std::pmr::polymorphic_allocator<>(pool).delete_object(record);
+    }
+    std::pmr::memory_resource* pool;
+  };
+  using RecordPointer = std::unique_ptr<InodeRecord, RecordDeleter>;
+
   EventLoop& loop_;
   Notifier& notifier_;
   PendingReplies& replies_;
   size_t max_record_count_;
   IntrusiveList<InodeRecord> closed_records_;  // The least recently used first.
-  boost::unordered_flat_map<InodeNumber, std::unique_ptr<InodeRecord>> records_;
+  // Records outlive the cached data of deleted files. On the heap, each would keep a page resident.
+  std::pmr::unsynchronized_pool_resource record_pool_;
+  boost::unordered_flat_map<InodeNumber, RecordPointer> records_;
   size_t open_inode_count_ = 0;
   int64_t& invalidation_count_ = loop_.GetMetrics().GetValue("fuse_attribute_invalidations_total");
 };
