@@ -1,6 +1,7 @@
 """System calls and commands for the tests on real mounts."""
 
 import ctypes
+import multiprocessing
 import os
 import struct
 import subprocess
@@ -27,6 +28,16 @@ def run_in_parallel(function, *argument_lists):
     """Like map(), with one thread per call. Raises the first call's exception."""
     with ThreadPoolExecutor(len(argument_lists[0])) as executor:
         return list(executor.map(function, *argument_lists))
+
+
+def run_in_processes(functions):
+    """Threads would rarely be in the kernel together. Returns the exit codes."""
+    processes = [multiprocessing.Process(target=function) for function in functions]
+    for process in processes:
+        process.start()
+    for process in processes:
+        process.join()
+    return [process.exitcode for process in processes]
 
 
 def run_command(*arguments, timeout=600, **options):

@@ -1,30 +1,18 @@
 """A file that keeps changing, on this node or a peer, causes no wrong answer and no lost write."""
 
-import contextlib
 import errno
 import fcntl
 import itertools
-import mmap
 import multiprocessing
 import os
 import time
 
 import pytest
 
-from posix_support import NOBODY, allocate_range, get_errno, requires_root
+from posix_support import NOBODY, get_errno, requires_root, run_in_processes
 
 RECORD = b"x" * 16
 DURATION_SECONDS = 4
-
-
-def run_in_processes(functions):
-    """Threads would rarely be in the kernel together. Returns the exit codes."""
-    processes = [multiprocessing.Process(target=function) for function in functions]
-    for process in processes:
-        process.start()
-    for process in processes:
-        process.join()
-    return [process.exitcode for process in processes]
 
 
 @pytest.mark.parametrize("has_followers", [False, True], ids=["reopened", "followed"])
@@ -92,56 +80,6 @@ def test_write_survives_new_size_from_peer(directories, change):
         assert not any(run_in_processes([write_records, *pollers]))
 
 
-def test_write_and_mapped_store_to_one_page_both_survive(directories):
-    local_path, peer_path, _ = (directory / "table" for directory in directories)
-    slot_count, size = 1024, len(RECORD)
-    local_path.write_bytes(bytes(2 * size * slot_count))
-    barrier = multiprocessing.Barrier(2, timeout=60)
-
-    def store_records():
-        with open(local_path, "r+b") as file, mmap.mmap(file.fileno(), 0) as mapping:
-            for offset in range(0, len(mapping), 2 * size):
-                barrier.wait()
-                for _ in range(20):
-                    mapping[offset:offset + size] = RECORD
-                    time.sleep(0)
-
-    def write_records():
-        with open(local_path, "r+b") as file:
-            for index in range(slot_count):
-                barrier.wait()
-                os.pwrite(file.fileno(), RECORD, (2 * index + 1) * size)
-
-    assert not any(run_in_processes([store_records, write_records]))
-    assert peer_path.read_bytes() == RECORD * 2 * slot_count
-
-
-@pytest.mark.parametrize("change", ["append", "punch"])
-def test_change_survives_write_back_at_unmap(directories, change):
-    local_path, peer_path, _ = (directory / "table" for directory in directories)
-    size, punch_hole_mode = 4000 if change == "punch" else 1, 3
-    local_path.write_bytes(b"x" * size)
-    is_finished = multiprocessing.Event()
-
-    def dirty_first_page():
-        with open(local_path, "r+b") as file:
-            while not is_finished.is_set():
-                with mmap.mmap(file.fileno(), 1) as mapping:
-                    mapping[0] = ord("x")
-
-    def change_each_byte():
-        with contextlib.ExitStack() as cleanup, open(local_path, "a+b", buffering=0) as file:
-            cleanup.callback(is_finished.set)
-            for offset in range(1, 2000):
-                if change == "append":
-                    file.write(b"y")
-                else:
-                    allocate_range(file.fileno(), punch_hole_mode, offset, 1)
-
-    assert not any(run_in_processes([dirty_first_page, change_each_byte]))
-    assert peer_path.read_bytes()[:2000] == b"x" + (b"y" if change == "append" else b"\0") * 1999
-
-
 def test_file_lock_shows_growth_that_continues_outside_its_range(directories):
     local_path, peer_path, _ = (directory / "table" for directory in directories)
     local_path.write_bytes(RECORD)
@@ -193,6 +131,23 @@ def test_open_sees_mode_and_smaller_size_while_file_keeps_changing(directories):
           open(directories[2] / "table", "r+b") as busy):
         pollers = [lambda: poll_file(polled.fileno(), deadline)] * 2
         assert not any(run_in_processes([overwrite_file, change_and_open_file, *pollers]))
+
+
+def test_link_count_stays_positive_while_second_name_is_removed(directories):
+    kept_path, removed_path = (directories[0] / name for name in ("kept", "removed"))
+    deadline = time.monotonic() + DURATION_SECONDS
+
+    def link_and_unlink():
+        while time.monotonic() < deadline:
+            os.link(kept_path, removed_path)
+            os.unlink(removed_path)
+
+    def poll_link_count():
+        while time.monotonic() < deadline:
+            assert {os.fstat(file.fileno()).st_nlink, os.stat(kept_path).st_nlink} <= {1, 2}
+
+    with open(kept_path, "wb") as file:
+        assert not any(run_in_processes([link_and_unlink, *[poll_link_count] * 3]))
 
 
 def test_file_is_cached_again_after_a_peer_has_changed_it(shared_cluster, directories):

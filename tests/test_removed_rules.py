@@ -7,6 +7,7 @@ import pytest
 import local_cluster
 import test_fencing as fencing
 import test_kernel_caches as caches
+import test_mappings as mappings
 import test_moved_directories as moves
 import test_stalled_callers as callers
 import test_starved_callers as starved
@@ -46,6 +47,12 @@ def test_open_keeps_stale_pages_without_rule(create_cluster_without_rule):
     cluster = create_cluster_without_rule("keep_cache")
     with pytest.raises(AssertionError):
         caches.test_racing_opens_see_rewrite_with_same_size_and_mtime(cluster)
+
+
+def test_write_back_replaces_byte_of_peer_without_rule(create_cluster_without_rule):
+    cluster = create_cluster_without_rule("page_checksums")
+    with pytest.raises(AssertionError, match="b'Mo' == b'oP'"):
+        mappings.test_write_back_fails_only_if_peer_has_changed_its_page(cluster, is_fenced=True)
 
 
 def test_killed_caller_truncates_file_without_rule(create_cluster_without_rule):

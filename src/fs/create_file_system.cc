@@ -2,6 +2,7 @@
 
 #include <sys/stat.h>
 
+#include "base/posix_errno.h"
 #include "fs/creation.h"
 #include "fs/file_read.h"
 #include "fs/file_write.h"
@@ -196,9 +197,17 @@ class SharedDiskFileSystem final : public NodeFileSystem {
   }
 
   Task<Result<uint64_t>> Write(WriteRequest request, const CallStatus* call) override {
-    co_return co_await RunOnHandle<uint64_t>(request.handle, [&](Session& session, Handle& handle) {
-      return WriteFile(session, handle.file, request, call);
-    });
+    const Result<uint64_t> offset =
+        co_await RunOnHandle<uint64_t>(request.handle, [&](Session& session, Handle& handle) {
+          return WriteFile(session, handle.file, request, call);
+        });
+    if (!offset && request.writeback_check) {
+      // The pages may hold the stores of any handle's mapping.
+      runner_.GetOpenFiles()
+          .FindHandle(request.handle)
+          ->file->FailWritableHandles(GetPosixErrno(offset.error()));
+    }
+    co_return offset;
   }
 
   Task<Result<>> Allocate(HandleId id, int mode, uint64_t offset, uint64_t size,
@@ -302,8 +311,8 @@ class SharedDiskFileSystem final : public NodeFileSystem {
     });
   }
 
-  // Fails if data that was written through a handle of the file has been dropped since this one was
-  // opened, or if the handle has lost a file lock.
+  // Fails if the handle has lost a file lock, or is writable and any handle of the file has lost
+  // data or a lock since it was opened.
   static Result<> CheckHandle(const Handle& handle) {
     if (handle.has_lost_lock ||
         (handle.is_writable && handle.failure_count != handle.file->failure_count)) {

@@ -91,14 +91,19 @@ void PrefetchSmallFile(Session& session, CachedInode& file) {
 
 Task<Result<std::vector<Buffer>>> ReadFile(Session& session, Handle& handle, uint64_t offset,
                                            size_t size) {
-  const OpenFile& file = *handle.file;
-  const LockedInode locked = CO_TRY(co_await LockInode(session, {file.inode, kModeS}));
+  const LockedInode locked = CO_TRY(co_await LockInode(session, {handle.file->inode, kModeS}));
+  co_return co_await ReadLockedFile(session, locked, *handle.file, handle.readahead, offset, size);
+}
+
+Task<Result<std::vector<Buffer>>> ReadLockedFile(Session& session, const LockedInode& locked,
+                                                 const OpenFile& file, Readahead& readahead,
+                                                 uint64_t offset, size_t size) {
   const Inode& inode = locked.GetInode();
   if (inode.IsDirectory()) co_return MakePosixError(EISDIR);
   if (offset >= kMaxFileSize) co_return std::vector<Buffer>();
-  handle.readahead.RecordRead(offset, size);
-  const bool is_sequential = handle.readahead.IsSequential();
-  const auto [prefetch_begin, prefetch_end] = handle.readahead.GetPrefetchRange();
+  readahead.RecordRead(offset, size);
+  const bool is_sequential = readahead.IsSequential();
+  const auto [prefetch_begin, prefetch_end] = readahead.GetPrefetchRange();
   for (;;) {
     const Version data_version = inode.data_version;
     FileMap map(session, *locked.cached);
@@ -117,8 +122,8 @@ Task<Result<std::vector<Buffer>>> ReadFile(Session& session, Handle& handle, uin
       std::vector<Extent> extents = map.GetExtents(offset, std::min(end, inode.status.size));
       if (is_sequential && IsDataStored(session, *locked.cached)) {
         // The requested blocks go first, so that they do not wait behind the prefetched ones.
-        PrefetchExtents(session, handle.readahead, extents);
-        PrefetchExtents(session, handle.readahead,
+        PrefetchExtents(session, readahead, extents);
+        PrefetchExtents(session, readahead,
                         map.GetExtents(prefetch_begin, std::min(prefetch_end, inode.status.size)));
       }
       const Result<> result =

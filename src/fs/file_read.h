@@ -1,6 +1,7 @@
 #pragma once
 
 #include "fs/file_map.h"
+#include "fs/inode_locks.h"
 
 namespace wutong {
 
@@ -16,6 +17,9 @@ void PrefetchSmallFile(Session& session, CachedInode& file);
 // Implements FileSystem::Read.
 Task<Result<std::vector<Buffer>>> ReadFile(Session& session, Handle& handle, uint64_t offset,
                                            size_t size);
+Task<Result<std::vector<Buffer>>> ReadLockedFile(Session& session, const LockedInode& locked,
+                                                 const OpenFile& file, Readahead& readahead,
+                                                 uint64_t offset, size_t size);
 
 // Implements FileSystem::Seek. Buffered data must have been committed.
 Task<Result<uint64_t>> SeekFile(Session& session, InodeNumber inode, uint64_t offset, int whence);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <map>
 #include <memory>
 #include <optional>
@@ -93,11 +94,21 @@ struct OpenedFile {
   Entry entry;  // After Open, only `entry.attributes` is set.
 };
 
+// Decides, under the file's lock, whether mapped pages may be written back.
+struct WritebackCheck {
+  std::function<bool()> may_be_outdated;
+  // Called only if so, with the file's bytes from the write's offset to the end of its last page.
+  std::function<bool(std::string_view)> matches_contents;
+};
+
 struct WriteRequest {
   HandleId handle = 0;
   std::optional<uint64_t> offset;  // Unset: append atomically.
   Buffer data;
   bool clears_set_id_bits = false;
+  // Set for mapped pages, which never extend the file. If their write fails, as it does with
+  // outdated ones, so do the file's writable handles.
+  std::optional<WritebackCheck> writeback_check;
 };
 
 enum class RenameMode : uint8_t { kReplace, kNoReplace, kExchange };
@@ -147,10 +158,9 @@ class KernelCache {
 
   // A peer is about to change the inode's attributes or contents. Never blocks.
   virtual void InvalidateInode(InodeNumber inode) = 0;
-  // A fence has ended the lock of an open file, after its attributes expired. Its pages are dropped
-  // once the kernel has current attributes: before that, it would discard the reply with the new
-  // size.
-  virtual void RecordLostLock(InodeNumber inode) { InvalidateInode(inode); }
+  // A fence has ended the lock of an open file, after its attributes expired. With
+  // `had_file_lock`, its dirty pages must not be written back.
+  virtual void RecordLostLock(InodeNumber inode, bool /*had_file_lock*/) { InvalidateInode(inode); }
   // Returns when InvalidateInode has taken effect on the attributes, which is at once unless it
   // overtook a reply.
   virtual Task<> WaitForInodeInvalidation(InodeNumber /*inode*/) { co_return; }
@@ -233,7 +243,7 @@ class FileSystem {
 
   // Locks or unlocks through `lock.handle`; an unlock flushes the file first. On a conflict, waits
   // until `interrupt` is set (EINTR), or fails with EAGAIN if that is null. A handle that holds a
-  // lock when the node is fenced fails with EIO from then on.
+  // lock when the node is fenced fails with EIO from then on, like the file's writable handles.
   virtual Task<Result<>> SetFileLock(FileLock lock, Event* interrupt) = 0;
   virtual Task<Result<std::optional<FileLock>>> FindConflictingFileLock(FileLock lock) = 0;
   // Releases `owner`'s fcntl locks on the handle's file. Without `owner`, releases every lock that

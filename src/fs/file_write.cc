@@ -1,7 +1,9 @@
 #include "fs/file_write.h"
 
+#include "base/concatenate_buffers.h"
 #include "fs/change.h"
 #include "fs/file_commit.h"
+#include "fs/file_read.h"
 #include "fs/inode_locks.h"
 #include "fs/permissions.h"
 
@@ -49,6 +51,20 @@ Task<Result<>> WaitForBufferSpace(Session& session, std::shared_ptr<OpenFile> fi
     co_await ReleaseLoggedData(session, file);
   }
   co_return {};
+}
+
+Task<Result<>> CheckWriteback(Session& session, const LockedInode& locked, const OpenFile& file,
+                              uint64_t offset, size_t size, const WritebackCheck& check) {
+  if (!check.may_be_outdated()) co_return {};
+  Readahead readahead;
+  const size_t page_count = (size + Buffer::kPageSize - 1) / Buffer::kPageSize;
+  const std::vector<Buffer> pieces = CO_TRY(co_await ReadLockedFile(
+      session, locked, file, readahead, offset, page_count * Buffer::kPageSize));
+  if (check.matches_contents(ConcatenateBuffers(pieces).GetView())) co_return {};
+  co_return MakeError(ErrorCode::kConflict,
+                      "dropped the mapped pages at offset {}: another node has changed them, or a "
+                      "file lock was lost",
+                      offset);
 }
 
 }  // namespace
@@ -99,8 +115,16 @@ Task<Result<uint64_t>> WriteFile(Session& session, std::shared_ptr<OpenFile> fil
   const uint64_t offset =
       request.offset ? *request.offset : MakeAttributes(session, locked).status.size;
   if (offset > kMaxFileSize - request.data.size()) co_return MakePosixError(EFBIG);
-  if (request.data.empty()) co_return offset;
-  BufferWrite(session, *locked.cached, *file, offset, request.data);
+  Buffer data = request.data;
+  if (request.writeback_check) {
+    CO_TRY(co_await CheckWriteback(session, locked, *file, offset, data.size(),
+                                   *request.writeback_check));
+    // A truncation may have overtaken it.
+    const uint64_t size = MakeAttributes(session, locked).status.size;
+    data = data.Slice(0, std::clamp(size, offset, offset + data.size()) - offset);
+  }
+  if (data.empty()) co_return offset;
+  BufferWrite(session, *locked.cached, *file, offset, std::move(data));
   if (!file->is_uploading_in_background && file->dirty.GetMemoryUsage() >= kUploadThresholdBytes) {
     session.membership.GetScope().Spawn(UploadInBackground(session, file));
   }

@@ -48,8 +48,7 @@ void OpenFileTable::FailFile(OpenFile& file, int posix_errno) {
   file.dirty = {};
   file.uploading = {};
   file.written_windows.clear();
-  ++file.failure_count;
-  file.last_errno = posix_errno;
+  file.FailWritableHandles(posix_errno);
   UpdateBuffers(file, 0);
 }
 
@@ -57,7 +56,7 @@ void OpenFileTable::RecordLostLock(HandleId id) {
   const std::shared_ptr<Handle> handle = FindHandle(id);
   if (!handle) return;
   handle->has_lost_lock = handle->file->has_lost_lock = true;
-  handle->file->last_errno = EIO;
+  handle->file->FailWritableHandles(EIO);
 }
 
 void OpenFileTable::RollBack(Sequence last_sequence) {

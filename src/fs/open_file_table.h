@@ -37,6 +37,10 @@ struct OpenFile {
   bool HasUnflushedChanges() const {
     return HasBufferedData() || !logged.empty() || pending_create || truncation_sequence != 0;
   }
+  void FailWritableHandles(int posix_errno) {
+    ++failure_count;
+    last_errno = posix_errno;
+  }
 
   InodeNumber inode = 0;
   size_t handle_count = 0;
@@ -64,7 +68,7 @@ struct OpenFile {
   bool has_lost_lock = false;                  // Those changes were made under a file lock.
   std::string path_at_fence;  // For messages: the next incarnation has no cached names.
 
-  // Counts the times that buffered data was dropped; `last_errno` is the last cause.
+  // Counts the times that data or a file lock was lost; `last_errno` is the last cause.
   uint64_t failure_count = 0;
   int last_errno = 0;
 };
@@ -117,7 +121,8 @@ class OpenFileTable {
   void UpdateBuffers(OpenFile& file, Sequence durable_sequence);
   // Drops the buffered data, and fails the file's current handles with `posix_errno`.
   void FailFile(OpenFile& file, int posix_errno);
-  // After a fence: fails the handle, and has the file's uncommitted changes dropped.
+  // After a fence: fails the handle and the file's writable ones, and has the file's uncommitted
+  // changes dropped.
   void RecordLostLock(HandleId id);
   // After a fence: makes everything dirty again that records up to `last_sequence` do not hold.
   void RollBack(Sequence last_sequence);

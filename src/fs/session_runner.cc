@@ -46,12 +46,14 @@ void SessionRunner::Detach() {
   for (const auto& [inode, file] : open_files_.GetFiles()) {
     if (session_) file->path_at_fence = session_->DescribePath(inode);
   }
-  // The lease has ended, and with it every timeout; only pages remain.
-  if (session_ && kernel_cache_ != nullptr) {
-    for (const auto& [inode, file] : open_files_.GetFiles()) kernel_cache_->RecordLostLock(inode);
-  }
   if (file_locks_ && IsRuleEnabled("lost_file_locks")) {
     for (const HandleId handle : file_locks_->ListHandles()) open_files_.RecordLostLock(handle);
+  }
+  // The lease has ended, and with it every timeout; only pages remain.
+  if (session_ && kernel_cache_ != nullptr) {
+    for (const auto& [inode, file] : open_files_.GetFiles()) {
+      kernel_cache_->RecordLostLock(inode, file->has_lost_lock);
+    }
   }
   reclaimer_.reset();
   session_.reset();

@@ -64,6 +64,15 @@ Task<Result<>> HandleGetAttributes(HandlerContext& context, Request& request) {
   if (context.pages.MustDelayReply(attributes)) {
     attributes = CO_TRY(co_await context.responder.PrepareAttributes(attributes));
   }
+  if (context.inodes.MustRaiseSize(attributes, request.header.pid)) {
+    // Newer attributes could need another wait, without a bound.
+    co_await context.inodes.RaiseSize(inode, attributes.status.size);
+    attributes.is_cacheable = false;
+  }
+  if (context.inodes.HasLostLink(attributes)) {
+    co_await context.changes.WaitForCallers(inode);
+    attributes.is_cacheable = false;
+  }
   if ((flags & FUSE_GETATTR_FH) != 0) context.readers.RecordRead(inode, request.header.pid);
   context.responder.SendAttributes(request, attributes);
   co_return Result<>{};

@@ -74,15 +74,22 @@ RequestDispatcher::RequestDispatcher(EventLoop& loop, FileSystem& file_system, D
       readers_(loop, {ListActiveThreadsWithFiles, ReadThreadState}),
       records_(loop, notifier, replies_),
       pages_(loop, notifier, replies_, readers_, records_),
+      checksums_(loop, notifier),
       inodes_(loop, notifier, replies_, readers_, records_, pages_),
       nodes_(loop, replies_),
       changes_(loop, replies_, entries_, inodes_, nodes_),
       responder_(file_system, entries_, inodes_, pages_, replies_, nodes_, guard, watchdog),
-      context_{loop,       file_system,
-               entries_,   inodes_,
-               pages_,     readers_,
-               responder_, nodes_,
-               changes_,   std::bind_front(&RequestDispatcher::IsDirectoryBusy, this)},
+      context_{loop,
+               file_system,
+               entries_,
+               inodes_,
+               pages_,
+               checksums_,
+               readers_,
+               responder_,
+               nodes_,
+               changes_,
+               std::bind_front(&RequestDispatcher::IsDirectoryBusy, this)},
       files_(context_, device),
       tasks_(loop) {
   request_counts_.fill(GetRequestCounter(loop, "other"));
@@ -103,7 +110,14 @@ void RequestDispatcher::FailRequests() {
   records_.InvalidateAllAttributes();
 }
 
+void RequestDispatcher::RecordLostLock(InodeNumber inode, bool had_file_lock) {
+  checksums_.RecordLockRelease(inode);
+  if (had_file_lock) checksums_.ForgetPages(inode);
+  pages_.RecordLostLock(inode);
+}
+
 void RequestDispatcher::InvalidateInode(InodeNumber inode) {
+  checksums_.RecordLockRelease(inode);
   for (const FuseNodeId node : nodes_.ListNodes(inode)) inodes_.InvalidateInode(node);
 }
 

@@ -23,7 +23,7 @@ class RequestDispatcher final : public KernelCache {
   // Invalidates all attributes, so that the kernel answers no later call from its caches.
   void FailRequests();
 
-  void RecordLostLock(InodeNumber inode) override { inodes_.RecordLostLock(inode); }
+  void RecordLostLock(InodeNumber inode, bool had_file_lock) override;
   void InvalidateInode(InodeNumber inode) override;
   Task<> WaitForInodeInvalidation(InodeNumber inode) override;
   Task<> InvalidateEntries(InodeNumber directory) override;
@@ -54,6 +54,7 @@ class RequestDispatcher final : public KernelCache {
   ReaderThreads readers_;
   InodeRecordTable records_;
   PageTracker pages_;
+  PageChecksums checksums_;
   InodeTracker inodes_;
   DirectoryNodes nodes_;
   LocalChanges changes_;

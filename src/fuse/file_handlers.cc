@@ -121,7 +121,7 @@ Task<Result<std::optional<OpenedFile>>> FileHandlers::OpenExistingFile(const Req
     CO_TRY(CheckOpenPermission(request.header, existing.status, values[XATTR_NAME_POSIX_ACL_ACCESS],
                                arguments.flags));
   }
-  OpenedFile opened = CO_TRY(co_await file_system.Open(
+  OpenedFile opened = CO_TRY(co_await OpenInode(
       existing.inode, ParseOpenFlags(arguments.flags, arguments.open_flags), &request.status));
   if ((arguments.flags & O_TRUNC) == 0) {
     Attributes& attributes = opened.entry.attributes;
@@ -133,22 +133,41 @@ Task<Result<std::optional<OpenedFile>>> FileHandlers::OpenExistingFile(const Req
   co_return opened;
 }
 
+Task<Result<OpenedFile>> FileHandlers::OpenInode(InodeNumber inode, OpenOptions options,
+                                                 const CallStatus* call) {
+  return options.truncates ? OpenAndTruncate(inode, options, call)
+                           : context_.file_system.Open(inode, options, call);
+}
+
+// Unlike for a SETATTR, the kernel does not hold back the write-back of mapped pages meanwhile.
+Task<Result<OpenedFile>> FileHandlers::OpenAndTruncate(InodeNumber inode, OpenOptions options,
+                                                       const CallStatus* call) {
+  WriteOverlay::Write ordered{.inode = inode, .is_truncation = true};
+  if (overlay_.BeginWrite(ordered)) co_await overlay_.WaitForEarlierWrites(ordered);
+  const Result<OpenedFile> opened = co_await context_.file_system.Open(inode, options, call);
+  overlay_.EndWrite(ordered, opened ? std::optional(0) : std::nullopt);
+  if (!opened) co_return opened;
+  co_await context_.pages.DropChangedRange(inode, 0, kMaxFileSize, /*min_size=*/0);
+  context_.inodes.RecordSizeLimit(inode, 0);
+  co_return opened;
+}
+
 Task<Result<>> FileHandlers::HandleOpen(Request& request) {
   const InodeNumber inode = request.inode;
   const auto arguments = request.arguments.ReadStruct<fuse_open_in>();
   const OpenOptions options = ParseOpenFlags(arguments.flags, arguments.open_flags);
-  // A late invalidation would make the kernel discard the size that the first read asks for. A
-  // truncating open must not wait: it blocks the write-back that the invalidation may need.
+  // A late invalidation would make the kernel discard the size that the first read asks for.
   if (!options.truncates) co_await context_.pages.WaitForPageInvalidation(inode);
-  const OpenedFile opened =
-      CO_TRY(co_await context_.file_system.Open(inode, options, &request.status));
+  const OpenedFile opened = CO_TRY(co_await OpenInode(inode, options, &request.status));
   fuse_open_out reply = RegisterHandle(opened, arguments.flags);
   if (request.header.opcode == FUSE_OPENDIR) reply.open_flags = 0;
   if (options.clears_set_id_bits) context_.inodes.InvalidateSetIdBits(inode);
   if (options.truncates) {
     RecordWrite(request, files_.at(opened.handle));
-  } else if (context_.inodes.GetOpenCount(inode) > 1) {
-    // The reads and writes of other handles can make the kernel discard any reply.
+  } else if (context_.inodes.GetOpenCount(inode) > 1 ||
+             context_.inodes.MustRaiseSize(opened.entry.attributes, request.header.pid)) {
+    // The reads and writes of other handles can make the kernel discard any reply, and a mapping
+    // asks for no size.
     const FileCall file = HoldHandle(opened.handle);
     std::ignore = co_await context_.responder.UpdateSize(inode);
   }
@@ -186,8 +205,11 @@ Task<Result<>> FileHandlers::HandleRead(Request& request) {
            write_count != context_.inodes.GetWriteCount(file->inode));
   if (fills_pages) {
     context_.pages.RecordPageAccess(file->inode);
+    context_.checksums.RecordPages(file->inode, arguments.offset, arguments.size, pieces);
     context_.readers.RecordRead(file->inode, request.header.pid);
     context_.pages.RecordPaddedPage(file->inode, arguments.offset + size);
+    if (size < arguments.size)
+      context_.inodes.RecordSizeLimit(file->inode, arguments.offset + size);
   }
   SendPieces(request, pieces);
   read_bytes_ += size;
@@ -214,23 +236,38 @@ Task<Result<>> FileHandlers::HandleWrite(Request& request) {
   WriteOverlay::Write ordered{
       .inode = file->inode, .is_writeback = is_writeback, .data = write.data};
   if (overlay_.BeginWrite(ordered)) co_await overlay_.WaitForEarlierWrites(ordered);
-  if (is_writeback) write.data = overlay_.OverlayWrites(ordered, arguments.offset);
+  if (is_writeback) {
+    write.data = ordered.data = overlay_.OverlayWrites(ordered, arguments.offset);
+    write.writeback_check =
+        context_.checksums.MakeCheck(file->inode, arguments.offset, write.data.size());
+  }
   const Result<uint64_t> offset =
       co_await context_.file_system.Write(std::move(write), &request.status);
   overlay_.EndWrite(ordered, offset ? std::optional(*offset) : std::nullopt);
   if (!offset) {
     ReportWriteFailure("write", file->inode, offset.error());
-    co_return std::unexpected(offset.error());
+    if (!is_writeback) co_return std::unexpected(offset.error());
+    // The writable handles now report the error. The kernel would give it to any later caller, and
+    // keep the page as if it were stored.
+    context_.pages.InvalidateAllPages(file->inode);
+    request.SendReply(fuse_write_out{.size = size});
+    co_return Result<>{};
   }
   file->is_dirty = true;
   written_bytes_ += arguments.size;
-  if (!is_writeback)
+  if (is_writeback) {
+    context_.checksums.RecordPages(file->inode, *offset, ordered.data.size(), {ordered.data});
+  } else {
     co_await context_.inodes.PrepareWriteReply(file->inode, *offset, size, request.header.pid);
+  }
   if (clears_set_id_bits) context_.inodes.InvalidateSetIdBits(file->inode);
   // The kernel already has the data and the size of a write-back.
   if (!is_writeback) RecordWrite(request, *file);
   const bool is_sent = request.SendReply(fuse_write_out{.size = size});
-  if (!is_sent || *offset != arguments.offset) context_.inodes.InvalidateInode(file->inode);
+  if (!is_sent || *offset != arguments.offset) {
+    context_.inodes.RecordSizeLimit(file->inode, 0);
+    context_.inodes.InvalidateInode(file->inode);
+  }
   co_return Result<>{};
 }
 
@@ -324,7 +361,9 @@ fuse_open_out FileHandlers::RegisterHandle(const OpenedFile& opened, uint32_t op
   file.is_direct = IsWritable(open_flags) || (context_.inodes.IsChanging(file.inode) &&
                                               device_.GetFeatures().supports_direct_mappings);
   fuse_open_out reply{.fh = opened.handle};
-  if (context_.inodes.RecordOpen(attributes, file.is_direct)) {
+  file.is_mappable = (open_flags & O_ACCMODE) == O_RDWR;
+  const bool lacks_checksums = file.is_mappable && context_.checksums.AddHandle(file.inode);
+  if (context_.inodes.RecordOpen(attributes, file.is_direct) && !lacks_checksums) {
     reply.open_flags |= FOPEN_KEEP_CACHE;
   } else {
     file.unconfirmed_version = attributes.data_version;
@@ -369,6 +408,7 @@ Task<> FileHandlers::CloseHandle(HandleId handle) {
   const InodeNumber inode = file.inode;
   // Stores through a mapping that outlived its descriptor are followed by no FLUSH.
   const bool is_dirty = file.is_dirty;
+  if (file.is_mappable) context_.checksums.RemoveHandle(inode);
   files_.erase(handle);
   context_.inodes.RecordClose(inode);
   if (context_.file_system.HasFileLocks(inode)) {

@@ -34,8 +34,9 @@ class FileHandlers {
   struct OpenFile {
     InodeNumber inode = 0;
     bool is_writable = false;
-    bool is_direct = false;  // Bypasses the page cache.
-    bool is_dirty = false;   // Written since the last flush began.
+    bool is_mappable = false;  // Permits a writable shared mapping.
+    bool is_direct = false;    // Bypasses the page cache.
+    bool is_dirty = false;     // Written since the last flush began.
     bool is_closing = false;
     // Set until the kernel is known to have dropped the pages during the open.
     std::optional<uint64_t> unconfirmed_version;
@@ -51,6 +52,10 @@ class FileHandlers {
   };
   using FileCall = std::unique_ptr<OpenFile, CallEnder>;
 
+  Task<Result<OpenedFile>> OpenInode(InodeNumber inode, OpenOptions options,
+                                     const CallStatus* call);
+  Task<Result<OpenedFile>> OpenAndTruncate(InodeNumber inode, OpenOptions options,
+                                           const CallStatus* call);
   fuse_open_out RegisterHandle(const OpenedFile& opened, uint32_t open_flags);
   void RecordWrite(const Request& request, const OpenFile& file);
   FileCall BeginCall(HandleId handle);

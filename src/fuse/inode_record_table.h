@@ -15,9 +15,10 @@ namespace wutong {
 struct InodeRecord : IntrusiveListHook {
   // The kernel may discard the replies to the requests that it has made so far.
   void RecordPossibleDiscard();
+  bool IsDroppingPages() const { return page_drop_count > 0; }
   // Whether the kernel must not be given `new_size` yet.
   bool MustDelaySize(uint64_t new_size) const {
-    return is_dropping_pages || padding.HasStalePaddingBelow(new_size);
+    return IsDroppingPages() || padding.HasStalePaddingBelow(new_size);
   }
 
   InodeNumber inode = 0;
@@ -34,18 +35,19 @@ struct InodeRecord : IntrusiveListHook {
   bool has_set_id_bits = false;
   bool is_retrying = false;
   bool retry_includes_pages = false;
-  bool is_dropping_pages = false;
-  bool has_uncovered_pages = false;  // Cached under a lock that a fence has ended.
+  uint16_t page_drop_count = 0;  // The drops in progress for which replies wait.
   bool is_regular_file = false;
   bool has_cached_handle = false;  // Since the file was last closed.
   bool has_unflushed_write = false;
   bool has_new_size = false;  // A reply that changed or confirmed `size` may still be pending.
   uint32_t write_count = 0;
-  uint64_t size = 0;  // In the latest reply, like `modify_time`.
+  uint32_t link_count = 0;  // In the latest reply, like `size` and `modify_time`.
+  uint64_t size = 0;
   Timestamp modify_time;
   AppliedAttributes applied;
   uint32_t invalidation_count = 0;
   SizeConfirmation size_confirmation;
+  MinimumSize minimum_size;
   PagePadding padding;
 };
 

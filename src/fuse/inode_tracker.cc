@@ -13,8 +13,7 @@ Duration InodeTracker::ChooseTimeout(const Attributes& attributes, uint32_t thre
   if (readers_.IsWatched(attributes.inode)) return 0ns;
   InodeRecord* record = records_.FindRecord(attributes.inode);
   if (record == nullptr ? !records_.EvictRecords()
-                        : record->has_uncovered_pages || record->is_dropping_pages ||
-                              !TryConfirmSize(*record, thread_id)) {
+                        : record->IsDroppingPages() || !TryConfirmSize(*record, thread_id)) {
     return 0ns;
   }
   return ChooseAttributeTimeout(attributes);
@@ -67,6 +66,13 @@ Task<> InodeTracker::RefreshAttributes(Attributes attributes, uint32_t thread_id
   refresh_completed_.NotifyAll();
 }
 
+bool InodeTracker::HasLostLink(const Attributes& attributes) {
+  const InodeRecord* record = records_.FindRecord(attributes.inode);
+  const InodeStatus& status = attributes.status;
+  return record != nullptr && !S_ISDIR(status.mode) && status.link_count > 0 &&
+         status.link_count < record->link_count;
+}
+
 void InodeTracker::RecordAttributes(const Attributes& attributes, Duration timeout,
                                     bool is_lookup) {
   if (timeout == 0ns && records_.FindRecord(attributes.inode) == nullptr &&
@@ -76,7 +82,12 @@ void InodeTracker::RecordAttributes(const Attributes& attributes, Duration timeo
   if (is_lookup) ++record.lookup_count;
   record.has_set_id_bits = (attributes.status.mode & (S_ISUID | S_ISGID)) != 0;
   record.is_regular_file = S_ISREG(attributes.status.mode);
+  record.link_count = attributes.status.link_count;
   record.modify_time = attributes.status.modify_time;
+  record.minimum_size.RecordLimit(attributes.status.size);
+  if (record.open_count == 0 && record.size_confirmation.IsConfirmed()) {
+    record.minimum_size.RecordAppliedSize(attributes.status.size);
+  }
   record.applied.RecordReply(attributes.status);
   if (record.invalidation_count == 0) record.applied.KeepLatestReply();
   record.has_new_size |=
@@ -84,7 +95,6 @@ void InodeTracker::RecordAttributes(const Attributes& attributes, Duration timeo
       (!record.size_confirmation.IsConfirmed() && record.has_cached_handle);
   if (record.has_new_size && record.has_cached_handle)
     pages_.RecordPaddedPage(record.inode, record.size);
-  if (std::exchange(record.has_uncovered_pages, false)) pages_.StartDroppingUncoveredPages(record);
   if (timeout == 0ns) return;
   record.attribute_expiry =
       std::max(record.attribute_expiry, loop_.GetTime() + timeout + kLeaseMargin);
@@ -135,6 +145,7 @@ Task<> InodeTracker::PrepareWriteReply(InodeNumber inode, uint64_t offset, uint6
   while (refreshed_inode_ == inode) co_await refresh_completed_.Wait();
   while (record.MustDelaySize(end)) co_await pages_.PrepareReply(inode);
   record.writer_thread = record.has_pages_since_open ? 0 : thread_id;
+  record.minimum_size.BeginGrowth(end, thread_id);
   if (record.has_pages_since_open) co_await pages_.DropChangedRange(inode, offset, length, end);
 }
 
@@ -155,13 +166,28 @@ bool InodeTracker::IsChanging(InodeNumber inode) {
          (!record->size_confirmation.IsConfirmed() || record->has_unflushed_write);
 }
 
+bool InodeTracker::MustRaiseSize(const Attributes& attributes, uint32_t thread_id) {
+  const InodeRecord* record = records_.FindRecord(attributes.inode);
+  return record != nullptr && record->open_count > 0 && record->is_regular_file &&
+         !record->minimum_size.CoversSize(attributes.status.size, thread_id) &&
+         !notifier_.IsOwnThread(thread_id);
+}
+
+void InodeTracker::RecordSizeLimit(InodeNumber inode, uint64_t size) {
+  if (InodeRecord* record = records_.FindRecord(inode)) record->minimum_size.RecordLimit(size);
+}
+
 Task<> InodeTracker::RaiseSize(InodeNumber inode, uint64_t size) {
   if (size == 0 || !IsRuleEnabled("raise_size")) co_return;
   const auto batch = std::make_shared<NotificationBatch>();
   batch->inode = inode;
   batch->min_size = size;
+  records_.GetRecord(inode).minimum_size.BeginGrowth(size, /*thread_id=*/0);
   co_await notifier_.RunBatch(batch);
-  if (InodeRecord* record = records_.FindRecord(inode)) record->RecordPossibleDiscard();
+  if (InodeRecord* record = records_.FindRecord(inode)) {
+    record->minimum_size.EndGrowth(size);
+    record->RecordPossibleDiscard();
+  }
 }
 
 void InodeTracker::RecordClose(InodeNumber inode) {
@@ -183,17 +209,10 @@ void InodeTracker::InvalidateInode(InodeNumber inode) {
   InvalidateAttributes(*record);
 }
 
-void InodeTracker::RecordLostLock(InodeNumber inode) {
-  InodeRecord* record = records_.FindRecord(inode);
-  if (record == nullptr) return;
-  record->has_uncovered_pages = record->has_new_pages;
-  record->RecordPossibleDiscard();
-}
-
 bool InodeTracker::MustAwaitReply(InodeNumber inode) {
   const InodeRecord* record = records_.FindRecord(inode);
   return record != nullptr &&
-         (record->is_dropping_pages || (record->has_new_size && record->has_cached_handle));
+         (record->IsDroppingPages() || (record->has_new_size && record->has_cached_handle));
 }
 
 // Any invalidation makes the kernel discard the replies that it has yet to apply. Their callers

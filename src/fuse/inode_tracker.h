@@ -26,6 +26,9 @@ class InodeTracker {
   bool MustRefresh(const Attributes& attributes, uint32_t thread_id);
   // Returns when the kernel has applied attributes that were current after the call.
   Task<> RefreshAttributes(Attributes attributes, uint32_t thread_id);
+  // Whether a file that still has a name has lost one since the latest reply. If so, await
+  // LocalChanges::WaitForCallers: the kernel would subtract a local removal from this count again.
+  bool HasLostLink(const Attributes& attributes);
   // `is_lookup`: the reply adds a kernel reference, which RecordForget ends.
   void RecordAttributes(const Attributes& attributes, Duration timeout, bool is_lookup);
   // Whether the last reply belongs in PendingReplies even without a timeout, because the kernel may
@@ -53,6 +56,10 @@ class InodeTracker {
   bool IsSizeConfirmed(InodeNumber inode) const {
     return records_.GetRecord(inode).size_confirmation.IsConfirmed();
   }
+  // Whether the file is open, and the kernel's size may be less than that of `attributes`.
+  bool MustRaiseSize(const Attributes& attributes, uint32_t thread_id);
+  // The kernel's size may be as low as `size`, as after a short read or a truncating open.
+  void RecordSizeLimit(InodeNumber inode, uint64_t size);
   // Returns when the kernel's size is at least `size`, which PageTracker::MustDelayReply must
   // permit.
   Task<> RaiseSize(InodeNumber inode, uint64_t size);
@@ -61,7 +68,6 @@ class InodeTracker {
 
   // As in KernelCache.
   void InvalidateInode(InodeNumber inode);
-  void RecordLostLock(InodeNumber inode);
   Task<> WaitForInvalidation(InodeNumber inode);
   // Invalidates only the attributes, at once. PendingReplies may call it while it iterates.
   void InvalidateAttributesNow(InodeNumber inode);

@@ -75,6 +75,34 @@ class AppliedAttributes {
   uint64_t max_size_ = 0;
 };
 
+// A lower bound of the kernel's size. `stat` returns the size in a reply even if the kernel
+// discards that reply, but a mapping faults beyond the kernel's own size.
+class MinimumSize {
+ public:
+  // A request of the thread that caused the latest growth proves that the kernel has applied it.
+  bool CoversSize(uint64_t size, uint32_t thread_id) const {
+    return size <= (thread_id != 0 && thread_id == growing_thread_ ? pending_size_ : size_);
+  }
+  void RecordAppliedSize(uint64_t size) { size_ = pending_size_ = size; }
+  // The kernel may lower its size to `size`.
+  void RecordLimit(uint64_t size) {
+    size_ = std::min(size_, size);
+    pending_size_ = std::min(pending_size_, size);
+  }
+  // `thread_id`, or with 0 a thread of the notifier, is about to raise the kernel's size.
+  void BeginGrowth(uint64_t size, uint32_t thread_id) {
+    if (size <= pending_size_) return;
+    pending_size_ = size;
+    growing_thread_ = thread_id;
+  }
+  void EndGrowth(uint64_t size) { size_ = std::clamp(size, size_, pending_size_); }
+
+ private:
+  uint64_t size_ = 0;
+  uint64_t pending_size_ = 0;
+  uint32_t growing_thread_ = 0;
+};
+
 // The kernel pads a file's last page with zeros when it reads that page, and when it applies a new
 // size. It raises the size before it drops the page, so a reader can take the padding for data.
 // Padding becomes stale when the file may have grown without the page.

@@ -58,7 +58,9 @@ void LocalChanges::RecordRequest(uint32_t thread_id) {
 
 Task<> LocalChanges::WaitForInodeChanges(InodeNumber inode) {
   // Removing an applied record leaves nothing to invalidate.
-  co_await WaitForRecords([inode](const Record& record) { return record.inode == inode; });
+  co_await WaitForRecords([inode](const Record& record) {
+    return record.kind != Kind::kAttributes && record.inode == inode;
+  });
   if (std::ranges::count(records_, inode, &Record::inode) == 0 && unlink_batch_.expired()) {
     co_return;
   }
@@ -68,8 +70,14 @@ Task<> LocalChanges::WaitForInodeChanges(InodeNumber inode) {
 
 Task<> LocalChanges::WaitForNameChanges(std::optional<InodeNumber> directory) {
   return WaitForRecords([directory](const Record& record) {
-    return record.kind != Kind::kContents && record.inode == directory.value_or(record.inode);
+    return record.kind != Kind::kAttributes && record.kind != Kind::kContents &&
+           record.inode == directory.value_or(record.inode);
   });
+}
+
+Task<> LocalChanges::WaitForCallers(InodeNumber inode) {
+  co_await Sleep(0ns);  // A change that waited for the same flush has yet to be recorded.
+  co_await WaitForRecords([inode](const Record& record) { return record.inode == inode; });
 }
 
 Task<> LocalChanges::RunChecks() {
@@ -109,7 +117,7 @@ template <typename Filter>
 Task<> LocalChanges::WaitForRecords(Filter filter) {
   const TimePoint start_time = loop_.GetTime();
   const auto is_awaited = [&](const Record& record) {
-    return record.kind != Kind::kAttributes && record.time <= start_time && filter(record);
+    return record.time <= start_time && filter(record);
   };
   const auto is_awaited_name = [&](const Record& record) {
     return record.kind == Kind::kCachedName && is_awaited(record);

@@ -48,6 +48,9 @@ class LocalChanges {
   Task<> WaitForInodeChanges(InodeNumber inode);
   Task<> WaitForNameChanges(std::optional<InodeNumber> directory);
 
+  // Returns when the kernel has applied every change to `inode` that a completed call has seen.
+  Task<> WaitForCallers(InodeNumber inode);
+
   // Periodically removes the records of the threads that have run.
   Task<> RunChecks();
 

@@ -20,8 +20,8 @@ bool PageTracker::MustDelayReply(const Attributes& attributes) {
 
 Task<> PageTracker::PrepareReply(InodeNumber inode) {
   InodeRecord* record = records_.FindRecord(inode);
-  if (record != nullptr && record->padding.HasStalePadding() &&
-      !std::exchange(record->is_dropping_pages, true)) {
+  if (record != nullptr && record->padding.HasStalePadding() && !record->IsDroppingPages()) {
+    ++record->page_drop_count;
     drops_.Spawn(RetireStalePadding(inode));
   }
   while (IsDroppingPages(inode)) co_await drop_completed_.Wait();
@@ -69,7 +69,8 @@ void PageTracker::RecordWrite(InodeRecord& record, uint64_t end) {
 
 Task<> PageTracker::DropChangedRange(InodeNumber inode, uint64_t offset, uint64_t length,
                                      uint64_t min_size) {
-  if (length == 0 || !records_.GetRecord(inode).has_pages_since_open) co_return;
+  const InodeRecord* record = records_.FindRecord(inode);
+  if (length == 0 || record == nullptr || !record->has_pages_since_open) co_return;
   const auto batch = std::make_shared<NotificationBatch>();
   batch->inode = inode;
   batch->min_size = min_size;
@@ -117,28 +118,28 @@ Task<> PageTracker::DropPages(InodeNumber inode) {
   while (!batch->is_complete) co_await batch->completed.Wait();
 }
 
-void PageTracker::StartDroppingUncoveredPages(InodeRecord& record) {
-  record.is_dropping_pages = true;
-  drops_.Spawn(DropUncoveredPages(record.inode));
+void PageTracker::RecordLostLock(InodeNumber inode) {
+  InodeRecord* record = records_.FindRecord(inode);
+  if (record == nullptr) return;
+  record->RecordPossibleDiscard();
+  if (!std::exchange(record->has_new_pages, false) && !IsInvalidatingPages(inode)) return;
+  // Otherwise a caller could combine the size in a reply with the old pages.
+  ++record->page_drop_count;
+  drops_.Spawn(DropUncoveredPages(inode));
 }
 
-// The first reply after a fence gives the kernel the new size, and its caller then drops the pages.
-// Until then another caller would combine that size with the old pages, so its reply has to wait.
 Task<> PageTracker::DropUncoveredPages(InodeNumber inode) {
-  do {
-    co_await Sleep(kMaxCallerPollInterval);
-  } while (replies_.CheckInodeReplies(inode));
   co_await DropPages(inode);
   EndDroppingPages(inode);
 }
 
 bool PageTracker::IsDroppingPages(InodeNumber inode) {
   const InodeRecord* record = records_.FindRecord(inode);
-  return record != nullptr && record->is_dropping_pages;
+  return record != nullptr && record->IsDroppingPages();
 }
 
 void PageTracker::EndDroppingPages(InodeNumber inode) {
-  if (InodeRecord* record = records_.FindRecord(inode)) record->is_dropping_pages = false;
+  if (IsDroppingPages(inode)) --records_.GetRecord(inode).page_drop_count;
   drop_completed_.NotifyAll();
 }
 

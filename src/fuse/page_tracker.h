@@ -39,11 +39,16 @@ class PageTracker {
   // zeroes its page beyond that size.
   Task<> DropChangedRange(InodeNumber inode, uint64_t offset, uint64_t length, uint64_t min_size);
 
+  // Starts to drop the pages of an open file.
+  void InvalidateAllPages(InodeNumber inode) {
+    InvalidatePages(records_.GetRecord(inode), /*is_awaited=*/false);
+  }
+  // Drops the pages that were cached under a lock that a fence has ended.
+  void RecordLostLock(InodeNumber inode);
+
   // For InodeTracker.
   void RecordWrite(InodeRecord& record, uint64_t end);
   void InvalidateNewPages(InodeRecord& record);
-  // Call at the first reply after a fence.
-  void StartDroppingUncoveredPages(InodeRecord& record);
 
  private:
   std::shared_ptr<NotificationBatch> InvalidatePages(InodeRecord& record, bool is_awaited);

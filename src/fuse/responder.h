@@ -7,6 +7,7 @@
 #include "fuse/entry_tracker.h"
 #include "fuse/inode_tracker.h"
 #include "fuse/local_changes.h"
+#include "fuse/page_checksums.h"
 #include "fuse/request.h"
 #include "fuse/timeout_guard.h"
 #include "fuse/watchdog.h"
@@ -63,6 +64,7 @@ struct HandlerContext {
   EntryTracker& entries;
   InodeTracker& inodes;
   PageTracker& pages;
+  PageChecksums& checksums;
   ReaderThreads& readers;
   Responder& responder;
   DirectoryNodes& nodes;

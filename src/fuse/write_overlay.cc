@@ -27,6 +27,7 @@ Buffer WriteOverlay::OverlayWrites(const Write& writeback, uint64_t offset) cons
   Buffer data = writeback.data;
   for (const Write& write : writes_) {
     if (write.inode != writeback.inode || write.is_writeback || !write.applied_offset) continue;
+    if (write.is_truncation) return {};
     const uint64_t begin = std::max(offset, *write.applied_offset);
     const uint64_t end = std::min(offset + data.size(),
                                   *write.applied_offset + write.data.size() + write.zero_count);

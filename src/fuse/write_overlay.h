@@ -13,11 +13,12 @@ namespace wutong {
 // dropped that page, each write-back therefore gets the bytes of the `write` laid over its own.
 class WriteOverlay {
  public:
-  // A WRITE, or a FALLOCATE that zeroes, in progress. It takes part from BeginWrite until its
-  // destruction.
+  // A WRITE, a FALLOCATE that zeroes or an OPEN that truncates, in progress. It takes part from
+  // BeginWrite until its destruction.
   struct Write : IntrusiveListHook {
     InodeNumber inode = 0;
     bool is_writeback = false;
+    bool is_truncation = false;  // Empties each write-back.
     Buffer data;
     uint64_t zero_count = 0;  // Instead of `data`.
     std::optional<uint64_t> applied_offset;

@@ -1,0 +1,111 @@
+#include "fuse/page_checksums.h"
+
+#include <algorithm>
+
+#include "base/checksum.h"
+#include "base/concatenate_buffers.h"
+#include "base/safety_rules.h"
+
+namespace wutong {
+namespace {
+
+constexpr size_t kPageSize = Buffer::kPageSize;
+
+uint32_t ComputePageChecksum(std::string_view bytes) {
+  std::array<char, kPageSize> page{};
+  std::ranges::copy(bytes, page.begin());
+  return ComputeCrc32c({page.data(), page.size()});
+}
+
+}  // namespace
+
+void PageChecksums::RemoveHandle(InodeNumber inode) {
+  if (--files_.at(inode).handle_count > 0) return;
+  ForgetPages(inode);
+  files_.erase(inode);
+}
+
+void PageChecksums::RecordPages(InodeNumber inode, uint64_t offset, size_t size,
+                                const std::vector<Buffer>& pieces) {
+  const auto found = files_.find(inode);
+  if (found == files_.end()) return;
+  File& file = found->second;
+  const Buffer buffer = ConcatenateBuffers(pieces);
+  chunk_count_ -= file.chunks.size();
+  for (size_t position = 0; position < size; position += kPageSize) {
+    const std::string_view bytes =
+        buffer.GetView().substr(std::min(position, buffer.size()), kPageSize);
+    const uint64_t index = (offset + position) / kPageSize;
+    file.chunks[index / kChunkPageCount][index % kChunkPageCount] = {
+        ComputePageChecksum(bytes), static_cast<uint16_t>(bytes.size()), 1, file.release_count};
+  }
+  chunk_count_ += file.chunks.size();
+  if (chunk_count_ > max_chunk_count_ && !std::exchange(is_evicting_, true)) {
+    evictions_.Spawn(EvictLargestFile());
+  }
+}
+
+void PageChecksums::RecordLockRelease(InodeNumber inode) {
+  if (const auto found = files_.find(inode); found != files_.end()) ++found->second.release_count;
+}
+
+void PageChecksums::ForgetPages(InodeNumber inode) {
+  const auto found = files_.find(inode);
+  if (found == files_.end()) return;
+  chunk_count_ -= std::exchange(found->second.chunks, {}).size();
+  found->second.evicted_chunks.clear();
+}
+
+WritebackCheck PageChecksums::MakeCheck(InodeNumber inode, uint64_t offset, size_t size) const {
+  const File* file = &files_.at(inode);
+  return {std::bind_front(&File::MayBeOutdated, file, offset, size),
+          std::bind_front(&File::MatchesContents, file, offset, size)};
+}
+
+bool PageChecksums::File::MayBeOutdated(uint64_t offset, size_t size) const {
+  for (size_t position = 0; position < size; position += kPageSize) {
+    if (!IsCurrent(FindPage(offset + position))) return IsRuleEnabled("page_checksums");
+  }
+  return false;
+}
+
+bool PageChecksums::File::MatchesContents(uint64_t offset, size_t size,
+                                          std::string_view contents) const {
+  for (size_t position = 0; position < std::min(size, contents.size()); position += kPageSize) {
+    const Page page = FindPage(offset + position);
+    if (IsCurrent(page)) continue;
+    // A peer may have appended to the page, beyond the end of the write-back.
+    const size_t compared_size = std::clamp<size_t>(size - position, page.size, kPageSize);
+    if (!page.is_known ||
+        page.checksum != ComputePageChecksum(contents.substr(position, compared_size))) {
+      return false;
+    }
+  }
+  return true;
+}
+
+PageChecksums::Page PageChecksums::File::FindPage(uint64_t offset) const {
+  const uint64_t index = offset / kPageSize;
+  for (const Chunks* table : {&chunks, &evicted_chunks}) {
+    const auto chunk = table->find(index / kChunkPageCount);
+    if (chunk == table->end()) continue;
+    if (const Page page = chunk->second[index % kChunkPageCount]; page.is_known) return page;
+  }
+  return {};
+}
+
+Task<> PageChecksums::EvictLargestFile() {
+  auto& [inode, file] = *std::ranges::max_element(
+      files_, {}, [](const auto& item) { return item.second.chunks.size(); });
+  chunk_count_ -= file.chunks.size();
+  file.evicted_chunks = std::exchange(file.chunks, {});
+  const auto batch = std::make_shared<NotificationBatch>();
+  batch->inode = inode;
+  co_await notifier_.RunBatch(batch);
+  if (const auto found = files_.find(batch->inode); found != files_.end()) {
+    found->second.evicted_chunks.clear();
+  }
+  is_evicting_ = false;
+}
+
+}  // namespace wutong

@@ -1,0 +1,70 @@
+#pragma once
+
+#include <array>
+#include <map>
+#include <unordered_map>
+
+#include "fuse/notifier.h"
+#include "runtime/task_scope.h"
+
+namespace wutong {
+
+// The kernel writes a mapped page back whole, so it would undo a peer's change to other bytes of
+// that page. This class keeps a checksum of each page that a mapping could dirty, as the kernel got
+// it, so that such a write-back is refused. See journal/168-mapped-pages.md.
+class PageChecksums {
+ public:
+  static constexpr size_t kChunkPageCount = 64;
+
+  // The default covers 4 GiB of pages in 9 MiB. Beyond it, the largest file's pages are dropped.
+  PageChecksums(EventLoop& loop, Notifier& notifier, size_t max_chunk_count = 16384)
+      : notifier_(notifier), max_chunk_count_(max_chunk_count), evictions_(loop) {}
+
+  // For the handles that permit a writable mapping. Returns whether it is the file's first; the
+  // kernel must then drop the pages that it has.
+  bool AddHandle(InodeNumber inode) { return ++files_[inode].handle_count == 1; }
+  void RemoveHandle(InodeNumber inode);
+
+  // The kernel's pages for `size` bytes at `offset` have the file's current bytes, `pieces`,
+  // followed by zeros.
+  void RecordPages(InodeNumber inode, uint64_t offset, size_t size,
+                   const std::vector<Buffer>& pieces);
+  // From now on, a peer may change the file.
+  void RecordLockRelease(InodeNumber inode);
+  // Refuses the write-back of every page that the kernel has now.
+  void ForgetPages(InodeNumber inode);
+
+  // For a write-back of `size` bytes at `offset`, whose handle must outlive the check.
+  WritebackCheck MakeCheck(InodeNumber inode, uint64_t offset, size_t size) const;
+
+ private:
+  struct Page {
+    uint32_t checksum = 0;  // With the padding.
+    uint16_t size : 15 = 0;
+    uint16_t is_known : 1 = 0;
+    uint16_t release_count = 0;
+  };
+  using Chunks = std::map<uint64_t, std::array<Page, kChunkPageCount>>;
+  struct File {
+    Page FindPage(uint64_t offset) const;
+    bool IsCurrent(Page page) const { return page.is_known && page.release_count == release_count; }
+    bool MayBeOutdated(uint64_t offset, size_t size) const;
+    bool MatchesContents(uint64_t offset, size_t size, std::string_view contents) const;
+
+    Chunks chunks;
+    Chunks evicted_chunks;  // Until the kernel has dropped their pages.
+    size_t handle_count = 0;
+    uint16_t release_count = 0;  // Each release drops the pages, so it cannot wrap around for one.
+  };
+
+  Task<> EvictLargestFile();
+
+  Notifier& notifier_;
+  size_t max_chunk_count_;
+  std::unordered_map<InodeNumber, File> files_;
+  size_t chunk_count_ = 0;
+  bool is_evicting_ = false;
+  TaskScope evictions_;
+};
+
+}  // namespace wutong

@@ -1,0 +1,68 @@
+#include "fuse/page_checksums.h"
+
+#include <gtest/gtest.h>
+
+#include "fuse/fake_notifier.h"
+#include "sim_runtime/simulator.h"
+
+namespace wutong {
+namespace {
+
+constexpr InodeNumber kInode = 2;
+constexpr size_t kPageSize = Buffer::kPageSize;
+constexpr size_t kChunkSize = PageChecksums::kChunkPageCount * kPageSize;
+
+class PageChecksumsTest : public testing::Test {
+ protected:
+  PageChecksumsTest() { checksums_.AddHandle(kInode); }
+
+  void FillPage(uint64_t offset, std::string_view bytes) {
+    checksums_.RecordPages(kInode, offset, kPageSize, {Buffer::CopyFrom(bytes)});
+  }
+  bool IsAccepted(uint64_t offset, size_t size, std::string_view contents) {
+    const WritebackCheck check = checksums_.MakeCheck(kInode, offset, size);
+    return !check.may_be_outdated() || check.matches_contents(contents);
+  }
+
+  Simulator simulator_;
+  FakeNotifier notifier_;
+  PageChecksums checksums_{simulator_.AddMachine(), notifier_, /*max_chunk_count=*/2};
+};
+
+TEST_F(PageChecksumsTest, ComparesOnlyPagesFromBeforeLockRelease) {
+  FillPage(0, "abc");
+  EXPECT_FALSE(checksums_.MakeCheck(kInode, 0, 3).may_be_outdated());
+  checksums_.RecordLockRelease(kInode);
+  EXPECT_TRUE(IsAccepted(0, 3, "abc"));
+  EXPECT_FALSE(IsAccepted(0, 3, "abX"));
+  FillPage(0, "abX");
+  EXPECT_TRUE(IsAccepted(0, 3, "abX"));
+}
+
+TEST_F(PageChecksumsTest, AppendConflictsOnlyWithWritebackThatCoversIt) {
+  FillPage(0, "abc");
+  checksums_.RecordLockRelease(kInode);
+  EXPECT_TRUE(IsAccepted(0, 2, "abcde"));
+  EXPECT_TRUE(IsAccepted(0, 3, "abcde"));
+  EXPECT_FALSE(IsAccepted(0, 4, "abcde"));
+}
+
+TEST_F(PageChecksumsTest, RefusesForgottenPage) {
+  FillPage(0, "abc");
+  checksums_.ForgetPages(kInode);
+  EXPECT_FALSE(IsAccepted(0, 3, "abc"));
+}
+
+TEST_F(PageChecksumsTest, EvictsChecksumsOnlyAfterKernelHasDroppedTheirPages) {
+  for (size_t index = 0; index < 3; ++index) FillPage(index * kChunkSize, "abc");
+  ASSERT_EQ(notifier_.batches.size(), 1);
+  FillPage(kPageSize, "new");
+  EXPECT_TRUE(IsAccepted(0, 3, "abc"));
+  notifier_.CompleteBatches();
+  simulator_.RunFor(1ms);
+  EXPECT_FALSE(IsAccepted(0, 3, "abc"));
+  EXPECT_TRUE(IsAccepted(kPageSize, 3, "new"));
+}
+
+}  // namespace
+}  // namespace wutong

@@ -1,0 +1,156 @@
+"""The write-back of a mapped page undoes no other change, and a mapping covers the file's size."""
+
+import contextlib
+import mmap
+import multiprocessing
+import os
+import time
+
+import pytest
+
+from posix_support import allocate_range, run_in_processes
+from remote_interpreter import RemoteInterpreter
+
+RECORD = b"x" * 16
+PAGE_SIZE = mmap.PAGESIZE
+DIRTY_FIRST_BYTE = "(mapping := mmap.mmap(file.fileno(), 0)).write(b'M')"
+
+
+def write_byte(path, offset):
+    with open(path, "r+b") as file:
+        os.pwrite(file.fileno(), b"P", offset)
+
+
+def test_write_and_mapped_store_to_one_page_both_survive(directories):
+    local_path, peer_path, _ = (directory / "table" for directory in directories)
+    slot_count, size = 1024, len(RECORD)
+    local_path.write_bytes(bytes(2 * size * slot_count))
+    barrier = multiprocessing.Barrier(2, timeout=60)
+
+    def store_records():
+        with open(local_path, "r+b") as file, mmap.mmap(file.fileno(), 0) as mapping:
+            for offset in range(0, len(mapping), 2 * size):
+                barrier.wait()
+                for _ in range(20):
+                    mapping[offset:offset + size] = RECORD
+                    time.sleep(0)
+
+    def write_records():
+        with open(local_path, "r+b") as file:
+            for index in range(slot_count):
+                barrier.wait()
+                os.pwrite(file.fileno(), RECORD, (2 * index + 1) * size)
+
+    assert not any(run_in_processes([store_records, write_records]))
+    assert peer_path.read_bytes() == RECORD * 2 * slot_count
+
+
+@pytest.mark.parametrize("change", ["append", "punch"])
+def test_change_survives_write_back_at_unmap(directories, change):
+    local_path, peer_path, _ = (directory / "table" for directory in directories)
+    size, punch_hole_mode = 4000 if change == "punch" else 1, 3
+    local_path.write_bytes(b"x" * size)
+    is_finished = multiprocessing.Event()
+
+    def dirty_first_page():
+        with open(local_path, "r+b") as file:
+            while not is_finished.is_set():
+                with mmap.mmap(file.fileno(), 1) as mapping:
+                    mapping[0] = ord("x")
+
+    def change_each_byte():
+        with contextlib.ExitStack() as cleanup, open(local_path, "a+b", buffering=0) as file:
+            cleanup.callback(is_finished.set)
+            for offset in range(1, 2000):
+                if change == "append":
+                    file.write(b"y")
+                else:
+                    allocate_range(file.fileno(), punch_hole_mode, offset, 1)
+
+    assert not any(run_in_processes([dirty_first_page, change_each_byte]))
+    assert peer_path.read_bytes()[:2000] == b"x" + (b"y" if change == "append" else b"\0") * 1999
+
+
+def test_truncating_open_survives_write_back(directories):
+    local_path, peer_path, _ = (directory / "table" for directory in directories)
+    barrier = multiprocessing.Barrier(2, timeout=60)
+    race_count = 300
+
+    def write_back_page():
+        for _ in range(race_count):
+            local_path.write_bytes(b"o" * PAGE_SIZE)
+            with open(local_path, "r+b") as file, mmap.mmap(file.fileno(), 0) as mapping:
+                mapping[0] = ord("M")
+                barrier.wait()
+                time.sleep(0)
+            barrier.wait()
+            if (contents := peer_path.read_bytes()) != b"new":
+                barrier.abort()
+                pytest.fail(f"size={len(contents)} prefix={contents[:4]!r}")
+
+    def rewrite_file():
+        for _ in range(race_count):
+            barrier.wait()
+            local_path.write_bytes(b"new")
+            barrier.wait()
+
+    assert not any(run_in_processes([write_back_page, rewrite_file]))
+
+
+@pytest.mark.parametrize("writer_index", [0, 1])
+def test_mapping_covers_fstat_size_of_growing_file(directories, writer_index):
+    paths = [directory / "log" for directory in directories]
+    paths[0].write_bytes(b"x" * PAGE_SIZE)
+    is_finished = multiprocessing.Event()
+
+    def append_pages():
+        with contextlib.ExitStack() as cleanup:
+            cleanup.callback(is_finished.set)
+            for _ in range(1500):
+                with open(paths[writer_index], "ab") as file:
+                    file.write(b"x" * PAGE_SIZE)
+
+    def read_last_byte():
+        while not is_finished.is_set():
+            with open(paths[0], "rb") as file:
+                offset = os.fstat(file.fileno()).st_size - PAGE_SIZE
+                with mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ, offset=offset) as mapping:
+                    assert mapping[-1] == ord("x")
+
+    assert not any(run_in_processes([append_pages, *[read_last_byte] * 3]))
+
+
+@pytest.mark.parametrize("is_fenced", [False, True], ids=["member", "fenced"])
+def test_write_back_fails_only_if_peer_has_changed_its_page(cluster, is_fenced):
+    local, peer, _ = cluster.mounts
+    for name in ("same_page", "other_page"):
+        (peer / name).write_bytes(b"o" * (PAGE_SIZE + 1))
+    with (RemoteInterpreter(local / "same_page") as conflicting,
+          RemoteInterpreter(local / "other_page") as disjoint):
+        for process in (conflicting, disjoint):
+            assert process.evaluate_expression(DIRTY_FIRST_BYTE) == "1"
+        with cluster.keep_nodes_paused(*[0] * is_fenced):
+            write_byte(peer / "same_page", 1)
+            write_byte(peer / "other_page", PAGE_SIZE)
+        results = [process.evaluate_expression("mapping.flush()")
+                   for process in (conflicting, disjoint)]
+        assert (peer / "same_page").read_bytes()[:2] == b"oP"
+        assert (peer / "other_page").read_bytes()[::PAGE_SIZE] == b"MP"
+        assert results == ["EIO", "None"]
+        assert conflicting.evaluate_expression("file.close()") == "EIO"
+    with RemoteInterpreter(local / "same_page") as successor:
+        assert successor.evaluate_expression(f"{DIRTY_FIRST_BYTE}, mapping.flush()") == "(1, None)"
+    assert (peer / "same_page").read_bytes()[:2] == b"MP"
+
+
+def test_lost_file_lock_drops_stores_through_another_descriptor(cluster):
+    local_path, peer_path, _ = (mount / "table" for mount in cluster.mounts)
+    peer_path.write_bytes(b"old")
+    with RemoteInterpreter(local_path) as holder, RemoteInterpreter(peer_path) as successor:
+        take_lock = "fcntl.flock(locked := open(path), fcntl.LOCK_EX)"
+        assert holder.evaluate_expression(f"{take_lock}, {DIRTY_FIRST_BYTE}") == "(None, 1)"
+        with cluster.keep_nodes_paused(0):
+            assert successor.evaluate_expression(take_lock) == "None"
+        for expression in ("mapping.flush()", "file.write(b'late')"):
+            assert holder.evaluate_expression(expression) == "EIO"
+    assert [path.read_bytes() for path in (peer_path, local_path)] == [b"old"] * 2
