@@ -90,7 +90,6 @@ RequestDispatcher::RequestDispatcher(EventLoop& loop, FileSystem& file_system, D
                nodes_,
                changes_,
                std::bind_front(&RequestDispatcher::IsDirectoryBusy, this)},
-      files_(context_, device),
       tasks_(loop) {
   request_counts_.fill(GetRequestCounter(loop, "other"));
   for (const auto& [opcode, name] : kOpcodeNames) {
@@ -106,7 +105,7 @@ void RequestDispatcher::FailRequests() {
     file_locks_.InterruptWait(unanswered_requests_.front().header.unique);
     unanswered_requests_.front().SendError(ENOTCONN);
   }
-  files_.CloseAllHandles(tasks_);
+  handles_.CloseAllHandles(tasks_);
   records_.InvalidateAllAttributes();
 }
 
@@ -202,10 +201,10 @@ Task<Result<>> RequestDispatcher::StartHandler(Request& request) {
     case FUSE_STATFS:
       return HandleGetSpaceUsage(context_, request);
     case FUSE_CREATE:
-      return files_.HandleCreate(request);
+      return opens_.HandleCreate(request);
     case FUSE_OPEN:
     case FUSE_OPENDIR:
-      return files_.HandleOpen(request);
+      return opens_.HandleOpen(request);
     case FUSE_READ:
       return files_.HandleRead(request);
     case FUSE_WRITE:
@@ -221,7 +220,7 @@ Task<Result<>> RequestDispatcher::StartHandler(Request& request) {
       return files_.HandleFlush(request);
     case FUSE_RELEASE:
     case FUSE_RELEASEDIR:
-      return files_.HandleRelease(request);
+      return opens_.HandleRelease(request);
     case FUSE_GETLK:
       return file_locks_.HandleGetLock(request);
     case FUSE_SETLK:

@@ -4,6 +4,7 @@
 
 #include "fuse/file_handlers.h"
 #include "fuse/file_lock_handlers.h"
+#include "fuse/open_handlers.h"
 #include "fuse/request_statistics.h"
 #include "fuse/responder.h"
 #include "fuse/unlink_batch_handler.h"
@@ -60,9 +61,12 @@ class RequestDispatcher final : public KernelCache {
   LocalChanges changes_;
   Responder responder_;
   HandlerContext context_;
-  FileHandlers files_;
+  HandleTable handles_{context_, device_};
+  WriteOverlay overlay_;
+  OpenHandlers opens_{context_, handles_, overlay_};
+  FileHandlers files_{context_, device_, handles_, overlay_};
   UnlinkBatchHandler unlinks_{context_};
-  FileLockHandlers file_locks_{context_, files_};
+  FileLockHandlers file_locks_{context_, handles_};
   std::array<int64_t*, kOpcodeLimit> request_counts_{};
   IntrusiveList<Request> unanswered_requests_;
   Condition request_suspended_;

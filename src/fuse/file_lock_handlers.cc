@@ -20,7 +20,7 @@ FileLock ParseLock(const fuse_lk_in& arguments) {
 
 Task<Result<>> FileLockHandlers::HandleGetLock(Request& request) {
   const FileLock lock = ParseLock(request.arguments.ReadStruct<fuse_lk_in>());
-  const FileHandlers::FileCall file = files_.BeginCall(lock.handle);
+  const HandleTable::FileCall file = handles_.BeginCall(lock.handle);
   const std::optional<FileLock> conflict =
       CO_TRY(co_await context_.file_system.FindConflictingFileLock(lock));
   fuse_lk_out reply{.lk = {.type = F_UNLCK}};
@@ -34,7 +34,7 @@ Task<Result<>> FileLockHandlers::HandleGetLock(Request& request) {
 
 Task<Result<>> FileLockHandlers::HandleSetLock(Request& request) {
   const FileLock lock = ParseLock(request.arguments.ReadStruct<fuse_lk_in>());
-  const FileHandlers::FileCall file = files_.BeginCall(lock.handle);
+  const HandleTable::FileCall file = handles_.BeginCall(lock.handle);
   const uint64_t unique = request.header.unique;
   Event* interrupt = request.header.opcode == FUSE_SETLKW ? &interrupts_[unique] : nullptr;
   const Result<> result = co_await context_.file_system.SetFileLock(lock, interrupt);

@@ -2,16 +2,16 @@
 
 #include <unordered_map>
 
-#include "fuse/file_handlers.h"
+#include "fuse/handle_table.h"
 
 namespace wutong {
 
-// Handles flock(2) and fcntl(2) locks, with the conventions of metadata_handlers.h. FileHandlers
+// Handles flock(2) and fcntl(2) locks, with the conventions of metadata_handlers.h. HandleTable
 // releases them at close.
 class FileLockHandlers {
  public:
-  FileLockHandlers(HandlerContext& context, FileHandlers& files)
-      : context_(context), files_(files) {}
+  FileLockHandlers(HandlerContext& context, HandleTable& handles)
+      : context_(context), handles_(handles) {}
 
   Task<Result<>> HandleGetLock(Request& request);
   // SETLK and SETLKW.
@@ -21,7 +21,7 @@ class FileLockHandlers {
 
  private:
   HandlerContext& context_;
-  FileHandlers& files_;
+  HandleTable& handles_;
   std::unordered_map<uint64_t, Event> interrupts_;  // By Request::header.unique.
 };
 
