@@ -46,3 +46,13 @@ need another wait for as long as the file grows. A writer's own `fstat` needs no
 
 A `stat` beside a local `unlink` of a second name returned 0 links in 9 of 2,191 unlinks: the kernel applied the new count, and then
 subtracted the unlink again. `link` would refuse such an inode. A reply with a lower count now waits until the unlinking thread has run.
+
+## Cost, and a sweep of the interfaces
+
+The checksums slow the filling and `msync` of a new 128 MiB mapping from 0.43 s (0.39 to 0.48) to 0.47 s (0.46 to 0.49), in three
+alternating pairs of two runs. A sweep of 17 access patterns beside MooseFS without syncs, one run each, found two where Wutong was slower:
+
+| 128 MiB in reads of 4 KiB | Wutong | MooseFS | Result |
+| --- | --- | --- | --- |
+| Opened just after a peer rewrote it | 1.2 s (0.9 to 1.7) | 0.23 s | Now 0.17 s (0.12 to 0.44). With the size raised directly, only the cost of padding speaks for bypassing the cache, so larger files use it. |
+| Through an `O_RDWR` descriptor | 1.1 s | 0.25 s | Unchanged; entry 137 has the lost writes that a cached descriptor causes. |

@@ -9,7 +9,7 @@ import time
 
 import pytest
 
-from posix_support import NOBODY, get_errno, requires_root, run_in_processes
+from posix_support import NOBODY, cache_name, get_errno, requires_root, run_in_processes
 
 RECORD = b"x" * 16
 DURATION_SECONDS = 4
@@ -160,3 +160,19 @@ def test_file_is_cached_again_after_a_peer_has_changed_it(shared_cluster, direct
     read_count = shared_cluster.get_metrics(0)["fuse_read_requests_total"]
     assert local.read_bytes() == b"new contents"
     assert shared_cluster.get_metrics(0)["fuse_read_requests_total"] == read_count
+
+
+def test_large_file_is_cached_at_first_open_after_peer_has_rewritten_it(shared_cluster,
+                                                                        directories):
+    local, peer, _ = (directory / "asset" for directory in directories)
+    peer.write_bytes(b"old")
+    cache_name(local)
+    page, page_count = b"x" * 4096, 1024
+    peer.write_bytes(page * page_count)
+
+    def read_pages():
+        with open(local, "rb", buffering=0) as file:
+            assert all(file.read(len(page)) == page for _ in range(page_count))
+
+    counters = shared_cluster.measure_counters(0, read_pages)
+    assert counters["fuse_read_requests_total"] < page_count / 4

@@ -6,8 +6,8 @@
 
 namespace wutong {
 
-// Handles flock(2) and fcntl(2) locks, with the conventions of metadata_handlers.h. HandleTable
-// releases them at close.
+// Handles flock(2) and fcntl(2) locks, with the conventions of metadata_handlers.h. FLUSH and
+// RELEASE end them.
 class FileLockHandlers {
  public:
   FileLockHandlers(HandlerContext& context, HandleTable& handles)

@@ -15,7 +15,7 @@ fuse_open_out HandleTable::RegisterHandle(const OpenedFile& opened, uint32_t ope
   file.inode = attributes.inode;
   file.is_writable = IsWritable(open_flags) || (open_flags & O_TRUNC) != 0;
   // The kernel sends a cached write from its page, which another thread's reply can truncate first.
-  // A cached read ends at the kernel's size.
+  // The padding of a cached page delays each larger size.
   file.is_direct = IsWritable(open_flags) || (context_.inodes.IsChanging(file.inode) &&
                                               device_.GetFeatures().supports_direct_mappings);
   fuse_open_out reply{.fh = opened.handle};

@@ -161,9 +161,12 @@ Task<> InodeTracker::WaitForWriter(InodeNumber inode) {
 }
 
 bool InodeTracker::IsChanging(InodeNumber inode) {
+  // A peer has often finished a larger file, and a request for each read would be 8 times slower.
+  constexpr uint64_t kMaxUnconfirmedSize = kMiB;
   const InodeRecord* record = records_.FindRecord(inode);
   return record != nullptr &&
-         (!record->size_confirmation.IsConfirmed() || record->has_unflushed_write);
+         (record->has_unflushed_write ||
+          (!record->size_confirmation.IsConfirmed() && record->size <= kMaxUnconfirmedSize));
 }
 
 bool InodeTracker::MustRaiseSize(const Attributes& attributes, uint32_t thread_id) {
