@@ -9,6 +9,7 @@ import time
 
 import pytest
 
+from local_cluster import FULL_TIMEOUT_AGE
 from posix_support import NOBODY, cache_name, get_errno, requires_root, run_in_processes
 
 RECORD = b"x" * 16
@@ -166,6 +167,7 @@ def test_large_file_is_cached_at_first_open_after_peer_has_rewritten_it(shared_c
                                                                         directories):
     local, peer, _ = (directory / "asset" for directory in directories)
     peer.write_bytes(b"old")
+    time.sleep(FULL_TIMEOUT_AGE)
     cache_name(local)
     page, page_count = b"x" * 4096, 1024
     peer.write_bytes(page * page_count)

@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import signal
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor, wait
@@ -90,3 +91,18 @@ def test_late_caller_caches_nothing_past_lease_of_paused_node(cluster):
             read = pool.submit(os.pread, file.fileno(), 3, 0)
             wait([read], timeout=1)
         assert read.result() == b"new"
+
+
+def test_killed_watchdog_is_restarted(cluster):
+    def list_watchdogs():
+        children = Path(f"/proc/{cluster.get_pid(0)}/task").glob("*/children")
+        return [int(pid) for path in children for pid in path.read_text().split()
+                if Path(f"/proc/{pid}/comm").read_text() == "wutong-watchdog\n"]
+
+    wait_until(list_watchdogs)
+    [killed_pid] = list_watchdogs()
+    os.kill(killed_pid, signal.SIGKILL)
+    # The node needs a watchdog only for a reply with a timeout.
+    wait_until(lambda: cluster.mounts[0].exists() and "restarted it" in cluster.read_log(0))
+    wait_until(list_watchdogs)
+    assert list_watchdogs() != [killed_pid]

@@ -72,16 +72,34 @@ Result<std::unique_ptr<Watchdog>> Watchdog::Start(int device_fd) {
   auto table = TRY(ReplyTable::Create());
   OwnedDescriptor timer(timerfd_create(CLOCK_BOOTTIME, TFD_CLOEXEC));
   if (!timer) return MakeErrnoError(ErrorCode::kIo, "timerfd_create failed");
-  const pid_t pid =
-      TRY(StartChildProcess({.arguments = {"/proc/self/exe", kWatchdogCommand},
-                             .descriptors = {device_fd, table->GetDescriptor(), timer.Get()},
-                             .dies_with_parent = true}));
-  return std::make_unique<Watchdog>(std::move(table), std::move(timer), pid);
+  auto watchdog = std::make_unique<Watchdog>(device_fd, std::move(table), std::move(timer));
+  TRY(watchdog->StartProcess());
+  return watchdog;
+}
+
+Result<> Watchdog::StartProcess() {
+  pid_ = TRY(StartChildProcess({.arguments = {"/proc/self/exe", kWatchdogCommand},
+                                .descriptors = {device_fd_, table_->GetDescriptor(), timer_.Get()},
+                                .dies_with_parent = true}));
+  return {};
+}
+
+bool Watchdog::IsProcessRunning() const {
+  return pid_ != 0 && waitpid(pid_, nullptr, WNOHANG) == 0;
+}
+
+// After a failed start, `pid_` names no child, so the next call tries again.
+void Watchdog::RestartExitedProcess() {
+  if (pid_ == 0 || IsProcessRunning()) return;
+  const Result<> result = StartProcess();
+  Log(LogLevel::kWarning, "the watchdog process has exited; {}",
+      result ? "restarted it" : result.error().message);
 }
 
 ReplyTable::SlotHandle Watchdog::WatchReply(TimePoint cutoff, uint32_t thread_id,
                                             InodeNumber inode) {
   if (std::exchange(armed_cutoff_, cutoff) != cutoff) {
+    RestartExitedProcess();
     // The write of the last reply before the cutoff has ended by then.
     const itimerspec expiry = MakeTimerExpiry(cutoff + kReplyDeliveryMargin);
     CHECK(timerfd_settime(timer_.Get(), TFD_TIMER_ABSTIME, &expiry, nullptr) == 0);
@@ -90,9 +108,11 @@ ReplyTable::SlotHandle Watchdog::WatchReply(TimePoint cutoff, uint32_t thread_id
 }
 
 void Watchdog::Stop() {
-  if (pid_ == 0) return;
-  kill(pid_, SIGKILL);
-  waitpid(std::exchange(pid_, 0), nullptr, 0);
+  if (IsProcessRunning()) {
+    kill(pid_, SIGKILL);
+    waitpid(pid_, nullptr, 0);
+  }
+  pid_ = 0;
 }
 
 }  // namespace wutong

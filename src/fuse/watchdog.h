@@ -24,8 +24,8 @@ Result<> RunWatchdog();
 class Watchdog {
  public:
   static Result<std::unique_ptr<Watchdog>> Start(int device_fd);
-  Watchdog(std::unique_ptr<ReplyTable> table, OwnedDescriptor timer, pid_t pid)
-      : table_(std::move(table)), timer_(std::move(timer)), pid_(pid) {}
+  Watchdog(int device_fd, std::unique_ptr<ReplyTable> table, OwnedDescriptor timer)
+      : device_fd_(device_fd), table_(std::move(table)), timer_(std::move(timer)) {}
   Watchdog(const Watchdog&) = delete;
   ~Watchdog() { Stop(); }
 
@@ -36,9 +36,14 @@ class Watchdog {
   void Stop();
 
  private:
+  Result<> StartProcess();
+  bool IsProcessRunning() const;
+  void RestartExitedProcess();
+
+  int device_fd_;
   std::unique_ptr<ReplyTable> table_;
   OwnedDescriptor timer_;
-  pid_t pid_;
+  pid_t pid_ = 0;
   TimePoint armed_cutoff_;
 };
 
