@@ -29,6 +29,8 @@ An error reply to a write-back had two faults, which the independent check found
 not to the mapping's `close`. The node now answers with success, drops the pages, and fails the writable handles itself.
 
 A lost file lock now fails all writable descriptors of its file. Programs lock through one descriptor and write through another.
+Forgetting the checksums at that fence was not enough: once another process had mapped the file again, the old holder stored to
+the new page, and its stale counter replaced the successor's. Write-backs now stay refused until the old descriptors are closed.
 
 ## O_TRUNC
 

@@ -153,4 +153,9 @@ def test_lost_file_lock_drops_stores_through_another_descriptor(cluster):
             assert successor.evaluate_expression(take_lock) == "None"
         for expression in ("mapping.flush()", "file.write(b'late')"):
             assert holder.evaluate_expression(expression) == "EIO"
+        # A new mapping fills the page again, which the old one can then store to.
+        with RemoteInterpreter(local_path) as reader:
+            first_byte = "(mapping := mmap.mmap(file.fileno(), 0))[:1]"
+            assert reader.evaluate_expression(first_byte) == "b'o'"
+            assert holder.evaluate_expression("mapping.write(b'M'), mapping.flush()") == "EIO"
     assert [path.read_bytes() for path in (peer_path, local_path)] == [b"old"] * 2

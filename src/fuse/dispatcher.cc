@@ -111,7 +111,7 @@ void RequestDispatcher::FailRequests() {
 
 void RequestDispatcher::RecordLostLock(InodeNumber inode, bool had_file_lock) {
   checksums_.RecordLockRelease(inode);
-  if (had_file_lock) checksums_.ForgetPages(inode);
+  if (had_file_lock) checksums_.RecordLostFileLock(inode);
   pages_.RecordLostLock(inode);
 }
 

@@ -20,7 +20,8 @@ fuse_open_out HandleTable::RegisterHandle(const OpenedFile& opened, uint32_t ope
                                               device_.GetFeatures().supports_direct_mappings);
   fuse_open_out reply{.fh = opened.handle};
   file.is_mappable = (open_flags & O_ACCMODE) == O_RDWR;
-  const bool lacks_checksums = file.is_mappable && context_.checksums.AddHandle(file.inode);
+  const bool lacks_checksums =
+      file.is_mappable && context_.checksums.AddHandle(file.inode, opened.handle);
   if (context_.inodes.RecordOpen(attributes, file.is_direct) && !lacks_checksums) {
     reply.open_flags |= FOPEN_KEEP_CACHE;
   } else {
@@ -66,7 +67,7 @@ Task<> HandleTable::CloseHandle(HandleId handle) {
   const InodeNumber inode = file.inode;
   // Stores through a mapping that outlived its descriptor are followed by no FLUSH.
   const bool is_dirty = file.is_dirty;
-  if (file.is_mappable) context_.checksums.RemoveHandle(inode);
+  if (file.is_mappable) context_.checksums.RemoveHandle(inode, handle);
   files_.erase(handle);
   context_.inodes.RecordClose(inode);
   if (context_.file_system.HasFileLocks(inode)) {

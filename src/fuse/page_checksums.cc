@@ -19,9 +19,18 @@ uint32_t ComputePageChecksum(std::string_view bytes) {
 
 }  // namespace
 
-void PageChecksums::RemoveHandle(InodeNumber inode) {
-  if (--files_.at(inode).handle_count > 0) return;
-  ForgetPages(inode);
+bool PageChecksums::AddHandle(InodeNumber inode, HandleId handle) {
+  const auto [file, is_new] = files_.try_emplace(inode);
+  file->second.handles.insert(handle);
+  return is_new;
+}
+
+void PageChecksums::RemoveHandle(InodeNumber inode, HandleId handle) {
+  File& file = files_.at(inode);
+  file.handles.erase(handle);
+  file.failed_handles.erase(handle);
+  if (!file.handles.empty() || !file.failed_handles.empty()) return;
+  chunk_count_ -= file.chunks.size();
   files_.erase(inode);
 }
 
@@ -49,11 +58,9 @@ void PageChecksums::RecordLockRelease(InodeNumber inode) {
   if (const auto found = files_.find(inode); found != files_.end()) ++found->second.release_count;
 }
 
-void PageChecksums::ForgetPages(InodeNumber inode) {
+void PageChecksums::RecordLostFileLock(InodeNumber inode) {
   const auto found = files_.find(inode);
-  if (found == files_.end()) return;
-  chunk_count_ -= std::exchange(found->second.chunks, {}).size();
-  found->second.evicted_chunks.clear();
+  if (found != files_.end()) found->second.failed_handles.merge(found->second.handles);
 }
 
 WritebackCheck PageChecksums::MakeCheck(InodeNumber inode, uint64_t offset, size_t size) const {
@@ -66,7 +73,7 @@ bool PageChecksums::File::MayBeOutdated(uint64_t offset, size_t size) const {
   for (size_t position = 0; position < size; position += kPageSize) {
     if (!IsCurrent(FindPage(offset + position))) return IsRuleEnabled("page_checksums");
   }
-  return false;
+  return !failed_handles.empty();
 }
 
 bool PageChecksums::File::MatchesContents(uint64_t offset, size_t size,
@@ -81,7 +88,7 @@ bool PageChecksums::File::MatchesContents(uint64_t offset, size_t size,
       return false;
     }
   }
-  return true;
+  return failed_handles.empty();
 }
 
 PageChecksums::Page PageChecksums::File::FindPage(uint64_t offset) const {

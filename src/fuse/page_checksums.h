@@ -2,6 +2,7 @@
 
 #include <array>
 #include <map>
+#include <set>
 #include <unordered_map>
 
 #include "fuse/notifier.h"
@@ -22,8 +23,8 @@ class PageChecksums {
 
   // For the handles that permit a writable mapping. Returns whether it is the file's first; the
   // kernel must then drop the pages that it has.
-  bool AddHandle(InodeNumber inode) { return ++files_[inode].handle_count == 1; }
-  void RemoveHandle(InodeNumber inode);
+  bool AddHandle(InodeNumber inode, HandleId handle);
+  void RemoveHandle(InodeNumber inode, HandleId handle);
 
   // The kernel's pages for `size` bytes at `offset` have the file's current bytes, `pieces`,
   // followed by zeros.
@@ -31,8 +32,9 @@ class PageChecksums {
                    const std::vector<Buffer>& pieces);
   // From now on, a peer may change the file.
   void RecordLockRelease(InodeNumber inode);
-  // Refuses the write-back of every page that the kernel has now.
-  void ForgetPages(InodeNumber inode);
+  // Refuses every write-back until the current handles are closed: their mappings share the pages
+  // of later ones.
+  void RecordLostFileLock(InodeNumber inode);
 
   // For a write-back of `size` bytes at `offset`, whose handle must outlive the check.
   WritebackCheck MakeCheck(InodeNumber inode, uint64_t offset, size_t size) const;
@@ -53,7 +55,8 @@ class PageChecksums {
 
     Chunks chunks;
     Chunks evicted_chunks;  // Until the kernel has dropped their pages.
-    size_t handle_count = 0;
+    std::set<HandleId> handles;
+    std::set<HandleId> failed_handles;  // Moved from `handles` when a file lock is lost.
     uint16_t release_count = 0;  // Each release drops the pages, so it cannot wrap around for one.
   };
 

@@ -9,12 +9,13 @@ namespace wutong {
 namespace {
 
 constexpr InodeNumber kInode = 2;
+constexpr HandleId kHandle = 1;
 constexpr size_t kPageSize = Buffer::kPageSize;
 constexpr size_t kChunkSize = PageChecksums::kChunkPageCount * kPageSize;
 
 class PageChecksumsTest : public testing::Test {
  protected:
-  PageChecksumsTest() { checksums_.AddHandle(kInode); }
+  PageChecksumsTest() { checksums_.AddHandle(kInode, kHandle); }
 
   void FillPage(uint64_t offset, std::string_view bytes) {
     checksums_.RecordPages(kInode, offset, kPageSize, {Buffer::CopyFrom(bytes)});
@@ -47,10 +48,13 @@ TEST_F(PageChecksumsTest, AppendConflictsOnlyWithWritebackThatCoversIt) {
   EXPECT_FALSE(IsAccepted(0, 4, "abcde"));
 }
 
-TEST_F(PageChecksumsTest, RefusesForgottenPage) {
+TEST_F(PageChecksumsTest, RefusesEveryPageUntilHandlesFromBeforeLostFileLockAreClosed) {
+  checksums_.RecordLostFileLock(kInode);
+  checksums_.AddHandle(kInode, kHandle + 1);
   FillPage(0, "abc");
-  checksums_.ForgetPages(kInode);
   EXPECT_FALSE(IsAccepted(0, 3, "abc"));
+  checksums_.RemoveHandle(kInode, kHandle);
+  EXPECT_TRUE(IsAccepted(0, 3, "abc"));
 }
 
 TEST_F(PageChecksumsTest, EvictsChecksumsOnlyAfterKernelHasDroppedTheirPages) {
