@@ -134,6 +134,13 @@ class LocalCluster:
     def get_pid(self, index):
         return int((self.get_node_directory(index) / "pid").read_text())
 
+    def list_watchdogs(self, index):
+        """Returns the process ids of the node's watchdog children."""
+        node_pid = self.get_pid(index)
+        children = Path(f"/proc/{node_pid}/task/{node_pid}/children").read_text().split()
+        return [int(pid) for pid in children
+                if Path(f"/proc/{pid}/comm").read_text() == "wutong-watchdog\n"]
+
     def get_data_directory(self, index):
         return self.get_node_directory(index) / "data"
 

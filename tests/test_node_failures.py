@@ -3,6 +3,7 @@
 import errno
 import json
 import os
+import resource
 import signal
 import subprocess
 import sys
@@ -10,11 +11,12 @@ import time
 
 import pytest
 
+from background_load import repeat_in_background
 from campaign.faults import inject_fault
 from campaign.recorded_load import RecordedLoad
 from local_cluster import (is_process_running, is_waiting_for_reply, publish_files, run_wutong,
                            verify_files, wait_until)
-from posix_support import write_without_closing
+from posix_support import requires_root, write_without_closing
 
 
 @pytest.mark.parametrize("kind", ["kill", "pause"])
@@ -101,6 +103,28 @@ def test_unmount_returns_and_releases_callers(cluster, state):
     assert os.listdir(mount) == []
 
 
+def pause_with_blocked_notifier(cluster, index):
+    pid = cluster.get_pid(index)
+
+    def is_notifier_blocked():
+        for thread in os.scandir(f"/proc/{pid}/task"):
+            with open(f"{thread.path}/stat") as stat:
+                if "(fuse-notifier) D" in stat.read():
+                    return True
+        return False
+
+    deadline = time.monotonic() + 60
+    while True:
+        assert time.monotonic() < deadline, "no notification blocked"
+        if not is_notifier_blocked():
+            continue
+        cluster.pause_node(index)
+        time.sleep(0.05)
+        if is_notifier_blocked():
+            return
+        cluster.resume_node(index)
+
+
 def test_killed_node_exits_while_it_invalidates_names_under_load(cluster):
     """A notification waits for a directory's kernel lock, which a request to its node holds."""
     source = """if True:
@@ -117,28 +141,61 @@ def test_killed_node_exits_while_it_invalidates_names_under_load(cluster):
     clients = [subprocess.Popen([sys.executable, "-c", source, cluster.mounts[index] / "shot",
                                  role], stderr=subprocess.DEVNULL) for index, role in roles]
     pid = cluster.get_pid(2)
-
-    def is_notifier_blocked():
-        for thread in os.scandir(f"/proc/{pid}/task"):
-            with open(f"{thread.path}/stat") as stat:
-                if "(fuse-notifier) D" in stat.read():
-                    return True
-        return False
-
     try:
-        deadline = time.monotonic() + 60
-        while True:
-            assert time.monotonic() < deadline, "no notification blocked"
-            if not is_notifier_blocked():
-                continue
-            cluster.pause_node(2)
-            time.sleep(0.05)
-            if is_notifier_blocked():
-                break
-            cluster.resume_node(2)
+        pause_with_blocked_notifier(cluster, 2)
         os.kill(pid, signal.SIGKILL)
         wait_until(lambda: not is_process_running(pid), timeout=20)
         assert all(client.wait(20) != 0 for client in clients[1:])
     finally:
         for client in clients:
             client.kill()
+
+
+@pytest.mark.parametrize("signal_number, kills_watchdog", [
+    (signal.SIGKILL, False), (signal.SIGABRT, False),
+    pytest.param(signal.SIGKILL, True, marks=requires_root)])
+def test_killed_node_exits_while_it_invalidates_pages(cluster, signal_number, kills_watchdog):
+    """A notification waits for locked pages, some of whose READ requests are still unread."""
+    source = """if True:
+        import os, sys, threading
+        descriptor = os.open(sys.argv[1], os.O_RDONLY)
+        def prefetch_pages():
+            while True:
+                for offset in range(0, 2 << 20, 1 << 16):
+                    for advice in (os.POSIX_FADV_DONTNEED, os.POSIX_FADV_WILLNEED):
+                        os.posix_fadvise(descriptor, offset, 4096, advice)
+        threading.Thread(target=prefetch_pages).start()
+        print(flush=True)
+        sys.stdin.read()
+        os.posix_fadvise(descriptor, (2 << 20) - 4096, 4096, os.POSIX_FADV_WILLNEED)
+        print(flush=True)"""
+    contents = os.urandom(2 << 20)
+    (cluster.mounts[0] / "scene").write_bytes(contents)
+
+    def overwrite_file(mount):
+        with open(mount / "scene", "r+b") as file:
+            file.write(contents)
+
+    pid = cluster.get_pid(2)
+    resource.prlimit(pid, resource.RLIMIT_CORE, (0, 0))
+    with subprocess.Popen([sys.executable, "-c", source, cluster.mounts[2] / "scene"],
+                          stdin=subprocess.PIPE, stdout=subprocess.PIPE) as reader:
+        try:
+            reader.stdout.readline()
+            with repeat_in_background(overwrite_file, [cluster.mounts[0]], interval=0.1):
+                pause_with_blocked_notifier(cluster, 2)
+                reader.stdin.close()  # The reader then requests the last page.
+                reader.stdout.readline()
+                for killed_pid in (*(cluster.list_watchdogs(2) if kills_watchdog else ()), pid):
+                    os.kill(killed_pid, signal_number)
+                if signal_number != signal.SIGKILL:
+                    cluster.resume_node(2)
+            if kills_watchdog:
+                cluster.start_node(2)
+            wait_until(lambda: not is_process_running(pid), timeout=20)
+        finally:
+            reader.kill()
+            if is_process_running(pid):  # The reader's exit would wait for its FLUSH request.
+                subprocess.run(["umount", "--force", "--no-canonicalize", cluster.mounts[2]])
+    cluster.start()
+    verify_files(cluster.mounts[2], {"scene": contents})

@@ -95,9 +95,7 @@ def test_late_caller_caches_nothing_past_lease_of_paused_node(cluster):
 
 def test_killed_watchdog_is_restarted(cluster):
     def list_watchdogs():
-        children = Path(f"/proc/{cluster.get_pid(0)}/task").glob("*/children")
-        return [int(pid) for path in children for pid in path.read_text().split()
-                if Path(f"/proc/{pid}/comm").read_text() == "wutong-watchdog\n"]
+        return cluster.list_watchdogs(0)
 
     wait_until(list_watchdogs)
     [killed_pid] = list_watchdogs()

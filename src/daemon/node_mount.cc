@@ -23,7 +23,14 @@ Result<> NodeMount::MountAt(const Path& mount_point) {
                      mount_point_.string());
   }
   Disconnect();
-  if (!FindMountDevice(ResolveMountPoint(mount_point))) TRY(CreateDirectories(mount_point));
+  const Path path = ResolveMountPoint(mount_point);
+  if (!FindMountDevice(path)) TRY(CreateDirectories(mount_point));
+  // This process holds the pid file, so such a mount belongs to a dead node. Its connection can
+  // still be open if the watchdog was killed too. MountFileSystem reports a failure to abort it.
+  if (const MountTable mounts = TRY(ListMounts());
+      mounts.contains(path) && mounts.at(path).runtime_directory == config_.runtime_directory) {
+    std::ignore = AbortConnection(path);
+  }
   mounts_.push_back(TRY(MountFileSystem(
       loop_, file_system_,
       {.mount_point = mount_point,

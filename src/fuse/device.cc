@@ -1,6 +1,7 @@
 #include "fuse/device.h"
 
 #include <fcntl.h>
+#include <poll.h>
 #include <unistd.h>
 
 #include <boost/container/small_vector.hpp>
@@ -87,6 +88,14 @@ Result<DeviceMessage> Device::ReadMessage() {
   ArgumentReader reader({start, static_cast<size_t>(size)});
   const auto header = reader.ReadStruct<fuse_in_header>();
   return DeviceMessage{header, reader};
+}
+
+void Device::FailNextRequest() {
+  pollfd device{.fd = fd_, .events = POLLIN};
+  poll(&device, 1, /*timeout=*/1);
+  if (const Result<DeviceMessage> message = ReadMessage()) {
+    WriteMessage(fd_, message->header.unique, -ENOTCONN, {});
+  }
 }
 
 Buffer Device::TakeWriteData(size_t size) {

@@ -75,6 +75,8 @@ class Device {
   Result<> NegotiateFeatures();
   // Fails with the errno of read(2): EAGAIN if no request is waiting, ENODEV after an unmount.
   Result<DeviceMessage> ReadMessage();
+  // Waits up to 1 ms for a request, and answers it with ENOTCONN.
+  void FailNextRequest();
   // Returns the data of the WRITE request that was read last, and invalidates its arguments.
   Buffer TakeWriteData(size_t size);
 

@@ -69,7 +69,7 @@ Result<std::unique_ptr<KernelNotifier>> KernelNotifier::Create(int device_fd,
                                                                KernelFeatures features,
                                                                std::string mount_device,
                                                                std::string mount_point) {
-  OwnedDescriptor cloned_fd(open("/dev/fuse", O_RDWR | O_CLOEXEC));
+  OwnedDescriptor cloned_fd(open("/dev/fuse", O_RDWR | O_CLOEXEC | O_NONBLOCK));
   if (!cloned_fd.IsValid() || ioctl(cloned_fd.Get(), FUSE_DEV_IOC_CLONE, &device_fd) != 0) {
     return MakeErrnoError(ErrorCode::kIo, "cannot clone the /dev/fuse descriptor");
   }

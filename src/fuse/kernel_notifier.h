@@ -36,6 +36,8 @@ class KernelNotifier final : public Notifier {
   bool SupportsExpiry() const override { return features_.supports_entry_expiry; }
   void SubmitBatch(std::shared_ptr<NotificationBatch> batch) override;
 
+  // A non-blocking clone of `device_fd`.
+  int GetDeviceDescriptor() const { return cloned_fd_.Get(); }
   // Call CollectCompletions on the event loop whenever this descriptor is readable.
   int GetCompletionDescriptor() const { return completion_fd_.Get(); }
   void CollectCompletions();

@@ -1,7 +1,5 @@
 #include "fuse/mount.h"
 
-#include <poll.h>
-
 #include <fstream>
 
 #include "fuse/dispatcher.h"
@@ -53,7 +51,8 @@ class FuseMount final : public Mount {
     file_system_.SetKernelCache(nullptr);
     readers_.Close();
     dispatcher_.FailRequests();
-    while (!connection_.notifier->TryStop()) FailNextRequest();
+    // A blocked notification returns only after the request that blocks it has been answered.
+    while (!connection_.notifier->TryStop()) connection_.device.FailNextRequest();
     connection_.notifier->Disconnect();
     connection_.watchdog->Stop();
     connection_.descriptor = OwnedDescriptor();
@@ -86,15 +85,6 @@ class FuseMount final : public Mount {
     while (true) {
       co_await watcher.WaitUntilReadable();
       connection_.notifier->CollectCompletions();
-    }
-  }
-
-  // A blocked notification returns only after the request that blocks it has been answered.
-  void FailNextRequest() {
-    pollfd device{.fd = connection_.device.GetDescriptor(), .events = POLLIN};
-    poll(&device, 1, /*timeout=*/1);
-    if (const Result<DeviceMessage> message = connection_.device.ReadMessage()) {
-      WriteMessage(device.fd, message->header.unique, -ENOTCONN, {});
     }
   }
 

@@ -1,9 +1,12 @@
 #include "fuse/watchdog.h"
 
+#include <poll.h>
 #include <sys/prctl.h>
+#include <sys/syscall.h>
 #include <sys/timerfd.h>
 #include <sys/wait.h>
 
+#include <atomic>
 #include <csignal>
 #include <thread>
 
@@ -21,6 +24,12 @@ namespace {
 constexpr int kDeviceDescriptor = STDERR_FILENO + 1;
 constexpr int kTableDescriptor = kDeviceDescriptor + 1;
 constexpr int kTimerDescriptor = kTableDescriptor + 1;
+
+// Tells the watchdog that the node answers no more requests.
+constexpr int kNodeExitSignal = SIGUSR1;
+
+// A node has one connected mount at a time.
+std::atomic<const Watchdog*> current_watchdog = nullptr;
 
 struct WatchedReply {
   uint32_t thread_id = 0;
@@ -55,12 +64,35 @@ void InvalidateLateReplies(const ReplyTable& table, Notifier& notifier) {
   }
 }
 
+// A notifier thread of a killed node can wait uninterruptibly for a page or a directory whose
+// request the node has not read. It would keep the connection open and the process unreaped, so
+// that callers hang and no supervisor restarts the node. See journal/170-real-systemd.md.
+Result<> FailRequestsDuringNodeExit(int device_fd) {
+  OwnedDescriptor node_pidfd(static_cast<int>(syscall(SYS_pidfd_open, getppid(), 0)));
+  if (!node_pidfd) return MakeErrnoError(ErrorCode::kIo, "pidfd_open failed");
+  sigset_t signals;
+  sigemptyset(&signals);
+  sigaddset(&signals, kNodeExitSignal);
+  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+  prctl(PR_SET_PDEATHSIG, kNodeExitSignal);
+  std::thread([device_fd, signals, node_pidfd = std::move(node_pidfd)] {
+    int signal_number = 0;
+    sigwait(&signals, &signal_number);
+    Device device(device_fd);
+    pollfd node_exit{.fd = node_pidfd.Get(), .events = POLLIN};
+    while (poll(&node_exit, 1, /*timeout=*/0) <= 0) device.FailNextRequest();
+    _exit(0);
+  }).detach();
+  return {};
+}
+
 }  // namespace
 
 Result<> RunWatchdog() {
   prctl(PR_SET_NAME, "wutong-watchdog");
   const auto notifier = TRY(KernelNotifier::Create(kDeviceDescriptor, {}, "", ""));
   close(kDeviceDescriptor);  // The node's exit then ends the requests that it has read.
+  TRY(FailRequestsDuringNodeExit(notifier->GetDeviceDescriptor()));
   const auto table = TRY(ReplyTable::Attach(OwnedDescriptor(kTableDescriptor)));
   for (uint64_t count = 0; read(kTimerDescriptor, &count, sizeof(count)) > 0;) {
     if (IsRuleEnabled("watchdog")) InvalidateLateReplies(*table, *notifier);
@@ -74,7 +106,27 @@ Result<std::unique_ptr<Watchdog>> Watchdog::Start(int device_fd) {
   if (!timer) return MakeErrnoError(ErrorCode::kIo, "timerfd_create failed");
   auto watchdog = std::make_unique<Watchdog>(device_fd, std::move(table), std::move(timer));
   TRY(watchdog->StartProcess());
+  current_watchdog = watchdog.get();
+  for (const int signal_number : {SIGABRT, SIGBUS, SIGFPE, SIGILL, SIGQUIT, SIGSEGV, SIGTRAP}) {
+    struct sigaction action{};
+    sigaction(signal_number, nullptr, &action);
+    // A sanitizer's handler stays installed.
+    if (action.sa_handler == SIG_DFL) std::signal(signal_number, HandleFatalSignal);
+  }
   return watchdog;
+}
+
+// A core dump waits for every thread, even with a size limit of 0, and closes no descriptor first.
+// It would wait forever for a notifier thread that a request blocks.
+void Watchdog::HandleFatalSignal(int signal_number) {
+  if (const Watchdog* watchdog = current_watchdog) {
+    // Closes the device, but keeps other threads from reusing its descriptor number.
+    dup2(watchdog->timer_.Get(), watchdog->device_fd_);
+    const pid_t pid = watchdog->pid_;
+    if (watchdog->IsProcessRunning()) kill(pid, kNodeExitSignal);
+  }
+  std::signal(signal_number, SIG_DFL);
+  std::raise(signal_number);
 }
 
 Result<> Watchdog::StartProcess() {
@@ -108,6 +160,7 @@ ReplyTable::SlotHandle Watchdog::WatchReply(TimePoint cutoff, uint32_t thread_id
 }
 
 void Watchdog::Stop() {
+  if (current_watchdog == this) current_watchdog = nullptr;
   if (IsProcessRunning()) {
     kill(pid_, SIGKILL);
     waitpid(pid_, nullptr, 0);

@@ -19,8 +19,8 @@ inline constexpr char kWatchdogCommand[] = "watch-mount";
 // Runs as a child of Watchdog, and returns only on failure.
 Result<> RunWatchdog();
 
-// Owns the watchdog process, which keeps the connection open. The process also ends with the thread
-// that created it.
+// Owns the watchdog process, which keeps the connection open. Once the thread that created it has
+// ended, the process fails all requests with ENOTCONN, and exits after the node's last thread.
 class Watchdog {
  public:
   static Result<std::unique_ptr<Watchdog>> Start(int device_fd);
@@ -36,6 +36,7 @@ class Watchdog {
   void Stop();
 
  private:
+  static void HandleFatalSignal(int signal_number);
   Result<> StartProcess();
   bool IsProcessRunning() const;
   void RestartExitedProcess();
