@@ -16,10 +16,10 @@ SOURCE_ROOT = Path(__file__).parents[1]
 MONITORING_DIRECTORY = SOURCE_ROOT / "packaging/monitoring"
 
 
-def list_dashboard_queries():
+def list_queries_by_panel():
     panels = json.loads((MONITORING_DIRECTORY / "grafana-dashboard.json").read_text())["panels"]
-    return [target["expr"].replace("$__rate_interval", "1m")
-            for panel in panels for target in panel["targets"]]
+    return [[target["expr"].replace("$__rate_interval", "1m") for target in panel["targets"]]
+            for panel in panels]
 
 
 class Prometheus:
@@ -71,8 +71,10 @@ def test_alerts_fire_when_node_is_killed_and_end_when_it_returns(cluster, promet
     wait_until(lambda: len(prometheus.run_query("wutong_cluster_health == 0")) == 3)
     publish_files(cluster.mounts[0], "frame")
     wait_until(lambda: prometheus.run_query("rate(wutong_fuse_publishes_total[1m]) > 0"))
-    empty_queries = [query for query in list_dashboard_queries() if not prometheus.run_query(query)]
+    empty_queries = [query for queries in list_queries_by_panel() for query in queries
+                     if not prometheus.run_query(query)]
     assert empty_queries == ["topk(10, wutong_fuse_stalled_requests > 0)"]
+    assert all(set(queries) - set(empty_queries) for queries in list_queries_by_panel())
     wait_until(lambda: prometheus.list_firing_alerts() == set())
 
     cluster.kill_nodes(2)
