@@ -139,6 +139,8 @@ def test_cmake_installs_under_prefix(tmp_path):
 def test_installed_files_work(farm):
     machine = farm.install_machine()
     assert machine.run_script("systemd-analyze verify --man=no wutong.service") == ""
+    assert "\nStartLimitIntervalSec=0\n" in machine.run_script(
+        "cat /usr/lib/systemd/system/wutong.service")
     assert machine.run_script("logrotate --state /dev/null /etc/logrotate.d/wutong") == ""
     manual = machine.run_script(
         "dpkg-deb --extract wutong_*.deb files\n"  # A minimal system installs no man pages.
@@ -160,6 +162,44 @@ def test_installed_files_work(farm):
     machine.run_script("systemctl stop wutong; dpkg --purge wutong\n"
                        "test ! -e /usr/bin/wutong -a -s /etc/wutong/credentials")
     assert "fuse.wutong" not in machine.run_script("cat /proc/self/mounts")
+
+
+@requires_root
+def test_missing_block_device_is_not_created_as_file(farm):
+    machine = farm.install_machine()
+    machine.run_script("mkdir devices; cp -a /dev/{null,fuse,urandom} devices\n"
+                       "mount --bind devices /dev")  # A failure must not change the host's /dev.
+    expected_message = '"/dev/nvme9n1" is not an existing block device'
+    init_command = "wutong init --address 10.0.0.1 --disk-size 64M"
+    assert expected_message in machine.run_script(f"{init_command} --disk /dev/nvme9n1",
+                                                  check=False)
+    assert "systemctl start wutong" in machine.run_script(init_command)
+    machine.run_script("""echo 'disk_path = "/dev/nvme9n1"' >> /etc/wutong/wutong.toml""")
+    for command in ("wutong node start", "wutong doctor"):
+        assert expected_message in machine.run_script(command, check=False)
+    assert not machine.get_path("devices/nvme9n1").exists()
+
+
+@requires_root
+def test_fstab_entry_is_ordered_before_renders_and_does_not_stop_with_node(farm):
+    machine = farm.install_machine()
+    machine.run_script(f"wutong init --address 10.0.0.1 --disk {DISK_PATH}\n"
+                       "systemctl start wutong; : > /etc/fstab")
+    machine.run_script(*read_blocks("deployment.md", "Mount through fstab"))
+    unit = machine.run_script("""
+        wutong umount /farm
+        mkdir units
+        /lib/systemd/system-generators/systemd-fstab-generator /srv/units /srv/units /srv/units
+        cat units/farm.mount""")
+    assert "\nBefore=remote-fs.target\n" in unit and "\nRequires=" not in unit
+
+    for options, expected_outcome in [("_netdev", "ok"), ("defaults", "warning"),
+                                      ("_netdev,nofail", "warning"),
+                                      ("_netdev,x-systemd.requires=wutong.service", "warning")]:
+        report = machine.run_script(
+            f"echo /etc/wutong/wutong.toml /farm wutong {options} 0 0 > /etc/fstab; wutong doctor",
+            check=False)
+        assert re.findall(r"(\w+) +fstab ", report) == [expected_outcome]
 
 
 @requires_root

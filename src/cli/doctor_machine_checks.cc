@@ -1,6 +1,7 @@
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
 #include <liburing.h>
+#include <mntent.h>
 #include <sys/stat.h>
 #include <sys/statvfs.h>
 
@@ -67,6 +68,10 @@ DoctorCheck CheckIoUring() {
 
 // A disk file is sparse, so its file system must have room for the part that is still unwritten.
 DoctorCheck CheckDisk(const NodeConfig& config) {
+  if (const Result<> device = CheckDiskDevice(config); !device) {
+    return {"disk", kFailed, device.error().message,
+            "attach the device, or set disk_path to its name in /dev/disk/by-id"};
+  }
   const Path path = GetDiskPath(config);
   struct stat status{};
   struct statvfs space{};
@@ -98,6 +103,24 @@ DoctorCheck CheckMemory(const NodeConfig& config) {
           "lower memory_budget to at most half of the machine's memory"};
 }
 
+// With other options, systemd leaves the local directory exposed while render services run.
+void CheckFstab(std::vector<DoctorCheck>& checks) {
+  const std::unique_ptr<FILE, int (*)(FILE*)> table(setmntent(_PATH_MNTTAB, "re"), endmntent);
+  if (!table) return;
+  while (const mntent* entry = getmntent(table.get())) {
+    if (std::string_view(entry->mnt_type) != "wutong") continue;
+    const bool is_safe = hasmntopt(entry, "_netdev") != nullptr &&
+                         hasmntopt(entry, "nofail") == nullptr &&
+                         hasmntopt(entry, "x-systemd.requires") == nullptr;
+    const std::string detail =
+        fmt::format("{} has the options {}", entry->mnt_dir, entry->mnt_opts);
+    checks.push_back(is_safe ? DoctorCheck{"fstab", kOk, detail}
+                             : DoctorCheck{"fstab", kWarning, detail,
+                                           "use _netdev without nofail and x-systemd.requires; "
+                                           "otherwise programs can write to the local directory"});
+  }
+}
+
 }  // namespace
 
 std::vector<DoctorCheck> CheckMachine(const NodeConfig& config) {
@@ -105,6 +128,7 @@ std::vector<DoctorCheck> CheckMachine(const NodeConfig& config) {
                                      CheckMemory(config)};
   if (config.is_controller) checks.push_back(CheckEtcd());
   if (config.has_disk) checks.insert(checks.end(), {CheckIoUring(), CheckDisk(config)});
+  CheckFstab(checks);
   return checks;
 }
 

@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 
 #include "cli/doctor_checks.h"
+#include "cli/machine_setup.h"
 #include "cli/node_process.h"
 #include "daemon/mount_lookup.h"
 #include "real_runtime/tcp_network.h"
@@ -98,10 +99,9 @@ std::vector<DoctorCheck> CheckNode(const NodeConfig& config, const Path& config_
   } else {
     checks.push_back(
         {"process", kFailed, fmt::format("node {} is not running", config.name),
-         fmt::format("read {} for the cause, then start its service or run 'wutong node start "
-                     "--config {}'",
+         fmt::format("read {} for the cause, then run {}",
                      IsPathPresent(log_path) ? log_path.string() : "the system journal",
-                     config_path.string())});
+                     FormatStartCommand(config_path))});
     checks.push_back(CheckStoppedNodePorts(node));
   }
   checks.push_back(CheckMount(config, is_running));

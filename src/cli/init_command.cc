@@ -14,9 +14,10 @@ Result<> InitializeCluster(const MachineArguments& arguments) {
   TRY(PrepareNewCluster(ResolvePaths(config, arguments.config_path)));
   fmt::print(
       "Created a cluster, with node {} in {}.\n"
-      "Next, run 'wutong node start', then 'wutong token' for the other machines.\n"
+      "Next, run {}.\nThen run 'wutong token' for the other machines.\n"
       "The file system is available once {} machines with a disk have joined.\n",
-      config.name, arguments.config_path, config.initial_storage_node_count);
+      config.name, arguments.config_path, FormatStartCommand(arguments.config_path),
+      config.initial_storage_node_count);
   return {};
 }
 

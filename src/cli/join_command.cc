@@ -64,9 +64,9 @@ Result<> ConfigureMachine(const MachineArguments& arguments, std::string token_t
   const NodeConfig config = TRY(ApplyMachineArguments(defaults, arguments));
   TRY(CheckIdentityIsFree(config, status));
   TRY(WriteMachineFiles(arguments.config_path, config, token.credentials));
-  fmt::print("Configured {} {} at {} in {}.\nNext, run 'wutong node start'.\n",
+  fmt::print("Configured {} {} at {} in {}.\nNext, run {}.\n",
              config.is_controller ? "controller" : "node", config.name, config.address.ToString(),
-             arguments.config_path);
+             arguments.config_path, FormatStartCommand(arguments.config_path));
   return {};
 }
 

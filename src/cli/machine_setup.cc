@@ -53,8 +53,17 @@ Result<NodeConfig> ApplyMachineArguments(NodeConfig config, const MachineArgumen
   if (!arguments.disk_path.empty()) config.disk_path = absolute(Path(arguments.disk_path));
   if (!arguments.mount_point.empty()) config.mount_point = absolute(Path(arguments.mount_point));
   for (const std::string& setting : arguments.settings) TRY(ApplySetting(config, setting));
-  TRY(CheckPathsAreUnused(arguments.config_path, ResolvePaths(config, arguments.config_path)));
+  const NodeConfig resolved_config = ResolvePaths(config, arguments.config_path);
+  TRY(CheckPathsAreUnused(arguments.config_path, resolved_config));
+  TRY(CheckDiskDevice(resolved_config));
   return config;
+}
+
+std::string FormatStartCommand(const Path& config_path) {
+  if (config_path != kDefaultConfigPath) {
+    return fmt::format("'wutong node start --config {}'", config_path.string());
+  }
+  return "'systemctl start wutong' (without systemd, 'wutong node start')";
 }
 
 Result<> WriteMachineFiles(const Path& config_path, const NodeConfig& config,

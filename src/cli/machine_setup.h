@@ -23,6 +23,8 @@ struct MachineArguments {
 // Returns `config` with the arguments applied. Fails if the machine is already configured, or has
 // data, so that nothing is overwritten.
 Result<NodeConfig> ApplyMachineArguments(NodeConfig config, const MachineArguments& arguments);
+// Returns the quoted command that starts the node of `config_path`, for messages.
+std::string FormatStartCommand(const Path& config_path);
 // Writes the credentials, and then the configuration file.
 Result<> WriteMachineFiles(const Path& config_path, const NodeConfig& config,
                            const Credentials& credentials);

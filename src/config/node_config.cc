@@ -246,6 +246,13 @@ NodeConfig ResolvePaths(NodeConfig config, const Path& config_path) {
   return config;
 }
 
+Result<> CheckDiskDevice(const NodeConfig& config) {
+  const std::string& path = config.disk_path.native();
+  if (!config.has_disk || !path.starts_with("/dev/") || path.starts_with("/dev/shm/")) return {};
+  if (std::error_code error; is_block_file(config.disk_path, error)) return {};
+  return MakeError(ErrorCode::kNotFound, "disk_path {:?} is not an existing block device", path);
+}
+
 Result<NodeConfig> LoadConfig(const Path& config_path) {
   return ResolvePaths(TRY(ReadConfigFile(config_path)), config_path);
 }

@@ -75,4 +75,8 @@ NodeConfig ResolvePaths(NodeConfig config, const Path& config_path);
 // ReadConfigFile, then ResolvePaths.
 Result<NodeConfig> LoadConfig(const Path& config_path);
 
+// Fails with kNotFound if the resolved `disk_path` is under /dev but not a block device. A disk
+// file would be created there, in memory.
+Result<> CheckDiskDevice(const NodeConfig& config);
+
 }  // namespace wutong

@@ -80,6 +80,7 @@ Result<HostResources> OpenResources(RealEventLoop& loop, const NodeConfig& confi
       .map_storage = CreateFileMapStorage(map_directory),
       .configuration_storage = CreateFileMapStorage(config.credentials_file.parent_path())};
   if (config.has_disk) {
+    TRY(CheckDiskDevice(config));
     resources.disk = TRY(OpenDirectDisk(loop, GetDiskPath(config), config.disk_size.bytes,
                                         config.disk_prewrite_size.bytes));
     const MemoryBudget budget = DivideMemoryBudget(config.memory_budget.bytes, /*has_disk=*/true);
