@@ -3,6 +3,7 @@
 
 import argparse
 import contextlib
+import functools
 import json
 import os
 import shutil
@@ -24,6 +25,8 @@ FAULT_TIMES = {"pause": 8, "kill": 34, "kill_controller": 48, "old_disk": 62}
 FAULT_LOAD_SECONDS = 78
 STAT_THREADS_PER_NODE = 8
 STAT_INTERVAL_SECONDS = 2
+LISTED_FILE_COUNT = 100_000
+PROCESS_START_SECONDS = 5
 
 
 def sleep_until(unix_time: float) -> None:
@@ -46,6 +49,12 @@ def stat_until_cacheable(directory: Path) -> float:
 def stat_from_threads(directory: Path) -> float:
     with ThreadPoolExecutor(STAT_THREADS_PER_NODE) as executor:
         return max(executor.map(stat_until_cacheable, [directory] * STAT_THREADS_PER_NODE))
+
+
+def count_entries(directory: Path, start_time: float) -> int:
+    sleep_until(start_time)
+    with os.scandir(directory) as entries:
+        return sum(1 for _ in entries)
 
 
 class Benchmark:
@@ -160,6 +169,25 @@ class Benchmark:
         print_report(longest_stat_seconds=max(latencies), peak_resident_mib=max(peaks),
                      median_peak_resident_mib=statistics.median(peaks))
 
+    def measure_listing(self) -> None:
+        """Every node lists one large directory, starting at the same moment."""
+        run_wutong("bench", "publish", "--mounts", format_mounts(self.mounts[-1:]), "--threads", 32,
+                   "--files", LISTED_FILE_COUNT, "--seconds", 120, "--size", 1, "--keep",
+                   "--seed", 1)
+        path = Path("bench-1/shot0")
+        initial_peak = max(self.list_peak_memory()[3:-1])
+        start_time = time.time() + PROCESS_START_SECONDS
+        with ProcessPoolExecutor(len(self.mounts)) as executor:
+            entry_counts = set(executor.map(functools.partial(count_entries, start_time=start_time),
+                                            [mount / path for mount in self.mounts]))
+            seconds = time.time() - start_time
+        if entry_counts != {LISTED_FILE_COUNT}:
+            raise SystemExit(f"listings had {entry_counts} entries, expected {LISTED_FILE_COUNT}")
+        peaks = self.list_peak_memory()[3:-1]
+        print_report(seconds=seconds, initial_peak_resident_mib=initial_peak,
+                     peak_resident_mib=max(peaks), median_peak_resident_mib=statistics.median(peaks),
+                     fence_count=self.count_fences())
+
     def measure_burst(self) -> None:
         """Publishes from every node into one new directory."""
         print(run_wutong("bench", "publish", "--mounts", format_mounts(self.mounts), "--files",
@@ -201,7 +229,8 @@ def main() -> None:
     parser.add_argument("directory", type=Path,
                         help="must not exist; receives timeline.csv and nodes.log")
     parser.add_argument("scenarios", nargs="+",
-                        choices=("faults", "night", "quiet_directory", "burst", "restart"),
+                        choices=("faults", "night", "quiet_directory", "listing", "burst",
+                                 "restart"),
                         help="run in turn on one cluster; at most one of faults and night")
     parser.add_argument("--nodes", type=int, default=400, help="at least 10")
     parser.add_argument("--rate", type=int, default=1200, help="faults, night: publishes/s")
