@@ -217,7 +217,13 @@ class CachingLockClient final : public LockClient,
     }
   }
 
-  void ResumeAfterRelease(CachedLock& lock) override {
+  void ResumeAfterRelease(CachedLock& lock, LockRights dropped) override {
+    // A request that this release has held back would revoke what the peers are about to get.
+    for (AcquireWaiter& waiter : lock.activity->waiters) {
+      if ((dropped & kWrite) && waiter.request_id == 0 && waiter.request.fallback != 0) {
+        ApplyFallback(waiter.request);
+      }
+    }
     lock.activity->released.NotifyAll();
     for (auto& message : std::exchange(lock.activity->postponed_messages, {})) {
       if (auto* grant = std::get_if<GrantMessage>(&message)) {
@@ -252,6 +258,11 @@ class CachingLockClient final : public LockClient,
     EvictExcessLocks();
   }
 
+  static void ApplyFallback(LockRequest& request) {
+    request.preferred |= request.minimum;
+    request.minimum = std::exchange(request.fallback, 0);
+  }
+
   static void CompleteRequest(LockActivity& activity, const GrantMessage& grant) {
     const auto request = std::ranges::find(activity.requests, grant.id, &OutstandingRequest::id);
     if (request != activity.requests.end()) activity.requests.erase(request);
@@ -259,10 +270,7 @@ class CachingLockClient final : public LockClient,
       AcquireWaiter& waiter = *next++;
       if (waiter.request_id != grant.id) continue;
       waiter.request_id = 0;
-      if (grant.uses_fallback) {
-        waiter.request.preferred |= waiter.request.minimum;
-        waiter.request.minimum = std::exchange(waiter.request.fallback, 0);
-      }
+      if (grant.uses_fallback) ApplyFallback(waiter.request);
       if (grant.error) CompleteWaiter(waiter, std::unexpected(*grant.error));
     }
   }

@@ -23,7 +23,7 @@ struct LockRequest {
   // Granted instead if no holder or waiter conflicts with it and the lock has been quiet. Each of
   // the three families (modes, NAME, OPEN and DELETE) is decided separately.
   LockRights preferred = 0;
-  // If nonzero, replaces `minimum` once another node has given up kWrite while this request waited.
+  // If nonzero, replaces `minimum` once any node has given up kWrite while this request waited.
   LockRights fallback = 0;
   // For the owner: kept with the lock, never sent.
   uint64_t tag = 0;

@@ -51,7 +51,7 @@ Task<> LockReleaser::RunReleases(CachedLock& lock) {
       lock.requested = 0;
       lock.has_fallback = false;
     }
-    if (lock.activity) listener_.ResumeAfterRelease(lock);
+    if (lock.activity) listener_.ResumeAfterRelease(lock, dropped);
   }
   lock.has_release_task = false;
   listener_.AdvanceLock(lock);

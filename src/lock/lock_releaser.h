@@ -16,8 +16,8 @@ class LockReleaser {
     virtual ~Listener() = default;
     // The state of `lock` has changed. May erase it, unless one of its tasks is running.
     virtual void AdvanceLock(CachedLock& lock) = 0;
-    // A release of `lock`, which has an `activity`, has been sent.
-    virtual void ResumeAfterRelease(CachedLock& lock) = 0;
+    // The release of `dropped` of `lock`, which has an `activity`, has been sent.
+    virtual void ResumeAfterRelease(CachedLock& lock, LockRights dropped) = 0;
   };
 
   LockReleaser(Membership& membership, LockOwner& owner, MasterRouter& router, Listener& listener)
