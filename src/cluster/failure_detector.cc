@@ -219,14 +219,23 @@ bool FailureDetector::EvictMostReportedNode(const std::vector<Report>& reports,
   return true;
 }
 
-std::vector<Incarnation> FailureDetector::ListExpired(TimePoint now) const {
-  if (now < earliest_fence_time_) return {};
+bool FailureDetector::DetectMassFailure(TimePoint now) {
   const size_t silent_count = std::ranges::count_if(members_, [&](const auto& entry) {
     return !entry.second.is_evicted && now - entry.second.last_renewal > kMaxHeartbeatGap;
   });
-  const bool is_mass_failure =
-      silent_count >= kMinMassFailureCount && silent_count > members_.size() / 4;
+  // Nodes return one at a time, so the count falls below the threshold before the last are back.
+  const bool is_recovering = now < mass_failure_end_ && silent_count < silent_count_;
+  silent_count_ = silent_count;
+  if (is_recovering ||
+      (silent_count >= kMinMassFailureCount && silent_count > members_.size() / 4)) {
+    mass_failure_end_ = now + kReconnectTime;
+  }
+  return now < mass_failure_end_;
+}
 
+std::vector<Incarnation> FailureDetector::ListExpired(TimePoint now) {
+  if (now < earliest_fence_time_) return {};
+  const bool is_mass_failure = DetectMassFailure(now);
   std::vector<Incarnation> expired;
   for (const auto& [incarnation, member] : members_) {
     const bool is_replaced = member.replacement_id != 0 &&

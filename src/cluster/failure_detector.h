@@ -37,7 +37,7 @@ class FailureDetector {
   // both ends of a report count from its start, so they run out while the controller waits.
   void EvictReportedNodes(TimePoint now);
   // Returns the incarnations to fence. Their leases have expired.
-  std::vector<Incarnation> ListExpired(TimePoint now) const;
+  std::vector<Incarnation> ListExpired(TimePoint now);
 
   bool IsResponsive(Incarnation incarnation, TimePoint now) const;
   // Whether most nodes have stopped sending heartbeats in this term, which suggests that the
@@ -83,6 +83,8 @@ class FailureDetector {
     Duration age{};  // At the reporter's last heartbeat.
   };
 
+  // Returns whether fences wait for kMassFailureDelay.
+  bool DetectMassFailure(TimePoint now);
   bool IsSteady(Incarnation incarnation, TimePoint now) const;
   std::vector<Report> ListReports(TimePoint now) const;
   static size_t CountDisjointReports(const std::vector<Report>& reports);
@@ -96,6 +98,8 @@ class FailureDetector {
   std::map<Incarnation, Member> members_;
   std::map<NodeId, Eviction> evictions_;
   TimePoint congestion_end_;
+  TimePoint mass_failure_end_ = TimePoint::min();
+  size_t silent_count_ = 0;  // As of the last round.
   TimePoint earliest_fence_time_ = TimePoint::min();
 };
 

@@ -39,5 +39,24 @@ TEST(FailureDetectorTest, KeepsNodesWhileTheyAcceptManyConnections) {
   EXPECT_EQ(CountEvictions(1, 5s, 100), 0);
 }
 
+// Twenty nodes are silent for 5 s. All but the last then return, one in every 200 ms.
+TEST(FailureDetectorTest, DelaysFencesWhileNodesReturnFromMassFailure) {
+  constexpr Incarnation kLastIncarnation = 20;
+  const TimePoint start = TimePoint(1h);
+  FailureDetector detector;
+  for (Incarnation id = 1; id <= kLastIncarnation; ++id) {
+    detector.AddIncarnation(id, id, false, start);
+  }
+  for (TimePoint now = start; now <= start + 10s; now += 200ms) {
+    for (Incarnation id = 1; id < kLastIncarnation && now >= start + 5s + (id * 200ms); ++id) {
+      std::ignore = detector.RecordHeartbeat(id, {}, now);
+    }
+    // The last return is at 8.8 s.
+    EXPECT_EQ(detector.ListExpired(now),
+              now < start + 9800ms ? std::vector<Incarnation>() : std::vector{kLastIncarnation})
+        << (now - start) / 1ms;
+  }
+}
+
 }  // namespace
 }  // namespace wutong

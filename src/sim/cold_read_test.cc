@@ -78,6 +78,13 @@ TEST(ColdReadTest, SaturatedLinksFenceNodesOnlyWithoutWindows) {
   }
 }
 
+// The writer's send window still reflects the uncapped link that it wrote through.
+TEST(ColdReadTest, AbruptDropOfLinkRateFencesNoNode) {
+  for (const uint64_t seed : {2, 4}) {
+    EXPECT_EQ(CountFencedNodes(seed, 60, 64 * kMiB), 0) << "seed=" << seed;
+  }
+}
+
 // One block for each reader is 6 s of a replica's link.
 TEST(ColdReadTest, ManyReadersOfOneReplicaFenceNoNode) {
   EXPECT_EQ(CountFencedNodes(1, 100, 8 * kMiB), 0);
