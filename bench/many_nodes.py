@@ -27,6 +27,7 @@ STAT_THREADS_PER_NODE = 8
 STAT_INTERVAL_SECONDS = 2
 LISTED_FILE_COUNT = 100_000
 PROCESS_START_SECONDS = 5
+RESET_PEAK_MEMORY = "5"  # See clear_refs in proc(5).
 
 
 def sleep_until(unix_time: float) -> None:
@@ -171,11 +172,13 @@ class Benchmark:
 
     def measure_listing(self) -> None:
         """Every node lists one large directory, starting at the same moment."""
-        run_wutong("bench", "publish", "--mounts", format_mounts(self.mounts[-1:]), "--threads", 32,
+        run_wutong("bench", "publish", "--mounts", format_mounts(self.mounts[-10:]), "--threads", 8,
                    "--files", LISTED_FILE_COUNT, "--seconds", 120, "--size", 1, "--keep",
                    "--seed", 1)
         path = Path("bench-1/shot0")
-        initial_peak = max(self.list_peak_memory()[3:-1])
+        for index in range(len(self.mounts)):
+            Path(f"/proc/{get_pid(self.cluster, index)}/clear_refs").write_text(RESET_PEAK_MEMORY)
+        initial_peaks = self.list_peak_memory()
         start_time = time.time() + PROCESS_START_SECONDS
         with ProcessPoolExecutor(len(self.mounts)) as executor:
             entry_counts = set(executor.map(functools.partial(count_entries, start_time=start_time),
@@ -183,10 +186,10 @@ class Benchmark:
             seconds = time.time() - start_time
         if entry_counts != {LISTED_FILE_COUNT}:
             raise SystemExit(f"listings had {entry_counts} entries, expected {LISTED_FILE_COUNT}")
-        peaks = self.list_peak_memory()[3:-1]
-        print_report(seconds=seconds, initial_peak_resident_mib=initial_peak,
-                     peak_resident_mib=max(peaks), median_peak_resident_mib=statistics.median(peaks),
-                     fence_count=self.count_fences())
+        peaks = self.list_peak_memory()
+        growths = [peak - initial for peak, initial in zip(peaks, initial_peaks)]
+        print_report(seconds=seconds, peak_resident_mib=max(peaks), highest_growth_mib=max(growths),
+                     median_growth_mib=statistics.median(growths))
 
     def measure_burst(self) -> None:
         """Publishes from every node into one new directory."""
@@ -215,6 +218,7 @@ class Benchmark:
         settings = ["memory_budget=64M", *self.options.settings]
         with start_local_cluster(self.cluster, len(self.mounts), settings, disk_size="256M"):
             try:
+                time.sleep(self.options.idle_seconds)
                 for scenario in self.options.scenarios:
                     getattr(self, f"measure_{scenario}")()
             finally:
@@ -235,6 +239,7 @@ def main() -> None:
     parser.add_argument("--nodes", type=int, default=400, help="at least 10")
     parser.add_argument("--rate", type=int, default=1200, help="faults, night: publishes/s")
     parser.add_argument("--seconds", type=int, default=70, help="night: length of the load")
+    parser.add_argument("--idle-seconds", type=int, default=0, help="before the first scenario")
     parser.add_argument("--set", dest="settings", action="append", default=[], metavar="KEY=VALUE")
     options = parser.parse_args()
     if options.nodes < 10:

@@ -10,8 +10,11 @@ constexpr int kFailuresBeforeReport = 3;
 
 }  // namespace
 
-ClientSessions::ClientSessions(Membership& membership, Handler& handler)
-    : membership_(membership), handler_(handler) {
+ClientSessions::ClientSessions(Membership& membership, Handler& handler, size_t max_page_count)
+    : membership_(membership),
+      handler_(handler),
+      max_page_count_(max_page_count),
+      pages_(max_page_count) {
   membership_.Serve<StreamToClient::IncomingRequest>([this](CallHeader header, auto request) {
     return HandleExchange(header, std::move(request));
   });
@@ -31,7 +34,8 @@ const std::shared_ptr<ClientSessions::Session>* ClientSessions::FindOrOpenSessio
   if (const auto entry = sessions_.find(client); entry != sessions_.end()) return &entry->second;
   const ClusterMap& map = membership_.GetMap();
   if (!map.IsLive(client)) return nullptr;
-  auto session = std::make_shared<Session>();
+  // A client that is paused must not block the scans of the others.
+  auto session = std::make_shared<Session>(max_page_count_ / 2);
   session->client = client;
   session->node = map.incarnations.at(client).node;
   // A stream delivers nothing once it is closed, which precedes the destruction of its session.
@@ -46,6 +50,16 @@ void ClientSessions::Send(Incarnation client, MasterMessage message, Urgency urg
   if (const auto* session = FindOrOpenSession(client)) {
     (*session)->stream->Send(std::move(message), urgency);
   }
+}
+
+Task<ClientSessions::PagePermit> ClientSessions::AcquirePagePermit(Incarnation client) {
+  PagePermit permit;
+  if (const auto* session = FindOrOpenSession(client)) {
+    permit.session = *session;
+    permit.client_permit = co_await permit.session->pages.Acquire();
+    permit.master_permit = co_await pages_.Acquire();
+  }
+  co_return permit;
 }
 
 void ClientSessions::CloseFencedSessions() {

@@ -10,7 +10,16 @@ namespace wutong::lock_internal {
 
 // A lock master's streams to its live clients.
 class ClientSessions {
+  struct Session;
+
  public:
+  // Counts one page of a scan against the limits of its client and of the master.
+  struct PagePermit {
+    std::shared_ptr<Session> session;  // Null if the client was not live.
+    Semaphore::Permit client_permit{nullptr, {}};
+    Semaphore::Permit master_permit{nullptr, {}};
+  };
+
   class Handler {
    public:
     virtual ~Handler() = default;
@@ -20,18 +29,24 @@ class ClientSessions {
     virtual bool IsAwaiting(Incarnation client) const = 0;
   };
 
-  ClientSessions(Membership& membership, Handler& handler);
+  // `max_page_count` is as in LockMasterOptions.
+  ClientSessions(Membership& membership, Handler& handler, size_t max_page_count);
 
   // These do nothing if `client` is not live.
   void Send(Incarnation client, MasterMessage message, Urgency urgency);
   // Probes `client` for as long as Handler::IsAwaiting, and reports it if it stops answering.
   void MonitorClient(Incarnation client);
+  // Waits until the limits on pages allow another for `client`.
+  Task<PagePermit> AcquirePagePermit(Incarnation client);
 
   // Closes the sessions of incarnations that are not live.
   void CloseFencedSessions();
 
  private:
   struct Session {
+    explicit Session(size_t max_page_count) : pages(max_page_count) {}
+
+    Semaphore pages;
     Incarnation client = 0;
     NodeId node = 0;
     std::shared_ptr<StreamToClient> stream;
@@ -54,6 +69,8 @@ class ClientSessions {
 
   Membership& membership_;
   Handler& handler_;
+  const size_t max_page_count_;
+  Semaphore pages_;
   boost::unordered_flat_map<Incarnation, std::shared_ptr<Session>> sessions_;
 };
 

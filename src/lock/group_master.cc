@@ -3,6 +3,12 @@
 #include "lock/stored_locks.h"
 
 namespace wutong::lock_internal {
+namespace {
+
+// The acknowledgement of a smaller page is not worth a call.
+constexpr size_t kMinLargePageSize = 8 * kKiB;
+
+}  // namespace
 
 GroupMaster::GroupMaster(std::shared_ptr<Mastership> mastership, BlockClient& block_client,
                          Duration stalled_recovery_timeout)
@@ -168,28 +174,21 @@ Task<> GroupMaster::ServeRead(Self /*self*/, Incarnation client, ReadMessage rea
 Task<> GroupMaster::ServeScan(Self /*self*/, Incarnation client, ScanMessage scan) {
   co_await rebuilt_.Wait();
   if (scan.collects_from_holders) co_await collector_->Collect(scan.request.range, client);
-  Result<ScanPage> page = co_await ScanOrShare(scan.request);
+  std::optional<SharedScans::Request> request(std::in_place, mastership_->scans,
+                                              mastership_->primary_epoch, scan.request);
+  ClientSessions::PagePermit permit;
+  // Path walks wait for the latest block, and its reply is small.
+  if (!scan.keeps_only_latest) permit = co_await mastership_->AcquirePagePermit(client);
+  if (!mastership_->membership.GetMap().IsLive(client)) co_return;
+  Result<ScanPage> page = co_await request->GetPage(
+      mastership_->CallWithRetry([&] { return mastership_->block_server.Scan(scan.request); }));
+  request.reset();
   if (scan.keeps_only_latest && page && !page->blocks.empty()) {
     page->blocks = std::vector{*std::ranges::max_element(page->blocks, {}, &Block::version)};
   }
+  const bool is_large = page && EstimateSize(*page) >= kMinLargePageSize;
   SendPage(client, scan.id, std::move(page));
-}
-
-// Hundreds of clients may scan one range at once. Each needs a scan that starts after its request.
-Task<Result<ScanPage>> GroupMaster::ScanOrShare(ScanRequest request) {
-  const ScanKey key{request.range, request.max_block_count, request.includes_data};
-  SharedScan& shared = shared_scans_[key];
-  const uint64_t earlier_count = shared.started_count;
-  Semaphore::Permit permit = co_await shared.mutex.Acquire();
-  if (shared.started_count == earlier_count) {
-    ++shared.started_count;
-    ++mastership_->membership.GetLoop().GetMetrics().GetValue("lock_master_scans_total");
-    shared.page = co_await mastership_->CallWithRetry(
-        [&] { return mastership_->block_server.Scan(request); });
-  }
-  permit.reset();
-  if (!shared.mutex.IsIdle()) co_return shared.page;
-  co_return std::move(shared_scans_.extract(key).mapped().page);
+  if (is_large && permit.session) co_await permit.session->stream->WaitUntilAcknowledged();
 }
 
 void GroupMaster::SendPage(Incarnation client, RequestId id, Result<ScanPage> page) {

@@ -1,9 +1,7 @@
 #pragma once
 
-#include <map>
 #include <memory>
 #include <set>
-#include <tuple>
 
 #include "block/block_client.h"
 #include "lock/block_collector.h"
@@ -36,20 +34,12 @@ class GroupMaster : public std::enable_shared_from_this<GroupMaster> {
   LockStatus GetStatus(BlockNumber name) const;
 
  private:
-  using ScanKey = std::tuple<BlockRange, uint32_t, bool>;
-  struct SharedScan {
-    Semaphore mutex;
-    uint64_t started_count = 0;
-    Result<ScanPage> page;  // Of the latest scan.
-  };
-
   using Self = std::shared_ptr<GroupMaster>;
 
   void Spawn(Task<> task) { mastership_->membership.GetScope().Spawn(std::move(task)); }
   Task<> StageBlock(Self self, Incarnation writer, Block block);
   Task<> ServeRead(Self self, Incarnation client, ReadMessage read);
   Task<> ServeScan(Self self, Incarnation client, ScanMessage scan);
-  Task<Result<ScanPage>> ScanOrShare(ScanRequest request);
   void SendPage(Incarnation client, RequestId id, Result<ScanPage> page);
 
   void ActivateIfRebuilt();
@@ -62,7 +52,6 @@ class GroupMaster : public std::enable_shared_from_this<GroupMaster> {
   Duration stalled_recovery_timeout_;
   std::shared_ptr<LockTable> table_;
   std::shared_ptr<BlockCollector> collector_;
-  std::map<ScanKey, SharedScan> shared_scans_;
   std::set<Incarnation> unreported_;
   bool has_requested_reports_ = false;
   std::set<Incarnation> fenced_;  // Those whose logs are not replayed.

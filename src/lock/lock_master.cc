@@ -23,7 +23,8 @@ class MultiGroupLockMaster final : public LockMaster, private ClientSessions::Ha
         options_(options),
         lock_count_(membership.GetLoop().GetMetrics().GetValue("lock_master_locks")),
         block_client_(std::move(block_client)),
-        sessions_(membership, *this) {
+        scans_(options.max_page_count),
+        sessions_(membership, *this, options.max_page_count) {
     membership_.Serve<LockStatusRequest>([this](CallHeader /*header*/, LockStatusRequest request) {
       return GetStatus(request.name);
     });
@@ -84,7 +85,7 @@ class MultiGroupLockMaster final : public LockMaster, private ClientSessions::Ha
     std::map<Epoch, GroupMasters> rebuilding;  // By primary epoch.
     for (const GroupId group : new_groups) {
       groups_[group] = std::make_shared<GroupMaster>(
-          std::make_shared<Mastership>(membership_, block_server_, sessions_, group),
+          std::make_shared<Mastership>(membership_, block_server_, sessions_, scans_, group),
           *block_client_, options_.stalled_recovery_timeout);
       groups_[group]->Start();
       if (!groups_[group]->IsRebuilt()) {
@@ -130,6 +131,7 @@ class MultiGroupLockMaster final : public LockMaster, private ClientSessions::Ha
   const LockMasterOptions options_;
   int64_t& lock_count_;
   std::unique_ptr<BlockClient> block_client_;
+  SharedScans scans_;
   ClientSessions sessions_;
   GroupMasters groups_;
   std::vector<std::pair<Incarnation, IncarnationState>> incarnation_states_;  // Sorted.

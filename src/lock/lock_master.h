@@ -20,6 +20,9 @@ class LockMaster {
 struct LockMasterOptions {
   // Beyond this count, over all groups, the master revokes locks that no request waits for.
   size_t max_lock_count = 65536;
+  // Of scans that run or whose reply is unacknowledged, over all groups; further scans wait. One
+  // client gets at most half. At least one scan always runs.
+  size_t max_page_count = 64;
   // If a fenced incarnation's log is not replayed after this time, its locks are stored in each
   // group, so that a later master of the group need not wait for the replay.
   Duration stalled_recovery_timeout = 5s;

@@ -12,6 +12,12 @@ size_t EstimateBlockSize(const Block& block) {
 
 }  // namespace
 
+size_t EstimateSize(const ScanPage& page) {
+  size_t size = 0;
+  for (const Block& block : page.blocks) size += EstimateBlockSize(block);
+  return size;
+}
+
 size_t EstimateSize(const ClientBody& body) {
   size_t size = kFixedFieldsSize;
   if (const auto* stage = std::get_if<StageMessage>(&body)) size += EstimateBlockSize(stage->block);
@@ -26,9 +32,8 @@ size_t EstimateSize(const MasterBody& body) {
   if (const auto* grant = std::get_if<GrantMessage>(&body); grant != nullptr && grant->block) {
     size += EstimateBlockSize(*grant->block);
   }
-  if (const auto* result = std::get_if<ReadResultMessage>(&body)) {
-    for (const Block& block : result->page.blocks) size += EstimateBlockSize(block);
-  }
+  if (const auto* result = std::get_if<ReadResultMessage>(&body))
+    size += EstimateSize(result->page);
   return size;
 }
 

@@ -99,6 +99,7 @@ using MasterBody = std::variant<GrantMessage, RevokeMessage, ReadResultMessage, 
                                 RequestReportMessage>;
 
 // Upper bounds on the encoded size.
+size_t EstimateSize(const ScanPage& page);
 size_t EstimateSize(const ClientBody& body);
 size_t EstimateSize(const MasterBody& body);
 

@@ -140,6 +140,18 @@ TEST_F(LockServiceTest, FourHundredWritersFallBackAfterOneRevoke) {
   for (NodeId node = 1; node < 402; ++node) EXPECT_EQ(GetRights(node), kModeIX);
 }
 
+TEST_F(LockServiceTest, RequestDuringOwnReleaseFallsBackAndRevokesNothing) {
+  ASSERT_TRUE(Lock(1, {kName, kModeX}));
+  GetOwner(1).extra_delay = 100ms;
+  for (const NodeId node : {2, 3}) StartLock(node, {kName, kModeX, 0, kModeIX});
+  RunFor(50ms);
+  StartLock(1, {kName, kModeX, 0, kModeIX});
+  RunFor(100ms);
+  EXPECT_EQ(granted_nodes_.size(), 3);
+  EXPECT_EQ(cluster_->GetMetric(0, "lock_revokes_total"), 1);
+  for (const NodeId node : {1, 2, 3}) EXPECT_EQ(GetRights(node), kModeIX);
+}
+
 TEST_F(LockServiceTest, GrantDuringPrepareReleaseIsUsableOnlyAfterIt) {
   ASSERT_TRUE(Lock(1, {kName, kModeX}));
   GetOwner(1).extra_delay = 1s;
@@ -272,6 +284,61 @@ TEST_F(LockServiceTest, ConcurrentScansShareCollectsAndBlockNoRequest) {
 
   EXPECT_FALSE(cluster_->Run(2, GetOwner(2).Scan(kRange), 100ms));
   EXPECT_TRUE(cluster_->Run(3, GetOwner(3).Lock({kName, kModeX}), 10ms));
+}
+
+TEST_F(LockServiceTest, UnacknowledgedPagesLimitScansPerClientAndPerMaster) {
+  constexpr size_t kBlockCount = 200;
+  constexpr size_t kScansPerNode = 10;
+  CreateCluster({.node_count = 5, .master = {.max_page_count = 4}});
+  for (uint64_t i = 0; i < kBlockCount; ++i) {
+    Write(0, kName + i, "entry");
+    GetClient(0).Release(kName + i, kModeX);
+  }
+  RunFor(1s);
+  std::vector<size_t> block_counts;
+  const auto scan = [&](NodeId node, BlockRange range) -> Task<> {
+    block_counts.push_back(co_await GetOwner(node).Scan(range));
+  };
+  const auto start_scans = [&](NodeId node) {
+    // The ranges differ, so that no two requests share a scan.
+    for (size_t i = 0; i < kScansPerNode; ++i) {
+      cluster_->Spawn(node, scan(node, {kName, kBlockCount + (node * kScansPerNode) + i}));
+    }
+  };
+  const auto pause_during_scans = [&](NodeId node) {
+    ASSERT_TRUE(Lock(node, {kName, kNameRead}));  // Opens the connection.
+    start_scans(node);
+    RunFor(10us);
+    cluster_->GetSimulator().GetMachine(node).Pause();
+    RunFor(200ms);
+  };
+
+  pause_during_scans(1);
+  EXPECT_EQ(cluster_->GetMetric(0, "lock_master_scans_total"), 2);
+  start_scans(2);
+  RunFor(200ms);
+  EXPECT_EQ(block_counts.size(), kScansPerNode);
+  pause_during_scans(3);
+  pause_during_scans(4);
+  EXPECT_EQ(cluster_->GetMetric(0, "lock_master_scans_total"), kScansPerNode + 4);
+
+  for (const NodeId node : {1, 3}) {
+    cluster_->KillNode(node);
+    cluster_->FenceNode(node);
+  }
+  cluster_->GetSimulator().GetMachine(4).Resume();
+  RunFor(200ms);
+  EXPECT_EQ(block_counts, std::vector<size_t>(2 * kScansPerNode, kBlockCount));
+}
+
+TEST_F(LockServiceTest, RequestsThatWaitForThePageLimitShareScans) {
+  CreateCluster({.master = {.max_page_count = 2}});
+  for (uint64_t i = 0; i < 200; ++i) Write(0, kName + i, "entry");
+  std::vector<Task<size_t>> scans;
+  scans.reserve(20);
+  for (int i = 0; i < 20; ++i) scans.push_back(GetOwner(1).Scan({kName, 200}));
+  EXPECT_EQ(cluster_->Run(1, WhenAll(std::move(scans))), std::vector<size_t>(20, 200));
+  EXPECT_LE(cluster_->GetMetric(0, "lock_master_scans_total"), 3);
 }
 
 TEST_F(LockServiceTest, ScanForLatestReturnsOnlyTheHighestVersion) {

@@ -4,6 +4,7 @@
 
 #include "block/block_server.h"
 #include "lock/client_sessions.h"
+#include "lock/shared_scans.h"
 
 namespace wutong::lock_internal {
 
@@ -11,9 +12,10 @@ namespace wutong::lock_internal {
 class Mastership {
  public:
   Mastership(Membership& membership, BlockServer& block_server, ClientSessions& sessions,
-             GroupId group)
+             SharedScans& scans, GroupId group)
       : membership(membership),
         block_server(block_server),
+        scans(scans),
         group(group),
         primary_epoch(membership.GetMap().groups[group].primary_epoch),
         sessions_(sessions) {}
@@ -23,6 +25,10 @@ class Mastership {
   // Does nothing once the term has ended.
   void Send(Incarnation client, MasterBody body, Urgency urgency = Urgency::kImmediate) {
     if (!has_ended) sessions_.Send(client, {group, primary_epoch, std::move(body)}, urgency);
+  }
+
+  Task<ClientSessions::PagePermit> AcquirePagePermit(Incarnation client) {
+    return sessions_.AcquirePagePermit(client);
   }
 
   // These count the answers that are pending from a client, so that one which hangs is reported.
@@ -61,6 +67,7 @@ class Mastership {
 
   Membership& membership;
   BlockServer& block_server;
+  SharedScans& scans;
   const GroupId group;
   const Epoch primary_epoch;
   bool has_ended = false;

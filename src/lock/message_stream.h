@@ -66,10 +66,25 @@ class MessageStream : public std::enable_shared_from_this<MessageStream<Sent, Re
     responders_.front().wake.NotifyAll();
   }
 
+  // Returns when the messages that have been passed to Send are no longer retained, or the stream
+  // is closed. Calls the peer if no other exchange brings its acknowledgement.
+  Task<> WaitUntilAcknowledged() {
+    const auto self = this->shared_from_this();
+    const auto is_pending = [this, count = GetQueuedCount()] {
+      return !is_closed_ && acknowledged_count_ < count;
+    };
+    for (Duration delay = kMinPollDelay; is_pending(); delay = std::min(2 * delay, kMaxPollDelay)) {
+      const TimePoint deadline = GetTime() + delay;
+      while (is_pending() && GetTime() < deadline) co_await acknowledged_.WaitUntil(deadline);
+      if (is_pending()) ScheduleCall(deadline);
+    }
+  }
+
   // Must be called as soon as the peer's incarnation is not live.
   void Close() {
     is_closed_ = true;
     caller_wake_.NotifyAll();
+    acknowledged_.NotifyAll();
     DismissResponders();
   }
 
@@ -101,6 +116,8 @@ class MessageStream : public std::enable_shared_from_this<MessageStream<Sent, Re
   static constexpr size_t kMaxSmallClusterSize = 30;
   static constexpr Duration kMaxResponseDelay = 200ms;
   static constexpr Duration kAcknowledgementDelay = 1s;
+  static constexpr Duration kMinPollDelay = 4ms;
+  static constexpr Duration kMaxPollDelay = 1s;
   static constexpr Duration kMinRetryDelay = 2ms;
   static constexpr Duration kMaxRetryDelay = 250ms;
   static constexpr size_t kMaxBatchSize = kMiB;
@@ -213,6 +230,7 @@ class MessageStream : public std::enable_shared_from_this<MessageStream<Sent, Re
     }
     acknowledged_count_ = acknowledged_count;
     sent_count_ = std::max(sent_count_, acknowledged_count);
+    acknowledged_.NotifyAll();
   }
 
   void Deliver(uint64_t first_sequence, std::vector<Received>& messages) {
@@ -228,6 +246,7 @@ class MessageStream : public std::enable_shared_from_this<MessageStream<Sent, Re
 
   std::vector<Sent> unacknowledged_;  // Starts at the sequence number `acknowledged_count_`.
   uint64_t acknowledged_count_ = 0;
+  Condition acknowledged_;
   uint64_t sent_count_ = 0;
   bool is_urgent_ = false;
   bool expects_reply_ = false;

@@ -10,12 +10,21 @@ namespace {
 
 // A lock master's table entry with one holder, including allocator overhead.
 constexpr size_t kMasterBytesPerLock = 256;
+// One page of a listing, with its encoding and the rows that the store reads for it.
+constexpr size_t kMasterBytesPerPage = 128 * kKiB;
 constexpr const char* kControllersFile = "controllers";
 
 struct StoredControllers {
   static constexpr uint8_t kFormatTag = 0xe3;
   std::vector<Address> addresses;
 };
+
+LockMasterOptions MakeLockMasterOptions(size_t budget_bytes) {
+  const size_t page_count = budget_bytes / 4 / kMasterBytesPerPage;
+  return {
+      .max_lock_count = (budget_bytes - (page_count * kMasterBytesPerPage)) / kMasterBytesPerLock,
+      .max_page_count = page_count};
+}
 
 // The copy can outlive its cluster, if the machine is set up again.
 std::string GetControllersCopyName(const NodeOptions& options) {
@@ -184,9 +193,8 @@ void Node::BeginIncarnation(std::unique_ptr<Membership> joined) {
     BlockServerOptions server_options = options_.block_server;
     server_options.metadata_cache_bytes = budget_.metadata_cache_bytes;
     components.block_server = CreateBlockServer(membership, *store_, server_options);
-    components.lock_master =
-        CreateLockMaster(membership, *components.block_server,
-                         {.max_lock_count = budget_.lock_master_bytes / kMasterBytesPerLock});
+    components.lock_master = CreateLockMaster(membership, *components.block_server,
+                                              MakeLockMasterOptions(budget_.lock_master_bytes));
     components.check_service =
         std::make_unique<CheckService>(*rpc_, membership, *components.block_client);
   }
