@@ -21,6 +21,10 @@ struct AcceptLossArguments {
 void PrintLoss(const LossReport& loss) {
   fmt::print("lost groups: [{}]\nlost logs, by incarnation: [{}]\n", fmt::join(loss.groups, ", "),
              fmt::join(loss.logs, ", "));
+  if (!loss.trusted_groups.empty()) {
+    fmt::print("groups that keep their only copy, as with --trust-running-nodes: [{}]\n",
+               fmt::join(loss.trusted_groups, ", "));
+  }
   for (const std::string& path : loss.paths) fmt::print("affected: {:?}\n", path);
   std::fflush(stdout);
 }
@@ -28,7 +32,7 @@ void PrintLoss(const LossReport& loss) {
 void PrintRepair(const Finding& finding) {
   if (const auto* reattach = std::get_if<ReattachInode>(&finding.repairs.front())) {
     fmt::print("reattached: {:?}\n", fmt::format("/{}/{}", kLostAndFoundName, reattach->name));
-  } else if (std::holds_alternative<RemoveEntry>(finding.repairs.front())) {
+  } else if (finding.DeletesPath()) {
     fmt::print("deleted: {:?}\n", finding.path);
   }
 }

@@ -199,6 +199,20 @@ struct ClusterMap {
     return record.write_set.empty() && record.merge_nodes.empty() &&
            std::ranges::any_of(record.past_write_sets, is_unverified);
   }
+  // If the group is unverified but not lost, and one live node has all that remains of it: that
+  // node.
+  std::optional<NodeId> FindUnverifiedCopy(GroupId group) const {
+    if (!IsUnverified(group) || IsLost(group)) return std::nullopt;
+    std::optional<NodeId> node;
+    for (const PastWriteSet& set : groups[group].past_write_sets) {
+      for (const PastMember& member : set.members) {
+        if (nodes.at(member.node).incarnation == 0) continue;
+        if (node && node != member.node) return std::nullopt;
+        node = member.node;
+      }
+    }
+    return node;
+  }
   size_t CountLiveMembers(const PastWriteSet& set) const {
     return std::ranges::count_if(set.members, [this](const PastMember& member) {
       return nodes.at(member.node).incarnation != 0;

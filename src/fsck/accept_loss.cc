@@ -60,7 +60,11 @@ Task<Result<LossReport>> AssessLoss(CheckSource& source, std::vector<Incarnation
   const ClusterMap map = CO_TRY(co_await source.GetMap());
   LossReport loss;
   for (size_t id = 0; id < map.groups.size(); ++id) {
-    if (map.IsLost(id) || map.IsUnverified(id)) loss.groups.push_back(id);
+    if (map.FindUnverifiedCopy(id)) {
+      loss.trusted_groups.push_back(id);
+    } else if (map.IsLost(id) || map.IsUnverified(id)) {
+      loss.groups.push_back(id);
+    }
   }
   for (const auto& [incarnation, record] : map.incarnations) {
     if (record.state != IncarnationState::kFenced) continue;
@@ -74,7 +78,8 @@ Task<Result<LossReport>> AssessLoss(CheckSource& source, std::vector<Incarnation
   }
   if (loss.groups.empty()) co_return loss;
 
-  const CheckReport report = CO_TRY(co_await CheckFileSystem(source, {.writes_logs_home = false}));
+  const CheckReport report = CO_TRY(co_await CheckFileSystem(
+      source, {.writes_logs_home = false, .scans_unverified_copies = true}));
   for (const Finding& finding : report.findings) {
     if (!finding.path.empty() &&
         std::ranges::binary_search(loss.groups, GetGroupId(finding.block))) {
@@ -88,6 +93,7 @@ Task<Result<>> AcceptLoss(CheckSource& source, LossReport loss,
                           std::function<void(const Finding&)> report_repair) {
   // The groups go first: the controller refuses if a replica has returned, and then keeps its logs.
   if (!loss.groups.empty()) CO_TRY(co_await source.ChangeMap(DeclareGroupsLost{loss.groups}));
+  if (!loss.trusted_groups.empty()) CO_TRY(co_await source.ChangeMap(TrustLiveDisks{}));
   for (const Incarnation log : loss.logs) {
     const Result<> result = co_await source.ChangeMap(DeclareLogLost{log});
     if (!result && result.error().code != ErrorCode::kNotFound) co_return result;

@@ -9,7 +9,9 @@
 namespace wutong {
 
 struct LossReport {
-  std::vector<GroupId> groups;    // Lost or unverified; see ClusterMap.
+  // Those for which ClusterMap::FindUnverifiedCopy has a result. They keep that copy.
+  std::vector<GroupId> trusted_groups;
+  std::vector<GroupId> groups;    // The others that are lost or unverified.
   std::vector<Incarnation> logs;  // Those in lost groups, and those that the caller has named.
   // Files that have a block in `groups`, and directories, ending in "/", that lose entries.
   std::set<std::string> paths;

@@ -68,6 +68,7 @@ class FileSystemCheck {
       : source_(source),
         options_(std::move(options)),
         plan_{.compares_data = options_.compares_data,
+              .scans_unverified_copies = options_.scans_unverified_copies,
               .report_progress = options_.report_progress} {}
 
   Task<Result<CheckReport>> Run() {

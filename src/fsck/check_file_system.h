@@ -13,6 +13,9 @@ struct CheckOptions {
   // If false, the check also runs while a log cannot be written home or recovered. The changes in
   // the logs can then cause false findings.
   bool writes_logs_home = true;
+  // Also follows the references in the copies that ClusterMap::FindUnverifiedCopy names. Their
+  // groups still count as unavailable.
+  bool scans_unverified_copies = false;
   // Receives the number of groups that the current scan has covered, and their total.
   std::function<void(size_t, size_t)> report_progress;
   // The first scan sums references in 2^`min_cell_bit_count` cells. Further scans narrow the

@@ -50,8 +50,9 @@ Result<> ValidateMode(const ScanMode& mode) {
 
 }  // namespace
 
-CheckService::CheckService(RpcEndpoint& rpc, Membership& membership, BlockClient& blocks)
-    : membership_(membership), blocks_(blocks) {
+CheckService::CheckService(RpcEndpoint& rpc, Membership& membership, BlockClient& blocks,
+                           BlockStore& store)
+    : membership_(membership), blocks_(blocks), store_(store) {
   // The checker is no member of the cluster, so these do not go through Membership::Serve.
   const auto admit = [this](CallHeader, auto request) { return AdmitRequest(std::move(request)); };
   registrations_ = {rpc.Serve<ScanGroupRequest>(membership.GetScope(), admit),
@@ -76,7 +77,14 @@ ResponseTask<Request> CheckService::RunExclusively(Request request) {
 }
 
 Task<Result<ScanPage>> CheckService::ReadPage(BlockRange range, bool includes_data) {
-  return blocks_.Scan({range, kPageBlockCount, includes_data}, membership_.GetNodeId());
+  const ScanRequest request{range, kPageBlockCount, includes_data};
+  const ClusterMap& map = membership_.GetMap();
+  // The block server serves only complete replicas.
+  if (const GroupId group = GetGroupId(range.first);
+      group < map.groups.size() && map.FindUnverifiedCopy(group) == membership_.GetNodeId()) {
+    return store_.Scan(request);
+  }
+  return blocks_.Scan(request, membership_.GetNodeId());
 }
 
 Task<Result<ScanGroupResponse>> CheckService::HandleRequest(ScanGroupRequest request) {

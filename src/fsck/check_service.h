@@ -2,6 +2,7 @@
 
 #include "block/block_client.h"
 #include "fsck/messages.h"
+#include "store/block_store.h"
 
 namespace wutong {
 
@@ -9,7 +10,7 @@ namespace wutong {
 // one page of blocks, so that it needs a few MiB whatever the node stores.
 class CheckService {
  public:
-  CheckService(RpcEndpoint& rpc, Membership& membership, BlockClient& blocks);
+  CheckService(RpcEndpoint& rpc, Membership& membership, BlockClient& blocks, BlockStore& store);
 
  private:
   template <typename Request>
@@ -24,6 +25,7 @@ class CheckService {
 
   Membership& membership_;
   BlockClient& blocks_;
+  BlockStore& store_;
   Semaphore mutex_;
   std::array<std::shared_ptr<void>, 3> registrations_;
 };

@@ -36,6 +36,12 @@ struct Finding {
   std::vector<Repair> repairs;
   InodeNumber affected_inode = 0;  // If set, the checker looks up its path for `path`.
 
+  // Whether `repairs` remove `path`. A file that has lost its entry too is only freed.
+  bool DeletesPath() const {
+    return !repairs.empty() && (kind == FindingKind::kMissingBlock ||
+                                std::holds_alternative<RemoveEntry>(repairs.front()));
+  }
+
   // Ignores the description, because the paths in it may change.
   friend bool operator<(const Finding& left, const Finding& right) {
     return std::tie(left.kind, left.block, left.witness) <

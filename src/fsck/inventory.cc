@@ -32,10 +32,10 @@ class ClusterScan {
   Task<Result<Inventory>> Run() {
     if (plan_.mode.cells) inventory_.sums.resize(plan_.mode.cells->GetCellCount());
     for (size_t group = 0; group < GetMap().groups.size(); ++group) {
-      if (const std::optional<NodeId> primary = GetMap().groups[group].GetPrimary()) {
-        groups_by_primary_[*primary].push_back(group);
-        continue;
+      if (const std::optional<NodeId> node = SelectNode(GetMap(), group)) {
+        groups_by_node_[*node].push_back(group);
       }
+      if (GetMap().groups[group].GetPrimary()) continue;
       inventory_.unavailable_groups.insert(group);
       inventory_.findings.insert({FindingKind::kUnavailableGroup, MakeBlockNumber(group, 0), 0,
                                   fmt::format("group {} has no complete replica", group)});
@@ -55,11 +55,17 @@ class ClusterScan {
 
   const ClusterMap& GetMap() const { return inventory_.state.map; }
 
+  // Returns the node that scans `group`, if any.
+  std::optional<NodeId> SelectNode(const ClusterMap& map, GroupId group) const {
+    const std::optional<NodeId> primary = map.groups[group].GetPrimary();
+    return primary || !plan_.scans_unverified_copies ? primary : map.FindUnverifiedCopy(group);
+  }
+
   // All nodes work at once, each on one group.
   Task<Result<>> RunForAllGroups(Phase phase) {
     std::vector<Task<>> tasks;
-    tasks.reserve(groups_by_primary_.size());
-    for (const auto& [node, groups] : groups_by_primary_) {
+    tasks.reserve(groups_by_node_.size());
+    for (const auto& [node, groups] : groups_by_node_) {
       tasks.push_back(RunForGroups(phase, groups));
     }
     co_await WhenAll(std::move(tasks));
@@ -79,13 +85,13 @@ class ClusterScan {
 
   // After a failure, asks for the group's new primary, so that the scan need not start again.
   template <typename Request>
-  ResponseTask<Request> CallPrimary(GroupId group, const Request& request) {
+  ResponseTask<Request> CallSelectedNode(GroupId group, const Request& request) {
     std::optional<ClusterMap> later_map;
     for (int attempt = 1;; ++attempt) {
       const ClusterMap& map = later_map ? *later_map : GetMap();
-      const std::optional<NodeId> primary = map.groups[group].GetPrimary();
-      if (!primary) co_return MakeError(ErrorCode::kUnavailable, "group {} has no primary", group);
-      const NodeRecord& node = map.nodes.at(*primary);
+      const std::optional<NodeId> node_id = SelectNode(map, group);
+      if (!node_id) co_return MakeError(ErrorCode::kUnavailable, "group {} has no primary", group);
+      const NodeRecord& node = map.nodes.at(*node_id);
       auto response = co_await source_.GetRpcEndpoint().Call(
           node.address, {}, request, {Channel::kBackground, kCheckRequestTimeout + kRetryInterval});
       if (response) co_return response;
@@ -106,7 +112,7 @@ class ClusterScan {
     for (std::span<Item> remainder = items; !remainder.empty() && status_;) {
       const std::span<Item> batch = remainder.first(std::min(remainder.size(), kMaxItemCount));
       request.items.assign(batch.begin(), batch.end());
-      auto response = CO_TRY(co_await CallPrimary(group, request));
+      auto response = CO_TRY(co_await CallSelectedNode(group, request));
       if (!add_response(response)) break;
       remainder = remainder.subspan(std::min<size_t>(response.progress.item_count, batch.size()));
       if (const BlockNumber next = response.progress.next_number; next != 0 && !remainder.empty()) {
@@ -174,6 +180,7 @@ class ClusterScan {
   }
 
   std::vector<RangeItem> ListComparedRanges(GroupId group) const {
+    if (inventory_.unavailable_groups.contains(group)) return {};
     if (!plan_.compared_blocks) return {{GetGroupRange(group)}};
     const auto blocks = std::ranges::equal_range(*plan_.compared_blocks, group, {}, GetGroupId);
     if (blocks.size() > kMaxSingleComparisonCount) {
@@ -200,7 +207,7 @@ class ClusterScan {
   Inventory inventory_;
   Result<> status_;  // The first failure, which ends the other nodes' work too.
   size_t step_count_ = 0;
-  std::map<NodeId, std::vector<GroupId>> groups_by_primary_;
+  std::map<NodeId, std::vector<GroupId>> groups_by_node_;
   std::vector<InodeRecord> directories_;
   std::vector<RangeOwner> range_owners_;
   std::vector<std::vector<BlockRange>> occupied_ranges_;  // By group.

@@ -14,6 +14,7 @@ struct ScanPlan {
   // The blocks whose replicas are compared, ascending. If unset, all.
   std::optional<std::vector<BlockNumber>> compared_blocks;
   bool compares_data = false;
+  bool scans_unverified_copies = false;  // As in CheckOptions.
   // Optional. Receives the number of groups that have been scanned, and their total.
   std::function<void(size_t, size_t)> report_progress;
 };

@@ -196,7 +196,7 @@ void Node::BeginIncarnation(std::unique_ptr<Membership> joined) {
     components.lock_master = CreateLockMaster(membership, *components.block_server,
                                               MakeLockMasterOptions(budget_.lock_master_bytes));
     components.check_service =
-        std::make_unique<CheckService>(*rpc_, membership, *components.block_client);
+        std::make_unique<CheckService>(*rpc_, membership, *components.block_client, *store_);
   }
   components.log = CreateWriteAheadLog(membership, *components.block_client,
                                        {.memory_budget_bytes = budget_.log_bytes});

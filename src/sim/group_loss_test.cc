@@ -120,6 +120,33 @@ TEST(GroupLossTest, RepairKeepsEveryUnreportedFileAndReusesNoInodeNumber) {
   }
 }
 
+TEST(GroupLossTest, AssessmentOmitsFilesWhoseOnlyCopySurvivedAPowerLoss) {
+  for (uint64_t seed = 1; seed <= 4; ++seed) {
+    SCOPED_TRACE(seed);
+    LossScenario farm(seed);
+    farm.WriteTree("/before");
+    farm.ExpectClean();  // Writes every log home.
+    for (size_t i = 0; i < farm.GetNodeCount(); ++i) farm.KillNode(i, /*is_power_loss=*/true);
+    for (const size_t index : {0, 1, 2}) farm.StartNode(index);
+    farm.RunFor(2min);
+
+    NodeCheckSource source(*farm.GetNode(0));
+    const LossReport loss = farm.RunTask(0, AssessLoss(source, {})).value();
+    EXPECT_FALSE(loss.trusted_groups.empty());
+    std::set<std::string> deleted_files;
+    const auto record_deletion = [&deleted_files](const Finding& finding) {
+      if (finding.DeletesPath()) deleted_files.insert(finding.path);
+    };
+    ASSERT_TRUE(farm.RunTask(0, AcceptLoss(source, loss, record_deletion), 30min));
+    std::set<std::string> listed_files = loss.paths;
+    for (std::set<std::string>* paths : {&listed_files, &deleted_files}) {
+      std::erase_if(*paths, [](const std::string& path) { return path.ends_with('/'); });
+    }
+    EXPECT_FALSE(listed_files.empty());
+    EXPECT_EQ(listed_files, deleted_files);
+  }
+}
+
 TEST(GroupLossTest, AnUnavailableGroupCausesNoRepair) {
   LossScenario farm(1);
   farm.WriteTree("/before");
