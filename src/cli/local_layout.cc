@@ -73,6 +73,8 @@ Result<std::vector<NodeConfig>> MakeConfigs(const Path& directory,
                        .disk_prewrite_size = prewrite_size,
                        .mount_point = fmt::format("../../mnt/{}", index),
                        .memory_budget = ChooseMemoryBudget(node_count),
+                       // 600 nodes would hold 180,000 connections on one machine; see journal/166.
+                       .connects_in_advance = false,
                        .web_address = addresses[node_count + index].ToString()});
   }
   return configs;

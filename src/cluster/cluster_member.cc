@@ -14,6 +14,7 @@ constexpr Duration kSearchInterval = 250ms;
 constexpr Duration kWatchRetryInterval = 250ms;
 constexpr Duration kWatchTimeout = WatchMapRequest::kMaxWait + 5s;
 constexpr Duration kRelayTimeout = 2s;
+constexpr int kConnectCountPerHeartbeat = 4;
 constexpr uint8_t kNearlyFullUtilization = kMaxEncodedUtilization * 3 / 4;
 // By then the controller's value includes the write.
 constexpr Duration kRecentUtilizationLifetime = 3s;
@@ -262,6 +263,7 @@ void ClusterMember::ObserveTick(uint64_t tick) {
 Task<> ClusterMember::SendHeartbeats() {
   while (!fenced_.IsSet()) {
     ProbeStalledPeers();
+    if (options_.connects_in_advance && HasLease()) ConnectToNextPeers();
     // Bound sources and map observers belong to components, which end with the scope.
     if (!scope_.IsClosed()) lower_bound_ = version_clock_.GetLowerBound();
     HeartbeatRequest request{
@@ -326,6 +328,15 @@ void ClusterMember::ProbeStalledPeers() {
     if (peers_[node].record == nullptr) continue;
     if (has_lost_connection) peer_monitor_.CheckPath(node);
     peer_monitor_.UpdatePeer(node, has_response, has_failure || activity.pending_call_count > 0);
+  }
+}
+
+// Each node starts after its own id, so that no node accepts many connections at once.
+void ClusterMember::ConnectToNextPeers() {
+  for (int i = 0; i < kConnectCountPerHeartbeat; ++i) {
+    const NodeId node = (GetNodeId() + ++connect_offset_) % peers_.size();
+    if (peers_[node].record != nullptr && peers_[node].record->disk_id != 0)
+      PrepareConnection(node);
   }
 }
 

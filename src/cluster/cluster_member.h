@@ -67,6 +67,7 @@ class ClusterMember final : public Membership {
   Task<> SendHeartbeats();
   Task<> SendHeartbeat(size_t controller_index, HeartbeatRequest request);
   void ProbeStalledPeers();
+  void ConnectToNextPeers();
   void ReleaseLease();
   void SetFenced();
 
@@ -82,6 +83,7 @@ class ClusterMember final : public Membership {
   // The senders that have requests waiting for an epoch.
   std::map<Incarnation, Semaphore> request_queues_;
   uint64_t change_sequence_ = 0;
+  uint64_t connect_offset_ = 0;  // From this node's id to the last that ConnectToNextPeers visited.
   Condition changed_;
 
   VersionClock version_clock_;

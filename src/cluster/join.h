@@ -29,6 +29,9 @@ struct JoinOptions {
   // Whether that member has caught up and votes. Called for each heartbeat; unset means always.
   std::function<bool()> is_voting;
 
+  // Keeps a foreground connection to every storage node, and opens those gradually.
+  bool connects_in_advance = false;
+
   // For a node with a disk. `get_disk_status` is called for each heartbeat.
   uint64_t disk_id = 0;
   std::function<DiskStatus()> get_disk_status;

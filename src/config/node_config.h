@@ -38,6 +38,7 @@ struct NodeConfig {
 
   ByteSize memory_budget{kGiB};
   bool uses_busy_polling = true;
+  bool connects_in_advance = true;
   bool uses_name_locks = true;
   bool uses_cooperative_cache = true;
   uint32_t stripe_count = 16;

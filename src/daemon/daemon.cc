@@ -44,6 +44,7 @@ NodeOptions MakeNodeOptions(const NodeConfig& config, const Credentials& credent
       .address = config.address.ToString(),
       .cluster_key = credentials.GetRpcKey(),
       .cluster_id = credentials.GetClusterId(),
+      .connects_in_advance = config.connects_in_advance,
       .memory_budget_bytes = config.memory_budget.bytes,
       .controller = {.replica_count = config.replica_count,
                      .initial_storage_node_count = config.initial_storage_node_count,

@@ -167,6 +167,7 @@ JoinOptions Node::MakeJoinOptions() {
                            .controllers = GetControllers(),
                            .is_controller = controller_ != nullptr,
                            .is_voting = environment_.is_voting,
+                           .connects_in_advance = options_.connects_in_advance,
                            .map_storage = environment_.map_storage,
                            .previous_map = std::move(previous_map_),
                            .oldest_awaited_incarnation = file_system_->GetAwaitedIncarnation()};

@@ -39,6 +39,7 @@ struct NodeOptions {
   std::vector<Address> controllers;
   std::string cluster_key;
   uint64_t cluster_id = 0;
+  bool connects_in_advance = false;  // As in JoinOptions.
 
   // Divided by DivideMemoryBudget, which replaces the budget in `file_system`.
   size_t memory_budget_bytes = 64 * kMiB;

@@ -27,6 +27,8 @@ class RemoteChannel final : public CallChannel,
   void Close(const Error& error);
   bool IsClosed() const { return is_closed_; }
   Condition::Awaiter WaitUntilClosed(TimePoint deadline) { return closed_.WaitUntil(deadline); }
+  // Has the effect of a call on CheckActivity.
+  void RecordActivity() { has_activity_ = true; }
   // Whether a call in either direction has been in progress since the previous check.
   bool CheckActivity();
 

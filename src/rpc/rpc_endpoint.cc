@@ -48,7 +48,7 @@ class NetworkRpcEndpoint final : public RpcEndpoint {
   const Address& GetAddress() const override { return address_; }
 
   void PrepareConnection(const Address& address) override {
-    if (address != address_) GetRemoteChannel(address, Channel::kForeground);
+    if (address != address_) GetRemoteChannel(address, Channel::kForeground).RecordActivity();
   }
 
   void Disconnect(const Address& address) override {

@@ -95,6 +95,7 @@ class RpcEndpoint {
   // The address at which peers reach this endpoint.
   virtual const Address& GetAddress() const = 0;
   // Starts to open the foreground connection to `address`, for calls that are likely to follow.
+  // One that is open does not count as idle.
   virtual void PrepareConnection(const Address& address) = 0;
   // Closes the connections to `address`; their calls fail with kUnavailable.
   virtual void Disconnect(const Address& address) = 0;

@@ -24,7 +24,7 @@ FarmOptions SelectFarmOptions(uint64_t seed, size_t node_count) {
   node.memory_division = {
       .store_bytes = random.SelectValue({kMiB, 8 * kMiB}),
       .metadata_cache_bytes = random.SelectValue({4 * kKiB, kMiB}),
-      // These hold 2, 16 and 32,768 locks.
+      // These hold 2, 16 and 24,576 locks, and 1, 1 and 16 pages of scans.
       .lock_master_bytes = random.SelectValue({kKiB / 2, 4 * kKiB, 8 * kMiB, 8 * kMiB}),
       .log_bytes = random.SelectValue({16 * kKiB, 8 * kMiB}),
       // These hold 1, 4, 16, 64 and 16,384 unpinned locks.
@@ -32,13 +32,15 @@ FarmOptions SelectFarmOptions(uint64_t seed, size_t node_count) {
           random.SelectValue({2 * kKiB, 8 * kKiB, 32 * kKiB, 128 * kKiB, 32 * kMiB, 32 * kMiB})};
   node.file_system.uses_name_locks = random.GenerateBool(0.85);
   node.file_system.stripe_count = random.SelectValue({1, 2, 4, 16});
+  node.connects_in_advance = random.GenerateBool();
   Log(LogLevel::kInfo,
       "node_count={} diskless_node_count={} replica_count={} backfill_delay_s={} "
-      "lock_master_bytes={} log_bytes={} file_system_bytes={} uses_name_locks={} stripe_count={}",
+      "lock_master_bytes={} log_bytes={} file_system_bytes={} uses_name_locks={} stripe_count={} "
+      "connects_in_advance={}",
       options.node_count, options.diskless_node_count, node.controller.replica_count,
       node.controller.backfill_delay / 1s, node.memory_division->lock_master_bytes,
       node.memory_division->log_bytes, node.memory_division->file_system_bytes,
-      node.file_system.uses_name_locks, node.file_system.stripe_count);
+      node.file_system.uses_name_locks, node.file_system.stripe_count, node.connects_in_advance);
   return options;
 }
 

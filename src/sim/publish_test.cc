@@ -109,6 +109,20 @@ TEST(PublishTest, LargeClusterSpreadsDirectoriesAndSurvivesAPowerLossBeforeTheHo
   VerifyFrames(farm, 6);
 }
 
+TEST(PublishTest, ConnectionsOpenedInAdvanceOutlastTheIdleTimeout) {
+  for (const bool connects_in_advance : {false, true}) {
+    TestFarm farm({.node_count = 12,
+                   .disk_size = 64 * kMiB,
+                   .node = {.connects_in_advance = connects_in_advance}});
+    farm.GetSimulator().RunFor(5s);
+    const int64_t attempt_count = farm.SumMetric("rpc_connection_attempts_total");
+    farm.GetSimulator().RunFor(21min);
+    PublishFromAllNodes(farm, 10);
+    EXPECT_EQ(farm.SumMetric("rpc_connection_attempts_total") == attempt_count,
+              connects_in_advance);
+  }
+}
+
 Task<> PollAttributes(FileSystem& file_system, InodeNumber inode) {
   for (;; co_await Sleep(20ms)) EXPECT_TRUE(co_await file_system.GetAttributes(inode));
 }
