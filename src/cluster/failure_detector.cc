@@ -246,7 +246,10 @@ std::vector<Incarnation> FailureDetector::ListExpired(TimePoint now) {
     // A shortened lease only lapses, unless the node's fault lasts.
     const bool has_fault = member.is_evicted || member.misses_renewals;
     const TimePoint start = has_fault ? member.lease_start : member.last_renewal;
-    if (now >= start + timeout) expired.push_back(incarnation);
+    if (now < start + timeout) continue;
+    expired.push_back(incarnation);
+    // A restart shows that the silence was a crash, from which no incarnation returns.
+    if (is_replaced) mass_failure_end_ = now;
   }
   return expired;
 }
