@@ -2,6 +2,7 @@
 
 import itertools
 import mmap
+import multiprocessing
 import os
 import random
 
@@ -29,11 +30,18 @@ def create_page_per_process_workers(paths):
 
 
 def create_last_byte_workers(paths):
-    paths[0].write_bytes(b"x")
+    """Uses the last byte of a completed append, because a `write` in progress overrides a store."""
+    appended_size = multiprocessing.RawValue("q", paths[0].write_bytes(b"x"))
+
+    def count_appended_bytes():
+        for size in append_records(paths[0], b"x" * 16):
+            appended_size.value += size
+            yield
 
     def store_last_byte():
         while True:
+            offset = appended_size.value - 1
             with open(paths[0], "r+b") as file, mmap.mmap(file.fileno(), 0) as mapping:
-                yield store_and_compare(mapping, len(mapping) - 1, b"y", paths)
+                yield store_and_compare(mapping, offset, b"y", paths)
 
-    return [append_records(paths[0], b"x" * 16), store_last_byte()]
+    return [count_appended_bytes(), store_last_byte()]
