@@ -14,6 +14,8 @@ constexpr uint64_t kAgingLevel = 33;
 constexpr uint64_t kCheckpointLevel = 66;
 constexpr Duration kGenerationDuration = 2500ms;
 constexpr uint64_t kDestagePageCount = kMiB / kPageSize;
+// During a deletion, thousands of tombstones lie between the entries that have data.
+constexpr size_t kDestageEntriesPerTurn = 512;
 // A call on another thread costs two wake-ups, and the index waits for the event loop meanwhile.
 constexpr int kStepsPerCall = 8;
 // Bounds how long dropping tombstones delays the reclaiming of journal space.
@@ -168,10 +170,12 @@ Task<Result<>> Checkpointer::RunCheckpoint(std::vector<IndexStep> steps) {
 
 Task<Result<>> Checkpointer::Destage(Generation& generation) {
   auto position = generation.entries.begin();
+  size_t visited_count = 0;
   while (generation.reserved_page_count > 0) {
     std::vector<Entry*> entries;
     uint64_t page_count = 0;
     for (; position != generation.entries.end() && page_count < kDestagePageCount; ++position) {
+      if (++visited_count % kDestageEntriesPerTurn == 0) co_await Sleep(0ns);
       Entry& entry = position->second.entry;
       if (entry.data.size() <= kMaxInlineSize) continue;
       entries.push_back(&entry);

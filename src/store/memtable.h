@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <map>
 #include <memory>
+#include <memory_resource>
 #include <optional>
 #include <vector>
 
@@ -20,7 +21,10 @@ struct JournaledEntry {
 
 // The effect of consecutive journal batches.
 struct Generation {
-  std::map<BlockNumber, JournaledEntry> entries;
+  // Keeps the entries together, so that freeing them leaves no holes between long-lived objects.
+  std::pmr::unsynchronized_pool_resource entry_pool{
+      std::pmr::pool_options{.max_blocks_per_chunk = 256}};
+  std::pmr::map<BlockNumber, JournaledEntry> entries{&entry_pool};
   std::map<GroupId, RangeTombstones> range_tombstones;
   std::map<GroupId, Version> floors;
   // Of superseded entries. A replay would still allocate them, so they stay allocated.
@@ -80,7 +84,7 @@ class Memtable {
   uint64_t Sum(uint64_t Generation::* field) const;
 
  private:
-  using EntryIterator = std::map<BlockNumber, JournaledEntry>::iterator;
+  using EntryIterator = std::pmr::map<BlockNumber, JournaledEntry>::iterator;
 
   void ApplyEntry(BlockNumber number, JournaledEntry journaled);
   void ApplyRangeTombstone(const RangeTombstone& tombstone);

@@ -1,10 +1,14 @@
 // Tests the RocksDB index, alone and under a store on a real file.
+#include <fcntl.h>
 #include <gtest/gtest.h>
 
 #include <cstdlib>
 #include <filesystem>
+#include <set>
+#include <thread>
 
 #include "real_runtime/direct_disk.h"
+#include "real_runtime/posix.h"
 #include "store/open_store.h"
 
 namespace wutong {
@@ -26,6 +30,33 @@ class RealDiskTest : public ::testing::Test {
     const auto store = TRY(
         loop.RunTask(OpenBlockStore(loop, *disk, TRY(OpenIndex()), {.journal_bytes = 4 * kMiB})));
     return loop.RunTask(body(*store));
+  }
+
+  // Stores `row_count` rows in a new index, closes it, and returns the rows.
+  IndexChanges CreateIndex(uint64_t row_count, size_t value_size = 200) const {
+    IndexChanges changes;
+    for (uint64_t i = 0; i < row_count; ++i) {
+      changes[{1, 0, i}] = Buffer::CopyFrom(std::string(value_size, 'v'));
+    }
+    const auto index = OpenIndex().value();
+    EXPECT_TRUE(index->Apply(changes));
+    EXPECT_TRUE(index->Sync());
+    return changes;
+  }
+
+  std::set<std::filesystem::path> ListTables() const {
+    std::set<std::filesystem::path> tables;
+    for (const auto& entry : std::filesystem::directory_iterator(directory_ + "/index")) {
+      if (entry.path().extension() == ".sst") tables.insert(entry.path());
+    }
+    return tables;
+  }
+
+  void EvictTablesFromPageCache() const {
+    for (const std::filesystem::path& path : ListTables()) {
+      const OwnedDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+      EXPECT_EQ(posix_fadvise(file.Get(), 0, 0, POSIX_FADV_DONTNEED), 0);
+    }
   }
 
   // Not in /tmp, which may be a tmpfs without direct I/O.
@@ -73,16 +104,9 @@ TEST_F(RealDiskTest, KeepsBlocksAcrossRestartsAndRefusesLostIndex) {
 }
 
 TEST_F(RealDiskTest, CacheOnlyLookupNeverReportsAStoredKeyAsAbsent) {
-  IndexChanges changes;
-  for (uint64_t i = 0; i < 50'000; ++i) {
-    changes[{1, 0, i}] = Buffer::CopyFrom(std::string(200, 'v'));
-  }
-  {
-    const auto index = OpenIndex().value();
-    ASSERT_TRUE(index->Apply(changes));
-    ASSERT_TRUE(index->Sync());
-  }
+  const IndexChanges changes = CreateIndex(50'000);
   const auto index = OpenIndex().value();
+  EvictTablesFromPageCache();
   int miss_count = 0;
   for (const auto& [key, value] : changes) {
     const std::optional<Buffer> cached = index->GetIfCached(key);
@@ -90,6 +114,37 @@ TEST_F(RealDiskTest, CacheOnlyLookupNeverReportsAStoredKeyAsAbsent) {
     ASSERT_TRUE((cached ? *cached : index->Get(key).value()) == value) << "key=" << key.low;
   }
   EXPECT_GT(miss_count, 0);
+}
+
+TEST_F(RealDiskTest, CacheOnlyLookupReadsThePageCache) {
+  const IndexChanges changes = CreateIndex(50'000);
+  const auto index = OpenIndex().value();
+  for (const auto& [key, value] : changes) {
+    ASSERT_TRUE(index->GetIfCached(key) == value) << "key=" << key.low;
+  }
+}
+
+TEST_F(RealDiskTest, CompactsOnlyForDeletionsComparableToTheRowCount) {
+  constexpr uint64_t kRowCount = 100'000;
+  CreateIndex(kRowCount, /*value_size=*/30);
+  const std::filesystem::path first_table = *ListTables().begin();
+  const auto index = OpenIndex().value();
+  const auto delete_rows = [&](uint64_t first, uint64_t end) {
+    IndexChanges changes;
+    for (uint64_t i = first; i < end; ++i) changes[{1, 0, i}] = Buffer();
+    EXPECT_TRUE(index->Apply(changes));
+    EXPECT_TRUE(index->Sync());
+  };
+  const auto wait_for_compaction = [&](Duration timeout) {
+    for (; timeout > 0ns && std::filesystem::exists(first_table); timeout -= 10ms) {
+      std::this_thread::sleep_for(10ms);
+    }
+    return !std::filesystem::exists(first_table);
+  };
+  delete_rows(0, kRowCount / 10);
+  EXPECT_FALSE(wait_for_compaction(1s));
+  delete_rows(kRowCount / 10, kRowCount);
+  EXPECT_TRUE(wait_for_compaction(120s));
 }
 
 TEST_F(RealDiskTest, ScanResumesAcrossDeletedKeys) {

@@ -3,6 +3,7 @@
 #include <rocksdb/db.h>
 #include <rocksdb/filter_policy.h>
 #include <rocksdb/listener.h>
+#include <rocksdb/slice_transform.h>
 #include <rocksdb/table.h>
 #include <rocksdb/utilities/table_properties_collectors.h>
 #include <unistd.h>
@@ -13,6 +14,7 @@
 
 #include "store/cpu_yield.h"
 #include "store/index.h"
+#include "store/page_cache_reads.h"
 
 namespace wutong {
 namespace {
@@ -51,19 +53,28 @@ Result<> ConvertStatus(const rocksdb::Status& status, const std::string& directo
                    "index in {:?} failed: {}", directory, status.ToString());
 }
 
+// Marks a new table for compaction if it has a long run of mostly deletions, which would slow
+// scans.
+using DeletionTrigger = rocksdb::CompactOnDeletionCollectorFactory;
+
 class RocksDbIndex final : public Index {
  public:
-  explicit RocksDbIndex(rocksdb::DB* database) : database_(database) {}
+  RocksDbIndex(rocksdb::DB* database, std::shared_ptr<DeletionTrigger> deletion_trigger)
+      : database_(database), deletion_trigger_(std::move(deletion_trigger)) {
+    UpdateDeletionTrigger();
+  }
 
   std::optional<Buffer> GetIfCached(IndexKey key) override {
     Buffer value;
-    if (!Find(key, rocksdb::kBlockCacheTier, value).ok()) return std::nullopt;
+    rocksdb::Status status;
+    const auto find = [&] { status = Find(key, value); };
+    if (!store::RunWithoutDiskReads(std::ref(find)) || !status.ok()) return std::nullopt;
     return value;
   }
 
   Result<Buffer> Get(IndexKey key) override {
     Buffer value;
-    TRY(Check(Find(key, rocksdb::kReadAllTier, value)));
+    TRY(Check(Find(key, value)));
     return value;
   }
 
@@ -110,7 +121,10 @@ class RocksDbIndex final : public Index {
     return Check(database_->Write(options, &batch));
   }
 
-  Result<> Sync() override { return Check(database_->Flush({})); }
+  Result<> Sync() override {
+    UpdateDeletionTrigger();
+    return Check(database_->Flush({}));
+  }
 
   void ProbeDevice() override {
     // Not a write, which could wait for the journal of a file system that is merely busy.
@@ -129,9 +143,8 @@ class RocksDbIndex final : public Index {
     return ConvertStatus(status, database_->GetName());
   }
 
-  rocksdb::Status Find(IndexKey key, rocksdb::ReadTier tier, Buffer& value) const {
+  rocksdb::Status Find(IndexKey key, Buffer& value) const {
     rocksdb::ReadOptions options;
-    options.read_tier = tier;
     options.ignore_range_deletions = true;
     rocksdb::PinnableSlice slice;
     rocksdb::Status status = database_->Get(options, database_->DefaultColumnFamily(),
@@ -140,7 +153,23 @@ class RocksDbIndex final : public Index {
     return status.IsNotFound() ? rocksdb::Status::OK() : status;
   }
 
+  // A flushed table overlaps nearly all others, so its compaction can rewrite the whole database.
+  // That is done only for a comparable number of deletions, or for as many as take a scan 20 ms.
+  void UpdateDeletionTrigger() {
+    constexpr uint64_t kMinDeletionCount = 8192;
+    constexpr uint64_t kMaxDeletionCount = 131'072;
+    // RocksDB's own estimate of the row count is 0 after a restart.
+    constexpr uint64_t kTypicalRowBytes = 50;
+    uint64_t live_bytes = 0;
+    database_->GetIntProperty(rocksdb::DB::Properties::kLiveSstFilesSize, &live_bytes);
+    const uint64_t row_count = live_bytes / kTypicalRowBytes;
+    const uint64_t deletion_count = std::clamp(row_count / 2, kMinDeletionCount, kMaxDeletionCount);
+    deletion_trigger_->SetWindowSize(2 * deletion_count);
+    deletion_trigger_->SetDeletionTrigger(deletion_count);
+  }
+
   std::unique_ptr<rocksdb::DB> database_;
+  std::shared_ptr<DeletionTrigger> deletion_trigger_;
 };
 
 // The cache keeps the blocks of deleted files until others displace them. After a mass deletion
@@ -198,22 +227,23 @@ rocksdb::Options MakeOptions(size_t memory_budget_bytes) {
   rocksdb::Options options;
   options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(table));
   options.listeners.push_back(std::make_shared<DeadBlockEraser>(table.block_cache));
+  options.env = &store::GetPageCacheAwareEnvironment();
   options.create_if_missing = true;
   options.write_buffer_size = write_buffer_bytes;
   options.memtable_whole_key_filtering = true;
   options.memtable_prefix_bloom_size_ratio = 0.02;
+  // A transaction is sorted, so each insertion starts from the previous one of its IndexKey::table.
+  options.memtable_insert_with_hint_prefix_extractor.reset(rocksdb::NewFixedPrefixTransform(1));
   options.compression = rocksdb::kNoCompression;
   options.level_compaction_dynamic_level_bytes = true;
   options.max_bytes_for_level_base = 32 * kMiB;
   options.target_file_size_base = 32 * kMiB;
-  // Compacts a file with 8,192 deletions among 16,384 consecutive keys, which would slow scans.
-  options.table_properties_collector_factories.push_back(
-      rocksdb::NewCompactOnDeletionCollectorFactory(16384, 8192));
   options.table_properties_collector_factories.push_back(
       std::make_shared<CpuYieldingCollectorFactory>());
   // Otherwise the fsync of a new file writes all of it at once, and delays the journal's flushes.
   options.bytes_per_sync = 256 * kKiB;
-  options.max_open_files = 512;
+  // Otherwise GetIfCached could wait for another thread that is opening a table.
+  options.max_open_files = -1;
   options.max_file_opening_threads = 1;
   options.skip_stats_update_on_db_open = true;
   options.avoid_flush_during_shutdown = true;
@@ -232,10 +262,13 @@ rocksdb::Options MakeOptions(size_t memory_budget_bytes) {
 
 Result<std::shared_ptr<Index>> OpenRocksDbIndex(const std::string& directory,
                                                 size_t memory_budget_bytes) {
+  rocksdb::Options options = MakeOptions(memory_budget_bytes);
+  const auto deletion_trigger = rocksdb::NewCompactOnDeletionCollectorFactory(
+      /*sliding_window_size=*/0, /*deletion_trigger=*/0);
+  options.table_properties_collector_factories.push_back(deletion_trigger);
   rocksdb::DB* database = nullptr;
-  TRY(ConvertStatus(rocksdb::DB::Open(MakeOptions(memory_budget_bytes), directory, &database),
-                    directory));
-  return std::make_shared<RocksDbIndex>(database);
+  TRY(ConvertStatus(rocksdb::DB::Open(options, directory, &database), directory));
+  return std::make_shared<RocksDbIndex>(database, deletion_trigger);
 }
 
 }  // namespace wutong
