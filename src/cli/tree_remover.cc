@@ -10,6 +10,7 @@
 #include <filesystem>
 #include <thread>
 
+#include "base/ids.h"
 #include "fuse/unlink_batch.h"
 #include "real_runtime/posix.h"
 
@@ -28,6 +29,25 @@ bool IsDirectory(DIR* stream, const dirent& entry) {
   struct stat status{};
   return fstatat(dirfd(stream), entry.d_name, &status, AT_SYMLINK_NOFOLLOW) == 0 &&
          S_ISDIR(status.st_mode);
+}
+
+using FileList = std::vector<std::pair<ino_t, std::string>>;
+
+// The inodes of a group have the same lock master. A run of them shares messages, and alternating
+// between the groups keeps any one master from being saturated.
+std::vector<std::string> OrderForUnlinking(FileList files) {
+  constexpr size_t kRunLength = 32;
+  std::ranges::sort(files);
+  std::vector<std::pair<size_t, size_t>> order;  // The run within the group, and the file's index.
+  for (size_t index = 0, group_start = 0; index < files.size(); ++index) {
+    if (GetGroupId(files[index].first) != GetGroupId(files[group_start].first)) group_start = index;
+    order.emplace_back((index - group_start) / kRunLength, index);
+  }
+  std::ranges::sort(order);
+  std::vector<std::string> names;
+  names.reserve(files.size());
+  for (const auto& [run, index] : order) names.push_back(std::move(files[index].second));
+  return names;
 }
 
 }  // namespace
@@ -129,7 +149,7 @@ void TreeRemover::OpenSubdirectory(const std::shared_ptr<Directory>& parent,
 
 void TreeRemover::ListEntries(const std::shared_ptr<Directory>& directory) {
   std::vector<std::string> subdirectories;
-  std::vector<std::pair<ino_t, std::string>> files;
+  FileList files;
   while (directory->stream && subdirectories.size() + files.size() < kMaxListedCount) {
     errno = 0;
     const dirent* entry = readdir(directory->stream.get());
@@ -149,14 +169,13 @@ void TreeRemover::ListEntries(const std::shared_ptr<Directory>& directory) {
   for (std::string& name : subdirectories) {
     PushJob({Job::Kind::kOpenSubdirectory, directory, {std::move(name)}});
   }
-  // Neighbouring inodes have the same lock master, so their requests share messages.
-  std::ranges::sort(files);
-  for (auto file = files.begin(); file != files.end();) {
+  std::vector<std::string> names = OrderForUnlinking(std::move(files));
+  for (auto name = names.begin(); name != names.end();) {
     Job job{Job::Kind::kUnlinkFiles, directory};
-    for (size_t size = 0; file != files.end() && job.names.size() < kMaxUnlinkBatchCount; ++file) {
-      size += file->second.size() + 1;
+    for (size_t size = 0; name != names.end() && job.names.size() < kMaxUnlinkBatchCount; ++name) {
+      size += name->size() + 1;
       if (size >= sizeof(UnlinkBatch)) break;
-      job.names.push_back(std::move(file->second));
+      job.names.push_back(std::move(*name));
     }
     PushJob(std::move(job));
   }

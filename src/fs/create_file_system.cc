@@ -100,16 +100,13 @@ class SharedDiskFileSystem final : public NodeFileSystem {
   Task<std::vector<Result<InodeNumber>>> UnlinkNames(InodeNumber parent,
                                                      std::vector<std::string> names,
                                                      const CallStatus* call) override {
-    Semaphore window(kUnlinkWindowSize);
-    std::vector<Task<Result<InodeNumber>>> unlinks;
-    unlinks.reserve(names.size());
-    for (const std::string& name : names) {
-      auto unlink = runner_.RunUpdate<InodeNumber>(call, [&](Session& session, auto& pending) {
-        return UnlinkInBatch(session, parent, name, window, pending);
-      });
-      unlinks.push_back(RunAfterDelay(std::move(unlink), GetUnlinkDelay(unlinks.size())));
-    }
-    co_return co_await WhenAll(std::move(unlinks));
+    auto unlink = [this, parent, call](const std::string& name, Semaphore::Permit& permit) {
+      return runner_.RunUpdate<InodeNumber>(
+          call, [parent, &name, &permit](Session& session, auto& pending) {
+            return UnlinkInBatch(session, parent, name, permit, pending);
+          });
+    };
+    return RunUnlinkBatch(std::move(names), unlink);
   }
 
   Task<Result<InodeNumber>> RemoveDirectory(InodeNumber parent, std::string name,

@@ -31,6 +31,9 @@ Result<std::shared_ptr<CachedInode>> InodeCache::Insert(const Block& block) {
 void InodeCache::Erase(InodeNumber number) {
   const std::shared_ptr<CachedInode> cached = Find(number);
   if (!cached) return;
+  if (!cached->buckets.empty()) buckets_erased_.NotifyAll();
+  for (auto& [bucket_number, bucket] : cached->buckets)
+    erased_buckets_.push_back(std::move(bucket));
   bucket_count_ -= std::exchange(cached->buckets, {}).size();
   UpdateBucketRecency(*cached);
   inode_bytes_ -= cached->accounted_bytes;
@@ -99,6 +102,7 @@ std::shared_ptr<Bucket> InodeCache::InsertBucket(CachedInode& directory, BlockNu
                                                  Bucket bucket) {
   std::shared_ptr<Bucket>& slot = directory.buckets[number];
   if (slot) return slot;
+  if (!erased_buckets_.empty()) erased_buckets_.pop_back();  // Keeps their sum within the budget.
   const std::shared_ptr<Bucket> inserted = slot = std::make_shared<Bucket>(std::move(bucket));
   UpdateBucketRecency(directory);
   if (++bucket_count_ > GetMaxBucketCount()) {
@@ -122,11 +126,24 @@ void InodeCache::EraseBucket(CachedInode& directory, BlockNumber number) {
 void InodeCache::EraseBuckets(CachedInode& directory) {
   ++directory.eviction_count;
   directory.has_all_buckets = false;
-  bucket_count_ -= boost::unordered::erase_if(
-      directory.buckets, [](const auto& entry) { return entry.second.use_count() == 1; });
+  bucket_count_ -= boost::unordered::erase_if(directory.buckets, [this](const auto& entry) {
+    if (entry.second.use_count() > 1) return false;
+    erased_buckets_.push_back(entry.second);
+    return true;
+  });
+  if (!erased_buckets_.empty()) buckets_erased_.NotifyAll();
   directory.buckets.rehash(0);
   directory.bucket_miss_count = 0;
   UpdateBucketRecency(directory);
+}
+
+Task<> InodeCache::FreeErasedBuckets() {
+  constexpr size_t kStepSize = 32;
+  for (;;) {
+    while (erased_buckets_.empty()) co_await buckets_erased_.Wait();
+    co_await YieldToOtherTasks();
+    erased_buckets_.resize(erased_buckets_.size() - std::min(erased_buckets_.size(), kStepSize));
+  }
 }
 
 }  // namespace wutong

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <deque>
 #include <list>
 #include <map>
 #include <memory>
@@ -91,6 +92,9 @@ class InodeCache {
   void EraseBuckets(CachedInode& directory);
   // Makes the buckets of `directory`, if it has any, the next to be evicted.
   void DemoteBuckets(InodeNumber directory);
+  // Frees the buckets that have left the cache, in steps: a thousand take about 1 ms. Never
+  // returns.
+  Task<> FreeErasedBuckets();
 
  private:
   void ReleaseExcessLocks();
@@ -104,6 +108,8 @@ class InodeCache {
   boost::unordered_flat_map<InodeNumber, std::shared_ptr<CachedInode>> inodes_;
   IntrusiveList<CachedInode> recency_order_;
   std::list<InodeNumber> directories_with_buckets_;  // The least recently used first.
+  std::deque<std::shared_ptr<Bucket>> erased_buckets_;
+  Condition buckets_erased_;
 };
 
 }  // namespace wutong

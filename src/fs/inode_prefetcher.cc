@@ -179,10 +179,10 @@ std::vector<InodeNumber> InodePrefetcher::SortByName(InodeNumber directory, Inod
       cached->buckets.size() > kMaxSortedNameCount) {
     return {};
   }
-  std::vector<const StoredEntry*> entries;
-  for (const auto [position, entry] : ListCachedEntries(*cached)) {
-    if (S_ISDIR(entry->type) == selects_directories) entries.push_back(entry);
-  }
+  std::vector<const StoredEntry*> entries = CollectCachedEntries(*cached);
+  std::erase_if(entries, [&](const StoredEntry* entry) {
+    return S_ISDIR(entry->type) != selects_directories;
+  });
   std::ranges::sort(entries, {}, &StoredEntry::name);
   std::vector<InodeNumber> inodes;
   for (const StoredEntry* entry : entries) {

@@ -183,16 +183,24 @@ void RecordBucketMiss(Session& session, CachedInode& directory) {
   }
 }
 
-std::vector<PositionedEntry> ListCachedEntries(const CachedInode& directory) {
-  std::vector<PositionedEntry> entries;
+std::vector<const StoredEntry*> CollectCachedEntries(const CachedInode& directory) {
+  std::vector<const StoredEntry*> entries;
   entries.reserve(directory.inode.inline_bucket.entries.size() + directory.buckets.size());
   const auto append_bucket = [&](const Bucket& bucket) {
-    for (const StoredEntry& entry : bucket.entries) {
-      entries.push_back({GetNamePosition(directory.inode, entry.name), &entry});
-    }
+    for (const StoredEntry& entry : bucket.entries) entries.push_back(&entry);
   };
   append_bucket(directory.inode.inline_bucket);
   for (const auto& [number, bucket] : directory.buckets) append_bucket(*bucket);
+  return entries;
+}
+
+std::vector<PositionedEntry> ListCachedEntries(const CachedInode& directory) {
+  const std::vector<const StoredEntry*> unordered_entries = CollectCachedEntries(directory);
+  std::vector<PositionedEntry> entries;
+  entries.reserve(unordered_entries.size());
+  for (const StoredEntry* entry : unordered_entries) {
+    entries.push_back({GetNamePosition(directory.inode, entry->name), entry});
+  }
   std::ranges::sort(entries, {}, &PositionedEntry::position);
   return entries;
 }

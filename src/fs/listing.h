@@ -14,8 +14,10 @@ struct PositionedEntry {
   uint64_t position = 0;
   const StoredEntry* entry = nullptr;
 };
-// Returns the entries of `directory` that are cached, in the order of a listing. They may be
-// provisional, and the pointers are valid until the caller suspends.
+// Returns the entries of `directory` that are cached, in no defined order. They may be provisional,
+// and the pointers are valid until the caller suspends.
+std::vector<const StoredEntry*> CollectCachedEntries(const CachedInode& directory);
+// Like CollectCachedEntries, in the order of a listing.
 std::vector<PositionedEntry> ListCachedEntries(const CachedInode& directory);
 
 // Locks `inode` as a lookup would, and caches its entries unless other nodes are changing it. Of a

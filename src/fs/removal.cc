@@ -9,6 +9,7 @@
 #include "fs/lock_tags.h"
 #include "fs/name_locks.h"
 #include "fs/orphan_reclaimer.h"
+#include "runtime/task_scope.h"
 
 namespace wutong {
 namespace {
@@ -120,6 +121,12 @@ Task<Result<>> CommitRemoval(Session& session, InodeNumber parent, NameLocks& na
   }
 }
 
+Task<> RunUnlink(const BatchUnlinkFunction& unlink, const std::string& name,
+                 Semaphore::Permit permit, Result<InodeNumber>& result, Condition& completed) {
+  result = co_await unlink(name, permit);
+  completed.NotifyAll();
+}
+
 }  // namespace
 
 Task<Result<InodeNumber>> RemoveName(Session& session, InodeNumber parent, const std::string& name,
@@ -135,11 +142,10 @@ Task<Result<InodeNumber>> RemoveName(Session& session, InodeNumber parent, const
 }
 
 Task<Result<InodeNumber>> UnlinkInBatch(Session& session, InodeNumber parent,
-                                        const std::string& name, Semaphore& window,
+                                        const std::string& name, Semaphore::Permit& permit,
                                         PendingResult<InodeNumber>& pending) {
   // Lets later unlinks join the log record, since each flush delays other nodes' commits.
   constexpr Duration kCommitDelay = 5ms;
-  Semaphore::Permit permit = co_await window.Acquire();
   // kRead means that no other node changes the directory. X saves a bucket lock per name, and idle
   // holders of IS would prevent its grant as a preferred mode.
   if ((session.locks.GetRights(parent) & (kRead | kWrite)) == kRead) {
@@ -151,6 +157,33 @@ Task<Result<InodeNumber>> UnlinkInBatch(Session& session, InodeNumber parent,
   co_await Sleep(kCommitDelay);
   co_await session.log.WaitUntilDurable(pending.sequence);
   co_return pending.value;
+}
+
+Task<std::vector<Result<InodeNumber>>> RunUnlinkBatch(std::vector<std::string> names,
+                                                      BatchUnlinkFunction unlink) {
+  constexpr size_t kStepSize = 8;
+  constexpr Duration kStepInterval = 500us;
+  // The unlinks that may wait for locks at a time. Each costs a master a disk read.
+  Semaphore window(2 * kStepSize);
+  std::vector<Result<InodeNumber>> results(names.size());
+  Condition completed;
+  EventLoop& loop = co_await GetCurrentLoop();
+  TaskScope scope(loop);
+  TimePoint step_time = loop.GetTime();
+  for (size_t index = 0; index < names.size(); ++index) {
+    if (index % kStepSize == 0) {
+      co_await Sleep(step_time - loop.GetTime());
+      // Waits until the whole step fits, so that its lock requests share a message.
+      (co_await window.Acquire(kStepSize)).reset();
+      co_await YieldToOtherTasks();
+      // Catching up after a delay would keep the event loop saturated.
+      step_time = std::max(step_time + kStepInterval, loop.GetTime() + (kStepInterval / 2));
+    }
+    scope.Spawn(
+        RunUnlink(unlink, names[index], co_await window.Acquire(), results[index], completed));
+  }
+  while (!scope.IsEmpty()) co_await completed.Wait();
+  co_return results;
 }
 
 Task<Result<RenameOutcome>> RenameEntry(Session& session, const RenameRequest& request,

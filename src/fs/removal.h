@@ -10,21 +10,18 @@ namespace wutong {
 Task<Result<InodeNumber>> RemoveName(Session& session, InodeNumber parent, const std::string& name,
                                      bool expects_directory, PendingResult<InodeNumber>& pending);
 
-// The unlinks of one batch that may wait for locks at a time. Each costs a master a disk read.
-inline constexpr int64_t kUnlinkWindowSize = 16;
-
-// When the unlink with `index` starts, relative to its batch. A batch proceeds at 16,000 names per
-// second in small steps, because other calls wait for a step on this node and on the masters.
-constexpr Duration GetUnlinkDelay(size_t index) {
-  constexpr size_t kStepSize = 8;
-  constexpr Duration kStepInterval = 500us;
-  return kStepInterval * (index / kStepSize);
-}
-
-// Unlinks one name of a batch, and holds a permit of the batch's `window` while it acquires locks.
+// Unlinks one name of a batch, and releases `permit` when it needs no more locks.
 Task<Result<InodeNumber>> UnlinkInBatch(Session& session, InodeNumber parent,
-                                        const std::string& name, Semaphore& window,
+                                        const std::string& name, Semaphore::Permit& permit,
                                         PendingResult<InodeNumber>& pending);
+
+// Runs `unlink` for each of `names`, and returns the results in that order. A batch proceeds in
+// small steps of low priority, at up to 16,000 names per second, because other calls wait for a
+// step on this node and on the masters.
+using BatchUnlinkFunction =
+    std::function<Task<Result<InodeNumber>>(const std::string&, Semaphore::Permit&)>;
+Task<std::vector<Result<InodeNumber>>> RunUnlinkBatch(std::vector<std::string> names,
+                                                      BatchUnlinkFunction unlink);
 
 Task<Result<RenameOutcome>> RenameEntry(Session& session, const RenameRequest& request,
                                         PendingResult<RenameOutcome>& pending);

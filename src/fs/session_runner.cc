@@ -33,6 +33,7 @@ void SessionRunner::Attach(Membership& membership, BlockClient& blocks, BlockSer
   ServePendingWork(membership, log);
   membership.GetScope().Spawn(reclaimer_->Run());
   membership.GetScope().Spawn(ReleaseIdleLocks());
+  membership.GetScope().Spawn(session_->inodes.FreeErasedBuckets());
   membership.GetScope().Spawn(StartSession());
 }
 

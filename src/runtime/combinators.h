@@ -83,12 +83,6 @@ Task<std::optional<TaskValue<T>>> RunUntil(Task<T> task, Task<> cancellation) {
 inline Task<> SleepFor(Duration duration) { co_await Sleep(duration); }
 
 template <typename T>
-Task<T> RunAfterDelay(Task<T> task, Duration delay) {
-  co_await Sleep(delay);
-  co_return co_await task;
-}
-
-template <typename T>
 Task<std::optional<TaskValue<T>>> RunWithTimeout(Task<T> task, Duration timeout) {
   return RunUntil(std::move(task), SleepFor(timeout));
 }

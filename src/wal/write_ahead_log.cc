@@ -19,6 +19,9 @@ constexpr Sequence kMaxRecordsInFlight = 4;
 constexpr size_t kMaxRecordBytes = 4 * kMiB;
 constexpr Duration kCommitDelay = 50ms;
 constexpr Duration kCheckpointInterval = 1s;
+// This many records end the interval early. A checkpoint frees its records in one turn of the event
+// loop, on this node and on the log's replicas.
+constexpr Sequence kCheckpointRecordCount = 256;
 // After this long, a checkpoint includes the blocks that are still not home.
 constexpr Duration kWriteBackTimeout = 1s;
 constexpr Version kNoVersion = ~Version{0};
@@ -249,6 +252,7 @@ class WriteAheadLogImpl final : public WriteAheadLog {
 
   void AdvanceDurableSequence() {
     const bool was_checkpointed = durable_sequence_ == GetCheckpointSequence();
+    const bool had_many_records = HasManyRecords();
     while (durable_sequence_ < sealed_sequence_ && GetRecord(durable_sequence_ + 1).is_written) {
       RetainedRecord& record = GetRecord(++durable_sequence_);
       write_back_.Add(std::exchange(record.blocks, {}).CopyBlocks());
@@ -259,7 +263,13 @@ class WriteAheadLogImpl final : public WriteAheadLog {
     record_written_.NotifyAll();
     if (durable_sequence_ < GetLastSequence()) send_condition_.NotifyAll();
     // Otherwise no waiter of `progress_` can proceed, and a commit costs no further wake-up.
-    if (was_checkpointed || IsCheckpointUrgent()) progress_.NotifyAll();
+    if (was_checkpointed || had_many_records != HasManyRecords() || IsCheckpointUrgent()) {
+      progress_.NotifyAll();
+    }
+  }
+
+  bool HasManyRecords() const {
+    return durable_sequence_ >= GetCheckpointSequence() + kCheckpointRecordCount;
   }
 
   bool IsCheckpointUrgent() const {
@@ -277,7 +287,7 @@ class WriteAheadLogImpl final : public WriteAheadLog {
     while (true) {
       while (!CanAdvanceCheckpoint()) co_await progress_.Wait();
       const TimePoint deadline = loop_.GetTime() + kCheckpointInterval;
-      while (!IsCheckpointUrgent() && loop_.GetTime() < deadline) {
+      while (!IsCheckpointUrgent() && !HasManyRecords() && loop_.GetTime() < deadline) {
         co_await progress_.WaitUntil(deadline);
       }
       co_await WriteCheckpoint(durable_sequence_);

@@ -12,9 +12,13 @@ constexpr Duration kBatchInterval = 200ms;
 constexpr Duration kWriteBackDelayPerNode = 10ms;
 constexpr Duration kMaxWriteBackDelay = 4s;
 constexpr Duration kBatchTimeout = 1s;
+
 // Tombstones are small, so a mass deletion would put thousands in a batch of `batch_bytes`, and
 // each receiver applies its part in one turn of its event loop.
-constexpr size_t kBatchTombstoneCount = 256;
+size_t GetBatchTombstoneCount(const ClusterMap& map) {
+  constexpr size_t kTombstonesPerNode = 8;
+  return std::clamp<size_t>(kTombstonesPerNode * map.nodes.size(), 64, 256);
+}
 
 }  // namespace
 
@@ -42,7 +46,8 @@ void WriteBackQueue::Add(std::vector<Block> blocks) {
     blocks_.Insert(std::move(block));
   }
   if (!std::exchange(has_unsent_blocks_, true)) batch_condition_.NotifyAll();
-  if (added_bytes_ >= batch_bytes_ || added_tombstone_count_ >= kBatchTombstoneCount) {
+  if (added_bytes_ >= batch_bytes_ ||
+      added_tombstone_count_ >= GetBatchTombstoneCount(membership_.GetMap())) {
     RequestBatch();
   }
 }
