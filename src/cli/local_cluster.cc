@@ -153,11 +153,15 @@ Result<> StopLocalCluster(const Path& directory) {
     if (outcome) outcome = std::move(result);
   };
   for (const NodeProcess& node : nodes) record_failure(node.SendSignal(SIGKILL));
+  for (const NodeProcess& node : nodes) record_failure(node.WaitForExit(kKillTimeout));
+  // In parallel, because an unmount frees every inode that the kernel has cached, in 5 us each.
+  std::vector<std::future<Result<>>> unmounts;
   for (const NodeProcess& node : nodes) {
-    record_failure(node.WaitForExit(kKillTimeout));
     const Path& mount_point = node.GetConfig().mount_point;
-    if (!mount_point.empty()) record_failure(RemoveDeadMount(mount_point));
+    if (mount_point.empty()) continue;
+    unmounts.push_back(std::async(std::launch::async, RemoveDeadMount, mount_point.string()));
   }
+  for (std::future<Result<>>& unmount : unmounts) record_failure(unmount.get());
   return outcome;
 }
 
