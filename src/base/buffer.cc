@@ -3,7 +3,24 @@
 #include <algorithm>
 #include <cstdint>
 
+// NOLINTBEGIN(bugprone-reserved-identifier,readability-identifier-naming): glibc's names.
+extern "C" void* __libc_malloc(size_t size);
+extern "C" void __libc_free(void* pointer);
+// NOLINTEND(bugprone-reserved-identifier,readability-identifier-naming)
+
 namespace wutong {
+
+// Uses glibc's heap even where jemalloc has replaced malloc. That heap has huge pages and no size
+// classes, which suits large buffers but not small objects (journal/161-two-heaps.md).
+Buffer Buffer::AllocateLarge(size_t size) {
+#if __has_feature(address_sanitizer)
+  return {std::make_shared_for_overwrite<char[]>(size), size};
+#else
+  char* const bytes = static_cast<char*>(__libc_malloc(size));
+  CHECK(bytes != nullptr);
+  return {std::shared_ptr<char[]>(bytes, __libc_free), size};
+#endif
+}
 
 Buffer Buffer::AllocateAligned(size_t size) {
   const Buffer padded = Allocate(size + kPageSize - 1);

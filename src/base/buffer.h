@@ -36,6 +36,7 @@ class Buffer {
 
   // The contents are uninitialized.
   static Buffer Allocate(size_t size) {
+    if (size >= kMinLargeSize) return AllocateLarge(size);
     return {std::make_shared_for_overwrite<char[]>(size), size};
   }
   // Like Allocate, at an address that is a multiple of kPageSize.
@@ -58,6 +59,10 @@ class Buffer {
   }
 
  private:
+  static constexpr size_t kMinLargeSize = 14 * kKiB;
+
+  static Buffer AllocateLarge(size_t size);
+
   std::shared_ptr<char[]> storage_;
   size_t size_ = 0;
 };

@@ -1,4 +1,5 @@
-// Settings and upkeep of glibc's allocator (journal/140-allocator.md).
+// Settings and upkeep of the two heaps: glibc's for large buffers, and jemalloc's for all other
+// objects (journal/161-two-heaps.md).
 #pragma once
 
 #include <cstdint>

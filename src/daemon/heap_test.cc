@@ -20,14 +20,20 @@ size_t GetResidentBytes() {
 
 bool AreHugePagesDisabled() { return prctl(PR_GET_THP_DISABLE, 0, 0, 0, 0) == 1; }
 
-TEST(HeapTest, ReturnsPagesBetweenSurvivingObjectsOnlyWhileIdle) {
+// The parameter is the buffer size, which selects the heap.
+class HeapTest : public testing::TestWithParam<size_t> {};
+INSTANTIATE_TEST_SUITE_P(BothHeaps, HeapTest, testing::Values(64 * kKiB, 8000));
+
+TEST_P(HeapTest, ReturnsPagesBetweenSurvivingObjectsOnlyWhileIdle) {
 #if __has_feature(address_sanitizer)
   GTEST_SKIP() << "the sanitizer replaces malloc";
 #endif
   const size_t initial_bytes = GetResidentBytes();
-  std::vector<std::string> buffers(2048, std::string(64 * kKiB, 'x'));
+  const std::string bytes(GetParam(), 'x');
+  std::vector<Buffer> buffers(128 * kMiB / bytes.size());
+  for (Buffer& buffer : buffers) buffer = Buffer::CopyFrom(bytes);
   for (size_t i = 0; i < buffers.size(); ++i) {
-    if (i % 32 != 31) std::string().swap(buffers[i]);
+    if (i % 32 != 31) buffers[i] = {};
   }
 
   Simulator simulator;
@@ -37,7 +43,7 @@ TEST(HeapTest, ReturnsPagesBetweenSurvivingObjectsOnlyWhileIdle) {
   EXPECT_GT(GetResidentBytes(), initial_bytes + (120 * kMiB));
   simulator.RunFor(10s + 500ms);
   EXPECT_LT(GetResidentBytes(), initial_bytes + (24 * kMiB));
-  EXPECT_TRUE(AreHugePagesDisabled());
+  EXPECT_EQ(AreHugePagesDisabled(), GetParam() == 64 * kKiB);
 
   for (const std::clock_t start = std::clock(); std::clock() < start + (CLOCKS_PER_SEC / 10);) {
   }
