@@ -20,7 +20,7 @@ way, every time. The manual called that "coherent only from close to open", as N
 | Refuse every write-back after any change by a peer | Not built. It breaks nodes that store to different pages. |
 | Compare the page's extents | Not built. A compaction rewrites a whole window, which gives false conflicts. |
 | Keep a copy of each page, and write only the changed bytes | Not built. It would merge both changes, but doubles the memory of a mapping, or limits its cached part to the node's budget. |
-| **Keep a checksum of each page, and refuse a conflict** | **Chosen.** 8 bytes per page, and it covers the fence too, so the first fix was removed. |
+| **Keep a checksum of each page, and refuse a conflict** | **Chosen.** 12 bytes per page, and it covers the fence too, so the first fix was removed. |
 
 The comparison runs under the file's lock, and reads the file only if the node has given up that lock since the page was filled.
 
@@ -31,6 +31,12 @@ not to the mapping's `close`. The node now answers with success, drops the pages
 A lost file lock now fails all writable descriptors of its file. Programs lock through one descriptor and write through another.
 Forgetting the checksums at that fence was not enough: once another process had mapped the file again, the old holder stored to
 the new page, and its stale counter replaced the successor's. Write-backs now stay refused until the old descriptors are closed.
+
+A longer loop then zeroed a peer's append, in 2 of 711 stores to the last page. A page can be filled beyond the kernel's size;
+a write-back zeroes that part; and another caller raises the size before the request is cut to it. Each page now records the kernel's
+size at its fill, a write-back with zeros over later bytes is refused, and a raise drops the pages that it uncovers: no loss and 6 refusals
+in 3,313 stores. Raising the size before the fill would deadlock, because that needs the lock of the page being filled. One window remains
+in theory: a thread that applies an older size to a closed file zeroes the page's tail only after another has opened, raised and filled it.
 
 ## O_TRUNC
 

@@ -52,6 +52,19 @@ Task<Result<>> ClearSetGroupIdBit(FileSystem& file_system, InodeNumber inode,
 
 }  // namespace
 
+bool MustAwaitKernel(HandlerContext& context, const Attributes& attributes, uint32_t thread_id) {
+  return context.inodes.MustRaiseSize(attributes, thread_id) ||
+         context.inodes.HasLostLink(attributes);
+}
+
+Task<> AwaitKernel(HandlerContext& context, Attributes attributes, uint32_t thread_id) {
+  if (context.inodes.MustRaiseSize(attributes, thread_id)) {
+    co_await context.inodes.RaiseSize(attributes.inode, attributes.status.size);
+  }
+  if (context.inodes.HasLostLink(attributes))
+    co_await context.changes.WaitForCallers(attributes.inode);
+}
+
 Task<Result<>> HandleGetAttributes(HandlerContext& context, Request& request) {
   const InodeNumber inode = request.inode;
   const uint32_t flags = request.arguments.ReadStruct<fuse_getattr_in>().getattr_flags;
@@ -64,13 +77,8 @@ Task<Result<>> HandleGetAttributes(HandlerContext& context, Request& request) {
   if (context.pages.MustDelayReply(attributes)) {
     attributes = CO_TRY(co_await context.responder.PrepareAttributes(attributes));
   }
-  if (context.inodes.MustRaiseSize(attributes, request.header.pid)) {
-    // Newer attributes could need another wait, without a bound.
-    co_await context.inodes.RaiseSize(inode, attributes.status.size);
-    attributes.is_cacheable = false;
-  }
-  if (context.inodes.HasLostLink(attributes)) {
-    co_await context.changes.WaitForCallers(inode);
+  if (MustAwaitKernel(context, attributes, request.header.pid)) {
+    co_await AwaitKernel(context, attributes, request.header.pid);
     attributes.is_cacheable = false;
   }
   if ((flags & FUSE_GETATTR_FH) != 0) context.readers.RecordRead(inode, request.header.pid);
@@ -87,6 +95,7 @@ Task<Result<>> HandleSetAttributes(HandlerContext& context, Request& request) {
   if (changes.size) {
     // A truncation must not wait for an invalidation: it blocks the write-back that one may need.
     context.pages.RecordPaddedPage(inode, *changes.size);
+    context.inodes.RecordGrowth(inode, *changes.size, request.header.pid);
     context.changes.RecordContentChange(request.header.pid, inode);
   } else {
     attributes = CO_TRY(co_await context.responder.PrepareAttributes(attributes));

@@ -68,7 +68,8 @@ Task<Result<>> FileHandlers::HandleRead(Request& request) {
            write_count != context_.inodes.GetWriteCount(file->inode));
   if (fills_pages) {
     context_.pages.RecordPageAccess(file->inode);
-    context_.checksums.RecordPages(file->inode, arguments.offset, arguments.size, pieces);
+    context_.checksums.RecordPages(file->inode, arguments.offset, arguments.size, pieces,
+                                   context_.inodes.GetMinimumSize(file->inode));
     context_.readers.RecordRead(file->inode, request.header.pid);
     context_.pages.RecordPaddedPage(file->inode, arguments.offset + size);
     if (size < arguments.size)
@@ -101,8 +102,7 @@ Task<Result<>> FileHandlers::HandleWrite(Request& request) {
   if (overlay_.BeginWrite(ordered)) co_await overlay_.WaitForEarlierWrites(ordered);
   if (is_writeback) {
     write.data = ordered.data = overlay_.OverlayWrites(ordered, arguments.offset);
-    write.writeback_check =
-        context_.checksums.MakeCheck(file->inode, arguments.offset, write.data.size());
+    write.writeback_check = context_.checksums.MakeCheck(file->inode, arguments.offset, write.data);
   }
   const Result<uint64_t> offset =
       co_await context_.file_system.Write(std::move(write), &request.status);
@@ -118,8 +118,10 @@ Task<Result<>> FileHandlers::HandleWrite(Request& request) {
   }
   file->is_dirty = true;
   written_bytes_ += arguments.size;
+  const uint64_t minimum_size = context_.inodes.GetMinimumSize(file->inode);
   if (is_writeback) {
-    context_.checksums.RecordPages(file->inode, *offset, ordered.data.size(), {ordered.data});
+    context_.checksums.RecordPages(file->inode, *offset, ordered.data.size(), {ordered.data},
+                                   *offset + ordered.data.size());
   } else {
     co_await context_.inodes.PrepareWriteReply(file->inode, *offset, size, request.header.pid);
   }
@@ -128,7 +130,7 @@ Task<Result<>> FileHandlers::HandleWrite(Request& request) {
   if (!is_writeback) handles_.RecordWrite(request, *file);
   const bool is_sent = request.SendReply(fuse_write_out{.size = size});
   if (!is_sent || *offset != arguments.offset) {
-    context_.inodes.RecordSizeLimit(file->inode, 0);
+    context_.inodes.RecordSizeLimit(file->inode, is_sent ? arguments.offset + size : minimum_size);
     context_.inodes.InvalidateInode(file->inode);
   }
   co_return Result<>{};
@@ -153,7 +155,12 @@ Task<Result<>> FileHandlers::HandleAllocate(Request& request) {
   if (clears_set_id_bits) context_.inodes.InvalidateSetIdBits(file->inode);
   file->is_dirty = true;
   context_.changes.RecordContentChange(request.header.pid, file->inode);
-  if (!request.SendReply()) context_.inodes.InvalidateInode(file->inode);
+  if (!request.SendReply()) {
+    context_.inodes.InvalidateInode(file->inode);
+  } else if ((arguments.mode & FALLOC_FL_KEEP_SIZE) == 0) {
+    context_.inodes.RecordGrowth(file->inode, arguments.offset + arguments.length,
+                                 request.header.pid);
+  }
   co_return Result<>{};
 }
 

@@ -176,6 +176,11 @@ bool InodeTracker::MustRaiseSize(const Attributes& attributes, uint32_t thread_i
          !notifier_.IsOwnThread(thread_id);
 }
 
+void InodeTracker::RecordGrowth(InodeNumber inode, uint64_t size, uint32_t thread_id) {
+  if (InodeRecord* record = records_.FindRecord(inode))
+    record->minimum_size.BeginGrowth(size, thread_id);
+}
+
 void InodeTracker::RecordSizeLimit(InodeNumber inode, uint64_t size) {
   if (InodeRecord* record = records_.FindRecord(inode)) record->minimum_size.RecordLimit(size);
 }
@@ -185,12 +190,14 @@ Task<> InodeTracker::RaiseSize(InodeNumber inode, uint64_t size) {
   const auto batch = std::make_shared<NotificationBatch>();
   batch->inode = inode;
   batch->min_size = size;
-  records_.GetRecord(inode).minimum_size.BeginGrowth(size, /*thread_id=*/0);
+  const uint64_t old_size = GetMinimumSize(inode);
+  records_.GetRecord(inode).minimum_size.BeginGrowth(size, std::nullopt);
   co_await notifier_.RunBatch(batch);
-  if (InodeRecord* record = records_.FindRecord(inode)) {
-    record->minimum_size.EndGrowth(size);
-    record->RecordPossibleDiscard();
-  }
+  if (InodeRecord* record = records_.FindRecord(inode)) record->minimum_size.EndGrowth(size);
+  // A write-back may have zeroed bytes that were read beyond the old size.
+  if (old_size < size)
+    co_await pages_.DropChangedRange(inode, old_size, size - old_size, /*min_size=*/0);
+  if (InodeRecord* record = records_.FindRecord(inode)) record->RecordPossibleDiscard();
 }
 
 void InodeTracker::RecordClose(InodeNumber inode) {

@@ -58,6 +58,12 @@ class InodeTracker {
   }
   // Whether the file is open, and the kernel's size may be less than that of `attributes`.
   bool MustRaiseSize(const Attributes& attributes, uint32_t thread_id);
+  // Of the kernel's copy of an open file.
+  uint64_t GetMinimumSize(InodeNumber inode) const {
+    return records_.GetRecord(inode).minimum_size.GetSize();
+  }
+  // The kernel raises its size to `size` when `thread_id` gets its reply.
+  void RecordGrowth(InodeNumber inode, uint64_t size, uint32_t thread_id);
   // The kernel's size may be as low as `size`, as after a short read or a truncating open.
   void RecordSizeLimit(InodeNumber inode, uint64_t size);
   // Returns when the kernel's size is at least `size`, which PageTracker::MustDelayReply must

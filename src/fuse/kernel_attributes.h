@@ -7,6 +7,7 @@
 #include <array>
 #include <cstdint>
 #include <limits>
+#include <optional>
 #include <utility>
 #include <vector>
 
@@ -83,22 +84,30 @@ class MinimumSize {
   bool CoversSize(uint64_t size, uint32_t thread_id) const {
     return size <= (thread_id != 0 && thread_id == growing_thread_ ? pending_size_ : size_);
   }
-  void RecordAppliedSize(uint64_t size) { size_ = pending_size_ = size; }
+  // Includes the growth by local calls, which drop their own pages.
+  uint64_t GetSize() const { return local_size_; }
+  void RecordAppliedSize(uint64_t size) { size_ = local_size_ = pending_size_ = size; }
   // The kernel may lower its size to `size`.
   void RecordLimit(uint64_t size) {
     size_ = std::min(size_, size);
+    local_size_ = std::min(local_size_, size);
     pending_size_ = std::min(pending_size_, size);
   }
-  // `thread_id`, or with 0 a thread of the notifier, is about to raise the kernel's size.
-  void BeginGrowth(uint64_t size, uint32_t thread_id) {
+  // A caller, or without `thread_id` the notifier, is about to raise the kernel's size.
+  void BeginGrowth(uint64_t size, std::optional<uint32_t> thread_id) {
+    if (thread_id) local_size_ = std::max(local_size_, size);
     if (size <= pending_size_) return;
     pending_size_ = size;
-    growing_thread_ = thread_id;
+    growing_thread_ = thread_id.value_or(0);
   }
-  void EndGrowth(uint64_t size) { size_ = std::clamp(size, size_, pending_size_); }
+  void EndGrowth(uint64_t size) {
+    size_ = std::clamp(size, size_, pending_size_);
+    local_size_ = std::max(local_size_, size_);
+  }
 
  private:
   uint64_t size_ = 0;
+  uint64_t local_size_ = 0;
   uint64_t pending_size_ = 0;
   uint32_t growing_thread_ = 0;
 };

@@ -6,6 +6,11 @@
 
 namespace wutong {
 
+// Whether the kernel's size or link count must catch up with `attributes` before their reply. After
+// the wait, send them without a timeout: newer ones could need another wait, without a bound.
+bool MustAwaitKernel(HandlerContext& context, const Attributes& attributes, uint32_t thread_id);
+Task<> AwaitKernel(HandlerContext& context, Attributes attributes, uint32_t thread_id);
+
 Task<Result<>> HandleLookup(HandlerContext& context, Request& request);
 // MKNOD, MKDIR and SYMLINK.
 Task<Result<>> HandleMakeInode(HandlerContext& context, Request& request);

@@ -37,8 +37,8 @@ Task<Result<>> HandleLookup(HandlerContext& context, Request& request) {
     co_await context.pages.PrepareReply(entry.attributes.inode);
     entry = CO_TRY(co_await context.file_system.Lookup(request.inode, key.name));
   }
-  if (context.inodes.HasLostLink(entry.attributes)) {
-    co_await context.changes.WaitForCallers(entry.attributes.inode);
+  if (MustAwaitKernel(context, entry.attributes, request.header.pid)) {
+    co_await AwaitKernel(context, entry.attributes, request.header.pid);
     entry.is_cacheable = entry.attributes.is_cacheable = false;
   }
   if (IsOtherNodeBusy(context, request)) entry.is_cacheable = false;

@@ -35,7 +35,7 @@ void PageChecksums::RemoveHandle(InodeNumber inode, HandleId handle) {
 }
 
 void PageChecksums::RecordPages(InodeNumber inode, uint64_t offset, size_t size,
-                                const std::vector<Buffer>& pieces) {
+                                const std::vector<Buffer>& pieces, uint64_t kernel_size) {
   const auto found = files_.find(inode);
   if (found == files_.end()) return;
   File& file = found->second;
@@ -44,9 +44,12 @@ void PageChecksums::RecordPages(InodeNumber inode, uint64_t offset, size_t size,
   for (size_t position = 0; position < size; position += kPageSize) {
     const std::string_view bytes =
         buffer.GetView().substr(std::min(position, buffer.size()), kPageSize);
-    const uint64_t index = (offset + position) / kPageSize;
+    const uint64_t begin = offset + position;
+    const uint64_t index = begin / kPageSize;
     file.chunks[index / kChunkPageCount][index % kChunkPageCount] = {
-        ComputePageChecksum(bytes), static_cast<uint16_t>(bytes.size()), 1, file.release_count};
+        ComputePageChecksum(bytes), true, static_cast<uint16_t>(bytes.size()),
+        static_cast<uint16_t>(std::clamp(kernel_size, begin, begin + kPageSize) - begin),
+        file.release_count};
   }
   chunk_count_ += file.chunks.size();
   if (chunk_count_ > max_chunk_count_ && !std::exchange(is_evicting_, true)) {
@@ -63,23 +66,32 @@ void PageChecksums::RecordLostFileLock(InodeNumber inode) {
   if (found != files_.end()) found->second.failed_handles.merge(found->second.handles);
 }
 
-WritebackCheck PageChecksums::MakeCheck(InodeNumber inode, uint64_t offset, size_t size) const {
+WritebackCheck PageChecksums::MakeCheck(InodeNumber inode, uint64_t offset,
+                                        const Buffer& data) const {
   const File* file = &files_.at(inode);
-  return {std::bind_front(&File::MayBeOutdated, file, offset, size),
-          std::bind_front(&File::MatchesContents, file, offset, size)};
+  return {std::bind_front(&File::MayBeOutdated, file, offset, data.size()),
+          std::bind_front(&File::MatchesContents, file, offset, data)};
 }
 
 bool PageChecksums::File::MayBeOutdated(uint64_t offset, size_t size) const {
   for (size_t position = 0; position < size; position += kPageSize) {
-    if (!IsCurrent(FindPage(offset + position))) return IsRuleEnabled("page_checksums");
+    const Page page = FindPage(offset + position);
+    if (!IsCurrent(page) || page.kernel_size < std::min(size - position, kPageSize)) {
+      return IsRuleEnabled("page_checksums");
+    }
   }
   return !failed_handles.empty();
 }
 
-bool PageChecksums::File::MatchesContents(uint64_t offset, size_t size,
+bool PageChecksums::File::MatchesContents(uint64_t offset, const Buffer& data,
                                           std::string_view contents) const {
+  const size_t size = data.size();
   for (size_t position = 0; position < std::min(size, contents.size()); position += kPageSize) {
     const Page page = FindPage(offset + position);
+    const size_t end = std::min({position + kPageSize, size, contents.size()});
+    for (size_t index = position + page.kernel_size; index < end; ++index) {
+      if (data.data()[index] == 0 && contents[index] != 0) return false;
+    }
     if (IsCurrent(page)) continue;
     // A peer may have appended to the page, beyond the end of the write-back.
     const size_t compared_size = std::clamp<size_t>(size - position, page.size, kPageSize);

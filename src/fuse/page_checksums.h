@@ -17,7 +17,7 @@ class PageChecksums {
  public:
   static constexpr size_t kChunkPageCount = 64;
 
-  // The default covers 4 GiB of pages in 9 MiB. Beyond it, the largest file's pages are dropped.
+  // The default covers 4 GiB of pages in 13 MiB. Beyond it, the largest file's pages are dropped.
   PageChecksums(EventLoop& loop, Notifier& notifier, size_t max_chunk_count = 16384)
       : notifier_(notifier), max_chunk_count_(max_chunk_count), evictions_(loop) {}
 
@@ -27,23 +27,24 @@ class PageChecksums {
   void RemoveHandle(InodeNumber inode, HandleId handle);
 
   // The kernel's pages for `size` bytes at `offset` have the file's current bytes, `pieces`,
-  // followed by zeros.
+  // followed by zeros. The kernel's size is at least `kernel_size`.
   void RecordPages(InodeNumber inode, uint64_t offset, size_t size,
-                   const std::vector<Buffer>& pieces);
+                   const std::vector<Buffer>& pieces, uint64_t kernel_size);
   // From now on, a peer may change the file.
   void RecordLockRelease(InodeNumber inode);
   // Refuses every write-back until the current handles are closed: their mappings share the pages
   // of later ones.
   void RecordLostFileLock(InodeNumber inode);
 
-  // For a write-back of `size` bytes at `offset`, whose handle must outlive the check.
-  WritebackCheck MakeCheck(InodeNumber inode, uint64_t offset, size_t size) const;
+  // For a write-back of `data` at `offset`, whose handle must outlive the check.
+  WritebackCheck MakeCheck(InodeNumber inode, uint64_t offset, const Buffer& data) const;
 
  private:
   struct Page {
     uint32_t checksum = 0;  // With the padding.
-    uint16_t size : 15 = 0;
-    uint16_t is_known : 1 = 0;
+    bool is_known = false;
+    uint16_t size = 0;
+    uint16_t kernel_size = 0;  // A write-back may have zeroed the page from here on.
     uint16_t release_count = 0;
   };
   using Chunks = std::map<uint64_t, std::array<Page, kChunkPageCount>>;
@@ -51,7 +52,7 @@ class PageChecksums {
     Page FindPage(uint64_t offset) const;
     bool IsCurrent(Page page) const { return page.is_known && page.release_count == release_count; }
     bool MayBeOutdated(uint64_t offset, size_t size) const;
-    bool MatchesContents(uint64_t offset, size_t size, std::string_view contents) const;
+    bool MatchesContents(uint64_t offset, const Buffer& data, std::string_view contents) const;
 
     Chunks chunks;
     Chunks evicted_chunks;  // Until the kernel has dropped their pages.

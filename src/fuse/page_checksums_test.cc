@@ -18,10 +18,12 @@ class PageChecksumsTest : public testing::Test {
   PageChecksumsTest() { checksums_.AddHandle(kInode, kHandle); }
 
   void FillPage(uint64_t offset, std::string_view bytes) {
-    checksums_.RecordPages(kInode, offset, kPageSize, {Buffer::CopyFrom(bytes)});
+    checksums_.RecordPages(kInode, offset, kPageSize, {Buffer::CopyFrom(bytes)},
+                           offset + bytes.size());
   }
   bool IsAccepted(uint64_t offset, size_t size, std::string_view contents) {
-    const WritebackCheck check = checksums_.MakeCheck(kInode, offset, size);
+    const WritebackCheck check =
+        checksums_.MakeCheck(kInode, offset, Buffer::CopyFrom(std::string(size, 'M')));
     return !check.may_be_outdated() || check.matches_contents(contents);
   }
 
@@ -32,7 +34,7 @@ class PageChecksumsTest : public testing::Test {
 
 TEST_F(PageChecksumsTest, ComparesOnlyPagesFromBeforeLockRelease) {
   FillPage(0, "abc");
-  EXPECT_FALSE(checksums_.MakeCheck(kInode, 0, 3).may_be_outdated());
+  EXPECT_FALSE(checksums_.MakeCheck(kInode, 0, Buffer::CopyFrom("Mbc")).may_be_outdated());
   checksums_.RecordLockRelease(kInode);
   EXPECT_TRUE(IsAccepted(0, 3, "abc"));
   EXPECT_FALSE(IsAccepted(0, 3, "abX"));
@@ -46,6 +48,17 @@ TEST_F(PageChecksumsTest, AppendConflictsOnlyWithWritebackThatCoversIt) {
   EXPECT_TRUE(IsAccepted(0, 2, "abcde"));
   EXPECT_TRUE(IsAccepted(0, 3, "abcde"));
   EXPECT_FALSE(IsAccepted(0, 4, "abcde"));
+}
+
+TEST_F(PageChecksumsTest, RefusesZerosOnlyOverBytesThatWereReadBeyondKernelSize) {
+  checksums_.RecordPages(kInode, 0, kPageSize, {Buffer::CopyFrom("abc")}, /*kernel_size=*/2);
+  for (size_t zero_index = 0; zero_index < 3; ++zero_index) {
+    std::string page = "abc";
+    page[zero_index] = 0;
+    const WritebackCheck check = checksums_.MakeCheck(kInode, 0, Buffer::CopyFrom(page));
+    EXPECT_TRUE(check.may_be_outdated());
+    EXPECT_EQ(check.matches_contents("abc"), zero_index < 2);
+  }
 }
 
 TEST_F(PageChecksumsTest, RefusesEveryPageUntilHandlesFromBeforeLostFileLockAreClosed) {
