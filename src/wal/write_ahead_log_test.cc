@@ -147,6 +147,20 @@ TEST_F(WriteAheadLogTest, BacklogOfAStalledGroupIsBoundedAndDrainsLater) {
             nodes_.GetMembership(0).GetVersionClock().GetHighest());
 }
 
+TEST_F(WriteAheadLogTest, ManyRecordsEndTheCheckpointIntervalEarly) {
+  nodes_.RunTask(0, log_.Checkpoint());
+  const auto count_checkpoints = [&](int record_count) {
+    const int64_t initial_count = GetMetric("checkpoints");
+    const auto deadline = simulator_.GetTime() + 950ms;
+    for (int i = 0; i < record_count; ++i) EXPECT_TRUE(Commit(MakeWrite(first_ + i, "inode")));
+    simulator_.RunFor(deadline - simulator_.GetTime());
+    return GetMetric("checkpoints") - initial_count;
+  };
+  EXPECT_EQ(count_checkpoints(100), 0);
+  simulator_.RunFor(5s);
+  EXPECT_EQ(count_checkpoints(260), 1);
+}
+
 TEST_F(WriteAheadLogTest, RecoversRecordsAndCheckpointsOfSeveralBlocks) {
   Transaction orphans;
   for (BlockNumber i = 0; i < 200'000; ++i) orphans.added_orphans.push_back(first_ + i);
