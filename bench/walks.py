@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
-"""Times find, du and ls -lR on trees of several shapes and sizes, and prints JSON lines.
+"""Times find, du, ls -lR and wutong rm -r on trees of several shapes and sizes.
 
-The cluster is restarted before each walk, so no node has a cached lock or block.
+Prints JSON lines. The cluster is restarted before each walk, so no node has a cached lock or
+block.
 """
 
 import argparse
@@ -80,6 +81,13 @@ def time_walk(program: str, tree: Path, file_count: int) -> float:
     return seconds
 
 
+def time_removal(wutong: Path, tree: Path) -> float:
+    """Returns the duration in seconds."""
+    start_time = time.monotonic()
+    run_command(wutong, "rm", "-r", "--rate=0", tree)
+    return time.monotonic() - start_time
+
+
 def parse_options() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("cluster", type=Path,
@@ -87,7 +95,8 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--shapes", nargs="+", choices=SHAPES, default=["flat"])
     parser.add_argument("--files", nargs="+", type=int, default=[100_000, 1_000_000],
                         help="file counts, each a multiple of 1000")
-    parser.add_argument("--programs", nargs="+", choices=PROGRAMS, default=list(PROGRAMS))
+    parser.add_argument("--programs", nargs="+", choices=[*PROGRAMS, "rm"], default=list(PROGRAMS),
+                        help="after rm, the tree is created again for the next run")
     parser.add_argument("--runs", type=int, default=3, help="0 only creates the trees")
     parser.add_argument("--wutong", nargs="+", type=Path, default=[WUTONG],
                         help="several programs are run alternately")
@@ -102,15 +111,24 @@ def main() -> None:
     cluster = options.cluster.resolve()
     mounts = list_mounts(cluster, NODE_COUNT)
     trees = list(itertools.product(options.shapes, options.files))
+
+    def prepare_tree(shape: str, file_count: int) -> Path:
+        """Returns the tree's path on the last mount."""
+        name = f"{shape}-{file_count}"
+        if not (mounts[0] / name).exists():
+            create_tree(mounts, name, SHAPES[shape], file_count)
+        return mounts[-1] / name
+
     restart_cluster(options.wutong[0], cluster)
     try:
         for shape, file_count in trees:
-            if not (mounts[0] / f"{shape}-{file_count}").exists():
-                create_tree(mounts, f"{shape}-{file_count}", SHAPES[shape], file_count)
+            prepare_tree(shape, file_count)
         for _, (shape, file_count), program, wutong in itertools.product(
                 range(options.runs), trees, options.programs, options.wutong):
+            tree = prepare_tree(shape, file_count)
             restart_cluster(wutong, cluster)
-            seconds = time_walk(program, mounts[-1] / f"{shape}-{file_count}", file_count)
+            seconds = (time_removal(wutong, tree) if program == "rm"
+                       else time_walk(program, tree, file_count))
             print_report(wutong=wutong.name, shape=shape, files=file_count, program=program,
                          per_second=round(file_count / seconds),
                          peak_resident_mib=round(get_resident_mib(cluster, NODE_COUNT - 1, True)))
