@@ -17,7 +17,8 @@ from posix_support import MIB, requires_root
 from stress.growing_files import READERS, create_growth_workers
 from stress.harness import run_workers
 from stress.locked_counters import INCREMENTS, create_counter_workers
-from stress.mapped_stores import create_last_byte_workers, create_page_per_process_workers
+from stress.mapped_stores import (create_last_byte_workers, create_page_per_process_workers,
+                                  create_peer_append_workers)
 from stress.register_cases import REGISTERS, make_contents
 from stress.write_back_races import CHANGES, create_race_workers
 
@@ -34,6 +35,7 @@ CASES = {
        for variant, writer_index, size in [("local", 0, 1), ("peer", 1, 1), ("large", 1, MIB)]},
     "store-page_per_process": create_page_per_process_workers,
     "store-last_byte": create_last_byte_workers,
+    "store-peer_append": create_peer_append_workers,
 }
 # By the failure that each must cause.
 FAULTY_CASES = {

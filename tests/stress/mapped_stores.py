@@ -1,20 +1,30 @@
-"""Stores through a mapping succeed and survive while others change the rest of the file."""
+"""A store through a mapping survives, and so do concurrent changes to the rest of the file."""
 
+import errno
 import itertools
 import mmap
 import multiprocessing
 import os
 import random
 
+from campaign.mappings import copy_memory
+from posix_support import get_errno
+
 from .growing_files import append_records
 
 
 def store_and_compare(mapping, offset, data, paths):
-    mapping[offset:offset + len(data)] = data
+    with memoryview(mapping)[offset:offset + len(data)] as destination:
+        copy_memory(data, destination)
     mapping.flush()
     with open(random.choice(paths), "rb", buffering=0) as file:
         stored_data = os.pread(file.fileno(), len(data), offset)
     assert stored_data == data, f"{file.name}: {offset=} {data=} {stored_data=}"
+
+
+def map_and_store(offset, paths):
+    with open(paths[0], "r+b") as file, mmap.mmap(file.fileno(), 0) as mapping:
+        store_and_compare(mapping, offset % len(mapping), b"y", paths)
 
 
 def create_page_per_process_workers(paths):
@@ -40,8 +50,25 @@ def create_last_byte_workers(paths):
 
     def store_last_byte():
         while True:
-            offset = appended_size.value - 1
-            with open(paths[0], "r+b") as file, mmap.mmap(file.fileno(), 0) as mapping:
-                yield store_and_compare(mapping, offset, b"y", paths)
+            yield map_and_store(appended_size.value - 1, paths)
 
     return [count_appended_bytes(), store_last_byte()]
+
+
+def create_peer_append_workers(paths):
+    """A store to the page that a peer appends to may fail, but must not zero the appended bytes."""
+    paths[0].write_bytes(b"x")
+
+    def store_last_byte():
+        while True:
+            assert get_errno(map_and_store, -1, paths) in (0, errno.EIO)
+            yield
+
+    def read_contents(path):
+        while True:
+            offset = path.read_bytes().find(0)
+            assert offset < 0, f"{path} has a zero at {offset=}"
+            yield
+
+    return [append_records(paths[1], b"x" * 16), store_last_byte(),
+            *map(read_contents, [paths[0]] * 3)]
