@@ -42,6 +42,7 @@ descriptor or mapping, three ways to lock, six actions of the peer, and four fir
   others for at most 3.9 s. One of the two erased disks took 28 s to recover and the other 6 s; the cause was not examined.
 - pjdfstest: all 8,798 tests, at 75bbcec and at d13a27e.
 - fsx at 75bbcec: 12 processes of 850,000 operations in 21 minutes (seeds 1691 to 1702, a quarter with `-e 1`), then a clean `fsck --data`.
+  The same at d13a27e with 24 processes of 420,000 operations, in 12 minutes (seeds 1711 to 1734).
 - No test that existed at 086cd57 was loosened.
 
 **Not tested.** A mount by a user other than root: this machine's `/dev/fuse` has mode 0600. `wutong local up` then fails, and the node's log gives that cause.
