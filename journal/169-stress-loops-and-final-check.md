@@ -14,7 +14,7 @@ rebuilt them as `tests/stress`, reviewed each fix, and repeated the final check 
 | 3d2942f | `st_nlink` was 0 for a file with a name, and `link` failed with `ENOENT`. | Loops | Fixed |
 | de11d7e | A holder that had lost its lock stored into a page that a new mapping had filled: a counter fell from 100 to 6. | Review | Fixed |
 | 2833be5 | A write-back zeroed a peer's closed append: 4 in 1,021 stores, and none without a third process that reads. | Loops | Fixed: none, and 33 `EIO`, in 2,538 |
-| 2833be5 | `fstat` shows a local append before its `write` returns, and that `write` overrides a store to those bytes, although `msync` succeeds: 2 in 1,599. | Loops | Unchanged; caching.md has the rule |
+| 2833be5 | `fstat` shows a local append before its `write` returns, and that `write` overrides a store to those bytes, although `msync` succeeds: 2 in 1,599. | Loops | Fixed: the `stat` waits for the `write` |
 
 The last two also occur at 3d2942f. The fence matrix is not in the repository. It runs 504 processes across one pause: seven states of a
 descriptor or mapping, three ways to lock, six actions of the peer, and four first calls after the pause.
@@ -24,7 +24,7 @@ descriptor or mapping, three ways to lock, six actions of the peer, and four fir
 - Runs of 3 s passed the last two findings, which were then reported as fixed. Runs of 8 s failed. CI's 0.4 s per case finds only
   frequent races, so run the loops for longer after a change to `src/fuse`.
 - The write-back race first used two threads, and needed 184 and 442 steps to fail. With two processes it needed 4 to 56.
-- `store-last_byte` was stricter than the manual. It now stores only to bytes whose `write` has returned.
+- `store-last_byte` was limited to bytes whose `write` had returned, and restored with the fix for that race.
 - The first `store-peer_append` passed without the fix. With three readers and no `stat` before the store, it failed in five of six runs of 30 s.
 
 ## Documented errors that correct programs can get

@@ -53,13 +53,17 @@ Task<Result<>> ClearSetGroupIdBit(FileSystem& file_system, InodeNumber inode,
 }  // namespace
 
 bool MustAwaitKernel(HandlerContext& context, const Attributes& attributes, uint32_t thread_id) {
-  return context.inodes.MustRaiseSize(attributes, thread_id) ||
+  return context.inodes.HasUnansweredWrite(attributes.inode, thread_id) ||
+         context.inodes.MustRaiseSize(attributes, thread_id) ||
          context.inodes.HasLostLink(attributes);
 }
 
 Task<> AwaitKernel(HandlerContext& context, Attributes attributes, uint32_t thread_id) {
   if (context.inodes.MustRaiseSize(attributes, thread_id)) {
     co_await context.inodes.RaiseSize(attributes.inode, attributes.status.size);
+  }
+  if (context.inodes.HasUnansweredWrite(attributes.inode, thread_id)) {
+    co_await context.inodes.WaitForWriteReplies(attributes.inode);
   }
   if (context.inodes.HasLostLink(attributes))
     co_await context.changes.WaitForCallers(attributes.inode);

@@ -41,6 +41,7 @@ struct InodeRecord : IntrusiveListHook {
   bool has_unflushed_write = false;
   bool has_new_size = false;  // A reply that changed or confirmed `size` may still be pending.
   uint32_t write_count = 0;
+  uint32_t answered_write_count = 0;
   uint32_t link_count = 0;  // In the latest reply, like `size` and `modify_time`.
   uint64_t size = 0;
   Timestamp modify_time;

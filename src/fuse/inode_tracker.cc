@@ -147,6 +147,26 @@ Task<> InodeTracker::PrepareWriteReply(InodeNumber inode, uint64_t offset, uint6
   record.writer_thread = record.has_pages_since_open ? 0 : thread_id;
   record.minimum_size.BeginGrowth(end, thread_id);
   if (record.has_pages_since_open) co_await pages_.DropChangedRange(inode, offset, length, end);
+  ++record.answered_write_count;
+  write_answered_.NotifyAll();
+}
+
+// A write waits for a refresh, whose own thread must therefore not wait.
+bool InodeTracker::HasUnansweredWrite(InodeNumber inode, uint32_t thread_id) {
+  const InodeRecord* record = records_.FindRecord(inode);
+  return record != nullptr && record->answered_write_count != record->write_count &&
+         !notifier_.IsOwnThread(thread_id);
+}
+
+Task<> InodeTracker::WaitForWriteReplies(InodeNumber inode) {
+  const InodeRecord* record = &records_.GetRecord(inode);
+  const uint32_t first_count = record->answered_write_count;
+  const uint32_t awaited_count = record->write_count - first_count;
+  while (record != nullptr && record->answered_write_count != record->write_count &&
+         record->answered_write_count - first_count < awaited_count) {
+    co_await write_answered_.Wait();
+    record = records_.FindRecord(inode);
+  }
 }
 
 Task<> InodeTracker::WaitForWriter(InodeNumber inode) {

@@ -45,6 +45,10 @@ class InodeTracker {
   bool RecordOpen(const Attributes& attributes, bool is_direct = false);
   // Call between a write that bypassed the page cache and its reply, without suspending.
   Task<> PrepareWriteReply(InodeNumber inode, uint64_t offset, uint64_t length, uint32_t thread_id);
+  // If true, await WaitForWriteReplies before showing the size: until its reply, a write overrides
+  // the stores to its bytes.
+  bool HasUnansweredWrite(InodeNumber inode, uint32_t thread_id);
+  Task<> WaitForWriteReplies(InodeNumber inode);
   // If true, await WaitForWriter before filling pages: a mapping could write them back, which
   // zeroes them beyond the kernel's size.
   bool HasPendingWriter(InodeNumber inode) { return records_.GetRecord(inode).writer_thread != 0; }
@@ -99,6 +103,7 @@ class InodeTracker {
   Semaphore refresh_mutex_;
   InodeNumber refreshed_inode_ = 0;  // Its writes get no reply until the refresh has ended.
   Condition refresh_completed_;
+  Condition write_answered_;
   Condition retry_completed_;
   TaskScope retries_;
 };

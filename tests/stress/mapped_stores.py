@@ -3,7 +3,6 @@
 import errno
 import itertools
 import mmap
-import multiprocessing
 import os
 import random
 
@@ -40,19 +39,13 @@ def create_page_per_process_workers(paths):
 
 
 def create_last_byte_workers(paths):
-    """Uses the last byte of a completed append, because a `write` in progress overrides a store."""
-    appended_size = multiprocessing.RawValue("q", paths[0].write_bytes(b"x"))
-
-    def count_appended_bytes():
-        for size in append_records(paths[0], b"x" * 16):
-            appended_size.value += size
-            yield
+    paths[0].write_bytes(b"x")
 
     def store_last_byte():
         while True:
-            yield map_and_store(appended_size.value - 1, paths)
+            yield map_and_store(-1, paths)
 
-    return [count_appended_bytes(), store_last_byte()]
+    return [append_records(paths[0], b"x" * 16), store_last_byte()]
 
 
 def create_peer_append_workers(paths):
