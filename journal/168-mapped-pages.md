@@ -50,6 +50,9 @@ can fault in a page of zeros before the kernel has lowered its own.
 before it reports a larger one for an open file. The reply then carries the attributes from before the wait: newer ones could
 need another wait for as long as the file grows. A writer's own `fstat` needs no such step.
 
+`fstat` could also show a local append while that `write` still overrode stores to its bytes. A reply now waits for such a `write`:
+52 of 12,915 stores to the last byte were lost before, and 0 of 13,175 after.
+
 ## A link count of 0
 
 A `stat` beside a local `unlink` of a second name returned 0 links in 9 of 2,191 unlinks: the kernel applied the new count, and then
