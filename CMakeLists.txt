@@ -20,7 +20,7 @@ find_package(Threads REQUIRED)
 enable_testing()
 include(cmake/layer.cmake)
 
-file(GLOB layer_lists CONFIGURE_DEPENDS src/*/CMakeLists.txt)
+file(GLOB layer_lists CONFIGURE_DEPENDS src/*/*/CMakeLists.txt)
 foreach(layer_list IN LISTS layer_lists)
   cmake_path(GET layer_list PARENT_PATH layer_directory)
   add_subdirectory(${layer_directory})

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Usage: fuzz.sh [SECONDS [TARGET...]]
-# Runs libFuzzer with the sanitizers on each target of src/fuzz/fuzz_targets.h, in parallel, for
+# Runs libFuzzer with the sanitizers on each target of src/testing/fuzz/fuzz_targets.h, in parallel, for
 # SECONDS (default 180). The corpus, log and failing inputs are in build-sanitize/fuzz/TARGET.
 set -euo pipefail
 cd "$(dirname "$0")/.."
@@ -8,7 +8,7 @@ cd "$(dirname "$0")/.."
 seconds=${1:-180}
 targets=("${@:2}")
 if ((${#targets[@]} == 0)); then
-  mapfile -t targets < <(sed -n 's/^ *{"\([a-z_]*\)", Fuzz.*/\1/p' src/fuzz/fuzz_targets.h)
+  mapfile -t targets < <(sed -n 's/^ *{"\([a-z_]*\)", Fuzz.*/\1/p' src/testing/fuzz/fuzz_targets.h)
 fi
 
 scripts/install-dependencies.sh test

@@ -6,7 +6,7 @@ import time
 from http.server import SimpleHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 
-WEB_DIRECTORY = Path(__file__).parents[1] / "src/monitor/web"
+WEB_DIRECTORY = Path(__file__).parents[1] / "src/service/monitor/web"
 NODE_COUNT = 600
 DOWN_NODE_IDS = {57, 341, 342, 343}
 TIB = 1 << 40

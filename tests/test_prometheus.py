@@ -113,8 +113,8 @@ def test_metrics_are_well_formed_and_cover_rules_and_dashboard(cluster):
 
 def test_every_catalogued_metric_is_set_by_the_source():
     """A catalogued metric is exported as 0, so a renamed one would go unnoticed otherwise."""
-    catalog = SOURCE_ROOT / "src/monitor/metric_catalog.cc"
+    catalog = SOURCE_ROOT / "src/service/monitor/metric_catalog.cc"
     names = re.findall(r'\{"(\w+)",', catalog.read_text())
-    source = "".join(path.read_text() for path in SOURCE_ROOT.glob("src/*/*.[ch]*")
+    source = "".join(path.read_text() for path in SOURCE_ROOT.glob("src/**/*.[ch]*")
                      if path != catalog and "_test" not in path.name and path.name != "activity.cc")
     assert names and [name for name in names if f'"{name}"' not in source] == []

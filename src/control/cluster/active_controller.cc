@@ -1,0 +1,388 @@
+#include "cluster/active_controller.h"
+
+#include "base/safety_rules.h"
+#include "cluster/map_edits.h"
+#include "cluster/placement.h"
+
+namespace wutong::cluster {
+namespace {
+
+constexpr Duration kWriteCounterCheckpointInterval = 2s;
+// After a longer time between rounds, nodes may have been unable to reach the controller.
+constexpr Duration kMaxRoundGap = 1200ms;
+// Every epoch is sent to every node, so a large cluster batches its changes for longer.
+constexpr Duration kMinRoundIntervalPerNode = 100us;
+// Exceeds a lease, so that a restarted node does not fetch the map twice.
+constexpr Duration kMaxJoinWait = 5s;
+
+std::unexpected<Error> MakeFencedError(const rpc::CallHeader& header) {
+  return MakeError(ErrorCode::kFenced, "incarnation {} is fenced", header.sender);
+}
+
+}  // namespace
+
+ActiveController::ActiveController(EventLoop& loop, rpc::RpcEndpoint& rpc, ControllerTerm& term,
+                                   ControllerOptions options)
+    : loop_(loop),
+      rpc_(rpc),
+      term_(term),
+      options_(options),
+      verifier_(term.GetMap()),
+      reports_(term.GetWriteCounters()),
+      relay_(loop, term.GetMap()),
+      draft_(term.GetMap()),
+      next_tick_time_(loop.GetTime()),
+      next_checkpoint_time_(loop.GetTime()),
+      scope_(loop) {
+  if (draft_.epoch++ == 0) {
+    draft_.replica_count = options.replica_count;
+    draft_.cluster_id = loop.GenerateRandom();
+  }
+  draft_.tick = term.GetTick();
+  for (const auto& [id, node] : draft_.nodes) {
+    if (node.incarnation == 0) continue;
+    detector_.AddIncarnation(node.incarnation, id, node.is_controller, term.GetLastRenewalBound());
+  }
+  detector_.RecordTakeover(loop.GetTime());
+  EndIncarnationsBeforeLoss();
+
+  Serve(&ActiveController::HandleJoin);
+  Serve(&ActiveController::HandleHeartbeat);
+  Serve(&ActiveController::HandleWatchMap);
+  Serve(&ActiveController::HandleChangeMap);
+  Serve(&ActiveController::HandlePrepareLeave);
+  Serve(&ActiveController::HandleLeave);
+  Serve(&ActiveController::HandleStatus);
+  Serve(&ActiveController::HandleOperatorChange);
+  Serve(&ActiveController::HandlePublishEmptyReport);
+  Serve(&ActiveController::HandleCollectEmptyReports);
+}
+
+template <typename Request>
+void ActiveController::Serve(
+    rpc::ResponseTask<Request> (ActiveController::*handler)(rpc::CallHeader, Request)) {
+  registrations_.push_back(rpc_.Serve<Request>(scope_, std::bind_front(handler, this)));
+}
+
+Task<bool> ActiveController::Run(TimePoint earliest_resignation_time, const bool& is_stopping) {
+  TimePoint start_time = loop_.GetTime();
+  while (true) {
+    const TimePoint previous_start_time = std::exchange(start_time, loop_.GetTime());
+    if (start_time - previous_start_time > kMaxRoundGap) {
+      detector_.RecordControllerStall(start_time);
+    }
+    if (is_stopping) co_return true;
+    if (start_time >= earliest_resignation_time && detector_.HasLostMajority(start_time)) {
+      co_return true;
+    }
+
+    ++started_round_count_;
+    is_round_requested_ = false;
+    TermUpdate update = PrepareUpdate();
+    const bool has_new_epoch = update.delta.has_value();
+    if (!co_await term_.Commit(std::move(update))) co_return false;
+    committed_round_count_ = started_round_count_;
+    round_committed_.NotifyAll();
+    if (has_new_epoch) epoch_committed_.NotifyAll();
+
+    const Duration min_interval =
+        std::min<Duration>(kMinRoundIntervalPerNode * draft_.nodes.size(), kRoundInterval);
+    co_await Sleep(start_time + min_interval - loop_.GetTime());
+    if (!is_round_requested_) co_await round_requested_.WaitUntil(start_time + kRoundInterval);
+  }
+}
+
+TermUpdate ActiveController::PrepareUpdate() {
+  const TimePoint now = loop_.GetTime();
+  if (std::optional<ClusterMap> map = verifier_.Update(now)) Restore(*std::move(map));
+  if (verifier_.IsVerified()) {
+    detector_.EvictReportedNodes(now);
+    for (const Incarnation incarnation : detector_.ListExpired(now)) Fence(incarnation);
+  }
+  // The tick of a fence's epoch exceeds every version that the fenced incarnation has issued.
+  const bool has_new_tick = std::exchange(has_fence_, false) || now >= next_tick_time_;
+  if (has_new_tick) {
+    ++draft_.tick;
+    relay_.RemoveExpiredReports();
+    next_tick_time_ = std::clamp(next_tick_time_ + kTickInterval, now, now + kTickInterval);
+  }
+
+  TermUpdate update{.tick = draft_.tick, .horizon = term_.GetHorizon()};
+  if (verifier_.IsVerified()) {
+    update.horizon = std::max(update.horizon, reports_.ComputeLowestBound(draft_));
+    if (std::exchange(is_draft_edited_, false) || has_pending_work_) update.delta = FinishEpoch();
+  }
+  if (has_new_tick || update.delta) reports_.Summarize(draft_);
+  if (update.delta || now >= next_checkpoint_time_) {
+    update.write_counters = reports_.TakeChangedWriteCounters();
+    next_checkpoint_time_ = now + kWriteCounterCheckpointInterval;
+  }
+  return update;
+}
+
+std::optional<MapDelta> ActiveController::FinishEpoch() {
+  const WriteSetInputs inputs{
+      .now = loop_.GetTime(),
+      .backfill_delay_ticks = static_cast<uint64_t>(options_.backfill_delay / kTickInterval),
+      .is_responsive = std::bind_front(&ActiveController::IsResponsive, this),
+      .get_installed_epoch = std::bind_front(&NodeReports::GetInstalledEpoch, &reports_),
+      .get_free_bytes = std::bind_front(&NodeReports::GetFreeBytes, &reports_)};
+  UpdateAssignments(draft_, options_.initial_storage_node_count);
+  has_pending_work_ = UpdateWriteSets(draft_, inputs, merge_timers_);
+  has_pending_work_ |= AssignRecoverers(draft_, inputs.is_responsive);
+
+  MapDelta delta = ComputeDelta(term_.GetMap(), draft_);
+  if (!delta.HasRecords() && delta.base_epoch != 0 && delta.epoch == delta.base_epoch + 1) {
+    return std::nullopt;
+  }
+  ++draft_.epoch;
+  return delta;
+}
+
+void ActiveController::Fence(Incarnation incarnation) {
+  NodeRecord& node = draft_.nodes.at(draft_.incarnations.at(incarnation).node);
+  Log(LogLevel::kInfo, "fencing incarnation {} of node {:?} in epoch {}", incarnation, node.name,
+      draft_.epoch);
+  // The write counters are stored in the same transaction as this epoch.
+  node.counted_writes = reports_.GetCountedWrites(node);
+  FenceIncarnation(draft_, incarnation);
+  detector_.RemoveIncarnation(incarnation);
+  leaving_incarnations_.erase(incarnation);
+  has_fence_ = true;
+  is_draft_edited_ = true;
+}
+
+// They may have cached blocks that the lost groups no longer store.
+void ActiveController::EndIncarnationsBeforeLoss() {
+  Epoch loss_epoch = 0;
+  for (const GroupRecord& group : draft_.groups) {
+    loss_epoch = std::max(loss_epoch, group.loss_epoch);
+  }
+  for (const auto& [id, node] : draft_.nodes) {
+    if (node.incarnation != 0 && node.join_epoch <= loss_epoch) {
+      detector_.StopRenewing(node.incarnation);
+    }
+  }
+}
+
+void ActiveController::Restore(ClusterMap map) {
+  Log(LogLevel::kWarning, "the consensus store has lost epochs after {}; restoring a node's map",
+      term_.GetMap().epoch);
+  map.tick = std::max(map.tick, draft_.tick);
+  draft_ = std::move(map);
+  detector_ = {};
+  is_draft_edited_ = true;
+  for (const auto& [id, node] : draft_.nodes) {
+    if (node.incarnation != 0) Fence(node.incarnation);
+  }
+  for (GroupRecord& group : draft_.groups) {
+    group.may_have_old_disk = IsRuleEnabled("restore_distrusts_write_counters");
+  }
+}
+
+bool ActiveController::IsResponsive(NodeId node) const {
+  const auto record = draft_.nodes.find(node);
+  return record != draft_.nodes.end() &&
+         detector_.IsResponsive(record->second.incarnation, loop_.GetTime());
+}
+
+// A sender with a later epoch belongs to a history that the consensus store has lost, unless this
+// controller has lost its term, in which case no answer is sent.
+bool ActiveController::IsLiveSender(const rpc::CallHeader& header) const {
+  return header.epoch < draft_.epoch && draft_.IsLive(header.sender);
+}
+
+Result<> ActiveController::CheckVerified() const {
+  if (verifier_.IsVerified()) return {};
+  return MakeError(ErrorCode::kUnavailable,
+                   "the controller is waiting for a majority of the storage nodes");
+}
+
+Task<> ActiveController::WaitForRound(bool is_urgent) {
+  if (is_urgent) {
+    is_round_requested_ = true;
+    round_requested_.NotifyAll();
+  }
+  const uint64_t round = started_round_count_ + 1;
+  while (committed_round_count_ < round) co_await round_committed_.Wait();
+}
+
+Task<> ActiveController::CommitDraft() {
+  is_draft_edited_ = true;
+  return WaitForRound(/*is_urgent=*/true);
+}
+
+Task<Result<JoinResponse>> ActiveController::HandleJoin(rpc::CallHeader /*header*/,
+                                                        JoinRequest request) {
+  // Only after a check of the term does a later persisted map prove that the store is old.
+  if (request.persisted_map) co_await WaitForRound(/*is_urgent=*/true);
+  CO_TRY(verifier_.RecordJoin(request, loop_.GetTime()));
+  for (const TimePoint deadline = loop_.GetTime() + kMaxJoinWait; loop_.GetTime() < deadline;) {
+    if (std::vector<Address> peers = ListPeersToProbe(request); !peers.empty()) {
+      co_return JoinResponse{.peers_to_probe = std::move(peers)};
+    }
+    const Result<Incarnation> incarnation = TryJoin(request);
+    if (incarnation == 0) {
+      co_await WaitForRound(/*is_urgent=*/false);
+      continue;
+    }
+    const NodeId node = incarnation ? draft_.incarnations.at(*incarnation).node : 0;
+    co_await CommitDraft();
+    co_return JoinResponse{CO_TRY(incarnation), node, term_.GetMap().epoch, term_.GetTick()};
+  }
+  co_return JoinResponse{};
+}
+
+// A node that rejoins over a link that is still cut stalls its peers again. That is the lesser cost
+// only if a group may need its disk.
+std::vector<Address> ActiveController::ListPeersToProbe(const JoinRequest& request) const {
+  const std::optional<NodeId> node = FindNodeByName(draft_, request.identity.name);
+  if (!node || request.has_reached_peers) return {};
+  std::vector<Address> addresses;
+  for (const NodeId peer : detector_.ListUnreachedPeers(*node)) {
+    if (IsResponsive(peer)) addresses.push_back(draft_.nodes.at(peer).address);
+  }
+  const auto is_unavailable = [](const GroupRecord& group) { return group.write_set.empty(); };
+  if (!addresses.empty() && std::ranges::any_of(draft_.groups, is_unavailable)) return {};
+  return addresses;
+}
+
+Result<Incarnation> ActiveController::TryJoin(const JoinRequest& request) {
+  const TimePoint now = loop_.GetTime();
+  if (!verifier_.IsVerified()) return 0;
+  if (const std::optional<NodeId> id = FindNodeByName(draft_, request.identity.name)) {
+    const NodeRecord& node = draft_.nodes.at(*id);
+    if (node.incarnation != 0) {
+      if (draft_.incarnations.at(node.incarnation).join_id == request.join_id) {
+        return node.incarnation;
+      }
+      if (detector_.RecordReplacement(node.incarnation, request.join_id, now)) return 0;
+      return MakeError(ErrorCode::kConflict, "a node named {:?} is already running at {}",
+                       node.name, node.address);
+    }
+    if (node.join_epoch > request.fetched_epoch || !detector_.MayJoin(*id, now)) return 0;
+  }
+
+  const Incarnation incarnation = TRY(AddIncarnation(draft_, request, reports_.IsDiskOld(request)));
+  Log(LogLevel::kInfo, "node {:?} joins as incarnation {} in epoch {}", request.identity.name,
+      incarnation, draft_.epoch);
+  detector_.AddIncarnation(incarnation, draft_.incarnations.at(incarnation).node,
+                           request.identity.is_controller, now);
+  detector_.RecordContact(incarnation, now);
+  reports_.RecordJoin(draft_, incarnation, request.disk, term_.GetHorizon());
+  return incarnation;
+}
+
+Task<Result<HeartbeatResponse>> ActiveController::HandleHeartbeat(rpc::CallHeader header,
+                                                                  HeartbeatRequest request) {
+  if (!IsLiveSender(header)) {
+    co_await WaitForRound(/*is_urgent=*/false);
+    co_return MakeFencedError(header);
+  }
+  verifier_.RecordRunningNode();
+  reports_.RecordHeartbeat(draft_, header, request);
+  if (request.renewal_count == 0) next_checkpoint_time_ = loop_.GetTime();
+  const Duration lease_duration =
+      verifier_.IsRestorePending()
+          ? 0s
+          : detector_.RecordHeartbeat(header.sender, request, loop_.GetTime());
+  co_await WaitForRound(/*is_urgent=*/request.renewal_count == 0);
+  if (!term_.GetMap().IsLive(header.sender)) co_return MakeFencedError(header);
+  if (lease_duration > 0s) detector_.RecordRenewalSent(header.sender, request, loop_.GetTime());
+  co_return HeartbeatResponse{.lease_duration = lease_duration,
+                              .epoch = term_.GetMap().epoch,
+                              .tick = term_.GetTick(),
+                              .horizon = term_.GetHorizon(),
+                              .space = reports_.GetSpace(),
+                              .utilization = reports_.GetUtilization(request.utilization_checksum)};
+}
+
+// Needs no check of the term: every epoch that it returns is committed.
+Task<Result<WatchMapResponse>> ActiveController::HandleWatchMap(rpc::CallHeader /*header*/,
+                                                                WatchMapRequest request) {
+  const TimePoint deadline = loop_.GetTime() + WatchMapRequest::kMaxWait;
+  while (term_.GetMap().epoch <= request.epoch) {
+    if (loop_.GetTime() >= deadline) co_return WatchMapResponse{};
+    co_await epoch_committed_.WaitUntil(deadline);
+  }
+  co_return term_.GetChangesSince(request.epoch);
+}
+
+Task<Result<Epoch>> ActiveController::HandleChangeMap(rpc::CallHeader header,
+                                                      ChangeMapRequest request) {
+  CO_TRY(CheckVerified());
+  Result<> result = MakeFencedError(header);
+  if (IsLiveSender(header)) {
+    result = ApplyMapChange(draft_, header.sender, request);
+    const NodeRecord& node = draft_.nodes.at(draft_.incarnations.at(header.sender).node);
+    if (IsRuleEnabled("copies_are_counted")) {
+      reports_.RaiseWriteCounter(node, {request.write_counter});
+    }
+  }
+  co_await CommitDraft();
+  CO_TRY(result);
+  co_return term_.GetMap().epoch;
+}
+
+Task<Result<bool>> ActiveController::HandlePrepareLeave(rpc::CallHeader header,
+                                                        PrepareLeaveRequest /*request*/) {
+  bool may_leave = true;
+  if (IsLiveSender(header)) {
+    const NodeId node = draft_.incarnations.at(header.sender).node;
+    const auto stays_complete = [&](const Replica& replica) {
+      return replica.is_complete && replica.node != node && IsResponsive(replica.node) &&
+             !leaving_incarnations_.contains(draft_.nodes.at(replica.node).incarnation);
+    };
+    may_leave = std::ranges::all_of(draft_.groups, [&](const GroupRecord& group) {
+      const Replica* replica = group.FindReplica(node);
+      return replica == nullptr || std::ranges::any_of(group.write_set, stays_complete);
+    });
+    if (may_leave) leaving_incarnations_.insert(header.sender);
+  }
+  co_await WaitForRound(/*is_urgent=*/may_leave);
+  co_return may_leave;
+}
+
+Task<Result<rpc::EmptyResponse>> ActiveController::HandleLeave(rpc::CallHeader header,
+                                                               LeaveRequest /*request*/) {
+  CO_TRY(CheckVerified());
+  if (IsLiveSender(header)) Fence(header.sender);
+  co_await CommitDraft();
+  co_return rpc::EmptyResponse{};
+}
+
+Task<Result<ClusterStatus>> ActiveController::HandleStatus(rpc::CallHeader /*header*/,
+                                                           ClusterStatusRequest /*request*/) {
+  co_await WaitForRound(/*is_urgent=*/true);
+  ClusterStatus status =
+      reports_.MakeStatus(term_.GetMap(), std::bind_front(&ActiveController::IsResponsive, this));
+  status.active_controller = rpc_.GetAddress();
+  co_return status;
+}
+
+Task<Result<rpc::EmptyResponse>> ActiveController::HandleOperatorChange(
+    rpc::CallHeader /*header*/, OperatorChangeRequest request) {
+  CO_TRY(CheckVerified());
+  const Result<> result = ApplyOperatorChange(draft_, request.change);
+  EndIncarnationsBeforeLoss();
+  co_await CommitDraft();
+  CO_TRY(result);
+  co_return rpc::EmptyResponse{};
+}
+
+// These two need no check of the term: a report is a fact about its sender.
+Task<Result<rpc::EmptyResponse>> ActiveController::HandlePublishEmptyReport(
+    rpc::CallHeader header, PublishEmptyReportRequest request) {
+  CO_TRY(CheckVerified());
+  CO_TRY(relay_.AddReport(header.sender, std::move(request.report)));
+  co_return rpc::EmptyResponse{};
+}
+
+Task<Result<CollectedEmptyReports>> ActiveController::HandleCollectEmptyReports(
+    rpc::CallHeader header, CollectEmptyReportsRequest request) {
+  CO_TRY(CheckVerified());
+  if (!IsLiveSender(header)) co_return MakeFencedError(header);
+  co_return co_await relay_.CollectReports(std::move(request));
+}
+
+}  // namespace wutong::cluster

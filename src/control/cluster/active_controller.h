@@ -1,0 +1,94 @@
+#pragma once
+
+#include <memory>
+#include <set>
+#include <vector>
+
+#include "cluster/controller.h"
+#include "cluster/controller_term.h"
+#include "cluster/failure_detector.h"
+#include "cluster/map_verifier.h"
+#include "cluster/node_reports.h"
+#include "cluster/report_relay.h"
+#include "cluster/write_sets.h"
+#include "runtime/sync.h"
+
+namespace wutong::cluster {
+
+// Serves the controller's methods during one term.
+//
+// Requests edit a draft of the map as they arrive. Each round commits the draft, the tick and the
+// horizon in one transaction. A request is answered only after a round that started after it, so
+// concurrent changes share an epoch, and a controller that has lost its term answers nothing.
+class ActiveController {
+ public:
+  ActiveController(EventLoop& loop, rpc::RpcEndpoint& rpc, ControllerTerm& term,
+                   ControllerOptions options);
+
+  // Returns false when the term is lost. Returns true to resign: when `is_stopping` is set, or when
+  // most nodes have stopped sending heartbeats after `earliest_resignation_time`.
+  Task<bool> Run(TimePoint earliest_resignation_time, const bool& is_stopping);
+
+ private:
+  template <typename Request>
+  void Serve(rpc::ResponseTask<Request> (ActiveController::*handler)(rpc::CallHeader, Request));
+
+  Task<Result<JoinResponse>> HandleJoin(rpc::CallHeader header, JoinRequest request);
+  Task<Result<HeartbeatResponse>> HandleHeartbeat(rpc::CallHeader header, HeartbeatRequest request);
+  Task<Result<WatchMapResponse>> HandleWatchMap(rpc::CallHeader header, WatchMapRequest request);
+  Task<Result<Epoch>> HandleChangeMap(rpc::CallHeader header, ChangeMapRequest request);
+  Task<Result<bool>> HandlePrepareLeave(rpc::CallHeader header, PrepareLeaveRequest request);
+  Task<Result<rpc::EmptyResponse>> HandleLeave(rpc::CallHeader header, LeaveRequest request);
+  Task<Result<ClusterStatus>> HandleStatus(rpc::CallHeader header, ClusterStatusRequest request);
+  Task<Result<rpc::EmptyResponse>> HandleOperatorChange(rpc::CallHeader header,
+                                                        OperatorChangeRequest request);
+  Task<Result<rpc::EmptyResponse>> HandlePublishEmptyReport(rpc::CallHeader header,
+                                                            PublishEmptyReportRequest request);
+  Task<Result<CollectedEmptyReports>> HandleCollectEmptyReports(rpc::CallHeader header,
+                                                                CollectEmptyReportsRequest request);
+
+  // Returns the new incarnation, or 0 if the node cannot join yet.
+  Result<Incarnation> TryJoin(const JoinRequest& request);
+  std::vector<Address> ListPeersToProbe(const JoinRequest& request) const;
+  bool IsLiveSender(const rpc::CallHeader& header) const;
+  Result<> CheckVerified() const;
+  bool IsResponsive(NodeId node) const;
+  void Fence(Incarnation incarnation);
+  void EndIncarnationsBeforeLoss();
+  void Restore(ClusterMap map);
+  // Returns when a round that starts after the call has committed.
+  Task<> WaitForRound(bool is_urgent);
+  Task<> CommitDraft();
+  TermUpdate PrepareUpdate();
+  std::optional<MapDelta> FinishEpoch();
+
+  EventLoop& loop_;
+  rpc::RpcEndpoint& rpc_;
+  ControllerTerm& term_;
+  ControllerOptions options_;
+  FailureDetector detector_;
+  MapVerifier verifier_;
+  NodeReports reports_;
+  ReportRelay relay_;
+  MergeTimers merge_timers_;
+  std::set<Incarnation> leaving_incarnations_;
+
+  ClusterMap draft_;  // Its epoch is the next one to commit.
+  bool is_draft_edited_ = true;
+  bool has_fence_ = false;
+  bool has_pending_work_ = false;
+  TimePoint next_tick_time_;
+  TimePoint next_checkpoint_time_;
+
+  uint64_t started_round_count_ = 0;
+  uint64_t committed_round_count_ = 0;
+  bool is_round_requested_ = false;
+  Condition round_requested_;
+  Condition round_committed_;
+  Condition epoch_committed_;
+
+  TaskScope scope_;
+  std::vector<std::shared_ptr<void>> registrations_;
+};
+
+}  // namespace wutong::cluster

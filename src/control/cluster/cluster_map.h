@@ -1,0 +1,249 @@
+#pragma once
+
+#include <algorithm>
+#include <boost/container/small_vector.hpp>
+#include <limits>
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/ids.h"
+#include "rpc/rpc_endpoint.h"
+
+namespace wutong::cluster {
+
+inline constexpr int kHomeGroupCount = 16;
+
+inline constexpr Version kUnboundedVersion = std::numeric_limits<Version>::max();
+
+using NodeList = boost::container::small_vector<NodeId, 3>;
+
+// The acknowledged writes of an incarnation that its disk's stored write counter covers: those
+// below version `horizon`, and those that it accepted before it installed `epoch`.
+struct CountedWrites {
+  Version horizon = 0;
+  Epoch epoch = 0;
+
+  friend bool operator==(const CountedWrites&, const CountedWrites&) = default;
+};
+
+struct NodeRecord {
+  std::string name;  // Unique; chosen by the operator.
+  Address address;
+  std::string failure_domain;
+  uint64_t disk_id = 0;         // 0 if the node has no disk.
+  Incarnation incarnation = 0;  // The live one, or 0 while the node is down.
+  bool is_controller = false;
+  bool is_draining = false;      // Its replicas move to other nodes.
+  Epoch join_epoch = 0;          // Of its latest incarnation.
+  uint64_t fence_tick = 0;       // When its latest incarnation was fenced.
+  CountedWrites counted_writes;  // As of that fence.
+  // The last sequence numbers of recovered incarnations that the node's process may ask for.
+  std::map<Incarnation, uint64_t> last_sequences;
+
+  friend bool operator==(const NodeRecord&, const NodeRecord&) = default;
+};
+
+enum class IncarnationState : uint8_t { kLive, kFenced };
+
+// Present from an incarnation's join until its log has been recovered. Numbers are issued in
+// increasing order, so an absent one that a message names has been recovered. An incarnation that
+// has no log is recovered in the epoch of its fence.
+struct IncarnationRecord {
+  NodeId node = 0;
+  IncarnationState state = IncarnationState::kLive;
+  Epoch join_epoch = 0;
+  std::optional<GroupId> log_group;       // Unset until the incarnation opens its log.
+  std::vector<GroupId> spare_log_groups;  // May hold unused copies of the log.
+  Incarnation recoverer = 0;              // If fenced: the live incarnation that replays the log.
+  std::optional<uint64_t> last_sequence;  // Once the log is replayed: its last record.
+  uint64_t join_id = 0;                   // Identifies retries of the join request.
+  uint64_t log_change_sequence = 0;       // Of the SetLogGroups request that was applied last.
+
+  // Whether all that the fenced incarnation has logged is home. It then holds no lock.
+  bool IsReplayed() const { return last_sequence.has_value(); }
+
+  friend bool operator==(const IncarnationRecord&, const IncarnationRecord&) = default;
+};
+
+enum class ReplicaRole : uint8_t {
+  kMember,      // While incomplete, it resyncs and then sends MarkComplete.
+  kSubstitute,  // Incomplete; takes recent and new writes. It may become a kMember.
+  kRetiring,    // Marked incomplete; leaves once its node has installed this role. No resync.
+};
+
+struct Replica {
+  NodeId node = 0;
+  Epoch join_epoch = 0;      // When it joined the write set.
+  bool is_complete = false;  // It has every acknowledged write, and may serve reads.
+  ReplicaRole role = ReplicaRole::kMember;
+  Epoch retire_epoch = 0;            // When it became kRetiring.
+  bool needs_recent_writes = false;  // Until a substitute sends MarkRecentWritesCopied.
+
+  bool NeedsRecentWrites() const { return role == ReplicaRole::kSubstitute && needs_recent_writes; }
+  bool NeedsResync() const { return !is_complete && role == ReplicaRole::kMember; }
+  friend bool operator==(const Replica&, const Replica&) = default;
+};
+
+struct PastMember {
+  NodeId node = 0;
+  // The node's disk is known to have the set's writes below this version. It has the later ones
+  // too, unless it was restored to a state from just before a crash, which no write counter
+  // reveals.
+  Version verified_version = kUnboundedVersion;
+
+  friend bool operator==(const PastMember&, const PastMember&) = default;
+};
+
+struct PastWriteSet {
+  boost::container::small_vector<PastMember, 3> members;  // Ascending.
+  Epoch end_epoch = 0;  // A member that has installed it accepts no more writes of this set.
+  // Its writes from this version on are in a later set too.
+  Version end_version = kUnboundedVersion;
+
+  bool Contains(NodeId node) const {
+    return std::ranges::count(members, node, &PastMember::node) > 0;
+  }
+  friend bool operator==(const PastWriteSet&, const PastWriteSet&) = default;
+};
+
+struct GroupRecord {
+  NodeId home_node = 0;
+  // Every write goes to all of these. Their nodes are live. The first complete one is the primary,
+  // which is also the group's lock master. Empty if no complete replica is live.
+  std::vector<Replica> write_set;
+  Epoch write_set_epoch = 0;  // When `write_set` last gained or lost a node.
+  Epoch primary_epoch = 0;    // When the primary last changed.
+  Epoch creation_epoch = 0;   // The replicas of this epoch are complete and empty.
+
+  // Where the replicas belong when all nodes are up. The first is `home_node`.
+  NodeList assigned_nodes;
+  // Every acknowledged write is on each node of one of these sets, or of `write_set`. The latest is
+  // last. Cleared when at least two replicas are complete and none is incomplete.
+  std::vector<PastWriteSet> past_write_sets;
+  // While `write_set` is empty: the live nodes that together have every acknowledged write, or none
+  // if there are no such nodes yet. The first merges from the others, which list their blocks after
+  // installing `merge_epoch` and draining, and then sends MarkMerged.
+  std::vector<NodeId> merge_nodes;
+  Epoch merge_epoch = 0;  // When `merge_nodes` was set.
+  // The usual target of the merge has declined it, so the next is the node with most free space.
+  bool is_merge_target_full = false;
+  // The consensus store has lost the write counters, so no `verified_version` can be trusted.
+  bool may_have_old_disk = false;
+  // How often an operator has accepted the loss of the group's contents, and when last.
+  uint32_t loss_count = 0;
+  Epoch loss_epoch = 0;
+
+  std::optional<NodeId> GetPrimary() const {
+    for (const Replica& replica : write_set) {
+      if (replica.is_complete) return replica.node;
+    }
+    return std::nullopt;
+  }
+  // Returns nullptr if `node` is not in the write set.
+  const Replica* FindReplica(NodeId node) const {
+    const auto replica = std::ranges::find(write_set, node, &Replica::node);
+    return replica == write_set.end() ? nullptr : &*replica;
+  }
+  uint32_t CountCompleteReplicas() const {
+    return std::ranges::count(write_set, true, &Replica::is_complete);
+  }
+  friend bool operator==(const GroupRecord&, const GroupRecord&) = default;
+};
+
+struct ClusterMap {
+  Epoch epoch = 0;
+  uint32_t replica_count = 2;
+  std::map<NodeId, NodeRecord> nodes;
+  std::map<Incarnation, IncarnationRecord> incarnations;
+  std::vector<GroupRecord> groups;  // Indexed by GroupId. Empty until the cluster has formed.
+  uint64_t cluster_id = 0;
+  uint64_t tick = 0;  // The controller's tick when it committed `epoch`.
+  Incarnation last_incarnation = 0;
+
+  bool IsLive(Incarnation incarnation) const {
+    const auto record = incarnations.find(incarnation);
+    return record != incarnations.end() && record->second.state == IncarnationState::kLive;
+  }
+  // Whether the incarnation is live, or fenced with a log that has not been replayed.
+  bool MayHoldLocks(Incarnation incarnation) const {
+    const auto record = incarnations.find(incarnation);
+    return record != incarnations.end() && !record->second.IsReplayed();
+  }
+  // Whether a write can be durable on enough machines.
+  bool IsWritable(GroupId group) const {
+    return group < groups.size() && groups[group].write_set.size() >= 2;
+  }
+  // Whether the group has `replica_count` complete replicas.
+  bool IsHealthy(GroupId group) const {
+    return groups[group].CountCompleteReplicas() >= replica_count;
+  }
+  // Whether the group is unavailable, and some acknowledged writes are on no live node.
+  bool IsLost(GroupId group) const {
+    return groups[group].write_set.empty() && groups[group].merge_nodes.empty() &&
+           std::ranges::any_of(groups[group].past_write_sets,
+                               [this](const auto& set) { return CountLiveMembers(set) == 0; });
+  }
+  // Whether the group is unavailable, because its only live copy of some writes may lack the last
+  // ones, and a node that is down has another copy.
+  bool IsUnverified(GroupId group) const {
+    const GroupRecord& record = groups[group];
+    const auto is_unverified = [&](const PastWriteSet& set) {
+      return set.members.size() > 1 && CountLiveMembers(set) == 1 &&
+             std::ranges::any_of(set.members, [&](const PastMember& member) {
+               return nodes.at(member.node).incarnation != 0 &&
+                      (record.may_have_old_disk || member.verified_version < set.end_version);
+             });
+    };
+    return record.write_set.empty() && record.merge_nodes.empty() &&
+           std::ranges::any_of(record.past_write_sets, is_unverified);
+  }
+  // If the group is unverified but not lost, and one live node has all that remains of it: that
+  // node.
+  std::optional<NodeId> FindUnverifiedCopy(GroupId group) const {
+    if (!IsUnverified(group) || IsLost(group)) return std::nullopt;
+    std::optional<NodeId> node;
+    for (const PastWriteSet& set : groups[group].past_write_sets) {
+      for (const PastMember& member : set.members) {
+        if (nodes.at(member.node).incarnation == 0) continue;
+        if (node && node != member.node) return std::nullopt;
+        node = member.node;
+      }
+    }
+    return node;
+  }
+  size_t CountLiveMembers(const PastWriteSet& set) const {
+    return std::ranges::count_if(set.members, [this](const PastMember& member) {
+      return nodes.at(member.node).incarnation != 0;
+    });
+  }
+  // The lowest version that a substitute must copy, so that a merge can trust any one member of
+  // each past write set.
+  Version GetLowestUnverifiedVersion(GroupId group) const {
+    Version lowest = kUnboundedVersion;
+    for (const PastWriteSet& set : groups[group].past_write_sets) {
+      for (const PastMember& member : set.members) {
+        const NodeRecord& node = nodes.at(member.node);
+        Version version = member.verified_version;
+        if (node.incarnation == 0) version = std::min(version, node.counted_writes.horizon);
+        if (version < set.end_version) lowest = std::min(lowest, version);
+      }
+    }
+    return lowest;
+  }
+  // Whether `node` may delete what it stores of `group`. Until then, a merge may need it.
+  bool MayDropGroup(NodeId node, GroupId group) const {
+    return IsHealthy(group) && groups[group].past_write_sets.empty() &&
+           groups[group].FindReplica(node) == nullptr;
+  }
+  // Whether every group that `node` serves has another complete replica.
+  bool IsRedundant(NodeId node) const {
+    return std::ranges::none_of(groups, [node](const GroupRecord& group) {
+      return group.GetPrimary() == node && group.CountCompleteReplicas() == 1;
+    });
+  }
+  friend bool operator==(const ClusterMap&, const ClusterMap&) = default;
+};
+
+}  // namespace wutong::cluster

@@ -1,0 +1,85 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "cluster/cluster_map.h"
+
+namespace wutong::cluster {
+
+// Bytes of file data, counted once however many replicas they have.
+struct ClusterSpace {
+  uint64_t capacity_bytes = 0;
+  uint64_t used_bytes = 0;
+};
+
+inline constexpr uint8_t kMaxEncodedUtilization = 250;
+
+// Returns the used fraction of a disk, scaled to kMaxEncodedUtilization.
+inline uint8_t EncodeUtilization(uint64_t used_bytes, uint64_t capacity_bytes) {
+  if (used_bytes >= capacity_bytes) return kMaxEncodedUtilization;
+  return used_bytes * kMaxEncodedUtilization / capacity_bytes;
+}
+
+struct DiskStatus {
+  uint64_t capacity_bytes = 0;
+  uint64_t used_bytes = 0;
+  uint64_t write_counter = 0;  // Of completed flushes; an old copy of the disk has a lower one.
+  bool is_making_progress = true;
+};
+
+// Of the replicas that one node is bringing up to date.
+struct ResyncProgress {
+  uint64_t copied_bytes = 0;
+  uint64_t remaining_bytes = 0;  // An estimate.
+  uint64_t bytes_per_second = 0;
+};
+
+enum class ClusterHealth : uint8_t {
+  kOk,           // Every group has all its replicas complete, and no recovery is pending.
+  kDegraded,     // Every group can be read and written.
+  kUnavailable,  // Some group cannot, or the cluster has not formed.
+};
+
+// Returns "ok", "degraded" or "unavailable".
+std::string_view GetHealthName(ClusterHealth health);
+ClusterHealth ComputeHealth(const ClusterMap& map);
+
+struct NodeStatus {
+  NodeId id = 0;
+  NodeRecord record;
+  bool is_responsive = false;  // It is live and its heartbeats arrive.
+  uint32_t replica_count = 0;
+  uint32_t incomplete_replica_count = 0;
+  DiskStatus disk;
+  ResyncProgress resync;
+  bool is_voting = false;  // It is live, and its member of the consensus store votes.
+};
+
+struct PendingRecovery {
+  Incarnation incarnation = 0;
+  IncarnationRecord record;
+};
+
+struct ClusterStatus {
+  // As ComputeHealth, but at best kDegraded while a live node's heartbeats are overdue, or while
+  // IsVoterMissing.
+  ClusterHealth health = ClusterHealth::kUnavailable;
+  Epoch epoch = 0;
+  Address active_controller;
+  uint32_t replica_count = 0;
+  ClusterSpace space;
+  std::vector<NodeStatus> nodes;
+  uint32_t group_count = 0;
+  uint32_t degraded_group_count = 0;        // Not counting the unavailable ones.
+  std::vector<GroupId> unavailable_groups;  // They cannot be read, or cannot be written.
+  std::vector<PendingRecovery> pending_recoveries;
+  ResyncProgress resync;  // The sum over all nodes.
+};
+
+// Whether a running controller has yet to vote, so that the quorum tolerates fewer failures than it
+// appears to. With an even number of controllers, one is not expected to vote.
+bool IsVoterMissing(const ClusterStatus& status);
+
+}  // namespace wutong::cluster

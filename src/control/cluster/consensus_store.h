@@ -1,0 +1,39 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/result.h"
+#include "runtime/task.h"
+
+namespace wutong::cluster {
+
+struct ConsensusEntry {
+  std::string key;
+  std::string value;
+  int64_t revision = 0;  // Of the transaction that last wrote the key.
+};
+
+struct ConsensusTransaction {
+  // The transaction applies only if `guard_key` has `guard_revision`; 0 means absent.
+  std::string guard_key;
+  int64_t guard_revision = 0;
+  // At most 1,000 keys and 4 MiB in all. A missing value deletes the key.
+  std::vector<std::pair<std::string, std::optional<std::string>>> writes;
+};
+
+// A linearizable compare-and-swap store. Only controllers use it. Calls fail with kUnavailable or
+// kTimeout within about a second if there is no quorum; a failed Commit may have been applied.
+class ConsensusStore {
+ public:
+  virtual ~ConsensusStore() = default;
+
+  // Returns the entries whose keys start with `prefix`, in key order, at one revision.
+  virtual Task<Result<std::vector<ConsensusEntry>>> ReadPrefix(std::string prefix) = 0;
+  // Returns the new revision, or fails with kConflict if the guard does not hold.
+  virtual Task<Result<int64_t>> Commit(ConsensusTransaction transaction) = 0;
+};
+
+}  // namespace wutong::cluster

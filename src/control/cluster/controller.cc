@@ -1,0 +1,79 @@
+#include "cluster/controller.h"
+
+#include "cluster/active_controller.h"
+
+namespace wutong::cluster {
+namespace {
+
+// Long enough for another controller to take over.
+constexpr Duration kResignationTime = 2s;
+// If the nodes are really gone, some controller must keep its term to fence them.
+constexpr Duration kMinResignationInterval = 1min;
+constexpr Duration kReleaseTimeout = 1s;
+constexpr Duration kCorruptStoreRetryInterval = 10s;
+
+class CandidateController final : public Controller {
+ public:
+  CandidateController(EventLoop& loop, rpc::RpcEndpoint& rpc, ConsensusStore& store,
+                      ControllerOptions options)
+      : scope_(loop) {
+    scope_.Spawn(RunTerms(loop, rpc, store, options));
+  }
+
+  bool IsActive() const override { return is_active_; }
+
+  Task<> HandOver() override {
+    if (!is_active_) co_return;
+    is_stopping_ = true;
+    co_await term_ended_.WaitUntil(scope_.GetLoop().GetTime() + kReleaseTimeout);
+  }
+
+  Task<> Resign() override {
+    co_await HandOver();
+    scope_.Close();
+    is_active_ = false;
+  }
+
+ private:
+  Task<> RunTerms(EventLoop& loop, rpc::RpcEndpoint& rpc, ConsensusStore& store,
+                  ControllerOptions options) {
+    TimePoint earliest_resignation_time = loop.GetTime();
+    while (true) {
+      const auto term = co_await ControllerTerm::Acquire(store);
+      if (!term) {
+        Log(LogLevel::kError, "cannot load the cluster map: {}", term.error().message);
+        co_await Sleep(kCorruptStoreRetryInterval);
+        continue;
+      }
+      Log(LogLevel::kInfo, "controller {} is active at epoch {}", rpc.GetAddress(),
+          (*term)->GetMap().epoch);
+      is_active_ = true;
+      auto controller = std::make_unique<ActiveController>(loop, rpc, **term, options);
+      const bool has_resigned = co_await controller->Run(earliest_resignation_time, is_stopping_);
+      controller.reset();
+      if (has_resigned) co_await (*term)->Release();
+      is_active_ = is_stopping_ = false;
+      term_ended_.NotifyAll();
+      Log(LogLevel::kInfo, "controller {} is no longer active", rpc.GetAddress());
+      if (has_resigned) {
+        earliest_resignation_time = loop.GetTime() + kMinResignationInterval;
+        co_await Sleep(kResignationTime);
+      }
+    }
+  }
+
+  bool is_active_ = false;
+  bool is_stopping_ = false;
+  Condition term_ended_;
+  TaskScope scope_;
+};
+
+}  // namespace
+
+std::unique_ptr<Controller> StartController(EventLoop& loop, rpc::RpcEndpoint& rpc,
+                                            ConsensusStore& store, ControllerOptions options) {
+  CHECK(options.replica_count == 2 || options.replica_count == 3);
+  return std::make_unique<CandidateController>(loop, rpc, store, options);
+}
+
+}  // namespace wutong::cluster

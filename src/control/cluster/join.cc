@@ -1,0 +1,129 @@
+#include "cluster/join.h"
+
+#include <fmt/ranges.h>
+
+#include "base/safety_rules.h"
+#include "cluster/cluster_member.h"
+#include "cluster/compression.h"
+#include "runtime/combinators.h"
+
+namespace wutong::cluster {
+namespace {
+
+constexpr size_t kMaxNameLength = 255;
+constexpr Duration kProbeRoundTime = 5s;
+// More than the flushes of any disk in one tick.
+constexpr uint64_t kWriteCountPerTick = uint64_t{1} << 20;
+
+Result<> CheckOptions(const JoinOptions& options) {
+  if (options.name.empty() || options.name.size() > kMaxNameLength) {
+    return MakeError(ErrorCode::kInvalidArgument, "a node name has 1 to {} bytes, not {}",
+                     kMaxNameLength, options.name.size());
+  }
+  if (options.failure_domain.size() > kMaxNameLength) {
+    return MakeError(ErrorCode::kInvalidArgument, "a failure domain has at most {} bytes, not {}",
+                     kMaxNameLength, options.failure_domain.size());
+  }
+  if (options.controllers.empty()) {
+    return MakeError(ErrorCode::kInvalidArgument, "no controller address");
+  }
+  if (options.disk_id != 0 && !options.get_disk_status) {
+    return MakeError(ErrorCode::kInvalidArgument, "disk_id is set but get_disk_status is not");
+  }
+  return {};
+}
+
+Task<> ProbeUntilAnswered(rpc::RpcEndpoint& rpc, Address peer) {
+  while (!co_await ProbePath(rpc, peer)) co_await Sleep(kHeartbeatInterval);
+}
+
+// Returns whether all `peers` answer within a few seconds.
+Task<bool> ProbePeers(rpc::RpcEndpoint& rpc, const std::vector<Address>& peers) {
+  std::vector<Task<>> probes;
+  probes.reserve(peers.size());
+  for (const Address& peer : peers) probes.push_back(ProbeUntilAnswered(rpc, peer));
+  if (co_await RunWithTimeout(WhenAll(std::move(probes)), kProbeRoundTime)) co_return true;
+  Log(LogLevel::kWarning, "cannot rejoin: one of the nodes at {} is still unreachable",
+      fmt::join(peers, ", "));
+  co_return false;
+}
+
+// Returns nullptr if the node must try again.
+Task<Result<std::unique_ptr<Membership>>> TryJoin(rpc::RpcEndpoint& rpc, const JoinOptions& options,
+                                                  uint64_t join_id, bool& has_reached_peers) {
+  auto link = std::make_unique<ControllerLink>(rpc, options.controllers);
+  const WatchMapResponse fetched = CO_TRY(co_await link->Call({}, WatchMapRequest{}));
+  ClusterMap map = CO_TRY(DecodeSnapshot(CO_TRY(DecompressBuffer(fetched.snapshot))));
+  JoinRequest request{
+      .identity = {.name = options.name,
+                   .address = rpc.GetAddress(),
+                   .failure_domain =
+                       options.failure_domain.empty() ? options.name : options.failure_domain,
+                   .disk_id = options.disk_id,
+                   .is_controller = options.is_controller},
+      .join_id = join_id,
+      .fetched_epoch = map.epoch,
+      .oldest_awaited_incarnation = options.oldest_awaited_incarnation,
+      .has_reached_peers = std::exchange(has_reached_peers, false)};
+  std::optional<ClusterMap>& persisted = request.persisted_map;
+  if (options.map_storage != nullptr) persisted = co_await LoadPersistedMap(*options.map_storage);
+  if (const auto& previous = options.previous_map;
+      previous && !previous->groups.empty() && (!persisted || persisted->epoch < previous->epoch)) {
+    persisted = *previous;
+  }
+  if (persisted && persisted->cluster_id == map.cluster_id && persisted->epoch <= map.epoch) {
+    persisted.reset();
+  }
+  if (options.get_disk_status) request.disk = options.get_disk_status();
+  if (options.map_storage != nullptr) {
+    const Result<DiskSeal> seal = co_await LoadDiskSeal(*options.map_storage);
+    if (seal && seal->disk_id == options.disk_id &&
+        seal->write_counter <= request.disk.write_counter) {
+      request.sealed_join_epoch = seal->join_epoch;
+    }
+  }
+  if (!request.disk.is_making_progress) {
+    co_await Sleep(2 * kHeartbeatInterval);
+    co_return nullptr;
+  }
+
+  const JoinResponse admission = CO_TRY(co_await link->Call({}, std::move(request)));
+  if (!admission.peers_to_probe.empty()) {
+    has_reached_peers = co_await ProbePeers(rpc, admission.peers_to_probe);
+  }
+  if (admission.incarnation == 0) co_return nullptr;
+  // The controller stores this counter before it grants a lease. Every copy of the disk from an
+  // earlier incarnation then has a lower one, however few writes this incarnation acknowledges.
+  if (options.raise_write_counter && IsRuleEnabled("join_raises_write_counter")) {
+    CO_TRY(co_await options.raise_write_counter(admission.tick * kWriteCountPerTick));
+  }
+  auto member = std::make_unique<ClusterMember>(co_await GetCurrentLoop(), rpc, std::move(link),
+                                                options, std::move(map), admission);
+  while (!member->HasLease()) {
+    if (member->GetFencedEvent().IsSet()) co_return nullptr;
+    co_await member->GetChangeCondition().Wait();
+  }
+  co_return member;
+}
+
+}  // namespace
+
+Task<Result<std::unique_ptr<Membership>>> JoinCluster(rpc::RpcEndpoint& rpc, JoinOptions options) {
+  CO_TRY(CheckOptions(options));
+  const uint64_t join_id = (co_await GetCurrentLoop()).GenerateRandom() | 1;
+  for (bool has_reached_peers = false;;) {
+    std::unique_ptr<Membership> membership =
+        CO_TRY(co_await TryJoin(rpc, options, join_id, has_reached_peers));
+    if (membership) co_return membership;
+  }
+}
+
+Task<> SealDisk(JoinOptions options, Epoch join_epoch) {
+  if (options.disk_id == 0 || options.map_storage == nullptr) co_return;
+  const DiskSeal seal{options.disk_id, join_epoch, options.get_disk_status().write_counter};
+  if (const Result<> result = co_await SaveDiskSeal(*options.map_storage, seal); !result) {
+    Log(LogLevel::kWarning, "cannot save the disk's seal: {}", result.error().message);
+  }
+}
+
+}  // namespace wutong::cluster

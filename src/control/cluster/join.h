@@ -1,0 +1,64 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "cluster/membership.h"
+
+namespace wutong::cluster {
+
+// A few small named files that belong with the node's disk. The node keeps its copy of the map in
+// them, from which the controller restores a consensus store that has lost its latest state.
+class MapStorage {
+ public:
+  virtual ~MapStorage() = default;
+
+  // Fails with kNotFound if `name` was never saved.
+  virtual Task<Result<Buffer>> Load(std::string name) = 0;
+  // Replaces the contents of `name`, atomically and durably. A cancelled call may take effect.
+  virtual Task<Result<>> Save(std::string name, Buffer contents) = 0;
+};
+
+struct JoinOptions {
+  std::string name;
+  std::string failure_domain;  // Empty means `name`.
+  std::vector<Address> controllers;
+  bool is_controller = false;  // Whether this node runs a member of the consensus store.
+  // Whether that member has caught up and votes. Called for each heartbeat; unset means always.
+  std::function<bool()> is_voting;
+
+  // Keeps a foreground connection to every storage node, and opens those gradually.
+  bool connects_in_advance = false;
+
+  // For a node with a disk. `get_disk_status` is called for each heartbeat.
+  uint64_t disk_id = 0;
+  std::function<DiskStatus()> get_disk_status;
+  // Optional. Durably raises the disk's write counter to its argument, before the first lease.
+  std::function<Task<Result<>>(uint64_t)> raise_write_counter;
+  MapStorage* map_storage = nullptr;  // Optional. Must outlive the Membership.
+
+  // The last map of this process's previous incarnation, if any. The stored copy may lag behind it.
+  std::shared_ptr<const ClusterMap> previous_map;
+
+  // The map keeps the last sequence numbers of this node's incarnations from this one on, for
+  // Membership::WaitForLastSequence. 0 keeps none of the earlier incarnations'.
+  Incarnation oldest_awaited_incarnation = 0;
+};
+
+// Joins as a new incarnation at `rpc.GetAddress()`, and returns with a map and a lease; the map has
+// no groups until the cluster has formed. Retries while no controller is active, and waits until
+// the node's previous incarnation is fenced. Fails with kConflict if another running process has
+// the name, and with kInvalidArgument if the options are invalid or the disk belongs to another
+// cluster.
+//
+// `rpc` must outlive the result. Destroy the previous Membership of `rpc` first.
+Task<Result<std::unique_ptr<Membership>>> JoinCluster(rpc::RpcEndpoint& rpc, JoinOptions options);
+
+// Saves the proof that the disk has every write that the incarnation which joined in `join_epoch`
+// has acknowledged. Call it once that incarnation can acknowledge no more. After the next join, a
+// merge can then rely on this disk alone.
+Task<> SealDisk(JoinOptions options, Epoch join_epoch);
+
+}  // namespace wutong::cluster

@@ -1,0 +1,97 @@
+#include "cluster/map_delta.h"
+
+#include <limits>
+
+namespace wutong::cluster {
+namespace {
+
+template <typename Key, typename Record>
+using RecordChanges = std::vector<std::pair<Key, std::optional<Record>>>;
+
+template <typename Key, typename Record>
+RecordChanges<Key, Record> CompareRecords(const std::map<Key, Record>& base,
+                                          const std::map<Key, Record>& target) {
+  RecordChanges<Key, Record> changes;
+  for (const auto& [key, record] : base) {
+    if (!target.contains(key)) changes.emplace_back(key, std::nullopt);
+  }
+  for (const auto& [key, record] : target) {
+    const auto previous = base.find(key);
+    if (previous == base.end() || previous->second != record) changes.emplace_back(key, record);
+  }
+  return changes;
+}
+
+template <typename Key, typename Record>
+void ApplyRecords(const RecordChanges<Key, Record>& changes, std::map<Key, Record>& records) {
+  for (const auto& [key, record] : changes) {
+    if (record) {
+      records[key] = *record;
+    } else {
+      records.erase(key);
+    }
+  }
+}
+
+bool HasValidKeys(const MapDelta& delta) {
+  return delta.group_count <= kMaxGroupCount &&
+         std::ranges::all_of(delta.groups,
+                             [&](const auto& group) { return group.first < delta.group_count; }) &&
+         std::ranges::all_of(delta.nodes,
+                             [](const auto& node) { return node.first < kMaxNodeCount; });
+}
+
+}  // namespace
+
+MapDelta ComputeDelta(const ClusterMap& base, const ClusterMap& target) {
+  MapDelta delta{.base_epoch = base.epoch,
+                 .epoch = target.epoch,
+                 .replica_count = target.replica_count,
+                 .cluster_id = target.cluster_id,
+                 .tick = target.tick,
+                 .last_incarnation = target.last_incarnation,
+                 .group_count = static_cast<uint32_t>(target.groups.size()),
+                 .nodes = CompareRecords(base.nodes, target.nodes),
+                 .incarnations = CompareRecords(base.incarnations, target.incarnations)};
+  for (size_t id = 0; id < target.groups.size(); ++id) {
+    if (id >= base.groups.size() || base.groups[id] != target.groups[id]) {
+      delta.groups.emplace_back(id, target.groups[id]);
+    }
+  }
+  return delta;
+}
+
+void ApplyDelta(const MapDelta& delta, ClusterMap& map) {
+  map.epoch = delta.epoch;
+  map.replica_count = delta.replica_count;
+  map.cluster_id = delta.cluster_id;
+  map.tick = delta.tick;
+  map.last_incarnation = delta.last_incarnation;
+  ApplyRecords(delta.nodes, map.nodes);
+  ApplyRecords(delta.incarnations, map.incarnations);
+  map.groups.resize(delta.group_count);
+  for (const auto& [id, group] : delta.groups) map.groups[id] = group;
+}
+
+Buffer EncodeSnapshot(const ClusterMap& map) { return EncodeTagged(ComputeDelta({}, map)); }
+
+Result<MapDelta> DecodeDelta(Buffer encoded, Epoch base_epoch) {
+  MapDelta delta = TRY(DecodeTagged<MapDelta>(std::move(encoded)));
+  if (delta.base_epoch != base_epoch) {
+    return MakeError(ErrorCode::kCorrupt, "map delta follows epoch {}, expected {}",
+                     delta.base_epoch, base_epoch);
+  }
+  if (!HasValidKeys(delta)) {
+    return MakeError(ErrorCode::kCorrupt, "map delta of epoch {} has a key out of range",
+                     delta.epoch);
+  }
+  return delta;
+}
+
+Result<ClusterMap> DecodeSnapshot(Buffer encoded) {
+  ClusterMap map;
+  ApplyDelta(TRY(DecodeDelta(std::move(encoded), 0)), map);
+  return map;
+}
+
+}  // namespace wutong::cluster

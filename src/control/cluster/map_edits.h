@@ -1,0 +1,30 @@
+// The edits of the cluster map that joins, fences and requests cause. An edit that fails changes
+// nothing. Run UpdateAssignments and UpdateWriteSets before the epoch is committed.
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <string_view>
+
+#include "cluster/protocol.h"
+
+namespace wutong::cluster {
+
+std::optional<NodeId> FindNodeByName(const ClusterMap& map, std::string_view name);
+
+// Adds an incarnation of a node that is new or down. `is_disk_old` tells that its write counter has
+// fallen. Fails with kNoSpace if the cluster has kMaxNodeCount nodes.
+Result<Incarnation> AddIncarnation(ClusterMap& map, const JoinRequest& request, bool is_disk_old);
+
+// `incarnation` must be live and have no lease.
+void FenceIncarnation(ClusterMap& map, Incarnation incarnation);
+
+// Gives each fenced incarnation a live recoverer for which `is_responsive` holds. Returns whether
+// one still has none.
+bool AssignRecoverers(ClusterMap& map, const std::function<bool(NodeId)>& is_responsive);
+
+// `sender` must be live.
+Result<> ApplyMapChange(ClusterMap& map, Incarnation sender, const ChangeMapRequest& request);
+Result<> ApplyOperatorChange(ClusterMap& map, const OperatorChange& change);
+
+}  // namespace wutong::cluster

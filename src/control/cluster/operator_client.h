@@ -1,0 +1,20 @@
+// Requests that need no membership. Each fails with kTimeout if no controller is active in time.
+#pragma once
+
+#include <vector>
+
+#include "cluster/cluster_status.h"
+#include "cluster/map_change.h"
+#include "rpc/rpc_endpoint.h"
+
+namespace wutong::cluster {
+
+Task<Result<ClusterStatus>> QueryClusterStatus(rpc::RpcEndpoint& rpc,
+                                               std::vector<Address> controllers,
+                                               Duration timeout = 5s);
+
+// Fails with kNotFound or kConflict, and a message for the operator, if the change is not valid.
+Task<Result<>> RequestOperatorChange(rpc::RpcEndpoint& rpc, std::vector<Address> controllers,
+                                     OperatorChange change, Duration timeout = 10s);
+
+}  // namespace wutong::cluster

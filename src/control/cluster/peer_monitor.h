@@ -1,0 +1,51 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "cluster/cluster_map.h"
+
+namespace wutong::cluster {
+
+// Tells unreachable peers from busy ones: a probe is answered by the event loop, on its own
+// connection, whatever the peer's other work waits for.
+class PeerMonitor {
+ public:
+  // Answers the peers' probes. `map` must outlive this object.
+  PeerMonitor(EventLoop& loop, rpc::RpcEndpoint& rpc, const ClusterMap& map);
+
+  // Ends a heartbeat interval for the live `node`. If nothing came from it in that interval while a
+  // call or a probe waited, it is listed as silent, and probed until it answers or is fenced.
+  void UpdatePeer(NodeId node, bool has_response, bool has_unanswered_call);
+  // Sends large probes to the live `node` until one is answered. If it answers only small ones, as
+  // on a path with a wrong MTU, it is listed as silent whatever other responses arrive.
+  void CheckPath(NodeId node);
+  // Lists the live `node` as silent for long enough to have it evicted.
+  void AddReport(NodeId node);
+  std::vector<Incarnation> ListSilentPeers();
+
+ private:
+  struct Probe {
+    bool is_answered = false;
+    bool is_peer_silent = true;
+  };
+
+  Task<> ProbeUntilAnswered(Incarnation peer, Address address);
+  Task<> ProbePathUntilAnswered(Incarnation peer, Address address);
+
+  rpc::RpcEndpoint& rpc_;
+  const ClusterMap& map_;
+  std::map<Incarnation, Probe> probes_;
+  std::map<Incarnation, TimePoint> report_deadlines_;
+  // For each running CheckPath, the time from which the peer is listed as silent.
+  std::map<Incarnation, TimePoint> path_report_times_;
+  TaskScope scope_;
+  std::shared_ptr<void> registration_;
+};
+
+// Returns whether the node at `address` answers one probe that needs full-size packets in both
+// directions.
+Task<bool> ProbePath(rpc::RpcEndpoint& rpc, Address address);
+
+}  // namespace wutong::cluster

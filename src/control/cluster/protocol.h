@@ -1,0 +1,159 @@
+// The messages and timeouts between nodes and controllers.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "cluster/cluster_status.h"
+#include "cluster/empty_report.h"
+#include "cluster/map_change.h"
+#include "rpc/rpc_endpoint.h"
+
+namespace wutong::cluster {
+
+inline constexpr Duration kLeaseDuration = 3s;
+inline constexpr Duration kHeartbeatInterval = 500ms;
+// The longest time between two commits of the active controller.
+inline constexpr Duration kRoundInterval = 200ms;
+// A node is evicted when consecutive heartbeats over this time have listed one peer as silent.
+inline constexpr Duration kEvictionReportAge = 2250ms;
+
+// Converts a duration on another machine's clock to an upper bound on this one's.
+constexpr Duration AddDriftMargin(Duration duration) { return duration + duration / 20; }
+
+struct NodeIdentity {
+  std::string name;
+  Address address;
+  std::string failure_domain;
+  uint64_t disk_id = 0;
+  bool is_controller = false;
+};
+
+struct JoinResponse {
+  Incarnation incarnation = 0;  // 0 if the node must send a new request.
+  NodeId node = 0;
+  Epoch epoch = 0;
+  uint64_t tick = 0;  // Above that of every earlier admission of the node.
+  // The node was evicted, and has to reach these peers before it sends the new request.
+  std::vector<Address> peers_to_probe;
+};
+
+struct JoinRequest {
+  static constexpr rpc::MethodId kMethod = 1;
+  using Response = JoinResponse;
+
+  NodeIdentity identity;
+  uint64_t join_id = 0;
+  // Of a map that was fetched before `disk` was read. A request that is older than the node's
+  // latest join is ignored, because its write counter would suggest an old disk.
+  Epoch fetched_epoch = 0;
+  DiskStatus disk;
+  Incarnation oldest_awaited_incarnation = 0;
+  // The node's persisted map, if it is later than the fetched one or of another cluster.
+  std::optional<ClusterMap> persisted_map;
+  bool has_reached_peers = false;  // The `peers_to_probe` of the previous response.
+  // The disk has every write that was acknowledged by the incarnation with this `join_epoch`.
+  Epoch sealed_join_epoch = 0;
+};
+
+struct HeartbeatResponse {
+  Duration lease_duration{};  // From when the heartbeat was sent; 0 if it is not renewed.
+  Epoch epoch = 0;            // The renewal is usable once this epoch is installed.
+  uint64_t tick = 0;
+  Version horizon = 0;
+  ClusterSpace space;
+  // One byte per NodeId, as from EncodeUtilization. Empty if the node has the current value.
+  Buffer utilization;
+};
+
+struct HeartbeatRequest {
+  static constexpr rpc::MethodId kMethod = 2;
+  using Response = HeartbeatResponse;
+
+  // Of the answers whose epoch the node has installed in time, from its first renewal on.
+  uint64_t renewal_count = 0;
+  Version lower_bound = 0;
+  DiskStatus disk;
+  ResyncProgress resync;
+  // Those that have left calls unanswered since the previous heartbeat, and sent no response.
+  std::vector<Incarnation> silent_peers;
+  uint32_t utilization_checksum = 0;
+  bool is_voting = false;                  // In the consensus store.
+  CountedWrites counted_writes;            // By the write counter of `disk`.
+  uint64_t accepted_connection_count = 0;  // Since the process started.
+};
+
+// Both parts are empty if no later epoch was committed in time. Each buffer is compressed.
+struct WatchMapResponse {
+  Buffer snapshot;             // A tagged MapDelta from the empty map.
+  std::vector<Buffer> deltas;  // Tagged MapDeltas, from the requested epoch on.
+};
+
+// Answered as soon as an epoch after `epoch` is committed.
+struct WatchMapRequest {
+  static constexpr rpc::MethodId kMethod = 3;
+  using Response = WatchMapResponse;
+  static constexpr Duration kMaxWait = 30s;
+
+  Epoch epoch = 0;
+};
+
+struct ChangeMapRequest {
+  static constexpr rpc::MethodId kMethod = 4;
+  using Response = Epoch;
+
+  uint64_t sequence = 0;  // Increases with each change of an incarnation.
+  MapChange change;
+  // Is stored with the change, so it covers the copies that it reports.
+  uint64_t write_counter = 0;
+};
+
+// Answered with whether the sender's groups stay available without it and the other leaving nodes.
+struct PrepareLeaveRequest {
+  static constexpr rpc::MethodId kMethod = 5;
+  using Response = bool;
+};
+
+// The sender has released its lease permanently.
+struct LeaveRequest {
+  static constexpr rpc::MethodId kMethod = 6;
+  using Response = rpc::EmptyResponse;
+};
+
+struct ClusterStatusRequest {
+  static constexpr rpc::MethodId kMethod = 7;
+  using Response = ClusterStatus;
+};
+
+struct OperatorChangeRequest {
+  static constexpr rpc::MethodId kMethod = 8;
+  using Response = rpc::EmptyResponse;
+
+  OperatorChange change;
+};
+
+struct PublishEmptyReportRequest {
+  static constexpr rpc::MethodId kMethod = 10;
+  using Response = rpc::EmptyResponse;
+
+  EmptyReport report;
+};
+
+// From the lock master of `groups` since `primary_epoch`.
+struct CollectEmptyReportsRequest {
+  static constexpr rpc::MethodId kMethod = 11;
+  using Response = CollectedEmptyReports;
+
+  Epoch primary_epoch = 0;
+  std::vector<GroupId> groups;
+};
+
+// Between nodes.
+struct ReachabilityProbeRequest {
+  static constexpr rpc::MethodId kMethod = 9;
+  using Response = Buffer;  // `padding`.
+  Buffer padding;
+};
+
+}  // namespace wutong::cluster

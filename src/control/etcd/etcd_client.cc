@@ -1,0 +1,231 @@
+#include "etcd/etcd_client.h"
+
+#include <absl/strings/escaping.h>
+#include <absl/strings/numbers.h>
+#include <httplib.h>
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+
+#include "base/buffer.h"
+#include "runtime/combinators.h"
+#include "runtime/network.h"
+
+namespace wutong::etcd {
+namespace {
+
+using Json = nlohmann::json;
+
+// A member that is paused, or that forwarded the request to a dead leader, stays silent for
+// seconds. A read is cheap to repeat elsewhere; a write must also wait for two disks.
+constexpr auto kReadTimeout = 300ms;
+constexpr auto kWriteTimeout = 1000ms;
+// Encoding megabytes as JSON can take longer than those on a busy machine.
+constexpr auto kLargeReadTimeout = 10s;
+constexpr auto kWriteTimeoutPerKiB = 2ms;
+constexpr std::string_view kScheme = "https://";
+
+std::string DecodeBytes(const Json& object, const char* field) {
+  std::string bytes;
+  absl::Base64Unescape(object.value(field, ""), &bytes);
+  return bytes;
+}
+
+// The gateway writes 64-bit integers as strings, and omits every field that has its default value.
+int64_t DecodeInteger(const Json& object, const char* field) {
+  int64_t value = 0;
+  return absl::SimpleAtoi(object.value(field, ""), &value) ? value : 0;
+}
+
+// Returns the first key after all that start with `prefix`; etcd reads "\0" as no limit.
+std::string GetPrefixEnd(std::string prefix) {
+  while (!prefix.empty() && prefix.back() == '\xff') prefix.pop_back();
+  if (prefix.empty()) return {'\0'};
+  ++prefix.back();
+  return prefix;
+}
+
+Json EncodeWrite(const std::string& key, const std::optional<std::string>& value) {
+  if (!value) return {{"request_delete_range", {{"key", absl::Base64Escape(key)}}}};
+  return {
+      {"request_put", {{"key", absl::Base64Escape(key)}, {"value", absl::Base64Escape(*value)}}}};
+}
+
+Result<std::vector<EtcdMember>> DecodeMembers(const Json& response) {
+  std::vector<EtcdMember> members;
+  for (const Json& member : response.value("members", Json::array())) {
+    const std::string url = member.at("peerURLs").at(0);
+    // ParseSocketAddress refuses the two highest ports, which a peer URL may have.
+    const HostAndPort peer = TRY(ParseAddress(url.substr(kScheme.size())));
+    members.push_back({member.at("ID"),
+                       host::SocketAddress{peer.host, peer.port}.AddToPort(-kEtcdPeerPortOffset),
+                       member.value("isLearner", false)});
+  }
+  std::ranges::sort(members, {}, &EtcdMember::controller);
+  return members;
+}
+
+class EtcdStore final : public cluster::ConsensusStore {
+ public:
+  explicit EtcdStore(std::shared_ptr<EtcdClient> client) : client_(std::move(client)) {}
+
+  Task<Result<std::vector<cluster::ConsensusEntry>>> ReadPrefix(std::string prefix) override {
+    return RunBlocking(
+        [client = client_, prefix = std::move(prefix)] { return client->ReadPrefix(prefix); });
+  }
+  Task<Result<int64_t>> Commit(cluster::ConsensusTransaction transaction) override {
+    return RunBlocking([client = client_, transaction = std::move(transaction)] {
+      return client->Commit(transaction);
+    });
+  }
+
+ private:
+  std::shared_ptr<EtcdClient> client_;
+};
+
+}  // namespace
+
+std::string GetEtcdPeerUrl(const host::SocketAddress& controller) {
+  return std::string(kScheme) + controller.AddToPort(kEtcdPeerPortOffset).ToString();
+}
+
+EtcdClient::EtcdClient(TlsFiles tls_files, std::vector<host::SocketAddress> controllers)
+    : tls_files_(std::move(tls_files)), controllers_(std::move(controllers)) {}
+
+EtcdClient::~EtcdClient() = default;
+
+void EtcdClient::SetControllers(std::vector<host::SocketAddress> controllers) {
+  const std::lock_guard lock(mutex_);
+  controllers_ = std::move(controllers);
+}
+
+Result<std::vector<cluster::ConsensusEntry>> EtcdClient::ReadPrefix(const std::string& prefix) {
+  const Json request = {{"key", absl::Base64Escape(prefix.empty() ? std::string{'\0'} : prefix)},
+                        {"range_end", absl::Base64Escape(GetPrefixEnd(prefix))}};
+  Result<Json> result = Post("/v3/kv/range", request, Access::kRead);
+  if (!result) {
+    TRY(CheckQuorum());
+    result = Post("/v3/kv/range", request, Access::kLargeRead);
+  }
+  const Json response = TRY(std::move(result));
+  std::vector<cluster::ConsensusEntry> entries;
+  for (const Json& entry : response.value("kvs", Json::array())) {
+    entries.push_back({DecodeBytes(entry, "key"), DecodeBytes(entry, "value"),
+                       DecodeInteger(entry, "mod_revision")});
+  }
+  return entries;
+}
+
+Result<int64_t> EtcdClient::Commit(const cluster::ConsensusTransaction& transaction) {
+  const Json guard = {{"key", absl::Base64Escape(transaction.guard_key)},
+                      {"target", "MOD"},
+                      {"result", "EQUAL"},
+                      {"mod_revision", std::to_string(transaction.guard_revision)}};
+  Json request = {{"compare", Json::array({guard})}, {"success", Json::array()}};
+  for (const auto& [key, value] : transaction.writes) {
+    request["success"].push_back(EncodeWrite(key, value));
+  }
+  const Json response = TRY(Post("/v3/kv/txn", request, Access::kWrite));
+  if (!response.value("succeeded", false)) {
+    return MakeError(ErrorCode::kConflict, "etcd key {:?} does not have revision {}",
+                     transaction.guard_key, transaction.guard_revision);
+  }
+  return DecodeInteger(response.at("header"), "revision");
+}
+
+Result<> EtcdClient::WriteKey(const std::string& key, const std::optional<std::string>& value) {
+  TRY(Post("/v3/kv/txn", {{"success", Json::array({EncodeWrite(key, value)})}}, Access::kWrite));
+  return {};
+}
+
+Result<std::vector<EtcdMember>> EtcdClient::ListMembers() {
+  // etcd 3.4 lists members from local state, which a linearizable read brings up to date.
+  TRY(CheckQuorum());
+  return DecodeMembers(TRY(Post("/v3/cluster/member/list", Json::object(), Access::kRead)));
+}
+
+Result<std::vector<EtcdMember>> EtcdClient::AddLearner(const host::SocketAddress& controller) {
+  const Json request = {{"peerURLs", Json::array({GetEtcdPeerUrl(controller)})},
+                        {"isLearner", true}};
+  return DecodeMembers(TRY(Post("/v3/cluster/member/add", request, Access::kWrite)));
+}
+
+Result<> EtcdClient::PromoteLearner(const EtcdMember& member) {
+  TRY(Post("/v3/cluster/member/promote", {{"ID", member.id}}, Access::kWrite));
+  return {};
+}
+
+Result<> EtcdClient::RemoveMember(const EtcdMember& member) {
+  TRY(Post("/v3/cluster/member/remove", {{"ID", member.id}}, Access::kWrite));
+  return {};
+}
+
+Result<> EtcdClient::TransferLeadership(const EtcdMember& target) {
+  TRY(Post("/v3/maintenance/transfer-leadership", {{"targetID", target.id}}, Access::kWrite));
+  return {};
+}
+
+Result<> EtcdClient::CheckQuorum() {
+  TRY(Post("/v3/kv/range", {{"key", absl::Base64Escape("absent")}}, Access::kRead));
+  return {};
+}
+
+Result<Json> EtcdClient::Post(const std::string& path, const Json& request, Access access) {
+  const std::string body = request.dump();
+  Duration timeout = kWriteTimeout + kWriteTimeoutPerKiB * (body.size() / kKiB);
+  if (access == Access::kRead) timeout = kReadTimeout;
+  if (access == Access::kLargeRead) timeout = kLargeReadTimeout;
+  const std::vector<host::SocketAddress> controllers = (std::lock_guard(mutex_), controllers_);
+  Result<Json> result = MakeError(ErrorCode::kUnavailable, "no etcd member is known");
+  for (const host::SocketAddress& controller : controllers) {
+    std::unique_ptr<httplib::SSLClient> connection = TakeConnection(controller);
+    connection->set_read_timeout(timeout);
+    connection->set_write_timeout(timeout);
+    const httplib::Result response = connection->Post(path, body, "application/json");
+    if (response && response->status == 200) {
+      Json parsed = Json::parse(response->body, nullptr, /*allow_exceptions=*/false);
+      if (parsed.is_object()) {
+        const std::lock_guard lock(mutex_);
+        idle_connections_.emplace(controller, std::move(connection));
+        return parsed;
+      }
+    }
+    DemoteController(controller);
+    result = MakeError(ErrorCode::kUnavailable, "etcd request {} to controller {} failed: {}", path,
+                       controller.ToString(),
+                       response ? response->body : httplib::to_string(response.error()));
+    const bool is_unsent = response.error() == httplib::Error::Connection ||
+                           response.error() == httplib::Error::ConnectionTimeout ||
+                           response.error() == httplib::Error::SSLConnection;
+    if (access == Access::kWrite && !is_unsent) break;
+  }
+  return result;
+}
+
+std::unique_ptr<httplib::SSLClient> EtcdClient::TakeConnection(
+    const host::SocketAddress& controller) {
+  {
+    const std::lock_guard lock(mutex_);
+    if (auto idle = idle_connections_.extract(controller)) return std::move(idle.mapped());
+  }
+  auto connection =
+      std::make_unique<httplib::SSLClient>(controller.host, controller.port + kEtcdClientPortOffset,
+                                           tls_files_.certificate, tls_files_.private_key);
+  connection->set_ca_cert_path(tls_files_.authority);
+  connection->enable_server_certificate_verification(true);
+  connection->set_keep_alive(true);
+  connection->set_tcp_nodelay(true);
+  connection->set_connection_timeout(kReadTimeout);
+  return connection;
+}
+
+void EtcdClient::DemoteController(const host::SocketAddress& controller) {
+  const std::lock_guard lock(mutex_);
+  if (std::erase(controllers_, controller) > 0) controllers_.push_back(controller);
+}
+
+std::unique_ptr<cluster::ConsensusStore> CreateEtcdStore(std::shared_ptr<EtcdClient> client) {
+  return std::make_unique<EtcdStore>(std::move(client));
+}
+
+}  // namespace wutong::etcd

@@ -1,0 +1,80 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <mutex>
+#include <nlohmann/json_fwd.hpp>
+#include <string>
+#include <vector>
+
+#include "cluster/consensus_store.h"
+#include "etcd/certificates.h"
+#include "host/socket_address.h"
+#include "runtime/event_loop.h"
+
+namespace httplib {
+class SSLClient;
+}
+
+namespace wutong::etcd {
+
+// A controller is known by its node's address. Its etcd member listens on the next two ports.
+inline constexpr int kEtcdClientPortOffset = 1;
+inline constexpr int kEtcdPeerPortOffset = 2;
+inline constexpr int kControllerPortCount = 3;
+
+std::string GetEtcdPeerUrl(const host::SocketAddress& controller);
+
+struct EtcdMember {
+  std::string id;
+  host::SocketAddress controller;
+  bool is_learner = false;
+};
+
+// A client of etcd's JSON gateway, over mutual TLS. Calls block, and may run on several threads. A
+// call goes to the member that last answered. It moves on to the others after a failure, unless
+// repeating it could apply it twice. The process must ignore SIGPIPE.
+class EtcdClient {
+ public:
+  EtcdClient(TlsFiles tls_files, std::vector<host::SocketAddress> controllers);
+  ~EtcdClient();
+
+  // In order of preference.
+  void SetControllers(std::vector<host::SocketAddress> controllers);
+
+  // As in ConsensusStore.
+  Result<std::vector<cluster::ConsensusEntry>> ReadPrefix(const std::string& prefix);
+  Result<int64_t> Commit(const cluster::ConsensusTransaction& transaction);
+  // Writes `key` unconditionally, or deletes it.
+  Result<> WriteKey(const std::string& key, const std::optional<std::string>& value);
+
+  // Succeeds only if the answering member is in contact with a quorum.
+  Result<std::vector<EtcdMember>> ListMembers();
+  // Returns the new list of members.
+  Result<std::vector<EtcdMember>> AddLearner(const host::SocketAddress& controller);
+  // Fails until the learner has caught up with the leader.
+  Result<> PromoteLearner(const EtcdMember& member);
+  Result<> RemoveMember(const EtcdMember& member);
+  // Fails unless the member that answers is the leader.
+  Result<> TransferLeadership(const EtcdMember& target);
+
+ private:
+  enum class Access { kRead, kLargeRead, kWrite };
+
+  // Makes a small linearizable read, and leaves the member that answered first in the order.
+  Result<> CheckQuorum();
+  Result<nlohmann::json> Post(const std::string& path, const nlohmann::json& request,
+                              Access access);
+  std::unique_ptr<httplib::SSLClient> TakeConnection(const host::SocketAddress& controller);
+  void DemoteController(const host::SocketAddress& controller);
+
+  const TlsFiles tls_files_;
+  std::mutex mutex_;
+  std::vector<host::SocketAddress> controllers_;
+  std::multimap<host::SocketAddress, std::unique_ptr<httplib::SSLClient>> idle_connections_;
+};
+
+// Runs each call of `client` through EventLoop::Offload.
+std::unique_ptr<cluster::ConsensusStore> CreateEtcdStore(std::shared_ptr<EtcdClient> client);
+
+}  // namespace wutong::etcd

@@ -1,0 +1,213 @@
+#include "etcd/etcd_supervisor.h"
+
+#include <gtest/gtest.h>
+
+#include <csignal>
+#include <cstdlib>
+
+#include "host/secrets.h"
+
+namespace wutong::etcd {
+namespace {
+
+namespace fs = std::filesystem;
+
+template <typename Predicate>
+bool WaitUntil(Predicate predicate, Duration timeout = 60s) {
+  const TimePoint deadline = std::chrono::steady_clock::now() + timeout;
+  while (!predicate()) {
+    if (std::chrono::steady_clock::now() > deadline) return false;
+    std::this_thread::sleep_for(20ms);
+  }
+  return true;
+}
+
+class EtcdSupervisorTest : public testing::Test {
+ protected:
+  static constexpr int kMaxMemberCount = 5;
+
+  void SetUp() override {
+    std::signal(SIGPIPE, SIG_IGN);
+    std::string path = testing::TempDir() + "wutong-etcd-XXXXXX";
+    ASSERT_NE(mkdtemp(path.data()), nullptr);
+    root_ = path;
+    addresses_ =
+        host::FindFreeLoopbackAddresses(std::vector(kMaxMemberCount, kControllerPortCount)).value();
+  }
+  void TearDown() override {
+    members_ = {};
+    fs::remove_all(root_);
+  }
+
+  host::Path GetDirectory(int index) const { return root_ / std::to_string(index); }
+  EtcdClient& GetClient(int index) { return *members_[index]->GetClient(); }
+
+  void StartMember(int index) {
+    members_[index] =
+        EtcdSupervisor::Start(
+            {GetDirectory(index), cluster_key_, addresses_[index], {addresses_[0], addresses_[1]}})
+            .value();
+  }
+  void BootstrapCluster(int member_count) {
+    for (int index = 0; index < member_count; ++index) {
+      ASSERT_TRUE(PrepareEtcdBootstrap(GetDirectory(index),
+                                       {addresses_.begin(), addresses_.begin() + member_count}));
+      StartMember(index);
+    }
+    for (int index = 0; index < member_count; ++index) ASSERT_TRUE(WaitUntilVoting(index));
+  }
+  bool WaitUntilVoting(int index) {
+    return WaitUntil([&] { return members_[index]->IsVoting(); });
+  }
+  bool WriteValue(int index, const std::string& value) {
+    return WaitUntil([&] { return GetClient(index).WriteKey("key", value).has_value(); });
+  }
+  std::string ReadValue(int index) {
+    Result<std::vector<cluster::ConsensusEntry>> entries;
+    if (!WaitUntil([&] { return (entries = GetClient(index).ReadPrefix("key")).has_value(); })) {
+      return entries.error().message;
+    }
+    return entries->empty() ? "absent" : entries->front().value;
+  }
+  std::string GetMemberId(int index) {
+    for (const EtcdMember& member : members_[index]->GetMembers()) {
+      if (member.controller == addresses_[index]) return member.id;
+    }
+    return "";
+  }
+
+  const std::string cluster_key_ = host::GenerateSecret();
+  host::Path root_;
+  std::vector<host::SocketAddress> addresses_;
+  std::array<std::unique_ptr<EtcdSupervisor>, kMaxMemberCount> members_;
+};
+
+TEST_F(EtcdSupervisorTest, CommitsOnlyIfGuardHolds) {
+  BootstrapCluster(1);
+  EtcdClient& client = GetClient(0);
+  const std::string binary_value("\0\xff\n", 3);
+  cluster::ConsensusTransaction transaction{"a/0", 0, {{"a/0", binary_value}, {"b", "outside"}}};
+  for (int i = 1; i < 999; ++i) {
+    transaction.writes.emplace_back(fmt::format("a/{}", i), std::string(4000, 'x'));
+  }
+  const int64_t revision = client.Commit(transaction).value();
+  EXPECT_EQ(client.Commit(transaction).error().code, ErrorCode::kConflict);
+  ASSERT_TRUE(client.Commit({"a/0", revision, {{"a/1", std::nullopt}}}));
+
+  const std::vector<cluster::ConsensusEntry> entries = client.ReadPrefix("a/").value();
+  ASSERT_EQ(entries.size(), 998);
+  EXPECT_EQ(entries[0].value, binary_value);
+  EXPECT_EQ(entries[0].revision, revision);
+  EXPECT_EQ(entries[1].key, "a/10");
+  EXPECT_EQ(client.ReadPrefix("").value().size(), 999);
+}
+
+TEST_F(EtcdSupervisorTest, WorksAtHighestValidPort) {
+  addresses_[0] = host::ParseSocketAddress(addresses_[0].host + ":65533").value();
+  BootstrapCluster(1);
+  EXPECT_EQ(GetClient(0).ListMembers().value().at(0).controller, addresses_[0]);
+}
+
+TEST_F(EtcdSupervisorTest, RefusesCertificateOfAnotherCluster) {
+  BootstrapCluster(1);
+  const TlsFiles own = WriteCertificates(cluster_key_, "127.0.0.1", root_ / "own").value();
+  TlsFiles foreign =
+      WriteCertificates(host::GenerateSecret(), "127.0.0.1", root_ / "foreign").value();
+  foreign.authority = own.authority;  // So that it is the server that refuses.
+  EXPECT_TRUE(EtcdClient(own, {addresses_[0]}).ReadPrefix("key"));
+  EXPECT_FALSE(EtcdClient(foreign, {addresses_[0]}).ReadPrefix("key"));
+}
+
+TEST_F(EtcdSupervisorTest, ClientAvoidsPausedMemberAndKilledMemberRestarts) {
+  BootstrapCluster(3);
+  const pid_t pid = members_[0]->GetProcessId();
+  ASSERT_EQ(kill(pid, SIGSTOP), 0);
+  ASSERT_TRUE(WriteValue(0, "during pause"));
+  ASSERT_EQ(kill(pid, SIGKILL), 0);
+  ASSERT_TRUE(
+      WaitUntil([&] { return members_[0]->GetProcessId() != pid && members_[0]->IsVoting(); }));
+  members_[1].reset();
+  EXPECT_EQ(ReadValue(0), "during pause");
+}
+
+TEST_F(EtcdSupervisorTest, MemberWithOldOrMissingDataRejoinsUnderNewId) {
+  BootstrapCluster(3);
+  members_[2].reset();
+  fs::copy(GetDirectory(2), root_ / "old", fs::copy_options::recursive);
+  for (const std::string state : {"old", "missing"}) {
+    StartMember(2);
+    ASSERT_TRUE(WaitUntilVoting(2));
+    const std::string previous_id = GetMemberId(2);
+    ASSERT_TRUE(WriteValue(0, state));
+    members_[2].reset();
+    fs::remove_all(GetDirectory(2));
+    if (state == "old") fs::rename(root_ / "old", GetDirectory(2));
+    ASSERT_EQ(ReadValue(0), state);
+    StartMember(2);
+    ASSERT_TRUE(WaitUntilVoting(2));
+    EXPECT_NE(GetMemberId(2), previous_id);
+    EXPECT_EQ(ReadValue(2), state);
+    members_[2].reset();
+  }
+}
+
+TEST_F(EtcdSupervisorTest, MemberWithoutDataWaitsForQuorumAndSurvivorCanTakeOver) {
+  BootstrapCluster(3);
+  ASSERT_TRUE(WriteValue(0, "before takeover"));
+  members_ = {};
+  fs::remove_all(GetDirectory(0));
+  StartMember(0);
+  StartMember(1);
+  EXPECT_FALSE(WaitUntil([&] { return GetClient(0).ReadPrefix("key").has_value(); }, 2s));
+  EXPECT_EQ(members_[0]->GetProcessId(), 0);
+
+  members_[1].reset();
+  ASSERT_TRUE(PrepareEtcdTakeover(GetDirectory(1)));
+  StartMember(1);
+  // The controller trusts a store that is not empty, so a prefix of the old history must not
+  // remain.
+  EXPECT_EQ(ReadValue(0), "absent");
+  ASSERT_TRUE(WaitUntilVoting(1));
+  EXPECT_TRUE(fs::exists(GetDirectory(1) / "data-before-takeover/member/wal"));
+
+  ASSERT_TRUE(WriteValue(1, "restored"));
+  members_[1].reset();
+  StartMember(1);
+  EXPECT_EQ(ReadValue(0), "restored");
+}
+
+TEST_F(EtcdSupervisorTest, TakeoverIsIgnoredIfOtherMembersHaveQuorum) {
+  BootstrapCluster(3);
+  ASSERT_TRUE(WriteValue(0, "kept"));
+  members_[2].reset();
+  ASSERT_EQ(ReadValue(0), "kept");
+  ASSERT_TRUE(PrepareEtcdTakeover(GetDirectory(2)));
+  StartMember(2);
+  ASSERT_TRUE(WaitUntilVoting(2));
+  EXPECT_EQ(ReadValue(2), "kept");
+}
+
+TEST_F(EtcdSupervisorTest, GrowsToOddSizesAndReplacesMember) {
+  BootstrapCluster(1);
+  ASSERT_TRUE(WriteValue(0, "kept"));
+  StartMember(1);
+  EXPECT_FALSE(WaitUntil([&] { return members_[1]->GetProcessId() != 0; }, 1s));
+  StartMember(2);
+  ASSERT_TRUE(WaitUntilVoting(1) && WaitUntilVoting(2));
+
+  const EtcdMember dead_member{GetMemberId(2)};
+  members_[2].reset();
+  ASSERT_TRUE(WaitUntil([&] { return GetClient(0).RemoveMember(dead_member).has_value(); }));
+  StartMember(3);
+  ASSERT_TRUE(WaitUntilVoting(3));
+
+  StartMember(2);
+  StartMember(4);
+  ASSERT_TRUE(WaitUntilVoting(2) && WaitUntilVoting(4));
+  members_[0].reset();
+  members_[1].reset();
+  EXPECT_EQ(ReadValue(4), "kept");
+}
+
+}  // namespace
+}  // namespace wutong::etcd

@@ -1,0 +1,170 @@
+#include "file_lock/file_lock_client.h"
+
+#include <cerrno>
+
+#include "runtime/combinators.h"
+
+namespace wutong::file_lock {
+namespace {
+
+constexpr Duration kRetryInterval = 50ms;
+
+std::vector<LockedRange> ListRanges(const std::vector<FileLock>& locks) {
+  std::vector<LockedRange> ranges(locks.size());
+  std::ranges::transform(locks, ranges.begin(), &FileLock::range);
+  return ranges;
+}
+
+}  // namespace
+
+FileLockClient::FileLockClient(cluster::Membership& membership,
+                               std::function<Task<>(BlockNumber)> flush_file)
+    : membership_(membership), flush_file_(std::move(flush_file)) {
+  membership.Serve<ReportRequest>(std::bind_front(&FileLockClient::HandleReport, this));
+}
+
+Task<Result<>> FileLockClient::SetLock(BlockNumber inode, FileLock request, Event* interrupt) {
+  const InodeCall locks = BeginCall(inode);
+  // flock(2) drops a shared lock before it asks for an exclusive one, so two upgraders do not
+  // deadlock.
+  if (request.range.is_flock && request.range.type == FileLockType::kExclusive) {
+    co_await ReleaseLocks(inode, [&request](const FileLock& lock) {
+      return lock.range.is_flock && lock.owner == request.owner &&
+             lock.range.type == FileLockType::kShared;
+    });
+  }
+  for (;;) {
+    const Conflict conflict = CO_TRY(co_await TrySetLock(*locks, request, interrupt != nullptr));
+    if (conflict == Conflict::kNone) co_return {};
+    if (interrupt == nullptr) co_return MakePosixError(EAGAIN);
+    co_await RunUntil(WaitForConflict(*locks, request, conflict), interrupt->Wait());
+    if (interrupt->IsSet()) co_return MakePosixError(EINTR);
+  }
+}
+
+Task<std::optional<FileLock>> FileLockClient::FindConflictingLock(BlockNumber inode,
+                                                                  FileLock request) {
+  const InodeCall locks = BeginCall(inode);
+  const Semaphore::Permit permit = co_await locks->mutex.Acquire();
+  if (const FileLock* local = FindConflict(locks->held, request)) co_return *local;
+  const ConflictResponse response =
+      co_await CallMaster(QueryRequest{.inode = inode, .range = request.range});
+  if (!response.conflict) co_return std::nullopt;
+  co_return FileLock{*response.conflict};
+}
+
+Task<> FileLockClient::ReleaseLocks(BlockNumber inode,
+                                    std::function<bool(const FileLock&)> is_released) {
+  const InodeCall locks = BeginCall(inode);
+  const Semaphore::Permit permit = co_await locks->mutex.Acquire();
+  std::vector<FileLock> updated = locks->held;
+  if (std::erase_if(updated, is_released) > 0) {
+    co_await ReplaceLocks(*locks, std::move(updated), true);
+  }
+}
+
+std::vector<uint64_t> FileLockClient::ListHandles() const {
+  std::vector<uint64_t> handles;
+  for (const auto& [inode, locks] : inodes_) {
+    for (const FileLock& lock : locks.held) handles.push_back(lock.handle);
+  }
+  return handles;
+}
+
+void FileLockClient::CallEnder::operator()(InodeLocks* locks) const {
+  if (--locks->call_count == 0 && locks->held.empty()) client->inodes_.erase(auto(locks->inode));
+}
+
+FileLockClient::InodeCall FileLockClient::BeginCall(BlockNumber inode) {
+  InodeLocks& locks = inodes_[inode];
+  locks.inode = inode;
+  ++locks.call_count;
+  return {&locks, {this}};
+}
+
+Task<Result<FileLockClient::Conflict>> FileLockClient::TrySetLock(InodeLocks& locks,
+                                                                  FileLock request,
+                                                                  bool is_blocking) {
+  const Semaphore::Permit permit = co_await locks.mutex.Acquire();
+  const bool is_unlock = request.range.type == FileLockType::kUnlocked;
+  if (!is_unlock && FindConflict(locks.held, request) != nullptr) co_return Conflict::kLocal;
+  std::vector<FileLock> updated = locks.held;
+  ApplyLock(updated, request);
+  if (updated.size() > locks.held.size() &&
+      (updated.size() > kMaxFileLockCountPerInode || lock_count_ >= kMaxFileLockCount)) {
+    co_return MakePosixError(ENOLCK);
+  }
+  // This request gives nothing up, so `held` stays true whatever its outcome, and can be reported.
+  if (!is_unlock) {
+    const ConflictResponse response =
+        co_await CallMaster(UpdateRequest{.inode = locks.inode,
+                                          .held = ListRanges(locks.held),
+                                          .requested = request.range,
+                                          .is_blocking = is_blocking});
+    if (response.conflict) co_return Conflict::kRemote;
+  }
+  const bool is_weaker = WeakensLock(locks.held, request);
+  // A report during the flush must include the grant.
+  if (is_weaker && !is_unlock) {
+    locks.held.push_back(request);
+    ++lock_count_;
+  }
+  co_await ReplaceLocks(locks, std::move(updated), is_weaker);
+  co_await membership_.WaitForLease();
+  co_return Conflict::kNone;
+}
+
+Task<> FileLockClient::WaitForConflict(InodeLocks& locks, FileLock request, Conflict conflict) {
+  if (conflict == Conflict::kRemote) {
+    co_await CallMaster(
+        QueryRequest{.inode = locks.inode, .range = request.range, .is_blocking = true});
+  }
+  while (FindConflict(locks.held, request) != nullptr) co_await locks.changed.Wait();
+}
+
+Task<> FileLockClient::ReplaceLocks(InodeLocks& locks, std::vector<FileLock> updated,
+                                    bool is_weaker) {
+  if (is_weaker) co_await flush_file_(locks.inode);
+  lock_count_ += updated.size() - locks.held.size();
+  locks.held = std::move(updated);
+  if (!is_weaker) co_return;
+  locks.changed.NotifyAll();
+  co_await CallMaster(UpdateRequest{.inode = locks.inode, .held = ListRanges(locks.held)});
+}
+
+template <typename Request>
+Task<FileLockClient::ConflictResponse> FileLockClient::CallMaster(Request request) {
+  const auto get_group = [this,
+                          group = GetGroupId(request.inode)]() -> const cluster::GroupRecord& {
+    return membership_.GetMap().groups.at(group);
+  };
+  for (;;) {
+    if (const std::optional<NodeId> master = get_group().GetPrimary()) {
+      request.primary_epoch = get_group().primary_epoch;
+      if constexpr (std::is_same_v<Request, UpdateRequest>) {
+        request.failed_call_count = failed_call_count_;
+      }
+      const Result<ConflictResponse> response = co_await membership_.Call(*master, request);
+      // This node may have reported to the next master without the grant.
+      if (get_group().primary_epoch != request.primary_epoch) continue;
+      if (response) co_return *response;
+      if (response.error().code == ErrorCode::kConflict) continue;
+      ++failed_call_count_;
+    }
+    co_await membership_.GetChangeCondition().WaitUntil(
+        membership_.GetLoop().ComputeDeadline(kRetryInterval));
+  }
+}
+
+Task<Result<ReportRequest::Response>> FileLockClient::HandleReport(rpc::CallHeader /*header*/,
+                                                                   ReportRequest request) {
+  ReportRequest::Response response;
+  for (const auto& [inode, locks] : inodes_) {
+    if (!locks.held.empty() && std::ranges::binary_search(request.groups, GetGroupId(inode))) {
+      response.locks_by_inode.emplace_back(inode, ListRanges(locks.held));
+    }
+  }
+  co_return response;
+}
+
+}  // namespace wutong::file_lock

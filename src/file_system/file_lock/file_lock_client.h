@@ -1,0 +1,71 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+
+#include "cluster/membership.h"
+#include "file_lock/messages.h"
+
+namespace wutong::file_lock {
+
+// Over all files of one node, so that a report fits in one message.
+inline constexpr size_t kMaxFileLockCount = 262144;
+// Of one node on one file; each change sends all of them.
+inline constexpr size_t kMaxFileLockCountPerInode = 4096;
+
+// The file locks of one incarnation's processes. Calls stall while a master is unavailable, and may
+// be cancelled only after the membership's scope is closed.
+class FileLockClient {
+ public:
+  // `flush_file` runs before a lock on that inode is released or downgraded.
+  FileLockClient(cluster::Membership& membership, std::function<Task<>(BlockNumber)> flush_file);
+
+  // Locks or unlocks. On a conflict, waits until `interrupt` is set and then fails with EINTR; with
+  // a null `interrupt`, fails with EAGAIN. Fails with ENOLCK beyond the limits above.
+  Task<Result<>> SetLock(BlockNumber inode, FileLock request, Event* interrupt);
+  // Returns a lock that would make `request` fail.
+  Task<std::optional<FileLock>> FindConflictingLock(BlockNumber inode, FileLock request);
+  // Starts after every earlier call for `inode` that is not waiting for a conflict to end.
+  Task<> ReleaseLocks(BlockNumber inode, std::function<bool(const FileLock&)> is_released);
+
+  // Whether a lock on `inode` is held or requested.
+  bool IsInUse(BlockNumber inode) const { return inodes_.contains(inode); }
+  // The handles through which the held locks were taken, with repeats.
+  std::vector<uint64_t> ListHandles() const;
+
+ private:
+  using ConflictResponse = ConflictResponse;
+
+  struct InodeLocks {
+    BlockNumber inode = 0;
+    std::vector<FileLock> held;
+    Semaphore mutex;  // Held from reading `held` until the master has confirmed the change.
+    Condition changed;
+    size_t call_count = 0;
+  };
+  struct CallEnder {
+    void operator()(InodeLocks* locks) const;
+    FileLockClient* client;
+  };
+  using InodeCall = std::unique_ptr<InodeLocks, CallEnder>;
+  enum class Conflict : uint8_t { kNone, kLocal, kRemote };
+
+  InodeCall BeginCall(BlockNumber inode);
+  Task<Result<Conflict>> TrySetLock(InodeLocks& locks, FileLock request, bool is_blocking);
+  Task<> WaitForConflict(InodeLocks& locks, FileLock request, Conflict conflict);
+  // Installs `updated`. If it gives something up, flushes before and tells the master afterwards.
+  Task<> ReplaceLocks(InodeLocks& locks, std::vector<FileLock> updated, bool is_weaker);
+  // Repeats `request` until the current master answers it.
+  template <typename Request>
+  Task<ConflictResponse> CallMaster(Request request);
+  Task<Result<ReportRequest::Response>> HandleReport(rpc::CallHeader header, ReportRequest request);
+
+  cluster::Membership& membership_;
+  std::function<Task<>(BlockNumber)> flush_file_;
+  std::map<BlockNumber, InodeLocks> inodes_;
+  size_t lock_count_ = 0;
+  uint64_t failed_call_count_ = 0;
+};
+
+}  // namespace wutong::file_lock

@@ -1,0 +1,203 @@
+#include "file_lock/file_lock_master.h"
+
+#include "runtime/combinators.h"
+
+namespace wutong::file_lock {
+namespace {
+
+// Bounds the lifetime of a handler whose caller was interrupted. A waiter then asks again.
+constexpr Duration kMaxWaitTime = 10s;
+// The time that a woken waiter has to request its lock before later waiters may.
+constexpr Duration kReservationTime = 50ms;
+constexpr Duration kReportRetryInterval = 50ms;
+
+}  // namespace
+
+std::optional<LockedRange> FileLockMaster::InodeLocks::FindConflict(
+    Incarnation client, const LockedRange& range) const {
+  for (const auto& [holder, held_ranges] : ranges_by_holder) {
+    if (holder == client) continue;
+    for (const LockedRange& held : held_ranges) {
+      if (held.ConflictsWith(range)) return held;
+    }
+  }
+  return std::nullopt;
+}
+
+const FileLockMaster::Reservation* FileLockMaster::InodeLocks::FindReservation(
+    Incarnation client, const LockedRange& range, TimePoint now) const {
+  const auto found = std::ranges::find_if(reservations, [&](const Reservation& reservation) {
+    return reservation.client != client && reservation.expiry > now &&
+           reservation.range.ConflictsWith(range);
+  });
+  return found == reservations.end() ? nullptr : &*found;
+}
+
+FileLockMaster::FileLockMaster(cluster::Membership& membership) : membership_(membership) {
+  membership.Serve<UpdateRequest>(std::bind_front(&FileLockMaster::HandleUpdate, this));
+  membership.Serve<QueryRequest>(std::bind_front(&FileLockMaster::HandleQuery, this));
+  membership.AddMapObserver([this](const std::vector<GroupId>&) { HandleMapChange(); });
+}
+
+Task<Result<FileLockMaster::ConflictResponse>> FileLockMaster::HandleUpdate(rpc::CallHeader header,
+                                                                            UpdateRequest request) {
+  const Incarnation client = header.sender;
+  const std::shared_ptr<Term> term =
+      CO_TRY(co_await WaitForTerm(client, request.inode, request.primary_epoch));
+  uint64_t& failed_call_count = failed_call_counts_[client];
+  if (request.failed_call_count < failed_call_count) {
+    co_return MakeError(ErrorCode::kConflict, "the file lock request predates a failed call");
+  }
+  failed_call_count = request.failed_call_count;
+
+  InodeLocks& locks = *GetInodeLocks(*term, request.inode);
+  ConflictResponse response;
+  if (request.requested) {
+    const LockedRange& range = *request.requested;
+    response.conflict = locks.FindConflict(client, range);
+    const Reservation* reservation =
+        locks.FindReservation(client, range, membership_.GetLoop().GetTime());
+    if (!response.conflict && request.is_blocking && reservation != nullptr) {
+      response.conflict = reservation->range;
+    }
+    if (!response.conflict) request.held.push_back(range);
+    std::erase_if(locks.reservations, [&](const Reservation& own) {
+      return own.client == client && own.range == range;
+    });
+  }
+  locks.ranges_by_holder.erase(client);
+  if (!request.held.empty()) locks.ranges_by_holder[client] = std::move(request.held);
+  locks.changed.NotifyAll();
+  EraseIfUnused(*term, request.inode);
+  co_return response;
+}
+
+Task<Result<FileLockMaster::ConflictResponse>> FileLockMaster::HandleQuery(rpc::CallHeader header,
+                                                                           QueryRequest request) {
+  const Incarnation client = header.sender;
+  const std::shared_ptr<Term> term =
+      CO_TRY(co_await WaitForTerm(client, request.inode, request.primary_epoch));
+  std::shared_ptr<InodeLocks> locks = GetInodeLocks(*term, request.inode);
+  const TimePoint deadline = membership_.GetLoop().ComputeDeadline(kMaxWaitTime);
+  // Waiters resume in the order of their arrival, so the first one that fits reserves its range.
+  while (request.is_blocking && !term->has_ended) {
+    const TimePoint now = membership_.GetLoop().GetTime();
+    const Reservation* reservation = locks->FindReservation(client, request.range, now);
+    if (reservation == nullptr && !locks->FindConflict(client, request.range)) {
+      locks->reservations.push_back({client, request.range, now + kReservationTime});
+      membership_.GetScope().Spawn(EraseAfterReservation(term, request.inode));
+      break;
+    }
+    if (now >= deadline) break;
+    co_await locks->changed.WaitUntil(deadline);
+  }
+  const ConflictResponse response{locks->FindConflict(client, request.range)};
+  locks.reset();
+  EraseIfUnused(*term, request.inode);
+  co_return response;
+}
+
+Task<Result<std::shared_ptr<FileLockMaster::Term>>> FileLockMaster::WaitForTerm(
+    Incarnation client, BlockNumber inode, Epoch primary_epoch) {
+  const GroupId group = GetGroupId(inode);
+  if (!terms_.contains(group)) StartMissingTerms();
+  const auto found = terms_.find(group);
+  const std::shared_ptr<Term> term = found == terms_.end() ? nullptr : found->second;
+  while (term && !term->is_rebuilt && !term->has_ended) co_await term_changed_.Wait();
+  if (!term || term->has_ended || term->primary_epoch != primary_epoch ||
+      !membership_.GetMap().IsLive(client)) {
+    co_return MakeError(ErrorCode::kStaleEpoch, "group {} has another master than in epoch {}",
+                        group, primary_epoch);
+  }
+  co_return term;
+}
+
+// Starts them together, because that costs one call per node instead of one per node and group.
+void FileLockMaster::StartMissingTerms() {
+  const std::vector<cluster::GroupRecord>& groups = membership_.GetMap().groups;
+  Terms started;
+  for (size_t group = 0; group < groups.size(); ++group) {
+    if (groups[group].GetPrimary() != membership_.GetNodeId() || terms_.contains(group)) continue;
+    started[group] = terms_[group] = std::make_shared<Term>(Term{groups[group].primary_epoch});
+  }
+  if (!started.empty()) membership_.GetScope().Spawn(RebuildTerms(std::move(started)));
+}
+
+Task<> FileLockMaster::RebuildTerms(Terms terms) {
+  std::vector<Task<>> reports;
+  if (IsRuleEnabled("file_lock_reports")) {
+    for (const auto& [client, record] : membership_.GetMap().incarnations) {
+      reports.push_back(CollectReport(client, terms));
+    }
+  }
+  co_await WhenAll(std::move(reports));
+  for (const auto& [group, term] : terms) term->is_rebuilt = true;
+  term_changed_.NotifyAll();
+}
+
+Task<> FileLockMaster::CollectReport(Incarnation client, const Terms& terms) {
+  ReportRequest request;
+  for (const auto& [group, term] : terms) request.groups.push_back(group);
+  const cluster::ClusterMap& map = membership_.GetMap();
+  while (map.IsLive(client)) {
+    auto report = co_await membership_.Call(map.incarnations.at(client).node, request);
+    if (!report) {
+      co_await Sleep(kReportRetryInterval);
+      continue;
+    }
+    if (!map.IsLive(client)) break;
+    for (auto& [inode, ranges] : report->locks_by_inode) {
+      const auto term = terms.find(GetGroupId(inode));
+      if (term == terms.end()) continue;
+      GetInodeLocks(*term->second, inode)->ranges_by_holder[client] = std::move(ranges);
+    }
+    break;
+  }
+}
+
+// A fenced node's file locks end at once. The next holder cannot see the file before that node's
+// log is replayed, because the lock on the inode is held until then.
+void FileLockMaster::HandleMapChange() {
+  const cluster::ClusterMap& map = membership_.GetMap();
+  const auto is_fenced = [&map](const auto& entry) { return !map.IsLive(entry.first); };
+  std::erase_if(failed_call_counts_, is_fenced);
+  for (const auto& [group, term] : terms_) {
+    term->has_ended = map.groups[group].GetPrimary() != membership_.GetNodeId() ||
+                      map.groups[group].primary_epoch != term->primary_epoch;
+    for (auto next = term->inodes.begin(); next != term->inodes.end();) {
+      const auto& [inode, locks] = *next++;
+      if (std::erase_if(locks->ranges_by_holder, is_fenced) == 0 && !term->has_ended) continue;
+      locks->changed.NotifyAll();
+      EraseIfUnused(*term, inode);
+    }
+  }
+  std::erase_if(terms_, [](const auto& entry) { return entry.second->has_ended; });
+  term_changed_.NotifyAll();
+}
+
+std::shared_ptr<FileLockMaster::InodeLocks> FileLockMaster::GetInodeLocks(Term& term,
+                                                                          BlockNumber inode) {
+  std::shared_ptr<InodeLocks>& locks = term.inodes[inode];
+  if (!locks) locks = std::make_shared<InodeLocks>();
+  return locks;
+}
+
+void FileLockMaster::EraseIfUnused(Term& term, BlockNumber inode) {
+  const auto found = term.inodes.find(inode);
+  if (found == term.inodes.end()) return;
+  InodeLocks& locks = *found->second;
+  const TimePoint now = membership_.GetLoop().GetTime();
+  const auto has_expired = [now](const Reservation& entry) { return entry.expiry <= now; };
+  if (std::erase_if(locks.reservations, has_expired) > 0) locks.changed.NotifyAll();
+  if (found->second.use_count() == 1 && locks.ranges_by_holder.empty() &&
+      locks.reservations.empty()) {
+    term.inodes.erase(found);
+  }
+}
+
+Task<> FileLockMaster::EraseAfterReservation(std::shared_ptr<Term> term, BlockNumber inode) {
+  co_await Sleep(kReservationTime);
+  EraseIfUnused(*term, inode);
+}
+
+}  // namespace wutong::file_lock

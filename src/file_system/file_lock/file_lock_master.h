@@ -1,0 +1,65 @@
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "cluster/membership.h"
+#include "file_lock/messages.h"
+
+namespace wutong::file_lock {
+
+// Arbitrates the file locks of the inodes in the groups whose primary is this node. The state is
+// in memory only. The first request for a group rebuilds it from every live node's report, so a
+// cluster that uses no file locks sends no message for them. Destroy it after the membership's
+// scope is closed.
+class FileLockMaster {
+ public:
+  explicit FileLockMaster(cluster::Membership& membership);
+
+ private:
+  using ConflictResponse = ConflictResponse;
+
+  struct Reservation {
+    Incarnation client = 0;
+    LockedRange range;
+    TimePoint expiry;
+  };
+  struct InodeLocks {
+    std::optional<LockedRange> FindConflict(Incarnation client, const LockedRange& range) const;
+    const Reservation* FindReservation(Incarnation client, const LockedRange& range,
+                                       TimePoint now) const;
+
+    std::map<Incarnation, std::vector<LockedRange>> ranges_by_holder;
+    std::vector<Reservation> reservations;
+    Condition changed;
+  };
+  // This node's term as the master of one group.
+  struct Term {
+    Epoch primary_epoch = 0;
+    bool is_rebuilt = false;
+    bool has_ended = false;
+    std::map<BlockNumber, std::shared_ptr<InodeLocks>> inodes;
+  };
+  using Terms = std::map<GroupId, std::shared_ptr<Term>>;
+
+  Task<Result<ConflictResponse>> HandleUpdate(rpc::CallHeader header, UpdateRequest request);
+  Task<Result<ConflictResponse>> HandleQuery(rpc::CallHeader header, QueryRequest request);
+  // Returns the rebuilt term, while `client` is live.
+  Task<Result<std::shared_ptr<Term>>> WaitForTerm(Incarnation client, BlockNumber inode,
+                                                  Epoch primary_epoch);
+  void StartMissingTerms();
+  Task<> RebuildTerms(Terms terms);
+  Task<> CollectReport(Incarnation client, const Terms& terms);
+  void HandleMapChange();
+  static std::shared_ptr<InodeLocks> GetInodeLocks(Term& term, BlockNumber inode);
+  // Erases the entry of `inode` if it has no holder, reservation or handler.
+  void EraseIfUnused(Term& term, BlockNumber inode);
+  Task<> EraseAfterReservation(std::shared_ptr<Term> term, BlockNumber inode);
+
+  cluster::Membership& membership_;
+  Terms terms_;
+  std::map<Incarnation, uint64_t> failed_call_counts_;
+  Condition term_changed_;
+};
+
+}  // namespace wutong::file_lock

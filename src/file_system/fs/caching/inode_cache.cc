@@ -1,0 +1,149 @@
+#include "fs/caching/inode_cache.h"
+
+#include "base/shrink_table.h"
+#include "fs/caching/metadata_reader.h"
+
+namespace wutong::fs {
+namespace {
+
+constexpr size_t kBucketBytes = 192;
+
+}  // namespace
+
+std::shared_ptr<CachedInode> InodeCache::Find(InodeNumber number) const {
+  const auto cached = inodes_.find(number);
+  return cached == inodes_.end() ? nullptr : cached->second;
+}
+
+Result<std::shared_ptr<CachedInode>> InodeCache::Insert(const Block& block) {
+  if (auto cached = Find(block.range.first)) return cached;
+  auto cached = std::make_shared<CachedInode>();
+  cached->number = block.range.first;
+  cached->exists = block.IsPresent();
+  cached->inode = TRY(DecodeBlock<Inode>(block));
+  cached->version = block.version;
+  inodes_.emplace(cached->number, cached);
+  recency_order_.push_back(*cached);
+  SetEncodedSize(*cached, block.data.size());
+  return cached;
+}
+
+void InodeCache::Erase(InodeNumber number) {
+  const std::shared_ptr<CachedInode> cached = Find(number);
+  if (!cached) return;
+  if (!cached->buckets.empty()) buckets_erased_.NotifyAll();
+  for (auto& [bucket_number, bucket] : cached->buckets)
+    erased_buckets_.push_back(std::move(bucket));
+  bucket_count_ -= std::exchange(cached->buckets, {}).size();
+  UpdateBucketRecency(*cached);
+  inode_bytes_ -= cached->accounted_bytes;
+  cached->unlink();
+  inodes_.erase(number);
+  ShrinkIfSparse(inodes_);
+}
+
+std::optional<Block> InodeCache::CopyInlineFile(InodeNumber number) const {
+  const std::shared_ptr<CachedInode> cached = Find(number);
+  if (!cached || !cached->exists || cached->inode.inline_data.empty() ||
+      !cached->content_mutex.IsIdle()) {
+    return std::nullopt;
+  }
+  return MakeBlock(number, cached->version, EncodeTagged(cached->inode));
+}
+
+void InodeCache::MarkUsed(CachedInode& cached) {
+  cached.unlink();
+  recency_order_.push_back(cached);
+  UpdateBucketRecency(cached);
+  if (inode_bytes_ > budget_bytes_ / 4 * 3) ReleaseExcessLocks();
+}
+
+void InodeCache::SetEncodedSize(CachedInode& cached, size_t encoded_size) {
+  // Entries and extents take about three times their encoded size in memory.
+  const size_t data_size = std::min(encoded_size, cached.inode.inline_data.size());
+  const size_t byte_count = sizeof(CachedInode) + data_size + (3 * (encoded_size - data_size));
+  inode_bytes_ += byte_count - std::exchange(cached.accounted_bytes, byte_count);
+}
+
+void InodeCache::ReleaseExcessLocks() {
+  // Releases complete later, so a few per call keep pace with insertions.
+  for (int i = 0; i < 2; ++i) {
+    CachedInode& oldest = recency_order_.front();
+    recency_order_.pop_front();
+    recency_order_.push_back(oldest);
+    locks_.Release(oldest.number, lock::kModeX);
+    locks_.Release(oldest.number, lock::kOpen);  // Separately, because an open file pins it.
+  }
+}
+
+void InodeCache::UpdateBucketRecency(CachedInode& directory) {
+  std::list<InodeNumber>& order = directories_with_buckets_;
+  auto& position = directory.bucket_recency;
+  if (directory.buckets.empty()) {
+    if (position) order.erase(*position);
+    position.reset();
+  } else if (position) {
+    order.splice(order.end(), order, *position);
+  } else {
+    position = order.insert(order.end(), directory.number);
+  }
+}
+
+void InodeCache::DemoteBuckets(InodeNumber directory) {
+  const std::shared_ptr<CachedInode> cached = Find(directory);
+  if (!cached || !cached->bucket_recency) return;
+  std::list<InodeNumber>& order = directories_with_buckets_;
+  order.splice(order.begin(), order, *cached->bucket_recency);
+}
+
+size_t InodeCache::GetMaxBucketCount() const { return budget_bytes_ / 4 / kBucketBytes; }
+
+std::shared_ptr<Bucket> InodeCache::InsertBucket(CachedInode& directory, BlockNumber number,
+                                                 Bucket bucket) {
+  std::shared_ptr<Bucket>& slot = directory.buckets[number];
+  if (slot) return slot;
+  if (!erased_buckets_.empty()) erased_buckets_.pop_back();  // Keeps their sum within the budget.
+  const std::shared_ptr<Bucket> inserted = slot = std::make_shared<Bucket>(std::move(bucket));
+  UpdateBucketRecency(directory);
+  if (++bucket_count_ > GetMaxBucketCount()) {
+    // One large directory does not displace all others.
+    const bool is_too_large = directory.buckets.size() > GetMaxBucketCount() / 4 * 3;
+    EraseBuckets(is_too_large ? directory : *Find(directories_with_buckets_.front()));
+  }
+  return inserted;
+}
+
+void InodeCache::EraseBucket(CachedInode& directory, BlockNumber number) {
+  ++directory.eviction_count;
+  const auto bucket = directory.buckets.find(number);
+  if (bucket == directory.buckets.end() || bucket->second.use_count() > 1) return;
+  directory.has_all_buckets = false;
+  directory.buckets.erase(bucket);
+  --bucket_count_;
+  UpdateBucketRecency(directory);
+}
+
+void InodeCache::EraseBuckets(CachedInode& directory) {
+  ++directory.eviction_count;
+  directory.has_all_buckets = false;
+  bucket_count_ -= boost::unordered::erase_if(directory.buckets, [this](const auto& entry) {
+    if (entry.second.use_count() > 1) return false;
+    erased_buckets_.push_back(entry.second);
+    return true;
+  });
+  if (!erased_buckets_.empty()) buckets_erased_.NotifyAll();
+  directory.buckets.rehash(0);
+  directory.bucket_miss_count = 0;
+  UpdateBucketRecency(directory);
+}
+
+Task<> InodeCache::FreeErasedBuckets() {
+  constexpr size_t kStepSize = 32;
+  for (;;) {
+    while (erased_buckets_.empty()) co_await buckets_erased_.Wait();
+    co_await YieldToOtherTasks();
+    erased_buckets_.resize(erased_buckets_.size() - std::min(erased_buckets_.size(), kStepSize));
+  }
+}
+
+}  // namespace wutong::fs

@@ -1,0 +1,127 @@
+#include "fs/caching/inode_locks.h"
+
+#include <sys/stat.h>
+
+namespace wutong::fs {
+namespace {
+
+bool NeedsDirectoryTimes(const LockedInode& locked) {
+  return locked.GetInode().IsStriped() && locked.HasRights(lock::kRead) &&
+         !locked.cached->has_current_times;
+}
+
+// Nodes that change a directory under IX log the time in blocks of their own. The block with the
+// highest version, the inode included, has the directory's modification time.
+Task<Result<>> LoadDirectoryTimes(Session& session, CachedInode& directory) {
+  const Semaphore::Permit permit = co_await directory.time_mutex.Acquire();
+  if (directory.has_current_times) co_return {};
+  const std::optional<Block> block = CO_TRY(
+      co_await session.metadata.ReadLatestAfter(directory.inode.GetTimeRange(), directory.version));
+  if (block && block->version > directory.version) {
+    InodeStatus& status = directory.inode.status;
+    status.modify_time = status.change_time = CO_TRY(DecodeBlock<DirectoryTime>(*block)).time;
+    directory.version = block->version;
+  }
+  directory.has_current_times = true;
+  co_return {};
+}
+
+}  // namespace
+
+Task<Result<LockedInode>> LockInodeBlock(Session& session, lock::LockRequest request) {
+  LockedInode locked{CO_TRY(co_await session.locks.Acquire(request))};
+  locked.cached = session.inodes.Find(request.name);
+  if (!locked.cached) {
+    locked.cached =
+        CO_TRY(session.inodes.Insert(CO_TRY(co_await session.metadata.Read(request.name))));
+  }
+  session.inodes.MarkUsed(*locked.cached);
+  if (NeedsDirectoryTimes(locked)) CO_TRY(co_await LoadDirectoryTimes(session, *locked.cached));
+  co_return locked;
+}
+
+Task<Result<LockedInode>> LockInode(Session& session, lock::LockRequest request) {
+  Result<LockedInode> locked = co_await LockInodeBlock(session, request);
+  if (!locked || locked->cached->IsUsable()) co_return locked;
+  co_await WaitForProvisionalChanges(session, *locked->cached);
+  co_return MakePosixError(ESTALE);
+}
+
+std::optional<LockedInode> TryLockInode(Session& session, lock::LockRequest request) {
+  LockedInode locked{session.locks.TryPin(request.name, request.minimum, request.preferred),
+                     session.inodes.Find(request.name)};
+  if (!locked.pin || !locked.cached || !locked.cached->IsUsable() || NeedsDirectoryTimes(locked)) {
+    return std::nullopt;
+  }
+  session.inodes.MarkUsed(*locked.cached);
+  return locked;
+}
+
+lock::LockRequest MakeReadRequest(const Session& session, InodeNumber inode, uint32_t type,
+                                  lock::LockRights extra_rights) {
+  const bool may_share = session.options.uses_name_locks && (type == 0 || S_ISDIR(type));
+  return {.name = inode,
+          .minimum = static_cast<lock::LockRights>((may_share ? lock::kModeIS : lock::kModeS) |
+                                                   extra_rights),
+          .preferred = lock::kModeS};
+}
+
+Task<Result<LockedInode>> LockInodeForRead(Session& session, InodeNumber inode,
+                                           lock::LockRights extra_rights) {
+  LockedInode locked =
+      CO_TRY(co_await LockInode(session, MakeReadRequest(session, inode, 0, extra_rights)));
+  if (!locked.GetInode().IsDirectory() && !locked.HasRights(lock::kRead)) {
+    locked = {};
+    locked =
+        CO_TRY(co_await LockInode(session, MakeReadRequest(session, inode, S_IFREG, extra_rights)));
+  }
+  co_await WaitForProvisionalChanges(session, *locked.cached);
+  if (!locked.cached->IsUsable()) co_return MakePosixError(ESTALE);
+  co_return locked;
+}
+
+Task<> WaitForProvisionalChanges(Session& session, const CachedInode& cached) {
+  while (HasProvisionalChange(session, cached)) {
+    co_await session.log.WaitUntilDurable(cached.provisional_sequence);
+  }
+}
+
+Attributes MakeAttributes(Session& session, const LockedInode& locked) {
+  const Inode& inode = locked.GetInode();
+  Attributes attributes{locked.cached->number, inode.status, inode.data_version,
+                        HasStableContents(inode, locked.pin.GetRights())};
+  InodeStatus& status = attributes.status;
+  if (inode.IsDirectory()) {
+    attributes.data_version = locked.cached->version;
+    // A striped directory keeps 1, which tells programs that the subdirectory count is unknown.
+    if (status.link_count > 0 && !inode.IsStriped()) {
+      status.link_count =
+          2 + std::ranges::count(inode.inline_bucket.entries, S_IFDIR, &StoredEntry::type);
+    }
+    // Waiting instead would delay every path walk through a busy directory, without a bound.
+    if (session.provisional.IsProvisional(locked.cached->provisional_bucket_sequence)) {
+      attributes.is_cacheable = false;
+    }
+    if (!attributes.is_cacheable) {
+      // Programs that cache a listing depend on the time changing with every entry.
+      status.modify_time = status.change_time = session.GetTimestamp();
+      attributes.data_version = session.membership.GetVersionClock().IssueVersion();
+    }
+    return attributes;
+  }
+  if (!inode.stale_pages.empty()) {
+    status.allocated_bytes = std::min(status.allocated_bytes, status.size);
+  }
+  status.allocated_bytes += inode.inline_data.size();
+  const std::shared_ptr<OpenFile> file = session.open_files.FindFile(attributes.inode);
+  if (file && file->HasBufferedData()) {
+    status.size = std::max({status.size, file->dirty.GetEnd(), file->uploading.GetEnd()});
+    status.allocated_bytes += file->dirty.GetByteCount() + file->uploading.GetByteCount();
+    status.modify_time = file->modify_time;
+    status.change_time = std::max(status.change_time, file->write_time);
+    attributes.data_version = file->write_version;
+  }
+  return attributes;
+}
+
+}  // namespace wutong::fs

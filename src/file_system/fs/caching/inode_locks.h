@@ -1,0 +1,51 @@
+// Locks inodes and loads them. An operation pins the rename lock, then inodes in ascending order
+// with one request each, then buckets in ascending order, then group headers.
+#pragma once
+
+#include <memory>
+
+#include "fs/session.h"
+
+namespace wutong::fs {
+
+struct LockedInode {
+  Inode& GetInode() const { return cached->inode; }
+  bool HasRights(lock::LockRights rights) const {
+    return lock::HasAllRights(pin.GetRights(), rights);
+  }
+
+  lock::LockPin pin;
+  std::shared_ptr<CachedInode> cached;
+};
+
+// The inode need not exist. `request.minimum` must include kIntentRead.
+Task<Result<LockedInode>> LockInodeBlock(Session& session, lock::LockRequest request);
+// Fails with ESTALE if the inode has been freed.
+Task<Result<LockedInode>> LockInode(Session& session, lock::LockRequest request);
+// Succeeds if the lock and the inode are cached. Never waits, so it may be called in any order.
+std::optional<LockedInode> TryLockInode(Session& session, lock::LockRequest request);
+
+// The request that lets a node read an inode of file type `type`, or of unknown type if that is 0.
+lock::LockRequest MakeReadRequest(const Session& session, InodeNumber inode, uint32_t type,
+                                  lock::LockRights extra_rights = 0);
+// Locks an inode whose type is not known for reading. It has no provisional change on return.
+Task<Result<LockedInode>> LockInodeForRead(Session& session, InodeNumber inode,
+                                           lock::LockRights extra_rights = 0);
+
+inline bool HasProvisionalChange(const Session& session, const CachedInode& cached) {
+  return session.provisional.IsProvisional(cached.provisional_sequence);
+}
+// HasProvisionalChange is false on return, until the caller next suspends.
+Task<> WaitForProvisionalChanges(Session& session, const CachedInode& cached);
+
+// Whether, under `rights`, no other node can change the inode's contents or entries. An inline
+// directory changes only under X.
+inline bool HasStableContents(const Inode& inode, lock::LockRights rights) {
+  return (rights & lock::kRead) != 0 ||
+         ((rights & lock::kIntentRead) != 0 && inode.IsDirectory() && !inode.IsStriped());
+}
+
+// Includes this node's buffered writes.
+Attributes MakeAttributes(Session& session, const LockedInode& locked);
+
+}  // namespace wutong::fs

@@ -1,0 +1,133 @@
+#include "fs/caching/lock_release.h"
+
+#include "base/safety_rules.h"
+#include "fs/caching/lock_tags.h"
+#include "fs/files/file_commit.h"
+#include "fs/names/directory.h"
+
+namespace wutong::fs {
+namespace {
+
+// Two nodes that lock a directory for changes within this time contend for it.
+constexpr Duration kContentionWindow = 1s;
+
+bool ShouldStripe(const Session& session, const CachedInode& directory,
+                  const lock::LockRelease& release) {
+  const bool is_for_writer = (release.requested & lock::kIntentWrite) != 0 &&
+                             ((release.requested & lock::kWrite) == 0 || release.has_fallback);
+  return is_for_writer && directory.inode.IsDirectory() && directory.inode.status.link_count > 0 &&
+         directory.last_write_lock_time != TimePoint() &&
+         session.loop.GetTime() < directory.last_write_lock_time + kContentionWindow;
+}
+
+Task<> ReleaseInode(Session& session, KernelCache* kernel_cache, CachedInode& cached,
+                    const lock::LockRelease& release) {
+  const bool had_stable_contents = HasStableContents(cached.inode, release.held);
+  if ((release.dropped & lock::kWrite) != 0) {
+    // A failed commit has failed the file's handles. A directory that stays inline is only slower.
+    std::ignore = co_await CommitBufferedData(session, cached);
+    if (ShouldStripe(session, cached, release)) {
+      std::ignore = co_await StripeDirectory(session, cached, /*is_shared=*/true);
+    }
+  }
+  // A grant that crosses a release can leave kWrite without kRead. It then covers the buckets of
+  // the striping above.
+  const lock::LockRights bucket_rights =
+      (release.held & lock::kRead) != 0 ? lock::kRead : lock::kWrite;
+  if ((release.dropped & (bucket_rights | lock::kIntentRead)) != 0) {
+    session.inodes.EraseBuckets(cached);
+    cached.has_current_times = false;
+  }
+  if ((release.dropped & (lock::kWrite | lock::kIntentWrite)) != 0 &&
+      IsRuleEnabled("directory_release")) {
+    co_await session.metadata.StageRanges(cached.inode.GetRanges());
+  }
+  if (kernel_cache == nullptr) co_return;
+  if ((release.dropped & (lock::kWrite | lock::kIntentWrite)) != 0) {
+    co_await kernel_cache->WaitForInodeChanges(cached.number);
+  }
+  const bool loses_contents =
+      had_stable_contents && !HasStableContents(cached.inode, release.held & ~release.dropped);
+  if (loses_contents || (release.dropped & lock::kIntentRead) != 0) {
+    kernel_cache->InvalidateInode(cached.number);
+    co_await kernel_cache->WaitForInodeInvalidation(cached.number);
+  }
+  if (loses_contents && cached.inode.IsDirectory()) {
+    co_await kernel_cache->InvalidateEntries(cached.number);
+  }
+}
+
+// The creator of a file is usually the master of its lock, and is about to read the inode for the
+// peer's grant.
+void PassInodeToLocalMaster(Session& session, InodeNumber number) {
+  const cluster::Membership& membership = session.membership;
+  if (session.local_server == nullptr ||
+      membership.GetMap().groups[GetGroupId(number)].GetPrimary() != membership.GetNodeId()) {
+    return;
+  }
+  if (std::optional<Block> block = session.inodes.CopyInlineFile(number)) {
+    session.local_server->CacheBlock(*std::move(block));
+  }
+}
+
+}  // namespace
+
+void CacheGrantedBlock(Session& session, uint64_t tag, const Block& block) {
+  if (tag == kUncachedTag) return;
+  // A block that is not cached here is read again when it is needed, which also reports damage.
+  if (tag == kInodeTag) {
+    std::ignore = session.inodes.Insert(block);
+    return;
+  }
+  session.idle_locks.Push(block.range.first);
+  // A change made under X on the directory may not have been staged.
+  if (session.log.HasPendingBlocks({block.range.first, 1})) return;
+  const std::shared_ptr<CachedInode> directory = session.inodes.Find(tag);
+  const auto is_outdated = [&](const BucketRequest& request) {
+    return request.is_outdated && request.number == block.range.first;
+  };
+  if (!directory || (std::ranges::any_of(directory->bucket_requests, is_outdated) &&
+                     IsRuleEnabled("outdated_bucket_grants"))) {
+    return;
+  }
+  if (Result<Bucket> bucket = DecodeBlock<Bucket>(block)) {
+    session.inodes.InsertBucket(*directory, block.range.first, std::move(*bucket));
+  }
+}
+
+Task<std::optional<Block>> PrepareLockRelease(Session& session, KernelCache* kernel_cache,
+                                              lock::LockRelease release) {
+  if (release.tag == kInodeTag) {
+    // The operation that dropped the last pin has yet to send its reply to the kernel.
+    co_await Sleep(0ns);
+    const std::shared_ptr<CachedInode> cached = session.inodes.Find(release.name);
+    if (cached && cached->exists) co_await ReleaseInode(session, kernel_cache, *cached, release);
+    if ((release.dropped & lock::kNameRead) != 0 && session.names.Erase(release.name) &&
+        kernel_cache != nullptr) {
+      co_await kernel_cache->InvalidateName(release.name);
+    }
+  } else if (release.tag != kUncachedTag && kernel_cache != nullptr) {
+    co_await kernel_cache->WaitForNameChanges(release.tag);
+  }
+
+  std::optional<Block> pending;
+  if ((release.dropped & lock::kWrite) != 0 && session.log.HasPendingBlocks({release.name, 1})) {
+    std::vector<Block> blocks = co_await session.log.CollectBlocks({{release.name, 1}});
+    if (!blocks.empty()) pending = std::ranges::max(blocks, {}, &Block::version);
+  }
+
+  if (release.tag == kInodeTag) {
+    if (const auto file = session.open_files.FindFile(release.name)) {
+      session.open_files.UpdateBuffers(*file, session.log.GetDurableSequence());
+    }
+    if ((release.dropped & lock::kIntentRead) != 0) {
+      if (release.requested != 0 && !pending) PassInodeToLocalMaster(session, release.name);
+      session.inodes.Erase(release.name);
+    }
+  } else if (const std::shared_ptr<CachedInode> directory = session.inodes.Find(release.tag)) {
+    session.inodes.EraseBucket(*directory, release.name);
+  }
+  co_return pending;
+}
+
+}  // namespace wutong::fs

@@ -1,0 +1,40 @@
+#include "fs/caching/metadata_reader.h"
+
+namespace wutong::fs {
+
+Task<> MetadataReader::StageRanges(std::vector<BlockRange> ranges) {
+  std::erase_if(ranges, [this](BlockRange range) { return !log_.HasPendingBlocks(range); });
+  if (ranges.empty()) co_return;
+  std::vector<Block> pending = co_await log_.CollectBlocks(std::move(ranges));
+  if (!pending.empty()) co_await blocks_.Stage(std::move(pending));
+}
+
+Task<Result<Block>> MetadataReader::Read(BlockNumber number,
+                                         std::optional<uint64_t> absent_lock_tag) {
+  if (log_.HasPendingBlocks({number, 1})) co_await StageRanges({{number, 1}});
+  if (absent_lock_tag) co_return co_await locks_.ReadOrAcquireAbsent(number, *absent_lock_tag);
+  co_return co_await locks_.Read(number);
+}
+
+Task<Result<ScanPage>> MetadataReader::Scan(ScanRequest request, bool collects_from_holders) {
+  co_await StageRanges({request.range});
+  co_return co_await locks_.Scan(request, collects_from_holders);
+}
+
+Task<Result<std::optional<Block>>> MetadataReader::ReadLatestAfter(BlockRange range,
+                                                                   Version version) {
+  co_await StageRanges({range});
+  std::optional<BlockNumber> latest_number;
+  while (range.count > 0) {
+    const ScanPage page = CO_TRY(co_await locks_.ScanForLatest(range));
+    if (!page.blocks.empty() && page.blocks.front().version > version) {
+      version = page.blocks.front().version;
+      latest_number = page.blocks.front().range.first;
+    }
+    range = page.remainder;
+  }
+  if (!latest_number) co_return std::nullopt;
+  co_return CO_TRY(co_await Read(*latest_number));
+}
+
+}  // namespace wutong::fs

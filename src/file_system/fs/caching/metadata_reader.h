@@ -1,0 +1,43 @@
+#pragma once
+
+#include <vector>
+
+#include "base/codec.h"
+#include "block/block_client.h"
+#include "fs/layout_validation.h"
+#include "lock/lock_client.h"
+#include "wal/write_ahead_log.h"
+
+namespace wutong::fs {
+
+// Reads metadata through the lock masters, including this node's changes that are not home.
+class MetadataReader {
+ public:
+  MetadataReader(lock::LockClient& locks, block::BlockClient& blocks, wal::WriteAheadLog& log)
+      : locks_(locks), blocks_(blocks), log_(log) {}
+
+  // Commits this node's changes to `ranges` and makes them visible at their masters.
+  Task<> StageRanges(std::vector<BlockRange> ranges);
+  // With `absent_lock_tag`, also locks the block if it is absent (LockClient::ReadOrAcquireAbsent).
+  Task<Result<Block>> Read(BlockNumber number, std::optional<uint64_t> absent_lock_tag = {});
+  Task<Result<ScanPage>> Scan(ScanRequest request, bool collects_from_holders = false);
+  // Returns the block of `range` with the highest version, if that exceeds `version`.
+  Task<Result<std::optional<Block>>> ReadLatestAfter(BlockRange range, Version version);
+
+ private:
+  lock::LockClient& locks_;
+  block::BlockClient& blocks_;
+  wal::WriteAheadLog& log_;
+};
+
+// An absent block decodes to a default T.
+template <typename T>
+Result<T> DecodeBlock(const Block& block) {
+  if (!block.IsPresent()) return T{};
+  Result<T> value = DecodeStructure<T>(block.data);
+  if (value) return value;
+  return MakeError(ErrorCode::kCorrupt, "block {:#x}: {}", block.range.first,
+                   value.error().message);
+}
+
+}  // namespace wutong::fs

@@ -1,0 +1,69 @@
+#include "fs/change.h"
+
+#include <algorithm>
+
+namespace wutong::fs {
+
+void Change::PutInode(CachedInode& cached) {
+  if (std::ranges::find(inodes_, &cached) == inodes_.end()) inodes_.push_back(&cached);
+}
+
+void Change::PutBucket(CachedInode& directory, BlockNumber number, const Bucket& bucket,
+                       bool is_exclusive) {
+  buckets_.push_back({&directory, number, is_exclusive});
+  PutBlock(number, bucket.entries.empty() ? Buffer() : EncodeTagged(bucket));
+  if (is_exclusive) return;
+  PutBlock(directory.inode.time_range + session_.membership.GetNodeId(),
+           EncodeTagged(DirectoryTime{time_}));
+}
+
+void Change::PutBlock(BlockNumber number, Buffer data) {
+  std::erase_if(transaction_.images, [number](const auto& image) { return image.first == number; });
+  std::erase(transaction_.discards, BlockRange{number, 1});
+  if (data.empty()) {
+    transaction_.discards.push_back({number, 1});
+  } else {
+    transaction_.images.emplace_back(number, std::move(data));
+  }
+}
+
+void Change::AddOrphan(InodeNumber inode) {
+  transaction_.added_orphans.push_back(inode);
+  session_.new_orphans.Push(inode);
+}
+
+void Change::EncodeInode(CachedInode& cached) {
+  Buffer image = cached.exists ? EncodeTagged(cached.inode) : Buffer();
+  session_.inodes.SetEncodedSize(cached, image.size());
+  PutBlock(cached.number, std::move(image));
+}
+
+wal::Sequence Change::Commit(Visibility visibility) {
+  for (CachedInode* cached : inodes_) EncodeInode(*cached);
+  const CachedInode* encoded_directory = nullptr;
+  for (const BucketChange& bucket : buckets_) {
+    if (!bucket.is_exclusive || bucket.directory == encoded_directory) continue;
+    EncodeInode(*bucket.directory);
+    encoded_directory = bucket.directory;
+  }
+  const auto [sequence, version] = session_.log.Append(std::move(transaction_));
+  const auto record_change = [&](CachedInode& cached) {
+    cached.version = version;
+    cached.sequence = sequence;
+  };
+  for (CachedInode* cached : inodes_) record_change(*cached);
+  for (const BucketChange& bucket : buckets_) record_change(*bucket.directory);
+  if (visibility == Visibility::kWhenDurable) MarkProvisional(sequence);
+  return sequence;
+}
+
+void Change::MarkProvisional(wal::Sequence sequence) {
+  session_.provisional.RecordChange(sequence);
+  for (CachedInode* cached : inodes_) cached->provisional_sequence = sequence;
+  for (const BucketChange& bucket : buckets_) {
+    bucket.directory->provisional_bucket_sequence = sequence;
+    session_.provisional.RecordBucketChange(bucket.number, sequence);
+  }
+}
+
+}  // namespace wutong::fs

@@ -1,0 +1,265 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/buffer.h"
+#include "base/ids.h"
+#include "base/result.h"
+#include "file_lock/file_lock.h"
+#include "runtime/event_loop.h"
+#include "runtime/sync.h"
+#include "runtime/task.h"
+
+namespace wutong::fs {
+
+using InodeNumber = BlockNumber;
+using HandleId = uint64_t;
+
+inline constexpr InodeNumber kRootInode = 1;
+inline constexpr size_t kMaxNameLength = 255;
+inline constexpr uint64_t kMaxFileSize = uint64_t{1} << 50;
+
+struct Timestamp {
+  int64_t seconds = 0;
+  uint32_t nanoseconds = 0;
+  friend auto operator<=>(const Timestamp&, const Timestamp&) = default;
+};
+
+struct InodeStatus {
+  uint32_t mode = 0;
+  uint32_t uid = 0;
+  uint32_t gid = 0;
+  uint32_t link_count = 0;
+  uint64_t device = 0;
+  uint64_t size = 0;
+  uint64_t allocated_bytes = 0;
+  Timestamp access_time;
+  Timestamp modify_time;
+  Timestamp change_time;
+};
+
+// Every `is_cacheable` flag below holds at the instant at which its task completes: a cluster lock
+// covers the value, and KernelCache is called before that lock is given up. It says nothing once
+// the caller has suspended.
+struct Attributes {
+  InodeNumber inode = 0;
+  InodeStatus status;
+  // Differs whenever the contents (a file's bytes, a directory's entries) differ.
+  uint64_t data_version = 0;
+  // False for a shared directory: its mode and owner are covered, but its times are not.
+  bool is_cacheable = false;
+};
+
+struct Entry {
+  Attributes attributes;  // `attributes.inode` is 0 if the name is absent.
+  // The entry of a directory is covered by that directory's NAME lock; any other entry or absence
+  // by the parent's lock.
+  bool is_cacheable = false;
+  Timestamp parent_change_time;
+};
+
+struct NewInode {
+  uint32_t mode = 0;  // With the file type; before the umask.
+  uint32_t umask = 0;
+  uint32_t uid = 0;
+  uint32_t gid = 0;
+  uint64_t device = 0;
+  std::string symlink_target;
+};
+
+struct AttributeChanges {
+  std::optional<uint32_t> mode;
+  std::optional<uint32_t> uid;
+  std::optional<uint32_t> gid;
+  std::optional<uint64_t> size;
+  std::optional<Timestamp> access_time;
+  std::optional<Timestamp> modify_time;
+  bool clears_set_id_bits = false;
+};
+
+struct OpenOptions {
+  bool is_writable = false;
+  bool truncates = false;
+  bool clears_set_id_bits = false;  // With `truncates`.
+};
+
+struct OpenedFile {
+  HandleId handle = 0;
+  Entry entry;  // After Open, only `entry.attributes` is set.
+};
+
+// Decides, under the file's lock, whether mapped pages may be written back.
+struct WritebackCheck {
+  std::function<bool()> may_be_outdated;
+  // Called only if so, with the file's bytes from the write's offset to the end of its last page.
+  std::function<bool(std::string_view)> matches_contents;
+};
+
+struct WriteRequest {
+  HandleId handle = 0;
+  std::optional<uint64_t> offset;  // Unset: append atomically.
+  Buffer data;
+  bool clears_set_id_bits = false;
+  // Set for mapped pages, which never extend the file. If their write fails, as it does with
+  // outdated ones, so do the file's writable handles.
+  std::optional<WritebackCheck> writeback_check;
+};
+
+enum class RenameMode : uint8_t { kReplace, kNoReplace, kExchange };
+
+struct RenameRequest {
+  InodeNumber source_parent = 0;
+  std::string source_name;
+  InodeNumber target_parent = 0;
+  std::string target_name;
+  RenameMode mode = RenameMode::kReplace;
+};
+
+struct RenameOutcome {
+  InodeNumber moved_inode = 0;
+  InodeNumber other_inode = 0;  // Replaced or exchanged; 0 if none.
+  // The kernel moves its cached entry with its timeout. If that is not covered under the new name,
+  // keep `lock_hold` until the entry is invalidated or has expired.
+  bool is_cacheable = false;
+  std::shared_ptr<void> lock_hold;
+};
+
+struct DirectoryEntry {
+  std::string name;
+  InodeNumber inode = 0;
+  uint32_t type = 0;         // The S_IFMT bits.
+  uint64_t next_offset = 0;  // Stable; below 2^63.
+};
+
+struct SpaceUsage {
+  uint64_t capacity_bytes = 0;
+  uint64_t available_bytes = 0;
+};
+
+// Lets a caller abandon a change that is stalled. It must outlive the call. A change that has not
+// taken effect by then fails with EINTR, so that it cannot undo what other nodes do afterwards.
+struct CallStatus {
+  bool is_abandoned = false;
+  // Of Unlink: the caller has just looked the name up, only in order to remove it. That lookup does
+  // not keep the file from being freed.
+  bool follows_own_lookup = false;
+};
+
+// Caches above the file system. Each call precedes the release of the lock that covered the data.
+class KernelCache {
+ public:
+  virtual ~KernelCache() = default;
+
+  // A peer is about to change the inode's attributes or contents. Never blocks.
+  virtual void InvalidateInode(InodeNumber inode) = 0;
+  // A fence has ended the lock of an open file, after its attributes expired. With
+  // `had_file_lock`, its dirty pages must not be written back.
+  virtual void RecordLostLock(InodeNumber inode, bool /*had_file_lock*/) { InvalidateInode(inode); }
+  // Returns when InvalidateInode has taken effect on the attributes, which is at once unless it
+  // overtook a reply.
+  virtual Task<> WaitForInodeInvalidation(InodeNumber /*inode*/) { co_return; }
+  // Returns when no entry or absence that `directory`'s lock covered is cached any more.
+  virtual Task<> InvalidateEntries(InodeNumber directory) = 0;
+  // Returns when the entry that names `directory` in its parent is not cached any more.
+  virtual Task<> InvalidateName(InodeNumber directory) = 0;
+
+  // A peer is about to see this node's changes, also those whose callers have not yet returned.
+  // These two return when the state before the completed calls is not cached any more: for `inode`
+  // and its entries, or only for the entries of `directory` (if unset, of any directory).
+  virtual Task<> WaitForInodeChanges(InodeNumber /*inode*/) { co_return; }
+  virtual Task<> WaitForNameChanges(std::optional<InodeNumber> /*directory*/) { co_return; }
+};
+
+// The file system as one node sees it, across its incarnations. Calls stall through faults. Errors
+// are kPosix, with ESTALE for a freed inode; treat any other as EIO. Permission checks are the
+// caller's job. Calls may run concurrently, but must not be cancelled before shutdown.
+class FileSystem {
+ public:
+  virtual ~FileSystem() = default;
+
+  virtual void SetKernelCache(KernelCache* cache) = 0;
+  // No cache timeout may extend past this time.
+  virtual TimePoint GetLeaseDeadline() const = 0;
+
+  // An inode that these return stays usable for at least 2 s, even if it is unlinked.
+  virtual Task<Result<Entry>> Lookup(InodeNumber parent, std::string name) = 0;
+  // Makes a directory, symbolic link, special file or empty file. Durable on return.
+  virtual Task<Result<Entry>> MakeInode(InodeNumber parent, std::string name, NewInode inode,
+                                        const CallStatus* call = nullptr) = 0;
+  virtual Task<Result<Entry>> Link(InodeNumber inode, InodeNumber parent, std::string name,
+                                   const CallStatus* call = nullptr) = 0;
+  // Makes and opens a file; fails with EEXIST if the name exists. Durable by Flush.
+  virtual Task<Result<OpenedFile>> Create(InodeNumber parent, std::string name, NewInode inode,
+                                          const CallStatus* call = nullptr) = 0;
+
+  // Like RemoveDirectory, returns the inode that `name` referred to.
+  virtual Task<Result<InodeNumber>> Unlink(InodeNumber parent, std::string name,
+                                           const CallStatus* call = nullptr) = 0;
+  // Unlinks `names` concurrently, in steps small enough not to delay other calls. Returns for each
+  // name the inode that it referred to.
+  virtual Task<std::vector<Result<InodeNumber>>> UnlinkNames(InodeNumber parent,
+                                                             std::vector<std::string> names,
+                                                             const CallStatus* call = nullptr) = 0;
+  virtual Task<Result<InodeNumber>> RemoveDirectory(InodeNumber parent, std::string name,
+                                                    const CallStatus* call = nullptr) = 0;
+  virtual Task<Result<RenameOutcome>> Rename(RenameRequest request,
+                                             const CallStatus* call = nullptr) = 0;
+
+  virtual Task<Result<Attributes>> GetAttributes(InodeNumber inode) = 0;
+  virtual Task<Result<Attributes>> SetAttributes(InodeNumber inode, AttributeChanges changes,
+                                                 const CallStatus* call = nullptr) = 0;
+  virtual Task<Result<std::string>> ReadLink(InodeNumber inode) = 0;
+
+  virtual Task<Result<std::map<std::string, std::string>>> GetExtendedAttributes(
+      InodeNumber inode) = 0;
+  // A missing `value` removes the attribute. `flags` are those of setxattr(2).
+  virtual Task<Result<>> SetExtendedAttribute(InodeNumber inode, std::string name,
+                                              std::optional<std::string> value, int flags,
+                                              const CallStatus* call = nullptr) = 0;
+
+  // Opens a file or a directory.
+  virtual Task<Result<OpenedFile>> Open(InodeNumber inode, OpenOptions options,
+                                        const CallStatus* call = nullptr) = 0;
+  // Returns the bytes in pieces; fewer than `size` only at the end of the file.
+  virtual Task<Result<std::vector<Buffer>>> Read(HandleId handle, uint64_t offset, size_t size) = 0;
+  // Returns the offset at which the data was written.
+  virtual Task<Result<uint64_t>> Write(WriteRequest request, const CallStatus* call = nullptr) = 0;
+  // `mode` is that of fallocate(2). Reserves no space.
+  virtual Task<Result<>> Allocate(HandleId handle, int mode, uint64_t offset, uint64_t size,
+                                  bool clears_set_id_bits = false,
+                                  const CallStatus* call = nullptr) = 0;
+  // `whence` is SEEK_DATA or SEEK_HOLE.
+  virtual Task<Result<uint64_t>> Seek(HandleId handle, uint64_t offset, int whence) = 0;
+  // For close(2) and fsync(2): makes the file and this node's writes to it durable.
+  virtual Task<Result<>> Flush(HandleId handle) = 0;
+  // Flushes and ends the handle.
+  virtual Task<> Close(HandleId handle) = 0;
+
+  // Locks or unlocks through `lock.handle`; an unlock flushes the file first. On a conflict, waits
+  // until `interrupt` is set (EINTR), or fails with EAGAIN if that is null. A handle that holds a
+  // lock when the node is fenced fails with EIO from then on, like the file's writable handles.
+  virtual Task<Result<>> SetFileLock(file_lock::FileLock lock, Event* interrupt) = 0;
+  virtual Task<Result<std::optional<file_lock::FileLock>>> FindConflictingFileLock(
+      file_lock::FileLock lock) = 0;
+  // Releases `owner`'s fcntl locks on the handle's file. Without `owner`, releases every lock that
+  // was taken through the handle, which the caller must do before Close.
+  virtual Task<> ReleaseFileLocks(HandleId handle, std::optional<uint64_t> owner) = 0;
+  // Whether a lock on `inode` is held or requested on this node.
+  virtual bool HasFileLocks(InodeNumber inode) const = 0;
+
+  // Returns up to `max_count` entries from `offset` on, "." and ".." included; none at the end.
+  virtual Task<Result<std::vector<DirectoryEntry>>> ReadDirectory(HandleId handle, uint64_t offset,
+                                                                  size_t max_count) = 0;
+
+  virtual Task<Result<SpaceUsage>> GetSpaceUsage() = 0;
+  // The path by which this node last reached `inode`, for log messages. Never waits.
+  virtual std::string DescribePath(InodeNumber inode) const = 0;
+};
+
+}  // namespace wutong::fs

@@ -1,0 +1,223 @@
+#include "fs/files/file_map.h"
+
+#include <algorithm>
+
+namespace wutong::fs {
+namespace {
+
+constexpr size_t kMaxCachedPageCount = 32;
+constexpr uint32_t kFreedPagesPerStep = 16;
+// Bounds the size of an inode. A truncation may add one more.
+constexpr size_t kMaxStaleRangeCount = 64;
+
+bool IsPageStored(const Inode& inode, uint32_t index) {
+  return inode.map_range != 0 && !inode.IsPageStale(index);
+}
+
+void InsertPageRange(std::vector<PageRange>& ranges, PageRange added) {
+  const auto first = std::ranges::lower_bound(ranges, added.first, {}, &PageRange::end);
+  const auto last = std::ranges::upper_bound(ranges, added.end, {}, &PageRange::first);
+  if (first != last) {
+    added = {std::min(added.first, first->first), std::max(added.end, std::prev(last)->end)};
+  }
+  ranges.insert(ranges.erase(first, last), added);
+}
+
+// `removed` must lie within one of `ranges`.
+void ErasePageRange(std::vector<PageRange>& ranges, PageRange removed) {
+  const auto position = std::ranges::upper_bound(ranges, removed.first, {}, &PageRange::end);
+  const PageRange previous = *position;
+  ranges.erase(position);
+  if (previous.first < removed.first) InsertPageRange(ranges, {previous.first, removed.first});
+  if (removed.end < previous.end) InsertPageRange(ranges, {removed.end, previous.end});
+}
+
+Extent ClipExtent(Extent extent, uint64_t begin, uint64_t end) {
+  begin = std::max(begin, extent.offset);
+  end = std::min(end, extent.GetEnd());
+  extent.block_offset += begin - extent.offset;
+  extent.offset = begin;
+  extent.size = end - begin;
+  return extent;
+}
+
+// Returns the index range of the extents that intersect [begin, end).
+std::pair<size_t, size_t> FindExtents(const std::vector<Extent>& extents, uint64_t begin,
+                                      uint64_t end) {
+  return {std::ranges::upper_bound(extents, begin, {}, &Extent::GetEnd) - extents.begin(),
+          std::ranges::lower_bound(extents, end, {}, &Extent::offset) - extents.begin()};
+}
+
+}  // namespace
+
+std::vector<Extent> RemoveExtentRange(std::span<const Extent> extents, uint64_t begin,
+                                      uint64_t end) {
+  std::vector<Extent> remaining;
+  for (const Extent& extent : extents) {
+    if (extent.offset < begin) remaining.push_back(ClipExtent(extent, 0, begin));
+    if (extent.GetEnd() > end) remaining.push_back(ClipExtent(extent, end, UINT64_MAX));
+  }
+  return remaining;
+}
+
+std::map<BlockNumber, uint32_t> GetBlockSizes(std::span<const Extent> extents) {
+  std::map<BlockNumber, uint32_t> sizes;
+  for (const Extent& extent : extents) sizes[extent.block] = extent.block_size;
+  return sizes;
+}
+
+Task<Result<>> FileMap::LoadPages(uint64_t begin, uint64_t end) {
+  for (uint32_t index = std::max<uint64_t>(1, begin / kPageSpan); index * kPageSpan < end;) {
+    if (!file_.pages.contains(index)) {
+      const Version version = file_.version;
+      MapPage page;
+      if (IsPageStored(file_.inode, index)) {
+        page = CO_TRY(DecodeBlock<MapPage>(
+            CO_TRY(co_await session_.metadata.Read(file_.inode.map_range + index))));
+      }
+      // Another task may have changed the page and then evicted it.
+      if (file_.version != version) continue;
+      if (file_.pages.size() >= kMaxCachedPageCount) {
+        std::erase_if(file_.pages, [](const auto& entry) { return entry.second.use_count() == 1; });
+      }
+      file_.pages.try_emplace(index, std::make_shared<MapPage>(std::move(page)));
+    }
+    pages_[index] = file_.pages.at(index);
+    ++index;
+  }
+  co_return {};
+}
+
+Task<Result<std::optional<uint32_t>>> FileMap::FindPage(uint32_t first_page) {
+  const Inode& inode = file_.inode;
+  if (first_page == 0) co_return 0;
+  if (inode.map_range == 0) co_return std::nullopt;
+  for (uint32_t index = first_page; index < kRangeSize;) {
+    const auto stale = std::ranges::upper_bound(inode.stale_pages, index, {}, &PageRange::end);
+    const uint32_t end = stale == inode.stale_pages.end() ? kRangeSize : stale->first;
+    if (end <= index) {
+      index = stale->end;
+      continue;
+    }
+    const ScanPage page =
+        CO_TRY(co_await session_.metadata.Scan({{inode.map_range + index, end - index}, 1, false}));
+    if (!page.blocks.empty()) co_return page.blocks.front().range.first - inode.map_range;
+    index = end - page.remainder.count;
+  }
+  co_return std::nullopt;
+}
+
+MapPage& FileMap::GetPage(uint32_t index) const {
+  return index == 0 ? file_.inode.first_page : *pages_.at(index);
+}
+
+std::vector<Extent> FileMap::GetExtents(uint64_t begin, uint64_t end) const {
+  std::vector<Extent> found;
+  if (begin >= end) return found;
+  for (uint32_t index = begin / kPageSpan; index * kPageSpan < end; ++index) {
+    const std::vector<Extent>& extents = GetPage(index).extents;
+    const auto [first, last] = FindExtents(extents, begin, end);
+    for (size_t i = first; i < last; ++i) found.push_back(ClipExtent(extents[i], begin, end));
+  }
+  return found;
+}
+
+void FileMap::ReplaceExtents(Change& change, uint64_t begin, uint64_t end,
+                             std::span<const Extent> extents) {
+  const uint32_t index = begin / kPageSpan;
+  std::vector<Extent>& page = GetPage(index).extents;
+  // All extents of a block are in one window, so whole windows show which blocks are still in use.
+  const auto [first, last] = FindExtents(page, begin / kWindowSize * kWindowSize,
+                                         (end + kWindowSize - 1) / kWindowSize * kWindowSize);
+  const std::span<const Extent> previous = std::span(page).subspan(first, last - first);
+  std::vector<Extent> updated = RemoveExtentRange(previous, begin, end);
+  updated.insert(updated.end(), extents.begin(), extents.end());
+  std::ranges::sort(updated, {}, &Extent::offset);
+
+  uint64_t& allocated_bytes = file_.inode.status.allocated_bytes;
+  const std::map<BlockNumber, uint32_t> kept_blocks = GetBlockSizes(updated);
+  for (const auto& [block, size] : kept_blocks) allocated_bytes += size;
+  for (const auto& [block, size] : GetBlockSizes(previous)) {
+    allocated_bytes -= size;
+    if (!kept_blocks.contains(block)) change.GetTransaction().discards.push_back({block, 1});
+  }
+  page.insert(page.erase(page.begin() + first, page.begin() + last), updated.begin(),
+              updated.end());
+  if (index > 0 && IsPageStored(file_.inode, index)) changed_pages_.insert(index);
+}
+
+Task<Result<>> FileMap::PrepareRemoval(uint64_t begin, uint64_t end) {
+  if (begin >= end) co_return {};
+  CO_TRY(co_await LoadPages(begin, begin + 1));
+  if (end == kMaxFileSize) co_return {};
+  while (file_.inode.stale_pages.size() >= kMaxStaleRangeCount) {
+    CO_TRY(co_await FreeStalePages(session_, file_));
+  }
+  co_return co_await LoadPages(end, end + 1);
+}
+
+void FileMap::RemoveRange(Change& change, uint64_t begin, uint64_t end) {
+  if (begin >= end) return;
+  Inode& inode = file_.inode;
+  const PageRange whole_pages(begin / kPageSpan + 1, end / kPageSpan);
+  ReplaceExtents(change, begin, std::min(end, whole_pages.first * kPageSpan), {});
+  if (inode.map_range == 0 || inode.status.size <= whole_pages.first * kPageSpan) return;
+  if (whole_pages.first <= whole_pages.end && end % kPageSpan != 0) {
+    ReplaceExtents(change, whole_pages.end * kPageSpan, end, {});
+  }
+  if (whole_pages.first >= whole_pages.end) return;
+  InsertPageRange(inode.stale_pages, whole_pages);
+  for (auto& [index, page] : file_.pages) {
+    if (inode.IsPageStale(index)) page->extents.clear();
+  }
+  change.AddOrphan(file_.number);
+}
+
+void FileMap::PutPages(Change& change) {
+  for (const uint32_t index : std::exchange(changed_pages_, {})) {
+    const MapPage& page = GetPage(index);
+    change.PutBlock(file_.inode.map_range + index,
+                    page.extents.empty() ? Buffer() : EncodeTagged(page));
+  }
+  file_.inode.data_version = session_.membership.GetVersionClock().IssueVersion();
+  change.PutInode(file_);
+}
+
+void DiscardPageBlocks(Change& change, Inode& inode, const MapPage& page) {
+  for (const auto& [block, size] : GetBlockSizes(page.extents)) {
+    inode.status.allocated_bytes -= size;
+    change.GetTransaction().discards.push_back({block, 1});
+  }
+}
+
+Task<Result<>> FreeStalePages(Session& session, CachedInode& file, uint32_t first_page) {
+  Inode& inode = file.inode;
+  co_await session.log.WaitForCapacity();
+  PageRange freed = *std::ranges::upper_bound(inode.stale_pages, first_page, {}, &PageRange::end);
+  // Starting inside the range splits it.
+  if (inode.stale_pages.size() < kMaxStaleRangeCount) {
+    freed.first = std::max(freed.first, first_page);
+  }
+  BlockRange range{inode.map_range + freed.first, freed.end - freed.first};
+  ScanPage scan;
+  for (; scan.blocks.empty() && range.count > 0; range = scan.remainder) {
+    scan = CO_TRY(co_await session.metadata.Scan({range, kFreedPagesPerStep}));
+  }
+  std::vector<MapPage> pages;
+  pages.reserve(scan.blocks.size());
+  for (const Block& block : scan.blocks) pages.push_back(CO_TRY(DecodeBlock<MapPage>(block)));
+
+  Change change(session);
+  for (size_t i = 0; i < pages.size(); ++i) {
+    DiscardPageBlocks(change, inode, pages[i]);
+    change.GetTransaction().discards.push_back(scan.blocks[i].range);
+  }
+  // The pages below the remainder are now absent, which also reads as empty.
+  freed.end -= range.count;
+  ErasePageRange(inode.stale_pages, freed);
+  change.PutInode(file);
+  change.Commit(Visibility::kImmediate);
+  co_return {};
+}
+
+}  // namespace wutong::fs

@@ -1,0 +1,55 @@
+// The map from a file's offsets to data blocks. The caller holds S or X on the inode.
+#pragma once
+
+#include <span>
+
+#include "fs/change.h"
+
+namespace wutong::fs {
+
+// The map pages that one operation uses.
+class FileMap {
+ public:
+  FileMap(Session& session, CachedInode& file) : session_(session), file_(file) {}
+
+  // Loads the pages that cover [begin, end). They stay current while this object exists.
+  Task<Result<>> LoadPages(uint64_t begin, uint64_t end);
+  // Returns the first page from `first_page` on that may have extents, or nullopt.
+  Task<Result<std::optional<uint32_t>>> FindPage(uint32_t first_page);
+
+  // Returns the extents in [begin, end), clipped to it. The pages must be loaded.
+  std::vector<Extent> GetExtents(uint64_t begin, uint64_t end) const;
+  // Replaces the extents in [begin, end), which lies in one page, with `extents`, and discards the
+  // blocks that are no longer referenced.
+  void ReplaceExtents(Change& change, uint64_t begin, uint64_t end,
+                      std::span<const Extent> extents);
+  // Prepares RemoveRange with the same arguments. Requires X and `content_mutex`.
+  Task<Result<>> PrepareRemoval(uint64_t begin, uint64_t end);
+  // Removes the extents in [begin, end) in constant time: the pages between the first and the last
+  // are only marked as stale.
+  void RemoveRange(Change& change, uint64_t begin, uint64_t end);
+  // Logs the changed pages and the inode.
+  void PutPages(Change& change);
+
+ private:
+  MapPage& GetPage(uint32_t index) const;
+
+  Session& session_;
+  CachedInode& file_;
+  std::map<uint32_t, std::shared_ptr<MapPage>> pages_;
+  std::set<uint32_t> changed_pages_;
+};
+
+// Returns `extents` without the bytes in [begin, end).
+std::vector<Extent> RemoveExtentRange(std::span<const Extent> extents, uint64_t begin,
+                                      uint64_t end);
+// Returns the size of each block that `extents` refer to.
+std::map<BlockNumber, uint32_t> GetBlockSizes(std::span<const Extent> extents);
+
+// Discards the blocks of `page`, which is being dropped as a whole.
+void DiscardPageBlocks(Change& change, Inode& inode, const MapPage& page);
+// Frees a bounded number of stale pages, if possible from `first_page` on. There must be one at or
+// after `first_page`. Requires X and `content_mutex`.
+Task<Result<>> FreeStalePages(Session& session, CachedInode& file, uint32_t first_page = 0);
+
+}  // namespace wutong::fs

@@ -1,0 +1,148 @@
+#include "fs/files/file_read.h"
+
+#include <unistd.h>
+
+#include "fs/caching/inode_locks.h"
+#include "runtime/combinators.h"
+
+namespace wutong::fs {
+namespace {
+
+// Data that is attached to a record reaches its replicas with that record.
+bool IsDataStored(const Session& session, const CachedInode& file) {
+  return file.sequence <= session.log.GetDurableSequence();
+}
+
+// Reads the extents of one block with one request.
+Task<Result<>> ReadBlockExtents(Session& session, std::span<const Extent> extents,
+                                ByteRanges& output, bool is_sequential) {
+  const uint32_t begin = extents.front().block_offset;
+  const uint32_t end = extents.back().block_offset + extents.back().size;
+  const Buffer data = CO_TRY(co_await session.data.Read(
+      {extents.front().block, extents.front().block_size, begin, end - begin}, is_sequential));
+  for (const Extent& extent : extents) {
+    output.Insert(extent.offset, data.Slice(extent.block_offset - begin, extent.size));
+  }
+  co_return {};
+}
+
+void PrefetchExtents(Session& session, Readahead& readahead, const std::vector<Extent>& extents) {
+  for (const Extent& extent : extents) {
+    if (!session.data.Prefetch(extent.block, extent.block_size)) return;
+    readahead.RecordPrefetch(extent.GetEnd());
+  }
+}
+
+Task<Result<uint64_t>> FindDataOrHole(Session& session, const LockedInode& locked, uint64_t offset,
+                                      int whence) {
+  const uint64_t size = locked.GetInode().status.size;
+  const uint64_t inline_size = locked.GetInode().inline_data.size();
+  if (offset >= size) co_return MakePosixError(ENXIO);
+  if (offset < inline_size) co_return whence == SEEK_DATA ? offset : inline_size;
+
+  uint64_t position = offset;
+  while (position < size) {
+    FileMap map(session, *locked.cached);
+    const std::optional<uint32_t> page = CO_TRY(co_await map.FindPage(position / kPageSpan));
+    if (!page || (whence == SEEK_HOLE && *page != position / kPageSpan)) break;
+    position = std::max(position, *page * kPageSpan);
+    const uint64_t page_end = (*page + 1) * kPageSpan;
+    CO_TRY(co_await map.LoadPages(position, page_end));
+    for (const Extent& extent : map.GetExtents(position, page_end)) {
+      if (whence == SEEK_DATA) co_return extent.offset;
+      if (extent.offset == position) position = extent.GetEnd();
+    }
+    if (whence == SEEK_HOLE && position < page_end) break;
+    position = page_end;
+  }
+  if (whence == SEEK_DATA) co_return MakePosixError(ENXIO);
+  co_return std::min(position, size);
+}
+
+}  // namespace
+
+Task<Result<>> ReadExtents(Session& session, const CachedInode& file, std::vector<Extent> extents,
+                           ByteRanges& output, bool is_sequential) {
+  if (extents.empty()) co_return {};
+  if (!IsDataStored(session, file)) co_await session.log.WaitUntilDurable(file.sequence);
+  std::ranges::sort(extents, {}, [](const Extent& extent) {
+    return std::pair(extent.block, extent.block_offset);
+  });
+  std::vector<Task<Result<>>> reads;
+  for (auto first = extents.begin(); first != extents.end();) {
+    const auto last =
+        std::ranges::upper_bound(first, extents.end(), first->block, {}, &Extent::block);
+    reads.push_back(ReadBlockExtents(session, {first, last}, output, is_sequential));
+    first = last;
+  }
+  CO_TRY(co_await WhenAllSucceed(std::move(reads)));
+  co_return {};
+}
+
+void PrefetchSmallFile(Session& session, CachedInode& file) {
+  if (std::exchange(file.has_been_opened, true) || file.inode.status.size > kWindowSize ||
+      !IsDataStored(session, file)) {
+    return;
+  }
+  for (const Extent& extent : file.inode.first_page.extents) {
+    session.data.Prefetch(extent.block, extent.block_size);
+  }
+}
+
+Task<Result<std::vector<Buffer>>> ReadFile(Session& session, Handle& handle, uint64_t offset,
+                                           size_t size) {
+  const LockedInode locked =
+      CO_TRY(co_await LockInode(session, {handle.file->inode, lock::kModeS}));
+  co_return co_await ReadLockedFile(session, locked, *handle.file, handle.readahead, offset, size);
+}
+
+Task<Result<std::vector<Buffer>>> ReadLockedFile(Session& session, const LockedInode& locked,
+                                                 const OpenFile& file, Readahead& readahead,
+                                                 uint64_t offset, size_t size) {
+  const Inode& inode = locked.GetInode();
+  if (inode.IsDirectory()) co_return MakePosixError(EISDIR);
+  if (offset >= kMaxFileSize) co_return std::vector<Buffer>();
+  readahead.RecordRead(offset, size);
+  const bool is_sequential = readahead.IsSequential();
+  const auto [prefetch_begin, prefetch_end] = readahead.GetPrefetchRange();
+  for (;;) {
+    const Version data_version = inode.data_version;
+    FileMap map(session, *locked.cached);
+    CO_TRY(co_await map.LoadPages(offset, std::min(prefetch_end, inode.status.size)));
+    co_await WaitForProvisionalChanges(session, *locked.cached);
+    if (inode.data_version != data_version) continue;
+    const uint64_t end = std::min(offset + size, MakeAttributes(session, locked).status.size);
+    if (offset >= end) co_return std::vector<Buffer>();
+
+    ByteRanges buffered;
+    buffered.InsertFrom(file.uploading, offset, end);
+    buffered.InsertFrom(file.dirty, offset, end);
+    ByteRanges bytes;
+    bytes.Insert(0, inode.inline_data);
+    if (buffered.GetByteCount() < end - offset) {
+      std::vector<Extent> extents = map.GetExtents(offset, std::min(end, inode.status.size));
+      if (is_sequential && IsDataStored(session, *locked.cached)) {
+        // The requested blocks go first, so that they do not wait behind the prefetched ones.
+        PrefetchExtents(session, readahead, extents);
+        PrefetchExtents(session, readahead,
+                        map.GetExtents(prefetch_begin, std::min(prefetch_end, inode.status.size)));
+      }
+      const Result<> result =
+          co_await ReadExtents(session, *locked.cached, std::move(extents), bytes, is_sequential);
+      // A writer on this node may have replaced the blocks meanwhile.
+      if (!result && inode.data_version != data_version) continue;
+      CO_TRY(result);
+    }
+    bytes.InsertFrom(buffered);
+    co_return bytes.GetBytes(offset, end);
+  }
+}
+
+Task<Result<uint64_t>> SeekFile(Session& session, InodeNumber inode, uint64_t offset, int whence) {
+  const LockedInode locked = CO_TRY(co_await LockInode(session, {inode, lock::kModeS}));
+  const Result<uint64_t> position = co_await FindDataOrHole(session, locked, offset, whence);
+  co_await session.WaitUntilObservable(locked.cached->provisional_sequence);
+  co_return position;
+}
+
+}  // namespace wutong::fs

@@ -1,0 +1,27 @@
+#pragma once
+
+#include "fs/caching/inode_locks.h"
+#include "fs/files/file_map.h"
+
+namespace wutong::fs {
+
+// Adds the bytes of `extents` to `output`. A block that has been discarded is an error, never
+// zeros.
+Task<Result<>> ReadExtents(Session& session, const CachedInode& file, std::vector<Extent> extents,
+                           ByteRanges& output, bool is_sequential = false);
+
+// At the first open, starts to fetch a file that fits in one window. A larger one may be read only
+// in part.
+void PrefetchSmallFile(Session& session, CachedInode& file);
+
+// Implements FileSystem::Read.
+Task<Result<std::vector<Buffer>>> ReadFile(Session& session, Handle& handle, uint64_t offset,
+                                           size_t size);
+Task<Result<std::vector<Buffer>>> ReadLockedFile(Session& session, const LockedInode& locked,
+                                                 const OpenFile& file, Readahead& readahead,
+                                                 uint64_t offset, size_t size);
+
+// Implements FileSystem::Seek. Buffered data must have been committed.
+Task<Result<uint64_t>> SeekFile(Session& session, InodeNumber inode, uint64_t offset, int whence);
+
+}  // namespace wutong::fs

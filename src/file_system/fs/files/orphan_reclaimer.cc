@@ -1,0 +1,96 @@
+#include "fs/files/orphan_reclaimer.h"
+
+#include "base/safety_rules.h"
+#include "fs/caching/inode_locks.h"
+#include "fs/files/file_map.h"
+
+namespace wutong::fs {
+namespace {
+
+constexpr Duration kErrorRetryInterval = 60s;
+
+void FreeInode(Change& change, CachedInode& cached) {
+  DiscardPageBlocks(change, cached.inode, cached.inode.first_page);
+  for (const BlockRange range : cached.inode.GetRanges()) {
+    change.GetTransaction().discards.push_back(range);
+  }
+  cached.exists = false;
+  cached.inode.inline_data = {};
+  change.PutInode(cached);
+}
+
+bool IsInLocalUse(const Session& session, InodeNumber inode) {
+  return session.open_files.FindFile(inode) ||
+         session.open_deadlines.GetDeadline(inode) > session.loop.GetTime();
+}
+
+}  // namespace
+
+void FreeOrOrphanInode(Session& session, Change& change, CachedInode& cached) {
+  if ((session.locks.GetRights(cached.number) & lock::kDelete) == 0 || cached.inode.IsDirectory() ||
+      cached.inode.map_range != 0 || !cached.content_mutex.IsIdle() ||
+      IsInLocalUse(session, cached.number)) {
+    return change.AddOrphan(cached.number);
+  }
+  FreeInode(change, cached);
+  session.idle_locks.Push(cached.number);
+}
+
+Task<> OrphanReclaimer::Run() {
+  return session_.new_orphans.Run([this](InodeNumber inode) {
+    if (active_inodes_.insert(inode).second) session_.membership.GetScope().Spawn(Reclaim(inode));
+  });
+}
+
+Task<> OrphanReclaimer::Reclaim(InodeNumber inode) {
+  while (session_.log.GetOrphans().contains(inode)) {
+    const Result<bool> is_complete = co_await RunStep(inode);
+    if (!is_complete) {
+      Log(LogLevel::kError, "cannot free inode {}: {}", inode, DescribeError(is_complete.error()));
+      co_await Sleep(kErrorRetryInterval);
+    } else if (!*is_complete) {
+      session_.new_orphans.Push(inode);
+      break;
+    }
+  }
+  active_inodes_.erase(inode);
+}
+
+Task<Result<bool>> OrphanReclaimer::RunStep(InodeNumber inode) {
+  const std::shared_ptr<CachedInode> known = session_.inodes.Find(inode);
+  bool is_unlinked = known && known->inode.status.link_count == 0;
+  std::optional<Inode> outdated;
+  if (is_unlinked && !IsRuleEnabled("free_under_exclusive_lock")) outdated = known->inode;
+  // Each round pins the lock anew, so that other nodes can use a large file between the steps.
+  for (;;) {
+    if (is_unlinked && IsInLocalUse(session_, inode)) co_return false;
+    co_await session_.log.WaitForCapacity();
+    const LockedInode locked = CO_TRY(co_await LockInodeBlock(
+        session_,
+        {inode, is_unlinked ? lock::LockRights{lock::kModeX | lock::kDelete} : lock::kModeX}));
+    CachedInode& cached = *locked.cached;
+    const Semaphore::Permit permit = co_await cached.content_mutex.Acquire();
+    if (outdated) cached.inode = *outdated;
+    if (cached.exists && cached.inode.status.link_count == 0) {
+      if (!std::exchange(is_unlinked, true) || IsInLocalUse(session_, inode)) continue;
+      if (cached.inode.map_range != 0 && cached.inode.status.size > kPageSpan) {
+        cached.inode.status.size = kPageSpan;
+        cached.inode.stale_pages = {{1, kRangeSize}};
+        if (IsRuleEnabled("partly_freed_is_stale")) cached.inode.data_version = 0;  // See IsUsable.
+        cached.pages.clear();
+      }
+    }
+    if (cached.exists && !cached.inode.stale_pages.empty()) {
+      CO_TRY(co_await FreeStalePages(session_, cached));
+      continue;
+    }
+    Change change(session_);
+    if (cached.exists && is_unlinked) FreeInode(change, cached);
+    change.GetTransaction().removed_orphans.push_back(inode);
+    change.Commit();
+    if (!cached.exists) session_.idle_locks.Push(inode);
+    co_return true;
+  }
+}
+
+}  // namespace wutong::fs

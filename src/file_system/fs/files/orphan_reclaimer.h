@@ -1,0 +1,31 @@
+#pragma once
+
+#include <unordered_set>
+
+#include "fs/change.h"
+
+namespace wutong::fs {
+
+// For an inode that `change` leaves without links. Frees a small file that no node has open or has
+// just looked up; puts any other inode on the orphan list.
+void FreeOrOrphanInode(Session& session, Change& change, CachedInode& cached);
+
+// Processes the log's orphan list in the background: frees the pages that truncations left, and
+// frees each inode without links once no node has it open.
+class OrphanReclaimer {
+ public:
+  explicit OrphanReclaimer(Session& session) : session_(session) {}
+
+  // Never returns.
+  Task<> Run();
+
+ private:
+  Task<> Reclaim(InodeNumber inode);
+  // Returns whether the inode has left the orphan list.
+  Task<Result<bool>> RunStep(InodeNumber inode);
+
+  Session& session_;
+  std::unordered_set<InodeNumber> active_inodes_;
+};
+
+}  // namespace wutong::fs

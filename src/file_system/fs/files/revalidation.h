@@ -1,0 +1,12 @@
+#pragma once
+
+#include "fs/session.h"
+
+namespace wutong::fs {
+
+// After a fence: retakes the locks of the open files. A file keeps its uncommitted
+// create, truncation and writes if no other node has changed it since; otherwise its handles fail
+// with EIO.
+Task<> RevalidateOpenFiles(Session& session);
+
+}  // namespace wutong::fs

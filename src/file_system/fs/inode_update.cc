@@ -1,0 +1,226 @@
+#include "fs/inode_update.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+
+#include "base/concatenate_buffers.h"
+#include "fs/caching/inode_locks.h"
+#include "fs/files/file_commit.h"
+#include "fs/files/file_map.h"
+#include "fs/files/file_write.h"
+#include "fs/permissions.h"
+
+namespace wutong::fs {
+namespace {
+
+// Takes X, and commits buffered writes so that they precede the caller's change.
+Task<Result<LockedInode>> LockForUpdate(Session& session, InodeNumber inode,
+                                        lock::LockRights extra_rights = 0) {
+  LockedInode locked = CO_TRY(co_await LockInode(
+      session, {inode, static_cast<lock::LockRights>(lock::kModeX | extra_rights)}));
+  CO_TRY(co_await CommitBufferedData(session, *locked.cached));
+  co_return locked;
+}
+
+// Whether `changes` repeat a mode and an owner that no fence can undo. Archivers set them on every
+// file, and waiting for the new change time alone would cost a flush.
+bool IsRedundant(const Session& session, const CachedInode& cached,
+                 const AttributeChanges& changes) {
+  const InodeStatus& status = cached.inode.status;
+  return !HasProvisionalChange(session, cached) && !changes.size && !changes.access_time &&
+         !changes.modify_time && (status.mode & (S_ISUID | S_ISGID)) == 0 &&
+         ((changes.mode.value_or(status.mode) ^ status.mode) & ALLPERMS) == 0 &&
+         changes.uid.value_or(status.uid) == status.uid &&
+         changes.gid.value_or(status.gid) == status.gid;
+}
+
+void PunchInlineData(Inode& inode, uint64_t begin, uint64_t end) {
+  const uint64_t size = inode.inline_data.size();
+  if (begin >= std::min(size, end)) return;
+  ByteRanges kept;
+  kept.Insert(0, inode.inline_data.Slice(0, begin));
+  if (end < size) kept.Insert(end, inode.inline_data.Slice(end, size - end));
+  inode.inline_data = ConcatenateBuffers(kept.GetBytes(0, end < size ? size : begin));
+}
+
+// One transaction on one inode.
+struct InodeUpdate {
+  AttributeChanges changes;
+  uint64_t min_size = 0;    // A shorter file is extended.
+  uint64_t hole_begin = 0;  // [hole_begin, hole_end) becomes a hole. Excludes `changes.size`.
+  uint64_t hole_end = 0;
+  Visibility visibility = Visibility::kWhenDurable;
+};
+
+// Commits a change to the attributes of `cached`. Returns the record to wait for, or 0 if that is
+// the record of the file's create: a crash then keeps both or neither, and a fence restores both.
+// Archivers set the times and the mode of each file before they close it.
+wal::Sequence CommitAttributeChange(Session& session, Change& change, CachedInode& cached) {
+  const std::shared_ptr<OpenFile> file = session.open_files.FindFile(cached.number);
+  if (!file || !file->pending_create || HasProvisionalChange(session, cached)) {
+    return change.Commit();
+  }
+  const wal::Sequence sequence = change.Commit(Visibility::kImmediate);
+  if (sequence != file->pending_create->sequence && IsRuleEnabled("attributes_with_create")) {
+    change.MarkProvisional(sequence);
+    return sequence;
+  }
+  Inode& created = file->pending_create->inode;
+  created.status = cached.inode.status;
+  created.status.size = created.status.allocated_bytes = 0;  // The writes are restored separately.
+  created.extended_attributes = cached.inode.extended_attributes;
+  if (!file->HasBufferedData()) file->modify_time = created.status.modify_time;
+  return 0;
+}
+
+void ApplyAttributeChanges(Inode& inode, const AttributeChanges& changes) {
+  if (changes.clears_set_id_bits) ClearSetIdBits(inode);
+  if (changes.mode) SetMode(inode, *changes.mode);
+  InodeStatus& status = inode.status;
+  status.size = changes.size.value_or(status.size);
+  status.uid = changes.uid.value_or(status.uid);
+  status.gid = changes.gid.value_or(status.gid);
+  status.access_time = changes.access_time.value_or(status.access_time);
+  status.modify_time = changes.modify_time.value_or(status.modify_time);
+}
+
+// Takes constant time at any size. Returns 0 like CommitAttributeChange. On success, an update with
+// Visibility::kImmediate leaves the inode without a provisional change.
+Task<Result<wal::Sequence>> CommitUpdate(Session& session, CachedInode& cached, InodeUpdate update,
+                                         const CallStatus* call) {
+  Inode& inode = cached.inode;
+  AttributeChanges& changes = update.changes;
+  const Semaphore::Permit permit = co_await cached.content_mutex.Acquire();
+  if (changes.size) {
+    if (!S_ISREG(inode.status.mode)) {
+      co_return MakePosixError(inode.IsDirectory() ? EISDIR : EINVAL);
+    }
+    if (*changes.size > kMaxFileSize) co_return MakePosixError(EFBIG);
+    update.hole_begin = *changes.size;
+    update.hole_end = kMaxFileSize;
+  }
+  if (update.min_size > inode.status.size) changes.size = update.min_size;
+  const bool changes_contents = changes.size || update.hole_begin < update.hole_end;
+  // No byte past the size is mapped.
+  if (update.hole_end >= inode.status.size) {
+    update.hole_end = update.hole_begin < inode.status.size ? kMaxFileSize : 0;
+  }
+  FileMap map(session, cached);
+  CO_TRY(co_await map.PrepareRemoval(update.hole_begin, update.hole_end));
+  if (update.visibility == Visibility::kImmediate) {
+    co_await WaitForProvisionalChanges(session, cached);
+  }
+  CO_TRY(CheckNotAbandoned(call));
+
+  Change change(session);
+  if (changes_contents) {
+    PunchInlineData(inode, update.hole_begin, update.hole_end);
+    map.RemoveRange(change, update.hole_begin, update.hole_end);
+    map.PutPages(change);
+    inode.status.modify_time = change.GetTime();
+  }
+  ApplyAttributeChanges(inode, changes);
+  inode.status.change_time = change.GetTime();
+  change.PutInode(cached);
+  if (const std::shared_ptr<OpenFile> file = session.open_files.FindFile(cached.number)) {
+    file->known_data_version = inode.data_version;
+  }
+  if (!changes_contents) co_return CommitAttributeChange(session, change, cached);
+  co_return change.Commit(update.visibility);
+}
+
+Task<Result<>> CommitOpenTruncation(Session& session, CachedInode& cached, OpenFile& file,
+                                    const CallStatus* call) {
+  file.truncation_sequence = file.last_sequence = CO_TRY(co_await CommitUpdate(
+      session, cached, {.changes = {.size = 0}, .visibility = Visibility::kImmediate}, call));
+  co_return {};
+}
+
+}  // namespace
+
+Task<Result<Attributes>> UpdateAttributes(Session& session, InodeNumber inode,
+                                          const AttributeChanges& changes,
+                                          PendingResult<Attributes>& pending) {
+  const LockedInode locked = CO_TRY(co_await LockForUpdate(session, inode));
+  if (IsRedundant(session, *locked.cached, changes)) {
+    CO_TRY(CheckNotAbandoned(pending.call));
+    Change change(session);
+    locked.GetInode().status.change_time = change.GetTime();
+    change.PutInode(*locked.cached);
+    change.Commit(Visibility::kImmediate);
+    co_return MakeAttributes(session, locked);
+  }
+  const wal::Sequence sequence =
+      CO_TRY(co_await CommitUpdate(session, *locked.cached, {changes}, pending.call));
+  if (sequence == 0) co_return MakeAttributes(session, locked);
+  // After a fence, no lock covers the pending value.
+  Attributes attributes = MakeAttributes(session, locked);
+  attributes.is_cacheable = false;
+  CO_TRY(co_await WaitForCommit<Attributes>(session, pending, sequence, attributes));
+  co_await WaitForProvisionalChanges(session, *locked.cached);
+  co_return MakeAttributes(session, locked);
+}
+
+Task<Result<Attributes>> TruncateOpenFile(Session& session, OpenFile& file, bool clears_set_id_bits,
+                                          const CallStatus* call) {
+  const LockedInode locked = CO_TRY(co_await LockForUpdate(session, file.inode, lock::kOpen));
+  session.membership.GetScope().Spawn(session.PinOpenFile(file.inode));
+  if (clears_set_id_bits) CO_TRY(co_await ClearSetIdBitsDurably(session, *locked.cached, call));
+  CO_TRY(co_await CommitOpenTruncation(session, *locked.cached, file, call));
+  // The truncation supersedes them, so a fence must not restore them.
+  file.logged.clear();
+  SetListedInLog(session, file, true);
+  co_return MakeAttributes(session, locked);
+}
+
+Task<Result<>> RedoTruncation(Session& session, CachedInode& cached, OpenFile& file) {
+  if (file.truncation_sequence == 0) co_return {};
+  co_return co_await CommitOpenTruncation(session, cached, file, nullptr);
+}
+
+Task<Result<>> ChangeExtendedAttribute(Session& session, InodeNumber inode, const std::string& name,
+                                       const std::optional<std::string>& value, int flags,
+                                       PendingResult<void>& pending) {
+  const LockedInode locked = CO_TRY(co_await LockForUpdate(session, inode));
+  CO_TRY(CheckNotAbandoned(pending.call));
+  CO_TRY(UpdateExtendedAttribute(locked.GetInode(), name, value, flags));
+  Change change(session);
+  locked.GetInode().status.change_time = change.GetTime();
+  change.PutInode(*locked.cached);
+  co_return co_await WaitForCommit<void>(
+      session, pending, CommitAttributeChange(session, change, *locked.cached), {});
+}
+
+Task<Result<>> AllocateFileRange(Session& session, OpenFile& file, int mode, uint64_t offset,
+                                 uint64_t size, bool clears_set_id_bits,
+                                 PendingResult<void>& pending) {
+  constexpr int kZeroingModes = FALLOC_FL_PUNCH_HOLE | FALLOC_FL_ZERO_RANGE;
+  if ((mode & ~(kZeroingModes | FALLOC_FL_KEEP_SIZE)) != 0) co_return MakePosixError(EOPNOTSUPP);
+  if (size > kMaxFileSize || offset > kMaxFileSize - size) co_return MakePosixError(EFBIG);
+  if ((mode & kZeroingModes) == 0 && size > (co_await session.GetSpaceUsage()).available_bytes) {
+    co_return MakePosixError(ENOSPC);
+  }
+  const LockedInode locked = CO_TRY(co_await LockForUpdate(session, file.inode));
+  CachedInode& cached = *locked.cached;
+  InodeUpdate update{{.clears_set_id_bits = clears_set_id_bits}};
+  if ((mode & FALLOC_FL_KEEP_SIZE) == 0) update.min_size = offset + size;
+  if ((mode & kZeroingModes) != 0) {
+    update.hole_begin = offset;
+    update.hole_end = offset + size;
+  }
+  const wal::Sequence sequence =
+      CO_TRY(co_await CommitUpdate(session, cached, update, pending.call));
+  CO_TRY(co_await WaitForCommit<void>(session, pending, sequence, {}));
+
+  // One step makes st_blocks exact after all but the largest holes. The orphan reclaimer does the
+  // rest, and reports any error.
+  const uint32_t first_whole_page = (offset / kPageSpan) + 1;
+  if (!cached.inode.IsPageStale(first_whole_page)) co_return {};
+  const Semaphore::Permit permit = co_await cached.content_mutex.Acquire();
+  if (cached.inode.IsPageStale(first_whole_page)) {
+    std::ignore = co_await FreeStalePages(session, cached, first_whole_page);
+  }
+  co_return {};
+}
+
+}  // namespace wutong::fs

@@ -1,0 +1,192 @@
+#include "fs/names/creation.h"
+
+#include <sys/stat.h>
+
+#include "base/safety_rules.h"
+#include "fs/names/directory.h"
+#include "fs/names/name_locks.h"
+#include "fs/permissions.h"
+
+namespace wutong::fs {
+namespace {
+
+constexpr uint64_t kDirectorySize = 4096;
+
+Inode BuildInode(Session& session, const NewInode& request, const Inode& parent) {
+  Inode inode;
+  InitializePermissions(inode, request, parent);
+  InodeStatus& status = inode.status;
+  status.link_count = 1;
+  status.device = request.device;
+  status.access_time = status.modify_time = status.change_time = session.GetTimestamp();
+  status.size = inode.IsDirectory() ? kDirectorySize : request.symlink_target.size();
+  inode.inline_data = Buffer::CopyFrom(request.symlink_target);
+  inode.data_version = session.membership.GetVersionClock().IssueVersion();
+  if (inode.IsDirectory()) inode.hash_seed = session.loop.GenerateRandom();
+  return inode;
+}
+
+// Adds one name for a new or an existing inode.
+class NameInsertion {
+ public:
+  NameInsertion(Session& session, InodeNumber parent, const std::string& name,
+                InodeNumber existing_inode = 0)
+      : session_(session),
+        parent_(parent),
+        name_(name),
+        names_(session, {{.parent = parent, .name = name, .may_insert = true}}, existing_inode) {}
+
+  Task<Result<>> LockAbsentName() {
+    for (;;) {
+      CO_TRY(co_await names_.Acquire());
+      // A create is visible at once, and shows that the name was absent.
+      const wal::Sequence sequence = GetEntrySequence(session_, *GetLocked(parent_).cached, name_);
+      if (!session_.provisional.IsProvisional(sequence)) break;
+      co_await session_.log.WaitUntilDurable(sequence);
+    }
+    if (names_.GetEntry(0) != nullptr) co_return MakePosixError(EEXIST);
+    co_return {};
+  }
+
+  // No other node can name the new inode yet, so its lock is outside the lock order.
+  Task<Result<LockedInode>> LockNewInodeAndName(InodeNumber number = 0, bool is_directory = false) {
+    if (number == 0) number = CO_TRY(co_await session_.allocator.AllocateInode());
+    const lock::LockRights rights =
+        Allocator::kNewInodeRights | (is_directory ? lock::kNameRead : 0);
+    LockedInode child =
+        IsRuleEnabled("new_inode_locks")
+            ? CO_TRY(co_await LockInodeBlock(session_, {number, rights}))
+            : LockedInode{{}, *session_.inodes.Insert(MakeTombstone({number, 1}, 0))};
+    CO_TRY(co_await LockAbsentName());
+    co_return child;
+  }
+
+  const LockedInode& GetLocked(InodeNumber inode) const { return names_.GetLocked(inode); }
+
+  // Logs the entry and `child`. With `file`, also lists it as open for writing.
+  wal::Sequence Commit(CachedInode& child, OpenFile* file = nullptr) {
+    child.exists = true;
+    child.last_parent = parent_;
+    child.last_name = name_;
+    if (child.inode.IsDirectory()) {
+      child.inode.parent = parent_;
+      child.inode.name = name_;
+      child.last_write_lock_time = session_.loop.GetTime();
+      session_.names.Insert(child.number, {parent_, name_});
+    }
+    Change change(session_);
+    change.PutInode(child);
+    names_.SetEntry(change, 0, child.number, child.inode.status.mode & S_IFMT);
+    if (file == nullptr) return change.Commit();
+
+    change.GetTransaction().open_files.emplace_back(child.number,
+                                                    session_.DescribePath(child.number));
+    file->is_listed_in_log = true;
+    file->known_data_version = child.inode.data_version;
+    file->last_sequence = change.Commit(Visibility::kImmediate);
+    file->pending_create = {file->last_sequence, parent_, name_, child.inode};
+    return file->last_sequence;
+  }
+
+  Entry MakeEntry(const LockedInode& child) {
+    const LockedInode& parent = GetLocked(parent_);
+    session_.open_deadlines.Extend(child.cached->number, session_.loop.GetTime());
+    return {MakeAttributes(session_, child),
+            child.GetInode().IsDirectory() || parent.HasRights(lock::kRead),
+            parent.GetInode().status.change_time};
+  }
+
+  Task<Result<Entry>> CommitDurably(const LockedInode& child, PendingResult<Entry>& pending) {
+    const wal::Sequence sequence = Commit(*child.cached);
+    // After a fence, no lock covers the pending value.
+    Entry entry = MakeEntry(child);
+    entry.is_cacheable = entry.attributes.is_cacheable = false;
+    CO_TRY(co_await WaitForCommit<Entry>(session_, pending, sequence, entry));
+    // Returns the pending value if another call has changed the inode or the name meanwhile.
+    const wal::Sequence later_sequence =
+        std::max(child.cached->provisional_sequence,
+                 GetEntrySequence(session_, *GetLocked(parent_).cached, name_));
+    co_return session_.provisional.IsProvisional(later_sequence) ? entry : MakeEntry(child);
+  }
+
+ private:
+  Session& session_;
+  InodeNumber parent_;
+  const std::string& name_;
+  NameLocks names_;
+};
+
+}  // namespace
+
+Task<Result<Entry>> MakeInode(Session& session, InodeNumber parent, const std::string& name,
+                              const NewInode& request, PendingResult<Entry>& pending) {
+  if (!session.groups.HasDataSpace()) co_return MakePosixError(ENOSPC);
+  NameInsertion insertion(session, parent, name);
+  const InodeNumber number =
+      S_ISDIR(request.mode) ? CO_TRY(co_await session.allocator.AllocateDirectoryInode()) : 0;
+  const LockedInode child =
+      CO_TRY(co_await insertion.LockNewInodeAndName(number, S_ISDIR(request.mode)));
+  CO_TRY(CheckNotAbandoned(pending.call));
+  child.GetInode() = BuildInode(session, request, insertion.GetLocked(parent).GetInode());
+  co_return co_await insertion.CommitDurably(child, pending);
+}
+
+Task<Result<Entry>> LinkInode(Session& session, InodeNumber inode, InodeNumber parent,
+                              const std::string& name, PendingResult<Entry>& pending) {
+  NameInsertion insertion(session, parent, name, inode);
+  CO_TRY(co_await insertion.LockAbsentName());
+  CO_TRY(CheckNotAbandoned(pending.call));
+  const LockedInode& child = insertion.GetLocked(inode);
+  InodeStatus& status = child.GetInode().status;
+  if (!child.cached->exists) co_return MakePosixError(ESTALE);
+  if (child.GetInode().IsDirectory()) co_return MakePosixError(EPERM);
+  if (status.link_count == 0) co_return MakePosixError(ENOENT);
+  if (status.link_count >= kMaxLinkCount) co_return MakePosixError(EMLINK);
+  ++status.link_count;
+  status.change_time = session.GetTimestamp();
+  co_return co_await insertion.CommitDurably(child, pending);
+}
+
+Task<Result<OpenedFile>> CreateFile(Session& session, InodeNumber parent, const std::string& name,
+                                    const NewInode& request, const CallStatus* call) {
+  if (!session.groups.HasDataSpace()) co_return MakePosixError(ENOSPC);
+  NameInsertion insertion(session, parent, name);
+  const LockedInode child = CO_TRY(co_await insertion.LockNewInodeAndName());
+  CO_TRY(CheckNotAbandoned(call));
+  const InodeNumber number = child.cached->number;
+
+  child.GetInode() = BuildInode(session, request, insertion.GetLocked(parent).GetInode());
+  const HandleId handle = session.open_files.AddHandle(number, true);
+  session.membership.GetScope().Spawn(session.PinOpenFile(number));
+  insertion.Commit(*child.cached, session.open_files.FindFile(number).get());
+  co_return OpenedFile{handle, insertion.MakeEntry(child)};
+}
+
+Task<Result<>> RedoCreate(Session& session, OpenFile& file) {
+  const PendingCreate create = *file.pending_create;
+  NameInsertion insertion(session, create.parent, create.name);
+  const LockedInode child = CO_TRY(co_await insertion.LockNewInodeAndName(file.inode));
+  child.GetInode() = create.inode;
+  insertion.Commit(*child.cached, &file);
+  file.truncation_sequence = 0;
+  file.needs_revalidation = false;
+  co_return {};
+}
+
+Task<Result<>> EnsureRootDirectory(Session& session) {
+  if (CO_TRY(co_await session.metadata.Read(kRootInode)).IsPresent()) co_return {};
+  const LockedInode root = CO_TRY(co_await LockInodeBlock(session, {kRootInode, lock::kModeX}));
+  if (root.cached->exists) co_return {};
+  root.cached->exists = true;
+  root.GetInode() = BuildInode(
+      session,
+      {.mode = S_IFDIR | 0755, .uid = session.options.root_uid, .gid = session.options.root_gid},
+      {});
+  root.GetInode().parent = kRootInode;
+  Change change(session);
+  change.PutInode(*root.cached);
+  co_await session.log.WaitUntilDurable(change.Commit());
+  co_return {};
+}
+
+}  // namespace wutong::fs

@@ -1,0 +1,24 @@
+// The operations that add a name.
+#pragma once
+
+#include "fs/session.h"
+
+namespace wutong::fs {
+
+Task<Result<Entry>> MakeInode(Session& session, InodeNumber parent, const std::string& name,
+                              const NewInode& request, PendingResult<Entry>& pending);
+
+Task<Result<Entry>> LinkInode(Session& session, InodeNumber inode, InodeNumber parent,
+                              const std::string& name, PendingResult<Entry>& pending);
+
+// Returns before the create is durable; the file's first flush shares its record.
+Task<Result<OpenedFile>> CreateFile(Session& session, InodeNumber parent, const std::string& name,
+                                    const NewInode& request, const CallStatus* call);
+
+// Repeats `file.pending_create`, whose record a fence has lost, with the same inode number.
+Task<Result<>> RedoCreate(Session& session, OpenFile& file);
+
+// Creates the root directory if this is the cluster's first use.
+Task<Result<>> EnsureRootDirectory(Session& session);
+
+}  // namespace wutong::fs

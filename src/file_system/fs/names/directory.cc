@@ -1,0 +1,161 @@
+#include "fs/names/directory.h"
+
+#include <bit>
+
+#include "fs/change.h"
+#include "fs/names/listing.h"
+#include "runtime/combinators.h"
+
+namespace wutong::fs {
+namespace {
+
+// A node that publishes a single file needs only one or two of the stripes.
+constexpr uint64_t kConnectLookupCount = 3;
+
+std::optional<StoredEntry> CopyEntry(const Bucket& bucket, const std::string& name) {
+  const StoredEntry* entry = bucket.FindEntry(name);
+  return entry == nullptr ? std::nullopt : std::optional(*entry);
+}
+
+Task<Result<bool>> IsRangeEmpty(Session& session, BlockRange range) {
+  // A page ends after this many blocks or tombstones, and each recent unlink has left a tombstone.
+  constexpr uint32_t kPageBlockCount = 512;
+  while (range.count > 0) {
+    const ScanPage page = CO_TRY(co_await session.metadata.Scan({range, kPageBlockCount, false}));
+    if (!page.blocks.empty()) co_return false;
+    range = page.remainder;
+  }
+  co_return true;
+}
+
+// Any number of nodes may follow a second writer, and a directory is striped only once.
+size_t ChooseStripeCount(const Session& session, bool is_shared) {
+  constexpr size_t kNodeCountPerFactor = 32;
+  constexpr size_t kMaxFactor = 4;
+  constexpr size_t kMaxStripeCount = 256;
+  if (!is_shared) return session.options.stripe_count;
+  const size_t factor = std::bit_floor(std::clamp<size_t>(
+      session.membership.GetMap().nodes.size() / kNodeCountPerFactor, 1, kMaxFactor));
+  return std::min(factor * session.options.stripe_count, kMaxStripeCount);
+}
+
+// Otherwise each first contact delays the other creates of this mount in `directory`, which the
+// kernel serializes.
+void ConnectToStripeMasters(Session& session, const Inode& directory) {
+  const cluster::ClusterMap& map = session.membership.GetMap();
+  for (const BlockNumber stripe : directory.stripes) {
+    const GroupId group = GetGroupId(stripe);
+    if (group >= map.groups.size()) continue;
+    if (const auto master = map.groups[group].GetPrimary()) {
+      session.membership.PrepareConnection(*master);
+    }
+  }
+}
+
+}  // namespace
+
+Task<Result<std::optional<StoredEntry>>> FindEntry(Session& session, const LockedInode& directory,
+                                                   const std::string& name) {
+  CachedInode& cached = *directory.cached;
+  if (!cached.inode.IsStriped()) co_return CopyEntry(cached.inode.inline_bucket, name);
+  const BlockNumber number = GetBucketNumber(cached.inode, name);
+  if (const auto bucket = cached.buckets.find(number); bucket != cached.buckets.end()) {
+    co_return CopyEntry(*bucket->second, name);
+  }
+  if (cached.has_all_buckets) co_return std::nullopt;
+  if (directory.HasRights(lock::kRead)) {
+    // A writer's lookups mostly precede creates, and its scan would first have to stage its
+    // changes.
+    if ((session.locks.GetRights(cached.number) & lock::kWrite) == 0)
+      RecordBucketMiss(session, cached);
+    co_return CopyEntry(*CO_TRY(co_await LoadBucket(session, cached, number)), name);
+  }
+  const bool is_writer = (session.locks.GetRights(cached.number) & lock::kIntentWrite) != 0;
+  if (is_writer && cached.removals.ExpectsUnlink()) {
+    const lock::LockPin pin = CO_TRY(co_await LockBucket(session, cached, number));
+    co_return CopyEntry(*CO_TRY(co_await LoadBucket(session, cached, number)), name);
+  }
+  if (is_writer && ++cached.shared_lookup_count == kConnectLookupCount) {
+    ConnectToStripeMasters(session, cached.inode);
+  }
+  // The read stages the changes so far, but not those that overlap it.
+  BucketRequest request{.number = number};
+  cached.bucket_requests.push_back(request);
+  const Block block = CO_TRY(co_await session.metadata.Read(
+      number, is_writer ? std::optional(cached.number) : std::nullopt));
+  co_return CopyEntry(CO_TRY(DecodeBlock<Bucket>(block)), name);
+}
+
+wal::Sequence GetEntrySequence(const Session& session, const CachedInode& directory,
+                               std::string_view name) {
+  if (!session.provisional.IsProvisional(directory.provisional_bucket_sequence)) {
+    return directory.provisional_sequence;
+  }
+  const BlockNumber bucket = GetBucketNumber(directory.inode, name);
+  return std::max(directory.provisional_sequence, session.provisional.GetBucketSequence(bucket));
+}
+
+Task<Result<lock::LockPin>> LockBucket(Session& session, CachedInode& directory,
+                                       BlockNumber number) {
+  BucketRequest request{.number = number, .is_outdated = session.log.HasPendingBlocks({number, 1})};
+  directory.bucket_requests.push_back(request);
+  co_return co_await session.locks.Acquire(
+      {.name = number, .minimum = lock::kModeX, .tag = directory.number});
+}
+
+Task<Result<std::shared_ptr<Bucket>>> LoadBucket(Session& session, CachedInode& directory,
+                                                 BlockNumber number) {
+  for (;;) {
+    if (directory.has_all_buckets || directory.buckets.contains(number)) {
+      co_return session.inodes.InsertBucket(directory, number, {});
+    }
+    const uint64_t eviction_count = directory.eviction_count;
+    const Version version = directory.version;
+    Bucket bucket = CO_TRY(DecodeBlock<Bucket>(CO_TRY(co_await session.metadata.Read(number))));
+    // The block is outdated only if this node changed the bucket and then evicted it.
+    if (directory.eviction_count == eviction_count || directory.version == version) {
+      co_return session.inodes.InsertBucket(directory, number, std::move(bucket));
+    }
+  }
+}
+
+Task<Result<bool>> IsDirectoryEmpty(Session& session, CachedInode& directory) {
+  std::vector<Task<Result<bool>>> scans;
+  scans.reserve(directory.inode.stripes.size());
+  for (const BlockNumber stripe : directory.inode.stripes) {
+    scans.push_back(IsRangeEmpty(session, {stripe, kRangeSize}));
+  }
+  const std::vector<bool> results = CO_TRY(co_await WhenAllSucceed(std::move(scans)));
+  co_return directory.inode.inline_bucket.entries.empty() &&
+      std::ranges::count(results, false) == 0;
+}
+
+Task<Result<>> StripeDirectory(Session& session, CachedInode& directory, bool is_shared) {
+  const Semaphore::Permit permit = co_await directory.content_mutex.Acquire();
+  Inode& inode = directory.inode;
+  if (inode.IsStriped()) co_return {};
+  std::vector<BlockNumber> ranges = CO_TRY(
+      co_await session.allocator.AllocateSpreadRanges(ChooseStripeCount(session, is_shared) + 1));
+  if (!directory.exists) co_return {};
+  inode.time_range = ranges.back();
+  ranges.pop_back();
+  inode.stripes = std::move(ranges);
+
+  std::map<BlockNumber, Bucket> buckets;
+  for (StoredEntry& entry : std::exchange(inode.inline_bucket.entries, {})) {
+    const BlockNumber number = GetBucketNumber(inode, entry.name);
+    buckets[number].entries.push_back(std::move(entry));
+  }
+  directory.has_all_buckets = directory.has_current_times = true;
+  Change change(session);
+  for (auto& [number, bucket] : buckets) {
+    change.PutBlock(number, EncodeTagged(bucket));
+    session.inodes.InsertBucket(directory, number, std::move(bucket));
+  }
+  change.PutInode(directory);
+  change.Commit(Visibility::kImmediate);
+  ++session.loop.GetMetrics().GetValue("fs_directories_striped_total");
+  co_return {};
+}
+
+}  // namespace wutong::fs

@@ -1,0 +1,36 @@
+// Reads the entries of a locked directory, and stripes it.
+#pragma once
+
+#include <optional>
+
+#include "fs/caching/inode_locks.h"
+
+namespace wutong::fs {
+
+// Returns the latest entry of `name`. Takes no bucket lock, except in a directory that this node is
+// changing, when a create or an unlink of the name is likely to follow.
+Task<Result<std::optional<StoredEntry>>> FindEntry(Session& session, const LockedInode& directory,
+                                                   const std::string& name);
+
+// Returns the record of the latest provisional change that the entry or absence of `name` depends
+// on.
+wal::Sequence GetEntrySequence(const Session& session, const CachedInode& directory,
+                               std::string_view name);
+
+// Takes X on a bucket. The caller must have pinned `directory`.
+Task<Result<lock::LockPin>> LockBucket(Session& session, CachedInode& directory,
+                                       BlockNumber number);
+
+// Returns a bucket from the cache, loading it first if necessary. The caller must have pinned S or
+// X on the directory, or X on the bucket.
+Task<Result<std::shared_ptr<Bucket>>> LoadBucket(Session& session, CachedInode& directory,
+                                                 BlockNumber number);
+
+// Requires X. The answer holds only if `directory.version` is unchanged on return.
+Task<Result<bool>> IsDirectoryEmpty(Session& session, CachedInode& directory);
+
+// Moves an inline directory's entries into stripes, in one transaction. Requires X. With
+// `is_shared`, a large cluster gets more stripes.
+Task<Result<>> StripeDirectory(Session& session, CachedInode& directory, bool is_shared);
+
+}  // namespace wutong::fs

@@ -1,0 +1,114 @@
+#include "fs/names/lookup.h"
+
+#include <sys/stat.h>
+
+#include "base/safety_rules.h"
+#include "fs/names/directory.h"
+
+namespace wutong::fs {
+namespace {
+
+// A name that is replaced faster than it can be looked up yields the file that it had a moment ago.
+constexpr int kMaxUnlinkedRetryCount = 3;
+
+// Returns nullopt if `directory` is no longer at `location`. Needs no lock on the parent.
+Task<Result<std::optional<Entry>>> LookUpDirectory(Session& session, InodeNumber directory,
+                                                   NameCache::Location location) {
+  session.inode_prefetcher.RecordLookup(location.first, directory, S_IFDIR);
+  const LockedInode locked = CO_TRY(co_await LockInodeBlock(
+      session, MakeReadRequest(session, directory, S_IFDIR, lock::kNameRead | lock::kOpen)));
+  co_await WaitForProvisionalChanges(session, *locked.cached);
+  const Inode& inode = locked.GetInode();
+  if (inode.status.link_count == 0 || inode.parent != location.first ||
+      inode.name != location.second) {
+    co_return std::nullopt;
+  }
+  if (session.names.FindLocation(directory) == nullptr) {
+    session.names.Insert(directory, std::move(location));
+  }
+  session.open_deadlines.Extend(directory, session.loop.GetTime());
+  co_return Entry{MakeAttributes(session, locked), true};
+}
+
+}  // namespace
+
+Task<Result<Entry>> LookUpName(Session& session, InodeNumber parent, const std::string& name) {
+  if (name.size() > kMaxNameLength) co_return MakePosixError(ENAMETOOLONG);
+  NameCache::Location location{parent, name};
+  if (const std::optional<InodeNumber> directory = session.names.Find(location)) {
+    const std::optional<Entry> entry =
+        CO_TRY(co_await LookUpDirectory(session, *directory, location));
+    if (entry) co_return *entry;
+  }
+
+  InodeNumber absent_inode = 0;
+  for (int attempt_count = 0;; ++attempt_count) {
+    LockedInode directory =
+        CO_TRY(co_await LockInode(session, MakeReadRequest(session, parent, S_IFDIR)));
+    if (!directory.GetInode().IsDirectory()) co_return MakePosixError(ENOTDIR);
+    std::optional<StoredEntry> stored;
+    for (;;) {
+      stored = CO_TRY(co_await FindEntry(session, directory, name));
+      const wal::Sequence sequence = GetEntrySequence(session, *directory.cached, name);
+      if (!session.provisional.IsProvisional(sequence)) break;
+      co_await session.log.WaitUntilDurable(sequence);
+    }
+    Entry entry{.is_cacheable = HasStableContents(directory.GetInode(), directory.pin.GetRights()),
+                .parent_change_time = directory.GetInode().status.change_time};
+    RemovalPredictor& removals = directory.cached->removals;
+    if (!stored) {
+      removals.RecordMiss();
+      co_return entry;
+    }
+    if (stored->inode == absent_inode) {
+      co_return MakeError(ErrorCode::kCorrupt, "entry {:?} refers to the absent inode {}", name,
+                          absent_inode);
+    }
+
+    if (S_ISDIR(stored->type)) {
+      directory = {};
+      const std::optional<Entry> found =
+          CO_TRY(co_await LookUpDirectory(session, stored->inode, location));
+      if (found) co_return *found;
+      const std::shared_ptr<CachedInode> child = session.inodes.Find(stored->inode);
+      if (child && !child->exists) absent_inode = stored->inode;
+      // Bounds the rate of retries if the entry and the inode disagree because of damage.
+      if (attempt_count > kMaxUnlinkedRetryCount) co_await Sleep(10ms);
+      continue;
+    }
+
+    session.inode_prefetcher.RecordLookup(parent, stored->inode, stored->type);
+    session.tree_prefetcher.RecordFileLookup(parent);
+    if (removals.ExpectsUnlink()) session.inode_prefetcher.PrefetchForUnlink(stored->inode);
+    const lock::LockRequest request =
+        MakeReadRequest(session, stored->inode, stored->type, lock::kOpen);
+    removals.RecordLookup(stored->inode);
+    std::optional<LockedInode> child = TryLockInode(session, request);
+    if (!child || HasProvisionalChange(session, *child->cached)) {
+      const Version version = directory.cached->version;
+      directory.pin = {};
+      if (!child) child = CO_TRY(co_await LockInodeBlock(session, request));
+      co_await WaitForProvisionalChanges(session, *child->cached);
+      entry.is_cacheable =
+          entry.is_cacheable && session.inodes.Find(parent) == directory.cached &&
+          directory.cached->version == version &&
+          directory.cached->has_current_times == directory.GetInode().IsStriped() &&
+          HasStableContents(directory.GetInode(), session.locks.GetRights(parent));
+    }
+    if (!child->cached->exists) {
+      if (!IsRuleEnabled("lookup_rereads")) co_return Entry{};
+      absent_inode = stored->inode;
+      continue;
+    }
+    if (child->GetInode().status.link_count == 0 && attempt_count < kMaxUnlinkedRetryCount) {
+      continue;
+    }
+    child->cached->last_parent = parent;
+    child->cached->last_name = name;
+    session.open_deadlines.Extend(stored->inode, session.loop.GetTime());
+    entry.attributes = MakeAttributes(session, *child);
+    co_return entry;
+  }
+}
+
+}  // namespace wutong::fs

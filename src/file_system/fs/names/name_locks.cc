@@ -1,0 +1,174 @@
+#include "fs/names/name_locks.h"
+
+#include <sys/stat.h>
+
+#include "base/safety_rules.h"
+#include "fs/names/directory.h"
+
+namespace wutong::fs {
+namespace {
+
+lock::LockRights GetChildRights(const StoredEntry& entry) {
+  return S_ISDIR(entry.type) && IsRuleEnabled("name_lock") ? lock::kModeX | lock::kModeNameX
+                                                           : lock::kModeX;
+}
+
+}  // namespace
+
+NameLocks::NameLocks(Session& session, std::initializer_list<NameRequest> requests,
+                     InodeNumber extra_inode)
+    : session_(session), extra_inode_(extra_inode) {
+  for (const NameRequest& request : requests) slots_.push_back({request});
+}
+
+Task<Result<>> NameLocks::Acquire() {
+  for (const Slot& slot : slots_) {
+    if (slot.request.name.size() > kMaxNameLength) co_return MakePosixError(ENAMETOOLONG);
+  }
+  InodeMap<lock::LockRights> children;
+  for (;;) {
+    for (Slot& slot : slots_) slot = {slot.request};
+    inodes_.clear();
+    CO_TRY(co_await LockInodes(children));
+    CO_TRY(co_await LockBuckets());
+
+    children.clear();
+    for (size_t i = 0; i < slots_.size(); ++i) {
+      const Inode& parent = GetLocked(slots_[i].request.parent).GetInode();
+      if (parent.status.link_count == 0) co_return MakePosixError(ENOENT);
+      const StoredEntry* entry = GetEntry(i);
+      if (entry == nullptr || !slots_[i].request.locks_child) continue;
+      const lock::LockRights rights = children[entry->inode] = GetChildRights(*entry);
+      if (!inodes_.contains(entry->inode)) {
+        std::optional<LockedInode> child = TryLockInode(session_, {entry->inode, rights});
+        if (!child) continue;
+        inodes_.emplace(entry->inode, std::move(*child));
+      }
+      const LockedInode& child = GetLocked(entry->inode);
+      if (!child.cached->exists) {
+        co_return MakeError(ErrorCode::kCorrupt, "entry {:?} refers to the absent inode {}",
+                            entry->name, entry->inode);
+      }
+      if (child.HasRights(rights)) slots_[i].locked_child = entry->inode;
+    }
+    if (IsCurrent()) co_return {};
+  }
+}
+
+Task<Result<>> NameLocks::LockInodes(InodeMap<lock::LockRights> exclusive_rights) {
+  if (extra_inode_ != 0) exclusive_rights[extra_inode_] |= lock::kModeX;
+  for (const Slot& slot : slots_) exclusive_rights.try_emplace(slot.request.parent, 0);
+  for (const auto& [inode, rights] : exclusive_rights) {
+    LockedInode locked =
+        CO_TRY(rights == 0 ? co_await LockParent(inode)
+                           : co_await LockInodeBlock(session_, {inode, rights, preferred_rights_}));
+    inodes_.emplace(inode, std::move(locked));
+  }
+  for (const Slot& slot : slots_) {
+    CachedInode& parent = *GetLocked(slot.request.parent).cached;
+    if (!parent.exists) co_return MakePosixError(ESTALE);
+    if (!parent.inode.IsDirectory()) co_return MakePosixError(ENOTDIR);
+    if (slot.request.may_insert &&
+        parent.inode.inline_bucket.entries.size() >= kMaxInlineEntryCount) {
+      CO_TRY(co_await StripeDirectory(session_, parent, /*is_shared=*/false));
+    }
+  }
+  co_return {};
+}
+
+Task<Result<LockedInode>> NameLocks::LockParent(InodeNumber parent) {
+  // An inline directory needs X. Of many nodes that arrive together, the first to get X stripes the
+  // directory when it is revoked, and the others then fall back to IX instead of taking turns.
+  const lock::LockRequest inline_request{.name = parent,
+                                         .minimum = lock::kModeX,
+                                         .preferred = lock::kModeX,
+                                         .fallback = lock::kModeIX};
+  lock::LockRequest request{parent, session_.options.uses_name_locks ? lock::kModeIX : lock::kModeX,
+                            lock::kModeX};
+  if (const auto known = session_.inodes.Find(parent);
+      known && (session_.locks.GetRights(parent) & lock::kIntentRead) != 0 &&
+      known->inode.IsDirectory() && !known->inode.IsStriped() && session_.options.uses_name_locks) {
+    request = inline_request;
+  }
+  for (;;) {
+    LockedInode locked = CO_TRY(co_await LockInode(session_, request));
+    CachedInode& cached = *locked.cached;
+    if (!cached.inode.IsDirectory()) co_return MakePosixError(ENOTDIR);
+    cached.last_write_lock_time = session_.loop.GetTime();
+    // This node may be striping the directory in order to give up X.
+    if (!locked.HasRights(lock::kWrite) && !cached.content_mutex.IsIdle()) {
+      co_await cached.content_mutex.Acquire();
+    }
+    if (locked.HasRights(lock::kWrite) || cached.inode.IsStriped()) co_return locked;
+    request = inline_request;
+  }
+}
+
+Task<Result<>> NameLocks::LockBuckets() {
+  boost::container::small_vector<Slot*, 2> striped_slots;
+  for (Slot& slot : slots_) {
+    const Inode& parent = GetLocked(slot.request.parent).GetInode();
+    if (!parent.IsStriped()) continue;
+    slot.bucket_number = GetBucketNumber(parent, slot.request.name);
+    striped_slots.push_back(&slot);
+  }
+  std::ranges::sort(striped_slots, {}, &Slot::bucket_number);
+  const Slot* previous = nullptr;
+  for (Slot* slot : striped_slots) {
+    const LockedInode& parent = GetLocked(slot->request.parent);
+    const bool is_pinned = previous != nullptr && previous->bucket_number == slot->bucket_number;
+    if (!parent.HasRights(lock::kWrite) && !is_pinned) {
+      slot->bucket_pin = CO_TRY(co_await LockBucket(session_, *parent.cached, slot->bucket_number));
+    }
+    slot->bucket = CO_TRY(co_await LoadBucket(session_, *parent.cached, slot->bucket_number));
+    previous = slot;
+  }
+  co_return {};
+}
+
+bool NameLocks::IsCurrent() const {
+  for (size_t i = 0; i < slots_.size(); ++i) {
+    const Slot& slot = slots_[i];
+    const Inode& parent = GetLocked(slot.request.parent).GetInode();
+    if (parent.status.link_count == 0 || (parent.IsStriped() && !slot.bucket)) return false;
+    if (!slot.request.locks_child) continue;
+    const StoredEntry* entry = GetEntry(i);
+    if ((entry == nullptr ? 0 : entry->inode) != slot.locked_child) return false;
+  }
+  return true;
+}
+
+Bucket& NameLocks::GetBucket(const Slot& slot) const {
+  return slot.bucket ? *slot.bucket : GetLocked(slot.request.parent).GetInode().inline_bucket;
+}
+
+const StoredEntry* NameLocks::GetEntry(size_t index) const {
+  return GetBucket(slots_[index]).FindEntry(slots_[index].request.name);
+}
+
+void NameLocks::SetEntry(Change& change, size_t index, InodeNumber inode, uint32_t type) {
+  const Slot& slot = slots_[index];
+  Bucket& bucket = GetBucket(slot);
+  std::erase_if(bucket.entries,
+                [&](const StoredEntry& entry) { return entry.name == slot.request.name; });
+  if (inode != 0) bucket.entries.push_back({std::string(slot.request.name), inode, type});
+  const LockedInode& parent = GetLocked(slot.request.parent);
+  InodeStatus& status = parent.GetInode().status;
+  status.modify_time = status.change_time = change.GetTime();
+  if (!slot.bucket) return change.PutInode(*parent.cached);
+  change.PutBucket(*parent.cached, slot.bucket_number, bucket, parent.HasRights(lock::kWrite));
+  if (!parent.HasRights(lock::kWrite)) return;
+  for (BucketRequest& request : parent.cached->bucket_requests) {
+    request.is_outdated |= request.number == slot.bucket_number;
+  }
+}
+
+std::shared_ptr<void> NameLocks::ExtractPins() {
+  auto hold = std::make_shared<PinHold>();
+  for (auto& [number, locked] : inodes_) hold->pins.push_back(std::move(locked.pin));
+  for (Slot& slot : slots_) hold->pins.push_back(std::move(slot.bucket_pin));
+  session_.pin_holds.push_back(*hold);
+  return hold;
+}
+
+}  // namespace wutong::fs

@@ -1,0 +1,68 @@
+#pragma once
+
+#include <boost/container/flat_map.hpp>
+#include <boost/container/small_vector.hpp>
+
+#include "fs/caching/inode_locks.h"
+#include "fs/change.h"
+
+namespace wutong::fs {
+
+struct NameRequest {
+  InodeNumber parent = 0;
+  std::string_view name;
+  bool locks_child = false;  // Also take X on the inode that the name refers to.
+  bool may_insert = false;
+};
+
+// Everything that an operation needs in order to change one or two names: their directories in X or
+// IX, their buckets, and the inodes that they refer to.
+class NameLocks {
+ public:
+  // The names must outlive this object. `extra_inode`, if nonzero, is locked in X.
+  NameLocks(Session& session, std::initializer_list<NameRequest> requests,
+            InodeNumber extra_inode = 0);
+
+  // Also asks for kDelete on the inodes that it locks in X, where no other node has them open.
+  void PreferDeleteRight() { preferred_rights_ = lock::kDelete; }
+  // On success IsCurrent holds. Fails with ENOENT if a parent has been removed.
+  Task<Result<>> Acquire();
+  // Whether the locks suffice for the entries as they are now. Other tasks of this node may change
+  // them during a suspension.
+  bool IsCurrent() const;
+
+  // `index` selects a request. The entry is null if the name is absent.
+  const StoredEntry* GetEntry(size_t index) const;
+  const LockedInode& GetLocked(InodeNumber inode) const { return inodes_.at(inode); }
+  // Makes the name refer to `inode` of file type `type`, or removes it if `inode` is 0.
+  void SetEntry(Change& change, size_t index, InodeNumber inode, uint32_t type = 0);
+
+  // Moves the pins into an object that may outlive the session.
+  std::shared_ptr<void> ExtractPins();
+
+ private:
+  struct Slot {
+    NameRequest request;
+    BlockNumber bucket_number = 0;
+    std::shared_ptr<Bucket> bucket;  // Null in an inline directory.
+    lock::LockPin bucket_pin;
+    InodeNumber locked_child = 0;
+  };
+  template <typename T>
+  using InodeMap =
+      boost::container::flat_map<InodeNumber, T, std::less<>,
+                                 boost::container::small_vector<std::pair<InodeNumber, T>, 4>>;
+
+  Task<Result<>> LockInodes(InodeMap<lock::LockRights> exclusive_rights);
+  Task<Result<LockedInode>> LockParent(InodeNumber parent);
+  Task<Result<>> LockBuckets();
+  Bucket& GetBucket(const Slot& slot) const;
+
+  Session& session_;
+  InodeNumber extra_inode_;
+  lock::LockRights preferred_rights_ = 0;
+  InodeMap<LockedInode> inodes_;
+  boost::container::small_vector<Slot, 2> slots_;
+};
+
+}  // namespace wutong::fs

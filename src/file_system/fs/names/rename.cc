@@ -1,0 +1,137 @@
+#include "fs/names/rename.h"
+
+#include <sys/stat.h>
+
+#include <set>
+
+#include "fs/caching/lock_tags.h"
+#include "fs/files/file_commit.h"
+#include "fs/names/name_locks.h"
+#include "fs/names/removal.h"
+
+namespace wutong::fs {
+namespace {
+
+constexpr size_t kSource = 0;
+constexpr size_t kTarget = 1;
+
+void MoveInode(Session& session, Change& change, CachedInode& child, InodeNumber parent,
+               const std::string& name) {
+  child.inode.status.change_time = change.GetTime();
+  child.last_parent = parent;
+  child.last_name = name;
+  if (child.inode.IsDirectory()) {
+    child.inode.parent = parent;
+    child.inode.name = name;
+    session.names.Insert(child.number, {parent, name});
+  }
+  change.PutInode(child);
+}
+
+// The cluster's rename lock, under which no directory changes its parent, and the paths from the
+// two parents of a rename to the root.
+struct TreeLock {
+  Semaphore::Permit permit;
+  lock::LockPin pin;
+  std::set<InodeNumber> source_ancestors;
+  std::set<InodeNumber> target_ancestors;
+};
+
+// Includes `directory`.
+Task<Result<std::set<InodeNumber>>> ListAncestors(Session& session, InodeNumber directory) {
+  std::set<InodeNumber> ancestors;
+  while (directory != kRootInode && directory != 0 && ancestors.insert(directory).second) {
+    if (const NameCache::Location* location = session.names.FindLocation(directory)) {
+      directory = location->first;
+    } else {
+      directory =
+          CO_TRY(DecodeBlock<Inode>(CO_TRY(co_await session.metadata.Read(directory)))).parent;
+    }
+  }
+  co_return ancestors;
+}
+
+Task<Result<TreeLock>> LockTree(Session& session, const RenameRequest& request) {
+  TreeLock tree{co_await session.rename_mutex.Acquire()};
+  tree.pin = CO_TRY(co_await session.locks.Acquire(
+      {.name = kRenameLock, .minimum = lock::kModeX, .tag = kUncachedTag}));
+  tree.source_ancestors = CO_TRY(co_await ListAncestors(session, request.source_parent));
+  tree.target_ancestors = CO_TRY(co_await ListAncestors(session, request.target_parent));
+  co_return tree;
+}
+
+wal::Sequence CommitRename(Session& session, const RenameRequest& request, NameLocks& names,
+                           CachedInode& source, CachedInode* target) {
+  Change change(session);
+  if (request.mode == RenameMode::kExchange) {
+    names.SetEntry(change, kSource, target->number, target->inode.status.mode & S_IFMT);
+    MoveInode(session, change, *target, request.source_parent, request.source_name);
+  } else {
+    names.SetEntry(change, kSource, 0);
+    if (target != nullptr) DropLink(session, change, *target);
+  }
+  names.SetEntry(change, kTarget, source.number, source.inode.status.mode & S_IFMT);
+  MoveInode(session, change, source, request.target_parent, request.target_name);
+  return change.Commit();
+}
+
+}  // namespace
+
+Task<Result<RenameOutcome>> RenameEntry(Session& session, const RenameRequest& request,
+                                        PendingResult<RenameOutcome>& pending) {
+  const bool is_exchange = request.mode == RenameMode::kExchange;
+  std::optional<TreeLock> tree;
+  for (bool needs_tree_lock = false;;) {
+    if (needs_tree_lock && !tree) tree = CO_TRY(co_await LockTree(session, request));
+    NameLocks names(session, {{request.source_parent, request.source_name, true, false},
+                              {request.target_parent, request.target_name, true, true}});
+    CO_TRY(co_await names.Acquire());
+    const auto get_child = [&names](size_t index) {
+      const StoredEntry* entry = names.GetEntry(index);
+      return entry == nullptr ? nullptr : names.GetLocked(entry->inode).cached.get();
+    };
+    CachedInode* const source = get_child(kSource);
+    CachedInode* const target = get_child(kTarget);
+    if (source == nullptr || (is_exchange && target == nullptr)) co_return MakePosixError(ENOENT);
+    if (target != nullptr && request.mode == RenameMode::kNoReplace) {
+      co_return MakePosixError(EEXIST);
+    }
+    RenameOutcome outcome{source->number, target == nullptr ? 0 : target->number};
+    if (source == target) {
+      co_await session.WaitUntilObservable(session.provisional.GetLastSequence());
+      outcome.lock_hold = names.ExtractPins();
+      co_return outcome;
+    }
+
+    needs_tree_lock = request.source_parent != request.target_parent &&
+                      (source->inode.IsDirectory() || (is_exchange && target->inode.IsDirectory()));
+    if (needs_tree_lock) {
+      if (!tree) continue;
+      if (tree->target_ancestors.contains(source->number)) co_return MakePosixError(EINVAL);
+      if (tree->source_ancestors.contains(outcome.other_inode)) {
+        co_return MakePosixError(is_exchange ? EINVAL : ENOTEMPTY);
+      }
+    }
+
+    // A file must not take its final name without its data.
+    CO_TRY(co_await CommitBufferedData(session, *source));
+    if (target != nullptr && !is_exchange &&
+        !CO_TRY(co_await CheckRemovable(session, *target, source->inode.IsDirectory()))) {
+      continue;
+    }
+    if (!names.IsCurrent()) continue;
+    CO_TRY(CheckNotAbandoned(pending.call));
+    const wal::Sequence sequence = CommitRename(session, request, names, *source, target);
+    CO_TRY(co_await WaitForCommit<RenameOutcome>(session, pending, sequence, outcome));
+
+    const auto is_covered = [&names](const CachedInode& child, InodeNumber parent) {
+      return child.inode.IsDirectory() || names.GetLocked(parent).HasRights(lock::kRead);
+    };
+    outcome.is_cacheable = is_covered(*source, request.target_parent) &&
+                           (!is_exchange || is_covered(*target, request.source_parent));
+    if (!outcome.is_cacheable) outcome.lock_hold = names.ExtractPins();
+    co_return outcome;
+  }
+}
+
+}  // namespace wutong::fs

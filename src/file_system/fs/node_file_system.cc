@@ -1,0 +1,353 @@
+#include "fs/node_file_system.h"
+
+#include <sys/stat.h>
+
+#include "base/posix_errno.h"
+#include "fs/caching/inode_locks.h"
+#include "fs/files/file_read.h"
+#include "fs/files/file_write.h"
+#include "fs/inode_update.h"
+#include "fs/log_takeover.h"
+#include "fs/names/creation.h"
+#include "fs/names/listing.h"
+#include "fs/names/lookup.h"
+#include "fs/names/removal.h"
+#include "fs/names/rename.h"
+#include "fs/session_runner.h"
+#include "runtime/combinators.h"
+
+namespace wutong::fs {
+namespace {
+
+// Maps each call to its operation, and manages handles.
+class SharedDiskFileSystem final : public NodeFileSystem {
+ public:
+  explicit SharedDiskFileSystem(FileSystemOptions options) : runner_(options) {}
+
+  void Attach(cluster::Membership& membership, block::BlockClient& blocks,
+              block::BlockServer* local_server, wal::WriteAheadLog& log) override {
+    runner_.Attach(membership, blocks, local_server, log);
+  }
+  void Detach() override { runner_.Detach(); }
+  Incarnation GetAwaitedIncarnation() const override { return runner_.GetAwaitedIncarnation(); }
+  void SetKernelCache(KernelCache* cache) override { runner_.SetKernelCache(cache); }
+
+  Task<> Synchronize() override {
+    std::ignore = co_await runner_.Run<void>([](Session& session) -> Task<Result<>> {
+      for (const auto& [inode, file] : auto(session.open_files.GetFiles())) {
+        std::ignore = co_await FlushFile(session, *file);
+      }
+      co_await session.log.Checkpoint();
+      co_return {};
+    });
+  }
+
+  Task<Result<std::vector<InterruptedWrites>>> ListInterruptedWrites(bool removes_them) override {
+    return runner_.Run<std::vector<InterruptedWrites>>(
+        [=](Session& session) { return fs::ListInterruptedWrites(session, removes_them); });
+  }
+
+  Task<Result<Block>> ReadMetadataBlock(BlockNumber number) override {
+    return runner_.Run<Block>([=](Session& session) { return session.metadata.Read(number); });
+  }
+
+  Task<Result<>> ApplyRepairs(std::vector<Repair> repairs) override {
+    return runner_.Run<void>([repairs = std::move(repairs)](Session& session) {
+      return fs::ApplyRepairs(session, repairs);
+    });
+  }
+
+  TimePoint GetLeaseDeadline() const override {
+    const Session* session = runner_.GetSession();
+    return session == nullptr ? TimePoint() : session->membership.GetLeaseDeadline();
+  }
+
+  std::string DescribePath(InodeNumber inode) const override {
+    const Session* session = runner_.GetSession();
+    return session == nullptr ? fmt::format("<inode {}>", inode) : session->DescribePath(inode);
+  }
+
+  Task<Result<Entry>> Lookup(InodeNumber parent, std::string name) override {
+    co_return co_await runner_.Run<Entry>(
+        [&](Session& session) { return LookUpName(session, parent, name); });
+  }
+
+  Task<Result<Entry>> MakeInode(InodeNumber parent, std::string name, NewInode inode,
+                                const CallStatus* call) override {
+    co_return co_await runner_.RunUpdate<Entry>(call, [&](Session& session, auto& pending) {
+      return fs::MakeInode(session, parent, name, inode, pending);
+    });
+  }
+
+  Task<Result<Entry>> Link(InodeNumber inode, InodeNumber parent, std::string name,
+                           const CallStatus* call) override {
+    co_return co_await runner_.RunUpdate<Entry>(call, [&](Session& session, auto& pending) {
+      return LinkInode(session, inode, parent, name, pending);
+    });
+  }
+
+  Task<Result<OpenedFile>> Create(InodeNumber parent, std::string name, NewInode inode,
+                                  const CallStatus* call) override {
+    co_return co_await runner_.RunUpdate<OpenedFile>(call, [&](Session& session, auto&) {
+      return CreateFile(session, parent, name, inode, call);
+    });
+  }
+
+  Task<Result<InodeNumber>> Unlink(InodeNumber parent, std::string name,
+                                   const CallStatus* call) override {
+    return Remove(parent, std::move(name), false, call);
+  }
+
+  Task<std::vector<Result<InodeNumber>>> UnlinkNames(InodeNumber parent,
+                                                     std::vector<std::string> names,
+                                                     const CallStatus* call) override {
+    auto unlink = [this, parent, call](const std::string& name, Semaphore::Permit& permit) {
+      return runner_.RunUpdate<InodeNumber>(
+          call, [parent, &name, &permit](Session& session, auto& pending) {
+            return UnlinkInBatch(session, parent, name, permit, pending);
+          });
+    };
+    return RunUnlinkBatch(std::move(names), unlink);
+  }
+
+  Task<Result<InodeNumber>> RemoveDirectory(InodeNumber parent, std::string name,
+                                            const CallStatus* call) override {
+    return Remove(parent, std::move(name), true, call);
+  }
+
+  Task<Result<RenameOutcome>> Rename(RenameRequest request, const CallStatus* call) override {
+    co_return co_await runner_.RunUpdate<RenameOutcome>(call, [&](Session& session, auto& pending) {
+      return RenameEntry(session, request, pending);
+    });
+  }
+
+  Task<Result<Attributes>> GetAttributes(InodeNumber inode) override {
+    return ReadInode<Attributes>(inode, MakeAttributes);
+  }
+
+  Task<Result<Attributes>> SetAttributes(InodeNumber inode, AttributeChanges changes,
+                                         const CallStatus* call) override {
+    co_return co_await runner_.RunUpdate<Attributes>(call, [&](Session& session, auto& pending) {
+      return UpdateAttributes(session, inode, changes, pending);
+    });
+  }
+
+  Task<Result<std::string>> ReadLink(InodeNumber inode) override {
+    return ReadInode<std::string>(inode,
+                                  [](Session&, const LockedInode& locked) -> Result<std::string> {
+                                    if (!S_ISLNK(locked.GetInode().status.mode)) {
+                                      return MakePosixError(EINVAL);
+                                    }
+                                    return std::string(locked.GetInode().inline_data.GetView());
+                                  });
+  }
+
+  Task<Result<std::map<std::string, std::string>>> GetExtendedAttributes(
+      InodeNumber inode) override {
+    return ReadInode<std::map<std::string, std::string>>(
+        inode,
+        [](Session&, const LockedInode& locked) { return locked.GetInode().extended_attributes; });
+  }
+
+  Task<Result<>> SetExtendedAttribute(InodeNumber inode, std::string name,
+                                      std::optional<std::string> value, int flags,
+                                      const CallStatus* call) override {
+    co_return co_await runner_.RunUpdate<void>(call, [&](Session& session, auto& pending) {
+      return ChangeExtendedAttribute(session, inode, name, value, flags, pending);
+    });
+  }
+
+  Task<Result<OpenedFile>> Open(InodeNumber inode, OpenOptions options,
+                                const CallStatus* call) override {
+    const HandleId id = runner_.GetOpenFiles().AddHandle(inode, options.is_writable);
+    Handle& handle = *runner_.GetOpenFiles().FindHandle(id);
+    const Result<Attributes> attributes =
+        co_await runner_.Run<Attributes>([&](Session& session) -> Task<Result<Attributes>> {
+          // Writes that a fence dropped while this call waited are not this handle's.
+          handle.failure_count = handle.file->failure_count;
+          if (options.truncates) {
+            co_return co_await TruncateOpenFile(session, *handle.file, options.clears_set_id_bits,
+                                                call);
+          }
+          // Not in the listing, during which the kernel blocks this mount's creates.
+          if (const auto cached = session.inodes.Find(inode);
+              cached && cached->next_open_time > session.loop.GetTime()) {
+            co_await Sleep(cached->next_open_time - session.loop.GetTime());
+          }
+          const LockedInode locked = CO_TRY(co_await LockInodeForRead(session, inode, lock::kOpen));
+          handle.is_directory = locked.GetInode().IsDirectory();
+          session.membership.GetScope().Spawn(session.PinOpenFile(inode));
+          if (!options.is_writable && !handle.is_directory) {
+            PrefetchSmallFile(session, *locked.cached);
+            session.inode_prefetcher.RecordOpen(locked.cached->last_parent, inode);
+          }
+          co_return MakeAttributes(session, locked);
+        });
+    if (attributes) co_return OpenedFile{id, {*attributes}};
+    RemoveHandle(id);
+    co_return std::unexpected(attributes.error());
+  }
+
+  Task<Result<std::vector<Buffer>>> Read(HandleId id, uint64_t offset, size_t size) override {
+    return RunOnHandle<std::vector<Buffer>>(id, [=](Session& session, Handle& handle) {
+      return ReadFile(session, handle, offset, size);
+    });
+  }
+
+  Task<Result<uint64_t>> Write(WriteRequest request, const CallStatus* call) override {
+    const Result<uint64_t> offset =
+        co_await RunOnHandle<uint64_t>(request.handle, [&](Session& session, Handle& handle) {
+          return WriteFile(session, handle.file, request, call);
+        });
+    if (!offset && request.writeback_check) {
+      // The pages may hold the stores of any handle's mapping.
+      runner_.GetOpenFiles()
+          .FindHandle(request.handle)
+          ->file->FailWritableHandles(GetPosixErrno(offset.error()));
+    }
+    co_return offset;
+  }
+
+  Task<Result<>> Allocate(HandleId id, int mode, uint64_t offset, uint64_t size,
+                          bool clears_set_id_bits, const CallStatus* call) override {
+    const std::shared_ptr<Handle> handle = runner_.GetOpenFiles().FindHandle(id);
+    if (!handle) co_return MakePosixError(EBADF);
+    co_return co_await runner_.RunUpdate<void>(
+        call, [&](Session& session, auto& pending) -> Task<Result<>> {
+          CO_TRY(CheckHandle(*handle));
+          co_return co_await AllocateFileRange(session, *handle->file, mode, offset, size,
+                                               clears_set_id_bits, pending);
+        });
+  }
+
+  Task<Result<uint64_t>> Seek(HandleId id, uint64_t offset, int whence) override {
+    return RunOnHandle<uint64_t>(
+        id, [=](Session& session, Handle& handle) -> Task<Result<uint64_t>> {
+          if (handle.file->HasBufferedData()) CO_TRY(co_await FlushFile(session, *handle.file));
+          co_return co_await SeekFile(session, handle.file->inode, offset, whence);
+        });
+  }
+
+  Task<Result<>> Flush(HandleId id) override {
+    return RunOnHandle<void>(id, [](Session& session, Handle& handle) -> Task<Result<>> {
+      if (!handle.is_directory) co_return co_await FlushFile(session, *handle.file);
+      if (const std::shared_ptr<CachedInode> cached = session.inodes.Find(handle.file->inode)) {
+        co_await session.log.WaitUntilDurable(cached->sequence);
+      }
+      co_return {};
+    });
+  }
+
+  Task<> Close(HandleId id) override {
+    const std::shared_ptr<Handle> handle = runner_.GetOpenFiles().FindHandle(id);
+    if (!handle) co_return;
+    // Writes through a shared mapping arrive after the last flush. A failure has been logged.
+    if (handle->is_writable || handle->file->handle_count == 1) {
+      while (handle->file->HasUnflushedChanges()) {
+        const auto flush = [&](Session& session) { return FlushFile(session, *handle->file); };
+        if (!co_await runner_.Run<void>(flush) || handle->file->handle_count > 1) break;
+      }
+    }
+    RemoveHandle(id);
+  }
+
+  Task<Result<>> SetFileLock(file_lock::FileLock lock, Event* interrupt) override {
+    return RunOnHandle<void>(lock.handle, [=](Session& session, Handle& handle) {
+      return session.file_locks.SetLock(handle.file->inode, lock, interrupt);
+    });
+  }
+
+  Task<Result<std::optional<file_lock::FileLock>>> FindConflictingFileLock(
+      file_lock::FileLock lock) override {
+    return RunOnHandle<std::optional<file_lock::FileLock>>(
+        lock.handle,
+        [=](Session& session, Handle& handle) -> Task<Result<std::optional<file_lock::FileLock>>> {
+          co_return co_await session.file_locks.FindConflictingLock(handle.file->inode, lock);
+        });
+  }
+
+  Task<> ReleaseFileLocks(HandleId id, std::optional<uint64_t> owner) override {
+    const InodeNumber inode = runner_.GetOpenFiles().FindHandle(id)->file->inode;
+    std::ignore = co_await runner_.Run<void>([&](Session& session) -> Task<Result<>> {
+      co_await session.file_locks.ReleaseLocks(inode, [&](const file_lock::FileLock& lock) {
+        return owner ? lock.owner == *owner && !lock.range.is_flock : lock.handle == id;
+      });
+      co_return {};
+    });
+  }
+
+  bool HasFileLocks(InodeNumber inode) const override {
+    const Session* session = runner_.GetSession();
+    return session != nullptr && session->file_locks.IsInUse(inode);
+  }
+
+  Task<Result<std::vector<DirectoryEntry>>> ReadDirectory(HandleId id, uint64_t offset,
+                                                          size_t max_count) override {
+    return RunOnHandle<std::vector<DirectoryEntry>>(id, [=](Session& session, Handle& handle) {
+      if (!handle.cursor) handle.cursor = std::make_unique<ListingCursor>();
+      return ListDirectory(session, handle.file->inode, *handle.cursor, offset, max_count);
+    });
+  }
+
+  Task<Result<SpaceUsage>> GetSpaceUsage() override {
+    return runner_.Run<SpaceUsage>([](Session& session) -> Task<Result<SpaceUsage>> {
+      co_return co_await session.GetSpaceUsage();
+    });
+  }
+
+ private:
+  Task<Result<InodeNumber>> Remove(InodeNumber parent, std::string name, bool expects_directory,
+                                   const CallStatus* call) {
+    co_return co_await runner_.RunUpdate<InodeNumber>(call, [&](Session& session, auto& pending) {
+      return RemoveName(session, parent, name, expects_directory, pending);
+    });
+  }
+
+  template <typename T, typename Reader>
+  Task<Result<T>> ReadInode(InodeNumber inode, Reader read) {
+    return runner_.Run<T>([=](Session& session) -> Task<Result<T>> {
+      co_return read(session, CO_TRY(co_await LockInodeForRead(session, inode)));
+    });
+  }
+
+  // Fails if the handle has lost a file lock, or is writable and any handle of the file has lost
+  // data or a lock since it was opened.
+  static Result<> CheckHandle(const Handle& handle) {
+    if (handle.has_lost_lock ||
+        (handle.is_writable && handle.failure_count != handle.file->failure_count)) {
+      return MakePosixError(handle.file->last_errno);
+    }
+    return {};
+  }
+
+  template <typename T, typename Operation>
+  Task<Result<T>> RunOnHandle(HandleId id, Operation operation) {
+    const std::shared_ptr<Handle> handle = runner_.GetOpenFiles().FindHandle(id);
+    if (!handle) co_return MakePosixError(EBADF);
+
+    Result<T> result = co_await runner_.Run<T>([&](Session& session) -> Task<Result<T>> {
+      CO_TRY(CheckHandle(*handle));
+      co_return co_await operation(session, *handle);
+    });
+    CO_TRY(CheckHandle(*handle));
+    co_return result;
+  }
+
+  void RemoveHandle(HandleId id) {
+    const std::shared_ptr<OpenFile> file = runner_.GetOpenFiles().FindHandle(id)->file;
+    Session* session = runner_.GetSession();
+    if (!runner_.GetOpenFiles().RemoveHandle(id) || session == nullptr) return;
+    SetListedInLog(*session, *file, false);
+    session->open_pins.erase(file->inode);
+  }
+
+  SessionRunner runner_;
+};
+
+}  // namespace
+
+std::unique_ptr<NodeFileSystem> CreateFileSystem(FileSystemOptions options) {
+  return std::make_unique<SharedDiskFileSystem>(options);
+}
+
+}  // namespace wutong::fs

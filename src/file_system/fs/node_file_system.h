@@ -1,0 +1,53 @@
+#pragma once
+
+#include <memory>
+
+#include "block/block_client.h"
+#include "block/block_server.h"
+#include "cluster/membership.h"
+#include "fs/file_system.h"
+#include "fs/layout.h"
+#include "fs/repair.h"
+#include "wal/write_ahead_log.h"
+
+namespace wutong::fs {
+
+struct FileSystemOptions {
+  // Bounds the caches, the write buffers and the lock table together.
+  size_t memory_budget_bytes = 64 * kMiB;
+  // If false, every writer takes the whole directory's lock. That is never faster, and exists to
+  // measure what per-name locks gain (journal/001-hot-directory.md).
+  bool uses_name_locks = true;
+  // If false, this node reads data only from replicas, never from the caches of peers.
+  bool uses_cooperative_cache = true;
+  // Of directories that this node stripes; a power of two up to 256.
+  uint32_t stripe_count = 16;
+  // The owner of the root directory, if this node is the first to use the cluster.
+  uint32_t root_uid = 0;
+  uint32_t root_gid = 0;
+};
+
+// Every node runs one, with or without a mount, because it also runs the lock client and recovery.
+class NodeFileSystem : public FileSystem {
+ public:
+  // Starts to use a new incarnation, which joined with GetAwaitedIncarnation. `local_server` is
+  // null on a node without a disk.
+  virtual void Attach(cluster::Membership& membership, block::BlockClient& blocks,
+                      block::BlockServer* local_server, wal::WriteAheadLog& log) = 0;
+  // The earlier incarnation whose log decides the outcome of interrupted operations; 0 if none.
+  virtual Incarnation GetAwaitedIncarnation() const = 0;
+  // Call after the incarnation's scope is closed, and before its components are destroyed.
+  virtual void Detach() = 0;
+  virtual Task<Result<>> ApplyRepairs(std::vector<Repair> repairs) = 0;
+  // Makes all buffered data durable and writes the log home; for an orderly stop.
+  virtual Task<> Synchronize() = 0;
+  // The files that nodes were writing when they were fenced. They may be incomplete.
+  virtual Task<Result<std::vector<InterruptedWrites>>> ListInterruptedWrites(bool removes_them) = 0;
+  // Returns the latest state of a metadata block. Takes no lock, but stalls while a node that holds
+  // the block's lock for writing does not answer.
+  virtual Task<Result<Block>> ReadMetadataBlock(BlockNumber number) = 0;
+};
+
+std::unique_ptr<NodeFileSystem> CreateFileSystem(FileSystemOptions options);
+
+}  // namespace wutong::fs

@@ -1,0 +1,29 @@
+// The rules that relate an inode's mode, owner and POSIX ACLs. Access checks are the kernel's job.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "fs/layout.h"
+
+namespace wutong::fs {
+
+struct UserIdentity {
+  uint32_t uid = 0;
+  std::vector<uint32_t> gids;
+};
+
+// The kernel's check for a lookup in `directory`, for queries that do not pass through the kernel.
+bool MaySearchDirectory(const Inode& directory, const UserIdentity& user);
+
+// Sets the mode, owner and ACLs of a new inode from `request` and its parent directory.
+void InitializePermissions(Inode& inode, const NewInode& request, const Inode& parent);
+// As chmod(2): also updates the access ACL.
+void SetMode(Inode& inode, uint32_t mode);
+// Clears set-user-ID, and set-group-ID if the group may execute. Returns whether the mode changed.
+bool ClearSetIdBits(Inode& inode);
+// Sets or removes an extended attribute. Setting the access ACL also updates the mode.
+Result<> UpdateExtendedAttribute(Inode& inode, const std::string& name,
+                                 const std::optional<std::string>& value, int flags);
+
+}  // namespace wutong::fs

@@ -1,0 +1,111 @@
+#include "fs/repair.h"
+
+#include <sys/stat.h>
+
+#include "fs/names/creation.h"
+#include "fs/names/lookup.h"
+#include "fs/names/name_locks.h"
+
+namespace wutong::fs {
+namespace {
+
+// The cached version is unsuitable: that of a striped directory also follows its entries.
+Task<Result<bool>> HasVersion(Session& session, InodeNumber inode, Version version) {
+  const Block block = CO_TRY(co_await session.metadata.Read(inode));
+  co_return (block.IsPresent() ? block.version : 0) == version;
+}
+
+Task<Result<InodeNumber>> EnsureLostAndFound(Session& session) {
+  const std::string name = kLostAndFoundName;
+  Entry entry = CO_TRY(co_await LookUpName(session, kRootInode, name));
+  if (entry.attributes.inode == 0) {
+    const NewInode request{
+        .mode = S_IFDIR | 0700, .uid = session.options.root_uid, .gid = session.options.root_gid};
+    PendingResult<Entry> pending;
+    entry = CO_TRY(co_await MakeInode(session, kRootInode, name, request, pending));
+  }
+  co_return entry.attributes.inode;
+}
+
+Task<Result<>> ApplyRepair(Session& session, const RemoveEntry& repair) {
+  NameLocks names(session, {{.parent = repair.directory, .name = repair.name}}, repair.inode);
+  // If the directory has been removed, its entries are freed with it.
+  if (!co_await names.Acquire()) co_return {};
+  if (!CO_TRY(co_await HasVersion(session, repair.inode, repair.version))) co_return {};
+  if (!names.IsCurrent() || names.GetEntry(0) == nullptr ||
+      names.GetEntry(0)->inode != repair.inode) {
+    co_return {};
+  }
+  Change change(session);
+  names.SetEntry(change, 0, 0);
+  change.Commit();
+  co_return {};
+}
+
+// Applies `edit(change, inode)` if the inode has `version`. Returns the new version, or 0.
+Task<Result<Version>> EditInode(Session& session, InodeNumber inode, Version version, auto edit) {
+  const LockedInode locked =
+      CO_TRY(co_await LockInodeBlock(session, {inode, lock::kModeX | lock::kModeNameX}));
+  const Version cached_version = locked.cached->version;
+  if (!CO_TRY(co_await HasVersion(session, inode, version)) || !locked.cached->exists ||
+      locked.cached->version != cached_version) {
+    co_return 0;
+  }
+  Change change(session);
+  edit(change, locked.GetInode());
+  session.names.Erase(inode);
+  change.PutInode(*locked.cached);
+  change.Commit();
+  co_return locked.cached->version;
+}
+
+Task<Result<>> ApplyRepair(Session& session, const SetLinkCount& repair) {
+  const auto edit = [&repair](Change& change, Inode& inode) {
+    inode.status.link_count = repair.link_count;
+    if (repair.link_count == 0 || !inode.stale_pages.empty()) change.AddOrphan(repair.inode);
+  };
+  std::ignore = CO_TRY(co_await EditInode(session, repair.inode, repair.version, edit));
+  co_return {};
+}
+
+// After a crash between the two transactions, the inode is merely still unreachable.
+Task<Result<>> ApplyRepair(Session& session, const ReattachInode& repair) {
+  const InodeNumber parent = CO_TRY(co_await EnsureLostAndFound(session));
+  const auto edit = [&](Change&, Inode& inode) {
+    inode.status.link_count = 1;
+    if (!inode.IsDirectory()) return;
+    inode.parent = parent;
+    inode.name = repair.name;
+  };
+  if (CO_TRY(co_await EditInode(session, repair.inode, repair.version, edit)) == 0) co_return {};
+
+  NameLocks names(session, {{.parent = parent, .name = repair.name, .may_insert = true}},
+                  repair.inode);
+  CO_TRY(co_await names.Acquire());
+  const CachedInode& child = *names.GetLocked(repair.inode).cached;
+  if (names.GetEntry(0) != nullptr || !child.exists) co_return {};
+  Change change(session);
+  names.SetEntry(change, 0, repair.inode, child.inode.status.mode & S_IFMT);
+  change.Commit();
+  co_return {};
+}
+
+Task<Result<>> ApplyRepair(Session& session, const DiscardBlock& repair) {
+  Change change(session);
+  change.PutBlock(repair.number, {});
+  change.Commit();
+  co_return {};
+}
+
+}  // namespace
+
+Task<Result<>> ApplyRepairs(Session& session, std::vector<Repair> repairs) {
+  const auto start = [&session](const auto& repair) { return ApplyRepair(session, repair); };
+  for (const Repair& repair : repairs) {
+    co_await session.log.WaitForCapacity();
+    CO_TRY(co_await std::visit(start, repair));
+  }
+  co_return {};
+}
+
+}  // namespace wutong::fs

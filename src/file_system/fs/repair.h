@@ -1,0 +1,48 @@
+// The changes that make a file system consistent again after a loss of blocks.
+#pragma once
+
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "fs/file_system.h"
+
+namespace wutong::fs {
+
+struct Session;
+
+// Each repair of an inode is skipped unless the inode's block still has `version`, which is 0 for
+// an absent inode.
+
+// Removes the entry if it refers to `inode`, and leaves the link count as it is.
+struct RemoveEntry {
+  InodeNumber inode = 0;
+  Version version = 0;
+  InodeNumber directory = 0;
+  std::string name;
+};
+// Also has the inode freed if `link_count` is 0, and its stale pages in any case.
+struct SetLinkCount {
+  InodeNumber inode = 0;
+  Version version = 0;
+  uint32_t link_count = 0;
+};
+// Gives an inode that has no entry the one entry `name` in /lost+found.
+struct ReattachInode {
+  InodeNumber inode = 0;
+  Version version = 0;
+  std::string name;
+};
+// For a block that nothing refers to.
+struct DiscardBlock {
+  BlockNumber number = 0;
+};
+
+using Repair = std::variant<RemoveEntry, SetLinkCount, ReattachInode, DiscardBlock>;
+
+inline constexpr const char* kLostAndFoundName = "lost+found";
+
+// Applies `repairs` in order, under the usual locks. Does not wait until they are durable.
+Task<Result<>> ApplyRepairs(Session& session, std::vector<Repair> repairs);
+
+}  // namespace wutong::fs

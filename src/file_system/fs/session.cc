@@ -1,0 +1,71 @@
+#include "fs/session.h"
+
+namespace wutong::fs {
+
+Session::Session(cluster::Membership& membership, block::BlockClient& blocks,
+                 wal::WriteAheadLog& log, lock::LockClient& locks,
+                 file_lock::FileLockClient& file_locks, OpenFileTable& open_files,
+                 const FileSystemOptions& options)
+    : membership(membership),
+      loop(membership.GetLoop()),
+      blocks(blocks),
+      log(log),
+      locks(locks),
+      file_locks(file_locks),
+      open_files(open_files),
+      options(options) {}
+
+Session::~Session() {
+  for (PinHold& hold : pin_holds) hold.pins.clear();
+}
+
+Timestamp Session::GetTimestamp() const {
+  const Duration time = loop.GetWallTime();
+  return {time / 1s, static_cast<uint32_t>((time % 1s).count())};
+}
+
+Task<SpaceUsage> Session::GetSpaceUsage() const {
+  while (membership.GetClusterSpace().capacity_bytes == 0) {
+    co_await membership.GetChangeCondition().Wait();
+  }
+  const cluster::ClusterSpace space = membership.GetClusterSpace();
+  const auto capacity_bytes =
+      static_cast<uint64_t>(space.capacity_bytes * groups.GetFullUtilization());
+  co_return SpaceUsage{capacity_bytes, capacity_bytes - std::min(capacity_bytes, space.used_bytes)};
+}
+
+Task<> Session::WaitUntilObservable(wal::Sequence sequence) {
+  if (provisional.IsProvisional(sequence)) co_await log.WaitUntilDurable(sequence);
+}
+
+Task<> Session::PinOpenFile(InodeNumber inode) {
+  if (open_pins.contains(inode)) co_return;
+  Result<lock::LockPin> pin = co_await locks.Acquire({inode, lock::kOpen});
+  if (pin && open_files.FindFile(inode)) open_pins[inode] = std::move(*pin);
+}
+
+std::string Session::DescribePath(InodeNumber inode) const {
+  constexpr size_t kMaxPathLength = 4096;
+  const std::shared_ptr<OpenFile> file = open_files.FindFile(inode);
+  std::string path;
+  while (inode != kRootInode) {
+    const std::string* name = nullptr;
+    InodeNumber parent = 0;
+    if (const NameCache::Location* location = names.FindLocation(inode)) {
+      parent = location->first;
+      name = &location->second;
+    } else if (const auto cached = inodes.Find(inode)) {
+      parent = cached->inode.IsDirectory() ? cached->inode.parent : cached->last_parent;
+      name = cached->inode.IsDirectory() ? &cached->inode.name : &cached->last_name;
+    }
+    if (parent == 0 || path.size() > kMaxPathLength) {
+      if (file && !file->path_at_fence.empty()) return file->path_at_fence;
+      return fmt::format("<inode {}>{}", inode, path);
+    }
+    path.insert(0, *name).insert(0, 1, '/');
+    inode = parent;
+  }
+  return path.empty() ? "/" : path;
+}
+
+}  // namespace wutong::fs

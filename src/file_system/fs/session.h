@@ -1,0 +1,102 @@
+#pragma once
+
+#include <unordered_map>
+
+#include "base/safety_rules.h"
+#include "cache/data_cache.h"
+#include "file_lock/file_lock_client.h"
+#include "fs/allocator.h"
+#include "fs/caching/inode_cache.h"
+#include "fs/caching/inode_prefetcher.h"
+#include "fs/caching/name_cache.h"
+#include "fs/caching/provisional_changes.h"
+#include "fs/caching/tree_prefetcher.h"
+#include "fs/delay_queue.h"
+#include "fs/files/open_deadlines.h"
+#include "fs/files/open_file_table.h"
+#include "fs/node_file_system.h"
+
+namespace wutong::fs {
+
+// Pins that a caller of the file system keeps. They end with the session at the latest.
+struct PinHold : IntrusiveListHook {
+  std::vector<lock::LockPin> pins;
+};
+
+// The file system's state in one incarnation. All of it is dropped at a fence.
+struct Session {
+  // Long enough for a block to go home first, so that its release need not carry it.
+  static constexpr Duration kIdleLockHoldTime = 500ms;
+
+  Session(cluster::Membership& membership, block::BlockClient& blocks, wal::WriteAheadLog& log,
+          lock::LockClient& locks, file_lock::FileLockClient& file_locks, OpenFileTable& open_files,
+          const FileSystemOptions& options);
+  Session(const Session&) = delete;
+  ~Session();
+
+  Timestamp GetTimestamp() const;
+  // Waits until a controller has reported it, which takes a moment in a new incarnation.
+  Task<SpaceUsage> GetSpaceUsage() const;
+  // Returns when the changes recorded with `sequence` are not provisional.
+  Task<> WaitUntilObservable(wal::Sequence sequence);
+  // Pins kOpen on `inode` for as long as it has a handle.
+  Task<> PinOpenFile(InodeNumber inode);
+  // Returns the last known path of `inode`; a directory that is not cached appears as its number.
+  std::string DescribePath(InodeNumber inode) const;
+
+  cluster::Membership& membership;
+  EventLoop& loop;
+  block::BlockClient& blocks;
+  wal::WriteAheadLog& log;
+  lock::LockClient& locks;
+  file_lock::FileLockClient& file_locks;
+  OpenFileTable& open_files;
+  const FileSystemOptions& options;
+  block::BlockServer* local_server = nullptr;
+
+  MetadataReader metadata{locks, blocks, log};
+  GroupSelector groups{membership};
+  Allocator allocator{membership, locks, log, metadata, groups};
+  InodeCache inodes{locks, options.memory_budget_bytes / 8 * 3};
+  cache::DataCache data{
+      membership, blocks, {options.memory_budget_bytes / 4, options.uses_cooperative_cache}};
+  InodePrefetcher inode_prefetcher{*this, options.memory_budget_bytes / 64};
+  TreePrefetcher tree_prefetcher{*this, options.memory_budget_bytes / 64,
+                                 inodes.GetMaxBucketCount()};
+  NameCache names;
+  OpenDeadlines open_deadlines;
+  ProvisionalChanges provisional{log};
+
+  std::unordered_map<InodeNumber, lock::LockPin> open_pins;  // kOpen on each open file.
+  IntrusiveList<PinHold> pin_holds;
+  Semaphore rename_mutex;
+  DelayQueue idle_locks{loop, kIdleLockHoldTime};  // On buckets and freed inodes.
+  DelayQueue new_orphans{loop, OpenDeadlines::kGracePeriod};
+};
+
+// An operation calls this after its last suspension before a change. `call` may be null.
+inline Result<> CheckNotAbandoned(const CallStatus* call) {
+  if (call == nullptr || !call->is_abandoned || !IsRuleEnabled("abandoned_calls")) return {};
+  return MakePosixError(EINTR);
+}
+
+// The transaction of an operation that is waiting to become durable. If the node is fenced
+// meanwhile, the operation succeeded with `value` exactly if the replayed log includes
+// `sequence`.
+template <typename T>
+struct PendingResult {
+  wal::Sequence sequence = 0;
+  Result<T> value;
+  const CallStatus* call = nullptr;
+};
+
+template <typename T>
+Task<Result<T>> WaitForCommit(Session& session, PendingResult<T>& pending, wal::Sequence sequence,
+                              Result<T> value) {
+  pending.sequence = sequence;
+  pending.value = std::move(value);
+  co_await session.log.WaitUntilDurable(sequence);
+  co_return std::move(pending.value);
+}
+
+}  // namespace wutong::fs

@@ -1,0 +1,131 @@
+#include "fs/session_runner.h"
+
+#include "fs/caching/lock_release.h"
+#include "fs/files/file_write.h"
+#include "fs/files/revalidation.h"
+#include "fs/log_takeover.h"
+#include "fs/names/creation.h"
+#include "fs/pending_work.h"
+
+namespace wutong::fs {
+namespace {
+
+// The share of the memory budget that one cached lock stands for, its inode included.
+constexpr size_t kBytesPerLock = 2 * kKiB;
+
+}  // namespace
+
+void SessionRunner::Attach(cluster::Membership& membership, block::BlockClient& blocks,
+                           block::BlockServer* local_server, wal::WriteAheadLog& log) {
+  locks_ =
+      lock::CreateLockClient(membership, *this, {options_.memory_budget_bytes / kBytesPerLock});
+  file_lock_master_.emplace(membership);
+  file_locks_.emplace(membership, std::bind_front(&SessionRunner::FlushBeforeUnlock, this));
+  session_ = std::make_unique<Session>(membership, blocks, log, *locks_, *file_locks_, open_files_,
+                                       options_);
+  session_->local_server = local_server;
+  if (local_server != nullptr) {
+    local_server->SetCopySource(std::bind_front(&InodeCache::CopyInlineFile, &session_->inodes));
+  }
+  reclaimer_ = std::make_unique<OrphanReclaimer>(*session_);
+  wal::StartRecoveryService(membership, blocks, log, [this](wal::RecoveredLog recovered) {
+    return TakeOverLog(*session_, std::move(recovered));
+  });
+  ServePendingWork(membership, log);
+  membership.GetScope().Spawn(reclaimer_->Run());
+  membership.GetScope().Spawn(ReleaseIdleLocks());
+  membership.GetScope().Spawn(session_->inodes.FreeErasedBuckets());
+  membership.GetScope().Spawn(StartSession());
+}
+
+void SessionRunner::Detach() {
+  is_ready_ = false;
+  while (!attempts_.empty()) {
+    Interruptible& attempt = attempts_.front();
+    attempts_.pop_front();
+    attempt.Interrupt();
+  }
+  for (const auto& [inode, file] : open_files_.GetFiles()) {
+    if (session_) file->path_at_fence = session_->DescribePath(inode);
+  }
+  if (file_locks_ && IsRuleEnabled("lost_file_locks")) {
+    for (const HandleId handle : file_locks_->ListHandles()) open_files_.RecordLostLock(handle);
+  }
+  // The lease has ended, and with it every timeout; only pages remain.
+  if (session_ && kernel_cache_ != nullptr) {
+    for (const auto& [inode, file] : open_files_.GetFiles()) {
+      kernel_cache_->RecordLostLock(inode, file->has_lost_lock);
+    }
+  }
+  reclaimer_.reset();
+  session_.reset();
+  file_locks_.reset();
+  file_lock_master_.reset();
+  locks_.reset();
+}
+
+Task<> SessionRunner::StartSession() {
+  cluster::Membership& membership = session_->membership;
+  if (outcome_) {
+    outcome_->last_sequence = co_await membership.WaitForLastSequence(outcome_->incarnation);
+    open_files_.RollBack(outcome_->last_sequence.value_or(0));
+  }
+  outcome_ = std::make_shared<Outcome>(Outcome{membership.GetIncarnation()});
+  while (membership.GetMap().groups.empty()) co_await membership.GetChangeCondition().Wait();
+  if (const Result<> result = co_await EnsureRootDirectory(*session_); !result) {
+    Log(LogLevel::kError, "cannot read the root directory: {}", DescribeError(result.error()));
+  }
+  co_await RevalidateOpenFiles(*session_);
+  is_ready_ = true;
+  became_ready_.NotifyAll();
+}
+
+Task<bool> SessionRunner::WaitForLogCapacity() {
+  co_await session_->log.WaitForCapacity();
+  co_return true;
+}
+
+Task<bool> SessionRunner::WaitForProvisionalChanges() {
+  co_await session_->WaitUntilObservable(session_->provisional.GetLastSequence());
+  co_return true;
+}
+
+Task<> SessionRunner::ReleaseIdleLocks() {
+  return session_->idle_locks.Run([this](BlockNumber name) {
+    const lock::LockRights rights = locks_->GetRights(name);
+    if (rights == 0) return;
+    locks_->Release(name, rights);
+    if ((locks_->GetRights(name) & lock::kWrite) != 0) session_->idle_locks.Push(name);
+  });
+}
+
+// Otherwise a fence could drop or delay writes that the next holder of the lock expects to read.
+Task<> SessionRunner::FlushBeforeUnlock(InodeNumber inode) {
+  const std::shared_ptr<OpenFile> file = open_files_.FindFile(inode);
+  // A failure has been logged, and has failed the file's handles.
+  if (file && file->HasUnflushedChanges()) std::ignore = co_await FlushFile(*session_, *file);
+}
+
+void SessionRunner::OnBlockGranted(uint64_t tag, const Block& block) {
+  CacheGrantedBlock(*session_, tag, block);
+}
+
+Task<std::optional<Block>> SessionRunner::PrepareRelease(lock::LockRelease release) {
+  return PrepareLockRelease(*session_, kernel_cache_, release);
+}
+
+TimePoint SessionRunner::GetOpenDeadline(BlockNumber name) {
+  return session_->open_deadlines.GetDeadline(name);
+}
+
+Task<std::vector<Block>> SessionRunner::CollectBlocks(BlockRange range) {
+  std::vector<Block> blocks = co_await session_->log.CollectBlocks({range});
+  // An operation that waited for the same flush has yet to send its reply to the kernel.
+  if (kernel_cache_ != nullptr && !blocks.empty()) co_await Sleep(0ns);
+  if (kernel_cache_ != nullptr) co_await kernel_cache_->WaitForNameChanges(std::nullopt);
+  co_return blocks;
+}
+
+Task<> SessionRunner::WriteGroupHome(GroupId group) { return session_->log.WriteGroupHome(group); }
+
+}  // namespace wutong::fs

@@ -1,0 +1,129 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "file_lock/file_lock_master.h"
+#include "fs/files/orphan_reclaimer.h"
+#include "fs/session.h"
+#include "wal/recovery.h"
+
+namespace wutong::fs {
+
+// Runs operations in the current incarnation's session, and again in the next one if a fence
+// interrupts them before they have committed.
+class SessionRunner : private lock::LockOwner {
+ public:
+  explicit SessionRunner(FileSystemOptions options) : options_(options) {}
+  ~SessionRunner() override { Detach(); }
+
+  // See NodeFileSystem.
+  void Attach(cluster::Membership& membership, block::BlockClient& blocks,
+              block::BlockServer* local_server, wal::WriteAheadLog& log);
+  void Detach();
+  Incarnation GetAwaitedIncarnation() const { return outcome_ ? outcome_->incarnation : 0; }
+  void SetKernelCache(KernelCache* cache) { kernel_cache_ = cache; }
+
+  // Null between incarnations.
+  Session* GetSession() const { return session_.get(); }
+  OpenFileTable& GetOpenFiles() { return open_files_; }
+
+  // `operation(session)` returns a Task<Result<T>> that can be repeated after a fence.
+  template <typename T, typename Operation>
+  Task<Result<T>> Run(Operation operation) {
+    return RunAttempts<T>([operation = std::move(operation)](
+                              Session& session, PendingResult<T>&) { return operation(session); },
+                          false);
+  }
+  // `operation(session, pending)` commits one transaction through WaitForCommit.
+  template <typename T, typename Operation>
+  Task<Result<T>> RunUpdate(const CallStatus* call, Operation operation) {
+    return RunAttempts<T>(std::move(operation), true, call);
+  }
+
+ private:
+  // What became of the log of an incarnation in which operations ran.
+  struct Outcome {
+    Incarnation incarnation = 0;
+    std::optional<wal::Sequence> last_sequence;  // Unset if the log was declared lost.
+  };
+
+  struct Interruptible : IntrusiveListHook {
+    virtual ~Interruptible() = default;
+    virtual void Interrupt() = 0;
+  };
+
+  // Awaits a task, with no detour through the event loop, or yields nullopt if Detach cancels it.
+  template <typename T>
+  struct Attempt final : Interruptible {
+    Attempt(IntrusiveList<Interruptible>& attempts, Task<T> task) : task(std::move(task)) {
+      attempts.push_back(*this);
+    }
+    void Interrupt() override {
+      task.reset();
+      waiter.loop->Schedule(waiter);
+    }
+    bool await_ready() const { return false; }
+    template <typename Promise>
+    std::coroutine_handle<> await_suspend(std::coroutine_handle<Promise> handle) {
+      waiter.Bind(handle);
+      return task->await_suspend(handle);
+    }
+    std::optional<T> await_resume() {
+      return task ? std::optional<T>(task->await_resume()) : std::nullopt;
+    }
+
+    std::optional<Task<T>> task;
+    Waiter waiter;
+  };
+
+  template <typename T, typename Operation>
+  Task<Result<T>> RunAttempts(Operation operation, bool is_update,
+                              const CallStatus* call = nullptr) {
+    for (;;) {
+      while (!is_ready_) co_await became_ready_.Wait();
+      if (is_update && !co_await Attempt<bool>(attempts_, WaitForLogCapacity())) continue;
+      const std::shared_ptr<const Outcome> outcome = outcome_;
+      PendingResult<T> pending{.call = call};
+      std::optional<Result<T>> result =
+          co_await Attempt<Result<T>>(attempts_, operation(*session_, pending));
+      // An error, such as EEXIST, may result from a provisional change.
+      if (result && is_update && !*result && pending.sequence == 0 &&
+          !co_await Attempt<bool>(attempts_, WaitForProvisionalChanges())) {
+        continue;
+      }
+      if (result) co_return std::move(*result);
+      if (pending.sequence == 0) continue;
+      while (!is_ready_) co_await became_ready_.Wait();
+      if (!outcome->last_sequence) co_return MakeError(ErrorCode::kIo, "this node's log was lost");
+      if (pending.sequence <= *outcome->last_sequence) co_return std::move(pending.value);
+    }
+  }
+
+  Task<bool> WaitForLogCapacity();
+  Task<bool> WaitForProvisionalChanges();
+  Task<> StartSession();
+  Task<> ReleaseIdleLocks();
+  Task<> FlushBeforeUnlock(InodeNumber inode);
+
+  void OnBlockGranted(uint64_t tag, const Block& block) override;
+  Task<std::optional<Block>> PrepareRelease(lock::LockRelease release) override;
+  TimePoint GetOpenDeadline(BlockNumber name) override;
+  Task<std::vector<Block>> CollectBlocks(BlockRange range) override;
+  Task<> WriteGroupHome(GroupId group) override;
+
+  FileSystemOptions options_;
+  KernelCache* kernel_cache_ = nullptr;
+  OpenFileTable open_files_;
+  std::unique_ptr<lock::LockClient> locks_;
+  std::optional<file_lock::FileLockMaster> file_lock_master_;
+  std::optional<file_lock::FileLockClient> file_locks_;
+  std::unique_ptr<Session> session_;
+  std::unique_ptr<OrphanReclaimer> reclaimer_;
+  std::shared_ptr<Outcome> outcome_;  // Of the latest incarnation whose log open files depend on.
+  bool is_ready_ = false;
+  Condition became_ready_;
+  IntrusiveList<Interruptible> attempts_;
+};
+
+}  // namespace wutong::fs

@@ -1,0 +1,120 @@
+#include "fsck/accept_loss.h"
+
+namespace wutong::fsck {
+namespace {
+
+constexpr Duration kPollInterval = 200ms;
+constexpr Duration kRestartTimeout = 10min;
+// One repair can expose the next: a removed entry leaves an inode without one, for example.
+constexpr int kMaxRoundCount = 8;
+// With the longest names, a batch still fits in one request to a node.
+constexpr size_t kRepairBatchSize = 16;
+
+// Whether every group accepts writes, every log is recovered, and every incarnation from before a
+// loss has ended.
+bool IsReadyForRepair(const cluster::ClusterMap& map) {
+  Epoch loss_epoch = 0;
+  for (size_t group = 0; group < map.groups.size(); ++group) {
+    if (!map.IsWritable(group)) return false;
+    loss_epoch = std::max(loss_epoch, map.groups[group].loss_epoch);
+  }
+  return std::ranges::all_of(map.incarnations, [&](const auto& entry) {
+    return entry.second.state == cluster::IncarnationState::kLive &&
+           entry.second.join_epoch > loss_epoch;
+  });
+}
+
+Task<Result<>> WaitUntilReadyForRepair(CheckSource& source) {
+  const EventLoop& loop = co_await GetCurrentLoop();
+  for (const TimePoint deadline = loop.GetTime() + kRestartTimeout; loop.GetTime() < deadline;) {
+    const Result<cluster::ClusterMap> map = co_await source.GetMap();
+    if (map && IsReadyForRepair(*map)) co_return {};
+    co_await Sleep(kPollInterval);
+  }
+  co_return MakeError(ErrorCode::kTimeout,
+                      "after {} s a group is still unavailable or a log is not recovered; see "
+                      "'wutong status', and repeat this command",
+                      kRestartTimeout / 1s);
+}
+
+// Returns the number of repairs.
+Task<Result<size_t>> RepairFindings(CheckSource& source, const std::vector<Finding>& findings,
+                                    const std::function<void(const Finding&)>& report_repair) {
+  size_t repair_count = 0;
+  std::vector<fs::Repair> batch;
+  for (const Finding& finding : findings) {
+    if (!finding.repairs.empty()) report_repair(finding);
+    for (const fs::Repair& repair : finding.repairs) {
+      batch.push_back(repair);
+      if (++repair_count % kRepairBatchSize == 0) {
+        CO_TRY(co_await source.ApplyRepairs(std::exchange(batch, {})));
+      }
+    }
+  }
+  CO_TRY(co_await source.ApplyRepairs(std::move(batch)));
+  co_return repair_count;
+}
+
+}  // namespace
+
+Task<Result<LossReport>> AssessLoss(CheckSource& source, std::vector<Incarnation> logs) {
+  const cluster::ClusterMap map = CO_TRY(co_await source.GetMap());
+  LossReport loss;
+  for (size_t id = 0; id < map.groups.size(); ++id) {
+    if (map.FindUnverifiedCopy(id)) {
+      loss.trusted_groups.push_back(id);
+    } else if (map.IsLost(id) || map.IsUnverified(id)) {
+      loss.groups.push_back(id);
+    }
+  }
+  for (const auto& [incarnation, record] : map.incarnations) {
+    if (record.state != cluster::IncarnationState::kFenced) continue;
+    if (std::erase(logs, incarnation) > 0 || map.IsLost(*record.log_group)) {
+      loss.logs.push_back(incarnation);
+    }
+  }
+  if (!logs.empty()) {
+    co_return MakeError(ErrorCode::kNotFound, "incarnation {} has no log that awaits recovery",
+                        logs.front());
+  }
+  if (loss.groups.empty()) co_return loss;
+
+  const CheckReport report = CO_TRY(co_await CheckFileSystem(
+      source, {.writes_logs_home = false, .scans_unverified_copies = true}));
+  for (const Finding& finding : report.findings) {
+    if (!finding.path.empty() &&
+        std::ranges::binary_search(loss.groups, GetGroupId(finding.block))) {
+      loss.paths.insert(finding.path);
+    }
+  }
+  co_return loss;
+}
+
+Task<Result<>> AcceptLoss(CheckSource& source, LossReport loss,
+                          std::function<void(const Finding&)> report_repair) {
+  // The groups go first: the controller refuses if a replica has returned, and then keeps its logs.
+  if (!loss.groups.empty())
+    CO_TRY(co_await source.ChangeMap(cluster::DeclareGroupsLost{loss.groups}));
+  if (!loss.trusted_groups.empty()) CO_TRY(co_await source.ChangeMap(cluster::TrustLiveDisks{}));
+  for (const Incarnation log : loss.logs) {
+    const Result<> result = co_await source.ChangeMap(cluster::DeclareLogLost{log});
+    if (!result && result.error().code != ErrorCode::kNotFound) co_return result;
+  }
+  CO_TRY(co_await WaitUntilReadyForRepair(source));
+
+  for (int round = 1;; ++round) {
+    const std::vector<Finding> findings = CO_TRY(co_await CheckFileSystem(source)).findings;
+    if (findings.empty()) co_return {};
+    // The blocks that an unreadable one refers to look orphaned, and must not be discarded.
+    const auto unreadable =
+        std::ranges::find(findings, FindingKind::kUnreadableBlock, &Finding::kind);
+    const Finding& example = unreadable == findings.end() ? findings.front() : *unreadable;
+    if (unreadable != findings.end() || round > kMaxRoundCount ||
+        CO_TRY(co_await RepairFindings(source, findings, report_repair)) == 0) {
+      co_return MakeError(ErrorCode::kCorrupt, "cannot repair {} findings, such as {}: {}",
+                          findings.size(), GetFindingName(example.kind), example.description);
+    }
+  }
+}
+
+}  // namespace wutong::fsck

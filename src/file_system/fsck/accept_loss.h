@@ -1,0 +1,28 @@
+// Gives up the groups whose replicas are all gone, and makes the rest consistent.
+#pragma once
+
+#include <functional>
+#include <set>
+
+#include "fsck/check_file_system.h"
+
+namespace wutong::fsck {
+
+struct LossReport {
+  // Those for which ClusterMap::FindUnverifiedCopy has a result. They keep that copy.
+  std::vector<GroupId> trusted_groups;
+  std::vector<GroupId> groups;    // The others that are lost or unverified.
+  std::vector<Incarnation> logs;  // Those in lost groups, and those that the caller has named.
+  // Files that have a block in `groups`, and directories, ending in "/", that lose entries.
+  std::set<std::string> paths;
+};
+
+// Tells what AcceptLoss would give up, and changes nothing. Each of `logs` must await recovery.
+Task<Result<LossReport>> AssessLoss(CheckSource& source, std::vector<Incarnation> logs);
+
+// Gives up the groups and logs of `loss`, and repairs the file system until it is clean. Calls
+// `report_repair` for each finding before its repair. May be repeated after a failure.
+Task<Result<>> AcceptLoss(CheckSource& source, LossReport loss,
+                          std::function<void(const Finding&)> report_repair);
+
+}  // namespace wutong::fsck

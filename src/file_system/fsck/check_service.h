@@ -1,0 +1,34 @@
+#pragma once
+
+#include "block/block_client.h"
+#include "fsck/messages.h"
+#include "store/block_store.h"
+
+namespace wutong::fsck {
+
+// A storage node's part of a check, for one incarnation. It runs one request at a time and holds
+// one page of blocks, so that it needs a few MiB whatever the node stores.
+class CheckService {
+ public:
+  CheckService(rpc::RpcEndpoint& rpc, cluster::Membership& membership, block::BlockClient& blocks,
+               store::BlockStore& store);
+
+ private:
+  template <typename Request>
+  rpc::ResponseTask<Request> AdmitRequest(Request request);
+  template <typename Request>
+  rpc::ResponseTask<Request> RunExclusively(Request request);
+
+  Task<Result<ScanGroupResponse>> HandleRequest(ScanGroupRequest request);
+  Task<Result<ScanRangesResponse>> HandleRequest(ScanRangesRequest request);
+  Task<Result<CompareReplicasResponse>> HandleRequest(CompareReplicasRequest request);
+  Task<Result<ScanPage>> ReadPage(BlockRange range, bool includes_data);
+
+  cluster::Membership& membership_;
+  block::BlockClient& blocks_;
+  store::BlockStore& store_;
+  Semaphore mutex_;
+  std::array<std::shared_ptr<void>, 3> registrations_;
+};
+
+}  // namespace wutong::fsck

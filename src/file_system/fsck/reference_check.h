@@ -1,0 +1,11 @@
+#pragma once
+
+#include "fsck/inventory.h"
+
+namespace wutong::fsck {
+
+// Returns the findings of `inventory`, and the disagreements between its listed targets and their
+// references. A finding about a file has its path and repairs only if the file's inode is listed.
+std::set<Finding> CheckReferences(Inventory inventory);
+
+}  // namespace wutong::fsck

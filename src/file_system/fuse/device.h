@@ -1,0 +1,92 @@
+// The framing of the FUSE protocol on /dev/fuse.
+#pragma once
+
+#include <linux/fuse.h>
+#include <sys/uio.h>
+
+#include <cstring>
+#include <span>
+#include <string>
+#include <string_view>
+
+#include "base/buffer.h"
+#include "base/result.h"
+
+namespace wutong::fuse {
+
+inline constexpr size_t kMaxTransferSize = kMiB;
+
+template <typename T>
+iovec MakeSegment(const T& value) {
+  return {const_cast<T*>(&value), sizeof(T)};
+}
+inline iovec MakeByteSegment(std::string_view bytes) {
+  return {const_cast<char*>(bytes.data()), bytes.size()};
+}
+
+// Writes a reply, or with a `unique` of 0 a notification. Returns 0 or an errno.
+int WriteMessage(int fd, uint64_t unique, int32_t code, std::span<const iovec> segments);
+
+// Consumes the arguments of a request in order.
+class ArgumentReader {
+ public:
+  explicit ArgumentReader(std::string_view bytes = {}) : bytes_(bytes) {}
+
+  // Fields that an older kernel does not send are zero.
+  template <typename T>
+  T ReadStruct() {
+    T value{};
+    const std::string_view bytes = ReadBytes(sizeof(T));
+    std::memcpy(&value, bytes.data(), bytes.size());
+    return value;
+  }
+  std::string ReadName() {
+    std::string name(ReadBytes(bytes_.find('\0')));
+    ReadBytes(1);
+    return name;
+  }
+  std::string_view ReadBytes(size_t size) {
+    const std::string_view bytes = bytes_.substr(0, size);
+    bytes_.remove_prefix(bytes.size());
+    return bytes;
+  }
+
+ private:
+  std::string_view bytes_;
+};
+
+struct DeviceMessage {
+  fuse_in_header header{};
+  ArgumentReader arguments;  // Valid until the next read from the device.
+};
+
+struct KernelFeatures {
+  bool supports_entry_expiry = false;
+  bool supports_entry_epoch = false;
+  bool supports_direct_mappings = false;  // A descriptor that bypasses the cache can be mapped.
+};
+
+// Reads the requests of a mounted FUSE connection. Does not own `fd`.
+class Device {
+ public:
+  explicit Device(int fd);
+
+  // Answers the INIT request, and makes the descriptor non-blocking.
+  Result<> NegotiateFeatures();
+  // Fails with the errno of read(2): EAGAIN if no request is waiting, ENODEV after an unmount.
+  Result<DeviceMessage> ReadMessage();
+  // Waits up to 1 ms for a request, and answers it with ENOTCONN.
+  void FailNextRequest();
+  // Returns the data of the WRITE request that was read last, and invalidates its arguments.
+  Buffer TakeWriteData(size_t size);
+
+  int GetDescriptor() const { return fd_; }
+  const KernelFeatures& GetFeatures() const { return features_; }
+
+ private:
+  int fd_;
+  KernelFeatures features_;
+  Buffer buffer_;
+};
+
+}  // namespace wutong::fuse

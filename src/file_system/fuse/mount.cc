@@ -1,0 +1,122 @@
+#include "fuse/mount.h"
+
+#include <fstream>
+
+#include "fuse/dispatcher.h"
+#include "fuse/kernel_notifier.h"
+#include "fuse/mount_point.h"
+#include "fuse/mount_table.h"
+#include "real_runtime/descriptor_watcher.h"
+
+namespace wutong::fuse {
+namespace {
+
+// Bounds the delay of the loop's other work.
+constexpr int kMaxRequestsPerTurn = 32;
+constexpr size_t kReadAheadSize = 4 * kMiB;
+
+// INIT can only lower the read-ahead. This setting belongs to the one mount, and needs root.
+void RaiseReadAhead(const std::string& mount_device) {
+  std::ofstream("/sys/class/bdi/" + mount_device + "/read_ahead_kb") << kReadAheadSize / kKiB;
+}
+
+// The parts of a connection whose creation can fail.
+struct Connection {
+  real_runtime::OwnedDescriptor descriptor;
+  Device device;
+  std::unique_ptr<KernelNotifier> notifier;
+  std::unique_ptr<TimeoutGuard> guard;
+  std::unique_ptr<Watchdog> watchdog;
+  std::shared_ptr<RequestStatistics> statistics;
+};
+
+class FuseMount final : public Mount {
+ public:
+  FuseMount(real_runtime::RealEventLoop& loop, fs::FileSystem& file_system, Connection connection)
+      : loop_(loop),
+        file_system_(file_system),
+        connection_(std::move(connection)),
+        dispatcher_(loop, file_system, connection_.device, *connection_.notifier,
+                    *connection_.guard, *connection_.watchdog, *connection_.statistics),
+        readers_(loop) {
+    file_system.SetKernelCache(&dispatcher_);
+    readers_.Spawn(ReadRequests());
+    readers_.Spawn(ReadCompletions());
+  }
+  ~FuseMount() override { Disconnect(); }
+
+  void Disconnect() override {
+    if (!connection_.descriptor) return;
+    is_mounted_ = false;
+    file_system_.SetKernelCache(nullptr);
+    readers_.Close();
+    dispatcher_.FailRequests();
+    // A blocked notification returns only after the request that blocks it has been answered.
+    while (!connection_.notifier->TryStop()) connection_.device.FailNextRequest();
+    connection_.notifier->Disconnect();
+    connection_.watchdog->Stop();
+    connection_.descriptor = real_runtime::OwnedDescriptor();
+  }
+
+  bool IsMounted() const override { return is_mounted_; }
+
+ private:
+  Task<> ReadRequests() {
+    real_runtime::DescriptorWatcher watcher(loop_, connection_.device.GetDescriptor());
+    while (true) {
+      co_await watcher.WaitUntilReadable();
+      for (int i = 0; i < kMaxRequestsPerTurn; ++i) {
+        const Result<DeviceMessage> message = connection_.device.ReadMessage();
+        if (!message && message.error().posix_errno == EAGAIN) break;
+        if (!message) {
+          Log(LogLevel::kWarning, "the FUSE connection ended: {}",
+              std::strerror(message.error().posix_errno));
+          is_mounted_ = false;
+          dispatcher_.FailRequests();
+          co_return;
+        }
+        dispatcher_.DispatchMessage(*message);
+      }
+    }
+  }
+
+  Task<> ReadCompletions() {
+    real_runtime::DescriptorWatcher watcher(loop_, connection_.notifier->GetCompletionDescriptor());
+    while (true) {
+      co_await watcher.WaitUntilReadable();
+      connection_.notifier->CollectCompletions();
+    }
+  }
+
+  real_runtime::RealEventLoop& loop_;
+  fs::FileSystem& file_system_;
+  Connection connection_;
+  RequestDispatcher dispatcher_;
+  bool is_mounted_ = true;
+  TaskScope readers_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Mount>> MountFileSystem(real_runtime::RealEventLoop& loop,
+                                               fs::FileSystem& file_system,
+                                               const MountOptions& options) {
+  const std::filesystem::path path = ResolveMountPoint(options.mount_point);
+  real_runtime::OwnedDescriptor descriptor =
+      TRY(AttachMount(path, options.source, options.allows_other_users));
+  // Not libfuse's loop: version 3.14 cannot negotiate the features that Device needs.
+  Device device(descriptor.Get());
+  TRY(device.NegotiateFeatures());
+  const std::string mount_device = FindMountDevice(path).value_or("");
+  RaiseReadAhead(mount_device);
+  auto notifier =
+      TRY(KernelNotifier::Create(device.GetDescriptor(), device.GetFeatures(), mount_device, path));
+  auto guard = TRY(TimeoutGuard::Create());
+  auto watchdog = TRY(Watchdog::Start(device.GetDescriptor()));
+  return std::make_unique<FuseMount>(
+      loop, file_system,
+      Connection{std::move(descriptor), std::move(device), std::move(notifier), std::move(guard),
+                 std::move(watchdog), options.statistics});
+}
+
+}  // namespace wutong::fuse

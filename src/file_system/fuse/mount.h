@@ -1,0 +1,47 @@
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "base/result.h"
+#include "fs/file_system.h"
+#include "fuse/request_statistics.h"
+
+namespace wutong::real_runtime {
+class RealEventLoop;
+}
+
+namespace wutong::fuse {
+
+struct MountOptions {
+  std::string mount_point;        // An existing directory.
+  std::string source = "wutong";  // The device name in the mount table.
+  // Lets other users access the mount, subject to file permissions. Takes effect for root, or if
+  // /etc/fuse.conf sets user_allow_other.
+  bool allows_other_users = true;
+  std::shared_ptr<RequestStatistics> statistics = std::make_shared<RequestStatistics>();
+};
+
+// A mounted file system of type "fuse.wutong". Use it on the loop's thread. Destruction
+// disconnects and cancels the FileSystem calls in progress; destroy it before the FileSystem, and
+// cancel the tasks that wait in a KernelCache call before the loop runs again.
+class Mount {
+ public:
+  virtual ~Mount() = default;
+
+  // Fails every request with ENOTCONN, even if files are open or the cluster is unavailable, and
+  // leaves a dead mount (see fuse/mount_point.h). The FileSystem calls in progress run on.
+  // Idempotent.
+  virtual void Disconnect() = 0;
+  // False after Disconnect or an external unmount.
+  virtual bool IsMounted() const = 0;
+};
+
+// Mounts `file_system`, which is served on `loop`, and registers itself as its KernelCache.
+// Replaces a dead mount, and runs this executable's kWatchdogCommand. Call it on the loop's thread,
+// and never access the mount from that thread: that deadlocks.
+Result<std::unique_ptr<Mount>> MountFileSystem(real_runtime::RealEventLoop& loop,
+                                               fs::FileSystem& file_system,
+                                               const MountOptions& options);
+
+}  // namespace wutong::fuse

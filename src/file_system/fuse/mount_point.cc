@@ -1,0 +1,183 @@
+#include "fuse/mount_point.h"
+
+#define FUSE_USE_VERSION 35
+#include <fcntl.h>
+#include <fuse3/fuse.h>
+#include <spawn.h>
+#include <sys/mount.h>
+#include <sys/statfs.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <array>
+#include <cstring>
+#include <fstream>
+#include <future>
+#include <thread>
+#include <vector>
+
+#include "base/log.h"
+#include "fuse/mount_table.h"
+
+namespace wutong::fuse {
+namespace {
+
+constexpr std::chrono::seconds kProbeTimeout{2};
+constexpr unsigned kMoveMountBeneath = 0x200;  // Newer than Debian 12's <sys/mount.h>.
+
+// The probe has its own thread because it never returns if the mount's process is paused.
+bool IsConnectionAborted(const std::filesystem::path& mount_point) {
+  std::packaged_task<bool()> probe([mount_point] {
+    struct statfs usage{};
+    return statfs(mount_point.c_str(), &usage) != 0 && (errno == ENOTCONN || errno == ECONNABORTED);
+  });
+  std::future<bool> is_aborted = probe.get_future();
+  std::thread(std::move(probe)).detach();
+  return is_aborted.wait_for(kProbeTimeout) == std::future_status::ready && is_aborted.get();
+}
+
+Result<> RunFusermount(const std::filesystem::path& mount_point) {
+  const std::array<const char*, 5> arguments = {"fusermount3", "-uz", "--", mount_point.c_str()};
+  pid_t child = 0;
+  if (const int error = posix_spawnp(&child, arguments[0], nullptr, nullptr,
+                                     const_cast<char**>(arguments.data()), environ)) {
+    return MakeError(ErrorCode::kIo, "cannot run fusermount3: {}", std::strerror(error));
+  }
+  while (waitpid(child, nullptr, 0) < 0 && errno == EINTR) continue;
+  if (!FindMountDevice(mount_point)) return {};
+  return MakeError(ErrorCode::kIo, "fusermount3 did not unmount {:?}", mount_point.native());
+}
+
+Result<> DetachTopmostMount(const std::filesystem::path& mount_point) {
+  if (geteuid() != 0) return RunFusermount(mount_point);
+  if (umount2(mount_point.c_str(), MNT_FORCE | MNT_DETACH | UMOUNT_NOFOLLOW) == 0) return {};
+  return real_runtime::MakeErrnoError(ErrorCode::kIo,
+                                      fmt::format("cannot unmount {:?}", mount_point.native()));
+}
+
+bool MayAllowOtherUsers() {
+  if (geteuid() == 0) return true;
+  std::ifstream configuration("/etc/fuse.conf");
+  for (std::string line; std::getline(configuration >> std::ws, line);) {
+    // fusermount3 ignores the option if anything but a comment follows it.
+    line.erase(std::min(line.find('#'), line.size()));
+    line.erase(line.find_last_not_of(" \t\r") + 1);
+    if (line == "user_allow_other") return true;
+  }
+  return false;
+}
+
+Result<real_runtime::OwnedDescriptor> MountWithLibfuse(const std::filesystem::path& mount_point,
+                                                       const std::string& source,
+                                                       bool allows_other_users) {
+  std::string options = "subtype=wutong,default_permissions,noatime,fsname=";
+  for (const char character : source) {
+    if (character == ',' || character == '\\') options += '\\';
+    options += character;
+  }
+  if (allows_other_users && MayAllowOtherUsers()) options += ",allow_other";
+  real_runtime::OwnedDescriptor device(fuse_open_channel(mount_point.c_str(), options.c_str()));
+  if (!device) {
+    return MakeError(ErrorCode::kIo, "cannot mount {:?}; libfuse wrote the cause to standard error",
+                     mount_point.native());
+  }
+  CHECK(fcntl(device.Get(), F_SETFD, FD_CLOEXEC) == 0);
+  return device;
+}
+
+// Returns a mount of `device` that is not attached anywhere, with the options of MountWithLibfuse.
+Result<real_runtime::OwnedDescriptor> CreateDetachedMount(int device, const std::string& source,
+                                                          bool allows_other_users) {
+  const real_runtime::OwnedDescriptor context(fsopen("fuse", FSOPEN_CLOEXEC));
+  if (!context) return real_runtime::MakeErrnoError(ErrorCode::kIo, "fsopen failed");
+  std::vector<std::pair<const char*, std::string>> options = {
+      {"source", source},
+      {"subtype", "wutong"},
+      {"rootmode", "40000"},
+      {"fd", std::to_string(device)},
+      {"user_id", std::to_string(getuid())},
+      {"group_id", std::to_string(getgid())},
+      {"default_permissions", ""}};
+  if (allows_other_users) options.emplace_back("allow_other", "");
+  for (const auto& [key, value] : options) {
+    if (fsconfig(context.Get(), value.empty() ? FSCONFIG_SET_FLAG : FSCONFIG_SET_STRING, key,
+                 value.empty() ? nullptr : value.c_str(), 0) != 0) {
+      return real_runtime::MakeErrnoError(ErrorCode::kIo,
+                                          fmt::format("cannot set the mount option {}", key));
+    }
+  }
+  if (fsconfig(context.Get(), FSCONFIG_CMD_CREATE, nullptr, nullptr, 0) != 0) {
+    return real_runtime::MakeErrnoError(ErrorCode::kIo, "cannot create the FUSE file system");
+  }
+  real_runtime::OwnedDescriptor mount(fsmount(
+      context.Get(), FSMOUNT_CLOEXEC, MOUNT_ATTR_NOSUID | MOUNT_ATTR_NODEV | MOUNT_ATTR_NOATIME));
+  if (!mount) return real_runtime::MakeErrnoError(ErrorCode::kIo, "fsmount failed");
+  return mount;
+}
+
+// libfuse cannot do this: it fails to stat a dead mount point.
+Result<real_runtime::OwnedDescriptor> ReplaceDeadMount(const std::filesystem::path& mount_point,
+                                                       const std::string& source,
+                                                       bool allows_other_users) {
+  real_runtime::OwnedDescriptor device(open("/dev/fuse", O_RDWR | O_CLOEXEC));
+  if (!device) return real_runtime::MakeErrnoError(ErrorCode::kIo, "cannot open /dev/fuse");
+  const real_runtime::OwnedDescriptor mount =
+      TRY(CreateDetachedMount(device.Get(), source, allows_other_users));
+  const auto attach = [&](unsigned flags) {
+    return move_mount(mount.Get(), "", AT_FDCWD, mount_point.c_str(),
+                      MOVE_MOUNT_F_EMPTY_PATH | flags) == 0;
+  };
+  if (attach(kMoveMountBeneath)) {
+    TRY(DetachTopmostMount(mount_point));
+  } else if (!attach(0)) {  // Before Linux 6.5, the dead mount has to stay under the new one.
+    return real_runtime::MakeErrnoError(ErrorCode::kIo,
+                                        fmt::format("cannot mount {:?}", mount_point.native()));
+  }
+  return device;
+}
+
+}  // namespace
+
+Result<real_runtime::OwnedDescriptor> AttachMount(const std::filesystem::path& mount_point,
+                                                  const std::string& source,
+                                                  bool allows_other_users) {
+  if (FindMountDevice(mount_point)) {
+    if (!IsConnectionAborted(mount_point)) {
+      return MakeError(ErrorCode::kConflict, "{:?} is already mounted by a running or paused node",
+                       mount_point.native());
+    }
+    if (geteuid() == 0) return ReplaceDeadMount(mount_point, source, allows_other_users);
+    TRY(RemoveDeadMount(mount_point));
+  }
+  if (std::error_code error; !std::filesystem::is_directory(mount_point, error)) {
+    return MakeError(ErrorCode::kInvalidArgument, "mount point {:?} is not a directory",
+                     mount_point.native());
+  }
+  return MountWithLibfuse(mount_point, source, allows_other_users);
+}
+
+Result<> ForceUnmount(const std::string& mount_point) {
+  const std::filesystem::path path = ResolveMountPoint(mount_point);
+  while (FindMountDevice(path)) TRY(DetachTopmostMount(path));
+  return {};
+}
+
+Result<> AbortConnection(const std::string& mount_point) {
+  const std::filesystem::path path = ResolveMountPoint(mount_point);
+  if (geteuid() != 0 || !FindMountDevice(path)) return ForceUnmount(path);
+  // MNT_FORCE aborts the connection, and then fails because this descriptor keeps the mount busy.
+  const real_runtime::OwnedDescriptor root(open(path.c_str(), O_PATH | O_CLOEXEC));
+  if (root && (umount2(path.c_str(), MNT_FORCE | UMOUNT_NOFOLLOW) == 0 || errno == EBUSY)) {
+    return {};
+  }
+  return real_runtime::MakeErrnoError(ErrorCode::kIo,
+                                      fmt::format("cannot abort the mount {:?}", path.native()));
+}
+
+Result<> RemoveDeadMount(const std::string& mount_point) {
+  const std::filesystem::path path = ResolveMountPoint(mount_point);
+  while (FindMountDevice(path) && IsConnectionAborted(path)) TRY(DetachTopmostMount(path));
+  return {};
+}
+
+}  // namespace wutong::fuse

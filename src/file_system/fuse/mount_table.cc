@@ -1,0 +1,72 @@
+#include "fuse/mount_table.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <array>
+#include <climits>
+#include <cstdlib>
+#include <fstream>
+#include <map>
+#include <sstream>
+#include <vector>
+
+namespace wutong::fuse {
+namespace {
+
+std::string EscapePath(std::string_view path) {
+  std::string escaped;
+  for (const char character : path) {
+    const bool is_special = std::string_view(" \t\n\\").contains(character);
+    escaped += is_special ? fmt::format("\\{:03o}", int{character}) : std::string(1, character);
+  }
+  return escaped;
+}
+
+}  // namespace
+
+std::optional<std::string> FindMountDevice(std::istream& mount_info,
+                                           const std::filesystem::path& mount_point) {
+  const std::string expected_path = EscapePath(mount_point.native());
+  std::optional<std::string> topmost_device;
+  for (std::string line; std::getline(mount_info, line);) {
+    if (!line.contains(expected_path)) continue;
+    std::string ignored;
+    std::string device;
+    std::string path;
+    std::istringstream(line) >> ignored >> ignored >> device >> ignored >> path;
+    if (path != expected_path) continue;
+    topmost_device = line.contains(" - fuse.wutong ") ? std::optional(device) : std::nullopt;
+  }
+  return topmost_device;
+}
+
+std::optional<std::string> FindMountDevice(const std::filesystem::path& mount_point) {
+  std::ifstream mount_info("/proc/self/mountinfo");
+  return FindMountDevice(mount_info, mount_point);
+}
+
+bool HasSubmounts(std::istream& mount_info, std::string_view device) {
+  std::map<std::string, std::string> paths_by_id;  // Of the mounts of `device`.
+  std::vector<std::pair<std::string, std::string>> parents_and_paths;
+  for (std::string id, parent_id, line_device, root, path, rest;
+       mount_info >> id >> parent_id >> line_device >> root >> path &&
+       std::getline(mount_info, rest);) {
+    if (line_device == device) paths_by_id[id] = path;
+    parents_and_paths.emplace_back(parent_id, path);
+  }
+  return std::ranges::any_of(parents_and_paths, [&](const auto& mount) {
+    const auto parent = paths_by_id.find(mount.first);
+    return parent != paths_by_id.end() && parent->second != mount.second;
+  });
+}
+
+// realpath(3) uses only readlink(2) on the last component, unless a slash follows it.
+std::filesystem::path ResolveMountPoint(const std::filesystem::path& mount_point) {
+  const std::filesystem::path path =
+      mount_point.has_filename() ? mount_point : mount_point.parent_path();
+  std::array<char, PATH_MAX> resolved{};
+  return realpath(path.c_str(), resolved.data()) != nullptr ? resolved.data() : path;
+}
+
+}  // namespace wutong::fuse

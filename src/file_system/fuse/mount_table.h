@@ -1,0 +1,23 @@
+// The host's mounts, from /proc/self/mountinfo. Nothing here sends a request to a Wutong mount.
+#pragma once
+
+#include <filesystem>
+#include <istream>
+#include <optional>
+#include <string>
+
+namespace wutong::fuse {
+
+// Returns the "MAJOR:MINOR" device number of the topmost mount at the canonical path `mount_point`,
+// if its type is "fuse.wutong".
+std::optional<std::string> FindMountDevice(std::istream& mount_info,
+                                           const std::filesystem::path& mount_point);
+std::optional<std::string> FindMountDevice(const std::filesystem::path& mount_point);
+
+// Whether anything is mounted on a file or subdirectory of the file system `device`.
+bool HasSubmounts(std::istream& mount_info, std::string_view device);
+
+// Returns the canonical form of `mount_point`, even if the mount there is dead or stalled.
+std::filesystem::path ResolveMountPoint(const std::filesystem::path& mount_point);
+
+}  // namespace wutong::fuse

@@ -1,0 +1,74 @@
+#pragma once
+
+#include <array>
+#include <map>
+#include <set>
+#include <unordered_map>
+
+#include "fuse/notifier.h"
+#include "runtime/task_scope.h"
+
+namespace wutong::fuse {
+
+// The kernel writes a mapped page back whole, so it would undo a peer's change to other bytes of
+// that page. This class keeps a checksum of each page that a mapping could dirty, as the kernel got
+// it, so that such a write-back is refused. See journal/168-mapped-pages.md.
+class PageChecksums {
+ public:
+  static constexpr size_t kChunkPageCount = 64;
+
+  // The default covers 4 GiB of pages in 13 MiB. Beyond it, the largest file's pages are dropped.
+  PageChecksums(EventLoop& loop, Notifier& notifier, size_t max_chunk_count = 16384)
+      : notifier_(notifier), max_chunk_count_(max_chunk_count), evictions_(loop) {}
+
+  // For the handles that permit a writable mapping. Returns whether it is the file's first; the
+  // kernel must then drop the pages that it has.
+  bool AddHandle(fs::InodeNumber inode, fs::HandleId handle);
+  void RemoveHandle(fs::InodeNumber inode, fs::HandleId handle);
+
+  // The kernel's pages for `size` bytes at `offset` have the file's current bytes, `pieces`,
+  // followed by zeros. The kernel's size is at least `kernel_size`.
+  void RecordPages(fs::InodeNumber inode, uint64_t offset, size_t size,
+                   const std::vector<Buffer>& pieces, uint64_t kernel_size);
+  // From now on, a peer may change the file.
+  void RecordLockRelease(fs::InodeNumber inode);
+  // Refuses every write-back until the current handles are closed: their mappings share the pages
+  // of later ones.
+  void RecordLostFileLock(fs::InodeNumber inode);
+
+  // For a write-back of `data` at `offset`, whose handle must outlive the check.
+  fs::WritebackCheck MakeCheck(fs::InodeNumber inode, uint64_t offset, const Buffer& data) const;
+
+ private:
+  struct Page {
+    uint32_t checksum = 0;  // With the padding.
+    bool is_known = false;
+    uint16_t size = 0;
+    uint16_t kernel_size = 0;  // A write-back may have zeroed the page from here on.
+    uint16_t release_count = 0;
+  };
+  using Chunks = std::map<uint64_t, std::array<Page, kChunkPageCount>>;
+  struct File {
+    Page FindPage(uint64_t offset) const;
+    bool IsCurrent(Page page) const { return page.is_known && page.release_count == release_count; }
+    bool MayBeOutdated(uint64_t offset, size_t size) const;
+    bool MatchesContents(uint64_t offset, const Buffer& data, std::string_view contents) const;
+
+    Chunks chunks;
+    Chunks evicted_chunks;  // Until the kernel has dropped their pages.
+    std::set<fs::HandleId> handles;
+    std::set<fs::HandleId> failed_handles;  // Moved from `handles` when a file lock is lost.
+    uint16_t release_count = 0;  // Each release drops the pages, so it cannot wrap around for one.
+  };
+
+  Task<> EvictLargestFile();
+
+  Notifier& notifier_;
+  size_t max_chunk_count_;
+  std::unordered_map<fs::InodeNumber, File> files_;
+  size_t chunk_count_ = 0;
+  bool is_evicting_ = false;
+  TaskScope evictions_;
+};
+
+}  // namespace wutong::fuse

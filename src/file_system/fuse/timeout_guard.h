@@ -1,0 +1,40 @@
+#pragma once
+
+#include <ctime>
+#include <memory>
+
+#include "base/result.h"
+#include "runtime/event_loop.h"
+
+namespace wutong::fuse {
+
+constexpr itimerspec MakeTimerExpiry(TimePoint time) {
+  return {.it_value = {time.time_since_epoch() / 1s, (time.time_since_epoch() % 1s).count()}};
+}
+
+// Keeps the timeouts of a reply within the lease. The process can be paused between a check of the
+// clock and the write of the reply, so a timer signal, which is handled before the thread resumes,
+// zeroes them at the cutoff. Use it on the thread that created it.
+class TimeoutGuard {
+ public:
+  // The timeout fields of one reply.
+  struct Fields {
+    uint64_t* seconds = nullptr;
+    uint32_t* nanoseconds = nullptr;
+  };
+
+  static Result<std::unique_ptr<TimeoutGuard>> Create();
+  explicit TimeoutGuard(timer_t timer) : timer_(timer) {}
+  TimeoutGuard(const TimeoutGuard&) = delete;
+  ~TimeoutGuard();
+
+  // Until EndReply, zeroes the fields as soon as CLOCK_BOOTTIME passes `cutoff`.
+  void BeginReply(TimePoint cutoff, Fields attribute_timeout, Fields entry_timeout);
+  static void EndReply();
+
+ private:
+  timer_t timer_;
+  TimePoint armed_cutoff_;
+};
+
+}  // namespace wutong::fuse

@@ -1,0 +1,74 @@
+#include "fuse/unlink_batch_handler.h"
+
+#include <sys/stat.h>
+
+#include "fuse/metadata_handlers.h"
+#include "fuse/unlink_batch.h"
+
+namespace wutong::fuse {
+namespace {
+
+constexpr Duration kAuthorizationDuration = 1s;
+
+Result<std::vector<std::string>> ParseNames(ArgumentReader& arguments) {
+  std::vector<std::string> names;
+  for (std::string name = arguments.ReadName(); !name.empty(); name = arguments.ReadName()) {
+    if (names.size() == kMaxUnlinkBatchCount) return MakePosixError(E2BIG);
+    names.push_back(std::move(name));
+  }
+  return names;
+}
+
+}  // namespace
+
+Task<Result<>> UnlinkBatchHandler::HandleUnlink(Request& request) {
+  const fuse_in_header& caller = request.header;
+  const Authorization authorization{caller.nodeid, caller.pid, caller.uid, caller.gid,
+                                    context_.loop.GetTime() + kAuthorizationDuration};
+  CO_TRY(co_await HandleRemove(context_, request));
+  // Every thread outside this process's PID namespace has the id 0.
+  if (caller.pid != 0) authorizations_.push_front(authorization);
+  co_return Result<>{};
+}
+
+bool UnlinkBatchHandler::ConsumeAuthorization(const fuse_in_header& caller) {
+  const auto latest = std::ranges::find(authorizations_, caller.pid, &Authorization::thread_id);
+  return latest != authorizations_.end() && latest->directory == caller.nodeid &&
+         latest->uid == caller.uid && latest->gid == caller.gid &&
+         context_.loop.GetTime() < std::exchange(latest->deadline, {});
+}
+
+Task<Result<>> UnlinkBatchHandler::HandleIoctl(Request& request) {
+  if (request.arguments.ReadStruct<fuse_ioctl_in>().cmd != kUnlinkBatchCommand) {
+    co_return MakePosixError(ENOTTY);
+  }
+  request.locked_directories = {};
+  const fs::InodeNumber directory = request.inode;
+  std::vector<std::string> names = CO_TRY(ParseNames(request.arguments));
+  if (!ConsumeAuthorization(request.header)) co_return MakePosixError(EPERM);
+  const fs::Attributes attributes = CO_TRY(co_await context_.file_system.GetAttributes(directory));
+  if ((attributes.status.mode & S_ISVTX) != 0) co_return MakePosixError(EPERM);
+
+  // The kernel applies none of these unlinks, so it must not have their names meanwhile.
+  const std::shared_ptr<void> batch = context_.changes.BeginUnlinkBatch();
+  std::vector<std::shared_ptr<void>> revokes;
+  for (const FuseNodeId node : context_.nodes.ListNodes(directory)) {
+    revokes.push_back(context_.entries.BeginRevoke(node));
+    co_await context_.entries.InvalidateEntries(node);
+  }
+  fuse_ioctl_out reply{};
+  for (const Result<fs::InodeNumber>& inode :
+       co_await context_.file_system.UnlinkNames(directory, std::move(names), &request.status)) {
+    if (!inode) continue;
+    ++reply.result;
+    context_.inodes.InvalidateInode(*inode);
+  }
+  for (const FuseNodeId node : context_.nodes.ListNodes(directory)) {
+    context_.inodes.InvalidateInode(node);
+    co_await context_.entries.InvalidateEntries(node);
+  }
+  request.SendReply(reply);
+  co_return Result<>{};
+}
+
+}  // namespace wutong::fuse

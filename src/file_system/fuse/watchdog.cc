@@ -1,0 +1,172 @@
+#include "fuse/watchdog.h"
+
+#include <poll.h>
+#include <sys/prctl.h>
+#include <sys/syscall.h>
+#include <sys/timerfd.h>
+#include <sys/wait.h>
+
+#include <atomic>
+#include <csignal>
+#include <thread>
+
+#include "base/safety_rules.h"
+#include "fuse/cache_policy.h"
+#include "fuse/kernel_notifier.h"
+#include "fuse/pending_replies.h"
+#include "fuse/timeout_guard.h"
+#include "host/child_process.h"
+
+namespace wutong::fuse {
+namespace {
+
+// The descriptors of the watchdog process.
+constexpr int kDeviceDescriptor = STDERR_FILENO + 1;
+constexpr int kTableDescriptor = kDeviceDescriptor + 1;
+constexpr int kTimerDescriptor = kTableDescriptor + 1;
+
+// Tells the watchdog that the node answers no more requests.
+constexpr int kNodeExitSignal = SIGUSR1;
+
+// A node has one connected mount at a time.
+std::atomic<const Watchdog*> current_watchdog = nullptr;
+
+struct WatchedReply {
+  uint32_t thread_id = 0;
+  fs::InodeNumber inode = 0;
+  ThreadProgress progress;
+};
+
+// Only the node arms the timer, and it then checks its replies itself.
+bool IsTimerArmed() {
+  itimerspec timer{};
+  CHECK(timerfd_gettime(kTimerDescriptor, &timer) == 0);
+  return timer.it_value.tv_sec != 0 || timer.it_value.tv_nsec != 0;
+}
+
+void InvalidateLateReplies(const ReplyTable& table, Notifier& notifier) {
+  std::vector<WatchedReply> replies;
+  for (const ReplyTable::Slot& slot : table.GetSlots()) {
+    if (const uint32_t thread_id = slot.thread_id) {
+      replies.push_back({thread_id, slot.inode});
+    }
+  }
+  const auto deadline = std::chrono::steady_clock::now() + kCallerCheckInterval;
+  while (!replies.empty() && !IsTimerArmed()) {
+    std::erase_if(replies, [&](WatchedReply& reply) {
+      const bool is_applied =
+          HasAppliedReply(notifier, ReadThreadState(reply.thread_id), reply.inode, reply.progress);
+      // This repeats, because a first lookup's inode does not exist before the reply is applied.
+      if (std::chrono::steady_clock::now() >= deadline) notifier.InvalidateAttributes(reply.inode);
+      return is_applied;
+    });
+    std::this_thread::sleep_for(kMaxCallerPollInterval);
+  }
+}
+
+// A notifier thread of a killed node can wait uninterruptibly for a page or a directory whose
+// request the node has not read. It would keep the connection open and the process unreaped, so
+// that callers hang and no supervisor restarts the node. See journal/170-real-systemd.md.
+Result<> FailRequestsDuringNodeExit(int device_fd) {
+  real_runtime::OwnedDescriptor node_pidfd(static_cast<int>(syscall(SYS_pidfd_open, getppid(), 0)));
+  if (!node_pidfd) return real_runtime::MakeErrnoError(ErrorCode::kIo, "pidfd_open failed");
+  sigset_t signals;
+  sigemptyset(&signals);
+  sigaddset(&signals, kNodeExitSignal);
+  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+  prctl(PR_SET_PDEATHSIG, kNodeExitSignal);
+  std::thread([device_fd, signals, node_pidfd = std::move(node_pidfd)] {
+    int signal_number = 0;
+    sigwait(&signals, &signal_number);
+    Device device(device_fd);
+    pollfd node_exit{.fd = node_pidfd.Get(), .events = POLLIN};
+    while (poll(&node_exit, 1, /*timeout=*/0) <= 0) device.FailNextRequest();
+    _exit(0);
+  }).detach();
+  return {};
+}
+
+}  // namespace
+
+Result<> RunWatchdog() {
+  prctl(PR_SET_NAME, "wutong-watchdog");
+  const auto notifier = TRY(KernelNotifier::Create(kDeviceDescriptor, {}, "", ""));
+  close(kDeviceDescriptor);  // The node's exit then ends the requests that it has read.
+  TRY(FailRequestsDuringNodeExit(notifier->GetDeviceDescriptor()));
+  const auto table = TRY(ReplyTable::Attach(real_runtime::OwnedDescriptor(kTableDescriptor)));
+  for (uint64_t count = 0; read(kTimerDescriptor, &count, sizeof(count)) > 0;) {
+    if (IsRuleEnabled("watchdog")) InvalidateLateReplies(*table, *notifier);
+  }
+  return real_runtime::MakeErrnoError(ErrorCode::kIo, "cannot read the watchdog's timer");
+}
+
+Result<std::unique_ptr<Watchdog>> Watchdog::Start(int device_fd) {
+  auto table = TRY(ReplyTable::Create());
+  real_runtime::OwnedDescriptor timer(timerfd_create(CLOCK_BOOTTIME, TFD_CLOEXEC));
+  if (!timer) return real_runtime::MakeErrnoError(ErrorCode::kIo, "timerfd_create failed");
+  auto watchdog = std::make_unique<Watchdog>(device_fd, std::move(table), std::move(timer));
+  TRY(watchdog->StartProcess());
+  current_watchdog = watchdog.get();
+  for (const int signal_number : {SIGABRT, SIGBUS, SIGFPE, SIGILL, SIGQUIT, SIGSEGV, SIGTRAP}) {
+    struct sigaction action{};
+    sigaction(signal_number, nullptr, &action);
+    // A sanitizer's handler stays installed.
+    if (action.sa_handler == SIG_DFL) std::signal(signal_number, HandleFatalSignal);
+  }
+  return watchdog;
+}
+
+// A core dump waits for every thread, even with a size limit of 0, and closes no descriptor first.
+// It would wait forever for a notifier thread that a request blocks.
+void Watchdog::HandleFatalSignal(int signal_number) {
+  if (const Watchdog* watchdog = current_watchdog) {
+    // Closes the device, but keeps other threads from reusing its descriptor number.
+    dup2(watchdog->timer_.Get(), watchdog->device_fd_);
+    const pid_t pid = watchdog->pid_;
+    if (watchdog->IsProcessRunning()) kill(pid, kNodeExitSignal);
+  }
+  std::signal(signal_number, SIG_DFL);
+  std::raise(signal_number);
+}
+
+Result<> Watchdog::StartProcess() {
+  pid_ = TRY(
+      host::StartChildProcess({.arguments = {"/proc/self/exe", kWatchdogCommand},
+                               .descriptors = {device_fd_, table_->GetDescriptor(), timer_.Get()},
+                               .dies_with_parent = true}));
+  return {};
+}
+
+bool Watchdog::IsProcessRunning() const {
+  return pid_ != 0 && waitpid(pid_, nullptr, WNOHANG) == 0;
+}
+
+// After a failed start, `pid_` names no child, so the next call tries again.
+void Watchdog::RestartExitedProcess() {
+  if (pid_ == 0 || IsProcessRunning()) return;
+  const Result<> result = StartProcess();
+  Log(LogLevel::kWarning, "the watchdog process has exited; {}",
+      result ? "restarted it" : result.error().message);
+}
+
+ReplyTable::SlotHandle Watchdog::WatchReply(TimePoint cutoff, uint32_t thread_id,
+                                            fs::InodeNumber inode) {
+  if (std::exchange(armed_cutoff_, cutoff) != cutoff) {
+    RestartExitedProcess();
+    // The write of the last reply before the cutoff has ended by then.
+    const itimerspec expiry = MakeTimerExpiry(cutoff + kReplyDeliveryMargin);
+    CHECK(timerfd_settime(timer_.Get(), TFD_TIMER_ABSTIME, &expiry, nullptr) == 0);
+  }
+  return table_->AddReply(thread_id, inode);
+}
+
+void Watchdog::Stop() {
+  if (current_watchdog == this) current_watchdog = nullptr;
+  if (IsProcessRunning()) {
+    kill(pid_, SIGKILL);
+    waitpid(pid_, nullptr, 0);
+  }
+  pid_ = 0;
+}
+
+}  // namespace wutong::fuse

@@ -1,0 +1,206 @@
+#include "lock/group_master.h"
+
+#include "lock/stored_locks.h"
+
+namespace wutong::lock {
+namespace {
+
+// The acknowledgement of a smaller page is not worth a call.
+constexpr size_t kMinLargePageSize = 8 * kKiB;
+
+}  // namespace
+
+GroupMaster::GroupMaster(std::shared_ptr<Mastership> mastership, block::BlockClient& block_client,
+                         Duration stalled_recovery_timeout)
+    : mastership_(std::move(mastership)),
+      block_client_(block_client),
+      stalled_recovery_timeout_(stalled_recovery_timeout),
+      table_(std::make_shared<LockTable>(mastership_)),
+      collector_(std::make_shared<BlockCollector>(mastership_, table_)) {}
+
+void GroupMaster::Start() {
+  const cluster::ClusterMap& map = mastership_->membership.GetMap();
+  const cluster::GroupRecord& group = map.groups[mastership_->group];
+  for (const auto& [incarnation, record] : map.incarnations) {
+    if (IsReportRequired(group, record) && IsRuleEnabled("rebuild_waits_for_reports")) {
+      unreported_.insert(incarnation);
+    }
+  }
+  may_have_stored_locks_ = group.primary_epoch != group.creation_epoch;
+  ActivateIfRebuilt();
+  HandleDepartures();
+}
+
+void GroupMaster::Stop() {
+  mastership_->has_ended = true;
+  rebuilt_.Set();
+  collector_->AbandonRounds();
+}
+
+void GroupMaster::HandleDepartures() {
+  const cluster::ClusterMap& map = mastership_->membership.GetMap();
+  table_->RemoveDepartedClients();
+  collector_->RemoveDepartedClients();
+  for (const Incarnation client : std::set(unreported_)) {
+    if (!map.MayHoldLocks(client)) CompleteReport(client);
+  }
+  std::erase_if(fenced_, [&](Incarnation fenced) { return !map.MayHoldLocks(fenced); });
+  // One task for each list, because a restart of the cluster fences every node at once.
+  std::vector<Incarnation> unreported_fenced;
+  std::vector<Incarnation> reported_fenced;
+  for (const auto& [incarnation, record] : map.incarnations) {
+    if (record.state == cluster::IncarnationState::kFenced && !record.IsReplayed() &&
+        fenced_.insert(incarnation).second && IsRuleEnabled("stored_locks")) {
+      (unreported_.contains(incarnation) ? unreported_fenced : reported_fenced)
+          .push_back(incarnation);
+    }
+  }
+  if (!unreported_fenced.empty())
+    Spawn(LoadFencedLocks(shared_from_this(), std::move(unreported_fenced)));
+  if (!reported_fenced.empty())
+    Spawn(StoreFencedLocks(shared_from_this(), std::move(reported_fenced)));
+  if (may_have_stored_locks_ && fenced_.empty()) Spawn(CleanUpStoredLocks(shared_from_this()));
+}
+
+void GroupMaster::CompleteReport(Incarnation client) {
+  if (unreported_.erase(client) == 0) return;
+  if (has_requested_reports_) mastership_->EndWait(client);
+  ActivateIfRebuilt();
+}
+
+bool GroupMaster::RequestReports() {
+  if (mastership_->has_ended) return false;
+  bool has_live_client = false;
+  for (const Incarnation client : unreported_) {
+    if (!has_requested_reports_) mastership_->BeginWait(client);
+    mastership_->Send(client, RequestReportMessage{});
+    has_live_client |= mastership_->membership.GetMap().IsLive(client);
+  }
+  has_requested_reports_ = true;
+  return has_live_client;
+}
+
+void GroupMaster::ActivateIfRebuilt() {
+  if (!unreported_.empty()) return;
+  rebuilt_.Set();
+  table_->Activate();
+}
+
+// Uses the locks that an earlier master stored for each of `incarnations` in place of its report.
+Task<> GroupMaster::LoadFencedLocks(Self /*self*/, std::vector<Incarnation> incarnations) {
+  for (const Incarnation fenced : incarnations) {
+    if (!unreported_.contains(fenced)) continue;
+    const auto locks = co_await LoadStoredLocks(*mastership_, fenced);
+    if (mastership_->has_ended) co_return;
+    if (!locks || !unreported_.contains(fenced)) continue;
+    table_->AddReportedLocks(fenced, *locks);
+    CompleteReport(fenced);
+  }
+}
+
+// Stores the locks of those of `incarnations` whose recovery stalls.
+Task<> GroupMaster::StoreFencedLocks(Self /*self*/, std::vector<Incarnation> incarnations) {
+  co_await Sleep(stalled_recovery_timeout_);
+  for (const Incarnation fenced : incarnations) {
+    if (mastership_->has_ended || !fenced_.contains(fenced)) continue;
+    co_await StoreLocks(*mastership_, block_client_, fenced, table_->ListHeldLocks(fenced));
+    may_have_stored_locks_ = true;
+    if (fenced_.empty()) co_await CleanUpStoredLocks(shared_from_this());
+  }
+}
+
+// The previous master's report makes the tombstone's version exceed those of the stored locks.
+Task<> GroupMaster::CleanUpStoredLocks(Self /*self*/) {
+  may_have_stored_locks_ = false;
+  if (IsRuleEnabled("discard_after_rebuild")) co_await rebuilt_.Wait();
+  may_have_stored_locks_ |= !fenced_.empty();
+  if (!mastership_->has_ended && fenced_.empty()) {
+    co_await DiscardStoredLocks(*mastership_, block_client_);
+  }
+}
+
+std::optional<Task<>> GroupMaster::HandleMessage(Incarnation client, ClientBody& body) {
+  if (const auto* request = std::get_if<AcquireMessage>(&body)) {
+    table_->Acquire(client, *request);
+  } else if (const auto* release = std::get_if<ReleaseMessage>(&body)) {
+    table_->Release(client, *release);
+  } else if (const auto* read = std::get_if<ReadMessage>(&body)) {
+    if (!read->acquires_if_absent || !rebuilt_.IsSet() ||
+        !table_->TryAcquireAbsent(client, *read)) {
+      Spawn(ServeRead(shared_from_this(), client, *read));
+    }
+  } else if (auto* stage = std::get_if<StageMessage>(&body)) {
+    return StageBlock(shared_from_this(), client, std::move(stage->block));
+  } else if (const auto* scan = std::get_if<ScanMessage>(&body)) {
+    Spawn(ServeScan(shared_from_this(), client, *scan));
+  } else if (const auto* collected = std::get_if<CollectedMessage>(&body)) {
+    collector_->HandleAnswer(client, collected->round_id);
+  } else if (const auto* cancel = std::get_if<CancelMessage>(&body)) {
+    table_->Cancel(client, *cancel);
+  } else if (unreported_.contains(client)) {
+    const auto& report = std::get<ReportMessage>(body);
+    table_->AddReportedLocks(client, report.locks);
+    if (report.is_last) CompleteReport(client);
+  }
+  return std::nullopt;
+}
+
+// The release that follows must not be handled unless the block is staged, so this returns only on
+// success, or when that release will be dropped.
+Task<> GroupMaster::StageBlock(Self /*self*/, Incarnation writer, Block block) {
+  while (!mastership_->has_ended && mastership_->membership.GetMap().IsLive(writer)) {
+    const Result<> staged = co_await mastership_->CallWithRetry(
+        [&] { return mastership_->block_server.Stage(writer, {block}); });
+    if (staged || mastership_->has_ended || staged.error().code == ErrorCode::kFenced) co_return;
+    Log(LogLevel::kError, "cannot stage block {:#x} of incarnation {}: {}", block.range.first,
+        writer, staged.error().message);
+    co_await Sleep(1s);
+  }
+}
+
+Task<> GroupMaster::ServeRead(Self /*self*/, Incarnation client, ReadMessage read) {
+  if (!rebuilt_.IsSet()) {
+    co_await rebuilt_.Wait();
+    if (read.acquires_if_absent && table_->TryAcquireAbsent(client, read)) co_return;
+  }
+  co_await collector_->Collect({read.name}, client);
+  Result<Block> block = co_await mastership_->ReadBlock(read.name);
+  if (!block) co_return SendPage(client, read.id, std::unexpected(std::move(block).error()));
+  ScanPage page;
+  page.blocks.push_back(*std::move(block));
+  SendPage(client, read.id, std::move(page));
+}
+
+Task<> GroupMaster::ServeScan(Self /*self*/, Incarnation client, ScanMessage scan) {
+  co_await rebuilt_.Wait();
+  if (scan.collects_from_holders) co_await collector_->Collect(scan.request.range, client);
+  std::optional<SharedScans::Request> request(std::in_place, mastership_->scans,
+                                              mastership_->primary_epoch, scan.request);
+  ClientSessions::PagePermit permit;
+  // Path walks wait for the latest block, and its reply is small.
+  if (!scan.keeps_only_latest) permit = co_await mastership_->AcquirePagePermit(client);
+  if (!mastership_->membership.GetMap().IsLive(client)) co_return;
+  Result<ScanPage> page = co_await request->GetPage(
+      mastership_->CallWithRetry([&] { return mastership_->block_server.Scan(scan.request); }));
+  request.reset();
+  if (scan.keeps_only_latest && page && !page->blocks.empty()) {
+    page->blocks = std::vector{*std::ranges::max_element(page->blocks, {}, &Block::version)};
+  }
+  const bool is_large = page && EstimateSize(*page) >= kMinLargePageSize;
+  SendPage(client, scan.id, std::move(page));
+  if (is_large && permit.session) co_await permit.session->stream->WaitUntilAcknowledged();
+}
+
+void GroupMaster::SendPage(Incarnation client, RequestId id, Result<ScanPage> page) {
+  if (!page) return mastership_->Send(client, ReadResultMessage{.id = id, .error = page.error()});
+  for (const Block& block : page->blocks) mastership_->ObserveVersion(block);
+  mastership_->Send(client, ReadResultMessage{id, *std::move(page)});
+}
+
+LockStatus GroupMaster::GetStatus(BlockNumber name) const {
+  LockStatus status = table_->GetStatus(name);
+  status.unreported.assign(unreported_.begin(), unreported_.end());
+  return status;
+}
+
+}  // namespace wutong::lock

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <memory>
+#include <set>
+
+#include "block/block_client.h"
+#include "lock/block_collector.h"
+#include "lock/lock_table.h"
+
+namespace wutong::lock {
+
+// The master of one group for one primary epoch. It first rebuilds the lock table from the clients'
+// reports, and then serves locks, reads and scans. Must be owned by a shared_ptr.
+class GroupMaster : public std::enable_shared_from_this<GroupMaster> {
+ public:
+  GroupMaster(std::shared_ptr<Mastership> mastership, block::BlockClient& block_client,
+              Duration stalled_recovery_timeout);
+
+  void Start();
+  void Stop();
+  // Call when incarnations have been fenced or replayed.
+  void HandleDepartures();
+  // Records that `client` has nothing more to report.
+  void CompleteReport(Incarnation client);
+  // Asks the live clients that have not reported. Returns false if there are none.
+  bool RequestReports();
+  bool IsRebuilt() const { return rebuilt_.IsSet(); }
+
+  // See ClientSessions::Handler.
+  std::optional<Task<>> HandleMessage(Incarnation client, ClientBody& body);
+
+  const Mastership& GetMastership() const { return *mastership_; }
+  LockTable& GetTable() { return *table_; }
+  LockStatus GetStatus(BlockNumber name) const;
+
+ private:
+  using Self = std::shared_ptr<GroupMaster>;
+
+  void Spawn(Task<> task) { mastership_->membership.GetScope().Spawn(std::move(task)); }
+  Task<> StageBlock(Self self, Incarnation writer, Block block);
+  Task<> ServeRead(Self self, Incarnation client, ReadMessage read);
+  Task<> ServeScan(Self self, Incarnation client, ScanMessage scan);
+  void SendPage(Incarnation client, RequestId id, Result<ScanPage> page);
+
+  void ActivateIfRebuilt();
+  Task<> LoadFencedLocks(Self self, std::vector<Incarnation> incarnations);
+  Task<> StoreFencedLocks(Self self, std::vector<Incarnation> incarnations);
+  Task<> CleanUpStoredLocks(Self self);
+
+  std::shared_ptr<Mastership> mastership_;
+  block::BlockClient& block_client_;
+  Duration stalled_recovery_timeout_;
+  std::shared_ptr<LockTable> table_;
+  std::shared_ptr<BlockCollector> collector_;
+  std::set<Incarnation> unreported_;
+  bool has_requested_reports_ = false;
+  std::set<Incarnation> fenced_;  // Those whose logs are not replayed.
+  Event rebuilt_;                 // Also set when the mastership ends.
+  bool may_have_stored_locks_ = false;
+};
+
+}  // namespace wutong::lock

@@ -1,0 +1,141 @@
+// The messages between lock clients and masters. All but the probe and the status query travel on a
+// MessageStream, so each is delivered once and in order. Rights move as tokens: a grant names only
+// rights that the master did not record for the client, and a release only rights that the client
+// has received. Messages that cross in flight therefore concern disjoint rights.
+#pragma once
+
+#include <optional>
+#include <variant>
+#include <vector>
+
+#include "base/block.h"
+#include "lock/lock_master.h"
+#include "lock/message_stream.h"
+
+namespace wutong::lock {
+
+using RequestId = uint64_t;  // Unique per client; 0 is none.
+
+struct HeldLock {
+  BlockNumber name = 0;
+  LockRights rights = 0;
+};
+
+// Answered by exactly one GrantMessage. With a `minimum` of 0 it never waits and revokes nothing.
+struct AcquireMessage {
+  RequestId id = 0;
+  BlockNumber name = 0;
+  LockRights minimum = 0;
+  LockRights preferred = 0;
+  LockRights fallback = 0;
+};
+// If the request still waits, it is answered with no rights.
+struct CancelMessage {
+  RequestId id = 0;
+  BlockNumber name = 0;
+};
+// The master stages `block` before it handles the sender's next message.
+struct StageMessage {
+  Block block;
+};
+struct ReleaseMessage {
+  BlockNumber name = 0;
+  LockRights rights = 0;
+};
+struct ReadMessage {
+  RequestId id = 0;
+  BlockNumber name = 0;
+  bool acquires_if_absent = false;
+};
+struct ScanMessage {
+  RequestId id = 0;
+  ScanRequest request;
+  bool collects_from_holders = false;
+  bool keeps_only_latest = false;  // The page has only its block with the highest version.
+};
+// Follows the StageMessages that answer a CollectMessage.
+struct CollectedMessage {
+  uint64_t round_id = 0;
+};
+struct ReportMessage {
+  std::vector<HeldLock> locks;
+  bool is_last = false;
+};
+
+struct GrantMessage {
+  RequestId id = 0;
+  BlockNumber name = 0;
+  LockRights rights = 0;
+  bool uses_fallback = false;
+  uint8_t quiet_period_seconds = 0;
+  std::optional<Block> block;  // Present if `rights` includes kIntentRead.
+  std::optional<Error> error;
+};
+struct RevokeMessage {
+  BlockNumber name = 0;
+  LockRights rights = 0;
+  LockRights requested = 0;  // 0 if no request waits.
+  bool has_fallback = false;
+  uint8_t quiet_period_seconds = 0;
+};
+// Answers a ScanMessage, or a ReadMessage with a page of one block.
+struct ReadResultMessage {
+  RequestId id = 0;
+  ScanPage page;
+  bool grants_lock = false;  // Of kModeX.
+  std::optional<Error> error;
+};
+struct CollectMessage {
+  uint64_t round_id = 0;
+  BlockRange range;
+};
+
+// The client's report has not arrived. If it was sent through the controller, it is sent again.
+struct RequestReportMessage {};
+
+using ClientBody = std::variant<AcquireMessage, CancelMessage, StageMessage, ReleaseMessage,
+                                ReadMessage, ScanMessage, CollectedMessage, ReportMessage>;
+using MasterBody = std::variant<GrantMessage, RevokeMessage, ReadResultMessage, CollectMessage,
+                                RequestReportMessage>;
+
+// Upper bounds on the encoded size.
+size_t EstimateSize(const ScanPage& page);
+size_t EstimateSize(const ClientBody& body);
+size_t EstimateSize(const MasterBody& body);
+
+// A receiver drops a message whose `primary_epoch` is not that of `group` in its own map.
+template <typename Body, rpc::MethodId kExchangeMethod>
+struct GroupMessage {
+  static constexpr rpc::MethodId kMethod = kExchangeMethod;
+  size_t GetSizeBound() const { return EstimateSize(body); }
+
+  GroupId group = 0;
+  Epoch primary_epoch = 0;
+  Body body;
+};
+
+using ClientMessage = GroupMessage<ClientBody, 40>;
+using MasterMessage = GroupMessage<MasterBody, 41>;
+using StreamToMaster = MessageStream<ClientMessage, MasterMessage>;
+using StreamToClient = MessageStream<MasterMessage, ClientMessage>;
+
+// From a master that has waited long for a client. Any response means "busy, but alive".
+struct ProbeRequest {
+  static constexpr rpc::MethodId kMethod = 42;
+  using Response = rpc::EmptyResponse;
+};
+
+struct LockStatusRequest {
+  static constexpr rpc::MethodId kMethod = 43;
+  using Response = LockStatus;
+  BlockNumber name = 0;
+};
+
+// Whether the master of `group` serves nothing until `incarnation` has reported or been replayed.
+inline bool IsReportRequired(const cluster::GroupRecord& group,
+                             const cluster::IncarnationRecord& incarnation) {
+  return group.primary_epoch != group.creation_epoch &&
+         incarnation.join_epoch < group.primary_epoch && !incarnation.IsReplayed();
+}
+
+}  // namespace wutong::lock

@@ -1,0 +1,104 @@
+#include "lock/lock_releaser.h"
+
+#include <algorithm>
+
+namespace wutong::lock {
+namespace {
+
+// LockOwner::GetOpenDeadline is called again after at most this time.
+constexpr Duration kOpenDeadlineCheckInterval = 5s;
+
+}  // namespace
+
+struct LockReleaser::OpenWaitCleanup {
+  ~OpenWaitCleanup() { releaser.open_waits_.erase(name); }
+  LockReleaser& releaser;
+  BlockNumber name;
+};
+
+bool LockReleaser::MarkForRelease(CachedLock& lock, LockRights rights) {
+  rights = AddDependentRights(rights) & lock.held;
+  if (rights & lock.pinned) return false;
+  lock.revoking |= rights & ~kOpen;
+  if (rights & kOpen) {
+    lock.is_open_unused = true;
+    if (const auto wait = open_waits_.find(lock.name); wait != open_waits_.end()) {
+      wait->second->NotifyAll();
+    }
+  }
+  return true;
+}
+
+Task<> LockReleaser::RunReleases(CachedLock& lock) {
+  co_await Sleep(0ns);
+  while (const LockRights dropped = lock.GetReleasableRights()) {
+    const LockRelease release{lock.name, lock.tag,       lock.held,
+                              dropped,   lock.requested, lock.has_fallback};
+    lock.held &= ~dropped;
+    lock.revoking &= ~dropped;
+    lock.releasing = dropped;
+    std::optional<Block> block = co_await owner_.PrepareRelease(release);
+
+    const GroupId group = GetGroupId(lock.name);
+    const Urgency urgency = lock.requested != 0 ? Urgency::kImmediate : Urgency::kDeferred;
+    if (block) router_.Send(group, StageMessage{*std::move(block)}, urgency);
+    router_.Send(
+        group,
+        ReleaseMessage{lock.name, static_cast<LockRights>(dropped | DropUnusedOpenRight(lock))},
+        urgency);
+    lock.releasing = 0;
+    if (lock.revoking == 0) {
+      lock.requested = 0;
+      lock.has_fallback = false;
+    }
+    if (lock.activity) listener_.ResumeAfterRelease(lock, dropped);
+  }
+  lock.has_release_task = false;
+  listener_.AdvanceLock(lock);
+}
+
+// Without a mode, an unused kOpen saves this node no request, and costs a peer that frees the
+// inode a revoke. Returns the right if it was dropped.
+LockRights LockReleaser::DropUnusedOpenRight(CachedLock& lock) {
+  if ((lock.held & (kIntentRead | kOpen)) != kOpen || lock.pinned != 0 || lock.activity ||
+      lock.has_open_task || GetTime() < owner_.GetOpenDeadline(lock.name)) {
+    return 0;
+  }
+  lock.held &= ~kOpen;
+  return kOpen;
+}
+
+Task<> LockReleaser::ReleaseOpenAtDeadline(CachedLock& lock) {
+  co_await Sleep(0ns);
+  Condition changed;
+  while (ShouldReleaseOpen(lock)) {
+    const TimePoint deadline = owner_.GetOpenDeadline(lock.name);
+    if (const TimePoint now = GetTime(); now < deadline) {
+      open_waits_[lock.name] = &changed;
+      const OpenWaitCleanup cleanup{*this, lock.name};
+      co_await changed.WaitUntil(std::min(deadline, now + kOpenDeadlineCheckInterval));
+      continue;
+    }
+    router_.Send(GetGroupId(lock.name), ReleaseMessage{lock.name, kOpen},
+                 lock.is_open_revoked ? Urgency::kImmediate : Urgency::kDeferred);
+    lock.held &= ~kOpen;
+    lock.is_open_revoked = lock.is_open_unused = false;
+  }
+  lock.has_open_task = false;
+  listener_.AdvanceLock(lock);
+}
+
+Task<> LockReleaser::ReleaseIdleIntentWrite(CachedLock& lock) {
+  while (HasOnlyIntentWrite(lock)) {
+    lock.was_intent_write_pinned = (lock.pinned & kIntentWrite) != 0;
+    co_await Sleep(std::chrono::seconds(lock.quiet_period_seconds));
+    if (HasOnlyIntentWrite(lock) && !lock.was_intent_write_pinned &&
+        MarkForRelease(lock, kIntentWrite)) {
+      listener_.AdvanceLock(lock);
+    }
+  }
+  lock.has_idle_task = false;
+  listener_.AdvanceLock(lock);
+}
+
+}  // namespace wutong::lock

@@ -1,0 +1,81 @@
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "lock/lock_client.h"
+#include "lock/lock_messages.h"
+
+namespace wutong::lock {
+
+// The lock client's side of the protocol, apart from its table of locks: it routes messages to the
+// current masters, runs reads and scans, answers collects, and reports to new masters.
+class MasterRouter {
+ public:
+  class Listener {
+   public:
+    virtual ~Listener() = default;
+    virtual void OnGrant(GrantMessage grant, std::optional<uint64_t> tag) = 0;
+    virtual void OnRevoke(const RevokeMessage& revoke) = 0;
+    // The requests that were sent for `groups`, which is sorted, will not be answered.
+    virtual void OnMastersChanged(const std::vector<GroupId>& groups) = 0;
+    // Every right of `group` that has been received, and whose release has not been sent.
+    virtual std::vector<HeldLock> ListHeldLocks(GroupId group) const = 0;
+  };
+
+  MasterRouter(cluster::Membership& membership, LockOwner& owner, Listener& listener);
+
+  RequestId IssueRequestId() { return ++last_request_id_; }
+  // Drops the message if the group has no master; OnMastersChanged follows when it has one.
+  void Send(GroupId group, ClientBody body, Urgency urgency);
+  void Flush(GroupId group);
+
+  // With `tag`, also acquires the lock of an absent block, and passes the tag to OnGrant.
+  Task<Result<Block>> Read(BlockNumber name, std::optional<uint64_t> tag);
+  // Sets `scan.id`.
+  Task<Result<ScanPage>> Scan(ScanMessage scan);
+
+ private:
+  struct PendingRead {
+    GroupId group = 0;
+    ClientBody request;
+    std::optional<uint64_t> tag;
+    std::optional<Result<ScanPage>> result;
+    Condition completed;
+  };
+
+  StreamToMaster& GetStream(NodeId node, Incarnation incarnation);
+  StreamToMaster* FindMasterStream(GroupId group);
+  bool IsCurrent(GroupId group, Epoch primary_epoch) const;
+  std::shared_ptr<PendingRead> StartRead(RequestId id, GroupId group, ClientBody request);
+
+  void HandleMessage(MasterMessage&& message);
+  void HandleReadResult(ReadResultMessage result);
+  Task<> AnswerCollect(GroupId group, Epoch primary_epoch, CollectMessage collect);
+
+  void HandleMapChange(const std::vector<GroupId>& changed_groups);
+  // `groups` is ascending. Their masters have changed since `report.first_epoch`.
+  Task<> ReportToNewMasters(std::vector<GroupId> groups, cluster::EmptyReport report);
+  // Sends no report if it is empty before the first suspension, but sets `is_relayed_[group]`.
+  Task<> ReportGroup(GroupId group, Epoch primary_epoch);
+  void SendReport(GroupId group, const std::vector<HeldLock>& locks);
+  void ResendRelayedReport(GroupId group);
+
+  cluster::Membership& membership_;
+  LockOwner& owner_;
+  Listener& listener_;
+  RequestId last_request_id_ = 0;
+  boost::unordered_flat_map<Incarnation, std::shared_ptr<StreamToMaster>> streams_;
+  std::vector<Epoch> primary_epochs_;  // By GroupId, as of the last map change.
+  std::vector<bool> is_relayed_;       // By GroupId: the report went only to the controller.
+  Epoch last_epoch_ = 0;
+  bool is_starting_reports_ = false;
+  // An entry stays until it is answered, even if its caller is cancelled, since it may be granted.
+  std::map<RequestId, std::shared_ptr<PendingRead>> pending_reads_;
+  int64_t& message_count_ =
+      membership_.GetLoop().GetMetrics().GetValue("lock_client_messages_total");
+};
+
+}  // namespace wutong::lock

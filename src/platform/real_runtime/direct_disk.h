@@ -1,0 +1,20 @@
+#pragma once
+
+#include <filesystem>
+#include <memory>
+
+#include "real_runtime/real_event_loop.h"
+#include "runtime/disk.h"
+
+namespace wutong::real_runtime {
+
+// Opens a file or block device for direct I/O through io_uring. If `size_if_new` is not 0, a
+// missing or empty file becomes a sparse file of that size; an existing disk keeps its size.
+// The first `prewrite_size` bytes of a new file are written with zeros.
+//
+// Fails with kConflict if another DirectDisk has it open or the device is mounted. The destructor
+// waits for the I/O of cancelled calls, so that none reaches the disk after the next open.
+Result<std::unique_ptr<Disk>> OpenDirectDisk(RealEventLoop& loop, const std::filesystem::path& path,
+                                             uint64_t size_if_new = 0, uint64_t prewrite_size = 0);
+
+}  // namespace wutong::real_runtime

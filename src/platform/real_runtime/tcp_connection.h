@@ -1,0 +1,52 @@
+#pragma once
+
+#include <boost/container/devector.hpp>
+#include <string>
+
+#include "real_runtime/descriptor_watcher.h"
+#include "real_runtime/posix.h"
+#include "runtime/network.h"
+
+namespace wutong::real_runtime {
+
+// Frames on a connected stream socket, each preceded by its size as a FrameSize.
+class TcpConnection final : public Connection, private BatchedOutput {
+ public:
+  TcpConnection(RealEventLoop& loop, OwnedDescriptor socket, Address peer_address);
+  ~TcpConnection() override;
+
+  void Send(const Encoder& header, const Encoder& body) override;
+  Task<Result<Buffer>> Receive(size_t max_size) override;
+  Address GetPeerAddress() const override { return peer_address_; }
+
+ private:
+  // Copied bytes, followed by a large buffer that is sent without a copy.
+  struct Segment {
+    std::string bytes;
+    Buffer buffer;
+  };
+
+  Segment& GetOpenSegment();
+  void FlushOutput() override;
+  // Returns false if the socket is full.
+  bool WriteSegments();
+  void DropSentBytes(size_t size);
+  Task<> WriteWhenWritable();
+  // Returns 0 if no byte is available.
+  Result<size_t> ReadSome(char* output, size_t size);
+  Result<> ReadAhead();
+  Buffer TakeInput(size_t size);
+
+  RealEventLoop& loop_;
+  OwnedDescriptor socket_;
+  DescriptorWatcher watcher_;
+  Address peer_address_;
+  Buffer input_;
+  boost::container::devector<Segment> output_;
+  size_t sent_size_ = 0;  // Of the first segment.
+  size_t unsent_size_ = 0;
+  int send_error_number_ = 0;
+  TaskScope blocked_writer_;
+};
+
+}  // namespace wutong::real_runtime

@@ -1,0 +1,99 @@
+#include "rpc/remote_channel.h"
+
+namespace wutong::rpc {
+
+void RemoteChannel::StartCall(PendingCall& call) {
+  calls_.push_back(call);
+  channel_ = call.prefix.channel;
+  has_activity_ = true;
+  if (connection_) SendOrQueueFrame(CallPrefix(call.prefix), call.body);
+}
+
+void RemoteChannel::SendResponse(uint64_t call_id, const Result<Encoder>& response) {
+  --running_handler_count_;
+  has_activity_ = true;
+  if (is_closed_) return;
+  if (response) return SendOrQueueFrame(CallPrefix(ResponsePrefix{call_id}), *response);
+  Encoder error;
+  error.Write(response.error());
+  SendOrQueueFrame(CallPrefix(ResponsePrefix{call_id, /*is_error=*/true}), error);
+}
+
+Task<Result<>> RemoteChannel::ExchangeFrames(std::unique_ptr<Connection> connection) {
+  connection_ = std::move(connection);
+  for (const PendingCall& call : calls_) SendOrQueueFrame(CallPrefix(call.prefix), call.body);
+  while (true) CO_TRY(HandleFrame(CO_TRY(co_await connection_->Receive(kMaxFrameSize))));
+}
+
+void RemoteChannel::SendOrQueueFrame(const CallPrefix& prefix, const Encoder& body) {
+  const bool may_send = body.GetSize() < kLargeMessageSize
+                            ? queue_.empty() || std::holds_alternative<ResponsePrefix>(prefix)
+                            : queue_.empty() && !HasOverdueFrame() && window_.IsOpen();
+  // A node that waits for a map cannot use its lease renewals, and would be fenced.
+  if (may_send || channel_ == Channel::kControl) return SendMessage(prefix, body);
+  queue_.push_back({prefix, body});
+  if (queue_.size() == 1) queue_sender_.Spawn(SendQueuedFrames());
+}
+
+void RemoteChannel::SendMessage(const CallPrefix& prefix, const Encoder& body) {
+  if (const size_t size = body.GetSize(); size >= kLargeMessageSize) {
+    unacknowledged_.push_back(window_.RecordSend(size));
+  }
+  SendFrame(*connection_, prefix, body);
+}
+
+Task<> RemoteChannel::SendQueuedFrames() {
+  for (; !queue_.empty(); queue_.pop_front()) {
+    if (queue_.front().body.GetSize() >= kLargeMessageSize) {
+      while (HasOverdueFrame()) co_await acknowledged_.Wait();
+      co_await window_.WaitUntilOpen();
+    }
+    if (is_closed_) co_return;
+    SendMessage(queue_.front().prefix, queue_.front().body);
+  }
+}
+
+Result<> RemoteChannel::HandleFrame(Buffer frame) {
+  if (is_closed_) return MakeError(ErrorCode::kUnavailable, "the channel is closed");
+  has_activity_ = true;
+  Decoder decoder(std::move(frame));
+  const auto prefix = decoder.ReadValue<CallPrefix>();
+  if (decoder.HasFailed()) return MakeError(ErrorCode::kCorrupt, "malformed call prefix");
+  if (decoder.GetRemainingSize() >= kLargeMessageSize) {
+    SendFrame(*connection_, CallPrefix(AcknowledgementPrefix()));
+  }
+  if (std::holds_alternative<AcknowledgementPrefix>(prefix)) {
+    if (unacknowledged_.empty()) {
+      return MakeError(ErrorCode::kCorrupt, "acknowledgement of a frame that was not sent");
+    }
+    window_.RecordAcknowledgement(unacknowledged_.front());
+    unacknowledged_.pop_front();
+    acknowledged_.NotifyAll();
+  } else if (const auto* request = std::get_if<RequestPrefix>(&prefix)) {
+    ++running_handler_count_;
+    channel_ = request->channel;
+    dispatcher_.Dispatch(*request, std::move(decoder), weak_from_this());
+  } else if (const auto& response = std::get<ResponsePrefix>(prefix); response.is_error) {
+    Error error = TRY(decoder.ReadLastValue<Error>());
+    CompleteCall(response.call_id, std::unexpected(std::move(error)));
+  } else {
+    CompleteCall(response.call_id, std::move(decoder));
+  }
+  return {};
+}
+
+void RemoteChannel::Close(const Error& error) {
+  is_closed_ = true;
+  for (const SendWindow::Frame& frame : std::exchange(unacknowledged_, {})) {
+    window_.RemoveFrame(frame);
+  }
+  FailCalls(error);
+  closed_.NotifyAll();
+}
+
+bool RemoteChannel::CheckActivity() {
+  return std::exchange(has_activity_, false) || !calls_.empty() || running_handler_count_ > 0 ||
+         !queue_.empty() || !unacknowledged_.empty();
+}
+
+}  // namespace wutong::rpc

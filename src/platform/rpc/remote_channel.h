@@ -1,0 +1,64 @@
+#pragma once
+
+#include <list>
+#include <memory>
+
+#include "rpc/call_channel.h"
+#include "rpc/send_window.h"
+
+namespace wutong::rpc {
+
+// The calls of one connection, in both directions. No call is sent twice, and a closed channel
+// stays closed.
+class RemoteChannel final : public CallChannel,
+                            public ResponseSink,
+                            public std::enable_shared_from_this<RemoteChannel> {
+ public:
+  RemoteChannel(EventLoop& loop, Dispatcher& dispatcher, SendWindow& window)
+      : dispatcher_(dispatcher), window_(window), queue_sender_(loop) {}
+
+  // The call is queued until ExchangeFrames starts.
+  void StartCall(PendingCall& call) override;
+  void SendResponse(uint64_t call_id, const Result<Encoder>& response) override;
+
+  // Runs until `connection`, which is authenticated, fails. Close must follow.
+  Task<Result<>> ExchangeFrames(std::unique_ptr<Connection> connection);
+  // Fails the pending calls with `error`. Later frames are neither sent nor handled.
+  void Close(const Error& error);
+  bool IsClosed() const { return is_closed_; }
+  Condition::Awaiter WaitUntilClosed(TimePoint deadline) { return closed_.WaitUntil(deadline); }
+  // Has the effect of a call on CheckActivity.
+  void RecordActivity() { has_activity_ = true; }
+  // Whether a call in either direction has been in progress since the previous check.
+  bool CheckActivity();
+
+ private:
+  struct QueuedFrame {
+    CallPrefix prefix;
+    Encoder body;
+  };
+
+  // Requests keep their order. A small response may overtake other frames.
+  void SendOrQueueFrame(const CallPrefix& prefix, const Encoder& body);
+  void SendMessage(const CallPrefix& prefix, const Encoder& body);
+  bool HasOverdueFrame() const {
+    return !unacknowledged_.empty() && window_.IsOverdue(unacknowledged_.front());
+  }
+  Task<> SendQueuedFrames();
+  Result<> HandleFrame(Buffer frame);
+
+  Dispatcher& dispatcher_;
+  SendWindow& window_;
+  Channel channel_ = Channel::kForeground;  // That of the calls so far.
+  std::unique_ptr<Connection> connection_;
+  std::list<QueuedFrame> queue_;
+  std::list<SendWindow::Frame> unacknowledged_;
+  Condition acknowledged_;
+  uint32_t running_handler_count_ = 0;
+  bool has_activity_ = false;
+  bool is_closed_ = false;
+  Condition closed_;
+  TaskScope queue_sender_;
+};
+
+}  // namespace wutong::rpc

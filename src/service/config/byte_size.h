@@ -1,0 +1,23 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+#include "base/result.h"
+
+namespace wutong::config {
+
+struct ByteSize {
+  uint64_t bytes = 0;
+  friend auto operator<=>(const ByteSize&, const ByteSize&) = default;
+};
+
+// Parses an integer with an optional binary unit: "4096", "64M", "2G", "2GiB".
+Result<ByteSize> ParseByteSize(std::string_view text);
+// The exact inverse of ParseByteSize, in the largest unit that divides the size.
+std::string FormatByteSize(ByteSize size);
+// Rounded for display: "1.5 GiB".
+std::string FormatApproximateBytes(uint64_t bytes);
+
+}  // namespace wutong::config

@@ -1,0 +1,85 @@
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+#include <sys/stat.h>
+
+#include "config/credentials.h"
+#include "config/node_config.h"
+
+namespace wutong::config {
+namespace {
+
+using testing::HasSubstr;
+
+constexpr std::string_view kMinimalConfig =
+    "name = 'a'\naddress = '10.0.0.1:7400'\ncontrollers = ['10.0.0.2:7400']\n";
+
+TEST(NodeConfigTest, AcceptsByteOrderMarkAndCarriageReturns) {
+  EXPECT_EQ(ParseConfig("\xef\xbb\xbfname = 'a'\r\naddress = '10.0.0.1:7400'\r\n"
+                        "controllers = ['10.0.0.2:7400']\r\n")
+                .value(),
+            ParseConfig(kMinimalConfig).value());
+}
+
+TEST(NodeConfigTest, ErrorNamesKeyOfBadValue) {
+  for (const std::string setting :
+       {"stripe_cuont=4", "stripe_count=3", "stripe_count=-1", "stripe_count=4294967312",
+        "stripe_count=2.0", "has_disk=1", "memory_budget=1M", "memory_budget=99999999999P",
+        "disk_size=2X", "address=0.0.0.0:1", "address=10.0.0.1:70000", "controllers=[]",
+        "controllers=[7]", "name=a b", "replica_count=1", "log_level=loud"}) {
+    NodeConfig config = ParseConfig(kMinimalConfig).value();
+    Result<> result = ApplySetting(config, setting);
+    if (result) result = ValidateConfig(config);
+    ASSERT_FALSE(result) << setting;
+    EXPECT_THAT(result.error().message, HasSubstr('"' + setting.substr(0, setting.find('='))));
+  }
+}
+
+TEST(NodeConfigTest, SyntaxErrorNamesLine) {
+  EXPECT_THAT(ParseConfig("name = 'a'\naddress 7\n").error().message, HasSubstr("line 2"));
+}
+
+TEST(NodeConfigTest, SyntaxErrorEscapesLoneCarriageReturn) {
+  const std::string message = ParseConfig("name = \"a\"\rhas_disk = true\r").error().message;
+  EXPECT_TRUE(message.contains("line 1") && !message.contains('\r')) << message;
+}
+
+TEST(NodeConfigTest, FormatRoundTripsSettings) {
+  NodeConfig config = ParseConfig(kMinimalConfig).value();
+  for (const char* setting : {"name=17", "memory_budget=1536MiB", "uses_name_locks=false",
+                              "mount_point=/a 'b\"\n,c", "stripe_count=64"}) {
+    ASSERT_TRUE(ApplySetting(config, setting)) << setting;
+  }
+  EXPECT_EQ(config.name, "17");
+  EXPECT_EQ(config.memory_budget.bytes, 1536 * kMiB);
+  EXPECT_EQ(config.mount_point, "/a 'b\"\n,c");
+  EXPECT_EQ(ParseConfig(FormatConfig(config)).value(), config);
+}
+
+TEST(NodeConfigTest, ResolvesOnlyRelativePaths) {
+  const NodeConfig config = ResolvePaths({}, "/etc/farm/wutong.toml");
+  EXPECT_EQ(config.credentials_file, "/etc/farm/credentials");
+  EXPECT_EQ(config.data_directory, "/var/lib/wutong");
+  EXPECT_EQ(config.mount_point, "");
+}
+
+TEST(CredentialsTest, RefusesFileThatOtherUsersCanRead) {
+  const host::Path path = testing::TempDir() + "wutong-credentials-" + std::to_string(getpid());
+  const Credentials credentials = GenerateCredentials();
+  ASSERT_TRUE(WriteCredentials(path, credentials));
+  EXPECT_EQ(ReadCredentials(path).value().cluster_key, credentials.cluster_key);
+  ASSERT_EQ(chmod(path.c_str(), 0640), 0);
+  EXPECT_THAT(ReadCredentials(path).error().message, HasSubstr("0640"));
+  std::filesystem::remove(path);
+}
+
+TEST(CredentialsTest, RefusesEveryTruncationOfToken) {
+  const JoinToken token{GenerateCredentials(), false, {{"10.0.0.1", 7400}}};
+  const std::string text = FormatJoinToken(token);
+  EXPECT_EQ(ParseJoinToken(text + "\r\n").value().controllers, token.controllers);
+  for (size_t size = 0; size < text.size(); ++size) {
+    EXPECT_FALSE(ParseJoinToken(text.substr(0, size))) << size;
+  }
+}
+
+}  // namespace
+}  // namespace wutong::config

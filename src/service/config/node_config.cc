@@ -1,0 +1,263 @@
+#include "config/node_config.h"
+
+#include <absl/strings/str_replace.h>
+#include <fmt/format.h>
+#include <toml++/toml.h>
+
+#include <algorithm>
+#include <array>
+#include <bit>
+#include <sstream>
+#include <variant>
+
+#include "base/ids.h"
+
+namespace wutong::config {
+namespace {
+
+constexpr size_t kMaxConfigSize = 64 * kKiB;
+constexpr size_t kMaxLabelLength = 64;
+
+template <typename... Types>
+using FieldOf = std::variant<Types NodeConfig::*...>;
+
+struct Key {
+  std::string_view name;
+  FieldOf<bool, uint32_t, std::string, host::Path, ByteSize, host::SocketAddress,
+          std::vector<host::SocketAddress>>
+      field;
+};
+
+constexpr auto kKeys = std::to_array<Key>({
+    {"name", &NodeConfig::name},
+    {"address", &NodeConfig::address},
+    {"controllers", &NodeConfig::controllers},
+    {"is_controller", &NodeConfig::is_controller},
+    {"failure_domain", &NodeConfig::failure_domain},
+    {"uses_tls", &NodeConfig::uses_tls},
+    {"credentials_file", &NodeConfig::credentials_file},
+    {"data_directory", &NodeConfig::data_directory},
+    {"runtime_directory", &NodeConfig::runtime_directory},
+    {"has_disk", &NodeConfig::has_disk},
+    {"disk_path", &NodeConfig::disk_path},
+    {"disk_size", &NodeConfig::disk_size},
+    {"disk_prewrite_size", &NodeConfig::disk_prewrite_size},
+    {"mount_point", &NodeConfig::mount_point},
+    {"allows_other_users", &NodeConfig::allows_other_users},
+    {"memory_budget", &NodeConfig::memory_budget},
+    {"uses_busy_polling", &NodeConfig::uses_busy_polling},
+    {"connects_in_advance", &NodeConfig::connects_in_advance},
+    {"uses_name_locks", &NodeConfig::uses_name_locks},
+    {"uses_cooperative_cache", &NodeConfig::uses_cooperative_cache},
+    {"stripe_count", &NodeConfig::stripe_count},
+    {"is_background_throttled", &NodeConfig::is_background_throttled},
+    {"scrub_rate", &NodeConfig::scrub_rate},
+    {"replica_count", &NodeConfig::replica_count},
+    {"initial_storage_node_count", &NodeConfig::initial_storage_node_count},
+    {"backfill_delay_seconds", &NodeConfig::backfill_delay_seconds},
+    {"web_address", &NodeConfig::web_address},
+    {"web_domain", &NodeConfig::web_domain},
+    {"stop_timeout_seconds", &NodeConfig::stop_timeout_seconds},
+    {"log_level", &NodeConfig::log_level},
+});
+
+template <typename T>
+constexpr bool kIsText =
+    !std::is_integral_v<T> && !std::is_same_v<T, std::vector<host::SocketAddress>>;
+
+template <typename T>
+Result<T> DecodeValue(const toml::node& node) {
+  const auto refuse = [](std::string_view expected) {
+    return MakeError(ErrorCode::kInvalidArgument, "the value must be {}", expected);
+  };
+  if constexpr (std::is_same_v<T, bool>) {
+    if (!node.is_boolean()) return refuse("true or false");
+    return node.as_boolean()->get();
+  } else if constexpr (std::is_same_v<T, uint32_t>) {
+    if (!node.is_integer() || !node.value<T>()) return refuse("an integer from 0 to 4294967295");
+    return *node.value<T>();
+  } else if constexpr (kIsText<T>) {
+    if (!node.is_string()) return refuse("a string in quotes");
+    const std::string& text = node.as_string()->get();
+    if (text.contains('\0')) return refuse("free of NUL characters");
+    if constexpr (std::is_same_v<T, ByteSize>) {
+      return ParseByteSize(text);
+    } else if constexpr (std::is_same_v<T, host::SocketAddress>) {
+      return host::ParseSocketAddress(text);
+    } else {
+      return T(text);
+    }
+  } else {
+    if (!node.is_array()) return refuse(R"(a list such as ["10.0.0.1:7400"])");
+    T addresses;
+    for (const toml::node& element : *node.as_array()) {
+      addresses.push_back(TRY(DecodeValue<host::SocketAddress>(element)));
+    }
+    return addresses;
+  }
+}
+
+bool EncodeValue(bool value) { return value; }
+int64_t EncodeValue(uint32_t value) { return value; }
+std::string EncodeValue(const std::string& value) { return value; }
+std::string EncodeValue(const host::Path& value) { return value; }
+std::string EncodeValue(ByteSize value) { return FormatByteSize(value); }
+std::string EncodeValue(const host::SocketAddress& value) { return value.ToString(); }
+toml::array EncodeValue(const std::vector<host::SocketAddress>& addresses) {
+  toml::array array;
+  for (const host::SocketAddress& address : addresses) array.push_back(address.ToString());
+  return array;
+}
+
+Result<> AssignKey(NodeConfig& config, std::string_view name, const toml::node& value) {
+  const auto* key = std::ranges::find(kKeys, name, &Key::name);
+  if (key == kKeys.end()) return MakeError(ErrorCode::kInvalidArgument, "unknown key {:?}", name);
+  return std::visit(
+      [&]<typename T>(T NodeConfig::* field) -> Result<> {
+        Result<T> decoded = DecodeValue<T>(value);
+        if (!decoded) {
+          return MakeError(ErrorCode::kInvalidArgument, "key {:?}: {}", name,
+                           decoded.error().message);
+        }
+        config.*field = *std::move(decoded);
+        return {};
+      },
+      key->field);
+}
+
+Result<toml::table> ParseToml(std::string_view text) {
+  try {
+    return toml::parse(text);
+  } catch (const toml::parse_error& error) {
+    return MakeError(
+        ErrorCode::kInvalidArgument, "line {}: {}", error.source().begin.line,
+        absl::StrReplaceAll(std::string(error.description()), {{"\r", "\\r"}, {"\n", "\\n"}}));
+  }
+}
+
+bool IsLabel(std::string_view text) {
+  return text.size() <= kMaxLabelLength && std::ranges::all_of(text, [](unsigned char character) {
+           return std::isalnum(character) || std::string_view("._-").contains(character);
+         });
+}
+
+}  // namespace
+
+Result<NodeConfig> ParseConfig(std::string_view text) {
+  NodeConfig config;
+  const toml::table table = TRY(ParseToml(text));
+  for (const auto& [name, value] : table) TRY(AssignKey(config, name.str(), value));
+  return config;
+}
+
+Result<> ApplySetting(NodeConfig& config, std::string_view setting) {
+  const size_t separator = setting.find('=');
+  if (separator == std::string_view::npos) {
+    return MakeError(ErrorCode::kInvalidArgument, "setting {:?} is not of the form key=value",
+                     setting);
+  }
+  const std::string_view name = setting.substr(0, separator);
+  const std::string text(setting.substr(separator + 1));
+  const toml::value<std::string> unquoted(text);
+  const Result<toml::table> table = ParseToml("value = " + text);
+  if (!table) return AssignKey(config, name, unquoted);
+  const toml::node& value = *table->get("value");
+  const Result<> result = AssignKey(config, name, value);
+  // For a string key, `name=17` means "17".
+  if (!result && !value.is_string() && AssignKey(config, name, unquoted)) return {};
+  return result;
+}
+
+Result<> ValidateConfig(const NodeConfig& config) {
+  struct Rule {
+    std::string_view key;
+    bool is_satisfied;
+    std::string_view requirement;
+  };
+  constexpr std::string_view kLabelRequirement = "1 to 64 ASCII letters, digits, '.', '_' or '-'";
+  const auto rules = std::to_array<Rule>({
+      {"name", !config.name.empty(), "set"},
+      {"name", IsLabel(config.name), kLabelRequirement},
+      {"failure_domain", IsLabel(config.failure_domain), kLabelRequirement},
+      {"address", config.address.port != 0, "set"},
+      {"controllers", !config.controllers.empty(), "a list of at least one address"},
+      {"credentials_file", !config.credentials_file.empty(), "a path"},
+      {"data_directory", !config.data_directory.empty(), "a path"},
+      {"runtime_directory", !config.runtime_directory.empty(), "a path"},
+      {"disk_size", config.disk_size.bytes >= 64 * kMiB && config.disk_size.bytes % kMiB == 0,
+       "a multiple of 1M, and at least 64M"},
+      {"memory_budget", config.memory_budget >= kMinMemoryBudget, "at least 64M"},
+      {"stripe_count", std::has_single_bit(config.stripe_count) && config.stripe_count <= 256,
+       "a power of two from 1 to 256"},
+      {"replica_count", config.replica_count == 2 || config.replica_count == 3, "2 or 3"},
+      {"initial_storage_node_count",
+       config.initial_storage_node_count >= 2 && config.initial_storage_node_count <= kMaxNodeCount,
+       "from 2 to 4096"},
+      {"web_address",
+       config.web_address.empty() ||
+           host::ParseSocketAddress(config.web_address, /*allows_wildcard=*/true).has_value(),
+       R"(an IPv4 address with a port, such as "0.0.0.0:7480", or empty)"},
+      {"web_domain", IsLabel(config.web_domain), kLabelRequirement},
+      {"log_level", ParseLogLevel(config.log_level).value_or(LogLevel::kOff) != LogLevel::kOff,
+       "debug, info, warning or error"},
+  });
+  for (const Rule& rule : rules) {
+    if (rule.is_satisfied) continue;
+    return MakeError(ErrorCode::kInvalidArgument, "key {:?}: the value must be {}", rule.key,
+                     rule.requirement);
+  }
+  return {};
+}
+
+std::string FormatConfig(const NodeConfig& config) {
+  const NodeConfig defaults;
+  std::ostringstream text;
+  for (const Key& key : kKeys) {
+    std::visit(
+        [&](auto field) {
+          if (config.*field == defaults.*field) return;
+          text << toml::table{{key.name, EncodeValue(config.*field)}} << '\n';
+        },
+        key.field);
+  }
+  return text.str();
+}
+
+Result<NodeConfig> ReadConfigFile(const host::Path& path) {
+  Result<NodeConfig> config = ParseConfig(TRY(host::ReadWholeFile(path, kMaxConfigSize)));
+  const Result<> check = config ? ValidateConfig(*config) : std::unexpected(config.error());
+  if (!check) {
+    return MakeError(check.error().code, "{:?}: {}", path.string(), check.error().message);
+  }
+  return config;
+}
+
+Result<> WriteConfigFile(const host::Path& path, const NodeConfig& config) {
+  TRY(ValidateConfig(config));
+  return host::ReplaceFile(path, FormatConfig(config), 0644);
+}
+
+NodeConfig ResolvePaths(NodeConfig config, const host::Path& config_path) {
+  std::error_code error;
+  const host::Path directory = weakly_canonical(absolute(config_path).parent_path(), error);
+  for (const Key& key : kKeys) {
+    const auto* field = std::get_if<host::Path NodeConfig::*>(&key.field);
+    if (field == nullptr || (config.**field).empty()) continue;
+    config.** field = (directory / config.**field).lexically_normal();
+    if (!(config.**field).has_filename()) config.** field = (config.**field).parent_path();
+  }
+  return config;
+}
+
+Result<> CheckDiskDevice(const NodeConfig& config) {
+  const std::string& path = config.disk_path.native();
+  if (!config.has_disk || !path.starts_with("/dev/") || path.starts_with("/dev/shm/")) return {};
+  if (std::error_code error; is_block_file(config.disk_path, error)) return {};
+  return MakeError(ErrorCode::kNotFound, "disk_path {:?} is not an existing block device", path);
+}
+
+Result<NodeConfig> LoadConfig(const host::Path& config_path) {
+  return ResolvePaths(TRY(ReadConfigFile(config_path)), config_path);
+}
+
+}  // namespace wutong::config

@@ -1,0 +1,83 @@
+// The configuration file of a node. docs/configuration.md describes each key.
+#pragma once
+
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/buffer.h"
+#include "config/byte_size.h"
+#include "host/socket_address.h"
+
+namespace wutong::config {
+
+inline constexpr const char* kDefaultConfigPath = "/etc/wutong/wutong.toml";
+inline constexpr ByteSize kMinMemoryBudget{64 * kMiB};
+
+// Each field has the name of its key.
+struct NodeConfig {
+  std::string name;
+  host::SocketAddress address;
+  std::vector<host::SocketAddress> controllers;
+  bool is_controller = false;
+  std::string failure_domain;  // Empty means `name`.
+
+  bool uses_tls = false;
+
+  host::Path credentials_file = "credentials";
+  host::Path data_directory = "/var/lib/wutong";
+  host::Path runtime_directory = "/run/wutong";
+
+  bool has_disk = true;
+  host::Path disk_path;  // Empty means a file in `data_directory`.
+  ByteSize disk_size{16 * kGiB};
+  ByteSize disk_prewrite_size{kGiB};
+
+  host::Path mount_point;  // Empty means no mount.
+  bool allows_other_users = true;
+
+  ByteSize memory_budget{kGiB};
+  bool uses_busy_polling = true;
+  bool connects_in_advance = true;
+  bool uses_name_locks = true;
+  bool uses_cooperative_cache = true;
+  uint32_t stripe_count = 16;
+
+  bool is_background_throttled = true;
+  ByteSize scrub_rate{4 * kMiB};  // Per second.
+
+  uint32_t replica_count = 2;
+  uint32_t initial_storage_node_count = 3;
+  uint32_t backfill_delay_seconds = 600;
+
+  std::string web_address = "127.0.0.1:7480";  // Empty means no metrics and no web page.
+  std::string web_domain;
+
+  uint32_t stop_timeout_seconds = 30;
+  std::string log_level = "info";
+
+  friend bool operator==(const NodeConfig&, const NodeConfig&) = default;
+};
+
+// Every error below is kInvalidArgument, and names the key.
+Result<NodeConfig> ParseConfig(std::string_view text);
+// Applies "key=value". The value is TOML, but a string needs no quotes.
+Result<> ApplySetting(NodeConfig& config, std::string_view setting);
+Result<> ValidateConfig(const NodeConfig& config);
+// Omits the keys that have their default values.
+std::string FormatConfig(const NodeConfig& config);
+
+// Parses and validates the file at `path`.
+Result<NodeConfig> ReadConfigFile(const host::Path& path);
+// Validates `config` first.
+Result<> WriteConfigFile(const host::Path& path, const NodeConfig& config);
+// Returns `config` with each relative path made absolute, from the directory of `config_path`.
+NodeConfig ResolvePaths(NodeConfig config, const host::Path& config_path);
+// ReadConfigFile, then ResolvePaths.
+Result<NodeConfig> LoadConfig(const host::Path& config_path);
+
+// Fails with kNotFound if the resolved `disk_path` is under /dev but not a block device. A disk
+// file would be created there, in memory.
+Result<> CheckDiskDevice(const NodeConfig& config);
+
+}  // namespace wutong::config

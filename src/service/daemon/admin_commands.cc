@@ -1,0 +1,101 @@
+#include "daemon/admin_commands.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "cluster/operator_client.h"
+#include "daemon/check_commands.h"
+
+namespace wutong::daemon {
+namespace {
+
+constexpr Duration kSynchronizeTimeout = 10s;
+
+Task<Result<monitor::Json>> Ping(AdminContext context, monitor::Json /*request*/) {
+  co_return monitor::Json{
+      {"name", context.node.GetOptions().name},
+      {"has_joined", context.node.GetIncarnation() != nullptr},
+      {"is_ready", context.node.IsReady() && (!context.etcd || context.etcd->IsVoting())},
+      {"controllers", context.node.GetControllers()}};
+}
+
+Task<Result<monitor::Json>> AddMount(AdminContext context, monitor::Json request) {
+  CO_TRY(context.mount.MountAt(request.value("mount_point", "")));
+  co_return monitor::Json();
+}
+
+Task<Result<monitor::Json>> RemoveMount(AdminContext context, monitor::Json /*request*/) {
+  CO_TRY(context.mount.Unmount());
+  co_return monitor::Json();
+}
+
+Task<Result<monitor::Json>> Synchronize(AdminContext context, monitor::Json /*request*/) {
+  if (co_await RunWithTimeout(context.node.Synchronize(), kSynchronizeTimeout))
+    co_return monitor::Json();
+  co_return MakeError(ErrorCode::kTimeout, "data is still not durable after {} s",
+                      kSynchronizeTimeout / 1s);
+}
+
+Task<Result<monitor::Json>> ApplyChange(node::Node& node, cluster::OperatorChange change) {
+  CO_TRY(co_await cluster::RequestOperatorChange(node.GetRpcEndpoint(), node.GetControllers(),
+                                                 std::move(change)));
+  co_return monitor::Json();
+}
+
+template <bool kIsDraining>
+Task<Result<monitor::Json>> SetDraining(AdminContext context, monitor::Json request) {
+  return ApplyChange(context.node, cluster::DrainNode{request.value("name", ""), kIsDraining});
+}
+
+Result<> RemoveEtcdMember(etcd::EtcdClient& client, const Address& address) {
+  for (const etcd::EtcdMember& member : TRY(client.ListMembers())) {
+    if (member.controller.ToString() == address) return client.RemoveMember(member);
+  }
+  return {};
+}
+
+// The etcd member goes first, so that the command can be repeated after a failure. If the node
+// returns after all, it rejoins etcd by itself.
+Task<Result<monitor::Json>> DeleteNode(AdminContext context, monitor::Json request) {
+  const std::string name = request.value("name", "");
+  const cluster::ClusterStatus status = CO_TRY(co_await context.monitor.observer.QueryStatus());
+  for (const cluster::NodeStatus& node : status.nodes) {
+    if (node.record.name != name || !node.record.is_controller || node.record.incarnation != 0) {
+      continue;
+    }
+    if (context.etcd == nullptr) {
+      co_return MakeError(ErrorCode::kInvalidArgument,
+                          "node {:?} is a controller; run this command on another controller",
+                          name);
+    }
+    CO_TRY(
+        co_await RunBlocking([client = context.etcd->GetClient(), address = node.record.address] {
+          return RemoveEtcdMember(*client, address);
+        }));
+  }
+  co_return co_await ApplyChange(context.node, cluster::RemoveNode{name});
+}
+
+}  // namespace
+
+AdminCommands MakeAdminCommands(AdminContext context) {
+  const auto query = [context](auto handler) {
+    return AdminCommand{.is_read_only = true, .handler = std::bind_front(handler, context)};
+  };
+  const auto action = [context](auto handler) {
+    return AdminCommand{.is_read_only = false, .handler = std::bind_front(handler, context)};
+  };
+  AdminCommands commands{{"ping", query(Ping)},
+                         {"mount", action(AddMount)},
+                         {"umount", action(RemoveMount)},
+                         {"synchronize", action(Synchronize)},
+                         {"drain", action(SetDraining<true>)},
+                         {"undrain", action(SetDraining<false>)},
+                         {"remove", action(DeleteNode)}};
+  commands.merge(MakeCheckCommands(context.node, context.config));
+  commands.merge(MakeMonitorCommands(context.monitor));
+  return commands;
+}
+
+}  // namespace wutong::daemon

@@ -1,0 +1,138 @@
+#include "daemon/admin_server.h"
+
+#include <fmt/format.h>
+#include <sys/socket.h>
+#include <sys/stat.h>
+
+#include <algorithm>
+#include <array>
+
+#include "base/buffer.h"
+#include "real_runtime/descriptor_watcher.h"
+#include "real_runtime/stream_output.h"
+
+namespace wutong::daemon {
+namespace {
+
+constexpr size_t kMaxRequestSize = 8 * kKiB;
+// Fits a DeclareGroupsLost that names every group.
+constexpr size_t kMaxPrivilegedRequestSize = 512 * kKiB;
+// With these, no user can exhaust the node's descriptors or lock another user out.
+constexpr int kMaxConnectionsPerUser = 64;
+constexpr Duration kTransferTimeout = 10s;
+
+bool IsPrivileged(uid_t uid) { return uid == 0 || uid == geteuid(); }
+
+Task<Result<std::string>> ReceiveRequest(real_runtime::DescriptorWatcher& watcher, int descriptor,
+                                         uid_t uid) {
+  const size_t max_size = IsPrivileged(uid) ? kMaxPrivilegedRequestSize : kMaxRequestSize;
+  std::string request;
+  std::array<char, kKiB> chunk;
+  while (request.size() <= max_size) {
+    co_await watcher.WaitUntilReadable();
+    const ssize_t size = recv(descriptor, chunk.data(), chunk.size(), 0);
+    if (size == 0) co_return request;
+    if (size > 0) request.append(chunk.data(), size);
+    if (size < 0 && errno != EAGAIN) co_return host::MakeSystemError("read", kAdminSocketFile);
+  }
+  co_return MakeError(ErrorCode::kInvalidArgument, "the request is longer than {} bytes", max_size);
+}
+
+// Returns the primary and the supplementary groups of the connection's peer.
+std::vector<gid_t> GetPeerGroups(int descriptor, gid_t primary_gid) {
+  socklen_t size = 0;
+  getsockopt(descriptor, SOL_SOCKET, SO_PEERGROUPS, nullptr, &size);  // Only stores the size.
+  std::vector<gid_t> gids(size / sizeof(gid_t) + 1, primary_gid);
+  getsockopt(descriptor, SOL_SOCKET, SO_PEERGROUPS, gids.data(), &size);
+  return gids;
+}
+
+}  // namespace
+
+Result<std::unique_ptr<AdminServer>> AdminServer::Start(real_runtime::RealEventLoop& loop,
+                                                        const host::Path& runtime_directory,
+                                                        AdminCommands commands) {
+  const AdminSocketAddress address = TRY(AdminSocketAddress::Open(runtime_directory));
+  const host::Path path = runtime_directory / kAdminSocketFile;
+  unlink(path.c_str());
+  real_runtime::OwnedDescriptor listener(socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0));
+  if (bind(listener.Get(), address.Get(), sizeof(address.address)) != 0 ||
+      chmod(path.c_str(), 0666) != 0 || listen(listener.Get(), SOMAXCONN) != 0) {
+    return host::MakeSystemError("listen on", path);
+  }
+  return std::unique_ptr<AdminServer>(
+      new AdminServer(loop, path, std::move(listener), std::move(commands)));
+}
+
+AdminServer::AdminServer(real_runtime::RealEventLoop& loop, host::Path socket_path,
+                         real_runtime::OwnedDescriptor listener, AdminCommands commands)
+    : loop_(loop),
+      socket_path_(std::move(socket_path)),
+      listener_(std::move(listener)),
+      commands_(std::move(commands)),
+      scope_(loop) {
+  scope_.Spawn(AcceptConnections());
+}
+
+AdminServer::~AdminServer() { unlink(socket_path_.c_str()); }
+
+Task<> AdminServer::AcceptConnections() {
+  real_runtime::DescriptorWatcher watcher(loop_, listener_.Get());
+  while (true) {
+    co_await watcher.WaitUntilReadable();
+    real_runtime::OwnedDescriptor connection(
+        accept4(listener_.Get(), nullptr, nullptr, SOCK_CLOEXEC));
+    ucred peer{};
+    socklen_t size = sizeof(peer);
+    if (!connection || getsockopt(connection.Get(), SOL_SOCKET, SO_PEERCRED, &peer, &size) != 0) {
+      co_await Sleep(10ms);  // Without free descriptors, the listener stays readable.
+    } else if (connection_counts_[peer.uid] < kMaxConnectionsPerUser) {
+      scope_.Spawn(ServeConnection(std::move(connection), peer.uid, peer.gid));
+    }
+  }
+}
+
+Task<> AdminServer::ServeConnection(real_runtime::OwnedDescriptor connection, uid_t uid,
+                                    gid_t gid) {
+  ++connection_counts_[uid];
+  real_runtime::DescriptorWatcher watcher(loop_, connection.Get());
+  if (std::optional<Result<std::string>> request = co_await RunWithTimeout(
+          ReceiveRequest(watcher, connection.Get(), uid), kTransferTimeout)) {
+    Result<monitor::Json> result;
+    if (*request) {
+      result = co_await RunCommand(**std::move(request), uid, GetPeerGroups(connection.Get(), gid));
+    } else {
+      result = std::unexpected(request->error());
+    }
+    const monitor::Json response = result ? monitor::Json{{"result", *std::move(result)}}
+                                          : monitor::Json{{"error", DescribeError(result.error())},
+                                                          {"code", result.error().code}};
+    co_await RunWithTimeout(
+        real_runtime::SendAllBytes(watcher, connection.Get(), monitor::FormatJson(response)),
+        kTransferTimeout);
+  }
+  --connection_counts_[uid];
+}
+
+Task<Result<monitor::Json>> AdminServer::RunCommand(std::string request_text, uid_t uid,
+                                                    std::vector<gid_t> gids) {
+  monitor::Json request = monitor::Json::parse(request_text, nullptr, /*allow_exceptions=*/false);
+  // Handlers can then read any field without an exception.
+  if (!request.is_object() || !std::ranges::all_of(request, &monitor::Json::is_string)) {
+    co_return MakeError(ErrorCode::kInvalidArgument, "the request is not a JSON object of strings");
+  }
+  const std::string name = request.value("command", "");
+  const auto command = commands_.find(name);
+  if (command == commands_.end()) {
+    co_return MakeError(ErrorCode::kInvalidArgument, "unknown command {:?}", name);
+  }
+  if (!command->second.is_read_only && !IsPrivileged(uid)) {
+    co_return MakeError(ErrorCode::kUnauthenticated,
+                        "permission denied: {:?} is only for root and the node's own user (uid {})",
+                        name, geteuid());
+  }
+  request["caller"] = {{"uid", uid}, {"gids", gids}};
+  co_return co_await command->second.handler(std::move(request));
+}
+
+}  // namespace wutong::daemon

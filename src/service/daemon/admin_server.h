@@ -1,0 +1,48 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <string>
+
+#include "daemon/admin_client.h"
+#include "real_runtime/real_event_loop.h"
+
+namespace wutong::daemon {
+
+struct AdminCommand {
+  // If false, only root and the user of this process may run it.
+  bool is_read_only = false;
+  // The fields of `request` are strings, but the server sets "caller" to {"uid", "gids"}.
+  std::function<Task<Result<monitor::Json>>(monitor::Json request)> handler;
+};
+
+using AdminCommands = std::map<std::string, AdminCommand>;
+
+// Serves the other end of CallNode, on a Unix socket that every local user can connect to.
+class AdminServer {
+ public:
+  // The caller holds the pid file of `runtime_directory`, so any socket there is stale.
+  static Result<std::unique_ptr<AdminServer>> Start(real_runtime::RealEventLoop& loop,
+                                                    const host::Path& runtime_directory,
+                                                    AdminCommands commands);
+  ~AdminServer();
+
+ private:
+  AdminServer(real_runtime::RealEventLoop& loop, host::Path socket_path,
+              real_runtime::OwnedDescriptor listener, AdminCommands commands);
+
+  Task<> AcceptConnections();
+  Task<> ServeConnection(real_runtime::OwnedDescriptor connection, uid_t uid, gid_t gid);
+  Task<Result<monitor::Json>> RunCommand(std::string request_text, uid_t uid,
+                                         std::vector<gid_t> gids);
+
+  real_runtime::RealEventLoop& loop_;
+  host::Path socket_path_;
+  real_runtime::OwnedDescriptor listener_;
+  AdminCommands commands_;
+  std::map<uid_t, int> connection_counts_;
+  TaskScope scope_;
+};
+
+}  // namespace wutong::daemon

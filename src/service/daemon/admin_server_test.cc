@@ -1,0 +1,71 @@
+#include "daemon/admin_server.h"
+
+#include <gtest/gtest.h>
+#include <pthread.h>
+
+#include <csignal>
+#include <numeric>
+#include <thread>
+
+#include "cluster/map_change.h"
+#include "daemon/json_codec.h"
+
+namespace wutong::daemon {
+namespace {
+
+// The server runs on its own thread, and the test's thread is the client.
+class AdminServerTest : public testing::Test {
+ protected:
+  void SetUp() override { ASSERT_NE(mkdtemp(directory_.data()), nullptr); }
+  void TearDown() override { std::filesystem::remove_all(directory_); }
+
+  Result<monitor::Json> CallHandler(
+      std::function<Task<Result<monitor::Json>>(monitor::Json)> handler, monitor::Json arguments) {
+    real_runtime::RealEventLoop loop;
+    const auto server =
+        TRY(AdminServer::Start(loop, directory_, {{"test", {.handler = std::move(handler)}}}));
+    const std::jthread server_thread([&loop] { loop.Run(); });
+    Result<monitor::Json> result = CallNode(directory_, "test", std::move(arguments));
+    loop.Stop();
+    return result;
+  }
+
+  std::string directory_ = testing::TempDir() + "wutong-admin-XXXXXX";
+};
+
+Task<Result<monitor::Json>> CountLostGroups(monitor::Json request) {
+  const auto change = CO_TRY(DecodeFromJson<cluster::OperatorChange>(request));
+  co_return monitor::Json(std::get<cluster::DeclareGroupsLost>(change).groups.size());
+}
+
+TEST_F(AdminServerTest, AcceptsChangeThatNamesEveryGroup) {
+  cluster::DeclareGroupsLost change{std::vector<GroupId>(kMaxGroupCount)};
+  std::iota(change.groups.begin(), change.groups.end(), 0);
+  const Result<monitor::Json> result =
+      CallHandler(CountLostGroups, EncodeAsJson(cluster::OperatorChange(change)));
+  ASSERT_TRUE(result) << result.error().message;
+  EXPECT_EQ(*result, kMaxGroupCount);
+}
+
+TEST_F(AdminServerTest, ReturnsErrorCodeOfHandler) {
+  const Result<monitor::Json> result = CallHandler(CountLostGroups, {{"value", "not Base64!"}});
+  EXPECT_EQ(result.error().code, ErrorCode::kInvalidArgument);
+}
+
+Task<Result<monitor::Json>> SignalThread(pthread_t thread, monitor::Json /*request*/) {
+  for (int i = 0; i < 20; ++i) {
+    pthread_kill(thread, SIGUSR1);
+    co_await Sleep(5ms);
+  }
+  co_return monitor::Json(true);
+}
+
+TEST_F(AdminServerTest, ClientKeepsWaitingAfterSignal) {
+  std::signal(SIGUSR1, [](int /*signal_number*/) {});
+  const Result<monitor::Json> result =
+      CallHandler(std::bind_front(SignalThread, pthread_self()), monitor::Json::object());
+  EXPECT_TRUE(result) << result.error().message;
+}
+
+}  // namespace
+}  // namespace wutong::daemon

@@ -1,0 +1,198 @@
+#include "daemon/daemon.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/mman.h>
+#include <sys/resource.h>
+#include <systemd/sd-daemon.h>
+
+#include <csignal>
+
+#include "daemon/admin_commands.h"
+#include "daemon/file_map_storage.h"
+#include "daemon/heap.h"
+#include "real_runtime/direct_disk.h"
+#include "real_runtime/tcp_network.h"
+#include "real_runtime/tls_network.h"
+
+namespace wutong::daemon {
+namespace {
+
+constexpr int kNiceValue = -10;
+
+// Renders saturate the CPUs and memory, and a node that misses its heartbeats stalls its peers.
+// Threads and the etcd child inherit the settings. The node also works where they are not
+// permitted.
+void ConfigureProcess() {
+  const uint64_t max_open_file_count = ConfigureSockets();
+  const bool has_priority = setpriority(PRIO_PROCESS, 0, kNiceValue) == 0;
+  const real_runtime::OwnedDescriptor oom_score(
+      open("/proc/self/oom_score_adj", O_WRONLY | O_CLOEXEC));
+  constexpr std::string_view kNeverKill = "-1000";
+  const bool is_oom_exempt = write(oom_score.Get(), kNeverKill.data(), kNeverKill.size()) > 0;
+  // Keeps the pages of code that have been used. MCL_FUTURE would also keep the allocator from
+  // returning freed memory, because madvise refuses locked pages.
+  const bool is_code_locked = mlockall(MCL_CURRENT | MCL_ONFAULT) == 0;
+  Log(LogLevel::kInfo,
+      "process {}: raised_priority={} oom_exempt={} code_locked={} max_open_files={}", getpid(),
+      has_priority, is_oom_exempt, is_code_locked, max_open_file_count);
+}
+
+node::NodeOptions MakeNodeOptions(const config::NodeConfig& config,
+                                  const config::Credentials& credentials) {
+  node::NodeOptions options{
+      .name = config.name,
+      .failure_domain = config.failure_domain,
+      .address = config.address.ToString(),
+      .cluster_key = credentials.GetRpcKey(),
+      .cluster_id = credentials.GetClusterId(),
+      .connects_in_advance = config.connects_in_advance,
+      .memory_budget_bytes = config.memory_budget.bytes,
+      .controller = {.replica_count = config.replica_count,
+                     .initial_storage_node_count = config.initial_storage_node_count,
+                     .backfill_delay = std::chrono::seconds(config.backfill_delay_seconds)},
+      .block_server = {.is_background_throttled = config.is_background_throttled,
+                       .scrub_bytes_per_second = config.scrub_rate.bytes},
+      .file_system = {.uses_name_locks = config.uses_name_locks,
+                      .uses_cooperative_cache = config.uses_cooperative_cache,
+                      .stripe_count = config.stripe_count,
+                      .root_uid = geteuid(),
+                      .root_gid = getegid()}};
+  options.controllers = host::FormatSocketAddresses(config.controllers);
+  return options;
+}
+
+// The real counterparts of a NodeEnvironment.
+struct HostResources {
+  std::unique_ptr<Network> network;
+  std::unique_ptr<Disk> disk;
+  std::shared_ptr<store::Index> index;
+  std::unique_ptr<cluster::MapStorage> map_storage;
+  std::unique_ptr<cluster::MapStorage> configuration_storage;
+  std::unique_ptr<etcd::EtcdSupervisor> etcd;
+  std::unique_ptr<cluster::ConsensusStore> consensus_store;
+};
+
+Result<HostResources> OpenResources(real_runtime::RealEventLoop& loop,
+                                    const config::NodeConfig& config,
+                                    const config::Credentials& credentials) {
+  const host::Path map_directory = config.data_directory / "map";
+  TRY(host::CreateDirectories(config.data_directory, 0700));
+  TRY(host::CreateDirectories(map_directory));
+  HostResources resources{
+      .network = CreateClusterNetwork(loop, credentials, config.uses_tls),
+      .map_storage = CreateFileMapStorage(map_directory),
+      .configuration_storage = CreateFileMapStorage(config.credentials_file.parent_path())};
+  if (config.has_disk) {
+    TRY(config::CheckDiskDevice(config));
+    resources.disk = TRY(real_runtime::OpenDirectDisk(
+        loop, GetDiskPath(config), config.disk_size.bytes, config.disk_prewrite_size.bytes));
+    const node::MemoryBudget budget =
+        node::DivideMemoryBudget(config.memory_budget.bytes, /*has_disk=*/true);
+    resources.index =
+        TRY(store::OpenRocksDbIndex(config.data_directory / "index", budget.index_bytes));
+  }
+  if (config.is_controller) {
+    resources.etcd = TRY(etcd::EtcdSupervisor::Start(
+        {GetEtcdDirectory(config), credentials.cluster_key, config.address, config.controllers}));
+    resources.consensus_store = etcd::CreateEtcdStore(resources.etcd->GetClient());
+  }
+  return resources;
+}
+
+void ReportControllers(etcd::EtcdSupervisor* etcd, const std::vector<Address>& addresses) {
+  if (etcd == nullptr) return;
+  std::vector<host::SocketAddress> controllers;
+  for (const Address& address : addresses) {
+    if (const auto controller = host::ParseSocketAddress(address))
+      controllers.push_back(*controller);
+  }
+  etcd->SetMapControllers(std::move(controllers));
+}
+
+Task<> WaitForStopSignal(real_runtime::RealEventLoop& loop) {
+  co_await loop.WaitForSignal({SIGTERM, SIGINT});
+}
+
+Task<> LeaveCluster(node::Node& node, const etcd::EtcdSupervisor* etcd) {
+  if (etcd != nullptr) co_await etcd->HandOverLeadership();
+  co_await node.Leave(/*waits_for_replicas=*/true);
+}
+
+Task<Result<>> ServeUntilStopped(real_runtime::RealEventLoop& loop, node::Node& node,
+                                 NodeMount& mount, const etcd::EtcdSupervisor* etcd,
+                                 std::chrono::seconds stop_timeout) {
+  if (std::optional<Error> failure =
+          co_await RunUntil(node.WaitForFailure(), WaitForStopSignal(loop))) {
+    co_return std::unexpected(*std::move(failure));
+  }
+  Log(LogLevel::kInfo, "stopping; a second signal stops without waiting");
+  mount.Disconnect();
+  const auto outcome = co_await RunUntil(RunWithTimeout(LeaveCluster(node, etcd), stop_timeout),
+                                         WaitForStopSignal(loop));
+  if (!outcome || !*outcome) {
+    Log(LogLevel::kWarning, "stopped before leaving the cluster; peers will replay the log");
+  }
+  co_return {};
+}
+
+}  // namespace
+
+Result<> RunDaemon(const config::NodeConfig& config) {
+  SetLogLevel(GetEnvironmentLogLevel().value_or(ParseLogLevel(config.log_level).value()));
+  const config::Credentials credentials = TRY(config::ReadCredentials(config.credentials_file));
+  TRY(host::CreateDirectories(config.runtime_directory));
+  const real_runtime::OwnedDescriptor pid_file =
+      TRY(host::LockPidFile(config.runtime_directory / kPidFile));
+  ConfigureProcess();
+  ConfigureHeap(config.memory_budget.bytes);
+
+  real_runtime::RealEventLoopOptions loop_options;
+  if (!config.uses_busy_polling) loop_options.max_poll_duration = 0ns;
+  real_runtime::RealEventLoop loop(loop_options);
+  const HostResources resources = TRY(OpenResources(loop, config, credentials));
+  const std::unique_ptr<node::Node> node =
+      TRY(node::Node::Start({loop, *resources.network, resources.disk.get(), resources.index,
+                             resources.consensus_store.get(), resources.map_storage.get(),
+                             resources.configuration_storage.get(),
+                             std::bind_front(ReportControllers, resources.etcd.get()),
+                             [&resources] { return resources.etcd->IsVoting(); }},
+                            MakeNodeOptions(config, credentials)));
+  // Mounted before the node has joined, so that early callers stall instead of writing into the
+  // directory underneath.
+  NodeMount mount(loop, node->GetFileSystem(), config);
+  TRY(mount.MountAtStart());
+  Monitor monitor(loop, *node, mount.GetStatistics(), config);
+  const std::unique_ptr<AdminServer> admin_server = TRY(AdminServer::Start(
+      loop, config.runtime_directory,
+      MakeAdminCommands({loop, config, *node, mount, monitor, resources.etcd.get()})));
+  TaskScope background_scope(loop);
+  background_scope.Spawn(TrimHeapWhenIdle());
+  sd_notify(/*unset_environment=*/0, "READY=1");
+  return loop.RunTask(ServeUntilStopped(loop, *node, mount, resources.etcd.get(),
+                                        std::chrono::seconds(config.stop_timeout_seconds)));
+}
+
+uint64_t ConfigureSockets() {
+  std::signal(SIGPIPE, SIG_IGN);
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  limit.rlim_cur = limit.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &limit);
+  return limit.rlim_cur;
+}
+
+std::unique_ptr<Network> CreateClusterNetwork(real_runtime::RealEventLoop& loop,
+                                              const config::Credentials& credentials,
+                                              bool uses_tls) {
+  std::unique_ptr<Network> network = real_runtime::CreateTcpNetwork(loop);
+  return uses_tls ? real_runtime::CreateTlsNetwork(std::move(network), credentials.GetRpcKey())
+                  : std::move(network);
+}
+
+Result<> PrepareNewCluster(const config::NodeConfig& config) {
+  TRY(host::CreateDirectories(config.data_directory, 0700));
+  return etcd::PrepareEtcdBootstrap(GetEtcdDirectory(config), config.controllers);
+}
+
+}  // namespace wutong::daemon

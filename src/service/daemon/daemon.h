@@ -1,0 +1,35 @@
+#pragma once
+
+#include <memory>
+
+#include "config/credentials.h"
+#include "config/node_config.h"
+#include "real_runtime/real_event_loop.h"
+#include "runtime/network.h"
+
+namespace wutong::daemon {
+
+// Each `config` is valid, and its paths are absolute.
+
+// Runs a node in this process, until SIGTERM, SIGINT or a failure.
+Result<> RunDaemon(const config::NodeConfig& config);
+
+// Lets this controller bootstrap a cluster, together with the others in `config.controllers`.
+Result<> PrepareNewCluster(const config::NodeConfig& config);
+
+// Prepares this process for connections to every node: ignores SIGPIPE, and raises the limit on
+// open files, which it returns.
+uint64_t ConfigureSockets();
+
+std::unique_ptr<Network> CreateClusterNetwork(real_runtime::RealEventLoop& loop,
+                                              const config::Credentials& credentials,
+                                              bool uses_tls);
+
+inline host::Path GetDiskPath(const config::NodeConfig& config) {
+  return config.disk_path.empty() ? config.data_directory / "disk" : config.disk_path;
+}
+inline host::Path GetEtcdDirectory(const config::NodeConfig& config) {
+  return config.data_directory / "etcd";
+}
+
+}  // namespace wutong::daemon

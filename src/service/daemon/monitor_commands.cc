@@ -1,0 +1,100 @@
+#include "daemon/monitor_commands.h"
+
+#include <absl/strings/escaping.h>
+#include <linux/limits.h>
+#include <sys/stat.h>
+#include <sys/xattr.h>
+
+#include "daemon/json_codec.h"
+#include "daemon/mount_lookup.h"
+#include "monitor/status_json.h"
+
+namespace wutong::daemon {
+namespace {
+
+constexpr const char* kAccessAclName = "system.posix_acl_access";
+
+Task<Result<monitor::Json>> GetStatus(Monitor& monitor, monitor::Json /*request*/) {
+  const Result<cluster::ClusterStatus> status = co_await monitor.observer.QueryStatus();
+  monitor::Json result = monitor::ConvertStatusToJson(status, monitor.observer.GetMap());
+  const Result<std::string>& url = monitor.web.GetUrl();
+  result["this_node"] = {
+      {"name", monitor.config.name},
+      {"has_lease", monitor.observer.SampleMetrics().GetValues().at("node_has_lease") != 0},
+      {"web_url", url ? monitor::Json(*url) : monitor::Json()}};
+  if (!url && !monitor.config.web_address.empty()) {
+    result["this_node"]["web_error"] = url.error().message;
+  }
+  co_return result;
+}
+
+Task<Result<monitor::Json>> ListNodes(Monitor& monitor, monitor::Json /*request*/) {
+  co_return monitor::ConvertStatusToJson(CO_TRY(co_await monitor.observer.QueryStatus()), nullptr)
+      .at("nodes");
+}
+
+Task<Result<monitor::Json>> GetMetrics(Monitor& monitor, monitor::Json /*request*/) {
+  co_return monitor::Json(monitor.observer.SampleMetrics().GetValues());
+}
+
+// The counters and histograms in the binary encoding, for the client to subtract.
+Task<Result<monitor::Json>> GetActivityTotals(Monitor& monitor, monitor::Json /*request*/) {
+  co_return EncodeAsJson(monitor.observer.SampleTotals());
+}
+
+Task<Result<monitor::Json>> GetWebLink(Monitor& monitor, monitor::Json /*request*/) {
+  co_return monitor::Json{
+      {"url", CO_TRY(monitor.web.GetUrl()) + "#key=" + monitor.web.GetViewKey()}};
+}
+
+bool MaySearchHostDirectory(const host::Path& path, const fs::UserIdentity& user) {
+  struct stat status{};
+  if (stat(path.c_str(), &status) != 0) return false;
+  fs::Inode inode{.status = {.mode = status.st_mode, .uid = status.st_uid, .gid = status.st_gid}};
+  std::string acl(XATTR_SIZE_MAX, '\0');
+  if (const ssize_t size = getxattr(path.c_str(), kAccessAclName, acl.data(), acl.size());
+      size > 0) {
+    inode.extended_attributes[kAccessAclName] = acl.substr(0, size);
+  }
+  return fs::MaySearchDirectory(inode, user);
+}
+
+// Succeeds if the kernel would let `user` reach the root of this node's mount.
+Result<> CheckMountAccess(const host::Path& runtime_directory, const fs::UserIdentity& user) {
+  for (const auto& [mount_point, mount] : TRY(ListMounts())) {
+    if (mount.runtime_directory != runtime_directory || !mount.allows_other_users) continue;
+    host::Path ancestor = mount_point.parent_path();
+    for (; MaySearchHostDirectory(ancestor, user); ancestor = ancestor.parent_path()) {
+      if (!ancestor.has_relative_path()) return {};
+    }
+  }
+  return MakePosixError(EACCES);
+}
+
+Task<Result<monitor::Json>> InspectPath(Monitor& monitor, monitor::Json request) {
+  std::string path;
+  if (!absl::CUnescape(request.value("path", ""), &path)) {
+    co_return MakeError(ErrorCode::kInvalidArgument, "\"path\" is not a C-escaped string");
+  }
+  fs::UserIdentity user{request.at("caller").at("uid"), request.at("caller").at("gids")};
+  if (user.uid == geteuid()) user.uid = 0;  // It can read the disk and the credentials.
+  if (user.uid != 0) {
+    CO_TRY(co_await RunBlocking([directory = monitor.config.runtime_directory, user] {
+      return CheckMountAccess(directory, user);
+    }));
+  }
+  co_return co_await monitor.inspector.InspectPath(std::move(path), std::move(user));
+}
+
+}  // namespace
+
+AdminCommands MakeMonitorCommands(Monitor& monitor) {
+  const auto bind = [&monitor](auto handler, bool is_for_all_users) {
+    return AdminCommand{is_for_all_users, std::bind_front(handler, std::ref(monitor))};
+  };
+  return {{"status", bind(GetStatus, true)}, {"nodes", bind(ListNodes, true)},
+          {"stats", bind(GetMetrics, true)}, {"activity", bind(GetActivityTotals, true)},
+          {"info", bind(InspectPath, true)}, {"web", bind(GetWebLink, false)}};
+}
+
+}  // namespace wutong::daemon

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "config/node_config.h"
+#include "fuse/mount.h"
+
+namespace wutong::daemon {
+
+// The node's one mount, which an operator can add and remove while the node runs. Destruction
+// disconnects and cancels the requests in progress; the loop must not run again before the file
+// system's incarnation has ended.
+class NodeMount {
+ public:
+  NodeMount(real_runtime::RealEventLoop& loop, fs::FileSystem& file_system,
+            const config::NodeConfig& config)
+      : loop_(loop), file_system_(file_system), config_(config) {}
+
+  // Mounts at the configured mount point. Without one, replaces the dead mount that this node
+  // has left, if there is one.
+  Result<> MountAtStart();
+  // Creates `mount_point` if necessary. Fails with kConflict if the node is mounted elsewhere.
+  Result<> MountAt(const host::Path& mount_point);
+  // Leaves a dead mount, which keeps programs out of the local directory until the next start.
+  void Disconnect();
+  Result<> Unmount();
+  // Accumulated over all mounts of this process.
+  const std::shared_ptr<fuse::RequestStatistics>& GetStatistics() const { return statistics_; }
+
+ private:
+  real_runtime::RealEventLoop& loop_;
+  fs::FileSystem& file_system_;
+  const config::NodeConfig& config_;
+  std::shared_ptr<fuse::RequestStatistics> statistics_ =
+      std::make_shared<fuse::RequestStatistics>();
+  host::Path mount_point_;
+  // Only the last can be mounted. The others are kept, because their requests may be in progress.
+  std::vector<std::unique_ptr<fuse::Mount>> mounts_;
+};
+
+}  // namespace wutong::daemon

@@ -1,0 +1,143 @@
+#include "monitor/health_warnings.h"
+
+#include <fmt/format.h>
+
+#include <set>
+
+namespace wutong::monitor {
+namespace {
+
+using Names = std::vector<std::string>;
+
+// Returns "node7" or "9 nodes (node1, node2, node3, node4, node5, ...)".
+std::string DescribeNodes(const Names& names) {
+  constexpr size_t kMaxListedCount = 5;
+  if (names.size() == 1) return names.front();
+  const size_t count = std::min(names.size(), kMaxListedCount);
+  return fmt::format("{} nodes ({}{})", names.size(),
+                     fmt::join(names.begin(), names.begin() + count, ", "),
+                     count < names.size() ? ", ..." : "");
+}
+
+Names SelectNodes(const cluster::ClusterStatus& status, const auto& predicate) {
+  Names names;
+  for (const cluster::NodeStatus& node : status.nodes) {
+    if (predicate(node)) names.push_back(node.record.name);
+  }
+  return names;
+}
+
+bool IsDown(const cluster::NodeStatus& node) { return node.record.incarnation == 0; }
+
+HealthWarning DescribeUnavailableGroups(const cluster::ClusterStatus& status,
+                                        const cluster::ClusterMap* map) {
+  std::set<NodeId> replica_nodes;
+  size_t read_only_count = 0;
+  std::string_view loss_remedy;
+  for (const GroupId id : status.unavailable_groups) {
+    if (map == nullptr || id >= map->groups.size()) continue;
+    const cluster::GroupRecord& group = map->groups[id];
+    read_only_count += group.GetPrimary().has_value();
+    replica_nodes.insert(group.assigned_nodes.begin(), group.assigned_nodes.end());
+    for (const cluster::PastWriteSet& set : group.past_write_sets) {
+      for (const cluster::PastMember& member : set.members) replica_nodes.insert(member.node);
+    }
+    if (map->IsLost(id)) {
+      loss_remedy = "; 'wutong accept-loss --dry-run' lists the affected paths";
+    } else if (map->IsUnverified(id) && loss_remedy.empty()) {
+      loss_remedy =
+          "; if no running node's disk was restored from a copy, 'wutong accept-loss "
+          "--trust-running-nodes' continues without loss";
+    }
+  }
+  const Names required_names = SelectNodes(status, [&](const cluster::NodeStatus& node) {
+    return IsDown(node) && (map == nullptr || replica_nodes.contains(node.id));
+  });
+  const size_t count = status.unavailable_groups.size();
+  return {
+      "GROUPS_UNAVAILABLE", true,
+      fmt::format("{} of {} groups ({:.3g}%) cannot be written, and {} of them cannot be read",
+                  count, status.group_count, 100.0 * count / status.group_count,
+                  count - read_only_count),
+      required_names.empty()
+          ? fmt::format(
+                "wait for the replicas to merge; every write needs two running nodes with a disk{}",
+                loss_remedy)
+          : fmt::format("start {}; operations on these groups wait until then{}",
+                        DescribeNodes(required_names), loss_remedy)};
+}
+
+}  // namespace
+
+std::vector<HealthWarning> ListHealthWarnings(const cluster::ClusterStatus& status,
+                                              const cluster::ClusterMap* map) {
+  std::vector<HealthWarning> warnings;
+  const auto warn_about_nodes = [&](std::string_view code, std::string_view condition,
+                                    std::string remedy, const auto& predicate) {
+    const Names names = SelectNodes(status, predicate);
+    if (names.empty()) return;
+    warnings.push_back(
+        {code, false, fmt::format("{}: {}", condition, DescribeNodes(names)), std::move(remedy)});
+  };
+  if (status.group_count == 0) {
+    warnings.push_back({"CLUSTER_NOT_FORMED", true, "too few nodes with a disk have joined",
+                        "join more machines with 'wutong join', up to initial_storage_node_count"});
+  }
+  if (!status.unavailable_groups.empty()) {
+    warnings.push_back(DescribeUnavailableGroups(status, map));
+  }
+  warn_about_nodes("NODE_DOWN", "down", "start it, or delete it with 'wutong node remove NAME'",
+                   IsDown);
+  warn_about_nodes(
+      "NODE_UNRESPONSIVE", "heartbeats overdue",
+      "check its network and load; it is fenced when its lease expires",
+      [](const cluster::NodeStatus& node) { return !IsDown(node) && !node.is_responsive; });
+  warn_about_nodes(
+      "CONTROLLER_DOWN", "controller down",
+      "start or replace it: the cluster stops without a majority of its controllers",
+      [](const cluster::NodeStatus& node) { return node.record.is_controller && IsDown(node); });
+  if (cluster::IsVoterMissing(status)) {
+    warn_about_nodes("CONTROLLER_NOT_VOTING", "etcd member not voting",
+                     "stop no controller; wait, or read etcd/etcd.log in its data directory",
+                     [](const cluster::NodeStatus& node) {
+                       return node.record.is_controller && !IsDown(node) && !node.is_voting;
+                     });
+  }
+  if (status.degraded_group_count > 0) {
+    warnings.push_back(
+        {"GROUPS_DEGRADED", false,
+         fmt::format("{} of {} groups have fewer than {} complete replicas",
+                     status.degraded_group_count, status.group_count, status.replica_count),
+         "start the nodes that are down, or wait: data is copied to other nodes "
+         "after backfill_delay_seconds"});
+  }
+  warn_about_nodes("RECOVERY_PENDING", "log not yet replayed",
+                   "the files that it had locked wait; if this lasts, make all groups available",
+                   [&](const cluster::NodeStatus& node) {
+                     return std::ranges::any_of(status.pending_recoveries, [&](const auto& entry) {
+                       return entry.record.node == node.id;
+                     });
+                   });
+  warn_about_nodes("DISK_STALLED", "disk completes no writes",
+                   "check the device with dmesg and smartctl", [](const cluster::NodeStatus& node) {
+                     return !IsDown(node) && !node.disk.is_making_progress;
+                   });
+  warn_about_nodes(
+      "DISK_NEARLY_FULL", fmt::format("disk over {:.0f}% full", 100 * kNearlyFullUtilization),
+      "delete files, or join nodes with disks", [](const cluster::NodeStatus& node) {
+        return node.disk.used_bytes > kNearlyFullUtilization * node.disk.capacity_bytes;
+      });
+  warn_about_nodes("NODE_DRAINING", "draining", "wait until it has no replicas before you stop it",
+                   [](const cluster::NodeStatus& node) {
+                     return node.record.is_draining && node.replica_count > 0;
+                   });
+  return warnings;
+}
+
+HealthWarning MakeNoControllerWarning(const Error& error) {
+  return {
+      "NO_CONTROLLER", true, error.message,
+      "start a majority of the controllers, and check this node's network with 'wutong doctor'"};
+}
+
+}  // namespace wutong::monitor

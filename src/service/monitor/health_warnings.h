@@ -1,0 +1,26 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "cluster/cluster_status.h"
+
+namespace wutong::monitor {
+
+inline constexpr double kNearlyFullUtilization = 0.85;
+
+struct HealthWarning {
+  std::string_view code;     // Stable; docs/monitoring.md lists them.
+  bool is_critical = false;  // Some file operations stall or fail.
+  std::string detail;
+  std::string remedy;
+};
+
+// Returns the critical warnings first. `map` is the caller's own, which may be older than `status`
+// or null; it only adds the names of the nodes that unavailable groups need.
+std::vector<HealthWarning> ListHealthWarnings(const cluster::ClusterStatus& status,
+                                              const cluster::ClusterMap* map);
+// For a status query that failed with `error`.
+HealthWarning MakeNoControllerWarning(const Error& error);
+
+}  // namespace wutong::monitor

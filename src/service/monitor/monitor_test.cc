@@ -1,0 +1,114 @@
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+
+#include "monitor/activity.h"
+#include "monitor/health_warnings.h"
+#include "monitor/json.h"
+#include "monitor/web_service.h"
+
+namespace wutong::monitor {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+cluster::ClusterStatus MakeHealthyStatus(NodeId node_count) {
+  cluster::ClusterStatus status{
+      .health = cluster::ClusterHealth::kOk, .replica_count = 2, .group_count = 9600};
+  for (NodeId id = 0; id < node_count; ++id) {
+    status.nodes.push_back({.id = id,
+                            .record = {.name = fmt::format("node{}", id), .incarnation = id + 1},
+                            .is_responsive = true,
+                            .replica_count = 32,
+                            .disk = {.capacity_bytes = 100, .used_bytes = 85}});
+  }
+  return status;
+}
+
+std::vector<std::string_view> ListCodes(const cluster::ClusterStatus& status) {
+  std::vector<std::string_view> codes;
+  for (const HealthWarning& warning : ListHealthWarnings(status, nullptr)) {
+    codes.push_back(warning.code);
+  }
+  return codes;
+}
+
+TEST(HealthWarningsTest, EachConditionHasOneCodeHoweverManyNodesItAffects) {
+  cluster::ClusterStatus status = MakeHealthyStatus(600);
+  EXPECT_THAT(ListCodes(status), ElementsAre());
+  for (NodeId id = 0; id < 100; ++id) status.nodes[id].record.incarnation = 0;
+  status.nodes[0].record.is_controller = true;
+  status.nodes[100].is_responsive = false;
+  status.nodes[101].disk.is_making_progress = false;
+  status.nodes[102].disk.used_bytes = 86;
+  status.nodes[103].record.is_draining = true;
+  status.pending_recoveries.push_back({1, {.node = 0}});
+  status.degraded_group_count = 3;
+  status.unavailable_groups = {7};
+  EXPECT_THAT(ListCodes(status),
+              ElementsAre("GROUPS_UNAVAILABLE", "NODE_DOWN", "NODE_UNRESPONSIVE", "CONTROLLER_DOWN",
+                          "GROUPS_DEGRADED", "RECOVERY_PENDING", "DISK_STALLED", "DISK_NEARLY_FULL",
+                          "NODE_DRAINING"));
+  EXPECT_EQ(ListHealthWarnings(status, nullptr)[1].detail,
+            "down: 100 nodes (node0, node1, node2, node3, node4, ...)");
+}
+
+TEST(HealthWarningsTest, NamesOnlyTheNodesThatUnavailableGroupsNeed) {
+  cluster::ClusterStatus status = MakeHealthyStatus(6);
+  for (const NodeId id : {1, 3, 5}) status.nodes[id].record.incarnation = 0;
+  status.unavailable_groups = {0};
+  const cluster::ClusterMap map{.groups = {{.assigned_nodes = {3, 5}}}};
+  EXPECT_THAT(ListHealthWarnings(status, &map)[0].remedy, HasSubstr("2 nodes (node3, node5)"));
+}
+
+TEST(HealthWarningsTest, ShareOfUnavailableGroupsHasNoExponent) {
+  cluster::ClusterStatus status = MakeHealthyStatus(6);
+  for (const auto& [count, expected] : {std::pair{1, "(0.0104%)"}, {9600, "(100%)"}}) {
+    status.unavailable_groups.resize(count);
+    EXPECT_THAT(ListHealthWarnings(status, nullptr)[0].detail, HasSubstr(expected));
+  }
+}
+
+TEST(ActivityTest, SumsNodesAndIgnoresReportOfLongerInterval) {
+  std::vector<std::pair<NodeId, ActivityReport>> reports;
+  for (NodeId id = 0; id < 600; ++id) {
+    ActivityReport report{.interval = id == 0 ? 60s : 2s, .counters = {10}};
+    report.directories = {{7, id == 1 ? "<inode 5>/shared" : "/shots/shared", 4},
+                          {100 + id, "/private", 6}};
+    reports.emplace_back(id, report);
+  }
+  const ClusterActivity activity = MergeReports(reports, 2s);
+  const Json json = ConvertActivityToJson(activity, /*includes_paths=*/true);
+  EXPECT_EQ(json["nodes"].size(), 599);
+  EXPECT_EQ(json["per_second"]["requests"], 599 * 5);
+  EXPECT_EQ(json["directories"].size(), 10);
+  EXPECT_EQ(json["directories"][0], (Json{{"inode", "7"},
+                                          {"path", "/shots/shared"},
+                                          {"requests_per_second", 599 * 2},
+                                          {"node_count", 599}}));
+  EXPECT_FALSE(FormatJson(ConvertActivityToJson(activity, false)).contains("shared"));
+}
+
+TEST(EscapeNameTest, KeepsPrintableTextAndEscapesTheRest) {
+  EXPECT_EQ(EscapeName("/梧桐/<b> é"), "/梧桐/<b> é");
+  EXPECT_EQ(EscapeName("a\n\x1b[2J\\n\""), R"(a\n\x1b[2J\\n\")");
+  EXPECT_EQ(EscapeName("\xff-\xe6\xa2-\xe6"), R"(\xff-\xe6\xa2-\xe6)");
+  const std::string right_to_left_override = {'\xe2', '\x80', '\xae'};
+  EXPECT_EQ(EscapeName(right_to_left_override), R"(\u202e)");
+}
+
+TEST(TrustedHostTest, AcceptsOnlyAddressesAndConfiguredNames) {
+  config::NodeConfig config{.name = "Render7"};
+  EXPECT_FALSE(IsTrustedHost("render7.", config));
+  config.web_domain = "farm.test";
+  for (const char* host : {"10.0.0.1", "[::1]", "localhost", "render7", "a.farm.test"}) {
+    EXPECT_TRUE(IsTrustedHost(host, config)) << host;
+  }
+  for (const char* host : {"", "[", "[]", "127.0.0.1.other.test", "render7.other.test",
+                           "otherfarm.test", "localhost.other.test"}) {
+    EXPECT_FALSE(IsTrustedHost(host, config)) << host;
+  }
+}
+
+}  // namespace
+}  // namespace wutong::monitor

@@ -1,0 +1,88 @@
+#include "monitor/status_json.h"
+
+#include "monitor/health_warnings.h"
+
+namespace wutong::monitor {
+namespace {
+
+Json ConvertResync(const cluster::ResyncProgress& resync) {
+  return {{"copied_bytes", resync.copied_bytes},
+          {"remaining_bytes", resync.remaining_bytes},
+          {"bytes_per_second", resync.bytes_per_second},
+          {"remaining_seconds", resync.bytes_per_second == 0
+                                    ? Json()
+                                    : Json(resync.remaining_bytes / resync.bytes_per_second)}};
+}
+
+std::string_view GetStateName(const cluster::NodeStatus& node) {
+  if (node.record.incarnation == 0) return "down";
+  return node.is_responsive ? "up" : "unresponsive";
+}
+
+Json ConvertNode(const cluster::NodeStatus& node) {
+  return {{"id", node.id},
+          {"name", node.record.name},
+          {"address", node.record.address},
+          {"failure_domain", node.record.failure_domain},
+          {"state", GetStateName(node)},
+          {"incarnation", node.record.incarnation},
+          {"is_controller", node.record.is_controller},
+          {"is_voting", node.is_voting},
+          {"is_draining", node.record.is_draining},
+          {"has_disk", node.record.disk_id != 0},
+          {"capacity_bytes", node.disk.capacity_bytes},
+          {"used_bytes", node.disk.used_bytes},
+          {"replica_count", node.replica_count},
+          {"incomplete_replica_count", node.incomplete_replica_count},
+          {"resync", ConvertResync(node.resync)}};
+}
+
+Json ConvertWarnings(const std::vector<HealthWarning>& warnings) {
+  Json result = Json::array();
+  for (const HealthWarning& warning : warnings) {
+    result.push_back({{"code", warning.code},
+                      {"severity", warning.is_critical ? "critical" : "warning"},
+                      {"detail", warning.detail},
+                      {"remedy", warning.remedy}});
+  }
+  return result;
+}
+
+}  // namespace
+
+Json ConvertStatusToJson(const Result<cluster::ClusterStatus>& result,
+                         const cluster::ClusterMap* map) {
+  if (!result) {
+    return {{"health", cluster::GetHealthName(cluster::ClusterHealth::kUnavailable)},
+            {"reason", result.error().message},
+            {"warnings", ConvertWarnings({MakeNoControllerWarning(result.error())})}};
+  }
+  const cluster::ClusterStatus& status = *result;
+  Json recoveries = Json::array();
+  for (const cluster::PendingRecovery& recovery : status.pending_recoveries) {
+    recoveries.push_back({{"incarnation", recovery.incarnation},
+                          {"node_id", recovery.record.node},
+                          {"recoverer_incarnation", recovery.record.recoverer}});
+  }
+  Json nodes = Json::array();
+  for (const cluster::NodeStatus& node : status.nodes) nodes.push_back(ConvertNode(node));
+  std::sort(nodes.begin(), nodes.end(), [](const Json& left, const Json& right) {
+    return strverscmp(left.at("name").get_ref<const std::string&>().c_str(),
+                      right.at("name").get_ref<const std::string&>().c_str()) < 0;
+  });
+  return {{"health", cluster::GetHealthName(status.health)},
+          {"warnings", ConvertWarnings(ListHealthWarnings(status, map))},
+          {"epoch", status.epoch},
+          {"active_controller", status.active_controller},
+          {"replica_count", status.replica_count},
+          {"capacity_bytes", status.space.capacity_bytes},
+          {"used_bytes", status.space.used_bytes},
+          {"group_count", status.group_count},
+          {"degraded_group_count", status.degraded_group_count},
+          {"unavailable_groups", status.unavailable_groups},
+          {"pending_recoveries", std::move(recoveries)},
+          {"resync", ConvertResync(status.resync)},
+          {"nodes", std::move(nodes)}};
+}
+
+}  // namespace wutong::monitor

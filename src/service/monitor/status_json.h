@@ -1,0 +1,13 @@
+#pragma once
+
+#include "cluster/cluster_status.h"
+#include "monitor/json.h"
+
+namespace wutong::monitor {
+
+// The keys are stable. After a failed query, there are only "health", "reason" and "warnings".
+// `map` is as for ListHealthWarnings.
+Json ConvertStatusToJson(const Result<cluster::ClusterStatus>& status,
+                         const cluster::ClusterMap* map);
+
+}  // namespace wutong::monitor

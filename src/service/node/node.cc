@@ -1,0 +1,259 @@
+#include "node/node.h"
+
+#include <algorithm>
+
+#include "node/node_messages.h"
+#include "store/open_store.h"
+
+namespace wutong::node {
+namespace {
+
+// A lock master's table entry with one holder, including allocator overhead.
+constexpr size_t kMasterBytesPerLock = 256;
+// One page of a listing, with its encoding and the rows that the store reads for it.
+constexpr size_t kMasterBytesPerPage = 128 * kKiB;
+constexpr const char* kControllersFile = "controllers";
+
+struct StoredControllers {
+  static constexpr uint8_t kFormatTag = 0xe3;
+  std::vector<Address> addresses;
+};
+
+lock::LockMasterOptions MakeLockMasterOptions(size_t budget_bytes) {
+  const size_t page_count = budget_bytes / 4 / kMasterBytesPerPage;
+  return {
+      .max_lock_count = (budget_bytes - (page_count * kMasterBytesPerPage)) / kMasterBytesPerLock,
+      .max_page_count = page_count};
+}
+
+// The copy can outlive its cluster, if the machine is set up again.
+std::string GetControllersCopyName(const NodeOptions& options) {
+  return fmt::format("{}-{:016x}", kControllersFile, options.cluster_id);
+}
+
+std::vector<Address> ListControllers(const cluster::ClusterMap& map) {
+  std::vector<Address> addresses;
+  for (const auto& [id, record] : map.nodes) {
+    if (record.is_controller) addresses.push_back(record.address);
+  }
+  return addresses;
+}
+
+// Keeps the registration for the lifetime of the node.
+Task<> ServeControllerList(Node& node, TaskScope& scope) {
+  const auto registration = node.GetRpcEndpoint().Serve<ListControllersRequest>(
+      scope,
+      [&node](rpc::CallHeader, ListControllersRequest)
+          -> rpc::ResponseTask<ListControllersRequest> { co_return node.GetControllers(); });
+  co_await std::suspend_always();
+}
+
+}  // namespace
+
+Result<std::unique_ptr<Node>> Node::Start(NodeEnvironment environment, NodeOptions options) {
+  std::unique_ptr<rpc::RpcEndpoint> rpc =
+      TRY(rpc::CreateRpcEndpoint(environment.loop, environment.network, options.address,
+                                 options.address, options.cluster_key));
+  std::unique_ptr<Node> node(new Node(std::move(environment), std::move(options), std::move(rpc)));
+  node->scope_.Spawn(node->RunAndRecordFailure());
+  node->scope_.Spawn(node->DetectReadiness());
+  node->scope_.Spawn(ServeControllerList(*node, node->scope_));
+  return {std::move(node)};
+}
+
+Node::Node(NodeEnvironment environment, NodeOptions options, std::unique_ptr<rpc::RpcEndpoint> rpc)
+    : environment_(std::move(environment)),
+      options_(std::move(options)),
+      budget_(options_.memory_division.value_or(
+          DivideMemoryBudget(options_.memory_budget_bytes, environment_.disk != nullptr))),
+      rpc_(std::move(rpc)),
+      scope_(environment_.loop) {
+  fs::FileSystemOptions file_system_options = options_.file_system;
+  file_system_options.memory_budget_bytes = budget_.file_system_bytes;
+  file_system_ = fs::CreateFileSystem(file_system_options);
+  if (environment_.consensus_store != nullptr) {
+    controller_ = cluster::StartController(environment_.loop, *rpc_, *environment_.consensus_store,
+                                           options_.controller);
+  }
+}
+
+Node::~Node() {
+  scope_.Close();
+  if (incarnation_) EndIncarnation();
+}
+
+Task<Error> Node::WaitForFailure() {
+  while (!failure_) co_await state_changed_.Wait();
+  co_return *failure_;
+}
+
+Task<> Node::Synchronize() {
+  // Before the root directory has answered, nothing can have been written.
+  if (is_ready_) co_await file_system_->Synchronize();
+}
+
+Task<> Node::Leave(bool waits_for_replicas) {
+  co_await Synchronize();
+  // Peers need a controller right after the fence, to move their logs, so the failover goes first.
+  if (controller_ && map_controllers_.size() > 1) co_await controller_->HandOver();
+  is_leaving_ = true;
+  if (incarnation_) {
+    cluster::Membership& membership = *incarnation_->membership;
+    membership.GetScope().Spawn(membership.Leave(waits_for_replicas));
+  }
+  while (incarnation_ || is_sealing_) co_await state_changed_.Wait();
+  if (controller_) co_await controller_->Resign();
+}
+
+std::vector<Address> Node::GetControllers() const {
+  std::vector<Address> controllers = map_controllers_;
+  for (const Address& address : options_.controllers) {
+    if (std::ranges::count(controllers, address) == 0) controllers.push_back(address);
+  }
+  return controllers;
+}
+
+Task<> Node::RunAndRecordFailure() {
+  const Result<> result = co_await Run();
+  if (!result) failure_ = result.error();
+  state_changed_.NotifyAll();
+}
+
+Task<> Node::DetectReadiness() {
+  Result<fs::Attributes> root;
+  while (!(root = co_await file_system_->GetAttributes(fs::kRootInode))) {
+    Log(LogLevel::kError, "cannot read the root directory: errno={} {}", root.error().posix_errno,
+        root.error().message);
+    co_await Sleep(5s);
+  }
+  is_ready_ = true;
+  state_changed_.NotifyAll();
+}
+
+Task<Result<>> Node::Run() {
+  co_await LoadControllers();
+  if (environment_.disk != nullptr) CO_TRY(co_await OpenStore());
+  while (!is_leaving_) {
+    cluster::JoinOptions join_options = MakeJoinOptions();
+    BeginIncarnation(CO_TRY(co_await cluster::JoinCluster(*rpc_, join_options)));
+    join_options.previous_map.reset();
+    const Incarnation incarnation = incarnation_->membership->GetIncarnation();
+    co_await incarnation_->membership->GetFencedEvent().Wait();
+    previous_map_ = std::make_shared<cluster::ClusterMap>(incarnation_->membership->GetMap());
+    is_sealing_ = true;
+    EndIncarnation();
+    co_await cluster::SealDisk(std::move(join_options),
+                               previous_map_->incarnations.at(incarnation).join_epoch);
+    is_sealing_ = false;
+    state_changed_.NotifyAll();
+    Log(is_leaving_ ? LogLevel::kInfo : LogLevel::kWarning, "node {:?}: incarnation {} {}",
+        options_.name, incarnation, is_leaving_ ? "has left" : "was fenced; rejoining");
+  }
+  co_return {};
+}
+
+Task<Result<>> Node::OpenStore() {
+  const store::StoreOptions store_options{.cluster_id = options_.cluster_id,
+                                          .memory_budget_bytes = budget_.store_bytes,
+                                          .journal_bytes = options_.journal_bytes};
+  store_ = CO_TRY(co_await store::OpenBlockStore(environment_.loop, *environment_.disk,
+                                                 environment_.index, store_options));
+  co_return {};
+}
+
+cluster::JoinOptions Node::MakeJoinOptions() {
+  cluster::JoinOptions join_options{
+      .name = options_.name,
+      .failure_domain = options_.failure_domain,
+      .controllers = GetControllers(),
+      .is_controller = controller_ != nullptr,
+      .is_voting = environment_.is_voting,
+      .connects_in_advance = options_.connects_in_advance,
+      .map_storage = environment_.map_storage,
+      .previous_map = std::move(previous_map_),
+      .oldest_awaited_incarnation = file_system_->GetAwaitedIncarnation()};
+  if (store_) {
+    join_options.disk_id = store_->GetDiskId();
+    // The disk can have been exchanged only before the process started.
+    if (!join_options.previous_map) {
+      join_options.raise_write_counter =
+          std::bind_front(&store::BlockStore::RaiseWriteCounter, store_.get());
+    }
+    join_options.get_disk_status = std::bind_front(block::GetDiskStatus, std::cref(*store_));
+  }
+  return join_options;
+}
+
+void Node::BeginIncarnation(std::unique_ptr<cluster::Membership> joined) {
+  incarnation_ = std::make_unique<IncarnationComponents>(std::move(joined));
+  IncarnationComponents& components = *incarnation_;
+  cluster::Membership& membership = *components.membership;
+  Log(LogLevel::kInfo, "node {:?}: joined as node {}, incarnation {}, at epoch {}", options_.name,
+      membership.GetNodeId(), membership.GetIncarnation(), membership.GetMap().epoch);
+  components.block_client = block::CreateBlockClient(membership);
+  if (store_) {
+    block::BlockServerOptions server_options = options_.block_server;
+    server_options.metadata_cache_bytes = budget_.metadata_cache_bytes;
+    components.block_server = block::CreateBlockServer(membership, *store_, server_options);
+    components.lock_master = lock::CreateLockMaster(
+        membership, *components.block_server, MakeLockMasterOptions(budget_.lock_master_bytes));
+    components.check_service =
+        std::make_unique<fsck::CheckService>(*rpc_, membership, *components.block_client, *store_);
+  }
+  components.log = wal::CreateWriteAheadLog(membership, *components.block_client,
+                                            {.memory_budget_bytes = budget_.log_bytes});
+  file_system_->Attach(membership, *components.block_client, components.block_server.get(),
+                       *components.log);
+  membership.GetScope().Spawn(TrackControllers(membership));
+  ++environment_.loop.GetMetrics().GetValue("node_incarnations_total");
+  state_changed_.NotifyAll();
+}
+
+void Node::EndIncarnation() {
+  incarnation_->membership->GetScope().Close();
+  file_system_->Detach();
+  incarnation_.reset();
+  state_changed_.NotifyAll();
+}
+
+Task<> Node::LoadControllers() {
+  const std::array<std::pair<cluster::MapStorage*, std::string>, 2> files = {
+      {{environment_.map_storage, kControllersFile},
+       {environment_.configuration_storage, GetControllersCopyName(options_)}}};
+  for (const auto& [storage, name] : files) {
+    if (storage == nullptr) continue;
+    const Result<Buffer> contents = co_await storage->Load(name);
+    if (!contents) continue;
+    if (auto stored = DecodeTagged<StoredControllers>(*contents)) {
+      map_controllers_ = std::move(stored->addresses);
+      co_return;
+    }
+  }
+}
+
+Task<> Node::SaveControllers(cluster::MapStorage* storage, std::string name) {
+  if (storage == nullptr) co_return;
+  const Result<> result =
+      co_await storage->Save(std::move(name), EncodeTagged(StoredControllers{map_controllers_}));
+  if (!result) Log(LogLevel::kWarning, "cannot save the controllers: {}", result.error().message);
+}
+
+// Lets the node find the cluster after every configured controller has been replaced, and lets the
+// first controller, whose configuration names only itself, find it after losing its data.
+Task<> Node::TrackControllers(cluster::Membership& membership) {
+  std::vector<Address> saved_controllers;
+  for (Epoch epoch = 0;;) {
+    while (membership.GetMap().epoch == epoch) co_await membership.GetChangeCondition().Wait();
+    epoch = membership.GetMap().epoch;
+    map_controllers_ = ListControllers(membership.GetMap());
+    if (std::exchange(saved_controllers, map_controllers_) == map_controllers_) continue;
+    if (environment_.on_controllers_changed) environment_.on_controllers_changed(map_controllers_);
+    co_await SaveControllers(environment_.map_storage, kControllersFile);
+    if (GetControllers().size() > options_.controllers.size()) {
+      co_await SaveControllers(environment_.configuration_storage,
+                               GetControllersCopyName(options_));
+    }
+  }
+}
+
+}  // namespace wutong::node

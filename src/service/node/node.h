@@ -1,0 +1,150 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "cluster/controller.h"
+#include "cluster/join.h"
+#include "fs/node_file_system.h"
+#include "fsck/check_service.h"
+#include "lock/lock_master.h"
+#include "node/memory_budget.h"
+#include "runtime/disk.h"
+#include "runtime/network.h"
+#include "store/index.h"
+
+namespace wutong::node {
+
+// What a node runs on, real or simulated. All of it must outlive the node.
+struct NodeEnvironment {
+  EventLoop& loop;
+  Network& network;
+  Disk* disk = nullptr;                                // Null if the node stores no blocks.
+  std::shared_ptr<store::Index> index;                 // Set if `disk` is.
+  cluster::ConsensusStore* consensus_store = nullptr;  // Null unless the node is a controller.
+  cluster::MapStorage* map_storage = nullptr;          // Optional.
+  // Optional. Survives the loss of `map_storage`, as the configuration does.
+  cluster::MapStorage* configuration_storage = nullptr;
+  std::function<void(const std::vector<Address>&)> on_controllers_changed;  // Optional.
+  std::function<bool()> is_voting;                                          // As in JoinOptions.
+};
+
+struct NodeOptions {
+  std::string name;
+  std::string failure_domain;  // Empty means `name`.
+  Address address;
+  // Where to look for a controller, in addition to those that the node has seen in the map.
+  std::vector<Address> controllers;
+  std::string cluster_key;
+  uint64_t cluster_id = 0;
+  bool connects_in_advance = false;  // As in JoinOptions.
+
+  // Divided by DivideMemoryBudget, which replaces the budget in `file_system`.
+  size_t memory_budget_bytes = 64 * kMiB;
+  std::optional<MemoryBudget> memory_division;  // If set, replaces that division; for tests.
+  uint64_t journal_bytes = 0;                   // As in StoreOptions.
+  cluster::ControllerOptions controller;
+  block::BlockServerOptions block_server;
+  fs::FileSystemOptions file_system;
+};
+
+// The components of one incarnation.
+struct IncarnationComponents {
+  std::unique_ptr<cluster::Membership> membership;
+  std::unique_ptr<block::BlockServer> block_server;  // Null without a disk.
+  std::unique_ptr<block::BlockClient> block_client;
+  std::unique_ptr<lock::LockMaster> lock_master;  // Null without a disk.
+  std::unique_ptr<wal::WriteAheadLog> log;
+  std::unique_ptr<fsck::CheckService> check_service;  // Null without a disk.
+};
+
+// Every role of one process. It opens the store and joins the cluster; whenever it is fenced, it
+// rebuilds its components and joins again, under the same file system object. Destroying it is
+// equivalent to a process crash; cancel all calls to it and to its file system first.
+class Node {
+ public:
+  // Fails if it cannot listen. Everything else happens in the background.
+  static Result<std::unique_ptr<Node>> Start(NodeEnvironment environment, NodeOptions options);
+  ~Node();
+
+  // Returns the reason if the node cannot continue: its disk or its join was refused.
+  Task<Error> WaitForFailure();
+  // Whether the node has joined and its file system has read the root directory. Stays true.
+  bool IsReady() const { return is_ready_; }
+  // Makes all buffered data durable. Stalls through faults.
+  Task<> Synchronize();
+  // Makes all data durable and leaves the cluster permanently, so that no peer waits for a lease to
+  // expire. Stalls through faults. No kernel may cache anything from this node.
+  Task<> Leave(bool waits_for_replicas);
+
+  // Its calls stall while the node has no incarnation.
+  fs::NodeFileSystem& GetFileSystem() { return *file_system_; }
+  rpc::RpcEndpoint& GetRpcEndpoint() { return *rpc_; }
+  const NodeOptions& GetOptions() const { return options_; }
+  // Those of the latest map that this node has seen, then the configured ones.
+  std::vector<Address> GetControllers() const;
+  bool IsActiveController() const { return controller_ && controller_->IsActive(); }
+  // Null without a disk, and until the store is open.
+  store::BlockStore* GetStore() { return store_.get(); }
+  // Null between incarnations. A task that keeps the result across a suspension must run in the
+  // membership's scope.
+  IncarnationComponents* GetIncarnation() { return incarnation_.get(); }
+
+  // Runs the Task<Result<T>> that `start(components)` returns in the current incarnation's scope.
+  // Fails with kUnavailable if there is no incarnation, or if it ends first.
+  template <typename T, typename Start>
+  Task<Result<T>> RunInIncarnation(Start start) {
+    struct State {
+      std::optional<Result<T>> result;
+      Event ended;
+    };
+    if (!incarnation_) co_return MakeError(ErrorCode::kUnavailable, "the node is not a member");
+    const auto state = std::make_shared<State>();
+    // The deleter runs when the task completes, and also when it is cancelled.
+    std::shared_ptr<State> guard(state.get(), [state](State*) { state->ended.Set(); });
+    incarnation_->membership->GetScope().Spawn(
+        [](Start start, IncarnationComponents& components, std::shared_ptr<State> guard) -> Task<> {
+          guard->result = co_await start(components);
+        }(std::move(start), *incarnation_, std::move(guard)));
+    co_await state->ended.Wait();
+    if (!state->result) co_return MakeError(ErrorCode::kUnavailable, "the node was fenced");
+    co_return std::move(*state->result);
+  }
+
+ private:
+  Node(NodeEnvironment environment, NodeOptions options, std::unique_ptr<rpc::RpcEndpoint> rpc);
+
+  Task<> RunAndRecordFailure();
+  Task<> DetectReadiness();
+  Task<Result<>> Run();
+  Task<Result<>> OpenStore();
+  cluster::JoinOptions MakeJoinOptions();
+  void BeginIncarnation(std::unique_ptr<cluster::Membership> membership);
+  void EndIncarnation();
+  Task<> LoadControllers();
+  Task<> SaveControllers(cluster::MapStorage* storage, std::string name);
+  Task<> TrackControllers(cluster::Membership& membership);
+
+  NodeEnvironment environment_;
+  const NodeOptions options_;
+  const MemoryBudget budget_;
+  std::unique_ptr<rpc::RpcEndpoint> rpc_;
+  std::unique_ptr<cluster::Controller> controller_;
+  std::unique_ptr<store::BlockStore> store_;
+  std::unique_ptr<fs::NodeFileSystem> file_system_;
+  std::unique_ptr<IncarnationComponents> incarnation_;
+
+  std::vector<Address> map_controllers_;
+  std::shared_ptr<const cluster::ClusterMap>
+      previous_map_;  // From a fence until the next join starts.
+  bool is_ready_ = false;
+  bool is_leaving_ = false;
+  bool is_sealing_ = false;
+  std::optional<Error> failure_;
+  Condition state_changed_;
+  TaskScope scope_;
+};
+
+}  // namespace wutong::node

@@ -1,0 +1,183 @@
+#include "block/background_throttle.h"
+
+#include <algorithm>
+#include <numeric>
+
+namespace wutong::block {
+namespace {
+
+constexpr int kSlotCount = 8;
+constexpr size_t kMinRequestBytes = kChecksumChunkSize;
+// A larger request also occupies the event loop and the network for too long.
+constexpr size_t kMaxRequestBytes = 128 * kKiB;
+// A request may take this long, or 1/kTailDivisor of the foreground tail. A shorter one is mostly
+// latency, so a smaller size would lower the rate but hardly the delay of foreground requests.
+constexpr Duration kShortRequestDuration = 400us;
+constexpr int kTailDivisor = 8;
+constexpr int kSizeSampleCount = 16;
+// Above the 20% of the idle rate that resync must reach, because small requests are less efficient.
+constexpr int64_t kMinSharePercent = 26;
+constexpr int64_t kTargetLatencyPercent = 115;
+
+constexpr size_t kWindowSampleCount = 200;
+constexpr Duration kWindowDuration = 500ms;
+// Fewer foreground requests than this in one window are not a load.
+constexpr size_t kLoadSampleCount = 10;
+constexpr Duration kBaselineLifetime = 20s;
+// Disk time that background requests left unused is theirs for this long.
+constexpr Duration kCreditLifetime = 200ms;
+// Requests that were in flight while the disk hung would otherwise stop a resync for minutes.
+constexpr Duration kMaxRequestDelay = 2s;
+
+// Returns the mean of the slowest 2.5% of `samples`, which is close to their 99th percentile and
+// has a lower variance.
+Duration ComputeTailLatency(std::vector<Duration>& samples) {
+  const auto count = static_cast<ptrdiff_t>(std::max<size_t>(1, samples.size() / 40));
+  std::ranges::nth_element(samples, samples.end() - count);
+  return std::reduce(samples.end() - count, samples.end()) / count;
+}
+
+}  // namespace
+
+BackgroundThrottle::ForegroundTimer::ForegroundTimer(BackgroundThrottle& throttle, RequestKind kind)
+    : throttle_(throttle), kind_(kind), start_time_(throttle.loop_.GetTime()) {
+  ++throttle_.foreground_request_count_;
+}
+
+BackgroundThrottle::ForegroundTimer::~ForegroundTimer() {
+  const TimePoint now = throttle_.loop_.GetTime();
+  throttle_.RecordLatency(throttle_.windows_[std::to_underlying(kind_)], now - start_time_, now);
+  throttle_.rate_limiter_.RecordForegroundRequest(byte_count_, start_time_, now);
+  if (--throttle_.foreground_request_count_ == 0) throttle_.foreground_idle_.NotifyAll();
+}
+
+BackgroundThrottle::Suspension::Suspension(BackgroundThrottle& throttle) : throttle_(throttle) {
+  ++throttle_.suspension_count_;
+  for (Condition* condition :
+       {&throttle_.suspended_, &throttle_.foreground_idle_, &throttle_.window_closed_}) {
+    condition->NotifyAll();
+  }
+}
+
+BackgroundThrottle::BackgroundThrottle(EventLoop& loop, bool is_enabled)
+    : loop_(loop),
+      is_enabled_(is_enabled),
+      slots_(kSlotCount),
+      request_bytes_(kMinRequestBytes),
+      share_percent_(loop.GetMetrics().GetValue("background_disk_share_percent")),
+      rate_limiter_(loop.GetMetrics()) {
+  share_percent_ = is_enabled ? kMinSharePercent : 100;
+}
+
+Task<Semaphore::Permit> BackgroundThrottle::WaitForTurn() {
+  if (!IsThrottling()) {
+    Semaphore::Permit permit = co_await slots_.Acquire();
+    if (!IsThrottling()) {
+      MarkWindowsDisturbed();
+      co_return permit;
+    }
+  }
+  Semaphore::Permit permit = co_await slots_.Acquire(kSlotCount);
+  co_await RefreshBaselines();
+  const TimePoint start_time = std::max(next_start_time_, rate_limiter_.GetNextStartTime());
+  while (suspension_count_ == 0 && loop_.GetTime() < start_time) {
+    co_await suspended_.WaitUntil(start_time);
+  }
+  const TimePoint deadline = start_time + std::max(kCreditLifetime, last_request_duration_);
+  while (suspension_count_ == 0 && foreground_request_count_ > 0 && loop_.GetTime() < deadline) {
+    co_await foreground_idle_.WaitUntil(deadline);
+  }
+  MarkWindowsDisturbed();
+  co_return permit;
+}
+
+// Pauses background requests for one window, if a kind of request in use has no recent baseline.
+Task<> BackgroundThrottle::RefreshBaselines() {
+  const TimePoint now = loop_.GetTime();
+  const auto is_stale = [now](const LatencyWindow& window) {
+    return window.samples.size() >= kLoadSampleCount && now < window.start_time + kWindowDuration &&
+           (!window.baseline_tail || window.baseline_time + kBaselineLifetime < now);
+  };
+  if (now < next_baseline_time_ || !std::ranges::any_of(windows_, is_stale)) co_return;
+  next_baseline_time_ = now + kBaselineLifetime;
+  std::vector<LatencyWindow*> stale_windows;
+  for (LatencyWindow& window : windows_) {
+    if (!is_stale(window)) continue;
+    window.samples.clear();
+    window.start_time = now;
+    window.has_background_requests = false;
+    stale_windows.push_back(&window);
+  }
+  const TimePoint deadline = now + kWindowDuration + 100ms;
+  for (const LatencyWindow* window : stale_windows) {
+    while (suspension_count_ == 0 && window->start_time == now && loop_.GetTime() < deadline) {
+      co_await window_closed_.WaitUntil(deadline);
+    }
+  }
+}
+
+void BackgroundThrottle::ChargeRequest(TimePoint start_time, size_t byte_count) {
+  MarkWindowsDisturbed();
+  if (!IsThrottling()) return;
+  last_request_duration_ = loop_.GetTime() - start_time;
+  next_start_time_ = std::max(next_start_time_, start_time - kCreditLifetime) +
+                     last_request_duration_ * 100 / share_percent_;
+  next_start_time_ = std::min(next_start_time_, loop_.GetTime() + kMaxRequestDelay);
+  rate_limiter_.RecordBackgroundRequest(byte_count, start_time, loop_.GetTime());
+  AdjustRequestSize(last_request_duration_, byte_count);
+}
+
+// The shortest of several durations is the one that includes no queueing.
+void BackgroundThrottle::AdjustRequestSize(Duration duration, size_t byte_count) {
+  if (byte_count != request_bytes_) return;
+  shortest_duration_ = std::min(shortest_duration_, duration);
+  if (++full_size_request_count_ < kSizeSampleCount) return;
+  std::optional<Duration> tail;
+  for (const LatencyWindow& window : windows_) {
+    if (window.baseline_tail) {
+      tail = std::min(tail.value_or(Duration::max()), *window.baseline_tail);
+    }
+  }
+  const Duration limit = std::max(kShortRequestDuration, tail.value_or(0ns) / kTailDivisor);
+  if (shortest_duration_ > limit) {
+    request_bytes_ = std::max(kMinRequestBytes, request_bytes_ / 2);
+  } else if (2 * shortest_duration_ <= limit) {
+    request_bytes_ = std::min(kMaxRequestBytes, request_bytes_ * 2);
+  }
+  shortest_duration_ = Duration::max();
+  full_size_request_count_ = 0;
+}
+
+void BackgroundThrottle::MarkWindowsDisturbed() {
+  for (LatencyWindow& window : windows_) window.has_background_requests = true;
+}
+
+void BackgroundThrottle::RecordLatency(LatencyWindow& window, Duration latency, TimePoint now) {
+  window.samples.push_back(latency);
+  const Duration age = now - window.start_time;
+  const bool is_load = window.samples.size() >= kLoadSampleCount && age < 2 * kWindowDuration;
+  if (is_load) load_expiry_time_ = now + 2 * kWindowDuration;
+  if (window.samples.size() < kWindowSampleCount && age < kWindowDuration) return;
+
+  if (is_load && is_enabled_) {
+    const Duration tail = ComputeTailLatency(window.samples);
+    if (!window.has_background_requests) {
+      window.baseline_tail = (window.baseline_tail.value_or(tail) * 3 + tail) / 4;
+      window.baseline_time = now;
+    } else if (window.baseline_tail) {
+      AdjustShare(tail * 100 > *window.baseline_tail * kTargetLatencyPercent);
+    }
+  }
+  window.samples.clear();
+  window.start_time = now;
+  window.has_background_requests = false;
+  window_closed_.NotifyAll();
+}
+
+// Additive increase, multiplicative decrease.
+void BackgroundThrottle::AdjustShare(bool is_over_target) {
+  share_percent_ = std::clamp<int64_t>(is_over_target ? share_percent_ * 2 / 3 : share_percent_ + 2,
+                                       kMinSharePercent, 100);
+}
+
+}  // namespace wutong::block

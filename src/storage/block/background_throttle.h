@@ -1,0 +1,114 @@
+#pragma once
+
+#include <array>
+#include <optional>
+#include <vector>
+
+#include "base/block.h"
+#include "block/rate_limiter.h"
+#include "runtime/sync.h"
+#include "store/block_store.h"
+
+namespace wutong::block {
+
+// Schedules one node's background disk requests around its foreground requests.
+//
+// Without foreground load, background requests run concurrently and at full size. Under load they
+// run one at a time, preferably while the disk is idle, so a foreground request waits for at most
+// one of them, and their size keeps that wait short. A feedback controller sets their share of the
+// disk's time: it compares the tail of the foreground latency with a baseline that it measures
+// while no background request runs. The share has a minimum. A RateLimiter applies as well.
+class BackgroundThrottle final : public store::WritePacer {
+ public:
+  enum class RequestKind : uint8_t { kRead, kWrite };
+
+  // Measures one foreground request, from construction to destruction.
+  class ForegroundTimer {
+   public:
+    ForegroundTimer(BackgroundThrottle& throttle, RequestKind kind);
+    ForegroundTimer(const ForegroundTimer&) = delete;
+    ~ForegroundTimer();
+
+    void SetByteCount(size_t byte_count) { byte_count_ = byte_count; }
+
+   private:
+    BackgroundThrottle& throttle_;
+    RequestKind kind_;
+    TimePoint start_time_;
+    size_t byte_count_ = 0;
+  };
+
+  // For its lifetime, background requests start without delay, because foreground ones wait for
+  // them.
+  class Suspension {
+   public:
+    explicit Suspension(BackgroundThrottle& throttle);
+    Suspension(const Suspension&) = delete;
+    ~Suspension() { --throttle_.suspension_count_; }
+
+   private:
+    BackgroundThrottle& throttle_;
+  };
+
+  BackgroundThrottle(EventLoop& loop, bool is_enabled);
+
+  // Starts `request` when the schedule permits.
+  template <typename T>
+  Task<T> RunRequest(Task<T> request, size_t byte_count) {
+    const Semaphore::Permit permit = co_await WaitForTurn();
+    const TimePoint start_time = loop_.GetTime();
+    T result = co_await request;
+    ChargeRequest(start_time, byte_count);
+    co_return result;
+  }
+
+  Task<Result<>> RunWriteRequest(Task<Result<>> request, size_t byte_count) override {
+    return RunRequest(std::move(request), byte_count);
+  }
+
+  // The size that a background request should have: a multiple of kChecksumChunkSize.
+  size_t GetRequestBytes() const override {
+    return IsThrottling() ? request_bytes_ : kMaxBlockSize;
+  }
+
+ private:
+  // The latencies of one kind of foreground request.
+  struct LatencyWindow {
+    std::vector<Duration> samples;
+    TimePoint start_time;
+    bool has_background_requests = false;
+    std::optional<Duration> baseline_tail;
+    TimePoint baseline_time;
+  };
+
+  bool IsThrottling() const { return is_enabled_ && loop_.GetTime() < load_expiry_time_; }
+  Task<Semaphore::Permit> WaitForTurn();
+  Task<> RefreshBaselines();
+  void ChargeRequest(TimePoint start_time, size_t byte_count);
+  void AdjustRequestSize(Duration duration, size_t byte_count);
+  void MarkWindowsDisturbed();
+  void RecordLatency(LatencyWindow& window, Duration latency, TimePoint now);
+  void AdjustShare(bool is_over_target);
+
+  EventLoop& loop_;
+  bool is_enabled_;
+  Semaphore slots_;
+  std::array<LatencyWindow, 2> windows_;
+  int foreground_request_count_ = 0;
+  int suspension_count_ = 0;
+  Condition suspended_;
+  Condition foreground_idle_;
+  Condition window_closed_;
+  TimePoint load_expiry_time_;
+  TimePoint next_start_time_;
+  TimePoint next_baseline_time_;
+  Duration last_request_duration_{};
+  // Of the full-size requests since the size was last considered.
+  Duration shortest_duration_ = Duration::max();
+  int full_size_request_count_ = 0;
+  size_t request_bytes_;
+  int64_t& share_percent_;
+  RateLimiter rate_limiter_;
+};
+
+}  // namespace wutong::block

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "base/block.h"
+#include "cluster/membership.h"
+#include "store/block_store.h"
+
+namespace wutong::block {
+
+struct BlockServerOptions {
+  // If false, background requests ignore the foreground latency. For comparison only.
+  bool is_background_throttled = true;
+  // Scrub verifies every local block at this rate, and pauses between passes. 0 disables it.
+  size_t scrub_bytes_per_second = 4 * kMiB;
+  Duration scrub_pause = 1h;
+  size_t metadata_cache_bytes = kMiB;
+};
+
+// Serves this node's replicas to block clients, and brings them up to date. The methods are for the
+// lock master of the same node. They fail with kUnavailable unless this node is the primary of the
+// group, and wait for the lease.
+class BlockServer {
+ public:
+  virtual ~BlockServer() = default;
+
+  // As BlockClient::Stage, on behalf of `writer`. Fails with kFenced if `writer` is not live.
+  virtual Task<Result<>> Stage(Incarnation writer, std::vector<Block> blocks) = 0;
+  // Returns once every block that is staged in `group` at the call is durable on its write set.
+  virtual Task<Result<>> PersistStaged(GroupId group) = 0;
+  // These see staged blocks, and repair a corrupt copy from another replica. The version of an
+  // absent block is at least that of any tombstone that it ever had.
+  virtual Task<Result<Block>> Read(BlockNumber number) = 0;
+  virtual Task<Result<ScanPage>> Scan(ScanRequest request) = 0;
+
+  // These offer copies from this node's other caches. One that has the stored version saves Read a
+  // disk request. `source` must stay valid for as long as the incarnation's scope is open.
+  virtual void CacheBlock(Block block) = 0;
+  virtual void SetCopySource(std::function<std::optional<Block>(BlockNumber)> source) = 0;
+};
+
+// For JoinOptions::get_disk_status.
+cluster::DiskStatus GetDiskStatus(const store::BlockStore& store);
+
+std::unique_ptr<BlockServer> CreateBlockServer(cluster::Membership& membership,
+                                               store::BlockStore& store,
+                                               BlockServerOptions options = {});
+
+}  // namespace wutong::block

@@ -1,0 +1,42 @@
+#include "block/floor_updater.h"
+
+#include <algorithm>
+
+#include "base/safety_rules.h"
+
+namespace wutong::block {
+
+Task<> RunFloorUpdater(cluster::Membership& membership, store::BlockStore& store,
+                       LocalReplicas& replicas) {
+  constexpr Duration kUpdateInterval = 10s;
+  const cluster::ClusterMap& map = membership.GetMap();
+  std::map<GroupId, Version>& tombstone_versions = replicas.GetTombstoneVersions();
+  while (true) {
+    while (tombstone_versions.empty()) co_await replicas.GetTombstoneCondition().Wait();
+    // After a failure, a substitute copies the tombstones of the last seconds, so the floor lags.
+    const Version horizon = membership.GetHorizon();
+    co_await Sleep(kUpdateInterval);
+
+    std::vector<GroupId> groups;
+    std::erase_if(tombstone_versions, [&](const auto& entry) {
+      const auto& [group, tombstone_version] = entry;
+      const cluster::Replica* replica = FindReplica(map, group, membership.GetNodeId());
+      if (replica == nullptr) return map.MayDropGroup(membership.GetNodeId(), group);
+      const bool is_pinned =
+          std::ranges::any_of(map.groups[group].write_set,
+                              [](const cluster::Replica& other) {
+                                return other.NeedsResync() || other.NeedsRecentWrites();
+                              }) &&
+          IsRuleEnabled("pinned_floor");
+      if (!replica->is_complete || is_pinned) return false;
+      if (store.GetFloor(group) < horizon) groups.push_back(group);
+      return tombstone_version < horizon;
+    });
+    if (groups.empty()) continue;
+    if (const Result<> result = co_await store.RaiseFloor(std::move(groups), horizon); !result) {
+      Log(LogLevel::kError, "raising floors to {:#x} failed: {}", horizon, result.error().message);
+    }
+  }
+}
+
+}  // namespace wutong::block

@@ -1,0 +1,388 @@
+#include "block/group_sync.h"
+
+#include "base/safety_rules.h"
+#include "block/listing_difference.h"
+#include "block/store_access.h"
+#include "runtime/combinators.h"
+
+namespace wutong::block {
+namespace {
+
+constexpr rpc::CallOptions kBackground{rpc::Channel::kBackground};
+constexpr int kFetchWorkerCount = 4;
+// A smaller block may be metadata, which must fit on a disk that is full for file data.
+constexpr size_t kMinFileDataBytes = 16 * kKiB;
+
+// Stands for a block of which no valid copy is known: it reads as corrupt, never as absent or as an
+// older version, until a repair finds one.
+Block MakeCorruptBlock(const store::BlockSummary& summary) {
+  Block block = MakeBlock(summary.range.first, summary.version, Buffer::CopyFrom("corrupt"));
+  block.checksums.front() ^= 1;
+  return block;
+}
+
+// Keeps non-urgent syncs waiting for its lifetime.
+class UrgentSyncGuard {
+ public:
+  explicit UrgentSyncGuard(SyncResources& resources) : resources_(resources) {
+    ++resources_.urgent_sync_count;
+  }
+  UrgentSyncGuard(const UrgentSyncGuard&) = delete;
+  ~UrgentSyncGuard() {
+    if (--resources_.urgent_sync_count == 0) resources_.urgent_syncs_finished.NotifyAll();
+  }
+
+ private:
+  SyncResources& resources_;
+};
+
+// Limits writes to the request size of a throttled source. This node may have no foreground load of
+// its own, and yet share a device with nodes that have.
+class SourceLimitedPacer final : public store::WritePacer {
+ public:
+  SourceLimitedPacer(std::shared_ptr<store::WritePacer> throttle, size_t max_request_bytes)
+      : throttle_(std::move(throttle)), max_request_bytes_(max_request_bytes) {}
+
+  size_t GetRequestBytes() const override {
+    return std::min(max_request_bytes_, throttle_->GetRequestBytes());
+  }
+  Task<Result<>> RunWriteRequest(Task<Result<>> request, size_t byte_count) override {
+    return throttle_->RunWriteRequest(std::move(request), byte_count);
+  }
+
+ private:
+  std::shared_ptr<store::WritePacer> throttle_;
+  size_t max_request_bytes_;
+};
+
+// One pass over a group, from one source.
+class GroupCopier {
+ public:
+  GroupCopier(ServerContext& server, SyncResources& resources, SyncContext context, NodeId source,
+              SyncPolicy policy, SyncProgress& progress)
+      : server_(server),
+        resources_(resources),
+        context_(context),
+        source_(source),
+        policy_(policy),
+        progress_(progress) {
+    if (server.membership.GetMap().groups[context.group].CountCompleteReplicas() <= 1) {
+      urgent_guard_.emplace(resources);
+    }
+  }
+
+  // `expected_bytes` estimates the size of the group, for the progress of a copy from scratch.
+  Task<Result<>> CopyGroup(uint64_t expected_bytes) {
+    // Commit records are listed first and copied last. The source then had the rest of a record's
+    // write before the rest was listed, and this node has it before the record.
+    const BlockRange group_range = GetGroupRange(context_.group);
+    std::vector<BlockRange> record_ranges{
+        {group_range.first + kFirstCommitRecordIndex, group_range.count - kFirstCommitRecordIndex}};
+    const bool is_ordered = IsRuleEnabled("commit_records_last");
+    ListingDifference records;
+    while (is_ordered && !record_ranges.empty()) {
+      CO_TRY(co_await CompareNextPage(record_ranges, records));
+    }
+
+    expected_bytes_ = expected_bytes;
+    CO_TRY(co_await CopyOtherThanRecords(group_range));
+
+    CO_TRY(co_await CopyRanges(std::move(record_ranges)));
+    CO_TRY(co_await ApplyDifference(std::move(records)));
+    if (!policy_.is_source_authoritative) co_return {};
+    // The floor declares the blocks below it final, so they must be durable first.
+    CO_TRY(co_await server_.replicas.DrainGroup(context_.group));
+    std::vector<GroupId> groups{context_.group};
+    co_return co_await server_.store.RaiseFloor(std::move(groups), policy_.floor);
+  }
+
+ private:
+  Task<Result<>> CopyOtherThanRecords(BlockRange group_range) {
+    std::vector<BlockRange> ranges{group_range};
+    // Digests cover all versions, so they do not locate the recent ones.
+    if (context_.kind == SyncKind::kRecentWrites) {
+      ranges.front().count = kFirstCommitRecordIndex;
+      co_return co_await CopyRanges(std::move(ranges));
+    }
+    std::vector<Task<Result<>>> refreshes;
+    refreshes.push_back(RefreshSourceDigests());
+    refreshes.push_back(server_.refresh_digests.Run());
+    CO_TRY(co_await WhenAllSucceed(std::move(refreshes)));
+    co_return co_await CopySubtrees(std::move(ranges));
+  }
+
+  Task<Result<>> RefreshSourceDigests() {
+    CO_TRY(co_await server_.membership.Call(source_, RefreshDigestsRequest{}, kBackground));
+    co_return {};
+  }
+
+  // Descends from `parents`, nodes of one level of the digest tree, where the digests differ.
+  Task<Result<>> CopySubtrees(std::vector<BlockRange> parents) {
+    ListDigestsRequest request{context_, parents};
+    const auto source_digests =
+        CO_TRY(co_await server_.membership.Call(source_, std::move(request), kBackground));
+    const auto local_digests = CO_TRY(co_await ListChildDigests(server_.store, parents));
+    if (parents.front() == GetGroupRange(context_.group) && local_digests.empty()) {
+      progress_.remaining_bytes = expected_bytes_;
+    }
+
+    std::map<BlockRange, std::pair<uint64_t, uint64_t>> digests;
+    for (const store::RangeDigest& child : source_digests)
+      digests[child.range].first = child.digest;
+    for (const store::RangeDigest& child : local_digests)
+      digests[child.range].second = child.digest;
+    std::vector<BlockRange> inner_nodes;
+    std::vector<BlockRange> listed_ranges;
+    for (const auto& [range, pair] : digests) {
+      const auto [source_digest, local_digest] = pair;
+      const uint64_t index = GetBlockIndex(range.first);
+      if (source_digest == local_digest || index >= kFirstCommitRecordIndex) continue;
+      if (source_digest == 0 && !policy_.is_source_authoritative) continue;
+      const bool is_leaf = range.count <= uint64_t{1} << store::kDigestLeafBitCount;
+      const bool is_listed = is_leaf || source_digest == 0 || local_digest == 0;
+      (is_listed ? listed_ranges : inner_nodes).push_back(range);
+    }
+    digests.clear();
+
+    CO_TRY(co_await CopyRanges(std::move(listed_ranges)));
+    for (auto first = inner_nodes.begin(); first != inner_nodes.end();) {
+      const auto last =
+          first + std::min<size_t>(inner_nodes.end() - first, ListDigestsRequest::kMaxParentCount);
+      std::vector<BlockRange> batch(std::exchange(first, last), last);
+      CO_TRY(co_await CopySubtrees(std::move(batch)));
+    }
+    co_return {};
+  }
+
+  Task<Result<>> CopyRanges(std::vector<BlockRange> ranges) {
+    while (!ranges.empty()) {
+      ListingDifference difference;
+      CO_TRY(co_await CompareNextPage(ranges, difference));
+      CO_TRY(co_await ApplyDifference(std::move(difference)));
+    }
+    co_return {};
+  }
+
+  // Compares a prefix of `ranges`, and removes it from them.
+  Task<Result<>> CompareNextPage(std::vector<BlockRange>& ranges, ListingDifference& difference) {
+    const size_t range_count = std::min(ranges.size(), ListRangesRequest::kMaxRangeCount);
+    std::vector<BlockRange> page_ranges(ranges.begin(), ranges.begin() + range_count);
+    ListRangesRequest request{context_, page_ranges,
+                              policy_.is_source_authoritative ? 0 : policy_.floor};
+    RangeListing source =
+        CO_TRY(co_await server_.membership.Call(source_, std::move(request), kBackground));
+    RangeListing local = CO_TRY(co_await ListRanges(server_.store, page_ranges));
+
+    BlockNumber last = page_ranges.back().GetEnd() - 1;
+    for (const RangeListing* listing : {&source, &local}) {
+      if (listing->resume_number) last = std::min(last, *listing->resume_number - 1);
+    }
+    for (RangeListing* listing : {&source, &local}) {
+      std::erase_if(listing->summaries, [last](const store::BlockSummary& summary) {
+        return summary.range.first > last;
+      });
+    }
+    std::erase_if(ranges, [last](BlockRange range) { return range.GetEnd() - 1 <= last; });
+    if (!ranges.empty() && ranges.front().Contains(last)) {
+      ranges.front() = ranges.front().GetSuffix(last + 1);
+    }
+
+    SyncPolicy policy = policy_;
+    if (!IsRuleEnabled("snapshot_floor") && context_.kind == SyncKind::kResync) {
+      policy.floor = server_.membership.GetHorizon();
+    }
+    CompareListings(local.summaries, source.summaries, policy, difference);
+    if (context_.kind != SyncKind::kRecentWrites) {
+      server_.GetMetric("resync_listed_entries_total") += source.summaries.size();
+    }
+    co_return {};
+  }
+
+  Task<Result<>> ApplyDifference(ListingDifference difference) {
+    if (!difference.deleted_blocks.empty()) {
+      server_.GetMetric("resync_pruned_blocks_total") += difference.deleted_blocks.size();
+      CO_TRY(co_await server_.store.Prune(std::move(difference.deleted_blocks)));
+    }
+    constexpr size_t kTombstoneBatchSize = 512;
+    for (auto& tombstones = difference.missing_tombstones; !tombstones.empty();) {
+      const auto first = tombstones.end() - std::min(tombstones.size(), kTombstoneBatchSize);
+      std::vector<Block> batch(first, tombstones.end());
+      tombstones.erase(first, tombstones.end());
+      CO_TRY(co_await WriteLocally(std::move(batch)));
+    }
+    if (difference.missing_blocks.empty()) co_return {};
+
+    uint64_t missing_bytes = 0;
+    for (const store::BlockSummary& summary : difference.missing_blocks)
+      missing_bytes += summary.size;
+    progress_.remaining_bytes = std::max(progress_.remaining_bytes, missing_bytes);
+    std::span<const store::BlockSummary> queue = difference.missing_blocks;
+    std::vector<Task<Result<>>> workers;
+    workers.reserve(kFetchWorkerCount);
+    for (int i = 0; i < kFetchWorkerCount; ++i) workers.push_back(RunFetchWorker(queue));
+    CO_TRY(co_await WhenAllSucceed(std::move(workers)));
+    co_return {};
+  }
+
+  Task<Result<>> RunFetchWorker(std::span<const store::BlockSummary>& queue) {
+    while (!queue.empty()) {
+      const auto batch = TakeBatch(queue, FetchBlocksRequest::kMaxByteCount);
+      queue = queue.subspan(batch.size());
+      while (!urgent_guard_ && resources_.urgent_sync_count > 0) {
+        co_await resources_.urgent_syncs_finished.Wait();
+      }
+      const Semaphore::Permit source_permit =
+          co_await resources_.source_slots[source_].semaphore.Acquire();
+      const Semaphore::Permit permit = co_await resources_.transfer_slots.Acquire();
+      if (Result<> result = co_await CopyBlocks(batch); !result) {
+        queue = {};
+        co_return result;
+      }
+    }
+    co_return {};
+  }
+
+  Task<Result<>> CopyBlocks(std::span<const store::BlockSummary> summaries) {
+    FetchBlocksRequest::Response copies;
+    size_t max_write_bytes = kMaxBlockSize;
+    // Sending a whole large block would occupy the event loop of a source under load for too long.
+    if (summaries.size() == 1 && summaries.front().size > kChecksumChunkSize) {
+      auto assembled = CO_TRY(
+          co_await AssembleBlock(summaries.front(), [this](BlockSlice slice, size_t byte_count) {
+            return server_.membership.Call(
+                source_, FetchSliceRequest{context_, slice, static_cast<uint32_t>(byte_count)},
+                kBackground);
+          }));
+      if (assembled) {
+        if (assembled->slice_bytes < summaries.front().size) {
+          max_write_bytes =
+              std::max<size_t>(1, assembled->slice_bytes / kChecksumChunkSize) * kChecksumChunkSize;
+        }
+        copies.emplace_back(std::move(assembled->block));
+      }
+    }
+    if (copies.empty()) {
+      FetchBlocksRequest request{context_, {summaries.begin(), summaries.end()}};
+      copies = CO_TRY(co_await server_.membership.Call(source_, std::move(request), kBackground));
+    }
+    if (copies.size() != summaries.size()) {
+      co_return MakeError(ErrorCode::kCorrupt, "node {} returned {} blocks, expected {}", source_,
+                          copies.size(), summaries.size());
+    }
+    for (size_t first = 0; first < copies.size();) {
+      const size_t count =
+          TakeBatch(summaries.subspan(first), server_.throttle->GetRequestBytes()).size();
+      std::vector<Block> blocks;
+      uint64_t byte_count = 0;
+      for (const size_t end = first + count; first < end; ++first) {
+        std::optional<Block>& copy = copies[first];
+        if (!copy) {
+          Log(LogLevel::kError, "block {:#x} is corrupt on node {}, and has no other copy",
+              summaries[first].range.first, source_);
+          blocks.push_back(MakeCorruptBlock(summaries[first]));
+        } else if (copy->version > 0) {
+          CO_TRY(ValidateBlock(*copy));
+          byte_count += copy->data.size();
+          blocks.push_back(*std::move(copy));
+        }
+      }
+      if (!blocks.empty()) CO_TRY(co_await WriteLocally(std::move(blocks), max_write_bytes));
+      progress_.copied_bytes += byte_count;
+      progress_.remaining_bytes -= std::min(progress_.remaining_bytes, byte_count);
+      server_.GetMetric(context_.kind == SyncKind::kRecentWrites ? "resync_recent_bytes_total"
+                                                                 : "resync_copied_bytes_total") +=
+          byte_count;
+    }
+    co_return {};
+  }
+
+  // Nothing in a group can be deleted before its merge ends, so a merge may use at most half of the
+  // space that the store reserves for logs and metadata.
+  bool MayUseReserve() const {
+    if (context_.kind != SyncKind::kMerge) return false;
+    const store::StoreUsage usage = server_.store.GetUsage();
+    return usage.used_bytes + kMaxBlockSize < usage.capacity_bytes + (usage.reserved_bytes / 2);
+  }
+
+  Task<Result<>> WriteLocally(std::vector<Block> blocks, size_t max_write_bytes = kMaxBlockSize) {
+    server_.replicas.RecordTombstones(blocks);
+    const bool is_file_data = std::ranges::any_of(blocks, [this](const Block& block) {
+      return block.data.size() >= kMinFileDataBytes &&
+             block.range.first < MakeBlockNumber(context_.group, kFirstCommitRecordIndex);
+    });
+    store::StoreWriteOptions options{.is_file_data = is_file_data && !MayUseReserve()};
+    if (blocks.front().data.size() <=
+        std::min(max_write_bytes, server_.throttle->GetRequestBytes())) {
+      size_t byte_count = 0;
+      for (const Block& block : blocks) byte_count += GetTransferBytes(block.data.size());
+      co_return co_await server_.throttle->RunRequest(
+          server_.store.Write(std::move(blocks), options), byte_count);
+    }
+    const Semaphore::Permit permit = co_await resources_.paced_write_slots.Acquire();
+    options.pacer = std::make_shared<SourceLimitedPacer>(server_.throttle, max_write_bytes);
+    co_return co_await server_.store.Write(std::move(blocks), options);
+  }
+
+  ServerContext& server_;
+  SyncResources& resources_;
+  SyncContext context_;
+  NodeId source_;
+  SyncPolicy policy_;
+  SyncProgress& progress_;
+  std::optional<UrgentSyncGuard> urgent_guard_;
+  uint64_t expected_bytes_ = 0;
+};
+
+}  // namespace
+
+Task<Result<>> ResyncGroup(ServerContext& server, SyncResources& resources, SyncContext context,
+                           NodeId source, SyncProgress& progress) {
+  const BeginSyncResponse begin =
+      CO_TRY(co_await server.membership.Call(source, BeginSyncRequest{context}, kBackground));
+  // The previous incarnation's writes must be visible, or they could escape pruning.
+  CO_TRY(co_await server.replicas.DrainGroup(context.group));
+  GroupCopier copier(server, resources, context, source, {begin.floor}, progress);
+  co_return co_await copier.CopyGroup(begin.average_group_bytes);
+}
+
+Task<Result<>> MergeGroup(ServerContext& server, SyncResources& resources, SyncContext context,
+                          SyncProgress& progress) {
+  const std::vector<NodeId> nodes = server.membership.GetMap().groups[context.group].merge_nodes;
+  std::vector<rpc::ResponseTask<BeginSyncRequest>> calls;
+  calls.reserve(nodes.size());
+  for (const NodeId node : nodes) {
+    calls.push_back(server.membership.Call(node, BeginSyncRequest{context}, kBackground));
+  }
+  const auto begins = CO_TRY(co_await WhenAllSucceed(std::move(calls)));
+  // On a tie this is the first node, which is this one.
+  const auto base = std::ranges::max_element(begins, {}, &BeginSyncResponse::floor);
+  const Version floor = IsRuleEnabled("merge_floor") ? base->floor : 0;
+
+  std::vector<NodeId> sources = nodes;
+  std::swap(sources.front(), sources[base - begins.begin()]);
+  for (const NodeId source : sources) {
+    if (source == server.membership.GetNodeId()) continue;
+    GroupCopier copier(server, resources, context, source, {floor, source == sources.front()},
+                       progress);
+    CO_TRY(co_await copier.CopyGroup(0));
+  }
+  co_return {};
+}
+
+Task<Result<Version>> CopyRecentWrites(ServerContext& server, SyncResources& resources,
+                                       SyncContext context, NodeId source, SyncProgress& progress) {
+  const BeginSyncResponse begin =
+      CO_TRY(co_await server.membership.Call(source, BeginSyncRequest{context}, kBackground));
+  // The source may have dropped tombstones below its floor.
+  const Version first_version = std::max(
+      begin.floor, std::min(server.membership.GetHorizon(),
+                            server.membership.GetMap().GetLowestUnverifiedVersion(context.group)));
+  CO_TRY(co_await server.replicas.DrainGroup(context.group));
+  GroupCopier copier(server, resources, context, source, {first_version, false}, progress);
+  if (IsRuleEnabled("substitute_copies_recent_writes")) CO_TRY(co_await copier.CopyGroup(0));
+  // A block that was found here, and so not copied, may not be durable yet.
+  CO_TRY(co_await server.replicas.DrainGroup(context.group));
+  co_return first_version;
+}
+
+}  // namespace wutong::block

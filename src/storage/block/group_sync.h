@@ -1,0 +1,46 @@
+// The procedure that brings this node's copy of a group up to date from another node's.
+#pragma once
+
+#include <map>
+
+#include "block/server_context.h"
+
+namespace wutong::block {
+
+// Shared by all groups that this node is copying.
+struct SyncResources {
+  // Bounds the memory of the blocks in transit.
+  Semaphore transfer_slots{12};
+  // Consecutive groups often share a source, which would take every slot while the others idle.
+  struct SourceSlots {
+    Semaphore semaphore{4};
+  };
+  std::map<NodeId, SourceSlots> source_slots;
+  // A drain of the store waits for these. With two, one writes its pieces while the other flushes.
+  Semaphore paced_write_slots{2};
+  // The number of running syncs of groups that have at most one complete replica. Others wait.
+  int urgent_sync_count = 0;
+  Condition urgent_syncs_finished;
+};
+
+struct SyncProgress {
+  uint64_t copied_bytes = 0;
+  uint64_t remaining_bytes = 0;  // An estimate.
+};
+
+// Each makes this node's copy of `context.group` complete, durably, or fails at the first error.
+// The cost is in proportion to the difference between the copies, so a retry resumes the work.
+
+// Copies from `source`, a complete replica, while this node is in the write set.
+Task<Result<>> ResyncGroup(ServerContext& server, SyncResources& resources, SyncContext context,
+                           NodeId source, SyncProgress& progress);
+// Copies from the group's other merge nodes, while the group accepts no write.
+Task<Result<>> MergeGroup(ServerContext& server, SyncResources& resources, SyncContext context,
+                          SyncProgress& progress);
+
+// Copies from `source` to this node, a substitute, the writes that a failed replica may lack if its
+// disk is restored. Returns the version from which this node durably has every write.
+Task<Result<Version>> CopyRecentWrites(ServerContext& server, SyncResources& resources,
+                                       SyncContext context, NodeId source, SyncProgress& progress);
+
+}  // namespace wutong::block

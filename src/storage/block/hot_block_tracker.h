@@ -1,0 +1,37 @@
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <vector>
+
+#include "base/block.h"
+#include "runtime/event_loop.h"
+
+namespace wutong::block {
+
+// Where a reader finds a slice of a hot data block.
+struct Redirect {
+  // Nodes that requested the slice earlier, the assigned parent first. Empty: no redirect.
+  std::vector<NodeId> peers;
+  // The number of earlier readers. A fetch waits only for one with a lower rank, which rules out
+  // cycles.
+  uint32_t rank = 0;
+};
+
+// Arranges the recent readers of each slice of a data block in a distribution tree.
+class HotBlockTracker {
+ public:
+  // Records that `reader` requests `slice`, which has `size` bytes.
+  Redirect AddReader(BlockSlice slice, size_t size, NodeId reader, TimePoint now);
+
+ private:
+  using ReaderMap = boost::unordered_flat_map<uint64_t, std::vector<NodeId>>;
+
+  std::vector<NodeId>& GetReaders(uint64_t key, TimePoint now);
+
+  // In order of arrival, by the slice's hash. A collision costs a reader one miss at a peer.
+  ReaderMap current_;
+  ReaderMap previous_;
+  TimePoint rotation_time_;
+};
+
+}  // namespace wutong::block

@@ -1,0 +1,29 @@
+#pragma once
+
+#include <vector>
+
+#include "store/block_store.h"
+
+namespace wutong::block {
+
+struct SyncPolicy {
+  // The source has the final state of every version below this one.
+  Version floor = 0;
+  // If true, the source is the authority below `floor`. If false, the target is, and takes only the
+  // versions from `floor` on.
+  bool is_source_authoritative = true;
+};
+
+// What a target must do, in this order, to have everything that a source has.
+struct ListingDifference {
+  std::vector<store::BlockSummary> deleted_blocks;  // The target's, to prune.
+  std::vector<Block> missing_tombstones;
+  std::vector<store::BlockSummary> missing_blocks;  // The source's, to fetch.
+};
+
+// Appends to `difference`. Both listings cover the same block numbers.
+void CompareListings(const std::vector<store::BlockSummary>& target,
+                     const std::vector<store::BlockSummary>& source, SyncPolicy policy,
+                     ListingDifference& difference);
+
+}  // namespace wutong::block

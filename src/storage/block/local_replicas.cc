@@ -1,0 +1,248 @@
+#include "block/local_replicas.h"
+
+#include <algorithm>
+
+#include "base/safety_rules.h"
+
+namespace wutong::block {
+namespace {
+
+using RequestKind = BackgroundThrottle::RequestKind;
+
+int64_t& GetMetric(cluster::Membership& membership, const std::string& name) {
+  return membership.GetLoop().GetMetrics().GetValue(name);
+}
+
+}  // namespace
+
+const cluster::Replica* FindReplica(const cluster::ClusterMap& map, GroupId group, NodeId node) {
+  if (group >= map.groups.size()) return nullptr;
+  return map.groups[group].FindReplica(node);
+}
+
+LocalReplicas::LocalReplicas(cluster::Membership& membership, store::BlockStore& store,
+                             BackgroundThrottle& throttle)
+    : membership_(membership),
+      store_(store),
+      throttle_(throttle),
+      staged_blocks_(membership, store),
+      drain_([&store] { return store.Drain(); }),
+      stale_epoch_count_(GetMetric(membership, "block_stale_epoch_writes_rejected_total")),
+      read_bytes_(GetMetric(membership, "block_read_bytes_total")),
+      written_bytes_(GetMetric(membership, "block_written_bytes_total")) {
+  // The store may hold tombstones that the previous incarnation received.
+  for (const GroupId group : store.ListGroups()) {
+    RecordTombstone(group, membership.GetVersionClock().GetHighest());
+  }
+  membership.SetOldestWriteEpochSource([this] {
+    return pending_writes_.empty() ? membership_.GetMap().epoch : pending_writes_.front().epoch;
+  });
+  membership.AddMapObserver([this](const std::vector<GroupId>&) {
+    const bool has_fenced_write = std::ranges::any_of(pending_writes_, [this](const auto& write) {
+      return !membership_.GetMap().IsLive(write.writer);
+    });
+    if (has_fenced_write && IsRuleEnabled("drain_at_fence")) ++fence_count_;
+  });
+}
+
+Task<Result<>> LocalReplicas::Write(Incarnation writer, WriteBlocksRequest request) {
+  if (!membership_.HasLease()) co_await membership_.WaitForLease();
+  // Nothing suspends between these checks and the start of the store's write.
+  CO_TRY(CheckWrite(writer, request));
+  size_t byte_count = 0;
+  for (const Block& block : request.blocks) byte_count += block.data.size();
+  written_bytes_ += byte_count;
+  RecordTombstones(request.blocks);
+  if (request.durability == store::Durability::kVisible) staged_blocks_.AddBlocks(request.blocks);
+  PendingWrite pending{.writer = writer, .epoch = membership_.GetMap().epoch};
+  pending_writes_.push_back(pending);
+  std::optional<BackgroundThrottle::ForegroundTimer> timer;
+  if (request.durability == store::Durability::kImmediate) {
+    timer.emplace(throttle_, RequestKind::kWrite).SetByteCount(byte_count);
+  }
+  co_return co_await store_.Write(std::move(request.blocks),
+                                  {request.durability, request.is_file_data});
+}
+
+void LocalReplicas::RecordTombstones(const std::vector<Block>& blocks) {
+  for (const Block& block : blocks) {
+    if (!block.IsPresent()) RecordTombstone(GetGroupId(block.range.first), block.version);
+  }
+}
+
+void LocalReplicas::RecordTombstone(GroupId group, Version version) {
+  const auto [entry, is_new] = tombstone_versions_.try_emplace(group);
+  entry->second = std::max(entry->second, version);
+  if (is_new) tombstone_added_.NotifyAll();
+}
+
+Task<Result<>> LocalReplicas::DrainGroup(GroupId group) {
+  const uint64_t fence_count = fence_count_;
+  // This changes nothing, but like every write it waits for a DropGroup in progress.
+  std::vector<GroupId> groups{group};
+  CO_TRY(co_await store_.RaiseFloor(std::move(groups), 0));
+  CO_TRY(co_await drain_.Run());
+  drained_count_ = std::max(drained_count_, fence_count);
+  co_return {};
+}
+
+Task<Result<>> LocalReplicas::PersistStaged(GroupId group) {
+  co_await membership_.WaitForLease();
+  CO_TRY(CheckRole(group, ServingRole::kPrimary));
+  CO_TRY(co_await staged_blocks_.PersistGroup(group));
+  co_return CheckRole(group, ServingRole::kPrimary);
+}
+
+Result<> LocalReplicas::CheckWrite(Incarnation writer, WriteBlocksRequest& request) {
+  const cluster::ClusterMap& map = membership_.GetMap();
+  if (!map.IsLive(writer) && IsRuleEnabled("fencing")) {
+    request.CountFencedRequest(membership_.GetLoop().GetMetrics());
+    return MakeError(ErrorCode::kFenced, "incarnation {} is fenced in epoch {}", writer, map.epoch);
+  }
+  const auto is_below_floor = [this](const Block& block) {
+    return block.version <
+               std::max(membership_.GetHorizon(), store_.GetFloor(GetGroupId(block.range.first))) &&
+           IsRuleEnabled("refuse_below_floor");
+  };
+  if (request.durability == store::Durability::kVisible) {
+    for (const Block& block : request.blocks) {
+      TRY(CheckRole(GetGroupId(block.range.first), ServingRole::kPrimary));
+    }
+    // The horizon passes a logged block only after its normal write.
+    std::erase_if(request.blocks, is_below_floor);
+    return {};
+  }
+  for (const Block& block : request.blocks) {
+    const GroupId group = GetGroupId(block.range.first);
+    if (FindReplica(map, group, membership_.GetNodeId()) == nullptr ||
+        (request.epoch < map.groups[group].write_set_epoch && IsRuleEnabled("write_set_epoch"))) {
+      ++stale_epoch_count_;
+      return MakeError(ErrorCode::kStaleEpoch, "the write set of group {} changed after epoch {}",
+                       group, request.epoch);
+    }
+    if (is_below_floor(block)) {
+      ++GetMetric(membership_, "block_below_floor_writes_rejected_total");
+      return MakeError(
+          ErrorCode::kConflict, "block {:#x} has version {:#x}, below horizon {:#x} or floor {:#x}",
+          block.range.first, block.version, membership_.GetHorizon(), store_.GetFloor(group));
+    }
+  }
+  return {};
+}
+
+Result<> LocalReplicas::CheckRole(GroupId group, ServingRole role) const {
+  const cluster::ClusterMap& map = membership_.GetMap();
+  const NodeId node = membership_.GetNodeId();
+  const cluster::Replica* replica = FindReplica(map, group, node);
+  if (replica != nullptr && replica->is_complete &&
+      (role == ServingRole::kComplete || map.groups[group].GetPrimary() == node)) {
+    return {};
+  }
+  return MakeError(ErrorCode::kUnavailable, "node {} is not {} replica of group {} in epoch {}",
+                   node, role == ServingRole::kPrimary ? "the primary" : "a complete", group,
+                   map.epoch);
+}
+
+Task<Result<>> LocalReplicas::WaitUntilReadyToRead() {
+  while (!IsReadyToRead()) {
+    if (const uint64_t fence_count = fence_count_; drained_count_ < fence_count) {
+      // The drain includes a paced write of a resync.
+      const BackgroundThrottle::Suspension suspension(throttle_);
+      CO_TRY(co_await drain_.Run());
+      drained_count_ = std::max(drained_count_, fence_count);
+    }
+    co_await membership_.WaitForLease();
+  }
+  co_return {};
+}
+
+Task<Result<Block>> LocalReplicas::Read(BlockSlice slice, ServingRole role) {
+  const GroupId group = GetGroupId(slice.number);
+  if (!IsReadyToRead()) CO_TRY(co_await WaitUntilReadyToRead());
+  CO_TRY(CheckRole(group, role));
+  BackgroundThrottle::ForegroundTimer timer(throttle_, RequestKind::kRead);
+  Result<Block> block = co_await store_.Read(slice);
+  if (IsCorrupt(block)) {
+    CO_TRY(co_await RepairBlock(slice.number));
+    block = co_await store_.Read(slice);
+  }
+  // A group that left this node meanwhile may have been dropped from the store.
+  CO_TRY(CheckRole(group, role));
+  if (block) {
+    // A slice of no chunks has no data even if the block is present, and asks for its version.
+    if (!block->IsPresent() && slice.chunk_count > 0) {
+      block->version = std::max(block->version, store_.GetFloor(group));
+    }
+    read_bytes_ += block->data.size();
+    timer.SetByteCount(block->data.size());
+  }
+  co_return block;
+}
+
+Task<Result<ScanPage>> LocalReplicas::Scan(ScanRequest request, ServingRole role) {
+  CO_TRY(ValidateRange(request.range));
+  const GroupId group = GetGroupId(request.range.first);
+  if (!IsReadyToRead()) CO_TRY(co_await WaitUntilReadyToRead());
+  CO_TRY(CheckRole(group, role));
+  Result<ScanPage> page = co_await store_.Scan(request);
+  if (IsCorrupt(page)) {
+    CO_TRY(co_await RepairScanRange(request));
+    page = co_await store_.Scan(request);
+  }
+  CO_TRY(CheckRole(group, role));
+  co_return page;
+}
+
+// Verifies, and repairs if necessary, every block that one page of `request` can contain.
+Task<Result<>> LocalReplicas::RepairScanRange(ScanRequest request) {
+  constexpr size_t kMaxPageBytes = 8 * kMiB;
+  size_t block_count = 0;
+  size_t byte_count = 0;
+  for (BlockRange range = request.range; range.count > 0;) {
+    const store::SummaryPage page = CO_TRY(co_await store_.ListSummaries(range, 1024));
+    for (const store::BlockSummary& summary : page.summaries) {
+      if (summary.size == 0) continue;
+      if (IsCorrupt(co_await store_.Read({summary.range.first}))) {
+        CO_TRY(co_await RepairBlock(summary.range.first));
+      }
+      byte_count += summary.size;
+      if (++block_count >= request.max_block_count || byte_count >= kMaxPageBytes) co_return {};
+    }
+    range = page.remainder;
+  }
+  co_return {};
+}
+
+Task<Result<>> LocalReplicas::RepairBlock(BlockNumber number) {
+  const GroupId group = GetGroupId(number);
+  ++GetMetric(membership_, "block_corrupt_copies_total");
+  Version version = 0;
+  const store::SummaryPage page = CO_TRY(co_await store_.ListSummaries({number, 1}, 16));
+  for (const store::BlockSummary& summary : page.summaries)
+    version = std::max(version, summary.version);
+  bool may_succeed_later = false;
+  const std::vector<cluster::Replica> write_set = membership_.GetMap().groups[group].write_set;
+  for (const cluster::Replica& replica : write_set) {
+    if (replica.node == membership_.GetNodeId()) continue;
+    Result<Block> copy =
+        co_await membership_.Call(replica.node, ReadCopyRequest{number}, {rpc::Channel::kBulk, 2s});
+    if (IsCorrupt(copy)) continue;
+    if (!copy || !copy->HasValidChecksums()) {
+      may_succeed_later = true;
+    } else if (copy->version < version) {
+      // The local version may be staged, or its write to that replica may be in flight.
+      may_succeed_later |= replica.is_complete && version >= membership_.GetHorizon();
+    } else {
+      std::vector<Block> blocks{*std::move(copy)};
+      CO_TRY(co_await store_.Write(std::move(blocks), {.is_repair = true}));
+      ++GetMetric(membership_, "block_repairs_total");
+      Log(LogLevel::kWarning, "repaired corrupt block {:#x} from node {}", number, replica.node);
+      co_return {};
+    }
+  }
+  co_return MakeError(may_succeed_later ? ErrorCode::kUnavailable : ErrorCode::kCorrupt,
+                      "block {:#x} is corrupt on node {}, and no replica supplied version {:#x}",
+                      number, membership_.GetNodeId(), version);
+}
+
+}  // namespace wutong::block

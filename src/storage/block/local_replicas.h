@@ -1,0 +1,82 @@
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "block/background_throttle.h"
+#include "block/coalesced_operation.h"
+#include "block/messages.h"
+#include "block/staged_blocks.h"
+#include "cluster/membership.h"
+
+namespace wutong::block {
+
+// Returns the member of `group`'s write set that is on `node`, or nullptr.
+const cluster::Replica* FindReplica(const cluster::ClusterMap& map, GroupId group, NodeId node);
+
+template <typename T>
+bool IsCorrupt(const Result<T>& result) {
+  return !result && result.error().code == ErrorCode::kCorrupt;
+}
+
+// What this node's replica must be to serve a request.
+enum class ServingRole : uint8_t { kComplete, kPrimary };
+
+// Applies client requests to this node's store, under the rules of the cluster map.
+class LocalReplicas {
+ public:
+  LocalReplicas(cluster::Membership& membership, store::BlockStore& store,
+                BackgroundThrottle& throttle);
+
+  // Stages the blocks if `request.durability` is kVisible. Fails with kFenced, kStaleEpoch,
+  // kUnavailable, or kConflict for a version below the floor, having applied nothing.
+  Task<Result<>> Write(Incarnation writer, WriteBlocksRequest request);
+  Task<Result<>> PersistStaged(GroupId group);
+  Task<Result<Block>> Read(BlockSlice slice, ServingRole role);
+  Task<Result<ScanPage>> Scan(ScanRequest request, ServingRole role);
+
+  // Replaces the corrupt local copy of block `number` with another replica's.
+  Task<Result<>> RepairBlock(BlockNumber number);
+
+  // Returns when every change to `group` that the store accepted before the call, by this
+  // incarnation or the previous one, is visible and durable.
+  Task<Result<>> DrainGroup(GroupId group);
+
+  // Notes the tombstones among `blocks`, which are being written to the store.
+  void RecordTombstones(const std::vector<Block>& blocks);
+  // The highest version of a recorded tombstone in each group. The reader removes entries.
+  std::map<GroupId, Version>& GetTombstoneVersions() { return tombstone_versions_; }
+  // Notified when GetTombstoneVersions() gains an entry.
+  Condition& GetTombstoneCondition() { return tombstone_added_; }
+
+ private:
+  struct PendingWrite : IntrusiveListHook {
+    Incarnation writer = 0;
+    Epoch epoch = 0;
+  };
+
+  void RecordTombstone(GroupId group, Version version);
+  Result<> CheckWrite(Incarnation writer, WriteBlocksRequest& request);
+  Result<> CheckRole(GroupId group, ServingRole role) const;
+  bool IsReadyToRead() const { return membership_.HasLease() && drained_count_ == fence_count_; }
+  Task<Result<>> WaitUntilReadyToRead();
+  Task<Result<>> RepairScanRange(ScanRequest request);
+
+  cluster::Membership& membership_;
+  store::BlockStore& store_;
+  BackgroundThrottle& throttle_;
+  IntrusiveList<PendingWrite> pending_writes_;
+  StagedBlocks staged_blocks_;
+  CoalescedOperation drain_;
+  // Counts the epochs that found a fenced incarnation's write in progress. The initial 1 stands for
+  // the writes that this node's previous incarnation accepted.
+  uint64_t fence_count_ = 1;
+  uint64_t drained_count_ = 0;
+  std::map<GroupId, Version> tombstone_versions_;
+  Condition tombstone_added_;
+  int64_t& stale_epoch_count_;
+  int64_t& read_bytes_;
+  int64_t& written_bytes_;
+};
+
+}  // namespace wutong::block

@@ -1,0 +1,193 @@
+// Merges while a replica stays away, and merges into a full disk.
+#include <gtest/gtest.h>
+
+#include "base/safety_rules.h"
+#include "block_testing/block_scenario.h"
+
+namespace wutong::block {
+namespace {
+
+const cluster::GroupRecord& GetGroupRecord(BlockScenario& cluster) {
+  return cluster.GetLatestMap().groups[cluster.GetGroup()];
+}
+
+bool WaitUntilMerged(BlockScenario& cluster) {
+  return cluster.WaitUntil([&] { return cluster.GetLatestMap().IsWritable(cluster.GetGroup()); },
+                           5min);
+}
+
+// Node 0 crashes, and its disk is restored to the state before its last two writes. The second
+// replica is then lost permanently. Returns the two blocks.
+std::string RestoreDiskAndLoseOtherReplica(uint64_t seed) {
+  BlockScenario cluster(4, {.seed = seed});
+  cluster.StartHealthy();
+  cluster.WriteText(1, "old");
+  cluster.WriteText(2, "+revived");
+  cluster.DiscardBlocks(3);
+  // Varies the phase of the heartbeats and of the floor updates.
+  cluster.GetSimulator().RunFor(seed * 1370ms);
+  const DiskSnapshot snapshot = cluster.CopyDisk(0);
+  cluster.WriteText(1, "new");
+  cluster.DiscardBlocks(2);
+  cluster.KillAndFence(0);
+  cluster.GetSimulator().RunFor(1s);
+  cluster.KillAndFence(cluster.GetSecondIndex());
+  cluster.RestoreDisk(0, snapshot);
+  cluster.Start(0);
+  if (!WaitUntilMerged(cluster)) {
+    return cluster.GetLatestMap().IsLost(cluster.GetGroup()) ? "lost" : "unverified";
+  }
+  return cluster.ReadText(1) + cluster.ReadText(2);
+}
+
+TEST(MergeTest, SubstituteHasWritesThatRestoredDiskLacks) {
+  for (uint64_t seed = 1; seed <= 16; ++seed) {
+    EXPECT_EQ(RestoreDiskAndLoseOtherReplica(seed), "new") << seed;
+  }
+  const ScopedRuleRemoval removal("substitute_copies_recent_writes");
+  EXPECT_EQ(RestoreDiskAndLoseOtherReplica(1), "old+revived");
+}
+
+TEST(MergeTest, SurvivesPowerLossWhileReplicaIsDown) {
+  BlockScenario cluster;
+  cluster.StartHealthy();
+  cluster.WriteText(1, "before");
+  cluster.KillAndFence(0);
+  cluster.WriteText(2, "during");
+  cluster.GetSimulator().RunFor(10s);
+  cluster.LosePowerOfStorageNodes();
+  cluster.GetSimulator().RunFor(30s);
+  cluster.StartStorageNodesExcept(0);
+  ASSERT_TRUE(WaitUntilMerged(cluster));
+  EXPECT_EQ(cluster.ReadText(1) + cluster.ReadText(2), "beforeduring");
+}
+
+TEST(MergeTest, SurvivesPowerLossDuringBackfill) {
+  // A substitute that backfills makes no separate copy of the recent writes.
+  BlockScenario cluster(4, {.backfill_delay = 1s});
+  cluster.StartHealthy();
+  cluster.WriteText(1, "before");
+  for (size_t index = 1; index < cluster.GetClientIndex(); ++index) {
+    cluster.GetHooks(index).before_listing = [](BlockRange /*range*/) -> Task<> {
+      co_await Sleep(20s);
+    };
+  }
+  cluster.KillAndFence(0);
+  cluster.WriteText(2, "during");
+  cluster.GetSimulator().RunFor(3s);
+  cluster.LosePowerOfStorageNodes();
+  for (size_t index = 1; index < cluster.GetClientIndex(); ++index) cluster.GetHooks(index) = {};
+  cluster.GetSimulator().RunFor(30s);
+  cluster.StartStorageNodesExcept(0);
+  ASSERT_TRUE(WaitUntilMerged(cluster));
+  EXPECT_EQ(cluster.ReadText(1) + cluster.ReadText(2), "beforeduring");
+}
+
+TEST(MergeTest, ReliesOnNodeThatWasFencedWithoutCrashing) {
+  BlockScenario cluster;
+  cluster.StartHealthy();
+  cluster.WriteText(1, "new");
+  cluster.PartitionFromControllers(0);
+  cluster.Kill(cluster.GetSecondIndex());
+  ASSERT_TRUE(cluster.WaitUntil([&] { return GetGroupRecord(cluster).write_set.empty(); }));
+  cluster.GetSimulator().GetNetwork().Heal();
+  ASSERT_TRUE(WaitUntilMerged(cluster));
+  EXPECT_EQ(cluster.ReadText(1), "new");
+}
+
+// Returns whether the group merges without the operator after a power loss that destroys node 0.
+bool MergeAfterPowerLoss(uint32_t replica_count) {
+  BlockScenario cluster(4, {.replica_count = replica_count});
+  cluster.StartHealthy();
+  cluster.WriteText(1, "new");
+  cluster.LosePowerOfStorageNodes();
+  cluster.GetSimulator().RunFor(30s);
+  cluster.StartStorageNodesExcept(0);
+  const bool has_merged = WaitUntilMerged(cluster);
+  EXPECT_TRUE(cluster.RequestChange(cluster::TrustLiveDisks{}));
+  EXPECT_TRUE(WaitUntilMerged(cluster));
+  EXPECT_EQ(cluster.ReadText(1), "new");
+  return has_merged;
+}
+
+TEST(MergeTest, PowerLossThatDestroysReplicaNeedsOperatorOrThirdReplica) {
+  EXPECT_FALSE(MergeAfterPowerLoss(2));
+  EXPECT_TRUE(MergeAfterPowerLoss(3));
+}
+
+// Node 0 resyncs an old block, crashes at once, and is restored to the state before the resync.
+std::string RestoreDiskFromBeforeResync() {
+  BlockScenario cluster;
+  cluster.StartHealthy();
+  cluster.WriteText(1, "old");
+  cluster.KillAndFence(0);
+  cluster.WriteText(1, "new");
+  cluster.GetSimulator().RunFor(10s);
+  bool is_listing = false;
+  Event listing_resumed;
+  cluster.GetHooks(0).before_listing = [&](BlockRange /*range*/) {
+    is_listing = true;
+    return listing_resumed.Wait();
+  };
+  cluster.Start(0);
+  CHECK(cluster.WaitUntil([&] { return is_listing; }));
+  cluster.GetSimulator().RunFor(5s);
+  const DiskSnapshot snapshot = cluster.CopyDisk(0);
+  listing_resumed.Set();
+  CHECK(cluster.WaitUntil(
+      [&] { return GetGroupRecord(cluster).GetPrimary() == GetGroupRecord(cluster).home_node; }));
+  cluster.KillAndFence(0);
+  cluster.GetSimulator().RunFor(1s);
+  cluster.KillAndFence(cluster.GetSecondIndex());
+  cluster.GetHooks(0) = {};
+  cluster.RestoreDisk(0, snapshot);
+  cluster.Start(0);
+  cluster.GetSimulator().RunFor(2min);
+  cluster.RestartAndSettle();
+  return cluster.ReadText(1);
+}
+
+TEST(MergeTest, WriteCounterCoversCompletedResync) {
+  EXPECT_EQ(RestoreDiskFromBeforeResync(), "new");
+  const ScopedRuleRemoval removal("copies_are_counted");
+  EXPECT_EQ(RestoreDiskFromBeforeResync(), "old");
+}
+
+// Node 0 misses `missed_mib` of writes, the other replica is lost, and node 0 returns with a full
+// disk. Returns the index of the node that has merged the group.
+size_t MergeWithFullDisk(uint64_t missed_mib) {
+  BlockScenario cluster(5);
+  cluster.disk_bytes = 256 * kMiB;
+  cluster.StartHealthy();
+  cluster.WriteText(1, "before");
+  const std::string contents(kMaxBlockSize, 'x');
+  GroupId filler = cluster.GetGroup() + 1;
+  while (cluster.ListReplicaIndexes(filler).back() == cluster.GetSecondIndex()) ++filler;
+  const Buffer data = Buffer::CopyFrom(contents);
+  const Version version = cluster.IssueVersion();
+  for (uint64_t index = 0; cluster.RunTask(
+           0, cluster.GetStore(0).Write(
+                  {MakeBlock(MakeBlockNumber(filler, index), version + (uint64_t{1} << 60), data)},
+                  {.is_file_data = true}));) {
+    ++index;
+  }
+  cluster.KillAndFence(0);
+  for (uint64_t index = 0; index < missed_mib; ++index) cluster.WriteText(2 + index, contents);
+  cluster.GetSimulator().RunFor(1s);
+  cluster.KillAndFence(cluster.GetSecondIndex());
+  cluster.Start(0);
+  EXPECT_TRUE(WaitUntilMerged(cluster));
+  EXPECT_EQ(cluster.ReadText(1), "before");
+  for (uint64_t index = 0; index < missed_mib; ++index) {
+    EXPECT_TRUE(cluster.ReadText(2 + index) == contents) << index;
+  }
+  cluster.DiscardBlocks(2, missed_mib);
+  return cluster.GetIndex(GetGroupRecord(cluster).GetPrimary().value());
+}
+
+TEST(MergeTest, FullDiskMergesSmallDifferenceIntoItsReserve) { EXPECT_EQ(MergeWithFullDisk(2), 0); }
+
+TEST(MergeTest, AnotherNodeMergesForFullDisk) { EXPECT_NE(MergeWithFullDisk(32), 0); }
+
+}  // namespace
+}  // namespace wutong::block

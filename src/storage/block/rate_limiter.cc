@@ -1,0 +1,122 @@
+#include "block/rate_limiter.h"
+
+#include <algorithm>
+#include <cmath>
+#include <utility>
+
+#include "base/buffer.h"
+#include "base/log.h"
+
+namespace wutong::block {
+namespace {
+
+constexpr int64_t kInitialBytesPerSecond = 8 * kMiB;
+constexpr int64_t kMinBytesPerSecond = kMiB;
+// A margin above the 20% of the idle rate that a resync must reach.
+constexpr int64_t kQuotaPercent = 23;
+// The rate grows by 1/kGrowthDivisor in each interval in which 3/4 of it is used.
+constexpr int64_t kGrowthDivisor = 5;
+constexpr Duration kGrowthInterval = 100ms;
+// Timers fire late, so a request may make up for this much.
+constexpr Duration kMaxCredit = 5ms;
+
+// A request has stalled if it exceeds both.
+constexpr Duration kMinStallDuration = 10ms;
+constexpr int kMinStallFactor = 20;
+// Each probe beyond the quota stalls foreground requests, so a confirmed quota is probed less
+// often.
+constexpr Duration kMinHoldDuration = 1s;
+constexpr Duration kMaxHoldDuration = 2min;
+constexpr int kHoldGrowthFactor = 32;
+
+constexpr Duration kSustainedInterval = 500ms;
+constexpr Duration kSustainedDecayTime = 20s;
+
+int64_t ComputeRate(int64_t byte_count, Duration duration) {
+  return std::llround(static_cast<double>(byte_count) /
+                      std::chrono::duration<double>(duration).count());
+}
+
+// Returns whether a request has stalled, and updates the `typical_duration` of its kind.
+bool DetectStall(Duration duration, Duration& typical_duration) {
+  if (typical_duration == 0ns) typical_duration = std::min(duration, kMinStallDuration);
+  const bool has_stalled =
+      duration > std::max(kMinStallDuration, kMinStallFactor * typical_duration);
+  typical_duration += (std::min(duration, 2 * typical_duration + 1us) - typical_duration) / 16;
+  return has_stalled;
+}
+
+}  // namespace
+
+RateLimiter::RateLimiter(Metrics& metrics)
+    : bytes_per_second_(metrics.GetValue("background_rate_limit_bytes_per_second")) {
+  bytes_per_second_ = kInitialBytesPerSecond;
+}
+
+void RateLimiter::RecordForegroundRequest(size_t byte_count, TimePoint start_time, TimePoint now) {
+  // Background requests wait while foreground ones stall, so they may not notice.
+  if (byte_count > 0 && DetectStall(now - start_time, typical_foreground_duration_) &&
+      start_time < last_background_time_ + kGrowthInterval) {
+    RecordStall(now);
+  }
+  RecordBytes(byte_count, now);
+}
+
+void RateLimiter::RecordBackgroundRequest(size_t byte_count, TimePoint start_time, TimePoint now) {
+  if (DetectStall(now - start_time, typical_background_duration_)) RecordStall(now);
+  RecordBytes(byte_count, now);
+  last_background_time_ = now;
+  next_start_time_ = std::max(next_start_time_, start_time - kMaxCredit) +
+                     Duration(1s) * static_cast<int64_t>(byte_count) / bytes_per_second_;
+
+  growth_bytes_ += static_cast<int64_t>(byte_count);
+  if (now < growth_start_time_ + kGrowthInterval) return;
+  const int64_t achieved_rate =
+      ComputeRate(std::exchange(growth_bytes_, 0), now - std::exchange(growth_start_time_, now));
+  if (now >= hold_end_time_ && 4 * achieved_rate >= 3 * bytes_per_second_) {
+    bytes_per_second_ += bytes_per_second_ / kGrowthDivisor;
+  }
+}
+
+void RateLimiter::RecordBytes(size_t byte_count, TimePoint now) {
+  const int64_t index = now.time_since_epoch() / kBucketDuration;
+  for (int64_t i = std::max(last_bucket_index_, index - kBucketCount); i < index; ++i) {
+    bucket_bytes_[(i + 1) % kBucketCount] = 0;
+  }
+  last_bucket_index_ = index;
+  bucket_bytes_[index % kBucketCount] += static_cast<int64_t>(byte_count);
+
+  if (const Duration age = now - interval_start_time_; age >= kSustainedInterval) {
+    const double decay = std::exp(-1.0 * age / kSustainedDecayTime);
+    sustained_bytes_per_second_ =
+        std::max<int64_t>(ComputeRate(interval_bytes_, age),
+                          std::llround(decay * static_cast<double>(sustained_bytes_per_second_)));
+    interval_bytes_ = 0;
+    interval_start_time_ = now;
+  }
+  interval_bytes_ += static_cast<int64_t>(byte_count);
+}
+
+void RateLimiter::RecordStall(TimePoint now) {
+  if (now < hold_end_time_) return;
+  // The ring covers 100 ms, the period of Linux and of common hypervisors.
+  const int64_t index = now.time_since_epoch() / kBucketDuration;
+  int64_t byte_count = 0;
+  for (int64_t i = std::max<int64_t>(0, index - kBucketCount + 1); i <= last_bucket_index_; ++i) {
+    byte_count += bucket_bytes_[i % kBucketCount];
+  }
+  const int64_t quota = ComputeRate(byte_count, (kBucketCount - 1) * kBucketDuration);
+  // A stall at a lower throughput has another cause, such as a flush.
+  if (quota * 10 < sustained_bytes_per_second_ * 9) return;
+
+  const bool is_confirmed = std::abs(quota - quota_bytes_per_second_) < quota / 3;
+  hold_duration_ = is_confirmed ? std::min(kMaxHoldDuration, hold_duration_ * kHoldGrowthFactor)
+                                : kMinHoldDuration;
+  hold_end_time_ = now + hold_duration_;
+  quota_bytes_per_second_ = quota;
+  bytes_per_second_ = std::max(kMinBytesPerSecond, quota * kQuotaPercent / 100);
+  Log(LogLevel::kDebug, "the disk stalled at {} bytes/s; holding the background rate for {} ms",
+      quota, hold_duration_ / 1ms);
+}
+
+}  // namespace wutong::block

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+
+#include "runtime/event_loop.h"
+
+namespace wutong::block {
+
+// Paces background requests on a disk that has a bandwidth quota, as cloud volumes and cgroups do.
+//
+// Such a disk completes requests at once until the quota of a period is used up, and then stalls
+// all of them, so the durations of requests do not show how busy it is. The rate therefore grows
+// until a request stalls. The throughput up to that point is the quota, of which the background
+// then gets a fixed part. On other disks the rate grows until something else limits it.
+class RateLimiter {
+ public:
+  explicit RateLimiter(Metrics& metrics);
+
+  TimePoint GetNextStartTime() const { return next_start_time_; }
+  void RecordForegroundRequest(size_t byte_count, TimePoint start_time, TimePoint now);
+  void RecordBackgroundRequest(size_t byte_count, TimePoint start_time, TimePoint now);
+
+ private:
+  static constexpr Duration kBucketDuration = 2ms;
+  static constexpr int64_t kBucketCount = 51;
+
+  void RecordBytes(size_t byte_count, TimePoint now);
+  void RecordStall(TimePoint now);
+
+  int64_t& bytes_per_second_;
+  TimePoint next_start_time_;
+  TimePoint last_background_time_;
+  Duration typical_background_duration_{};
+  Duration typical_foreground_duration_{};
+
+  // The bytes of all requests that completed recently, in a ring.
+  std::array<int64_t, kBucketCount> bucket_bytes_{};
+  int64_t last_bucket_index_ = 0;
+  // The disk has recently sustained this throughput, so its quota is not lower.
+  int64_t sustained_bytes_per_second_ = 0;
+  int64_t interval_bytes_ = 0;
+  TimePoint interval_start_time_;
+
+  int64_t quota_bytes_per_second_ = 0;  // The last estimate.
+  Duration hold_duration_{};
+  TimePoint growth_start_time_;
+  int64_t growth_bytes_ = 0;  // Of the background requests since `growth_start_time_`.
+  TimePoint hold_end_time_;
+};
+
+}  // namespace wutong::block

@@ -1,0 +1,87 @@
+#include "block/replica_comparison.h"
+
+#include <deque>
+
+namespace wutong::block {
+namespace {
+
+constexpr size_t kMaxDifferenceCount = 1024;
+
+// Iterates over the present blocks of one replica.
+struct ReplicaCursor {
+  NodeId node = 0;
+  ScanRequest request;
+  std::deque<Block> blocks;
+};
+
+// Leaves `cursor.blocks` empty only at the end of the range.
+Task<Result<>> FillCursor(BlockClient& client, ReplicaCursor& cursor) {
+  while (cursor.blocks.empty() && cursor.request.range.count > 0) {
+    ScanPage page = CO_TRY(co_await client.Scan(cursor.request, cursor.node));
+    std::ranges::move(page.blocks, std::back_inserter(cursor.blocks));
+    cursor.request.range = page.remainder;
+  }
+  co_return {};
+}
+
+std::optional<Block> TakeBlock(ReplicaCursor& cursor, BlockNumber number) {
+  if (cursor.blocks.empty() || cursor.blocks.front().range.first != number) return std::nullopt;
+  Block block = std::move(cursor.blocks.front());
+  cursor.blocks.pop_front();
+  return block;
+}
+
+std::string DescribeCopy(NodeId node, const std::optional<Block>& block) {
+  if (!block) return fmt::format("absent on node {}", node);
+  return fmt::format("version {:#x} on node {}", block->version, node);
+}
+
+}  // namespace
+
+Task<Result<ReplicaComparison>> CompareReplicas(cluster::Membership& membership,
+                                                BlockClient& blocks, BlockRange range,
+                                                bool compares_data, TimePoint deadline) {
+  const GroupId group = GetGroupId(range.first);
+  std::deque<ReplicaCursor> cursors;
+  if (group < membership.GetMap().groups.size()) {
+    for (const cluster::Replica& replica : membership.GetMap().groups[group].write_set) {
+      if (!replica.is_complete) continue;
+      cursors.push_back({replica.node, {.range = range, .includes_data = compares_data}});
+    }
+  }
+  if (cursors.empty()) {
+    co_return MakeError(ErrorCode::kUnavailable, "group {} has no complete replica", group);
+  }
+
+  std::vector<ReplicaDifference> differences;
+  for (bool is_overdue = false;;) {
+    std::optional<BlockNumber> number;
+    for (ReplicaCursor& cursor : cursors) {
+      if (cursor.blocks.empty() && cursor.request.range.count > 0) {
+        CO_TRY(co_await FillCursor(blocks, cursor));
+        is_overdue = membership.GetLoop().GetTime() >= deadline;
+      }
+      if (cursor.blocks.empty()) continue;
+      const BlockNumber first = cursor.blocks.front().range.first;
+      number = std::min(first, number.value_or(first));
+    }
+    if (!number) co_return ReplicaComparison{std::move(differences)};
+
+    const std::optional<Block> reference = TakeBlock(cursors.front(), *number);
+    for (size_t i = 1; i < cursors.size(); ++i) {
+      const std::optional<Block> copy = TakeBlock(cursors[i], *number);
+      const bool has_same_version = reference && copy && reference->version == copy->version;
+      if ((!reference && !copy) || (has_same_version && reference->data == copy->data)) continue;
+      differences.push_back(
+          {*number, fmt::format("block {:#x}: {}, {}{}", *number,
+                                DescribeCopy(cursors.front().node, reference),
+                                DescribeCopy(cursors[i].node, copy),
+                                has_same_version ? ", with other contents" : "")});
+    }
+    if (is_overdue || differences.size() >= kMaxDifferenceCount) {
+      co_return ReplicaComparison{std::move(differences), range.GetSuffix(*number + 1)};
+    }
+  }
+}
+
+}  // namespace wutong::block

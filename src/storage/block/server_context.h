@@ -1,0 +1,31 @@
+#pragma once
+
+#include "block/background_throttle.h"
+#include "block/coalesced_operation.h"
+#include "block/local_replicas.h"
+
+namespace wutong::block {
+
+// The parts of a block server that its background services share.
+struct ServerContext {
+  ServerContext(cluster::Membership& membership, store::BlockStore& store,
+                bool is_background_throttled)
+      : membership(membership),
+        store(store),
+        throttle(
+            std::make_shared<BackgroundThrottle>(membership.GetLoop(), is_background_throttled)),
+        replicas(membership, store, *throttle),
+        refresh_digests([&store] { return store.RefreshDigests(); }) {}
+
+  int64_t& GetMetric(const std::string& name) {
+    return membership.GetLoop().GetMetrics().GetValue(name);
+  }
+
+  cluster::Membership& membership;
+  store::BlockStore& store;
+  std::shared_ptr<BackgroundThrottle> throttle;  // A paced store write can outlive the server.
+  LocalReplicas replicas;
+  CoalescedOperation refresh_digests;
+};
+
+}  // namespace wutong::block

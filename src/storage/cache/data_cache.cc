@@ -1,0 +1,95 @@
+#include "cache/data_cache.h"
+
+namespace wutong::cache {
+namespace {
+
+// Up to this size, a part of a block costs about as much as all of it.
+constexpr size_t kSmallBlockSize = 128 * kKiB;
+
+}  // namespace
+
+DataCache::DataCache(cluster::Membership& membership, block::BlockClient& blocks,
+                     DataCacheOptions options)
+    : membership_(membership),
+      blocks_(blocks),
+      is_cooperative_(options.is_cooperative),
+      table_(membership.GetLoop(), options.budget_bytes),
+      peers_(membership) {
+  ServeCachedSlices(membership, table_);
+}
+
+int64_t& DataCache::GetMetric(const std::string& name) {
+  return membership_.GetLoop().GetMetrics().GetValue(name);
+}
+
+Task<Result<Buffer>> DataCache::Read(BlockBytes bytes, bool fetches_whole_block) {
+  const size_t end = size_t{bytes.offset} + bytes.size;
+  BlockSlice slice{bytes.number};
+  size_t slice_size = bytes.block_size;
+  if (!fetches_whole_block && bytes.block_size > kSmallBlockSize &&
+      bytes.size <= bytes.block_size / 2) {
+    slice.first_chunk = bytes.offset / kChecksumChunkSize;
+    const size_t end_chunk = (end + kChecksumChunkSize - 1) / kChecksumChunkSize;
+    slice.chunk_count = end_chunk - slice.first_chunk;
+    slice_size = std::min(slice_size, end_chunk * kChecksumChunkSize) -
+                 (slice.first_chunk * kChecksumChunkSize);
+  }
+  std::shared_ptr<CachedSlice> entry = table_.Find(slice);
+  ++(entry ? hit_count_ : miss_count_);
+  if (!entry) entry = StartFetch(slice, slice_size);
+  while (!entry->result) co_await entry->fetched.Wait();
+  if (!*entry->result) co_return std::unexpected(entry->result->error());
+
+  const Buffer& data = (*entry->result)->data;
+  const size_t begin = entry->slice.first_chunk * kChecksumChunkSize;
+  if (begin + data.size() < end) {
+    co_return MakeError(ErrorCode::kNotFound,
+                        "data block {:#x} is absent or has fewer than {} bytes", bytes.number, end);
+  }
+  table_.RecordUse(*entry, entry->slice.first_chunk > 0 || end == data.size());
+  co_return data.Slice(bytes.offset - begin, bytes.size);
+}
+
+bool DataCache::Prefetch(BlockNumber number, uint32_t block_size) {
+  if (table_.Find({number})) return true;
+  if (!table_.HasPrefetchSpace(block_size)) return false;
+  prefetched_bytes_ += block_size;
+  StartFetch({number}, block_size);
+  return true;
+}
+
+std::shared_ptr<CachedSlice> DataCache::StartFetch(BlockSlice slice, size_t size) {
+  std::shared_ptr<CachedSlice> entry = table_.Insert(slice, size);
+  membership_.GetScope().Spawn(RunFetch(entry));
+  return entry;
+}
+
+Task<> DataCache::RunFetch(std::shared_ptr<CachedSlice> entry) {
+  Result<Block> result = co_await FetchSlice(*entry);
+  table_.CompleteFetch(*entry, std::move(result));
+}
+
+Task<Result<Block>> DataCache::FetchSlice(CachedSlice& entry) {
+  if (is_cooperative_) {
+    block::BlockOrRedirect response =
+        CO_TRY(co_await blocks_.ReadOrRedirect(entry.slice, entry.size));
+    if (response.redirect.peers.empty()) {
+      replica_bytes_ += std::ssize(response.block.data);
+      co_return std::move(response.block);
+    }
+    table_.RecordPeerDemand();
+    entry.rank = response.redirect.rank;
+    std::optional<Block> block =
+        co_await peers_.Read(entry.slice, entry.size, std::move(response.redirect));
+    if (block) {
+      peer_bytes_ += std::ssize(block->data);
+      co_return *std::move(block);
+    }
+    entry.rank = 0;
+  }
+  Block block = CO_TRY(co_await blocks_.Read(entry.slice));
+  replica_bytes_ += std::ssize(block.data);
+  co_return block;
+}
+
+}  // namespace wutong::cache

@@ -1,0 +1,53 @@
+#pragma once
+
+#include "cache/peer_reader.h"
+
+namespace wutong::cache {
+
+struct DataCacheOptions {
+  size_t budget_bytes = 16 * kMiB;
+  // If false, this node reads only from replicas, and no peer is redirected to it.
+  bool is_cooperative = true;
+};
+
+// Bytes [offset, offset + size) of the data block `number`, which has `block_size` bytes.
+struct BlockBytes {
+  BlockNumber number = 0;
+  uint32_t block_size = 0;
+  uint32_t offset = 0;
+  uint32_t size = 0;
+};
+
+// One incarnation's cache of data blocks. They are immutable and their numbers are never reused, so
+// nothing is invalidated. Concurrent reads of a slice share one fetch. A hot block comes from a
+// peer's cache. Close the membership's scope before destroying it.
+class DataCache {
+ public:
+  DataCache(cluster::Membership& membership, block::BlockClient& blocks, DataCacheOptions options);
+
+  // The block's write must have completed. With `fetches_whole_block`, a miss fetches more than it
+  // needs. Fails with kNotFound if the block has been discarded and is in no cache, and as
+  // BlockClient::Read does.
+  Task<Result<Buffer>> Read(BlockBytes bytes, bool fetches_whole_block);
+  // Starts to fetch a block whose write has completed. Returns false if there is no space.
+  bool Prefetch(BlockNumber number, uint32_t block_size);
+
+ private:
+  std::shared_ptr<CachedSlice> StartFetch(BlockSlice slice, size_t size);
+  Task<> RunFetch(std::shared_ptr<CachedSlice> entry);
+  Task<Result<Block>> FetchSlice(CachedSlice& entry);
+  int64_t& GetMetric(const std::string& name);
+
+  cluster::Membership& membership_;
+  block::BlockClient& blocks_;
+  const bool is_cooperative_;
+  SliceTable table_;
+  PeerReader peers_;
+  int64_t& hit_count_ = GetMetric("cache_hits_total");
+  int64_t& miss_count_ = GetMetric("cache_misses_total");
+  int64_t& prefetched_bytes_ = GetMetric("cache_prefetched_bytes_total");
+  int64_t& replica_bytes_ = GetMetric("cache_replica_received_bytes_total");
+  int64_t& peer_bytes_ = GetMetric("cache_peer_received_bytes_total");
+};
+
+}  // namespace wutong::cache

@@ -1,0 +1,59 @@
+#include "wal/block_io.h"
+
+#include <algorithm>
+#include <iterator>
+
+#include "runtime/combinators.h"
+
+namespace wutong::wal {
+namespace {
+
+constexpr size_t kMaxBatchBytes = 4 * kMiB;
+constexpr size_t kBlockOverheadBytes = 64;
+
+// BlockClient::Write refuses a log or metadata block only because of a bug in its caller.
+template <typename T>
+void AbortIfRefused(const Result<T>& result) {
+  if (!result) AbortWithMessage("cannot write log or metadata blocks: " + result.error().message);
+}
+
+}  // namespace
+
+Task<Result<>> TryWriteInBatches(block::BlockClient& client, std::vector<Block> blocks,
+                                 store::Durability durability) {
+  std::vector<Task<Result<Epoch>>> writes;
+  std::vector<Block> batch;
+  size_t batch_bytes = 0;
+  for (size_t i = 0; i < blocks.size(); ++i) {
+    batch_bytes += kBlockOverheadBytes + blocks[i].data.size();
+    batch.push_back(std::move(blocks[i]));
+    if (batch_bytes < kMaxBatchBytes && i + 1 < blocks.size()) continue;
+    writes.push_back(client.Write(std::exchange(batch, {}), {.durability = durability}));
+    batch_bytes = 0;
+  }
+  CO_TRY(co_await WhenAllSucceed(std::move(writes)));
+  co_return {};
+}
+
+Task<> WriteInBatches(block::BlockClient& client, std::vector<Block> blocks,
+                      store::Durability durability) {
+  AbortIfRefused(co_await TryWriteInBatches(client, std::move(blocks), durability));
+}
+
+Task<> WriteAtomically(block::BlockClient& client, std::vector<Block> blocks) {
+  AbortIfRefused(co_await client.Write(std::move(blocks)));
+}
+
+Task<Result<std::vector<Block>>> ScanRange(block::BlockClient& client, BlockRange range,
+                                           NodeId replica) {
+  std::vector<Block> blocks;
+  while (range.count > 0) {
+    ScanPage page =
+        CO_TRY(co_await client.Scan({.range = range, .max_block_count = 8192}, replica));
+    std::ranges::move(page.blocks, std::back_inserter(blocks));
+    range = page.remainder;
+  }
+  co_return blocks;
+}
+
+}  // namespace wutong::wal

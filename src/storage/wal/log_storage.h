@@ -1,0 +1,61 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "block/block_client.h"
+#include "wal/log_format.h"
+
+namespace wutong::wal {
+
+// The stored copy of this incarnation's log: chooses its group, writes to it, and moves it.
+// All writes must be cancelled before Relocate is called.
+class LogStorage {
+ public:
+  LogStorage(cluster::Membership& membership, block::BlockClient& client);
+
+  // Opens the log, or copies it to the write set of the best group and names that group in the map.
+  // `records` are the durable ones after the checkpoint, encoded.
+  Task<> Relocate(std::vector<Buffer> records);
+  // Returns when the write set has lost a member, or a better group exists.
+  Task<> WaitUntilRelocationIsNeeded();
+
+  // Returns when the record and `attachments` are on the whole write sets of their groups. Never
+  // returns once the log's write set has lost a member.
+  Task<> WriteRecord(Sequence sequence, Buffer encoded, std::vector<Block> attachments);
+  Task<> WriteCheckpoint(LogCheckpoint checkpoint, store::Durability durability);
+  // Discards the records up to `sequence`.
+  Task<> Trim(Sequence sequence, store::Durability durability);
+
+  std::optional<GroupId> GetGroup() const { return group_; }
+  const LogCheckpoint& GetCheckpoint() const { return checkpoint_; }
+  Sequence GetTrimmedSequence() const { return trimmed_sequence_; }
+
+ private:
+  LogLocation GetLocation(GroupId group) const { return {membership_.GetIncarnation(), group}; }
+  Version IssueVersion() { return membership_.GetVersionClock().IssueVersion(); }
+  void AdvanceCheckpointSlot() {
+    next_checkpoint_slot_ = (next_checkpoint_slot_ + 1) % kCheckpointSlotCount;
+  }
+  Task<> WriteCopy(GroupId target, const std::vector<Buffer>& records);
+  Task<> WriteCheckpointSlot(GroupId group, LogCheckpoint& checkpoint,
+                             store::Durability durability);
+  Task<> WaitForLostMember(GroupId group, std::vector<cluster::Replica> write_set);
+  Task<> SetGroups(GroupId group, std::optional<GroupId> spare_group);
+  Task<> DiscardRetiredCopy(GroupId group);
+
+  cluster::Membership& membership_;
+  block::BlockClient& client_;
+  Condition map_changed_;
+
+  std::optional<GroupId> group_;
+  std::vector<cluster::Replica> write_set_;  // Each of these has the whole log.
+  // Groups with an unused copy, and the version of the latest tombstone that was sent for it.
+  std::map<GroupId, Version> retired_groups_;
+  LogCheckpoint checkpoint_;  // The durable one.
+  uint64_t next_checkpoint_slot_ = 0;
+  Sequence trimmed_sequence_ = 0;
+};
+
+}  // namespace wutong::wal

@@ -1,0 +1,243 @@
+#include "wal/recovery.h"
+
+#include <set>
+
+#include "base/safety_rules.h"
+#include "runtime/combinators.h"
+#include "wal/block_io.h"
+#include "wal/block_state_map.h"
+#include "wal/log_reader.h"
+
+namespace wutong::wal {
+namespace {
+
+constexpr Duration kMinRetryDelay = 10ms;
+constexpr Duration kMaxRetryDelay = 1s;
+// Keeps each transaction of a takeover within the log's size limit.
+constexpr size_t kMaxTakeoverItemCount = 32768;
+
+// Recovers one fenced incarnation. Every step may be repeated by a later recoverer.
+class Recovery {
+ public:
+  Recovery(cluster::Membership& membership, block::BlockClient& client, WriteAheadLog& own_log,
+           Incarnation fenced)
+      : membership_(membership), client_(client), own_log_(own_log), fenced_(fenced) {}
+
+  // `attempt_index` selects the replica to read.
+  Task<Result<RecoveredLog>> ReplayAndTakeOver(size_t attempt_index) {
+    const cluster::IncarnationRecord record = membership_.GetMap().incarnations.at(fenced_);
+    StoredLog log;
+    if (record.log_group) {
+      const NodeId replica = co_await WaitForReplica(*record.log_group, attempt_index);
+      log = CO_TRY(
+          co_await ReadLog(client_, {fenced_, *record.log_group}, replica, record.last_sequence));
+    }
+    CO_TRY(ValidateLog(log));
+    FinishStep("read");
+    if (!record.IsReplayed()) {
+      const bool rewrites_first = IsRuleEnabled("recovery_rewrites_first");
+      if (rewrites_first) co_await RewriteUnconfirmedRecords(log);
+      CO_TRY(co_await Replay(log));
+      if (!rewrites_first) co_await RewriteUnconfirmedRecords(log);
+      CO_TRY(co_await MarkLogReplayed(log));
+    }
+
+    LogState& state = log.checkpoint.state;
+    for (const LogRecord& stored : log.records) state.Apply(stored.changes);
+    std::vector<GroupId>& groups = log.checkpoint.retired_groups;
+    groups.insert(groups.end(), record.spare_log_groups.begin(), record.spare_log_groups.end());
+    if (record.log_group) co_await TakeOver(state, groups, *record.log_group);
+    co_return RecoveredLog{.node = record.node,
+                           .incarnation = fenced_,
+                           .orphans = {state.orphans.begin(), state.orphans.end()},
+                           .open_files = {state.open_files.begin(), state.open_files.end()}};
+  }
+
+  // Records the time since the previous step.
+  void FinishStep(std::string_view name) {
+    const TimePoint now = membership_.GetLoop().GetTime();
+    step_times_ += fmt::format(" {}_ms={}", name, (now - std::exchange(step_start_, now)) / 1ms);
+  }
+  const std::string& GetStepTimes() const { return step_times_; }
+
+ private:
+  // A write that the block layer refuses would crash one recoverer after another.
+  Result<> ValidateLog(const StoredLog& log) const {
+    const auto is_valid_group = [this](GroupId group) {
+      return group < membership_.GetMap().groups.size();
+    };
+    const auto is_valid_range = [&](BlockRange range) {
+      return is_valid_group(GetGroupId(range.first)) && ValidateRange(range);
+    };
+    const auto is_valid_block = [&](const Block& block) {
+      return is_valid_group(GetGroupId(block.range.first)) && block.version != 0 &&
+             ValidateBlock(block);
+    };
+    LogState state = log.checkpoint.state;
+    bool is_valid = std::ranges::all_of(log.checkpoint.blocks, is_valid_block) &&
+                    std::ranges::all_of(log.checkpoint.retired_groups, is_valid_group);
+    for (const LogRecord& record : log.records) {
+      is_valid &= std::ranges::all_of(record.blocks, is_valid_block);
+      state.Apply(record.changes);
+    }
+    if (is_valid && std::ranges::all_of(state.GetUnclaimedRanges(), is_valid_range)) return {};
+    return MakeError(ErrorCode::kCorrupt, "the log has a malformed block or range");
+  }
+
+  Task<NodeId> WaitForReplica(GroupId group, size_t attempt_index) {
+    while (true) {
+      std::vector<NodeId> nodes;
+      for (const cluster::Replica& replica : membership_.GetMap().groups[group].write_set) {
+        if (replica.is_complete) nodes.push_back(replica.node);
+      }
+      if (!nodes.empty()) co_return nodes[attempt_index % nodes.size()];
+      co_await membership_.GetChangeCondition().Wait();
+    }
+  }
+
+  // Afterwards every recoverer finds at least these records, whichever replica it reads. The blocks
+  // keep their versions, so that an attachment that has been discarded meanwhile stays discarded.
+  Task<> RewriteUnconfirmedRecords(StoredLog& log) {
+    std::vector<Task<>> writes;
+    writes.reserve(log.unconfirmed_writes.size());
+    for (std::vector<Block>& blocks : log.unconfirmed_writes) {
+      writes.push_back(WriteAtomically(client_, std::move(blocks)));
+    }
+    co_await WhenAll(std::move(writes));
+    FinishStep("rewrite");
+  }
+
+  // Releases the locks, and makes every later recoverer ignore any further records.
+  Task<Result<>> MarkLogReplayed(const StoredLog& log) {
+    CO_TRY(co_await membership_.ChangeMap(cluster::MarkReplayed{fenced_, log.GetLastSequence()}));
+    FinishStep("release_locks");
+    const auto& incarnations = membership_.GetMap().incarnations;
+    const auto record = incarnations.find(fenced_);
+    if (record != incarnations.end() && record->second.last_sequence == log.GetLastSequence()) {
+      co_return {};
+    }
+    co_return MakeError(ErrorCode::kConflict, "another recoverer set a last sequence other than {}",
+                        log.GetLastSequence());
+  }
+
+  Task<Result<>> Replay(StoredLog& log) {
+    BlockStateMap blocks;
+    for (Block& block : log.checkpoint.blocks) blocks.Insert(std::move(block));
+    for (LogRecord& record : log.records) {
+      for (Block& block : record.blocks) blocks.Insert(std::move(block));
+    }
+    membership_.GetLoop().GetMetrics().GetValue("wal_replayed_records_total") +=
+        std::ssize(log.records);
+    CO_TRY(co_await TryWriteInBatches(client_, blocks.CopyBlocks(), store::Durability::kImmediate));
+    FinishStep("replay");
+    co_return {};
+  }
+
+  // Logs the clean-up in this incarnation's log, so that it is completed even if this node dies,
+  // and a stalled group does not delay the recovery. The fence advanced the tick, so
+  // the discards have higher versions than any write of the fenced incarnation.
+  Task<> TakeOver(const LogState& state, const std::vector<GroupId>& unused_groups,
+                  GroupId log_group) {
+    Transaction transaction;
+    const auto append_if_full = [&] {
+      if (transaction.discards.size() + transaction.added_orphans.size() >= kMaxTakeoverItemCount) {
+        own_log_.Append(std::exchange(transaction, {}));
+      }
+    };
+    for (const BlockNumber orphan : state.orphans) {
+      transaction.added_orphans.push_back(orphan);
+      append_if_full();
+    }
+    for (const BlockRange range : state.GetUnclaimedRanges()) {
+      if (IsRuleEnabled("discard_unclaimed_ranges")) transaction.discards.push_back(range);
+      append_if_full();
+    }
+    for (const GroupId group : unused_groups) {
+      transaction.discards.push_back(LogLocation{fenced_, group}.GetRange());
+    }
+    transaction.discards.push_back(LogLocation{fenced_, log_group}.GetRange());
+    co_await own_log_.WaitUntilDurable(own_log_.Append(std::move(transaction)).sequence);
+  }
+
+  cluster::Membership& membership_;
+  block::BlockClient& client_;
+  WriteAheadLog& own_log_;
+  const Incarnation fenced_;
+  TimePoint step_start_ = membership_.GetLoop().GetTime();
+  std::string step_times_;
+};
+
+class RecoveryService {
+ public:
+  RecoveryService(cluster::Membership& membership, block::BlockClient& client, WriteAheadLog& log,
+                  std::function<Task<>(RecoveredLog)> on_replayed)
+      : membership_(membership), client_(client), log_(log), on_replayed_(std::move(on_replayed)) {}
+
+  // Starts a task in `scope` for each newly assigned incarnation.
+  void StartRecoveries(TaskScope& scope) {
+    std::vector<Incarnation> assigned;
+    for (const auto& [incarnation, record] : membership_.GetMap().incarnations) {
+      if (IsAssigned(record) && active_.insert(incarnation).second) assigned.push_back(incarnation);
+    }
+    for (const Incarnation fenced : assigned) scope.Spawn(RecoverWhileAssigned(fenced));
+  }
+
+ private:
+  bool IsAssigned(const cluster::IncarnationRecord& record) const {
+    return record.state == cluster::IncarnationState::kFenced &&
+           record.recoverer == membership_.GetIncarnation();
+  }
+
+  Task<> RecoverWhileAssigned(Incarnation fenced) {
+    const auto& incarnations = membership_.GetMap().incarnations;
+    Duration delay = kMinRetryDelay;
+    for (size_t attempt_index = 0;
+         incarnations.contains(fenced) && IsAssigned(incarnations.at(fenced)); ++attempt_index) {
+      const Result<> result = co_await Recover(fenced, attempt_index);
+      if (result) break;
+      Log(delay == kMaxRetryDelay ? LogLevel::kError : LogLevel::kInfo,
+          "recovery of incarnation {} failed and will be retried: {}", fenced,
+          result.error().message);
+      co_await Sleep(delay);
+      delay = std::min(2 * delay, kMaxRetryDelay);
+    }
+    active_.erase(fenced);
+  }
+
+  Task<Result<>> Recover(Incarnation fenced, size_t attempt_index) {
+    Recovery recovery(membership_, client_, log_, fenced);
+    RecoveredLog recovered = CO_TRY(co_await recovery.ReplayAndTakeOver(attempt_index));
+    co_await on_replayed_(std::move(recovered));
+    ++membership_.GetLoop().GetMetrics().GetValue("wal_recoveries_total");
+    recovery.FinishStep("takeover");
+    CO_TRY(co_await membership_.ChangeMap(cluster::MarkRecovered{fenced}));
+    recovery.FinishStep("mark_recovered");
+    Log(LogLevel::kInfo, "recovered incarnation {}:{}", fenced, recovery.GetStepTimes());
+    co_return {};
+  }
+
+  cluster::Membership& membership_;
+  block::BlockClient& client_;
+  WriteAheadLog& log_;
+  std::function<Task<>(RecoveredLog)> on_replayed_;
+  std::set<Incarnation> active_;
+};
+
+Task<> RunRecoveryService(cluster::Membership& membership, RecoveryService service) {
+  TaskScope recoveries(membership.GetLoop());
+  while (true) {
+    const Epoch epoch = membership.GetMap().epoch;
+    service.StartRecoveries(recoveries);
+    while (membership.GetMap().epoch == epoch) co_await membership.GetChangeCondition().Wait();
+  }
+}
+
+}  // namespace
+
+void StartRecoveryService(cluster::Membership& membership, block::BlockClient& blocks,
+                          WriteAheadLog& log, std::function<Task<>(RecoveredLog)> on_replayed) {
+  membership.GetScope().Spawn(
+      RunRecoveryService(membership, {membership, blocks, log, std::move(on_replayed)}));
+}
+
+}  // namespace wutong::wal

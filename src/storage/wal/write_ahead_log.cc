@@ -1,0 +1,366 @@
+#include "wal/write_ahead_log.h"
+
+#include <algorithm>
+#include <deque>
+
+#include "base/safety_rules.h"
+#include "runtime/combinators.h"
+#include "wal/block_state_map.h"
+#include "wal/log_format.h"
+#include "wal/log_storage.h"
+#include "wal/write_back_queue.h"
+
+namespace wutong::wal {
+namespace {
+
+// The stores merge concurrent records into one flush, so a record that waits here only misses a
+// batch. More than four gain nothing (journal/090-publish-path.md).
+constexpr Sequence kMaxRecordsInFlight = 4;
+constexpr size_t kMaxRecordBytes = 4 * kMiB;
+constexpr Duration kCommitDelay = 50ms;
+constexpr Duration kCheckpointInterval = 1s;
+// This many records end the interval early. A checkpoint frees its records in one turn of the event
+// loop, on this node and on the log's replicas.
+constexpr Sequence kCheckpointRecordCount = 256;
+// After this long, a checkpoint includes the blocks that are still not home.
+constexpr Duration kWriteBackTimeout = 1s;
+constexpr Version kNoVersion = ~Version{0};
+
+// An upper bound on the encoded size.
+size_t EstimateSize(const Transaction& transaction) {
+  constexpr size_t kNumberBytes = 12;
+  constexpr size_t kBlockBytes = 48;
+  size_t size = kBlockBytes * (1 + transaction.discards.size() + transaction.reserved.size()) +
+                kNumberBytes * (transaction.claimed.size() + transaction.added_orphans.size() +
+                                transaction.removed_orphans.size());
+  for (const auto& [number, data] : transaction.images) size += kBlockBytes + data.size();
+  // The minimum bounds their number, so that the block client never splits a record's write.
+  for (const auto& [number, data] : transaction.attachments) {
+    size += std::max(kBlockBytes + data.size(), 4 * kKiB);
+  }
+  for (const auto& [number, path] : transaction.open_files) size += kBlockBytes + path.size();
+  return size;
+}
+
+// A record, from its first transaction until a checkpoint replaces it.
+struct RetainedRecord {
+  Version lowest_version = 0;
+  Version highest_version = 0;
+  size_t memory_bytes = 0;
+  LogStateChanges changes;
+  Buffer encoded;  // Set when the record is first sent.
+  bool is_written = false;
+  // Cleared when the record is durable.
+  BlockStateMap blocks;
+  std::vector<Block> attachments;
+};
+
+class WriteAheadLogImpl final : public WriteAheadLog {
+ public:
+  WriteAheadLogImpl(cluster::Membership& membership, block::BlockClient& blocks, WalOptions options)
+      : membership_(membership),
+        loop_(membership.GetLoop()),
+        memory_budget_bytes_(options.memory_budget_bytes),
+        storage_(membership, blocks),
+        write_back_(membership, blocks, options.memory_budget_bytes / 8, progress_) {
+    membership.GetVersionClock().AddBoundSource([this] { return GetLowestVersion(); });
+    membership.GetScope().Spawn(RunLog());
+  }
+
+  Task<> WaitForCapacity() override {
+    while (record_bytes_ + write_back_.GetBlocks().GetMemoryBytes() > memory_budget_bytes_) {
+      RequestCommit(GetLastSequence());
+      RequestCheckpoint(GetLastSequence());
+      co_await progress_.Wait();
+    }
+  }
+
+  AppendResult Append(Transaction transaction) override {
+    const size_t size = EstimateSize(transaction);
+    const Version version = membership_.GetVersionClock().IssueVersion();
+    if (HasOpenRecord() && records_.back().memory_bytes + size > kMaxRecordBytes) {
+      sealed_sequence_ = GetLastSequence();
+    }
+    if (!HasOpenRecord()) {
+      records_.push_back({.lowest_version = version});
+      commit_deadline_ = loop_.GetTime() + kCommitDelay;
+      send_condition_.NotifyAll();
+    }
+
+    RetainedRecord& record = records_.back();
+    record.highest_version = version;
+    SetMemoryBytes(record, record.memory_bytes + size);
+    for (const BlockRange range : transaction.discards) {
+      if (range.count > 0) record.blocks.InsertJoinedTombstone(MakeTombstone(range, version));
+    }
+    for (auto& [number, data] : transaction.images) {
+      record.blocks.Insert(MakeBlock(number, version, std::move(data)));
+    }
+    for (auto& [number, data] : transaction.attachments) {
+      record.attachments.push_back(MakeBlock(number, version, std::move(data)));
+    }
+    LogStateChanges changes = LogStateChanges::TakeFrom(transaction);
+    state_.Apply(changes);
+    record.changes.Append(std::move(changes));
+    ++transaction_count_;
+    return {GetLastSequence(), version};
+  }
+
+  Task<> WaitUntilDurable(Sequence sequence) override {
+    RequestCommit(sequence);
+    while (durable_sequence_ < sequence) {
+      if (!IsRuleEnabled("durable_prefix") && GetRecord(sequence).is_written) break;
+      co_await record_written_.Wait();
+    }
+  }
+
+  Sequence GetDurableSequence() const override { return durable_sequence_; }
+
+  Task<std::vector<Block>> CollectBlocks(std::vector<BlockRange> ranges) override {
+    Sequence sequence = 0;
+    for (const BlockRange range : ranges) sequence = std::max(sequence, FindUncommitted(range));
+    if (sequence > 0) co_await WaitUntilDurable(sequence);
+    std::vector<Block> blocks;
+    for (const BlockRange range : ranges) write_back_.GetBlocks().CopyRange(range, blocks);
+    co_return blocks;
+  }
+
+  bool HasPendingBlocks(BlockRange range) const override {
+    return write_back_.GetBlocks().Intersects(range) || FindUncommitted(range) > 0;
+  }
+
+  Task<> WriteGroupHome(GroupId group) override {
+    return write_back_.WriteHome(GetGroupRange(group), store::Durability::kImmediate);
+  }
+
+  Task<> Checkpoint() override {
+    const Sequence sequence = GetLastSequence();
+    const Version version = membership_.GetVersionClock().GetHighest();
+    co_await WaitUntilDurable(sequence);
+    co_await write_back_.WriteHome({0, ~uint64_t{0}}, store::Durability::kImmediate);
+    RequestCheckpoint(sequence);
+    while (storage_.GetTrimmedSequence() < sequence || checkpoint_version_ <= version) {
+      co_await progress_.Wait();
+    }
+  }
+
+  std::optional<GroupId> GetGroup() const override { return storage_.GetGroup(); }
+  const std::set<BlockNumber>& GetOrphans() const override { return state_.orphans; }
+  std::vector<BlockRange> GetUnclaimedRanges() const override {
+    return state_.GetUnclaimedRanges();
+  }
+
+ private:
+  Sequence GetCheckpointSequence() const { return storage_.GetCheckpoint().sequence; }
+  Sequence GetLastSequence() const { return GetCheckpointSequence() + records_.size(); }
+  bool HasOpenRecord() const { return sealed_sequence_ < GetLastSequence(); }
+  RetainedRecord& GetRecord(Sequence sequence) {
+    return records_[sequence - GetCheckpointSequence() - 1];
+  }
+  Version GetLowestVersion() const {
+    return std::min(checkpoint_version_,
+                    records_.empty() ? kNoVersion : records_.front().lowest_version);
+  }
+  int64_t& GetMetric(const std::string& name) { return loop_.GetMetrics().GetValue(name); }
+
+  void SetMemoryBytes(RetainedRecord& record, size_t memory_bytes) {
+    record_bytes_ += memory_bytes - std::exchange(record.memory_bytes, memory_bytes);
+  }
+
+  // Returns the last record that touches `range` and is not durable, or 0.
+  Sequence FindUncommitted(BlockRange range) const {
+    auto record = records_.rbegin();
+    for (Sequence sequence = GetLastSequence(); sequence > durable_sequence_; --sequence) {
+      if ((record++)->blocks.Intersects(range)) return sequence;
+    }
+    return 0;
+  }
+
+  void RequestCommit(Sequence sequence) {
+    if (sequence <= requested_sequence_) return;
+    requested_sequence_ = sequence;
+    send_condition_.NotifyAll();
+  }
+
+  void RequestCheckpoint(Sequence sequence) {
+    write_back_.RequestBatch();
+    if (sequence <= requested_checkpoint_sequence_) return;
+    requested_checkpoint_sequence_ = sequence;
+    progress_.NotifyAll();
+  }
+
+  Task<> RunLog() {
+    while (true) {
+      std::vector<Buffer> durable_records;
+      for (Sequence sequence = GetCheckpointSequence() + 1; sequence <= GetLastSequence();
+           ++sequence) {
+        RetainedRecord& record = GetRecord(sequence);
+        if (sequence <= durable_sequence_) durable_records.push_back(record.encoded);
+        record.is_written = false;
+      }
+      co_await storage_.Relocate(std::move(durable_records));
+
+      TaskScope writers(loop_);
+      writers.Spawn(SendRecords(writers));
+      writers.Spawn(WriteCheckpoints());
+      co_await storage_.WaitUntilRelocationIsNeeded();
+    }
+  }
+
+  // A notification resumes this task after those that are ready, so their transactions share a
+  // record.
+  Task<> SendRecords(TaskScope& writers) {
+    for (Sequence next = durable_sequence_ + 1;;) {
+      if (next > GetLastSequence() || next > durable_sequence_ + kMaxRecordsInFlight) {
+        co_await send_condition_.Wait();
+      } else if (next > storage_.GetTrimmedSequence() + kRecordSlotCount) {
+        RequestCheckpoint(durable_sequence_);
+        co_await progress_.Wait();
+      } else if (next > std::max(sealed_sequence_, requested_sequence_) &&
+                 loop_.GetTime() < commit_deadline_) {
+        co_await send_condition_.WaitUntil(commit_deadline_);
+      } else {
+        sealed_sequence_ = std::max(sealed_sequence_, next);
+        writers.Spawn(SendRecord(next++));
+      }
+    }
+  }
+
+  Task<> SendRecord(Sequence sequence) {
+    RetainedRecord& record = GetRecord(sequence);
+    if (record.encoded.empty()) EncodeRecord(sequence, record);
+    co_await storage_.WriteRecord(sequence, record.encoded, record.attachments);
+    GetRecord(sequence).is_written = true;
+    AdvanceDurableSequence();
+  }
+
+  void EncodeRecord(Sequence sequence, RetainedRecord& record) {
+    LogRecord stored{.incarnation = membership_.GetIncarnation(),
+                     .sequence = sequence,
+                     .durable_sequence = durable_sequence_,
+                     .blocks = record.blocks.CopyBlocks(),
+                     .changes = std::move(record.changes)};
+    for (const Block& block : record.attachments) {
+      stored.attachments.push_back(block.range.first);
+      attachment_byte_count_ += std::ssize(block.data);
+    }
+    record.encoded = EncodeSlot(stored);
+    record.changes = std::move(stored.changes);
+    ++record_count_;
+    record_byte_count_ += std::ssize(record.encoded);
+  }
+
+  void AdvanceDurableSequence() {
+    const bool was_checkpointed = durable_sequence_ == GetCheckpointSequence();
+    const bool had_many_records = HasManyRecords();
+    while (durable_sequence_ < sealed_sequence_ && GetRecord(durable_sequence_ + 1).is_written) {
+      RetainedRecord& record = GetRecord(++durable_sequence_);
+      write_back_.Add(std::exchange(record.blocks, {}).CopyBlocks());
+      record.attachments = std::vector<Block>();
+      SetMemoryBytes(record, sizeof(record) + record.encoded.size());
+      durable_bytes_ += record.memory_bytes;
+    }
+    record_written_.NotifyAll();
+    if (durable_sequence_ < GetLastSequence()) send_condition_.NotifyAll();
+    // Otherwise no waiter of `progress_` can proceed, and a commit costs no further wake-up.
+    if (was_checkpointed || had_many_records != HasManyRecords() || IsCheckpointUrgent()) {
+      progress_.NotifyAll();
+    }
+  }
+
+  bool HasManyRecords() const {
+    return durable_sequence_ >= GetCheckpointSequence() + kCheckpointRecordCount;
+  }
+
+  bool IsCheckpointUrgent() const {
+    return requested_checkpoint_sequence_ > GetCheckpointSequence() ||
+           durable_bytes_ > memory_budget_bytes_ / 2;
+  }
+
+  bool CanAdvanceCheckpoint() const {
+    if (durable_sequence_ > storage_.GetTrimmedSequence()) return true;
+    return checkpoint_version_ != kNoVersion &&
+           !write_back_.GetBlocks().HasVersionUpTo(checkpoint_version_);
+  }
+
+  Task<> WriteCheckpoints() {
+    while (true) {
+      while (!CanAdvanceCheckpoint()) co_await progress_.Wait();
+      const TimePoint deadline = loop_.GetTime() + kCheckpointInterval;
+      while (!IsCheckpointUrgent() && !HasManyRecords() && loop_.GetTime() < deadline) {
+        co_await progress_.WaitUntil(deadline);
+      }
+      co_await WriteCheckpoint(durable_sequence_);
+    }
+  }
+
+  Task<> WriteCheckpoint(Sequence sequence) {
+    const Version version =
+        sequence > GetCheckpointSequence() ? GetRecord(sequence).highest_version : kNoVersion;
+    const TimePoint deadline = loop_.GetTime() + kWriteBackTimeout;
+    while (write_back_.GetBlocks().HasVersionUpTo(version) && loop_.GetTime() < deadline) {
+      if (IsCheckpointUrgent()) write_back_.RequestBatch();
+      co_await progress_.WaitUntil(deadline);
+    }
+
+    const size_t record_count = sequence - GetCheckpointSequence();
+    LogCheckpoint checkpoint{.incarnation = membership_.GetIncarnation(),
+                             .sequence = sequence,
+                             .state = storage_.GetCheckpoint().state,
+                             .blocks = write_back_.GetBlocks().CopyBlocks(version)};
+    for (size_t i = 0; i < record_count; ++i) checkpoint.state.Apply(records_[i].changes);
+    const store::Durability durability =
+        IsCheckpointUrgent() ? store::Durability::kImmediate : store::Durability::kDeferred;
+    if (!IsRuleEnabled("checkpoint_before_trim")) co_await storage_.Trim(sequence, durability);
+    co_await storage_.WriteCheckpoint(std::move(checkpoint), durability);
+
+    for (size_t i = 0; i < record_count; ++i) {
+      durable_bytes_ -= records_.front().memory_bytes;
+      SetMemoryBytes(records_.front(), 0);
+      records_.pop_front();
+    }
+    checkpoint_version_ = kNoVersion;
+    for (const Block& block : storage_.GetCheckpoint().blocks) {
+      checkpoint_version_ = std::min(checkpoint_version_, block.version);
+    }
+    ++checkpoint_count_;
+    progress_.NotifyAll();
+    co_await storage_.Trim(sequence, durability);
+    progress_.NotifyAll();
+  }
+
+  cluster::Membership& membership_;
+  EventLoop& loop_;
+  const size_t memory_budget_bytes_;
+  int64_t& transaction_count_ = GetMetric("wal_transactions_total");
+  int64_t& record_count_ = GetMetric("wal_records_total");
+  int64_t& record_byte_count_ = GetMetric("wal_record_bytes_total");
+  int64_t& attachment_byte_count_ = GetMetric("wal_attachment_bytes_total");
+  int64_t& checkpoint_count_ = GetMetric("wal_checkpoints_total");
+
+  Condition send_condition_;
+  Condition record_written_;
+  Condition progress_;  // Of write-back, checkpoints and requests for them.
+  LogStorage storage_;
+  WriteBackQueue write_back_;
+
+  LogState state_;                      // After every appended transaction.
+  std::deque<RetainedRecord> records_;  // Those after the checkpoint.
+  size_t record_bytes_ = 0;
+  size_t durable_bytes_ = 0;                 // The part of `record_bytes_` in durable records.
+  Version checkpoint_version_ = kNoVersion;  // The lowest among the checkpoint's blocks.
+  Sequence durable_sequence_ = 0;
+  Sequence sealed_sequence_ = 0;  // Records up to this one take no more transactions.
+  Sequence requested_sequence_ = 0;
+  Sequence requested_checkpoint_sequence_ = 0;
+  TimePoint commit_deadline_;  // Of the open record.
+};
+
+}  // namespace
+
+std::unique_ptr<WriteAheadLog> CreateWriteAheadLog(cluster::Membership& membership,
+                                                   block::BlockClient& blocks, WalOptions options) {
+  return std::make_unique<WriteAheadLogImpl>(membership, blocks, options);
+}
+
+}  // namespace wutong::wal

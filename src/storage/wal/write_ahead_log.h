@@ -1,0 +1,96 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "base/block.h"
+#include "block/block_client.h"
+
+namespace wutong::wal {
+
+// The indexes from here to the end of each group are reserved for logs.
+inline constexpr uint64_t kFirstLogIndex = block::kFirstCommitRecordIndex;
+
+// Numbers an incarnation's log records from 1.
+using Sequence = uint64_t;
+
+// An atomic change.
+struct Transaction {
+  // New states of blocks, as (number, contents), and ranges to discard. They are logged, then
+  // written home. A block is in at most one of them.
+  std::vector<std::pair<BlockNumber, Buffer>> images;
+  std::vector<BlockRange> discards;
+
+  // New file data, at claimed numbers, that is written once: in the same atomic write as the record
+  // if it is in the log's group, and otherwise before it.
+  std::vector<std::pair<BlockNumber, Buffer>> attachments;
+
+  // Numbers at which this incarnation may write file data. Recovery discards the unclaimed ones.
+  std::vector<BlockRange> reserved;
+  // Reserved numbers that are now referenced, or are in `discards`.
+  std::vector<BlockNumber> claimed;
+
+  // Inodes whose blocks remain to be freed. Recovery hands them to another incarnation.
+  std::vector<BlockNumber> added_orphans;
+  std::vector<BlockNumber> removed_orphans;
+
+  // Files that are open for writing, by inode number, with their paths; an empty path removes one.
+  std::vector<std::pair<BlockNumber, std::string>> open_files;
+};
+
+struct AppendResult {
+  Sequence sequence = 0;
+  Version version = 0;  // Of every block that the transaction writes or discards.
+};
+
+// One incarnation's log. It group-commits transactions, writes their blocks home in the background
+// (lazily, in large batches that share flushes), checkpoints, trims, and moves to another group
+// when its own loses a replica. Calls stall while replicas are unreachable.
+class WriteAheadLog {
+ public:
+  virtual ~WriteAheadLog() = default;
+
+  // Returns when the backlog of unwritten records and blocks is within its memory bound.
+  virtual Task<> WaitForCapacity() = 0;
+  // Adds `transaction`, of at most 4 MiB, to the open record, where a later state of a block
+  // replaces an earlier one. The record is sent when something waits for it, or after about 50 ms.
+  virtual AppendResult Append(Transaction transaction) = 0;
+  // Returns when record `sequence` and all earlier ones are durable.
+  virtual Task<> WaitUntilDurable(Sequence sequence) = 0;
+  virtual Sequence GetDurableSequence() const = 0;
+
+  // Makes durable every transaction so far that touches `ranges`, and returns the latest durable
+  // state, as a block or a tombstone, of everything in them that is not home.
+  virtual Task<std::vector<Block>> CollectBlocks(std::vector<BlockRange> ranges) = 0;
+  // Whether a logged or appended state of a block in `range` is not home.
+  virtual bool HasPendingBlocks(BlockRange range) const = 0;
+  // Returns when every block of `group` that was durable in the log at the call is home.
+  virtual Task<> WriteGroupHome(GroupId group) = 0;
+  // Returns when everything appended so far is home and checkpointed.
+  virtual Task<> Checkpoint() = 0;
+
+  // The log's current group; unset until the log is open.
+  virtual std::optional<GroupId> GetGroup() const = 0;
+  virtual const std::set<BlockNumber>& GetOrphans() const = 0;
+  // The reserved numbers that no transaction has claimed.
+  virtual std::vector<BlockRange> GetUnclaimedRanges() const = 0;
+};
+
+// Whether `number` is among the log addresses of an incarnation in `map`. The blocks of a recovered
+// log remain until its recoverer has written its own log home.
+bool IsBlockOfCurrentLog(const cluster::ClusterMap& map, BlockNumber number);
+
+struct WalOptions {
+  size_t memory_budget_bytes = 16 * kMiB;
+};
+
+// Returns at once; the log opens in the background, without any lock.
+std::unique_ptr<WriteAheadLog> CreateWriteAheadLog(cluster::Membership& membership,
+                                                   block::BlockClient& blocks, WalOptions options);
+
+}  // namespace wutong::wal

@@ -1,0 +1,150 @@
+#include "wal/write_back_queue.h"
+
+#include "runtime/combinators.h"
+#include "wal/block_io.h"
+
+namespace wutong::wal {
+namespace {
+
+constexpr Duration kBatchInterval = 200ms;
+// Every writer of a shared directory calls each of its replicas once per delay. A delay that grows
+// with the cluster bounds the calls that such a replica receives (journal/120-burst.md).
+constexpr Duration kWriteBackDelayPerNode = 10ms;
+constexpr Duration kMaxWriteBackDelay = 4s;
+constexpr Duration kBatchTimeout = 1s;
+
+// Tombstones are small, so a mass deletion would put thousands in a batch of `batch_bytes`, and
+// each receiver applies its part in one turn of its event loop.
+size_t GetBatchTombstoneCount(const cluster::ClusterMap& map) {
+  constexpr size_t kTombstonesPerNode = 8;
+  return std::clamp<size_t>(kTombstonesPerNode * map.nodes.size(), 64, 256);
+}
+
+}  // namespace
+
+Duration GetWriteBackDelay(const cluster::ClusterMap& map) {
+  return std::clamp<Duration>(kWriteBackDelayPerNode * map.nodes.size(), kBatchInterval,
+                              kMaxWriteBackDelay);
+}
+
+WriteBackQueue::WriteBackQueue(cluster::Membership& membership, block::BlockClient& client,
+                               size_t batch_bytes, Condition& progress)
+    : membership_(membership),
+      client_(client),
+      batch_bytes_(batch_bytes),
+      progress_(progress),
+      batch_count_(membership.GetLoop().GetMetrics().GetValue("wal_write_backs_total")),
+      block_count_(membership.GetLoop().GetMetrics().GetValue("wal_write_back_blocks_total")) {
+  membership_.GetScope().Spawn(RunBatches());
+}
+
+void WriteBackQueue::Add(std::vector<Block> blocks) {
+  if (blocks.empty()) return;
+  for (Block& block : blocks) {
+    added_bytes_ += sizeof(Block) + block.data.size();
+    added_tombstone_count_ += !block.IsPresent();
+    blocks_.Insert(std::move(block));
+  }
+  if (!std::exchange(has_unsent_blocks_, true)) batch_condition_.NotifyAll();
+  if (added_bytes_ >= batch_bytes_ ||
+      added_tombstone_count_ >= GetBatchTombstoneCount(membership_.GetMap())) {
+    RequestBatch();
+  }
+}
+
+void WriteBackQueue::RequestBatch() {
+  if (!has_unsent_blocks_) return;
+  is_batch_requested_ = true;
+  batch_condition_.NotifyAll();
+}
+
+Task<> WriteBackQueue::WriteHome(BlockRange range, store::Durability durability) {
+  std::vector<Block> blocks;
+  blocks_.CopyRange(range, blocks);
+  if (!blocks.empty()) co_await WriteAndRemove(std::move(blocks), durability);
+}
+
+Task<> WriteBackQueue::RunBatches() {
+  EventLoop& loop = membership_.GetLoop();
+  while (true) {
+    while (!has_unsent_blocks_) co_await batch_condition_.Wait();
+    const TimePoint deadline = loop.GetTime() + kBatchInterval;
+    while (!is_batch_requested_ && loop.GetTime() < deadline) {
+      co_await batch_condition_.WaitUntil(deadline);
+    }
+    std::vector<Block> batch = TakeBatch();
+    if (!batch.empty()) membership_.GetScope().Spawn(WriteBatch(std::move(batch)));
+  }
+}
+
+// A group without a replica on this node waits for a random number of batches, so that nodes which
+// started together do not write together.
+uint64_t WriteBackQueue::ChooseSkippedBatchCount(GroupId group) const {
+  const cluster::ClusterMap& map = membership_.GetMap();
+  const uint64_t max_count = (GetWriteBackDelay(map) / kBatchInterval) - 1;
+  if (max_count == 0 || group >= map.groups.size() ||
+      std::ranges::count(map.groups[group].write_set, membership_.GetNodeId(),
+                         &cluster::Replica::node) > 0) {
+    return 0;
+  }
+  return max_count - (membership_.GetLoop().GenerateRandom() % ((max_count / 2) + 1));
+}
+
+std::vector<Block> WriteBackQueue::TakeBatch() {
+  const bool takes_all = std::exchange(is_batch_requested_, false);
+  added_bytes_ = added_tombstone_count_ = 0;
+  std::vector<Block> batch;
+  blocks_.ForEachEntry([&](BlockStateMap::Entry& entry) {
+    const GroupId group = GetGroupId(entry.block.range.first);
+    if (entry.is_being_written || stalled_groups_.contains(group)) return;
+    if (!takes_all) {
+      const auto [remaining_count, is_new] = skipped_batch_counts_.try_emplace(group);
+      if (is_new) remaining_count->second = ChooseSkippedBatchCount(group);
+      if (remaining_count->second > 0) return;
+    }
+    entry.is_being_written = true;
+    batch.push_back(entry.block);
+  });
+  std::erase_if(skipped_batch_counts_,
+                [&](const auto& entry) { return takes_all || entry.second == 0; });
+  for (auto& [group, remaining_count] : skipped_batch_counts_) --remaining_count;
+  has_unsent_blocks_ = !skipped_batch_counts_.empty();
+  return batch;
+}
+
+Task<> WriteBackQueue::WriteBatch(std::vector<Block> batch) {
+  std::set<GroupId> groups;
+  for (const Block& block : batch) groups.insert(groups.end(), GetGroupId(block.range.first));
+  if (co_await RunWithTimeout(WriteAndRemove(std::move(batch), store::Durability::kDeferred),
+                              kBatchTimeout)) {
+    co_return;
+  }
+  for (const GroupId group : groups) {
+    if (stalled_groups_.insert(group).second) {
+      membership_.GetScope().Spawn(WriteStalledGroup(group));
+    }
+  }
+}
+
+Task<> WriteBackQueue::WriteStalledGroup(GroupId group) {
+  co_await WriteHome(GetGroupRange(group), store::Durability::kDeferred);
+  stalled_groups_.erase(group);
+  // Batches skipped the blocks that were added to the group meanwhile.
+  if (blocks_.Intersects(GetGroupRange(group))) {
+    has_unsent_blocks_ = true;
+    RequestBatch();
+  }
+}
+
+Task<> WriteBackQueue::WriteAndRemove(std::vector<Block> blocks, store::Durability durability) {
+  std::vector<std::pair<BlockRange, Version>> written;
+  written.reserve(blocks.size());
+  for (const Block& block : blocks) written.emplace_back(block.range, block.version);
+  co_await WriteInBatches(client_, std::move(blocks), durability);
+  for (const auto& [range, version] : written) blocks_.Remove(range, version);
+  ++batch_count_;
+  block_count_ += std::ssize(written);
+  progress_.NotifyAll();
+}
+
+}  // namespace wutong::wal

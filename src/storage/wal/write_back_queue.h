@@ -1,0 +1,58 @@
+#pragma once
+
+#include <map>
+#include <set>
+#include <vector>
+
+#include "block/block_client.h"
+#include "wal/block_state_map.h"
+
+namespace wutong::wal {
+
+// The longest time that a durable block waits for others to share its home write.
+Duration GetWriteBackDelay(const cluster::ClusterMap& map);
+
+// The block states that are durable in the log and not yet home. Writes them home in the
+// background, in batches; a group that stalls a batch is then written separately.
+class WriteBackQueue {
+ public:
+  // A batch starts early once `batch_bytes` have been added. `progress` is notified whenever blocks
+  // have reached home.
+  WriteBackQueue(cluster::Membership& membership, block::BlockClient& client, size_t batch_bytes,
+                 Condition& progress);
+
+  // `blocks` must have higher versions than all that were added before.
+  void Add(std::vector<Block> blocks);
+  // Starts the next batch without delay.
+  void RequestBatch();
+  // Returns when the current states in `range` are home. Waits for no other block.
+  Task<> WriteHome(BlockRange range, store::Durability durability);
+
+  const BlockStateMap& GetBlocks() const { return blocks_; }
+
+ private:
+  Task<> RunBatches();
+  uint64_t ChooseSkippedBatchCount(GroupId group) const;
+  std::vector<Block> TakeBatch();
+  Task<> WriteBatch(std::vector<Block> batch);
+  Task<> WriteStalledGroup(GroupId group);
+  Task<> WriteAndRemove(std::vector<Block> blocks, store::Durability durability);
+
+  cluster::Membership& membership_;
+  block::BlockClient& client_;
+  const size_t batch_bytes_;
+  Condition& progress_;
+  int64_t& batch_count_;
+  int64_t& block_count_;
+
+  BlockStateMap blocks_;
+  std::set<GroupId> stalled_groups_;
+  std::map<GroupId, uint64_t> skipped_batch_counts_;  // Until the unsent blocks of a group are due.
+  size_t added_bytes_ = 0;                            // Since the last batch started.
+  size_t added_tombstone_count_ = 0;
+  bool has_unsent_blocks_ = false;
+  bool is_batch_requested_ = false;
+  Condition batch_condition_;
+};
+
+}  // namespace wutong::wal

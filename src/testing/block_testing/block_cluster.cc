@@ -1,0 +1,56 @@
+#include "block_testing/block_cluster.h"
+
+namespace wutong::block {
+
+BlockCluster::BlockCluster(cluster::SimulatedClusterOptions options)
+    : cluster::SimulatedCluster(options) {
+  start_process = [this](cluster::SimulatedNode& node) { return OpenStore(node); };
+  start_incarnation = [this](cluster::SimulatedNode& node) {
+    auto components = std::make_shared<BlockNode>(BlockNode{node.index, *node.membership});
+    if (node.process_objects) {
+      components->server =
+          CreateBlockServer(*node.membership, GetStore(node.index), server_options);
+    }
+    components->client = CreateBlockClient(*node.membership);
+    if (start_upper_layers) components->upper_layers = start_upper_layers(*components);
+    return components;
+  };
+}
+
+Task<std::shared_ptr<void>> BlockCluster::OpenStore(cluster::SimulatedNode& node) {
+  if (node.join_options.disk_id == 0) co_return nullptr;
+  if (!index_states_.contains(node.index)) {
+    index_states_[node.index] = std::make_shared<store::MemoryIndexState>();
+    node.machine.AddDisk(disk_bytes, disk_options);
+  }
+  std::shared_ptr<store::Index> index = store::OpenMemoryIndex(index_states_[node.index]);
+  if (wrap_index) index = wrap_index(node.index, std::move(index));
+  auto opened =
+      co_await store::OpenBlockStore(node.machine, node.machine.GetDisk(), index, store_options);
+  if (!opened) AbortWithMessage(node.machine.GetName() + ": " + opened.error().message);
+  const std::shared_ptr<store::BlockStore> store =
+      wrap_store ? wrap_store(node.index, *std::move(opened)) : *std::move(opened);
+  node.join_options.disk_id = store->GetDiskId();
+  node.join_options.raise_write_counter =
+      std::bind_front(&store::BlockStore::RaiseWriteCounter, store.get());
+  node.join_options.get_disk_status = std::bind_front(GetDiskStatus, std::cref(*store));
+  co_return store;
+}
+
+store::BlockStore& BlockCluster::GetStore(size_t index) {
+  CHECK(GetNode(index).process_objects);
+  return *static_cast<store::BlockStore*>(GetNode(index).process_objects.get());
+}
+
+DiskSnapshot BlockCluster::CopyDisk(size_t index) {
+  return {GetMachine(index).GetDisk().CopyImage(), *index_states_.at(index),
+          GetNode(index).map_storage};
+}
+
+void BlockCluster::RestoreDisk(size_t index, DiskSnapshot snapshot) {
+  CHECK(!GetNode(index).rpc);
+  std::move(snapshot).Restore(GetMachine(index).GetDisk(), index_states_.at(index),
+                              GetNode(index).map_storage);
+}
+
+}  // namespace wutong::block

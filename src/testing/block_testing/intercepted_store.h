@@ -1,0 +1,62 @@
+#pragma once
+
+#include <functional>
+
+#include "store/block_store.h"
+
+namespace wutong::block {
+
+// Forwards every call to another store. A test delays one by returning a suspending task from a
+// hook.
+class InterceptedStore final : public store::BlockStore {
+ public:
+  struct Hooks {
+    std::function<Task<>(BlockRange)> before_listing;
+    std::function<Task<>(BlockNumber)> before_read;
+  };
+
+  // `hooks` must outlive this object, and may change at any time.
+  InterceptedStore(std::unique_ptr<store::BlockStore> store, const Hooks& hooks)
+      : store_(std::move(store)), hooks_(hooks) {}
+
+  Task<Result<store::SummaryPage>> ListSummaries(BlockRange range, uint32_t max_count) override {
+    if (hooks_.before_listing) co_await hooks_.before_listing(range);
+    co_return co_await store_->ListSummaries(range, max_count);
+  }
+  Task<Result<Block>> Read(BlockSlice slice) override {
+    if (hooks_.before_read) co_await hooks_.before_read(slice.number);
+    co_return co_await store_->Read(slice);
+  }
+
+  Task<Result<>> Write(std::vector<Block> blocks, store::StoreWriteOptions options) override {
+    return store_->Write(std::move(blocks), options);
+  }
+  Task<Result<>> Drain() override { return store_->Drain(); }
+  Task<Result<ScanPage>> Scan(ScanRequest request) override { return store_->Scan(request); }
+  Task<Result<>> RefreshDigests() override { return store_->RefreshDigests(); }
+  Task<Result<std::vector<store::RangeDigest>>> ListDigests(BlockRange parent) override {
+    return store_->ListDigests(parent);
+  }
+  Task<Result<>> Prune(std::vector<store::BlockSummary> summaries) override {
+    return store_->Prune(std::move(summaries));
+  }
+  Task<Result<>> DropGroup(GroupId group) override { return store_->DropGroup(group); }
+  std::vector<GroupId> ListGroups() const override { return store_->ListGroups(); }
+  Task<Result<>> RaiseFloor(std::vector<GroupId> groups, Version floor) override {
+    return store_->RaiseFloor(std::move(groups), floor);
+  }
+  Version GetFloor(GroupId group) const override { return store_->GetFloor(group); }
+  uint64_t GetDiskId() const override { return store_->GetDiskId(); }
+  uint64_t GetWriteCounter() const override { return store_->GetWriteCounter(); }
+  Task<Result<>> RaiseWriteCounter(uint64_t minimum) override {
+    return store_->RaiseWriteCounter(minimum);
+  }
+  store::StoreUsage GetUsage() const override { return store_->GetUsage(); }
+  bool IsMakingProgress() const override { return store_->IsMakingProgress(); }
+
+ private:
+  std::unique_ptr<store::BlockStore> store_;
+  const Hooks& hooks_;
+};
+
+}  // namespace wutong::block

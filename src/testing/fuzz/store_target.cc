@@ -1,0 +1,103 @@
+#include "fuzz/fuzz_targets.h"
+#include "sim_runtime/simulator.h"
+#include "store/format.h"
+#include "store/open_store.h"
+
+namespace wutong::fuzz {
+namespace {
+
+using namespace store;
+
+constexpr size_t kMaxStepCount = 4;
+constexpr store::StoreOptions kOptions{.cluster_id = 1, .journal_bytes = 256 * kKiB};
+constexpr std::array<size_t, 3> kBlockSizes = {100, 5000, 200 * kKiB};
+
+Task<> WriteBlocks(store::BlockStore& store, BlockNumber first_number) {
+  for (size_t i = 0; i < kBlockSizes.size(); ++i) {
+    const Buffer data = Buffer::CopyFrom(std::string(kBlockSizes[i], 'x'));
+    std::ignore = co_await store.Write({MakeBlock(first_number + i, first_number, data)}, {});
+  }
+}
+
+Task<> ExerciseStore(store::BlockStore& store) {
+  for (const GroupId group : store.ListGroups()) {
+    const BlockRange range = GetGroupRange(group);
+    std::ignore = co_await store.Scan({range});
+    std::ignore = co_await store.ListSummaries(range, 100);
+    std::ignore = co_await store.ListDigests(range);
+  }
+  for (BlockNumber number = 0; number < 16; ++number) {
+    std::ignore = co_await store.Read({number, /*first_chunk=*/static_cast<uint32_t>(number % 2)});
+  }
+  co_await WriteBlocks(store, 2);
+  std::ignore = co_await store.RefreshDigests();
+}
+
+template <typename T>
+Buffer MutateEncoding(const Buffer& encoded, FuzzInput& input) {
+  T value = Decoder(encoded).ReadValue<T>();
+  input.MutateValue(value);
+  return Encode(value);
+}
+
+// Rewrites one frame or index row.
+Task<> MutateStore(sim_runtime::SimulatedDisk& disk, store::MemoryIndexState& index,
+                   FuzzInput& input) {
+  if (input.ReadIndex(2) == 1 && !index.rows.empty()) {
+    auto& [key, row] = *std::next(index.rows.begin(), input.ReadIndex(index.rows.size()));
+    if (key.table == kHeaderTable) row = MutateEncoding<store::IndexHeader>(row, input);
+    if (key.table == kBlockTable) row = MutateEncoding<store::Entry>(row, input);
+    if (key.table != kHeaderTable && key.table != kBlockTable) {
+      row = Buffer::CopyFrom(input.ReadString() + '\0');
+    }
+    co_return;
+  }
+  std::vector<std::pair<uint64_t, Buffer>> frames;
+  for (const uint64_t offset : disk.ListPageOffsets()) {
+    if (offset >= store::kJournalOffset + kOptions.journal_bytes) break;
+    const Buffer pages = (co_await disk.Read(offset, 4 * store::kPageSize)).value();
+    if (pages.GetView().starts_with("WUTONG")) frames.emplace_back(offset, pages);
+  }
+  const auto& [offset, pages] = frames[input.ReadIndex(frames.size())];
+  const std::string_view magic = pages.GetView().substr(0, store::kBatchMagic.size());
+  Buffer payload = store::DecodeFrame(magic, pages).value_or(Buffer());
+  if (magic == store::kSuperblockMagic) payload = MutateEncoding<store::Superblock>(payload, input);
+  if (magic == store::kMarkerMagic)
+    payload = MutateEncoding<store::CheckpointMarker>(payload, input);
+  if (magic == store::kBatchMagic) {
+    payload = MutateEncoding<std::pair<store::BatchHeader, store::JournalRecord>>(payload, input);
+  }
+  std::vector<Buffer> segments{store::EncodeFrame(magic, {{payload}})};
+  CHECK(co_await disk.Write(offset, std::move(segments), /*is_durable=*/true));
+}
+
+}  // namespace
+
+bool FuzzStore(FuzzInput& input) {
+  sim_runtime::Simulator simulator;
+  sim_runtime::SimulatedMachine& machine = simulator.AddMachine();
+  sim_runtime::SimulatedDisk& disk = machine.AddDisk(16 * kMiB);
+  const auto index = std::make_shared<store::MemoryIndexState>();
+  const auto open_store = [&] {
+    return simulator.RunTask(
+        machine, store::OpenBlockStore(machine, disk, store::OpenMemoryIndex(index), kOptions));
+  };
+  // The first blocks reach the index, and the others stay in the journal.
+  store::BlockStore& original = machine.Adopt(open_store().value());
+  simulator.RunTask(machine, WriteBlocks(original, 1));
+  simulator.RunFor(10s);
+  simulator.RunTask(machine, WriteBlocks(original, 8));
+  machine.Kill();
+
+  for (size_t i = 0; i < kMaxStepCount && !input.IsEmpty(); ++i) {
+    simulator.RunTask(machine, MutateStore(disk, *index, input));
+  }
+  Result<std::unique_ptr<store::BlockStore>> store = open_store();
+  if (!store) return false;
+  simulator.RunTask(machine, ExerciseStore(machine.Adopt(*std::move(store))));
+  simulator.RunFor(10s);
+  machine.Kill();
+  return true;
+}
+
+}  // namespace wutong::fuzz

@@ -1,0 +1,146 @@
+#include <gtest/gtest.h>
+
+#include <ranges>
+
+#include "base/safety_rules.h"
+#include "sim/cold_read_scenario.h"
+
+namespace wutong::sim {
+namespace {
+
+constexpr ColdReadOptions kOptions{
+    .reader_count = 24, .file_size = 24 * kMiB, .link_bytes_per_second = 100 * kMiB};
+
+// How many times the replicas sent the file, or read it for their own node.
+double CountReplicaCopies(const ColdReadOptions& options) {
+  ColdReadScenario scenario(options);
+  scenario.StartAllReaders();
+  const Result<Duration> elapsed = scenario.WaitForReaders();
+  EXPECT_TRUE(elapsed) << elapsed.error().message;
+  return 1.0 * scenario.GetFarm().SumMetric("cache_replica_received_bytes_total") /
+         options.file_size;
+}
+
+TEST(ColdReadTest, ReplicasSendFewCopiesOnlyWithCooperativeCache) {
+  ColdReadOptions options = kOptions;
+  EXPECT_LE(CountReplicaCopies(options), 4);
+  options.uses_cooperative_cache = false;
+  EXPECT_EQ(CountReplicaCopies(options), options.reader_count);
+}
+
+TEST(ColdReadTest, LateReadersFallBackAfterPeersHaveEvicted) {
+  ColdReadOptions options = kOptions;
+  options.memory_budget_bytes = 16 * kMiB;
+  ColdReadScenario scenario(options);
+  scenario.StartAllReaders(5s);
+  const Result<Duration> elapsed = scenario.WaitForReaders();
+  EXPECT_TRUE(elapsed) << elapsed.error().message;
+  EXPECT_GT(scenario.GetFarm().SumMetric("cache_peer_misses_total"), 0);
+}
+
+// Returns how many nodes were fenced while readers saturated links that have a single queue.
+size_t CountFencedNodes(uint64_t seed, size_t reader_count, size_t file_size,
+                        Duration idle_time = 0s) {
+  ColdReadScenario scenario({.seed = seed,
+                             .reader_count = reader_count,
+                             .file_size = file_size,
+                             .link_bytes_per_second = 16 * kMiB,
+                             .uses_cooperative_cache = false});
+  SimulatedFarm& farm = scenario.GetFarm();
+  farm.GetSimulator().GetNetwork().GetOptions().has_single_send_queue = true;
+  if (idle_time > 0s) farm.GetSimulator().RunFor(idle_time);
+  const auto incarnations = farm.GetLatestMap().incarnations;
+  scenario.StartAllReaders();
+  const Result<Duration> elapsed = scenario.WaitForReaders();
+  EXPECT_TRUE(elapsed) << elapsed.error().message;
+  CHECK(farm.WaitUntilHealthy(10min));
+  return std::ranges::count_if(
+      incarnations, [&](const auto& entry) { return !farm.GetLatestMap().IsLive(entry.first); });
+}
+
+TEST(ColdReadTest, SaturatedLinksFenceNoNode) {
+  for (const uint64_t seed : {1, 2, 3}) {
+    EXPECT_EQ(CountFencedNodes(seed, 20, 64 * kMiB), 0) << "seed=" << seed;
+    // Readers alternate between the two replicas, so each link carries the reads of 20.
+    EXPECT_EQ(CountFencedNodes(seed, 40, 64 * kMiB), 0) << "seed=" << seed;
+  }
+}
+
+// Without the rules, 40 readers fence a node on only half of the seeds.
+TEST(ColdReadTest, SaturatedLinksFenceNodesOnlyWithoutWindows) {
+  // The writer's send window then no longer reflects the uncapped link that it wrote through.
+  constexpr Duration kIdleTime = 200ms;
+  for (const uint64_t seed : {1, 2}) {
+    EXPECT_EQ(CountFencedNodes(seed, 60, 64 * kMiB, kIdleTime), 0) << "seed=" << seed;
+    const ScopedRuleRemoval send_window_removal("send_window");
+    const ScopedRuleRemoval read_window_removal("bulk_read_window");
+    EXPECT_GT(CountFencedNodes(seed, 60, 64 * kMiB, kIdleTime), 0) << "seed=" << seed;
+  }
+}
+
+// With these seeds, the writer is the active controller. Its send window still reflects the
+// uncapped link that it wrote through.
+TEST(ColdReadTest, AbruptDropOfActiveControllersLinkRateFencesNoNode) {
+  for (const uint64_t seed : {4, 11, 13}) {
+    EXPECT_EQ(CountFencedNodes(seed, 60, 64 * kMiB), 0) << "seed=" << seed;
+  }
+}
+
+// One block for each reader is 6 s of a replica's link.
+TEST(ColdReadTest, ManyReadersOfOneReplicaFenceNoNode) {
+  EXPECT_EQ(CountFencedNodes(1, 100, 8 * kMiB), 0);
+  const ScopedRuleRemoval removal("send_window");
+  EXPECT_GT(CountFencedNodes(1, 100, 8 * kMiB), 0);
+}
+
+using Fault = void (*)(SimulatedFarm& farm, size_t index);
+
+// Applies `fault` during the read to a node with replicas and to three without.
+void ReadThroughFault(Fault fault) {
+  for (uint64_t seed = 1; seed <= 2; ++seed) {
+    ColdReadOptions options = kOptions;
+    options.seed = seed;
+    ColdReadScenario scenario(options);
+    scenario.StartAllReaders();
+    sim_runtime::Simulator& simulator = scenario.GetFarm().GetSimulator();
+    for (const size_t index : {5, 18, 20, 22}) {
+      simulator.RunFor(simulator.GetRandom().GenerateDuration(10ms, 60ms));
+      fault(scenario.GetFarm(), index);
+    }
+    simulator.RunFor(8s);
+    simulator.GetNetwork().Heal();
+    for (size_t i = 0; i < simulator.GetMachineCount(); ++i) {
+      if (simulator.GetMachine(i).IsPaused()) simulator.GetMachine(i).Resume();
+    }
+    const Result<Duration> elapsed = scenario.WaitForReaders();
+    EXPECT_TRUE(elapsed) << elapsed.error().message << " seed=" << seed;
+    EXPECT_GT(scenario.GetFarm().SumMetric("cache_peer_exclusions_total"), 0) << "seed=" << seed;
+  }
+}
+
+TEST(ColdReadTest, ReadsSurviveKilledPeers) {
+  ReadThroughFault([](SimulatedFarm& farm, size_t index) { farm.KillNode(index); });
+}
+
+TEST(ColdReadTest, ReadsSurvivePeersThatLosePower) {
+  ReadThroughFault([](SimulatedFarm& farm, size_t index) { farm.KillNode(index, true); });
+}
+
+TEST(ColdReadTest, ReadsSurvivePausedPeers) {
+  ReadThroughFault([](SimulatedFarm& farm, size_t index) { farm.GetMachine(index).Pause(); });
+}
+
+TEST(ColdReadTest, ReadsSurviveIsolatedPeers) {
+  ReadThroughFault([](SimulatedFarm& farm, size_t index) {
+    farm.GetSimulator().GetNetwork().SetIsolated(farm.GetMachine(index).GetNetwork(), true);
+  });
+}
+
+TEST(ColdReadTest, ReadsSurviveSlowPeers) {
+  ReadThroughFault([](SimulatedFarm& farm, size_t index) {
+    farm.GetMachine(index).GetNetwork().SetBandwidth(kMiB, kOptions.link_bytes_per_second);
+  });
+}
+
+}  // namespace
+}  // namespace wutong::sim

@@ -1,0 +1,123 @@
+#include "sim/fault_campaign.h"
+
+#include "sim/fault_injector.h"
+#include "sim/history_checker.h"
+
+namespace wutong::sim {
+namespace {
+
+// Exceeds the longest wait of any protocol: the merge without a member, and a dead connection.
+constexpr Duration kRecoveryTimeout = 120s;
+
+FarmOptions SelectFarmOptions(uint64_t seed, size_t node_count) {
+  Random random(~seed);
+  FarmOptions options{.seed = seed,
+                      .node_count = random.SelectValue<size_t>({3, 3, 4, 4, 5, 6, 7})};
+  if (node_count != 0) options.node_count = node_count;
+  if (random.GenerateBool()) {
+    options.diskless_node_count = random.GenerateIndex(options.node_count - 2);
+  }
+  if (random.GenerateBool(0.04)) options.disk_size = kSmallDiskSize;
+  node::NodeOptions& node = options.node;
+  node.controller.replica_count = random.SelectValue({2, 2, 2, 3});
+  node.controller.backfill_delay = random.SelectValue<Duration>({2s, 10min, 10min});
+  node.memory_division = {
+      .store_bytes = random.SelectValue({kMiB, 8 * kMiB}),
+      .metadata_cache_bytes = random.SelectValue({4 * kKiB, kMiB}),
+      // These hold 2, 16 and 24,576 locks, and 1, 1 and 16 pages of scans.
+      .lock_master_bytes = random.SelectValue({kKiB / 2, 4 * kKiB, 8 * kMiB, 8 * kMiB}),
+      .log_bytes = random.SelectValue({16 * kKiB, 8 * kMiB}),
+      // These hold 1, 4, 16, 64 and 16,384 unpinned locks.
+      .file_system_bytes =
+          random.SelectValue({2 * kKiB, 8 * kKiB, 32 * kKiB, 128 * kKiB, 32 * kMiB, 32 * kMiB})};
+  node.file_system.uses_name_locks = random.GenerateBool(0.85);
+  node.file_system.stripe_count = random.SelectValue({1, 2, 4, 16});
+  node.connects_in_advance = random.GenerateBool();
+  Log(LogLevel::kInfo,
+      "node_count={} diskless_node_count={} replica_count={} backfill_delay_s={} "
+      "lock_master_bytes={} log_bytes={} file_system_bytes={} uses_name_locks={} stripe_count={} "
+      "connects_in_advance={}",
+      options.node_count, options.diskless_node_count, node.controller.replica_count,
+      node.controller.backfill_delay / 1s, node.memory_division->lock_master_bytes,
+      node.memory_division->log_bytes, node.memory_division->file_system_bytes,
+      node.file_system.uses_name_locks, node.file_system.stripe_count, node.connects_in_advance);
+  return options;
+}
+
+std::string DescribeStall(std::string text, SimulatedFarm& farm, const History& history) {
+  std::map<size_t, std::string> pending_calls;  // By node.
+  for (const Operation& operation : history.operations) {
+    if (operation.type == OperationType::kCrash) pending_calls.erase(operation.node);
+    if (!operation.end) pending_calls[operation.node] += "\n    " + DescribeOperation(operation);
+  }
+  for (const auto& [node, calls] : pending_calls) text += calls;
+  return text + farm.DescribeState();
+}
+
+// An eviction that was decided during the faults can take effect seconds after them. The check then
+// sees unavailable groups, and frees that wait for the recovery.
+Result<fsck::CheckReport> CheckFileSystemAfterRecovery(SimulatedFarm& farm, size_t node) {
+  const Result<fsck::CheckReport> report = farm.RunFileSystemCheck(node);
+  const auto is_damage = [](const fsck::Finding& finding) {
+    return finding.kind != fsck::FindingKind::kUnavailableGroup &&
+           finding.kind != fsck::FindingKind::kUnavailablePath;
+  };
+  if (report && (std::ranges::any_of(report->findings, is_damage) ||
+                 (report->findings.empty() && report->pending_free_count == 0))) {
+    return report;
+  }
+  farm.GetSimulator().RunFor(kRecoveryTimeout);
+  return farm.RunFileSystemCheck(node);
+}
+
+std::vector<std::string> CheckFarm(SimulatedFarm& farm, RandomWorkload& workload) {
+  const History& history = workload.GetHistory();
+  if (!workload.StopClients(kRecoveryTimeout)) {
+    return {DescribeStall("calls do not complete after the faults:", farm, history)};
+  }
+  if (!farm.WaitUntilHealthy(kRecoveryTimeout)) {
+    return {DescribeStall("the cluster does not become healthy:", farm, history)};
+  }
+  sim_runtime::Simulator& simulator = farm.GetSimulator();
+  const size_t node = simulator.GetRandom().GenerateIndex(farm.GetNodeCount());
+  const std::optional<std::set<fs::InodeNumber>> final_inodes =
+      simulator.TryRunTask(farm.GetMachine(node), workload.ReadTree(node), kRecoveryTimeout);
+  if (!final_inodes) return {DescribeStall("the final read does not complete:", farm, history)};
+
+  std::vector<std::string> violations = CheckHistory(history, *final_inodes);
+  const Result<fsck::CheckReport> report = CheckFileSystemAfterRecovery(farm, node);
+  if (!report) {
+    violations.push_back(DescribeStall("fsck failed: " + report.error().message, farm, history));
+    return violations;
+  }
+  for (const fsck::Finding& finding : report->findings) {
+    violations.push_back(
+        fmt::format("fsck: {}: {}", fsck::GetFindingName(finding.kind), finding.description));
+  }
+  if (report->pending_free_count > 0) {
+    violations.push_back(
+        fmt::format("{} inodes are not freed, but no file is open", report->pending_free_count));
+  }
+  return violations;
+}
+
+}  // namespace
+
+SeedResult RunSeed(uint64_t seed, size_t node_count) {
+  SimulatedFarm farm(SelectFarmOptions(seed, node_count));
+  RandomWorkload workload(farm);
+  FaultInjector(farm, workload).Run();
+  return {CheckFarm(farm, workload), workload.GetHistory().operations.size(),
+          farm.GetSimulator().GetTime(), farm.GetSimulator().GetTraceHash()};
+}
+
+std::string DescribeFailure(uint64_t seed, const SeedResult& result, size_t node_count) {
+  std::string text;
+  for (const std::string& violation : result.violations) {
+    text += fmt::format("seed {}: {}\n", seed, violation);
+  }
+  return fmt::format("{}replay: build/wutong_simulate --first-seed {} --count 1 --verbose{}\n",
+                     text, seed, node_count == 0 ? "" : fmt::format(" --nodes {}", node_count));
+}
+
+}  // namespace wutong::sim

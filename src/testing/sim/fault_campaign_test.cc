@@ -1,0 +1,69 @@
+#include "sim/fault_campaign.h"
+
+#include <gmock/gmock.h>
+
+#include "base/log.h"
+#include "base/safety_rules.h"
+
+namespace wutong::sim {
+namespace {
+
+class FaultCampaignTest : public testing::Test {
+ protected:
+  void SetUp() override { SetLogLevel(LogLevel::kOff); }
+  void TearDown() override { SetLogLevel(LogLevel::kWarning); }
+
+  // Returns whether, without `rule`, some seed reports a violation that contains `text`.
+  static bool IsViolationFound(std::string_view rule, std::string_view text) {
+    const ScopedRuleRemoval removal(rule);
+    for (uint64_t seed = 1; seed <= 3000; ++seed) {
+      if (DescribeFailure(seed, RunSeed(seed)).contains(text)) return true;
+    }
+    return false;
+  }
+};
+
+TEST_F(FaultCampaignTest, FixedSeedsKeepPromises) {
+  for (uint64_t seed = 1; seed <= 300; ++seed) {
+    const SeedResult result = RunSeed(seed);
+    EXPECT_TRUE(result.violations.empty()) << DescribeFailure(seed, result);
+  }
+}
+
+// Write-back delays, release delays, stripe counts and inode placement depend on the node count.
+TEST_F(FaultCampaignTest, FixedSeedsKeepPromisesInLargeCluster) {
+  constexpr size_t kNodeCount = 64;
+  for (uint64_t seed = 1; seed <= 5; ++seed) {
+    const SeedResult result = RunSeed(seed, kNodeCount);
+    EXPECT_TRUE(result.violations.empty()) << DescribeFailure(seed, result, kNodeCount);
+  }
+}
+
+TEST_F(FaultCampaignTest, SeedDeterminesExecution) {
+  for (uint64_t seed = 1; seed <= 10; ++seed) {
+    EXPECT_EQ(RunSeed(seed).trace_hash, RunSeed(seed).trace_hash) << "seed=" << seed;
+  }
+}
+
+TEST_F(FaultCampaignTest, DetectsLostUpdate) {
+  EXPECT_TRUE(IsViolationFound("locks_held_until_recovery", "is not linearizable"));
+}
+
+TEST_F(FaultCampaignTest, DetectsRollbackOfObservedChange) {
+  EXPECT_TRUE(IsViolationFound("durable_observations", "is not linearizable"));
+}
+
+TEST_F(FaultCampaignTest, DetectsStaleKernelCache) {
+  EXPECT_TRUE(IsViolationFound("name_lock", " cached\n"));
+}
+
+TEST_F(FaultCampaignTest, DetectsStall) {
+  EXPECT_TRUE(IsViolationFound("log_opens_before_recovery", "calls do not complete"));
+}
+
+TEST_F(FaultCampaignTest, DetectsDamageThatOnlyFsckSees) {
+  EXPECT_TRUE(IsViolationFound("free_under_exclusive_lock", "fsck: "));
+}
+
+}  // namespace
+}  // namespace wutong::sim

@@ -1,0 +1,75 @@
+#pragma once
+
+#include <functional>
+#include <map>
+
+#include "sim/random_workload.h"
+
+namespace wutong::sim {
+
+// The faults include full disks if they have at most this size.
+inline constexpr uint64_t kSmallDiskSize = 12 * kMiB;
+
+// Injects random, overlapping faults into a farm under load. They stay within what the promises
+// cover: the contents of at most one disk are damaged between two healthy states.
+class FaultInjector {
+ public:
+  FaultInjector(SimulatedFarm& farm, RandomWorkload& workload);
+
+  // Returns when the last fault has ended and every node is running.
+  void Run();
+
+ private:
+  void InjectFault();
+  // Runs the simulation, and ends the faults whose time has come.
+  void RunFor(Duration duration);
+  void RunUntilFaultsEnd();
+  // Returns the node that replays a log or resyncs, as soon as there is one.
+  std::optional<size_t> WaitForRepair();
+  Duration SelectDuration();
+  void ScheduleEnd(Duration delay, std::function<void()> end);
+  void EndProcess(size_t node, bool is_power_loss);
+  void LogFault(std::string_view description, size_t node);
+
+  void KillNode(size_t node);
+  void CutPowerOfNode(size_t node);
+  void CutPowerOfCluster(size_t node);
+  void StopNode(size_t node);
+  void ReplaceDisk(size_t node);
+  void AddStorageNode(size_t node);
+  void PauseNode(size_t node);
+  void IsolateNode(size_t node);
+  void PartitionCluster(size_t node);
+  void BlockLinks(size_t node);
+  void HangDisk(size_t node);
+  void FailDisk(size_t node);
+  void SlowDownDisk(size_t node);
+  void StallConsensus(size_t node);
+  void RollBackConsensus(size_t node);
+  void FillDisks(size_t node);
+  void RemoveFillerFiles();
+  void DrainNode(size_t node);
+  void ResetConnections(size_t node);
+  void DelayNode(size_t node);
+  void DegradeNetwork(size_t node);
+  void DelayFrames(size_t node);
+  void SkewClock(size_t node);
+  void FlipBits(size_t node);
+  void RequestDrain(size_t node, bool is_draining);
+  void BlockLink(size_t source, size_t destination, Duration duration);
+
+  using Fault = void (FaultInjector::*)(size_t node);
+
+  SimulatedFarm& farm_;
+  RandomWorkload& workload_;
+  sim_runtime::Simulator& simulator_;
+  Random random_;
+  std::vector<Fault> faults_;  // Each as many times as its weight.
+  std::multimap<Duration, std::function<void()>> ends_;
+  std::optional<size_t> damaged_node_;
+  std::vector<std::string> filler_names_;
+  std::set<size_t> drained_nodes_;
+  std::map<size_t, block::DiskSnapshot> old_disks_;
+};
+
+}  // namespace wutong::sim

@@ -1,0 +1,182 @@
+// A node is paused for 20 s, fenced meanwhile, and resumed.
+#include <fcntl.h>
+#include <gmock/gmock.h>
+
+#include "sim/fault_test_fixture.h"
+
+namespace wutong::sim {
+namespace {
+
+constexpr size_t kPeer = 0;
+constexpr size_t kWriter = 4;  // It has no disk, so all its writes cross the network.
+constexpr Duration kPauseTime = 20s;
+
+struct RejectedWrites {
+  int64_t metadata_count = 0;
+  int64_t log_count = 0;
+  int64_t data_count = 0;
+};
+
+RejectedWrites ResumeWriterWithPendingWrites() {
+  FaultTestFarm farm({.node_count = 5, .diskless_node_count = 1});
+  const std::string large = GenerateBytes(1, 3 * kMiB);
+  // This reserves data addresses in each group that the writer uses.
+  farm.Call(kWriter, &PathClient::WriteFile, "/first", std::string(20 * kMiB, 'x'));
+  farm.Call(kWriter, &PathClient::Unlink, "/first");
+  const fs::HandleId handle = farm.Call(kWriter, &PathClient::Open, "/large", O_WRONLY | O_CREAT);
+  farm.Call(kWriter, &PathClient::WriteFile, "/closed", "old");
+
+  // The inode of /closed is not home yet. No write can leave, and each is retried after the pause.
+  farm.SetIsolated(kWriter, true);
+  farm.Call(kWriter, &PathClient::Write, handle, 0, large);
+  const auto creation = farm.StartCall(kWriter, &PathClient::MakeDirectory, "/directory");
+  farm.RunFor(1s);
+  farm.GetMachine(kWriter).Pause();
+  farm.GetMachine(kWriter).GetNetwork().ResetConnections();
+  farm.Call(kPeer, &PathClient::WriteFile, "/closed", "new");
+  farm.RunFor(kPauseTime);
+
+  // Without the active controller, the writer cannot learn of its fence.
+  farm.SetIsolated(kWriter, false);
+  farm.GetSimulator().Partition(farm.GetMachine(kWriter),
+                                farm.GetMachine(farm.FindActiveController().value()));
+  farm.GetMachine(kWriter).Resume();
+  farm.RunFor(2s);
+  EXPECT_FALSE(creation->has_value());
+  farm.GetSimulator().GetNetwork().Heal();
+
+  EXPECT_TRUE(farm.WaitForCall(creation));
+  farm.Call(kWriter, &PathClient::Close, handle);
+  EXPECT_TRUE(farm.ReadTree(kPeer) ==
+              (Tree{{"/closed", "new"}, {"/directory/", ""}, {"/large", large}}));
+  farm.ExpectClean();
+  const int64_t log_count = farm.SumMetric("block_fenced_log_writes_rejected_total");
+  const int64_t data_count = farm.SumMetric("block_fenced_data_writes_rejected_total");
+  return {farm.SumMetric("block_fenced_writes_rejected_total") - log_count - data_count, log_count,
+          data_count};
+}
+
+TEST(FencingTest, RejectsStaleMetadataLogAndDataWrites) {
+  const RejectedWrites rejected = ResumeWriterWithPendingWrites();
+  EXPECT_GT(rejected.metadata_count, 0);
+  EXPECT_GT(rejected.log_count, 0);
+  EXPECT_GT(rejected.data_count, 0);
+}
+
+// Returns whether a fenced node's write leaves the block as it was. The fenced node has the
+// cluster's latest version, as it would after a message of a peer, so only the fence can stop it.
+bool OverwriteInodeAfterFence() {
+  FaultTestFarm farm({.node_count = 5, .diskless_node_count = 1});
+  farm.Call(kPeer, &PathClient::WriteFile, "/file", "contents");
+  const size_t controller = farm.FindActiveController().value();
+  farm.GetMachine(kWriter).Pause();
+  farm.GetSimulator().Partition(farm.GetMachine(kWriter), farm.GetMachine(controller));
+  farm.RunFor(kPauseTime);
+  farm.GetMachine(kWriter).Resume();
+
+  const fs::InodeNumber inode = farm.Call(kPeer, &PathClient::GetAttributes, "/file").inode;
+  const Version version = farm.GetMembership(kPeer).GetVersionClock().IssueVersion() + kGiB;
+  block::BlockClient& blocks = *farm.GetNode(kWriter)->GetIncarnation()->block_client;
+  farm.GetMembership(kWriter).GetScope().Spawn(
+      [](block::BlockClient& blocks, Block block) -> Task<> {
+        std::ignore = co_await blocks.Write(std::vector{std::move(block)});
+      }(blocks, MakeTombstone({inode, 1}, version)));
+  farm.RunFor(1s);
+  return std::ranges::all_of(farm.ListReplicaIndexes(GetGroupId(inode)), [&](size_t index) {
+    return farm.RunTask(index, farm.GetNode(index)->GetStore()->Read({inode}))->IsPresent();
+  });
+}
+
+TEST(FencingTest, StaleWriteChangesNoBlock) {
+  ExpectRuleIsNeeded("fencing", OverwriteInodeAfterFence);
+}
+
+// The stale writes then reach the check of their versions, whose failure is fatal to their sender.
+TEST(FencingDeathTest, StaleWritesPassWithoutFencingRule) {
+  const ScopedRuleRemoval removal("fencing");
+  EXPECT_DEATH(ResumeWriterWithPendingWrites(),
+               "cannot write log or metadata blocks: .* below horizon");
+}
+
+// The parameter is the size of the writes.
+class PausedWriterTest : public testing::TestWithParam<size_t> {
+ protected:
+  // Leaves `/file` open with one flushed and one buffered write.
+  void SetUp() override {
+    handle_ = farm_.Call(kWriter, &PathClient::Open, "/file", O_RDWR | O_CREAT);
+    farm_.Call(kWriter, &PathClient::Write, handle_, std::nullopt, flushed_);
+    ASSERT_TRUE(farm_.RunTask(kWriter, farm_.GetFileSystem(kWriter).Flush(handle_)));
+    farm_.Call(kWriter, &PathClient::Write, handle_, std::nullopt, buffered_);
+    incarnation_ = farm_.GetMembership(kWriter).GetIncarnation();
+    farm_.GetMachine(kWriter).Pause();
+    farm_.RunFor(kPauseTime);
+  }
+
+  void TearDown() override {
+    EXPECT_NE(farm_.GetMembership(kWriter).GetIncarnation(), incarnation_);
+    ASSERT_TRUE(farm_.WaitUntilHealthy());
+    farm_.ExpectClean();
+  }
+
+  FaultTestFarm farm_{{.node_count = 5}};
+  const std::string flushed_ = GenerateBytes(1, GetParam());
+  const std::string buffered_ = GenerateBytes(2, GetParam());
+  fs::HandleId handle_ = 0;
+  Incarnation incarnation_ = 0;
+};
+
+TEST_P(PausedWriterTest, OpenFileSurvivesIfPeersOnlyReadAndRenameIt) {
+  EXPECT_TRUE(farm_.Call(kPeer, &PathClient::ReadFile, "/file") == flushed_);
+  farm_.Call(kPeer, &PathClient::Rename, "/file", "/renamed", fs::RenameMode::kReplace);
+  farm_.GetMachine(kWriter).Resume();
+  farm_.Call(kWriter, &PathClient::Write, handle_, std::nullopt, "end");
+  farm_.Call(kWriter, &PathClient::Close, handle_);
+  EXPECT_TRUE(farm_.ReadTree(kPeer) == (Tree{{"/renamed", flushed_ + buffered_ + "end"}}));
+}
+
+TEST_P(PausedWriterTest, OpenFileFailsIfPeerChangedIt) {
+  farm_.Call(kPeer, &PathClient::WriteFile, "/file", "peer");
+  farm_.GetMachine(kWriter).Resume();
+  EXPECT_EQ(GetErrno(farm_.TryCall(kWriter, &PathClient::Write, handle_, std::nullopt, "end")),
+            EIO);
+  EXPECT_EQ(GetErrno(farm_.TryCall(kWriter, &PathClient::Close, handle_)), EIO);
+  EXPECT_EQ(farm_.ReadTree(kWriter), (Tree{{"/file", "peer"}}));
+}
+
+TEST_P(PausedWriterTest, OpenDoesNotFailForDroppedWritesOfOtherHandle) {
+  farm_.Call(kPeer, &PathClient::WriteFile, "/file", "peer");
+  const fs::InodeNumber inode = farm_.Call(kPeer, &PathClient::GetAttributes, "/file").inode;
+  farm_.GetMachine(kWriter).Resume();
+  EXPECT_TRUE(
+      farm_.RunTask(kWriter, farm_.GetFileSystem(kWriter).Open(inode, {.is_writable = true})));
+}
+
+INSTANTIATE_TEST_SUITE_P(Sizes, PausedWriterTest, testing::Values(100, 100 * kKiB, 3 * kMiB));
+
+// The node is isolated at each moment of the call, in steps of 20 us.
+TEST(FencingTest, ReplayedHolePunchIsNotRepeated) {
+  constexpr size_t kNode = 3;
+  int replayed_count = 0;
+  for (Duration delay = 0us; delay < 1ms; delay += 20us) {
+    FaultTestFarm farm;
+    farm.Call(kNode, &PathClient::WriteFile, "/file", "old");
+    const fs::HandleId handle = farm.Call(kNode, &PathClient::Open, "/file", O_WRONLY);
+    const Incarnation incarnation = farm.GetMembership(kNode).GetIncarnation();
+    const auto punch =
+        farm.StartTask(kNode, farm.GetFileSystem(kNode).Allocate(
+                                  handle, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, 0, 3));
+    farm.RunFor(delay);
+    farm.SetIsolated(kNode, true);
+    farm.WaitForRecovery(incarnation, 0);
+    if (punch->has_value() || farm.Call(0, &PathClient::ReadFile, "/file") == "old") continue;
+    ++replayed_count;
+    farm.Call(0, &PathClient::WriteFile, "/file", "new");
+    farm.SetIsolated(kNode, false);
+    EXPECT_TRUE(farm.WaitForCall(punch));
+    EXPECT_EQ(farm.Call(0, &PathClient::ReadFile, "/file"), "new");
+  }
+  EXPECT_GT(replayed_count, 0);
+}
+
+}  // namespace
+}  // namespace wutong::sim

@@ -1,0 +1,178 @@
+// Loses both replicas of some groups, and accepts the loss.
+#include <gtest/gtest.h>
+
+#include "fsck/accept_loss.h"
+#include "node/node_check_source.h"
+#include "sim/fault_test_fixture.h"
+#include "wal/write_back_queue.h"
+
+namespace wutong::sim {
+namespace {
+
+class LossScenario : public FaultTestFarm {
+ public:
+  explicit LossScenario(uint64_t seed) : FaultTestFarm({.seed = seed, .node_count = 5}) {}
+
+  // Every node writes an inline directory and its part of a striped one.
+  void WriteTree(const std::string& root) {
+    Call(0, &PathClient::MakeDirectory, root);
+    for (size_t node = 0; node < GetNodeCount(); ++node) {
+      const std::string directory = fmt::format("{}/node{}", root, node);
+      Call(node, &PathClient::MakeDirectory, directory);
+      for (size_t i = 0; i < 20; ++i) {
+        WriteFile((node + i) % GetNodeCount(), fmt::format("{}/{}", directory, i), 100);
+        WriteFile(node, fmt::format("{}/{}.{}", root, node, i), i % 10 == 0 ? 3 * kMiB : 20 * kKiB);
+      }
+    }
+  }
+
+  // The time after which a closed file no longer depends on its writer's log.
+  Duration GetHomeWriteTime() { return wal::GetWriteBackDelay(GetLatestMap()) + 20ms; }
+
+  // Restarts the nodes with empty disks.
+  void EraseDisks(const std::vector<size_t>& indexes) {
+    for (const size_t index : indexes) {
+      const GroupId log_group = *GetNode(index)->GetIncarnation()->log->GetGroup();
+      if (!std::ranges::is_permutation(ListReplicaIndexes(log_group), indexes)) continue;
+      // A change that is only in a lost log cannot be reported.
+      for (const auto& [time, path] : writes_[index]) {
+        if (GetSimulator().GetTime() < time + GetHomeWriteTime()) unreportable_paths.insert(path);
+      }
+    }
+    for (const size_t index : indexes) KillNode(index, /*is_power_loss=*/true);
+    for (const size_t index : indexes) {
+      RestoreDisk(index, {});
+      StartNode(index);
+    }
+    GetSimulator().RunFor(1min);
+  }
+
+  // Returns the affected paths, and those that the repair has deleted.
+  std::set<std::string> AcceptAssessedLoss() {
+    node::NodeCheckSource source(*GetNode(0));
+    const fsck::LossReport loss = RunTask(0, fsck::AssessLoss(source, {})).value();
+    EXPECT_FALSE(loss.groups.empty());
+    std::set<std::string> paths = loss.paths;
+    const auto record_path = [&paths](const fsck::Finding& finding) { paths.insert(finding.path); };
+    const Result<> result = RunTask(0, fsck::AcceptLoss(source, loss, record_path), 30min);
+    EXPECT_TRUE(result) << result.error().message << DescribeState();
+    paths.erase("");
+    return paths;
+  }
+
+  Tree written_files;
+  std::set<std::string> unreportable_paths;
+  std::multiset<fs::InodeNumber> inodes;
+
+ private:
+  void WriteFile(size_t node, const std::string& path, size_t size) {
+    written_files[path] = GenerateBytes(inodes.size(), size);
+    Call(node, &PathClient::WriteFile, path, written_files[path]);
+    inodes.insert(Call(node, &PathClient::GetAttributes, path).inode);
+    writes_[node].emplace_back(GetSimulator().GetTime(), path);
+  }
+
+  std::map<size_t, std::vector<std::pair<Duration, std::string>>> writes_;  // By node.
+};
+
+// Returns the number of files whose inode number another file has had.
+size_t RunLossScenario(uint64_t seed, bool loses_root, bool is_written_home) {
+  SCOPED_TRACE(
+      fmt::format("seed={} loses_root={} is_written_home={}", seed, loses_root, is_written_home));
+  LossScenario farm(seed);
+  farm.WriteTree("/before");
+  if (is_written_home) farm.GetSimulator().RunFor(farm.GetHomeWriteTime());
+  farm.EraseDisks(farm.ListReplicaIndexes(
+      loses_root ? 0 : *farm.GetNode(3)->GetIncarnation()->log->GetGroup()));
+  EXPECT_EQ(farm.unreportable_paths.empty(), is_written_home);
+  const std::set<std::string> reported_paths = farm.AcceptAssessedLoss();
+  farm.ExpectClean();
+
+  Tree remaining_files = farm.ReadTree(seed % farm.GetNodeCount());
+  std::erase_if(remaining_files, [](const auto& entry) { return entry.first.ends_with('/'); });
+  EXPECT_GT(remaining_files.size(), farm.written_files.size() / 2);
+  std::set<std::string> written_contents;
+  for (const auto& [path, contents] : farm.written_files) {
+    written_contents.insert(contents);
+    const auto is_reported = [&path](const std::string& reported) {
+      return reported.ends_with('/') ? path.starts_with(reported) : path == reported;
+    };
+    EXPECT_TRUE(remaining_files.contains(path)
+                    ? remaining_files[path] == contents
+                    : farm.unreportable_paths.contains(path) ||
+                          std::ranges::any_of(reported_paths, is_reported))
+        << path;
+  }
+  for (const auto& [path, contents] : remaining_files) {
+    EXPECT_TRUE(written_contents.contains(contents)) << path;
+  }
+
+  farm.WriteTree("/after");
+  farm.ExpectClean();
+  return farm.inodes.size() - std::set(farm.inodes.begin(), farm.inodes.end()).size();
+}
+
+TEST(GroupLossTest, RepairKeepsEveryUnreportedFileAndReusesNoInodeNumber) {
+  for (uint64_t seed = 1; seed <= 6; ++seed) {
+    for (const bool is_written_home : {false, true}) {
+      EXPECT_EQ(RunLossScenario(seed, seed % 2 == 0, is_written_home), 0);
+    }
+  }
+}
+
+TEST(GroupLossTest, AssessmentOmitsFilesWhoseOnlyCopySurvivedAPowerLoss) {
+  for (uint64_t seed = 1; seed <= 4; ++seed) {
+    SCOPED_TRACE(seed);
+    LossScenario farm(seed);
+    farm.WriteTree("/before");
+    farm.ExpectClean();  // Writes every log home.
+    for (size_t i = 0; i < farm.GetNodeCount(); ++i) farm.KillNode(i, /*is_power_loss=*/true);
+    for (const size_t index : {0, 1, 2}) farm.StartNode(index);
+    farm.RunFor(2min);
+
+    node::NodeCheckSource source(*farm.GetNode(0));
+    const fsck::LossReport loss = farm.RunTask(0, fsck::AssessLoss(source, {})).value();
+    EXPECT_FALSE(loss.trusted_groups.empty());
+    std::set<std::string> deleted_files;
+    const auto record_deletion = [&deleted_files](const fsck::Finding& finding) {
+      if (finding.DeletesPath()) deleted_files.insert(finding.path);
+    };
+    ASSERT_TRUE(farm.RunTask(0, fsck::AcceptLoss(source, loss, record_deletion), 30min));
+    std::set<std::string> listed_files = loss.paths;
+    for (std::set<std::string>* paths : {&listed_files, &deleted_files}) {
+      std::erase_if(*paths, [](const std::string& path) { return path.ends_with('/'); });
+    }
+    EXPECT_FALSE(listed_files.empty());
+    EXPECT_EQ(listed_files, deleted_files);
+  }
+}
+
+TEST(GroupLossTest, AnUnavailableGroupCausesNoRepair) {
+  LossScenario farm(1);
+  farm.WriteTree("/before");
+  farm.ExpectClean();
+  farm.EraseDisks(farm.ListReplicaIndexes(*farm.GetNode(3)->GetIncarnation()->log->GetGroup()));
+  size_t unavailable_data_count = 0;
+  const fsck::CheckReport report = farm.RunFileSystemCheck(0, {.writes_logs_home = false}).value();
+  for (const fsck::Finding& finding : report.findings) {
+    EXPECT_TRUE(finding.repairs.empty()) << finding.description;
+    unavailable_data_count +=
+        finding.kind == fsck::FindingKind::kUnavailablePath &&
+        finding.block >= MakeBlockNumber(GetGroupId(finding.block), fs::kFirstDataIndex);
+  }
+  EXPECT_GT(unavailable_data_count, 0);
+}
+
+TEST(GroupLossTest, AllocatableIndexesOfSuccessiveLossesAreDisjoint) {
+  for (const bool is_for_data : {false, true}) {
+    uint64_t previous_end = is_for_data ? fs::kFirstDataIndex : fs::kFirstMetadataIndex;
+    for (uint32_t loss_count = 0; loss_count < 100; ++loss_count) {
+      const fs::IndexRange range = fs::GetAllocatableIndexes(is_for_data, loss_count);
+      EXPECT_EQ(range.first, std::exchange(previous_end, range.end));
+    }
+    EXPECT_EQ(previous_end, is_for_data ? wal::kFirstLogIndex : fs::kFirstDataIndex);
+  }
+}
+
+}  // namespace
+}  // namespace wutong::sim

@@ -1,0 +1,138 @@
+#include "sim/simulated_farm.h"
+
+#include <fmt/ranges.h>
+
+#include "node/node_check_source.h"
+
+namespace wutong::sim {
+namespace {
+
+constexpr size_t kControllerCount = 3;
+
+}  // namespace
+
+SimulatedFarm::SimulatedFarm(FarmOptions options)
+    : cluster::ClusterSimulation(options.seed, 0, kControllerCount), options_(std::move(options)) {
+  const size_t storage_node_count = options_.node_count - options_.diskless_node_count;
+  options_.node.cluster_key = "simulation";
+  options_.node.cluster_id = 1;
+  if (options_.node.journal_bytes == 0) options_.node.journal_bytes = kMiB;
+  options_.node.controller.initial_storage_node_count = storage_node_count;
+  for (size_t i = 0; i < options_.node_count; ++i) {
+    GetSimulator().AddMachine();
+    hosts_.push_back(std::make_unique<Host>());
+    if (i < storage_node_count) AddDisk(i);
+  }
+  options_.node.controllers = GetControllerAddresses();
+  for (size_t i = 0; i < options_.node_count; ++i) StartNode(i);
+  if (!WaitUntilHealthy()) AbortWithMessage("the cluster did not form:" + DescribeState());
+}
+
+SimulatedFarm::~SimulatedFarm() {
+  for (size_t i = 0; i < hosts_.size(); ++i) KillNode(i);
+}
+
+void SimulatedFarm::StartNode(size_t index) {
+  Host& host = *hosts_.at(index);
+  CHECK(host.node == nullptr);
+  sim_runtime::SimulatedMachine& machine = GetMachine(index);
+  node::NodeEnvironment environment{machine, machine.GetNetwork()};
+  environment.map_storage = &host.map_storage;
+  if (host.index) {
+    environment.disk = &machine.GetDisk();
+    environment.index = store::OpenMemoryIndex(host.index);
+  }
+  if (IsController(index)) {
+    environment.consensus_store = &machine.Adopt(CreateConsensusStore(index));
+  }
+  node::NodeOptions options = options_.node;
+  options.name = machine.GetName();
+  options.address = machine.GetAddress();
+  host.node = &machine.Adopt(node::Node::Start(std::move(environment), std::move(options)).value());
+  machine.GetScope().Spawn(RecordFailure(host));
+}
+
+Task<> SimulatedFarm::RecordFailure(Host& host) {
+  host.failure.clear();
+  host.failure = (co_await host.node->WaitForFailure()).message;
+}
+
+void SimulatedFarm::KillNode(size_t index, bool is_power_loss) {
+  hosts_.at(index)->node = nullptr;
+  is_power_loss ? GetMachine(index).LosePower() : GetMachine(index).Kill();
+}
+
+cluster::Membership* SimulatedFarm::FindMembership(size_t index) {
+  node::IncarnationComponents* components =
+      HasProcess(index) ? GetNode(index)->GetIncarnation() : nullptr;
+  return components == nullptr ? nullptr : components->membership.get();
+}
+
+void SimulatedFarm::AddDisk(size_t index) {
+  CHECK(!HasProcess(index) && !HasDisk(index));
+  GetMachine(index).AddDisk(options_.disk_size);
+  hosts_[index]->index = std::make_shared<store::MemoryIndexState>();
+}
+
+block::DiskSnapshot SimulatedFarm::CopyDisk(size_t index) {
+  const Host& host = *hosts_.at(index);
+  return {GetMachine(index).GetDisk().CopyImage(), *host.index, host.map_storage};
+}
+
+void SimulatedFarm::RestoreDisk(size_t index, block::DiskSnapshot snapshot) {
+  Host& host = *hosts_.at(index);
+  CHECK(host.node == nullptr);
+  std::move(snapshot).Restore(GetMachine(index).GetDisk(), host.index, host.map_storage);
+}
+
+std::string SimulatedFarm::DescribeState() {
+  constexpr size_t kMaxGroupCount = 6;
+  std::string text;
+  const cluster::ClusterMap* map = nullptr;
+  for (size_t i = 0; i < hosts_.size(); ++i) {
+    text += fmt::format("\n    node {}: ", i);
+    if (!IsReady(i)) {
+      text += "no incarnation " + hosts_[i]->failure;
+      continue;
+    }
+    cluster::Membership& membership = GetMembership(i);
+    if (map == nullptr || membership.GetMap().epoch > map->epoch) map = &membership.GetMap();
+    text +=
+        fmt::format("id={} incarnation={} epoch={} has_lease={}", membership.GetNodeId(),
+                    membership.GetIncarnation(), membership.GetMap().epoch, membership.HasLease());
+  }
+  if (map == nullptr) return text;
+  for (const auto& [incarnation, record] : map->incarnations) {
+    if (record.state == cluster::IncarnationState::kLive) continue;
+    text += fmt::format("\n    fenced incarnation {}: log_group={} recoverer={}", incarnation,
+                        record.log_group.value_or(0), record.recoverer);
+  }
+  for (size_t id = 0, count = 0; id < map->groups.size() && count < kMaxGroupCount; ++id) {
+    if (map->IsHealthy(id)) continue;
+    ++count;
+    const cluster::GroupRecord& group = map->groups[id];
+    text += fmt::format("\n    group {}: past_write_sets=", id);
+    for (const cluster::PastWriteSet& set : group.past_write_sets) {
+      text += "[";
+      for (const auto& [node, version] : set.members) {
+        text += fmt::format("{}({}) ", node, version < set.end_version ? "unverified" : "verified");
+      }
+      text += "] ";
+    }
+    text += fmt::format("merge_nodes={} write_set=", group.merge_nodes);
+    for (const cluster::Replica& replica : group.write_set) {
+      text += fmt::format("{}({}) ", replica.node, replica.is_complete ? "complete" : "incomplete");
+    }
+  }
+  return text;
+}
+
+Result<fsck::CheckReport> SimulatedFarm::RunFileSystemCheck(size_t index,
+                                                            fsck::CheckOptions options) {
+  node::NodeCheckSource source(*GetNode(index));
+  return GetSimulator()
+      .TryRunTask(GetMachine(index), fsck::CheckFileSystem(source, std::move(options)), 10min)
+      .value_or(MakeError(ErrorCode::kTimeout, "the check did not complete in 10 minutes"));
+}
+
+}  // namespace wutong::sim

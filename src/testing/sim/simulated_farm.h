@@ -1,0 +1,62 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "block_testing/disk_snapshot.h"
+#include "fsck/check_file_system.h"
+#include "node/node.h"
+
+namespace wutong::sim {
+
+struct FarmOptions {
+  uint64_t seed = 1;
+  size_t node_count = 4;           // The first three are the controllers.
+  size_t diskless_node_count = 0;  // The last nodes.
+  uint64_t disk_size = 512 * kMiB;
+  node::NodeOptions node;  // The names and addresses are filled in.
+};
+
+// A whole cluster of production nodes in one simulator.
+class SimulatedFarm : public cluster::ClusterSimulation {
+ public:
+  // Returns when the cluster is healthy.
+  explicit SimulatedFarm(FarmOptions options = {});
+  ~SimulatedFarm() override;
+
+  // Null while the node's process is not running.
+  node::Node* GetNode(size_t index) { return hosts_.at(index)->node; }
+  fs::NodeFileSystem& GetFileSystem(size_t index) { return GetNode(index)->GetFileSystem(); }
+  uint64_t GetDiskSize() const { return options_.disk_size; }
+  bool HasDisk(size_t index) const { return hosts_.at(index)->index != nullptr; }
+
+  void StartNode(size_t index);
+  void KillNode(size_t index, bool is_power_loss = false);
+  block::DiskSnapshot CopyDisk(size_t index);
+  // For these, the node must not be running.
+  void AddDisk(size_t index);
+  void RestoreDisk(size_t index, block::DiskSnapshot snapshot);
+
+  // One indented line for each node, unrecovered incarnation and unhealthy group.
+  std::string DescribeState();
+  Result<fsck::CheckReport> RunFileSystemCheck(size_t index = 0, fsck::CheckOptions options = {
+                                                                     .compares_data = true});
+
+ private:
+  struct Host {
+    std::shared_ptr<store::MemoryIndexState> index;  // Null without a disk.
+    cluster::MemoryMapStorage map_storage;
+    node::Node* node = nullptr;
+    std::string failure;  // Why the process cannot continue.
+  };
+
+  static Task<> RecordFailure(Host& host);
+  bool HasProcess(size_t index) override { return GetNode(index) != nullptr; }
+  bool IsActiveController(size_t index) override { return GetNode(index)->IsActiveController(); }
+  cluster::Membership* FindMembership(size_t index) override;
+
+  FarmOptions options_;
+  std::vector<std::unique_ptr<Host>> hosts_;
+};
+
+}  // namespace wutong::sim

@@ -1,0 +1,94 @@
+#include <fmt/format.h>
+
+#include "cli/command.h"
+#include "cluster/write_sets.h"
+#include "daemon/remote_check_source.h"
+#include "fsck/accept_loss.h"
+
+namespace wutong::cli {
+namespace {
+
+constexpr const char* kConfirmationFlag = "--delete-affected-files";
+
+struct AcceptLossArguments {
+  NodeSelector node;
+  std::vector<Incarnation> logs;
+  bool is_dry_run = false;
+  bool is_confirmed = false;
+  bool trusts_running_nodes = false;
+};
+
+void PrintLoss(const fsck::LossReport& loss) {
+  fmt::print("lost groups: [{}]\nlost logs, by incarnation: [{}]\n", fmt::join(loss.groups, ", "),
+             fmt::join(loss.logs, ", "));
+  if (!loss.trusted_groups.empty()) {
+    fmt::print("groups that keep their only copy, as with --trust-running-nodes: [{}]\n",
+               fmt::join(loss.trusted_groups, ", "));
+  }
+  for (const std::string& path : loss.paths) fmt::print("affected: {:?}\n", path);
+  std::fflush(stdout);
+}
+
+void PrintRepair(const fsck::Finding& finding) {
+  if (const auto* reattach = std::get_if<fs::ReattachInode>(&finding.repairs.front())) {
+    fmt::print("reattached: {:?}\n", fmt::format("/{}/{}", fs::kLostAndFoundName, reattach->name));
+  } else if (finding.DeletesPath()) {
+    fmt::print("deleted: {:?}\n", finding.path);
+  }
+}
+
+Result<> TrustRunningNodes(const NodeSelector& node) {
+  real_runtime::RealEventLoop loop;
+  const std::unique_ptr<fsck::CheckSource> source =
+      TRY(daemon::ConnectCheckSource(loop, TRY(node.FindRuntimeDirectory())));
+  TRY(loop.RunTask(source->ChangeMap(cluster::TrustLiveDisks{})));
+  fmt::print("Groups with a copy on the running nodes merge within {} s; see 'wutong status'.\n",
+             cluster::kMergeDelay / 1s);
+  return {};
+}
+
+Result<> RunAcceptLoss(const AcceptLossArguments& arguments) {
+  if (arguments.trusts_running_nodes) return TrustRunningNodes(arguments.node);
+  if (!arguments.is_dry_run && !arguments.is_confirmed) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "this deletes files permanently, even if their disks return later; list them "
+                     "with --dry-run, and confirm with {}",
+                     kConfirmationFlag);
+  }
+  real_runtime::RealEventLoop loop;
+  const std::unique_ptr<fsck::CheckSource> source =
+      TRY(daemon::ConnectCheckSource(loop, TRY(arguments.node.FindRuntimeDirectory())));
+  const fsck::LossReport loss = TRY(loop.RunTask(fsck::AssessLoss(*source, arguments.logs)));
+  PrintLoss(loss);
+  if (arguments.is_dry_run) return {};
+  TRY(loop.RunTask(fsck::AcceptLoss(*source, loss, PrintRepair)));
+  fmt::print("The file system is clean.\n");
+  return {};
+}
+
+}  // namespace
+
+void AddAcceptLossCommand(CLI::App& app) {
+  CLI::App& command = *app.add_subcommand(
+      "accept-loss", "Give up the data whose replicas are all gone, and repair the file system");
+  auto& arguments = CreateArguments<AcceptLossArguments>(command);
+  arguments.node.AddOptions(command);
+  command.add_flag("--dry-run", arguments.is_dry_run, "List the affected paths; change nothing");
+  command.add_flag(kConfirmationFlag, arguments.is_confirmed,
+                   "Confirms that the affected files are deleted permanently");
+  command
+      .add_option("--log", arguments.logs, "Also give up this log, whose recovery keeps failing")
+      ->type_name("INCARNATION");
+  command
+      .add_flag("--trust-running-nodes", arguments.trusts_running_nodes,
+                "Only stop waiting for a second copy after a crash. This loses writes if a running "
+                "node's disk was restored from a copy")
+      ->excludes("--dry-run", kConfirmationFlag, "--log");
+  command.footer(
+      "With --delete-affected-files, every mount stalls for a few seconds and loses its file "
+      "locks.\n\n"
+      "Example:\n  wutong accept-loss /farm --dry-run");
+  SetAction(command, [&arguments] { return RunAcceptLoss(arguments); });
+}
+
+}  // namespace wutong::cli

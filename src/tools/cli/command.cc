@@ -1,0 +1,81 @@
+#include "cli/command.h"
+#include "daemon/mount_lookup.h"
+
+#include <fmt/core.h>
+
+namespace wutong::cli {
+
+void SetAction(CLI::App& command, std::function<Result<>()> action) {
+  command.callback([action = std::move(action)] {
+    const Result<> result = action();
+    if (result) return;
+    fmt::print(stderr, "wutong: {}\n", DescribeError(result.error()));
+    throw CLI::RuntimeError(1);
+  });
+}
+
+void AddConfigOption(CLI::App& command, std::string& config_path) {
+  config_path = config::kDefaultConfigPath;
+  command.add_option("--config", config_path, "The node's configuration file")
+      ->type_name("FILE")
+      ->capture_default_str();
+}
+
+void AddSettingsOption(CLI::App& command, std::vector<std::string>& settings) {
+  command.add_option("--set", settings, "Set a configuration key; may be repeated")
+      ->type_name("KEY=VALUE")
+      ->allow_extra_args(false);
+}
+
+void AddJsonFlag(CLI::App& command, bool& prints_json) {
+  command.add_flag("--json", prints_json, "Print JSON, in raw units");
+}
+
+void PrintResult(const monitor::Json& result, bool prints_json,
+                 const std::function<void(const monitor::Json&)>& print_text) {
+  if (prints_json) {
+    fmt::print("{}\n", monitor::FormatJson(result, 2));
+  } else {
+    print_text(result);
+  }
+}
+
+std::string Colorize(const std::string& text, Color color) {
+  if (isatty(STDOUT_FILENO) == 0 || std::getenv("NO_COLOR") != nullptr) return text;
+  return fmt::format("\x1b[{}m{}\x1b[0m", std::to_underlying(color), text);
+}
+
+void NodeSelector::AddOptions(CLI::App& command) {
+  AddConfigOption(command, config_path);
+  command.add_option("MOUNT_POINT", mount_point, "Ask the node that serves this mount")
+      ->excludes("--config");
+}
+
+Result<host::Path> NodeSelector::FindRuntimeDirectory() const {
+  return mount_point.empty() ? TRY(config::LoadConfig(config_path)).runtime_directory
+                             : TRY(daemon::FindMount(mount_point)).runtime_directory;
+}
+
+Result<monitor::Json> NodeSelector::Call(std::string_view command, monitor::Json arguments) const {
+  return daemon::CallNode(TRY(FindRuntimeDirectory()), command, std::move(arguments));
+}
+
+CLI::App& AddQueryCommand(CLI::App& parent, const std::string& name, const std::string& description,
+                          std::string request,
+                          std::function<void(const monitor::Json&)> print_text) {
+  struct Arguments {
+    NodeSelector node;
+    bool prints_json = false;
+  };
+  CLI::App& command = *parent.add_subcommand(name, description);
+  auto& arguments = CreateArguments<Arguments>(command);
+  arguments.node.AddOptions(command);
+  AddJsonFlag(command, arguments.prints_json);
+  SetAction(command, [&arguments, request, print_text]() -> Result<> {
+    PrintResult(TRY(arguments.node.Call(request)), arguments.prints_json, print_text);
+    return {};
+  });
+  return command;
+}
+
+}  // namespace wutong::cli

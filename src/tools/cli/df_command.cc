@@ -1,0 +1,82 @@
+#include <fmt/format.h>
+
+#include "cli/command.h"
+
+namespace wutong::cli {
+namespace {
+
+constexpr size_t kListedDiskCount = 5;
+
+struct DfArguments {
+  NodeSelector node;
+  bool prints_json = false;
+};
+
+monitor::Json MakeUsage(uint64_t capacity_bytes, uint64_t used_bytes) {
+  return {{"capacity_bytes", capacity_bytes},
+          {"used_bytes", used_bytes},
+          {"available_bytes", capacity_bytes - std::min(used_bytes, capacity_bytes)}};
+}
+
+double GetUtilization(const monitor::Json& usage) {
+  return usage.at("used_bytes").get<double>() /
+         std::max(1.0, usage.at("capacity_bytes").get<double>());
+}
+
+monitor::Json SummarizeSpace(const monitor::Json& status) {
+  uint64_t capacity_bytes = 0;
+  uint64_t used_bytes = 0;
+  std::vector<monitor::Json> disks;
+  for (const monitor::Json& node : status.at("nodes")) {
+    if (!node.at("has_disk")) continue;
+    capacity_bytes += node.at("capacity_bytes").get<uint64_t>();
+    used_bytes += node.at("used_bytes").get<uint64_t>();
+    disks.emplace_back(MakeUsage(node.at("capacity_bytes"), node.at("used_bytes")))["node"] =
+        node.at("name");
+  }
+  std::ranges::sort(disks, std::greater(), GetUtilization);
+  return {{"replica_count", status.at("replica_count")},
+          {"files", MakeUsage(status.at("capacity_bytes"), status.at("used_bytes"))},
+          {"raw", MakeUsage(capacity_bytes, used_bytes)},
+          {"disks", std::move(disks)}};
+}
+
+void PrintSpace(const monitor::Json& space) {
+  constexpr std::string_view kRow = "{:<28} {:>10} {:>10} {:>10} {:>5}\n";
+  const auto print_row = [&](std::string_view label, const monitor::Json& usage) {
+    fmt::print(kRow, label, config::FormatApproximateBytes(usage.at("capacity_bytes")),
+               config::FormatApproximateBytes(usage.at("used_bytes")),
+               config::FormatApproximateBytes(usage.at("available_bytes")),
+               fmt::format("{:.0f}%", 100 * GetUtilization(usage)));
+  };
+  const monitor::Json& disks = space.at("disks");
+  fmt::print(kRow, "", "SIZE", "USED", "AVAILABLE", "USE");
+  print_row(fmt::format("files, with {} replicas", space.value("replica_count", 0)),
+            space.at("files"));
+  print_row(fmt::format("raw, on {} disks", disks.size()), space.at("raw"));
+  fmt::print("\nfullest disks\n");
+  for (size_t index = 0; index < std::min(disks.size(), kListedDiskCount); ++index) {
+    print_row("  " + disks[index].value("node", ""), disks[index]);
+  }
+}
+
+}  // namespace
+
+void AddDfCommand(CLI::App& app) {
+  CLI::App& command = *app.add_subcommand("df", "Show the cluster's space and its fullest disks");
+  auto& arguments = CreateArguments<DfArguments>(command);
+  arguments.node.AddOptions(command);
+  AddJsonFlag(command, arguments.prints_json);
+  command.footer("Example:\n  wutong df /farm");
+  SetAction(command, [&arguments]() -> Result<> {
+    const monitor::Json status = TRY(arguments.node.Call("status"));
+    if (!status.contains("nodes")) {
+      return MakeError(ErrorCode::kUnavailable, "{}; run 'wutong doctor'",
+                       status.value("reason", ""));
+    }
+    PrintResult(SummarizeSpace(status), arguments.prints_json, PrintSpace);
+    return {};
+  });
+}
+
+}  // namespace wutong::cli

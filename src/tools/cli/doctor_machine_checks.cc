@@ -1,0 +1,136 @@
+#include <absl/strings/str_split.h>
+#include <fmt/format.h>
+#include <liburing.h>
+#include <mntent.h>
+#include <sys/stat.h>
+#include <sys/statvfs.h>
+
+#include "cli/doctor_checks.h"
+#include "config/credentials.h"
+#include "daemon/daemon.h"
+#include "host/memory.h"
+
+namespace wutong::cli {
+namespace {
+
+using enum CheckOutcome;
+
+bool IsProgramInstalled(std::string_view name) {
+  const char* search_path = std::getenv("PATH");
+  const std::vector<std::string> directories =
+      absl::StrSplit(search_path == nullptr ? "" : search_path, ':');
+  return std::ranges::any_of(directories, [&](const std::string& directory) {
+    return access((host::Path(directory) / name).c_str(), X_OK) == 0;
+  });
+}
+
+DoctorCheck CheckCredentials(const config::NodeConfig& config) {
+  if (access(config.credentials_file.c_str(), R_OK) != 0 && errno == EACCES) {
+    return {"credentials", kSkipped, "this user cannot read them", "run 'sudo wutong doctor'"};
+  }
+  const Result<config::Credentials> credentials = config::ReadCredentials(config.credentials_file);
+  if (credentials) {
+    return {"credentials", kOk, fmt::format("cluster {:016x}", credentials->GetClusterId())};
+  }
+  return {"credentials", kFailed, credentials.error().message,
+          fmt::format("run 'chmod 600 {}'; if it is missing or damaged, copy it from another node",
+                      config.credentials_file.string())};
+}
+
+DoctorCheck CheckFuse(const config::NodeConfig& config) {
+  const CheckOutcome failure = config.mount_point.empty() ? kWarning : kFailed;
+  if (!host::IsPathPresent("/dev/fuse")) {
+    return {"fuse", failure, "/dev/fuse does not exist",
+            "run 'modprobe fuse'; in a container, pass the device in"};
+  }
+  if (geteuid() != 0 && !IsProgramInstalled("fusermount3")) {
+    return {"fuse", kWarning, "fusermount3 is not in PATH, so only root can mount",
+            "install the package fuse3"};
+  }
+  return {"fuse", kOk, "/dev/fuse exists"};
+}
+
+DoctorCheck CheckEtcd() {
+  if (IsProgramInstalled("etcd")) return {"etcd", kOk, "installed"};
+  return {"etcd", kFailed, "a controller needs etcd in PATH", "install the package etcd-server"};
+}
+
+DoctorCheck CheckIoUring() {
+  io_uring ring{};
+  if (const int result = io_uring_queue_init(1, &ring, 0); result < 0) {
+    return {"io_uring", kFailed, std::generic_category().message(-result),
+            "set the sysctl kernel.io_uring_disabled to 0, allow io_uring in the container's "
+            "seccomp profile, or set has_disk = false"};
+  }
+  io_uring_queue_exit(&ring);
+  return {"io_uring", kOk, "available"};
+}
+
+// A disk file is sparse, so its file system must have room for the part that is still unwritten.
+DoctorCheck CheckDisk(const config::NodeConfig& config) {
+  if (const Result<> device = config::CheckDiskDevice(config); !device) {
+    return {"disk", kFailed, device.error().message,
+            "attach the device, or set disk_path to its name in /dev/disk/by-id"};
+  }
+  const host::Path path = daemon::GetDiskPath(config);
+  struct stat status{};
+  struct statvfs space{};
+  if (stat(path.c_str(), &status) != 0 || statvfs(path.c_str(), &space) != 0) {
+    const bool is_denied = errno == EACCES;
+    return {"disk", is_denied ? kSkipped : kWarning,
+            host::MakeSystemError("inspect", path).error().message,
+            is_denied
+                ? "run 'sudo wutong doctor'"
+                : "check disk_path; a node that starts without its disk creates an empty one"};
+  }
+  const int64_t unwritten_bytes =
+      S_ISREG(status.st_mode) ? status.st_size - status.st_blocks * 512 : 0;
+  const int64_t available_bytes = space.f_bavail * space.f_frsize;
+  if (unwritten_bytes <= available_bytes) return {"disk", kOk, path};
+  return {"disk", kWarning,
+          fmt::format("{} can grow by {}, but its file system has {} free", path.string(),
+                      config::FormatApproximateBytes(unwritten_bytes),
+                      config::FormatApproximateBytes(available_bytes)),
+          "free space on that file system, or drain the node and give it a larger disk"};
+}
+
+DoctorCheck CheckMemory(const config::NodeConfig& config) {
+  const uint64_t machine_bytes = host::GetPhysicalMemoryBytes();
+  const std::string detail = fmt::format("memory_budget is {} of {}",
+                                         config::FormatApproximateBytes(config.memory_budget.bytes),
+                                         config::FormatApproximateBytes(machine_bytes));
+  if (config.memory_budget.bytes <= machine_bytes / 2) return {"memory", kOk, detail};
+  return {"memory", kWarning, detail,
+          "lower memory_budget to at most half of the machine's memory"};
+}
+
+// With other options, systemd leaves the local directory exposed while render services run.
+void CheckFstab(std::vector<DoctorCheck>& checks) {
+  const std::unique_ptr<FILE, int (*)(FILE*)> table(setmntent(_PATH_MNTTAB, "re"), endmntent);
+  if (!table) return;
+  while (const mntent* entry = getmntent(table.get())) {
+    if (std::string_view(entry->mnt_type) != "wutong") continue;
+    const bool is_safe = hasmntopt(entry, "_netdev") != nullptr &&
+                         hasmntopt(entry, "nofail") == nullptr &&
+                         hasmntopt(entry, "x-systemd.requires") == nullptr;
+    const std::string detail =
+        fmt::format("{} has the options {}", entry->mnt_dir, entry->mnt_opts);
+    checks.push_back(is_safe ? DoctorCheck{"fstab", kOk, detail}
+                             : DoctorCheck{"fstab", kWarning, detail,
+                                           "use _netdev without nofail and x-systemd.requires; "
+                                           "otherwise programs can write to the local directory"});
+  }
+}
+
+}  // namespace
+
+std::vector<DoctorCheck> CheckMachine(const config::NodeConfig& config) {
+  std::vector<DoctorCheck> checks = {CheckCredentials(config), CheckFuse(config),
+                                     CheckMemory(config)};
+  if (config.is_controller) checks.push_back(CheckEtcd());
+  if (config.has_disk) checks.insert(checks.end(), {CheckIoUring(), CheckDisk(config)});
+  CheckFstab(checks);
+  return checks;
+}
+
+}  // namespace wutong::cli

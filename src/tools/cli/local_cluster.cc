@@ -1,0 +1,170 @@
+#include "cli/local_cluster.h"
+
+#include <fmt/format.h>
+#include <sys/stat.h>
+
+#include <algorithm>
+#include <csignal>
+#include <future>
+#include <thread>
+
+#include "cli/local_layout.h"
+#include "daemon/daemon.h"
+#include "daemon/mount_lookup.h"
+#include "fuse/mount_point.h"
+
+namespace wutong::cli {
+namespace {
+
+constexpr Duration kClusterStartTimeout = 120s;
+constexpr Duration kStartTimeoutPerNode = 500ms;
+constexpr Duration kRejoinTimeout = 20s;
+constexpr Duration kSynchronizeTimeout = 3s;
+constexpr Duration kKillTimeout = 60s;
+
+// The single controller of a two-node cluster has no peer to copy from. It starts an empty etcd,
+// and restores the map from the other node.
+Result<> PrepareSingleController(const NodeProcess& node) {
+  const config::NodeConfig& config = node.GetConfig();
+  if (config.controllers != std::vector{config.address}) return {};
+  return host::IsPathPresent(daemon::GetEtcdDirectory(config)) ? Result<>()
+                                                               : daemon::PrepareNewCluster(config);
+}
+
+// A node that was killed a moment ago can still look alive, so this is repeated while waiting.
+Result<> KeepNodesRunning(std::vector<NodeProcess>& nodes) {
+  for (NodeProcess& node : nodes) {
+    if (node.WasLaunched()) {
+      TRY(node.CheckChild());
+    } else if (!node.IsRunning()) {
+      TRY(PrepareSingleController(node));
+      TRY(node.Launch());
+    }
+  }
+  return {};
+}
+
+// The call runs on a detached thread, because it blocks for as long as the mount is stalled.
+Result<> CheckMount(const host::Path& mount_point) {
+  if (mount_point.empty()) return {};
+  TRY(daemon::FindMount(mount_point));
+  std::packaged_task<Result<>()> check([mount_point]() -> Result<> {
+    struct stat status{};
+    if (stat(mount_point.c_str(), &status) != 0)
+      return host::MakeSystemError("access", mount_point);
+    return {};
+  });
+  std::future<Result<>> result = check.get_future();
+  std::thread(std::move(check)).detach();
+  if (result.wait_for(kRejoinTimeout) == std::future_status::ready) return result.get();
+  return MakeError(ErrorCode::kTimeout, "mount {:?} does not answer", mount_point.string());
+}
+
+Result<> CheckHealth(const NodeProcess& node) {
+  const monitor::Json status = TRY(node.Call("status", 10s));
+  if (status.at("health") == "ok") return {};
+  return MakeError(ErrorCode::kTimeout, "the cluster's health is {}", status.value("health", ""));
+}
+
+Result<> WaitUntilClusterIsReady(std::vector<NodeProcess>& nodes) {
+  Result<> processes;
+  Result<> readiness;
+  size_t ready_count = 0;
+  const Duration timeout = kClusterStartTimeout + kStartTimeoutPerNode * nodes.size();
+  WaitUntil(
+      [&] {
+        processes = KeepNodesRunning(nodes);
+        if (!processes) return true;
+        while (ready_count < nodes.size() && nodes[ready_count].IsReady()) ++ready_count;
+        readiness = ready_count == nodes.size()
+                        ? CheckHealth(nodes[0])
+                        : MakeError(ErrorCode::kTimeout, "node {} is not ready", ready_count);
+        return readiness.has_value();
+      },
+      timeout);
+  TRY(processes);
+  if (readiness) return {};
+  return MakeError(ErrorCode::kTimeout,
+                   "after {} s, {}; the nodes are still running, and log to node/I/log",
+                   timeout / 1s, readiness.error().message);
+}
+
+bool HasControllerMajority(const std::vector<NodeProcess>& nodes) {
+  const size_t running_count = std::ranges::count_if(nodes, [](const NodeProcess& node) {
+    return node.GetConfig().is_controller && node.IsRunning();
+  });
+  return 2 * running_count > nodes[0].GetConfig().controllers.size();
+}
+
+}  // namespace
+
+Result<std::vector<std::string>> StartLocalCluster(const host::Path& directory,
+                                                   const LocalClusterOptions& options) {
+  TRY(ConfigureLocalCluster(directory, options));
+  std::vector<NodeProcess> nodes = TRY(LoadLocalNodes(directory));
+  for (const NodeProcess& node : nodes) TRY(node.SendSignal(SIGCONT));
+  TRY(WaitUntilClusterIsReady(nodes));
+  std::vector<std::string> mount_points;
+  for (const NodeProcess& node : nodes) {
+    const host::Path& mount_point = node.GetConfig().mount_point;
+    if (mount_point.empty()) continue;
+    // A running node may have been unmounted.
+    if (!daemon::FindMount(mount_point)) {
+      TRY(daemon::CallNode(node.GetConfig().runtime_directory, "mount",
+                           {{"mount_point", mount_point.string()}}));
+    }
+    TRY(CheckMount(mount_point));
+    mount_points.push_back(mount_point);
+  }
+  return mount_points;
+}
+
+Result<> StartLocalNode(const host::Path& directory, uint32_t index) {
+  std::vector<NodeProcess> nodes = TRY(LoadLocalNodes(directory));
+  if (index >= nodes.size()) {
+    return MakeError(ErrorCode::kInvalidArgument, "there is no node {}: the last one is {}", index,
+                     nodes.size() - 1);
+  }
+  NodeProcess& node = nodes[index];
+  TRY(PrepareSingleController(node));
+  TRY(node.Start());
+  // The caller may be starting several nodes in turn, of which this one cannot work alone.
+  WaitUntil([&] { return !node.IsRunning() || node.IsReady() || !HasControllerMajority(nodes); },
+            kRejoinTimeout);
+  TRY(node.CheckStartedChild());
+  if (!node.IsReady()) {
+    fmt::print(stderr, "wutong: node {} is running, and waits for the cluster\n", index);
+  }
+  return {};
+}
+
+Result<> StopLocalCluster(const host::Path& directory) {
+  const std::vector<NodeProcess> nodes = TRY(LoadLocalNodes(directory));
+  // Saves the data of files that are still open. A node that fails to has lost nothing that was
+  // closed. SIGTERM would be slower: each node would wait for peers that are stopping too.
+  {
+    std::vector<std::jthread> threads;
+    threads.reserve(nodes.size());
+    for (const NodeProcess& node : nodes) {
+      threads.emplace_back(
+          [&node] { std::ignore = node.Call("synchronize", kSynchronizeTimeout); });
+    }
+  }
+  Result<> outcome;
+  const auto record_failure = [&outcome](Result<> result) {
+    if (outcome) outcome = std::move(result);
+  };
+  for (const NodeProcess& node : nodes) record_failure(node.SendSignal(SIGKILL));
+  for (const NodeProcess& node : nodes) record_failure(node.WaitForExit(kKillTimeout));
+  // In parallel, because an unmount frees every inode that the kernel has cached, in 5 us each.
+  std::vector<std::future<Result<>>> unmounts;
+  for (const NodeProcess& node : nodes) {
+    const host::Path& mount_point = node.GetConfig().mount_point;
+    if (mount_point.empty()) continue;
+    unmounts.push_back(std::async(std::launch::async, fuse::RemoveDeadMount, mount_point.string()));
+  }
+  for (std::future<Result<>>& unmount : unmounts) record_failure(unmount.get());
+  return outcome;
+}
+
+}  // namespace wutong::cli

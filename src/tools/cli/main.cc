@@ -1,0 +1,40 @@
+#include <fmt/core.h>
+
+#include "bench/bench_commands.h"
+#include "cli/command.h"
+
+int main(int argc, char** argv) {
+  constexpr int kUsageExitCode = 2;
+  CLI::App app("Wutong, a shared-disk cluster file system", "wutong");
+  app.set_version_flag("--version", "wutong " WUTONG_VERSION);
+  app.require_subcommand(1);
+  app.footer("Try it on one machine:\n  wutong local up /var/tmp/farm --nodes 3");
+  int exit_code = 0;
+  wutong::cli::AddLocalCommands(app);
+  wutong::cli::AddInitCommand(app);
+  wutong::cli::AddTokenCommand(app);
+  wutong::cli::AddJoinCommand(app);
+  wutong::cli::AddNodeCommands(app);
+  wutong::cli::AddMountCommands(app);
+  wutong::cli::AddStatusCommand(app);
+  wutong::cli::AddStatsCommand(app);
+  wutong::cli::AddRemoveCommand(app);
+  wutong::cli::AddDfCommand(app);
+  wutong::cli::AddInfoCommand(app);
+  wutong::cli::AddDoctorCommand(app);
+  wutong::cli::AddFsckCommand(app);
+  wutong::cli::AddAcceptLossCommand(app);
+  wutong::cli::AddInterruptedCommand(app);
+  wutong::bench::AddBenchCommands(app, exit_code);
+  try {
+    app.parse(argc, argv);
+  } catch (const CLI::RuntimeError& error) {
+    return error.get_exit_code();
+  } catch (const CLI::ParseError& error) {
+    return app.exit(error) == 0 ? 0 : kUsageExitCode;
+  } catch (const std::exception& error) {
+    fmt::print(stderr, "wutong: {}\n", error.what());
+    return 1;
+  }
+  return exit_code;
+}

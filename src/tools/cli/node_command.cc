@@ -1,0 +1,172 @@
+#include <fmt/format.h>
+
+#include <csignal>
+#include <thread>
+
+#include "cli/command.h"
+#include "cli/node_process.h"
+#include "cli/progress_bar.h"
+#include "daemon/daemon.h"
+#include "etcd/etcd_supervisor.h"
+
+namespace wutong::cli {
+namespace {
+
+Result<> StartNode(NodeProcess& node) {
+  TRY(node.Start());
+  // A refused disk or name ends the process within moments.
+  WaitUntil([&] { return !node.IsRunning() || node.IsReady(); }, 2s);
+  TRY(node.CheckStartedChild());
+  fmt::print("Node {} is running, and logs to {}.\n", node.GetConfig().name,
+             (node.GetConfig().runtime_directory / daemon::kLogFile).string());
+  return {};
+}
+
+Result<> StopNode(NodeProcess& node) {
+  TRY(node.SendSignal(SIGTERM));
+  return node.WaitForExit(std::chrono::seconds(node.GetConfig().stop_timeout_seconds) + 30s);
+}
+
+Result<> CheckNodeIsHealthy(const host::Path& runtime_directory) {
+  const monitor::Json state = TRY(daemon::CallNode(runtime_directory, "ping"));
+  const std::string name = state.at("name");
+  const bool has_joined = state.at("has_joined");
+  const std::string health = TRY(daemon::CallNode(runtime_directory, "status")).at("health");
+  if (has_joined && health == "ok") return {};
+  return MakeError(ErrorCode::kTimeout,
+                   "node {:?} has {}joined and health is {}; run 'wutong status'", name,
+                   has_joined ? "" : "not ", health);
+}
+
+Result<> TakeOverConsensus(NodeProcess& node) {
+  if (node.IsRunning()) {
+    return MakeError(ErrorCode::kConflict, "node {:?} is running; run 'wutong node stop' first",
+                     node.GetConfig().name);
+  }
+  if (!node.GetConfig().is_controller) {
+    return MakeError(ErrorCode::kInvalidArgument, "node {:?} is not a controller",
+                     node.GetConfig().name);
+  }
+  return etcd::PrepareEtcdTakeover(daemon::GetEtcdDirectory(node.GetConfig()));
+}
+
+void AddWaitCommand(CLI::App& parent) {
+  struct Arguments {
+    NodeSelector node;
+    uint32_t timeout_seconds = 600;
+  };
+  CLI::App& command = *parent.add_subcommand(
+      "wait", "Wait until this node has joined and health is ok; another may then stop");
+  auto& arguments = CreateArguments<Arguments>(command);
+  arguments.node.AddOptions(command);
+  command.add_option("--timeout", arguments.timeout_seconds, "Fail after this many seconds")
+      ->capture_default_str();
+  command.footer("Example:\n  systemctl restart wutong && wutong node wait");
+  SetAction(command, [&arguments]() -> Result<> {
+    const host::Path directory = TRY(arguments.node.FindRuntimeDirectory());
+    Result<> result;
+    WaitUntil([&] { return (result = CheckNodeIsHealthy(directory)).has_value(); },
+              std::chrono::seconds(arguments.timeout_seconds), /*interval=*/250ms);
+    return result;
+  });
+}
+
+CLI::App& AddProcessCommand(CLI::App& parent, const char* name, const char* description,
+                            Result<> (*action)(NodeProcess&)) {
+  CLI::App& command = *parent.add_subcommand(name, description);
+  auto& config_path = CreateArguments<std::string>(command);
+  AddConfigOption(command, config_path);
+  command.footer(fmt::format("Example:\n  sudo wutong node {}", name));
+  SetAction(command, [&config_path, action]() -> Result<> {
+    NodeProcess node = TRY(NodeProcess::Load(config_path));
+    return action(node);
+  });
+  return command;
+}
+
+// Status queries that fail, as during a change of controller, are repeated.
+Result<> WaitUntilDrained(const NodeSelector& selector, const std::string& name) {
+  ProgressBar progress("draining", "replicas");
+  for (uint64_t total_count = 0;; std::this_thread::sleep_for(500ms)) {
+    const monitor::Json status = TRY(selector.Call("status"));
+    if (!status.contains("nodes")) continue;
+    const monitor::Json& nodes = status.at("nodes");
+    const auto node = std::ranges::find_if(
+        nodes, [&](const monitor::Json& entry) { return entry.at("name") == name; });
+    if (node == nodes.end() || !node->at("is_draining")) {
+      return MakeError(ErrorCode::kConflict, "node {:?} is no longer draining", name);
+    }
+    const uint64_t remaining_count = node->at("replica_count");
+    if (remaining_count == 0 && status.at("degraded_group_count") == 0 &&
+        status.at("unavailable_groups").empty()) {
+      return {};
+    }
+    total_count = std::max(total_count, remaining_count);
+    progress.Update(total_count - remaining_count, total_count);
+  }
+}
+
+void AddMemberCommand(CLI::App& parent, const char* name, const char* description) {
+  struct Arguments {
+    std::string name;
+    NodeSelector node;
+    bool waits = false;
+  };
+  CLI::App& command = *parent.add_subcommand(name, description);
+  auto& arguments = CreateArguments<Arguments>(command);
+  command.add_option("NAME", arguments.name, "The node, as in 'wutong node list'")->required();
+  arguments.node.AddOptions(command);
+  command.footer(fmt::format("Example:\n  sudo wutong node {} render017", name));
+  if (std::string_view(name) == "drain") {
+    command.add_flag("--wait", arguments.waits,
+                     "Return once it has no replicas and no group is degraded");
+  }
+  SetAction(command, [&arguments, name]() -> Result<> {
+    TRY(arguments.node.Call(name, {{"name", arguments.name}}));
+    return arguments.waits ? WaitUntilDrained(arguments.node, arguments.name) : Result<>();
+  });
+}
+
+void PrintNodes(const monitor::Json& nodes) {
+  constexpr std::string_view kRow = "{:<20} {:<21} {:<12} {:<20} {:>8} {:>10} {:>10} {:>10}\n";
+  fmt::print(kRow, "NAME", "ADDRESS", "STATE", "ROLES", "REPLICAS", "INCOMPLETE", "USED",
+             "CAPACITY");
+  for (const monitor::Json& node : nodes) {
+    std::string roles = node.at("is_draining") ? "draining"
+                        : node.at("has_disk")  ? "storage"
+                                               : "client";
+    if (node.at("is_controller")) roles += ",controller";
+    fmt::print(kRow, node.value("name", ""), node.value("address", ""), node.value("state", ""),
+               roles, node.value("replica_count", 0), node.value("incomplete_replica_count", 0),
+               config::FormatApproximateBytes(node.at("used_bytes")),
+               config::FormatApproximateBytes(node.at("capacity_bytes")));
+  }
+}
+
+}  // namespace
+
+void AddNodeCommands(CLI::App& app) {
+  CLI::App& node = *app.add_subcommand("node", "Run this machine's node, or manage any node");
+  node.require_subcommand(1);
+  AddProcessCommand(node, "run", "Run the node in the foreground, until SIGTERM or SIGINT",
+                    [](NodeProcess& process) { return daemon::RunDaemon(process.GetConfig()); });
+  AddProcessCommand(node, "start", "Run the node in the background", StartNode);
+  AddProcessCommand(node, "stop", "Disconnect the mount, save all data and leave the cluster",
+                    StopNode);
+  AddQueryCommand(node, "list", "List the nodes of the cluster", "nodes", PrintNodes)
+      .footer("Example:\n  wutong node list /farm");
+  AddWaitCommand(node);
+  AddMemberCommand(node, "drain", "Move a node's replicas to other nodes");
+  AddMemberCommand(node, "undrain", "Let a drained node store replicas again");
+  AddMemberCommand(node, "remove", "Delete a node that is down, and its etcd member");
+  AddProcessCommand(node, "take-over", "Make this stopped controller the only etcd member",
+                    TakeOverConsensus)
+      .footer("Example:\n  sudo wutong node take-over --other-controllers-are-lost")
+      ->add_flag("--other-controllers-are-lost")
+      ->description(
+          "Confirms that they will never run with their present data; if one does, the "
+          "cluster splits")
+      ->required();
+}
+
+}  // namespace wutong::cli

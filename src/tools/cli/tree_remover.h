@@ -1,0 +1,64 @@
+#pragma once
+
+#include <atomic>
+#include <condition_variable>
+#include <memory>
+#include <mutex>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/result.h"
+
+namespace wutong::cli {
+
+// Deletes trees on several threads, with the caller's permissions. It reaches every entry through
+// the descriptor of its directory, so it follows no symbolic link and enters no mount point, even
+// if the tree changes meanwhile. It prints each failure to standard error and continues.
+class TreeRemover {
+ public:
+  // `max_rate` is in entries per second; 0 means no limit.
+  explicit TreeRemover(double max_rate) : max_rate_(max_rate) {}
+
+  // Queues `path`. Refuses ".", "..", a mount point, and a directory unless `is_recursive`.
+  Result<> AddPath(const std::string& path, bool is_recursive);
+  // Returns when no work is left. Call it from each thread, after AddPath.
+  void RunWorker();
+
+  uint64_t GetFoundCount() const { return found_count_; }
+  uint64_t GetRemovedCount() const { return removed_count_; }
+  uint64_t GetErrorCount() const { return error_count_; }
+
+ private:
+  struct Directory;
+  struct Job {
+    enum class Kind : uint8_t { kOpenSubdirectory, kList, kUnlinkFiles };
+    Kind kind;
+    std::shared_ptr<Directory> directory;
+    std::vector<std::string> names;
+  };
+
+  void PushJob(Job job);
+  void RunJob(const Job& job);
+  void OpenSubdirectory(const std::shared_ptr<Directory>& parent, const std::string& name);
+  void ListEntries(const std::shared_ptr<Directory>& directory);
+  void UnlinkFiles(Directory& directory, std::span<const std::string> names);
+  void RemoveEntry(Directory& directory, const std::string& name, int flags);
+  // Removes each directory, from `directory` upward, whose last job has ended.
+  void EndJob(std::shared_ptr<Directory> directory);
+  void WaitForRateLimit(size_t entry_count);
+  void ReportError(Directory& directory, const std::string& name, int error_number);
+
+  const double max_rate_;
+  std::atomic<uint64_t> found_count_ = 0;
+  std::atomic<uint64_t> removed_count_ = 0;
+  std::atomic<uint64_t> error_count_ = 0;
+
+  std::mutex mutex_;
+  std::condition_variable changed_;
+  std::vector<Job> jobs_;  // A stack, so that few directories are open at a time.
+  size_t running_count_ = 0;
+  std::chrono::steady_clock::time_point next_start_time_;
+};
+
+}  // namespace wutong::cli
