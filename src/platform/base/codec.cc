@@ -1,16 +1,32 @@
 #include "base/codec.h"
 
 #include <algorithm>
+#include <span>
 
 namespace wutong {
 
-void Encoder::WriteBuffer(const Buffer& buffer) {
-  WriteVarint(buffer.size());
+void Encoder::AppendBytes(const Buffer& buffer) {
   if (buffer.size() >= kZeroCopyThreshold) {
     references_.push_back({bytes_.size(), buffer});
   } else {
     bytes_.append(buffer.GetView());
   }
+}
+
+void Encoder::FinishExtension(size_t start, uint64_t nesting_level,
+                              std::string_view default_fields) {
+  if (adds_unknown_fields) WriteVarint(1);
+  if (std::string_view(bytes_).substr(start) == default_fields) return bytes_.resize(start);
+  const std::span references(std::ranges::upper_bound(references_, start, {}, &Reference::position),
+                             references_.end());
+  const size_t end = bytes_.size();
+  size_t size = end - start;
+  for (const Reference& reference : references) size += reference.buffer.size();
+  bytes_.append(codec_internal::kExtensionMarker);
+  WriteVarint(nesting_level);
+  WriteVarint(size);
+  std::rotate(bytes_.begin() + start, bytes_.begin() + end, bytes_.end());
+  for (Reference& reference : references) reference.position += bytes_.size() - end;
 }
 
 Buffer Encoder::Finish() const {
@@ -34,6 +50,31 @@ std::vector<Buffer> Encoder::FinishSegments() const {
   return segments;
 }
 
+std::optional<size_t> Decoder::EnterExtension(uint64_t nesting_level) {
+  while (!has_failed_ && IsAtExtension()) {
+    const size_t start = position_;
+    position_ += codec_internal::kExtensionMarker.size();
+    const uint64_t level = ParseVarint();
+    if (level == 0) SetFailed();
+    if (has_failed_ || level < nesting_level) {
+      position_ = start;
+      break;
+    }
+    const uint64_t size = ParseVarint();
+    const size_t end = GetConsumedSize() + size;  // SkipUntil rejects a sum that has wrapped.
+    if (level == nesting_level) return end;
+    SkipUntil(end);
+  }
+  return std::nullopt;
+}
+
+void Decoder::SkipUntil(size_t consumed_size) {
+  if (consumed_size < GetConsumedSize() || consumed_size - GetConsumedSize() > GetRemainingSize()) {
+    return SetFailed();
+  }
+  position_ = consumed_size - referenced_size_;
+}
+
 size_t Decoder::ReadCount() {
   // Every element occupies at least one byte.
   const uint64_t count = ReadVarint();
@@ -54,6 +95,7 @@ Buffer Decoder::ReadBuffer() {
     if (ReadVarint() == references_.back().buffer.size()) {
       Buffer buffer = std::move(references_.back().buffer);
       references_.pop_back();
+      referenced_size_ += buffer.size();
       return buffer;
     }
     position_ = start;

@@ -2,8 +2,20 @@
 //
 // An aggregate is its fields in order. Integers and enumerations are LEB128 (signed ones
 // zigzag-encoded). A string, Buffer, sequence, set or map is a count and its elements; an optional
-// is a flag and its value; a variant is an index and its alternative. Reordering, adding or
-// removing a field therefore changes the format.
+// is a flag and its value; a variant is an index and its alternative. Every value thus starts with
+// a minimal LEB128 integer; an aggregate without fields is the integer 0.
+//
+// A released aggregate takes new fields at its end, and declares how many it had at first:
+//
+//   struct Sample {
+//     static constexpr size_t kBaseFieldCount = 1;  // Never changes.
+//     uint64_t original = 0;
+//     std::string added;
+//   };
+//
+// The added fields form an extension, which precedes the base fields and is omitted while they all
+// have their defaults. It starts with a non-minimal integer, so a reader that does not know it
+// skips it, at any depth. Fields that the input lacks get their defaults. See docs/wire-format.md.
 #pragma once
 
 #include <array>
@@ -39,6 +51,49 @@ struct Element<T> {
   using Type = std::pair<typename T::key_type, typename T::mapped_type>;
 };
 
+template <typename T>
+concept HasAddedFields = requires { T::kBaseFieldCount; };
+
+// The integer 0 in two bytes.
+inline constexpr std::string_view kExtensionMarker("\x80\x00", 2);
+
+template <typename T>
+consteval size_t GetBaseFieldCount() {
+  if constexpr (HasAddedFields<T>) {
+    static_assert(T::kBaseFieldCount < boost::pfr::tuple_size_v<T>);
+    return T::kBaseFieldCount;
+  } else if constexpr (std::is_empty_v<T>) {
+    return 0;
+  } else {
+    return boost::pfr::tuple_size_v<T>;
+  }
+}
+
+// The number of nested aggregates that start at the first integer of a T. Their extensions are
+// adjacent, and this number tells them apart.
+template <typename T>
+consteval uint64_t GetNestingLevel() {
+  if constexpr (TupleLike<T>) {
+    return GetNestingLevel<std::remove_cvref_t<std::tuple_element_t<0, T>>>();
+  } else if constexpr (!std::is_aggregate_v<T>) {
+    return 0;
+  } else if constexpr (GetBaseFieldCount<T>() == 0) {
+    return 1;
+  } else {
+    return 1 + GetNestingLevel<boost::pfr::tuple_element_t<0, T>>();
+  }
+}
+
+enum class FieldKind : uint8_t { kBase, kAdded };
+
+template <FieldKind kKind, typename T>
+void VisitFields(T& value, auto visit) {
+  boost::pfr::for_each_field(value, [&](auto& field, auto index) {
+    constexpr bool kIsBase = decltype(index)::value < GetBaseFieldCount<std::remove_const_t<T>>();
+    if constexpr (kIsBase == (kKind == FieldKind::kBase)) visit(field);
+  });
+}
+
 }  // namespace codec_internal
 
 // Buffers of at least this size are referenced instead of copied, by Encoder and by Decoder.
@@ -46,6 +101,10 @@ inline constexpr size_t kZeroCopyThreshold = 16 * kKiB;
 
 class Encoder {
  public:
+  // Only tests set this, before any thread starts. Every aggregate then gets an added field that no
+  // reader knows, as if a later version had encoded it.
+  static inline bool adds_unknown_fields = false;
+
   Encoder() { bytes_.reserve(256); }
 
   template <typename T>
@@ -60,7 +119,8 @@ class Encoder {
     } else if constexpr (kIsInstance<T, std::chrono::duration>) {
       Write(value.count());
     } else if constexpr (std::is_same_v<T, Buffer>) {
-      WriteBuffer(value);
+      WriteVarint(value.size());
+      AppendBytes(value);
     } else if constexpr (std::is_same_v<T, std::string>) {
       WriteVarint(value.size());
       bytes_.append(value);
@@ -75,10 +135,13 @@ class Encoder {
     } else if constexpr (requires { value.begin(); }) {
       WriteVarint(value.size());
       for (const auto& element : value) Write(element);
-    } else if constexpr (!std::is_empty_v<T>) {
-      boost::pfr::for_each_field(value, [this](const auto& field) { this->Write(field); });
+    } else {
+      WriteAggregate(value);
     }
   }
+
+  // Appends `buffer` without its size.
+  void AppendBytes(const Buffer& buffer);
 
   // Returns the encoding as one buffer.
   Buffer Finish() const;
@@ -117,17 +180,47 @@ class Encoder {
 
  private:
   friend class Decoder;
+  using FieldKind = codec_internal::FieldKind;
 
   struct Reference {
     size_t position;  // The index in `bytes_` before which `buffer` belongs.
     Buffer buffer;
   };
 
+  template <typename T>
+  void WriteAggregate(const T& value) {
+    if constexpr (codec_internal::HasAddedFields<T>) {
+      static const std::string default_fields = [] {
+        const T default_value{};
+        Encoder encoder;
+        encoder.WriteFields<FieldKind::kAdded>(default_value);
+        return encoder.bytes_;
+      }();
+      const size_t start = bytes_.size();
+      WriteFields<FieldKind::kAdded>(value);
+      FinishExtension(start, codec_internal::GetNestingLevel<T>(), default_fields);
+    } else if (adds_unknown_fields) [[unlikely]] {
+      FinishExtension(bytes_.size(), codec_internal::GetNestingLevel<T>(), {});
+    }
+    if constexpr (codec_internal::GetBaseFieldCount<T>() == 0) {
+      WriteVarint(0);
+    } else {
+      WriteFields<FieldKind::kBase>(value);
+    }
+  }
+
+  template <FieldKind kKind>
+  void WriteFields(const auto& value) {
+    codec_internal::VisitFields<kKind>(value, [this](const auto& field) { this->Write(field); });
+  }
+
+  // Turns the bytes from `start` into an extension, or removes them if they are `default_fields`.
+  void FinishExtension(size_t start, uint64_t nesting_level, std::string_view default_fields);
+
   void WriteVarint(uint64_t value) {
     for (; value >= 0x80; value >>= 7) bytes_.push_back(static_cast<char>(value | 0x80));
     bytes_.push_back(static_cast<char>(value));
   }
-  void WriteBuffer(const Buffer& buffer);
 
   std::string bytes_;
   std::vector<Reference> references_;
@@ -174,8 +267,8 @@ class Decoder {
       for (size_t count = ReadCount(); count > 0 && !has_failed_; --count) {
         value.insert(value.end(), ReadValue<typename codec_internal::Element<T>::Type>());
       }
-    } else if constexpr (!std::is_empty_v<T>) {
-      boost::pfr::for_each_field(value, [this](auto& field) { this->Read(field); });
+    } else {
+      ReadAggregate(value);
     }
   }
 
@@ -200,6 +293,38 @@ class Decoder {
   bool HasFailed() const { return has_failed_; }
 
  private:
+  using FieldKind = codec_internal::FieldKind;
+
+  template <typename T>
+  void ReadAggregate(T& value) {
+    if constexpr (codec_internal::HasAddedFields<T>) {
+      value = T{};
+      if (const std::optional<size_t> end = EnterExtension(codec_internal::GetNestingLevel<T>())) {
+        codec_internal::VisitFields<FieldKind::kAdded>(value, [&](auto& field) {
+          if (GetConsumedSize() < *end) this->Read(field);
+        });
+        SkipUntil(*end);
+      }
+    }
+    if constexpr (codec_internal::GetBaseFieldCount<T>() == 0) {
+      if (ReadVarint() != 0) SetFailed();
+    } else {
+      codec_internal::VisitFields<FieldKind::kBase>(value,
+                                                    [this](auto& field) { this->Read(field); });
+    }
+  }
+
+  // Skips the extensions of enclosing aggregates. If that of `nesting_level` follows, moves to its
+  // first field and returns the consumed size at its end.
+  std::optional<size_t> EnterExtension(uint64_t nesting_level);
+  void SkipUntil(size_t consumed_size);
+  size_t GetConsumedSize() const { return position_ + referenced_size_; }
+  bool IsAtExtension() const {
+    const auto marker = codec_internal::kExtensionMarker;
+    return GetRemainingSize() >= marker.size() &&
+           std::memcmp(input_.data() + position_, marker.data(), marker.size()) == 0;
+  }
+
   template <size_t kIndex, typename Variant>
   void ReadAlternative(uint64_t index, Variant& value) {
     if constexpr (kIndex == std::variant_size_v<Variant>) {
@@ -211,7 +336,16 @@ class Decoder {
     }
   }
 
+  // An extension at this point belongs to an aggregate that has no added fields in this program.
   uint64_t ReadVarint() {
+    if (position_ < input_.size() && static_cast<uint8_t>(input_.data()[position_]) < 0x80) {
+      return static_cast<uint8_t>(input_.data()[position_++]);
+    }
+    if (IsAtExtension()) [[unlikely]]
+      EnterExtension(/*nesting_level=*/0);
+    return ParseVarint();
+  }
+  uint64_t ParseVarint() {
     uint64_t value = 0;
     for (int shift = 0; shift < 64 && position_ < input_.size(); shift += 7) {
       const auto byte = static_cast<uint8_t>(input_.data()[position_++]);
@@ -231,6 +365,7 @@ class Decoder {
   std::vector<Encoder::Reference>
       references_;  // The large buffers that `input_` omits, last first.
   size_t position_ = 0;
+  size_t referenced_size_ = 0;  // Of the `references_` that have been read.
   bool has_failed_ = false;
 };
 
