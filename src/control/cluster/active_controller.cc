@@ -1,6 +1,8 @@
 #include "cluster/active_controller.h"
 
 #include "base/safety_rules.h"
+#include "cluster/feature_level.h"
+#include "cluster/keyring_edits.h"
 #include "cluster/map_edits.h"
 #include "cluster/placement.h"
 
@@ -14,6 +16,8 @@ constexpr Duration kMaxRoundGap = 1200ms;
 constexpr Duration kMinRoundIntervalPerNode = 100us;
 // Exceeds a lease, so that a restarted node does not fetch the map twice.
 constexpr Duration kMaxJoinWait = 5s;
+// Makes a restored keyring supersede every copy from the lost epochs.
+constexpr uint64_t kKeyringVersionJump = uint64_t{1} << 20;
 
 std::unexpected<Error> MakeFencedError(const rpc::CallHeader& header) {
   return MakeError(ErrorCode::kFenced, "incarnation {} is fenced", header.sender);
@@ -45,6 +49,7 @@ ActiveController::ActiveController(EventLoop& loop, rpc::RpcEndpoint& rpc, Contr
   }
   detector_.RecordTakeover(loop.GetTime());
   EndIncarnationsBeforeLoss();
+  ExportCommittedKeyring();
 
   Serve(&ActiveController::HandleJoin);
   Serve(&ActiveController::HandleHeartbeat);
@@ -53,6 +58,7 @@ ActiveController::ActiveController(EventLoop& loop, rpc::RpcEndpoint& rpc, Contr
   Serve(&ActiveController::HandlePrepareLeave);
   Serve(&ActiveController::HandleLeave);
   Serve(&ActiveController::HandleStatus);
+  Serve(&ActiveController::HandleRegisterKey);
   Serve(&ActiveController::HandleOperatorChange);
   Serve(&ActiveController::HandlePublishEmptyReport);
   Serve(&ActiveController::HandleCollectEmptyReports);
@@ -81,6 +87,7 @@ Task<bool> ActiveController::Run(TimePoint earliest_resignation_time, const bool
     TermUpdate update = PrepareUpdate();
     const bool has_new_epoch = update.delta.has_value();
     if (!co_await term_.Commit(std::move(update))) co_return false;
+    ExportCommittedKeyring();
     committed_round_count_ = started_round_count_;
     round_committed_.NotifyAll();
     if (has_new_epoch) epoch_committed_.NotifyAll();
@@ -130,6 +137,7 @@ std::optional<MapDelta> ActiveController::FinishEpoch() {
   UpdateAssignments(draft_, options_.initial_storage_node_count);
   has_pending_work_ = UpdateWriteSets(draft_, inputs, merge_timers_);
   has_pending_work_ |= AssignRecoverers(draft_, inputs.is_responsive);
+  RaiseFeatureLevel(draft_);
 
   MapDelta delta = ComputeDelta(term_.GetMap(), draft_);
   if (!delta.HasRecords() && delta.base_epoch != 0 && delta.epoch == delta.base_epoch + 1) {
@@ -170,6 +178,8 @@ void ActiveController::Restore(ClusterMap map) {
       term_.GetMap().epoch);
   map.tick = std::max(map.tick, draft_.tick);
   draft_ = std::move(map);
+  ImportLocalKeyring();
+  draft_.keyring.version += kKeyringVersionJump;
   detector_ = {};
   is_draft_edited_ = true;
   for (const auto& [id, node] : draft_.nodes) {
@@ -178,6 +188,14 @@ void ActiveController::Restore(ClusterMap map) {
   for (GroupRecord& group : draft_.groups) {
     group.may_have_old_disk = IsRuleEnabled("restore_distrusts_write_counters");
   }
+}
+
+void ActiveController::ImportLocalKeyring() {
+  if (options_.keyring != nullptr) MergeLocalKeyring(draft_, options_.keyring->GetKeyring());
+}
+
+void ActiveController::ExportCommittedKeyring() {
+  if (options_.keyring != nullptr) options_.keyring->RecordCommittedKeyring(term_.GetMap().keyring);
 }
 
 bool ActiveController::IsResponsive(NodeId node) const {
@@ -263,6 +281,9 @@ Result<Incarnation> ActiveController::TryJoin(const JoinRequest& request) {
     if (node.join_epoch > request.fetched_epoch || !detector_.MayJoin(*id, now)) return 0;
   }
 
+  TRY(CheckFeatureLevel(draft_, request.identity.feature_levels));
+  ImportLocalKeyring();
+  if (options_.keyring != nullptr) TRY(AdmitNodeKey(draft_.keyring, request.identity));
   const Incarnation incarnation = TRY(AddIncarnation(draft_, request, reports_.IsDiskOld(request)));
   Log(LogLevel::kInfo, "node {:?} joins as incarnation {} in epoch {}", request.identity.name,
       incarnation, draft_.epoch);
@@ -357,7 +378,19 @@ Task<Result<ClusterStatus>> ActiveController::HandleStatus(rpc::CallHeader /*hea
   ClusterStatus status =
       reports_.MakeStatus(term_.GetMap(), std::bind_front(&ActiveController::IsResponsive, this));
   status.active_controller = rpc_.GetAddress();
+  status.feature_level = term_.GetMap().feature_level;
+  status.keyring = term_.GetMap().keyring;
   co_return status;
+}
+
+Task<Result<Keyring>> ActiveController::HandleRegisterKey(rpc::CallHeader /*header*/,
+                                                          RegisterKeyRequest request) {
+  CO_TRY(CheckVerified());
+  ImportLocalKeyring();
+  const Result<> result = RegisterNodeKey(draft_, std::move(request.registration));
+  co_await CommitDraft();
+  CO_TRY(result);
+  co_return term_.GetMap().keyring;
 }
 
 Task<Result<rpc::EmptyResponse>> ActiveController::HandleOperatorChange(

@@ -40,6 +40,7 @@ class ActiveController {
   Task<Result<bool>> HandlePrepareLeave(rpc::CallHeader header, PrepareLeaveRequest request);
   Task<Result<rpc::EmptyResponse>> HandleLeave(rpc::CallHeader header, LeaveRequest request);
   Task<Result<ClusterStatus>> HandleStatus(rpc::CallHeader header, ClusterStatusRequest request);
+  Task<Result<Keyring>> HandleRegisterKey(rpc::CallHeader header, RegisterKeyRequest request);
   Task<Result<rpc::EmptyResponse>> HandleOperatorChange(rpc::CallHeader header,
                                                         OperatorChangeRequest request);
   Task<Result<rpc::EmptyResponse>> HandlePublishEmptyReport(rpc::CallHeader header,
@@ -56,6 +57,8 @@ class ActiveController {
   void Fence(Incarnation incarnation);
   void EndIncarnationsBeforeLoss();
   void Restore(ClusterMap map);
+  void ImportLocalKeyring();
+  void ExportCommittedKeyring();
   // Returns when a round that starts after the call has committed.
   Task<> WaitForRound(bool is_urgent);
   Task<> CommitDraft();

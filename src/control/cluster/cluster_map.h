@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/ids.h"
+#include "cluster/keyring.h"
 #include "rpc/rpc_endpoint.h"
 
 namespace wutong::cluster {
@@ -29,6 +30,8 @@ struct CountedWrites {
 };
 
 struct NodeRecord {
+  static constexpr size_t kBaseFieldCount = 11;
+
   std::string name;  // Unique; chosen by the operator.
   Address address;
   std::string failure_domain;
@@ -41,6 +44,7 @@ struct NodeRecord {
   CountedWrites counted_writes;  // As of that fence.
   // The last sequence numbers of recovered incarnations that the node's process may ask for.
   std::map<Incarnation, uint64_t> last_sequences;
+  uint32_t max_feature_level = 0;  // Of the program of its latest incarnation.
 
   friend bool operator==(const NodeRecord&, const NodeRecord&) = default;
 };
@@ -161,6 +165,8 @@ struct ClusterMap {
   uint64_t cluster_id = 0;
   uint64_t tick = 0;  // The controller's tick when it committed `epoch`.
   Incarnation last_incarnation = 0;
+  uint32_t feature_level = 0;  // See feature_level.h.
+  Keyring keyring;
 
   bool IsLive(Incarnation incarnation) const {
     const auto record = incarnations.find(incarnation);

@@ -219,6 +219,7 @@ void ClusterMember::InstallDelta(const MapDelta& delta, const Buffer& encoded) {
 
   ObserveTick(delta.tick);
   ApplyDelta(delta, map_);
+  if (options_.keyring != nullptr) options_.keyring->RecordCommittedKeyring(map_.keyring);
   for (const auto& [id, node] : delta.nodes) UpdatePeer(id);
   if (persister_) {
     persister_->RecordChange(encoded);

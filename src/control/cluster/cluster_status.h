@@ -76,6 +76,8 @@ struct ClusterStatus {
   std::vector<GroupId> unavailable_groups;  // They cannot be read, or cannot be written.
   std::vector<PendingRecovery> pending_recoveries;
   ResyncProgress resync;  // The sum over all nodes.
+  uint32_t feature_level = 0;
+  Keyring keyring;
 };
 
 // Whether a running controller has yet to vote, so that the quorum tolerates fewer failures than it

@@ -1,6 +1,7 @@
 #include "cluster/controller.h"
 
 #include "cluster/active_controller.h"
+#include "cluster/feature_level.h"
 
 namespace wutong::cluster {
 namespace {
@@ -40,8 +41,11 @@ class CandidateController final : public Controller {
     TimePoint earliest_resignation_time = loop.GetTime();
     while (true) {
       const auto term = co_await ControllerTerm::Acquire(store);
-      if (!term) {
-        Log(LogLevel::kError, "cannot load the cluster map: {}", term.error().message);
+      const Result<> usability =
+          term ? CheckFeatureLevel((*term)->GetMap(), rpc::SupportedVersions::feature_levels)
+               : std::unexpected(term.error());
+      if (!usability) {
+        Log(LogLevel::kError, "cannot load the cluster map: {}", usability.error().message);
         co_await Sleep(kCorruptStoreRetryInterval);
         continue;
       }

@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "cluster/consensus_store.h"
+#include "cluster/keyring.h"
 #include "rpc/rpc_endpoint.h"
 
 namespace wutong::cluster {
@@ -15,6 +16,7 @@ struct ControllerOptions {
   uint32_t initial_storage_node_count = 3;
   // How long a node stays down before its substitutes are backfilled.
   Duration backfill_delay = 10min;
+  LocalKeyring* keyring = nullptr;  // Null in a simulation, whose nodes have no keys.
 };
 
 // A candidate for the active controller. It runs until it is destroyed.

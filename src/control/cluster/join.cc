@@ -5,6 +5,7 @@
 #include "base/safety_rules.h"
 #include "cluster/cluster_member.h"
 #include "cluster/compression.h"
+#include "cluster/feature_level.h"
 #include "runtime/combinators.h"
 
 namespace wutong::cluster {
@@ -54,6 +55,7 @@ Task<Result<std::unique_ptr<Membership>>> TryJoin(rpc::RpcEndpoint& rpc, const J
   auto link = std::make_unique<ControllerLink>(rpc, options.controllers);
   const WatchMapResponse fetched = CO_TRY(co_await link->Call({}, WatchMapRequest{}));
   ClusterMap map = CO_TRY(DecodeSnapshot(CO_TRY(DecompressBuffer(fetched.snapshot))));
+  CO_TRY(CheckFeatureLevel(map, rpc::SupportedVersions::feature_levels));
   JoinRequest request{
       .identity = {.name = options.name,
                    .address = rpc.GetAddress(),
@@ -65,6 +67,10 @@ Task<Result<std::unique_ptr<Membership>>> TryJoin(rpc::RpcEndpoint& rpc, const J
       .fetched_epoch = map.epoch,
       .oldest_awaited_incarnation = options.oldest_awaited_incarnation,
       .has_reached_peers = std::exchange(has_reached_peers, false)};
+  if (options.keyring != nullptr) {
+    options.keyring->RecordCommittedKeyring(map.keyring);
+    request.identity.link_key = options.keyring->GetOwnLinkKey();
+  }
   std::optional<ClusterMap>& persisted = request.persisted_map;
   if (options.map_storage != nullptr) persisted = co_await LoadPersistedMap(*options.map_storage);
   if (const auto& previous = options.previous_map;

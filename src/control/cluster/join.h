@@ -38,6 +38,7 @@ struct JoinOptions {
   // Optional. Durably raises the disk's write counter to its argument, before the first lease.
   std::function<Task<Result<>>(uint64_t)> raise_write_counter;
   MapStorage* map_storage = nullptr;  // Optional. Must outlive the Membership.
+  LocalKeyring* keyring = nullptr;    // As in ControllerOptions.
 
   // The last map of this process's previous incarnation, if any. The stored copy may lag behind it.
   std::shared_ptr<const ClusterMap> previous_map;

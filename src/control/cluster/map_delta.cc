@@ -52,7 +52,12 @@ MapDelta ComputeDelta(const ClusterMap& base, const ClusterMap& target) {
                  .last_incarnation = target.last_incarnation,
                  .group_count = static_cast<uint32_t>(target.groups.size()),
                  .nodes = CompareRecords(base.nodes, target.nodes),
-                 .incarnations = CompareRecords(base.incarnations, target.incarnations)};
+                 .incarnations = CompareRecords(base.incarnations, target.incarnations),
+                 .keyring_version = target.keyring.version};
+  if (base.feature_level != target.feature_level) delta.feature_level = target.feature_level;
+  if (base.keyring != target.keyring) {
+    delta.keys = CompareRecords(base.keyring.records, target.keyring.records);
+  }
   for (size_t id = 0; id < target.groups.size(); ++id) {
     if (id >= base.groups.size() || base.groups[id] != target.groups[id]) {
       delta.groups.emplace_back(id, target.groups[id]);
@@ -69,6 +74,9 @@ void ApplyDelta(const MapDelta& delta, ClusterMap& map) {
   map.last_incarnation = delta.last_incarnation;
   ApplyRecords(delta.nodes, map.nodes);
   ApplyRecords(delta.incarnations, map.incarnations);
+  map.feature_level = delta.feature_level.value_or(map.feature_level);
+  map.keyring.version = delta.keyring_version;
+  ApplyRecords(delta.keys, map.keyring.records);
   map.groups.resize(delta.group_count);
   for (const auto& [id, group] : delta.groups) map.groups[id] = group;
 }

@@ -11,6 +11,7 @@ namespace wutong::cluster {
 // The records that differ between two maps. A snapshot is the delta from the empty map.
 struct MapDelta {
   static constexpr uint8_t kFormatTag = 0x11;
+  static constexpr size_t kBaseFieldCount = 10;
 
   Epoch base_epoch = 0;
   Epoch epoch = 0;
@@ -23,8 +24,14 @@ struct MapDelta {
   std::vector<std::pair<NodeId, std::optional<NodeRecord>>> nodes;
   std::vector<std::pair<Incarnation, std::optional<IncarnationRecord>>> incarnations;
   std::vector<std::pair<GroupId, GroupRecord>> groups;
+  std::optional<uint32_t> feature_level;
+  uint64_t keyring_version = 0;
+  std::vector<std::pair<std::string, std::optional<KeyRecord>>> keys;
 
-  bool HasRecords() const { return !nodes.empty() || !incarnations.empty() || !groups.empty(); }
+  bool HasRecords() const {
+    return !nodes.empty() || !incarnations.empty() || !groups.empty() || feature_level ||
+           !keys.empty();
+  }
 };
 
 MapDelta ComputeDelta(const ClusterMap& base, const ClusterMap& target);

@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "cluster/keyring_edits.h"
 #include "cluster/write_sets.h"
 
 namespace wutong::cluster {
@@ -114,6 +115,7 @@ struct OperatorChangeEditor {
   }
 
   Result<> operator()(const RemoveNode& change) const {
+    if (!FindNodeByName(map, change.name) && RevokeNodeKey(map.keyring, change.name)) return {};
     const NodeId node = TRY(FindNode(change.name));
     for (const auto& [incarnation, record] : map.incarnations) {
       if (record.node != node) continue;
@@ -138,6 +140,7 @@ struct OperatorChangeEditor {
       assigned.erase(std::remove(assigned.begin(), assigned.end(), node), assigned.end());
     }
     map.nodes.erase(node);
+    RevokeNodeKey(map.keyring, change.name);
     return {};
   }
 
@@ -234,6 +237,7 @@ Result<Incarnation> AddIncarnation(ClusterMap& map, const JoinRequest& request, 
   node.failure_domain = identity.failure_domain;
   node.disk_id = identity.disk_id;
   node.is_controller = identity.is_controller;
+  node.max_feature_level = identity.feature_levels.max;
   node.incarnation = ++map.last_incarnation;
   node.join_epoch = map.epoch;
   std::erase_if(node.last_sequences, [&](const auto& entry) {

@@ -37,4 +37,11 @@ Task<Result<>> RequestOperatorChange(rpc::RpcEndpoint& rpc, std::vector<Address>
   co_return {};
 }
 
+Task<Result<Keyring>> RequestKeyRegistration(rpc::RpcEndpoint& rpc,
+                                             std::vector<Address> controllers,
+                                             KeyRegistration registration, Duration timeout) {
+  return CallActiveController(rpc, std::move(controllers),
+                              RegisterKeyRequest{std::move(registration)}, timeout);
+}
+
 }  // namespace wutong::cluster

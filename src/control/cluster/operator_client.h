@@ -3,9 +3,7 @@
 
 #include <vector>
 
-#include "cluster/cluster_status.h"
-#include "cluster/map_change.h"
-#include "rpc/rpc_endpoint.h"
+#include "cluster/protocol.h"
 
 namespace wutong::cluster {
 
@@ -16,5 +14,10 @@ Task<Result<ClusterStatus>> QueryClusterStatus(rpc::RpcEndpoint& rpc,
 // Fails with kNotFound or kConflict, and a message for the operator, if the change is not valid.
 Task<Result<>> RequestOperatorChange(rpc::RpcEndpoint& rpc, std::vector<Address> controllers,
                                      OperatorChange change, Duration timeout = 10s);
+
+// Returns the new keyring. Fails as RegisterNodeKey does.
+Task<Result<Keyring>> RequestKeyRegistration(rpc::RpcEndpoint& rpc,
+                                             std::vector<Address> controllers,
+                                             KeyRegistration registration, Duration timeout);
 
 }  // namespace wutong::cluster

@@ -9,6 +9,7 @@
 #include "cluster/empty_report.h"
 #include "cluster/map_change.h"
 #include "rpc/rpc_endpoint.h"
+#include "rpc/versions.h"
 
 namespace wutong::cluster {
 
@@ -28,6 +29,8 @@ struct NodeIdentity {
   std::string failure_domain;
   uint64_t disk_id = 0;
   bool is_controller = false;
+  std::string link_key;
+  rpc::VersionRange feature_levels = rpc::SupportedVersions::feature_levels;
 };
 
 struct JoinResponse {
@@ -147,6 +150,21 @@ struct CollectEmptyReportsRequest {
 
   Epoch primary_epoch = 0;
   std::vector<GroupId> groups;
+};
+
+struct KeyRegistration {
+  std::string name;
+  KeyRecord record;
+  // The node becomes a controller if the cluster has fewer than three, whatever `record` says.
+  bool has_default_role = false;
+};
+
+// From a controller, for the holder of a join token.
+struct RegisterKeyRequest {
+  static constexpr rpc::MethodId kMethod = 18;
+  using Response = Keyring;
+
+  KeyRegistration registration;
 };
 
 // Between nodes.
