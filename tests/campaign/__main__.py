@@ -7,8 +7,10 @@ import signal
 import sys
 import tempfile
 import time
+from functools import partial
 from pathlib import Path
 
+from local_cluster import LocalCluster
 from namespace_cluster import NamespaceCluster
 
 from .checker import find_violations
@@ -17,6 +19,7 @@ from .faults import FAULT_KINDS, draw_faults, inject_fault
 from .history import load_faults, load_operations
 from .recorded_load import RecordedLoad
 from .report import format_report
+from .tree_campaign import run_tree_campaign
 from .workload import create_tree
 
 
@@ -35,18 +38,35 @@ def run_faults(cluster, load, options):
     inject_fault(cluster, "kill_all", list(range(cluster.node_count)), 0)
 
 
-def run_campaign(options):
-    directory = Path(tempfile.mkdtemp(prefix="wutong-campaign-", dir=options.parent_directory))
+def check_under_faults(directory, options):
     print(f"seed {options.seed}, directory {directory}", flush=True)
-    signal.signal(signal.SIGTERM, signal.default_int_handler)
     cluster = NamespaceCluster(directory, options.nodes, disk_size="16G")
     try:
         cluster.start()
-        load = RecordedLoad(cluster, options.clients_per_node)
+        load = RecordedLoad(cluster, options.clients_per_node, has_tree_clients=True)
         run_faults(cluster, load, options)
-        has_passed = load.check_results()
+        return load.check_results()
     finally:
         cluster.stop()
+
+
+def check_trees_without_faults(directory, options):
+    (directory / "record").mkdir()
+    arguments = directory / "record", options.seconds, options.clients_per_node
+    if options.local_disk:
+        return run_tree_campaign([directory / "root"] * options.nodes, *arguments)
+    cluster = LocalCluster(directory / "cluster", options.nodes)
+    try:
+        cluster.start()
+        return run_tree_campaign(cluster.mounts, *arguments)
+    finally:
+        cluster.stop()
+
+
+def run_campaign(check, options):
+    directory = Path(tempfile.mkdtemp(prefix="wutong-campaign-", dir=options.parent_directory))
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    has_passed = check(directory, options)
     if has_passed and not options.keep:
         shutil.rmtree(directory)
     print("passed" if has_passed else f"FAILED; the record, logs and disks are in {directory}")
@@ -95,7 +115,10 @@ def parse_options():
     subparsers = parser.add_subparsers(required=True)
     commands = {}
     for name, function, description in [
-            ("run", run_campaign, "run a whole campaign on this machine; needs root"),
+            ("run", partial(run_campaign, check_under_faults),
+             "run a whole campaign on this machine; needs root"),
+            ("trees", partial(run_campaign, check_trees_without_faults),
+             "check only the linearizability of contended trees, without faults; needs root"),
             ("prepare", prepare_tree, "on one of several machines: create the initial tree"),
             ("record", record_clients, "on each machine: run and record its clients"),
             ("verify", record_verification, "on each machine, afterwards: read everything back"),
@@ -113,14 +136,16 @@ def parse_options():
                help="a local directory for the record")
     add_option("prepare record verify", "--node", type=int, required=True,
                help="this machine's index, from 0")
-    add_option("run prepare record verify", "--nodes", type=int, default=6)
-    add_option("run prepare record", "--clients-per-node", type=int, default=2)
-    add_option("run record", "--seconds", type=float, default=240)
+    add_option("run trees prepare record verify", "--nodes", type=int, default=6)
+    add_option("run trees prepare record", "--clients-per-node", type=int, default=2)
+    add_option("run trees record", "--seconds", type=float, default=240)
     add_option("run", "--seed", type=int, default=random.randrange(1 << 32),
                help="fixes the faults, but not their timing or the clients' choices")
     add_option("run", "--faults", nargs="+", choices=FAULT_KINDS, default=list(FAULT_KINDS))
-    add_option("run", "--parent-directory", type=parse_directory, default="/var/tmp")
-    add_option("run", "--keep", action="store_true", help="keep the directory of a passed run")
+    add_option("run trees", "--parent-directory", type=parse_directory, default="/var/tmp")
+    add_option("run trees", "--keep", action="store_true", help="keep a passed run's directory")
+    add_option("trees", "--local-disk", action="store_true",
+               help="check the file system of the parent directory instead of a cluster")
     add_option("check", "--clock-tolerance", type=float, default=0, metavar="SECONDS",
                help="the largest difference between two machines' clocks")
     return parser.parse_args()

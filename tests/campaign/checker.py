@@ -12,6 +12,8 @@ from .contents import MIXED, PARTIAL
 from .history import DISCONNECTION_ERRORS, NO_REPLY, XATTR_SUFFIX, Fault, Operation
 from .registers import (ABSENT, IN_PLACE_OPERATIONS, PRESENT, Change, Read, Register, Write,
                         apply_evidence)
+from .tree_checker import UNKNOWN_OUTCOMES, find_counterexample
+from .tree_workload import TREE_PATHS
 
 CREATIONS = ("create", "mkdir", "symlink", "link")
 REMOVALS = ("unlink", "rmdir", "removexattr")
@@ -20,7 +22,7 @@ CONTENT_READS = ("read", "follow", "getxattr")
 LOOKUPS = ("stat", "read_log", "list", *CONTENT_READS)
 # These open no file, so a fence gives them no reason to fail.
 PATH_OPERATIONS = ("stat", "mkdir", "symlink", "link", "chmod", "rename", "truncate", "setxattr",
-                   "getxattr", *REMOVALS)
+                   "getxattr", "mknod", "chown", *REMOVALS)
 # What a read may see during each operation that writes a whole file.
 TRANSIENT_VALUES = {"publish": (PARTIAL,), "fsync": (PARTIAL,), "rewrite": (PARTIAL, MIXED),
                     "msync": (PARTIAL, MIXED)}
@@ -29,6 +31,7 @@ MODE_SUFFIX = "\0mode"
 SIZE_SUFFIX = "\0size"
 LINK_COUNT_SUFFIX = "\0links"
 MAX_EVIDENCE_COUNT = 6
+MAX_OVERLAPPING_COUNT = 20
 
 
 @dataclass
@@ -43,6 +46,8 @@ class Violation:
 
 def is_answered(operation: Operation) -> bool:
     """Whether the operation succeeded, or was refused because of what its path names."""
+    if operation.path in TREE_PATHS:
+        return operation.error not in UNKNOWN_OUTCOMES
     if operation.name in CREATIONS:
         return operation.error in (None, "EEXIST")
     if operation.name in (*REMOVALS, *LOOKUPS, "rename"):
@@ -253,14 +258,30 @@ def check_coverage(operations: list[Operation],
                         f"as {unread_paths[0]!r}", [])
 
 
+def check_trees(operations: list[Operation]) -> Iterator[Violation]:
+    for path in TREE_PATHS:
+        history = [operation for operation in operations if operation.path == path]
+        if counterexample := find_counterexample(history):
+            failed = counterexample.operation
+            states = " or ".join({f"[{' '.join(tree.describe_entries())}]"
+                                  for tree in counterexample.trees})
+            overlapping = [item for item in history if item is not failed and item.error is None
+                           and item.start <= failed.end and failed.start <= item.end]
+            yield Violation("linearizability", f"no order explains the first call; {path!r} was "
+                            f"{states} before it and the successful calls that overlap it",
+                            [failed, *overlapping[:MAX_OVERLAPPING_COUNT]])
+
+
 def find_violations(operations: list[Operation], faults: list[Fault],
                     clock_tolerance: float = 0) -> list[Violation]:
     """`clock_tolerance` bounds the difference, in seconds, between any two recorded clocks."""
     operations = sorted((replace(item, end=item.end + clock_tolerance) for item in operations),
                         key=lambda operation: operation.start)
     faults = [replace(fault, end=fault.end + clock_tolerance) for fault in faults]
+    violations = [*check_errors(operations, faults), *check_trees(operations)]
+    operations = [operation for operation in operations if operation.path not in TREE_PATHS]
     registers = build_registers(operations)
-    return [*check_reads(registers), *check_listings(operations, registers),
+    return [*violations, *check_reads(registers), *check_listings(operations, registers),
             *check_exclusion(operations), *check_appends(operations),
             *check_locks(operations, clock_tolerance), *check_open_files(operations),
-            *check_errors(operations, faults), *check_coverage(operations, registers)]
+            *check_coverage(operations, registers)]

@@ -8,6 +8,7 @@ from pathlib import Path
 
 from .file_calls import FileCalls
 from .history import Recorder
+from .tree_workload import TREES_DIRECTORY, TreeClient, read_trees
 from .workload import Client
 
 
@@ -21,27 +22,44 @@ def enter_directory(root: Path) -> bool:
     return True
 
 
+def run_steps(root: Path, recorder: Recorder, run_step: Callable[[], None],
+              is_finished: Callable[[], bool]) -> None:
+    """Returns early if the node is not running, or when it has exited."""
+    if not enter_directory(root):
+        time.sleep(0.1)
+        return
+    recorder.is_disconnected = False
+    while not recorder.is_disconnected and not is_finished():
+        run_step()
+
+
 def run_client(root: Path, record_directory: Path, index: int, node_count: int, client_count: int,
                is_finished: Callable[[], bool]) -> None:
     """Client `index` runs on node `index % node_count`."""
     recorder = Recorder(record_directory, index % node_count)
     client = Client(recorder, index, node_count, client_count)
     while not is_finished():
-        if not enter_directory(root):
-            time.sleep(0.1)
-            continue
-        recorder.is_disconnected = False
-        while not recorder.is_disconnected and not is_finished():
-            client.run_step()
+        run_steps(root, recorder, client.run_step, is_finished)
         client.close_lock_descriptors()
+
+
+def run_tree_client(root: Path, record_directory: Path, node: int, expects_faults: bool,
+                    is_finished: Callable[[], bool]) -> None:
+    recorder = Recorder(record_directory, node)
+    client = TreeClient(recorder, expects_faults)
+    while not is_finished():
+        run_steps(root, recorder, client.run_step, is_finished)
 
 
 def verify_tree(root: Path, record_directory: Path, node: int, node_count: int) -> None:
     """Records a listing of every directory, and this node's share of the reads of every file."""
-    calls = FileCalls(Recorder(record_directory, node))
+    calls = FileCalls(recorder := Recorder(record_directory, node))
     os.chdir(root)
     directories, file_count = ["."], 0
     for directory in directories:
+        if directory == TREES_DIRECTORY:
+            read_trees(recorder)
+            continue
         calls.list_directory(directory)
         for entry in sorted(os.scandir(directory), key=lambda entry: entry.name):
             path = os.path.normpath(entry.path)

@@ -7,7 +7,8 @@ import time
 from local_cluster import run_wutong
 
 from .checker import find_violations
-from .client_processes import join_processes, run_client, start_process, verify_tree
+from .client_processes import (join_processes, run_client, run_tree_client, start_process,
+                               verify_tree)
 from .history import Fault, load_operations, save_faults
 from .report import format_report
 from .workload import create_tree
@@ -17,13 +18,14 @@ VERIFICATION_TIMEOUT = 1200
 
 
 class RecordedLoad:
-    def __init__(self, cluster, clients_per_node=2):
+    def __init__(self, cluster, clients_per_node=2, has_tree_clients=False):
         self.faults = []
         self.record_directory = cluster.directory / "record"
         self.record_directory.mkdir()
         self._cluster = cluster
         self._roots = [mount / "campaign" for mount in cluster.mounts]
         self._client_count = clients_per_node * cluster.node_count
+        self._has_tree_clients = has_tree_clients
 
     @contextlib.contextmanager
     def run_clients(self):
@@ -36,6 +38,10 @@ class RecordedLoad:
                 clients.append(start_process(
                     run_client, self._roots[index % len(self._roots)], self.record_directory, index,
                     len(self._roots), self._client_count, lambda: is_finished.value))
+            if self._has_tree_clients:
+                clients += [start_process(run_tree_client, root, self.record_directory, node, True,
+                                          lambda: is_finished.value)
+                            for node, root in enumerate(self._roots)]
             yield
             is_finished.value = True
             join_processes(clients, CLIENT_EXIT_TIMEOUT)

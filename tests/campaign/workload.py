@@ -13,6 +13,7 @@
   links/          hard links to owned/CLIENT/rewritten: one is permanent, the other comes and goes
   resized/CLIENT  a file that only CLIENT truncates and punches holes in, and that all read
   growing/SECOND  written in small pieces, while threads on the same node and on a peer poll its end
+  trees/N/        for the clients of tree_workload.py
 
 Changes of cached names, modes and sizes get little CPU time, so that the kernel applies them late.
 """
@@ -30,6 +31,7 @@ from .descriptor_calls import GROWING_FILE_SIZE, GROWTH_SECONDS, LOCK_FUNCTIONS,
 from .file_calls import FileCalls
 from .history import Recorder
 from .starvation import call_starved
+from .tree_workload import TREES_DIRECTORY, create_trees
 
 PERIOD_SECONDS = 5  # Shots, logs and exclusive names are new in each period.
 SHOTS_PER_PERIOD = 4
@@ -51,7 +53,7 @@ def create_tree(root: Path, record_directory: Path, node: int, client_count: int
     os.chdir(root)
     owned = [f"owned/{client}" for client in range(client_count)]
     directories = ["frames", "assets", "hot", "quiet", "modes", "sizes", "exclusive", "logs",
-                   "watched", "owned", "temporary", "links", "resized", "growing",
+                   "watched", "owned", "temporary", "links", "resized", "growing", TREES_DIRECTORY,
                    *QUIET_DIRECTORIES, *owned,
                    *(f"{directory}/{name}" for directory in owned for name in ("parent", "first"))]
     sizes = {path: generator.randrange(1_500_000) for path in ASSET_PATHS}
@@ -66,6 +68,7 @@ def create_tree(root: Path, record_directory: Path, node: int, client_count: int
                        calls.set_link_count(f"owned/{client}/rewritten",
                                             f"links/{client}.permanent", 2, creates=True)]
     assert not any(operation.error for operation in operations), "cannot create the initial tree"
+    create_trees(root)
 
 
 class Client:
