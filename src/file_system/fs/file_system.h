@@ -109,6 +109,13 @@ struct WriteRequest {
   // Set for mapped pages, which never extend the file. If their write fails, as it does with
   // outdated ones, so do the file's writable handles.
   std::optional<WritebackCheck> writeback_check;
+  bool is_synchronous = false;  // As with O_DSYNC: the write is durable on return.
+};
+
+// How the user of a handle ended.
+enum class CloseKind : uint8_t {
+  kCompleted,    // With a successful close(2).
+  kInterrupted,  // Without one, so a file that it was writing may be incomplete.
 };
 
 enum class RenameMode : uint8_t { kReplace, kNoReplace, kExchange };
@@ -236,10 +243,15 @@ class FileSystem {
                                   const CallStatus* call = nullptr) = 0;
   // `whence` is SEEK_DATA or SEEK_HOLE.
   virtual Task<Result<uint64_t>> Seek(HandleId handle, uint64_t offset, int whence) = 0;
-  // For close(2) and fsync(2): makes the file and this node's writes to it durable.
+  // For close(2): makes the file and this node's writes to it durable.
   virtual Task<Result<>> Flush(HandleId handle) = 0;
+  // For fsync(2): like Flush, but includes the writes of other nodes. For a directory, makes this
+  // node's changes to its entries durable.
+  virtual Task<Result<>> SyncFile(HandleId handle) = 0;
+  // For syncfs(2): flushes every file that is open on this node.
+  virtual Task<Result<>> SyncAllFiles() = 0;
   // Flushes and ends the handle.
-  virtual Task<> Close(HandleId handle) = 0;
+  virtual Task<> Close(HandleId handle, CloseKind kind = CloseKind::kCompleted) = 0;
 
   // Locks or unlocks through `lock.handle`; an unlock flushes the file first. On a conflict, waits
   // until `interrupt` is set (EINTR), or fails with EAGAIN if that is null. A handle that holds a

@@ -205,6 +205,7 @@ class SharedDiskFileSystem final : public NodeFileSystem {
           .FindHandle(request.handle)
           ->file->FailWritableHandles(GetPosixErrno(offset.error()));
     }
+    if (offset && request.is_synchronous) CO_TRY(co_await Flush(request.handle));
     co_return offset;
   }
 
@@ -238,7 +239,14 @@ class SharedDiskFileSystem final : public NodeFileSystem {
     });
   }
 
-  Task<> Close(HandleId id) override {
+  Task<Result<>> SyncFile(HandleId id) override { return Flush(id); }
+
+  Task<Result<>> SyncAllFiles() override {
+    co_await Synchronize();
+    co_return {};
+  }
+
+  Task<> Close(HandleId id, CloseKind /*kind*/) override {
     const std::shared_ptr<Handle> handle = runner_.GetOpenFiles().FindHandle(id);
     if (!handle) co_return;
     // Writes through a shared mapping arrive after the last flush. A failure has been logged.

@@ -19,6 +19,7 @@ constexpr size_t kMinZeroCopySize = kMaxTransferSize / 4 * 3;
 
 // Newer than Debian 12's <linux/fuse.h>.
 constexpr uint64_t kDirectIoAllowMmap = uint64_t{1} << 36;
+constexpr uint64_t kHasSyncfs = uint64_t{1} << 44;
 constexpr uint32_t kEntryEpochMinorVersion = 44;
 
 // Linux 5.14 offers all of these.
@@ -27,7 +28,7 @@ constexpr uint64_t kRequiredFlags = FUSE_ASYNC_READ | FUSE_ATOMIC_O_TRUNC | FUSE
                                     FUSE_PARALLEL_DIROPS | FUSE_POSIX_ACL | FUSE_MAX_PAGES |
                                     FUSE_CACHE_SYMLINKS | FUSE_HANDLE_KILLPRIV_V2 |
                                     FUSE_SETXATTR_EXT | FUSE_POSIX_LOCKS | FUSE_FLOCK_LOCKS;
-constexpr uint64_t kOptionalFlags = FUSE_INIT_EXT | kDirectIoAllowMmap;
+constexpr uint64_t kOptionalFlags = FUSE_INIT_EXT | kDirectIoAllowMmap | kHasSyncfs;
 constexpr uint16_t kMaxBackgroundRequestCount = 256;
 
 }  // namespace

@@ -31,7 +31,7 @@ constexpr std::pair<fuse_opcode, std::string_view> kOpcodeNames[] = {
     {FUSE_INTERRUPT, "interrupt"}, {FUSE_FALLOCATE, "fallocate"},
     {FUSE_LSEEK, "lseek"},         {FUSE_IOCTL, "ioctl"},
     {FUSE_GETLK, "getlk"},         {FUSE_SETLK, "setlk"},
-    {FUSE_SETLKW, "setlk"}};
+    {FUSE_SETLKW, "setlk"},        {FUSE_SYNCFS, "syncfs"}};
 
 int64_t* GetRequestCounter(EventLoop& loop, std::string_view opcode_name) {
   return &loop.GetMetrics().GetValue(fmt::format("fuse_{}_requests_total", opcode_name));
@@ -216,8 +216,12 @@ Task<Result<>> RequestDispatcher::StartHandler(Request& request) {
     case FUSE_READDIR:
       return files_.HandleReadDirectory(request);
     case FUSE_FLUSH:
-    case FUSE_FSYNC:
       return files_.HandleFlush(request);
+    case FUSE_FSYNC:
+    case FUSE_FSYNCDIR:
+      return files_.HandleSync(request);
+    case FUSE_SYNCFS:
+      return files_.HandleSyncAll(request);
     case FUSE_RELEASE:
     case FUSE_RELEASEDIR:
       return opens_.HandleRelease(request);
@@ -228,8 +232,7 @@ Task<Result<>> RequestDispatcher::StartHandler(Request& request) {
       return file_locks_.HandleSetLock(request);
     case FUSE_IOCTL:
       return unlinks_.HandleIoctl(request);
-    // The kernel remembers ENOSYS and uses its default. For FSYNCDIR that is success, which is
-    // right because directory changes are durable on return.
+    // The kernel remembers ENOSYS and uses its default.
     default:
       return ReplyWithErrno(request, ENOSYS);
   }

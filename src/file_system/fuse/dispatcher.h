@@ -24,6 +24,7 @@ class RequestDispatcher final : public fs::KernelCache {
   // Closes the handles, which the kernel cannot release any more, and with them the file locks.
   // Invalidates all attributes, so that the kernel answers no later call from its caches.
   void FailRequests();
+  ExpiringSemaphore& GetWriteMemory() { return files_.GetWriteMemory(); }
 
   void RecordLostLock(fs::InodeNumber inode, bool had_file_lock) override;
   void InvalidateInode(fs::InodeNumber inode) override;

@@ -87,9 +87,13 @@ Task<Result<>> FileHandlers::HandleWrite(Request& request) {
   const bool is_writeback = (arguments.write_flags & FUSE_WRITE_CACHE) != 0;
   request.is_abortable = !is_writeback;
   const bool clears_set_id_bits = (arguments.write_flags & FUSE_WRITE_KILL_SUIDGID) != 0;
+  const ExpiringSemaphore::Permit memory = write_memory_.AcquireWithoutWaiting(arguments.size);
+  // The kernel also sets O_DSYNC for O_SYNC, RWF_SYNC, RWF_DSYNC and the mount option "sync".
   fs::WriteRequest write{.handle = arguments.fh,
                          .data = device_.TakeWriteData(arguments.size),
-                         .clears_set_id_bits = clears_set_id_bits};
+                         .clears_set_id_bits = clears_set_id_bits,
+                         .is_synchronous = (arguments.flags & O_DSYNC) != 0};
+  if (!is_writeback) file->writer.RecordWrite(arguments.lock_owner);
   if (is_writeback || (arguments.flags & O_APPEND) == 0) write.offset = arguments.offset;
   // A write that crosses the size limit is short. One that starts there fails.
   if (arguments.offset < fs::kMaxFileSize && arguments.size > fs::kMaxFileSize - arguments.offset) {
@@ -184,24 +188,47 @@ Task<Result<>> FileHandlers::HandleReadDirectory(Request& request) {
 }
 
 Task<Result<>> FileHandlers::HandleFlush(Request& request) {
-  const auto arguments = request.arguments.ReadStruct<fuse_flush_in>();  // FSYNC has only `fh`.
-  const fs::HandleId handle = arguments.fh;
-  const HandleTable::FileCall file = handles_.BeginCall(handle);
-  const bool is_close = request.header.opcode == FUSE_FLUSH;
-  if (is_close && context_.file_system.HasFileLocks(file->inode)) {
-    co_await context_.file_system.ReleaseFileLocks(handle, arguments.lock_owner);
+  const auto arguments = request.arguments.ReadStruct<fuse_flush_in>();
+  const HandleTable::FileCall file = handles_.BeginCall(arguments.fh);
+  if (file->is_writable && co_await IsThreadFailing(request.header.pid)) {
+    file->writer.RecordFailedExit(arguments.lock_owner);
+  } else {
+    file->writer.RecordClose();
+  }
+  if (context_.file_system.HasFileLocks(file->inode)) {
+    co_await context_.file_system.ReleaseFileLocks(arguments.fh, arguments.lock_owner);
   }
   // Linux before 5.16 ignores FOPEN_NOFLUSH.
-  if (file->is_writable || !is_close) {
-    const bool was_dirty = std::exchange(file->is_dirty, false);
-    if (const Result<> result = co_await context_.file_system.Flush(handle); !result) {
-      handles_.ReportWriteFailure(is_close ? "close" : "fsync", file->inode, result.error());
-      co_return result;
-    }
-    publish_count_ += was_dirty;
-    context_.inodes.RecordFlush(file->inode);
+  if (file->is_writable) {
+    CO_TRY(co_await FlushFile(*file, "close", context_.file_system.Flush(arguments.fh)));
   }
   request.SendReply();
+  co_return Result<>{};
+}
+
+Task<Result<>> FileHandlers::HandleSync(Request& request) {
+  const fs::HandleId handle = request.arguments.ReadStruct<fuse_fsync_in>().fh;
+  const HandleTable::FileCall file = handles_.BeginCall(handle);
+  CO_TRY(co_await FlushFile(*file, "fsync", context_.file_system.SyncFile(handle)));
+  request.SendReply();
+  co_return Result<>{};
+}
+
+Task<Result<>> FileHandlers::HandleSyncAll(Request& request) {
+  CO_TRY(co_await context_.file_system.SyncAllFiles());
+  request.SendReply();
+  co_return Result<>{};
+}
+
+Task<Result<>> FileHandlers::FlushFile(HandleTable::OpenFile& file, std::string_view operation,
+                                       Task<Result<>> flush) {
+  const bool was_dirty = std::exchange(file.is_dirty, false);
+  if (const Result<> result = co_await flush; !result) {
+    handles_.ReportWriteFailure(operation, file.inode, result.error());
+    co_return result;
+  }
+  publish_count_ += was_dirty;
+  context_.inodes.RecordFlush(file.inode);
   co_return Result<>{};
 }
 

@@ -5,7 +5,9 @@ namespace wutong::fuse {
 void HandleTable::CloseAllHandles(TaskScope& scope) {
   std::vector<Task<>> closes;
   closes.reserve(files_.size());
-  for (const auto& [handle, file] : files_) closes.push_back(CloseHandle(handle));
+  for (const auto& [handle, file] : files_) {
+    closes.push_back(CloseHandle(handle, fs::CloseKind::kInterrupted));
+  }
   for (Task<>& task : closes) scope.Spawn(std::move(task));
 }
 
@@ -59,7 +61,7 @@ HandleTable::FileCall HandleTable::HoldHandle(fs::HandleId handle) {
   return FileCall(&file);
 }
 
-Task<> HandleTable::CloseHandle(fs::HandleId handle) {
+Task<> HandleTable::CloseHandle(fs::HandleId handle, std::optional<fs::CloseKind> kind) {
   const auto found = files_.find(handle);
   if (found == files_.end() || std::exchange(found->second.is_closing, true)) co_return;
   OpenFile& file = found->second;  // Only this task erases it.
@@ -67,6 +69,7 @@ Task<> HandleTable::CloseHandle(fs::HandleId handle) {
   const fs::InodeNumber inode = file.inode;
   // Stores through a mapping that outlived its descriptor are followed by no FLUSH.
   const bool is_dirty = file.is_dirty;
+  if (!kind) kind = file.writer.GetCloseKind();
   if (file.is_mappable) context_.checksums.RemoveHandle(inode, handle);
   files_.erase(handle);
   context_.inodes.RecordClose(inode);
@@ -77,7 +80,7 @@ Task<> HandleTable::CloseHandle(fs::HandleId handle) {
     const Result<> result = co_await context_.file_system.Flush(handle);
     if (!result) ReportWriteFailure("close", inode, result.error());
   }
-  co_await context_.file_system.Close(handle);
+  co_await context_.file_system.Close(handle, *kind);
 }
 
 // Most render tools ignore these errors, so the log may be their only record.

@@ -6,6 +6,7 @@
 #include <unordered_map>
 
 #include "fuse/responder.h"
+#include "fuse/writer_state.h"
 
 namespace wutong::fuse {
 
@@ -21,6 +22,7 @@ class HandleTable {
     bool is_direct = false;    // Bypasses the page cache.
     bool is_dirty = false;     // Written since the last flush began.
     bool is_closing = false;
+    WriterState writer;
     // Set until the kernel is known to have dropped the pages during the open.
     std::optional<uint64_t> unconfirmed_version;
     // The kernel releases the handle of a killed caller while that caller's calls still run.
@@ -44,7 +46,8 @@ class HandleTable {
   FileCall HoldHandle(fs::HandleId handle);
   // The same, for a request that names `handle`.
   FileCall BeginCall(fs::HandleId handle);
-  Task<> CloseHandle(fs::HandleId handle);
+  // Without `kind`, the handle's WriterState decides.
+  Task<> CloseHandle(fs::HandleId handle, std::optional<fs::CloseKind> kind = {});
   void CloseAllHandles(TaskScope& scope);
 
   void RecordWrite(const Request& request, const OpenFile& file);

@@ -66,6 +66,9 @@ class FuseMount final : public Mount {
     while (true) {
       co_await watcher.WaitUntilReadable();
       for (int i = 0; i < kMaxRequestsPerTurn; ++i) {
+        if (ExpiringSemaphore& memory = dispatcher_.GetWriteMemory(); !memory.IsAvailable()) {
+          co_await memory.WaitUntilAvailable();
+        }
         const Result<DeviceMessage> message = connection_.device.ReadMessage();
         if (!message && message.error().posix_errno == EAGAIN) break;
         if (!message) {

@@ -1,0 +1,65 @@
+#include "fuse/writer_state.h"
+
+#include <linux/futex.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <fstream>
+#include <sstream>
+
+#include "runtime/combinators.h"
+
+namespace wutong::fuse {
+namespace {
+
+// Locking a priority-inheritance futex fails with ESRCH if its owner has passed futex_exit_release,
+// which do_exit calls before it closes the descriptors. Unlike a read from /proc, this never
+// blocks.
+bool IsThreadExiting(uint32_t thread_id) {
+  uint32_t futex = thread_id;
+  return thread_id != 0 &&
+         syscall(SYS_futex, &futex, FUTEX_TRYLOCK_PI, 0, nullptr, nullptr, 0) != 0 &&
+         errno == ESRCH;
+}
+
+bool HasExitCodeZero(uint32_t thread_id) {
+  // Field numbers of proc_pid_stat(5).
+  constexpr int kNameField = 2;
+  constexpr int kExitCodeField = 52;
+  std::string text;
+  std::getline(std::ifstream(fmt::format("/proc/{}/stat", thread_id)), text, '\0');
+  std::istringstream fields(text.substr(text.rfind(')') + 1));
+  std::string field;
+  for (int number = kNameField; number < kExitCodeField; ++number) fields >> field;
+  return fields && field == "0";
+}
+
+}  // namespace
+
+Task<bool> IsThreadFailing(uint32_t thread_id) {
+  if (!IsThreadExiting(thread_id)) co_return false;
+  co_return !co_await RunBlocking([thread_id] { return HasExitCodeZero(thread_id); });
+}
+
+void WriterState::RecordWrite(uint64_t owner) {
+  state_ = State::kOpen;
+  last_writer_ = owner;
+}
+
+void WriterState::RecordClose() {
+  if (state_ == State::kOpen) state_ = State::kClosed;
+}
+
+void WriterState::RecordFailedExit(uint64_t owner) {
+  if (!last_writer_) {
+    state_ = State::kOpen;  // It may have stored through a mapping.
+  } else if (*last_writer_ == owner) {
+    state_ = State::kWriterFailed;
+  }
+}
+
+fs::CloseKind WriterState::GetCloseKind() const {
+  return state_ == State::kClosed ? fs::CloseKind::kCompleted : fs::CloseKind::kInterrupted;
+}
+
+}  // namespace wutong::fuse
