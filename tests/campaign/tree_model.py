@@ -211,7 +211,7 @@ class Call:
             ENOENT=source is None or (is_exchange and target is None),
             EEXIST=self._arguments["flags"] == RENAME_NOREPLACE and target is not None)
         if not errors and source == target:
-            return Success()
+            return Success(None, tree)  # As a change, because the call may yet make a real one.
         errors |= self._check_parent(tree, source_parent) | self._check_parent(tree, target_parent)
         for moved in (source, target) if is_exchange else (source,):
             if moved is not None and tree.is_directory(moved) and source_parent != target_parent:
