@@ -7,15 +7,15 @@ packages=(
   ccache clang-19 cmake dpkg-dev etcd-server file fuse3 libabsl-dev libboost1.81-dev libcli11-dev
   libcpp-httplib-dev libfmt-dev libfuse3-dev libgmock-dev libgtest-dev libisal-dev libjemalloc-dev
   librocksdb-dev libspdlog-dev libssl-dev libsystemd-dev libtomlplusplus-dev liburing-dev
-  libxxhash-dev libzstd-dev lld-19 ninja-build nlohmann-json3-dev pkg-config
+  libseccomp-dev libxxhash-dev libzstd-dev lld-19 ninja-build nlohmann-json3-dev pkg-config
 )
 if [[ ${1:-build} == test ]]; then
   packages+=(
     clang-format-19 clang-tidy-19 flake8 libclang-rt-19-dev mypy python3-matplotlib
-    python3-pytest python3-pytest-xdist shellcheck
+    python3-pytest python3-pytest-xdist python3-seccomp shellcheck
     acl blender ctdb dbench ffmpeg fio git libpython3.11-testsuite openimageio-tools rsync stress-ng
     chromium chromium-driver prometheus python3-selenium
-    iproute2 logrotate man-db nftables systemd xz-utils
+    iproute2 logrotate man-db nftables plocate systemd xz-utils
   )
 fi
 

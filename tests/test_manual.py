@@ -138,7 +138,7 @@ def test_cmake_installs_under_prefix(tmp_path):
 @requires_root
 def test_installed_files_work(farm):
     machine = farm.install_machine()
-    assert machine.run_script("systemd-analyze verify --man=no wutong.service") == ""
+    assert machine.run_script("systemd-analyze verify --man=no wutong{,-mount-point}.service") == ""
     assert "\nStartLimitIntervalSec=0\n" in machine.run_script(
         "cat /usr/lib/systemd/system/wutong.service")
     assert machine.run_script("logrotate --state /dev/null /etc/logrotate.d/wutong") == ""
@@ -162,6 +162,23 @@ def test_installed_files_work(farm):
     machine.run_script("systemctl stop wutong; dpkg --purge wutong\n"
                        "test ! -e /usr/bin/wutong -a -s /etc/wutong/credentials")
     assert "fuse.wutong" not in machine.run_script("cat /proc/self/mounts")
+
+
+@requires_root
+@pytest.mark.parametrize("options, fstab_entry", [
+    ("--mount /farm", ""), ("", "/etc/wutong/wutong.toml /farm wutong _netdev 0 0")])
+def test_mount_point_is_unwritable_from_boot_until_node_mounts(farm, options, fstab_entry):
+    machine = farm.install_machine()
+    machine.run_script(f"""
+        wutong init --address 10.0.0.1 --disk {DISK_PATH} {options}
+        echo {fstab_entry} > /etc/fstab
+        unit=/etc/systemd/system/sysinit.target.wants/wutong-mount-point.service
+        $(sed -n s/^ExecStart=//p $unit)""")
+    assert "not connected" in machine.run_script("touch /farm/frame", check=False)
+    machine.run_script("mountpoint -q /farm", check=False)
+    # One node is no cluster yet, so a call on its mount waits.
+    machine.run_script("systemctl start wutong\n"
+                       "timeout -s KILL 1 touch /farm/frame || [ $? = 137 ]")
 
 
 @requires_root
@@ -205,6 +222,9 @@ def test_fstab_entry_is_ordered_before_renders_and_does_not_stop_with_node(farm)
 @requires_root
 def test_cluster_publishes_frames_beside_debian_etcd_and_mounts_through_fstab(farm):
     first, second, third = farm.create_cluster(3)
+    first.run_script("updatedb -o index --prunepaths \"$(ls -d /* | grep -vE 'farm|srv' | xargs)\"")
+    indexed_paths = first.run_script("plocate -d index /").split()
+    assert "/srv/frame" in indexed_paths and not any(".exr" in path for path in indexed_paths)
     first.run_script("etcd --data-dir /srv/etcd > /dev/null 2>&1 &")  # As etcd.service runs it.
     wait_until(lambda: "127.0.0.1:2379" in first.run_script("ss -ltn"))
     first.run_script("systemctl restart wutong; wutong node wait; wutong doctor")

@@ -4,6 +4,7 @@ import contextlib
 import errno
 import os
 import shutil
+import socket
 from pathlib import Path
 
 import pytest
@@ -71,3 +72,16 @@ def test_umount_refuses_path_inside_mount(cluster):
     assert os.listdir(mount) == ["shot"]
     run_wutong("umount", f"{cluster.mounts[1]}/./")
     assert not os.path.ismount(cluster.mounts[1])
+
+
+def test_failed_first_start_leaves_mount_point_unwritable(cluster):
+    mount = cluster.mounts[1]
+    cluster.stop_node(1)
+    run_wutong("umount", mount)
+    with socket.create_server(cluster.get_address(1)):
+        result = run_wutong("node", "run", "--config", cluster.get_config_path(1), check=False)
+    assert result.returncode == 1 and "in use" in result.stderr
+    assert get_errno(os.mkdir, mount / "shot") == errno.ENOTCONN
+    cluster.start_node(1)
+    (mount / "shot").mkdir()
+    assert os.listdir(cluster.mounts[0]) == ["shot"]

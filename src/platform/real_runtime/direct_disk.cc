@@ -2,57 +2,30 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
-#include <liburing.h>
 #include <sys/file.h>
 #include <sys/stat.h>
 
-#include <boost/container/small_vector.hpp>
 #include <climits>
 
-#include "real_runtime/descriptor_watcher.h"
+#include "base/log.h"
+#include "real_runtime/disk_queue.h"
+#include "real_runtime/posix.h"
 
 namespace wutong::real_runtime {
 namespace {
 
-// A request has at most two entries, so neither queue of the ring can overflow.
-constexpr int kMaxRequestCount = 256;
-constexpr int kRingEntryCount = 2 * kMaxRequestCount;
+using Transfer = DiskOperation::Transfer;
 
-struct RingDeleter {
-  void operator()(io_uring* ring) const {
-    io_uring_queue_exit(ring);
-    delete ring;
-  }
-};
-using Ring = std::unique_ptr<io_uring, RingDeleter>;
-
-Result<Ring> CreateRing() {
-  auto ring = std::make_unique<io_uring>();
-  // The event loop enters the kernel often enough to collect completions without an interrupt,
-  // which the CPU that serves the disk would have to send. Linux before 5.19 lacks the flag.
-  int result = io_uring_queue_init(kRingEntryCount, ring.get(), IORING_SETUP_COOP_TASKRUN);
-  if (result == -EINVAL) result = io_uring_queue_init(kRingEntryCount, ring.get(), 0);
-  if (result < 0) return MakeErrnoError(ErrorCode::kIo, "io_uring_setup", -result);
-  return Ring(ring.release());
-}
-
-class DirectDisk final : public Disk, private BatchedOutput {
+class DirectDisk final : public Disk {
  public:
-  DirectDisk(RealEventLoop& loop, OwnedDescriptor file, uint64_t size, Ring ring)
-      : loop_(loop),
-        file_(std::move(file)),
-        size_(size),
-        ring_(std::move(ring)),
-        watcher_(loop, ring_->ring_fd),
-        scope_(loop) {
-    scope_.Spawn(WatchCompletions());
-  }
-
-  ~DirectDisk() override {
-    while (pending_entry_count_ > 0) {
-      io_uring_submit_and_wait(ring_.get(), 1);
-      ReapCompletions();
-    }
+  DirectDisk(RealEventLoop& loop, OwnedDescriptor file, uint64_t size)
+      : file_(std::move(file)), size_(size) {
+    const auto complete = [this](DiskOperation& operation) {
+      CompleteRequest(std::move(static_cast<Request&>(operation).self));
+    };
+    Result<std::unique_ptr<DiskQueue>> ring = CreateIoUringQueue(loop, file_.Get(), complete);
+    if (!ring) Log(LogLevel::kInfo, "the disk uses a thread pool: {}", ring.error().message);
+    queue_ = ring ? *std::move(ring) : CreateThreadPoolQueue(loop, file_.Get(), complete);
   }
 
   uint64_t GetSize() const override { return size_; }
@@ -65,14 +38,12 @@ class DirectDisk final : public Disk, private BatchedOutput {
 
   Task<Result<Buffer>> Read(uint64_t offset, size_t size) override {
     CO_TRY(ValidateDiskRange(offset, size, size_));
-    const auto request = std::make_shared<Request>(co_await request_slots_.Acquire(), size);
-    Buffer& buffer = request->buffers.emplace_back(Buffer::AllocateAligned(size));
-    io_uring_sqe* entry = io_uring_get_sqe(ring_.get());
-    io_uring_prep_read(entry, file_.Get(), buffer.GetMutableData(), size, offset);
-    QueueEntry(entry, request);
-    co_await request->completed.Wait();
+    Semaphore::Permit slot = co_await request_slots_.Acquire();
+    const auto request = MakeRequest(std::move(slot), offset, {Buffer::AllocateAligned(size)});
+    request->transfer = Transfer::kRead;
+    co_await Submit(request);
     CO_TRY(GetOutcome(*request, "read", offset));
-    co_return std::move(buffer);
+    co_return std::move(request->buffers.front());
   }
 
   Task<Result<>> Write(uint64_t offset, std::vector<Buffer> segments, bool is_durable) override {
@@ -87,46 +58,32 @@ class DirectDisk final : public Disk, private BatchedOutput {
     }
 
     const auto request =
-        std::make_shared<Request>(co_await request_slots_.Acquire(), size, std::move(segments));
+        MakeRequest(co_await request_slots_.Acquire(), offset, std::move(segments));
     // RWF_DSYNC may become a FUA write, which leaves earlier writes in the device's cache.
-    const bool needs_flush = is_durable && (size == 0 || flushed_count_ < cached_write_count_);
+    request->has_flush = is_durable && (size == 0 || flushed_count_ < cached_write_count_);
     request->is_cached_write = !is_durable;
-    if (size > 0 || !needs_flush) {
-      for (Buffer& buffer : request->buffers) {
-        request->vectors.push_back({buffer.GetMutableData(), buffer.size()});
-      }
-      io_uring_sqe* entry = io_uring_get_sqe(ring_.get());
-      io_uring_prep_writev2(entry, file_.Get(), request->vectors.data(), request->vectors.size(),
-                            offset, is_durable && !needs_flush ? RWF_DSYNC : 0);
-      if (needs_flush) entry->flags |= IOSQE_IO_LINK;
-      QueueEntry(entry, request);
-    }
-    if (needs_flush) {
+    if (request->has_flush) {
+      request->transfer = size > 0 ? Transfer::kWrite : Transfer::kNone;
       request->flushed_count = cached_write_count_;
-      io_uring_sqe* entry = io_uring_get_sqe(ring_.get());
-      io_uring_prep_fsync(entry, file_.Get(), IORING_FSYNC_DATASYNC);
-      QueueEntry(entry, request);
+    } else {
+      request->transfer = is_durable ? Transfer::kDurableWrite : Transfer::kWrite;
     }
-    co_await request->completed.Wait();
+    co_await Submit(request);
     co_return GetOutcome(*request, size > 0 ? "write" : "flush", offset);
   }
 
   Task<Result<>> Flush() override { return Write(0, {}, /*is_durable=*/true); }
 
  private:
-  struct Request {
+  struct Request : DiskOperation {
     Semaphore::Permit slot;
     size_t expected_size = 0;
     std::vector<Buffer> buffers;
-    boost::container::small_vector<iovec, 4> vectors;
     bool is_cached_write = false;
     uint64_t flushed_count = 0;  // The cached writes that are durable if this request succeeds.
 
     // Keeps the buffers alive while the kernel uses them, even if the call is cancelled.
     std::shared_ptr<Request> self;
-    int pending_entry_count = 0;
-    size_t transferred_size = 0;
-    int error_number = 0;
     Condition completed;
   };
 
@@ -138,41 +95,23 @@ class DirectDisk final : public Disk, private BatchedOutput {
                           request.error_number != 0 ? request.error_number : EIO);
   }
 
-  void QueueEntry(io_uring_sqe* entry, const std::shared_ptr<Request>& request) {
-    io_uring_sqe_set_data(entry, request.get());
+  static std::shared_ptr<Request> MakeRequest(Semaphore::Permit slot, uint64_t offset,
+                                              std::vector<Buffer> buffers) {
+    auto request = std::make_shared<Request>();
+    request->slot = std::move(slot);
+    request->offset = offset;
+    request->buffers = std::move(buffers);
+    for (Buffer& buffer : request->buffers) {
+      request->vectors.push_back({buffer.GetMutableData(), buffer.size()});
+      request->expected_size += buffer.size();
+    }
+    return request;
+  }
+
+  Condition::Awaiter Submit(const std::shared_ptr<Request>& request) {
     request->self = request;
-    ++request->pending_entry_count;
-    ++pending_entry_count_;
-    loop_.ScheduleFlush(*this);
-  }
-
-  void FlushOutput() override {
-    // The kernel consumes fewer entries than it is offered if one fails or memory is short.
-    while (io_uring_sq_ready(ring_.get()) > 0) {
-      const int result = io_uring_submit(ring_.get());
-      CHECK(result >= 0 || result == -EAGAIN || result == -EINTR);
-    }
-  }
-
-  Task<> WatchCompletions() {
-    while (true) {
-      co_await watcher_.WaitUntilReadable();
-      ReapCompletions();
-    }
-  }
-
-  void ReapCompletions() {
-    for (io_uring_cqe* entry = nullptr; io_uring_peek_cqe(ring_.get(), &entry) == 0;) {
-      Request& request = *static_cast<Request*>(io_uring_cqe_get_data(entry));
-      if (entry->res >= 0) {
-        request.transferred_size += entry->res;
-      } else if (request.error_number == 0) {
-        request.error_number = -entry->res;
-      }
-      io_uring_cqe_seen(ring_.get(), entry);
-      --pending_entry_count_;
-      if (--request.pending_entry_count == 0) CompleteRequest(std::move(request.self));
-    }
+    queue_->Submit(*request);
+    return request->completed.Wait();
   }
 
   void CompleteRequest(std::shared_ptr<Request> request) {
@@ -184,17 +123,13 @@ class DirectDisk final : public Disk, private BatchedOutput {
     request->completed.NotifyAll();
   }
 
-  RealEventLoop& loop_;
   OwnedDescriptor file_;
   uint64_t size_;
-  Ring ring_;
-  DescriptorWatcher watcher_;
-  Semaphore request_slots_{kMaxRequestCount};
-  int pending_entry_count_ = 0;
+  Semaphore request_slots_{DiskQueue::kMaxOperationCount};
   // Completed writes that were not durable. The first stands for those of an earlier process.
   uint64_t cached_write_count_ = 1;
   uint64_t flushed_count_ = 0;
-  TaskScope scope_;
+  std::unique_ptr<DiskQueue> queue_;  // Last, because its destructor completes requests.
 };
 
 Result<> InitializeFile(int file, const std::filesystem::path& path, uint64_t size,
@@ -237,9 +172,7 @@ Result<std::unique_ptr<Disk>> OpenAndLock(RealEventLoop& loop, const std::filesy
     TRY(InitializeFile(file.Get(), path, size_if_new, prewrite_size));
     size = size_if_new;
   }
-  Ring ring = TRY(CreateRing());
-  return std::make_unique<DirectDisk>(loop, std::move(file), size - size % Buffer::kPageSize,
-                                      std::move(ring));
+  return std::make_unique<DirectDisk>(loop, std::move(file), size - size % Buffer::kPageSize);
 }
 
 }  // namespace

@@ -8,9 +8,10 @@
 
 namespace wutong::real_runtime {
 
-// Opens a file or block device for direct I/O through io_uring. If `size_if_new` is not 0, a
-// missing or empty file becomes a sparse file of that size; an existing disk keeps its size.
-// The first `prewrite_size` bytes of a new file are written with zeros.
+// Opens a file or block device for direct I/O through io_uring, or through a thread pool where
+// io_uring is denied. If `size_if_new` is not 0, a missing or empty file becomes a sparse file of
+// that size; an existing disk keeps its size. The first `prewrite_size` bytes of a new file are
+// written with zeros.
 //
 // Fails with kConflict if another DirectDisk has it open or the device is mounted. The destructor
 // waits for the I/O of cancelled calls, so that none reaches the disk after the next open.

@@ -1,7 +1,10 @@
 #include "real_runtime/direct_disk.h"
 
 #include <gtest/gtest.h>
+#include <seccomp.h>
 #include <sys/stat.h>
+
+#include <future>
 
 namespace wutong::real_runtime {
 namespace {
@@ -15,13 +18,30 @@ Buffer MakePage(char value) {
   return page;
 }
 
-class DirectDiskTest : public ::testing::Test {
+enum class Backend { kIoUring, kThreadPool };
+
+class DirectDiskTest : public ::testing::TestWithParam<Backend> {
  protected:
+  // A seccomp filter lasts as long as its thread.
+  std::unique_ptr<Disk> OpenDisk(uint64_t size_if_new) {
+    return std::async(std::launch::async,
+                      [&] {
+                        if (GetParam() == Backend::kThreadPool) {
+                          const std::unique_ptr<void, decltype(&seccomp_release)> filter(
+                              seccomp_init(SCMP_ACT_ALLOW), seccomp_release);
+                          seccomp_rule_add(filter.get(), SCMP_ACT_ERRNO(EPERM),
+                                           SCMP_SYS(io_uring_setup), 0);
+                          EXPECT_EQ(seccomp_load(filter.get()), 0);
+                        }
+                        return OpenDirectDisk(loop_, path_, size_if_new).value();
+                      })
+        .get();
+  }
   ~DirectDiskTest() override { std::filesystem::remove(path_); }
 
   void Reopen() {
     disk_.reset();
-    disk_ = OpenDirectDisk(loop_, path_, 2 * kDiskSize).value();
+    disk_ = OpenDisk(2 * kDiskSize);
   }
   void ExpectNumberedPages(int page_count) {
     const Buffer pages = loop_.RunTask(disk_->Read(0, page_count * kPageSize)).value();
@@ -33,10 +53,13 @@ class DirectDiskTest : public ::testing::Test {
   // Not in /tmp, which is often a tmpfs without direct I/O.
   const std::filesystem::path path_ = fmt::format("/var/tmp/wutong-disk-test-{}", getpid());
   RealEventLoop loop_;
-  std::unique_ptr<Disk> disk_ = OpenDirectDisk(loop_, path_, kDiskSize).value();
+  std::unique_ptr<Disk> disk_ = OpenDisk(kDiskSize);
 };
 
-TEST_F(DirectDiskTest, NewFileIsSparseAndKeepsItsSize) {
+INSTANTIATE_TEST_SUITE_P(Backends, DirectDiskTest,
+                         ::testing::Values(Backend::kIoUring, Backend::kThreadPool));
+
+TEST_P(DirectDiskTest, NewFileIsSparseAndKeepsItsSize) {
   struct stat status{};
   ASSERT_EQ(stat(path_.c_str(), &status), 0);
   EXPECT_LT(status.st_blocks * 512, kMiB);
@@ -45,23 +68,23 @@ TEST_F(DirectDiskTest, NewFileIsSparseAndKeepsItsSize) {
   EXPECT_TRUE(loop_.RunTask(disk_->Read(kDiskSize - kPageSize, kPageSize)).value() == MakePage(0));
 }
 
-TEST_F(DirectDiskTest, RefusesSecondOpenerAndMissingFile) {
+TEST_P(DirectDiskTest, RefusesSecondOpenerAndMissingFile) {
   EXPECT_EQ(OpenDirectDisk(loop_, path_).error().code, ErrorCode::kConflict);
   EXPECT_EQ(OpenDirectDisk(loop_, path_.string() + ".missing").error().code, ErrorCode::kNotFound);
 }
 
-TEST_F(DirectDiskTest, RefusesInvalidRanges) {
+TEST_P(DirectDiskTest, RefusesInvalidRanges) {
   EXPECT_EQ(loop_.RunTask(disk_->Read(1, kPageSize)).error().code, ErrorCode::kInvalidArgument);
   EXPECT_EQ(loop_.RunTask(disk_->Write(kDiskSize, {MakePage(1)}, true)).error().code,
             ErrorCode::kInvalidArgument);
 }
 
-TEST_F(DirectDiskTest, ReportsShortRead) {
+TEST_P(DirectDiskTest, ReportsShortRead) {
   std::filesystem::resize_file(path_, kPageSize);
   EXPECT_EQ(loop_.RunTask(disk_->Read(0, 2 * kPageSize)).error().code, ErrorCode::kIo);
 }
 
-TEST_F(DirectDiskTest, RunsMoreWritesThanTheRingHolds) {
+TEST_P(DirectDiskTest, RunsMoreWritesThanTheRingHolds) {
   std::vector<Task<Result<>>> writes;
   writes.reserve(2000);
   for (int i = 0; i < 2000; ++i) {
@@ -73,7 +96,7 @@ TEST_F(DirectDiskTest, RunsMoreWritesThanTheRingHolds) {
   ExpectNumberedPages(2000);
 }
 
-TEST_F(DirectDiskTest, WritesMoreSegmentsThanIovMax) {
+TEST_P(DirectDiskTest, WritesMoreSegmentsThanIovMax) {
   std::vector<Buffer> pages(2500);
   for (int i = 0; i < 2500; ++i) pages[i] = MakePage(i % 251);
   ASSERT_TRUE(loop_.RunTask(disk_->Write(0, std::move(pages), /*is_durable=*/true)));
@@ -82,7 +105,7 @@ TEST_F(DirectDiskTest, WritesMoreSegmentsThanIovMax) {
 
 Task<> DiscardResult(auto task) { std::ignore = co_await task; }
 
-TEST_F(DirectDiskTest, CancelledCallsKeepTheirBuffersAndFinishBeforeClose) {
+TEST_P(DirectDiskTest, CancelledCallsKeepTheirBuffersAndFinishBeforeClose) {
   TaskScope scope(loop_);
   for (int i = 0; i < 100; ++i) {
     scope.Spawn(DiscardResult(disk_->Write(i * kPageSize, {MakePage(i)}, /*is_durable=*/true)));

@@ -1,9 +1,11 @@
 #include "config/byte_size.h"
 
+#include <absl/strings/ascii.h>
 #include <fmt/format.h>
 
 #include <bit>
-#include <charconv>
+#include <cmath>
+#include <cstdlib>
 
 namespace wutong::config {
 namespace {
@@ -15,20 +17,24 @@ int GetUnitShift(size_t unit_index) { return 10 * (unit_index + 1); }
 }  // namespace
 
 Result<ByteSize> ParseByteSize(std::string_view text) {
-  uint64_t count = 0;
-  const auto [end, error] = std::from_chars(text.begin(), text.end(), count);
-  std::string_view suffix(end, text.end());
-  int shift = 0;
-  if (suffix.size() == 3 && suffix.ends_with("iB")) suffix.remove_suffix(2);
-  if (suffix.size() == 1 && kUnits.contains(suffix[0])) {
-    shift = GetUnitShift(kUnits.find(suffix[0]));
-    suffix = {};
+  const std::string normalized =
+      absl::AsciiStrToUpper(absl::StripAsciiWhitespace(std::string(text)));
+  const std::string number = normalized.substr(0, normalized.find_first_not_of("0123456789."));
+  char* number_end = nullptr;
+  // A long double holds every 63-bit integer exactly.
+  long double byte_count = std::strtold(number.c_str(), &number_end);
+  std::string_view suffix = std::string_view(normalized).substr(number.size());
+  if (suffix.starts_with(' ')) suffix.remove_prefix(1);
+  if (!suffix.empty() && kUnits.contains(suffix[0])) {
+    byte_count = std::floor(std::ldexp(byte_count, GetUnitShift(kUnits.find(suffix[0]))));
+    suffix.remove_prefix(suffix.substr(1).starts_with('I') ? 2 : 1);
   }
-  if (error != std::errc() || !suffix.empty() || std::countl_zero(count) <= shift) {
-    return MakeError(ErrorCode::kInvalidArgument, R"({:?} is not a size such as "512M" or "2G")",
-                     text);
+  if (number.empty() || *number_end != '\0' || (!suffix.empty() && suffix != "B") ||
+      byte_count != std::floor(byte_count) || byte_count >= 0x1p63L) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     R"({:?} is not a size such as "512M", "16GB" or "1.5T")", text);
   }
-  return ByteSize{count << shift};
+  return ByteSize{static_cast<uint64_t>(byte_count)};
 }
 
 std::string FormatByteSize(ByteSize size) {

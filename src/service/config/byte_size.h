@@ -13,7 +13,7 @@ struct ByteSize {
   friend auto operator<=>(const ByteSize&, const ByteSize&) = default;
 };
 
-// Parses an integer with an optional binary unit: "4096", "64M", "2G", "2GiB".
+// Parses a number with an optional unit: "4096", "64m", "16GB", "1.5 TiB". Every unit is binary.
 Result<ByteSize> ParseByteSize(std::string_view text);
 // The exact inverse of ParseByteSize, in the largest unit that divides the size.
 std::string FormatByteSize(ByteSize size);

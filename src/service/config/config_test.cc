@@ -34,6 +34,21 @@ TEST(NodeConfigTest, ErrorNamesKeyOfBadValue) {
   }
 }
 
+TEST(ByteSizeTest, AcceptsCommonSpellings) {
+  for (const char* text :
+       {"1536M", "1.5G", "1.5GB", "1.5 GiB", "1.5gb", " 1.5Gi ", "1610612736B"}) {
+    EXPECT_EQ(ParseByteSize(text).value_or(ByteSize{}).bytes, 1536 * kMiB) << text;
+  }
+  EXPECT_EQ(ParseByteSize("9223372036854775807").value().bytes, INT64_MAX);
+}
+
+TEST(ByteSizeTest, RefusesOtherText) {
+  for (const char* text : {"", "G", ".G", "1.5", "1,5G", "1.2.3G", "-1G", "1e3", "0x10", "1GG",
+                           "1iB", "inf", "8192P"}) {
+    EXPECT_FALSE(ParseByteSize(text)) << text;
+  }
+}
+
 TEST(NodeConfigTest, SyntaxErrorNamesLine) {
   EXPECT_THAT(ParseConfig("name = 'a'\naddress 7\n").error().message, HasSubstr("line 2"));
 }

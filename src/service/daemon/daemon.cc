@@ -144,6 +144,7 @@ Result<> RunDaemon(const config::NodeConfig& config) {
   TRY(host::CreateDirectories(config.runtime_directory));
   const real_runtime::OwnedDescriptor pid_file =
       TRY(host::LockPidFile(config.runtime_directory / kPidFile));
+  TRY(ReserveMountPoint(config));
   ConfigureProcess();
   ConfigureHeap(config.memory_budget.bytes);
 

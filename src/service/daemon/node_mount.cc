@@ -1,12 +1,41 @@
 #include "daemon/node_mount.h"
 
 #include <fmt/format.h>
+#include <fstab.h>
 
 #include "daemon/mount_lookup.h"
 #include "fuse/mount_point.h"
 #include "fuse/mount_table.h"
 
 namespace wutong::daemon {
+namespace {
+
+std::string GetMountSource(const config::NodeConfig& config) {
+  return std::string(kMountSourcePrefix) + config.runtime_directory.string();
+}
+
+// Returns an empty path if no entry mounts `config_path` at boot.
+host::Path FindFstabMountPoint(const host::Path& config_path) {
+  const fstab* entry = getfsspec(config_path.c_str());
+  const bool is_automatic =
+      entry != nullptr && !std::string_view(entry->fs_mntops).contains("noauto");
+  host::Path mount_point = is_automatic ? entry->fs_file : "";
+  endfsent();
+  return mount_point;
+}
+
+}  // namespace
+
+Result<> ReserveMountPoint(const config::NodeConfig& config, const host::Path& config_path) {
+  const host::Path mount_point =
+      config.mount_point.empty() ? FindFstabMountPoint(config_path) : config.mount_point;
+  if (mount_point.empty() || fuse::FindMountDevice(fuse::ResolveMountPoint(mount_point))) return {};
+  TRY(host::CreateDirectories(mount_point));
+  // Closing the connection's only descriptor ends the connection.
+  std::ignore = TRY(fuse::AttachMount(fuse::ResolveMountPoint(mount_point), GetMountSource(config),
+                                      config.allows_other_users));
+  return {};
+}
 
 Result<> NodeMount::MountAtStart() {
   if (!config_.mount_point.empty()) return MountAt(config_.mount_point);
@@ -31,12 +60,11 @@ Result<> NodeMount::MountAt(const host::Path& mount_point) {
       mounts.contains(path) && mounts.at(path).runtime_directory == config_.runtime_directory) {
     std::ignore = fuse::AbortConnection(path);
   }
-  mounts_.push_back(TRY(fuse::MountFileSystem(
-      loop_, file_system_,
-      {.mount_point = mount_point,
-       .source = std::string(kMountSourcePrefix) + config_.runtime_directory.string(),
-       .allows_other_users = config_.allows_other_users,
-       .statistics = statistics_})));
+  mounts_.push_back(TRY(fuse::MountFileSystem(loop_, file_system_,
+                                              {.mount_point = mount_point,
+                                               .source = GetMountSource(config_),
+                                               .allows_other_users = config_.allows_other_users,
+                                               .statistics = statistics_})));
   mount_point_ = mount_point;
   Log(LogLevel::kInfo, "mounted at {:?}", mount_point.string());
   return {};

@@ -8,6 +8,11 @@
 
 namespace wutong::daemon {
 
+// Unless Wutong is mounted there, puts a dead mount on the node's mount point, which is that of
+// `config` or of the entry in /etc/fstab for `config_path`. No program can then write to the local
+// directory, even if the node fails to start.
+Result<> ReserveMountPoint(const config::NodeConfig& config, const host::Path& config_path = {});
+
 // The node's one mount, which an operator can add and remove while the node runs. Destruction
 // disconnects and cancels the requests in progress; the loop must not run again before the file
 // system's incarnation has ended.

@@ -58,9 +58,9 @@ DoctorCheck CheckEtcd() {
 DoctorCheck CheckIoUring() {
   io_uring ring{};
   if (const int result = io_uring_queue_init(1, &ring, 0); result < 0) {
-    return {"io_uring", kFailed, std::generic_category().message(-result),
-            "set the sysctl kernel.io_uring_disabled to 0, allow io_uring in the container's "
-            "seccomp profile, or set has_disk = false"};
+    return {
+        "io_uring", kOk,
+        fmt::format("{}, so disks use a thread pool", std::generic_category().message(-result))};
   }
   io_uring_queue_exit(&ring);
   return {"io_uring", kOk, "available"};

@@ -1,5 +1,6 @@
 #include "cli/command.h"
 #include "daemon/mount_lookup.h"
+#include "daemon/node_mount.h"
 #include "fuse/mount_point.h"
 #include "fuse/watchdog.h"
 
@@ -45,6 +46,18 @@ void AddMountCommands(CLI::App& app) {
   umount.add_option("MOUNT_POINT", mount_point)->required();
   umount.footer("Example:\n  sudo wutong umount /farm");
   SetAction(umount, [&mount_point] { return Unmount(mount_point); });
+
+  CLI::App& reserve = *app.add_subcommand(
+      "reserve-mount-point", "Make calls on the mount point fail until the node mounts");
+  auto& selector = CreateArguments<NodeSelector>(reserve);
+  AddConfigOption(reserve, selector.config_path);
+  reserve.footer(
+      "wutong-mount-point.service runs this early in the boot.\n\nExample:\n  sudo wutong "
+      "reserve-mount-point");
+  SetAction(reserve, [&selector]() -> Result<> {
+    return daemon::ReserveMountPoint(TRY(config::LoadConfig(selector.config_path)),
+                                     selector.config_path);
+  });
 
   // The empty group hides this command, which only a node runs.
   SetAction(*app.add_subcommand(fuse::kWatchdogCommand)->group(""), fuse::RunWatchdog);
