@@ -16,33 +16,31 @@
 namespace wutong::bench {
 namespace {
 
-using bench::WorkloadOptions;
-
 enum ExitCode { kClean, kWrongAnswers, kSetUpFailure, kFailedCalls };
 
 struct Workload {
   const char* name;
   const char* description;
-  Result<bench::Report> (*run)(const WorkloadOptions&, bench::FileVerifier&);
+  Result<Report> (*run)(const WorkloadOptions&, FileVerifier&);
   bool supports_several_hosts = true;
 };
 
 constexpr Workload kPublish{
-    "publish", "Create files in shared directories; list, read, unlink them", bench::RunPublish};
+    "publish", "Create files in shared directories; list, read, unlink them", RunPublish};
 constexpr Workload kNight{"night", "Load assets, publish, verify and delete; resume after a crash",
-                          bench::RunNight};
+                          RunNight};
 constexpr Workload kRace{"race", "Run mkdir -p and an exclusive create on all mounts at once",
-                         bench::RunRace};
+                         RunRace};
 constexpr Workload kHandoff{"handoff", "Change a file on one mount and open it on the next",
-                            bench::RunHandoff, /*supports_several_hosts=*/false};
-constexpr Workload kAssets{"assets", "Load shared assets through a search path", bench::RunAssets,
+                            RunHandoff, /*supports_several_hosts=*/false};
+constexpr Workload kAssets{"assets", "Load shared assets through a search path", RunAssets,
                            /*supports_several_hosts=*/false};
-constexpr Workload kStream{"stream", "Write and read one large file per mount", bench::RunStream,
+constexpr Workload kStream{"stream", "Write and read one large file per mount", RunStream,
                            /*supports_several_hosts=*/false};
 constexpr Workload kColdRead{"cold-read", "Read a new file from one mount, then another from all",
-                             bench::RunColdRead};
+                             RunColdRead};
 constexpr Workload kTcpLimit{"tcp-limit", "Make the round trips of publish over plain TCP",
-                             bench::RunTcpLimit};
+                             RunTcpLimit};
 
 struct StandardCase {
   const char* name;
@@ -54,17 +52,21 @@ constexpr StandardCase kStandardCases[] = {
     {"hot-directory", &kPublish, "--directories 1 --size 4096"},
     {"shots", &kPublish, "--directories 32 --size 65536 --rename --list-interval-ms 1000"},
     {"frames", &kPublish, "--directories 32 --size mix"},
+    {"end-to-end", &kPublish,
+     "--directories 32 --size 65536 --write-size 8192 --rename --read-back"},
+    {"small-writes", &kPublish,
+     "--size 8388608 --write-size 4096 --rename --read-back --writer-mounts 1 --threads 1 "
+     "--seconds 4 --max-mib 1024"},
     {"single-task", &kPublish, "--size 65536 --writer-mounts 1 --threads 1 --seconds 3"},
     {"handoff", &kHandoff, "--seconds 5"},
     {"assets", &kAssets, "--seconds 5 --threads 2"},
     {"stream", &kStream, "--max-mib 2048"},
 };
 
-bench::SizeRange ParseSizeRange(const std::string& text) {
+SizeRange ParseSizeRange(const std::string& text) {
   std::smatch match;
   if (std::regex_match(text, match, std::regex(R"((?:(\d{1,12})-)?(\d{1,12}))"))) {
-    const bench::SizeRange range{std::stoull(match[match[1].matched ? 1 : 2]),
-                                 std::stoull(match[2])};
+    const SizeRange range{std::stoull(match[match[1].matched ? 1 : 2]), std::stoull(match[2])};
     if (range.minimum <= range.maximum) return range;
   }
   throw CLI::ValidationError("--size", "expected BYTES, MIN-MAX or mix, but got " + text);
@@ -97,6 +99,7 @@ void AddWorkloadOptions(CLI::App& command, WorkloadOptions& options) {
   add_number("--files", options.file_count, 0, int64_t{1} << 40,
              "publish: stop after this many files over all hosts; 0 means no limit");
   add_number("--max-mib", options.max_mib, 1, 1 << 30, "MiB that this host writes at most");
+  add_number("--write-size", options.write_size, 1, 1 << 30, "Bytes per write call");
   add_number("--rate", options.rate, 0, 1'000'000'000,
              "publish: files per second over all hosts; 0 means a closed loop");
   add_number("--list-interval-ms", options.list_interval_ms, 0, 3'600'000,
@@ -108,7 +111,9 @@ void AddWorkloadOptions(CLI::App& command, WorkloadOptions& options) {
              "Unix time to start at; 0 means when every host is ready");
   command.add_option("--timeline", options.timeline_path,
                      "publish: host 0 writes rate and latency over time to this CSV file");
-  command.add_option("--address", options.address, "tcp-limit: where this host listens")
+  command
+      .add_option("--address", options.address,
+                  "tcp-limit and --read-back: where this host listens")
       ->capture_default_str()
       ->type_name("IP[:PORT]");
   command.add_option("--state-directory", options.state_directory,
@@ -123,6 +128,11 @@ void AddWorkloadOptions(CLI::App& command, WorkloadOptions& options) {
                    "publish: verify this host's files, but leave them out of rate and latency");
   command.add_flag("--fsync", options.uses_fsync, "Call fsync before close");
   command.add_flag("--rename", options.uses_rename, "publish: write a temporary name, then rename");
+  command.add_flag("--random-names", options.uses_random_names,
+                   "publish: temporary names are unrelated to the final ones");
+  command.add_flag("--read-back", options.reads_back,
+                   "publish: ends only when the next mount or host has verified the file");
+  command.add_flag("--busy", options.keeps_cores_busy, "Run one spinning thread per core");
   command.add_flag("--keep", options.keeps_files, "publish: do not unlink the files");
 }
 
@@ -133,9 +143,8 @@ nlohmann::ordered_json RoundValue(double value) {
   return std::stod(fmt::format("{:.4g}", value));
 }
 
-Result<bench::Report> ValidateAndRunWorkload(const Workload& workload,
-                                             const WorkloadOptions& options,
-                                             bench::FileVerifier& verifier) {
+Result<Report> ValidateAndRunWorkload(const Workload& workload, const WorkloadOptions& options,
+                                      FileVerifier& verifier) {
   if (options.host_index >= options.host_count) {
     return MakeError(ErrorCode::kInvalidArgument, "--host-index {} must be below --host-count {}",
                      options.host_index, options.host_count);
@@ -147,8 +156,10 @@ Result<bench::Report> ValidateAndRunWorkload(const Workload& workload,
 }
 
 ExitCode RunWorkload(const Workload& workload, const WorkloadOptions& options) {
-  bench::FileVerifier verifier(options.uses_fsync);
-  const Result<bench::Report> report = ValidateAndRunWorkload(workload, options, verifier);
+  FileVerifier verifier(options.uses_fsync, options.write_size);
+  std::vector<std::jthread> busy_threads;
+  if (options.keeps_cores_busy) busy_threads = StartBusyThreads();
+  const Result<Report> report = ValidateAndRunWorkload(workload, options, verifier);
   if (!report) {
     fmt::print(stderr, "wutong bench {}: {}\n", workload.name, report.error().message);
     return kSetUpFailure;

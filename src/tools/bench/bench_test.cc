@@ -12,6 +12,7 @@
 #include "base/buffer.h"
 #include "bench/bench_commands.h"
 #include "bench/publish_results.h"
+#include "bench/remote_reader.h"
 #include "bench/workloads.h"
 
 namespace wutong::bench {
@@ -108,6 +109,35 @@ TEST_F(BenchTest, HostsReportTheSameCombinedCount) {
   EXPECT_EQ(first->values.at(1).first, "count");
   EXPECT_EQ(first->values.at(1), second->values.at(1));
   EXPECT_EQ(verifier_.GetWrongAnswerCount() + verifier_.GetErrorCount(), 0);
+}
+
+TEST_F(BenchTest, ReadBackCountsAFileThatTheNextMountLacksOnceMore) {
+  std::filesystem::create_directories(directory_ + "/other");
+  const auto count_wrong_answers = [&](std::string_view options) -> int {
+    return RunCommand(fmt::format("publish --mounts {0},{0}/other --writer-mounts 1 --files 8 "
+                                  "--rename --random-names --write-size 100 {1}",
+                                  directory_, options))
+        .lines.at(0)["wrong_answer_count"];
+  };
+  EXPECT_EQ(count_wrong_answers("--read-back"), count_wrong_answers("") + 8);
+}
+
+TEST_F(BenchTest, RemoteReaderVerifiesOnTheNextHost) {
+  std::array<std::atomic<uint64_t>, 2> verified_indexes{};
+  std::array<std::unique_ptr<RemoteReader>, 2> readers;
+  const auto run_host = [&](size_t index) {
+    const WorkloadOptions options{.mounts = {directory_}, .host_index = index, .host_count = 2};
+    ASSERT_TRUE(MakeDirectory(options.GetRoot(0)));
+    readers[index] = StartRemoteReader(options, verifier_, 1,
+                                       [&verified_indexes, index](size_t, uint64_t file_index) {
+                                         verified_indexes[index] = file_index;
+                                       })
+                         .value();
+    readers[index]->VerifyFile(index, 10 + index);
+    EXPECT_EQ(verified_indexes[1 - index], 10 + index);
+  };
+  const std::jthread second_host(run_host, 1);
+  run_host(0);
 }
 
 TEST_F(BenchTest, PublishesAFixedCountAndWritesItsTimeline) {

@@ -10,14 +10,12 @@
 #include <cstring>
 #include <filesystem>
 
-#include "base/buffer.h"
 #include "base/log.h"
 #include "bench/distributions.h"
 
 namespace wutong::bench {
 namespace {
 
-constexpr size_t kIoSize = kMiB;
 constexpr size_t kWordSize = sizeof(uint64_t);
 constexpr uint64_t kMaxPrintedFailureCount = 5;
 
@@ -42,7 +40,7 @@ bool FileVerifier::WriteFile(const std::string& path, FileContent content) {
   }
   int error = 0;
   for (size_t offset = 0; offset < content.size && error == 0;) {
-    const size_t length = std::min(kIoSize, content.size - offset);
+    const size_t length = std::min(write_size_, content.size - offset);
     const ssize_t written = write(descriptor, GenerateContent(content.key, offset, length), length);
     if (written <= 0) error = written < 0 ? errno : EIO;
     offset += written;
@@ -53,8 +51,9 @@ bool FileVerifier::WriteFile(const std::string& path, FileContent content) {
   return error == 0;
 }
 
-bool FileVerifier::WriteAndRenameFile(const std::string& path, FileContent content) {
-  const std::string temporary_path = path + ".tmp";
+bool FileVerifier::WriteAndRenameFile(const std::string& path, FileContent content,
+                                      std::string temporary_path) {
+  if (temporary_path.empty()) temporary_path = path + ".tmp";
   if (!WriteFile(temporary_path, content)) return false;
   if (rename(temporary_path.c_str(), path.c_str()) == 0) return true;
   ReportError("rename", path, errno);
@@ -88,7 +87,7 @@ bool FileVerifier::VerifyFile(const std::string& path, FileContent expected) {
     return false;
   }
   thread_local std::vector<char> buffer;
-  const size_t request_size = std::min(kIoSize, std::bit_ceil(expected.size + kWordSize));
+  const size_t request_size = std::min(kMaxIoSize, std::bit_ceil(expected.size + kWordSize));
   buffer.resize(std::max(buffer.size(), request_size));
   size_t offset = 0;
   ssize_t length = 0;

@@ -22,11 +22,15 @@ struct FileContent {
 // standard error. The operations return whether there was neither. Thread-safe.
 class FileVerifier {
  public:
-  explicit FileVerifier(bool uses_fsync) : uses_fsync_(uses_fsync) {}
+  static constexpr size_t kMaxIoSize = 1 << 20;
+
+  explicit FileVerifier(bool uses_fsync, size_t write_size = kMaxIoSize)
+      : uses_fsync_(uses_fsync), write_size_(write_size) {}
 
   bool WriteFile(const std::string& path, FileContent content);
-  // Writes `path` + ".tmp" and renames it to `path`.
-  bool WriteAndRenameFile(const std::string& path, FileContent content);
+  // Writes `temporary_path`, by default `path` + ".tmp", and renames it to `path`.
+  bool WriteAndRenameFile(const std::string& path, FileContent content,
+                          std::string temporary_path = "");
   // Like `mkdir -p`.
   bool MakeDirectories(const std::string& path);
   // Uses O_EXCL. Returns false, and counts no error, if `path` exists.
@@ -53,6 +57,7 @@ class FileVerifier {
   bool VerifyNotFound(std::string_view operation, const std::string& path, int error);
 
   const bool uses_fsync_;
+  const size_t write_size_;
   std::atomic<uint64_t> error_count_ = 0;
   std::atomic<uint64_t> wrong_answer_count_ = 0;
 };

@@ -4,7 +4,6 @@
 #include <cmath>
 #include <latch>
 #include <numeric>
-#include <thread>
 
 namespace wutong::bench {
 
@@ -27,6 +26,16 @@ double Histogram::GetQuantileMs(double quantile) const {
     if (count >= rank) return std::exp2((i + 1.0) / kBucketsPerDoubling) / 1e6;
   }
   return 0;
+}
+
+std::vector<std::jthread> StartBusyThreads() {
+  std::vector<std::jthread> threads(std::thread::hardware_concurrency());
+  for (std::jthread& thread : threads) {
+    thread = std::jthread([](const std::stop_token& stop) {
+      while (!stop.stop_requested()) continue;
+    });
+  }
+  return threads;
 }
 
 PhaseResult RunPhase(size_t thread_count, const std::function<void(size_t, Histogram&)>& body) {

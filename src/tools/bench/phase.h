@@ -3,6 +3,7 @@
 #include <chrono>
 #include <cstdint>
 #include <functional>
+#include <thread>
 #include <vector>
 
 namespace wutong::bench {
@@ -38,6 +39,10 @@ struct PhaseResult {
 
   double GetRate() const { return latency.CountSamples() / seconds; }
 };
+
+// Starts one spinning thread for each core, as a render does. They end when the result is
+// destroyed.
+std::vector<std::jthread> StartBusyThreads();
 
 // Runs `body(thread_index, latency)` on `thread_count` threads that start together.
 PhaseResult RunPhase(size_t thread_count, const std::function<void(size_t, Histogram&)>& body);

@@ -6,6 +6,7 @@
 #include "base/buffer.h"
 #include "bench/frames.h"
 #include "bench/publish_results.h"
+#include "bench/remote_reader.h"
 #include "bench/workloads.h"
 
 namespace wutong::bench {
@@ -28,6 +29,10 @@ class PublishWorkload {
     TRY(MakeDirectory(options_.GetRoot(0)));
     // The other hosts first touch the directories when they publish, so their locks are cold.
     if (options_.host_index == 0) TRY(frames_.MakeDirectories());
+    if (options_.reads_back && options_.host_count > 1) {
+      remote_reader_ = TRY(StartRemoteReader(options_, verifier_, local_worker_count_,
+                                             std::bind_front(&PublishWorkload::ReadBack, this)));
+    }
     start_time_ = TRY(AgreeOnStartTime(options_));
     std::this_thread::sleep_until(start_time_);
 
@@ -65,8 +70,20 @@ class PublishWorkload {
  private:
   bool PublishFile(size_t mount_index, const PublishedFile& file) {
     const std::string path = frames_.GetPath(mount_index, file);
-    return options_.uses_rename ? verifier_.WriteAndRenameFile(path, file.content)
-                                : verifier_.WriteFile(path, file.content);
+    if (!options_.uses_rename) return verifier_.WriteFile(path, file.content);
+    std::string temporary_path;
+    if (options_.uses_random_names) {
+      temporary_path = fmt::format(
+          "{}.{:x}", frames_.GetDirectory(mount_index, file.directory_index), file.content.key);
+    }
+    return verifier_.WriteAndRenameFile(path, file.content, std::move(temporary_path));
+  }
+
+  // Reads through the mount after the writer's.
+  void ReadBack(size_t worker_index, uint64_t file_index) {
+    const PublishedFile file = frames_.DescribeFile(worker_index, file_index);
+    verifier_.VerifyFile(frames_.GetPath(worker_index / options_.threads_per_mount + 1, file),
+                         file.content);
   }
 
   // With a rate, latency counts from the scheduled start, so a stall delays every queued file.
@@ -87,6 +104,11 @@ class PublishWorkload {
       ++worker.attempt_count;
       const PublishedFile file = frames_.DescribeFile(worker_index, file_index);
       if (PublishFile(thread_index / options_.threads_per_mount, file)) {
+        if (remote_reader_) {
+          remote_reader_->VerifyFile(worker_index, file_index);
+        } else if (options_.reads_back) {
+          ReadBack(worker_index, file_index);
+        }
         if (!options_.omits_latency) {
           RecordLatency(GetSecondsSince(operation_start), file_index == 0, latency);
         }
@@ -212,6 +234,7 @@ class PublishWorkload {
   std::atomic<uint64_t> byte_count_ = 0;
   std::mutex results_mutex_;
   PublishResults results_;  // Of this host until CombineHostResults, then of all hosts.
+  std::unique_ptr<RemoteReader> remote_reader_;
 };
 
 }  // namespace

@@ -1,9 +1,6 @@
 // The round trips of `publish` over plain TCP, with no file system, disk or authentication: an
 // upper limit that the network and the processors set. The mounts serve only to coordinate the
 // hosts.
-#include <boost/asio/co_spawn.hpp>
-#include <boost/asio/detached.hpp>
-#include <boost/asio/ip/tcp.hpp>
 #include <boost/asio/read.hpp>
 #include <boost/asio/use_awaitable.hpp>
 #include <boost/asio/write.hpp>
@@ -12,33 +9,23 @@
 #include <thread>
 
 #include "bench/distributions.h"
+#include "bench/peer_server.h"
 #include "bench/publish_results.h"
 #include "bench/workloads.h"
 
 namespace wutong::bench {
 namespace {
 
-namespace asio = boost::asio;
-using Tcp = asio::ip::tcp;
-
 // A request is zeros and a final 1.
 constexpr size_t kMessageSize = 64;
 constexpr size_t kRecordSize = 4096;
 
 asio::awaitable<void> AnswerRequests(Tcp::socket socket) {
-  socket.set_option(Tcp::no_delay(true));
   std::array<char, 2 * kRecordSize> bytes{};
   while (true) {
     const size_t size = co_await socket.async_read_some(asio::buffer(bytes), asio::use_awaitable);
     const bool is_complete = std::ranges::count(bytes.begin(), bytes.begin() + size, 1) > 0;
     if (is_complete) asio::write(socket, asio::buffer(bytes.data(), kMessageSize));
-  }
-}
-
-asio::awaitable<void> AcceptConnections(Tcp::acceptor& acceptor) {
-  while (true) {
-    Tcp::socket socket = co_await acceptor.async_accept(asio::use_awaitable);
-    asio::co_spawn(acceptor.get_executor(), AnswerRequests(std::move(socket)), asio::detached);
   }
 }
 
@@ -50,14 +37,10 @@ class RoundTripClient {
 
   void CallPeer(size_t request_size) {
     const std::lock_guard lock(mutex_);
-    if (!socket_.is_open()) {
-      socket_.connect(peer_);
-      socket_.set_option(Tcp::no_delay(true));
-    }
     std::array<char, kRecordSize> bytes{};
     bytes[request_size - 1] = 1;
-    asio::write(socket_, asio::buffer(bytes.data(), request_size));
-    asio::read(socket_, asio::buffer(bytes.data(), kMessageSize));
+    bench::CallPeer(socket_, peer_, asio::buffer(bytes, request_size),
+                    asio::buffer(bytes, kMessageSize));
   }
 
  private:
@@ -65,23 +48,6 @@ class RoundTripClient {
   Tcp::socket socket_;
   Tcp::endpoint peer_;
 };
-
-Result<std::vector<Tcp::endpoint>> ExchangeEndpoints(const WorkloadOptions& options,
-                                                     const Tcp::endpoint& own) {
-  HostRecord record;
-  record.WriteValue((uint64_t{own.address().to_v4().to_uint()} << 16) | own.port());
-  const auto concatenate = [](std::vector<HostRecord> records) {
-    HostRecord all;
-    for (HostRecord& host : records) all.WriteValue(host.ReadValue());
-    return all;
-  };
-  const HostRecord all = TRY(CombineRecords(options, "endpoints", record, concatenate));
-  std::vector<Tcp::endpoint> endpoints;
-  for (const uint64_t value : all.GetValues()) {
-    endpoints.emplace_back(asio::ip::address_v4(value >> 16), static_cast<uint16_t>(value));
-  }
-  return endpoints;
-}
 
 // A name costs a round trip to a server of its directory, one at a time per directory as in the
 // kernel. A log record costs one to the next host.
@@ -128,32 +94,12 @@ PublishResults RunRoundTrips(const WorkloadOptions& options, FileVerifier& verif
   return results;
 }
 
-Result<Tcp::acceptor> ListenOnAddress(asio::io_context& context, const std::string& address) {
-  const size_t colon_index = address.find(':');
-  const std::string port = colon_index == std::string::npos ? "0" : address.substr(colon_index + 1);
-  try {
-    const auto flags = Tcp::resolver::numeric_host | Tcp::resolver::numeric_service;
-    const auto endpoints =
-        Tcp::resolver(context).resolve(Tcp::v4(), address.substr(0, colon_index), port, flags);
-    return Tcp::acceptor(context, endpoints.begin()->endpoint());
-  } catch (const boost::system::system_error& error) {
-    return MakeError(ErrorCode::kInvalidArgument, "cannot listen on --address {:?}: {}", address,
-                     error.code().message());
-  }
-}
-
 }  // namespace
 
 Result<Report> RunTcpLimit(const WorkloadOptions& options, FileVerifier& verifier) {
-  asio::io_context context;
-  Tcp::acceptor acceptor = TRY(ListenOnAddress(context, options.address));
-  asio::co_spawn(context, AcceptConnections(acceptor), asio::detached);
-  const std::jthread server([&context](const std::stop_token& stop) {
-    const std::stop_callback stop_context(stop, [&context] { context.stop(); });
-    context.run();
-  });
   TRY(MakeDirectory(options.GetRoot(0)));
-  const auto hosts = TRY(ExchangeEndpoints(options, acceptor.local_endpoint()));
+  PeerServer server;
+  const auto hosts = TRY(server.Start(options, /*thread_count=*/1, AnswerRequests));
   PublishResults results = RunRoundTrips(options, verifier, hosts, TRY(AgreeOnStartTime(options)));
   TRY(results.CombineOverHosts(options));
   Report report;

@@ -40,6 +40,10 @@ struct WorkloadOptions {
   size_t asset_load_count = 1;        // Per frame.
   std::string address = "127.0.0.1";  // With an optional port.
   size_t server_count = 16;           // Per directory.
+  size_t write_size = FileVerifier::kMaxIoSize;
+  bool keeps_cores_busy = false;
+  bool reads_back = false;         // A publish ends when another mount has verified the file.
+  bool uses_random_names = false;  // For temporary files.
   bool uses_fsync = false;
   bool uses_rename = false;
   bool keeps_files = false;
