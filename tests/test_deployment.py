@@ -117,6 +117,17 @@ def test_controller_takes_over_after_loss_of_etcd_majority(machines):
     verify_files(c.mount, files)
 
 
+def test_addresses_may_be_host_names(machines):
+    first_port = random.randrange(20_000, 32_000)
+    for index, machine in enumerate(machines):
+        machine.host = f"LocalHost:{first_port + 10 * index}"
+    create_three_node_cluster(machines)
+    a, b, c = machines[:3]
+    assert a.get_status()["nodes"][0]["address"] == f"localhost:{first_port}"
+    a.kill_node()  # The two others need each other's etcd member.
+    verify_files(c.mount, publish_files(b.mount, "frame"))
+
+
 def test_node_unmounts_mounts_and_restarts(machines):
     a, b = machines[:2]
     create_three_node_cluster(machines)

@@ -1,6 +1,7 @@
 """No program reaches the local directory under a mount while its node stops or restarts."""
 
 import contextlib
+import ctypes
 import errno
 import os
 import shutil
@@ -12,6 +13,8 @@ import pytest
 from background_load import repeat_in_background
 from local_cluster import run_wutong, wait_until
 from posix_support import get_errno, requires_root, run_command
+
+MS_BIND = 4096
 
 
 def list_mount_options(mount):
@@ -40,6 +43,17 @@ def test_every_publish_across_restarts_reaches_cluster(cluster, stop_method):
     assert list_mount_options(cluster.mounts[1])[-1:] == options
     cluster.stop()
     assert os.listdir(cluster.mounts[1]) == []
+
+
+@requires_root
+def test_start_removes_stacked_dead_mounts(cluster):
+    mount = cluster.mounts[1]
+    cluster.kill_nodes(1)
+    for _ in range(3):  # As each start did before Linux 6.5.
+        assert ctypes.CDLL(None).mount(bytes(mount), bytes(mount), None, MS_BIND, None) == 0
+    assert len(list_mount_options(mount)) >= 4
+    cluster.start_node(1)
+    assert len(list_mount_options(mount)) <= 2
 
 
 def test_kernel_answers_nothing_from_caches_after_disconnection(cluster):

@@ -2,6 +2,7 @@
 
 #include "base/safety_rules.h"
 #include "cluster/feature_level.h"
+#include "cluster/generation.h"
 #include "cluster/keyring_edits.h"
 #include "cluster/map_edits.h"
 #include "cluster/placement.h"
@@ -21,6 +22,11 @@ constexpr uint64_t kKeyringVersionJump = uint64_t{1} << 20;
 
 std::unexpected<Error> MakeFencedError(const rpc::CallHeader& header) {
   return MakeError(ErrorCode::kFenced, "incarnation {} is fenced", header.sender);
+}
+
+template <typename Request>
+rpc::ResponseTask<Request> RefuseAfterTakeover() {
+  co_return MakeError(ErrorCode::kUnavailable, "a takeover has replaced this controller's store");
 }
 
 }  // namespace
@@ -67,26 +73,40 @@ ActiveController::ActiveController(EventLoop& loop, rpc::RpcEndpoint& rpc, Contr
 template <typename Request>
 void ActiveController::Serve(
     rpc::ResponseTask<Request> (ActiveController::*handler)(rpc::CallHeader, Request)) {
-  registrations_.push_back(rpc_.Serve<Request>(scope_, std::bind_front(handler, this)));
+  registrations_.push_back(
+      rpc_.Serve<Request>(scope_, [this, handler](rpc::CallHeader header, Request request) {
+        return DetectTakeover(header.epoch) ? RefuseAfterTakeover<Request>()
+                                            : (this->*handler)(header, std::move(request));
+      }));
 }
 
-Task<bool> ActiveController::Run(TimePoint earliest_resignation_time, const bool& is_stopping) {
+// A store without groups is the new one, before it has restored the map.
+bool ActiveController::DetectTakeover(Epoch node_epoch) {
+  const ClusterMap& map = term_.GetMap();
+  is_store_obsolete_ |= GetGeneration(node_epoch) > GetGeneration(map.epoch) &&
+                        !map.groups.empty() && IsRuleEnabled("takeover_retires_store");
+  return is_store_obsolete_;
+}
+
+Task<ActiveController::TermEnd> ActiveController::Run(TimePoint earliest_resignation_time,
+                                                      const bool& is_stopping) {
   TimePoint start_time = loop_.GetTime();
   while (true) {
     const TimePoint previous_start_time = std::exchange(start_time, loop_.GetTime());
     if (start_time - previous_start_time > kMaxRoundGap) {
       detector_.RecordControllerStall(start_time);
     }
-    if (is_stopping) co_return true;
+    if (is_stopping) co_return TermEnd::kResigned;
     if (start_time >= earliest_resignation_time && detector_.HasLostMajority(start_time)) {
-      co_return true;
+      co_return TermEnd::kResigned;
     }
 
     ++started_round_count_;
     is_round_requested_ = false;
     TermUpdate update = PrepareUpdate();
     const bool has_new_epoch = update.delta.has_value();
-    if (!co_await term_.Commit(std::move(update))) co_return false;
+    if (!co_await term_.Commit(std::move(update))) co_return TermEnd::kLost;
+    if (is_store_obsolete_) co_return TermEnd::kStoreObsolete;
     ExportCommittedKeyring();
     committed_round_count_ = started_round_count_;
     round_committed_.NotifyAll();
@@ -232,6 +252,10 @@ Task<> ActiveController::CommitDraft() {
 
 Task<Result<JoinResponse>> ActiveController::HandleJoin(rpc::CallHeader /*header*/,
                                                         JoinRequest request) {
+  if (const auto& map = request.persisted_map;
+      map && map->cluster_id == draft_.cluster_id && DetectTakeover(map->epoch)) {
+    co_return co_await RefuseAfterTakeover<JoinRequest>();
+  }
   // Only after a check of the term does a later persisted map prove that the store is old.
   if (request.persisted_map) co_await WaitForRound(/*is_urgent=*/true);
   CO_TRY(verifier_.RecordJoin(request, loop_.GetTime()));

@@ -25,9 +25,11 @@ class ActiveController {
   ActiveController(EventLoop& loop, rpc::RpcEndpoint& rpc, ControllerTerm& term,
                    ControllerOptions options);
 
-  // Returns false when the term is lost. Returns true to resign: when `is_stopping` is set, or when
-  // most nodes have stopped sending heartbeats after `earliest_resignation_time`.
-  Task<bool> Run(TimePoint earliest_resignation_time, const bool& is_stopping);
+  enum class TermEnd : uint8_t { kLost, kResigned, kStoreObsolete };
+
+  // Resigns when `is_stopping` is set, or when most nodes have stopped sending heartbeats after
+  // `earliest_resignation_time`.
+  Task<TermEnd> Run(TimePoint earliest_resignation_time, const bool& is_stopping);
 
  private:
   template <typename Request>
@@ -51,6 +53,8 @@ class ActiveController {
   // Returns the new incarnation, or 0 if the node cannot join yet.
   Result<Incarnation> TryJoin(const JoinRequest& request);
   std::vector<Address> ListPeersToProbe(const JoinRequest& request) const;
+  // Returns whether `node_epoch` shows that a takeover has replaced the consensus store.
+  bool DetectTakeover(Epoch node_epoch);
   bool IsLiveSender(const rpc::CallHeader& header) const;
   Result<> CheckVerified() const;
   bool IsResponsive(NodeId node) const;
@@ -80,6 +84,7 @@ class ActiveController {
   bool is_draft_edited_ = true;
   bool has_fence_ = false;
   bool has_pending_work_ = false;
+  bool is_store_obsolete_ = false;
   TimePoint next_tick_time_;
   TimePoint next_checkpoint_time_;
 

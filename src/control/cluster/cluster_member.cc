@@ -3,6 +3,7 @@
 #include "base/checksum.h"
 #include "base/safety_rules.h"
 #include "cluster/compression.h"
+#include "cluster/generation.h"
 #include "runtime/combinators.h"
 
 namespace wutong::cluster {
@@ -282,8 +283,10 @@ Task<> ClusterMember::SendHeartbeats() {
         loop_.GetMetrics().GetValue(rpc::kAcceptedConnectionsMetric);
     // Heartbeats overlap, so that one slow answer does not delay the next renewal.
     const bool is_searching = loop_.GetTime() >= search_time_;
+    // Controllers that were cut off during a takeover learn of it from these heartbeats.
+    const bool announces_takeover = options_.is_controller && GetGeneration(map_.epoch) > 0;
     for (size_t index = 0; index < link_->GetControllerCount(); ++index) {
-      if (is_searching || index == link_->GetActiveIndex()) {
+      if (is_searching || announces_takeover || index == link_->GetActiveIndex()) {
         internal_scope_.Spawn(SendHeartbeat(index, request));
       }
     }

@@ -34,6 +34,8 @@ class ConsensusStore {
   virtual Task<Result<std::vector<ConsensusEntry>>> ReadPrefix(std::string prefix) = 0;
   // Returns the new revision, or fails with kConflict if the guard does not hold.
   virtual Task<Result<int64_t>> Commit(ConsensusTransaction transaction) = 0;
+  // Reports that a takeover has replaced this store. This machine's member leaves it.
+  virtual void Abandon() = 0;
 };
 
 }  // namespace wutong::cluster

@@ -6,6 +6,8 @@
 namespace wutong::cluster {
 namespace {
 
+using TermEnd = ActiveController::TermEnd;
+
 // Long enough for another controller to take over.
 constexpr Duration kResignationTime = 2s;
 // If the nodes are really gone, some controller must keep its term to fence them.
@@ -53,13 +55,17 @@ class CandidateController final : public Controller {
           (*term)->GetMap().epoch);
       is_active_ = true;
       auto controller = std::make_unique<ActiveController>(loop, rpc, **term, options);
-      const bool has_resigned = co_await controller->Run(earliest_resignation_time, is_stopping_);
+      const TermEnd end = co_await controller->Run(earliest_resignation_time, is_stopping_);
       controller.reset();
-      if (has_resigned) co_await (*term)->Release();
+      if (end == TermEnd::kResigned) co_await (*term)->Release();
+      if (end == TermEnd::kStoreObsolete) {
+        Log(LogLevel::kWarning, "leaving the consensus store, because a takeover has replaced it");
+        store.Abandon();
+      }
       is_active_ = is_stopping_ = false;
       term_ended_.NotifyAll();
       Log(LogLevel::kInfo, "controller {} is no longer active", rpc.GetAddress());
-      if (has_resigned) {
+      if (end != TermEnd::kLost) {
         earliest_resignation_time = loop.GetTime() + kMinResignationInterval;
         co_await Sleep(kResignationTime);
       }

@@ -1,6 +1,7 @@
 #include "cluster/map_verifier.h"
 
 #include "base/safety_rules.h"
+#include "cluster/generation.h"
 
 namespace wutong::cluster {
 namespace {
@@ -59,6 +60,7 @@ std::optional<ClusterMap> MapVerifier::Update(TimePoint now) {
   std::optional<ClusterMap> map = std::exchange(newer_map_, std::nullopt);
   if (map) {
     map->epoch = std::max(map->epoch, stored_.epoch) + kCounterJump;
+    if (stored_.groups.empty()) map->epoch = GetNextGenerationEpoch(map->epoch);
     map->tick = std::max(map->tick, stored_.tick) + kCounterJump;
     map->last_incarnation =
         std::max(map->last_incarnation, stored_.last_incarnation) + kCounterJump;

@@ -9,6 +9,7 @@
 
 #include "base/log.h"
 #include "host/secrets.h"
+#include "host/socket_address.h"
 
 namespace wutong::etcd {
 namespace {
@@ -72,10 +73,11 @@ Result<TlsFiles> WriteCertificates(std::string_view cluster_key, const std::stri
       kAuthorityName, 1, authority_key, authority_key,
       {{NID_basic_constraints, "critical,CA:TRUE"}, {NID_key_usage, "critical,keyCertSign"}});
   // etcd's JSON gateway presents the server certificate to its own gRPC listener as a client.
-  const Certificate certificate = IssueCertificate("wutong controller", 2, key, authority_key,
-                                                   {{NID_key_usage, "critical,digitalSignature"},
-                                                    {NID_ext_key_usage, "serverAuth,clientAuth"},
-                                                    {NID_subject_alt_name, "IP:" + host}});
+  const Certificate certificate =
+      IssueCertificate("wutong controller", 2, key, authority_key,
+                       {{NID_key_usage, "critical,digitalSignature"},
+                        {NID_ext_key_usage, "serverAuth,clientAuth"},
+                        {NID_subject_alt_name, (host::IsIpAddress(host) ? "IP:" : "DNS:") + host}});
 
   TlsFiles files{directory / "authority.pem", directory / "certificate.pem", directory / "key.pem"};
   TRY(host::CreateDirectories(directory, 0700));

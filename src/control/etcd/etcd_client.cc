@@ -8,7 +8,6 @@
 #include <nlohmann/json.hpp>
 
 #include "base/buffer.h"
-#include "runtime/combinators.h"
 #include "runtime/network.h"
 
 namespace wutong::etcd {
@@ -21,7 +20,7 @@ using Json = nlohmann::json;
 constexpr auto kReadTimeout = 300ms;
 constexpr auto kWriteTimeout = 1000ms;
 // Encoding megabytes as JSON can take longer than those on a busy machine.
-constexpr auto kLargeReadTimeout = 10s;
+constexpr auto kSlowRequestTimeout = 10s;
 constexpr auto kWriteTimeoutPerKiB = 2ms;
 constexpr std::string_view kScheme = "https://";
 
@@ -59,31 +58,17 @@ Result<std::vector<EtcdMember>> DecodeMembers(const Json& response) {
     const HostAndPort peer = TRY(ParseAddress(url.substr(kScheme.size())));
     members.push_back({member.at("ID"),
                        host::SocketAddress{peer.host, peer.port}.AddToPort(-kEtcdPeerPortOffset),
-                       member.value("isLearner", false)});
+                       member.value("isLearner", false), member.value("name", "")});
   }
   std::ranges::sort(members, {}, &EtcdMember::controller);
   return members;
 }
 
-class EtcdStore final : public cluster::ConsensusStore {
- public:
-  explicit EtcdStore(std::shared_ptr<EtcdClient> client) : client_(std::move(client)) {}
-
-  Task<Result<std::vector<cluster::ConsensusEntry>>> ReadPrefix(std::string prefix) override {
-    return RunBlocking(
-        [client = client_, prefix = std::move(prefix)] { return client->ReadPrefix(prefix); });
-  }
-  Task<Result<int64_t>> Commit(cluster::ConsensusTransaction transaction) override {
-    return RunBlocking([client = client_, transaction = std::move(transaction)] {
-      return client->Commit(transaction);
-    });
-  }
-
- private:
-  std::shared_ptr<EtcdClient> client_;
-};
-
 }  // namespace
+
+std::string GetEtcdClientUrl(const host::SocketAddress& controller) {
+  return std::string(kScheme) + controller.AddToPort(kEtcdClientPortOffset).ToString();
+}
 
 std::string GetEtcdPeerUrl(const host::SocketAddress& controller) {
   return std::string(kScheme) + controller.AddToPort(kEtcdPeerPortOffset).ToString();
@@ -99,13 +84,15 @@ void EtcdClient::SetControllers(std::vector<host::SocketAddress> controllers) {
   controllers_ = std::move(controllers);
 }
 
-Result<std::vector<cluster::ConsensusEntry>> EtcdClient::ReadPrefix(const std::string& prefix) {
+Result<std::vector<cluster::ConsensusEntry>> EtcdClient::ReadPrefix(const std::string& prefix,
+                                                                    Consistency consistency) {
   const Json request = {{"key", absl::Base64Escape(prefix.empty() ? std::string{'\0'} : prefix)},
-                        {"range_end", absl::Base64Escape(GetPrefixEnd(prefix))}};
+                        {"range_end", absl::Base64Escape(GetPrefixEnd(prefix))},
+                        {"serializable", consistency == Consistency::kLocal}};
   Result<Json> result = Post("/v3/kv/range", request, Access::kRead);
-  if (!result) {
+  if (!result && consistency == Consistency::kLinearizable) {
     TRY(CheckQuorum());
-    result = Post("/v3/kv/range", request, Access::kLargeRead);
+    result = Post("/v3/kv/range", request, Access::kSlow);
   }
   const Json response = TRY(std::move(result));
   std::vector<cluster::ConsensusEntry> entries;
@@ -160,8 +147,59 @@ Result<> EtcdClient::RemoveMember(const EtcdMember& member) {
   return {};
 }
 
-Result<> EtcdClient::TransferLeadership(const EtcdMember& target) {
-  TRY(Post("/v3/maintenance/transfer-leadership", {{"targetID", target.id}}, Access::kWrite));
+Result<> EtcdClient::MoveMember(const EtcdMember& member, const host::SocketAddress& controller) {
+  TRY(Post("/v3/cluster/member/update",
+           {{"ID", member.id}, {"peerURLs", Json::array({GetEtcdPeerUrl(controller)})}},
+           Access::kWrite));
+  return {};
+}
+
+Result<EtcdMemberStatus> EtcdClient::GetMemberStatus() {
+  const Json response = TRY(Post("/v3/maintenance/status", Json::object(), Access::kRead));
+  const Json header = response.value("header", Json::object());
+  const std::string id = header.value("member_id", "");
+  return EtcdMemberStatus{
+      .id = id,
+      .is_leader = response.value("leader", "") == id,
+      .revision = DecodeInteger(header, "revision"),
+      .database_bytes = DecodeInteger(response, "dbSize"),
+      .has_space_alarm = response.value("errors", Json::array()).dump().contains("NOSPACE")};
+}
+
+Result<> EtcdClient::HandOverLeadership() {
+  const EtcdMemberStatus status = TRY(GetMemberStatus());
+  if (!status.is_leader) return {};
+  const Json list = TRY(Post("/v3/cluster/member/list", Json::object(), Access::kRead));
+  for (const EtcdMember& member : TRY(DecodeMembers(list))) {
+    // The leader accepts no write while it waits for a transferee that is down.
+    if (member.id == status.id || member.is_learner ||
+        !EtcdClient(tls_files_, {member.controller}).GetMemberStatus()) {
+      continue;
+    }
+    TRY(Post("/v3/maintenance/transfer-leadership", {{"targetID", member.id}}, Access::kRead));
+    break;
+  }
+  return {};
+}
+
+Result<> EtcdClient::DefragmentDatabase() {
+  TRY(Post("/v3/maintenance/defragment", Json::object(), Access::kSlow));
+  return {};
+}
+
+Result<> EtcdClient::CompactHistory(int64_t revision) {
+  TRY(Post("/v3/kv/compaction", {{"revision", std::to_string(revision)}, {"physical", true}},
+           Access::kSlow));
+  return {};
+}
+
+Result<> EtcdClient::ClearSpaceAlarms() {
+  constexpr char kPath[] = "/v3/maintenance/alarm";
+  const Json response = TRY(Post(kPath, {{"action", "GET"}, {"alarm", "NOSPACE"}}, Access::kWrite));
+  for (Json& alarm : response.value("alarms", Json::array())) {
+    alarm["action"] = "DEACTIVATE";
+    TRY(Post(kPath, alarm, Access::kWrite));
+  }
   return {};
 }
 
@@ -174,7 +212,7 @@ Result<Json> EtcdClient::Post(const std::string& path, const Json& request, Acce
   const std::string body = request.dump();
   Duration timeout = kWriteTimeout + kWriteTimeoutPerKiB * (body.size() / kKiB);
   if (access == Access::kRead) timeout = kReadTimeout;
-  if (access == Access::kLargeRead) timeout = kLargeReadTimeout;
+  if (access == Access::kSlow) timeout = kSlowRequestTimeout;
   const std::vector<host::SocketAddress> controllers = (std::lock_guard(mutex_), controllers_);
   Result<Json> result = MakeError(ErrorCode::kUnavailable, "no etcd member is known");
   for (const host::SocketAddress& controller : controllers) {
@@ -213,6 +251,7 @@ std::unique_ptr<httplib::SSLClient> EtcdClient::TakeConnection(
                                            tls_files_.certificate, tls_files_.private_key);
   connection->set_ca_cert_path(tls_files_.authority);
   connection->enable_server_certificate_verification(true);
+  connection->set_address_family(AF_INET);
   connection->set_keep_alive(true);
   connection->set_tcp_nodelay(true);
   connection->set_connection_timeout(kReadTimeout);
@@ -222,10 +261,6 @@ std::unique_ptr<httplib::SSLClient> EtcdClient::TakeConnection(
 void EtcdClient::DemoteController(const host::SocketAddress& controller) {
   const std::lock_guard lock(mutex_);
   if (std::erase(controllers_, controller) > 0) controllers_.push_back(controller);
-}
-
-std::unique_ptr<cluster::ConsensusStore> CreateEtcdStore(std::shared_ptr<EtcdClient> client) {
-  return std::make_unique<EtcdStore>(std::move(client));
 }
 
 }  // namespace wutong::etcd

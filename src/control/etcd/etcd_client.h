@@ -23,12 +23,22 @@ inline constexpr int kEtcdClientPortOffset = 1;
 inline constexpr int kEtcdPeerPortOffset = 2;
 inline constexpr int kControllerPortCount = 3;
 
+std::string GetEtcdClientUrl(const host::SocketAddress& controller);
 std::string GetEtcdPeerUrl(const host::SocketAddress& controller);
 
 struct EtcdMember {
   std::string id;
   host::SocketAddress controller;
   bool is_learner = false;
+  std::string name;
+};
+
+struct EtcdMemberStatus {
+  std::string id;
+  bool is_leader = false;
+  int64_t revision = 0;
+  int64_t database_bytes = 0;
+  bool has_space_alarm = false;  // Raised by any member.
 };
 
 // A client of etcd's JSON gateway, over mutual TLS. Calls block, and may run on several threads. A
@@ -36,6 +46,9 @@ struct EtcdMember {
 // repeating it could apply it twice. The process must ignore SIGPIPE.
 class EtcdClient {
  public:
+  // A local read needs no quorum, and may be stale.
+  enum class Consistency : uint8_t { kLinearizable, kLocal };
+
   EtcdClient(TlsFiles tls_files, std::vector<host::SocketAddress> controllers);
   ~EtcdClient();
 
@@ -43,7 +56,8 @@ class EtcdClient {
   void SetControllers(std::vector<host::SocketAddress> controllers);
 
   // As in ConsensusStore.
-  Result<std::vector<cluster::ConsensusEntry>> ReadPrefix(const std::string& prefix);
+  Result<std::vector<cluster::ConsensusEntry>> ReadPrefix(
+      const std::string& prefix, Consistency consistency = Consistency::kLinearizable);
   Result<int64_t> Commit(const cluster::ConsensusTransaction& transaction);
   // Writes `key` unconditionally, or deletes it.
   Result<> WriteKey(const std::string& key, const std::optional<std::string>& value);
@@ -55,11 +69,21 @@ class EtcdClient {
   // Fails until the learner has caught up with the leader.
   Result<> PromoteLearner(const EtcdMember& member);
   Result<> RemoveMember(const EtcdMember& member);
-  // Fails unless the member that answers is the leader.
-  Result<> TransferLeadership(const EtcdMember& target);
+  Result<> MoveMember(const EtcdMember& member, const host::SocketAddress& controller);
+
+  // These act on the member that answers, so the client should have only one.
+  Result<EtcdMemberStatus> GetMemberStatus();
+  // Does nothing unless that member is the leader.
+  Result<> HandOverLeadership();
+  Result<> DefragmentDatabase();
+
+  // Returns when the revisions before `revision` are deleted.
+  Result<> CompactHistory(int64_t revision);
+  Result<> ClearSpaceAlarms();
 
  private:
-  enum class Access { kRead, kLargeRead, kWrite };
+  // All but kWrite may be repeated.
+  enum class Access { kRead, kSlow, kWrite };
 
   // Makes a small linearizable read, and leaves the member that answered first in the order.
   Result<> CheckQuorum();
@@ -73,8 +97,5 @@ class EtcdClient {
   std::vector<host::SocketAddress> controllers_;
   std::multimap<host::SocketAddress, std::unique_ptr<httplib::SSLClient>> idle_connections_;
 };
-
-// Runs each call of `client` through EventLoop::Offload.
-std::unique_ptr<cluster::ConsensusStore> CreateEtcdStore(std::shared_ptr<EtcdClient> client);
 
 }  // namespace wutong::etcd

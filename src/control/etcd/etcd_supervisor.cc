@@ -1,7 +1,5 @@
 #include "etcd/etcd_supervisor.h"
 
-#include <absl/strings/escaping.h>
-#include <absl/strings/str_join.h>
 #include <fmt/format.h>
 #include <sys/wait.h>
 
@@ -9,7 +7,6 @@
 #include <condition_variable>
 #include <csignal>
 
-#include "base/codec.h"
 #include "host/child_process.h"
 #include "host/secrets.h"
 #include "runtime/combinators.h"
@@ -17,88 +14,15 @@
 namespace wutong::etcd {
 namespace {
 
-constexpr const char* kDataDirectory = "data";
-constexpr const char* kBootstrapFile = "bootstrap";
-constexpr const char* kTakeoverFile = "takeover";
-constexpr const char* kReplacedDataDirectory = "data-before-takeover";
-constexpr const char* kMembersFile = "members";
-constexpr const char* kLogFile = "etcd.log";
+using cluster::ConsensusEntry;
+using cluster::VoterState;
+using host::SocketAddress;
+
 constexpr const char* kCandidatePrefix = "etcd-candidate/";
 constexpr auto kStartPollInterval = 50ms;
-constexpr auto kRetryInterval = 200ms;
+constexpr auto kRetryInterval = 100ms;
 constexpr auto kRefreshInterval = 1s;
 constexpr auto kLearnerTimeout = 10s;
-
-struct ControllerList {
-  static constexpr uint8_t kFormatTag = 0xe0;
-  std::vector<host::SocketAddress> controllers;
-};
-
-Result<> WriteControllerList(const host::Path& path, std::vector<host::SocketAddress> controllers) {
-  return host::ReplaceFile(path, EncodeTagged(ControllerList{std::move(controllers)}).GetView());
-}
-
-Result<std::vector<host::SocketAddress>> ReadControllerList(const host::Path& path) {
-  return TRY(DecodeTagged<ControllerList>(Buffer::CopyFrom(TRY(host::ReadWholeFile(path)))))
-      .controllers;
-}
-
-std::vector<host::SocketAddress> ListControllers(const std::vector<EtcdMember>& members) {
-  std::vector<host::SocketAddress> controllers;
-  controllers.reserve(members.size());
-  for (const EtcdMember& member : members) controllers.push_back(member.controller);
-  return controllers;
-}
-
-std::vector<std::string> MakeClusterArguments(const std::vector<host::SocketAddress>& controllers,
-                                              std::string_view state) {
-  std::vector<std::string> entries;
-  entries.reserve(controllers.size());
-  for (const host::SocketAddress& controller : controllers) {
-    entries.push_back(controller.ToString() + "=" + GetEtcdPeerUrl(controller));
-  }
-  return {"--initial-cluster=" + absl::StrJoin(entries, ","),
-          fmt::format("--initial-cluster-state={}", state)};
-}
-
-std::vector<std::string> MakeCommonArguments(const EtcdOptions& options, const TlsFiles& tls) {
-  const std::string client_url =
-      "https://" + options.address.AddToPort(kEtcdClientPortOffset).ToString();
-  const std::string peer_url = GetEtcdPeerUrl(options.address);
-  std::vector<std::string> arguments = {
-      "etcd", "--name=" + options.address.ToString(),
-      "--data-dir=" + (options.directory / kDataDirectory).string(),
-      "--listen-client-urls=" + client_url, "--advertise-client-urls=" + client_url,
-      "--listen-peer-urls=" + peer_url, "--initial-advertise-peer-urls=" + peer_url,
-      "--initial-cluster-token=" +
-          absl::BytesToHexString(host::DeriveSecret(options.cluster_key, "etcd cluster token")),
-      // An election starts 250 to 500 ms after the leader dies. With pre-vote, a member that was
-      // merely slow does not depose a working leader.
-      "--heartbeat-interval=50", "--election-timeout=250", "--pre-vote=true",
-      // The strict check refuses a new learner for 5 s after any member has reconnected.
-      "--strict-reconfig-check=false", "--auto-compaction-mode=revision",
-      "--auto-compaction-retention=100", "--snapshot-count=2000", "--max-snapshots=2",
-      "--max-wals=1", "--max-txn-ops=2048", "--max-request-bytes=8388608", "--logger=zap",
-      "--log-level=error",
-      // A peer's source address need not be the one it listens on. Its certificate is still
-      // verified against the cluster's authority.
-      "--experimental-peer-skip-client-san-verification=true"};
-  for (const std::string prefix : {"--", "--peer-"}) {
-    arguments.insert(arguments.end(), {prefix + "client-cert-auth=true",
-                                       prefix + "trusted-ca-file=" + tls.authority.string(),
-                                       prefix + "cert-file=" + tls.certificate.string(),
-                                       prefix + "key-file=" + tls.private_key.string()});
-  }
-  return arguments;
-}
-
-Result<> RenameDataDirectory(const host::Path& directory) {
-  TRY(host::RemoveRecursively(directory / kReplacedDataDirectory));
-  if (rename((directory / kDataDirectory).c_str(), (directory / kReplacedDataDirectory).c_str())) {
-    return host::MakeSystemError("rename", directory / kDataDirectory);
-  }
-  return {};
-}
 
 // Returns false if a stop was requested.
 bool SleepUnlessStopped(Duration duration, const std::stop_token& stop) {
@@ -108,18 +32,40 @@ bool SleepUnlessStopped(Duration duration, const std::stop_token& stop) {
   return !stop.stop_requested();
 }
 
+// etcd compacts its history only every 5 minutes, never shrinks its file, and refuses writes from
+// the NOSPACE alarm until a client clears it.
+Result<> ReclaimSpace(EtcdClient& own_member, int64_t quota_bytes) {
+  const EtcdMemberStatus status = TRY(own_member.GetMemberStatus());
+  if (!status.has_space_alarm && status.database_bytes < quota_bytes / 2) return {};
+  Log(LogLevel::kWarning, "compacting etcd: database_bytes={} has_space_alarm={}",
+      status.database_bytes, status.has_space_alarm);
+  // Fails if another member has requested it already.
+  std::ignore = own_member.CompactHistory(status.revision);
+  TRY(own_member.DefragmentDatabase());
+  return own_member.ClearSpaceAlarms();
+}
+
 }  // namespace
 
-Result<> PrepareEtcdBootstrap(const host::Path& directory,
-                              const std::vector<host::SocketAddress>& controllers) {
-  TRY(host::CreateDirectories(directory, 0700));
-  return WriteControllerList(directory / kBootstrapFile, controllers);
-}
+class EtcdSupervisor::Store final : public cluster::ConsensusStore {
+ public:
+  explicit Store(EtcdSupervisor& supervisor) : supervisor_(supervisor) {}
 
-Result<> PrepareEtcdTakeover(const host::Path& directory) {
-  TRY(host::CreateDirectories(directory, 0700));
-  return host::ReplaceFile(directory / kTakeoverFile, "");
-}
+  Task<Result<std::vector<ConsensusEntry>>> ReadPrefix(std::string prefix) override {
+    return RunBlocking([client = supervisor_.client_, prefix = std::move(prefix)] {
+      return client->ReadPrefix(prefix);
+    });
+  }
+  Task<Result<int64_t>> Commit(cluster::ConsensusTransaction transaction) override {
+    return RunBlocking([client = supervisor_.client_, transaction = std::move(transaction)] {
+      return client->Commit(transaction);
+    });
+  }
+  void Abandon() override { supervisor_.is_store_obsolete_ = true; }
+
+ private:
+  EtcdSupervisor& supervisor_;
+};
 
 Result<std::unique_ptr<EtcdSupervisor>> EtcdSupervisor::Start(EtcdOptions options) {
   TRY(host::CreateDirectories(options.directory, 0700));
@@ -131,13 +77,29 @@ Result<std::unique_ptr<EtcdSupervisor>> EtcdSupervisor::Start(EtcdOptions option
 
 EtcdSupervisor::EtcdSupervisor(EtcdOptions options, TlsFiles tls_files)
     : options_(std::move(options)),
+      directory_(options_.directory),
       tls_files_(std::move(tls_files)),
-      client_(std::make_shared<EtcdClient>(tls_files_, ListPeers())),
-      thread_([this](const std::stop_token& stop) { Run(stop); }) {}
+      client_(std::make_shared<EtcdClient>(tls_files_, std::vector<SocketAddress>())),
+      voters_(directory_.ReadMembers()),
+      state_(directory_.HasData() ? VoterState::kUnproven : VoterState::kJoining) {
+  UpdateClient();
+  thread_ = std::jthread([this](const std::stop_token& stop) { Run(stop); });
+}
 
 EtcdSupervisor::~EtcdSupervisor() = default;
 
-void EtcdSupervisor::SetMapControllers(std::vector<host::SocketAddress> controllers) {
+size_t EtcdSupervisor::GetMemberCount() const {
+  const std::lock_guard lock(mutex_);
+  return voters_.size();
+}
+
+void EtcdSupervisor::TrustData() { is_data_trusted_ = state_ == VoterState::kUnproven; }
+
+std::unique_ptr<cluster::ConsensusStore> EtcdSupervisor::CreateStore() {
+  return std::make_unique<Store>(*this);
+}
+
+void EtcdSupervisor::SetMapControllers(std::vector<SocketAddress> controllers) {
   const std::lock_guard lock(mutex_);
   map_controllers_ = std::move(controllers);
 }
@@ -148,146 +110,242 @@ std::vector<EtcdMember> EtcdSupervisor::GetMembers() const {
 }
 
 Task<> EtcdSupervisor::HandOverLeadership() const {
-  co_await RunBlocking(
-      [tls_files = tls_files_, address = options_.address, members = GetMembers()] {
-        EtcdClient own_member(tls_files, {address});
-        return std::ranges::any_of(members, [&](const EtcdMember& member) {
-          return member.controller != address && !member.is_learner &&
-                 own_member.TransferLeadership(member);
-        });
-      });
+  co_await RunBlocking([tls_files = tls_files_, address = options_.address] {
+    return EtcdClient(tls_files, {address}).HandOverLeadership();
+  });
+}
+
+Result<> EtcdSupervisor::StopAndRecord() {
+  thread_ = {};
+  if (!has_just_voted_ || ListOtherVoters().empty()) return {};
+  const std::string digest = TRY(directory_.ComputeDataDigest());
+  EtcdClient peers(tls_files_, ListOtherVoters());
+  TRY(peers.ListMembers());  // Outlasts an election, and selects a member that works.
+  return peers.WriteKey(GetStopKey(), digest);
+}
+
+std::string EtcdSupervisor::GetStopKey() const {
+  return fmt::format("etcd-stop/{}/", MakeMemberName(options_.node_name));
 }
 
 void EtcdSupervisor::Run(const std::stop_token& stop) {
   std::string previous_message;
   do {
-    Result<std::vector<std::string>> arguments = PrepareStart();
-    const Result<> result =
-        arguments ? RunMember(*std::move(arguments), stop) : std::unexpected(arguments.error());
+    const Result<InitialCluster> cluster = PrepareStart();
+    const Result<> result = cluster ? RunMember(*cluster, stop) : std::unexpected(cluster.error());
+    process_id_ = 0;
+    state_ = directory_.HasData() ? VoterState::kUnproven : VoterState::kJoining;
+    UpdateClient();
     if (!result && std::exchange(previous_message, result.error().message) != previous_message) {
       Log(LogLevel::kWarning, "etcd member is not running: {}", previous_message);
     }
   } while (SleepUnlessStopped(kRetryInterval, stop));
 }
 
-Result<std::vector<std::string>> EtcdSupervisor::PrepareStart() {
-  const bool has_data = host::IsPathPresent(options_.directory / kDataDirectory / "member/wal");
-  if (!has_data && host::IsPathPresent(options_.directory / kBootstrapFile)) {
-    return MakeClusterArguments(TRY(ReadControllerList(options_.directory / kBootstrapFile)),
-                                "new");
+Result<InitialCluster> EtcdSupervisor::PrepareStart() {
+  const bool has_data = directory_.HasData();
+  if (std::exchange(has_just_voted_, false) && has_data) {
+    return StartWithData("it has voted since this process started");
+  }
+  if (auto founders = directory_.ReadFounders(); !has_data && !founders.empty()) {
+    return FoundCluster(std::move(founders),
+                        host::DeriveSecret(options_.cluster_key, "etcd cluster token"));
   }
   EtcdClient peers(tls_files_, ListPeers());
-  const Result<std::vector<EtcdMember>> members = peers.ListMembers();
-  if (members) {
+  if (const Result<std::vector<EtcdMember>> members = peers.ListMembers()) {
     TRY(RecordMembers(*members));
+    TRY(directory_.EndTakeover());
+    is_data_trusted_ = false;
+    if (has_data && FindSelf(*members) != nullptr &&
+        TRY(IsStopRecorded(peers, EtcdClient::Consistency::kLinearizable))) {
+      return StartWithData("a quorum has recorded its stop");
+    }
     return JoinAsLearner(peers, *members);
   }
-  if (host::IsPathPresent(options_.directory / kTakeoverFile)) {
-    if (has_data) TRY(RenameDataDirectory(options_.directory));
-    return MakeClusterArguments({options_.address}, "new");
+  if (directory_.IsTakeoverPrepared()) {
+    TRY(directory_.ArchiveData());
+    // With another cluster id, etcd rejects the messages of the former members.
+    return FoundCluster({options_.address}, host::GenerateSecret());
   }
   if (!has_data) {
     return MakeError(ErrorCode::kUnavailable, "it has no data, and waits for a quorum to join");
   }
-  return MakeClusterArguments({options_.address}, "existing");
+  if (is_data_trusted_) return StartWithData("other nodes or an operator have confirmed the data");
+  if (IsStopRecordedWithoutQuorum()) return StartWithData("other members have recorded its stop");
+  return MakeError(ErrorCode::kUnavailable,
+                   "its data may be old, and it waits for a quorum or for more nodes to answer");
 }
 
-Result<std::vector<std::string>> EtcdSupervisor::JoinAsLearner(
-    EtcdClient& peers, const std::vector<EtcdMember>& members) {
-  const auto self = std::ranges::find(members, options_.address, &EtcdMember::controller);
-  const std::string candidate_key = kCandidatePrefix + options_.address.ToString();
-  if (self != members.end()) {
+Result<InitialCluster> EtcdSupervisor::FoundCluster(std::vector<SocketAddress> founders,
+                                                    std::string token) {
+  TRY(RecordVoters(founders));
+  state_ = VoterState::kStarting;
+  return InitialCluster{std::move(founders), std::move(token)};
+}
+
+InitialCluster EtcdSupervisor::StartWithData(std::string_view evidence) {
+  Log(LogLevel::kInfo, "etcd member starts with its data, because {}", evidence);
+  state_ = VoterState::kStarting;
+  is_data_trusted_ = false;
+  return {{options_.address}};
+}
+
+Result<bool> EtcdSupervisor::IsStopRecorded(EtcdClient& peers,
+                                            EtcdClient::Consistency consistency) {
+  const std::vector<ConsensusEntry> records = TRY(peers.ReadPrefix(GetStopKey(), consistency));
+  if (records.empty()) return false;
+  if (!data_digest_) data_digest_ = directory_.ComputeDataDigest().value_or("unreadable");
+  return records.front().value == data_digest_;
+}
+
+// The members that have the record must make a majority with this one. One that lacks it may know
+// that this member has run since.
+bool EtcdSupervisor::IsStopRecordedWithoutQuorum() {
+  size_t witness_count = 0;
+  for (const SocketAddress& voter : ListOtherVoters()) {
+    EtcdClient peer(tls_files_, {voter});
+    const Result<bool> is_recorded = IsStopRecorded(peer, EtcdClient::Consistency::kLocal);
+    if (is_recorded && !*is_recorded) return false;
+    witness_count += is_recorded.has_value();
+  }
+  return witness_count > 0 && witness_count >= GetMemberCount() / 2;
+}
+
+Result<InitialCluster> EtcdSupervisor::JoinAsLearner(EtcdClient& peers,
+                                                     const std::vector<EtcdMember>& members) {
+  const EtcdMember* self = FindSelf(members);
+  const std::string candidate_key = kCandidatePrefix + MakeMemberName(options_.node_name);
+  if (self != nullptr) {
+    // The record would otherwise vouch for a copy of the data that is deleted below.
+    TRY(peers.WriteKey(GetStopKey(), std::nullopt));
     TRY(peers.RemoveMember(*self));
   } else if (members.size() % 2 == 1) {
-    const std::vector<cluster::ConsensusEntry> candidates = TRY(peers.ReadPrefix(kCandidatePrefix));
-    const auto own_count =
-        std::ranges::count(candidates, candidate_key, &cluster::ConsensusEntry::key);
+    const std::vector<ConsensusEntry> candidates = TRY(peers.ReadPrefix(kCandidatePrefix));
+    const auto own_count = std::ranges::count(candidates, candidate_key, &ConsensusEntry::key);
     if (own_count == 0) TRY(peers.WriteKey(candidate_key, ""));
     if (std::ssize(candidates) == own_count) {
+      TRY(directory_.DeleteData());
       return MakeError(ErrorCode::kUnavailable,
                        "etcd has {} members, and grows when a second new controller has joined",
                        members.size());
     }
   }
   // The data belongs to a member whose removal is committed, so no quorum depends on it.
-  TRY(host::RemoveRecursively(options_.directory / kDataDirectory));
-  TRY(host::RemoveRecursively(options_.directory / kTakeoverFile));
+  state_ = VoterState::kJoining;
+  TRY(directory_.DeleteData());
   // etcd admits one learner at a time, and one whose machine has died would block all others.
   for (const EtcdMember& member : members) {
-    if (member.is_learner && member.controller != options_.address) {
+    if (member.is_learner && &member != self) {
       const auto [entry, is_new] =
           learner_deadlines_.emplace(member.id, std::chrono::steady_clock::now() + kLearnerTimeout);
       if (entry->second < std::chrono::steady_clock::now()) TRY(peers.RemoveMember(member));
     }
   }
-  const std::vector<EtcdMember> new_members = TRY(peers.AddLearner(options_.address));
+  InitialCluster cluster;
+  for (const EtcdMember& member : TRY(peers.AddLearner(options_.address))) {
+    cluster.members.push_back(member.controller);
+  }
   TRY(peers.WriteKey(candidate_key, std::nullopt));
-  Log(LogLevel::kInfo, "etcd member joins {} others as a learner", new_members.size() - 1);
-  return MakeClusterArguments(ListControllers(new_members), "existing");
+  Log(LogLevel::kInfo, "etcd member joins {} others as a learner", cluster.members.size() - 1);
+  return cluster;
 }
 
-Result<> EtcdSupervisor::RunMember(std::vector<std::string> arguments,
-                                   const std::stop_token& stop) {
+Result<> EtcdSupervisor::RunMember(const InitialCluster& cluster, const std::stop_token& stop) {
+  data_digest_.reset();
+  is_store_obsolete_ = false;
   // etcd takes options from ETCD_* variables too, so it must not inherit the environment.
-  host::ChildOptions child{.arguments = MakeCommonArguments(options_, tls_files_),
-                           .environment = {"GOMAXPROCS=4"},
-                           .log_path = options_.directory / kLogFile,
-                           .dies_with_parent = true};
-  child.arguments.insert(child.arguments.end(), arguments.begin(), arguments.end());
-  const pid_t pid = TRY(host::StartChildProcess(child));
+  const pid_t pid = TRY(
+      host::StartChildProcess({.arguments = TRY(MakeEtcdArguments(options_, tls_files_, cluster)),
+                               .environment = {"GOMAXPROCS=4"},
+                               .log_path = directory_.GetLogPath(),
+                               .dies_with_parent = true}));
   process_id_ = pid;
-  UpdateClient(/*includes_self=*/true);
+  UpdateClient();
 
-  int status = 0;
-  while (waitpid(pid, &status, WNOHANG) == 0) {
-    if (const Result<> result = RefreshMembers(); !result) {
-      Log(LogLevel::kDebug, "cannot refresh the etcd members: {}", result.error().message);
+  EtcdClient own_member(tls_files_, {options_.address});
+  Result<> result;
+  bool is_listed = true;
+  do {
+    if (int status = 0; waitpid(pid, &status, WNOHANG) != 0) {
+      has_just_voted_ = IsVoting();
+      return MakeError(ErrorCode::kUnavailable, "it exited with wait status {}; see {:?}", status,
+                       directory_.GetLogPath().string());
     }
-    if (!SleepUnlessStopped(is_voting_ ? kRefreshInterval : kStartPollInterval, stop)) {
-      // etcd is crash-safe, and its own shutdown waits seconds for peers that are stopping too.
-      kill(pid, SIGKILL);
-      waitpid(pid, nullptr, 0);
-      return {};
-    }
+    result = RefreshMembership(own_member);
+    is_listed = result || result.error().code != ErrorCode::kConflict;
+    if (result && IsVoting()) result = ReclaimSpace(own_member, options_.quota_bytes);
+    if (!result) Log(LogLevel::kDebug, "cannot check the etcd member: {}", result.error().message);
+  } while (is_listed && !is_store_obsolete_ &&
+           SleepUnlessStopped(IsVoting() ? kRefreshInterval : kStartPollInterval, stop));
+
+  // etcd is crash-safe, and its own shutdown waits seconds for peers that are stopping too.
+  kill(pid, SIGKILL);
+  waitpid(pid, nullptr, 0);
+  if (is_listed && !is_store_obsolete_) {
+    has_just_voted_ = IsVoting();
+    return {};
   }
-  is_voting_ = false;
-  process_id_ = 0;
-  return MakeError(ErrorCode::kUnavailable, "it exited with wait status {}; see {:?}", status,
-                   child.log_path.string());
+  if (is_listed) TRY(directory_.ArchiveData());
+  return MakeError(ErrorCode::kUnavailable, "a removal or a takeover has ended its membership");
 }
 
-Result<> EtcdSupervisor::RefreshMembers() {
-  if (!is_voting_ && host::IsPathPresent(options_.directory / kDataDirectory / "member/wal")) {
-    TRY(host::RemoveRecursively(options_.directory / kBootstrapFile));
-  }
+Result<> EtcdSupervisor::RefreshMembership(EtcdClient& own_member) {
+  if (!IsVoting() && directory_.HasData()) TRY(directory_.EndBootstrap());
   const std::vector<EtcdMember> members = TRY(client_->ListMembers());
+  const EtcdMember* self = FindSelf(members);
+  if (self == nullptr) return MakeError(ErrorCode::kConflict, "etcd does not list this member");
   TRY(RecordMembers(members));
-  const auto self = std::ranges::find(members, options_.address, &EtcdMember::controller);
-  if (self == members.end() || is_voting_) return {};
+  if (self->controller != options_.address) return client_->MoveMember(*self, options_.address);
+  if (IsVoting()) return {};
   if (self->is_learner) return client_->PromoteLearner(*self);
-  TRY(host::RemoveRecursively(options_.directory / kTakeoverFile));
-  UpdateClient(/*includes_self=*/true);
-  is_voting_ = true;
+  // The member answers once it has applied this write, and so every earlier one.
+  TRY(own_member.WriteKey(GetStopKey(), std::nullopt));
+  TRY(directory_.EndTakeover());
+  UpdateClient();
+  state_ = VoterState::kVoting;
   Log(LogLevel::kInfo, "etcd member is voting, as one of {}", members.size());
   return {};
 }
 
 Result<> EtcdSupervisor::RecordMembers(const std::vector<EtcdMember>& members) {
-  if (ListControllers(members) != ListControllers(GetMembers())) {
-    TRY(WriteControllerList(options_.directory / kMembersFile, ListControllers(members)));
-    UpdateClient(/*includes_self=*/process_id_ != 0);
+  std::vector<SocketAddress> voters;
+  for (const EtcdMember& member : members) {
+    if (!member.is_learner || &member == FindSelf(members)) voters.push_back(member.controller);
   }
+  TRY(RecordVoters(std::move(voters)));
   const std::lock_guard lock(mutex_);
   members_ = members;
   return {};
 }
 
-std::vector<host::SocketAddress> EtcdSupervisor::ListPeers() const {
-  std::vector<host::SocketAddress> peers = ReadControllerList(options_.directory / kMembersFile)
-                                               .value_or(std::vector<host::SocketAddress>());
+Result<> EtcdSupervisor::RecordVoters(std::vector<SocketAddress> voters) {
+  if (voters == voters_) return {};
+  TRY(directory_.WriteMembers(voters));
+  (std::lock_guard(mutex_), voters_ = std::move(voters));
+  UpdateClient();
+  return {};
+}
+
+// A member has no name until its first start.
+const EtcdMember* EtcdSupervisor::FindSelf(const std::vector<EtcdMember>& members) const {
+  auto self = std::ranges::find(members, MakeMemberName(options_.node_name), &EtcdMember::name);
+  if (self == members.end()) {
+    self = std::ranges::find(members, options_.address, &EtcdMember::controller);
+  }
+  return self == members.end() ? nullptr : &*self;
+}
+
+std::vector<SocketAddress> EtcdSupervisor::ListOtherVoters() const {
+  std::vector<SocketAddress> voters = (std::lock_guard(mutex_), voters_);
+  std::erase(voters, options_.address);
+  return voters;
+}
+
+std::vector<SocketAddress> EtcdSupervisor::ListPeers() const {
+  std::vector<SocketAddress> peers = ListOtherVoters();
   const std::lock_guard lock(mutex_);
   for (const auto* controllers : {&options_.controllers, &map_controllers_}) {
-    for (const host::SocketAddress& controller : *controllers) {
+    for (const SocketAddress& controller : *controllers) {
       if (std::ranges::count(peers, controller) == 0) peers.push_back(controller);
     }
   }
@@ -295,9 +353,11 @@ std::vector<host::SocketAddress> EtcdSupervisor::ListPeers() const {
   return peers;
 }
 
-void EtcdSupervisor::UpdateClient(bool includes_self) {
-  std::vector<host::SocketAddress> controllers = ListPeers();
-  if (includes_self) controllers.insert(controllers.begin(), options_.address);
+// A controller that is not a member of the running cluster may have a store from before a takeover.
+void EtcdSupervisor::UpdateClient() {
+  if (process_id_ == 0) return client_->SetControllers(ListPeers());
+  std::vector<SocketAddress> controllers = ListOtherVoters();
+  controllers.insert(controllers.begin(), options_.address);
   client_->SetControllers(std::move(controllers));
 }
 

@@ -8,76 +8,94 @@
 #include <thread>
 #include <vector>
 
+#include "cluster/voter_admission.h"
+#include "etcd/etcd_arguments.h"
 #include "etcd/etcd_client.h"
+#include "etcd/etcd_directory.h"
 
 namespace wutong::etcd {
 
-struct EtcdOptions {
-  host::Path directory;  // Holds the member's data, certificates and log.
-  std::string cluster_key;
-  host::SocketAddress address;  // This node's.
-  // Where to look for the cluster, in addition to the members that an earlier run has seen.
-  std::vector<host::SocketAddress> controllers;
-};
-
-// Permits the next start in `directory` to bootstrap a cluster of `controllers`. Without this, a
-// member that has no data only ever joins, so that a lost disk cannot create a second cluster.
-Result<> PrepareEtcdBootstrap(const host::Path& directory,
-                              const std::vector<host::SocketAddress>& controllers);
-// Makes the next start in `directory` bootstrap an empty cluster of one member, unless the others
-// have a quorum. A survivor's own data can lack the last acknowledged entries, and the controller
-// could not tell; from an empty store, it always restores the latest of the nodes' maps.
-Result<> PrepareEtcdTakeover(const host::Path& directory);
-
 // Runs this controller's etcd member as a child process, which dies with this process, and restarts
-// it when it exits. The member's data may be old or missing: if the other members have a quorum, it
-// is discarded, and the member rejoins as a learner, which votes only after it has caught up. A new
-// controller waits for a second one if the number of members is odd, because an even number
-// tolerates no more failures. Thread-safe.
-class EtcdSupervisor {
+// it when it exits. The member starts with its data only if that is known to be current: it voted
+// under this supervisor, the other members have recorded its orderly stop, or TrustData was called.
+// Otherwise it waits for a quorum of the others, discards its data and rejoins as a learner, which
+// votes only after it has caught up. A new controller waits for a second one if the number of
+// members is odd, because an even number tolerates no more failures. Thread-safe.
+class EtcdSupervisor final : public cluster::ConsensusMember {
  public:
   // Returns without waiting for the member.
   static Result<std::unique_ptr<EtcdSupervisor>> Start(EtcdOptions options);
-  // Kills the member.
-  ~EtcdSupervisor();
+  // Kills the member, as a crash does.
+  ~EtcdSupervisor() override;
 
-  // Works whether or not this member is running.
+  cluster::VoterState GetState() const override { return state_; }
+  size_t GetMemberCount() const override;
+  void TrustData() override;
+
+  // Whether the child process is running and has been seen to be a voting member.
+  bool IsVoting() const { return state_ == cluster::VoterState::kVoting; }
+  pid_t GetProcessId() const { return process_id_; }
+  // These two work whether or not this member is running.
   const std::shared_ptr<EtcdClient>& GetClient() const { return client_; }
+  // Runs each call through EventLoop::Offload. This object must outlive the result.
+  std::unique_ptr<cluster::ConsensusStore> CreateStore();
   // Further addresses at which to look for the cluster, for a member that has lost its list of
   // members.
   void SetMapControllers(std::vector<host::SocketAddress> controllers);
   // As last seen with a quorum; empty before that.
   std::vector<EtcdMember> GetMembers() const;
-  // Whether the child process is running and has been seen to be a voting member.
-  bool IsVoting() const { return is_voting_; }
-  pid_t GetProcessId() const { return process_id_; }
   // If this member is the leader, makes another one the leader, so that stopping it needs no
   // election.
   Task<> HandOverLeadership() const;
+  // Stops the member permanently, and stores the digest of its data on the other members. Blocks
+  // for up to a few seconds.
+  Result<> StopAndRecord();
 
  private:
+  class Store;
+
   EtcdSupervisor(EtcdOptions options, TlsFiles tls_files);
 
   void Run(const std::stop_token& stop);
-  // Returns the arguments that select how the member starts.
-  Result<std::vector<std::string>> PrepareStart();
-  Result<std::vector<std::string>> JoinAsLearner(EtcdClient& peers,
-                                                 const std::vector<EtcdMember>& members);
-  Result<> RunMember(std::vector<std::string> arguments, const std::stop_token& stop);
-  Result<> RefreshMembers();
+  Result<InitialCluster> PrepareStart();
+  Result<InitialCluster> FoundCluster(std::vector<host::SocketAddress> founders, std::string token);
+  InitialCluster StartWithData(std::string_view evidence);
+  Result<InitialCluster> JoinAsLearner(EtcdClient& peers, const std::vector<EtcdMember>& members);
+  // Whether the data is unchanged since a stop that the other members have recorded.
+  Result<bool> IsStopRecorded(EtcdClient& peers, EtcdClient::Consistency consistency);
+  bool IsStopRecordedWithoutQuorum();
+  std::string GetStopKey() const;
+
+  Result<> RunMember(const InitialCluster& cluster, const std::stop_token& stop);
+  // Fails with kConflict if a quorum does not list this member.
+  Result<> RefreshMembership(EtcdClient& own_member);
   Result<> RecordMembers(const std::vector<EtcdMember>& members);
+  Result<> RecordVoters(std::vector<host::SocketAddress> voters);
+  const EtcdMember* FindSelf(const std::vector<EtcdMember>& members) const;
+  std::vector<host::SocketAddress> ListOtherVoters() const;
   std::vector<host::SocketAddress> ListPeers() const;
-  void UpdateClient(bool includes_self);
+  void UpdateClient();
 
   const EtcdOptions options_;
+  const EtcdDirectory directory_;
   const TlsFiles tls_files_;
-  mutable std::mutex mutex_;  // For `map_controllers_` and `members_`.
-  std::vector<host::SocketAddress> map_controllers_;
   const std::shared_ptr<EtcdClient> client_;
-  std::atomic<bool> is_voting_ = false;
-  std::atomic<pid_t> process_id_ = 0;
-  std::map<std::string, TimePoint> learner_deadlines_;  // By member id.
+
+  mutable std::mutex mutex_;  // For the next three.
+  std::vector<host::SocketAddress> map_controllers_;
+  std::vector<host::SocketAddress> voters_;  // As in EtcdDirectory::ReadMembers.
   std::vector<EtcdMember> members_;
+
+  std::atomic<cluster::VoterState> state_;
+  std::atomic<pid_t> process_id_ = 0;
+  std::atomic<bool> is_data_trusted_ =
+      false;  // Applies to the next start, unless there is a quorum.
+  std::atomic<bool> is_store_obsolete_ = false;
+
+  // Only `thread_` uses these.
+  bool has_just_voted_ = false;                         // In the member's last run.
+  std::optional<std::string> data_digest_;              // Since that run.
+  std::map<std::string, TimePoint> learner_deadlines_;  // By member id.
   std::jthread thread_;
 };
 

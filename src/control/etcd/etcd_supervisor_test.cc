@@ -43,15 +43,22 @@ class EtcdSupervisorTest : public testing::Test {
   EtcdClient& GetClient(int index) { return *members_[index]->GetClient(); }
 
   void StartMember(int index) {
-    members_[index] =
-        EtcdSupervisor::Start(
-            {GetDirectory(index), cluster_key_, addresses_[index], {addresses_[0], addresses_[1]}})
-            .value();
+    members_[index] = EtcdSupervisor::Start({GetDirectory(index),
+                                             cluster_key_,
+                                             addresses_[index],
+                                             {addresses_[0], addresses_[1]},
+                                             std::to_string(index),
+                                             quota_bytes_})
+                          .value();
+  }
+  void StopMemberInOrder(int index) {
+    ASSERT_TRUE(WaitUntil([&] { return members_[index]->StopAndRecord().has_value(); }));
+    members_[index].reset();
   }
   void BootstrapCluster(int member_count) {
     for (int index = 0; index < member_count; ++index) {
-      ASSERT_TRUE(PrepareEtcdBootstrap(GetDirectory(index),
-                                       {addresses_.begin(), addresses_.begin() + member_count}));
+      ASSERT_TRUE(EtcdDirectory(GetDirectory(index))
+                      .PrepareBootstrap({addresses_.begin(), addresses_.begin() + member_count}));
       StartMember(index);
     }
     for (int index = 0; index < member_count; ++index) ASSERT_TRUE(WaitUntilVoting(index));
@@ -77,6 +84,7 @@ class EtcdSupervisorTest : public testing::Test {
   }
 
   const std::string cluster_key_ = host::GenerateSecret();
+  int64_t quota_bytes_ = EtcdOptions().quota_bytes;
   host::Path root_;
   std::vector<host::SocketAddress> addresses_;
   std::array<std::unique_ptr<EtcdSupervisor>, kMaxMemberCount> members_;
@@ -162,7 +170,7 @@ TEST_F(EtcdSupervisorTest, MemberWithoutDataWaitsForQuorumAndSurvivorCanTakeOver
   EXPECT_EQ(members_[0]->GetProcessId(), 0);
 
   members_[1].reset();
-  ASSERT_TRUE(PrepareEtcdTakeover(GetDirectory(1)));
+  ASSERT_TRUE(EtcdDirectory(GetDirectory(1)).PrepareTakeover());
   StartMember(1);
   // The controller trusts a store that is not empty, so a prefix of the old history must not
   // remain.
@@ -173,6 +181,7 @@ TEST_F(EtcdSupervisorTest, MemberWithoutDataWaitsForQuorumAndSurvivorCanTakeOver
   ASSERT_TRUE(WriteValue(1, "restored"));
   members_[1].reset();
   StartMember(1);
+  members_[1]->TrustData();  // As VoterAdmission does for the only member.
   EXPECT_EQ(ReadValue(0), "restored");
 }
 
@@ -181,10 +190,44 @@ TEST_F(EtcdSupervisorTest, TakeoverIsIgnoredIfOtherMembersHaveQuorum) {
   ASSERT_TRUE(WriteValue(0, "kept"));
   members_[2].reset();
   ASSERT_EQ(ReadValue(0), "kept");
-  ASSERT_TRUE(PrepareEtcdTakeover(GetDirectory(2)));
+  ASSERT_TRUE(EtcdDirectory(GetDirectory(2)).PrepareTakeover());
   StartMember(2);
   ASSERT_TRUE(WaitUntilVoting(2));
   EXPECT_EQ(ReadValue(2), "kept");
+}
+
+TEST_F(EtcdSupervisorTest, RecordedStopProvesDataOnlyUntilMemberRunsAgain) {
+  BootstrapCluster(3);
+  const std::string id = GetMemberId(2);
+  ASSERT_TRUE(WriteValue(0, "first"));
+  StopMemberInOrder(2);
+  std::filesystem::copy(GetDirectory(2), root_ / "old", std::filesystem::copy_options::recursive);
+  StartMember(2);
+  ASSERT_TRUE(WaitUntilVoting(2));
+  EXPECT_EQ(GetMemberId(2), id);
+
+  StopMemberInOrder(2);
+  ASSERT_EQ(ReadValue(0), "first");
+  members_[1].reset();
+  StartMember(2);
+  ASSERT_TRUE(WaitUntilVoting(2) && WriteValue(0, "second"));
+
+  members_[2].reset();
+  std::filesystem::remove_all(GetDirectory(2));
+  std::filesystem::rename(root_ / "old", GetDirectory(2));
+  StartMember(2);
+  EXPECT_FALSE(WaitUntil([&] { return members_[2]->GetProcessId() != 0; }, 2s));
+  EXPECT_EQ(members_[2]->GetState(), cluster::VoterState::kUnproven);
+}
+
+TEST_F(EtcdSupervisorTest, ClearsSpaceAlarm) {
+  quota_bytes_ = 2 << 20;
+  BootstrapCluster(3);
+  ASSERT_TRUE(WaitUntil([&] {
+    const Result<> result = GetClient(0).WriteKey("key", std::string(400'000, 'x'));
+    return !result && result.error().message.contains("space exceeded");
+  }));
+  EXPECT_TRUE(WriteValue(0, "after the alarm"));
 }
 
 TEST_F(EtcdSupervisorTest, GrowsToOddSizesAndReplacesMember) {

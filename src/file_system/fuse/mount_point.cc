@@ -119,6 +119,10 @@ Result<real_runtime::OwnedDescriptor> CreateDetachedMount(int device, const std:
 Result<real_runtime::OwnedDescriptor> ReplaceDeadMount(const std::filesystem::path& mount_point,
                                                        const std::string& source,
                                                        bool allows_other_users) {
+  // Where the new mount goes on top, each start would leave one more. One dead mount must remain.
+  while (CountStackedMounts(mount_point) > 1 && IsConnectionAborted(mount_point)) {
+    TRY(DetachTopmostMount(mount_point));
+  }
   real_runtime::OwnedDescriptor device(open("/dev/fuse", O_RDWR | O_CLOEXEC));
   if (!device) return real_runtime::MakeErrnoError(ErrorCode::kIo, "cannot open /dev/fuse");
   const real_runtime::OwnedDescriptor mount =

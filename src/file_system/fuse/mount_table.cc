@@ -23,12 +23,11 @@ std::string EscapePath(std::string_view path) {
   return escaped;
 }
 
-}  // namespace
-
-std::optional<std::string> FindMountDevice(std::istream& mount_info,
-                                           const std::filesystem::path& mount_point) {
+// The Wutong mounts that are stacked at `mount_point` above any other, from the lowest.
+std::vector<std::string> ListMountDevices(std::istream& mount_info,
+                                          const std::filesystem::path& mount_point) {
   const std::string expected_path = EscapePath(mount_point.native());
-  std::optional<std::string> topmost_device;
+  std::vector<std::string> devices;
   for (std::string line; std::getline(mount_info, line);) {
     if (!line.contains(expected_path)) continue;
     std::string ignored;
@@ -36,9 +35,23 @@ std::optional<std::string> FindMountDevice(std::istream& mount_info,
     std::string path;
     std::istringstream(line) >> ignored >> ignored >> device >> ignored >> path;
     if (path != expected_path) continue;
-    topmost_device = line.contains(" - fuse.wutong ") ? std::optional(device) : std::nullopt;
+    devices.push_back(device);
+    if (!line.contains(" - fuse.wutong ")) devices.clear();
   }
-  return topmost_device;
+  return devices;
+}
+
+}  // namespace
+
+size_t CountStackedMounts(const std::filesystem::path& mount_point) {
+  std::ifstream mount_info("/proc/self/mountinfo");
+  return ListMountDevices(mount_info, mount_point).size();
+}
+
+std::optional<std::string> FindMountDevice(std::istream& mount_info,
+                                           const std::filesystem::path& mount_point) {
+  const std::vector<std::string> devices = ListMountDevices(mount_info, mount_point);
+  return devices.empty() ? std::nullopt : std::optional(devices.back());
 }
 
 std::optional<std::string> FindMountDevice(const std::filesystem::path& mount_point) {

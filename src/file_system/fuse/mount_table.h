@@ -14,6 +14,9 @@ std::optional<std::string> FindMountDevice(std::istream& mount_info,
                                            const std::filesystem::path& mount_point);
 std::optional<std::string> FindMountDevice(const std::filesystem::path& mount_point);
 
+// The number of consecutive Wutong mounts at `mount_point`, from the topmost mount down.
+size_t CountStackedMounts(const std::filesystem::path& mount_point);
+
 // Whether anything is mounted on a file or subdirectory of the file system `device`.
 bool HasSubmounts(std::istream& mount_info, std::string_view device);
 

@@ -10,7 +10,7 @@
 namespace wutong::host {
 
 struct SocketAddress {
-  std::string host;  // A dotted IPv4 address.
+  std::string host;  // A dotted IPv4 address, or a host name in lower case.
   uint16_t port = 0;
 
   std::string ToString() const { return fmt::format("{}:{}", host, port); }
@@ -20,9 +20,14 @@ struct SocketAddress {
 
 std::vector<std::string> FormatSocketAddresses(const std::vector<SocketAddress>& addresses);
 
-// Parses "10.0.0.1:7400". Refuses port 0, and a port above 65533 because a controller also uses the
-// next two. By default it refuses the wildcard address, which peers cannot reach.
+bool IsIpAddress(const std::string& host);
+
+// Parses "10.0.0.1:7400" or "render017:7400", and resolves nothing. Refuses port 0, and a port
+// above 65533 because a controller also uses the next two. By default it refuses the wildcard
+// address, which peers cannot reach.
 Result<SocketAddress> ParseSocketAddress(std::string_view text, bool allows_wildcard = false);
+// Replaces a host name with its first IPv4 address. This and the functions below may block on DNS.
+Result<SocketAddress> ResolveSocketAddress(const SocketAddress& address);
 
 Result<real_runtime::OwnedDescriptor> BindStreamSocket(const SocketAddress& address);
 

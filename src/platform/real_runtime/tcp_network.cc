@@ -6,7 +6,9 @@
 #include <netinet/tcp.h>
 #include <sys/socket.h>
 
+#include <algorithm>
 #include <array>
+#include <map>
 
 #include "real_runtime/tcp_connection.h"
 
@@ -48,8 +50,36 @@ Result<std::vector<SocketAddress>> ResolveAddress(const HostAndPort& address, in
     std::memcpy(addresses.back().Get(), entry->ai_addr, entry->ai_addrlen);
   }
   freeaddrinfo(entries);
+  // A node with a host name listens on its IPv4 address, as its etcd member does.
+  std::ranges::partition(
+      addresses, [](const SocketAddress& entry) { return entry.storage.ss_family == AF_INET; });
   return addresses;
 }
+
+// Answers with the last addresses of a name, and refreshes them in the background, one name at a
+// time. An outage of DNS then delays no connection to a known peer, and occupies one thread.
+class NameCache : public std::enable_shared_from_this<NameCache> {
+ public:
+  Task<Result<std::vector<SocketAddress>>> ResolveName(EventLoop& loop, HostAndPort target) {
+    const Address key = FormatAddress(target);
+    if (!addresses_.contains(key)) {
+      auto addresses = CO_TRY(co_await RunBlocking([target] { return ResolveAddress(target, 0); }));
+      addresses_[key] = std::move(addresses);
+    } else if (!std::exchange(is_refreshing_, true)) {
+      const auto result = std::make_shared<Result<std::vector<SocketAddress>>>();
+      loop.Offload([result, target] { *result = ResolveAddress(target, 0); },
+                   [result, key, self = shared_from_this()] {
+                     self->is_refreshing_ = false;
+                     if (*result) self->addresses_[key] = **result;
+                   });
+    }
+    co_return addresses_[key];
+  }
+
+ private:
+  std::map<Address, std::vector<SocketAddress>> addresses_;
+  bool is_refreshing_ = false;
+};
 
 // An accepted socket inherits these options from its listener.
 Result<OwnedDescriptor> CreateSocket(const SocketAddress& address) {
@@ -131,9 +161,7 @@ class TcpNetwork final : public Network {
   Task<Result<std::unique_ptr<Connection>>> Connect(Address address) override {
     const HostAndPort target = CO_TRY(ParseAddress(address));
     Result<std::vector<SocketAddress>> candidates = ResolveAddress(target, AI_NUMERICHOST);
-    if (!candidates) {
-      candidates = co_await RunBlocking([target] { return ResolveAddress(target, 0); });
-    }
+    if (!candidates) candidates = co_await names_->ResolveName(loop_, target);
     if (!candidates) co_return std::unexpected(candidates.error());
     Error error;
     for (const SocketAddress& candidate : *candidates) {
@@ -161,6 +189,7 @@ class TcpNetwork final : public Network {
   }
 
   RealEventLoop& loop_;
+  const std::shared_ptr<NameCache> names_ = std::make_shared<NameCache>();
 };
 
 }  // namespace

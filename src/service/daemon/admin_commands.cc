@@ -48,6 +48,16 @@ Task<Result<monitor::Json>> SetDraining(AdminContext context, monitor::Json requ
   return ApplyChange(context.node, cluster::DrainNode{request.value("name", ""), kIsDraining});
 }
 
+Task<Result<monitor::Json>> TrustEtcdData(AdminContext context, monitor::Json /*request*/) {
+  if (context.etcd == nullptr || context.etcd->GetState() != cluster::VoterState::kUnproven) {
+    co_return MakeError(ErrorCode::kConflict,
+                        "node {:?} has no etcd member that waits for a confirmation of its data",
+                        context.config.name);
+  }
+  context.etcd->TrustData();
+  co_return monitor::Json();
+}
+
 Result<> RemoveEtcdMember(etcd::EtcdClient& client, const Address& address) {
   for (const etcd::EtcdMember& member : TRY(client.ListMembers())) {
     if (member.controller.ToString() == address) return client.RemoveMember(member);
@@ -92,6 +102,7 @@ AdminCommands MakeAdminCommands(AdminContext context) {
                          {"synchronize", action(Synchronize)},
                          {"drain", action(SetDraining<true>)},
                          {"undrain", action(SetDraining<false>)},
+                         {"trust-disk", action(TrustEtcdData)},
                          {"remove", action(DeleteNode)}};
   commands.merge(MakeCheckCommands(context.node, context.config));
   commands.merge(MakeMonitorCommands(context.monitor));

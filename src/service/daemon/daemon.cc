@@ -93,9 +93,10 @@ Result<HostResources> OpenResources(real_runtime::RealEventLoop& loop,
         TRY(store::OpenRocksDbIndex(config.data_directory / "index", budget.index_bytes));
   }
   if (config.is_controller) {
-    resources.etcd = TRY(etcd::EtcdSupervisor::Start(
-        {GetEtcdDirectory(config), credentials.cluster_key, config.address, config.controllers}));
-    resources.consensus_store = etcd::CreateEtcdStore(resources.etcd->GetClient());
+    resources.etcd =
+        TRY(etcd::EtcdSupervisor::Start({GetEtcdDirectory(config), credentials.cluster_key,
+                                         config.address, config.controllers, config.name}));
+    resources.consensus_store = resources.etcd->CreateStore();
   }
   return resources;
 }
@@ -110,17 +111,22 @@ void ReportControllers(etcd::EtcdSupervisor* etcd, const std::vector<Address>& a
   etcd->SetMapControllers(std::move(controllers));
 }
 
+const cluster::ClusterMap* FindInstalledMap(node::Node* node) {
+  const node::IncarnationComponents* incarnation = node->GetIncarnation();
+  return incarnation == nullptr ? nullptr : &incarnation->membership->GetMap();
+}
+
 Task<> WaitForStopSignal(real_runtime::RealEventLoop& loop) {
   co_await loop.WaitForSignal({SIGTERM, SIGINT});
 }
 
-Task<> LeaveCluster(node::Node& node, const etcd::EtcdSupervisor* etcd) {
+Task<> LeaveCluster(node::Node& node, etcd::EtcdSupervisor* etcd) {
   if (etcd != nullptr) co_await etcd->HandOverLeadership();
   co_await node.Leave(/*waits_for_replicas=*/true);
 }
 
 Task<Result<>> ServeUntilStopped(real_runtime::RealEventLoop& loop, node::Node& node,
-                                 NodeMount& mount, const etcd::EtcdSupervisor* etcd,
+                                 NodeMount& mount, etcd::EtcdSupervisor* etcd,
                                  std::chrono::seconds stop_timeout) {
   if (std::optional<Error> failure =
           co_await RunUntil(node.WaitForFailure(), WaitForStopSignal(loop))) {
@@ -132,6 +138,12 @@ Task<Result<>> ServeUntilStopped(real_runtime::RealEventLoop& loop, node::Node& 
                                          WaitForStopSignal(loop));
   if (!outcome || !*outcome) {
     Log(LogLevel::kWarning, "stopped before leaving the cluster; peers will replay the log");
+  }
+  if (etcd == nullptr) co_return {};
+  if (const Result<> result = co_await RunBlocking([etcd] { return etcd->StopAndRecord(); });
+      !result) {
+    Log(LogLevel::kWarning, "cannot record the stop of the etcd member: {}",
+        result.error().message);
   }
   co_return {};
 }
@@ -159,6 +171,10 @@ Result<> RunDaemon(const config::NodeConfig& config) {
                              std::bind_front(ReportControllers, resources.etcd.get()),
                              [&resources] { return resources.etcd->IsVoting(); }},
                             MakeNodeOptions(config, credentials)));
+  cluster::VoterAdmission voter_admission(
+      loop, node->GetRpcEndpoint(), config.name, resources.etcd.get(),
+      {*resources.map_storage, std::bind_front(FindInstalledMap, node.get()),
+       std::bind_front(&node::Node::GetControllers, node.get())});
   // Mounted before the node has joined, so that early callers stall instead of writing into the
   // directory underneath.
   NodeMount mount(loop, node->GetFileSystem(), config);
@@ -193,7 +209,7 @@ std::unique_ptr<Network> CreateClusterNetwork(real_runtime::RealEventLoop& loop,
 
 Result<> PrepareNewCluster(const config::NodeConfig& config) {
   TRY(host::CreateDirectories(config.data_directory, 0700));
-  return etcd::PrepareEtcdBootstrap(GetEtcdDirectory(config), config.controllers);
+  return etcd::EtcdDirectory(GetEtcdDirectory(config)).PrepareBootstrap(config.controllers);
 }
 
 }  // namespace wutong::daemon

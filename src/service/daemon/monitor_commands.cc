@@ -17,6 +17,10 @@ constexpr const char* kAccessAclName = "system.posix_acl_access";
 Task<Result<monitor::Json>> GetStatus(Monitor& monitor, monitor::Json /*request*/) {
   const Result<cluster::ClusterStatus> status = co_await monitor.observer.QueryStatus();
   monitor::Json result = monitor::ConvertStatusToJson(status, monitor.observer.GetMap());
+  if (!status) {
+    result["warnings"] =
+        monitor::ConvertWarnings({co_await monitor.observer.DiagnoseControllers(status.error())});
+  }
   const Result<std::string>& url = monitor.web.GetUrl();
   result["this_node"] = {
       {"name", monitor.config.name},

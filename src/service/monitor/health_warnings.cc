@@ -67,6 +67,21 @@ HealthWarning DescribeUnavailableGroups(const cluster::ClusterStatus& status,
                         DescribeNodes(required_names), loss_remedy)};
 }
 
+// With an even number of controllers, one is not a member.
+std::optional<HealthWarning> CheckMajorityMargin(const cluster::ClusterStatus& status) {
+  const size_t controller_count = std::ranges::count_if(
+      status.nodes, [](const cluster::NodeStatus& node) { return node.record.is_controller; });
+  const Names voters = SelectNodes(
+      status, [](const cluster::NodeStatus& node) { return node.is_voting && node.is_responsive; });
+  if (voters.empty() || voters.size() > (controller_count + 1) / 2) return std::nullopt;
+  return HealthWarning{"MAJORITY_AT_RISK", false,
+                       fmt::format("one more controller failure stops the cluster; voting: {}",
+                                   DescribeNodes(voters)),
+                       controller_count < 3
+                           ? "join machines until there are three controllers"
+                           : "stop no voting controller, and start or replace the others"};
+}
+
 }  // namespace
 
 std::vector<HealthWarning> ListHealthWarnings(const cluster::ClusterStatus& status,
@@ -103,6 +118,7 @@ std::vector<HealthWarning> ListHealthWarnings(const cluster::ClusterStatus& stat
                        return node.record.is_controller && !IsDown(node) && !node.is_voting;
                      });
   }
+  if (auto warning = CheckMajorityMargin(status)) warnings.push_back(*std::move(warning));
   if (status.degraded_group_count > 0) {
     warnings.push_back(
         {"GROUPS_DEGRADED", false,
@@ -138,6 +154,31 @@ HealthWarning MakeNoControllerWarning(const Error& error) {
   return {
       "NO_CONTROLLER", true, error.message,
       "start a majority of the controllers, and check this node's network with 'wutong doctor'"};
+}
+
+HealthWarning MakeNoControllerWarning(const Error& error, std::vector<Address> controllers,
+                                      const std::vector<cluster::VoterReport>& reports) {
+  HealthWarning warning = MakeNoControllerWarning(error);
+  const int64_t majority = (std::ssize(controllers) + 1) / 2;
+  for (const cluster::VoterReport& report : reports) {
+    std::erase(controllers, report.address);
+    if (report.IsRunning() || report.state == cluster::VoterState::kNotController) continue;
+    warning.detail += fmt::format("; {} counts as failed, because its etcd data {}", report.name,
+                                  report.HasData() ? "may be old" : "is missing or incomplete");
+  }
+  if (reports.empty() ||
+      std::ranges::count_if(reports, &cluster::VoterReport::IsRunning) >= majority) {
+    return warning;
+  }
+  warning.remedy = std::ranges::count_if(reports, &cluster::VoterReport::HasData) >= majority
+                       ? "run 'wutong node trust-disk' on each controller whose data may be old, "
+                         "unless its disk was restored from a copy"
+                       : "stop one controller, and run 'wutong node take-over' on it";
+  if (!controllers.empty()) {
+    warning.remedy = fmt::format("start or reconnect the controllers at {}; if they are lost, {}",
+                                 fmt::join(controllers, ", "), warning.remedy);
+  }
+  return warning;
 }
 
 }  // namespace wutong::monitor

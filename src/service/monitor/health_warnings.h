@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "cluster/cluster_status.h"
+#include "cluster/voter_admission.h"
 
 namespace wutong::monitor {
 
@@ -22,5 +23,8 @@ std::vector<HealthWarning> ListHealthWarnings(const cluster::ClusterStatus& stat
                                               const cluster::ClusterMap* map);
 // For a status query that failed with `error`.
 HealthWarning MakeNoControllerWarning(const Error& error);
+// The same, with the cause. `reports` has the answers of those of `controllers` that gave one.
+HealthWarning MakeNoControllerWarning(const Error& error, std::vector<Address> controllers,
+                                      const std::vector<cluster::VoterReport>& reports);
 
 }  // namespace wutong::monitor

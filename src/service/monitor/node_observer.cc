@@ -70,6 +70,19 @@ Task<Result<cluster::ClusterStatus>> NodeObserver::QueryStatus() {
                                      kStatusTimeout);
 }
 
+Task<HealthWarning> NodeObserver::DiagnoseControllers(Error error) {
+  // The configuration may name controllers that have been removed.
+  std::vector<Address> controllers = node_.GetControllers();
+  if (const cluster::ClusterMap* map = GetMap()) {
+    std::erase_if(controllers, [map](const Address& address) {
+      return std::ranges::none_of(
+          map->nodes, [&](const auto& entry) { return entry.second.address == address; });
+    });
+  }
+  const auto reports = co_await cluster::CollectVoterReports(node_.GetRpcEndpoint(), controllers);
+  co_return MakeNoControllerWarning(error, std::move(controllers), reports);
+}
+
 Task<Result<cluster::ClusterStatus>> NodeObserver::GetRecentStatus() {
   return recent_status_.Get([this] { return QueryStatus(); });
 }

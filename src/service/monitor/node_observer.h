@@ -4,6 +4,7 @@
 
 #include "monitor/activity.h"
 #include "monitor/cached_value.h"
+#include "monitor/health_warnings.h"
 #include "node/node.h"
 
 namespace wutong::monitor {
@@ -27,6 +28,8 @@ class NodeObserver {
   ActivityReport SampleTotals();
 
   Task<Result<cluster::ClusterStatus>> QueryStatus();
+  // Asks each controller why QueryStatus has failed with `error`.
+  Task<HealthWarning> DiagnoseControllers(Error error);
   // The result of QueryStatus, up to a second old.
   Task<Result<cluster::ClusterStatus>> GetRecentStatus();
   // Takes more than 1 s if there was no call in the last 10 s.

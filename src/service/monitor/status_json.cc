@@ -1,7 +1,5 @@
 #include "monitor/status_json.h"
 
-#include "monitor/health_warnings.h"
-
 namespace wutong::monitor {
 namespace {
 
@@ -37,6 +35,8 @@ Json ConvertNode(const cluster::NodeStatus& node) {
           {"resync", ConvertResync(node.resync)}};
 }
 
+}  // namespace
+
 Json ConvertWarnings(const std::vector<HealthWarning>& warnings) {
   Json result = Json::array();
   for (const HealthWarning& warning : warnings) {
@@ -47,8 +47,6 @@ Json ConvertWarnings(const std::vector<HealthWarning>& warnings) {
   }
   return result;
 }
-
-}  // namespace
 
 Json ConvertStatusToJson(const Result<cluster::ClusterStatus>& result,
                          const cluster::ClusterMap* map) {

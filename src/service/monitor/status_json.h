@@ -1,9 +1,12 @@
 #pragma once
 
 #include "cluster/cluster_status.h"
+#include "monitor/health_warnings.h"
 #include "monitor/json.h"
 
 namespace wutong::monitor {
+
+Json ConvertWarnings(const std::vector<HealthWarning>& warnings);
 
 // The keys are stable. After a failed query, there are only "health", "reason" and "warnings".
 // `map` is as for ListHealthWarnings.

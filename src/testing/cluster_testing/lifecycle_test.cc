@@ -1,6 +1,7 @@
 // Joining, leaving, restarting and the operator's requests.
 #include <gtest/gtest.h>
 
+#include "cluster/generation.h"
 #include "cluster/operator_client.h"
 #include "cluster_testing/simulated_cluster.h"
 
@@ -292,6 +293,29 @@ TEST(ColdStartTest, TakeoverKeepsEpochThatOnlyOneNodeHas) {
   }
   const ScopedRuleRemoval removal("restore_waits_for_all_nodes");
   EXPECT_FALSE(DoesLastEpochSurviveTakeover(1));
+}
+
+// Returns whether nodes join a consensus store from before a takeover.
+bool DoNodesJoinReplacedStore() {
+  SimulatedCluster cluster({.has_separate_controllers = true, .completes_replicas = true});
+  CHECK(cluster.StartAll());
+  cluster.GetSimulator().RunFor(3s);
+  cluster.GetConsensusState().entries["replaced"] = {};
+  for (const MemoryConsensusState& state : {MemoryConsensusState(), cluster.GetConsensusState()}) {
+    for (const size_t index : {3, 4, 5}) cluster.Kill(index);
+    cluster.GetConsensusState() = state;
+    CHECK(cluster.StartAll());
+    cluster.GetSimulator().RunFor(15s);
+    CHECK(cluster.WaitUntilHealthy());
+    EXPECT_GT(cluster::GetGeneration(cluster.GetLatestMap().epoch), 0);
+  }
+  return cluster.GetConsensusState().entries.contains("replaced");
+}
+
+TEST(ColdStartTest, NodesRejectControllersFromBeforeTakeover) {
+  EXPECT_FALSE(DoNodesJoinReplacedStore());
+  const ScopedRuleRemoval removal("takeover_retires_store");
+  EXPECT_TRUE(DoNodesJoinReplacedStore());
 }
 
 TEST(ClusterStatusTest, IsDegradedUntilRestartedControllerVotes) {

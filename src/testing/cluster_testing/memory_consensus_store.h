@@ -27,6 +27,8 @@ class MemoryConsensusStore final : public ConsensusStore {
 
   Task<Result<std::vector<ConsensusEntry>>> ReadPrefix(std::string prefix) override;
   Task<Result<int64_t>> Commit(ConsensusTransaction transaction) override;
+  // A simulation has one store, so this stands for a further takeover.
+  void Abandon() override { state_.entries.clear(); }
 
  private:
   // Simulates a request or a response in transit.

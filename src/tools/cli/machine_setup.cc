@@ -31,7 +31,7 @@ Result<> CheckPathsAreUnused(const host::Path& config_path, const config::NodeCo
 
 void MachineArguments::AddOptions(CLI::App& command) {
   command.add_option("--address", address, "Where the other machines reach this one")
-      ->type_name("IP[:PORT]");
+      ->type_name("HOST[:PORT]");
   command.add_option("--name", name, "The node's name; by default the host name");
   command.add_option("--disk", disk_path, "An empty block device, or a file to create")
       ->type_name("PATH");

@@ -7,7 +7,7 @@
 #include "cli/node_process.h"
 #include "cli/progress_bar.h"
 #include "daemon/daemon.h"
-#include "etcd/etcd_supervisor.h"
+#include "etcd/etcd_directory.h"
 
 namespace wutong::cli {
 namespace {
@@ -47,7 +47,12 @@ Result<> TakeOverConsensus(NodeProcess& node) {
     return MakeError(ErrorCode::kInvalidArgument, "node {:?} is not a controller",
                      node.GetConfig().name);
   }
-  return etcd::PrepareEtcdTakeover(daemon::GetEtcdDirectory(node.GetConfig()));
+  return etcd::EtcdDirectory(daemon::GetEtcdDirectory(node.GetConfig())).PrepareTakeover();
+}
+
+Result<> TrustEtcdData(NodeProcess& node) {
+  TRY(node.Call("trust-disk", 10s));
+  return {};
 }
 
 void AddWaitCommand(CLI::App& parent) {
@@ -159,13 +164,16 @@ void AddNodeCommands(CLI::App& app) {
   AddMemberCommand(node, "drain", "Move a node's replicas to other nodes");
   AddMemberCommand(node, "undrain", "Let a drained node store replicas again");
   AddMemberCommand(node, "remove", "Delete a node that is down, and its etcd member");
+  AddProcessCommand(node, "trust-disk",
+                    "Confirm that this controller's disk is not an old copy, so that it votes",
+                    TrustEtcdData);
   AddProcessCommand(node, "take-over", "Make this stopped controller the only etcd member",
                     TakeOverConsensus)
       .footer("Example:\n  sudo wutong node take-over --other-controllers-are-lost")
       ->add_flag("--other-controllers-are-lost")
       ->description(
-          "Confirms that they will never run with their present data; if one does, the "
-          "cluster splits")
+          "Confirms that they are not running; nodes that still reach only them lose what they "
+          "write")
       ->required();
 }
 

@@ -1,0 +1,149 @@
+#include "cluster/voter_admission.h"
+
+#include <ranges>
+#include <set>
+
+#include "cluster/generation.h"
+#include "cluster/map_persister.h"
+#include "runtime/combinators.h"
+
+namespace wutong::cluster {
+namespace {
+
+constexpr Duration kReportTimeout = 1s;
+constexpr Duration kMinCheckInterval = 20ms;
+constexpr Duration kMaxCheckInterval = 500ms;
+
+// With every controller present, the majority that has the latest data starts, and the others catch
+// up from it. So one old disk never votes.
+bool IsAmongLatestMajority(Epoch epoch, size_t member_count,
+                           const std::vector<VoterReport>& reports) {
+  const size_t later_count = std::ranges::count_if(reports, [epoch](const VoterReport& report) {
+    return report.IsRunning() || (report.HasData() && report.epoch > epoch);
+  });
+  return later_count <= member_count / 2;
+}
+
+// Whether no node has used a later epoch, according to most of those that were running.
+bool IsConfirmedByMostNodes(const std::string& name, const ClusterMap& map,
+                            const std::vector<VoterReport>& reports) {
+  std::set<std::string_view> witnesses;
+  for (const VoterReport& report : reports) {
+    if (report.cluster_id != map.cluster_id) continue;
+    if (report.epoch > map.epoch) return false;
+    witnesses.insert(report.name);
+  }
+  int margin = 0;
+  for (const NodeRecord& node : map.nodes | std::views::values) {
+    if (node.incarnation != 0 && node.name != name)
+      margin += witnesses.contains(node.name) ? 1 : -1;
+  }
+  return margin > 0;
+}
+
+}  // namespace
+
+Task<std::vector<VoterReport>> CollectVoterReports(rpc::RpcEndpoint& rpc,
+                                                   std::vector<Address> addresses,
+                                                   VoterReportRequest request) {
+  std::vector<Task<Result<VoterReport>>> calls;
+  calls.reserve(addresses.size());
+  for (const Address& address : addresses) {
+    calls.push_back(rpc.Call(address, {}, request, {rpc::Channel::kControl, kReportTimeout}));
+  }
+  std::vector<VoterReport> reports;
+  std::set<std::string> names;  // Two addresses can lead to one node.
+  for (Result<VoterReport>& report : co_await WhenAll(std::move(calls))) {
+    if (report && names.insert(report->name).second) reports.push_back(*std::move(report));
+  }
+  co_return reports;
+}
+
+bool MayVoteWithSavedData(const std::string& name, const ClusterMap& saved_map, size_t member_count,
+                          const std::vector<VoterReport>& reports) {
+  if (std::ranges::any_of(reports, [&](const VoterReport& report) {
+        return report.cluster_id == saved_map.cluster_id &&
+               GetGeneration(report.epoch) > GetGeneration(saved_map.epoch);
+      })) {
+    return false;
+  }
+  if (member_count == 1) return std::ranges::none_of(reports, &VoterReport::HasData);
+  const size_t controller_count = std::max<size_t>(
+      member_count,
+      std::ranges::count(saved_map.nodes | std::views::values, true, &NodeRecord::is_controller));
+  const size_t present_count =
+      1 + reports.size() -
+      std::ranges::count(reports, VoterState::kNotController, &VoterReport::state);
+  return present_count >= controller_count
+             ? IsAmongLatestMajority(saved_map.epoch, member_count, reports)
+             : IsConfirmedByMostNodes(name, saved_map, reports);
+}
+
+VoterAdmission::VoterAdmission(EventLoop& loop, rpc::RpcEndpoint& rpc, std::string name,
+                               ConsensusMember* member, Sources sources)
+    : rpc_(rpc),
+      member_(member),
+      sources_(std::move(sources)),
+      own_report_{.name = std::move(name), .address = rpc.GetAddress()},
+      scope_(loop) {
+  scope_.Spawn(Run());
+}
+
+void VoterAdmission::RecordMap(const ClusterMap& map) {
+  if (map.epoch <= own_report_.epoch || map.groups.empty()) return;
+  own_report_.cluster_id = map.cluster_id;
+  own_report_.epoch = map.epoch;
+}
+
+Task<> VoterAdmission::Run() {
+  // Loaded before the node can join, which would save a later map beside old data.
+  ClusterMap saved_map;
+  if (member_ != nullptr) {
+    saved_map = (co_await LoadPersistedMap(sources_.map_storage)).value_or(ClusterMap());
+    RecordMap(saved_map);
+  }
+  registration_ =
+      rpc_.Serve<VoterReportRequest>(scope_, std::bind_front(&VoterAdmission::HandleRequest, this));
+  if (member_ == nullptr) co_return;
+  for (Duration interval = kMinCheckInterval;; co_await Sleep(interval)) {
+    const ClusterMap* map = sources_.find_installed_map();
+    if (member_->GetState() == VoterState::kUnproven) {
+      if (co_await CheckSavedData(saved_map)) member_->TrustData();
+    } else if (map != nullptr && map->epoch > saved_map.epoch) {
+      saved_map = {.epoch = map->epoch, .nodes = map->nodes, .cluster_id = map->cluster_id};
+      RecordMap(*map);
+    }
+    interval = std::min(interval * 3 / 2, kMaxCheckInterval);
+  }
+}
+
+Task<bool> VoterAdmission::CheckSavedData(const ClusterMap& saved_map) {
+  std::vector<Address> addresses = sources_.list_controllers();
+  for (const NodeRecord& node : saved_map.nodes | std::views::values) {
+    if (!node.is_controller) addresses.push_back(node.address);
+  }
+  own_report_.state = VoterState::kUnproven;
+  for (VoterReport& report : co_await CollectVoterReports(rpc_, addresses, {own_report_})) {
+    received_reports_[report.name] = report;
+  }
+  std::vector<VoterReport> reports;
+  for (auto& [name, report] : std::exchange(received_reports_, {})) {
+    if (name != own_report_.name) reports.push_back(std::move(report));
+  }
+  co_return MayVoteWithSavedData(own_report_.name, saved_map, member_->GetMemberCount(), reports);
+}
+
+Task<Result<VoterReport>> VoterAdmission::HandleRequest(rpc::CallHeader /*header*/,
+                                                        VoterReportRequest request) {
+  if (member_ != nullptr) own_report_.state = member_->GetState();
+  if (own_report_.state == VoterState::kUnproven) {
+    if (request.sender) received_reports_[request.sender->name] = *request.sender;
+  } else if (const ClusterMap* map = sources_.find_installed_map()) {
+    RecordMap(*map);
+  } else if (const auto saved_map = co_await LoadPersistedMap(sources_.map_storage)) {
+    RecordMap(*saved_map);
+  }
+  co_return own_report_;
+}
+
+}  // namespace wutong::cluster

@@ -1,0 +1,97 @@
+// A member of the consensus store cannot recognize its own rolled-back disk. While the store has no
+// quorum from which it could catch up, it asks other machines whether its data is current. See
+// docs/controllers.md.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "cluster/join.h"
+
+namespace wutong::cluster {
+
+enum class VoterState : uint8_t {
+  kNotController,
+  kJoining,   // It has no data, or is catching up as a learner.
+  kUnproven,  // It has data that may be old, and does not run.
+  kStarting,  // It runs and votes, but has not been part of a quorum yet.
+  kVoting,
+};
+
+struct VoterReport {
+  std::string name;
+  Address address;
+  VoterState state = VoterState::kNotController;
+  // Of the node's latest map; while it is kUnproven, of the map that was saved with its data. Both
+  // are 0 without a map.
+  uint64_t cluster_id = 0;
+  Epoch epoch = 0;
+
+  bool IsRunning() const { return state == VoterState::kStarting || state == VoterState::kVoting; }
+  bool HasData() const { return IsRunning() || state == VoterState::kUnproven; }
+};
+
+// Every node answers it, whether or not it has joined.
+struct VoterReportRequest {
+  static constexpr rpc::MethodId kMethod = 12;
+  using Response = VoterReport;
+
+  // Informs a receiver that does not know the sender's new address.
+  std::optional<VoterReport> sender;
+};
+
+// Returns the reports of the nodes that answer within a second.
+Task<std::vector<VoterReport>> CollectVoterReports(rpc::RpcEndpoint& rpc,
+                                                   std::vector<Address> addresses,
+                                                   VoterReportRequest request = {});
+
+// Whether the unproven member `name` may start. `saved_map` and `member_count` describe the cluster
+// as of its data. `reports` has at most one entry for each other node.
+bool MayVoteWithSavedData(const std::string& name, const ClusterMap& saved_map, size_t member_count,
+                          const std::vector<VoterReport>& reports);
+
+// This machine's member of the consensus store.
+class ConsensusMember {
+ public:
+  virtual ~ConsensusMember() = default;
+
+  virtual VoterState GetState() const = 0;
+  // The number of voting members when this one last saw a quorum; 0 if it never did.
+  virtual size_t GetMemberCount() const = 0;
+  // Starts an unproven member with its data.
+  virtual void TrustData() = 0;
+};
+
+// Answers VoterReportRequest, and starts `member` once the reports of other nodes allow it.
+class VoterAdmission {
+ public:
+  struct Sources {
+    MapStorage& map_storage;
+    std::function<const ClusterMap*()> find_installed_map;
+    std::function<std::vector<Address>()> list_controllers;
+  };
+
+  // `member` is null unless the node is a controller. The arguments must outlive this object.
+  VoterAdmission(EventLoop& loop, rpc::RpcEndpoint& rpc, std::string name, ConsensusMember* member,
+                 Sources sources);
+
+ private:
+  Task<> Run();
+  Task<bool> CheckSavedData(const ClusterMap& saved_map);
+  Task<Result<VoterReport>> HandleRequest(rpc::CallHeader header, VoterReportRequest request);
+  void RecordMap(const ClusterMap& map);
+
+  rpc::RpcEndpoint& rpc_;
+  ConsensusMember* member_;
+  Sources sources_;
+  VoterReport own_report_;
+  std::map<std::string, VoterReport> received_reports_;  // By name, since the last check.
+  TaskScope scope_;
+  std::shared_ptr<void> registration_;
+};
+
+}  // namespace wutong::cluster

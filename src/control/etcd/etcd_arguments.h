@@ -1,0 +1,34 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "etcd/certificates.h"
+#include "host/socket_address.h"
+
+namespace wutong::etcd {
+
+struct EtcdOptions {
+  host::Path directory;  // Holds the member's data, certificates and log.
+  std::string cluster_key;
+  host::SocketAddress address;  // This node's.
+  // Where to look for the cluster, in addition to the members that an earlier run has seen.
+  std::vector<host::SocketAddress> controllers;
+  std::string node_name;                   // Identifies the member after its address has changed.
+  int64_t quota_bytes = int64_t{2} << 30;  // etcd raises NOSPACE when its database is this large.
+};
+
+// The cluster that a member founds or joins. etcd ignores it if the member has data.
+struct InitialCluster {
+  std::vector<host::SocketAddress> members;
+  std::string token;  // Determines the id of a new cluster. Empty to join an existing one.
+};
+
+// Node names may contain the separators of etcd's options, so this encodes them.
+std::string MakeMemberName(std::string_view node_name);
+
+// Returns etcd's command line. Blocks to resolve a host name, because etcd binds only IP addresses.
+Result<std::vector<std::string>> MakeEtcdArguments(const EtcdOptions& options, const TlsFiles& tls,
+                                                   const InitialCluster& cluster);
+
+}  // namespace wutong::etcd

@@ -1,0 +1,119 @@
+"""Controllers that restart, move or return after a takeover, and nodes that keep failing."""
+
+import os
+import random
+import signal
+from pathlib import Path
+
+import pytest
+
+from background_load import PublishLoad
+from local_cluster import publish_files, run_wutong, verify_files, wait_until
+
+DISKLESS_CONTROLLERS = {f"{index}:has_disk": False for index in range(3)}
+
+
+def find_warning(cluster, code, index=0):
+    return next((warning for warning in cluster.get_status(index)["warnings"]
+                 if warning["code"] == code), {})
+
+
+def list_descendants(pid):
+    children = [int(child) for path in Path(f"/proc/{pid}/task").glob("*/children")
+                for child in path.read_text().split()]
+    return children + [pid for child in children for pid in list_descendants(child)]
+
+
+def test_stopped_controller_votes_at_once_after_another_has_died(create_cluster):
+    cluster = create_cluster(5, disk_size="256M", settings=DISKLESS_CONTROLLERS)
+    load = PublishLoad(cluster.mounts[3:])
+    with load.run_publishers():
+        cluster.stop_node(1)
+        wait_until(lambda: find_warning(cluster, "MAJORITY_AT_RISK"))
+        cluster.kill_nodes(2)
+        cluster.start_node(1)
+        verify_files(cluster.mounts[4], publish_files(cluster.mounts[3], "frame"))
+    assert "other members have recorded its stop" in cluster.read_log(1)
+    load.verify_files(cluster.mounts[1])
+
+
+def test_rolled_back_controller_counts_as_failed_until_it_has_caught_up(create_cluster):
+    cluster = create_cluster(5, disk_size="256M", settings=DISKLESS_CONTROLLERS)
+    cluster.stop_node(1)
+    cluster.back_up_node(1)  # Its stop is recorded, until it runs again.
+    cluster.start_node(1)
+    cluster.wait_for_recovery()
+    files = publish_files(cluster.mounts[3], "frame")
+    cluster.kill_nodes(1, 2)
+    cluster.erase_nodes(1)
+    cluster.restore_node(1)
+    cluster.launch_nodes(1)
+
+    wait_until(lambda: "node1 counts as failed"
+               in find_warning(cluster, "NO_CONTROLLER").get("detail", ""))
+    assert "%s:%d" % cluster.get_address(2) in find_warning(cluster, "NO_CONTROLLER")["remedy"]
+    cluster.start_node(2)
+    cluster.wait_for_recovery()
+    assert "as a learner" in cluster.read_log(1)
+    verify_files(cluster.mounts[1], files)
+
+
+@pytest.mark.parametrize("node_count", [3, 5], ids=["operator", "other nodes"])
+def test_majority_restarts_after_power_loss_once_its_data_is_confirmed(create_cluster, node_count):
+    cluster = create_cluster(node_count, disk_size="256M", settings={"2:has_disk": False})
+    files = publish_files(cluster.mounts[0], "frame")
+    pids = [cluster.get_pid(index) for index in range(node_count)]
+    for pid in pids:
+        os.kill(pid, signal.SIGSTOP)  # So that no node reacts to the end of another.
+    cluster.kill_nodes(*range(node_count))
+    cluster.launch_nodes(*(index for index in range(node_count) if index != 2))
+    if node_count == 3:
+        wait_until(lambda: "trust-disk" in find_warning(cluster, "NO_CONTROLLER").get("remedy", ""))
+        for index in (0, 1):
+            run_wutong("node", "trust-disk", "--config", cluster.get_config_path(index))
+    wait_until(lambda: cluster.is_node_ready(1))
+    verify_files(cluster.mounts[1], files)
+
+
+@pytest.mark.parametrize("node_count, stop_method", [
+    (2, "stop_node"), (3, "stop_node"), (3, "kill_nodes"), (3, "erase_nodes")])
+def test_controller_votes_at_new_address(create_cluster, node_count, stop_method):
+    cluster = create_cluster(node_count, disk_size="256M")
+    files = publish_files(cluster.mounts[0], "before")
+    getattr(cluster, stop_method)(0)
+    old_address = "%s:%d" % cluster.get_address(0)
+    new_address = f"127.{random.randint(1, 254)}.{random.randint(1, 254)}.9:17400"
+    # The other node of two cannot learn the only controller's address from the map.
+    for index in (0, 1) if node_count == 2 else (0,):
+        if index == 1:
+            cluster.kill_nodes(1)
+        path = cluster.get_config_path(index)
+        path.write_text(path.read_text().replace(old_address, new_address))
+    cluster.start()
+    cluster.wait_for_recovery()
+    if node_count == 3:
+        cluster.kill_nodes(2)
+    files |= publish_files(cluster.mounts[0], "after")
+    verify_files(cluster.mounts[1], files)
+
+
+def test_controllers_from_before_takeover_rejoin(cluster):
+    files = publish_files(cluster.mounts[0], "before")
+    pids = [cluster.get_pid(1), cluster.get_pid(2)]
+    pids += [descendant for pid in pids for descendant in list_descendants(pid)]
+    for pid in pids:
+        os.kill(pid, signal.SIGSTOP)
+    try:
+        cluster.kill_nodes(0)
+        run_wutong("node", "take-over", "--other-controllers-are-lost",
+                   "--config", cluster.get_config_path(0))
+        cluster.launch_nodes(0)
+        wait_until(lambda: cluster.get_node_statuses().get(1, {}).get("state") == "down")
+    finally:
+        for pid in pids:
+            os.kill(pid, signal.SIGCONT)
+    cluster.wait_for_recovery()
+    assert len({cluster.get_status(index)["active_controller"] for index in range(3)}) == 1
+    assert all("as a learner" in cluster.read_log(index) for index in (1, 2))
+    files |= publish_files(cluster.mounts[1], "after")
+    verify_files(cluster.mounts[0], files)
