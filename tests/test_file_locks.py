@@ -1,6 +1,7 @@
 """flock and fcntl locks, between processes of one node and of different nodes."""
 
 import contextlib
+import errno
 import fcntl
 import mmap
 import os
@@ -9,8 +10,9 @@ import struct
 
 import pytest
 
+from background_load import keep_creating_files
 from local_cluster import run_wutong, wait_until
-from posix_support import run_in_parallel
+from posix_support import MIB, get_errno, run_in_parallel
 from remote_interpreter import RemoteInterpreter
 
 FLOCK_FORMAT = "hhqqi"
@@ -82,6 +84,57 @@ def test_close_of_another_descriptor_releases_only_process_locks(paths, kind, ex
         assert holder.evaluate_expression(make_lock_call(kind)) == SUCCESS
         holder.evaluate_expression("open(path).close()")
         assert other.evaluate_expression(make_lock_call(kind)) == expected
+
+
+def call_ofd_command(file, command, lock_type):
+    """Returns the resulting lock type."""
+    request = struct.pack(FLOCK_FORMAT, lock_type, 0, 0, 0, 0)
+    return struct.unpack(FLOCK_FORMAT, fcntl.fcntl(file, command, request))[0]
+
+
+def try_lock(file, kind):
+    """Takes a shared lock through a read-only `file`, and otherwise an exclusive one."""
+    if kind == "flock":
+        fcntl.flock(file, fcntl.LOCK_NB | (fcntl.LOCK_EX if file.writable() else fcntl.LOCK_SH))
+        return
+    lock_type = fcntl.F_WRLCK if file.writable() else fcntl.F_RDLCK
+    if kind == "queried_ofd":
+        assert call_ofd_command(file, fcntl.F_OFD_GETLK, lock_type) == fcntl.F_UNLCK
+    call_ofd_command(file, fcntl.F_OFD_SETLK, lock_type)
+
+
+@pytest.mark.parametrize("kind", ["flock", "ofd", "queried_ofd"])
+def test_lock_is_free_when_last_close_returns(paths, kind):
+    """The read leaves a read-ahead in progress, which delays the kernel's RELEASE."""
+    paths[0].write_bytes(bytes(2 * MIB))
+    with keep_creating_files(paths[0].parent):
+        for index in range(300):
+            with open(paths[index % 2], "r+b" if index % 3 else "rb", buffering=0) as file:
+                try_lock(file, kind)
+                if file.writable():
+                    file.write(b"1")
+                else:
+                    file.read(MIB // 2)
+
+
+@pytest.mark.parametrize("kind", ["flock", "ofd"])
+def test_duplicate_descriptor_keeps_lock(paths, kind):
+    with open(paths[0], "r+b") as holder, open(paths[1], "r+b") as other:
+        try_lock(holder, kind)
+        os.close(os.dup(holder.fileno()))
+        assert get_errno(try_lock, other, kind) == errno.EAGAIN
+
+
+def test_nodes_that_refuse_each_other_do_not_deadlock(directories):
+    def try_other_ranges(index, file):
+        return {get_errno(fcntl.lockf, file, fcntl.LOCK_EX | fcntl.LOCK_NB, 1, (index + 1) % 3)
+                for _ in range(200)}
+
+    with contextlib.ExitStack() as stack:
+        files = [stack.enter_context(open(directory / "file", "ab")) for directory in directories]
+        for index, file in enumerate(files):
+            fcntl.lockf(file, fcntl.LOCK_EX, 1, index)
+        assert run_in_parallel(try_other_ranges, range(3), files) == [{errno.EAGAIN}] * 3
 
 
 def test_unlocked_data_needs_no_close(cluster):

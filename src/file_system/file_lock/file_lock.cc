@@ -26,7 +26,8 @@ void ApplyLock(std::vector<FileLock>& locks, FileLock request) {
     if (lock.owner != request.owner || lock.range.is_flock != range.is_flock ||
         lock.range.first > range.last + 1 || range.first > lock.range.last + 1) {
       updated.push_back(lock);
-    } else if (lock.range.type == range.type && lock.handle == request.handle) {
+    } else if (lock.range.type == range.type && lock.handle == request.handle &&
+               lock.range.excludes_other_nodes == range.excludes_other_nodes) {
       request.range.first = std::min(request.range.first, lock.range.first);
       request.range.last = std::max(request.range.last, lock.range.last);
     } else {

@@ -20,12 +20,19 @@ struct LockedRange {
     return Overlaps(other) &&
            (type == FileLockType::kExclusive || other.type == FileLockType::kExclusive);
   }
+  // The range as it conflicts with those of other nodes.
+  LockedRange GetRemoteView() const {
+    return {excludes_other_nodes ? FileLockType::kExclusive : type, first, last, is_flock};
+  }
   friend bool operator==(const LockedRange&, const LockedRange&) = default;
 
   FileLockType type = FileLockType::kUnlocked;
   uint64_t first = 0;
   uint64_t last = kLastOffset;  // Inclusive.
   bool is_flock = false;        // As on Linux, flock and fcntl locks never conflict.
+  // Guards memory that only the processes of one node can share. A request for it never waits for
+  // another node, whose processes may hold it for as long as they run.
+  bool excludes_other_nodes = false;
 };
 
 struct FileLock {

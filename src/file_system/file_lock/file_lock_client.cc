@@ -1,6 +1,7 @@
 #include "file_lock/file_lock_client.h"
 
 #include <cerrno>
+#include <set>
 
 #include "runtime/combinators.h"
 
@@ -11,15 +12,16 @@ constexpr Duration kRetryInterval = 50ms;
 
 std::vector<LockedRange> ListRanges(const std::vector<FileLock>& locks) {
   std::vector<LockedRange> ranges(locks.size());
-  std::ranges::transform(locks, ranges.begin(), &FileLock::range);
+  std::ranges::transform(locks, ranges.begin(),
+                         [](const FileLock& lock) { return lock.range.GetRemoteView(); });
   return ranges;
 }
 
 }  // namespace
 
-FileLockClient::FileLockClient(cluster::Membership& membership,
-                               std::function<Task<>(BlockNumber)> flush_file)
-    : membership_(membership), flush_file_(std::move(flush_file)) {
+FileLockClient::FileLockClient(cluster::Membership& membership, Callbacks callbacks)
+    : membership_(membership), callbacks_(std::move(callbacks)) {
+  membership.Serve<AwaitClosesRequest>(std::bind_front(&FileLockClient::HandleAwaitCloses, this));
   membership.Serve<ReportRequest>(std::bind_front(&FileLockClient::HandleReport, this));
 }
 
@@ -33,24 +35,38 @@ Task<Result<>> FileLockClient::SetLock(BlockNumber inode, FileLock request, Even
              lock.range.type == FileLockType::kShared;
     });
   }
+  const bool is_blocking = interrupt != nullptr && !request.range.excludes_other_nodes;
+  std::set<Incarnation> confirmed_holders;
   for (;;) {
-    const Conflict conflict = CO_TRY(co_await TrySetLock(*locks, request, interrupt != nullptr));
-    if (conflict == Conflict::kNone) co_return {};
-    if (interrupt == nullptr) co_return MakePosixError(EAGAIN);
-    co_await RunUntil(WaitForConflict(*locks, request, conflict), interrupt->Wait());
-    if (interrupt->IsSet()) co_return MakePosixError(EINTR);
+    const std::optional<Incarnation> holder =
+        CO_TRY(co_await TrySetLock(*locks, request, is_blocking));
+    if (!holder) co_return {};
+    if (is_blocking || (interrupt != nullptr && holder == membership_.GetIncarnation())) {
+      co_await RunUntil(WaitForConflict(*locks, request, *holder), interrupt->Wait());
+      if (interrupt->IsSet()) co_return MakePosixError(EINTR);
+    } else if (confirmed_holders.insert(*holder).second) {
+      co_await AwaitCloses(*locks, request, *holder);
+    } else {
+      co_return MakePosixError(interrupt == nullptr ? EAGAIN : ENOLCK);
+    }
   }
 }
 
 Task<std::optional<FileLock>> FileLockClient::FindConflictingLock(BlockNumber inode,
                                                                   FileLock request) {
   const InodeCall locks = BeginCall(inode);
-  const Semaphore::Permit permit = co_await locks->mutex.Acquire();
-  if (const FileLock* local = FindConflict(locks->held, request)) co_return *local;
-  const ConflictResponse response =
-      co_await CallMaster(QueryRequest{.inode = inode, .range = request.range});
-  if (!response.conflict) co_return std::nullopt;
-  co_return FileLock{*response.conflict};
+  co_await AwaitLocalCloses(*locks, request.range, request.owner);
+  std::set<Incarnation> confirmed_holders;
+  for (;;) {
+    Semaphore::Permit permit = co_await locks->mutex.Acquire();
+    if (const FileLock* local = FindConflict(locks->held, request)) co_return *local;
+    const auto [conflict] =
+        co_await CallMaster(QueryRequest{.inode = inode, .range = request.range.GetRemoteView()});
+    if (!conflict) co_return std::nullopt;
+    if (!confirmed_holders.insert(conflict->holder).second) co_return FileLock{conflict->range};
+    permit.reset();
+    co_await AwaitCloses(*locks, request, conflict->holder);
+  }
 }
 
 Task<> FileLockClient::ReleaseLocks(BlockNumber inode,
@@ -82,12 +98,14 @@ FileLockClient::InodeCall FileLockClient::BeginCall(BlockNumber inode) {
   return {&locks, {this}};
 }
 
-Task<Result<FileLockClient::Conflict>> FileLockClient::TrySetLock(InodeLocks& locks,
-                                                                  FileLock request,
-                                                                  bool is_blocking) {
+Task<Result<std::optional<Incarnation>>> FileLockClient::TrySetLock(InodeLocks& locks,
+                                                                    FileLock request,
+                                                                    bool is_blocking) {
   const Semaphore::Permit permit = co_await locks.mutex.Acquire();
   const bool is_unlock = request.range.type == FileLockType::kUnlocked;
-  if (!is_unlock && FindConflict(locks.held, request) != nullptr) co_return Conflict::kLocal;
+  if (!is_unlock && FindConflict(locks.held, request) != nullptr) {
+    co_return std::optional(membership_.GetIncarnation());
+  }
   std::vector<FileLock> updated = locks.held;
   ApplyLock(updated, request);
   if (updated.size() > locks.held.size() &&
@@ -99,9 +117,9 @@ Task<Result<FileLockClient::Conflict>> FileLockClient::TrySetLock(InodeLocks& lo
     const ConflictResponse response =
         co_await CallMaster(UpdateRequest{.inode = locks.inode,
                                           .held = ListRanges(locks.held),
-                                          .requested = request.range,
+                                          .requested = request.range.GetRemoteView(),
                                           .is_blocking = is_blocking});
-    if (response.conflict) co_return Conflict::kRemote;
+    if (response.conflict) co_return std::optional(response.conflict->holder);
   }
   const bool is_weaker = WeakensLock(locks.held, request);
   // A report during the flush must include the grant.
@@ -111,20 +129,56 @@ Task<Result<FileLockClient::Conflict>> FileLockClient::TrySetLock(InodeLocks& lo
   }
   co_await ReplaceLocks(locks, std::move(updated), is_weaker);
   co_await membership_.WaitForLease();
-  co_return Conflict::kNone;
+  co_return std::nullopt;
 }
 
-Task<> FileLockClient::WaitForConflict(InodeLocks& locks, FileLock request, Conflict conflict) {
-  if (conflict == Conflict::kRemote) {
+Task<> FileLockClient::WaitForConflict(InodeLocks& locks, FileLock request, Incarnation holder) {
+  if (holder != membership_.GetIncarnation()) {
     co_await CallMaster(
         QueryRequest{.inode = locks.inode, .range = request.range, .is_blocking = true});
   }
   while (FindConflict(locks.held, request) != nullptr) co_await locks.changed.Wait();
 }
 
+// The caller must not hold `locks.mutex`: two nodes can ask each other at the same time.
+Task<> FileLockClient::AwaitCloses(InodeLocks& locks, FileLock request, Incarnation holder) {
+  if (holder == membership_.GetIncarnation()) {
+    co_return co_await AwaitLocalCloses(locks, request.range, request.owner);
+  }
+  const AwaitClosesRequest message{locks.inode, request.range.GetRemoteView()};
+  while (membership_.GetMap().IsLive(holder)) {
+    if (co_await membership_.Call(membership_.GetMap().incarnations.at(holder).node, message))
+      break;
+    co_await Sleep(kRetryInterval);
+  }
+}
+
+Task<> FileLockClient::AwaitLocalCloses(InodeLocks& locks, LockedRange range,
+                                        std::optional<uint64_t> requester) {
+  for (const FileLock& lock : auto(locks.held)) {
+    if (lock.owner == requester || !lock.range.ConflictsWith(range)) continue;
+    const auto has_lock = [&] {
+      return std::ranges::find(locks.held, lock.handle, &FileLock::handle) != locks.held.end();
+    };
+    if (has_lock() && co_await callbacks_.is_handle_closed(lock.handle)) {
+      while (has_lock()) co_await locks.changed.Wait();
+    } else if (std::ranges::count(locks.held, lock) > 0) {
+      co_return;
+    }
+  }
+  co_await locks.mutex.Acquire();
+}
+
+Task<Result<rpc::EmptyResponse>> FileLockClient::HandleAwaitCloses(rpc::CallHeader /*header*/,
+                                                                   AwaitClosesRequest request) {
+  const InodeCall locks = BeginCall(request.inode);
+  co_await AwaitLocalCloses(*locks, request.range, std::nullopt);
+  co_return rpc::EmptyResponse{};
+}
+
 Task<> FileLockClient::ReplaceLocks(InodeLocks& locks, std::vector<FileLock> updated,
                                     bool is_weaker) {
-  if (is_weaker) co_await flush_file_(locks.inode);
+  if (is_weaker) co_await callbacks_.flush_file(locks.inode);
   lock_count_ += updated.size() - locks.held.size();
   locks.held = std::move(updated);
   if (!is_weaker) co_return;

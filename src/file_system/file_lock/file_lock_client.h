@@ -18,11 +18,18 @@ inline constexpr size_t kMaxFileLockCountPerInode = 4096;
 // be cancelled only after the membership's scope is closed.
 class FileLockClient {
  public:
-  // `flush_file` runs before a lock on that inode is released or downgraded.
-  FileLockClient(cluster::Membership& membership, std::function<Task<>(BlockNumber)> flush_file);
+  struct Callbacks {
+    // Runs before a lock on that inode is released or downgraded.
+    std::function<Task<>(BlockNumber)> flush_file;
+    // True if the handle was closed before the call. ReleaseLocks must then follow by itself.
+    std::function<Task<bool>(uint64_t)> is_handle_closed;
+  };
+
+  FileLockClient(cluster::Membership& membership, Callbacks callbacks);
 
   // Locks or unlocks. On a conflict, waits until `interrupt` is set and then fails with EINTR; with
-  // a null `interrupt`, fails with EAGAIN. Fails with ENOLCK beyond the limits above.
+  // a null `interrupt`, fails with EAGAIN. Fails with ENOLCK beyond the limits above, and in
+  // place of a wait for a peer if the range `excludes_other_nodes`.
   Task<Result<>> SetLock(BlockNumber inode, FileLock request, Event* interrupt);
   // Returns a lock that would make `request` fail.
   Task<std::optional<FileLock>> FindConflictingLock(BlockNumber inode, FileLock request);
@@ -49,11 +56,18 @@ class FileLockClient {
     FileLockClient* client;
   };
   using InodeCall = std::unique_ptr<InodeLocks, CallEnder>;
-  enum class Conflict : uint8_t { kNone, kLocal, kRemote };
 
   InodeCall BeginCall(BlockNumber inode);
-  Task<Result<Conflict>> TrySetLock(InodeLocks& locks, FileLock request, bool is_blocking);
-  Task<> WaitForConflict(InodeLocks& locks, FileLock request, Conflict conflict);
+  // Returns the holder of a conflicting lock, which can be this incarnation.
+  Task<Result<std::optional<Incarnation>>> TrySetLock(InodeLocks& locks, FileLock request,
+                                                      bool is_blocking);
+  Task<> WaitForConflict(InodeLocks& locks, FileLock request, Incarnation holder);
+  // Returns when `holder` has released the conflicting locks of the handles that are closed by now,
+  // or is known to have had one on an open handle.
+  Task<> AwaitCloses(InodeLocks& locks, FileLock request, Incarnation holder);
+  Task<> AwaitLocalCloses(InodeLocks& locks, LockedRange range, std::optional<uint64_t> requester);
+  Task<Result<rpc::EmptyResponse>> HandleAwaitCloses(rpc::CallHeader header,
+                                                     AwaitClosesRequest request);
   // Installs `updated`. If it gives something up, flushes before and tells the master afterwards.
   Task<> ReplaceLocks(InodeLocks& locks, std::vector<FileLock> updated, bool is_weaker);
   // Repeats `request` until the current master answers it.
@@ -62,7 +76,7 @@ class FileLockClient {
   Task<Result<ReportRequest::Response>> HandleReport(rpc::CallHeader header, ReportRequest request);
 
   cluster::Membership& membership_;
-  std::function<Task<>(BlockNumber)> flush_file_;
+  Callbacks callbacks_;
   std::map<BlockNumber, InodeLocks> inodes_;
   size_t lock_count_ = 0;
   uint64_t failed_call_count_ = 0;

@@ -13,12 +13,12 @@ constexpr Duration kReportRetryInterval = 50ms;
 
 }  // namespace
 
-std::optional<LockedRange> FileLockMaster::InodeLocks::FindConflict(
-    Incarnation client, const LockedRange& range) const {
+std::optional<HeldRange> FileLockMaster::InodeLocks::FindConflict(Incarnation client,
+                                                                  const LockedRange& range) const {
   for (const auto& [holder, held_ranges] : ranges_by_holder) {
     if (holder == client) continue;
     for (const LockedRange& held : held_ranges) {
-      if (held.ConflictsWith(range)) return held;
+      if (held.ConflictsWith(range)) return HeldRange{holder, held};
     }
   }
   return std::nullopt;
@@ -58,7 +58,7 @@ Task<Result<FileLockMaster::ConflictResponse>> FileLockMaster::HandleUpdate(rpc:
     const Reservation* reservation =
         locks.FindReservation(client, range, membership_.GetLoop().GetTime());
     if (!response.conflict && request.is_blocking && reservation != nullptr) {
-      response.conflict = reservation->range;
+      response.conflict = HeldRange{reservation->client, reservation->range};
     }
     if (!response.conflict) request.held.push_back(range);
     std::erase_if(locks.reservations, [&](const Reservation& own) {

@@ -25,7 +25,7 @@ class FileLockMaster {
     TimePoint expiry;
   };
   struct InodeLocks {
-    std::optional<LockedRange> FindConflict(Incarnation client, const LockedRange& range) const;
+    std::optional<HeldRange> FindConflict(Incarnation client, const LockedRange& range) const;
     const Reservation* FindReservation(Incarnation client, const LockedRange& range,
                                        TimePoint now) const;
 

@@ -13,8 +13,13 @@
 
 namespace wutong::file_lock {
 
+struct HeldRange {
+  Incarnation holder = 0;
+  LockedRange range;
+};
+
 struct ConflictResponse {
-  std::optional<LockedRange> conflict;
+  std::optional<HeldRange> conflict;
 };
 
 // Replaces the sender's locks on `inode` with `held`, and adds `requested` unless it conflicts.
@@ -50,6 +55,15 @@ struct ReportRequest {
     std::vector<std::pair<BlockNumber, std::vector<LockedRange>>> locks_by_inode;
   };
   std::vector<GroupId> groups;  // Ascending.
+};
+
+// The kernel reports the last close of a handle only after that close has returned. This request
+// returns when the master knows of every such close that ended a conflict with `range`.
+struct AwaitClosesRequest {
+  static constexpr rpc::MethodId kMethod = 83;
+  using Response = rpc::EmptyResponse;
+  BlockNumber inode = 0;
+  LockedRange range;
 };
 
 }  // namespace wutong::file_lock

@@ -12,9 +12,13 @@ void Change::PutBucket(CachedInode& directory, BlockNumber number, const Bucket&
                        bool is_exclusive) {
   buckets_.push_back({&directory, number, is_exclusive});
   PutBlock(number, bucket.entries.empty() ? Buffer() : EncodeTagged(bucket));
-  if (is_exclusive) return;
+  if (!is_exclusive) PutDirectoryTime(directory, time_);
+}
+
+void Change::PutDirectoryTime(CachedInode& directory, Timestamp time) {
   PutBlock(directory.inode.time_range + session_.membership.GetNodeId(),
-           EncodeTagged(DirectoryTime{time_}));
+           EncodeTagged(DirectoryTime{time}));
+  directory.estimated_time.reset();
 }
 
 void Change::PutBlock(BlockNumber number, Buffer data) {
@@ -47,12 +51,15 @@ wal::Sequence Change::Commit(Visibility visibility) {
     encoded_directory = bucket.directory;
   }
   const auto [sequence, version] = session_.log.Append(std::move(transaction_));
-  const auto record_change = [&](CachedInode& cached) {
+  const auto record_change = [&](CachedInode& cached, bool is_inode_written) {
     cached.version = version;
     cached.sequence = sequence;
+    if (!is_inode_written) return;
+    cached.inode_version = version;
+    cached.estimated_time.reset();
   };
-  for (CachedInode* cached : inodes_) record_change(*cached);
-  for (const BucketChange& bucket : buckets_) record_change(*bucket.directory);
+  for (CachedInode* cached : inodes_) record_change(*cached, /*is_inode_written=*/true);
+  for (const BucketChange& bucket : buckets_) record_change(*bucket.directory, bucket.is_exclusive);
   if (visibility == Visibility::kWhenDurable) MarkProvisional(sequence);
   return sequence;
 }

@@ -27,6 +27,8 @@ class Change {
   // in its inode if `is_exclusive`, and otherwise in this node's DirectoryTime.
   void PutBucket(CachedInode& directory, BlockNumber number, const Bucket& bucket,
                  bool is_exclusive);
+  // Writes this node's DirectoryTime block.
+  void PutDirectoryTime(CachedInode& directory, Timestamp time);
   // Logs `data` as the contents of `number`, or its removal if `data` is empty.
   void PutBlock(BlockNumber number, Buffer data);
   // Has the inode's stale pages freed later, and the inode too if it has no links.

@@ -163,6 +163,10 @@ class KernelCache {
  public:
   virtual ~KernelCache() = default;
 
+  // True if a program's last close of `handle` has preceded the call, even if the kernel has yet to
+  // report it. FileSystem::ReleaseFileLocks then follows. Only for a handle that holds a file lock.
+  virtual Task<bool> IsHandleClosed(HandleId /*handle*/) { co_return false; }
+
   // A peer is about to change the inode's attributes or contents. Never blocks.
   virtual void InvalidateInode(InodeNumber inode) = 0;
   // A fence has ended the lock of an open file, after its attributes expired. With

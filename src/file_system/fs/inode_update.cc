@@ -16,8 +16,7 @@ namespace {
 // Takes X, and commits buffered writes so that they precede the caller's change.
 Task<Result<LockedInode>> LockForUpdate(Session& session, InodeNumber inode,
                                         lock::LockRights extra_rights = 0) {
-  LockedInode locked = CO_TRY(co_await LockInode(
-      session, {inode, static_cast<lock::LockRights>(lock::kModeX | extra_rights)}));
+  LockedInode locked = CO_TRY(co_await LockInodeForWrite(session, inode, extra_rights));
   CO_TRY(co_await CommitBufferedData(session, *locked.cached));
   co_return locked;
 }

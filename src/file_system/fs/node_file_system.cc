@@ -9,6 +9,7 @@
 #include "fs/inode_update.h"
 #include "fs/log_takeover.h"
 #include "fs/names/creation.h"
+#include "fs/names/directory_times.h"
 #include "fs/names/listing.h"
 #include "fs/names/lookup.h"
 #include "fs/names/removal.h"
@@ -127,9 +128,15 @@ class SharedDiskFileSystem final : public NodeFileSystem {
 
   Task<Result<Attributes>> SetAttributes(InodeNumber inode, AttributeChanges changes,
                                          const CallStatus* call) override {
-    co_return co_await runner_.RunUpdate<Attributes>(call, [&](Session& session, auto& pending) {
-      return UpdateAttributes(session, inode, changes, pending);
-    });
+    const Result<Attributes> attributes =
+        co_await runner_.RunUpdate<Attributes>(call, [&](Session& session, auto& pending) {
+          return UpdateAttributes(session, inode, changes, pending);
+        });
+    Session* session = runner_.GetSession();
+    if (attributes && S_ISDIR(attributes->status.mode) && session != nullptr) {
+      PreventTimeEstimates(*session, inode, changes);
+    }
+    co_return attributes;
   }
 
   Task<Result<std::string>> ReadLink(InodeNumber inode) override {
@@ -174,6 +181,8 @@ class SharedDiskFileSystem final : public NodeFileSystem {
               cached && cached->next_open_time > session.loop.GetTime()) {
             co_await Sleep(cached->next_open_time - session.loop.GetTime());
           }
+          // Archivers compare the times from before and after their listing.
+          if (IsSharedDirectory(session, inode)) co_await SettleIdleDirectory(session, inode);
           const LockedInode locked = CO_TRY(co_await LockInodeForRead(session, inode, lock::kOpen));
           handle.is_directory = locked.GetInode().IsDirectory();
           session.membership.GetScope().Spawn(session.PinOpenFile(inode));

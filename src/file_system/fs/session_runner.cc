@@ -5,6 +5,7 @@
 #include "fs/files/revalidation.h"
 #include "fs/log_takeover.h"
 #include "fs/names/creation.h"
+#include "fs/names/directory_times.h"
 #include "fs/pending_work.h"
 
 namespace wutong::fs {
@@ -20,7 +21,9 @@ void SessionRunner::Attach(cluster::Membership& membership, block::BlockClient& 
   locks_ =
       lock::CreateLockClient(membership, *this, {options_.memory_budget_bytes / kBytesPerLock});
   file_lock_master_.emplace(membership);
-  file_locks_.emplace(membership, std::bind_front(&SessionRunner::FlushBeforeUnlock, this));
+  file_locks_.emplace(membership, file_lock::FileLockClient::Callbacks{
+                                      std::bind_front(&SessionRunner::FlushBeforeUnlock, this),
+                                      std::bind_front(&SessionRunner::IsHandleClosed, this)});
   session_ = std::make_unique<Session>(membership, blocks, log, *locks_, *file_locks_, open_files_,
                                        options_);
   session_->local_server = local_server;
@@ -31,6 +34,7 @@ void SessionRunner::Attach(cluster::Membership& membership, block::BlockClient& 
   wal::StartRecoveryService(membership, blocks, log, [this](wal::RecoveredLog recovered) {
     return TakeOverLog(*session_, std::move(recovered));
   });
+  ServeIdleTimes(*session_);
   ServePendingWork(membership, log);
   membership.GetScope().Spawn(reclaimer_->Run());
   membership.GetScope().Spawn(ReleaseIdleLocks());
@@ -104,6 +108,10 @@ Task<> SessionRunner::FlushBeforeUnlock(InodeNumber inode) {
   const std::shared_ptr<OpenFile> file = open_files_.FindFile(inode);
   // A failure has been logged, and has failed the file's handles.
   if (file && file->HasUnflushedChanges()) std::ignore = co_await FlushFile(*session_, *file);
+}
+
+Task<bool> SessionRunner::IsHandleClosed(HandleId handle) {
+  co_return kernel_cache_ != nullptr&& co_await kernel_cache_->IsHandleClosed(handle);
 }
 
 void SessionRunner::OnBlockGranted(uint64_t tag, const Block& block) {

@@ -105,6 +105,7 @@ class SessionRunner : private lock::LockOwner {
   Task<> StartSession();
   Task<> ReleaseIdleLocks();
   Task<> FlushBeforeUnlock(InodeNumber inode);
+  Task<bool> IsHandleClosed(HandleId handle);
 
   void OnBlockGranted(uint64_t tag, const Block& block) override;
   Task<std::optional<Block>> PrepareRelease(lock::LockRelease release) override;

@@ -29,7 +29,10 @@ constexpr uint64_t kRequiredFlags = FUSE_ASYNC_READ | FUSE_ATOMIC_O_TRUNC | FUSE
                                     FUSE_CACHE_SYMLINKS | FUSE_HANDLE_KILLPRIV_V2 |
                                     FUSE_SETXATTR_EXT | FUSE_POSIX_LOCKS | FUSE_FLOCK_LOCKS;
 constexpr uint64_t kOptionalFlags = FUSE_INIT_EXT | kDirectIoAllowMmap | kHasSyncfs;
-constexpr uint16_t kMaxBackgroundRequestCount = 256;
+// Beyond this limit the kernel would hold back RELEASE requests, which end file locks.
+constexpr uint16_t kMaxBackgroundRequestCount = UINT16_MAX;
+// The number of background requests at which the kernel stops reading ahead.
+constexpr uint16_t kCongestionThreshold = 192;
 
 }  // namespace
 
@@ -63,7 +66,7 @@ Result<> Device::NegotiateFeatures() {
                             .max_readahead = offer.max_readahead,
                             .flags = static_cast<uint32_t>(flags),
                             .max_background = kMaxBackgroundRequestCount,
-                            .congestion_threshold = kMaxBackgroundRequestCount / 4 * 3,
+                            .congestion_threshold = kCongestionThreshold,
                             .max_write = kMaxTransferSize,
                             .time_gran = 1,
                             .max_pages = kMaxTransferSize / Buffer::kPageSize,

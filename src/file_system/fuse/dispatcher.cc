@@ -106,6 +106,7 @@ void RequestDispatcher::FailRequests() {
     unanswered_requests_.front().SendError(ENOTCONN);
   }
   handles_.CloseAllHandles(tasks_);
+  barrier_.Disconnect();
   records_.InvalidateAllAttributes();
 }
 
@@ -138,6 +139,7 @@ void RequestDispatcher::DispatchMessage(DeviceMessage message) {
   const uint32_t opcode = message.header.opcode;
   ++*request_counts_[opcode < kOpcodeLimit ? opcode : 0];
   if (opcode == FUSE_FORGET || opcode == FUSE_BATCH_FORGET) return HandleForget(message);
+  if (opcode == FUSE_NOTIFY_REPLY) return barrier_.RecordMarker(message.header.unique);
   // Every handled signal sends one, and applications expect EINTR only from a wait for a lock.
   if (opcode == FUSE_INTERRUPT) {
     return file_locks_.InterruptWait(message.arguments.ReadStruct<fuse_interrupt_in>().unique);
@@ -243,6 +245,7 @@ void RequestDispatcher::HandleForget(DeviceMessage& message) {
     nodes_.RecordForget(node, lookup_count);
     inodes_.RecordForget(node, lookup_count);
     replies_.RecordForget(node, lookup_count);
+    responder_.GetSharedMemoryFiles().RecordForget(node, lookup_count);
   };
   if (message.header.opcode == FUSE_FORGET) {
     return record_forget(message.header.nodeid,

@@ -26,6 +26,9 @@ class RequestDispatcher final : public fs::KernelCache {
   void FailRequests();
   ExpiringSemaphore& GetWriteMemory() { return files_.GetWriteMemory(); }
 
+  Task<bool> IsHandleClosed(fs::HandleId handle) override {
+    return file_locks_.IsHandleClosed(handle);
+  }
   void RecordLostLock(fs::InodeNumber inode, bool had_file_lock) override;
   void InvalidateInode(fs::InodeNumber inode) override;
   Task<> WaitForInodeInvalidation(fs::InodeNumber inode) override;
@@ -68,9 +71,10 @@ class RequestDispatcher final : public fs::KernelCache {
   OpenHandlers opens_{context_, handles_, overlay_};
   FileHandlers files_{context_, device_, handles_, overlay_};
   UnlinkBatchHandler unlinks_{context_};
-  FileLockHandlers file_locks_{context_, handles_};
-  std::array<int64_t*, kOpcodeLimit> request_counts_{};
   IntrusiveList<Request> unanswered_requests_;
+  QueueBarrier barrier_{device_.GetDescriptor()};
+  FileLockHandlers file_locks_{context_, handles_, barrier_, unanswered_requests_};
+  std::array<int64_t*, kOpcodeLimit> request_counts_{};
   Condition request_suspended_;
   TaskScope tasks_;
 };

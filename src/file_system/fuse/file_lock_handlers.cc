@@ -5,21 +5,26 @@
 namespace wutong::fuse {
 namespace {
 
-file_lock::FileLock ParseLock(const fuse_lk_in& arguments) {
-  file_lock::FileLockType type = file_lock::FileLockType::kUnlocked;
-  if (arguments.lk.type == F_RDLCK) type = file_lock::FileLockType::kShared;
-  if (arguments.lk.type == F_WRLCK) type = file_lock::FileLockType::kExclusive;
-  return {.range = {type, arguments.lk.start, arguments.lk.end,
-                    (arguments.lk_flags & FUSE_LK_FLOCK) != 0},
-          .owner = arguments.owner,
-          .handle = arguments.fh,
-          .pid = arguments.lk.pid};
-}
+constexpr Duration kTransferPollInterval = 200us;
+constexpr Duration kMinReportInterval = 10s;
 
 }  // namespace
 
+file_lock::FileLock FileLockHandlers::ParseLock(Request& request) const {
+  const auto arguments = request.arguments.ReadStruct<fuse_lk_in>();
+  file_lock::FileLockType type = file_lock::FileLockType::kUnlocked;
+  if (arguments.lk.type == F_RDLCK) type = file_lock::FileLockType::kShared;
+  if (arguments.lk.type == F_WRLCK) type = file_lock::FileLockType::kExclusive;
+  file_lock::LockedRange range{type, arguments.lk.start, arguments.lk.end,
+                               (arguments.lk_flags & FUSE_LK_FLOCK) != 0};
+  range.excludes_other_nodes =
+      context_.responder.GetSharedMemoryFiles().IsMappingLock(request.header.nodeid, range);
+  return {
+      .range = range, .owner = arguments.owner, .handle = arguments.fh, .pid = arguments.lk.pid};
+}
+
 Task<Result<>> FileLockHandlers::HandleGetLock(Request& request) {
-  const file_lock::FileLock lock = ParseLock(request.arguments.ReadStruct<fuse_lk_in>());
+  const file_lock::FileLock lock = ParseLock(request);
   const HandleTable::FileCall file = handles_.BeginCall(lock.handle);
   const std::optional<file_lock::FileLock> conflict =
       CO_TRY(co_await context_.file_system.FindConflictingFileLock(lock));
@@ -28,18 +33,24 @@ Task<Result<>> FileLockHandlers::HandleGetLock(Request& request) {
     const uint32_t type =
         conflict->range.type == file_lock::FileLockType::kShared ? F_RDLCK : F_WRLCK;
     reply.lk = {conflict->range.first, conflict->range.last, type, conflict->pid};
+    if (lock.range.excludes_other_nodes && conflict->pid == 0)
+      ReportSharedMemoryConflict(file->inode);
   }
   request.SendReply(reply);
   co_return Result<>{};
 }
 
 Task<Result<>> FileLockHandlers::HandleSetLock(Request& request) {
-  const file_lock::FileLock lock = ParseLock(request.arguments.ReadStruct<fuse_lk_in>());
+  const file_lock::FileLock lock = ParseLock(request);
   const HandleTable::FileCall file = handles_.BeginCall(lock.handle);
+  file->locked_node = request.header.nodeid;
   const uint64_t unique = request.header.unique;
   Event* interrupt = request.header.opcode == FUSE_SETLKW ? &interrupts_[unique] : nullptr;
   const Result<> result = co_await context_.file_system.SetFileLock(lock, interrupt);
   interrupts_.erase(unique);
+  if (lock.range.excludes_other_nodes && !result && GetPosixErrno(result.error()) == ENOLCK) {
+    ReportSharedMemoryConflict(file->inode);
+  }
   CO_TRY(result);
   if (lock.range.type != file_lock::FileLockType::kUnlocked) {
     co_await context_.pages.WaitForPageInvalidation(file->inode);
@@ -50,6 +61,33 @@ Task<Result<>> FileLockHandlers::HandleSetLock(Request& request) {
     co_await context_.file_system.ReleaseFileLocks(lock.handle, lock.owner);
   }
   co_return Result<>{};
+}
+
+// The kernel queues RELEASE during the last close. A read-ahead or write-back of the handle defers
+// that until its reply.
+Task<bool> FileLockHandlers::IsHandleClosed(fs::HandleId handle) {
+  if (!handles_.IsOpen(handle)) co_return true;
+  const FuseNodeId node = handles_.GetFile(handle).locked_node;
+  co_await barrier_.WaitForQueuedRequests(node);
+  const auto is_earlier_transfer = [node, now = context_.loop.GetTime()](const Request& request) {
+    return request.header.nodeid == node && request.start_time <= now &&
+           (request.header.opcode == FUSE_READ || request.header.opcode == FUSE_WRITE);
+  };
+  while (std::ranges::any_of(unanswered_requests_, is_earlier_transfer)) {
+    co_await Sleep(kTransferPollInterval);
+  }
+  if (handles_.IsOpen(handle)) co_await barrier_.WaitForQueuedRequests(node);
+  co_return !handles_.IsOpen(handle);
+}
+
+void FileLockHandlers::ReportSharedMemoryConflict(fs::InodeNumber inode) {
+  if (context_.loop.GetTime() < next_report_time_) return;
+  next_report_time_ = context_.loop.GetTime() + kMinReportInterval;
+  Log(LogLevel::kWarning,
+      "lock refused: path={:?} is shared memory that another node is using. SQLite in WAL mode and "
+      "LMDB work on one node at a time; for several, use journal_mode=DELETE, or MDB_NOLOCK with "
+      "MDB_RDONLY",
+      context_.file_system.DescribePath(inode));
 }
 
 void FileLockHandlers::InterruptWait(uint64_t unique) {

@@ -3,6 +3,7 @@
 #include <unordered_map>
 
 #include "fuse/handle_table.h"
+#include "fuse/queue_barrier.h"
 
 namespace wutong::fuse {
 
@@ -10,18 +11,30 @@ namespace wutong::fuse {
 // RELEASE end them.
 class FileLockHandlers {
  public:
-  FileLockHandlers(HandlerContext& context, HandleTable& handles)
-      : context_(context), handles_(handles) {}
+  FileLockHandlers(HandlerContext& context, HandleTable& handles, QueueBarrier& barrier,
+                   const IntrusiveList<Request>& unanswered_requests)
+      : context_(context),
+        handles_(handles),
+        barrier_(barrier),
+        unanswered_requests_(unanswered_requests) {}
 
   Task<Result<>> HandleGetLock(Request& request);
   // SETLK and SETLKW.
   Task<Result<>> HandleSetLock(Request& request);
   // Ends the wait of request `unique` with EINTR, if it is a SETLKW.
   void InterruptWait(uint64_t unique);
+  // Implements KernelCache::IsHandleClosed.
+  Task<bool> IsHandleClosed(fs::HandleId handle);
 
  private:
+  file_lock::FileLock ParseLock(Request& request) const;
+  void ReportSharedMemoryConflict(fs::InodeNumber inode);
+
   HandlerContext& context_;
   HandleTable& handles_;
+  QueueBarrier& barrier_;
+  const IntrusiveList<Request>& unanswered_requests_;
+  TimePoint next_report_time_;
   std::unordered_map<uint64_t, Event> interrupts_;  // By Request::header.unique.
 };
 

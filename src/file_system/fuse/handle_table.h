@@ -22,6 +22,7 @@ class HandleTable {
     bool is_direct = false;    // Bypasses the page cache.
     bool is_dirty = false;     // Written since the last flush began.
     bool is_closing = false;
+    FuseNodeId locked_node = 0;  // Of the latest request for a file lock.
     WriterState writer;
     // Set until the kernel is known to have dropped the pages during the open.
     std::optional<uint64_t> unconfirmed_version;
@@ -42,6 +43,9 @@ class HandleTable {
   // Returns the reply to the open.
   fuse_open_out RegisterHandle(const fs::OpenedFile& opened, uint32_t open_flags);
   OpenFile& GetFile(fs::HandleId handle) { return files_.at(handle); }
+  bool IsOpen(fs::HandleId handle) const {
+    return files_.contains(handle) && !files_.at(handle).is_closing;
+  }
   // Keeps the handle open until the result is destroyed.
   FileCall HoldHandle(fs::HandleId handle);
   // The same, for a request that names `handle`.

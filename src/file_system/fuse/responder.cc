@@ -75,6 +75,7 @@ bool Responder::SendEntry(Request& request, const EntryKey& key, fs::Entry entry
   if (is_present) {
     inodes_.RecordAttributes(attributes, attribute_timeout, /*is_lookup=*/true);
     replies_.RecordLookup(attributes.inode);
+    shared_memory_files_.RecordLookup(reply.nodeid, key.name);
   }
   if (entry_timeout > 0ns || attribute_timeout > 0ns || is_directory ||
       inodes_.MustAwaitReply(attributes.inode)) {

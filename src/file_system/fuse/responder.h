@@ -9,6 +9,7 @@
 #include "fuse/local_changes.h"
 #include "fuse/page_checksums.h"
 #include "fuse/request.h"
+#include "fuse/shared_memory_files.h"
 #include "fuse/timeout_guard.h"
 #include "fuse/watchdog.h"
 
@@ -40,6 +41,8 @@ class Responder {
                  const fuse_open_out* opened = nullptr);
   bool SendAttributes(Request& request, fs::Attributes attributes);
 
+  SharedMemoryFiles& GetSharedMemoryFiles() { return shared_memory_files_; }
+
  private:
   // Keeps the timeouts within the lease. The result must last until the kernel has applied them.
   ReplyTable::SlotHandle BeginReply(const Request& request, fs::InodeNumber inode,
@@ -55,6 +58,7 @@ class Responder {
   DirectoryNodes& nodes_;
   TimeoutGuard& guard_;
   Watchdog& watchdog_;
+  SharedMemoryFiles shared_memory_files_;
 };
 
 // What the request handlers share.

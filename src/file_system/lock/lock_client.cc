@@ -61,6 +61,14 @@ class CachingLockClient final : public LockClient,
     if (lock != nullptr && releaser_.MarkForRelease(*lock, rights)) AdvanceLock(*lock);
   }
 
+  void ReleaseWhenUnpinned(BlockNumber name, LockRights rights) override {
+    CHECK(HasAllRights(kModeX, rights));
+    CachedLock* lock = FindLock(name);
+    if (lock == nullptr) return;
+    lock->revoking |= AddDependentRights(rights) & lock->held;
+    AdvanceLock(*lock);
+  }
+
   Task<Result<Block>> Read(BlockNumber name) override { return ReadBlock(name, std::nullopt); }
 
   Task<Result<Block>> ReadOrAcquireAbsent(BlockNumber name, uint64_t tag) override {

@@ -109,6 +109,8 @@ class LockClient {
   virtual LockRights GetRights(BlockNumber name) const = 0;
   // Gives up `rights` in the background if none of them is pinned. Releases are batched per master.
   virtual void Release(BlockNumber name, LockRights rights) = 0;
+  // Like Release, but admits no new pins and waits for the present ones. Only for rights of kModeX.
+  virtual void ReleaseWhenUnpinned(BlockNumber name, LockRights rights) = 0;
 
   // Returns the latest state of a block without taking its lock: the master first has any other
   // node that holds kWrite on it run CollectBlocks, and stages the result.

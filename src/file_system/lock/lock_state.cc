@@ -140,8 +140,8 @@ LockState::Grants LockState::TakeGrants(BlockNumber name, TimePoint now) {
     const LockRights others = held_by_others | awaited.GetRightsOfOthers(request.client);
     LockRights rights = request.minimum;
     for (const LockRights family : kRightsFamilies) {
-      if (family == kModeX && policy.IsShared(now)) continue;
       const LockRights preferred = request.preferred & family;
+      if ((preferred & kWrite) && policy.IsShared(now)) continue;
       if (!(GetConflictingRights(preferred) & others)) rights |= preferred;
     }
     if ((rights & (kIntentWrite | kWrite)) == kIntentWrite) {

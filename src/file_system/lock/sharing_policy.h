@@ -7,8 +7,8 @@
 
 namespace wutong::lock {
 
-// Decides, from the conflicts on one lock, when it is *shared*: its master then grants only minimum
-// modes (IS and IX), so that the lock stops moving between nodes.
+// Decides, from the conflicts on one lock, when it is *shared*: its master then revokes only for
+// minimum modes (IS and IX) and grants no preferred X, so that the lock stops moving between nodes.
 class SharingPolicy {
  public:
   static constexpr std::chrono::seconds kMinQuietPeriod = 1s;

@@ -29,6 +29,7 @@ constexpr MetricDescription kCatalog[] = {
     {"cache_prefetched_bytes_total", "File bytes requested by read-ahead."},
     {"cache_replica_received_bytes_total", "File bytes received from replicas."},
     {"event_loop_sleeps_total", "Times that the event loop blocked to wait for events."},
+    {"fs_directories_settled_total", "Idle shared directories whose times this node stored."},
     {"fs_directories_striped_total", "Directories that this node split into stripes."},
     {"fs_prefetched_directories_total", "Directories loaded ahead of a tree walk."},
     {"fs_prefetched_inodes_total", "Inodes loaded ahead of use after a listing."},

@@ -2,6 +2,7 @@
 #include "cache/peer_reader.h"
 #include "cluster/protocol.h"
 #include "file_lock/messages.h"
+#include "fs/names/directory_times.h"
 #include "fs/pending_work.h"
 #include "fsck/messages.h"
 #include "fuzz/fuzz_targets.h"
@@ -67,10 +68,10 @@ constexpr auto kRequestTypes = ListRequestTypes<
     block::ListDigestsRequest, block::ListRangesRequest, block::FetchBlocksRequest,
     block::FetchSliceRequest, cache::ReadCachedSliceRequest, lock::StreamToClient::IncomingRequest,
     lock::StreamToMaster::IncomingRequest, lock::ProbeRequest, lock::LockStatusRequest,
-    file_lock::UpdateRequest, file_lock::QueryRequest, file_lock::ReportRequest,
-    node::ListControllersRequest, fsck::ScanGroupRequest, fsck::ScanRangesRequest,
-    fsck::CompareReplicasRequest, fs::PendingWorkRequest, monitor::ActivityReportRequest,
-    monitor::ClusterActivityRequest>();
+    file_lock::UpdateRequest, file_lock::QueryRequest, file_lock::AwaitClosesRequest,
+    fs::IdleTimeRequest, file_lock::ReportRequest, node::ListControllersRequest,
+    fsck::ScanGroupRequest, fsck::ScanRangesRequest, fsck::CompareReplicasRequest,
+    fs::PendingWorkRequest, monitor::ActivityReportRequest, monitor::ClusterActivityRequest>();
 
 // `message` is a valid frame, as a tuple of the variant index of its CallPrefix, the prefix and the
 // body.

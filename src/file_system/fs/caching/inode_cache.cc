@@ -21,7 +21,7 @@ Result<std::shared_ptr<CachedInode>> InodeCache::Insert(const Block& block) {
   cached->number = block.range.first;
   cached->exists = block.IsPresent();
   cached->inode = TRY(DecodeBlock<Inode>(block));
-  cached->version = block.version;
+  cached->version = cached->inode_version = block.version;
   inodes_.emplace(cached->number, cached);
   recency_order_.push_back(*cached);
   SetEncodedSize(*cached, block.data.size());

@@ -21,6 +21,9 @@ struct BucketRequest : IntrusiveListHook {
   bool is_outdated = false;
 };
 
+// What the latest estimate of a directory's time was for; see names/directory_times.h.
+enum class EstimateUse : uint8_t { kNone, kStat, kPathWalk };
+
 // An inode and those of its blocks that its lock, or a bucket's lock, covers. Present from a grant
 // of kIntentRead until that right has been given up; everything in it is current.
 struct CachedInode : IntrusiveListHook {
@@ -34,6 +37,7 @@ struct CachedInode : IntrusiveListHook {
   bool exists = false;
   Inode inode;
   Version version = 0;         // Of the latest change; for a directory, to its entries too.
+  Version inode_version = 0;   // Of the inode's own block.
   wal::Sequence sequence = 0;  // The record of this node's latest change.
   // The records of the latest provisional changes: to the inode, which includes inline entries, and
   // to any entry of a striped directory.
@@ -54,6 +58,8 @@ struct CachedInode : IntrusiveListHook {
   IntrusiveList<BucketRequest> bucket_requests;
   bool has_all_buckets = false;    // A bucket that is not in `buckets` is empty.
   bool has_current_times = false;  // `inode.status` includes the DirectoryTime blocks.
+  EstimateUse estimate_use = EstimateUse::kNone;
+  std::optional<Timestamp> estimated_time;  // Reported to a caller, and not logged yet.
   Semaphore time_mutex;            // Lets concurrent operations share one load of those blocks.
   TimePoint last_write_lock_time;  // When an operation last locked the directory to change it.
   // A listing of a shared directory interrupts every writer. The next open waits for as long as it

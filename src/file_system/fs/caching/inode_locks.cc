@@ -2,28 +2,14 @@
 
 #include <sys/stat.h>
 
+#include "fs/names/directory_times.h"
+
 namespace wutong::fs {
 namespace {
 
 bool NeedsDirectoryTimes(const LockedInode& locked) {
   return locked.GetInode().IsStriped() && locked.HasRights(lock::kRead) &&
          !locked.cached->has_current_times;
-}
-
-// Nodes that change a directory under IX log the time in blocks of their own. The block with the
-// highest version, the inode included, has the directory's modification time.
-Task<Result<>> LoadDirectoryTimes(Session& session, CachedInode& directory) {
-  const Semaphore::Permit permit = co_await directory.time_mutex.Acquire();
-  if (directory.has_current_times) co_return {};
-  const std::optional<Block> block = CO_TRY(
-      co_await session.metadata.ReadLatestAfter(directory.inode.GetTimeRange(), directory.version));
-  if (block && block->version > directory.version) {
-    InodeStatus& status = directory.inode.status;
-    status.modify_time = status.change_time = CO_TRY(DecodeBlock<DirectoryTime>(*block)).time;
-    directory.version = block->version;
-  }
-  directory.has_current_times = true;
-  co_return {};
 }
 
 }  // namespace
@@ -80,6 +66,20 @@ Task<Result<LockedInode>> LockInodeForRead(Session& session, InodeNumber inode,
   co_return locked;
 }
 
+Task<Result<LockedInode>> LockInodeForWrite(Session& session, InodeNumber inode,
+                                            lock::LockRights extra_rights) {
+  const bool is_upgrade =
+      (session.locks.GetRights(inode) & (lock::kRead | lock::kWrite)) == lock::kRead;
+  LockedInode locked = CO_TRY(co_await LockInode(
+      session, {inode, static_cast<lock::LockRights>(lock::kModeX | extra_rights)}));
+  if (is_upgrade && locked.GetInode().IsStriped()) {
+    // The peers that have lost IS have logged their estimates.
+    locked.cached->has_current_times = false;
+    CO_TRY(co_await LoadDirectoryTimes(session, *locked.cached));
+  }
+  co_return locked;
+}
+
 Task<> WaitForProvisionalChanges(Session& session, const CachedInode& cached) {
   while (HasProvisionalChange(session, cached)) {
     co_await session.log.WaitUntilDurable(cached.provisional_sequence);
@@ -98,14 +98,13 @@ Attributes MakeAttributes(Session& session, const LockedInode& locked) {
       status.link_count =
           2 + std::ranges::count(inode.inline_bucket.entries, S_IFDIR, &StoredEntry::type);
     }
+    if (!attributes.is_cacheable) {
+      status.modify_time = status.change_time = EstimateDirectoryTime(session, *locked.cached);
+      attributes.data_version = session.membership.GetVersionClock().IssueVersion();
+    }
     // Waiting instead would delay every path walk through a busy directory, without a bound.
     if (session.provisional.IsProvisional(locked.cached->provisional_bucket_sequence)) {
       attributes.is_cacheable = false;
-    }
-    if (!attributes.is_cacheable) {
-      // Programs that cache a listing depend on the time changing with every entry.
-      status.modify_time = status.change_time = session.GetTimestamp();
-      attributes.data_version = session.membership.GetVersionClock().IssueVersion();
     }
     return attributes;
   }

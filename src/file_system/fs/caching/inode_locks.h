@@ -31,6 +31,9 @@ lock::LockRequest MakeReadRequest(const Session& session, InodeNumber inode, uin
 // Locks an inode whose type is not known for reading. It has no provisional change on return.
 Task<Result<LockedInode>> LockInodeForRead(Session& session, InodeNumber inode,
                                            lock::LockRights extra_rights = 0);
+// Locks an inode in X, for a change of its attributes.
+Task<Result<LockedInode>> LockInodeForWrite(Session& session, InodeNumber inode,
+                                            lock::LockRights extra_rights = 0);
 
 inline bool HasProvisionalChange(const Session& session, const CachedInode& cached) {
   return session.provisional.IsProvisional(cached.provisional_sequence);

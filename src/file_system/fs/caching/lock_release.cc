@@ -4,6 +4,7 @@
 #include "fs/caching/lock_tags.h"
 #include "fs/files/file_commit.h"
 #include "fs/names/directory.h"
+#include "fs/names/directory_times.h"
 
 namespace wutong::fs {
 namespace {
@@ -38,7 +39,8 @@ Task<> ReleaseInode(Session& session, KernelCache* kernel_cache, CachedInode& ca
     session.inodes.EraseBuckets(cached);
     cached.has_current_times = false;
   }
-  if ((release.dropped & (lock::kWrite | lock::kIntentWrite)) != 0 &&
+  ReleaseDirectoryTimes(session, cached, release);
+  if ((release.dropped & (lock::kWrite | lock::kModeIX)) != 0 &&
       IsRuleEnabled("directory_release")) {
     co_await session.metadata.StageRanges(cached.inode.GetRanges());
   }

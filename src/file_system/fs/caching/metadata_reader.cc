@@ -21,20 +21,20 @@ Task<Result<ScanPage>> MetadataReader::Scan(ScanRequest request, bool collects_f
   co_return co_await locks_.Scan(request, collects_from_holders);
 }
 
-Task<Result<std::optional<Block>>> MetadataReader::ReadLatestAfter(BlockRange range,
-                                                                   Version version) {
+Task<Result<std::vector<Block>>> MetadataReader::ScanIfChanged(BlockRange range, Version version) {
   co_await StageRanges({range});
-  std::optional<BlockNumber> latest_number;
   while (range.count > 0) {
     const ScanPage page = CO_TRY(co_await locks_.ScanForLatest(range));
-    if (!page.blocks.empty() && page.blocks.front().version > version) {
-      version = page.blocks.front().version;
-      latest_number = page.blocks.front().range.first;
-    }
+    if (!page.blocks.empty() && page.blocks.front().version > version) break;
     range = page.remainder;
   }
-  if (!latest_number) co_return std::nullopt;
-  co_return CO_TRY(co_await Read(*latest_number));
+  std::vector<Block> blocks;
+  while (range.count > 0) {
+    ScanPage page = CO_TRY(co_await locks_.Scan({.range = range}, /*collects_from_holders=*/false));
+    std::ranges::move(page.blocks, std::back_inserter(blocks));
+    range = page.remainder;
+  }
+  co_return blocks;
 }
 
 }  // namespace wutong::fs

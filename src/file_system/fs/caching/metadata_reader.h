@@ -21,8 +21,8 @@ class MetadataReader {
   // With `absent_lock_tag`, also locks the block if it is absent (LockClient::ReadOrAcquireAbsent).
   Task<Result<Block>> Read(BlockNumber number, std::optional<uint64_t> absent_lock_tag = {});
   Task<Result<ScanPage>> Scan(ScanRequest request, bool collects_from_holders = false);
-  // Returns the block of `range` with the highest version, if that exceeds `version`.
-  Task<Result<std::optional<Block>>> ReadLatestAfter(BlockRange range, Version version);
+  // Returns a superset of the blocks of `range` above `version`; nothing if there are none.
+  Task<Result<std::vector<Block>>> ScanIfChanged(BlockRange range, Version version);
 
  private:
   lock::LockClient& locks_;

@@ -58,6 +58,7 @@ Task<Result<std::optional<StoredEntry>>> FindEntry(Session& session, const Locke
                                                    const std::string& name) {
   CachedInode& cached = *directory.cached;
   if (!cached.inode.IsStriped()) co_return CopyEntry(cached.inode.inline_bucket, name);
+  if (cached.estimate_use == EstimateUse::kStat) cached.estimate_use = EstimateUse::kPathWalk;
   const BlockNumber number = GetBucketNumber(cached.inode, name);
   if (const auto bucket = cached.buckets.find(number); bucket != cached.buckets.end()) {
     co_return CopyEntry(*bucket->second, name);

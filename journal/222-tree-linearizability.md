@@ -1,0 +1,22 @@
+# Checking a whole tree for linearizability
+
+**Problem.** The campaign checked each path as a register. Two nodes that both won one `rename`, and a former owner's `chmod`, passed it.
+
+| Question | Options | Choice |
+| --- | --- | --- |
+| What is atomic? | The whole call; only calls on a directory descriptor; each path component | Each component, and the last step. ext4 is no stronger, and descriptors would bypass the caches under test. |
+| What identifies an inode? | `st_ino`; contents; `st_gid` | A unique group id, set with `setfsgid`. ext4 reuses inode numbers, and directories have no contents. |
+| How to search? | Over all steps; only over changes | Six calls of five steps have 15,625 combinations. Each call instead keeps the set of positions that it can have reached. 266,300 calls take about 10 s. |
+
+**The workload mattered more than the checker.** In 15 s on three nodes at e5a90b0:
+
+| Workload | Calls | Trees of 12 with a violation |
+| --- | --- | --- |
+| Random calls as fast as possible | 34,181 | 1 |
+| All clients act on the same two names at the start of a 6 ms slot | 22,647 | 8 |
+
+**ext4 corrected the model three times.** Moving a directory to another parent needs write permission on it. `O_CREAT` on another user's
+symbolic link in a sticky directory gives `EACCES`. And a `rename` between two links of one file is not explained once it can be a no-op, because one
+link may go away first; that showed in 3 of 266,300 calls, and only with the second workload.
+
+Link counts are checked only after the clients have stopped, because Linux changes a count and a name at different times.
