@@ -144,6 +144,7 @@ void EtcdSupervisor::Run(const std::stop_token& stop) {
 
 Result<InitialCluster> EtcdSupervisor::PrepareStart() {
   const bool has_data = directory_.HasData();
+  if (has_data) TRY(directory_.EndBootstrap());
   if (std::exchange(has_just_voted_, false) && has_data) {
     return StartWithData("it has voted since this process started");
   }
@@ -300,6 +301,7 @@ Result<> EtcdSupervisor::RefreshMembership(EtcdClient& own_member) {
   if (self->is_learner) return client_->PromoteLearner(*self);
   // The member answers once it has applied this write, and so every earlier one.
   TRY(own_member.WriteKey(GetStopKey(), std::nullopt));
+  TRY(directory_.EndBootstrap());
   TRY(directory_.EndTakeover());
   UpdateClient();
   state_ = VoterState::kVoting;
