@@ -234,7 +234,7 @@ class FileSystem {
                                               std::optional<std::string> value, int flags,
                                               const CallStatus* call = nullptr) = 0;
 
-  // Opens a file or a directory.
+  // Opens a file or a directory. Like Create, fails with ENFILE if the node has too many handles.
   virtual Task<Result<OpenedFile>> Open(InodeNumber inode, OpenOptions options,
                                         const CallStatus* call = nullptr) = 0;
   // Returns the bytes in pieces; fewer than `size` only at the end of the file.

@@ -5,7 +5,6 @@
 
 #include "base/concatenate_buffers.h"
 #include "fs/caching/inode_locks.h"
-#include "fs/files/file_commit.h"
 #include "fs/files/file_map.h"
 #include "fs/files/file_write.h"
 #include "fs/permissions.h"
@@ -17,7 +16,7 @@ namespace {
 Task<Result<LockedInode>> LockForUpdate(Session& session, InodeNumber inode,
                                         lock::LockRights extra_rights = 0) {
   LockedInode locked = CO_TRY(co_await LockInodeForWrite(session, inode, extra_rights));
-  CO_TRY(co_await CommitBufferedData(session, *locked.cached));
+  CO_TRY(co_await session.write_back.Commit(*locked.cached));
   co_return locked;
 }
 
@@ -68,7 +67,7 @@ wal::Sequence CommitAttributeChange(Session& session, Change& change, CachedInod
   created.status = cached.inode.status;
   created.status.size = created.status.allocated_bytes = 0;  // The writes are restored separately.
   created.extended_attributes = cached.inode.extended_attributes;
-  if (!file->HasBufferedData()) file->modify_time = created.status.modify_time;
+  if (!file->buffer.HasUncommittedData()) file->modify_time = created.status.modify_time;
   return 0;
 }
 
@@ -123,6 +122,9 @@ Task<Result<wal::Sequence>> CommitUpdate(Session& session, CachedInode& cached, 
   change.PutInode(cached);
   if (const std::shared_ptr<OpenFile> file = session.open_files.FindFile(cached.number)) {
     file->known_data_version = inode.data_version;
+    if (changes_contents && file->writable_handle_count > 0) {
+      session.write_marks.MarkFile(change.GetTransaction(), *file);
+    }
   }
   if (!changes_contents) co_return CommitAttributeChange(session, change, cached);
   co_return change.Commit(update.visibility);
@@ -130,8 +132,9 @@ Task<Result<wal::Sequence>> CommitUpdate(Session& session, CachedInode& cached, 
 
 Task<Result<>> CommitOpenTruncation(Session& session, CachedInode& cached, OpenFile& file,
                                     const CallStatus* call) {
-  file.truncation_sequence = file.last_sequence = CO_TRY(co_await CommitUpdate(
+  file.last_sequence = CO_TRY(co_await CommitUpdate(
       session, cached, {.changes = {.size = 0}, .visibility = Visibility::kImmediate}, call));
+  file.pending_truncation = PendingChange{file.last_sequence};
   co_return {};
 }
 
@@ -166,14 +169,12 @@ Task<Result<Attributes>> TruncateOpenFile(Session& session, OpenFile& file, bool
   session.membership.GetScope().Spawn(session.PinOpenFile(file.inode));
   if (clears_set_id_bits) CO_TRY(co_await ClearSetIdBitsDurably(session, *locked.cached, call));
   CO_TRY(co_await CommitOpenTruncation(session, *locked.cached, file, call));
-  // The truncation supersedes them, so a fence must not restore them.
-  file.logged.clear();
-  SetListedInLog(session, file, true);
+  session.write_back.ReleaseTruncatedData(file);
   co_return MakeAttributes(session, locked);
 }
 
 Task<Result<>> RedoTruncation(Session& session, CachedInode& cached, OpenFile& file) {
-  if (file.truncation_sequence == 0) co_return {};
+  if (!file.pending_truncation) co_return {};
   co_return co_await CommitOpenTruncation(session, cached, file, nullptr);
 }
 

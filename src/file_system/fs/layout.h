@@ -14,8 +14,7 @@ namespace wutong::fs {
 // Index 0 of each group is its GroupHeader. Metadata and file data have a region each; logs follow.
 inline constexpr uint64_t kFirstMetadataIndex = uint64_t{1} << 28;
 inline constexpr uint64_t kFirstDataIndex = uint64_t{1} << 47;
-// Block `kInterruptedWriteRange.first + I` is the InterruptedWrites of incarnation I, if it has
-// any.
+// Each present block is an InterruptedWrites.
 inline constexpr BlockRange kInterruptedWriteRange{uint64_t{1} << 27, uint64_t{1} << 27};
 // Names a lock only. It is held to move a directory to another parent.
 inline constexpr BlockNumber kRenameLock = 2;
@@ -49,7 +48,7 @@ struct IndexRange {
 };
 IndexRange GetAllocatableIndexes(bool is_for_data, uint32_t loss_count);
 
-// The files that had unflushed writes on a node when it was fenced.
+// Files whose writers on one node ended without a successful close.
 struct InterruptedWrites {
   static constexpr uint8_t kFormatTag = 0x45;
   std::string node_name;

@@ -6,8 +6,8 @@
 #include "fs/caching/inode_locks.h"
 #include "fs/files/file_read.h"
 #include "fs/files/file_write.h"
+#include "fs/files/interrupted_writes.h"
 #include "fs/inode_update.h"
-#include "fs/log_takeover.h"
 #include "fs/names/creation.h"
 #include "fs/names/directory_times.h"
 #include "fs/names/listing.h"
@@ -35,17 +35,15 @@ class SharedDiskFileSystem final : public NodeFileSystem {
 
   Task<> Synchronize() override {
     std::ignore = co_await runner_.Run<void>([](Session& session) -> Task<Result<>> {
-      for (const auto& [inode, file] : auto(session.open_files.GetFiles())) {
-        std::ignore = co_await FlushFile(session, *file);
-      }
+      std::ignore = co_await session.write_back.FlushAll();  // A failure has been logged.
       co_await session.log.Checkpoint();
       co_return {};
     });
   }
 
-  Task<Result<std::vector<InterruptedWrites>>> ListInterruptedWrites(bool removes_them) override {
-    return runner_.Run<std::vector<InterruptedWrites>>(
-        [=](Session& session) { return fs::ListInterruptedWrites(session, removes_them); });
+  Task<Result<InterruptedWritesPage>> ListInterruptedWrites(InterruptedWritesQuery query) override {
+    return runner_.Run<InterruptedWritesPage>(
+        [=](Session& session) { return fs::ListInterruptedWrites(session, query); });
   }
 
   Task<Result<Block>> ReadMetadataBlock(BlockNumber number) override {
@@ -166,7 +164,8 @@ class SharedDiskFileSystem final : public NodeFileSystem {
 
   Task<Result<OpenedFile>> Open(InodeNumber inode, OpenOptions options,
                                 const CallStatus* call) override {
-    const HandleId id = runner_.GetOpenFiles().AddHandle(inode, options.is_writable);
+    const HandleId id =
+        CO_TRY(runner_.GetOpenFiles().AddHandle(inode, options.is_writable || options.truncates));
     Handle& handle = *runner_.GetOpenFiles().FindHandle(id);
     const Result<Attributes> attributes =
         co_await runner_.Run<Attributes>([&](Session& session) -> Task<Result<Attributes>> {
@@ -193,7 +192,7 @@ class SharedDiskFileSystem final : public NodeFileSystem {
           co_return MakeAttributes(session, locked);
         });
     if (attributes) co_return OpenedFile{id, {*attributes}};
-    RemoveHandle(id);
+    RemoveHandle(id, CloseKind::kCompleted);
     co_return std::unexpected(attributes.error());
   }
 
@@ -204,9 +203,10 @@ class SharedDiskFileSystem final : public NodeFileSystem {
   }
 
   Task<Result<uint64_t>> Write(WriteRequest request, const CallStatus* call) override {
+    std::optional<uint64_t> buffered_offset;
     const Result<uint64_t> offset =
         co_await RunOnHandle<uint64_t>(request.handle, [&](Session& session, Handle& handle) {
-          return WriteFile(session, handle.file, request, call);
+          return WriteFile(session, *handle.file, request, call, buffered_offset);
         });
     if (!offset && request.writeback_check) {
       // The pages may hold the stores of any handle's mapping.
@@ -214,7 +214,6 @@ class SharedDiskFileSystem final : public NodeFileSystem {
           .FindHandle(request.handle)
           ->file->FailWritableHandles(GetPosixErrno(offset.error()));
     }
-    if (offset && request.is_synchronous) CO_TRY(co_await Flush(request.handle));
     co_return offset;
   }
 
@@ -224,7 +223,7 @@ class SharedDiskFileSystem final : public NodeFileSystem {
     if (!handle) co_return MakePosixError(EBADF);
     co_return co_await runner_.RunUpdate<void>(
         call, [&](Session& session, auto& pending) -> Task<Result<>> {
-          CO_TRY(CheckHandle(*handle));
+          CO_TRY(handle->CheckUsable());
           co_return co_await AllocateFileRange(session, *handle->file, mode, offset, size,
                                                clears_set_id_bits, pending);
         });
@@ -233,39 +232,36 @@ class SharedDiskFileSystem final : public NodeFileSystem {
   Task<Result<uint64_t>> Seek(HandleId id, uint64_t offset, int whence) override {
     return RunOnHandle<uint64_t>(
         id, [=](Session& session, Handle& handle) -> Task<Result<uint64_t>> {
-          if (handle.file->HasBufferedData()) CO_TRY(co_await FlushFile(session, *handle.file));
+          if (handle.file->buffer.HasUncommittedData()) {
+            CO_TRY(co_await session.write_back.Flush(*handle.file));
+          }
           co_return co_await SeekFile(session, handle.file->inode, offset, whence);
         });
   }
 
   Task<Result<>> Flush(HandleId id) override {
-    return RunOnHandle<void>(id, [](Session& session, Handle& handle) -> Task<Result<>> {
-      if (!handle.is_directory) co_return co_await FlushFile(session, *handle.file);
-      if (const std::shared_ptr<CachedInode> cached = session.inodes.Find(handle.file->inode)) {
-        co_await session.log.WaitUntilDurable(cached->sequence);
-      }
-      co_return {};
+    return RunOnHandle<void>(id, [](Session& session, Handle& handle) {
+      return session.write_back.Flush(*handle.file);
     });
   }
 
-  Task<Result<>> SyncFile(HandleId id) override { return Flush(id); }
+  Task<Result<>> SyncFile(HandleId id) override { return RunOnHandle<void>(id, fs::SyncFile); }
 
   Task<Result<>> SyncAllFiles() override {
-    co_await Synchronize();
-    co_return {};
+    return runner_.Run<void>([](Session& session) { return session.write_back.FlushAll(); });
   }
 
-  Task<> Close(HandleId id, CloseKind /*kind*/) override {
+  Task<> Close(HandleId id, CloseKind kind) override {
     const std::shared_ptr<Handle> handle = runner_.GetOpenFiles().FindHandle(id);
     if (!handle) co_return;
-    // Writes through a shared mapping arrive after the last flush. A failure has been logged.
-    if (handle->is_writable || handle->file->handle_count == 1) {
-      while (handle->file->HasUnflushedChanges()) {
-        const auto flush = [&](Session& session) { return FlushFile(session, *handle->file); };
-        if (!co_await runner_.Run<void>(flush) || handle->file->handle_count > 1) break;
-      }
-    }
-    RemoveHandle(id);
+    if (!handle->is_writable) co_return RemoveHandle(id, kind);
+    std::ignore = co_await runner_.Run<void>([&](Session& session) -> Task<Result<>> {
+      // Writes through a shared mapping arrive after the last flush. A failure fails the handle.
+      if (handle->file->NeedsFlush())
+        std::ignore = co_await session.write_back.Flush(*handle->file);
+      RemoveHandle(id, handle->CheckUsable() ? kind : CloseKind::kInterrupted);
+      co_return {};
+    });
   }
 
   Task<Result<>> SetFileLock(file_lock::FileLock lock, Event* interrupt) override {
@@ -301,7 +297,9 @@ class SharedDiskFileSystem final : public NodeFileSystem {
   Task<Result<std::vector<DirectoryEntry>>> ReadDirectory(HandleId id, uint64_t offset,
                                                           size_t max_count) override {
     return RunOnHandle<std::vector<DirectoryEntry>>(id, [=](Session& session, Handle& handle) {
-      if (!handle.cursor) handle.cursor = std::make_unique<ListingCursor>();
+      if (!handle.cursor) {
+        handle.cursor = std::make_unique<ListingCursor>(session.open_files.GetListingMemory());
+      }
       return ListDirectory(session, handle.file->inode, *handle.cursor, offset, max_count);
     });
   }
@@ -327,35 +325,31 @@ class SharedDiskFileSystem final : public NodeFileSystem {
     });
   }
 
-  // Fails if the handle has lost a file lock, or is writable and any handle of the file has lost
-  // data or a lock since it was opened.
-  static Result<> CheckHandle(const Handle& handle) {
-    if (handle.has_lost_lock ||
-        (handle.is_writable && handle.failure_count != handle.file->failure_count)) {
-      return MakePosixError(handle.file->last_errno);
-    }
-    return {};
-  }
-
   template <typename T, typename Operation>
   Task<Result<T>> RunOnHandle(HandleId id, Operation operation) {
     const std::shared_ptr<Handle> handle = runner_.GetOpenFiles().FindHandle(id);
     if (!handle) co_return MakePosixError(EBADF);
 
     Result<T> result = co_await runner_.Run<T>([&](Session& session) -> Task<Result<T>> {
-      CO_TRY(CheckHandle(*handle));
+      CO_TRY(handle->CheckUsable());
       co_return co_await operation(session, *handle);
     });
-    CO_TRY(CheckHandle(*handle));
+    CO_TRY(handle->CheckUsable());
     co_return result;
   }
 
-  void RemoveHandle(HandleId id) {
-    const std::shared_ptr<OpenFile> file = runner_.GetOpenFiles().FindHandle(id)->file;
+  // A writable handle needs a session that is ready.
+  void RemoveHandle(HandleId id, CloseKind kind) {
+    const std::shared_ptr<Handle> handle = runner_.GetOpenFiles().FindHandle(id);
+    OpenFile& file = *handle->file;
     Session* session = runner_.GetSession();
-    if (!runner_.GetOpenFiles().RemoveHandle(id) || session == nullptr) return;
-    SetListedInLog(*session, *file, false);
-    session->open_pins.erase(file->inode);
+    runner_.GetOpenFiles().RemoveHandle(id);
+    if (handle->is_writable) {
+      CHECK(session != nullptr && file.fence_state == FenceState::kCurrent);
+      if (kind == CloseKind::kInterrupted) session->write_marks.RecordInterruption(file);
+      if (file.writable_handle_count == 0) session->write_marks.UnmarkFile(file);
+    }
+    if (file.handle_count == 0 && session != nullptr) session->open_pins.erase(file.inode);
   }
 
   SessionRunner runner_;

@@ -27,6 +27,18 @@ struct FileSystemOptions {
   uint32_t root_gid = 0;
 };
 
+struct InterruptedWritesQuery {
+  uint64_t position = 0;          // 0, or the `next_position` of the previous page.
+  std::optional<uint32_t> owner;  // If set, selects the files of this user.
+  bool removes_records = false;   // Those of all users.
+};
+
+// The files of one stored record can be spread over consecutive pages.
+struct InterruptedWritesPage {
+  std::vector<InterruptedWrites> records;
+  std::optional<uint64_t> next_position;
+};
+
 // Every node runs one, with or without a mount, because it also runs the lock client and recovery.
 class NodeFileSystem : public FileSystem {
  public:
@@ -41,8 +53,10 @@ class NodeFileSystem : public FileSystem {
   virtual Task<Result<>> ApplyRepairs(std::vector<Repair> repairs) = 0;
   // Makes all buffered data durable and writes the log home; for an orderly stop.
   virtual Task<> Synchronize() = 0;
-  // The files that nodes were writing when they were fenced. They may be incomplete.
-  virtual Task<Result<std::vector<InterruptedWrites>>> ListInterruptedWrites(bool removes_them) = 0;
+  // Lists the files that have a stored change, and whose writers ended without a successful close.
+  // They may be incomplete. Omits those that have been deleted since.
+  virtual Task<Result<InterruptedWritesPage>> ListInterruptedWrites(
+      InterruptedWritesQuery query) = 0;
   // Returns the latest state of a metadata block. Takes no lock, but stalls while a node that holds
   // the block's lock for writing does not answer.
   virtual Task<Result<Block>> ReadMetadataBlock(BlockNumber number) = 0;

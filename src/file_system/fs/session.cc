@@ -59,7 +59,7 @@ std::string Session::DescribePath(InodeNumber inode) const {
       name = cached->inode.IsDirectory() ? &cached->inode.name : &cached->last_name;
     }
     if (parent == 0 || path.size() > kMaxPathLength) {
-      if (file && !file->path_at_fence.empty()) return file->path_at_fence;
+      if (file && !file->last_known_path.empty()) return file->last_known_path;
       return fmt::format("<inode {}>{}", inode, path);
     }
     path.insert(0, *name).insert(0, 1, '/');

@@ -14,6 +14,8 @@
 #include "fs/delay_queue.h"
 #include "fs/files/open_deadlines.h"
 #include "fs/files/open_file_table.h"
+#include "fs/files/write_back.h"
+#include "fs/files/write_marks.h"
 #include "fs/node_file_system.h"
 
 namespace wutong::fs {
@@ -27,6 +29,8 @@ struct PinHold : IntrusiveListHook {
 struct Session {
   // Long enough for a block to go home first, so that its release need not carry it.
   static constexpr Duration kIdleLockHoldTime = 500ms;
+  static constexpr size_t kMinReadMemoryBytes = 32 * kMiB;
+  static constexpr size_t kMaxConcurrentListingCount = 16;
 
   Session(cluster::Membership& membership, block::BlockClient& blocks, wal::WriteAheadLog& log,
           lock::LockClient& locks, file_lock::FileLockClient& file_locks, OpenFileTable& open_files,
@@ -66,6 +70,11 @@ struct Session {
   NameCache names;
   OpenDeadlines open_deadlines;
   ProvisionalChanges provisional{log};
+  WriteBack write_back{*this, options.memory_budget_bytes / 3};
+  WriteMarks write_marks{*this};
+  ExpiringSemaphore read_memory{loop,
+                                std::max(options.memory_budget_bytes / 4, kMinReadMemoryBytes)};
+  ExpiringSemaphore listing_calls{loop, kMaxConcurrentListingCount};
 
   std::unordered_map<InodeNumber, lock::LockPin> open_pins;  // kOpen on each open file.
   IntrusiveList<PinHold> pin_holds;

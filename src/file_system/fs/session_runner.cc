@@ -1,9 +1,8 @@
 #include "fs/session_runner.h"
 
 #include "fs/caching/lock_release.h"
-#include "fs/files/file_write.h"
+#include "fs/files/interrupted_writes.h"
 #include "fs/files/revalidation.h"
-#include "fs/log_takeover.h"
 #include "fs/names/creation.h"
 #include "fs/names/directory_times.h"
 #include "fs/pending_work.h"
@@ -32,7 +31,8 @@ void SessionRunner::Attach(cluster::Membership& membership, block::BlockClient& 
   }
   reclaimer_ = std::make_unique<OrphanReclaimer>(*session_);
   wal::StartRecoveryService(membership, blocks, log, [this](wal::RecoveredLog recovered) {
-    return TakeOverLog(*session_, std::move(recovered));
+    for (const InodeNumber inode : recovered.orphans) session_->new_orphans.Push(inode);
+    return RecordRecoveredMarks(*session_, std::move(recovered));
   });
   ServeIdleTimes(*session_);
   ServePendingWork(membership, log);
@@ -49,16 +49,20 @@ void SessionRunner::Detach() {
     attempts_.pop_front();
     attempt.Interrupt();
   }
-  for (const auto& [inode, file] : open_files_.GetFiles()) {
-    if (session_) file->path_at_fence = session_->DescribePath(inode);
+  const std::vector<std::shared_ptr<OpenFile>> files = open_files_.ListFiles();
+  for (const std::shared_ptr<OpenFile>& file : files) {
+    if (file->fence_state == FenceState::kCurrent) file->fence_state = FenceState::kFenced;
+    if (session_ && file->writable_handle_count > 0 && !file->has_write_mark) {
+      file->last_known_path = session_->DescribePath(file->inode);
+    }
   }
   if (file_locks_ && IsRuleEnabled("lost_file_locks")) {
     for (const HandleId handle : file_locks_->ListHandles()) open_files_.RecordLostLock(handle);
   }
   // The lease has ended, and with it every timeout; only pages remain.
   if (session_ && kernel_cache_ != nullptr) {
-    for (const auto& [inode, file] : open_files_.GetFiles()) {
-      kernel_cache_->RecordLostLock(inode, file->has_lost_lock);
+    for (const std::shared_ptr<OpenFile>& file : files) {
+      kernel_cache_->RecordLostLock(file->inode, file->fence_state == FenceState::kLostFileLock);
     }
   }
   reclaimer_.reset();
@@ -72,7 +76,9 @@ Task<> SessionRunner::StartSession() {
   cluster::Membership& membership = session_->membership;
   if (outcome_) {
     outcome_->last_sequence = co_await membership.WaitForLastSequence(outcome_->incarnation);
-    open_files_.RollBack(outcome_->last_sequence.value_or(0));
+    for (const std::shared_ptr<OpenFile>& file : open_files_.ListFiles()) {
+      WriteBack::RollBack(*file, outcome_->last_sequence.value_or(0));
+    }
   }
   outcome_ = std::make_shared<Outcome>(Outcome{membership.GetIncarnation()});
   while (membership.GetMap().groups.empty()) co_await membership.GetChangeCondition().Wait();
@@ -80,6 +86,8 @@ Task<> SessionRunner::StartSession() {
     Log(LogLevel::kError, "cannot read the root directory: {}", DescribeError(result.error()));
   }
   co_await RevalidateOpenFiles(*session_);
+  membership.GetScope().Spawn(session_->write_back.Run());
+  membership.GetScope().Spawn(session_->write_marks.Run());
   is_ready_ = true;
   became_ready_.NotifyAll();
 }
@@ -107,7 +115,7 @@ Task<> SessionRunner::ReleaseIdleLocks() {
 Task<> SessionRunner::FlushBeforeUnlock(InodeNumber inode) {
   const std::shared_ptr<OpenFile> file = open_files_.FindFile(inode);
   // A failure has been logged, and has failed the file's handles.
-  if (file && file->HasUnflushedChanges()) std::ignore = co_await FlushFile(*session_, *file);
+  if (file && file->NeedsFlush()) std::ignore = co_await session_->write_back.Flush(*file);
 }
 
 Task<bool> SessionRunner::IsHandleClosed(HandleId handle) {

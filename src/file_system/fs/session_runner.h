@@ -14,7 +14,8 @@ namespace wutong::fs {
 // interrupts them before they have committed.
 class SessionRunner : private lock::LockOwner {
  public:
-  explicit SessionRunner(FileSystemOptions options) : options_(options) {}
+  explicit SessionRunner(FileSystemOptions options)
+      : options_(options), open_files_(options.memory_budget_bytes) {}
   ~SessionRunner() override { Detach(); }
 
   // See NodeFileSystem.

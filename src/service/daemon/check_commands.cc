@@ -1,5 +1,7 @@
 #include "daemon/check_commands.h"
 
+#include <charconv>
+
 #include "daemon/json_codec.h"
 #include "host/network_namespace.h"
 #include "node/node_check_source.h"
@@ -36,10 +38,21 @@ Task<Result<monitor::Json>> ServeRepairs(node::Node& node, monitor::Json request
   co_return EncodeAsJson(rpc::EmptyResponse{});
 }
 
-Task<Result<monitor::Json>> ListInterrupted(node::Node& node, monitor::Json request) {
+Task<Result<monitor::Json>> ListInterrupted(bool removes_records, node::Node& node,
+                                            monitor::Json request) {
+  fs::InterruptedWritesQuery query{.removes_records = removes_records};
+  const std::string position = request.value("position", "0");
+  if (std::from_chars(position.data(), position.data() + position.size(), query.position).ec !=
+      std::errc()) {
+    co_return MakeError(ErrorCode::kInvalidArgument, "position {:?} is not a number", position);
+  }
+  if (const uid_t uid = request.at("caller").at("uid"); uid != 0 && uid != geteuid()) {
+    query.owner = uid;
+  }
+  const fs::InterruptedWritesPage page =
+      CO_TRY(co_await node.GetFileSystem().ListInterruptedWrites(query));
   monitor::Json failures = monitor::Json::array();
-  for (const fs::InterruptedWrites& record :
-       CO_TRY(co_await node.GetFileSystem().ListInterruptedWrites(request.contains("clear")))) {
+  for (const fs::InterruptedWrites& record : page.records) {
     monitor::Json files = monitor::Json::array();
     for (const auto& [inode, path] : record.paths) {
       files.push_back({{"inode", inode}, {"path", monitor::EscapeName(path)}});
@@ -49,22 +62,27 @@ Task<Result<monitor::Json>> ListInterrupted(node::Node& node, monitor::Json requ
                         {"files", std::move(files)},
                         {"omitted_count", record.omitted_count}});
   }
-  co_return failures;
+  monitor::Json result{{"failures", std::move(failures)}};
+  if (page.next_position) result["next_position"] = std::to_string(*page.next_position);
+  co_return result;
 }
 
 }  // namespace
 
 AdminCommands MakeCheckCommands(node::Node& node, const config::NodeConfig& config) {
-  // None is open to other users: each reveals file names or contents.
+  // These are not open to other users: each reveals file names or contents.
   const auto bind = [&node](auto handler) {
     return AdminCommand{.handler = std::bind_front(handler, std::ref(node))};
   };
-  return {{"check_synchronize", bind(ServeSynchronize)},
-          {"check_network", {.handler = std::bind_front(DescribeNetwork, std::cref(config))}},
-          {"check_map", bind(ServeMap)},
-          {"check_change_map", bind(ServeMapChange)},
-          {"check_repair", bind(ServeRepairs)},
-          {"interrupted", bind(ListInterrupted)}};
+  return {
+      {"check_synchronize", bind(ServeSynchronize)},
+      {"check_network", {.handler = std::bind_front(DescribeNetwork, std::cref(config))}},
+      {"check_map", bind(ServeMap)},
+      {"check_change_map", bind(ServeMapChange)},
+      {"check_repair", bind(ServeRepairs)},
+      {"clear_interrupted", bind(std::bind_front(ListInterrupted, true))},
+      {"interrupted",
+       {.is_read_only = true, .handler = std::bind_front(ListInterrupted, false, std::ref(node))}}};
 }
 
 }  // namespace wutong::daemon

@@ -16,7 +16,7 @@ namespace wutong::wal {
 inline constexpr uint64_t kCheckpointSlotCount = 2;
 inline constexpr uint64_t kCheckpointSlotBlockCount = 127;
 inline constexpr uint64_t kRecordSlotCount = uint64_t{1} << 18;
-inline constexpr uint64_t kRecordSlotBlockCount = 8;
+inline constexpr uint64_t kRecordSlotBlockCount = kMaxSlotBytes / kMaxBlockSize;
 
 // The addresses of one incarnation's log in one group.
 struct LogLocation {

@@ -16,7 +16,10 @@ namespace {
 // The stores merge concurrent records into one flush, so a record that waits here only misses a
 // batch. More than four gain nothing (journal/090-publish-path.md).
 constexpr Sequence kMaxRecordsInFlight = 4;
-constexpr size_t kMaxRecordBytes = 4 * kMiB;
+// Only tests have a memory budget below kMaxSlotBytes.
+constexpr size_t kMinSlotBytes = 64 * kKiB;
+// A checkpoint waits while more than this is not home. The rest of its slot is for the LogState.
+constexpr size_t kMaxCheckpointBlockBytes = kCheckpointSlotBlockCount * kMaxBlockSize / 2;
 constexpr Duration kCommitDelay = 50ms;
 constexpr Duration kCheckpointInterval = 1s;
 // This many records end the interval early. A checkpoint frees its records in one turn of the event
@@ -75,10 +78,16 @@ class WriteAheadLogImpl final : public WriteAheadLog {
     }
   }
 
+  size_t GetSlotBytes() const override {
+    return std::clamp(memory_budget_bytes_, kMinSlotBytes, kMaxSlotBytes);
+  }
+
   AppendResult Append(Transaction transaction) override {
     const size_t size = EstimateSize(transaction);
+    CHECK(size <= kMaxSlotBytes);
+    max_transaction_bytes_ = std::max<int64_t>(max_transaction_bytes_, size);
     const Version version = membership_.GetVersionClock().IssueVersion();
-    if (HasOpenRecord() && records_.back().memory_bytes + size > kMaxRecordBytes) {
+    if (HasOpenRecord() && records_.back().memory_bytes + size > GetSlotBytes() / 2) {
       sealed_sequence_ = GetLastSequence();
     }
     if (!HasOpenRecord()) {
@@ -303,6 +312,11 @@ class WriteAheadLogImpl final : public WriteAheadLog {
       co_await progress_.WaitUntil(deadline);
     }
 
+    while (write_back_.GetBlocks().GetMemoryBytes() > kMaxCheckpointBlockBytes) {
+      write_back_.RequestBatch();
+      co_await progress_.Wait();
+    }
+
     const size_t record_count = sequence - GetCheckpointSequence();
     LogCheckpoint checkpoint{.incarnation = membership_.GetIncarnation(),
                              .sequence = sequence,
@@ -333,6 +347,7 @@ class WriteAheadLogImpl final : public WriteAheadLog {
   EventLoop& loop_;
   const size_t memory_budget_bytes_;
   int64_t& transaction_count_ = GetMetric("wal_transactions_total");
+  int64_t& max_transaction_bytes_ = GetMetric("wal_max_transaction_bytes");
   int64_t& record_count_ = GetMetric("wal_records_total");
   int64_t& record_byte_count_ = GetMetric("wal_record_bytes_total");
   int64_t& attachment_byte_count_ = GetMetric("wal_attachment_bytes_total");

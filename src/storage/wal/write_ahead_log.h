@@ -16,6 +16,9 @@ namespace wutong::wal {
 // The indexes from here to the end of each group are reserved for logs.
 inline constexpr uint64_t kFirstLogIndex = block::kFirstCommitRecordIndex;
 
+// The most that one record can hold.
+inline constexpr size_t kMaxSlotBytes = 8 * kMaxBlockSize;
+
 // Numbers an incarnation's log records from 1.
 using Sequence = uint64_t;
 
@@ -57,8 +60,11 @@ class WriteAheadLog {
 
   // Returns when the backlog of unwritten records and blocks is within its memory bound.
   virtual Task<> WaitForCapacity() = 0;
-  // Adds `transaction`, of at most 4 MiB, to the open record, where a later state of a block
-  // replaces an earlier one. The record is sent when something waits for it, or after about 50 ms.
+  // kMaxSlotBytes, or less with a smaller memory budget. Size transactions for half of it.
+  virtual size_t GetSlotBytes() const = 0;
+  // Adds `transaction`, which must fit in a slot, to the open record, where a later state of a
+  // block replaces an earlier one. The record is sent when something waits for it, or after about
+  // 50 ms.
   virtual AppendResult Append(Transaction transaction) = 0;
   // Returns when record `sequence` and all earlier ones are durable.
   virtual Task<> WaitUntilDurable(Sequence sequence) = 0;

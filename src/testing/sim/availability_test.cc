@@ -144,8 +144,11 @@ TEST(InterruptedWritesTest, ListsOnlyFilesWithUnflushedWrites) {
   farm.KillAndRecover(kWriter, 0);
 
   const auto list_records = [&](size_t index, bool removes_them) {
-    return farm.RunTask(index, farm.GetFileSystem(index).ListInterruptedWrites(removes_them))
-        .value();
+    return farm
+        .RunTask(index,
+                 farm.GetFileSystem(index).ListInterruptedWrites({.removes_records = removes_them}))
+        .value()
+        .records;
   };
   for (const bool removes_them : {false, true}) {
     const std::vector<fs::InterruptedWrites> records = list_records(1, removes_them);
@@ -173,7 +176,7 @@ TEST(InterruptedWritesTest, ListsFullPathIfWriterHadNotCachedTheAncestors) {
   farm.KillAndRecover(kWriter, 0);
 
   const std::vector<fs::InterruptedWrites> records =
-      farm.RunTask(1, farm.GetFileSystem(1).ListInterruptedWrites(false)).value();
+      farm.RunTask(1, farm.GetFileSystem(1).ListInterruptedWrites({})).value().records;
   ASSERT_EQ(records.size(), 1);
   EXPECT_THAT(records[0].paths,
               testing::ElementsAre(testing::Pair(testing::_, "/show/shot/frames/partial")));

@@ -7,6 +7,14 @@ namespace wutong::fs {
 namespace {
 
 constexpr size_t kBucketBytes = 192;
+constexpr size_t kMaxPageCountPerFile = 32;
+constexpr size_t kMaxPageBytesPerFile = 2 * kMiB;
+
+size_t CountPageBytes(const CachedInode& file) {
+  size_t extent_count = 0;
+  for (const auto& [index, page] : file.pages) extent_count += page->extents.capacity();
+  return extent_count * sizeof(Extent);
+}
 
 }  // namespace
 
@@ -61,8 +69,19 @@ void InodeCache::MarkUsed(CachedInode& cached) {
 void InodeCache::SetEncodedSize(CachedInode& cached, size_t encoded_size) {
   // Entries and extents take about three times their encoded size in memory.
   const size_t data_size = std::min(encoded_size, cached.inode.inline_data.size());
-  const size_t byte_count = sizeof(CachedInode) + data_size + (3 * (encoded_size - data_size));
+  const size_t byte_count =
+      sizeof(CachedInode) + data_size + (3 * (encoded_size - data_size)) + CountPageBytes(cached);
+  cached.encoded_size = encoded_size;
   inode_bytes_ += byte_count - std::exchange(cached.accounted_bytes, byte_count);
+}
+
+void InodeCache::InsertPage(CachedInode& file, uint32_t index, MapPage page) {
+  if (file.pages.size() >= kMaxPageCountPerFile ||
+      CountPageBytes(file) >= std::max(kMaxPageBytesPerFile, budget_bytes_ / 8)) {
+    std::erase_if(file.pages, [](const auto& entry) { return entry.second.use_count() == 1; });
+  }
+  file.pages.try_emplace(index, std::make_shared<MapPage>(std::move(page)));
+  SetEncodedSize(file, file.encoded_size);
 }
 
 void InodeCache::ReleaseExcessLocks() {
@@ -102,6 +121,7 @@ std::shared_ptr<Bucket> InodeCache::InsertBucket(CachedInode& directory, BlockNu
                                                  Bucket bucket) {
   std::shared_ptr<Bucket>& slot = directory.buckets[number];
   if (slot) return slot;
+  if (!directory.bucket_numbers.empty()) directory.bucket_numbers.push_back(number);
   if (!erased_buckets_.empty()) erased_buckets_.pop_back();  // Keeps their sum within the budget.
   const std::shared_ptr<Bucket> inserted = slot = std::make_shared<Bucket>(std::move(bucket));
   UpdateBucketRecency(directory);
@@ -113,11 +133,29 @@ std::shared_ptr<Bucket> InodeCache::InsertBucket(CachedInode& directory, BlockNu
   return inserted;
 }
 
+std::span<const BlockNumber> InodeCache::SortBucketNumbers(CachedInode& directory) {
+  std::vector<BlockNumber>& numbers = directory.bucket_numbers;
+  if (numbers.empty()) {
+    directory.sorted_bucket_count = 0;
+    for (const auto& [number, bucket] : directory.buckets) numbers.push_back(number);
+  }
+  CHECK(numbers.size() == directory.buckets.size());
+  const auto unsorted =
+      numbers.begin() + std::exchange(directory.sorted_bucket_count, numbers.size());
+  if (unsorted == numbers.end()) return numbers;
+  std::sort(unsorted, numbers.end());
+  std::vector<BlockNumber> merged(numbers.size());
+  std::merge(numbers.begin(), unsorted, unsorted, numbers.end(), merged.begin());
+  numbers = std::move(merged);
+  return numbers;
+}
+
 void InodeCache::EraseBucket(CachedInode& directory, BlockNumber number) {
   ++directory.eviction_count;
   const auto bucket = directory.buckets.find(number);
   if (bucket == directory.buckets.end() || bucket->second.use_count() > 1) return;
   directory.has_all_buckets = false;
+  directory.bucket_numbers = std::vector<BlockNumber>();
   directory.buckets.erase(bucket);
   --bucket_count_;
   UpdateBucketRecency(directory);
@@ -133,6 +171,7 @@ void InodeCache::EraseBuckets(CachedInode& directory) {
   });
   if (!erased_buckets_.empty()) buckets_erased_.NotifyAll();
   directory.buckets.rehash(0);
+  directory.bucket_numbers = std::vector<BlockNumber>();
   directory.bucket_miss_count = 0;
   UpdateBucketRecency(directory);
 }

@@ -5,6 +5,7 @@
 #include <list>
 #include <map>
 #include <memory>
+#include <span>
 
 #include "fs/caching/removal_predictor.h"
 #include "fs/layout.h"
@@ -43,6 +44,7 @@ struct CachedInode : IntrusiveListHook {
   // to any entry of a striped directory.
   wal::Sequence provisional_sequence = 0;
   wal::Sequence provisional_bucket_sequence = 0;
+  size_t encoded_size = 0;
   size_t accounted_bytes = 0;
   // Serializes changes to a file's contents, and the striping of a directory. Taken under X.
   Semaphore content_mutex;
@@ -51,6 +53,9 @@ struct CachedInode : IntrusiveListHook {
 
   // An entry that an operation references is never evicted.
   boost::unordered_flat_map<BlockNumber, std::shared_ptr<Bucket>> buckets;
+  // Empty, or the keys of `buckets`, of which the first `sorted_bucket_count` are ascending.
+  std::vector<BlockNumber> bucket_numbers;
+  size_t sorted_bucket_count = 0;
   std::optional<std::list<InodeNumber>::iterator> bucket_recency;  // Set if `buckets` has any.
   uint64_t bucket_miss_count = 0;    // Of lookups, since `buckets` was last emptied.
   Semaphore prefetch_mutex;          // Held while `buckets` is loaded in the background.
@@ -90,10 +95,14 @@ class InodeCache {
   std::optional<Block> CopyInlineFile(InodeNumber number) const;
   void MarkUsed(CachedInode& cached);
   void SetEncodedSize(CachedInode& cached, size_t encoded_size);
+  // Caches a map page, and evicts the file's unused ones if they are many or large.
+  void InsertPage(CachedInode& file, uint32_t index, MapPage page);
 
   size_t GetMaxBucketCount() const;
   // Returns the cached bucket, which is `bucket` only if there is none.
   std::shared_ptr<Bucket> InsertBucket(CachedInode& directory, BlockNumber number, Bucket bucket);
+  // Returns the numbers of the cached buckets, ascending. All listings share this order.
+  static std::span<const BlockNumber> SortBucketNumbers(CachedInode& directory);
   // These skip buckets that an operation references.
   void EraseBucket(CachedInode& directory, BlockNumber number);
   void EraseBuckets(CachedInode& directory);

@@ -113,9 +113,9 @@ Attributes MakeAttributes(Session& session, const LockedInode& locked) {
   }
   status.allocated_bytes += inode.inline_data.size();
   const std::shared_ptr<OpenFile> file = session.open_files.FindFile(attributes.inode);
-  if (file && file->HasBufferedData()) {
-    status.size = std::max({status.size, file->dirty.GetEnd(), file->uploading.GetEnd()});
-    status.allocated_bytes += file->dirty.GetByteCount() + file->uploading.GetByteCount();
+  if (file && file->buffer.HasUncommittedData()) {
+    status.size = std::max(status.size, file->buffer.GetUncommittedEnd());
+    status.allocated_bytes += file->buffer.GetUncommittedBytes();
     status.modify_time = file->modify_time;
     status.change_time = std::max(status.change_time, file->write_time);
     attributes.data_version = file->write_version;

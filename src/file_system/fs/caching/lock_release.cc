@@ -2,7 +2,6 @@
 
 #include "base/safety_rules.h"
 #include "fs/caching/lock_tags.h"
-#include "fs/files/file_commit.h"
 #include "fs/names/directory.h"
 #include "fs/names/directory_times.h"
 
@@ -26,7 +25,7 @@ Task<> ReleaseInode(Session& session, KernelCache* kernel_cache, CachedInode& ca
   const bool had_stable_contents = HasStableContents(cached.inode, release.held);
   if ((release.dropped & lock::kWrite) != 0) {
     // A failed commit has failed the file's handles. A directory that stays inline is only slower.
-    std::ignore = co_await CommitBufferedData(session, cached);
+    std::ignore = co_await session.write_back.Commit(cached);
     if (ShouldStripe(session, cached, release)) {
       std::ignore = co_await StripeDirectory(session, cached, /*is_shared=*/true);
     }
@@ -120,7 +119,7 @@ Task<std::optional<Block>> PrepareLockRelease(Session& session, KernelCache* ker
 
   if (release.tag == kInodeTag) {
     if (const auto file = session.open_files.FindFile(release.name)) {
-      session.open_files.UpdateBuffers(*file, session.log.GetDurableSequence());
+      session.write_back.ReleaseDurableChanges(*file);
     }
     if ((release.dropped & lock::kIntentRead) != 0) {
       if (release.requested != 0 && !pending) PassInodeToLocalMaster(session, release.name);

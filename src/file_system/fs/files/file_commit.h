@@ -1,21 +1,39 @@
 #pragma once
 
+#include "fs/files/compaction_policy.h"
 #include "fs/session.h"
 
 namespace wutong::fs {
 
-struct CommitOptions {
-  uint64_t end = UINT64_MAX;  // Data from this offset on stays buffered.
-  // For a flush: also rewrites data that was acknowledged by a replica which has since left.
-  bool restores_redundancy = false;
+struct CommittedBatch {
+  uint64_t end = 0;           // It has the data below this offset.
+  size_t metadata_bytes = 0;  // Of the inode and the map pages in its transaction.
 };
 
-// Writes the data that is buffered for `file`, if any, to new blocks, and appends the transaction
-// that references them to the log. Requires X. On failure the data is dropped and the file's
-// handles fail from then on.
-Task<Result<>> CommitBufferedData(Session& session, CachedInode& file, CommitOptions options = {});
+// Writes data of one file to new blocks, in batches. A batch is one transaction of bounded size and
+// CPU time, and covers whole windows in ascending order, so a crash leaves a prefix of the batches.
+// The node holds X on the inode, and the caller its `content_mutex`.
+class FileCommit {
+ public:
+  FileCommit(Session& session, CachedInode& cached, OpenFile& file);
 
-// Whether a flush must rewrite some of the data that was written since the last one.
-bool HasLostReplica(const Session& session, const OpenFile& file);
+  // Commits a prefix of `data`.
+  Task<Result<CommittedBatch>> CommitBatch(const ByteRanges& data);
+  // Rewrites some of the windows from `offset` on that use `blocks`, and returns the offset at
+  // which to continue.
+  Task<Result<uint64_t>> RewriteBatch(const WrittenBlocks& blocks, uint64_t offset);
+
+ private:
+  bool FitsInInode(const ByteRanges& data) const;
+
+  Session& session_;
+  CachedInode& cached_;
+  OpenFile& file_;
+  const Timestamp write_time_;
+  const Timestamp modify_time_;
+  const CompactionPolicy policy_;
+  // The size of a map page is known only once it has been read, so this grows while all fit.
+  size_t max_page_count_ = 2;
+};
 
 }  // namespace wutong::fs

@@ -5,8 +5,9 @@
 namespace wutong::fs {
 namespace {
 
-constexpr size_t kMaxCachedPageCount = 32;
 constexpr uint32_t kFreedPagesPerStep = 16;
+// A step takes no further page once it has one extent for this many bytes of a log slot.
+constexpr size_t kSlotBytesPerFreedExtent = 2 * kKiB;
 // Bounds the size of an inode. A truncation may add one more.
 constexpr size_t kMaxStaleRangeCount = 64;
 
@@ -50,20 +51,26 @@ std::pair<size_t, size_t> FindExtents(const std::vector<Extent>& extents, uint64
 
 }  // namespace
 
-std::vector<Extent> RemoveExtentRange(std::span<const Extent> extents, uint64_t begin,
-                                      uint64_t end) {
+std::vector<Extent> RemoveByteRanges(std::span<const Extent> extents,
+                                     std::span<const ByteRange> ranges) {
   std::vector<Extent> remaining;
+  auto range = ranges.begin();
   for (const Extent& extent : extents) {
-    if (extent.offset < begin) remaining.push_back(ClipExtent(extent, 0, begin));
-    if (extent.GetEnd() > end) remaining.push_back(ClipExtent(extent, end, UINT64_MAX));
+    for (uint64_t position = extent.offset; position < extent.GetEnd(); position = range->end) {
+      while (range != ranges.end() && range->end <= position) ++range;
+      const uint64_t kept_end = range == ranges.end() ? UINT64_MAX : range->begin;
+      if (position < kept_end) remaining.push_back(ClipExtent(extent, position, kept_end));
+      if (kept_end >= extent.GetEnd()) break;
+    }
   }
   return remaining;
 }
 
-std::map<BlockNumber, uint32_t> GetBlockSizes(std::span<const Extent> extents) {
-  std::map<BlockNumber, uint32_t> sizes;
-  for (const Extent& extent : extents) sizes[extent.block] = extent.block_size;
-  return sizes;
+BlockSizes GetBlockSizes(std::span<const Extent> extents) {
+  std::vector<std::pair<BlockNumber, uint32_t>> sizes;
+  sizes.reserve(extents.size());
+  for (const Extent& extent : extents) sizes.emplace_back(extent.block, extent.block_size);
+  return {sizes.begin(), sizes.end()};
 }
 
 Task<Result<>> FileMap::LoadPages(uint64_t begin, uint64_t end) {
@@ -77,10 +84,7 @@ Task<Result<>> FileMap::LoadPages(uint64_t begin, uint64_t end) {
       }
       // Another task may have changed the page and then evicted it.
       if (file_.version != version) continue;
-      if (file_.pages.size() >= kMaxCachedPageCount) {
-        std::erase_if(file_.pages, [](const auto& entry) { return entry.second.use_count() == 1; });
-      }
-      file_.pages.try_emplace(index, std::make_shared<MapPage>(std::move(page)));
+      session_.inodes.InsertPage(file_, index, std::move(page));
     }
     pages_[index] = file_.pages.at(index);
     ++index;
@@ -130,12 +134,12 @@ void FileMap::ReplaceExtents(Change& change, uint64_t begin, uint64_t end,
   const auto [first, last] = FindExtents(page, begin / kWindowSize * kWindowSize,
                                          (end + kWindowSize - 1) / kWindowSize * kWindowSize);
   const std::span<const Extent> previous = std::span(page).subspan(first, last - first);
-  std::vector<Extent> updated = RemoveExtentRange(previous, begin, end);
+  std::vector<Extent> updated = RemoveByteRanges(previous, {{ByteRange{begin, end}}});
   updated.insert(updated.end(), extents.begin(), extents.end());
   std::ranges::sort(updated, {}, &Extent::offset);
 
   uint64_t& allocated_bytes = file_.inode.status.allocated_bytes;
-  const std::map<BlockNumber, uint32_t> kept_blocks = GetBlockSizes(updated);
+  const BlockSizes kept_blocks = GetBlockSizes(updated);
   for (const auto& [block, size] : kept_blocks) allocated_bytes += size;
   for (const auto& [block, size] : GetBlockSizes(previous)) {
     allocated_bytes -= size;
@@ -199,13 +203,20 @@ Task<Result<>> FreeStalePages(Session& session, CachedInode& file, uint32_t firs
     freed.first = std::max(freed.first, first_page);
   }
   BlockRange range{inode.map_range + freed.first, freed.end - freed.first};
+  const BlockNumber range_end = range.GetEnd();
   ScanPage scan;
   for (; scan.blocks.empty() && range.count > 0; range = scan.remainder) {
     scan = CO_TRY(co_await session.metadata.Scan({range, kFreedPagesPerStep}));
   }
   std::vector<MapPage> pages;
-  pages.reserve(scan.blocks.size());
-  for (const Block& block : scan.blocks) pages.push_back(CO_TRY(DecodeBlock<MapPage>(block)));
+  for (size_t extent_count = 0; const Block& block : scan.blocks) {
+    if (extent_count * kSlotBytesPerFreedExtent >= session.log.GetSlotBytes()) {
+      range = {block.range.first, range_end - block.range.first};
+      break;
+    }
+    pages.push_back(CO_TRY(DecodeBlock<MapPage>(block)));
+    extent_count += pages.back().extents.size();
+  }
 
   Change change(session);
   for (size_t i = 0; i < pages.size(); ++i) {

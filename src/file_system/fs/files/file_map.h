@@ -1,6 +1,7 @@
 // The map from a file's offsets to data blocks. The caller holds S or X on the inode.
 #pragma once
 
+#include <boost/container/flat_map.hpp>
 #include <span>
 
 #include "fs/change.h"
@@ -17,6 +18,7 @@ class FileMap {
   // Returns the first page from `first_page` on that may have extents, or nullopt.
   Task<Result<std::optional<uint32_t>>> FindPage(uint32_t first_page);
 
+  size_t CountExtents(uint32_t page) const { return GetPage(page).extents.size(); }
   // Returns the extents in [begin, end), clipped to it. The pages must be loaded.
   std::vector<Extent> GetExtents(uint64_t begin, uint64_t end) const;
   // Replaces the extents in [begin, end), which lies in one page, with `extents`, and discards the
@@ -40,11 +42,13 @@ class FileMap {
   std::set<uint32_t> changed_pages_;
 };
 
-// Returns `extents` without the bytes in [begin, end).
-std::vector<Extent> RemoveExtentRange(std::span<const Extent> extents, uint64_t begin,
-                                      uint64_t end);
+// Returns `extents` without the bytes of `ranges`. Both are ascending and disjoint.
+std::vector<Extent> RemoveByteRanges(std::span<const Extent> extents,
+                                     std::span<const ByteRange> ranges);
+
+using BlockSizes = boost::container::flat_map<BlockNumber, uint32_t>;
 // Returns the size of each block that `extents` refer to.
-std::map<BlockNumber, uint32_t> GetBlockSizes(std::span<const Extent> extents);
+BlockSizes GetBlockSizes(std::span<const Extent> extents);
 
 // Discards the blocks of `page`, which is being dropped as a whole.
 void DiscardPageBlocks(Change& change, Inode& inode, const MapPage& page);

@@ -93,6 +93,9 @@ Task<Result<std::vector<Buffer>>> ReadFile(Session& session, Handle& handle, uin
                                            size_t size) {
   const LockedInode locked =
       CO_TRY(co_await LockInode(session, {handle.file->inode, lock::kModeS}));
+  // A small read can fetch a whole block.
+  const ExpiringSemaphore::Permit memory = co_await session.read_memory.Acquire(
+      std::min<uint64_t>(locked.GetInode().status.size, std::max<uint64_t>(size, kWindowSize)));
   co_return co_await ReadLockedFile(session, locked, *handle.file, handle.readahead, offset, size);
 }
 
@@ -114,9 +117,7 @@ Task<Result<std::vector<Buffer>>> ReadLockedFile(Session& session, const LockedI
     const uint64_t end = std::min(offset + size, MakeAttributes(session, locked).status.size);
     if (offset >= end) co_return std::vector<Buffer>();
 
-    ByteRanges buffered;
-    buffered.InsertFrom(file.uploading, offset, end);
-    buffered.InsertFrom(file.dirty, offset, end);
+    const ByteRanges buffered = file.buffer.CopyUncommitted(offset, end);
     ByteRanges bytes;
     bytes.Insert(0, inode.inline_data);
     if (buffered.GetByteCount() < end - offset) {

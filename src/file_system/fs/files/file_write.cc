@@ -3,55 +3,11 @@
 #include "base/concatenate_buffers.h"
 #include "fs/caching/inode_locks.h"
 #include "fs/change.h"
-#include "fs/files/file_commit.h"
 #include "fs/files/file_read.h"
 #include "fs/permissions.h"
 
 namespace wutong::fs {
 namespace {
-
-// One upload runs per file while the writer fills the next.
-constexpr size_t kUploadThresholdBytes = 2 * kMiB;
-constexpr size_t kMaxDirtyBytes = 8 * kMiB;
-
-bool IsOverBudget(const Session& session) {
-  return session.open_files.GetBufferedBytes() > session.options.memory_budget_bytes / 3;
-}
-
-Task<Result<>> LockAndCommit(Session& session, OpenFile& file, CommitOptions options) {
-  const LockedInode locked = CO_TRY(co_await LockInode(session, {file.inode, lock::kModeX}));
-  co_return co_await CommitBufferedData(session, *locked.cached, options);
-}
-
-Task<> ReleaseLoggedData(Session& session, std::shared_ptr<OpenFile> file) {
-  co_await session.log.WaitUntilDurable(file->last_sequence);
-  session.open_files.UpdateBuffers(*file, session.log.GetDurableSequence());
-}
-
-Task<> UploadInBackground(Session& session, std::shared_ptr<OpenFile> file) {
-  file->is_uploading_in_background = true;
-  while (file->dirty.GetMemoryUsage() >= kUploadThresholdBytes) {
-    // A sequential writer is still filling the last window.
-    uint64_t end = file->dirty.GetEnd() / kWindowSize * kWindowSize;
-    if (end <= file->dirty.GetBegin()) end = UINT64_MAX;
-    if (!co_await LockAndCommit(session, *file, {.end = end})) break;
-    session.membership.GetScope().Spawn(ReleaseLoggedData(session, file));
-  }
-  file->is_uploading_in_background = false;
-  file->upload_progress.NotifyAll();
-}
-
-Task<Result<>> WaitForBufferSpace(Session& session, std::shared_ptr<OpenFile> file) {
-  while (file->is_uploading_in_background &&
-         (file->dirty.GetMemoryUsage() >= kMaxDirtyBytes || IsOverBudget(session))) {
-    co_await file->upload_progress.Wait();
-  }
-  if (IsOverBudget(session) && file->accounted_bytes > 0) {
-    CO_TRY(co_await LockAndCommit(session, *file, {}));
-    co_await ReleaseLoggedData(session, file);
-  }
-  co_return {};
-}
 
 Task<Result<>> CheckWriteback(Session& session, const LockedInode& locked, const OpenFile& file,
                               uint64_t offset, size_t size, const WritebackCheck& check) {
@@ -69,14 +25,6 @@ Task<Result<>> CheckWriteback(Session& session, const LockedInode& locked, const
 
 }  // namespace
 
-void SetListedInLog(Session& session, OpenFile& file, bool is_listed) {
-  if (std::exchange(file.is_listed_in_log, is_listed) == is_listed) return;
-  wal::Transaction transaction;
-  transaction.open_files.emplace_back(file.inode,
-                                      is_listed ? session.DescribePath(file.inode) : "");
-  session.log.Append(std::move(transaction));
-}
-
 Task<Result<>> ClearSetIdBitsDurably(Session& session, CachedInode& cached,
                                      const CallStatus* call) {
   CO_TRY(CheckNotAbandoned(call));
@@ -87,25 +35,20 @@ Task<Result<>> ClearSetIdBitsDurably(Session& session, CachedInode& cached,
   co_return {};
 }
 
-void BufferWrite(Session& session, CachedInode& cached, OpenFile& file, uint64_t offset,
-                 Buffer data) {
-  SetListedInLog(session, file, true);
-  file.dirty.Insert(offset, std::move(data));
-  file.write_time = file.modify_time = session.GetTimestamp();
-  file.write_version = session.membership.GetVersionClock().IssueVersion();
-  file.known_data_version = cached.inode.data_version;
-  session.open_files.UpdateBuffers(file, session.log.GetDurableSequence());
-}
-
-Task<Result<uint64_t>> WriteFile(Session& session, std::shared_ptr<OpenFile> file,
-                                 const WriteRequest& request, const CallStatus* call) {
-  if (file->HasBufferedData() &&
-      session.groups.IsSpaceScarce(session.open_files.GetBufferedBytes())) {
-    CO_TRY(co_await LockAndCommit(session, *file, {}));
+Task<Result<uint64_t>> WriteFile(Session& session, OpenFile& file, const WriteRequest& request,
+                                 const CallStatus* call, std::optional<uint64_t>& buffered_offset) {
+  WriteBack& write_back = session.write_back;
+  if (buffered_offset) {
+    CO_TRY(co_await write_back.Flush(file));
+    co_return *buffered_offset;
+  }
+  if (file.buffer.HasUncommittedData() &&
+      session.groups.IsSpaceScarce(write_back.GetUnstoredBytes())) {
+    CO_TRY(co_await write_back.Flush(file));
   }
   if (!session.groups.HasDataSpace()) co_return MakePosixError(ENOSPC);
-  CO_TRY(co_await WaitForBufferSpace(session, file));
-  const LockedInode locked = CO_TRY(co_await LockInode(session, {file->inode, lock::kModeX}));
+  const bool has_room = write_back.HasRoom(file) || co_await write_back.WaitForRoom(file);
+  const LockedInode locked = CO_TRY(co_await LockInode(session, {file.inode, lock::kModeX}));
   if (request.clears_set_id_bits && !request.data.empty()) {
     CO_TRY(co_await ClearSetIdBitsDurably(session, *locked.cached, call));
   }
@@ -117,36 +60,33 @@ Task<Result<uint64_t>> WriteFile(Session& session, std::shared_ptr<OpenFile> fil
   if (offset > kMaxFileSize - request.data.size()) co_return MakePosixError(EFBIG);
   Buffer data = request.data;
   if (request.writeback_check) {
-    CO_TRY(co_await CheckWriteback(session, locked, *file, offset, data.size(),
+    CO_TRY(co_await CheckWriteback(session, locked, file, offset, data.size(),
                                    *request.writeback_check));
     // A truncation may have overtaken it.
     const uint64_t size = MakeAttributes(session, locked).status.size;
     data = data.Slice(0, std::clamp(size, offset, offset + data.size()) - offset);
   }
   if (data.empty()) co_return offset;
-  BufferWrite(session, *locked.cached, *file, offset, std::move(data));
-  if (!file->is_uploading_in_background && file->dirty.GetMemoryUsage() >= kUploadThresholdBytes) {
-    session.membership.GetScope().Spawn(UploadInBackground(session, file));
-  }
+  write_back.BufferWrite(*locked.cached, file, offset, std::move(data));
+  buffered_offset = offset;
+  if (request.is_synchronous || !has_room)
+    CO_TRY(co_await write_back.Flush(file, locked.cached.get()));
   co_return offset;
 }
 
-Task<Result<>> FlushFile(Session& session, OpenFile& file) {
-  bool has_lost_replica = HasLostReplica(session, file);
-  do {
-    if (file.HasBufferedData() || has_lost_replica) {
-      CO_TRY(co_await LockAndCommit(session, file, {.restores_redundancy = true}));
+Task<Result<>> SyncFile(Session& session, const Handle& handle) {
+  OpenFile& file = *handle.file;
+  if (handle.is_directory) {
+    // The changes to a directory that is not cached were committed when its lock was released.
+    if (const std::shared_ptr<CachedInode> cached = session.inodes.Find(file.inode)) {
+      co_await session.log.WaitUntilDurable(cached->sequence);
     }
-    // In the same record as the data, so that a closed file is never reported.
-    if (!file.HasBufferedData()) SetListedInLog(session, file, false);
-    const wal::Sequence sequence = file.last_sequence;
-    if (sequence > session.log.GetDurableSequence()) {
-      co_await session.log.WaitUntilDurable(sequence);
-    }
-    has_lost_replica = HasLostReplica(session, file);
-    if (!has_lost_replica && sequence == file.last_sequence) file.written_windows.clear();
-  } while (has_lost_replica);
-  session.open_files.UpdateBuffers(file, session.log.GetDurableSequence());
+    co_return {};
+  }
+  const bool holds_lock = (session.locks.GetRights(file.inode) & lock::kRead) != 0;
+  CO_TRY(co_await session.write_back.Flush(file));
+  // Another node makes its writes durable before it gives up X.
+  if (!holds_lock) std::ignore = CO_TRY(co_await session.locks.Acquire({file.inode, lock::kModeS}));
   co_return {};
 }
 

@@ -1,17 +1,18 @@
 #include "fs/files/revalidation.h"
 
 #include "fs/caching/inode_locks.h"
-#include "fs/files/file_write.h"
 #include "fs/inode_update.h"
 #include "fs/names/creation.h"
-#include "runtime/combinators.h"
+#include "runtime/task_scope.h"
 
 namespace wutong::fs {
 namespace {
 
-Task<Result<>> ResumeWrites(Session& session, OpenFile& file) {
+constexpr size_t kFilesPerStep = 64;
+
+Task<Result<>> RedoChanges(Session& session, OpenFile& file) {
   // Another node may have read the file under its own lock since.
-  if (std::exchange(file.has_lost_lock, false)) {
+  if (file.fence_state == FenceState::kLostFileLock) {
     co_return MakeError(ErrorCode::kConflict, "the file's flock or fcntl lock was lost");
   }
   if (file.pending_create) co_return co_await RedoCreate(session, file);
@@ -21,32 +22,36 @@ Task<Result<>> ResumeWrites(Session& session, OpenFile& file) {
   if (locked.GetInode().data_version > file.known_data_version) {
     co_return MakeError(ErrorCode::kConflict, "another node has changed the file");
   }
-  CO_TRY(co_await RedoTruncation(session, *locked.cached, file));
-  file.needs_revalidation = false;
-  SetListedInLog(session, file, true);
-  co_return {};
+  co_return co_await RedoTruncation(session, *locked.cached, file);
 }
 
-Task<> RevalidateFile(Session& session, std::shared_ptr<OpenFile> file) {
-  const Result<> result = co_await ResumeWrites(session, *file);
-  if (result) co_return;
-  Log(LogLevel::kError, "dropped the uncommitted writes to {:?} after this node was fenced: {}",
-      session.DescribePath(file->inode), DescribeError(result.error()));
-  file->pending_create.reset();
-  file->truncation_sequence = 0;
-  file->needs_revalidation = false;
-  session.open_files.FailFile(*file, EIO);
+Task<> RevalidateFile(Session& session, std::shared_ptr<OpenFile> file, Condition& completed) {
+  if (const Result<> result = co_await RedoChanges(session, *file)) {
+    session.write_back.ResumeFile(*file);
+  } else {
+    file->pending_create.reset();
+    file->pending_truncation.reset();
+    file->fence_state = FenceState::kCurrent;
+    session.write_back.FailFile(
+        *file, {ErrorCode::kIo, "this node was fenced: " + DescribeError(result.error())});
+  }
+  completed.NotifyAll();
 }
 
 }  // namespace
 
 Task<> RevalidateOpenFiles(Session& session) {
-  std::vector<Task<>> tasks;
-  for (const auto& [inode, file] : session.open_files.GetFiles()) {
-    session.membership.GetScope().Spawn(session.PinOpenFile(inode));
-    if (file->needs_revalidation) tasks.push_back(RevalidateFile(session, file));
+  Condition completed;
+  TaskScope tasks(session.loop);
+  for (size_t count = 0; const std::shared_ptr<OpenFile>& file : session.open_files.ListFiles()) {
+    if (++count % kFilesPerStep == 0) co_await YieldToOtherTasks();
+    session.membership.GetScope().Spawn(session.PinOpenFile(file->inode));
+    session.write_marks.RestoreMark(*file);
+    if (file->fence_state != FenceState::kCurrent) {
+      tasks.Spawn(RevalidateFile(session, file, completed));
+    }
   }
-  co_await WhenAll(std::move(tasks));
+  while (!tasks.IsEmpty()) co_await completed.Wait();
 }
 
 }  // namespace wutong::fs

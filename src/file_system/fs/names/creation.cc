@@ -63,7 +63,7 @@ class NameInsertion {
 
   const LockedInode& GetLocked(InodeNumber inode) const { return names_.GetLocked(inode); }
 
-  // Logs the entry and `child`. With `file`, also lists it as open for writing.
+  // Logs the entry and `child`. With `file`, also marks it as being written.
   wal::Sequence Commit(CachedInode& child, OpenFile* file = nullptr) {
     child.exists = true;
     child.last_parent = parent_;
@@ -79,12 +79,11 @@ class NameInsertion {
     names_.SetEntry(change, 0, child.number, child.inode.status.mode & S_IFMT);
     if (file == nullptr) return change.Commit();
 
-    change.GetTransaction().open_files.emplace_back(child.number,
-                                                    session_.DescribePath(child.number));
-    file->is_listed_in_log = true;
+    session_.write_marks.MarkFile(change.GetTransaction(), *file);
     file->known_data_version = child.inode.data_version;
     file->last_sequence = change.Commit(Visibility::kImmediate);
-    file->pending_create = {file->last_sequence, parent_, name_, child.inode};
+    file->pending_create = std::make_unique<PendingCreate>(
+        PendingCreate{{file->last_sequence}, parent_, name_, child.inode});
     return file->last_sequence;
   }
 
@@ -155,8 +154,8 @@ Task<Result<OpenedFile>> CreateFile(Session& session, InodeNumber parent, const 
   CO_TRY(CheckNotAbandoned(call));
   const InodeNumber number = child.cached->number;
 
+  const HandleId handle = CO_TRY(session.open_files.AddHandle(number, true));
   child.GetInode() = BuildInode(session, request, insertion.GetLocked(parent).GetInode());
-  const HandleId handle = session.open_files.AddHandle(number, true);
   session.membership.GetScope().Spawn(session.PinOpenFile(number));
   insertion.Commit(*child.cached, session.open_files.FindFile(number).get());
   co_return OpenedFile{handle, insertion.MakeEntry(child)};
@@ -168,8 +167,7 @@ Task<Result<>> RedoCreate(Session& session, OpenFile& file) {
   const LockedInode child = CO_TRY(co_await insertion.LockNewInodeAndName(file.inode));
   child.GetInode() = create.inode;
   insertion.Commit(*child.cached, &file);
-  file.truncation_sequence = 0;
-  file.needs_revalidation = false;
+  file.pending_truncation.reset();
   co_return {};
 }
 

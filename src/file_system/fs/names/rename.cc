@@ -5,7 +5,6 @@
 #include <set>
 
 #include "fs/caching/lock_tags.h"
-#include "fs/files/file_commit.h"
 #include "fs/names/name_locks.h"
 #include "fs/names/removal.h"
 
@@ -20,6 +19,7 @@ void MoveInode(Session& session, Change& change, CachedInode& child, InodeNumber
   child.inode.status.change_time = change.GetTime();
   child.last_parent = parent;
   child.last_name = name;
+  session.write_marks.UpdatePath(change.GetTransaction(), child.number);
   if (child.inode.IsDirectory()) {
     child.inode.parent = parent;
     child.inode.name = name;
@@ -114,7 +114,7 @@ Task<Result<RenameOutcome>> RenameEntry(Session& session, const RenameRequest& r
     }
 
     // A file must not take its final name without its data.
-    CO_TRY(co_await CommitBufferedData(session, *source));
+    CO_TRY(co_await session.write_back.Commit(*source));
     if (target != nullptr && !is_exchange &&
         !CO_TRY(co_await CheckRemovable(session, *target, source->inode.IsDirectory()))) {
       continue;

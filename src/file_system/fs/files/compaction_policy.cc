@@ -1,0 +1,51 @@
+#include "fs/files/compaction_policy.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "fs/files/file_map.h"
+
+namespace wutong::fs {
+namespace {
+
+constexpr size_t kMaxWindowExtentCount = 384;
+constexpr size_t kMinWindowExtentCount = 6;
+constexpr size_t kJoinableCountForOneRun = 32;
+constexpr size_t kToleratedGarbageBytes = 64 * kKiB;
+
+size_t CountJoinableRanges(std::span<const Extent> kept, std::span<const ByteRange> runs) {
+  std::vector<ByteRange> ranges(runs.begin(), runs.end());
+  for (const Extent& extent : kept) ranges.push_back({extent.offset, extent.GetEnd()});
+  std::ranges::sort(ranges, {}, &ByteRange::begin);
+  size_t count = 0;
+  for (size_t i = 1; i < ranges.size(); ++i) count += ranges[i - 1].end == ranges[i].begin;
+  return count;
+}
+
+}  // namespace
+
+// With a limit of N extents, a write pays for 1/N of a compaction, and for N/`runs_per_page` of the
+// logged page. The sum is least if N grows with the square root of `runs_per_page`.
+CompactionPolicy::CompactionPolicy(size_t log_slot_bytes, size_t runs_per_page)
+    : max_extent_count_(std::max(kMaxWindowExtentCount * log_slot_bytes / wal::kMaxSlotBytes,
+                                 kMinWindowExtentCount)),
+      max_joinable_count_(static_cast<size_t>(kJoinableCountForOneRun *
+                                              std::sqrt(std::max<size_t>(runs_per_page, 1)))) {}
+
+bool CompactionPolicy::NeedsCompaction(std::span<const Extent> kept,
+                                       std::span<const ByteRange> runs) const {
+  if (kept.size() + runs.size() > max_extent_count_) return true;
+  if (kept.empty()) return false;
+  size_t live_bytes = 0;
+  for (const ByteRange run : runs) live_bytes += run.end - run.begin;
+  size_t stored_bytes = live_bytes;
+  for (const Extent& extent : kept) live_bytes += extent.size;
+  const BlockSizes blocks = GetBlockSizes(kept);
+  for (const auto& [block, size] : blocks) stored_bytes += size;
+  // Each block costs a reader a request, and a truncation a tombstone.
+  return blocks.size() >= max_extent_count_ / 3 ||
+         stored_bytes > (2 * live_bytes) + kToleratedGarbageBytes ||
+         CountJoinableRanges(kept, runs) >= max_joinable_count_;
+}
+
+}  // namespace wutong::fs

@@ -1,0 +1,173 @@
+#include "fs/files/interrupted_writes.h"
+
+#include <charconv>
+#include <climits>
+
+#include "fs/pending_work.h"
+#include "runtime/combinators.h"
+
+namespace wutong::fs {
+namespace {
+
+// Recoveries use the first half of the range, and running nodes the second.
+constexpr uint64_t kHalfRangeSize = kInterruptedWriteRange.count / 2;
+// A position in the list is a record's index in the range times this, plus a file's index.
+constexpr uint64_t kPositionsPerRecord = kMaxBlockSize;
+constexpr size_t kMaxPageFileCount = 512;
+constexpr uint32_t kMaxPageRecordCount = 64;
+constexpr size_t kMaxLoggedPathCount = 256;
+constexpr size_t kConcurrentReadCount = 16;
+// A read stalls while its group is unavailable.
+constexpr Duration kInspectionTimeout = 5s;
+
+// By inode number: the parent and name of a directory. The parent is 0 for any other inode.
+using DirectoryLocations = std::map<InodeNumber, NameCache::Location>;
+
+// Replaces the "<inode N>" with which Session::DescribePath starts a path, if N is a directory.
+Task<> CompletePath(Session& session, std::string& path, DirectoryLocations& locations) {
+  constexpr std::string_view kPrefix = "<inode ";
+  if (!path.starts_with(kPrefix)) co_return;
+  InodeNumber number = 0;
+  std::from_chars(path.data() + kPrefix.size(), path.data() + path.size(), number);
+  std::string completed = path.substr(path.find('>') + 1);
+  while (number != kRootInode) {
+    if (!locations.contains(number)) {
+      const Result<Block> block = co_await session.metadata.Read(number);
+      Inode inode = DecodeBlock<Inode>(block.value_or(Block())).value_or(Inode());
+      locations[number] = {inode.status.link_count > 0 ? inode.parent : 0, std::move(inode.name)};
+    }
+    const auto& [parent, name] = locations.at(number);
+    if (parent == 0 || completed.size() > PATH_MAX) co_return;
+    completed.insert(0, "/" + name);
+    number = parent;
+  }
+  path = std::move(completed);
+}
+
+// Completes the paths in `records`, and adds the status of each inode that can be read.
+Task<> InspectFiles(Session& session, std::vector<InterruptedWrites>& records,
+                    std::map<InodeNumber, InodeStatus>& statuses) {
+  DirectoryLocations locations;
+  Semaphore reads(kConcurrentReadCount);
+  const auto inspect_file = [&](InodeNumber number, std::string& path) -> Task<> {
+    if (path == kUnknownPath) path = fmt::format("<inode {}>", number);
+    const Semaphore::Permit permit = co_await reads.Acquire();
+    const Result<Block> block = co_await session.metadata.Read(number);
+    if (const Result<Inode> inode = DecodeBlock<Inode>(block.value_or(Block())); block && inode) {
+      statuses[number] = inode->status;
+    }
+    co_await CompletePath(session, path, locations);
+  };
+  std::vector<Task<>> tasks;
+  for (InterruptedWrites& record : records) {
+    for (auto& [inode, path] : record.paths) tasks.push_back(inspect_file(inode, path));
+  }
+  co_await WhenAll(std::move(tasks));
+}
+
+// Removes the files that have been deleted, and with `owner` those of other users.
+Task<> FilterFiles(Session& session, std::vector<InterruptedWrites>& records,
+                   std::optional<uint32_t> owner) {
+  std::map<InodeNumber, InodeStatus> statuses;
+  co_await RunWithTimeout(InspectFiles(session, records, statuses), kInspectionTimeout);
+  for (InterruptedWrites& record : records) {
+    std::erase_if(record.paths, [&](const auto& file) {
+      const auto status = statuses.find(file.first);
+      if (status == statuses.end()) {
+        record.omitted_count += owner.has_value();
+        return owner.has_value();
+      }
+      return status->second.link_count == 0 || (owner && status->second.uid != *owner);
+    });
+  }
+  std::erase_if(records, [](const InterruptedWrites& record) {
+    return record.paths.empty() && record.omitted_count == 0;
+  });
+}
+
+uint64_t GetRecordPosition(BlockNumber number) {
+  return (number - kInterruptedWriteRange.first) * kPositionsPerRecord;
+}
+
+}  // namespace
+
+BlockNumber GetRecoveryRecordNumber(Incarnation incarnation) {
+  return kInterruptedWriteRange.first + (incarnation % kHalfRangeSize);
+}
+
+Task<BlockNumber> FindUnusedRecordNumber(Session& session) {
+  for (;;) {
+    const BlockNumber number = kInterruptedWriteRange.first + kHalfRangeSize +
+                               (session.loop.GenerateRandom() % kHalfRangeSize);
+    const Result<Block> block = co_await session.metadata.Read(number);
+    if (block && !block->IsPresent()) co_return number;
+    if (!block) co_await Sleep(1s);
+  }
+}
+
+Task<> RecordRecoveredMarks(Session& session, wal::RecoveredLog log) {
+  if (log.open_files.empty()) co_return;
+  const auto& nodes = session.membership.GetMap().nodes;
+  InterruptedWrites record{nodes.contains(log.node) ? nodes.at(log.node).name : "",
+                           session.GetTimestamp()};
+  constexpr size_t kEncodedBytesPerFile = 12;
+  const size_t max_bytes = std::min(kMaxBlockSize, session.log.GetSlotBytes() / 2) - kKiB;
+  size_t byte_count = 0;
+  for (auto& [inode, path] : log.open_files) {
+    if (record.paths.size() < kMaxLoggedPathCount) {
+      Log(LogLevel::kWarning, "node {:?} failed while writing {:?}", record.node_name, path);
+    }
+    byte_count += path.size() + kEncodedBytesPerFile;
+    if (byte_count > max_bytes) {
+      ++record.omitted_count;
+    } else {
+      record.paths.emplace_back(inode, std::move(path));
+    }
+  }
+  wal::Transaction transaction;
+  transaction.images.emplace_back(GetRecoveryRecordNumber(log.incarnation), EncodeTagged(record));
+  co_await session.log.WaitUntilDurable(session.log.Append(std::move(transaction)).sequence);
+}
+
+Task<Result<InterruptedWritesPage>> ListInterruptedWrites(Session& session,
+                                                          InterruptedWritesQuery query) {
+  if (query.position >= GetRecordPosition(kInterruptedWriteRange.GetEnd())) {
+    co_return MakeError(ErrorCode::kInvalidArgument, "position {} is past the end of the list",
+                        query.position);
+  }
+  // A scan finds a record only once it is home. While a recovery is pending, this fails, and the
+  // list is incomplete in any case.
+  if (query.position == 0) std::ignore = co_await CollectPendingWork(session.membership);
+  const BlockRange range = kInterruptedWriteRange.GetSuffix(kInterruptedWriteRange.first +
+                                                            (query.position / kPositionsPerRecord));
+  const ScanPage scan = CO_TRY(co_await session.metadata.Scan({range, kMaxPageRecordCount}));
+
+  InterruptedWritesPage page;
+  if (scan.remainder.count > 0) page.next_position = GetRecordPosition(scan.remainder.first);
+  wal::Transaction removal;
+  size_t remaining_count = kMaxPageFileCount;
+  for (const Block& block : scan.blocks) {
+    const uint64_t position = GetRecordPosition(block.range.first);
+    InterruptedWrites& record =
+        page.records.emplace_back(CO_TRY(DecodeBlock<InterruptedWrites>(block)));
+    const size_t file_count = record.paths.size();
+    const size_t first_index = std::min(std::max(query.position, position) - position, file_count);
+    const size_t end_index = std::min(first_index + remaining_count, file_count);
+    record.paths = {record.paths.begin() + first_index, record.paths.begin() + end_index};
+    remaining_count -= record.paths.size();
+    if (end_index < file_count) {
+      record.omitted_count = 0;  // The record's last part has it.
+      page.next_position = position + end_index;
+      break;
+    }
+    if (query.removes_records) removal.discards.push_back(block.range);
+  }
+  co_await FilterFiles(session, page.records, query.owner);
+  if (!removal.discards.empty()) {
+    session.log.Append(std::move(removal));
+    co_await session.log.Checkpoint();
+  }
+  co_return page;
+}
+
+}  // namespace wutong::fs

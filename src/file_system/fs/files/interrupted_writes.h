@@ -1,0 +1,25 @@
+// The stored list of files that may be incomplete. No lock covers its records, because locks may be
+// waiting for the recovery that writes one.
+#pragma once
+
+#include "fs/session.h"
+#include "wal/recovery.h"
+
+namespace wutong::fs {
+
+// Stands for a path in a mark or a record that has no room for it.
+inline constexpr std::string_view kUnknownPath = "?";
+
+// The block that lists the marks in the log of `incarnation`.
+BlockNumber GetRecoveryRecordNumber(Incarnation incarnation);
+// Returns a random absent block for the record of a running node.
+Task<BlockNumber> FindUnusedRecordNumber(Session& session);
+
+// Durably records the marks of a replayed log.
+Task<> RecordRecoveredMarks(Session& session, wal::RecoveredLog log);
+
+// Implements NodeFileSystem::ListInterruptedWrites.
+Task<Result<InterruptedWritesPage>> ListInterruptedWrites(Session& session,
+                                                          InterruptedWritesQuery query);
+
+}  // namespace wutong::fs

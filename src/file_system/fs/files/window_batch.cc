@@ -1,0 +1,177 @@
+#include "fs/files/window_batch.h"
+
+#include "base/concatenate_buffers.h"
+#include "fs/files/file_read.h"
+#include "runtime/combinators.h"
+
+namespace wutong::fs {
+namespace {
+
+// A batch ends once its windows, or its map pages, have as many extents as one full page. With the
+// inode, the transaction then takes at most half of a log slot.
+constexpr size_t kWindowsPerPage = kPageSpan / kWindowSize;
+// The stored blocks, at most half of which is garbage, and the new one.
+constexpr size_t kCompactionMemoryBytes = 3 * kWindowSize;
+constexpr size_t kMaxAttachedWindowCount = 2;
+
+// Up to this much data shares the record's flush. More would delay the records behind it.
+size_t GetMaxAttachedBytes(const wal::WriteAheadLog& log) { return log.GetSlotBytes() / 16; }
+
+}  // namespace
+
+Task<Result<>> WindowBatch::LoadPages() {
+  Inode& inode = cached_.inode;
+  if (windows_.back().offset < kPageSpan) co_return {};
+  if (inode.map_range == 0) {
+    inode.map_range = CO_TRY(co_await session_.allocator.AllocateLocalRange());
+  }
+  std::vector<Task<Result<>>> loads;
+  uint32_t previous_page = 0;
+  for (const WindowWrite& window : windows_) {
+    const uint32_t page = window.offset / kPageSpan;
+    if (std::exchange(previous_page, page) == page) continue;
+    while (inode.IsPageStale(page)) CO_TRY(co_await FreeStalePages(session_, cached_, page));
+    loads.push_back(map_.LoadPages(window.offset, window.GetEnd()));
+  }
+  CO_TRY(co_await WhenAllSucceed(std::move(loads)));
+  co_return {};
+}
+
+Task<Result<>> WindowBatch::PlanWindows(std::vector<WindowWrite> windows) {
+  CHECK(!windows.empty() && std::ranges::is_sorted(windows, {}, &WindowWrite::offset));
+  windows_ = std::move(windows);
+  CO_TRY(co_await LoadPages());
+
+  const size_t max_extent_count = kWindowsPerPage * policy_.GetMaxExtentCount();
+  size_t window_extent_count = 0;
+  size_t page_extent_count = 0;
+  size_t count = 0;
+  for (; count < windows_.size() && window_extent_count < max_extent_count; ++count) {
+    WindowWrite& window = windows_[count];
+    const uint32_t page = window.offset / kPageSpan;
+    if (count == 0 || windows_[count - 1].offset / kPageSpan != page) {
+      page_extent_count += map_.CountExtents(page);
+      if (count > 0 && page_extent_count > max_extent_count / 2) break;
+    }
+    const std::vector<Extent> extents = map_.GetExtents(window.offset, window.GetEnd());
+    window.runs = window.data.GetRuns();
+    window.kept_extents = RemoveByteRanges(extents, window.runs);
+    window.is_compaction =
+        window.is_compaction || policy_.NeedsCompaction(window.kept_extents, window.runs);
+    window_extent_count += extents.size() + window.runs.size();
+  }
+  windows_.resize(count);
+  co_return {};
+}
+
+Task<Result<>> WindowBatch::StoreWindows(bool is_last_batch) {
+  // Small blocks share a request, so that they also share the replicas' journal pages.
+  std::vector<Task<Result<>>> uploads;
+  size_t total_bytes = 0;
+  for (auto first = windows_.begin(), last = first; first != windows_.end(); first = last) {
+    size_t byte_count = 0;
+    for (; last != windows_.end() && byte_count < kWindowSize / 2; ++last) {
+      byte_count += last->is_compaction ? kCompactionMemoryBytes : last->data.GetByteCount();
+    }
+    uploads.push_back(UploadWindows({first, last}, byte_count));
+    total_bytes += byte_count;
+  }
+  may_attach_ = is_last_batch && windows_.size() <= kMaxAttachedWindowCount &&
+                total_bytes <= GetMaxAttachedBytes(session_.log);
+  const auto result = co_await WhenAllSucceed(std::move(uploads));
+  if (result) co_return {};
+  DiscardBlocks(windows_);
+  co_return std::unexpected(result.error());
+}
+
+Task<Result<>> WindowBatch::BuildBlock(WindowWrite& window) {
+  if (!window.is_compaction) {
+    window.bytes = window.data.ConcatenateRuns();
+    co_return {};
+  }
+  ByteRanges contents;
+  CO_TRY(co_await ReadExtents(session_, cached_, std::exchange(window.kept_extents, {}), contents));
+  contents.InsertFrom(window.data);
+  window.runs = contents.GetRuns();
+  if (policy_.MustFillHoles(window.runs.size())) {
+    window.runs = {{contents.GetBegin(), contents.GetEnd()}};
+    window.bytes = ConcatenateBuffers(contents.GetBytes(contents.GetBegin(), contents.GetEnd()));
+  } else {
+    window.bytes = contents.ConcatenateRuns();
+  }
+  session_.loop.GetMetrics().GetValue("fs_rewritten_bytes_total") += std::ssize(window.bytes);
+  co_return {};
+}
+
+Task<Result<>> WindowBatch::UploadWindows(std::span<WindowWrite> windows, size_t memory_bytes) {
+  // An attachment counts toward the log's budget instead.
+  std::optional<ExpiringSemaphore::Permit> permit;
+  if (!may_attach_) {
+    permit.emplace(co_await session_.write_back.GetUploadMemory().Acquire(memory_bytes));
+  }
+  for (WindowWrite& window : windows) CO_TRY(co_await BuildBlock(window));
+  for (;;) {
+    for (WindowWrite& window : windows) {
+      window.block = CO_TRY(co_await session_.allocator.AllocateDataBlock(
+          may_attach_ ? session_.log.GetGroup() : std::nullopt));
+    }
+    const Result<> result = co_await WriteBlocks(windows);
+    if (result || result.error().code != ErrorCode::kNoSpace) co_return result;
+    for (const WindowWrite& window : windows) session_.groups.MarkFull(GetGroupId(window.block));
+    DiscardBlocks(windows);
+  }
+}
+
+Task<Result<>> WindowBatch::WriteBlocks(std::span<WindowWrite> windows) {
+  std::vector<WindowWrite*> written;
+  std::vector<Block> blocks;
+  for (WindowWrite& window : windows) {
+    window.epoch = session_.membership.GetMap().epoch;
+    if (may_attach_ && GetGroupId(window.block) == session_.log.GetGroup()) continue;
+    written.push_back(&window);
+    blocks.push_back(MakeBlock(window.block, session_.membership.GetVersionClock().IssueVersion(),
+                               window.bytes));
+  }
+  if (blocks.empty()) co_return {};
+  const Epoch epoch =
+      CO_TRY(co_await session_.blocks.Write(std::move(blocks), {.is_file_data = true}));
+  for (WindowWrite* window : written) {
+    window->epoch = epoch;
+    window->bytes = {};
+  }
+  co_return {};
+}
+
+void WindowBatch::DiscardBlocks(std::span<WindowWrite> windows) {
+  for (WindowWrite& window : windows) {
+    if (const BlockNumber block = std::exchange(window.block, 0)) {
+      session_.log.Append({.discards = {{block, 1}}, .claimed = {block}});
+    }
+  }
+}
+
+void WindowBatch::ApplyWindows(Change& change, UnflushedBlocks& unflushed_blocks) {
+  wal::Transaction& transaction = change.GetTransaction();
+  for (WindowWrite& window : windows_) {
+    uint32_t block_size = 0;
+    for (const ByteRange run : window.runs) block_size += run.end - run.begin;
+    std::vector<Extent> extents = std::move(window.kept_extents);
+    for (uint32_t block_offset = 0; const ByteRange run : window.runs) {
+      const uint32_t size = run.end - run.begin;
+      extents.push_back({run.begin, size, window.block, block_offset, block_size});
+      block_offset += size;
+    }
+    CHECK(extents.size() <= policy_.GetMaxExtentCount());
+    map_.ReplaceExtents(change, window.offset, window.GetEnd(), extents);
+
+    transaction.claimed.push_back(window.block);
+    if (!window.bytes.empty()) {
+      transaction.attachments.emplace_back(window.block, std::move(window.bytes));
+    }
+    unflushed_blocks.Add(
+        session_.membership.GetMap(),
+        {window.block, window.block, window.epoch, {window.offset, window.GetEnd()}, block_size});
+  }
+}
+
+}  // namespace wutong::fs

@@ -1,0 +1,290 @@
+#include "fs/files/write_back.h"
+
+#include "base/posix_errno.h"
+#include "fs/caching/inode_locks.h"
+#include "fs/files/file_commit.h"
+#include "fs/files/redundancy.h"
+#include "runtime/combinators.h"
+
+namespace wutong::fs {
+namespace {
+
+constexpr size_t kMinUploadMemoryBytes = 16 * kMiB;
+constexpr size_t kMaxConcurrentCommitCount = 16;
+// A file with less buffered data may use the last eighth of the budget, so that streams, which
+// take all that they can get, do not delay a small frame.
+constexpr size_t kSmallBufferBytes = 256 * kKiB;
+// The commits that hold the budget count as stalled once it has been exhausted for this long.
+constexpr Duration kStallTimeout = 2s;
+
+size_t GetLargeWriterLimit(size_t budget_bytes) { return budget_bytes - (budget_bytes / 8); }
+
+void ReleaseChanges(OpenFile& file, wal::Sequence durable_sequence) {
+  file.buffer.ReleaseLogged(durable_sequence);
+  if (file.pending_create && file.pending_create->IsDurable(durable_sequence)) {
+    file.pending_create.reset();
+  }
+  if (file.pending_truncation && file.pending_truncation->IsDurable(durable_sequence)) {
+    file.pending_truncation.reset();
+  }
+}
+
+}  // namespace
+
+WriteBack::WriteBack(Session& session, size_t budget_bytes)
+    : session_(session),
+      buffer_budget_bytes_(budget_bytes / 4 * 3),
+      upload_memory_(session.loop, std::max(budget_bytes / 4, kMinUploadMemoryBytes)),
+      background_commits_(session.loop, kMaxConcurrentCommitCount),
+      buffered_bytes_metric_(session.loop.GetMetrics().GetValue("fs_buffered_bytes")),
+      wait_count_(session.loop.GetMetrics().GetValue("fs_write_waits_total")) {
+  buffered_bytes_metric_ = 0;
+}
+
+void WriteBack::RollBack(OpenFile& file, wal::Sequence last_sequence) {
+  ReleaseChanges(file, last_sequence);
+  file.buffer.RollBack();
+  if (file.pending_create) file.pending_create->sequence.reset();
+  if (file.pending_truncation) file.pending_truncation->sequence.reset();
+  file.last_sequence = {};
+  file.usage = {};
+  file.uploader_state = UploaderState::kIdle;
+  if (!file.HasVolatileChanges()) file.fence_state = FenceState::kCurrent;
+}
+
+void WriteBack::ResumeFile(OpenFile& file) {
+  CHECK(file.fence_state == FenceState::kFenced);
+  file.fence_state = FenceState::kCurrent;
+  EnqueueFile(file);
+}
+
+Task<> WriteBack::Run() {
+  for (;;) {
+    ReleaseDurableData();
+    const TimePoint now = session_.loop.GetTime();
+    if (dirty_files_.empty()) {
+      co_await work_added_.WaitUntil(logged_files_.empty() ? TimePoint::max() : now + kMaxDirtyAge);
+    } else if (const TimePoint deadline = dirty_files_.front().dirty_time + kMaxDirtyAge;
+               now < deadline && !IsUnderPressure()) {
+      co_await pressure_rose_.WaitUntil(deadline);
+    } else if (!background_commits_.IsAvailable()) {
+      co_await background_commits_.WaitUntilAvailable();
+    } else {
+      OpenFile& oldest = dirty_files_.front();
+      oldest.unlink();
+      UpdateUsage(oldest);
+      session_.membership.GetScope().Spawn(CommitQueuedFile(
+          oldest.shared_from_this(), background_commits_.AcquireWithoutWaiting(1)));
+      co_await Sleep(0ns);  // A small commit does not suspend.
+    }
+  }
+}
+
+bool WriteBack::HasRoom(const OpenFile& file) const {
+  if (file.uploader_state == UploaderState::kRunning && GetDirtyLevel(file) == DirtyLevel::kFull) {
+    return false;
+  }
+  return usage_.memory_bytes < (file.usage.memory_bytes < kSmallBufferBytes
+                                    ? buffer_budget_bytes_
+                                    : GetLargeWriterLimit(buffer_budget_bytes_));
+}
+
+Task<bool> WriteBack::WaitForRoom(OpenFile& file) {
+  ++wait_count_;
+  for (ReleaseDurableData(); !HasRoom(file); ReleaseDurableData()) {
+    const TimePoint deadline =
+        exhaustion_time_ ? *exhaustion_time_ + kStallTimeout : TimePoint::max();
+    if (session_.loop.GetTime() >= deadline) co_return false;
+    if (exhaustion_time_ && !logged_files_.empty()) {
+      co_await session_.log.WaitUntilDurable(logged_files_.front().first);
+    } else {
+      co_await progress_.WaitUntil(deadline);
+    }
+  }
+  co_return true;
+}
+
+void WriteBack::BufferWrite(CachedInode& cached, OpenFile& file, uint64_t offset, Buffer data) {
+  CHECK(file.fence_state == FenceState::kCurrent && file.writable_handle_count > 0);
+  file.buffer.Insert(offset, std::move(data));
+  file.write_time = file.modify_time = session_.GetTimestamp();
+  file.write_version = session_.membership.GetVersionClock().IssueVersion();
+  file.known_data_version = cached.inode.data_version;
+  EnqueueFile(file);
+  if (file.uploader_state == UploaderState::kIdle && GetDirtyLevel(file) != DirtyLevel::kLow) {
+    session_.membership.GetScope().Spawn(RunUploader(file.shared_from_this()));
+  }
+}
+
+Task<Result<>> WriteBack::Commit(CachedInode& cached, UploadScope scope) {
+  const std::shared_ptr<OpenFile> file = session_.open_files.FindFile(cached.number);
+  if (!file || file->fence_state != FenceState::kCurrent || !file->buffer.HasUncommittedData()) {
+    co_return {};
+  }
+  const Semaphore::Permit permit = co_await cached.content_mutex.Acquire();
+  file->buffer.BeginUpload(scope);
+  UpdateUsage(*file);
+  progress_.NotifyAll();
+
+  FileCommit commit(session_, cached, *file);
+  for (size_t batch_index = 0; !file->buffer.GetUploading().IsEmpty(); ++batch_index) {
+    if (batch_index > 0) co_await session_.log.WaitForCapacity();
+    const Result<CommittedBatch> batch = co_await commit.CommitBatch(file->buffer.GetUploading());
+    if (!batch) {
+      FailFile(*file, batch.error());
+      co_return std::unexpected(batch.error());
+    }
+    file->buffer.MarkLogged(batch->end, file->last_sequence, batch->metadata_bytes);
+    logged_files_.emplace_back(file->last_sequence, file);
+    UpdateUsage(*file);
+    ReleaseDurableData();
+    work_added_.NotifyAll();
+    progress_.NotifyAll();
+  }
+  co_return {};
+}
+
+Task<Result<>> WriteBack::Flush(OpenFile& file, CachedInode* pinned) {
+  CHECK(file.fence_state == FenceState::kCurrent);
+  if (pinned != nullptr) {
+    co_await session_.log.WaitForCapacity();
+    CO_TRY(co_await Commit(*pinned));
+  } else if (file.buffer.HasUncommittedData()) {
+    CO_TRY(co_await LockAndCommit(file, UploadScope::kAll));
+  }
+  for (;;) {
+    const wal::Sequence sequence = file.last_sequence;
+    if (sequence > session_.log.GetDurableSequence()) {
+      co_await session_.log.WaitUntilDurable(sequence);
+    }
+    if (file.unflushed_blocks.ListWithoutRedundancy(session_.membership.GetMap()).empty()) {
+      if (sequence == file.last_sequence) file.unflushed_blocks.Clear();
+      break;
+    }
+    if (const Result<> result = co_await RestoreRedundancy(session_, file, pinned); !result) {
+      file.unflushed_blocks.Clear();
+      file.FailWritableHandles(GetPosixErrno(result.error()));
+      co_return result;
+    }
+  }
+  ReleaseDurableChanges(file);
+  ReleaseDurableData();
+  co_return {};
+}
+
+Task<Result<>> WriteBack::FlushAll() {
+  std::vector<std::shared_ptr<OpenFile>> files = session_.open_files.ListFiles();
+  std::erase_if(files, [](const auto& file) { return !file->NeedsFlush(); });
+  Result<> result;
+  size_t next_index = 0;
+  const auto flush_files = [&]() -> Task<> {
+    while (next_index < files.size()) {
+      if (Result<> flushed = co_await Flush(*files[next_index++]); !flushed) {
+        result = std::move(flushed);
+      }
+    }
+  };
+  std::vector<Task<>> workers;
+  while (workers.size() < kMaxConcurrentCommitCount) workers.push_back(flush_files());
+  co_await WhenAll(std::move(workers));
+  co_return result;
+}
+
+void WriteBack::ReleaseDurableChanges(OpenFile& file) {
+  // The sequence numbers of a fenced file are those of another log.
+  if (file.fence_state != FenceState::kCurrent) return;
+  ReleaseChanges(file, session_.log.GetDurableSequence());
+  UpdateUsage(file);
+}
+
+void WriteBack::ReleaseTruncatedData(OpenFile& file) {
+  CHECK(file.pending_truncation.has_value());
+  file.buffer.ReleaseLogged(file.last_sequence);
+  file.unflushed_blocks.Clear();
+  UpdateUsage(file);
+}
+
+void WriteBack::FailFile(OpenFile& file, const Error& error) {
+  Log(LogLevel::kError, "dropped the uncommitted writes to {:?}: {}",
+      session_.DescribePath(file.inode), DescribeError(error));
+  file.buffer.DropUncommitted();
+  file.unflushed_blocks.Clear();
+  file.FailWritableHandles(GetPosixErrno(error));
+  session_.write_marks.RecordInterruption(file);
+  UpdateUsage(file);
+}
+
+DirtyLevel WriteBack::GetDirtyLevel(const OpenFile& file) const {
+  return file.buffer.GetDirtyLevel(buffer_budget_bytes_ / 3);
+}
+
+void WriteBack::EnqueueFile(OpenFile& file) {
+  if (!file.is_linked()) {
+    file.dirty_time = session_.loop.GetTime();
+    dirty_files_.push_back(file);
+    work_added_.NotifyAll();
+  }
+  UpdateUsage(file);
+  if (IsUnderPressure()) pressure_rose_.NotifyAll();
+}
+
+void WriteBack::UpdateUsage(OpenFile& file) {
+  const ByteRanges& dirty = file.buffer.GetDirty();
+  if (dirty.IsEmpty()) file.unlink();
+  const OpenFile::Usage previous =
+      std::exchange(file.usage, {.memory_bytes = file.buffer.GetMemoryUsage(),
+                                 .queued_bytes = file.is_linked() ? dirty.GetMemoryUsage() : 0,
+                                 .disk_bytes = file.buffer.EstimateDiskUsage()});
+  CHECK(previous.memory_bytes <= usage_.memory_bytes);
+  usage_.memory_bytes += file.usage.memory_bytes - previous.memory_bytes;
+  usage_.queued_bytes += file.usage.queued_bytes - previous.queued_bytes;
+  usage_.disk_bytes += file.usage.disk_bytes - previous.disk_bytes;
+  buffered_bytes_metric_ = static_cast<int64_t>(usage_.memory_bytes);
+
+  if (usage_.memory_bytes < GetLargeWriterLimit(buffer_budget_bytes_)) {
+    exhaustion_time_.reset();
+  } else if (!exhaustion_time_) {
+    exhaustion_time_ = session_.loop.GetTime();
+  }
+  if (file.usage.memory_bytes < previous.memory_bytes) progress_.NotifyAll();
+}
+
+void WriteBack::ReleaseDurableData() {
+  const wal::Sequence durable_sequence = session_.log.GetDurableSequence();
+  for (; !logged_files_.empty() && logged_files_.front().first <= durable_sequence;
+       logged_files_.pop_front()) {
+    ReleaseDurableChanges(*logged_files_.front().second);
+  }
+}
+
+Task<Result<>> WriteBack::LockAndCommit(OpenFile& file, UploadScope scope) {
+  co_await session_.log.WaitForCapacity();
+  if (!file.buffer.HasUncommittedData()) co_return {};
+  const Result<LockedInode> locked = co_await LockInode(session_, {file.inode, lock::kModeX});
+  if (locked) co_return co_await Commit(*locked->cached, scope);
+  FailFile(file, locked.error());
+  co_return std::unexpected(locked.error());
+}
+
+// The log sends the record by itself, together with those of other files.
+Task<> WriteBack::CommitQueuedFile(std::shared_ptr<OpenFile> file,
+                                   ExpiringSemaphore::Permit /*permit*/) {
+  std::ignore = co_await LockAndCommit(*file, UploadScope::kAll);
+}
+
+Task<> WriteBack::RunUploader(std::shared_ptr<OpenFile> file) {
+  file->uploader_state = UploaderState::kRunning;
+  while (GetDirtyLevel(*file) != DirtyLevel::kLow &&
+         co_await LockAndCommit(*file, UploadScope::kCompleteWindows)) {
+    session_.membership.GetScope().Spawn(ReleaseWhenDurable(file->last_sequence));
+  }
+  file->uploader_state = UploaderState::kIdle;
+  progress_.NotifyAll();
+}
+
+Task<> WriteBack::ReleaseWhenDurable(wal::Sequence sequence) {
+  co_await session_.log.WaitUntilDurable(sequence);
+  ReleaseDurableData();
+}
+
+}  // namespace wutong::fs

@@ -1,0 +1,90 @@
+#pragma once
+
+#include <deque>
+
+#include "fs/files/open_file_table.h"
+#include "runtime/expiring_semaphore.h"
+
+namespace wutong::fs {
+
+struct CachedInode;
+struct Session;
+
+// Owns the node's written data until it is durable. It keeps all of it within one memory budget,
+// and commits it in the background, oldest first. See docs/write-back.md.
+//
+// If a commit fails, the file's uncommitted data is dropped, its writable handles fail from then
+// on, and it is listed as interrupted.
+class WriteBack {
+ public:
+  // Dirty data is committed at this age at the latest.
+  static constexpr Duration kMaxDirtyAge = 2s;
+
+  WriteBack(Session& session, size_t budget_bytes);
+
+  // After a fence: makes dirty again whatever the records up to `last_sequence` of the earlier log
+  // do not hold.
+  static void RollBack(OpenFile& file, wal::Sequence last_sequence);
+  // Takes over the data of a file that has been revalidated.
+  void ResumeFile(OpenFile& file);
+  // Never returns.
+  Task<> Run();
+
+  // Whether `file` may take another write now.
+  bool HasRoom(const OpenFile& file) const;
+  // Returns false if stalled commits hold the budget. The caller must then flush its write.
+  Task<bool> WaitForRoom(OpenFile& file);
+  // The caller has pinned X on `cached`.
+  void BufferWrite(CachedInode& cached, OpenFile& file, uint64_t offset, Buffer data);
+
+  // Appends all buffered writes to `cached`, if it has any, to the log. The node holds X.
+  Task<Result<>> Commit(CachedInode& cached, UploadScope scope = UploadScope::kAll);
+  // Returns when the file and the writes to it so far are durable on two machines. A caller that
+  // has pinned X passes the inode as `pinned`.
+  Task<Result<>> Flush(OpenFile& file, CachedInode* pinned = nullptr);
+  // Flushes every file, and returns one of the errors.
+  Task<Result<>> FlushAll();
+
+  // Forgets the changes to `file` that are durable, so that a fence does not redo them.
+  void ReleaseDurableChanges(OpenFile& file);
+  // Forgets the committed data of a file that has just been truncated to size 0.
+  void ReleaseTruncatedData(OpenFile& file);
+  // Does what a failed commit does.
+  void FailFile(OpenFile& file, const Error& error);
+
+  // The disk space that uncommitted data will take.
+  size_t GetUnstoredBytes() const { return usage_.disk_bytes; }
+  // Bounds the copies that commits make.
+  ExpiringSemaphore& GetUploadMemory() { return upload_memory_; }
+
+ private:
+  DirtyLevel GetDirtyLevel(const OpenFile& file) const;
+  bool IsUnderPressure() const { return usage_.queued_bytes > buffer_budget_bytes_ / 2; }
+  void EnqueueFile(OpenFile& file);
+  // Call after each change to the file's buffer or hook.
+  void UpdateUsage(OpenFile& file);
+  void ReleaseDurableData();
+
+  Task<Result<>> LockAndCommit(OpenFile& file, UploadScope scope);
+  Task<> CommitQueuedFile(std::shared_ptr<OpenFile> file, ExpiringSemaphore::Permit permit);
+  Task<> RunUploader(std::shared_ptr<OpenFile> file);
+  Task<> ReleaseWhenDurable(wal::Sequence sequence);
+
+  Session& session_;
+  const size_t buffer_budget_bytes_;
+  ExpiringSemaphore upload_memory_;
+  ExpiringSemaphore background_commits_;
+
+  IntrusiveList<OpenFile> dirty_files_;  // By `dirty_time`.
+  std::deque<std::pair<wal::Sequence, std::shared_ptr<OpenFile>>> logged_files_;
+  OpenFile::Usage usage_;
+  std::optional<TimePoint> exhaustion_time_;  // Since when large writers have had no room.
+  Condition work_added_;                      // Run waits for this while it has no timer.
+  Condition pressure_rose_;
+  Condition progress_;  // Of any commit.
+
+  int64_t& buffered_bytes_metric_;
+  int64_t& wait_count_;
+};
+
+}  // namespace wutong::fs

@@ -1,0 +1,90 @@
+#include "fs/files/write_buffer.h"
+
+#include "fs/layout.h"
+
+namespace wutong::fs {
+namespace {
+
+// One upload runs while the writer fills the next. Each logs the map pages that it touches, so the
+// writes to a fragmented file accumulate until they outweigh those pages.
+constexpr size_t kMinUploadBytes = 2 * kMiB;
+constexpr size_t kUploadBytesPerMetadataByte = 16;
+constexpr size_t kMaxWaitingUploadCount = 4;
+// These bound the duration of an upload, and the CPU time of each loop over a buffer.
+constexpr size_t kMaxDirtyPieceCount = 16384;
+constexpr size_t kMaxDirtyPageCount = 256;
+
+}  // namespace
+
+void WriteBuffer::Insert(uint64_t offset, Buffer data) {
+  CHECK(!data.empty() && offset + data.size() <= kMaxFileSize);
+
+  const uint64_t page_begin = offset / kPageSpan * kPageSpan;
+  dirty_page_count_ += dirty_.FindData(page_begin) >= page_begin + kPageSpan;
+  last_write_end_ = offset + data.size();
+  dirty_.InsertAndCompact(offset, std::move(data));
+}
+
+void WriteBuffer::BeginUpload(UploadScope scope) {
+  CHECK(uploading_.IsEmpty());
+  const uint64_t last_window = last_write_end_ / kWindowSize * kWindowSize;
+  const bool leaves_last_window = scope == UploadScope::kCompleteWindows &&
+                                  last_write_end_ == dirty_.GetEnd() &&
+                                  last_window > dirty_.GetBegin();
+  uploading_ = dirty_.ExtractPrefix(leaves_last_window ? last_window : UINT64_MAX);
+  dirty_page_count_ = !dirty_.IsEmpty();
+  pending_metadata_bytes_ = 0;
+}
+
+void WriteBuffer::MarkLogged(uint64_t end, wal::Sequence sequence, size_t metadata_bytes) {
+  CHECK(logged_.empty() || logged_.back().first <= sequence);
+  logged_.emplace_back(sequence, uploading_.ExtractPrefix(end));
+  logged_memory_bytes_ += logged_.back().second.GetMemoryUsage();
+  pending_metadata_bytes_ += metadata_bytes;
+  if (uploading_.IsEmpty()) metadata_bytes_ = pending_metadata_bytes_;
+}
+
+void WriteBuffer::ReleaseLogged(wal::Sequence sequence) {
+  for (; !logged_.empty() && logged_.front().first <= sequence; logged_.pop_front()) {
+    logged_memory_bytes_ -= logged_.front().second.GetMemoryUsage();
+  }
+}
+
+void WriteBuffer::DropUncommitted() {
+  dirty_ = {};
+  uploading_ = {};
+  dirty_page_count_ = 0;
+}
+
+void WriteBuffer::RollBack() {
+  ByteRanges all_data;
+  for (const auto& [sequence, data] : std::exchange(logged_, {})) all_data.InsertFrom(data);
+  all_data.InsertFrom(std::exchange(uploading_, {}));
+  all_data.InsertFrom(dirty_);
+  dirty_ = std::move(all_data);
+  logged_memory_bytes_ = 0;
+}
+
+ByteRanges WriteBuffer::CopyUncommitted(uint64_t begin, uint64_t end) const {
+  ByteRanges data;
+  data.InsertFrom(uploading_, begin, end);
+  data.InsertFrom(dirty_, begin, end);
+  return data;
+}
+
+size_t WriteBuffer::EstimateDiskUsage() const {
+  return GetUncommittedBytes() +
+         (Buffer::kPageSize * (dirty_.GetPieceCount() + uploading_.GetPieceCount()));
+}
+
+DirtyLevel WriteBuffer::GetDirtyLevel(size_t max_memory_bytes) const {
+  const size_t upload_bytes =
+      std::max(kMinUploadBytes, kUploadBytesPerMetadataByte * metadata_bytes_);
+  if (dirty_.GetMemoryUsage() > std::min(max_memory_bytes, kMaxWaitingUploadCount * upload_bytes) ||
+      dirty_.GetPieceCount() >= kMaxDirtyPieceCount || dirty_page_count_ > kMaxDirtyPageCount) {
+    return DirtyLevel::kFull;
+  }
+  return dirty_.GetByteCount() >= upload_bytes ? DirtyLevel::kUploadDue : DirtyLevel::kLow;
+}
+
+}  // namespace wutong::fs

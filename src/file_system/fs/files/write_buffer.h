@@ -1,0 +1,63 @@
+#pragma once
+
+#include <list>
+
+#include "fs/files/byte_ranges.h"
+#include "wal/write_ahead_log.h"
+
+namespace wutong::fs {
+
+// How much work a file's dirty data amounts to.
+enum class DirtyLevel : uint8_t {
+  kLow,
+  kUploadDue,
+  kFull,  // Writers wait for the upload.
+};
+
+enum class UploadScope : uint8_t {
+  kAll,
+  kCompleteWindows,  // Leaves the window that a sequential writer is still filling.
+};
+
+// The writes to one file that are not durable. Data is *dirty*, then *uploading*, and then *logged*
+// until its record is durable. The first two are *uncommitted*: the file's map does not have them,
+// and the node holds X on the inode. Only WriteBack changes a buffer.
+class WriteBuffer {
+ public:
+  void Insert(uint64_t offset, Buffer data);
+  void BeginUpload(UploadScope scope);
+  // The uploading data below `end` is in record `sequence`, with `metadata_bytes` of blocks.
+  void MarkLogged(uint64_t end, wal::Sequence sequence, size_t metadata_bytes = 0);
+  // Drops the data of the records up to `sequence`.
+  void ReleaseLogged(wal::Sequence sequence);
+  void DropUncommitted();
+  // Makes all data dirty again.
+  void RollBack();
+
+  bool HasUncommittedData() const { return !dirty_.IsEmpty() || !uploading_.IsEmpty(); }
+  bool IsEmpty() const { return !HasUncommittedData() && logged_.empty(); }
+  const ByteRanges& GetDirty() const { return dirty_; }
+  const ByteRanges& GetUploading() const { return uploading_; }
+  ByteRanges CopyUncommitted(uint64_t begin, uint64_t end) const;
+  uint64_t GetUncommittedEnd() const { return std::max(dirty_.GetEnd(), uploading_.GetEnd()); }
+  size_t GetUncommittedBytes() const { return dirty_.GetByteCount() + uploading_.GetByteCount(); }
+  // The disk space that the uncommitted data may take, which is allocated in pages.
+  size_t EstimateDiskUsage() const;
+  size_t GetMemoryUsage() const {
+    return dirty_.GetMemoryUsage() + uploading_.GetMemoryUsage() + logged_memory_bytes_;
+  }
+  DirtyLevel GetDirtyLevel(size_t max_memory_bytes) const;
+
+ private:
+  ByteRanges dirty_;
+  ByteRanges uploading_;
+  std::list<std::pair<wal::Sequence, ByteRanges>> logged_;
+  size_t logged_memory_bytes_ = 0;
+
+  uint64_t last_write_end_ = 0;
+  size_t metadata_bytes_ = 0;          // That the last upload logged.
+  size_t pending_metadata_bytes_ = 0;  // That the current one has logged so far.
+  size_t dirty_page_count_ = 0;        // Of map pages.
+};
+
+}  // namespace wutong::fs

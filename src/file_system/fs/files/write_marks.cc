@@ -1,0 +1,142 @@
+#include "fs/files/write_marks.h"
+
+#include "fs/files/interrupted_writes.h"
+
+namespace wutong::fs {
+namespace {
+
+// Every checkpoint holds all marks, and one block lists them after a crash. Once the paths take
+// this much, further marks have only the parent's number and the name, and then only a number.
+constexpr size_t kMaxFullPathBytes = 128 * kKiB;
+constexpr size_t kMaxShortPathBytes = 576 * kKiB;
+
+constexpr size_t kMaxRecordPathBytes = 8 * kKiB;
+// A recoverer's record can be read only once it is home.
+constexpr Duration kMinPollInterval = 100ms;
+constexpr Duration kMaxPollInterval = 60s;
+
+}  // namespace
+
+WriteMarks::WriteMarks(Session& session)
+    : session_(session), backlog_(session.open_files.GetInterruptionBacklog()) {}
+
+void WriteMarks::MarkFile(wal::Transaction& transaction, OpenFile& file) {
+  CHECK(file.writable_handle_count > 0);
+  if (!std::exchange(file.has_write_mark, true)) LogMark(transaction, file);
+}
+
+void WriteMarks::UpdatePath(wal::Transaction& transaction, InodeNumber inode) {
+  const std::shared_ptr<OpenFile> file = session_.open_files.FindFile(inode);
+  if (!file) return;
+  file->last_known_path.clear();
+  if (file->has_write_mark) LogMark(transaction, *file);
+}
+
+void WriteMarks::RestoreMark(OpenFile& file) {
+  if (!file.has_write_mark) return;
+  wal::Transaction transaction;
+  LogMark(transaction, file);
+  session_.log.Append(std::move(transaction));
+}
+
+void WriteMarks::UnmarkFile(OpenFile& file) {
+  if (!std::exchange(file.has_write_mark, false) ||
+      backlog_.unrecorded_paths.contains(file.inode)) {
+    return;
+  }
+  wal::Transaction transaction;
+  LogRemoval(transaction, file.inode);
+  session_.log.Append(std::move(transaction));
+}
+
+void WriteMarks::RecordInterruption(OpenFile& file) {
+  if (!std::exchange(file.has_write_mark, false)) return;
+  const std::string& path = backlog_.unrecorded_paths[file.inode] =
+      session_.DescribePath(file.inode);
+  Log(LogLevel::kWarning, "the writer of {:?} ended without a successful close", path);
+  backlog_changed_.NotifyAll();
+}
+
+void WriteMarks::LogMark(wal::Transaction& transaction, OpenFile& file) {
+  const InodeNumber inode = file.inode;
+  size_t& path_size = path_sizes_[inode];
+  path_bytes_ -= path_size;
+  std::string path(kUnknownPath);
+  if (path_bytes_ < kMaxShortPathBytes) {
+    const std::shared_ptr<CachedInode> cached = session_.inodes.Find(inode);
+    const bool is_short = path_bytes_ >= kMaxFullPathBytes && cached && !cached->last_name.empty();
+    file.last_known_path = path =
+        is_short ? fmt::format("<inode {}>/{}", cached->last_parent, cached->last_name)
+                 : session_.DescribePath(inode);
+  }
+  path_size = path.size();
+  path_bytes_ += path_size;
+  transaction.open_files.emplace_back(inode, std::move(path));
+  backlog_.marking_incarnations.insert(session_.membership.GetIncarnation());
+}
+
+void WriteMarks::LogRemoval(wal::Transaction& transaction, InodeNumber inode) {
+  if (const auto entry = path_sizes_.extract(inode)) path_bytes_ -= entry.mapped();
+  transaction.open_files.emplace_back(inode, "");
+}
+
+Task<> WriteMarks::Run() {
+  for (const Incarnation incarnation : auto(backlog_.marking_incarnations)) {
+    if (incarnation == session_.membership.GetIncarnation()) continue;
+    session_.membership.GetScope().Spawn(RemoveRecoveredMarks(incarnation));
+  }
+  for (;;) {
+    while (backlog_.unrecorded_paths.empty()) co_await backlog_changed_.Wait();
+    co_await StoreRecord();
+    backlog_changed_.NotifyAll();
+  }
+}
+
+Task<> WriteMarks::StoreRecord() {
+  co_await session_.log.WaitForCapacity();
+  const BlockNumber number = co_await FindUnusedRecordNumber(session_);
+  const cluster::Membership& membership = session_.membership;
+  InterruptedWrites record{membership.GetMap().nodes.at(membership.GetNodeId()).name,
+                           session_.GetTimestamp()};
+  wal::Transaction transaction;
+  size_t byte_count = 0;
+  for (const auto& [inode, path] : backlog_.unrecorded_paths) {
+    record.paths.emplace_back(inode, path);
+    const std::shared_ptr<OpenFile> file = session_.open_files.FindFile(inode);
+    if (!file || !file->has_write_mark) LogRemoval(transaction, inode);
+    if ((byte_count += path.size() + sizeof(inode)) >= kMaxRecordPathBytes) break;
+  }
+  transaction.images.emplace_back(number, EncodeTagged(record));
+  co_await session_.log.WaitUntilDurable(session_.log.Append(std::move(transaction)).sequence);
+
+  for (const auto& [inode, path] : record.paths) {
+    backlog_.unrecorded_paths.erase(inode);
+    // UnmarkFile has left the mark of a later writer that completed meanwhile.
+    const std::shared_ptr<OpenFile> file = session_.open_files.FindFile(inode);
+    if (!path_sizes_.contains(inode) || (file && file->has_write_mark)) continue;
+    wal::Transaction removal;
+    LogRemoval(removal, inode);
+    session_.log.Append(std::move(removal));
+  }
+}
+
+// This process has outlived the fence. Each file of that record has been completed, or is marked in
+// the new log, or gets a record from StoreRecord.
+Task<> WriteMarks::RemoveRecoveredMarks(Incarnation incarnation) {
+  cluster::Membership& membership = session_.membership;
+  while (membership.GetMap().incarnations.contains(incarnation)) {
+    co_await membership.GetChangeCondition().Wait();
+  }
+  const BlockNumber number = GetRecoveryRecordNumber(incarnation);
+  for (Duration interval = kMinPollInterval; interval < kMaxPollInterval; interval *= 2) {
+    co_await Sleep(interval);
+    if (!(co_await session_.metadata.Read(number)).value_or(Block()).IsPresent()) continue;
+    while (!backlog_.unrecorded_paths.empty()) co_await backlog_changed_.Wait();
+    co_await session_.log.WaitUntilDurable(
+        session_.log.Append({.discards = {{number, 1}}}).sequence);
+    break;
+  }
+  backlog_.marking_incarnations.erase(incarnation);
+}
+
+}  // namespace wutong::fs

@@ -1,0 +1,44 @@
+#pragma once
+
+#include "fs/files/open_file_table.h"
+
+namespace wutong::fs {
+
+struct Session;
+
+// Tracks which files may be incomplete. A file is *marked* in the log from its first stored change
+// until its last writable handle has been closed successfully. If its writer ends in another way,
+// the mark becomes an InterruptedWrites record: here, or in the recovery of this node's log.
+class WriteMarks {
+ public:
+  explicit WriteMarks(Session& session);
+
+  // Adds the mark, unless the file has it, to the transaction that changes the file.
+  void MarkFile(wal::Transaction& transaction, OpenFile& file);
+  // Call in the transaction that renames `inode`.
+  void UpdatePath(wal::Transaction& transaction, InodeNumber inode);
+  // After a fence: copies the file's mark, if it has one, to the new log.
+  void RestoreMark(OpenFile& file);
+  // Removes the mark of a complete file. The removal waits for the log's next record.
+  void UnmarkFile(OpenFile& file);
+  // Lists the file as interrupted, if it is marked.
+  void RecordInterruption(OpenFile& file);
+
+  // Stores the records, and removes those that recoveries made of this process's earlier marks.
+  // Start it once all marks have been restored. Never returns.
+  Task<> Run();
+
+ private:
+  void LogMark(wal::Transaction& transaction, OpenFile& file);
+  void LogRemoval(wal::Transaction& transaction, InodeNumber inode);
+  Task<> StoreRecord();
+  Task<> RemoveRecoveredMarks(Incarnation incarnation);
+
+  Session& session_;
+  InterruptionBacklog& backlog_;
+  std::unordered_map<InodeNumber, size_t> path_sizes_;  // Of the marks in this incarnation's log.
+  size_t path_bytes_ = 0;
+  Condition backlog_changed_;
+};
+
+}  // namespace wutong::fs
