@@ -183,6 +183,25 @@ def test_checker_tells_planted_violation_from_legal_record(name):
     assert list_kinds(prefix + illegal, [NODE_0_FAULT]) - {"unverified"} == {expected_kind}
 
 
+@pytest.mark.parametrize("calls,final_sizes,is_listed,expected_kinds", [
+    ([(9, "slow_write", None)], None, False, set()),
+    ([(9, "slow_write", "O_SYNC")], None, False, {"durability"}),
+    ([(9, "directory_fsync", None)], None, False, {"durability"}),
+    ([(9, "slow_write", None)], [50, 50, 0], True, set()),
+    ([(1, "slow_write", None)], [50, 50, 0], True, {"durability"}),
+    ([(9, "slow_write", None)], [50, 49, 1], True, {"corrupt"}),
+    ([(9, "slow_write", "fsync")], [100, 100, 0], False, {"interrupted"}),
+    ([(1, "slow_write", None), (2, "slow_close", None)], [100, 100, 0], False, set()),
+    ([(1, "slow_write", None), (2, "slow_close", None)], [100, 100, 0], True, {"interrupted"})])
+def test_slow_writer_before_fault(calls, final_sizes, is_listed, expected_kinds):
+    operations = [make_operation(0, start, start + 0.5, name, "slow/f", size=100, method=method)
+                  for start, name, method in calls]
+    operations.append(make_read(1, 30, ["f"] * is_listed, "slow/", "interrupted"))
+    if final_sizes:
+        operations.append(make_read(1, 30, final_sizes, "slow/f", "slow_read"))
+    assert list_kinds(operations, [Fault("kill", [0], 10, 20)]) == expected_kinds
+
+
 def test_acknowledged_file_must_be_read_after_last_change():
     assert list_kinds([*REWRITE, make_read(1, 1.1, OLD)]) == {"unverified"}
     assert list_kinds([*REWRITE, make_read(1, 6, NEW)]) == set()

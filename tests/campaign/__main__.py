@@ -15,12 +15,15 @@ from namespace_cluster import NamespaceCluster
 
 from .checker import find_violations
 from .client_processes import run_client, start_process, verify_tree
-from .faults import FAULT_KINDS, draw_faults, inject_fault
-from .history import load_faults, load_operations
+from .faults import DISK_DAMAGE, FAULT_KINDS, draw_faults, inject_fault
+from .history import Fault, load_faults, load_operations
 from .recorded_load import RecordedLoad
 from .report import format_report
+from .slow_writer_checker import MAX_DIRTY_SECONDS
 from .tree_campaign import run_tree_campaign
 from .workload import create_tree
+
+DAMAGE_SECONDS = 8
 
 
 def run_faults(cluster, load, options):
@@ -28,10 +31,15 @@ def run_faults(cluster, load, options):
     deadline = time.monotonic() + options.seconds
     with load.run_clients():
         for kind, nodes, seconds in draw_faults(cluster, options.faults, generator):
-            time.sleep(generator.uniform(1, 4))
+            time.sleep(generator.uniform(1, 4) + generator.choice([0, 0, MAX_DIRTY_SECONDS]))
             if time.monotonic() > deadline:
                 break
             print(f"{time.time():.3f} {kind} of nodes {nodes} for {seconds:.1f} s", flush=True)
+            if kind in DISK_DAMAGE:
+                start = time.time()
+                DISK_DAMAGE[kind](cluster.get_data_directory(nodes[0]) / "disk")
+                time.sleep(DAMAGE_SECONDS)
+                load.faults.append(Fault(kind, [], start, time.time()))
             with load.record_fault(kind, nodes):
                 inject_fault(cluster, kind, nodes, seconds)
     # So that the final reads come from the disks.
@@ -43,7 +51,7 @@ def check_under_faults(directory, options):
     cluster = NamespaceCluster(directory, options.nodes, disk_size="16G")
     try:
         cluster.start()
-        load = RecordedLoad(cluster, options.clients_per_node, has_tree_clients=True)
+        load = RecordedLoad(cluster, options.clients_per_node, runs_all_workloads=True)
         run_faults(cluster, load, options)
         return load.check_results()
     finally:

@@ -6,12 +6,14 @@ import math
 import os
 from collections import defaultdict
 from collections.abc import Iterator
-from dataclasses import dataclass, replace
+from dataclasses import replace
 
 from .contents import MIXED, PARTIAL
-from .history import DISCONNECTION_ERRORS, NO_REPLY, XATTR_SUFFIX, Fault, Operation
+from .history import DISCONNECTION_ERRORS, NO_REPLY, XATTR_SUFFIX, Fault, Operation, Violation
 from .registers import (ABSENT, IN_PLACE_OPERATIONS, PRESENT, Change, Read, Register, Write,
                         apply_evidence)
+from .slow_writer_checker import check_slow_writers
+from .slow_writers import SLOW_DIRECTORY
 from .tree_checker import UNKNOWN_OUTCOMES, find_counterexample
 from .tree_workload import TREE_PATHS
 
@@ -32,16 +34,6 @@ SIZE_SUFFIX = "\0size"
 LINK_COUNT_SUFFIX = "\0links"
 MAX_EVIDENCE_COUNT = 6
 MAX_OVERLAPPING_COUNT = 20
-
-
-@dataclass
-class Violation:
-    kind: str
-    description: str
-    operations: list[Operation]
-
-    def __str__(self) -> str:
-        return "\n    ".join([f"{self.kind}: {self.description}", *map(str, self.operations)])
 
 
 def is_answered(operation: Operation) -> bool:
@@ -278,8 +270,11 @@ def find_violations(operations: list[Operation], faults: list[Fault],
     operations = sorted((replace(item, end=item.end + clock_tolerance) for item in operations),
                         key=lambda operation: operation.start)
     faults = [replace(fault, end=fault.end + clock_tolerance) for fault in faults]
-    violations = [*check_errors(operations, faults), *check_trees(operations)]
-    operations = [operation for operation in operations if operation.path not in TREE_PATHS]
+    slow_prefix = f"{SLOW_DIRECTORY}/"
+    violations = [*check_errors(operations, faults), *check_trees(operations), *check_slow_writers(
+        [item for item in operations if item.path.startswith(slow_prefix)], faults)]
+    operations = [item for item in operations
+                  if item.path not in TREE_PATHS and not item.path.startswith(slow_prefix)]
     registers = build_registers(operations)
     return [*violations, *check_reads(registers), *check_listings(operations, registers),
             *check_exclusion(operations), *check_appends(operations),

@@ -8,6 +8,7 @@ from pathlib import Path
 
 from .file_calls import FileCalls
 from .history import Recorder
+from .slow_writers import SLOW_DIRECTORY, read_slow_files
 from .tree_workload import TREES_DIRECTORY, TreeClient, read_trees
 from .workload import Client
 
@@ -59,6 +60,10 @@ def verify_tree(root: Path, record_directory: Path, node: int, node_count: int) 
     for directory in directories:
         if directory == TREES_DIRECTORY:
             read_trees(recorder)
+            continue
+        if directory == SLOW_DIRECTORY:
+            if node == 0:
+                read_slow_files(recorder)
             continue
         calls.list_directory(directory)
         for entry in sorted(os.scandir(directory), key=lambda entry: entry.name):

@@ -1,9 +1,15 @@
 """Faults on a NamespaceCluster. Each function returns once it has removed its fault's cause."""
 
+import errno
+import os
 import random
+import shutil
 import time
 
 CONTROLLER_COUNT = 3  # The first nodes.
+SECTOR_SIZE = 4096
+CORRUPT_SECTOR_COUNT = 300
+CRASH_LOOP_LENGTH = 4
 
 
 def list_other_nodes(cluster, nodes):
@@ -45,6 +51,46 @@ def roll_back_disk(cluster, nodes, seconds):
     cluster.start_node(index)
 
 
+def crash_repeatedly(cluster, nodes, seconds):
+    for _ in range(CRASH_LOOP_LENGTH):
+        time.sleep(seconds / CRASH_LOOP_LENGTH)
+        kill_nodes(cluster, nodes, 0)
+
+
+def reimage_nodes(cluster, nodes, seconds):
+    """Restarts the nodes with nothing but their disks."""
+    cluster.kill_nodes(*nodes)
+    for index in nodes:
+        directory = cluster.get_data_directory(index)
+        disk = (directory / "disk").rename(directory.parent / "disk")
+        shutil.rmtree(directory)
+        directory.mkdir()
+        disk.rename(directory / "disk")
+    time.sleep(seconds)
+    for index in nodes:
+        cluster.start_node(index)
+
+
+def list_written_sectors(descriptor):
+    offsets, end = [], 0
+    try:
+        while True:
+            start = os.lseek(descriptor, end, os.SEEK_DATA)
+            end = os.lseek(descriptor, start, os.SEEK_HOLE)
+            offsets += range(start, end, SECTOR_SIZE)
+    except OSError as error:
+        if error.errno != errno.ENXIO:
+            raise
+    return offsets
+
+
+def corrupt_sectors(disk_path):
+    with open(disk_path, "r+b", buffering=0) as disk:
+        for offset in random.choices(list_written_sectors(disk.fileno()), k=CORRUPT_SECTOR_COUNT):
+            os.pwrite(disk.fileno(), os.urandom(SECTOR_SIZE), offset)
+        os.fsync(disk.fileno())
+
+
 def pause_nodes(cluster, nodes, seconds):
     with cluster.keep_nodes_paused(*nodes):
         time.sleep(seconds)
@@ -82,7 +128,11 @@ FAULT_KINDS = {
     "drop_incoming": (drop_incoming, 1), "cut_link": (cut_link, 2), "erase_disk": (erase_disk, 1),
     "roll_back_disk": (roll_back_disk, 1), "kill_two": (kill_nodes, 2),
     "pause_two": (pause_nodes, 2), "isolate_two": (isolate_nodes, 2),
-    "kill_all": (kill_nodes, None), "pause_all": (pause_nodes, None)}
+    "kill_all": (kill_nodes, None), "pause_all": (pause_nodes, None),
+    "crash_loop": (crash_repeatedly, 1), "reimage": (reimage_nodes, 1),
+    "corrupt_disk": (erase_disk, 1), "fail_disk": (erase_disk, 1)}
+# These precede the fault of the same name, which replaces the disk. Until then no call may fail.
+DISK_DAMAGE = {"corrupt_disk": corrupt_sectors, "fail_disk": lambda path: os.truncate(path, 0)}
 
 
 def inject_fault(cluster, kind, nodes, seconds):

@@ -43,6 +43,16 @@ class Fault:
     end: float
 
 
+@dataclass
+class Violation:
+    kind: str
+    description: str
+    operations: list[Operation]
+
+    def __str__(self) -> str:
+        return "\n    ".join([f"{self.kind}: {self.description}", *map(str, self.operations)])
+
+
 class Recorder:
     """Writes each request before it is sent, so that the record survives the client's death."""
 

@@ -11,6 +11,7 @@ from .client_processes import (join_processes, run_client, run_tree_client, star
                                verify_tree)
 from .history import Fault, load_operations, save_faults
 from .report import format_report
+from .slow_writers import run_slow_writers
 from .workload import create_tree
 
 CLIENT_EXIT_TIMEOUT = 120
@@ -18,14 +19,15 @@ VERIFICATION_TIMEOUT = 1200
 
 
 class RecordedLoad:
-    def __init__(self, cluster, clients_per_node=2, has_tree_clients=False):
+    def __init__(self, cluster, clients_per_node=2, runs_all_workloads=False):
+        """`runs_all_workloads` adds the clients of tree_workload.py and slow_writers.py."""
         self.faults = []
         self.record_directory = cluster.directory / "record"
         self.record_directory.mkdir()
         self._cluster = cluster
         self._roots = [mount / "campaign" for mount in cluster.mounts]
         self._client_count = clients_per_node * cluster.node_count
-        self._has_tree_clients = has_tree_clients
+        self._runs_all_workloads = runs_all_workloads
 
     @contextlib.contextmanager
     def run_clients(self):
@@ -38,10 +40,11 @@ class RecordedLoad:
                 clients.append(start_process(
                     run_client, self._roots[index % len(self._roots)], self.record_directory, index,
                     len(self._roots), self._client_count, lambda: is_finished.value))
-            if self._has_tree_clients:
-                clients += [start_process(run_tree_client, root, self.record_directory, node, True,
-                                          lambda: is_finished.value)
-                            for node, root in enumerate(self._roots)]
+            for node, root in enumerate(self._roots if self._runs_all_workloads else []):
+                arguments = root, self.record_directory, node
+                clients += [
+                    start_process(run_tree_client, *arguments, True, lambda: is_finished.value),
+                    start_process(run_slow_writers, *arguments, lambda: is_finished.value)]
             yield
             is_finished.value = True
             join_processes(clients, CLIENT_EXIT_TIMEOUT)

@@ -2,8 +2,8 @@
 
 from collections import Counter
 
-from .checker import Violation, is_answered
-from .history import NO_REPLY, Fault, Operation
+from .checker import is_answered
+from .history import NO_REPLY, Fault, Operation, Violation
 
 
 def find_longest_stall(operations: list[Operation], fault: Fault) -> Operation | None:

@@ -14,6 +14,7 @@
   resized/CLIENT  a file that only CLIENT truncates and punches holes in, and that all read
   growing/SECOND  written in small pieces, while threads on the same node and on a peer poll its end
   trees/N/        for the clients of tree_workload.py
+  slow/           for the clients of slow_writers.py
 
 Changes of cached names, modes and sizes get little CPU time, so that the kernel applies them late.
 """
@@ -30,6 +31,7 @@ from .contents import compute_digest, create_version, generate_contents
 from .descriptor_calls import GROWING_FILE_SIZE, GROWTH_SECONDS, LOCK_FUNCTIONS, DescriptorCalls
 from .file_calls import FileCalls
 from .history import Recorder
+from .slow_writers import SLOW_DIRECTORY
 from .starvation import call_starved
 from .tree_workload import TREES_DIRECTORY, create_trees
 
@@ -54,7 +56,7 @@ def create_tree(root: Path, record_directory: Path, node: int, client_count: int
     owned = [f"owned/{client}" for client in range(client_count)]
     directories = ["frames", "assets", "hot", "quiet", "modes", "sizes", "exclusive", "logs",
                    "watched", "owned", "temporary", "links", "resized", "growing", TREES_DIRECTORY,
-                   *QUIET_DIRECTORIES, *owned,
+                   SLOW_DIRECTORY, *QUIET_DIRECTORIES, *owned,
                    *(f"{directory}/{name}" for directory in owned for name in ("parent", "first"))]
     sizes = {path: generator.randrange(1_500_000) for path in ASSET_PATHS}
     sizes |= dict.fromkeys(MODE_PATHS + [f"{path}/rewritten" for path in owned], REWRITTEN_SIZE)
