@@ -94,6 +94,9 @@ def test_cluster_restarts_after_loss_of_every_disk(cluster):
     cluster.launch_nodes(0, 1, 2)
     wait_until(lambda: [node["state"] for node in cluster.get_status().get("nodes", [])]
                == ["up"] * 3)
+    for index in range(3):
+        run_wutong("disk", "add", cluster.get_data_directory(index) / "disk",
+                   "--config", cluster.get_config_path(index))
     output = run_wutong("accept-loss", cluster.mounts[0], "--delete-affected-files").stdout
     assert 'affected: "/"' in output
     assert os.listdir(cluster.mounts[1]) == []

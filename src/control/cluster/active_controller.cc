@@ -1,6 +1,7 @@
 #include "cluster/active_controller.h"
 
 #include "base/safety_rules.h"
+#include "cluster/disk_edits.h"
 #include "cluster/feature_level.h"
 #include "cluster/generation.h"
 #include "cluster/keyring_edits.h"
@@ -38,7 +39,7 @@ ActiveController::ActiveController(EventLoop& loop, rpc::RpcEndpoint& rpc, Contr
       term_(term),
       options_(options),
       verifier_(term.GetMap()),
-      reports_(term.GetWriteCounters()),
+      disk_reports_(term.GetWriteCounters()),
       relay_(loop, term.GetMap()),
       draft_(term.GetMap()),
       next_tick_time_(loop.GetTime()),
@@ -49,6 +50,7 @@ ActiveController::ActiveController(EventLoop& loop, rpc::RpcEndpoint& rpc, Contr
     draft_.cluster_id = loop.GenerateRandom();
   }
   draft_.tick = term.GetTick();
+  disk_reports_.SetHorizon(term.GetHorizon());
   for (const auto& [id, node] : draft_.nodes) {
     if (node.incarnation == 0) continue;
     detector_.AddIncarnation(node.incarnation, id, node.is_controller, term.GetLastRenewalBound());
@@ -127,7 +129,7 @@ TermUpdate ActiveController::PrepareUpdate() {
     for (const Incarnation incarnation : detector_.ListExpired(now)) Fence(incarnation);
   }
   // The tick of a fence's epoch exceeds every version that the fenced incarnation has issued.
-  const bool has_new_tick = std::exchange(has_fence_, false) || now >= next_tick_time_;
+  const bool has_new_tick = std::exchange(needs_new_tick_, false) || now >= next_tick_time_;
   if (has_new_tick) {
     ++draft_.tick;
     relay_.RemoveExpiredReports();
@@ -137,30 +139,41 @@ TermUpdate ActiveController::PrepareUpdate() {
   TermUpdate update{.tick = draft_.tick, .horizon = term_.GetHorizon()};
   if (verifier_.IsVerified()) {
     update.horizon = std::max(update.horizon, reports_.ComputeLowestBound(draft_));
-    if (std::exchange(is_draft_edited_, false) || has_pending_work_) update.delta = FinishEpoch();
+    const bool updates_assignments = std::exchange(is_draft_edited_, false) || has_new_tick;
+    if (updates_assignments || has_pending_work_) update.delta = FinishEpoch(updates_assignments);
   }
-  if (has_new_tick || update.delta) reports_.Summarize(draft_);
+  disk_reports_.SetHorizon(term_.GetHorizon());
+  if (has_new_tick || update.delta) reports_.Summarize(draft_, MakePlacementInputs());
   if (update.delta || now >= next_checkpoint_time_) {
-    update.write_counters = reports_.TakeChangedWriteCounters();
+    update.write_counters = disk_reports_.TakeChangedWriteCounters();
     next_checkpoint_time_ = now + kWriteCounterCheckpointInterval;
   }
   return update;
 }
 
-std::optional<MapDelta> ActiveController::FinishEpoch() {
-  const WriteSetInputs inputs{
-      .now = loop_.GetTime(),
-      .backfill_delay_ticks = static_cast<uint64_t>(options_.backfill_delay / kTickInterval),
-      .is_responsive = std::bind_front(&ActiveController::IsResponsive, this),
-      .get_installed_epoch = std::bind_front(&NodeReports::GetInstalledEpoch, &reports_),
-      .get_free_bytes = std::bind_front(&NodeReports::GetFreeBytes, &reports_)};
-  UpdateAssignments(draft_, options_.initial_storage_node_count);
+PlacementInputs ActiveController::MakePlacementInputs() const {
+  return {.reports = disk_reports_,
+          .initial_storage_node_count = options_.initial_storage_node_count,
+          .backfill_delay_ticks = static_cast<uint64_t>(options_.backfill_delay / kTickInterval),
+          .now = loop_.GetTime(),
+          .is_responsive = std::bind_front(&ActiveController::IsResponsive, this),
+          .get_installed_epoch = std::bind_front(&NodeReports::GetInstalledEpoch, &reports_)};
+}
+
+std::optional<MapDelta> ActiveController::FinishEpoch(bool updates_assignments) {
+  const PlacementInputs inputs = MakePlacementInputs();
+  if (updates_assignments) {
+    DeleteRemovedDisks(draft_);
+    disk_reports_.RemoveDeletedDisks(draft_);
+    UpdateAssignments(draft_, inputs);
+  }
   has_pending_work_ = UpdateWriteSets(draft_, inputs, merge_timers_);
   has_pending_work_ |= AssignRecoverers(draft_, inputs.is_responsive);
   RaiseFeatureLevel(draft_);
 
   MapDelta delta = ComputeDelta(term_.GetMap(), draft_);
-  if (!delta.HasRecords() && delta.base_epoch != 0 && delta.epoch == delta.base_epoch + 1) {
+  if (!delta.HasRecords() && delta.replica_count == term_.GetMap().replica_count &&
+      delta.base_epoch != 0 && delta.epoch == delta.base_epoch + 1) {
     return std::nullopt;
   }
   ++draft_.epoch;
@@ -168,15 +181,13 @@ std::optional<MapDelta> ActiveController::FinishEpoch() {
 }
 
 void ActiveController::Fence(Incarnation incarnation) {
-  NodeRecord& node = draft_.nodes.at(draft_.incarnations.at(incarnation).node);
+  const NodeRecord& node = draft_.nodes.at(draft_.incarnations.at(incarnation).node);
   Log(LogLevel::kInfo, "fencing incarnation {} of node {:?} in epoch {}", incarnation, node.name,
       draft_.epoch);
-  // The write counters are stored in the same transaction as this epoch.
-  node.counted_writes = reports_.GetCountedWrites(node);
-  FenceIncarnation(draft_, incarnation);
+  FenceIncarnation(draft_, incarnation, disk_reports_);
   detector_.RemoveIncarnation(incarnation);
   leaving_incarnations_.erase(incarnation);
-  has_fence_ = true;
+  needs_new_tick_ = true;
   is_draft_edited_ = true;
 }
 
@@ -308,13 +319,13 @@ Result<Incarnation> ActiveController::TryJoin(const JoinRequest& request) {
   TRY(CheckFeatureLevel(draft_, request.identity.feature_levels));
   ImportLocalKeyring();
   if (options_.keyring != nullptr) TRY(AdmitNodeKey(draft_.keyring, request.identity));
-  const Incarnation incarnation = TRY(AddIncarnation(draft_, request, reports_.IsDiskOld(request)));
+  const Incarnation incarnation = TRY(AddIncarnation(draft_, request, disk_reports_));
   Log(LogLevel::kInfo, "node {:?} joins as incarnation {} in epoch {}", request.identity.name,
       incarnation, draft_.epoch);
   detector_.AddIncarnation(incarnation, draft_.incarnations.at(incarnation).node,
                            request.identity.is_controller, now);
   detector_.RecordContact(incarnation, now);
-  reports_.RecordJoin(draft_, incarnation, request.disk, term_.GetHorizon());
+  reports_.RecordJoin(draft_, incarnation);
   return incarnation;
 }
 
@@ -326,6 +337,8 @@ Task<Result<HeartbeatResponse>> ActiveController::HandleHeartbeat(rpc::CallHeade
   }
   verifier_.RecordRunningNode();
   reports_.RecordHeartbeat(draft_, header, request);
+  disk_reports_.RecordStatus(draft_, draft_.incarnations.at(header.sender).node, request.disks,
+                             request.counted_writes);
   if (request.renewal_count == 0) next_checkpoint_time_ = loop_.GetTime();
   const Duration lease_duration =
       verifier_.IsRestorePending()
@@ -358,10 +371,16 @@ Task<Result<Epoch>> ActiveController::HandleChangeMap(rpc::CallHeader header,
   CO_TRY(CheckVerified());
   Result<> result = MakeFencedError(header);
   if (IsLiveSender(header)) {
-    result = ApplyMapChange(draft_, header.sender, request);
-    const NodeRecord& node = draft_.nodes.at(draft_.incarnations.at(header.sender).node);
+    result = ApplyMapChange(draft_, header.sender, request, disk_reports_);
+    // An attachment raises a disk's write counter to its tick, and the disk waits until that is
+    // stored.
+    if (std::holds_alternative<SetDisks>(request.change)) {
+      needs_new_tick_ = true;
+      next_checkpoint_time_ = loop_.GetTime();
+    }
     if (IsRuleEnabled("copies_are_counted")) {
-      reports_.RaiseWriteCounter(node, {request.write_counter});
+      disk_reports_.RecordStatus(draft_, draft_.incarnations.at(header.sender).node, request.disks,
+                                 {});
     }
   }
   co_await CommitDraft();
@@ -379,8 +398,8 @@ Task<Result<bool>> ActiveController::HandlePrepareLeave(rpc::CallHeader header,
              !leaving_incarnations_.contains(draft_.nodes.at(replica.node).incarnation);
     };
     may_leave = std::ranges::all_of(draft_.groups, [&](const GroupRecord& group) {
-      const Replica* replica = group.FindReplica(node);
-      return replica == nullptr || std::ranges::any_of(group.write_set, stays_complete);
+      return std::ranges::count(group.write_set, node, &Replica::node) == 0 ||
+             std::ranges::any_of(group.write_set, stays_complete);
     });
     if (may_leave) leaving_incarnations_.insert(header.sender);
   }
@@ -399,8 +418,7 @@ Task<Result<rpc::EmptyResponse>> ActiveController::HandleLeave(rpc::CallHeader h
 Task<Result<ClusterStatus>> ActiveController::HandleStatus(rpc::CallHeader /*header*/,
                                                            ClusterStatusRequest /*request*/) {
   co_await WaitForRound(/*is_urgent=*/true);
-  ClusterStatus status =
-      reports_.MakeStatus(term_.GetMap(), std::bind_front(&ActiveController::IsResponsive, this));
+  ClusterStatus status = reports_.MakeStatus(term_.GetMap(), MakePlacementInputs());
   status.active_controller = rpc_.GetAddress();
   status.feature_level = term_.GetMap().feature_level;
   status.keyring = term_.GetMap().keyring;
@@ -420,7 +438,7 @@ Task<Result<Keyring>> ActiveController::HandleRegisterKey(rpc::CallHeader /*head
 Task<Result<rpc::EmptyResponse>> ActiveController::HandleOperatorChange(
     rpc::CallHeader /*header*/, OperatorChangeRequest request) {
   CO_TRY(CheckVerified());
-  const Result<> result = ApplyOperatorChange(draft_, request.change);
+  const Result<> result = ApplyOperatorChange(draft_, request.change, MakePlacementInputs());
   EndIncarnationsBeforeLoss();
   co_await CommitDraft();
   CO_TRY(result);

@@ -58,6 +58,7 @@ class ActiveController {
   bool IsLiveSender(const rpc::CallHeader& header) const;
   Result<> CheckVerified() const;
   bool IsResponsive(NodeId node) const;
+  PlacementInputs MakePlacementInputs() const;
   void Fence(Incarnation incarnation);
   void EndIncarnationsBeforeLoss();
   void Restore(ClusterMap map);
@@ -67,7 +68,7 @@ class ActiveController {
   Task<> WaitForRound(bool is_urgent);
   Task<> CommitDraft();
   TermUpdate PrepareUpdate();
-  std::optional<MapDelta> FinishEpoch();
+  std::optional<MapDelta> FinishEpoch(bool updates_assignments);
 
   EventLoop& loop_;
   rpc::RpcEndpoint& rpc_;
@@ -76,13 +77,14 @@ class ActiveController {
   FailureDetector detector_;
   MapVerifier verifier_;
   NodeReports reports_;
+  DiskReports disk_reports_;
   ReportRelay relay_;
   MergeTimers merge_timers_;
   std::set<Incarnation> leaving_incarnations_;
 
   ClusterMap draft_;  // Its epoch is the next one to commit.
   bool is_draft_edited_ = true;
-  bool has_fence_ = false;
+  bool needs_new_tick_ = false;
   bool has_pending_work_ = false;
   bool is_store_obsolete_ = false;
   TimePoint next_tick_time_;

@@ -9,39 +9,38 @@
 #include <vector>
 
 #include "base/ids.h"
+#include "cluster/disk_record.h"
 #include "cluster/keyring.h"
 #include "rpc/rpc_endpoint.h"
 
 namespace wutong::cluster {
 
+// The groups that a cluster creates for each disk.
 inline constexpr int kHomeGroupCount = 16;
 
 inline constexpr Version kUnboundedVersion = std::numeric_limits<Version>::max();
 
 using NodeList = boost::container::small_vector<NodeId, 3>;
 
-// The acknowledged writes of an incarnation that its disk's stored write counter covers: those
-// below version `horizon`, and those that it accepted before it installed `epoch`.
-struct CountedWrites {
-  Version horizon = 0;
-  Epoch epoch = 0;
+using DiskList = boost::container::small_vector<DiskId, 3>;
 
-  friend bool operator==(const CountedWrites&, const CountedWrites&) = default;
-};
+// Returns whether `disks` had `disk`.
+inline bool EraseDisk(DiskList& disks, DiskId disk) {
+  const auto entry = std::ranges::find(disks, disk);
+  if (entry == disks.end()) return false;
+  disks.erase(entry);
+  return true;
+}
 
 struct NodeRecord {
-  static constexpr size_t kBaseFieldCount = 11;
-
   std::string name;  // Unique; chosen by the operator.
   Address address;
   std::string failure_domain;
-  uint64_t disk_id = 0;         // 0 if the node has no disk.
   Incarnation incarnation = 0;  // The live one, or 0 while the node is down.
   bool is_controller = false;
-  bool is_draining = false;      // Its replicas move to other nodes.
-  Epoch join_epoch = 0;          // Of its latest incarnation.
-  uint64_t fence_tick = 0;       // When its latest incarnation was fenced.
-  CountedWrites counted_writes;  // As of that fence.
+  bool is_draining = false;  // Its replicas move to other nodes.
+  Epoch join_epoch = 0;      // Of its latest incarnation.
+  uint64_t fence_tick = 0;   // When its latest incarnation was fenced.
   // The last sequence numbers of recovered incarnations that the node's process may ask for.
   std::map<Incarnation, uint64_t> last_sequences;
   uint32_t max_feature_level = 0;  // Of the program of its latest incarnation.
@@ -55,6 +54,8 @@ enum class IncarnationState : uint8_t { kLive, kFenced };
 // increasing order, so an absent one that a message names has been recovered. An incarnation that
 // has no log is recovered in the epoch of its fence.
 struct IncarnationRecord {
+  static constexpr size_t kBaseFieldCount = 9;
+
   NodeId node = 0;
   IncarnationState state = IncarnationState::kLive;
   Epoch join_epoch = 0;
@@ -64,6 +65,7 @@ struct IncarnationRecord {
   std::optional<uint64_t> last_sequence;  // Once the log is replayed: its last record.
   uint64_t join_id = 0;                   // Identifies retries of the join request.
   uint64_t log_change_sequence = 0;       // Of the SetLogGroups request that was applied last.
+  uint64_t disk_change_sequence = 0;      // Likewise for SetDisks.
 
   // Whether all that the fenced incarnation has logged is home. It then holds no lock.
   bool IsReplayed() const { return last_sequence.has_value(); }
@@ -78,7 +80,8 @@ enum class ReplicaRole : uint8_t {
 };
 
 struct Replica {
-  NodeId node = 0;
+  NodeId node = 0;  // That of `disk`.
+  DiskId disk{};
   Epoch join_epoch = 0;      // When it joined the write set.
   bool is_complete = false;  // It has every acknowledged write, and may serve reads.
   ReplicaRole role = ReplicaRole::kMember;
@@ -91,8 +94,8 @@ struct Replica {
 };
 
 struct PastMember {
-  NodeId node = 0;
-  // The node's disk is known to have the set's writes below this version. It has the later ones
+  DiskId disk{};
+  // The disk is known to have the set's writes below this version. It has the later ones
   // too, unless it was restored to a state from just before a crash, which no write counter
   // reveals.
   Version verified_version = kUnboundedVersion;
@@ -106,32 +109,38 @@ struct PastWriteSet {
   // Its writes from this version on are in a later set too.
   Version end_version = kUnboundedVersion;
 
-  bool Contains(NodeId node) const {
-    return std::ranges::count(members, node, &PastMember::node) > 0;
+  bool Contains(DiskId disk) const {
+    return std::ranges::count(members, disk, &PastMember::disk) > 0;
   }
   friend bool operator==(const PastWriteSet&, const PastWriteSet&) = default;
 };
 
 struct GroupRecord {
   NodeId home_node = 0;
-  // Every write goes to all of these. Their nodes are live. The first complete one is the primary,
-  // which is also the group's lock master. Empty if no complete replica is live.
+  // Every write goes to all of these. Their disks are online, and no node has two complete ones.
+  // The first complete one is the primary, whose node is the group's lock master. Empty if no
+  // complete replica is online.
   std::vector<Replica> write_set;
-  Epoch write_set_epoch = 0;  // When `write_set` last gained or lost a node.
+  Epoch write_set_epoch = 0;  // When `write_set` last gained or lost a disk.
   Epoch primary_epoch = 0;    // When the primary last changed.
   Epoch creation_epoch = 0;   // The replicas of this epoch are complete and empty.
 
-  // Where the replicas belong when all nodes are up. The first is `home_node`.
-  NodeList assigned_nodes;
-  // Every acknowledged write is on each node of one of these sets, or of `write_set`. The latest is
+  // Where the replicas belong. The first is on `home_node`. Fewer than the map's `replica_count` if
+  // no further disk has room.
+  DiskList assigned_disks;
+  // The disks that were assigned until they failed or stayed away. One that returns is assigned
+  // again.
+  DiskList absent_disks;
+  bool is_under_repair = false;  // An assigned disk has been lost since the group was last healthy.
+  // Every acknowledged write is on each disk of one of these sets, or of `write_set`. The latest is
   // last. Cleared when at least two replicas are complete and none is incomplete.
   std::vector<PastWriteSet> past_write_sets;
-  // While `write_set` is empty: the live nodes that together have every acknowledged write, or none
-  // if there are no such nodes yet. The first merges from the others, which list their blocks after
-  // installing `merge_epoch` and draining, and then sends MarkMerged.
-  std::vector<NodeId> merge_nodes;
-  Epoch merge_epoch = 0;  // When `merge_nodes` was set.
-  // The usual target of the merge has declined it, so the next is the node with most free space.
+  // While `write_set` is empty: the online disks that together have every acknowledged write, or
+  // none if there are no such disks yet. The first merges from the others, which list their blocks
+  // after installing `merge_epoch` and draining, and then sends MarkMerged.
+  std::vector<DiskId> merge_disks;
+  Epoch merge_epoch = 0;  // When `merge_disks` was set.
+  // The usual target of the merge has declined it, so the next is the disk with most free space.
   bool is_merge_target_full = false;
   // The consensus store has lost the write counters, so no `verified_version` can be trusted.
   bool may_have_old_disk = false;
@@ -139,16 +148,24 @@ struct GroupRecord {
   uint32_t loss_count = 0;
   Epoch loss_epoch = 0;
 
-  std::optional<NodeId> GetPrimary() const {
-    for (const Replica& replica : write_set) {
-      if (replica.is_complete) return replica.node;
-    }
-    return std::nullopt;
-  }
-  // Returns nullptr if `node` is not in the write set.
-  const Replica* FindReplica(NodeId node) const {
-    const auto replica = std::ranges::find(write_set, node, &Replica::node);
+  const Replica* FindPrimaryReplica() const {
+    const auto replica = std::ranges::find(write_set, true, &Replica::is_complete);
     return replica == write_set.end() ? nullptr : &*replica;
+  }
+  std::optional<NodeId> GetPrimary() const {
+    const Replica* replica = FindPrimaryReplica();
+    return replica == nullptr ? std::nullopt : std::optional(replica->node);
+  }
+  // Returns nullptr if `disk` is not in the write set.
+  const Replica* FindReplica(DiskId disk) const {
+    const auto replica = std::ranges::find(write_set, disk, &Replica::disk);
+    return replica == write_set.end() ? nullptr : &*replica;
+  }
+  // Whether a write would be durable on two nodes.
+  bool IsWritable() const {
+    return std::ranges::any_of(write_set, [this](const Replica& replica) {
+      return replica.node != write_set.front().node;
+    });
   }
   uint32_t CountCompleteReplicas() const {
     return std::ranges::count(write_set, true, &Replica::is_complete);
@@ -160,6 +177,7 @@ struct ClusterMap {
   Epoch epoch = 0;
   uint32_t replica_count = 2;
   std::map<NodeId, NodeRecord> nodes;
+  std::map<DiskId, DiskRecord> disks;
   std::map<Incarnation, IncarnationRecord> incarnations;
   std::vector<GroupRecord> groups;  // Indexed by GroupId. Empty until the cluster has formed.
   uint64_t cluster_id = 0;
@@ -177,71 +195,36 @@ struct ClusterMap {
     const auto record = incarnations.find(incarnation);
     return record != incarnations.end() && !record->second.IsReplayed();
   }
-  // Whether a write can be durable on enough machines.
+  bool IsOnline(DiskId disk) const { return disks.at(disk).state == DiskState::kOnline; }
+  std::optional<DiskId> FindDisk(uint64_t uuid) const;
+  // Whether `node` has a disk that has not failed.
+  bool HasDisk(NodeId node) const;
+
   bool IsWritable(GroupId group) const {
-    return group < groups.size() && groups[group].write_set.size() >= 2;
+    return group < groups.size() && groups[group].IsWritable();
   }
   // Whether the group has `replica_count` complete replicas.
   bool IsHealthy(GroupId group) const {
     return groups[group].CountCompleteReplicas() >= replica_count;
   }
-  // Whether the group is unavailable, and some acknowledged writes are on no live node.
-  bool IsLost(GroupId group) const {
-    return groups[group].write_set.empty() && groups[group].merge_nodes.empty() &&
-           std::ranges::any_of(groups[group].past_write_sets,
-                               [this](const auto& set) { return CountLiveMembers(set) == 0; });
-  }
-  // Whether the group is unavailable, because its only live copy of some writes may lack the last
-  // ones, and a node that is down has another copy.
-  bool IsUnverified(GroupId group) const {
-    const GroupRecord& record = groups[group];
-    const auto is_unverified = [&](const PastWriteSet& set) {
-      return set.members.size() > 1 && CountLiveMembers(set) == 1 &&
-             std::ranges::any_of(set.members, [&](const PastMember& member) {
-               return nodes.at(member.node).incarnation != 0 &&
-                      (record.may_have_old_disk || member.verified_version < set.end_version);
-             });
-    };
-    return record.write_set.empty() && record.merge_nodes.empty() &&
-           std::ranges::any_of(record.past_write_sets, is_unverified);
-  }
-  // If the group is unverified but not lost, and one live node has all that remains of it: that
-  // node.
-  std::optional<NodeId> FindUnverifiedCopy(GroupId group) const {
-    if (!IsUnverified(group) || IsLost(group)) return std::nullopt;
-    std::optional<NodeId> node;
-    for (const PastWriteSet& set : groups[group].past_write_sets) {
-      for (const PastMember& member : set.members) {
-        if (nodes.at(member.node).incarnation == 0) continue;
-        if (node && node != member.node) return std::nullopt;
-        node = member.node;
-      }
-    }
-    return node;
-  }
-  size_t CountLiveMembers(const PastWriteSet& set) const {
-    return std::ranges::count_if(set.members, [this](const PastMember& member) {
-      return nodes.at(member.node).incarnation != 0;
-    });
-  }
+  // Whether the group is unavailable, and some acknowledged writes are on no online disk.
+  bool IsLost(GroupId group) const;
+  // Whether the group is unavailable, because its only online copy of some writes may lack the last
+  // ones, and a disk that may return has another copy.
+  bool IsUnverified(GroupId group) const;
+  // If the group is unverified but not lost, and one online disk has all that remains of it: that
+  // disk.
+  std::optional<DiskId> FindUnverifiedCopy(GroupId group) const;
+  // The disks of one node count once, because they can be restored to an old state together.
+  size_t CountOnlineNodes(const PastWriteSet& set) const;
   // The lowest version that a substitute must copy, so that a merge can trust any one member of
   // each past write set.
-  Version GetLowestUnverifiedVersion(GroupId group) const {
-    Version lowest = kUnboundedVersion;
-    for (const PastWriteSet& set : groups[group].past_write_sets) {
-      for (const PastMember& member : set.members) {
-        const NodeRecord& node = nodes.at(member.node);
-        Version version = member.verified_version;
-        if (node.incarnation == 0) version = std::min(version, node.counted_writes.horizon);
-        if (version < set.end_version) lowest = std::min(lowest, version);
-      }
-    }
-    return lowest;
-  }
-  // Whether `node` may delete what it stores of `group`. Until then, a merge may need it.
-  bool MayDropGroup(NodeId node, GroupId group) const {
+  Version GetLowestUnverifiedVersion(GroupId group) const;
+  // Whether `disk` may delete what it stores of `group`. Until then, a merge may need it.
+  bool MayDropGroup(DiskId disk, GroupId group) const {
     return IsHealthy(group) && groups[group].past_write_sets.empty() &&
-           groups[group].FindReplica(node) == nullptr;
+           groups[group].FindReplica(disk) == nullptr &&
+           std::ranges::count(groups[group].absent_disks, disk) == 0;
   }
   // Whether every group that `node` serves has another complete replica.
   bool IsRedundant(NodeId node) const {

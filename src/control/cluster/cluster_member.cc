@@ -4,6 +4,7 @@
 #include "base/safety_rules.h"
 #include "cluster/compression.h"
 #include "cluster/generation.h"
+#include "cluster/local_disks.h"
 #include "runtime/combinators.h"
 
 namespace wutong::cluster {
@@ -68,6 +69,12 @@ ClusterMember::ClusterMember(EventLoop& loop, rpc::RpcEndpoint& rpc,
 ClusterMember::~ClusterMember() {
   scope_.Close();
   internal_scope_.Close();
+  options_.disks->EndIncarnation();
+}
+
+void ClusterMember::ServeDisks() {
+  CHECK(renewal_count_ > 0);
+  internal_scope_.Spawn(options_.disks->ServeDisks(*this));
 }
 
 Task<> ClusterMember::WaitForEpoch(Epoch epoch) {
@@ -75,8 +82,7 @@ Task<> ClusterMember::WaitForEpoch(Epoch epoch) {
 }
 
 Task<Result<>> ClusterMember::ChangeMap(MapChange change) {
-  ChangeMapRequest request{++change_sequence_, std::move(change),
-                           options_.get_disk_status ? options_.get_disk_status().write_counter : 0};
+  ChangeMapRequest request{++change_sequence_, std::move(change), options_.disks->ListStatuses()};
   const Result<Epoch> epoch = co_await link_->Call(MakeHeader(0), std::move(request));
   if (!epoch && epoch.error().code == ErrorCode::kFenced) {
     SetFenced();
@@ -108,21 +114,22 @@ Task<std::optional<uint64_t>> ClusterMember::WaitForLastSequence(Incarnation pre
   co_return entry == last_sequences.end() ? std::nullopt : std::optional(entry->second);
 }
 
-double ClusterMember::GetDiskUtilization(NodeId node) const {
-  uint8_t value = node < utilization_.size() ? utilization_.data()[node] : 0;
-  if (const auto recent = recent_utilization_.find(node);
+double ClusterMember::GetDiskUtilization(DiskId disk) const {
+  const size_t index = std::to_underlying(disk);
+  uint8_t value = index < utilization_.size() ? utilization_.data()[index] : 0;
+  if (const auto recent = recent_utilization_.find(disk);
       recent != recent_utilization_.end() && loop_.GetTime() < recent->second.second) {
     value = recent->second.first;
   }
   return value / double{kMaxEncodedUtilization};
 }
 
-void ClusterMember::RecordDiskUtilization(NodeId node, uint8_t utilization) {
+void ClusterMember::RecordDiskUtilization(DiskId disk, uint8_t utilization) {
   if (utilization < kNearlyFullUtilization) {
-    utilization_change_count_ += recent_utilization_.erase(node);
+    utilization_change_count_ += recent_utilization_.erase(disk);
     return;
   }
-  auto& [value, expiry_time] = recent_utilization_[node];
+  auto& [value, expiry_time] = recent_utilization_[disk];
   utilization_change_count_ += std::exchange(value, utilization) != utilization;
   expiry_time = loop_.GetTime() + kRecentUtilizationLifetime;
 }
@@ -271,7 +278,7 @@ Task<> ClusterMember::SendHeartbeats() {
     HeartbeatRequest request{
         .renewal_count = renewal_count_,
         .lower_bound = lower_bound_,
-        .disk = options_.get_disk_status ? options_.get_disk_status() : DiskStatus{},
+        .disks = options_.disks->ListStatuses(),
         .resync = resync_progress_,
         .silent_peers = peer_monitor_.ListSilentPeers(),
         .utilization_checksum = utilization_checksum_,
@@ -340,8 +347,7 @@ void ClusterMember::ProbeStalledPeers() {
 void ClusterMember::ConnectToNextPeers() {
   for (int i = 0; i < kConnectCountPerHeartbeat; ++i) {
     const NodeId node = (GetNodeId() + ++connect_offset_) % peers_.size();
-    if (peers_[node].record != nullptr && peers_[node].record->disk_id != 0)
-      PrepareConnection(node);
+    if (peers_[node].record != nullptr && map_.HasDisk(node)) PrepareConnection(node);
   }
 }
 

@@ -22,6 +22,9 @@ class ClusterMember final : public Membership {
                 JoinOptions options, ClusterMap map, JoinResponse admission);
   ~ClusterMember() override;
 
+  // Starts to serve the node's disks. Requires a lease.
+  void ServeDisks();
+
   EventLoop& GetLoop() override { return loop_; }
   TaskScope& GetScope() override { return scope_; }
   NodeId GetNodeId() const override { return admission_.node; }
@@ -42,8 +45,8 @@ class ClusterMember final : public Membership {
   Task<> Leave(bool waits_for_replicas) override;
   Task<std::optional<uint64_t>> WaitForLastSequence(Incarnation previous) override;
 
-  double GetDiskUtilization(NodeId node) const override;
-  void RecordDiskUtilization(NodeId node, uint8_t utilization) override;
+  double GetDiskUtilization(DiskId disk) const override;
+  void RecordDiskUtilization(DiskId disk, uint8_t utilization) override;
   uint64_t GetUtilizationChangeCount() const override { return utilization_change_count_; }
   ClusterSpace GetClusterSpace() const override { return space_; }
   void SetResyncProgress(ResyncProgress progress) override { resync_progress_ = progress; }
@@ -92,7 +95,7 @@ class ClusterMember final : public Membership {
   ClusterSpace space_;
   Buffer utilization_;
   // The values of nearly full disks that are later than `utilization_`, with their expiry times.
-  std::map<NodeId, std::pair<uint8_t, TimePoint>> recent_utilization_;
+  std::map<DiskId, std::pair<uint8_t, TimePoint>> recent_utilization_;
   uint64_t utilization_change_count_ = 0;
   uint32_t utilization_checksum_ = 0;
   ResyncProgress resync_progress_;

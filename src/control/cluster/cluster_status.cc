@@ -14,8 +14,7 @@ ClusterHealth ComputeHealth(const ClusterMap& map) {
   });
   for (size_t id = 0; id < map.groups.size(); ++id) {
     if (!map.IsWritable(id)) return ClusterHealth::kUnavailable;
-    const GroupRecord& group = map.groups[id];
-    is_degraded |= !map.IsHealthy(id) || group.CountCompleteReplicas() < group.write_set.size();
+    is_degraded |= !map.IsHealthy(id);
   }
   return is_degraded ? ClusterHealth::kDegraded : ClusterHealth::kOk;
 }

@@ -22,13 +22,6 @@ inline uint8_t EncodeUtilization(uint64_t used_bytes, uint64_t capacity_bytes) {
   return used_bytes * kMaxEncodedUtilization / capacity_bytes;
 }
 
-struct DiskStatus {
-  uint64_t capacity_bytes = 0;
-  uint64_t used_bytes = 0;
-  uint64_t write_counter = 0;  // Of completed flushes; an old copy of the disk has a lower one.
-  bool is_making_progress = true;
-};
-
 // Of the replicas that one node is bringing up to date.
 struct ResyncProgress {
   uint64_t copied_bytes = 0;
@@ -37,7 +30,7 @@ struct ResyncProgress {
 };
 
 enum class ClusterHealth : uint8_t {
-  kOk,           // Every group has all its replicas complete, and no recovery is pending.
+  kOk,           // Every group has `replica_count` complete replicas, and no recovery is pending.
   kDegraded,     // Every group can be read and written.
   kUnavailable,  // Some group cannot, or the cluster has not formed.
 };
@@ -46,13 +39,19 @@ enum class ClusterHealth : uint8_t {
 std::string_view GetHealthName(ClusterHealth health);
 ClusterHealth ComputeHealth(const ClusterMap& map);
 
+struct DiskSummary {
+  DiskId id{};
+  DiskRecord record;
+  std::optional<uint64_t> used_bytes;  // As last reported to the active controller.
+  uint32_t replica_count = 0;
+  uint32_t incomplete_replica_count = 0;
+};
+
 struct NodeStatus {
   NodeId id = 0;
   NodeRecord record;
-  bool is_responsive = false;  // It is live and its heartbeats arrive.
-  uint32_t replica_count = 0;
-  uint32_t incomplete_replica_count = 0;
-  DiskStatus disk;
+  bool is_responsive = false;      // It is live and its heartbeats arrive.
+  std::vector<DiskSummary> disks;  // Without the removed ones.
   ResyncProgress resync;
   bool is_voting = false;  // It is live, and its member of the consensus store votes.
 };
@@ -70,6 +69,10 @@ struct ClusterStatus {
   Address active_controller;
   uint32_t replica_count = 0;
   ClusterSpace space;
+  // The replicas that no disk can take, and the raw bytes that the disks lack.
+  uint32_t unplaced_replica_count = 0;
+  uint64_t missing_bytes = 0;
+  uint32_t moving_group_count = 0;  // Healthy groups that are being copied to another disk.
   std::vector<NodeStatus> nodes;
   uint32_t group_count = 0;
   uint32_t degraded_group_count = 0;        // Not counting the unavailable ones.

@@ -8,21 +8,11 @@
 #include <vector>
 
 #include "cluster/consensus_store.h"
+#include "cluster/disk_reports.h"
 #include "cluster/map_delta.h"
 #include "cluster/protocol.h"
 
 namespace wutong::cluster {
-
-struct WriteCounter {
-  uint64_t value = 0;
-  CountedWrites counted_writes;
-};
-
-// The highest write counter that each disk has reported, by disk id.
-struct WriteCounters {
-  static constexpr uint8_t kFormatTag = 0x12;
-  std::map<uint64_t, WriteCounter> by_disk;
-};
 
 // What one commit of the active controller changes.
 struct TermUpdate {

@@ -53,7 +53,6 @@ void FailureDetector::RecordContact(Incarnation incarnation, TimePoint now) {
 Duration FailureDetector::RecordHeartbeat(Incarnation incarnation, const HeartbeatRequest& request,
                                           TimePoint now) {
   Member& member = members_.at(incarnation);
-  const bool is_late = member.last_contact && now - *member.last_contact > kMaxHeartbeatGap;
   RecordContact(incarnation, now);
   std::map<Incarnation, TimePoint> reports;
   for (const Incarnation peer : request.silent_peers) {
@@ -73,9 +72,7 @@ Duration FailureDetector::RecordHeartbeat(Incarnation incarnation, const Heartbe
   }
   member.misses_renewals = member.unused_renewal_count >= kMaxUnusedRenewalCount &&
                            now - member.first_unused_renewal > kMaxUnusedRenewalTime;
-  // A process that has just resumed has not yet seen its disk requests complete.
-  const bool has_disk_fault = !request.disk.is_making_progress && !is_late;
-  if (member.is_evicted || member.misses_renewals || has_disk_fault) return 0s;
+  if (member.is_evicted || member.misses_renewals) return 0s;
   // The reports since the last renewal have not shortened this lease, so they start again.
   if (now - std::exchange(member.last_renewal, now) > kMaxHeartbeatGap) {
     member.steady_since = now;

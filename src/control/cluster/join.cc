@@ -2,10 +2,10 @@
 
 #include <fmt/ranges.h>
 
-#include "base/safety_rules.h"
 #include "cluster/cluster_member.h"
 #include "cluster/compression.h"
 #include "cluster/feature_level.h"
+#include "cluster/local_disks.h"
 #include "runtime/combinators.h"
 
 namespace wutong::cluster {
@@ -13,8 +13,6 @@ namespace {
 
 constexpr size_t kMaxNameLength = 255;
 constexpr Duration kProbeRoundTime = 5s;
-// More than the flushes of any disk in one tick.
-constexpr uint64_t kWriteCountPerTick = uint64_t{1} << 20;
 
 Result<> CheckOptions(const JoinOptions& options) {
   if (options.name.empty() || options.name.size() > kMaxNameLength) {
@@ -28,9 +26,7 @@ Result<> CheckOptions(const JoinOptions& options) {
   if (options.controllers.empty()) {
     return MakeError(ErrorCode::kInvalidArgument, "no controller address");
   }
-  if (options.disk_id != 0 && !options.get_disk_status) {
-    return MakeError(ErrorCode::kInvalidArgument, "disk_id is set but get_disk_status is not");
-  }
+
   return {};
 }
 
@@ -61,7 +57,7 @@ Task<Result<std::unique_ptr<Membership>>> TryJoin(rpc::RpcEndpoint& rpc, const J
                    .address = rpc.GetAddress(),
                    .failure_domain =
                        options.failure_domain.empty() ? options.name : options.failure_domain,
-                   .disk_id = options.disk_id,
+
                    .is_controller = options.is_controller},
       .join_id = join_id,
       .fetched_epoch = map.epoch,
@@ -80,35 +76,22 @@ Task<Result<std::unique_ptr<Membership>>> TryJoin(rpc::RpcEndpoint& rpc, const J
   if (persisted && persisted->cluster_id == map.cluster_id && persisted->epoch <= map.epoch) {
     persisted.reset();
   }
-  if (options.get_disk_status) request.disk = options.get_disk_status();
-  if (options.map_storage != nullptr) {
-    const Result<DiskSeal> seal = co_await LoadDiskSeal(*options.map_storage);
-    if (seal && seal->disk_id == options.disk_id &&
-        seal->write_counter <= request.disk.write_counter) {
-      request.sealed_join_epoch = seal->join_epoch;
-    }
-  }
-  if (!request.disk.is_making_progress) {
-    co_await Sleep(2 * kHeartbeatInterval);
-    co_return nullptr;
-  }
+  request.disks = options.disks->DeclareForJoin();
 
   const JoinResponse admission = CO_TRY(co_await link->Call({}, std::move(request)));
   if (!admission.peers_to_probe.empty()) {
     has_reached_peers = co_await ProbePeers(rpc, admission.peers_to_probe);
   }
   if (admission.incarnation == 0) co_return nullptr;
-  // The controller stores this counter before it grants a lease. Every copy of the disk from an
-  // earlier incarnation then has a lower one, however few writes this incarnation acknowledges.
-  if (options.raise_write_counter && IsRuleEnabled("join_raises_write_counter")) {
-    CO_TRY(co_await options.raise_write_counter(admission.tick * kWriteCountPerTick));
-  }
+  // The controller stores these counters before it grants a lease.
+  co_await options.disks->RaiseWriteCounters(admission.tick);
   auto member = std::make_unique<ClusterMember>(co_await GetCurrentLoop(), rpc, std::move(link),
                                                 options, std::move(map), admission);
   while (!member->HasLease()) {
     if (member->GetFencedEvent().IsSet()) co_return nullptr;
     co_await member->GetChangeCondition().Wait();
   }
+  member->ServeDisks();
   co_return member;
 }
 
@@ -116,19 +99,12 @@ Task<Result<std::unique_ptr<Membership>>> TryJoin(rpc::RpcEndpoint& rpc, const J
 
 Task<Result<std::unique_ptr<Membership>>> JoinCluster(rpc::RpcEndpoint& rpc, JoinOptions options) {
   CO_TRY(CheckOptions(options));
+  co_await options.disks->LoadSeals(options.map_storage);
   const uint64_t join_id = (co_await GetCurrentLoop()).GenerateRandom() | 1;
   for (bool has_reached_peers = false;;) {
     std::unique_ptr<Membership> membership =
         CO_TRY(co_await TryJoin(rpc, options, join_id, has_reached_peers));
     if (membership) co_return membership;
-  }
-}
-
-Task<> SealDisk(JoinOptions options, Epoch join_epoch) {
-  if (options.disk_id == 0 || options.map_storage == nullptr) co_return;
-  const DiskSeal seal{options.disk_id, join_epoch, options.get_disk_status().write_counter};
-  if (const Result<> result = co_await SaveDiskSeal(*options.map_storage, seal); !result) {
-    Log(LogLevel::kWarning, "cannot save the disk's seal: {}", result.error().message);
   }
 }
 

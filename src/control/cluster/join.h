@@ -9,7 +9,9 @@
 
 namespace wutong::cluster {
 
-// A few small named files that belong with the node's disk. The node keeps its copy of the map in
+class LocalDisks;
+
+// A few small named files of a node. The node keeps its copy of the map in
 // them, from which the controller restores a consensus store that has lost its latest state.
 class MapStorage {
  public:
@@ -32,11 +34,7 @@ struct JoinOptions {
   // Keeps a foreground connection to every storage node, and opens those gradually.
   bool connects_in_advance = false;
 
-  // For a node with a disk. `get_disk_status` is called for each heartbeat.
-  uint64_t disk_id = 0;
-  std::function<DiskStatus()> get_disk_status;
-  // Optional. Durably raises the disk's write counter to its argument, before the first lease.
-  std::function<Task<Result<>>(uint64_t)> raise_write_counter;
+  LocalDisks* disks = nullptr;        // Required, even if empty. Must outlive the Membership.
   MapStorage* map_storage = nullptr;  // Optional. Must outlive the Membership.
   LocalKeyring* keyring = nullptr;    // As in ControllerOptions.
 
@@ -56,10 +54,5 @@ struct JoinOptions {
 //
 // `rpc` must outlive the result. Destroy the previous Membership of `rpc` first.
 Task<Result<std::unique_ptr<Membership>>> JoinCluster(rpc::RpcEndpoint& rpc, JoinOptions options);
-
-// Saves the proof that the disk has every write that the incarnation which joined in `join_epoch`
-// has acknowledged. Call it once that incarnation can acknowledge no more. After the next join, a
-// merge can then rely on this disk alone.
-Task<> SealDisk(JoinOptions options, Epoch join_epoch);
 
 }  // namespace wutong::cluster

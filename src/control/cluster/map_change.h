@@ -6,7 +6,7 @@
 #include <variant>
 #include <vector>
 
-#include "base/ids.h"
+#include "cluster/disk_record.h"
 
 namespace wutong::cluster {
 
@@ -29,6 +29,7 @@ struct MarkRecovered {
 struct GroupEpoch {
   GroupId group = 0;
   Epoch epoch = 0;
+  DiskId disk{};  // One of the sender's.
 };
 // The sender's replicas have resynced, durably. Each epoch is the replica's `join_epoch`. An entry
 // that no longer matches the map is ignored. Concurrent requests share one epoch.
@@ -51,8 +52,13 @@ struct DeclineMerge {
   GroupEpoch group;
 };
 
+// Declares all the sender's disks; see SetNodeDisks.
+struct SetDisks {
+  std::vector<DiskDeclaration> disks;
+};
+
 using MapChange = std::variant<SetLogGroups, MarkReplayed, MarkRecovered, MarkComplete, MarkMerged,
-                               MarkRecentWritesCopied, DeclineMerge>;
+                               MarkRecentWritesCopied, DeclineMerge, SetDisks>;
 
 // Moves the node's replicas to other nodes, or with `is_draining` false, lets it take replicas.
 struct DrainNode {
@@ -75,8 +81,23 @@ struct DeclareLogLost {
 // Lets every unverified group merge without the nodes that are down. Loses data if the disk of a
 // live node has been restored to an earlier state.
 struct TrustLiveDisks {};
+// As DrainNode, for one disk. Both are refused if the other disks have no room.
+struct DrainDisk {
+  std::string node_name;
+  std::string path;
+  bool is_draining = true;
+};
+// Deletes a disk that is not online. Refused if an unavailable group may need it.
+struct RemoveDisk {
+  std::string node_name;
+  std::string path;
+};
+// Refused if the disks have no room for the further replicas.
+struct SetReplicaCount {
+  uint32_t count = 0;
+};
 
-using OperatorChange =
-    std::variant<DrainNode, RemoveNode, DeclareGroupsLost, DeclareLogLost, TrustLiveDisks>;
+using OperatorChange = std::variant<DrainNode, RemoveNode, DeclareGroupsLost, DeclareLogLost,
+                                    TrustLiveDisks, DrainDisk, RemoveDisk, SetReplicaCount>;
 
 }  // namespace wutong::cluster

@@ -1,6 +1,6 @@
 #include "cluster/map_delta.h"
 
-#include <limits>
+#include "cluster/format1_map.h"
 
 namespace wutong::cluster {
 namespace {
@@ -38,7 +38,26 @@ bool HasValidKeys(const MapDelta& delta) {
          std::ranges::all_of(delta.groups,
                              [&](const auto& group) { return group.first < delta.group_count; }) &&
          std::ranges::all_of(delta.nodes,
-                             [](const auto& node) { return node.first < kMaxNodeCount; });
+                             [](const auto& node) { return node.first < kMaxNodeCount; }) &&
+         std::ranges::all_of(delta.disks, [](const auto& disk) {
+           return std::to_underlying(disk.first) < kMaxDiskCount;
+         });
+}
+
+bool HasValidDiskReferences(const ClusterMap& map) {
+  const auto is_disk = [&](DiskId disk) { return map.disks.contains(disk); };
+  const auto has_valid_members = [&](const PastWriteSet& set) {
+    return std::ranges::all_of(set.members, is_disk, &PastMember::disk);
+  };
+  return std::ranges::all_of(
+             map.disks, [&](const auto& entry) { return map.nodes.contains(entry.second.node); }) &&
+         std::ranges::all_of(map.groups, [&](const GroupRecord& group) {
+           return std::ranges::all_of(group.write_set, is_disk, &Replica::disk) &&
+                  std::ranges::all_of(group.assigned_disks, is_disk) &&
+                  std::ranges::all_of(group.absent_disks, is_disk) &&
+                  std::ranges::all_of(group.merge_disks, is_disk) &&
+                  std::ranges::all_of(group.past_write_sets, has_valid_members);
+         });
 }
 
 }  // namespace
@@ -53,6 +72,7 @@ MapDelta ComputeDelta(const ClusterMap& base, const ClusterMap& target) {
                  .group_count = static_cast<uint32_t>(target.groups.size()),
                  .nodes = CompareRecords(base.nodes, target.nodes),
                  .incarnations = CompareRecords(base.incarnations, target.incarnations),
+                 .disks = CompareRecords(base.disks, target.disks),
                  .keyring_version = target.keyring.version};
   if (base.feature_level != target.feature_level) delta.feature_level = target.feature_level;
   if (base.keyring != target.keyring) {
@@ -73,6 +93,7 @@ void ApplyDelta(const MapDelta& delta, ClusterMap& map) {
   map.tick = delta.tick;
   map.last_incarnation = delta.last_incarnation;
   ApplyRecords(delta.nodes, map.nodes);
+  ApplyRecords(delta.disks, map.disks);
   ApplyRecords(delta.incarnations, map.incarnations);
   map.feature_level = delta.feature_level.value_or(map.feature_level);
   map.keyring.version = delta.keyring_version;
@@ -84,7 +105,8 @@ void ApplyDelta(const MapDelta& delta, ClusterMap& map) {
 Buffer EncodeSnapshot(const ClusterMap& map) { return EncodeTagged(ComputeDelta({}, map)); }
 
 Result<MapDelta> DecodeDelta(Buffer encoded, Epoch base_epoch) {
-  MapDelta delta = TRY(DecodeTagged<MapDelta>(std::move(encoded)));
+  MapDelta delta = TRY(IsFormat1Delta(encoded) ? DecodeFormat1Delta(std::move(encoded))
+                                               : DecodeTagged<MapDelta>(std::move(encoded)));
   if (delta.base_epoch != base_epoch) {
     return MakeError(ErrorCode::kCorrupt, "map delta follows epoch {}, expected {}",
                      delta.base_epoch, base_epoch);
@@ -99,7 +121,9 @@ Result<MapDelta> DecodeDelta(Buffer encoded, Epoch base_epoch) {
 Result<ClusterMap> DecodeSnapshot(Buffer encoded) {
   ClusterMap map;
   ApplyDelta(TRY(DecodeDelta(std::move(encoded), 0)), map);
-  return map;
+  if (HasValidDiskReferences(map)) return map;
+  return MakeError(ErrorCode::kCorrupt,
+                   "the map of epoch {} refers to a disk or node that it lacks", map.epoch);
 }
 
 }  // namespace wutong::cluster

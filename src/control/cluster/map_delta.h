@@ -10,8 +10,7 @@ namespace wutong::cluster {
 
 // The records that differ between two maps. A snapshot is the delta from the empty map.
 struct MapDelta {
-  static constexpr uint8_t kFormatTag = 0x11;
-  static constexpr size_t kBaseFieldCount = 10;
+  static constexpr uint8_t kFormatTag = 0x16;
 
   Epoch base_epoch = 0;
   Epoch epoch = 0;
@@ -24,13 +23,14 @@ struct MapDelta {
   std::vector<std::pair<NodeId, std::optional<NodeRecord>>> nodes;
   std::vector<std::pair<Incarnation, std::optional<IncarnationRecord>>> incarnations;
   std::vector<std::pair<GroupId, GroupRecord>> groups;
+  std::vector<std::pair<DiskId, std::optional<DiskRecord>>> disks;
   std::optional<uint32_t> feature_level;
   uint64_t keyring_version = 0;
   std::vector<std::pair<std::string, std::optional<KeyRecord>>> keys;
 
   bool HasRecords() const {
-    return !nodes.empty() || !incarnations.empty() || !groups.empty() || feature_level ||
-           !keys.empty();
+    return !nodes.empty() || !incarnations.empty() || !groups.empty() || !disks.empty() ||
+           feature_level || !keys.empty();
   }
 };
 
@@ -38,7 +38,8 @@ MapDelta ComputeDelta(const ClusterMap& base, const ClusterMap& target);
 void ApplyDelta(const MapDelta& delta, ClusterMap& map);
 
 Buffer EncodeSnapshot(const ClusterMap& map);
-// Fails with kCorrupt if `encoded` is malformed or does not follow `base_epoch`.
+// These also read format 1. They fail with kCorrupt if `encoded` is malformed or does not follow
+// `base_epoch`.
 Result<MapDelta> DecodeDelta(Buffer encoded, Epoch base_epoch);
 Result<ClusterMap> DecodeSnapshot(Buffer encoded);
 

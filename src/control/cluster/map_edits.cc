@@ -2,7 +2,9 @@
 
 #include <ranges>
 
+#include "cluster/disk_edits.h"
 #include "cluster/keyring_edits.h"
+#include "cluster/placement.h"
 #include "cluster/write_sets.h"
 
 namespace wutong::cluster {
@@ -70,17 +72,29 @@ struct MapChangeEditor {
     return EditGroups(change.groups, CompleteResync);
   }
   Result<> operator()(const MarkMerged& change) const {
-    return EditGroups(change.groups, CompleteMerge);
+    return EditGroups(
+        change.groups, [this](GroupRecord& group, DiskId disk, Epoch merge_epoch, Epoch epoch) {
+          CompleteMerge(group, map.incarnations.at(sender).node, disk, merge_epoch, epoch);
+        });
   }
   Result<> operator()(const MarkRecentWritesCopied& change) const {
     return EditGroups({change.group},
-                      [&](GroupRecord& group, NodeId node, Epoch join_epoch, Epoch epoch) {
-                        CompleteRecentCopy(group, node, join_epoch, change.first_version, epoch);
+                      [&](GroupRecord& group, DiskId disk, Epoch join_epoch, Epoch epoch) {
+                        CompleteRecentCopy(group, disk, join_epoch, change.first_version, epoch);
                       });
   }
   Result<> operator()(const DeclineMerge& change) const {
-    return EditGroups({change.group}, [](GroupRecord& group, NodeId node, Epoch merge_epoch,
-                                         Epoch) { ReplaceMergeTarget(group, node, merge_epoch); });
+    return EditGroups({change.group}, [](GroupRecord& group, DiskId disk, Epoch merge_epoch,
+                                         Epoch) { ReplaceMergeTarget(group, disk, merge_epoch); });
+  }
+
+  Result<> operator()(const SetDisks& change) const {
+    uint64_t& last_sequence = map.incarnations.at(sender).disk_change_sequence;
+    if (sequence <= last_sequence) return {};
+    TRY(CheckDeclarations(map, change.disks));
+    last_sequence = sequence;
+    SetNodeDisks(map, map.incarnations.at(sender).node, change.disks, reports);
+    return {};
   }
 
   // Returns nullptr if `fenced` has been recovered.
@@ -96,9 +110,8 @@ struct MapChangeEditor {
 
   Result<> EditGroups(const std::vector<GroupEpoch>& entries, auto edit) const {
     for (const GroupEpoch& entry : entries) TRY(CheckGroupId(map, entry.group));
-    const NodeId node = map.incarnations.at(sender).node;
     for (const GroupEpoch& entry : entries) {
-      edit(map.groups[entry.group], node, entry.epoch, map.epoch);
+      edit(map.groups[entry.group], entry.disk, entry.epoch, map.epoch);
     }
     return {};
   }
@@ -106,11 +119,45 @@ struct MapChangeEditor {
   ClusterMap& map;
   Incarnation sender;
   uint64_t sequence;
+  DiskReports& reports;
 };
 
 struct OperatorChangeEditor {
   Result<> operator()(const DrainNode& change) const {
-    map.nodes.at(TRY(FindNode(change.name))).is_draining = change.is_draining;
+    ClusterMap changed_map = map;
+    changed_map.nodes.at(TRY(FindNode(change.name))).is_draining = change.is_draining;
+    return AdoptIfRoom(std::move(changed_map), change.is_draining);
+  }
+
+  Result<> operator()(const DrainDisk& change) const {
+    const DiskId disk = TRY(FindDiskByPath(map, TRY(FindNode(change.node_name)), change.path));
+    ClusterMap changed_map = map;
+    changed_map.disks.at(disk).is_draining = change.is_draining;
+    return AdoptIfRoom(std::move(changed_map), change.is_draining);
+  }
+
+  Result<> operator()(const SetReplicaCount& change) const {
+    if (change.count != 2 && change.count != 3) {
+      return MakeError(ErrorCode::kInvalidArgument, "the replica count is 2 or 3, not {}",
+                       change.count);
+    }
+    ClusterMap changed_map = map;
+    changed_map.replica_count = change.count;
+    return AdoptIfRoom(std::move(changed_map), change.count > map.replica_count);
+  }
+
+  Result<> AdoptIfRoom(ClusterMap changed_map, bool needs_room) const {
+    if (needs_room) TRY(CheckRoomForChange(map, changed_map, inputs));
+    map = std::move(changed_map);
+    return {};
+  }
+
+  Result<> operator()(const RemoveDisk& change) const {
+    const DiskId disk = TRY(FindDiskByPath(map, TRY(FindNode(change.node_name)), change.path));
+    TRY(CheckDiskIsExpendable(map, disk));
+    if (map.IsOnline(disk))
+      return MakeError(ErrorCode::kConflict, "disk {:?} is online", change.path);
+    DeleteDisk(map, disk);
     return {};
   }
 
@@ -124,21 +171,12 @@ struct OperatorChangeEditor {
                            ? "is running: drain it and stop it first"
                            : "has a log that is not recovered yet");
     }
-    for (size_t id = 0; id < map.groups.size(); ++id) {
-      const GroupRecord& group = map.groups[id];
-      if (group.GetPrimary()) continue;
-      for (const PastWriteSet& set : group.past_write_sets) {
-        if (!set.Contains(node)) continue;
-        return MakeError(ErrorCode::kConflict,
-                         "group {} is unavailable and may need the disk of node {:?}", id,
-                         change.name);
-      }
+    std::vector<DiskId> disks;
+    for (const auto& [id, disk] : map.disks) {
+      if (disk.node == node) disks.push_back(id);
     }
-    ForgetDisk(map, node);
-    for (GroupRecord& group : map.groups) {
-      NodeList& assigned = group.assigned_nodes;
-      assigned.erase(std::remove(assigned.begin(), assigned.end(), node), assigned.end());
-    }
+    for (const DiskId disk : disks) TRY(CheckDiskIsExpendable(map, disk));
+    for (const DiskId disk : disks) DeleteDisk(map, disk);
     map.nodes.erase(node);
     RevokeNodeKey(map.keyring, change.name);
     return {};
@@ -151,7 +189,8 @@ struct OperatorChangeEditor {
         return MakeError(ErrorCode::kConflict, "group {} is not lost", id);
       }
     }
-    if (std::ranges::none_of(map.nodes | std::views::values, HasLiveDisk)) {
+    if (std::ranges::count(map.disks | std::views::values, DiskState::kOnline,
+                           &DiskRecord::state) == 0) {
       return MakeError(ErrorCode::kConflict, "no storage node is live");
     }
     for (const GroupId id : change.groups) {
@@ -170,17 +209,17 @@ struct OperatorChangeEditor {
 
   void ResetLostGroup(GroupId id) const {
     GroupRecord& group = map.groups[id];
-    // Each live node that may store a part of the group becomes a set that the merge must cover.
-    NodeList candidates = group.assigned_nodes;
+    // Each online disk that may store a part of the group becomes a set that the merge must cover.
+    DiskList candidates = group.assigned_disks;
     for (const PastWriteSet& set : group.past_write_sets) {
-      for (const PastMember& member : set.members) candidates.push_back(member.node);
+      for (const PastMember& member : set.members) candidates.push_back(member.disk);
     }
     std::vector<PastWriteSet> sets;
-    for (const NodeId node : candidates) {
-      if (HasLiveDisk(map.nodes.at(node))) sets.push_back({.members = {{node}}});
+    for (const DiskId disk : candidates) {
+      if (map.IsOnline(disk)) sets.push_back({.members = {{disk}}});
     }
-    for (const auto& [node, record] : map.nodes) {
-      if (sets.empty() && HasLiveDisk(record)) sets.push_back({.members = {{node}}});
+    for (const auto& [disk, record] : map.disks) {
+      if (sets.empty() && map.IsOnline(disk)) sets.push_back({.members = {{disk}}});
     }
     group.past_write_sets = std::move(sets);
     ++group.loss_count;
@@ -200,16 +239,13 @@ struct OperatorChangeEditor {
     return {};
   }
 
-  static bool HasLiveDisk(const NodeRecord& node) {
-    return node.incarnation != 0 && node.disk_id != 0;
-  }
-
   Result<NodeId> FindNode(const std::string& name) const {
     if (const std::optional<NodeId> node = FindNodeByName(map, name)) return *node;
     return MakeError(ErrorCode::kNotFound, "the cluster has no node named {:?}", name);
   }
 
   ClusterMap& map;
+  const PlacementInputs& inputs;
 };
 
 }  // namespace
@@ -221,21 +257,18 @@ std::optional<NodeId> FindNodeByName(const ClusterMap& map, std::string_view nam
   return std::nullopt;
 }
 
-Result<Incarnation> AddIncarnation(ClusterMap& map, const JoinRequest& request, bool is_disk_old) {
+Result<Incarnation> AddIncarnation(ClusterMap& map, const JoinRequest& request,
+                                   DiskReports& reports) {
+  TRY(CheckDeclarations(map, request.disks));
   const NodeIdentity& identity = request.identity;
   const std::optional<NodeId> known_id = FindNodeByName(map, identity.name);
   const NodeId id = known_id ? *known_id : TRY(AllocateNodeId(map));
   NodeRecord& node = map.nodes[id];
   CHECK(node.incarnation == 0);
-  if (known_id && (node.disk_id != identity.disk_id || is_disk_old)) ForgetDisk(map, id);
-  if (request.sealed_join_epoch != node.join_epoch) {
-    LimitVerifiedVersion(map, id, node.counted_writes);
-  }
 
   node.name = identity.name;
   node.address = identity.address;
   node.failure_domain = identity.failure_domain;
-  node.disk_id = identity.disk_id;
   node.is_controller = identity.is_controller;
   node.max_feature_level = identity.feature_levels.max;
   node.incarnation = ++map.last_incarnation;
@@ -246,16 +279,17 @@ Result<Incarnation> AddIncarnation(ClusterMap& map, const JoinRequest& request, 
   });
   map.incarnations[node.incarnation] = {
       .node = id, .join_epoch = map.epoch, .join_id = request.join_id};
+  SetNodeDisks(map, id, request.disks, reports);
   return node.incarnation;
 }
 
-void FenceIncarnation(ClusterMap& map, Incarnation incarnation) {
+void FenceIncarnation(ClusterMap& map, Incarnation incarnation, const DiskReports& reports) {
   IncarnationRecord& record = map.incarnations.at(incarnation);
   record.state = IncarnationState::kFenced;
   NodeRecord& node = map.nodes.at(record.node);
   node.incarnation = 0;
   node.fence_tick = map.tick;
-  RemoveReplicas(map, record.node);
+  DetachNodeDisks(map, record.node, reports);
   if (!record.log_group) RemoveIncarnation(map, incarnation, 0);
 }
 
@@ -287,12 +321,14 @@ bool AssignRecoverers(ClusterMap& map, const std::function<bool(NodeId)>& is_res
   return false;
 }
 
-Result<> ApplyMapChange(ClusterMap& map, Incarnation sender, const ChangeMapRequest& request) {
-  return std::visit(MapChangeEditor{map, sender, request.sequence}, request.change);
+Result<> ApplyMapChange(ClusterMap& map, Incarnation sender, const ChangeMapRequest& request,
+                        DiskReports& reports) {
+  return std::visit(MapChangeEditor{map, sender, request.sequence, reports}, request.change);
 }
 
-Result<> ApplyOperatorChange(ClusterMap& map, const OperatorChange& change) {
-  return std::visit(OperatorChangeEditor{map}, change);
+Result<> ApplyOperatorChange(ClusterMap& map, const OperatorChange& change,
+                             const PlacementInputs& inputs) {
+  return std::visit(OperatorChangeEditor{map, inputs}, change);
 }
 
 }  // namespace wutong::cluster

@@ -7,24 +7,28 @@
 #include <string_view>
 
 #include "cluster/protocol.h"
+#include "cluster/space_ledger.h"
 
 namespace wutong::cluster {
 
 std::optional<NodeId> FindNodeByName(const ClusterMap& map, std::string_view name);
 
-// Adds an incarnation of a node that is new or down. `is_disk_old` tells that its write counter has
-// fallen. Fails with kNoSpace if the cluster has kMaxNodeCount nodes.
-Result<Incarnation> AddIncarnation(ClusterMap& map, const JoinRequest& request, bool is_disk_old);
+// Adds an incarnation of a node that is new or down. Fails with kNoSpace if the cluster would have
+// too many nodes or disks.
+Result<Incarnation> AddIncarnation(ClusterMap& map, const JoinRequest& request,
+                                   DiskReports& reports);
 
 // `incarnation` must be live and have no lease.
-void FenceIncarnation(ClusterMap& map, Incarnation incarnation);
+void FenceIncarnation(ClusterMap& map, Incarnation incarnation, const DiskReports& reports);
 
 // Gives each fenced incarnation a live recoverer for which `is_responsive` holds. Returns whether
 // one still has none.
 bool AssignRecoverers(ClusterMap& map, const std::function<bool(NodeId)>& is_responsive);
 
 // `sender` must be live.
-Result<> ApplyMapChange(ClusterMap& map, Incarnation sender, const ChangeMapRequest& request);
-Result<> ApplyOperatorChange(ClusterMap& map, const OperatorChange& change);
+Result<> ApplyMapChange(ClusterMap& map, Incarnation sender, const ChangeMapRequest& request,
+                        DiskReports& reports);
+Result<> ApplyOperatorChange(ClusterMap& map, const OperatorChange& change,
+                             const PlacementInputs& inputs);
 
 }  // namespace wutong::cluster

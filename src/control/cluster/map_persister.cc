@@ -21,6 +21,12 @@ struct PersistedDeltas {
   std::vector<Buffer> deltas;
 };
 
+struct Format1Seal {
+  static constexpr uint8_t kFormatTag = 0x15;
+  uint64_t uuid = 0;
+  DiskSeal seal;
+};
+
 Task<Result<>> SaveWithChecksum(MapStorage& storage, std::string name, const Buffer& contents) {
   return storage.Save(std::move(name), Encode(ComputeCrc32c(contents.GetView()), contents));
 }
@@ -52,12 +58,15 @@ Task<Result<>> PersistNextMap(MapStorage& storage, const ClusterMap& map) {
   return SaveWithChecksum(storage, kNextSnapshotName, EncodeSnapshot(map));
 }
 
-Task<Result<>> SaveDiskSeal(MapStorage& storage, DiskSeal seal) {
-  return SaveWithChecksum(storage, kSealName, EncodeTagged(seal));
+Task<Result<>> SaveDiskSeals(MapStorage& storage, const DiskSeals& seals) {
+  return SaveWithChecksum(storage, kSealName, EncodeTagged(seals));
 }
 
-Task<Result<DiskSeal>> LoadDiskSeal(MapStorage& storage) {
-  co_return DecodeTagged<DiskSeal>(CO_TRY(co_await LoadWithChecksum(storage, kSealName)));
+Task<Result<DiskSeals>> LoadDiskSeals(MapStorage& storage) {
+  const Buffer encoded = CO_TRY(co_await LoadWithChecksum(storage, kSealName));
+  if (const auto old = DecodeTagged<Format1Seal>(encoded))
+    co_return DiskSeals{{{old->uuid, old->seal}}};
+  co_return DecodeTagged<DiskSeals>(encoded);
 }
 
 Task<std::optional<ClusterMap>> LoadPersistedMap(MapStorage& storage) {

@@ -13,17 +13,20 @@ Task<std::optional<ClusterMap>> LoadPersistedMap(MapStorage& storage);
 // Saves a map that the node is about to install. Independent of a MapPersister of `storage`.
 Task<Result<>> PersistNextMap(MapStorage& storage, const ClusterMap& map);
 
-// States that an incarnation has ended, and that `write_counter` covers all its acknowledged
-// writes.
+// States that the attachment of `attach_epoch` has ended, and that `write_counter` covers all the
+// writes that the disk acknowledged in it. A merge can then rely on this disk alone.
 struct DiskSeal {
-  static constexpr uint8_t kFormatTag = 0x15;
-  uint64_t disk_id = 0;
-  Epoch join_epoch = 0;
+  Epoch attach_epoch = 0;
   uint64_t write_counter = 0;
 };
 
-Task<Result<>> SaveDiskSeal(MapStorage& storage, DiskSeal seal);
-Task<Result<DiskSeal>> LoadDiskSeal(MapStorage& storage);
+struct DiskSeals {
+  static constexpr uint8_t kFormatTag = 0x17;
+  std::map<uint64_t, DiskSeal> by_disk;  // By uuid.
+};
+
+Task<Result<>> SaveDiskSeals(MapStorage& storage, const DiskSeals& seals);
+Task<Result<DiskSeals>> LoadDiskSeals(MapStorage& storage);
 
 // Keeps a node's map in a MapStorage, as a snapshot and the deltas since.
 class MapPersister {

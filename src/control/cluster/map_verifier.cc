@@ -45,8 +45,9 @@ bool MapVerifier::HasEnoughJoinRequests() const {
     return false;
   }
   int margin = 0;
-  for (const auto& [id, node] : (newer_map_ ? *newer_map_ : stored_).nodes) {
-    if (node.disk_id != 0) margin += requesting_names_.contains(node.name) ? 1 : -1;
+  const ClusterMap& map = newer_map_ ? *newer_map_ : stored_;
+  for (const auto& [id, node] : map.nodes) {
+    if (map.HasDisk(id)) margin += requesting_names_.contains(node.name) ? 1 : -1;
   }
   return margin > 0;
 }

@@ -69,11 +69,11 @@ class Membership {
   // (0 if it had none), or nullopt if the log was declared lost.
   virtual Task<std::optional<uint64_t>> WaitForLastSequence(Incarnation previous) = 0;
 
-  // The used share of a node's disk, 0 to 1, as of a few seconds ago.
-  virtual double GetDiskUtilization(NodeId node) const = 0;
-  // Takes an encoded value from the node itself. The controller's is up to 2 s old, in which time a
+  // The used or promised share of a disk, 0 to 1, as of a few seconds ago.
+  virtual double GetDiskUtilization(DiskId disk) const = 0;
+  // Takes an encoded value from the disk's node. The controller's is up to 2 s old, in which time a
   // small disk can fill up.
-  virtual void RecordDiskUtilization(NodeId /*node*/, uint8_t /*utilization*/) {}
+  virtual void RecordDiskUtilization(DiskId /*disk*/, uint8_t /*utilization*/) {}
   // Grows whenever RecordDiskUtilization changes the value of a nearly full disk.
   virtual uint64_t GetUtilizationChangeCount() const { return 0; }
   // As of the last heartbeat.

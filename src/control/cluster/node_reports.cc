@@ -5,57 +5,26 @@
 
 namespace wutong::cluster {
 
-bool NodeReports::IsDiskOld(const JoinRequest& request) const {
-  const auto counter = write_counters_.by_disk.find(request.identity.disk_id);
-  return counter != write_counters_.by_disk.end() &&
-         request.disk.write_counter < counter->second.value &&
-         IsRuleEnabled("merge_checks_write_counters");
+namespace {
+
+ClusterSpace ComputeSpace(const SpaceLedger& ledger) {
+  const uint64_t used_bytes = ledger.GetUsedBytes();
+  return {std::max<uint64_t>(ledger.GetUsableBytes(), used_bytes), used_bytes};
 }
 
-void NodeReports::RecordJoin(const ClusterMap& map, Incarnation incarnation, const DiskStatus& disk,
-                             Version horizon) {
-  const NodeId node = map.incarnations.at(incarnation).node;
-  reports_[node] = {.disk = disk};
+}  // namespace
+
+void NodeReports::RecordJoin(const ClusterMap& map, Incarnation incarnation) {
+  reports_[map.incarnations.at(incarnation).node] = {};
   bounds_[incarnation] = GetFirstVersion(map.tick);
-  if (const uint64_t disk_id = map.nodes.at(node).disk_id; disk_id != 0) {
-    write_counters_.by_disk[disk_id] = {disk.write_counter, {horizon, map.epoch}};
-    have_write_counters_changed_ = true;
-  }
 }
 
 void NodeReports::RecordHeartbeat(const ClusterMap& map, const rpc::CallHeader& header,
                                   const HeartbeatRequest& request) {
   const NodeId node = map.incarnations.at(header.sender).node;
   Report& report = reports_[node];
-  report = {std::max(report.installed_epoch, header.epoch), request.disk, request.resync,
-            request.is_voting};
+  report = {std::max(report.installed_epoch, header.epoch), request.resync, request.is_voting};
   bounds_[header.sender] = request.lower_bound;
-  RaiseWriteCounter(map.nodes.at(node), {request.disk.write_counter, request.counted_writes});
-}
-
-void NodeReports::RaiseWriteCounter(const NodeRecord& node, WriteCounter counter) {
-  if (node.disk_id == 0) return;
-  WriteCounter& stored = write_counters_.by_disk[node.disk_id];
-  const auto raise = [this](uint64_t& field, uint64_t value) {
-    have_write_counters_changed_ |= value > field;
-    field = std::max(field, value);
-  };
-  raise(stored.value, counter.value);
-  raise(stored.counted_writes.horizon, counter.counted_writes.horizon);
-  raise(stored.counted_writes.epoch, counter.counted_writes.epoch);
-}
-
-CountedWrites NodeReports::GetCountedWrites(const NodeRecord& node) const {
-  const auto counter = write_counters_.by_disk.find(node.disk_id);
-  return counter == write_counters_.by_disk.end() ? CountedWrites()
-                                                  : counter->second.counted_writes;
-}
-
-uint64_t NodeReports::GetFreeBytes(NodeId node) const {
-  const auto report = reports_.find(node);
-  if (report == reports_.end()) return 0;
-  const DiskStatus& disk = report->second.disk;
-  return disk.capacity_bytes - std::min(disk.used_bytes, disk.capacity_bytes);
 }
 
 Version NodeReports::ComputeLowestBound(const ClusterMap& map) const {
@@ -76,61 +45,61 @@ Epoch NodeReports::GetInstalledEpoch(NodeId node) const {
   return report == reports_.end() ? 0 : report->second.installed_epoch;
 }
 
-std::optional<WriteCounters> NodeReports::TakeChangedWriteCounters() {
-  if (!std::exchange(have_write_counters_changed_, false)) return std::nullopt;
-  return write_counters_;
-}
-
-void NodeReports::Summarize(const ClusterMap& map) {
+void NodeReports::Summarize(const ClusterMap& map, const PlacementInputs& inputs) {
   std::erase_if(reports_, [&](const auto& entry) { return !map.nodes.contains(entry.first); });
   std::erase_if(bounds_,
                 [&](const auto& entry) { return !map.incarnations.contains(entry.first); });
-  has_all_reports_ = std::ranges::all_of(map.nodes, [this](const auto& entry) {
-    return entry.second.incarnation == 0 || reports_.contains(entry.first);
-  });
-  space_ = {};
-  std::string utilization(reports_.empty() ? 0 : reports_.rbegin()->first + 1, '\0');
-  for (const auto& [node, report] : reports_) {
-    const DiskStatus& disk = report.disk;
-    if (disk.capacity_bytes == 0) continue;
-    const uint64_t used_bytes = std::min(disk.used_bytes, disk.capacity_bytes);
-    space_.capacity_bytes += disk.capacity_bytes / map.replica_count;
-    space_.used_bytes += used_bytes / map.replica_count;
-    utilization[node] = static_cast<char>(EncodeUtilization(used_bytes, disk.capacity_bytes));
+  const SpaceLedger ledger(map, inputs);
+  space_ = ledger.HasAllReports() ? ComputeSpace(ledger) : ClusterSpace();
+  std::string utilization;
+  for (const DiskAccount& disk : ledger.GetAccounts()) {
+    utilization.push_back(
+        static_cast<char>(EncodeUtilization(disk.promised_bytes, disk.capacity_bytes)));
   }
   utilization_ = Buffer::CopyFrom(utilization);
   utilization_checksum_ = ComputeCrc32c(utilization);
 }
 
-ClusterStatus NodeReports::MakeStatus(const ClusterMap& map,
-                                      const std::function<bool(NodeId)>& is_responsive) const {
+ClusterStatus NodeReports::MakeStatus(const ClusterMap& map, const PlacementInputs& inputs) const {
+  const SpaceLedger ledger(map, inputs);
   ClusterStatus status{.health = ComputeHealth(map),
                        .epoch = map.epoch,
                        .replica_count = map.replica_count,
-                       .space = space_,
+                       .space = ComputeSpace(ledger),
+                       .unplaced_replica_count = ledger.CountUnplacedReplicas(),
+                       .missing_bytes = static_cast<uint64_t>(ledger.ComputeMissingBytes()),
                        .group_count = static_cast<uint32_t>(map.groups.size())};
-  std::map<NodeId, NodeStatus> nodes;
+  std::map<DiskId, DiskSummary> disks;
   for (size_t id = 0; id < map.groups.size(); ++id) {
     if (!map.IsWritable(id)) {
       status.unavailable_groups.push_back(id);
     } else if (!map.IsHealthy(id)) {
       ++status.degraded_group_count;
+    } else if (std::ranges::any_of(map.groups[id].write_set, &Replica::NeedsResync)) {
+      ++status.moving_group_count;
     }
     for (const Replica& replica : map.groups[id].write_set) {
-      ++nodes[replica.node].replica_count;
-      nodes[replica.node].incomplete_replica_count += !replica.is_complete;
+      ++disks[replica.disk].replica_count;
+      disks[replica.disk].incomplete_replica_count += !replica.is_complete;
     }
+  }
+  std::map<NodeId, NodeStatus> nodes;
+  for (const auto& [id, record] : map.disks) {
+    if (record.state == DiskState::kRemoved) continue;
+    DiskSummary& disk = nodes[record.node].disks.emplace_back(std::move(disks[id]));
+    disk.id = id;
+    disk.record = record;
+    if (ledger[id].status != nullptr) disk.used_bytes = ledger[id].status->used_bytes;
   }
   for (const auto& [id, record] : map.nodes) {
     NodeStatus& node = status.nodes.emplace_back(std::move(nodes[id]));
     node.id = id;
     node.record = record;
-    node.is_responsive = record.incarnation != 0 && is_responsive(id);
+    node.is_responsive = record.incarnation != 0 && inputs.is_responsive(id);
     if (record.incarnation != 0 && !node.is_responsive) {
       status.health = std::max(status.health, ClusterHealth::kDegraded);
     }
     if (const auto report = reports_.find(id); report != reports_.end()) {
-      node.disk = report->second.disk;
       node.is_voting = record.incarnation != 0 && report->second.is_voting;
       if (node.is_responsive) node.resync = report->second.resync;
     }

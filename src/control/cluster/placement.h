@@ -3,28 +3,17 @@
 // This and the other functions that edit a map take the epoch under construction from `map.epoch`.
 #pragma once
 
-#include <cstdint>
-#include <vector>
-
-#include "cluster/cluster_map.h"
+#include "cluster/space_ledger.h"
 
 namespace wutong::cluster {
 
-// What placement needs of a NodeRecord. The defaults describe an absent node.
-struct PlacementNode {
-  uint32_t domain = 0;       // Equal for nodes of the same failure domain; 0 for an absent node.
-  bool is_eligible = false;  // It has a disk and is not draining.
-  bool is_live = false;
+// Creates groups as the number of disks grows; the first ones only when
+// `inputs.initial_storage_node_count` nodes have a disk. Gives each group `replica_count` disks
+// that have room for it, and levels the disks. In a large cluster, each tick levels a part of them.
+void UpdateAssignments(ClusterMap& map, const PlacementInputs& inputs);
 
-  bool CanTakeReplica() const { return is_eligible && is_live; }
-};
-
-// Indexed by NodeId; covers every node that `map` names.
-std::vector<PlacementNode> ListPlacementNodes(const ClusterMap& map);
-
-// Creates the home groups of each live storage node that has none; the first ones only when
-// `initial_storage_node_count` such nodes are live. Replaces assigned nodes that can no longer hold
-// replicas, and evens out the replica counts after growth.
-void UpdateAssignments(ClusterMap& map, uint32_t initial_storage_node_count);
+// Fails with kNoSpace if, after UpdateAssignments, more replicas would lack a disk that stays in
+// `changed_map` than in `map`.
+Result<> CheckRoomForChange(ClusterMap map, ClusterMap changed_map, const PlacementInputs& inputs);
 
 }  // namespace wutong::cluster

@@ -12,15 +12,36 @@ void AddNodes(ClusterMap& map, size_t count, size_t nodes_per_domain = 1) {
   for (size_t i = 0; i < count; ++i) {
     const NodeId id = map.nodes.size();
     map.nodes[id] = {.failure_domain = std::to_string(id / nodes_per_domain),
-                     .disk_id = id + 1,
                      .incarnation = id + 1};
+    map.disks[static_cast<DiskId>(id)] = {
+        .node = id, .uuid = id + 1, .capacity_bytes = kGiB, .state = DiskState::kOnline};
   }
+}
+
+void AssignEmptyGroups(ClusterMap& map, uint32_t initial_storage_node_count) {
+  DiskReports reports;
+  for (const auto& [id, disk] : map.disks) reports.RecordAttachment(map, id, {disk.uuid, kGiB});
+  UpdateAssignments(map, {reports, initial_storage_node_count, /*backfill_delay_ticks=*/600});
+}
+
+void CompleteMoves(ClusterMap& map) {
+  for (GroupRecord& group : map.groups) {
+    group.write_set.clear();
+    for (const DiskId disk : group.assigned_disks)
+      group.write_set.push_back({map.disks.at(disk).node, disk, map.epoch, true});
+  }
+}
+
+NodeList ListAssignedNodes(const GroupRecord& group) {
+  NodeList nodes;
+  for (const DiskId disk : group.assigned_disks) nodes.push_back(std::to_underlying(disk));
+  return nodes;
 }
 
 std::vector<int> CountReplicas(const ClusterMap& map) {
   std::vector<int> counts(map.nodes.size());
   for (const GroupRecord& group : map.groups) {
-    for (const NodeId node : group.assigned_nodes) ++counts.at(node);
+    for (const NodeId node : ListAssignedNodes(group)) ++counts.at(node);
   }
   return counts;
 }
@@ -33,11 +54,11 @@ int ComputeImbalance(const ClusterMap& map) {
 void ExpectDistinctDomains(const ClusterMap& map) {
   for (const GroupRecord& group : map.groups) {
     std::set<std::string> domains;
-    for (const NodeId node : group.assigned_nodes) {
+    for (const NodeId node : ListAssignedNodes(group)) {
       domains.insert(map.nodes.at(node).failure_domain);
     }
     ASSERT_EQ(domains.size(), map.replica_count);
-    ASSERT_EQ(group.assigned_nodes.front(), group.home_node);
+    ASSERT_EQ(ListAssignedNodes(group).front(), group.home_node);
   }
 }
 
@@ -53,7 +74,7 @@ TEST_P(FormationTest, SpreadsReplicasEvenlyOverOtherDomains) {
   const Shape shape = GetParam();
   ClusterMap map{.replica_count = shape.replica_count};
   AddNodes(map, shape.node_count, shape.nodes_per_domain);
-  UpdateAssignments(map, shape.node_count);
+  AssignEmptyGroups(map, shape.node_count);
 
   ASSERT_EQ(map.groups.size(), shape.node_count * kHomeGroupCount);
   ExpectDistinctDomains(map);
@@ -63,7 +84,8 @@ TEST_P(FormationTest, SpreadsReplicasEvenlyOverOtherDomains) {
     const GroupRecord& group = map.groups[id];
     ASSERT_TRUE(map.IsHealthy(id));
     ASSERT_EQ(group.GetPrimary(), group.home_node);
-    partners[group.home_node].insert(group.assigned_nodes.begin() + 1, group.assigned_nodes.end());
+    const NodeList nodes = ListAssignedNodes(group);
+    partners[group.home_node].insert(nodes.begin() + 1, nodes.end());
   }
   for (const std::set<NodeId>& nodes : partners) {
     ASSERT_EQ(nodes.size(), std::min<size_t>(kHomeGroupCount * (shape.replica_count - 1),
@@ -79,12 +101,12 @@ INSTANTIATE_TEST_SUITE_P(Shapes, FormationTest,
 TEST(PlacementTest, WaitsForInitialNodeCountAndIgnoresDisklessNodes) {
   ClusterMap map;
   AddNodes(map, 3);
-  map.nodes[2].disk_id = 0;
-  UpdateAssignments(map, 3);
+  map.disks.erase(DiskId{2});
+  AssignEmptyGroups(map, 3);
   EXPECT_TRUE(map.groups.empty());
 
   AddNodes(map, 1);
-  UpdateAssignments(map, 3);
+  AssignEmptyGroups(map, 3);
   EXPECT_EQ(map.groups.size(), 3 * kHomeGroupCount);
   EXPECT_EQ(CountReplicas(map)[2], 0);
 }
@@ -92,7 +114,7 @@ TEST(PlacementTest, WaitsForInitialNodeCountAndIgnoresDisklessNodes) {
 TEST(PlacementTest, DoesNotFormInOneFailureDomain) {
   ClusterMap map;
   AddNodes(map, 4, /*nodes_per_domain=*/4);
-  UpdateAssignments(map, 3);
+  AssignEmptyGroups(map, 3);
   EXPECT_TRUE(map.groups.empty());
 }
 
@@ -101,9 +123,10 @@ TEST(PlacementTest, StaysBalancedWhenNodesJoinOneByOne) {
   AddNodes(map, 3);
   for (int i = 0; i < 40; ++i) {
     AddNodes(map, 1);
-    UpdateAssignments(map, 3);
+    AssignEmptyGroups(map, 3);
     ASSERT_EQ(map.groups.size(), map.nodes.size() * kHomeGroupCount);
     ASSERT_LE(ComputeImbalance(map), 4);
+    CompleteMoves(map);
   }
   ExpectDistinctDomains(map);
 }
@@ -111,19 +134,20 @@ TEST(PlacementTest, StaysBalancedWhenNodesJoinOneByOne) {
 TEST(PlacementTest, KeepsAssignmentsOfDownNode) {
   ClusterMap map;
   AddNodes(map, 5);
-  UpdateAssignments(map, 5);
+  AssignEmptyGroups(map, 5);
   map.nodes[1].incarnation = 0;
+  map.disks[DiskId{1}].state = DiskState::kOffline;
   const ClusterMap before = map;
-  UpdateAssignments(map, 5);
+  AssignEmptyGroups(map, 5);
   EXPECT_EQ(map, before);
 }
 
 TEST(PlacementTest, ReassignsReplicasOfDrainingNode) {
   ClusterMap map;
   AddNodes(map, 5);
-  UpdateAssignments(map, 5);
+  AssignEmptyGroups(map, 5);
   map.nodes[1].is_draining = true;
-  UpdateAssignments(map, 5);
+  AssignEmptyGroups(map, 5);
   EXPECT_EQ(CountReplicas(map)[1], 0);
   ExpectDistinctDomains(map);
 }
@@ -131,16 +155,16 @@ TEST(PlacementTest, ReassignsReplicasOfDrainingNode) {
 TEST(PlacementTest, KeepsDrainingNodeThatHasNoReplacement) {
   ClusterMap map;
   AddNodes(map, 2);
-  UpdateAssignments(map, 2);
+  AssignEmptyGroups(map, 2);
   map.nodes[1].is_draining = true;
-  UpdateAssignments(map, 2);
+  AssignEmptyGroups(map, 2);
   EXPECT_EQ(CountReplicas(map)[1], 2 * kHomeGroupCount);
 }
 
 TEST(PlacementTest, CreatesNoGroupWhoseEndOverflows) {
   ClusterMap map;
   AddNodes(map, kMaxNodeCount);
-  UpdateAssignments(map, kMaxNodeCount);
+  AssignEmptyGroups(map, kMaxNodeCount);
   const BlockRange last_range = GetGroupRange(map.groups.size() - 1);
   EXPECT_GT(last_range.GetEnd(), last_range.first);
   EXPECT_EQ(map.groups.size(), (kMaxNodeCount - 1) * kHomeGroupCount);

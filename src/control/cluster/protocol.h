@@ -27,7 +27,6 @@ struct NodeIdentity {
   std::string name;
   Address address;
   std::string failure_domain;
-  uint64_t disk_id = 0;
   bool is_controller = false;
   std::string link_key;
   rpc::VersionRange feature_levels = rpc::SupportedVersions::feature_levels;
@@ -48,16 +47,14 @@ struct JoinRequest {
 
   NodeIdentity identity;
   uint64_t join_id = 0;
-  // Of a map that was fetched before `disk` was read. A request that is older than the node's
+  // Of a map that was fetched before `disks` were read. A request that is older than the node's
   // latest join is ignored, because its write counter would suggest an old disk.
   Epoch fetched_epoch = 0;
-  DiskStatus disk;
+  std::vector<DiskDeclaration> disks;
   Incarnation oldest_awaited_incarnation = 0;
   // The node's persisted map, if it is later than the fetched one or of another cluster.
   std::optional<ClusterMap> persisted_map;
   bool has_reached_peers = false;  // The `peers_to_probe` of the previous response.
-  // The disk has every write that was acknowledged by the incarnation with this `join_epoch`.
-  Epoch sealed_join_epoch = 0;
 };
 
 struct HeartbeatResponse {
@@ -66,7 +63,7 @@ struct HeartbeatResponse {
   uint64_t tick = 0;
   Version horizon = 0;
   ClusterSpace space;
-  // One byte per NodeId, as from EncodeUtilization. Empty if the node has the current value.
+  // One byte per DiskId, as from EncodeUtilization. Empty if the node has the current value.
   Buffer utilization;
 };
 
@@ -77,13 +74,13 @@ struct HeartbeatRequest {
   // Of the answers whose epoch the node has installed in time, from its first renewal on.
   uint64_t renewal_count = 0;
   Version lower_bound = 0;
-  DiskStatus disk;
+  std::vector<DiskStatus> disks;
   ResyncProgress resync;
   // Those that have left calls unanswered since the previous heartbeat, and sent no response.
   std::vector<Incarnation> silent_peers;
   uint32_t utilization_checksum = 0;
   bool is_voting = false;                  // In the consensus store.
-  CountedWrites counted_writes;            // By the write counter of `disk`.
+  CountedWrites counted_writes;            // By the write counters of `disks`.
   uint64_t accepted_connection_count = 0;  // Since the process started.
 };
 
@@ -108,8 +105,8 @@ struct ChangeMapRequest {
 
   uint64_t sequence = 0;  // Increases with each change of an incarnation.
   MapChange change;
-  // Is stored with the change, so it covers the copies that it reports.
-  uint64_t write_counter = 0;
+  // Their write counters are stored with the change, so they cover the copies that it reports.
+  std::vector<DiskStatus> disks;
 };
 
 // Answered with whether the sender's groups stay available without it and the other leaving nodes.

@@ -13,7 +13,9 @@
 namespace wutong::cluster {
 namespace {
 
-// A map with one step per epoch. Node ids equal the indexes that the methods take.
+constexpr DiskId GetDisk(NodeId node) { return static_cast<DiskId>(node); }
+
+// A map with one step per epoch. Node ids and disk ids equal the indexes that the methods take.
 class MapModel {
  public:
   explicit MapModel(NodeId node_count, uint32_t replica_count = 2)
@@ -25,41 +27,53 @@ class MapModel {
   // The node's disk is sealed, unless it `has_crashed`.
   void Join(NodeId node, bool is_disk_old = false, bool has_crashed = false) {
     const std::string name = std::to_string(node);
-    JoinRequest request{.identity = {name, name, name, node + 1}};
+    DiskDeclaration disk{.path = "disk", .status = {.uuid = node + 1, .capacity_bytes = kGiB}};
+    disk.status.write_counter = write_counters_.try_emplace(node, 1000).first->second -=
+        is_disk_old;
     if (map.nodes.contains(node) && !has_crashed) {
-      request.sealed_join_epoch = map.nodes.at(node).join_epoch;
+      disk.sealed_epoch = map.disks.at(GetDisk(node)).attach_epoch;
     }
-    CHECK(AddIncarnation(map, request, is_disk_old));
+    CHECK(AddIncarnation(map, {.identity = {name, name, name}, .disks = {disk}}, reports));
   }
-  void Fence(NodeId node) { FenceIncarnation(map, map.nodes.at(node).incarnation); }
+  void Fence(NodeId node) { FenceIncarnation(map, map.nodes.at(node).incarnation, reports); }
   void CommitEpoch() {
-    UpdateAssignments(map, node_count_);
-    UpdateWriteSets(map,
-                    {.now = now,
-                     .backfill_delay_ticks = 600,
-                     .is_responsive = [](NodeId) { return true; },
-                     .get_installed_epoch = [this](NodeId) { return installed_epoch; }},
-                    merge_timers_);
+    const PlacementInputs inputs{.reports = reports,
+                                 .initial_storage_node_count = node_count_,
+                                 .backfill_delay_ticks = 600,
+                                 .now = now,
+                                 .get_installed_epoch = [this](NodeId) { return installed_epoch; }};
+    UpdateAssignments(map, inputs);
+    UpdateWriteSets(map, inputs, merge_timers_);
     ++map.epoch;
   }
   GroupRecord& GetGroup() { return map.groups[0]; }
+  std::vector<NodeId> ListMergeNodes() {
+    std::vector<NodeId> nodes;
+    for (const DiskId disk : GetGroup().merge_disks) nodes.push_back(map.disks.at(disk).node);
+    return nodes;
+  }
   void FinishResync(NodeId node) {
-    CompleteResync(GetGroup(), node, GetGroup().FindReplica(node)->join_epoch, map.epoch);
+    CompleteResync(GetGroup(), GetDisk(node), GetGroup().FindReplica(GetDisk(node))->join_epoch,
+                   map.epoch);
   }
 
   ClusterMap map;
+  DiskReports reports;
   TimePoint now;
   Epoch installed_epoch = 0;
 
  private:
   NodeId node_count_;
   MergeTimers merge_timers_;
+  std::map<NodeId, uint64_t> write_counters_;
 };
 
 // Group 0 is on nodes 0 and 1.
 class WriteSetTest : public testing::Test, protected MapModel {
  protected:
-  WriteSetTest() : MapModel(5) { CHECK(GetGroup().assigned_nodes == NodeList{0, 1}); }
+  WriteSetTest() : MapModel(5) {
+    CHECK(GetGroup().assigned_disks == DiskList{GetDisk(0), GetDisk(1)});
+  }
 
   // Returns the substitute.
   NodeId FenceHome() {
@@ -75,37 +89,38 @@ TEST_F(WriteSetTest, AddsSubstituteInEpochOfFence) {
   EXPECT_EQ(GetGroup().GetPrimary(), 1);
   EXPECT_EQ(GetGroup().primary_epoch, epoch);
   EXPECT_EQ(GetGroup().write_set_epoch, epoch);
-  EXPECT_EQ(*GetGroup().FindReplica(substitute),
-            (Replica{substitute, epoch, false, ReplicaRole::kSubstitute, 0, true}));
+  EXPECT_EQ(
+      *GetGroup().FindReplica(GetDisk(substitute)),
+      (Replica{substitute, GetDisk(substitute), epoch, false, ReplicaRole::kSubstitute, 0, true}));
 }
 
 TEST_F(WriteSetTest, ReturnsHomeAfterResync) {
   const NodeId substitute = FenceHome();
   Join(0);
   CommitEpoch();
-  EXPECT_TRUE(GetGroup().FindReplica(0)->NeedsResync());
+  EXPECT_TRUE(GetGroup().FindReplica(GetDisk(0))->NeedsResync());
   EXPECT_EQ(GetGroup().GetPrimary(), 1);
-  EXPECT_FALSE(map.MayDropGroup(substitute, 0));
+  EXPECT_FALSE(map.MayDropGroup(GetDisk(substitute), 0));
 
   FinishResync(0);
   CommitEpoch();
   EXPECT_EQ(GetGroup().GetPrimary(), 0);
-  EXPECT_TRUE(map.MayDropGroup(substitute, 0));
+  EXPECT_TRUE(map.MayDropGroup(GetDisk(substitute), 0));
 }
 
 TEST_F(WriteSetTest, IgnoresResyncOfEarlierJoinEpoch) {
   FenceHome();
   Join(0);
   CommitEpoch();
-  CompleteResync(GetGroup(), 0, GetGroup().creation_epoch, map.epoch);
-  EXPECT_FALSE(GetGroup().FindReplica(0)->is_complete);
+  CompleteResync(GetGroup(), GetDisk(0), GetGroup().creation_epoch, map.epoch);
+  EXPECT_FALSE(GetGroup().FindReplica(GetDisk(0))->is_complete);
 }
 
 TEST_F(WriteSetTest, BackfillsAfterDelayAndRetiresInTwoEpochs) {
   const NodeId substitute = FenceHome();
   map.tick += 599;
   CommitEpoch();
-  EXPECT_FALSE(GetGroup().FindReplica(substitute)->NeedsResync());
+  EXPECT_FALSE(GetGroup().FindReplica(GetDisk(substitute))->NeedsResync());
   ++map.tick;
   CommitEpoch();
   FinishResync(substitute);
@@ -119,11 +134,11 @@ TEST_F(WriteSetTest, BackfillsAfterDelayAndRetiresInTwoEpochs) {
   installed_epoch = retire_epoch - 1;
   CommitEpoch();
   CommitEpoch();
-  ASSERT_NE(GetGroup().FindReplica(substitute), nullptr);
-  EXPECT_FALSE(GetGroup().FindReplica(substitute)->is_complete);
+  ASSERT_NE(GetGroup().FindReplica(GetDisk(substitute)), nullptr);
+  EXPECT_FALSE(GetGroup().FindReplica(GetDisk(substitute))->is_complete);
   installed_epoch = retire_epoch;
   CommitEpoch();
-  EXPECT_EQ(GetGroup().FindReplica(substitute), nullptr);
+  EXPECT_EQ(GetGroup().FindReplica(GetDisk(substitute)), nullptr);
 }
 
 TEST_F(WriteSetTest, MergesOldReplicaAndSubstituteAfterWaitingForLastWriteSet) {
@@ -133,15 +148,15 @@ TEST_F(WriteSetTest, MergesOldReplicaAndSubstituteAfterWaitingForLastWriteSet) {
   now += 1h;
   CommitEpoch();
   EXPECT_TRUE(GetGroup().write_set.empty());
-  EXPECT_TRUE(GetGroup().merge_nodes.empty());
+  EXPECT_TRUE(ListMergeNodes().empty());
 
   Join(0);
   CommitEpoch();
-  EXPECT_TRUE(GetGroup().merge_nodes.empty());
+  EXPECT_TRUE(ListMergeNodes().empty());
   now += kMergeDelay;
   CommitEpoch();
-  ASSERT_EQ(GetGroup().merge_nodes, (std::vector<NodeId>{0, substitute}));
-  CompleteMerge(GetGroup(), 0, GetGroup().merge_epoch, map.epoch);
+  ASSERT_EQ(ListMergeNodes(), (std::vector<NodeId>{0, substitute}));
+  CompleteMerge(GetGroup(), 0, GetDisk(0), GetGroup().merge_epoch, map.epoch);
   CommitEpoch();
   EXPECT_EQ(GetGroup().GetPrimary(), 0);
   EXPECT_TRUE(map.IsWritable(0));
@@ -154,10 +169,10 @@ TEST_F(WriteSetTest, MergesFromFirstNodeAloneOnlyIfMergeDoesNotWait) {
   CommitEpoch();
   Join(0);
   CommitEpoch();
-  EXPECT_TRUE(GetGroup().merge_nodes.empty());
+  EXPECT_TRUE(ListMergeNodes().empty());
   const ScopedRuleRemoval removal("merge_waits");
   CommitEpoch();
-  EXPECT_EQ(GetGroup().merge_nodes, std::vector<NodeId>{0});
+  EXPECT_EQ(ListMergeNodes(), std::vector<NodeId>{0});
 }
 
 // Node 1 may have an old disk, and then only the substitute has the writes of their write set.
@@ -170,19 +185,19 @@ TEST_F(WriteSetTest, MergeWaitsForRecentMemberOfEarlierWriteSet) {
   Join(0);
   Join(1);
   CommitEpoch();
-  EXPECT_TRUE(GetGroup().merge_nodes.empty());
+  EXPECT_TRUE(ListMergeNodes().empty());
   map.tick += kMergeDelay / kTickInterval;
   CommitEpoch();
   // The target is node 1, because node 0 was still resyncing.
-  EXPECT_EQ(GetGroup().merge_nodes, (std::vector<NodeId>{1, 0}));
+  EXPECT_EQ(ListMergeNodes(), (std::vector<NodeId>{1, 0}));
 }
 
 TEST_F(WriteSetTest, MapNamesEverySpareLogGroupUntilMoveCompletes) {
   const Incarnation sender = map.nodes.at(0).incarnation;
-  ASSERT_TRUE(ApplyMapChange(map, sender, {1, SetLogGroups{0, 1}}));
-  ASSERT_TRUE(ApplyMapChange(map, sender, {2, SetLogGroups{0, 2}}));
+  ASSERT_TRUE(ApplyMapChange(map, sender, {1, SetLogGroups{0, 1}}, reports));
+  ASSERT_TRUE(ApplyMapChange(map, sender, {2, SetLogGroups{0, 2}}, reports));
   EXPECT_EQ(map.incarnations.at(sender).spare_log_groups, (std::vector<GroupId>{1, 2}));
-  ASSERT_TRUE(ApplyMapChange(map, sender, {3, SetLogGroups{2}}));
+  ASSERT_TRUE(ApplyMapChange(map, sender, {3, SetLogGroups{2}}, reports));
   EXPECT_TRUE(map.incarnations.at(sender).spare_log_groups.empty());
 }
 
@@ -194,12 +209,13 @@ TEST_F(WriteSetTest, NeverMergesFromOldDiskUnlessDeclaredLost) {
   CommitEpoch();
   now += 1h;
   CommitEpoch();
-  EXPECT_TRUE(GetGroup().merge_nodes.empty());
-  EXPECT_EQ(ApplyOperatorChange(map, RemoveNode{"1"}).error().code, ErrorCode::kConflict);
+  EXPECT_TRUE(ListMergeNodes().empty());
+  EXPECT_EQ(ApplyOperatorChange(map, RemoveNode{"1"}, {reports}).error().code,
+            ErrorCode::kConflict);
 
-  ASSERT_TRUE(ApplyOperatorChange(map, DeclareGroupsLost{{0}}));
+  ASSERT_TRUE(ApplyOperatorChange(map, DeclareGroupsLost{{0}}, {reports}));
   CommitEpoch();
-  EXPECT_EQ(GetGroup().merge_nodes, std::vector<NodeId>{0});
+  EXPECT_EQ(ListMergeNodes(), std::vector<NodeId>{0});
 }
 
 TEST_F(WriteSetTest, MergesFromOneCrashedNodeOnlyIfOperatorTrustsIt) {
@@ -218,9 +234,9 @@ TEST_F(WriteSetTest, MergesFromOneCrashedNodeOnlyIfOperatorTrustsIt) {
   for (int hour = 0; hour < 2; ++hour, now += 1h) CommitEpoch();
   EXPECT_TRUE(map.IsUnverified(0));
 
-  ASSERT_TRUE(ApplyOperatorChange(map, TrustLiveDisks{}));
+  ASSERT_TRUE(ApplyOperatorChange(map, TrustLiveDisks{}, {reports}));
   for (int hour = 0; hour < 2; ++hour, now += 1h) CommitEpoch();
-  EXPECT_EQ(GetGroup().merge_nodes, std::vector<NodeId>{0});
+  EXPECT_EQ(ListMergeNodes(), std::vector<NodeId>{0});
 }
 
 // Applies random faults to a model in which each node stores a set of writes per group. Returns
@@ -278,7 +294,7 @@ class RandomHistory : MapModel {
   bool IsDiskExpendable(NodeId node) const {
     for (GroupId id = 0; id < kHomeGroupCount; ++id) {
       for (const PastWriteSet& set : map.groups[id].past_write_sets) {
-        if (set.members.size() < 2 && set.Contains(node)) return false;
+        if (set.members.size() < 2 && set.Contains(GetDisk(node))) return false;
       }
     }
     return true;
@@ -297,18 +313,20 @@ class RandomHistory : MapModel {
       acknowledged_[id].insert(step);
     }
     for (NodeId node = 0; node < kNodeCount; ++node) {
-      if (map.nodes.at(node).incarnation != 0 && map.MayDropGroup(node, id)) copies[node].clear();
+      if (map.nodes.at(node).incarnation != 0 && map.MayDropGroup(GetDisk(node), id))
+        copies[node].clear();
     }
     if (random_() % 2 == 0) return true;
-    if (!group.merge_nodes.empty()) {
-      const NodeId target = group.merge_nodes.front();
-      for (const NodeId source : group.merge_nodes) copies[target].merge(Writes(copies[source]));
-      CompleteMerge(group, target, group.merge_epoch, map.epoch);
+    if (!group.merge_disks.empty()) {
+      const NodeId target = map.disks.at(group.merge_disks.front()).node;
+      for (const DiskId source : group.merge_disks)
+        copies[target].merge(Writes(copies[map.disks.at(source).node]));
+      CompleteMerge(group, target, GetDisk(target), group.merge_epoch, map.epoch);
     }
     for (const Replica& replica : group.write_set) {
       if (!replica.NeedsResync()) continue;
       copies[replica.node] = copies[*group.GetPrimary()];
-      CompleteResync(group, replica.node, replica.join_epoch, map.epoch);
+      CompleteResync(group, replica.disk, replica.join_epoch, map.epoch);
     }
     return true;
   }

@@ -30,7 +30,7 @@ double GroupSelector::GetUtilization(GroupId group) const {
   if (full_until_.contains(group)) return 1;
   double utilization = 0;
   for (const cluster::Replica& replica : membership_.GetMap().groups[group].write_set) {
-    utilization = std::max(utilization, membership_.GetDiskUtilization(replica.node));
+    utilization = std::max(utilization, membership_.GetDiskUtilization(replica.disk));
   }
   return utilization;
 }
@@ -38,8 +38,7 @@ double GroupSelector::GetUtilization(GroupId group) const {
 double GroupSelector::GetFullUtilization() const {
   const cluster::ClusterMap& map = membership_.GetMap();
   const uint64_t raw_bytes = membership_.GetClusterSpace().capacity_bytes * map.replica_count;
-  const auto disk_count =
-      std::ranges::count_if(map.nodes, [](const auto& entry) { return entry.second.disk_id != 0; });
+  const size_t disk_count = map.disks.size();
   const double share = kReservedBytesPerDisk * disk_count / std::max<uint64_t>(raw_bytes, 1);
   return 1 - std::clamp(share, kMinReservedShare, kMaxReservedShare);
 }
@@ -58,8 +57,8 @@ void GroupSelector::Refresh() {
   std::erase_if(full_until_, [now](const auto& entry) { return entry.second <= now; });
 
   double lowest_utilization = 1;
-  for (const auto& [id, node] : map.nodes) {
-    if (node.disk_id == 0 || node.incarnation == 0) continue;
+  for (const auto& [id, disk] : map.disks) {
+    if (disk.state != cluster::DiskState::kOnline) continue;
     lowest_utilization = std::min(lowest_utilization, membership_.GetDiskUtilization(id));
   }
   const double full_utilization = GetFullUtilization();

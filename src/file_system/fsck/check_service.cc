@@ -51,8 +51,8 @@ Result<> ValidateMode(const ScanMode& mode) {
 }  // namespace
 
 CheckService::CheckService(rpc::RpcEndpoint& rpc, cluster::Membership& membership,
-                           block::BlockClient& blocks, store::BlockStore& store)
-    : membership_(membership), blocks_(blocks), store_(store) {
+                           block::BlockClient& blocks, block::BlockServer& server)
+    : membership_(membership), blocks_(blocks), server_(server) {
   // The checker is no member of the cluster, so these do not go through Membership::Serve.
   const auto admit = [this](rpc::CallHeader, auto request) {
     return AdmitRequest(std::move(request));
@@ -82,11 +82,11 @@ Task<Result<ScanPage>> CheckService::ReadPage(BlockRange range, bool includes_da
   const ScanRequest request{range, kPageBlockCount, includes_data};
   const cluster::ClusterMap& map = membership_.GetMap();
   // The block server serves only complete replicas.
-  if (const GroupId group = GetGroupId(range.first);
-      group < map.groups.size() && map.FindUnverifiedCopy(group) == membership_.GetNodeId()) {
-    return store_.Scan(request);
+  const GroupId group = GetGroupId(range.first);
+  if (const auto disk = group < map.groups.size() ? map.FindUnverifiedCopy(group) : std::nullopt) {
+    if (const auto store = server_.ListStores()[*disk]) co_return co_await store->Scan(request);
   }
-  return blocks_.Scan(request, membership_.GetNodeId());
+  co_return co_await blocks_.Scan(request, membership_.GetNodeId());
 }
 
 Task<Result<ScanGroupResponse>> CheckService::HandleRequest(ScanGroupRequest request) {

@@ -1,8 +1,8 @@
 #pragma once
 
 #include "block/block_client.h"
+#include "block/block_server.h"
 #include "fsck/messages.h"
-#include "store/block_store.h"
 
 namespace wutong::fsck {
 
@@ -11,7 +11,7 @@ namespace wutong::fsck {
 class CheckService {
  public:
   CheckService(rpc::RpcEndpoint& rpc, cluster::Membership& membership, block::BlockClient& blocks,
-               store::BlockStore& store);
+               block::BlockServer& server);
 
  private:
   template <typename Request>
@@ -26,7 +26,7 @@ class CheckService {
 
   cluster::Membership& membership_;
   block::BlockClient& blocks_;
-  store::BlockStore& store_;
+  block::BlockServer& server_;
   Semaphore mutex_;
   std::array<std::shared_ptr<void>, 3> registrations_;
 };

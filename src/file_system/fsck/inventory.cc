@@ -58,7 +58,9 @@ class ClusterScan {
   // Returns the node that scans `group`, if any.
   std::optional<NodeId> SelectNode(const cluster::ClusterMap& map, GroupId group) const {
     const std::optional<NodeId> primary = map.groups[group].GetPrimary();
-    return primary || !plan_.scans_unverified_copies ? primary : map.FindUnverifiedCopy(group);
+    if (primary || !plan_.scans_unverified_copies) return primary;
+    return map.FindUnverifiedCopy(group).transform(
+        [&](cluster::DiskId disk) { return map.disks.at(disk).node; });
   }
 
   // All nodes work at once, each on one group.

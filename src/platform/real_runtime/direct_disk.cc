@@ -177,6 +177,19 @@ Result<std::unique_ptr<Disk>> OpenAndLock(RealEventLoop& loop, const std::filesy
 
 }  // namespace
 
+Result<> CreateDiskFile(const std::filesystem::path& path, uint64_t size, uint64_t prewrite_size) {
+  const OwnedDescriptor file(open(path.c_str(), O_RDWR | O_DIRECT | O_CLOEXEC | O_CREAT, 0600));
+  Result<> result;
+  if (!file.IsValid()) {
+    result = MakeErrnoError(ErrorCode::kIo, "open with O_DIRECT");
+  } else if (lseek(file.Get(), 0, SEEK_END) == 0) {
+    result = InitializeFile(file.Get(), path, size, prewrite_size);
+  }
+  if (result) return {};
+  return MakeError(result.error().code, "cannot create disk {:?}: {}", path.string(),
+                   result.error().message);
+}
+
 Result<std::unique_ptr<Disk>> OpenDirectDisk(RealEventLoop& loop, const std::filesystem::path& path,
                                              uint64_t size_if_new, uint64_t prewrite_size) {
   Result<std::unique_ptr<Disk>> disk = OpenAndLock(loop, path, size_if_new, prewrite_size);

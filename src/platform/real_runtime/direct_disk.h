@@ -8,6 +8,10 @@
 
 namespace wutong::real_runtime {
 
+// Makes a missing or empty file a sparse file of `size`, whose first `prewrite_size` bytes are
+// written with zeros. Blocks meanwhile.
+Result<> CreateDiskFile(const std::filesystem::path& path, uint64_t size, uint64_t prewrite_size);
+
 // Opens a file or block device for direct I/O through io_uring, or through a thread pool where
 // io_uring is denied. If `size_if_new` is not 0, a missing or empty file becomes a sparse file of
 // that size; an existing disk keeps its size. The first `prewrite_size` bytes of a new file are

@@ -24,7 +24,7 @@ using FieldOf = std::variant<Types NodeConfig::*...>;
 struct Key {
   std::string_view name;
   FieldOf<bool, uint32_t, std::string, host::Path, ByteSize, host::SocketAddress,
-          std::vector<host::SocketAddress>>
+          std::vector<host::SocketAddress>, std::vector<host::Path>>
       field;
 };
 
@@ -40,6 +40,7 @@ constexpr auto kKeys = std::to_array<Key>({
     {"runtime_directory", &NodeConfig::runtime_directory},
     {"has_disk", &NodeConfig::has_disk},
     {"disk_path", &NodeConfig::disk_path},
+    {"additional_disk_paths", &NodeConfig::additional_disk_paths},
     {"disk_size", &NodeConfig::disk_size},
     {"disk_prewrite_size", &NodeConfig::disk_prewrite_size},
     {"mount_point", &NodeConfig::mount_point},
@@ -63,7 +64,8 @@ constexpr auto kKeys = std::to_array<Key>({
 
 template <typename T>
 constexpr bool kIsText =
-    !std::is_integral_v<T> && !std::is_same_v<T, std::vector<host::SocketAddress>>;
+    !std::is_integral_v<T> && !std::is_same_v<T, std::vector<host::SocketAddress>> &&
+    !std::is_same_v<T, std::vector<host::Path>>;
 
 template <typename T>
 Result<T> DecodeValue(const toml::node& node) {
@@ -88,12 +90,16 @@ Result<T> DecodeValue(const toml::node& node) {
       return T(text);
     }
   } else {
-    if (!node.is_array()) return refuse(R"(a list such as ["10.0.0.1:7400"])");
-    T addresses;
-    for (const toml::node& element : *node.as_array()) {
-      addresses.push_back(TRY(DecodeValue<host::SocketAddress>(element)));
+    using Element = typename T::value_type;
+    if (!node.is_array()) {
+      return refuse(std::is_same_v<Element, host::Path> ? R"(a list such as ["/dev/nvme2n1"])"
+                                                        : R"(a list such as ["10.0.0.1:7400"])");
     }
-    return addresses;
+    T elements;
+    for (const toml::node& element : *node.as_array()) {
+      elements.push_back(TRY(DecodeValue<Element>(element)));
+    }
+    return elements;
   }
 }
 
@@ -103,9 +109,10 @@ std::string EncodeValue(const std::string& value) { return value; }
 std::string EncodeValue(const host::Path& value) { return value; }
 std::string EncodeValue(ByteSize value) { return FormatByteSize(value); }
 std::string EncodeValue(const host::SocketAddress& value) { return value.ToString(); }
-toml::array EncodeValue(const std::vector<host::SocketAddress>& addresses) {
+template <typename T>
+toml::array EncodeValue(const std::vector<T>& elements) {
   toml::array array;
-  for (const host::SocketAddress& address : addresses) array.push_back(address.ToString());
+  for (const T& element : elements) array.push_back(EncodeValue(element));
   return array;
 }
 
@@ -133,6 +140,22 @@ Result<toml::table> ParseToml(std::string_view text) {
         ErrorCode::kInvalidArgument, "line {}: {}", error.source().begin.line,
         absl::StrReplaceAll(std::string(error.description()), {{"\r", "\\r"}, {"\n", "\\n"}}));
   }
+}
+
+Result<std::string> RemoveKeys(const std::string& text, const std::vector<std::string>& keys) {
+  const toml::table table = TRY(ParseToml(text));
+  std::istringstream input(text);
+  std::string output;
+  std::string line;
+  for (size_t line_number = 1; std::getline(input, line); ++line_number) {
+    const auto is_on_line = [&](const std::string& key) {
+      const toml::node* value = table.get(key);
+      return value != nullptr && value->source().begin.line <= line_number &&
+             line_number <= value->source().end.line;
+    };
+    if (std::ranges::none_of(keys, is_on_line)) output += line + '\n';
+  }
+  return output;
 }
 
 bool IsLabel(std::string_view text) {
@@ -184,6 +207,10 @@ Result<> ValidateConfig(const NodeConfig& config) {
       {"credentials_file", !config.credentials_file.empty(), "a path"},
       {"data_directory", !config.data_directory.empty(), "a path"},
       {"runtime_directory", !config.runtime_directory.empty(), "a path"},
+      {"additional_disk_paths", config.has_disk || config.additional_disk_paths.empty(),
+       "empty if has_disk is false"},
+      {"additional_disk_paths",
+       std::ranges::none_of(config.additional_disk_paths, &host::Path::empty), "a list of paths"},
       {"disk_size", config.disk_size.bytes >= 64 * kMiB && config.disk_size.bytes % kMiB == 0,
        "a multiple of 1M, and at least 64M"},
       {"memory_budget", config.memory_budget >= kMinMemoryBudget, "at least 64M"},
@@ -240,19 +267,56 @@ Result<> WriteConfigFile(const host::Path& path, const NodeConfig& config) {
 NodeConfig ResolvePaths(NodeConfig config, const host::Path& config_path) {
   std::error_code error;
   const host::Path directory = weakly_canonical(absolute(config_path).parent_path(), error);
+  const auto resolve = [&](host::Path& path) {
+    if (path.empty()) return;
+    path = (directory / path).lexically_normal();
+    if (!path.has_filename()) path = path.parent_path();
+  };
   for (const Key& key : kKeys) {
-    const auto* field = std::get_if<host::Path NodeConfig::*>(&key.field);
-    if (field == nullptr || (config.**field).empty()) continue;
-    config.** field = (directory / config.**field).lexically_normal();
-    if (!(config.**field).has_filename()) config.** field = (config.**field).parent_path();
+    if (const auto* field = std::get_if<host::Path NodeConfig::*>(&key.field))
+      resolve(config.**field);
   }
+  std::ranges::for_each(config.additional_disk_paths, resolve);
   return config;
 }
 
-Result<> CheckDiskDevice(const NodeConfig& config) {
-  const std::string& path = config.disk_path.native();
-  if (!config.has_disk || !path.starts_with("/dev/") || path.starts_with("/dev/shm/")) return {};
-  if (std::error_code error; is_block_file(config.disk_path, error)) return {};
+std::vector<host::Path> ListDiskPaths(const NodeConfig& config) {
+  if (!config.has_disk) return {};
+  std::vector<host::Path> paths = config.additional_disk_paths;
+  paths.insert(paths.begin(),
+               config.disk_path.empty() ? config.data_directory / "disk" : config.disk_path);
+  return paths;
+}
+
+Result<> SetDiskInConfigFile(const host::Path& config_path, const host::Path& disk_path,
+                             bool is_present) {
+  const std::string text = TRY(host::ReadWholeFile(config_path, kMaxConfigSize));
+  const NodeConfig config = TRY(ParseConfig(text));
+  const std::vector<host::Path> resolved_paths = ListDiskPaths(ResolvePaths(config, config_path));
+  const auto position = std::ranges::find(resolved_paths, disk_path);
+  if ((position != resolved_paths.end()) == is_present) return {};
+  std::vector<host::Path> paths = ListDiskPaths(config);
+  if (is_present) {
+    paths.push_back(disk_path);
+  } else {
+    paths.erase(paths.begin() + (position - resolved_paths.begin()));
+  }
+  NodeConfig disk_config{.has_disk = !paths.empty()};
+  if (!paths.empty()) {
+    disk_config.disk_path = paths.front();
+    disk_config.additional_disk_paths.assign(paths.begin() + 1, paths.end());
+  }
+  return host::ReplaceFile(
+      config_path,
+      TRY(RemoveKeys(text, {"has_disk", "disk_path", "additional_disk_paths"})) +
+          FormatConfig(disk_config),
+      0644);
+}
+
+Result<> CheckDiskDevice(const host::Path& disk_path) {
+  const std::string& path = disk_path.native();
+  if (!path.starts_with("/dev/") || path.starts_with("/dev/shm/")) return {};
+  if (std::error_code error; is_block_file(disk_path, error)) return {};
   return MakeError(ErrorCode::kNotFound, "disk_path {:?} is not an existing block device", path);
 }
 

@@ -30,6 +30,7 @@ struct NodeConfig {
 
   bool has_disk = true;
   host::Path disk_path;  // Empty means a file in `data_directory`.
+  std::vector<host::Path> additional_disk_paths;
   ByteSize disk_size{16 * kGiB};
   ByteSize disk_prewrite_size{kGiB};
 
@@ -76,8 +77,14 @@ NodeConfig ResolvePaths(NodeConfig config, const host::Path& config_path);
 // ReadConfigFile, then ResolvePaths.
 Result<NodeConfig> LoadConfig(const host::Path& config_path);
 
-// Fails with kNotFound if the resolved `disk_path` is under /dev but not a block device. A disk
+// The disks of a configuration whose paths are resolved.
+std::vector<host::Path> ListDiskPaths(const NodeConfig& config);
+// Adds the absolute `disk_path` to the file's disks, or removes it. Keeps the lines of other keys.
+Result<> SetDiskInConfigFile(const host::Path& config_path, const host::Path& disk_path,
+                             bool is_present);
+
+// Fails with kNotFound if the absolute `disk_path` is under /dev but not a block device. A disk
 // file would be created there, in memory.
-Result<> CheckDiskDevice(const NodeConfig& config);
+Result<> CheckDiskDevice(const host::Path& disk_path);
 
 }  // namespace wutong::config

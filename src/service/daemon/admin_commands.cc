@@ -6,6 +6,7 @@
 
 #include "cluster/operator_client.h"
 #include "daemon/check_commands.h"
+#include "daemon/disk_commands.h"
 
 namespace wutong::daemon {
 namespace {
@@ -105,6 +106,7 @@ AdminCommands MakeAdminCommands(AdminContext context) {
                          {"trust-disk", action(TrustEtcdData)},
                          {"remove", action(DeleteNode)}};
   commands.merge(MakeCheckCommands(context.node, context.config));
+  commands.merge(MakeDiskCommands(context.node));
   commands.merge(MakeMonitorCommands(context.monitor));
   return commands;
 }

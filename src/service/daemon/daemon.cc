@@ -9,9 +9,9 @@
 #include <csignal>
 
 #include "daemon/admin_commands.h"
+#include "daemon/disk_commands.h"
 #include "daemon/file_map_storage.h"
 #include "daemon/heap.h"
-#include "real_runtime/direct_disk.h"
 #include "real_runtime/tcp_network.h"
 #include "real_runtime/tls_network.h"
 
@@ -47,6 +47,7 @@ node::NodeOptions MakeNodeOptions(const config::NodeConfig& config,
       .cluster_key = credentials.GetRpcKey(),
       .cluster_id = credentials.GetClusterId(),
       .connects_in_advance = config.connects_in_advance,
+      .new_disk_bytes = config.disk_size.bytes,
       .memory_budget_bytes = config.memory_budget.bytes,
       .controller = {.replica_count = config.replica_count,
                      .initial_storage_node_count = config.initial_storage_node_count,
@@ -59,14 +60,13 @@ node::NodeOptions MakeNodeOptions(const config::NodeConfig& config,
                       .root_uid = geteuid(),
                       .root_gid = getegid()}};
   options.controllers = host::FormatSocketAddresses(config.controllers);
+  for (const auto& path : config::ListDiskPaths(config)) options.disk_paths.push_back(path);
   return options;
 }
 
 // The real counterparts of a NodeEnvironment.
 struct HostResources {
   std::unique_ptr<Network> network;
-  std::unique_ptr<Disk> disk;
-  std::shared_ptr<store::Index> index;
   std::unique_ptr<cluster::MapStorage> map_storage;
   std::unique_ptr<cluster::MapStorage> configuration_storage;
   std::unique_ptr<etcd::EtcdSupervisor> etcd;
@@ -83,15 +83,7 @@ Result<HostResources> OpenResources(real_runtime::RealEventLoop& loop,
       .network = CreateClusterNetwork(loop, credentials, config.uses_tls),
       .map_storage = CreateFileMapStorage(map_directory),
       .configuration_storage = CreateFileMapStorage(config.credentials_file.parent_path())};
-  if (config.has_disk) {
-    TRY(config::CheckDiskDevice(config));
-    resources.disk = TRY(real_runtime::OpenDirectDisk(
-        loop, GetDiskPath(config), config.disk_size.bytes, config.disk_prewrite_size.bytes));
-    const node::MemoryBudget budget =
-        node::DivideMemoryBudget(config.memory_budget.bytes, /*has_disk=*/true);
-    resources.index =
-        TRY(store::OpenRocksDbIndex(config.data_directory / "index", budget.index_bytes));
-  }
+
   if (config.is_controller) {
     resources.etcd =
         TRY(etcd::EtcdSupervisor::Start({GetEtcdDirectory(config), credentials.cluster_key,
@@ -164,13 +156,12 @@ Result<> RunDaemon(const config::NodeConfig& config) {
   if (!config.uses_busy_polling) loop_options.max_poll_duration = 0ns;
   real_runtime::RealEventLoop loop(loop_options);
   const HostResources resources = TRY(OpenResources(loop, config, credentials));
-  const std::unique_ptr<node::Node> node =
-      TRY(node::Node::Start({loop, *resources.network, resources.disk.get(), resources.index,
-                             resources.consensus_store.get(), resources.map_storage.get(),
-                             resources.configuration_storage.get(),
-                             std::bind_front(ReportControllers, resources.etcd.get()),
-                             [&resources] { return resources.etcd->IsVoting(); }},
-                            MakeNodeOptions(config, credentials)));
+  const std::unique_ptr<node::Node> node = TRY(node::Node::Start(
+      {loop, *resources.network, MakeDiskOpener(loop, config), resources.consensus_store.get(),
+       resources.map_storage.get(), resources.configuration_storage.get(),
+       std::bind_front(ReportControllers, resources.etcd.get()),
+       [&resources] { return resources.etcd->IsVoting(); }},
+      MakeNodeOptions(config, credentials)));
   cluster::VoterAdmission voter_admission(
       loop, node->GetRpcEndpoint(), config.name, resources.etcd.get(),
       {*resources.map_storage, std::bind_front(FindInstalledMap, node.get()),

@@ -25,9 +25,6 @@ std::unique_ptr<Network> CreateClusterNetwork(real_runtime::RealEventLoop& loop,
                                               const config::Credentials& credentials,
                                               bool uses_tls);
 
-inline host::Path GetDiskPath(const config::NodeConfig& config) {
-  return config.disk_path.empty() ? config.data_directory / "disk" : config.disk_path;
-}
 inline host::Path GetEtcdDirectory(const config::NodeConfig& config) {
   return config.data_directory / "etcd";
 }

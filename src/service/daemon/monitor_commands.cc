@@ -37,6 +37,14 @@ Task<Result<monitor::Json>> ListNodes(Monitor& monitor, monitor::Json /*request*
       .at("nodes");
 }
 
+Task<Result<monitor::Json>> ListDisks(Monitor& monitor, monitor::Json request) {
+  monitor::Json disks = monitor::Json::array();
+  for (const monitor::Json& node : CO_TRY(co_await ListNodes(monitor, std::move(request)))) {
+    disks.insert(disks.end(), node.at("disks").begin(), node.at("disks").end());
+  }
+  co_return disks;
+}
+
 Task<Result<monitor::Json>> GetMetrics(Monitor& monitor, monitor::Json /*request*/) {
   co_return monitor::Json(monitor.observer.SampleMetrics().GetValues());
 }
@@ -96,9 +104,13 @@ AdminCommands MakeMonitorCommands(Monitor& monitor) {
   const auto bind = [&monitor](auto handler, bool is_for_all_users) {
     return AdminCommand{is_for_all_users, std::bind_front(handler, std::ref(monitor))};
   };
-  return {{"status", bind(GetStatus, true)}, {"nodes", bind(ListNodes, true)},
-          {"stats", bind(GetMetrics, true)}, {"activity", bind(GetActivityTotals, true)},
-          {"info", bind(InspectPath, true)}, {"web", bind(GetWebLink, false)}};
+  return {{"status", bind(GetStatus, true)},
+          {"nodes", bind(ListNodes, true)},
+          {"disks", bind(ListDisks, true)},
+          {"stats", bind(GetMetrics, true)},
+          {"activity", bind(GetActivityTotals, true)},
+          {"info", bind(InspectPath, true)},
+          {"web", bind(GetWebLink, false)}};
 }
 
 }  // namespace wutong::daemon

@@ -4,6 +4,8 @@
 
 #include <set>
 
+#include "monitor/storage_warnings.h"
+
 namespace wutong::monitor {
 namespace {
 
@@ -38,9 +40,11 @@ HealthWarning DescribeUnavailableGroups(const cluster::ClusterStatus& status,
     if (map == nullptr || id >= map->groups.size()) continue;
     const cluster::GroupRecord& group = map->groups[id];
     read_only_count += group.GetPrimary().has_value();
-    replica_nodes.insert(group.assigned_nodes.begin(), group.assigned_nodes.end());
+    for (const cluster::DiskId disk : group.assigned_disks)
+      replica_nodes.insert(map->disks.at(disk).node);
     for (const cluster::PastWriteSet& set : group.past_write_sets) {
-      for (const cluster::PastMember& member : set.members) replica_nodes.insert(member.node);
+      for (const cluster::PastMember& member : set.members)
+        replica_nodes.insert(map->disks.at(member.disk).node);
     }
     if (map->IsLost(id)) {
       loss_remedy = "; 'wutong accept-loss --dry-run' lists the affected paths";
@@ -124,8 +128,8 @@ std::vector<HealthWarning> ListHealthWarnings(const cluster::ClusterStatus& stat
         {"GROUPS_DEGRADED", false,
          fmt::format("{} of {} groups have fewer than {} complete replicas",
                      status.degraded_group_count, status.group_count, status.replica_count),
-         "start the nodes that are down, or wait: data is copied to other nodes "
-         "after backfill_delay_seconds"});
+         "start the nodes that are down, or wait: a failed disk is repaired at once, and a node "
+         "that is down after backfill_delay_seconds"});
   }
   warn_about_nodes("RECOVERY_PENDING", "log not yet replayed",
                    "the files that it had locked wait; if this lasts, make all groups available",
@@ -134,19 +138,7 @@ std::vector<HealthWarning> ListHealthWarnings(const cluster::ClusterStatus& stat
                        return entry.record.node == node.id;
                      });
                    });
-  warn_about_nodes("DISK_STALLED", "disk completes no writes",
-                   "check the device with dmesg and smartctl", [](const cluster::NodeStatus& node) {
-                     return !IsDown(node) && !node.disk.is_making_progress;
-                   });
-  warn_about_nodes(
-      "DISK_NEARLY_FULL", fmt::format("disk over {:.0f}% full", 100 * kNearlyFullUtilization),
-      "delete files, or join nodes with disks", [](const cluster::NodeStatus& node) {
-        return node.disk.used_bytes > kNearlyFullUtilization * node.disk.capacity_bytes;
-      });
-  warn_about_nodes("NODE_DRAINING", "draining", "wait until it has no replicas before you stop it",
-                   [](const cluster::NodeStatus& node) {
-                     return node.record.is_draining && node.replica_count > 0;
-                   });
+  std::ranges::move(ListStorageWarnings(status), std::back_inserter(warnings));
   return warnings;
 }
 

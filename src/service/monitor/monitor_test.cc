@@ -16,11 +16,13 @@ cluster::ClusterStatus MakeHealthyStatus(NodeId node_count) {
   cluster::ClusterStatus status{
       .health = cluster::ClusterHealth::kOk, .replica_count = 2, .group_count = 9600};
   for (NodeId id = 0; id < node_count; ++id) {
-    status.nodes.push_back({.id = id,
-                            .record = {.name = fmt::format("node{}", id), .incarnation = id + 1},
-                            .is_responsive = true,
-                            .replica_count = 32,
-                            .disk = {.capacity_bytes = 100, .used_bytes = 85}});
+    status.nodes.push_back(
+        {.id = id,
+         .record = {.name = fmt::format("node{}", id), .incarnation = id + 1},
+         .is_responsive = true,
+         .disks = {{.record = {.capacity_bytes = 100, .state = cluster::DiskState::kOnline},
+                    .used_bytes = 85,
+                    .replica_count = 32}}});
   }
   return status;
 }
@@ -39,8 +41,8 @@ TEST(HealthWarningsTest, EachConditionHasOneCodeHoweverManyNodesItAffects) {
   for (NodeId id = 0; id < 100; ++id) status.nodes[id].record.incarnation = 0;
   status.nodes[0].record.is_controller = true;
   status.nodes[100].is_responsive = false;
-  status.nodes[101].disk.is_making_progress = false;
-  status.nodes[102].disk.used_bytes = 86;
+  status.nodes[101].disks[0].record.state = cluster::DiskState::kOffline;
+  status.nodes[102].disks[0].used_bytes = 86;
   status.nodes[103].record.is_draining = true;
   status.pending_recoveries.push_back({1, {.node = 0}});
   status.degraded_group_count = 3;
@@ -53,11 +55,31 @@ TEST(HealthWarningsTest, EachConditionHasOneCodeHoweverManyNodesItAffects) {
             "down: 100 nodes (node0, node1, node2, node3, node4, ...)");
 }
 
+TEST(HealthWarningsTest, ReportsFailedDiskAndMissingSpace) {
+  cluster::ClusterStatus status = MakeHealthyStatus(4);
+  status.nodes[1].disks.push_back(
+      {.record = {.path = "/dev/b", .state = cluster::DiskState::kFailed}});
+  status.missing_bytes = 3 * kGiB;
+  EXPECT_THAT(ListCodes(status), ElementsAre("SPACE_MISSING", "DISK_FAILED"));
+  EXPECT_THAT(ListHealthWarnings(status, nullptr)[0].detail, HasSubstr("3.0 GiB"));
+  EXPECT_EQ(ListHealthWarnings(status, nullptr)[1].detail, R"(disk failed: node1 "/dev/b")");
+}
+
+TEST(HealthWarningsTest, AsksForFailureDomainsOnlyInLargeCluster) {
+  for (const NodeId node_count : {40, 41}) {
+    cluster::ClusterStatus status = MakeHealthyStatus(node_count);
+    for (cluster::NodeStatus& node : status.nodes) node.record.failure_domain = node.record.name;
+    EXPECT_EQ(std::ranges::count(ListCodes(status), "NO_FAILURE_DOMAINS"), node_count - 40);
+  }
+}
+
 TEST(HealthWarningsTest, NamesOnlyTheNodesThatUnavailableGroupsNeed) {
   cluster::ClusterStatus status = MakeHealthyStatus(6);
   for (const NodeId id : {1, 3, 5}) status.nodes[id].record.incarnation = 0;
   status.unavailable_groups = {0};
-  const cluster::ClusterMap map{.groups = {{.assigned_nodes = {3, 5}}}};
+  const cluster::ClusterMap map{
+      .disks = {{cluster::DiskId{0}, {.node = 3}}, {cluster::DiskId{1}, {.node = 5}}},
+      .groups = {{.assigned_disks = {cluster::DiskId{0}, cluster::DiskId{1}}}}};
   EXPECT_THAT(ListHealthWarnings(status, &map)[0].remedy, HasSubstr("2 nodes (node3, node5)"));
 }
 

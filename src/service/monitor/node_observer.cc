@@ -58,10 +58,12 @@ const Metrics& NodeObserver::SampleMetrics() {
   const node::IncarnationComponents* incarnation = node_.GetIncarnation();
   metrics.GetValue("node_has_lease") =
       incarnation != nullptr && incarnation->membership->HasLease();
-  const store::StoreUsage disk =
-      node_.GetStore() == nullptr ? store::StoreUsage{} : node_.GetStore()->GetUsage();
-  metrics.GetValue("node_disk_capacity_bytes") = disk.capacity_bytes;
-  metrics.GetValue("node_disk_used_bytes") = disk.used_bytes;
+  int64_t& capacity_bytes = metrics.GetValue("node_disk_capacity_bytes") = 0;
+  int64_t& used_bytes = metrics.GetValue("node_disk_used_bytes") = 0;
+  for (const auto& store : node_.GetDiskManager().ListStores()) {
+    capacity_bytes += store->GetUsage().capacity_bytes;
+    used_bytes += store->GetUsage().used_bytes;
+  }
   return metrics;
 }
 

@@ -253,15 +253,16 @@ Json PathInspector::DescribeGroup(GroupId group) {
   const cluster::ClusterMap& map = node_.GetIncarnation()->membership->GetMap();
   if (group >= map.groups.size()) return result;
   const cluster::GroupRecord& record = map.groups[group];
-  const auto add_replica = [&](NodeId node, std::string_view state) {
-    result["replicas"].push_back({{"node", GetNodeName(map, node)}, {"state", state}});
+  const auto add_replica = [&](cluster::DiskId disk, std::string_view state) {
+    result["replicas"].push_back(
+        {{"node", GetNodeName(map, map.disks.at(disk).node)}, {"state", state}});
   };
   if (const auto primary = record.GetPrimary()) result["primary"] = GetNodeName(map, *primary);
   for (const cluster::Replica& replica : record.write_set) {
-    add_replica(replica.node, replica.is_complete ? "complete" : "incomplete");
+    add_replica(replica.disk, replica.is_complete ? "complete" : "incomplete");
   }
-  for (const NodeId node : record.assigned_nodes) {
-    if (record.FindReplica(node) == nullptr) add_replica(node, "absent");
+  for (const cluster::DiskId disk : record.assigned_disks) {
+    if (record.FindReplica(disk) == nullptr) add_replica(disk, "absent");
   }
   return result;
 }

@@ -17,7 +17,36 @@ std::string_view GetStateName(const cluster::NodeStatus& node) {
   return node.is_responsive ? "up" : "unresponsive";
 }
 
+std::string_view GetStateName(const cluster::NodeStatus& node, const cluster::DiskRecord& disk) {
+  if (disk.state == cluster::DiskState::kOnline) return "up";
+  if (disk.state == cluster::DiskState::kFailed) return "failed";
+  return node.record.incarnation == 0 ? "down" : "stalled";
+}
+
+Json ConvertDisk(const cluster::NodeStatus& node, const cluster::DiskSummary& disk) {
+  return {{"node", node.record.name},
+          {"path", disk.record.path},
+          {"uuid", fmt::format("{:016x}", disk.record.uuid)},
+          {"state", GetStateName(node, disk.record)},
+          {"failure", disk.record.failure},
+          {"is_draining", disk.record.is_draining || node.record.is_draining},
+          {"capacity_bytes", disk.record.capacity_bytes},
+          {"used_bytes", disk.used_bytes ? Json(*disk.used_bytes) : Json()},
+          {"replica_count", disk.replica_count},
+          {"incomplete_replica_count", disk.incomplete_replica_count}};
+}
+
 Json ConvertNode(const cluster::NodeStatus& node) {
+  Json disks = Json::array();
+  cluster::DiskSummary sum{.used_bytes = 0};
+  for (const cluster::DiskSummary& disk : node.disks) {
+    disks.push_back(ConvertDisk(node, disk));
+    if (disk.record.state == cluster::DiskState::kFailed) continue;
+    sum.record.capacity_bytes += disk.record.capacity_bytes;
+    *sum.used_bytes += disk.used_bytes.value_or(0);
+    sum.replica_count += disk.replica_count;
+    sum.incomplete_replica_count += disk.incomplete_replica_count;
+  }
   return {{"id", node.id},
           {"name", node.record.name},
           {"address", node.record.address},
@@ -27,11 +56,12 @@ Json ConvertNode(const cluster::NodeStatus& node) {
           {"is_controller", node.record.is_controller},
           {"is_voting", node.is_voting},
           {"is_draining", node.record.is_draining},
-          {"has_disk", node.record.disk_id != 0},
-          {"capacity_bytes", node.disk.capacity_bytes},
-          {"used_bytes", node.disk.used_bytes},
-          {"replica_count", node.replica_count},
-          {"incomplete_replica_count", node.incomplete_replica_count},
+          {"has_disk", !node.disks.empty()},
+          {"capacity_bytes", sum.record.capacity_bytes},
+          {"used_bytes", *sum.used_bytes},
+          {"replica_count", sum.replica_count},
+          {"incomplete_replica_count", sum.incomplete_replica_count},
+          {"disks", std::move(disks)},
           {"resync", ConvertResync(node.resync)}};
 }
 
@@ -77,6 +107,8 @@ Json ConvertStatusToJson(const Result<cluster::ClusterStatus>& result,
           {"used_bytes", status.space.used_bytes},
           {"group_count", status.group_count},
           {"degraded_group_count", status.degraded_group_count},
+          {"moving_group_count", status.moving_group_count},
+          {"missing_bytes", status.missing_bytes},
           {"unavailable_groups", status.unavailable_groups},
           {"pending_recoveries", std::move(recoveries)},
           {"resync", ConvertResync(status.resync)},

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "node/node_messages.h"
-#include "store/open_store.h"
 
 namespace wutong::node {
 namespace {
@@ -65,8 +64,12 @@ Node::Node(NodeEnvironment environment, NodeOptions options, std::unique_ptr<rpc
     : environment_(std::move(environment)),
       options_(std::move(options)),
       budget_(options_.memory_division.value_or(
-          DivideMemoryBudget(options_.memory_budget_bytes, environment_.disk != nullptr))),
+          DivideMemoryBudget(options_.memory_budget_bytes, !options_.disk_paths.empty()))),
       rpc_(std::move(rpc)),
+      disk_manager_(environment_.loop, environment_.open_disk, environment_.map_storage,
+                    {.cluster_id = options_.cluster_id,
+                     .memory_budget_bytes = budget_.store_bytes,
+                     .journal_bytes = options_.journal_bytes}),
       scope_(environment_.loop) {
   fs::FileSystemOptions file_system_options = options_.file_system;
   file_system_options.memory_budget_bytes = budget_.file_system_bytes;
@@ -132,18 +135,15 @@ Task<> Node::DetectReadiness() {
 
 Task<Result<>> Node::Run() {
   co_await LoadControllers();
-  if (environment_.disk != nullptr) CO_TRY(co_await OpenStore());
+  CO_TRY(co_await disk_manager_.OpenDisks(options_.disk_paths, options_.new_disk_bytes));
   while (!is_leaving_) {
-    cluster::JoinOptions join_options = MakeJoinOptions();
-    BeginIncarnation(CO_TRY(co_await cluster::JoinCluster(*rpc_, join_options)));
-    join_options.previous_map.reset();
+    BeginIncarnation(CO_TRY(co_await cluster::JoinCluster(*rpc_, MakeJoinOptions())));
     const Incarnation incarnation = incarnation_->membership->GetIncarnation();
     co_await incarnation_->membership->GetFencedEvent().Wait();
     previous_map_ = std::make_shared<cluster::ClusterMap>(incarnation_->membership->GetMap());
     is_sealing_ = true;
     EndIncarnation();
-    co_await cluster::SealDisk(std::move(join_options),
-                               previous_map_->incarnations.at(incarnation).join_epoch);
+    co_await disk_manager_.GetDisks().SaveSeals(environment_.map_storage);
     is_sealing_ = false;
     state_changed_.NotifyAll();
     Log(is_leaving_ ? LogLevel::kInfo : LogLevel::kWarning, "node {:?}: incarnation {} {}",
@@ -152,36 +152,17 @@ Task<Result<>> Node::Run() {
   co_return {};
 }
 
-Task<Result<>> Node::OpenStore() {
-  const store::StoreOptions store_options{.cluster_id = options_.cluster_id,
-                                          .memory_budget_bytes = budget_.store_bytes,
-                                          .journal_bytes = options_.journal_bytes};
-  store_ = CO_TRY(co_await store::OpenBlockStore(environment_.loop, *environment_.disk,
-                                                 environment_.index, store_options));
-  co_return {};
-}
-
 cluster::JoinOptions Node::MakeJoinOptions() {
-  cluster::JoinOptions join_options{
-      .name = options_.name,
-      .failure_domain = options_.failure_domain,
-      .controllers = GetControllers(),
-      .is_controller = controller_ != nullptr,
-      .is_voting = environment_.is_voting,
-      .connects_in_advance = options_.connects_in_advance,
-      .map_storage = environment_.map_storage,
-      .previous_map = std::move(previous_map_),
-      .oldest_awaited_incarnation = file_system_->GetAwaitedIncarnation()};
-  if (store_) {
-    join_options.disk_id = store_->GetDiskId();
-    // The disk can have been exchanged only before the process started.
-    if (!join_options.previous_map) {
-      join_options.raise_write_counter =
-          std::bind_front(&store::BlockStore::RaiseWriteCounter, store_.get());
-    }
-    join_options.get_disk_status = std::bind_front(block::GetDiskStatus, std::cref(*store_));
-  }
-  return join_options;
+  return {.name = options_.name,
+          .failure_domain = options_.failure_domain,
+          .controllers = GetControllers(),
+          .is_controller = controller_ != nullptr,
+          .is_voting = environment_.is_voting,
+          .connects_in_advance = options_.connects_in_advance,
+          .disks = &disk_manager_.GetDisks(),
+          .map_storage = environment_.map_storage,
+          .previous_map = std::move(previous_map_),
+          .oldest_awaited_incarnation = file_system_->GetAwaitedIncarnation()};
 }
 
 void Node::BeginIncarnation(std::unique_ptr<cluster::Membership> joined) {
@@ -191,15 +172,15 @@ void Node::BeginIncarnation(std::unique_ptr<cluster::Membership> joined) {
   Log(LogLevel::kInfo, "node {:?}: joined as node {}, incarnation {}, at epoch {}", options_.name,
       membership.GetNodeId(), membership.GetIncarnation(), membership.GetMap().epoch);
   components.block_client = block::CreateBlockClient(membership);
-  if (store_) {
-    block::BlockServerOptions server_options = options_.block_server;
-    server_options.metadata_cache_bytes = budget_.metadata_cache_bytes;
-    components.block_server = block::CreateBlockServer(membership, *store_, server_options);
-    components.lock_master = lock::CreateLockMaster(
-        membership, *components.block_server, MakeLockMasterOptions(budget_.lock_master_bytes));
-    components.check_service =
-        std::make_unique<fsck::CheckService>(*rpc_, membership, *components.block_client, *store_);
-  }
+
+  block::BlockServerOptions server_options = options_.block_server;
+  server_options.metadata_cache_bytes = budget_.metadata_cache_bytes;
+  components.block_server =
+      block::CreateBlockServer(membership, disk_manager_.GetDisks(), server_options);
+  components.lock_master = lock::CreateLockMaster(membership, *components.block_server,
+                                                  MakeLockMasterOptions(budget_.lock_master_bytes));
+  components.check_service = std::make_unique<fsck::CheckService>(
+      *rpc_, membership, *components.block_client, *components.block_server);
   components.log = wal::CreateWriteAheadLog(membership, *components.block_client,
                                             {.memory_budget_bytes = budget_.log_bytes});
   file_system_->Attach(membership, *components.block_client, components.block_server.get(),

@@ -10,10 +10,9 @@
 #include "fs/node_file_system.h"
 #include "fsck/check_service.h"
 #include "lock/lock_master.h"
+#include "node/disk_manager.h"
 #include "node/memory_budget.h"
-#include "runtime/disk.h"
 #include "runtime/network.h"
-#include "store/index.h"
 
 namespace wutong::node {
 
@@ -21,8 +20,7 @@ namespace wutong::node {
 struct NodeEnvironment {
   EventLoop& loop;
   Network& network;
-  Disk* disk = nullptr;                                // Null if the node stores no blocks.
-  std::shared_ptr<store::Index> index;                 // Set if `disk` is.
+  DiskOpener open_disk;
   cluster::ConsensusStore* consensus_store = nullptr;  // Null unless the node is a controller.
   cluster::MapStorage* map_storage = nullptr;          // Optional.
   // Optional. Survives the loss of `map_storage`, as the configuration does.
@@ -39,7 +37,9 @@ struct NodeOptions {
   std::vector<Address> controllers;
   std::string cluster_key;
   uint64_t cluster_id = 0;
-  bool connects_in_advance = false;  // As in JoinOptions.
+  bool connects_in_advance = false;     // As in JoinOptions.
+  std::vector<std::string> disk_paths;  // The disks with which it starts.
+  uint64_t new_disk_bytes = 0;          // The size of each that has to be created.
 
   // Divided by DivideMemoryBudget, which replaces the budget in `file_system`.
   size_t memory_budget_bytes = 64 * kMiB;
@@ -53,14 +53,14 @@ struct NodeOptions {
 // The components of one incarnation.
 struct IncarnationComponents {
   std::unique_ptr<cluster::Membership> membership;
-  std::unique_ptr<block::BlockServer> block_server;  // Null without a disk.
+  std::unique_ptr<block::BlockServer> block_server;
   std::unique_ptr<block::BlockClient> block_client;
-  std::unique_ptr<lock::LockMaster> lock_master;  // Null without a disk.
+  std::unique_ptr<lock::LockMaster> lock_master;
   std::unique_ptr<wal::WriteAheadLog> log;
-  std::unique_ptr<fsck::CheckService> check_service;  // Null without a disk.
+  std::unique_ptr<fsck::CheckService> check_service;
 };
 
-// Every role of one process. It opens the store and joins the cluster; whenever it is fenced, it
+// Every role of one process. It opens its disks and joins the cluster; whenever it is fenced, it
 // rebuilds its components and joins again, under the same file system object. Destroying it is
 // equivalent to a process crash; cancel all calls to it and to its file system first.
 class Node {
@@ -69,7 +69,7 @@ class Node {
   static Result<std::unique_ptr<Node>> Start(NodeEnvironment environment, NodeOptions options);
   ~Node();
 
-  // Returns the reason if the node cannot continue: its disk or its join was refused.
+  // Returns the reason if the node cannot continue: a new disk or its join was refused.
   Task<Error> WaitForFailure();
   // Whether the node has joined and its file system has read the root directory. Stays true.
   bool IsReady() const { return is_ready_; }
@@ -86,8 +86,7 @@ class Node {
   // Those of the latest map that this node has seen, then the configured ones.
   std::vector<Address> GetControllers() const;
   bool IsActiveController() const { return controller_ && controller_->IsActive(); }
-  // Null without a disk, and until the store is open.
-  store::BlockStore* GetStore() { return store_.get(); }
+  DiskManager& GetDiskManager() { return disk_manager_; }
   // Null between incarnations. A task that keeps the result across a suspension must run in the
   // membership's scope.
   IncarnationComponents* GetIncarnation() { return incarnation_.get(); }
@@ -119,7 +118,7 @@ class Node {
   Task<> RunAndRecordFailure();
   Task<> DetectReadiness();
   Task<Result<>> Run();
-  Task<Result<>> OpenStore();
+
   cluster::JoinOptions MakeJoinOptions();
   void BeginIncarnation(std::unique_ptr<cluster::Membership> membership);
   void EndIncarnation();
@@ -132,7 +131,7 @@ class Node {
   const MemoryBudget budget_;
   std::unique_ptr<rpc::RpcEndpoint> rpc_;
   std::unique_ptr<cluster::Controller> controller_;
-  std::unique_ptr<store::BlockStore> store_;
+  DiskManager disk_manager_;
   std::unique_ptr<fs::NodeFileSystem> file_system_;
   std::unique_ptr<IncarnationComponents> incarnation_;
 

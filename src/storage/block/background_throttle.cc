@@ -64,9 +64,10 @@ BackgroundThrottle::BackgroundThrottle(EventLoop& loop, bool is_enabled)
       is_enabled_(is_enabled),
       slots_(kSlotCount),
       request_bytes_(kMinRequestBytes),
-      share_percent_(loop.GetMetrics().GetValue("background_disk_share_percent")),
+      share_percent_(is_enabled ? kMinSharePercent : 100),
+      share_metric_(loop.GetMetrics().GetValue("background_disk_share_percent")),
       rate_limiter_(loop.GetMetrics()) {
-  share_percent_ = is_enabled ? kMinSharePercent : 100;
+  share_metric_ = share_percent_;
 }
 
 Task<Semaphore::Permit> BackgroundThrottle::WaitForTurn() {
@@ -178,6 +179,7 @@ void BackgroundThrottle::RecordLatency(LatencyWindow& window, Duration latency, 
 void BackgroundThrottle::AdjustShare(bool is_over_target) {
   share_percent_ = std::clamp<int64_t>(is_over_target ? share_percent_ * 2 / 3 : share_percent_ + 2,
                                        kMinSharePercent, 100);
+  share_metric_ = share_percent_;
 }
 
 }  // namespace wutong::block

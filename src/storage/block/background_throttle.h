@@ -11,7 +11,7 @@
 
 namespace wutong::block {
 
-// Schedules one node's background disk requests around its foreground requests.
+// Schedules one disk's background requests around its foreground requests.
 //
 // Without foreground load, background requests run concurrently and at full size. Under load they
 // run one at a time, preferably while the disk is idle, so a foreground request waits for at most
@@ -51,6 +51,10 @@ class BackgroundThrottle final : public store::WritePacer {
   };
 
   BackgroundThrottle(EventLoop& loop, bool is_enabled);
+
+  // While the disk sends or receives the only copy of a group, its background requests get more
+  // time.
+  void SetRepairing(bool is_repairing) { is_repairing_ = is_repairing; }
 
   // Starts `request` when the schedule permits.
   template <typename T>
@@ -92,6 +96,7 @@ class BackgroundThrottle final : public store::WritePacer {
 
   EventLoop& loop_;
   bool is_enabled_;
+  bool is_repairing_ = false;
   Semaphore slots_;
   std::array<LatencyWindow, 2> windows_;
   int foreground_request_count_ = 0;
@@ -107,7 +112,8 @@ class BackgroundThrottle final : public store::WritePacer {
   Duration shortest_duration_ = Duration::max();
   int full_size_request_count_ = 0;
   size_t request_bytes_;
-  int64_t& share_percent_;
+  int64_t share_percent_;
+  int64_t& share_metric_;  // Shared by the disks of a node.
   RateLimiter rate_limiter_;
 };
 

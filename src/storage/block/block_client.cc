@@ -73,6 +73,7 @@ struct Delivery {
   std::vector<Block> blocks;
   boost::container::small_vector<GroupId, 4> groups;
   size_t byte_count = 0;
+  const Block* last_block = nullptr;
   Result<WriteBlocksResponse> result;
 };
 using Deliveries = boost::container::small_vector<Delivery, 3>;
@@ -171,7 +172,9 @@ class BlockClientImpl final : public BlockClient {
       }
       for (Delivery& delivery : deliveries) {
         if (delivery.result) {
-          membership_.RecordDiskUtilization(delivery.node, delivery.result->utilization);
+          for (const auto& [disk, utilization] : delivery.result->utilizations) {
+            membership_.RecordDiskUtilization(disk, utilization);
+          }
           continue;
         }
         const Error& error = delivery.result.error();
@@ -215,6 +218,8 @@ class BlockClientImpl final : public BlockClient {
         if (is_staging && replica.node != primary) continue;
         auto delivery = std::ranges::find(deliveries, replica.node, &Delivery::node);
         if (delivery == deliveries.end()) delivery = deliveries.insert(delivery, {replica.node});
+        // A node with two replicas of the group writes to both.
+        if (std::exchange(delivery->last_block, &block) == &block) continue;
         delivery->blocks.push_back(block);
         delivery->byte_count += block.data.size();
         if (delivery->groups.empty() || delivery->groups.back() != group) {

@@ -1,9 +1,7 @@
 #include "block/block_server.h"
 
-#include "block/floor_updater.h"
+#include "block/disk_server.h"
 #include "block/recent_blocks.h"
-#include "block/resync_service.h"
-#include "block/scrubber.h"
 #include "block/sync_source.h"
 
 namespace wutong::block {
@@ -14,9 +12,10 @@ constexpr size_t kMinCachedSize = 512;
 
 class BlockServerImpl final : public BlockServer {
  public:
-  BlockServerImpl(cluster::Membership& membership, store::BlockStore& store,
+  BlockServerImpl(cluster::Membership& membership, cluster::LocalDisks& disks,
                   BlockServerOptions options)
-      : server_(membership, store, options.is_background_throttled),
+      : membership_(membership),
+        disks_(membership, disks, options),
         recent_blocks_(options.metadata_cache_bytes) {
     membership.Serve<WriteBlocksRequest>(
         [this](rpc::CallHeader header, WriteBlocksRequest request) {
@@ -27,43 +26,41 @@ class BlockServerImpl final : public BlockServer {
           return HandleWrite(header.sender, MakeStagingWrite(std::move(request.blocks)));
         });
     membership.Serve<ReadBlockRequest>([this](rpc::CallHeader, ReadBlockRequest request) {
-      return server_.replicas.Read(request.slice, ServingRole::kComplete);
+      return ReadReplica(request.slice, ServingRole::kComplete);
     });
     membership.Serve<ReadOrRedirectRequest>(
         [this](rpc::CallHeader header, ReadOrRedirectRequest request) {
           return HandleReadOrRedirect(header.sender_node, request);
         });
     membership.Serve<ScanBlocksRequest>([this](rpc::CallHeader, ScanBlocksRequest request) {
-      return server_.replicas.Scan(request.scan, ServingRole::kComplete);
+      return ScanReplica(request.scan, ServingRole::kComplete);
     });
-    membership.Serve<ReadCopyRequest>([&store](rpc::CallHeader, ReadCopyRequest request) {
-      return store.Read({request.number});
+    membership.Serve<ReadCopyRequest>([this](rpc::CallHeader, ReadCopyRequest request) {
+      return disks_.RunOnDisk(request.disk, [request](ServerContext& server) {
+        return server.store.Read({request.number});
+      });
     });
-    ServeSyncRequests(server_);
-    StartResyncService(server_);
-    if (options.scrub_bytes_per_second > 0) {
-      membership.GetScope().Spawn(RunScrubber(server_, options));
-    }
-    membership.GetScope().Spawn(RunFloorUpdater(membership, store, server_.replicas));
+    ServeSyncRequests(membership, disks_);
+    disks_.Start();
   }
 
   Task<Result<>> Stage(Incarnation writer, std::vector<Block> blocks) override {
-    for (const Block& block : blocks) CO_TRY(ValidateBlock(block));
-    co_return co_await server_.replicas.Write(writer, MakeStagingWrite(std::move(blocks)));
+    CO_TRY(co_await HandleWrite(writer, MakeStagingWrite(std::move(blocks))));
+    co_return {};
   }
 
   Task<Result<>> PersistStaged(GroupId group) override {
-    return server_.replicas.PersistStaged(group);
+    return RunOnCompleteReplica(
+        group, [group](ServerContext& server) { return server.replicas.PersistStaged(group); });
   }
 
   Task<Result<Block>> Read(BlockNumber number) override {
     std::optional<Block> block = recent_blocks_.Extract(number);
     if (!block && copy_source_) block = copy_source_(number);
     // A slice of no chunks yields the version without reading the disk.
-    if (!block ||
-        block->version !=
-            CO_TRY(co_await server_.replicas.Read({number, 0, 0}, ServingRole::kPrimary)).version) {
-      block = CO_TRY(co_await server_.replicas.Read({number}, ServingRole::kPrimary));
+    if (!block || block->version !=
+                      CO_TRY(co_await ReadReplica({number, 0, 0}, ServingRole::kPrimary)).version) {
+      block = CO_TRY(co_await ReadReplica({number}, ServingRole::kPrimary));
       if (block->data.size() < kMinCachedSize) co_return *std::move(block);
       // The bytes may be a part of a larger, page-aligned buffer.
       block->data = Buffer::CopyFrom(block->data.GetView());
@@ -73,7 +70,7 @@ class BlockServerImpl final : public BlockServer {
   }
 
   Task<Result<ScanPage>> Scan(ScanRequest request) override {
-    return server_.replicas.Scan(request, ServingRole::kPrimary);
+    return ScanReplica(request, ServingRole::kPrimary);
   }
 
   void CacheBlock(Block block) override {
@@ -85,54 +82,143 @@ class BlockServerImpl final : public BlockServer {
     copy_source_ = std::move(source);
   }
 
+  std::map<cluster::DiskId, std::shared_ptr<store::BlockStore>> ListStores() const override {
+    std::map<cluster::DiskId, std::shared_ptr<store::BlockStore>> stores;
+    for (const auto& [id, server] : disks_.GetServers()) stores[id] = server->GetStore();
+    return stores;
+  }
+
  private:
   static WriteBlocksRequest MakeStagingWrite(std::vector<Block> blocks) {
     return {.durability = store::Durability::kVisible, .blocks = std::move(blocks)};
   }
 
+  template <typename Response>
+  Response RefuseRequest(GroupId group) const {
+    co_return MakeError(ErrorCode::kUnavailable, "node {} has no complete replica of group {}",
+                        membership_.GetNodeId(), group);
+  }
+
+  template <typename Start>
+  std::invoke_result_t<Start, ServerContext&> RunOnCompleteReplica(GroupId group, Start start) {
+    const cluster::DiskList disks = ListLocalDisks(group, /*must_be_complete=*/true);
+    if (disks.empty()) return RefuseRequest<std::invoke_result_t<Start, ServerContext&>>(group);
+    return disks_.RunOnDisk(disks.front(), std::move(start));
+  }
+
+  Task<Result<Block>> ReadReplica(BlockSlice slice, ServingRole role) {
+    return RunOnCompleteReplica(GetGroupId(slice.number), [slice, role](ServerContext& server) {
+      return server.replicas.Read(slice, role);
+    });
+  }
+
+  Task<Result<ScanPage>> ScanReplica(ScanRequest request, ServingRole role) {
+    CO_TRY(ValidateRange(request.range));
+    co_return co_await RunOnCompleteReplica(
+        GetGroupId(request.range.first),
+        [request, role](ServerContext& server) { return server.replicas.Scan(request, role); });
+  }
+
+  // A group is on two disks of a node while it moves from one to the other.
+  cluster::DiskList ListLocalDisks(GroupId group, bool must_be_complete) const {
+    const cluster::ClusterMap& map = membership_.GetMap();
+    cluster::DiskList disks;
+    if (group >= map.groups.size()) return disks;
+    for (const cluster::Replica& replica : map.groups[group].write_set) {
+      if (replica.node == membership_.GetNodeId() && (replica.is_complete || !must_be_complete)) {
+        disks.push_back(replica.disk);
+      }
+    }
+    return disks;
+  }
+
+  cluster::DiskList ListDestinations(const WriteBlocksRequest& request, const Block& block) const {
+    return ListLocalDisks(GetGroupId(block.range.first),
+                          request.durability == store::Durability::kVisible);
+  }
+
+  Task<Result<>> WriteToDisk(cluster::DiskId disk, Incarnation writer, WriteBlocksRequest request) {
+    return disks_.RunOnDisk(disk,
+                            [writer, request = std::move(request)](ServerContext& server) mutable {
+                              return server.replicas.Write(writer, std::move(request));
+                            });
+  }
+
+  Task<Result<>> WriteToSeveralDisks(cluster::DiskList disks, Incarnation writer,
+                                     WriteBlocksRequest request) {
+    std::vector<Task<Result<>>> writes;
+    for (const cluster::DiskId disk : disks) {
+      WriteBlocksRequest part = request;
+      std::erase_if(part.blocks, [&](const Block& block) {
+        return std::ranges::count(ListDestinations(request, block), disk) == 0;
+      });
+      writes.push_back(WriteToDisk(disk, writer, std::move(part)));
+    }
+    CO_TRY(co_await WhenAllSucceed(std::move(writes)));
+    co_return {};
+  }
+
   Task<Result<WriteBlocksResponse>> HandleWrite(Incarnation writer, WriteBlocksRequest request) {
+    cluster::DiskList disks;
     for (const Block& block : request.blocks) {
       CO_TRY(ValidateBlock(block));
       if (!block.IsPresent()) recent_blocks_.EraseRange(block.range);
+      const cluster::DiskList destinations = ListDestinations(request, block);
+      if (destinations.empty()) {
+        const bool is_staging = request.durability == store::Durability::kVisible;
+        stale_epoch_count_ += !is_staging;
+        co_return MakeError(is_staging ? ErrorCode::kUnavailable : ErrorCode::kStaleEpoch,
+                            "node {} has no replica of group {} for this write",
+                            membership_.GetNodeId(), GetGroupId(block.range.first));
+      }
+      for (const cluster::DiskId disk : destinations) {
+        if (std::ranges::count(disks, disk) == 0) disks.push_back(disk);
+      }
     }
-    CO_TRY(co_await server_.replicas.Write(writer, std::move(request)));
-    const store::StoreUsage usage = server_.store.GetUsage();
-    co_return WriteBlocksResponse{
-        cluster::EncodeUtilization(usage.used_bytes, usage.capacity_bytes)};
+    CO_TRY(co_await (disks.size() == 1 ? WriteToDisk(disks.front(), writer, std::move(request))
+                                       : WriteToSeveralDisks(disks, writer, std::move(request))));
+    WriteBlocksResponse response;
+    for (const cluster::DiskId disk : disks) {
+      const auto server = disks_.GetServers().find(disk);
+      if (server == disks_.GetServers().end()) continue;
+      const store::StoreUsage usage = server->second->GetStore()->GetUsage();
+      response.utilizations.emplace_back(
+          disk, cluster::EncodeUtilization(usage.used_bytes, usage.capacity_bytes));
+    }
+    co_return response;
   }
 
   Task<Result<BlockOrRedirect>> HandleReadOrRedirect(NodeId reader, ReadOrRedirectRequest request) {
-    if (reader != server_.membership.GetNodeId()) {
+    if (reader != membership_.GetNodeId()) {
       Redirect redirect = hot_blocks_.AddReader(request.slice, request.size, reader,
-                                                server_.membership.GetLoop().GetTime());
+                                                membership_.GetLoop().GetTime());
       if (!redirect.peers.empty()) {
         ++redirect_count_;
         co_return BlockOrRedirect{.redirect = std::move(redirect)};
       }
     }
-    co_return BlockOrRedirect{
-        CO_TRY(co_await server_.replicas.Read(request.slice, ServingRole::kComplete))};
+    co_return BlockOrRedirect{CO_TRY(co_await ReadReplica(request.slice, ServingRole::kComplete))};
   }
 
-  ServerContext server_;
+  int64_t& GetMetric(const std::string& name) {
+    return membership_.GetLoop().GetMetrics().GetValue(name);
+  }
+
+  cluster::Membership& membership_;
+  DiskServers disks_;
   RecentBlocks recent_blocks_;  // Those that the lock master has read.
   std::function<std::optional<Block>(BlockNumber)> copy_source_;
   HotBlockTracker hot_blocks_;
-  int64_t& redirect_count_ = server_.GetMetric("block_redirects_total");
+  int64_t& redirect_count_ = GetMetric("block_redirects_total");
+  int64_t& stale_epoch_count_ = GetMetric("block_stale_epoch_writes_rejected_total");
 };
 
 }  // namespace
 
-cluster::DiskStatus GetDiskStatus(const store::BlockStore& store) {
-  const store::StoreUsage usage = store.GetUsage();
-  return {usage.capacity_bytes, usage.used_bytes, store.GetWriteCounter(),
-          store.IsMakingProgress()};
-}
-
 std::unique_ptr<BlockServer> CreateBlockServer(cluster::Membership& membership,
-                                               store::BlockStore& store,
+                                               cluster::LocalDisks& disks,
                                                BlockServerOptions options) {
-  return std::make_unique<BlockServerImpl>(membership, store, options);
+  return std::make_unique<BlockServerImpl>(membership, disks, options);
 }
 
 }  // namespace wutong::block

@@ -1,12 +1,13 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <memory>
 #include <optional>
 #include <vector>
 
 #include "base/block.h"
-#include "cluster/membership.h"
+#include "cluster/local_disks.h"
 #include "store/block_store.h"
 
 namespace wutong::block {
@@ -14,7 +15,7 @@ namespace wutong::block {
 struct BlockServerOptions {
   // If false, background requests ignore the foreground latency. For comparison only.
   bool is_background_throttled = true;
-  // Scrub verifies every local block at this rate, and pauses between passes. 0 disables it.
+  // Scrub verifies the blocks of each disk at this rate, and pauses between passes. 0 disables it.
   size_t scrub_bytes_per_second = 4 * kMiB;
   Duration scrub_pause = 1h;
   size_t metadata_cache_bytes = kMiB;
@@ -40,13 +41,14 @@ class BlockServer {
   // disk request. `source` must stay valid for as long as the incarnation's scope is open.
   virtual void CacheBlock(Block block) = 0;
   virtual void SetCopySource(std::function<std::optional<Block>(BlockNumber)> source) = 0;
+
+  // The stores of the disks that this node serves.
+  virtual std::map<cluster::DiskId, std::shared_ptr<store::BlockStore>> ListStores() const = 0;
 };
 
-// For JoinOptions::get_disk_status.
-cluster::DiskStatus GetDiskStatus(const store::BlockStore& store);
-
+// Serves `disks`, which are BlockDisks, as they come and go.
 std::unique_ptr<BlockServer> CreateBlockServer(cluster::Membership& membership,
-                                               store::BlockStore& store,
+                                               cluster::LocalDisks& disks,
                                                BlockServerOptions options = {});
 
 }  // namespace wutong::block

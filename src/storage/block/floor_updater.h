@@ -1,6 +1,6 @@
 #pragma once
 
-#include "block/local_replicas.h"
+#include "block/server_context.h"
 
 namespace wutong::block {
 
@@ -9,7 +9,6 @@ namespace wutong::block {
 //
 // A floor stays still while its group has a member that resyncs. So a resync source drops no
 // tombstone at or above the floor that it reported, and needs no snapshot.
-Task<> RunFloorUpdater(cluster::Membership& membership, store::BlockStore& store,
-                       LocalReplicas& replicas);
+Task<> RunFloorUpdater(ServerContext& server);
 
 }  // namespace wutong::block

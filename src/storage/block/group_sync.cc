@@ -55,15 +55,26 @@ class SourceLimitedPacer final : public store::WritePacer {
   size_t max_request_bytes_;
 };
 
+// Returns kMaxNodeCount, which no call reaches, if the disk has been deleted meanwhile.
+NodeId GetSourceNode(const ServerContext& server, SyncContext context) {
+  const auto& disks = server.membership.GetMap().disks;
+  return disks.contains(context.source) ? disks.at(context.source).node : kMaxNodeCount;
+}
+
+rpc::ResponseTask<BeginSyncRequest> BeginSync(ServerContext& server, SyncContext context) {
+  return server.membership.Call(GetSourceNode(server, context), BeginSyncRequest{context},
+                                kBackground);
+}
+
 // One pass over a group, from one source.
 class GroupCopier {
  public:
-  GroupCopier(ServerContext& server, SyncResources& resources, SyncContext context, NodeId source,
+  GroupCopier(ServerContext& server, SyncResources& resources, SyncContext context,
               SyncPolicy policy, SyncProgress& progress)
       : server_(server),
         resources_(resources),
         context_(context),
-        source_(source),
+        source_(GetSourceNode(server, context)),
         policy_(policy),
         progress_(progress) {
     if (server.membership.GetMap().groups[context.group].CountCompleteReplicas() <= 1) {
@@ -112,7 +123,7 @@ class GroupCopier {
   }
 
   Task<Result<>> RefreshSourceDigests() {
-    CO_TRY(co_await server_.membership.Call(source_, RefreshDigestsRequest{}, kBackground));
+    CO_TRY(co_await server_.membership.Call(source_, RefreshDigestsRequest{context_}, kBackground));
     co_return {};
   }
 
@@ -232,7 +243,7 @@ class GroupCopier {
         co_await resources_.urgent_syncs_finished.Wait();
       }
       const Semaphore::Permit source_permit =
-          co_await resources_.source_slots[source_].semaphore.Acquire();
+          co_await resources_.source_slots[context_.source].semaphore.Acquire();
       const Semaphore::Permit permit = co_await resources_.transfer_slots.Acquire();
       if (Result<> result = co_await CopyBlocks(batch); !result) {
         queue = {};
@@ -287,7 +298,6 @@ class GroupCopier {
         }
       }
       if (!blocks.empty()) CO_TRY(co_await WriteLocally(std::move(blocks), max_write_bytes));
-      progress_.copied_bytes += byte_count;
       progress_.remaining_bytes -= std::min(progress_.remaining_bytes, byte_count);
       server_.GetMetric(context_.kind == SyncKind::kRecentWrites ? "resync_recent_bytes_total"
                                                                  : "resync_copied_bytes_total") +=
@@ -336,49 +346,48 @@ class GroupCopier {
 }  // namespace
 
 Task<Result<>> ResyncGroup(ServerContext& server, SyncResources& resources, SyncContext context,
-                           NodeId source, SyncProgress& progress) {
-  const BeginSyncResponse begin =
-      CO_TRY(co_await server.membership.Call(source, BeginSyncRequest{context}, kBackground));
+                           SyncProgress& progress) {
+  const BeginSyncResponse begin = CO_TRY(co_await BeginSync(server, context));
   // The previous incarnation's writes must be visible, or they could escape pruning.
   CO_TRY(co_await server.replicas.DrainGroup(context.group));
-  GroupCopier copier(server, resources, context, source, {begin.floor}, progress);
-  co_return co_await copier.CopyGroup(begin.average_group_bytes);
+  GroupCopier copier(server, resources, context, {begin.floor}, progress);
+  co_return co_await copier.CopyGroup(begin.group_bytes);
 }
 
 Task<Result<>> MergeGroup(ServerContext& server, SyncResources& resources, SyncContext context,
                           SyncProgress& progress) {
-  const std::vector<NodeId> nodes = server.membership.GetMap().groups[context.group].merge_nodes;
+  std::vector<cluster::DiskId> sources =
+      server.membership.GetMap().groups[context.group].merge_disks;
   std::vector<rpc::ResponseTask<BeginSyncRequest>> calls;
-  calls.reserve(nodes.size());
-  for (const NodeId node : nodes) {
-    calls.push_back(server.membership.Call(node, BeginSyncRequest{context}, kBackground));
+  calls.reserve(sources.size());
+  for (const cluster::DiskId source : sources) {
+    context.source = source;
+    calls.push_back(BeginSync(server, context));
   }
   const auto begins = CO_TRY(co_await WhenAllSucceed(std::move(calls)));
-  // On a tie this is the first node, which is this one.
+  // On a tie this is the first disk, which is this one.
   const auto base = std::ranges::max_element(begins, {}, &BeginSyncResponse::floor);
   const Version floor = IsRuleEnabled("merge_floor") ? base->floor : 0;
 
-  std::vector<NodeId> sources = nodes;
   std::swap(sources.front(), sources[base - begins.begin()]);
-  for (const NodeId source : sources) {
-    if (source == server.membership.GetNodeId()) continue;
-    GroupCopier copier(server, resources, context, source, {floor, source == sources.front()},
-                       progress);
+  for (const cluster::DiskId source : sources) {
+    if (source == server.disk) continue;
+    context.source = source;
+    GroupCopier copier(server, resources, context, {floor, source == sources.front()}, progress);
     CO_TRY(co_await copier.CopyGroup(0));
   }
   co_return {};
 }
 
 Task<Result<Version>> CopyRecentWrites(ServerContext& server, SyncResources& resources,
-                                       SyncContext context, NodeId source, SyncProgress& progress) {
-  const BeginSyncResponse begin =
-      CO_TRY(co_await server.membership.Call(source, BeginSyncRequest{context}, kBackground));
+                                       SyncContext context, SyncProgress& progress) {
+  const BeginSyncResponse begin = CO_TRY(co_await BeginSync(server, context));
   // The source may have dropped tombstones below its floor.
   const Version first_version = std::max(
       begin.floor, std::min(server.membership.GetHorizon(),
                             server.membership.GetMap().GetLowestUnverifiedVersion(context.group)));
   CO_TRY(co_await server.replicas.DrainGroup(context.group));
-  GroupCopier copier(server, resources, context, source, {first_version, false}, progress);
+  GroupCopier copier(server, resources, context, {first_version, false}, progress);
   if (IsRuleEnabled("substitute_copies_recent_writes")) CO_TRY(co_await copier.CopyGroup(0));
   // A block that was found here, and so not copied, may not be durable yet.
   CO_TRY(co_await server.replicas.DrainGroup(context.group));

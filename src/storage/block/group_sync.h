@@ -1,13 +1,14 @@
-// The procedure that brings this node's copy of a group up to date from another node's.
+// The procedure that brings a disk's copy of a group up to date from another disk's.
 #pragma once
 
 #include <map>
 
+#include "block/resync_meter.h"
 #include "block/server_context.h"
 
 namespace wutong::block {
 
-// Shared by all groups that this node is copying.
+// Shared by all groups that one disk is copying.
 struct SyncResources {
   // Bounds the memory of the blocks in transit.
   Semaphore transfer_slots{12};
@@ -15,7 +16,7 @@ struct SyncResources {
   struct SourceSlots {
     Semaphore semaphore{4};
   };
-  std::map<NodeId, SourceSlots> source_slots;
+  std::map<cluster::DiskId, SourceSlots> source_slots;
   // A drain of the store waits for these. With two, one writes its pieces while the other flushes.
   Semaphore paced_write_slots{2};
   // The number of running syncs of groups that have at most one complete replica. Others wait.
@@ -23,24 +24,19 @@ struct SyncResources {
   Condition urgent_syncs_finished;
 };
 
-struct SyncProgress {
-  uint64_t copied_bytes = 0;
-  uint64_t remaining_bytes = 0;  // An estimate.
-};
-
-// Each makes this node's copy of `context.group` complete, durably, or fails at the first error.
+// Each makes this disk's copy of `context.group` complete, durably, or fails at the first error.
 // The cost is in proportion to the difference between the copies, so a retry resumes the work.
 
-// Copies from `source`, a complete replica, while this node is in the write set.
+// Copies from `context.source`, a complete replica, while this disk is in the write set.
 Task<Result<>> ResyncGroup(ServerContext& server, SyncResources& resources, SyncContext context,
-                           NodeId source, SyncProgress& progress);
-// Copies from the group's other merge nodes, while the group accepts no write.
+                           SyncProgress& progress);
+// Copies from the group's other merge disks, while the group accepts no write.
 Task<Result<>> MergeGroup(ServerContext& server, SyncResources& resources, SyncContext context,
                           SyncProgress& progress);
 
-// Copies from `source` to this node, a substitute, the writes that a failed replica may lack if its
-// disk is restored. Returns the version from which this node durably has every write.
+// Copies from `context.source` to this disk, a substitute, the writes that a failed replica may
+// lack if its disk is restored. Returns the version from which this disk durably has every write.
 Task<Result<Version>> CopyRecentWrites(ServerContext& server, SyncResources& resources,
-                                       SyncContext context, NodeId source, SyncProgress& progress);
+                                       SyncContext context, SyncProgress& progress);
 
 }  // namespace wutong::block

@@ -1,4 +1,4 @@
-// A node whose index hangs is fenced, and a node whose index is slow is not.
+// A disk whose index hangs goes offline, and one whose index is slow does not.
 #include <gtest/gtest.h>
 
 #include "block_testing/block_scenario.h"
@@ -67,9 +67,11 @@ class IndexFaultTest : public testing::Test {
     cluster_.GetMachine(0).GetScope().Spawn(sync(cluster_.GetStore(0)));
   }
 
-  bool WaitUntilFenced(Duration timeout) {
-    return cluster_.WaitUntil([this] { return !cluster_.GetLatestMap().IsLive(incarnation_); },
-                              timeout);
+  bool WaitUntilDetached(Duration timeout) {
+    return cluster_.WaitUntil(
+               [this] { return !cluster_.GetLatestMap().IsOnline(cluster_.GetDiskId(0)); },
+               timeout) &&
+           cluster_.GetLatestMap().IsLive(incarnation_);
   }
 
   bool WaitUntilStalled(Duration timeout) {
@@ -81,30 +83,30 @@ class IndexFaultTest : public testing::Test {
   Incarnation incarnation_ = 0;
 };
 
-TEST_F(IndexFaultTest, FencesNodeUntilItsHungDeviceRecovers) {
+TEST_F(IndexFaultTest, DetachesDiskUntilItsHungDeviceRecovers) {
   const Duration recovery_time = cluster_.GetSimulator().GetTime() + 1min;
   get_delay_ = [this, recovery_time](IndexCall) {
     return std::max(0ns, recovery_time - cluster_.GetSimulator().GetTime());
   };
   StartRead();
-  ASSERT_TRUE(WaitUntilFenced(5500ms));
+  ASSERT_TRUE(WaitUntilDetached(5500ms));
   cluster_.GetSimulator().RunFor(50s);
-  EXPECT_FALSE(cluster_.IsReady(0));
+  EXPECT_FALSE(cluster_.GetLatestMap().IsOnline(cluster_.GetDiskId(0)));
   EXPECT_TRUE(cluster_.WaitUntilHealthy());
 }
 
-TEST_F(IndexFaultTest, FencesNodeWhoseDeviceHangsWhilePageCacheServesReads) {
+TEST_F(IndexFaultTest, DetachesDiskWhoseDeviceHangsWhilePageCacheServesReads) {
   get_delay_ = [](IndexCall call) { return call == IndexCall::kRead ? 0h : 1h; };
   cluster_.GetMachine(0).GetScope().Spawn(StartReadsPeriodically());
   StartSync();
-  EXPECT_TRUE(WaitUntilFenced(9s));
+  EXPECT_TRUE(WaitUntilDetached(9s));
 }
 
-TEST_F(IndexFaultTest, FencesNodeWhoseReadHangsOnWorkingDevice) {
+TEST_F(IndexFaultTest, DetachesDiskWhoseReadHangsOnWorkingDevice) {
   get_delay_ = [](IndexCall call) { return call == IndexCall::kProbe ? 0h : 1h; };
   StartRead();
   EXPECT_FALSE(WaitUntilStalled(29s));
-  EXPECT_TRUE(WaitUntilFenced(5s));
+  EXPECT_TRUE(WaitUntilDetached(5s));
 }
 
 TEST_F(IndexFaultTest, KeepsNodeWithSlowFlushOnSlowDevice) {

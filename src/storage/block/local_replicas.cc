@@ -15,14 +15,16 @@ int64_t& GetMetric(cluster::Membership& membership, const std::string& name) {
 
 }  // namespace
 
-const cluster::Replica* FindReplica(const cluster::ClusterMap& map, GroupId group, NodeId node) {
+const cluster::Replica* FindReplica(const cluster::ClusterMap& map, GroupId group,
+                                    cluster::DiskId disk) {
   if (group >= map.groups.size()) return nullptr;
-  return map.groups[group].FindReplica(node);
+  return map.groups[group].FindReplica(disk);
 }
 
-LocalReplicas::LocalReplicas(cluster::Membership& membership, store::BlockStore& store,
-                             BackgroundThrottle& throttle)
+LocalReplicas::LocalReplicas(cluster::Membership& membership, cluster::DiskId disk,
+                             store::BlockStore& store, BackgroundThrottle& throttle)
     : membership_(membership),
+      disk_(disk),
       store_(store),
       throttle_(throttle),
       staged_blocks_(membership, store),
@@ -34,15 +36,13 @@ LocalReplicas::LocalReplicas(cluster::Membership& membership, store::BlockStore&
   for (const GroupId group : store.ListGroups()) {
     RecordTombstone(group, membership.GetVersionClock().GetHighest());
   }
-  membership.SetOldestWriteEpochSource([this] {
-    return pending_writes_.empty() ? membership_.GetMap().epoch : pending_writes_.front().epoch;
+}
+
+void LocalReplicas::HandleMapChange() {
+  const bool has_fenced_write = std::ranges::any_of(pending_writes_, [this](const auto& write) {
+    return !membership_.GetMap().IsLive(write.writer);
   });
-  membership.AddMapObserver([this](const std::vector<GroupId>&) {
-    const bool has_fenced_write = std::ranges::any_of(pending_writes_, [this](const auto& write) {
-      return !membership_.GetMap().IsLive(write.writer);
-    });
-    if (has_fenced_write && IsRuleEnabled("drain_at_fence")) ++fence_count_;
-  });
+  if (has_fenced_write && IsRuleEnabled("drain_at_fence")) ++fence_count_;
 }
 
 Task<Result<>> LocalReplicas::Write(Incarnation writer, WriteBlocksRequest request) {
@@ -114,7 +114,7 @@ Result<> LocalReplicas::CheckWrite(Incarnation writer, WriteBlocksRequest& reque
   }
   for (const Block& block : request.blocks) {
     const GroupId group = GetGroupId(block.range.first);
-    if (FindReplica(map, group, membership_.GetNodeId()) == nullptr ||
+    if (FindReplica(map, group, disk_) == nullptr ||
         (request.epoch < map.groups[group].write_set_epoch && IsRuleEnabled("write_set_epoch"))) {
       ++stale_epoch_count_;
       return MakeError(ErrorCode::kStaleEpoch, "the write set of group {} changed after epoch {}",
@@ -133,7 +133,7 @@ Result<> LocalReplicas::CheckWrite(Incarnation writer, WriteBlocksRequest& reque
 Result<> LocalReplicas::CheckRole(GroupId group, ServingRole role) const {
   const cluster::ClusterMap& map = membership_.GetMap();
   const NodeId node = membership_.GetNodeId();
-  const cluster::Replica* replica = FindReplica(map, group, node);
+  const cluster::Replica* replica = FindReplica(map, group, disk_);
   if (replica != nullptr && replica->is_complete &&
       (role == ServingRole::kComplete || map.groups[group].GetPrimary() == node)) {
     return {};
@@ -223,9 +223,9 @@ Task<Result<>> LocalReplicas::RepairBlock(BlockNumber number) {
   bool may_succeed_later = false;
   const std::vector<cluster::Replica> write_set = membership_.GetMap().groups[group].write_set;
   for (const cluster::Replica& replica : write_set) {
-    if (replica.node == membership_.GetNodeId()) continue;
-    Result<Block> copy =
-        co_await membership_.Call(replica.node, ReadCopyRequest{number}, {rpc::Channel::kBulk, 2s});
+    if (replica.disk == disk_) continue;
+    Result<Block> copy = co_await membership_.Call(
+        replica.node, ReadCopyRequest{number, replica.disk}, {rpc::Channel::kBulk, 2s});
     if (IsCorrupt(copy)) continue;
     if (!copy || !copy->HasValidChecksums()) {
       may_succeed_later = true;

@@ -11,22 +11,30 @@
 
 namespace wutong::block {
 
-// Returns the member of `group`'s write set that is on `node`, or nullptr.
-const cluster::Replica* FindReplica(const cluster::ClusterMap& map, GroupId group, NodeId node);
+// Returns the member of `group`'s write set that is on `disk`, or nullptr.
+const cluster::Replica* FindReplica(const cluster::ClusterMap& map, GroupId group,
+                                    cluster::DiskId disk);
 
 template <typename T>
 bool IsCorrupt(const Result<T>& result) {
   return !result && result.error().code == ErrorCode::kCorrupt;
 }
 
-// What this node's replica must be to serve a request.
+// What a replica must be to serve a request.
 enum class ServingRole : uint8_t { kComplete, kPrimary };
 
-// Applies client requests to this node's store, under the rules of the cluster map.
+// Applies client requests to one disk's store, under the rules of the cluster map.
 class LocalReplicas {
  public:
-  LocalReplicas(cluster::Membership& membership, store::BlockStore& store,
+  LocalReplicas(cluster::Membership& membership, cluster::DiskId disk, store::BlockStore& store,
                 BackgroundThrottle& throttle);
+
+  // Call it as part of installing each epoch.
+  void HandleMapChange();
+  // As for Membership::SetOldestWriteEpochSource.
+  Epoch GetOldestWriteEpoch() const {
+    return pending_writes_.empty() ? membership_.GetMap().epoch : pending_writes_.front().epoch;
+  }
 
   // Stages the blocks if `request.durability` is kVisible. Fails with kFenced, kStaleEpoch,
   // kUnavailable, or kConflict for a version below the floor, having applied nothing.
@@ -63,13 +71,14 @@ class LocalReplicas {
   Task<Result<>> RepairScanRange(ScanRequest request);
 
   cluster::Membership& membership_;
+  cluster::DiskId disk_;
   store::BlockStore& store_;
   BackgroundThrottle& throttle_;
   IntrusiveList<PendingWrite> pending_writes_;
   StagedBlocks staged_blocks_;
   CoalescedOperation drain_;
   // Counts the epochs that found a fenced incarnation's write in progress. The initial 1 stands for
-  // the writes that this node's previous incarnation accepted.
+  // the writes that the store accepted before this object existed.
   uint64_t fence_count_ = 1;
   uint64_t drained_count_ = 0;
   std::map<GroupId, Version> tombstone_versions_;

@@ -165,11 +165,14 @@ size_t MergeWithFullDisk(uint64_t missed_mib) {
   while (cluster.ListReplicaIndexes(filler).back() == cluster.GetSecondIndex()) ++filler;
   const Buffer data = Buffer::CopyFrom(contents);
   const Version version = cluster.IssueVersion();
-  for (uint64_t index = 0; cluster.RunTask(
-           0, cluster.GetStore(0).Write(
-                  {MakeBlock(MakeBlockNumber(filler, index), version + (uint64_t{1} << 60), data)},
-                  {.is_file_data = true}));) {
-    ++index;
+  // On both replicas, so that the controller knows that no other disk has room for it.
+  for (const size_t node : cluster.ListReplicaIndexes(filler)) {
+    for (uint64_t index = 0; cluster.RunTask(
+             node, cluster.GetStore(node).Write({MakeBlock(MakeBlockNumber(filler, index),
+                                                           version + (uint64_t{1} << 60), data)},
+                                                {.is_file_data = true}));) {
+      ++index;
+    }
   }
   cluster.KillAndFence(0);
   for (uint64_t index = 0; index < missed_mib; ++index) cluster.WriteText(2 + index, contents);
@@ -177,12 +180,13 @@ size_t MergeWithFullDisk(uint64_t missed_mib) {
   cluster.KillAndFence(cluster.GetSecondIndex());
   cluster.Start(0);
   EXPECT_TRUE(WaitUntilMerged(cluster));
+  const size_t merge_target = cluster.GetIndex(GetGroupRecord(cluster).GetPrimary().value());
   EXPECT_EQ(cluster.ReadText(1), "before");
   for (uint64_t index = 0; index < missed_mib; ++index) {
     EXPECT_TRUE(cluster.ReadText(2 + index) == contents) << index;
   }
   cluster.DiscardBlocks(2, missed_mib);
-  return cluster.GetIndex(GetGroupRecord(cluster).GetPrimary().value());
+  return merge_target;
 }
 
 TEST(MergeTest, FullDiskMergesSmallDifferenceIntoItsReserve) { EXPECT_EQ(MergeWithFullDisk(2), 0); }

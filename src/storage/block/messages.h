@@ -13,7 +13,8 @@
 namespace wutong::block {
 
 struct WriteBlocksResponse {
-  uint8_t utilization = 0;  // Of the server's disk, as from EncodeUtilization.
+  // Of the disks that took the write, as from EncodeUtilization.
+  boost::container::small_vector<std::pair<cluster::DiskId, uint8_t>, 2> utilizations;
 };
 
 struct WriteBlocksRequest {
@@ -65,11 +66,12 @@ struct ScanBlocksRequest {
   ScanRequest scan;
 };
 
-// Reads the receiver's copy as it is: it need not be complete, and is not repaired.
+// Reads a disk's copy as it is: it need not be complete, and is not repaired.
 struct ReadCopyRequest {
   static constexpr rpc::MethodId kMethod = 24;
   using Response = Block;
   BlockNumber number = 0;
+  cluster::DiskId disk{};
 };
 
 enum class SyncKind : uint8_t { kResync, kMerge, kRecentWrites };
@@ -77,8 +79,10 @@ enum class SyncKind : uint8_t { kResync, kMerge, kRecentWrites };
 // What entitles the sender to copy a group. The source checks it against its map for each request.
 struct SyncContext {
   GroupId group = 0;
-  Epoch epoch = 0;  // The sender's `join_epoch`, or for a merge the group's `merge_epoch`.
+  Epoch epoch = 0;  // The target's `join_epoch`, or for a merge the group's `merge_epoch`.
   SyncKind kind = SyncKind::kResync;
+  cluster::DiskId target{};
+  cluster::DiskId source{};
 
   friend bool operator==(const SyncContext&, const SyncContext&) = default;
 };
@@ -86,7 +90,7 @@ struct SyncContext {
 struct BeginSyncResponse {
   // The source has the final state of every version below this, and every tombstone from this on.
   Version floor = 0;
-  uint64_t average_group_bytes = 0;
+  uint64_t group_bytes = 0;
 };
 
 // Returns when the source has drained the writes that it accepted before `context.epoch`.
@@ -99,6 +103,7 @@ struct BeginSyncRequest {
 struct RefreshDigestsRequest {
   static constexpr rpc::MethodId kMethod = 26;
   using Response = rpc::EmptyResponse;
+  SyncContext context;
 };
 
 struct ListDigestsRequest {

@@ -49,8 +49,9 @@ bool DetectStall(Duration duration, Duration& typical_duration) {
 }  // namespace
 
 RateLimiter::RateLimiter(Metrics& metrics)
-    : bytes_per_second_(metrics.GetValue("background_rate_limit_bytes_per_second")) {
-  bytes_per_second_ = kInitialBytesPerSecond;
+    : bytes_per_second_(kInitialBytesPerSecond),
+      rate_metric_(metrics.GetValue("background_rate_limit_bytes_per_second")) {
+  rate_metric_ = bytes_per_second_;
 }
 
 void RateLimiter::RecordForegroundRequest(size_t byte_count, TimePoint start_time, TimePoint now) {
@@ -75,6 +76,7 @@ void RateLimiter::RecordBackgroundRequest(size_t byte_count, TimePoint start_tim
       ComputeRate(std::exchange(growth_bytes_, 0), now - std::exchange(growth_start_time_, now));
   if (now >= hold_end_time_ && 4 * achieved_rate >= 3 * bytes_per_second_) {
     bytes_per_second_ += bytes_per_second_ / kGrowthDivisor;
+    rate_metric_ = bytes_per_second_;
   }
 }
 
@@ -115,6 +117,7 @@ void RateLimiter::RecordStall(TimePoint now) {
   hold_end_time_ = now + hold_duration_;
   quota_bytes_per_second_ = quota;
   bytes_per_second_ = std::max(kMinBytesPerSecond, quota * kQuotaPercent / 100);
+  rate_metric_ = bytes_per_second_;
   Log(LogLevel::kDebug, "the disk stalled at {} bytes/s; holding the background rate for {} ms",
       quota, hold_duration_ / 1ms);
 }

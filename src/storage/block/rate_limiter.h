@@ -28,7 +28,8 @@ class RateLimiter {
   void RecordBytes(size_t byte_count, TimePoint now);
   void RecordStall(TimePoint now);
 
-  int64_t& bytes_per_second_;
+  int64_t bytes_per_second_;
+  int64_t& rate_metric_;  // Shared by the disks of a node.
   TimePoint next_start_time_;
   TimePoint last_background_time_;
   Duration typical_background_duration_{};

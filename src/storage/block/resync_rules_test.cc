@@ -188,8 +188,8 @@ std::string BootCopyFromBeforeLastStart() {
   CHECK(cluster.WaitUntil([&] {
     const cluster::GroupRecord& group =
         cluster.GetMembership(cluster.GetClientIndex()).GetMap().groups[cluster.GetGroup()];
-    return std::ranges::is_permutation(group.write_set, group.assigned_nodes, {},
-                                       &cluster::Replica::node);
+    return std::ranges::is_permutation(group.write_set, group.assigned_disks, {},
+                                       &cluster::Replica::disk);
   }));
   cluster.WriteText(1, "new");
   cluster.LosePowerOfStorageNodes();

@@ -1,7 +1,5 @@
 #include "block/resync_service.h"
 
-#include <set>
-
 #include "block/coalesced_operation.h"
 #include "block/group_sync.h"
 #include "block/retry_backoff.h"
@@ -11,24 +9,17 @@ namespace {
 
 constexpr Duration kFailureRetryInterval = 5s;
 
-// The map observer only records the changes, because it may run inside a task that they cancel.
-struct MapChanges {
-  std::set<GroupId> groups;
-  Condition added;
-};
-
 class ResyncService {
  public:
-  explicit ResyncService(ServerContext& server)
+  ResyncService(ServerContext& server, ResyncMeter& meter)
       : server_(server),
         map_(server.membership.GetMap()),
-        node_(server.membership.GetNodeId()),
+        disk_(server.disk),
+        meter_(meter),
         scope_(server.membership.GetLoop()) {}
 
-  Task<> FollowMap(MapChanges& changes) {
+  Task<> FollowMap(GroupChanges& changes) {
     for (const GroupId group : server_.store.ListGroups()) stored_groups_.insert(group);
-    for (size_t group = 0; group < map_.groups.size(); ++group) UpdateGroup(group);
-    scope_.Spawn(ReportProgress());
     while (true) {
       while (changes.groups.empty()) co_await changes.added.Wait();
       for (const GroupId group : std::exchange(changes.groups, {})) UpdateGroup(group);
@@ -47,32 +38,31 @@ class ResyncService {
 
   std::optional<SyncContext> FindRequiredSync(GroupId group) const {
     const cluster::GroupRecord& record = map_.groups[group];
-    if (!record.merge_nodes.empty() && record.merge_nodes.front() == node_) {
-      return SyncContext{group, record.merge_epoch, SyncKind::kMerge};
+    if (!record.merge_disks.empty() && record.merge_disks.front() == disk_) {
+      return SyncContext{group, record.merge_epoch, SyncKind::kMerge, disk_};
     }
-    const cluster::Replica* replica = record.FindReplica(node_);
+    const cluster::Replica* replica = record.FindReplica(disk_);
     if (replica == nullptr || !(replica->NeedsResync() || replica->NeedsRecentWrites())) {
       return std::nullopt;
     }
     return SyncContext{group, replica->join_epoch,
-                       replica->NeedsResync() ? SyncKind::kResync : SyncKind::kRecentWrites};
+                       replica->NeedsResync() ? SyncKind::kResync : SyncKind::kRecentWrites, disk_};
   }
 
   void UpdateGroup(GroupId group) {
     const std::optional<SyncContext> context = FindRequiredSync(group);
     if (const auto session = sessions_.find(group);
         session != sessions_.end() && session->second.context != context) {
-      finished_bytes_ += session->second.progress.copied_bytes;
       sessions_.erase(session);
     }
     if (context && !sessions_.contains(group)) {
       Session& session = sessions_.try_emplace(group, scope_.GetLoop(), *context).first->second;
+      meter_.AddSync(session.progress);
       session.scope.Spawn(RunSession(session));
-      session_added_.NotifyAll();
     }
-    if (context || map_.groups[group].FindReplica(node_) != nullptr) {
+    if (context || map_.groups[group].FindReplica(disk_) != nullptr) {
       stored_groups_.insert(group);
-    } else if (map_.MayDropGroup(node_, group) && stored_groups_.erase(group) > 0) {
+    } else if (map_.MayDropGroup(disk_, group) && stored_groups_.erase(group) > 0) {
       scope_.Spawn(DropGroup(group));
     }
   }
@@ -89,14 +79,14 @@ class ResyncService {
     Change change;
     for (const auto& [group, session] : sessions_) {
       if (session.is_copy_complete && session.context.kind == kind) {
-        change.groups.push_back({group, session.context.epoch});
+        change.groups.push_back({group, session.context.epoch, disk_});
       }
     }
     return server_.membership.ChangeMap(std::move(change));
   }
 
   Task<Result<>> AttemptMerge(Session& session) {
-    const cluster::GroupEpoch group{session.context.group, session.context.epoch};
+    const cluster::GroupEpoch group{session.context.group, session.context.epoch, disk_};
     const Result<> result =
         co_await MergeGroup(server_, resources_, session.context, session.progress);
     session.is_copy_complete = result.has_value();
@@ -104,37 +94,37 @@ class ResyncService {
     if (result.error().code != ErrorCode::kNoSpace) co_return result;
     Log(LogLevel::kWarning, "declining to merge group {}: {}", group.group, result.error().message);
     const cluster::GroupRecord& record = map_.groups[group.group];
-    const auto has_this_node = [this](const cluster::PastWriteSet& set) {
-      return set.Contains(node_);
+    const auto has_this_disk = [this](const cluster::PastWriteSet& set) {
+      return set.Contains(disk_);
     };
     if (record.is_merge_target_full &&
-        std::ranges::none_of(record.past_write_sets, has_this_node)) {
+        std::ranges::none_of(record.past_write_sets, has_this_disk)) {
       co_await DropGroup(group.group);
     }
-    // Limits the rate of epochs while no node has space.
+    // Limits the rate of epochs while no disk has space.
     if (map_.groups[group.group].is_merge_target_full) co_await Sleep(kFailureRetryInterval);
     co_return co_await server_.membership.ChangeMap(cluster::DeclineMerge{group});
   }
 
   Task<Result<>> AttemptSync(Session& session, size_t attempt_index) {
-    const SyncContext context = session.context;
+    SyncContext context = session.context;
     session.is_copy_complete = false;
     if (context.kind == SyncKind::kMerge) co_return co_await AttemptMerge(session);
-    cluster::NodeList sources;
+    cluster::DiskList sources;
     for (const cluster::Replica& replica : map_.groups[context.group].write_set) {
-      if (replica.is_complete) sources.push_back(replica.node);
+      if (replica.is_complete) sources.push_back(replica.disk);
     }
     if (sources.empty()) co_return MakeError(ErrorCode::kUnavailable, "no replica is complete");
-    const NodeId source = sources[(context.group + attempt_index) % sources.size()];
+    context.source = sources[(context.group + attempt_index) % sources.size()];
     if (context.kind == SyncKind::kResync) {
-      CO_TRY(co_await ResyncGroup(server_, resources_, context, source, session.progress));
+      CO_TRY(co_await ResyncGroup(server_, resources_, context, session.progress));
       session.is_copy_complete = true;
       co_return co_await resync_report_.Run();
     }
     const Version first_version =
-        CO_TRY(co_await CopyRecentWrites(server_, resources_, context, source, session.progress));
+        CO_TRY(co_await CopyRecentWrites(server_, resources_, context, session.progress));
     co_return co_await server_.membership.ChangeMap(
-        cluster::MarkRecentWritesCopied{{context.group, context.epoch}, first_version});
+        cluster::MarkRecentWritesCopied{{context.group, context.epoch, disk_}, first_version});
   }
 
   // Runs until the map no longer asks for `session`.
@@ -158,37 +148,12 @@ class ResyncService {
     }
   }
 
-  Task<> ReportProgress() {
-    constexpr auto kInterval = 1s;
-    int64_t& pending_group_count = server_.GetMetric("resync_pending_groups");
-    while (true) {
-      finished_bytes_ = 0;
-      pending_group_count = 0;
-      server_.membership.SetResyncProgress({});
-      while (sessions_.empty()) co_await session_added_.Wait();
-      for (cluster::ResyncProgress previous; !sessions_.empty(); co_await Sleep(kInterval)) {
-        cluster::ResyncProgress total{.copied_bytes = finished_bytes_};
-        for (const auto& [group, session] : sessions_) {
-          total.copied_bytes += session.progress.copied_bytes;
-          total.remaining_bytes += session.progress.remaining_bytes;
-        }
-        const uint64_t rate = (total.copied_bytes - previous.copied_bytes) / kInterval.count();
-        total.bytes_per_second =
-            previous.bytes_per_second == 0 ? rate : (previous.bytes_per_second + rate) / 2;
-        pending_group_count = sessions_.size();
-        server_.membership.SetResyncProgress(total);
-        previous = total;
-      }
-    }
-  }
-
   ServerContext& server_;
   const cluster::ClusterMap& map_;
-  NodeId node_;
+  cluster::DiskId disk_;
+  ResyncMeter& meter_;
   SyncResources resources_;
   std::set<GroupId> stored_groups_;
-  uint64_t finished_bytes_ = 0;  // Copied by the sessions that ended since the node was last idle.
-  Condition session_added_;
   // When a cluster restarts, the controller would otherwise hold one request for each group.
   CoalescedOperation merge_report_{
       [this] { return ReportCompleteCopies<cluster::MarkMerged>(SyncKind::kMerge); }};
@@ -198,20 +163,11 @@ class ResyncService {
   TaskScope scope_;
 };
 
-Task<> RunResyncService(ServerContext& server, std::shared_ptr<MapChanges> changes) {
-  ResyncService service(server);
-  co_await service.FollowMap(*changes);
-}
-
 }  // namespace
 
-void StartResyncService(ServerContext& server) {
-  const auto changes = std::make_shared<MapChanges>();
-  server.membership.AddMapObserver([changes](const std::vector<GroupId>& groups) {
-    changes->groups.insert(groups.begin(), groups.end());
-    if (!groups.empty()) changes->added.NotifyAll();
-  });
-  server.membership.GetScope().Spawn(RunResyncService(server, changes));
+Task<> RunResyncService(ServerContext& server, GroupChanges& changes, ResyncMeter& meter) {
+  ResyncService service(server, meter);
+  co_await service.FollowMap(changes);
 }
 
 }  // namespace wutong::block

@@ -123,9 +123,10 @@ TEST(ResyncTest, ResumesAfterFailureOfEitherEndAndReportsProgress) {
   for (const bool fails_source : {false, true}) {
     BlockScenario cluster;
     cluster.StartHealthy();
+    const DiskSnapshot old_disk = cluster.CopyDisk(0);
     WriteData(cluster, kBlockCount);
     cluster.KillAndFence(0);
-    cluster.RestoreDisk(0, {});
+    cluster.RestoreDisk(0, old_disk);
     cluster.WriteText(kBlockCount, "degraded");
     cluster.GetMachine(cluster.GetSecondIndex()).GetDisk().GetOptions().bytes_per_second = 8 * kMiB;
     cluster.Start(0);

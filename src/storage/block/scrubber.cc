@@ -6,8 +6,7 @@ namespace wutong::block {
 namespace {
 
 bool IsCompleteHere(const ServerContext& server, GroupId group) {
-  const cluster::Replica* replica =
-      FindReplica(server.membership.GetMap(), group, server.membership.GetNodeId());
+  const cluster::Replica* replica = FindReplica(server.membership.GetMap(), group, server.disk);
   return replica != nullptr && replica->is_complete;
 }
 

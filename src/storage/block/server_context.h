@@ -6,15 +6,16 @@
 
 namespace wutong::block {
 
-// The parts of a block server that its background services share.
+// What the requests and the background services of one disk share.
 struct ServerContext {
-  ServerContext(cluster::Membership& membership, store::BlockStore& store,
+  ServerContext(cluster::Membership& membership, cluster::DiskId disk, store::BlockStore& store,
                 bool is_background_throttled)
       : membership(membership),
+        disk(disk),
         store(store),
         throttle(
             std::make_shared<BackgroundThrottle>(membership.GetLoop(), is_background_throttled)),
-        replicas(membership, store, *throttle),
+        replicas(membership, disk, store, *throttle),
         refresh_digests([&store] { return store.RefreshDigests(); }) {}
 
   int64_t& GetMetric(const std::string& name) {
@@ -22,6 +23,7 @@ struct ServerContext {
   }
 
   cluster::Membership& membership;
+  cluster::DiskId disk;
   store::BlockStore& store;
   std::shared_ptr<BackgroundThrottle> throttle;  // A paced store write can outlive the server.
   LocalReplicas replicas;

@@ -1,10 +1,10 @@
 #pragma once
 
-#include "block/server_context.h"
+#include "block/disk_server.h"
 
 namespace wutong::block {
 
-// Serves the requests with which other nodes resync or merge from this node's store.
-void ServeSyncRequests(ServerContext& server);
+// Serves the requests with which other disks resync or merge from this node's.
+void ServeSyncRequests(cluster::Membership& membership, DiskServers& disks);
 
 }  // namespace wutong::block

@@ -44,7 +44,7 @@ std::optional<GroupId> ChooseLogGroup(const cluster::ClusterMap& map, NodeId nod
 bool HasBetterLogGroup(const cluster::ClusterMap& map, NodeId node, GroupId group) {
   const LogGroupRank rank = GetLogGroupRank(map, node, group);
   if (rank == LogGroupRank::kHealthyHome) return false;
-  if (rank == LogGroupRank::kHealthy && map.nodes.at(node).disk_id == 0) return false;
+  if (rank == LogGroupRank::kHealthy && !map.HasDisk(node)) return false;
   for (size_t other = 0; other < map.groups.size(); ++other) {
     if (GetLogGroupRank(map, node, other) > rank) return true;
   }
@@ -55,7 +55,7 @@ bool HasLostMember(const cluster::ClusterMap& map, GroupId group,
                    const std::vector<cluster::Replica>& write_set) {
   return std::ranges::any_of(write_set, [&](const cluster::Replica& member) {
     return std::ranges::none_of(map.groups[group].write_set, [&](const cluster::Replica& replica) {
-      return replica.node == member.node && replica.join_epoch == member.join_epoch;
+      return replica.disk == member.disk && replica.join_epoch == member.join_epoch;
     });
   });
 }

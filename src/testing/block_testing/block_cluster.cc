@@ -1,5 +1,7 @@
 #include "block_testing/block_cluster.h"
 
+#include "block/block_disk.h"
+
 namespace wutong::block {
 
 BlockCluster::BlockCluster(cluster::SimulatedClusterOptions options)
@@ -8,8 +10,7 @@ BlockCluster::BlockCluster(cluster::SimulatedClusterOptions options)
   start_incarnation = [this](cluster::SimulatedNode& node) {
     auto components = std::make_shared<BlockNode>(BlockNode{node.index, *node.membership});
     if (node.process_objects) {
-      components->server =
-          CreateBlockServer(*node.membership, GetStore(node.index), server_options);
+      components->server = CreateBlockServer(*node.membership, *node.disks, server_options);
     }
     components->client = CreateBlockClient(*node.membership);
     if (start_upper_layers) components->upper_layers = start_upper_layers(*components);
@@ -18,7 +19,7 @@ BlockCluster::BlockCluster(cluster::SimulatedClusterOptions options)
 }
 
 Task<std::shared_ptr<void>> BlockCluster::OpenStore(cluster::SimulatedNode& node) {
-  if (node.join_options.disk_id == 0) co_return nullptr;
+  if (!node.disk) co_return nullptr;
   if (!index_states_.contains(node.index)) {
     index_states_[node.index] = std::make_shared<store::MemoryIndexState>();
     node.machine.AddDisk(disk_bytes, disk_options);
@@ -30,10 +31,7 @@ Task<std::shared_ptr<void>> BlockCluster::OpenStore(cluster::SimulatedNode& node
   if (!opened) AbortWithMessage(node.machine.GetName() + ": " + opened.error().message);
   const std::shared_ptr<store::BlockStore> store =
       wrap_store ? wrap_store(node.index, *std::move(opened)) : *std::move(opened);
-  node.join_options.disk_id = store->GetDiskId();
-  node.join_options.raise_write_counter =
-      std::bind_front(&store::BlockStore::RaiseWriteCounter, store.get());
-  node.join_options.get_disk_status = std::bind_front(GetDiskStatus, std::cref(*store));
+  CHECK(node.disks->SetDisk("disk", std::make_shared<block::BlockDisk>(store)));
   co_return store;
 }
 

@@ -136,17 +136,17 @@ class BlockScenario : public BlockCluster {
   // Returns "" if every group is complete on its assigned nodes.
   std::string DescribeUnsettledGroup() {
     for (const cluster::GroupRecord& group : GetLatestMap().groups) {
-      if (std::ranges::is_permutation(group.write_set, group.assigned_nodes, {},
-                                      &cluster::Replica::node) &&
-          group.GetPrimary() == group.assigned_nodes.front() &&
+      if (std::ranges::is_permutation(group.write_set, group.assigned_disks, {},
+                                      &cluster::Replica::disk) &&
+          group.GetPrimary() == group.home_node &&
           group.CountCompleteReplicas() == group.write_set.size()) {
         continue;
       }
       std::string description =
-          fmt::format("group {} is assigned to nodes {}; its write set has",
-                      &group - GetLatestMap().groups.data(), fmt::join(group.assigned_nodes, ","));
+          fmt::format("group {} is assigned to disks {}; its write set has",
+                      &group - GetLatestMap().groups.data(), fmt::join(group.assigned_disks, ","));
       for (const cluster::Replica& replica : group.write_set) {
-        description += fmt::format(" (node={} is_complete={} role={})", replica.node,
+        description += fmt::format(" (disk={} is_complete={} role={})", replica.disk,
                                    replica.is_complete, std::to_underlying(replica.role));
       }
       return description;

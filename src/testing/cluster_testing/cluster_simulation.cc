@@ -51,6 +51,13 @@ size_t ClusterSimulation::GetIndex(NodeId id) {
   return index;
 }
 
+cluster::DiskId ClusterSimulation::GetDiskId(size_t index) {
+  for (const auto& [id, disk] : GetLatestMap().disks) {
+    if (disk.state != cluster::DiskState::kRemoved && GetIndex(disk.node) == index) return id;
+  }
+  AbortWithMessage(fmt::format("node {} has no disk", index));
+}
+
 GroupId ClusterSimulation::FindHomeGroup(size_t index) {
   const std::vector<GroupRecord>& groups = GetLatestMap().groups;
   const auto group =
@@ -92,7 +99,10 @@ bool ClusterSimulation::IsHealthy() {
     ++running_count;
   }
   return map != nullptr && map->incarnations.size() == running_count &&
-         ComputeHealth(*map) == ClusterHealth::kOk;
+         ComputeHealth(*map) == cluster::ClusterHealth::kOk &&
+         std::ranges::all_of(map->groups, [](const cluster::GroupRecord& group) {
+           return group.CountCompleteReplicas() == group.write_set.size();
+         });
 }
 
 bool ClusterSimulation::WaitUntil(const std::function<bool()>& predicate, Duration timeout) {

@@ -35,6 +35,8 @@ class ClusterSimulation {
   const ClusterMap& GetLatestMap();
   // The index of the node that has `id` in the latest map.
   size_t GetIndex(NodeId id);
+  // The first disk of node `index` in the latest map.
+  cluster::DiskId GetDiskId(size_t index);
   // The first group whose home is the ready node `index`.
   GroupId FindHomeGroup(size_t index);
   // The indexes of the nodes in the group's write set, in the latest map.
@@ -55,7 +57,7 @@ class ClusterSimulation {
     return simulator_.RunTask(GetMachine(index), std::move(task), timeout);
   }
   // Whether every running node is ready, has a lease and the latest map, and that map is healthy
-  // and has no other live incarnation.
+  // and has no incomplete replica and no other live incarnation.
   bool IsHealthy();
   // These evaluate their condition every 10 ms, and return false if it is false after `timeout`.
   [[nodiscard]] bool WaitUntil(const std::function<bool()>& predicate, Duration timeout = 1min);

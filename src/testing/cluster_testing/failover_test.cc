@@ -118,7 +118,9 @@ bool DoesThirdReplicaTakeOver() {
   SimulatedCluster cluster({.node_count = 6, .has_separate_controllers = true, .replica_count = 3});
   CHECK(cluster.StartAll());
   cluster.GetSimulator().RunFor(1s);  // Without the rule, the first epoch also waits for peers.
-  const NodeList replicas = cluster.GetLatestMap().groups[0].assigned_nodes;
+  cluster::NodeList replicas;
+  for (const auto& replica : cluster.GetLatestMap().groups[0].write_set)
+    replicas.push_back(replica.node);
   const size_t successor = cluster.GetIndex(replicas[1]);
   const ClusterMap& map = cluster.GetMembership(cluster.GetIndex(replicas[2])).GetMap();
 

@@ -111,14 +111,18 @@ TEST(LeaveTest, LetsOnlyOneReplicaOfGroupLeave) {
 
 TEST(OperatorTest, ReportsHealthSpaceAndResyncProgress) {
   SimulatedCluster cluster({.node_count = 6, .diskless_node_count = 1});
-  cluster.GetNode(1).disk_status.used_bytes = kGiB / 2;
   ASSERT_TRUE(cluster.StartAll());
+  const GroupId group = cluster.FindHomeGroup(1);
+  for (const size_t index : cluster.ListReplicaIndexes(group)) {
+    cluster.GetNode(index).disk->status.used_bytes = kGiB / 10 + 1;
+    cluster.GetNode(index).disk->status.groups = {{group, kGiB / 10}};
+  }
   cluster.GetMembership(2).SetResyncProgress({.remaining_bytes = 7});
   cluster.GetSimulator().RunFor(2s);
   Membership& diskless = cluster.GetMembership(5);
   EXPECT_EQ(diskless.GetClusterSpace().capacity_bytes, 5 * kGiB / 2);
-  EXPECT_EQ(diskless.GetClusterSpace().used_bytes, kGiB / 4);
-  EXPECT_EQ(diskless.GetDiskUtilization(cluster.GetMembership(1).GetNodeId()), 0.5);
+  EXPECT_EQ(diskless.GetClusterSpace().used_bytes, kGiB / 10);
+  EXPECT_EQ(diskless.GetDiskUtilization(cluster.GetDiskId(1)), 0.1);
   ClusterStatus status = QueryStatus(cluster);
   EXPECT_EQ(GetHealthName(status.health), "ok");
   EXPECT_EQ(status.resync.remaining_bytes, 7);
@@ -135,7 +139,7 @@ TEST(OperatorTest, ReportsHealthSpaceAndResyncProgress) {
   const GroupId lost = status.unavailable_groups.front();
   ASSERT_TRUE(RequestChange(cluster, DeclareGroupsLost{{lost}}));
   EXPECT_TRUE(
-      cluster.WaitUntil([&] { return !diskless.GetMap().groups[lost].merge_nodes.empty(); }));
+      cluster.WaitUntil([&] { return !diskless.GetMap().groups[lost].merge_disks.empty(); }));
 }
 
 TEST(OperatorTest, AddsDrainsAndRemovesNodes) {
@@ -148,7 +152,7 @@ TEST(OperatorTest, AddsDrainsAndRemovesNodes) {
   const NodeId drained = cluster.GetMembership(3).GetNodeId();
   ASSERT_TRUE(RequestChange(cluster, DrainNode{"node3"}));
   cluster.GetSimulator().RunFor(5s);
-  EXPECT_EQ(QueryStatus(cluster).nodes.at(drained).replica_count, 0);
+  EXPECT_EQ(QueryStatus(cluster).nodes.at(drained).disks.at(0).replica_count, 0);
   EXPECT_EQ(RequestChange(cluster, RemoveNode{"node3"}).error().code, ErrorCode::kConflict);
   cluster.Kill(3);
   cluster.GetSimulator().RunFor(5s);
@@ -169,10 +173,10 @@ TEST(OperatorTest, BackfillsAfterPermanentLoss) {
 bool DoesOldDiskBecomeSource() {
   SimulatedCluster cluster({.has_separate_controllers = true, .completes_replicas = true});
   CHECK(cluster.StartAll());
-  cluster.GetNode(0).disk_status.write_counter = 1000;
+  cluster.GetNode(0).disk->status.write_counter = 1000;
   cluster.GetSimulator().RunFor(5s);
   RemovePowerFromAll(cluster);
-  cluster.GetNode(0).disk_status.write_counter = 10;
+  cluster.GetNode(0).disk->status.write_counter = 10;
   for (const size_t index : {0, 2, 3, 4, 5}) cluster.Start(index);
   cluster.GetSimulator().RunFor(2min);
   const bool is_available = ComputeHealth(cluster.GetLatestMap()) != ClusterHealth::kUnavailable;

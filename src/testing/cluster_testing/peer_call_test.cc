@@ -229,13 +229,19 @@ TEST_P(PeerCallTest, EvictsNodeThatIsReportedUnresponsive) {
   EXPECT_EQ(ListFencedNodes(), std::vector<size_t>{3});
 }
 
-TEST_P(PeerCallTest, EvictsNodeWithHungDiskUntilItRecovers) {
+TEST_P(PeerCallTest, DetachesHungDiskUntilItRecovers) {
   StartTraffic();
-  cluster_.GetNode(2).disk_status.is_making_progress = false;
+  cluster_.GetNode(2).disk->is_making_progress = false;
   simulator_.RunFor(30s);
-  EXPECT_EQ(ListFencedNodes(), std::vector<size_t>{2});
-  EXPECT_FALSE(cluster_.IsReady(2));
-  cluster_.GetNode(2).disk_status.is_making_progress = true;
+  EXPECT_EQ(ListFencedNodes(), std::vector<size_t>{});
+  EXPECT_TRUE(cluster_.GetMembership(2).HasLease());
+  for (const auto& [id, disk] : cluster_.GetLatestMap().disks) {
+    EXPECT_EQ(disk.state == cluster::DiskState::kOffline, id == cluster_.GetDiskId(2));
+  }
+  for (const cluster::GroupRecord& group : cluster_.GetLatestMap().groups) {
+    EXPECT_TRUE(group.IsWritable() && group.FindReplica(cluster_.GetDiskId(2)) == nullptr);
+  }
+  cluster_.GetNode(2).disk->is_making_progress = true;
   EXPECT_TRUE(cluster_.WaitUntilHealthy());
 }
 

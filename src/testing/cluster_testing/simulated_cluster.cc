@@ -11,10 +11,13 @@ std::vector<MapChange> ListReplicaChanges(const ClusterMap& map, NodeId node) {
   MarkMerged merged;
   for (size_t id = 0; id < map.groups.size(); ++id) {
     const GroupRecord& group = map.groups[id];
-    if (const Replica* replica = group.FindReplica(node); replica && replica->NeedsResync()) {
-      resynced.groups.push_back({static_cast<GroupId>(id), replica->join_epoch});
-    } else if (!group.merge_nodes.empty() && group.merge_nodes.front() == node) {
-      merged.groups.push_back({static_cast<GroupId>(id), group.merge_epoch});
+    for (const cluster::Replica& replica : group.write_set) {
+      if (replica.node != node || !replica.NeedsResync()) continue;
+      resynced.groups.push_back({static_cast<GroupId>(id), replica.join_epoch, replica.disk});
+    }
+    if (!group.merge_disks.empty() && map.disks.at(group.merge_disks.front()).node == node) {
+      merged.groups.push_back(
+          {static_cast<GroupId>(id), group.merge_epoch, group.merge_disks.front()});
     }
   }
   std::vector<MapChange> changes;
@@ -59,8 +62,9 @@ SimulatedCluster::SimulatedCluster(SimulatedClusterOptions options)
   CHECK(options.has_separate_controllers || options.controller_count <= options.node_count);
   while (nodes_.size() < options.node_count || IsController(nodes_.size())) AddNode();
   for (size_t i = 1; i <= options.diskless_node_count; ++i) {
-    JoinOptions& join_options = nodes_[options.node_count - i].join_options;
-    join_options = {.name = join_options.name, .is_controller = join_options.is_controller};
+    SimulatedNode& node = nodes_[options.node_count - i];
+    node.disk.reset();
+    node.join_options.map_storage = nullptr;
   }
 }
 
@@ -73,10 +77,10 @@ size_t SimulatedCluster::AddNode() {
   SimulatedNode& node =
       nodes_.emplace_back(index, GetSimulator().AddMachine(fmt::format("node{}", index)));
   node.join_options = {.name = node.machine.GetName(),
-                       .disk_id = index + 1,
-                       .get_disk_status = [&node] { return node.disk_status; },
+
                        .map_storage = &node.map_storage};
   node.join_options.is_controller = IsController(index);
+  node.disk->status.uuid = index + 1;
   ready_flags_.push_back(false);
   return index;
 }
@@ -102,6 +106,9 @@ void SimulatedCluster::Start(size_t index) {
                                     machine.GetAddress(), kClusterKey)
                  .value();
   node.join_error.reset();
+  node.disks = std::make_unique<cluster::LocalDisks>();
+  node.join_options.disks = node.disks.get();
+  if (node.disk) CHECK(node.disks->SetDisk("disk", node.disk));
   if (node.join_options.is_controller) {
     node.consensus_store = CreateConsensusStore(index);
     node.controller = StartController(machine, *node.rpc, *node.consensus_store,
@@ -139,9 +146,8 @@ Task<> SimulatedCluster::RunProcess(SimulatedNode& node) {
       ready_flags_[node.index] = true;
       co_await membership.GetFencedEvent().Wait();
     }
-    const Epoch join_epoch = membership.GetMap().nodes.at(membership.GetNodeId()).join_epoch;
     EndIncarnation(node);
-    co_await SealDisk(node.join_options, join_epoch);
+    co_await node.disks->SaveSeals(node.join_options.map_storage);
   }
 }
 
@@ -164,6 +170,7 @@ void SimulatedCluster::EndIncarnation(SimulatedNode& node) {
 
 void SimulatedCluster::EndProcess(SimulatedNode& node) {
   EndIncarnation(node);
+  node.disks.reset();
   node.process_objects.reset();
   node.controller.reset();
   node.consensus_store.reset();

@@ -18,6 +18,7 @@
 
 #include "cluster/controller.h"
 #include "cluster/join.h"
+#include "cluster/local_disks.h"
 #include "cluster_testing/cluster_simulation.h"
 
 namespace wutong::cluster {
@@ -30,16 +31,29 @@ struct MemoryMapStorage final : MapStorage {
   std::map<std::string, Buffer> files;
 };
 
+// A disk that stores nothing, and reports what the test sets.
+struct FakeDisk final : cluster::LocalDisk {
+  cluster::DiskStatus GetStatus() const override { return status; }
+  std::optional<Error> GetFailure() const override { return failure; }
+  bool IsMakingProgress() const override { return is_making_progress; }
+  Task<Result<>> RaiseWriteCounter(uint64_t /*minimum*/) override { co_return {}; }
+
+  cluster::DiskStatus status{.capacity_bytes = kGiB};
+  std::optional<Error> failure;
+  bool is_making_progress = true;
+};
+
 struct SimulatedNode {
   size_t index = 0;  // In the cluster; not necessarily the NodeId.
   sim_runtime::SimulatedMachine& machine;
-  // Used by each join. By default the node has a disk, whose status is `disk_status`.
-  JoinOptions join_options;
-  DiskStatus disk_status{.capacity_bytes = kGiB};
+  cluster::JoinOptions join_options;  // Used by each join.
+  // Each process starts with it, under the path "disk". Null for a diskless node.
+  std::shared_ptr<FakeDisk> disk = std::make_shared<FakeDisk>();
   MemoryMapStorage map_storage;
 
   // These are null while the process is down.
   std::unique_ptr<rpc::RpcEndpoint> rpc;
+  std::unique_ptr<cluster::LocalDisks> disks;
   std::unique_ptr<ConsensusStore> consensus_store;  // Only on a controller.
   std::unique_ptr<Controller> controller;           // Only on a controller.
   std::shared_ptr<void> process_objects;            // From `start_process`.
@@ -71,8 +85,8 @@ class SimulatedCluster : public ClusterSimulation {
   explicit SimulatedCluster(SimulatedClusterOptions options);
   ~SimulatedCluster() override;
 
-  // Runs at each process start, before the join; for example, it opens a store and sets the disk
-  // fields of `join_options`. The result is destroyed when the process ends.
+  // Runs at each process start, before the join; for example, it opens a store and puts it
+  // into `disks`. The result is destroyed when the process ends.
   std::function<Task<std::shared_ptr<void>>(SimulatedNode&)> start_process;
   // Runs after each join, once the map has groups. The result is destroyed after the incarnation's
   // scope is closed and before its Membership is destroyed.

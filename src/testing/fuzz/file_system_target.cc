@@ -98,7 +98,7 @@ bool FuzzFileSystem(FuzzInput& input) {
     const Block mutated =
         MakeBlock(block.range.first, block.version + 1 + i, MutateBlockData(block.data, input));
     for (const size_t index : farm.ListReplicaIndexes(GetGroupId(block.range.first))) {
-      CHECK(farm.RunTask(index, farm.GetNode(index)->GetStore()->Write({mutated}, {})));
+      CHECK(farm.RunTask(index, farm.GetStore(index).Write({mutated}, {})));
     }
   }
   // A log that cannot be replayed stalls the files that it covers, until the operator gives it up.

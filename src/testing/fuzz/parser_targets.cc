@@ -31,9 +31,12 @@ std::string MutateText(std::string text, FuzzInput& input) {
 bool FuzzClusterMap(FuzzInput& input) {
   cluster::ClusterMap map{.epoch = 1};
   for (const NodeId node : {0, 1}) {
-    map.nodes[node] = {.name = fmt::format("node{}", node), .disk_id = 1, .incarnation = node + 1};
+    map.nodes[node] = {.name = fmt::format("node{}", node), .incarnation = node + 1};
     map.incarnations[node + 1] = {.node = node, .log_group = 0};
-    map.groups.push_back({node, {{node, 1, true}, {1 - node, 1, true}}});
+    map.disks[static_cast<cluster::DiskId>(node)] = {
+        .node = node, .uuid = node + 1, .state = cluster::DiskState::kOnline};
+    map.groups.push_back(
+        {node, {{0, cluster::DiskId{0}, 1, true}, {1, cluster::DiskId{1}, 1, true}}});
   }
   cluster::MapDelta delta = cluster::ComputeDelta({}, map);
   const bool is_raw = input.ReadIndex(2) == 1;
@@ -43,7 +46,7 @@ bool FuzzClusterMap(FuzzInput& input) {
       cluster::DecodeSnapshot(Buffer::CopyFrom(is_raw ? MutateText(encoded, input) : encoded));
   if (!decoded) return false;
   CHECK(cluster::DecodeSnapshot(cluster::EncodeSnapshot(*decoded)) == *decoded);
-  cluster::NodeReports({}).MakeStatus(*decoded, [](NodeId) { return true; });
+  cluster::NodeReports().MakeStatus(*decoded, {cluster::DiskReports()});
   return true;
 }
 

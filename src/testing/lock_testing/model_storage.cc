@@ -51,6 +51,9 @@ class ModelBlockServer final : public block::BlockServer {
     co_return page;
   }
 
+  std::map<cluster::DiskId, std::shared_ptr<store::BlockStore>> ListStores() const override {
+    return {};
+  }
   void CacheBlock(Block /*block*/) override {}
   void SetCopySource(std::function<std::optional<Block>(BlockNumber)> /*source*/) override {}
 

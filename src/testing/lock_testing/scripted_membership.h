@@ -50,7 +50,7 @@ class ScriptedMembership final : public cluster::Membership {
   Task<std::optional<uint64_t>> WaitForLastSequence(Incarnation /*previous*/) override {
     AbortUnsupportedCall();
   }
-  double GetDiskUtilization(NodeId /*node*/) const override { AbortUnsupportedCall(); }
+  double GetDiskUtilization(cluster::DiskId /*disk*/) const override { AbortUnsupportedCall(); }
   cluster::ClusterSpace GetClusterSpace() const override { AbortUnsupportedCall(); }
   void SetResyncProgress(cluster::ResyncProgress /*progress*/) override { AbortUnsupportedCall(); }
 

@@ -132,8 +132,9 @@ std::optional<size_t> FaultInjector::WaitForRepair() {
         if (record.recoverer == membership.GetIncarnation()) return node;
       }
       for (const cluster::GroupRecord& group : map.groups) {
-        const cluster::Replica* replica = group.FindReplica(membership.GetNodeId());
-        if (replica != nullptr && replica->NeedsResync()) return node;
+        for (const cluster::Replica& replica : group.write_set) {
+          if (replica.node == membership.GetNodeId() && replica.NeedsResync()) return node;
+        }
       }
     }
   }

@@ -17,8 +17,9 @@ struct RejectedWrites {
   int64_t data_count = 0;
 };
 
-RejectedWrites ResumeWriterWithPendingWrites() {
-  FaultTestFarm farm({.node_count = 5, .diskless_node_count = 1});
+// With `stops_early`, it returns before the writer learns of its fence.
+RejectedWrites ResumeWriterWithPendingWrites(uint64_t seed = 1, bool stops_early = false) {
+  FaultTestFarm farm({.seed = seed, .node_count = 5, .diskless_node_count = 1});
   const std::string large = GenerateBytes(1, 3 * kMiB);
   // This reserves data addresses in each group that the writer uses.
   farm.Call(kWriter, &PathClient::WriteFile, "/first", std::string(20 * kMiB, 'x'));
@@ -43,6 +44,7 @@ RejectedWrites ResumeWriterWithPendingWrites() {
   farm.GetMachine(kWriter).Resume();
   farm.RunFor(2s);
   EXPECT_FALSE(creation->has_value());
+  if (stops_early) return {};
   farm.GetSimulator().GetNetwork().Heal();
 
   EXPECT_TRUE(farm.WaitForCall(creation));
@@ -83,7 +85,7 @@ bool OverwriteInodeAfterFence() {
       }(blocks, MakeTombstone({inode, 1}, version)));
   farm.RunFor(1s);
   return std::ranges::all_of(farm.ListReplicaIndexes(GetGroupId(inode)), [&](size_t index) {
-    return farm.RunTask(index, farm.GetNode(index)->GetStore()->Read({inode}))->IsPresent();
+    return farm.RunTask(index, farm.GetStore(index).Read({inode}))->IsPresent();
   });
 }
 
@@ -94,8 +96,12 @@ TEST(FencingTest, StaleWriteChangesNoBlock) {
 // The stale writes then reach the check of their versions, whose failure is fatal to their sender.
 TEST(FencingDeathTest, StaleWritesPassWithoutFencingRule) {
   const ScopedRuleRemoval removal("fencing");
-  EXPECT_DEATH(ResumeWriterWithPendingWrites(),
-               "cannot write log or metadata blocks: .* below horizon");
+  // A write waits instead if one of its replicas is on the unreachable controller.
+  const auto try_placements = [] {
+    for (uint64_t seed = 1; seed <= 10; ++seed)
+      ResumeWriterWithPendingWrites(seed, /*stops_early=*/true);
+  };
+  EXPECT_DEATH(try_placements(), "cannot write log or metadata blocks: .* below horizon");
 }
 
 // The parameter is the size of the writes.

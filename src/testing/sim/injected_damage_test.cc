@@ -123,7 +123,7 @@ TEST_F(InjectedDamageTest, FindsReplicasThatDiffer) {
   const size_t index =
       farm_.GetIndex(farm_.GetMembership(0).GetMap().groups[GetGroupId(inode)].write_set[1].node);
   const Block block = MakeBlock(inode, IssueVersion(), ReadBlock(inode));
-  ASSERT_TRUE(farm_.RunTask(index, farm_.GetNode(index)->GetStore()->Write({block}, {})));
+  ASSERT_TRUE(farm_.RunTask(index, farm_.GetStore(index).Write({block}, {})));
   ExpectFindings({"replicas_differ"});
 }
 

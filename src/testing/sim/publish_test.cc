@@ -119,7 +119,8 @@ TEST(PublishTest, ConnectionsOpenedInAdvanceOutlastTheIdleTimeout) {
     const int64_t attempt_count = farm.SumMetric("rpc_connection_attempts_total");
     farm.GetSimulator().RunFor(21min);
     PublishFromAllNodes(farm, 10);
-    EXPECT_EQ(farm.SumMetric("rpc_connection_attempts_total") == attempt_count,
+    // A heartbeat that finds a call pending probes that peer, on a connection of its own.
+    EXPECT_EQ(farm.SumMetric("rpc_connection_attempts_total") <= attempt_count + 3,
               connects_in_advance);
   }
 }
@@ -180,7 +181,7 @@ TEST(PublishTest, FirstReplicaIsOnTheCreatorAndSecondElsewhere) {
     farm.RunTask(creator, farm.GetFileSystem(creator).Synchronize());
     const fs::InodeNumber inode = farm.Call(creator, &PathClient::GetAttributes, path).inode;
     const auto read_local_block = [&](size_t index, BlockNumber number) {
-      return farm.RunTask(index, farm.GetNode(index)->GetStore()->Read({number})).value();
+      return farm.RunTask(index, farm.GetStore(index).Read({number})).value();
     };
     std::vector<BlockNumber> numbers = {inode};
     const fs::Inode stored = DecodeTagged<fs::Inode>(read_local_block(creator, inode).data).value();

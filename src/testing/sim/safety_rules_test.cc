@@ -67,7 +67,7 @@ fs::Inode ReadStoredInode(FaultTestFarm& farm, size_t index, const std::string& 
 
 size_t CountLiveCopies(FaultTestFarm& farm, BlockNumber number) {
   return std::ranges::count_if(farm.ListReplicaIndexes(GetGroupId(number)), [&](size_t index) {
-    return farm.RunTask(index, farm.GetNode(index)->GetStore()->Read({number}))->IsPresent();
+    return farm.RunTask(index, farm.GetStore(index).Read({number}))->IsPresent();
   });
 }
 

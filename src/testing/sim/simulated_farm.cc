@@ -21,7 +21,9 @@ SimulatedFarm::SimulatedFarm(FarmOptions options)
   for (size_t i = 0; i < options_.node_count; ++i) {
     GetSimulator().AddMachine();
     hosts_.push_back(std::make_unique<Host>());
-    if (i < storage_node_count) AddDisk(i);
+    if (i >= storage_node_count) continue;
+    options_.disk_sizes.try_emplace(i, std::vector{options_.disk_size});
+    for (const uint64_t size : options_.disk_sizes[i]) AddDisk(i, size);
   }
   options_.node.controllers = GetControllerAddresses();
   for (size_t i = 0; i < options_.node_count; ++i) StartNode(i);
@@ -38,18 +40,24 @@ void SimulatedFarm::StartNode(size_t index) {
   sim_runtime::SimulatedMachine& machine = GetMachine(index);
   node::NodeEnvironment environment{machine, machine.GetNetwork()};
   environment.map_storage = &host.map_storage;
-  if (host.index) {
-    environment.disk = &machine.GetDisk();
-    environment.index = store::OpenMemoryIndex(host.index);
-  }
+  environment.open_disk = std::bind_front(OpenDisk, std::ref(machine), std::ref(host));
   if (IsController(index)) {
     environment.consensus_store = &machine.Adopt(CreateConsensusStore(index));
   }
   node::NodeOptions options = options_.node;
   options.name = machine.GetName();
   options.address = machine.GetAddress();
+  for (size_t i = 0; i < host.indexes.size(); ++i) options.disk_paths.push_back(std::to_string(i));
   host.node = &machine.Adopt(node::Node::Start(std::move(environment), std::move(options)).value());
   machine.GetScope().Spawn(RecordFailure(host));
+}
+
+Task<Result<node::DiskDevice>> SimulatedFarm::OpenDisk(sim_runtime::SimulatedMachine& machine,
+                                                       Host& host, std::string path,
+                                                       uint64_t /*size_if_new*/) {
+  const size_t disk_index = std::stoul(path);
+  co_return node::DiskDevice{{std::shared_ptr<void>(), &machine.GetDisk(disk_index)},
+                             store::OpenMemoryIndex(host.indexes.at(disk_index))};
 }
 
 Task<> SimulatedFarm::RecordFailure(Host& host) {
@@ -68,21 +76,21 @@ cluster::Membership* SimulatedFarm::FindMembership(size_t index) {
   return components == nullptr ? nullptr : components->membership.get();
 }
 
-void SimulatedFarm::AddDisk(size_t index) {
-  CHECK(!HasProcess(index) && !HasDisk(index));
-  GetMachine(index).AddDisk(options_.disk_size);
-  hosts_[index]->index = std::make_shared<store::MemoryIndexState>();
+std::string SimulatedFarm::AddDisk(size_t index, std::optional<uint64_t> size) {
+  GetMachine(index).AddDisk(size.value_or(options_.disk_size));
+  hosts_[index]->indexes.push_back(std::make_shared<store::MemoryIndexState>());
+  return std::to_string(GetDiskCount(index) - 1);
 }
 
 block::DiskSnapshot SimulatedFarm::CopyDisk(size_t index) {
   const Host& host = *hosts_.at(index);
-  return {GetMachine(index).GetDisk().CopyImage(), *host.index, host.map_storage};
+  return {GetMachine(index).GetDisk().CopyImage(), *host.indexes.at(0), host.map_storage};
 }
 
 void SimulatedFarm::RestoreDisk(size_t index, block::DiskSnapshot snapshot) {
   Host& host = *hosts_.at(index);
   CHECK(host.node == nullptr);
-  std::move(snapshot).Restore(GetMachine(index).GetDisk(), host.index, host.map_storage);
+  std::move(snapshot).Restore(GetMachine(index).GetDisk(), host.indexes.at(0), host.map_storage);
 }
 
 std::string SimulatedFarm::DescribeState() {
@@ -102,6 +110,10 @@ std::string SimulatedFarm::DescribeState() {
                     membership.GetIncarnation(), membership.GetMap().epoch, membership.HasLease());
   }
   if (map == nullptr) return text;
+  for (const auto& [id, disk] : map->disks) {
+    text += fmt::format("\n    disk {}: node_id={} state={}", id, disk.node,
+                        std::to_underlying(disk.state));
+  }
   for (const auto& [incarnation, record] : map->incarnations) {
     if (record.state == cluster::IncarnationState::kLive) continue;
     text += fmt::format("\n    fenced incarnation {}: log_group={} recoverer={}", incarnation,
@@ -114,14 +126,15 @@ std::string SimulatedFarm::DescribeState() {
     text += fmt::format("\n    group {}: past_write_sets=", id);
     for (const cluster::PastWriteSet& set : group.past_write_sets) {
       text += "[";
-      for (const auto& [node, version] : set.members) {
-        text += fmt::format("{}({}) ", node, version < set.end_version ? "unverified" : "verified");
+      for (const auto& [disk, version] : set.members) {
+        text += fmt::format("{}({}) ", disk, version < set.end_version ? "unverified" : "verified");
       }
       text += "] ";
     }
-    text += fmt::format("merge_nodes={} write_set=", group.merge_nodes);
+    text += fmt::format("assigned_disks={} merge_disks={} write_set=", group.assigned_disks,
+                        group.merge_disks);
     for (const cluster::Replica& replica : group.write_set) {
-      text += fmt::format("{}({}) ", replica.node, replica.is_complete ? "complete" : "incomplete");
+      text += fmt::format("{}({}) ", replica.disk, replica.is_complete ? "complete" : "incomplete");
     }
   }
   return text;

@@ -14,6 +14,8 @@ struct FarmOptions {
   size_t node_count = 4;           // The first three are the controllers.
   size_t diskless_node_count = 0;  // The last nodes.
   uint64_t disk_size = 512 * kMiB;
+  // By node index, for the nodes that do not have one disk of `disk_size`.
+  std::map<size_t, std::vector<uint64_t>> disk_sizes;
   node::NodeOptions node;  // The names and addresses are filled in.
 };
 
@@ -27,14 +29,20 @@ class SimulatedFarm : public cluster::ClusterSimulation {
   // Null while the node's process is not running.
   node::Node* GetNode(size_t index) { return hosts_.at(index)->node; }
   fs::NodeFileSystem& GetFileSystem(size_t index) { return GetNode(index)->GetFileSystem(); }
+  // Of the first disk of a ready node.
+  store::BlockStore& GetStore(size_t index) {
+    return *GetNode(index)->GetDiskManager().ListStores().at(0);
+  }
   uint64_t GetDiskSize() const { return options_.disk_size; }
-  bool HasDisk(size_t index) const { return hosts_.at(index)->index != nullptr; }
+  size_t GetDiskCount(size_t index) const { return hosts_.at(index)->indexes.size(); }
+  bool HasDisk(size_t index) const { return GetDiskCount(index) > 0; }
 
   void StartNode(size_t index);
   void KillNode(size_t index, bool is_power_loss = false);
+  // Returns the path of the new disk, which is its index on the machine. The next process opens it.
+  std::string AddDisk(size_t index, std::optional<uint64_t> size = {});
+  // These are for the first disk. For RestoreDisk, the node must not be running.
   block::DiskSnapshot CopyDisk(size_t index);
-  // For these, the node must not be running.
-  void AddDisk(size_t index);
   void RestoreDisk(size_t index, block::DiskSnapshot snapshot);
 
   // One indented line for each node, unrecovered incarnation and unhealthy group.
@@ -44,12 +52,14 @@ class SimulatedFarm : public cluster::ClusterSimulation {
 
  private:
   struct Host {
-    std::shared_ptr<store::MemoryIndexState> index;  // Null without a disk.
+    std::vector<std::shared_ptr<store::MemoryIndexState>> indexes;  // Of each disk.
     cluster::MemoryMapStorage map_storage;
     node::Node* node = nullptr;
     std::string failure;  // Why the process cannot continue.
   };
 
+  static Task<Result<node::DiskDevice>> OpenDisk(sim_runtime::SimulatedMachine& machine, Host& host,
+                                                 std::string path, uint64_t size_if_new);
   static Task<> RecordFailure(Host& host);
   bool HasProcess(size_t index) override { return GetNode(index) != nullptr; }
   bool IsActiveController(size_t index) override { return GetNode(index)->IsActiveController(); }

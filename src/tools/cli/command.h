@@ -21,6 +21,8 @@ void AddDfCommand(CLI::App& app);
 void AddInfoCommand(CLI::App& app);
 void AddDoctorCommand(CLI::App& app);
 void AddNodeCommands(CLI::App& app);
+void AddDiskCommands(CLI::App& app);
+void AddReplicaCountCommand(CLI::App& app);
 void AddLocalCommands(CLI::App& app);
 void AddRemoveCommand(CLI::App& app);
 void AddFsckCommand(CLI::App& app);
@@ -58,6 +60,10 @@ struct NodeSelector {
   std::string mount_point;
   std::string config_path;
 };
+
+// Waits until the node, or its disk, has no replicas and every group is healthy.
+Result<> WaitUntilDrained(const NodeSelector& selector, const std::string& node_name,
+                          const std::optional<std::string>& disk_path = {});
 
 // Adds a command that sends `request` to a node, and prints the result with `print_text`, or as
 // JSON with --json.

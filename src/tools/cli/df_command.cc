@@ -28,11 +28,13 @@ monitor::Json SummarizeSpace(const monitor::Json& status) {
   uint64_t used_bytes = 0;
   std::vector<monitor::Json> disks;
   for (const monitor::Json& node : status.at("nodes")) {
-    if (!node.at("has_disk")) continue;
-    capacity_bytes += node.at("capacity_bytes").get<uint64_t>();
-    used_bytes += node.at("used_bytes").get<uint64_t>();
-    disks.emplace_back(MakeUsage(node.at("capacity_bytes"), node.at("used_bytes")))["node"] =
-        node.at("name");
+    for (const monitor::Json& disk : node.at("disks")) {
+      if (disk.at("state") == "failed" || disk.at("used_bytes").is_null()) continue;
+      capacity_bytes += disk.at("capacity_bytes").get<uint64_t>();
+      used_bytes += disk.at("used_bytes").get<uint64_t>();
+      disks.emplace_back(MakeUsage(disk.at("capacity_bytes"), disk.at("used_bytes")))
+          .update({{"node", node.at("name")}, {"path", disk.at("path")}});
+    }
   }
   std::ranges::sort(disks, std::greater(), GetUtilization);
   return {{"replica_count", status.at("replica_count")},
@@ -56,7 +58,9 @@ void PrintSpace(const monitor::Json& space) {
   print_row(fmt::format("raw, on {} disks", disks.size()), space.at("raw"));
   fmt::print("\nfullest disks\n");
   for (size_t index = 0; index < std::min(disks.size(), kListedDiskCount); ++index) {
-    print_row("  " + disks[index].value("node", ""), disks[index]);
+    print_row(fmt::format("  {} {}", disks[index].value("node", ""),
+                          host::Path(disks[index].value("path", "")).filename().string()),
+              disks[index]);
   }
 }
 

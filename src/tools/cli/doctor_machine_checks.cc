@@ -67,21 +67,19 @@ DoctorCheck CheckIoUring() {
 }
 
 // A disk file is sparse, so its file system must have room for the part that is still unwritten.
-DoctorCheck CheckDisk(const config::NodeConfig& config) {
-  if (const Result<> device = config::CheckDiskDevice(config); !device) {
+DoctorCheck CheckDisk(const host::Path& path) {
+  if (const Result<> device = config::CheckDiskDevice(path); !device) {
     return {"disk", kFailed, device.error().message,
             "attach the device, or set disk_path to its name in /dev/disk/by-id"};
   }
-  const host::Path path = daemon::GetDiskPath(config);
   struct stat status{};
   struct statvfs space{};
   if (stat(path.c_str(), &status) != 0 || statvfs(path.c_str(), &space) != 0) {
     const bool is_denied = errno == EACCES;
     return {"disk", is_denied ? kSkipped : kWarning,
             host::MakeSystemError("inspect", path).error().message,
-            is_denied
-                ? "run 'sudo wutong doctor'"
-                : "check disk_path; a node that starts without its disk creates an empty one"};
+            is_denied ? "run 'sudo wutong doctor'"
+                      : "attach the disk, or create a new one with 'wutong disk add'"};
   }
   const int64_t unwritten_bytes =
       S_ISREG(status.st_mode) ? status.st_size - status.st_blocks * 512 : 0;
@@ -128,7 +126,8 @@ std::vector<DoctorCheck> CheckMachine(const config::NodeConfig& config) {
   std::vector<DoctorCheck> checks = {CheckCredentials(config), CheckFuse(config),
                                      CheckMemory(config)};
   if (config.is_controller) checks.push_back(CheckEtcd());
-  if (config.has_disk) checks.insert(checks.end(), {CheckIoUring(), CheckDisk(config)});
+  if (config.has_disk) checks.push_back(CheckIoUring());
+  for (const host::Path& path : config::ListDiskPaths(config)) checks.push_back(CheckDisk(path));
   CheckFstab(checks);
   return checks;
 }

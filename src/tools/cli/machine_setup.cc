@@ -58,7 +58,8 @@ Result<config::NodeConfig> ApplyMachineArguments(config::NodeConfig config,
   for (const std::string& setting : arguments.settings) TRY(config::ApplySetting(config, setting));
   const config::NodeConfig resolved_config = config::ResolvePaths(config, arguments.config_path);
   TRY(CheckPathsAreUnused(arguments.config_path, resolved_config));
-  TRY(config::CheckDiskDevice(resolved_config));
+  for (const host::Path& path : config::ListDiskPaths(resolved_config))
+    TRY(config::CheckDiskDevice(path));
   return config;
 }
 

@@ -15,6 +15,8 @@ int main(int argc, char** argv) {
   wutong::cli::AddTokenCommand(app);
   wutong::cli::AddJoinCommand(app);
   wutong::cli::AddNodeCommands(app);
+  wutong::cli::AddDiskCommands(app);
+  wutong::cli::AddReplicaCountCommand(app);
   wutong::cli::AddMountCommands(app);
   wutong::cli::AddStatusCommand(app);
   wutong::cli::AddStatsCommand(app);

@@ -1,11 +1,9 @@
 #include <fmt/format.h>
 
 #include <csignal>
-#include <thread>
 
 #include "cli/command.h"
 #include "cli/node_process.h"
-#include "cli/progress_bar.h"
 #include "daemon/daemon.h"
 #include "etcd/etcd_directory.h"
 
@@ -87,28 +85,6 @@ CLI::App& AddProcessCommand(CLI::App& parent, const char* name, const char* desc
     return action(node);
   });
   return command;
-}
-
-// Status queries that fail, as during a change of controller, are repeated.
-Result<> WaitUntilDrained(const NodeSelector& selector, const std::string& name) {
-  ProgressBar progress("draining", "replicas");
-  for (uint64_t total_count = 0;; std::this_thread::sleep_for(500ms)) {
-    const monitor::Json status = TRY(selector.Call("status"));
-    if (!status.contains("nodes")) continue;
-    const monitor::Json& nodes = status.at("nodes");
-    const auto node = std::ranges::find_if(
-        nodes, [&](const monitor::Json& entry) { return entry.at("name") == name; });
-    if (node == nodes.end() || !node->at("is_draining")) {
-      return MakeError(ErrorCode::kConflict, "node {:?} is no longer draining", name);
-    }
-    const uint64_t remaining_count = node->at("replica_count");
-    if (remaining_count == 0 && status.at("degraded_group_count") == 0 &&
-        status.at("unavailable_groups").empty()) {
-      return {};
-    }
-    total_count = std::max(total_count, remaining_count);
-    progress.Update(total_count - remaining_count, total_count);
-  }
 }
 
 void AddMemberCommand(CLI::App& parent, const char* name, const char* description) {

@@ -1,0 +1,163 @@
+#include "cluster/disk_edits.h"
+
+#include <set>
+
+#include "cluster/write_sets.h"
+
+namespace wutong::cluster {
+namespace {
+
+DiskId AddDiskRecord(ClusterMap& map) {
+  uint16_t number = 0;
+  for (const auto& [used_id, disk] : map.disks) number += std::to_underlying(used_id) == number;
+  map.disks[DiskId{number}] = {.detach_tick = map.tick};
+  return DiskId{number};
+}
+
+// The write counters are stored in the same transaction as this epoch.
+void DetachDisk(ClusterMap& map, DiskId id, DiskState state, const DiskReports& reports) {
+  DiskRecord& disk = map.disks.at(id);
+  if (std::exchange(disk.state, state) != DiskState::kOnline) return;
+  disk.detach_tick = map.tick;
+  disk.counted_writes = reports.GetCountedWrites(disk.uuid);
+  RemoveReplicas(map, id);
+}
+
+void AttachDisk(ClusterMap& map, DiskId id, const DiskDeclaration& declaration,
+                DiskReports& reports) {
+  DiskRecord& disk = map.disks.at(id);
+  if (std::exchange(disk.state, DiskState::kOnline) == DiskState::kOnline) return;
+  if (reports.IsDiskOld(declaration.status)) ForgetDisk(map, id);
+  if (declaration.sealed_epoch != disk.attach_epoch) {
+    LimitVerifiedVersion(map, id, disk.counted_writes);
+  }
+  disk.attach_epoch = map.epoch;
+  disk.capacity_bytes = declaration.status.capacity_bytes;
+  reports.RecordAttachment(map, id, declaration.status);
+}
+
+// A record from format 1 has no path.
+bool MayHavePath(const DiskRecord& disk, std::string_view path) {
+  return disk.path.empty() || disk.path == path;
+}
+
+bool IsInPastWriteSet(const GroupRecord& group, DiskId disk) {
+  return std::ranges::any_of(group.past_write_sets,
+                             [disk](const PastWriteSet& set) { return set.Contains(disk); });
+}
+
+}  // namespace
+
+Result<> CheckDeclarations(const ClusterMap& map, const std::vector<DiskDeclaration>& disks) {
+  if (disks.size() > kMaxDiskCountPerNode) {
+    return MakeError(ErrorCode::kInvalidArgument, "a node has at most {} disks, not {}",
+                     kMaxDiskCountPerNode, disks.size());
+  }
+  size_t disk_count = map.disks.size();
+  for (const DiskDeclaration& disk : disks) {
+    const bool is_open = disk.status.uuid != 0 && disk.status.capacity_bytes != 0;
+    if (disk.state > DiskState::kFailed || (!is_open && disk.state == DiskState::kOnline)) {
+      return MakeError(ErrorCode::kInvalidArgument, "the declaration of disk {:?} is malformed",
+                       disk.path);
+    }
+    disk_count += !map.FindDisk(disk.status.uuid);
+  }
+  if (disk_count <= kMaxDiskCount) return {};
+  return MakeError(ErrorCode::kNoSpace, "a cluster has at most {} disks", kMaxDiskCount);
+}
+
+void SetNodeDisks(ClusterMap& map, NodeId node, const std::vector<DiskDeclaration>& disks,
+                  DiskReports& reports) {
+  std::set<DiskId> declared_ids;
+  const auto apply_declaration = [&](std::optional<DiskId> known_id, const DiskDeclaration& entry) {
+    const DiskId id = known_id ? *known_id : AddDiskRecord(map);
+    DiskRecord& disk = map.disks.at(id);
+    if (disk.state == DiskState::kOnline && disk.node != node) return;
+    declared_ids.insert(id);
+    disk.node = node;
+    disk.path = entry.path;
+    disk.failure = entry.failure;
+    if (entry.status.uuid != 0) disk.uuid = entry.status.uuid;
+    entry.state == DiskState::kOnline ? AttachDisk(map, id, entry, reports)
+                                      : DetachDisk(map, id, entry.state, reports);
+  };
+  const auto is_undeclared = [&](DiskId id, const DiskRecord& disk) {
+    return disk.node == node && disk.state != DiskState::kRemoved && !declared_ids.contains(id);
+  };
+
+  for (const DiskDeclaration& entry : disks) {
+    if (entry.status.uuid != 0) apply_declaration(map.FindDisk(entry.status.uuid), entry);
+  }
+  // A disk that cannot be opened is known only by its path.
+  for (const DiskDeclaration& entry : disks) {
+    if (entry.status.uuid != 0) continue;
+    std::optional<DiskId> known_id;
+    for (const auto& [id, disk] : map.disks) {
+      if (is_undeclared(id, disk) && MayHavePath(disk, entry.path)) known_id = id;
+    }
+    apply_declaration(known_id, entry);
+  }
+  for (auto& [id, disk] : map.disks) {
+    if (!is_undeclared(id, disk)) continue;
+    const bool is_replaced =
+        disk.uuid == 0 || std::ranges::any_of(disks, [&](const DiskDeclaration& entry) {
+          return MayHavePath(disk, entry.path);
+        });
+    DetachDisk(map, id, is_replaced ? DiskState::kRemoved : DiskState::kFailed, reports);
+    if (disk.failure.empty()) disk.failure = "it is no longer among the disks of its node";
+  }
+}
+
+void DetachNodeDisks(ClusterMap& map, NodeId node, const DiskReports& reports) {
+  for (const auto& [id, disk] : map.disks) {
+    if (disk.node == node && map.IsOnline(id)) DetachDisk(map, id, DiskState::kOffline, reports);
+  }
+}
+
+Result<DiskId> FindDiskByPath(const ClusterMap& map, NodeId node, std::string_view path) {
+  for (const auto& [id, disk] : map.disks) {
+    if (disk.node == node && disk.path == path && disk.state != DiskState::kRemoved) return id;
+  }
+  return MakeError(ErrorCode::kNotFound, "node {:?} has no disk {:?}; see 'wutong disk list'",
+                   map.nodes.at(node).name, path);
+}
+
+Result<> CheckDiskIsExpendable(const ClusterMap& map, DiskId disk) {
+  const DiskRecord& record = map.disks.at(disk);
+  const std::string& node_name = map.nodes.at(record.node).name;
+  for (size_t id = 0; id < map.groups.size(); ++id) {
+    const GroupRecord& group = map.groups[id];
+    if (group.FindReplica(disk) != nullptr) {
+      return MakeError(ErrorCode::kConflict, "disk {:?} of node {:?} has replicas: drain it first",
+                       record.path, node_name);
+    }
+    if (!group.GetPrimary() && IsInPastWriteSet(group, disk)) {
+      return MakeError(ErrorCode::kConflict,
+                       "group {} is unavailable and may need disk {:?} of node {:?}", id,
+                       record.path, node_name);
+    }
+  }
+  return {};
+}
+
+void DeleteDisk(ClusterMap& map, DiskId disk) {
+  CHECK(!map.IsOnline(disk));
+  ForgetDisk(map, disk);
+  for (GroupRecord& group : map.groups) {
+    group.is_under_repair |= EraseDisk(group.assigned_disks, disk);
+    EraseDisk(group.absent_disks, disk);
+  }
+  map.disks.erase(disk);
+}
+
+void DeleteRemovedDisks(ClusterMap& map) {
+  for (auto next = map.disks.begin(); next != map.disks.end();) {
+    const auto& [id, disk] = *next++;
+    const auto may_need_disk = [id](const auto& group) { return IsInPastWriteSet(group, id); };
+    if (disk.state == DiskState::kRemoved && std::ranges::none_of(map.groups, may_need_disk)) {
+      DeleteDisk(map, id);
+    }
+  }
+}
+
+}  // namespace wutong::cluster

@@ -1,0 +1,61 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "cluster/cluster_map.h"
+
+namespace wutong::cluster {
+
+struct WriteCounter {
+  uint64_t value = 0;
+  CountedWrites counted_writes;
+};
+
+// The highest write counter that each disk has reported, by uuid.
+struct WriteCounters {
+  static constexpr uint8_t kFormatTag = 0x12;
+  std::map<uint64_t, WriteCounter> by_disk;
+};
+
+// What nodes tell the active controller about their disks: write counters and usage.
+class DiskReports {
+ public:
+  explicit DiskReports(WriteCounters write_counters = {})
+      : write_counters_(std::move(write_counters)) {}
+
+  // Whether `status` is of an old copy of a disk that has reported before.
+  bool IsDiskOld(const DiskStatus& status) const;
+  // `disk` has come online in `map.epoch`.
+  void RecordAttachment(const ClusterMap& map, DiskId disk, const DiskStatus& status);
+  // Ignores the disks that are not online on `node`.
+  void RecordStatus(const ClusterMap& map, NodeId node, const std::vector<DiskStatus>& disks,
+                    CountedWrites counted_writes);
+  void SetHorizon(Version horizon) { horizon_ = horizon; }
+  // Drops what it knows of the disks that `map` has deleted.
+  void RemoveDeletedDisks(const ClusterMap& map);
+
+  CountedWrites GetCountedWrites(uint64_t uuid) const;
+  // Returns the counters if they have changed since the last call.
+  std::optional<WriteCounters> TakeChangedWriteCounters();
+
+  // Returns the disk's last report, or nullptr if it has not reported to this controller.
+  const DiskStatus* FindStatus(const DiskRecord& disk) const;
+  // As last reported by the group's primary; 0 if that has not reported to this controller.
+  uint64_t GetGroupBytes(GroupId group) const {
+    return group < group_bytes_.size() ? group_bytes_[group] : 0;
+  }
+
+ private:
+  std::optional<DiskId> FindDisk(const ClusterMap& map, uint64_t uuid) const;
+  void RaiseWriteCounter(uint64_t uuid, WriteCounter counter);
+
+  WriteCounters write_counters_;
+  bool have_write_counters_changed_ = false;
+  Version horizon_ = 0;
+  std::map<uint64_t, std::pair<DiskId, DiskStatus>> statuses_;  // By uuid.
+  std::vector<uint64_t> group_bytes_;
+};
+
+}  // namespace wutong::cluster

@@ -1,0 +1,243 @@
+#include "cluster/local_disks.h"
+
+#include "base/safety_rules.h"
+#include "runtime/combinators.h"
+
+namespace wutong::cluster {
+namespace {
+
+constexpr Duration kCheckInterval = 500ms;
+// Checks are counted instead of time, because a process that resumes after a pause has not yet seen
+// its disk requests complete.
+constexpr int kMaxStalledCheckCount = 4;
+// Each return of a disk that keeps hanging stalls its groups again.
+constexpr Duration kMinAttachDelay = 1s;
+constexpr Duration kMaxAttachDelay = 32s;
+constexpr Duration kAttachDelayLifetime = 10min;
+// More than the flushes of any disk in one tick.
+constexpr uint64_t kWriteCountPerTick = uint64_t{1} << 20;
+
+Task<> WaitUntilStalled(const LocalDisk& disk) {
+  while (disk.IsMakingProgress()) co_await Sleep(kCheckInterval / 4);
+}
+
+bool IsSameDeclaration(const DiskDeclaration& left, const DiskDeclaration& right) {
+  return left.path == right.path && left.state == right.state &&
+         left.status.uuid == right.status.uuid;
+}
+
+}  // namespace
+
+std::optional<Error> LocalDisks::Entry::GetFailure() const {
+  if (disk) return (*disk)->GetFailure();
+  if (disk.error().code == ErrorCode::kUnavailable) return std::nullopt;
+  return disk.error();
+}
+
+Result<> LocalDisks::SetDisk(const std::string& path, Result<std::shared_ptr<LocalDisk>> disk) {
+  const uint64_t uuid = disk ? (*disk)->GetStatus().uuid : 0;
+  for (const auto& [other_path, entry] : entries_) {
+    if (uuid == 0 || entry->uuid != uuid || other_path == path) continue;
+    return MakeError(ErrorCode::kConflict, "disk {:?} is a copy of disk {:?}", path, other_path);
+  }
+  RemoveDisk(path);
+  entries_[path] = std::make_shared<Entry>(std::move(disk), uuid);
+  RequestCheck();
+  return {};
+}
+
+void LocalDisks::RemoveDisk(const std::string& path) {
+  if (const auto entry = entries_.extract(path)) EndService(*entry.mapped());
+  RequestCheck();
+}
+
+Result<std::shared_ptr<LocalDisk>> LocalDisks::FindDisk(const std::string& path) const {
+  if (const auto entry = entries_.find(path); entry != entries_.end()) return entry->second->disk;
+  return MakeError(ErrorCode::kNotFound, "this node has no disk {:?}", path);
+}
+
+std::vector<std::shared_ptr<LocalDisk>> LocalDisks::ListOpenDisks() const {
+  std::vector<std::shared_ptr<LocalDisk>> disks;
+  for (const auto& [path, entry] : entries_) {
+    if (entry->disk) disks.push_back(*entry->disk);
+  }
+  return disks;
+}
+
+void LocalDisks::SetObserver(Observer observer) {
+  CHECK(!observer_);
+  observer_ = std::move(observer);
+  for (const auto& [path, entry] : entries_) {
+    if (entry->phase == Phase::kServed) observer_(entry->id, *entry->disk);
+  }
+}
+
+std::vector<DiskStatus> LocalDisks::ListStatuses() const {
+  std::vector<DiskStatus> statuses;
+  for (const auto& [path, entry] : entries_) {
+    if (entry->phase >= Phase::kCounterRaised) statuses.push_back((*entry->disk)->GetStatus());
+  }
+  return statuses;
+}
+
+Task<> LocalDisks::LoadSeals(MapStorage* storage) {
+  if (seals_) co_return;
+  DiskSeals seals;
+  if (storage != nullptr) seals = (co_await LoadDiskSeals(*storage)).value_or(DiskSeals());
+  seals_ = std::move(seals);
+}
+
+Task<> LocalDisks::SaveSeals(MapStorage* storage) const {
+  DiskSeals seals;
+  for (const auto& [path, entry] : entries_) {
+    const auto seal = seals_.value().by_disk.find(entry->uuid);
+    if (seal != seals_->by_disk.end()) seals.by_disk.insert(*seal);
+  }
+  if (storage == nullptr || seals.by_disk.empty()) co_return;
+  if (const Result<> result = co_await SaveDiskSeals(*storage, seals); !result) {
+    Log(LogLevel::kWarning, "cannot save the disks' seals: {}", result.error().message);
+  }
+}
+
+std::vector<DiskDeclaration> LocalDisks::DeclareForJoin() {
+  for (const auto& [path, entry] : entries_) {
+    CHECK(entry->phase != Phase::kServed);
+    entry->phase = entry->IsWorking() ? Phase::kDeclared : Phase::kDetached;
+  }
+  return declarations_ = MakeDeclarations();
+}
+
+std::vector<DiskDeclaration> LocalDisks::MakeDeclarations() const {
+  std::vector<DiskDeclaration> declarations;
+  for (const auto& [path, entry] : entries_) {
+    DiskDeclaration& declaration = declarations.emplace_back(path);
+    if (entry->disk) declaration.status = (*entry->disk)->GetStatus();
+    if (entry->phase == Phase::kDetached) {
+      const std::optional<Error> failure = entry->GetFailure();
+      declaration.state = failure ? DiskState::kFailed : DiskState::kOffline;
+      if (failure) declaration.failure = DescribeError(*failure);
+    } else if (const auto seal = seals_.value().by_disk.find(entry->uuid);
+               seal != seals_->by_disk.end() &&
+               seal->second.write_counter <= declaration.status.write_counter) {
+      declaration.sealed_epoch = seal->second.attach_epoch;
+    }
+  }
+  return declarations;
+}
+
+// The controller stores the raised counter before the disk is served. Every copy of the disk from
+// an earlier attachment then has a lower one, however few writes this attachment acknowledges.
+Task<> LocalDisks::RaiseWriteCounter(std::shared_ptr<Entry> entry, uint64_t tick) {
+  LocalDisk& disk = **entry->disk;
+  if (entry->needs_counter_raise && IsRuleEnabled("join_raises_write_counter")) {
+    const std::optional<Result<>> result = co_await RunUntil(
+        disk.RaiseWriteCounter(tick * kWriteCountPerTick), WaitUntilStalled(disk));
+    if (!result || !*result) co_return;
+  }
+  entry->needs_counter_raise = false;
+  entry->phase = Phase::kCounterRaised;
+}
+
+Task<> LocalDisks::RaiseWriteCounters(uint64_t tick) {
+  std::vector<Task<>> tasks;
+  for (const auto& [path, entry] : entries_) {
+    if (entry->phase == Phase::kDeclared) tasks.push_back(RaiseWriteCounter(entry, tick));
+  }
+  co_await WhenAll(std::move(tasks));
+}
+
+Task<> LocalDisks::ServeDisks(Membership& membership) {
+  EventLoop& loop = membership.GetLoop();
+  BeginServices(membership);
+  for (TimePoint check_time = loop.GetTime() + kCheckInterval;;) {
+    const bool is_periodic = loop.GetTime() >= check_time;
+    if (is_periodic) check_time = loop.GetTime() + kCheckInterval;
+    const bool is_attaching = CheckDisks(loop.GetTime(), is_periodic);
+    SetDisks change{MakeDeclarations()};
+    if (std::ranges::equal(change.disks, declarations_, IsSameDeclaration)) {
+      co_await check_requested_.WaitUntil(check_time);
+      continue;
+    }
+    Result<> result = co_await membership.ChangeMap(change);
+    if (result) declarations_ = change.disks;
+    if (result && is_attaching) {
+      co_await RaiseWriteCounters(membership.GetMap().tick);
+      // The repetition changes no record, but carries the raised counters.
+      result = co_await membership.ChangeMap(change);
+    }
+    for (const auto& [path, entry] : entries_) {
+      if (!result && entry->phase == Phase::kCounterRaised) entry->phase = Phase::kDeclared;
+    }
+    BeginServices(membership);
+    if (result) continue;
+    Log(LogLevel::kError, "cannot record this node's disks: {}", result.error().message);
+    co_await Sleep(kCheckInterval);
+  }
+}
+
+bool LocalDisks::CheckDisks(TimePoint now, bool is_periodic) {
+  bool is_attaching = false;
+  for (const auto& [path, entry] : entries_) {
+    const auto is_online_in_map = [&](const DiskDeclaration& declaration) {
+      return declaration.status.uuid == entry->uuid && declaration.state == DiskState::kOnline;
+    };
+    const bool is_working = entry->IsWorking();
+    entry->stalled_check_count = is_working ? 0 : entry->stalled_check_count + is_periodic;
+    const std::optional<Error> failure = entry->GetFailure();
+    if (entry->phase == Phase::kServed &&
+        (failure || entry->stalled_check_count > kMaxStalledCheckCount)) {
+      Log(LogLevel::kError, "disk {:?} goes out of service: {}", path,
+          failure ? DescribeError(*failure) : "it completes no requests");
+      EndService(*entry);
+      DelayAttachment(*entry, now);
+    } else if (entry->phase == Phase::kDetached && is_working && now >= entry->next_attach_time &&
+               std::ranges::none_of(declarations_, is_online_in_map)) {
+      entry->phase = Phase::kDeclared;
+      is_attaching = true;
+    }
+  }
+  return is_attaching;
+}
+
+void LocalDisks::BeginServices(Membership& membership) {
+  const ClusterMap& map = membership.GetMap();
+  for (const auto& [path, entry] : entries_) {
+    if (entry->phase == Phase::kDetached || entry->phase == Phase::kServed) continue;
+    const std::optional<DiskId> id = map.FindDisk(entry->uuid);
+    const bool is_online_here =
+        id && map.IsOnline(*id) && map.disks.at(*id).node == membership.GetNodeId();
+    if (entry->phase != Phase::kCounterRaised || !is_online_here) {
+      if (id && map.IsOnline(*id) && !is_online_here) {
+        Log(LogLevel::kError, "disk {:?} is not used: node {:?} has a copy of it online", path,
+            map.nodes.at(map.disks.at(*id).node).name);
+      }
+      entry->phase = Phase::kDetached;
+      DelayAttachment(*entry, membership.GetLoop().GetTime());
+      continue;
+    }
+    entry->phase = Phase::kServed;
+    entry->id = *id;
+    entry->attach_epoch = map.disks.at(*id).attach_epoch;
+    if (observer_) observer_(*id, *entry->disk);
+  }
+}
+
+void LocalDisks::EndService(Entry& entry) {
+  if (std::exchange(entry.phase, Phase::kDetached) != Phase::kServed) return;
+  if (observer_) observer_(entry.id, nullptr);
+  seals_.value().by_disk[entry.uuid] = {entry.attach_epoch,
+                                        (*entry.disk)->GetStatus().write_counter};
+}
+
+void LocalDisks::DelayAttachment(Entry& entry, TimePoint now) {
+  if (now - kAttachDelayLifetime > entry.next_attach_time) entry.attach_delay = {};
+  entry.attach_delay = std::clamp(2 * entry.attach_delay, kMinAttachDelay, kMaxAttachDelay);
+  entry.next_attach_time = now + entry.attach_delay;
+}
+
+void LocalDisks::EndIncarnation() {
+  observer_ = nullptr;
+  for (const auto& [path, entry] : entries_) EndService(*entry);
+}
+
+}  // namespace wutong::cluster

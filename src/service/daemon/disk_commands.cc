@@ -1,0 +1,116 @@
+#include "daemon/disk_commands.h"
+
+#include <absl/strings/numbers.h>
+
+#include "base/checksum.h"
+#include "cluster/disk_edits.h"
+#include "cluster/operator_client.h"
+#include "real_runtime/direct_disk.h"
+
+namespace wutong::daemon {
+namespace {
+
+using monitor::Json;
+
+Task<Result<node::DiskDevice>> OpenDevice(real_runtime::RealEventLoop& loop,
+                                          const config::NodeConfig& config, std::string path,
+                                          uint64_t size_if_new) {
+  CO_TRY(config::CheckDiskDevice(path));
+  if (size_if_new > 0) {
+    CO_TRY(co_await RunBlocking([path, size_if_new, prewrite_size = config.disk_prewrite_size] {
+      return real_runtime::CreateDiskFile(path, size_if_new, prewrite_size.bytes);
+    }));
+  }
+  node::DiskDevice device{CO_TRY(real_runtime::OpenDirectDisk(loop, path))};
+  const bool is_first = config.has_disk && path == config::ListDiskPaths(config).front();
+  device.index = CO_TRY(store::OpenRocksDbIndex(
+      config.data_directory / (is_first ? "index" : fmt::format("index-{:x}", ComputeCrc32c(path))),
+      node::DivideMemoryBudget(config.memory_budget.bytes, /*has_disk=*/true).index_bytes));
+  co_return device;
+}
+
+Task<Result<Json>> ApplyChange(node::Node& node, cluster::OperatorChange change) {
+  CO_TRY(co_await cluster::RequestOperatorChange(node.GetRpcEndpoint(), node.GetControllers(),
+                                                 std::move(change)));
+  co_return Json();
+}
+
+// Waits until the disk at `path` is online in the map, or until it is not.
+Task<Result<>> WaitForDiskState(node::Node& node, std::string path, bool is_online) {
+  constexpr Duration kTimeout = 30s;
+  const auto wait = [=](node::IncarnationComponents& components) -> Task<Result<>> {
+    cluster::Membership& membership = *components.membership;
+    const cluster::ClusterMap& map = membership.GetMap();
+    const TimePoint deadline = membership.GetLoop().ComputeDeadline(kTimeout);
+    while (membership.GetLoop().GetTime() < deadline) {
+      const auto disk = cluster::FindDiskByPath(map, membership.GetNodeId(), path);
+      if ((disk && map.IsOnline(*disk)) == is_online) co_return {};
+      co_await membership.GetChangeCondition().WaitUntil(deadline);
+    }
+    co_return MakeError(ErrorCode::kTimeout,
+                        "disk {:?} is {} online after {} s; see the node's log", path,
+                        is_online ? "not" : "still", kTimeout / 1s);
+  };
+  return node.RunInIncarnation<void>(wait);
+}
+
+Task<Result<Json>> OpenDisk(node::Node& node, Json request) {
+  const config::ByteSize size = CO_TRY(config::ParseByteSize(request.value("size", "")));
+  CO_TRY(co_await node.GetDiskManager().AddDisk(request.value("path", ""), size.bytes));
+  co_return Json();
+}
+
+Task<Result<Json>> WaitUntilDiskIsOnline(node::Node& node, Json request) {
+  CO_TRY(co_await WaitForDiskState(node, request.value("path", ""), /*is_online=*/true));
+  co_return Json();
+}
+
+// Succeeds if neither the node nor the map has the disk, so that it can be repeated.
+Task<Result<Json>> RemoveDisk(node::Node& node, Json request) {
+  const std::string path = request.value("path", "");
+  if (node.GetIncarnation() == nullptr || !node.GetIncarnation()->membership->HasLease()) {
+    co_return MakeError(ErrorCode::kUnavailable, "the node has no lease; run 'wutong status'");
+  }
+  const cluster::Membership& membership = *node.GetIncarnation()->membership;
+  const auto disk = cluster::FindDiskByPath(membership.GetMap(), membership.GetNodeId(), path);
+  if (disk) CO_TRY(cluster::CheckDiskIsExpendable(membership.GetMap(), *disk));
+  co_await node.GetDiskManager().RemoveDisk(path);
+  CO_TRY(co_await WaitForDiskState(node, path, /*is_online=*/false));
+  Result<Json> result =
+      co_await ApplyChange(node, cluster::RemoveDisk{node.GetOptions().name, path});
+  if (!result && result.error().code != ErrorCode::kNotFound) co_return result;
+  co_return Json{{"was_present", disk.has_value()}};
+}
+
+Task<Result<Json>> SetDraining(node::Node& node, bool is_draining, Json request) {
+  return ApplyChange(
+      node, cluster::DrainDisk{request.value("node", ""), request.value("path", ""), is_draining});
+}
+
+Task<Result<Json>> SetReplicaCount(node::Node& node, Json request) {
+  cluster::SetReplicaCount change;
+  std::ignore =
+      absl::SimpleAtoi(request.value("count", ""), &change.count);  // The controller checks it.
+  return ApplyChange(node, change);
+}
+
+}  // namespace
+
+node::DiskOpener MakeDiskOpener(real_runtime::RealEventLoop& loop,
+                                const config::NodeConfig& config) {
+  return std::bind_front(OpenDevice, std::ref(loop), std::cref(config));
+}
+
+AdminCommands MakeDiskCommands(node::Node& node) {
+  const auto make_action = [&node](auto handler, auto... arguments) {
+    return AdminCommand{.handler = std::bind_front(handler, std::ref(node), arguments...)};
+  };
+  return {{"open-disk", make_action(OpenDisk)},
+          {"wait-for-disk", make_action(WaitUntilDiskIsOnline)},
+          {"remove-disk", make_action(RemoveDisk)},
+          {"drain-disk", make_action(SetDraining, true)},
+          {"undrain-disk", make_action(SetDraining, false)},
+          {"set-replica-count", make_action(SetReplicaCount)}};
+}
+
+}  // namespace wutong::daemon

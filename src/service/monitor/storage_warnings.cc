@@ -1,0 +1,98 @@
+#include "monitor/storage_warnings.h"
+
+#include <fmt/format.h>
+
+#include "config/byte_size.h"
+
+namespace wutong::monitor {
+namespace {
+
+using cluster::DiskState;
+using cluster::DiskSummary;
+using cluster::NodeStatus;
+
+// More machines than this are unlikely to share one rack, circuit and switch.
+constexpr size_t kMaxSingleRackNodeCount = 40;
+constexpr size_t kMaxListedCount = 3;
+
+// Returns the disks that `is_selected` accepts, as `node7 "/dev/sdb"` or `9 disks (...)`.
+std::string DescribeDisks(const cluster::ClusterStatus& status, const auto& is_selected) {
+  std::vector<std::string> names;
+  for (const NodeStatus& node : status.nodes) {
+    for (const DiskSummary& disk : node.disks) {
+      if (is_selected(node, disk))
+        names.push_back(fmt::format("{} {:?}", node.record.name, disk.record.path));
+    }
+  }
+  if (names.size() <= 1) return names.empty() ? "" : names.front();
+  const size_t count = std::min(names.size(), kMaxListedCount);
+  return fmt::format("{} disks ({}{})", names.size(),
+                     fmt::join(names.begin(), names.begin() + count, ", "),
+                     count < names.size() ? ", ..." : "");
+}
+
+size_t CountNodesWithoutDomain(const cluster::ClusterStatus& status) {
+  return std::ranges::count_if(status.nodes, [](const NodeStatus& node) {
+    return !node.disks.empty() && node.record.failure_domain == node.record.name;
+  });
+}
+
+}  // namespace
+
+std::vector<HealthWarning> ListStorageWarnings(const cluster::ClusterStatus& status) {
+  std::vector<HealthWarning> warnings;
+  const auto warn_about_disks = [&](std::string_view code, std::string_view condition,
+                                    std::string remedy, const auto& is_selected) {
+    if (const std::string disks = DescribeDisks(status, is_selected); !disks.empty()) {
+      warnings.push_back({code, false, fmt::format("{}: {}", condition, disks), std::move(remedy)});
+    }
+  };
+  if (status.unplaced_replica_count > 0 || status.missing_bytes > 0) {
+    warnings.push_back(
+        {"SPACE_MISSING", false,
+         fmt::format(
+             "{} of replicas fit on no disk outside the failure domains of their other copies",
+             config::FormatApproximateBytes(status.missing_bytes)),
+         "start the nodes that are down, add disks with 'wutong disk add', or delete files"});
+  }
+  warn_about_disks("DISK_FAILED", "disk failed",
+                   "'wutong disk list' has the cause; keep the device until health is ok, then "
+                   "replace it and run 'wutong disk add PATH'",
+                   [](const NodeStatus&, const DiskSummary& disk) {
+                     return disk.record.state == DiskState::kFailed;
+                   });
+  warn_about_disks(
+      "DISK_STALLED", "disk completes no requests",
+      "check the device with dmesg and smartctl, and a disk file's file system with df",
+      [](const NodeStatus& node, const DiskSummary& disk) {
+        return node.record.incarnation != 0 && disk.record.state == DiskState::kOffline;
+      });
+  warn_about_disks("DISK_NEARLY_FULL",
+                   fmt::format("disk over {:.0f}% full", 100 * kNearlyFullUtilization),
+                   "delete files, or add disks with 'wutong disk add'",
+                   [](const NodeStatus&, const DiskSummary& disk) {
+                     return disk.record.state == DiskState::kOnline &&
+                            disk.used_bytes > kNearlyFullUtilization * disk.record.capacity_bytes;
+                   });
+  warn_about_disks("NODE_DRAINING", "draining",
+                   "wait until the node has no replicas before you stop it",
+                   [](const NodeStatus& node, const DiskSummary& disk) {
+                     return node.record.is_draining && disk.replica_count > 0;
+                   });
+  warn_about_disks("DISK_DRAINING", "draining",
+                   "wait until it has no replicas, then run 'wutong disk remove PATH'",
+                   [](const NodeStatus&, const DiskSummary& disk) {
+                     return disk.record.is_draining && disk.replica_count > 0;
+                   });
+  if (const size_t count = CountNodesWithoutDomain(status); count > kMaxSingleRackNodeCount) {
+    warnings.push_back({"NO_FAILURE_DOMAINS", false,
+                        fmt::format("{} storage nodes have no failure_domain, so one rack can hold "
+                                    "every copy of some data",
+                                    count),
+                        "set failure_domain to the rack in each node's configuration, and restart "
+                        "the nodes one at a time"});
+  }
+  return warnings;
+}
+
+}  // namespace wutong::monitor

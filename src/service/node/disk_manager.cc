@@ -1,0 +1,135 @@
+#include "node/disk_manager.h"
+
+#include "block/block_disk.h"
+#include "runtime/combinators.h"
+
+namespace wutong::node {
+namespace {
+
+constexpr const char* kKnownPathsFile = "disks";
+constexpr Duration kOpenTimeout = 10s;
+
+struct KnownPaths {
+  static constexpr uint8_t kFormatTag = 0xe4;
+  std::set<std::string> paths;
+};
+
+// The store is destroyed first.
+struct StoreOwner {
+  DiskDevice device;
+  std::unique_ptr<store::BlockStore> store;
+};
+
+std::unexpected<Error> MakeOpeningError(const std::string& path) {
+  return MakeError(ErrorCode::kUnavailable, "disk {:?} is being opened", path);
+}
+
+// Closing a disk waits for its requests, which would block the event loop while it hangs.
+Task<> KeepWhileHung(std::shared_ptr<cluster::LocalDisk> disk) {
+  while (!disk->IsMakingProgress() && !disk->GetFailure()) co_await Sleep(1s);
+}
+
+}  // namespace
+
+DiskManager::DiskManager(EventLoop& loop, DiskOpener open_disk, cluster::MapStorage* storage,
+                         store::StoreOptions options)
+    : loop_(loop),
+      open_disk_(std::move(open_disk)),
+      storage_(storage),
+      options_(std::move(options)),
+      scope_(loop) {}
+
+Task<Result<>> DiskManager::OpenDisks(std::vector<std::string> paths, uint64_t size_if_new) {
+  const Semaphore::Permit permit = co_await mutex_.Acquire();
+  if (storage_ != nullptr) {
+    const Result<Buffer> contents = co_await storage_->Load(kKnownPathsFile);
+    known_paths_ =
+        DecodeTagged<KnownPaths>(contents.value_or(Buffer())).value_or(KnownPaths()).paths;
+    std::erase_if(known_paths_,
+                  [&](const auto& path) { return std::ranges::count(paths, path) == 0; });
+  }
+  for (const std::string& path : paths) CHECK(disks_.SetDisk(path, MakeOpeningError(path)));
+  const TimePoint deadline = loop_.ComputeDeadline(kOpenTimeout);
+  for (const std::string& path : known_paths_) {
+    ++reopening_count_;
+    scope_.Spawn(ReopenDisk(path));
+  }
+  for (const std::string& path : paths) {
+    if (known_paths_.contains(path)) continue;
+    CO_TRY(disks_.SetDisk(path, CO_TRY(co_await OpenDisk(path, size_if_new))));
+    known_paths_.insert(path);
+    co_await SaveKnownPaths();
+  }
+  while (reopening_count_ > 0 && loop_.GetTime() < deadline) co_await reopened_.WaitUntil(deadline);
+  co_return refusal_;
+}
+
+Task<> DiskManager::ReopenDisk(std::string path) {
+  const auto disk = co_await OpenDisk(path, /*size_if_new=*/0);
+  --reopening_count_;
+  reopened_.NotifyAll();
+  if (!known_paths_.contains(path)) co_return;  // It has been removed meanwhile.
+  const Result<> result = disk ? disks_.SetDisk(path, disk) : std::unexpected(disk.error());
+  if (!result) {
+    Log(LogLevel::kError, "the node runs without disk {:?}: {}", path, result.error().message);
+    CHECK(disks_.SetDisk(path, MakeError(ErrorCode::kIo, "{}", result.error().message)));
+    if (result.error().code == ErrorCode::kConflict) refusal_ = result;
+  }
+}
+
+Task<Result<>> DiskManager::AddDisk(std::string path, uint64_t size_if_new) {
+  const Semaphore::Permit permit = co_await mutex_.Acquire();
+  if (const auto present = disks_.FindDisk(path)) {
+    const std::optional<Error> failure = (*present)->GetFailure();
+    if (!failure) co_return {};
+    // This releases the lock on the device.
+    CHECK(disks_.SetDisk(path, std::unexpected(*failure)));
+  } else if (present.error().code == ErrorCode::kUnavailable) {
+    co_return std::unexpected(present.error());
+  } else if (present.error().code == ErrorCode::kNotFound &&
+             disks_.GetDiskCount() >= cluster::kMaxDiskCountPerNode) {
+    co_return MakeError(ErrorCode::kNoSpace, "a node has at most {} disks",
+                        cluster::kMaxDiskCountPerNode);
+  }
+  CO_TRY(disks_.SetDisk(path, CO_TRY(co_await OpenDisk(path, size_if_new))));
+  known_paths_.insert(path);
+  co_await SaveKnownPaths();
+  co_return {};
+}
+
+Task<> DiskManager::RemoveDisk(std::string path) {
+  const Semaphore::Permit permit = co_await mutex_.Acquire();
+  if (auto disk = disks_.FindDisk(path)) scope_.Spawn(KeepWhileHung(*std::move(disk)));
+  disks_.RemoveDisk(path);
+  known_paths_.erase(path);
+  co_await SaveKnownPaths();
+}
+
+std::vector<std::shared_ptr<store::BlockStore>> DiskManager::ListStores() const {
+  std::vector<std::shared_ptr<store::BlockStore>> stores;
+  for (const auto& disk : disks_.ListOpenDisks())
+    stores.push_back(block::BlockDisk::GetStore(*disk));
+  return stores;
+}
+
+Task<Result<std::shared_ptr<cluster::LocalDisk>>> DiskManager::OpenDisk(std::string path,
+                                                                        uint64_t size_if_new) {
+  const auto present = disks_.FindDisk(path);
+  const bool is_new = !present && present.error().code == ErrorCode::kNotFound;
+  store::StoreOptions options = options_;
+  options.memory_budget_bytes /= disks_.GetDiskCount() + is_new;
+  const auto owner = std::make_shared<StoreOwner>(CO_TRY(co_await open_disk_(path, size_if_new)));
+  owner->store = CO_TRY(
+      co_await store::OpenBlockStore(loop_, *owner->device.disk, owner->device.index, options));
+  co_return std::make_shared<block::BlockDisk>(
+      std::shared_ptr<store::BlockStore>(owner, owner->store.get()));
+}
+
+Task<> DiskManager::SaveKnownPaths() {
+  if (storage_ == nullptr) co_return;
+  const Result<> result =
+      co_await storage_->Save(kKnownPathsFile, EncodeTagged(KnownPaths{known_paths_}));
+  if (!result) Log(LogLevel::kWarning, "cannot save the list of disks: {}", result.error().message);
+}
+
+}  // namespace wutong::node

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <memory>
+
+#include "cluster/local_disks.h"
+#include "store/block_store.h"
+
+namespace wutong::block {
+
+// A store as a disk of the cluster. A block server requires all its disks to be of this class.
+class BlockDisk final : public cluster::LocalDisk {
+ public:
+  explicit BlockDisk(std::shared_ptr<store::BlockStore> store) : store_(std::move(store)) {}
+
+  static const std::shared_ptr<store::BlockStore>& GetStore(const cluster::LocalDisk& disk) {
+    return dynamic_cast<const BlockDisk&>(disk).store_;
+  }
+
+  cluster::DiskStatus GetStatus() const override {
+    const store::StoreUsage usage = store_->GetUsage();
+    cluster::GroupUsage groups;
+    const std::vector<GroupId> ids = store_->ListGroups();
+    for (const GroupId id : ids) groups.emplace_back(id, usage.used_bytes / ids.size());
+    return {store_->GetDiskId(), usage.capacity_bytes, usage.used_bytes, store_->GetWriteCounter(),
+            std::move(groups)};
+  }
+  std::optional<Error> GetFailure() const override { return std::nullopt; }
+  bool IsMakingProgress() const override { return store_->IsMakingProgress(); }
+  Task<Result<>> RaiseWriteCounter(uint64_t minimum) override {
+    return store_->RaiseWriteCounter(minimum);
+  }
+
+ private:
+  std::shared_ptr<store::BlockStore> store_;
+};
+
+}  // namespace wutong::block

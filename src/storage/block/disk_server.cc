@@ -1,0 +1,75 @@
+#include "block/disk_server.h"
+
+#include <numeric>
+
+#include "block/floor_updater.h"
+#include "block/scrubber.h"
+
+namespace wutong::block {
+
+DiskServer::DiskServer(cluster::Membership& membership, cluster::DiskId disk,
+                       std::shared_ptr<store::BlockStore> store, bool is_background_throttled)
+    : store_(std::move(store)),
+      context_(membership, disk, *store_, is_background_throttled),
+      scope_(membership.GetLoop()) {}
+
+void DiskServer::Start(BlockServerOptions options, ResyncMeter& meter) {
+  std::vector<GroupId> groups(context_.membership.GetMap().groups.size());
+  std::iota(groups.begin(), groups.end(), 0);
+  HandleMapChange(groups);
+  scope_.Spawn(RunResyncService(context_, changes_, meter));
+  if (options.scrub_bytes_per_second > 0) scope_.Spawn(RunScrubber(context_, options));
+  scope_.Spawn(RunFloorUpdater(context_));
+}
+
+void DiskServer::HandleMapChange(const std::vector<GroupId>& groups) {
+  context_.replicas.HandleMapChange();
+  for (const GroupId id : groups) {
+    const cluster::GroupRecord& group = context_.membership.GetMap().groups[id];
+    if (group.is_under_repair && group.FindReplica(context_.disk) != nullptr &&
+        std::ranges::any_of(group.write_set, &cluster::Replica::NeedsResync)) {
+      repaired_groups_.insert(id);
+    } else {
+      repaired_groups_.erase(id);
+    }
+  }
+  context_.throttle->SetRepairing(!repaired_groups_.empty());
+  changes_.groups.insert(groups.begin(), groups.end());
+  if (!groups.empty()) changes_.added.NotifyAll();
+}
+
+void DiskServer::Stop() {
+  scope_.Close();
+  stopped_.Set();
+}
+
+DiskServers::DiskServers(cluster::Membership& membership, cluster::LocalDisks& disks,
+                         BlockServerOptions options)
+    : membership_(membership), disks_(disks), options_(options) {
+  membership.SetOldestWriteEpochSource([this] {
+    Epoch epoch = membership_.GetMap().epoch;
+    for (const auto& [id, server] : servers_) {
+      epoch = std::min(epoch, server->GetContext().replicas.GetOldestWriteEpoch());
+    }
+    return epoch;
+  });
+  membership.AddMapObserver([this](const std::vector<GroupId>& groups) {
+    for (const auto& [id, server] : servers_) server->HandleMapChange(groups);
+  });
+  membership.GetScope().Spawn(meter_.ReportProgress(membership));
+}
+
+void DiskServers::Start() {
+  disks_.SetObserver(std::bind_front(&DiskServers::HandleDiskChange, this));
+}
+
+void DiskServers::HandleDiskChange(cluster::DiskId id,
+                                   const std::shared_ptr<cluster::LocalDisk>& disk) {
+  CHECK(servers_.contains(id) == (disk == nullptr));
+  if (disk == nullptr) return servers_.extract(id).mapped()->Stop();
+  servers_[id] = std::make_shared<DiskServer>(membership_, id, BlockDisk::GetStore(*disk),
+                                              options_.is_background_throttled);
+  servers_[id]->Start(options_, meter_);
+}
+
+}  // namespace wutong::block
