@@ -44,10 +44,21 @@ struct LockActivity {
   Condition released;
 };
 
+// See LockClient::DeferRelease.
+enum class Deferral : uint8_t {
+  kNone,
+  kActive,
+  kEndRequested,  // The owner has been told that a release is due.
+};
+
 // One entry of the client's table. It is in the eviction list while it is idle.
 struct CachedLock : boost::intrusive::list_base_hook<> {
+  LockRights GetDeferredRights() const {
+    return deferral == Deferral::kNone ? 0 : revoking & kModeX;
+  }
+
   LockRights GetUsableRights() const {
-    LockRights rights = held & ~revoking;
+    LockRights rights = (held & ~revoking) | GetDeferredRights();
     // A grant that crosses a release can leave modes without kIntentRead, and so without the block.
     if (!(rights & kIntentRead)) rights &= ~kModeX;
     // It can also leave kWrite without kRead, whose release is what ends the owner's caches.
@@ -64,7 +75,7 @@ struct CachedLock : boost::intrusive::list_base_hook<> {
     for (const LockRights family : kRightsFamilies) {
       if ((revoking & family & pinned) == 0) rights |= revoking & family;
     }
-    return rights;
+    return rights & ~GetDeferredRights();
   }
 
   void AddPins(LockRights rights) {
@@ -94,6 +105,7 @@ struct CachedLock : boost::intrusive::list_base_hook<> {
   LockRights releasing = 0;  // No longer in `held`: PrepareRelease is running.
   LockRights requested = 0;  // By the peers that wait for `revoking` or `releasing`.
   uint8_t quiet_period_seconds = 1;
+  Deferral deferral = Deferral::kNone;
 
   bool has_fallback : 1 = false;  // One of those peers has.
   bool is_open_revoked : 1 = false;

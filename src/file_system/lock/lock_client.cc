@@ -69,6 +69,20 @@ class CachingLockClient final : public LockClient,
     AdvanceLock(*lock);
   }
 
+  void DeferRelease(BlockNumber name) override {
+    CachedLock* lock = FindLock(name);
+    CHECK(lock != nullptr && (lock->pinned & kModeX) != 0);
+    if (lock->deferral == Deferral::kNone) lock->deferral = Deferral::kActive;
+    AdvanceLock(*lock);
+  }
+
+  void EndDeferral(BlockNumber name) override {
+    CachedLock* lock = FindLock(name);
+    if (lock == nullptr || lock->deferral == Deferral::kNone) return;
+    lock->deferral = Deferral::kNone;
+    AdvanceLock(*lock);
+  }
+
   Task<Result<Block>> Read(BlockNumber name) override { return ReadBlock(name, std::nullopt); }
 
   Task<Result<Block>> ReadOrAcquireAbsent(BlockNumber name, uint64_t tag) override {

@@ -54,6 +54,9 @@ class LockOwner {
   // covered.
   virtual Task<std::optional<Block>> PrepareRelease(LockRelease release) = 0;
 
+  // The mode of `name` is due for release, and waits for LockClient::EndDeferral.
+  virtual void OnReleaseDeferred(BlockNumber /*name*/) {}
+
   // kOpen is not given up before this time. It is revoked separately from all other rights, without
   // PrepareRelease, and can be pinned again until it is gone.
   virtual TimePoint GetOpenDeadline(BlockNumber name) = 0;
@@ -109,6 +112,11 @@ class LockClient {
   virtual LockRights GetRights(BlockNumber name) const = 0;
   // Gives up `rights` in the background if none of them is pinned. Releases are batched per master.
   virtual void Release(BlockNumber name, LockRights rights) = 0;
+  // Keeps the mode, which the caller has pinned, until EndDeferral. Unlike a pin, this admits new
+  // pins after a revoke, so it can span several operations.
+  virtual void DeferRelease(BlockNumber name) = 0;
+  // Does nothing if the release is not deferred.
+  virtual void EndDeferral(BlockNumber name) = 0;
   // Like Release, but admits no new pins and waits for the present ones. Only for rights of kModeX.
   virtual void ReleaseWhenUnpinned(BlockNumber name, LockRights rights) = 0;
 

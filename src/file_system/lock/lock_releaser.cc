@@ -57,6 +57,11 @@ Task<> LockReleaser::RunReleases(CachedLock& lock) {
   listener_.AdvanceLock(lock);
 }
 
+Task<> LockReleaser::ReportDeferredRelease(BlockNumber name) {
+  co_await Sleep(0ns);
+  owner_.OnReleaseDeferred(name);
+}
+
 // Without a mode, an unused kOpen saves this node no request, and costs a peer that frees the
 // inode a revoke. Returns the right if it was dropped.
 LockRights LockReleaser::DropUnusedOpenRight(CachedLock& lock) {

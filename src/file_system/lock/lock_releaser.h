@@ -35,6 +35,10 @@ class LockReleaser {
       lock.has_release_task = true;
       scope.Spawn(RunReleases(lock));
     }
+    if (lock.deferral == Deferral::kActive && lock.GetDeferredRights() != 0) {
+      lock.deferral = Deferral::kEndRequested;
+      scope.Spawn(ReportDeferredRelease(lock.name));
+    }
     if (!lock.has_open_task && ShouldReleaseOpen(lock)) {
       lock.has_open_task = true;
       scope.Spawn(ReleaseOpenAtDeadline(lock));
@@ -57,6 +61,7 @@ class LockReleaser {
 
   TimePoint GetTime() const { return membership_.GetLoop().GetTime(); }
   Task<> RunReleases(CachedLock& lock);
+  Task<> ReportDeferredRelease(BlockNumber name);
   LockRights DropUnusedOpenRight(CachedLock& lock);
   Task<> ReleaseOpenAtDeadline(CachedLock& lock);
   Task<> ReleaseIdleIntentWrite(CachedLock& lock);

@@ -58,6 +58,21 @@ class LockServiceTest : public testing::Test {
   std::optional<LockCluster> cluster_;
 };
 
+TEST_F(LockServiceTest, DeferredReleaseAdmitsLocalPinsAndDelaysPeerUntilItEnds) {
+  {
+    const LockPin pin = Lock(1, {kName, kModeX});
+    GetClient(1).DeferRelease(kName);
+  }
+  StartLock(2, {kName, kModeS});
+  RunFor(1s);
+  EXPECT_TRUE(GetClient(1).TryPin(kName, kModeX));
+  EXPECT_THAT(granted_nodes_, ElementsAre());
+  GetClient(1).EndDeferral(kName);
+  EXPECT_FALSE(GetClient(1).TryPin(kName, kModeX));
+  RunFor(1s);
+  EXPECT_THAT(granted_nodes_, ElementsAre(2));
+}
+
 TEST_F(LockServiceTest, LocalAndCachedLocksCostNoFrameAndRemoteOnesOneCall) {
   ASSERT_TRUE(Lock(0, {kName, kModeS}));
   EXPECT_EQ(GetFrameCount(), 0);

@@ -21,6 +21,15 @@ namespace asio = boost::asio;
 constexpr Duration kMaxInputDelay = 20us;
 constexpr Duration kMaxOutputDelay = 50us;
 
+// Reading the thread's CPU time is a system call, so short turns share a sample.
+constexpr Duration kCpuSampleInterval = 1ms;
+
+Duration ReadClock(clockid_t clock) {
+  timespec time;
+  clock_gettime(clock, &time);
+  return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
+}
+
 uint64_t GenerateSeed() {
   std::random_device device;
   return uint64_t{device()} << 32 | device();
@@ -48,15 +57,12 @@ RealEventLoop::RealEventLoop(RealEventLoopOptions options)
       random_(GenerateSeed()),
       poll_policy_(options.max_poll_duration),
       sleep_count_(GetMetrics().GetValue("event_loop_sleeps_total")),
+      max_turn_microseconds_(GetMetrics().GetValue("event_loop_max_turn_microseconds")),
       reactor_(std::make_unique<Reactor>()) {}
 
 RealEventLoop::~RealEventLoop() = default;
 
-TimePoint RealEventLoop::GetTime() const {
-  timespec time;
-  clock_gettime(CLOCK_BOOTTIME, &time);
-  return TimePoint(std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec));
-}
+TimePoint RealEventLoop::GetTime() const { return TimePoint(ReadClock(CLOCK_BOOTTIME)); }
 
 Duration RealEventLoop::GetWallTime() const {
   return std::chrono::system_clock::now().time_since_epoch();
@@ -118,9 +124,11 @@ asio::io_context& RealEventLoop::GetIoContext() { return reactor_->context; }
 
 void RealEventLoop::RunUntil(const std::function<bool()>& is_done) {
   TimePoint poll_deadline;
+  sampled_cpu_time_ = ReadClock(CLOCK_THREAD_CPUTIME_ID);
   while (true) {
     RunReadyTasks();
     FlushOutputs();
+    MeasureTurn();
     if (is_done()) return;
     if (!HasReadyTasks()) {
       WaitForEvents();
@@ -131,6 +139,15 @@ void RealEventLoop::RunUntil(const std::function<bool()>& is_done) {
     }
     poll_deadline = GetTime() + kMaxInputDelay;
   }
+}
+
+void RealEventLoop::MeasureTurn() {
+  const TimePoint now = GetTime();
+  if (now < next_cpu_sample_time_) return;
+  next_cpu_sample_time_ = now + kCpuSampleInterval;
+  const Duration previous = std::exchange(sampled_cpu_time_, ReadClock(CLOCK_THREAD_CPUTIME_ID));
+  max_turn_microseconds_ =
+      std::max<int64_t>(max_turn_microseconds_, (sampled_cpu_time_ - previous) / 1us);
 }
 
 void RealEventLoop::WaitForEvents() {

@@ -73,6 +73,7 @@ class RealEventLoop final : public EventLoop {
   void SleepUntil(TimePoint deadline);
   void OnTaskSwitch() override;
   void FlushOutputs();
+  void MeasureTurn();
 
   RealEventLoopOptions options_;
   Random random_;
@@ -82,6 +83,9 @@ class RealEventLoop final : public EventLoop {
   bool is_stop_requested_ = false;
   int offload_count_ = 0;
   int64_t& sleep_count_;
+  int64_t& max_turn_microseconds_;
+  TimePoint next_cpu_sample_time_;
+  Duration sampled_cpu_time_{};
   std::unique_ptr<Reactor> reactor_;
 };
 

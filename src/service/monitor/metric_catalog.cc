@@ -28,6 +28,7 @@ constexpr MetricDescription kCatalog[] = {
     {"cache_peer_sent_bytes_total", "File bytes sent to peers from this node's cache."},
     {"cache_prefetched_bytes_total", "File bytes requested by read-ahead."},
     {"cache_replica_received_bytes_total", "File bytes received from replicas."},
+    {"event_loop_max_turn_microseconds", "Most CPU time between two polls for input so far."},
     {"event_loop_sleeps_total", "Times that the event loop blocked to wait for events."},
     {"fs_directories_settled_total", "Idle shared directories whose times this node stored."},
     {"fs_buffered_bytes", "Memory of written data that is not durable yet."},
