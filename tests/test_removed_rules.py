@@ -29,8 +29,8 @@ def create_cluster_without_rule(monkeypatch, create_cluster):
     return start_cluster
 
 
-def test_renamed_entry_is_stale_without_rule(create_cluster_without_rule):
-    cluster = create_cluster_without_rule("renamed_entries")
+def test_replaced_file_is_stale_without_rule(create_cluster_without_rule):
+    cluster = create_cluster_without_rule("suspect_entries")
     with pytest.raises(AssertionError, match="b'old' == b'new'"):
         caches.test_entry_renamed_into_shared_directory_is_not_cached(cluster)
 

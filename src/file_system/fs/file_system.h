@@ -54,12 +54,13 @@ struct Attributes {
   uint64_t data_version = 0;
   // False for a shared directory: its mode and owner are covered, but its times are not.
   bool is_cacheable = false;
+  uint32_t acl_checksum = 0;  // Of the access ACL; 0 without one.
 };
 
 struct Entry {
   Attributes attributes;  // `attributes.inode` is 0 if the name is absent.
-  // The entry of a directory is covered by that directory's NAME lock; any other entry or absence
-  // by the parent's lock.
+  // The entry of a directory is covered by that directory's NAME lock, any other entry by the lock
+  // of its inode, and an absence by the parent's lock.
   bool is_cacheable = false;
   Timestamp parent_change_time;
 };
@@ -81,12 +82,16 @@ struct AttributeChanges {
   std::optional<Timestamp> access_time;
   std::optional<Timestamp> modify_time;
   bool clears_set_id_bits = false;
+  // These two only select the permission that the changes need.
+  bool is_through_handle = false;
+  bool is_touch = false;  // Both times are the current time.
 };
 
 struct OpenOptions {
   bool is_writable = false;
   bool truncates = false;
   bool clears_set_id_bits = false;  // With `truncates`.
+  uint32_t access = 0;              // The bits of access(2) that the caller needs.
 };
 
 struct OpenedFile {
@@ -131,10 +136,6 @@ struct RenameRequest {
 struct RenameOutcome {
   InodeNumber moved_inode = 0;
   InodeNumber other_inode = 0;  // Replaced or exchanged; 0 if none.
-  // The kernel moves its cached entry with its timeout. If that is not covered under the new name,
-  // keep `lock_hold` until the entry is invalidated or has expired.
-  bool is_cacheable = false;
-  std::shared_ptr<void> lock_hold;
 };
 
 struct DirectoryEntry {
@@ -149,6 +150,8 @@ struct SpaceUsage {
   uint64_t available_bytes = 0;
 };
 
+struct Caller;
+
 // Lets a caller abandon a change that is stalled. It must outlive the call. A change that has not
 // taken effect by then fails with EINTR, so that it cannot undo what other nodes do afterwards.
 struct CallStatus {
@@ -156,9 +159,11 @@ struct CallStatus {
   // Of Unlink: the caller has just looked the name up, only in order to remove it. That lookup does
   // not keep the file from being freed.
   bool follows_own_lookup = false;
+  const Caller* caller = nullptr;  // Without it, the call checks no permission.
 };
 
-// Caches above the file system. Each call precedes the release of the lock that covered the data.
+// Caches above the file system. Each call precedes the release of the lock that covered the data,
+// and no system call that starts after it gets that data.
 class KernelCache {
  public:
   virtual ~KernelCache() = default;
@@ -167,29 +172,31 @@ class KernelCache {
   // report it. FileSystem::ReleaseFileLocks then follows. Only for a handle that holds a file lock.
   virtual Task<bool> IsHandleClosed(HandleId /*handle*/) { co_return false; }
 
-  // A peer is about to change the inode's attributes or contents. Never blocks.
+  // A peer is about to change the inode's attributes or contents.
   virtual void InvalidateInode(InodeNumber inode) = 0;
-  // A fence has ended the lock of an open file, after its attributes expired. With
-  // `had_file_lock`, its dirty pages must not be written back.
-  virtual void RecordLostLock(InodeNumber inode, bool /*had_file_lock*/) { InvalidateInode(inode); }
-  // Returns when InvalidateInode has taken effect on the attributes, which is at once unless it
-  // overtook a reply.
-  virtual Task<> WaitForInodeInvalidation(InodeNumber /*inode*/) { co_return; }
-  // Returns when no entry or absence that `directory`'s lock covered is cached any more.
-  virtual Task<> InvalidateEntries(InodeNumber directory) = 0;
-  // Returns when the entry that names `directory` in its parent is not cached any more.
-  virtual Task<> InvalidateName(InodeNumber directory) = 0;
+  // A peer is about to add names to `directory`.
+  virtual void InvalidateAbsences(InodeNumber directory) = 0;
+  // A peer is about to change a name or the owner of `inode`.
+  virtual void InvalidateName(InodeNumber inode) = 0;
 
-  // A peer is about to see this node's changes, also those whose callers have not yet returned.
-  // These two return when the state before the completed calls is not cached any more: for `inode`
-  // and its entries, or only for the entries of `directory` (if unset, of any directory).
-  virtual Task<> WaitForInodeChanges(InodeNumber /*inode*/) { co_return; }
-  virtual Task<> WaitForNameChanges(std::optional<InodeNumber> /*directory*/) { co_return; }
+  // A peer is about to see this node's changes, also those whose callers have not yet returned: to
+  // `inode` and its entries, or only to the entries of `directory` (if unset, of any directory).
+  virtual void PublishInodeChanges(InodeNumber /*inode*/) {}
+  virtual void PublishNameChanges(std::optional<InodeNumber> /*directory*/) {}
+  // Returns when the calls above have taken effect on the attributes, which is at once unless they
+  // overtook the reply that creates the kernel's inode.
+  virtual Task<> WaitForInodeInvalidation(InodeNumber /*inode*/) { co_return; }
+
+  // A fence has ended the lock of an open file. With `had_file_lock`, its dirty pages must not be
+  // written back. InvalidateAll follows.
+  virtual void RecordLostLock(InodeNumber /*inode*/, bool /*had_file_lock*/) {}
+  // A fence has ended every lock.
+  virtual void InvalidateAll() {}
 };
 
 // The file system as one node sees it, across its incarnations. Calls stall through faults. Errors
-// are kPosix, with ESTALE for a freed inode; treat any other as EIO. Permission checks are the
-// caller's job. Calls may run concurrently, but must not be cancelled before shutdown.
+// are kPosix, with ESTALE for a freed inode; treat any other as EIO.
+// Calls may run concurrently, but must not be cancelled before shutdown.
 class FileSystem {
  public:
   virtual ~FileSystem() = default;

@@ -4,6 +4,7 @@
 #include <sys/stat.h>
 
 #include "base/concatenate_buffers.h"
+#include "fs/access_checks.h"
 #include "fs/caching/inode_locks.h"
 #include "fs/files/file_map.h"
 #include "fs/files/file_write.h"
@@ -143,7 +144,13 @@ Task<Result<>> CommitOpenTruncation(Session& session, CachedInode& cached, OpenF
 Task<Result<Attributes>> UpdateAttributes(Session& session, InodeNumber inode,
                                           const AttributeChanges& changes,
                                           PendingResult<Attributes>& pending) {
-  const LockedInode locked = CO_TRY(co_await LockForUpdate(session, inode));
+  // The kernel checks the owner of a directory whose entry it has cached without a request.
+  const std::shared_ptr<CachedInode> known = session.inodes.Find(inode);
+  const bool needs_name_lock =
+      (changes.uid || changes.gid) && (!known || known->inode.IsDirectory());
+  const LockedInode locked =
+      CO_TRY(co_await LockForUpdate(session, inode, needs_name_lock ? lock::kModeNameX : 0));
+  CO_TRY(CheckAttributeChanges(pending.call, *locked.cached, changes));
   if (IsRedundant(session, *locked.cached, changes)) {
     CO_TRY(CheckNotAbandoned(pending.call));
     Change change(session);
@@ -163,11 +170,13 @@ Task<Result<Attributes>> UpdateAttributes(Session& session, InodeNumber inode,
   co_return MakeAttributes(session, locked);
 }
 
-Task<Result<Attributes>> TruncateOpenFile(Session& session, OpenFile& file, bool clears_set_id_bits,
+Task<Result<Attributes>> TruncateOpenFile(Session& session, OpenFile& file, OpenOptions options,
                                           const CallStatus* call) {
   const LockedInode locked = CO_TRY(co_await LockForUpdate(session, file.inode, lock::kOpen));
+  CO_TRY(CheckAccess(call, *locked.cached, options.access));
   session.membership.GetScope().Spawn(session.PinOpenFile(file.inode));
-  if (clears_set_id_bits) CO_TRY(co_await ClearSetIdBitsDurably(session, *locked.cached, call));
+  if (options.clears_set_id_bits)
+    CO_TRY(co_await ClearSetIdBitsDurably(session, *locked.cached, call));
   CO_TRY(co_await CommitOpenTruncation(session, *locked.cached, file, call));
   session.write_back.ReleaseTruncatedData(file);
   co_return MakeAttributes(session, locked);
@@ -183,6 +192,7 @@ Task<Result<>> ChangeExtendedAttribute(Session& session, InodeNumber inode, cons
                                        PendingResult<void>& pending) {
   const LockedInode locked = CO_TRY(co_await LockForUpdate(session, inode));
   CO_TRY(CheckNotAbandoned(pending.call));
+  CO_TRY(CheckExtendedAttributeChange(pending.call, *locked.cached, name));
   CO_TRY(UpdateExtendedAttribute(locked.GetInode(), name, value, flags));
   Change change(session);
   locked.GetInode().status.change_time = change.GetTime();

@@ -11,7 +11,7 @@ Task<Result<Attributes>> UpdateAttributes(Session& session, InodeNumber inode,
 
 // For an open with O_TRUNC. The truncation is durable by the file's next flush, whose record it
 // usually shares.
-Task<Result<Attributes>> TruncateOpenFile(Session& session, OpenFile& file, bool clears_set_id_bits,
+Task<Result<Attributes>> TruncateOpenFile(Session& session, OpenFile& file, OpenOptions options,
                                           const CallStatus* call);
 
 Task<Result<>> ChangeExtendedAttribute(Session& session, InodeNumber inode, const std::string& name,

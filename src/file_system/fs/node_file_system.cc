@@ -3,6 +3,7 @@
 #include <sys/stat.h>
 
 #include "base/posix_errno.h"
+#include "fs/access_checks.h"
 #include "fs/caching/inode_locks.h"
 #include "fs/files/file_read.h"
 #include "fs/files/file_write.h"
@@ -172,8 +173,7 @@ class SharedDiskFileSystem final : public NodeFileSystem {
           // Writes that a fence dropped while this call waited are not this handle's.
           handle.failure_count = handle.file->failure_count;
           if (options.truncates) {
-            co_return co_await TruncateOpenFile(session, *handle.file, options.clears_set_id_bits,
-                                                call);
+            co_return co_await TruncateOpenFile(session, *handle.file, options, call);
           }
           // Not in the listing, during which the kernel blocks this mount's creates.
           if (const auto cached = session.inodes.Find(inode);
@@ -183,6 +183,7 @@ class SharedDiskFileSystem final : public NodeFileSystem {
           // Archivers compare the times from before and after their listing.
           if (IsSharedDirectory(session, inode)) co_await SettleIdleDirectory(session, inode);
           const LockedInode locked = CO_TRY(co_await LockInodeForRead(session, inode, lock::kOpen));
+          CO_TRY(CheckAccess(call, *locked.cached, options.access));
           handle.is_directory = locked.GetInode().IsDirectory();
           session.membership.GetScope().Spawn(session.PinOpenFile(inode));
           if (!options.is_writable && !handle.is_directory) {

@@ -2,6 +2,7 @@
 
 #include <sys/stat.h>
 #include <sys/xattr.h>
+#include <unistd.h>
 
 // Must follow <sys/xattr.h>, whose definitions they then omit.
 #include <linux/limits.h>
@@ -10,6 +11,8 @@
 #include <linux/xattr.h>
 
 #include <algorithm>
+
+#include "base/checksum.h"
 
 namespace wutong::fs {
 namespace {
@@ -47,18 +50,17 @@ class Acl {
   }
 
   // The access check of acl(5) for a user other than the owner. The mode holds the mask.
-  bool GrantsSearch(const InodeStatus& status, const UserIdentity& user) const {
-    const bool is_in_mask = (status.mode & S_IXGRP) != 0;
+  bool GrantsAccess(const InodeStatus& status, const UserIdentity& user, uint32_t access) const {
     std::optional<bool> is_granted_to_group;
     for (const posix_acl_xattr_entry& entry : entries_) {
-      const bool is_granted = is_in_mask && (entry.e_perm & ACL_EXECUTE) != 0;
+      const bool is_granted = (entry.e_perm & (status.mode >> 3) & access) == access;
       if (entry.e_tag == ACL_USER && entry.e_id == user.uid) return is_granted;
       if ((entry.e_tag == ACL_GROUP && std::ranges::count(user.gids, entry.e_id) > 0) ||
           (entry.e_tag == ACL_GROUP_OBJ && std::ranges::count(user.gids, status.gid) > 0)) {
         is_granted_to_group = is_granted_to_group.value_or(false) || is_granted;
       }
     }
-    return is_granted_to_group.value_or((status.mode & S_IXOTH) != 0);
+    return is_granted_to_group.value_or((status.mode & access) == access);
   }
 
  private:
@@ -73,15 +75,26 @@ class Acl {
 
 }  // namespace
 
-bool MaySearchDirectory(const Inode& directory, const UserIdentity& user) {
-  const InodeStatus& status = directory.status;
-  if (user.uid == 0) return true;
-  if (user.uid == status.uid) return (status.mode & S_IXUSR) != 0;
-  const auto acl = directory.extended_attributes.find(XATTR_NAME_POSIX_ACL_ACCESS);
-  if (acl != directory.extended_attributes.end()) {
-    return Acl(acl->second).GrantsSearch(status, user);
+bool IsAccessGranted(const Inode& inode, const UserIdentity& user, uint32_t access) {
+  const InodeStatus& status = inode.status;
+  if (user.uid == status.uid) return ((status.mode >> 6) & access) == access;
+  // Linux ignores an ACL whose mask is empty.
+  const auto acl = inode.extended_attributes.find(XATTR_NAME_POSIX_ACL_ACCESS);
+  if (acl != inode.extended_attributes.end() && (status.mode & S_IRWXG) != 0) {
+    return Acl(acl->second).GrantsAccess(status, user, access);
   }
-  return (status.mode & (std::ranges::count(user.gids, status.gid) > 0 ? S_IXGRP : S_IXOTH)) != 0;
+  const int shift = std::ranges::count(user.gids, status.gid) > 0 ? 3 : 0;
+  return ((status.mode >> shift) & access) == access;
+}
+
+uint32_t ComputeAclChecksum(const Inode& inode) {
+  if (inode.extended_attributes.empty()) return 0;
+  const auto acl = inode.extended_attributes.find(XATTR_NAME_POSIX_ACL_ACCESS);
+  return acl == inode.extended_attributes.end() ? 0 : std::max(ComputeCrc32c(acl->second), 1U);
+}
+
+bool MaySearchDirectory(const Inode& directory, const UserIdentity& user) {
+  return user.uid == 0 || IsAccessGranted(directory, user, X_OK);
 }
 
 void InitializePermissions(Inode& inode, const NewInode& request, const Inode& parent) {

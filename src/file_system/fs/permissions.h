@@ -1,4 +1,4 @@
-// The rules that relate an inode's mode, owner and POSIX ACLs. Access checks are the kernel's job.
+// The rules that relate an inode's mode, owner and POSIX ACLs.
 #pragma once
 
 #include <optional>
@@ -13,6 +13,10 @@ struct UserIdentity {
   std::vector<uint32_t> gids;
 };
 
+// The check of acl(5), without privileges. `access` has bits of access(2).
+bool IsAccessGranted(const Inode& inode, const UserIdentity& user, uint32_t access);
+// Returns 0 if the inode has no access ACL.
+uint32_t ComputeAclChecksum(const Inode& inode);
 // The kernel's check for a lookup in `directory`, for queries that do not pass through the kernel.
 bool MaySearchDirectory(const Inode& directory, const UserIdentity& user);
 

@@ -15,10 +15,6 @@ Session::Session(cluster::Membership& membership, block::BlockClient& blocks,
       open_files(open_files),
       options(options) {}
 
-Session::~Session() {
-  for (PinHold& hold : pin_holds) hold.pins.clear();
-}
-
 Timestamp Session::GetTimestamp() const {
   const Duration time = loop.GetWallTime();
   return {time / 1s, static_cast<uint32_t>((time % 1s).count())};

@@ -20,11 +20,6 @@
 
 namespace wutong::fs {
 
-// Pins that a caller of the file system keeps. They end with the session at the latest.
-struct PinHold : IntrusiveListHook {
-  std::vector<lock::LockPin> pins;
-};
-
 // The file system's state in one incarnation. All of it is dropped at a fence.
 struct Session {
   // Long enough for a block to go home first, so that its release need not carry it.
@@ -36,7 +31,6 @@ struct Session {
           lock::LockClient& locks, file_lock::FileLockClient& file_locks, OpenFileTable& open_files,
           const FileSystemOptions& options);
   Session(const Session&) = delete;
-  ~Session();
 
   Timestamp GetTimestamp() const;
   // Waits until a controller has reported it, which takes a moment in a new incarnation.
@@ -77,7 +71,6 @@ struct Session {
   ExpiringSemaphore listing_calls{loop, kMaxConcurrentListingCount};
 
   std::unordered_map<InodeNumber, lock::LockPin> open_pins;  // kOpen on each open file.
-  IntrusiveList<PinHold> pin_holds;
   Semaphore rename_mutex;
   DelayQueue idle_locks{loop, kIdleLockHoldTime};  // On buckets and freed inodes.
   DelayQueue new_orphans{loop, OpenDeadlines::kGracePeriod};

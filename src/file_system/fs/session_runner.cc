@@ -59,11 +59,11 @@ void SessionRunner::Detach() {
   if (file_locks_ && IsRuleEnabled("lost_file_locks")) {
     for (const HandleId handle : file_locks_->ListHandles()) open_files_.RecordLostLock(handle);
   }
-  // The lease has ended, and with it every timeout; only pages remain.
   if (session_ && kernel_cache_ != nullptr) {
     for (const std::shared_ptr<OpenFile>& file : files) {
       kernel_cache_->RecordLostLock(file->inode, file->fence_state == FenceState::kLostFileLock);
     }
+    kernel_cache_->InvalidateAll();
   }
   reclaimer_.reset();
   session_.reset();
@@ -138,7 +138,7 @@ Task<std::vector<Block>> SessionRunner::CollectBlocks(BlockRange range) {
   std::vector<Block> blocks = co_await session_->log.CollectBlocks({range});
   // An operation that waited for the same flush has yet to send its reply to the kernel.
   if (kernel_cache_ != nullptr && !blocks.empty()) co_await Sleep(0ns);
-  if (kernel_cache_ != nullptr) co_await kernel_cache_->WaitForNameChanges(std::nullopt);
+  if (kernel_cache_ != nullptr) kernel_cache_->PublishNameChanges(std::nullopt);
   co_return blocks;
 }
 

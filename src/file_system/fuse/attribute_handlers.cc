@@ -1,7 +1,10 @@
 #include <linux/xattr.h>
 #include <sys/stat.h>
 
+#include "base/safety_rules.h"
 #include "fuse/metadata_handlers.h"
+#include "fuse/policy/timeouts.h"
+#include "fuse/replies.h"
 
 namespace wutong::fuse {
 namespace {
@@ -13,6 +16,8 @@ fs::AttributeChanges ParseChanges(const fuse_setattr_in& arguments, Duration wal
   const auto has_flag = [&arguments](uint32_t flag) { return (arguments.valid & flag) != 0; };
   const fs::Timestamp now{wall_time / 1s, static_cast<uint32_t>((wall_time % 1s).count())};
   fs::AttributeChanges changes{.clears_set_id_bits = has_flag(FATTR_KILL_SUIDGID)};
+  changes.is_through_handle = has_flag(FATTR_FH);
+  changes.is_touch = has_flag(FATTR_ATIME_NOW) && has_flag(FATTR_MTIME_NOW);
   if (has_flag(FATTR_MODE)) changes.mode = arguments.mode;
   if (has_flag(FATTR_UID)) changes.uid = arguments.uid;
   if (has_flag(FATTR_GID)) changes.gid = arguments.gid;
@@ -52,63 +57,62 @@ Task<Result<>> ClearSetGroupIdBit(fs::FileSystem& file_system, fs::InodeNumber i
 
 }  // namespace
 
-bool MustAwaitKernel(HandlerContext& context, const fs::Attributes& attributes,
-                     uint32_t thread_id) {
-  return context.inodes.HasUnansweredWrite(attributes.inode, thread_id) ||
-         context.inodes.MustRaiseSize(attributes, thread_id) ||
-         context.inodes.HasLostLink(attributes);
-}
-
-Task<> AwaitKernel(HandlerContext& context, fs::Attributes attributes, uint32_t thread_id) {
-  if (context.inodes.MustRaiseSize(attributes, thread_id)) {
-    co_await context.inodes.RaiseSize(attributes.inode, attributes.status.size);
+void RecordInodeChange(HandlerContext& context, const Request& request, fs::InodeNumber inode,
+                       FuseNodeId node) {
+  if (IsRuleEnabled("unapplied_changes")) context.cache.InvalidateAttributes(node);
+  for (const FuseNodeId other : context.policy.nodes.ListNodes(inode)) {
+    if (other == node && !request.status.is_abandoned) continue;
+    if (const InodePointer record = context.policy.inodes.FindRecord(other))
+      record->ForgetContents();
+    context.cache.RevokeInode(other);
+    context.cache.RevokeName(other);
   }
-  if (context.inodes.HasUnansweredWrite(attributes.inode, thread_id)) {
-    co_await context.inodes.WaitForWriteReplies(attributes.inode);
-  }
-  if (context.inodes.HasLostLink(attributes))
-    co_await context.changes.WaitForCallers(attributes.inode);
 }
 
 Task<Result<>> HandleGetAttributes(HandlerContext& context, Request& request) {
-  const fs::InodeNumber inode = request.inode;
   const uint32_t flags = request.arguments.ReadStruct<fuse_getattr_in>().getattr_flags;
-  fs::Attributes attributes = CO_TRY(co_await context.file_system.GetAttributes(inode));
-  const fs::Attributes node_attributes{request.header.nodeid,
-                                       attributes.status};  // May be an alias.
-  if (context.inodes.MustRefresh(node_attributes, request.header.pid)) {
-    co_await context.inodes.RefreshAttributes(node_attributes, request.header.pid);
-    attributes = CO_TRY(co_await context.file_system.GetAttributes(inode));
+  const InodePointer record = context.cache.GetRecord(request.node);
+  // A refresh, or its permission check on the root, waits for nothing that could wait for it.
+  const bool is_refresh = context.kernel.IsOwnThread(request.header.pid);
+  fs::Attributes attributes = record->GetAttributes();
+  if (!is_refresh || attributes.inode == 0) {
+    attributes = CO_TRY(co_await context.file_system.GetAttributes(request.inode));
   }
-  if (context.pages.MustDelayReply(attributes)) {
-    attributes = CO_TRY(co_await context.responder.PrepareAttributes(attributes));
+  if (is_refresh) {
+    request.SendReply(fuse_attr_out{.attr = ConvertAttributes(attributes)});
+    co_return Result<>{};
   }
-  if (MustAwaitKernel(context, attributes, request.header.pid)) {
-    co_await AwaitKernel(context, attributes, request.header.pid);
-    attributes.is_cacheable = false;
+  if (context.policy.entries.IsBlocked(request.node, context.loop.GetTime())) {
+    CO_TRY(co_await context.cache.WaitForEntries(request.node, request.call->thread_id));
+    attributes = CO_TRY(co_await context.file_system.GetAttributes(request.inode));
   }
-  if ((flags & FUSE_GETATTR_FH) != 0) context.readers.RecordRead(inode, request.header.pid);
-  context.responder.SendAttributes(request, attributes);
+  const auto prepared = CO_TRY(co_await context.cache.PrepareAttributes(
+      record, attributes, ReplyKind::kGetAttributes, *request.call));
+  if ((flags & FUSE_GETATTR_FH) != 0) record->RecordReader(request.call->thread_id);
+  SendAttributes(context, request, *record, prepared.attributes,
+                 prepared.is_covered ? ChooseAttributeTimeout(prepared.attributes) : 0ns);
   co_return Result<>{};
 }
 
 Task<Result<>> HandleSetAttributes(HandlerContext& context, Request& request) {
-  const fs::InodeNumber inode = request.inode;
   const fs::AttributeChanges changes =
       ParseChanges(request.arguments.ReadStruct<fuse_setattr_in>(), context.loop.GetWallTime());
-  fs::Attributes attributes =
-      CO_TRY(co_await context.file_system.SetAttributes(inode, changes, &request.status));
+  RecordKernelCheck(context, request, request.node);
+  fs::Attributes attributes = CO_TRY(co_await RunWithPrivileges(context, request, [&] {
+    return context.file_system.SetAttributes(request.inode, changes, &request.status);
+  }));
+  const InodePointer record = context.cache.GetRecord(request.node);
+  RecordInodeChange(context, request, request.inode, request.node);
   if (changes.size) {
-    // A truncation must not wait for an invalidation: it blocks the write-back that one may need.
-    context.pages.RecordPaddedPage(inode, *changes.size);
-    context.inodes.RecordGrowth(inode, *changes.size, request.header.pid);
-    context.changes.RecordContentChange(request.header.pid, inode);
-  } else {
-    attributes = CO_TRY(co_await context.responder.PrepareAttributes(attributes));
-    context.changes.RecordAttributeChange(request.header.pid, inode);
+    // A truncation must not wait for a synchronization: it blocks the write-back that one may need.
+    record->RecordCall(request.call, KernelInode::Effect::kChangesAttributes);
+    record->RecordTruncation(attributes.status.size, context.loop.GetTime());
+  } else if (const auto prepared = co_await context.cache.PrepareAttributes(
+                 record, attributes, ReplyKind::kChange, *request.call)) {
+    attributes = prepared->attributes;
   }
-  if (!context.responder.SendAttributes(request, attributes)) {
-    context.inodes.InvalidateInode(request.header.nodeid);
+  if (!SendAttributes(context, request, *record, attributes, 0ns)) {
+    RecordInodeChange(context, request, request.inode, request.node);
   }
   co_return Result<>{};
 }
@@ -119,7 +123,11 @@ Task<Result<>> HandleGetExtendedAttribute(HandlerContext& context, Request& requ
   const std::string name = request.arguments.ReadName();
   if (name == kCapabilityAttribute) co_return MakePosixError(ENODATA);
   const auto values = CO_TRY(co_await context.file_system.GetExtendedAttributes(inode));
-  if (name.starts_with(XATTR_SYSTEM_PREFIX)) context.inodes.RecordAclRead(request.header.nodeid);
+  // The kernel caches an ACL, or its absence, until it next requests the attributes.
+  if (name.starts_with(XATTR_SYSTEM_PREFIX)) {
+    context.policy.inodes.RecordGrant(*context.cache.GetRecord(request.node), /*has_timeout=*/false,
+                                      context.loop.GetTime());
+  }
   const auto found = values.find(name);
   if (found == values.end()) co_return MakePosixError(ENODATA);
   co_return SendSizedValue(request, found->second, buffer_size);
@@ -146,20 +154,24 @@ Task<Result<>> HandleSetExtendedAttribute(HandlerContext& context, Request& requ
   std::optional<std::string> value;
   if (!is_removal) value = request.arguments.ReadBytes(arguments.size);
 
+  RecordKernelCheck(context, request, request.node);
   if ((arguments.setxattr_flags & FUSE_SETXATTR_ACL_KILL_SGID) != 0 &&
       name == XATTR_NAME_POSIX_ACL_ACCESS) {
-    CO_TRY(co_await ClearSetGroupIdBit(context.file_system, inode, &request.status));
-    // A peer can see this step before the reply tells the kernel of it.
-    context.inodes.InvalidateChangedAttributes(request.header.nodeid);
+    CO_TRY(co_await RunWithPrivileges(context, request, [&] {
+      return ClearSetGroupIdBit(context.file_system, inode, &request.status);
+    }));
+    RecordInodeChange(context, request, inode, request.node);
   }
-  const Result<> result = co_await context.file_system.SetExtendedAttribute(
-      inode, name, std::move(value), static_cast<int>(arguments.flags), &request.status);
+  const Result<> result = co_await RunWithPrivileges(context, request, [&] {
+    return context.file_system.SetExtendedAttribute(
+        inode, name, value, static_cast<int>(arguments.flags), &request.status);
+  });
   // On local file systems, removing an absent ACL succeeds.
   const bool is_absent_acl = !result && is_removal && name.starts_with(XATTR_SYSTEM_PREFIX) &&
                              GetPosixErrno(result.error()) == ENODATA;
   if (!result && !is_absent_acl) co_return result;
-  context.changes.RecordAttributeChange(request.header.pid, inode);
-  if (!request.SendReply()) context.inodes.InvalidateInode(request.header.nodeid);
+  RecordInodeChange(context, request, inode, request.node);
+  request.SendReply();
   co_return Result<>{};
 }
 

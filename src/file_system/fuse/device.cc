@@ -2,10 +2,13 @@
 
 #include <fcntl.h>
 #include <poll.h>
+#include <sys/ioctl.h>
 #include <unistd.h>
 
 #include <boost/container/small_vector.hpp>
 #include <cerrno>
+
+#include "base/safety_rules.h"
 
 namespace wutong::fuse {
 namespace {
@@ -20,7 +23,6 @@ constexpr size_t kMinZeroCopySize = kMaxTransferSize / 4 * 3;
 // Newer than Debian 12's <linux/fuse.h>.
 constexpr uint64_t kDirectIoAllowMmap = uint64_t{1} << 36;
 constexpr uint64_t kHasSyncfs = uint64_t{1} << 44;
-constexpr uint32_t kEntryEpochMinorVersion = 44;
 
 // Linux 5.14 offers all of these.
 constexpr uint64_t kRequiredFlags = FUSE_ASYNC_READ | FUSE_ATOMIC_O_TRUNC | FUSE_BIG_WRITES |
@@ -44,6 +46,20 @@ int WriteMessage(int fd, uint64_t unique, int32_t code, std::span<const iovec> s
     message.push_back(segment);
   }
   return writev(fd, message.data(), static_cast<int>(message.size())) < 0 ? errno : 0;
+}
+
+bool InvalidateInode(int fd, FuseNodeId node, int64_t offset, int64_t size) {
+  const fuse_notify_inval_inode_out message{
+      .ino = std::to_underlying(node), .off = offset, .len = size};
+  return WriteMessage(fd, 0, FUSE_NOTIFY_INVAL_INODE, {{MakeSegment(message)}}) != ENOENT;
+}
+
+Result<real_runtime::OwnedDescriptor> CloneDevice(int fd) {
+  real_runtime::OwnedDescriptor clone(open("/dev/fuse", O_RDWR | O_CLOEXEC | O_NONBLOCK));
+  if (!clone || ioctl(clone.Get(), FUSE_DEV_IOC_CLONE, &fd) != 0) {
+    return real_runtime::MakeErrnoError(ErrorCode::kIo, "cannot clone the /dev/fuse descriptor");
+  }
+  return clone;
 }
 
 Device::Device(int fd) : fd_(fd), buffer_(Buffer::AllocateAligned(kBufferSize)) {}
@@ -76,8 +92,8 @@ Result<> Device::NegotiateFeatures() {
   }
   CHECK(fcntl(fd_, F_SETFL, O_NONBLOCK) == 0);
   features_ = {.supports_entry_expiry = (offered_flags & FUSE_HAS_EXPIRE_ONLY) != 0,
-               .supports_entry_epoch = offer.minor >= kEntryEpochMinorVersion,
-               .supports_direct_mappings = (flags & kDirectIoAllowMmap) != 0};
+               .supports_direct_mappings =
+                   (flags & kDirectIoAllowMmap) != 0 && IsRuleEnabled("direct_mappings")};
   return {};
 }
 
@@ -91,7 +107,8 @@ Result<DeviceMessage> Device::ReadMessage() {
   if (size < 0) return MakePosixError(errno);
   ArgumentReader reader({start, static_cast<size_t>(size)});
   const auto header = reader.ReadStruct<fuse_in_header>();
-  return DeviceMessage{header, reader};
+  if (header.opcode != FUSE_WRITE) return DeviceMessage{header, reader};
+  return DeviceMessage{header, reader, TakeWriteData(size + kMessageOffset - Buffer::kPageSize)};
 }
 
 void Device::FailNextRequest() {

@@ -11,6 +11,8 @@
 
 #include "base/buffer.h"
 #include "base/result.h"
+#include "fuse/kernel.h"
+#include "real_runtime/posix.h"
 
 namespace wutong::fuse {
 
@@ -26,6 +28,12 @@ inline iovec MakeByteSegment(std::string_view bytes) {
 
 // Writes a reply, or with a `unique` of 0 a notification. Returns 0 or an errno.
 int WriteMessage(int fd, uint64_t unique, int32_t code, std::span<const iovec> segments);
+
+// Invalidates the attributes of `node`, and unless `offset` is negative, its pages. Only the latter
+// can block. Returns false if the kernel does not have the inode.
+bool InvalidateInode(int fd, FuseNodeId node, int64_t offset = -1, int64_t size = 0);
+// Returns a non-blocking descriptor of the same connection, with its own requests in progress.
+Result<real_runtime::OwnedDescriptor> CloneDevice(int fd);
 
 // Consumes the arguments of a request in order.
 class ArgumentReader {
@@ -58,12 +66,7 @@ class ArgumentReader {
 struct DeviceMessage {
   fuse_in_header header{};
   ArgumentReader arguments;  // Valid until the next read from the device.
-};
-
-struct KernelFeatures {
-  bool supports_entry_expiry = false;
-  bool supports_entry_epoch = false;
-  bool supports_direct_mappings = false;  // A descriptor that bypasses the cache can be mapped.
+  Buffer write_data;         // Of a WRITE.
 };
 
 // Reads the requests of a mounted FUSE connection. Does not own `fd`.
@@ -77,13 +80,13 @@ class Device {
   Result<DeviceMessage> ReadMessage();
   // Waits up to 1 ms for a request, and answers it with ENOTCONN.
   void FailNextRequest();
-  // Returns the data of the WRITE request that was read last, and invalidates its arguments.
-  Buffer TakeWriteData(size_t size);
 
   int GetDescriptor() const { return fd_; }
   const KernelFeatures& GetFeatures() const { return features_; }
 
  private:
+  Buffer TakeWriteData(size_t size);
+
   int fd_;
   KernelFeatures features_;
   Buffer buffer_;

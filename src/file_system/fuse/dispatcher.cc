@@ -1,16 +1,15 @@
 #include "fuse/dispatcher.h"
 
 #include <algorithm>
-#include <ctime>
 
-#include "fuse/cache_policy.h"
+#include "base/safety_rules.h"
 #include "fuse/metadata_handlers.h"
-#include "fuse/process_status.h"
 
 namespace wutong::fuse {
 namespace {
 
 constexpr Duration kReportedStallDuration = 5s;
+constexpr Duration kKillCheckInterval = 100ms;
 
 constexpr std::pair<fuse_opcode, std::string_view> kOpcodeNames[] = {
     {FUSE_LOOKUP, "lookup"},       {FUSE_FORGET, "forget"},
@@ -37,21 +36,29 @@ int64_t* GetRequestCounter(EventLoop& loop, std::string_view opcode_name) {
   return &loop.GetMetrics().GetValue(fmt::format("fuse_{}_requests_total", opcode_name));
 }
 
-Duration GetKernelTick() {
-  timespec resolution{};
-  CHECK(clock_getres(CLOCK_MONOTONIC_COARSE, &resolution) == 0);
-  return Duration(resolution.tv_nsec);
+// Whether the request's thread waits for it, and has finished with its earlier replies. The other
+// requests are sent in the background, or in the middle of a truncating open or a write.
+bool IsSynchronous(const DeviceMessage& message) {
+  switch (message.header.opcode) {
+    case FUSE_READ:
+    case FUSE_RELEASE:
+    case FUSE_RELEASEDIR:
+    case FUSE_GETXATTR:
+      return false;
+    case FUSE_WRITE: {
+      const auto arguments = auto(message.arguments).ReadStruct<fuse_write_in>();
+      return (arguments.write_flags & FUSE_WRITE_CACHE) == 0 && (arguments.flags & O_DIRECT) == 0;
+    }
+    default:
+      return true;
+  }
 }
 
-// Such a request can arrive after a later request of the thread that it names.
-bool MayBeBackgroundRequest(uint32_t opcode) {
-  return opcode == FUSE_READ || opcode == FUSE_WRITE || opcode == FUSE_RELEASE ||
-         opcode == FUSE_RELEASEDIR;
-}
-
-bool MayBelongToPathWalk(uint32_t opcode) {
-  return opcode == FUSE_LOOKUP || opcode == FUSE_GETATTR || opcode == FUSE_GETXATTR ||
-         opcode == FUSE_READLINK;
+LookupPolicy::RequestKind GetRequestKind(uint32_t opcode) {
+  using enum LookupPolicy::RequestKind;
+  if (opcode == FUSE_LOOKUP) return kLookup;
+  return opcode == FUSE_GETATTR || opcode == FUSE_GETXATTR || opcode == FUSE_READLINK ? kPathWalk
+                                                                                      : kOther;
 }
 
 Task<Result<>> ReplyWithErrno(Request& request, int posix_errno) {
@@ -61,43 +68,14 @@ Task<Result<>> ReplyWithErrno(Request& request, int posix_errno) {
 
 }  // namespace
 
-RequestDispatcher::RequestDispatcher(EventLoop& loop, fs::FileSystem& file_system, Device& device,
-                                     Notifier& notifier, TimeoutGuard& guard, Watchdog& watchdog,
+RequestDispatcher::RequestDispatcher(EventLoop& loop, fs::FileSystem& file_system, Kernel& kernel,
                                      RequestStatistics& statistics)
-    : device_(device),
-      statistics_(statistics),
-      replies_(loop, notifier,
-               {ReadThreadState, std::bind_front(&RequestDispatcher::ExtendTimeouts, this)}),
-      entries_(loop, notifier, replies_,
-               {.kernel_tick = GetKernelTick(),
-                .is_directory_busy = std::bind_front(&RequestDispatcher::IsDirectoryBusy, this)}),
-      readers_(loop, {ListActiveThreadsWithFiles, ReadThreadState}),
-      records_(loop, notifier, replies_),
-      pages_(loop, notifier, replies_, readers_, records_),
-      checksums_(loop, notifier),
-      inodes_(loop, notifier, replies_, readers_, records_, pages_),
-      nodes_(loop, replies_),
-      changes_(loop, replies_, entries_, inodes_, nodes_),
-      responder_(file_system, entries_, inodes_, pages_, replies_, nodes_, guard, watchdog),
-      context_{loop,
-               file_system,
-               entries_,
-               inodes_,
-               pages_,
-               checksums_,
-               readers_,
-               responder_,
-               nodes_,
-               changes_,
-               std::bind_front(&RequestDispatcher::IsDirectoryBusy, this)},
-      tasks_(loop) {
+    : statistics_(statistics), context_{loop, file_system, kernel}, tasks_(loop) {
   request_counts_.fill(GetRequestCounter(loop, "other"));
   for (const auto& [opcode, name] : kOpcodeNames) {
     request_counts_[opcode] = GetRequestCounter(loop, name);
   }
   tasks_.Spawn(AbortKilledCallers());
-  tasks_.Spawn(replies_.RunChecks());
-  tasks_.Spawn(changes_.RunChecks());
 }
 
 void RequestDispatcher::FailRequests() {
@@ -107,32 +85,53 @@ void RequestDispatcher::FailRequests() {
   }
   handles_.CloseAllHandles(tasks_);
   barrier_.Disconnect();
-  records_.InvalidateAllAttributes();
-}
-
-void RequestDispatcher::RecordLostLock(fs::InodeNumber inode, bool had_file_lock) {
-  checksums_.RecordLockRelease(inode);
-  if (had_file_lock) checksums_.RecordLostFileLock(inode);
-  pages_.RecordLostLock(inode);
+  context_.cache.InvalidateAllAttributes();
 }
 
 void RequestDispatcher::InvalidateInode(fs::InodeNumber inode) {
-  checksums_.RecordLockRelease(inode);
-  for (const FuseNodeId node : nodes_.ListNodes(inode)) inodes_.InvalidateInode(node);
-}
-
-Task<> RequestDispatcher::WaitForInodeInvalidation(fs::InodeNumber inode) {
-  for (const FuseNodeId node : nodes_.ListNodes(inode)) co_await inodes_.WaitForInvalidation(node);
-}
-
-Task<> RequestDispatcher::InvalidateEntries(fs::InodeNumber directory) {
-  for (const FuseNodeId node : nodes_.ListNodes(directory)) {
-    co_await entries_.InvalidateEntries(node);
+  context_.checksums.RecordLockRelease(inode);
+  for (const FuseNodeId node : context_.policy.nodes.ListNodes(inode)) {
+    context_.cache.RevokeInode(node);
   }
 }
 
-Task<> RequestDispatcher::InvalidateName(fs::InodeNumber directory) {
-  for (const FuseNodeId node : nodes_.ListNodes(directory)) co_await entries_.InvalidateName(node);
+void RequestDispatcher::InvalidateAbsences(fs::InodeNumber directory) {
+  for (const FuseNodeId node : context_.policy.nodes.ListNodes(directory)) {
+    context_.cache.ExpireSuspectEntries(context_.policy.entries.SuspectEntriesIn(
+        node, /*includes_present_names=*/false, context_.loop.GetTime()));
+  }
+}
+
+void RequestDispatcher::InvalidateName(fs::InodeNumber inode) {
+  for (const FuseNodeId node : context_.policy.nodes.ListNodes(inode)) {
+    context_.cache.RevokeName(node);
+  }
+}
+
+void RequestDispatcher::PublishInodeChanges(fs::InodeNumber inode) {
+  if (!IsRuleEnabled("unapplied_changes")) return;
+  for (const FuseNodeId node : context_.policy.nodes.ListNodes(inode)) {
+    context_.cache.InvalidateAttributes(node);
+  }
+  PublishNameChanges(inode);
+}
+
+void RequestDispatcher::PublishNameChanges(std::optional<fs::InodeNumber> directory) {
+  if (!IsRuleEnabled("unapplied_changes")) return;
+  for (const FuseNodeId node : context_.policy.entries.PublishChanges(directory)) {
+    context_.cache.InvalidateAttributes(node);
+  }
+}
+
+Task<> RequestDispatcher::WaitForInodeInvalidation(fs::InodeNumber inode) {
+  for (const FuseNodeId node : context_.policy.nodes.ListNodes(inode)) {
+    co_await context_.cache.WaitForInvalidation(node);
+  }
+}
+
+void RequestDispatcher::RecordLostLock(fs::InodeNumber inode, bool had_file_lock) {
+  context_.checksums.RecordLockRelease(inode);
+  if (had_file_lock) context_.checksums.RecordLostFileLock(inode);
 }
 
 void RequestDispatcher::DispatchMessage(DeviceMessage message) {
@@ -144,22 +143,25 @@ void RequestDispatcher::DispatchMessage(DeviceMessage message) {
   if (opcode == FUSE_INTERRUPT) {
     return file_locks_.InterruptWait(message.arguments.ReadStruct<fuse_interrupt_in>().unique);
   }
-  if (!MayBeBackgroundRequest(opcode)) {
-    replies_.RecordRequest(message.header.pid);
-    changes_.RecordRequest(message.header.pid);
-    nodes_.RecordRequest(message.header.pid, message.header.nodeid, MayBelongToPathWalk(opcode));
-  }
-  tasks_.Spawn(RunRequest(message));
+  tasks_.Spawn(RunRequest(std::move(message)));
   if (!unanswered_requests_.empty()) request_suspended_.NotifyAll();
 }
 
 Task<> RequestDispatcher::RunRequest(DeviceMessage message) {
-  Request request(device_.GetDescriptor(), message, nodes_.ResolveNode(message.header.nodeid));
-  request.locked_directories[0] = message.header.nodeid;
+  CachePolicy& policy = context_.policy;
+  const TimePoint now = context_.loop.GetTime();
+  const uint32_t opcode = message.header.opcode;
+  const FuseNodeId node{message.header.nodeid};
+  const ThreadId thread_id = context_.kernel.GetThreadId(message.header.pid);
+  const bool is_synchronous = IsSynchronous(message);
+  if (is_synchronous || opcode == FUSE_GETXATTR) {
+    policy.lookups.RecordRequest(thread_id, GetRequestKind(opcode), node, now);
+  }
+  Request request(context_.kernel, std::move(message), policy.nodes.ResolveNode(node),
+                  policy.calls.BeginCall(thread_id, is_synchronous, now), now);
   unanswered_requests_.push_back(request);
-  request.start_time = context_.loop.GetTime();
   const Result<> result = co_await StartHandler(request);
-  if (!MayBeBackgroundRequest(request.header.opcode)) nodes_.RecordReply(request.header.pid);
+  context_.cache.ScheduleSweep();
   statistics_.RecordRequest(request.header.opcode, request.inode,
                             context_.loop.GetTime() - request.start_time);
   if (result) co_return;
@@ -241,11 +243,9 @@ Task<Result<>> RequestDispatcher::StartHandler(Request& request) {
 }
 
 void RequestDispatcher::HandleForget(DeviceMessage& message) {
-  const auto record_forget = [this](FuseNodeId node, uint64_t lookup_count) {
-    nodes_.RecordForget(node, lookup_count);
-    inodes_.RecordForget(node, lookup_count);
-    replies_.RecordForget(node, lookup_count);
-    responder_.GetSharedMemoryFiles().RecordForget(node, lookup_count);
+  const auto record_forget = [this](uint64_t node, uint64_t lookup_count) {
+    context_.cache.RecordForget(FuseNodeId{node}, lookup_count);
+    context_.shared_memory_files.RecordForget(node, lookup_count);
   };
   if (message.header.opcode == FUSE_FORGET) {
     return record_forget(message.header.nodeid,
@@ -266,11 +266,20 @@ Task<> RequestDispatcher::AbortKilledCallers() {
   while (true) {
     stalled_count = CountStalledRequests();
     if (unanswered_requests_.empty()) co_await request_suspended_.Wait();
-    co_await Sleep(kCallerCheckInterval);
+    const TimePoint stall_time = context_.loop.GetTime();
+    const auto is_stalled = [stall_time](const Request& request) {
+      return request.start_time <= stall_time && request.is_abortable;
+    };
+    co_await Sleep(kKillCheckInterval);
+    std::vector<ThreadId> thread_ids;
+    for (const Request& request : unanswered_requests_) {
+      if (is_stalled(request)) thread_ids.push_back(request.call->thread_id);
+    }
+    if (thread_ids.empty()) continue;
+    thread_ids = co_await context_.kernel.SelectKilledThreads(std::move(thread_ids));
     for (auto next = unanswered_requests_.begin(); next != unanswered_requests_.end();) {
       Request& request = *next++;
-      if (std::exchange(request.is_stalled, true) && request.is_abortable &&
-          IsThreadBeingKilled(request.header.pid)) {
+      if (is_stalled(request) && std::ranges::count(thread_ids, request.call->thread_id) > 0) {
         ++aborted_count;
         file_locks_.InterruptWait(request.header.unique);
         request.SendError(EINTR);
@@ -283,30 +292,6 @@ int64_t RequestDispatcher::CountStalledRequests() const {
   const TimePoint cutoff = context_.loop.GetTime() - kReportedStallDuration;
   return std::ranges::count_if(unanswered_requests_, [cutoff](const Request& request) {
     return request.start_time < cutoff && request.header.opcode != FUSE_SETLKW;
-  });
-}
-
-void RequestDispatcher::ExtendTimeouts(PendingReply& reply) {
-  if (reply.entry_timeout > 0ns) entries_.ExtendTimeout(reply.key, reply.entry_timeout);
-  if (reply.attribute_timeout > 0ns) inodes_.ExtendTimeout(reply.inode, reply.attribute_timeout);
-  nodes_.ExtendAttempts(reply.inode);
-  const TimePoint cutoff = GetCachingCutoff(context_.file_system.GetLeaseDeadline());
-  if (context_.loop.GetTime() <= cutoff || std::exchange(reply.is_being_invalidated, true)) return;
-  // These timeouts could outlast the lease, whose end sends no revoke.
-  inodes_.InvalidateAttributesNow(reply.inode);
-  if (reply.entry_timeout > 0ns) tasks_.Spawn(InvalidateLateEntry(reply.key));
-}
-
-Task<> RequestDispatcher::InvalidateLateEntry(EntryKey key) {
-  co_await Sleep(0ns);  // PendingReplies is iterating over its records.
-  co_await entries_.InvalidateKey(std::move(key));
-}
-
-bool RequestDispatcher::IsDirectoryBusy(fs::InodeNumber directory) const {
-  return std::ranges::any_of(unanswered_requests_, [directory](const Request& request) {
-    const uint32_t opcode = request.header.opcode;
-    return opcode != FUSE_GETATTR && opcode != FUSE_GETXATTR && opcode != FUSE_OPENDIR &&
-           std::ranges::count(request.locked_directories, directory) > 0;
   });
 }
 

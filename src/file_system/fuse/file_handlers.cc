@@ -6,6 +6,8 @@
 #include <boost/container/small_vector.hpp>
 #include <climits>
 
+#include "fuse/metadata_handlers.h"
+
 namespace wutong::fuse {
 namespace {
 
@@ -44,36 +46,31 @@ std::string EncodeListing(const std::vector<fs::DirectoryEntry>& entries, size_t
 Task<Result<>> FileHandlers::HandleRead(Request& request) {
   const auto arguments = request.arguments.ReadStruct<fuse_read_in>();
   const HandleTable::FileCall file = handles_.BeginCall(arguments.fh);
+  InodeRecord& record = *file->record;
   const bool fills_pages = (arguments.read_flags & FUSE_READ_LOCKOWNER) == 0;
-  // An invalidation during the read must cover its pages, and so must the next one.
-  if (fills_pages) context_.pages.RecordPageAccess(file->inode);
-  if (fills_pages && context_.inodes.HasPendingWriter(file->inode)) {
-    co_await context_.inodes.WaitForWriter(file->inode);
-  }
-  std::vector<Buffer> pieces;
-  size_t size = 0;
-  uint32_t write_count = 0;
-  // The kernel would pad a page over the bytes that a local write has appended meanwhile.
-  do {
-    write_count = context_.inodes.GetWriteCount(file->inode);
-    std::vector<Buffer> remainder = CO_TRY(co_await context_.file_system.Read(
-        arguments.fh, arguments.offset + size, arguments.size - size));
-    for (const Buffer& piece : remainder) size += piece.size();
-    if (pieces.empty()) {
-      pieces = std::move(remainder);
-    } else {
-      std::ranges::move(remainder, std::back_inserter(pieces));
-    }
-  } while (fills_pages && size < arguments.size &&
-           write_count != context_.inodes.GetWriteCount(file->inode));
   if (fills_pages) {
-    context_.pages.RecordPageAccess(file->inode);
+    // A change during the read must drop its pages.
+    record.RecordCachedPages();
+    record.RecordReader(request.call->thread_id);
+  }
+  // A write-back zeroes its page beyond the kernel's size, which a writer may have yet to raise.
+  if (fills_pages && context_.checksums.IsMappable(file->inode)) {
+    CallList calls = record.ListCalls(KernelInode::Effect::kChangesSize);
+    std::erase_if(calls,
+                  [&](const auto& call) { return call->thread_id == request.call->thread_id; });
+    co_await context_.cache.WaitForCalls(std::move(calls));
+  }
+  const std::vector<Buffer> pieces =
+      CO_TRY(co_await context_.file_system.Read(arguments.fh, arguments.offset, arguments.size));
+  size_t size = 0;
+  for (const Buffer& piece : pieces) size += piece.size();
+  if (fills_pages) {
+    // A short read lowers the kernel's size.
+    if (size < arguments.size && arguments.offset + size < record.GetAttributes().status.size) {
+      record.ForgetSize(arguments.offset + size);
+    }
     context_.checksums.RecordPages(file->inode, arguments.offset, arguments.size, pieces,
-                                   context_.inodes.GetMinimumSize(file->inode));
-    context_.readers.RecordRead(file->inode, request.header.pid);
-    context_.pages.RecordPaddedPage(file->inode, arguments.offset + size);
-    if (size < arguments.size)
-      context_.inodes.RecordSizeLimit(file->inode, arguments.offset + size);
+                                   record.GetMinimumSize());
   }
   SendPieces(request, pieces);
   read_bytes_ += size;
@@ -83,61 +80,113 @@ Task<Result<>> FileHandlers::HandleRead(Request& request) {
 Task<Result<>> FileHandlers::HandleWrite(Request& request) {
   const auto arguments = request.arguments.ReadStruct<fuse_write_in>();
   const HandleTable::FileCall file = handles_.BeginCall(arguments.fh);
-  // The kernel writes back mapped pages in the name of an arbitrary thread.
-  const bool is_writeback = (arguments.write_flags & FUSE_WRITE_CACHE) != 0;
-  request.is_abortable = !is_writeback;
-  const bool clears_set_id_bits = (arguments.write_flags & FUSE_WRITE_KILL_SUIDGID) != 0;
   const ExpiringSemaphore::Permit memory = write_memory_.AcquireWithoutWaiting(arguments.size);
   // The kernel also sets O_DSYNC for O_SYNC, RWF_SYNC, RWF_DSYNC and the mount option "sync".
-  fs::WriteRequest write{.handle = arguments.fh,
-                         .data = device_.TakeWriteData(arguments.size),
-                         .clears_set_id_bits = clears_set_id_bits,
-                         .is_synchronous = (arguments.flags & O_DSYNC) != 0};
-  if (!is_writeback) file->writer.RecordWrite(arguments.lock_owner);
-  if (is_writeback || (arguments.flags & O_APPEND) == 0) write.offset = arguments.offset;
+  fs::WriteRequest write{
+      .handle = arguments.fh,
+      .offset = arguments.offset,
+      .data = std::move(request.write_data),
+      .clears_set_id_bits = (arguments.write_flags & FUSE_WRITE_KILL_SUIDGID) != 0,
+      .is_synchronous = (arguments.flags & O_DSYNC) != 0};
   // A write that crosses the size limit is short. One that starts there fails.
   if (arguments.offset < fs::kMaxFileSize && arguments.size > fs::kMaxFileSize - arguments.offset) {
     write.data = write.data.Slice(0, fs::kMaxFileSize - arguments.offset);
   }
-  const auto size = static_cast<uint32_t>(write.data.size());
-
-  WriteOverlay::Write ordered{
-      .inode = file->inode, .is_writeback = is_writeback, .data = write.data};
-  if (overlay_.BeginWrite(ordered)) co_await overlay_.WaitForEarlierWrites(ordered);
-  if (is_writeback) {
-    write.data = ordered.data = overlay_.OverlayWrites(ordered, arguments.offset);
-    write.writeback_check = context_.checksums.MakeCheck(file->inode, arguments.offset, write.data);
+  size_t size = 0;
+  if ((arguments.write_flags & FUSE_WRITE_CACHE) != 0) {
+    request.is_abortable = false;  // It is sent in the name of an arbitrary thread.
+    size = CO_TRY(co_await WriteBackPages(*file, std::move(write)));
+  } else {
+    file->writer.RecordWrite(arguments.lock_owner);
+    // The kernel raises its size only after the last request of a large write.
+    file->record->RecordCall(request.call, KernelInode::Effect::kChangesSize);
+    if ((arguments.flags & O_APPEND) != 0) write.offset.reset();
+    Task<Result<size_t>> task =
+        file->is_direct ? WriteDirectly(request, *file, std::move(write), arguments.offset)
+                        : WriteThroughCache(request, *file, std::move(write));
+    size = CO_TRY(co_await task);
+    file->record->RecordGrowth(arguments.offset + size, context_.loop.GetTime());
+    RecordInodeChange(context_, request, file->inode, request.node);
   }
-  const Result<uint64_t> offset =
-      co_await context_.file_system.Write(std::move(write), &request.status);
+  request.SendReply(fuse_write_out{.size = static_cast<uint32_t>(size)});
+  co_return Result<>{};
+}
+
+Task<Result<size_t>> FileHandlers::WriteDirectly(Request& request, HandleTable::OpenFile& file,
+                                                 fs::WriteRequest write, uint64_t kernel_offset) {
+  const InodePointer& record = file.record;
+  const size_t size = write.data.size();
+  const Semaphore::Permit permit = co_await record->mutex.Acquire();
+  WriteOverlay::Write ordered{.inode = file.inode, .data = write.data};
+  if (overlay_.BeginWrite(ordered)) co_await overlay_.WaitForEarlierWrites(ordered);
+  const Result<uint64_t> offset = co_await WriteFile(file, std::move(write), &request.status);
   overlay_.EndWrite(ordered, offset ? std::optional(*offset) : std::nullopt);
-  if (!offset) {
-    handles_.ReportWriteFailure("write", file->inode, offset.error());
-    if (!is_writeback) co_return std::unexpected(offset.error());
+  if (!offset) co_return std::unexpected(offset.error());
+  if (!record->MayHavePageInUse()) co_return size;
+  if (std::max(*offset, kernel_offset) + size <= record->GetMinimumSize()) {
+    if (record->HasPages()) co_await context_.kernel.DropPages(request.node, *offset, size);
+  } else if (const auto attributes = co_await context_.file_system.GetAttributes(file.inode)) {
+    co_await context_.cache.SynchronizeInode(record, *attributes, request.call->thread_id);
+  }
+  co_return size;
+}
+
+// The caller may hold a page lock, so this waits for no notification.
+Task<Result<size_t>> FileHandlers::WriteThroughCache(Request& request, HandleTable::OpenFile& file,
+                                                     fs::WriteRequest write) {
+  const InodePointer& record = file.record;
+  const std::optional<uint64_t> kernel_offset = write.offset;
+  if (kernel_offset) {
+    write.data = write.data.Slice(
+        0, record->CountIntactBytes(request.call->thread_id, *kernel_offset, write.data.GetView()));
+  }
+  const size_t size = write.data.size();
+  if (size == 0) co_return MakePosixError(EINTR);
+  record->RecordCachedPages();
+  const uint64_t offset = CO_TRY(co_await WriteFile(file, std::move(write), &request.status));
+  context_.checksums.RecordWrittenPages(file.inode, offset, size,
+                                        std::max(record->GetMinimumSize(), offset + size));
+  // With O_APPEND from fcntl(2), the kernel may have cached the bytes at another offset.
+  if (record->TakePageDropFlag() || !kernel_offset) {
+    context_.cache.DropWrittenPages(record, kernel_offset.value_or(0), kernel_offset ? size : 0);
+  }
+  co_return size;
+}
+
+Task<Result<size_t>> FileHandlers::WriteBackPages(HandleTable::OpenFile& file,
+                                                  fs::WriteRequest write) {
+  const uint64_t offset = *write.offset;
+  const size_t size = write.data.size();
+  WriteOverlay::Write ordered{.inode = file.inode, .is_writeback = true, .data = write.data};
+  if (overlay_.BeginWrite(ordered)) co_await overlay_.WaitForEarlierWrites(ordered);
+  write.data = ordered.data = overlay_.OverlayWrites(ordered, offset);
+  write.writeback_check = context_.checksums.MakeCheck(file.inode, offset, write.data);
+  const bool is_written = (co_await WriteFile(file, std::move(write), nullptr)).has_value();
+  overlay_.EndWrite(ordered, is_written ? std::optional(offset) : std::nullopt);
+  if (is_written) {
+    context_.checksums.RecordPages(file.inode, offset, ordered.data.size(), {ordered.data},
+                                   offset + ordered.data.size());
+    context_.cache.InvalidateAttributes(file.record);
+  } else {
     // The writable handles now report the error. The kernel would give it to any later caller, and
     // keep the page as if it were stored.
-    context_.pages.InvalidateAllPages(file->inode);
-    request.SendReply(fuse_write_out{.size = size});
-    co_return Result<>{};
+    file.record->RecordCachedPages();
+    context_.cache.RevokeInode(file.record->GetNode());
   }
-  file->is_dirty = true;
-  written_bytes_ += arguments.size;
-  const uint64_t minimum_size = context_.inodes.GetMinimumSize(file->inode);
-  if (is_writeback) {
-    context_.checksums.RecordPages(file->inode, *offset, ordered.data.size(), {ordered.data},
-                                   *offset + ordered.data.size());
+  co_return size;
+}
+
+Task<Result<uint64_t>> FileHandlers::WriteFile(HandleTable::OpenFile& file, fs::WriteRequest write,
+                                               const fs::CallStatus* call) {
+  const size_t size = write.data.size();
+  Result<uint64_t> offset = co_await context_.file_system.Write(std::move(write), call);
+  if (offset) {
+    file.is_dirty = true;
+    written_bytes_ += size;
   } else {
-    co_await context_.inodes.PrepareWriteReply(file->inode, *offset, size, request.header.pid);
+    handles_.ReportWriteFailure("write", file.inode, offset.error());
   }
-  if (clears_set_id_bits) context_.inodes.InvalidateSetIdBits(file->inode);
-  // The kernel already has the data and the size of a write-back.
-  if (!is_writeback) handles_.RecordWrite(request, *file);
-  const bool is_sent = request.SendReply(fuse_write_out{.size = size});
-  if (!is_sent || *offset != arguments.offset) {
-    context_.inodes.RecordSizeLimit(file->inode, is_sent ? arguments.offset + size : minimum_size);
-    context_.inodes.InvalidateInode(file->inode);
-  }
-  co_return Result<>{};
+  co_return offset;
 }
 
 Task<Result<>> FileHandlers::HandleAllocate(Request& request) {
@@ -154,17 +203,18 @@ Task<Result<>> FileHandlers::HandleAllocate(Request& request) {
       clears_set_id_bits, &request.status);
   overlay_.EndWrite(ordered, result ? std::optional(arguments.offset) : std::nullopt);
   CO_TRY(result);
-  co_await context_.pages.DropChangedRange(file->inode, arguments.offset, ordered.zero_count,
-                                           /*min_size=*/0);
-  if (clears_set_id_bits) context_.inodes.InvalidateSetIdBits(file->inode);
   file->is_dirty = true;
-  context_.changes.RecordContentChange(request.header.pid, file->inode);
-  if (!request.SendReply()) {
-    context_.inodes.InvalidateInode(file->inode);
-  } else if ((arguments.mode & FALLOC_FL_KEEP_SIZE) == 0) {
-    context_.inodes.RecordGrowth(file->inode, arguments.offset + arguments.length,
-                                 request.header.pid);
+  InodeRecord& record = *file->record;
+  context_.cache.InvalidateAttributes(file->record);
+  record.RecordCall(request.call, KernelInode::Effect::kChangesAttributes);
+  const bool keeps_size = (arguments.mode & FALLOC_FL_KEEP_SIZE) != 0;
+  record.RecordGrowth(keeps_size ? 0 : arguments.offset + arguments.length,
+                      context_.loop.GetTime());
+  if (is_zeroing && record.HasPages()) {
+    co_await context_.kernel.DropPages(request.node, arguments.offset, arguments.length);
   }
+  RecordInodeChange(context_, request, file->inode, request.node);
+  request.SendReply();
   co_return Result<>{};
 }
 
@@ -190,7 +240,7 @@ Task<Result<>> FileHandlers::HandleReadDirectory(Request& request) {
 Task<Result<>> FileHandlers::HandleFlush(Request& request) {
   const auto arguments = request.arguments.ReadStruct<fuse_flush_in>();
   const HandleTable::FileCall file = handles_.BeginCall(arguments.fh);
-  if (file->is_writable && co_await IsThreadFailing(request.header.pid)) {
+  if (file->needs_flush && co_await context_.kernel.IsThreadFailing(request.header.pid)) {
     file->writer.RecordFailedExit(arguments.lock_owner);
   } else {
     file->writer.RecordClose();
@@ -199,7 +249,7 @@ Task<Result<>> FileHandlers::HandleFlush(Request& request) {
     co_await context_.file_system.ReleaseFileLocks(arguments.fh, arguments.lock_owner);
   }
   // Linux before 5.16 ignores FOPEN_NOFLUSH.
-  if (file->is_writable) {
+  if (file->needs_flush) {
     CO_TRY(co_await FlushFile(*file, "close", context_.file_system.Flush(arguments.fh)));
   }
   request.SendReply();
@@ -228,7 +278,6 @@ Task<Result<>> FileHandlers::FlushFile(HandleTable::OpenFile& file, std::string_
     co_return result;
   }
   publish_count_ += was_dirty;
-  context_.inodes.RecordFlush(file.inode);
   co_return Result<>{};
 }
 

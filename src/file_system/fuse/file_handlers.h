@@ -6,11 +6,11 @@
 
 namespace wutong::fuse {
 
-// Handles the requests that use a handle, with the conventions of metadata_handlers.h.
+// Handles the requests that use a handle.
 class FileHandlers {
  public:
-  FileHandlers(HandlerContext& context, Device& device, HandleTable& handles, WriteOverlay& overlay)
-      : context_(context), device_(device), handles_(handles), overlay_(overlay) {}
+  FileHandlers(HandlerContext& context, HandleTable& handles, WriteOverlay& overlay)
+      : context_(context), handles_(handles), overlay_(overlay) {}
 
   Task<Result<>> HandleRead(Request& request);
   Task<Result<>> HandleWrite(Request& request);
@@ -29,12 +29,21 @@ class FileHandlers {
  private:
   static constexpr size_t kMaxUnansweredWriteBytes = 32 * kMiB;
 
+  // The three kinds of WRITE. Each returns the number of bytes written. Send the reply without
+  // suspending.
+  Task<Result<size_t>> WriteDirectly(Request& request, HandleTable::OpenFile& file,
+                                     fs::WriteRequest write, uint64_t kernel_offset);
+  Task<Result<size_t>> WriteThroughCache(Request& request, HandleTable::OpenFile& file,
+                                         fs::WriteRequest write);
+  Task<Result<size_t>> WriteBackPages(HandleTable::OpenFile& file, fs::WriteRequest write);
+  // Returns the offset of the data.
+  Task<Result<uint64_t>> WriteFile(HandleTable::OpenFile& file, fs::WriteRequest write,
+                                   const fs::CallStatus* call);
   // Awaits `flush`, which makes `file` durable for the system call `operation`.
   Task<Result<>> FlushFile(HandleTable::OpenFile& file, std::string_view operation,
                            Task<Result<>> flush);
 
   HandlerContext& context_;
-  Device& device_;
   HandleTable& handles_;
   WriteOverlay& overlay_;
   ExpiringSemaphore write_memory_{context_.loop, kMaxUnansweredWriteBytes};

@@ -18,7 +18,7 @@ file_lock::FileLock FileLockHandlers::ParseLock(Request& request) const {
   file_lock::LockedRange range{type, arguments.lk.start, arguments.lk.end,
                                (arguments.lk_flags & FUSE_LK_FLOCK) != 0};
   range.excludes_other_nodes =
-      context_.responder.GetSharedMemoryFiles().IsMappingLock(request.header.nodeid, range);
+      context_.shared_memory_files.IsMappingLock(request.header.nodeid, range);
   return {
       .range = range, .owner = arguments.owner, .handle = arguments.fh, .pid = arguments.lk.pid};
 }
@@ -43,7 +43,6 @@ Task<Result<>> FileLockHandlers::HandleGetLock(Request& request) {
 Task<Result<>> FileLockHandlers::HandleSetLock(Request& request) {
   const file_lock::FileLock lock = ParseLock(request);
   const HandleTable::FileCall file = handles_.BeginCall(lock.handle);
-  file->locked_node = request.header.nodeid;
   const uint64_t unique = request.header.unique;
   Event* interrupt = request.header.opcode == FUSE_SETLKW ? &interrupts_[unique] : nullptr;
   const Result<> result = co_await context_.file_system.SetFileLock(lock, interrupt);
@@ -53,8 +52,11 @@ Task<Result<>> FileLockHandlers::HandleSetLock(Request& request) {
   }
   CO_TRY(result);
   if (lock.range.type != file_lock::FileLockType::kUnlocked) {
-    co_await context_.pages.WaitForPageInvalidation(file->inode);
-    std::ignore = co_await context_.responder.UpdateSize(file->inode);
+    // After an error, the caller's next request for the attributes fails too.
+    if (const auto attributes = co_await context_.file_system.GetAttributes(file->inode)) {
+      std::ignore = co_await context_.cache.PrepareAttributes(file->record, *attributes,
+                                                              ReplyKind::kChange, *request.call);
+    }
   }
   // The caller was killed, and its descriptors may have been closed before the lock was granted.
   if (!request.SendReply() && !lock.range.is_flock) {
@@ -67,10 +69,10 @@ Task<Result<>> FileLockHandlers::HandleSetLock(Request& request) {
 // that until its reply.
 Task<bool> FileLockHandlers::IsHandleClosed(fs::HandleId handle) {
   if (!handles_.IsOpen(handle)) co_return true;
-  const FuseNodeId node = handles_.GetFile(handle).locked_node;
+  const FuseNodeId node = handles_.GetFile(handle).record->GetNode();
   co_await barrier_.WaitForQueuedRequests(node);
   const auto is_earlier_transfer = [node, now = context_.loop.GetTime()](const Request& request) {
-    return request.header.nodeid == node && request.start_time <= now &&
+    return request.node == node && request.start_time <= now &&
            (request.header.opcode == FUSE_READ || request.header.opcode == FUSE_WRITE);
   };
   while (std::ranges::any_of(unanswered_requests_, is_earlier_transfer)) {

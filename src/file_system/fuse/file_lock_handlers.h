@@ -7,7 +7,7 @@
 
 namespace wutong::fuse {
 
-// Handles flock(2) and fcntl(2) locks, with the conventions of metadata_handlers.h. FLUSH and
+// Handles flock(2) and fcntl(2) locks. FLUSH and
 // RELEASE end them.
 class FileLockHandlers {
  public:

@@ -1,5 +1,7 @@
 #include "fuse/handle_table.h"
 
+#include <sys/stat.h>
+
 namespace wutong::fuse {
 
 void HandleTable::CloseAllHandles(TaskScope& scope) {
@@ -11,51 +13,39 @@ void HandleTable::CloseAllHandles(TaskScope& scope) {
   for (Task<>& task : closes) scope.Spawn(std::move(task));
 }
 
-fuse_open_out HandleTable::RegisterHandle(const fs::OpenedFile& opened, uint32_t open_flags) {
+fuse_open_out HandleTable::RegisterHandle(const Request& request, const fs::OpenedFile& opened,
+                                          uint32_t open_flags, bool is_created) {
   const fs::Attributes& attributes = opened.entry.attributes;
   OpenFile& file = files_[opened.handle];
   file.inode = attributes.inode;
-  file.is_writable = IsWritable(open_flags) || (open_flags & O_TRUNC) != 0;
-  // The kernel sends a cached write from its page, which another thread's reply can truncate first.
-  // The padding of a cached page delays each larger size.
-  file.is_direct = IsWritable(open_flags) || (context_.inodes.IsChanging(file.inode) &&
-                                              device_.GetFeatures().supports_direct_mappings);
   fuse_open_out reply{.fh = opened.handle};
-  file.is_mappable = (open_flags & O_ACCMODE) == O_RDWR;
-  const bool lacks_checksums =
-      file.is_mappable && context_.checksums.AddHandle(file.inode, opened.handle);
-  if (context_.inodes.RecordOpen(attributes, file.is_direct) && !lacks_checksums) {
-    reply.open_flags |= FOPEN_KEEP_CACHE;
-  } else {
-    file.unconfirmed_version = attributes.data_version;
-  }
+  if (S_ISDIR(attributes.status.mode)) return reply;
+
+  file.record = context_.cache.GetRecord(FuseNodeId{file.inode},
+                                         is_created ? Presence::kAbsent : Presence::kUnknown);
+  file.mode = {.is_readable = (open_flags & O_ACCMODE) != O_WRONLY,
+               .is_writable = IsWritable(open_flags)};
+  file.needs_flush = file.mode.is_writable || is_created || (open_flags & O_TRUNC) != 0;
+  // Writes go through the page cache only where a shared mapping needs that. The kernel splits such
+  // a write at a page boundary, which would tear an append.
+  file.is_direct =
+      file.mode.is_writable && (context_.kernel.GetFeatures().supports_direct_mappings ||
+                                !file.IsMappable() || (open_flags & O_APPEND) != 0);
   if (file.is_direct) reply.open_flags |= FOPEN_DIRECT_IO;
+  const bool lacks_checksums =
+      file.IsMappable() && context_.checksums.AddHandle(file.inode, opened.handle);
+  if (file.record->AddHandle(file.mode, attributes.data_version, request.call) &&
+      !lacks_checksums) {
+    reply.open_flags |= FOPEN_KEEP_CACHE;
+  }
   // FLUSH is what releases the fcntl locks of a process that closes any descriptor of the file.
-  if (!file.is_writable && !context_.file_system.HasFileLocks(file.inode)) {
+  if (!file.needs_flush && !context_.file_system.HasFileLocks(file.inode)) {
     reply.open_flags |= FOPEN_NOFLUSH;
   }
   return reply;
 }
 
-// If no handle can read the cached pages, old attributes are all that a process could see: a later
-// open drops the pages.
-void HandleTable::RecordWrite(const Request& request, const OpenFile& file) {
-  if (file.is_direct && context_.inodes.GetOpenCount(file.inode) == 1) {
-    context_.changes.RecordAttributeChange(request.header.pid, file.inode);
-  } else {
-    context_.changes.RecordContentChange(request.header.pid, file.inode);
-  }
-}
-
 HandleTable::FileCall HandleTable::BeginCall(fs::HandleId handle) {
-  OpenFile& file = files_.at(handle);
-  if (const auto version = std::exchange(file.unconfirmed_version, std::nullopt)) {
-    context_.pages.RecordPagesDropped(file.inode, *version);
-  }
-  return HoldHandle(handle);
-}
-
-HandleTable::FileCall HandleTable::HoldHandle(fs::HandleId handle) {
   OpenFile& file = files_.at(handle);
   ++file.call_count;
   return FileCall(&file);
@@ -70,9 +60,9 @@ Task<> HandleTable::CloseHandle(fs::HandleId handle, std::optional<fs::CloseKind
   // Stores through a mapping that outlived its descriptor are followed by no FLUSH.
   const bool is_dirty = file.is_dirty;
   if (!kind) kind = file.writer.GetCloseKind();
-  if (file.is_mappable) context_.checksums.RemoveHandle(inode, handle);
+  if (file.IsMappable()) context_.checksums.RemoveHandle(inode, handle);
+  if (file.record) file.record->RemoveHandle(file.mode);
   files_.erase(handle);
-  context_.inodes.RecordClose(inode);
   if (context_.file_system.HasFileLocks(inode)) {
     co_await context_.file_system.ReleaseFileLocks(handle, std::nullopt);
   }

@@ -1,15 +1,18 @@
-// Handlers for the requests that need no open handle. A handler sends the successful reply itself,
-// and returns an error for its caller to send.
+// Handlers for the requests that need no open handle.
 #pragma once
 
-#include "fuse/responder.h"
+#include "fuse/handler_context.h"
 
 namespace wutong::fuse {
 
-// Whether the kernel's size or link count must catch up with `attributes` before their reply. After
-// the wait, send them without a timeout: newer ones could need another wait, without a bound.
-bool MustAwaitKernel(HandlerContext& context, const fs::Attributes& attributes, uint32_t thread_id);
-Task<> AwaitKernel(HandlerContext& context, fs::Attributes attributes, uint32_t thread_id);
+// The reply to `request` gives `key` to the inode `child`, or takes it away. Returns the cached
+// entry that the kernel then removes or moves, or null. Call it without suspending after the
+// change.
+std::shared_ptr<CachedEntry> RecordNameChange(HandlerContext& context, const Request& request,
+                                              const EntryKey& key, fs::InodeNumber child);
+// The same for a change to the attributes of `inode`, which the kernel applies only to `node`.
+void RecordInodeChange(HandlerContext& context, const Request& request, fs::InodeNumber inode,
+                       FuseNodeId node);
 
 Task<Result<>> HandleLookup(HandlerContext& context, Request& request);
 // MKNOD, MKDIR and SYMLINK.

@@ -3,7 +3,7 @@
 #include <fstream>
 
 #include "fuse/dispatcher.h"
-#include "fuse/kernel_notifier.h"
+#include "fuse/linux_kernel.h"
 #include "fuse/mount_point.h"
 #include "fuse/mount_table.h"
 #include "real_runtime/descriptor_watcher.h"
@@ -23,10 +23,8 @@ void RaiseReadAhead(const std::string& mount_device) {
 // The parts of a connection whose creation can fail.
 struct Connection {
   real_runtime::OwnedDescriptor descriptor;
-  Device device;
-  std::unique_ptr<KernelNotifier> notifier;
-  std::unique_ptr<TimeoutGuard> guard;
-  std::unique_ptr<Watchdog> watchdog;
+  std::unique_ptr<Device> device;
+  std::unique_ptr<LinuxKernel> kernel;
   std::shared_ptr<RequestStatistics> statistics;
 };
 
@@ -36,8 +34,7 @@ class FuseMount final : public Mount {
       : loop_(loop),
         file_system_(file_system),
         connection_(std::move(connection)),
-        dispatcher_(loop, file_system, connection_.device, *connection_.notifier,
-                    *connection_.guard, *connection_.watchdog, *connection_.statistics),
+        dispatcher_(loop, file_system, *connection_.kernel, *connection_.statistics),
         readers_(loop) {
     file_system.SetKernelCache(&dispatcher_);
     readers_.Spawn(ReadRequests());
@@ -51,10 +48,7 @@ class FuseMount final : public Mount {
     file_system_.SetKernelCache(nullptr);
     readers_.Close();
     dispatcher_.FailRequests();
-    // A blocked notification returns only after the request that blocks it has been answered.
-    while (!connection_.notifier->TryStop()) connection_.device.FailNextRequest();
-    connection_.notifier->Disconnect();
-    connection_.watchdog->Stop();
+    connection_.kernel->Disconnect();
     connection_.descriptor = real_runtime::OwnedDescriptor();
   }
 
@@ -62,14 +56,14 @@ class FuseMount final : public Mount {
 
  private:
   Task<> ReadRequests() {
-    real_runtime::DescriptorWatcher watcher(loop_, connection_.device.GetDescriptor());
+    real_runtime::DescriptorWatcher watcher(loop_, connection_.device->GetDescriptor());
     while (true) {
       co_await watcher.WaitUntilReadable();
       for (int i = 0; i < kMaxRequestsPerTurn; ++i) {
         if (ExpiringSemaphore& memory = dispatcher_.GetWriteMemory(); !memory.IsAvailable()) {
           co_await memory.WaitUntilAvailable();
         }
-        const Result<DeviceMessage> message = connection_.device.ReadMessage();
+        const Result<DeviceMessage> message = connection_.device->ReadMessage();
         if (!message && message.error().posix_errno == EAGAIN) break;
         if (!message) {
           Log(LogLevel::kWarning, "the FUSE connection ended: {}",
@@ -84,10 +78,11 @@ class FuseMount final : public Mount {
   }
 
   Task<> ReadCompletions() {
-    real_runtime::DescriptorWatcher watcher(loop_, connection_.notifier->GetCompletionDescriptor());
+    real_runtime::DescriptorWatcher watcher(
+        loop_, connection_.kernel->GetWorkers().GetCompletionDescriptor());
     while (true) {
       co_await watcher.WaitUntilReadable();
-      connection_.notifier->CollectCompletions();
+      connection_.kernel->GetWorkers().CollectCompletions();
     }
   }
 
@@ -108,18 +103,14 @@ Result<std::unique_ptr<Mount>> MountFileSystem(real_runtime::RealEventLoop& loop
   real_runtime::OwnedDescriptor descriptor =
       TRY(AttachMount(path, options.source, options.allows_other_users));
   // Not libfuse's loop: version 3.14 cannot negotiate the features that Device needs.
-  Device device(descriptor.Get());
-  TRY(device.NegotiateFeatures());
+  auto device = std::make_unique<Device>(descriptor.Get());
+  TRY(device->NegotiateFeatures());
   const std::string mount_device = FindMountDevice(path).value_or("");
   RaiseReadAhead(mount_device);
-  auto notifier =
-      TRY(KernelNotifier::Create(device.GetDescriptor(), device.GetFeatures(), mount_device, path));
-  auto guard = TRY(TimeoutGuard::Create());
-  auto watchdog = TRY(Watchdog::Start(device.GetDescriptor()));
+  auto kernel = TRY(LinuxKernel::Create(*device, path, mount_device));
   return std::make_unique<FuseMount>(
       loop, file_system,
-      Connection{std::move(descriptor), std::move(device), std::move(notifier), std::move(guard),
-                 std::move(watchdog), options.statistics});
+      Connection{std::move(descriptor), std::move(device), std::move(kernel), options.statistics});
 }
 
 }  // namespace wutong::fuse

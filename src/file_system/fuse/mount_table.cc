@@ -7,7 +7,6 @@
 #include <climits>
 #include <cstdlib>
 #include <fstream>
-#include <map>
 #include <sstream>
 #include <vector>
 
@@ -57,21 +56,6 @@ std::optional<std::string> FindMountDevice(std::istream& mount_info,
 std::optional<std::string> FindMountDevice(const std::filesystem::path& mount_point) {
   std::ifstream mount_info("/proc/self/mountinfo");
   return FindMountDevice(mount_info, mount_point);
-}
-
-bool HasSubmounts(std::istream& mount_info, std::string_view device) {
-  std::map<std::string, std::string> paths_by_id;  // Of the mounts of `device`.
-  std::vector<std::pair<std::string, std::string>> parents_and_paths;
-  for (std::string id, parent_id, line_device, root, path, rest;
-       mount_info >> id >> parent_id >> line_device >> root >> path &&
-       std::getline(mount_info, rest);) {
-    if (line_device == device) paths_by_id[id] = path;
-    parents_and_paths.emplace_back(parent_id, path);
-  }
-  return std::ranges::any_of(parents_and_paths, [&](const auto& mount) {
-    const auto parent = paths_by_id.find(mount.first);
-    return parent != paths_by_id.end() && parent->second != mount.second;
-  });
 }
 
 // realpath(3) uses only readlink(2) on the last component, unless a slash follows it.

@@ -17,9 +17,6 @@ std::optional<std::string> FindMountDevice(const std::filesystem::path& mount_po
 // The number of consecutive Wutong mounts at `mount_point`, from the topmost mount down.
 size_t CountStackedMounts(const std::filesystem::path& mount_point);
 
-// Whether anything is mounted on a file or subdirectory of the file system `device`.
-bool HasSubmounts(std::istream& mount_info, std::string_view device);
-
 // Returns the canonical form of `mount_point`, even if the mount there is dead or stalled.
 std::filesystem::path ResolveMountPoint(const std::filesystem::path& mount_point);
 

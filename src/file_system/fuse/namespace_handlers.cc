@@ -1,13 +1,14 @@
-#include <sys/stat.h>
-
-#include <algorithm>
 #include <cstdio>
 
 #include "base/safety_rules.h"
 #include "fuse/metadata_handlers.h"
+#include "fuse/policy/timeouts.h"
+#include "fuse/replies.h"
 
 namespace wutong::fuse {
 namespace {
+
+using DecisionKind = LookupPolicy::Decision::Kind;
 
 Result<fs::RenameMode> ParseRenameFlags(uint32_t flags) {
   if (flags == 0) return fs::RenameMode::kReplace;
@@ -16,33 +17,128 @@ Result<fs::RenameMode> ParseRenameFlags(uint32_t flags) {
   return MakePosixError(EINVAL);
 }
 
-// The kernel would not apply that request's change to an entry under `request`'s node.
-bool IsOtherNodeBusy(const HandlerContext& context, const Request& request) {
-  return std::ranges::any_of(context.nodes.ListNodes(request.inode), [&](FuseNodeId node) {
-    return node != request.header.nodeid && context.is_directory_busy(node);
-  });
+// A request names only `key`. Returns the nodes that its caller may have found there, which are the
+// ones that the kernel has checked and will update.
+NodeIdTable::NodeList FindKernelNodes(HandlerContext& context, Request& request,
+                                      const EntryKey& key) {
+  NodeIdTable::NodeList nodes;
+  const std::shared_ptr<CachedEntry> entry = context.policy.entries.FindEntry(key);
+  for (const FuseNodeId node :
+       {context.policy.lookups.FindLookedUpNode(request.call->thread_id, key),
+        entry ? entry->node : FuseNodeId::kNone}) {
+    if (node == FuseNodeId::kNone || std::ranges::count(nodes, node) > 0) continue;
+    nodes.push_back(node);
+    RecordKernelCheck(context, request, node, /*holds_inode_lock=*/false);
+  }
+  return nodes;
+}
+
+// The kernel would mark the directory that it has looked up as removed, and detach its mounts.
+void ExpectRemovedNodes(HandlerContext& context, Request& request,
+                        const NodeIdTable::NodeList& nodes) {
+  if (!context.policy.lookups.CanRetry(request.call->thread_id)) return;
+  for (const FuseNodeId node : nodes) {
+    const InodePointer record = context.policy.inodes.FindRecord(node);
+    if (!record || S_ISDIR(record->GetAttributes().status.mode)) {
+      request.caller.expected_removals.push_back(context.policy.nodes.ResolveNode(node));
+    }
+  }
+}
+
+// Call before ESTALE is sent to a rename or a removal.
+void PrepareRetry(HandlerContext& context, const Request& request, const Error& error) {
+  if (GetPosixErrno(error) != ESTALE || request.caller.expected_removals.empty()) return;
+  context.cache.PrepareRetry(request.call->thread_id);
+}
+
+// `inode`, which may be 0, has lost a name. The kernel takes that link from one of `nodes`.
+void RecordLostLink(HandlerContext& context, const Request& request, fs::InodeNumber inode,
+                    const NodeIdTable::NodeList& nodes) {
+  CachePolicy& policy = context.policy;
+  for (const FuseNodeId node : policy.nodes.ListNodes(inode)) {
+    context.cache.InvalidateAttributes(node);
+  }
+  if (request.status.is_abandoned) return;
+  for (const FuseNodeId node : nodes) {
+    if (policy.nodes.ResolveNode(node) != inode && IsRuleEnabled("removed_directories")) {
+      policy.nodes.RetireNode(node);
+    }
+    context.cache.InvalidateAttributes(node);
+    if (const InodePointer record = policy.inodes.FindRecord(node)) {
+      record->RecordUnlink(request.call);
+    }
+  }
 }
 
 }  // namespace
 
+std::shared_ptr<CachedEntry> RecordNameChange(HandlerContext& context, const Request& request,
+                                              const EntryKey& key, fs::InodeNumber child) {
+  CachePolicy& policy = context.policy;
+  const TimePoint now = context.loop.GetTime();
+  const fs::InodeNumber parent = policy.nodes.ResolveNode(key.parent);
+  for (const FuseNodeId node : policy.nodes.ListNodes(parent)) {
+    if (node != key.parent || request.status.is_abandoned) {
+      context.cache.ExpireSuspectEntries(policy.entries.SuspectEntry({node, key.name}, now));
+      context.cache.InvalidateAttributes(node);
+    }
+  }
+  if (request.status.is_abandoned) return nullptr;
+  // The kernel invalidates the directory's times, but a late reply would restore them.
+  if (const InodePointer record = policy.inodes.FindRecord(key.parent);
+      record && record->GetAttributes().is_cacheable && !record->ListCallsWithTimeout().empty()) {
+    context.cache.InvalidateAttributes(record);
+  }
+  return policy.entries.RecordChange(key, parent, child, request.call, now);
+}
+
 Task<Result<>> HandleLookup(HandlerContext& context, Request& request) {
-  const EntryKey key{request.header.nodeid, request.arguments.ReadName()};
-  if (key.name.size() > fs::kMaxNameLength) co_return MakePosixError(ENAMETOOLONG);
-  fs::Entry entry = CO_TRY(co_await context.file_system.Lookup(request.inode, key.name));
-  if (context.inodes.MustRefresh(entry.attributes, request.header.pid)) {
-    co_await context.inodes.RefreshAttributes(entry.attributes, request.header.pid);
-    entry = CO_TRY(co_await context.file_system.Lookup(request.inode, key.name));
+  CachePolicy& policy = context.policy;
+  const EntryKey key{request.node, request.arguments.ReadName()};
+  LookupPolicy::Lookup lookup{request.call->thread_id, key, policy.lookups.GetTime()};
+  Result<fs::Entry> entry;
+  LookupPolicy::Decision decision{};
+  while (true) {
+    entry = co_await context.file_system.Lookup(request.inode, key.name);
+    lookup.may_follow_suspect_entry = context.cache.IsExpiringPresentEntries();
+    const std::shared_ptr<CachedEntry> cached = policy.entries.FindEntry(key);
+    lookup.cached_node = cached ? cached->node : FuseNodeId::kNone;
+    decision =
+        policy.lookups.DecideLookup(lookup, entry.value_or(fs::Entry()), context.loop.GetTime());
+    if (decision.kind != DecisionKind::kNeedsSystemCall) break;
+    lookup.system_call = co_await context.kernel.ReadSystemCall(lookup.thread_id);
+    if (const InodePointer record = policy.inodes.FindRecord(decision.node);
+        record && S_ISDIR(entry->attributes.status.mode)) {
+      co_await context.cache.WaitForCalls(record->ListCalls(KernelInode::Effect::kNone));
+    }
   }
-  while (context.pages.MustDelayReply(entry.attributes)) {
-    co_await context.pages.PrepareReply(entry.attributes.inode);
-    entry = CO_TRY(co_await context.file_system.Lookup(request.inode, key.name));
+  CO_TRY(entry);
+  if (decision.kind == DecisionKind::kNewAlias) ++context.alias_count;
+  if (decision.kind == DecisionKind::kStale) {
+    ++context.retry_count;
+    context.cache.InvalidateDirectoryAttributes();
+    co_return MakePosixError(ESTALE);
   }
-  if (MustAwaitKernel(context, entry.attributes, request.header.pid)) {
-    co_await AwaitKernel(context, entry.attributes, request.header.pid);
-    entry.is_cacheable = entry.attributes.is_cacheable = false;
+
+  EntryReply reply{key};
+  const Duration entry_timeout = ChooseEntryTimeout(*entry, context.loop.GetWallTime());
+  if (decision.kind == DecisionKind::kAbsent) {
+    if (entry->attributes.inode == 0) reply.entry_timeout = entry_timeout;
+    SendEntry(context, request, reply);
+    co_return Result<>{};
   }
-  if (IsOtherNodeBusy(context, request)) entry.is_cacheable = false;
-  context.responder.SendEntry(request, key, entry);
+  const InodePointer& record = reply.record =
+      context.cache.GetRecord(decision.node, Presence::kUnknown);
+  if (!record->name_lock_time) record->name_lock_time = policy.lookups.GetTime();
+  record->RecordCall(request.call, KernelInode::Effect::kNone);
+  const auto [attributes, is_covered] = CO_TRY(co_await context.cache.PrepareAttributes(
+      record, entry->attributes, ReplyKind::kLookup, *request.call));
+  reply.attributes = attributes;
+  const bool is_attempt = decision.kind == DecisionKind::kMoveAttempt;
+  if (is_covered && !is_attempt) reply.attribute_timeout = ChooseAttributeTimeout(attributes);
+  // A thread that allocates the inode can sleep before it starts the timeout.
+  if (is_covered && (record->lookup_count > 0 || is_attempt)) reply.entry_timeout = entry_timeout;
+  SendEntry(context, request, reply);
   co_return Result<>{};
 }
 
@@ -59,95 +155,117 @@ Task<Result<>> HandleMakeInode(HandlerContext& context, Request& request) {
     inode.mode = S_IFDIR | arguments.mode;
     inode.umask = arguments.umask;
   }
-  const EntryKey key{request.header.nodeid, request.arguments.ReadName()};
+  const EntryKey key{request.node, request.arguments.ReadName()};
   if (request.header.opcode == FUSE_SYMLINK) inode.symlink_target = request.arguments.ReadName();
 
-  co_await context.changes.PrepareNameChange(key);
-  const fs::Entry entry = CO_TRY(co_await context.file_system.MakeInode(
-      request.inode, key.name, std::move(inode), &request.status));
-  context.changes.RecordNameChange(request.header.pid, {&key, 1});
-  if (!context.responder.SendEntry(request, key, entry)) {
-    co_await context.changes.InvalidateNameChange({&key, 1});
-  }
+  RecordKernelCheck(context, request, request.node);
+  const fs::Attributes attributes =
+      CO_TRY(co_await RunWithPrivileges(context, request, [&] {
+        return context.file_system.MakeInode(request.inode, key.name, inode, &request.status);
+      })).attributes;
+  RecordNameChange(context, request, key, attributes.inode);
+  const FuseNodeId node{attributes.inode};
+  if (S_ISDIR(inode.mode)) context.policy.nodes.RecordLookup(node, key, /*is_certain=*/true);
+  SendEntry(context, request, {key, context.cache.GetRecord(node, Presence::kAbsent), attributes});
   co_return Result<>{};
 }
 
 Task<Result<>> HandleLink(HandlerContext& context, Request& request) {
-  const fs::InodeNumber inode = request.arguments.ReadStruct<fuse_link_in>().oldnodeid;
-  const EntryKey key{request.header.nodeid, request.arguments.ReadName()};
-  co_await context.pages.PrepareReply(inode);
-  co_await context.changes.PrepareNameChange(key);
-  const fs::Entry entry =
-      CO_TRY(co_await context.file_system.Link(inode, request.inode, key.name, &request.status));
-  context.changes.RecordNameChange(request.header.pid, {&key, 1}, {&inode, 1});
-  if (!context.responder.SendEntry(request, key, entry)) {
-    co_await context.changes.InvalidateNameChange({&key, 1}, {&inode, 1});
-  }
+  const FuseNodeId node{request.arguments.ReadStruct<fuse_link_in>().oldnodeid};
+  const fs::InodeNumber inode = context.policy.nodes.ResolveNode(node);
+  const EntryKey key{request.node, request.arguments.ReadName()};
+  RecordKernelCheck(context, request, request.node);
+  const fs::Entry entry = CO_TRY(co_await RunWithPrivileges(context, request, [&] {
+    return context.file_system.Link(inode, request.inode, key.name, &request.status);
+  }));
+  // The reply may have to wait, so it cannot replace a cached absence in time.
+  context.cache.ExpireSuspectEntries(
+      context.policy.entries.SuspectEntry(key, context.loop.GetTime()));
+  RecordInodeChange(context, request, inode, node);
+  const InodePointer record = context.cache.GetRecord(node);
+  const auto prepared = co_await context.cache.PrepareAttributes(record, entry.attributes,
+                                                                 ReplyKind::kChange, *request.call);
+  RecordNameChange(context, request, key, inode);
+  if (NodeIdTable::IsAlias(node)) context.policy.nodes.RecordLookup(node, key, /*is_certain=*/true);
+  SendEntry(context, request, {key, record, prepared ? prepared->attributes : entry.attributes});
   co_return Result<>{};
 }
 
 Task<Result<>> HandleRemove(HandlerContext& context, Request& request) {
-  const EntryKey key{request.header.nodeid, request.arguments.ReadName()};
-  request.status.follows_own_lookup =
-      request.header.opcode == FUSE_UNLINK && !context.entries.MayHaveFileEntry(key);
-  co_await context.changes.PrepareNameChange(key);
-  Task<Result<fs::InodeNumber>> removal =
-      request.header.opcode == FUSE_RMDIR
-          ? context.file_system.RemoveDirectory(request.inode, key.name, &request.status)
-          : context.file_system.Unlink(request.inode, key.name, &request.status);
-  const fs::InodeNumber inode = CO_TRY(co_await removal);
-  context.changes.RecordNameChange(request.header.pid, {&key, 1}, {&inode, 1});
-  if (request.SendReply()) {
-    context.entries.RecordRemoval(key);
-  } else {
-    co_await context.changes.InvalidateNameChange({&key, 1}, {&inode, 1});
+  const EntryKey key{request.node, request.arguments.ReadName()};
+  const bool is_unlink = request.header.opcode == FUSE_UNLINK;
+  request.status.follows_own_lookup = is_unlink && !context.policy.entries.FindEntry(key);
+  RecordKernelCheck(context, request, request.node);
+  const NodeIdTable::NodeList nodes = FindKernelNodes(context, request, key);
+  // If the caller has used an entry that has expired since, its retry looks the name up.
+  if (!is_unlink) {
+    ExpectRemovedNodes(context, request,
+                       nodes.empty() ? NodeIdTable::NodeList{FuseNodeId::kNone} : nodes);
   }
+  const Result<fs::InodeNumber> inode = co_await RunWithPrivileges(context, request, [&] {
+    return is_unlink
+               ? context.file_system.Unlink(request.inode, key.name, &request.status)
+               : context.file_system.RemoveDirectory(request.inode, key.name, &request.status);
+  });
+  if (!inode) PrepareRetry(context, request, inode.error());
+  RecordNameChange(context, request, key, CO_TRY(inode));
+  RecordLostLink(context, request, *inode, nodes);
+  request.SendReply();
   co_return Result<>{};
 }
 
 Task<Result<>> HandleRename(HandlerContext& context, Request& request) {
-  fs::RenameRequest rename{.source_parent = request.header.nodeid};
+  CachePolicy& policy = context.policy;
+  fuse_rename2_in arguments{};
   if (request.header.opcode == FUSE_RENAME2) {
-    const auto arguments = request.arguments.ReadStruct<fuse_rename2_in>();
-    rename.target_parent = arguments.newdir;
-    rename.mode = CO_TRY(ParseRenameFlags(arguments.flags));
+    arguments = request.arguments.ReadStruct<fuse_rename2_in>();
   } else {
-    rename.target_parent = request.arguments.ReadStruct<fuse_rename_in>().newdir;
+    arguments.newdir = request.arguments.ReadStruct<fuse_rename_in>().newdir;
   }
-  rename.source_name = request.arguments.ReadName();
-  rename.target_name = request.arguments.ReadName();
-  request.locked_directories[1] = rename.target_parent;
-  const std::array<EntryKey, 2> keys{
-      {{rename.source_parent, rename.source_name}, {rename.target_parent, rename.target_name}}};
-  const auto& [source, target] = keys;
-  rename.source_parent = request.inode;
-  rename.target_parent = context.nodes.ResolveNode(target.parent);
-
-  for (const EntryKey& key : keys) co_await context.changes.PrepareNameChange(key);
-  // Keeps `lock_hold` until the invalidations below have ended.
-  const fs::RenameOutcome outcome =
-      CO_TRY(co_await context.file_system.Rename(rename, &request.status));
-  const std::array inodes{outcome.moved_inode, outcome.other_inode};
-  context.changes.RecordNameChange(request.header.pid, keys, inodes);
-  if (!request.SendReply()) {
-    co_await context.changes.InvalidateNameChange(keys, inodes);
-    co_return Result<>{};
-  }
+  const EntryKey source{request.node, request.arguments.ReadName()};
+  const EntryKey target{FuseNodeId{arguments.newdir}, request.arguments.ReadName()};
+  const fs::RenameRequest rename{request.inode, source.name,
+                                 policy.nodes.ResolveNode(target.parent), target.name,
+                                 CO_TRY(ParseRenameFlags(arguments.flags))};
   const bool is_exchange = rename.mode == fs::RenameMode::kExchange;
-  rename.source_parent = source.parent;
-  rename.target_parent = target.parent;
-  context.entries.RecordRename(rename);
-  context.nodes.RecordRename(outcome.moved_inode, source.parent, target.parent);
-  if (is_exchange) context.nodes.RecordRename(outcome.other_inode, target.parent, source.parent);
-  if (!outcome.is_cacheable && IsRuleEnabled("renamed_entries")) {
-    co_await context.entries.InvalidateKey(target);
-    if (is_exchange) co_await context.entries.InvalidateKey(source);
+  RecordKernelCheck(context, request, source.parent);
+  if (target.parent != source.parent) RecordKernelCheck(context, request, target.parent);
+  const NodeIdTable::NodeList source_nodes = FindKernelNodes(context, request, source);
+  const NodeIdTable::NodeList target_nodes = FindKernelNodes(context, request, target);
+  if (!is_exchange) ExpectRemovedNodes(context, request, target_nodes);
+
+  const Result<fs::RenameOutcome> result = co_await RunWithPrivileges(
+      context, request, [&] { return context.file_system.Rename(rename, &request.status); });
+  if (!result) PrepareRetry(context, request, result.error());
+  const fs::RenameOutcome outcome = CO_TRY(result);
+
+  const auto source_entry = RecordNameChange(context, request, source, outcome.moved_inode);
+  const auto target_entry = RecordNameChange(context, request, target, outcome.other_inode);
+  // The kernel moves the entry that it has looked up, with its timeout.
+  const auto record_move = [&](const NodeIdTable::NodeList& nodes, const CachedEntry* entry,
+                               fs::InodeNumber inode, const EntryKey& key) {
+    RecordInodeChange(context, request, inode, FuseNodeId{inode});
+    if (request.status.is_abandoned) return;
+    for (const FuseNodeId node : nodes) policy.nodes.RecordRename(node, key);
+    if (entry == nullptr) return;
+    policy.entries.RecordMove(*entry, key);
+    if (policy.nodes.ResolveNode(entry->node) != inode ||
+        policy.entries.IsBlocked(entry->key.parent, context.loop.GetTime())) {
+      context.cache.ExpireSuspectEntries(policy.entries.SuspectEntry(key, context.loop.GetTime()));
+    }
+  };
+  record_move(source_nodes, source_entry.get(), outcome.moved_inode, target);
+  if (is_exchange) {
+    record_move(target_nodes, target_entry.get(), outcome.other_inode, source);
+  } else {
+    RecordLostLink(context, request, outcome.other_inode, target_nodes);
   }
+  request.SendReply();
   co_return Result<>{};
 }
 
 Task<Result<>> HandleReadLink(HandlerContext& context, Request& request) {
-  request.SendBytes(CO_TRY(co_await context.file_system.ReadLink(request.header.nodeid)));
+  request.SendBytes(CO_TRY(co_await context.file_system.ReadLink(request.inode)));
   co_return Result<>{};
 }
 

@@ -5,7 +5,7 @@
 
 namespace wutong::fuse {
 
-// Handles the requests that open and close handles, with the conventions of metadata_handlers.h.
+// Handles the requests that open and close handles.
 class OpenHandlers {
  public:
   OpenHandlers(HandlerContext& context, HandleTable& handles, WriteOverlay& overlay)
@@ -18,15 +18,17 @@ class OpenHandlers {
   Task<Result<>> HandleRelease(Request& request);
 
  private:
-  Task<Result<fs::OpenedFile>> OpenInode(fs::InodeNumber inode, fs::OpenOptions options,
-                                         const fs::CallStatus* call);
-  Task<Result<fs::OpenedFile>> OpenAndTruncate(fs::InodeNumber inode, fs::OpenOptions options,
-                                               const fs::CallStatus* call);
-  // Opens the file that a peer created after the kernel found `key` absent. Returns nullopt if the
-  // name is absent again.
-  Task<Result<std::optional<fs::OpenedFile>>> OpenExistingFile(const Request& request,
-                                                               const EntryKey& key,
-                                                               fuse_create_in arguments);
+  struct PreparedOpen {
+    fuse_open_out reply;
+    fs::Attributes attributes;
+  };
+
+  // Opens an existing inode. Send the reply without suspending.
+  Task<Result<PreparedOpen>> OpenInode(Request& request, fs::InodeNumber inode, uint32_t flags,
+                                       uint32_t fuse_flags);
+  // Returns nullopt if the name is absent after a create has found it present.
+  Task<Result<std::optional<PreparedOpen>>> CreateOrOpenFile(Request& request, const EntryKey& key,
+                                                             fuse_create_in arguments);
 
   HandlerContext& context_;
   HandleTable& handles_;

@@ -38,20 +38,34 @@ void PageChecksums::RecordPages(fs::InodeNumber inode, uint64_t offset, size_t s
                                 const std::vector<Buffer>& pieces, uint64_t kernel_size) {
   const auto found = files_.find(inode);
   if (found == files_.end()) return;
-  File& file = found->second;
   const Buffer buffer = ConcatenateBuffers(pieces);
-  chunk_count_ -= file.chunks.size();
   for (size_t position = 0; position < size; position += kPageSize) {
     const std::string_view bytes =
         buffer.GetView().substr(std::min(position, buffer.size()), kPageSize);
-    const uint64_t begin = offset + position;
-    const uint64_t index = begin / kPageSize;
-    file.chunks[index / kChunkPageCount][index % kChunkPageCount] = {
-        ComputePageChecksum(bytes), true, static_cast<uint16_t>(bytes.size()),
-        static_cast<uint16_t>(std::clamp(kernel_size, begin, begin + kPageSize) - begin),
-        file.release_count};
+    StorePage(found->second, offset + position,
+              {.checksum = ComputePageChecksum(bytes), .size = static_cast<uint16_t>(bytes.size())},
+              kernel_size);
   }
-  chunk_count_ += file.chunks.size();
+}
+
+// The checksum of the page's older contents stays, so a write-back fails after any lock release.
+void PageChecksums::RecordWrittenPages(fs::InodeNumber inode, uint64_t offset, size_t size,
+                                       uint64_t kernel_size) {
+  File& file = files_.at(inode);
+  for (uint64_t begin = offset - offset % kPageSize; begin < offset + size; begin += kPageSize) {
+    const bool is_overwritten = offset <= begin && begin + kPageSize <= offset + size;
+    const Page page = file.FindPage(begin);
+    if (is_overwritten || file.IsCurrent(page)) StorePage(file, begin, page, kernel_size);
+  }
+}
+
+void PageChecksums::StorePage(File& file, uint64_t offset, Page page, uint64_t kernel_size) {
+  page.is_known = true;
+  page.kernel_size = std::clamp(kernel_size, offset, offset + kPageSize) - offset;
+  page.release_count = file.release_count;
+  const auto [chunk, is_new] = file.chunks.try_emplace(offset / kPageSize / kChunkPageCount);
+  chunk->second[offset / kPageSize % kChunkPageCount] = page;
+  chunk_count_ += is_new;
   if (chunk_count_ > max_chunk_count_ && !std::exchange(is_evicting_, true)) {
     evictions_.Spawn(EvictLargestFile());
   }
@@ -118,10 +132,9 @@ Task<> PageChecksums::EvictLargestFile() {
       files_, {}, [](const auto& item) { return item.second.chunks.size(); });
   chunk_count_ -= file.chunks.size();
   file.evicted_chunks = std::exchange(file.chunks, {});
-  const auto batch = std::make_shared<NotificationBatch>();
-  batch->inode = inode;
-  co_await notifier_.RunBatch(batch);
-  if (const auto found = files_.find(batch->inode); found != files_.end()) {
+  const fs::InodeNumber evicted_inode = inode;
+  co_await kernel_.DropPages(FuseNodeId{evicted_inode}, 0, 0);
+  if (const auto found = files_.find(evicted_inode); found != files_.end()) {
     found->second.evicted_chunks.clear();
   }
   is_evicting_ = false;

@@ -5,7 +5,7 @@
 #include <set>
 #include <unordered_map>
 
-#include "fuse/notifier.h"
+#include "fuse/kernel.h"
 #include "runtime/task_scope.h"
 
 namespace wutong::fuse {
@@ -18,8 +18,8 @@ class PageChecksums {
   static constexpr size_t kChunkPageCount = 64;
 
   // The default covers 4 GiB of pages in 13 MiB. Beyond it, the largest file's pages are dropped.
-  PageChecksums(EventLoop& loop, Notifier& notifier, size_t max_chunk_count = 16384)
-      : notifier_(notifier), max_chunk_count_(max_chunk_count), evictions_(loop) {}
+  PageChecksums(EventLoop& loop, Kernel& kernel, size_t max_chunk_count = 16384)
+      : kernel_(kernel), max_chunk_count_(max_chunk_count), evictions_(loop) {}
 
   // For the handles that permit a writable mapping. Returns whether it is the file's first; the
   // kernel must then drop the pages that it has.
@@ -30,6 +30,11 @@ class PageChecksums {
   // followed by zeros. The kernel's size is at least `kernel_size`.
   void RecordPages(fs::InodeNumber inode, uint64_t offset, size_t size,
                    const std::vector<Buffer>& pieces, uint64_t kernel_size);
+  // A write-through WRITE has changed these bytes in the kernel's pages, whose checksums are then
+  // unknown. The kernel's size is at least `kernel_size`.
+  void RecordWrittenPages(fs::InodeNumber inode, uint64_t offset, size_t size,
+                          uint64_t kernel_size);
+  bool IsMappable(fs::InodeNumber inode) const { return files_.contains(inode); }
   // From now on, a peer may change the file.
   void RecordLockRelease(fs::InodeNumber inode);
   // Refuses every write-back until the current handles are closed: their mappings share the pages
@@ -61,9 +66,10 @@ class PageChecksums {
     uint16_t release_count = 0;  // Each release drops the pages, so it cannot wrap around for one.
   };
 
+  void StorePage(File& file, uint64_t offset, Page page, uint64_t kernel_size);
   Task<> EvictLargestFile();
 
-  Notifier& notifier_;
+  Kernel& kernel_;
   size_t max_chunk_count_;
   std::unordered_map<fs::InodeNumber, File> files_;
   size_t chunk_count_ = 0;

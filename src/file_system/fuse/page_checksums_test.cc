@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "fuse/fake_notifier.h"
+#include "fuse_testing/model_kernel.h"
 #include "sim_runtime/simulator.h"
 
 namespace wutong::fuse {
@@ -28,8 +28,8 @@ class PageChecksumsTest : public testing::Test {
   }
 
   sim_runtime::Simulator simulator_;
-  FakeNotifier notifier_;
-  PageChecksums checksums_{simulator_.AddMachine(), notifier_, /*max_chunk_count=*/2};
+  ModelKernel kernel_{simulator_.AddMachine()};
+  PageChecksums checksums_{kernel_.GetLoop(), kernel_, /*max_chunk_count=*/2};
 };
 
 TEST_F(PageChecksumsTest, ComparesOnlyPagesFromBeforeLockRelease) {
@@ -72,11 +72,9 @@ TEST_F(PageChecksumsTest, RefusesEveryPageUntilHandlesFromBeforeLostFileLockAreC
 
 TEST_F(PageChecksumsTest, EvictsChecksumsOnlyAfterKernelHasDroppedTheirPages) {
   for (size_t index = 0; index < 3; ++index) FillPage(index * kChunkSize, "abc");
-  ASSERT_EQ(notifier_.batches.size(), 1);
   FillPage(kPageSize, "new");
   EXPECT_TRUE(IsAccepted(0, 3, "abc"));
-  notifier_.CompleteBatches();
-  simulator_.RunFor(1ms);
+  simulator_.RunFor(10ms);
   EXPECT_FALSE(IsAccepted(0, 3, "abc"));
   EXPECT_TRUE(IsAccepted(kPageSize, 3, "new"));
 }

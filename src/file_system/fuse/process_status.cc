@@ -1,16 +1,19 @@
 #include "fuse/process_status.h"
 
+#include <fcntl.h>
 #include <fmt/core.h>
+#include <sys/syscall.h>
 #include <sys/wait.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <charconv>
 #include <csignal>
+#include <cstdio>
 #include <filesystem>
 #include <fstream>
 #include <iterator>
 #include <sstream>
-#include <string>
 
 namespace wutong::fuse {
 namespace {
@@ -27,65 +30,64 @@ constexpr size_t kFlagsField = 9;
 constexpr size_t kExitCodeField = 52;
 constexpr uint64_t kExitingFlag = 0x4;
 
-std::string ReadProcessFile(uint32_t thread_id, std::string_view name) {
+// clang-format off
+constexpr int kPathWalkCalls[] = {
+#ifdef SYS_stat
+    SYS_stat, SYS_lstat, SYS_access, SYS_readlink, SYS_chmod, SYS_chown,
+    SYS_lchown,
+#endif
+    SYS_newfstatat, SYS_statx, SYS_faccessat, SYS_faccessat2,
+    SYS_readlinkat, SYS_fchmodat, SYS_fchownat, SYS_utimensat, SYS_truncate, SYS_chdir, SYS_execve,
+    SYS_statfs, SYS_getxattr, SYS_lgetxattr, SYS_listxattr, SYS_llistxattr, SYS_inotify_add_watch,
+    SYS_mount};
+constexpr int kOpenCalls[] = {
+#ifdef SYS_open
+    SYS_open, SYS_creat,
+#endif
+    SYS_openat, SYS_openat2};
+constexpr int kNameChangeCalls[] = {
+#ifdef SYS_mkdir
+    SYS_mkdir, SYS_mknod, SYS_symlink, SYS_link, SYS_unlink, SYS_rmdir,
+#endif
+    SYS_mkdirat, SYS_mknodat, SYS_symlinkat, SYS_linkat, SYS_unlinkat, SYS_bind};
+constexpr int kRenameCalls[] = {
+#ifdef SYS_rename
+    SYS_rename,
+#endif
+    SYS_renameat, SYS_renameat2};
+// clang-format on
+
+std::string GetProcessPath(ThreadId thread_id, std::string_view name) {
+  return fmt::format("/proc/{}/{}", std::to_underlying(thread_id), name);
+}
+
+std::string ReadProcessFile(ThreadId thread_id, std::string_view name) {
   std::string text;
-  std::getline(std::ifstream(fmt::format("/proc/{}/{}", thread_id, name)), text, '\0');
+  std::getline(std::ifstream(GetProcessPath(thread_id, name)), text, '\0');
   return text;
 }
 
-// A directory of a process that exits ends early.
-std::vector<uint32_t> ListNumericNames(const std::filesystem::path& directory,
-                                       size_t max_count = SIZE_MAX) {
-  std::vector<uint32_t> numbers;
-  std::error_code error;
-  for (std::filesystem::directory_iterator entry(directory, error), end;
-       entry != end && numbers.size() < max_count; entry.increment(error)) {
-    const std::string name = entry->path().filename();
-    uint32_t number = 0;
-    if (std::from_chars(name.data(), name.data() + name.size(), number).ec == std::errc()) {
-      numbers.push_back(number);
-    }
-  }
-  return numbers;
+// Returns an empty path on failure.
+std::filesystem::path ReadLink(const std::filesystem::path& path) {
+  std::error_code ignored;
+  return std::filesystem::read_symlink(path, ignored);
 }
 
-// Returns 0 if `text` lacks the field.
-uint64_t ParseField(std::string_view text, std::string_view field, int base) {
+// Returns 0 if `status` lacks the field.
+uint64_t ParseMask(std::string_view status, std::string_view field) {
   const std::string prefix = fmt::format("\n{}:\t", field);
-  const size_t position = text.find(prefix);
+  const size_t position = status.find(prefix);
   if (position == std::string_view::npos) return 0;
   uint64_t value = 0;
-  std::from_chars(text.begin() + position + prefix.size(), text.end(), value, base);
+  std::from_chars(status.begin() + position + prefix.size(), status.end(), value, 16);
   return value;
-}
-
-// Returns those of `inode_numbers` that the thread may have open. Following the links in
-// /proc/PID/fd instead could block on the file system of each file.
-std::set<uint64_t> SelectOpenFiles(uint32_t thread_id, const std::set<uint64_t>& inode_numbers) {
-  constexpr size_t kMaxCheckedCount = 256;  // Each takes about 15 us.
-  const std::vector<uint32_t> descriptors =
-      ListNumericNames(fmt::format("/proc/{}/fdinfo", thread_id), kMaxCheckedCount);
-  if (descriptors.size() == kMaxCheckedCount) return inode_numbers;
-  std::set<uint64_t> open_numbers;
-  for (const uint32_t fd : descriptors) {
-    const uint64_t number =
-        ParseField(ReadProcessFile(thread_id, fmt::format("fdinfo/{}", fd)), "ino", 10);
-    if (inode_numbers.contains(number)) open_numbers.insert(number);
-  }
-  return open_numbers;
-}
-
-uint64_t ParseMask(std::string_view status, std::string_view field) {
-  return ParseField(status, field, 16);
 }
 
 }  // namespace
 
-bool ThreadProgress::HasRun(const ThreadState& state) {
-  constexpr Duration kMaxSectionCpuTime = 500us;
-  if (state.activity != ThreadActivity::kRunnable) return true;
-  if (!first_cpu_time_) first_cpu_time_ = state.cpu_time;
-  return state.cpu_time - *first_cpu_time_ >= kMaxSectionCpuTime;
+bool AreAllThreadsVisible() {
+  return ReadLink("/proc/self") == std::to_string(getpid()) &&
+         faccessat(AT_FDCWD, "/proc/1", X_OK, AT_EACCESS) == 0;
 }
 
 bool HasFatalSignal(std::string_view status) {
@@ -108,56 +110,52 @@ bool IsExitingBySignal(std::string_view stat) {
   return (flags & kExitingFlag) != 0 && WIFSIGNALED(exit_code);
 }
 
-bool IsThreadBeingKilled(uint32_t thread_id) {
-  return HasFatalSignal(ReadProcessFile(thread_id, "status")) ||
-         IsExitingBySignal(ReadProcessFile(thread_id, "stat"));
+// A read of "stat" waits for an execve(2) in progress, which can be stalled in a FLUSH. Only an
+// exiting thread has no address space.
+bool IsThreadBeingKilled(ThreadId thread_id) {
+  const std::string status = ReadProcessFile(thread_id, "status");
+  return HasFatalSignal(status) ||
+         (!status.contains("\nVmSize:") && IsExitingBySignal(ReadProcessFile(thread_id, "stat")));
 }
 
-ThreadState ReadThreadState(uint32_t thread_id) {
-  const std::string status = ReadProcessFile(thread_id, "status");
-  if (status.empty()) return {ThreadActivity::kAbsent};
-  if (status.contains("\nState:\tD")) {
-    // Such as folio_wait_bit_common, or wait_on_page_bit_common before Linux 5.16.
-    const std::string function = ReadProcessFile(thread_id, "wchan");
-    if (function.contains("folio") || function.contains("page"))
-      return {ThreadActivity::kWaitingForPage};
-    // The thread has woken up since, or the kernel has no symbols.
-    if (function == "0" && !ReadProcessFile(thread_id, "status").contains("\nState:\tD"))
-      return ReadThreadState(thread_id);
-    return {ThreadActivity::kBlocked};
-  }
-  if (!status.contains("\nState:\tR")) return {ThreadActivity::kSleeping};
+ThreadState ReadThreadState(ThreadId thread_id) {
+  if (!ReadProcessFile(thread_id, "status").contains("\nState:\tR")) return {};
   const std::string statistics = ReadProcessFile(thread_id, "schedstat");
   int64_t nanoseconds = 0;
   std::from_chars(statistics.data(), statistics.data() + statistics.size(), nanoseconds);
-  return {ThreadActivity::kRunnable, Duration(nanoseconds)};
+  return {/*is_runnable=*/true, Duration(nanoseconds)};
 }
 
-ThreadsByInode ListActiveThreadsWithFiles(const std::set<uint64_t>& inode_numbers) {
-  const auto is_inactive = [](uint32_t thread_id) {
-    const ThreadActivity activity = ReadThreadState(thread_id).activity;
-    return activity == ThreadActivity::kSleeping || activity == ThreadActivity::kAbsent;
-  };
-  ThreadsByInode result;
-  for (const uint32_t process_id : ListNumericNames("/proc")) {
-    std::vector<uint32_t> threads = ListNumericNames(fmt::format("/proc/{}/task", process_id));
-    std::erase_if(threads, is_inactive);
-    if (threads.empty()) continue;
-    for (const uint64_t number : SelectOpenFiles(threads.front(), inode_numbers)) {
-      std::ranges::copy(threads, std::back_inserter(result[number]));
-    }
-  }
-  return result;
+std::optional<SystemCall> ReadSystemCall(ThreadId thread_id) {
+  const std::string text = ReadProcessFile(thread_id, "syscall");
+  if (text.starts_with("running")) return std::nullopt;
+  int number = -1;
+  std::array<uint64_t, 5> arguments{};
+  std::istringstream fields(text);
+  fields >> number >> std::hex;
+  for (uint64_t& argument : arguments) fields >> argument;
+  if (number == SYS_renameat2 && (arguments[4] & RENAME_EXCHANGE) != 0)
+    return SystemCall::kExchange;
+  if (std::ranges::count(kRenameCalls, number) > 0) return SystemCall::kRename;
+  if (std::ranges::count(kNameChangeCalls, number) > 0) return SystemCall::kNameChange;
+  if (std::ranges::count(kOpenCalls, number) > 0) return SystemCall::kOpen;
+  return std::ranges::count(kPathWalkCalls, number) > 0 ? SystemCall::kPathWalk
+                                                        : SystemCall::kUnknown;
 }
 
-std::optional<std::vector<uint32_t>> ReadSupplementaryGroups(uint32_t thread_id) {
+std::optional<fs::Privileges> ReadPrivileges(ThreadId thread_id) {
   constexpr std::string_view kPrefix = "\nGroups:";
   const std::string status = ReadProcessFile(thread_id, "status");
   const size_t position = status.find(kPrefix);
   if (position == std::string::npos) return std::nullopt;
   // The list ends at the name of the next field, which is not a number.
   std::istringstream fields(status.substr(position + kPrefix.size()));
-  return std::vector<uint32_t>(std::istream_iterator<uint32_t>(fields), {});
+  fs::Privileges privileges{{std::istream_iterator<uint32_t>(fields), {}}};
+  // Those of another user namespace apply only to the files of its own users.
+  if (ReadLink(GetProcessPath(thread_id, "ns/user")) == ReadLink("/proc/self/ns/user")) {
+    privileges.capabilities = ParseMask(status, "CapEff");
+  }
+  return privileges;
 }
 
 }  // namespace wutong::fuse

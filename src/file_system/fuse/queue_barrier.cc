@@ -4,14 +4,12 @@
 
 namespace wutong::fuse {
 
-Task<> QueueBarrier::WaitForQueuedRequests(uint64_t node) {
+Task<> QueueBarrier::WaitForQueuedRequests(FuseNodeId node) {
   if (last_received_marker_ == kDisconnected) co_return;
-  const fuse_notify_retrieve_out retrieval{.notify_unique = ++last_sent_marker_, .nodeid = node};
-  // This fails if the kernel has no such inode. A queued request would hold a reference to it.
-  if (WriteMessage(device_descriptor_, 0, FUSE_NOTIFY_RETRIEVE, {{MakeSegment(retrieval)}}) != 0) {
-    co_return;
-  }
-  while (last_received_marker_ < retrieval.notify_unique) co_await marker_received_.Wait();
+  const uint64_t marker = ++last_sent_marker_;
+  // A queued request would hold a reference to the inode.
+  if (!kernel_.QueueMarker(node, marker)) co_return;
+  while (last_received_marker_ < marker) co_await marker_received_.Wait();
 }
 
 void QueueBarrier::RecordMarker(uint64_t marker) {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "fuse/device.h"
+#include "fuse/kernel.h"
 #include "runtime/sync.h"
 
 namespace wutong::fuse {
@@ -9,11 +9,11 @@ namespace wutong::fuse {
 // so this appends a marker to it: the kernel answers FUSE_NOTIFY_RETRIEVE through the same queue.
 class QueueBarrier {
  public:
-  explicit QueueBarrier(int device_descriptor) : device_descriptor_(device_descriptor) {}
+  explicit QueueBarrier(Kernel& kernel) : kernel_(kernel) {}
 
   // Returns when every request for `node` that the kernel has queued so far has been dispatched.
   // `node` must be a regular file.
-  Task<> WaitForQueuedRequests(uint64_t node);
+  Task<> WaitForQueuedRequests(FuseNodeId node);
   // Call with the `unique` of each FUSE_NOTIFY_REPLY.
   void RecordMarker(uint64_t marker);
   // Ends all present and future waits.
@@ -22,7 +22,7 @@ class QueueBarrier {
  private:
   static constexpr uint64_t kDisconnected = UINT64_MAX;
 
-  int device_descriptor_;
+  Kernel& kernel_;
   uint64_t last_sent_marker_ = 0;
   uint64_t last_received_marker_ = 0;
   Condition marker_received_;

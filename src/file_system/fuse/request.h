@@ -1,13 +1,11 @@
 #pragma once
 
-#include <array>
 #include <cerrno>
 #include <initializer_list>
 
 #include "base/posix_errno.h"
-#include "fs/file_system.h"
 #include "fuse/device.h"
-#include "runtime/event_loop.h"
+#include "fuse/kernel.h"
 
 namespace wutong::fuse {
 
@@ -16,8 +14,18 @@ namespace wutong::fuse {
 // made yet, and its reply is dropped.
 class Request : public IntrusiveListHook {
  public:
-  Request(int fd, const DeviceMessage& message, fs::InodeNumber inode)
-      : header(message.header), inode(inode), arguments(message.arguments), fd_(fd) {}
+  Request(Kernel& kernel, DeviceMessage message, fs::InodeNumber inode, CallPointer call,
+          TimePoint start_time)
+      : header(message.header),
+        node{header.nodeid},
+        inode(inode),
+        call(std::move(call)),
+        start_time(start_time),
+        arguments(message.arguments),
+        write_data(std::move(message.write_data)),
+        caller{header.uid, header.gid},
+        kernel_(kernel) {}
+  Request(const Request&) = delete;
 
   // Returns false if the kernel did not receive the reply.
   bool SendSegments(std::span<const iovec> segments) { return SendMessage(0, segments); }
@@ -29,33 +37,29 @@ class Request : public IntrusiveListHook {
   bool SendBytes(std::string_view bytes) { return SendSegments({{MakeByteSegment(bytes)}}); }
   void SendError(int posix_errno) {
     status.is_abandoned = true;
-    SendMessage(-posix_errno, {});
+    SendMessage(posix_errno, {});
   }
 
   const fuse_in_header header;
-  const fs::InodeNumber inode;  // Of `header.nodeid`, which can be an alias.
-  ArgumentReader arguments;     // Valid only until the handler first suspends.
-  // The nodes of the directories whose kernel lock the caller holds.
-  std::array<fs::InodeNumber, 2> locked_directories{};
-  TimePoint start_time;
-  fs::CallStatus status;
+  const FuseNodeId node;
+  const fs::InodeNumber inode;  // Of `node`.
+  const CallPointer call;
+  const TimePoint start_time;
+  ArgumentReader arguments;  // Valid only until the handler first suspends.
+  Buffer write_data;
+  fs::Caller caller;
+  fs::CallStatus status{.caller = &caller};
   bool is_abortable = true;
-  bool is_stalled = false;
 
  private:
-  bool SendMessage(int32_t code, std::span<const iovec> segments) {
+  bool SendMessage(int posix_errno, std::span<const iovec> segments) {
     if (!is_linked()) return false;
     unlink();
-    const int error = WriteMessage(fd_, header.unique, code, segments);
-    // These two mean that the connection was aborted.
-    if (error != 0 && error != ENOENT && error != ENODEV) {
-      Log(LogLevel::kError, "FUSE reply failed: opcode={} inode={}: {}", header.opcode,
-          header.nodeid, std::strerror(error));
-    }
-    return error == 0;
+    CallTable::RecordAnswer(*call, start_time);
+    return kernel_.SendReply(header.unique, posix_errno, segments);
   }
 
-  int fd_;
+  Kernel& kernel_;
 };
 
 }  // namespace wutong::fuse

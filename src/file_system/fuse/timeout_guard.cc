@@ -13,12 +13,12 @@
 namespace wutong::fuse {
 namespace {
 
-thread_local std::array<TimeoutGuard::Fields, 2> guarded_fields;
+thread_local std::array<TimeoutFields, 2> guarded_fields;
 thread_local volatile std::sig_atomic_t is_reply_guarded = 0;
 
 void ClearTimeouts(int /*signal*/) {
   if (is_reply_guarded == 0) return;
-  for (const TimeoutGuard::Fields& fields : guarded_fields) {
+  for (const TimeoutFields& fields : guarded_fields) {
     if (fields.seconds == nullptr) continue;
     *fields.seconds = 0;
     *fields.nanoseconds = 0;
@@ -57,7 +57,8 @@ Result<std::unique_ptr<TimeoutGuard>> TimeoutGuard::Create() {
 
 TimeoutGuard::~TimeoutGuard() { timer_delete(timer_); }
 
-void TimeoutGuard::BeginReply(TimePoint cutoff, Fields attribute_timeout, Fields entry_timeout) {
+void TimeoutGuard::BeginReply(TimePoint cutoff, TimeoutFields attribute_timeout,
+                              TimeoutFields entry_timeout) {
   guarded_fields = {attribute_timeout, entry_timeout};
   std::atomic_signal_fence(std::memory_order_seq_cst);
   is_reply_guarded = 1;

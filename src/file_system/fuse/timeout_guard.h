@@ -4,7 +4,7 @@
 #include <memory>
 
 #include "base/result.h"
-#include "runtime/event_loop.h"
+#include "fuse/kernel.h"
 
 namespace wutong::fuse {
 
@@ -17,19 +17,13 @@ constexpr itimerspec MakeTimerExpiry(TimePoint time) {
 // zeroes them at the cutoff. Use it on the thread that created it.
 class TimeoutGuard {
  public:
-  // The timeout fields of one reply.
-  struct Fields {
-    uint64_t* seconds = nullptr;
-    uint32_t* nanoseconds = nullptr;
-  };
-
   static Result<std::unique_ptr<TimeoutGuard>> Create();
   explicit TimeoutGuard(timer_t timer) : timer_(timer) {}
   TimeoutGuard(const TimeoutGuard&) = delete;
   ~TimeoutGuard();
 
   // Until EndReply, zeroes the fields as soon as CLOCK_BOOTTIME passes `cutoff`.
-  void BeginReply(TimePoint cutoff, Fields attribute_timeout, Fields entry_timeout);
+  void BeginReply(TimePoint cutoff, TimeoutFields attribute_timeout, TimeoutFields entry_timeout);
   static void EndReply();
 
  private:

@@ -42,31 +42,35 @@ Task<Result<>> UnlinkBatchHandler::HandleIoctl(Request& request) {
   if (request.arguments.ReadStruct<fuse_ioctl_in>().cmd != kUnlinkBatchCommand) {
     co_return MakePosixError(ENOTTY);
   }
-  request.locked_directories = {};
   const fs::InodeNumber directory = request.inode;
   std::vector<std::string> names = CO_TRY(ParseNames(request.arguments));
   if (!ConsumeAuthorization(request.header)) co_return MakePosixError(EPERM);
   const fs::Attributes attributes = CO_TRY(co_await context_.file_system.GetAttributes(directory));
   if ((attributes.status.mode & S_ISVTX) != 0) co_return MakePosixError(EPERM);
 
-  // The kernel applies none of these unlinks, so it must not have their names meanwhile.
-  const std::shared_ptr<void> batch = context_.changes.BeginUnlinkBatch();
-  std::vector<std::shared_ptr<void>> revokes;
-  for (const FuseNodeId node : context_.nodes.ListNodes(directory)) {
-    revokes.push_back(context_.entries.BeginRevoke(node));
-    co_await context_.entries.InvalidateEntries(node);
-  }
+  RecordKernelCheck(context_, request, request.node, /*holds_inode_lock=*/false);
+  request.caller.privileges = co_await context_.kernel.ReadPrivileges(request.call->thread_id);
+  // The kernel applies none of these unlinks, so it must not use their names meanwhile.
+  CachePolicy& policy = context_.policy;
+  std::vector<std::shared_ptr<void>> suspensions;
+  const auto revoke_directory = [&] {
+    for (const FuseNodeId node : policy.nodes.ListNodes(directory)) {
+      suspensions.push_back(policy.entries.SuspendGrants(node));
+      context_.cache.InvalidateAttributes(node);
+      context_.cache.ExpireSuspectEntries(policy.entries.SuspectEntriesIn(
+          node, /*includes_present_names=*/true, context_.loop.GetTime()));
+    }
+  };
+  revoke_directory();
   fuse_ioctl_out reply{};
   for (const Result<fs::InodeNumber>& inode :
        co_await context_.file_system.UnlinkNames(directory, std::move(names), &request.status)) {
     if (!inode) continue;
     ++reply.result;
-    context_.inodes.InvalidateInode(*inode);
+    context_.cache.InvalidateAttributes(FuseNodeId{*inode});
+    context_.cache.RevokeName(FuseNodeId{*inode});
   }
-  for (const FuseNodeId node : context_.nodes.ListNodes(directory)) {
-    context_.inodes.InvalidateInode(node);
-    co_await context_.entries.InvalidateEntries(node);
-  }
+  revoke_directory();
   request.SendReply(reply);
   co_return Result<>{};
 }

@@ -2,7 +2,7 @@
 
 #include <boost/circular_buffer.hpp>
 
-#include "fuse/responder.h"
+#include "fuse/handler_context.h"
 
 namespace wutong::fuse {
 

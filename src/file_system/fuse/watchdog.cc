@@ -11,9 +11,7 @@
 #include <thread>
 
 #include "base/safety_rules.h"
-#include "fuse/cache_policy.h"
-#include "fuse/kernel_notifier.h"
-#include "fuse/pending_replies.h"
+#include "fuse/device.h"
 #include "fuse/timeout_guard.h"
 #include "host/child_process.h"
 
@@ -31,40 +29,22 @@ constexpr int kNodeExitSignal = SIGUSR1;
 // A node has one connected mount at a time.
 std::atomic<const Watchdog*> current_watchdog = nullptr;
 
-struct WatchedReply {
-  uint32_t thread_id = 0;
-  fs::InodeNumber inode = 0;
-  ThreadProgress progress;
-};
-
-// Only the node arms the timer, and it then checks its replies itself.
+// Only the node arms the timer, and it then ends its grants itself.
 bool IsTimerArmed() {
   itimerspec timer{};
   CHECK(timerfd_gettime(kTimerDescriptor, &timer) == 0);
   return timer.it_value.tv_sec != 0 || timer.it_value.tv_nsec != 0;
 }
 
-void InvalidateLateReplies(const ReplyTable& table, Notifier& notifier) {
-  std::vector<WatchedReply> replies;
-  for (const ReplyTable::Slot& slot : table.GetSlots()) {
-    if (const uint32_t thread_id = slot.thread_id) {
-      replies.push_back({thread_id, slot.inode});
-    }
-  }
-  const auto deadline = std::chrono::steady_clock::now() + kCallerCheckInterval;
-  while (!replies.empty() && !IsTimerArmed()) {
-    std::erase_if(replies, [&](WatchedReply& reply) {
-      const bool is_applied =
-          HasAppliedReply(notifier, ReadThreadState(reply.thread_id), reply.inode, reply.progress);
-      // This repeats, because a first lookup's inode does not exist before the reply is applied.
-      if (std::chrono::steady_clock::now() >= deadline) notifier.InvalidateAttributes(reply.inode);
-      return is_applied;
-    });
-    std::this_thread::sleep_for(kMaxCallerPollInterval);
+// The inode of a first lookup does not exist before its caller has applied the reply.
+void InvalidateGrants(const GrantTable& table, int device_fd) {
+  for (std::vector<FuseNodeId> nodes = table.ListGrants(); !nodes.empty() && !IsTimerArmed();) {
+    std::erase_if(nodes, [device_fd](FuseNodeId node) { return InvalidateInode(device_fd, node); });
+    std::this_thread::sleep_for(2ms);
   }
 }
 
-// A notifier thread of a killed node can wait uninterruptibly for a page or a directory whose
+// A worker thread of a killed node can wait uninterruptibly for a page or a directory whose
 // request the node has not read. It would keep the connection open and the process unreaped, so
 // that callers hang and no supervisor restarts the node. See journal/170-real-systemd.md.
 Result<> FailRequestsDuringNodeExit(int device_fd) {
@@ -90,18 +70,18 @@ Result<> FailRequestsDuringNodeExit(int device_fd) {
 
 Result<> RunWatchdog() {
   prctl(PR_SET_NAME, "wutong-watchdog");
-  const auto notifier = TRY(KernelNotifier::Create(kDeviceDescriptor, {}, "", ""));
+  const real_runtime::OwnedDescriptor device = TRY(CloneDevice(kDeviceDescriptor));
   close(kDeviceDescriptor);  // The node's exit then ends the requests that it has read.
-  TRY(FailRequestsDuringNodeExit(notifier->GetDeviceDescriptor()));
-  const auto table = TRY(ReplyTable::Attach(real_runtime::OwnedDescriptor(kTableDescriptor)));
+  TRY(FailRequestsDuringNodeExit(device.Get()));
+  const auto table = TRY(GrantTable::Attach(real_runtime::OwnedDescriptor(kTableDescriptor)));
   for (uint64_t count = 0; read(kTimerDescriptor, &count, sizeof(count)) > 0;) {
-    if (IsRuleEnabled("watchdog")) InvalidateLateReplies(*table, *notifier);
+    if (IsRuleEnabled("watchdog")) InvalidateGrants(*table, device.Get());
   }
   return real_runtime::MakeErrnoError(ErrorCode::kIo, "cannot read the watchdog's timer");
 }
 
 Result<std::unique_ptr<Watchdog>> Watchdog::Start(int device_fd) {
-  auto table = TRY(ReplyTable::Create());
+  auto table = TRY(GrantTable::Create());
   real_runtime::OwnedDescriptor timer(timerfd_create(CLOCK_BOOTTIME, TFD_CLOEXEC));
   if (!timer) return real_runtime::MakeErrnoError(ErrorCode::kIo, "timerfd_create failed");
   auto watchdog = std::make_unique<Watchdog>(device_fd, std::move(table), std::move(timer));
@@ -117,7 +97,7 @@ Result<std::unique_ptr<Watchdog>> Watchdog::Start(int device_fd) {
 }
 
 // A core dump waits for every thread, even with a size limit of 0, and closes no descriptor first.
-// It would wait forever for a notifier thread that a request blocks.
+// It would wait forever for a worker thread that a request blocks.
 void Watchdog::HandleFatalSignal(int signal_number) {
   if (const Watchdog* watchdog = current_watchdog) {
     // Closes the device, but keeps other threads from reusing its descriptor number.
@@ -149,15 +129,12 @@ void Watchdog::RestartExitedProcess() {
       result ? "restarted it" : result.error().message);
 }
 
-ReplyTable::SlotHandle Watchdog::WatchReply(TimePoint cutoff, uint32_t thread_id,
-                                            fs::InodeNumber inode) {
-  if (std::exchange(armed_cutoff_, cutoff) != cutoff) {
-    RestartExitedProcess();
-    // The write of the last reply before the cutoff has ended by then.
-    const itimerspec expiry = MakeTimerExpiry(cutoff + kReplyDeliveryMargin);
-    CHECK(timerfd_settime(timer_.Get(), TFD_TIMER_ABSTIME, &expiry, nullptr) == 0);
-  }
-  return table_->AddReply(thread_id, inode);
+void Watchdog::SetCutoff(TimePoint cutoff) {
+  if (cutoff <= TimePoint() || std::exchange(armed_cutoff_, cutoff) == cutoff) return;
+  RestartExitedProcess();
+  // The write of the last reply before the cutoff has ended by then.
+  const itimerspec expiry = MakeTimerExpiry(cutoff + 20ms);
+  CHECK(timerfd_settime(timer_.Get(), TFD_TIMER_ABSTIME, &expiry, nullptr) == 0);
 }
 
 void Watchdog::Stop() {

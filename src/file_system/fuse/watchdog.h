@@ -1,14 +1,14 @@
-// A caller that gets no CPU applies its reply late, and its timeouts can then outlast the lease.
-// The node invalidates such a reply while it runs. A second process does that for a node that is
-// paused or hung. It invalidates only attributes: the kernel uses a name only after a permission
-// check, which needs the attributes of its directory. See journal/138-watchdog.md.
+// A caller that gets no CPU starts its timeouts late, so the node ends each grant of attributes
+// with an invalidation. A second process does that for a node that is paused or hung. That also
+// ends the cached names, which the kernel uses only under valid attributes of their directory. See
+// journal/138-watchdog.md.
 #pragma once
 
 #include <sys/types.h>
 
 #include <memory>
 
-#include "fuse/reply_table.h"
+#include "fuse/grant_table.h"
 #include "runtime/event_loop.h"
 
 namespace wutong::fuse {
@@ -24,14 +24,14 @@ Result<> RunWatchdog();
 class Watchdog {
  public:
   static Result<std::unique_ptr<Watchdog>> Start(int device_fd);
-  Watchdog(int device_fd, std::unique_ptr<ReplyTable> table, real_runtime::OwnedDescriptor timer)
+  Watchdog(int device_fd, std::unique_ptr<GrantTable> table, real_runtime::OwnedDescriptor timer)
       : device_fd_(device_fd), table_(std::move(table)), timer_(std::move(timer)) {}
   Watchdog(const Watchdog&) = delete;
   ~Watchdog() { Stop(); }
 
-  // Call before sending a reply with an attribute timeout, and keep the result until the kernel has
-  // applied it. `cutoff` is the CLOCK_BOOTTIME after which its timeouts must not start.
-  ReplyTable::SlotHandle WatchReply(TimePoint cutoff, uint32_t thread_id, fs::InodeNumber inode);
+  GrantTable& GetGrants() { return *table_; }
+  // The process invalidates the grants if CLOCK_BOOTTIME passes the latest `cutoff`.
+  void SetCutoff(TimePoint cutoff);
   // Returns when the process has exited. Idempotent.
   void Stop();
 
@@ -42,7 +42,7 @@ class Watchdog {
   void RestartExitedProcess();
 
   int device_fd_;
-  std::unique_ptr<ReplyTable> table_;
+  std::unique_ptr<GrantTable> table_;
   real_runtime::OwnedDescriptor timer_;
   pid_t pid_ = 0;
   TimePoint armed_cutoff_;

@@ -1,7 +1,5 @@
 #include "sim/model_kernel_cache.h"
 
-#include <sys/stat.h>
-
 #include <algorithm>
 
 namespace wutong::sim {
@@ -13,21 +11,20 @@ bool HasName(const Operation& operation, const Name& name) {
 
 }  // namespace
 
-Task<> ModelKernelCache::InvalidateEntries(fs::InodeNumber directory) {
-  co_await SimulateNotificationDelay();
+void ModelKernelCache::InvalidateAbsences(fs::InodeNumber directory) {
+  has_notification_ = true;
   std::erase_if(entries_, [directory](const auto& entry) {
-    return entry.first.parent == directory && !entry.second.is_directory;
+    return entry.first.parent == directory && entry.second.inode == 0;
   });
 }
 
-Task<> ModelKernelCache::InvalidateName(fs::InodeNumber directory) {
-  co_await SimulateNotificationDelay();
-  std::erase_if(entries_,
-                [directory](const auto& entry) { return entry.second.inode == directory; });
+void ModelKernelCache::InvalidateName(fs::InodeNumber inode) {
+  std::erase_if(entries_, [inode](const auto& entry) { return entry.second.inode == inode; });
 }
 
-// A notification can block until the cached entries expire.
-Task<> ModelKernelCache::SimulateNotificationDelay() {
+// An invalidation can wait for a caller that has no CPU.
+Task<> ModelKernelCache::WaitForInodeInvalidation(fs::InodeNumber /*inode*/) {
+  if (!std::exchange(has_notification_, false)) co_return;
   const uint64_t choice = loop_.GenerateRandom() % 200;
   if (choice < 100) {
     co_await Sleep(choice == 0 && may_block_notifications_ ? kTimeout : choice * 3us);
@@ -43,7 +40,7 @@ void ModelKernelCache::InsertEntry(const Operation& operation, const fs::Entry& 
       std::ranges::any_of(changes_, changes_name)) {
     return;
   }
-  entries_[name] = {attributes.inode, S_ISDIR(attributes.status.mode), ComputeDeadline()};
+  entries_[name] = {attributes.inode, ComputeDeadline()};
 }
 
 void ModelKernelCache::InsertAttributes(const fs::Attributes& attributes) {

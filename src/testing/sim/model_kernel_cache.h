@@ -19,8 +19,9 @@ class ModelKernelCache final : public fs::KernelCache {
       : loop_(loop), file_system_(file_system) {}
 
   void InvalidateInode(fs::InodeNumber inode) override { attributes_.erase(inode); }
-  Task<> InvalidateEntries(fs::InodeNumber directory) override;
-  Task<> InvalidateName(fs::InodeNumber directory) override;
+  void InvalidateAbsences(fs::InodeNumber directory) override;
+  void InvalidateName(fs::InodeNumber inode) override;
+  Task<> WaitForInodeInvalidation(fs::InodeNumber inode) override;
 
   // These must be called at the instant of the reply.
   void InsertEntry(const Operation& operation, const fs::Entry& entry);
@@ -39,17 +40,16 @@ class ModelKernelCache final : public fs::KernelCache {
  private:
   struct CachedEntry {
     fs::InodeNumber inode = 0;
-    bool is_directory = false;
     TimePoint deadline;
   };
 
   TimePoint ComputeDeadline() const;
-  Task<> SimulateNotificationDelay();
 
   EventLoop& loop_;
   fs::FileSystem& file_system_;
   bool is_enabled_ = true;
   bool may_block_notifications_ = true;
+  bool has_notification_ = false;  // Since the last WaitForInodeInvalidation.
   std::map<Name, CachedEntry> entries_;
   std::map<fs::InodeNumber, std::pair<fs::Attributes, TimePoint>> attributes_;
   std::vector<const Operation*> changes_;

@@ -3,6 +3,7 @@
 #include <sys/stat.h>
 
 #include "fs/names/directory_times.h"
+#include "fs/permissions.h"
 
 namespace wutong::fs {
 namespace {
@@ -90,6 +91,7 @@ Attributes MakeAttributes(Session& session, const LockedInode& locked) {
   const Inode& inode = locked.GetInode();
   Attributes attributes{locked.cached->number, inode.status, inode.data_version,
                         HasStableContents(inode, locked.pin.GetRights())};
+  attributes.acl_checksum = ComputeAclChecksum(inode);
   InodeStatus& status = attributes.status;
   if (inode.IsDirectory()) {
     attributes.data_version = locked.cached->version;

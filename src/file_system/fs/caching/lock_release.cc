@@ -45,17 +45,16 @@ Task<> ReleaseInode(Session& session, KernelCache* kernel_cache, CachedInode& ca
   }
   if (kernel_cache == nullptr) co_return;
   if ((release.dropped & (lock::kWrite | lock::kIntentWrite)) != 0) {
-    co_await kernel_cache->WaitForInodeChanges(cached.number);
+    kernel_cache->PublishInodeChanges(cached.number);
   }
   const bool loses_contents =
       had_stable_contents && !HasStableContents(cached.inode, release.held & ~release.dropped);
   if (loses_contents || (release.dropped & lock::kIntentRead) != 0) {
     kernel_cache->InvalidateInode(cached.number);
-    co_await kernel_cache->WaitForInodeInvalidation(cached.number);
+    if (!cached.inode.IsDirectory()) kernel_cache->InvalidateName(cached.number);
   }
-  if (loses_contents && cached.inode.IsDirectory()) {
-    co_await kernel_cache->InvalidateEntries(cached.number);
-  }
+  if (loses_contents && cached.inode.IsDirectory()) kernel_cache->InvalidateAbsences(cached.number);
+  co_await kernel_cache->WaitForInodeInvalidation(cached.number);
 }
 
 // The creator of a file is usually the master of its lock, and is about to read the inode for the
@@ -103,12 +102,12 @@ Task<std::optional<Block>> PrepareLockRelease(Session& session, KernelCache* ker
     co_await Sleep(0ns);
     const std::shared_ptr<CachedInode> cached = session.inodes.Find(release.name);
     if (cached && cached->exists) co_await ReleaseInode(session, kernel_cache, *cached, release);
-    if ((release.dropped & lock::kNameRead) != 0 && session.names.Erase(release.name) &&
-        kernel_cache != nullptr) {
-      co_await kernel_cache->InvalidateName(release.name);
+    if ((release.dropped & lock::kNameRead) != 0) {
+      session.names.Erase(release.name);
+      if (kernel_cache != nullptr) kernel_cache->InvalidateName(release.name);
     }
   } else if (release.tag != kUncachedTag && kernel_cache != nullptr) {
-    co_await kernel_cache->WaitForNameChanges(release.tag);
+    kernel_cache->PublishNameChanges(release.tag);
   }
 
   std::optional<Block> pending;

@@ -3,6 +3,7 @@
 #include <sys/stat.h>
 
 #include "base/safety_rules.h"
+#include "fs/access_checks.h"
 #include "fs/names/directory.h"
 #include "fs/names/name_locks.h"
 #include "fs/permissions.h"
@@ -62,6 +63,11 @@ class NameInsertion {
   }
 
   const LockedInode& GetLocked(InodeNumber inode) const { return names_.GetLocked(inode); }
+
+  Result<> CheckCall(const CallStatus* call) const {
+    TRY(CheckNotAbandoned(call));
+    return CheckInsertion(call, *GetLocked(parent_).cached);
+  }
 
   // Logs the entry and `child`. With `file`, also marks it as being written.
   wal::Sequence Commit(CachedInode& child, OpenFile* file = nullptr) {
@@ -125,7 +131,7 @@ Task<Result<Entry>> MakeInode(Session& session, InodeNumber parent, const std::s
       S_ISDIR(request.mode) ? CO_TRY(co_await session.allocator.AllocateDirectoryInode()) : 0;
   const LockedInode child =
       CO_TRY(co_await insertion.LockNewInodeAndName(number, S_ISDIR(request.mode)));
-  CO_TRY(CheckNotAbandoned(pending.call));
+  CO_TRY(insertion.CheckCall(pending.call));
   child.GetInode() = BuildInode(session, request, insertion.GetLocked(parent).GetInode());
   co_return co_await insertion.CommitDurably(child, pending);
 }
@@ -134,7 +140,7 @@ Task<Result<Entry>> LinkInode(Session& session, InodeNumber inode, InodeNumber p
                               const std::string& name, PendingResult<Entry>& pending) {
   NameInsertion insertion(session, parent, name, inode);
   CO_TRY(co_await insertion.LockAbsentName());
-  CO_TRY(CheckNotAbandoned(pending.call));
+  CO_TRY(insertion.CheckCall(pending.call));
   const LockedInode& child = insertion.GetLocked(inode);
   InodeStatus& status = child.GetInode().status;
   if (!child.cached->exists) co_return MakePosixError(ESTALE);
@@ -151,7 +157,7 @@ Task<Result<OpenedFile>> CreateFile(Session& session, InodeNumber parent, const 
   if (!session.groups.HasDataSpace()) co_return MakePosixError(ENOSPC);
   NameInsertion insertion(session, parent, name);
   const LockedInode child = CO_TRY(co_await insertion.LockNewInodeAndName());
-  CO_TRY(CheckNotAbandoned(call));
+  CO_TRY(insertion.CheckCall(call));
   const InodeNumber number = child.cached->number;
 
   const HandleId handle = CO_TRY(session.open_files.AddHandle(number, true));

@@ -163,12 +163,4 @@ void NameLocks::SetEntry(Change& change, size_t index, InodeNumber inode, uint32
   }
 }
 
-std::shared_ptr<void> NameLocks::ExtractPins() {
-  auto hold = std::make_shared<PinHold>();
-  for (auto& [number, locked] : inodes_) hold->pins.push_back(std::move(locked.pin));
-  for (Slot& slot : slots_) hold->pins.push_back(std::move(slot.bucket_pin));
-  session_.pin_holds.push_back(*hold);
-  return hold;
-}
-
 }  // namespace wutong::fs

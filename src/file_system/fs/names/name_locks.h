@@ -37,9 +37,6 @@ class NameLocks {
   // Makes the name refer to `inode` of file type `type`, or removes it if `inode` is 0.
   void SetEntry(Change& change, size_t index, InodeNumber inode, uint32_t type = 0);
 
-  // Moves the pins into an object that may outlive the session.
-  std::shared_ptr<void> ExtractPins();
-
  private:
   struct Slot {
     NameRequest request;

@@ -1,5 +1,6 @@
 #include "fs/names/removal.h"
 
+#include "fs/access_checks.h"
 #include "fs/files/orphan_reclaimer.h"
 #include "fs/names/directory.h"
 #include "fs/names/name_locks.h"
@@ -16,9 +17,11 @@ Task<Result<>> CommitRemoval(Session& session, InodeNumber parent, NameLocks& na
     CO_TRY(co_await names.Acquire());
     if (names.GetEntry(0) == nullptr) co_return MakePosixError(ENOENT);
     CachedInode& child = *names.GetLocked(names.GetEntry(0)->inode).cached;
+    CO_TRY(CheckRemoval(pending.call, *names.GetLocked(parent).cached, child));
     if (!CO_TRY(co_await CheckRemovable(session, child, expects_directory))) continue;
     if (!names.IsCurrent()) continue;
     CO_TRY(CheckNotAbandoned(pending.call));
+    CO_TRY(CheckExpectedRemoval(pending.call, child.number));
     if (pending.call != nullptr && pending.call->follows_own_lookup) {
       session.open_deadlines.UndoExtension(child.number);
     }

@@ -1,9 +1,11 @@
 #include "fs/names/rename.h"
 
 #include <sys/stat.h>
+#include <unistd.h>
 
 #include <set>
 
+#include "fs/access_checks.h"
 #include "fs/caching/lock_tags.h"
 #include "fs/names/name_locks.h"
 #include "fs/names/removal.h"
@@ -60,6 +62,28 @@ Task<Result<TreeLock>> LockTree(Session& session, const RenameRequest& request) 
   co_return tree;
 }
 
+Result<> CheckRenamePermission(const RenameRequest& request, const NameLocks& names,
+                               const CachedInode& source, const CachedInode* target,
+                               const CallStatus* call) {
+  const CachedInode& target_parent = *names.GetLocked(request.target_parent).cached;
+  TRY(CheckRemoval(call, *names.GetLocked(request.source_parent).cached, source));
+  TRY(target == nullptr ? CheckInsertion(call, target_parent)
+                        : CheckRemoval(call, target_parent, *target));
+  const bool is_exchange = request.mode == RenameMode::kExchange;
+  if (target != nullptr && !is_exchange &&
+      target->inode.IsDirectory() != source.inode.IsDirectory()) {
+    return MakePosixError(source.inode.IsDirectory() ? ENOTDIR : EISDIR);
+  }
+  // The ".." entry of a directory changes with its parent.
+  for (const CachedInode* moved : {&source, is_exchange ? target : nullptr}) {
+    if (request.source_parent != request.target_parent && moved != nullptr &&
+        moved->inode.IsDirectory()) {
+      TRY(CheckAccess(call, *moved, W_OK));
+    }
+  }
+  return {};
+}
+
 wal::Sequence CommitRename(Session& session, const RenameRequest& request, NameLocks& names,
                            CachedInode& source, CachedInode* target) {
   Change change(session);
@@ -99,7 +123,6 @@ Task<Result<RenameOutcome>> RenameEntry(Session& session, const RenameRequest& r
     RenameOutcome outcome{source->number, target == nullptr ? 0 : target->number};
     if (source == target) {
       co_await session.WaitUntilObservable(session.provisional.GetLastSequence());
-      outcome.lock_hold = names.ExtractPins();
       co_return outcome;
     }
 
@@ -113,6 +136,7 @@ Task<Result<RenameOutcome>> RenameEntry(Session& session, const RenameRequest& r
       }
     }
 
+    CO_TRY(CheckRenamePermission(request, names, *source, target, pending.call));
     // A file must not take its final name without its data.
     CO_TRY(co_await session.write_back.Commit(*source));
     if (target != nullptr && !is_exchange &&
@@ -121,16 +145,9 @@ Task<Result<RenameOutcome>> RenameEntry(Session& session, const RenameRequest& r
     }
     if (!names.IsCurrent()) continue;
     CO_TRY(CheckNotAbandoned(pending.call));
+    CO_TRY(CheckExpectedRemoval(pending.call, outcome.other_inode));
     const wal::Sequence sequence = CommitRename(session, request, names, *source, target);
-    CO_TRY(co_await WaitForCommit<RenameOutcome>(session, pending, sequence, outcome));
-
-    const auto is_covered = [&names](const CachedInode& child, InodeNumber parent) {
-      return child.inode.IsDirectory() || names.GetLocked(parent).HasRights(lock::kRead);
-    };
-    outcome.is_cacheable = is_covered(*source, request.target_parent) &&
-                           (!is_exchange || is_covered(*target, request.source_parent));
-    if (!outcome.is_cacheable) outcome.lock_hold = names.ExtractPins();
-    co_return outcome;
+    co_return co_await WaitForCommit<RenameOutcome>(session, pending, sequence, outcome);
   }
 }
 

@@ -1,0 +1,41 @@
+// The process on whose behalf a call runs. The kernel checks it against a copy of the inode that a
+// peer can outdate, so the file system verifies that check under the inode's lock.
+#pragma once
+
+#include <boost/container/small_vector.hpp>
+
+#include "fs/file_system.h"
+
+namespace wutong::fs {
+
+// All of an inode that a permission check depends on.
+struct Permissions {
+  uint32_t mode = 0;
+  uint32_t uid = 0;
+  uint32_t gid = 0;
+  uint32_t acl_checksum = 0;
+  friend bool operator==(const Permissions&, const Permissions&) = default;
+};
+
+inline Permissions GetPermissions(const Attributes& attributes) {
+  const InodeStatus& status = attributes.status;
+  return {status.mode, status.uid, status.gid, attributes.acl_checksum};
+}
+
+struct Privileges {
+  std::vector<uint32_t> gids;  // The supplementary groups.
+  uint64_t capabilities = 0;   // The effective set.
+};
+
+struct Caller {
+  uint32_t uid = 0;
+  uint32_t gid = 0;
+  // While this is unset, a check whose result could depend on it fails.
+  std::optional<Privileges> privileges;
+  // The kernel has permitted the call for these. An inode that still has them needs no check.
+  boost::container::small_vector<std::pair<InodeNumber, Permissions>, 4> checked_inodes;
+  // A rename or removal fails with ESTALE unless the inode that it would remove is each of these.
+  boost::container::small_vector<InodeNumber, 2> expected_removals;
+};
+
+}  // namespace wutong::fs

@@ -1,0 +1,311 @@
+#include "fuse/cache_coordinator.h"
+
+#include <algorithm>
+
+#include "fuse/policy/timeouts.h"
+
+namespace wutong::fuse {
+namespace {
+
+constexpr Duration kSweepInterval = 100ms;
+static_assert(kSweepInterval + kMaxTimeoutRounding < kLeaseMargin);
+
+// The intervals between the checks of a condition that nothing signals.
+class PollIntervals {
+ public:
+  Duration TakeInterval() { return std::exchange(next_, std::min<Duration>(2 * next_, 2ms)); }
+
+ private:
+  Duration next_ = 50us;
+};
+
+bool IsPresent(const std::shared_ptr<CachedEntry>& entry) {
+  return entry->node != FuseNodeId::kNone;
+}
+
+}  // namespace
+
+CacheCoordinator::CacheCoordinator(EventLoop& loop, fs::FileSystem& file_system, Kernel& kernel,
+                                   CachePolicy& policy)
+    : loop_(loop),
+      file_system_(file_system),
+      kernel_(kernel),
+      policy_(policy),
+      attribute_invalidation_count_(
+          loop.GetMetrics().GetValue("fuse_attribute_invalidations_total")),
+      entry_invalidation_count_(loop.GetMetrics().GetValue("fuse_entry_invalidations_total")),
+      entry_wait_count_(loop.GetMetrics().GetValue("fuse_entry_waits_total")),
+      synchronization_count_(loop.GetMetrics().GetValue("fuse_attribute_refreshes_total")),
+      tasks_(loop) {
+  tasks_.Spawn(RunSweeps());
+}
+
+InodePointer CacheCoordinator::GetRecord(FuseNodeId node, Presence presence) {
+  if (InodePointer record = policy_.inodes.FindRecord(node)) return record;
+  // Two evictions let the table shrink after many files have been open.
+  for (int count = 0; count < 2; ++count) {
+    if (InodePointer evicted = policy_.inodes.FindEvictionCandidate()) {
+      InvalidateAttributes(evicted);
+      policy_.inodes.RemoveRecord(std::move(evicted));
+    }
+  }
+  return policy_.inodes.CreateRecord(node, presence == Presence::kUnknown
+                                               ? kernel_.HasInode(node)
+                                               : presence == Presence::kPresent);
+}
+
+void CacheCoordinator::RecordForget(FuseNodeId node, uint64_t lookup_count) {
+  policy_.nodes.RecordForget(node, lookup_count);
+  InodePointer record = policy_.inodes.FindRecord(node);
+  if (!record) return;
+  record->lookup_count -= std::min(record->lookup_count, lookup_count);
+  // This may be for an earlier kernel inode, whose successor a caller has yet to create.
+  if (record->lookup_count > 0 || !record->ListCallsWithTimeout().empty()) return;
+  InvalidateAttributes(record);
+  policy_.inodes.RemoveRecord(std::move(record));
+}
+
+Task<> CacheCoordinator::WaitForCalls(CallList calls) {
+  const auto remove_applied_calls = [&calls] {
+    std::erase_if(calls, [](const auto& call) { return call->state != Call::State::kAnswered; });
+    return calls.empty();
+  };
+  for (PollIntervals intervals; !remove_applied_calls();) {
+    co_await CheckCalls(calls);
+    if (!remove_applied_calls()) co_await Sleep(intervals.TakeInterval());
+  }
+}
+
+Task<> CacheCoordinator::CheckCalls(CallList calls) {
+  if (calls.empty()) co_return;
+  std::vector<ThreadId> thread_ids(calls.size());
+  std::ranges::transform(calls, thread_ids.begin(), &Call::thread_id);
+  const std::vector<ThreadState> states = co_await kernel_.ReadThreadStates(std::move(thread_ids));
+  for (size_t index = 0; index < calls.size(); ++index) {
+    CallTable::RecordThreadState(*calls[index], states[index], loop_.GetTime());
+  }
+}
+
+void CacheCoordinator::InvalidateAttributes(const InodePointer& record) {
+  if (!record->grant_time) return;
+  policy_.inodes.RecordInvalidation(*record);
+  if (!TryInvalidateAttributes(*record)) tasks_.Spawn(RepeatInvalidation(record));
+}
+
+void CacheCoordinator::InvalidateAttributes(FuseNodeId node) {
+  if (const InodePointer record = policy_.inodes.FindRecord(node)) InvalidateAttributes(record);
+}
+
+bool CacheCoordinator::TryInvalidateAttributes(InodeRecord& record) {
+  ++attribute_invalidation_count_;
+  if (!record.RecordInvalidation(kernel_.InvalidateAttributes(record.GetNode()))) return false;
+  if (const auto slot = std::exchange(record.grant_slot, std::nullopt)) kernel_.RemoveGrant(*slot);
+  return true;
+}
+
+// A later reply synchronizes the inode first, which ends this too.
+Task<> CacheCoordinator::RepeatInvalidation(InodePointer record) {
+  for (PollIntervals intervals;;) {
+    co_await Sleep(intervals.TakeInterval());
+    if (record->grant_time || !record->grant_slot || TryInvalidateAttributes(*record)) break;
+    co_await CheckCalls(record->ListCallsWithTimeout());
+  }
+  invalidation_ended_.NotifyAll();
+}
+
+Task<> CacheCoordinator::WaitForInvalidation(FuseNodeId node) {
+  const InodePointer record = policy_.inodes.FindRecord(node);
+  while (record && record->grant_slot && !record->grant_time) co_await invalidation_ended_.Wait();
+}
+
+void CacheCoordinator::InvalidateAllAttributes() {
+  for (const InodePointer& record : policy_.inodes.ListGrants()) InvalidateAttributes(record);
+}
+
+void CacheCoordinator::InvalidateDirectoryAttributes() {
+  for (const InodePointer& record : policy_.inodes.ListGrants()) {
+    if (S_ISDIR(record->GetAttributes().status.mode)) InvalidateAttributes(record);
+  }
+}
+
+void CacheCoordinator::RevokeInode(FuseNodeId node) {
+  const InodePointer record = policy_.inodes.FindRecord(node);
+  if (!record) return;
+  InvalidateAttributes(record);
+  // The next open drops the pages of a closed file.
+  if (record->GetHandleCount() > 0 && record->HasCachedPages()) tasks_.Spawn(DropAllPages(record));
+}
+
+void CacheCoordinator::RevokeName(FuseNodeId node) {
+  if (const InodePointer record = policy_.inodes.FindRecord(node)) record->name_lock_time.reset();
+  ExpireSuspectEntries(policy_.entries.SuspectEntryOfNode(node, loop_.GetTime()));
+}
+
+void CacheCoordinator::RevokeAll() {
+  for (const InodePointer& record : policy_.inodes.ListRecords()) {
+    record->name_lock_time.reset();
+    RevokeInode(record->GetNode());
+  }
+  ExpireSuspectEntries(policy_.entries.SuspectAllEntries(loop_.GetTime()));
+  policy_.entries.PublishChanges(std::nullopt);
+}
+
+Task<Result<CacheCoordinator::PreparedAttributes>> CacheCoordinator::PrepareAttributes(
+    InodePointer record, fs::Attributes attributes, ReplyKind kind, const Call& call) {
+  if (record->mutex.IsIdle() && record->IsCurrent(attributes, kind, call)) {
+    co_return PreparedAttributes{attributes};
+  }
+  const Semaphore::Permit permit = co_await record->mutex.Acquire();
+  attributes = CO_TRY(co_await file_system_.GetAttributes(attributes.inode));
+  if (!record->IsCurrent(attributes, kind, call)) {
+    co_await SynchronizeInode(record, attributes, call.thread_id);
+    // Newer attributes could need another synchronization, for as long as the file changes.
+    attributes = record->GetAttributes();
+  }
+  co_return PreparedAttributes{attributes, /*is_covered=*/false};
+}
+
+Task<> CacheCoordinator::SynchronizeInode(InodePointer record, fs::Attributes attributes,
+                                          ThreadId thread_id) {
+  CHECK(!record->mutex.IsIdle());
+  ++synchronization_count_;
+  InvalidateAttributes(record);  // From here on, every cached read waits in its GETATTR.
+  record->BeginSynchronization(attributes);
+  if (record->GetHandleCount() > 0 && record->HasPages()) co_await DropAllPages(record);
+  CallList calls = record->ListCalls(KernelInode::Effect::kRestoresCopy);
+  for (const ThreadId reader : record->TakeReaders()) {
+    if (reader != thread_id) calls.push_back(policy_.calls.ObserveThread(reader, loop_.GetTime()));
+  }
+  co_await WaitForCalls(std::move(calls));
+  co_await WaitForInvalidation(record->GetNode());
+  // A local change that needs no mutex can make the kernel discard the refresh too.
+  for (PollIntervals intervals;; co_await Sleep(intervals.TakeInterval())) {
+    const std::optional<fs::InodeStatus> copy =
+        co_await kernel_.RefreshAttributes(record->GetNode(), record->GetAttributes().status.size);
+    if (!copy || record->MatchesCopy(*copy)) break;
+  }
+  record->EndSynchronization(thread_id, loop_.GetTime());
+}
+
+void CacheCoordinator::DropWrittenPages(InodePointer record, uint64_t offset, uint64_t size) {
+  tasks_.Spawn(DropPages(std::move(record), offset, size));
+}
+
+Task<> CacheCoordinator::DropAllPages(InodePointer record) {
+  return DropPages(std::move(record), 0, 0);
+}
+
+Task<> CacheCoordinator::DropPages(InodePointer record, uint64_t offset, uint64_t size) {
+  const bool includes_all_pages = offset == 0 && size == 0;
+  record->BeginPageDrop(includes_all_pages);
+  co_await kernel_.DropPages(record->GetNode(), offset, size);
+  record->EndPageDrop(includes_all_pages);
+}
+
+void CacheCoordinator::ExpireSuspectEntries(const EntryList& entries) {
+  for (auto first = entries.begin(); first != entries.end();) {
+    const FuseNodeId directory = (*first)->key.parent;
+    const auto last = std::find_if(first, entries.end(), [directory](const auto& entry) {
+      return entry->key.parent != directory;
+    });
+    InvalidateAttributes(directory);
+    tasks_.Spawn(ExpireEntries({std::exchange(first, last), last}));
+  }
+}
+
+Task<> CacheCoordinator::ExpireEntries(EntryList entries) {
+  const FuseNodeId directory = entries.front()->key.parent;
+  // Dropping a present entry would detach the mounts on it. Its timeout ends it instead.
+  if (!kernel_.GetFeatures().supports_entry_expiry) std::erase_if(entries, IsPresent);
+  if (entries.empty()) co_return;
+  CallList calls;
+  std::vector<std::string> names;
+  for (const auto& entry : entries) {
+    calls.insert(calls.end(), entry->calls.begin(), entry->calls.end());
+    names.push_back(entry->key.name);
+  }
+  entry_invalidation_count_ += std::ssize(names);
+  const int batch_count = std::ranges::any_of(entries, IsPresent) ? 1 : 0;
+  present_entry_batch_count_ += batch_count;
+  co_await WaitForCalls(std::move(calls));
+  co_await kernel_.ExpireEntries(directory, std::move(names));
+  present_entry_batch_count_ -= batch_count;
+  for (const auto& entry : entries) entry->has_ended = true;
+  invalidation_ended_.NotifyAll();
+}
+
+// The waiting caller may hold the kernel lock that ExpireEntries needs. It proceeds if the entries
+// turn out to be unchanged, or else releases the lock for a retry, or else waits for their
+// timeouts.
+Task<Result<>> CacheCoordinator::WaitForEntries(FuseNodeId directory, ThreadId thread_id) {
+  ++entry_wait_count_;
+  const auto is_blocked = [&] { return policy_.entries.IsBlocked(directory, loop_.GetTime()); };
+  std::optional<TimePoint> deadlock_time = loop_.GetTime() + 2ms;
+  for (PollIntervals intervals; is_blocked();) {
+    if (deadlock_time && loop_.GetTime() > *deadlock_time) {
+      deadlock_time.reset();
+      if (co_await AreSuspectEntriesCurrent(directory)) break;
+      if (kernel_.GetFeatures().supports_entry_expiry && policy_.lookups.CanRetry(thread_id) &&
+          co_await kernel_.ReadSystemCall(thread_id) >= SystemCall::kOpen && is_blocked()) {
+        PrepareRetry(thread_id);
+        co_return MakePosixError(ESTALE);
+      }
+    }
+    co_await invalidation_ended_.WaitUntil(loop_.GetTime() + intervals.TakeInterval());
+    co_await CheckCalls(policy_.entries.ListPublishedChanges(directory));
+  }
+  co_return {};
+}
+
+void CacheCoordinator::PrepareRetry(ThreadId thread_id) {
+  policy_.lookups.RecordRetry(thread_id);
+  InvalidateDirectoryAttributes();
+}
+
+Task<bool> CacheCoordinator::AreSuspectEntriesCurrent(FuseNodeId directory) {
+  constexpr size_t kMaxComparedCount = 256;
+  const EntryList entries = policy_.entries.ListSuspectEntries(directory);
+  if (entries.size() > kMaxComparedCount) co_return false;
+  co_await WaitForCalls(policy_.entries.ListPublishedChanges(directory));
+  for (const auto& cached : entries) {
+    if (!cached->MayBeValid(loop_.GetTime())) continue;
+    const Result<fs::Entry> entry =
+        co_await file_system_.Lookup(policy_.nodes.ResolveNode(directory), cached->key.name);
+    if (!entry || entry->attributes.inode != policy_.nodes.ResolveNode(cached->node)) {
+      co_return false;
+    }
+    // The kernel checks the owner of a cached entry's inode without a request.
+    const InodePointer record = policy_.inodes.FindRecord(cached->node);
+    if (IsPresent(cached) && (!record || record->GetCheckedPermissions(false) !=
+                                             fs::GetPermissions(entry->attributes))) {
+      co_return false;
+    }
+  }
+  co_return true;
+}
+
+Task<> CacheCoordinator::RunSweeps() {
+  constexpr int kMaxInvalidationsPerStep = 64;
+  // A check of /proc must not delay the end of a grant.
+  TaskScope checks(loop_);
+  while (true) {
+    if (policy_.calls.IsEmpty() && policy_.entries.IsEmpty() && policy_.lookups.IsEmpty() &&
+        !policy_.inodes.FindOldestGrant()) {
+      co_await has_work_.Wait();
+    }
+    co_await Sleep(kSweepInterval);
+    // The caller may have started the timeout late.
+    const TimePoint expired_time = loop_.GetTime() - kMaxCacheTimeout;
+    for (int count = 1;; ++count) {
+      const InodePointer record = policy_.inodes.FindOldestGrant();
+      if (!record || record->grant_time > expired_time) break;
+      InvalidateAttributes(record);
+      if (count % kMaxInvalidationsPerStep == 0) co_await Sleep(0ns);
+    }
+    if (checks.IsEmpty()) checks.Spawn(CheckCalls(policy_.calls.ListAwaitedCalls()));
+    policy_.entries.RemoveExpiredEntries(loop_.GetTime());
+    policy_.lookups.RemoveIdleThreads(policy_.calls, loop_.GetTime());
+  }
+}
+
+}  // namespace wutong::fuse

@@ -1,0 +1,96 @@
+#pragma once
+
+#include "fuse/kernel.h"
+#include "fuse/policy/entry_table.h"
+#include "fuse/policy/lookup_policy.h"
+#include "runtime/task_scope.h"
+
+namespace wutong::fuse {
+
+// The state of the cache policy. It makes no I/O and reads no clock.
+struct CachePolicy {
+  CallTable calls;
+  NodeIdTable nodes;
+  InodeTable inodes{/*max_record_count=*/32768};
+  EntryTable entries{/*max_entry_count=*/32768};
+  LookupPolicy lookups{nodes, inodes};
+};
+
+// Whether the kernel has an inode.
+enum class Presence : uint8_t { kPresent, kAbsent, kUnknown };
+
+// Performs the notifications and waits that CachePolicy requires, and so keeps the invariants of
+// docs/caching.md.
+class CacheCoordinator {
+ public:
+  // Attributes that a reply may show, if it is sent without suspending.
+  struct PreparedAttributes {
+    fs::Attributes attributes;
+    bool is_covered = true;  // Otherwise the lock may have been released since they were read.
+  };
+
+  CacheCoordinator(EventLoop& loop, fs::FileSystem& file_system, Kernel& kernel,
+                   CachePolicy& policy);
+
+  // Creates the record if necessary.
+  InodePointer GetRecord(FuseNodeId node, Presence presence = Presence::kPresent);
+  void RecordForget(FuseNodeId node, uint64_t lookup_count);
+  // Call after each request, so that what it has recorded expires.
+  void ScheduleSweep() { has_work_.NotifyAll(); }
+
+  // Returns when those of `calls` that were answered before are applied.
+  Task<> WaitForCalls(CallList calls);
+
+  // Attributes. If an invalidation overtakes the reply that creates the inode, it is repeated.
+  void InvalidateAttributes(const InodePointer& record);
+  void InvalidateAttributes(FuseNodeId node);
+  void InvalidateAllAttributes();
+  void InvalidateDirectoryAttributes();
+  Task<> WaitForInvalidation(FuseNodeId node);
+  // The inode may change without the kernel's knowledge.
+  void RevokeInode(FuseNodeId node);
+  void RevokeName(FuseNodeId node);
+  void RevokeAll();
+
+  // `attributes` must have been read without suspending since. The result is at least as new.
+  Task<Result<PreparedAttributes>> PrepareAttributes(InodePointer record, fs::Attributes attributes,
+                                                     ReplyKind kind, const Call& call);
+  // Gives the kernel `attributes`, and drops the older pages. Requires `record->mutex`.
+  Task<> SynchronizeInode(InodePointer record, fs::Attributes attributes, ThreadId thread_id);
+  // Starts to drop pages of a write-through WRITE. Cached reads wait for that.
+  void DropWrittenPages(InodePointer record, uint64_t offset, uint64_t size);
+
+  // Entries. Blocks their directories, and starts to expire them.
+  void ExpireSuspectEntries(const EntryList& entries);
+  // Returns when the path walk of the thread may use the entries of `directory`. Fails with ESTALE
+  // if the kernel must repeat the thread's call first.
+  Task<Result<>> WaitForEntries(FuseNodeId directory, ThreadId thread_id);
+  // Call before a request other than a LOOKUP gets ESTALE in order to have its call repeated.
+  void PrepareRetry(ThreadId thread_id);
+  bool IsExpiringPresentEntries() const { return present_entry_batch_count_ > 0; }
+
+ private:
+  bool TryInvalidateAttributes(InodeRecord& record);
+  Task<> RepeatInvalidation(InodePointer record);
+  Task<> DropAllPages(InodePointer record);
+  Task<> DropPages(InodePointer record, uint64_t offset, uint64_t size);
+  Task<> ExpireEntries(EntryList entries);
+  Task<bool> AreSuspectEntriesCurrent(FuseNodeId directory);
+  Task<> CheckCalls(CallList calls);
+  Task<> RunSweeps();
+
+  EventLoop& loop_;
+  fs::FileSystem& file_system_;
+  Kernel& kernel_;
+  CachePolicy& policy_;
+  int present_entry_batch_count_ = 0;
+  Condition has_work_;
+  Condition invalidation_ended_;
+  int64_t& attribute_invalidation_count_;
+  int64_t& entry_invalidation_count_;
+  int64_t& entry_wait_count_;
+  int64_t& synchronization_count_;
+  TaskScope tasks_;
+};
+
+}  // namespace wutong::fuse

@@ -1,0 +1,52 @@
+// What the request handlers share. A handler sends the successful reply itself, and returns an
+// error for its caller to send.
+#pragma once
+
+#include "fuse/cache_coordinator.h"
+#include "fuse/page_checksums.h"
+#include "fuse/request.h"
+#include "fuse/shared_memory_files.h"
+
+namespace wutong::fuse {
+
+struct HandlerContext {
+  EventLoop& loop;
+  fs::FileSystem& file_system;
+  Kernel& kernel;
+  CachePolicy policy;
+  CacheCoordinator cache{loop, file_system, kernel, policy};
+  PageChecksums checksums{loop, kernel};
+  SharedMemoryFiles shared_memory_files;
+  int64_t& alias_count = loop.GetMetrics().GetValue("fuse_directory_aliases_total");
+  int64_t& retry_count = loop.GetMetrics().GetValue("fuse_rename_retries_total");
+};
+
+// Tells the file system against which permissions of `node` the kernel has checked the request.
+// Call it before suspending. `holds_inode_lock`: the request's caller has the kernel's lock on
+// `node`.
+inline void RecordKernelCheck(HandlerContext& context, Request& request, FuseNodeId node,
+                              bool holds_inode_lock = true) {
+  const InodePointer record = context.policy.inodes.FindRecord(node);
+  if (!record) return;
+  if (const auto permissions = record->GetCheckedPermissions(holds_inode_lock)) {
+    request.caller.checked_inodes.emplace_back(record->GetAttributes().inode, *permissions);
+  }
+}
+
+// Awaits `operation`, which passes `request.status` to the file system. If the caller's user and
+// group do not suffice for it, repeats it with the caller's further privileges.
+template <typename Operation>
+std::invoke_result_t<Operation> RunWithPrivileges(HandlerContext& context, Request& request,
+                                                  Operation operation) {
+  auto result = co_await operation();
+  const int posix_errno = result ? 0 : GetPosixErrno(result.error());
+  if ((posix_errno != EACCES && posix_errno != EPERM) || request.caller.privileges) {
+    co_return result;
+  }
+  request.caller.privileges = co_await context.kernel.ReadPrivileges(request.call->thread_id);
+  // The kernel then repeats the call, and its own checks, once.
+  if (!request.caller.privileges) co_return MakePosixError(ESTALE);
+  co_return co_await operation();
+}
+
+}  // namespace wutong::fuse

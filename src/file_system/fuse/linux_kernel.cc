@@ -1,0 +1,193 @@
+#include "fuse/linux_kernel.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include "fuse/process_status.h"
+
+namespace wutong::fuse {
+namespace {
+
+using enum WorkerPool::WorkKind;
+
+// Returns an O_PATH descriptor, or an invalid one if the kernel does not have the inode. Needs
+// CAP_DAC_READ_SEARCH. Unlike a path walk, this takes no lock that a waiting caller can hold.
+Result<real_runtime::OwnedDescriptor> OpenNode(const std::filesystem::path& mount_point,
+                                               std::string_view mount_device, FuseNodeId node) {
+  constexpr int kFuseHandleType = 0x81;
+  const uint64_t id = std::to_underlying(node);
+  // A struct file_handle with the two halves of the node id, and the generation.
+  std::array<uint32_t, 5> handle = {3 * sizeof(uint32_t), kFuseHandleType,
+                                    static_cast<uint32_t>(id >> 32), static_cast<uint32_t>(id), 0};
+  if (chdir(mount_point.c_str()) != 0) {
+    return real_runtime::MakeErrnoError(ErrorCode::kIo, "cannot enter the mount point");
+  }
+  Result<real_runtime::OwnedDescriptor> file =
+      MakeError(ErrorCode::kIo, "the mount has been detached or covered");
+  if (struct statx root{};
+      statx(AT_FDCWD, "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, 0, &root) == 0 &&
+      fmt::format("{}:{}", root.stx_dev_major, root.stx_dev_minor) == mount_device) {
+    file = real_runtime::OwnedDescriptor(open_by_handle_at(
+        AT_FDCWD, reinterpret_cast<file_handle*>(handle.data()), O_PATH | O_CLOEXEC));
+    if (!file->IsValid() && errno != ESTALE) {
+      file = real_runtime::MakeErrnoError(ErrorCode::kIo, "open_by_handle_at failed");
+    }
+  }
+  CHECK(chdir("/") == 0);
+  return file;
+}
+
+std::optional<fs::InodeStatus> RefreshCopy(int fd) {
+  struct statx copy{};
+  for (const int mode : {AT_STATX_FORCE_SYNC, AT_STATX_DONT_SYNC}) {
+    if (statx(fd, "", AT_EMPTY_PATH | mode, STATX_BASIC_STATS, &copy) != 0) return std::nullopt;
+  }
+  return fs::InodeStatus{.mode = copy.stx_mode,
+                         .uid = copy.stx_uid,
+                         .gid = copy.stx_gid,
+                         .link_count = copy.stx_nlink,
+                         .size = copy.stx_size};
+}
+
+// The kernel raises the size before it copies the stored bytes. The copy from a null address then
+// fails, so that no cached byte is overwritten.
+void RaiseSize(int fd, FuseNodeId node, uint64_t size) {
+  const fuse_notify_store_out message{
+      .nodeid = std::to_underlying(node), .offset = size - 1, .size = 1};
+  WriteMessage(fd, 0, FUSE_NOTIFY_STORE, {{MakeSegment(message), iovec{nullptr, 1}}});
+  InvalidateInode(fd, node, /*offset=*/0);
+}
+
+}  // namespace
+
+Result<std::unique_ptr<LinuxKernel>> LinuxKernel::Create(Device& device,
+                                                         std::filesystem::path mount_point,
+                                                         std::string mount_device) {
+  std::unique_ptr<LinuxKernel> kernel(
+      new LinuxKernel(device, TRY(CloneDevice(device.GetDescriptor()))));
+  kernel->mount_point_ = std::move(mount_point);
+  kernel->mount_device_ = std::move(mount_device);
+  kernel->are_threads_visible_ = AreAllThreadsVisible();
+  if (!kernel->are_threads_visible_) {
+    Log(LogLevel::kWarning,
+        "/proc hides other processes from this node; the kernel will cache no names, and a "
+        "stalled caller cannot be killed");
+  }
+  kernel->guard_ = TRY(TimeoutGuard::Create());
+  kernel->watchdog_ = TRY(Watchdog::Start(device.GetDescriptor()));
+  return kernel;
+}
+
+void LinuxKernel::Disconnect() {
+  while (!workers_.TryStop()) device_.FailNextRequest();
+  workers_.Stop();
+  cloned_fd_ = real_runtime::OwnedDescriptor();
+  watchdog_->Stop();
+}
+
+bool LinuxKernel::SendReply(uint64_t unique, int posix_errno, std::span<const iovec> segments) {
+  const int error = WriteMessage(device_.GetDescriptor(), unique, -posix_errno, segments);
+  TimeoutGuard::EndReply();
+  // These two mean that the connection was aborted.
+  if (error != 0 && error != ENOENT && error != ENODEV) {
+    Log(LogLevel::kError, "FUSE reply failed: unique={}: {}", unique, std::strerror(error));
+  }
+  return error == 0;
+}
+
+void LinuxKernel::GuardTimeouts(TimePoint cutoff, TimeoutFields attribute_timeout,
+                                TimeoutFields entry_timeout) {
+  watchdog_->SetCutoff(cutoff);
+  guard_->BeginReply(cutoff, attribute_timeout, entry_timeout);
+}
+
+bool LinuxKernel::QueueMarker(FuseNodeId node, uint64_t marker) {
+  const fuse_notify_retrieve_out message{.notify_unique = marker,
+                                         .nodeid = std::to_underlying(node)};
+  return WriteMessage(cloned_fd_.Get(), 0, FUSE_NOTIFY_RETRIEVE, {{MakeSegment(message)}}) == 0;
+}
+
+// Storing no bytes changes nothing.
+bool LinuxKernel::HasInode(FuseNodeId node) {
+  const fuse_notify_store_out message{.nodeid = std::to_underlying(node)};
+  return WriteMessage(cloned_fd_.Get(), 0, FUSE_NOTIFY_STORE, {{MakeSegment(message)}}) != ENOENT;
+}
+
+bool LinuxKernel::InvalidateAttributes(FuseNodeId node) {
+  return InvalidateInode(cloned_fd_.Get(), node);
+}
+
+Task<> LinuxKernel::DropPages(FuseNodeId node, uint64_t offset, uint64_t size) {
+  return workers_.RunWork(kInodes, [=, fd = cloned_fd_.Get()] {
+    InvalidateInode(fd, node, static_cast<int64_t>(offset), static_cast<int64_t>(size));
+  });
+}
+
+// The only errors mean that the directory, the entry or the connection no longer exists.
+Task<> LinuxKernel::ExpireEntries(FuseNodeId directory, std::vector<std::string> names) {
+  return workers_.RunWork(kEntries, [directory, names = std::move(names), fd = cloned_fd_.Get()] {
+    for (const std::string& name : names) {
+      const fuse_notify_inval_entry_out message{.parent = std::to_underlying(directory),
+                                                .namelen = static_cast<uint32_t>(name.size()),
+                                                .flags = FUSE_EXPIRE_ONLY};
+      WriteMessage(fd, 0, FUSE_NOTIFY_INVAL_ENTRY,
+                   {{MakeSegment(message), MakeByteSegment({name.c_str(), name.size() + 1})}});
+    }
+  });
+}
+
+Task<std::optional<fs::InodeStatus>> LinuxKernel::RefreshAttributes(FuseNodeId node,
+                                                                    uint64_t size) {
+  using Copy = Result<std::optional<fs::InodeStatus>>;
+  const Copy copy = co_await workers_.RunFunction(kInodes, Copy(), [=, this]() -> Copy {
+    const Result<real_runtime::OwnedDescriptor> file = OpenNode(mount_point_, mount_device_, node);
+    if (file) return RefreshCopy(file->Get());
+    if (size > 0) RaiseSize(cloned_fd_.Get(), node, size);
+    return std::unexpected(file.error());
+  });
+  if (!copy && cloned_fd_ && !std::exchange(has_reported_refresh_failure_, true)) {
+    Log(LogLevel::kWarning,
+        "cannot refresh the kernel's attributes in {:?}, so a call can use the mode or size from "
+        "before a peer's latest change: {}",
+        mount_point_.native(), copy.error().message);
+  }
+  co_return copy.value_or(std::nullopt);
+}
+
+Task<std::vector<ThreadState>> LinuxKernel::ReadThreadStates(std::vector<ThreadId> thread_ids) {
+  return workers_.RunFunction(kProcesses, std::vector<ThreadState>(thread_ids.size()),
+                              [thread_ids] {
+                                std::vector<ThreadState> states(thread_ids.size());
+                                std::ranges::transform(thread_ids, states.begin(), ReadThreadState);
+                                return states;
+                              });
+}
+
+Task<SystemCall> LinuxKernel::ReadSystemCall(ThreadId thread_id) {
+  // The thread may not have reached its sleep. One that was killed may never do so.
+  constexpr int kMaxAttemptCount = 1000;
+  for (int count = 0; count < kMaxAttemptCount; ++count) {
+    const std::optional<SystemCall> call =
+        co_await workers_.RunFunction(kProcesses, std::optional(SystemCall::kUnknown),
+                                      std::bind_front(fuse::ReadSystemCall, thread_id));
+    if (call) co_return *call;
+    co_await Sleep(count * 20us);
+  }
+  co_return SystemCall::kUnknown;
+}
+
+Task<std::optional<fs::Privileges>> LinuxKernel::ReadPrivileges(ThreadId thread_id) {
+  return workers_.RunFunction(kProcesses, std::optional<fs::Privileges>(),
+                              std::bind_front(fuse::ReadPrivileges, thread_id));
+}
+
+Task<std::vector<ThreadId>> LinuxKernel::SelectKilledThreads(std::vector<ThreadId> thread_ids) {
+  return workers_.RunFunction(kProcesses, std::vector<ThreadId>(), [thread_ids] {
+    std::vector<ThreadId> killed_ids;
+    std::ranges::copy_if(thread_ids, std::back_inserter(killed_ids), IsThreadBeingKilled);
+    return killed_ids;
+  });
+}
+
+}  // namespace wutong::fuse

@@ -1,0 +1,65 @@
+#pragma once
+
+#include <filesystem>
+
+#include "fuse/device.h"
+#include "fuse/kernel.h"
+#include "fuse/timeout_guard.h"
+#include "fuse/watchdog.h"
+#include "fuse/worker_pool.h"
+#include "fuse/writer_state.h"
+
+namespace wutong::fuse {
+
+// The kernel of a real mount.
+class LinuxKernel final : public Kernel {
+ public:
+  // `device` must outlive the result. `mount_device` is the "MAJOR:MINOR" of the mount.
+  static Result<std::unique_ptr<LinuxKernel>> Create(Device& device,
+                                                     std::filesystem::path mount_point,
+                                                     std::string mount_device);
+
+  WorkerPool& GetWorkers() { return workers_; }
+  // Fails requests until no worker is blocked, and releases this object's hold on the connection.
+  void Disconnect();
+
+  const KernelFeatures& GetFeatures() const override { return device_.GetFeatures(); }
+  bool SendReply(uint64_t unique, int posix_errno, std::span<const iovec> segments) override;
+  void GuardTimeouts(TimePoint cutoff, TimeoutFields attribute_timeout,
+                     TimeoutFields entry_timeout) override;
+  GrantSlot AddGrant(FuseNodeId node) override { return watchdog_->GetGrants().AddGrant(node); }
+  void RemoveGrant(GrantSlot slot) override { watchdog_->GetGrants().RemoveGrant(slot); }
+  bool QueueMarker(FuseNodeId node, uint64_t marker) override;
+  bool HasInode(FuseNodeId node) override;
+  bool InvalidateAttributes(FuseNodeId node) override;
+  Task<> DropPages(FuseNodeId node, uint64_t offset, uint64_t size) override;
+  Task<> ExpireEntries(FuseNodeId directory, std::vector<std::string> names) override;
+  Task<std::optional<fs::InodeStatus>> RefreshAttributes(FuseNodeId node, uint64_t size) override;
+  bool IsOwnThread(uint32_t pid) const override {
+    return workers_.IsWorkerThread(static_cast<pid_t>(pid));
+  }
+  ThreadId GetThreadId(uint32_t pid) const override {
+    return are_threads_visible_ ? ThreadId{pid} : ThreadId::kInvisible;
+  }
+  Task<std::vector<ThreadState>> ReadThreadStates(std::vector<ThreadId> thread_ids) override;
+  Task<SystemCall> ReadSystemCall(ThreadId thread_id) override;
+  Task<std::optional<fs::Privileges>> ReadPrivileges(ThreadId thread_id) override;
+  Task<bool> IsThreadFailing(uint32_t pid) override { return fuse::IsThreadFailing(pid); }
+  Task<std::vector<ThreadId>> SelectKilledThreads(std::vector<ThreadId> thread_ids) override;
+
+ private:
+  LinuxKernel(Device& device, real_runtime::OwnedDescriptor cloned_fd)
+      : device_(device), cloned_fd_(std::move(cloned_fd)) {}
+
+  Device& device_;
+  real_runtime::OwnedDescriptor cloned_fd_;  // For notifications.
+  std::filesystem::path mount_point_;
+  std::string mount_device_;
+  bool are_threads_visible_ = false;
+  bool has_reported_refresh_failure_ = false;
+  std::unique_ptr<TimeoutGuard> guard_;
+  std::unique_ptr<Watchdog> watchdog_;
+  WorkerPool workers_{cloned_fd_.Get()};
+};
+
+}  // namespace wutong::fuse

@@ -1,0 +1,73 @@
+#include "fuse/policy/call_table.h"
+
+#include <algorithm>
+
+#include "base/safety_rules.h"
+
+namespace wutong::fuse {
+namespace {
+
+// Applying a reply takes a few microseconds.
+constexpr Duration kMaxApplyCpuTime = 500us;
+
+void MarkApplied(Call& call, TimePoint now) {
+  if (call.state != Call::State::kAnswered) return;
+  call.state = Call::State::kApplied;
+  call.apply_time = now;
+}
+
+void RemoveUnusedCalls(auto& calls) {
+  const auto is_unused = [](const CallPointer& call) {
+    return call->IsApplied() || call.use_count() == 1;
+  };
+  calls.erase(std::remove_if(calls.begin(), calls.end(), is_unused), calls.end());
+}
+
+}  // namespace
+
+CallPointer CallTable::BeginCall(ThreadId thread_id, bool is_synchronous, TimePoint now) {
+  CallPointer call = std::make_shared<Call>(Call{thread_id});
+  if (thread_id == ThreadId::kInvisible) return call;
+  auto& calls = calls_[thread_id];
+  if (is_synchronous) {
+    for (const CallPointer& earlier : calls) MarkApplied(*earlier, now);
+  }
+  RemoveUnusedCalls(calls);
+  calls.push_back(call);
+  return call;
+}
+
+void CallTable::RecordAnswer(Call& call, TimePoint now) {
+  call.state = Call::State::kAnswered;
+  if (call.thread_id == ThreadId::kInvisible || !IsRuleEnabled("late_callers")) {
+    MarkApplied(call, now);
+  }
+}
+
+// The write of the reply has made the thread runnable.
+void CallTable::RecordThreadState(Call& call, const ThreadState& state, TimePoint now) {
+  if (!call.first_cpu_time) call.first_cpu_time = state.cpu_time;
+  if (!state.is_runnable || state.cpu_time - *call.first_cpu_time >= kMaxApplyCpuTime) {
+    MarkApplied(call, now);
+  }
+}
+
+CallPointer CallTable::ObserveThread(ThreadId thread_id, TimePoint now) {
+  CallPointer call = BeginCall(thread_id, /*is_synchronous=*/false, now);
+  RecordAnswer(*call, now);
+  return call;
+}
+
+CallList CallTable::ListAwaitedCalls() {
+  CallList awaited;
+  for (auto& [thread_id, calls] : calls_) {
+    RemoveUnusedCalls(calls);
+    std::ranges::copy_if(calls, std::back_inserter(awaited), [](const CallPointer& call) {
+      return call->state == Call::State::kAnswered;
+    });
+  }
+  std::erase_if(calls_, [](const auto& item) { return item.second.empty(); });
+  return awaited;
+}
+
+}  // namespace wutong::fuse

@@ -1,0 +1,61 @@
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <memory_resource>
+
+#include "fuse/policy/kernel_inode.h"
+
+namespace wutong::fuse {
+
+// An index into the watchdog's table.
+enum class GrantSlot : uint32_t {};
+
+struct InodeRecord : KernelInode, IntrusiveListHook {
+  using KernelInode::KernelInode;
+
+  uint64_t lookup_count = 0;  // Omits the replies that preceded the record.
+  // Set from a reply until the next invalidation, because its caller can apply it at any time.
+  std::optional<TimePoint> grant_time;
+  std::optional<GrantSlot> grant_slot;  // Set if such a reply has a timeout.
+  // From this time of LookupPolicy's clock on, no peer has changed a name of the inode.
+  std::optional<uint64_t> name_lock_time;
+  std::optional<size_t> granted_key_hash;  // Of the latest entry that got a timeout.
+  Semaphore mutex;                         // Orders synchronizations, replies and direct writes.
+};
+using InodePointer = std::shared_ptr<InodeRecord>;
+
+// The records of the recently used kernel inodes. An inode without a record has no valid attributes
+// in the kernel, and no handle. A record that something else references is never removed.
+class InodeTable {
+ public:
+  explicit InodeTable(size_t max_record_count) : max_record_count_(max_record_count) {}
+
+  // Returns null if there is none.
+  InodePointer FindRecord(FuseNodeId node) const;
+  InodePointer CreateRecord(FuseNodeId node, bool exists_in_kernel);
+  // Ordered by node id.
+  std::vector<InodePointer> ListRecords() const;
+  size_t GetRecordCount() const { return records_.size(); }
+
+  void RecordGrant(InodeRecord& record, bool has_timeout, TimePoint now);
+  void RecordInvalidation(InodeRecord& record);
+  // Returns null if no record has a `grant_time`.
+  InodePointer FindOldestGrant() const;
+  std::vector<InodePointer> ListGrants() const;
+
+  // Returns the record to invalidate and remove before the next one is created, or null.
+  InodePointer FindEvictionCandidate();
+  // Does nothing if `record` is not the only outside reference.
+  void RemoveRecord(InodePointer record);
+
+ private:
+  size_t max_record_count_;
+  // Records outlive the cached data of deleted files. On the heap, each would keep a page resident.
+  std::pmr::unsynchronized_pool_resource record_pool_;
+  // Each record is in one list, the oldest first.
+  IntrusiveList<InodeRecord> granted_records_;
+  IntrusiveList<InodeRecord> invalid_records_;
+  boost::unordered_flat_map<FuseNodeId, InodePointer> records_;
+};
+
+}  // namespace wutong::fuse

@@ -1,0 +1,271 @@
+#include "fuse/policy/kernel_inode.h"
+
+#include <sys/stat.h>
+
+#include <algorithm>
+
+#include "base/safety_rules.h"
+
+namespace wutong::fuse {
+namespace {
+
+// An open file gets no timeout for this long after a change, so that each cached read of it begins
+// with a GETATTR, which names the reader.
+constexpr Duration kQuietPeriod = 2s;
+constexpr size_t kMaxReaderCount = 256;
+
+}  // namespace
+
+KernelInode::KernelInode(FuseNodeId node, bool exists_in_kernel)
+    : node_(node),
+      copy_(exists_in_kernel ? CopyState::kUnrecorded : CopyState::kAbsent),
+      pages_(exists_in_kernel ? PageState::kCached : PageState::kNone) {
+  if (exists_in_kernel) min_size_ = 0;
+}
+
+// The kernel checks a caller under the inode's lock, and so after the previous holder's request.
+std::optional<fs::Permissions> KernelInode::GetCheckedPermissions(bool holds_inode_lock) {
+  if (copy_ != CopyState::kKnown || HasOtherCall(Effect::kChangesAttributes, nullptr) ||
+      (holds_inode_lock && std::exchange(has_new_permissions_, false))) {
+    return std::nullopt;
+  }
+  return fs::GetPermissions(attributes_);
+}
+
+bool KernelInode::IsCurrent(const fs::Attributes& attributes, ReplyKind kind,
+                            const Call& call) const {
+  if (copy_ == CopyState::kAbsent || !IsRuleEnabled("synchronization")) return true;
+  if (kind != ReplyKind::kChange && copy_ != CopyState::kUnrecorded &&
+      (copy_ != CopyState::kKnown || !HasSamePermissions(attributes) ||
+       HasOtherCall(Effect::kChangesAttributes, &call))) {
+    return false;
+  }
+  // Only handles use the size and the pages. Writers are ordered by the inode's kernel lock.
+  if (!open_) return true;
+  return HasSameSize(attributes) && page_drop_count_ == 0 &&
+         (open_->readable_handle_count == 0 || !HasOtherCall(Effect::kChangesSize, &call));
+}
+
+bool KernelInode::MayGetTimeout(TimePoint now) const {
+  return !open_ || !open_->change_time || now > *open_->change_time + kQuietPeriod;
+}
+
+void KernelInode::RecordReply(const fs::Attributes& attributes, ReplyKind kind,
+                              const CallPointer& call, bool has_timeout) {
+  Effect effect = kind == ReplyKind::kChange ? Effect::kRestoresCopy : Effect::kNone;
+  if (copy_ == CopyState::kAbsent) {
+    effect = Effect::kRestoresCopy;
+  } else {
+    if (!HasSameSize(attributes)) ForgetSize(attributes.status.size);
+    if (S_ISREG(attributes.status.mode) &&
+        (min_size_ || HasOtherCall(Effect::kChangesSize, call.get()))) {
+      effect = Effect::kChangesSize;
+    }
+    if (!HasSamePermissions(attributes)) effect = Effect::kChangesAttributes;
+  }
+  if (copy_ == CopyState::kUnrecorded) has_new_permissions_ = true;
+  if (copy_ == CopyState::kAbsent || copy_ == CopyState::kUnrecorded) copy_ = CopyState::kKnown;
+  if (attributes.status.size != attributes_.status.size) lookup_thread_ = ThreadId::kInvisible;
+  if (kind == ReplyKind::kLookup && !open_) lookup_thread_ = call->thread_id;
+  attributes_ = attributes;
+  if (effect != Effect::kNone || has_timeout || kind == ReplyKind::kLookup) {
+    RecordCall(call, effect, has_timeout);
+  }
+}
+
+CallList KernelInode::ListCallsWithTimeout() const {
+  CallList calls;
+  for (const RecordedCall& recorded : calls_) {
+    if (recorded.has_timeout && !recorded.call->IsApplied()) calls.push_back(recorded.call);
+  }
+  return calls;
+}
+
+bool KernelInode::RecordInvalidation(bool exists_in_kernel) {
+  lookup_thread_ = ThreadId::kInvisible;
+  const bool is_effective = exists_in_kernel || ListCallsWithTimeout().empty() ||
+                            !IsRuleEnabled("retry_overtaking_invalidation");
+  if (copy_ == CopyState::kKnown &&
+      (!is_effective || HasOtherCall(Effect::kChangesAttributes, nullptr))) {
+    copy_ = CopyState::kUnknown;
+  }
+  if (!is_effective) return false;
+  for (RecordedCall& recorded : calls_) recorded.has_timeout = false;
+  return true;
+}
+
+// A thread applies its replies in order, so its latest call stands for the earlier ones.
+void KernelInode::RecordCall(const CallPointer& call, Effect effect, bool has_timeout) {
+  RecordedCall latest{call, effect, has_timeout};
+  const auto is_superseded = [&latest](const RecordedCall& recorded) {
+    if (recorded.call->IsApplied()) return true;
+    if (recorded.call->thread_id != latest.call->thread_id) return false;
+    latest.effect = std::max(latest.effect, recorded.effect);
+    latest.has_timeout |= recorded.has_timeout;
+    return true;
+  };
+  calls_.erase(std::remove_if(calls_.begin(), calls_.end(), is_superseded), calls_.end());
+  calls_.push_back(std::move(latest));
+}
+
+void KernelInode::RecordGrowth(uint64_t size, TimePoint now) {
+  attributes_.status.size = std::max(attributes_.status.size, size);
+  open_->change_time = now;
+}
+
+void KernelInode::RecordTruncation(uint64_t size, TimePoint now) {
+  // The kernel does not order the truncation of an open with the writes through other handles.
+  if (min_size_ || GetHandleCount() > 1) ForgetSize(size);
+  attributes_.status.size = size;
+  lookup_thread_ = ThreadId::kInvisible;
+  if (open_) open_->change_time = now;
+}
+
+void KernelInode::RecordUnlink(const CallPointer& call) {
+  uint32_t& link_count = attributes_.status.link_count;
+  if (link_count > 0) --link_count;
+  lookup_thread_ = ThreadId::kInvisible;
+  RecordCall(call, Effect::kChangesAttributes);
+}
+
+void KernelInode::ForgetSize(uint64_t min_size) {
+  min_size_ = std::min(GetMinimumSize(), min_size);
+}
+
+void KernelInode::ForgetContents() {
+  ForgetSize(0);
+  RecordCachedPages();
+  page_version_.reset();
+  lookup_thread_ = ThreadId::kInvisible;
+}
+
+CallList KernelInode::ListCalls(Effect min_effect) const {
+  CallList calls;
+  for (const auto& [call, effect, has_timeout] : calls_) {
+    if (effect >= min_effect && !call->IsApplied()) calls.push_back(call);
+  }
+  return calls;
+}
+
+bool KernelInode::AddHandle(HandleMode mode, uint64_t data_version, const CallPointer& call) {
+  // The pages of an open file are dropped whenever they become outdated.
+  bool keeps_pages = true;
+  if (!open_) {
+    open_ = std::make_unique<OpenState>();
+    // If the kernel has discarded this thread's LOOKUP, the permission check of the open has sent a
+    // GETATTR, which only an equal reply can have discarded.
+    if (std::exchange(lookup_thread_, ThreadId::kInvisible) == call->thread_id &&
+        call->thread_id != ThreadId::kInvisible) {
+      min_size_.reset();
+    }
+    keeps_pages = !HasCachedPages() || (page_version_ == data_version && !mode.is_writable) ||
+                  !IsRuleEnabled("keep_cache");
+    page_version_ = data_version;
+    if (!keeps_pages) RecordCall(call, Effect::kChangesSize);
+    if (pages_ == PageState::kDropped || (!keeps_pages && mode.is_writable)) {
+      pages_ = PageState::kNone;
+    }
+  }
+  ++open_->handle_count;
+  open_->readable_handle_count += mode.is_readable;
+  return keeps_pages;
+}
+
+void KernelInode::RemoveHandle(HandleMode mode) {
+  open_->readable_handle_count -= mode.is_readable;
+  if (--open_->handle_count == 0) open_.reset();
+}
+
+void KernelInode::RecordReader(ThreadId thread_id) {
+  if (!open_ || std::ranges::count(open_->readers, thread_id) > 0) return;
+  if (open_->readers.size() == kMaxReaderCount) open_->readers.erase(open_->readers.begin());
+  open_->readers.push_back(thread_id);
+}
+
+void KernelInode::BeginPageDrop(bool includes_all_pages) {
+  ++page_drop_count_;
+  if (includes_all_pages && HasCachedPages()) pages_ = PageState::kDropped;
+}
+
+void KernelInode::EndPageDrop(bool includes_all_pages) {
+  --page_drop_count_;
+  if (includes_all_pages && open_) open_->has_dropped_pages = true;
+}
+
+// A new size zeroes the rest of its page. The kernel serializes these writes, so only the first
+// that arrives after a synchronization can have been copied before it.
+size_t KernelInode::CountIntactBytes(ThreadId thread_id, uint64_t offset, std::string_view data) {
+  const std::optional<uint64_t> size = open_->synchronized_size;
+  if (copy_ != CopyState::kSynchronizing) open_->synchronized_size.reset();
+  if (!size || (thread_id == open_->synchronizing_thread && thread_id != ThreadId::kInvisible)) {
+    return data.size();
+  }
+  const uint64_t page_end = (*size + Buffer::kPageSize - 1) / Buffer::kPageSize * Buffer::kPageSize;
+  const uint64_t begin = std::max(offset, *size);
+  const uint64_t end = std::min(offset + data.size(), page_end);
+  const bool may_be_zeroed =
+      begin < end && data.substr(begin - offset, end - begin).find_first_not_of('\0') == data.npos;
+  return may_be_zeroed ? begin - offset : data.size();
+}
+
+bool KernelInode::TakePageDropFlag() {
+  return std::exchange(open_->has_dropped_pages, false) || page_drop_count_ > 0;
+}
+
+void KernelInode::BeginSynchronization(const fs::Attributes& attributes) {
+  if (!HasSameSize(attributes)) {
+    ForgetSize(attributes.status.size);
+    if (open_) {
+      open_->synchronized_size = attributes.status.size;
+      open_->synchronizing_thread = ThreadId::kInvisible;
+    }
+  }
+  has_new_permissions_ |= copy_ != CopyState::kKnown || !HasSamePermissions(attributes);
+  copy_ = CopyState::kSynchronizing;
+  attributes_ = attributes;
+}
+
+std::vector<ThreadId> KernelInode::TakeReaders() {
+  if (!open_ || pages_ == PageState::kNone || !min_size_) return {};
+  if (pages_ == PageState::kDropped) pages_ = PageState::kNone;
+  std::vector<ThreadId> readers = std::exchange(open_->readers, {});
+  return IsRuleEnabled("stale_padding") ? readers : std::vector<ThreadId>();
+}
+
+bool KernelInode::MatchesCopy(const fs::InodeStatus& copy) const {
+  fs::Attributes attributes = attributes_;
+  attributes.status = copy;
+  return HasSamePermissions(attributes) &&
+         (!S_ISREG(copy.mode) || copy.size == attributes_.status.size);
+}
+
+void KernelInode::EndSynchronization(ThreadId thread_id, TimePoint now) {
+  copy_ = CopyState::kKnown;
+  if (open_ && min_size_) {
+    open_->change_time = now;
+    open_->has_dropped_pages = true;
+    open_->synchronizing_thread = thread_id;
+  }
+  min_size_.reset();
+}
+
+bool KernelInode::HasOtherCall(Effect min_effect, const Call* own_call) const {
+  return std::ranges::any_of(calls_, [=](const RecordedCall& recorded) {
+    return recorded.effect >= min_effect && recorded.call.get() != own_call &&
+           !recorded.call->IsApplied();
+  });
+}
+
+// link(2) refuses a file whose link count in the kernel is 0.
+bool KernelInode::HasSamePermissions(const fs::Attributes& attributes) const {
+  return fs::GetPermissions(attributes) == fs::GetPermissions(attributes_) &&
+         (S_ISDIR(attributes.status.mode) ||
+          attributes.status.link_count == attributes_.status.link_count);
+}
+
+bool KernelInode::HasSameSize(const fs::Attributes& attributes) const {
+  return !S_ISREG(attributes.status.mode) ||
+         (!min_size_ && attributes.status.size == attributes_.status.size);
+}
+
+}  // namespace wutong::fuse

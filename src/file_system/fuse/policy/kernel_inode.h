@@ -1,0 +1,146 @@
+#pragma once
+
+#include "fs/caller.h"
+#include "fuse/policy/call_table.h"
+
+namespace wutong::fuse {
+
+enum class ReplyKind : uint8_t {
+  // The kernel discards these two if anything has changed or invalidated the inode since it made
+  // the request, and does not report that.
+  kLookup,
+  kGetAttributes,
+  kChange,  // SETATTR, CREATE, MKNOD, MKDIR, SYMLINK and LINK, which it applies however late.
+};
+
+// What a kernel inode may have cached. The kernel's own copy of the attributes decides permission
+// checks and bounds cached reads and mappings, so a reply may show only attributes for which
+// IsCurrent holds. Otherwise the inode must be *synchronized* first.
+class KernelInode {
+ public:
+  // What a call does to the kernel's copy when it is applied. Each value includes the earlier ones.
+  enum class Effect : uint8_t {
+    kNone,
+    kRestoresCopy,  // It sets the present copy, and no invalidation prevents that.
+    kChangesSize,
+    // The permissions, the link count, or a size for which the kernel ignores replies meanwhile.
+    kChangesAttributes,
+  };
+  struct HandleMode {
+    bool is_readable = false;
+    bool is_writable = false;
+  };
+
+  // `exists_in_kernel`: the kernel has the inode, with attributes and pages of any age.
+  KernelInode(FuseNodeId node, bool exists_in_kernel);
+
+  FuseNodeId GetNode() const { return node_; }
+  // The kernel's copy has these once the recorded calls are applied, unless it is unknown.
+  const fs::Attributes& GetAttributes() const { return attributes_; }
+  // Returns the permissions against which the kernel has checked the request that has just arrived,
+  // if those are known. `holds_inode_lock`: the request's caller has the kernel's lock on the
+  // inode.
+  std::optional<fs::Permissions> GetCheckedPermissions(bool holds_inode_lock);
+
+  // Replies.
+  bool IsCurrent(const fs::Attributes& attributes, ReplyKind kind, const Call& call) const;
+  bool MayGetTimeout(TimePoint now) const;
+  void RecordReply(const fs::Attributes& attributes, ReplyKind kind, const CallPointer& call,
+                   bool has_timeout);
+  // The calls that may still give the inode a timeout, if the kernel does not have it yet.
+  CallList ListCallsWithTimeout() const;
+  // Returns false if the invalidation must be repeated after those calls.
+  bool RecordInvalidation(bool exists_in_kernel);
+
+  // Changes that the kernel makes to its copy when it applies the reply of `call`.
+  void RecordCall(const CallPointer& call, Effect effect, bool has_timeout = false);
+  void RecordGrowth(uint64_t size, TimePoint now);
+  void RecordTruncation(uint64_t size, TimePoint now);
+  void RecordUnlink(const CallPointer& call);
+  // The kernel's size may be anything from `min_size` up.
+  void ForgetSize(uint64_t min_size);
+  // The file has changed by a call whose reply the kernel has not received.
+  void ForgetContents();
+  // A lower bound of the kernel's size once the recorded calls are applied.
+  uint64_t GetMinimumSize() const { return min_size_.value_or(attributes_.status.size); }
+  CallList ListCalls(Effect min_effect) const;
+
+  // Handles of a regular file. Returns whether the kernel may keep its pages during the open.
+  bool AddHandle(HandleMode mode, uint64_t data_version, const CallPointer& call);
+  void RemoveHandle(HandleMode mode);
+  uint32_t GetHandleCount() const { return open_ ? open_->handle_count : 0; }
+
+  // Pages.
+  void RecordCachedPages() { pages_ = PageState::kCached; }
+  // The thread may read from the page cache without a further request.
+  void RecordReader(ThreadId thread_id);
+  bool HasCachedPages() const { return pages_ == PageState::kCached; }
+  // Whether pages are cached or being dropped.
+  bool HasPages() const { return HasCachedPages() || page_drop_count_ > 0; }
+  // The same, or a reader may still hold a dropped page.
+  bool MayHavePageInUse() const { return pages_ != PageState::kNone || page_drop_count_ > 0; }
+  void BeginPageDrop(bool includes_all_pages);
+  void EndPageDrop(bool includes_all_pages);
+
+  // A write-through WRITE takes its data from the page cache after the kernel has unlocked the
+  // page. Returns the number of leading bytes that a synchronization cannot have zeroed meanwhile.
+  size_t CountIntactBytes(ThreadId thread_id, uint64_t offset, std::string_view data);
+  // Returns whether pages were dropped since the last call. A READ may then have replaced the page
+  // of a write-through WRITE with older bytes.
+  bool TakePageDropFlag();
+
+  // Synchronization: drop the pages, wait for ListCalls and TakeReaders, and then refresh the
+  // kernel's copy until it matches.
+  void BeginSynchronization(const fs::Attributes& attributes);
+  // A cached read takes a page and then the size, so it could take the zeros that pad a dropped
+  // last page for appended bytes. Returns the threads that must leave such a read before the size
+  // grows.
+  std::vector<ThreadId> TakeReaders();
+  bool MatchesCopy(const fs::InodeStatus& copy) const;
+  void EndSynchronization(ThreadId thread_id, TimePoint now);
+
+ private:
+  enum class CopyState : uint8_t {
+    kAbsent,
+    kUnrecorded,  // Of any age, but no earlier reply or invalidation can discard the next reply.
+    kKnown,
+    kUnknown,
+    kSynchronizing,
+  };
+  enum class PageState : uint8_t { kNone, kDropped, kCached };
+  struct RecordedCall {
+    CallPointer call;
+    Effect effect;
+    bool has_timeout;
+  };
+  struct OpenState {
+    uint32_t handle_count = 0;
+    uint32_t readable_handle_count = 0;
+    std::vector<ThreadId> readers;
+    std::optional<TimePoint> change_time;
+    // Since the last write-through WRITE.
+    bool has_dropped_pages = false;
+    std::optional<uint64_t> synchronized_size;
+    ThreadId synchronizing_thread = ThreadId::kInvisible;
+  };
+
+  bool HasOtherCall(Effect min_effect, const Call* own_call) const;
+  bool HasSamePermissions(const fs::Attributes& attributes) const;
+  bool HasSameSize(const fs::Attributes& attributes) const;
+
+  FuseNodeId node_;
+  fs::Attributes attributes_;
+  std::optional<uint64_t> min_size_;  // Set while the size of the kernel's copy is unknown.
+  CopyState copy_;
+  // A caller that waits for the inode's kernel lock may have been checked against older ones.
+  bool has_new_permissions_ = false;
+  PageState pages_;
+  uint16_t page_drop_count_ = 0;
+  // Has looked up the closed file since its last change or invalidation. See AddHandle.
+  ThreadId lookup_thread_ = ThreadId::kInvisible;
+  std::optional<uint64_t> page_version_;  // No cached page is older than this data version.
+  boost::container::small_vector<RecordedCall, 1> calls_;
+  std::unique_ptr<OpenState> open_;
+};
+
+}  // namespace wutong::fuse

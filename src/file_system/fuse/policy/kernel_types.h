@@ -1,0 +1,44 @@
+// The values that the cache policy exchanges with the kernel.
+#pragma once
+
+#include <boost/container_hash/hash.hpp>
+#include <string>
+#include <utility>
+
+#include "fs/file_system.h"
+
+namespace wutong::fuse {
+
+// The id of a kernel inode: the number of its inode, or an alias. See NodeIdTable.
+enum class FuseNodeId : uint64_t { kNone = 0, kRoot = fs::kRootInode };
+// kInvisible stands for every thread whose state the node cannot read.
+enum class ThreadId : uint32_t { kInvisible = 0 };
+
+struct EntryKey {
+  size_t ComputeHash() const {
+    size_t hash = std::to_underlying(parent);
+    boost::hash_combine(hash, name);
+    return hash;
+  }
+  friend bool operator==(const EntryKey&, const EntryKey&) = default;
+
+  FuseNodeId parent = FuseNodeId::kNone;
+  std::string name;
+};
+
+struct ThreadState {
+  bool is_runnable = false;  // Otherwise the thread sleeps, is stopped or has exited.
+  Duration cpu_time{};       // Set if `is_runnable`.
+};
+
+// The system call that has sent a LOOKUP. The request itself does not name it.
+enum class SystemCall : uint8_t {
+  kUnknown,
+  kPathWalk,    // Repeats its path walk once after ESTALE, and needs that retry for nothing else.
+  kOpen,        // The same, but it may hold the lock of a directory.
+  kNameChange,  // mkdir, mknod, symlink, link, unlink or rmdir.
+  kRename,
+  kExchange,  // RENAME_EXCHANGE.
+};
+
+}  // namespace wutong::fuse

@@ -1,0 +1,225 @@
+#include "fuse/policy/lookup_policy.h"
+
+#include <sys/stat.h>
+
+#include <algorithm>
+
+#include "base/safety_rules.h"
+#include "fuse/policy/timeouts.h"
+
+namespace wutong::fuse {
+namespace {
+
+using Kind = LookupPolicy::Decision::Kind;
+using Placement = NodeIdTable::Placement;
+
+// Ends before the entry's timeout, so that an ordinary revalidation is not taken for a retry.
+constexpr Duration kMoveRetryTimeout = kMaxCacheTimeout / 2;
+// These end a retry that the kernel has failed without a request.
+constexpr Duration kMaxLastNameIdleTime = 200ms;
+constexpr Duration kMaxIdleTime = 5s;
+constexpr uint32_t kMaxRetryRequestCount = 4096;
+
+bool IsPathWalk(SystemCall call) {
+  return call == SystemCall::kPathWalk || call == SystemCall::kOpen;
+}
+
+}  // namespace
+
+void LookupPolicy::RecordRequest(ThreadId thread_id, RequestKind kind, FuseNodeId node,
+                                 TimePoint now) {
+  Thread& thread = threads_[thread_id];
+  thread.request_time = now;
+  thread.requests = {kind, thread.requests[0]};
+  if (auto& attempt = thread.attempt;
+      attempt && std::exchange(attempt->awaits_request, false) && attempt->node == node) {
+    attempt->success_time = now;
+    nodes_.ConfirmPlacement(node, attempt->key.parent);
+  }
+  if (kind == RequestKind::kOther) thread.attempt.reset();
+
+  if (thread.retry == RetryState::kNone) return;
+  if (thread.retry == RetryState::kLastRequest ||
+      ++thread.retry_request_count > kMaxRetryRequestCount) {
+    SetRetryState(thread, RetryState::kNone);
+  } else if (kind == RequestKind::kOther) {
+    SetRetryState(thread, RetryState::kLastRequest);
+  } else if (kind == RequestKind::kPathWalk && thread.retry == RetryState::kRequested) {
+    SetRetryState(thread, RetryState::kInProgress);
+  }
+}
+
+LookupPolicy::Decision LookupPolicy::DecideLookup(const Lookup& lookup, const fs::Entry& entry,
+                                                  TimePoint now) {
+  Thread& thread = threads_[lookup.thread_id];
+  const fs::InodeNumber inode = entry.attributes.inode;
+  const bool is_directory = S_ISDIR(entry.attributes.status.mode);
+  const size_t key_hash = lookup.key.ComputeHash();
+  // The kernel looks a name up twice if its old entry turns out to be wrong.
+  const bool follows_lookup = thread.requests[1] == RequestKind::kLookup;
+  const bool is_repeated = follows_lookup && thread.lookups[0].key_hash == key_hash;
+  if (thread.retry > RetryState::kAtLastName ||
+      (thread.retry == RetryState::kAtLastName && !is_repeated)) {
+    SetRetryState(thread, RetryState::kNone);
+  }
+  const PastLookup previous = thread.lookups[is_repeated ? 1 : 0];
+  const bool has_source = is_repeated ? thread.has_source
+                                      : follows_lookup && previous.node != FuseNodeId::kNone &&
+                                            previous.node != lookup.key.parent;
+
+  const Placement placement = is_directory
+                                  ? nodes_.FindPlacement(inode, lookup.key)
+                                  : Placement{Placement::Kind::kCertain, FuseNodeId{inode}};
+  Decision decision{Kind::kPresent, placement.node};
+  Hazard hazard = Hazard::kNone;
+  // Any other reply would make the kernel drop a valid entry, and the mounts below it.
+  if (inode != 0 && placement.kind != Placement::Kind::kInPlace) {
+    hazard = std::max(FindHazard(lookup, has_source ? &previous : nullptr, placement.node),
+                      is_repeated ? thread.hazard : Hazard::kNone);
+  }
+  // A rename of a name to itself looks the name up again as its target.
+  const FuseNodeId first_node = is_repeated ? thread.lookups[0].node : lookup.cached_node;
+  if ((is_repeated && thread.retry == RetryState::kRequested) ||
+      (first_node != FuseNodeId::kNone && nodes_.ResolveNode(first_node) != inode &&
+       placement.kind != Placement::Kind::kInPlace)) {
+    hazard = std::max(hazard, Hazard::kInconsistentPair);
+  }
+  if (hazard != Hazard::kNone) {
+    decision.kind = lookup.system_call
+                        ? GuardRename(thread.retry, *lookup.system_call, hazard, has_source)
+                        : Kind::kNeedsSystemCall;
+  }
+  const bool is_guarded = decision.kind != Kind::kPresent;
+  if (inode == 0 && !is_guarded) decision.kind = Kind::kAbsent;
+  if (is_directory && !is_guarded) decision.kind = PlaceDirectory(thread, lookup, placement, now);
+  if (decision.kind == Kind::kNeedsSystemCall) return decision;
+
+  if (decision.kind == Kind::kMoveAttempt) {
+    thread.attempt = {lookup.key, decision.node};
+  } else if (decision.kind == Kind::kNewAlias) {
+    if (thread.attempt && thread.attempt->node == placement.node) {
+      nodes_.ForgetPlacement(placement.node);
+      thread.attempt->success_time.reset();
+    }
+    if (const InodePointer record = inodes_.FindRecord(placement.node)) {
+      record->granted_key_hash.reset();
+    }
+    decision.node = nodes_.CreateAlias(inode);
+  } else if (decision.kind != Kind::kPresent) {
+    decision.node = FuseNodeId::kNone;
+  }
+  if (decision.node != FuseNodeId::kNone && (is_directory || decision.kind == Kind::kNewAlias)) {
+    nodes_.RecordLookup(decision.node, lookup.key, decision.kind != Kind::kMoveAttempt);
+  }
+  thread.hazard = is_guarded ? hazard : Hazard::kNone;
+  thread.has_source = has_source && (hazard == Hazard::kNone || is_guarded);
+  AdvanceRetry(thread, decision.kind);
+  AdvanceTime();
+  thread.lookups = {
+      {{key_hash, decision.node, entry.is_cacheable ? time_ : lookup.start_time}, previous}};
+  return decision;
+}
+
+LookupPolicy::Hazard LookupPolicy::FindHazard(const Lookup& lookup, const PastLookup* source,
+                                              FuseNodeId node) const {
+  if (!IsRuleEnabled("rename_guard")) return Hazard::kNone;
+  if (source != nullptr && !IsNameLockedSince(source->node, source->time) &&
+      !IsNameLockedSince(node, source->time)) {
+    if (source->node == node) return Hazard::kSameNode;
+    return std::max(Hazard::kInconsistentPair, FindHazard(lookup, nullptr, node));
+  }
+  // The source may be a cached entry, which needed no request.
+  const InodePointer record = inodes_.FindRecord(node);
+  if (record && record->name_lock_time) return Hazard::kNone;
+  if (record && record->granted_key_hash && record->granted_key_hash != lookup.key.ComputeHash()) {
+    return Hazard::kSameNode;
+  }
+  return lookup.may_follow_suspect_entry ? Hazard::kInconsistentPair : Hazard::kNone;
+}
+
+bool LookupPolicy::IsNameLockedSince(FuseNodeId node, uint64_t time) const {
+  const InodePointer record = inodes_.FindRecord(node);
+  return record && record->name_lock_time && *record->name_lock_time <= time;
+}
+
+Kind LookupPolicy::GuardRename(RetryState retry, SystemCall call, Hazard hazard, bool has_source) {
+  if (IsPathWalk(call) || call == SystemCall::kNameChange) return Kind::kPresent;
+  if (call != SystemCall::kUnknown && retry < RetryState::kInProgress) return Kind::kStale;
+  if (call == SystemCall::kRename && has_source) return Kind::kAbsent;
+  return hazard == Hazard::kSameNode ? Kind::kNewAlias : Kind::kPresent;
+}
+
+Kind LookupPolicy::PlaceDirectory(const Thread& thread, const Lookup& lookup, Placement placement,
+                                  TimePoint now) const {
+  if (placement.kind == Placement::Kind::kImpossible) return Kind::kNewAlias;
+  const auto& attempt = thread.attempt;
+  const bool is_uncertain = placement.kind == Placement::Kind::kUncertain;
+  const bool may_be_retry =
+      attempt && attempt->node == placement.node && attempt->key == lookup.key &&
+      (is_uncertain || (attempt->success_time && now < *attempt->success_time + kMoveRetryTimeout));
+  if (!is_uncertain && !may_be_retry) return Kind::kPresent;
+  if (!lookup.system_call) return Kind::kNeedsSystemCall;
+  if (!IsPathWalk(*lookup.system_call)) {
+    return is_uncertain ? Kind::kNewAlias : Kind::kPresent;
+  }
+  // The caller of an earlier lookup would move the entry back when it applies its reply.
+  const InodePointer record = inodes_.FindRecord(placement.node);
+  const bool has_earlier_call = record && !record->ListCalls(KernelInode::Effect::kNone).empty();
+  const bool has_used_retry =
+      may_be_retry || thread.retry != RetryState::kNone || (attempt && !attempt->success_time);
+  return has_earlier_call || has_used_retry ? Kind::kNewAlias : Kind::kMoveAttempt;
+}
+
+void LookupPolicy::AdvanceRetry(Thread& thread, Kind kind) {
+  if (kind == Kind::kStale) {
+    SetRetryState(thread, RetryState::kRequested);
+  } else if (thread.retry >= RetryState::kInProgress) {
+    const bool is_last_name = thread.has_source || kind == Kind::kAbsent;
+    SetRetryState(thread, is_last_name ? RetryState::kAtLastName : RetryState::kInProgress);
+  } else if (thread.retry == RetryState::kRequested) {
+    SetRetryState(thread, RetryState::kNone);
+  }
+}
+
+FuseNodeId LookupPolicy::FindLookedUpNode(ThreadId thread_id, const EntryKey& key) const {
+  const auto thread = threads_.find(thread_id);
+  if (thread == threads_.end()) return FuseNodeId::kNone;
+  const auto& lookups = thread->second.lookups;
+  const auto found = std::ranges::find(lookups, key.ComputeHash(), &PastLookup::key_hash);
+  return found == lookups.end() ? FuseNodeId::kNone : found->node;
+}
+
+bool LookupPolicy::CanRetry(ThreadId thread_id) const {
+  const auto thread = threads_.find(thread_id);
+  return thread_id != ThreadId::kInvisible && thread != threads_.end() &&
+         thread->second.retry == RetryState::kNone && !thread->second.attempt;
+}
+
+void LookupPolicy::RecordRetry(ThreadId thread_id) {
+  SetRetryState(threads_[thread_id], RetryState::kInProgress);
+}
+
+void LookupPolicy::RemoveIdleThreads(const CallTable& calls, TimePoint now) {
+  for (auto item = threads_.begin(); item != threads_.end();) {
+    auto& [thread_id, thread] = *item;
+    if (calls.HasCalls(thread_id)) thread.request_time = now;
+    if (thread.retry == RetryState::kAtLastName &&
+        now > thread.request_time + kMaxLastNameIdleTime) {
+      SetRetryState(thread, RetryState::kPastLastName);
+    }
+    const bool is_idle = now > thread.request_time + kMaxIdleTime;
+    if (is_idle) SetRetryState(thread, RetryState::kNone);
+    item = is_idle ? threads_.erase(item) : std::next(item);
+  }
+}
+
+void LookupPolicy::SetRetryState(Thread& thread, RetryState state) {
+  const auto is_in_progress = [](RetryState value) {
+    return value > RetryState::kNone && value < RetryState::kPastLastName ? 1 : 0;
+  };
+  retry_count_ += is_in_progress(state) - is_in_progress(thread.retry);
+  if (state == RetryState::kNone) thread.retry_request_count = 0;
+  thread.retry = state;
+}
+
+}  // namespace wutong::fuse

@@ -1,0 +1,118 @@
+#pragma once
+
+#include <array>
+#include <map>
+
+#include "fuse/policy/inode_table.h"
+#include "fuse/policy/node_id_table.h"
+
+namespace wutong::fuse {
+
+// Chooses the reply to a LOOKUP where the true one would mislead the kernel. There are two cases.
+//
+// rename(2) looks up its source and then its target, and decides from the pair: it succeeds without
+// a request if they are one inode, and can fail with EEXIST, EISDIR, ENOTDIR or EPERM. If a peer
+// may have changed both names in between, the target gets ESTALE, and the kernel repeats the call.
+// No directory has valid attributes during that retry, so every other lookup follows a GETATTR. If
+// the pair is inconsistent again, the target is reported absent, and the kernel sends RENAME.
+//
+// The kernel can fail to move its entry of a directory that a peer has moved. Only a call with a
+// retry attempts that move. Its retry, and every other call, gets an alias.
+class LookupPolicy {
+ public:
+  enum class RequestKind : uint8_t { kLookup, kPathWalk, kOther };
+  struct Lookup {
+    ThreadId thread_id;
+    const EntryKey& key;
+    uint64_t start_time;  // GetTime before the name was read.
+    // A rename may have taken its source from an entry that is suspect now.
+    bool may_follow_suspect_entry = false;
+    FuseNodeId cached_node = FuseNodeId::kNone;  // Of the kernel's cached entry for `key`.
+    std::optional<SystemCall> system_call;
+  };
+  struct Decision {
+    enum class Kind : uint8_t {
+      kNeedsSystemCall,  // Wait for the calls on `node`, if set, and decide again.
+      kAbsent,
+      kStale,
+      kPresent,
+      kMoveAttempt,  // The reply must carry no attribute timeout, so that a request follows a move.
+      kNewAlias,
+    };
+    Kind kind;
+    FuseNodeId node = FuseNodeId::kNone;
+  };
+
+  LookupPolicy(NodeIdTable& nodes, InodeTable& inodes) : nodes_(nodes), inodes_(inodes) {}
+
+  // A logical clock.
+  uint64_t GetTime() const { return time_; }
+  uint64_t AdvanceTime() { return ++time_; }
+
+  // Call for each synchronous request.
+  void RecordRequest(ThreadId thread_id, RequestKind kind, FuseNodeId node, TimePoint now);
+  // Call without suspending after `entry` was read. Adds a reference to the node in NodeIdTable.
+  Decision DecideLookup(const Lookup& lookup, const fs::Entry& entry, TimePoint now);
+  // Returns the node that one of the thread's last two lookups gave for `key`, or kNone.
+  FuseNodeId FindLookedUpNode(ThreadId thread_id, const EntryKey& key) const;
+
+  // Whether the kernel would repeat the thread's call after ESTALE for its current request.
+  bool CanRetry(ThreadId thread_id) const;
+  void RecordRetry(ThreadId thread_id);
+  // While this holds, no directory may have an attribute timeout.
+  bool HasRetryInProgress() const { return retry_count_ > 0; }
+
+  void RemoveIdleThreads(const CallTable& calls, TimePoint now);
+  bool IsEmpty() const { return threads_.empty(); }
+
+ private:
+  enum class RetryState : uint8_t {
+    kNone,
+    kRequested,  // A revalidation turns ESTALE into another LOOKUP, which must get it again.
+    kInProgress,
+    kAtLastName,
+    kPastLastName,  // The retry will send no more lookups.
+    kLastRequest,
+  };
+  struct PastLookup {
+    size_t key_hash = 0;
+    FuseNodeId node = FuseNodeId::kNone;
+    uint64_t time = 0;  // The name was read at or after this.
+  };
+  // Of a lookup, if it is for the target of a rename.
+  enum class Hazard : uint8_t { kNone, kInconsistentPair, kSameNode };
+  struct MoveAttempt {
+    EntryKey key;
+    FuseNodeId node;
+    bool awaits_request = true;
+    // Set if the next request was for `node`. A retry that starts in the directory also sends one.
+    std::optional<TimePoint> success_time;
+  };
+  struct Thread {
+    TimePoint request_time;
+    std::array<RequestKind, 2> requests{RequestKind::kOther, RequestKind::kOther};  // Latest first.
+    std::array<PastLookup, 2> lookups;                                              // Latest first.
+    Hazard hazard = Hazard::kNone;  // Of the latest lookup, unless its system call rules it out.
+    bool has_source = false;        // The latest lookup directly followed a successful one.
+    RetryState retry = RetryState::kNone;
+    uint32_t retry_request_count = 0;
+    std::optional<MoveAttempt> attempt;
+  };
+
+  Hazard FindHazard(const Lookup& lookup, const PastLookup* source, FuseNodeId node) const;
+  bool IsNameLockedSince(FuseNodeId node, uint64_t time) const;
+  static Decision::Kind GuardRename(RetryState retry, SystemCall call, Hazard hazard,
+                                    bool has_source);
+  Decision::Kind PlaceDirectory(const Thread& thread, const Lookup& lookup,
+                                NodeIdTable::Placement placement, TimePoint now) const;
+  void AdvanceRetry(Thread& thread, Decision::Kind kind);
+  void SetRetryState(Thread& thread, RetryState state);
+
+  NodeIdTable& nodes_;
+  InodeTable& inodes_;
+  uint64_t time_ = 0;
+  std::map<ThreadId, Thread> threads_;
+  int retry_count_ = 0;
+};
+
+}  // namespace wutong::fuse

@@ -1,0 +1,110 @@
+#include "fuse/policy/node_id_table.h"
+
+#include <algorithm>
+
+#include "base/safety_rules.h"
+
+namespace wutong::fuse {
+
+fs::InodeNumber NodeIdTable::ResolveNode(FuseNodeId node) const {
+  const auto found = IsAlias(node) ? inodes_by_alias_.find(node) : inodes_by_alias_.end();
+  return found == inodes_by_alias_.end() ? std::to_underlying(node) : found->second;
+}
+
+NodeIdTable::NodeList NodeIdTable::ListNodes(fs::InodeNumber inode) const {
+  NodeList nodes{FuseNodeId{inode}};
+  if (const auto found = aliases_.find(inode); found != aliases_.end()) {
+    nodes.insert(nodes.end(), found->second.begin(), found->second.end());
+  }
+  return nodes;
+}
+
+FuseNodeId NodeIdTable::CreateAlias(fs::InodeNumber inode) {
+  const FuseNodeId alias{kAliasBit | ++alias_count_};
+  aliases_[inode].push_back(alias);
+  inodes_by_alias_.emplace(alias, inode);
+  return alias;
+}
+
+NodeIdTable::Placement NodeIdTable::FindPlacement(fs::InodeNumber directory,
+                                                  const EntryKey& key) const {
+  using enum Placement::Kind;
+  const FuseNodeId own_node{directory};
+  Placement best{kImpossible};
+  for (const FuseNodeId id : ListNodes(directory)) {
+    const auto found = nodes_.find(id);
+    if (found == nodes_.end() || found->second.state == State::kRetired) continue;
+    const Node& node = found->second;
+    Placement::Kind kind = kUncertain;
+    if (node.parent != key.parent) {
+      // An entry under an alias of the parent stays in use there. Moving an entry below itself
+      // fails with ELOOP, for which the kernel has no retry.
+      if (ResolveNode(node.parent) == ResolveNode(key.parent) || MayBeAncestor(id, key.parent)) {
+        continue;
+      }
+    } else if (node.state == State::kPlaced) {
+      kind = node.key_hash == static_cast<uint32_t>(key.ComputeHash()) ? kInPlace : kCertain;
+    }
+    if (kind <= best.kind) best = {kind, id};
+  }
+  const bool is_own_node_free = best.kind == kImpossible && !nodes_.contains(own_node);
+  return is_own_node_free || !IsRuleEnabled("directory_aliases") ? Placement{kCertain, own_node}
+                                                                 : best;
+}
+
+bool NodeIdTable::MayBeAncestor(FuseNodeId node, FuseNodeId descendant) const {
+  constexpr int kMaxAncestorCount = 4096;
+  for (int count = 0; descendant != FuseNodeId::kRoot; ++count) {
+    const auto found = nodes_.find(descendant);
+    if (descendant == node || found == nodes_.end() || count == kMaxAncestorCount) return true;
+    descendant = found->second.parent;
+  }
+  return false;
+}
+
+void NodeIdTable::RecordLookup(FuseNodeId node, const EntryKey& key, bool is_certain) {
+  Node& record = nodes_[node];
+  record = {key.parent, record.lookup_count + 1, static_cast<uint32_t>(key.ComputeHash()),
+            is_certain ? State::kPlaced : State::kMoving};
+}
+
+void NodeIdTable::RecordForget(FuseNodeId node, uint64_t lookup_count) {
+  Node* const record = FindNode(node);
+  if (record == nullptr) return;
+  record->lookup_count -= std::min(record->lookup_count, lookup_count);
+  if (record->lookup_count > 0) return;
+  nodes_.erase(node);
+  const fs::InodeNumber inode = ResolveNode(node);
+  if (inodes_by_alias_.erase(node) == 0) return;
+  std::erase(aliases_.at(inode), node);
+  if (aliases_.at(inode).empty()) aliases_.erase(inode);
+}
+
+void NodeIdTable::ConfirmPlacement(FuseNodeId node, FuseNodeId parent) {
+  Node* const record = FindNode(node);
+  if (record != nullptr && record->parent == parent && record->state == State::kMoving) {
+    record->state = State::kPlaced;
+  }
+}
+
+void NodeIdTable::ForgetPlacement(FuseNodeId node) {
+  if (Node* const record = FindNode(node)) record->parent = FuseNodeId::kNone;
+}
+
+void NodeIdTable::RecordRename(FuseNodeId node, const EntryKey& key) {
+  if (Node* const record = FindNode(node)) {
+    record->parent = key.parent;
+    record->key_hash = key.ComputeHash();
+  }
+}
+
+void NodeIdTable::RetireNode(FuseNodeId node) {
+  if (Node* const record = FindNode(node)) record->state = State::kRetired;
+}
+
+NodeIdTable::Node* NodeIdTable::FindNode(FuseNodeId node) {
+  const auto found = nodes_.find(node);
+  return found == nodes_.end() ? nullptr : &found->second;
+}
+
+}  // namespace wutong::fuse

@@ -1,0 +1,74 @@
+#pragma once
+
+#include <boost/container/small_vector.hpp>
+#include <boost/unordered/unordered_flat_map.hpp>
+
+#include "fuse/policy/kernel_types.h"
+
+namespace wutong::fuse {
+
+// Maps inodes to node ids, and records under which name the kernel has each directory.
+//
+// A node id is the inode's number, and needs no state. The exception is an *alias*: a further
+// kernel inode with the same st_ino, for a lookup that cannot use the existing one. Each alias
+// stays usable until the kernel forgets it. See journal/101-directory-aliases.md.
+class NodeIdTable {
+ public:
+  using NodeList = boost::container::small_vector<FuseNodeId, 2>;
+
+  // How the kernel would accept a directory's node in the reply to a lookup. It keeps one entry per
+  // directory node, and moves that entry to the name that is looked up.
+  struct Placement {
+    enum class Kind : uint8_t {
+      kInPlace,  // The entry has that name.
+      kCertain,  // The kernel creates the entry, or renames it within its parent.
+      // The move fails with ESTALE if the mount's rename lock or the old parent's lock is held.
+      kUncertain,
+      kImpossible,
+    };
+    Kind kind;
+    FuseNodeId node = FuseNodeId::kNone;  // Unset for kImpossible.
+  };
+
+  static bool IsAlias(FuseNodeId node) { return (std::to_underlying(node) & kAliasBit) != 0; }
+  // An alias that has been forgotten gives the number of no inode.
+  fs::InodeNumber ResolveNode(FuseNodeId node) const;
+  // Returns the id that equals `inode`, which the kernel need not know, followed by the aliases.
+  NodeList ListNodes(fs::InodeNumber inode) const;
+  FuseNodeId CreateAlias(fs::InodeNumber inode);
+
+  Placement FindPlacement(fs::InodeNumber directory, const EntryKey& key) const;
+  // Adds a kernel reference to a directory or an alias, which RecordForget ends. An uncertain
+  // placement lasts until ConfirmPlacement.
+  void RecordLookup(FuseNodeId node, const EntryKey& key, bool is_certain);
+  void RecordForget(FuseNodeId node, uint64_t lookup_count);
+  void ConfirmPlacement(FuseNodeId node, FuseNodeId parent);
+  void ForgetPlacement(FuseNodeId node);
+  // A local rename moves the entry of `node`, which need not be a directory.
+  void RecordRename(FuseNodeId node, const EntryKey& key);
+  // The kernel treats the directory as removed, although it exists. No lookup returns `node` again.
+  void RetireNode(FuseNodeId node);
+
+ private:
+  // Inodes are in the lower half of each group.
+  static constexpr uint64_t kAliasBit = uint64_t{1} << (kBlockIndexBitCount - 1);
+
+  enum class State : uint8_t { kPlaced, kMoving, kRetired };
+  struct Node {
+    FuseNodeId parent = FuseNodeId::kNone;  // kNone if unknown.
+    uint64_t lookup_count = 0;
+    uint32_t key_hash = 0;
+    State state = State::kPlaced;
+  };
+
+  Node* FindNode(FuseNodeId node);
+  bool MayBeAncestor(FuseNodeId node, FuseNodeId descendant) const;
+
+  // Every directory and alias that the kernel has, except the root.
+  boost::unordered_flat_map<FuseNodeId, Node> nodes_;
+  boost::unordered_flat_map<fs::InodeNumber, std::vector<FuseNodeId>> aliases_;
+  boost::unordered_flat_map<FuseNodeId, fs::InodeNumber> inodes_by_alias_;
+  uint64_t alias_count_ = 0;
+};
+
+}  // namespace wutong::fuse

@@ -1,0 +1,48 @@
+#include "fuse/process_status.h"
+
+#include <gmock/gmock.h>
+#include <unistd.h>
+
+namespace wutong::fuse {
+namespace {
+
+bool IsFatal(uint64_t pending, uint64_t caught) {
+  return HasFatalSignal(
+      fmt::format("Name:\tblender\nSigPnd:\t{:016x}\nShdPnd:\t{:016x}\nSigCgt:\t{:016x}\n", 0,
+                  pending, caught));
+}
+
+TEST(ProcessStatusTest, OnlyUnhandledTerminatingSignalsAreFatal) {
+  constexpr uint64_t kKill = 0x100;
+  constexpr uint64_t kTerminate = 0x4000;
+  constexpr uint64_t kStop = 0x40000;
+  EXPECT_TRUE(IsFatal(kKill, kTerminate));
+  EXPECT_TRUE(IsFatal(kTerminate, 0));
+  EXPECT_FALSE(IsFatal(kTerminate, kTerminate));
+  EXPECT_FALSE(IsFatal(kStop, 0));
+  EXPECT_FALSE(HasFatalSignal(""));
+}
+
+TEST(ProcessStatusTest, NormalExitIsNotAKill) {
+  const auto is_killed = [](int flags, int exit_code) {
+    std::string stat = fmt::format("7 (a) b) S 1 1 1 0 -1 {}", flags);
+    for (int field = 10; field < 52; ++field) stat += " 0";
+    return IsExitingBySignal(fmt::format("{} {}\n", stat, exit_code));
+  };
+  EXPECT_TRUE(is_killed(0x404, 15));
+  EXPECT_FALSE(is_killed(0x404, 1 << 8));
+  EXPECT_FALSE(is_killed(0, 15));
+  EXPECT_FALSE(IsExitingBySignal(""));
+}
+
+TEST(ProcessStatusTest, ReadsStateAndPrivilegesOfOneThread) {
+  const auto thread_id = static_cast<ThreadId>(gettid());
+  EXPECT_TRUE(ReadThreadState(thread_id).is_runnable);
+  EXPECT_FALSE(ReadThreadState(ThreadId::kInvisible).is_runnable);
+  EXPECT_EQ(ReadPrivileges(thread_id).value().gids.size(), getgroups(0, nullptr));
+  EXPECT_FALSE(ReadPrivileges(ThreadId::kInvisible));
+  EXPECT_EQ(ReadSystemCall(ThreadId::kInvisible), SystemCall::kUnknown);
+}
+
+}  // namespace
+}  // namespace wutong::fuse

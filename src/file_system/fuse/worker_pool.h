@@ -1,0 +1,73 @@
+#pragma once
+
+#include <condition_variable>
+#include <deque>
+#include <mutex>
+#include <thread>
+#include <vector>
+
+#include "real_runtime/posix.h"
+#include "runtime/sync.h"
+
+namespace wutong::fuse {
+
+// Runs the blocking calls of one mount on threads of its own, started on demand. On a shared pool,
+// they could block the work that the request which blocks them waits for.
+class WorkerPool {
+ public:
+  // Work of one kind can wait for a request that needs work of a later kind, so each has its
+  // threads.
+  enum class WorkKind : uint8_t { kEntries, kInodes, kProcesses };
+
+  // Of this process's descriptors, the threads keep only `device_fd` and the standard streams.
+  explicit WorkerPool(int device_fd);
+  WorkerPool(const WorkerPool&) = delete;
+  ~WorkerPool() { Stop(); }
+
+  // Returns the value of `function`, which must own what it uses, or `fallback` after TryStop.
+  template <typename T, typename Function>
+  Task<T> RunFunction(WorkKind kind, T fallback, Function function) {
+    const auto result = std::make_shared<T>(std::move(fallback));
+    co_await RunWork(kind, [result, function = std::move(function)] { *result = function(); });
+    co_return std::move(*result);
+  }
+  Task<> RunWork(WorkKind kind, std::move_only_function<void()> work);
+  bool IsWorkerThread(pid_t thread_id) const;
+
+  // Call CollectCompletions on the event loop whenever this descriptor is readable.
+  int GetCompletionDescriptor() const { return completion_fd_.Get(); }
+  void CollectCompletions();
+  // Starts no more work. Returns false while some is still running.
+  bool TryStop();
+  // Blocks until TryStop would return true, and completes all work.
+  void Stop();
+
+ private:
+  static constexpr size_t kKindCount = 3;
+  static constexpr size_t kMaxThreadsPerKind = 8;
+
+  struct Job {
+    std::move_only_function<void()> work;
+    Event completed;  // Used on the event loop only.
+  };
+  struct Queue {
+    std::deque<std::shared_ptr<Job>> jobs;
+    std::condition_variable changed;
+    size_t thread_count = 0;
+    size_t running_count = 0;
+  };
+
+  void RunThread(Queue& queue, std::atomic<pid_t>& thread_id);
+
+  const int device_fd_;
+  const real_runtime::OwnedDescriptor completion_fd_;
+  std::vector<std::thread> threads_;
+  std::array<std::atomic<pid_t>, kKindCount * kMaxThreadsPerKind> thread_ids_{};
+
+  std::mutex mutex_;
+  bool is_stopping_ = false;
+  std::array<Queue, kKindCount> queues_;
+  std::vector<std::shared_ptr<Job>> completions_;
+};
+
+}  // namespace wutong::fuse

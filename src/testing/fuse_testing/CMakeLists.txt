@@ -1,0 +1,1 @@
+wutong_add_layer(fuse_testing LAYERS fuse TEST_LAYERS sim)

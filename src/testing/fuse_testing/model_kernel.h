@@ -1,0 +1,152 @@
+// A model of Linux's fs/fuse for the simulation. Like Linux, it queues requests, applies each reply
+// in its caller's thread after any delay, discards the replies that a change of the inode has
+// overtaken, and blocks notifications behind the locks of calls in progress.
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "fuse/device.h"
+#include "runtime/task_scope.h"
+
+namespace wutong::fuse {
+
+struct ModelInode;
+
+struct ModelEntry {
+  std::weak_ptr<ModelInode> parent;
+  std::string name;
+  std::shared_ptr<ModelInode> inode;  // Null for an absent name.
+  TimePoint expiry = TimePoint::min();
+};
+
+struct ModelPage {
+  std::string bytes;
+  Event filled;  // The page is locked until then.
+};
+
+struct ModelInode {
+  static constexpr int64_t kExclusive = 1000;  // The count of `lock` that a writer takes.
+
+  FuseNodeId node;
+  fuse_attr attributes{};
+  uint64_t version = 0;
+  uint64_t lookup_count = 0;
+  TimePoint expiry = TimePoint::min();
+  bool has_invalid_size = false;  // And times. The permissions stay valid until `expiry`.
+  bool is_truncating = false;
+  bool is_removed = false;  // Of a directory.
+  Semaphore lock{kExclusive};
+  std::weak_ptr<ModelEntry> entry;  // Of a directory.
+  std::map<std::string, std::shared_ptr<ModelEntry>> children;
+  std::map<uint64_t, std::shared_ptr<ModelPage>> pages;  // By offset.
+};
+
+class ModelKernel final : public Kernel {
+ public:
+  struct Thread {
+    uint32_t pid = 0;
+    uint32_t uid = 0;
+    ThreadState state;
+    SystemCall system_call = SystemCall::kUnknown;
+  };
+  using InodePointer = std::shared_ptr<ModelInode>;
+
+  explicit ModelKernel(EventLoop& loop, KernelFeatures features = {true, true});
+  ~ModelKernel() override;
+
+  void SetReceiver(std::function<void(DeviceMessage)> receiver) { receiver_ = std::move(receiver); }
+  EventLoop& GetLoop() const { return loop_; }
+  const InodePointer& GetRoot() const { return root_; }
+  Semaphore& GetRenameLock() { return rename_lock_; }
+  Thread& AddThread(uint32_t uid);
+
+  // The thread stays runnable without a CPU: mostly for microseconds, and rarely for over a
+  // timeout.
+  Task<> PreemptThread(Thread& thread);
+  // Returns the reply, as soon as it is written.
+  Task<Result<std::string>> SendRequest(Thread& thread, uint32_t opcode, FuseNodeId node,
+                                        std::string arguments, std::string data = {});
+  uint64_t GetVersion() const { return version_; }
+  void AdvanceVersion(ModelInode& inode) { inode.version = ++version_; }
+  // fuse_iget, without the attributes.
+  InodePointer AcquireInode(FuseNodeId node, const fuse_attr& attributes);
+  void QueueForget(FuseNodeId node, uint64_t lookup_count);
+  // fuse_change_attributes. `version` is GetVersion from before the request, or 0.
+  Task<> ApplyAttributes(Thread& thread, ModelInode& inode, fuse_attr attributes, Duration timeout,
+                         uint64_t version);
+  // fuse_do_getattr. Returns the attributes of the reply, even if they were discarded.
+  Task<Result<fuse_attr>> RequestAttributes(Thread& thread, ModelInode& inode, uint32_t flags = 0);
+  TimePoint ComputeExpiry(Duration timeout) const;
+  static Task<> DropInodePages(ModelInode& inode, uint64_t offset = 0, uint64_t size = 0);
+
+  const KernelFeatures& GetFeatures() const override { return features_; }
+  bool SendReply(uint64_t unique, int posix_errno, std::span<const iovec> segments) override;
+  void GuardTimeouts(TimePoint cutoff, TimeoutFields attribute_timeout,
+                     TimeoutFields entry_timeout) override;
+  GrantSlot AddGrant(FuseNodeId /*node*/) override { return {}; }
+  void RemoveGrant(GrantSlot /*slot*/) override {}
+  bool QueueMarker(FuseNodeId /*node*/, uint64_t /*marker*/) override { return false; }
+  bool HasInode(FuseNodeId node) override { return FindInode(node) != nullptr; }
+  bool InvalidateAttributes(FuseNodeId node) override;
+  Task<> DropPages(FuseNodeId node, uint64_t offset, uint64_t size) override;
+  Task<> ExpireEntries(FuseNodeId directory, std::vector<std::string> names) override;
+  Task<std::optional<fs::InodeStatus>> RefreshAttributes(FuseNodeId node, uint64_t size) override;
+  bool IsOwnThread(uint32_t pid) const override { return pid == kWorkerPid; }
+  ThreadId GetThreadId(uint32_t pid) const override { return ThreadId{pid}; }
+  Task<std::vector<ThreadState>> ReadThreadStates(std::vector<ThreadId> thread_ids) override;
+  Task<SystemCall> ReadSystemCall(ThreadId thread_id) override;
+  Task<std::optional<fs::Privileges>> ReadPrivileges(ThreadId /*thread_id*/) override {
+    co_return fs::Privileges();
+  }
+  Task<bool> IsThreadFailing(uint32_t /*pid*/) override { co_return false; }
+  Task<std::vector<ThreadId>> SelectKilledThreads(std::vector<ThreadId> /*thread_ids*/) override {
+    co_return {};
+  }
+
+ private:
+  static constexpr uint32_t kWorkerPid = 1;
+
+  struct QueuedRequest {
+    fuse_in_header header;
+    std::string arguments;
+    std::string data;
+  };
+  struct PendingRequest {
+    Thread& thread;
+    Result<std::string> reply;
+    Event answered;
+  };
+
+  InodePointer FindInode(FuseNodeId node) const;
+  Duration DrawDelay(bool may_starve = false);
+  Task<> DeliverRequests();
+  Task<> EvictEntries();
+
+  EventLoop& loop_;
+  KernelFeatures features_;
+  std::function<void(DeviceMessage)> receiver_;
+  uint64_t version_ = 1;
+  uint64_t last_unique_ = 0;
+  std::map<uint32_t, Thread> threads_;
+  std::deque<QueuedRequest> queue_;
+  Condition request_queued_;
+  std::map<uint64_t, std::weak_ptr<PendingRequest>> pending_requests_;
+  std::map<FuseNodeId, std::weak_ptr<ModelInode>> inodes_;
+  Semaphore rename_lock_;
+  InodePointer root_;
+  TaskScope tasks_;
+};
+
+template <typename... Structs>
+std::string EncodeArguments(const Structs&... values) {
+  return (std::string() + ... +
+          std::string(reinterpret_cast<const char*>(&values), sizeof(values)));
+}
+
+template <typename T>
+T DecodeReply(std::string_view reply) {
+  return ArgumentReader(reply).ReadStruct<T>();
+}
+
+}  // namespace wutong::fuse

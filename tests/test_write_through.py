@@ -1,0 +1,45 @@
+"""Repeats the tests of mappings and changing files with the write path of Linux before 6.6, in
+which an O_RDWR descriptor writes through the page cache."""
+
+import contextlib
+import os
+
+import pytest
+
+import local_cluster
+import test_changing_files as changing_files
+import test_mappings as mappings
+import test_stress_loops as loops
+from conftest import manage_clusters
+
+
+@pytest.fixture(scope="module")
+def shared_cluster():
+    binary = local_cluster.WUTONG.parent / "tests/wutong_without_rule"
+    if not binary.exists():
+        pytest.skip(f"{binary} is not built")
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(local_cluster, "WUTONG", binary)
+        patch.setenv("WUTONG_REMOVED_RULE", "direct_mappings")
+        with contextlib.contextmanager(manage_clusters)() as start_cluster:
+            yield start_cluster()
+
+
+def test_reads_through_writable_descriptor_are_cached(shared_cluster, directories):
+    with open(directories[0] / "table", "w+b", buffering=0) as file:
+        file.write(b"x" * 4096)
+        os.pread(file.fileno(), 1, 0)
+        counters = shared_cluster.measure_counters(0, lambda: os.pread(file.fileno(), 1, 0))
+    assert counters["fuse_read_requests_total"] == 0
+
+
+test_write_survives_new_size_from_peer = changing_files.test_write_survives_new_size_from_peer
+test_write_and_store_survive = mappings.test_write_and_mapped_store_to_one_page_both_survive
+test_change_survives_write_back_at_unmap = mappings.test_change_survives_write_back_at_unmap
+test_truncating_open_survives_write_back = mappings.test_truncating_open_survives_write_back
+
+
+@pytest.mark.parametrize("case", [case for case in loops.CASES
+                                  if case.startswith(("counter", "store", "write_back"))])
+def test_stress_loop(directories, case):
+    loops.test_loop_on_three_nodes(directories, case)
