@@ -110,6 +110,7 @@ class Call:
     def __init__(self, operation: Operation) -> None:
         self._arguments = operation.arguments
         self._user = self._arguments["user"]
+        self._is_denied = operation.error in ("EACCES", "EPERM")
         *parents, self._name = self._arguments["entry"].split("/")
         self.steps = self._plan_walk(parents)
         look_up_name = partial(self._look_up_name, self._name)
@@ -210,7 +211,8 @@ class Call:
         errors = select_errors(
             ENOENT=source is None or (is_exchange and target is None),
             EEXIST=self._arguments["flags"] == RENAME_NOREPLACE and target is not None)
-        if not errors and source == target:
+        # docs/posix.md: a rename that changes nothing may need the permissions of one that does.
+        if not errors and source == target and not self._is_denied:
             return Success(None, tree)  # As a change, because the call may yet make a real one.
         errors |= self._check_parent(tree, source_parent) | self._check_parent(tree, target_parent)
         for moved in (source, target) if is_exchange else (source,):
