@@ -5,7 +5,6 @@ Each scenario prints JSON lines, and leaves no files behind.
 """
 
 import argparse
-import contextlib
 import json
 import os
 import random
@@ -82,11 +81,7 @@ class Cluster:
         space = shutil.disk_usage(self.mounts[0])
         resident_mib = [get_resident_mib(self.options.cluster, index)
                         for index in range(len(self.mounts))]
-        index_bytes = 0
-        for path in self.options.cluster.glob("node/*/data/index/*"):
-            with contextlib.suppress(FileNotFoundError):  # A compaction has deleted it.
-                index_bytes += path.stat().st_size
-        return {"used_mib": space.used / MIB, "index_mib": index_bytes / MIB,
+        return {"used_mib": space.used / MIB,
                 "max_resident_mib": max(resident_mib),
                 "median_resident_mib": statistics.median(resident_mib)}
 

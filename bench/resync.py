@@ -17,7 +17,6 @@ import mmap
 import multiprocessing
 import os
 import random
-import shutil
 import time
 import tomllib
 from concurrent.futures import ThreadPoolExecutor
@@ -125,8 +124,8 @@ def replace_disk(config_path: Path, baseline_seconds: float) -> Report:
     time.sleep(baseline_seconds)
     events["stop"] = time.time()
     run_wutong("node", "stop", "--config", config_path)
-    shutil.rmtree(data_directory / "index")
     (data_directory / "disk").unlink()
+    (data_directory / "map/disks").unlink()  # Lets the node create a new disk.
     events["down"] = time.time()
     time.sleep(baseline_seconds)
     events["restart"] = time.time()

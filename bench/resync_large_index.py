@@ -71,7 +71,7 @@ def main() -> None:
         run_wutong("node", "stop", "--config", config_path)
         data_directory = options.directory / "node/2/data"
         (data_directory / "disk").unlink()
-        (data_directory / "index").rename(data_directory / "old-index")
+        (data_directory / "map/disks").unlink()  # Lets the node create a new disk.
         measure_return(options.directory, is_disk_empty=True)
 
 

@@ -50,6 +50,7 @@ class DirectDisk final : public Disk {
     size_t size = 0;
     for (const Buffer& segment : segments) size += segment.size();
     CO_TRY(ValidateDiskRange(offset, size, size_));
+    if (!is_private_) CO_TRY(MakeFilePrivate());
     while (segments.size() > IOV_MAX) {
       std::vector<Buffer> suffix(segments.end() - IOV_MAX, segments.end());
       segments.resize(segments.size() - IOV_MAX);
@@ -89,10 +90,27 @@ class DirectDisk final : public Disk {
 
   static Result<> GetOutcome(const Request& request, std::string_view operation, uint64_t offset) {
     if (request.error_number == 0 && request.transferred_size == request.expected_size) return {};
-    return MakeErrnoError(request.error_number == ENOSPC ? ErrorCode::kNoSpace : ErrorCode::kIo,
+    // A write is short if the file system fills up during it. It may be repeated, unlike a flush.
+    const bool is_full = request.transfer != Transfer::kRead &&
+                         request.transferred_size < request.expected_size &&
+                         (request.error_number == ENOSPC || request.transferred_size > 0);
+    const int error_number = request.error_number != 0 ? request.error_number : EIO;
+    return MakeErrnoError(is_full ? ErrorCode::kNoSpace : ErrorCode::kIo,
                           fmt::format("disk {} at offset {} failed after {} of {} bytes", operation,
                                       offset, request.transferred_size, request.expected_size),
-                          request.error_number != 0 ? request.error_number : EIO);
+                          is_full ? ENOSPC : error_number);
+  }
+
+  // Not done when the file is opened, because it may turn out to be no disk of ours.
+  Result<> MakeFilePrivate() {
+    struct stat status{};
+    if (fstat(file_.Get(), &status) != 0 ||
+        (S_ISREG(status.st_mode) && (status.st_mode & 077) != 0 &&
+         fchmod(file_.Get(), 0600) != 0)) {
+      return MakeErrnoError(ErrorCode::kIo, "setting the disk file's mode to 0600");
+    }
+    is_private_ = true;
+    return {};
   }
 
   static std::shared_ptr<Request> MakeRequest(Semaphore::Permit slot, uint64_t offset,
@@ -125,6 +143,7 @@ class DirectDisk final : public Disk {
 
   OwnedDescriptor file_;
   uint64_t size_;
+  bool is_private_ = false;
   Semaphore request_slots_{DiskQueue::kMaxOperationCount};
   // Completed writes that were not durable. The first stands for those of an earlier process.
   uint64_t cached_write_count_ = 1;

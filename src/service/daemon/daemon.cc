@@ -14,6 +14,7 @@
 #include "daemon/heap.h"
 #include "real_runtime/tcp_network.h"
 #include "real_runtime/tls_network.h"
+#include "store/format1.h"
 
 namespace wutong::daemon {
 namespace {
@@ -61,6 +62,7 @@ node::NodeOptions MakeNodeOptions(const config::NodeConfig& config,
                       .root_gid = getegid()}};
   options.controllers = host::FormatSocketAddresses(config.controllers);
   for (const auto& path : config::ListDiskPaths(config)) options.disk_paths.push_back(path);
+  options.format1_index = store::MakeFormat1Index(config.data_directory / "index");
   return options;
 }
 

@@ -2,7 +2,6 @@
 
 #include <absl/strings/numbers.h>
 
-#include "base/checksum.h"
 #include "cluster/disk_edits.h"
 #include "cluster/operator_client.h"
 #include "real_runtime/direct_disk.h"
@@ -12,21 +11,16 @@ namespace {
 
 using monitor::Json;
 
-Task<Result<node::DiskDevice>> OpenDevice(real_runtime::RealEventLoop& loop,
-                                          const config::NodeConfig& config, std::string path,
-                                          uint64_t size_if_new) {
+Task<Result<std::shared_ptr<Disk>>> OpenDevice(real_runtime::RealEventLoop& loop,
+                                               const config::NodeConfig& config, std::string path,
+                                               uint64_t size_if_new) {
   CO_TRY(config::CheckDiskDevice(path));
   if (size_if_new > 0) {
     CO_TRY(co_await RunBlocking([path, size_if_new, prewrite_size = config.disk_prewrite_size] {
       return real_runtime::CreateDiskFile(path, size_if_new, prewrite_size.bytes);
     }));
   }
-  node::DiskDevice device{CO_TRY(real_runtime::OpenDirectDisk(loop, path))};
-  const bool is_first = config.has_disk && path == config::ListDiskPaths(config).front();
-  device.index = CO_TRY(store::OpenRocksDbIndex(
-      config.data_directory / (is_first ? "index" : fmt::format("index-{:x}", ComputeCrc32c(path))),
-      node::DivideMemoryBudget(config.memory_budget.bytes, /*has_disk=*/true).index_bytes));
-  co_return device;
+  co_return CO_TRY(real_runtime::OpenDirectDisk(loop, path));
 }
 
 Task<Result<Json>> ApplyChange(node::Node& node, cluster::OperatorChange change) {

@@ -16,7 +16,7 @@ struct KnownPaths {
 
 // The store is destroyed first.
 struct StoreOwner {
-  DiskDevice device;
+  std::shared_ptr<Disk> device;
   std::unique_ptr<store::BlockStore> store;
 };
 
@@ -118,9 +118,9 @@ Task<Result<std::shared_ptr<cluster::LocalDisk>>> DiskManager::OpenDisk(std::str
   const bool is_new = !present && present.error().code == ErrorCode::kNotFound;
   store::StoreOptions options = options_;
   options.memory_budget_bytes /= disks_.GetDiskCount() + is_new;
+  options.index_cache_bytes /= disks_.GetDiskCount() + is_new;
   const auto owner = std::make_shared<StoreOwner>(CO_TRY(co_await open_disk_(path, size_if_new)));
-  owner->store = CO_TRY(
-      co_await store::OpenBlockStore(loop_, *owner->device.disk, owner->device.index, options));
+  owner->store = CO_TRY(co_await store::OpenBlockStore(loop_, *owner->device, options));
   co_return std::make_shared<block::BlockDisk>(
       std::shared_ptr<store::BlockStore>(owner, owner->store.get()));
 }

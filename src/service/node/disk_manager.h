@@ -12,13 +12,9 @@
 
 namespace wutong::node {
 
-struct DiskDevice {
-  std::shared_ptr<Disk> disk;
-  std::shared_ptr<store::Index> index;
-};
-
 // Opens a device or a file. If `size_if_new` is not 0, a file that does not exist is created.
-using DiskOpener = std::function<Task<Result<DiskDevice>>(std::string path, uint64_t size_if_new)>;
+using DiskOpener =
+    std::function<Task<Result<std::shared_ptr<Disk>>>(std::string path, uint64_t size_if_new)>;
 
 // Opens and closes the stores of a node's disks.
 class DiskManager {

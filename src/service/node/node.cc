@@ -69,7 +69,9 @@ Node::Node(NodeEnvironment environment, NodeOptions options, std::unique_ptr<rpc
       disk_manager_(environment_.loop, environment_.open_disk, environment_.map_storage,
                     {.cluster_id = options_.cluster_id,
                      .memory_budget_bytes = budget_.store_bytes,
-                     .journal_bytes = options_.journal_bytes}),
+                     .index_cache_bytes = budget_.index_bytes,
+                     .journal_bytes = options_.journal_bytes,
+                     .format1_index = options_.format1_index}),
       scope_(environment_.loop) {
   fs::FileSystemOptions file_system_options = options_.file_system;
   file_system_options.memory_budget_bytes = budget_.file_system_bytes;

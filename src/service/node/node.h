@@ -43,8 +43,9 @@ struct NodeOptions {
 
   // Divided by DivideMemoryBudget, which replaces the budget in `file_system`.
   size_t memory_budget_bytes = 64 * kMiB;
-  std::optional<MemoryBudget> memory_division;  // If set, replaces that division; for tests.
-  uint64_t journal_bytes = 0;                   // As in StoreOptions.
+  std::optional<MemoryBudget> memory_division;         // If set, replaces that division; for tests.
+  uint64_t journal_bytes = 0;                          // As in StoreOptions.
+  std::shared_ptr<store::Format1Index> format1_index;  // Likewise.
   cluster::ControllerOptions controller;
   block::BlockServerOptions block_server;
   fs::FileSystemOptions file_system;

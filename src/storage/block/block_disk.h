@@ -18,13 +18,10 @@ class BlockDisk final : public cluster::LocalDisk {
 
   cluster::DiskStatus GetStatus() const override {
     const store::StoreUsage usage = store_->GetUsage();
-    cluster::GroupUsage groups;
-    const std::vector<GroupId> ids = store_->ListGroups();
-    for (const GroupId id : ids) groups.emplace_back(id, usage.used_bytes / ids.size());
     return {store_->GetDiskId(), usage.capacity_bytes, usage.used_bytes, store_->GetWriteCounter(),
-            std::move(groups)};
+            store_->ListGroupUsage()};
   }
-  std::optional<Error> GetFailure() const override { return std::nullopt; }
+  std::optional<Error> GetFailure() const override { return store_->GetFailure(); }
   bool IsMakingProgress() const override { return store_->IsMakingProgress(); }
   Task<Result<>> RaiseWriteCounter(uint64_t minimum) override {
     return store_->RaiseWriteCounter(minimum);

@@ -3,6 +3,7 @@
 #include <numeric>
 
 #include "block/floor_updater.h"
+#include "block/range_repair.h"
 #include "block/scrubber.h"
 
 namespace wutong::block {
@@ -19,6 +20,7 @@ void DiskServer::Start(BlockServerOptions options, ResyncMeter& meter) {
   HandleMapChange(groups);
   scope_.Spawn(RunResyncService(context_, changes_, meter));
   if (options.scrub_bytes_per_second > 0) scope_.Spawn(RunScrubber(context_, options));
+  scope_.Spawn(RunRangeRepair(context_));
   scope_.Spawn(RunFloorUpdater(context_));
 }
 

@@ -27,7 +27,7 @@ Task<> RunFloorUpdater(ServerContext& server) {
                                 return other.NeedsResync() || other.NeedsRecentWrites();
                               }) &&
           IsRuleEnabled("pinned_floor");
-      if (!replica->is_complete || is_pinned) return false;
+      if (!replica->is_complete || is_pinned || group == server.group_in_range_repair) return false;
       if (server.store.GetFloor(group) < horizon) groups.push_back(group);
       return tombstone_version < horizon;
     });

@@ -66,6 +66,13 @@ rpc::ResponseTask<BeginSyncRequest> BeginSync(ServerContext& server, SyncContext
                                 kBackground);
 }
 
+// Whether `disk` has every acknowledged write that `other` has, while the group is unavailable.
+bool HasWritesOf(const cluster::GroupRecord& group, cluster::DiskId disk, cluster::DiskId other) {
+  return std::ranges::all_of(group.past_write_sets, [&](const cluster::PastWriteSet& set) {
+    return set.Contains(disk) || !set.Contains(other);
+  });
+}
+
 // One pass over a group, from one source.
 class GroupCopier {
  public:
@@ -107,7 +114,43 @@ class GroupCopier {
     co_return co_await server_.store.RaiseFloor(std::move(groups), policy_.floor);
   }
 
+  // Copies this disk's damaged ranges whose lost versions are all below `end_version`. The source
+  // must have every such write.
+  Task<Result<>> RefillDamagedRanges(Version end_version) {
+    const uint64_t lost_page_count = server_.store.GetLostPageCount();
+    policy_.is_source_authoritative = policy_.is_source_redundant = true;
+    store::DamagedRanges repaired;
+    for (const store::DamagedRange& damaged : server_.store.ListDamagedRanges(context_.group)) {
+      if (damaged.end_version > end_version) continue;
+      std::vector<BlockRange> ranges{damaged.range};
+      CO_TRY(co_await CopyRanges(std::move(ranges)));
+      if (!IsDamagedOnSource(damaged.range)) repaired.insert(damaged);
+    }
+    if (repaired.empty()) co_return {};
+    CO_TRY(co_await server_.store.MarkRepaired(repaired, lost_page_count));
+    server_.GetMetric("block_repairs_total") += repaired.size();
+    Log(LogLevel::kWarning, "refilled {} damaged ranges of group {} from node {}", repaired.size(),
+        context_.group, source_);
+    co_return {};
+  }
+
  private:
+  bool IsDamagedOnSource(BlockRange range) const {
+    return std::ranges::any_of(source_damage_,
+                               [range](const auto& item) { return item.Overlaps(range); });
+  }
+
+  // Keeps what the source has lost from reading as absent here.
+  Task<Result<>> RecordSourceDamage(store::DamagedRanges damage) {
+    for (const store::DamagedRange& damaged : damage) {
+      if (source_damage_.insert(damaged).second && !policy_.is_source_redundant &&
+          (policy_.is_source_authoritative || damaged.end_version > policy_.floor)) {
+        CO_TRY(co_await server_.store.MarkDamaged(damaged));
+      }
+    }
+    co_return {};
+  }
+
   Task<Result<>> CopyOtherThanRecords(BlockRange group_range) {
     std::vector<BlockRange> ranges{group_range};
     // Digests cover all versions, so they do not locate the recent ones.
@@ -130,8 +173,9 @@ class GroupCopier {
   // Descends from `parents`, nodes of one level of the digest tree, where the digests differ.
   Task<Result<>> CopySubtrees(std::vector<BlockRange> parents) {
     ListDigestsRequest request{context_, parents};
-    const auto source_digests =
+    const auto [source_digests, source_damage] =
         CO_TRY(co_await server_.membership.Call(source_, std::move(request), kBackground));
+    CO_TRY(co_await RecordSourceDamage(source_damage));
     const auto local_digests = CO_TRY(co_await ListChildDigests(server_.store, parents));
     if (parents.front() == GetGroupRange(context_.group) && local_digests.empty()) {
       progress_.remaining_bytes = expected_bytes_;
@@ -182,6 +226,7 @@ class GroupCopier {
                               policy_.is_source_authoritative ? 0 : policy_.floor};
     RangeListing source =
         CO_TRY(co_await server_.membership.Call(source_, std::move(request), kBackground));
+    CO_TRY(co_await RecordSourceDamage(source.damaged_ranges));
     RangeListing local = CO_TRY(co_await ListRanges(server_.store, page_ranges));
 
     BlockNumber last = page_ranges.back().GetEnd() - 1;
@@ -210,6 +255,9 @@ class GroupCopier {
   }
 
   Task<Result<>> ApplyDifference(ListingDifference difference) {
+    std::erase_if(difference.deleted_blocks, [this](const store::BlockSummary& summary) {
+      return IsDamagedOnSource(summary.range);
+    });
     if (!difference.deleted_blocks.empty()) {
       server_.GetMetric("resync_pruned_blocks_total") += difference.deleted_blocks.size();
       CO_TRY(co_await server_.store.Prune(std::move(difference.deleted_blocks)));
@@ -341,6 +389,7 @@ class GroupCopier {
   SyncProgress& progress_;
   std::optional<UrgentSyncGuard> urgent_guard_;
   uint64_t expected_bytes_ = 0;
+  store::DamagedRanges source_damage_;
 };
 
 }  // namespace
@@ -351,7 +400,17 @@ Task<Result<>> ResyncGroup(ServerContext& server, SyncResources& resources, Sync
   // The previous incarnation's writes must be visible, or they could escape pruning.
   CO_TRY(co_await server.replicas.DrainGroup(context.group));
   GroupCopier copier(server, resources, context, {begin.floor}, progress);
-  co_return co_await copier.CopyGroup(begin.group_bytes);
+  CO_TRY(co_await copier.CopyGroup(begin.group_bytes));
+  co_return co_await copier.RefillDamagedRanges(begin.floor);
+}
+
+Task<Result<>> RefillDamagedRanges(ServerContext& server, SyncContext context) {
+  const BeginSyncResponse begin = CO_TRY(co_await BeginSync(server, context));
+  SyncResources resources;
+  SyncProgress progress;
+  GroupCopier copier(server, resources, context, {begin.floor}, progress);
+  // A later write may have been staged here, or still be on its way to the source.
+  co_return co_await copier.RefillDamagedRanges(begin.floor);
 }
 
 Task<Result<>> MergeGroup(ServerContext& server, SyncResources& resources, SyncContext context,
@@ -370,11 +429,21 @@ Task<Result<>> MergeGroup(ServerContext& server, SyncResources& resources, SyncC
   const Version floor = IsRuleEnabled("merge_floor") ? base->floor : 0;
 
   std::swap(sources.front(), sources[base - begins.begin()]);
+  const cluster::GroupRecord group = server.membership.GetMap().groups[context.group];
+  std::vector<cluster::DiskId> merged_disks{server.disk};
   for (const cluster::DiskId source : sources) {
     if (source == server.disk) continue;
     context.source = source;
-    GroupCopier copier(server, resources, context, {floor, source == sources.front()}, progress);
+    const bool is_redundant = std::ranges::any_of(
+        merged_disks, [&](cluster::DiskId disk) { return HasWritesOf(group, disk, source); });
+    GroupCopier copier(server, resources, context, {floor, source == sources.front(), is_redundant},
+                       progress);
     CO_TRY(co_await copier.CopyGroup(0));
+    if (std::ranges::all_of(
+            merged_disks, [&](cluster::DiskId disk) { return HasWritesOf(group, source, disk); })) {
+      CO_TRY(co_await copier.RefillDamagedRanges(cluster::kUnboundedVersion));
+    }
+    merged_disks.push_back(source);
   }
   co_return {};
 }

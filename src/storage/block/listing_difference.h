@@ -12,6 +12,8 @@ struct SyncPolicy {
   // If true, the source is the authority below `floor`. If false, the target is, and takes only the
   // versions from `floor` on.
   bool is_source_authoritative = true;
+  // If true, the target has every write of the source from elsewhere, and ignores its damage.
+  bool is_source_redundant = false;
 };
 
 // What a target must do, in this order, to have everything that a source has.

@@ -199,7 +199,13 @@ Task<Result<>> LocalReplicas::RepairScanRange(ScanRequest request) {
   size_t block_count = 0;
   size_t byte_count = 0;
   for (BlockRange range = request.range; range.count > 0;) {
-    const store::SummaryPage page = CO_TRY(co_await store_.ListSummaries(range, 1024));
+    const store::SummaryPage page =
+        CO_TRY(co_await store_.ListSummaries(range, std::min(request.max_block_count, 1024U)));
+    if (!page.damaged_ranges.empty()) {
+      const BlockNumber number = page.damaged_ranges.begin()->range.first;
+      CO_TRY(co_await WaitForRangeRepair(page.damaged_ranges, number));
+      continue;
+    }
     for (const store::BlockSummary& summary : page.summaries) {
       if (summary.size == 0) continue;
       if (IsCorrupt(co_await store_.Read({summary.range.first}))) {
@@ -213,6 +219,25 @@ Task<Result<>> LocalReplicas::RepairScanRange(ScanRequest request) {
   co_return {};
 }
 
+Task<Result<>> LocalReplicas::WaitForRangeRepair(store::DamagedRanges damage, BlockNumber number) {
+  const GroupId group = GetGroupId(number);
+  bool has_source = false;
+  const std::vector<cluster::Replica> write_set = membership_.GetMap().groups[group].write_set;
+  for (const cluster::Replica& replica : write_set) {
+    if (has_source || replica.disk == disk_ || !replica.is_complete) continue;
+    has_source = !IsCorrupt(co_await membership_.Call(
+        replica.node, ReadCopyRequest{number, replica.disk}, {rpc::Channel::kBulk, 2s}));
+  }
+  for (Duration interval = 2ms; has_source && interval < 500ms; interval *= 2) {
+    co_await Sleep(interval);
+    const store::DamagedRanges remaining = store_.ListDamagedRanges(group);
+    std::erase_if(damage, [&](const auto& damaged) { return !remaining.contains(damaged); });
+    if (damage.empty()) co_return {};
+  }
+  co_return MakeError(has_source ? ErrorCode::kUnavailable : ErrorCode::kCorrupt,
+                      "the index of node {} has lost block {:#x}", membership_.GetNodeId(), number);
+}
+
 Task<Result<>> LocalReplicas::RepairBlock(BlockNumber number) {
   const GroupId group = GetGroupId(number);
   ++GetMetric(membership_, "block_corrupt_copies_total");
@@ -220,6 +245,10 @@ Task<Result<>> LocalReplicas::RepairBlock(BlockNumber number) {
   const store::SummaryPage page = CO_TRY(co_await store_.ListSummaries({number, 1}, 16));
   for (const store::BlockSummary& summary : page.summaries)
     version = std::max(version, summary.version);
+  if (std::ranges::any_of(page.damaged_ranges,
+                          [&](const auto& item) { return version < item.end_version; })) {
+    co_return co_await WaitForRangeRepair(page.damaged_ranges, number);
+  }
   bool may_succeed_later = false;
   const std::vector<cluster::Replica> write_set = membership_.GetMap().groups[group].write_set;
   for (const cluster::Replica& replica : write_set) {

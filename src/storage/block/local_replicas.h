@@ -69,6 +69,9 @@ class LocalReplicas {
   bool IsReadyToRead() const { return membership_.HasLease() && drained_count_ == fence_count_; }
   Task<Result<>> WaitUntilReadyToRead();
   Task<Result<>> RepairScanRange(ScanRequest request);
+  // Waits briefly for the repair of `damage`. Fails with kUnavailable if another complete replica
+  // can read block `number`, and otherwise with kCorrupt.
+  Task<Result<>> WaitForRangeRepair(store::DamagedRanges damage, BlockNumber number);
 
   cluster::Membership& membership_;
   cluster::DiskId disk_;

@@ -167,13 +167,15 @@ size_t MergeWithFullDisk(uint64_t missed_mib) {
   const Version version = cluster.IssueVersion();
   // On both replicas, so that the controller knows that no other disk has room for it.
   for (const size_t node : cluster.ListReplicaIndexes(filler)) {
-    for (uint64_t index = 0; cluster.RunTask(
-             node, cluster.GetStore(node).Write({MakeBlock(MakeBlockNumber(filler, index),
-                                                           version + (uint64_t{1} << 60), data)},
-                                                {.is_file_data = true}));) {
+    for (uint64_t index = 0;
+         cluster.RunTask(node, cluster.GetStore(node).Write(
+                                   {MakeBlock(MakeBlockNumber(filler, index), version, data)},
+                                   {.is_file_data = true}));) {
       ++index;
     }
   }
+  // Otherwise a substitute would copy all of it as recent writes, and fill a third disk.
+  cluster.GetSimulator().RunFor(10s);
   cluster.KillAndFence(0);
   for (uint64_t index = 0; index < missed_mib; ++index) cluster.WriteText(2 + index, contents);
   cluster.GetSimulator().RunFor(1s);

@@ -106,10 +106,15 @@ struct RefreshDigestsRequest {
   SyncContext context;
 };
 
+struct DigestListing {
+  std::vector<store::RangeDigest> digests;  // The children of all parents, ascending.
+  store::DamagedRanges damaged_ranges;
+};
+
 struct ListDigestsRequest {
   static constexpr rpc::MethodId kMethod = 27;
   static constexpr size_t kMaxParentCount = 16;
-  using Response = std::vector<store::RangeDigest>;  // The children of all parents, ascending.
+  using Response = DigestListing;
   SyncContext context;
   std::vector<BlockRange> parents;  // Ascending.
 };
@@ -117,6 +122,7 @@ struct ListDigestsRequest {
 struct RangeListing {
   std::vector<store::BlockSummary> summaries;
   std::optional<BlockNumber> resume_number;  // If set, the listing covers only lower numbers.
+  store::DamagedRanges damaged_ranges;
 };
 
 struct ListRangesRequest {

@@ -1,9 +1,13 @@
 #include "block/scrubber.h"
 
 #include "block/store_access.h"
+#include "runtime/combinators.h"
 
 namespace wutong::block {
 namespace {
+
+// One bad sector is rarely alone, so damage starts the next pass after this time.
+constexpr Duration kPauseAfterDamage = 30s;
 
 bool IsCompleteHere(const ServerContext& server, GroupId group) {
   const cluster::Replica* replica = FindReplica(server.membership.GetMap(), group, server.disk);
@@ -26,7 +30,26 @@ Task<> ScrubBlocks(ServerContext& server, std::vector<store::BlockSummary> block
   co_await Sleep(Duration(1s) * byte_count / bytes_per_second);
 }
 
+Task<Result<>> ScrubIndex(ServerContext& server, GroupId group, size_t bytes_per_second) {
+  constexpr size_t kTypicalBytes = 64 * kKiB;
+  for (BlockRange range = GetGroupRange(group); range.count > 0;) {
+    const store::IndexVerification verification = CO_TRY(
+        co_await server.throttle->RunRequest(server.store.VerifyIndex(range), kTypicalBytes));
+    range = verification.remainder;
+    server.GetMetric("scrub_bytes_total") += verification.read_bytes;
+    co_await Sleep(Duration(1s) * verification.read_bytes / bytes_per_second);
+  }
+  co_return {};
+}
+
+Task<> WaitForNewDamage(store::BlockStore& store) {
+  const uint64_t known_count = (co_await RunWithTimeout(store.WaitForDamage(0), 0ns)).value_or(0);
+  co_await store.WaitForDamage(known_count);
+  co_await Sleep(kPauseAfterDamage);
+}
+
 Task<Result<>> ScrubGroup(ServerContext& server, GroupId group, size_t bytes_per_second) {
+  CO_TRY(co_await ScrubIndex(server, group, bytes_per_second));
   for (BlockRange range = GetGroupRange(group); range.count > 0;) {
     store::SummaryPage page = CO_TRY(co_await server.store.ListSummaries(range, 1024));
     range = page.remainder;
@@ -47,7 +70,7 @@ Task<Result<>> ScrubGroup(ServerContext& server, GroupId group, size_t bytes_per
 
 Task<> RunScrubber(ServerContext& server, BlockServerOptions options) {
   while (true) {
-    co_await Sleep(options.scrub_pause);
+    co_await RunWithTimeout(WaitForNewDamage(server.store), options.scrub_pause);
     // A random first group spreads the coverage of a node that restarts before a pass ends.
     const size_t group_count = server.membership.GetMap().groups.size();
     const size_t first_index = server.membership.GetLoop().GenerateRandom() >> 1;

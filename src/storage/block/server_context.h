@@ -28,6 +28,8 @@ struct ServerContext {
   std::shared_ptr<BackgroundThrottle> throttle;  // A paced store write can outlive the server.
   LocalReplicas replicas;
   CoalescedOperation refresh_digests;
+  // Its floor must not rise, because a tombstone may have to hide a block that is in transit.
+  std::optional<GroupId> group_in_range_repair;
 };
 
 }  // namespace wutong::block

@@ -31,6 +31,7 @@ Task<Result<RangeListing>> ListRanges(store::BlockStore& store, std::vector<Bloc
       const store::SummaryPage page = CO_TRY(co_await store.ListSummaries(range, kMaxSummaryCount));
       listing.summaries.insert(listing.summaries.end(), page.summaries.begin(),
                                page.summaries.end());
+      listing.damaged_ranges.insert(page.damaged_ranges.begin(), page.damaged_ranges.end());
       range = page.remainder;
     }
   }

@@ -32,8 +32,11 @@ Result<> CheckLimit(std::string_view name, size_t value, size_t limit) {
   return MakeError(ErrorCode::kInvalidArgument, "{} is {}, above the limit {}", name, value, limit);
 }
 
-uint64_t GetGroupBytes(const store::BlockStore& store, GroupId /*group*/) {
-  return store.GetUsage().used_bytes / std::max<size_t>(1, store.ListGroups().size());
+uint64_t GetGroupBytes(const store::BlockStore& store, GroupId group) {
+  for (const auto& [id, byte_count] : store.ListGroupUsage()) {
+    if (id == group) return byte_count;
+  }
+  return 0;
 }
 
 rpc::ResponseTask<BeginSyncRequest> BeginSync(ServerContext& server, BeginSyncRequest request) {
@@ -57,9 +60,13 @@ rpc::ResponseTask<RefreshDigestsRequest> RefreshDigests(ServerContext& server,
 rpc::ResponseTask<ListDigestsRequest> ListDigests(ServerContext& server,
                                                   ListDigestsRequest request) {
   CO_TRY(CheckLimit("parent count", request.parents.size(), request.kMaxParentCount));
+  // The listing may find damage, and a repair may end while it runs.
+  DigestListing listing{.damaged_ranges = server.store.ListDamagedRanges(request.context.group)};
   auto digests = co_await ListChildDigests(server.store, std::move(request.parents));
   CO_TRY(CheckContext(server, request.context));
-  co_return digests;
+  listing.digests = CO_TRY(std::move(digests));
+  listing.damaged_ranges.merge(server.store.ListDamagedRanges(request.context.group));
+  co_return listing;
 }
 
 rpc::ResponseTask<ListRangesRequest> ListRequestedRanges(ServerContext& server,

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -49,9 +50,29 @@ struct BlockSummary {
   friend bool operator==(const BlockSummary&, const BlockSummary&) = default;
 };
 
+// Every copy of the index page of `range` was lost, and with it blocks and tombstones. Those from
+// `end_version` on are intact.
+struct DamagedRange {
+  BlockRange range;
+  Version end_version = 0;
+  uint64_t digest = 0;  // Of what was lost.
+
+  bool Overlaps(BlockRange other) const {
+    return range.Contains(other.first) || other.Contains(range.first);
+  }
+  friend auto operator<=>(const DamagedRange&, const DamagedRange&) = default;
+};
+using DamagedRanges = std::set<DamagedRange>;
+
 struct SummaryPage {
   std::vector<BlockSummary> summaries;  // Ordered by `range.first`.
   BlockRange remainder{0, 0};
+  DamagedRanges damaged_ranges;  // Where summaries may be missing or outdated.
+};
+
+struct IndexVerification {
+  BlockRange remainder{0, 0};
+  size_t read_bytes = 0;
 };
 
 // The digests of a group form a tree of aligned ranges of 2^48 (the group), 2^39, 2^30, 2^21 and
@@ -69,7 +90,7 @@ struct RangeDigest {
 
 struct StoreUsage {
   uint64_t capacity_bytes = 0;  // Available to file data when the store is empty.
-  uint64_t used_bytes = 0;
+  uint64_t used_bytes = 0;      // Includes the index.
   uint64_t reserved_bytes = 0;  // Beyond `capacity_bytes`, for blocks other than file data.
 };
 
@@ -87,22 +108,23 @@ class BlockStore {
   virtual Task<Result<>> Drain() = 0;
 
   // An absent block is returned as a tombstone with its version, or version 0 if none is stored.
-  // Verifies the checksums, and fails with kCorrupt if they differ.
+  // Fails with kCorrupt if the block is unreadable, has wrong checksums or is in a damaged range.
   virtual Task<Result<Block>> Read(BlockSlice slice) = 0;
-  // Sees every write that was visible when it started. A page holds at most about 4 MiB.
+  // Sees every write that was visible when it started. A page holds at most about 4 MiB. Fails as
+  // Read does.
   virtual Task<Result<ScanPage>> Scan(ScanRequest request) = 0;
   // Lists blocks, and the tombstones that intersect `range`, unclipped: a range tombstone may recur
   // on the next page. Sees every write that was visible when it started.
   virtual Task<Result<SummaryPage>> ListSummaries(BlockRange range, uint32_t max_count) = 0;
 
-  // Makes ListDigests cover every Write that started earlier. Costs an index flush.
+  // Makes ListDigests and GetUsage cover every Write that started earlier. Costs a checkpoint.
   virtual Task<Result<>> RefreshDigests() = 0;
   // Returns the nonzero digests of the children of `parent`, an inner node of the digest tree, in
   // ascending order. Writes since the last RefreshDigests may or may not be covered.
   virtual Task<Result<std::vector<RangeDigest>>> ListDigests(BlockRange parent) = 0;
 
   // Removes each listed block or tombstone that still has the listed version, leaving no tombstone.
-  // Costs an index flush, so pass many at once.
+  // Costs a checkpoint, so pass many at once.
   virtual Task<Result<>> Prune(std::vector<BlockSummary> summaries) = 0;
   // Removes everything of `group`, including its floor, atomically with respect to crashes and
   // cancellation. Later writes to the group wait for it; concurrent reads may see a part.
@@ -118,16 +140,33 @@ class BlockStore {
   // dropped.
   virtual Version GetFloor(GroupId group) const = 0;
 
+  virtual DamagedRanges ListDamagedRanges(GroupId group) const = 0;
+  // Durably adds another replica's damaged range, unless this store has exactly what was lost.
+  virtual Task<Result<>> MarkDamaged(DamagedRange damaged) = 0;
+  // Durably removes damaged ranges whose contents have been written again. Fails with kConflict
+  // unless GetLostPageCount() is still `lost_page_count`, as it was before those writes.
+  virtual Task<Result<>> MarkRepaired(DamagedRanges repaired, uint64_t lost_page_count) = 0;
+  // The index pages that have been found without a valid copy since the store was opened.
+  virtual uint64_t GetLostPageCount() const = 0;
+  // Reads every copy of the index pages of a prefix of `range`. The store replaces damaged copies.
+  virtual Task<Result<IndexVerification>> VerifyIndex(BlockRange range) = 0;
+  // Returns the number of damaged reads and MarkDamaged calls, once it is above `known_count`.
+  virtual Task<uint64_t> WaitForDamage(uint64_t known_count) = 0;
+
   // Random, assigned when the disk is formatted.
   virtual uint64_t GetDiskId() const = 0;
   // Grows with every flush that completes, across restarts; an old copy of the disk has a lower
-  // one.
+  // one, and so has a disk that has lost journal batches.
   virtual uint64_t GetWriteCounter() const = 0;
-  // Durably raises the write counter to at least `minimum`. Costs an index flush.
+  // Durably raises the write counter to at least `minimum`. Costs a checkpoint.
   virtual Task<Result<>> RaiseWriteCounter(uint64_t minimum) = 0;
   virtual StoreUsage GetUsage() const = 0;
-  // False after an I/O error, or while a request to the disk or the index is outstanding for too
-  // long.
+  // The used bytes of each group of ListGroups.
+  virtual std::vector<std::pair<GroupId, uint64_t>> ListGroupUsage() const = 0;
+  // Set once a write has failed, or no copy of the superblock is readable. Every call then fails.
+  virtual std::optional<Error> GetFailure() const = 0;
+  // False after a failure, or while a disk request is outstanding for too long, as when the host
+  // file system of a sparse disk file is full.
   virtual bool IsMakingProgress() const = 0;
 };
 

@@ -1,91 +1,10 @@
-#include <gmock/gmock.h>
-#include <gtest/gtest.h>
-
-#include "sim_runtime/simulator.h"
-#include "store/format.h"
-#include "store/open_store.h"
+#include "store/store_test_fixture.h"
 
 namespace wutong::store {
 namespace {
 
 using ::testing::ElementsAre;
-using ::testing::HasSubstr;
 using ::testing::IsEmpty;
-
-constexpr BlockRange kGroup = GetGroupRange(0);
-
-Block MakeFilledBlock(BlockNumber number, Version version, size_t size) {
-  std::string bytes(size, 0);
-  for (size_t i = 0; i < size; ++i) bytes[i] = static_cast<char>(1 + (number + version + i) % 251);
-  return MakeBlock(number, version, Buffer::CopyFrom(bytes));
-}
-
-class StoreTest : public ::testing::Test {
- protected:
-  StoreTest() { SetLogLevel(LogLevel::kOff); }
-  ~StoreTest() override { machine_.Kill(); }
-
-  template <typename T>
-  T Run(Task<T> task) {
-    return simulator_.RunTask(machine_, std::move(task));
-  }
-
-  Result<> Restart() {
-    machine_.LosePower();
-    store_ = &machine_.Adopt(
-        TRY(Run(OpenBlockStore(machine_, *disk_, OpenMemoryIndex(index_), options_))));
-    return {};
-  }
-
-  void SetUp() override { ASSERT_TRUE(Restart()); }
-
-  void ReplaceDisk(uint64_t size) {
-    disk_ = &machine_.AddDisk(size);
-    index_ = std::make_shared<MemoryIndexState>();
-  }
-
-  void ExpectRefusal(ErrorCode code, const std::string& message) {
-    machine_.LosePower();
-    const uint64_t write_count = disk_->GetStatistics().write_count;
-    const auto rows = index_->rows;
-    const Result<> result = Restart();
-    ASSERT_FALSE(result);
-    EXPECT_EQ(result.error().code, code);
-    EXPECT_THAT(result.error().message, HasSubstr(message));
-    EXPECT_EQ(disk_->GetStatistics().write_count, write_count);
-    EXPECT_TRUE(index_->rows == rows);
-  }
-
-  Result<> Write(Block block, StoreWriteOptions options = {}) {
-    return Run(store_->Write({std::move(block)}, options));
-  }
-  Block Read(BlockNumber number) { return Run(store_->Read({number})).value(); }
-  void Checkpoint() { ASSERT_TRUE(Run(store_->RefreshDigests())); }
-  int64_t GetMetric(const std::string& name) { return machine_.GetMetrics().GetValue(name); }
-  uint64_t GetDataOffset() const { return kJournalOffset + options_.journal_bytes; }
-
-  std::vector<BlockSummary> ListSummaries(BlockRange range = kGroup) {
-    return Run(store_->ListSummaries(range, 1000)).value().summaries;
-  }
-
-  // Writes blocks from `first` until the disk is full, and returns their count.
-  uint64_t FillDisk(BlockNumber first, size_t size, bool is_file_data) {
-    for (uint64_t count = 0;; ++count) {
-      const Result<> result =
-          Write(MakeFilledBlock(first + count, 1, size), {.is_file_data = is_file_data});
-      if (result) continue;
-      EXPECT_EQ(result.error().code, ErrorCode::kNoSpace);
-      return count;
-    }
-  }
-
-  sim_runtime::Simulator simulator_;
-  sim_runtime::SimulatedMachine& machine_ = simulator_.AddMachine();
-  sim_runtime::SimulatedDisk* disk_ = &machine_.AddDisk(16 * kMiB);
-  std::shared_ptr<MemoryIndexState> index_ = std::make_shared<MemoryIndexState>();
-  StoreOptions options_{.cluster_id = 7, .memory_budget_bytes = kMiB, .journal_bytes = kMiB};
-  BlockStore* store_ = nullptr;
-};
 
 TEST_F(StoreTest, RefusesDiskOfAnotherCluster) {
   options_.cluster_id = 8;
@@ -94,8 +13,9 @@ TEST_F(StoreTest, RefusesDiskOfAnotherCluster) {
 
 TEST_F(StoreTest, RefusesNewerFormatVersion) {
   const Buffer payload = Encode(kFormatVersion + 1, std::string("another layout"));
-  ASSERT_TRUE(Run(disk_->Write(0, {EncodeFrame(kSuperblockMagic, {{payload}})}, true)));
-  ExpectRefusal(ErrorCode::kConflict, "format version 2");
+  const Buffer page = EncodeFrame(kSuperblockMagic, {{payload}});
+  ASSERT_TRUE(Run(disk_->Write(0, {page, page}, true)));
+  ExpectRefusal(ErrorCode::kConflict, "format version 3");
 }
 
 TEST_F(StoreTest, RefusesForeignContents) {
@@ -121,58 +41,20 @@ TEST_F(StoreTest, RefusesTruncatedDisk) {
   ExpectRefusal(ErrorCode::kCorrupt, "was formatted with");
 }
 
-TEST_F(StoreTest, RefusesIndexOfAnotherDisk) {
-  ASSERT_TRUE(Restart());
-  const auto other_index = index_;
-  ReplaceDisk(16 * kMiB);
-  const auto own_index = std::exchange(index_, other_index);
-  ExpectRefusal(ErrorCode::kConflict, "the disk is empty, but the index belongs");
-  index_ = own_index;
-  ASSERT_TRUE(Restart());
-  index_ = other_index;
-  ExpectRefusal(ErrorCode::kConflict, "the index belongs to disk");
-}
-
-TEST_F(StoreTest, AcceptsOnlyDiskAndIndexFromTheSameTime) {
+TEST_F(StoreTest, OldCopyOfTheDiskHasOldContentsAndALowerWriteCounter) {
   ASSERT_TRUE(Write(MakeFilledBlock(1, 1, 100)));
   Checkpoint();
-  const MemoryIndexState old_index = *index_;
   const sim_runtime::SimulatedDisk::Image old_image = disk_->CopyImage();
   ASSERT_TRUE(Write(MakeFilledBlock(1, 2, 100)));
   Checkpoint();
-  const MemoryIndexState new_index = *index_;
   const uint64_t new_write_counter = store_->GetWriteCounter();
+  ASSERT_TRUE(Restart());
+  EXPECT_EQ(store_->GetWriteCounter(), new_write_counter);
 
-  *index_ = {};
-  ExpectRefusal(ErrorCode::kConflict, "older than the disk");
-  *index_ = old_index;
-  ExpectRefusal(ErrorCode::kConflict, "older than the disk");
   disk_->RestoreImage(old_image);
-  *index_ = new_index;
-  ExpectRefusal(ErrorCode::kConflict, "newer than the disk");
-  *index_ = old_index;
   ASSERT_TRUE(Restart());
   EXPECT_EQ(Read(1).version, 1);
   EXPECT_LT(store_->GetWriteCounter(), new_write_counter);
-}
-
-TEST_F(StoreTest, RefusesDamagedSuperblockOrMarker) {
-  ASSERT_TRUE(Restart());
-  disk_->FlipBit(kMarkerOffset + kFrameHeaderSize);
-  ExpectRefusal(ErrorCode::kCorrupt, "checkpoint marker");
-  disk_->FlipBit(kFrameHeaderSize + 1);
-  ExpectRefusal(ErrorCode::kCorrupt, "superblock");
-}
-
-TEST_F(StoreTest, RefusesDamagedBatchThatHasASuccessor) {
-  for (BlockNumber number = 0; number < 3; ++number) {
-    ASSERT_TRUE(Write(MakeFilledBlock(number, 1, 100)));
-  }
-  for (const uint64_t offset_in_batch : {0, 9, 80}) {
-    disk_->FlipBit(kJournalOffset + kPageSize + offset_in_batch);
-    ExpectRefusal(ErrorCode::kCorrupt, "journal batch 2 is damaged");
-    disk_->FlipBit(kJournalOffset + kPageSize + offset_in_batch);
-  }
 }
 
 TEST_F(StoreTest, DropsLastBatchWithIncompleteData) {
@@ -185,7 +67,7 @@ TEST_F(StoreTest, DropsLastBatchWithIncompleteData) {
   disk_->FlipBit(GetDataOffset());
   ASSERT_TRUE(Restart());
   EXPECT_EQ(Read(2).version, 0);
-  EXPECT_EQ(store_->GetUsage().used_bytes, 132);  // The row of block 1.
+  EXPECT_EQ(store_->GetUsage().used_bytes, kFixedBytes + kNodeBytes);
 }
 
 TEST_F(StoreTest, DetectsAndRepairsCorruptData) {
@@ -202,7 +84,7 @@ TEST_F(StoreTest, DetectsAndRepairsCorruptData) {
   EXPECT_EQ(Read(1).data, block.data);
   ASSERT_TRUE(Restart());
   EXPECT_EQ(Read(1).data, block.data);
-  EXPECT_EQ(store_->GetUsage().used_bytes, 100 * kKiB);
+  EXPECT_EQ(store_->GetUsage().used_bytes, kFixedBytes + kNodeBytes + 100 * kKiB);
 }
 
 TEST_F(StoreTest, RejectsMalformedRequests) {
@@ -226,6 +108,45 @@ TEST_F(StoreTest, FullDiskAcceptsMetadataAndTombstones) {
   EXPECT_TRUE(Write(MakeFilledBlock(5000, 1, 60)));
   EXPECT_TRUE(Write(MakeTombstone({0, 2000}, 2)));
   EXPECT_EQ(FillDisk(10000, 256 * kKiB, /*is_file_data=*/true), block_count);
+}
+
+TEST_F(StoreTest, DiskThatIsFullOfIndexRowsAcceptsTombstones) {
+  BlockNumber block_count = 0;
+  const auto get_number = [](uint64_t index) { return index * kGoldenRatio >> 14; };
+  while (Write(MakeFilledBlock(get_number(block_count), 1, 500), {Durability::kVisible})) {
+    ++block_count;
+  }
+  EXPECT_GT(block_count * 500 * kPageCopyCount, 8 * kMiB);
+  ASSERT_TRUE(Restart());
+  for (BlockNumber index = 0; index < block_count;) {
+    std::vector<Block> tombstones;
+    while (index < block_count && tombstones.size() < 2000) {
+      tombstones.push_back(MakeTombstone({get_number(index++), 1}, 2));
+    }
+    ASSERT_TRUE(Run(store_->Write(std::move(tombstones), {})));
+  }
+  ASSERT_TRUE(Run(store_->RaiseFloor({0, 1, 2, 3}, 3)));
+  Checkpoint();
+  EXPECT_EQ(store_->GetUsage().used_bytes, kFixedBytes);
+}
+
+TEST_F(StoreTest, ReportsTheUsageOfEachGroup) {
+  ASSERT_TRUE(Write(MakeFilledBlock(MakeBlockNumber(3, 0), 1, kMiB)));
+  ASSERT_TRUE(Write(MakeFilledBlock(MakeBlockNumber(5, 0), 1, 5000)));
+  using Usage = std::pair<GroupId, uint64_t>;
+  EXPECT_THAT(store_->ListGroupUsage(), ElementsAre(Usage(3, kMiB), Usage(5, 8 * kKiB)));
+  ASSERT_TRUE(Restart());
+  EXPECT_THAT(store_->ListGroupUsage(),
+              ElementsAre(Usage(3, kMiB + kNodeBytes), Usage(5, 8 * kKiB + kNodeBytes)));
+}
+
+TEST_F(StoreTest, CheckpointTakesTwoFlushes) {
+  for (GroupId group = 0; group < 8; ++group) {
+    ASSERT_TRUE(Write(MakeFilledBlock(MakeBlockNumber(group, 0), 1, 100 + 200 * group)));
+  }
+  const uint64_t flush_count = disk_->GetStatistics().flush_count;
+  Checkpoint();
+  EXPECT_EQ(disk_->GetStatistics().flush_count, flush_count + 2);
 }
 
 TEST_F(StoreTest, StoresLargeBlockInFragmentedSpace) {
@@ -260,7 +181,8 @@ TEST_F(StoreTest, ReusesFreedPagesBeforeUntouchedOnes) {
     ASSERT_TRUE(Write(MakeTombstone({number, 1}, 2)));
     Checkpoint();
   }
-  EXPECT_LT(disk_->ListPageOffsets().back(), GetDataOffset() + kMiB);
+  const auto is_data_page = [this](uint64_t offset) { return offset >= GetDataOffset(); };
+  EXPECT_LT(std::ranges::count_if(disk_->ListPageOffsets(), is_data_page), 1.2 * kMiB / kPageSize);
 }
 
 TEST_F(StoreTest, ConcurrentWritesShareOneFlush) {
@@ -274,16 +196,17 @@ TEST_F(StoreTest, ConcurrentWritesShareOneFlush) {
   ASSERT_TRUE(Run(WhenAllSucceed(std::move(writes))));
   ASSERT_TRUE(Write(MakeFilledBlock(2, 1, 10'100), {Durability::kDeferred}));
   EXPECT_EQ(disk_->GetStatistics().flush_count, flush_count + 1);
-  EXPECT_EQ(GetMetric("store_flushes_total"), 1);
+  EXPECT_EQ(GetMetric("store_flushes_total"), flush_count + 1);
 }
 
 TEST_F(StoreTest, MediumBlocksBypassTheJournalOnlyOnABusyDisk) {
+  constexpr std::string_view kPattern = "\1\2\3\4\5\6\7";
   ASSERT_TRUE(Write(MakeFilledBlock(0, 1, 64 * kKiB), {.is_file_data = true}));
-  EXPECT_LT(disk_->ListPageOffsets().back(), GetDataOffset());
+  EXPECT_THAT(FindInDataPages(kPattern), IsEmpty());
   disk_->GetOptions() = {.min_latency = 20ms, .max_latency = 20ms};
   ASSERT_TRUE(Write(MakeFilledBlock(1, 1, 100)));
   ASSERT_TRUE(Write(MakeFilledBlock(2, 1, 64 * kKiB), {.is_file_data = true}));
-  EXPECT_GT(disk_->ListPageOffsets().back(), GetDataOffset());
+  EXPECT_EQ(FindInDataPages(kPattern).size(), CountPages(64 * kKiB));
 }
 
 TEST_F(StoreTest, TrimmedLogRecordsNeverLeaveTheJournal) {
@@ -329,7 +252,7 @@ TEST_F(StoreTest, PruneRemovesOnlyTheListedVersions) {
   ASSERT_TRUE(Run(store_->Prune(summaries)));
   ASSERT_TRUE(Restart());
   EXPECT_THAT(ListSummaries(), ElementsAre(BlockSummary{{2, 1}, 2}));
-  EXPECT_EQ(store_->GetUsage().used_bytes, 0);
+  EXPECT_EQ(store_->GetUsage().used_bytes, kFixedBytes + kNodeBytes);
 }
 
 TEST_F(StoreTest, DropGroupIsAtomicAcrossCrashes) {
@@ -397,7 +320,9 @@ TEST_F(StoreTest, ReportsHungAndFailedDisk) {
 }
 
 TEST_F(StoreTest, LargeRangeIsSweptOverSeveralCheckpoints) {
-  constexpr BlockRange kRange{0, 300'000};
+  constexpr BlockRange kRange{0, 600'000};
+  ReplaceDisk(96 * kMiB);
+  ASSERT_TRUE(Restart());
   constexpr BlockNumber kLast = kRange.count - 1;
   for (BlockNumber number = 0; number < kRange.count;) {
     std::vector<Block> blocks(500);
@@ -418,7 +343,7 @@ TEST_F(StoreTest, LargeRangeIsSweptOverSeveralCheckpoints) {
   }
   // The digests wait for the rest.
   Checkpoint();
-  EXPECT_LT(store_->GetUsage().used_bytes, 100);
+  EXPECT_EQ(store_->GetUsage().used_bytes, kFixedBytes + kNodeBytes);
   EXPECT_THAT(ListSummaries(), ElementsAre(testing::Field(&BlockSummary::version, 4)));
 }
 

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "base/safety_rules.h"
-#include "runtime/combinators.h"
+#include "store/index_writer.h"
 
 namespace wutong::store {
 namespace {
@@ -13,43 +13,30 @@ namespace {
 constexpr uint64_t kAgingLevel = 33;
 constexpr uint64_t kCheckpointLevel = 66;
 constexpr Duration kGenerationDuration = 2500ms;
+constexpr Duration kBacklogGenerationDuration = 100ms;
 constexpr uint64_t kDestagePageCount = kMiB / kPageSize;
 // During a deletion, thousands of tombstones lie between the entries that have data.
-constexpr size_t kDestageEntriesPerTurn = 512;
-// A call on another thread costs two wake-ups, and the index waits for the event loop meanwhile.
-constexpr int kStepsPerCall = 8;
-// Bounds how long dropping tombstones delays the reclaiming of journal space.
-constexpr int kMaxExpiryStepCount = 512;
-// Likewise for the rows under range tombstones, both those of a generation and the deferred ones.
-constexpr int kMaxSweepStepCount = 128;
-constexpr Duration kBacklogGenerationDuration = 100ms;
+constexpr size_t kEntriesPerTurn = 512;
+
+// Frees the entries in steps, so that the event loop stays responsive.
+Task<> DestroyEntries(Generation& generation) {
+  for (size_t count = 1; !generation.entries.empty(); ++count) {
+    generation.entries.erase(generation.entries.begin());
+    if (count % kEntriesPerTurn == 0) co_await YieldToOtherTasks();
+  }
+}
 
 }  // namespace
 
-Task<Result<>> LoadRegions(StoreState& state, std::vector<uint32_t> regions) {
-  if (regions.empty()) co_return {};
-  auto read_bitmaps = [index = state.index, regions]() -> Result<std::vector<RegionBitmap>> {
-    std::vector<RegionBitmap> bitmaps;
-    bitmaps.reserve(regions.size());
-    for (const uint32_t region : regions) {
-      bitmaps.push_back(TRY(DecodeRegionBitmap(TRY(index->Get({kRegionBitmapTable, 0, region})))));
-    }
-    return bitmaps;
-  };
-  const auto bitmaps = CO_TRY(co_await state.index_monitor.RunCall(std::move(read_bitmaps)));
-  for (size_t i = 0; i < regions.size(); ++i) state.allocator.AddRegion(regions[i], bitmaps[i]);
-  co_return {};
-}
-
-Checkpointer::Checkpointer(StoreState& state, Journal& journal, const IndexState& index_state)
+Checkpointer::Checkpointer(StoreState& state, Journal& journal, int64_t write_counter_offset)
     : state_(state),
       journal_(journal),
-      writer_(std::make_shared<IndexWriter>(state.index, index_state)),
-      max_direct_bytes_(
-          std::min(state.disk.GetSuperblock().data_page_count * kPageSize / 8, 4 * kGiB)),
-      completed_number_(index_state.header.checkpoint_number),
+      transaction_(state, [this] { return Commit(); }),
+      max_direct_bytes_(std::min(state.disk.GetLayout().data_page_count * kPageSize / 8, 4 * kGiB)),
+      write_counter_offset_(write_counter_offset),
       scope_(state.loop) {
   scope_.Spawn(RunCheckpoints());
+  scope_.Spawn(CheckpointAfterDamage());
 }
 
 uint64_t Checkpointer::GetFillLevel() const {
@@ -83,6 +70,11 @@ Task<Result<>> Checkpointer::RefillAllocator(uint64_t page_count) {
   return CheckpointAll();
 }
 
+Task<Result<>> Checkpointer::RaiseWriteCounterOffset(int64_t offset) {
+  write_counter_offset_ = std::max(write_counter_offset_, offset);
+  return CheckpointAll();
+}
+
 Task<> Checkpointer::WaitForFillLevel(uint64_t level) {
   awaited_level_ = level;
   const Duration duration = has_backlog_ ? kBacklogGenerationDuration : kGenerationDuration;
@@ -104,7 +96,8 @@ Task<> Checkpointer::RunCheckpoints() {
 
     is_running_ = true;
     const Result<> result = co_await RunCheckpoint(std::exchange(requested_steps_, {}));
-    has_stopped_ = !state_.disk.RecordFailure(result);
+    if (!result) state_.disk.SetFailed(result.error());
+    has_stopped_ = !result;
     is_running_ = false;
     ++completed_number_;
     ++state_.loop.GetMetrics().GetValue("store_checkpoints_total");
@@ -112,60 +105,69 @@ Task<> Checkpointer::RunCheckpoints() {
   }
 }
 
+Task<> Checkpointer::CheckpointAfterDamage() {
+  for (uint64_t damage_count = 0;; co_await Sleep(kGenerationDuration)) {
+    damage_count = co_await state_.disk.WaitForDamage(damage_count);
+    if (!co_await CheckpointAll()) co_return;
+  }
+}
+
 Task<Result<>> Checkpointer::RunCheckpoint(std::vector<IndexStep> steps) {
   std::vector<std::shared_ptr<Generation>> generations = state_.memtable.GetGenerations();
   generations.pop_back();
   for (const auto& generation : generations) generation->is_frozen = true;
-  const JournalPosition end = generations.back()->end;
-  const uint64_t number = completed_number_ + 1;
+  frozen_sequence_ = journal_.GetLastSequence();
   const uint64_t needed_page_count = std::exchange(needed_page_count_, 0);
 
-  // Later records have erased entries of these generations, so they must be durable too.
-  if (IsRuleEnabled("store_flushes_before_checkpoint")) {
-    CO_TRY(co_await journal_.WaitUntilDurable(journal_.GetLastSequence()));
-  }
+  // Writing the superblock would make a disk that has been erased look intact.
+  CO_TRY(co_await state_.disk.VerifySuperblock());
   for (const auto& generation : generations) CO_TRY(co_await Destage(*generation));
-  CO_TRY(co_await WriteMarker({completed_number_, number}));  // Also flushes the destaged pages.
+  for (const auto& generation : generations) {
+    state_.loop.GetMetrics().GetValue("store_checkpointed_entries_total") +=
+        generation->entries.size();
+    CO_TRY(co_await MergeEntries(transaction_, *generation));
+  }
+  for (const auto& generation : generations) {
+    MergeFloorsAndRanges(transaction_, *generation);
+    CO_TRY(co_await state_.space_map.DeferRelease(std::move(generation->extents)));
+  }
+  merged_position_ = generations.back()->end;
 
-  // A read that predates a tombstone may need the index's version, which the tombstone removes.
-  co_await state_.reads.WaitForEarlierOperations();
-  for (const auto& generation : generations) CO_TRY(co_await MergeGeneration(generation));
-  IndexStep finish = [generations](IndexWriter& writer) -> Result<bool> {
-    TRY(writer.FinishGenerations(generations));
-    return false;
-  };
-  CO_TRY(co_await RunSteps(std::move(finish)));
-  state_.memtable.DropFrozenGenerations();
-  state_.memtable.UpdateIndexedGroups(std::exchange(changed_groups_, {}));
+  // A row may be all that hides an older entry of the journal, so removals follow the merge.
+  const std::set<BlockNumber> degraded_nodes = state_.nodes.TakeDegradedNodes();
+  const std::vector<BlockNumber> rewritten_paths(degraded_nodes.begin(), degraded_nodes.end());
+  CO_TRY(co_await transaction_.EditRows(rewritten_paths, nullptr));
+  for (const IndexStep& step : steps) CO_TRY(co_await step(transaction_));
+  has_backlog_ = CO_TRY(co_await SweepRanges(transaction_));
+  has_backlog_ |= CO_TRY(co_await ExpireTombstones(transaction_));
+  CO_TRY(co_await Commit());
 
-  // A read that saw a frozen entry needs the index's higher version to hide it, so removals wait.
-  co_await state_.reads.WaitForEarlierOperations();
-  for (IndexStep& step : steps) CO_TRY(co_await RunSteps(std::move(step)));
-  IndexStep sweep = [count = 0](IndexWriter& writer) mutable -> Result<bool> {
-    return TRY(writer.SweepDeferredRanges()) && ++count < kMaxSweepStepCount;
-  };
-  if (state_.memtable.HasUnsweptRanges()) CO_TRY(co_await RunSteps(std::move(sweep)));
-  const auto expiry_step_count = std::make_shared<int>();
-  IndexStep expire = [expiry_step_count](IndexWriter& writer) -> Result<bool> {
-    return TRY(writer.ExpireTombstones()) && ++*expiry_step_count < kMaxExpiryStepCount;
-  };
-  CO_TRY(co_await RunSteps(std::move(expire)));
-  IndexStep sync =
-      [number, generations = std::move(generations)](IndexWriter& writer) mutable -> Result<bool> {
-    generations.clear();  // Frees the entries off the event loop.
-    TRY(writer.Sync(number));
-    return false;
-  };
-  CO_TRY(co_await RunSteps(std::move(sync)));
-  state_.memtable.UpdateIndexedGroups(std::exchange(changed_groups_, {}));
-  has_backlog_ = *expiry_step_count == kMaxExpiryStepCount || state_.memtable.HasUnsweptRanges();
+  for (const auto& generation : generations) co_await DestroyEntries(*generation);
+  if (needed_page_count == 0) co_return {};
+  co_return co_await state_.space_map.Refill(needed_page_count);
+}
 
-  // Space is reused only when neither an older index nor a running read can refer to it.
-  CO_TRY(co_await WriteMarker({number, number}));
-  journal_.Trim(end);
-  co_await state_.reads.WaitForEarlierOperations();
-  state_.allocator.FinishCheckpoint(std::exchange(changed_usage_, {}));
-  co_return co_await LoadRegions(state_, state_.allocator.PlanRefill(needed_page_count));
+Task<Result<>> Checkpointer::Commit() {
+  Superblock superblock = state_.disk.GetSuperblock();
+  // Later records have erased entries of the frozen generations, so they must be durable too.
+  if (IsRuleEnabled("store_flushes_before_checkpoint")) {
+    CO_TRY(co_await journal_.WaitUntilDurable(frozen_sequence_));
+  }
+  superblock.manifest = CO_TRY(co_await transaction_.Prepare());  // Also flushes destaged pages.
+  superblock.durable_sequence =
+      std::max(superblock.durable_sequence, journal_.GetDurableSequence());
+  if (merged_position_) {
+    superblock.replay_position = *merged_position_;
+    superblock.durable_sequence = journal_.GetDurableSequence();
+    superblock.write_counter_offset = write_counter_offset_;
+  }
+  CO_TRY(co_await state_.disk.WriteSuperblock(superblock));
+  transaction_.Publish();
+  if (std::exchange(merged_position_, std::nullopt)) {
+    state_.memtable.DropFrozenGenerations();
+    journal_.Trim(superblock.replay_position);
+  }
+  co_return co_await transaction_.Finish();
 }
 
 Task<Result<>> Checkpointer::Destage(Generation& generation) {
@@ -175,23 +177,16 @@ Task<Result<>> Checkpointer::Destage(Generation& generation) {
     std::vector<Entry*> entries;
     uint64_t page_count = 0;
     for (; position != generation.entries.end() && page_count < kDestagePageCount; ++position) {
-      if (++visited_count % kDestageEntriesPerTurn == 0) co_await Sleep(0ns);
+      if (++visited_count % kEntriesPerTurn == 0) co_await Sleep(0ns);
       Entry& entry = position->second.entry;
       if (entry.data.size() <= kMaxInlineSize) continue;
       entries.push_back(&entry);
       page_count += CountPages(entry.size);
     }
 
-    std::optional<Extents> extents = state_.allocator.Allocate(page_count);
-    while (!extents) {
-      std::vector<uint32_t> regions = state_.allocator.PlanRefill(page_count);
-      if (regions.empty()) {
-        co_return MakeError(ErrorCode::kNoSpace, "{} reserved pages are not free", page_count);
-      }
-      CO_TRY(co_await LoadRegions(state_, std::move(regions)));
-      extents = state_.allocator.Allocate(page_count);
-    }
+    const Extents extents = CO_TRY(co_await state_.space_map.Allocate(page_count));
     generation.reserved_page_count -= page_count;
+    AppendExtents(generation.extents, extents);
 
     Buffer pages = Buffer::AllocateAligned(page_count * kPageSize);
     uint64_t first_page = 0;
@@ -200,66 +195,15 @@ Task<Result<>> Checkpointer::Destage(Generation& generation) {
       char* output = pages.GetMutableData() + first_page * kPageSize;
       std::fill(std::copy_n(entry->data.data(), entry->size, output), output + count * kPageSize,
                 0);
-      entry->extents = SliceExtents(*extents, first_page, count);
+      entry->extents = SliceExtents(extents, first_page, count);
       first_page += count;
     }
     std::vector<DiskWrite> writes;
-    state_.disk.AddDataWrites(writes, *extents, pages);
+    state_.disk.AddDataWrites(writes, extents, pages);
     state_.loop.GetMetrics().GetValue("store_destaged_bytes_total") += pages.size();
     CO_TRY(co_await state_.disk.Write(std::move(writes), /*is_durable=*/false));
   }
   co_return {};
-}
-
-Task<Result<>> Checkpointer::MergeGeneration(std::shared_ptr<const Generation> generation) {
-  for (const Extents& extents : generation->obsolete_extents) {
-    state_.allocator.DeferRelease(extents);
-  }
-  std::vector<RangeTombstone> tombstones;
-  for (const auto& [group, ranges] : generation->range_tombstones) {
-    std::ranges::copy(ranges.ListAll(group), std::back_inserter(tombstones));
-  }
-  if (!tombstones.empty()) {
-    IndexStep sweep = [tombstones = std::move(tombstones),
-                       count = 0](IndexWriter& writer) mutable -> Result<bool> {
-      if (count++ < kMaxSweepStepCount) return writer.SweepRanges(tombstones);
-      TRY(writer.DeferSweep(tombstones));
-      return false;
-    };
-    CO_TRY(co_await RunSteps(std::move(sweep)));
-  }
-  if (generation->entries.empty()) co_return {};
-  state_.loop.GetMetrics().GetValue("store_checkpointed_entries_total") +=
-      generation->entries.size();
-  IndexStep merge = [generation, cursor = BlockNumber{0}](IndexWriter& writer) mutable {
-    return writer.MergeEntries(*generation, cursor);
-  };
-  co_return co_await RunSteps(std::move(merge));
-}
-
-Task<Result<>> Checkpointer::RunSteps(IndexStep step) {
-  const auto shared_step = std::make_shared<IndexStep>(std::move(step));
-  for (bool has_more = true; has_more;) {
-    auto run_steps = [writer = writer_, shared_step]() -> Result<bool> {
-      for (int count = 0; count < kStepsPerCall; ++count) {
-        if (!TRY((*shared_step)(*writer))) return false;
-      }
-      return true;
-    };
-    has_more = CO_TRY(co_await state_.index_monitor.RunCall(std::move(run_steps)));
-    state_.inline_bytes = writer_->GetInlineBytes();
-    IndexEffects effects = writer_->TakeEffects();
-    for (const Extents& extents : effects.freed_extents) state_.allocator.DeferRelease(extents);
-    for (const auto& [region, count] : effects.region_usage) changed_usage_[region] = count;
-    for (auto& [group, indexed] : effects.groups) changed_groups_[group] = std::move(indexed);
-  }
-  co_return {};
-}
-
-Task<Result<>> Checkpointer::WriteMarker(CheckpointMarker marker) {
-  std::vector<DiskWrite> writes;
-  AddDiskWrite(writes, kMarkerOffset, EncodeFrame(kMarkerMagic, {{Encode(marker)}}));
-  return state_.disk.Write(std::move(writes), /*is_durable=*/true);
 }
 
 }  // namespace wutong::store

@@ -7,23 +7,19 @@
 
 #include "runtime/sync.h"
 #include "runtime/task_scope.h"
-#include "store/index_writer.h"
+#include "store/index_transaction.h"
 #include "store/journal.h"
-#include "store/store_state.h"
 
 namespace wutong::store {
-
-// Loads the bitmaps of `regions` into the allocator. The index must not be changing.
-Task<Result<>> LoadRegions(StoreState& state, std::vector<uint32_t> regions);
 
 // Moves generations from the memtable to the index, and then reclaims journal and data space. A
 // generation ages while the next one fills, so that short-lived blocks never reach the index.
 class Checkpointer {
  public:
-  // Runs one transaction on another thread, and returns whether to call it again.
-  using IndexStep = std::function<Result<bool>(IndexWriter&)>;
+  using IndexStep = std::function<Task<Result<>>(IndexTransaction&)>;
 
-  Checkpointer(StoreState& state, Journal& journal, const IndexState& index_state);
+  // The next checkpoint stores `write_counter_offset` together with its replay position.
+  Checkpointer(StoreState& state, Journal& journal, int64_t write_counter_offset);
 
   // Call after each change to the memtable.
   void NoteChange();
@@ -33,6 +29,8 @@ class Checkpointer {
   Task<Result<>> CheckpointAll(IndexStep step = nullptr);
   // Like CheckpointAll, and then `page_count` pages can be allocated if that many are free.
   Task<Result<>> RefillAllocator(uint64_t page_count);
+  // Like CheckpointAll, and then the superblock has at least this offset.
+  Task<Result<>> RaiseWriteCounterOffset(int64_t offset);
   // Whether every record is checkpointed, and all its space reclaimed.
   bool IsClean() const { return journal_.GetUsedBytes() == 0 && !is_running_; }
   // Whether a checkpoint is due or running because the journal or the memtable is filling up.
@@ -43,18 +41,19 @@ class Checkpointer {
   uint64_t GetFillLevel() const;
   Task<> WaitForFillLevel(uint64_t level);
   Task<> RunCheckpoints();
+  // A checkpoint replaces the damaged copies of the superblock, the manifest and the nodes.
+  Task<> CheckpointAfterDamage();
   Task<Result<>> RunCheckpoint(std::vector<IndexStep> steps);
   Task<Result<>> Destage(Generation& generation);
-  Task<Result<>> MergeGeneration(std::shared_ptr<const Generation> generation);
-  Task<Result<>> RunSteps(IndexStep step);
-  Task<Result<>> WriteMarker(CheckpointMarker marker);
+  Task<Result<>> Commit();
   Task<Result<>> WaitForCheckpoint(uint64_t number);
 
   StoreState& state_;
   Journal& journal_;
-  std::shared_ptr<IndexWriter> writer_;
+  IndexTransaction transaction_;
   uint64_t max_direct_bytes_;
-  uint64_t completed_number_;
+  int64_t write_counter_offset_;
+  uint64_t completed_number_ = 0;
   bool is_running_ = false;
   bool is_idle_ = false;
   bool has_stopped_ = false;
@@ -65,9 +64,9 @@ class Checkpointer {
   std::vector<IndexStep> requested_steps_;
   uint64_t needed_page_count_ = 0;
 
-  // The effects of the running checkpoint that the event loop has not applied yet.
-  IndexedGroups changed_groups_;
-  RegionUsage changed_usage_;
+  uint64_t frozen_sequence_ = 0;  // The last batch when the running checkpoint started.
+  // The end of the frozen generations, from when the transaction has all of them until it commits.
+  std::optional<JournalPosition> merged_position_;
 
   Condition changed_;
   Condition finished_;

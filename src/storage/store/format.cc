@@ -58,6 +58,18 @@ std::optional<Buffer> DecodeFrame(std::string_view magic, const Buffer& frame) {
   return payload;
 }
 
+uint64_t ComputePageChecksum(std::string_view page) {
+  return XXH3_64bits(page.data(), page.size());
+}
+
+void AppendExtents(Extents& extents, const Extents& suffix) {
+  extents.insert(extents.end(), suffix.begin(), suffix.end());
+}
+
+void AppendExtents(Extents& extents, const PagePointer& pointer) {
+  for (const uint64_t page : pointer.pages) extents.push_back({page, 1});
+}
+
 Extents SliceExtents(const Extents& extents, uint64_t skipped_count, uint64_t page_count) {
   Extents slice;
   for (const Extent& extent : extents) {
@@ -80,17 +92,11 @@ bool IsValidEntry(const Entry& entry, uint64_t data_page_count) {
     }
     page_count += extent.page_count;
   }
-  return entry.size <= kMaxBlockSize &&
+  const bool is_in_pages = entry.data.empty() && entry.size > kMaxInlineSize;
+  return IsValidVersion(entry.version) && entry.size <= kMaxBlockSize &&
          entry.checksums.size() == (entry.size + kChecksumChunkSize - 1) / kChecksumChunkSize &&
-         (entry.data.empty() ? page_count == CountPages(entry.size)
-                             : page_count == 0 && entry.data.size() == entry.size);
-}
-
-Result<Entry> DecodeEntry(Result<Buffer> row, uint64_t data_page_count) {
-  Result<Entry> entry = DecodeRow<Entry>(std::move(row));
-  if (!entry || IsValidEntry(*entry, data_page_count)) return entry;
-  return MakeError(ErrorCode::kCorrupt, "inconsistent index row: version={:#x} size={}",
-                   entry->version, entry->size);
+         (is_in_pages ? page_count == CountPages(entry.size)
+                      : page_count == 0 && entry.data.size() == entry.size);
 }
 
 uint64_t ComputeDigestTerm(BlockRange range, Version version) {

@@ -1,8 +1,10 @@
-// The structures stored on the disk and in the index. docs/store-format.md describes them.
+// The structures stored on a disk, except index nodes. docs/store-format.md describes them.
 #pragma once
 
+#include <array>
 #include <boost/container/small_vector.hpp>
 #include <cstdint>
+#include <limits>
 #include <optional>
 #include <span>
 #include <string_view>
@@ -10,19 +12,17 @@
 
 #include "base/block.h"
 #include "base/codec.h"
-#include "store/index.h"
 
 namespace wutong::store {
 
-inline constexpr uint32_t kFormatVersion = 1;
+inline constexpr uint32_t kFormatVersion = 2;
 inline constexpr size_t kPageSize = Buffer::kPageSize;
-inline constexpr uint64_t kSuperblockOffset = 0;
-inline constexpr uint64_t kMarkerOffset = kPageSize;
 inline constexpr uint64_t kJournalOffset = 2 * kPageSize;
+inline constexpr uint64_t kMaxDataPageCount = uint64_t{1} << 40;
 // Blocks up to this size are stored in the index; larger ones in data pages.
 inline constexpr size_t kMaxInlineSize = 512;
-// Free space is tracked with one bitmap per region of this many data pages.
-inline constexpr uint32_t kRegionPageCount = 32768;
+// Free space is tracked with one bitmap page per region of this many data pages.
+inline constexpr uint32_t kRegionPageCount = 8 * kPageSize;
 
 constexpr uint64_t CountPages(uint64_t size) { return (size + kPageSize - 1) / kPageSize; }
 constexpr uint64_t CountDataPages(uint64_t block_size) {
@@ -33,7 +33,6 @@ constexpr uint64_t CountDataPages(uint64_t block_size) {
 // boundary.
 inline constexpr size_t kFrameHeaderSize = 16;
 inline constexpr std::string_view kSuperblockMagic = "WUTONGSB";
-inline constexpr std::string_view kMarkerMagic = "WUTONGCM";
 inline constexpr std::string_view kBatchMagic = "WUTONGJB";
 
 Buffer EncodeFrame(std::string_view magic, std::span<const Buffer> payload);
@@ -42,20 +41,49 @@ std::optional<uint64_t> GetFrameSize(std::string_view magic, const Buffer& first
 // Returns the payload, or nullopt if the frame is incomplete or damaged.
 std::optional<Buffer> DecodeFrame(std::string_view magic, const Buffer& frame);
 
-struct Superblock {
-  uint32_t format_version = kFormatVersion;  // First in every format version.
+// Every page of the index, of the space map and of the manifest is stored in this many data pages.
+inline constexpr size_t kPageCopyCount = 2;
+
+// Locates the copies of such a page.
+struct PagePointer {
+  std::array<uint64_t, kPageCopyCount> pages{};
+  uint64_t checksum = 0;
+
+  friend bool operator==(const PagePointer&, const PagePointer&) = default;
+};
+
+uint64_t ComputePageChecksum(std::string_view page);
+
+// The point between the batch `sequence` and the next. `offset` does not wrap around.
+struct JournalPosition {
+  // The later batches carry it. Each opening draws a new one, so that no replay can continue into
+  // batches that an earlier replay has dropped.
+  uint64_t journal_id = 0;
+  uint64_t sequence = 0;
+  uint64_t offset = 0;
+};
+
+// Written when a disk is formatted, and constant afterwards. It starts every format's superblock.
+struct DiskLayout {
+  uint32_t format_version = kFormatVersion;
   uint64_t cluster_id = 0;
   uint64_t disk_id = 0;
   uint64_t journal_bytes = 0;
   uint64_t data_page_count = 0;
 
-  uint64_t GetDataOffset() const { return kJournalOffset + journal_bytes; }
+  uint64_t GetPageOffset(uint64_t data_page) const {
+    return kJournalOffset + journal_bytes + data_page * kPageSize;
+  }
 };
 
-// Bounds the `checkpoint_number` of an index that matches the disk.
-struct CheckpointMarker {
-  uint64_t completed_number = 0;
-  uint64_t started_number = 0;
+// Writing it commits a transaction.
+struct Superblock {
+  DiskLayout layout;
+  uint64_t commit_number = 0;  // The copy with the highest one counts.
+  JournalPosition replay_position;
+  uint64_t durable_sequence = 0;     // The batches up to this one were durable at the commit.
+  int64_t write_counter_offset = 0;  // Added to the journal's sequence number.
+  std::optional<PagePointer> manifest;
 };
 
 // Consecutive data pages of one region.
@@ -63,14 +91,18 @@ struct Extent {
   uint64_t first_page = 0;
   uint32_t page_count = 0;
 
+  uint32_t GetRegion() const { return first_page / kRegionPageCount; }
   friend bool operator==(const Extent&, const Extent&) = default;
 };
 using Extents = boost::container::small_vector<Extent, 1>;
 
 // Returns the pages [skipped_count, skipped_count + page_count) of the concatenated `extents`.
 Extents SliceExtents(const Extents& extents, uint64_t skipped_count, uint64_t page_count);
+void AppendExtents(Extents& extents, const Extents& suffix);
+void AppendExtents(Extents& extents, const PagePointer& pointer);
 
-// A block, whose bytes are in `data` or else in `extents`, or a tombstone if `size` is 0.
+// A block, whose bytes are in `data` or else in `extents`, or a tombstone if `size` is 0. Version 0
+// stands for neither.
 struct Entry {
   Version version = 0;
   uint32_t size = 0;
@@ -83,11 +115,11 @@ struct Entry {
   }
 };
 
+constexpr bool IsValidVersion(Version version) {
+  return version != 0 && version != std::numeric_limits<Version>::max();
+}
 // Whether the parts of `entry` agree with its size, and its pages are among `data_page_count`.
 bool IsValidEntry(const Entry& entry, uint64_t data_page_count);
-// Decodes a row of kBlockTable, and fails with kCorrupt unless it is valid. An absent row has
-// version 0.
-Result<Entry> DecodeEntry(Result<Buffer> row, uint64_t data_page_count);
 
 // One atomic change.
 struct JournalRecord {
@@ -98,58 +130,30 @@ struct JournalRecord {
 
 // Starts the payload of a batch; the records follow.
 struct BatchHeader {
-  uint64_t disk_id = 0;
+  uint64_t journal_id = 0;
   uint64_t sequence = 0;
   uint32_t record_count = 0;
 };
 
-// The point between the batch `sequence` and the next. `offset` does not wrap around.
-struct JournalPosition {
-  uint64_t sequence = 0;
-  uint64_t offset = 0;
-};
-
-struct IndexHeader {
-  uint64_t disk_id = 0;
-  uint64_t checkpoint_number = 0;
-  JournalPosition replay_position;
-  uint64_t write_counter_offset = 0;  // Added to the journal's sequence number.
-  uint64_t inline_bytes = 0;          // Of the rows that hold their block's data.
-};
-
-enum IndexTable : uint8_t {
-  kHeaderTable,
-  kGroupTable,
-  kRegionUsageTable,
-  kRegionBitmapTable,
-  kDigestTable,
-  kExpiryTable,
-  kBlockTable,
-};
-
-inline constexpr IndexKey kHeaderKey{kHeaderTable};
-
-constexpr IndexKey MakeBlockKey(BlockNumber number) { return {kBlockTable, 0, number}; }
-
-// Names the digest of the aligned range of 2^`bit_count` numbers that contains `number`.
-constexpr IndexKey MakeDigestKey(int bit_count, BlockNumber number) {
-  return {kDigestTable, static_cast<uint64_t>(bit_count), number >> bit_count << bit_count};
-}
-
-// Orders single-block tombstones by group, then version, then number.
-constexpr IndexKey MakeExpiryKey(BlockNumber number, Version version) {
-  return {kExpiryTable, MakeBlockNumber(GetGroupId(number), version >> 16),
-          (version << kBlockIndexBitCount) | GetBlockIndex(number)};
-}
-
 // The contribution of a block or tombstone to the digests that contain `range.first`.
 uint64_t ComputeDigestTerm(BlockRange range, Version version);
 
-// Decodes an index value; an absent one decodes as the default T.
+// Fixed-width structures are stored as their little-endian bytes in memory.
 template <typename T>
-Result<T> DecodeRow(Result<Buffer> value) {
-  Buffer bytes = TRY(std::move(value));
-  return bytes.empty() ? T{} : Decode<T>(std::move(bytes));
+concept FixedWidth = std::has_unique_object_representations_v<T>;
+
+template <FixedWidth T>
+T LoadFixed(const char* input) {
+  T value;
+  std::memcpy(&value, input, sizeof(T));
+  return value;
+}
+
+// Returns the end of the output.
+template <FixedWidth T>
+char* StoreFixed(char* output, const T& value) {
+  std::memcpy(output, &value, sizeof(T));
+  return output + sizeof(T);
 }
 
 }  // namespace wutong::store

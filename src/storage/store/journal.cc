@@ -30,8 +30,8 @@ Journal::Journal(EventLoop& loop, StoreDisk& disk, JournalPosition tail, Journal
 uint64_t Journal::GetUsedBytes() const { return head_.offset - tail_offset_ + open_.size; }
 
 bool Journal::HasCapacity(size_t record_size) const {
-  // Append may seal one batch and open another, and recovery erases the page after the last batch.
-  return GetUsedBytes() + record_size + 3 * kBatchOverhead <= GetCapacity();
+  // Append may seal one batch and open another.
+  return GetUsedBytes() + record_size + 2 * kBatchOverhead <= GetCapacity();
 }
 
 bool Journal::IsLightlyLoaded() const {
@@ -66,11 +66,11 @@ JournalPosition Journal::Seal() {
   if (open_.record_count == 0) return head_;
   OpenBatch batch = std::exchange(open_, {});
   std::vector<Buffer> payload = batch.records.FinishSegments();
-  payload.insert(payload.begin(), Encode(BatchHeader{disk_.GetSuperblock().disk_id,
-                                                     head_.sequence + 1, batch.record_count}));
+  payload.insert(payload.begin(),
+                 Encode(BatchHeader{head_.journal_id, head_.sequence + 1, batch.record_count}));
   const Buffer frame = EncodeFrame(kBatchMagic, payload);
   AddRingWrites(batch.writes, frame);
-  head_ = {head_.sequence + 1, head_.offset + frame.size()};
+  head_ = {head_.journal_id, head_.sequence + 1, head_.offset + frame.size()};
   sealed_batches_.push_back(std::move(batch.writes));
   work_added_.NotifyAll();
   return head_;

@@ -18,7 +18,7 @@ class Journal {
   // The ring holds the durable batches between `tail` and `head`.
   Journal(EventLoop& loop, StoreDisk& disk, JournalPosition tail, JournalPosition head);
 
-  uint64_t GetCapacity() const { return disk_.GetSuperblock().journal_bytes; }
+  uint64_t GetCapacity() const { return disk_.GetLayout().journal_bytes; }
   uint64_t GetMaxRecordSize() const { return GetCapacity() / 4; }
   uint64_t GetUsedBytes() const;
   bool HasCapacity(size_t record_size) const;

@@ -9,73 +9,79 @@ namespace wutong::store {
 namespace {
 
 constexpr size_t kMaxReadAheadSize = 512 * kKiB;
+// How far beyond a missing batch its successor is looked for.
+constexpr size_t kMaxSearchSize = 4 * kMiB;
+
+struct Batch {
+  std::vector<JournalRecord> records;
+  JournalPosition end;
+};
 
 class JournalReader {
  public:
   explicit JournalReader(StoreDisk& disk)
       : disk_(disk),
-        capacity_(disk.GetSuperblock().journal_bytes),
+        start_(disk.GetSuperblock().replay_position),
+        capacity_(disk.GetLayout().journal_bytes),
         read_ahead_size_(std::min(CountPages(capacity_ / 8) * kPageSize, kMaxReadAheadSize)) {}
 
-  // Returns the records of the batch after `position` and advances it, or returns nullopt.
-  Task<Result<std::optional<std::vector<JournalRecord>>>> ReadBatch(JournalPosition& position) {
+  // Returns the batch after `position`, or nullopt if it is absent or damaged.
+  Task<Result<std::optional<Batch>>> ReadBatch(JournalPosition position) {
     const Buffer first_page = CO_TRY(co_await ReadRing(position.offset, kPageSize));
     if (ParseSequence(first_page) != position.sequence + 1) co_return std::nullopt;
     const uint64_t size = *GetFrameSize(kBatchMagic, first_page);
+    if (size > GetRemainingSize(position)) co_return std::nullopt;
     const std::optional<Buffer> payload =
         DecodeFrame(kBatchMagic, CO_TRY(co_await ReadRing(position.offset, size)));
     if (!payload) co_return std::nullopt;
 
     Decoder decoder(*payload);
-    std::vector<JournalRecord> records;
+    Batch batch{.end = {position.journal_id, position.sequence + 1, position.offset + size}};
     for (auto count = decoder.ReadValue<BatchHeader>().record_count; count > 0; --count) {
-      records.push_back(decoder.ReadValue<JournalRecord>());
-      if (decoder.HasFailed() || !IsValidRecord(records.back())) {
-        co_return MakeError(ErrorCode::kCorrupt, "journal batch {} has a malformed record",
-                            position.sequence + 1);
-      }
+      batch.records.push_back(decoder.ReadValue<JournalRecord>());
+      if (decoder.HasFailed() || !IsValidRecord(batch.records.back())) co_return std::nullopt;
     }
-    position = {position.sequence + 1, position.offset + size};
-    co_return records;
+    co_return batch;
   }
 
-  // Fails if the unreadable batch after `position` has a successor, which shows it was durable.
-  Task<Result<>> CheckEnd(JournalPosition position) {
+  // Returns the position before the first batch that follows the missing one after `position`.
+  Task<Result<std::optional<JournalPosition>>> FindSuccessor(JournalPosition position) {
     const Buffer first_page = CO_TRY(co_await ReadRing(position.offset, kPageSize));
-    uint64_t size = read_ahead_size_;
+    uint64_t size = std::min(capacity_ / 2, kMaxSearchSize);
     if (ParseSequence(first_page) == position.sequence + 1) {
-      size = std::max(size, *GetFrameSize(kBatchMagic, first_page) + kPageSize);
+      size += *GetFrameSize(kBatchMagic, first_page);
     }
-    const Buffer pages = CO_TRY(co_await ReadRing(position.offset, size));
-    for (size_t offset = 0; offset < size; offset += kPageSize) {
-      const std::optional<uint64_t> sequence = ParseSequence(pages.Slice(offset, kPageSize));
+    if (position.sequence < disk_.GetSuperblock().durable_sequence) size = capacity_;
+    const uint64_t end_offset = position.offset + std::min(size, GetRemainingSize(position));
+    for (uint64_t offset = position.offset + kPageSize; offset < end_offset; offset += kPageSize) {
+      const auto sequence = ParseSequence(CO_TRY(co_await ReadRing(offset, kPageSize)));
       if (sequence > position.sequence + 1) {
-        co_return MakeError(ErrorCode::kCorrupt,
-                            "journal batch {} is damaged, but the later batch {} exists",
-                            position.sequence + 1, *sequence);
+        co_return JournalPosition{position.journal_id, *sequence - 1, offset};
       }
     }
-    co_return {};
+    co_return std::nullopt;
   }
 
-  Task<Result<bool>> HasIntactData(const std::vector<JournalRecord>& records) {
-    for (const JournalRecord& record : records) {
+  Task<bool> HasIntactData(const Batch& batch) {
+    for (const JournalRecord& record : batch.records) {
       for (const auto& [range, entry] : record.entries) {
         if (entry.extents.empty()) continue;
-        const Result<Block> block = co_await disk_.ReadBlock({range.first}, entry);
-        CO_TRY(disk_.GetStatus());
-        if (!block) co_return false;
+        if (!co_await disk_.HasIntactData(entry)) co_return false;
       }
     }
     co_return true;
   }
 
  private:
+  uint64_t GetRemainingSize(JournalPosition position) const {
+    return capacity_ - (position.offset - start_.offset);
+  }
+
   bool IsValidRecord(const JournalRecord& record) const {
     return std::ranges::all_of(record.entries, [this](const auto& change) {
       const auto& [range, entry] = change;
       return ValidateRange(range) && (range.count == 1 || entry.size == 0) &&
-             IsValidEntry(entry, disk_.GetSuperblock().data_page_count);
+             IsValidEntry(entry, disk_.GetLayout().data_page_count);
     });
   }
 
@@ -85,8 +91,19 @@ class JournalReader {
     if (!size || *size > capacity_ / 2) return std::nullopt;
     Decoder decoder(page.Slice(kFrameHeaderSize, kPageSize - kFrameHeaderSize));
     const auto header = decoder.ReadValue<BatchHeader>();
-    if (decoder.HasFailed() || header.disk_id != disk_.GetSuperblock().disk_id) return std::nullopt;
+    if (decoder.HasFailed() || header.journal_id != start_.journal_id) return std::nullopt;
     return header.sequence;
+  }
+
+  // An unreadable page reads as zeros.
+  Task<Result<Buffer>> ReadPages(uint64_t offset, size_t size) {
+    Result<Buffer> pages = co_await disk_.Read(offset, size);
+    if (pages || pages.error().code != ErrorCode::kCorrupt) co_return pages;
+    if (size == kPageSize) co_return Buffer::CopyFrom(std::string(kPageSize, 0));
+    const size_t first_size = size / kPageSize / 2 * kPageSize;
+    const Buffer first = CO_TRY(co_await ReadPages(offset, first_size));
+    const Buffer second = CO_TRY(co_await ReadPages(offset + first_size, size - first_size));
+    co_return ConcatenateBuffers({first, second});
   }
 
   Task<Result<Buffer>> ReadRing(uint64_t offset, size_t size) {
@@ -94,10 +111,10 @@ class JournalReader {
       const uint64_t start = offset % capacity_;
       const size_t window_size = std::max(size, read_ahead_size_);
       const size_t first_size = std::min(window_size, capacity_ - start);
-      window_ = CO_TRY(co_await disk_.Read(kJournalOffset + start, first_size));
+      window_ = CO_TRY(co_await ReadPages(kJournalOffset + start, first_size));
       window_offset_ = offset;
       if (first_size < window_size) {
-        const Buffer rest = CO_TRY(co_await disk_.Read(kJournalOffset, window_size - first_size));
+        const Buffer rest = CO_TRY(co_await ReadPages(kJournalOffset, window_size - first_size));
         window_ = ConcatenateBuffers({window_, rest});
       }
     }
@@ -105,6 +122,7 @@ class JournalReader {
   }
 
   StoreDisk& disk_;
+  JournalPosition start_;
   uint64_t capacity_;
   size_t read_ahead_size_;
   uint64_t window_offset_ = 0;
@@ -113,32 +131,42 @@ class JournalReader {
 
 }  // namespace
 
-Task<Result<JournalPosition>> ReplayJournal(StoreDisk& disk, JournalPosition start,
-                                            std::function<void(JournalRecord)> apply) {
+Task<Result<ReplayResult>> ReplayJournal(StoreDisk& disk,
+                                         std::function<void(JournalRecord)> apply) {
   JournalReader reader(disk);
-  JournalPosition applied = start;
-  JournalPosition next = start;
-  auto batch = CO_TRY(co_await reader.ReadBatch(next));
-  while (batch) {
-    const JournalPosition batch_end = next;
-    auto successor = CO_TRY(co_await reader.ReadBatch(next));
-    // A batch shares its flush with its data pages, so the last one may have survived without them.
-    if (!successor && IsRuleEnabled("store_validates_last_batch") &&
-        !CO_TRY(co_await reader.HasIntactData(*batch))) {
-      break;
-    }
-    for (JournalRecord& record : *batch) {
+  const uint64_t durable_sequence = disk.GetSuperblock().durable_sequence;
+  ReplayResult result{disk.GetSuperblock().replay_position};
+  const auto apply_batch = [&](Batch batch) {
+    for (JournalRecord& record : batch.records) {
       // A slice would keep the whole read-ahead window in memory.
       for (auto& [range, entry] : record.entries) {
         entry.data = Buffer::CopyFrom(entry.data.GetView());
       }
+      // A floor declares that the replica has every write below it.
+      if (result.has_lost_batches) record.floors.clear();
       apply(std::move(record));
     }
-    applied = batch_end;
-    batch = std::move(successor);
+    result.head = batch.end;
+  };
+
+  // A batch is written only after its predecessor is durable.
+  std::optional<Batch> last_batch;
+  for (std::optional<JournalPosition> next = result.head; next;) {
+    std::optional<Batch> batch = CO_TRY(co_await reader.ReadBatch(*next));
+    next = batch ? batch->end : CO_TRY(co_await reader.FindSuccessor(*next));
+    if (!next) break;
+    if (last_batch) apply_batch(*std::move(last_batch));
+    result.has_lost_batches |= !batch;
+    last_batch = std::move(batch);
   }
-  CO_TRY(co_await reader.CheckEnd(applied));
-  co_return applied;
+  // A batch shares its flush with its data pages, so the last one may have survived without them.
+  if (last_batch && (last_batch->end.sequence <= durable_sequence ||
+                     !IsRuleEnabled("store_validates_last_batch") ||
+                     co_await reader.HasIntactData(*last_batch))) {
+    apply_batch(*std::move(last_batch));
+  }
+  result.has_lost_batches |= result.head.sequence < durable_sequence;
+  co_return result;
 }
 
 }  // namespace wutong::store

@@ -7,10 +7,15 @@
 
 namespace wutong::store {
 
-// Passes each record after `start` to `apply`, and returns the position after the last intact
-// batch. Drops a last batch whose frame or data pages are incomplete, and fails with kCorrupt if a
-// damaged batch has a successor. Writes nothing.
-Task<Result<JournalPosition>> ReplayJournal(StoreDisk& disk, JournalPosition start,
-                                            std::function<void(JournalRecord)> apply);
+struct ReplayResult {
+  JournalPosition head;  // After the last applied batch.
+  // Whether a batch is missing that is known to have been durable. A missing last batch may just as
+  // well have been torn by a crash.
+  bool has_lost_batches = false;
+};
+
+// Passes the records from the superblock's replay position to `apply`, in order. Skips damaged
+// batches, and the floors that follow one. Fails only if the disk has.
+Task<Result<ReplayResult>> ReplayJournal(StoreDisk& disk, std::function<void(JournalRecord)> apply);
 
 }  // namespace wutong::store

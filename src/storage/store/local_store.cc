@@ -2,28 +2,23 @@
 
 #include <algorithm>
 
+#include "store/index_writer.h"
+
 namespace wutong::store {
-namespace {
 
-// Bounds how long dropping a group delays the reclaiming of journal space.
-constexpr int kMaxDropStepCount = 32;
-
-}  // namespace
-
-LocalStore::LocalStore(std::unique_ptr<StoreState> state, const IndexState& index_state,
-                       JournalPosition journal_head)
+LocalStore::LocalStore(std::unique_ptr<StoreState> state, JournalPosition journal_head,
+                       int64_t write_counter_offset)
     : state_(std::move(state)),
-      journal_(state_->loop, state_->disk, index_state.header.replay_position, journal_head),
-      checkpointer_(*state_, journal_, index_state),
+      journal_(state_->loop, state_->disk, state_->disk.GetSuperblock().replay_position,
+               journal_head),
+      checkpointer_(*state_, journal_, write_counter_offset),
       reader_(*state_, journal_),
       writer_(*state_, journal_, checkpointer_),
-      write_counter_offset_(index_state.header.write_counter_offset),
-      scope_(state_->loop) {
-  state_->inline_bytes = index_state.header.inline_bytes;
-}
+      write_counter_offset_(write_counter_offset),
+      scope_(state_->loop) {}
 
 Task<Result<>> LocalStore::FinishRecovery() {
-  CO_TRY(co_await checkpointer_.CheckpointAll());
+  CO_TRY(co_await checkpointer_.CheckpointAll(std::bind_front(&LocalStore::RemoveLostNodes, this)));
   for (const GroupId group : ListGroups()) {
     if (state_->memtable.FindIndexedGroup(group)->is_partly_dropped) {
       CO_TRY(co_await DropGroup(group));
@@ -50,22 +45,23 @@ Task<Result<>> LocalStore::RefreshDigests() {
 Task<Result<>> LocalStore::Prune(std::vector<BlockSummary> summaries) {
   if (summaries.empty()) co_return {};
   for (const BlockSummary& summary : summaries) CO_TRY(ValidateRange(summary.range));
-  Checkpointer::IndexStep prune = [summaries = std::move(summaries)](IndexWriter& writer) mutable {
-    return writer.Prune(summaries);
-  };
+  Checkpointer::IndexStep prune =
+      [summaries = std::move(summaries)](IndexTransaction& transaction) mutable {
+        return PruneRows(transaction, std::move(summaries));
+      };
   co_return co_await checkpointer_.CheckpointAll(std::move(prune));
 }
 
 Task<> LocalStore::RunDrop(GroupId group) {
   co_await writer_.WaitForEarlierWrites();
   raised_floors_.erase(group);
-  const auto range = std::make_shared<BlockRange>(GetGroupRange(group));
-  for (Result<> result; result && range->count > 0;) {
-    Checkpointer::IndexStep drop = [range, count = 0](IndexWriter& writer) mutable -> Result<bool> {
-      return TRY(writer.DropGroup(*range)) && ++count < kMaxDropStepCount;
-    };
-    result = co_await checkpointer_.CheckpointAll(std::move(drop));
-  }
+  bool has_rows = true;
+  const auto drop_rows = [&](IndexTransaction& transaction) -> Task<Result<>> {
+    has_rows = CO_TRY(co_await DropGroupRows(transaction, group));
+    co_return {};
+  };
+  for (Result<> result; result && has_rows;)
+    result = co_await checkpointer_.CheckpointAll(drop_rows);
   writer_.ResumeGroup(group);
 }
 
@@ -91,14 +87,74 @@ Task<Result<>> LocalStore::RaiseFloor(std::vector<GroupId> groups, Version floor
 
 Task<Result<>> LocalStore::RaiseWriteCounter(uint64_t minimum) {
   if (minimum <= GetWriteCounter()) co_return {};
-  const uint64_t offset = minimum - journal_.GetDurableSequence();
-  Checkpointer::IndexStep raise = [offset](IndexWriter& writer) -> Result<bool> {
-    writer.RaiseWriteCounterOffset(offset);
-    return false;
-  };
-  CO_TRY(co_await checkpointer_.CheckpointAll(std::move(raise)));
+  const auto offset = static_cast<int64_t>(minimum - journal_.GetDurableSequence());
+  CO_TRY(co_await checkpointer_.RaiseWriteCounterOffset(offset));
   write_counter_offset_ = std::max(write_counter_offset_, offset);
   co_return {};
+}
+
+Task<Result<>> LocalStore::RemoveLostNodes(IndexTransaction& transaction) const {
+  std::set<BlockNumber> first_numbers;
+  for (const auto& [page, lost] : state_->nodes.GetLostNodes()) {
+    first_numbers.insert(lost.first);
+  }
+  const std::vector<BlockNumber> numbers(first_numbers.begin(), first_numbers.end());
+  co_return co_await transaction.EditRows(numbers, [](size_t, const Entry&) { return nullptr; });
+}
+
+Task<Result<>> LocalStore::MarkDamaged(DamagedRange damaged) {
+  CO_TRY(ValidateRange(damaged.range));
+  uint64_t digest = 0;
+  for (BlockRange range = damaged.range; range.count > 0;) {
+    const SummaryPage page = CO_TRY(co_await ListSummaries(range, 1024));
+    for (const BlockSummary& summary : page.summaries) {
+      if (summary.range.count == 1 && summary.version < damaged.end_version) {
+        digest ^= ComputeDigestTerm(summary.range, summary.version);
+      }
+    }
+    range = page.remainder;
+  }
+  if (digest == damaged.digest) co_return {};
+
+  const auto add_range = [damaged](IndexTransaction& transaction) -> Task<Result<>> {
+    transaction.EditGroup(GetGroupId(damaged.range.first)).damaged_ranges.insert(damaged);
+    co_return {};
+  };
+  CO_TRY(co_await checkpointer_.CheckpointAll(add_range));
+  state_->disk.RecordDamage(fmt::format("its source has lost the range first={:#x} count={}",
+                                        damaged.range.first, damaged.range.count));
+  co_return {};
+}
+
+Task<Result<>> LocalStore::MarkRepaired(DamagedRanges repaired, uint64_t lost_page_count) {
+  CO_TRY(co_await Drain());
+  const auto remove_ranges = [=, this](IndexTransaction& transaction) -> Task<Result<>> {
+    CO_TRY(co_await RemoveLostNodes(transaction));
+    for (const DamagedRange& damaged : repaired) {
+      const GroupId group = GetGroupId(damaged.range.first);
+      if (GetLostPageCount() == lost_page_count && transaction.GetGroups().contains(group)) {
+        transaction.EditGroup(group).damaged_ranges.erase(damaged);
+      }
+    }
+    co_return {};
+  };
+  CO_TRY(co_await checkpointer_.CheckpointAll(remove_ranges));
+  if (GetLostPageCount() == lost_page_count) co_return {};
+  co_return MakeError(ErrorCode::kConflict, "{} more index pages were lost during the repair",
+                      GetLostPageCount() - lost_page_count);
+}
+
+std::vector<std::pair<GroupId, uint64_t>> LocalStore::ListGroupUsage() const {
+  std::vector<std::pair<GroupId, uint64_t>> usage;
+  for (const GroupId group : ListGroups()) {
+    usage.emplace_back(group, state_->memtable.CountUsedPages(group) * kPageSize);
+  }
+  return usage;
+}
+
+std::optional<Error> LocalStore::GetFailure() const {
+  const Result<>& status = state_->disk.GetStatus();
+  return status ? std::nullopt : std::optional(status.error());
 }
 
 Version LocalStore::GetIndexedFloor(GroupId group) const {

@@ -15,11 +15,12 @@ namespace wutong::store {
 // Composes the journal, the checkpointer, the reader and the writer of one disk.
 class LocalStore final : public BlockStore {
  public:
-  // `state` holds the replayed batches between the index's replay position and `journal_head`.
-  LocalStore(std::unique_ptr<StoreState> state, const IndexState& index_state,
-             JournalPosition journal_head);
+  // `state` holds the replayed batches between the superblock's replay position and `journal_head`.
+  LocalStore(std::unique_ptr<StoreState> state, JournalPosition journal_head,
+             int64_t write_counter_offset);
 
-  // Completes the checkpoint and the DropGroup calls that a crash interrupted.
+  // Checkpoints the replayed batches, which must precede any write, and completes the DropGroup
+  // calls that a crash interrupted.
   Task<Result<>> FinishRecovery();
 
   Task<Result<>> Write(std::vector<Block> blocks, StoreWriteOptions options) override {
@@ -43,19 +44,34 @@ class LocalStore final : public BlockStore {
   Task<Result<>> RaiseFloor(std::vector<GroupId> groups, Version floor) override;
   Version GetFloor(GroupId group) const override;
 
-  uint64_t GetDiskId() const override { return state_->disk.GetSuperblock().disk_id; }
+  DamagedRanges ListDamagedRanges(GroupId group) const override {
+    return state_->ListDamagedRanges(GetGroupRange(group));
+  }
+  Task<Result<>> MarkDamaged(DamagedRange damaged) override;
+  Task<Result<>> MarkRepaired(DamagedRanges repaired, uint64_t lost_page_count) override;
+  uint64_t GetLostPageCount() const override { return state_->nodes.GetLossCount(); }
+  Task<Result<IndexVerification>> VerifyIndex(BlockRange range) override {
+    return reader_.VerifyIndex(range);
+  }
+  Task<uint64_t> WaitForDamage(uint64_t known_count) override {
+    return state_->disk.WaitForDamage(known_count);
+  }
+
+  uint64_t GetDiskId() const override { return state_->disk.GetLayout().disk_id; }
   uint64_t GetWriteCounter() const override {
     return write_counter_offset_ + journal_.GetDurableSequence();
   }
   Task<Result<>> RaiseWriteCounter(uint64_t minimum) override;
   StoreUsage GetUsage() const override { return writer_.GetUsage(); }
-  bool IsMakingProgress() const override {
-    return state_->disk.IsMakingProgress() && state_->index_monitor.IsMakingProgress();
-  }
+  std::vector<std::pair<GroupId, uint64_t>> ListGroupUsage() const override;
+  std::optional<Error> GetFailure() const override;
+  bool IsMakingProgress() const override { return state_->disk.IsMakingProgress(); }
 
  private:
   Version GetIndexedFloor(GroupId group) const;
   Task<> RunDrop(GroupId group);
+  // Replaces every lost node by a damaged range.
+  Task<Result<>> RemoveLostNodes(IndexTransaction& transaction) const;
 
   std::unique_ptr<StoreState> state_;
   Journal journal_;
@@ -63,7 +79,7 @@ class LocalStore final : public BlockStore {
   StoreReader reader_;
   StoreWriter writer_;
   std::map<GroupId, Version> raised_floors_;
-  uint64_t write_counter_offset_;
+  int64_t write_counter_offset_;
   TaskScope scope_;
 };
 

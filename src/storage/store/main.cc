@@ -162,9 +162,9 @@ Result<> RunWorkloads(const std::filesystem::path& directory, std::string_view p
                       size_t memory_bytes) {
   real_runtime::RealEventLoop loop;
   const auto disk = TRY(real_runtime::OpenDirectDisk(loop, directory / "disk", kDiskSize));
-  const auto index = TRY(OpenRocksDbIndex(directory / "index", memory_bytes * 2 / 5));
-  const auto store = TRY(loop.RunTask(
-      OpenBlockStore(loop, *disk, index, {.memory_budget_bytes = memory_bytes * 3 / 5})));
+  const StoreOptions options{.memory_budget_bytes = memory_bytes * 3 / 5,
+                             .index_cache_bytes = memory_bytes * 2 / 5};
+  const auto store = TRY(loop.RunTask(OpenBlockStore(loop, *disk, options)));
   Benchmark benchmark(loop, *store);
   for (const Workload& workload : kWorkloads) {
     if (workload.name.starts_with(prefix)) TRY(loop.RunTask(benchmark.Run(workload)));

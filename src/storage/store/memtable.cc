@@ -12,22 +12,17 @@ constexpr size_t kRangeOverhead = 80;
 
 uint64_t CountReservedPages(const Entry& entry) { return CountDataPages(entry.data.size()); }
 
-void AddObsoleteExtents(Generation& generation, Extents extents) {
-  if (extents.empty()) return;
-  generation.obsolete_extents.push_back(std::move(extents));
-  generation.memory_bytes += kRangeOverhead;
-}
-
 }  // namespace
-
-Memtable::Memtable(IndexedGroups groups)
-    : generations_{std::make_shared<Generation>()}, indexed_groups_(std::move(groups)) {}
 
 void Memtable::Apply(JournalRecord record, uint64_t sequence) {
   Generation& generation = *generations_.back();
   for (auto& [range, entry] : record.entries) {
     generation.has_entries = true;
-    if (!entry.extents.empty()) generation.direct_bytes += entry.size;
+    if (!entry.extents.empty()) {
+      generation.direct_bytes += entry.size;
+      generation.memory_bytes += 2 * sizeof(Extent) * entry.extents.size();
+      AppendExtents(generation.extents, entry.extents);
+    }
     if (range.count > 1) {
       ApplyRangeTombstone({range, entry.version});
     } else {
@@ -44,9 +39,7 @@ void Memtable::ApplyEntry(BlockNumber number, JournaledEntry journaled) {
   const JournaledEntry* previous = Find(number);
   const Version stored_version =
       std::max(previous != nullptr ? previous->entry.version : 0, GetRangeTombstoneVersion(number));
-  if (!journaled.entry.Supersedes(stored_version, journaled.is_repair)) {
-    return AddObsoleteExtents(newest, std::move(journaled.entry.extents));
-  }
+  if (!journaled.entry.Supersedes(stored_version, journaled.is_repair)) return;
   for (const auto& generation : generations_) {
     if (previous == nullptr || generation->is_frozen) continue;
     const auto position = generation->entries.find(number);
@@ -54,6 +47,8 @@ void Memtable::ApplyEntry(BlockNumber number, JournaledEntry journaled) {
   }
   newest.memory_bytes += kEntryOverhead + journaled.entry.data.size();
   newest.reserved_page_count += CountReservedPages(journaled.entry);
+  newest.row_bytes += GetMaxRowSize(journaled.entry);
+  newest.data_page_counts[GetGroupId(number)] += CountDataPages(journaled.entry.size);
   newest.entries.emplace(number, std::move(journaled));
 }
 
@@ -71,10 +66,11 @@ void Memtable::ApplyRangeTombstone(const RangeTombstone& tombstone) {
 }
 
 Memtable::EntryIterator Memtable::Erase(Generation& generation, EntryIterator position) {
-  Entry& entry = position->second.entry;
+  const Entry& entry = position->second.entry;
   generation.memory_bytes -= kEntryOverhead + entry.data.size();
   generation.reserved_page_count -= CountReservedPages(entry);
-  AddObsoleteExtents(generation, std::move(entry.extents));
+  generation.row_bytes -= GetMaxRowSize(entry);
+  generation.data_page_counts[GetGroupId(position->first)] -= CountDataPages(entry.size);
   return generation.entries.erase(position);
 }
 
@@ -119,13 +115,38 @@ std::vector<GroupId> Memtable::ListGroups() const {
   for (const auto& generation : generations_) {
     for (const auto& [group, floor] : generation->floors) groups.insert(group);
     for (const auto& [group, tombstones] : generation->range_tombstones) groups.insert(group);
-    const auto& entries = generation->entries;
-    for (auto position = entries.begin(); position != entries.end();
-         position = entries.upper_bound(position->first | (kGroupBlockCount - 1))) {
-      groups.insert(GetGroupId(position->first));
-    }
+    for (const auto& [group, count] : generation->data_page_counts) groups.insert(group);
   }
   return {groups.begin(), groups.end()};
+}
+
+std::optional<Subtree> Memtable::FindRoot(GroupId group) const {
+  const IndexedGroup* indexed = FindIndexedGroup(group);
+  return indexed == nullptr ? std::nullopt : indexed->root;
+}
+
+uint64_t Memtable::CountUsedPages(GroupId group) const {
+  const std::optional<Subtree> root = FindRoot(group);
+  uint64_t page_count = root ? root->data_page_count + kPageCopyCount * root->node_count : 0;
+  for (const auto& generation : generations_) {
+    const auto position = generation->data_page_counts.find(group);
+    if (position != generation->data_page_counts.end()) page_count += position->second;
+  }
+  return page_count;
+}
+
+PendingRows Memtable::GetPendingRows() const {
+  PendingRows rows;
+  for (const auto& generation : generations_) {
+    rows = rows + PendingRows{generation->entries.size(), generation->row_bytes};
+  }
+  return rows;
+}
+
+uint64_t Memtable::ComputeMaxIndexGrowth(PendingRows added_rows, size_t added_group_count) const {
+  size_t group_count = added_group_count;
+  for (const auto& generation : generations_) group_count += generation->data_page_counts.size();
+  return (GetPendingRows() + added_rows).ComputeMaxPageCount(node_count_, group_count);
 }
 
 void Memtable::StartGeneration(JournalPosition position) {
@@ -137,10 +158,11 @@ void Memtable::DropFrozenGenerations() {
   std::erase_if(generations_, [](const auto& generation) { return generation->is_frozen; });
 }
 
-void Memtable::UpdateIndexedGroups(const IndexedGroups& changed_groups) {
-  for (const auto& [group, state] : changed_groups) {
-    indexed_groups_[group] = state;
-    if (!state) indexed_groups_.erase(group);
+void Memtable::SetIndexedGroups(IndexedGroups groups) {
+  indexed_groups_ = std::move(groups);
+  node_count_ = 0;
+  for (const auto& [id, group] : indexed_groups_) {
+    if (group->root) node_count_ += group->root->node_count;
   }
 }
 
@@ -150,7 +172,8 @@ bool Memtable::NeedsCheckpoint() const {
     for (const auto& [group, floor] : generation->floors) {
       const IndexedGroup* indexed = FindIndexedGroup(group);
       if (indexed == nullptr) continue;
-      if (indexed->first_expiry_key || !indexed->range_tombstones.IsEmpty()) return true;
+      if (indexed->root && indexed->root->HasTombstones()) return true;
+      if (!indexed->range_tombstones.IsEmpty()) return true;
     }
   }
   return false;

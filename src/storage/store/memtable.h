@@ -7,8 +7,8 @@
 #include <optional>
 #include <vector>
 
-#include "store/format.h"
-#include "store/range_tombstones.h"
+#include "store/manifest.h"
+#include "store/space_limits.h"
 
 namespace wutong::store {
 
@@ -27,37 +27,23 @@ struct Generation {
   std::pmr::map<BlockNumber, JournaledEntry> entries{&entry_pool};
   std::map<GroupId, RangeTombstones> range_tombstones;
   std::map<GroupId, Version> floors;
-  // Of superseded entries. A replay would still allocate them, so they stay allocated.
-  std::vector<Extents> obsolete_extents;
+  // Includes those of superseded entries, because a replay would allocate them too.
+  Extents extents;
+  std::map<GroupId, uint64_t> data_page_counts;  // Of `entries`, once they are destaged.
 
   size_t memory_bytes = 0;
   uint64_t reserved_page_count = 0;  // What destaging will allocate.
+  uint64_t row_bytes = 0;            // What `entries` take in the index, at most.
   uint64_t direct_bytes = 0;         // Written straight to data pages.
   bool has_entries = false;          // Even if all have been superseded.
-  bool is_frozen = false;            // A checkpoint is reading it on another thread.
+  bool is_frozen = false;            // A checkpoint is reading it.
   JournalPosition end;               // Set when the next generation starts.
 };
-
-// The state of a group in the index that is also kept in memory.
-struct IndexedGroup {
-  Version floor = 0;
-  RangeTombstones range_tombstones;
-  // A lower bound on the group's keys in kExpiryTable, if it has any.
-  std::optional<IndexKey> first_expiry_key;
-  // Some entries have been removed; recovery removes the others.
-  bool is_partly_dropped = false;
-  // The parts of `range_tombstones` whose superseded rows are still in the index.
-  RangeTombstones unswept_ranges;
-};
-// In a set of changes, null stands for a dropped group.
-using IndexedGroups = std::map<GroupId, std::shared_ptr<const IndexedGroup>>;
 
 // All that the store knows without reading the index. The state of a block is the highest version
 // here or in the index, so a write never has to read the index.
 class Memtable {
  public:
-  explicit Memtable(IndexedGroups groups);
-
   // Applies a record of batch `sequence`, and takes over its extents.
   void Apply(JournalRecord record, uint64_t sequence);
 
@@ -68,14 +54,22 @@ class Memtable {
   // Every layer's range tombstones of `group`.
   boost::container::small_vector<const RangeTombstones*, 4> GetRangeTombstones(GroupId group) const;
   const IndexedGroup* FindIndexedGroup(GroupId group) const;
+  std::optional<Subtree> FindRoot(GroupId group) const;
   std::vector<GroupId> ListGroups() const;
+  uint64_t CountUsedPages(GroupId group) const;
+  // The most pages that the index gains from the entries here and from `added_rows`, which are of
+  // up to `added_group_count` groups.
+  uint64_t ComputeMaxIndexGrowth(PendingRows added_rows, size_t added_group_count) const;
+  PendingRows GetPendingRows() const;
+  uint64_t GetNodeCount() const { return node_count_; }
 
   // Oldest first. The last one takes new records.
   const std::vector<std::shared_ptr<Generation>>& GetGenerations() const { return generations_; }
   void StartGeneration(JournalPosition position);
   // Drops the frozen generations, whose contents the index now holds.
   void DropFrozenGenerations();
-  void UpdateIndexedGroups(const IndexedGroups& changed_groups);
+  const IndexedGroups& GetIndexedGroups() const { return indexed_groups_; }
+  void SetIndexedGroups(IndexedGroups groups);
   // Whether a checkpoint would change blocks or could drop tombstones.
   bool NeedsCheckpoint() const;
 
@@ -90,8 +84,9 @@ class Memtable {
   void ApplyRangeTombstone(const RangeTombstone& tombstone);
   static EntryIterator Erase(Generation& generation, EntryIterator position);
 
-  std::vector<std::shared_ptr<Generation>> generations_;
+  std::vector<std::shared_ptr<Generation>> generations_{std::make_shared<Generation>()};
   IndexedGroups indexed_groups_;
+  uint64_t node_count_ = 0;  // Of `indexed_groups_`.
 };
 
 }  // namespace wutong::store

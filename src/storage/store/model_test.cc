@@ -9,7 +9,7 @@
 #include "base/safety_rules.h"
 #include "sim_runtime/simulator.h"
 #include "sim_runtime/test_settings.h"
-#include "store/open_store.h"
+#include "store/store_test_fixture.h"
 
 namespace wutong::store {
 namespace {
@@ -93,8 +93,7 @@ class ModelRun {
 
   Task<Result<>> Open() {
     const StoreOptions options{.memory_budget_bytes = 256 * kKiB, .journal_bytes = 512 * kKiB};
-    store_ = &machine_.Adopt(
-        CO_TRY(co_await OpenBlockStore(machine_, disk_, OpenMemoryIndex(index_), options)));
+    store_ = &machine_.Adopt(CO_TRY(co_await OpenBlockStore(machine_, disk_, options)));
     co_return {};
   }
 
@@ -272,26 +271,32 @@ class ModelRun {
     co_return CheckUsage(actual);
   }
 
+  // The allocator must count exactly the pages that the index refers to.
   Result<> CheckUsage(const Model& model) const {
-    uint64_t expected_bytes = 0;
+    uint64_t data_bytes = 0;
+    uint64_t max_row_bytes = 0;
     for (const State& state : model) {
-      if (state.size == 0) continue;
-      expected_bytes += state.size > 512 ? (state.size + 4095) / 4096 * 4096 : state.size + 32;
+      data_bytes += CountDataPages(state.size) * kPageSize;
+      if (state.version > 0) max_row_bytes += 64 + std::min<size_t>(state.size, kMaxInlineSize);
     }
-    if (store_->GetUsage().used_bytes == expected_bytes) return {};
-    return MakeError(ErrorCode::kCorrupt, "used_bytes={} expected={}",
-                     store_->GetUsage().used_bytes, expected_bytes);
+    const uint64_t max_index_bytes =
+        max_row_bytes == 0 ? 0 : (3 + max_row_bytes / kKiB) * kNodeBytes;
+    uint64_t group_bytes = 0;
+    for (const auto& [group, byte_count] : store_->ListGroupUsage()) group_bytes += byte_count;
+    const uint64_t used_bytes = std::max(store_->GetUsage().used_bytes, kFixedBytes);
+    if (used_bytes == kFixedBytes + group_bytes && group_bytes - data_bytes <= max_index_bytes) {
+      return {};
+    }
+    return MakeError(ErrorCode::kCorrupt, "used_bytes={} group_bytes={} data_bytes={}", used_bytes,
+                     group_bytes, data_bytes);
   }
 
-  // Once all blocks are discarded and the tombstones expire, only two index rows remain.
+  // Once all blocks are discarded and the tombstones expire, the index is empty.
   Task<Result<>> CheckNoLeak() {
     const Version version = (version_count_ + 100) << 20;
     CO_TRY(co_await store_->Write({MakeTombstone(kRange, version)}, {}));
     CO_TRY(co_await store_->RaiseFloor({GetGroupId(kRange.first)}, version + 1));
     co_await Sleep(10s);
-    if (index_->rows.size() != 2) {
-      co_return MakeError(ErrorCode::kCorrupt, "index_row_count={}", index_->rows.size());
-    }
     co_return CheckUsage({});
   }
 
@@ -299,7 +304,6 @@ class ModelRun {
   std::mt19937_64 random_;
   sim_runtime::SimulatedMachine& machine_;
   sim_runtime::SimulatedDisk& disk_;
-  std::shared_ptr<MemoryIndexState> index_ = std::make_shared<MemoryIndexState>();
   BlockStore* store_ = nullptr;
 
   Model durable_;

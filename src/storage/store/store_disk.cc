@@ -4,11 +4,18 @@
 
 #include "base/concatenate_buffers.h"
 #include "runtime/combinators.h"
+#include "store/superblock.h"
 
 namespace wutong::store {
 namespace {
 
 constexpr size_t kMaxSegmentCount = 64;
+// A device makes no progress while a request is older than this.
+constexpr Duration kStallTimeout = 5s;
+// Applies while no request completes. It bounds the stall of other nodes.
+constexpr Duration kHangTimeout = 1250ms;
+constexpr Duration kFullHostRetryInterval = 100ms;
+constexpr Duration kMinWarningInterval = 10s;
 
 // Returns `data` in whole aligned pages, padded with zeros.
 Buffer AlignToPages(Buffer data) {
@@ -37,33 +44,94 @@ StoreDisk::StoreDisk(EventLoop& loop, Disk& disk, const Superblock& superblock)
       flush_count_(loop.GetMetrics().GetValue("store_flushes_total")),
       write_count_(loop.GetMetrics().GetValue("store_disk_writes_total")),
       written_bytes_(loop.GetMetrics().GetValue("store_written_bytes_total")),
-      read_bytes_(loop.GetMetrics().GetValue("store_read_bytes_total")) {}
+      read_bytes_(loop.GetMetrics().GetValue("store_read_bytes_total")),
+      node_damage_count_(loop.GetMetrics().GetValue("store_damaged_reads_total")) {}
 
-Task<Result<Buffer>> StoreDisk::Read(uint64_t offset, size_t size) {
+Task<Result<Buffer>> StoreDisk::ReadFromDevice(uint64_t offset, size_t size) {
   CO_TRY(status_);
   const OperationTracker::Operation request(requests_, loop_.GetTime());
   read_bytes_ += size;
-  co_return RecordCompletion(co_await disk_.Read(offset, size));
+  Result<Buffer> bytes = co_await disk_.Read(offset, size);
+  last_completion_time_ = loop_.GetTime();
+  co_return bytes;
+}
+
+Task<Result<Buffer>> StoreDisk::Read(uint64_t offset, size_t size) {
+  Result<Buffer> bytes = co_await ReadFromDevice(offset, size);
+  if (bytes) co_return bytes;
+  co_return co_await ClassifyReadError(std::move(bytes.error().message));
+}
+
+Task<Result<>> StoreDisk::WriteToDevice(const std::vector<DiskWrite>& writes, bool is_durable) {
+  if (writes.size() == 1) {
+    co_return co_await disk_.Write(writes[0].offset, writes[0].segments, is_durable);
+  }
+  std::vector<Task<Result<>>> tasks;
+  tasks.reserve(writes.size());
+  for (const DiskWrite& write : writes) {
+    tasks.push_back(disk_.Write(write.offset, write.segments, /*is_durable=*/false));
+  }
+  CO_TRY(co_await WhenAllSucceed(std::move(tasks)));
+  if (is_durable) co_return co_await disk_.Flush();
+  co_return {};
 }
 
 Task<Result<>> StoreDisk::Write(std::vector<DiskWrite> writes, bool is_durable) {
-  CO_TRY(status_);
   const OperationTracker::Operation request(requests_, loop_.GetTime());
   for (const DiskWrite& write : writes) written_bytes_ += write.size;
   write_count_ += writes.size();
   flush_count_ += is_durable;
-  if (writes.size() == 1) {
-    co_return RecordCompletion(
-        co_await disk_.Write(writes[0].offset, std::move(writes[0].segments), is_durable));
+  while (status_) {
+    const Result<> result = co_await WriteToDevice(writes, is_durable);
+    const TimePoint now = loop_.GetTime();
+    if (result) {
+      last_completion_time_ = now;
+      break;
+    }
+    if (result.error().code != ErrorCode::kNoSpace) {
+      SetFailed(result.error());
+      break;
+    }
+    if (now >= next_warning_time_) {
+      next_warning_time_ = now + kMinWarningInterval;
+      Log(LogLevel::kWarning, "disk {:016x} waits for free space in the file system under it: {}",
+          GetLayout().disk_id, result.error().message);
+    }
+    co_await Sleep(kFullHostRetryInterval);
   }
-  std::vector<Task<Result<>>> tasks;
-  tasks.reserve(writes.size());
-  for (DiskWrite& write : writes) {
-    tasks.push_back(disk_.Write(write.offset, std::move(write.segments), /*is_durable=*/false));
+  co_return status_;
+}
+
+Task<Result<>> StoreDisk::WriteSuperblock(Superblock superblock) {
+  const Semaphore::Permit permit = co_await superblock_mutex_.Acquire();
+  superblock.commit_number = superblock_.commit_number + 1;
+  const Buffer page = EncodeSuperblock(superblock);
+  std::vector<DiskWrite> writes;
+  for (const uint64_t offset : ListSuperblockOffsets(superblock.layout, disk_.GetSize())) {
+    AddDiskWrite(writes, offset, page);
   }
-  CO_TRY(RecordCompletion(co_await WhenAllSucceed(std::move(tasks))));
-  if (is_durable) co_return RecordCompletion(co_await disk_.Flush());
+  CO_TRY(co_await Write(std::move(writes), /*is_durable=*/true));
+  superblock_ = superblock;
   co_return {};
+}
+
+Task<Result<>> StoreDisk::VerifySuperblock() {
+  const Semaphore::Permit permit = co_await superblock_mutex_.Acquire();
+  const std::vector<uint64_t> offsets = ListSuperblockOffsets(GetLayout(), disk_.GetSize());
+  std::vector<std::string> errors;
+  for (const uint64_t offset : offsets) {
+    const Result<Superblock> copy = DecodeSuperblock(co_await ReadFromDevice(offset, kPageSize));
+    if (copy && copy->layout.disk_id == GetLayout().disk_id &&
+        copy->commit_number == superblock_.commit_number) {
+      if (copy->layout.format_version == 1) co_return status_;  // It has no other copy.
+      continue;
+    }
+    errors.push_back(fmt::format("superblock at offset {}: {}", offset,
+                                 copy ? "it has been replaced" : copy.error().message));
+  }
+  if (errors.size() == offsets.size()) SetFailed({ErrorCode::kIo, errors.front()});
+  if (status_ && !errors.empty()) RecordDamage(errors.front());
+  co_return status_;
 }
 
 void StoreDisk::AddDataWrites(std::vector<DiskWrite>& writes, const Extents& extents,
@@ -71,19 +139,24 @@ void StoreDisk::AddDataWrites(std::vector<DiskWrite>& writes, const Extents& ext
   size_t position = 0;
   for (const Extent& extent : extents) {
     const size_t size = std::min(extent.page_count * kPageSize, data.size() - position);
-    AddDiskWrite(writes, superblock_.GetDataOffset() + extent.first_page * kPageSize,
+    AddDiskWrite(writes, GetLayout().GetPageOffset(extent.first_page),
                  AlignToPages(data.Slice(position, size)));
     position += size;
   }
 }
 
+Task<Result<Buffer>> StoreDisk::ReadExtent(Extent extent) {
+  Result<Buffer> bytes = co_await ReadFromDevice(GetLayout().GetPageOffset(extent.first_page),
+                                                 extent.page_count * kPageSize);
+  if (bytes) co_return bytes;
+  if (status_) unreadable_extents_.push_back(extent);
+  co_return co_await ClassifyReadError(std::move(bytes.error().message));
+}
+
 Task<Result<Buffer>> StoreDisk::ReadExtents(Extents extents) {
+  if (extents.size() == 1) co_return co_await ReadExtent(extents.front());
   std::vector<Task<Result<Buffer>>> tasks;
-  for (const Extent& extent : extents) {
-    tasks.push_back(Read(superblock_.GetDataOffset() + extent.first_page * kPageSize,
-                         extent.page_count * kPageSize));
-  }
-  if (tasks.size() == 1) co_return co_await tasks.front();
+  for (const Extent& extent : extents) tasks.push_back(ReadExtent(extent));
   co_return ConcatenateBuffers(CO_TRY(co_await WhenAllSucceed(std::move(tasks))));
 }
 
@@ -103,11 +176,57 @@ Task<Result<Block>> StoreDisk::ReadBlock(BlockSlice slice, Entry entry) {
   } else {
     block.data = entry.data.Slice(offset, size);
   }
-  if (!block.HasValidChecksums()) {
-    co_return MakeError(ErrorCode::kCorrupt, "checksum mismatch: block_number={:#x} version={:#x}",
-                        slice.number, entry.version);
+  if (block.HasValidChecksums()) co_return block;
+  co_return co_await ClassifyReadError(fmt::format(
+      "checksum mismatch: block_number={:#x} version={:#x}", slice.number, entry.version));
+}
+
+Task<bool> StoreDisk::HasIntactData(Entry entry) {
+  const Result<Buffer> pages = co_await ReadExtents(entry.extents);
+  co_return pages&& ComputeChunkChecksums(pages->Slice(0, entry.size)) == entry.checksums;
+}
+
+Task<Result<Buffer>> StoreDisk::ReadPage(PagePointer pointer, CopySelection selection,
+                                         std::function<void()> on_damaged_copy) {
+  Result<Buffer> page = std::unexpected(Error{});
+  bool has_damaged_copy = false;
+  for (const uint64_t data_page : pointer.pages) {
+    if (data_page >= GetLayout().data_page_count) {
+      co_return RecordDamage(fmt::format("data page {} is beyond the disk", data_page));
+    }
+    Result<Buffer> copy = co_await ReadExtent({data_page, 1});
+    if (copy && ComputePageChecksum(copy->GetView()) != pointer.checksum) {
+      copy = co_await ClassifyReadError(fmt::format("checksum mismatch: index page at offset {}",
+                                                    GetLayout().GetPageOffset(data_page)));
+    }
+    has_damaged_copy |= !copy;
+    if (!page) page = std::move(copy);
+    if (page && selection == CopySelection::kFirstValid) break;
   }
-  co_return block;
+  if (page && has_damaged_copy && on_damaged_copy) on_damaged_copy();
+  co_return page;
+}
+
+Task<std::unexpected<Error>> StoreDisk::ClassifyReadError(std::string description) {
+  if (!co_await VerifySuperblock()) co_return std::unexpected(status_.error());
+  co_return RecordDamage(std::move(description));
+}
+
+std::unexpected<Error> StoreDisk::RecordDamage(std::string description) {
+  ++damage_count_;
+  ++node_damage_count_;
+  damage_found_.NotifyAll();
+  if (const TimePoint now = loop_.GetTime(); now >= next_warning_time_) {
+    next_warning_time_ = now + kMinWarningInterval;
+    Log(LogLevel::kWarning, "disk {:016x} is damaged (damaged_read_count={}): {}",
+        GetLayout().disk_id, damage_count_, description);
+  }
+  return std::unexpected(Error{ErrorCode::kCorrupt, std::move(description)});
+}
+
+Task<uint64_t> StoreDisk::WaitForDamage(uint64_t known_count) {
+  while (damage_count_ <= known_count) co_await damage_found_.Wait();
+  co_return damage_count_;
 }
 
 bool StoreDisk::IsMakingProgress() const {
@@ -120,7 +239,7 @@ bool StoreDisk::IsMakingProgress() const {
 void StoreDisk::SetFailed(const Error& error) {
   if (!status_) return;
   status_ = MakeError(ErrorCode::kIo, "the block store has stopped: {}", error.message);
-  Log(LogLevel::kError, "{}", status_.error().message);
+  Log(LogLevel::kError, "disk {:016x}: {}", GetLayout().disk_id, status_.error().message);
 }
 
 }  // namespace wutong::store

@@ -10,11 +10,6 @@
 
 namespace wutong::store {
 
-// A device makes no progress while a request is older than this.
-inline constexpr Duration kStallTimeout = 5s;
-// Applies while no request completes. With a lease added, it bounds the stall of other nodes.
-inline constexpr Duration kHangTimeout = 1250ms;
-
 // Page-aligned buffers for consecutive bytes of the disk.
 struct DiskWrite {
   uint64_t offset = 0;
@@ -25,53 +20,77 @@ struct DiskWrite {
 // Appends a write of `segment`, or extends the last write if the two are adjacent.
 void AddDiskWrite(std::vector<DiskWrite>& writes, uint64_t offset, Buffer segment);
 
-// The store's access to its disk: data page addressing, counters and health. After the first
-// failure every request fails, because a failed flush leaves the disk's contents unknown.
+enum class CopySelection : uint8_t { kFirstValid, kAll };
+
+// The store's access to its disk: page addressing, verification, counters and health.
+//
+// An unreadable sector or a wrong checksum is damage: that read fails with kCorrupt. After a failed
+// write, or once no copy of the superblock is readable, the disk has failed, and every request
+// fails with kIo.
 class StoreDisk {
  public:
   StoreDisk(EventLoop& loop, Disk& disk, const Superblock& superblock);
 
   uint64_t GetAllocatedPrefixSize() const { return disk_.GetAllocatedPrefixSize(); }
+  const DiskLayout& GetLayout() const { return superblock_.layout; }
   const Superblock& GetSuperblock() const { return superblock_; }
 
   Task<Result<Buffer>> Read(uint64_t offset, size_t size);
-  // Runs `writes` concurrently. With `is_durable`, one flush follows.
+  // Runs `writes` concurrently. With `is_durable`, one flush follows. Waits while the host file
+  // system of a sparse disk file is full.
   Task<Result<>> Write(std::vector<DiskWrite> writes, bool is_durable);
+
+  // Durably replaces every copy, and increments the commit number.
+  Task<Result<>> WriteSuperblock(Superblock superblock);
+  // Reads every copy. Fails the disk if none is valid, as when it is dead, truncated or erased.
+  Task<Result<>> VerifySuperblock();
 
   // Appends the writes that store `data` in `extents`. Copies only what is not page-aligned.
   void AddDataWrites(std::vector<DiskWrite>& writes, const Extents& extents,
                      const Buffer& data) const;
   // Reads and verifies the chunks of `entry` that `slice` selects.
   Task<Result<Block>> ReadBlock(BlockSlice slice, Entry entry);
+  // Whether the data pages of `entry` match its checksums. A mismatch does not count as damage.
+  Task<bool> HasIntactData(Entry entry);
+  // Fails with kCorrupt if no copy is valid. Calls `on_damaged_copy` if only some are.
+  Task<Result<Buffer>> ReadPage(PagePointer pointer, CopySelection selection,
+                                std::function<void()> on_damaged_copy = nullptr);
 
-  // Records `result` if it is the first failure, and returns it.
-  template <typename T>
-  Result<T> RecordFailure(Result<T> result) {
-    if (!result) SetFailed(result.error());
-    return result;
-  }
+  // Counts and logs damage, and returns it as a kCorrupt error.
+  std::unexpected<Error> RecordDamage(std::string description);
+  // Returns the number of RecordDamage calls, once it is above `known_count`.
+  Task<uint64_t> WaitForDamage(uint64_t known_count);
+  // The data pages of the reads that the device has failed since the last call.
+  Extents TakeUnreadableExtents() { return std::exchange(unreadable_extents_, {}); }
+
+  void SetFailed(const Error& error);
   const Result<>& GetStatus() const { return status_; }
   bool IsMakingProgress() const;
 
  private:
-  template <typename T>
-  Result<T> RecordCompletion(Result<T> result) {
-    last_completion_time_ = loop_.GetTime();
-    return RecordFailure(std::move(result));
-  }
-  void SetFailed(const Error& error);
+  Task<Result<Buffer>> ReadFromDevice(uint64_t offset, size_t size);
+  Task<Result<>> WriteToDevice(const std::vector<DiskWrite>& writes, bool is_durable);
+  Task<Result<Buffer>> ReadExtent(Extent extent);
   Task<Result<Buffer>> ReadExtents(Extents extents);
+  // Returns the disk's failure if the superblock is gone too, and otherwise records damage.
+  Task<std::unexpected<Error>> ClassifyReadError(std::string description);
 
   EventLoop& loop_;
   Disk& disk_;
   Superblock superblock_;
+  Semaphore superblock_mutex_;
   Result<> status_;
   OperationTracker requests_;
   TimePoint last_completion_time_;
+  TimePoint next_warning_time_;
+  uint64_t damage_count_ = 0;
+  Condition damage_found_;
+  Extents unreadable_extents_;
   int64_t& flush_count_;
   int64_t& write_count_;
   int64_t& written_bytes_;
   int64_t& read_bytes_;
+  int64_t& node_damage_count_;
 };
 
 }  // namespace wutong::store

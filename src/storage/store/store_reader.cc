@@ -13,6 +13,13 @@ constexpr size_t kMaxPageRowCount = 8192;
 constexpr size_t kMaxPageBytes = 4 * kMiB;
 // A whole page would block the event loop for about a millisecond.
 constexpr size_t kRowsPerStep = 16;
+constexpr size_t kMaxReadAheadCount = 16;
+constexpr size_t kVerifiedNodeCount = 8;
+
+std::unexpected<Error> MakeDamageError(BlockRange range) {
+  return MakeError(ErrorCode::kCorrupt, "the index has lost the range first={:#x} count={}",
+                   range.first, range.count);
+}
 
 // Replaces `found` by the index's entry unless it supersedes that entry.
 void MergeIndexed(JournaledEntry& found, Entry indexed) {
@@ -26,11 +33,6 @@ BlockSummary Summarize(BlockNumber number, const Entry& entry) {
 }
 
 }  // namespace
-
-StoreReader::StoreReader(StoreState& state, Journal& journal)
-    : state_(state),
-      journal_(journal),
-      cache_miss_count_(state.loop.GetMetrics().GetValue("store_index_cache_misses_total")) {}
 
 Task<Result<Block>> StoreReader::ReadBlock(BlockSlice slice, JournaledEntry found) {
   // The data pages of a small write are written together with its batch.
@@ -47,19 +49,31 @@ Task<Result<Block>> StoreReader::Read(BlockSlice slice) {
   if (const JournaledEntry* journaled = state_.memtable.Find(slice.number)) found = *journaled;
   const Version range_version = state_.memtable.GetRangeTombstoneVersion(slice.number);
 
-  const IndexKey key = MakeBlockKey(slice.number);
-  std::optional<Buffer> value = state_.index->GetIfCached(key);
-  if (!value) {
-    ++cache_miss_count_;
-    auto get = [index = state_.index, key] { return index->Get(key); };
-    value =
-        CO_TRY(state_.disk.RecordFailure(co_await state_.index_monitor.RunCall(std::move(get))));
+  const IndexedGroup* indexed = state_.memtable.FindIndexedGroup(GetGroupId(slice.number));
+  DamagedRanges damage;
+  if (indexed != nullptr && !indexed->damaged_ranges.empty()) {
+    damage = state_.ListDamagedRanges({slice.number, 1});
   }
-  MergeIndexed(found,
-               CO_TRY(DecodeEntry(std::move(*value), state_.disk.GetSuperblock().data_page_count)));
+  if (indexed != nullptr && indexed->root) {
+    auto row = FindEntryInMemory(state_.nodes, *indexed->root, slice.number);
+    Result<Entry> entry =
+        std::holds_alternative<Entry>(row)
+            ? std::get<Entry>(std::move(row))
+            : co_await FindEntry(state_.nodes, std::get<Subtree>(row), slice.number);
+    if (entry) {
+      MergeIndexed(found, *std::move(entry));
+    } else {
+      CO_TRY(state_.disk.GetStatus());
+      damage.merge(state_.ListDamagedRanges({slice.number, 1}));
+    }
+  }
 
+  const Version version = std::max(range_version, found.entry.version);
+  for (const DamagedRange& damaged : damage) {
+    if (version < damaged.end_version) co_return MakeDamageError(damaged.range);
+  }
   if (found.entry.size == 0 || range_version > found.entry.version) {
-    co_return MakeTombstone({slice.number, 1}, std::max(range_version, found.entry.version));
+    co_return MakeTombstone({slice.number, 1}, version);
   }
   co_return co_await ReadBlock(slice, std::move(found));
 }
@@ -85,17 +99,23 @@ Task<Result<StoreReader::Listing>> StoreReader::ListRange(BlockRange range, size
     }
   }
 
-  auto scan = [index = state_.index, first = range.first, last = listing.last, max_count] {
-    return index->Scan(MakeBlockKey(first), MakeBlockKey(last), max_count);
-  };
-  IndexPage page =
-      CO_TRY(state_.disk.RecordFailure(co_await state_.index_monitor.RunCall(std::move(scan))));
-  if (page.resume_key) listing.last = page.resume_key->low - 1;
-  for (size_t count = 0; auto& [key, value] : page.rows) {
-    if (++count % kRowsPerStep == 0) co_await YieldToOtherTasks();
-    MergeIndexed(
-        listing.entries[key.low],
-        CO_TRY(DecodeEntry(std::move(value), state_.disk.GetSuperblock().data_page_count)));
+  const GroupId group = GetGroupId(range.first);
+  listing.damaged_ranges = state_.ListDamagedRanges(range);
+  if (const std::optional<Subtree> root = state_.memtable.FindRoot(group)) {
+    TreeVisitor visitor{.read_ahead_count = 1 + std::min(max_count / 32, kMaxReadAheadCount)};
+    visitor.visit_lost = [&](const Subtree& subtree) {
+      listing.damaged_ranges.insert(MakeDamagedRange(subtree));
+    };
+    visitor.visit_row = [&, count = size_t{0}](const IndexNode& leaf, size_t index) mutable {
+      if (count++ == max_count) {
+        listing.last = leaf.GetNumber(index) - 1;
+        return Traversal::kStop;
+      }
+      MergeIndexed(listing.entries[leaf.GetNumber(index)], leaf.GetEntry(index));
+      return Traversal::kContinue;
+    };
+    const BlockRange listed_range{range.first, listing.last - range.first + 1};
+    std::ignore = CO_TRY(co_await TraverseTree(state_.nodes, *root, listed_range, visitor));
   }
   std::erase_if(listing.entries, [&](const auto& item) {
     return item.first > listing.last ||
@@ -131,6 +151,9 @@ Task<Result<ScanPage>> StoreReader::Scan(ScanRequest request) {
       page.blocks.back() = CO_TRY(co_await state_.disk.ReadBlock({number}, std::move(found.entry)));
     }
   }
+  for (const DamagedRange& damaged : listing.damaged_ranges) {
+    if (damaged.range.first <= listing.last) co_return MakeDamageError(damaged.range);
+  }
   std::vector<Block> blocks = CO_TRY(co_await WhenAllSucceed(std::move(disk_reads)));
   for (size_t i = 0; i < blocks.size(); ++i) {
     page.blocks[disk_read_indexes[i]] = std::move(blocks[i]);
@@ -162,6 +185,9 @@ Task<Result<SummaryPage>> StoreReader::ListSummaries(BlockRange range, uint32_t 
                   [&](const auto& item) { return item.range.first > listing.last; });
   }
   page.remainder = range.GetSuffix(listing.last + 1);
+  page.damaged_ranges = std::move(listing.damaged_ranges);
+  std::erase_if(page.damaged_ranges,
+                [&](const auto& item) { return item.range.first > listing.last; });
   co_return page;
 }
 
@@ -176,29 +202,70 @@ Task<Result<std::vector<RangeDigest>>> StoreReader::ListDigests(BlockRange paren
                         parent.count);
   }
 
-  std::map<IndexKey, uint64_t> digests;
-  const IndexKey last_key = MakeDigestKey(bit_count, parent.GetEnd() - 1);
-  for (std::optional<IndexKey> next = MakeDigestKey(bit_count, parent.first); next;) {
-    auto scan = [index = state_.index, first_key = *next, last_key] {
-      return index->Scan(first_key, last_key, kMaxPageRowCount);
-    };
-    IndexPage page =
-        CO_TRY(state_.disk.RecordFailure(co_await state_.index_monitor.RunCall(std::move(scan))));
-    for (auto& [key, value] : page.rows) digests[key] = CO_TRY(Decode<uint64_t>(std::move(value)));
-    next = page.resume_key;
-  }
-  if (const IndexedGroup* group = state_.memtable.FindIndexedGroup(GetGroupId(parent.first))) {
-    for (const auto& [range, version] : group->range_tombstones.List(parent)) {
-      if (!parent.Contains(range.first)) continue;
-      digests[MakeDigestKey(bit_count, range.first)] ^= ComputeDigestTerm(range, version);
+  const OperationTracker::Operation read(state_.reads);
+  std::map<uint64_t, uint64_t> digests;  // By the number's bits from `bit_count` on.
+  const GroupId group = GetGroupId(parent.first);
+  if (const IndexedGroup* indexed = state_.memtable.FindIndexedGroup(group)) {
+    for (const auto& [range, version] : indexed->range_tombstones.List(parent)) {
+      if (parent.Contains(range.first)) {
+        digests[range.first >> bit_count] ^= ComputeDigestTerm(range, version);
+      }
     }
+  }
+  if (const std::optional<Subtree> root = state_.memtable.FindRoot(group)) {
+    TreeVisitor visitor{.read_ahead_count = kMaxReadAheadCount};
+    visitor.is_selected = [bit_count](const Subtree& subtree) {
+      return subtree.first >> bit_count != subtree.last >> bit_count;
+    };
+    visitor.visit_unselected = [&](const Subtree& subtree) {
+      digests[subtree.first >> bit_count] ^= subtree.digest;
+    };
+    visitor.visit_row = [&](const IndexNode& leaf, size_t index) {
+      const IndexRow row = leaf.GetRow(index);
+      digests[row.number >> bit_count] ^= ComputeDigestTerm({row.number, 1}, row.GetVersion());
+      return Traversal::kContinue;
+    };
+    std::ignore = CO_TRY(co_await TraverseTree(state_.nodes, *root, parent, visitor));
   }
 
   std::vector<RangeDigest> children;
-  for (const auto& [key, digest] : digests) {
-    if (digest != 0) children.push_back({{key.low, uint64_t{1} << bit_count}, digest});
+  for (const auto& [prefix, digest] : digests) {
+    if (digest != 0) children.push_back({{prefix << bit_count, uint64_t{1} << bit_count}, digest});
   }
   co_return children;
+}
+
+Task<Result<IndexVerification>> StoreReader::VerifyIndex(BlockRange range) {
+  CO_TRY(ValidateRange(range));
+  const OperationTracker::Operation read(state_.reads);
+  if (GetBlockIndex(range.first) == 0) {
+    CO_TRY(co_await state_.disk.VerifySuperblock());
+    if (const std::optional<PagePointer> manifest = state_.disk.GetSuperblock().manifest) {
+      std::ignore = co_await ReadManifest(state_.disk, *manifest);
+    }
+  }
+  // An inner node is verified together with its first leaf.
+  std::map<std::pair<BlockNumber, uint32_t>, Subtree> subtrees;
+  BlockNumber last = range.GetEnd() - 1;
+  const auto add_subtree = [&](const Subtree& subtree) {
+    if (subtree.first > last) return false;
+    if (range.Contains(subtree.first)) subtrees[{subtree.first, subtree.level}] = subtree;
+    if (subtree.level == 0 && subtrees.size() >= kVerifiedNodeCount) {
+      last = std::min(last, subtree.last);
+    }
+    return subtree.level > 0;
+  };
+  if (const std::optional<Subtree> root = state_.memtable.FindRoot(GetGroupId(range.first))) {
+    const TreeVisitor visitor{.is_selected = add_subtree};
+    std::ignore = CO_TRY(co_await TraverseTree(state_.nodes, *root, range, visitor));
+  }
+  std::vector<Task<Result<>>> verifications;
+  verifications.reserve(subtrees.size());
+  for (const auto& [key, subtree] : subtrees) verifications.push_back(state_.nodes.Verify(subtree));
+  co_await WhenAll(std::move(verifications));
+  CO_TRY(state_.disk.GetStatus());
+  co_return IndexVerification{range.GetSuffix(last + 1),
+                              subtrees.size() * kPageCopyCount * kPageSize};
 }
 
 }  // namespace wutong::store

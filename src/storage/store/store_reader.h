@@ -9,22 +9,24 @@
 
 namespace wutong::store {
 
-// Implements the read calls of BlockStore. Each one reads the memtable before the index, so that it
-// cannot miss an entry that a checkpoint moves meanwhile.
+// Implements the read calls of BlockStore. Each one reads the memtable and takes the root of the
+// index without suspending in between, so that it sees one consistent state.
 class StoreReader {
  public:
-  StoreReader(StoreState& state, Journal& journal);
+  StoreReader(StoreState& state, Journal& journal) : state_(state), journal_(journal) {}
 
   Task<Result<Block>> Read(BlockSlice slice);
   Task<Result<ScanPage>> Scan(ScanRequest request);
   Task<Result<SummaryPage>> ListSummaries(BlockRange range, uint32_t max_count);
   Task<Result<std::vector<RangeDigest>>> ListDigests(BlockRange parent);
+  Task<Result<IndexVerification>> VerifyIndex(BlockRange range);
 
  private:
   // The state of the numbers from the start of the requested range up to `last`, inclusive.
   struct Listing {
     std::map<BlockNumber, JournaledEntry> entries;
     RangeTombstones range_tombstones;
+    DamagedRanges damaged_ranges;
     BlockNumber last = 0;
   };
 
@@ -33,7 +35,6 @@ class StoreReader {
 
   StoreState& state_;
   Journal& journal_;
-  int64_t& cache_miss_count_;
 };
 
 }  // namespace wutong::store

@@ -1,29 +1,35 @@
 #pragma once
 
-#include <memory>
-
 #include "runtime/event_loop.h"
-#include "store/index.h"
-#include "store/index_monitor.h"
 #include "store/memtable.h"
+#include "store/node_cache.h"
+#include "store/open_store.h"
 #include "store/operation_tracker.h"
-#include "store/space_allocator.h"
+#include "store/space_map.h"
 #include "store/store_disk.h"
 
 namespace wutong::store {
 
-// The state that a store's reads, writes and checkpoints share.
+// The state that a store's reads, writes and checkpoints share. It starts empty.
 struct StoreState {
+  StoreState(EventLoop& loop, Disk& device, const Superblock& superblock,
+             const StoreOptions& options);
+
+  // Those that overlap `range`, including the lost nodes that are still in the index.
+  DamagedRanges ListDamagedRanges(BlockRange range) const;
+
   EventLoop& loop;
-  std::shared_ptr<Index> index;
-  IndexMonitor index_monitor;
+  size_t max_memtable_bytes;
+  // A transaction commits once it has this many new nodes.
+  size_t max_new_node_count;
   StoreDisk disk;
   Memtable memtable;
+  NodeCache nodes;
   SpaceAllocator allocator;
-  size_t max_memtable_bytes = 0;
+  SpaceMap space_map;
+  std::vector<PagePointer> manifest_pages;
   // A read may use whatever it saw in the memtable or the index until it finishes.
   OperationTracker reads;
-  uint64_t inline_bytes = 0;  // As in IndexHeader.
 };
 
 }  // namespace wutong::store

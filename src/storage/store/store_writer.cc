@@ -26,17 +26,11 @@ constexpr size_t kFloorSize = 16;
 Result<> ValidateStoredBlock(const Block& block) {
   TRY(ValidateBlockSize(block));
   const size_t chunk_count = (block.data.size() + kChecksumChunkSize - 1) / kChecksumChunkSize;
-  if (block.version != 0 && block.checksums.size() == chunk_count) return {};
+  if (IsValidVersion(block.version) && block.checksums.size() == chunk_count) return {};
   return MakeError(ErrorCode::kInvalidArgument,
                    "malformed block: first={:#x} count={} version={:#x} size={} checksum_count={}",
                    block.range.first, block.range.count, block.version, block.data.size(),
                    block.checksums.size());
-}
-
-uint64_t CountFilePages(uint64_t page_count) {
-  const uint64_t reserved_count =
-      std::clamp(page_count / 32, kMiB / kPageSize, 8 * kGiB / kPageSize);
-  return page_count - reserved_count;
 }
 
 }  // namespace
@@ -45,7 +39,7 @@ StoreWriter::StoreWriter(StoreState& state, Journal& journal, Checkpointer& chec
     : state_(state),
       journal_(journal),
       checkpointer_(checkpointer),
-      max_file_page_count_(CountFilePages(state.disk.GetSuperblock().data_page_count)),
+      limits_(state.disk.GetLayout().data_page_count),
       scope_(state.loop) {}
 
 size_t StoreWriter::SelectMinDirectSize(bool is_file_data) const {
@@ -73,6 +67,13 @@ Result<StoreWriter::PreparedWrite> StoreWriter::Prepare(std::vector<Block> block
       }
     }
 
+    if (block.range.count == 1) {
+      write.rows = write.rows + PendingRows{1, GetMaxRowSize(entry)};
+    }
+    write.has_blocks |= size > 0;
+    write.max_group_count +=
+        write.record.entries.empty() ||
+        GetGroupId(write.record.entries.back().first.first) != GetGroupId(block.range.first);
     write.record_size += kEntryOverhead + kChecksumSize * entry.checksums.size();
     const bool is_record_full =
         journaled_bytes + size > std::min(journal_.GetMaxRecordSize() / 2, kMaxJournaledBytes);
@@ -109,8 +110,25 @@ uint64_t StoreWriter::GetUsedPageCount() const {
 }
 
 StoreUsage StoreWriter::GetUsage() const {
-  return {max_file_page_count_ * kPageSize, GetUsedPageCount() * kPageSize + state_.inline_bytes,
-          (state_.disk.GetSuperblock().data_page_count - max_file_page_count_) * kPageSize};
+  return {limits_.for_file_data * kPageSize,
+          (GetUsedPageCount() + state_.memtable.GetPendingRows().EstimatePageCount()) * kPageSize,
+          (limits_.for_metadata - limits_.for_file_data) * kPageSize};
+}
+
+Task<Result<PendingRows>> StoreWriter::FindGrowingRows(const PreparedWrite& write) {
+  const OperationTracker::Operation read(state_.reads);
+  PendingRows rows;
+  for (const auto& [range, entry] : write.record.entries) {
+    if (range.count > 1) continue;
+    Result<Entry> stored;
+    if (const std::optional<Subtree> root = state_.memtable.FindRoot(GetGroupId(range.first))) {
+      stored = co_await FindEntry(state_.nodes, *root, range.first);
+      CO_TRY(state_.disk.GetStatus());
+    }
+    const bool fits_in_row = stored && stored->version != 0 && entry.size <= stored->data.size();
+    if (!fits_in_row) rows = rows + PendingRows{1, GetMaxRowSize(entry)};
+  }
+  co_return rows;
 }
 
 bool StoreWriter::AllocateExtents(PreparedWrite& write) {
@@ -129,21 +147,36 @@ bool StoreWriter::AllocateExtents(PreparedWrite& write) {
 
 Task<Result<>> StoreWriter::Admit(PreparedWrite& write, bool is_file_data) {
   const uint64_t page_count = write.direct_page_count + write.journaled_page_count;
-  const uint64_t max_page_count =
-      is_file_data ? max_file_page_count_ : state_.disk.GetSuperblock().data_page_count;
+  uint64_t max_page_count = is_file_data ? limits_.for_file_data : limits_.for_metadata;
+  const uint64_t max_count_with_index =
+      write.has_blocks ? limits_.for_index_rows : limits_.for_tombstones;
+  if (page_count == 0) max_page_count = max_count_with_index;
+  const auto has_space = [&](uint64_t index_growth) {
+    const uint64_t used_count = GetUsedPageCount() + page_count;
+    return page_count + write.rows.count == 0 ||
+           (used_count <= max_page_count && used_count + index_growth <= max_count_with_index);
+  };
+  const Memtable& memtable = state_.memtable;
   for (bool has_reclaimed = false;;) {
     if (!HasCapacity(write.record_size)) {
       ++state_.loop.GetMetrics().GetValue("store_write_stalls_total");
       CO_TRY(co_await checkpointer_.WaitForCapacity());
-    } else if (page_count == 0 || GetUsedPageCount() + page_count <= max_page_count) {
+    } else if (has_space(memtable.ComputeMaxIndexGrowth(write.rows, write.max_group_count))) {
       if (AllocateExtents(write)) co_return {};
       CO_TRY(co_await checkpointer_.RefillAllocator(write.direct_page_count));
-    } else if (!std::exchange(has_reclaimed, true) && !checkpointer_.IsClean()) {
+    } else if (has_space(write.rows.ComputeMaxPageCount(memtable.GetNodeCount(),
+                                                        write.max_group_count))) {
+      // The earlier writes will probably take far less than their bound.
       CO_TRY(co_await checkpointer_.CheckpointAll());
+    } else if (!std::exchange(has_reclaimed, true)) {
+      if (!checkpointer_.IsClean()) CO_TRY(co_await checkpointer_.CheckpointAll());
+      write.rows = CO_TRY(co_await FindGrowingRows(write));
     } else {
-      co_return MakeError(
-          ErrorCode::kNoSpace, "the disk is full: requested_bytes={} used_bytes={} limit_bytes={}",
-          page_count * kPageSize, GetUsedPageCount() * kPageSize, max_page_count * kPageSize);
+      co_return MakeError(ErrorCode::kNoSpace,
+                          "the disk is full: requested_bytes={} new_row_count={} used_bytes={} "
+                          "limit_bytes={}",
+                          page_count * kPageSize, write.rows.count, GetUsedPageCount() * kPageSize,
+                          max_page_count * kPageSize);
     }
   }
 }

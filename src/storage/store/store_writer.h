@@ -39,6 +39,9 @@ class StoreWriter {
     size_t record_size = 0;  // An upper bound.
     uint64_t direct_page_count = 0;
     uint64_t journaled_page_count = 0;  // What destaging will allocate.
+    PendingRows rows;
+    size_t max_group_count = 0;
+    bool has_blocks = false;  // Besides tombstones.
     // The last batch that superseded one of the blocks.
     uint64_t superseding_sequence = 0;
     std::shared_ptr<WritePacer> pacer;
@@ -52,6 +55,8 @@ class StoreWriter {
   Result<PreparedWrite> Prepare(std::vector<Block> blocks, const StoreWriteOptions& options) const;
   bool HasCapacity(size_t record_size) const;
   uint64_t GetUsedPageCount() const;
+  // Reads the index to find the rows of `write` that are new or may grow.
+  Task<Result<PendingRows>> FindGrowingRows(const PreparedWrite& write);
   // Sets the extents of all direct blocks, or of none.
   bool AllocateExtents(PreparedWrite& write);
   // Waits for journal capacity and allocates the extents. The caller must not suspend before using
@@ -67,7 +72,7 @@ class StoreWriter {
   StoreState& state_;
   Journal& journal_;
   Checkpointer& checkpointer_;
-  uint64_t max_file_page_count_;
+  SpaceLimits limits_;
   uint64_t unappended_page_count_ = 0;  // The `journaled_page_count` of running large writes.
   OperationTracker writes_;
   OperationTracker suspended_writes_;

@@ -20,14 +20,8 @@ BlockCluster::BlockCluster(cluster::SimulatedClusterOptions options)
 
 Task<std::shared_ptr<void>> BlockCluster::OpenStore(cluster::SimulatedNode& node) {
   if (!node.disk) co_return nullptr;
-  if (!index_states_.contains(node.index)) {
-    index_states_[node.index] = std::make_shared<store::MemoryIndexState>();
-    node.machine.AddDisk(disk_bytes, disk_options);
-  }
-  std::shared_ptr<store::Index> index = store::OpenMemoryIndex(index_states_[node.index]);
-  if (wrap_index) index = wrap_index(node.index, std::move(index));
-  auto opened =
-      co_await store::OpenBlockStore(node.machine, node.machine.GetDisk(), index, store_options);
+  if (node.machine.GetDiskCount() == 0) node.machine.AddDisk(disk_bytes, disk_options);
+  auto opened = co_await store::OpenBlockStore(node.machine, node.machine.GetDisk(), store_options);
   if (!opened) AbortWithMessage(node.machine.GetName() + ": " + opened.error().message);
   const std::shared_ptr<store::BlockStore> store =
       wrap_store ? wrap_store(node.index, *std::move(opened)) : *std::move(opened);
@@ -41,14 +35,12 @@ store::BlockStore& BlockCluster::GetStore(size_t index) {
 }
 
 DiskSnapshot BlockCluster::CopyDisk(size_t index) {
-  return {GetMachine(index).GetDisk().CopyImage(), *index_states_.at(index),
-          GetNode(index).map_storage};
+  return {GetMachine(index).GetDisk().CopyImage(), GetNode(index).map_storage};
 }
 
 void BlockCluster::RestoreDisk(size_t index, DiskSnapshot snapshot) {
   CHECK(!GetNode(index).rpc);
-  std::move(snapshot).Restore(GetMachine(index).GetDisk(), index_states_.at(index),
-                              GetNode(index).map_storage);
+  std::move(snapshot).Restore(GetMachine(index).GetDisk(), GetNode(index).map_storage);
 }
 
 }  // namespace wutong::block

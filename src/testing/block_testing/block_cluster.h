@@ -37,9 +37,6 @@ class BlockCluster : public cluster::SimulatedCluster {
   std::function<std::unique_ptr<store::BlockStore>(size_t index,
                                                    std::unique_ptr<store::BlockStore>)>
       wrap_store;
-  // Likewise for its index, before its store uses it.
-  std::function<std::shared_ptr<store::Index>(size_t index, std::shared_ptr<store::Index>)>
-      wrap_index;
   // Runs after each join. The result is destroyed before the block client and server.
   std::function<std::shared_ptr<void>(BlockNode&)> start_upper_layers;
 
@@ -58,8 +55,6 @@ class BlockCluster : public cluster::SimulatedCluster {
 
  private:
   Task<std::shared_ptr<void>> OpenStore(cluster::SimulatedNode& node);
-
-  std::map<size_t, std::shared_ptr<store::MemoryIndexState>> index_states_;
 };
 
 }  // namespace wutong::block

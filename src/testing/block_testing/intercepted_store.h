@@ -46,6 +46,26 @@ class InterceptedStore final : public store::BlockStore {
     return store_->RaiseFloor(std::move(groups), floor);
   }
   Version GetFloor(GroupId group) const override { return store_->GetFloor(group); }
+  store::DamagedRanges ListDamagedRanges(GroupId group) const override {
+    return store_->ListDamagedRanges(group);
+  }
+  Task<Result<>> MarkDamaged(store::DamagedRange damaged) override {
+    return store_->MarkDamaged(damaged);
+  }
+  Task<Result<>> MarkRepaired(store::DamagedRanges repaired, uint64_t lost_page_count) override {
+    return store_->MarkRepaired(std::move(repaired), lost_page_count);
+  }
+  uint64_t GetLostPageCount() const override { return store_->GetLostPageCount(); }
+  Task<Result<store::IndexVerification>> VerifyIndex(BlockRange range) override {
+    return store_->VerifyIndex(range);
+  }
+  Task<uint64_t> WaitForDamage(uint64_t known_count) override {
+    return store_->WaitForDamage(known_count);
+  }
+  std::vector<std::pair<GroupId, uint64_t>> ListGroupUsage() const override {
+    return store_->ListGroupUsage();
+  }
+  std::optional<Error> GetFailure() const override { return store_->GetFailure(); }
   uint64_t GetDiskId() const override { return store_->GetDiskId(); }
   uint64_t GetWriteCounter() const override { return store_->GetWriteCounter(); }
   Task<Result<>> RaiseWriteCounter(uint64_t minimum) override {

@@ -1,7 +1,8 @@
 #include "fuzz/fuzz_targets.h"
 #include "sim_runtime/simulator.h"
-#include "store/format.h"
+#include "store/manifest.h"
 #include "store/open_store.h"
+#include "store/superblock.h"
 
 namespace wutong::fuzz {
 namespace {
@@ -9,7 +10,7 @@ namespace {
 using namespace store;
 
 constexpr size_t kMaxStepCount = 4;
-constexpr store::StoreOptions kOptions{.cluster_id = 1, .journal_bytes = 256 * kKiB};
+const store::StoreOptions kOptions{.cluster_id = 1, .journal_bytes = 256 * kKiB};
 constexpr std::array<size_t, 3> kBlockSizes = {100, 5000, 200 * kKiB};
 
 Task<> WriteBlocks(store::BlockStore& store, BlockNumber first_number) {
@@ -40,18 +41,38 @@ Buffer MutateEncoding(const Buffer& encoded, FuzzInput& input) {
   return Encode(value);
 }
 
-// Rewrites one frame or index row.
-Task<> MutateStore(sim_runtime::SimulatedDisk& disk, store::MemoryIndexState& index,
-                   FuzzInput& input) {
-  if (input.ReadIndex(2) == 1 && !index.rows.empty()) {
-    auto& [key, row] = *std::next(index.rows.begin(), input.ReadIndex(index.rows.size()));
-    if (key.table == kHeaderTable) row = MutateEncoding<store::IndexHeader>(row, input);
-    if (key.table == kBlockTable) row = MutateEncoding<store::Entry>(row, input);
-    if (key.table != kHeaderTable && key.table != kBlockTable) {
-      row = Buffer::CopyFrom(input.ReadString() + '\0');
-    }
-    co_return;
+// Changes bytes of a leaf and fields of the manifest, and gives them valid checksums.
+Task<Result<>> MutateIndex(EventLoop& loop, Disk& device, FuzzInput& input) {
+  store::Superblock superblock =
+      *CO_TRY(co_await store::FindSuperblock(device, kOptions.cluster_id));
+  store::StoreDisk disk(loop, device, superblock);
+  store::Manifest manifest = CO_TRY(co_await ReadManifest(disk, *superblock.manifest)).manifest;
+  store::PagePointer& root = manifest.groups.at(0).root->pointer;
+  std::string leaf(CO_TRY(co_await disk.ReadPage(root, store::CopySelection::kAll)).GetView());
+  for (size_t count = input.ReadIndex(4); count > 0; --count) {
+    const size_t offset = input.ReadByte();
+    leaf[offset] = static_cast<char>(input.ReadByte());
   }
+
+  const auto make_batch = [&disk](uint64_t first_page, uint32_t page_count) {
+    store::PageBatch batch(disk);
+    batch.AddExtents(
+        {store::Extents{{first_page, page_count}}, store::Extents{{first_page + 500, page_count}}});
+    return batch;
+  };
+  constexpr uint64_t kFirstFreePage = 2000;
+  store::PageBatch leaf_batch = make_batch(kFirstFreePage, 1);
+  root = leaf_batch.AddPage(leaf);
+  CO_TRY(co_await leaf_batch.Finish());
+  input.MutateValue(manifest);
+  const uint64_t page_count = CountManifestPages(manifest);
+  store::PageBatch batch = make_batch(kFirstFreePage + 1, page_count);
+  superblock.manifest = WriteManifest(manifest, page_count, batch).front();
+  CO_TRY(co_await batch.Finish());
+  co_return co_await disk.WriteSuperblock(superblock);
+}
+
+Task<> MutateFrame(sim_runtime::SimulatedDisk& disk, FuzzInput& input) {
   std::vector<std::pair<uint64_t, Buffer>> frames;
   for (const uint64_t offset : disk.ListPageOffsets()) {
     if (offset >= store::kJournalOffset + kOptions.journal_bytes) break;
@@ -62,8 +83,6 @@ Task<> MutateStore(sim_runtime::SimulatedDisk& disk, store::MemoryIndexState& in
   const std::string_view magic = pages.GetView().substr(0, store::kBatchMagic.size());
   Buffer payload = store::DecodeFrame(magic, pages).value_or(Buffer());
   if (magic == store::kSuperblockMagic) payload = MutateEncoding<store::Superblock>(payload, input);
-  if (magic == store::kMarkerMagic)
-    payload = MutateEncoding<store::CheckpointMarker>(payload, input);
   if (magic == store::kBatchMagic) {
     payload = MutateEncoding<std::pair<store::BatchHeader, store::JournalRecord>>(payload, input);
   }
@@ -77,10 +96,8 @@ bool FuzzStore(FuzzInput& input) {
   sim_runtime::Simulator simulator;
   sim_runtime::SimulatedMachine& machine = simulator.AddMachine();
   sim_runtime::SimulatedDisk& disk = machine.AddDisk(16 * kMiB);
-  const auto index = std::make_shared<store::MemoryIndexState>();
   const auto open_store = [&] {
-    return simulator.RunTask(
-        machine, store::OpenBlockStore(machine, disk, store::OpenMemoryIndex(index), kOptions));
+    return simulator.RunTask(machine, store::OpenBlockStore(machine, disk, kOptions));
   };
   // The first blocks reach the index, and the others stay in the journal.
   store::BlockStore& original = machine.Adopt(open_store().value());
@@ -89,8 +106,9 @@ bool FuzzStore(FuzzInput& input) {
   simulator.RunTask(machine, WriteBlocks(original, 8));
   machine.Kill();
 
+  if (input.ReadIndex(2) == 1) CHECK(simulator.RunTask(machine, MutateIndex(machine, disk, input)));
   for (size_t i = 0; i < kMaxStepCount && !input.IsEmpty(); ++i) {
-    simulator.RunTask(machine, MutateStore(disk, *index, input));
+    simulator.RunTask(machine, MutateFrame(disk, input));
   }
   Result<std::unique_ptr<store::BlockStore>> store = open_store();
   if (!store) return false;

@@ -22,6 +22,7 @@ FarmOptions SelectFarmOptions(uint64_t seed, size_t node_count) {
   node.controller.replica_count = random.SelectValue({2, 2, 2, 3});
   node.controller.backfill_delay = random.SelectValue<Duration>({2s, 10min, 10min});
   node.memory_division = {
+      .index_bytes = 256 * kKiB,
       .store_bytes = random.SelectValue({kMiB, 8 * kMiB}),
       .metadata_cache_bytes = random.SelectValue({4 * kKiB, kMiB}),
       // These hold 2, 16 and 24,576 locks, and 1, 1 and 16 pages of scans.

@@ -40,24 +40,22 @@ void SimulatedFarm::StartNode(size_t index) {
   sim_runtime::SimulatedMachine& machine = GetMachine(index);
   node::NodeEnvironment environment{machine, machine.GetNetwork()};
   environment.map_storage = &host.map_storage;
-  environment.open_disk = std::bind_front(OpenDisk, std::ref(machine), std::ref(host));
+  environment.open_disk = std::bind_front(OpenDisk, std::ref(machine));
   if (IsController(index)) {
     environment.consensus_store = &machine.Adopt(CreateConsensusStore(index));
   }
   node::NodeOptions options = options_.node;
   options.name = machine.GetName();
   options.address = machine.GetAddress();
-  for (size_t i = 0; i < host.indexes.size(); ++i) options.disk_paths.push_back(std::to_string(i));
+  for (size_t i = 0; i < host.disk_count; ++i) options.disk_paths.push_back(std::to_string(i));
   host.node = &machine.Adopt(node::Node::Start(std::move(environment), std::move(options)).value());
   machine.GetScope().Spawn(RecordFailure(host));
 }
 
-Task<Result<node::DiskDevice>> SimulatedFarm::OpenDisk(sim_runtime::SimulatedMachine& machine,
-                                                       Host& host, std::string path,
-                                                       uint64_t /*size_if_new*/) {
-  const size_t disk_index = std::stoul(path);
-  co_return node::DiskDevice{{std::shared_ptr<void>(), &machine.GetDisk(disk_index)},
-                             store::OpenMemoryIndex(host.indexes.at(disk_index))};
+Task<Result<std::shared_ptr<Disk>>> SimulatedFarm::OpenDisk(sim_runtime::SimulatedMachine& machine,
+                                                            std::string path,
+                                                            uint64_t /*size_if_new*/) {
+  co_return std::shared_ptr<Disk>(std::shared_ptr<void>(), &machine.GetDisk(std::stoul(path)));
 }
 
 Task<> SimulatedFarm::RecordFailure(Host& host) {
@@ -78,19 +76,19 @@ cluster::Membership* SimulatedFarm::FindMembership(size_t index) {
 
 std::string SimulatedFarm::AddDisk(size_t index, std::optional<uint64_t> size) {
   GetMachine(index).AddDisk(size.value_or(options_.disk_size));
-  hosts_[index]->indexes.push_back(std::make_shared<store::MemoryIndexState>());
+  ++hosts_[index]->disk_count;
   return std::to_string(GetDiskCount(index) - 1);
 }
 
 block::DiskSnapshot SimulatedFarm::CopyDisk(size_t index) {
   const Host& host = *hosts_.at(index);
-  return {GetMachine(index).GetDisk().CopyImage(), *host.indexes.at(0), host.map_storage};
+  return {GetMachine(index).GetDisk().CopyImage(), host.map_storage};
 }
 
 void SimulatedFarm::RestoreDisk(size_t index, block::DiskSnapshot snapshot) {
   Host& host = *hosts_.at(index);
   CHECK(host.node == nullptr);
-  std::move(snapshot).Restore(GetMachine(index).GetDisk(), host.indexes.at(0), host.map_storage);
+  std::move(snapshot).Restore(GetMachine(index).GetDisk(), host.map_storage);
 }
 
 std::string SimulatedFarm::DescribeState() {

@@ -34,7 +34,7 @@ class SimulatedFarm : public cluster::ClusterSimulation {
     return *GetNode(index)->GetDiskManager().ListStores().at(0);
   }
   uint64_t GetDiskSize() const { return options_.disk_size; }
-  size_t GetDiskCount(size_t index) const { return hosts_.at(index)->indexes.size(); }
+  size_t GetDiskCount(size_t index) const { return hosts_.at(index)->disk_count; }
   bool HasDisk(size_t index) const { return GetDiskCount(index) > 0; }
 
   void StartNode(size_t index);
@@ -52,14 +52,14 @@ class SimulatedFarm : public cluster::ClusterSimulation {
 
  private:
   struct Host {
-    std::vector<std::shared_ptr<store::MemoryIndexState>> indexes;  // Of each disk.
+    size_t disk_count = 0;
     cluster::MemoryMapStorage map_storage;
     node::Node* node = nullptr;
     std::string failure;  // Why the process cannot continue.
   };
 
-  static Task<Result<node::DiskDevice>> OpenDisk(sim_runtime::SimulatedMachine& machine, Host& host,
-                                                 std::string path, uint64_t size_if_new);
+  static Task<Result<std::shared_ptr<Disk>>> OpenDisk(sim_runtime::SimulatedMachine& machine,
+                                                      std::string path, uint64_t size_if_new);
   static Task<> RecordFailure(Host& host);
   bool HasProcess(size_t index) override { return GetNode(index) != nullptr; }
   bool IsActiveController(size_t index) override { return GetNode(index)->IsActiveController(); }

@@ -102,10 +102,21 @@ void SimulatedDisk::Complete(Operation& operation) {
   if (operation.is_read) {
     ++statistics_.read_count;
     statistics_.read_bytes += operation.size;
-    operation.result = ReadPages(operation.offset, operation.size);
+    const auto page = unreadable_pages_.lower_bound(operation.offset / kPageSize);
+    if (page != unreadable_pages_.end() &&
+        page->first * kPageSize < operation.offset + operation.size) {
+      operation.result = MakeError(ErrorCode::kIo, "simulated unreadable sector at offset {}",
+                                   page->first * kPageSize);
+    } else {
+      operation.result = ReadPages(operation.offset, operation.size);
+    }
     return;
   }
-  WriteToCache(operation);
+  if (!WriteToCache(operation)) {
+    operation.result =
+        MakeError(ErrorCode::kNoSpace, "simulated full host at offset {}", operation.offset);
+    return;
+  }
   if (!operation.is_flush) return;
   ++statistics_.flush_count;
   std::erase_if(unflushed_writes_, [&](const UnflushedWrite& write) {
@@ -114,18 +125,24 @@ void SimulatedDisk::Complete(Operation& operation) {
   });
 }
 
-void SimulatedDisk::WriteToCache(const Operation& operation) {
-  if (operation.segments.empty()) return;
+bool SimulatedDisk::WriteToCache(const Operation& operation) {
+  if (operation.segments.empty()) return true;
   ++write_sequence_;
   ++statistics_.write_count;
   statistics_.written_bytes += operation.size;
   uint64_t page_index = operation.offset / kPageSize;
   for (const Buffer& segment : operation.segments) {
     for (size_t offset = 0; offset < segment.size(); offset += kPageSize, ++page_index) {
+      if (is_host_full_ && !pages_.contains(page_index)) return false;
+      if (const auto page = unreadable_pages_.find(page_index);
+          page != unreadable_pages_.end() && page->second == SectorFault::kUntilWritten) {
+        unreadable_pages_.erase(page);
+      }
       unflushed_writes_.push_back({write_sequence_, page_index,
                                    ReplacePage(page_index, CopyPage(segment.data() + offset))});
     }
   }
+  return true;
 }
 
 Buffer SimulatedDisk::ReadPages(uint64_t offset, size_t size) const {
@@ -164,6 +181,13 @@ void SimulatedDisk::FlipBit(uint64_t offset, int bit_index) {
   ReplacePage(offset / kPageSize, CopyPage(page.data()));
 }
 
+void SimulatedDisk::SetUnreadable(uint64_t offset, uint64_t size, SectorFault fault) {
+  for (uint64_t page_index = offset / kPageSize; page_index * kPageSize < offset + size;
+       ++page_index) {
+    unreadable_pages_[page_index] = fault;
+  }
+}
+
 void SimulatedDisk::AbandonOperations() {
   for (const auto& operation : std::exchange(operations_, {})) {
     operation->is_abandoned = true;
@@ -190,6 +214,7 @@ void SimulatedDisk::LosePower() {
 void SimulatedDisk::RestoreImage(Image image) {
   AbandonOperations();
   unflushed_writes_.clear();
+  unreadable_pages_.clear();
   pages_ = std::move(image);
 }
 

@@ -3,6 +3,7 @@
 #include <array>
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <list>
+#include <map>
 #include <memory>
 #include <vector>
 
@@ -18,6 +19,11 @@ struct SimulatedDiskOptions {
   uint64_t bytes_per_second = 0;
   // If set, that rate is a quota instead: each period's first bytes take no time, and others wait.
   Duration quota_period{};
+};
+
+enum class SectorFault : uint8_t {
+  kUntilWritten,  // As on a drive that remaps the sector.
+  kPermanent,     // Writes still succeed.
 };
 
 // A sparse in-memory disk with a volatile write cache. Concurrent operations complete in any order.
@@ -43,6 +49,12 @@ class SimulatedDisk final : public Disk {
   // While the disk is failing, operations complete with kIo.
   void SetFailing(bool is_failing) { is_failing_ = is_failing; }
   void FlipBit(uint64_t offset, int bit_index = 0);
+  // A read of a page that overlaps these bytes completes with kIo.
+  void SetUnreadable(uint64_t offset, uint64_t size = 1,
+                     SectorFault fault = SectorFault::kUntilWritten);
+  // As for a sparse file on a full file system: a write stops at its first page that holds only
+  // zeros, and completes with kNoSpace.
+  void SetHostFull(bool is_host_full) { is_host_full_ = is_host_full; }
 
   // The end of a process: the writes in progress reach the cache, and no operation completes.
   void AbandonOperations();
@@ -75,7 +87,8 @@ class SimulatedDisk final : public Disk {
   Task<Result<Buffer>> Execute(std::shared_ptr<Operation> operation);
   void ScheduleCompletion(const std::shared_ptr<Operation>& operation, Duration queue_delay);
   void Complete(Operation& operation);
-  void WriteToCache(const Operation& operation);
+  // Returns false if the host is full.
+  bool WriteToCache(const Operation& operation);
   Buffer ReadPages(uint64_t offset, size_t size) const;
   // Returns the previous contents.
   Page ReplacePage(uint64_t page_index, Page page);
@@ -89,6 +102,8 @@ class SimulatedDisk final : public Disk {
   uint64_t write_sequence_ = 0;
   std::list<std::shared_ptr<Operation>> operations_;
   Duration transfer_end_time_{};
+  std::map<uint64_t, SectorFault> unreadable_pages_;
+  bool is_host_full_ = false;
   bool is_hung_ = false;
   bool is_failing_ = false;
 };

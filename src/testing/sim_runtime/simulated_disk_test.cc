@@ -88,6 +88,28 @@ TEST(SimulatedDiskTest, AppliesBandwidthLimitFailuresAndBounds) {
   EXPECT_EQ(fixture.Write(0, "a").error().code, ErrorCode::kIo);
 }
 
+TEST(SimulatedDiskTest, WriteRemapsOnlyATemporarilyUnreadableSector) {
+  DiskFixture fixture;
+  const auto is_readable = [&](uint64_t page_index, size_t page_count) {
+    return fixture.simulator
+        .RunTask(fixture.machine, fixture.disk.Read(page_index * kPageSize, page_count * kPageSize))
+        .has_value();
+  };
+  fixture.disk.SetUnreadable(kPageSize + 5);
+  fixture.disk.SetUnreadable(3 * kPageSize, 512, SectorFault::kPermanent);
+  EXPECT_TRUE(is_readable(0, 1) && !is_readable(0, 2) && is_readable(2, 1));
+  ASSERT_TRUE(fixture.Write(0, "abcd"));
+  EXPECT_TRUE(is_readable(0, 3) && !is_readable(3, 1));
+}
+
+TEST(SimulatedDiskTest, FullHostStopsAWriteAtItsFirstNewPage) {
+  DiskFixture fixture;
+  ASSERT_TRUE(fixture.Write(0, "a"));
+  fixture.disk.SetHostFull(true);
+  EXPECT_EQ(fixture.Write(0, "xy").error().code, ErrorCode::kNoSpace);
+  EXPECT_EQ(fixture.Read(2), std::string("x\0", 2));
+}
+
 TEST(SimulatedDiskTest, ImageIsUnaffectedByLaterChanges) {
   DiskFixture fixture;
   ASSERT_TRUE(fixture.Write(0, "ab"));

@@ -39,12 +39,7 @@ void SimulatedMachine::Offload(std::move_only_function<void()> work,
 
 void SimulatedMachine::QueueCompletion(uint64_t process_id,
                                        std::move_only_function<void()> completion) {
-  if (completion_delay_ > 0ns) {
-    events_.ScheduleAfter(std::exchange(completion_delay_, 0ns),
-                          [this, process_id, completion = std::move(completion)]() mutable {
-                            QueueCompletion(process_id, std::move(completion));
-                          });
-  } else if (process_id == process_id_) {
+  if (process_id == process_id_) {
     completions_.push_back(std::move(completion));
     OnWorkAdded();
   }

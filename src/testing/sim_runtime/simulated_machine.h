@@ -31,13 +31,11 @@ class SimulatedMachine final : public EventLoop {
   void Offload(std::move_only_function<void()> work,
                std::move_only_function<void()> completion) override;
 
-  // For the `work` of Offload: simulates that it blocks, by delaying its completion.
-  void DelayCompletion(Duration delay) { completion_delay_ += delay; }
-
   const std::string& GetName() const { return name_; }
   Address GetAddress(uint16_t port = 7000) const { return FormatAddress({name_, port}); }
   SimulatedHost& GetNetwork() { return host_; }
   SimulatedDisk& AddDisk(uint64_t size, SimulatedDiskOptions options = {});
+  size_t GetDiskCount() const { return disks_.size(); }
   SimulatedDisk& GetDisk(size_t index = 0) { return *disks_.at(index); }
 
   // The scope of the current process. The reference is valid until the process ends.
@@ -92,7 +90,6 @@ class SimulatedMachine final : public EventLoop {
   // added, so no event needs to be cancelled.
   std::vector<Duration> turn_times_;
   uint64_t process_id_ = 0;
-  Duration completion_delay_{};
   std::vector<std::move_only_function<void()>> completions_;
   std::vector<std::shared_ptr<void>> objects_;
   IntrusiveList<ProcessScope> scopes_;

@@ -1,0 +1,244 @@
+// Damage to one disk's sectors, index or journal is repaired from the other replica, and never
+// gives a wrong answer.
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "base/safety_rules.h"
+#include "block_testing/block_scenario.h"
+
+namespace wutong::block {
+namespace {
+
+using ::testing::IsEmpty;
+
+constexpr uint64_t kBlockCount = 600;
+constexpr uint64_t kDamagedIndex = 300;
+// Leaves then straddle the ranges of the digest tree, so that a resync reads them.
+constexpr uint64_t kStride = uint64_t{1} << 36;
+
+class DamageTest : public testing::Test {
+ protected:
+  DamageTest() { SetLogLevel(LogLevel::kOff); }
+  ~DamageTest() override { SetLogLevel(GetEnvironmentLogLevel().value_or(LogLevel::kWarning)); }
+
+  static std::string MakeText(uint64_t index, size_t size = 100) {
+    return fmt::format("{:.<{}}", fmt::format("block {} ", index), size);
+  }
+
+  // Afterwards the blocks are in the indexes, and in no cache.
+  void WriteBlocks(size_t size = 100) {
+    cluster_.StartHealthy();
+    for (uint64_t index = 0; index < kBlockCount; ++index) {
+      cluster_.WriteText(index * stride_, MakeText(index, size));
+    }
+    size_ = size;
+    cluster_.GetSimulator().RunFor(10s);
+    cluster_.LosePowerOfStorageNodes();
+    cluster_.RestartAndSettle();
+  }
+
+  std::vector<uint64_t> FindText(size_t node, std::string_view text) {
+    std::vector<uint64_t> offsets;
+    for (const auto& [page_index, page] : GetDisk(node).CopyImage()) {
+      const size_t offset = std::string_view(page->data(), page->size()).find(text);
+      if (offset != std::string_view::npos) offsets.push_back(page_index * page->size() + offset);
+    }
+    EXPECT_FALSE(offsets.empty());
+    return offsets;
+  }
+  void DamageEveryCopy(size_t node, uint64_t index = kDamagedIndex) {
+    for (const uint64_t offset : FindText(node, MakeText(index, 16))) GetDisk(node).FlipBit(offset);
+  }
+
+  // Reads through the client, or from the store of `node`. The other blocks must be right.
+  size_t CountCorruptBlocks(std::optional<size_t> node = std::nullopt) {
+    size_t count = 0;
+    for (uint64_t index = 0; index < kBlockCount; ++index) {
+      const Result<Block> block =
+          node ? cluster_.RunTask(
+                     *node, cluster_.GetStore(*node).Read({cluster_.GetNumber(index * stride_)}))
+               : cluster_.ReadBlock(index * stride_);
+      count += IsCorrupt(block);
+      EXPECT_TRUE(IsCorrupt(block) || (block && block->data.GetView() == MakeText(index, size_)))
+          << "index=" << index;
+    }
+    return count;
+  }
+
+  void ExpectIntactReplicas() {
+    cluster_.GetSimulator().RunFor(20s);
+    for (const size_t node : cluster_.ListReplicaIndexes(cluster_.GetGroup())) {
+      EXPECT_EQ(CountCorruptBlocks(node), 0) << "node=" << node;
+    }
+    EXPECT_THAT(cluster_.ListDifferences(), IsEmpty());
+  }
+
+  sim_runtime::SimulatedDisk& GetDisk(size_t node) { return cluster_.GetMachine(node).GetDisk(); }
+
+  BlockScenario cluster_;
+  uint64_t stride_ = 1;
+  size_t size_ = 0;
+};
+
+TEST_F(DamageTest, ReadRepairsAnUnreadableSector) {
+  WriteBlocks(5000);
+  const Epoch epoch = cluster_.GetLatestMap().epoch;
+  for (const uint64_t offset : FindText(0, MakeText(kDamagedIndex))) {
+    GetDisk(0).SetUnreadable(offset, 1, sim_runtime::SectorFault::kPermanent);
+  }
+  EXPECT_TRUE(cluster_.RunTask(0, cluster_.GetServer(0).Read(cluster_.GetNumber(kDamagedIndex))));
+  ExpectIntactReplicas();
+  EXPECT_EQ(cluster_.GetLatestMap().epoch, epoch);
+}
+
+TEST_F(DamageTest, OneDamagedBlockStartsAScrubThatFindsTheOthers) {
+  WriteBlocks(5000);
+  for (const uint64_t index : {10, 200, 500}) DamageEveryCopy(0, index);
+  EXPECT_TRUE(cluster_.RunTask(0, cluster_.GetServer(0).Read(cluster_.GetNumber(10))));
+  cluster_.GetSimulator().RunFor(1min);
+  EXPECT_EQ(CountCorruptBlocks(0), 0);
+}
+
+TEST_F(DamageTest, UnreadableSectorOfTheLastCopyCostsOneBlock) {
+  WriteBlocks(5000);
+  cluster_.KillAndFence(cluster_.GetSecondIndex());
+  cluster_.RestoreDisk(cluster_.GetSecondIndex(), {});
+  for (const uint64_t offset : FindText(0, MakeText(kDamagedIndex)))
+    GetDisk(0).SetUnreadable(offset);
+  cluster_.RestartAndSettle();
+  EXPECT_EQ(CountCorruptBlocks(), 1);
+}
+
+TEST_F(DamageTest, PrimaryAnswersForALostLeafOnceItIsRefilled) {
+  WriteBlocks();
+  DamageEveryCopy(0);
+  const auto page =
+      cluster_.RunTask(0, cluster_.GetServer(0).Scan({{cluster_.GetNumber(0), 1000}}));
+  ASSERT_TRUE(page);
+  EXPECT_EQ(page->blocks.size(), kBlockCount);
+  EXPECT_EQ(cluster_.GetStore(0).GetLostPageCount(), 1);
+  EXPECT_LT(cluster_.GetMetric(0, "resync_copied_bytes_total"), 4 * kKiB);
+  ExpectIntactReplicas();
+}
+
+TEST_F(DamageTest, ReplicasRefillEachOther) {
+  WriteBlocks();
+  DamageEveryCopy(0, 100);
+  DamageEveryCopy(cluster_.GetSecondIndex(), 500);
+  EXPECT_GT(CountCorruptBlocks(0), 0);
+  EXPECT_GT(CountCorruptBlocks(cluster_.GetSecondIndex()), 0);
+  ExpectIntactReplicas();
+}
+
+TEST_F(DamageTest, ScrubRefillsALostLeaf) {
+  cluster_.server_options.scrub_pause = 2min;
+  WriteBlocks();
+  DamageEveryCopy(0);
+  cluster_.GetSimulator().RunFor(3min);
+  EXPECT_EQ(cluster_.GetStore(0).GetLostPageCount(), 1);
+  EXPECT_EQ(CountCorruptBlocks(0), 0);
+}
+
+TEST_F(DamageTest, MergeKeepsWhatEitherReplicaHasLost) {
+  stride_ = kStride;
+  WriteBlocks();
+  // The replicas' lost leaves then differ from the other's.
+  for (const uint64_t index : {101, 501}) cluster_.WriteText(index * stride_, MakeText(index));
+  cluster_.LosePowerOfStorageNodes();
+  DamageEveryCopy(0, 100);
+  DamageEveryCopy(cluster_.GetSecondIndex(), 500);
+  cluster_.RestartAndSettle();
+  EXPECT_EQ(cluster_.GetStore(0).GetLostPageCount(), 1);
+  ExpectIntactReplicas();
+}
+
+TEST_F(DamageTest, ReturningReplicaKeepsWhatItsSourceHasLost) {
+  stride_ = kStride;
+  WriteBlocks();
+  cluster_.KillAndFence(cluster_.GetSecondIndex());
+  cluster_.GetSimulator().RunFor(20s);
+  cluster_.KillAndFence(0);
+  DamageEveryCopy(0);
+  cluster_.Start(0);
+  EXPECT_GT(CountCorruptBlocks(), 0);
+  cluster_.RestartAndSettle();
+  ExpectIntactReplicas();
+}
+
+TEST_F(DamageTest, LostLeafOfTheLastCopyIsNotAbsentOnANewReplica) {
+  WriteBlocks();
+  DamageEveryCopy(0);
+  cluster_.KillAndFence(cluster_.GetSecondIndex());
+  cluster_.RestoreDisk(cluster_.GetSecondIndex(), {});
+  cluster_.RestartAndSettle();
+  EXPECT_THAT(CountCorruptBlocks(), testing::AllOf(testing::Gt(0), testing::Lt(40)));
+  cluster_.KillAndFence(0);
+  EXPECT_THAT(CountCorruptBlocks(), testing::AllOf(testing::Gt(0), testing::Lt(40)));
+}
+
+TEST_F(DamageTest, HungReadOfTheIndexDetachesTheDiskUntilItRecovers) {
+  WriteBlocks();
+  const Incarnation incarnation = cluster_.GetMembership(0).GetIncarnation();
+  const auto is_detached = [&] { return !cluster_.GetLatestMap().IsOnline(cluster_.GetDiskId(0)); };
+  const auto read = [](store::BlockStore& store, BlockNumber number) -> Task<> {
+    EXPECT_TRUE(co_await store.Read({number}));
+  };
+  GetDisk(0).SetHung(true);
+  cluster_.GetMachine(0).GetScope().Spawn(
+      read(cluster_.GetStore(0), cluster_.GetNumber(kDamagedIndex)));
+  ASSERT_TRUE(cluster_.WaitUntil(is_detached, 5500ms));
+  cluster_.GetSimulator().RunFor(50s);
+  EXPECT_TRUE(is_detached() && cluster_.GetLatestMap().IsLive(incarnation));
+  GetDisk(0).SetHung(false);
+  EXPECT_TRUE(cluster_.WaitUntilHealthy());
+}
+
+// Overwrites block 1, cuts the power, and makes that write's batch unreadable on node 0.
+void LoseBatch(BlockScenario& cluster, size_t later_write_count) {
+  cluster.StartHealthy();
+  cluster.WriteText(1, "old contents");
+  cluster.GetSimulator().RunFor(10s);
+  cluster.WriteText(1, "new contents");
+  for (size_t i = 0; i < later_write_count; ++i) cluster.WriteText(2 + i, "later");
+  // The controller then has the write counters, and the blocks are still only in the journals.
+  cluster.GetSimulator().RunFor(3s);
+  cluster.LosePowerOfStorageNodes();
+  sim_runtime::SimulatedDisk& disk = cluster.GetMachine(0).GetDisk();
+  for (const auto& [page_index, page] : disk.CopyImage()) {
+    if (std::string_view(page->data(), page->size()).contains("new contents")) {
+      disk.SetUnreadable(page_index * page->size());
+    }
+  }
+}
+
+TEST_F(DamageTest, ReplicaThatDropsABatchIsNotCompleteUntilItHasResynced) {
+  for (const size_t later_write_count : {0, 3}) {
+    BlockScenario cluster;
+    LoseBatch(cluster, later_write_count);
+    cluster.StartStorageNodesExcept(cluster.GetSecondIndex());
+    cluster.GetSimulator().RunFor(2min);
+    EXPECT_EQ(cluster.ReadStoredText(0, 1), "old contents");
+    EXPECT_FALSE(cluster.GetLatestMap().IsWritable(cluster.GetGroup()));
+    cluster.RestartAndSettle();
+    EXPECT_EQ(cluster.ReadStoredText(0, 1), "new contents");
+    EXPECT_THAT(cluster.ListDifferences(), IsEmpty());
+  }
+}
+
+TEST_F(DamageTest, LastReplicaThatDropsABatchServesNoOldContents) {
+  const auto is_group_served = [](size_t later_write_count) {
+    BlockScenario cluster;
+    LoseBatch(cluster, later_write_count);
+    cluster.RestoreDisk(cluster.GetSecondIndex(), {});
+    CHECK(cluster.StartAll());
+    cluster.GetSimulator().RunFor(2min);
+    return cluster.GetLatestMap().IsWritable(cluster.GetGroup());
+  };
+  EXPECT_FALSE(is_group_served(0));
+  EXPECT_FALSE(is_group_served(3));
+  const ScopedRuleRemoval removal("lost_batch_resets_write_counter");
+  EXPECT_TRUE(is_group_served(3));
+}
+
+}  // namespace
+}  // namespace wutong::block

@@ -1,0 +1,52 @@
+#include "block/range_repair.h"
+
+#include "block/group_sync.h"
+#include "runtime/combinators.h"
+
+namespace wutong::block {
+namespace {
+
+constexpr Duration kMinRetryInterval = 100ms;
+constexpr Duration kMaxRetryInterval = 5s;
+
+Task<> RepairGroup(ServerContext& server, GroupId group) {
+  const cluster::Replica* own = FindReplica(server.membership.GetMap(), group, server.disk);
+  if (own == nullptr || !own->is_complete) co_return;
+  SyncContext context{group, own->join_epoch, SyncKind::kResync, server.disk};
+  const std::vector<cluster::Replica> write_set =
+      server.membership.GetMap().groups[group].write_set;
+  server.group_in_range_repair = group;
+  for (const cluster::Replica& source : write_set) {
+    if (source.disk == server.disk || !source.is_complete) continue;
+    context.source = source.disk;
+    if (const Result<> result = co_await RefillDamagedRanges(server, context); !result) {
+      Log(LogLevel::kDebug, "repair of group {} failed: {}", group, result.error().message);
+    }
+  }
+  server.group_in_range_repair.reset();
+}
+
+// Returns how many remain.
+Task<size_t> RepairRanges(ServerContext& server) {
+  size_t remaining_count = 0;
+  for (const GroupId group : server.store.ListGroups()) {
+    if (server.store.ListDamagedRanges(group).empty()) continue;
+    co_await RepairGroup(server, group);
+    remaining_count += server.store.ListDamagedRanges(group).size();
+  }
+  co_return remaining_count;
+}
+
+}  // namespace
+
+Task<> RunRangeRepair(ServerContext& server) {
+  for (uint64_t damage_count = 0;;
+       damage_count = co_await server.store.WaitForDamage(damage_count)) {
+    for (Duration interval = kMinRetryInterval; co_await RepairRanges(server) > 0;
+         interval = std::min(interval * 3 / 2, kMaxRetryInterval)) {
+      co_await Sleep(interval);
+    }
+  }
+}
+
+}  // namespace wutong::block

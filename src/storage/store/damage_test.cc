@@ -1,0 +1,316 @@
+// Bad sectors, flipped bits and a full host, for each structure of the disk.
+#include "store/store_test_fixture.h"
+#include "store/superblock.h"
+
+namespace wutong::store {
+namespace {
+
+using sim_runtime::SectorFault;
+using ::testing::IsEmpty;
+using ::testing::SizeIs;
+
+constexpr BlockNumber kBlockCount = 4000;
+constexpr BlockNumber kMarked = 1234;
+constexpr std::string_view kMarker = "the contents of the marked block";
+
+class DamageTest : public StoreTest {
+ protected:
+  static Block MakeExpectedBlock(BlockNumber number) {
+    if (number == kMarked) return MakeBlock(number, 1, Buffer::CopyFrom(kMarker));
+    return MakeFilledBlock(number, 1, number % 10 == 0 ? 5000 : 100);
+  }
+
+  // Makes an index of three levels, none of which is cached.
+  void WriteBlocksAndRestart() {
+    for (BlockNumber number = 0; number < kBlockCount; ++number) {
+      ASSERT_TRUE(Write(MakeExpectedBlock(number), {Durability::kVisible}));
+    }
+    Checkpoint();
+    ASSERT_TRUE(Restart());
+  }
+
+  // Every other block must have its contents.
+  std::vector<BlockNumber> ListCorruptBlocks() {
+    std::vector<BlockNumber> numbers;
+    for (BlockNumber number = 0; number < kBlockCount; ++number) {
+      const Result<Block> block = Run(store_->Read({number}));
+      if (!block) numbers.push_back(number);
+      EXPECT_TRUE(block ? block->data == MakeExpectedBlock(number).data
+                        : block.error().code == ErrorCode::kCorrupt)
+          << "number=" << number;
+    }
+    return numbers;
+  }
+
+  // Returns the range of the marked block's leaf.
+  DamagedRange LoseMarkedLeaf() {
+    WriteBlocksAndRestart();
+    for (const uint64_t offset : FindInDataPages(kMarker)) disk_->FlipBit(offset);
+    EXPECT_FALSE(Run(store_->Read({kMarked})));
+    Checkpoint();
+    CHECK(store_->ListDamagedRanges(0).size() == 1);
+    return *store_->ListDamagedRanges(0).begin();
+  }
+
+  void ZeroPages(uint64_t offset, size_t size) {
+    Buffer zeros = Buffer::AllocateAligned(size);
+    std::fill_n(zeros.GetMutableData(), size, 0);
+    ASSERT_TRUE(Run(disk_->Write(offset, {zeros}, /*is_durable=*/true)));
+  }
+};
+
+TEST_F(DamageTest, AnyOneUnreadablePageCostsAtMostOneBlock) {
+  for (BlockNumber number = 0; number < 300; ++number) {
+    ASSERT_TRUE(Write(MakeExpectedBlock(number), {Durability::kVisible}));
+  }
+  Checkpoint();
+  const uint64_t write_counter = store_->GetWriteCounter();
+  const auto image = disk_->CopyImage();
+  size_t total_corrupt_count = 0;
+  for (const uint64_t offset : disk_->ListPageOffsets()) {
+    SCOPED_TRACE(fmt::format("offset={}", offset));
+    disk_->RestoreImage(image);
+    disk_->SetUnreadable(offset, 1, SectorFault::kPermanent);
+    ASSERT_TRUE(Restart());
+    size_t corrupt_count = 0;
+    for (BlockNumber number = 0; number < 300; ++number) {
+      const Result<Block> block = Run(store_->Read({number}));
+      corrupt_count += !block;
+      ASSERT_TRUE(!block || block->data == MakeExpectedBlock(number).data);
+    }
+    EXPECT_LE(corrupt_count, 1);
+    EXPECT_EQ(store_->GetWriteCounter(), write_counter);
+    EXPECT_TRUE(store_->IsMakingProgress());
+    total_corrupt_count += corrupt_count;
+  }
+  EXPECT_EQ(total_corrupt_count, 30 * CountPages(5000));
+}
+
+TEST_F(DamageTest, UnreadablePagesAreNotUsedAgain) {
+  const Block block = MakeFilledBlock(0, 1, 200 * kKiB);
+  ASSERT_TRUE(Write(block));
+  Checkpoint();
+  disk_->SetUnreadable(GetDataOffset(), 1, SectorFault::kPermanent);
+  EXPECT_EQ(Run(store_->Read({0})).error().code, ErrorCode::kCorrupt);
+  ASSERT_TRUE(Write(block, {.is_repair = true}));
+  Checkpoint();
+  ASSERT_TRUE(Restart());
+  const uint64_t block_count = 1 + FillDisk(1, 200 * kKiB, /*is_file_data=*/false);
+  ASSERT_TRUE(Restart());
+  for (BlockNumber number = 0; number < block_count; ++number) {
+    EXPECT_TRUE(Run(store_->Read({number}))) << "number=" << number;
+  }
+}
+
+TEST_F(DamageTest, ReadReplacesADamagedCopyOfANode) {
+  WriteBlocksAndRestart();
+  for (int round = 0; round < 6; ++round) {
+    const std::vector<uint64_t> offsets = FindInDataPages(kMarker);
+    ASSERT_GE(offsets.size(), 2);
+    disk_->FlipBit(offsets.front());
+    EXPECT_THAT(ListCorruptBlocks(), IsEmpty());
+    simulator_.RunFor(5s);
+    ASSERT_TRUE(Restart());
+  }
+}
+
+TEST_F(DamageTest, VerificationReplacesADamagedSecondCopy) {
+  WriteBlocksAndRestart();
+  for (int round = 0; round < 6; ++round) {
+    disk_->FlipBit(FindInDataPages(kMarker).back());
+    VerifyIndex(kGroup);
+    ASSERT_TRUE(Restart());
+    ASSERT_GE(FindInDataPages(kMarker).size(), 2);
+  }
+  EXPECT_THAT(ListCorruptBlocks(), IsEmpty());
+}
+
+TEST_F(DamageTest, IndexSurvivesTheLossOfAnyMebibyte) {
+  WriteBlocksAndRestart();
+  const auto image = disk_->CopyImage();
+  for (uint64_t offset = 0; offset < disk_->GetSize(); offset += kMiB) {
+    disk_->RestoreImage(image);
+    ZeroPages(offset, kMiB);
+    ASSERT_TRUE(Restart()) << "offset=" << offset;
+    for (const BlockNumber number : ListCorruptBlocks()) EXPECT_EQ(number % 10, 0);
+    EXPECT_THAT(store_->ListDamagedRanges(0), IsEmpty());
+  }
+}
+
+TEST_F(DamageTest, LostLeafCostsOnlyItsRangeUntilItIsRepaired) {
+  const DamagedRange damaged = LoseMarkedLeaf();
+  const uint64_t used_bytes = store_->GetUsage().used_bytes;
+  EXPECT_LT(damaged.range.count, 40);
+  EXPECT_THAT(ListCorruptBlocks(), SizeIs(damaged.range.count));
+  EXPECT_EQ(Run(store_->Scan({{kMarked - 100, 200}})).error().code, ErrorCode::kCorrupt);
+  EXPECT_TRUE(Run(store_->Scan({{0, damaged.range.first}, 8192})));
+  EXPECT_EQ(Run(store_->ListSummaries({kMarked, 1}, 10)).value().damaged_ranges,
+            DamagedRanges{damaged});
+
+  // An old version proves nothing, because the leaf may have had a newer one.
+  for (BlockNumber number = damaged.range.first; number < damaged.range.GetEnd(); ++number) {
+    ASSERT_TRUE(Write(MakeExpectedBlock(number)));
+  }
+  Checkpoint();
+  ASSERT_TRUE(Restart());
+  EXPECT_THAT(ListCorruptBlocks(), SizeIs(damaged.range.count));
+
+  ASSERT_TRUE(Run(store_->MarkRepaired({damaged}, store_->GetLostPageCount())));
+  EXPECT_THAT(ListCorruptBlocks(), IsEmpty());
+  ASSERT_TRUE(Restart());
+  EXPECT_THAT(store_->ListDamagedRanges(0), IsEmpty());
+  EXPECT_THAT(ListCorruptBlocks(), IsEmpty());
+  EXPECT_EQ(store_->GetUsage().used_bytes, used_bytes);
+}
+
+TEST_F(DamageTest, RepairFailsIfAPageWasLostSinceItStarted) {
+  const DamagedRange damaged = LoseMarkedLeaf();
+  EXPECT_EQ(Run(store_->MarkRepaired({damaged}, 0)).error().code, ErrorCode::kConflict);
+  EXPECT_THAT(ListCorruptBlocks(), SizeIs(damaged.range.count));
+}
+
+TEST_F(DamageTest, TakesAnotherReplicasDamageOnlyIfItsContentsDiffer) {
+  const DamagedRange damaged = LoseMarkedLeaf();
+  ReplaceDisk(16 * kMiB);
+  ASSERT_TRUE(Restart());
+  WriteBlocksAndRestart();
+  ASSERT_TRUE(Run(store_->MarkDamaged(damaged)));
+  EXPECT_THAT(ListCorruptBlocks(), IsEmpty());
+  ASSERT_TRUE(Run(store_->Prune(ListSummaries({kMarked, 1}))));
+  ASSERT_TRUE(Run(store_->MarkDamaged(damaged)));
+  EXPECT_THAT(ListCorruptBlocks(), SizeIs(damaged.range.count));
+}
+
+TEST_F(DamageTest, NewerWritesOverrideADamagedRange) {
+  const DamagedRange damaged = LoseMarkedLeaf();
+  ASSERT_TRUE(Write(MakeFilledBlock(kMarked, 10, 100)));
+  EXPECT_EQ(Read(kMarked).version, 10);
+  Checkpoint();
+  EXPECT_EQ(Read(kMarked).version, 10);
+  ASSERT_TRUE(Write(MakeTombstone(damaged.range, 11)));
+  Checkpoint();
+  EXPECT_THAT(store_->ListDamagedRanges(0), IsEmpty());
+}
+
+TEST_F(DamageTest, DropsAGroupWithALostLeaf) {
+  LoseMarkedLeaf();
+  ASSERT_TRUE(Run(store_->DropGroup(0)));
+  EXPECT_THAT(store_->ListDamagedRanges(0), IsEmpty());
+  ASSERT_TRUE(Restart());
+  EXPECT_EQ(store_->GetUsage().used_bytes, kFixedBytes);
+}
+
+TEST_F(DamageTest, LossOfBothCopiesOfAnyPageGivesNoWrongAnswer) {
+  WriteBlocksAndRestart();
+  const auto image = disk_->CopyImage();
+  const auto manifest = DecodeSuperblock(Run(disk_->Read(0, kPageSize))).value().manifest;
+  const uint64_t manifest_offset = GetDataOffset() + manifest->pages[0] * kPageSize;
+  std::map<std::string_view, std::vector<uint64_t>> offsets_by_contents;
+  for (const uint64_t offset : disk_->ListPageOffsets()) {
+    const std::string_view page(image.at(offset / kPageSize)->data(), kPageSize);
+    const bool is_leaf = page.starts_with(std::string_view("\0\0\0\0", 4));
+    if (!is_leaf && !page.starts_with("WUTONG") && page.find('\0') < 5000 - kPageSize) {
+      offsets_by_contents[page].push_back(offset);
+    }
+  }
+  for (const auto& [page, offsets] : offsets_by_contents) {
+    SCOPED_TRACE(fmt::format("offset={}", offsets.front()));
+    disk_->RestoreImage(image);
+    for (const uint64_t offset : offsets) disk_->FlipBit(offset);
+    if (std::ranges::count(offsets, manifest_offset) > 0) {
+      ExpectRefusal(ErrorCode::kCorrupt, "manifest");
+      continue;
+    }
+    ASSERT_TRUE(Restart());
+    // A wrong space map would let these overwrite blocks.
+    EXPECT_GE(FillDisk(MakeBlockNumber(1, 0), kMiB, /*is_file_data=*/true), 9);
+    for (const BlockNumber number : ListCorruptBlocks()) {
+      ASSERT_TRUE(Write(MakeTombstone({MakeBlockNumber(1, 0), 100}, 2), {Durability::kVisible}));
+      ASSERT_TRUE(Write(MakeExpectedBlock(number), {Durability::kVisible}));
+    }
+    for (const DamagedRange& damaged : store_->ListDamagedRanges(0)) {
+      ASSERT_TRUE(Run(store_->MarkRepaired({damaged}, store_->GetLostPageCount())));
+    }
+    EXPECT_THAT(ListCorruptBlocks(), IsEmpty());
+  }
+}
+
+TEST_F(DamageTest, OneCopyOfTheSuperblockIsEnough) {
+  ASSERT_TRUE(Write(MakeFilledBlock(1, 1, 100)));
+  const std::array<uint64_t, 3> offsets{0, kPageSize, disk_->GetSize() - kPageSize};
+  for (const uint64_t intact_offset : offsets) {
+    for (const uint64_t offset : offsets) {
+      if (offset != intact_offset) disk_->FlipBit(offset + kFrameHeaderSize + 1);
+    }
+    ASSERT_TRUE(Restart());
+    EXPECT_EQ(Read(1).version, 1);
+  }
+  for (const uint64_t offset : offsets) disk_->FlipBit(offset + kFrameHeaderSize + 1);
+  ExpectRefusal(ErrorCode::kCorrupt, "superblock");
+}
+
+TEST_F(DamageTest, DamagedBatchCostsOnlyItsRecordsAndResetsTheWriteCounter) {
+  for (BlockNumber number = 0; number < 3; ++number) {
+    ASSERT_TRUE(Write(MakeFilledBlock(number, 1, 100)));
+  }
+  ASSERT_TRUE(Run(store_->RaiseFloor({0}, 2)));
+  const auto image = disk_->CopyImage();
+  for (const int offset_in_batch : {-1, 0, 9, 80}) {
+    disk_->RestoreImage(image);
+    offset_in_batch < 0 ? disk_->SetUnreadable(kJournalOffset + kPageSize)
+                        : disk_->FlipBit(kJournalOffset + kPageSize + offset_in_batch);
+    for (int restart_count = 0; restart_count < 2; ++restart_count) {
+      ASSERT_TRUE(Restart());
+      EXPECT_TRUE(Read(0).IsPresent() && !Read(1).IsPresent() && Read(2).IsPresent());
+      EXPECT_EQ(store_->GetFloor(0), 0);
+      EXPECT_EQ(store_->GetWriteCounter(), 0);
+    }
+  }
+}
+
+TEST_F(DamageTest, DamagedLastBatchLowersTheWriteCounterAndStaysDropped) {
+  ASSERT_TRUE(Write(MakeFilledBlock(0, 1, 100)));
+  ASSERT_TRUE(Write(MakeFilledBlock(1, 1, 100)));
+  const uint64_t write_counter = store_->GetWriteCounter();
+  // The second flip restores the batch.
+  for (int flip_count = 0; flip_count < 2; ++flip_count) {
+    disk_->FlipBit(kJournalOffset + kPageSize + 80);
+    ASSERT_TRUE(Restart());
+    EXPECT_TRUE(Read(0).IsPresent() && !Read(1).IsPresent());
+    EXPECT_EQ(store_->GetWriteCounter(), write_counter - 1);
+  }
+}
+
+TEST_F(DamageTest, ErasedDiskFailsAtTheNextReadOrCheckpoint) {
+  WriteBlocksAndRestart();
+  const auto image = disk_->CopyImage();
+  disk_->RestoreImage({});
+  EXPECT_EQ(Run(store_->Read({kMarked})).error().code, ErrorCode::kIo);
+  EXPECT_TRUE(store_->GetFailure());
+
+  disk_->RestoreImage(image);
+  ASSERT_TRUE(Restart());
+  disk_->RestoreImage({});
+  ASSERT_TRUE(Write(MakeFilledBlock(MakeBlockNumber(1, 0), 1, 100)));
+  simulator_.RunFor(6s);
+  EXPECT_TRUE(store_->GetFailure());
+}
+
+TEST_F(DamageTest, WritesWaitWhileTheHostIsFull) {
+  WriteBlocksAndRestart();
+  disk_->SetHostFull(true);
+  const Block block = MakeFilledBlock(kBlockCount, 1, kMiB);
+  EXPECT_FALSE(simulator_.TryRunTask(machine_, store_->Write({block}, {}), 10s));
+  EXPECT_FALSE(store_->IsMakingProgress());
+  EXPECT_FALSE(store_->GetFailure());
+  EXPECT_THAT(ListCorruptBlocks(), IsEmpty());
+
+  disk_->SetHostFull(false);
+  ASSERT_TRUE(Run(store_->Drain()));
+  EXPECT_TRUE(store_->IsMakingProgress());
+  ASSERT_TRUE(Restart());
+  EXPECT_EQ(Read(kBlockCount).data, block.data);
+}
+
+}  // namespace
+}  // namespace wutong::store
