@@ -150,7 +150,7 @@ class BlockStore {
   virtual uint64_t GetLostPageCount() const = 0;
   // Reads every copy of the index pages of a prefix of `range`. The store replaces damaged copies.
   virtual Task<Result<IndexVerification>> VerifyIndex(BlockRange range) = 0;
-  // Returns the number of damaged reads and MarkDamaged calls, once it is above `known_count`.
+  // Returns a count that grows with each damaged read and range, once it is above `known_count`.
   virtual Task<uint64_t> WaitForDamage(uint64_t known_count) = 0;
 
   // Random, assigned when the disk is formatted.

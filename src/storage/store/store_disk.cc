@@ -118,9 +118,13 @@ Task<Result<>> StoreDisk::WriteSuperblock(Superblock superblock) {
 Task<Result<>> StoreDisk::VerifySuperblock() {
   const Semaphore::Permit permit = co_await superblock_mutex_.Acquire();
   const std::vector<uint64_t> offsets = ListSuperblockOffsets(GetLayout(), disk_.GetSize());
+  std::vector<Task<Result<Buffer>>> reads;
+  reads.reserve(offsets.size());
+  for (const uint64_t offset : offsets) reads.push_back(ReadFromDevice(offset, kPageSize));
+  const std::vector<Result<Buffer>> pages = co_await WhenAll(std::move(reads));
   std::vector<std::string> errors;
-  for (const uint64_t offset : offsets) {
-    const Result<Superblock> copy = DecodeSuperblock(co_await ReadFromDevice(offset, kPageSize));
+  for (size_t index = 0; const uint64_t offset : offsets) {
+    const Result<Superblock> copy = DecodeSuperblock(pages[index++]);
     if (copy && copy->layout.disk_id == GetLayout().disk_id &&
         copy->commit_number == superblock_.commit_number) {
       if (copy->layout.format_version == 1) co_return status_;  // It has no other copy.
@@ -203,7 +207,11 @@ Task<Result<Buffer>> StoreDisk::ReadPage(PagePointer pointer, CopySelection sele
     if (!page) page = std::move(copy);
     if (page && selection == CopySelection::kFirstValid) break;
   }
-  if (page && has_damaged_copy && on_damaged_copy) on_damaged_copy();
+  if (page && has_damaged_copy && on_damaged_copy) {
+    on_damaged_copy();
+    // The checkpoint that the damage has started may have run before the valid copy was read.
+    NotifyDamage();
+  }
   co_return page;
 }
 
@@ -212,14 +220,17 @@ Task<std::unexpected<Error>> StoreDisk::ClassifyReadError(std::string descriptio
   co_return RecordDamage(std::move(description));
 }
 
-std::unexpected<Error> StoreDisk::RecordDamage(std::string description) {
+void StoreDisk::NotifyDamage() {
   ++damage_count_;
-  ++node_damage_count_;
   damage_found_.NotifyAll();
+}
+
+std::unexpected<Error> StoreDisk::RecordDamage(std::string description) {
+  ++node_damage_count_;
+  NotifyDamage();
   if (const TimePoint now = loop_.GetTime(); now >= next_warning_time_) {
     next_warning_time_ = now + kMinWarningInterval;
-    Log(LogLevel::kWarning, "disk {:016x} is damaged (damaged_read_count={}): {}",
-        GetLayout().disk_id, damage_count_, description);
+    Log(LogLevel::kWarning, "disk {:016x} is damaged: {}", GetLayout().disk_id, description);
   }
   return std::unexpected(Error{ErrorCode::kCorrupt, std::move(description)});
 }

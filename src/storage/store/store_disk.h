@@ -58,7 +58,7 @@ class StoreDisk {
 
   // Counts and logs damage, and returns it as a kCorrupt error.
   std::unexpected<Error> RecordDamage(std::string description);
-  // Returns the number of RecordDamage calls, once it is above `known_count`.
+  // Returns a count that grows with all damage, once it is above `known_count`.
   Task<uint64_t> WaitForDamage(uint64_t known_count);
   // The data pages of the reads that the device has failed since the last call.
   Extents TakeUnreadableExtents() { return std::exchange(unreadable_extents_, {}); }
@@ -74,6 +74,7 @@ class StoreDisk {
   Task<Result<Buffer>> ReadExtents(Extents extents);
   // Returns the disk's failure if the superblock is gone too, and otherwise records damage.
   Task<std::unexpected<Error>> ClassifyReadError(std::string description);
+  void NotifyDamage();
 
   EventLoop& loop_;
   Disk& disk_;
