@@ -164,7 +164,8 @@ size_t MergeWithFullDisk(uint64_t missed_mib) {
   GroupId filler = cluster.GetGroup() + 1;
   while (cluster.ListReplicaIndexes(filler).back() == cluster.GetSecondIndex()) ++filler;
   const Buffer data = Buffer::CopyFrom(contents);
-  const Version version = cluster.IssueVersion();
+  // A substitute would copy a higher version as a recent write, and fill a third disk.
+  const Version version = 1;
   // On both replicas, so that the controller knows that no other disk has room for it.
   for (const size_t node : cluster.ListReplicaIndexes(filler)) {
     for (uint64_t index = 0;
@@ -174,8 +175,6 @@ size_t MergeWithFullDisk(uint64_t missed_mib) {
       ++index;
     }
   }
-  // Otherwise a substitute would copy all of it as recent writes, and fill a third disk.
-  cluster.GetSimulator().RunFor(10s);
   cluster.KillAndFence(0);
   for (uint64_t index = 0; index < missed_mib; ++index) cluster.WriteText(2 + index, contents);
   cluster.GetSimulator().RunFor(1s);

@@ -76,13 +76,15 @@ class ResyncService {
   // Sends one Change for all sessions of `kind` whose copy is complete.
   template <typename Change>
   Task<Result<>> ReportCompleteCopies(SyncKind kind) {
+    // After a restart, many copies complete within this time.
+    co_await Sleep(2ms);
     Change change;
     for (const auto& [group, session] : sessions_) {
       if (session.is_copy_complete && session.context.kind == kind) {
         change.groups.push_back({group, session.context.epoch, disk_});
       }
     }
-    return server_.membership.ChangeMap(std::move(change));
+    co_return co_await server_.membership.ChangeMap(std::move(change));
   }
 
   Task<Result<>> AttemptMerge(Session& session) {

@@ -138,7 +138,14 @@ TEST(PublishTest, ReadersOfAFormerlySharedDirectoryShareTheScanOfItsTimes) {
   for (size_t i = 0; i < 8 * kNodeCount; ++i) {
     farm.GetMachine(i / 8).GetScope().Spawn(PollAttributes(farm.GetFileSystem(i / 8), directory));
   }
-  farm.GetSimulator().RunFor(10s);
+  // Only requests that overlap can share a scan, and a cached scan takes no simulated time. The
+  // pauses stand for the CPU time during which requests queue up.
+  for (int count = 0; count < 20'000; ++count) {
+    for (size_t i = 0; i < kNodeCount; ++i) farm.GetMachine(i).Pause();
+    farm.GetSimulator().RunFor(250us);
+    for (size_t i = 0; i < kNodeCount; ++i) farm.GetMachine(i).Resume();
+    farm.GetSimulator().RunFor(250us);
+  }
   EXPECT_GT(farm.SumMetric("lock_master_scans_total"), scan_count);
   EXPECT_LE(farm.SumMetric("lock_master_scans_total"), scan_count + kNodeCount);
 }
