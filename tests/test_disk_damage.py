@@ -8,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from local_cluster import publish_files, verify_files, wait_until
+from local_cluster import publish_files, run_wutong, verify_files, wait_until
 from posix_support import MIB
 
 STORAGE_NODE = 3  # The first three nodes are controllers too.
@@ -125,3 +125,15 @@ def test_existing_disk_file_becomes_private(create_cluster):
         os.fchmod(disk.fileno(), 0o644)
     cluster.start()
     assert (data_directory / "disk").stat().st_mode & 0o777 == 0o600
+
+
+def test_missing_disk_of_a_format_1_index_is_not_created(create_cluster):
+    cluster = create_cluster(4, disk_size="128M")
+    cluster.erase_nodes(STORAGE_NODE)
+    data_directory = cluster.get_data_directory(STORAGE_NODE)
+    (data_directory / "index").mkdir(parents=True)
+    (data_directory / "index/CURRENT").touch()
+    result = run_wutong("node", "run", "--config", cluster.get_config_path(STORAGE_NODE),
+                        check=False, timeout=60)
+    assert result.returncode != 0 and "attach the disk" in result.stderr
+    assert not (data_directory / "disk").exists()

@@ -79,8 +79,8 @@ groups:
           summary: "The disk of {{ $labels.instance }} is over 85% full"
           description: "Delete files, or join nodes with disks."
       - alert: WutongCorruptBlocks
-        expr: increase(wutong_block_corrupt_copies_total[1h]) > 0
+        expr: increase(wutong_store_damaged_reads_total[1h]) > 0
         labels: {severity: warning}
         annotations:
-          summary: "The disk of {{ $labels.instance }} returned blocks with wrong checksums"
+          summary: "A disk of {{ $labels.instance }} has unreadable sectors or wrong checksums"
           description: "Check the device, and run 'wutong fsck --data'."

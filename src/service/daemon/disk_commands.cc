@@ -11,11 +11,27 @@ namespace {
 
 using monitor::Json;
 
+// Version 0.1.0 kept no list of its disks, but its index shows that the node had one.
+Result<> CheckFormat1DiskExists(const config::NodeConfig& config, const std::string& path) {
+  const host::Path index_directory = config.data_directory / "index";
+  std::error_code error;
+  if (!config.has_disk || path != config::ListDiskPaths(config).front() ||
+      !std::filesystem::exists(index_directory / "CURRENT", error) ||
+      std::filesystem::exists(path, error)) {
+    return {};
+  }
+  return MakeError(ErrorCode::kConflict,
+                   "disk {:?} is missing, but its index {:?} exists; attach the disk or correct "
+                   "disk_path. If the disk is gone for good, rename that directory",
+                   path, index_directory.string());
+}
+
 Task<Result<std::shared_ptr<Disk>>> OpenDevice(real_runtime::RealEventLoop& loop,
                                                const config::NodeConfig& config, std::string path,
                                                uint64_t size_if_new) {
   CO_TRY(config::CheckDiskDevice(path));
   if (size_if_new > 0) {
+    CO_TRY(CheckFormat1DiskExists(config, path));
     CO_TRY(co_await RunBlocking([path, size_if_new, prewrite_size = config.disk_prewrite_size] {
       return real_runtime::CreateDiskFile(path, size_if_new, prewrite_size.bytes);
     }));

@@ -82,7 +82,10 @@ Task<Result<>> IndexTransaction::EditRows(std::span<const BlockNumber> numbers,
 
 Task<Result<PagePointer>> IndexTransaction::Prepare() {
   Manifest manifest{.space_map = state_.space_map.GetRoot()};
-  for (const auto& [id, group] : groups_) manifest.groups[id] = GroupRecord::FromGroup(id, *group);
+  for (const auto& [id, group] : groups_) {
+    const GroupRecord& record = manifest.groups[id] = GroupRecord::FromGroup(id, *group);
+    if (!record.range_tombstones.empty()) co_await YieldToOtherTasks();
+  }
   const uint64_t manifest_page_count = CountManifestPages(manifest);
 
   removed_nodes_ = nodes_.TakeRemovedNodes();

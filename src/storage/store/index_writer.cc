@@ -136,6 +136,7 @@ Task<Result<bool>> ExpireTombstones(IndexTransaction& transaction) {
   RowRemover remover(transaction, RowKind::kTombstone);
   for (const GroupId id : ListGroups(transaction)) {
     const std::shared_ptr<const IndexedGroup> group = transaction.GetGroups().at(id);
+    if (!group->range_tombstones.IsEmpty()) co_await YieldToOtherTasks();
     for (const RangeTombstone& tombstone : group->range_tombstones.ListAll(id)) {
       if (tombstone.version < group->floor &&
           group->unswept_ranges.List(tombstone.range, 1).empty()) {
