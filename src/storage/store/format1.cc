@@ -27,7 +27,10 @@ class RocksDbIndex final : public Format1Index {
   Result<Rows> ListRows(format1::Table table, uint64_t first_key, size_t max_row_count) override {
     const std::scoped_lock lock(mutex_);
     std::error_code error;
-    if (!std::filesystem::exists(directory_ / "CURRENT", error) && !error) return Rows();
+    if (!std::filesystem::exists(directory_ / "CURRENT", error) && !error) {
+      std::filesystem::remove_all(GetDeletionPath(), error);
+      return Rows();
+    }
     if (!database_) TRY(OpenDatabase());
     const std::string end_key = EncodeKey(std::to_underlying(table) + 1, 0);
     const rocksdb::Slice upper_bound(end_key);
@@ -50,10 +53,16 @@ class RocksDbIndex final : public Format1Index {
   Result<> Delete() override {
     const std::scoped_lock lock(mutex_);
     database_.reset();
-    return ConvertStatus(rocksdb::DestroyDB(directory_, {}));
+    // After a crash, the new name shows that the remaining files belong to no disk.
+    std::error_code error;
+    std::filesystem::rename(directory_, GetDeletionPath(), error);
+    if (!error) std::filesystem::remove_all(GetDeletionPath(), error);
+    return ConvertStatus(error ? rocksdb::Status::IOError(error.message()) : rocksdb::Status());
   }
 
  private:
+  std::filesystem::path GetDeletionPath() const { return directory_.string() + ".migrated"; }
+
   Result<> OpenDatabase() {
     // Its files hold the contents of small files, and every user may read them.
     std::error_code error;

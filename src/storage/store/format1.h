@@ -55,6 +55,7 @@ class Format1Index {
   // Returns the rows from `first_key` on in ascending order; fewer than `max_row_count` only at the
   // end of the table. A missing index has no rows.
   virtual Result<Rows> ListRows(format1::Table table, uint64_t first_key, size_t max_row_count) = 0;
+  // If a crash interrupts it, the next ListRows completes it.
   virtual Result<> Delete() = 0;
 };
 
