@@ -24,13 +24,17 @@ FIXED_TIME_NS = 1_700_000_000_123_456_789
 EXCLUDED_PATTERNS = ["log", "etcd.log", "LOG*", "pid", "admin.sock", "tls", "*.tmp", "mnt"]
 
 
-def write_file(path, size, offset=0):
+def generate_contents(name, size, offset=0):
     """Every 4 KiB differ, and compress well."""
+    pages = (f"{name} {start}\n".encode(errors="surrogateescape").ljust(4096, b".")
+             for start in range(offset, offset + size, 4096))
+    return b"".join(pages)[:size]
+
+
+def write_file(path, size, offset=0):
     with path.open("r+b" if offset else "wb") as file:
         file.seek(offset)
-        pages = (f"{path.name} {start}\n".encode(errors="surrogateescape").ljust(4096, b".")
-                 for start in range(offset, offset + size, 4096))
-        file.write(b"".join(pages)[:size])
+        file.write(generate_contents(path.name, size, offset))
 
 
 def create_old_files(roots):
@@ -86,6 +90,13 @@ def describe_tree(root):
     return {str(path.relative_to(root)): describe_file(path) for path in root.rglob("*")}
 
 
+def archive_cluster(cluster, manifest, image_path):
+    (cluster.directory / MANIFEST_NAME).write_text(json.dumps(manifest))
+    subprocess.run(["tar", "--create", "--xz", "--sparse", "--file", image_path,
+                    *(f"--exclude={pattern}" for pattern in EXCLUDED_PATTERNS),
+                    "--directory", cluster.directory, "."], check=True)
+
+
 def write_image(image_path, directory):
     # The manifest comes from the same calls on a local file system.
     reference = directory / "reference"
@@ -106,10 +117,7 @@ def write_image(image_path, directory):
         cluster.kill_nodes(0, 1, 2)
     finally:
         cluster.stop()
-    (cluster.directory / MANIFEST_NAME).write_text(json.dumps(describe_tree(reference)))
-    subprocess.run(["tar", "--create", "--xz", "--sparse", "--file", image_path,
-                    *(f"--exclude={pattern}" for pattern in EXCLUDED_PATTERNS),
-                    "--directory", cluster.directory, "."], check=True)
+    archive_cluster(cluster, describe_tree(reference), image_path)
 
 
 if __name__ == "__main__":

@@ -17,7 +17,6 @@ constexpr Duration kWatchRetryInterval = 250ms;
 constexpr Duration kWatchTimeout = WatchMapRequest::kMaxWait + 5s;
 constexpr Duration kRelayTimeout = 2s;
 constexpr int kConnectCountPerHeartbeat = 4;
-constexpr uint8_t kNearlyFullUtilization = kMaxEncodedUtilization * 3 / 4;
 // By then the controller's value includes the write.
 constexpr Duration kRecentUtilizationLifetime = 3s;
 
@@ -125,10 +124,6 @@ double ClusterMember::GetDiskUtilization(DiskId disk) const {
 }
 
 void ClusterMember::RecordDiskUtilization(DiskId disk, uint8_t utilization) {
-  if (utilization < kNearlyFullUtilization) {
-    utilization_change_count_ += recent_utilization_.erase(disk);
-    return;
-  }
   auto& [value, expiry_time] = recent_utilization_[disk];
   utilization_change_count_ += std::exchange(value, utilization) != utilization;
   expiry_time = loop_.GetTime() + kRecentUtilizationLifetime;

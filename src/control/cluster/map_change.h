@@ -24,6 +24,7 @@ struct MarkReplayed {
 // From the assigned recoverer. Removes `fenced` from the map.
 struct MarkRecovered {
   Incarnation fenced = 0;
+  bool is_lost = false;  // Some of its records were in a group that has been declared lost.
 };
 
 struct GroupEpoch {

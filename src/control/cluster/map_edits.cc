@@ -24,6 +24,15 @@ Result<NodeId> AllocateNodeId(const ClusterMap& map) {
   return id;
 }
 
+Incarnation IssueIncarnation(ClusterMap& map) {
+  const auto has_same_address = [&map](const auto& entry) {
+    return (map.last_incarnation - entry.first) % kLogAddressCount == 0;
+  };
+  ++map.last_incarnation;
+  while (std::ranges::any_of(map.incarnations, has_same_address)) ++map.last_incarnation;
+  return map.last_incarnation;
+}
+
 void RemoveIncarnation(ClusterMap& map, Incarnation incarnation,
                        std::optional<uint64_t> last_sequence) {
   auto& last_sequences = map.nodes.at(map.incarnations.at(incarnation).node).last_sequences;
@@ -64,7 +73,9 @@ struct MapChangeEditor {
 
   Result<> operator()(const MarkRecovered& change) const {
     const IncarnationRecord* record = TRY(FindAssignedLog(change.fenced));
-    if (record != nullptr) RemoveIncarnation(map, change.fenced, record->last_sequence.value_or(0));
+    if (record == nullptr) return {};
+    RemoveIncarnation(map, change.fenced,
+                      change.is_lost ? record->last_sequence : record->last_sequence.value_or(0));
     return {};
   }
 
@@ -271,7 +282,7 @@ Result<Incarnation> AddIncarnation(ClusterMap& map, const JoinRequest& request,
   node.failure_domain = identity.failure_domain;
   node.is_controller = identity.is_controller;
   node.max_feature_level = identity.feature_levels.max;
-  node.incarnation = ++map.last_incarnation;
+  node.incarnation = IssueIncarnation(map);
   node.join_epoch = map.epoch;
   std::erase_if(node.last_sequences, [&](const auto& entry) {
     return request.oldest_awaited_incarnation == 0 ||

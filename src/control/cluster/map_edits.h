@@ -11,6 +11,9 @@
 
 namespace wutong::cluster {
 
+// No two incarnations in a map are equal modulo this, which gives each log its own address.
+inline constexpr uint64_t kLogAddressCount = uint64_t{1} << 24;
+
 std::optional<NodeId> FindNodeByName(const ClusterMap& map, std::string_view name);
 
 // Adds an incarnation of a node that is new or down. Fails with kNoSpace if the cluster would have

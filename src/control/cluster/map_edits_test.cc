@@ -42,6 +42,11 @@ class MapEditTest : public testing::Test {
   uint64_t sequence_ = 0;
 };
 
+TEST_F(MapEditTest, SkipsIncarnationsWhoseLogAddressIsInUse) {
+  map_.last_incarnation = kLogAddressCount;
+  EXPECT_EQ(Join("d"), kLogAddressCount + 4);
+}
+
 TEST_F(MapEditTest, IgnoresDelayedLogChange) {
   ASSERT_TRUE(ApplyMapChange(map_, 1, {2, SetLogGroups{5}}, reports_));
   ASSERT_TRUE(ApplyMapChange(map_, 1, {1, SetLogGroups{4}}, reports_));

@@ -74,7 +74,7 @@ class Membership {
   // Takes an encoded value from the disk's node. The controller's is up to 2 s old, in which time a
   // small disk can fill up.
   virtual void RecordDiskUtilization(DiskId /*disk*/, uint8_t /*utilization*/) {}
-  // Grows whenever RecordDiskUtilization changes the value of a nearly full disk.
+  // Grows whenever RecordDiskUtilization changes a value.
   virtual uint64_t GetUtilizationChangeCount() const { return 0; }
   // As of the last heartbeat.
   virtual ClusterSpace GetClusterSpace() const = 0;

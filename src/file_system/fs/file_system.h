@@ -54,7 +54,8 @@ struct Attributes {
   uint64_t data_version = 0;
   // False for a shared directory: its mode and owner are covered, but its times are not.
   bool is_cacheable = false;
-  uint32_t acl_checksum = 0;  // Of the access ACL; 0 without one.
+  uint32_t acl_checksum = 0;   // Of the access ACL; 0 without one.
+  uint64_t serial_number = 0;  // For st_ino: unique, stable and below 2^53.
 };
 
 struct Entry {
@@ -141,8 +142,9 @@ struct RenameOutcome {
 struct DirectoryEntry {
   std::string name;
   InodeNumber inode = 0;
-  uint32_t type = 0;         // The S_IFMT bits.
-  uint64_t next_offset = 0;  // Stable; below 2^63.
+  uint32_t type = 0;           // The S_IFMT bits.
+  uint64_t next_offset = 0;    // Stable; below 2^63.
+  uint64_t serial_number = 0;  // As in Attributes.
 };
 
 struct SpaceUsage {

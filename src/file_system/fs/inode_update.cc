@@ -190,6 +190,11 @@ Task<Result<>> RedoTruncation(Session& session, CachedInode& cached, OpenFile& f
 Task<Result<>> ChangeExtendedAttribute(Session& session, InodeNumber inode, const std::string& name,
                                        const std::optional<std::string>& value, int flags,
                                        PendingResult<void>& pending) {
+  SpaceReservation reservation;
+  if (value) {
+    reservation = CO_TRY(co_await session.space.Reserve(name.size() + value->size()));
+    CO_TRY(co_await session.space.WaitForMetadataSpace(inode));
+  }
   const LockedInode locked = CO_TRY(co_await LockForUpdate(session, inode));
   CO_TRY(CheckNotAbandoned(pending.call));
   CO_TRY(CheckExtendedAttributeChange(pending.call, *locked.cached, name));
@@ -207,9 +212,7 @@ Task<Result<>> AllocateFileRange(Session& session, OpenFile& file, int mode, uin
   constexpr int kZeroingModes = FALLOC_FL_PUNCH_HOLE | FALLOC_FL_ZERO_RANGE;
   if ((mode & ~(kZeroingModes | FALLOC_FL_KEEP_SIZE)) != 0) co_return MakePosixError(EOPNOTSUPP);
   if (size > kMaxFileSize || offset > kMaxFileSize - size) co_return MakePosixError(EFBIG);
-  if ((mode & kZeroingModes) == 0 && size > (co_await session.GetSpaceUsage()).available_bytes) {
-    co_return MakePosixError(ENOSPC);
-  }
+  if ((mode & kZeroingModes) == 0) CO_TRY(co_await session.space.CheckAvailable(size));
   const LockedInode locked = CO_TRY(co_await LockForUpdate(session, file.inode));
   CachedInode& cached = *locked.cached;
   InodeUpdate update{{.clears_set_id_bits = clears_set_id_bits}};

@@ -6,15 +6,11 @@
 #include <algorithm>
 #include <bit>
 
-#include "block/block_client.h"
-
 namespace wutong::fs {
 
-IndexRange GetAllocatableIndexes(bool is_for_data, uint32_t loss_count) {
-  const uint64_t end = is_for_data ? block::kFirstCommitRecordIndex : kFirstDataIndex;
-  const uint64_t size = end - (is_for_data ? kFirstDataIndex : kFirstMetadataIndex);
-  const uint64_t remaining_size = size >> std::min<uint32_t>(loss_count, kBlockIndexBitCount);
-  return {end - remaining_size, end - (remaining_size / 2)};
+uint64_t& GroupHeader::GetNextIndex(Region region) {
+  if (region == Region::kRanges) return next_range_index;
+  return region == Region::kInodes ? next_inode_index : next_data_index;
 }
 
 const StoredEntry* Bucket::FindEntry(std::string_view name) const {
@@ -29,12 +25,30 @@ bool ContainsPage(const std::vector<PageRange>& ranges, uint32_t index) {
   return range != ranges.end() && range->first <= index;
 }
 
+uint32_t Inode::GetPageCount() const {
+  if (map_range != 0) return kMaxPageCount;
+  return small_map_range != 0 ? kSmallMapPageCount : 1;
+}
+
+BlockNumber Inode::GetPageNumber(uint32_t index) const {
+  CHECK(index > 0 && index < GetPageCount());
+  return (small_map_range != 0 && index < kSmallMapPageCount ? small_map_range : map_range) + index;
+}
+
+BlockRange Inode::GetPageBlocks(PageRange pages) const {
+  const bool is_in_small_range = small_map_range != 0 && pages.first < kSmallMapPageCount;
+  const uint32_t end = std::min(pages.end, is_in_small_range ? kSmallMapPageCount : GetPageCount());
+  if (pages.first >= end) return {0, 0};
+  return {GetPageNumber(pages.first), end - pages.first};
+}
+
 std::vector<BlockRange> Inode::GetRanges() const {
   std::vector<BlockRange> ranges;
-  ranges.reserve(stripes.size() + 2);
-  for (const BlockNumber stripe : stripes) ranges.push_back({stripe, kRangeSize});
+  ranges.reserve(stripes.size());
+  for (const BlockNumber stripe : stripes) ranges.push_back({stripe, GetStripeSize()});
   if (time_range != 0) ranges.push_back(GetTimeRange());
-  if (map_range != 0) ranges.push_back({map_range, kRangeSize});
+  if (small_map_range != 0) ranges.push_back({small_map_range, kSmallMapPageCount});
+  if (map_range != 0) ranges.push_back({map_range, kMaxPageCount});
   return ranges;
 }
 
@@ -43,10 +57,11 @@ uint64_t HashName(uint64_t hash_seed, std::string_view name) {
 }
 
 BucketAddress GetBucketAddress(const Inode& directory, uint64_t position) {
-  const uint64_t bucket_index =
-      GetBucketIndex(position, std::countr_zero(directory.stripes.size()));
-  const size_t stripe_index = bucket_index / kRangeSize;
-  return {stripe_index, directory.stripes[stripe_index] + (bucket_index % kRangeSize)};
+  const uint64_t bucket_index = GetBucketIndex(position, std::countr_zero(directory.stripes.size()),
+                                               directory.bucket_bit_count);
+  const size_t stripe_index = bucket_index / directory.GetStripeSize();
+  return {stripe_index,
+          directory.stripes[stripe_index] + (bucket_index % directory.GetStripeSize())};
 }
 
 }  // namespace wutong::fs

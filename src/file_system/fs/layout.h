@@ -8,25 +8,23 @@
 
 #include "base/block.h"
 #include "fs/file_system.h"
+#include "fs/space/regions.h"
 
 namespace wutong::fs {
 
-// Index 0 of each group is its GroupHeader. Metadata and file data have a region each; logs follow.
-inline constexpr uint64_t kFirstMetadataIndex = uint64_t{1} << 28;
-inline constexpr uint64_t kFirstDataIndex = uint64_t{1} << 47;
 // Each present block is an InterruptedWrites.
 inline constexpr BlockRange kInterruptedWriteRange{uint64_t{1} << 27, uint64_t{1} << 27};
 // Names a lock only. It is held to move a directory to another parent.
 inline constexpr BlockNumber kRenameLock = 2;
 
-// The block count of a directory stripe and of a file's map range.
-inline constexpr int kRangeBitCount = 24;
-inline constexpr uint64_t kRangeSize = uint64_t{1} << kRangeBitCount;
-
 // A data block holds bytes of one aligned window of one file. A map page lists the extents of 64.
 inline constexpr uint64_t kWindowSize = kMaxBlockSize;
 inline constexpr uint64_t kPageSpan = 64 * kWindowSize;
-static_assert(kMaxFileSize == kPageSpan * kRangeSize);
+inline constexpr uint32_t kMaxPageCount = kMaxFileSize / kPageSpan;
+// Few files exceed 256 GiB, so the others take only this many block numbers.
+inline constexpr uint32_t kSmallMapPageCount = 1 << 12;
+
+inline constexpr uint8_t kMaxBucketBitCount = 24;
 
 inline constexpr size_t kMaxInlineDataSize = 8 * kKiB;
 inline constexpr size_t kMaxInlineEntryCount = 64;
@@ -35,18 +33,20 @@ inline constexpr uint32_t kMaxLinkCount = 65000;
 
 struct GroupHeader {
   static constexpr uint8_t kFormatTag = 0x40;
-  uint64_t next_metadata_index = kFirstMetadataIndex;
+  static constexpr size_t kBaseFieldCount = 2;
+  uint64_t next_range_index = kFirstMetadataIndex;
   uint64_t next_data_index = kFirstDataIndex;
+  uint64_t next_inode_index = kFirstInodeIndex;
+
+  uint64_t& GetNextIndex(Region region);
 };
 
-// The indexes [first, end) that a group may hand out after `loss_count` losses of its contents.
-// Each loss takes the header with it, so allocation continues in the untouched half of what
-// remains.
-struct IndexRange {
-  uint64_t first = 0;
-  uint64_t end = 0;
+// A block of the serial table. The inodes of its chunk have the serial numbers of the unused inode
+// numbers from `first_inode` on.
+struct SerialChunk {
+  static constexpr uint8_t kFormatTag = 0x48;
+  InodeNumber first_inode = 0;
 };
-IndexRange GetAllocatableIndexes(bool is_for_data, uint32_t loss_count);
 
 // Files whose writers on one node ended without a successful close.
 struct InterruptedWrites {
@@ -103,6 +103,7 @@ struct DirectoryTime {
 
 struct Inode {
   static constexpr uint8_t kFormatTag = 0x44;
+  static constexpr size_t kBaseFieldCount = 13;
 
   InodeStatus status;
   std::map<std::string, std::string> extended_attributes;
@@ -111,7 +112,7 @@ struct Inode {
   Version data_version = 0;
   Buffer inline_data;
   MapPage first_page;
-  BlockNumber map_range = 0;  // Page I > 0 is block `map_range + I`. 0 until one is needed.
+  BlockNumber map_range = 0;  // Of kMaxPageCount blocks; see GetPageNumber. 0 until it is needed.
   // Pages that were truncated or punched away. They read as empty until they have been freed. The
   // ranges are ascending, and neither overlap nor touch.
   std::vector<PageRange> stale_pages;
@@ -123,12 +124,23 @@ struct Inode {
   Bucket inline_bucket;              // All entries, until the directory is striped.
   std::vector<BlockNumber> stripes;  // The first block of each; a power of two of them.
   BlockNumber time_range = 0;        // Node N's DirectoryTime is block `time_range + N`.
+  uint8_t bucket_bit_count = kMaxBucketBitCount;  // Of each stripe.
+
+  // Files. Holds the first kSmallMapPageCount pages in place of `map_range`, unless it is 0.
+  BlockNumber small_map_range = 0;
 
   bool IsDirectory() const;
+  uint64_t GetStripeSize() const { return uint64_t{1} << bucket_bit_count; }
+  bool HasMapPages() const { return GetPageCount() > 1; }
+  // The pages below this index have block numbers, except page 0, which is in the inode.
+  uint32_t GetPageCount() const;
+  BlockNumber GetPageNumber(uint32_t index) const;
+  // The blocks of the longest prefix of `pages` that has consecutive numbers. It may be empty.
+  BlockRange GetPageBlocks(PageRange pages) const;
   bool IsStriped() const { return !stripes.empty(); }
   bool IsPageStale(uint32_t index) const { return ContainsPage(stale_pages, index); }
   BlockRange GetTimeRange() const { return {time_range, kMaxNodeCount}; }
-  // The ranges that belong to this inode: its stripes, time range and map range.
+  // The ranges that belong to this inode: its stripes, time range and map ranges.
   std::vector<BlockRange> GetRanges() const;
 };
 
@@ -139,8 +151,8 @@ inline uint64_t GetNamePosition(const Inode& directory, std::string_view name) {
   return HashName(directory.hash_seed, name);
 }
 // Counts through the buckets of all 2^`stripe_bit_count` stripes.
-inline uint64_t GetBucketIndex(uint64_t position, int stripe_bit_count) {
-  return position >> (kPositionBitCount - kRangeBitCount - stripe_bit_count);
+inline uint64_t GetBucketIndex(uint64_t position, int stripe_bit_count, int bucket_bit_count) {
+  return position >> (kPositionBitCount - stripe_bit_count - bucket_bit_count);
 }
 
 struct BucketAddress {

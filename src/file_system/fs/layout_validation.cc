@@ -14,7 +14,7 @@ bool IsMetadataRange(BlockRange range) {
 bool HasValidStalePages(const Inode& inode) {
   uint32_t previous_end = 0;  // Page 0 is in the inode, and is never stale.
   for (const auto [first, end] : inode.stale_pages) {
-    if (inode.map_range == 0 || first <= previous_end || first >= end || end > kRangeSize) {
+    if (!inode.HasMapPages() || first <= previous_end || first >= end || end > kMaxPageCount) {
       return false;
     }
     previous_end = end;
@@ -25,9 +25,16 @@ bool HasValidStalePages(const Inode& inode) {
 }  // namespace
 
 bool IsWellFormed(const GroupHeader& header) {
-  return header.next_metadata_index >= kFirstMetadataIndex &&
-         header.next_metadata_index <= kFirstDataIndex &&
-         header.next_data_index >= kFirstDataIndex && header.next_data_index <= kGroupBlockCount;
+  return header.next_range_index >= kFirstMetadataIndex &&
+         header.next_range_index <= kFirstDataIndex &&
+         header.next_inode_index >= kFirstInodeIndex &&
+         header.next_inode_index <= kFirstDataIndex && header.next_data_index >= kFirstDataIndex &&
+         header.next_data_index <= kGroupBlockCount;
+}
+
+bool IsWellFormed(const SerialChunk& chunk) {
+  const uint64_t index = GetBlockIndex(chunk.first_inode);
+  return index >= kFirstInodeIndex && index + kFormat1ChunkSize <= kFirstDataIndex;
 }
 
 bool IsWellFormed(const MapPage& page) {
@@ -44,15 +51,10 @@ bool IsWellFormed(const MapPage& page) {
 }
 
 bool IsWellFormed(const Inode& inode) {
-  const auto is_valid_stripe = [](BlockNumber first) {
-    return IsMetadataRange({first, kRangeSize});
-  };
   return inode.status.size <= kMaxFileSize && IsWellFormed(inode.first_page) &&
-         (inode.map_range == 0 || IsMetadataRange({inode.map_range, kRangeSize})) &&
-         HasValidStalePages(inode) &&
-         (inode.time_range == 0 || IsMetadataRange(inode.GetTimeRange())) &&
+         HasValidStalePages(inode) && inode.bucket_bit_count <= kMaxBucketBitCount &&
          (inode.stripes.empty() || std::has_single_bit(inode.stripes.size())) &&
-         std::ranges::all_of(inode.stripes, is_valid_stripe);
+         std::ranges::all_of(inode.GetRanges(), IsMetadataRange);
 }
 
 }  // namespace wutong::fs

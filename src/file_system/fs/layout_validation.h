@@ -7,6 +7,7 @@
 namespace wutong::fs {
 
 bool IsWellFormed(const GroupHeader& header);
+bool IsWellFormed(const SerialChunk& chunk);
 bool IsWellFormed(const MapPage& page);
 bool IsWellFormed(const Inode& inode);
 

@@ -301,13 +301,14 @@ class SharedDiskFileSystem final : public NodeFileSystem {
       if (!handle.cursor) {
         handle.cursor = std::make_unique<ListingCursor>(session.open_files.GetListingMemory());
       }
-      return ListDirectory(session, handle.file->inode, *handle.cursor, offset, max_count);
+      return session.serial_table.AddSerialNumbers(
+          ListDirectory(session, handle.file->inode, *handle.cursor, offset, max_count));
     });
   }
 
   Task<Result<SpaceUsage>> GetSpaceUsage() override {
     return runner_.Run<SpaceUsage>([](Session& session) -> Task<Result<SpaceUsage>> {
-      co_return co_await session.GetSpaceUsage();
+      co_return co_await session.space.GetUsage();
     });
   }
 

@@ -3,7 +3,7 @@
 namespace wutong::fs {
 
 Session::Session(cluster::Membership& membership, block::BlockClient& blocks,
-                 wal::WriteAheadLog& log, lock::LockClient& locks,
+                 block::BlockServer* local_server, wal::WriteAheadLog& log, lock::LockClient& locks,
                  file_lock::FileLockClient& file_locks, OpenFileTable& open_files,
                  const FileSystemOptions& options)
     : membership(membership),
@@ -13,21 +13,12 @@ Session::Session(cluster::Membership& membership, block::BlockClient& blocks,
       locks(locks),
       file_locks(file_locks),
       open_files(open_files),
-      options(options) {}
+      options(options),
+      local_server(local_server) {}
 
 Timestamp Session::GetTimestamp() const {
   const Duration time = loop.GetWallTime();
   return {time / 1s, static_cast<uint32_t>((time % 1s).count())};
-}
-
-Task<SpaceUsage> Session::GetSpaceUsage() const {
-  while (membership.GetClusterSpace().capacity_bytes == 0) {
-    co_await membership.GetChangeCondition().Wait();
-  }
-  const cluster::ClusterSpace space = membership.GetClusterSpace();
-  const auto capacity_bytes =
-      static_cast<uint64_t>(space.capacity_bytes * groups.GetFullUtilization());
-  co_return SpaceUsage{capacity_bytes, capacity_bytes - std::min(capacity_bytes, space.used_bytes)};
 }
 
 Task<> Session::WaitUntilObservable(wal::Sequence sequence) {

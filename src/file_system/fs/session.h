@@ -5,7 +5,6 @@
 #include "base/safety_rules.h"
 #include "cache/data_cache.h"
 #include "file_lock/file_lock_client.h"
-#include "fs/allocator.h"
 #include "fs/caching/inode_cache.h"
 #include "fs/caching/inode_prefetcher.h"
 #include "fs/caching/name_cache.h"
@@ -17,6 +16,8 @@
 #include "fs/files/write_back.h"
 #include "fs/files/write_marks.h"
 #include "fs/node_file_system.h"
+#include "fs/space/allocator.h"
+#include "fs/space/serial_numbers.h"
 
 namespace wutong::fs {
 
@@ -27,14 +28,13 @@ struct Session {
   static constexpr size_t kMinReadMemoryBytes = 32 * kMiB;
   static constexpr size_t kMaxConcurrentListingCount = 16;
 
-  Session(cluster::Membership& membership, block::BlockClient& blocks, wal::WriteAheadLog& log,
-          lock::LockClient& locks, file_lock::FileLockClient& file_locks, OpenFileTable& open_files,
+  Session(cluster::Membership& membership, block::BlockClient& blocks,
+          block::BlockServer* local_server, wal::WriteAheadLog& log, lock::LockClient& locks,
+          file_lock::FileLockClient& file_locks, OpenFileTable& open_files,
           const FileSystemOptions& options);
   Session(const Session&) = delete;
 
   Timestamp GetTimestamp() const;
-  // Waits until a controller has reported it, which takes a moment in a new incarnation.
-  Task<SpaceUsage> GetSpaceUsage() const;
   // Returns when the changes recorded with `sequence` are not provisional.
   Task<> WaitUntilObservable(wal::Sequence sequence);
   // Pins kOpen on `inode` for as long as it has a handle.
@@ -50,11 +50,15 @@ struct Session {
   file_lock::FileLockClient& file_locks;
   OpenFileTable& open_files;
   const FileSystemOptions& options;
-  block::BlockServer* local_server = nullptr;
+  block::BlockServer* local_server;  // Null on a node without a disk.
 
+  DelayQueue idle_locks{loop, kIdleLockHoldTime};  // On buckets, group headers and freed inodes.
   MetadataReader metadata{locks, blocks, log};
   GroupSelector groups{membership};
-  Allocator allocator{membership, locks, log, metadata, groups};
+  SpaceManager space{membership, local_server, log, groups};
+  GroupCounters counters{membership, locks, log, metadata, idle_locks};
+  Allocator allocator{membership, locks, log, counters, groups, space};
+  SerialTable serial_table{locks, log, metadata, counters};
   InodeCache inodes{locks, options.memory_budget_bytes / 8 * 3};
   cache::DataCache data{
       membership, blocks, {options.memory_budget_bytes / 4, options.uses_cooperative_cache}};
@@ -72,7 +76,6 @@ struct Session {
 
   std::unordered_map<InodeNumber, lock::LockPin> open_pins;  // kOpen on each open file.
   Semaphore rename_mutex;
-  DelayQueue idle_locks{loop, kIdleLockHoldTime};  // On buckets and freed inodes.
   DelayQueue new_orphans{loop, OpenDeadlines::kGracePeriod};
 };
 

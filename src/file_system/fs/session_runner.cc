@@ -13,6 +13,11 @@ namespace {
 // The share of the memory budget that one cached lock stands for, its inode included.
 constexpr size_t kBytesPerLock = 2 * kKiB;
 
+Task<> FlushAllFiles(Session& session) {
+  // A failure has been logged, and has failed the handles of its file.
+  std::ignore = co_await session.write_back.FlushAll();
+}
+
 }  // namespace
 
 void SessionRunner::Attach(cluster::Membership& membership, block::BlockClient& blocks,
@@ -23,13 +28,15 @@ void SessionRunner::Attach(cluster::Membership& membership, block::BlockClient& 
   file_locks_.emplace(membership, file_lock::FileLockClient::Callbacks{
                                       std::bind_front(&SessionRunner::FlushBeforeUnlock, this),
                                       std::bind_front(&SessionRunner::IsHandleClosed, this)});
-  session_ = std::make_unique<Session>(membership, blocks, log, *locks_, *file_locks_, open_files_,
-                                       options_);
-  session_->local_server = local_server;
+  session_ = std::make_unique<Session>(membership, blocks, local_server, log, *locks_, *file_locks_,
+                                       open_files_, options_);
   if (local_server != nullptr) {
     local_server->SetCopySource(std::bind_front(&InodeCache::CopyInlineFile, &session_->inodes));
   }
   reclaimer_ = std::make_unique<OrphanReclaimer>(*session_);
+  session_->space.SetReclaimer([this] { return reclaimer_->HasPendingFrees(); });
+  session_->space.SetWriteBack({[this] { return session_->write_back.GetUnstoredBytes(); },
+                                [this] { return FlushAllFiles(*session_); }});
   wal::StartRecoveryService(membership, blocks, log, [this](wal::RecoveredLog recovered) {
     for (const InodeNumber inode : recovered.orphans) session_->new_orphans.Push(inode);
     return RecordRecoveredMarks(*session_, std::move(recovered));

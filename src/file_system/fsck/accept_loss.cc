@@ -71,6 +71,8 @@ Task<Result<LossReport>> AssessLoss(CheckSource& source, std::vector<Incarnation
     if (record.state != cluster::IncarnationState::kFenced) continue;
     if (std::erase(logs, incarnation) > 0 || map.IsLost(*record.log_group)) {
       loss.logs.push_back(incarnation);
+    } else if (!record.IsReplayed() && !loss.groups.empty()) {
+      loss.waiting_logs.push_back(incarnation);
     }
   }
   if (!logs.empty()) {

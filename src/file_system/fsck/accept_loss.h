@@ -13,6 +13,8 @@ struct LossReport {
   std::vector<GroupId> trusted_groups;
   std::vector<GroupId> groups;    // The others that are lost or unverified.
   std::vector<Incarnation> logs;  // Those in lost groups, and those that the caller has named.
+  // The other logs that are not replayed. One is lost too if it has records in `groups`.
+  std::vector<Incarnation> waiting_logs;
   // Files that have a block in `groups`, and directories, ending in "/", that lose entries.
   std::set<std::string> paths;
 };

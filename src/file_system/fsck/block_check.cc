@@ -33,10 +33,11 @@ Result<> CheckOwnedBlock(const OwnedRangeItem& item, const Block& block,
   const BlockNumber number = block.range.first;
   const uint64_t offset = number - item.first_block;
   if (item.kind == RangeKind::kStripe) {
-    const uint64_t bucket_index = (item.stripe_index * fs::kRangeSize) + offset;
+    const uint64_t bucket_index = (uint64_t{item.stripe_index} << item.bucket_bit_count) + offset;
     const auto is_allowed = [&](std::string_view name) {
-      return !item.is_unlinked && fs::GetBucketIndex(fs::HashName(item.hash_seed, name),
-                                                     item.stripe_bit_count) == bucket_index;
+      return !item.is_unlinked &&
+             fs::GetBucketIndex(fs::HashName(item.hash_seed, name), item.stripe_bit_count,
+                                item.bucket_bit_count) == bucket_index;
     };
     CheckBucket(item.owner, number, TRY(fs::DecodeStructure<fs::Bucket>(block.data)), recorder,
                 is_allowed);
@@ -63,11 +64,10 @@ void GroupCheck::SetHeader(const Block& block) {
 
 bool GroupCheck::IsUnreserved(BlockNumber number) const {
   const uint64_t index = GetBlockIndex(number);
-  const bool is_data = index >= fs::kFirstDataIndex;
+  const std::optional<fs::Region> region = fs::FindRegion(index);
   const uint32_t loss_count = map_.groups[GetGroupId(number)].loss_count;
-  return index < wal::kFirstLogIndex &&
-         index >= std::max(is_data ? header_.next_data_index : header_.next_metadata_index,
-                           fs::GetAllocatableIndexes(is_data, loss_count).first);
+  return region && index >= std::max(auto(header_).GetNextIndex(*region),
+                                     fs::GetAllocatableIndexes(*region, loss_count).first);
 }
 
 void GroupCheck::CheckBlock(const Block& block) {
@@ -85,8 +85,13 @@ void GroupCheck::CheckBlock(const Block& block) {
   } else if (index >= fs::kFirstDataIndex) {
     ++response_.data_block_count;
     recorder_.AddDataBlock(number);
-  } else if (index < fs::kFirstMetadataIndex && number != fs::kRootInode) {
+  } else if (!fs::FindRegion(index) && number != fs::kRootInode) {
     if (index == 0) SetHeader(block);
+    if (index < fs::kFirstSerialTableIndex) return;
+    if (const auto chunk = fs::DecodeBlock<fs::SerialChunk>(block); !chunk) {
+      recorder_.AddFinding(
+          {FindingKind::kUnreadableBlock, number, block.version, chunk.error().message});
+    }
   } else if (!HasInodeTag(block)) {
     AddOccupiedBlock(number);
   } else if (const Result<> result = CheckInode(block); !result) {
@@ -116,7 +121,7 @@ Result<> GroupCheck::CheckInode(const Block& block) {
   }
   recorder_.AddInode(record);
 
-  if (inode.IsDirectory() ? inode.IsStriped() : inode.map_range != 0) {
+  if (inode.IsDirectory() ? inode.IsStriped() : inode.HasMapPages()) {
     inode.extended_attributes.clear();
     inode.inline_data = {};
     inode.first_page = {};
@@ -129,7 +134,7 @@ Result<> GroupCheck::CheckInode(const Block& block) {
 
 void GroupCheck::AddOccupiedBlock(BlockNumber number) {
   std::vector<BlockRange>& ranges = response_.occupied_ranges;
-  if (!ranges.empty() && ranges.back().first / fs::kRangeSize == number / fs::kRangeSize) {
+  if (!ranges.empty() && ranges.back().first / kOccupiedRangeSize == number / kOccupiedRangeSize) {
     ranges.back().count = number + 1 - ranges.back().first;
   } else {
     ranges.push_back({number, 1});

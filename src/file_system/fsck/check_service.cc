@@ -122,9 +122,11 @@ Task<Result<ScanRangesResponse>> CheckService::HandleRequest(ScanRangesRequest r
   ReferenceRecorder recorder(request.mode);
   ItemCursor cursor(membership_.GetLoop(), request.items);
   while (cursor.ShouldContinue() && !recorder.IsFull()) {
-    if (cursor.GetItem().stripe_bit_count > kMaxStripeBitCount) {
-      co_return MakeError(ErrorCode::kInvalidArgument, "inode {} has more than 2^{} stripes",
-                          cursor.GetItem().owner, kMaxStripeBitCount);
+    if (cursor.GetItem().stripe_bit_count > kMaxStripeBitCount ||
+        cursor.GetItem().bucket_bit_count > fs::kMaxBucketBitCount) {
+      co_return MakeError(ErrorCode::kInvalidArgument,
+                          "inode {} has more than 2^{} stripes of 2^{} buckets",
+                          cursor.GetItem().owner, kMaxStripeBitCount, fs::kMaxBucketBitCount);
     }
     const ScanPage page = CO_TRY(co_await ReadPage(cursor.GetRange(), true));
     for (const Block& block : page.blocks) {

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <span>
 
+#include "fs/space/serial_numbers.h"
+
 namespace wutong::fsck {
 namespace {
 
@@ -27,7 +29,7 @@ std::string DirectoryTree::GetPath(fs::InodeNumber directory) const {
     const InodeRecord* record = FindDirectory(directory);
     if (record == nullptr || visited.size() > kMaxPathDepth ||
         std::ranges::count(visited, directory) > 0) {
-      return fmt::format("<inode {}>{}", directory, path);
+      return fmt::format("<inode {}>{}", fs::GetDisplayNumber(directory), path);
     }
     path.insert(0, "/" + record->name);
     visited.push_back(std::exchange(directory, record->parent));

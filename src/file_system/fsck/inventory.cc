@@ -155,7 +155,7 @@ class ClusterScan {
   // Whether the blocks of `range`, which has no owner, are to be listed now. A directory that is
   // striped during a scan looks the same, and can be large, so the range is a target like others.
   bool SelectUnownedRange(BlockRange range) {
-    const BlockNumber target = range.first / fs::kRangeSize * fs::kRangeSize;
+    const BlockNumber target = range.first / kOccupiedRangeSize * kOccupiedRangeSize;
     // An unavailable group may hold the owner.
     if (!inventory_.unavailable_groups.empty() || !plan_.mode.filter.IsSelected(target)) {
       return false;

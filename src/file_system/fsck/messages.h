@@ -15,6 +15,8 @@ namespace wutong::fsck {
 // A node fails a request that has not completed in this time.
 inline constexpr Duration kCheckRequestTimeout = 30s;
 
+inline constexpr uint64_t kOccupiedRangeSize = uint64_t{1} << 24;
+
 struct InodeRecord {
   fs::InodeNumber number = 0;
   Version version = 0;
@@ -85,7 +87,7 @@ struct ScanGroupResponse {
   uint64_t data_block_count = 0;
   std::vector<InodeRecord> directories;
   std::vector<RangeOwner> range_owners;
-  // These cover the other metadata blocks. Each is within one aligned range of kRangeSize.
+  // These cover the other metadata blocks. Each is within one aligned range of kOccupiedRangeSize.
   std::vector<BlockRange> occupied_ranges;
 };
 
@@ -110,6 +112,7 @@ struct OwnedRangeItem {
   uint64_t hash_seed = 0;
   uint16_t stripe_index = 0;
   uint8_t stripe_bit_count = 0;
+  uint8_t bucket_bit_count = 0;
   std::vector<fs::PageRange> stale_pages;
 };
 

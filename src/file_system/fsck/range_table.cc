@@ -10,14 +10,6 @@ fs::Inode DecodeOwner(const RangeOwner& owner) {
   return Decode<fs::Inode>(owner.encoding).value_or(fs::Inode());
 }
 
-bool IsFromBeforeLoss(const cluster::ClusterMap& map, BlockNumber metadata_block) {
-  const GroupId group = GetGroupId(metadata_block);
-  return group >= map.groups.size() ||
-         metadata_block <
-             MakeBlockNumber(group,
-                             fs::GetAllocatableIndexes(false, map.groups[group].loss_count).first);
-}
-
 }  // namespace
 
 RangeTable::RangeTable(std::vector<RangeOwner> owners, Inventory& inventory)
@@ -50,12 +42,17 @@ void RangeTable::AddOwner(uint32_t owner_index, Inventory& inventory) {
   const fs::InodeNumber number = owners_[owner_index].number;
   const fs::Inode inode = DecodeOwner(owners_[owner_index]);
   if (!inode.IsDirectory()) {
-    return ranges_.push_back({inode.map_range, owner_index, 0, RangeKind::kMap});
+    for (const BlockRange range : inode.GetRanges()) {
+      ranges_.push_back(
+          {range.first, static_cast<uint32_t>(range.count), owner_index, 0, RangeKind::kMap});
+    }
+    return;
   }
-  ranges_.push_back({inode.time_range, owner_index, 0, RangeKind::kTimes});
+  ranges_.push_back({inode.time_range, kMaxNodeCount, owner_index, 0, RangeKind::kTimes});
   for (size_t i = 0; i < inode.stripes.size(); ++i) {
     const BlockNumber stripe = inode.stripes[i];
-    ranges_.push_back({stripe, owner_index, static_cast<uint16_t>(i), RangeKind::kStripe});
+    ranges_.push_back({stripe, static_cast<uint32_t>(inode.GetStripeSize()), owner_index,
+                       static_cast<uint16_t>(i), RangeKind::kStripe});
     if (inventory.IsAvailable(stripe)) continue;
     inventory.findings.insert(
         MakeUnavailablePathFinding(stripe, number, inventory.directories.GetPath(number) + "/"));
@@ -89,24 +86,23 @@ OwnedRangeItem RangeTable::MakeItem(const OwnedRange& owned, BlockRange part) co
           .stripe_index = owned.stripe_index,
           .stripe_bit_count =
               static_cast<uint8_t>(inode.IsStriped() ? std::countr_zero(inode.stripes.size()) : 0),
+          .bucket_bit_count = inode.bucket_bit_count,
           .stale_pages = inode.stale_pages};
 }
 
 std::vector<IncompleteMap> RangeTable::FindIncompleteMaps(
     const std::map<fs::InodeNumber, uint64_t>& mapped_bytes, const Inventory& inventory) const {
   std::vector<IncompleteMap> maps;
-  for (const OwnedRange& range : ranges_) {
-    if (range.kind != RangeKind::kMap) continue;
-    // A lost map page looks like a hole, except that the sizes do not add up.
-    if (inventory.IsAvailable(range.first) && !IsFromBeforeLoss(inventory.state.map, range.first)) {
-      continue;
-    }
-    const RangeOwner& owner = owners_[range.owner_index];
+  for (const RangeOwner& owner : owners_) {
+    const fs::Inode inode = DecodeOwner(owner);
     const auto found = mapped_bytes.find(owner.number);
     const uint64_t byte_count = found == mapped_bytes.end() ? 0 : found->second;
-    if (byte_count < DecodeOwner(owner).status.allocated_bytes) {
-      maps.push_back({owner.number, owner.version, range.first});
-    }
+    // A lost map page looks like a hole, except that the sizes do not add up.
+    if (!inode.HasMapPages() || byte_count >= inode.status.allocated_bytes) continue;
+    const BlockRange range = std::ranges::min(inode.GetRanges(), {}, [&](BlockRange candidate) {
+      return inventory.IsAvailable(candidate.first);
+    });
+    maps.push_back({owner.number, owner.version, range.first});
   }
   return maps;
 }

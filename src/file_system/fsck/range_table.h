@@ -19,13 +19,12 @@ class RangeTable {
  private:
   struct OwnedRange {
     BlockNumber first = 0;
+    uint32_t count = 0;
     uint32_t owner_index = 0;
     uint16_t stripe_index = 0;
     RangeKind kind = RangeKind::kUnowned;
 
-    BlockNumber GetEnd() const {
-      return first + (kind == RangeKind::kTimes ? kMaxNodeCount : fs::kRangeSize);
-    }
+    BlockNumber GetEnd() const { return first + count; }
   };
 
   void AddOwner(uint32_t owner_index, Inventory& inventory);

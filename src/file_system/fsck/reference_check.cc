@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <span>
 
+#include "fs/space/serial_numbers.h"
+
 namespace wutong::fsck {
 namespace {
 
@@ -70,7 +72,8 @@ class ReferenceCheck {
   std::string GetPath(fs::InodeNumber inode) const {
     if (inventory_.directories.Contains(inode)) return inventory_.directories.GetPath(inode) + "/";
     const std::span<const EntryRecord> links = GetLinks(inode);
-    return links.empty() ? fmt::format("<inode {}>", inode) : GetEntryPath(links.back());
+    return links.empty() ? fmt::format("<inode {}>", fs::GetDisplayNumber(inode))
+                         : GetEntryPath(links.back());
   }
 
   std::set<Finding> AddPaths(std::set<Finding> findings) const {
@@ -191,9 +194,10 @@ class ReferenceCheck {
     if (inode.link_count == 0) return PlanDeletion(inode);
     if (entry_count == 0) {
       const std::string& name = S_ISDIR(inode.type) ? inode.name : former_names_[inode.number];
-      return {fs::ReattachInode{inode.number, inode.version,
-                                fmt::format("{}{}{}", inode.number, name.empty() ? "" : "-", name)
-                                    .substr(0, fs::kMaxNameLength)}};
+      return {fs::ReattachInode{
+          inode.number, inode.version,
+          fmt::format("{}{}{}", fs::GetDisplayNumber(inode.number), name.empty() ? "" : "-", name)
+              .substr(0, fs::kMaxNameLength)}};
     }
     // A directory's surplus entries disagree with it, and are removed for that.
     if (S_ISDIR(inode.type)) return {};

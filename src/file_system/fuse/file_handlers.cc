@@ -31,7 +31,7 @@ std::string EncodeListing(const std::vector<fs::DirectoryEntry>& entries, size_t
   for (const fs::DirectoryEntry& entry : entries) {
     const size_t end = listing.size() + FUSE_DIRENT_ALIGN(FUSE_NAME_OFFSET + entry.name.size());
     if (end > max_size) break;
-    const fuse_dirent header{.ino = entry.inode,
+    const fuse_dirent header{.ino = entry.serial_number,
                              .off = entry.next_offset,
                              .namelen = static_cast<uint32_t>(entry.name.size()),
                              .type = IFTODT(entry.type)};

@@ -61,7 +61,7 @@ TimePoint GetCutoff(const HandlerContext& context) {
 
 fuse_attr ConvertAttributes(const fs::Attributes& attributes) {
   const fs::InodeStatus& status = attributes.status;
-  return {.ino = attributes.inode,
+  return {.ino = attributes.serial_number,
           .size = status.size,
           .blocks = (status.allocated_bytes + kSectorSize - 1) / kSectorSize,
           .atime = static_cast<uint64_t>(status.access_time.seconds),

@@ -3,6 +3,7 @@
 #include <charconv>
 
 #include "daemon/json_codec.h"
+#include "fs/space/serial_numbers.h"
 #include "host/network_namespace.h"
 #include "node/node_check_source.h"
 
@@ -55,7 +56,8 @@ Task<Result<monitor::Json>> ListInterrupted(bool removes_records, node::Node& no
   for (const fs::InterruptedWrites& record : page.records) {
     monitor::Json files = monitor::Json::array();
     for (const auto& [inode, path] : record.paths) {
-      files.push_back({{"inode", inode}, {"path", monitor::EscapeName(path)}});
+      files.push_back(
+          {{"inode", fs::GetDisplayNumber(inode)}, {"path", monitor::EscapeName(path)}});
     }
     failures.push_back({{"node", record.node_name},
                         {"recovery_time", record.recovery_time.seconds},

@@ -2,6 +2,8 @@
 
 #include <cmath>
 
+#include "fs/space/serial_numbers.h"
+
 namespace wutong::monitor {
 namespace {
 
@@ -102,7 +104,7 @@ Json ConvertActivityToJson(const ClusterActivity& activity, bool includes_paths)
   for (const BusyDirectory& directory : total.directories) {
     // As a string, because JavaScript's numbers have 53 bits.
     directories.push_back(
-        {{"inode", std::to_string(directory.inode)},
+        {{"inode", std::to_string(fs::GetDisplayNumber(directory.inode))},
          {"path", includes_paths ? Json(EscapeName(directory.path)) : Json()},
          {"requests_per_second", ComputeRate(directory.request_count, total.interval)},
          {"node_count", directory.node_count}});

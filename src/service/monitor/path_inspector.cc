@@ -8,6 +8,7 @@
 #include <climits>
 
 #include "fs/caching/metadata_reader.h"
+#include "fs/space/serial_numbers.h"
 #include "host/files.h"
 #include "runtime/combinators.h"
 #include "wal/write_back_queue.h"
@@ -122,7 +123,7 @@ Task<Result<Json>> PathInspector::InspectPath(std::string path, fs::UserIdentity
   const Step& step = inspection.steps.back();
   const fs::InodeStatus& status = step.inode.status;
   result.update({{"path", EscapeName(step.path)},
-                 {"inode", step.number},
+                 {"inode", fs::GetDisplayNumber(step.number)},
                  {"type", GetTypeName(status.mode)},
                  {"size", status.size},
                  {"mode", status.mode & ALLPERMS},
@@ -214,24 +215,26 @@ Task<Result<Json>> PathInspector::DescribeData(fs::Inode inode) {
   };
   add_page(inode.first_page);
   for (const BlockNumber stripe : inode.stripes) bytes_by_group.try_emplace(GetGroupId(stripe));
-  BlockRange range{inode.map_range, inode.map_range == 0 ? 0 : fs::kRangeSize};
-  if (range.count > 0) co_await WaitForWriteBack(node_);
-  for (uint32_t page_count = 0; range.count > 0 && page_count < kMaxScannedPageCount;) {
+  fs::PageRange pages{1, inode.GetPageCount()};
+  if (inode.HasMapPages()) co_await WaitForWriteBack(node_);
+  for (uint32_t page_count = 0; pages.first < pages.end && page_count < kMaxScannedPageCount;) {
+    const BlockRange range = inode.GetPageBlocks(pages);
     const ScanPage page = CO_TRY(co_await RunStoredRead<ScanPage>(
         node_, range.first,
         [range](block::BlockClient& blocks) { return blocks.Scan({range, 64}); }));
     for (const Block& block : page.blocks) {
-      if (inode.IsPageStale(block.range.first - inode.map_range)) continue;
+      if (inode.IsPageStale(pages.first + (block.range.first - range.first))) continue;
       add_page(CO_TRY(fs::DecodeBlock<fs::MapPage>(block)));
     }
     page_count += std::max<size_t>(page.blocks.size(), 1);
-    range = page.remainder;
+    pages.first += range.count - page.remainder.count;
   }
   Json groups = Json::array();
   for (const auto [group, byte_count] : bytes_by_group) {
     groups.emplace_back(DescribeGroup(group))["bytes"] = byte_count;
   }
-  co_return Json{{"data_groups", std::move(groups)}, {"is_data_list_complete", range.count == 0}};
+  co_return Json{{"data_groups", std::move(groups)},
+                 {"is_data_list_complete", pages.first == pages.end}};
 }
 
 Task<Json> PathInspector::DescribeLock(std::string description, BlockNumber name) {

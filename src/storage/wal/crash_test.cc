@@ -96,6 +96,20 @@ TEST_P(CrashTest, DuringMove) {
   });
 }
 
+TEST_P(CrashTest, DuringSwitchOfRecordGroup) {
+  CrashAtEveryEvent([](LogCluster& cluster, LogWorkload& workload) {
+    workload.StartSwitch(GetGroupId(workload.GetCounterBlock()));
+    CHECK(workload.Commit(7));
+    const GroupId group = GetGroupId(workload.GetAttachmentBlock(4));
+    workload.StartSwitch(group);
+    workload.StartCommits(5);
+    return Scenario{kWriter, [&cluster, &workload, group] {
+                      return workload.GetAcknowledgedCount() == 12 &&
+                             cluster.GetLog(kWriter).GetGroup() == group;
+                    }};
+  });
+}
+
 TEST_P(CrashTest, OfTheRecoverer) {
   CrashAtEveryEvent([](LogCluster& cluster, LogWorkload& workload) {
     CHECK(workload.Commit(3));

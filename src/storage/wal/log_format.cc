@@ -4,12 +4,14 @@
 #include <iterator>
 
 #include "base/concatenate_buffers.h"
+#include "cluster/map_edits.h"
 
 namespace wutong::wal {
 namespace {
 
 constexpr uint64_t kLogBlockCount = uint64_t{1} << 22;
 constexpr uint64_t kLogCount = (kGroupBlockCount - kFirstLogIndex) / kLogBlockCount;
+static_assert(kLogCount == cluster::kLogAddressCount);
 constexpr uint64_t kRingOffset = 256;
 static_assert(kCheckpointSlotCount * kCheckpointSlotBlockCount <= kRingOffset);
 static_assert(kRingOffset + kRecordSlotCount * kRecordSlotBlockCount <= kLogBlockCount);
@@ -58,6 +60,10 @@ BlockRange LogLocation::GetRange() const {
 
 BlockRange LogLocation::GetCheckpointSlot(uint64_t slot_index) const {
   return {GetRange().first + slot_index * kCheckpointSlotBlockCount, kCheckpointSlotBlockCount};
+}
+
+BlockRange LogLocation::GetRing() const {
+  return GetRange().GetSuffix(GetRange().first + kRingOffset);
 }
 
 BlockRange LogLocation::GetRecordSlot(Sequence sequence) const {

@@ -25,6 +25,7 @@ struct LogLocation {
 
   BlockRange GetRange() const;
   BlockRange GetCheckpointSlot(uint64_t slot_index) const;
+  BlockRange GetRing() const;  // All record slots.
   BlockRange GetRecordSlot(Sequence sequence) const;
   // The slots of `count` (at most kRecordSlotCount) records from `first`, in sequence order: two
   // ranges if the ring wraps.
@@ -64,15 +65,24 @@ struct LogRecord {
   LogStateChanges changes;
 };
 
+// A group that may hold records of a log.
+struct RecordGroup {
+  GroupId group = 0;
+  uint32_t loss_count = 0;  // If the map has a higher one, the records have been lost.
+};
+
 // Replaces the records up to `sequence`.
 struct LogCheckpoint {
   static constexpr uint8_t kFormatTag = 61;
+  static constexpr size_t kBaseFieldCount = 5;
 
   Incarnation incarnation = 0;
   Sequence sequence = 0;
   LogState state;
   std::vector<Block> blocks;            // Those that are not home, because their group is stalled.
   std::vector<GroupId> retired_groups;  // May hold unused copies of the log.
+  // Each later record is in one of these groups, or in that of the checkpoint.
+  std::vector<RecordGroup> record_groups;
 };
 
 // A slot holds a block count in one byte, then a tagged structure.

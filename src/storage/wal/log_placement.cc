@@ -11,7 +11,8 @@ LogGroupRank GetLogGroupRank(const cluster::ClusterMap& map, NodeId node, GroupI
   return map.groups[group].home_node == node ? LogGroupRank::kHealthyHome : LogGroupRank::kHealthy;
 }
 
-std::optional<GroupId> ChooseLogGroup(const cluster::ClusterMap& map, NodeId node) {
+std::optional<GroupId> ChooseLogGroup(const cluster::ClusterMap& map, NodeId node,
+                                      const std::vector<GroupId>& excluded_groups) {
   std::vector<int> log_counts(kMaxNodeCount);
   for (const auto& [incarnation, record] : map.incarnations) {
     if (!record.log_group || record.state != cluster::IncarnationState::kLive) continue;
@@ -26,7 +27,7 @@ std::optional<GroupId> ChooseLogGroup(const cluster::ClusterMap& map, NodeId nod
   std::optional<Cost> best;
   for (size_t group = 0; group < map.groups.size(); ++group) {
     const LogGroupRank rank = GetLogGroupRank(map, node, group);
-    if (rank == LogGroupRank::kUnusable) continue;
+    if (rank == LogGroupRank::kUnusable || std::ranges::count(excluded_groups, group) > 0) continue;
     int log_count = 0;
     NodeId distance = 0;
     for (const cluster::Replica& replica : map.groups[group].write_set) {

@@ -12,7 +12,8 @@ enum class LogGroupRank { kUnusable, kDegraded, kHealthy, kHealthyHome };
 LogGroupRank GetLogGroupRank(const cluster::ClusterMap& map, NodeId node, GroupId group);
 
 // Returns a usable group of the best rank, preferring one whose replicas hold few logs.
-std::optional<GroupId> ChooseLogGroup(const cluster::ClusterMap& map, NodeId node);
+std::optional<GroupId> ChooseLogGroup(const cluster::ClusterMap& map, NodeId node,
+                                      const std::vector<GroupId>& excluded_groups);
 
 // Whether some group has a better rank than `group`.
 bool HasBetterLogGroup(const cluster::ClusterMap& map, NodeId node, GroupId group);

@@ -33,25 +33,17 @@ Task<Result<LogCheckpoint>> ReadCheckpoint(block::BlockClient& client, LogLocati
   co_return DecodeSlot<LogCheckpoint>(location, newest);
 }
 
-// Appends the records to `log`, and returns the blocks of each.
-Task<Result<std::vector<std::vector<Block>>>> ReadRecords(block::BlockClient& client,
-                                                          LogLocation location, NodeId replica,
-                                                          Sequence max_sequence, StoredLog& log) {
-  std::vector<std::vector<Block>> record_blocks;
-  for (const BlockRange range :
-       location.GetRecordSlots(log.checkpoint.sequence + 1, kRecordSlotCount)) {
-    const std::vector<Block> blocks = CO_TRY(co_await ScanRange(client, range, replica));
-    for (uint64_t i = 0; i < range.count / kRecordSlotBlockCount; ++i) {
-      const Sequence sequence = log.GetLastSequence() + 1;
-      const auto slot = FindSlotBlocks(location.GetRecordSlot(sequence), blocks);
-      if (slot.empty() || sequence > max_sequence) co_return record_blocks;
-      LogRecord record = CO_TRY(DecodeSlot<LogRecord>(location, slot));
-      if (record.sequence != sequence) co_return record_blocks;
-      log.records.push_back(std::move(record));
-      record_blocks.emplace_back(slot.begin(), slot.end());
-    }
-  }
-  co_return record_blocks;
+// The blocks in the record slots of one group.
+struct StoredRing {
+  LogLocation location;
+  NodeId replica = 0;
+  std::vector<Block> blocks;
+};
+
+Task<Result<StoredRing>> ReadRing(block::BlockClient& client, LogLocation location,
+                                  NodeId replica) {
+  co_return StoredRing{location, replica,
+                       CO_TRY(co_await ScanRange(client, location.GetRing(), replica))};
 }
 
 // An absent attachment has been discarded since. Those of other groups preceded the record.
@@ -66,28 +58,60 @@ Task<Result<>> ReadAttachments(block::BlockClient& client, GroupId group, NodeId
   co_return {};
 }
 
+// A later recoverer may read a checkpoint that does not name the group of `ring`.
+Task<Result<RecordRewrite>> PlanRewrite(block::BlockClient& client, const StoredRing& ring,
+                                        const LogRecord& record, LogLocation target) {
+  RecordRewrite rewrite;
+  for (Block block : FindSlotBlocks(ring.location.GetRecordSlot(record.sequence), ring.blocks)) {
+    block.range.first = MakeBlockNumber(target.group, GetBlockIndex(block.range.first));
+    rewrite.blocks.push_back(std::move(block));
+  }
+  const GroupId group = ring.location.group;
+  CO_TRY(co_await ReadAttachments(client, group, ring.replica, record,
+                                  group == target.group ? rewrite.blocks : rewrite.earlier_blocks));
+  co_return rewrite;
+}
+
+// Appends the next record to `log`, and returns the first ring that has it, or null.
+Result<const StoredRing*> AppendNextRecord(const std::vector<StoredRing>& rings, StoredLog& log) {
+  const Sequence sequence = log.GetLastSequence() + 1;
+  for (const StoredRing& ring : rings) {
+    const auto slot = FindSlotBlocks(ring.location.GetRecordSlot(sequence), ring.blocks);
+    if (slot.empty()) continue;
+    LogRecord record = TRY(DecodeSlot<LogRecord>(ring.location, slot));
+    if (record.sequence != sequence) continue;
+    log.records.push_back(std::move(record));
+    return &ring;
+  }
+  return nullptr;
+}
+
 }  // namespace
 
-Task<Result<StoredLog>> ReadLog(block::BlockClient& client, LogLocation location, NodeId replica,
+Task<Result<StoredLog>> ReadLog(block::BlockClient& client, LogLocation location,
+                                ReplicaSource select_replica,
                                 std::optional<Sequence> last_sequence) {
   StoredLog log;
+  const NodeId replica = CO_TRY(co_await select_replica(location.group));
   log.checkpoint = CO_TRY(co_await ReadCheckpoint(client, location, replica));
-  std::vector<std::vector<Block>> record_blocks = CO_TRY(
-      co_await ReadRecords(client, location, replica, last_sequence.value_or(~Sequence{0}), log));
-
-  if (last_sequence) {
-    // A log that is discarded during the read looks truncated, and would list live data as
-    // unclaimed.
-    if (log.GetLastSequence() == *last_sequence || log.GetLastSequence() == 0) co_return log;
-    co_return MakeError(ErrorCode::kCorrupt, "the log ends at record {}, expected {}",
-                        log.GetLastSequence(), *last_sequence);
+  std::vector<Task<Result<StoredRing>>> reads;
+  reads.push_back(ReadRing(client, location, replica));
+  for (const RecordGroup& named : log.checkpoint.record_groups) {
+    const NodeId node = CO_TRY(co_await select_replica(named.group));
+    reads.push_back(ReadRing(client, {location.incarnation, named.group}, node));
   }
+  const std::vector<StoredRing> rings = CO_TRY(co_await WhenAllSucceed(std::move(reads)));
 
-  for (size_t i = 0; i < log.records.size(); ++i) {
+  std::vector<const StoredRing*> sources;  // Of each record.
+  while (log.GetLastSequence() < last_sequence.value_or(~Sequence{0})) {
+    const StoredRing* ring = CO_TRY(AppendNextRecord(rings, log));
+    if (ring == nullptr) break;
+    sources.push_back(ring);
+  }
+  for (size_t i = 0; i < log.records.size() && !last_sequence; ++i) {
     if (log.records[i].sequence <= log.records.back().durable_sequence) continue;
-    CO_TRY(co_await ReadAttachments(client, location.group, replica, log.records[i],
-                                    record_blocks[i]));
-    log.unconfirmed_writes.push_back(std::move(record_blocks[i]));
+    log.unconfirmed_writes.push_back(
+        CO_TRY(co_await PlanRewrite(client, *sources[i], log.records[i], location)));
   }
   co_return log;
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <vector>
 
@@ -8,19 +9,28 @@
 
 namespace wutong::wal {
 
+// What puts a record that may be on one replica only into the group of the checkpoint.
+struct RecordRewrite {
+  std::vector<Block> earlier_blocks;  // Its attachments, if it was found in another group.
+  std::vector<Block> blocks;          // To be written atomically.
+};
+
 struct StoredLog {
   LogCheckpoint checkpoint;
   std::vector<LogRecord> records;  // The gap-free run after the checkpoint.
-  // For each of the last records, which may be on one replica only: its blocks and attachments.
-  std::vector<std::vector<Block>> unconfirmed_writes;
+  std::vector<RecordRewrite> unconfirmed_writes;
 
   Sequence GetLastSequence() const { return checkpoint.sequence + records.size(); }
 };
 
-// Reads a fenced incarnation's log from one replica, which has a record's attachments if it has the
-// record. With `last_sequence`, the result ends there and has no `unconfirmed_writes`, or is empty
-// if an earlier recoverer has already discarded the log.
-Task<Result<StoredLog>> ReadLog(block::BlockClient& client, LogLocation location, NodeId replica,
+// Returns a node with a complete replica of the group.
+using ReplicaSource = std::function<Task<Result<NodeId>>(GroupId)>;
+
+// Reads a fenced incarnation's log from one replica of each of its groups, which has a record's
+// attachments if it has the record. With `last_sequence`, the result ends there at the latest and
+// has no `unconfirmed_writes`.
+Task<Result<StoredLog>> ReadLog(block::BlockClient& client, LogLocation location,
+                                ReplicaSource select_replica,
                                 std::optional<Sequence> last_sequence);
 
 }  // namespace wutong::wal

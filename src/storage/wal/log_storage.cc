@@ -32,7 +32,9 @@ Task<> LogStorage::Relocate(std::vector<Buffer> records) {
     co_await map_changed_.Wait();
   }
   for (bool has_spare_group = false;;) {
-    std::optional<GroupId> target = ChooseLogGroup(map, membership_.GetNodeId());
+    // A target is discarded if the move is abandoned, so it must hold no records.
+    std::optional<GroupId> target =
+        ChooseLogGroup(map, membership_.GetNodeId(), record_groups_.ListGroups());
     if (!target) {
       co_await map_changed_.Wait();
       continue;
@@ -60,22 +62,34 @@ Task<> LogStorage::Relocate(std::vector<Buffer> records) {
       AdvanceCheckpointSlot();
       membership_.GetScope().Spawn(DiscardRetiredCopy(*group_));
     }
+    for (const GroupId group : std::exchange(record_groups_, {}).ListGroups()) {
+      membership_.GetScope().Spawn(DiscardRetiredCopy(group));
+    }
     group_ = target;
     write_set_ = write_set;
     co_return;
   }
 }
 
+bool LogStorage::HasLostAnyMember() const {
+  const cluster::ClusterMap& map = membership_.GetMap();
+  return HasLostMember(map, *group_, write_set_) || record_groups_.HasLostMember(map);
+}
+
 Task<> LogStorage::WaitUntilRelocationIsNeeded() {
   const cluster::ClusterMap& map = membership_.GetMap();
-  while (!HasLostMember(map, *group_, write_set_) &&
-         !HasBetterLogGroup(map, membership_.GetNodeId(), *group_)) {
+  while (!HasLostAnyMember() && !HasBetterLogGroup(map, membership_.GetNodeId(), *group_)) {
     co_await map_changed_.Wait();
   }
 }
 
 Task<> LogStorage::WriteRecord(Sequence sequence, Buffer encoded, std::vector<Block> attachments) {
-  const GroupId group = *group_;
+  // Attachments may have got their numbers before the log changed its group.
+  std::optional<GroupId> preferred;
+  if (!attachments.empty()) preferred = GetGroupId(attachments.front().range.first);
+  const GroupId group = preferred == group_
+                            ? *group_
+                            : record_groups_.AddRecord(sequence, preferred).value_or(*group_);
   std::vector<Block> earlier_blocks;
   std::vector<Block> blocks =
       SplitIntoBlocks(GetLocation(group).GetRecordSlot(sequence), IssueVersion(), encoded);
@@ -85,7 +99,11 @@ Task<> LogStorage::WriteRecord(Sequence sequence, Buffer encoded, std::vector<Bl
 
   const cluster::ClusterMap& map = membership_.GetMap();
   Epoch earlier_epoch = 0;
-  if (!earlier_blocks.empty()) earlier_epoch = (co_await client_.Write(earlier_blocks)).value();
+  if (!earlier_blocks.empty()) {
+    membership_.GetLoop().GetMetrics().GetValue("wal_separate_attachments_total") +=
+        std::ssize(earlier_blocks);
+    earlier_epoch = (co_await client_.Write(earlier_blocks)).value();
+  }
   co_await WriteAtomically(client_, std::move(blocks));
   // Under a valid lease, no recoverer can have read the log before this record arrived.
   if (!membership_.HasLease()) co_await membership_.WaitForLease();
@@ -94,19 +112,44 @@ Task<> LogStorage::WriteRecord(Sequence sequence, Buffer encoded, std::vector<Bl
   })) {
     earlier_epoch = (co_await client_.Write(earlier_blocks)).value();
   }
-  while (HasLostMember(map, group, write_set_)) co_await map_changed_.Wait();
+  while (HasLostAnyMember()) co_await map_changed_.Wait();
+}
+
+Task<> LogStorage::SwitchGroup(GroupId group) {
+  for (requested_group_ = group; requested_group_;) co_await request_handled_.Wait();
+}
+
+std::optional<GroupId> LogStorage::ChooseNextRecordGroup() const {
+  if (!requested_group_ || !membership_.GetMap().IsHealthy(*requested_group_) ||
+      retired_groups_.contains(*requested_group_)) {
+    return record_groups_.GetCurrent();
+  }
+  return requested_group_ == group_ ? std::nullopt : requested_group_;
 }
 
 Task<> LogStorage::WriteCheckpoint(LogCheckpoint checkpoint, store::Durability durability) {
+  const std::optional<GroupId> request = requested_group_;
+  const std::optional<GroupId> next = ChooseNextRecordGroup();
+  checkpoint.record_groups =
+      record_groups_.BeginCheckpoint(membership_.GetMap(), checkpoint.sequence, next);
   co_await WriteCheckpointSlot(*group_, checkpoint, durability);
   checkpoint_ = std::move(checkpoint);
+  for (const GroupId group : record_groups_.EndCheckpoint(next)) {
+    membership_.GetScope().Spawn(DiscardRetiredCopy(group));
+  }
+  if (requested_group_ == request) requested_group_.reset();
+  request_handled_.NotifyAll();
 }
 
 Task<> LogStorage::Trim(Sequence sequence, store::Durability durability) {
+  std::vector<GroupId> groups = record_groups_.ListGroups(trimmed_sequence_ + 1);
+  groups.push_back(*group_);
   std::vector<Block> tombstones;
-  for (const BlockRange range :
-       GetLocation(*group_).GetRecordSlots(trimmed_sequence_ + 1, sequence - trimmed_sequence_)) {
-    tombstones.push_back(MakeTombstone(range, IssueVersion()));
+  for (const GroupId group : groups) {
+    for (const BlockRange range :
+         GetLocation(group).GetRecordSlots(trimmed_sequence_ + 1, sequence - trimmed_sequence_)) {
+      tombstones.push_back(MakeTombstone(range, IssueVersion()));
+    }
   }
   co_await WriteInBatches(client_, std::move(tombstones), durability);
   trimmed_sequence_ = sequence;
@@ -123,13 +166,18 @@ Task<> LogStorage::WriteCopy(GroupId target, const std::vector<Buffer>& records)
   }
   std::vector<Task<>> writes;
   writes.push_back(WriteInBatches(client_, std::move(blocks), store::Durability::kImmediate));
+  // In the group that the map names, a recoverer can find the new checkpoint at once.
+  if (target == group_ && !record_groups_.ListGroups().empty()) {
+    co_await WhenAll(std::exchange(writes, {}));
+  }
+  checkpoint_.record_groups.clear();
   writes.push_back(WriteCheckpointSlot(target, checkpoint_, store::Durability::kImmediate));
   co_await WhenAll(std::move(writes));
 }
 
 Task<> LogStorage::WriteCheckpointSlot(GroupId group, LogCheckpoint& checkpoint,
                                        store::Durability durability) {
-  checkpoint.retired_groups.clear();
+  checkpoint.retired_groups = record_groups_.ListGroups();
   for (const auto& [retired, version] : retired_groups_) {
     checkpoint.retired_groups.push_back(retired);
   }

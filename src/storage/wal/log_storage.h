@@ -6,6 +6,7 @@
 
 #include "block/block_client.h"
 #include "wal/log_format.h"
+#include "wal/record_groups.h"
 
 namespace wutong::wal {
 
@@ -18,17 +19,21 @@ class LogStorage {
   // Opens the log, or copies it to the write set of the best group and names that group in the map.
   // `records` are the durable ones after the checkpoint, encoded.
   Task<> Relocate(std::vector<Buffer> records);
-  // Returns when the write set has lost a member, or a better group exists.
+  // Returns when a write set has lost a member, or a better group exists.
   Task<> WaitUntilRelocationIsNeeded();
 
   // Returns when the record and `attachments` are on the whole write sets of their groups. Never
-  // returns once the log's write set has lost a member.
+  // returns once one of the log's write sets has lost a member.
   Task<> WriteRecord(Sequence sequence, Buffer encoded, std::vector<Block> attachments);
   Task<> WriteCheckpoint(LogCheckpoint checkpoint, store::Durability durability);
   // Discards the records up to `sequence`.
   Task<> Trim(Sequence sequence, store::Durability durability);
 
-  std::optional<GroupId> GetGroup() const { return group_; }
+  // As in WriteAheadLog.
+  Task<> SwitchGroup(GroupId group);
+  std::optional<GroupId> GetGroup() const {
+    return record_groups_.GetCurrent() ? record_groups_.GetCurrent() : group_;
+  }
   const LogCheckpoint& GetCheckpoint() const { return checkpoint_; }
   Sequence GetTrimmedSequence() const { return trimmed_sequence_; }
 
@@ -38,6 +43,8 @@ class LogStorage {
   void AdvanceCheckpointSlot() {
     next_checkpoint_slot_ = (next_checkpoint_slot_ + 1) % kCheckpointSlotCount;
   }
+  bool HasLostAnyMember() const;
+  std::optional<GroupId> ChooseNextRecordGroup() const;
   Task<> WriteCopy(GroupId target, const std::vector<Buffer>& records);
   Task<> WriteCheckpointSlot(GroupId group, LogCheckpoint& checkpoint,
                              store::Durability durability);
@@ -49,8 +56,11 @@ class LogStorage {
   block::BlockClient& client_;
   Condition map_changed_;
 
-  std::optional<GroupId> group_;
-  std::vector<cluster::Replica> write_set_;  // Each of these has the whole log.
+  std::optional<GroupId> group_;             // The map names it, and it holds the checkpoint.
+  std::vector<cluster::Replica> write_set_;  // Each of these has all that is in `group_`.
+  RecordGroups record_groups_;
+  std::optional<GroupId> requested_group_;
+  Condition request_handled_;
   // Groups with an unused copy, and the version of the latest tombstone that was sent for it.
   std::map<GroupId, Version> retired_groups_;
   LogCheckpoint checkpoint_;  // The durable one.

@@ -23,14 +23,27 @@ class Recovery {
            Incarnation fenced)
       : membership_(membership), client_(client), own_log_(own_log), fenced_(fenced) {}
 
-  // `attempt_index` selects the replica to read.
+  // `attempt_index` selects the replicas to read. Fails with kNotFound if records have been lost.
   Task<Result<RecoveredLog>> ReplayAndTakeOver(size_t attempt_index) {
     const cluster::IncarnationRecord record = membership_.GetMap().incarnations.at(fenced_);
     StoredLog log;
     if (record.log_group) {
-      const NodeId replica = co_await WaitForReplica(*record.log_group, attempt_index);
-      log = CO_TRY(
-          co_await ReadLog(client_, {fenced_, *record.log_group}, replica, record.last_sequence));
+      log = CO_TRY(co_await ReadLog(
+          client_, {fenced_, *record.log_group},
+          [=, this](GroupId group) { return WaitForReplica(group, attempt_index); },
+          record.last_sequence));
+    }
+    if (HasLostRecordGroup(log.checkpoint)) {
+      CO_TRY(co_await membership_.ChangeMap(cluster::MarkRecovered{fenced_, /*is_lost=*/true}));
+      ++membership_.GetLoop().GetMetrics().GetValue("wal_lost_logs_total");
+      co_return MakeError(ErrorCode::kNotFound, "a group with its records was declared lost");
+    }
+    // A log that is discarded during the read looks truncated, and would list live data as
+    // unclaimed.
+    if (record.IsReplayed() && log.GetLastSequence() != 0 &&
+        log.GetLastSequence() != record.last_sequence) {
+      co_return MakeError(ErrorCode::kCorrupt, "the log ends at record {}, expected {}",
+                          log.GetLastSequence(), *record.last_sequence);
     }
     CO_TRY(ValidateLog(log));
     FinishStep("read");
@@ -84,7 +97,17 @@ class Recovery {
     return MakeError(ErrorCode::kCorrupt, "the log has a malformed block or range");
   }
 
-  Task<NodeId> WaitForReplica(GroupId group, size_t attempt_index) {
+  // The remaining records may be older than blocks that have gone home.
+  bool HasLostRecordGroup(const LogCheckpoint& checkpoint) const {
+    return std::ranges::any_of(checkpoint.record_groups, [this](const RecordGroup& named) {
+      return membership_.GetMap().groups[named.group].loss_count > named.loss_count;
+    });
+  }
+
+  Task<Result<NodeId>> WaitForReplica(GroupId group, size_t attempt_index) {
+    if (group >= membership_.GetMap().groups.size()) {
+      co_return MakeError(ErrorCode::kCorrupt, "the log names the unknown group {}", group);
+    }
     while (true) {
       std::vector<NodeId> nodes;
       for (const cluster::Replica& replica : membership_.GetMap().groups[group].write_set) {
@@ -100,11 +123,17 @@ class Recovery {
   Task<> RewriteUnconfirmedRecords(StoredLog& log) {
     std::vector<Task<>> writes;
     writes.reserve(log.unconfirmed_writes.size());
-    for (std::vector<Block>& blocks : log.unconfirmed_writes) {
-      writes.push_back(WriteAtomically(client_, std::move(blocks)));
+    for (RecordRewrite& rewrite : log.unconfirmed_writes) {
+      writes.push_back(RewriteRecord(std::move(rewrite)));
     }
     co_await WhenAll(std::move(writes));
     FinishStep("rewrite");
+  }
+
+  Task<> RewriteRecord(RecordRewrite rewrite) {
+    co_await WriteInBatches(client_, std::move(rewrite.earlier_blocks),
+                            store::Durability::kImmediate);
+    co_await WriteAtomically(client_, std::move(rewrite.blocks));
   }
 
   // Releases the locks, and makes every later recoverer ignore any further records.
@@ -195,6 +224,11 @@ class RecoveryService {
          incarnations.contains(fenced) && IsAssigned(incarnations.at(fenced)); ++attempt_index) {
       const Result<> result = co_await Recover(fenced, attempt_index);
       if (result) break;
+      if (!incarnations.contains(fenced) && result.error().code == ErrorCode::kNotFound) {
+        Log(LogLevel::kError, "gave up the log of incarnation {}: {}", fenced,
+            result.error().message);
+        break;
+      }
       Log(delay == kMaxRetryDelay ? LogLevel::kError : LogLevel::kInfo,
           "recovery of incarnation {} failed and will be retried: {}", fenced,
           result.error().message);

@@ -80,8 +80,11 @@ class WriteAheadLog {
   // Returns when everything appended so far is home and checkpointed.
   virtual Task<> Checkpoint() = 0;
 
-  // The log's current group; unset until the log is open.
+  // The group that takes new records; unset until the log is open.
   virtual std::optional<GroupId> GetGroup() const = 0;
+  // Has `group` take the records that follow the next checkpoint, if it is healthy. Returns after
+  // that checkpoint. Delays no commit.
+  virtual Task<> SwitchGroup(GroupId group) = 0;
   virtual const std::set<BlockNumber>& GetOrphans() const = 0;
   // The reserved numbers that no transaction has claimed.
   virtual std::vector<BlockRange> GetUnclaimedRanges() const = 0;

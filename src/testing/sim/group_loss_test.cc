@@ -163,15 +163,27 @@ TEST(GroupLossTest, AnUnavailableGroupCausesNoRepair) {
   EXPECT_GT(unavailable_data_count, 0);
 }
 
-TEST(GroupLossTest, AllocatableIndexesOfSuccessiveLossesAreDisjoint) {
-  for (const bool is_for_data : {false, true}) {
-    uint64_t previous_end = is_for_data ? fs::kFirstDataIndex : fs::kFirstMetadataIndex;
-    for (uint32_t loss_count = 0; loss_count < 100; ++loss_count) {
-      const fs::IndexRange range = fs::GetAllocatableIndexes(is_for_data, loss_count);
-      EXPECT_EQ(range.first, std::exchange(previous_end, range.end));
-    }
-    EXPECT_EQ(previous_end, is_for_data ? wal::kFirstLogIndex : fs::kFirstDataIndex);
+TEST(GroupLossTest, LogWithRecordsInALostGroupIsGivenUp) {
+  LossScenario farm(1);
+  const auto get_log_group = [&] { return *farm.GetNode(3)->GetIncarnation()->log->GetGroup(); };
+  farm.WriteTree("/before");
+  const std::vector<size_t> checkpoint_replicas = farm.ListReplicaIndexes(
+      *farm.GetLatestMap().incarnations.at(farm.GetMembership(3).GetIncarnation()).log_group);
+  const std::string contents = GenerateBytes(1, 200 * kKiB);
+  auto write_file = [&, index = 0] mutable {
+    farm.Call(3, &PathClient::WriteFile, fmt::format("/before/node3/frame{}", index++), contents);
+  };
+  while (farm.ListReplicaIndexes(get_log_group()) == checkpoint_replicas) {
+    write_file();
+    farm.RunFor(100ms);
   }
+  write_file();
+  farm.EraseDisks(farm.ListReplicaIndexes(get_log_group()));
+  node::NodeCheckSource source(*farm.GetNode(0));
+  EXPECT_EQ(farm.RunTask(0, fsck::AssessLoss(source, {})).value().waiting_logs.size(), 1);
+  farm.AcceptAssessedLoss();
+  EXPECT_EQ(farm.SumMetric("wal_lost_logs_total"), 1);
+  farm.ExpectClean();
 }
 
 }  // namespace

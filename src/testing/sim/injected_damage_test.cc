@@ -1,7 +1,9 @@
 // Injects each kind of damage below the file system, and expects the checker to name it.
+#include <fcntl.h>
 #include <gmock/gmock.h>
 #include <sys/stat.h>
 
+#include "base/safety_rules.h"
 #include "sim/farm_test_fixture.h"
 
 namespace wutong::sim {
@@ -108,6 +110,29 @@ TEST_F(InjectedDamageTest, FindsAMissingDataBlockWhichReadsAsAnError) {
   EXPECT_EQ(GetErrno(farm_.TryCall(1, &PathClient::ReadFile, "/first")), EIO);
 }
 
+TEST_F(InjectedDamageTest, FindsAMissingMapPageWhichReadsAsAnError) {
+  std::set<std::string> paths;
+  for (const uint32_t page_index : {1U, fs::kSmallMapPageCount}) {
+    const std::string path = *paths.insert(fmt::format("/sparse{}", page_index)).first;
+    const uint64_t offset = page_index * fs::kPageSpan;
+    const fs::HandleId writer = farm_.Call(0, &PathClient::Open, path, O_WRONLY | O_CREAT);
+    farm_.Call(0, &PathClient::Write, writer, offset, "lost");
+    farm_.Call(0, &PathClient::Write, writer, offset + fs::kPageSpan, "kept");
+    farm_.Call(0, &PathClient::Close, writer);
+    farm_.GetSimulator().RunFor(5s);
+    WriteBlock(ReadInode(path).GetPageNumber(page_index), {});
+
+    const fs::HandleId reader = farm_.Call(1, &PathClient::Open, path, O_RDONLY);
+    EXPECT_EQ(GetErrno(farm_.TryCall(1, &PathClient::Read, reader, offset, 4)), EIO);
+    EXPECT_EQ(GetErrno(farm_.RunTask(1, farm_.GetFileSystem(1).Seek(reader, 0, SEEK_DATA))), EIO);
+    EXPECT_EQ(farm_.Call(1, &PathClient::Read, reader, offset + fs::kPageSpan, 4), "kept");
+    const ScopedRuleRemoval removal("verify_holes");
+    const fs::HandleId other = farm_.Call(2, &PathClient::Open, path, O_RDONLY);
+    EXPECT_EQ(farm_.Call(2, &PathClient::Read, other, offset, 4), std::string(4, '\0'));
+  }
+  ExpectFindings({"missing_block", "orphaned_block"}, paths);
+}
+
 TEST_F(InjectedDamageTest, FindsAnUnreadableInode) {
   WriteBlock(GetNumber("/large/3"), Encode(fs::Inode::kFormatTag, 1));
   ExpectFindings({"unreadable_block", "dangling_entry"});
@@ -154,9 +179,10 @@ TEST_F(InjectedDamageTest, FindsABlockPastTheEndOfATimeRange) {
   const BlockRange range = ReadInode("/large").GetTimeRange();
   WriteBlock(range.first + 100, EncodeTagged(fs::DirectoryTime()));
   WriteBlock(range.GetEnd(), EncodeTagged(fs::DirectoryTime()));
-  ExpectFindings({"orphaned_block"});
+  ExpectFindings({"orphaned_block", "unreserved_block"});
+  const auto is_past_end = testing::Field(&fsck::Finding::block, range.GetEnd());
   EXPECT_THAT(farm_.RunFileSystemCheck(1)->findings,
-              testing::ElementsAre(testing::Field(&fsck::Finding::block, range.GetEnd())));
+              testing::ElementsAre(is_past_end, is_past_end));
 }
 
 TEST_F(InjectedDamageTest, FindsARangeThatHasTwoOwners) {

@@ -25,6 +25,12 @@ void LogWorkload::StartCommits(size_t count) {
   cluster_.GetCluster().GetMembership(writer_index_).GetScope().Spawn(RunCommits(count));
 }
 
+void LogWorkload::StartSwitch(GroupId group) {
+  TaskScope& scope = cluster_.GetCluster().GetMembership(writer_index_).GetScope();
+  scope.Spawn(cluster_.GetLog(writer_index_).SwitchGroup(group));
+  scope.Spawn(cluster_.GetLog(writer_index_).Checkpoint());
+}
+
 bool LogWorkload::Commit(size_t count) {
   const size_t expected_count = appended_count_ + count;
   StartCommits(count);

@@ -21,6 +21,8 @@ class LogWorkload {
   void StartCommits(size_t count);
   // Returns false if the commits are not all acknowledged within a minute.
   [[nodiscard]] bool Commit(size_t count);
+  // Starts to move the records to `group`, with a checkpoint of the transactions so far.
+  void StartSwitch(GroupId group);
   size_t GetAcknowledgedCount() const { return acknowledged_count_; }
 
   BlockNumber GetCounterBlock() const { return MakeBlockNumber(counter_group_, 0); }

@@ -21,6 +21,10 @@ struct AcceptLossArguments {
 void PrintLoss(const fsck::LossReport& loss) {
   fmt::print("lost groups: [{}]\nlost logs, by incarnation: [{}]\n", fmt::join(loss.groups, ", "),
              fmt::join(loss.logs, ", "));
+  if (!loss.waiting_logs.empty()) {
+    fmt::print("logs that are lost if they have records in those groups: [{}]\n",
+               fmt::join(loss.waiting_logs, ", "));
+  }
   if (!loss.trusted_groups.empty()) {
     fmt::print("groups that keep their only copy, as with --trust-running-nodes: [{}]\n",
                fmt::join(loss.trusted_groups, ", "));

@@ -11,6 +11,7 @@
 #include <thread>
 
 #include "base/ids.h"
+#include "fs/space/regions.h"
 #include "fuse/unlink_batch.h"
 #include "real_runtime/posix.h"
 
@@ -38,9 +39,10 @@ using FileList = std::vector<std::pair<ino_t, std::string>>;
 std::vector<std::string> OrderForUnlinking(FileList files) {
   constexpr size_t kRunLength = 32;
   std::ranges::sort(files);
+  const auto get_group = [&](size_t index) { return files[index].first / fs::kGroupSerialCount; };
   std::vector<std::pair<size_t, size_t>> order;  // The run within the group, and the file's index.
   for (size_t index = 0, group_start = 0; index < files.size(); ++index) {
-    if (GetGroupId(files[index].first) != GetGroupId(files[group_start].first)) group_start = index;
+    if (get_group(index) != get_group(group_start)) group_start = index;
     order.emplace_back((index - group_start) / kRunLength, index);
   }
   std::ranges::sort(order);

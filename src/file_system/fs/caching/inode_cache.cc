@@ -2,6 +2,7 @@
 
 #include "base/shrink_table.h"
 #include "fs/caching/metadata_reader.h"
+#include "fs/space/serial_numbers.h"
 
 namespace wutong::fs {
 namespace {
@@ -27,6 +28,7 @@ Result<std::shared_ptr<CachedInode>> InodeCache::Insert(const Block& block) {
   if (auto cached = Find(block.range.first)) return cached;
   auto cached = std::make_shared<CachedInode>();
   cached->number = block.range.first;
+  cached->serial_number = PackSerialNumber(cached->number);
   cached->exists = block.IsPresent();
   cached->inode = TRY(DecodeBlock<Inode>(block));
   cached->version = cached->inode_version = block.version;

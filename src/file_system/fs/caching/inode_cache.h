@@ -25,6 +25,12 @@ struct BucketRequest : IntrusiveListHook {
 // What the latest estimate of a directory's time was for; see names/directory_times.h.
 enum class EstimateUse : uint8_t { kNone, kStat, kPathWalk };
 
+// The group that takes a file's new data blocks, and how many bytes it has taken.
+struct DataPlacement {
+  std::optional<GroupId> group;
+  uint64_t byte_count = 0;
+};
+
 // An inode and those of its blocks that its lock, or a bucket's lock, covers. Present from a grant
 // of kIntentRead until that right has been given up; everything in it is current.
 struct CachedInode : IntrusiveListHook {
@@ -35,6 +41,7 @@ struct CachedInode : IntrusiveListHook {
   }
 
   InodeNumber number = 0;
+  std::optional<uint64_t> serial_number;  // Set while the inode exists and is locked.
   bool exists = false;
   Inode inode;
   Version version = 0;         // Of the latest change; for a directory, to its entries too.
@@ -73,6 +80,8 @@ struct CachedInode : IntrusiveListHook {
   RemovalPredictor removals;
 
   std::map<uint32_t, std::shared_ptr<MapPage>> pages;
+  bool has_verified_map = false;  // See map_verification.h.
+  DataPlacement data_placement;
   bool has_been_opened = false;  // For reading; if so, the kernel probably has the file's pages.
 
   // Where this node last saw a file, for log messages.

@@ -23,6 +23,10 @@ Task<Result<LockedInode>> LockInodeBlock(Session& session, lock::LockRequest req
         CO_TRY(session.inodes.Insert(CO_TRY(co_await session.metadata.Read(request.name))));
   }
   session.inodes.MarkUsed(*locked.cached);
+  if (locked.cached->exists && !locked.cached->serial_number) {
+    locked.cached->serial_number =
+        CO_TRY(co_await session.serial_table.GetSerialNumber(request.name));
+  }
   if (NeedsDirectoryTimes(locked)) CO_TRY(co_await LoadDirectoryTimes(session, *locked.cached));
   co_return locked;
 }
@@ -37,7 +41,8 @@ Task<Result<LockedInode>> LockInode(Session& session, lock::LockRequest request)
 std::optional<LockedInode> TryLockInode(Session& session, lock::LockRequest request) {
   LockedInode locked{session.locks.TryPin(request.name, request.minimum, request.preferred),
                      session.inodes.Find(request.name)};
-  if (!locked.pin || !locked.cached || !locked.cached->IsUsable() || NeedsDirectoryTimes(locked)) {
+  if (!locked.pin || !locked.cached || !locked.cached->IsUsable() ||
+      !locked.cached->serial_number || NeedsDirectoryTimes(locked)) {
     return std::nullopt;
   }
   session.inodes.MarkUsed(*locked.cached);
@@ -92,6 +97,7 @@ Attributes MakeAttributes(Session& session, const LockedInode& locked) {
   Attributes attributes{locked.cached->number, inode.status, inode.data_version,
                         HasStableContents(inode, locked.pin.GetRights())};
   attributes.acl_checksum = ComputeAclChecksum(inode);
+  attributes.serial_number = locked.cached->serial_number.value_or(0);
   InodeStatus& status = attributes.status;
   if (inode.IsDirectory()) {
     attributes.data_version = locked.cached->version;

@@ -66,7 +66,9 @@ FileCommit::FileCommit(Session& session, CachedInode& cached, OpenFile& file)
 bool FileCommit::FitsInInode(const ByteRanges& data) const {
   const Inode& inode = cached_.inode;
   return data.GetEnd() <= kMaxInlineDataSize && inode.first_page.extents.empty() &&
-         inode.map_range == 0;
+         !inode.HasMapPages() &&
+         (data.GetEnd() <= inode.inline_data.size() ||
+          session_.groups.HasMetadataSpace(cached_.number));
 }
 
 Task<Result<CommittedBatch>> FileCommit::CommitBatch(const ByteRanges& data) {

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "fs/files/map_verification.h"
+
 namespace wutong::fs {
 namespace {
 
@@ -12,7 +14,14 @@ constexpr size_t kSlotBytesPerFreedExtent = 2 * kKiB;
 constexpr size_t kMaxStaleRangeCount = 64;
 
 bool IsPageStored(const Inode& inode, uint32_t index) {
-  return inode.map_range != 0 && !inode.IsPageStale(index);
+  return index < inode.GetPageCount() && !inode.IsPageStale(index);
+}
+
+bool HasPagesInLostGroup(const cluster::ClusterMap& map, const Inode& inode) {
+  return std::ranges::any_of(inode.GetRanges(), [&map](BlockRange range) {
+    const GroupId group = GetGroupId(range.first);
+    return group < map.groups.size() && map.groups[group].loss_count > 0;
+  });
 }
 
 void InsertPageRange(std::vector<PageRange>& ranges, PageRange added) {
@@ -73,6 +82,20 @@ BlockSizes GetBlockSizes(std::span<const Extent> extents) {
   return {sizes.begin(), sizes.end()};
 }
 
+Task<Result<>> FileMap::AllocatePages(uint64_t end) {
+  Inode& inode = file_.inode;
+  Allocator& allocator = session_.allocator;
+  if (end > kPageSpan && !inode.HasMapPages()) {
+    inode.small_map_range =
+        CO_TRY(co_await allocator.AllocateMapRange(file_.number, kSmallMapPageCount));
+    file_.has_verified_map = true;
+  }
+  if (end > inode.GetPageCount() * kPageSpan) {
+    inode.map_range = CO_TRY(co_await allocator.AllocateMapRange(file_.number, kMaxPageCount));
+  }
+  co_return {};
+}
+
 Task<Result<>> FileMap::LoadPages(uint64_t begin, uint64_t end) {
   for (uint32_t index = std::max<uint64_t>(1, begin / kPageSpan); index * kPageSpan < end;) {
     if (!file_.pages.contains(index)) {
@@ -80,7 +103,7 @@ Task<Result<>> FileMap::LoadPages(uint64_t begin, uint64_t end) {
       MapPage page;
       if (IsPageStored(file_.inode, index)) {
         page = CO_TRY(DecodeBlock<MapPage>(
-            CO_TRY(co_await session_.metadata.Read(file_.inode.map_range + index))));
+            CO_TRY(co_await session_.metadata.Read(file_.inode.GetPageNumber(index)))));
       }
       // Another task may have changed the page and then evicted it.
       if (file_.version != version) continue;
@@ -95,18 +118,17 @@ Task<Result<>> FileMap::LoadPages(uint64_t begin, uint64_t end) {
 Task<Result<std::optional<uint32_t>>> FileMap::FindPage(uint32_t first_page) {
   const Inode& inode = file_.inode;
   if (first_page == 0) co_return 0;
-  if (inode.map_range == 0) co_return std::nullopt;
-  for (uint32_t index = first_page; index < kRangeSize;) {
+  for (uint32_t index = first_page; index < inode.GetPageCount();) {
     const auto stale = std::ranges::upper_bound(inode.stale_pages, index, {}, &PageRange::end);
-    const uint32_t end = stale == inode.stale_pages.end() ? kRangeSize : stale->first;
+    const uint32_t end = stale == inode.stale_pages.end() ? kMaxPageCount : stale->first;
     if (end <= index) {
       index = stale->end;
       continue;
     }
-    const ScanPage page =
-        CO_TRY(co_await session_.metadata.Scan({{inode.map_range + index, end - index}, 1, false}));
-    if (!page.blocks.empty()) co_return page.blocks.front().range.first - inode.map_range;
-    index = end - page.remainder.count;
+    const BlockRange range = inode.GetPageBlocks({index, end});
+    const ScanPage page = CO_TRY(co_await session_.metadata.Scan({range, 1, false}));
+    if (!page.blocks.empty()) co_return index + (page.blocks.front().range.first - range.first);
+    index += range.count - page.remainder.count;
   }
   co_return std::nullopt;
 }
@@ -152,6 +174,10 @@ void FileMap::ReplaceExtents(Change& change, uint64_t begin, uint64_t end,
 
 Task<Result<>> FileMap::PrepareRemoval(uint64_t begin, uint64_t end) {
   if (begin >= end) co_return {};
+  // The repair after a loss deletes a file that lacks a page, even if it has been rewritten.
+  if (HasPagesInLostGroup(session_.membership.GetMap(), file_.inode)) {
+    CO_TRY(co_await VerifyMapPages(session_, file_));
+  }
   CO_TRY(co_await LoadPages(begin, begin + 1));
   if (end == kMaxFileSize) co_return {};
   while (file_.inode.stale_pages.size() >= kMaxStaleRangeCount) {
@@ -165,7 +191,7 @@ void FileMap::RemoveRange(Change& change, uint64_t begin, uint64_t end) {
   Inode& inode = file_.inode;
   const PageRange whole_pages(begin / kPageSpan + 1, end / kPageSpan);
   ReplaceExtents(change, begin, std::min(end, whole_pages.first * kPageSpan), {});
-  if (inode.map_range == 0 || inode.status.size <= whole_pages.first * kPageSpan) return;
+  if (!inode.HasMapPages() || inode.status.size <= whole_pages.first * kPageSpan) return;
   if (whole_pages.first <= whole_pages.end && end % kPageSpan != 0) {
     ReplaceExtents(change, whole_pages.end * kPageSpan, end, {});
   }
@@ -180,7 +206,7 @@ void FileMap::RemoveRange(Change& change, uint64_t begin, uint64_t end) {
 void FileMap::PutPages(Change& change) {
   for (const uint32_t index : std::exchange(changed_pages_, {})) {
     const MapPage& page = GetPage(index);
-    change.PutBlock(file_.inode.map_range + index,
+    change.PutBlock(file_.inode.GetPageNumber(index),
                     page.extents.empty() ? Buffer() : EncodeTagged(page));
   }
   file_.inode.data_version = session_.membership.GetVersionClock().IssueVersion();
@@ -202,8 +228,9 @@ Task<Result<>> FreeStalePages(Session& session, CachedInode& file, uint32_t firs
   if (inode.stale_pages.size() < kMaxStaleRangeCount) {
     freed.first = std::max(freed.first, first_page);
   }
-  BlockRange range{inode.map_range + freed.first, freed.end - freed.first};
+  BlockRange range = inode.GetPageBlocks(freed);
   const BlockNumber range_end = range.GetEnd();
+  const uint32_t scanned_end = freed.first + range.count;
   ScanPage scan;
   for (; scan.blocks.empty() && range.count > 0; range = scan.remainder) {
     scan = CO_TRY(co_await session.metadata.Scan({range, kFreedPagesPerStep}));
@@ -224,7 +251,7 @@ Task<Result<>> FreeStalePages(Session& session, CachedInode& file, uint32_t firs
     change.GetTransaction().discards.push_back(scan.blocks[i].range);
   }
   // The pages below the remainder are now absent, which also reads as empty.
-  freed.end -= range.count;
+  if (scanned_end - range.count < inode.GetPageCount()) freed.end = scanned_end - range.count;
   ErasePageRange(inode.stale_pages, freed);
   change.PutInode(file);
   change.Commit(Visibility::kImmediate);

@@ -13,6 +13,8 @@ class FileMap {
  public:
   FileMap(Session& session, CachedInode& file) : session_(session), file_(file) {}
 
+  // Gives block numbers to the pages below offset `end`. Requires X and `content_mutex`.
+  Task<Result<>> AllocatePages(uint64_t end);
   // Loads the pages that cover [begin, end). They stay current while this object exists.
   Task<Result<>> LoadPages(uint64_t begin, uint64_t end);
   // Returns the first page from `first_page` on that may have extents, or nullopt.

@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include "fs/caching/inode_locks.h"
+#include "fs/files/map_verification.h"
 #include "runtime/combinators.h"
 
 namespace wutong::fs {
@@ -40,6 +41,7 @@ Task<Result<uint64_t>> FindDataOrHole(Session& session, const LockedInode& locke
   if (offset >= size) co_return MakePosixError(ENXIO);
   if (offset < inline_size) co_return whence == SEEK_DATA ? offset : inline_size;
 
+  CO_TRY(co_await VerifyHoles(session, *locked.cached));
   uint64_t position = offset;
   while (position < size) {
     FileMap map(session, *locked.cached);
@@ -135,6 +137,9 @@ Task<Result<std::vector<Buffer>>> ReadLockedFile(Session& session, const LockedI
       CO_TRY(result);
     }
     bytes.InsertFrom(buffered);
+    if (end > kPageSpan && bytes.GetByteCount() < end - offset) {
+      CO_TRY(co_await VerifyHoles(session, *locked.cached));
+    }
     co_return bytes.GetBytes(offset, end);
   }
 }

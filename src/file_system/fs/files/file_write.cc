@@ -42,11 +42,7 @@ Task<Result<uint64_t>> WriteFile(Session& session, OpenFile& file, const WriteRe
     CO_TRY(co_await write_back.Flush(file));
     co_return *buffered_offset;
   }
-  if (file.buffer.HasUncommittedData() &&
-      session.groups.IsSpaceScarce(write_back.GetUnstoredBytes())) {
-    CO_TRY(co_await write_back.Flush(file));
-  }
-  if (!session.groups.HasDataSpace()) co_return MakePosixError(ENOSPC);
+  SpaceReservation reservation = CO_TRY(co_await session.space.Reserve(request.data.size()));
   const bool has_room = write_back.HasRoom(file) || co_await write_back.WaitForRoom(file);
   const LockedInode locked = CO_TRY(co_await LockInode(session, {file.inode, lock::kModeX}));
   if (request.clears_set_id_bits && !request.data.empty()) {
@@ -68,6 +64,7 @@ Task<Result<uint64_t>> WriteFile(Session& session, OpenFile& file, const WriteRe
   }
   if (data.empty()) co_return offset;
   write_back.BufferWrite(*locked.cached, file, offset, std::move(data));
+  reservation.reset();
   buffered_offset = offset;
   if (request.is_synchronous || !has_room)
     CO_TRY(co_await write_back.Flush(file, locked.cached.get()));

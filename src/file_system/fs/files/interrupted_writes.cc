@@ -24,12 +24,14 @@ constexpr Duration kInspectionTimeout = 5s;
 using DirectoryLocations = std::map<InodeNumber, NameCache::Location>;
 
 // Replaces the "<inode N>" with which Session::DescribePath starts a path, if N is a directory.
+// Otherwise replaces N with its st_ino.
 Task<> CompletePath(Session& session, std::string& path, DirectoryLocations& locations) {
   constexpr std::string_view kPrefix = "<inode ";
   if (!path.starts_with(kPrefix)) co_return;
   InodeNumber number = 0;
   std::from_chars(path.data() + kPrefix.size(), path.data() + path.size(), number);
   std::string completed = path.substr(path.find('>') + 1);
+  path = fmt::format("<inode {}>{}", GetDisplayNumber(number), completed);
   while (number != kRootInode) {
     if (!locations.contains(number)) {
       const Result<Block> block = co_await session.metadata.Read(number);

@@ -8,6 +8,8 @@ namespace wutong::fs {
 namespace {
 
 constexpr Duration kErrorRetryInterval = 60s;
+// A step that takes longer is waiting for another node to close the file.
+constexpr Duration kStepTimeout = OpenDeadlines::kGracePeriod + 1s;
 
 void FreeInode(Change& change, CachedInode& cached) {
   DiscardPageBlocks(change, cached.inode, cached.inode.first_page);
@@ -28,7 +30,7 @@ bool IsInLocalUse(const Session& session, InodeNumber inode) {
 
 void FreeOrOrphanInode(Session& session, Change& change, CachedInode& cached) {
   if ((session.locks.GetRights(cached.number) & lock::kDelete) == 0 || cached.inode.IsDirectory() ||
-      cached.inode.map_range != 0 || !cached.content_mutex.IsIdle() ||
+      cached.inode.HasMapPages() || !cached.content_mutex.IsIdle() ||
       IsInLocalUse(session, cached.number)) {
     return change.AddOrphan(cached.number);
   }
@@ -38,7 +40,18 @@ void FreeOrOrphanInode(Session& session, Change& change, CachedInode& cached) {
 
 Task<> OrphanReclaimer::Run() {
   return session_.new_orphans.Run([this](InodeNumber inode) {
-    if (active_inodes_.insert(inode).second) session_.membership.GetScope().Spawn(Reclaim(inode));
+    if (step_start_times_.try_emplace(inode).second)
+      session_.membership.GetScope().Spawn(Reclaim(inode));
+  });
+}
+
+bool OrphanReclaimer::HasPendingFrees() const {
+  return std::ranges::any_of(session_.log.GetOrphans(), [this](InodeNumber inode) {
+    if (const auto step = step_start_times_.find(inode); step != step_start_times_.end()) {
+      return session_.loop.GetTime() < step->second + kStepTimeout;
+    }
+    const std::shared_ptr<CachedInode> cached = session_.inodes.Find(inode);
+    return !session_.open_files.FindFile(inode) || (cached && cached->inode.status.link_count > 0);
   });
 }
 
@@ -53,7 +66,7 @@ Task<> OrphanReclaimer::Reclaim(InodeNumber inode) {
       break;
     }
   }
-  active_inodes_.erase(inode);
+  step_start_times_.erase(inode);
 }
 
 Task<Result<bool>> OrphanReclaimer::RunStep(InodeNumber inode) {
@@ -64,18 +77,19 @@ Task<Result<bool>> OrphanReclaimer::RunStep(InodeNumber inode) {
   // Each round pins the lock anew, so that other nodes can use a large file between the steps.
   for (;;) {
     if (is_unlinked && IsInLocalUse(session_, inode)) co_return false;
+    step_start_times_[inode] = session_.loop.GetTime();
     co_await session_.log.WaitForCapacity();
     const LockedInode locked = CO_TRY(co_await LockInodeBlock(
         session_,
         {inode, is_unlinked ? lock::LockRights{lock::kModeX | lock::kDelete} : lock::kModeX}));
     CachedInode& cached = *locked.cached;
     const Semaphore::Permit permit = co_await cached.content_mutex.Acquire();
-    if (outdated) cached.inode = *outdated;
+    if (outdated) cached.inode = *std::exchange(outdated, std::nullopt);
     if (cached.exists && cached.inode.status.link_count == 0) {
       if (!std::exchange(is_unlinked, true) || IsInLocalUse(session_, inode)) continue;
-      if (cached.inode.map_range != 0 && cached.inode.status.size > kPageSpan) {
+      if (cached.inode.HasMapPages() && cached.inode.status.size > kPageSpan) {
         cached.inode.status.size = kPageSpan;
-        cached.inode.stale_pages = {{1, kRangeSize}};
+        cached.inode.stale_pages = {{1, kMaxPageCount}};
         if (IsRuleEnabled("partly_freed_is_stale")) cached.inode.data_version = 0;  // See IsUsable.
         cached.pages.clear();
       }

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <unordered_set>
+#include <unordered_map>
 
 #include "fs/change.h"
 
@@ -18,6 +18,8 @@ class OrphanReclaimer {
 
   // Never returns.
   Task<> Run();
+  // Whether blocks will be freed soon, without any program having to close a file.
+  bool HasPendingFrees() const;
 
  private:
   Task<> Reclaim(InodeNumber inode);
@@ -25,7 +27,7 @@ class OrphanReclaimer {
   Task<Result<bool>> RunStep(InodeNumber inode);
 
   Session& session_;
-  std::unordered_set<InodeNumber> active_inodes_;
+  std::unordered_map<InodeNumber, TimePoint> step_start_times_;  // Of each running Reclaim.
 };
 
 }  // namespace wutong::fs

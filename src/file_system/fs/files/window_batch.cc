@@ -22,9 +22,7 @@ size_t GetMaxAttachedBytes(const wal::WriteAheadLog& log) { return log.GetSlotBy
 Task<Result<>> WindowBatch::LoadPages() {
   Inode& inode = cached_.inode;
   if (windows_.back().offset < kPageSpan) co_return {};
-  if (inode.map_range == 0) {
-    inode.map_range = CO_TRY(co_await session_.allocator.AllocateLocalRange());
-  }
+  CO_TRY(co_await map_.AllocatePages(windows_.back().GetEnd()));
   std::vector<Task<Result<>>> loads;
   uint32_t previous_page = 0;
   for (const WindowWrite& window : windows_) {
@@ -113,7 +111,7 @@ Task<Result<>> WindowBatch::UploadWindows(std::span<WindowWrite> windows, size_t
   for (;;) {
     for (WindowWrite& window : windows) {
       window.block = CO_TRY(co_await session_.allocator.AllocateDataBlock(
-          may_attach_ ? session_.log.GetGroup() : std::nullopt));
+          cached_, {window.offset, window.bytes.size(), may_attach_}));
     }
     const Result<> result = co_await WriteBlocks(windows);
     if (result || result.error().code != ErrorCode::kNoSpace) co_return result;

@@ -12,6 +12,8 @@ namespace wutong::fs {
 namespace {
 
 constexpr uint64_t kDirectorySize = 4096;
+// What a new entry and its inode may take on a disk.
+constexpr uint64_t kNameBytes = 4096;
 
 Inode BuildInode(Session& session, const NewInode& request, const Inode& parent) {
   Inode inode;
@@ -125,7 +127,7 @@ class NameInsertion {
 
 Task<Result<Entry>> MakeInode(Session& session, InodeNumber parent, const std::string& name,
                               const NewInode& request, PendingResult<Entry>& pending) {
-  if (!session.groups.HasDataSpace()) co_return MakePosixError(ENOSPC);
+  const SpaceReservation reservation = CO_TRY(co_await session.space.Reserve(kNameBytes));
   NameInsertion insertion(session, parent, name);
   const InodeNumber number =
       S_ISDIR(request.mode) ? CO_TRY(co_await session.allocator.AllocateDirectoryInode()) : 0;
@@ -138,6 +140,7 @@ Task<Result<Entry>> MakeInode(Session& session, InodeNumber parent, const std::s
 
 Task<Result<Entry>> LinkInode(Session& session, InodeNumber inode, InodeNumber parent,
                               const std::string& name, PendingResult<Entry>& pending) {
+  const SpaceReservation reservation = CO_TRY(co_await session.space.Reserve(kNameBytes));
   NameInsertion insertion(session, parent, name, inode);
   CO_TRY(co_await insertion.LockAbsentName());
   CO_TRY(insertion.CheckCall(pending.call));
@@ -154,7 +157,7 @@ Task<Result<Entry>> LinkInode(Session& session, InodeNumber inode, InodeNumber p
 
 Task<Result<OpenedFile>> CreateFile(Session& session, InodeNumber parent, const std::string& name,
                                     const NewInode& request, const CallStatus* call) {
-  if (!session.groups.HasDataSpace()) co_return MakePosixError(ENOSPC);
+  const SpaceReservation reservation = CO_TRY(co_await session.space.Reserve(kNameBytes));
   NameInsertion insertion(session, parent, name);
   const LockedInode child = CO_TRY(co_await insertion.LockNewInodeAndName());
   CO_TRY(insertion.CheckCall(call));

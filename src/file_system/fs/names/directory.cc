@@ -124,7 +124,7 @@ Task<Result<bool>> IsDirectoryEmpty(Session& session, CachedInode& directory) {
   std::vector<Task<Result<bool>>> scans;
   scans.reserve(directory.inode.stripes.size());
   for (const BlockNumber stripe : directory.inode.stripes) {
-    scans.push_back(IsRangeEmpty(session, {stripe, kRangeSize}));
+    scans.push_back(IsRangeEmpty(session, {stripe, directory.inode.GetStripeSize()}));
   }
   const std::vector<bool> results = CO_TRY(co_await WhenAllSucceed(std::move(scans)));
   co_return directory.inode.inline_bucket.entries.empty() &&
@@ -135,9 +135,16 @@ Task<Result<>> StripeDirectory(Session& session, CachedInode& directory, bool is
   const Semaphore::Permit permit = co_await directory.content_mutex.Acquire();
   Inode& inode = directory.inode;
   if (inode.IsStriped()) co_return {};
-  std::vector<BlockNumber> ranges = CO_TRY(
-      co_await session.allocator.AllocateSpreadRanges(ChooseStripeCount(session, is_shared) + 1));
+  const size_t stripe_count = ChooseStripeCount(session, is_shared);
+  const uint8_t bucket_bit_count =
+      ChooseBucketBitCount(stripe_count, session.membership.GetMap().groups.size(),
+                           session.counters.GetUsedRangeShare());
+  std::vector<uint64_t> sizes(stripe_count, uint64_t{1} << bucket_bit_count);
+  sizes.push_back(kMaxNodeCount);
+  std::vector<BlockNumber> ranges =
+      CO_TRY(co_await session.allocator.AllocateSpreadRanges(std::move(sizes)));
   if (!directory.exists) co_return {};
+  inode.bucket_bit_count = bucket_bit_count;
   inode.time_range = ranges.back();
   ranges.pop_back();
   inode.stripes = std::move(ranges);

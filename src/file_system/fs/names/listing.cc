@@ -153,7 +153,8 @@ Task<Result<>> FetchNextStripes(Session& session, const LockedInode& directory,
       buffer.is_prefetch ? stripes.size() : GetPageShare(session, kFirstPageBlockCount);
   std::vector<Segment*> segments;
   while (segments.size() < max_count && buffer.next_stripe_index < stripes.size()) {
-    const BlockRange stripe{stripes[buffer.next_stripe_index++], kRangeSize};
+    const BlockRange stripe{stripes[buffer.next_stripe_index++],
+                            directory.GetInode().GetStripeSize()};
     Segment& segment = buffer.segments.emplace_back();
     segment.remainder = stripe.Contains(start) ? stripe.GetSuffix(start) : stripe;
     segments.push_back(&segment);

@@ -27,8 +27,7 @@ Task<Result<>> NameLocks::Acquire() {
   }
   InodeMap<lock::LockRights> children;
   for (;;) {
-    for (Slot& slot : slots_) slot = {slot.request};
-    inodes_.clear();
+    Unlock();
     CO_TRY(co_await LockInodes(children));
     CO_TRY(co_await LockBuckets());
 
@@ -51,8 +50,27 @@ Task<Result<>> NameLocks::Acquire() {
       }
       if (child.HasRights(rights)) slots_[i].locked_child = entry->inode;
     }
-    if (IsCurrent()) co_return {};
+    if (!IsCurrent()) continue;
+    const std::optional<BlockNumber> full_block = FindBlockWithoutSpace();
+    if (!full_block) co_return {};
+    Unlock();
+    CO_TRY(co_await session_.space.WaitForMetadataSpace(*full_block));
   }
+}
+
+void NameLocks::Unlock() {
+  for (Slot& slot : slots_) slot = {slot.request};
+  inodes_.clear();
+}
+
+std::optional<BlockNumber> NameLocks::FindBlockWithoutSpace() const {
+  for (size_t i = 0; i < slots_.size(); ++i) {
+    const Slot& slot = slots_[i];
+    if (!slot.request.may_insert || GetEntry(i) != nullptr) continue;
+    const BlockNumber number = slot.bucket ? slot.bucket_number : slot.request.parent;
+    if (!session_.groups.HasMetadataSpace(number)) return number;
+  }
+  return std::nullopt;
 }
 
 Task<Result<>> NameLocks::LockInodes(InodeMap<lock::LockRights> exclusive_rights) {

@@ -53,6 +53,9 @@ class NameLocks {
   Task<Result<>> LockInodes(InodeMap<lock::LockRights> exclusive_rights);
   Task<Result<LockedInode>> LockParent(InodeNumber parent);
   Task<Result<>> LockBuckets();
+  void Unlock();
+  // Returns a block that would gain an entry, if its disks have no room for that.
+  std::optional<BlockNumber> FindBlockWithoutSpace() const;
   Bucket& GetBucket(const Slot& slot) const;
 
   Session& session_;

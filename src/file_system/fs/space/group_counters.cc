@@ -1,0 +1,43 @@
+#include "fs/space/group_counters.h"
+
+#include "fs/caching/lock_tags.h"
+#include "fs/layout.h"
+
+namespace wutong::fs {
+
+ReservedNumbers ReservedNumbers::ExtractPrefix(uint64_t count) {
+  const BlockRange prefix{range.first, std::min(count, range.count)};
+  range = range.GetSuffix(prefix.GetEnd());
+  return {prefix, sequence};
+}
+
+Task<Result<ReservedNumbers>> GroupCounters::ReserveNumbers(GroupId group, Region region,
+                                                            uint64_t count) {
+  const BlockNumber header_number = MakeBlockNumber(group, 0);
+  const Semaphore::Permit permit = co_await header_mutexes_[group].Acquire();
+  const lock::LockPin pin = CO_TRY(co_await locks_.Acquire(
+      {.name = header_number, .minimum = lock::kModeX, .tag = kUncachedTag}));
+  // If this node failed while it held the lock, the group could not be used until its recovery.
+  idle_locks_.Push(header_number);
+  auto header = CO_TRY(DecodeBlock<GroupHeader>(CO_TRY(co_await metadata_.Read(header_number))));
+  const uint32_t loss_count = membership_.GetMap().groups[group].loss_count;
+  const IndexRange ranges = GetAllocatableIndexes(Region::kRanges, loss_count);
+  if (header.next_range_index > ranges.first) {
+    used_range_share_ = std::max(
+        used_range_share_, (header.next_range_index - ranges.first) / (ranges.GetCount() + 1.0));
+  }
+
+  const IndexRange allocatable = GetAllocatableIndexes(region, loss_count);
+  uint64_t& next_index = header.GetNextIndex(region);
+  const uint64_t first_index = std::max(next_index, ComputeFirstIndex(group, allocatable));
+  next_index = first_index + count;
+  if (next_index > allocatable.end) co_return MakePosixError(ENOSPC);
+
+  const BlockRange range{MakeBlockNumber(group, first_index), count};
+  wal::Transaction transaction;
+  transaction.images.emplace_back(header_number, EncodeTagged(header));
+  if (region == Region::kData) transaction.reserved.push_back(range);
+  co_return ReservedNumbers{range, log_.Append(std::move(transaction)).sequence};
+}
+
+}  // namespace wutong::fs

@@ -1,0 +1,94 @@
+#pragma once
+
+#include <array>
+#include <map>
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "cluster/membership.h"
+#include "fs/space/fill_limits.h"
+
+namespace wutong::fs {
+
+// Each rotates over the preferred groups by itself, so that each is spread evenly.
+enum class GroupUse : uint8_t { kInodes, kData, kLogRecords };
+
+// Decides in which placement groups a node allocates. It prefers its healthy home groups, and
+// spills to other nodes when those are degraded or fuller than the cluster, or it has none.
+class GroupSelector {
+ public:
+  explicit GroupSelector(cluster::Membership& membership) : membership_(membership) {}
+
+  // Whether some group accepts writes. The next three functions require that.
+  bool HasGroups();
+  Task<> WaitForGroups();
+  // Returns the next of the preferred groups, if possible other than `previous`.
+  GroupId SelectGroup(GroupUse use, std::optional<GroupId> previous = {});
+  GroupId PeekGroup(GroupUse use);  // Does not advance.
+  // Returns `count` random groups, whose primaries are distinct as far as possible.
+  std::vector<GroupId> SelectSpreadGroups(size_t count);
+
+  // Whether SelectGroup may return `group`.
+  bool IsPreferred(GroupId group);
+  // Whether what has started in `group` should continue there.
+  bool IsAcceptable(GroupId group);
+  bool IsLocal(GroupId group) const;
+  // Whether the metadata block `number` may be created or grow.
+  bool HasMetadataSpace(BlockNumber number);
+  // Whether every group has a disk beyond FillLimits::kExhausted.
+  bool IsExhausted();
+  FillLimits GetFillLimits();
+  // What the disks that are online can hold, after replication.
+  uint64_t GetOnlineCapacity();
+
+  // Avoids the group's disks for a while, after one of them refused a write.
+  void MarkFull(GroupId group);
+  // A stalled group ranks as a degraded one.
+  void SetStalled(GroupId group, bool is_stalled);
+
+ private:
+  enum class FillLevel : uint8_t { kFree, kFull, kOverfull, kExhausted };
+  // Lower is better, in both.
+  struct Condition {
+    FillLevel fill_level = FillLevel::kFree;
+    bool is_degraded = false;
+    bool strands_space = false;  // It has no replica in `dominant_domain_`.
+    friend auto operator<=>(const Condition&, const Condition&) = default;
+  };
+  struct Rank {
+    Condition condition;
+    bool is_fuller_than_cluster = false;
+    bool is_remote = false;
+    friend auto operator<=>(const Rank&, const Rank&) = default;
+  };
+
+  void Refresh();
+  void SummarizeDisks();
+  void RankGroups();
+  bool IsAvailable(GroupId group) const;
+  double GetUtilization(GroupId group) const;
+  FillLevel GetFillLevel(double utilization) const;
+  Rank GetRank(GroupId group) const;
+
+  cluster::Membership& membership_;
+  FillLimits limits_;
+  uint64_t online_capacity_bytes_ = 0;
+  double lowest_utilization_ = 0;
+  // A failure domain with so much of the free space that it can be filled only if it gets a replica
+  // of every block.
+  std::optional<std::string> dominant_domain_;
+
+  std::vector<GroupId> local_groups_;
+  std::vector<GroupId> groups_;  // The preferred ones.
+  Rank best_rank_;
+  std::array<size_t, 3> rotation_indexes_{};  // By GroupUse.
+  Epoch refresh_epoch_ = 0;
+  uint64_t refresh_change_count_ = 0;
+  TimePoint refresh_deadline_;
+  std::map<GroupId, TimePoint> full_until_;
+  std::set<GroupId> stalled_groups_;
+};
+
+}  // namespace wutong::fs

@@ -1,0 +1,227 @@
+#include "fs/space/space_manager.h"
+
+#include "base/safety_rules.h"
+#include "runtime/combinators.h"
+
+namespace wutong::fs {
+namespace {
+
+// The time in which stored data shows in the controller's report.
+constexpr Duration kReportDelay = 3s;
+// A node that needed a survey this recently changes the free space faster than reports follow.
+constexpr Duration kExactUsagePeriod = 10s;
+// Bounds the wait beside a program that keeps freeing too little.
+constexpr Duration kMaxFreeWaitTime = 60s;
+constexpr Duration kFreePollInterval = 100ms;
+
+Task<> RunAndSetEvent(Task<> task, std::shared_ptr<Event> completed) {
+  co_await task;
+  completed->Set();
+}
+
+// A commit must not be cancelled, so `step` runs on after the timeout.
+Task<> WaitForStep(TaskScope& scope, Task<> step) {
+  const auto completed = std::make_shared<Event>();
+  scope.Spawn(RunAndSetEvent(std::move(step), completed));
+  co_await RunWithTimeout(completed->Wait(), kSurveyStepTimeout);
+}
+
+}  // namespace
+
+SpaceManager::SpaceManager(cluster::Membership& membership, block::BlockServer* local_server,
+                           wal::WriteAheadLog& log, GroupSelector& groups)
+    : membership_(membership),
+      log_(log),
+      groups_(groups),
+      surveyor_(membership, local_server, std::bind_front(&SpaceManager::ReportPromises, this)) {}
+
+SpaceUsage SpaceManager::GetReportedUsage() {
+  const cluster::ClusterSpace space = membership_.GetClusterSpace();
+  if (space.capacity_bytes == 0) return {};
+  // The report may precede a disk that has just been added.
+  const auto capacity_bytes = static_cast<uint64_t>(
+      std::max(space.capacity_bytes, groups_.GetOnlineCapacity()) * groups_.GetFillLimits().full);
+  return {capacity_bytes, capacity_bytes - std::min(capacity_bytes, space.used_bytes)};
+}
+
+uint64_t SpaceManager::GetNodeShare(int64_t byte_count) const {
+  return std::max<int64_t>(byte_count, 0) / (4 * membership_.GetMap().nodes.size());
+}
+
+// Credit that no survey has confirmed is small enough for the headroom of the disks to hold that of
+// all nodes twice. With disks of terabytes it exceeds what a node can write between two reports.
+void SpaceManager::AdjustCreditToReport() {
+  const SpaceUsage usage = GetReportedUsage();
+  if (usage.capacity_bytes == 0) return;
+  next_report_time_ = GetTime() + kReportDelay;
+  available_bytes_ = usage.available_bytes;
+  const double headroom_share = (FillLimits::kExhausted / groups_.GetFillLimits().full) - 1;
+  uint64_t unconfirmed_bytes = GetNodeShare(usage.capacity_bytes * headroom_share);
+  unconfirmed_bytes -=
+      std::min(unconfirmed_bytes, reserved_bytes_ + write_back_.get_unstored_bytes());
+  credit_bytes_ =
+      std::min(std::max(credit_bytes_, unconfirmed_bytes), GetNodeShare(available_bytes_));
+  renewal_threshold_bytes_ = credit_bytes_ / 4 * 3;
+}
+
+Task<Result<SpaceReservation>> SpaceManager::Reserve(uint64_t byte_count) {
+  byte_count = (byte_count + Buffer::kPageSize - 1) / Buffer::kPageSize * Buffer::kPageSize;
+  if (GetTime() >= next_report_time_) AdjustCreditToReport();
+  while (credit_bytes_ < byte_count) CO_TRY(co_await AcquireCredit(byte_count));
+  credit_bytes_ -= byte_count;
+  reserved_bytes_ += byte_count;
+  SpaceReservation reservation(&reserved_bytes_, {byte_count});
+  if (credit_bytes_ < renewal_threshold_bytes_ && credit_mutex_.IsIdle()) {
+    membership_.GetScope().Spawn(RenewCreditInBackground());
+  }
+  co_return reservation;
+}
+
+Task<> SpaceManager::RenewCreditInBackground() {
+  const Semaphore::Permit permit = co_await credit_mutex_.Acquire();
+  const uint64_t target_bytes = std::max(credit_bytes_, GetNodeShare(available_bytes_));
+  co_await RequestCredit(0, target_bytes - credit_bytes_, SurveyDepth::kMeasure);
+}
+
+Task<Result<>> SpaceManager::AcquireCredit(uint64_t byte_count) {
+  const TimePoint call_time = GetTime();
+  const Semaphore::Permit permit = co_await credit_mutex_.Acquire();
+  if (credit_bytes_ >= byte_count) co_return {};
+  if (refusal_time_ > call_time && refused_bytes_ <= byte_count) co_return MakePosixError(ENOSPC);
+  co_await RequestCredit(byte_count, GetNodeShare(available_bytes_), SurveyDepth::kMeasure);
+  if (credit_bytes_ >= byte_count) co_return {};
+
+  TimePoint attempt_time;
+  const Result<> result = co_await RepeatWhileFreeing(
+      [&] {
+        attempt_time = GetTime();
+        return RequestCredit(byte_count, 0, SurveyDepth::kFlush);
+      },
+      [&](const Estimate&) { return credit_bytes_ >= byte_count; });
+  if (!result) {
+    refused_bytes_ = byte_count;
+    refusal_time_ = attempt_time;
+  }
+  co_return result;
+}
+
+Task<Result<>> SpaceManager::CheckAvailable(uint64_t byte_count) {
+  if (GetTime() >= next_report_time_) AdjustCreditToReport();
+  const auto is_sufficient = [byte_count](const Estimate& estimate) {
+    return std::cmp_greater_equal(estimate.available_bytes, byte_count);
+  };
+  const uint64_t capacity_bytes = GetReportedUsage().capacity_bytes;
+  if (capacity_bytes != 0 && byte_count > capacity_bytes) co_return MakePosixError(ENOSPC);
+  if (is_sufficient({.available_bytes = available_bytes_ / 2})) co_return {};
+  if (is_sufficient(co_await EstimateSpace(SurveyDepth::kMeasure))) co_return {};
+  co_return co_await RepeatWhileFreeing([this] { return EstimateSpace(SurveyDepth::kReclaim); },
+                                        is_sufficient);
+}
+
+Task<Result<>> SpaceManager::WaitForDiskSpace() {
+  // With kFlush, the survey would wait for the caller.
+  return RepeatWhileFreeing([this] { return EstimateSpace(SurveyDepth::kReclaim); },
+                            [this](const Estimate&) { return !groups_.IsExhausted(); });
+}
+
+Task<Result<>> SpaceManager::WaitForMetadataSpace(BlockNumber number) {
+  if (groups_.HasMetadataSpace(number)) co_return {};
+  co_return co_await RepeatWhileFreeing(
+      [this] { return EstimateSpace(SurveyDepth::kReclaim); },
+      [&](const Estimate&) { return groups_.HasMetadataSpace(number); });
+}
+
+Task<Result<>> SpaceManager::RepeatWhileFreeing(
+    std::function<Task<Estimate>()> attempt, std::function<bool(const Estimate&)> is_sufficient) {
+  const cluster::ClusterMap& map = membership_.GetMap();
+  const auto is_fenced = [&map](const auto& entry) { return !map.IsLive(entry.first); };
+  for (TimePoint deadline = TimePoint::max();;) {
+    co_await groups_.WaitForGroups();
+    const Epoch epoch = map.epoch;
+    const Estimate estimate = co_await attempt();
+    reclaiming_deadline_ = measuring_deadline_ = GetTime() + kExactUsagePeriod;
+    if (is_sufficient(estimate)) co_return {};
+    // A recovery takes over the frees of a log, and a new map may have a disk that was not asked.
+    const bool may_gain_space = estimate.has_pending_frees || map.epoch != epoch ||
+                                std::ranges::any_of(map.incarnations, is_fenced);
+    deadline = std::min(deadline, GetTime() + kMaxFreeWaitTime);
+    if (!may_gain_space || GetTime() >= deadline) co_return MakePosixError(ENOSPC);
+    co_await Sleep(kFreePollInterval);
+  }
+}
+
+Task<SpaceManager::Estimate> SpaceManager::RequestCredit(uint64_t required_bytes,
+                                                         uint64_t extra_bytes, SurveyDepth depth) {
+  CHECK(!credit_mutex_.IsIdle());
+  required_bytes_ = required_bytes;
+  extra_bytes_ = extra_bytes;
+  Estimate estimate = co_await EstimateSpace(depth);
+  // Data that was being stored during the survey may have been counted twice.
+  estimate.has_pending_frees |= estimate.unpromised_bytes + estimate.unstored_bytes >= 0;
+  credit_bytes_ += std::exchange(required_bytes_, 0) + std::exchange(extra_bytes_, 0);
+  credit_bytes_ -= std::clamp<int64_t>(-estimate.unpromised_bytes, 0, credit_bytes_);
+  renewal_threshold_bytes_ = credit_bytes_ / 2;
+  available_bytes_ = estimate.available_bytes;
+  next_report_time_ = GetTime() + kReportDelay;
+  measuring_deadline_ = GetTime() + kExactUsagePeriod;
+  co_return estimate;
+}
+
+Task<SpaceManager::Estimate> SpaceManager::EstimateSpace(SurveyDepth depth) {
+  const SpaceSurvey survey = co_await surveyor_.RunSurvey(depth);
+  const cluster::ClusterMap& map = membership_.GetMap();
+  const FillLimits limits = groups_.GetFillLimits();
+  int64_t used_bytes = 0;
+  std::map<cluster::DiskId, uint64_t> free_bytes;
+  for (const DiskUsage& disk : survey.disks) {
+    membership_.RecordDiskUtilization(
+        disk.id, cluster::EncodeUtilization(disk.used_bytes, disk.capacity_bytes));
+    used_bytes +=
+        (disk.used_bytes - std::min(disk.used_bytes, disk.surplus_bytes)) / map.replica_count;
+    free_bytes[disk.id] = std::max(0.0, (disk.capacity_bytes * limits.overfull) - disk.used_bytes);
+  }
+  const int64_t total_bytes =
+      static_cast<int64_t>(groups_.GetOnlineCapacity() * limits.full) - used_bytes;
+  const auto placeable_bytes =
+      static_cast<int64_t>(ComputePlaceableBytes(map, std::move(free_bytes)));
+  const auto unstored_bytes = static_cast<int64_t>(survey.promised.unstored_bytes);
+  const auto credit_bytes = static_cast<int64_t>(survey.promised.credit_bytes);
+  co_return Estimate{std::min(total_bytes, placeable_bytes * map.replica_count) - unstored_bytes,
+                     std::min(total_bytes, placeable_bytes) - unstored_bytes - credit_bytes,
+                     unstored_bytes, survey.promised.has_pending_frees};
+}
+
+Task<PromisedSpace> SpaceManager::ReportPromises(SurveyDepth depth) {
+  bool has_pending_frees = false;
+  if (depth >= SurveyDepth::kFlush)
+    co_await WaitForStep(membership_.GetScope(), write_back_.store_all());
+  if (depth >= SurveyDepth::kReclaim) {
+    has_pending_frees = has_pending_frees_() && IsRuleEnabled("wait_for_frees");
+    co_await WaitForStep(membership_.GetScope(), log_.Checkpoint());
+    credit_bytes_ = extra_bytes_ = renewal_threshold_bytes_ = 0;
+    available_bytes_ = 0;
+    next_report_time_ = GetTime() + kReportDelay;
+  }
+  if (!IsRuleEnabled("count_unstored_data")) co_return PromisedSpace{0, 0, has_pending_frees};
+  co_return PromisedSpace{reserved_bytes_ + write_back_.get_unstored_bytes(),
+                          credit_bytes_ + required_bytes_ + extra_bytes_, has_pending_frees};
+}
+
+Task<SpaceUsage> SpaceManager::GetUsage() {
+  while (GetReportedUsage().capacity_bytes == 0) co_await membership_.GetChangeCondition().Wait();
+  SpaceUsage usage = GetReportedUsage();
+  if (GetTime() >= measuring_deadline_) co_return usage;
+  const SurveyDepth depth =
+      GetTime() < reclaiming_deadline_ ? SurveyDepth::kReclaim : SurveyDepth::kMeasure;
+  for (const TimePoint deadline = GetTime() + kSurveyStepTimeout; GetTime() < deadline;) {
+    const std::optional<Estimate> estimate =
+        co_await RunWithTimeout(EstimateSpace(depth), deadline - GetTime());
+    if (!estimate) break;
+    usage.available_bytes = std::clamp<int64_t>(estimate->available_bytes, 0, usage.capacity_bytes);
+    if (!estimate->has_pending_frees) break;
+    co_await Sleep(kFreePollInterval);
+  }
+  co_return usage;
+}
+
+}  // namespace wutong::fs

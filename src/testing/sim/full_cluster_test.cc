@@ -1,0 +1,189 @@
+// Space reservations, and every kind of growth on full disks.
+#include <fcntl.h>
+#include <gtest/gtest.h>
+
+#include "sim/fault_test_fixture.h"
+
+namespace wutong::sim {
+namespace {
+
+constexpr uint64_t kDiskSize = 128 * kMiB;
+
+class SmallFarm : public FaultTestFarm {
+ public:
+  explicit SmallFarm(FarmOptions options = {.node_count = 3, .disk_size = kDiskSize})
+      : FaultTestFarm(std::move(options)) {}
+
+  fs::SpaceUsage GetUsage(size_t index) {
+    return RunTask(index, GetFileSystem(index).GetSpaceUsage()).value();
+  }
+
+  // Appends until `max_size` or ENOSPC. Returns the accepted bytes, or the error of the close.
+  PendingCall<uint64_t> StartFilling(size_t index, const std::string& path, size_t write_size,
+                                     uint64_t max_size = UINT64_MAX) {
+    return StartTask(index,
+                     AppendUntilFull(PathClient(GetFileSystem(index)), path, write_size, max_size));
+  }
+  uint64_t FillFile(size_t index, const std::string& path, size_t write_size = kMiB,
+                    uint64_t max_size = UINT64_MAX) {
+    return WaitForCall(StartFilling(index, path, write_size, max_size)).value();
+  }
+
+ private:
+  static Task<Result<uint64_t>> AppendUntilFull(PathClient client, std::string path,
+                                                size_t write_size, uint64_t max_size) {
+    const Result<fs::HandleId> handle = co_await client.Open(path, O_WRONLY | O_CREAT);
+    if (GetErrno(handle) == ENOSPC) co_return 0;
+    uint64_t size = 0;
+    for (; size < max_size; size += write_size) {
+      const Result<> result =
+          co_await client.Write(handle.value(), size, std::string(write_size, 'x'));
+      if (GetErrno(result) == ENOSPC) break;
+      CO_TRY(result);
+    }
+    CO_TRY(co_await client.Close(handle.value()));
+    co_return size;
+  }
+};
+
+TEST(FullClusterTest, BufferedDataIsStoredAfterAPeerHasFilledTheCluster) {
+  ExpectRuleIsNeeded("count_unstored_data", [] {
+    SmallFarm farm(
+        {.node_count = 3, .disk_size = kDiskSize, .node = {.memory_budget_bytes = 2 * kGiB}});
+    std::vector<std::pair<size_t, fs::HandleId>> handles;
+    for (size_t i = 0; i < 120; ++i) {
+      const size_t index = i % 2;
+      const fs::HandleId handle =
+          farm.Call(index, &PathClient::Open, fmt::format("/{}", i), O_WRONLY | O_CREAT);
+      farm.Call(index, &PathClient::Write, handle, 0, std::string(600 * kKiB, 'x'));
+      handles.emplace_back(index, handle);
+    }
+    const bool is_filled = farm.WaitForCall(farm.StartFilling(2, "/fill", kMiB)).has_value();
+    return is_filled && std::ranges::all_of(handles, [&](const auto& entry) {
+             return farm.TryCall(entry.first, &PathClient::Close, entry.second).has_value();
+           });
+  });
+}
+
+TEST(FullClusterTest, ConcurrentWritersLoseNothingAndUseAllSpace) {
+  for (uint64_t seed = 1; seed <= 4; ++seed) {
+    SCOPED_TRACE(seed);
+    SmallFarm farm({.seed = seed,
+                    .node_count = 2 + seed,
+                    .diskless_node_count = seed / 3,
+                    .disk_size = kDiskSize});
+    const uint64_t available_bytes = farm.GetUsage(0).available_bytes;
+    std::map<std::string, PendingCall<uint64_t>> writers;
+    for (size_t i = 0; i < 6 * seed; ++i) {
+      const std::string path = fmt::format("/{}", i);
+      writers[path] = farm.StartFilling(i % farm.GetNodeCount(), path, kMiB >> (i % 5));
+    }
+    uint64_t total_size = 0;
+    for (const auto& [path, writer] : writers) {
+      const uint64_t size = farm.WaitForCall(writer).value();
+      EXPECT_EQ(farm.Call(0, &PathClient::GetAttributes, path).status.size, size);
+      total_size += size;
+    }
+    EXPECT_NEAR(total_size, available_bytes, 0.03 * available_bytes);
+    EXPECT_LT(farm.GetUsage(0).available_bytes, 4 * kMiB);
+    farm.ExpectClean();
+  }
+}
+
+TEST(FullClusterTest, OneWriterCanUseTheCapacityOfUnequalDisks) {
+  // In units of 64 MiB. The largest disk equals the others together, and then exceeds them.
+  for (const std::vector<uint64_t>& sizes :
+       {std::vector<uint64_t>{2, 2, 2, 6}, {2, 2, 8}, {2, 3, 3, 4, 5}}) {
+    for (const uint64_t file_size : {256 * kKiB, 200 * kMiB}) {
+      FarmOptions options{.node_count = sizes.size()};
+      for (size_t i = 0; i < sizes.size(); ++i) options.disk_sizes[i] = {sizes[i] * 64 * kMiB};
+      SmallFarm farm(options);
+      const uint64_t capacity_bytes = farm.GetUsage(0).capacity_bytes;
+      uint64_t total_size = 0;
+      while (const uint64_t size =
+                 farm.FillFile(0, fmt::format("/{}", total_size), 256 * kKiB, file_size)) {
+        total_size += size;
+      }
+      EXPECT_NEAR(total_size, capacity_bytes, 0.05 * capacity_bytes)
+          << sizes.size() << " disks, files of " << file_size;
+    }
+  }
+}
+
+TEST(FullClusterTest, WriterWaitsForSpaceThatAPeerIsFreeing) {
+  ExpectRuleIsNeeded("wait_for_frees", [] {
+    SmallFarm farm;
+    for (size_t i = 0; i < 4; ++i) {
+      if (farm.FillFile(0, "/cache", kMiB, 100 * kMiB) != 100 * kMiB) return false;
+      farm.Call(i % 3, &PathClient::Unlink, "/cache");
+    }
+    return true;
+  });
+}
+
+TEST(FullClusterTest, UnlinkedFileThatIsOpenMakesNoWriterWaitForever) {
+  for (const size_t reader : {0, 1}) {
+    SmallFarm farm;
+    farm.FillFile(0, "/old");
+    const fs::HandleId handle = farm.Call(reader, &PathClient::Open, "/old", O_RDONLY);
+    farm.Call(0, &PathClient::Unlink, "/old");
+    const Duration start_time = farm.GetSimulator().GetTime();
+    EXPECT_LE(farm.FillFile(2, "/refused"), kMiB);
+    EXPECT_LT(farm.GetSimulator().GetTime() - start_time, 10s);
+    farm.Call(reader, &PathClient::Close, handle);
+    EXPECT_GT(farm.FillFile(2, "/new"), 100 * kMiB);
+  }
+}
+
+// Each grows blocks that cannot move to other disks. All inodes of the test have one primary.
+using Growth = std::function<int(SmallFarm&, const std::string& path, fs::InodeNumber)>;
+
+void ExpectGrowthEndsWithEnospc(size_t file_count, bool fills_first, const Growth& grow) {
+  SmallFarm farm({.node_count = 5, .disk_size = kDiskSize});
+  std::map<std::string, fs::InodeNumber> files;
+  for (size_t i = 0; i < file_count; ++i) {
+    const std::string path = fmt::format("/{}", i);
+    farm.Call(0, &PathClient::WriteFile, path, "");
+    files[path] = farm.Call(0, &PathClient::GetAttributes, path).inode;
+  }
+  farm.FillFile(1, "/fill", kMiB, fills_first ? UINT64_MAX : kMiB);
+  EXPECT_EQ(farm.GetUsage(1).available_bytes < kMiB, fills_first);
+  int posix_errno = 0;
+  for (const auto& [path, inode] : files) {
+    if (posix_errno == 0) posix_errno = grow(farm, path, inode);
+  }
+  EXPECT_EQ(posix_errno, ENOSPC);
+  for (const std::string& name : farm.Call(2, &PathClient::ListDirectory, "/")) {
+    farm.Call(0, &PathClient::Unlink, "/" + name);
+  }
+  farm.ExpectOnlyRootAfterFrees();
+}
+
+TEST(FullClusterTest, ExtendedAttributesEndWithEnospc) {
+  for (const bool fills_first : {false, true}) {
+    ExpectGrowthEndsWithEnospc(2400, fills_first, [](SmallFarm& farm, auto&, auto inode) {
+      return GetErrno(farm.RunTask(0, farm.GetFileSystem(0).SetExtendedAttribute(
+                                          inode, "user.data", std::string(60'000, 'x'), 0)));
+    });
+  }
+}
+
+TEST(FullClusterTest, InlineDataEndsWithEnospc) {
+  ExpectGrowthEndsWithEnospc(1000, true, [](SmallFarm& farm, const std::string& path, auto) {
+    return GetErrno(farm.TryCall(0, &PathClient::WriteFile, path, std::string(8000, 'x')));
+  });
+}
+
+TEST(FullClusterTest, LinksEndWithEnospc) {
+  ExpectGrowthEndsWithEnospc(500, true, [](SmallFarm& farm, const std::string& path, auto) {
+    int posix_errno = 0;
+    for (int i = 0; i < 20 && posix_errno == 0; ++i) {
+      posix_errno =
+          GetErrno(farm.TryCall(0, &PathClient::Link, path, fmt::format("{}.{:0240}", path, i)));
+    }
+    return posix_errno;
+  });
+}
+
+}  // namespace
+}  // namespace wutong::sim
