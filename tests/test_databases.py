@@ -22,9 +22,9 @@ def open_database(directory):
         sqlite3.connect(directory / "shots.db", timeout=120, isolation_level=None))
 
 
-def insert_rows(directory, writer):
+def insert_rows(directory, writer, row_count=COMMIT_COUNT):
     with open_database(directory) as database:
-        for _ in range(COMMIT_COUNT):
+        for _ in range(row_count):
             database.execute("insert into frames values (?, randomblob(3000))", (writer,))
 
 

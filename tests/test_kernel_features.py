@@ -1,0 +1,61 @@
+"""Short tests of what depends on the kernel's version. test_debian_kernel.py repeats them."""
+
+import functools
+import mmap
+import os
+import subprocess
+
+import test_databases as databases
+import test_file_locks as file_locks
+import test_file_operations as file_operations
+import test_kernel_decisions as decisions
+from posix_support import get_errno, run_in_parallel, run_in_processes
+
+ROUND_COUNT = 10
+
+wal_directories = databases.wal_directories
+test_wal_commits_reach_peer = databases.test_wal_commits_of_killed_process_reach_peer
+test_mapping_outlives_descriptor = file_operations.test_mapping_outlives_descriptor_and_name
+test_former_owner_cannot_change_open_file = decisions.test_former_owner_cannot_change_open_file
+
+
+def test_stores_and_writes_of_alternating_nodes_all_survive(directories):
+    (directories[0] / "table").write_bytes(bytes(2 * ROUND_COUNT))
+    for index in range(ROUND_COUNT):
+        with (open(directories[index % 2] / "table", "r+b") as file,
+              mmap.mmap(file.fileno(), 0) as mapping):
+            assert mapping[:2 * index] == b"mw" * index
+            mapping[2 * index] = ord("m")
+            os.pwrite(file.fileno(), b"w", 2 * index + 1)
+    assert (directories[2] / "table").read_bytes() == b"mw" * ROUND_COUNT
+
+
+def test_wal_keeps_commits_of_two_processes(wal_directories):
+    assert run_in_processes([
+        functools.partial(databases.insert_rows, wal_directories[0], writer, ROUND_COUNT)
+        for writer in range(2)]) == [0, 0]
+    assert databases.count_rows_by_writer(wal_directories[1]) == {0: ROUND_COUNT, 1: ROUND_COUNT}
+
+
+def test_flock_is_free_when_close_returns(directories):
+    for index in range(ROUND_COUNT):
+        with open(directories[index % 2] / "data.h5", "ab", buffering=0) as file:
+            assert get_errno(file_locks.try_lock, file, "flock") == 0
+            file.write(b"x")
+
+
+def test_racing_renames_have_one_winner(directories):
+    for _ in range(ROUND_COUNT):
+        (directories[0] / "todo").touch()
+        errors = run_in_parallel(lambda root: get_errno(os.rename, root / "todo", root / "running"),
+                                 directories)
+        assert errors.count(0) == 1
+
+
+def test_exec_flushes_inherited_descriptor(directories):
+    """The child waits for that flush inside execve, where it blocks readers of its /proc files."""
+    with open(directories[0] / "log", "wb", buffering=0) as log:
+        for index in range(ROUND_COUNT):
+            log.write(b"x")
+            subprocess.run(["true"], cwd=directories[0], close_fds=False, check=True)
+            assert (directories[1] / "log").read_bytes() == b"x" * (index + 1)
