@@ -74,7 +74,7 @@ cat <<'END'
 The node's configuration.
 .TP
 .I /etc/wutong/credentials
-The cluster's secret.
+The node's private key.
 .TP
 .I /var/lib/wutong
 The disk's index, the cluster map and a controller's etcd data.

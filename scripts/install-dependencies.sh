@@ -16,7 +16,7 @@ if [[ ${1:-build} == test ]]; then
     acl blender ctdb dbench ffmpeg fio git libpython3.11-testsuite openimageio-tools rsync stress-ng
     chromium chromium-driver prometheus python3-selenium
     busybox-static cpio e2fsprogs kmod python3-lmdb qemu-system-x86
-    iproute2 logrotate man-db nftables plocate strace systemd xz-utils
+    iproute2 logrotate man-db nftables openssl plocate strace systemd xz-utils
   )
 fi
 

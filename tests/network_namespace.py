@@ -1,8 +1,25 @@
 """Network namespaces, and a switch that connects them."""
 
+import contextlib
+import ctypes
 import subprocess
 
 from posix_support import run_command
+
+CLONE_NEWNET = 0x40000000
+
+
+@contextlib.contextmanager
+def enter_new_network_namespace():
+    """During the block, this thread and its new children have only a loopback interface."""
+    libc = ctypes.CDLL(None)
+    with open("/proc/thread-self/ns/net") as original_namespace:
+        assert libc.unshare(CLONE_NEWNET) == 0, "cannot create a network namespace; root is needed"
+        try:
+            run_command("ip", "link", "set", "lo", "up")
+            yield
+        finally:
+            assert libc.setns(original_namespace.fileno(), CLONE_NEWNET) == 0
 
 
 class NetworkNamespace:

@@ -153,14 +153,23 @@ def test_node_unmounts_mounts_and_restarts(machines):
 def test_setup_refusals_change_nothing(machines):
     a, b = machines[:2]
     a.configure_node("init")
+    token = a.run_command("token").stdout
     a.run_command("node", "start")
     a.wait_for_nodes({"a": "up"}, expected_health="unavailable")
-    token = a.run_command("token").stdout
+    credentials = (a.directory / "etc/credentials").read_text()
     assert "nothing was changed" in a.configure_node("init", check=False).stderr
-    assert a.run_command("token").stdout == token
+    assert (a.directory / "etc/credentials").read_text() == credentials
     assert "still running" in a.run_command("node", "start", check=False).stderr
 
     assert "damaged" in b.configure_node("join", input=token[:-5], check=False).stderr
     b.name = "a"
     assert 'has node "a"' in b.configure_node("join", input=token, check=False).stderr
     assert not b.directory.exists()
+
+    c, d = machines[2:4]
+    c.join_cluster(a)
+    a.wait_for_nodes(dict.fromkeys("ac", "up"), expected_health=None)
+    d.host = f"{c.host}:7410"
+    assert "failure_domain" in d.configure_node("join", input=token, check=False).stderr
+    d.configure_node("join", "--set", "failure_domain=c", input=token)
+    wait_until(lambda: "NODE_NEVER_STARTED" in str(a.get_status()["warnings"]))

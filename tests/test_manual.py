@@ -261,6 +261,8 @@ def test_dead_node_dead_disk_and_retirement(farm):
     second.install_empty_disk()
     second.run_script(start_node)
 
+    third.run_script(*read_runbook("Replace a key"))
+
     drain_node, remove_node = read_runbook("Retire a node")
     fourth.run_script(drain_node, node=fourth.name)
     first.run_script(remove_node, node=fourth.name)

@@ -64,7 +64,7 @@ def test_status_and_doctor_explain_failures(create_cluster):
     assert {entry["node"]: entry["state"] for entry in info["inode_group"]["replicas"]} == {
         entry["node"]: "absent" for entry in replicas}
 
-    (cluster.directory / "credentials").chmod(0o644)
+    (cluster.get_node_directory(4) / "credentials").chmod(0o644)
     problems = list_problems(cluster.mounts[4])
     assert "wutong node start" in problems["process"]["remedy"]
     assert "chmod 600" in problems["credentials"]["remedy"]

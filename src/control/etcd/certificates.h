@@ -1,5 +1,6 @@
 #pragma once
 
+#include <set>
 #include <string>
 #include <string_view>
 
@@ -13,11 +14,14 @@ struct TlsFiles {
   host::Path private_key;
 };
 
-// Writes into `directory` the cluster's certificate authority, and a new certificate that is valid
-// for `host` (an IP address) as a server and as a client. The authority's key is derived from
-// `cluster_key`, so the holders of that key, and nobody else, trust each other without exchanging
-// certificates. The certificates never expire, so no wall clock can stop the cluster.
-Result<TlsFiles> WriteCertificates(std::string_view cluster_key, const std::string& host,
+// Each controller is its own certificate authority, with the Ed25519 key `private_key`.
+//
+// Writes into `directory` a new certificate that is valid for `host` as a server and as a client,
+// and trusts only this authority. Certificates never expire, so no wall clock can stop the cluster.
+Result<TlsFiles> WriteCertificates(std::string_view private_key, const std::string& host,
                                    const host::Path& directory);
+// Makes `files` trust the authorities of `trusted_keys` (public keys) and of `private_key`.
+Result<> WriteAuthorities(std::string_view private_key, std::set<std::string> trusted_keys,
+                          const TlsFiles& files);
 
 }  // namespace wutong::etcd

@@ -8,9 +8,16 @@
 
 namespace wutong::etcd {
 
+struct EtcdKeys {
+  uint64_t cluster_id = 0;
+  // As in WriteAuthorities.
+  std::string private_key;
+  std::set<std::string> trusted_keys;
+};
+
 struct EtcdOptions {
   host::Path directory;  // Holds the member's data, certificates and log.
-  std::string cluster_key;
+  EtcdKeys keys;
   host::SocketAddress address;  // This node's.
   // Where to look for the cluster, in addition to the members that an earlier run has seen.
   std::vector<host::SocketAddress> controllers;

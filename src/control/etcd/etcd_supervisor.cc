@@ -69,8 +69,8 @@ class EtcdSupervisor::Store final : public cluster::ConsensusStore {
 
 Result<std::unique_ptr<EtcdSupervisor>> EtcdSupervisor::Start(EtcdOptions options) {
   TRY(host::CreateDirectories(options.directory, 0700));
-  TlsFiles tls_files =
-      TRY(WriteCertificates(options.cluster_key, options.address.host, options.directory / "tls"));
+  TlsFiles tls_files = TRY(
+      WriteCertificates(options.keys.private_key, options.address.host, options.directory / "tls"));
   return std::unique_ptr<EtcdSupervisor>(
       new EtcdSupervisor(std::move(options), std::move(tls_files)));
 }
@@ -80,6 +80,7 @@ EtcdSupervisor::EtcdSupervisor(EtcdOptions options, TlsFiles tls_files)
       directory_(options_.directory),
       tls_files_(std::move(tls_files)),
       client_(std::make_shared<EtcdClient>(tls_files_, std::vector<SocketAddress>())),
+      trusted_keys_(options_.keys.trusted_keys),
       voters_(directory_.ReadMembers()),
       state_(directory_.HasData() ? VoterState::kUnproven : VoterState::kJoining) {
   UpdateClient();
@@ -102,6 +103,11 @@ std::unique_ptr<cluster::ConsensusStore> EtcdSupervisor::CreateStore() {
 void EtcdSupervisor::SetMapControllers(std::vector<SocketAddress> controllers) {
   const std::lock_guard lock(mutex_);
   map_controllers_ = std::move(controllers);
+}
+
+void EtcdSupervisor::SetTrustedKeys(std::set<std::string> keys) {
+  const std::lock_guard lock(mutex_);
+  trusted_keys_ = std::move(keys);
 }
 
 std::vector<EtcdMember> EtcdSupervisor::GetMembers() const {
@@ -143,14 +149,14 @@ void EtcdSupervisor::Run(const std::stop_token& stop) {
 }
 
 Result<InitialCluster> EtcdSupervisor::PrepareStart() {
+  std::ignore = TRY(UpdateAuthorities());
   const bool has_data = directory_.HasData();
   if (has_data) TRY(directory_.EndBootstrap());
   if (std::exchange(has_just_voted_, false) && has_data) {
     return StartWithData("it has voted since this process started");
   }
   if (auto founders = directory_.ReadFounders(); !has_data && !founders.empty()) {
-    return FoundCluster(std::move(founders),
-                        host::DeriveSecret(options_.cluster_key, "etcd cluster token"));
+    return FoundCluster(std::move(founders), std::to_string(options_.keys.cluster_id));
   }
   EtcdClient peers(tls_files_, ListPeers());
   if (const Result<std::vector<EtcdMember>> members = peers.ListMembers()) {
@@ -251,26 +257,55 @@ Result<InitialCluster> EtcdSupervisor::JoinAsLearner(EtcdClient& peers,
   return cluster;
 }
 
-Result<> EtcdSupervisor::RunMember(const InitialCluster& cluster, const std::stop_token& stop) {
-  data_digest_.reset();
-  is_store_obsolete_ = false;
+Result<bool> EtcdSupervisor::UpdateAuthorities() {
+  std::set<std::string> keys = (std::lock_guard(mutex_), trusted_keys_);
+  if (keys == written_keys_) return false;
+  TRY(WriteAuthorities(options_.keys.private_key, keys, tls_files_));
+  written_keys_ = std::move(keys);
+  return true;
+}
+
+Result<> EtcdSupervisor::StartProcess(const InitialCluster& cluster) {
   // etcd takes options from ETCD_* variables too, so it must not inherit the environment.
-  const pid_t pid = TRY(
+  process_id_ = TRY(
       host::StartChildProcess({.arguments = TRY(MakeEtcdArguments(options_, tls_files_, cluster)),
                                .environment = {"GOMAXPROCS=4"},
                                .log_path = directory_.GetLogPath(),
                                .dies_with_parent = true}));
-  process_id_ = pid;
+  return {};
+}
+
+// etcd is crash-safe, and its own shutdown waits seconds for peers that are stopping too.
+void EtcdSupervisor::KillProcess() {
+  CHECK(process_id_ > 0);
+  kill(process_id_, SIGKILL);
+  waitpid(process_id_, nullptr, 0);
+}
+
+Result<> EtcdSupervisor::RunMember(const InitialCluster& cluster, const std::stop_token& stop) {
+  data_digest_.reset();
+  is_store_obsolete_ = false;
+  TRY(StartProcess(cluster));
   UpdateClient();
 
   EtcdClient own_member(tls_files_, {options_.address});
   Result<> result;
   bool is_listed = true;
   do {
-    if (int status = 0; waitpid(pid, &status, WNOHANG) != 0) {
+    if (int status = 0; waitpid(process_id_, &status, WNOHANG) != 0) {
       has_just_voted_ = IsVoting();
       return MakeError(ErrorCode::kUnavailable, "it exited with wait status {}; see {:?}", status,
                        directory_.GetLogPath().string());
+    }
+    if (const Result<bool> has_changed = UpdateAuthorities(); !has_changed) {
+      Log(LogLevel::kError, "cannot update the keys that etcd trusts: {}",
+          has_changed.error().message);
+    } else if (*has_changed) {
+      Log(LogLevel::kInfo, "restarting etcd to trust {} controllers", written_keys_.size());
+      KillProcess();
+      has_just_voted_ = IsVoting();  // In case the start fails.
+      TRY(StartProcess(cluster));
+      has_just_voted_ = false;
     }
     result = RefreshMembership(own_member);
     is_listed = result || result.error().code != ErrorCode::kConflict;
@@ -279,9 +314,7 @@ Result<> EtcdSupervisor::RunMember(const InitialCluster& cluster, const std::sto
   } while (is_listed && !is_store_obsolete_ &&
            SleepUnlessStopped(IsVoting() ? kRefreshInterval : kStartPollInterval, stop));
 
-  // etcd is crash-safe, and its own shutdown waits seconds for peers that are stopping too.
-  kill(pid, SIGKILL);
-  waitpid(pid, nullptr, 0);
+  KillProcess();
   if (is_listed && !is_store_obsolete_) {
     has_just_voted_ = IsVoting();
     return {};

@@ -42,6 +42,8 @@ class EtcdSupervisor final : public cluster::ConsensusMember {
   // Further addresses at which to look for the cluster, for a member that has lost its list of
   // members.
   void SetMapControllers(std::vector<host::SocketAddress> controllers);
+  // After a change, the member restarts with its data, because etcd reads them only at its start.
+  void SetTrustedKeys(std::set<std::string> keys);
   // As last seen with a quorum; empty before that.
   std::vector<EtcdMember> GetMembers() const;
   // If this member is the leader, makes another one the leader, so that stopping it needs no
@@ -66,6 +68,10 @@ class EtcdSupervisor final : public cluster::ConsensusMember {
   bool IsStopRecordedWithoutQuorum();
   std::string GetStopKey() const;
 
+  // Returns whether the file of authorities has changed.
+  Result<bool> UpdateAuthorities();
+  Result<> StartProcess(const InitialCluster& cluster);
+  void KillProcess();
   Result<> RunMember(const InitialCluster& cluster, const std::stop_token& stop);
   // Fails with kConflict if a quorum does not list this member.
   Result<> RefreshMembership(EtcdClient& own_member);
@@ -81,7 +87,8 @@ class EtcdSupervisor final : public cluster::ConsensusMember {
   const TlsFiles tls_files_;
   const std::shared_ptr<EtcdClient> client_;
 
-  mutable std::mutex mutex_;  // For the next three.
+  mutable std::mutex mutex_;  // For the next four.
+  std::set<std::string> trusted_keys_;
   std::vector<host::SocketAddress> map_controllers_;
   std::vector<host::SocketAddress> voters_;  // As in EtcdDirectory::ReadMembers.
   std::vector<EtcdMember> members_;
@@ -96,6 +103,7 @@ class EtcdSupervisor final : public cluster::ConsensusMember {
   bool has_just_voted_ = false;                         // In the member's last run.
   std::optional<std::string> data_digest_;              // Since that run.
   std::map<std::string, TimePoint> learner_deadlines_;  // By member id.
+  std::set<std::string> written_keys_;                  // In the file of authorities.
   std::jthread thread_;
 };
 

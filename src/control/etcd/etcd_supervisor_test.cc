@@ -44,7 +44,7 @@ class EtcdSupervisorTest : public testing::Test {
 
   void StartMember(int index) {
     members_[index] = EtcdSupervisor::Start({GetDirectory(index),
-                                             cluster_key_,
+                                             {/*cluster_id=*/1, private_key_},
                                              addresses_[index],
                                              {addresses_[0], addresses_[1]},
                                              std::to_string(index),
@@ -83,7 +83,7 @@ class EtcdSupervisorTest : public testing::Test {
     return "";
   }
 
-  const std::string cluster_key_ = host::GenerateSecret();
+  const std::string private_key_ = host::GenerateSecret();
   int64_t quota_bytes_ = EtcdOptions().quota_bytes;
   host::Path root_;
   std::vector<host::SocketAddress> addresses_;
@@ -118,7 +118,7 @@ TEST_F(EtcdSupervisorTest, WorksAtHighestValidPort) {
 
 TEST_F(EtcdSupervisorTest, RefusesCertificateOfAnotherCluster) {
   BootstrapCluster(1);
-  const TlsFiles own = WriteCertificates(cluster_key_, "127.0.0.1", root_ / "own").value();
+  const TlsFiles own = WriteCertificates(private_key_, "127.0.0.1", root_ / "own").value();
   TlsFiles foreign =
       WriteCertificates(host::GenerateSecret(), "127.0.0.1", root_ / "foreign").value();
   foreign.authority = own.authority;  // So that it is the server that refuses.

@@ -5,15 +5,12 @@
 #include <sys/socket.h>
 
 #include "real_runtime/tcp_connection.h"
-#include "real_runtime/tls_network.h"
 #include "rpc/rpc_endpoint.h"
 
 namespace wutong::real_runtime {
 namespace {
 
 using ::testing::HasSubstr;
-
-constexpr const char* kKey = "cluster key";
 
 struct EchoRequest {
   static constexpr rpc::MethodId kMethod = 200;
@@ -29,14 +26,10 @@ Buffer GeneratePayload(Random& random, size_t size) {
   return Buffer::CopyFrom(random.GenerateBytes(size));
 }
 
-// The parameter is whether TLS is on.
-class TcpRpcTest : public ::testing::TestWithParam<bool> {
+class TcpRpcTest : public ::testing::Test {
  protected:
-  std::unique_ptr<Network> CreateNetwork(bool uses_tls, const char* key = kKey) {
-    return uses_tls ? CreateTlsNetwork(CreateTcpNetwork(loop_), key) : CreateTcpNetwork(loop_);
-  }
   void StartServer() {
-    server_ = rpc::CreateRpcEndpoint(loop_, *network_, address_, "", kKey).value();
+    server_ = rpc::CreateRpcEndpoint(loop_, *network_, address_, "", nullptr).value();
     address_ = server_->GetAddress();
     registration_ = server_->Serve<EchoRequest>(scope_, EchoPayloads);
   }
@@ -46,15 +39,15 @@ class TcpRpcTest : public ::testing::TestWithParam<bool> {
   }
 
   RealEventLoop loop_;
-  std::unique_ptr<Network> network_ = CreateNetwork(GetParam());
+  std::unique_ptr<Network> network_ = CreateTcpNetwork(loop_);
   Address address_ = "127.0.0.1:0";
   std::unique_ptr<rpc::RpcEndpoint> server_;
-  std::unique_ptr<rpc::RpcEndpoint> client_ = rpc::CreateRpcClient(loop_, *network_, kKey);
+  std::unique_ptr<rpc::RpcEndpoint> client_ = rpc::CreateRpcClient(loop_, *network_, nullptr);
   std::shared_ptr<void> registration_;
   TaskScope scope_{loop_};
 };
 
-TEST_P(TcpRpcTest, EchoesConcurrentMessagesOfAllSizes) {
+TEST_F(TcpRpcTest, EchoesConcurrentMessagesOfAllSizes) {
   Random random(1);
   std::vector<EchoRequest> requests(1000);
   for (EchoRequest& request : requests) {
@@ -75,7 +68,7 @@ TEST_P(TcpRpcTest, EchoesConcurrentMessagesOfAllSizes) {
   }
 }
 
-TEST_P(TcpRpcTest, ReconnectsToRestartedServer) {
+TEST_F(TcpRpcTest, ReconnectsToRestartedServer) {
   ASSERT_TRUE(Call(*client_));
   server_.reset();
   EXPECT_EQ(Call(*client_).error().code, ErrorCode::kUnavailable);
@@ -84,32 +77,17 @@ TEST_P(TcpRpcTest, ReconnectsToRestartedServer) {
   EXPECT_TRUE(Call(*client_));
 }
 
-TEST_P(TcpRpcTest, ResolvesHostName) {
+TEST_F(TcpRpcTest, ResolvesHostName) {
   address_ = FormatAddress({"localhost", ParseAddress(address_)->port});
   EXPECT_TRUE(Call(*client_));
 }
 
-TEST_P(TcpRpcTest, RejectsWrongKey) {
-  const auto network = CreateNetwork(GetParam(), "another key");
-  // With TLS, only the TLS key is wrong.
-  const auto client = rpc::CreateRpcClient(loop_, *network, GetParam() ? kKey : "another key");
-  EXPECT_EQ(Call(*client).error().code, ErrorCode::kUnauthenticated);
-}
-
-TEST_P(TcpRpcTest, RejectsPeerWithOtherTlsSetting) {
-  const auto network = CreateNetwork(!GetParam());
-  EXPECT_FALSE(Call(*rpc::CreateRpcClient(loop_, *network, kKey)));
-  EXPECT_EQ(loop_.GetMetrics().GetValue("rpc_method_200_requests_total"), 0);
-}
-
-TEST_P(TcpRpcTest, RefusesInvalidListenAddresses) {
+TEST_F(TcpRpcTest, RefusesInvalidListenAddresses) {
   EXPECT_THAT(network_->Listen(address_).error().message, HasSubstr("in use"));
   for (const char* address : {"", "127.0.0.1", ":80", "127.0.0.1:", "127.0.0.1:65536"}) {
     EXPECT_EQ(network_->Listen(address).error().code, ErrorCode::kInvalidArgument) << address;
   }
 }
-
-INSTANTIATE_TEST_SUITE_P(Tls, TcpRpcTest, ::testing::Bool());
 
 class TcpConnectionTest : public ::testing::Test {
  protected:

@@ -1,100 +1,103 @@
 #include "rpc/handshake.h"
 
-#include <openssl/crypto.h>
-#include <openssl/rand.h>
+#include <fmt/format.h>
 
+#include "rpc/refusal.h"
 #include "rpc/wire_format.h"
 #include "runtime/combinators.h"
-#include "runtime/hmac.h"
 
 namespace wutong::rpc {
 namespace {
 
-// Nonces do not come from the event loop, whose randomness is predictable. No behaviour depends on
-// their values, so simulations stay deterministic.
-std::string GenerateNonce() {
-  std::string nonce(kNonceSize, '\0');
-  CHECK(RAND_bytes(reinterpret_cast<unsigned char*>(nonce.data()), kNonceSize) == 1);
-  return nonce;
-}
-
-// `role` differs between the sides, so that a proof cannot be reflected.
-std::string ComputeProof(std::string_view key, std::string_view role, const HelloFrame& server,
-                         const HelloFrame& client) {
-  return ComputeHmacSha256(key, fmt::format("wutong {} {}{}{}", role, server.nonce, client.nonce,
-                                            client.return_address));
-}
-
-Result<> VerifyProof(std::string_view proof, std::string_view expected) {
-  if (proof.size() == expected.size() &&
-      CRYPTO_memcmp(proof.data(), expected.data(), proof.size()) == 0) {
-    return {};
+// Sets `link.wire_version`.
+Result<HelloFrame> DecodeHello(const Buffer& frame, PeerLink& link) {
+  // The versions are checked first, because the rest may have an unknown layout.
+  const auto peer = Decoder(frame).ReadValue<VersionRange>();
+  const VersionRange own = SupportedVersions::wire_versions;
+  link.wire_version = std::min(own.max, peer.max);
+  if (!own.Contains(link.wire_version) || !peer.Contains(link.wire_version)) {
+    return MakeRefusal(Refusal::kNoCommonVersion,
+                       "the peer has wire versions {} to {}, and this program {} to {}",
+                       std::min(peer.min, peer.max), peer.max, own.min, own.max);
   }
-  return MakeError(ErrorCode::kUnauthenticated, "the peer has a different cluster key");
+  return Decode<HelloFrame>(frame);
 }
 
-Task<Result<HelloFrame>> ReceiveHello(Connection& connection) {
-  const Buffer frame = CO_TRY(co_await connection.Receive(kMaxHandshakeFrameSize));
-  // The version is checked first, because another version may have another layout.
-  if (const auto version = Decoder(frame).ReadValue<uint32_t>(); version != kWireVersion) {
-    co_return MakeError(ErrorCode::kUnauthenticated, "the peer uses wire version {}, expected {}",
-                        version, kWireVersion);
+Result<> ProcessMessage(PeerLink& link, std::string_view peer_message, std::string& next_message) {
+  return link.session ? link.session->ProcessMessage(peer_message, next_message) : Result<>();
+}
+
+Result<> ProtectConnection(PeerLink& link, const Buffer& client_hello, const Buffer& server_hello) {
+  if (!link.session) return {};
+  link.connection = TRY(link.session->ProtectConnection(
+      std::move(link.connection), Encode(client_hello, server_hello).GetView()));
+  return {};
+}
+
+Task<Result<>> ExchangeClientFrames(PeerLink& link) {
+  HelloFrame client{.return_address = link.return_address};
+  CO_TRY(ProcessMessage(link, {}, client.authentication));
+  SendFrame(*link.connection, client);
+
+  const Buffer server_frame = CO_TRY(co_await link.connection->Receive(kMaxHandshakeFrameSize));
+  const HelloFrame server = CO_TRY(DecodeHello(server_frame, link));
+  FinishFrame finish;
+  const Result<> verification = ProcessMessage(link, server.authentication, finish.authentication);
+  if (server.refusal) {
+    co_return MakeRefusal(GetRefusal(*server.refusal).value_or(Refusal::kInvalidHandshake),
+                          "the peer answered {:?}", server.refusal->message);
   }
-  HelloFrame hello = CO_TRY(Decode<HelloFrame>(frame));
-  if (hello.nonce.size() != kNonceSize) {
-    co_return MakeError(ErrorCode::kCorrupt, "nonce of {} bytes, expected {}", hello.nonce.size(),
-                        kNonceSize);
+  CO_TRY(verification);
+  SendFrame(*link.connection, finish);
+  co_return ProtectConnection(link, Encode(client), server_frame);
+}
+
+Result<> AnswerHello(PeerLink& link, const Buffer& client_frame, HelloFrame& server) {
+  HelloFrame client = TRY(DecodeHello(client_frame, link));
+  link.return_address = std::move(client.return_address);
+  return ProcessMessage(link, client.authentication, server.authentication);
+}
+
+Task<Result<>> ExchangeServerFrames(PeerLink& link) {
+  const Buffer client_frame = CO_TRY(co_await link.connection->Receive(kMaxHandshakeFrameSize));
+  HelloFrame server;
+  const Result<> acceptance = AnswerHello(link, client_frame, server);
+  if (!acceptance) server.refusal = acceptance.error();
+  SendFrame(*link.connection, server);
+  CO_TRY(acceptance);
+
+  Buffer finish_frame = CO_TRY(co_await link.connection->Receive(kMaxHandshakeFrameSize));
+  const FinishFrame finish = CO_TRY(Decode<FinishFrame>(std::move(finish_frame)));
+  std::string unused_message;
+  CO_TRY(ProcessMessage(link, finish.authentication, unused_message));
+  CO_TRY(ProtectConnection(link, client_frame, Encode(server)));
+  if (link.session && !link.session->IsPeerAddress(link.return_address)) {
+    link.return_address.clear();
   }
-  co_return hello;
+  co_return {};
 }
 
-Task<Result<>> ExchangeClientFrames(Connection& connection, std::string_view key,
-                                    Address return_address) {
-  const HelloFrame client{.nonce = GenerateNonce(), .return_address = std::move(return_address)};
-  SendFrame(connection, client);
-  const HelloFrame server = CO_TRY(co_await ReceiveHello(connection));
-  Result<> verified = VerifyProof(server.proof, ComputeProof(key, "server", server, client));
-  SendFrame(connection,
-            ClientProofFrame{verified ? ComputeProof(key, "client", server, client) : ""});
-  co_return verified;
-}
-
-Task<Result<Address>> ExchangeServerFrames(Connection& connection, std::string_view key) {
-  Result<HelloFrame> client = co_await ReceiveHello(connection);
-  HelloFrame server{.nonce = GenerateNonce()};
-  if (client) server.proof = ComputeProof(key, "server", server, *client);
-  SendFrame(connection, server);  // Also tells a client of another version which one this is.
-  if (!client) co_return std::unexpected(std::move(client).error());
-  Buffer frame = CO_TRY(co_await connection.Receive(kMaxHandshakeFrameSize));
-  const ClientProofFrame answer = CO_TRY(Decode<ClientProofFrame>(std::move(frame)));
-  CO_TRY(VerifyProof(answer.proof, ComputeProof(key, "client", server, *client)));
-  co_return std::move(client->return_address);
-}
-
-template <typename T>
-Task<Result<T>> RunHandshake(Task<Result<T>> exchange) {
-  std::optional<Result<T>> result = co_await RunWithTimeout(std::move(exchange), kHandshakeTimeout);
+Task<Result<>> RunHandshake(Task<Result<>> exchange) {
+  std::optional<Result<>> result = co_await RunWithTimeout(std::move(exchange), kHandshakeTimeout);
   if (!result) {
-    co_return MakeError(ErrorCode::kUnavailable,
-                        "no handshake within {} s: the peer is stalled, or only it uses TLS",
+    co_return MakeError(ErrorCode::kUnavailable, "no handshake within {} s",
                         kHandshakeTimeout / 1s);
   }
-  if (!*result && result->error().code == ErrorCode::kCorrupt) {
-    co_return MakeError(ErrorCode::kUnauthenticated, "invalid handshake: {}",
-                        result->error().message);
+  if (*result || result->error().code == ErrorCode::kUnavailable || GetRefusal(result->error())) {
+    co_return *std::move(result);
   }
-  co_return *std::move(result);
+  co_return MakeRefusal(Refusal::kInvalidHandshake, "invalid handshake: {}",
+                        result->error().message);
 }
 
 }  // namespace
 
-Task<Result<>> RunClientHandshake(Connection& connection, std::string_view cluster_key,
-                                  Address return_address) {
-  return RunHandshake(ExchangeClientFrames(connection, cluster_key, std::move(return_address)));
+Task<Result<>> RunClientHandshake(PeerLink& link) {
+  return RunHandshake(ExchangeClientFrames(link));
 }
 
-Task<Result<Address>> RunServerHandshake(Connection& connection, std::string_view cluster_key) {
-  return RunHandshake(ExchangeServerFrames(connection, cluster_key));
+Task<Result<>> RunServerHandshake(PeerLink& link) {
+  return RunHandshake(ExchangeServerFrames(link));
 }
 
 }  // namespace wutong::rpc

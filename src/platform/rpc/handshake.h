@@ -1,17 +1,20 @@
-// Mutual challenge-response authentication with the cluster key.
+// Negotiates the wire version of a new connection, and authenticates its peer.
 #pragma once
 
-#include <string_view>
-
-#include "runtime/network.h"
+#include "rpc/authenticator.h"
 
 namespace wutong::rpc {
 
-// Both fail with kUnauthenticated if the peer has another key or wire version or sends a malformed
-// frame, and with kUnavailable if the connection fails or kHandshakeTimeout expires.
-Task<Result<>> RunClientHandshake(Connection& connection, std::string_view cluster_key,
-                                  Address return_address = {});
-// Returns the client's `return_address`.
-Task<Result<Address>> RunServerHandshake(Connection& connection, std::string_view cluster_key);
+struct PeerLink {
+  std::unique_ptr<Connection> connection;
+  std::unique_ptr<PeerSession> session;  // Null if the endpoint has no Authenticator.
+  uint32_t wire_version = 0;             // The highest that both sides support.
+  Address return_address;                // As in the client's HelloFrame.
+};
+
+// Both replace `link.connection` with the protected one. They fail with kUnavailable if the
+// connection fails or kHandshakeTimeout expires, and otherwise with kUnauthenticated and a Refusal.
+Task<Result<>> RunClientHandshake(PeerLink& link);
+Task<Result<>> RunServerHandshake(PeerLink& link);
 
 }  // namespace wutong::rpc

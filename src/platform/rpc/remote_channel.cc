@@ -19,8 +19,9 @@ void RemoteChannel::SendResponse(uint64_t call_id, const Result<Encoder>& respon
   SendOrQueueFrame(CallPrefix(ResponsePrefix{call_id, /*is_error=*/true}), error);
 }
 
-Task<Result<>> RemoteChannel::ExchangeFrames(std::unique_ptr<Connection> connection) {
-  connection_ = std::move(connection);
+Task<Result<>> RemoteChannel::ExchangeFrames(PeerLink link) {
+  connection_ = std::move(link.connection);
+  session_ = std::move(link.session);
   for (const PendingCall& call : calls_) SendOrQueueFrame(CallPrefix(call.prefix), call.body);
   while (true) CO_TRY(HandleFrame(CO_TRY(co_await connection_->Receive(kMaxFrameSize))));
 }
@@ -59,6 +60,11 @@ Result<> RemoteChannel::HandleFrame(Buffer frame) {
   Decoder decoder(std::move(frame));
   const auto prefix = decoder.ReadValue<CallPrefix>();
   if (decoder.HasFailed()) return MakeError(ErrorCode::kCorrupt, "malformed call prefix");
+  const auto* request = std::get_if<RequestPrefix>(&prefix);
+  if (session_) {
+    TRY(session_->AuthorizeFrame(request != nullptr ? std::optional(request->method)
+                                                    : std::nullopt));
+  }
   if (decoder.GetRemainingSize() >= kLargeMessageSize) {
     SendFrame(*connection_, CallPrefix(AcknowledgementPrefix()));
   }
@@ -69,7 +75,7 @@ Result<> RemoteChannel::HandleFrame(Buffer frame) {
     window_.RecordAcknowledgement(unacknowledged_.front());
     unacknowledged_.pop_front();
     acknowledged_.NotifyAll();
-  } else if (const auto* request = std::get_if<RequestPrefix>(&prefix)) {
+  } else if (request != nullptr) {
     ++running_handler_count_;
     channel_ = request->channel;
     dispatcher_.Dispatch(*request, std::move(decoder), weak_from_this());

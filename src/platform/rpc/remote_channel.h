@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "rpc/call_channel.h"
+#include "rpc/handshake.h"
 #include "rpc/send_window.h"
 
 namespace wutong::rpc {
@@ -21,8 +22,8 @@ class RemoteChannel final : public CallChannel,
   void StartCall(PendingCall& call) override;
   void SendResponse(uint64_t call_id, const Result<Encoder>& response) override;
 
-  // Runs until `connection`, which is authenticated, fails. Close must follow.
-  Task<Result<>> ExchangeFrames(std::unique_ptr<Connection> connection);
+  // Runs until `link`, which has passed its handshake, fails. Close must follow.
+  Task<Result<>> ExchangeFrames(PeerLink link);
   // Fails the pending calls with `error`. Later frames are neither sent nor handled.
   void Close(const Error& error);
   bool IsClosed() const { return is_closed_; }
@@ -51,6 +52,7 @@ class RemoteChannel final : public CallChannel,
   SendWindow& window_;
   Channel channel_ = Channel::kForeground;  // That of the calls so far.
   std::unique_ptr<Connection> connection_;
+  std::unique_ptr<PeerSession> session_;
   std::list<QueuedFrame> queue_;
   std::list<SendWindow::Frame> unacknowledged_;
   Condition acknowledged_;

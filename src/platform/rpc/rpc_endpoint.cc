@@ -29,20 +29,22 @@ struct PendingHandshake {
 
 class NetworkRpcEndpoint final : public RpcEndpoint {
  public:
-  NetworkRpcEndpoint(EventLoop& loop, Network& network, std::unique_ptr<Listener> listener,
-                     Address address, std::string cluster_key)
+  NetworkRpcEndpoint(EventLoop& loop, Network& network, Address address,
+                     ClientAuthenticator* authenticator)
       : loop_(loop),
         network_(network),
         address_(std::move(address)),
-        cluster_key_(std::move(cluster_key)),
+        authenticator_(authenticator),
         remote_call_count_(loop.GetMetrics().GetValue("rpc_remote_calls_total")),
         local_call_count_(loop.GetMetrics().GetValue("rpc_local_calls_total")),
         connection_count_(loop.GetMetrics().GetValue("rpc_connections")),
         dispatcher_(loop.GetMetrics()),
         send_window_(loop),
         local_channel_(std::make_shared<LocalChannel>(loop, dispatcher_)),
-        scope_(loop) {
-    if (listener) scope_.Spawn(AcceptConnections(std::move(listener)));
+        scope_(loop) {}
+
+  void StartAccepting(std::unique_ptr<Listener> listener, Authenticator* authenticator) {
+    scope_.Spawn(AcceptConnections(std::move(listener), authenticator));
   }
 
   const Address& GetAddress() const override { return address_; }
@@ -117,25 +119,29 @@ class NetworkRpcEndpoint final : public RpcEndpoint {
   Task<> RunOutgoingChannel(RemoteChannel& remote, Address address, Channel channel) {
     ++loop_.GetMetrics().GetValue("rpc_connection_attempts_total");
     co_await Sleep(0ns);  // The first call is queued before the attempt can fail.
-    auto connection = co_await OpenConnection(address, channel);
-    const bool is_established = connection.has_value();
-    Error error = is_established ? (co_await remote.ExchangeFrames(*std::move(connection))).error()
-                                 : std::move(connection).error();
-    if (error.code != ErrorCode::kUnauthenticated) error.code = ErrorCode::kUnavailable;
-    if (is_established) error.posix_errno = ECONNRESET;
+    Result<PeerLink> link = co_await OpenLink(address, channel);
+    const bool is_established = link.has_value();
+    Error error = is_established ? (co_await remote.ExchangeFrames(*std::move(link))).error()
+                                 : std::move(link).error();
     error.message = fmt::format("connection to {} failed: {}", address, error.message);
     Log(LogLevel::kDebug, "{}", error.message);
+    if (error.code == ErrorCode::kUnauthenticated) LogRejection(error.message);
+    // Whoever holds the port of a stopped node can refuse, so callers must treat it as an outage.
+    error.code = ErrorCode::kUnavailable;
+    if (is_established) error.posix_errno = ECONNRESET;
     remote.Close(error);
   }
 
-  Task<Result<std::unique_ptr<Connection>>> OpenConnection(Address address, Channel channel) {
-    std::unique_ptr<Connection> connection = CO_TRY(co_await network_.Connect(std::move(address)));
-    CO_TRY(co_await RunClientHandshake(*connection, cluster_key_,
-                                       channel == Channel::kForeground ? address_ : Address()));
-    co_return connection;
+  Task<Result<PeerLink>> OpenLink(Address address, Channel channel) {
+    PeerLink link;
+    link.connection = CO_TRY(co_await network_.Connect(address));
+    if (authenticator_ != nullptr) link.session = authenticator_->CreateClientSession(address);
+    if (channel == Channel::kForeground) link.return_address = address_;
+    CO_TRY(co_await RunClientHandshake(link));
+    co_return link;
   }
 
-  Task<> AcceptConnections(std::unique_ptr<Listener> listener) {
+  Task<> AcceptConnections(std::unique_ptr<Listener> listener, Authenticator* authenticator) {
     while (true) {
       std::unique_ptr<Connection> connection = co_await listener->Accept();
       ++loop_.GetMetrics().GetValue(kAcceptedConnectionsMetric);
@@ -148,16 +154,18 @@ class NetworkRpcEndpoint final : public RpcEndpoint {
         co_await handshake_ended_.WaitUntil(deadline);
       }
       const auto remote = std::make_shared<RemoteChannel>(loop_, dispatcher_, send_window_);
+      PeerLink link{std::move(connection)};
+      if (authenticator != nullptr) link.session = authenticator->CreateServerSession(address_);
       scope_.Spawn(
-          OwnChannel(remote, RunIncomingChannel(*remote, std::move(connection)), Duration::max()));
+          OwnChannel(remote, RunIncomingChannel(*remote, std::move(link)), Duration::max()));
     }
   }
 
   // Is cancelled only with the endpoint.
-  Task<Result<Address>> AuthenticatePeer(Connection& connection) {
+  Task<Result<>> AuthenticatePeer(PeerLink& link) {
     const auto handshake = handshakes_.emplace(handshakes_.end(), loop_.GetTime());
-    std::optional<Result<Address>> result = co_await RunUntil(
-        RunServerHandshake(connection, cluster_key_), handshake->displaced.Wait());
+    std::optional<Result<>> result =
+        co_await RunUntil(RunServerHandshake(link), handshake->displaced.Wait());
     handshakes_.erase(handshake);
     handshake_ended_.NotifyAll();
     if (result) co_return *std::move(result);
@@ -165,31 +173,34 @@ class NetworkRpcEndpoint final : public RpcEndpoint {
                         kMaxPendingHandshakeCount);
   }
 
-  Task<> RunIncomingChannel(RemoteChannel& remote, std::unique_ptr<Connection> connection) {
-    const Address peer_address = connection->GetPeerAddress();
-    const Result<Address> return_address = co_await AuthenticatePeer(*connection);
-    if (return_address && !return_address->empty()) {
+  Task<> RunIncomingChannel(RemoteChannel& remote, PeerLink link) {
+    const Address peer_address = link.connection->GetPeerAddress();
+    const Result<> handshake = co_await AuthenticatePeer(link);
+    if (handshake && !link.return_address.empty()) {
       // Replacing an open channel would reorder calls.
-      auto& slot = peers_[*return_address][std::to_underlying(Channel::kForeground)];
+      auto& slot = peers_[link.return_address][std::to_underlying(Channel::kForeground)];
       if (FindOpenChannel(slot) == nullptr) slot = remote.weak_from_this();
     }
-    const Error error = return_address
-                            ? (co_await remote.ExchangeFrames(std::move(connection))).error()
-                            : return_address.error();
+    const Error error =
+        handshake ? (co_await remote.ExchangeFrames(std::move(link))).error() : handshake.error();
     remote.Close({ErrorCode::kUnavailable,
                   fmt::format("connection from {} failed: {}", peer_address, error.message),
                   ECONNRESET});
     if (error.code == ErrorCode::kUnavailable) co_return;
     ++loop_.GetMetrics().GetValue("rpc_rejected_connections_total");
-    if (loop_.GetTime() < next_rejection_log_time_) co_return;
+    LogRejection(fmt::format("rejected the connection from {}: {}", peer_address, error.message));
+  }
+
+  void LogRejection(std::string_view message) {
+    if (loop_.GetTime() < next_rejection_log_time_) return;
     next_rejection_log_time_ = loop_.GetTime() + kRejectionLogInterval;
-    Log(LogLevel::kWarning, "rejected the connection from {}: {}", peer_address, error.message);
+    Log(LogLevel::kWarning, "{}", message);
   }
 
   EventLoop& loop_;
   Network& network_;
   Address address_;
-  std::string cluster_key_;
+  ClientAuthenticator* authenticator_;
   int64_t& remote_call_count_;
   int64_t& local_call_count_;
   int64_t& connection_count_;
@@ -210,20 +221,21 @@ class NetworkRpcEndpoint final : public RpcEndpoint {
 Result<std::unique_ptr<RpcEndpoint>> CreateRpcEndpoint(EventLoop& loop, Network& network,
                                                        const Address& listen_address,
                                                        Address advertised_address,
-                                                       std::string cluster_key) {
+                                                       Authenticator* authenticator) {
   std::unique_ptr<Listener> listener = TRY(network.Listen(listen_address));
   if (advertised_address.empty()) {
     advertised_address =
         FormatAddress({TRY(ParseAddress(listen_address)).host, listener->GetPort()});
   }
-  return std::make_unique<NetworkRpcEndpoint>(
-      loop, network, std::move(listener), std::move(advertised_address), std::move(cluster_key));
+  auto endpoint = std::make_unique<NetworkRpcEndpoint>(loop, network, std::move(advertised_address),
+                                                       authenticator);
+  endpoint->StartAccepting(std::move(listener), authenticator);
+  return endpoint;
 }
 
 std::unique_ptr<RpcEndpoint> CreateRpcClient(EventLoop& loop, Network& network,
-                                             std::string cluster_key) {
-  return std::make_unique<NetworkRpcEndpoint>(loop, network, nullptr, Address(),
-                                              std::move(cluster_key));
+                                             ClientAuthenticator* authenticator) {
+  return std::make_unique<NetworkRpcEndpoint>(loop, network, Address(), authenticator);
 }
 
 }  // namespace wutong::rpc

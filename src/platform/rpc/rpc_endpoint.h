@@ -8,7 +8,8 @@
 //     uint64_t payload = 0;
 //   };
 //
-// Method ranges: 1-19 cluster, 20-39 block, 40-59 lock, 60-69 wal, 70-89 fs, 90-119 node.
+// Method ranges: 1-19 cluster, 20-39 block, 40-59 lock, 60-69 wal, 70-89 fs, 90-129 node,
+// 130-139 security.
 #pragma once
 
 #include <cerrno>
@@ -22,6 +23,9 @@
 #include "runtime/task_scope.h"
 
 namespace wutong::rpc {
+
+class Authenticator;
+class ClientAuthenticator;
 
 using MethodId = uint8_t;
 
@@ -61,10 +65,10 @@ class RpcEndpoint {
  public:
   virtual ~RpcEndpoint() = default;
 
-  // Fails with kUnavailable if the connection fails or the method has no handler, with kTimeout,
-  // with kUnauthenticated if the peer has another key or wire version, with kInvalidArgument if a
-  // message exceeds kMaxMessageSize, or with the handler's error. Cancelling the call does not
-  // cancel a handler that has started. `address` must stay valid until the task starts.
+  // Fails with kUnavailable if the connection fails or is refused (see GetRefusal) or the method
+  // has no handler, with kTimeout, with kInvalidArgument if a message exceeds kMaxMessageSize, or
+  // with the handler's error. Cancelling the call does not cancel a handler that has started.
+  // `address` must stay valid until the task starts.
   template <typename Request>
   ResponseTask<Request> Call(const Address& address, CallHeader header, Request request,
                              CallOptions options = {}) {
@@ -111,14 +115,15 @@ class RpcEndpoint {
 };
 
 // Listens on `listen_address`. If `advertised_address` is empty, it is the listen address with the
-// port that was bound. Calls to the advertised address use no socket.
+// port that was bound. Calls to the advertised address use no socket. `authenticator` must outlive
+// the endpoint. Simulations pass nullptr, which accepts every peer and encrypts nothing.
 Result<std::unique_ptr<RpcEndpoint>> CreateRpcEndpoint(EventLoop& loop, Network& network,
                                                        const Address& listen_address,
                                                        Address advertised_address,
-                                                       std::string cluster_key);
+                                                       Authenticator* authenticator);
 
 // An endpoint that accepts no connections. Its address is empty.
 std::unique_ptr<RpcEndpoint> CreateRpcClient(EventLoop& loop, Network& network,
-                                             std::string cluster_key);
+                                             ClientAuthenticator* authenticator);
 
 }  // namespace wutong::rpc

@@ -7,8 +7,8 @@
 #include <thread>
 
 #include "rpc/handshake.h"
+#include "rpc/refusal.h"
 #include "rpc/wire_format.h"
-#include "runtime/hmac.h"
 #include "sim_runtime/simulator.h"
 
 namespace wutong::rpc {
@@ -17,8 +17,6 @@ namespace {
 using ::testing::ElementsAre;
 using ::testing::HasSubstr;
 using ::testing::IsEmpty;
-
-constexpr const char* kKey = "cluster key";
 
 struct EchoRequest {
   static constexpr MethodId kMethod = 200;
@@ -38,7 +36,8 @@ class RpcFixture {
 
   void StartServer() {
     server = &server_machine.Adopt(
-        CreateRpcEndpoint(server_machine, server_machine.GetNetwork(), address, "", kKey).value());
+        CreateRpcEndpoint(server_machine, server_machine.GetNetwork(), address, "", nullptr)
+            .value());
     handler_scope = &server_machine.Adopt(std::make_unique<TaskScope>(server_machine));
     registration = server->Serve<EchoRequest>(
         *handler_scope,
@@ -82,7 +81,7 @@ class RpcFixture {
   sim_runtime::SimulatedMachine& client_machine = simulator.AddMachine();
   Address address = server_machine.GetAddress();
   std::unique_ptr<RpcEndpoint> client =
-      CreateRpcClient(client_machine, client_machine.GetNetwork(), kKey);
+      CreateRpcClient(client_machine, client_machine.GetNetwork(), nullptr);
   RpcEndpoint* server = nullptr;
   TaskScope* handler_scope = nullptr;
   std::shared_ptr<void> registration;
@@ -126,7 +125,7 @@ TEST_F(RpcTest, LargeRequestsKeepOrderAndDoNotFillQueueOfLink) {
 TEST_F(RpcTest, PausedPeerDoesNotBlockLargeRequestsToOthers) {
   sim_runtime::SimulatedMachine& paused = simulator.AddMachine();
   paused.Adopt(
-      CreateRpcEndpoint(paused, paused.GetNetwork(), paused.GetAddress(), "", kKey).value());
+      CreateRpcEndpoint(paused, paused.GetNetwork(), paused.GetAddress(), "", nullptr).value());
   client->PrepareConnection(paused.GetAddress());
   simulator.RunFor(100ms);
   paused.Pause();
@@ -147,7 +146,7 @@ TEST_F(RpcTest, OpensOneConnectionPerChannel) {
 
 TEST_F(RpcTest, ForegroundConnectionCarriesCallsInBothDirections) {
   const Address peer_address = client_machine.GetAddress();
-  client = CreateRpcEndpoint(client_machine, client_machine.GetNetwork(), peer_address, "", kKey)
+  client = CreateRpcEndpoint(client_machine, client_machine.GetNetwork(), peer_address, "", nullptr)
                .value();
   TaskScope scope(client_machine);
   const auto peer_registration = client->Serve<EchoRequest>(
@@ -261,67 +260,43 @@ TEST_F(RpcTest, RefusesOversizedMessages) {
   EXPECT_TRUE(Call({.padding_size = kMaxMessageSize - 16}));
 }
 
-TEST_F(RpcTest, RejectsWrongKey) {
-  client = CreateRpcClient(client_machine, client_machine.GetNetwork(), "another key");
-  const Error error = Call({}).error();
-  EXPECT_EQ(error.code, ErrorCode::kUnauthenticated);
-  EXPECT_THAT(error.message, HasSubstr("cluster key"));
-  simulator.RunFor(10ms);
-  EXPECT_THAT(sequences, IsEmpty());
-  EXPECT_EQ(GetRejectionCount(), 1);
-}
-
 // Answers the client's hello with `hello`.
 Task<> RunMockServer(Listener& listener, HelloFrame hello) {
   const std::unique_ptr<Connection> connection = co_await listener.Accept();
   EXPECT_TRUE(co_await connection->Receive(kMaxFrameSize));
   SendFrame(*connection, hello);
-  const Result<Buffer> frame = co_await connection->Receive(kMaxFrameSize);
-  if (!frame) co_return;
-  EXPECT_THAT(Decode<ClientProofFrame>(*frame).value().proof, IsEmpty());
-  EXPECT_FALSE(co_await connection->Receive(kMaxFrameSize)) << "the client sent its request";
+  EXPECT_FALSE(co_await connection->Receive(kMaxFrameSize)) << "the client has continued";
 }
 
-TEST_F(RpcTest, ClientRejectsServerWithoutKeyOrWithAnotherVersion) {
-  const auto connection = ConnectRaw();
-  SendFrame(*connection, HelloFrame{.nonce = std::string(kNonceSize, 'n')});
-  const auto hello_for_another_client = Decode<HelloFrame>(ReceiveRaw(*connection).value()).value();
+TEST_F(RpcTest, ClientRejectsServerWithoutCommonVersion) {
   server_machine.Kill();
   Listener& listener = server_machine.Adopt(server_machine.GetNetwork().Listen(address).value());
-  server_machine.GetScope().Spawn(RunMockServer(listener, hello_for_another_client));
-  EXPECT_EQ(Call({}).error().code, ErrorCode::kUnauthenticated);
-  server_machine.GetScope().Spawn(RunMockServer(listener, {.wire_version = 99}));
-  EXPECT_THAT(Call({}).error().message, HasSubstr("wire version 99"));
+  server_machine.GetScope().Spawn(RunMockServer(listener, {{.max = 99, .min = 98}}));
+  const Error error = Call({}).error();
+  EXPECT_EQ(error.code, ErrorCode::kUnavailable);
+  EXPECT_EQ(GetRefusal(error), Refusal::kNoCommonVersion);
+  EXPECT_THAT(error.message, HasSubstr("wire versions 98 to 99"));
+  simulator.RunFor(10ms);
 }
 
-TEST_F(RpcTest, ServerAcceptsOnlyTheProofOfThisHandshake) {
-  const HelloFrame client_hello{.nonce = std::string(kNonceSize, 'n'), .return_address = "a:1"};
-  // Returns the proof that it sent.
-  const auto run_handshake = [&](const auto& make_proof) {
+TEST_F(RpcTest, ServerAcceptsOnlyOverlappingVersionRange) {
+  const auto is_accepted = [&](const auto& hello) {
     const auto connection = ConnectRaw();
-    SendFrame(*connection, client_hello);
-    std::string proof = make_proof(Decode<HelloFrame>(ReceiveRaw(*connection).value()).value());
-    SendFrame(*connection, ClientProofFrame{proof});
-    simulator.RunFor(10ms);
-    return proof;
+    SendFrame(*connection, hello);
+    return !Decode<HelloFrame>(ReceiveRaw(*connection).value()).value().refusal;
   };
-  const auto compute_proof = [&](const HelloFrame& hello, const Address& return_address) {
-    return ComputeHmacSha256(kKey,
-                             "wutong client " + hello.nonce + client_hello.nonce + return_address);
-  };
-  std::string valid_proof =
-      run_handshake([&](const HelloFrame& hello) { return compute_proof(hello, "a:1"); });
-  EXPECT_EQ(GetRejectionCount(), 0);
-  run_handshake([&](const HelloFrame& /*hello*/) { return valid_proof; });
-  run_handshake([&](const HelloFrame& hello) { return hello.proof; });
-  run_handshake([&](const HelloFrame& hello) { return compute_proof(hello, "b:1"); });
-  EXPECT_EQ(GetRejectionCount(), 3);
+  const VersionRange own = SupportedVersions::wire_versions;
+  EXPECT_TRUE(is_accepted(HelloFrame{{.max = own.max + 1, .min = own.max}}));
+  EXPECT_TRUE(is_accepted(HelloFrame{{.max = own.min, .min = own.min - 1}}));
+  EXPECT_FALSE(is_accepted(HelloFrame{{.max = own.max + 2, .min = own.max + 1}}));
+  const std::tuple version_1_hello(1U, std::string(16, 'n'), std::string(), std::string());
+  EXPECT_FALSE(is_accepted(version_1_hello));
 }
 
 TEST_F(RpcTest, RejectsInvalidFramesBeforeAuthentication) {
-  SendFrame(*ConnectRaw(), HelloFrame{.nonce = std::string(kMaxHandshakeFrameSize, 'n')});
-  SendFrame(*ConnectRaw(), HelloFrame{.nonce = "short"});
-  SendFrame(*ConnectRaw(), HelloFrame{.wire_version = kWireVersion + 1});
+  SendFrame(*ConnectRaw(), HelloFrame{.authentication = std::string(kMaxHandshakeFrameSize, 'n')});
+  SendFrame(*ConnectRaw(), SupportedVersions::wire_versions);
+  SendFrame(*ConnectRaw(), HelloFrame{{.max = 99, .min = 99}});
   SendFrame(*ConnectRaw(),
             std::pair(CallPrefix(RequestPrefix{1, EchoRequest::kMethod}), EchoRequest{}));
   simulator.RunFor(10ms);
@@ -347,8 +322,9 @@ TEST_F(RpcTest, BoundsIdleConnectionsAndStillAdmitsPeer) {
 }
 
 TEST_F(RpcTest, MalformedBodyFailsCallAndMalformedPrefixClosesConnection) {
-  const auto connection = ConnectRaw();
-  ASSERT_TRUE(simulator.RunTask(client_machine, RunClientHandshake(*connection, kKey)));
+  PeerLink link{ConnectRaw()};
+  ASSERT_TRUE(simulator.RunTask(client_machine, RunClientHandshake(link)));
+  const std::unique_ptr<Connection>& connection = link.connection;
   SendFrame(*connection, CallPrefix(RequestPrefix{7, EchoRequest::kMethod}));
   const auto [prefix, error] =
       Decode<std::pair<CallPrefix, Error>>(ReceiveRaw(*connection).value()).value();

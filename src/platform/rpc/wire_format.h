@@ -6,14 +6,11 @@
 #include <variant>
 
 #include "rpc/rpc_endpoint.h"
+#include "rpc/versions.h"
 
 namespace wutong::rpc {
 
-// Covers these frames and the encoding of every request and response type.
-inline constexpr uint32_t kWireVersion = 1;
-
-inline constexpr size_t kNonceSize = 16;
-inline constexpr size_t kMaxHandshakeFrameSize = 512;
+inline constexpr size_t kMaxHandshakeFrameSize = 4 * kKiB;
 inline constexpr Duration kHandshakeTimeout = 5s;
 // Of accepted connections. At the limit, a new one displaces the oldest, once that has had
 // kMinHandshakeTime, so that idle connections neither exhaust descriptors nor lock peers out.
@@ -26,18 +23,17 @@ inline constexpr size_t kLargeMessageSize = 128 * kKiB;
 
 // The first frame of each side. The client sends first.
 struct HelloFrame {
-  uint32_t wire_version = kWireVersion;
-  std::string nonce;
-  std::string proof;  // Of the server.
+  VersionRange wire_versions = SupportedVersions::wire_versions;  // First in every wire version.
   // Of the client. If it is not empty, the server may send its own foreground calls to that address
   // on this connection.
   Address return_address;
+  std::string authentication;    // The message of a PeerSession.
+  std::optional<Error> refusal;  // Of the server, which then closes the connection.
 };
 
-// The second frame of the client, which its requests follow at once. `proof` is empty if it rejects
-// the server's.
-struct ClientProofFrame {
-  std::string proof;
+// The second frame of the client, which its requests follow at once.
+struct FinishFrame {
+  std::string authentication;
 };
 
 // Followed by the request.

@@ -2,7 +2,6 @@
 #include <gtest/gtest.h>
 #include <sys/stat.h>
 
-#include "config/credentials.h"
 #include "config/node_config.h"
 
 namespace wutong::config {
@@ -75,25 +74,6 @@ TEST(NodeConfigTest, ResolvesOnlyRelativePaths) {
   EXPECT_EQ(config.credentials_file, "/etc/farm/credentials");
   EXPECT_EQ(config.data_directory, "/var/lib/wutong");
   EXPECT_EQ(config.mount_point, "");
-}
-
-TEST(CredentialsTest, RefusesFileThatOtherUsersCanRead) {
-  const host::Path path = testing::TempDir() + "wutong-credentials-" + std::to_string(getpid());
-  const Credentials credentials = GenerateCredentials();
-  ASSERT_TRUE(WriteCredentials(path, credentials));
-  EXPECT_EQ(ReadCredentials(path).value().cluster_key, credentials.cluster_key);
-  ASSERT_EQ(chmod(path.c_str(), 0640), 0);
-  EXPECT_THAT(ReadCredentials(path).error().message, HasSubstr("0640"));
-  std::filesystem::remove(path);
-}
-
-TEST(CredentialsTest, RefusesEveryTruncationOfToken) {
-  const JoinToken token{GenerateCredentials(), false, {{"10.0.0.1", 7400}}};
-  const std::string text = FormatJoinToken(token);
-  EXPECT_EQ(ParseJoinToken(text + "\r\n").value().controllers, token.controllers);
-  for (size_t size = 0; size < text.size(); ++size) {
-    EXPECT_FALSE(ParseJoinToken(text.substr(0, size))) << size;
-  }
 }
 
 }  // namespace

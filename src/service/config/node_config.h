@@ -22,7 +22,8 @@ struct NodeConfig {
   bool is_controller = false;
   std::string failure_domain;  // Empty means `name`.
 
-  bool uses_tls = false;
+  // Turning it off on both ends of a link saves the cost in journal/261-link-encryption.md.
+  bool uses_tls = true;
 
   host::Path credentials_file = "credentials";
   host::Path data_directory = "/var/lib/wutong";

@@ -1,4 +1,4 @@
-wutong_add_layer(daemon LAYERS config etcd fuse monitor node real_runtime LIBRARIES systemd
+wutong_add_layer(daemon LAYERS config etcd fuse monitor node real_runtime security LIBRARIES systemd
   TEST_LAYERS sim_runtime)
 if(NOT WUTONG_SANITIZE)
   target_link_libraries(wutong_daemon PUBLIC jemalloc)

@@ -18,7 +18,6 @@ Task<Result<monitor::Json>> ServeSynchronize(node::Node& node, monitor::Json /*r
 Task<Result<monitor::Json>> DescribeNetwork(const config::NodeConfig& config,
                                             monitor::Json /*request*/) {
   co_return monitor::Json{{"credentials_file", config.credentials_file.string()},
-                          {"uses_tls", config.uses_tls},
                           {"namespace", host::GetNetworkNamespace("self")},
                           {"pid", getpid()}};
 }

@@ -12,9 +12,11 @@
 #include "daemon/disk_commands.h"
 #include "daemon/file_map_storage.h"
 #include "daemon/heap.h"
+#include "daemon/node_keys.h"
 #include "real_runtime/tcp_network.h"
-#include "real_runtime/tls_network.h"
 #include "store/format1.h"
+#include "security/key_service.h"
+#include "security/node_authenticator.h"
 
 namespace wutong::daemon {
 namespace {
@@ -39,14 +41,14 @@ void ConfigureProcess() {
       has_priority, is_oom_exempt, is_code_locked, max_open_file_count);
 }
 
-node::NodeOptions MakeNodeOptions(const config::NodeConfig& config,
-                                  const config::Credentials& credentials) {
+node::NodeOptions MakeNodeOptions(const config::NodeConfig& config, security::KeyStore& keys,
+                                  rpc::Authenticator& authenticator) {
   node::NodeOptions options{
       .name = config.name,
       .failure_domain = config.failure_domain,
       .address = config.address.ToString(),
-      .cluster_key = credentials.GetRpcKey(),
-      .cluster_id = credentials.GetClusterId(),
+      .authenticator = &authenticator,
+      .cluster_id = keys.GetCredentials().cluster_id,
       .connects_in_advance = config.connects_in_advance,
       .new_disk_bytes = config.disk_size.bytes,
       .memory_budget_bytes = config.memory_budget.bytes,
@@ -63,6 +65,7 @@ node::NodeOptions MakeNodeOptions(const config::NodeConfig& config,
   options.controllers = host::FormatSocketAddresses(config.controllers);
   for (const auto& path : config::ListDiskPaths(config)) options.disk_paths.push_back(path);
   options.format1_index = store::MakeFormat1Index(config.data_directory / "index");
+  options.controller.keyring = &keys;
   return options;
 }
 
@@ -77,19 +80,21 @@ struct HostResources {
 
 Result<HostResources> OpenResources(real_runtime::RealEventLoop& loop,
                                     const config::NodeConfig& config,
-                                    const config::Credentials& credentials) {
+                                    const security::KeyStore& keys) {
   const host::Path map_directory = config.data_directory / "map";
   TRY(host::CreateDirectories(config.data_directory, 0700));
   TRY(host::CreateDirectories(map_directory));
   HostResources resources{
-      .network = CreateClusterNetwork(loop, credentials, config.uses_tls),
+      .network = real_runtime::CreateTcpNetwork(loop),
       .map_storage = CreateFileMapStorage(map_directory),
       .configuration_storage = CreateFileMapStorage(config.credentials_file.parent_path())};
 
   if (config.is_controller) {
-    resources.etcd =
-        TRY(etcd::EtcdSupervisor::Start({GetEtcdDirectory(config), credentials.cluster_key,
-                                         config.address, config.controllers, config.name}));
+    const security::Credentials& credentials = keys.GetCredentials();
+    const etcd::EtcdKeys etcd_keys{credentials.cluster_id, credentials.DeriveEtcdPrivateKey(),
+                                   keys.ListEtcdKeys()};
+    resources.etcd = TRY(etcd::EtcdSupervisor::Start(
+        {GetEtcdDirectory(config), etcd_keys, config.address, config.controllers, config.name}));
     resources.consensus_store = resources.etcd->CreateStore();
   }
   return resources;
@@ -108,6 +113,20 @@ void ReportControllers(etcd::EtcdSupervisor* etcd, const std::vector<Address>& a
 const cluster::ClusterMap* FindInstalledMap(node::Node* node) {
   const node::IncarnationComponents* incarnation = node->GetIncarnation();
   return incarnation == nullptr ? nullptr : &incarnation->membership->GetMap();
+}
+
+security::KeyServiceOptions MakeKeyServiceOptions(const config::NodeConfig& config,
+                                                  node::Node& node, etcd::EtcdSupervisor* etcd) {
+  return {.name = config.name,
+          .is_controller = config.is_controller,
+          .files = GetKeyFiles(config),
+          .list_controllers = [&node] { return node.GetControllers(); },
+          .is_member = [&node] { return node.GetIncarnation() != nullptr; },
+          .on_etcd_keys =
+              [etcd](std::set<std::string> keys) {
+                if (etcd != nullptr) etcd->SetTrustedKeys(std::move(keys));
+              },
+          .on_refusal = std::bind_front(&node::Node::RecordFailure, &node)};
 }
 
 Task<> WaitForStopSignal(real_runtime::RealEventLoop& loop) {
@@ -146,24 +165,28 @@ Task<Result<>> ServeUntilStopped(real_runtime::RealEventLoop& loop, node::Node& 
 
 Result<> RunDaemon(const config::NodeConfig& config) {
   SetLogLevel(GetEnvironmentLogLevel().value_or(ParseLogLevel(config.log_level).value()));
-  const config::Credentials credentials = TRY(config::ReadCredentials(config.credentials_file));
   TRY(host::CreateDirectories(config.runtime_directory));
   const real_runtime::OwnedDescriptor pid_file =
       TRY(host::LockPidFile(config.runtime_directory / kPidFile));
   TRY(ReserveMountPoint(config));
+  const std::unique_ptr<security::KeyStore> keys = TRY(OpenKeyStore(config));
+  const auto authenticator = security::CreateNodeAuthenticator(*keys, config.uses_tls);
   ConfigureProcess();
   ConfigureHeap(config.memory_budget.bytes);
 
   real_runtime::RealEventLoopOptions loop_options;
   if (!config.uses_busy_polling) loop_options.max_poll_duration = 0ns;
   real_runtime::RealEventLoop loop(loop_options);
-  const HostResources resources = TRY(OpenResources(loop, config, credentials));
+  const HostResources resources = TRY(OpenResources(loop, config, *keys));
   const std::unique_ptr<node::Node> node = TRY(node::Node::Start(
       {loop, *resources.network, MakeDiskOpener(loop, config), resources.consensus_store.get(),
        resources.map_storage.get(), resources.configuration_storage.get(),
        std::bind_front(ReportControllers, resources.etcd.get()),
        [&resources] { return resources.etcd->IsVoting(); }},
-      MakeNodeOptions(config, credentials)));
+      MakeNodeOptions(config, *keys, *authenticator)));
+  const security::KeyService key_service(
+      loop, *resources.network, node->GetRpcEndpoint(), *keys,
+      MakeKeyServiceOptions(config, *node, resources.etcd.get()));
   cluster::VoterAdmission voter_admission(
       loop, node->GetRpcEndpoint(), config.name, resources.etcd.get(),
       {*resources.map_storage, std::bind_front(FindInstalledMap, node.get()),
@@ -190,14 +213,6 @@ uint64_t ConfigureSockets() {
   limit.rlim_cur = limit.rlim_max;
   setrlimit(RLIMIT_NOFILE, &limit);
   return limit.rlim_cur;
-}
-
-std::unique_ptr<Network> CreateClusterNetwork(real_runtime::RealEventLoop& loop,
-                                              const config::Credentials& credentials,
-                                              bool uses_tls) {
-  std::unique_ptr<Network> network = real_runtime::CreateTcpNetwork(loop);
-  return uses_tls ? real_runtime::CreateTlsNetwork(std::move(network), credentials.GetRpcKey())
-                  : std::move(network);
 }
 
 Result<> PrepareNewCluster(const config::NodeConfig& config) {

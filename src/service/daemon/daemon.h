@@ -2,7 +2,6 @@
 
 #include <memory>
 
-#include "config/credentials.h"
 #include "config/node_config.h"
 #include "real_runtime/real_event_loop.h"
 #include "runtime/network.h"
@@ -20,10 +19,6 @@ Result<> PrepareNewCluster(const config::NodeConfig& config);
 // Prepares this process for connections to every node: ignores SIGPIPE, and raises the limit on
 // open files, which it returns.
 uint64_t ConfigureSockets();
-
-std::unique_ptr<Network> CreateClusterNetwork(real_runtime::RealEventLoop& loop,
-                                              const config::Credentials& credentials,
-                                              bool uses_tls);
 
 inline host::Path GetEtcdDirectory(const config::NodeConfig& config) {
   return config.data_directory / "etcd";

@@ -4,6 +4,7 @@
 #include "daemon/daemon.h"
 #include "daemon/json_codec.h"
 #include "host/network_namespace.h"
+#include "security/cluster_client.h"
 
 namespace wutong::daemon {
 namespace {
@@ -14,17 +15,21 @@ constexpr Duration kCallTimeout = 24h;
 class RemoteCheckSource final : public fsck::CheckSource {
  public:
   RemoteCheckSource(real_runtime::RealEventLoop& loop, host::Path runtime_directory,
-                    const config::Credentials& credentials, bool uses_tls)
+                    security::Credentials credentials)
       : runtime_directory_(std::move(runtime_directory)),
-        network_(CreateClusterNetwork(loop, credentials, uses_tls)),
-        rpc_(rpc::CreateRpcClient(loop, *network_, credentials.GetRpcKey())) {}
+        keys_(std::move(credentials), {}),
+        client_(loop, keys_) {}
 
   Task<Result<fsck::ClusterState>> Synchronize() override {
-    return Call<fsck::ClusterState>("check_synchronize", monitor::Json::object());
+    auto state = co_await Call<fsck::ClusterState>("check_synchronize", monitor::Json::object());
+    if (state) keys_.RecordCommittedKeyring(state->map.keyring);
+    co_return state;
   }
-  rpc::RpcEndpoint& GetRpcEndpoint() override { return *rpc_; }
+  rpc::RpcEndpoint& GetRpcEndpoint() override { return client_.GetEndpoint(); }
   Task<Result<cluster::ClusterMap>> GetMap() override {
-    return Call<cluster::ClusterMap>("check_map", monitor::Json::object());
+    auto map = co_await Call<cluster::ClusterMap>("check_map", monitor::Json::object());
+    if (map) keys_.RecordCommittedKeyring(map->keyring);
+    co_return map;
   }
   Task<Result<>> ChangeMap(cluster::OperatorChange change) override {
     CO_TRY(co_await Call<rpc::EmptyResponse>("check_change_map", EncodeAsJson(change)));
@@ -44,8 +49,8 @@ class RemoteCheckSource final : public fsck::CheckSource {
   }
 
   host::Path runtime_directory_;
-  std::unique_ptr<Network> network_;
-  std::unique_ptr<rpc::RpcEndpoint> rpc_;
+  security::KeyStore keys_;
+  security::ClusterClient client_;
 };
 
 }  // namespace
@@ -53,13 +58,12 @@ class RemoteCheckSource final : public fsck::CheckSource {
 Result<std::unique_ptr<fsck::CheckSource>> ConnectCheckSource(real_runtime::RealEventLoop& loop,
                                                               const host::Path& runtime_directory) {
   const monitor::Json network = TRY(CallNode(runtime_directory, "check_network"));
-  const config::Credentials credentials =
-      TRY(config::ReadCredentials(network.value("credentials_file", "")));
+  const security::Credentials credentials =
+      TRY(security::ReadCredentials(network.value("credentials_file", "")));
   // The addresses in the cluster map are those of the node's network namespace.
   TRY(host::EnterNetworkNamespace(network.value("namespace", ""), network.value("pid", 0)));
   ConfigureSockets();
-  return std::make_unique<RemoteCheckSource>(loop, runtime_directory, credentials,
-                                             network.value("uses_tls", false));
+  return std::make_unique<RemoteCheckSource>(loop, runtime_directory, credentials);
 }
 
 }  // namespace wutong::daemon

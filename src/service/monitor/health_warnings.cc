@@ -86,6 +86,31 @@ std::optional<HealthWarning> CheckMajorityMargin(const cluster::ClusterStatus& s
                            : "stop no voting controller, and start or replace the others"};
 }
 
+void AddUpgradeWarnings(const cluster::ClusterStatus& status,
+                        std::vector<HealthWarning>& warnings) {
+  uint32_t highest_level = 0;
+  for (const cluster::NodeStatus& node : status.nodes) {
+    highest_level = std::max(highest_level, node.record.max_feature_level);
+  }
+  const Names names = SelectNodes(status, [&](const cluster::NodeStatus& node) {
+    return node.record.max_feature_level < highest_level;
+  });
+  if (names.empty()) return;
+  warnings.push_back({"UPGRADE_INCOMPLETE", false, "earlier release: " + DescribeNodes(names),
+                      "upgrade and start it, or delete it with 'wutong node remove NAME'"});
+}
+
+void AddKeyWarnings(const cluster::ClusterStatus& status, std::vector<HealthWarning>& warnings) {
+  auto unused_records = status.keyring.records;
+  for (const cluster::NodeStatus& node : status.nodes) unused_records.erase(node.record.name);
+  Names names;
+  for (const auto& [name, record] : unused_records) names.push_back(name);
+  if (names.empty()) return;
+  warnings.push_back({"NODE_NEVER_STARTED", false,
+                      "has a key, but has not run: " + DescribeNodes(names),
+                      "start it, or revoke its key with 'wutong node remove NAME'"});
+}
+
 }  // namespace
 
 std::vector<HealthWarning> ListHealthWarnings(const cluster::ClusterStatus& status,
@@ -139,6 +164,8 @@ std::vector<HealthWarning> ListHealthWarnings(const cluster::ClusterStatus& stat
                      });
                    });
   std::ranges::move(ListStorageWarnings(status), std::back_inserter(warnings));
+  AddUpgradeWarnings(status, warnings);
+  AddKeyWarnings(status, warnings);
   return warnings;
 }
 

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "node/node_messages.h"
-
 namespace wutong::node {
 namespace {
 
@@ -38,25 +36,15 @@ std::vector<Address> ListControllers(const cluster::ClusterMap& map) {
   return addresses;
 }
 
-// Keeps the registration for the lifetime of the node.
-Task<> ServeControllerList(Node& node, TaskScope& scope) {
-  const auto registration = node.GetRpcEndpoint().Serve<ListControllersRequest>(
-      scope,
-      [&node](rpc::CallHeader, ListControllersRequest)
-          -> rpc::ResponseTask<ListControllersRequest> { co_return node.GetControllers(); });
-  co_await std::suspend_always();
-}
-
 }  // namespace
 
 Result<std::unique_ptr<Node>> Node::Start(NodeEnvironment environment, NodeOptions options) {
   std::unique_ptr<rpc::RpcEndpoint> rpc =
       TRY(rpc::CreateRpcEndpoint(environment.loop, environment.network, options.address,
-                                 options.address, options.cluster_key));
+                                 options.address, options.authenticator));
   std::unique_ptr<Node> node(new Node(std::move(environment), std::move(options), std::move(rpc)));
   node->scope_.Spawn(node->RunAndRecordFailure());
   node->scope_.Spawn(node->DetectReadiness());
-  node->scope_.Spawn(ServeControllerList(*node, node->scope_));
   return {std::move(node)};
 }
 
@@ -90,6 +78,11 @@ Node::~Node() {
 Task<Error> Node::WaitForFailure() {
   while (!failure_) co_await state_changed_.Wait();
   co_return *failure_;
+}
+
+void Node::RecordFailure(Error error) {
+  failure_ = std::move(error);
+  state_changed_.NotifyAll();
 }
 
 Task<> Node::Synchronize() {
@@ -163,6 +156,7 @@ cluster::JoinOptions Node::MakeJoinOptions() {
           .connects_in_advance = options_.connects_in_advance,
           .disks = &disk_manager_.GetDisks(),
           .map_storage = environment_.map_storage,
+          .keyring = options_.controller.keyring,
           .previous_map = std::move(previous_map_),
           .oldest_awaited_incarnation = file_system_->GetAwaitedIncarnation()};
 }

@@ -35,7 +35,7 @@ struct NodeOptions {
   Address address;
   // Where to look for a controller, in addition to those that the node has seen in the map.
   std::vector<Address> controllers;
-  std::string cluster_key;
+  rpc::Authenticator* authenticator = nullptr;  // As in CreateRpcEndpoint.
   uint64_t cluster_id = 0;
   bool connects_in_advance = false;     // As in JoinOptions.
   std::vector<std::string> disk_paths;  // The disks with which it starts.
@@ -72,6 +72,7 @@ class Node {
 
   // Returns the reason if the node cannot continue: a new disk or its join was refused.
   Task<Error> WaitForFailure();
+  void RecordFailure(Error error);
   // Whether the node has joined and its file system has read the root directory. Stays true.
   bool IsReady() const { return is_ready_; }
   // Makes all buffered data durable. Stalls through faults.

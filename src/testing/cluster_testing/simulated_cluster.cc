@@ -3,8 +3,6 @@
 namespace wutong::cluster {
 namespace {
 
-constexpr char kClusterKey[] = "0123456789abcdef0123456789abcdef";
-
 // Returns the changes that a block server would request if it had nothing to copy.
 std::vector<MapChange> ListReplicaChanges(const ClusterMap& map, NodeId node) {
   MarkComplete resynced;
@@ -103,7 +101,7 @@ void SimulatedCluster::Start(size_t index) {
   CHECK(!node.rpc);
   sim_runtime::SimulatedMachine& machine = node.machine;
   node.rpc = rpc::CreateRpcEndpoint(machine, machine.GetNetwork(), machine.GetAddress(),
-                                    machine.GetAddress(), kClusterKey)
+                                    machine.GetAddress(), /*authenticator=*/nullptr)
                  .value();
   node.join_error.reset();
   node.disks = std::make_unique<cluster::LocalDisks>();

@@ -1,4 +1,4 @@
-wutong_add_layer(fuzz LAYERS config monitor sim)
+wutong_add_layer(fuzz LAYERS config monitor security sim)
 
 # The target exists in every build, so that main.cc is linted.
 add_executable(wutong_fuzzer EXCLUDE_FROM_ALL main.cc)

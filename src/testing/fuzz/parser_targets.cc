@@ -1,8 +1,8 @@
 #include "cluster/map_delta.h"
 #include "cluster/node_reports.h"
-#include "config/credentials.h"
 #include "config/node_config.h"
 #include "fuzz/fuzz_targets.h"
+#include "security/join_token.h"
 
 namespace wutong::fuzz {
 namespace {
@@ -53,8 +53,8 @@ bool FuzzClusterMap(FuzzInput& input) {
 bool FuzzConfig(FuzzInput& input) {
   Result<config::NodeConfig> config =
       config::ParseConfig(MutateText(std::string(kValidConfig), input));
-  std::ignore =
-      config::ParseJoinToken(MutateText(config::FormatJoinToken({{std::string(32, 'k')}}), input));
+  std::ignore = security::ParseJoinToken(
+      MutateText(security::FormatJoinToken({.secrets = {{"a:1", "secret"}}}), input));
   if (!config) return false;
   std::ignore = config::ApplySetting(*config, MutateText("memory_budget=64M", input));
   if (!config::ValidateConfig(*config)) return false;

@@ -8,16 +8,17 @@
 #include "fuzz/fuzz_targets.h"
 #include "lock/lock_messages.h"
 #include "monitor/activity.h"
-#include "node/node_messages.h"
 #include "rpc/handshake.h"
 #include "rpc/wire_format.h"
+#include "security/link_session.h"
+#include "security/messages.h"
+#include "security/node_authenticator.h"
 #include "sim/path_client.h"
 #include "sim/simulated_farm.h"
 
 namespace wutong::fuzz {
 namespace {
 
-constexpr const char* kClusterKey = "cluster key";
 constexpr int kMaxFrameCount = 16;
 
 template <typename Request>
@@ -68,10 +69,21 @@ constexpr auto kRequestTypes = ListRequestTypes<
     block::ListDigestsRequest, block::ListRangesRequest, block::FetchBlocksRequest,
     block::FetchSliceRequest, cache::ReadCachedSliceRequest, lock::StreamToClient::IncomingRequest,
     lock::StreamToMaster::IncomingRequest, lock::ProbeRequest, lock::LockStatusRequest,
-    file_lock::UpdateRequest, file_lock::QueryRequest, file_lock::AwaitClosesRequest,
-    fs::IdleTimeRequest, file_lock::ReportRequest, node::ListControllersRequest,
-    fsck::ScanGroupRequest, fsck::ScanRangesRequest, fsck::CompareReplicasRequest,
-    fs::PendingWorkRequest, monitor::ActivityReportRequest, monitor::ClusterActivityRequest>();
+    file_lock::AwaitClosesRequest, fs::IdleTimeRequest, file_lock::UpdateRequest,
+    file_lock::QueryRequest, file_lock::ReportRequest, cluster::RegisterKeyRequest,
+    security::FetchKeyringRequest, security::ExchangeKeysRequest,
+    security::TokenRegistrationRequest, fsck::ScanGroupRequest, fsck::ScanRangesRequest,
+    fsck::CompareReplicasRequest, fs::PendingWorkRequest, monitor::ActivityReportRequest,
+    monitor::ClusterActivityRequest>();
+
+rpc::HelloFrame GenerateHello(FuzzInput& input) {
+  const Buffer message = input.ReadIndex(2) == 0
+                             ? Encode(input.GenerateValue<security::ClientMessage>())
+                             : Encode(input.GenerateValue<security::ServerMessage>());
+  rpc::HelloFrame hello{.authentication = std::string(message.GetView())};
+  input.MutateValue(hello);
+  return hello;
+}
 
 // `message` is a valid frame, as a tuple of the variant index of its CallPrefix, the prefix and the
 // body.
@@ -79,7 +91,7 @@ void SendFrames(Connection& connection, FuzzInput& input, const auto& message) {
   for (int i = 0; i < kMaxFrameCount && !input.IsEmpty(); ++i) {
     Encoder frame;
     const size_t kind = input.ReadIndex(3);
-    if (kind == 1) frame.Write(input.GenerateValue<rpc::HelloFrame>());
+    if (kind == 1) frame.Write(GenerateHello(input));
     if (kind == 2) {
       auto mutated = message;
       input.MutateValue(mutated);
@@ -90,10 +102,11 @@ void SendFrames(Connection& connection, FuzzInput& input, const auto& message) {
   }
 }
 
-Task<> ImitateServer(Listener& listener, FuzzInput& input, bool is_authenticated) {
-  const std::unique_ptr<Connection> connection = co_await listener.Accept();
-  if (is_authenticated) CHECK(co_await rpc::RunServerHandshake(*connection, kClusterKey));
-  SendFrames(*connection, input, std::tuple(uint8_t{1}, rpc::ResponsePrefix{1}, Block{}));
+Task<> ImitateServer(Listener& listener, FuzzInput& input,
+                     std::unique_ptr<rpc::PeerSession> session) {
+  rpc::PeerLink link{co_await listener.Accept(), std::move(session)};
+  if (link.session) CHECK(co_await rpc::RunServerHandshake(link));
+  SendFrames(*link.connection, input, std::tuple(uint8_t{1}, rpc::ResponsePrefix{1}, Block{}));
   co_await Sleep(10ms);
 }
 
@@ -106,26 +119,36 @@ bool FuzzRpcFrames(FuzzInput& input) {
   sim_runtime::Simulator simulator;
   sim_runtime::SimulatedMachine& machine = simulator.AddMachine();
   sim_runtime::SimulatedMachine& peer = simulator.AddMachine();
+  const security::ClusterKeys keys =
+      security::GenerateClusterKeys({{"a", machine.GetAddress()}, {"b", peer.GetAddress()}});
+  security::KeyStore machine_keys(keys.credentials[0], keys.keyring);
+  security::KeyStore peer_keys(keys.credentials[1], keys.keyring);
+  const auto authenticator = CreateNodeAuthenticator(machine_keys, /*requires_encryption=*/true);
+  const auto peer_authenticator = CreateNodeAuthenticator(peer_keys, /*requires_encryption=*/true);
   const std::unique_ptr<rpc::RpcEndpoint> rpc =
-      rpc::CreateRpcEndpoint(machine, machine.GetNetwork(), machine.GetAddress(), "", kClusterKey)
+      rpc::CreateRpcEndpoint(machine, machine.GetNetwork(), machine.GetAddress(), "",
+                             authenticator.get())
           .value();
   bool is_accepted = false;
   if (targets_client) {
     const Address address = peer.GetAddress();
     const std::unique_ptr<Listener> listener = peer.GetNetwork().Listen(address).value();
     TaskScope scope(peer);
-    scope.Spawn(ImitateServer(*listener, input, is_authenticated));
+    scope.Spawn(ImitateServer(
+        *listener, input,
+        is_authenticated ? peer_authenticator->CreateServerSession(address) : nullptr));
     is_accepted = simulator.RunTask(machine, rpc->Call(address, {}, Request{})).has_value();
   } else {
     TaskScope scope(machine);
     const auto registration = rpc->Serve<Request>(
         scope, [](rpc::CallHeader, Request) -> rpc::ResponseTask<Request> { co_return Block{}; });
-    const auto connection =
-        simulator.RunTask(peer, peer.GetNetwork().Connect(machine.GetAddress())).value();
+    rpc::PeerLink link{
+        simulator.RunTask(peer, peer.GetNetwork().Connect(machine.GetAddress())).value(),
+        peer_authenticator->CreateClientSession(machine.GetAddress())};
     if (is_authenticated) {
-      CHECK(simulator.RunTask(peer, rpc::RunClientHandshake(*connection, kClusterKey)));
+      CHECK(simulator.RunTask(peer, rpc::RunClientHandshake(link)));
     }
-    SendFrames(*connection, input,
+    SendFrames(*link.connection, input,
                std::tuple(uint8_t{0}, rpc::RequestPrefix{1, Request::kMethod}, Request{}));
     simulator.RunFor(10ms);
     is_accepted = machine.GetMetrics().GetValue(

@@ -31,9 +31,10 @@ void LockCluster::AddIncarnation(NodeId node) {
 
 void LockCluster::StartProcess(NodeId node) {
   sim_runtime::SimulatedMachine& machine = simulator_.GetMachine(node);
-  rpc::RpcEndpoint& rpc = machine.Adopt(
-      rpc::CreateRpcEndpoint(machine, machine.GetNetwork(), machine.GetAddress(), "", "test key")
-          .value());
+  rpc::RpcEndpoint& rpc =
+      machine.Adopt(rpc::CreateRpcEndpoint(machine, machine.GetNetwork(), machine.GetAddress(), "",
+                                           /*authenticator=*/nullptr)
+                        .value());
   auto& membership =
       machine.Adopt(std::make_unique<ScriptedMembership>(machine.GetScope(), rpc, map_, node));
   block::BlockServer& block_server = machine.Adopt(CreateModelBlockServer(membership, storage_));

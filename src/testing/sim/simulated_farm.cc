@@ -14,7 +14,6 @@ constexpr size_t kControllerCount = 3;
 SimulatedFarm::SimulatedFarm(FarmOptions options)
     : cluster::ClusterSimulation(options.seed, 0, kControllerCount), options_(std::move(options)) {
   const size_t storage_node_count = options_.node_count - options_.diskless_node_count;
-  options_.node.cluster_key = "simulation";
   options_.node.cluster_id = 1;
   if (options_.node.journal_bytes == 0) options_.node.journal_bytes = kMiB;
   options_.node.controller.initial_storage_node_count = storage_node_count;

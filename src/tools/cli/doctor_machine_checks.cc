@@ -6,9 +6,9 @@
 #include <sys/statvfs.h>
 
 #include "cli/doctor_checks.h"
-#include "config/credentials.h"
 #include "daemon/daemon.h"
 #include "host/memory.h"
+#include "security/credentials.h"
 
 namespace wutong::cli {
 namespace {
@@ -28,12 +28,13 @@ DoctorCheck CheckCredentials(const config::NodeConfig& config) {
   if (access(config.credentials_file.c_str(), R_OK) != 0 && errno == EACCES) {
     return {"credentials", kSkipped, "this user cannot read them", "run 'sudo wutong doctor'"};
   }
-  const Result<config::Credentials> credentials = config::ReadCredentials(config.credentials_file);
+  const Result<security::Credentials> credentials =
+      security::ReadCredentials(config.credentials_file);
   if (credentials) {
-    return {"credentials", kOk, fmt::format("cluster {:016x}", credentials->GetClusterId())};
+    return {"credentials", kOk, fmt::format("cluster {:016x}", credentials->cluster_id)};
   }
   return {"credentials", kFailed, credentials.error().message,
-          fmt::format("run 'chmod 600 {}'; if it is missing or damaged, copy it from another node",
+          fmt::format("run 'chmod 600 {}'; if it is missing or damaged, run 'wutong node rekey'",
                       config.credentials_file.string())};
 }
 

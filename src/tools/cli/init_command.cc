@@ -10,7 +10,10 @@ Result<> InitializeCluster(const MachineArguments& arguments) {
   config::NodeConfig config = TRY(ApplyMachineArguments({}, arguments));
   config.is_controller = true;
   config.controllers = {config.address};
-  TRY(WriteMachineFiles(arguments.config_path, config, config::GenerateCredentials()));
+  TRY(CheckMachineConfig(config));
+  const security::ClusterKeys keys = security::GenerateClusterKeys(
+      {{config.name, config.address.ToString(), config.is_controller}});
+  TRY(WriteMachineFiles(arguments.config_path, config, keys.credentials[0], keys.keyring));
   TRY(daemon::PrepareNewCluster(config::ResolvePaths(config, arguments.config_path)));
   fmt::print(
       "Created a cluster, with node {} in {}.\n"

@@ -1,71 +1,74 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <iostream>
 
+#include "cli/key_registration.h"
 #include "cli/machine_setup.h"
-#include "cluster/operator_client.h"
-#include "daemon/daemon.h"
-#include "node/node_messages.h"
 
 namespace wutong::cli {
 namespace {
 
-constexpr size_t kDefaultControllerCount = 3;
-
-Result<cluster::ClusterStatus> QueryStatus(const config::JoinToken& token) {
-  real_runtime::RealEventLoop loop;
-  const std::unique_ptr<Network> network =
-      daemon::CreateClusterNetwork(loop, token.credentials, token.uses_tls);
-  const std::unique_ptr<rpc::RpcEndpoint> rpc =
-      rpc::CreateRpcClient(loop, *network, token.credentials.GetRpcKey());
-  std::vector<Address> controllers = host::FormatSocketAddresses(token.controllers);
-  for (const Address& address : std::vector(controllers)) {
-    const auto current = loop.RunTask(
-        rpc->Call(address, {}, node::ListControllersRequest{}, {.timeout = kConnectTimeout}));
-    if (!current) continue;
-    controllers = *current;
-    break;
+// Two nodes of one machine in different failure domains could hold all replicas of a block.
+Result<> CheckFailureDomain(const config::NodeConfig& config,
+                            const cluster::ClusterStatus& status) {
+  const auto is_on_this_host = [&](const cluster::NodeStatus& node) {
+    return node.record.address.starts_with(config.address.host + ":");
+  };
+  // A cluster on one loopback address can never have a second machine.
+  if (std::ranges::all_of(status.nodes, is_on_this_host) &&
+      TRY(host::FindSourceHost(config.address)).starts_with("127.")) {
+    return {};
   }
-  Result<cluster::ClusterStatus> status =
-      loop.RunTask(cluster::QueryClusterStatus(*rpc, controllers));
-  if (status) return status;
-  return MakeError(status.error().code, "no controller at {} accepted the token: {}",
-                   fmt::join(controllers, ", "), status.error().message);
-}
-
-Result<> CheckIdentityIsFree(const config::NodeConfig& config,
-                             const cluster::ClusterStatus& status) {
+  const std::string& domain = config.failure_domain.empty() ? config.name : config.failure_domain;
   for (const cluster::NodeStatus& node : status.nodes) {
-    if (node.record.name != config.name && node.record.address != config.address.ToString()) {
+    const cluster::NodeRecord& other = node.record;
+    const bool is_replaced =
+        other.name == config.name || other.address == config.address.ToString();
+    if (is_replaced || !config.has_disk || other.failure_domain == domain ||
+        !is_on_this_host(node)) {
       continue;
     }
     return MakeError(ErrorCode::kConflict,
-                     "the cluster has node {:?} at {}; choose another --name and --address, or "
-                     "run 'wutong node remove {}' on a controller",
-                     node.record.name, node.record.address, node.record.name);
+                     "host {} already has node {:?}; give that node the disk with 'wutong disk "
+                     "add', or join with --set failure_domain={:?}",
+                     config.address.host, other.name, other.failure_domain);
   }
   return {};
 }
 
-Result<> ConfigureMachine(const MachineArguments& arguments, std::string token_text) {
-  if (token_text.empty()) std::getline(std::cin, token_text);
-  const config::JoinToken token = TRY(config::ParseJoinToken(token_text));
-  const cluster::ClusterStatus status = TRY(QueryStatus(token));
+Result<config::NodeConfig> MakeDefaultConfig(const MachineArguments& arguments,
+                                             const security::JoinToken& token,
+                                             const cluster::ClusterStatus& status) {
+  config::NodeConfig config{.uses_tls = token.uses_tls, .replica_count = status.replica_count};
+  for (const auto& [name, record] : status.keyring.records) {
+    if (!record.is_controller || record.address.empty()) continue;
+    config.controllers.push_back(TRY(host::ParseSocketAddress(record.address)));
+  }
+  const host::SocketAddress active = TRY(host::ParseSocketAddress(status.active_controller));
+  // The map of a new cluster has no keys until its first node has joined.
+  if (config.controllers.empty()) config.controllers = {active};
+  if (arguments.address.empty()) config.address = {TRY(host::FindSourceHost(active)), kDefaultPort};
+  return config;
+}
 
-  config::NodeConfig defaults{.uses_tls = token.uses_tls, .replica_count = status.replica_count};
-  for (const cluster::NodeStatus& node : status.nodes) {
-    if (!node.record.is_controller) continue;
-    defaults.controllers.push_back(TRY(host::ParseSocketAddress(node.record.address)));
-  }
-  defaults.is_controller = defaults.controllers.size() < kDefaultControllerCount;
-  if (defaults.controllers.empty()) defaults.controllers = token.controllers;
-  if (arguments.address.empty()) {
-    defaults.address = {TRY(host::FindSourceHost(defaults.controllers.front())), kDefaultPort};
-  }
-  const config::NodeConfig config = TRY(ApplyMachineArguments(defaults, arguments));
-  TRY(CheckIdentityIsFree(config, status));
-  TRY(WriteMachineFiles(arguments.config_path, config, token.credentials));
+Result<> ConfigureMachine(const MachineArguments& arguments, const std::string& token_argument) {
+  const security::JoinToken token = TRY(ReadJoinToken(token_argument));
+  security::TokenClient client(token);
+  const cluster::ClusterStatus status = TRY(client.QueryStatus());
+  config::NodeConfig defaults = TRY(MakeDefaultConfig(arguments, token, status));
+  config::NodeConfig config = TRY(ApplyMachineArguments(defaults, arguments));
+  TRY(CheckMachineConfig(config));
+  TRY(CheckFailureDomain(config, status));
+
+  // Unless a setting names the role, the controller chooses it, as joins may be concurrent.
+  defaults.is_controller = true;
+  const bool has_default_role = TRY(ApplyMachineArguments(defaults, arguments)) != config;
+  const security::Credentials credentials = security::GenerateCredentials(token.cluster_id);
+  const cluster::Keyring keyring = TRY(client.RegisterKey(
+      {config.name, credentials.MakeKeyRecord(config.address.ToString(), config.is_controller),
+       has_default_role}));
+  config.is_controller = keyring.records.at(config.name).is_controller;
+  TRY(WriteMachineFiles(arguments.config_path, config, credentials, keyring));
   fmt::print("Configured {} {} at {} in {}.\nNext, run {}.\n",
              config.is_controller ? "controller" : "node", config.name, config.address.ToString(),
              arguments.config_path, FormatStartCommand(arguments.config_path));
@@ -81,9 +84,7 @@ void AddJoinCommand(CLI::App& app) {
   };
   CLI::App& command = *app.add_subcommand("join", "Add this machine to a cluster");
   auto& arguments = CreateArguments<Arguments>(command);
-  command.add_option("TOKEN", arguments.token,
-                     "From 'wutong token'. If omitted, it is read from standard input, where "
-                     "other users cannot see it");
+  AddTokenArgument(command, arguments.token);
   arguments.machine.AddOptions(command);
   command.footer(
       "The first three machines become controllers.\n"

@@ -8,6 +8,7 @@
 #include <future>
 #include <thread>
 
+#include "cli/local_keys.h"
 #include "cli/local_layout.h"
 #include "daemon/daemon.h"
 #include "daemon/mount_lookup.h"
@@ -33,13 +34,23 @@ Result<> PrepareSingleController(const NodeProcess& node) {
 
 // A node that was killed a moment ago can still look alive, so this is repeated while waiting.
 Result<> KeepNodesRunning(std::vector<NodeProcess>& nodes) {
+  std::vector<NodeProcess*> stopped_nodes;
   for (NodeProcess& node : nodes) {
     if (node.WasLaunched()) {
       TRY(node.CheckChild());
     } else if (!node.IsRunning()) {
-      TRY(PrepareSingleController(node));
-      TRY(node.Launch());
+      stopped_nodes.push_back(&node);
     }
+  }
+  if (stopped_nodes.empty()) return {};
+  const LocalKeyRegistrar registrar(nodes);
+  // Registering a key needs the controllers, so the nodes that have one start first.
+  std::ranges::partition(stopped_nodes,
+                         [&](const NodeProcess* node) { return !registrar.NeedsNewKey(*node); });
+  for (NodeProcess* node : stopped_nodes) {
+    TRY(registrar.RegisterKeyIfNeeded(*node));
+    TRY(PrepareSingleController(*node));
+    TRY(node->Launch());
   }
   return {};
 }
@@ -126,6 +137,7 @@ Result<> StartLocalNode(const host::Path& directory, uint32_t index) {
                      nodes.size() - 1);
   }
   NodeProcess& node = nodes[index];
+  TRY(LocalKeyRegistrar(nodes).RegisterKeyIfNeeded(node));
   TRY(PrepareSingleController(node));
   TRY(node.Start());
   // The caller may be starting several nodes in turn, of which this one cannot work alone.

@@ -1,8 +1,7 @@
 // A cluster whose nodes are processes of this machine:
 //
-//   DIRECTORY/credentials
 //   DIRECTORY/mnt/I                            node I's mount
-//   DIRECTORY/node/I/{wutong.toml, pid, log}
+//   DIRECTORY/node/I/{wutong.toml, credentials, pid, log}
 //   DIRECTORY/node/I/data                      all that its machine would store
 #pragma once
 

@@ -5,16 +5,14 @@
 #include <algorithm>
 #include <charconv>
 
-#include "config/credentials.h"
 #include "daemon/daemon.h"
+#include "daemon/node_keys.h"
 #include "etcd/etcd_supervisor.h"
 #include "host/memory.h"
 
 namespace wutong::cli {
 namespace {
 
-// Written last, so its presence shows that the cluster's files are complete.
-constexpr const char* kCredentialsFile = "credentials";
 constexpr uint32_t kMaxLocalNodeCount = 1000;
 
 host::Path GetConfigPath(const host::Path& directory, size_t index) {
@@ -24,7 +22,7 @@ host::Path GetConfigPath(const host::Path& directory, size_t index) {
 Result<size_t> CountNodes(const host::Path& directory) {
   size_t node_count = 0;
   while (host::IsPathPresent(GetConfigPath(directory, node_count))) ++node_count;
-  if (node_count > 0 && host::IsPathPresent(directory / kCredentialsFile)) return node_count;
+  if (node_count > 0) return node_count;
   return MakeError(ErrorCode::kNotFound, "{:?} holds no local cluster", directory.string());
 }
 
@@ -67,7 +65,6 @@ Result<std::vector<config::NodeConfig>> MakeConfigs(const host::Path& directory,
                        .address = addresses[index],
                        .controllers = {addresses.begin(), addresses.begin() + controller_count},
                        .is_controller = index < controller_count,
-                       .credentials_file = host::Path("../..") / kCredentialsFile,
                        .data_directory = "data",
                        .runtime_directory = ".",
                        .disk_size = TRY(config::ParseByteSize(options.disk_size)),
@@ -108,21 +105,27 @@ Result<> CreateCluster(const host::Path& directory, const LocalClusterOptions& o
     return MakeError(ErrorCode::kInvalidArgument, "replica_count is {}, but {} nodes have a disk",
                      configs[0].replica_count, storage_node_count);
   }
-  if (host::IsPathPresent(directory / "node") ||
-      host::IsPathPresent(directory / kCredentialsFile)) {
-    return MakeError(ErrorCode::kConflict,
-                     R"({:?} is not a complete cluster, but contains "node" or "credentials")",
+  if (host::IsPathPresent(directory / "node")) {
+    return MakeError(ErrorCode::kConflict, R"({:?} is not a complete cluster, but contains "node")",
                      directory.string());
   }
-  for (size_t index = 0; index < configs.size(); ++index) {
-    const host::Path path = GetConfigPath(directory, index);
-    configs[index].initial_storage_node_count = storage_node_count;
-    TRY(host::CreateDirectories(path.parent_path()));
-    TRY(config::WriteConfigFile(path, configs[index]));
-    if (configs[index].is_controller)
-      TRY(daemon::PrepareNewCluster(config::ResolvePaths(configs[index], path)));
+  std::vector<security::FoundingNode> founders;
+  founders.reserve(configs.size());
+  for (config::NodeConfig& config : configs) {
+    config.initial_storage_node_count = storage_node_count;
+    founders.push_back({config.name, config.address.ToString(), config.is_controller});
   }
-  return config::WriteCredentials(directory / kCredentialsFile, config::GenerateCredentials());
+  const security::ClusterKeys keys = security::GenerateClusterKeys(founders);
+  // The configuration of node 0 is written last, so it shows that the files are complete.
+  for (size_t index = configs.size(); index-- > 0;) {
+    const host::Path path = GetConfigPath(directory, index);
+    const config::NodeConfig resolved_config = config::ResolvePaths(configs[index], path);
+    TRY(host::CreateDirectories(path.parent_path()));
+    TRY(daemon::GetKeyFiles(resolved_config).WriteKeys(keys.credentials[index], keys.keyring));
+    if (resolved_config.is_controller) TRY(daemon::PrepareNewCluster(resolved_config));
+    TRY(config::WriteConfigFile(path, configs[index]));
+  }
+  return {};
 }
 
 }  // namespace

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <sys/utsname.h>
 
+#include "daemon/node_keys.h"
 #include "etcd/etcd_client.h"
 
 namespace wutong::cli {
@@ -70,15 +71,18 @@ std::string FormatStartCommand(const host::Path& config_path) {
   return "'systemctl start wutong' (without systemd, 'wutong node start')";
 }
 
-Result<> WriteMachineFiles(const host::Path& config_path, const config::NodeConfig& config,
-                           const config::Credentials& credentials) {
+Result<> CheckMachineConfig(const config::NodeConfig& config) {
   TRY(config::ValidateConfig(config));
-  TRY(host::CheckPortsAreFree(config.address,
-                              config.is_controller ? etcd::kControllerPortCount : 1));
-  const host::Path credentials_path = config::ResolvePaths(config, config_path).credentials_file;
-  TRY(host::CreateDirectories(credentials_path.parent_path()));
+  return host::CheckPortsAreFree(config.address,
+                                 config.is_controller ? etcd::kControllerPortCount : 1);
+}
+
+Result<> WriteMachineFiles(const host::Path& config_path, const config::NodeConfig& config,
+                           const security::Credentials& credentials,
+                           const cluster::Keyring& keyring) {
   TRY(host::CreateDirectories(absolute(config_path).parent_path()));
-  TRY(config::WriteCredentials(credentials_path, credentials));
+  TRY(daemon::GetKeyFiles(config::ResolvePaths(config, config_path))
+          .WriteKeys(credentials, keyring));
   return config::WriteConfigFile(config_path, config);
 }
 

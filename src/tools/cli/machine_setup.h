@@ -2,7 +2,7 @@
 #pragma once
 
 #include "cli/command.h"
-#include "config/credentials.h"
+#include "security/credentials.h"
 
 namespace wutong::cli {
 
@@ -26,8 +26,11 @@ Result<config::NodeConfig> ApplyMachineArguments(config::NodeConfig config,
                                                  const MachineArguments& arguments);
 // Returns the quoted command that starts the node of `config_path`, for messages.
 std::string FormatStartCommand(const host::Path& config_path);
-// Writes the credentials, and then the configuration file.
+// Fails unless `config` is valid and its ports are free.
+Result<> CheckMachineConfig(const config::NodeConfig& config);
+// Writes the keys, and then the configuration file.
 Result<> WriteMachineFiles(const host::Path& config_path, const config::NodeConfig& config,
-                           const config::Credentials& credentials);
+                           const security::Credentials& credentials,
+                           const cluster::Keyring& keyring);
 
 }  // namespace wutong::cli

@@ -3,12 +3,19 @@
 #include <csignal>
 
 #include "cli/command.h"
+#include "cli/key_registration.h"
+#include "cli/local_keys.h"
 #include "cli/node_process.h"
 #include "daemon/daemon.h"
 #include "etcd/etcd_directory.h"
 
 namespace wutong::cli {
 namespace {
+
+Result<> RunNode(NodeProcess& node) {
+  TRY(SeparateSharedCredentials(node.GetConfigPath()));
+  return daemon::RunDaemon(TRY(config::LoadConfig(node.GetConfigPath())));
+}
 
 Result<> StartNode(NodeProcess& node) {
   TRY(node.Start());
@@ -130,7 +137,7 @@ void AddNodeCommands(CLI::App& app) {
   CLI::App& node = *app.add_subcommand("node", "Run this machine's node, or manage any node");
   node.require_subcommand(1);
   AddProcessCommand(node, "run", "Run the node in the foreground, until SIGTERM or SIGINT",
-                    [](NodeProcess& process) { return daemon::RunDaemon(process.GetConfig()); });
+                    RunNode);
   AddProcessCommand(node, "start", "Run the node in the background", StartNode);
   AddProcessCommand(node, "stop", "Disconnect the mount, save all data and leave the cluster",
                     StopNode);
@@ -139,10 +146,11 @@ void AddNodeCommands(CLI::App& app) {
   AddWaitCommand(node);
   AddMemberCommand(node, "drain", "Move a node's replicas to other nodes");
   AddMemberCommand(node, "undrain", "Let a drained node store replicas again");
-  AddMemberCommand(node, "remove", "Delete a node that is down, and its etcd member");
   AddProcessCommand(node, "trust-disk",
                     "Confirm that this controller's disk is not an old copy, so that it votes",
                     TrustEtcdData);
+  AddMemberCommand(node, "remove", "Delete a node that is down, and revoke its key");
+  AddRekeyCommand(node);
   AddProcessCommand(node, "take-over", "Make this stopped controller the only etcd member",
                     TakeOverConsensus)
       .footer("Example:\n  sudo wutong node take-over --other-controllers-are-lost")

@@ -18,6 +18,7 @@ class NodeProcess {
       : config_path_(std::move(config_path)), config_(std::move(config)) {}
 
   const config::NodeConfig& GetConfig() const { return config_; }
+  const host::Path& GetConfigPath() const { return config_path_; }
   // 0 if no process holds the pid file.
   pid_t GetProcessId() const {
     return host::GetPidFileOwner(config_.runtime_directory / daemon::kPidFile);

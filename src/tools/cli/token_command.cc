@@ -1,30 +1,39 @@
 #include <fmt/core.h>
 
 #include "cli/command.h"
-#include "config/credentials.h"
+#include "daemon/node_keys.h"
+#include "security/join_token.h"
 
 namespace wutong::cli {
 namespace {
 
-Result<> PrintToken(const host::Path& config_path) {
-  const config::NodeConfig config = TRY(config::LoadConfig(config_path));
-  config::JoinToken token{TRY(config::ReadCredentials(config.credentials_file)), config.uses_tls};
-  const monitor::Json state = TRY(daemon::CallNode(config.runtime_directory, "ping"));
-  for (const std::string controller : state.at("controllers")) {
-    token.controllers.push_back(TRY(host::ParseSocketAddress(controller)));
-  }
-  fmt::print("{}\n", config::FormatJoinToken(token));
+constexpr uint32_t kSecondsPerDay = 24 * 60 * 60;
+
+struct TokenArguments {
+  std::string config_path;
+  uint32_t lifetime_seconds = kSecondsPerDay;
+};
+
+Result<> PrintToken(const TokenArguments& arguments) {
+  const config::NodeConfig config = TRY(config::LoadConfig(arguments.config_path));
+  const security::JoinToken token =
+      TRY(daemon::IssueJoinToken(config, std::chrono::seconds(arguments.lifetime_seconds)));
+  fmt::print("{}\n", security::FormatJoinToken(token));
   return {};
 }
 
 }  // namespace
 
 void AddTokenCommand(CLI::App& app) {
-  CLI::App& command = *app.add_subcommand("token", "Print the secret token for 'wutong join'");
-  auto& config_path = CreateArguments<std::string>(command);
-  AddConfigOption(command, config_path);
+  CLI::App& command =
+      *app.add_subcommand("token", "On a controller, print a secret token for 'wutong join'");
+  auto& arguments = CreateArguments<TokenArguments>(command);
+  command.add_option("--lifetime", arguments.lifetime_seconds, "Seconds until the token expires")
+      ->capture_default_str()
+      ->check(CLI::Range(uint32_t{1}, 30 * kSecondsPerDay));
+  AddConfigOption(command, arguments.config_path);
   command.footer("Example:\n  wutong token | ssh render02 wutong join --mount /farm");
-  SetAction(command, [&config_path] { return PrintToken(config_path); });
+  SetAction(command, [&arguments] { return PrintToken(arguments); });
 }
 
 }  // namespace wutong::cli

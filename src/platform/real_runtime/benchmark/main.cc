@@ -4,14 +4,12 @@
 
 #include "real_runtime/direct_disk.h"
 #include "real_runtime/tcp_network.h"
-#include "real_runtime/tls_network.h"
-#include "rpc/rpc_endpoint.h"
+#include "security/node_authenticator.h"
 
 namespace wutong::real_runtime {
 namespace {
 
 constexpr Duration kCaseDuration = 400ms;
-constexpr const char* kKey = "benchmark";
 
 struct UploadRequest {
   static constexpr rpc::MethodId kMethod = 200;
@@ -63,31 +61,44 @@ rpc::ResponseTask<UploadRequest> HandleUpload(rpc::CallHeader /*header*/, Upload
 }
 
 struct BenchmarkNode {
-  BenchmarkNode(RealEventLoopOptions options, bool uses_tls)
-      : loop(options),
-        network(uses_tls ? CreateTlsNetwork(CreateTcpNetwork(loop), kKey)
-                         : CreateTcpNetwork(loop)) {}
+  BenchmarkNode(RealEventLoopOptions options, bool is_encrypted)
+      : loop(options), authenticator(CreateNodeAuthenticator(keys, is_encrypted)) {}
 
   Task<> Upload(const Address& address, const Buffer& payload) const {
     CHECK((co_await endpoint->Call(address, {}, UploadRequest{payload})).value() == payload.size());
   }
+  cluster::KeyRecord MakeKeyRecord() const {
+    return keys.GetCredentials().MakeKeyRecord(endpoint->GetAddress(), /*is_controller=*/false);
+  }
 
   RealEventLoop loop;
-  std::unique_ptr<Network> network;
+  security::KeyStore keys{security::GenerateCredentials(/*cluster_id=*/1), {}};
+  std::unique_ptr<rpc::Authenticator> authenticator;
+  std::unique_ptr<Network> network = CreateTcpNetwork(loop);
   std::unique_ptr<rpc::RpcEndpoint> endpoint =
-      rpc::CreateRpcEndpoint(loop, *network, "127.0.0.1:0", "", kKey).value();
+      rpc::CreateRpcEndpoint(loop, *network, "127.0.0.1:0", "", authenticator.get()).value();
   TaskScope scope{loop};
   std::shared_ptr<void> registration = endpoint->Serve<UploadRequest>(scope, HandleUpload);
 };
 
-void MeasureRpc(std::string_view label, RealEventLoopOptions options, bool uses_tls,
+void MeasureRpc(const std::string& label, RealEventLoopOptions options, bool is_encrypted,
                 bool is_local) {
-  BenchmarkNode server(options, uses_tls);
-  BenchmarkNode client(options, uses_tls);
+  BenchmarkNode server(options, is_encrypted);
+  BenchmarkNode client(options, is_encrypted);
+  const cluster::Keyring keyring{
+      1, {{"server", server.MakeKeyRecord()}, {"client", client.MakeKeyRecord()}}};
+  server.keys.MergeKeyring(keyring);
+  client.keys.MergeKeyring(keyring);
   const Address address = (is_local ? client : server).endpoint->GetAddress();
   const std::jthread server_thread([&] { server.loop.Run(); });
   MeasureCases(client.loop, label, {{128, 1}, {64 * kKiB, 1}, {128, 64}, {kMiB, 8}},
                [&](const Buffer& payload) { return client.Upload(address, payload); });
+  if (!is_local) {
+    MeasureCases(client.loop, "  reconnect", {{128, 1}}, [&](const Buffer& payload) {
+      client.endpoint->Disconnect(address);
+      return client.Upload(address, payload);
+    });
+  }
   server.loop.Stop();
 }
 
@@ -138,8 +149,8 @@ int main(int argc, char** argv) {
     fmt::print(stderr, "usage: runtime_benchmark rpc | runtime_benchmark disk NEW_FILE\n");
     return 2;
   }
-  MeasureRpc("tcp", {}, /*uses_tls=*/false, /*is_local=*/false);
-  MeasureRpc("tcp, no poll", {.max_poll_duration = 0ns}, /*uses_tls=*/false, /*is_local=*/false);
-  MeasureRpc("tls", {}, /*uses_tls=*/true, /*is_local=*/false);
-  MeasureRpc("local", {}, /*uses_tls=*/false, /*is_local=*/true);
+  MeasureRpc("default", {}, /*is_encrypted=*/true, /*is_local=*/false);
+  MeasureRpc("no polling", {.max_poll_duration = 0ns}, /*is_encrypted=*/true, /*is_local=*/false);
+  MeasureRpc("unencrypted", {}, /*is_encrypted=*/false, /*is_local=*/false);
+  MeasureRpc("local", {}, /*is_encrypted=*/true, /*is_local=*/true);
 }

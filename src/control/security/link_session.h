@@ -1,0 +1,54 @@
+// The part of authentication that does not depend on who the client claims to be.
+#pragma once
+
+#include <variant>
+
+#include "rpc/authenticator.h"
+#include "security/join_token.h"
+#include "tls/psk_handshake.h"
+
+namespace wutong::security {
+
+struct NodeClaim {
+  std::string client_key;
+  std::string server_key;
+  Address server_address;  // Empty if the client's keyring lacks the address that it dialed.
+};
+struct SharedKeyClaim {};
+// Selects the secret that both sides prove in the handshake.
+using Claim = std::variant<NodeClaim, TokenClaim, SharedKeyClaim>;
+
+struct ClientMessage {
+  Claim claim;
+  bool requires_encryption = true;
+  std::string tls_flight;
+};
+
+struct ServerMessage {
+  std::string link_key;
+  bool requires_encryption = true;
+  std::string tls_flight;
+};
+
+// Encrypts the connection if either side requires it.
+class LinkSession : public rpc::PeerSession {
+ public:
+  explicit LinkSession(bool requires_encryption) : is_encrypted_(requires_encryption) {}
+
+  Result<std::unique_ptr<Connection>> ProtectConnection(std::unique_ptr<Connection> connection,
+                                                        std::string_view transcript) final;
+
+ protected:
+  bool IsStarted() const { return handshake_ != nullptr; }
+  // The four steps of a handshake, in order. The client's steps return its messages.
+  Result<std::string> StartClient(Claim claim, std::string secret);
+  Result<> StartServer(const ClientMessage& client, std::string secret, ServerMessage& server);
+  Result<std::string> FinishClient(const ServerMessage& server);
+  Result<> FinishServer(std::string_view client_message);
+
+ private:
+  bool is_encrypted_;
+  std::unique_ptr<tls::PskHandshake> handshake_;
+};
+
+}  // namespace wutong::security

@@ -1,0 +1,205 @@
+#include "security/node_authenticator.h"
+
+#include "host/secrets.h"
+#include "rpc/refusal.h"
+#include "security/link_session.h"
+#include "security/messages.h"
+
+namespace wutong::security {
+namespace {
+
+enum class PeerRole : uint8_t { kNode, kController, kTokenHolder, kSharedKeyHolder };
+
+bool MayCallMethod(PeerRole role, rpc::MethodId method) {
+  switch (method) {
+    case cluster::RegisterKeyRequest::kMethod:
+      return role == PeerRole::kController;
+    case TokenStatusRequest::kMethod:
+    case TokenRegistrationRequest::kMethod:
+      return role == PeerRole::kTokenHolder;
+    case ExchangeKeysRequest::kMethod:
+      return role == PeerRole::kSharedKeyHolder;
+    default:
+      return role == PeerRole::kNode || role == PeerRole::kController;
+  }
+}
+
+// The secret covers both roles and the address, so that a handshake cannot be reflected to its
+// sender or relayed to another node.
+Result<std::string> DeriveLinkSecret(const KeyStore& keys, std::string_view peer_key,
+                                     const NodeClaim& claim) {
+  return host::DeriveSecret(TRY(keys.ComputeSharedSecret(peer_key)),
+                            "link " + claim.client_key + claim.server_key + claim.server_address);
+}
+
+Result<PeerRole> GetNodeRole(const KeyStore& keys, std::string_view link_key) {
+  if (const cluster::KeyRecord* record = keys.FindByKey(link_key)) {
+    return record->is_controller ? PeerRole::kController : PeerRole::kNode;
+  }
+  return MakeRefusal(rpc::Refusal::kUnknownKey, "the node's key is not in the cluster's keyring");
+}
+
+Result<std::string> DeriveSharedKeySecret(KeyStore& keys) {
+  keys.ExpireSharedKey();
+  if (const auto& shared_key = keys.GetCredentials().shared_key) return shared_key->key;
+  return MakeRefusal(rpc::Refusal::kUnknownKey, "the shared key of release 0.1 is retired");
+}
+
+class NodeSession : public LinkSession {
+ public:
+  NodeSession(KeyStore& keys, bool requires_encryption)
+      : LinkSession(requires_encryption), keys_(keys) {}
+
+  Result<> AuthorizeFrame(std::optional<rpc::MethodId> method) final {
+    const bool can_expire = role_ == PeerRole::kTokenHolder || role_ == PeerRole::kSharedKeyHolder;
+    if (can_expire || checked_change_count_ != keys_.GetChangeCount()) {
+      role_ = TRY(GetPeerRole());
+      checked_change_count_ = keys_.GetChangeCount();
+    }
+    if (!method || MayCallMethod(role_, *method)) return {};
+    return MakeError(ErrorCode::kUnauthenticated, "the peer may not call method {}", *method);
+  }
+
+ protected:
+  // Fails if the peer has lost its access.
+  virtual Result<PeerRole> GetPeerRole() const = 0;
+  KeyStore& GetKeys() const { return keys_; }
+
+ private:
+  KeyStore& keys_;
+  PeerRole role_ = PeerRole::kNode;
+  uint64_t checked_change_count_ = 0;
+};
+
+// The link key that each server has stated, if it is that of a controller at another address.
+using MovedControllers = std::map<Address, std::string>;
+
+class ClientSession final : public NodeSession {
+ public:
+  ClientSession(KeyStore& keys, bool requires_encryption, Address address,
+                MovedControllers& moved_controllers)
+      : NodeSession(keys, requires_encryption),
+        address_(std::move(address)),
+        moved_controllers_(moved_controllers) {}
+
+  Result<> ProcessMessage(std::string_view peer_message, std::string& next_message) override {
+    next_message = TRY(IsStarted() ? AnswerServer(peer_message) : MakeFirstMessage());
+    return {};
+  }
+  bool IsPeerAddress(const Address& address) const override { return address == address_; }
+
+ private:
+  Result<std::string> MakeFirstMessage() {
+    const cluster::KeyRecord* record = GetKeys().FindByAddress(address_);
+    if (const auto moved = moved_controllers_.find(address_); moved != moved_controllers_.end()) {
+      server_key_ = moved->second;
+    } else {
+      // With a wrong key, the handshake only makes the server state its own.
+      server_key_ = record != nullptr ? record->link_key : GetKeys().GetOwnLinkKey();
+    }
+    const NodeClaim claim{GetKeys().GetOwnLinkKey(), server_key_,
+                          record != nullptr ? address_ : Address()};
+    std::string secret = TRY(DeriveLinkSecret(GetKeys(), server_key_, claim));
+    return StartClient(claim, std::move(secret));
+  }
+
+  Result<std::string> AnswerServer(std::string_view peer_message) {
+    const ServerMessage server = TRY(Decode<ServerMessage>(Buffer::CopyFrom(peer_message)));
+    if (server.link_key == server_key_) return FinishClient(server);
+    // The keyring comes from the controllers, so it cannot tell where they have moved.
+    if (GetNodeRole(GetKeys(), server.link_key) == PeerRole::kController) {
+      moved_controllers_[address_] = server.link_key;
+    } else {
+      moved_controllers_.erase(address_);
+    }
+    return MakeError(ErrorCode::kUnauthenticated, "the server is not the node of this address");
+  }
+
+  Result<PeerRole> GetPeerRole() const override { return GetNodeRole(GetKeys(), server_key_); }
+
+  Address address_;
+  MovedControllers& moved_controllers_;
+  std::string server_key_;
+};
+
+class ServerSession final : public NodeSession {
+ public:
+  ServerSession(KeyStore& keys, bool requires_encryption, Address own_address)
+      : NodeSession(keys, requires_encryption), own_address_(std::move(own_address)) {}
+
+  Result<> ProcessMessage(std::string_view peer_message, std::string& next_message) override {
+    if (IsStarted()) return FinishServer(peer_message);
+    ServerMessage server{GetKeys().GetOwnLinkKey()};
+    Result<> result = AnswerClient(peer_message, server);
+    next_message = Encode(server).GetView();
+    return result;
+  }
+
+  bool IsPeerAddress(const Address& address) const override {
+    const cluster::KeyRecord* record = GetKeys().FindByAddress(address);
+    const auto* claim = std::get_if<NodeClaim>(&claim_);
+    return record != nullptr && claim != nullptr && record->link_key == claim->client_key;
+  }
+
+ private:
+  Result<> AnswerClient(std::string_view peer_message, ServerMessage& server) {
+    const ClientMessage client = TRY(Decode<ClientMessage>(Buffer::CopyFrom(peer_message)));
+    claim_ = client.claim;
+    return StartServer(client, TRY(DeriveSecret()), server);
+  }
+
+  Result<std::string> DeriveSecret() const {
+    if (const auto* claim = std::get_if<TokenClaim>(&claim_)) {
+      return DeriveTokenSecret(GetKeys(), *claim);
+    }
+    const auto* claim = std::get_if<NodeClaim>(&claim_);
+    if (claim == nullptr) return DeriveSharedKeySecret(GetKeys());
+    if (claim->server_key != GetKeys().GetOwnLinkKey() ||
+        (!claim->server_address.empty() && claim->server_address != own_address_)) {
+      return MakeError(ErrorCode::kUnauthenticated, "the client expects another node at {}",
+                       own_address_);
+    }
+    std::ignore = TRY(GetNodeRole(GetKeys(), claim->client_key));
+    return DeriveLinkSecret(GetKeys(), claim->client_key, *claim);
+  }
+
+  Result<PeerRole> GetPeerRole() const override {
+    if (const auto* claim = std::get_if<NodeClaim>(&claim_)) {
+      return GetNodeRole(GetKeys(), claim->client_key);
+    }
+    TRY(DeriveSecret());
+    return std::holds_alternative<TokenClaim>(claim_) ? PeerRole::kTokenHolder
+                                                      : PeerRole::kSharedKeyHolder;
+  }
+
+  Address own_address_;
+  Claim claim_;
+};
+
+class NodeAuthenticator final : public rpc::Authenticator {
+ public:
+  NodeAuthenticator(KeyStore& keys, bool requires_encryption)
+      : keys_(keys), requires_encryption_(requires_encryption) {}
+
+  std::unique_ptr<rpc::PeerSession> CreateClientSession(const Address& server_address) override {
+    return std::make_unique<ClientSession>(keys_, requires_encryption_, server_address,
+                                           moved_controllers_);
+  }
+  std::unique_ptr<rpc::PeerSession> CreateServerSession(const Address& own_address) override {
+    return std::make_unique<ServerSession>(keys_, requires_encryption_, own_address);
+  }
+
+ private:
+  KeyStore& keys_;
+  bool requires_encryption_;
+  MovedControllers moved_controllers_;
+};
+
+}  // namespace
+
+std::unique_ptr<rpc::Authenticator> CreateNodeAuthenticator(KeyStore& keys,
+                                                            bool requires_encryption) {
+  return std::make_unique<NodeAuthenticator>(keys, requires_encryption);
+}
+
+}  // namespace wutong::security

@@ -1,0 +1,88 @@
+#include "tls/frame_cipher.h"
+
+#include <array>
+
+#include "runtime/hmac.h"
+#include "tls/byte_casts.h"
+
+namespace wutong::tls {
+namespace {
+
+constexpr size_t kNonceSize = 12;
+
+}  // namespace
+
+FrameCipher::FrameCipher(Direction direction, std::string secret, uint64_t max_bytes_per_key)
+    : direction_(direction),
+      secret_(std::move(secret)),
+      max_bytes_per_key_(max_bytes_per_key),
+      context_(EVP_CIPHER_CTX_new(), EVP_CIPHER_CTX_free) {
+  CHECK(context_ != nullptr);
+  InstallNextKey();
+}
+
+Buffer FrameCipher::EncryptFrame(const Encoder& header, const Encoder& body) {
+  CHECK(direction_ == Direction::kEncrypt);
+  const size_t size = header.GetSize() + body.GetSize();
+  StartFrame(size);
+  Buffer frame = Buffer::Allocate(size + kTagSize);
+  char* output = frame.GetMutableData();
+  const auto encrypt_segment = [&](const auto& segment) {
+    output = TransformBytes({segment.data(), segment.size()}, output);
+  };
+  header.VisitSegments(encrypt_segment, encrypt_segment);
+  body.VisitSegments(encrypt_segment, encrypt_segment);
+  CHECK(FinishFrame(output));
+  CHECK(EVP_CIPHER_CTX_ctrl(context_.get(), EVP_CTRL_AEAD_GET_TAG, kTagSize,
+                            frame.GetMutableData() + size) == 1);
+  return frame;
+}
+
+Result<Buffer> FrameCipher::DecryptFrame(Buffer frame) {
+  CHECK(direction_ == Direction::kDecrypt);
+  if (frame.size() >= kTagSize) {
+    const size_t size = frame.size() - kTagSize;
+    char* const data = frame.GetMutableData();
+    StartFrame(size);
+    char* const output = TransformBytes({data, size}, data);
+    CHECK(EVP_CIPHER_CTX_ctrl(context_.get(), EVP_CTRL_AEAD_SET_TAG, kTagSize, data + size) == 1);
+    if (FinishFrame(output)) return frame.Slice(0, size);
+  }
+  return MakeError(ErrorCode::kUnauthenticated, "frame of {} bytes has a wrong authentication tag",
+                   frame.size());
+}
+
+void FrameCipher::StartFrame(size_t plaintext_size) {
+  if (key_byte_count_ >= max_bytes_per_key_) InstallNextKey();
+  key_byte_count_ += plaintext_size + kTagSize;
+  std::array<unsigned char, kNonceSize> nonce{};
+  std::memcpy(nonce.data(), &frame_index_, sizeof(frame_index_));
+  ++frame_index_;
+  CHECK(EVP_CipherInit_ex2(context_.get(), nullptr, nullptr, nonce.data(),
+                           std::to_underlying(direction_), nullptr) == 1);
+}
+
+void FrameCipher::InstallNextKey() {
+  // Fetched once, because the lookup is slow and takes a process-wide lock.
+  static const EVP_CIPHER* const cipher = EVP_CIPHER_fetch(nullptr, "AES-128-OCB", nullptr);
+  const std::string key = ComputeHmacSha256(secret_, "key");
+  secret_ = ComputeHmacSha256(secret_, "next secret");
+  key_byte_count_ = 0;
+  CHECK(EVP_CipherInit_ex2(context_.get(), cipher, CastToBytes(key.data()), nullptr,
+                           std::to_underlying(direction_), nullptr) == 1);
+}
+
+char* FrameCipher::TransformBytes(std::string_view input, char* output) {
+  if (input.empty()) return output;
+  int output_size = 0;
+  CHECK(EVP_CipherUpdate(context_.get(), CastToBytes(output), &output_size,
+                         CastToBytes(input.data()), input.size()) == 1);
+  return output + output_size;
+}
+
+bool FrameCipher::FinishFrame(char* output) {
+  int output_size = 0;
+  return EVP_CipherFinal_ex(context_.get(), CastToBytes(output), &output_size) == 1;
+}
+
+}  // namespace wutong::tls

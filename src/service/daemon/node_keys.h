@@ -1,0 +1,20 @@
+// The keys of the node that a resolved configuration describes.
+#pragma once
+
+#include "config/node_config.h"
+#include "security/join_token.h"
+#include "security/key_files.h"
+
+namespace wutong::daemon {
+
+inline security::KeyFiles GetKeyFiles(const config::NodeConfig& config) {
+  return {config.credentials_file, config.data_directory};
+}
+
+// For the node's own process. Gives a node of release 0.1 its own key.
+Result<std::unique_ptr<security::KeyStore>> OpenKeyStore(const config::NodeConfig& config);
+// Works whether or not the node is running.
+Result<security::JoinToken> IssueJoinToken(const config::NodeConfig& config,
+                                           std::chrono::seconds lifetime);
+
+}  // namespace wutong::daemon

@@ -1,0 +1,61 @@
+#include "cli/key_registration.h"
+
+#include <fmt/format.h>
+
+#include <iostream>
+
+#include "cli/node_process.h"
+#include "daemon/node_keys.h"
+
+namespace wutong::cli {
+
+void AddTokenArgument(CLI::App& command, std::string& token_argument) {
+  command.add_option("TOKEN", token_argument,
+                     "From 'wutong token'. If omitted, it is read from standard input, where "
+                     "other users cannot see it");
+}
+
+Result<security::JoinToken> ReadJoinToken(std::string token_argument) {
+  if (token_argument.empty()) std::getline(std::cin, token_argument);
+  return security::ParseJoinToken(token_argument);
+}
+
+Result<> ReplaceNodeKey(const config::NodeConfig& config, const security::JoinToken& token) {
+  if (const auto previous = security::ReadCredentials(config.credentials_file);
+      previous && previous->cluster_id != token.cluster_id) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "the token is of cluster {:016x}, and this node of cluster {:016x}",
+                     token.cluster_id, previous->cluster_id);
+  }
+  // The registration revokes the previous key, so the new one must be storable.
+  if (access(config.credentials_file.parent_path().c_str(), W_OK) != 0) {
+    return host::MakeSystemError("write to directory", config.credentials_file.parent_path());
+  }
+  const security::Credentials credentials = security::GenerateCredentials(token.cluster_id);
+  const cluster::Keyring keyring = TRY(security::TokenClient(token).RegisterKey(
+      {config.name, credentials.MakeKeyRecord(config.address.ToString(), config.is_controller)}));
+  return daemon::GetKeyFiles(config).WriteKeys(credentials, keyring);
+}
+
+void AddRekeyCommand(CLI::App& parent) {
+  struct Arguments {
+    std::string config_path;
+    std::string token;
+  };
+  CLI::App& command = *parent.add_subcommand(
+      "rekey", "Give this stopped node a new key, and revoke its previous one");
+  auto& arguments = CreateArguments<Arguments>(command);
+  AddTokenArgument(command, arguments.token);
+  AddConfigOption(command, arguments.config_path);
+  command.footer("Example:\n  sudo wutong node rekey < token.txt");
+  SetAction(command, [&arguments]() -> Result<> {
+    const NodeProcess node = TRY(NodeProcess::Load(arguments.config_path));
+    if (node.IsRunning()) {
+      return MakeError(ErrorCode::kConflict, "node {:?} is running; stop it first",
+                       node.GetConfig().name);
+    }
+    return ReplaceNodeKey(node.GetConfig(), TRY(ReadJoinToken(arguments.token)));
+  });
+}
+
+}  // namespace wutong::cli

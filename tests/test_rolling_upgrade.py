@@ -1,0 +1,46 @@
+"""A cluster that runs two releases at once. tests/next_release.cc describes the later one."""
+
+import subprocess
+
+from campaign.recorded_load import RecordedLoad
+from local_cluster import WUTONG, publish_files, run_wutong, verify_files, wait_until
+
+NEXT_RELEASE = WUTONG.parent / "tests/wutong_next_release"
+
+
+def test_cluster_is_upgraded_node_by_node_under_load(create_cluster):
+    cluster = create_cluster(4, disk_size="1G")
+    initial_level = cluster.get_status()["feature_level"]
+    load = RecordedLoad(cluster)
+    files = {}
+
+    def replace_program(index, program, fault_kind="restart"):
+        with load.record_fault(fault_kind, [index]):
+            if fault_kind == "kill":
+                cluster.kill_nodes(index)
+            else:
+                cluster.stop_node(index)
+            subprocess.run([program, "local", "start", cluster.directory, str(index)], check=True,
+                           timeout=180)
+        for mount in cluster.mounts:
+            files.update(publish_files(mount, f"frame-{len(files)}", (0, 5000, 300_000)))
+        for mount in cluster.mounts:
+            verify_files(mount, files)
+
+    with load.run_clients():
+        replace_program(3, NEXT_RELEASE)
+        # A rollback: this release replays the next one's log, and opens its disk.
+        replace_program(3, WUTONG, "kill")
+        for index in range(3):
+            replace_program(index, NEXT_RELEASE)
+        assert cluster.get_status()["feature_level"] == initial_level
+        assert "UPGRADE_INCOMPLETE" in str(cluster.get_status()["warnings"])
+        replace_program(3, NEXT_RELEASE, "kill")
+    assert load.check_results()
+    assert cluster.get_status()["feature_level"] == initial_level + 1
+    assert "UPGRADE_INCOMPLETE" not in str(cluster.get_status()["warnings"])
+
+    cluster.stop_node(3)
+    run_wutong("local", "start", cluster.directory, 3, check=False)
+    wait_until(lambda: not cluster.is_node_running(3))
+    assert f"the cluster has feature level {initial_level + 1}" in cluster.read_log(3)
