@@ -7,6 +7,7 @@
 #include "cluster/keyring_edits.h"
 #include "cluster/map_edits.h"
 #include "cluster/placement.h"
+#include "cluster/probation.h"
 
 namespace wutong::cluster {
 namespace {
@@ -18,6 +19,11 @@ constexpr Duration kMaxRoundGap = 1200ms;
 constexpr Duration kMinRoundIntervalPerNode = 100us;
 // Exceeds a lease, so that a restarted node does not fetch the map twice.
 constexpr Duration kMaxJoinWait = 5s;
+// Nodes that have waited for the same epoch should join in one, or each would get substitutes on
+// the others. Their repeated requests arrive within this time.
+constexpr Duration kJoinBatchTime = 10ms;
+// Only nodes that have found a new controller can be substitutes in its first fence.
+constexpr Duration kFirstFenceDelay = 30ms;
 // Makes a restored keyring supersede every copy from the lost epochs.
 constexpr uint64_t kKeyringVersionJump = uint64_t{1} << 20;
 
@@ -33,10 +39,11 @@ rpc::ResponseTask<Request> RefuseAfterTakeover() {
 }  // namespace
 
 ActiveController::ActiveController(EventLoop& loop, rpc::RpcEndpoint& rpc, ControllerTerm& term,
-                                   ControllerOptions options)
+                                   ExitReports& exits, ControllerOptions options)
     : loop_(loop),
       rpc_(rpc),
       term_(term),
+      exits_(exits),
       options_(options),
       verifier_(term.GetMap()),
       disk_reports_(term.GetWriteCounters()),
@@ -59,6 +66,7 @@ ActiveController::ActiveController(EventLoop& loop, rpc::RpcEndpoint& rpc, Contr
   EndIncarnationsBeforeLoss();
   ExportCommittedKeyring();
 
+  scope_.Spawn(FenceExitedProcesses());
   Serve(&ActiveController::HandleJoin);
   Serve(&ActiveController::HandleHeartbeat);
   Serve(&ActiveController::HandleWatchMap);
@@ -126,7 +134,9 @@ TermUpdate ActiveController::PrepareUpdate() {
   if (std::optional<ClusterMap> map = verifier_.Update(now)) Restore(*std::move(map));
   if (verifier_.IsVerified()) {
     detector_.EvictReportedNodes(now);
-    for (const Incarnation incarnation : detector_.ListExpired(now)) Fence(incarnation);
+    for (const Incarnation incarnation : detector_.ListExpired(now)) {
+      Fence(incarnation, FenceCause::kLeaseExpiry);
+    }
   }
   // The tick of a fence's epoch exceeds every version that the fenced incarnation has issued.
   const bool has_new_tick = std::exchange(needs_new_tick_, false) || now >= next_tick_time_;
@@ -163,6 +173,7 @@ PlacementInputs ActiveController::MakePlacementInputs() const {
 std::optional<MapDelta> ActiveController::FinishEpoch(bool updates_assignments) {
   const PlacementInputs inputs = MakePlacementInputs();
   if (updates_assignments) {
+    EndDueProbations(draft_);
     DeleteRemovedDisks(draft_);
     disk_reports_.RemoveDeletedDisks(draft_);
     UpdateAssignments(draft_, inputs);
@@ -180,11 +191,26 @@ std::optional<MapDelta> ActiveController::FinishEpoch(bool updates_assignments) 
   return delta;
 }
 
-void ActiveController::Fence(Incarnation incarnation) {
-  const NodeRecord& node = draft_.nodes.at(draft_.incarnations.at(incarnation).node);
+Task<> ActiveController::FenceExitedProcesses() {
+  co_await Sleep(kFirstFenceDelay);
+  for (;; co_await exits_.GetReportCondition().Wait()) {
+    while (!verifier_.IsVerified()) co_await round_committed_.Wait();
+    for (const auto& [id, node] : draft_.nodes) {
+      if (node.incarnation != 0 &&
+          exits_.HasExited(draft_.incarnations.at(node.incarnation).process)) {
+        Fence(node.incarnation, FenceCause::kProcessExit);
+        scope_.Spawn(CommitDraft());
+      }
+    }
+  }
+}
+
+void ActiveController::Fence(Incarnation incarnation, FenceCause cause) {
+  NodeRecord& node = draft_.nodes.at(draft_.incarnations.at(incarnation).node);
   Log(LogLevel::kInfo, "fencing incarnation {} of node {:?} in epoch {}", incarnation, node.name,
       draft_.epoch);
   FenceIncarnation(draft_, incarnation, disk_reports_);
+  RecordFence(node, cause, draft_.tick);
   detector_.RemoveIncarnation(incarnation);
   leaving_incarnations_.erase(incarnation);
   needs_new_tick_ = true;
@@ -214,7 +240,7 @@ void ActiveController::Restore(ClusterMap map) {
   detector_ = {};
   is_draft_edited_ = true;
   for (const auto& [id, node] : draft_.nodes) {
-    if (node.incarnation != 0) Fence(node.incarnation);
+    if (node.incarnation != 0) Fence(node.incarnation, FenceCause::kOrderly);
   }
   for (GroupRecord& group : draft_.groups) {
     group.may_have_old_disk = IsRuleEnabled("restore_distrusts_write_counters");
@@ -270,16 +296,24 @@ Task<Result<JoinResponse>> ActiveController::HandleJoin(rpc::CallHeader /*header
   // Only after a check of the term does a later persisted map prove that the store is old.
   if (request.persisted_map) co_await WaitForRound(/*is_urgent=*/true);
   CO_TRY(verifier_.RecordJoin(request, loop_.GetTime()));
-  for (const TimePoint deadline = loop_.GetTime() + kMaxJoinWait; loop_.GetTime() < deadline;) {
+  const TimePoint start_time = loop_.GetTime();
+  for (Duration delay{}; delay < kMaxJoinWait; delay = loop_.GetTime() - start_time) {
     if (std::vector<Address> peers = ListPeersToProbe(request); !peers.empty()) {
       co_return JoinResponse{.peers_to_probe = std::move(peers)};
     }
-    const Result<Incarnation> incarnation = TryJoin(request);
-    if (incarnation == 0) {
+    const Result<bool> may_admit = MayAdmit(request, delay);
+    if (may_admit && !*may_admit) {
       co_await WaitForRound(/*is_urgent=*/false);
       continue;
     }
+    if (may_admit && delay > 0s && IsRuleEnabled("join_is_repeated")) {
+      co_return JoinResponse{.needs_repetition = true};
+    }
+    const Result<Incarnation> incarnation =
+        may_admit ? AdmitNode(request) : std::unexpected(may_admit.error());
     const NodeId node = incarnation ? draft_.incarnations.at(*incarnation).node : 0;
+    is_draft_edited_ = true;
+    if (request.wait_time > kRoundInterval) co_await Sleep(kJoinBatchTime);
     co_await CommitDraft();
     co_return JoinResponse{CO_TRY(incarnation), node, term_.GetMap().epoch, term_.GetTick()};
   }
@@ -300,21 +334,26 @@ std::vector<Address> ActiveController::ListPeersToProbe(const JoinRequest& reque
   return addresses;
 }
 
-Result<Incarnation> ActiveController::TryJoin(const JoinRequest& request) {
+Result<bool> ActiveController::MayAdmit(const JoinRequest& request, Duration delay) {
   const TimePoint now = loop_.GetTime();
-  if (!verifier_.IsVerified()) return 0;
-  if (const std::optional<NodeId> id = FindNodeByName(draft_, request.identity.name)) {
-    const NodeRecord& node = draft_.nodes.at(*id);
-    if (node.incarnation != 0) {
-      if (draft_.incarnations.at(node.incarnation).join_id == request.join_id) {
-        return node.incarnation;
-      }
-      if (detector_.RecordReplacement(node.incarnation, request.join_id, now)) return 0;
-      return MakeError(ErrorCode::kConflict, "a node named {:?} is already running at {}",
-                       node.name, node.address);
-    }
-    if (node.join_epoch > request.fetched_epoch || !detector_.MayJoin(*id, now)) return 0;
+  if (!verifier_.IsVerified() || exits_.HasExited(request.process)) return false;
+  const std::optional<NodeId> id = FindNodeByName(draft_, request.identity.name);
+  if (!id) return true;
+  const NodeRecord& node = draft_.nodes.at(*id);
+  if (node.incarnation == 0) {
+    return node.join_epoch <= request.fetched_epoch && detector_.MayJoin(*id, now) &&
+           request.wait_time + delay >= GetJoinDelay(draft_, *id);
   }
+  if (draft_.incarnations.at(node.incarnation).join_id == request.join_id) return true;
+  if (detector_.RecordReplacement(node.incarnation, request.join_id, now)) return false;
+  return MakeError(ErrorCode::kConflict, "a node named {:?} is already running at {}", node.name,
+                   node.address);
+}
+
+Result<Incarnation> ActiveController::AdmitNode(const JoinRequest& request) {
+  const TimePoint now = loop_.GetTime();
+  const std::optional<NodeId> id = FindNodeByName(draft_, request.identity.name);
+  if (id && draft_.nodes.at(*id).incarnation != 0) return draft_.nodes.at(*id).incarnation;
 
   TRY(CheckFeatureLevel(draft_, request.identity.feature_levels));
   ImportLocalKeyring();
@@ -335,6 +374,8 @@ Task<Result<HeartbeatResponse>> ActiveController::HandleHeartbeat(rpc::CallHeade
     co_await WaitForRound(/*is_urgent=*/false);
     co_return MakeFencedError(header);
   }
+  // The node follows this controller's map only after an answer.
+  const bool is_urgent = request.renewal_count == 0 || !detector_.HasContact(header.sender);
   verifier_.RecordRunningNode();
   reports_.RecordHeartbeat(draft_, header, request);
   disk_reports_.RecordStatus(draft_, draft_.incarnations.at(header.sender).node, request.disks,
@@ -344,7 +385,7 @@ Task<Result<HeartbeatResponse>> ActiveController::HandleHeartbeat(rpc::CallHeade
       verifier_.IsRestorePending()
           ? 0s
           : detector_.RecordHeartbeat(header.sender, request, loop_.GetTime());
-  co_await WaitForRound(/*is_urgent=*/request.renewal_count == 0);
+  co_await WaitForRound(is_urgent);
   if (!term_.GetMap().IsLive(header.sender)) co_return MakeFencedError(header);
   if (lease_duration > 0s) detector_.RecordRenewalSent(header.sender, request, loop_.GetTime());
   co_return HeartbeatResponse{.lease_duration = lease_duration,
@@ -410,7 +451,7 @@ Task<Result<bool>> ActiveController::HandlePrepareLeave(rpc::CallHeader header,
 Task<Result<rpc::EmptyResponse>> ActiveController::HandleLeave(rpc::CallHeader header,
                                                                LeaveRequest /*request*/) {
   CO_TRY(CheckVerified());
-  if (IsLiveSender(header)) Fence(header.sender);
+  if (IsLiveSender(header)) Fence(header.sender, FenceCause::kOrderly);
   co_await CommitDraft();
   co_return rpc::EmptyResponse{};
 }

@@ -22,7 +22,7 @@ namespace wutong::cluster {
 // concurrent changes share an epoch, and a controller that has lost its term answers nothing.
 class ActiveController {
  public:
-  ActiveController(EventLoop& loop, rpc::RpcEndpoint& rpc, ControllerTerm& term,
+  ActiveController(EventLoop& loop, rpc::RpcEndpoint& rpc, ControllerTerm& term, ExitReports& exits,
                    ControllerOptions options);
 
   enum class TermEnd : uint8_t { kLost, kResigned, kStoreObsolete };
@@ -50,8 +50,10 @@ class ActiveController {
   Task<Result<CollectedEmptyReports>> HandleCollectEmptyReports(rpc::CallHeader header,
                                                                 CollectEmptyReportsRequest request);
 
-  // Returns the new incarnation, or 0 if the node cannot join yet.
-  Result<Incarnation> TryJoin(const JoinRequest& request);
+  // Returns false if the node cannot join yet. The request has waited here for `delay`.
+  Result<bool> MayAdmit(const JoinRequest& request, Duration delay);
+  Result<Incarnation> AdmitNode(const JoinRequest& request);
+  Task<> FenceExitedProcesses();
   std::vector<Address> ListPeersToProbe(const JoinRequest& request) const;
   // Returns whether `node_epoch` shows that a takeover has replaced the consensus store.
   bool DetectTakeover(Epoch node_epoch);
@@ -59,7 +61,7 @@ class ActiveController {
   Result<> CheckVerified() const;
   bool IsResponsive(NodeId node) const;
   PlacementInputs MakePlacementInputs() const;
-  void Fence(Incarnation incarnation);
+  void Fence(Incarnation incarnation, FenceCause cause);
   void EndIncarnationsBeforeLoss();
   void Restore(ClusterMap map);
   void ImportLocalKeyring();
@@ -73,6 +75,7 @@ class ActiveController {
   EventLoop& loop_;
   rpc::RpcEndpoint& rpc_;
   ControllerTerm& term_;
+  ExitReports& exits_;
   ControllerOptions options_;
   FailureDetector detector_;
   MapVerifier verifier_;

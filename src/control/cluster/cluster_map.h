@@ -11,6 +11,8 @@
 #include "base/ids.h"
 #include "cluster/disk_record.h"
 #include "cluster/keyring.h"
+#include "cluster/node_stability.h"
+#include "cluster/process_token.h"
 #include "rpc/rpc_endpoint.h"
 
 namespace wutong::cluster {
@@ -44,6 +46,7 @@ struct NodeRecord {
   // The last sequence numbers of recovered incarnations that the node's process may ask for.
   std::map<Incarnation, uint64_t> last_sequences;
   uint32_t max_feature_level = 0;  // Of the program of its latest incarnation.
+  NodeStability stability;
 
   friend bool operator==(const NodeRecord&, const NodeRecord&) = default;
 };
@@ -66,6 +69,7 @@ struct IncarnationRecord {
   uint64_t join_id = 0;                   // Identifies retries of the join request.
   uint64_t log_change_sequence = 0;       // Of the SetLogGroups request that was applied last.
   uint64_t disk_change_sequence = 0;      // Likewise for SetDisks.
+  ProcessToken process = ProcessToken::kNone;
 
   // Whether all that the fenced incarnation has logged is home. It then holds no lock.
   bool IsReplayed() const { return last_sequence.has_value(); }

@@ -13,6 +13,8 @@ namespace {
 // With no answer for this long, heartbeats go to every controller, at kSearchInterval.
 constexpr Duration kSearchDelay = 900ms;
 constexpr Duration kSearchInterval = 250ms;
+// After a controller has resigned or exited, its successor is active within tens of milliseconds.
+constexpr Duration kFirstSearchInterval = 10ms;
 constexpr Duration kWatchRetryInterval = 250ms;
 constexpr Duration kWatchTimeout = WatchMapRequest::kMaxWait + 5s;
 constexpr Duration kRelayTimeout = 2s;
@@ -55,6 +57,7 @@ ClusterMember::ClusterMember(EventLoop& loop, rpc::RpcEndpoint& rpc,
       map_(std::move(map)),
       lease_deadline_(loop.GetTime()),
       search_time_(loop.GetTime() + kSearchDelay),
+      search_interval_(kSearchInterval),
       peer_monitor_(loop, rpc, map_),
       internal_scope_(loop),
       scope_(loop) {
@@ -176,6 +179,7 @@ Task<> ClusterMember::FollowMap() {
     } else if (loop_.GetTime() < search_time_) {
       // The controller has probably resigned or died.
       search_time_ = loop_.GetTime();
+      search_interval_ = kFirstSearchInterval;
       search_requested_.NotifyAll();
     }
     co_await RunWithTimeout(link_->WaitForActiveChange(), kWatchRetryInterval);
@@ -293,12 +297,15 @@ Task<> ClusterMember::SendHeartbeats() {
       }
     }
     co_await search_requested_.WaitUntil(loop_.GetTime() +
-                                         (is_searching ? kSearchInterval : kHeartbeatInterval));
+                                         (is_searching ? search_interval_ : kHeartbeatInterval));
+    search_interval_ = std::min(search_interval_ * 5 / 4, kSearchInterval);
   }
 }
 
 Task<> ClusterMember::SendHeartbeat(size_t controller_index, HeartbeatRequest request) {
+  const Duration paused_time = GetPausedTime();
   const TimePoint send_time = loop_.GetTime();
+  const TimePoint lease_start = send_time + paused_time;
   const Result<HeartbeatResponse> response =
       co_await link_->CallOnce(controller_index, MakeHeader(0), std::move(request), kLeaseDuration);
   if (!response) {
@@ -318,7 +325,7 @@ Task<> ClusterMember::SendHeartbeat(size_t controller_index, HeartbeatRequest re
     utilization_checksum_ = ComputeCrc32c(utilization_.GetView());
   }
   if (response->lease_duration > 0s && !has_released_lease_) {
-    lease_deadline_ = std::max(lease_deadline_, send_time + response->lease_duration);
+    lease_deadline_ = std::max(lease_deadline_, lease_start + response->lease_duration);
     ++renewal_count_;
   } else if (renewal_count_ > 0) {
     ++renewal_count_;  // Otherwise the loss of a few renewals would end them permanently.

@@ -40,7 +40,7 @@ class ClusterMember final : public Membership {
   Task<> WaitForEpoch(Epoch epoch) override;
   Task<Result<>> ChangeMap(MapChange change) override;
 
-  TimePoint GetLeaseDeadline() const override { return lease_deadline_; }
+  TimePoint GetLeaseDeadline() const override { return lease_deadline_ - GetPausedTime(); }
   Event& GetFencedEvent() override { return fenced_; }
   Task<> Leave(bool waits_for_replicas) override;
   Task<std::optional<uint64_t>> WaitForLastSequence(Incarnation previous) override;
@@ -71,6 +71,9 @@ class ClusterMember final : public Membership {
   Task<> SendHeartbeat(size_t controller_index, HeartbeatRequest request);
   void ProbeStalledPeers();
   void ConnectToNextPeers();
+  Duration GetPausedTime() const {
+    return options_.get_paused_time ? options_.get_paused_time() : 0s;
+  }
   void ReleaseLease();
   void SetFenced();
 
@@ -100,11 +103,12 @@ class ClusterMember final : public Membership {
   uint32_t utilization_checksum_ = 0;
   ResyncProgress resync_progress_;
 
-  TimePoint lease_deadline_;
+  TimePoint lease_deadline_;  // On a clock that is ahead of the loop's by GetPausedTime().
   bool has_released_lease_ = false;
   uint64_t renewal_count_ = 0;
   Version lower_bound_ = 0;
   TimePoint search_time_;  // From then on, heartbeats go to every controller.
+  Duration search_interval_;
   Condition search_requested_;
   Event fenced_;
 

@@ -19,7 +19,7 @@ class CandidateController final : public Controller {
  public:
   CandidateController(EventLoop& loop, rpc::RpcEndpoint& rpc, ConsensusStore& store,
                       ControllerOptions options)
-      : scope_(loop) {
+      : exits_(loop, rpc), scope_(loop) {
     scope_.Spawn(RunTerms(loop, rpc, store, options));
   }
 
@@ -42,7 +42,7 @@ class CandidateController final : public Controller {
                   ControllerOptions options) {
     TimePoint earliest_resignation_time = loop.GetTime();
     while (true) {
-      const auto term = co_await ControllerTerm::Acquire(store);
+      const auto term = co_await ControllerTerm::Acquire(store, exits_, options.process);
       const Result<> usability =
           term ? CheckFeatureLevel((*term)->GetMap(), rpc::SupportedVersions::feature_levels)
                : std::unexpected(term.error());
@@ -54,7 +54,7 @@ class CandidateController final : public Controller {
       Log(LogLevel::kInfo, "controller {} is active at epoch {}", rpc.GetAddress(),
           (*term)->GetMap().epoch);
       is_active_ = true;
-      auto controller = std::make_unique<ActiveController>(loop, rpc, **term, options);
+      auto controller = std::make_unique<ActiveController>(loop, rpc, **term, exits_, options);
       const TermEnd end = co_await controller->Run(earliest_resignation_time, is_stopping_);
       controller.reset();
       if (end == TermEnd::kResigned) co_await (*term)->Release();
@@ -72,6 +72,7 @@ class CandidateController final : public Controller {
     }
   }
 
+  ExitReports exits_;
   bool is_active_ = false;
   bool is_stopping_ = false;
   Condition term_ended_;

@@ -4,6 +4,7 @@
 
 #include "cluster/consensus_store.h"
 #include "cluster/keyring.h"
+#include "cluster/process_token.h"
 #include "rpc/rpc_endpoint.h"
 
 namespace wutong::cluster {
@@ -16,7 +17,8 @@ struct ControllerOptions {
   uint32_t initial_storage_node_count = 3;
   // How long a node stays down before its substitutes are backfilled.
   Duration backfill_delay = 10min;
-  LocalKeyring* keyring = nullptr;  // Null in a simulation, whose nodes have no keys.
+  LocalKeyring* keyring = nullptr;             // Null in a simulation, whose nodes have no keys.
+  ProcessToken process = ProcessToken::kNone;  // As in JoinOptions.
 };
 
 // A candidate for the active controller. It runs until it is destroyed.

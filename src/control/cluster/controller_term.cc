@@ -31,11 +31,13 @@ int64_t GetTermRevision(const std::vector<ConsensusEntry>& entries) {
 
 }  // namespace
 
-Task<Result<std::unique_ptr<ControllerTerm>>> ControllerTerm::Acquire(ConsensusStore& store) {
+Task<Result<std::unique_ptr<ControllerTerm>>> ControllerTerm::Acquire(ConsensusStore& store,
+                                                                      ExitReports& exits,
+                                                                      ProcessToken process) {
   EventLoop& loop = co_await GetCurrentLoop();
   while (true) {
     auto term = std::make_unique<ControllerTerm>(loop, store);
-    CO_TRY(co_await term->WaitForIdleHolder());
+    CO_TRY(co_await term->WaitForIdleHolder(exits));
     const auto entries = co_await store.ReadPrefix(kPrefix);
     if (!entries || GetTermRevision(*entries) != term->revision_) continue;
     CO_TRY(term->LoadState(*entries));
@@ -43,14 +45,18 @@ Task<Result<std::unique_ptr<ControllerTerm>>> ControllerTerm::Acquire(ConsensusS
     Record record = term->record_;
     record.holder_id = loop.GenerateRandom() | 1;
     record.is_released = false;
+    record.holder_process = process;
     if (co_await term->CommitRecord(record, {})) co_return term;
   }
 }
 
-Task<Result<>> ControllerTerm::WaitForIdleHolder() {
-  for (;; co_await Sleep(kPollInterval)) {
+Task<Result<>> ControllerTerm::WaitForIdleHolder(ExitReports& exits) {
+  TimePoint last_read_time;  // When the last read that succeeded had started.
+  for (;; co_await exits.GetReportCondition().WaitUntil(loop_.GetTime() + kPollInterval)) {
+    const TimePoint read_time = loop_.GetTime();
     const auto entries = co_await store_.ReadPrefix(kTermKey);
     if (!entries) continue;
+    const TimePoint previous_read_time = std::exchange(last_read_time, read_time);
     const TimePoint now = loop_.GetTime();
     if (entries->empty()) {
       revision_ = 0;
@@ -59,7 +65,10 @@ Task<Result<>> ControllerTerm::WaitForIdleHolder() {
       co_return {};
     }
     if (entries->front().revision == revision_) {
-      if (now >= last_renewal_bound_ + kTakeoverTimeout) co_return {};
+      if (now >= last_renewal_bound_ + kTakeoverTimeout ||
+          exits.HasExited(record_.holder_process)) {
+        co_return {};
+      }
       continue;
     }
     // A record that is first read after an election of the store may be much older than `now`. The
@@ -69,9 +78,11 @@ Task<Result<>> ControllerTerm::WaitForIdleHolder() {
     last_renewal_bound_ = record.holder_id == record_.holder_id && elapsed >= 0s
                               ? std::min(now, last_renewal_bound_ + AddDriftMargin(elapsed))
                               : now;
+    // The holder's clock may have stood still in a paused virtual machine.
+    last_renewal_bound_ = std::max(last_renewal_bound_, previous_read_time);
     record_ = record;
     revision_ = entries->front().revision;
-    if (record.is_released) co_return {};
+    if (record.is_released || exits.HasExited(record.holder_process)) co_return {};
   }
 }
 

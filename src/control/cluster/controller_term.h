@@ -9,6 +9,7 @@
 
 #include "cluster/consensus_store.h"
 #include "cluster/disk_reports.h"
+#include "cluster/exit_reports.h"
 #include "cluster/map_delta.h"
 #include "cluster/protocol.h"
 
@@ -28,9 +29,11 @@ struct TermUpdate {
 // check of the term, and a standby that sees the key unchanged knows that no lease was renewed.
 class ControllerTerm {
  public:
-  // Returns when the previous holder has stopped committing and this controller has replaced it.
-  // Fails with kCorrupt if the store's contents cannot be decoded.
-  static Task<Result<std::unique_ptr<ControllerTerm>>> Acquire(ConsensusStore& store);
+  // Returns when the previous holder has exited or stopped committing, and this controller has
+  // replaced it. Fails with kCorrupt if the store's contents cannot be decoded.
+  static Task<Result<std::unique_ptr<ControllerTerm>>> Acquire(ConsensusStore& store,
+                                                               ExitReports& exits,
+                                                               ProcessToken process);
 
   ControllerTerm(EventLoop& loop, ConsensusStore& store) : loop_(loop), store_(store) {}
 
@@ -53,6 +56,7 @@ class ControllerTerm {
  private:
   struct Record {
     static constexpr uint8_t kFormatTag = 0x13;
+    static constexpr size_t kBaseFieldCount = 6;
 
     uint64_t holder_id = 0;
     uint64_t commit_count = 0;
@@ -60,13 +64,14 @@ class ControllerTerm {
     uint64_t tick = 0;
     Version horizon = 0;
     bool is_released = false;
+    ProcessToken holder_process = ProcessToken::kNone;
   };
   struct RecentDelta {
     Epoch base_epoch = 0;
     Buffer encoded;
   };
 
-  Task<Result<>> WaitForIdleHolder();
+  Task<Result<>> WaitForIdleHolder(ExitReports& exits);
   Result<> LoadState(const std::vector<ConsensusEntry>& entries);
   // Writes `record` and the other keys of `transaction`.
   Task<Result<>> CommitRecord(Record record, ConsensusTransaction transaction);

@@ -18,7 +18,8 @@ DiskId AddDiskRecord(ClusterMap& map) {
 void DetachDisk(ClusterMap& map, DiskId id, DiskState state, const DiskReports& reports) {
   DiskRecord& disk = map.disks.at(id);
   if (std::exchange(disk.state, state) != DiskState::kOnline) return;
-  disk.detach_tick = map.tick;
+  // A node that keeps failing must not postpone the backfill.
+  if (map.nodes.at(disk.node).stability.IsTrusted()) disk.detach_tick = map.tick;
   disk.counted_writes = reports.GetCountedWrites(disk.uuid);
   RemoveReplicas(map, id);
 }

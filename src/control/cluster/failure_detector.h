@@ -39,6 +39,9 @@ class FailureDetector {
   // Returns the incarnations to fence. Their leases have expired.
   std::vector<Incarnation> ListExpired(TimePoint now);
 
+  bool HasContact(Incarnation incarnation) const {
+    return members_.at(incarnation).last_contact.has_value();
+  }
   bool IsResponsive(Incarnation incarnation, TimePoint now) const;
   // Whether most nodes have stopped sending heartbeats in this term, which suggests that the
   // controller is the one that is cut off.

@@ -47,7 +47,8 @@ Task<bool> ProbePeers(rpc::RpcEndpoint& rpc, const std::vector<Address>& peers) 
 
 // Returns nullptr if the node must try again.
 Task<Result<std::unique_ptr<Membership>>> TryJoin(rpc::RpcEndpoint& rpc, const JoinOptions& options,
-                                                  uint64_t join_id, bool& has_reached_peers) {
+                                                  uint64_t join_id, TimePoint start_time,
+                                                  bool& has_reached_peers) {
   auto link = std::make_unique<ControllerLink>(rpc, options.controllers);
   const WatchMapResponse fetched = CO_TRY(co_await link->Call({}, WatchMapRequest{}));
   ClusterMap map = CO_TRY(DecodeSnapshot(CO_TRY(DecompressBuffer(fetched.snapshot))));
@@ -78,7 +79,12 @@ Task<Result<std::unique_ptr<Membership>>> TryJoin(rpc::RpcEndpoint& rpc, const J
   }
   request.disks = options.disks->DeclareForJoin();
 
-  const JoinResponse admission = CO_TRY(co_await link->Call({}, std::move(request)));
+  request.process = options.process;
+  JoinResponse admission;
+  do {
+    request.wait_time = (co_await GetCurrentLoop()).GetTime() - start_time;
+    admission = CO_TRY(co_await link->Call({}, request));
+  } while (admission.needs_repetition);
   if (!admission.peers_to_probe.empty()) {
     has_reached_peers = co_await ProbePeers(rpc, admission.peers_to_probe);
   }
@@ -101,9 +107,10 @@ Task<Result<std::unique_ptr<Membership>>> JoinCluster(rpc::RpcEndpoint& rpc, Joi
   CO_TRY(CheckOptions(options));
   co_await options.disks->LoadSeals(options.map_storage);
   const uint64_t join_id = (co_await GetCurrentLoop()).GenerateRandom() | 1;
+  const TimePoint start_time = (co_await GetCurrentLoop()).GetTime();
   for (bool has_reached_peers = false;;) {
     std::unique_ptr<Membership> membership =
-        CO_TRY(co_await TryJoin(rpc, options, join_id, has_reached_peers));
+        CO_TRY(co_await TryJoin(rpc, options, join_id, start_time, has_reached_peers));
     if (membership) co_return membership;
   }
 }

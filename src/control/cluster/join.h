@@ -41,6 +41,10 @@ struct JoinOptions {
   // The last map of this process's previous incarnation, if any. The stored copy may lag behind it.
   std::shared_ptr<const ClusterMap> previous_map;
 
+  ProcessToken process = ProcessToken::kNone;  // Set if its exit may be reported.
+  // Optional. The total time for which the machine has been paused while its clock stood still.
+  std::function<Duration()> get_paused_time;
+
   // The map keeps the last sequence numbers of this node's incarnations from this one on, for
   // Membership::WaitForLastSequence. 0 keeps none of the earlier incarnations'.
   Incarnation oldest_awaited_incarnation = 0;

@@ -5,6 +5,7 @@
 #include "cluster/disk_edits.h"
 #include "cluster/keyring_edits.h"
 #include "cluster/placement.h"
+#include "cluster/probation.h"
 #include "cluster/write_sets.h"
 
 namespace wutong::cluster {
@@ -289,7 +290,8 @@ Result<Incarnation> AddIncarnation(ClusterMap& map, const JoinRequest& request,
            entry.first < request.oldest_awaited_incarnation;
   });
   map.incarnations[node.incarnation] = {
-      .node = id, .join_epoch = map.epoch, .join_id = request.join_id};
+      .node = id, .join_epoch = map.epoch, .join_id = request.join_id, .process = request.process};
+  StartProbation(node, request.wait_time, map.tick);
   SetNodeDisks(map, id, request.disks, reports);
   return node.incarnation;
 }
@@ -324,7 +326,8 @@ bool AssignRecoverers(ClusterMap& map, const std::function<bool(NodeId)>& is_res
     const std::optional<NodeId> primary = map.groups[*record->log_group].GetPrimary();
     const Incarnation preferred = primary ? map.nodes.at(*primary).incarnation : 0;
     const auto recoverer = std::ranges::min_element(log_counts, {}, [&](const auto& entry) {
-      return std::pair(entry.second, entry.first != preferred);
+      const NodeRecord& node = map.nodes.at(map.incarnations.at(entry.first).node);
+      return std::tuple(!node.stability.IsTrusted(), entry.second, entry.first != preferred);
     });
     record->recoverer = recoverer->first;
     ++recoverer->second;

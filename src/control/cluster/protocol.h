@@ -39,6 +39,8 @@ struct JoinResponse {
   uint64_t tick = 0;  // Above that of every earlier admission of the node.
   // The node was evicted, and has to reach these peers before it sends the new request.
   std::vector<Address> peers_to_probe;
+  // The request has waited, and its process may have ended. A repetition will be admitted.
+  bool needs_repetition = false;
 };
 
 struct JoinRequest {
@@ -55,6 +57,8 @@ struct JoinRequest {
   // The node's persisted map, if it is later than the fetched one or of another cluster.
   std::optional<ClusterMap> persisted_map;
   bool has_reached_peers = false;  // The `peers_to_probe` of the previous response.
+  ProcessToken process = ProcessToken::kNone;
+  Duration wait_time{};  // For how long the process has been asking to join.
 };
 
 struct HeartbeatResponse {

@@ -23,7 +23,7 @@ SpaceLedger::SpaceLedger(const ClusterMap& map, const PlacementInputs& inputs)
     account.node = disk.node;
     account.domain = domains.emplace(node.failure_domain, domains.size() + 1).first->second;
     account.is_online = disk.state == DiskState::kOnline;
-    account.is_serving = account.is_online;
+    account.is_serving = account.is_online && node.stability.IsTrusted();
     account.is_draining = disk.is_draining || node.is_draining;
     account.is_lost =
         disk.state >= DiskState::kFailed ||

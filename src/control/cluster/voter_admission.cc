@@ -15,11 +15,17 @@ constexpr Duration kMinCheckInterval = 20ms;
 constexpr Duration kMaxCheckInterval = 500ms;
 
 // With every controller present, the majority that has the latest data starts, and the others catch
-// up from it. So one old disk never votes.
-bool IsAmongLatestMajority(Epoch epoch, size_t member_count,
+// up from it. Names break a tie below the latest epoch, so that every majority of the members that
+// start has one with that epoch.
+bool IsAmongLatestMajority(const std::string& name, Epoch epoch, size_t member_count,
                            const std::vector<VoterReport>& reports) {
-  const size_t later_count = std::ranges::count_if(reports, [epoch](const VoterReport& report) {
-    return report.IsRunning() || (report.HasData() && report.epoch > epoch);
+  const auto is_later = [epoch](const VoterReport& report) {
+    return report.HasData() && report.epoch > epoch;
+  };
+  const bool is_behind = std::ranges::any_of(reports, is_later);
+  const size_t later_count = std::ranges::count_if(reports, [&](const VoterReport& report) {
+    return report.IsRunning() || is_later(report) ||
+           (is_behind && report.HasData() && report.epoch == epoch && report.name < name);
   });
   return later_count <= member_count / 2;
 }
@@ -75,7 +81,7 @@ bool MayVoteWithSavedData(const std::string& name, const ClusterMap& saved_map, 
       1 + reports.size() -
       std::ranges::count(reports, VoterState::kNotController, &VoterReport::state);
   return present_count >= controller_count
-             ? IsAmongLatestMajority(saved_map.epoch, member_count, reports)
+             ? IsAmongLatestMajority(name, saved_map.epoch, member_count, reports)
              : IsConfirmedByMostNodes(name, saved_map, reports);
 }
 

@@ -34,6 +34,13 @@ TEST(VoterAdmissionTest, StartsLatestMajorityIfAllControllersAnswer) {
   EXPECT_FALSE(MayVote(3, {MakeReport(1, kVoting, 99), MakeReport(2, kUnproven, 101)}));
 }
 
+TEST(VoterAdmissionTest, StartsOnlyOneOfTwoMembersThatAreEquallyBehind) {
+  const ClusterMap map{.epoch = kSavedEpoch, .cluster_id = kClusterId};
+  const VoterReport latest = MakeReport(2, kUnproven, 101);
+  EXPECT_TRUE(MayVoteWithSavedData("0", map, 3, {MakeReport(1, kUnproven), latest}));
+  EXPECT_FALSE(MayVoteWithSavedData("1", map, 3, {MakeReport(0, kUnproven), latest}));
+}
+
 TEST(VoterAdmissionTest, NeedsMostOtherNodesIfControllerIsAbsent) {
   // Node 1 may have been cut off while node 2 and a later state of node 0 continued.
   EXPECT_FALSE(MayVote(3, {MakeReport(1, kVoting)}));

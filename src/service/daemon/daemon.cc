@@ -13,10 +13,11 @@
 #include "daemon/file_map_storage.h"
 #include "daemon/heap.h"
 #include "daemon/node_keys.h"
+#include "host/pause_detector.h"
 #include "real_runtime/tcp_network.h"
-#include "store/format1.h"
 #include "security/key_service.h"
 #include "security/node_authenticator.h"
+#include "store/format1.h"
 
 namespace wutong::daemon {
 namespace {
@@ -177,12 +178,15 @@ Result<> RunDaemon(const config::NodeConfig& config) {
   real_runtime::RealEventLoopOptions loop_options;
   if (!config.uses_busy_polling) loop_options.max_poll_duration = 0ns;
   real_runtime::RealEventLoop loop(loop_options);
+  host::PauseDetector pause_detector([&loop] { return loop.GetTime(); },
+                                     host::OpenReferenceClock());
   const HostResources resources = TRY(OpenResources(loop, config, *keys));
   const std::unique_ptr<node::Node> node = TRY(node::Node::Start(
       {loop, *resources.network, MakeDiskOpener(loop, config), resources.consensus_store.get(),
        resources.map_storage.get(), resources.configuration_storage.get(),
        std::bind_front(ReportControllers, resources.etcd.get()),
-       [&resources] { return resources.etcd->IsVoting(); }},
+       [&resources] { return resources.etcd->IsVoting(); },
+       std::bind_front(&host::PauseDetector::GetPausedTime, &pause_detector)},
       MakeNodeOptions(config, *keys, *authenticator)));
   const security::KeyService key_service(
       loop, *resources.network, node->GetRpcEndpoint(), *keys,

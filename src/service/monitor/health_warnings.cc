@@ -137,6 +137,10 @@ std::vector<HealthWarning> ListHealthWarnings(const cluster::ClusterStatus& stat
       "check its network and load; it is fenced when its lease expires",
       [](const cluster::NodeStatus& node) { return !IsDown(node) && !node.is_responsive; });
   warn_about_nodes(
+      "NODE_ON_PROBATION", "failed repeatedly",
+      "read its log; it gets its replicas back when it has kept running, after 10 minutes at most",
+      [](const cluster::NodeStatus& node) { return !node.record.stability.IsTrusted(); });
+  warn_about_nodes(
       "CONTROLLER_DOWN", "controller down",
       "start or replace it: the cluster stops without a majority of its controllers",
       [](const cluster::NodeStatus& node) { return node.record.is_controller && IsDown(node); });

@@ -158,6 +158,8 @@ cluster::JoinOptions Node::MakeJoinOptions() {
           .map_storage = environment_.map_storage,
           .keyring = options_.controller.keyring,
           .previous_map = std::move(previous_map_),
+          .process = options_.controller.process,
+          .get_paused_time = environment_.get_paused_time,
           .oldest_awaited_incarnation = file_system_->GetAwaitedIncarnation()};
 }
 

@@ -27,6 +27,7 @@ struct NodeEnvironment {
   cluster::MapStorage* configuration_storage = nullptr;
   std::function<void(const std::vector<Address>&)> on_controllers_changed;  // Optional.
   std::function<bool()> is_voting;                                          // As in JoinOptions.
+  std::function<Duration()> get_paused_time;                                // As in JoinOptions.
 };
 
 struct NodeOptions {

@@ -157,7 +157,11 @@ void FaultInjector::LogFault(std::string_view description, size_t node) {
 void FaultInjector::EndProcess(size_t node, bool is_power_loss) {
   if (farm_.GetNode(node) == nullptr) return;
   LogFault(is_power_loss ? "power loss" : "kill", node);
-  farm_.KillNode(node, is_power_loss);
+  if (!is_power_loss && random_.GenerateBool(0.7)) {
+    farm_.CrashNode(node, random_.GenerateDuration(0s, random_.GenerateBool(0.8) ? 5ms : 10s));
+  } else {
+    farm_.KillNode(node, is_power_loss);
+  }
   ScheduleEnd(SelectDuration(), [this, node] {
     LogFault("restart", node);
     workload_.RestartNode(node);

@@ -1,5 +1,7 @@
 #include "sim/simulated_farm.h"
 
+#include "cluster/exit_reports.h"
+
 #include <fmt/ranges.h>
 
 #include "node/node_check_source.h"
@@ -39,11 +41,15 @@ void SimulatedFarm::StartNode(size_t index) {
   sim_runtime::SimulatedMachine& machine = GetMachine(index);
   node::NodeEnvironment environment{machine, machine.GetNetwork()};
   environment.map_storage = &host.map_storage;
+  if (IsRuleEnabled("lease_counts_pauses")) {
+    environment.get_paused_time = [&host] { return host.paused_time; };
+  }
   environment.open_disk = std::bind_front(OpenDisk, std::ref(machine));
   if (IsController(index)) {
     environment.consensus_store = &machine.Adopt(CreateConsensusStore(index));
   }
   node::NodeOptions options = options_.node;
+  options.controller.process = host.process = cluster::ProcessToken{++process_count_};
   options.name = machine.GetName();
   options.address = machine.GetAddress();
   for (size_t i = 0; i < host.disk_count; ++i) options.disk_paths.push_back(std::to_string(i));
@@ -65,6 +71,35 @@ Task<> SimulatedFarm::RecordFailure(Host& host) {
 void SimulatedFarm::KillNode(size_t index, bool is_power_loss) {
   hosts_.at(index)->node = nullptr;
   is_power_loss ? GetMachine(index).LosePower() : GetMachine(index).Kill();
+}
+
+void SimulatedFarm::CrashNode(size_t index, Duration report_delay) {
+  KillNode(index);
+  const auto send_report = [](Duration delay, Task<> report) -> Task<> {
+    co_await Sleep(delay);
+    co_await report;
+  };
+  for (size_t sender = 0; sender < GetNodeCount(); ++sender) {
+    if (!HasProcess(sender)) continue;
+    return GetMachine(sender).GetScope().Spawn(
+        send_report(report_delay,
+                    cluster::ReportProcessExit(GetNode(sender)->GetRpcEndpoint(),
+                                               GetControllerAddresses(), hosts_[index]->process)));
+  }
+}
+
+void SimulatedFarm::FreezeMachine(size_t index) {
+  hosts_.at(index)->freeze_time = GetSimulator().GetTime();
+  GetMachine(index).Pause();
+  GetMachine(index).SetClockDrift(-999'000);
+  GetSimulator().GetNetwork().SetIsolated(GetMachine(index).GetNetwork(), true);
+}
+
+void SimulatedFarm::ThawMachine(size_t index) {
+  hosts_.at(index)->paused_time += GetSimulator().GetTime() - hosts_[index]->freeze_time;
+  GetSimulator().GetNetwork().SetIsolated(GetMachine(index).GetNetwork(), false);
+  GetMachine(index).SetClockDrift(0);
+  GetMachine(index).Resume();
 }
 
 cluster::Membership* SimulatedFarm::FindMembership(size_t index) {

@@ -39,6 +39,11 @@ class SimulatedFarm : public cluster::ClusterSimulation {
 
   void StartNode(size_t index);
   void KillNode(size_t index, bool is_power_loss = false);
+  // Kills the process, and reports its exit after `report_delay` from another running node.
+  void CrashNode(size_t index, Duration report_delay = 0s);
+  // Like a hypervisor's pause: the machine's clock stops too, and its packets are dropped.
+  void FreezeMachine(size_t index);
+  void ThawMachine(size_t index);
   // Returns the path of the new disk, which is its index on the machine. The next process opens it.
   std::string AddDisk(size_t index, std::optional<uint64_t> size = {});
   // These are for the first disk. For RestoreDisk, the node must not be running.
@@ -55,6 +60,9 @@ class SimulatedFarm : public cluster::ClusterSimulation {
     size_t disk_count = 0;
     cluster::MemoryMapStorage map_storage;
     node::Node* node = nullptr;
+    cluster::ProcessToken process{};
+    Duration freeze_time{};
+    Duration paused_time{};
     std::string failure;  // Why the process cannot continue.
   };
 
@@ -66,6 +74,7 @@ class SimulatedFarm : public cluster::ClusterSimulation {
   cluster::Membership* FindMembership(size_t index) override;
 
   FarmOptions options_;
+  uint64_t process_count_ = 0;
   std::vector<std::unique_ptr<Host>> hosts_;
 };
 

@@ -1,0 +1,38 @@
+// A process that has exited needs no lease wait. See docs/failover.md.
+#pragma once
+
+#include <deque>
+#include <memory>
+#include <set>
+#include <vector>
+
+#include "cluster/process_token.h"
+#include "rpc/rpc_endpoint.h"
+#include "runtime/sync.h"
+
+namespace wutong::cluster {
+
+// Tells every controller that every thread of the process has exited, and that its machine's kernel
+// answers nothing from caches. Makes one attempt; if it fails, the lease applies.
+Task<> ReportProcessExit(rpc::RpcEndpoint& rpc, std::vector<Address> controllers,
+                         ProcessToken process);
+
+// The latest exits that were reported to this controller, whether or not it was active.
+class ExitReports {
+ public:
+  ExitReports(EventLoop& loop, rpc::RpcEndpoint& rpc);
+
+  bool HasExited(ProcessToken process) const { return processes_.contains(process); }
+  Condition& GetReportCondition() { return report_added_; }
+
+ private:
+  Task<Result<rpc::EmptyResponse>> AddReport(ProcessToken process);
+
+  std::set<ProcessToken> processes_;
+  std::deque<ProcessToken> report_order_;
+  Condition report_added_;
+  TaskScope scope_;
+  std::shared_ptr<void> registration_;
+};
+
+}  // namespace wutong::cluster
