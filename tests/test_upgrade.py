@@ -1,5 +1,5 @@
 """A cluster of the previous format that was killed under load opens whole, also if the nodes are
-killed while they migrate it. WUTONG_FULL_SIZE=1 kills a node's first start at every step."""
+killed while they migrate it. WUTONG_FULL_SIZE=1 also kills the forming cluster at every step."""
 
 import contextlib
 import itertools
@@ -46,10 +46,9 @@ class ImageCluster(LocalCluster):
         self.network.close()
         shutil.rmtree(self.directory)
 
-    def has_node_started(self, index):
-        with contextlib.suppress(OSError, ValueError):
-            return "result" in self.send_admin_request(index, b'{"command": "ping"}')
-        return False
+    def has_node_migrated(self, index):
+        """The last step deletes the index of format 1."""
+        return not any(self.get_data_directory(index).glob("index*"))
 
     def launch_traced_node(self, index, system_calls, call_number):
         """The node gets SIGKILL when a thread enters one of `system_calls` for that time."""
@@ -62,12 +61,12 @@ class ImageCluster(LocalCluster):
                 stdout=log, stderr=log, start_new_session=True)
 
     def kill_node_during_start(self, index, system_calls, call_number):
-        """Returns false if the node opened its disk without making that many calls."""
+        """Returns false if the node completed its migration without making that many calls."""
         tracer = self.launch_traced_node(index, system_calls, call_number)
         try:
-            wait_until(lambda: tracer.poll() is not None or self.has_node_started(index))
+            wait_until(lambda: tracer.poll() is not None or self.has_node_migrated(index))
             assert tracer.returncode in (None, -signal.SIGKILL), self.read_log(index)
-            return tracer.returncode is not None
+            return not self.has_node_migrated(index)
         finally:
             kill_process_group(tracer)
 
@@ -146,7 +145,7 @@ def test_migration_survives_a_kill_at_each_successive_step(image_cluster):
     with ThreadPoolExecutor(NODE_COUNT) as executor:
         kill_counts = list(executor.map(count_kills, range(NODE_COUNT)))
     print(f"kills by system call: {dict(zip(STORING_CALLS, kill_counts))}")
-    assert sum(kill_counts) > 0
+    assert min(kill_counts) > 0
     start_and_verify(image_cluster)
 
 
