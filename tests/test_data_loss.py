@@ -53,6 +53,8 @@ def test_accepted_loss_leaves_a_clean_file_system(create_cluster, do_nodes_retur
     refusal = run_wutong("accept-loss", mount, check=False)
     assert refusal.returncode == 1 and "--delete-affected-files" in refusal.stderr
     assert f"lost groups: {cluster.get_status()['unavailable_groups']}" in preview
+    assert re.findall(r'^last copies: .* of node "(.*)"$', preview, re.MULTILINE) in (
+        ["node3", "node4"], ["node4", "node3"])
     # A path from the root may need a lost group, but this directory is on node 0.
     with open(os.open("during-loss", os.O_RDWR | os.O_CREAT, dir_fd=directory), "r+b") as file:
         file.write(os.urandom(MIB))

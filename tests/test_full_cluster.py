@@ -7,6 +7,7 @@ import shutil
 
 import pytest
 
+from local_cluster import wait_until
 from posix_support import MIB, get_errno, run_in_parallel
 
 
@@ -43,7 +44,7 @@ def test_freed_space_is_usable_at_once(small_cluster):
     available_bytes = shutil.disk_usage(writer).free
     for free_file in (os.unlink, lambda path: os.truncate(path, 0)):
         assert fill_file(writer / "cache", MIB) > 0.95 * available_bytes
-        assert shutil.disk_usage(writer).free < 2 * MIB
+        wait_until(lambda: shutil.disk_usage(writer).free < 2 * MIB)
         free_file(remover / "cache")
     assert fill_file(writer / "cache", MIB) > 0.95 * available_bytes
 

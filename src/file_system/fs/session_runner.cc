@@ -34,7 +34,7 @@ void SessionRunner::Attach(cluster::Membership& membership, block::BlockClient& 
     local_server->SetCopySource(std::bind_front(&InodeCache::CopyInlineFile, &session_->inodes));
   }
   reclaimer_ = std::make_unique<OrphanReclaimer>(*session_);
-  session_->space.SetReclaimer([this] { return reclaimer_->HasPendingFrees(); });
+  session_->space.SetReclaimer([this] { return reclaimer_->CountPendingFrees(); });
   session_->space.SetWriteBack({[this] { return session_->write_back.GetUnstoredBytes(); },
                                 [this] { return FlushAllFiles(*session_); }});
   wal::StartRecoveryService(membership, blocks, log, [this](wal::RecoveredLog recovered) {

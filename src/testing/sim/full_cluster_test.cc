@@ -121,6 +121,17 @@ TEST(FullClusterTest, WriterWaitsForSpaceThatAPeerIsFreeing) {
   });
 }
 
+TEST(FullClusterTest, UsageFollowsWritesAndFreesAtOnce) {
+  SmallFarm farm;
+  const uint64_t available_bytes = farm.GetUsage(0).available_bytes;
+  farm.FillFile(0, "/large", kMiB, 80 * kMiB);
+  EXPECT_NEAR(farm.GetUsage(0).available_bytes, available_bytes - (80 * kMiB), kMiB);
+  farm.FillFile(0, "/small");
+  EXPECT_LT(farm.GetUsage(0).available_bytes, kMiB);
+  for (const char* path : {"/large", "/small"}) farm.Call(1, &PathClient::Unlink, path);
+  EXPECT_NEAR(farm.GetUsage(0).available_bytes, available_bytes, kMiB);
+}
+
 TEST(FullClusterTest, UnlinkedFileThatIsOpenMakesNoWriterWaitForever) {
   for (const size_t reader : {0, 1}) {
     SmallFarm farm;

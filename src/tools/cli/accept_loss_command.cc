@@ -33,6 +33,27 @@ void PrintLoss(const fsck::LossReport& loss) {
   std::fflush(stdout);
 }
 
+// A group is lost as soon as its disks are offline, even if they are intact.
+void PrintAbsentDisks(const cluster::ClusterMap& map, const std::vector<GroupId>& groups) {
+  std::set<cluster::DiskId> disks;
+  for (const GroupId group : groups) {
+    for (const cluster::PastWriteSet& set : map.groups[group].past_write_sets) {
+      for (const cluster::PastMember& member : set.members) {
+        if (!map.IsOnline(member.disk)) disks.insert(member.disk);
+      }
+    }
+  }
+  for (const cluster::DiskId id : disks) {
+    const cluster::DiskRecord& disk = map.disks.at(id);
+    fmt::print("last copies: on the disk that was {:?} of node {:?}\n", disk.path,
+               map.nodes.at(disk.node).name);
+  }
+  if (disks.empty()) return;
+  fmt::print(
+      "If one of these disks is readable, start its node, or run 'wutong disk add' for it on any "
+      "node, instead of accepting the loss.\n");
+}
+
 void PrintRepair(const fsck::Finding& finding) {
   if (const auto* reattach = std::get_if<fs::ReattachInode>(&finding.repairs.front())) {
     fmt::print("reattached: {:?}\n", fmt::format("/{}/{}", fs::kLostAndFoundName, reattach->name));
@@ -64,7 +85,10 @@ Result<> RunAcceptLoss(const AcceptLossArguments& arguments) {
       TRY(daemon::ConnectCheckSource(loop, TRY(arguments.node.FindRuntimeDirectory())));
   const fsck::LossReport loss = TRY(loop.RunTask(fsck::AssessLoss(*source, arguments.logs)));
   PrintLoss(loss);
-  if (arguments.is_dry_run) return {};
+  if (arguments.is_dry_run) {
+    PrintAbsentDisks(TRY(loop.RunTask(source->GetMap())), loss.groups);
+    return {};
+  }
   TRY(loop.RunTask(fsck::AcceptLoss(*source, loss, PrintRepair)));
   fmt::print("The file system is clean.\n");
   return {};

@@ -8,6 +8,8 @@ namespace wutong::fs {
 namespace {
 
 constexpr Duration kErrorRetryInterval = 60s;
+// Bounds the time for which a count holds the event loop.
+constexpr size_t kMaxCountedOrphanCount = 16384;
 // A step that takes longer is waiting for another node to close the file.
 constexpr Duration kStepTimeout = OpenDeadlines::kGracePeriod + 1s;
 
@@ -45,14 +47,22 @@ Task<> OrphanReclaimer::Run() {
   });
 }
 
-bool OrphanReclaimer::HasPendingFrees() const {
-  return std::ranges::any_of(session_.log.GetOrphans(), [this](InodeNumber inode) {
-    if (const auto step = step_start_times_.find(inode); step != step_start_times_.end()) {
-      return session_.loop.GetTime() < step->second + kStepTimeout;
-    }
+PendingFrees OrphanReclaimer::CountPendingFrees() const {
+  PendingFrees frees;
+  for (size_t count = 0; const InodeNumber inode : session_.log.GetOrphans()) {
+    if (frees.has_any && ++count > kMaxCountedOrphanCount) break;
     const std::shared_ptr<CachedInode> cached = session_.inodes.Find(inode);
-    return !session_.open_files.FindFile(inode) || (cached && cached->inode.status.link_count > 0);
-  });
+    const InodeStatus status = cached ? cached->inode.status : InodeStatus();
+    const auto step = step_start_times_.find(inode);
+    const bool is_open = step != step_start_times_.end()
+                             ? session_.loop.GetTime() >= step->second + kStepTimeout
+                             : status.link_count == 0 && session_.open_files.FindFile(inode);
+    if (is_open) continue;
+    frees.has_any = true;
+    const uint64_t kept_bytes = status.link_count == 0 ? 0 : status.size;
+    frees.byte_count += status.allocated_bytes - std::min(status.allocated_bytes, kept_bytes);
+  }
+  return frees;
 }
 
 Task<> OrphanReclaimer::Reclaim(InodeNumber inode) {

@@ -18,8 +18,8 @@ class OrphanReclaimer {
 
   // Never returns.
   Task<> Run();
-  // Whether blocks will be freed soon, without any program having to close a file.
-  bool HasPendingFrees() const;
+  // Leaves out the files that are open on some node.
+  PendingFrees CountPendingFrees() const;
 
  private:
   Task<> Reclaim(InodeNumber inode);

@@ -8,10 +8,12 @@ namespace {
 
 // The time in which stored data shows in the controller's report.
 constexpr Duration kReportDelay = 3s;
-// A node that needed a survey this recently changes the free space faster than reports follow.
+// Reports may be far off for this long after a node has started or has needed a survey.
 constexpr Duration kExactUsagePeriod = 10s;
 // Bounds the wait beside a program that keeps freeing too little.
 constexpr Duration kMaxFreeWaitTime = 60s;
+// If a survey takes longer, `df` shows the report.
+constexpr Duration kUsageTimeout = 2s;
 constexpr Duration kFreePollInterval = 100ms;
 
 Task<> RunAndSetEvent(Task<> task, std::shared_ptr<Event> completed) {
@@ -33,7 +35,8 @@ SpaceManager::SpaceManager(cluster::Membership& membership, block::BlockServer* 
     : membership_(membership),
       log_(log),
       groups_(groups),
-      surveyor_(membership, local_server, std::bind_front(&SpaceManager::ReportPromises, this)) {}
+      surveyor_(membership, local_server, std::bind_front(&SpaceManager::ReportPromises, this)),
+      measuring_deadline_(GetTime() + kExactUsagePeriod) {}
 
 SpaceUsage SpaceManager::GetReportedUsage() {
   const cluster::ClusterSpace space = membership_.GetClusterSpace();
@@ -142,7 +145,7 @@ Task<Result<>> SpaceManager::RepeatWhileFreeing(
     reclaiming_deadline_ = measuring_deadline_ = GetTime() + kExactUsagePeriod;
     if (is_sufficient(estimate)) co_return {};
     // A recovery takes over the frees of a log, and a new map may have a disk that was not asked.
-    const bool may_gain_space = estimate.has_pending_frees || map.epoch != epoch ||
+    const bool may_gain_space = estimate.frees.has_any || map.epoch != epoch ||
                                 std::ranges::any_of(map.incarnations, is_fenced);
     deadline = std::min(deadline, GetTime() + kMaxFreeWaitTime);
     if (!may_gain_space || GetTime() >= deadline) co_return MakePosixError(ENOSPC);
@@ -157,7 +160,7 @@ Task<SpaceManager::Estimate> SpaceManager::RequestCredit(uint64_t required_bytes
   extra_bytes_ = extra_bytes;
   Estimate estimate = co_await EstimateSpace(depth);
   // Data that was being stored during the survey may have been counted twice.
-  estimate.has_pending_frees |= estimate.unpromised_bytes + estimate.unstored_bytes >= 0;
+  estimate.frees.has_any |= estimate.unpromised_bytes + estimate.unstored_bytes >= 0;
   credit_bytes_ += std::exchange(required_bytes_, 0) + std::exchange(extra_bytes_, 0);
   credit_bytes_ -= std::clamp<int64_t>(-estimate.unpromised_bytes, 0, credit_bytes_);
   renewal_threshold_bytes_ = credit_bytes_ / 2;
@@ -188,23 +191,22 @@ Task<SpaceManager::Estimate> SpaceManager::EstimateSpace(SurveyDepth depth) {
   const auto credit_bytes = static_cast<int64_t>(survey.promised.credit_bytes);
   co_return Estimate{std::min(total_bytes, placeable_bytes * map.replica_count) - unstored_bytes,
                      std::min(total_bytes, placeable_bytes) - unstored_bytes - credit_bytes,
-                     unstored_bytes, survey.promised.has_pending_frees};
+                     unstored_bytes, survey.promised.frees};
 }
 
 Task<PromisedSpace> SpaceManager::ReportPromises(SurveyDepth depth) {
-  bool has_pending_frees = false;
   if (depth >= SurveyDepth::kFlush)
     co_await WaitForStep(membership_.GetScope(), write_back_.store_all());
+  const PendingFrees frees = IsRuleEnabled("wait_for_frees") ? count_frees_() : PendingFrees();
   if (depth >= SurveyDepth::kReclaim) {
-    has_pending_frees = has_pending_frees_() && IsRuleEnabled("wait_for_frees");
     co_await WaitForStep(membership_.GetScope(), log_.Checkpoint());
     credit_bytes_ = extra_bytes_ = renewal_threshold_bytes_ = 0;
     available_bytes_ = 0;
     next_report_time_ = GetTime() + kReportDelay;
   }
-  if (!IsRuleEnabled("count_unstored_data")) co_return PromisedSpace{0, 0, has_pending_frees};
+  if (!IsRuleEnabled("count_unstored_data")) co_return PromisedSpace{0, 0, frees};
   co_return PromisedSpace{reserved_bytes_ + write_back_.get_unstored_bytes(),
-                          credit_bytes_ + required_bytes_ + extra_bytes_, has_pending_frees};
+                          credit_bytes_ + required_bytes_ + extra_bytes_, frees};
 }
 
 Task<SpaceUsage> SpaceManager::GetUsage() {
@@ -213,13 +215,9 @@ Task<SpaceUsage> SpaceManager::GetUsage() {
   if (GetTime() >= measuring_deadline_) co_return usage;
   const SurveyDepth depth =
       GetTime() < reclaiming_deadline_ ? SurveyDepth::kReclaim : SurveyDepth::kMeasure;
-  for (const TimePoint deadline = GetTime() + kSurveyStepTimeout; GetTime() < deadline;) {
-    const std::optional<Estimate> estimate =
-        co_await RunWithTimeout(EstimateSpace(depth), deadline - GetTime());
-    if (!estimate) break;
-    usage.available_bytes = std::clamp<int64_t>(estimate->available_bytes, 0, usage.capacity_bytes);
-    if (!estimate->has_pending_frees) break;
-    co_await Sleep(kFreePollInterval);
+  if (const auto estimate = co_await RunWithTimeout(EstimateSpace(depth), kUsageTimeout)) {
+    usage.available_bytes = std::clamp<int64_t>(
+        estimate->available_bytes + estimate->frees.byte_count, 0, usage.capacity_bytes);
   }
   co_return usage;
 }

@@ -32,9 +32,8 @@ class SpaceManager {
                wal::WriteAheadLog& log, GroupSelector& groups);
 
   void SetWriteBack(WriteBackHooks hooks) { write_back_ = std::move(hooks); }
-  // `has_pending_frees` tells whether this node will soon log discards without a further call.
-  void SetReclaimer(std::function<bool()> has_pending_frees) {
-    has_pending_frees_ = std::move(has_pending_frees);
+  void SetReclaimer(std::function<PendingFrees()> count_frees) {
+    count_frees_ = std::move(count_frees);
   }
 
   // Waits while space is being freed, and otherwise fails with ENOSPC. Usually does not suspend.
@@ -53,10 +52,10 @@ class SpaceManager {
  private:
   // The first two are net of the unstored data of all nodes.
   struct Estimate {
-    int64_t available_bytes = 0;   // What `df` shows.
+    int64_t available_bytes = 0;   // What `df` shows, besides `frees`.
     int64_t unpromised_bytes = 0;  // What certainly fits beyond all credit. May be negative.
     int64_t unstored_bytes = 0;
-    bool has_pending_frees = false;
+    PendingFrees frees;
   };
 
   TimePoint GetTime() const { return membership_.GetLoop().GetTime(); }
@@ -79,7 +78,7 @@ class SpaceManager {
   GroupSelector& groups_;
   SpaceSurveyor surveyor_;
   WriteBackHooks write_back_;
-  std::function<bool()> has_pending_frees_;
+  std::function<PendingFrees()> count_frees_;
 
   uint64_t credit_bytes_ = 0;
   uint64_t reserved_bytes_ = 0;

@@ -103,7 +103,8 @@ Task<Result<SpaceSurvey>> SpaceSurveyor::RunRound(SurveyDepth depth) {
   for (const PromisedSpace& promised : promises) {
     survey.promised.unstored_bytes += promised.unstored_bytes;
     survey.promised.credit_bytes += promised.credit_bytes;
-    survey.promised.has_pending_frees |= promised.has_pending_frees;
+    survey.promised.frees.has_any |= promised.frees.has_any;
+    survey.promised.frees.byte_count += promised.frees.byte_count;
   }
   const auto usages = CO_TRY(co_await CallLiveNodes(membership_, MeasureDisksRequest{depth}));
   for (const std::vector<DiskUsage>& disks : usages) {

@@ -19,11 +19,17 @@ enum class SurveyDepth : uint8_t {
   kFlush,    // Store their buffered data, whose size on disk is otherwise an estimate.
 };
 
+// Blocks that will be discarded soon, without any further call.
+struct PendingFrees {
+  bool has_any = false;
+  uint64_t byte_count = 0;  // Of those whose size is known.
+};
+
 // Of one node, or summed over all.
 struct PromisedSpace {
   uint64_t unstored_bytes = 0;  // Accepted, and possibly on no disk yet.
   uint64_t credit_bytes = 0;    // May be accepted without another survey.
-  bool has_pending_frees = false;
+  PendingFrees frees;
 };
 
 struct DiskUsage {
