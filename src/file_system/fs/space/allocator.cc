@@ -137,7 +137,7 @@ Task<Result<InodeNumber>> Allocator::AllocateDirectoryInode() {
 
 Task<> Allocator::RotateLogGroup() {
   is_rotating_log_ = true;
-  const GroupId group = groups_.SelectGroup(GroupUse::kLogRecords, log_.GetGroup());
+  const GroupId group = groups_.SelectGroup(GroupUse::kLogRecords, {log_.GetGroup()});
   if (co_await TakeNumbers(group, Region::kData, 0) && groups_.IsPreferred(group))
     co_await log_.SwitchGroup(group);
   attached_bytes_ = 0;
@@ -145,9 +145,10 @@ Task<> Allocator::RotateLogGroup() {
 }
 
 GroupId Allocator::SelectDataGroup(std::optional<GroupId> previous) {
-  const GroupId group = groups_.SelectGroup(GroupUse::kData, previous);
+  // In the log's group, records would queue behind the file's blocks on both replicas.
+  const GroupId group = groups_.SelectGroup(GroupUse::kData, {previous, log_.GetGroup()});
   // The next file then need not wait for its numbers.
-  PreparePool(groups_.PeekGroup(GroupUse::kData), Region::kData);
+  PreparePool(groups_.PeekGroup(GroupUse::kData, {log_.GetGroup()}), Region::kData);
   return group;
 }
 

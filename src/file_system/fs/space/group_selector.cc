@@ -186,15 +186,19 @@ void GroupSelector::SetStalled(GroupId group, bool is_stalled) {
   }
 }
 
-GroupId GroupSelector::PeekGroup(GroupUse use) {
+GroupId GroupSelector::PeekGroup(GroupUse use, AvoidedGroups avoided) {
   CHECK(HasGroups());
-  return groups_[rotation_indexes_[std::to_underlying(use)] % groups_.size()];
+  size_t& index = rotation_indexes_[std::to_underlying(use)];
+  for (size_t i = 0; i < avoided.size(); ++i) {
+    index += std::ranges::count(avoided, std::optional(groups_[index % groups_.size()])) > 0;
+  }
+  return groups_[index % groups_.size()];
 }
 
-GroupId GroupSelector::SelectGroup(GroupUse use, std::optional<GroupId> previous) {
-  size_t& index = rotation_indexes_[std::to_underlying(use)];
-  if (PeekGroup(use) == previous) ++index;
-  return groups_[index++ % groups_.size()];
+GroupId GroupSelector::SelectGroup(GroupUse use, AvoidedGroups avoided) {
+  const GroupId group = PeekGroup(use, avoided);
+  ++rotation_indexes_[std::to_underlying(use)];
+  return group;
 }
 
 std::vector<GroupId> GroupSelector::SelectSpreadGroups(size_t count) {

@@ -24,9 +24,10 @@ class GroupSelector {
   // Whether some group accepts writes. The next three functions require that.
   bool HasGroups();
   Task<> WaitForGroups();
-  // Returns the next of the preferred groups, if possible other than `previous`.
-  GroupId SelectGroup(GroupUse use, std::optional<GroupId> previous = {});
-  GroupId PeekGroup(GroupUse use);  // Does not advance.
+  // Returns the next of the preferred groups, if possible one that is not in `avoided`.
+  using AvoidedGroups = std::initializer_list<std::optional<GroupId>>;
+  GroupId SelectGroup(GroupUse use, AvoidedGroups avoided = {});
+  GroupId PeekGroup(GroupUse use, AvoidedGroups avoided);  // The result stays the next.
   // Returns `count` random groups, whose primaries are distinct as far as possible.
   std::vector<GroupId> SelectSpreadGroups(size_t count);
 
