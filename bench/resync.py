@@ -1,9 +1,9 @@
 #!/usr/bin/python3
-"""Measures how a bulk resync delays a Zipf read load that is served from disk.
+"""Measures how the resync of a returning disk delays a Zipf read load served from disk.
 
-`local` runs everything on a new local cluster. On separate machines, run `populate` on each storage
-node, then `read` on a node without a disk and `replace-disk` on a storage node at the same time,
-and give their output files to `report`. The clocks must agree within 0.1 s.
+`local` runs everything on a new local cluster. On separate machines, run `save-disk` on one storage
+node and `populate` on each. Then run `read` on a node without a disk and `replace-disk` on the
+first at the same time, and give their output files to `report`. The clocks must agree within 0.1 s.
 
 `local` also has two controls. It reads a file outside the cluster during each run, so that a stall
 of the device can be told from a stall of Wutong. And it replaces the resync with a plain `fio` copy
@@ -19,6 +19,7 @@ import os
 import random
 import time
 import tomllib
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -41,28 +42,30 @@ def make_header(path: Path, offset: int) -> bytes:
     return f"{path.name}:{offset}:".encode()
 
 
-def populate_files(mount: Path, byte_count: int) -> None:
+def populate_files(mount: Path, byte_count: int, file_bytes: int = FILE_BYTES) -> None:
     (mount / "assets").mkdir(exist_ok=True)
-    for _ in range(byte_count // FILE_BYTES):
+    for _ in range(byte_count // file_bytes):
         path = mount / "assets" / f"{random.getrandbits(64):016x}"
-        contents = bytearray(random.randbytes(FILE_BYTES))
-        for offset in range(0, FILE_BYTES, READ_BYTES):
+        contents = bytearray(random.randbytes(file_bytes))
+        for offset in range(0, file_bytes, READ_BYTES):
             header = make_header(path, offset)
             contents[offset:offset + len(header)] = header
         path.write_bytes(contents)
 
 
-def read_at_rate(paths: list[Path], rate: float, end_time: float) -> list[Sample]:
+def read_at_rate(paths: list[Path], rate: float, is_running: Callable[[], bool]) -> list[Sample]:
     """Poisson arrivals. A file is drawn with Zipf exponent 1, and an offset uniformly."""
     generator = random.Random()
     descriptors = [os.open(path, os.O_RDONLY | os.O_DIRECT) for path in paths]
+    file_bytes = paths[0].stat().st_size
     weights = [1 / rank for rank in range(1, len(paths) + 1)]
     buffer = mmap.mmap(-1, READ_BYTES)
     samples = []
     arrival_time = time.time()
-    while (arrival_time := arrival_time + generator.expovariate(rate)) < end_time > time.time():
+    while is_running():
+        arrival_time += generator.expovariate(rate)
         index = generator.choices(range(len(paths)), weights)[0]
-        offset = generator.randrange(0, FILE_BYTES, READ_BYTES)
+        offset = generator.randrange(0, file_bytes, READ_BYTES)
         # A read that waits for its predecessor counts from its arrival.
         start_time = arrival_time
         if (delay := arrival_time - time.time()) > 0:
@@ -76,12 +79,16 @@ def read_at_rate(paths: list[Path], rate: float, end_time: float) -> list[Sample
     return samples
 
 
+def read_until(paths: list[Path], rate: float, end_time: float) -> list[Sample]:
+    return read_at_rate(paths, rate, lambda: time.time() < end_time)
+
+
 def run_read_load(mount: Path, rate: float, seconds: float) -> Report:
     paths = sorted((mount / "assets").iterdir())
     arguments = (paths, rate / READER_PROCESS_COUNT, time.time() + seconds)
     fetched_bytes = -get_metric(mount, "cache_replica_received_bytes_total")
     with multiprocessing.get_context("spawn").Pool(READER_PROCESS_COUNT) as pool:
-        samples = sorted(sum(pool.starmap(read_at_rate, [arguments] * READER_PROCESS_COUNT), []))
+        samples = sorted(sum(pool.starmap(read_until, [arguments] * READER_PROCESS_COUNT), []))
     fetched_bytes += get_metric(mount, "cache_replica_received_bytes_total")
     return {"samples": samples, "disk_fraction": fetched_bytes / READ_BYTES / len(samples)}
 
@@ -116,16 +123,25 @@ def copy_with_fio(source_path: Path, mb_per_second: float, baseline_seconds: flo
     return events
 
 
+def copy_disk(config_path: Path, source_name: str, target_name: str) -> None:
+    directory = config_path.parent / tomllib.loads(config_path.read_text())["data_directory"]
+    run_command("cp", "--sparse=always", directory / source_name, directory / target_name)
+
+
+def save_disk(config_path: Path) -> None:
+    run_wutong("node", "stop", "--config", config_path)
+    copy_disk(config_path, "disk", "old-disk")
+    run_wutong("node", "start", "--config", config_path)
+    run_wutong("node", "wait", "--config", config_path)
+
+
 def replace_disk(config_path: Path, baseline_seconds: float) -> Report:
-    """Stops the node, erases its disk, restarts it and waits for its resync."""
-    config = tomllib.loads(config_path.read_text())
-    data_directory = config_path.parent / config["data_directory"]
+    """Restarts the node with the disk that `save_disk` has copied, and waits for its resync."""
     events: Report = {"start": time.time()}
     time.sleep(baseline_seconds)
     events["stop"] = time.time()
     run_wutong("node", "stop", "--config", config_path)
-    (data_directory / "disk").unlink()
-    (data_directory / "map/disks").unlink()  # Lets the node create a new disk.
+    copy_disk(config_path, "old-disk", "disk")
     events["down"] = time.time()
     time.sleep(baseline_seconds)
     events["restart"] = time.time()
@@ -201,13 +217,14 @@ def load_runs(paths: list[Path]) -> dict[str, Report]:
 
 
 def run_locally(options: argparse.Namespace) -> None:
-    """Nodes 0 to 3 store the files, node 3 gets a new disk, and node 4 reads."""
+    """Nodes 0 to 3 store the files, node 3 gets an old disk, and node 4 reads."""
     runs = {}
     settings = ["4:has_disk=false", "4:memory_budget=64M"]
     with (start_local_cluster(options.directory, 5, settings) as mounts,
           ThreadPoolExecutor() as executor):
-        list(executor.map(populate_files, mounts[:4], [options.mib * MIB] * 4))
         config_path = get_config_path(options.directory, 3)
+        save_disk(config_path)
+        list(executor.map(populate_files, mounts[:4], [options.mib * MIB] * 4))
         control_path = options.directory / "control"
         control_path.write_bytes(random.randbytes(FILE_BYTES))
         for _ in range(options.repetitions):
@@ -236,8 +253,8 @@ def run_locally(options: argparse.Namespace) -> None:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, epilog=f"It runs {WUTONG}.")
     subparsers = parser.add_subparsers(dest="command", required=True)
-    local, populate, read, replace, report = map(
-        subparsers.add_parser, ("local", "populate", "read", "replace-disk", "report"))
+    local, save, populate, read, replace, report = map(
+        subparsers.add_parser, ("local", "save-disk", "populate", "read", "replace-disk", "report"))
     local.add_argument("directory", type=Path, help="must not exist; is removed afterwards")
     local.add_argument("--repetitions", type=int, default=3)
     local.add_argument("--controls", nargs="*", choices=("fio", "unthrottled"),
@@ -249,7 +266,8 @@ def main() -> None:
     for command in (local, read):
         command.add_argument("--rate", type=float, default=2000, help="reads of 128 KiB per second")
     read.add_argument("--seconds", type=float, required=True)
-    replace.add_argument("config", type=Path, help="of a node whose disk is a file")
+    for command in (save, replace):
+        command.add_argument("config", type=Path, help="of a node whose disk is a file")
     replace.add_argument("--erase-this-nodes-disk", action="store_true", required=True)
     for command in (local, replace):
         command.add_argument("--baseline-seconds", type=float, default=BASELINE_SECONDS)
@@ -261,6 +279,8 @@ def main() -> None:
     match options.command:
         case "local":
             run_locally(options)
+        case "save-disk":
+            save_disk(options.config)
         case "populate":
             populate_files(options.mount, options.mib * MIB)
         case "read":

@@ -255,13 +255,21 @@ def test_dead_node_dead_disk_and_retirement(farm):
     first.run_script(list_files)
     first.run_script(remove_node, node=fifth.name)
 
-    stop_node, start_node = read_runbook("Dead disk")
+    wait_for_repair, add_disk = read_runbook("Dead disk")
     second.run_script(f"truncate --size 0 {DISK_PATH}")
-    second.run_script(stop_node)
+    farm.publish_frames(second)
+    wait_for_warnings(first, ["DISK_FAILED"])
+    second.run_script(wait_for_repair)
     second.install_empty_disk()
-    second.run_script(start_node)
+    second.run_script(add_disk)
 
-    third.run_script(*read_runbook("Replace a key"))
+    third.run_script(*read_runbook("Replace a working disk"), new_disk=f"{DISK_PATH}-new")
+
+    fourth.run_script("systemctl stop wutong; wutong umount /farm; "
+                      "rm -r /etc/wutong/* /var/lib/wutong/*")
+    first.run_script("wutong token > token.txt")
+    shutil.copy(first.get_path("token.txt"), fourth.get_path("token.txt"))
+    fourth.run_script(*read_runbook("Re-image a machine"), node=fourth.name)
 
     drain_node, remove_node = read_runbook("Retire a node")
     fourth.run_script(drain_node, node=fourth.name)

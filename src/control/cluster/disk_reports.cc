@@ -27,9 +27,11 @@ void DiskReports::RecordStatus(const ClusterMap& map, NodeId node,
     if (!id || !map.IsOnline(*id) || map.disks.at(*id).node != node) continue;
     RaiseWriteCounter(status.uuid, {status.write_counter, counted_writes});
     const auto set_group_bytes = [&](GroupId group, uint64_t byte_count) {
-      const Replica* primary =
-          group < map.groups.size() ? map.groups[group].FindPrimaryReplica() : nullptr;
-      if (primary != nullptr && primary->disk == id) group_bytes_[group] = byte_count;
+      if (group >= map.groups.size()) return;
+      const Replica* primary = map.groups[group].FindPrimaryReplica();
+      if (primary == nullptr ? byte_count > group_bytes_[group] : primary->disk == id) {
+        group_bytes_[group] = byte_count;
+      }
     };
     auto& [stored_id, stored] = statuses_[status.uuid];
     stored_id = *id;

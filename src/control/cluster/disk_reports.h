@@ -42,7 +42,7 @@ class DiskReports {
 
   // Returns the disk's last report, or nullptr if it has not reported to this controller.
   const DiskStatus* FindStatus(const DiskRecord& disk) const;
-  // As last reported by the group's primary; 0 if that has not reported to this controller.
+  // As last reported by the group's primary; without one, the largest copy that has been reported.
   uint64_t GetGroupBytes(GroupId group) const {
     return group < group_bytes_.size() ? group_bytes_[group] : 0;
   }

@@ -148,6 +148,13 @@ Task<> LocalDisks::RaiseWriteCounters(uint64_t tick) {
 
 Task<> LocalDisks::ServeDisks(Membership& membership) {
   EventLoop& loop = membership.GetLoop();
+  // The controller may have applied an earlier attempt of the join, with other declarations.
+  for (const auto& [id, disk] : membership.GetMap().disks) {
+    if (disk.node == membership.GetNodeId() && disk.state == DiskState::kOnline &&
+        !IsDeclaredOnline(disk.uuid)) {
+      declarations_.push_back({.path = disk.path, .status = {disk.uuid}});
+    }
+  }
   BeginServices(membership);
   for (TimePoint check_time = loop.GetTime() + kCheckInterval;;) {
     const bool is_periodic = loop.GetTime() >= check_time;
@@ -175,12 +182,15 @@ Task<> LocalDisks::ServeDisks(Membership& membership) {
   }
 }
 
+bool LocalDisks::IsDeclaredOnline(uint64_t uuid) const {
+  return std::ranges::any_of(declarations_, [uuid](const DiskDeclaration& declaration) {
+    return declaration.status.uuid == uuid && declaration.state == DiskState::kOnline;
+  });
+}
+
 bool LocalDisks::CheckDisks(TimePoint now, bool is_periodic) {
   bool is_attaching = false;
   for (const auto& [path, entry] : entries_) {
-    const auto is_online_in_map = [&](const DiskDeclaration& declaration) {
-      return declaration.status.uuid == entry->uuid && declaration.state == DiskState::kOnline;
-    };
     const bool is_working = entry->IsWorking();
     entry->stalled_check_count = is_working ? 0 : entry->stalled_check_count + is_periodic;
     const std::optional<Error> failure = entry->GetFailure();
@@ -191,7 +201,7 @@ bool LocalDisks::CheckDisks(TimePoint now, bool is_periodic) {
       EndService(*entry);
       DelayAttachment(*entry, now);
     } else if (entry->phase == Phase::kDetached && is_working && now >= entry->next_attach_time &&
-               std::ranges::none_of(declarations_, is_online_in_map)) {
+               !IsDeclaredOnline(entry->uuid)) {
       entry->phase = Phase::kDeclared;
       is_attaching = true;
     }

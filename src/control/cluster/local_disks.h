@@ -83,6 +83,7 @@ class LocalDisks {
 
   static Task<> RaiseWriteCounter(std::shared_ptr<Entry> entry, uint64_t tick);
   std::vector<DiskDeclaration> MakeDeclarations() const;
+  bool IsDeclaredOnline(uint64_t uuid) const;
   // Returns whether it has moved a disk to kDeclared.
   bool CheckDisks(TimePoint now, bool is_periodic);
   void BeginServices(Membership& membership);

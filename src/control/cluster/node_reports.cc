@@ -53,8 +53,9 @@ void NodeReports::Summarize(const ClusterMap& map, const PlacementInputs& inputs
   space_ = ledger.HasAllReports() ? ComputeSpace(ledger) : ClusterSpace();
   std::string utilization;
   for (const DiskAccount& disk : ledger.GetAccounts()) {
-    utilization.push_back(
-        static_cast<char>(EncodeUtilization(disk.promised_bytes, disk.capacity_bytes)));
+    // An unused id counts as empty, because a new disk may get it before the next summary.
+    utilization.push_back(static_cast<char>(
+        EncodeUtilization(disk.promised_bytes, std::max<int64_t>(disk.capacity_bytes, 1))));
   }
   utilization_ = Buffer::CopyFrom(utilization);
   utilization_checksum_ = ComputeCrc32c(utilization);

@@ -131,6 +131,22 @@ TEST(PlacementTest, StaysBalancedWhenNodesJoinOneByOne) {
   ExpectDistinctDomains(map);
 }
 
+TEST(PlacementTest, SeparatesReplicasOfNodesOnOneHost) {
+  ClusterMap map;
+  AddNodes(map, 4);
+  AssignEmptyGroups(map, 4);
+  const auto count_shared_groups = [&] {
+    return std::ranges::count_if(map.groups, [](const GroupRecord& group) {
+      return std::ranges::min(ListAssignedNodes(group)) == 2;
+    });
+  };
+  ASSERT_GT(count_shared_groups(), 0);
+  for (auto& [id, node] : map.nodes)
+    node.address = fmt::format("10.0.0.{}:740{}", std::min(id, 2U), id);
+  AssignEmptyGroups(map, 4);
+  EXPECT_EQ(count_shared_groups(), 0);
+}
+
 TEST(PlacementTest, KeepsAssignmentsOfDownNode) {
   ClusterMap map;
   AddNodes(map, 5);

@@ -4,6 +4,37 @@
 
 namespace wutong::cluster {
 
+namespace {
+
+std::string_view GetHost(const NodeRecord& node) {
+  return std::string_view(node.address).substr(0, node.address.rfind(':'));
+}
+
+// Numbers the failure domains from 1. The nodes of one host get the domain of the first, except in
+// a trial cluster on one machine.
+class DomainNumbering {
+ public:
+  explicit DomainNumbering(const ClusterMap& map)
+      : has_one_host_(std::ranges::all_of(map.disks, [&](const auto& entry) {
+          return GetHost(map.nodes.at(entry.second.node)) ==
+                 GetHost(map.nodes.at(map.disks.begin()->second.node));
+        })) {}
+
+  uint32_t GetNumber(const NodeRecord& node) {
+    const uint32_t number =
+        by_name_.emplace(node.failure_domain, by_name_.size() + 1).first->second;
+    if (has_one_host_ || node.address.starts_with("127.")) return number;
+    return by_host_.emplace(GetHost(node), number).first->second;
+  }
+
+ private:
+  bool has_one_host_;
+  std::map<std::string_view, uint32_t> by_name_;
+  std::map<std::string_view, uint32_t> by_host_;
+};
+
+}  // namespace
+
 int64_t DiskAccount::GetStoredBytes(GroupId group) const {
   if (status == nullptr) return 0;
   const auto entry =
@@ -15,13 +46,13 @@ SpaceLedger::SpaceLedger(const ClusterMap& map, const PlacementInputs& inputs)
     : map_(map),
       reports_(inputs.reports),
       accounts_(map.disks.empty() ? 0 : std::to_underlying(map.disks.rbegin()->first) + 1) {
-  std::map<std::string_view, uint32_t> domains;
+  DomainNumbering domains(map);
   for (const auto& [id, disk] : map.disks) {
     const NodeRecord& node = map.nodes.at(disk.node);
     DiskAccount& account = GetAccount(id);
     account.id = id;
     account.node = disk.node;
-    account.domain = domains.emplace(node.failure_domain, domains.size() + 1).first->second;
+    account.domain = domains.GetNumber(node);
     account.is_online = disk.state == DiskState::kOnline;
     account.is_serving = account.is_online && node.stability.IsTrusted();
     account.is_draining = disk.is_draining || node.is_draining;

@@ -170,14 +170,10 @@ Result<> InitializeFile(int file, const std::filesystem::path& path, uint64_t si
   return {};
 }
 
-Result<std::unique_ptr<Disk>> OpenAndLock(RealEventLoop& loop, const std::filesystem::path& path,
-                                          uint64_t size_if_new, uint64_t prewrite_size) {
+Result<std::unique_ptr<Disk>> OpenAndLock(RealEventLoop& loop, const std::filesystem::path& path) {
   // Without O_CREAT, O_EXCL claims a block device against mounts, and has no effect on a file.
   constexpr int kFlags = O_RDWR | O_DIRECT | O_CLOEXEC | O_EXCL;
   OwnedDescriptor file(open(path.c_str(), kFlags));
-  if (!file.IsValid() && errno == ENOENT && size_if_new > 0) {
-    file = OwnedDescriptor(open(path.c_str(), kFlags | O_CREAT, 0600));
-  }
   if (!file.IsValid() || flock(file.Get(), LOCK_EX | LOCK_NB) != 0) {
     if (errno == EBUSY || errno == EWOULDBLOCK) {
       return MakeError(ErrorCode::kConflict, "it is mounted or in use by another process");
@@ -185,12 +181,9 @@ Result<std::unique_ptr<Disk>> OpenAndLock(RealEventLoop& loop, const std::filesy
     return MakeErrnoError(errno == ENOENT ? ErrorCode::kNotFound : ErrorCode::kIo,
                           "open with O_DIRECT");
   }
-  off_t size = lseek(file.Get(), 0, SEEK_END);
+  const off_t size = lseek(file.Get(), 0, SEEK_END);
   if (size < 0) return MakeErrnoError(ErrorCode::kIo, "lseek");
-  if (size == 0 && size_if_new > 0) {
-    TRY(InitializeFile(file.Get(), path, size_if_new, prewrite_size));
-    size = size_if_new;
-  }
+
   return std::make_unique<DirectDisk>(loop, std::move(file), size - size % Buffer::kPageSize);
 }
 
@@ -211,7 +204,8 @@ Result<> CreateDiskFile(const std::filesystem::path& path, uint64_t size, uint64
 
 Result<std::unique_ptr<Disk>> OpenDirectDisk(RealEventLoop& loop, const std::filesystem::path& path,
                                              uint64_t size_if_new, uint64_t prewrite_size) {
-  Result<std::unique_ptr<Disk>> disk = OpenAndLock(loop, path, size_if_new, prewrite_size);
+  if (size_if_new > 0) TRY(CreateDiskFile(path, size_if_new, prewrite_size));
+  Result<std::unique_ptr<Disk>> disk = OpenAndLock(loop, path);
   if (disk) return disk;
   return MakeError(disk.error().code, "cannot open disk {:?}: {}", path.string(),
                    disk.error().message);

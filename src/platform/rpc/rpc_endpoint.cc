@@ -118,6 +118,8 @@ class NetworkRpcEndpoint final : public RpcEndpoint {
 
   Task<> RunOutgoingChannel(RemoteChannel& remote, Address address, Channel channel) {
     ++loop_.GetMetrics().GetValue("rpc_connection_attempts_total");
+    loop_.GetMetrics().GetValue("rpc_control_connection_attempts_total") +=
+        channel == Channel::kControl;
     co_await Sleep(0ns);  // The first call is queued before the attempt can fail.
     Result<PeerLink> link = co_await OpenLink(address, channel);
     const bool is_established = link.has_value();

@@ -34,17 +34,24 @@ bool IsDown(const cluster::NodeStatus& node) { return node.record.incarnation ==
 HealthWarning DescribeUnavailableGroups(const cluster::ClusterStatus& status,
                                         const cluster::ClusterMap* map) {
   std::set<NodeId> replica_nodes;
+  std::set<std::string> absent_disks;  // Of nodes that are up.
   size_t read_only_count = 0;
   std::string_view loss_remedy;
   for (const GroupId id : status.unavailable_groups) {
     if (map == nullptr || id >= map->groups.size()) continue;
     const cluster::GroupRecord& group = map->groups[id];
     read_only_count += group.GetPrimary().has_value();
-    for (const cluster::DiskId disk : group.assigned_disks)
+    for (const cluster::DiskId disk : group.assigned_disks) {
       replica_nodes.insert(map->disks.at(disk).node);
+    }
     for (const cluster::PastWriteSet& set : group.past_write_sets) {
-      for (const cluster::PastMember& member : set.members)
-        replica_nodes.insert(map->disks.at(member.disk).node);
+      for (const cluster::PastMember& member : set.members) {
+        const cluster::DiskRecord& disk = map->disks.at(member.disk);
+        const cluster::NodeRecord& node = map->nodes.at(disk.node);
+        replica_nodes.insert(disk.node);
+        if (node.incarnation != 0 && !map->IsOnline(member.disk))
+          absent_disks.insert(fmt::format("{} {:?}", node.name, disk.path));
+      }
     }
     if (map->IsLost(id)) {
       loss_remedy = "; 'wutong accept-loss --dry-run' lists the affected paths";
@@ -57,18 +64,22 @@ HealthWarning DescribeUnavailableGroups(const cluster::ClusterStatus& status,
   const Names required_names = SelectNodes(status, [&](const cluster::NodeStatus& node) {
     return IsDown(node) && (map == nullptr || replica_nodes.contains(node.id));
   });
+  std::string remedy =
+      "wait for the replicas to merge; every write needs two running nodes with a disk";
+  if (!required_names.empty()) {
+    remedy = fmt::format("start {}; operations on these groups wait until then",
+                         DescribeNodes(required_names));
+  } else if (!absent_disks.empty()) {
+    remedy = fmt::format("erase no disk, and reattach {}{} with 'wutong disk add'",
+                         *absent_disks.begin(),
+                         absent_disks.size() > 1 ? " and the other absent disks" : "");
+  }
   const size_t count = status.unavailable_groups.size();
-  return {
-      "GROUPS_UNAVAILABLE", true,
-      fmt::format("{} of {} groups ({:.3g}%) cannot be written, and {} of them cannot be read",
-                  count, status.group_count, 100.0 * count / status.group_count,
-                  count - read_only_count),
-      required_names.empty()
-          ? fmt::format(
-                "wait for the replicas to merge; every write needs two running nodes with a disk{}",
-                loss_remedy)
-          : fmt::format("start {}; operations on these groups wait until then{}",
-                        DescribeNodes(required_names), loss_remedy)};
+  return {"GROUPS_UNAVAILABLE", true,
+          fmt::format("{} of {} groups ({:.3g}%) cannot be written, and {} of them cannot be read",
+                      count, status.group_count, 100.0 * count / status.group_count,
+                      count - read_only_count),
+          remedy.append(loss_remedy)};
 }
 
 // With an even number of controllers, one is not a member.

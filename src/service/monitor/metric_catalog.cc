@@ -75,6 +75,7 @@ constexpr MetricDescription kCatalog[] = {
     {"rpc_accepted_connections_total", "Incoming connections, before authentication."},
     {"rpc_connection_attempts_total", "Connections that this node tried to open."},
     {"rpc_connections", "Connections to and from this node, including those being opened."},
+    {"rpc_control_connection_attempts_total", "Connection attempts for heartbeats and probes."},
     {"rpc_local_calls_total", "Calls to this node's own endpoint."},
     {"rpc_rejected_connections_total", "Incoming connections that failed authentication."},
     {"rpc_remote_calls_total", "Calls to other nodes; each is a request and a response message."},

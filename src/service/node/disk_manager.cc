@@ -8,6 +8,7 @@ namespace {
 
 constexpr const char* kKnownPathsFile = "disks";
 constexpr Duration kOpenTimeout = 10s;
+constexpr size_t kMinMemoryShareBytes = 256 * kKiB;
 
 struct KnownPaths {
   static constexpr uint8_t kFormatTag = 0xe4;
@@ -117,8 +118,10 @@ Task<Result<std::shared_ptr<cluster::LocalDisk>>> DiskManager::OpenDisk(std::str
   const auto present = disks_.FindDisk(path);
   const bool is_new = !present && present.error().code == ErrorCode::kNotFound;
   store::StoreOptions options = options_;
-  options.memory_budget_bytes /= disks_.GetDiskCount() + is_new;
-  options.index_cache_bytes /= disks_.GetDiskCount() + is_new;
+  for (size_t* byte_count : {&options.memory_budget_bytes, &options.index_cache_bytes}) {
+    *byte_count = std::max(*byte_count / (disks_.GetDiskCount() + is_new),
+                           std::min(*byte_count, kMinMemoryShareBytes));
+  }
   const auto owner = std::make_shared<StoreOwner>(CO_TRY(co_await open_disk_(path, size_if_new)));
   owner->store = CO_TRY(co_await store::OpenBlockStore(loop_, *owner->device, options));
   co_return std::make_shared<block::BlockDisk>(

@@ -19,6 +19,14 @@ constexpr int kSizeSampleCount = 16;
 constexpr int64_t kMinSharePercent = 26;
 constexpr int64_t kTargetLatencyPercent = 115;
 
+// While data has fewer copies than it should, a repair may delay foreground requests more.
+constexpr int64_t kRepairMinSharePercent = 45;
+constexpr int64_t kRepairTargetLatencyPercent = 135;
+// For each group, so that a disk with more of them does not finish last.
+constexpr int64_t kRepairBytesPerSecond = 20 * kMiB;
+constexpr size_t kMinRepairCount = 2;
+constexpr size_t kMaxRepairCount = 4;
+
 constexpr size_t kWindowSampleCount = 200;
 constexpr Duration kWindowDuration = 500ms;
 // Fewer foreground requests than this in one window are not a load.
@@ -166,7 +174,9 @@ void BackgroundThrottle::RecordLatency(LatencyWindow& window, Duration latency, 
       window.baseline_tail = (window.baseline_tail.value_or(tail) * 3 + tail) / 4;
       window.baseline_time = now;
     } else if (window.baseline_tail) {
-      AdjustShare(tail * 100 > *window.baseline_tail * kTargetLatencyPercent);
+      AdjustShare(tail * 100 >
+                  *window.baseline_tail *
+                      (repair_count_ > 0 ? kRepairTargetLatencyPercent : kTargetLatencyPercent));
     }
   }
   window.samples.clear();
@@ -177,9 +187,22 @@ void BackgroundThrottle::RecordLatency(LatencyWindow& window, Duration latency, 
 
 // Additive increase, multiplicative decrease.
 void BackgroundThrottle::AdjustShare(bool is_over_target) {
-  share_percent_ = std::clamp<int64_t>(is_over_target ? share_percent_ * 2 / 3 : share_percent_ + 2,
-                                       kMinSharePercent, 100);
+  SetShare(is_over_target ? share_percent_ * 2 / 3 : share_percent_ + 2);
+}
+
+void BackgroundThrottle::SetShare(int64_t percent) {
+  share_percent_ = std::clamp<int64_t>(
+      percent, repair_count_ > 0 ? kRepairMinSharePercent : kMinSharePercent, 100);
   share_metric_ = share_percent_;
+}
+
+void BackgroundThrottle::SetRepairCount(size_t group_count) {
+  const bool was_repairing = std::exchange(repair_count_, group_count) > 0;
+  if (is_enabled_ && was_repairing != (group_count > 0)) SetShare(0);
+  rate_limiter_.SetMinimumRate(group_count == 0
+                                   ? 0
+                                   : kRepairBytesPerSecond *
+                                         std::clamp(group_count, kMinRepairCount, kMaxRepairCount));
 }
 
 }  // namespace wutong::block

@@ -52,9 +52,9 @@ class BackgroundThrottle final : public store::WritePacer {
 
   BackgroundThrottle(EventLoop& loop, bool is_enabled);
 
-  // While the disk sends or receives the only copy of a group, its background requests get more
-  // time.
-  void SetRepairing(bool is_repairing) { is_repairing_ = is_repairing; }
+  // The groups that have lost a replica, and that the disk is sending or receiving. They raise the
+  // limits on background requests.
+  void SetRepairCount(size_t group_count);
 
   // Starts `request` when the schedule permits.
   template <typename T>
@@ -93,10 +93,11 @@ class BackgroundThrottle final : public store::WritePacer {
   void MarkWindowsDisturbed();
   void RecordLatency(LatencyWindow& window, Duration latency, TimePoint now);
   void AdjustShare(bool is_over_target);
+  void SetShare(int64_t percent);
 
   EventLoop& loop_;
   bool is_enabled_;
-  bool is_repairing_ = false;
+  size_t repair_count_ = 0;
   Semaphore slots_;
   std::array<LatencyWindow, 2> windows_;
   int foreground_request_count_ = 0;

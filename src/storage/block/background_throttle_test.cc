@@ -55,7 +55,8 @@ Duration ComputeP99(std::vector<Duration> latencies) {
   return latencies.empty() ? 0ns : latencies[latencies.size() * 99 / 100];
 }
 
-Measurement MeasureBackfill(ReadLoad load, bool is_throttled, Duration quota_period = {}) {
+Measurement MeasureBackfill(ReadLoad load, bool is_throttled, Duration quota_period = {},
+                            bool is_repair = false) {
   std::vector<Duration> latencies;
   BlockScenario cluster(3);
   cluster.server_options.is_background_throttled = is_throttled;
@@ -90,8 +91,12 @@ Measurement MeasureBackfill(ReadLoad load, bool is_throttled, Duration quota_per
   const auto get_copied_bytes = [&] {
     return cluster.GetMetric(target, "resync_copied_bytes_total");
   };
-  CHECK(cluster.RequestDrain(drained));
+  if (is_repair) cluster.KillAndFence(drained);
+  CHECK(is_repair
+            ? cluster.RequestChange(cluster::RemoveNode{cluster.GetMachine(drained).GetName()})
+            : cluster.RequestDrain(drained));
   CHECK(cluster.WaitUntil([&] { return get_copied_bytes() > 0; }));
+  if (is_repair && quota_period > 0ns) simulator.RunFor(1s);  // It recognizes the quota.
   latencies.clear();
   const Duration start_time = simulator.GetTime();
   CHECK(
@@ -185,6 +190,16 @@ TEST(BackgroundThrottleTest, SlowRequestDelaysNextOneByBoundedTime) {
   simulator.RunFor(1s);
   ASSERT_TRUE(simulator.RunTask(machine, throttle.RunRequest(RunDiskRequest(20s), kKiB)));
   EXPECT_TRUE(simulator.TryRunTask(machine, throttle.RunRequest(RunDiskRequest(1ms), kKiB), 5s));
+}
+
+TEST(BackgroundThrottleTest, RepairGetsLargerShareWithinLargerLatencyBound) {
+  for (const Duration quota_period : {0ms, 100ms}) {
+    for (const ReadLoad load : {ReadLoad{1, 0.3}, ReadLoad{4, 0.5}, ReadLoad{4, 0.3, true}}) {
+      const Measurement repair = MeasureBackfill(load, true, quota_period, /*is_repair=*/true);
+      EXPECT_LE(repair.GetLatencyRatio(), 1.5);
+      EXPECT_GE(repair.resync_bytes_per_second, 0.5 * (1 - load.disk_share) * kDiskBytesPerSecond);
+    }
+  }
 }
 
 }  // namespace

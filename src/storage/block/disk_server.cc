@@ -35,7 +35,7 @@ void DiskServer::HandleMapChange(const std::vector<GroupId>& groups) {
       repaired_groups_.erase(id);
     }
   }
-  context_.throttle->SetRepairing(!repaired_groups_.empty());
+  context_.throttle->SetRepairCount(repaired_groups_.size());
   changes_.groups.insert(groups.begin(), groups.end());
   if (!groups.empty()) changes_.added.NotifyAll();
 }

@@ -29,6 +29,12 @@ constexpr Duration kMinHoldDuration = 1s;
 constexpr Duration kMaxHoldDuration = 2min;
 constexpr int kHoldGrowthFactor = 32;
 
+constexpr Duration kQuotaPeriod = 100ms;
+constexpr Duration kPeriodTolerance = 10ms;
+constexpr int kMinPeriodicStallCount = 4;
+// Of the part of a quota that foreground requests leave.
+constexpr int64_t kMinimumRateQuotaPercent = 55;
+
 constexpr Duration kSustainedInterval = 500ms;
 constexpr Duration kSustainedDecayTime = 20s;
 
@@ -60,6 +66,7 @@ void RateLimiter::RecordForegroundRequest(size_t byte_count, TimePoint start_tim
       start_time < last_background_time_ + kGrowthInterval) {
     RecordStall(now);
   }
+  foreground_bytes_ += static_cast<int64_t>(byte_count);
   RecordBytes(byte_count, now);
 }
 
@@ -67,8 +74,12 @@ void RateLimiter::RecordBackgroundRequest(size_t byte_count, TimePoint start_tim
   if (DetectStall(now - start_time, typical_background_duration_)) RecordStall(now);
   RecordBytes(byte_count, now);
   last_background_time_ = now;
-  next_start_time_ = std::max(next_start_time_, start_time - kMaxCredit) +
-                     Duration(1s) * static_cast<int64_t>(byte_count) / bytes_per_second_;
+  const int64_t minimum_rate = now < minimum_limit_end_time_
+                                   ? std::min(min_bytes_per_second_, minimum_limit_)
+                                   : min_bytes_per_second_;
+  next_start_time_ =
+      std::max(next_start_time_, start_time - kMaxCredit) +
+      Duration(1s) * static_cast<int64_t>(byte_count) / std::max(bytes_per_second_, minimum_rate);
 
   growth_bytes_ += static_cast<int64_t>(byte_count);
   if (now < growth_start_time_ + kGrowthInterval) return;
@@ -99,8 +110,21 @@ void RateLimiter::RecordBytes(size_t byte_count, TimePoint now) {
   interval_bytes_ += static_cast<int64_t>(byte_count);
 }
 
+void RateLimiter::DetectPeriodicStalls(TimePoint now, int64_t quota) {
+  const Duration interval = now - last_stall_time_;
+  if (interval < kPeriodTolerance) return;  // Another request of the same stall.
+  last_stall_time_ = now;
+  periodic_stall_count_ =
+      abs(interval - kQuotaPeriod) < kPeriodTolerance ? periodic_stall_count_ + 1 : 1;
+  if (periodic_stall_count_ == 1) foreground_bytes_ = 0;
+  if (periodic_stall_count_ < kMinPeriodicStallCount) return;
+  const int64_t foreground_rate =
+      ComputeRate(foreground_bytes_, (periodic_stall_count_ - 1) * kQuotaPeriod);
+  minimum_limit_ = (quota - foreground_rate) * kMinimumRateQuotaPercent / 100;
+  minimum_limit_end_time_ = now + kMaxHoldDuration;
+}
+
 void RateLimiter::RecordStall(TimePoint now) {
-  if (now < hold_end_time_) return;
   // The ring covers 100 ms, the period of Linux and of common hypervisors.
   const int64_t index = now.time_since_epoch() / kBucketDuration;
   int64_t byte_count = 0;
@@ -108,6 +132,8 @@ void RateLimiter::RecordStall(TimePoint now) {
     byte_count += bucket_bytes_[i % kBucketCount];
   }
   const int64_t quota = ComputeRate(byte_count, (kBucketCount - 1) * kBucketDuration);
+  DetectPeriodicStalls(now, quota);
+  if (now < hold_end_time_) return;
   // A stall at a lower throughput has another cause, such as a flush.
   if (quota * 10 < sustained_bytes_per_second_ * 9) return;
 

@@ -20,6 +20,9 @@ class RateLimiter {
   TimePoint GetNextStartTime() const { return next_start_time_; }
   void RecordForegroundRequest(size_t byte_count, TimePoint start_time, TimePoint now);
   void RecordBackgroundRequest(size_t byte_count, TimePoint start_time, TimePoint now);
+  // Busy cores cause stalls too. From now on, the rate falls below `bytes_per_second` only if they
+  // recur with the period of a quota.
+  void SetMinimumRate(int64_t bytes_per_second) { min_bytes_per_second_ = bytes_per_second; }
 
  private:
   static constexpr Duration kBucketDuration = 2ms;
@@ -27,9 +30,11 @@ class RateLimiter {
 
   void RecordBytes(size_t byte_count, TimePoint now);
   void RecordStall(TimePoint now);
+  void DetectPeriodicStalls(TimePoint now, int64_t quota);
 
   int64_t bytes_per_second_;
   int64_t& rate_metric_;  // Shared by the disks of a node.
+  int64_t min_bytes_per_second_ = 0;
   TimePoint next_start_time_;
   TimePoint last_background_time_;
   Duration typical_background_duration_{};
@@ -48,6 +53,12 @@ class RateLimiter {
   TimePoint growth_start_time_;
   int64_t growth_bytes_ = 0;  // Of the background requests since `growth_start_time_`.
   TimePoint hold_end_time_;
+
+  TimePoint last_stall_time_;
+  int periodic_stall_count_ = 0;
+  int64_t foreground_bytes_ = 0;  // Since the first of those stalls.
+  int64_t minimum_limit_ = 0;     // Caps `min_bytes_per_second_` until the next time.
+  TimePoint minimum_limit_end_time_;
 };
 
 }  // namespace wutong::block

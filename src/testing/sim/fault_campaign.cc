@@ -1,5 +1,7 @@
 #include "sim/fault_campaign.h"
 
+#include <fmt/ranges.h>
+
 #include "sim/fault_injector.h"
 #include "sim/history_checker.h"
 
@@ -34,14 +36,22 @@ FarmOptions SelectFarmOptions(uint64_t seed, size_t node_count) {
   node.file_system.uses_name_locks = random.GenerateBool(0.85);
   node.file_system.stripe_count = random.SelectValue({1, 2, 4, 16});
   node.connects_in_advance = random.GenerateBool();
+  if (seed >= kFirstDiskChangeSeed && random.GenerateBool()) {
+    for (size_t index = 0; index < options.node_count - options.diskless_node_count; ++index) {
+      std::vector<uint64_t>& sizes = options.disk_sizes[index];
+      sizes.resize(random.SelectValue({1, 2, 3}));
+      for (uint64_t& size : sizes) size = options.disk_size * random.SelectValue({1, 1, 2, 4});
+    }
+  }
   Log(LogLevel::kInfo,
       "node_count={} diskless_node_count={} replica_count={} backfill_delay_s={} "
       "lock_master_bytes={} log_bytes={} file_system_bytes={} uses_name_locks={} stripe_count={} "
-      "connects_in_advance={}",
+      "connects_in_advance={} disk_sizes={}",
       options.node_count, options.diskless_node_count, node.controller.replica_count,
       node.controller.backfill_delay / 1s, node.memory_division->lock_master_bytes,
       node.memory_division->log_bytes, node.memory_division->file_system_bytes,
-      node.file_system.uses_name_locks, node.file_system.stripe_count, node.connects_in_advance);
+      node.file_system.uses_name_locks, node.file_system.stripe_count, node.connects_in_advance,
+      options.disk_sizes);
   return options;
 }
 

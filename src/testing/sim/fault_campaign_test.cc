@@ -4,6 +4,7 @@
 
 #include "base/log.h"
 #include "base/safety_rules.h"
+#include "sim/fault_injector.h"
 
 namespace wutong::sim {
 namespace {
@@ -25,6 +26,13 @@ class FaultCampaignTest : public testing::Test {
 
 TEST_F(FaultCampaignTest, FixedSeedsKeepPromises) {
   for (uint64_t seed = 1; seed <= 300; ++seed) {
+    const SeedResult result = RunSeed(seed);
+    EXPECT_TRUE(result.violations.empty()) << DescribeFailure(seed, result);
+  }
+}
+
+TEST_F(FaultCampaignTest, FixedSeedsKeepPromisesWhileDisksChange) {
+  for (uint64_t seed = kFirstDiskChangeSeed; seed < kFirstDiskChangeSeed + 100; ++seed) {
     const SeedResult result = RunSeed(seed);
     EXPECT_TRUE(result.violations.empty()) << DescribeFailure(seed, result);
   }

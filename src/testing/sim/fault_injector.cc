@@ -16,6 +16,17 @@ Task<> SendOperatorChange(node::Node& node, cluster::OperatorChange change) {
       node.GetRpcEndpoint(), node.GetControllers(), std::move(change), kOperatorTimeout);
 }
 
+// Fails while the disk does.
+Task<> OpenDisk(node::Node& node, std::string path) {
+  while (!co_await node.GetDiskManager().AddDisk(path, 0)) co_await Sleep(1s);
+}
+
+Task<> CloseAndOpenDisk(node::Node& node, std::string path, Duration delay) {
+  co_await node.GetDiskManager().RemoveDisk(path);
+  co_await Sleep(delay);
+  co_await OpenDisk(node, path);
+}
+
 Task<> RemoveFile(fs::FileSystem& file_system, fs::InodeNumber directory, std::string name) {
   std::ignore = co_await file_system.Unlink(directory, std::move(name));
 }
@@ -66,6 +77,12 @@ FaultInjector::FaultInjector(SimulatedFarm& farm, RandomWorkload& workload)
       faults_.insert(faults_.end(), random_.SelectValue<size_t>({0, 0, 1, 3}), fault);
     }
   }
+  if (simulator_.GetSeed() >= kFirstDiskChangeSeed) {
+    for (const Fault fault :
+         {&Self::AddDisk, &Self::DrainDisk, &Self::ReopenDisk, &Self::ChangeReplicaCount}) {
+      faults_.insert(faults_.end(), random_.SelectValue<size_t>({0, 1, 3, 6}), fault);
+    }
+  }
   if (farm_.GetDiskSize() <= kSmallDiskSize) {
     faults_.insert(faults_.end(), faults_.size(), &Self::FillDisks);
   }
@@ -80,10 +97,10 @@ void FaultInjector::Run() {
   RemoveFillerFiles();
   workload_.StartBursts();
   RunFor(random_.GenerateDuration(10ms, 1s));
-  if (drained_nodes_.empty()) return;
+  if (reversals_.empty()) return;
   // The requests so far may be lost or still pending, and too few nodes cannot become healthy.
   RunFor(kOperatorTimeout);
-  for (const size_t node : drained_nodes_) RequestDrain(node, false);
+  for (const cluster::OperatorChange& change : reversals_) RequestChange(change);
 }
 
 void FaultInjector::InjectFault() {
@@ -215,6 +232,43 @@ void FaultInjector::AddStorageNode(size_t /*node*/) {
   }
 }
 
+void FaultInjector::AddDisk(size_t node) {
+  // Storage nodes precede the others.
+  if (node > 0 && !farm_.HasDisk(node - 1)) return;
+  LogFault("further disk", node);
+  const std::string path = farm_.AddDisk(node);
+  if (farm_.GetNode(node) != nullptr)
+    farm_.GetMachine(node).GetScope().Spawn(OpenDisk(*farm_.GetNode(node), path));
+}
+
+void FaultInjector::ReopenDisk(size_t node) {
+  if (!farm_.HasDisk(node) || !farm_.IsReady(node)) return;
+  LogFault("disk is closed and reopened", node);
+  const Duration duration = SelectDuration();
+  farm_.GetMachine(node).GetScope().Spawn(
+      CloseAndOpenDisk(*farm_.GetNode(node), std::to_string(SelectDisk(node)), duration));
+  ScheduleEnd(duration, [] {});
+}
+
+void FaultInjector::DrainDisk(size_t node) {
+  if (!farm_.HasDisk(node)) return;
+  LogFault("disk drain", node);
+  const std::string& name = farm_.GetMachine(node).GetName();
+  const std::string path = std::to_string(SelectDisk(node));
+  RequestTemporaryChange(cluster::DrainDisk{name, path}, cluster::DrainDisk{name, path, false});
+}
+
+void FaultInjector::ChangeReplicaCount(size_t node) {
+  LogFault("replica count", node);
+  const uint32_t count = random_.SelectValue({2, 3});
+  RequestTemporaryChange(cluster::SetReplicaCount{count}, cluster::SetReplicaCount{5 - count});
+}
+
+size_t FaultInjector::SelectDisk(size_t node) {
+  const size_t count = farm_.GetDiskCount(node);
+  return count == 1 ? 0 : random_.GenerateIndex(count);
+}
+
 void FaultInjector::PauseNode(size_t node) {
   if (farm_.GetNode(node) == nullptr) return;
   LogFault("pause", node);
@@ -270,20 +324,22 @@ void FaultInjector::BlockLinks(size_t node) {
 void FaultInjector::HangDisk(size_t node) {
   if (!farm_.HasDisk(node)) return;
   LogFault("disk hangs", node);
-  farm_.GetMachine(node).GetDisk().SetHung(true);
-  ScheduleEnd(SelectDuration(), [this, node] {
+  sim_runtime::SimulatedDisk& disk = farm_.GetMachine(node).GetDisk(SelectDisk(node));
+  disk.SetHung(true);
+  ScheduleEnd(SelectDuration(), [this, node, &disk] {
     LogFault("disk resumes", node);
-    farm_.GetMachine(node).GetDisk().SetHung(false);
+    disk.SetHung(false);
   });
 }
 
 void FaultInjector::FailDisk(size_t node) {
   if (!farm_.HasDisk(node)) return;
   LogFault("disk fails", node);
-  farm_.GetMachine(node).GetDisk().SetFailing(true);
+  sim_runtime::SimulatedDisk& disk = farm_.GetMachine(node).GetDisk(SelectDisk(node));
+  disk.SetFailing(true);
   // A store does not resume after an I/O error, so the operator restarts the node.
-  ScheduleEnd(SelectDuration(), [this, node] {
-    farm_.GetMachine(node).GetDisk().SetFailing(false);
+  ScheduleEnd(SelectDuration(), [this, node, &disk] {
+    disk.SetFailing(false);
     EndProcess(node, true);
   });
 }
@@ -343,21 +399,24 @@ void FaultInjector::RemoveFillerFiles() {
 
 void FaultInjector::DrainNode(size_t node) {
   if (!farm_.HasDisk(node)) return;
-  drained_nodes_.insert(node);
-  RequestDrain(node, true);
-  ScheduleEnd(SelectDuration(), [this, node] { RequestDrain(node, false); });
+  LogFault("drain", node);
+  const std::string& name = farm_.GetMachine(node).GetName();
+  RequestTemporaryChange(cluster::DrainNode{name}, cluster::DrainNode{name, false});
+}
+
+void FaultInjector::RequestTemporaryChange(cluster::OperatorChange change,
+                                           cluster::OperatorChange reversal) {
+  RequestChange(std::move(change));
+  ScheduleEnd(SelectDuration(), [this, reversal] { RequestChange(reversal); });
+  reversals_.push_back(std::move(reversal));
 }
 
 // The request is lost if the operator's node fails.
-void FaultInjector::RequestDrain(size_t node, bool is_draining) {
+void FaultInjector::RequestChange(cluster::OperatorChange change) {
   const size_t operator_node = random_.GenerateIndex(farm_.GetNodeCount());
   node::Node* process = farm_.GetNode(operator_node);
   if (process == nullptr || farm_.GetMachine(operator_node).IsPaused()) return;
-  LogFault(is_draining ? "drain" : "undrain", node);
-  farm_.GetMachine(operator_node)
-      .GetScope()
-      .Spawn(SendOperatorChange(*process,
-                                cluster::DrainNode{farm_.GetMachine(node).GetName(), is_draining}));
+  farm_.GetMachine(operator_node).GetScope().Spawn(SendOperatorChange(*process, std::move(change)));
 }
 
 void FaultInjector::ResetConnections(size_t node) {

@@ -10,6 +10,9 @@ namespace wutong::sim {
 // The faults include full disks if they have at most this size.
 inline constexpr uint64_t kSmallDiskSize = 12 * kMiB;
 
+// From this seed on, nodes have several disks of unequal sizes, and operators change them.
+inline constexpr uint64_t kFirstDiskChangeSeed = 1'000'000;
+
 // Injects random, overlapping faults into a farm under load. They stay within what the promises
 // cover: the contents of at most one disk are damaged between two healthy states.
 class FaultInjector {
@@ -37,6 +40,10 @@ class FaultInjector {
   void StopNode(size_t node);
   void ReplaceDisk(size_t node);
   void AddStorageNode(size_t node);
+  void AddDisk(size_t node);
+  void DrainDisk(size_t node);
+  void ReopenDisk(size_t node);
+  void ChangeReplicaCount(size_t node);
   void PauseNode(size_t node);
   void IsolateNode(size_t node);
   void PartitionCluster(size_t node);
@@ -55,7 +62,9 @@ class FaultInjector {
   void DelayFrames(size_t node);
   void SkewClock(size_t node);
   void FlipBits(size_t node);
-  void RequestDrain(size_t node, bool is_draining);
+  void RequestChange(cluster::OperatorChange change);
+  size_t SelectDisk(size_t node);
+  void RequestTemporaryChange(cluster::OperatorChange change, cluster::OperatorChange reversal);
   void BlockLink(size_t source, size_t destination, Duration duration);
 
   using Fault = void (FaultInjector::*)(size_t node);
@@ -68,7 +77,7 @@ class FaultInjector {
   std::multimap<Duration, std::function<void()>> ends_;
   std::optional<size_t> damaged_node_;
   std::vector<std::string> filler_names_;
-  std::set<size_t> drained_nodes_;
+  std::vector<cluster::OperatorChange> reversals_;  // Of all operator changes so far.
   std::map<size_t, block::DiskSnapshot> old_disks_;
 };
 

@@ -10,6 +10,7 @@ namespace {
 constexpr size_t kPeer = 0;
 constexpr size_t kWriter = 4;  // It has no disk, so all its writes cross the network.
 constexpr Duration kPauseTime = 20s;
+constexpr uint64_t kPlacementCount = 10;
 
 struct RejectedWrites {
   int64_t metadata_count = 0;
@@ -18,7 +19,7 @@ struct RejectedWrites {
 };
 
 // With `stops_early`, it returns before the writer learns of its fence.
-RejectedWrites ResumeWriterWithPendingWrites(uint64_t seed = 1, bool stops_early = false) {
+RejectedWrites ResumeWriterWithPendingWrites(uint64_t seed, bool stops_early = false) {
   FaultTestFarm farm({.seed = seed, .node_count = 5, .diskless_node_count = 1});
   const std::string large = GenerateBytes(1, 3 * kMiB);
   // This reserves data addresses in each group that the writer uses.
@@ -59,10 +60,12 @@ RejectedWrites ResumeWriterWithPendingWrites(uint64_t seed = 1, bool stops_early
 }
 
 TEST(FencingTest, RejectsStaleMetadataLogAndDataWrites) {
-  const RejectedWrites rejected = ResumeWriterWithPendingWrites();
-  EXPECT_GT(rejected.metadata_count, 0);
-  EXPECT_GT(rejected.log_count, 0);
-  EXPECT_GT(rejected.data_count, 0);
+  for (uint64_t seed = 1; seed <= kPlacementCount; ++seed) {
+    const RejectedWrites rejected = ResumeWriterWithPendingWrites(seed);
+    EXPECT_GT(rejected.metadata_count, 0) << seed;
+    EXPECT_GT(rejected.log_count, 0) << seed;
+    EXPECT_GT(rejected.data_count, 0) << seed;
+  }
 }
 
 // Returns whether a fenced node's write leaves the block as it was. The fenced node has the
@@ -98,7 +101,7 @@ TEST(FencingDeathTest, StaleWritesPassWithoutFencingRule) {
   const ScopedRuleRemoval removal("fencing");
   // A write waits instead if one of its replicas is on the unreachable controller.
   const auto try_placements = [] {
-    for (uint64_t seed = 1; seed <= 10; ++seed)
+    for (uint64_t seed = 1; seed <= kPlacementCount; ++seed)
       ResumeWriterWithPendingWrites(seed, /*stops_early=*/true);
   };
   EXPECT_DEATH(try_placements(), "cannot write log or metadata blocks: .* below horizon");

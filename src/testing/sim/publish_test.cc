@@ -116,12 +116,15 @@ TEST(PublishTest, ConnectionsOpenedInAdvanceOutlastTheIdleTimeout) {
                    .disk_size = 64 * kMiB,
                    .node = {.connects_in_advance = connects_in_advance}});
     farm.GetSimulator().RunFor(5s);
-    const int64_t attempt_count = farm.SumMetric("rpc_connection_attempts_total");
+    // A heartbeat that finds a call pending probes that peer, on a control connection.
+    const auto count_attempts = [&] {
+      return farm.SumMetric("rpc_connection_attempts_total") -
+             farm.SumMetric("rpc_control_connection_attempts_total");
+    };
+    const int64_t attempt_count = count_attempts();
     farm.GetSimulator().RunFor(21min);
     PublishFromAllNodes(farm, 10);
-    // A heartbeat that finds a call pending probes that peer, on a connection of its own.
-    EXPECT_EQ(farm.SumMetric("rpc_connection_attempts_total") <= attempt_count + 3,
-              connects_in_advance);
+    EXPECT_EQ(count_attempts() == attempt_count, connects_in_advance);
   }
 }
 
