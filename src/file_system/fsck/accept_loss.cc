@@ -79,13 +79,17 @@ Task<Result<LossReport>> AssessLoss(CheckSource& source, std::vector<Incarnation
     co_return MakeError(ErrorCode::kNotFound, "incarnation {} has no log that awaits recovery",
                         logs.front());
   }
-  if (loss.groups.empty()) co_return loss;
 
   const CheckReport report = CO_TRY(co_await CheckFileSystem(
       source, {.writes_logs_home = false, .scans_unverified_copies = true}));
+  std::set<BlockNumber> lost_blocks;
+  for (const Finding& finding : report.findings) {
+    if (finding.kind == FindingKind::kLostBlock) lost_blocks.insert(finding.block);
+  }
   for (const Finding& finding : report.findings) {
     if (!finding.path.empty() &&
-        std::ranges::binary_search(loss.groups, GetGroupId(finding.block))) {
+        (lost_blocks.contains(finding.block) ||
+         std::ranges::binary_search(loss.groups, GetGroupId(finding.block)))) {
       loss.paths.insert(finding.path);
     }
   }

@@ -47,7 +47,10 @@ Task<Result<ClusterState>> WaitForPendingFrees(CheckSource& source) {
 std::vector<BlockNumber> ListDifferingBlocks(const std::set<Finding>& findings) {
   std::vector<BlockNumber> blocks;
   for (const Finding& finding : findings) {
-    if (finding.kind == FindingKind::kReplicasDiffer) blocks.push_back(finding.block);
+    if (finding.kind == FindingKind::kReplicasDiffer || finding.kind == FindingKind::kLostBlock ||
+        finding.kind == FindingKind::kUnreadableBlock) {
+      blocks.push_back(finding.block);
+    }
   }
   return blocks;
 }

@@ -1,5 +1,6 @@
 #include "fsck/check_service.h"
 
+#include "block/partial_scan.h"
 #include "block/replica_comparison.h"
 #include "fsck/block_check.h"
 #include "runtime/combinators.h"
@@ -43,6 +44,21 @@ class ItemCursor {
   ScanProgress progress_;
 };
 
+// For a block of which no complete replica has a valid copy.
+Finding MakeLostBlockFinding(const cluster::ClusterMap& map, const Block& block) {
+  const BlockNumber number = block.range.first;
+  const GroupId group = GetGroupId(number);
+  Finding finding{FindingKind::kUnreadableBlock, number, block.version,
+                  fmt::format("block {:#x} is corrupt on every replica", number)};
+  if (!map.IsHealthy(group) || !map.groups[group].absent_disks.empty()) {
+    finding.description += "; an absent disk may have it";
+  } else if (fs::FindRegion(GetBlockIndex(number))) {
+    finding.kind = FindingKind::kLostBlock;
+    finding.repairs = {fs::DiscardBlock{number}};
+  }
+  return finding;
+}
+
 Result<> ValidateMode(const ScanMode& mode) {
   if (mode.filter.IsValid() && (!mode.cells || mode.cells->IsValid())) return {};
   return MakeError(ErrorCode::kInvalidArgument, "the filter or the cell mapping is malformed");
@@ -78,7 +94,8 @@ rpc::ResponseTask<Request> CheckService::RunExclusively(Request request) {
   co_return co_await HandleRequest(std::move(request));
 }
 
-Task<Result<ScanPage>> CheckService::ReadPage(BlockRange range, bool includes_data) {
+Task<Result<ScanPage>> CheckService::ReadPage(BlockRange range, bool includes_data,
+                                              ReferenceRecorder& recorder) {
   const ScanRequest request{range, kPageBlockCount, includes_data};
   const cluster::ClusterMap& map = membership_.GetMap();
   // The block server serves only complete replicas.
@@ -86,7 +103,10 @@ Task<Result<ScanPage>> CheckService::ReadPage(BlockRange range, bool includes_da
   if (const auto disk = group < map.groups.size() ? map.FindUnverifiedCopy(group) : std::nullopt) {
     if (const auto store = server_.ListStores()[*disk]) co_return co_await store->Scan(request);
   }
-  co_return co_await blocks_.Scan(request, membership_.GetNodeId());
+  auto [page, corrupt_blocks] =
+      CO_TRY(co_await ScanValidBlocks(blocks_, request, membership_.GetNodeId()));
+  for (const Block& block : corrupt_blocks) recorder.AddFinding(MakeLostBlockFinding(map, block));
+  co_return std::move(page);
 }
 
 Task<Result<ScanGroupResponse>> CheckService::HandleRequest(ScanGroupRequest request) {
@@ -98,13 +118,13 @@ Task<Result<ScanGroupResponse>> CheckService::HandleRequest(ScanGroupRequest req
   while (cursor.ShouldContinue() && !recorder.IsFull()) {
     const BlockRange range = cursor.GetRange();
     const BlockNumber header_number = MakeBlockNumber(GetGroupId(range.first), 0);
-    const ScanPage page =
-        CO_TRY(co_await ReadPage(range, GetBlockIndex(range.first) < fs::kFirstDataIndex));
+    const ScanPage page = CO_TRY(
+        co_await ReadPage(range, GetBlockIndex(range.first) < fs::kFirstDataIndex, recorder));
     bool is_header_current = false;
     for (const Block& block : page.blocks) {
       // The counters advance during the scan.
       if (check.IsUnreserved(block.range.first) && !std::exchange(is_header_current, true)) {
-        const ScanPage header = CO_TRY(co_await ReadPage({header_number, 1}, true));
+        const ScanPage header = CO_TRY(co_await ReadPage({header_number, 1}, true, recorder));
         check.SetHeader(header.blocks.empty() ? Block() : header.blocks.front());
       }
       check.CheckBlock(block);
@@ -128,7 +148,7 @@ Task<Result<ScanRangesResponse>> CheckService::HandleRequest(ScanRangesRequest r
                           "inode {} has more than 2^{} stripes of 2^{} buckets",
                           cursor.GetItem().owner, kMaxStripeBitCount, fs::kMaxBucketBitCount);
     }
-    const ScanPage page = CO_TRY(co_await ReadPage(cursor.GetRange(), true));
+    const ScanPage page = CO_TRY(co_await ReadPage(cursor.GetRange(), true, recorder));
     for (const Block& block : page.blocks) {
       CheckRangeBlock(cursor.GetItem(), block, recorder, response);
     }
@@ -151,6 +171,9 @@ Task<Result<CompareReplicasResponse>> CheckService::HandleRequest(CompareReplica
       const Version witness = std::hash<std::string>()(difference.description);
       response.findings.push_back({FindingKind::kReplicasDiffer, difference.number, witness,
                                    std::move(difference.description)});
+    }
+    for (const Block& block : comparison.corrupt_blocks) {
+      response.findings.push_back(MakeLostBlockFinding(membership_.GetMap(), block));
     }
     cursor.SetRemainder(comparison.remainder);
   }

@@ -3,6 +3,7 @@
 #include "block/block_client.h"
 #include "block/block_server.h"
 #include "fsck/messages.h"
+#include "fsck/reference_recorder.h"
 
 namespace wutong::fsck {
 
@@ -22,7 +23,8 @@ class CheckService {
   Task<Result<ScanGroupResponse>> HandleRequest(ScanGroupRequest request);
   Task<Result<ScanRangesResponse>> HandleRequest(ScanRangesRequest request);
   Task<Result<CompareReplicasResponse>> HandleRequest(CompareReplicasRequest request);
-  Task<Result<ScanPage>> ReadPage(BlockRange range, bool includes_data);
+  Task<Result<ScanPage>> ReadPage(BlockRange range, bool includes_data,
+                                  ReferenceRecorder& recorder);
 
   cluster::Membership& membership_;
   block::BlockClient& blocks_;

@@ -8,7 +8,8 @@ std::string_view GetFindingName(FindingKind kind) {
   constexpr std::array kNames = {"unavailable_group", "unreadable_block", "replicas_differ",
                                  "torn_directory",    "dangling_entry",   "wrong_link_count",
                                  "directory_cycle",   "missing_block",    "block_referenced_twice",
-                                 "orphaned_block",    "unreserved_block", "unavailable_path"};
+                                 "orphaned_block",    "unreserved_block", "unavailable_path",
+                                 "lost_block"};
   return kNames.at(static_cast<size_t>(kind));
 }
 

@@ -21,6 +21,7 @@ enum class FindingKind : uint8_t {
   kOrphanedBlock,
   kUnreservedBlock,
   kUnavailablePath,
+  kLostBlock,
 };
 
 // Returns a stable identifier such as "dangling_entry".

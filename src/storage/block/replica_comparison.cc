@@ -2,6 +2,8 @@
 
 #include <deque>
 
+#include "block/partial_scan.h"
+
 namespace wutong::block {
 namespace {
 
@@ -15,9 +17,11 @@ struct ReplicaCursor {
 };
 
 // Leaves `cursor.blocks` empty only at the end of the range.
-Task<Result<>> FillCursor(BlockClient& client, ReplicaCursor& cursor) {
+Task<Result<>> FillCursor(BlockClient& client, ReplicaCursor& cursor,
+                          std::vector<Block>& corrupt_blocks) {
   while (cursor.blocks.empty() && cursor.request.range.count > 0) {
-    ScanPage page = CO_TRY(co_await client.Scan(cursor.request, cursor.node));
+    auto [page, corrupt] = CO_TRY(co_await ScanValidBlocks(client, cursor.request, cursor.node));
+    std::ranges::move(corrupt, std::back_inserter(corrupt_blocks));
     std::ranges::move(page.blocks, std::back_inserter(cursor.blocks));
     cursor.request.range = page.remainder;
   }
@@ -54,18 +58,19 @@ Task<Result<ReplicaComparison>> CompareReplicas(cluster::Membership& membership,
   }
 
   std::vector<ReplicaDifference> differences;
+  std::vector<Block> corrupt_blocks;
   for (bool is_overdue = false;;) {
     std::optional<BlockNumber> number;
     for (ReplicaCursor& cursor : cursors) {
       if (cursor.blocks.empty() && cursor.request.range.count > 0) {
-        CO_TRY(co_await FillCursor(blocks, cursor));
+        CO_TRY(co_await FillCursor(blocks, cursor, corrupt_blocks));
         is_overdue = membership.GetLoop().GetTime() >= deadline;
       }
       if (cursor.blocks.empty()) continue;
       const BlockNumber first = cursor.blocks.front().range.first;
       number = std::min(first, number.value_or(first));
     }
-    if (!number) co_return ReplicaComparison{std::move(differences)};
+    if (!number) co_return ReplicaComparison{std::move(differences), std::move(corrupt_blocks)};
 
     const std::optional<Block> reference = TakeBlock(cursors.front(), *number);
     for (size_t i = 1; i < cursors.size(); ++i) {
@@ -78,8 +83,9 @@ Task<Result<ReplicaComparison>> CompareReplicas(cluster::Membership& membership,
                                 DescribeCopy(cursors[i].node, copy),
                                 has_same_version ? ", with other contents" : "")});
     }
-    if (is_overdue || differences.size() >= kMaxDifferenceCount) {
-      co_return ReplicaComparison{std::move(differences), range.GetSuffix(*number + 1)};
+    if (is_overdue || differences.size() + corrupt_blocks.size() >= kMaxDifferenceCount) {
+      co_return ReplicaComparison{std::move(differences), std::move(corrupt_blocks),
+                                  range.GetSuffix(*number + 1)};
     }
   }
 }

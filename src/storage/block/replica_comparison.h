@@ -14,7 +14,8 @@ struct ReplicaDifference {
 
 struct ReplicaComparison {
   std::vector<ReplicaDifference> differences;
-  BlockRange remainder{0, 0};  // What is left to compare.
+  std::vector<Block> corrupt_blocks;  // Those without a valid copy, once for each replica.
+  BlockRange remainder{0, 0};         // What is left to compare.
 };
 
 // Compares the present blocks of `range` on the complete replicas of its group: their versions, and

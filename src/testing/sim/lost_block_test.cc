@@ -1,0 +1,104 @@
+// A sector is unreadable on every replica, as when a bad sector meets a dead partner.
+#include <gmock/gmock.h>
+
+#include "base/posix_errno.h"
+#include "fsck/accept_loss.h"
+#include "node/node_check_source.h"
+#include "sim/farm_test_fixture.h"
+
+namespace wutong::sim {
+namespace {
+
+using ::testing::Contains;
+using ::testing::ElementsAre;
+
+class LostBlockTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    for (const auto& [path, contents] : files_)
+      farm_.Call(0, &PathClient::WriteFile, path, contents);
+    farm_.ExpectClean();
+    farm_.GetSimulator().RunFor(10s);
+    for (size_t i = 0; i < farm_.GetNodeCount(); ++i) farm_.KillNode(i);
+    for (size_t i = 0; i < farm_.GetNodeCount(); ++i) farm_.StartNode(i);
+    ASSERT_TRUE(farm_.WaitUntilHealthy());
+  }
+
+  // Returns whether the disk of `node` has the file's contents.
+  bool MakeUnreadable(size_t node, const std::string& path) {
+    sim_runtime::SimulatedDisk& disk = farm_.GetMachine(node).GetDisk();
+    bool is_found = false;
+    for (const auto& [page_index, page] : disk.CopyImage()) {
+      if (!std::string_view(page->data(), page->size()).contains(files_.at(path).substr(0, 64)))
+        continue;
+      disk.SetUnreadable(page_index * page->size());
+      is_found = true;
+    }
+    return is_found;
+  }
+
+  std::set<std::string_view> ListFindingKinds(fsck::CheckOptions options = {}) {
+    const fsck::CheckReport report = farm_.RunFileSystemCheck(0, std::move(options)).value();
+    std::set<std::string_view> kinds;
+    for (const fsck::Finding& finding : report.findings) kinds.insert(GetFindingName(finding.kind));
+    return kinds;
+  }
+
+  // Returns the paths of the preview.
+  Result<std::set<std::string>> AcceptLoss() {
+    node::NodeCheckSource source(*farm_.GetNode(0));
+    const fsck::LossReport loss = TRY(farm_.RunTask(0, fsck::AssessLoss(source, {})));
+    TRY(farm_.RunTask(0, fsck::AcceptLoss(source, loss, [](const fsck::Finding&) {})));
+    return loss.paths;
+  }
+
+  const std::map<std::string, std::string> files_{{"/inline", GenerateBytes(1, 3000)},
+                                                  {"/neighbor", GenerateBytes(2, 3000)},
+                                                  {"/large", GenerateBytes(3, 100 * kKiB)}};
+  TestFarm farm_;
+};
+
+TEST_F(LostBlockTest, AcceptingALostInodeDeletesOnlyItsFile) {
+  for (size_t i = 0; i < farm_.GetNodeCount(); ++i) MakeUnreadable(i, "/inline");
+  EXPECT_EQ(GetPosixErrno(farm_.TryCall(1, &PathClient::ReadFile, "/inline").error()), EIO);
+  EXPECT_THAT(ListFindingKinds(), ElementsAre("dangling_entry", "lost_block"));
+  EXPECT_THAT(AcceptLoss().value(), ElementsAre("/inline"));
+  farm_.ExpectClean();
+  EXPECT_EQ(GetPosixErrno(farm_.TryCall(1, &PathClient::ReadFile, "/inline").error()), ENOENT);
+  for (const char* path : {"/neighbor", "/large"}) {
+    EXPECT_TRUE(farm_.Call(1, &PathClient::ReadFile, path) == files_.at(path));
+  }
+}
+
+TEST_F(LostBlockTest, FileWithALostDataBlockCanBeDeleted) {
+  for (size_t i = 0; i < farm_.GetNodeCount(); ++i) MakeUnreadable(i, "/large");
+  EXPECT_EQ(GetPosixErrno(farm_.TryCall(1, &PathClient::ReadFile, "/large").error()), EIO);
+  EXPECT_THAT(ListFindingKinds({.compares_data = true}), ElementsAre("lost_block"));
+  farm_.Call(1, &PathClient::Unlink, "/large");
+  farm_.GetSimulator().RunFor(30s);
+  farm_.ExpectClean();
+}
+
+TEST_F(LostBlockTest, BlockIsNotDiscardedWhileAnAbsentDiskMayHaveIt) {
+  const GroupId group = GetGroupId(farm_.Call(0, &PathClient::GetAttributes, "/inline").inode);
+  const std::vector<size_t> replicas = farm_.ListReplicaIndexes(group);
+  const auto [damaged_node, absent_node] = std::ranges::minmax(replicas);
+  for (size_t i = 0; i < farm_.GetNodeCount(); ++i) farm_.KillNode(i);
+  for (size_t i = 0; i < farm_.GetNodeCount(); ++i) farm_.StartNode(i);
+  ASSERT_TRUE(farm_.WaitUntilHealthy());
+  farm_.KillNode(absent_node);
+  ASSERT_TRUE(MakeUnreadable(damaged_node, "/inline"));
+  // Before and after another disk has taken the absent one's replica.
+  for (const Duration duration : {Duration(30s), Duration(15min)}) {
+    farm_.GetSimulator().RunFor(duration);
+    EXPECT_THAT(ListFindingKinds(), Contains("unreadable_block"));
+    EXPECT_FALSE(AcceptLoss());
+  }
+  farm_.StartNode(absent_node);
+  farm_.GetSimulator().RunFor(2min);
+  EXPECT_TRUE(farm_.Call(0, &PathClient::ReadFile, "/inline") == files_.at("/inline"));
+  farm_.ExpectClean();
+}
+
+}  // namespace
+}  // namespace wutong::sim
