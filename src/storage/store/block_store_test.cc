@@ -181,6 +181,7 @@ TEST_F(StoreTest, ReusesFreedPagesBeforeUntouchedOnes) {
     ASSERT_TRUE(Write(MakeTombstone({number, 1}, 2)));
     Checkpoint();
   }
+  // The part beyond 1 MiB is for the pages of the index, the space map and the manifest.
   const auto is_data_page = [this](uint64_t offset) { return offset >= GetDataOffset(); };
   EXPECT_LT(std::ranges::count_if(disk_->ListPageOffsets(), is_data_page), 1.2 * kMiB / kPageSize);
 }

@@ -296,6 +296,24 @@ TEST_F(DamageTest, ErasedDiskFailsAtTheNextReadOrCheckpoint) {
   EXPECT_TRUE(store_->GetFailure());
 }
 
+TEST_F(DamageTest, SlowDiskWithALongQueueOfIndexReadsKeepsMakingProgress) {
+  WriteBlocksAndRestart();
+  disk_->GetOptions().bytes_per_second = 15 * kPageSize;
+  const auto read_block = [this](BlockNumber number) -> Task<> {
+    EXPECT_TRUE(co_await store_->Read({number}));
+  };
+  const auto write_and_checkpoint = [this]() -> Task<> {
+    EXPECT_TRUE(co_await store_->Write({MakeFilledBlock(1, 2, 100)}, {}));
+    EXPECT_TRUE(co_await store_->RefreshDigests());
+  };
+  TaskScope scope(machine_);
+  for (BlockNumber number = 1; number < kBlockCount; number += 10) scope.Spawn(read_block(number));
+  scope.Spawn(write_and_checkpoint());
+  const Duration start_time = simulator_.GetTime();
+  for (; !scope.IsEmpty(); simulator_.RunFor(100ms)) ASSERT_TRUE(store_->IsMakingProgress());
+  EXPECT_GT(simulator_.GetTime() - start_time, 8s);
+}
+
 TEST_F(DamageTest, WritesWaitWhileTheHostIsFull) {
   WriteBlocksAndRestart();
   disk_->SetHostFull(true);

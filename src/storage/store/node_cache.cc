@@ -23,6 +23,7 @@ const IndexNode* NodeCache::Find(const PagePointer& pointer) {
 Task<Result<IndexNode>> NodeCache::ReadNode(Subtree subtree, CopySelection selection) {
   const uint64_t first_page = subtree.pointer.pages[0];
   if (!lost_nodes_.contains(first_page)) {
+    const Semaphore::Permit permit = co_await read_slots_.Acquire();
     const auto mark_degraded = [&] { degraded_nodes_.insert(subtree.first); };
     const Result<Buffer> page = co_await disk_.ReadPage(subtree.pointer, selection, mark_degraded);
     CO_TRY(disk_.GetStatus());

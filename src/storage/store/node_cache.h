@@ -47,6 +47,8 @@ class NodeCache final : public NodeSource {
   boost::unordered_flat_map<uint64_t, std::list<CachedNode>::iterator> nodes_by_page_;
   std::set<uint64_t> loading_pages_;
   Condition load_finished_;
+  // A longer queue at a slow device would make it look hung.
+  Semaphore read_slots_{16};
   std::map<uint64_t, Subtree> lost_nodes_;
   uint64_t loss_count_ = 0;  // Of all nodes that have entered `lost_nodes_`.
   std::set<BlockNumber> degraded_nodes_;
