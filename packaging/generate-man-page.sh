@@ -77,7 +77,7 @@ The node's configuration.
 The node's private key.
 .TP
 .I /var/lib/wutong
-The disk's index, the cluster map and a controller's etcd data.
+The list of disks, the cluster map and a controller's etcd data.
 .TP
 .I /usr/share/doc/wutong
 The manual; start with deployment.md and runbooks.md.
