@@ -136,11 +136,11 @@ def test_supplementary_group_may_create_after_peer_has_granted_it(directories):
     assert run_as_user(NOBODY, "mkdir", local / "other").returncode != 0
 
 
-@requires_root
-def test_nested_mounts_of_container_survive_peer_changes_and_fence(cluster):
-    local, peer, _ = cluster.mounts
-    (peer / "library/textures").mkdir(parents=True)
-    (peer / "config").touch()
+@contextlib.contextmanager
+def start_container(local):
+    """Mounts "library" and "config" read-only. Yields a function that checks those mounts."""
+    (local / "library/textures").mkdir(parents=True)
+    (local / "config").touch()
     script = """for path in library config; do mount --bind -o ro $path $path; done
                 while read _; do test -w library -o -w config && echo rw || echo ro; done"""
     command = ["unshare", "--mount", "--propagation", "slave", "sh", "-ec", script]
@@ -151,14 +151,38 @@ def test_nested_mounts_of_container_survive_peer_changes_and_fence(cluster):
                 print(file=container.stdin, flush=True)
                 assert container.stdout.readline() == "ro\n"
 
-        def fence_node():
-            with cluster.keep_nodes_paused(0):
-                wait_until(lambda: cluster.get_node_statuses(1).get(0, {}).get("state") == "down")
+        check_mounts()
+        yield check_mounts
 
+
+@requires_root
+def test_nested_mounts_survive_peer_changes_and_fence(cluster):
+    local, peer, _ = cluster.mounts
+
+    def fence_node():
+        with cluster.keep_nodes_paused(0):
+            wait_until(lambda: cluster.get_node_statuses(1).get(0, {}).get("state") == "down")
+
+    with start_container(local) as check_mounts:
         for change in (lambda: get_errno(os.rmdir, peer / "library"),
                        lambda: os.chown(peer / "library", NOBODY, -1),
                        lambda: (peer / "config").write_text("new"), (peer / "frame").touch,
                        fence_node):
             check_mounts()
             change()
+        check_mounts()
+
+
+@requires_root
+@pytest.mark.parametrize("name,flags", [("library", 0), ("config", RENAME_NOREPLACE)])
+def test_nested_mount_survives_rename_whose_source_peer_removes(directories, name, flags):
+    local, peer, _ = directories
+    with start_container(local) as check_mounts:
+        for trial in range(200):
+            source = f"source{trial}"
+            (peer / source).touch()
+            calls = [lambda: os.unlink(peer / source),
+                     lambda: rename_with_flags(local / source, local / name, flags)]
+            _, rename_errno = run_in_parallel(get_errno, calls)
+            assert rename_errno in (errno.ENOENT, errno.EEXIST, errno.EISDIR)
         check_mounts()

@@ -14,10 +14,15 @@
 namespace wutong::fs {
 namespace {
 
+bool NeedsChecks(const CallStatus* call) {
+  return call != nullptr && call->caller != nullptr && call->caller->uid != 0 &&
+         IsRuleEnabled("access_checks");
+}
+
 // Returns null if the call needs no check on `cached`.
 const Caller* FindUncheckedCaller(const CallStatus* call, const CachedInode& cached) {
-  const Caller* const caller = call == nullptr ? nullptr : call->caller;
-  if (caller == nullptr || caller->uid == 0 || !IsRuleEnabled("access_checks")) return nullptr;
+  if (!NeedsChecks(call)) return nullptr;
+  const Caller* const caller = call->caller;
   const InodeStatus& status = cached.inode.status;
   const Permissions current{status.mode, status.uid, status.gid, ComputeAclChecksum(cached.inode)};
   return std::ranges::count(caller->checked_inodes, std::pair(cached.number, current)) > 0 ? nullptr
@@ -68,11 +73,13 @@ Result<> CheckInsertion(const CallStatus* call, const CachedInode& parent) {
 
 Result<> CheckRemoval(const CallStatus* call, const CachedInode& parent, const CachedInode& child) {
   TRY(CheckInsertion(call, parent));
-  if ((parent.inode.status.mode & S_ISVTX) == 0 || (FindUncheckedCaller(call, parent) == nullptr &&
-                                                    FindUncheckedCaller(call, child) == nullptr)) {
+  if ((parent.inode.status.mode & S_ISVTX) == 0 || !NeedsChecks(call)) return {};
+  const Caller& caller = *call->caller;
+  const Caller::CheckedChild current{parent.number, child.inode.status.uid};
+  if (FindUncheckedCaller(call, parent) == nullptr &&
+      std::ranges::count(caller.checked_children, current) > 0) {
     return {};
   }
-  const Caller& caller = *call->caller;
   return RequirePermission(caller.uid == parent.inode.status.uid || ActsAsOwner(caller, child));
 }
 

@@ -86,6 +86,11 @@ TEST(AccessChecksTest, StickyDirectoryRequiresOwnership) {
   EXPECT_EQ(check_removal(MakeCaller(11)), 0);
   EXPECT_EQ(check_removal(MakeCaller(12)), EPERM);
   EXPECT_EQ(check_removal(MakeCaller(12, {}, 1U << CAP_FOWNER)), 0);
+  // The kernel has checked the directory, and this owner only in another one.
+  Caller checked = MakeCaller(12);
+  checked.checked_inodes = {{kInode, {S_IFDIR | 01777, kOwner, kGroup}}};
+  checked.checked_children = {{kInode, 12}, {kInode + 1, 11}};
+  EXPECT_EQ(check_removal(checked), EPERM);
 }
 
 TEST(AccessChecksTest, AttributeChangesRequireOwnership) {

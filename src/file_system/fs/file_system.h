@@ -56,6 +56,7 @@ struct Attributes {
   bool is_cacheable = false;
   uint32_t acl_checksum = 0;   // Of the access ACL; 0 without one.
   uint64_t serial_number = 0;  // For st_ino: unique, stable and below 2^53.
+  uint32_t naming_count = 0;   // Changes whenever a rename or a link gives the inode a name.
 };
 
 struct Entry {

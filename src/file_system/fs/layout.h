@@ -129,6 +129,8 @@ struct Inode {
   // Files. Holds the first kSmallMapPageCount pages in place of `map_range`, unless it is 0.
   BlockNumber small_map_range = 0;
 
+  uint32_t naming_count = 0;  // See Attributes.
+
   bool IsDirectory() const;
   uint64_t GetStripeSize() const { return uint64_t{1} << bucket_bit_count; }
   bool HasMapPages() const { return GetPageCount() > 1; }

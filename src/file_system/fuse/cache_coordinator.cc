@@ -54,6 +54,20 @@ InodePointer CacheCoordinator::GetRecord(FuseNodeId node, Presence presence) {
                                                : presence == Presence::kPresent);
 }
 
+void CacheCoordinator::ObserveNaming(const fs::Attributes& attributes) {
+  if (attributes.inode == 0) return;
+  // Which node of a directory the reply will have is undecided.
+  if (!S_ISDIR(attributes.status.mode)) GetRecord(FuseNodeId{attributes.inode}, Presence::kUnknown);
+  for (const FuseNodeId node : policy_.nodes.ListNodes(attributes.inode)) {
+    const InodePointer record = policy_.inodes.FindRecord(node);
+    if (!record) continue;
+    const uint32_t count = attributes.naming_count;
+    if (std::exchange(record->naming_count, count).value_or(count) != count || record->IsAbsent()) {
+      record->naming_time = policy_.lookups.AdvanceTime();
+    }
+  }
+}
+
 void CacheCoordinator::RecordForget(FuseNodeId node, uint64_t lookup_count) {
   policy_.nodes.RecordForget(node, lookup_count);
   InodePointer record = policy_.inodes.FindRecord(node);
@@ -203,6 +217,10 @@ Task<> CacheCoordinator::DropPages(InodePointer record, uint64_t offset, uint64_
 }
 
 void CacheCoordinator::ExpireSuspectEntries(const EntryList& entries) {
+  for (const auto& entry : entries) {
+    if (const InodePointer record = policy_.inodes.FindRecord(entry->node))
+      record->suspect_entry = entry;
+  }
   for (auto first = entries.begin(); first != entries.end();) {
     const FuseNodeId directory = (*first)->key.parent;
     const auto last = std::find_if(first, entries.end(), [directory](const auto& entry) {
@@ -225,11 +243,12 @@ Task<> CacheCoordinator::ExpireEntries(EntryList entries) {
     names.push_back(entry->key.name);
   }
   entry_invalidation_count_ += std::ssize(names);
-  const int batch_count = std::ranges::any_of(entries, IsPresent) ? 1 : 0;
-  present_entry_batch_count_ += batch_count;
+  const auto time = std::ranges::any_of(entries, IsPresent)
+                        ? suspect_entry_times_.insert(policy_.lookups.GetTime())
+                        : suspect_entry_times_.end();
   co_await WaitForCalls(std::move(calls));
   co_await kernel_.ExpireEntries(directory, std::move(names));
-  present_entry_batch_count_ -= batch_count;
+  if (time != suspect_entry_times_.end()) suspect_entry_times_.erase(time);
   for (const auto& entry : entries) entry->has_ended = true;
   invalidation_ended_.NotifyAll();
 }
@@ -245,6 +264,7 @@ Task<Result<>> CacheCoordinator::WaitForEntries(FuseNodeId directory, ThreadId t
     if (deadlock_time && loop_.GetTime() > *deadlock_time) {
       deadlock_time.reset();
       if (co_await AreSuspectEntriesCurrent(directory)) break;
+      if (is_blocked()) tasks_.Spawn(SuspendEntryGrants(directory));
       if (kernel_.GetFeatures().supports_entry_expiry && policy_.lookups.CanRetry(thread_id) &&
           co_await kernel_.ReadSystemCall(thread_id) >= SystemCall::kOpen && is_blocked()) {
         PrepareRetry(thread_id);
@@ -257,8 +277,14 @@ Task<Result<>> CacheCoordinator::WaitForEntries(FuseNodeId directory, ThreadId t
   co_return {};
 }
 
-void CacheCoordinator::PrepareRetry(ThreadId thread_id) {
-  policy_.lookups.RecordRetry(thread_id);
+// Where several nodes contend for cached names, each new entry could cause another wait.
+Task<> CacheCoordinator::SuspendEntryGrants(FuseNodeId directory) {
+  const std::shared_ptr<void> suspension = policy_.entries.SuspendGrants(directory);
+  if (suspension.use_count() == 1) co_await Sleep(10s);
+}
+
+void CacheCoordinator::PrepareRetry(ThreadId thread_id, std::optional<EntryKey> absent_key) {
+  policy_.lookups.RecordRetry(thread_id, std::move(absent_key));
   InvalidateDirectoryAttributes();
 }
 

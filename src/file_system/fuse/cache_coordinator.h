@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "fuse/kernel.h"
 #include "fuse/policy/entry_table.h"
 #include "fuse/policy/lookup_policy.h"
@@ -34,6 +36,8 @@ class CacheCoordinator {
 
   // Creates the record if necessary.
   InodePointer GetRecord(FuseNodeId node, Presence presence = Presence::kPresent);
+  // Call with the result of each lookup, before LookupPolicy::DecideLookup.
+  void ObserveNaming(const fs::Attributes& attributes);
   void RecordForget(FuseNodeId node, uint64_t lookup_count);
   // Call after each request, so that what it has recorded expires.
   void ScheduleSweep() { has_work_.NotifyAll(); }
@@ -66,8 +70,12 @@ class CacheCoordinator {
   // if the kernel must repeat the thread's call first.
   Task<Result<>> WaitForEntries(FuseNodeId directory, ThreadId thread_id);
   // Call before a request other than a LOOKUP gets ESTALE in order to have its call repeated.
-  void PrepareRetry(ThreadId thread_id);
-  bool IsExpiringPresentEntries() const { return present_entry_batch_count_ > 0; }
+  void PrepareRetry(ThreadId thread_id, std::optional<EntryKey> absent_key = {});
+  // For LookupPolicy::Lookup.
+  std::optional<uint64_t> GetSuspectEntryTime() const {
+    return suspect_entry_times_.empty() ? std::nullopt
+                                        : std::optional(*suspect_entry_times_.begin());
+  }
 
  private:
   bool TryInvalidateAttributes(InodeRecord& record);
@@ -76,6 +84,7 @@ class CacheCoordinator {
   Task<> DropPages(InodePointer record, uint64_t offset, uint64_t size);
   Task<> ExpireEntries(EntryList entries);
   Task<bool> AreSuspectEntriesCurrent(FuseNodeId directory);
+  Task<> SuspendEntryGrants(FuseNodeId directory);
   Task<> CheckCalls(CallList calls);
   Task<> RunSweeps();
 
@@ -83,7 +92,7 @@ class CacheCoordinator {
   fs::FileSystem& file_system_;
   Kernel& kernel_;
   CachePolicy& policy_;
-  int present_entry_batch_count_ = 0;
+  std::multiset<uint64_t> suspect_entry_times_;  // Of the expiries of present entries in progress.
   Condition has_work_;
   Condition invalidation_ended_;
   int64_t& attribute_invalidation_count_;

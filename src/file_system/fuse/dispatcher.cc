@@ -61,6 +61,15 @@ LookupPolicy::RequestKind GetRequestKind(uint32_t opcode) {
                                                                                       : kOther;
 }
 
+// A killed caller sees neither. The kernel drops the request's entries, and detaches the mounts
+// below them, after EINTR from a removal or a rename, and after any other error from a lookup.
+int GetAbortErrno(uint32_t opcode) {
+  return opcode == FUSE_UNLINK || opcode == FUSE_RMDIR || opcode == FUSE_RENAME ||
+                 opcode == FUSE_RENAME2
+             ? EIO
+             : EINTR;
+}
+
 Task<Result<>> ReplyWithErrno(Request& request, int posix_errno) {
   request.SendError(posix_errno);
   co_return Result<>{};
@@ -154,12 +163,12 @@ Task<> RequestDispatcher::RunRequest(DeviceMessage message) {
   const FuseNodeId node{message.header.nodeid};
   const ThreadId thread_id = context_.kernel.GetThreadId(message.header.pid);
   const bool is_synchronous = IsSynchronous(message);
-  if (is_synchronous || opcode == FUSE_GETXATTR) {
-    policy.lookups.RecordRequest(thread_id, GetRequestKind(opcode), node, now);
-  }
   Request request(context_.kernel, std::move(message), policy.nodes.ResolveNode(node),
                   policy.calls.BeginCall(thread_id, is_synchronous, now), now);
   unanswered_requests_.push_back(request);
+  if (is_synchronous || opcode == FUSE_GETXATTR) {
+    policy.lookups.RecordRequest(request.call, GetRequestKind(opcode), node, now);
+  }
   const Result<> result = co_await StartHandler(request);
   context_.cache.ScheduleSweep();
   statistics_.RecordRequest(request.header.opcode, request.inode,
@@ -282,7 +291,7 @@ Task<> RequestDispatcher::AbortKilledCallers() {
       if (is_stalled(request) && std::ranges::count(thread_ids, request.call->thread_id) > 0) {
         ++aborted_count;
         file_locks_.InterruptWait(request.header.unique);
-        request.SendError(EINTR);
+        request.SendError(GetAbortErrno(request.header.opcode));
       }
     }
   }

@@ -26,9 +26,13 @@ NodeIdTable::NodeList FindKernelNodes(HandlerContext& context, Request& request,
   for (const FuseNodeId node :
        {context.policy.lookups.FindLookedUpNode(request.call->thread_id, key),
         entry ? entry->node : FuseNodeId::kNone}) {
-    if (node == FuseNodeId::kNone || std::ranges::count(nodes, node) > 0) continue;
-    nodes.push_back(node);
-    RecordKernelCheck(context, request, node, /*holds_inode_lock=*/false);
+    if (node != FuseNodeId::kNone && std::ranges::count(nodes, node) == 0) nodes.push_back(node);
+  }
+  const InodePointer record =
+      nodes.size() == 1 ? context.policy.inodes.FindRecord(nodes.front()) : nullptr;
+  if (const auto permissions = record ? record->GetCheckedPermissions(false) : std::nullopt) {
+    request.caller.checked_children.push_back(
+        {context.policy.nodes.ResolveNode(key.parent), permissions->uid});
   }
   return nodes;
 }
@@ -100,7 +104,8 @@ Task<Result<>> HandleLookup(HandlerContext& context, Request& request) {
   LookupPolicy::Decision decision{};
   while (true) {
     entry = co_await context.file_system.Lookup(request.inode, key.name);
-    lookup.may_follow_suspect_entry = context.cache.IsExpiringPresentEntries();
+    if (entry) context.cache.ObserveNaming(entry->attributes);
+    lookup.suspect_entry_time = context.cache.GetSuspectEntryTime();
     const std::shared_ptr<CachedEntry> cached = policy.entries.FindEntry(key);
     lookup.cached_node = cached ? cached->node : FuseNodeId::kNone;
     decision =
@@ -232,11 +237,28 @@ Task<Result<>> HandleRename(HandlerContext& context, Request& request) {
   if (target.parent != source.parent) RecordKernelCheck(context, request, target.parent);
   const NodeIdTable::NodeList source_nodes = FindKernelNodes(context, request, source);
   const NodeIdTable::NodeList target_nodes = FindKernelNodes(context, request, target);
+  const bool may_retry = policy.lookups.CanRetry(request.call->thread_id);
   if (!is_exchange) ExpectRemovedNodes(context, request, target_nodes);
+  // The kernel checks write permission on a directory that changes its parent.
+  if (source_nodes.size() == 1) RecordKernelCheck(context, request, source_nodes.front(), false);
+  if (target_nodes.size() == 1 && is_exchange) {
+    RecordKernelCheck(context, request, target_nodes.front(), false);
+  }
 
   const Result<fs::RenameOutcome> result = co_await RunWithPrivileges(
       context, request, [&] { return context.file_system.Rename(rename, &request.status); });
   if (!result) PrepareRetry(context, request, result.error());
+  if (!result && GetPosixErrno(result.error()) == ENOENT && !target_nodes.empty() && may_retry) {
+    // After ENOENT, Linux 6.12 drops both entries, and detaches the mounts on the one that
+    // exists. The retry fails in a lookup instead.
+    const Result<fs::Entry> entry = co_await context.file_system.Lookup(request.inode, source.name);
+    const bool has_source =
+        is_exchange && entry && std::ranges::any_of(source_nodes, [&](FuseNodeId node) {
+          return policy.nodes.ResolveNode(node) == entry->attributes.inode;
+        });
+    context.cache.PrepareRetry(request.call->thread_id, has_source ? target : source);
+    co_return MakePosixError(ESTALE);
+  }
   const fs::RenameOutcome outcome = CO_TRY(result);
 
   const auto source_entry = RecordNameChange(context, request, source, outcome.moved_inode);
@@ -246,7 +268,8 @@ Task<Result<>> HandleRename(HandlerContext& context, Request& request) {
                                fs::InodeNumber inode, const EntryKey& key) {
     RecordInodeChange(context, request, inode, FuseNodeId{inode});
     if (request.status.is_abandoned) return;
-    for (const FuseNodeId node : nodes) policy.nodes.RecordRename(node, key);
+    for (const FuseNodeId node : nodes) policy.nodes.ForgetPlacement(node);
+    if (nodes.size() == 1) policy.nodes.RecordRename(nodes.front(), key);
     if (entry == nullptr) return;
     policy.entries.RecordMove(*entry, key);
     if (policy.nodes.ResolveNode(entry->node) != inode ||

@@ -88,6 +88,7 @@ bool SendEntry(HandlerContext& context, Request& request, const EntryReply& entr
   if (entry.record) {
     reply.nodeid = std::to_underlying(entry.record->GetNode());
     ++entry.record->lookup_count;
+    if (!entry.record->naming_count) entry.record->naming_count = entry.attributes.naming_count;
     context.shared_memory_files.RecordLookup(reply.nodeid, entry.key.name);
     attribute_timeout =
         GrantAttributes(context, request, *entry.record, entry.attributes, entry.attribute_timeout);

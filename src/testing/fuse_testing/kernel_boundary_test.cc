@@ -291,6 +291,28 @@ void CheckJobClaims(MountedFarm& farm) {
   }
 }
 
+// A peer keeps exchanging a file and a directory, so no rename of one over the other can succeed.
+void CheckExchangedNames(MountedFarm& farm) {
+  farm.Call(0, &sim::PathClient::WriteFile, "/shot/a", "");
+  farm.Call(0, &sim::PathClient::MakeDirectory, "/shot/b");
+  const auto exchange_names = [&](ModelProcess& /*process*/) -> Task<> {
+    const sim::PathClient client(farm.GetFileSystem(2));
+    farm.ExpectErrno(co_await client.Rename("/shot/a", "/shot/b", fs::RenameMode::kExchange), {0});
+  };
+  const auto rename_name = [&](ModelProcess& process) -> Task<> {
+    farm.ExpectErrno(co_await process.RenamePath("shot/b", "shot/a"), {EISDIR, ENOTDIR});
+  };
+  farm.RepeatStep(2, exchange_names, 30ms);
+  farm.RepeatStep(0, rename_name, 1ms);
+  for (const char* path : {"shot/a", "shot/a", "shot/b"}) {
+    const auto look_up_path = [&farm, path](ModelProcess& process) -> Task<> {
+      farm.ExpectErrno(co_await process.GetPathStatus(path), {0});
+    };
+    farm.RepeatStep(0, look_up_path, 1ms);
+  }
+  farm.RunThroughFence();
+}
+
 // A peer moves a directory and creates another while an rmdir of its name is in progress.
 void CheckReplacedDirectory(MountedFarm& farm) {
   for (int trial = 0; trial < 60; ++trial) {
@@ -387,6 +409,7 @@ INSTANTIATE_TEST_SUITE_P(
         Workload{"StickyDirectory", CheckStickyDirectory, {"access_checks"}},
         Workload{"GrowingFile", CheckGrowingFile, {"synchronization", "stale_padding"}},
         Workload{"JobClaims", CheckJobClaims, {"rename_guard", "directory_aliases"}},
+        Workload{"ExchangedNames", CheckExchangedNames, {"rename_guard"}},
         Workload{"ReplacedDirectory", CheckReplacedDirectory, {"removed_directories"}}),
     [](const auto& info) { return std::string(info.param.name); });
 

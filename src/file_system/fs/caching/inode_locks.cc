@@ -96,6 +96,7 @@ Attributes MakeAttributes(Session& session, const LockedInode& locked) {
   const Inode& inode = locked.GetInode();
   Attributes attributes{locked.cached->number, inode.status, inode.data_version,
                         HasStableContents(inode, locked.pin.GetRights())};
+  attributes.naming_count = inode.naming_count;
   attributes.acl_checksum = ComputeAclChecksum(inode);
   attributes.serial_number = locked.cached->serial_number.value_or(0);
   InodeStatus& status = attributes.status;

@@ -151,6 +151,7 @@ Task<Result<Entry>> LinkInode(Session& session, InodeNumber inode, InodeNumber p
   if (status.link_count == 0) co_return MakePosixError(ENOENT);
   if (status.link_count >= kMaxLinkCount) co_return MakePosixError(EMLINK);
   ++status.link_count;
+  ++child.GetInode().naming_count;
   status.change_time = session.GetTimestamp();
   co_return co_await insertion.CommitDurably(child, pending);
 }

@@ -19,6 +19,7 @@ constexpr size_t kTarget = 1;
 void MoveInode(Session& session, Change& change, CachedInode& child, InodeNumber parent,
                const std::string& name) {
   child.inode.status.change_time = change.GetTime();
+  ++child.inode.naming_count;
   child.last_parent = parent;
   child.last_name = name;
   session.write_marks.UpdatePath(change.GetTransaction(), child.number);

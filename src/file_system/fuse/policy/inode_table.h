@@ -3,6 +3,7 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <memory_resource>
 
+#include "fuse/policy/entry_table.h"
 #include "fuse/policy/kernel_inode.h"
 
 namespace wutong::fuse {
@@ -20,7 +21,10 @@ struct InodeRecord : KernelInode, IntrusiveListHook {
   // From this time of LookupPolicy's clock on, no peer has changed a name of the inode.
   std::optional<uint64_t> name_lock_time;
   std::optional<size_t> granted_key_hash;  // Of the latest entry that got a timeout.
-  Semaphore mutex;                         // Orders synchronizations, replies and direct writes.
+  std::weak_ptr<CachedEntry> suspect_entry;
+  std::optional<uint32_t> naming_count;
+  uint64_t naming_time = 0;  // When a lookup found the inode new to the kernel, or renamed.
+  Semaphore mutex;           // Orders synchronizations, replies and direct writes.
 };
 using InodePointer = std::shared_ptr<InodeRecord>;
 

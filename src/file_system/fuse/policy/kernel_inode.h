@@ -35,6 +35,7 @@ class KernelInode {
   KernelInode(FuseNodeId node, bool exists_in_kernel);
 
   FuseNodeId GetNode() const { return node_; }
+  bool IsAbsent() const { return copy_ == CopyState::kAbsent; }
   // The kernel's copy has these once the recorded calls are applied, unless it is unknown.
   const fs::Attributes& GetAttributes() const { return attributes_; }
   // Returns the permissions against which the kernel has checked the request that has just arrived,

@@ -24,19 +24,32 @@ bool IsPathWalk(SystemCall call) {
   return call == SystemCall::kPathWalk || call == SystemCall::kOpen;
 }
 
+// The expiry of a suspect entry waits for a rename in progress. A kernel without that notification
+// leaves only the first lookup after the loss of the lock to show it.
+bool HasLostOtherEntry(const InodeRecord& record, const EntryKey& key) {
+  const std::shared_ptr<CachedEntry> entry = record.suspect_entry.lock();
+  return (entry && !entry->has_ended && entry->key != key) ||
+         (!record.name_lock_time && record.granted_key_hash &&
+          record.granted_key_hash != key.ComputeHash());
+}
+
 }  // namespace
 
-void LookupPolicy::RecordRequest(ThreadId thread_id, RequestKind kind, FuseNodeId node,
+void LookupPolicy::RecordRequest(const CallPointer& call, RequestKind kind, FuseNodeId node,
                                  TimePoint now) {
-  Thread& thread = threads_[thread_id];
+  Thread& thread = threads_[call->thread_id];
   thread.request_time = now;
+  thread.retry_call = thread.retry == RetryState::kNone ? nullptr : call;
   thread.requests = {kind, thread.requests[0]};
   if (auto& attempt = thread.attempt;
       attempt && std::exchange(attempt->awaits_request, false) && attempt->node == node) {
     attempt->success_time = now;
     nodes_.ConfirmPlacement(node, attempt->key.parent);
   }
-  if (kind == RequestKind::kOther) thread.attempt.reset();
+  if (kind == RequestKind::kOther) {
+    thread.attempt.reset();
+    thread.may_be_in_retry = false;
+  }
 
   if (thread.retry == RetryState::kNone) return;
   if (thread.retry == RetryState::kLastRequest ||
@@ -69,25 +82,27 @@ LookupPolicy::Decision LookupPolicy::DecideLookup(const Lookup& lookup, const fs
 
   const Placement placement = is_directory
                                   ? nodes_.FindPlacement(inode, lookup.key)
-                                  : Placement{Placement::Kind::kCertain, FuseNodeId{inode}};
+                                  : Placement{Placement::Kind::kInPlace, FuseNodeId{inode}};
   Decision decision{Kind::kPresent, placement.node};
   Hazard hazard = Hazard::kNone;
-  // Any other reply would make the kernel drop a valid entry, and the mounts below it.
-  if (inode != 0 && placement.kind != Placement::Kind::kInPlace) {
-    hazard = std::max(FindHazard(lookup, has_source ? &previous : nullptr, placement.node),
+  if (inode != 0) {
+    hazard = std::max(FindHazard(lookup, has_source ? &previous : nullptr, placement),
                       is_repeated ? thread.hazard : Hazard::kNone);
   }
   // A rename of a name to itself looks the name up again as its target.
   const FuseNodeId first_node = is_repeated ? thread.lookups[0].node : lookup.cached_node;
   if ((is_repeated && thread.retry == RetryState::kRequested) ||
-      (first_node != FuseNodeId::kNone && nodes_.ResolveNode(first_node) != inode &&
-       placement.kind != Placement::Kind::kInPlace)) {
+      (first_node != FuseNodeId::kNone && nodes_.ResolveNode(first_node) != inode)) {
     hazard = std::max(hazard, Hazard::kInconsistentPair);
   }
   if (hazard != Hazard::kNone) {
     decision.kind = lookup.system_call
                         ? GuardRename(thread.retry, *lookup.system_call, hazard, has_source)
                         : Kind::kNeedsSystemCall;
+  }
+  if (thread.absent_key == lookup.key && inode != 0) {
+    if (!lookup.system_call) decision.kind = Kind::kNeedsSystemCall;
+    if (lookup.system_call >= SystemCall::kRename) decision.kind = Kind::kAbsent;
   }
   const bool is_guarded = decision.kind != Kind::kPresent;
   if (inode == 0 && !is_guarded) decision.kind = Kind::kAbsent;
@@ -121,20 +136,21 @@ LookupPolicy::Decision LookupPolicy::DecideLookup(const Lookup& lookup, const fs
 }
 
 LookupPolicy::Hazard LookupPolicy::FindHazard(const Lookup& lookup, const PastLookup* source,
-                                              FuseNodeId node) const {
+                                              Placement placement) const {
   if (!IsRuleEnabled("rename_guard")) return Hazard::kNone;
-  if (source != nullptr && !IsNameLockedSince(source->node, source->time) &&
-      !IsNameLockedSince(node, source->time)) {
-    if (source->node == node) return Hazard::kSameNode;
-    return std::max(Hazard::kInconsistentPair, FindHazard(lookup, nullptr, node));
-  }
-  // The source may be a cached entry, which needed no request.
+  const FuseNodeId node = placement.node;
   const InodePointer record = inodes_.FindRecord(node);
-  if (record && record->name_lock_time) return Hazard::kNone;
-  if (record && record->granted_key_hash && record->granted_key_hash != lookup.key.ComputeHash()) {
-    return Hazard::kSameNode;
+  // The source is the thread's previous lookup, or else a cached entry, which needed no request.
+  std::optional<uint64_t> source_time = lookup.suspect_entry_time;
+  if (source != nullptr && !IsNameLockedSince(source->node, source->time)) {
+    if (source->node == node) return Hazard::kSameNode;
+    source_time = std::min(source->time, source_time.value_or(source->time));
   }
-  return lookup.may_follow_suspect_entry ? Hazard::kInconsistentPair : Hazard::kNone;
+  if (record && HasLostOtherEntry(*record, lookup.key)) return Hazard::kSameNode;
+  // Any other reply would make the kernel drop a valid entry, and the mounts below it.
+  const bool has_new_name = placement.kind != Placement::Kind::kInPlace ||
+                            (record && record->naming_time > lookup.start_time);
+  return source_time && has_new_name ? Hazard::kInconsistentPair : Hazard::kNone;
 }
 
 bool LookupPolicy::IsNameLockedSince(FuseNodeId node, uint64_t time) const {
@@ -166,7 +182,7 @@ Kind LookupPolicy::PlaceDirectory(const Thread& thread, const Lookup& lookup, Pl
   const InodePointer record = inodes_.FindRecord(placement.node);
   const bool has_earlier_call = record && !record->ListCalls(KernelInode::Effect::kNone).empty();
   const bool has_used_retry =
-      may_be_retry || thread.retry != RetryState::kNone || (attempt && !attempt->success_time);
+      may_be_retry || thread.may_be_in_retry || (attempt && !attempt->success_time);
   return has_earlier_call || has_used_retry ? Kind::kNewAlias : Kind::kMoveAttempt;
 }
 
@@ -192,11 +208,14 @@ FuseNodeId LookupPolicy::FindLookedUpNode(ThreadId thread_id, const EntryKey& ke
 bool LookupPolicy::CanRetry(ThreadId thread_id) const {
   const auto thread = threads_.find(thread_id);
   return thread_id != ThreadId::kInvisible && thread != threads_.end() &&
-         thread->second.retry == RetryState::kNone && !thread->second.attempt;
+         thread->second.retry == RetryState::kNone && !thread->second.attempt &&
+         !thread->second.may_be_in_retry;
 }
 
-void LookupPolicy::RecordRetry(ThreadId thread_id) {
-  SetRetryState(threads_[thread_id], RetryState::kInProgress);
+void LookupPolicy::RecordRetry(ThreadId thread_id, std::optional<EntryKey> absent_key) {
+  Thread& thread = threads_[thread_id];
+  SetRetryState(thread, RetryState::kInProgress);
+  thread.absent_key = std::move(absent_key);
 }
 
 void LookupPolicy::RemoveIdleThreads(const CallTable& calls, TimePoint now) {
@@ -219,6 +238,11 @@ void LookupPolicy::SetRetryState(Thread& thread, RetryState state) {
   };
   retry_count_ += is_in_progress(state) - is_in_progress(thread.retry);
   if (state == RetryState::kNone) thread.retry_request_count = 0;
+  if (is_in_progress(state) != 0) {
+    thread.may_be_in_retry = true;
+  } else {
+    thread.absent_key.reset();
+  }
   thread.retry = state;
 }
 

@@ -25,8 +25,8 @@ class LookupPolicy {
     ThreadId thread_id;
     const EntryKey& key;
     uint64_t start_time;  // GetTime before the name was read.
-    // A rename may have taken its source from an entry that is suspect now.
-    bool may_follow_suspect_entry = false;
+    // Set while a rename may have taken its source from a suspect entry: when all were last right.
+    std::optional<uint64_t> suspect_entry_time;
     FuseNodeId cached_node = FuseNodeId::kNone;  // Of the kernel's cached entry for `key`.
     std::optional<SystemCall> system_call;
   };
@@ -50,15 +50,17 @@ class LookupPolicy {
   uint64_t AdvanceTime() { return ++time_; }
 
   // Call for each synchronous request.
-  void RecordRequest(ThreadId thread_id, RequestKind kind, FuseNodeId node, TimePoint now);
+  void RecordRequest(const CallPointer& call, RequestKind kind, FuseNodeId node, TimePoint now);
   // Call without suspending after `entry` was read. Adds a reference to the node in NodeIdTable.
   Decision DecideLookup(const Lookup& lookup, const fs::Entry& entry, TimePoint now);
   // Returns the node that one of the thread's last two lookups gave for `key`, or kNone.
   FuseNodeId FindLookedUpNode(ThreadId thread_id, const EntryKey& key) const;
 
-  // Whether the kernel would repeat the thread's call after ESTALE for its current request.
+  // Whether the kernel would repeat the thread's call after ESTALE for its current request. False
+  // if that is uncertain.
   bool CanRetry(ThreadId thread_id) const;
-  void RecordRetry(ThreadId thread_id);
+  // The retry of a rename finds `absent_key` absent, as it has been during the call.
+  void RecordRetry(ThreadId thread_id, std::optional<EntryKey> absent_key);
   // While this holds, no directory may have an attribute timeout.
   bool HasRetryInProgress() const { return retry_count_ > 0; }
 
@@ -96,10 +98,16 @@ class LookupPolicy {
     bool has_source = false;        // The latest lookup directly followed a successful one.
     RetryState retry = RetryState::kNone;
     uint32_t retry_request_count = 0;
+    // Outlasts `retry`, until a request that is no part of a path walk. An open(2) with O_CREAT
+    // looks up its last name between a failed permission check and the retry.
+    bool may_be_in_retry = false;
+    std::optional<EntryKey> absent_key;
+    CallPointer retry_call;  // The latest. CallTable keeps it until it is applied.
     std::optional<MoveAttempt> attempt;
   };
 
-  Hazard FindHazard(const Lookup& lookup, const PastLookup* source, FuseNodeId node) const;
+  Hazard FindHazard(const Lookup& lookup, const PastLookup* source,
+                    NodeIdTable::Placement placement) const;
   bool IsNameLockedSince(FuseNodeId node, uint64_t time) const;
   static Decision::Kind GuardRename(RetryState retry, SystemCall call, Hazard hazard,
                                     bool has_source);
