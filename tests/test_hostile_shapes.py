@@ -4,6 +4,7 @@ WUTONG_FIRST_SEED and WUTONG_SEED_COUNT select the seeds.
 """
 
 import ctypes
+import multiprocessing
 import os
 import random
 import resource
@@ -161,3 +162,32 @@ def test_shapes_have_right_contents_within_memory_budget(create_cluster, seed):
         peaks_mib = [get_peak_mib(cluster.get_pid(index)) for index in range(cluster.node_count)]
         assert max(peaks_mib) <= BUDGET_MIB + ALLOWANCE_MIB, f"after {shape.__name__}"
     cluster.check_file_system()
+
+
+def test_file_that_is_open_through_rolling_restart_is_not_rewritten(create_cluster):
+    size_mib = select_size(256, 20 * KIB)
+    cluster = create_cluster(4, disk_size=select_size("2G", "24G"),
+                             settings={"memory_budget": f"{BUDGET_MIB}M"})
+    pieces = [(index * MIB, get_contents(index, MIB)) for index in range(size_mib)]
+    barrier = multiprocessing.Barrier(2, timeout=600)
+
+    def generate_pieces():
+        yield from pieces
+        barrier.wait()
+        barrier.wait()
+
+    # In its own process, because each child of the writer would flush the file.
+    writer = multiprocessing.Process(target=write_pieces, daemon=True,
+                                     args=(cluster.mounts[3] / "file", generate_pieces()))
+    writer.start()
+    barrier.wait()
+    for index in range(3):
+        cluster.stop_node(index)
+        cluster.start_node(index)
+        cluster.wait_for_recovery()
+    barrier.wait()
+    writer.join()
+    assert writer.exitcode == 0
+    assert cluster.get_metrics(3).get("fs_rewritten_bytes_total", 0) == 0
+    assert get_peak_mib(cluster.get_pid(3)) <= BUDGET_MIB + ALLOWANCE_MIB
+    verify_pieces(cluster.mounts[0] / "file", pieces)

@@ -5,6 +5,7 @@ import functools
 import pytest
 
 import local_cluster
+import test_appends as appends
 import test_fencing as fencing
 import test_kernel_caches as caches
 import test_mappings as mappings
@@ -92,3 +93,9 @@ def test_late_caller_of_paused_node_causes_stale_read_without_rule(create_cluste
     cluster = create_cluster_without_rule("watchdog")
     with pytest.raises(AssertionError, match="b'old' == b'new'"):
         starved.test_late_caller_caches_nothing_past_lease_of_paused_node(cluster)
+
+
+@requires_root
+def test_split_append_is_torn_without_rule(create_cluster_without_rule):
+    mounts = create_cluster_without_rule("split_appends").mounts
+    assert set(appends.append_concurrently(mounts, 1000, 1024, 10)) - set(appends.LETTERS)

@@ -117,6 +117,11 @@ struct WriteRequest {
   // outdated ones, so do the file's writable handles.
   std::optional<WritebackCheck> writeback_check;
   bool is_synchronous = false;  // As with O_DSYNC: the write is durable on return.
+  // For one of several appends that must be contiguous. With the first field, the node keeps the
+  // file's lock until EndAppend, or an append without it. With the second, the append fails with
+  // EINTR unless the file has this size.
+  bool may_be_continued = false;
+  std::optional<uint64_t> expected_append_offset;
 };
 
 // How the user of a handle ended.
@@ -174,6 +179,9 @@ class KernelCache {
   // True if a program's last close of `handle` has preceded the call, even if the kernel has yet to
   // report it. FileSystem::ReleaseFileLocks then follows. Only for a handle that holds a file lock.
   virtual Task<bool> IsHandleClosed(HandleId /*handle*/) { co_return false; }
+
+  // The lock of `inode` is due for release, and waits for FileSystem::EndAppend.
+  virtual void RequestAppendEnd(InodeNumber /*inode*/) {}
 
   // A peer is about to change the inode's attributes or contents.
   virtual void InvalidateInode(InodeNumber inode) = 0;
@@ -251,6 +259,8 @@ class FileSystem {
   virtual Task<Result<std::vector<Buffer>>> Read(HandleId handle, uint64_t offset, size_t size) = 0;
   // Returns the offset at which the data was written.
   virtual Task<Result<uint64_t>> Write(WriteRequest request, const CallStatus* call = nullptr) = 0;
+  // See WriteRequest::may_be_continued.
+  virtual void EndAppend(InodeNumber inode) = 0;
   // `mode` is that of fallocate(2). Reserves no space.
   virtual Task<Result<>> Allocate(HandleId handle, int mode, uint64_t offset, uint64_t size,
                                   bool clears_set_id_bits = false,

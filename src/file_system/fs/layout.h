@@ -117,9 +117,12 @@ struct Inode {
   // ranges are ascending, and neither overlap nor touch.
   std::vector<PageRange> stale_pages;
 
-  // Directories. `parent` and `name` locate the directory's own entry.
+  // The inode's own entry. Unless it is a directory, this is the latest link and serves only to
+  // report its path; `parent` is 0 once that link is gone, and in disk format 1.
   InodeNumber parent = 0;
   std::string name;
+
+  // Directories.
   uint64_t hash_seed = 0;
   Bucket inline_bucket;              // All entries, until the directory is striped.
   std::vector<BlockNumber> stripes;  // The first block of each; a power of two of them.

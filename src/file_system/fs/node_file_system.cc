@@ -218,6 +218,10 @@ class SharedDiskFileSystem final : public NodeFileSystem {
     co_return offset;
   }
 
+  void EndAppend(InodeNumber inode) override {
+    if (Session* session = runner_.GetSession()) session->locks.EndDeferral(inode);
+  }
+
   Task<Result<>> Allocate(HandleId id, int mode, uint64_t offset, uint64_t size,
                           bool clears_set_id_bits, const CallStatus* call) override {
     const std::shared_ptr<Handle> handle = runner_.GetOpenFiles().FindHandle(id);

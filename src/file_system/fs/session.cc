@@ -42,8 +42,9 @@ std::string Session::DescribePath(InodeNumber inode) const {
       parent = location->first;
       name = &location->second;
     } else if (const auto cached = inodes.Find(inode)) {
-      parent = cached->inode.IsDirectory() ? cached->inode.parent : cached->last_parent;
-      name = cached->inode.IsDirectory() ? &cached->inode.name : &cached->last_name;
+      const bool uses_stored_name = cached->inode.IsDirectory() || cached->last_parent == 0;
+      parent = uses_stored_name ? cached->inode.parent : cached->last_parent;
+      name = uses_stored_name ? &cached->inode.name : &cached->last_name;
     }
     if (parent == 0 || path.size() > kMaxPathLength) {
       if (file && !file->last_known_path.empty()) return file->last_known_path;

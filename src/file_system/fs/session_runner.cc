@@ -85,6 +85,7 @@ Task<> SessionRunner::StartSession() {
     outcome_->last_sequence = co_await membership.WaitForLastSequence(outcome_->incarnation);
     for (const std::shared_ptr<OpenFile>& file : open_files_.ListFiles()) {
       WriteBack::RollBack(*file, outcome_->last_sequence.value_or(0));
+      co_await YieldIfOverdue();
     }
   }
   outcome_ = std::make_shared<Outcome>(Outcome{membership.GetIncarnation()});
@@ -135,6 +136,11 @@ void SessionRunner::OnBlockGranted(uint64_t tag, const Block& block) {
 
 Task<std::optional<Block>> SessionRunner::PrepareRelease(lock::LockRelease release) {
   return PrepareLockRelease(*session_, kernel_cache_, release);
+}
+
+void SessionRunner::OnReleaseDeferred(BlockNumber name) {
+  if (kernel_cache_ == nullptr) return locks_->EndDeferral(name);
+  kernel_cache_->RequestAppendEnd(name);
 }
 
 TimePoint SessionRunner::GetOpenDeadline(BlockNumber name) {

@@ -110,6 +110,7 @@ class SessionRunner : private lock::LockOwner {
 
   void OnBlockGranted(uint64_t tag, const Block& block) override;
   Task<std::optional<Block>> PrepareRelease(lock::LockRelease release) override;
+  void OnReleaseDeferred(BlockNumber name) override;
   TimePoint GetOpenDeadline(BlockNumber name) override;
   Task<std::vector<Block>> CollectBlocks(BlockRange range) override;
   Task<> WriteGroupHome(GroupId group) override;

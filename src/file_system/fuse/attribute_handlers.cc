@@ -145,6 +145,8 @@ Task<Result<>> HandleListExtendedAttributes(HandlerContext& context, Request& re
 }
 
 Task<Result<>> HandleSetExtendedAttribute(HandlerContext& context, Request& request) {
+  // Kernel::ProbeInodeLock, whose request AppendCalls has seen.
+  if (context.kernel.IsOwnThread(request.header.pid)) co_return MakePosixError(ENODATA);
   const fs::InodeNumber inode = request.inode;
   const bool is_removal = request.header.opcode == FUSE_REMOVEXATTR;
   fuse_setxattr_in arguments{};

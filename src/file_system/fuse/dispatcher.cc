@@ -169,6 +169,7 @@ Task<> RequestDispatcher::RunRequest(DeviceMessage message) {
   if (is_synchronous || opcode == FUSE_GETXATTR) {
     policy.lookups.RecordRequest(request.call, GetRequestKind(opcode), node, now);
   }
+  context_.appends.RecordRequest(request, is_synchronous);
   const Result<> result = co_await StartHandler(request);
   context_.cache.ScheduleSweep();
   statistics_.RecordRequest(request.header.opcode, request.inode,

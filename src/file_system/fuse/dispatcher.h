@@ -27,6 +27,7 @@ class RequestDispatcher final : public fs::KernelCache {
   Task<bool> IsHandleClosed(fs::HandleId handle) override {
     return file_locks_.IsHandleClosed(handle);
   }
+  void RequestAppendEnd(fs::InodeNumber inode) override { context_.appends.RequestEnd(inode); }
   void InvalidateInode(fs::InodeNumber inode) override;
   void InvalidateAbsences(fs::InodeNumber directory) override;
   void InvalidateName(fs::InodeNumber inode) override;

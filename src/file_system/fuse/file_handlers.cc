@@ -119,7 +119,12 @@ Task<Result<size_t>> FileHandlers::WriteDirectly(Request& request, HandleTable::
   const Semaphore::Permit permit = co_await record->mutex.Acquire();
   WriteOverlay::Write ordered{.inode = file.inode, .data = write.data};
   if (overlay_.BeginWrite(ordered)) co_await overlay_.WaitForEarlierWrites(ordered);
+  const bool is_append = !write.offset;
+  if (is_append) context_.appends.BeginWrite(request, write);
   const Result<uint64_t> offset = co_await WriteFile(file, std::move(write), &request.status);
+  if (is_append) {
+    context_.appends.EndWrite(file.inode, offset ? std::optional(*offset + size) : std::nullopt);
+  }
   overlay_.EndWrite(ordered, offset ? std::optional(*offset) : std::nullopt);
   if (!offset) co_return std::unexpected(offset.error());
   if (!record->MayHavePageInUse()) co_return size;

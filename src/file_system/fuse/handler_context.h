@@ -2,6 +2,7 @@
 // error for its caller to send.
 #pragma once
 
+#include "fuse/append_calls.h"
 #include "fuse/cache_coordinator.h"
 #include "fuse/page_checksums.h"
 #include "fuse/request.h"
@@ -17,6 +18,7 @@ struct HandlerContext {
   CacheCoordinator cache{loop, file_system, kernel, policy};
   PageChecksums checksums{loop, kernel};
   SharedMemoryFiles shared_memory_files;
+  AppendCalls appends{loop, file_system, kernel};
   int64_t& alias_count = loop.GetMetrics().GetValue("fuse_directory_aliases_total");
   int64_t& retry_count = loop.GetMetrics().GetValue("fuse_rename_retries_total");
 };

@@ -58,7 +58,10 @@ class Kernel {
   // the privilege for this, which only raises the size of a regular file to `size`.
   virtual Task<std::optional<fs::InodeStatus>> RefreshAttributes(FuseNodeId node,
                                                                  uint64_t size) = 0;
-  // Whether a request of this thread belongs to RefreshAttributes.
+  // Makes the kernel send a REMOVEXATTR, for which it takes the inode's lock. Returns after the
+  // reply, or at once if that is impossible.
+  virtual Task<> ProbeInodeLock(FuseNodeId node) = 0;
+  // Whether a request of this thread belongs to RefreshAttributes or ProbeInodeLock.
   virtual bool IsOwnThread(uint32_t pid) const = 0;
 
   // Converts the `pid` of a request.

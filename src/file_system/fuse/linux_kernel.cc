@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/stat.h>
+#include <sys/xattr.h>
 #include <unistd.h>
 
 #include "fuse/process_status.h"
@@ -153,6 +154,15 @@ Task<std::optional<fs::InodeStatus>> LinuxKernel::RefreshAttributes(FuseNodeId n
         mount_point_.native(), copy.error().message);
   }
   co_return copy.value_or(std::nullopt);
+}
+
+// The kernel checks no permission for a "system." attribute.
+Task<> LinuxKernel::ProbeInodeLock(FuseNodeId node) {
+  return workers_.RunWork(kEntries, [=, this] {
+    const Result<real_runtime::OwnedDescriptor> file = OpenNode(mount_point_, mount_device_, node);
+    if (!file || !file->IsValid()) return;
+    removexattr(fmt::format("/proc/thread-self/fd/{}", file->Get()).c_str(), "system.wutong.probe");
+  });
 }
 
 Task<std::vector<ThreadState>> LinuxKernel::ReadThreadStates(std::vector<ThreadId> thread_ids) {

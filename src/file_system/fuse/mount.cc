@@ -60,6 +60,7 @@ class FuseMount final : public Mount {
     while (true) {
       co_await watcher.WaitUntilReadable();
       for (int i = 0; i < kMaxRequestsPerTurn; ++i) {
+        co_await YieldIfOverdue();
         if (ExpiringSemaphore& memory = dispatcher_.GetWriteMemory(); !memory.IsAvailable()) {
           co_await memory.WaitUntilAvailable();
         }

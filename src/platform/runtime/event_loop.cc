@@ -4,6 +4,8 @@ namespace wutong {
 namespace {
 
 constexpr Duration kMaxLowPriorityDelay = 100us;
+// After this long, the remaining tasks of a turn wait for the loop to poll for input.
+constexpr Duration kMaxTurnDuration = 2ms;
 
 }  // namespace
 
@@ -44,12 +46,16 @@ bool EventLoop::RunReadyTasks() {
   if (run_queue_.empty()) return false;
   IntrusiveList<Waiter> batch;
   batch.swap(run_queue_);
+  turn_deadline_ = now + kMaxTurnDuration;
   while (!batch.empty()) {
     const std::coroutine_handle<> handle = batch.front().handle;
     batch.pop_front();
     handle.resume();
-    if (!batch.empty()) OnTaskSwitch();
+    if (batch.empty()) break;
+    OnTaskSwitch();
+    if (IsTurnOverdue()) run_queue_.splice(run_queue_.begin(), batch);
   }
+  turn_deadline_ = TimePoint::max();
   return true;
 }
 

@@ -69,9 +69,14 @@ class EventLoop {
   // Schedules `waiter` at `deadline`, unless it is scheduled or destroyed earlier.
   void ScheduleAt(Waiter& waiter, TimePoint deadline);
 
+  // Whether the tasks of this turn have run for so long that the loop should poll for input. Never
+  // true in the simulation, where tasks take no time.
+  bool IsTurnOverdue() const { return GetTime() >= turn_deadline_; }
+
  protected:
   // Schedules the expired timers and resumes the coroutines that are then in the run queue; those
-  // that they schedule wait for the next call. Returns whether any ran.
+  // that they schedule wait for the next call, as do the rest once the turn is overdue. Returns
+  // whether any ran.
   bool RunReadyTasks();
   bool HasReadyTasks() const { return !run_queue_.empty() || !low_priority_queue_.empty(); }
   std::optional<TimePoint> GetNextDeadline() const;
@@ -85,6 +90,7 @@ class EventLoop {
   IntrusiveList<Waiter> low_priority_queue_;
   TimePoint low_priority_deadline_;  // From then on, its first task runs even if others are ready.
   boost::intrusive::multiset<Waiter, boost::intrusive::constant_time_size<false>> timers_;
+  TimePoint turn_deadline_ = TimePoint::max();
   Metrics metrics_;
 };
 

@@ -55,6 +55,22 @@ class YieldToOtherTasks : public std::suspend_always {
   Waiter waiter_;
 };
 
+// `co_await YieldIfOverdue()` precedes a costly step that callers can cause any number of. It
+// suspends only if EventLoop::IsTurnOverdue.
+class YieldIfOverdue : public std::suspend_always {
+ public:
+  template <typename Promise>
+  bool await_suspend(std::coroutine_handle<Promise> handle) {
+    waiter_.Bind(handle);
+    if (!waiter_.loop->IsTurnOverdue()) return false;
+    waiter_.loop->Schedule(waiter_);
+    return true;
+  }
+
+ private:
+  Waiter waiter_;
+};
+
 // A condition variable: `while (!predicate) co_await condition.Wait();`.
 class Condition {
  public:

@@ -65,6 +65,7 @@ std::shared_ptr<CachedSlice> DataCache::StartFetch(BlockSlice slice, size_t size
 }
 
 Task<> DataCache::RunFetch(std::shared_ptr<CachedSlice> entry) {
+  co_await YieldIfOverdue();
   Result<Block> result = co_await FetchSlice(*entry);
   table_.CompleteFetch(*entry, std::move(result));
 }

@@ -47,7 +47,7 @@ struct LogStateChanges {
 // What a recoverer takes over.
 struct LogState {
   std::map<BlockNumber, BlockNumber> unclaimed;  // From the first number of a range to its end.
-  std::set<BlockNumber> orphans;
+  OrphanSet orphans;
   std::map<BlockNumber, std::string> open_files;
 
   void Apply(const LogStateChanges& changes);

@@ -155,7 +155,7 @@ class WriteAheadLogImpl final : public WriteAheadLog {
 
   std::optional<GroupId> GetGroup() const override { return storage_.GetGroup(); }
   Task<> SwitchGroup(GroupId group) override { return storage_.SwitchGroup(group); }
-  const std::set<BlockNumber>& GetOrphans() const override { return state_.orphans; }
+  const OrphanSet& GetOrphans() const override { return state_.orphans; }
   std::vector<BlockRange> GetUnclaimedRanges() const override {
     return state_.GetUnclaimedRanges();
   }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <boost/container/flat_set.hpp>
 #include <functional>
 #include <map>
 #include <memory>
@@ -21,6 +22,9 @@ inline constexpr size_t kMaxSlotBytes = 8 * kMaxBlockSize;
 
 // Numbers an incarnation's log records from 1.
 using Sequence = uint64_t;
+
+// Contiguous, because each checkpoint copies and encodes it in one step.
+using OrphanSet = boost::container::flat_set<BlockNumber>;
 
 // An atomic change.
 struct Transaction {
@@ -85,7 +89,7 @@ class WriteAheadLog {
   // Has `group` take the records that follow the next checkpoint, if it is healthy. Returns after
   // that checkpoint. Delays no commit.
   virtual Task<> SwitchGroup(GroupId group) = 0;
-  virtual const std::set<BlockNumber>& GetOrphans() const = 0;
+  virtual const OrphanSet& GetOrphans() const = 0;
   // The reserved numbers that no transaction has claimed.
   virtual std::vector<BlockRange> GetUnclaimedRanges() const = 0;
 };

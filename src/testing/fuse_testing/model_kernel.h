@@ -99,6 +99,7 @@ class ModelKernel final : public Kernel {
   Task<std::optional<fs::Privileges>> ReadPrivileges(ThreadId /*thread_id*/) override {
     co_return fs::Privileges();
   }
+  Task<> ProbeInodeLock(FuseNodeId /*node*/) override { co_return; }
   Task<bool> IsThreadFailing(uint32_t /*pid*/) override { co_return false; }
   Task<std::vector<ThreadId>> SelectKilledThreads(std::vector<ThreadId> /*thread_ids*/) override {
     co_return {};

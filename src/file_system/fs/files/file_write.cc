@@ -54,6 +54,7 @@ Task<Result<uint64_t>> WriteFile(Session& session, OpenFile& file, const WriteRe
   const uint64_t offset =
       request.offset ? *request.offset : MakeAttributes(session, locked).status.size;
   if (offset > kMaxFileSize - request.data.size()) co_return MakePosixError(EFBIG);
+  if (offset != request.expected_append_offset.value_or(offset)) co_return MakePosixError(EINTR);
   Buffer data = request.data;
   if (request.writeback_check) {
     CO_TRY(co_await CheckWriteback(session, locked, file, offset, data.size(),
@@ -66,6 +67,11 @@ Task<Result<uint64_t>> WriteFile(Session& session, OpenFile& file, const WriteRe
   write_back.BufferWrite(*locked.cached, file, offset, std::move(data));
   reservation.reset();
   buffered_offset = offset;
+  if (request.may_be_continued) {
+    session.locks.DeferRelease(file.inode);
+  } else if (!request.offset) {
+    session.locks.EndDeferral(file.inode);
+  }
   if (request.is_synchronous || !has_room)
     CO_TRY(co_await write_back.Flush(file, locked.cached.get()));
   co_return offset;

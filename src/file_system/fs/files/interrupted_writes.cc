@@ -20,45 +20,59 @@ constexpr size_t kConcurrentReadCount = 16;
 // A read stalls while its group is unavailable.
 constexpr Duration kInspectionTimeout = 5s;
 
-// By inode number: the parent and name of a directory. The parent is 0 for any other inode.
-using DirectoryLocations = std::map<InodeNumber, NameCache::Location>;
+// By inode number: the parent and name. The parent is 0 if the inode names no entry.
+using Locations = std::map<InodeNumber, NameCache::Location>;
 
-// Replaces the "<inode N>" with which Session::DescribePath starts a path, if N is a directory.
-// Otherwise replaces N with its st_ino.
-Task<> CompletePath(Session& session, std::string& path, DirectoryLocations& locations) {
-  constexpr std::string_view kPrefix = "<inode ";
-  if (!path.starts_with(kPrefix)) co_return;
-  InodeNumber number = 0;
-  std::from_chars(path.data() + kPrefix.size(), path.data() + path.size(), number);
-  std::string completed = path.substr(path.find('>') + 1);
-  path = fmt::format("<inode {}>{}", GetDisplayNumber(number), completed);
-  while (number != kRootInode) {
-    if (!locations.contains(number)) {
-      const Result<Block> block = co_await session.metadata.Read(number);
-      Inode inode = DecodeBlock<Inode>(block.value_or(Block())).value_or(Inode());
-      locations[number] = {inode.status.link_count > 0 ? inode.parent : 0, std::move(inode.name)};
-    }
-    const auto& [parent, name] = locations.at(number);
-    if (parent == 0 || completed.size() > PATH_MAX) co_return;
-    completed.insert(0, "/" + name);
-    number = parent;
-  }
-  path = std::move(completed);
+// Returns nullopt if the inode cannot be read. An absent one has no links.
+Task<std::optional<InodeStatus>> ReadLocation(Session& session, InodeNumber number,
+                                              Locations& locations) {
+  const Result<Block> block = co_await session.metadata.Read(number);
+  Result<Inode> inode = DecodeBlock<Inode>(block.value_or(Block()));
+  NameCache::Location& location = locations[number];
+  if (!block || !inode) co_return std::nullopt;
+  if (inode->status.link_count > 0) location = {inode->parent, std::move(inode->name)};
+  co_return inode->status;
 }
 
-// Completes the paths in `records`, and adds the status of each inode that can be read.
+// Returns the current path of inode `number`, followed by `path`.
+Task<std::optional<std::string>> ResolvePath(Session& session, InodeNumber number, std::string path,
+                                             Locations& locations) {
+  while (number != kRootInode) {
+    if (!locations.contains(number)) co_await ReadLocation(session, number, locations);
+    const auto& [parent, name] = locations.at(number);
+    if (parent == 0 || path.size() > PATH_MAX) co_return std::nullopt;
+    path.insert(0, "/" + name);
+    number = parent;
+  }
+  co_return path;
+}
+
+// Replaces the writer's `path` by the current one. Failing that, resolves the "<inode N>" with
+// which Session::DescribePath may have started it, or replaces N with its st_ino.
+Task<> UpdatePath(Session& session, InodeNumber number, std::string& path, Locations& locations) {
+  constexpr std::string_view kPrefix = "<inode ";
+  std::optional<std::string> resolved = co_await ResolvePath(session, number, "", locations);
+  if (!resolved && path.starts_with(kPrefix)) {
+    std::from_chars(path.data() + kPrefix.size(), path.data() + path.size(), number);
+    const std::string suffix = path.substr(path.find('>') + 1);
+    path = fmt::format("<inode {}>{}", GetDisplayNumber(number), suffix);
+    resolved = co_await ResolvePath(session, number, suffix, locations);
+  }
+  if (resolved) path = *std::move(resolved);
+}
+
+// Updates the paths in `records`, and adds the status of each inode that can be read.
 Task<> InspectFiles(Session& session, std::vector<InterruptedWrites>& records,
                     std::map<InodeNumber, InodeStatus>& statuses) {
-  DirectoryLocations locations;
+  Locations locations;
   Semaphore reads(kConcurrentReadCount);
   const auto inspect_file = [&](InodeNumber number, std::string& path) -> Task<> {
     if (path == kUnknownPath) path = fmt::format("<inode {}>", number);
     const Semaphore::Permit permit = co_await reads.Acquire();
-    const Result<Block> block = co_await session.metadata.Read(number);
-    if (const Result<Inode> inode = DecodeBlock<Inode>(block.value_or(Block())); block && inode) {
-      statuses[number] = inode->status;
+    if (const auto status = co_await ReadLocation(session, number, locations)) {
+      statuses[number] = *status;
     }
-    co_await CompletePath(session, path, locations);
+    co_await UpdatePath(session, number, path, locations);
   };
   std::vector<Task<>> tasks;
   for (InterruptedWrites& record : records) {

@@ -51,6 +51,7 @@ Task<Result<>> WindowBatch::PlanWindows(std::vector<WindowWrite> windows) {
       page_extent_count += map_.CountExtents(page);
       if (count > 0 && page_extent_count > max_extent_count / 2) break;
     }
+    co_await YieldIfOverdue();
     const std::vector<Extent> extents = map_.GetExtents(window.offset, window.GetEnd());
     window.runs = window.data.GetRuns();
     window.kept_extents = RemoveByteRanges(extents, window.runs);
@@ -83,6 +84,7 @@ Task<Result<>> WindowBatch::StoreWindows(bool is_last_batch) {
 }
 
 Task<Result<>> WindowBatch::BuildBlock(WindowWrite& window) {
+  co_await YieldIfOverdue();
   if (!window.is_compaction) {
     window.bytes = window.data.ConcatenateRuns();
     co_return {};

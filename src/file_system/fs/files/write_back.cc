@@ -179,9 +179,9 @@ Task<Result<>> WriteBack::FlushAll() {
   size_t next_index = 0;
   const auto flush_files = [&]() -> Task<> {
     while (next_index < files.size()) {
-      if (Result<> flushed = co_await Flush(*files[next_index++]); !flushed) {
-        result = std::move(flushed);
-      }
+      Result<> flushed = co_await Flush(*files[next_index++]);
+      if (!flushed) result = std::move(flushed);
+      co_await YieldIfOverdue();
     }
   };
   std::vector<Task<>> workers;

@@ -6,9 +6,9 @@ namespace wutong::fs {
 namespace {
 
 // Every checkpoint holds all marks, and one block lists them after a crash. Once the paths take
-// this much, further marks have only the parent's number and the name, and then only a number.
-constexpr size_t kMaxFullPathBytes = 128 * kKiB;
-constexpr size_t kMaxShortPathBytes = 576 * kKiB;
+// this much, further marks have none. A listing needs one only if the inode does not name its
+// entry.
+constexpr size_t kMaxPathBytes = 128 * kKiB;
 
 constexpr size_t kMaxRecordPathBytes = 8 * kKiB;
 // A recoverer's record can be read only once it is home.
@@ -23,13 +23,6 @@ WriteMarks::WriteMarks(Session& session)
 void WriteMarks::MarkFile(wal::Transaction& transaction, OpenFile& file) {
   CHECK(file.writable_handle_count > 0);
   if (!std::exchange(file.has_write_mark, true)) LogMark(transaction, file);
-}
-
-void WriteMarks::UpdatePath(wal::Transaction& transaction, InodeNumber inode) {
-  const std::shared_ptr<OpenFile> file = session_.open_files.FindFile(inode);
-  if (!file) return;
-  file->last_known_path.clear();
-  if (file->has_write_mark) LogMark(transaction, *file);
 }
 
 void WriteMarks::RestoreMark(OpenFile& file) {
@@ -62,13 +55,7 @@ void WriteMarks::LogMark(wal::Transaction& transaction, OpenFile& file) {
   size_t& path_size = path_sizes_[inode];
   path_bytes_ -= path_size;
   std::string path(kUnknownPath);
-  if (path_bytes_ < kMaxShortPathBytes) {
-    const std::shared_ptr<CachedInode> cached = session_.inodes.Find(inode);
-    const bool is_short = path_bytes_ >= kMaxFullPathBytes && cached && !cached->last_name.empty();
-    file.last_known_path = path =
-        is_short ? fmt::format("<inode {}>/{}", cached->last_parent, cached->last_name)
-                 : session_.DescribePath(inode);
-  }
+  if (path_bytes_ < kMaxPathBytes) file.last_known_path = path = session_.DescribePath(inode);
   path_size = path.size();
   path_bytes_ += path_size;
   transaction.open_files.emplace_back(inode, std::move(path));

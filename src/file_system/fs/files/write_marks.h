@@ -15,8 +15,6 @@ class WriteMarks {
 
   // Adds the mark, unless the file has it, to the transaction that changes the file.
   void MarkFile(wal::Transaction& transaction, OpenFile& file);
-  // Call in the transaction that renames `inode`.
-  void UpdatePath(wal::Transaction& transaction, InodeNumber inode);
   // After a fence: copies the file's mark, if it has one, to the new log.
   void RestoreMark(OpenFile& file);
   // Removes the mark of a complete file. The removal waits for the log's next record.

@@ -76,9 +76,9 @@ class NameInsertion {
     child.exists = true;
     child.last_parent = parent_;
     child.last_name = name_;
+    child.inode.parent = parent_;
+    child.inode.name = name_;
     if (child.inode.IsDirectory()) {
-      child.inode.parent = parent_;
-      child.inode.name = name_;
       child.last_write_lock_time = session_.loop.GetTime();
       session_.names.Insert(child.number, {parent_, name_});
     }

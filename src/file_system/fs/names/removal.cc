@@ -27,8 +27,8 @@ Task<Result<>> CommitRemoval(Session& session, InodeNumber parent, NameLocks& na
     }
     Change change(session);
     names.GetLocked(parent).cached->removals.RecordUnlink(child.number);
+    DropLink(session, change, child, parent, names.GetEntry(0)->name);
     names.SetEntry(change, 0, 0);
-    DropLink(session, change, child);
     pending.sequence = change.Commit();
     pending.value = child.number;
     co_return {};
@@ -54,7 +54,12 @@ Task<Result<bool>> CheckRemovable(Session& session, CachedInode& child, bool exp
   co_return child.version == version;
 }
 
-void DropLink(Session& session, Change& change, CachedInode& child) {
+void DropLink(Session& session, Change& change, CachedInode& child, InodeNumber parent,
+              std::string_view name) {
+  if (child.inode.status.link_count > 1 && child.inode.parent == parent &&
+      child.inode.name == name) {
+    child.inode.parent = 0;
+  }
   child.inode.status.change_time = change.GetTime();
   if (--child.inode.status.link_count == 0) FreeOrOrphanInode(session, change, child);
   session.names.Erase(child.number);

@@ -11,7 +11,8 @@ namespace wutong::fs {
 Task<Result<bool>> CheckRemovable(Session& session, CachedInode& child, bool expects_directory);
 
 // Decrements the link count of `child` in `change`, and frees or orphans it at 0.
-void DropLink(Session& session, Change& change, CachedInode& child);
+void DropLink(Session& session, Change& change, CachedInode& child, InodeNumber parent,
+              std::string_view name);
 
 // Implements Unlink, or RemoveDirectory if `expects_directory`. Returns the inode that the name
 // referred to.

@@ -22,12 +22,9 @@ void MoveInode(Session& session, Change& change, CachedInode& child, InodeNumber
   ++child.inode.naming_count;
   child.last_parent = parent;
   child.last_name = name;
-  session.write_marks.UpdatePath(change.GetTransaction(), child.number);
-  if (child.inode.IsDirectory()) {
-    child.inode.parent = parent;
-    child.inode.name = name;
-    session.names.Insert(child.number, {parent, name});
-  }
+  child.inode.parent = parent;
+  child.inode.name = name;
+  if (child.inode.IsDirectory()) session.names.Insert(child.number, {parent, name});
   change.PutInode(child);
 }
 
@@ -44,6 +41,7 @@ struct TreeLock {
 Task<Result<std::set<InodeNumber>>> ListAncestors(Session& session, InodeNumber directory) {
   std::set<InodeNumber> ancestors;
   while (directory != kRootInode && directory != 0 && ancestors.insert(directory).second) {
+    co_await YieldIfOverdue();
     if (const NameCache::Location* location = session.names.FindLocation(directory)) {
       directory = location->first;
     } else {
@@ -93,7 +91,9 @@ wal::Sequence CommitRename(Session& session, const RenameRequest& request, NameL
     MoveInode(session, change, *target, request.source_parent, request.source_name);
   } else {
     names.SetEntry(change, kSource, 0);
-    if (target != nullptr) DropLink(session, change, *target);
+    if (target != nullptr) {
+      DropLink(session, change, *target, request.target_parent, request.target_name);
+    }
   }
   names.SetEntry(change, kTarget, source.number, source.inode.status.mode & S_IFMT);
   MoveInode(session, change, source, request.target_parent, request.target_name);
