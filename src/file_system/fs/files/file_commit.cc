@@ -6,7 +6,8 @@
 namespace wutong::fs {
 namespace {
 
-constexpr size_t kMaxBatchBytes = 8 * kMiB;
+// More than a stream can buffer, so that each of its uploads is one transaction.
+constexpr size_t kMaxBatchBytes = 10 * kMiB;
 constexpr size_t kMaxBatchPieceCount = 8192;
 constexpr size_t kMaxBatchPageCount = 8;
 

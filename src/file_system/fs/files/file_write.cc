@@ -64,7 +64,8 @@ Task<Result<uint64_t>> WriteFile(Session& session, OpenFile& file, const WriteRe
     data = data.Slice(0, std::clamp(size, offset, offset + data.size()) - offset);
   }
   if (data.empty()) co_return offset;
-  write_back.BufferWrite(*locked.cached, file, offset, std::move(data));
+  write_back.BufferWrite(*locked.cached, file, offset, std::move(data),
+                         request.offset ? WriteKind::kPositioned : WriteKind::kAppend);
   reservation.reset();
   buffered_offset = offset;
   if (request.may_be_continued) {

@@ -104,9 +104,10 @@ Task<bool> WriteBack::WaitForRoom(OpenFile& file) {
   co_return true;
 }
 
-void WriteBack::BufferWrite(CachedInode& cached, OpenFile& file, uint64_t offset, Buffer data) {
+void WriteBack::BufferWrite(CachedInode& cached, OpenFile& file, uint64_t offset, Buffer data,
+                            WriteKind kind) {
   CHECK(file.fence_state == FenceState::kCurrent && file.writable_handle_count > 0);
-  file.buffer.Insert(offset, std::move(data));
+  file.buffer.Insert(offset, std::move(data), kind);
   file.write_time = file.modify_time = session_.GetTimestamp();
   file.write_version = session_.membership.GetVersionClock().IssueVersion();
   file.known_data_version = cached.inode.data_version;

@@ -35,7 +35,8 @@ class WriteBack {
   // Returns false if stalled commits hold the budget. The caller must then flush its write.
   Task<bool> WaitForRoom(OpenFile& file);
   // The caller has pinned X on `cached`.
-  void BufferWrite(CachedInode& cached, OpenFile& file, uint64_t offset, Buffer data);
+  void BufferWrite(CachedInode& cached, OpenFile& file, uint64_t offset, Buffer data,
+                   WriteKind kind);
 
   // Appends all buffered writes to `cached`, if it has any, to the log. The node holds X.
   Task<Result<>> Commit(CachedInode& cached, UploadScope scope = UploadScope::kAll);

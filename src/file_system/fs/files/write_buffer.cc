@@ -16,21 +16,23 @@ constexpr size_t kMaxDirtyPageCount = 256;
 
 }  // namespace
 
-void WriteBuffer::Insert(uint64_t offset, Buffer data) {
+void WriteBuffer::Insert(uint64_t offset, Buffer data, WriteKind kind) {
   CHECK(!data.empty() && offset + data.size() <= kMaxFileSize);
 
   const uint64_t page_begin = offset / kPageSpan * kPageSpan;
   dirty_page_count_ += dirty_.FindData(page_begin) >= page_begin + kPageSpan;
   last_write_end_ = offset + data.size();
+  last_write_kind_ = kind;
   dirty_.InsertAndCompact(offset, std::move(data));
 }
 
 void WriteBuffer::BeginUpload(UploadScope scope) {
   CHECK(uploading_.IsEmpty());
   const uint64_t last_window = last_write_end_ / kWindowSize * kWindowSize;
-  const bool leaves_last_window = scope == UploadScope::kCompleteWindows &&
-                                  last_write_end_ == dirty_.GetEnd() &&
-                                  last_window > dirty_.GetBegin();
+  const bool leaves_last_window =
+      scope == UploadScope::kCompleteWindows && last_write_kind_ == WriteKind::kPositioned &&
+      dirty_.GetByteCount() >= kMinUploadBytes && last_write_end_ == dirty_.GetEnd() &&
+      last_window > dirty_.GetBegin();
   uploading_ = dirty_.ExtractPrefix(leaves_last_window ? last_window : UINT64_MAX);
   dirty_page_count_ = !dirty_.IsEmpty();
   pending_metadata_bytes_ = 0;

@@ -16,15 +16,18 @@ enum class DirtyLevel : uint8_t {
 
 enum class UploadScope : uint8_t {
   kAll,
-  kCompleteWindows,  // Leaves the window that a sequential writer is still filling.
+  kCompleteWindows,  // Leaves the window that a large stream is still filling.
 };
+
+// A crash must not keep part of an append, because a peer's next append would follow that part.
+enum class WriteKind : uint8_t { kPositioned, kAppend };
 
 // The writes to one file that are not durable. Data is *dirty*, then *uploading*, and then *logged*
 // until its record is durable. The first two are *uncommitted*: the file's map does not have them,
 // and the node holds X on the inode. Only WriteBack changes a buffer.
 class WriteBuffer {
  public:
-  void Insert(uint64_t offset, Buffer data);
+  void Insert(uint64_t offset, Buffer data, WriteKind kind = WriteKind::kPositioned);
   void BeginUpload(UploadScope scope);
   // The uploading data below `end` is in record `sequence`, with `metadata_bytes` of blocks.
   void MarkLogged(uint64_t end, wal::Sequence sequence, size_t metadata_bytes = 0);
@@ -55,6 +58,7 @@ class WriteBuffer {
   size_t logged_memory_bytes_ = 0;
 
   uint64_t last_write_end_ = 0;
+  WriteKind last_write_kind_ = WriteKind::kPositioned;
   size_t metadata_bytes_ = 0;          // That the last upload logged.
   size_t pending_metadata_bytes_ = 0;  // That the current one has logged so far.
   size_t dirty_page_count_ = 0;        // Of map pages.

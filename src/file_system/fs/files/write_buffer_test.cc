@@ -48,6 +48,18 @@ TEST(WriteBufferTest, JoinsConsecutiveSmallWrites) {
   EXPECT_EQ(buffer.GetDirty().GetPieceCount(), 4);
 }
 
+TEST(WriteBufferTest, UploadSplitsOnlyAPositionedWriteOfALargeStream) {
+  const auto count_remaining_bytes = [](size_t size, WriteKind kind) {
+    WriteBuffer buffer;
+    buffer.Insert((4 * kMiB) + 1 - size, Buffer::Allocate(size), kind);
+    buffer.BeginUpload(UploadScope::kCompleteWindows);
+    return buffer.GetDirty().GetByteCount();
+  };
+  EXPECT_EQ(count_remaining_bytes(2 * kMiB, WriteKind::kPositioned), 1);
+  EXPECT_EQ(count_remaining_bytes(kMiB, WriteKind::kPositioned), 0);
+  EXPECT_EQ(count_remaining_bytes(2 * kMiB, WriteKind::kAppend), 0);
+}
+
 // Returns how many writes of `size` bytes, `stride` apart, start an upload.
 size_t CountWritesUntilUpload(size_t size, uint64_t stride, WriteBuffer buffer = {}) {
   const Buffer data = Buffer::CopyFrom(std::string(size, 'x'));
