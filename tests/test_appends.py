@@ -2,11 +2,14 @@
 
 import collections
 import functools
+import mmap
 import multiprocessing
 import os
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
+from local_cluster import wait_until
 from posix_support import MIB, requires_root, run_in_processes
 
 pytestmark = requires_root
@@ -40,3 +43,21 @@ def append_concurrently(directories, record_count, segment_count, segment_size, 
 def test_split_appends_are_not_torn(directories, record_count, segment_count, segment_size, flags):
     counts = append_concurrently(directories, record_count, segment_count, segment_size, flags)
     assert counts == dict.fromkeys(LETTERS, record_count)
+
+
+def test_append_that_stalls_between_requests_is_short_and_does_not_block_peer(create_cluster):
+    cluster = create_cluster(4, settings={"3:has_disk": False})
+    path, peer_path = (mount / "log" for mount in cluster.mounts[:2])
+    (cluster.mounts[0] / "source").write_bytes(b"a")
+    with (open(cluster.mounts[3] / "source", "rb") as source,
+          mmap.mmap(source.fileno(), 0, prot=mmap.PROT_READ) as stalling_segment,
+          mmap.mmap(-1, MIB) as first_segment,
+          open(path, "ab") as log, ThreadPoolExecutor(1) as pool):
+        with cluster.keep_nodes_paused(3):
+            call = pool.submit(os.writev, log.fileno(), [first_segment, stalling_segment])
+            wait_until(lambda: peer_path.stat().st_size == MIB)
+            with open(peer_path, "ab") as peer_log:
+                peer_log.write(b"b")
+        assert call.result() == MIB
+        assert stalling_segment[:] == b"a"
+    assert path.read_bytes() == bytes(MIB) + b"b"

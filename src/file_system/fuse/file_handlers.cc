@@ -97,7 +97,8 @@ Task<Result<>> FileHandlers::HandleWrite(Request& request) {
     request.is_abortable = false;  // It is sent in the name of an arbitrary thread.
     size = CO_TRY(co_await WriteBackPages(*file, std::move(write)));
   } else {
-    file->writer.RecordWrite(arguments.lock_owner);
+    const bool has_owner = (arguments.write_flags & FUSE_WRITE_LOCKOWNER) != 0;
+    file->writer.RecordWrite(has_owner ? std::optional(arguments.lock_owner) : std::nullopt);
     // The kernel raises its size only after the last request of a large write.
     file->record->RecordCall(request.call, KernelInode::Effect::kChangesSize);
     if ((arguments.flags & O_APPEND) != 0) write.offset.reset();

@@ -41,7 +41,7 @@ Task<bool> IsThreadFailing(uint32_t thread_id) {
   co_return !co_await RunBlocking([thread_id] { return HasExitCodeZero(thread_id); });
 }
 
-void WriterState::RecordWrite(uint64_t owner) {
+void WriterState::RecordWrite(std::optional<uint64_t> owner) {
   state_ = State::kOpen;
   last_writer_ = owner;
 }
@@ -52,7 +52,7 @@ void WriterState::RecordClose() {
 
 void WriterState::RecordFailedExit(uint64_t owner) {
   if (!last_writer_) {
-    state_ = State::kOpen;  // It may have stored through a mapping.
+    state_ = State::kOpen;  // It may have been the writer.
   } else if (*last_writer_ == owner) {
     state_ = State::kWriterFailed;
   }

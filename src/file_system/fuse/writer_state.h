@@ -15,8 +15,9 @@ Task<bool> IsThreadFailing(uint32_t thread_id);
 // and for those of a process that has been killed.
 class WriterState {
  public:
-  // An `owner` is the `lock_owner` of the request, which identifies a descriptor table.
-  void RecordWrite(uint64_t owner);
+  // An `owner` is the `lock_owner` of the request, which identifies a descriptor table. A write
+  // through the page cache has none.
+  void RecordWrite(std::optional<uint64_t> owner);
   void RecordClose();
   // A failing process has dropped its descriptor.
   void RecordFailedExit(uint64_t owner);

@@ -106,6 +106,17 @@ TEST(WriteBackTest, SynchronousAppendThatAFenceInterruptsIsStoredOnce) {
   }
 }
 
+TEST(WriteBackTest, RefusesWritableHandlesBeyondTheLimit) {
+  FaultTestFarm farm({.node = {.memory_budget_bytes = kGiB}});
+  fs::HandleId handle = 0;
+  for (int count = 0; count < 32768; ++count) handle = CreateFile(farm, "/file");
+  EXPECT_EQ(GetErrno(farm.TryCall(kWriter, &PathClient::WriteFile, "/refused", "")), ENFILE);
+  EXPECT_TRUE(farm.ReadTree(kWriter) == (Tree{{"/file", ""}}));
+  farm.Call(kWriter, &PathClient::Close, handle);
+  farm.Call(kWriter, &PathClient::WriteFile, "/accepted", "");
+  farm.ExpectClean();
+}
+
 // Writes several passes of strided pieces. Each stride puts a different limit under pressure.
 void WriteHostileShapes(uint64_t seed) {
   SCOPED_TRACE(fmt::format("seed={}", seed));

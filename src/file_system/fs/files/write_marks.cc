@@ -91,7 +91,8 @@ Task<> WriteMarks::StoreRecord() {
     record.paths.emplace_back(inode, path);
     const std::shared_ptr<OpenFile> file = session_.open_files.FindFile(inode);
     if (!file || !file->has_write_mark) LogRemoval(transaction, inode);
-    if ((byte_count += path.size() + sizeof(inode)) >= kMaxRecordPathBytes) break;
+    byte_count += path.size() + sizeof(inode);
+    if (byte_count >= kMaxRecordPathBytes) break;
   }
   transaction.images.emplace_back(number, EncodeTagged(record));
   co_await session_.log.WaitUntilDurable(session_.log.Append(std::move(transaction)).sequence);
