@@ -175,7 +175,9 @@ Task<Result<>> WriteBack::Flush(OpenFile& file, CachedInode* pinned) {
 
 Task<Result<>> WriteBack::FlushAll() {
   std::vector<std::shared_ptr<OpenFile>> files = session_.open_files.ListFiles();
-  std::erase_if(files, [](const auto& file) { return !file->NeedsFlush(); });
+  std::erase_if(files, [](const auto& file) {
+    return !file->NeedsFlush() || file->fence_state != FenceState::kCurrent;
+  });
   Result<> result;
   size_t next_index = 0;
   const auto flush_files = [&]() -> Task<> {

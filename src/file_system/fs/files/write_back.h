@@ -43,7 +43,7 @@ class WriteBack {
   // Returns when the file and the writes to it so far are durable on two machines. A caller that
   // has pinned X passes the inode as `pinned`.
   Task<Result<>> Flush(OpenFile& file, CachedInode* pinned = nullptr);
-  // Flushes every file, and returns one of the errors.
+  // Flushes every file that is not waiting for its revalidation, and returns one of the errors.
   Task<Result<>> FlushAll();
 
   // Forgets the changes to `file` that are durable, so that a fence does not redo them.
