@@ -21,7 +21,7 @@ def read_unit():
     unit.read_string(Path("/usr/lib/systemd/system/wutong.service").read_text())
     service = unit["Service"]
     assert (service["Type"], service["KillMode"], service["Restart"]) == (
-        "notify", "mixed", "on-failure")
+        "notify", "process", "on-failure")
     return unit
 
 

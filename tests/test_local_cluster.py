@@ -61,9 +61,9 @@ def test_commands_refuse_directory_without_cluster(tmp_path):
 def test_down_works_after_crash_and_pause_and_ends_only_own_processes(create_cluster):
     cluster, other_cluster = create_cluster(), create_cluster(2)
     files = publish_files(cluster.mounts[0], "frame")
-    assert len(list_processes(cluster.directory)) == 6
+    assert len(list_processes(cluster.directory)) == 9  # Each node, its etcd and the launcher.
     cluster.kill_nodes(0)
-    wait_until(lambda: len(list_processes(cluster.directory)) == 4)  # Its etcd member died too.
+    wait_until(lambda: len(list_processes(cluster.directory)) == 6)  # Its etcd member died too.
     cluster.pause_node(1)
     # As if the dead node's process id had been reused.
     (cluster.directory / "node/0/pid").write_text(f"{other_cluster.get_pid(0)}\n")

@@ -207,8 +207,8 @@ Task<> ActiveController::FenceExitedProcesses() {
 
 void ActiveController::Fence(Incarnation incarnation, FenceCause cause) {
   NodeRecord& node = draft_.nodes.at(draft_.incarnations.at(incarnation).node);
-  Log(LogLevel::kInfo, "fencing incarnation {} of node {:?} in epoch {}", incarnation, node.name,
-      draft_.epoch);
+  Log(LogLevel::kInfo, "fencing incarnation {} of node {:?} in epoch {}: {}", incarnation,
+      node.name, draft_.epoch, DescribeFenceCause(cause));
   FenceIncarnation(draft_, incarnation, disk_reports_);
   RecordFence(node, cause, draft_.tick);
   detector_.RemoveIncarnation(incarnation);

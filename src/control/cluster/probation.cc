@@ -40,6 +40,11 @@ bool IsNeeded(const ClusterMap& map, NodeId node) {
 
 }  // namespace
 
+std::string_view DescribeFenceCause(FenceCause cause) {
+  if (cause == FenceCause::kOrderly) return "it has left, or the map was restored";
+  return cause == FenceCause::kProcessExit ? "its process has exited" : "its lease has expired";
+}
+
 void RecordFence(NodeRecord& node, FenceCause cause, uint64_t tick) {
   NodeStability& stability = node.stability;
   if (tick >= stability.trust_tick + kStableTickCount) stability.failure_count = 0;

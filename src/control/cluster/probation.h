@@ -6,6 +6,8 @@
 
 namespace wutong::cluster {
 
+std::string_view DescribeFenceCause(FenceCause cause);
+
 // Call it when the live incarnation of `node` is fenced.
 void RecordFence(NodeRecord& node, FenceCause cause, uint64_t tick);
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -15,6 +16,9 @@ struct EtcdKeys {
   std::set<std::string> trusted_keys;
 };
 
+// etcd takes options from ETCD_* variables too, so it must not inherit the environment.
+inline constexpr char kEtcdEnvironment[] = "GOMAXPROCS=4";
+
 struct EtcdOptions {
   host::Path directory;  // Holds the member's data, certificates and log.
   EtcdKeys keys;
@@ -23,6 +27,9 @@ struct EtcdOptions {
   std::vector<host::SocketAddress> controllers;
   std::string node_name;                   // Identifies the member after its address has changed.
   int64_t quota_bytes = int64_t{2} << 30;  // etcd raises NOSPACE when its database is this large.
+  // If set, etcd runs under this executable's kEtcdLauncherCommand, which keeps a copy of this
+  // descriptor until etcd has exited.
+  std::optional<int> launcher_descriptor;
 };
 
 // The cluster that a member founds or joins. etcd ignores it if the member has data.

@@ -7,6 +7,7 @@
 #include <condition_variable>
 #include <csignal>
 
+#include "etcd/etcd_launcher.h"
 #include "host/child_process.h"
 #include "host/secrets.h"
 #include "runtime/combinators.h"
@@ -266,19 +267,23 @@ Result<bool> EtcdSupervisor::UpdateAuthorities() {
 }
 
 Result<> EtcdSupervisor::StartProcess(const InitialCluster& cluster) {
-  // etcd takes options from ETCD_* variables too, so it must not inherit the environment.
-  process_id_ = TRY(
-      host::StartChildProcess({.arguments = TRY(MakeEtcdArguments(options_, tls_files_, cluster)),
-                               .environment = {"GOMAXPROCS=4"},
-                               .log_path = directory_.GetLogPath(),
-                               .dies_with_parent = true}));
+  host::ChildOptions child{.arguments = TRY(MakeEtcdArguments(options_, tls_files_, cluster)),
+                           .log_path = directory_.GetLogPath(),
+                           .dies_with_parent = true};
+  if (options_.launcher_descriptor) {
+    child.arguments.insert(child.arguments.begin(), {"/proc/self/exe", kEtcdLauncherCommand, "--"});
+    child.descriptors = {*options_.launcher_descriptor};
+  } else {
+    child.environment = {kEtcdEnvironment};
+  }
+  process_id_ = TRY(host::StartChildProcess(child));
   return {};
 }
 
 // etcd is crash-safe, and its own shutdown waits seconds for peers that are stopping too.
 void EtcdSupervisor::KillProcess() {
   CHECK(process_id_ > 0);
-  kill(process_id_, SIGKILL);
+  kill(process_id_, options_.launcher_descriptor ? SIGTERM : SIGKILL);
   waitpid(process_id_, nullptr, 0);
 }
 

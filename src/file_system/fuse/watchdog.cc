@@ -12,6 +12,7 @@
 
 #include "base/safety_rules.h"
 #include "fuse/device.h"
+#include "fuse/exit_confirmation.h"
 #include "fuse/timeout_guard.h"
 #include "host/child_process.h"
 
@@ -22,12 +23,14 @@ namespace {
 constexpr int kDeviceDescriptor = STDERR_FILENO + 1;
 constexpr int kTableDescriptor = kDeviceDescriptor + 1;
 constexpr int kTimerDescriptor = kTableDescriptor + 1;
+constexpr int kExitSocketDescriptor = kTimerDescriptor + 1;
 
 // Tells the watchdog that the node answers no more requests.
 constexpr int kNodeExitSignal = SIGUSR1;
 
 // A node has one connected mount at a time.
 std::atomic<const Watchdog*> current_watchdog = nullptr;
+int process_exit_socket = -1;
 
 // Only the node arms the timer, and it then ends its grants itself.
 bool IsTimerArmed() {
@@ -44,10 +47,26 @@ void InvalidateGrants(const GrantTable& table, int device_fd) {
   }
 }
 
+// Returns whether the kernel can answer nothing from its caches. An aborted connection takes no
+// invalidation, but keeps them.
+bool InvalidateAfterNodeExit(const GrantTable& table, Device& device) {
+  const TimePoint deadline = std::chrono::steady_clock::now() + 1s;
+  std::vector<FuseNodeId> nodes = table.ListGrants();
+  const auto invalidate = [&](FuseNodeId node) {
+    return InvalidateInode(device.GetDescriptor(), node);
+  };
+  for (std::erase_if(nodes, invalidate); !nodes.empty(); std::erase_if(nodes, invalidate)) {
+    if (std::chrono::steady_clock::now() >= deadline) return false;
+    device.FailNextRequest();
+  }
+  pollfd connection{.fd = device.GetDescriptor()};
+  return poll(&connection, 1, /*timeout=*/0) == 0;  // POLLERR after an abort.
+}
+
 // A worker thread of a killed node can wait uninterruptibly for a page or a directory whose
 // request the node has not read. It would keep the connection open and the process unreaped, so
 // that callers hang and no supervisor restarts the node. See journal/170-real-systemd.md.
-Result<> FailRequestsDuringNodeExit(int device_fd) {
+Result<> HandleNodeExit(int device_fd, std::shared_ptr<const GrantTable> table) {
   real_runtime::OwnedDescriptor node_pidfd(static_cast<int>(syscall(SYS_pidfd_open, getppid(), 0)));
   if (!node_pidfd) return real_runtime::MakeErrnoError(ErrorCode::kIo, "pidfd_open failed");
   sigset_t signals;
@@ -55,12 +74,17 @@ Result<> FailRequestsDuringNodeExit(int device_fd) {
   sigaddset(&signals, kNodeExitSignal);
   pthread_sigmask(SIG_BLOCK, &signals, nullptr);
   prctl(PR_SET_PDEATHSIG, kNodeExitSignal);
-  std::thread([device_fd, signals, node_pidfd = std::move(node_pidfd)] {
+  std::thread([device_fd, signals, table = std::move(table),
+               invalidates = IsRuleEnabled("invalidate_after_exit"),
+               node_pidfd = std::move(node_pidfd)] {
     int signal_number = 0;
     sigwait(&signals, &signal_number);
     Device device(device_fd);
     pollfd node_exit{.fd = node_pidfd.Get(), .events = POLLIN};
     while (poll(&node_exit, 1, /*timeout=*/0) <= 0) device.FailNextRequest();
+    if (!invalidates || InvalidateAfterNodeExit(*table, device)) {
+      ConfirmInvalidation(kExitSocketDescriptor);
+    }
     _exit(0);
   }).detach();
   return {};
@@ -72,15 +96,19 @@ Result<> RunWatchdog() {
   prctl(PR_SET_NAME, "wutong-watchdog");
   const real_runtime::OwnedDescriptor device = TRY(CloneDevice(kDeviceDescriptor));
   close(kDeviceDescriptor);  // The node's exit then ends the requests that it has read.
-  TRY(FailRequestsDuringNodeExit(device.Get()));
-  const auto table = TRY(GrantTable::Attach(real_runtime::OwnedDescriptor(kTableDescriptor)));
+  const std::shared_ptr<const GrantTable> table =
+      TRY(GrantTable::Attach(real_runtime::OwnedDescriptor(kTableDescriptor)));
+  TRY(HandleNodeExit(device.Get(), table));
   for (uint64_t count = 0; read(kTimerDescriptor, &count, sizeof(count)) > 0;) {
     if (IsRuleEnabled("watchdog")) InvalidateGrants(*table, device.Get());
   }
   return real_runtime::MakeErrnoError(ErrorCode::kIo, "cannot read the watchdog's timer");
 }
 
+void Watchdog::SetExitSocket(int exit_socket) { process_exit_socket = exit_socket; }
+
 Result<std::unique_ptr<Watchdog>> Watchdog::Start(int device_fd) {
+  CHECK(process_exit_socket >= 0);
   auto table = TRY(GrantTable::Create());
   real_runtime::OwnedDescriptor timer(timerfd_create(CLOCK_BOOTTIME, TFD_CLOEXEC));
   if (!timer) return real_runtime::MakeErrnoError(ErrorCode::kIo, "timerfd_create failed");
@@ -110,10 +138,10 @@ void Watchdog::HandleFatalSignal(int signal_number) {
 }
 
 Result<> Watchdog::StartProcess() {
-  pid_ = TRY(
-      host::StartChildProcess({.arguments = {"/proc/self/exe", kWatchdogCommand},
-                               .descriptors = {device_fd_, table_->GetDescriptor(), timer_.Get()},
-                               .dies_with_parent = true}));
+  pid_ = TRY(host::StartChildProcess(
+      {.arguments = {"/proc/self/exe", kWatchdogCommand},
+       .descriptors = {device_fd_, table_->GetDescriptor(), timer_.Get(), process_exit_socket},
+       .dies_with_parent = true}));
   return {};
 }
 

@@ -20,9 +20,12 @@ inline constexpr char kWatchdogCommand[] = "watch-mount";
 Result<> RunWatchdog();
 
 // Owns the watchdog process, which keeps the connection open. Once the thread that created it has
-// ended, the process fails all requests with ENOTCONN, and exits after the node's last thread.
+// ended, the process fails all requests with ENOTCONN. After the node's last thread, it
+// invalidates the grants, calls ConfirmInvalidation and exits.
 class Watchdog {
  public:
+  // The argument of ConfirmInvalidation, for all watchdogs of this process. Set it before Start.
+  static void SetExitSocket(int exit_socket);
   static Result<std::unique_ptr<Watchdog>> Start(int device_fd);
   Watchdog(int device_fd, std::unique_ptr<GrantTable> table, real_runtime::OwnedDescriptor timer)
       : device_fd_(device_fd), table_(std::move(table)), timer_(std::move(timer)) {}

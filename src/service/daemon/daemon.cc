@@ -81,7 +81,8 @@ struct HostResources {
 
 Result<HostResources> OpenResources(real_runtime::RealEventLoop& loop,
                                     const config::NodeConfig& config,
-                                    const security::KeyStore& keys) {
+                                    const security::KeyStore& keys,
+                                    const ExitReporter& exit_reporter) {
   const host::Path map_directory = config.data_directory / "map";
   TRY(host::CreateDirectories(config.data_directory, 0700));
   TRY(host::CreateDirectories(map_directory));
@@ -94,8 +95,13 @@ Result<HostResources> OpenResources(real_runtime::RealEventLoop& loop,
     const security::Credentials& credentials = keys.GetCredentials();
     const etcd::EtcdKeys etcd_keys{credentials.cluster_id, credentials.DeriveEtcdPrivateKey(),
                                    keys.ListEtcdKeys()};
-    resources.etcd = TRY(etcd::EtcdSupervisor::Start(
-        {GetEtcdDirectory(config), etcd_keys, config.address, config.controllers, config.name}));
+    resources.etcd =
+        TRY(etcd::EtcdSupervisor::Start({.directory = GetEtcdDirectory(config),
+                                         .keys = etcd_keys,
+                                         .address = config.address,
+                                         .controllers = config.controllers,
+                                         .node_name = config.name,
+                                         .launcher_descriptor = exit_reporter.GetDescriptor()}));
     resources.consensus_store = resources.etcd->CreateStore();
   }
   return resources;
@@ -180,14 +186,17 @@ Result<> RunDaemon(const config::NodeConfig& config) {
   real_runtime::RealEventLoop loop(loop_options);
   host::PauseDetector pause_detector([&loop] { return loop.GetTime(); },
                                      host::OpenReferenceClock());
-  const HostResources resources = TRY(OpenResources(loop, config, *keys));
+  node::NodeOptions options = MakeNodeOptions(config, *keys, *authenticator);
+  options.controller.process = cluster::ProcessToken{loop.GenerateRandom() | 1};
+  const ExitReporter exit_reporter = TRY(ExitReporter::Start(config, options.controller.process));
+  const HostResources resources = TRY(OpenResources(loop, config, *keys, exit_reporter));
   const std::unique_ptr<node::Node> node = TRY(node::Node::Start(
       {loop, *resources.network, MakeDiskOpener(loop, config), resources.consensus_store.get(),
        resources.map_storage.get(), resources.configuration_storage.get(),
        std::bind_front(ReportControllers, resources.etcd.get()),
        [&resources] { return resources.etcd->IsVoting(); },
        std::bind_front(&host::PauseDetector::GetPausedTime, &pause_detector)},
-      MakeNodeOptions(config, *keys, *authenticator)));
+      std::move(options)));
   const security::KeyService key_service(
       loop, *resources.network, node->GetRpcEndpoint(), *keys,
       MakeKeyServiceOptions(config, *node, resources.etcd.get()));
@@ -197,7 +206,7 @@ Result<> RunDaemon(const config::NodeConfig& config) {
        std::bind_front(&node::Node::GetControllers, node.get())});
   // Mounted before the node has joined, so that early callers stall instead of writing into the
   // directory underneath.
-  NodeMount mount(loop, node->GetFileSystem(), config);
+  NodeMount mount(loop, node->GetFileSystem(), config, exit_reporter);
   TRY(mount.MountAtStart());
   Monitor monitor(loop, *node, mount.GetStatistics(), config);
   const std::unique_ptr<AdminServer> admin_server = TRY(AdminServer::Start(

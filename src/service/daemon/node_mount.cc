@@ -65,13 +65,18 @@ Result<> NodeMount::MountAt(const host::Path& mount_point) {
                                                .source = GetMountSource(config_),
                                                .allows_other_users = config_.allows_other_users,
                                                .statistics = statistics_})));
+  exit_reporter_.RecordMount();  // The loop has not run, so no request has been answered.
   mount_point_ = mount_point;
   Log(LogLevel::kInfo, "mounted at {:?}", mount_point.string());
   return {};
 }
 
 void NodeMount::Disconnect() {
-  if (!mounts_.empty()) mounts_.back()->Disconnect();
+  if (mounts_.empty()) return;
+  // A connection that was aborted takes no invalidation.
+  const bool was_mounted = mounts_.back()->IsMounted();
+  mounts_.back()->Disconnect();
+  if (was_mounted) exit_reporter_.RecordInvalidation();
 }
 
 Result<> NodeMount::Unmount() {

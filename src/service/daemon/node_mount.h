@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "config/node_config.h"
+#include "daemon/exit_reporter.h"
 #include "fuse/mount.h"
 
 namespace wutong::daemon {
@@ -19,8 +20,10 @@ Result<> ReserveMountPoint(const config::NodeConfig& config, const host::Path& c
 class NodeMount {
  public:
   NodeMount(real_runtime::RealEventLoop& loop, fs::FileSystem& file_system,
-            const config::NodeConfig& config)
-      : loop_(loop), file_system_(file_system), config_(config) {}
+            const config::NodeConfig& config, const ExitReporter& exit_reporter)
+      : loop_(loop), file_system_(file_system), config_(config), exit_reporter_(exit_reporter) {}
+  NodeMount(const NodeMount&) = delete;
+  ~NodeMount() { Disconnect(); }
 
   // Mounts at the configured mount point. Without one, replaces the dead mount that this node
   // has left, if there is one.
@@ -37,6 +40,7 @@ class NodeMount {
   real_runtime::RealEventLoop& loop_;
   fs::FileSystem& file_system_;
   const config::NodeConfig& config_;
+  const ExitReporter& exit_reporter_;
   std::shared_ptr<fuse::RequestStatistics> statistics_ =
       std::make_shared<fuse::RequestStatistics>();
   host::Path mount_point_;

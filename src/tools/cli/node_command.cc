@@ -7,7 +7,9 @@
 #include "cli/local_keys.h"
 #include "cli/node_process.h"
 #include "daemon/daemon.h"
+#include "daemon/exit_reporter.h"
 #include "etcd/etcd_directory.h"
+#include "etcd/etcd_launcher.h"
 
 namespace wutong::cli {
 namespace {
@@ -134,6 +136,13 @@ void PrintNodes(const monitor::Json& nodes) {
 }  // namespace
 
 void AddNodeCommands(CLI::App& app) {
+  // The empty group hides these commands, which only a node runs.
+  SetAction(*app.add_subcommand(daemon::kExitReporterCommand)->group(""), daemon::RunExitReporter);
+  CLI::App& launcher = *app.add_subcommand(etcd::kEtcdLauncherCommand)->group("");
+  auto& etcd_arguments = CreateArguments<std::vector<std::string>>(launcher);
+  launcher.add_option("ARGUMENTS", etcd_arguments)->required();
+  SetAction(launcher, [&etcd_arguments] { return etcd::RunEtcdLauncher(etcd_arguments); });
+
   CLI::App& node = *app.add_subcommand("node", "Run this machine's node, or manage any node");
   node.require_subcommand(1);
   AddProcessCommand(node, "run", "Run the node in the foreground, until SIGTERM or SIGINT",

@@ -1,0 +1,54 @@
+#include "etcd/etcd_launcher.h"
+
+#include <sys/prctl.h>
+#include <sys/wait.h>
+
+#include <algorithm>
+#include <csignal>
+
+#include "etcd/etcd_arguments.h"
+#include "etcd/etcd_client.h"
+#include "host/child_process.h"
+#include "runtime/network.h"
+
+namespace wutong::etcd {
+namespace {
+
+Result<> HandOverLeadership(const std::vector<std::string>& arguments) {
+  const auto get_option = [&](std::string_view prefix) {
+    const auto argument = std::ranges::find_if(
+        arguments, [&](const std::string& entry) { return entry.starts_with(prefix); });
+    return argument == arguments.end() ? "" : argument->substr(prefix.size());
+  };
+  const HostAndPort client = TRY(ParseAddress(get_option("--advertise-client-urls=https://")));
+  return EtcdClient(
+             {get_option("--trusted-ca-file="), get_option("--cert-file="),
+              get_option("--key-file=")},
+             {host::SocketAddress{client.host, client.port}.AddToPort(-kEtcdClientPortOffset)})
+      .HandOverLeadership();
+}
+
+}  // namespace
+
+Result<> RunEtcdLauncher(const std::vector<std::string>& arguments) {
+  prctl(PR_SET_NAME, "wutong-etcd");
+  sigset_t signals;
+  sigemptyset(&signals);
+  sigaddset(&signals, SIGTERM);
+  sigaddset(&signals, SIGCHLD);
+  sigprocmask(SIG_BLOCK, &signals, nullptr);
+  prctl(PR_SET_PDEATHSIG, SIGTERM);
+  const pid_t pid = TRY(host::StartChildProcess(
+      {.arguments = arguments, .environment = {kEtcdEnvironment}, .dies_with_parent = true}));
+  for (int signal_number = 0; sigwait(&signals, &signal_number) != 0 || signal_number != SIGTERM;) {
+    if (int status = 0; waitpid(pid, &status, WNOHANG) != 0) {
+      return MakeError(ErrorCode::kUnavailable, "etcd exited with wait status {}", status);
+    }
+  }
+  std::ignore = HandOverLeadership(arguments);  // Otherwise the other members elect a leader.
+  kill(pid, SIGKILL);
+  waitpid(pid, nullptr, 0);
+  return {};
+}
+
+}  // namespace wutong::etcd

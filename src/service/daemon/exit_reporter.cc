@@ -1,0 +1,102 @@
+#include "daemon/exit_reporter.h"
+
+#include <absl/strings/numbers.h>
+#include <poll.h>
+#include <sys/prctl.h>
+#include <sys/socket.h>
+#include <sys/syscall.h>
+#include <sys/wait.h>
+
+#include <array>
+#include <climits>
+#include <csignal>
+
+#include "cluster/exit_reports.h"
+#include "daemon/node_keys.h"
+#include "fuse/exit_confirmation.h"
+#include "fuse/watchdog.h"
+#include "host/child_process.h"
+#include "security/cluster_client.h"
+
+namespace wutong::daemon {
+namespace {
+
+// The descriptors of the child.
+constexpr int kSocketDescriptor = STDERR_FILENO + 1;
+constexpr int kNodePidDescriptor = kSocketDescriptor + 1;
+
+// The first message on the socket. Each later one is kMountByte or a confirmation.
+struct ReporterSettings {
+  cluster::ProcessToken process{};
+  std::string credentials_file;
+  std::string data_directory;
+};
+constexpr char kMountByte = 'm';
+
+// Returns whether the kernel's caches of each of the node's mounts were invalidated.
+bool WaitForNodeExit() {
+  int mount_count = 0;
+  char byte = 0;
+  ssize_t size = 0;
+  while ((size = TEMP_FAILURE_RETRY(read(kSocketDescriptor, &byte, 1))) > 0) {
+    mount_count += byte == kMountByte ? 1 : -1;
+  }
+  pollfd node_exit{.fd = kNodePidDescriptor, .events = POLLIN};
+  return TEMP_FAILURE_RETRY(poll(&node_exit, 1, /*timeout=*/-1)) == 1 &&
+         (node_exit.revents & POLLIN) != 0 && size == 0 && mount_count == 0;
+}
+
+}  // namespace
+
+Result<> RunExitReporter() {
+  prctl(PR_SET_NAME, "wutong-exit");
+  std::string message(3 * PATH_MAX, '\0');
+  message.resize(std::max<ssize_t>(0, read(kSocketDescriptor, message.data(), message.size())));
+  const auto settings = TRY(Decode<ReporterSettings>(Buffer::CopyFrom(message)));
+  const security::KeyFiles files{settings.credentials_file, settings.data_directory};
+  TRY(files.LoadKeyStore());  // Initializes OpenSSL while no peer is waiting.
+  if (!WaitForNodeExit()) {
+    Log(LogLevel::kInfo,
+        "the node has exited, but its kernel may have caches; peers wait for its lease");
+    return {};
+  }
+  const std::unique_ptr<security::KeyStore> keys = TRY(files.LoadKeyStore());
+  std::vector<Address> controllers;
+  for (const cluster::KeyRecord& record : keys->ListControllers()) {
+    controllers.push_back(record.address);
+  }
+  real_runtime::RealEventLoop loop({.max_poll_duration = 0ns});
+  const security::ClusterClient client(loop, *keys);
+  loop.RunTask(cluster::ReportProcessExit(client.GetEndpoint(), controllers, settings.process));
+  return {};
+}
+
+Result<ExitReporter> ExitReporter::Start(const config::NodeConfig& config,
+                                         cluster::ProcessToken process) {
+  const real_runtime::OwnedDescriptor pidfd(static_cast<int>(syscall(SYS_pidfd_open, getpid(), 0)));
+  std::array<int, 2> sockets{};
+  if (!pidfd || socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, sockets.data()) != 0) {
+    return host::MakeSystemError("start", kExitReporterCommand);
+  }
+  real_runtime::OwnedDescriptor own_socket(sockets[0]);
+  const real_runtime::OwnedDescriptor child_socket(sockets[1]);
+  const Buffer settings =
+      Encode(ReporterSettings{process, config.credentials_file, config.data_directory});
+  if (write(own_socket.Get(), settings.data(), settings.size()) < 0) {
+    return host::MakeSystemError("start", kExitReporterCommand);
+  }
+  std::ignore = TRY(host::StartChildProcess({.arguments = {"/proc/self/exe", kExitReporterCommand},
+                                             .descriptors = {child_socket.Get(), pidfd.Get()}}));
+  fuse::Watchdog::SetExitSocket(own_socket.Get());
+  return ExitReporter(std::move(own_socket));
+}
+
+// If the child has exited, it reports nothing.
+void ExitReporter::RecordMount() const {
+  CHECK(TEMP_FAILURE_RETRY(send(socket_.Get(), &kMountByte, 1, MSG_NOSIGNAL)) == 1 ||
+        errno == EPIPE || errno == ECONNRESET);
+}
+
+void ExitReporter::RecordInvalidation() const { fuse::ConfirmInvalidation(socket_.Get()); }
+
+}  // namespace wutong::daemon

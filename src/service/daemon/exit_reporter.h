@@ -1,0 +1,34 @@
+#pragma once
+
+#include "cluster/process_token.h"
+#include "config/node_config.h"
+
+namespace wutong::daemon {
+
+// The command of this executable that calls RunExitReporter.
+inline constexpr char kExitReporterCommand[] = "report-exit";
+
+// Runs as the child of an ExitReporter, and returns after the node has exited.
+Result<> RunExitReporter();
+
+// A child process that tells the controllers when this process has exited, so that they fence it
+// without waiting for its lease. It outlives this object. See docs/failover.md.
+class ExitReporter {
+ public:
+  static Result<ExitReporter> Start(const config::NodeConfig& config,
+                                    cluster::ProcessToken process);
+
+  // The report waits until every process has closed its copy of this descriptor.
+  int GetDescriptor() const { return socket_.Get(); }
+  // No report is sent unless each RecordMount has a RecordInvalidation, or a
+  // fuse::ConfirmInvalidation of GetDescriptor() by another process.
+  void RecordMount() const;
+  void RecordInvalidation() const;
+
+ private:
+  explicit ExitReporter(real_runtime::OwnedDescriptor socket) : socket_(std::move(socket)) {}
+
+  real_runtime::OwnedDescriptor socket_;
+};
+
+}  // namespace wutong::daemon
