@@ -37,9 +37,9 @@ struct IndexRow {
 
   size_t GetStoredSize() const { return kOverhead + value.size(); }
 
-  Subtree GetChild() const { return LoadFixed<Subtree>(value.data()); }
+  Subtree GetChild() const { return LoadFixed<Subtree>(&value.front()); }
 
-  Version GetVersion() const { return LoadFixed<Version>(value.data()); }
+  Version GetVersion() const { return LoadFixed<Version>(&value.front()); }
   bool IsTombstone() const { return value.size() == sizeof(Version); }
   // Leaves `data` empty, also for an inline block.
   Entry GetEntryWithoutData() const;
