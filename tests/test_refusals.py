@@ -1,7 +1,5 @@
 """A node refuses bad files and peers without the key, names the cause, and changes nothing."""
 
-import hashlib
-import hmac
 import re
 import socket
 import struct
@@ -10,7 +8,7 @@ import pytest
 
 from local_cluster import publish_files, run_wutong, verify_files
 
-WIRE_VERSION = 1
+WIRE_VERSION = 2
 FRAME_HEADER = struct.Struct("<8sII")  # Of the store: magic, payload size, CRC32C.
 
 
@@ -29,6 +27,14 @@ def connect_to_node(cluster):
 
 def encode_frame(payload):
     return struct.pack("<I", len(payload)) + payload
+
+
+def encode_hello(public_key):
+    """Claims `public_key` for the client and the server, and has no valid TLS flight."""
+    tls_flight = b"not a ClientHello"
+    claim = bytes([0]) + 2 * (bytes([len(public_key)]) + public_key) + bytes([0])
+    message = claim + bytes([True, len(tls_flight)]) + tls_flight
+    return encode_frame(bytes([WIRE_VERSION, WIRE_VERSION, 0, len(message)]) + message + bytes([0]))
 
 
 def receive_frames(connection):
@@ -86,29 +92,29 @@ def test_node_with_another_key_cannot_join(create_cluster):
                     .replace("'node1'", "'outsider'").replace('"node1"', '"outsider"'))
     (other_cluster.get_data_directory(1) / "map/controllers").unlink()
     result = run_wutong("node", "run", "--config", path, check=False)
-    assert result.returncode == 1 and "different cluster key" in result.stderr
+    assert result.returncode == 1 and "refuse the key of node" in result.stderr
     assert [node["name"] for node in cluster.get_status()["nodes"]] == ["node0", "node1"]
     assert cluster.get_metrics(0)["rpc_rejected_connections_total"] > 0
 
 
 @pytest.mark.parametrize("method", [1, 22, 40], ids=["join", "read_block", "take_lock"])
-@pytest.mark.parametrize("key", [None, b"wrong key"])
-def test_request_without_the_key_gets_no_response(shared_cluster, method, key):
+@pytest.mark.parametrize("is_key_registered", [False, True])
+def test_request_without_the_key_gets_no_response(shared_cluster, method, is_key_registered):
+    public_key = bytes(range(32))
+    if is_key_registered:
+        with connect_to_node(shared_cluster) as connection:
+            connection.sendall(encode_hello(public_key))
+            public_key = receive_frames(connection)[0][5:37]  # The node's own.
     rejection_count = shared_cluster.get_metrics(0).get("rpc_rejected_connections_total", 0)
     with connect_to_node(shared_cluster) as connection:
-        nonce = bytes(16)
-        connection.sendall(encode_frame(bytes([WIRE_VERSION, 16]) + nonce + bytes([0, 0])))
-        server_nonce = connection.recv(56, socket.MSG_WAITALL)[6:22]
-        frames = b""
-        if key:
-            proof = hmac.digest(key, b"wutong client " + server_nonce + nonce, hashlib.sha256)
-            frames = encode_frame(bytes([32]) + proof)
-        connection.sendall(frames + encode_frame(bytes([0, 1, method, 0, 1, 1, 1, 1, 0, 1])))
-        assert receive_frames(connection) == []
+        connection.sendall(encode_hello(public_key) + encode_frame(bytes([0]))
+                           + encode_frame(bytes([0, 1, method, 0, 1, 1, 1, 1, 0, 1])))
+        (hello,) = receive_frames(connection)
+    assert (b"TLS handshake failed" if is_key_registered else b"not in the cluster's") in hello
     assert shared_cluster.get_metrics(0)["rpc_rejected_connections_total"] == rejection_count + 1
 
 
-@pytest.mark.parametrize("data", [b"\xff\xff\xff\x7f", encode_frame(bytes(513)), encode_frame(b""),
+@pytest.mark.parametrize("data", [b"\xff\xff\xff\x7f", encode_frame(bytes(4097)), encode_frame(b""),
                                   encode_frame(b"\xff" * 20), b"GET / HTTP/1.0\r\n\r\n"],
                          ids=["2GiB", "oversized", "empty", "malformed", "http"])
 def test_bad_frame_closes_connection(shared_cluster, directories, data):

@@ -154,12 +154,12 @@ class ServerSession final : public NodeSession {
     }
     const auto* claim = std::get_if<NodeClaim>(&claim_);
     if (claim == nullptr) return DeriveSharedKeySecret(GetKeys());
+    std::ignore = TRY(GetNodeRole(GetKeys(), claim->client_key));
     if (claim->server_key != GetKeys().GetOwnLinkKey() ||
         (!claim->server_address.empty() && claim->server_address != own_address_)) {
       return MakeError(ErrorCode::kUnauthenticated, "the client expects another node at {}",
                        own_address_);
     }
-    std::ignore = TRY(GetNodeRole(GetKeys(), claim->client_key));
     return DeriveLinkSecret(GetKeys(), claim->client_key, *claim);
   }
 

@@ -172,6 +172,8 @@ Task<Result<>> ServeUntilStopped(real_runtime::RealEventLoop& loop, node::Node& 
 
 Result<> RunDaemon(const config::NodeConfig& config) {
   SetLogLevel(GetEnvironmentLogLevel().value_or(ParseLogLevel(config.log_level).value()));
+  // Fails before anything is created. OpenKeyStore may write, so it needs the pid file's lock.
+  TRY(security::ReadCredentials(config.credentials_file));
   TRY(host::CreateDirectories(config.runtime_directory));
   const real_runtime::OwnedDescriptor pid_file =
       TRY(host::LockPidFile(config.runtime_directory / kPidFile));
