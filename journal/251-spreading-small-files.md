@@ -27,3 +27,16 @@ when its inode goes home.
 **A stall that this exposed.** Smaller reservations mean that a node locks a group's header more often. A peer that had striped a directory kept those
 locks cached, and when it died with its log in a lost group, creates on a healthy node waited for ever. A node now releases a header after 0.5 s, and
 avoids a group whose header takes over 250 ms.
+
+**Large files avoid the log's group.** Both rotations started at the same group, so a node's first large file always shared its log's replicas. The
+loss of that pair stalled 23 other frames, which the dead node still had locked. That remains true of whichever pair holds a log.
+
+**Cost.** Eight nodes on one machine published 64 KiB files by rename into 32 directories, offered at 1,500/s. The counts are for the whole run,
+with read-back and deletion, per publish. The runs alternated at a load average of 58 to 63 on 32 cores, so the rates resolve nothing.
+
+| | Remote calls | Flushes | Node CPU | Publishes/s |
+| --- | --- | --- | --- | --- |
+| Before | 13.58, 12.78, 13.03 | 3.22, 3.33, 3.23 | 6.5, 5.6, 5.9 ms | 1,051, 1,410, 1,313 |
+| With rotation and reservations | 14.29, 13.08, 12.71 | 3.36, 3.25, 3.12 | 6.7, 5.7, 5.9 ms | 845, 1,266, 1,438 |
+
+No attachment needed a flush of its own, and each node ran one survey.

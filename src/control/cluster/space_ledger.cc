@@ -1,6 +1,6 @@
 #include "cluster/space_ledger.h"
 
-#include <numeric>
+#include "cluster/usable_bytes.h"
 
 namespace wutong::cluster {
 
@@ -78,21 +78,12 @@ SpaceLedger::SpaceLedger(const ClusterMap& map, const PlacementInputs& inputs)
   usable_bytes_ = ComputeUsableBytes();
 }
 
-// A failure domain holds at most one copy of the data, so its capacity beyond that is unusable.
 int64_t SpaceLedger::ComputeUsableBytes() const {
   std::vector<int64_t> domain_bytes(accounts_.size() + 1);
   for (const DiskAccount& disk : accounts_) {
     if (!disk.is_lost && !disk.is_draining) domain_bytes[disk.domain] += disk.capacity_bytes;
   }
-  std::erase(domain_bytes, 0);
-  std::ranges::sort(domain_bytes);
-  int64_t total_bytes = std::reduce(domain_bytes.begin(), domain_bytes.end());
-  int64_t copy_count = std::min<int64_t>(map_.replica_count, domain_bytes.size());
-  for (; copy_count > 1 && domain_bytes.back() * copy_count > total_bytes; --copy_count) {
-    total_bytes -= domain_bytes.back();
-    domain_bytes.pop_back();
-  }
-  return copy_count == 0 ? 0 : total_bytes / copy_count;
+  return cluster::ComputeUsableBytes(std::move(domain_bytes), map_.replica_count);
 }
 
 uint32_t SpaceLedger::CountUnplacedReplicas(const GroupRecord& group) const {
