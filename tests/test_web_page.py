@@ -1,5 +1,6 @@
 """The web page in headless Chromium."""
 
+import contextlib
 import json
 import os
 import shutil
@@ -8,6 +9,7 @@ import threading
 import pytest
 from selenium import webdriver
 from selenium.webdriver.chrome.service import Service
+from selenium.webdriver.common.keys import Keys
 
 import synthetic_overview
 from background_load import keep_creating_files
@@ -67,10 +69,12 @@ def test_page_follows_real_cluster_and_keeps_names_as_text(cluster, browser):
     assert ESCAPED_PATH[1:] in run_wutong("info", directories[0] / "absent", check=False).stderr
 
     cluster.kill_nodes(2)
-    wait_until(lambda: get_texts(browser, "#map .down") == ["node2\ndown\ndisk 0% used"])
+    wait_until(lambda: get_texts(browser, "#map .down") == ["node2\ndown\ndisk use unknown"])
     assert "NODE_DOWN" in get_texts(browser, "#warnings b")
     cluster.kill_nodes(0)
     wait_until(lambda: get_texts(browser, "#warnings b") == ["NO_CONTROLLER"])
+    assert get_texts(browser, ".headline") == ["Unknown"] * 4
+    assert get_texts(browser, "#legend > span")[0].endswith("3 in an unknown state")
     cluster.kill_nodes(1)
     wait_until(lambda: get_texts(browser, "#health") == ["this node does not answer"])
 
@@ -84,21 +88,70 @@ def test_failed_write_is_counted_and_logged_with_escaped_name(create_cluster):
     assert ESCAPED_PATH in log and "\x1b" not in log
 
 
-@pytest.mark.parametrize("has_racks", [True, False])
-def test_map_of_600_nodes_fits_one_screen(browser, has_racks):
+@contextlib.contextmanager
+def open_synthetic_page(browser, has_racks=True):
     with synthetic_overview.create_server(has_racks) as server:
         threading.Thread(target=server.serve_forever, daemon=True).start()
         browser.get("http://{}:{}/".format(*server.server_address))
         wait_until(lambda: len(get_texts(browser, "#map .node")) == 600)
+        yield
+        browser.get("about:blank")
+        server.shutdown()
+
+
+def get_bottom_position(browser, element_id):
+    return browser.execute_script(
+        "return document.getElementById(arguments[0]).getBoundingClientRect().bottom", element_id)
+
+
+def wait_for_refresh(browser):
+    source = get_texts(browser, "#source")
+    wait_until(lambda: get_texts(browser, "#source") != source)
+
+
+@pytest.mark.parametrize("has_racks", [True, False])
+def test_map_of_600_nodes_fits_one_screen(browser, has_racks):
+    with open_synthetic_page(browser, has_racks):
         assert get_texts(browser, "#map .down") == ["×"] * 4
         assert len(get_texts(browser, "#map .domain-nodes")) == 15
         assert get_texts(browser, "#resync .headline") == ["60%, 9 min left"]
-        assert browser.execute_script(
-            "return document.getElementById('legend').getBoundingClientRect().bottom") < 720
+        assert get_texts(browser, "#capacity .headline")[0].endswith(" TiB free")
+        assert get_bottom_position(browser, "legend") < 720
+        assert len(get_texts(browser, "#directories td")[0]) > 80
+        assert get_bottom_position(browser, "latency-chart") < 900
         browser.find_element("id", "filter").send_keys("render342")
         assert len(get_texts(browser, "#map .node:not(.filtered)")) == 1
         assert get_texts(browser, "#node-detail")[0].startswith("render342 (10.0.8.22:7400): down")
         browser.find_element("css selector", "option[value=disk]").click()
         assert len(get_texts(browser, "#map .scaled")) == 595
-        browser.get("about:blank")
-        server.shutdown()
+
+
+def test_refresh_keeps_focus_and_selected_text(browser):
+    with open_synthetic_page(browser):
+        browser.find_element("id", "operation").click()
+        wait_for_refresh(browser)
+        assert len(get_texts(browser, "#operation:focus:open")) == 1
+        browser.switch_to.active_element.send_keys(Keys.ESCAPE)
+
+        browser.execute_script("getSelection().selectAllChildren(document.querySelector('li b'))")
+        wait_for_refresh(browser)
+        assert browser.execute_script("return getSelection().toString()") == "NODE_DOWN"
+
+
+def test_keyboard_selects_nodes(browser):
+    with open_synthetic_page(browser):
+        browser.find_element("id", "map-mode").send_keys(Keys.TAB)
+        browser.switch_to.active_element.send_keys(Keys.ARROW_RIGHT)
+        wait_for_refresh(browser)
+        label = browser.switch_to.active_element.get_dom_attribute("aria-label")
+        assert label.startswith("render001 ")
+        assert get_texts(browser, "#node-detail")[0].startswith("render001 ")
+
+
+def test_page_fits_a_phone(browser):
+    browser.execute_cdp_cmd("Emulation.setDeviceMetricsOverride",
+                            {"width": 390, "height": 844, "deviceScaleFactor": 1, "mobile": False})
+    with open_synthetic_page(browser):
+        page_width = browser.execute_script("return document.documentElement.scrollWidth")
+    browser.execute_cdp_cmd("Emulation.clearDeviceMetricsOverride", {})
+    assert page_width <= 390

@@ -50,6 +50,7 @@ struct DiskSummary {
 struct NodeStatus {
   NodeId id = 0;
   NodeRecord record;
+  bool has_reported = true;        // False while a new controller has yet to hear from it.
   bool is_responsive = false;      // It is live and its heartbeats arrive.
   std::vector<DiskSummary> disks;  // Without the removed ones.
   ResyncProgress resync;
@@ -69,6 +70,7 @@ struct ClusterStatus {
   Address active_controller;
   uint32_t replica_count = 0;
   ClusterSpace space;
+  bool has_all_group_sizes = true;  // Otherwise, `space.used_bytes` is too low.
   // The replicas that no disk can take, and the raw bytes that the disks lack.
   uint32_t unplaced_replica_count = 0;
   uint64_t missing_bytes = 0;

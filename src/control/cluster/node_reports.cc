@@ -7,8 +7,22 @@ namespace wutong::cluster {
 
 namespace {
 
-ClusterSpace ComputeSpace(const SpaceLedger& ledger) {
-  const uint64_t used_bytes = ledger.GetUsedBytes();
+// Returns nullopt if no complete replica of `group` has reported to this controller.
+std::optional<uint64_t> FindGroupBytes(const ClusterMap& map, const SpaceLedger& ledger,
+                                       GroupId group) {
+  if (const uint64_t byte_count = ledger.GetGroupBytes(group)) return byte_count;
+  for (const Replica& replica : map.groups[group].write_set) {
+    const DiskAccount& disk = ledger[replica.disk];
+    if (replica.is_complete && disk.status != nullptr) return disk.GetStoredBytes(group);
+  }
+  return std::nullopt;
+}
+
+ClusterSpace ComputeSpace(const ClusterMap& map, const SpaceLedger& ledger) {
+  uint64_t used_bytes = 0;
+  for (size_t id = 0; id < map.groups.size(); ++id) {
+    used_bytes += FindGroupBytes(map, ledger, id).value_or(0);
+  }
   return {std::max<uint64_t>(ledger.GetUsableBytes(), used_bytes), used_bytes};
 }
 
@@ -50,7 +64,7 @@ void NodeReports::Summarize(const ClusterMap& map, const PlacementInputs& inputs
   std::erase_if(bounds_,
                 [&](const auto& entry) { return !map.incarnations.contains(entry.first); });
   const SpaceLedger ledger(map, inputs);
-  space_ = ledger.HasAllReports() ? ComputeSpace(ledger) : ClusterSpace();
+  space_ = ledger.HasAllReports() ? ComputeSpace(map, ledger) : ClusterSpace();
   std::string utilization;
   for (const DiskAccount& disk : ledger.GetAccounts()) {
     // An unused id counts as empty, because a new disk may get it before the next summary.
@@ -66,12 +80,13 @@ ClusterStatus NodeReports::MakeStatus(const ClusterMap& map, const PlacementInpu
   ClusterStatus status{.health = ComputeHealth(map),
                        .epoch = map.epoch,
                        .replica_count = map.replica_count,
-                       .space = ComputeSpace(ledger),
+                       .space = ComputeSpace(map, ledger),
                        .unplaced_replica_count = ledger.CountUnplacedReplicas(),
                        .missing_bytes = static_cast<uint64_t>(ledger.ComputeMissingBytes()),
                        .group_count = static_cast<uint32_t>(map.groups.size())};
   std::map<DiskId, DiskSummary> disks;
   for (size_t id = 0; id < map.groups.size(); ++id) {
+    status.has_all_group_sizes &= FindGroupBytes(map, ledger, id).has_value();
     if (!map.IsWritable(id)) {
       status.unavailable_groups.push_back(id);
     } else if (!map.IsHealthy(id)) {
@@ -96,6 +111,7 @@ ClusterStatus NodeReports::MakeStatus(const ClusterMap& map, const PlacementInpu
     NodeStatus& node = status.nodes.emplace_back(std::move(nodes[id]));
     node.id = id;
     node.record = record;
+    node.has_reported = record.incarnation == 0 || reports_.contains(id);
     node.is_responsive = record.incarnation != 0 && inputs.is_responsive(id);
     if (record.incarnation != 0 && !node.is_responsive) {
       status.health = std::max(status.health, ClusterHealth::kDegraded);

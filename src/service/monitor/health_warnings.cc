@@ -143,10 +143,13 @@ std::vector<HealthWarning> ListHealthWarnings(const cluster::ClusterStatus& stat
   }
   warn_about_nodes("NODE_DOWN", "down", "start it, or delete it with 'wutong node remove NAME'",
                    IsDown);
-  warn_about_nodes(
-      "NODE_UNRESPONSIVE", "heartbeats overdue",
-      "check its network and load; it is fenced when its lease expires",
-      [](const cluster::NodeStatus& node) { return !IsDown(node) && !node.is_responsive; });
+  warn_about_nodes("NODE_UNRESPONSIVE", "heartbeats overdue",
+                   "check its network and load; it is fenced when its lease expires",
+                   [](const cluster::NodeStatus& node) {
+                     return !IsDown(node) && node.has_reported && !node.is_responsive;
+                   });
+  warn_about_nodes("NODE_UNKNOWN", "no report to the new controller yet", "wait a few seconds",
+                   [](const cluster::NodeStatus& node) { return !node.has_reported; });
   warn_about_nodes(
       "NODE_ON_PROBATION", "failed repeatedly",
       "read its log; it gets its replicas back when it has kept running, after 10 minutes at most",
@@ -159,7 +162,8 @@ std::vector<HealthWarning> ListHealthWarnings(const cluster::ClusterStatus& stat
     warn_about_nodes("CONTROLLER_NOT_VOTING", "etcd member not voting",
                      "stop no controller; wait, or read etcd/etcd.log in its data directory",
                      [](const cluster::NodeStatus& node) {
-                       return node.record.is_controller && !IsDown(node) && !node.is_voting;
+                       return node.record.is_controller && !IsDown(node) && node.has_reported &&
+                              !node.is_voting;
                      });
   }
   if (auto warning = CheckMajorityMargin(status)) warnings.push_back(*std::move(warning));

@@ -121,8 +121,10 @@ std::string FormatClusterMetrics(const Result<cluster::ClusterStatus>& status) {
   if (!status) return writer.TakeText();
   writer.AddScalar("cluster_capacity_bytes", "Capacity for file data, after replication.",
                    status->space.capacity_bytes);
-  writer.AddScalar("cluster_used_bytes", "Stored bytes, counting each replicated byte once.",
-                   status->space.used_bytes);
+  if (status->has_all_group_sizes) {
+    writer.AddScalar("cluster_used_bytes", "Stored bytes, counting each replicated byte once.",
+                     status->space.used_bytes);
+  }
   writer.AddScalar("cluster_groups", "Placement groups.", status->group_count);
   writer.AddScalar("cluster_degraded_groups", "Available groups with too few complete replicas.",
                    status->degraded_group_count);
@@ -134,6 +136,7 @@ std::string FormatClusterMetrics(const Result<cluster::ClusterStatus>& status) {
                    status->resync.remaining_bytes);
   writer.BeginFamily("cluster_node_up", "1 if the node is a member and its heartbeats arrive.");
   for (const cluster::NodeStatus& node : status->nodes) {
+    if (!node.has_reported) continue;
     writer.AddSample(FormatLabel("node", node.record.name), node.is_responsive ? 1 : 0);
   }
   return writer.TakeText();

@@ -3,8 +3,9 @@
 namespace wutong::monitor {
 namespace {
 
-Json ConvertResync(const cluster::ResyncProgress& resync) {
-  return {{"copied_bytes", resync.copied_bytes},
+Json ConvertResync(const cluster::ResyncProgress& resync, uint32_t replica_count) {
+  return {{"replica_count", replica_count},
+          {"copied_bytes", resync.copied_bytes},
           {"remaining_bytes", resync.remaining_bytes},
           {"bytes_per_second", resync.bytes_per_second},
           {"remaining_seconds", resync.bytes_per_second == 0
@@ -14,6 +15,7 @@ Json ConvertResync(const cluster::ResyncProgress& resync) {
 
 std::string_view GetStateName(const cluster::NodeStatus& node) {
   if (node.record.incarnation == 0) return "down";
+  if (!node.has_reported) return "unknown";
   return node.is_responsive ? "up" : "unresponsive";
 }
 
@@ -43,7 +45,9 @@ Json ConvertNode(const cluster::NodeStatus& node) {
     disks.push_back(ConvertDisk(node, disk));
     if (disk.record.state == cluster::DiskState::kFailed) continue;
     sum.record.capacity_bytes += disk.record.capacity_bytes;
-    *sum.used_bytes += disk.used_bytes.value_or(0);
+    sum.used_bytes = sum.used_bytes && disk.used_bytes
+                         ? std::optional(*sum.used_bytes + *disk.used_bytes)
+                         : std::nullopt;
     sum.replica_count += disk.replica_count;
     sum.incomplete_replica_count += disk.incomplete_replica_count;
   }
@@ -59,11 +63,11 @@ Json ConvertNode(const cluster::NodeStatus& node) {
           {"is_draining", node.record.is_draining},
           {"has_disk", !node.disks.empty()},
           {"capacity_bytes", sum.record.capacity_bytes},
-          {"used_bytes", *sum.used_bytes},
+          {"used_bytes", sum.used_bytes ? Json(*sum.used_bytes) : Json()},
           {"replica_count", sum.replica_count},
           {"incomplete_replica_count", sum.incomplete_replica_count},
           {"disks", std::move(disks)},
-          {"resync", ConvertResync(node.resync)}};
+          {"resync", ConvertResync(node.resync, sum.incomplete_replica_count)}};
 }
 
 }  // namespace
@@ -95,6 +99,9 @@ Json ConvertStatusToJson(const Result<cluster::ClusterStatus>& result,
   }
   Json nodes = Json::array();
   for (const cluster::NodeStatus& node : status.nodes) nodes.push_back(ConvertNode(node));
+  uint32_t incomplete_replica_count = 0;
+  for (const Json& node : nodes)
+    incomplete_replica_count += node.value("incomplete_replica_count", 0);
   std::sort(nodes.begin(), nodes.end(), [](const Json& left, const Json& right) {
     return strverscmp(left.at("name").get_ref<const std::string&>().c_str(),
                       right.at("name").get_ref<const std::string&>().c_str()) < 0;
@@ -106,14 +113,14 @@ Json ConvertStatusToJson(const Result<cluster::ClusterStatus>& result,
           {"active_controller", status.active_controller},
           {"replica_count", status.replica_count},
           {"capacity_bytes", status.space.capacity_bytes},
-          {"used_bytes", status.space.used_bytes},
+          {"used_bytes", status.has_all_group_sizes ? Json(status.space.used_bytes) : Json()},
           {"group_count", status.group_count},
           {"degraded_group_count", status.degraded_group_count},
           {"moving_group_count", status.moving_group_count},
           {"missing_bytes", status.missing_bytes},
           {"unavailable_groups", status.unavailable_groups},
           {"pending_recoveries", std::move(recoveries)},
-          {"resync", ConvertResync(status.resync)},
+          {"resync", ConvertResync(status.resync, incomplete_replica_count)},
           {"nodes", std::move(nodes)}};
 }
 

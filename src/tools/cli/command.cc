@@ -78,4 +78,8 @@ CLI::App& AddQueryCommand(CLI::App& parent, const std::string& name, const std::
   return command;
 }
 
+std::string FormatReportedBytes(const monitor::Json& byte_count) {
+  return byte_count.is_null() ? "unknown" : config::FormatApproximateBytes(byte_count);
+}
+
 }  // namespace wutong::cli

@@ -71,4 +71,7 @@ CLI::App& AddQueryCommand(CLI::App& parent, const std::string& name, const std::
                           std::string request,
                           std::function<void(const monitor::Json&)> print_text);
 
+// Formats a byte count of a node's reply, in which null means unknown.
+std::string FormatReportedBytes(const monitor::Json& byte_count);
+
 }  // namespace wutong::cli

@@ -12,13 +12,18 @@ struct DfArguments {
   bool prints_json = false;
 };
 
-monitor::Json MakeUsage(uint64_t capacity_bytes, uint64_t used_bytes) {
-  return {{"capacity_bytes", capacity_bytes},
-          {"used_bytes", used_bytes},
-          {"available_bytes", capacity_bytes - std::min(used_bytes, capacity_bytes)}};
+monitor::Json MakeUsage(uint64_t capacity_bytes, const monitor::Json& used_bytes) {
+  return {
+      {"capacity_bytes", capacity_bytes},
+      {"used_bytes", used_bytes},
+      {"available_bytes",
+       used_bytes.is_null()
+           ? monitor::Json()
+           : monitor::Json(capacity_bytes - std::min(used_bytes.get<uint64_t>(), capacity_bytes))}};
 }
 
 double GetUtilization(const monitor::Json& usage) {
+  if (usage.at("used_bytes").is_null()) return 0;
   return usage.at("used_bytes").get<double>() /
          std::max(1.0, usage.at("capacity_bytes").get<double>());
 }
@@ -26,12 +31,14 @@ double GetUtilization(const monitor::Json& usage) {
 monitor::Json SummarizeSpace(const monitor::Json& status) {
   uint64_t capacity_bytes = 0;
   uint64_t used_bytes = 0;
+  bool has_all_reports = true;
   std::vector<monitor::Json> disks;
   for (const monitor::Json& node : status.at("nodes")) {
     for (const monitor::Json& disk : node.at("disks")) {
-      if (disk.at("state") == "failed" || disk.at("used_bytes").is_null()) continue;
+      if (disk.at("state") == "failed") continue;
       capacity_bytes += disk.at("capacity_bytes").get<uint64_t>();
-      used_bytes += disk.at("used_bytes").get<uint64_t>();
+      has_all_reports &= !disk.at("used_bytes").is_null();
+      if (has_all_reports) used_bytes += disk.at("used_bytes").get<uint64_t>();
       disks.emplace_back(MakeUsage(disk.at("capacity_bytes"), disk.at("used_bytes")))
           .update({{"node", node.at("name")}, {"path", disk.at("path")}});
     }
@@ -39,17 +46,20 @@ monitor::Json SummarizeSpace(const monitor::Json& status) {
   std::ranges::sort(disks, std::greater(), GetUtilization);
   return {{"replica_count", status.at("replica_count")},
           {"files", MakeUsage(status.at("capacity_bytes"), status.at("used_bytes"))},
-          {"raw", MakeUsage(capacity_bytes, used_bytes)},
+          {"raw", MakeUsage(capacity_bytes,
+                            has_all_reports ? monitor::Json(used_bytes) : monitor::Json())},
           {"disks", std::move(disks)}};
 }
 
 void PrintSpace(const monitor::Json& space) {
   constexpr std::string_view kRow = "{:<28} {:>10} {:>10} {:>10} {:>5}\n";
   const auto print_row = [&](std::string_view label, const monitor::Json& usage) {
-    fmt::print(kRow, label, config::FormatApproximateBytes(usage.at("capacity_bytes")),
-               config::FormatApproximateBytes(usage.at("used_bytes")),
-               config::FormatApproximateBytes(usage.at("available_bytes")),
-               fmt::format("{:.0f}%", 100 * GetUtilization(usage)));
+    fmt::print(kRow, label, FormatReportedBytes(usage.at("capacity_bytes")),
+               FormatReportedBytes(usage.at("used_bytes")),
+               FormatReportedBytes(usage.at("available_bytes")),
+               usage.at("used_bytes").is_null()
+                   ? ""
+                   : fmt::format("{:.0f}%", 100 * GetUtilization(usage)));
   };
   const monitor::Json& disks = space.at("disks");
   fmt::print(kRow, "", "SIZE", "USED", "AVAILABLE", "USE");

@@ -128,7 +128,7 @@ void PrintNodes(const monitor::Json& nodes) {
     if (node.at("is_controller")) roles += ",controller";
     fmt::print(kRow, node.value("name", ""), node.value("address", ""), node.value("state", ""),
                roles, node.value("replica_count", 0), node.value("incomplete_replica_count", 0),
-               config::FormatApproximateBytes(node.at("used_bytes")),
+               FormatReportedBytes(node.at("used_bytes")),
                config::FormatApproximateBytes(node.at("capacity_bytes")));
   }
 }

@@ -45,6 +45,11 @@ void PrintNodeSummary(const monitor::Json& nodes) {
     controller_count += node.value("is_controller", false);
     running_controller_count += node.value("is_controller", false) && node.at("state") == "up";
   }
+  if (counts_by_state.contains("unknown")) {
+    std::string text = fmt::format("{} in all", nodes.size());
+    for (const auto& [state, count] : counts_by_state) text += fmt::format(", {} {}", count, state);
+    return PrintRow("nodes", text);
+  }
   std::string text = fmt::format("{} of {} up", counts_by_state["up"], nodes.size());
   for (const auto& [state, count] : counts_by_state) {
     if (state != "up") text += fmt::format(", {} {}", count, state);
@@ -56,7 +61,11 @@ void PrintNodeSummary(const monitor::Json& nodes) {
 void PrintResync(const monitor::Json& resync) {
   const uint64_t copied_bytes = resync.at("copied_bytes");
   const uint64_t total_bytes = copied_bytes + resync.at("remaining_bytes").get<uint64_t>();
-  if (copied_bytes == total_bytes) return;
+  if (resync.at("replica_count") == 0) return;
+  if (copied_bytes == total_bytes) {
+    return PrintRow("resync", fmt::format("{} replicas; the size is unknown",
+                                          resync.value("replica_count", 0)));
+  }
   const monitor::Json& seconds = resync.at("remaining_seconds");
   PrintRow("resync",
            fmt::format("{} {} of {}, {}/s{}", FormatFractionBar(1.0 * copied_bytes / total_bytes),
@@ -75,7 +84,7 @@ void PrintCluster(const monitor::Json& status) {
   PrintRow("controller",
            fmt::format("{}, epoch {}", controller, status.value("epoch", uint64_t{})));
   PrintRow("space", fmt::format("{} used of {}, with {} replicas",
-                                config::FormatApproximateBytes(status.at("used_bytes")),
+                                FormatReportedBytes(status.at("used_bytes")),
                                 config::FormatApproximateBytes(status.at("capacity_bytes")),
                                 status.value("replica_count", 0)));
   PrintRow("groups", fmt::format("{}, {} degraded, {} unavailable", status.value("group_count", 0),

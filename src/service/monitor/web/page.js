@@ -11,8 +11,11 @@ const NODES_PER_BLOCK = 40;
 const NEARLY_FULL_UTILIZATION = 0.85;
 const NODE_SYMBOLS = {
   up: "", down: "×", unresponsive: "?", stalled: "!", full: "F", resyncing: "R", draining: "D",
+  unknown: "·",
 };
-const NODE_LABELS = {up: "healthy", full: "nearly full", stalled: "with stalled requests"};
+const NODE_LABELS = {
+  up: "healthy", full: "nearly full", stalled: "with stalled requests", unknown: "in an unknown state",
+};
 
 // The key is removed from the address bar, so that a copied link does not carry it.
 function readViewKey() {
@@ -23,6 +26,8 @@ function readViewKey() {
 }
 
 let latestStatus = null;  // The last one that lists the nodes.
+let latestStatusTime = null;
+let isStatusCurrent = false;
 let latestActivity = null;
 let selectedNodeId = null;
 let activitySamples = [];
@@ -43,6 +48,28 @@ function createSvgElement(tag, attributes, ...children) {
   return element;
 }
 
+// Gives `parent` these children by changing only what differs. Replacing its nodes would drop the
+// keyboard focus and the selected text.
+function updateChildren(parent, ...children) {
+  children.forEach((child, index) => {
+    const current = parent.childNodes[index];
+    if (!current) return parent.append(child);
+    if (current.nodeName !== child.nodeName) return current.replaceWith(child);
+    if (current.isEqualNode(child)) return;
+    if (child instanceof Text) return void (current.data = child.data);
+    for (const name of new Set([...current.getAttributeNames(), ...child.getAttributeNames()])) {
+      if (!child.hasAttribute(name)) current.removeAttribute(name);
+      // The content security policy forbids setting this attribute directly.
+      else if (name === "style") current.style.cssText = child.style.cssText;
+      else current.setAttribute(name, child.getAttribute(name));
+    }
+    updateChildren(current, ...child.childNodes);
+  });
+  while (parent.childNodes.length > children.length) parent.lastChild.remove();
+}
+
+const updateText = (id, text) => updateChildren(getElement(id), new Text(text));
+
 const createRow = (...cells) =>
   createElement("tr", "", ...cells.map(cell => createElement("td", "", cell)));
 
@@ -53,7 +80,7 @@ function formatScaled(value, base, units) {
 }
 
 const formatCount = count => formatScaled(count, 1000, ["", "k", "M", "G"]);
-const formatBytes = bytes =>
+const formatBytes = bytes => bytes === null ? "unknown" :
   formatScaled(bytes, 1024, [" B", " KiB", " MiB", " GiB", " TiB", " PiB"]);
 const formatLatency = seconds =>
   seconds ? formatScaled(Number((seconds * 1e6).toPrecision(2)), 1000, [" µs", " ms", " s"]) : "–";
@@ -68,12 +95,12 @@ const getUtilization = usage => usage.used_bytes / Math.max(usage.capacity_bytes
 
 function renderHealth(health, label = health) {
   getElement("health").className = health;
-  getElement("health").textContent = label;
+  updateText("health", label);
   document.title = `Wutong: ${label}`;
 }
 
 function renderWarnings(warnings) {
-  getElement("warnings").replaceChildren(...warnings.map(warning => createElement(
+  updateChildren(getElement("warnings"), ...warnings.map(warning => createElement(
     "li", warning.severity, createElement("b", "", warning.code), warning.detail,
     createElement("span", "secondary", `Remedy: ${warning.remedy}`))));
 }
@@ -84,27 +111,37 @@ function renderSummary(id, headline, segments, detail) {
   for (const [className, fraction] of segments.filter(segment => segment[1] > 0)) {
     bar.appendChild(createElement("div", className)).style.width = `${100 * fraction}%`;
   }
-  const section = getElement(id);
-  section.replaceChildren(section.firstElementChild, createElement("div", "headline", headline),
-                          bar, createElement("div", "secondary", detail));
+  updateChildren(getElement(id).lastElementChild, createElement("div", "headline", headline), bar,
+                 createElement("div", "secondary", detail));
 }
 
 function renderSummaries(status) {
   const {nodes, resync} = status;
   const countNodes = (state, among = nodes) => among.filter(node => node.state === state).length;
   const controllers = nodes.filter(node => node.is_controller);
+  const describeStates = (among, noun) => {
+    const [upCount, unknownCount] = [countNodes("up", among), countNodes("unknown", among)];
+    return unknownCount === 0 ? `${upCount} of ${among.length}${noun} up`
+      : `${unknownCount} of ${among.length}${noun} unknown` + (upCount ? `, ${upCount} up` : "");
+  };
   renderSummary(
-    "nodes", `${countNodes("up")} of ${nodes.length} up`,
+    "nodes", describeStates(nodes, ""),
     [["ok", "up"], ["warning", "unresponsive"], ["critical", "down"]]
       .map(([className, state]) => [className, countNodes(state) / nodes.length]),
-    `${countNodes("up", controllers)} of ${controllers.length} controllers up`);
+    describeStates(controllers, " controllers"));
 
   const utilization = getUtilization(status);
-  renderSummary(
-    "capacity", `${formatBytes(status.used_bytes)} of ${formatBytes(status.capacity_bytes)}`,
-    [[utilization > NEARLY_FULL_UTILIZATION ? "warning" : "active", utilization]],
-    `${formatPercent(utilization)} used; the fullest disk is at ` +
-      formatPercent(Math.max(0, ...nodes.map(getUtilization))));
+  const diskUtilizations = nodes.flatMap(node => node.disks).map(getUtilization);
+  if (status.used_bytes === null) {
+    renderSummary("capacity", `${formatBytes(status.capacity_bytes)}, use unknown`, [],
+                  "Some disks have not reported");
+  } else {
+    renderSummary(
+      "capacity", `${formatBytes(status.capacity_bytes - status.used_bytes)} free`,
+      [[utilization > NEARLY_FULL_UTILIZATION ? "warning" : "active", utilization]],
+      `${formatBytes(status.used_bytes)} of ${formatBytes(status.capacity_bytes)} used; ` +
+        `the fullest disk is at ${formatPercent(Math.max(0, ...diskUtilizations))}`);
+  }
 
   const unavailableCount = status.unavailable_groups.length;
   const healthyCount = status.group_count - status.degraded_group_count - unavailableCount;
@@ -116,7 +153,10 @@ function renderSummaries(status) {
     `${status.group_count} groups, ${status.degraded_group_count} degraded, ` +
       `${unavailableCount} unavailable`);
 
-  if (resync.remaining_bytes === 0) return renderSummary("resync", "Idle", [], "No copy in progress");
+  if (resync.replica_count === 0) return renderSummary("resync", "Idle", [], "No copy in progress");
+  if (resync.remaining_bytes === 0) {
+    return renderSummary("resync", `${resync.replica_count} replicas`, [], "The size is unknown");
+  }
   const totalBytes = resync.copied_bytes + resync.remaining_bytes;
   renderSummary(
     "resync", formatPercent(resync.copied_bytes / totalBytes) +
@@ -128,20 +168,23 @@ function renderSummaries(status) {
 
 // Returns the most urgent key of NODE_SYMBOLS that applies.
 function classifyNode(node, activity) {
+  if (!isStatusCurrent) return "unknown";
   if (node.state !== "up") return node.state;
   if (activity?.stalled_request_count > 0) return "stalled";
   if (getUtilization(node) > NEARLY_FULL_UTILIZATION) return "full";
   if (node.is_draining) return "draining";
-  return node.resync.remaining_bytes > 0 ? "resyncing" : "up";
+  return node.incomplete_replica_count > 0 ? "resyncing" : "up";
 }
 
 function describeNode(node, activity) {
+  if (!isStatusCurrent) return `${node.name} (${node.address}): unknown`;
   return [
     `${node.name} (${node.address}): ${node.state}`,
     node.is_controller && "controller",
     node.is_draining && "draining",
-    node.has_disk ? `${formatBytes(node.used_bytes)} of ${formatBytes(node.capacity_bytes)} used`
-                  : "no disk",
+    !node.has_disk ? "no disk"
+      : `${formatBytes(node.used_bytes)} of ${formatBytes(node.capacity_bytes)} used` +
+        (node.state === "up" || node.used_bytes === null ? "" : " at its last report"),
     node.has_disk && `${node.replica_count} replicas (${node.incomplete_replica_count} incomplete)`,
     activity && `${formatCount(activity.requests_per_second)} requests/s`,
     activity?.stalled_request_count && `${activity.stalled_request_count} stalled for over 5 s`,
@@ -186,30 +229,35 @@ function renderMap() {
   const filter = getElement("filter").value.toLowerCase();
   const hasLargeCells = nodes.length <= MAX_LABELLED_NODE_COUNT;
   const counts = {};
+  const groups = groupNodes(nodes);
+  const selectedNode = nodes.find(node => node.id === selectedNodeId);
+  if (selectedNode) {
+    updateText("node-detail", describeNode(selectedNode, activities.get(selectedNode.id)));
+  }
 
   const createCell = node => {
     const activity = activities.get(node.id);
     const kind = classifyNode(node, activity);
-    const isScaled = scale && node.state === "up";
+    const isScaled = scale && isStatusCurrent && node.state === "up";
     if (!isScaled) counts[kind] = (counts[kind] ?? 0) + 1;
     const cell = isScaled ? createScaledCell(scale.getFraction(node))
                           : createElement("span", `node ${kind}`);
     cell.textContent = !hasLargeCells ? (isScaled ? "" : NODE_SYMBOLS[kind]) : [
-      node.name, kind === "up" ? `${formatCount(getRate(node))} requests/s` : kind,
-      node.has_disk ? `disk ${formatPercent(getUtilization(node))} used` : "no disk"].join("\n");
+      node.name, kind === "up" && activity ? `${formatCount(getRate(node))} requests/s` : kind,
+      !node.has_disk ? "no disk"
+      : !isStatusCurrent || node.state !== "up" || node.used_bytes === null ? "disk use unknown"
+      : `disk ${formatPercent(getUtilization(node))} used`].join("\n");
     cell.classList.toggle("controller", node.is_controller);
     cell.classList.toggle("filtered", !node.name.toLowerCase().includes(filter));
     cell.setAttribute("role", "img");
     cell.setAttribute("aria-label", describeNode(node, activity));
-    cell.onpointerenter = () => {
-      selectedNodeId = node.id;
-      getElement("node-detail").textContent = describeNode(node, activity);
-    };
-    if (node.id === selectedNodeId || node.name.toLowerCase() === filter) cell.onpointerenter();
+    cell.dataset.id = node.id;
+    // The map is one tab stop, and the arrow keys move inside it.
+    cell.tabIndex = node.id === (selectedNode ?? groups[0][1][0]).id ? 0 : -1;
     return cell;
   };
   getElement("map").className = hasLargeCells ? "large" : "";
-  getElement("map").replaceChildren(...groupNodes(nodes).map(([label, members]) => createElement(
+  updateChildren(getElement("map"), ...groups.map(([label, members]) => createElement(
     "div", "", createElement("div", "secondary", label),
     createElement("div", "domain-nodes", ...members.map(createCell)))));
 
@@ -218,7 +266,28 @@ function renderMap() {
     `${counts[kind]} ${NODE_LABELS[kind] ?? kind}`]);
   if (scale) legend.unshift(["0", ...[0, 0.33, 0.67, 1].map(createScaledCell), scale.maxLabel]);
   legend.push([createElement("span", "node neutral controller"), "controller"]);
-  getElement("legend").replaceChildren(...legend.map(item => createElement("span", "", ...item)));
+  updateChildren(getElement("legend"), ...legend.map(item => createElement("span", "", ...item)));
+}
+
+function selectNode({target}) {
+  if (!target.dataset.id || Number(target.dataset.id) === selectedNodeId) return;
+  selectedNodeId = Number(target.dataset.id);
+  renderMap();
+}
+
+function applyFilter() {
+  const name = getElement("filter").value.toLowerCase();
+  selectedNodeId =
+    latestStatus?.nodes.find(node => node.name.toLowerCase() === name)?.id ?? selectedNodeId;
+  renderMap();
+}
+
+function moveFocus(event) {
+  const step = {ArrowLeft: -1, ArrowUp: -1, ArrowRight: 1, ArrowDown: 1}[event.key];
+  if (!step) return;
+  event.preventDefault();
+  const cells = [...getElement("map").querySelectorAll(".node")];
+  cells[cells.indexOf(event.target) + step]?.focus();
 }
 
 // Returns the values of the grid lines, ascending; the first and the last bound the axis.
@@ -252,8 +321,10 @@ function renderChart(id, series, options) {
     createSvgElement("text", {x, y, "text-anchor": anchor}, text);
 
   const svg = createSvgElement(
-    "svg", {height: height + 16}, createLabel(width, height + 14, "end", "now"),
-    createLabel(left, height + 14, "start", `${formatSeconds(span / 1000)} ago`));
+    "svg", {height: height + 16},
+    createLabel(width, height + 14, "end",
+                latestActivity ? "now" : new Date(endTime).toLocaleTimeString()),
+    createLabel(left, height + 14, "start", `${formatSeconds(span / 1000)} earlier`));
   for (const tick of ticks) {
     svg.append(createSvgElement("line", {x1: left, x2: width, y1: getY(tick), y2: getY(tick)}),
                createLabel(left - 6, getY(tick) + 4, "end", options.formatValue(tick)));
@@ -274,7 +345,7 @@ function renderChart(id, series, options) {
     legend.append(createElement(
       "span", className, `${label} `, createElement("b", "", current + (options.suffix ?? ""))));
   });
-  section.replaceChildren(section.firstElementChild, legend, svg);
+  updateChildren(section.lastElementChild, legend, svg);
 }
 
 function renderCharts() {
@@ -291,26 +362,33 @@ function renderCharts() {
               {formatValue: formatLatency, isLogarithmic: true});
 }
 
+// One line, which shows the end of a long path.
+function createPathCell(path) {
+  const cell = createElement("div", "path", createElement("span", "", path));
+  cell.title = path;
+  return cell;
+}
+
 function renderTables(activity) {
   const directories = activity?.directories ?? [];
-  getElement("directories").replaceChildren(...directories.map(directory => createRow(
-    directory.path ?? `inode ${directory.inode}`, formatCount(directory.requests_per_second),
-    directory.node_count)));
-  getElement("directory-note").textContent =
+  updateChildren(getElement("directories"), ...directories.map(directory => createRow(
+    createPathCell(directory.path ?? `inode ${directory.inode}`),
+    formatCount(directory.requests_per_second), directory.node_count)));
+  updateText("directory-note",
     !activity ? "No activity report has arrived."
     : directories.length === 0 ? "No directory is in use."
-    : directories[0].path === null ? "For names, open the link that “sudo wutong web” prints." : "";
+    : directories[0].path === null ? "For names, open the link that “sudo wutong web” prints." : "");
 
-  getElement("operations").replaceChildren(...Object.entries(activity?.operations ?? {}).map(
+  updateChildren(getElement("operations"), ...Object.entries(activity?.operations ?? {}).map(
     ([name, operation]) => createRow(name, formatCount(operation.per_second),
                                      formatLatency(operation.p50_seconds),
                                      formatLatency(operation.p99_seconds))));
   const rates = activity?.per_second;
-  getElement("publish-cost").textContent = !rates?.publishes ? "" :
+  updateText("publish-cost", !rates?.publishes ? "" :
     `All work per publish: ${formatCount(rates.requests / rates.publishes)} requests, ` +
     `${formatCount(rates.calls / rates.publishes)} calls, ` +
     `${formatCount(rates.flushes / rates.publishes)} flushes, ` +
-    `${formatLatency(rates.cpu_microseconds / rates.publishes / 1e6)} CPU`;
+    `${formatLatency(rates.cpu_microseconds / rates.publishes / 1e6)} CPU`);
 }
 
 function recordActivity(activity) {
@@ -325,20 +403,29 @@ function recordActivity(activity) {
     name => new Option(name, name, false, name === "close")));
 }
 
-function renderOverview({node, status, activity}) {
+// `status` has no nodes while no controller answers.
+function renderCluster(status, activity) {
   recordActivity(activity);
-  renderHealth(status.health);
   renderWarnings(status.warnings);
-  getElement("source").textContent = `as seen from ${node} at ${new Date().toLocaleTimeString()}` +
-    (activity ? `; rates from ${activity.nodes.length} nodes` : "");
-  document.querySelector("main").classList.toggle("outdated", !status.nodes);
-  if (status.nodes) {
-    latestStatus = status;
+  isStatusCurrent = Boolean(status.nodes?.length);
+  if (isStatusCurrent) {
+    [latestStatus, latestStatusTime] = [status, new Date()];
     renderSummaries(status);
+  } else {
+    const detail = latestStatusTime ? `No report since ${latestStatusTime.toLocaleTimeString()}`
+                                    : "No report yet";
+    for (const {id} of document.querySelectorAll(".summary")) renderSummary(id, "Unknown", [], detail);
   }
   renderMap();
   renderTables(activity);
   renderCharts();
+}
+
+function renderOverview({node, status, activity}) {
+  renderHealth(status.health);
+  updateText("source", `as seen from ${node} at ${new Date().toLocaleTimeString()}` +
+    (activity ? `; rates from ${activity.nodes.length} nodes` : ""));
+  renderCluster(status, activity);
 }
 
 async function fetchOverview() {
@@ -359,12 +446,20 @@ async function refreshPeriodically() {
   for (;; await new Promise(resolve => setTimeout(resolve, REFRESH_INTERVAL_MS))) {
     if (document.hidden) continue;
     const overview = await fetchOverview();
-    document.body.classList.toggle("outdated", !overview);
-    if (overview) renderOverview(overview);
-    else renderHealth("neutral", "this node does not answer");
+    if (overview) {
+      renderOverview(overview);
+    } else {
+      renderHealth("neutral", "this node does not answer");
+      updateText("source", "");
+      renderCluster({warnings: []}, null);
+    }
   }
 }
 
-getElement("filter").oninput = getElement("map-mode").onchange = renderMap;
+getElement("filter").oninput = applyFilter;
+getElement("map-mode").onchange = renderMap;
+getElement("map").onpointerover = selectNode;
+getElement("map").addEventListener("focusin", selectNode);
+getElement("map").onkeydown = moveFocus;
 getElement("operation").onchange = window.onresize = renderCharts;
 refreshPeriodically();
