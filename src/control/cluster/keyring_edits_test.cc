@@ -31,7 +31,8 @@ TEST(KeyringTest, FirstThreeNodesBecomeControllers) {
   identity.is_controller = true;
   EXPECT_FALSE(AdmitNodeKey(map.keyring, identity));
 
-  EXPECT_TRUE(ApplyOperatorChange(map, RemoveNode{"d"}, {}));
+  const DiskReports reports;
+  EXPECT_TRUE(ApplyOperatorChange(map, RemoveNode{"d"}, {reports}));
   EXPECT_FALSE(map.keyring.records.contains("d"));
 }
 

@@ -68,15 +68,15 @@ void FrameCipher::InstallNextKey() {
   const std::string key = ComputeHmacSha256(secret_, "key");
   secret_ = ComputeHmacSha256(secret_, "next secret");
   key_byte_count_ = 0;
-  CHECK(EVP_CipherInit_ex2(context_.get(), cipher, CastToBytes(key.data()), nullptr,
+  CHECK(EVP_CipherInit_ex2(context_.get(), cipher, CastToBytes(key), nullptr,
                            std::to_underlying(direction_), nullptr) == 1);
 }
 
 char* FrameCipher::TransformBytes(std::string_view input, char* output) {
   if (input.empty()) return output;
   int output_size = 0;
-  CHECK(EVP_CipherUpdate(context_.get(), CastToBytes(output), &output_size,
-                         CastToBytes(input.data()), input.size()) == 1);
+  CHECK(EVP_CipherUpdate(context_.get(), CastToBytes(output), &output_size, CastToBytes(input),
+                         input.size()) == 1);
   return output + output_size;
 }
 

@@ -11,7 +11,7 @@ Result<OwnedKey> ImportPublicKey(KeyAlgorithm algorithm, std::string_view public
                      public_key.size(), kKeySize);
   }
   OwnedKey key(EVP_PKEY_new_raw_public_key(std::to_underlying(algorithm), nullptr,
-                                           CastToBytes(public_key.data()), kKeySize),
+                                           CastToBytes(public_key), kKeySize),
                EVP_PKEY_free);
   CHECK(key != nullptr);
   return key;
@@ -19,7 +19,7 @@ Result<OwnedKey> ImportPublicKey(KeyAlgorithm algorithm, std::string_view public
 
 KeyPair::KeyPair(KeyAlgorithm algorithm, std::string_view private_key)
     : key_(EVP_PKEY_new_raw_private_key(std::to_underlying(algorithm), nullptr,
-                                        CastToBytes(private_key.data()), private_key.size()),
+                                        CastToBytes(private_key), private_key.size()),
            EVP_PKEY_free),
       public_key_(kKeySize, '\0') {
   size_t size = kKeySize;

@@ -55,7 +55,7 @@ Result<TrafficSecrets> PskHandshake::ExportSecrets(std::string_view context) con
   std::string material(2 * kSecretSize, '\0');
   CHECK(SSL_export_keying_material(ssl_.get(), CastToBytes(material.data()), material.size(),
                                    kExporterLabel.data(), kExporterLabel.size(),
-                                   CastToBytes(context.data()), context.size(),
+                                   CastToBytes(context), context.size(),
                                    /*use_context=*/1) == 1);
   TrafficSecrets secrets{material.substr(0, kSecretSize), material.substr(kSecretSize)};
   if (SSL_is_server(ssl_.get()) == 1) std::swap(secrets.send_secret, secrets.receive_secret);
@@ -75,7 +75,7 @@ SSL_CTX* PskHandshake::CreateContext() {
   SSL_CTX_set_psk_use_session_callback(
       context, [](SSL* ssl, const EVP_MD*, const unsigned char** identity, size_t* size,
                   SSL_SESSION** session) {
-        *identity = CastToBytes(kKeyIdentity.data());
+        *identity = CastToBytes(kKeyIdentity);
         *size = kKeyIdentity.size();
         return CreateSession(ssl, session);
       });
@@ -92,7 +92,7 @@ int PskHandshake::CreateSession(SSL* ssl, SSL_SESSION** session) {
   const std::string& key = static_cast<PskHandshake*>(SSL_get_app_data(ssl))->pre_shared_key_;
   *session = SSL_SESSION_new();
   CHECK(*session != nullptr);
-  CHECK(SSL_SESSION_set1_master_key(*session, CastToBytes(key.data()), key.size()) == 1);
+  CHECK(SSL_SESSION_set1_master_key(*session, CastToBytes(key), key.size()) == 1);
   CHECK(SSL_SESSION_set_cipher(*session, SSL_CIPHER_find(ssl, kAes128GcmSha256.data())) == 1);
   CHECK(SSL_SESSION_set_protocol_version(*session, TLS1_3_VERSION) == 1);
   return 1;
