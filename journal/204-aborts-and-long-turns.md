@@ -16,7 +16,7 @@ Most check a library call or a constant. These depend on a size that a user cont
 ## Turns
 
 `event_loop_max_turn_microseconds` measured each shape, and `perf` samples within the long turns gave the causes. Longest turn in ms, with a budget of 1 GiB, one run each on a loaded
-virtual machine. The node's start alone takes 8 to 22.
+virtual machine. The node's start, which then opened RocksDB, took 8 to 22.
 
 | Shape | Before | After | Cause |
 | --- | --- | --- | --- |
@@ -24,7 +24,7 @@ virtual machine. The node's start alone takes 8 to 22.
 | 40 streams | 116 | 15 | The same, and one read starting all its prefetches |
 | Reading 30,000 random overwrites | 76 | 11 | A fetch for each block of the read-ahead |
 | 500 threads set 60 KB attributes | 30 | 23 | Encoding one record of 4 MiB into new memory |
-| 90,000 open, unlinked files | 27 | ORPHANS | Each checkpoint copied a tree of orphans. |
+| 90,000 open, unlinked files | 27 | 20 | Each checkpoint copied a tree of orphans. A sorted array took 96 until each record's changes were merged in one pass. |
 
 The guess was that long loops were to blame. In fact 80 to 90% of the samples were page faults: this machine takes about 10 ms for the first touch of a huge page. A count
 is therefore no bound on time. A turn now ends after 2 ms, between two tasks or at a `YieldIfOverdue` before a costly step. That costs a clock read while

@@ -29,6 +29,26 @@ void MoveElements(std::vector<T>& source, std::vector<T>& destination) {
   std::ranges::move(source, std::back_inserter(destination));
 }
 
+// Moves each element at most twice, however many `changes` there are.
+void ApplyOrphanChanges(OrphanSet& orphans,
+                        const std::vector<std::pair<BlockNumber, bool>>& changes) {
+  if (changes.empty()) return;
+  const std::map<BlockNumber, bool> last_changes(changes.rbegin(), changes.rend());
+  OrphanSet::sequence_type numbers = orphans.extract_sequence();
+  const auto first_changed = std::ranges::lower_bound(numbers, last_changes.begin()->first);
+  const std::vector<BlockNumber> suffix(first_changed, numbers.end());
+  numbers.erase(first_changed, numbers.end());
+  auto unchanged = suffix.begin();
+  for (const auto [inode, is_added] : last_changes) {
+    const auto [first, last] = std::equal_range(unchanged, suffix.end(), inode);
+    numbers.insert(numbers.end(), unchanged, first);
+    if (is_added) numbers.push_back(inode);
+    unchanged = last;
+  }
+  numbers.insert(numbers.end(), unchanged, suffix.end());
+  orphans.adopt_sequence(boost::container::ordered_unique_range, std::move(numbers));
+}
+
 void RemoveNumber(std::map<BlockNumber, BlockNumber>& ranges, BlockNumber number) {
   const auto next = ranges.upper_bound(number);
   if (next == ranges.begin()) return;
@@ -104,13 +124,7 @@ void LogState::Apply(const LogStateChanges& changes) {
     if (range.count > 0) unclaimed[range.first] = range.GetEnd();
   }
   for (BlockNumber number : changes.claimed) RemoveNumber(unclaimed, number);
-  for (const auto& [inode, is_added] : changes.orphans) {
-    if (is_added) {
-      orphans.insert(inode);
-    } else {
-      orphans.erase(inode);
-    }
-  }
+  ApplyOrphanChanges(orphans, changes.orphans);
   for (const auto& [inode, path] : changes.open_files) {
     if (path.empty()) {
       open_files.erase(inode);

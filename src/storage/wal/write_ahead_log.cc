@@ -323,7 +323,10 @@ class WriteAheadLogImpl final : public WriteAheadLog {
                              .sequence = sequence,
                              .state = storage_.GetCheckpoint().state,
                              .blocks = write_back_.GetBlocks().CopyBlocks(version)};
-    for (size_t i = 0; i < record_count; ++i) checkpoint.state.Apply(records_[i].changes);
+    for (size_t i = 0; i < record_count; ++i) {
+      checkpoint.state.Apply(records_[i].changes);
+      co_await YieldIfOverdue();
+    }
     const store::Durability durability =
         IsCheckpointUrgent() ? store::Durability::kImmediate : store::Durability::kDeferred;
     if (!IsRuleEnabled("checkpoint_before_trim")) co_await storage_.Trim(sequence, durability);
