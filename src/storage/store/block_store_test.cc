@@ -14,7 +14,7 @@ TEST_F(StoreTest, RefusesDiskOfAnotherCluster) {
 TEST_F(StoreTest, RefusesNewerFormatVersion) {
   const Buffer payload = Encode(kFormatVersion + 1, std::string("another layout"));
   const Buffer page = EncodeFrame(kSuperblockMagic, {{payload}});
-  ASSERT_TRUE(Run(disk_->Write(0, {page, page}, true)));
+  ASSERT_TRUE(Run(disk_->Write(0, {page}, true)));
   ExpectRefusal(ErrorCode::kConflict, "format version 3");
 }
 

@@ -86,6 +86,9 @@ Task<Result<std::optional<Superblock>>> FindSuperblock(Disk& disk, uint64_t clus
       foreign_page_count += !IsZero(*page);
     } else if (const Result<Superblock> copy = DecodeSuperblock(page); !copy) {
       damage = std::unexpected(copy.error());
+    } else if (copy->layout.format_version > kFormatVersion) {
+      latest = *copy;  // Its commit number is unknown.
+      break;
     } else if (!latest || copy->commit_number > latest->commit_number) {
       latest = *copy;
     }
