@@ -6,6 +6,7 @@ import pytest
 
 import local_cluster
 import test_appends as appends
+import test_crashes as crashes
 import test_fencing as fencing
 import test_kernel_caches as caches
 import test_mappings as mappings
@@ -28,6 +29,14 @@ def create_cluster_without_rule(monkeypatch, create_cluster):
         return create_cluster(*arguments, **options)
 
     return start_cluster
+
+
+def test_crashed_node_answers_from_kernel_caches_without_rule(create_cluster_without_rule):
+    # The peer's write must end within the cache timeout of 1 s, which a busy machine can exceed.
+    with pytest.raises(AssertionError, match="stale size"):
+        for _ in range(5):
+            crashes.test_crashed_node_answers_nothing_from_kernel_caches(
+                create_cluster_without_rule("invalidate_after_exit"))
 
 
 def test_replaced_file_is_stale_without_rule(create_cluster_without_rule):

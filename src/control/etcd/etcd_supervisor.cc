@@ -23,6 +23,7 @@ constexpr const char* kCandidatePrefix = "etcd-candidate/";
 constexpr auto kStartPollInterval = 50ms;
 constexpr auto kRetryInterval = 100ms;
 constexpr auto kRefreshInterval = 1s;
+constexpr auto kMaxListingAge = 5s;
 constexpr auto kLearnerTimeout = 10s;
 
 // Returns false if a stop was requested.
@@ -89,6 +90,10 @@ EtcdSupervisor::EtcdSupervisor(EtcdOptions options, TlsFiles tls_files)
 }
 
 EtcdSupervisor::~EtcdSupervisor() = default;
+
+bool EtcdSupervisor::HasVotedRecently() const {
+  return IsVoting() && std::chrono::steady_clock::now() < last_listed_time_.load() + kMaxListingAge;
+}
 
 size_t EtcdSupervisor::GetMemberCount() const {
   const std::lock_guard lock(mutex_);
@@ -330,9 +335,11 @@ Result<> EtcdSupervisor::RunMember(const InitialCluster& cluster, const std::sto
 
 Result<> EtcdSupervisor::RefreshMembership(EtcdClient& own_member) {
   if (!IsVoting() && directory_.HasData()) TRY(directory_.EndBootstrap());
+  const TimePoint start_time = std::chrono::steady_clock::now();
   const std::vector<EtcdMember> members = TRY(client_->ListMembers());
   const EtcdMember* self = FindSelf(members);
   if (self == nullptr) return MakeError(ErrorCode::kConflict, "etcd does not list this member");
+  last_listed_time_ = start_time;
   TRY(RecordMembers(members));
   if (self->controller != options_.address) return client_->MoveMember(*self, options_.address);
   if (IsVoting()) return {};

@@ -34,6 +34,8 @@ class EtcdSupervisor final : public cluster::ConsensusMember {
 
   // Whether the child process is running and has been seen to be a voting member.
   bool IsVoting() const { return state_ == cluster::VoterState::kVoting; }
+  // Whether a quorum has also listed it in the last seconds. A takeover may have replaced it since.
+  bool HasVotedRecently() const;
   pid_t GetProcessId() const { return process_id_; }
   // These two work whether or not this member is running.
   const std::shared_ptr<EtcdClient>& GetClient() const { return client_; }
@@ -94,6 +96,7 @@ class EtcdSupervisor final : public cluster::ConsensusMember {
   std::vector<EtcdMember> members_;
 
   std::atomic<cluster::VoterState> state_;
+  std::atomic<TimePoint> last_listed_time_{};
   std::atomic<pid_t> process_id_ = 0;
   std::atomic<bool> is_data_trusted_ =
       false;  // Applies to the next start, unless there is a quorum.

@@ -196,7 +196,7 @@ Result<> RunDaemon(const config::NodeConfig& config) {
       {loop, *resources.network, MakeDiskOpener(loop, config), resources.consensus_store.get(),
        resources.map_storage.get(), resources.configuration_storage.get(),
        std::bind_front(ReportControllers, resources.etcd.get()),
-       [&resources] { return resources.etcd->IsVoting(); },
+       [&resources] { return resources.etcd->HasVotedRecently(); },
        std::bind_front(&host::PauseDetector::GetPausedTime, &pause_detector)},
       std::move(options)));
   const security::KeyService key_service(
