@@ -13,6 +13,9 @@
 
 The report goes to every controller, which only remembers the token. The takeover, the fence and the refusal of a late join all follow from that one set.
 
+The watchdog first waited for every recorded inode to exist. With four programs saturating the victim, 5 of 48 kills then got no report, presumably because
+the inode had been evicted or its reply was never sent. It now waits only until every runnable thread has run, and all of 48 were reported.
+
 If the node's etcd member is the leader, an election takes 250 to 500 ms.
 
 | Option | Verdict |
