@@ -20,3 +20,13 @@ symbolic link in a sticky directory gives `EACCES`. And a `rename` between two l
 link may go away first; that showed in 3 of 266,300 calls, and only with the second workload.
 
 Link counts are checked only after the clients have stopped, because Linux changes a count and a name at different times.
+
+**What it found in the redesigned kernel boundary.** In its first 445,000 calls: an exchange that skipped the sticky bit, and `ESTALE` from
+`open` with `O_EXCL`. Both were fixed. Three kinds of refusal remained, and were added to the model after they had failed it. The kernel makes them in
+`vfs_rename` and `may_delete` (`fs/namei.c`) before any request, from lookups between which a peer can act:
+
+| Refusal | Seen |
+| --- | --- |
+| A permission error for a `rename` between two names of one inode | 2 in 150,000 calls |
+| `EPERM` from the sticky bit, for a directory that a peer had removed and given to root | 1 in 931,000 |
+| `EISDIR` for `rename(c, c)` while `c` changed from a directory to a file and back | 1 in 931,000 |

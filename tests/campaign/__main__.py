@@ -16,7 +16,7 @@ from namespace_cluster import NamespaceCluster
 from .checker import find_violations
 from .client_processes import run_client, start_process, verify_tree
 from .faults import DISK_DAMAGE, FAULT_KINDS, draw_faults, inject_fault
-from .history import Fault, load_faults, load_operations
+from .history import Fault, load_faults, load_operations, save_faults
 from .recorded_load import RecordedLoad
 from .report import format_report
 from .slow_writer_checker import MAX_DIRTY_SECONDS
@@ -43,7 +43,9 @@ def run_faults(cluster, load, options):
             with load.record_fault(kind, nodes):
                 inject_fault(cluster, kind, nodes, seconds)
     # So that the final reads come from the disks.
-    inject_fault(cluster, "kill_all", list(range(cluster.node_count)), 0)
+    with load.record_fault("kill_all", all_nodes := list(range(cluster.node_count))):
+        inject_fault(cluster, "kill_all", all_nodes, 0)
+    save_faults(load.record_directory, load.faults)
 
 
 def check_under_faults(directory, options):

@@ -35,10 +35,11 @@ class LinearizationSearch:
 
     def start_operation(self, operation: Operation) -> None:
         was_idle = not self._calls
-        self._calls[operation] = Call(operation)
+        self._calls[operation] = call = Call(operation)
+        new_positions = {(operation, position) for position in call.initial_positions}
         self.configurations = {
             self._run_reads(tree.drop_removed_inodes() if was_idle else tree,
-                            {*positions, (operation, Position())})
+                            new_positions | positions)
             for tree, positions in self.configurations}
 
     def end_operation(self, operation: Operation) -> None:

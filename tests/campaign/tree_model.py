@@ -136,6 +136,31 @@ class Call:
             "count_links": [look_up_name, self._count_links],
             "list": [self._find_in_listing]}
         self.steps += final_steps[operation.name]
+        self.initial_positions = [Position()]
+        if operation.error == "EPERM" and operation.name in ("unlink", "rmdir", "rename"):
+            for key in self._arguments.keys() & {"entry", "target"}:
+                self._plan_late_sticky_check(self._arguments[key])
+        if (operation.name == "rename" and operation.error in ("EISDIR", "ENOTDIR")
+                and self._arguments["entry"] == self._arguments["target"]):
+            self._plan_two_lookups(parents)
+
+    def _plan_two_lookups(self, parents: list[str]) -> None:
+        """docs/posix.md: the kernel can compare the types that one name had at two moments."""
+        lookup = [*self._plan_walk(parents), partial(self._look_up_name, self._name)]
+        self.initial_positions.append(Position(len(self.steps)))
+        self.steps += [*lookup, self._begin_target_walk, *lookup,
+                       lambda tree, position: self._check_removal(
+                           tree, position.inode, tree.is_directory(position.source))]
+
+    def _plan_late_sticky_check(self, path: str) -> None:
+        """docs/posix.md: the kernel can apply the sticky bit to an inode that has lost `path`."""
+        *parents, name = path.split("/")
+        self.initial_positions.append(Position(len(self.steps)))
+        self.steps += [
+            *self._plan_walk(parents),
+            lambda _, position: Position(position.step_index + 1, position.inode, position.inode),
+            partial(self._look_up_name, name),
+            lambda tree, position: self._check_sticky_bit(tree, position.source, position.inode)]
 
     def _plan_walk(self, directories: list[str]) -> list[Step]:
         steps: list[Step] = []  # Every user may search the root.
