@@ -13,8 +13,9 @@
 
 The report goes to every controller, which only remembers the token. The takeover, the fence and the refusal of a late join all follow from that one set.
 
-The watchdog first waited for every recorded inode to exist. With four programs saturating the victim, 5 of 48 kills then got no report, presumably because
-the inode had been evicted or its reply was never sent. It now waits only until every runnable thread has run, and all of 48 were reported.
+The watchdog waits for every recorded inode to exist. With four programs saturating the victim, 5 of 48 kills got no report, presumably because
+the inode had been evicted or its reply was never sent. Commit bc60af6 waited only until every runnable thread had run, and all of 48 were reported. It is reverted: it scanned
+`/proc`, and a caller that sleeps for memory would have counted as done. Recording each grant's pending callers in the shared table would avoid the scan.
 
 If the node's etcd member is the leader, an election takes 250 to 500 ms.
 

@@ -126,22 +126,6 @@ ThreadState ReadThreadState(ThreadId thread_id) {
   return {/*is_runnable=*/true, Duration(nanoseconds)};
 }
 
-std::map<ThreadId, Duration> ListRunnableThreads() {
-  std::map<ThreadId, Duration> threads;
-  for (const auto& process : std::filesystem::directory_iterator("/proc")) {
-    std::error_code error;  // The process may have exited.
-    for (std::filesystem::directory_iterator task(process.path() / "task", error), end; task != end;
-         task.increment(error)) {
-      const std::string name = task->path().filename();
-      pid_t id = 0;
-      std::from_chars(name.data(), name.data() + name.size(), id);
-      const ThreadState state = ReadThreadState(static_cast<ThreadId>(id));
-      if (state.is_runnable && id != gettid()) threads[static_cast<ThreadId>(id)] = state.cpu_time;
-    }
-  }
-  return threads;
-}
-
 std::optional<SystemCall> ReadSystemCall(ThreadId thread_id) {
   const std::string text = ReadProcessFile(thread_id, "syscall");
   if (text.starts_with("running")) return std::nullopt;

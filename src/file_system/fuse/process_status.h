@@ -2,7 +2,6 @@
 // must not run on the event loop.
 #pragma once
 
-#include <map>
 #include <optional>
 #include <string_view>
 
@@ -22,8 +21,6 @@ bool HasFatalSignal(std::string_view status);
 bool IsExitingBySignal(std::string_view stat);
 bool IsThreadBeingKilled(ThreadId thread_id);
 ThreadState ReadThreadState(ThreadId thread_id);
-// Returns the CPU time of every visible thread that is runnable, except the caller.
-std::map<ThreadId, Duration> ListRunnableThreads();
 // Returns nullopt while the thread is runnable.
 std::optional<SystemCall> ReadSystemCall(ThreadId thread_id);
 // Returns nullopt if the thread is not visible.

@@ -13,8 +13,6 @@
 #include "base/safety_rules.h"
 #include "fuse/device.h"
 #include "fuse/exit_confirmation.h"
-#include "fuse/policy/call_table.h"
-#include "fuse/process_status.h"
 #include "fuse/timeout_guard.h"
 #include "host/child_process.h"
 
@@ -57,19 +55,9 @@ bool InvalidateAfterNodeExit(const GrantTable& table, Device& device) {
   const auto invalidate = [&](FuseNodeId node) {
     return InvalidateInode(device.GetDescriptor(), node);
   };
-  std::erase_if(nodes, invalidate);
-  // The kernel has evicted the remaining inodes, never got their replies, or will create them when
-  // their callers run. Those callers are runnable.
-  if (!nodes.empty() && !AreAllThreadsVisible()) return false;
-  auto threads = nodes.empty() ? std::map<ThreadId, Duration>() : ListRunnableThreads();
-  for (bool has_caller = true; has_caller && !nodes.empty(); std::erase_if(nodes, invalidate)) {
+  for (std::erase_if(nodes, invalidate); !nodes.empty(); std::erase_if(nodes, invalidate)) {
     if (std::chrono::steady_clock::now() >= deadline) return false;
     device.FailNextRequest();
-    std::erase_if(threads, [](const auto& thread) {
-      const ThreadState state = ReadThreadState(thread.first);
-      return !state.is_runnable || state.cpu_time - thread.second >= kMaxApplyCpuTime;
-    });
-    has_caller = !threads.empty();
   }
   pollfd connection{.fd = device.GetDescriptor()};
   return poll(&connection, 1, /*timeout=*/0) == 0;  // POLLERR after an abort.

@@ -7,6 +7,9 @@
 namespace wutong::fuse {
 namespace {
 
+// Applying a reply takes a few microseconds.
+constexpr Duration kMaxApplyCpuTime = 500us;
+
 void MarkApplied(Call& call, TimePoint now) {
   if (call.state != Call::State::kAnswered) return;
   call.state = Call::State::kApplied;

@@ -10,9 +10,6 @@
 
 namespace wutong::fuse {
 
-// Applying a reply takes a few microseconds.
-inline constexpr Duration kMaxApplyCpuTime = 500us;
-
 // One request. The kernel applies its reply in the caller's thread, which starts the timeouts and
 // updates the kernel's inodes and entries whenever it next gets a CPU.
 struct Call {
