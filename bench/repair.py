@@ -4,6 +4,9 @@
 Run `populate` on every node. Then run `load` on every node but one that is no controller, and
 `swap` on that one at the same time. Give all their outputs to `report`. The clocks must agree
 within 0.1 s.
+
+If `resync.py save-disk` has run on that node before `populate`, the node gets that old disk instead
+of a new one, which measures the resync of a returning node.
 """
 
 import argparse
@@ -17,7 +20,7 @@ import tomllib
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from resync import Sample, compute_p99, populate_files, read_at_rate
+from resync import Sample, compute_p99, copy_disk, populate_files, read_at_rate
 from support import MIB, WUTONG, Report, get_metric, print_report, run_wutong
 
 FILE_BYTES = 4 * MIB
@@ -61,7 +64,7 @@ def run_load(mount: Path, run_name: str, rate: float) -> Report:
 
 
 def swap_disk(config_path: Path, run_name: str, baseline_seconds: float) -> Report:
-    """Stops the node, erases all that it stores, restarts it and waits until health is ok."""
+    """Stops the node, replaces its disk, restarts it and waits until health is ok."""
     config = tomllib.loads(config_path.read_text())
     time.sleep(baseline_seconds / 2)  # The readers open their files.
     events: Report = {"start": time.time()}
@@ -69,7 +72,11 @@ def swap_disk(config_path: Path, run_name: str, baseline_seconds: float) -> Repo
     events["lost_bytes"] = get_metric(config_path, "node_disk_used_bytes")
     events["stop"] = time.time()
     run_wutong("node", "stop", "--config", config_path)
-    shutil.rmtree(config_path.parent / config["data_directory"])
+    data_directory = config_path.parent / config["data_directory"]
+    if (data_directory / "old-disk").exists():
+        copy_disk(config_path, "old-disk", "disk")
+    else:
+        shutil.rmtree(data_directory)
     time.sleep(baseline_seconds / 4)  # The substitutes copy the recent writes.
     events["restart"] = time.time()
     run_wutong("node", "start", "--config", config_path)

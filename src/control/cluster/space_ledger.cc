@@ -71,9 +71,8 @@ SpaceLedger::SpaceLedger(const ClusterMap& map, const PlacementInputs& inputs)
     used_bytes_ += GetGroupBytes(id);
     for (const DiskId disk : group.assigned_disks) RecordAssignment(id, disk);
     if (!group.assigned_disks.empty()) AddHomeCount(group.assigned_disks.front(), 1);
-    if (!group.write_set.empty() && !map.IsHealthy(id)) {
-      RecordTransfer(group.FindPrimaryReplica()->disk);
-    }
+    const Replica* primary = group.FindPrimaryReplica();
+    if (primary != nullptr && !map.IsHealthy(id)) RecordTransfer(primary->disk);
   }
   usable_bytes_ = ComputeUsableBytes();
 }

@@ -23,7 +23,7 @@ constexpr int64_t kTargetLatencyPercent = 115;
 constexpr int64_t kRepairMinSharePercent = 45;
 constexpr int64_t kRepairTargetLatencyPercent = 135;
 // For each group, so that a disk with more of them does not finish last.
-constexpr int64_t kRepairBytesPerSecond = 20 * kMiB;
+constexpr int64_t kRepairBytesPerSecond = 12 * kMiB;
 constexpr size_t kMinRepairCount = 2;
 constexpr size_t kMaxRepairCount = 4;
 
@@ -199,6 +199,8 @@ void BackgroundThrottle::SetShare(int64_t percent) {
 void BackgroundThrottle::SetRepairCount(size_t group_count) {
   const bool was_repairing = std::exchange(repair_count_, group_count) > 0;
   if (is_enabled_ && was_repairing != (group_count > 0)) SetShare(0);
+  // A pause at either end stops a copy, and a short repair would be over before it gains from one.
+  if (!was_repairing && group_count > 0) next_baseline_time_ = loop_.GetTime() + kBaselineLifetime;
   rate_limiter_.SetMinimumRate(group_count == 0
                                    ? 0
                                    : kRepairBytesPerSecond *

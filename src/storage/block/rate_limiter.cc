@@ -19,6 +19,8 @@ constexpr int64_t kGrowthDivisor = 5;
 constexpr Duration kGrowthInterval = 100ms;
 // Timers fire late, so a request may make up for this much.
 constexpr Duration kMaxCredit = 5ms;
+// The minimum rate must also hold across the time slices of other programs.
+constexpr Duration kMaxMinimumRateCredit = 40ms;
 
 // A request has stalled if it exceeds both.
 constexpr Duration kMinStallDuration = 10ms;
@@ -30,8 +32,8 @@ constexpr Duration kMaxHoldDuration = 2min;
 constexpr int kHoldGrowthFactor = 32;
 
 constexpr Duration kQuotaPeriod = 100ms;
-constexpr Duration kPeriodTolerance = 10ms;
-constexpr int kMinPeriodicStallCount = 4;
+constexpr Duration kPeriodTolerance = 4ms;
+constexpr int kMinPeriodicStallCount = 5;
 // Of the part of a quota that foreground requests leave.
 constexpr int64_t kMinimumRateQuotaPercent = 55;
 
@@ -77,8 +79,9 @@ void RateLimiter::RecordBackgroundRequest(size_t byte_count, TimePoint start_tim
   const int64_t minimum_rate = now < minimum_limit_end_time_
                                    ? std::min(min_bytes_per_second_, minimum_limit_)
                                    : min_bytes_per_second_;
+  const Duration credit = minimum_rate > bytes_per_second_ ? kMaxMinimumRateCredit : kMaxCredit;
   next_start_time_ =
-      std::max(next_start_time_, start_time - kMaxCredit) +
+      std::max(next_start_time_, start_time - credit) +
       Duration(1s) * static_cast<int64_t>(byte_count) / std::max(bytes_per_second_, minimum_rate);
 
   growth_bytes_ += static_cast<int64_t>(byte_count);
@@ -112,7 +115,7 @@ void RateLimiter::RecordBytes(size_t byte_count, TimePoint now) {
 
 void RateLimiter::DetectPeriodicStalls(TimePoint now, int64_t quota) {
   const Duration interval = now - last_stall_time_;
-  if (interval < kPeriodTolerance) return;  // Another request of the same stall.
+  if (interval < kMinStallDuration) return;  // Another request of the same stall.
   last_stall_time_ = now;
   periodic_stall_count_ =
       abs(interval - kQuotaPeriod) < kPeriodTolerance ? periodic_stall_count_ + 1 : 1;

@@ -10,6 +10,8 @@ namespace wutong::sim {
 // The faults include full disks if they have at most this size.
 inline constexpr uint64_t kSmallDiskSize = 12 * kMiB;
 
+inline constexpr Duration kOperatorTimeout = 10s;
+
 // From this seed on, nodes have several disks of unequal sizes, and operators change them.
 inline constexpr uint64_t kFirstDiskChangeSeed = 1'000'000;
 
