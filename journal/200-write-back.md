@@ -34,3 +34,15 @@ Peak resident MiB of the busiest node with `memory_budget=128M`, one run each; a
 | Over 300 threads that each write and read 1 MiB | 88 |
 | 40 streams | 83 |
 | Over 300 threads that list 4,000 names | 43 |
+
+Publishing is as fast as before. `wutong bench suite` on 16 nodes of an idle 32-core virtual machine, as medians and ranges of three alternating runs. "After" includes the
+bounded turns and the names in file inodes, and precedes the new kernel boundary, store format and encryption.
+
+| Case, per second | Before | After |
+| --- | --- | --- |
+| `hot-directory` | 20,566 (20,400–20,929) | 20,797 (20,402–20,825) |
+| `end-to-end` | 5,179 (5,154–5,268) | 5,428 (5,143–5,474) |
+| `small-writes` | 10.33 (9.895–10.65) | 10.54 (10.48–10.98) |
+| `single-task` | 1,225 (1,164–1,286) | 1,263 (1,256–1,272) |
+| `frames` | 3,327 (3,039–3,406) | 3,237 (3,130–3,415) |
+| `stream`, MiB written | 1,714 (1,706–1,736) | 1,796 (1,613–1,904) |
