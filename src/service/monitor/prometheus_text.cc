@@ -85,8 +85,9 @@ std::string FormatNodeMetrics(std::string_view node_name, const Metrics& metrics
     return entry ? entry.mapped() : 0;
   };
   for (const auto& [name, help] : GetMetricCatalog()) {
-    if (name == "node_cpu_microseconds_total") {
-      writer.AddScalar("node_cpu_seconds_total", help, take_value(name) / 1e6);
+    if (const size_t index = name.find("microseconds"); index != std::string_view::npos) {
+      writer.AddScalar(std::string(name).erase(index, std::string_view("micro").size()), help,
+                       take_value(name) / 1e6);
     } else {
       writer.AddScalar(name, help, take_value(name));
     }
