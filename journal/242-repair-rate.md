@@ -25,8 +25,8 @@ then took all small files.
 | 16 MiB/s, no quota detection; the same with 256 KiB | 233; 265 MB/s | 1.23x; 1.47x |
 | 12 MiB/s with the three changes below (chosen) | 305, 310, 297 MB/s | 1.39x, 1.33x, 1.25x |
 
-A higher minimum was both slower and worse for reads: most disks finished in 3 s, at a p99 of 1.7x, and a few took 8 s. The throttle's state on those
-showed three causes. They were fixed together, and not measured separately.
+A higher minimum was both slower and worse for reads: most disks finished in 3 s, at a p99 of 1.7x, and a few took 8 s. A log of the throttle's state
+showed the last of these three causes, and reading the code suggested the others. They were fixed together, and not measured separately.
 
 - A request that starts late could make up for only 5 ms, less than another program's time slice. At the minimum rate it is now 40 ms.
 - Both ends of a copy paused for up to 0.6 s to measure a latency baseline. A repair now does that only after 20 s.
