@@ -7,6 +7,8 @@
 namespace wutong::cluster {
 namespace {
 
+constexpr double kNearlyFullUtilization = 0.9;
+
 bool Contains(const auto& disks, DiskId disk) {
   return std::ranges::find(disks, disk) != disks.end();
 }
@@ -243,10 +245,12 @@ class WriteSetPlanner {
     // A substitute becomes the repair's target if it has room. Even a full one keeps the group
     // writable, so that its files can be deleted.
     const auto get_cost =
-        [&](const DiskAccount& disk) -> std::optional<std::tuple<bool, int, double>> {
+        [&](const DiskAccount& disk) -> std::optional<std::tuple<bool, double, int, double>> {
       if (group.FindReplica(disk.id) != nullptr) return std::nullopt;
-      const bool has_room = ledger_.HasRoom(disk, id, kRepairFillLimit);
-      return std::tuple(!has_room, has_room ? disk.transfer_count : 0,
+      // A small group fits on a nearly full disk, but its new writes may not.
+      const double utilization = 1.0 * disk.promised_bytes / disk.capacity_bytes;
+      return std::tuple(!ledger_.HasRoom(disk, id, kRepairFillLimit),
+                        std::max(utilization, kNearlyFullUtilization), disk.transfer_count,
                         ledger_.GetProjectedUtilization(disk));
     };
     while (disks.size() < map_.replica_count) {

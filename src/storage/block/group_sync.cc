@@ -355,11 +355,16 @@ class GroupCopier {
   }
 
   // Nothing in a group can be deleted before its merge ends, so a merge may use at most half of the
-  // space that the store reserves for logs and metadata.
+  // space that the store reserves for logs and metadata. So may a resync that it lets finish: the
+  // copies that fill the disk, such as a substitute's, are dropped only once their groups are
+  // healthy.
   bool MayUseReserve() const {
-    if (context_.kind != SyncKind::kMerge) return false;
+    if (context_.kind == SyncKind::kRecentWrites) return false;
+    const uint64_t remaining_bytes =
+        context_.kind == SyncKind::kResync ? progress_.remaining_bytes : 0;
     const store::StoreUsage usage = server_.store.GetUsage();
-    return usage.used_bytes + kMaxBlockSize < usage.capacity_bytes + (usage.reserved_bytes / 2);
+    return usage.used_bytes + std::max<uint64_t>(remaining_bytes, kMaxBlockSize) <
+           usage.capacity_bytes + (usage.reserved_bytes / 2);
   }
 
   Task<Result<>> WriteLocally(std::vector<Block> blocks, size_t max_write_bytes = kMaxBlockSize) {

@@ -118,6 +118,24 @@ TEST(ResyncTest, EmptyDiskIsRefilled) {
   EXPECT_THAT(cluster.ListDifferences(), IsEmpty());
 }
 
+TEST(ResyncTest, FullDiskResyncsSmallDifferenceIntoItsReserve) {
+  BlockScenario cluster(2);
+  cluster.disk_bytes = 128 * kMiB;
+  cluster.StartHealthy();
+  const auto write_to_store = [&](size_t node, uint64_t index) {
+    const Block block =
+        MakeBlock(cluster.GetNumber(index), 1, Buffer::CopyFrom(std::string(256 * kKiB, 'x')));
+    return cluster.RunTask(node,
+                           cluster.GetStore(node).Write({block}, {.is_file_data = node == 0}));
+  };
+  // Node 1 ends with one block that node 0 has no room for.
+  uint64_t index = 0;
+  while (write_to_store(1, index) && write_to_store(0, index)) ++index;
+  cluster.KillAndFence(0);
+  cluster.RestartAndSettle();
+  EXPECT_EQ(cluster.ReadStoredText(0, index).size(), 256 * kKiB);
+}
+
 TEST(ResyncTest, ResumesAfterFailureOfEitherEndAndReportsProgress) {
   constexpr uint64_t kBlockCount = 600;
   for (const bool fails_source : {false, true}) {
