@@ -24,7 +24,7 @@ argument covers a lease lapse and a fence, so neither drops a name.
   other threads can still use it.
 - **Always waiting for the expiry.** The waiting caller may hold the directory's lock. After 2 ms the node compares the entries with
   the directory, then makes the kernel repeat the call, and last waits for the timeout. With nine clients on the same few names,
-  218 of 209,000 calls waited about 1 s. Such a directory now gets no entry timeouts for 10 s.
+  218 of 209,000 calls waited about 1 s. Such a directory now gets no entry timeouts for 10 s, and 75 of 223,000 calls took over 0.3 s.
 
 ## Cost
 
