@@ -3,6 +3,7 @@
 #include "base/concatenate_buffers.h"
 #include "fs/caching/inode_locks.h"
 #include "fs/change.h"
+#include "fs/files/file_map.h"
 #include "fs/files/file_read.h"
 #include "fs/permissions.h"
 
@@ -21,6 +22,16 @@ Task<Result<>> CheckWriteback(Session& session, const LockedInode& locked, const
                       "dropped the mapped pages at offset {}: another node has changed them, or a "
                       "file lock was lost",
                       offset);
+}
+
+// A split append keeps the file's lock while it waits for space, so it must not depend on a peer
+// that needs this lock to free the pages of a truncation.
+Task<Result<>> FreeAllStalePages(Session& session, CachedInode& cached) {
+  while (!cached.inode.stale_pages.empty()) {
+    const Semaphore::Permit permit = co_await cached.content_mutex.Acquire();
+    if (!cached.inode.stale_pages.empty()) CO_TRY(co_await FreeStalePages(session, cached));
+  }
+  co_return {};
 }
 
 }  // namespace
@@ -47,6 +58,9 @@ Task<Result<uint64_t>> WriteFile(Session& session, OpenFile& file, const WriteRe
   const LockedInode locked = CO_TRY(co_await LockInode(session, {file.inode, lock::kModeX}));
   if (request.clears_set_id_bits && !request.data.empty()) {
     CO_TRY(co_await ClearSetIdBitsDurably(session, *locked.cached, call));
+  }
+  if (request.may_be_continued && !locked.cached->inode.stale_pages.empty()) {
+    CO_TRY(co_await FreeAllStalePages(session, *locked.cached));
   }
   // The offset of an append shows the size.
   co_await WaitForProvisionalChanges(session, *locked.cached);
