@@ -30,3 +30,7 @@ Link counts are checked only after the clients have stopped, because Linux chang
 | A permission error for a `rename` between two names of one inode | 2 in 150,000 calls |
 | `EPERM` from the sticky bit, for a directory that a peer had removed and given to root | 1 in 931,000 |
 | `EISDIR` for `rename(c, c)` while `c` changed from a directory to a file and back | 1 in 931,000 |
+
+Under faults and the other workloads, 3 of 958,000 calls were renames that passed the sticky bit during a peer's `chown`. The node skipped its check
+if the kernel's copy had the current owner, but that copy can be refreshed after the kernel's check. It now always checks. The cause was found by
+reading the code: 87,000 calls with far more `chown` and `rename` did not reproduce it.

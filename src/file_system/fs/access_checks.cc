@@ -75,11 +75,6 @@ Result<> CheckRemoval(const CallStatus* call, const CachedInode& parent, const C
   TRY(CheckInsertion(call, parent));
   if ((parent.inode.status.mode & S_ISVTX) == 0 || !NeedsChecks(call)) return {};
   const Caller& caller = *call->caller;
-  const Caller::CheckedChild current{parent.number, child.inode.status.uid};
-  if (FindUncheckedCaller(call, parent) == nullptr &&
-      std::ranges::count(caller.checked_children, current) > 0) {
-    return {};
-  }
   return RequirePermission(caller.uid == parent.inode.status.uid || ActsAsOwner(caller, child));
 }
 

@@ -86,10 +86,9 @@ TEST(AccessChecksTest, StickyDirectoryRequiresOwnership) {
   EXPECT_EQ(check_removal(MakeCaller(11)), 0);
   EXPECT_EQ(check_removal(MakeCaller(12)), EPERM);
   EXPECT_EQ(check_removal(MakeCaller(12, {}, 1U << CAP_FOWNER)), 0);
-  // The kernel has checked the directory, and this owner only in another one.
+  // The kernel has checked the directory, but may have seen another owner of the child.
   Caller checked = MakeCaller(12);
   checked.checked_inodes = {{kInode, {S_IFDIR | 01777, kOwner, kGroup}}};
-  checked.checked_children = {{kInode, 12}, {kInode + 1, 11}};
   EXPECT_EQ(check_removal(checked), EPERM);
 }
 

@@ -34,13 +34,6 @@ struct Caller {
   std::optional<Privileges> privileges;
   // The kernel has permitted the call for these. An inode that still has them needs no check.
   boost::container::small_vector<std::pair<InodeNumber, Permissions>, 4> checked_inodes;
-  // The same for the sticky bit, which the kernel has checked for a child of `parent`.
-  struct CheckedChild {
-    InodeNumber parent = 0;
-    uint32_t uid = 0;
-    friend bool operator==(const CheckedChild&, const CheckedChild&) = default;
-  };
-  boost::container::small_vector<CheckedChild, 2> checked_children;
   // A rename or removal fails with ESTALE unless the inode that it would remove is each of these.
   boost::container::small_vector<InodeNumber, 2> expected_removals;
 };

@@ -28,12 +28,6 @@ NodeIdTable::NodeList FindKernelNodes(HandlerContext& context, Request& request,
         entry ? entry->node : FuseNodeId::kNone}) {
     if (node != FuseNodeId::kNone && std::ranges::count(nodes, node) == 0) nodes.push_back(node);
   }
-  const InodePointer record =
-      nodes.size() == 1 ? context.policy.inodes.FindRecord(nodes.front()) : nullptr;
-  if (const auto permissions = record ? record->GetCheckedPermissions(false) : std::nullopt) {
-    request.caller.checked_children.push_back(
-        {context.policy.nodes.ResolveNode(key.parent), permissions->uid});
-  }
   return nodes;
 }
 
