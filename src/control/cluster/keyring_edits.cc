@@ -23,6 +23,10 @@ void SetRecord(Keyring& keyring, const std::string& name, KeyRecord record) {
 
 Result<> CheckIdentityIsFree(const ClusterMap& map, const KeyRegistration& registration) {
   for (const auto& [name, record] : map.keyring.records) {
+    // A key under two names would have an ambiguous role, and outlast the removal of either name.
+    if (record.link_key == registration.record.link_key) {
+      return MakeError(ErrorCode::kConflict, "the link key belongs to node {:?}", name);
+    }
     const bool has_name = name == registration.name;
     const bool has_address = record.address == registration.record.address;
     if (!has_name && !has_address) continue;

@@ -51,6 +51,13 @@ TEST(KeyringTest, OnlyNodeThatIsDownGivesUpItsNameOrAddress) {
   EXPECT_EQ(map.keyring.records["a"].address, "");
 }
 
+TEST(KeyringTest, RefusesKeyOfAnotherNode) {
+  ClusterMap map;
+  ASSERT_TRUE(RegisterNodeKey(map, MakeRegistration("b", "b:1", '1')));
+  EXPECT_FALSE(RegisterNodeKey(map, MakeRegistration("a", "a:1", '1')));
+  EXPECT_EQ(map.keyring.records.size(), 1);
+}
+
 TEST(FeatureLevelTest, RisesOnceEveryNodeSupportsIt) {
   ClusterMap map;
   map.nodes[0].max_feature_level = 1000;

@@ -97,6 +97,11 @@ class LinkTest : public ::testing::Test {
     nodes_[informed_index]->keys.RecordCommittedKeyring(keyring);
   }
 
+  int64_t GetServedRequestCount(size_t index) const {
+    return machines_[index]->GetMetrics().GetValue(
+        fmt::format("rpc_method_{}_requests_total", NodeRequest::kMethod));
+  }
+
   // Forwards the connections to machine `index` to the node `target`, through `edit_frame_`.
   void StartRelay(size_t index, size_t target) {
     nodes_[index].reset();
@@ -202,6 +207,30 @@ TEST_F(LinkTest, RevocationEndsOpenConnections) {
     EXPECT_TRUE(rpc::IsConnectionLoss(Call(3, server).error()));
     EXPECT_EQ(rpc::GetRefusal(Call(3, server).error()), rpc::Refusal::kUnknownKey);
   }
+}
+
+TEST_F(LinkTest, SendsNoRequestToRevokedNodeOnOpenConnection) {
+  ASSERT_TRUE(Call(3, 0));
+  ASSERT_TRUE(Call(1, 3));
+  for (const size_t client : {0, 1}) {
+    RevokeKey(3, client);
+    EXPECT_TRUE(rpc::IsConnectionLoss(Call(client, 3).error()));
+  }
+  EXPECT_EQ(GetServedRequestCount(3), 1);
+}
+
+TEST_F(LinkTest, SendsNoRequestToRevokedControllerThatHadMoved) {
+  StartNode(kSpareIndex, keys_.credentials[1]);
+  ASSERT_TRUE(CallUnknownAddress(2));
+  RevokeKey(1, 2);
+  for (int attempt = 0; attempt < 3; ++attempt) EXPECT_FALSE(Call(2, kSpareIndex));
+  EXPECT_EQ(GetServedRequestCount(kSpareIndex), 1);
+}
+
+TEST_F(LinkTest, RefusesConnectionThatIsRelayedToItsClient) {
+  StartRelay(kSpareIndex, 2);
+  for (int attempt = 0; attempt < 3; ++attempt) EXPECT_FALSE(Call(2, kSpareIndex));
+  EXPECT_EQ(GetServedRequestCount(2), 0);
 }
 
 TEST_F(LinkTest, OnlyControllersRegisterKeysAndIssueTokens) {

@@ -105,7 +105,7 @@ class ClientSession final : public NodeSession {
 
   Result<std::string> AnswerServer(std::string_view peer_message) {
     const ServerMessage server = TRY(Decode<ServerMessage>(Buffer::CopyFrom(peer_message)));
-    if (server.link_key == server_key_) return FinishClient(server);
+    if (server.link_key == server_key_ && IsServerKeyAccepted()) return FinishClient(server);
     // The keyring comes from the controllers, so it cannot tell where they have moved.
     if (GetNodeRole(GetKeys(), server.link_key) == PeerRole::kController) {
       moved_controllers_[address_] = server.link_key;
@@ -113,6 +113,14 @@ class ClientSession final : public NodeSession {
       moved_controllers_.erase(address_);
     }
     return MakeError(ErrorCode::kUnauthenticated, "the server is not the node of this address");
+  }
+
+  // Rejects the client's own key, which MakeFirstMessage uses for an unknown `address_`, and the
+  // key of a moved controller that has since lost its role.
+  bool IsServerKeyAccepted() const {
+    const cluster::KeyRecord* record = GetKeys().FindByAddress(address_);
+    return (record != nullptr && record->link_key == server_key_) ||
+           GetPeerRole() == PeerRole::kController;
   }
 
   Result<PeerRole> GetPeerRole() const override { return GetNodeRole(GetKeys(), server_key_); }

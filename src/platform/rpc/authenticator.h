@@ -24,7 +24,8 @@ class PeerSession {
 
   // Whether the authenticated peer is the node that listens on `address`.
   virtual bool IsPeerAddress(const Address& address) const = 0;
-  // Runs for each received frame; `method` is set for a request. A failure closes the connection.
+  // Runs for each received frame, and before requests are sent; `method` is set for a received
+  // request. A failure closes the connection.
   virtual Result<> AuthorizeFrame(std::optional<MethodId> method) = 0;
 };
 

@@ -6,7 +6,12 @@ void RemoteChannel::StartCall(PendingCall& call) {
   calls_.push_back(call);
   channel_ = call.prefix.channel;
   has_activity_ = true;
-  if (connection_) SendOrQueueFrame(CallPrefix(call.prefix), call.body);
+  if (!connection_) return;
+  // A revoked peer that sends no frame would otherwise keep receiving requests.
+  if (session_ && !session_->AuthorizeFrame(std::nullopt)) {
+    return Close({ErrorCode::kUnavailable, "the peer's key was revoked", ECONNRESET});
+  }
+  SendOrQueueFrame(CallPrefix(call.prefix), call.body);
 }
 
 void RemoteChannel::SendResponse(uint64_t call_id, const Result<Encoder>& response) {
@@ -22,6 +27,7 @@ void RemoteChannel::SendResponse(uint64_t call_id, const Result<Encoder>& respon
 Task<Result<>> RemoteChannel::ExchangeFrames(PeerLink link) {
   connection_ = std::move(link.connection);
   session_ = std::move(link.session);
+  if (session_) CO_TRY(session_->AuthorizeFrame(std::nullopt));
   for (const PendingCall& call : calls_) SendOrQueueFrame(CallPrefix(call.prefix), call.body);
   while (true) CO_TRY(HandleFrame(CO_TRY(co_await connection_->Receive(kMaxFrameSize))));
 }
