@@ -9,8 +9,8 @@ import subprocess
 import time
 from pathlib import Path
 
-from support import (WUTONG, format_mounts, get_pid, print_report, run_wutong, start_local_cluster,
-                     wait_for_health)
+from support import (WUTONG, Report, format_mounts, get_pid, print_report, run_wutong,
+                     start_local_cluster, wait_for_health)
 
 ROLES = ("active controller", "standby controller", "storage node")
 
@@ -23,7 +23,7 @@ def select_victim(mount: Path, role: str, round_index: int) -> int:
     return candidates[round_index % len(candidates)]
 
 
-def measure_fault(directory: Path, mounts: list[Path], victim: int, is_pause: bool) -> dict:
+def measure_fault(directory: Path, mounts: list[Path], victim: int, is_pause: bool) -> Report:
     other_mounts = mounts[:victim] + mounts[victim + 1:]
     arguments = ("bench", "publish", "--mounts", format_mounts(other_mounts),
                  "--rename", "--threads", 1, "--size", "1024-65536", "--rate", 320,

@@ -60,7 +60,7 @@ def measure_python_start(root: Path) -> float:
                 f"{directory}/package{index}" for index in range(SEARCH_PATH_LENGTH))})
         runs = [[time_command(sys.executable, "-c", imports, environment=environment)
                  for environment in environments] for _ in range(PYTHON_START_COUNT)]
-    seconds, local_seconds = map(statistics.median, zip(*runs[2:]))
+    seconds, local_seconds = (statistics.median(run[index] for run in runs[2:]) for index in (0, 1))
     return seconds / local_seconds
 
 

@@ -39,13 +39,13 @@ def test_node_that_keeps_crashing_gets_no_replica_until_it_is_stable(create_clus
     cluster = create_cluster(4, disk_size="512M")
     load = PublishLoad(cluster.mounts[:2])
     with load.run_publishers():
-        for crash_count in range(1, 9):
+        # After a crash that is not reported, the node serves its probation before it joins.
+        for _ in range(12):
             cluster.kill_nodes(3)
             cluster.start_node(3)
-            status = cluster.get_status()
-            # After a crash that is not reported, the node serves its probation before it joins.
-            if crash_count >= 5 and status["nodes"][3]["replica_count"] == 0:
+            if count_fences(cluster, "its process has exited") == 6:
                 break
+        status = cluster.get_status()
     assert "NODE_ON_PROBATION" in [warning["code"] for warning in status["warnings"]]
     assert status["nodes"][3]["replica_count"] == 0
     load.verify_files(cluster.mounts[3])
