@@ -2,6 +2,7 @@
 
 #include "fs/change.h"
 #include "lock/lock_master.h"
+#include "runtime/combinators.h"
 
 namespace wutong::fs {
 namespace {
@@ -24,6 +25,12 @@ Task<Result<IdleTimeRequest::Response>> HandleIdleTime(Session& session, rpc::Ca
       static_cast<uint64_t>(GetIdleTime(session, request.directory) / 1us)};
 }
 
+Task<bool> IsWriterIdle(Session& session, NodeId writer, InodeNumber inode,
+                        uint64_t min_idle_microseconds) {
+  const auto response = co_await session.membership.Call(writer, IdleTimeRequest{inode});
+  co_return response.has_value() && response->idle_microseconds >= min_idle_microseconds;
+}
+
 // Returns false if a writer or the master does not answer: a request for X would then stall.
 Task<bool> AreOtherWritersIdle(Session& session, InodeNumber inode, Duration min_idle_time) {
   Result<lock::LockStatus> status = co_await lock::QueryLockStatus(session.membership, inode);
@@ -34,15 +41,16 @@ Task<bool> AreOtherWritersIdle(Session& session, InodeNumber inode, Duration min
     return (holder.rights & lock::kIntentWrite) == 0 || holder.node == own_node;
   });
   const size_t sample_size = std::min(writers.size(), kMaxSampleSize);
-  for (size_t i = 0; i < sample_size; ++i) {
-    const auto response = co_await session.membership.Call(
-        writers[(own_node + i) % writers.size()].node, IdleTimeRequest{inode});
-    if (!response ||
-        response->idle_microseconds < min_idle_time / 1us * writers.size() / sample_size) {
-      co_return false;
-    }
-  }
-  co_return true;
+  if (sample_size == 0) co_return true;
+  const auto query_writer = [&](size_t index) {
+    return IsWriterIdle(session, writers[(own_node + index) % writers.size()].node, inode,
+                        min_idle_time / 1us * writers.size() / sample_size);
+  };
+  // The first writer is asked alone, so that a busy directory usually costs one message.
+  if (!co_await query_writer(0)) co_return false;
+  std::vector<Task<bool>> queries;
+  for (size_t index = 1; index < sample_size; ++index) queries.push_back(query_writer(index));
+  co_return std::ranges::all_of(co_await WhenAll(std::move(queries)), std::identity());
 }
 
 // Damage is left for the next call that reads the directory to report.
