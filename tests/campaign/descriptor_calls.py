@@ -13,7 +13,7 @@ from pathlib import Path
 
 from .contents import (MIN_SIZE, MIXED, PARTIAL, generate_contents, identify_contents,
                        split_log)
-from .file_calls import read_to_end
+from .file_calls import check_write_size, read_to_end
 from .history import Recorder
 from .mappings import copy_memory, map_file
 from .starvation import call_starved
@@ -60,7 +60,7 @@ class DescriptorCalls:
                 copy_memory(contents, mapping)
                 mapping.flush()
             else:
-                assert os.write(descriptor, contents) == len(contents)
+                check_write_size(os.write(descriptor, contents), len(contents))
                 os.fsync(descriptor)
 
         operation = self._run("msync" if uses_mapping else "fsync", path, write_and_flush,

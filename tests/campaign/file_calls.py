@@ -1,5 +1,6 @@
 """Recorded operations. Each is a few system calls on a path relative to the working directory."""
 
+import errno
 import os
 import stat
 from pathlib import Path
@@ -23,6 +24,12 @@ def write_file(path: str, flags: int, contents: bytes) -> None:
             offset += os.write(descriptor, contents[offset:offset + WRITE_SIZE])
     finally:
         os.close(descriptor)
+
+
+def check_write_size(written_size: int, expected_size: int) -> None:
+    """The kernel splits a write above 1 MiB, and reports a later part's error as a short count."""
+    if written_size != expected_size:
+        raise OSError(errno.EIO, f"wrote {written_size} of {expected_size} bytes")
 
 
 def read_to_end(descriptor: int) -> bytes:

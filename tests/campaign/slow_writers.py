@@ -14,6 +14,7 @@ from pathlib import Path
 
 from local_cluster import run_wutong
 
+from .file_calls import check_write_size
 from .history import Recorder
 
 SLOW_DIRECTORY = "slow"
@@ -53,7 +54,8 @@ def write_slowly(root: Path, record_directory: Path, node: int) -> None:
         return operation.result
 
     def write_piece() -> None:
-        assert os.pwritev(descriptor, [piece], offset, WRITE_FLAGS.get(method, 0)) == len(piece)
+        check_write_size(os.pwritev(descriptor, [piece], offset, WRITE_FLAGS.get(method, 0)),
+                         len(piece))
         if method in FLUSH_FUNCTIONS:
             FLUSH_FUNCTIONS[method](descriptor)
 
