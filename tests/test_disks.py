@@ -120,6 +120,7 @@ def test_wrong_disks_are_refused_and_left_unchanged(create_cluster):
     expected_config = cluster.get_config_path(1).read_text()
     foreign, copy = cluster.directory / "foreign", cluster.directory / "copy"
     foreign.write_bytes(contents := os.urandom(64 * MIB))
+    (cluster.directory / "tiny").write_bytes(bytes(4 * MIB))
     with cluster.keep_nodes_paused(1):
         shutil.copy(cluster.get_data_directory(1) / "disk", copy)
     for arguments, expected_message in [
@@ -128,6 +129,8 @@ def test_wrong_disks_are_refused_and_left_unchanged(create_cluster):
             (["add", "/dev/wutong-absent"], "not an existing block device"),
             (["add", cluster.directory / "absent/disk"], "No such file"),
             (["add", cluster.directory / "small", "--size", "1M"], "at least 64M"),
+            (["add", cluster.directory / "tiny"], "at least 64M"),
+            (["add", cluster.mounts[1] / "disk", "--size", "64M"], "on a Wutong mount"),
             (["drain", foreign], "has no disk"),
             (["remove", foreign], "has no disk"),
             (["drain", cluster.get_data_directory(1) / "disk"], "room")]:

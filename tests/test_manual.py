@@ -263,6 +263,7 @@ def test_dead_node_dead_disk_and_retirement(farm):
     second.install_empty_disk()
     second.run_script(add_disk)
 
+    third.run_script(*read_runbook("Replace a key"))
     third.run_script(*read_runbook("Replace a working disk"), new_disk=f"{DISK_PATH}-new")
 
     fourth.run_script("systemctl stop wutong; wutong umount /farm; "

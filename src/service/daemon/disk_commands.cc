@@ -4,6 +4,7 @@
 
 #include "cluster/disk_edits.h"
 #include "cluster/operator_client.h"
+#include "daemon/mount_lookup.h"
 #include "real_runtime/direct_disk.h"
 
 namespace wutong::daemon {
@@ -12,12 +13,15 @@ namespace {
 using monitor::Json;
 
 // Version 0.1.0 kept no list of its disks, but its index shows that the node had one.
+bool HasFormat1Index(const config::NodeConfig& config) {
+  return host::IsPathPresent(config.data_directory / "index/CURRENT");
+}
+
 Result<> CheckFormat1DiskExists(const config::NodeConfig& config, const std::string& path) {
   const host::Path index_directory = config.data_directory / "index";
   std::error_code error;
   if (!config.has_disk || path != config::ListDiskPaths(config).front() ||
-      !std::filesystem::exists(index_directory / "CURRENT", error) ||
-      std::filesystem::exists(path, error)) {
+      !HasFormat1Index(config) || std::filesystem::exists(path, error)) {
     return {};
   }
   return MakeError(ErrorCode::kConflict,
@@ -36,7 +40,13 @@ Task<Result<std::shared_ptr<Disk>>> OpenDevice(real_runtime::RealEventLoop& loop
       return real_runtime::CreateDiskFile(path, size_if_new, prewrite_size.bytes);
     }));
   }
-  co_return CO_TRY(real_runtime::OpenDirectDisk(loop, path));
+  std::shared_ptr<Disk> disk = CO_TRY(real_runtime::OpenDirectDisk(loop, path));
+  // The journal of a smaller disk cannot hold a large log record. A disk with data still opens.
+  if (size_if_new > 0 && disk->GetSize() < 64 * kMiB && !HasFormat1Index(config)) {
+    co_return MakeError(ErrorCode::kInvalidArgument,
+                        "disk {:?} has {} bytes, but needs at least 64M", path, disk->GetSize());
+  }
+  co_return disk;
 }
 
 Task<Result<Json>> ApplyChange(node::Node& node, cluster::OperatorChange change) {
@@ -66,7 +76,12 @@ Task<Result<>> WaitForDiskState(node::Node& node, std::string path, bool is_onli
 
 Task<Result<Json>> OpenDisk(node::Node& node, Json request) {
   const config::ByteSize size = CO_TRY(config::ParseByteSize(request.value("size", "")));
-  CO_TRY(co_await node.GetDiskManager().AddDisk(request.value("path", ""), size.bytes));
+  const std::string path = request.value("path", "");
+  // The event loop would wait for its own reply.
+  if (FindMount(path)) {
+    co_return MakeError(ErrorCode::kInvalidArgument, "disk {:?} is on a Wutong mount", path);
+  }
+  CO_TRY(co_await node.GetDiskManager().AddDisk(path, size.bytes));
   co_return Json();
 }
 

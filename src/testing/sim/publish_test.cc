@@ -122,9 +122,12 @@ TEST(PublishTest, ConnectionsOpenedInAdvanceOutlastTheIdleTimeout) {
              farm.SumMetric("rpc_control_connection_attempts_total");
     };
     const int64_t attempt_count = count_attempts();
+    const int64_t total_count = farm.SumMetric("rpc_connection_attempts_total");
     farm.GetSimulator().RunFor(21min);
     PublishFromAllNodes(farm, 10);
     EXPECT_EQ(count_attempts() == attempt_count, connects_in_advance);
+    EXPECT_EQ(farm.SumMetric("rpc_connection_attempts_total") <= total_count + 3,
+              connects_in_advance);
   }
 }
 
