@@ -107,11 +107,25 @@ struct PastMember {
   friend bool operator==(const PastMember&, const PastMember&) = default;
 };
 
+// A member whose disk has been removed from the map, or exchanged for an old copy. It is a member
+// again if it returns with a write counter in this range.
+struct FormerMember {
+  uint64_t uuid = 0;
+  uint64_t first_write_counter = 0;
+  uint64_t end_write_counter = 0;
+  Version verified_version = 0;
+
+  friend bool operator==(const FormerMember&, const FormerMember&) = default;
+};
+
 struct PastWriteSet {
+  static constexpr size_t kBaseFieldCount = 3;
+
   boost::container::small_vector<PastMember, 3> members;  // Ascending.
   Epoch end_epoch = 0;  // A member that has installed it accepts no more writes of this set.
   // Its writes from this version on are in a later set too.
   Version end_version = kUnboundedVersion;
+  std::vector<FormerMember> former_members;
 
   bool Contains(DiskId disk) const {
     return std::ranges::count(members, disk, &PastMember::disk) > 0;
