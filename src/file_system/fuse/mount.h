@@ -20,6 +20,8 @@ struct MountOptions {
   // /etc/fuse.conf sets user_allow_other.
   bool allows_other_users = true;
   std::shared_ptr<RequestStatistics> statistics = std::make_shared<RequestStatistics>();
+  // A file that lists the holders of exclusive file locks for the node's next mount.
+  std::string lock_holder_path;
 };
 
 // A mounted file system of type "fuse.wutong". Use it on the loop's thread. Destruction
