@@ -7,6 +7,7 @@ cd "$(dirname "$0")/.."
 
 scripts/install-dependencies.sh test
 scripts/build.sh all
+scripts/build-old-release.sh
 
 report_directory=$PWD/build/test-reports
 rm -rf "$report_directory"
@@ -52,7 +53,11 @@ done
 
 # Each test has its own cluster and addresses. Six cores for each keep its nodes from starving.
 run_suite pytest /usr/bin/python3 -m pytest tests -rsf --numprocesses=$(($(nproc) / 6)) \
-  --dist=loadfile --durations=10 --junitxml="$report_directory/pytest/all.xml"
+  --ignore=tests/reproductions --dist=loadfile --durations=10 \
+  --junitxml="$report_directory/pytest/all.xml"
+
+run_suite reproductions /usr/bin/python3 -m pytest tests/reproductions -rsf \
+  --junitxml="$report_directory/reproductions/all.xml"
 
 echo "$passed_count passed, $failed_count failed"
 ((failed_count == 0))

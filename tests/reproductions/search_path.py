@@ -1,0 +1,7 @@
+"""Lets a script import the modules of lib/ and of tests/."""
+
+import sys
+from pathlib import Path
+
+DIRECTORY = Path(__file__).resolve().parent
+sys.path[:0] = [str(DIRECTORY / "lib"), str(DIRECTORY.parent)]

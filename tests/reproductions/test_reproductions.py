@@ -1,0 +1,92 @@
+"""Runs the scripts of this directory, each of which reproduces one bug. See docs/testing.md."""
+
+import os
+import subprocess
+import tempfile
+import time
+import tomllib
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
+from pathlib import Path
+
+import pytest
+
+SCRIPT_DIRECTORY = Path(__file__).resolve().parent
+PROJECT_DIRECTORY = SCRIPT_DIRECTORY.parents[1]
+OLD_PROGRAM = Path(os.environ.get("OLD_WUTONG", PROJECT_DIRECTORY / "build/wutong-0.1.0"))
+LISTS = tomllib.loads((SCRIPT_DIRECTORY / "lists.toml").read_text())
+SCRIPTS = {path.stem: path for path in sorted(SCRIPT_DIRECTORY.iterdir())
+           if path.is_file() and os.access(path, os.X_OK)}
+TIMEOUT_SECONDS = 420
+CORES_PER_SCRIPT = 3
+
+pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="creates namespaces and mounts")
+
+
+@dataclass
+class Outcome:
+    exit_code: int
+    output: str
+    seconds: float
+
+    def get_last_line(self):
+        return (self.output.strip().splitlines() or [""])[-1]
+
+    def has_verdict(self):
+        """An uncaught exception also exits with 1."""
+        return self.exit_code in (0, 1) and "expected " in self.get_last_line()
+
+
+def run_script(name):
+    start_time = time.monotonic()
+    # Unlike a pipe, a file does not wait for a process that the script has left behind.
+    with tempfile.TemporaryFile("w+", errors="replace") as output:
+        process = subprocess.run(
+            ["timeout", "--signal=INT", "--kill-after=60", str(TIMEOUT_SECONDS), SCRIPTS[name]],
+            stdin=subprocess.DEVNULL, stdout=output, stderr=output, cwd=PROJECT_DIRECTORY,
+            env=os.environ | {"OLD_WUTONG": str(OLD_PROGRAM), "PYTHONDONTWRITEBYTECODE": "1"})
+        output.seek(0)
+        return Outcome(process.returncode, output.read(), time.monotonic() - start_time)
+
+
+def list_selected_names():
+    omitted_names = () if os.environ.get("WUTONG_FULL_SIZE") else LISTS["has_quicker_test"]
+    return [name for name in SCRIPTS if name not in omitted_names]
+
+
+def can_run_script(name):
+    return name not in LISTS["needs_old_program"] or OLD_PROGRAM.exists()
+
+
+@pytest.fixture(scope="module")
+def outcomes(request):
+    """Runs the scripts of all selected tests, and returns their outcomes by name."""
+    names = [item.callspec.params["name"] for item in request.session.items
+             if item.originalname == test_promise_is_kept.__name__]
+    names = sorted(filter(can_run_script, names), key=lambda name: name not in LISTS["slow"])
+    # Downloads the guest's kernel once. A failure shows in the scripts that need it.
+    subprocess.run([PROJECT_DIRECTORY / "scripts/run-on-debian-kernel.sh", "true"], timeout=600)
+    results = {name: run_script(name) for name in names if name in LISTS["runs_alone"]}
+    concurrent_names = [name for name in names if name not in results]
+    with ThreadPoolExecutor(max(1, len(os.sched_getaffinity(0)) // CORES_PER_SCRIPT)) as executor:
+        return results | dict(zip(concurrent_names, executor.map(run_script, concurrent_names)))
+
+
+def test_lists_name_existing_scripts():
+    assert {name for names in LISTS.values() for name in names} - set(SCRIPTS) == set()
+    assert set(LISTS["open"]) & set(LISTS["has_quicker_test"]) == set()
+
+
+@pytest.mark.parametrize("name", list_selected_names())
+def test_promise_is_kept(outcomes, record_testsuite_property, name):
+    if not can_run_script(name):
+        pytest.skip(f"needs release 0.1.0 at {OLD_PROGRAM}; run scripts/build-old-release.sh")
+    outcome = outcomes[name]
+    record_testsuite_property(f"{name}_seconds", round(outcome.seconds))
+    print(outcome.output[-10_000:])
+    if name in LISTS["open"]:
+        if not outcome.has_verdict():
+            pytest.skip(f"{name} could not set up its case: {outcome.get_last_line()}")
+        if outcome.exit_code != 0:  # Not strict, because a script can miss its race.
+            pytest.xfail(outcome.get_last_line())
+    assert outcome.has_verdict() and outcome.exit_code == 0, outcome.get_last_line()
