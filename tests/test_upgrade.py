@@ -1,4 +1,4 @@
-"""A cluster of the previous format that was killed under load opens whole, also if the nodes are
+"""A cluster of a released format that was killed under load opens whole, also if the nodes are
 killed while they migrate it. WUTONG_FULL_SIZE=1 also kills the forming cluster at every step."""
 
 import contextlib
@@ -28,11 +28,11 @@ STORING_CALLS = ("io_uring_enter", "fsync,fdatasync", "rename,renameat,renameat2
 class ImageCluster(LocalCluster):
     """The image has fixed addresses, so it runs in a network namespace of its own."""
 
-    def __init__(self, directory):
+    def __init__(self, directory, image_name):
         super().__init__(directory, NODE_COUNT)
         directory.mkdir()
         subprocess.run(["tar", "--extract", "--no-same-owner", "--directory", directory,
-                        "--file", LOADED_IMAGE_DIRECTORY / "format-1.tar.xz"], check=True)
+                        "--file", LOADED_IMAGE_DIRECTORY / f"{image_name}.tar.xz"], check=True)
         self.manifest = json.loads((directory / MANIFEST_NAME).read_text())
         self.network = NetworkNamespace()
         self.network.configure_network("link set lo up")
@@ -108,11 +108,13 @@ def start_and_verify(cluster):
 
 
 @pytest.fixture
-def image_cluster(local_directory):
-    with contextlib.closing(ImageCluster(local_directory / "cluster")) as cluster:
+def image_cluster(local_directory, request):
+    image_name = getattr(request, "param", "format-1")
+    with contextlib.closing(ImageCluster(local_directory / "cluster", image_name)) as cluster:
         yield cluster
 
 
+@pytest.mark.parametrize("image_cluster", ["format-1", "format-2"], indirect=True)
 def test_cluster_that_was_killed_under_load_opens_whole(image_cluster):
     start_and_verify(image_cluster)
     mounts = image_cluster.mounts
