@@ -24,4 +24,4 @@ def test_contended_trees_and_open_writers_survive_faults(create_cluster):
             time.sleep(MAX_DIRTY_SECONDS + 1)
             with load.record_fault(kind, [index]):
                 inject_fault(cluster, kind, [index], seconds=5)
-    assert load.check_results()
+    assert load.check_results(), load.failure_summary

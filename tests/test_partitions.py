@@ -140,7 +140,7 @@ def test_one_way_partition_evicts_only_faulty_node(namespace_cluster, direction)
         verify_files(cluster.mounts[1], publish_files(cluster.mounts[2], "during"))
         cluster.heal_network()
     assert [cluster.get_metrics(index)["node_incarnations_total"] for index in others] == [1] * 4
-    assert load.check_results()
+    assert load.check_results(), load.failure_summary
 
 
 def test_path_that_drops_large_packets_evicts_one_end(namespace_cluster):
@@ -154,7 +154,7 @@ def test_path_that_drops_large_packets_evicts_one_end(namespace_cluster):
         assert list_members(cluster, 0) == members
         cluster.heal_network()
     assert [cluster.get_metrics(index)["node_incarnations_total"] for index in members] == [1] * 4
-    assert load.check_results()
+    assert load.check_results(), load.failure_summary
 
 
 def test_first_controller_rejoins_after_losing_its_data_directory(namespace_cluster):

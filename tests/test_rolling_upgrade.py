@@ -36,7 +36,7 @@ def test_cluster_is_upgraded_node_by_node_under_load(create_cluster):
         assert cluster.get_status()["feature_level"] == initial_level
         assert "UPGRADE_INCOMPLETE" in str(cluster.get_status()["warnings"])
         replace_program(3, NEXT_RELEASE, "kill")
-    assert load.check_results()
+    assert load.check_results(), load.failure_summary
     assert cluster.get_status()["feature_level"] == initial_level + 1
     assert "UPGRADE_INCOMPLETE" not in str(cluster.get_status()["warnings"])
 

@@ -22,6 +22,7 @@ class RecordedLoad:
     def __init__(self, cluster, clients_per_node=2, runs_all_workloads=False):
         """`runs_all_workloads` adds the clients of tree_workload.py and slow_writers.py."""
         self.faults = []
+        self.failure_summary = ""  # Set by check_results.
         self.record_directory = cluster.directory / "record"
         self.record_directory.mkdir()
         self._cluster = cluster
@@ -73,4 +74,7 @@ class RecordedLoad:
         violations = find_violations(operations, self.faults)
         print(format_report(operations, self.faults, violations))
         print(f"health: {health}\nfsck: {(fsck.stdout + fsck.stderr).strip()[-3000:]}")
+        self.failure_summary = "\n".join([
+            f"{len(violations)} violations, health {health}, fsck exit code {fsck.returncode}",
+            *map(str, violations[:5])])
         return not violations and health == "ok" and fsck.returncode == 0

@@ -75,6 +75,7 @@ def create_tree(root: Path, record_directory: Path, node: int, client_count: int
 
 class Client:
     def __init__(self, recorder: Recorder, index: int, node_count: int, client_count: int) -> None:
+        self._recorder = recorder
         self._calls = FileCalls(recorder)
         self._descriptor_calls = DescriptorCalls(recorder)
         self._index = index
@@ -331,6 +332,9 @@ class Client:
             deadline = time.monotonic() + GROWTH_SECONDS
             while (distance == 0 or is_reader) and time.monotonic() < deadline:
                 (self._append_line if distance == 0 else self._read_log)(f"logs/{second}.burst")
+                # The working directory stays in the dead mount, even after the node has restarted.
+                if self._recorder.is_disconnected:
+                    break
         elif distance == 0:
             flags = roles.choice([os.O_WRONLY, os.O_WRONLY | os.O_APPEND, os.O_RDWR])
             self._descriptor_calls.grow_file(
