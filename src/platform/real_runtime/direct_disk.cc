@@ -36,6 +36,20 @@ class DirectDisk final : public Disk {
     return hole_offset < 0 ? size_ : hole_offset;
   }
 
+  Result<> CheckSize() const override {
+    const struct statx status = GetFileStatus();
+    if (!S_ISREG(status.stx_mode) || status.stx_size >= size_) return {};
+    return MakeError(ErrorCode::kIo, "the disk file has been truncated from {} to {} bytes", size_,
+                     status.stx_size);
+  }
+
+  bool IsFileDeleted() const override {
+    const struct statx status = GetFileStatus();
+    return S_ISREG(status.stx_mode) && status.stx_nlink == 0;
+  }
+
+  bool HasPendingRequests() const override { return !request_slots_.IsIdle(); }
+
   Task<Result<Buffer>> Read(uint64_t offset, size_t size) override {
     CO_TRY(ValidateDiskRange(offset, size, size_));
     Semaphore::Permit slot = co_await request_slots_.Acquire();
@@ -60,6 +74,8 @@ class DirectDisk final : public Disk {
 
     const auto request =
         MakeRequest(co_await request_slots_.Acquire(), offset, std::move(segments));
+    // A write would extend a truncated file again.
+    CO_TRY(CheckSize());
     // RWF_DSYNC may become a FUA write, which leaves earlier writes in the device's cache.
     request->has_flush = is_durable && (size == 0 || flushed_count_ < cached_write_count_);
     request->is_cached_write = !is_durable;
@@ -99,6 +115,14 @@ class DirectDisk final : public Disk {
                           fmt::format("disk {} at offset {} failed after {} of {} bytes", operation,
                                       offset, request.transferred_size, request.expected_size),
                           is_full ? ENOSPC : error_number);
+  }
+
+  // Returns the kernel's cached attributes, without waiting for a server, or zeros on failure.
+  struct statx GetFileStatus() const {
+    struct statx status{};
+    statx(file_.Get(), "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC,
+          STATX_TYPE | STATX_SIZE | STATX_NLINK, &status);
+    return status;
   }
 
   // Not done when the file is opened, because it may turn out to be no disk of ours.

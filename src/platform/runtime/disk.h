@@ -20,6 +20,12 @@ class Disk {
   // A write past this offset may be the first to a hole of a sparse file. Its flush then also
   // writes the host's metadata, which takes about three times as long.
   virtual uint64_t GetAllocatedPrefixSize() const { return 0; }
+  // Fails with kIo if the file has become smaller than GetSize(). So does every write then.
+  virtual Result<> CheckSize() const { return {}; }
+  // Whether the file has lost its last name, so that its contents end with this object.
+  virtual bool IsFileDeleted() const { return false; }
+  // Whether the destructor would wait for the device. Cancelled calls count too.
+  virtual bool HasPendingRequests() const { return false; }
   virtual Task<Result<Buffer>> Read(uint64_t offset, size_t size) = 0;
   // Writes `segments` consecutively. With `is_durable`, it then flushes, without an intervening
   // return to the event loop.

@@ -37,13 +37,30 @@ Task<size_t> RepairRanges(ServerContext& server) {
   co_return remaining_count;
 }
 
+// Returns how many may be repaired later.
+Task<size_t> RepairUnreadableBlocks(ServerContext& server) {
+  size_t remaining_count = 0;
+  for (const BlockNumber number : server.store.ListUnreadableBlocks()) {
+    const cluster::Replica* own =
+        FindReplica(server.membership.GetMap(), GetGroupId(number), server.disk);
+    if (own == nullptr) continue;
+    remaining_count += !own->is_complete;
+    if (!own->is_complete || !IsCorrupt(co_await server.store.Read({number}))) continue;
+    const Result<> result = co_await server.replicas.RepairBlock(number);
+    remaining_count += !result && !IsCorrupt(result);
+  }
+  co_return remaining_count;
+}
+
 }  // namespace
 
 Task<> RunRangeRepair(ServerContext& server) {
   for (uint64_t damage_count = 0;;
        damage_count = co_await server.store.WaitForDamage(damage_count)) {
-    for (Duration interval = kMinRetryInterval; co_await RepairRanges(server) > 0;
+    for (Duration interval = kMinRetryInterval;;
          interval = std::min(interval * 3 / 2, kMaxRetryInterval)) {
+      const size_t block_count = co_await RepairUnreadableBlocks(server);
+      if (block_count + co_await RepairRanges(server) == 0) break;
       co_await Sleep(interval);
     }
   }

@@ -42,8 +42,7 @@ Task<Result<>> ScrubIndex(ServerContext& server, GroupId group, size_t bytes_per
   co_return {};
 }
 
-Task<> WaitForNewDamage(store::BlockStore& store) {
-  const uint64_t known_count = (co_await RunWithTimeout(store.WaitForDamage(0), 0ns)).value_or(0);
+Task<> WaitForNewDamage(store::BlockStore& store, uint64_t known_count) {
   co_await store.WaitForDamage(known_count);
   co_await Sleep(kPauseAfterDamage);
 }
@@ -69,8 +68,9 @@ Task<Result<>> ScrubGroup(ServerContext& server, GroupId group, size_t bytes_per
 }  // namespace
 
 Task<> RunScrubber(ServerContext& server, BlockServerOptions options) {
-  while (true) {
-    co_await RunWithTimeout(WaitForNewDamage(server.store), options.scrub_pause);
+  // Earlier damage counts as new: the end of the disk's last service may have cancelled its pass.
+  for (uint64_t damage_count = 0;;) {
+    co_await RunWithTimeout(WaitForNewDamage(server.store, damage_count), options.scrub_pause);
     // A random first group spreads the coverage of a node that restarts before a pass ends.
     const size_t group_count = server.membership.GetMap().groups.size();
     const size_t first_index = server.membership.GetLoop().GenerateRandom() >> 1;
@@ -84,6 +84,7 @@ Task<> RunScrubber(ServerContext& server, BlockServerOptions options) {
       }
     }
     ++server.GetMetric("scrub_passes_total");
+    damage_count = (co_await RunWithTimeout(server.store.WaitForDamage(0), 0ns)).value_or(0);
   }
 }
 

@@ -134,7 +134,8 @@ class BlockStore {
   virtual std::vector<GroupId> ListGroups() const = 0;
 
   // Durably raises the floor of each of `groups`, then drops their tombstones below it in the
-  // background. Enforcing the floor on writes is the caller's job.
+  // background. Enforcing the floor on writes is the caller's job. It omits a group that is being
+  // dropped, and returns after that drop.
   virtual Task<Result<>> RaiseFloor(std::vector<GroupId> groups, Version floor) = 0;
   // Rises when RaiseFloor starts. Never below the version of a tombstone of `group` that has been
   // dropped.
@@ -150,6 +151,8 @@ class BlockStore {
   virtual uint64_t GetLostPageCount() const = 0;
   // Reads every copy of the index pages of a prefix of `range`. The store replaces damaged copies.
   virtual Task<Result<IndexVerification>> VerifyIndex(BlockRange range) = 0;
+  // The blocks of recent reads that failed so late that their callers may have been cancelled.
+  virtual std::set<BlockNumber> ListUnreadableBlocks() const = 0;
   // Returns a count that grows with each damaged read and range, once it is above `known_count`.
   virtual Task<uint64_t> WaitForDamage(uint64_t known_count) = 0;
 
@@ -163,10 +166,11 @@ class BlockStore {
   virtual StoreUsage GetUsage() const = 0;
   // The used bytes of each group of ListGroups.
   virtual std::vector<std::pair<GroupId, uint64_t>> ListGroupUsage() const = 0;
-  // Set once a write has failed, or no copy of the superblock is readable. Every call then fails.
+  // Set once a write has failed, the disk is truncated, or no copy of the superblock is readable.
+  // Every call then fails.
   virtual std::optional<Error> GetFailure() const = 0;
-  // False after a failure, or while a disk request is outstanding for too long, as when the host
-  // file system of a sparse disk file is full.
+  // False after a failure, while the device does not complete its oldest request, or while the host
+  // file system of a sparse disk file is full. Load alone does not make it false.
   virtual bool IsMakingProgress() const = 0;
 };
 

@@ -54,6 +54,8 @@ Task<Result<>> LocalStore::Prune(std::vector<BlockSummary> summaries) {
 
 Task<> LocalStore::RunDrop(GroupId group) {
   co_await writer_.WaitForEarlierWrites();
+  // A floor that followed the drop would declare that the group has no block below it.
+  co_await floor_writes_.WaitForEarlierOperations();
   raised_floors_.erase(group);
   bool has_rows = true;
   const auto drop_rows = [&](IndexTransaction& transaction) -> Task<Result<>> {
@@ -74,15 +76,18 @@ Task<Result<>> LocalStore::DropGroup(GroupId group) {
 }
 
 Task<Result<>> LocalStore::RaiseFloor(std::vector<GroupId> groups, Version floor) {
-  for (const GroupId group : groups) co_await writer_.WaitUntilResumed(group);
   std::vector<std::pair<GroupId, Version>> floors;
   for (const GroupId group : groups) {
-    if (floor <= GetIndexedFloor(group)) continue;
+    if (floor <= GetIndexedFloor(group) || writer_.IsGroupSuspended(group)) continue;
     raised_floors_[group] = std::max(raised_floors_[group], floor);
     floors.emplace_back(group, floor);
   }
-  if (floors.empty()) co_return {};
-  co_return co_await writer_.WriteFloors(std::move(floors));
+  if (!floors.empty()) {
+    const OperationTracker::Operation write(floor_writes_);
+    CO_TRY(co_await writer_.WriteFloors(std::move(floors)));
+  }
+  for (const GroupId group : groups) co_await writer_.WaitUntilResumed(group);
+  co_return {};
 }
 
 Task<Result<>> LocalStore::RaiseWriteCounter(uint64_t minimum) {
@@ -153,6 +158,7 @@ std::vector<std::pair<GroupId, uint64_t>> LocalStore::ListGroupUsage() const {
 }
 
 std::optional<Error> LocalStore::GetFailure() const {
+  state_->disk.VerifySize();
   const Result<>& status = state_->disk.GetStatus();
   return status ? std::nullopt : std::optional(status.error());
 }

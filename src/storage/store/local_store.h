@@ -53,6 +53,9 @@ class LocalStore final : public BlockStore {
   Task<Result<IndexVerification>> VerifyIndex(BlockRange range) override {
     return reader_.VerifyIndex(range);
   }
+  std::set<BlockNumber> ListUnreadableBlocks() const override {
+    return state_->disk.ListUnreadableBlocks();
+  }
   Task<uint64_t> WaitForDamage(uint64_t known_count) override {
     return state_->disk.WaitForDamage(known_count);
   }
@@ -79,6 +82,7 @@ class LocalStore final : public BlockStore {
   StoreReader reader_;
   StoreWriter writer_;
   std::map<GroupId, Version> raised_floors_;
+  OperationTracker floor_writes_;
   int64_t write_counter_offset_;
   TaskScope scope_;
 };

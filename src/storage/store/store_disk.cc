@@ -10,10 +10,6 @@ namespace wutong::store {
 namespace {
 
 constexpr size_t kMaxSegmentCount = 64;
-// A device makes no progress while a request is older than this.
-constexpr Duration kStallTimeout = 5s;
-// Applies while no request completes. It bounds the stall of other nodes.
-constexpr Duration kHangTimeout = 1250ms;
 constexpr Duration kFullHostRetryInterval = 100ms;
 constexpr Duration kMinWarningInterval = 10s;
 
@@ -45,15 +41,14 @@ StoreDisk::StoreDisk(EventLoop& loop, Disk& disk, const Superblock& superblock)
       write_count_(loop.GetMetrics().GetValue("store_disk_writes_total")),
       written_bytes_(loop.GetMetrics().GetValue("store_written_bytes_total")),
       read_bytes_(loop.GetMetrics().GetValue("store_read_bytes_total")),
-      node_damage_count_(loop.GetMetrics().GetValue("store_damaged_reads_total")) {}
+      node_damage_count_(loop.GetMetrics().GetValue("store_damaged_reads_total")),
+      queue_(loop, disk, [this](const Error& error) { RecordDamage(error.message); }) {}
 
-Task<Result<Buffer>> StoreDisk::ReadFromDevice(uint64_t offset, size_t size) {
+Task<Result<Buffer>> StoreDisk::ReadFromDevice(uint64_t offset, size_t size,
+                                               std::optional<BlockNumber> block_number) {
   CO_TRY(status_);
-  const OperationTracker::Operation request(requests_, loop_.GetTime());
   read_bytes_ += size;
-  Result<Buffer> bytes = co_await disk_.Read(offset, size);
-  last_completion_time_ = loop_.GetTime();
-  co_return bytes;
+  co_return co_await queue_.Read(offset, size, block_number);
 }
 
 Task<Result<Buffer>> StoreDisk::Read(uint64_t offset, size_t size) {
@@ -62,36 +57,20 @@ Task<Result<Buffer>> StoreDisk::Read(uint64_t offset, size_t size) {
   co_return co_await ClassifyReadError(std::move(bytes.error().message));
 }
 
-Task<Result<>> StoreDisk::WriteToDevice(const std::vector<DiskWrite>& writes, bool is_durable) {
-  if (writes.size() == 1) {
-    co_return co_await disk_.Write(writes[0].offset, writes[0].segments, is_durable);
-  }
-  std::vector<Task<Result<>>> tasks;
-  tasks.reserve(writes.size());
-  for (const DiskWrite& write : writes) {
-    tasks.push_back(disk_.Write(write.offset, write.segments, /*is_durable=*/false));
-  }
-  CO_TRY(co_await WhenAllSucceed(std::move(tasks)));
-  if (is_durable) co_return co_await disk_.Flush();
-  co_return {};
-}
-
 Task<Result<>> StoreDisk::Write(std::vector<DiskWrite> writes, bool is_durable) {
-  const OperationTracker::Operation request(requests_, loop_.GetTime());
+  std::optional<OperationTracker::Operation> full_host_wait;
   for (const DiskWrite& write : writes) written_bytes_ += write.size;
   write_count_ += writes.size();
   flush_count_ += is_durable;
   while (status_) {
-    const Result<> result = co_await WriteToDevice(writes, is_durable);
-    const TimePoint now = loop_.GetTime();
-    if (result) {
-      last_completion_time_ = now;
-      break;
-    }
+    const Result<> result = co_await queue_.Write(writes, is_durable);
+    if (result) break;
     if (result.error().code != ErrorCode::kNoSpace) {
       SetFailed(result.error());
       break;
     }
+    const TimePoint now = loop_.GetTime();
+    if (!full_host_wait) full_host_wait.emplace(full_host_waits_, now);
     if (now >= next_warning_time_) {
       next_warning_time_ = now + kMinWarningInterval;
       Log(LogLevel::kWarning, "disk {:016x} waits for free space in the file system under it: {}",
@@ -115,7 +94,12 @@ Task<Result<>> StoreDisk::WriteSuperblock(Superblock superblock) {
   co_return {};
 }
 
+void StoreDisk::VerifySize() {
+  if (const Result<> result = disk_.CheckSize(); !result) SetFailed(result.error());
+}
+
 Task<Result<>> StoreDisk::VerifySuperblock() {
+  VerifySize();
   const Semaphore::Permit permit = co_await superblock_mutex_.Acquire();
   const std::vector<uint64_t> offsets = ListSuperblockOffsets(GetLayout(), disk_.GetSize());
   std::vector<Task<Result<Buffer>>> reads;
@@ -149,18 +133,19 @@ void StoreDisk::AddDataWrites(std::vector<DiskWrite>& writes, const Extents& ext
   }
 }
 
-Task<Result<Buffer>> StoreDisk::ReadExtent(Extent extent) {
+Task<Result<Buffer>> StoreDisk::ReadExtent(Extent extent, std::optional<BlockNumber> block_number) {
   Result<Buffer> bytes = co_await ReadFromDevice(GetLayout().GetPageOffset(extent.first_page),
-                                                 extent.page_count * kPageSize);
+                                                 extent.page_count * kPageSize, block_number);
   if (bytes) co_return bytes;
   if (status_) unreadable_extents_.push_back(extent);
   co_return co_await ClassifyReadError(std::move(bytes.error().message));
 }
 
-Task<Result<Buffer>> StoreDisk::ReadExtents(Extents extents) {
-  if (extents.size() == 1) co_return co_await ReadExtent(extents.front());
+Task<Result<Buffer>> StoreDisk::ReadExtents(Extents extents,
+                                            std::optional<BlockNumber> block_number) {
+  if (extents.size() == 1) co_return co_await ReadExtent(extents.front(), block_number);
   std::vector<Task<Result<Buffer>>> tasks;
-  for (const Extent& extent : extents) tasks.push_back(ReadExtent(extent));
+  for (const Extent& extent : extents) tasks.push_back(ReadExtent(extent, block_number));
   co_return ConcatenateBuffers(CO_TRY(co_await WhenAllSucceed(std::move(tasks))));
 }
 
@@ -176,7 +161,7 @@ Task<Result<Block>> StoreDisk::ReadBlock(BlockSlice slice, Entry entry) {
                          entry.checksums.begin() + end_chunk);
   if (entry.data.empty()) {
     const Extents extents = SliceExtents(entry.extents, offset / kPageSize, CountPages(size));
-    block.data = CO_TRY(co_await ReadExtents(extents)).Slice(0, size);
+    block.data = CO_TRY(co_await ReadExtents(extents, slice.number)).Slice(0, size);
   } else {
     block.data = entry.data.Slice(offset, size);
   }
@@ -241,10 +226,8 @@ Task<uint64_t> StoreDisk::WaitForDamage(uint64_t known_count) {
 }
 
 bool StoreDisk::IsMakingProgress() const {
-  const TimePoint now = loop_.GetTime();
-  const Duration timeout =
-      now - last_completion_time_ > kHangTimeout ? kHangTimeout : kStallTimeout;
-  return status_ && !requests_.HasOperationOlderThan(now - timeout);
+  return status_ && queue_.IsMakingProgress() &&
+         !full_host_waits_.HasOperationOlderThan(loop_.GetTime() - DeviceQueue::kHangTimeout);
 }
 
 void StoreDisk::SetFailed(const Error& error) {

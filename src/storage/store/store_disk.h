@@ -5,17 +5,11 @@
 
 #include "runtime/disk.h"
 #include "runtime/event_loop.h"
+#include "store/device_queue.h"
 #include "store/format.h"
 #include "store/operation_tracker.h"
 
 namespace wutong::store {
-
-// Page-aligned buffers for consecutive bytes of the disk.
-struct DiskWrite {
-  uint64_t offset = 0;
-  uint64_t size = 0;
-  std::vector<Buffer> segments;
-};
 
 // Appends a write of `segment`, or extends the last write if the two are adjacent.
 void AddDiskWrite(std::vector<DiskWrite>& writes, uint64_t offset, Buffer segment);
@@ -25,8 +19,8 @@ enum class CopySelection : uint8_t { kFirstValid, kAll };
 // The store's access to its disk: page addressing, verification, counters and health.
 //
 // An unreadable sector or a wrong checksum is damage: that read fails with kCorrupt. After a failed
-// write, or once no copy of the superblock is readable, the disk has failed, and every request
-// fails with kIo.
+// write or a truncation, or once no copy of the superblock is readable, the disk has failed, and
+// every request fails with kIo.
 class StoreDisk {
  public:
   StoreDisk(EventLoop& loop, Disk& disk, const Superblock& superblock);
@@ -44,6 +38,8 @@ class StoreDisk {
   Task<Result<>> WriteSuperblock(Superblock superblock);
   // Reads every copy. Fails the disk if none is valid, as when it is dead, truncated or erased.
   Task<Result<>> VerifySuperblock();
+  // Fails the disk if its file has been truncated. Reads nothing.
+  void VerifySize();
 
   // Appends the writes that store `data` in `extents`. Copies only what is not page-aligned.
   void AddDataWrites(std::vector<DiskWrite>& writes, const Extents& extents,
@@ -62,16 +58,17 @@ class StoreDisk {
   Task<uint64_t> WaitForDamage(uint64_t known_count);
   // The data pages of the reads that the device has failed since the last call.
   Extents TakeUnreadableExtents() { return std::exchange(unreadable_extents_, {}); }
+  std::set<BlockNumber> ListUnreadableBlocks() const { return queue_.ListUnreadableBlocks(); }
 
   void SetFailed(const Error& error);
   const Result<>& GetStatus() const { return status_; }
   bool IsMakingProgress() const;
 
  private:
-  Task<Result<Buffer>> ReadFromDevice(uint64_t offset, size_t size);
-  Task<Result<>> WriteToDevice(const std::vector<DiskWrite>& writes, bool is_durable);
-  Task<Result<Buffer>> ReadExtent(Extent extent);
-  Task<Result<Buffer>> ReadExtents(Extents extents);
+  Task<Result<Buffer>> ReadFromDevice(uint64_t offset, size_t size,
+                                      std::optional<BlockNumber> block_number = {});
+  Task<Result<Buffer>> ReadExtent(Extent extent, std::optional<BlockNumber> block_number = {});
+  Task<Result<Buffer>> ReadExtents(Extents extents, std::optional<BlockNumber> block_number = {});
   // Returns the disk's failure if the superblock is gone too, and otherwise records damage.
   Task<std::unexpected<Error>> ClassifyReadError(std::string description);
   void NotifyDamage();
@@ -81,8 +78,7 @@ class StoreDisk {
   Superblock superblock_;
   Semaphore superblock_mutex_;
   Result<> status_;
-  OperationTracker requests_;
-  TimePoint last_completion_time_;
+  OperationTracker full_host_waits_;
   TimePoint next_warning_time_;
   uint64_t damage_count_ = 0;
   Condition damage_found_;
@@ -92,6 +88,7 @@ class StoreDisk {
   int64_t& written_bytes_;
   int64_t& read_bytes_;
   int64_t& node_damage_count_;
+  DeviceQueue queue_;
 };
 
 }  // namespace wutong::store

@@ -26,6 +26,7 @@ class StoreWriter {
   // Later writes to a suspended group wait until it is resumed.
   void SuspendGroup(GroupId group) { suspended_groups_.insert(group); }
   void ResumeGroup(GroupId group);
+  bool IsGroupSuspended(GroupId group) const { return suspended_groups_.contains(group); }
   Task<> WaitUntilResumed(GroupId group);
   Task<> WaitForSuspendedWrites() { return suspended_writes_.WaitForEarlierOperations(); }
 

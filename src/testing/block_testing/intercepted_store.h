@@ -59,6 +59,9 @@ class InterceptedStore final : public store::BlockStore {
   Task<Result<store::IndexVerification>> VerifyIndex(BlockRange range) override {
     return store_->VerifyIndex(range);
   }
+  std::set<BlockNumber> ListUnreadableBlocks() const override {
+    return store_->ListUnreadableBlocks();
+  }
   Task<uint64_t> WaitForDamage(uint64_t known_count) override {
     return store_->WaitForDamage(known_count);
   }

@@ -75,6 +75,8 @@ Task<Result<Buffer>> SimulatedDisk::Execute(std::shared_ptr<Operation> operation
                          Duration(operation->size * 1'000'000'000 / options_.bytes_per_second);
     queue_delay = std::max(0ns, round_down(transfer_end_time_) - events_.GetTime());
   }
+  if (operation->is_read && HasUnreadablePage(*operation))
+    queue_delay += options_.read_error_latency;
   ScheduleCompletion(operation, queue_delay);
   co_await operation->completed.Wait();
   co_return std::move(operation->result);
@@ -102,11 +104,10 @@ void SimulatedDisk::Complete(Operation& operation) {
   if (operation.is_read) {
     ++statistics_.read_count;
     statistics_.read_bytes += operation.size;
-    const auto page = unreadable_pages_.lower_bound(operation.offset / kPageSize);
-    if (page != unreadable_pages_.end() &&
-        page->first * kPageSize < operation.offset + operation.size) {
-      operation.result = MakeError(ErrorCode::kIo, "simulated unreadable sector at offset {}",
-                                   page->first * kPageSize);
+    if (HasUnreadablePage(operation)) {
+      operation.result =
+          MakeError(ErrorCode::kIo, "simulated unreadable sector in the {} bytes at offset {}",
+                    operation.size, operation.offset);
     } else {
       operation.result = ReadPages(operation.offset, operation.size);
     }
@@ -143,6 +144,12 @@ bool SimulatedDisk::WriteToCache(const Operation& operation) {
     }
   }
   return true;
+}
+
+bool SimulatedDisk::HasUnreadablePage(const Operation& operation) const {
+  const auto page = unreadable_pages_.lower_bound(operation.offset / kPageSize);
+  return page != unreadable_pages_.end() &&
+         page->first * kPageSize < operation.offset + operation.size;
 }
 
 Buffer SimulatedDisk::ReadPages(uint64_t offset, size_t size) const {

@@ -19,6 +19,8 @@ struct SimulatedDiskOptions {
   uint64_t bytes_per_second = 0;
   // If set, that rate is a quota instead: each period's first bytes take no time, and others wait.
   Duration quota_period{};
+  // Added to a read of an unreadable page, as by the retries of a hard disk.
+  Duration read_error_latency{};
 };
 
 enum class SectorFault : uint8_t {
@@ -89,6 +91,7 @@ class SimulatedDisk final : public Disk {
   void Complete(Operation& operation);
   // Returns false if the host is full.
   bool WriteToCache(const Operation& operation);
+  bool HasUnreadablePage(const Operation& operation) const;
   Buffer ReadPages(uint64_t offset, size_t size) const;
   // Returns the previous contents.
   Page ReplacePage(uint64_t page_index, Page page);
