@@ -20,18 +20,34 @@ void DetachDisk(ClusterMap& map, DiskId id, DiskState state, const DiskReports& 
   if (std::exchange(disk.state, state) != DiskState::kOnline) return;
   // A node that keeps failing must not postpone the backfill.
   if (map.nodes.at(disk.node).stability.IsTrusted()) disk.detach_tick = map.tick;
-  disk.counted_writes = reports.GetCountedWrites(disk.uuid);
+  disk.counted_writes = reports.GetWriteCounter(disk.uuid).counted_writes;
   RemoveReplicas(map, id);
+}
+
+void EraseDiskRecord(ClusterMap& map, DiskId disk) {
+  for (GroupRecord& group : map.groups) {
+    group.is_under_repair |= EraseDisk(group.assigned_disks, disk);
+    EraseDisk(group.absent_disks, disk);
+  }
+  map.disks.erase(disk);
+}
+
+// If the device returns, it is trusted as after a crash.
+void MakeFormerMember(ClusterMap& map, DiskId id, const DiskReports& reports) {
+  const DiskRecord& disk = map.disks.at(id);
+  LimitVerifiedVersion(map, id, disk.counted_writes);
+  ForgetDisk(map, id, reports.GetWriteCounter(disk.uuid).value);
 }
 
 void AttachDisk(ClusterMap& map, DiskId id, const DiskDeclaration& declaration,
                 DiskReports& reports) {
   DiskRecord& disk = map.disks.at(id);
   if (std::exchange(disk.state, DiskState::kOnline) == DiskState::kOnline) return;
-  if (reports.IsDiskOld(declaration.status)) ForgetDisk(map, id);
+  if (reports.IsDiskOld(declaration.status)) MakeFormerMember(map, id, reports);
   if (declaration.sealed_epoch != disk.attach_epoch) {
     LimitVerifiedVersion(map, id, disk.counted_writes);
   }
+  RestoreFormerMember(map, id, declaration.status.write_counter);
   disk.attach_epoch = map.epoch;
   disk.capacity_bytes = declaration.status.capacity_bytes;
   reports.RecordAttachment(map, id, declaration.status);
@@ -141,14 +157,10 @@ Result<> CheckDiskIsExpendable(const ClusterMap& map, DiskId disk) {
   return {};
 }
 
-void DeleteDisk(ClusterMap& map, DiskId disk) {
+void DeleteDisk(ClusterMap& map, DiskId disk, const DiskReports& reports) {
   CHECK(!map.IsOnline(disk));
-  ForgetDisk(map, disk);
-  for (GroupRecord& group : map.groups) {
-    group.is_under_repair |= EraseDisk(group.assigned_disks, disk);
-    EraseDisk(group.absent_disks, disk);
-  }
-  map.disks.erase(disk);
+  MakeFormerMember(map, disk, reports);
+  EraseDiskRecord(map, disk);
 }
 
 void DeleteRemovedDisks(ClusterMap& map) {
@@ -156,7 +168,7 @@ void DeleteRemovedDisks(ClusterMap& map) {
     const auto& [id, disk] = *next++;
     const auto may_need_disk = [id](const auto& group) { return IsInPastWriteSet(group, id); };
     if (disk.state == DiskState::kRemoved && std::ranges::none_of(map.groups, may_need_disk)) {
-      DeleteDisk(map, id);
+      EraseDiskRecord(map, id);
     }
   }
 }

@@ -26,8 +26,9 @@ Result<DiskId> FindDiskByPath(const ClusterMap& map, NodeId node, std::string_vi
 // Fails with kConflict if the disk serves a group, or may have the last copy of some write.
 Result<> CheckDiskIsExpendable(const ClusterMap& map, DiskId disk);
 
-// Deletes a disk that is not online, and every reference to it.
-void DeleteDisk(ClusterMap& map, DiskId disk);
+// Deletes a disk that is not online, and every reference to its id. A merge can still use it if it
+// returns.
+void DeleteDisk(ClusterMap& map, DiskId disk, const DiskReports& reports);
 // Deletes the removed disks that no merge can use.
 void DeleteRemovedDisks(ClusterMap& map);
 

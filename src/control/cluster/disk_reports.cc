@@ -70,10 +70,9 @@ void DiskReports::RemoveDeletedDisks(const ClusterMap& map) {
   have_write_counters_changed_ |= std::erase_if(write_counters_.by_disk, is_deleted) > 0;
 }
 
-CountedWrites DiskReports::GetCountedWrites(uint64_t uuid) const {
+WriteCounter DiskReports::GetWriteCounter(uint64_t uuid) const {
   const auto counter = write_counters_.by_disk.find(uuid);
-  return counter == write_counters_.by_disk.end() ? CountedWrites()
-                                                  : counter->second.counted_writes;
+  return counter == write_counters_.by_disk.end() ? WriteCounter() : counter->second;
 }
 
 std::optional<WriteCounters> DiskReports::TakeChangedWriteCounters() {

@@ -8,6 +8,10 @@
 
 namespace wutong::cluster {
 
+// Each attachment raises a disk's write counter to this multiple of the tick. It is more than the
+// flushes of any disk in one tick.
+inline constexpr uint64_t kWriteCountPerTick = uint64_t{1} << 20;
+
 struct WriteCounter {
   uint64_t value = 0;
   CountedWrites counted_writes;
@@ -36,7 +40,7 @@ class DiskReports {
   // Drops what it knows of the disks that `map` has deleted.
   void RemoveDeletedDisks(const ClusterMap& map);
 
-  CountedWrites GetCountedWrites(uint64_t uuid) const;
+  WriteCounter GetWriteCounter(uint64_t uuid) const;
   // Returns the counters if they have changed since the last call.
   std::optional<WriteCounters> TakeChangedWriteCounters();
 

@@ -1,6 +1,7 @@
 #include "cluster/local_disks.h"
 
 #include "base/safety_rules.h"
+#include "cluster/disk_reports.h"
 #include "runtime/combinators.h"
 
 namespace wutong::cluster {
@@ -14,8 +15,6 @@ constexpr int kMaxStalledCheckCount = 4;
 constexpr Duration kMinAttachDelay = 1s;
 constexpr Duration kMaxAttachDelay = 32s;
 constexpr Duration kAttachDelayLifetime = 10min;
-// More than the flushes of any disk in one tick.
-constexpr uint64_t kWriteCountPerTick = uint64_t{1} << 20;
 
 Task<> WaitUntilStalled(const LocalDisk& disk) {
   while (disk.IsMakingProgress()) co_await Sleep(kCheckInterval / 4);

@@ -169,7 +169,7 @@ struct OperatorChangeEditor {
     TRY(CheckDiskIsExpendable(map, disk));
     if (map.IsOnline(disk))
       return MakeError(ErrorCode::kConflict, "disk {:?} is online", change.path);
-    DeleteDisk(map, disk);
+    DeleteDisk(map, disk, inputs.reports);
     return {};
   }
 
@@ -188,7 +188,7 @@ struct OperatorChangeEditor {
       if (disk.node == node) disks.push_back(id);
     }
     for (const DiskId disk : disks) TRY(CheckDiskIsExpendable(map, disk));
-    for (const DiskId disk : disks) DeleteDisk(map, disk);
+    for (const DiskId disk : disks) DeleteDisk(map, disk, inputs.reports);
     map.nodes.erase(node);
     RevokeNodeKey(map.keyring, change.name);
     return {};

@@ -41,10 +41,12 @@ PastMember& InsertMember(PastWriteSet& set, DiskId disk) {
   return *set.members.insert(member, {disk});
 }
 
-// An earlier set of the same disks becomes a part of the new one.
+// An earlier set of the same disks becomes a part of the new one, unless it has former members,
+// which lack the writes of the new one.
 void AppendPastWriteSet(GroupRecord& group, PastWriteSet set) {
   for (auto earlier = group.past_write_sets.begin(); earlier != group.past_write_sets.end();) {
-    if (!std::ranges::equal(earlier->members, set.members, {}, &PastMember::disk,
+    if (!earlier->former_members.empty() ||
+        !std::ranges::equal(earlier->members, set.members, {}, &PastMember::disk,
                             &PastMember::disk)) {
       ++earlier;
       continue;
@@ -310,11 +312,32 @@ void RemoveReplicas(ClusterMap& map, DiskId disk) {
   }
 }
 
-void ForgetDisk(ClusterMap& map, DiskId disk) {
+void ForgetDisk(ClusterMap& map, DiskId disk, uint64_t write_counter) {
+  const uint64_t uuid = map.disks.at(disk).uuid;
+  // Any copy of the disk that is served from now on has at least this counter.
+  const uint64_t end_write_counter = map.tick * kWriteCountPerTick;
   for (GroupRecord& group : map.groups) {
     for (PastWriteSet& set : group.past_write_sets) {
       const auto member = std::ranges::find(set.members, disk, &PastMember::disk);
-      if (member != set.members.end()) set.members.erase(member);
+      if (member == set.members.end()) continue;
+      set.former_members.push_back(
+          {uuid, write_counter, end_write_counter, member->verified_version});
+      set.members.erase(member);
+    }
+  }
+}
+
+void RestoreFormerMember(ClusterMap& map, DiskId disk, uint64_t write_counter) {
+  const auto is_same_device = [&, uuid = map.disks.at(disk).uuid](const FormerMember& member) {
+    return member.uuid == uuid && member.first_write_counter <= write_counter &&
+           write_counter < member.end_write_counter;
+  };
+  for (GroupRecord& group : map.groups) {
+    for (PastWriteSet& set : group.past_write_sets) {
+      const auto member = std::ranges::find_if(set.former_members, is_same_device);
+      if (member == set.former_members.end()) continue;
+      InsertMember(set, disk).verified_version = member->verified_version;
+      set.former_members.erase(member);
     }
   }
 }

@@ -21,8 +21,11 @@ bool UpdateWriteSets(ClusterMap& map, const PlacementInputs& inputs, MergeTimers
 
 // Takes a disk that goes offline out of every write set and merge.
 void RemoveReplicas(ClusterMap& map, DiskId disk);
-// Records that a disk no longer has the writes that it acknowledged.
-void ForgetDisk(ClusterMap& map, DiskId disk);
+// Records that `disk` no longer stands for the device that acknowledged its writes, and that last
+// reported `write_counter`.
+void ForgetDisk(ClusterMap& map, DiskId disk, uint64_t write_counter);
+// Reverses ForgetDisk if `write_counter` shows that `disk` is that device again.
+void RestoreFormerMember(ClusterMap& map, DiskId disk, uint64_t write_counter);
 // Records that a disk may lack its acknowledged writes other than `counted`.
 void LimitVerifiedVersion(ClusterMap& map, DiskId disk, CountedWrites counted);
 // Records the operator's confirmation that the online disks have every write of `group` that they
