@@ -165,6 +165,17 @@ TEST_F(DamageTest, ReturningReplicaKeepsWhatItsSourceHasLost) {
   ExpectIntactReplicas();
 }
 
+TEST_F(DamageTest, SlowBadSectorIsRepairedAfterTheDiskReturns) {
+  WriteBlocks(5000);
+  GetDisk(0).GetOptions().read_error_latency = 7s;
+  for (const uint64_t offset : FindText(0, MakeText(kDamagedIndex)))
+    GetDisk(0).SetUnreadable(offset);
+  std::ignore = cluster_.RunTask(0, cluster_.GetServer(0).Read(cluster_.GetNumber(kDamagedIndex)));
+  cluster_.GetSimulator().RunFor(10s);
+  EXPECT_EQ(cluster_.GetMetric(0, "block_repairs_total"), 1);
+  ExpectIntactReplicas();
+}
+
 TEST_F(DamageTest, LostLeafOfTheLastCopyIsNotAbsentOnANewReplica) {
   WriteBlocks();
   DamageEveryCopy(0);

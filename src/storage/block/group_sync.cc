@@ -1,9 +1,11 @@
 #include "block/group_sync.h"
 
 #include "base/safety_rules.h"
-#include "block/listing_difference.h"
+#include "block/past_members.h"
+#include "block/range_merge.h"
 #include "block/store_access.h"
 #include "runtime/combinators.h"
+#include "store/damaged_ranges.h"
 
 namespace wutong::block {
 namespace {
@@ -19,6 +21,13 @@ Block MakeCorruptBlock(const store::BlockSummary& summary) {
   Block block = MakeBlock(summary.range.first, summary.version, Buffer::CopyFrom("corrupt"));
   block.checksums.front() ^= 1;
   return block;
+}
+
+// Whether `block` reads as corrupt on a disk with `damage`, which may have lost a later version.
+bool IsHiddenByDamage(const store::DamagedRanges& damage, const store::BlockSummary& block) {
+  return std::ranges::any_of(damage, [&block](const store::DamagedRange& damaged) {
+    return damaged.Overlaps(block.range) && block.version < damaged.end_version;
+  });
 }
 
 // Keeps non-urgent syncs waiting for its lifetime.
@@ -61,11 +70,6 @@ NodeId GetSourceNode(const ServerContext& server, SyncContext context) {
   return disks.contains(context.source) ? disks.at(context.source).node : kMaxNodeCount;
 }
 
-rpc::ResponseTask<BeginSyncRequest> BeginSync(ServerContext& server, SyncContext context) {
-  return server.membership.Call(GetSourceNode(server, context), BeginSyncRequest{context},
-                                kBackground);
-}
-
 // Whether `disk` has every acknowledged write that `other` has, while the group is unavailable.
 bool HasWritesOf(const cluster::GroupRecord& group, cluster::DiskId disk, cluster::DiskId other) {
   return std::ranges::all_of(group.past_write_sets, [&](const cluster::PastWriteSet& set) {
@@ -77,14 +81,15 @@ bool HasWritesOf(const cluster::GroupRecord& group, cluster::DiskId disk, cluste
 class GroupCopier {
  public:
   GroupCopier(ServerContext& server, SyncResources& resources, SyncContext context,
-              SyncPolicy policy, SyncProgress& progress)
+              SyncPolicy policy, SyncProgress& progress, bool is_urgent = false)
       : server_(server),
         resources_(resources),
         context_(context),
         source_(GetSourceNode(server, context)),
         policy_(policy),
         progress_(progress) {
-    if (server.membership.GetMap().groups[context.group].CountCompleteReplicas() <= 1) {
+    if (is_urgent ||
+        server.membership.GetMap().groups[context.group].CountCompleteReplicas() <= 1) {
       urgent_guard_.emplace(resources);
     }
   }
@@ -104,9 +109,13 @@ class GroupCopier {
 
     expected_bytes_ = expected_bytes;
     CO_TRY(co_await CopyOtherThanRecords(group_range));
+    CO_TRY(deferred_result_);
+    CO_TRY(co_await ResolveSourceDamage());
 
     CO_TRY(co_await CopyRanges(std::move(record_ranges)));
     CO_TRY(co_await ApplyDifference(std::move(records)));
+    CO_TRY(co_await ResolveSourceDamage());
+    CO_TRY(deferred_result_);
     if (!policy_.is_source_authoritative) co_return {};
     // The floor declares the blocks below it final, so they must be durable first.
     CO_TRY(co_await server_.replicas.DrainGroup(context_.group));
@@ -122,8 +131,8 @@ class GroupCopier {
     store::DamagedRanges repaired;
     for (const store::DamagedRange& damaged : server_.store.ListDamagedRanges(context_.group)) {
       if (damaged.end_version > end_version) continue;
-      std::vector<BlockRange> ranges{damaged.range};
-      CO_TRY(co_await CopyRanges(std::move(ranges)));
+      CO_TRY(co_await CopyRange(damaged.range));
+      CO_TRY(deferred_result_);
       if (!IsDamagedOnSource(damaged.range)) repaired.insert(damaged);
     }
     if (repaired.empty()) co_return {};
@@ -134,21 +143,52 @@ class GroupCopier {
     co_return {};
   }
 
- private:
-  bool IsDamagedOnSource(BlockRange range) const {
-    return std::ranges::any_of(source_damage_,
-                               [range](const auto& item) { return item.Overlaps(range); });
-  }
+  Task<Result<>> CopyRange(BlockRange range) { return CopyRanges({range}); }
 
+  bool IsDamagedOnSource(BlockRange range) const {
+    return store::OverlapsDamage(source_damage_, range);
+  }
+  const store::DamagedRanges& GetSourceDamage() const { return source_damage_; }
+
+ private:
   // Keeps what the source has lost from reading as absent here.
   Task<Result<>> RecordSourceDamage(store::DamagedRanges damage) {
     for (const store::DamagedRange& damaged : damage) {
-      if (source_damage_.insert(damaged).second && !policy_.is_source_redundant &&
-          (policy_.is_source_authoritative || damaged.end_version > policy_.floor)) {
+      if (!source_damage_.insert(damaged).second || policy_.is_source_redundant) continue;
+      if (context_.kind == SyncKind::kResync) {
+        const bool has_lost_rows = CO_TRY(co_await store::HasLostRows(server_.store, damaged));
+        pending_damage_.emplace_back(damaged, has_lost_rows);
+      } else if (context_.kind == SyncKind::kMerge &&
+                 (policy_.is_source_authoritative || damaged.end_version > policy_.floor)) {
         CO_TRY(co_await server_.store.MarkDamaged(damaged));
+        recorded_damage_.insert(damaged);
       }
     }
     co_return {};
+  }
+
+  // Takes each range that the source of a resync has lost from other disks, or marks it damaged.
+  Task<Result<>> ResolveSourceDamage() {
+    while (!pending_damage_.empty()) {
+      const auto [damaged, has_lost_rows] = pending_damage_.back();
+      pending_damage_.pop_back();
+      const Result<bool> is_merged =
+          co_await MergeLostRange(server_, resources_, context_, damaged.range, progress_);
+      const bool needs_offline_disk = !is_merged && is_merged.error().code == ErrorCode::kConflict;
+      if (!(has_lost_rows && needs_offline_disk) && CO_TRY(is_merged)) continue;
+      if (!has_lost_rows) CO_TRY(co_await server_.store.MarkDamaged(damaged));
+      recorded_damage_.insert(damaged);
+      CO_TRY(co_await CopyRange(damaged.range));
+    }
+    co_return {};
+  }
+
+  // Whether the source may lack this disk's `block` because of damage, and not of a deletion.
+  bool MayBeLostOnSource(const store::BlockSummary& block) const {
+    return std::ranges::any_of(source_damage_, [&](const store::DamagedRange& damaged) {
+      return damaged.Overlaps(block.range) &&
+             (block.version < damaged.end_version || !recorded_damage_.contains(damaged));
+    });
   }
 
   Task<Result<>> CopyOtherThanRecords(BlockRange group_range) {
@@ -247,7 +287,7 @@ class GroupCopier {
     if (!IsRuleEnabled("snapshot_floor") && context_.kind == SyncKind::kResync) {
       policy.floor = server_.membership.GetHorizon();
     }
-    CompareListings(local.summaries, source.summaries, policy, difference);
+    CompareListings(local.summaries, source.summaries, policy, difference, source.damaged_ranges);
     if (context_.kind != SyncKind::kRecentWrites) {
       server_.GetMetric("resync_listed_entries_total") += source.summaries.size();
     }
@@ -255,19 +295,40 @@ class GroupCopier {
   }
 
   Task<Result<>> ApplyDifference(ListingDifference difference) {
-    std::erase_if(difference.deleted_blocks, [this](const store::BlockSummary& summary) {
-      return IsDamagedOnSource(summary.range);
-    });
+    std::erase_if(difference.deleted_blocks,
+                  std::bind_front(&GroupCopier::MayBeLostOnSource, this));
     if (!difference.deleted_blocks.empty()) {
       server_.GetMetric("resync_pruned_blocks_total") += difference.deleted_blocks.size();
       CO_TRY(co_await server_.store.Prune(std::move(difference.deleted_blocks)));
     }
+    const auto is_full = [](const Result<>& result) {
+      return !result && result.error().code == ErrorCode::kNoSpace;
+    };
+    if (is_full(deferred_result_)) difference.missing_blocks.clear();
+    Result<> result = co_await CopyMissingEntries(std::move(difference));
+    if (context_.kind != SyncKind::kResync || !is_full(result)) co_return result;
+    // The deletions in later ranges may free the space for the next attempt.
+    deferred_result_ = std::move(result);
+    co_return {};
+  }
+
+  Task<Result<>> CopyMissingEntries(ListingDifference difference) {
     constexpr size_t kTombstoneBatchSize = 512;
     for (auto& tombstones = difference.missing_tombstones; !tombstones.empty();) {
       const auto first = tombstones.end() - std::min(tombstones.size(), kTombstoneBatchSize);
       std::vector<Block> batch(first, tombstones.end());
       tombstones.erase(first, tombstones.end());
       CO_TRY(co_await WriteLocally(std::move(batch)));
+    }
+    const std::vector<store::BlockSummary> listed_blocks =
+        std::exchange(difference.missing_blocks, {});
+    for (const store::BlockSummary& summary : listed_blocks) {
+      if (!IsHiddenByDamage(source_damage_, summary)) {
+        difference.missing_blocks.push_back(summary);
+      } else if (IsHiddenByDamage(recorded_damage_, summary)) {
+        std::vector<Block> placeholder{MakeCorruptBlock(summary)};
+        CO_TRY(co_await WriteLocally(std::move(placeholder)));
+      }
     }
     if (difference.missing_blocks.empty()) co_return {};
 
@@ -335,7 +396,13 @@ class GroupCopier {
       uint64_t byte_count = 0;
       for (const size_t end = first + count; first < end; ++first) {
         std::optional<Block>& copy = copies[first];
-        if (!copy) {
+        if (!copy && context_.kind == SyncKind::kResync &&
+            HasOfflineSurplusCopy(server_.membership.GetMap(), context_.group)) {
+          deferred_result_ = MakeError(ErrorCode::kCorrupt,
+                                       "block {:#x} is corrupt on node {}, and an offline disk may "
+                                       "have it; start or remove the nodes that are down",
+                                       summaries[first].range.first, source_);
+        } else if (!copy) {
           Log(LogLevel::kError, "block {:#x} is corrupt on node {}, and has no other copy",
               summaries[first].range.first, source_);
           blocks.push_back(MakeCorruptBlock(summaries[first]));
@@ -395,9 +462,27 @@ class GroupCopier {
   std::optional<UrgentSyncGuard> urgent_guard_;
   uint64_t expected_bytes_ = 0;
   store::DamagedRanges source_damage_;
+  // Of `source_damage_`, the ranges that this disk has marked damaged or has the lost rows of.
+  store::DamagedRanges recorded_damage_;
+  // Those that await ResolveSourceDamage, each with HasLostRows as of before any copy.
+  std::vector<std::pair<store::DamagedRange, bool>> pending_damage_;
+  Result<> deferred_result_;  // An error that fails a resync after it has done what it can.
 };
 
 }  // namespace
+
+rpc::ResponseTask<BeginSyncRequest> BeginSync(ServerContext& server, SyncContext context) {
+  return server.membership.Call(GetSourceNode(server, context), BeginSyncRequest{context},
+                                kBackground);
+}
+
+Task<Result<bool>> CopyRange(ServerContext& server, SyncResources& resources, SyncContext context,
+                             SyncPolicy policy, BlockRange range, SyncProgress& progress) {
+  policy.is_source_redundant = true;
+  GroupCopier copier(server, resources, context, policy, progress, /*is_urgent=*/true);
+  CO_TRY(co_await copier.CopyRange(range));
+  co_return !copier.IsDamagedOnSource(range);
+}
 
 Task<Result<>> ResyncGroup(ServerContext& server, SyncResources& resources, SyncContext context,
                            SyncProgress& progress) {
@@ -457,7 +542,7 @@ Task<Result<Version>> CopyRecentWrites(ServerContext& server, SyncResources& res
                                        SyncContext context, SyncProgress& progress) {
   const BeginSyncResponse begin = CO_TRY(co_await BeginSync(server, context));
   // The source may have dropped tombstones below its floor.
-  const Version first_version = std::max(
+  Version first_version = std::max(
       begin.floor, std::min(server.membership.GetHorizon(),
                             server.membership.GetMap().GetLowestUnverifiedVersion(context.group)));
   CO_TRY(co_await server.replicas.DrainGroup(context.group));
@@ -465,6 +550,9 @@ Task<Result<Version>> CopyRecentWrites(ServerContext& server, SyncResources& res
   if (IsRuleEnabled("substitute_copies_recent_writes")) CO_TRY(co_await copier.CopyGroup(0));
   // A block that was found here, and so not copied, may not be durable yet.
   CO_TRY(co_await server.replicas.DrainGroup(context.group));
+  for (const store::DamagedRange& damaged : copier.GetSourceDamage()) {
+    first_version = std::max(first_version, damaged.end_version);
+  }
   co_return first_version;
 }
 

@@ -3,6 +3,7 @@
 
 #include <map>
 
+#include "block/listing_difference.h"
 #include "block/resync_meter.h"
 #include "block/server_context.h"
 
@@ -23,6 +24,12 @@ struct SyncResources {
   int urgent_sync_count = 0;
   Condition urgent_syncs_finished;
 };
+
+rpc::ResponseTask<BeginSyncRequest> BeginSync(ServerContext& server, SyncContext context);
+
+// Copies what `context.source` has of `range`. Returns whether the source has no damage there.
+Task<Result<bool>> CopyRange(ServerContext& server, SyncResources& resources, SyncContext context,
+                             SyncPolicy policy, BlockRange range, SyncProgress& progress);
 
 // Each makes this disk's copy of `context.group` complete, durably, or fails at the first error.
 // The cost is in proportion to the difference between the copies, so a retry resumes the work.

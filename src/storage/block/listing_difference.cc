@@ -3,11 +3,13 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <set>
 
+#include "store/damaged_ranges.h"
+
 namespace wutong::block {
 
 void CompareListings(const std::vector<store::BlockSummary>& target,
                      const std::vector<store::BlockSummary>& source, SyncPolicy policy,
-                     ListingDifference& difference) {
+                     ListingDifference& difference, const store::DamagedRanges& source_damage) {
   boost::unordered_flat_map<BlockNumber, Version> source_versions;
   for (const store::BlockSummary& summary : source) {
     if (summary.size > 0) source_versions[summary.range.first] = summary.version;
@@ -33,7 +35,8 @@ void CompareListings(const std::vector<store::BlockSummary>& target,
   for (const store::BlockSummary& summary : source) {
     const bool is_below_floor = summary.version < policy.floor;
     if (summary.size == 0) {
-      if (!is_below_floor && target_tombstones.emplace(summary.range, summary.version).second) {
+      if ((!is_below_floor || store::OverlapsDamage(source_damage, summary.range)) &&
+          target_tombstones.emplace(summary.range, summary.version).second) {
         difference.missing_tombstones.push_back(MakeTombstone(summary.range, summary.version));
       }
     } else if (!is_below_floor || policy.is_source_authoritative) {

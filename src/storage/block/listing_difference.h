@@ -23,9 +23,10 @@ struct ListingDifference {
   std::vector<store::BlockSummary> missing_blocks;  // The source's, to fetch.
 };
 
-// Appends to `difference`. Both listings cover the same block numbers.
+// Appends to `difference`. Both listings cover the same block numbers. In `source_damage`, a
+// missing block proves no deletion, so the target also takes the tombstones below the floor.
 void CompareListings(const std::vector<store::BlockSummary>& target,
                      const std::vector<store::BlockSummary>& source, SyncPolicy policy,
-                     ListingDifference& difference);
+                     ListingDifference& difference, const store::DamagedRanges& source_damage = {});
 
 }  // namespace wutong::block

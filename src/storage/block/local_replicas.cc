@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/safety_rules.h"
+#include "block/past_members.h"
 
 namespace wutong::block {
 namespace {
@@ -11,6 +12,21 @@ using RequestKind = BackgroundThrottle::RequestKind;
 
 int64_t& GetMetric(cluster::Membership& membership, const std::string& name) {
   return membership.GetLoop().GetMetrics().GetValue(name);
+}
+
+Version GetHighestVersion(const store::SummaryPage& page) {
+  Version version = 0;
+  for (const store::BlockSummary& summary : page.summaries)
+    version = std::max(version, summary.version);
+  return version;
+}
+
+// Whether a running resync can merge the ranges that `disk` has lost from the other online disks.
+bool MayResyncRestoreRanges(const cluster::ClusterMap& map, GroupId group, cluster::DiskId disk) {
+  cluster::DiskList others = ListMembersInState(map, group, cluster::DiskState::kOnline);
+  cluster::EraseDisk(others, disk);
+  return std::ranges::any_of(map.groups[group].write_set, &cluster::Replica::NeedsResync) &&
+         HaveEveryWrite(map.groups[group], others);
 }
 
 }  // namespace
@@ -221,7 +237,7 @@ Task<Result<>> LocalReplicas::RepairScanRange(ScanRequest request) {
 
 Task<Result<>> LocalReplicas::WaitForRangeRepair(store::DamagedRanges damage, BlockNumber number) {
   const GroupId group = GetGroupId(number);
-  bool has_source = false;
+  bool has_source = MayResyncRestoreRanges(membership_.GetMap(), group, disk_);
   const std::vector<cluster::Replica> write_set = membership_.GetMap().groups[group].write_set;
   for (const cluster::Replica& replica : write_set) {
     if (has_source || replica.disk == disk_ || !replica.is_complete) continue;
@@ -241,17 +257,22 @@ Task<Result<>> LocalReplicas::WaitForRangeRepair(store::DamagedRanges damage, Bl
 Task<Result<>> LocalReplicas::RepairBlock(BlockNumber number) {
   const GroupId group = GetGroupId(number);
   ++GetMetric(membership_, "block_corrupt_copies_total");
-  Version version = 0;
   const store::SummaryPage page = CO_TRY(co_await store_.ListSummaries({number, 1}, 16));
-  for (const store::BlockSummary& summary : page.summaries)
-    version = std::max(version, summary.version);
+  const Version version = GetHighestVersion(page);
   if (std::ranges::any_of(page.damaged_ranges,
                           [&](const auto& item) { return version < item.end_version; })) {
     co_return co_await WaitForRangeRepair(page.damaged_ranges, number);
   }
   bool may_succeed_later = false;
-  const std::vector<cluster::Replica> write_set = membership_.GetMap().groups[group].write_set;
-  for (const cluster::Replica& replica : write_set) {
+  const cluster::ClusterMap& map = membership_.GetMap();
+  std::vector<cluster::Replica> sources = map.groups[group].write_set;
+  const size_t replica_count = sources.size();
+  for (const cluster::DiskId disk : ListMembersInState(map, group, cluster::DiskState::kOnline)) {
+    if (FindReplica(map, group, disk) == nullptr)
+      sources.push_back({map.disks.at(disk).node, disk});
+  }
+  for (size_t index = 0; index < sources.size(); ++index) {
+    const cluster::Replica& replica = sources[index];
     if (replica.disk == disk_) continue;
     Result<Block> copy = co_await membership_.Call(
         replica.node, ReadCopyRequest{number, replica.disk}, {rpc::Channel::kBulk, 2s});
@@ -261,7 +282,10 @@ Task<Result<>> LocalReplicas::RepairBlock(BlockNumber number) {
     } else if (copy->version < version) {
       // The local version may be staged, or its write to that replica may be in flight.
       may_succeed_later |= replica.is_complete && version >= membership_.GetHorizon();
-    } else {
+    } else if (copy->version == version || index < replica_count) {
+      // The block may have been deleted during the calls, and its tombstone may have expired.
+      if (GetHighestVersion(CO_TRY(co_await store_.ListSummaries({number, 1}, 16))) < version)
+        co_return {};
       std::vector<Block> blocks{*std::move(copy)};
       CO_TRY(co_await store_.Write(std::move(blocks), {.is_repair = true}));
       ++GetMetric(membership_, "block_repairs_total");

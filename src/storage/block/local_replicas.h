@@ -43,7 +43,8 @@ class LocalReplicas {
   Task<Result<Block>> Read(BlockSlice slice, ServingRole role);
   Task<Result<ScanPage>> Scan(ScanRequest request, ServingRole role);
 
-  // Replaces the corrupt local copy of block `number` with another replica's.
+  // Replaces the corrupt local copy of block `number` with another replica's, or with that of a
+  // past member that has the same version.
   Task<Result<>> RepairBlock(BlockNumber number);
 
   // Returns when every change to `group` that the store accepted before the call, by this

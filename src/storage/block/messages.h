@@ -77,6 +77,8 @@ struct ReadCopyRequest {
 enum class SyncKind : uint8_t { kResync, kMerge, kRecentWrites };
 
 // What entitles the sender to copy a group. The source checks it against its map for each request.
+// With kMerge and its `join_epoch`, a replica that resyncs may copy from any member of a past or
+// present write set.
 struct SyncContext {
   GroupId group = 0;
   Epoch epoch = 0;  // The target's `join_epoch`, or for a merge the group's `merge_epoch`.

@@ -1,5 +1,6 @@
 #include "block/sync_source.h"
 
+#include "block/past_members.h"
 #include "block/store_access.h"
 
 namespace wutong::block {
@@ -14,11 +15,18 @@ Result<> CheckContext(const ServerContext& server, SyncContext context) {
     const cluster::GroupRecord& group = map.groups[context.group];
     const cluster::Replica* source_replica = group.FindReplica(source);
     const cluster::Replica* target_replica = group.FindReplica(target);
+    const bool is_target_member =
+        target_replica != nullptr && target_replica->join_epoch == context.epoch;
+    const auto is_merge_source = [&] {
+      if (is_target_member) {
+        return target_replica->NeedsResync() && std::ranges::count(ListMembers(group), source) > 0;
+      }
+      return group.merge_epoch == context.epoch &&
+             std::ranges::count(group.merge_disks, source) > 0;
+    };
     if (context.kind == SyncKind::kMerge
-            ? group.merge_epoch == context.epoch &&
-                  std::ranges::count(group.merge_disks, source) > 0
-            : source_replica != nullptr && source_replica->is_complete &&
-                  target_replica != nullptr && target_replica->join_epoch == context.epoch) {
+            ? is_merge_source()
+            : source_replica != nullptr && source_replica->is_complete && is_target_member) {
       return {};
     }
   }

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <ranges>
 
+#include "store/damaged_ranges.h"
+
 namespace wutong::store {
 namespace {
 
@@ -18,6 +20,21 @@ enum class RowKind : uint8_t { kAny, kTombstone };
 std::vector<GroupId> ListGroups(const IndexTransaction& transaction) {
   const auto groups = std::views::keys(transaction.GetGroups());
   return {groups.begin(), groups.end()};
+}
+
+// The parts of `group` in which tombstones expire. In a damaged range, they must still hide the
+// rows that another replica will supply.
+std::vector<RangeTombstone> ListExpiryRanges(GroupId id, const IndexedGroup& group) {
+  std::vector<RangeTombstone> ranges;
+  BlockRange remainder = GetGroupRange(id);
+  for (const auto& [range, end_version, digest] : group.damaged_ranges) {
+    if (range.first > remainder.first) {
+      ranges.push_back({{remainder.first, range.first - remainder.first}, group.floor});
+    }
+    if (range.GetEnd() > remainder.first) remainder = remainder.GetSuffix(range.GetEnd());
+  }
+  if (remainder.count > 0) ranges.push_back({remainder, group.floor});
+  return ranges;
 }
 
 // Removes rows that are older than the range in which they lie.
@@ -139,12 +156,13 @@ Task<Result<bool>> ExpireTombstones(IndexTransaction& transaction) {
     if (!group->range_tombstones.IsEmpty()) co_await YieldToOtherTasks();
     for (const RangeTombstone& tombstone : group->range_tombstones.ListAll(id)) {
       if (tombstone.version < group->floor &&
+          !OverlapsDamage(group->damaged_ranges, tombstone.range) &&
           group->unswept_ranges.List(tombstone.range, 1).empty()) {
         transaction.EditGroup(id).range_tombstones.Remove(tombstone);
       }
     }
-    RangeTombstone range{GetGroupRange(id), group->floor};
-    std::span<RangeTombstone> remainder(&range, 1);
+    std::vector<RangeTombstone> ranges = ListExpiryRanges(id, *group);
+    std::span<RangeTombstone> remainder = ranges;
     CO_TRY(co_await remover.RemoveRows(id, remainder));
   }
   co_return remover.IsExhausted();

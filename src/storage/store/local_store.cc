@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "store/damaged_ranges.h"
 #include "store/index_writer.h"
 
 namespace wutong::store {
@@ -108,18 +109,7 @@ Task<Result<>> LocalStore::RemoveLostNodes(IndexTransaction& transaction) const 
 }
 
 Task<Result<>> LocalStore::MarkDamaged(DamagedRange damaged) {
-  CO_TRY(ValidateRange(damaged.range));
-  uint64_t digest = 0;
-  for (BlockRange range = damaged.range; range.count > 0;) {
-    const SummaryPage page = CO_TRY(co_await ListSummaries(range, 1024));
-    for (const BlockSummary& summary : page.summaries) {
-      if (summary.range.count == 1 && summary.version < damaged.end_version) {
-        digest ^= ComputeDigestTerm(summary.range, summary.version);
-      }
-    }
-    range = page.remainder;
-  }
-  if (digest == damaged.digest) co_return {};
+  if (CO_TRY(co_await HasLostRows(*this, damaged))) co_return {};
 
   const auto add_range = [damaged](IndexTransaction& transaction) -> Task<Result<>> {
     transaction.EditGroup(GetGroupId(damaged.range.first)).damaged_ranges.insert(damaged);

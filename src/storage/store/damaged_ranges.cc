@@ -1,0 +1,28 @@
+#include "store/damaged_ranges.h"
+
+#include <algorithm>
+
+#include "store/format.h"
+
+namespace wutong::store {
+
+bool OverlapsDamage(const DamagedRanges& damage, BlockRange range) {
+  return std::ranges::any_of(damage, [range](const auto& item) { return item.Overlaps(range); });
+}
+
+Task<Result<bool>> HasLostRows(BlockStore& store, DamagedRange damaged) {
+  CO_TRY(ValidateRange(damaged.range));
+  uint64_t digest = 0;
+  for (BlockRange range = damaged.range; range.count > 0;) {
+    const SummaryPage page = CO_TRY(co_await store.ListSummaries(range, 1024));
+    for (const BlockSummary& summary : page.summaries) {
+      if (summary.range.count == 1 && summary.version < damaged.end_version) {
+        digest ^= ComputeDigestTerm(summary.range, summary.version);
+      }
+    }
+    range = page.remainder;
+  }
+  co_return digest == damaged.digest;
+}
+
+}  // namespace wutong::store
