@@ -94,6 +94,7 @@ void SetNodeDisks(ClusterMap& map, NodeId node, const std::vector<DiskDeclaratio
     disk.node = node;
     disk.path = entry.path;
     disk.failure = entry.failure;
+    disk.is_draining |= entry.state == DiskState::kOnline && !entry.failure.empty();
     if (entry.status.uuid != 0) disk.uuid = entry.status.uuid;
     entry.state == DiskState::kOnline ? AttachDisk(map, id, entry, reports)
                                       : DetachDisk(map, id, entry.state, reports);

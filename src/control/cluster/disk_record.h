@@ -41,7 +41,7 @@ struct DiskRecord {
   std::string path;
   uint64_t capacity_bytes = 0;
   DiskState state = DiskState::kOffline;
-  std::string failure;           // The cause of kFailed.
+  std::string failure;           // The cause of kFailed; in kOnline, why the disk will be lost.
   bool is_draining = false;      // Its replicas move to other disks.
   Epoch attach_epoch = 0;        // When it last came online.
   uint64_t detach_tick = 0;      // When it last ceased to be online.

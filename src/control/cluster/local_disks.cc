@@ -21,7 +21,7 @@ Task<> WaitUntilStalled(const LocalDisk& disk) {
 }
 
 bool IsSameDeclaration(const DiskDeclaration& left, const DiskDeclaration& right) {
-  return left.path == right.path && left.state == right.state &&
+  return left.path == right.path && left.state == right.state && left.failure == right.failure &&
          left.status.uuid == right.status.uuid;
 }
 
@@ -33,12 +33,17 @@ std::optional<Error> LocalDisks::Entry::GetFailure() const {
   return disk.error();
 }
 
-Result<> LocalDisks::SetDisk(const std::string& path, Result<std::shared_ptr<LocalDisk>> disk) {
-  const uint64_t uuid = disk ? (*disk)->GetStatus().uuid : 0;
+Result<> LocalDisks::CheckDiskIsUnique(const std::string& path, uint64_t uuid) const {
   for (const auto& [other_path, entry] : entries_) {
     if (uuid == 0 || entry->uuid != uuid || other_path == path) continue;
     return MakeError(ErrorCode::kConflict, "disk {:?} is a copy of disk {:?}", path, other_path);
   }
+  return {};
+}
+
+Result<> LocalDisks::SetDisk(const std::string& path, Result<std::shared_ptr<LocalDisk>> disk) {
+  const uint64_t uuid = disk ? (*disk)->GetStatus().uuid : 0;
+  TRY(CheckDiskIsUnique(path, uuid));
   RemoveDisk(path);
   entries_[path] = std::make_shared<Entry>(std::move(disk), uuid);
   RequestCheck();
@@ -111,6 +116,8 @@ std::vector<DiskDeclaration> LocalDisks::MakeDeclarations() const {
   for (const auto& [path, entry] : entries_) {
     DiskDeclaration& declaration = declarations.emplace_back(path);
     if (entry->disk) declaration.status = (*entry->disk)->GetStatus();
+    if (entry->disk && (*entry->disk)->IsFileDeleted())
+      declaration.failure = "its file has been deleted";
     if (entry->phase == Phase::kDetached) {
       const std::optional<Error> failure = entry->GetFailure();
       declaration.state = failure ? DiskState::kFailed : DiskState::kOffline;

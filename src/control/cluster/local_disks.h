@@ -21,6 +21,8 @@ class LocalDisk {
   // Set once the disk has stopped permanently.
   virtual std::optional<Error> GetFailure() const = 0;
   virtual bool IsMakingProgress() const = 0;
+  // Whether the disk works, but its contents end with this process.
+  virtual bool IsFileDeleted() const { return false; }
   // Durably raises the write counter to at least `minimum`.
   virtual Task<Result<>> RaiseWriteCounter(uint64_t minimum) = 0;
 };
@@ -38,6 +40,8 @@ class LocalDisks {
   // Sets the disk of `path`, or the reason why it is not open: kUnavailable while it is being
   // opened, and any other code if it has failed. Fails with kConflict if another path has the disk.
   Result<> SetDisk(const std::string& path, Result<std::shared_ptr<LocalDisk>> disk);
+  // Fails as SetDisk would for a disk with `uuid`.
+  Result<> CheckDiskIsUnique(const std::string& path, uint64_t uuid) const;
   void RemoveDisk(const std::string& path);
   // Returns the argument of SetDisk, or fails with kNotFound.
   Result<std::shared_ptr<LocalDisk>> FindDisk(const std::string& path) const;

@@ -48,8 +48,6 @@ class DirectDisk final : public Disk {
     return S_ISREG(status.stx_mode) && status.stx_nlink == 0;
   }
 
-  bool HasPendingRequests() const override { return !request_slots_.IsIdle(); }
-
   Task<Result<Buffer>> Read(uint64_t offset, size_t size) override {
     CO_TRY(ValidateDiskRange(offset, size, size_));
     Semaphore::Permit slot = co_await request_slots_.Acquire();

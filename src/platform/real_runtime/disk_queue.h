@@ -28,10 +28,13 @@ struct DiskOperation {
   int error_number = 0;
 };
 
-// Runs operations on one file, in any order. The destructor waits for those that were submitted.
+// Runs operations on one file, in any order. The destructor waits for those that were submitted,
+// for up to kCloseTimeout. The others never complete, and keep the file open while the kernel has
+// them.
 class DiskQueue {
  public:
   static constexpr int kMaxOperationCount = 256;
+  static constexpr Duration kCloseTimeout = 250ms;
   // Called on the event loop, once for each operation.
   using CompletionFunction = std::function<void(DiskOperation&)>;
 

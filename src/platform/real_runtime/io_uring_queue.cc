@@ -44,8 +44,12 @@ class IoUringQueue final : public DiskQueue, private BatchedOutput {
   }
 
   ~IoUringQueue() override {
-    while (pending_entry_count_ > 0) {
-      io_uring_submit_and_wait(ring_.get(), 1);
+    FlushOutput();
+    const auto deadline = std::chrono::steady_clock::now() + kCloseTimeout;
+    while (pending_entry_count_ > 0 && std::chrono::steady_clock::now() < deadline) {
+      __kernel_timespec interval{.tv_nsec = Duration(10ms).count()};
+      io_uring_cqe* entry = nullptr;
+      io_uring_wait_cqe_timeout(ring_.get(), &entry, &interval);
       ReapCompletions();
     }
   }

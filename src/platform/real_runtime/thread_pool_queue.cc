@@ -1,8 +1,10 @@
+#include <fcntl.h>
 #include <sys/eventfd.h>
 
 #include <boost/asio/post.hpp>
 #include <boost/asio/thread_pool.hpp>
 #include <mutex>
+#include <thread>
 
 #include "real_runtime/descriptor_watcher.h"
 #include "real_runtime/disk_queue.h"
@@ -28,26 +30,43 @@ void RunOperation(int file, DiskOperation& operation) {
   if (result < 0) operation.error_number = errno;
 }
 
+// What the threads use. It is never destroyed if one of them hangs.
+struct Workers {
+  const OwnedDescriptor file;
+  const OwnedDescriptor event{eventfd(0, EFD_CLOEXEC)};
+  std::mutex mutex;
+  std::vector<DiskOperation*> completed_operations;  // Guarded by `mutex`.
+  boost::asio::thread_pool threads{kThreadCount};
+};
+
 class ThreadPoolQueue final : public DiskQueue {
  public:
   ThreadPoolQueue(RealEventLoop& loop, int file, CompletionFunction complete)
-      : file_(file), complete_(std::move(complete)), watcher_(loop, event_.Get()), scope_(loop) {
+      : complete_(std::move(complete)),
+        workers_(std::make_unique<Workers>(OwnedDescriptor(fcntl(file, F_DUPFD_CLOEXEC, 0)))),
+        watcher_(loop, workers_->event.Get()),
+        scope_(loop) {
     scope_.Spawn(WatchCompletions());
   }
 
   ~ThreadPoolQueue() override {
-    threads_.join();
-    ReapCompletions();
+    const auto deadline = std::chrono::steady_clock::now() + kCloseTimeout;
+    while (pending_count_ > 0 && std::chrono::steady_clock::now() < deadline) {
+      std::this_thread::sleep_for(1ms);
+      ReapCompletions();
+    }
+    if (pending_count_ > 0) std::ignore = workers_.release();
   }
 
   void Submit(DiskOperation& operation) override {
-    boost::asio::post(threads_, [this, &operation] {
-      RunOperation(file_, operation);
-      std::unique_lock lock(mutex_);
-      const bool was_empty = completed_operations_.empty();
-      completed_operations_.push_back(&operation);
+    ++pending_count_;
+    boost::asio::post(workers_->threads, [&workers = *workers_, &operation] {
+      RunOperation(workers.file.Get(), operation);
+      std::unique_lock lock(workers.mutex);
+      const bool was_empty = workers.completed_operations.empty();
+      workers.completed_operations.push_back(&operation);
       lock.unlock();
-      if (was_empty) eventfd_write(event_.Get(), 1);
+      if (was_empty) eventfd_write(workers.event.Get(), 1);
     });
   }
 
@@ -56,25 +75,24 @@ class ThreadPoolQueue final : public DiskQueue {
     while (true) {
       co_await watcher_.WaitUntilReadable();
       eventfd_t signal_count = 0;
-      eventfd_read(event_.Get(), &signal_count);
+      eventfd_read(workers_->event.Get(), &signal_count);
       ReapCompletions();
     }
   }
 
   void ReapCompletions() {
-    std::unique_lock lock(mutex_);
-    const std::vector<DiskOperation*> operations = std::exchange(completed_operations_, {});
+    std::unique_lock lock(workers_->mutex);
+    const std::vector<DiskOperation*> operations =
+        std::exchange(workers_->completed_operations, {});
     lock.unlock();
+    pending_count_ -= operations.size();
     for (DiskOperation* operation : operations) complete_(*operation);
   }
 
-  const int file_;
   const CompletionFunction complete_;
-  const OwnedDescriptor event_{eventfd(0, EFD_CLOEXEC)};
+  std::unique_ptr<Workers> workers_;
   DescriptorWatcher watcher_;
-  std::mutex mutex_;
-  std::vector<DiskOperation*> completed_operations_;  // Guarded by `mutex_`.
-  boost::asio::thread_pool threads_{kThreadCount};
+  size_t pending_count_ = 0;
   TaskScope scope_;
 };
 

@@ -24,8 +24,6 @@ class Disk {
   virtual Result<> CheckSize() const { return {}; }
   // Whether the file has lost its last name, so that its contents end with this object.
   virtual bool IsFileDeleted() const { return false; }
-  // Whether the destructor would wait for the device. Cancelled calls count too.
-  virtual bool HasPendingRequests() const { return false; }
   virtual Task<Result<Buffer>> Read(uint64_t offset, size_t size) = 0;
   // Writes `segments` consecutively. With `is_durable`, it then flushes, without an intervening
   // return to the event loop.

@@ -33,7 +33,10 @@ Result<> CheckFormat1DiskExists(const config::NodeConfig& config, const std::str
 Task<Result<std::shared_ptr<Disk>>> OpenDevice(real_runtime::RealEventLoop& loop,
                                                const config::NodeConfig& config, std::string path,
                                                uint64_t size_if_new) {
-  CO_TRY(config::CheckDiskDevice(path));
+  if (Result<> result = config::CheckDiskDevice(path); !result) {
+    if (size_if_new == 0) result.error().code = ErrorCode::kUnavailable;
+    co_return std::unexpected(result.error());
+  }
   if (size_if_new > 0) {
     CO_TRY(CheckFormat1DiskExists(config, path));
     CO_TRY(co_await RunBlocking([path, size_if_new, prewrite_size = config.disk_prewrite_size] {
@@ -47,6 +50,13 @@ Task<Result<std::shared_ptr<Disk>>> OpenDevice(real_runtime::RealEventLoop& loop
                         "disk {:?} has {} bytes, but needs at least 64M", path, disk->GetSize());
   }
   co_return disk;
+}
+
+Result<const cluster::Membership*> FindLeasedMembership(node::Node& node) {
+  if (node.GetIncarnation() == nullptr || !node.GetIncarnation()->membership->HasLease()) {
+    return MakeError(ErrorCode::kUnavailable, "the node has no lease; run 'wutong status'");
+  }
+  return node.GetIncarnation()->membership.get();
 }
 
 Task<Result<Json>> ApplyChange(node::Node& node, cluster::OperatorChange change) {
@@ -74,6 +84,18 @@ Task<Result<>> WaitForDiskState(node::Node& node, std::string path, bool is_onli
   return node.RunInIncarnation<void>(wait);
 }
 
+Result<> CheckDiskIsNotServedElsewhere(node::Node& node, const std::string& path, uint64_t uuid) {
+  const cluster::Membership& membership = *TRY(FindLeasedMembership(node));
+  const cluster::ClusterMap& map = membership.GetMap();
+  const std::optional<cluster::DiskId> id = map.FindDisk(uuid);
+  if (!id || !map.IsOnline(*id) || map.disks.at(*id).node == membership.GetNodeId()) return {};
+  const cluster::DiskRecord& original = map.disks.at(*id);
+  return MakeError(ErrorCode::kConflict,
+                   "disk {:?} is a copy of disk {:?}, which is online on node {:?}", path,
+                   original.path, map.nodes.at(original.node).name);
+}
+
+// With "is_preparation", the disk is formatted and checked, but not used.
 Task<Result<Json>> OpenDisk(node::Node& node, Json request) {
   const config::ByteSize size = CO_TRY(config::ParseByteSize(request.value("size", "")));
   const std::string path = request.value("path", "");
@@ -81,7 +103,12 @@ Task<Result<Json>> OpenDisk(node::Node& node, Json request) {
   if (FindMount(path)) {
     co_return MakeError(ErrorCode::kInvalidArgument, "disk {:?} is on a Wutong mount", path);
   }
-  CO_TRY(co_await node.GetDiskManager().AddDisk(path, size.bytes));
+  if (request.value("is_preparation", "") == "true") {
+    const uint64_t uuid = CO_TRY(co_await node.GetDiskManager().PrepareDisk(path, size.bytes));
+    CO_TRY(CheckDiskIsNotServedElsewhere(node, path, uuid));
+  } else {
+    CO_TRY(co_await node.GetDiskManager().AddDisk(path, size.bytes));
+  }
   co_return Json();
 }
 
@@ -93,10 +120,7 @@ Task<Result<Json>> WaitUntilDiskIsOnline(node::Node& node, Json request) {
 // Succeeds if neither the node nor the map has the disk, so that it can be repeated.
 Task<Result<Json>> RemoveDisk(node::Node& node, Json request) {
   const std::string path = request.value("path", "");
-  if (node.GetIncarnation() == nullptr || !node.GetIncarnation()->membership->HasLease()) {
-    co_return MakeError(ErrorCode::kUnavailable, "the node has no lease; run 'wutong status'");
-  }
-  const cluster::Membership& membership = *node.GetIncarnation()->membership;
+  const cluster::Membership& membership = *CO_TRY(FindLeasedMembership(node));
   const auto disk = cluster::FindDiskByPath(membership.GetMap(), membership.GetNodeId(), path);
   if (disk) CO_TRY(cluster::CheckDiskIsExpendable(membership.GetMap(), *disk));
   co_await node.GetDiskManager().RemoveDisk(path);

@@ -8,6 +8,9 @@ namespace {
 
 constexpr const char* kKnownPathsFile = "disks";
 constexpr Duration kOpenTimeout = 10s;
+// Longer than systemd waits for a device at boot.
+constexpr Duration kDeviceTimeout = 2min;
+constexpr Duration kDeviceRetryInterval = 500ms;
 constexpr size_t kMinMemoryShareBytes = 256 * kKiB;
 
 struct KnownPaths {
@@ -23,11 +26,6 @@ struct StoreOwner {
 
 std::unexpected<Error> MakeOpeningError(const std::string& path) {
   return MakeError(ErrorCode::kUnavailable, "disk {:?} is being opened", path);
-}
-
-// Closing a disk waits for its requests, which would block the event loop while it hangs.
-Task<> KeepWhileHung(std::shared_ptr<cluster::LocalDisk> disk) {
-  while (!disk->IsMakingProgress() && !disk->GetFailure()) co_await Sleep(1s);
 }
 
 }  // namespace
@@ -66,7 +64,13 @@ Task<Result<>> DiskManager::OpenDisks(std::vector<std::string> paths, uint64_t s
 }
 
 Task<> DiskManager::ReopenDisk(std::string path) {
-  const auto disk = co_await OpenDisk(path, /*size_if_new=*/0);
+  const TimePoint deadline = loop_.ComputeDeadline(kDeviceTimeout);
+  auto disk = co_await OpenDisk(path, /*size_if_new=*/0);
+  while (!disk && disk.error().code == ErrorCode::kUnavailable && loop_.GetTime() < deadline) {
+    co_await Sleep(kDeviceRetryInterval);
+    if (!known_paths_.contains(path)) break;
+    disk = co_await OpenDisk(path, /*size_if_new=*/0);
+  }
   --reopening_count_;
   reopened_.NotifyAll();
   if (!known_paths_.contains(path)) co_return;  // It has been removed meanwhile.
@@ -74,15 +78,24 @@ Task<> DiskManager::ReopenDisk(std::string path) {
   if (!result) {
     Log(LogLevel::kError, "the node runs without disk {:?}: {}", path, result.error().message);
     CHECK(disks_.SetDisk(path, MakeError(ErrorCode::kIo, "{}", result.error().message)));
-    if (result.error().code == ErrorCode::kConflict) refusal_ = result;
+    // A disk that was truncated or erased under writes has data, but no superblock.
+    if (result.error().code == ErrorCode::kConflict && result.error().posix_errno != EMEDIUMTYPE) {
+      refusal_ = result;
+    }
   }
 }
 
-Task<Result<>> DiskManager::AddDisk(std::string path, uint64_t size_if_new) {
-  const Semaphore::Permit permit = co_await mutex_.Acquire();
+Task<Result<std::shared_ptr<cluster::LocalDisk>>> DiskManager::FindOrOpenDisk(
+    std::string path, uint64_t size_if_new) {
   if (const auto present = disks_.FindDisk(path)) {
     const std::optional<Error> failure = (*present)->GetFailure();
-    if (!failure) co_return {};
+    if (!failure && (*present)->IsFileDeleted()) {
+      co_return MakeError(ErrorCode::kConflict,
+                          "the deleted file of disk {:?} is still in use; run 'wutong disk remove' "
+                          "once it is drained",
+                          path);
+    }
+    if (!failure) co_return present;
     // This releases the lock on the device.
     CHECK(disks_.SetDisk(path, std::unexpected(*failure)));
   } else if (present.error().code == ErrorCode::kUnavailable) {
@@ -92,7 +105,21 @@ Task<Result<>> DiskManager::AddDisk(std::string path, uint64_t size_if_new) {
     co_return MakeError(ErrorCode::kNoSpace, "a node has at most {} disks",
                         cluster::kMaxDiskCountPerNode);
   }
-  CO_TRY(disks_.SetDisk(path, CO_TRY(co_await OpenDisk(path, size_if_new))));
+  co_return co_await OpenDisk(path, size_if_new);
+}
+
+Task<Result<uint64_t>> DiskManager::PrepareDisk(std::string path, uint64_t size_if_new) {
+  const Semaphore::Permit permit = co_await mutex_.Acquire();
+  const auto disk = CO_TRY(co_await FindOrOpenDisk(path, size_if_new));
+  CO_TRY(disks_.CheckDiskIsUnique(path, disk->GetStatus().uuid));
+  co_return disk->GetStatus().uuid;
+}
+
+Task<Result<>> DiskManager::AddDisk(std::string path, uint64_t size_if_new) {
+  const Semaphore::Permit permit = co_await mutex_.Acquire();
+  const auto disk = CO_TRY(co_await FindOrOpenDisk(path, size_if_new));
+  if (disks_.FindDisk(path).value_or(nullptr) == disk) co_return {};
+  CO_TRY(disks_.SetDisk(path, disk));
   known_paths_.insert(path);
   co_await SaveKnownPaths();
   co_return {};
@@ -100,7 +127,6 @@ Task<Result<>> DiskManager::AddDisk(std::string path, uint64_t size_if_new) {
 
 Task<> DiskManager::RemoveDisk(std::string path) {
   const Semaphore::Permit permit = co_await mutex_.Acquire();
-  if (auto disk = disks_.FindDisk(path)) scope_.Spawn(KeepWhileHung(*std::move(disk)));
   disks_.RemoveDisk(path);
   known_paths_.erase(path);
   co_await SaveKnownPaths();
@@ -125,7 +151,7 @@ Task<Result<std::shared_ptr<cluster::LocalDisk>>> DiskManager::OpenDisk(std::str
   const auto owner = std::make_shared<StoreOwner>(CO_TRY(co_await open_disk_(path, size_if_new)));
   owner->store = CO_TRY(co_await store::OpenBlockStore(loop_, *owner->device, options));
   co_return std::make_shared<block::BlockDisk>(
-      std::shared_ptr<store::BlockStore>(owner, owner->store.get()));
+      std::shared_ptr<store::BlockStore>(owner, owner->store.get()), owner->device.get());
 }
 
 Task<> DiskManager::SaveKnownPaths() {

@@ -13,6 +13,7 @@
 namespace wutong::node {
 
 // Opens a device or a file. If `size_if_new` is not 0, a file that does not exist is created.
+// Fails with kUnavailable for a device that may yet appear.
 using DiskOpener =
     std::function<Task<Result<std::shared_ptr<Disk>>>(std::string path, uint64_t size_if_new)>;
 
@@ -29,6 +30,8 @@ class DiskManager {
   Task<Result<>> OpenDisks(std::vector<std::string> paths, uint64_t size_if_new);
   // Adds a disk, or replaces a failed one. Does nothing if `path` has a working one.
   Task<Result<>> AddDisk(std::string path, uint64_t size_if_new);
+  // Does what AddDisk does, but closes the disk instead of using it. Returns its uuid.
+  Task<Result<uint64_t>> PrepareDisk(std::string path, uint64_t size_if_new);
   // Closes the disk, and leaves its contents as they are.
   Task<> RemoveDisk(std::string path);
 
@@ -39,6 +42,8 @@ class DiskManager {
  private:
   Task<Result<std::shared_ptr<cluster::LocalDisk>>> OpenDisk(std::string path,
                                                              uint64_t size_if_new);
+  Task<Result<std::shared_ptr<cluster::LocalDisk>>> FindOrOpenDisk(std::string path,
+                                                                   uint64_t size_if_new);
   Task<> ReopenDisk(std::string path);
   Task<> SaveKnownPaths();
 

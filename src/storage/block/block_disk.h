@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "cluster/local_disks.h"
+#include "runtime/disk.h"
 #include "store/block_store.h"
 
 namespace wutong::block {
@@ -10,7 +11,9 @@ namespace wutong::block {
 // A store as a disk of the cluster. A block server requires all its disks to be of this class.
 class BlockDisk final : public cluster::LocalDisk {
  public:
-  explicit BlockDisk(std::shared_ptr<store::BlockStore> store) : store_(std::move(store)) {}
+  // `device` is optional, and lives as long as `store`.
+  explicit BlockDisk(std::shared_ptr<store::BlockStore> store, const Disk* device = nullptr)
+      : store_(std::move(store)), device_(device) {}
 
   static const std::shared_ptr<store::BlockStore>& GetStore(const cluster::LocalDisk& disk) {
     return dynamic_cast<const BlockDisk&>(disk).store_;
@@ -23,12 +26,14 @@ class BlockDisk final : public cluster::LocalDisk {
   }
   std::optional<Error> GetFailure() const override { return store_->GetFailure(); }
   bool IsMakingProgress() const override { return store_->IsMakingProgress(); }
+  bool IsFileDeleted() const override { return device_ != nullptr && device_->IsFileDeleted(); }
   Task<Result<>> RaiseWriteCounter(uint64_t minimum) override {
     return store_->RaiseWriteCounter(minimum);
   }
 
  private:
   std::shared_ptr<store::BlockStore> store_;
+  const Disk* device_;
 };
 
 }  // namespace wutong::block

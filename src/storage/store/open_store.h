@@ -29,7 +29,8 @@ struct StoreOptions {
 // data if it refuses:
 //   kConflict:        the disk belongs to another cluster, has a later format version or holds
 //                     foreign contents; or it has format 1, and its index is missing or belongs to
-//                     another disk or another point in time.
+//                     another disk or another point in time. Only foreign contents have the
+//                     `posix_errno` EMEDIUMTYPE.
 //   kInvalidArgument: the disk is too small for `options`, or for the index of a migration.
 //   kCorrupt:         the disk is truncated, or its superblock or manifest has no valid copy.
 Task<Result<std::unique_ptr<BlockStore>>> OpenBlockStore(EventLoop& loop, Disk& disk,

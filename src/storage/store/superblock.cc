@@ -15,9 +15,11 @@ bool IsZero(const Buffer& bytes) {
 Task<Result<>> CheckDiskIsEmpty(Disk& disk, uint64_t disk_size) {
   for (const uint64_t offset : {uint64_t{0}, disk_size - kSignatureAreaSize}) {
     if (!IsZero(CO_TRY(co_await disk.Read(offset, kSignatureAreaSize)))) {
-      co_return MakeError(ErrorCode::kConflict,
-                          "the disk holds data that is not a Wutong store; check its path. Only a "
-                          "disk whose first and last MiB are zero is formatted");
+      co_return std::unexpected(
+          Error{ErrorCode::kConflict,
+                "the disk holds data that is not a Wutong store; check its path. Only a "
+                "disk whose first and last MiB are zero is formatted",
+                EMEDIUMTYPE});
     }
   }
   co_return {};

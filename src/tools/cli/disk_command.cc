@@ -28,8 +28,12 @@ Result<> AddDisk(const DiskArguments& arguments) {
   TRY(config::ValidateConfig(config));
   const Json request{{"path", arguments.GetPath()},
                      {"size", config::FormatByteSize(config.disk_size)}};
-  TRY(daemon::CallNode(config.runtime_directory, "open-disk", request, kOpenTimeout));
+  // The disk gets no replica before it is in the configuration file, or a restart would drop it.
+  Json preparation = request;
+  preparation["is_preparation"] = "true";
+  TRY(daemon::CallNode(config.runtime_directory, "open-disk", preparation, kOpenTimeout));
   TRY(config::SetDiskInConfigFile(arguments.config_path, arguments.GetPath(), /*is_present=*/true));
+  TRY(daemon::CallNode(config.runtime_directory, "open-disk", request, kOpenTimeout));
   TRY(daemon::CallNode(config.runtime_directory, "wait-for-disk", request, kOpenTimeout));
   return {};
 }
