@@ -1,18 +1,18 @@
 """Each test of a safety rule on real mounts fails when the nodes run without that rule."""
 
 import functools
+import os
 
 import pytest
 
 import local_cluster
 import test_appends as appends
-import test_crashes as crashes
+import test_directory_grants as grants
 import test_fencing as fencing
 import test_kernel_caches as caches
 import test_mappings as mappings
 import test_moved_directories as moves
 import test_stalled_callers as callers
-import test_starved_callers as starved
 import test_unapplied_changes as changes
 from posix_support import requires_root
 
@@ -33,16 +33,16 @@ def create_cluster_without_rule(monkeypatch, create_cluster):
 
 def test_crashed_node_answers_from_kernel_caches_without_rule(create_cluster_without_rule):
     # The peer's write must end within the cache timeout of 1 s, which a busy machine can exceed.
-    with pytest.raises(AssertionError, match="stale size"):
+    with pytest.raises(AssertionError, match="stale mode"):
         for _ in range(5):
-            crashes.test_crashed_node_answers_nothing_from_kernel_caches(
+            grants.test_crashed_node_leaves_no_cached_mode(
                 create_cluster_without_rule("invalidate_after_exit"))
 
 
 def test_replaced_file_is_stale_without_rule(create_cluster_without_rule):
     cluster = create_cluster_without_rule("suspect_entries")
     with pytest.raises(AssertionError, match="b'old' == b'new'"):
-        caches.test_entry_renamed_into_shared_directory_is_not_cached(cluster)
+        grants.test_replaced_directory_is_not_cached(cluster)
 
 
 @requires_root
@@ -80,12 +80,12 @@ def test_lookup_of_moved_directory_fails_without_rule(create_cluster_without_rul
 
 
 @requires_root
-def test_open_descriptor_reads_stale_pages_without_rule(create_cluster_without_rule, monkeypatch):
+def test_removed_directory_stays_visible_without_rule(create_cluster_without_rule, monkeypatch):
     cluster = create_cluster_without_rule("unapplied_changes")
     # The stale read must precede the end of the starvation, also on a busy machine.
     monkeypatch.setattr(changes, "STARVATION_SECONDS", 3)
-    with pytest.raises(AssertionError, match="== b'fr'"):
-        changes.test_open_descriptor_reads_what_peer_has_read(cluster, cluster.mounts)
+    with pytest.raises(AssertionError, match="built-in function access"):
+        changes.test_subdirectory_of_shared_directory(cluster, cluster.mounts, os.path.exists)
 
 
 @requires_root
@@ -100,8 +100,8 @@ def test_stale_write_passes_fence_without_rule(create_cluster_without_rule, capf
 @requires_root
 def test_late_caller_of_paused_node_causes_stale_read_without_rule(create_cluster_without_rule):
     cluster = create_cluster_without_rule("watchdog")
-    with pytest.raises(AssertionError, match="b'old' == b'new'"):
-        starved.test_late_caller_caches_nothing_past_lease_of_paused_node(cluster)
+    with pytest.raises(AssertionError, match="stale mode"):
+        grants.test_late_caller_caches_no_mode_past_lease_of_paused_node(cluster)
 
 
 @requires_root

@@ -55,6 +55,18 @@ Task<Result<>> ClearSetGroupIdBit(fs::FileSystem& file_system, fs::InodeNumber i
   co_return Result<>{};
 }
 
+// After a failed asynchronous or O_DIRECT write beyond its size, the kernel truncates the file to
+// that size, which a peer may have raised since. Its request equals that of ftruncate(2), and it
+// ignores an error.
+Task<bool> MayBeWriteRollback(Kernel& kernel, InodeRecord& record,
+                              const fs::AttributeChanges& changes, ThreadId thread_id) {
+  if (!changes.size || record.ExchangeFailedWriter(std::nullopt) != thread_id ||
+      !changes.is_through_handle || !record.MayHaveSeenSize(*changes.size)) {
+    co_return false;
+  }
+  co_return co_await kernel.ReadWriteCall(thread_id) != WriteCall::kTruncate;
+}
+
 }  // namespace
 
 void RecordInodeChange(HandlerContext& context, const Request& request, fs::InodeNumber inode,
@@ -98,15 +110,21 @@ Task<Result<>> HandleSetAttributes(HandlerContext& context, Request& request) {
   const fs::AttributeChanges changes =
       ParseChanges(request.arguments.ReadStruct<fuse_setattr_in>(), context.loop.GetWallTime());
   RecordKernelCheck(context, request, request.node);
-  fs::Attributes attributes = CO_TRY(co_await RunWithPrivileges(context, request, [&] {
-    return context.file_system.SetAttributes(request.inode, changes, &request.status);
-  }));
   const InodePointer record = context.cache.GetRecord(request.node);
+  fs::Attributes attributes;
+  if (co_await MayBeWriteRollback(context.kernel, *record, changes, request.call->thread_id)) {
+    attributes = CO_TRY(co_await context.file_system.GetAttributes(request.inode));
+    if (attributes.status.size != changes.size) co_return MakePosixError(EIO);
+  } else {
+    attributes = CO_TRY(co_await RunWithPrivileges(context, request, [&] {
+      return context.file_system.SetAttributes(request.inode, changes, &request.status);
+    }));
+  }
   RecordInodeChange(context, request, request.inode, request.node);
   if (changes.size) {
     // A truncation must not wait for a synchronization: it blocks the write-back that one may need.
     record->RecordCall(request.call, KernelInode::Effect::kChangesAttributes);
-    record->RecordTruncation(attributes.status.size, context.loop.GetTime());
+    record->RecordTruncation(attributes.status.size);
   } else if (const auto prepared = co_await context.cache.PrepareAttributes(
                  record, attributes, ReplyKind::kChange, *request.call)) {
     attributes = prepared->attributes;

@@ -198,7 +198,7 @@ Task<> CacheCoordinator::SynchronizeInode(InodePointer record, fs::Attributes at
         co_await kernel_.RefreshAttributes(record->GetNode(), record->GetAttributes().status.size);
     if (!copy || record->MatchesCopy(*copy)) break;
   }
-  record->EndSynchronization(thread_id, loop_.GetTime());
+  record->EndSynchronization(thread_id);
 }
 
 void CacheCoordinator::DropWrittenPages(InodePointer record, uint64_t offset, uint64_t size) {

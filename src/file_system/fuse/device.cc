@@ -24,11 +24,11 @@ constexpr size_t kMinZeroCopySize = kMaxTransferSize / 4 * 3;
 constexpr uint64_t kDirectIoAllowMmap = uint64_t{1} << 36;
 constexpr uint64_t kHasSyncfs = uint64_t{1} << 44;
 
-// Linux 5.14 offers all of these.
-constexpr uint64_t kRequiredFlags = FUSE_ASYNC_READ | FUSE_ATOMIC_O_TRUNC | FUSE_BIG_WRITES |
-                                    FUSE_DONT_MASK | FUSE_AUTO_INVAL_DATA | FUSE_ASYNC_DIO |
-                                    FUSE_PARALLEL_DIROPS | FUSE_POSIX_ACL | FUSE_MAX_PAGES |
-                                    FUSE_CACHE_SYMLINKS | FUSE_HANDLE_KILLPRIV_V2 |
+// Linux 5.14 offers all of these. With FUSE_ATOMIC_O_TRUNC or FUSE_ASYNC_DIO, the kernel would
+// truncate and write without its inode lock, and send writes for which no thread waits.
+constexpr uint64_t kRequiredFlags = FUSE_ASYNC_READ | FUSE_BIG_WRITES | FUSE_DONT_MASK |
+                                    FUSE_AUTO_INVAL_DATA | FUSE_PARALLEL_DIROPS | FUSE_POSIX_ACL |
+                                    FUSE_MAX_PAGES | FUSE_CACHE_SYMLINKS | FUSE_HANDLE_KILLPRIV_V2 |
                                     FUSE_SETXATTR_EXT | FUSE_POSIX_LOCKS | FUSE_FLOCK_LOCKS;
 constexpr uint64_t kOptionalFlags = FUSE_INIT_EXT | kDirectIoAllowMmap | kHasSyncfs;
 // Beyond this limit the kernel would hold back RELEASE requests, which end file locks.

@@ -101,12 +101,14 @@ Task<Result<>> FileHandlers::HandleWrite(Request& request) {
     file->writer.RecordWrite(has_owner ? std::optional(arguments.lock_owner) : std::nullopt);
     // The kernel raises its size only after the last request of a large write.
     file->record->RecordCall(request.call, KernelInode::Effect::kChangesSize);
+    file->record->ExchangeFailedWriter(request.call->thread_id);
     if ((arguments.flags & O_APPEND) != 0) write.offset.reset();
     Task<Result<size_t>> task =
         file->is_direct ? WriteDirectly(request, *file, std::move(write), arguments.offset)
                         : WriteThroughCache(request, *file, std::move(write));
     size = CO_TRY(co_await task);
-    file->record->RecordGrowth(arguments.offset + size, context_.loop.GetTime());
+    file->record->RecordGrowth(arguments.offset + size);
+    if (!request.status.is_abandoned) file->record->ExchangeFailedWriter(std::nullopt);
     RecordInodeChange(context_, request, file->inode, request.node);
   }
   request.SendReply(fuse_write_out{.size = static_cast<uint32_t>(size)});
@@ -214,8 +216,7 @@ Task<Result<>> FileHandlers::HandleAllocate(Request& request) {
   context_.cache.InvalidateAttributes(file->record);
   record.RecordCall(request.call, KernelInode::Effect::kChangesAttributes);
   const bool keeps_size = (arguments.mode & FALLOC_FL_KEEP_SIZE) != 0;
-  record.RecordGrowth(keeps_size ? 0 : arguments.offset + arguments.length,
-                      context_.loop.GetTime());
+  record.RecordGrowth(keeps_size ? 0 : arguments.offset + arguments.length);
   if (is_zeroing && record.HasPages()) {
     co_await context_.kernel.DropPages(request.node, arguments.offset, arguments.length);
   }

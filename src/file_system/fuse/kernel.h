@@ -69,6 +69,7 @@ class Kernel {
   virtual Task<std::vector<ThreadState>> ReadThreadStates(std::vector<ThreadId> thread_ids) = 0;
   // The remaining methods require that the threads wait for a reply.
   virtual Task<SystemCall> ReadSystemCall(ThreadId thread_id) = 0;
+  virtual Task<WriteCall> ReadWriteCall(ThreadId thread_id) = 0;
   virtual Task<std::optional<fs::Privileges>> ReadPrivileges(ThreadId thread_id) = 0;
   // Whether the sender of a FLUSH is exiting with a signal or a nonzero status.
   virtual Task<bool> IsThreadFailing(uint32_t pid) = 0;

@@ -6,6 +6,7 @@
 #include <unistd.h>
 
 #include "fuse/process_status.h"
+#include "fuse/write_call.h"
 
 namespace wutong::fuse {
 namespace {
@@ -58,6 +59,20 @@ void RaiseSize(int fd, FuseNodeId node, uint64_t size) {
       .nodeid = std::to_underlying(node), .offset = size - 1, .size = 1};
   WriteMessage(fd, 0, FUSE_NOTIFY_STORE, {{MakeSegment(message), iovec{nullptr, 1}}});
   InvalidateInode(fd, node, /*offset=*/0);
+}
+
+// The thread may not have reached its sleep. One that was killed may never do so.
+template <typename CallKind>
+Task<CallKind> ReadBlockedCall(WorkerPool& workers, std::optional<CallKind> (*read_call)(ThreadId),
+                               ThreadId thread_id) {
+  constexpr int kMaxAttemptCount = 1000;
+  for (int count = 0; count < kMaxAttemptCount; ++count) {
+    const std::optional<CallKind> call = co_await workers.RunFunction(
+        kProcesses, std::optional(CallKind::kUnknown), std::bind_front(read_call, thread_id));
+    if (call) co_return *call;
+    co_await Sleep(count * 20us);
+  }
+  co_return CallKind::kUnknown;
 }
 
 }  // namespace
@@ -175,16 +190,11 @@ Task<std::vector<ThreadState>> LinuxKernel::ReadThreadStates(std::vector<ThreadI
 }
 
 Task<SystemCall> LinuxKernel::ReadSystemCall(ThreadId thread_id) {
-  // The thread may not have reached its sleep. One that was killed may never do so.
-  constexpr int kMaxAttemptCount = 1000;
-  for (int count = 0; count < kMaxAttemptCount; ++count) {
-    const std::optional<SystemCall> call =
-        co_await workers_.RunFunction(kProcesses, std::optional(SystemCall::kUnknown),
-                                      std::bind_front(fuse::ReadSystemCall, thread_id));
-    if (call) co_return *call;
-    co_await Sleep(count * 20us);
-  }
-  co_return SystemCall::kUnknown;
+  return ReadBlockedCall(workers_, fuse::ReadSystemCall, thread_id);
+}
+
+Task<WriteCall> LinuxKernel::ReadWriteCall(ThreadId thread_id) {
+  return ReadBlockedCall(workers_, fuse::ReadWriteCall, thread_id);
 }
 
 Task<std::optional<fs::Privileges>> LinuxKernel::ReadPrivileges(ThreadId thread_id) {

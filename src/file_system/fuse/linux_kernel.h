@@ -44,6 +44,7 @@ class LinuxKernel final : public Kernel {
   }
   Task<std::vector<ThreadState>> ReadThreadStates(std::vector<ThreadId> thread_ids) override;
   Task<SystemCall> ReadSystemCall(ThreadId thread_id) override;
+  Task<WriteCall> ReadWriteCall(ThreadId thread_id) override;
   Task<std::optional<fs::Privileges>> ReadPrivileges(ThreadId thread_id) override;
   Task<bool> IsThreadFailing(uint32_t pid) override { return fuse::IsThreadFailing(pid); }
   Task<std::vector<ThreadId>> SelectKilledThreads(std::vector<ThreadId> thread_ids) override;

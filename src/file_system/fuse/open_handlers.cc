@@ -1,10 +1,10 @@
 #include "fuse/open_handlers.h"
 
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include "base/safety_rules.h"
 #include "fuse/metadata_handlers.h"
-#include "fuse/policy/timeouts.h"
 #include "fuse/replies.h"
 
 namespace wutong::fuse {
@@ -35,12 +35,9 @@ Task<Result<>> OpenHandlers::HandleCreate(Request& request) {
   const fs::Attributes& attributes = opened->attributes;
   const InodePointer record = context_.cache.GetRecord(FuseNodeId{attributes.inode});
   RecordNameChange(context_, request, key, attributes.inode);
-  if (!SendEntry(context_, request,
-                 {.key = key,
-                  .record = record,
-                  .attributes = attributes,
-                  .attribute_timeout = attributes.is_cacheable ? kNewFileTimeout : 0ns,
-                  .opened = &opened->reply})) {
+  if (!SendEntry(
+          context_, request,
+          {.key = key, .record = record, .attributes = attributes, .opened = &opened->reply})) {
     co_await handles_.CloseHandle(opened->reply.fh);
   }
   co_return Result<>{};
@@ -70,10 +67,8 @@ Task<Result<std::optional<OpenHandlers::PreparedOpen>>> OpenHandlers::CreateOrOp
   if (S_ISDIR(existing.status.mode)) co_return MakePosixError(EISDIR);
   // Only the kernel can follow a symbolic link or open a special file. It repeats the open once.
   if (!S_ISREG(existing.status.mode)) co_return MakePosixError(ESTALE);
-  PreparedOpen opened =
-      CO_TRY(co_await OpenInode(request, existing.inode, arguments.flags, arguments.open_flags));
-  opened.attributes.is_cacheable = false;
-  co_return opened;
+  co_return CO_TRY(
+      co_await OpenInode(request, existing.inode, arguments.flags, arguments.open_flags));
 }
 
 Task<Result<OpenHandlers::PreparedOpen>> OpenHandlers::OpenInode(Request& request,
@@ -81,7 +76,8 @@ Task<Result<OpenHandlers::PreparedOpen>> OpenHandlers::OpenInode(Request& reques
                                                                  uint32_t flags,
                                                                  uint32_t fuse_flags) {
   const fs::OpenOptions options = ParseOpenFlags(flags, fuse_flags);
-  // Unlike for a SETATTR, the kernel does not hold back the write-back of mapped pages meanwhile.
+  // Only a CREATE truncates. Unlike for a SETATTR, the kernel holds back neither writes nor the
+  // write-back of mapped pages meanwhile.
   WriteOverlay::Write truncation{.inode = inode, .is_truncation = true};
   if (options.truncates && overlay_.BeginWrite(truncation)) {
     co_await overlay_.WaitForEarlierWrites(truncation);
@@ -100,7 +96,8 @@ Task<Result<OpenHandlers::PreparedOpen>> OpenHandlers::OpenInode(Request& reques
   if (options.truncates) {
     context_.cache.InvalidateAttributes(record);
     record->RecordCall(request.call, KernelInode::Effect::kChangesSize);
-    record->RecordTruncation(0, context_.loop.GetTime());
+    if (record->GetHandleCount() > 1) record->ForgetSize(0);
+    record->RecordTruncation(0);
     if (record->HasPages()) co_await context_.kernel.DropPages(record->GetNode(), 0, 0);
   } else if (const auto prepared = co_await context_.cache.PrepareAttributes(
                  record, result.attributes, ReplyKind::kChange, *request.call)) {

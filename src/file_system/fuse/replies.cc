@@ -30,7 +30,7 @@ Duration GrantAttributes(HandlerContext& context, const Request& request, InodeR
   // Nothing shows when an invisible thread has created the inode.
   const bool is_revocable =
       kind == ReplyKind::kGetAttributes || request.call->thread_id != ThreadId::kInvisible;
-  if (is_blocked || !is_revocable || !record.MayGetTimeout(now)) timeout = 0ns;
+  if (is_blocked || !is_revocable) timeout = 0ns;
 
   record.RecordReply(attributes, kind, request.call, timeout > 0ns);
   policy.inodes.RecordGrant(record, timeout > 0ns, now);

@@ -336,19 +336,29 @@ void CheckReplacedDirectory(MountedFarm& farm) {
   }
 }
 
-// A peer changes a file during the first lookup of it, whose caller keeps the inode.
+// A peer changes a file or a directory during the first lookup of it, whose caller keeps the inode.
 void CheckFirstLookups(MountedFarm& farm) {
-  for (int trial = 0; trial < 60; ++trial) {
+  for (int trial = 0; trial < 120; ++trial) {
     const std::string path = fmt::format("shot/{}", trial);
+    const bool is_directory = trial >= 60;
     bool is_changed = false;
-    farm.Call(0, &sim::PathClient::WriteFile, "/" + path, "");
+    if (is_directory) {
+      farm.Call(0, &sim::PathClient::MakeDirectory, "/" + path);
+    } else {
+      farm.Call(0, &sim::PathClient::WriteFile, "/" + path, "");
+    }
     farm.StartProgram(2, [&](ModelProcess& process) -> Task<> {
       const auto inode = (co_await process.ResolvePath(path)).value()->inode;
       while (!is_changed) co_await process.RunUserCode(1ms);
-      farm.ExpectTrue((co_await process.GetStatus(inode)).value().size == 1, "stale size");
+      const fuse_attr status = (co_await process.GetStatus(inode)).value();
+      farm.ExpectTrue(is_directory ? status.nlink == 3 : status.size == 1, "stale attributes");
     });
-    farm.RunFor(trial * 50us);
-    farm.Call(0, &sim::PathClient::WriteFile, "/" + path, "x");
+    farm.RunFor(trial % 60 * 50us);
+    if (is_directory) {
+      farm.Call(0, &sim::PathClient::MakeDirectory, "/" + path + "/frames");
+    } else {
+      farm.Call(0, &sim::PathClient::WriteFile, "/" + path, "x");
+    }
     is_changed = true;
     farm.WaitForPrograms();
   }

@@ -96,6 +96,7 @@ class ModelKernel final : public Kernel {
   ThreadId GetThreadId(uint32_t pid) const override { return ThreadId{pid}; }
   Task<std::vector<ThreadState>> ReadThreadStates(std::vector<ThreadId> thread_ids) override;
   Task<SystemCall> ReadSystemCall(ThreadId thread_id) override;
+  Task<WriteCall> ReadWriteCall(ThreadId /*thread_id*/) override { co_return WriteCall::kWrite; }
   Task<std::optional<fs::Privileges>> ReadPrivileges(ThreadId /*thread_id*/) override {
     co_return fs::Privileges();
   }

@@ -9,9 +9,7 @@
 namespace wutong::fuse {
 namespace {
 
-// An open file gets no timeout for this long after a change, so that each cached read of it begins
-// with a GETATTR, which names the reader.
-constexpr Duration kQuietPeriod = 2s;
+constexpr size_t kMaxEarlierSizeCount = 16;
 constexpr size_t kMaxReaderCount = 256;
 
 }  // namespace
@@ -44,10 +42,6 @@ bool KernelInode::IsCurrent(const fs::Attributes& attributes, ReplyKind kind,
   if (!open_) return true;
   return HasSameSize(attributes) && page_drop_count_ == 0 &&
          (open_->readable_handle_count == 0 || !HasOtherCall(Effect::kChangesSize, &call));
-}
-
-bool KernelInode::MayGetTimeout(TimePoint now) const {
-  return !open_ || !open_->change_time || now > *open_->change_time + kQuietPeriod;
 }
 
 void KernelInode::RecordReply(const fs::Attributes& attributes, ReplyKind kind,
@@ -108,17 +102,43 @@ void KernelInode::RecordCall(const CallPointer& call, Effect effect, bool has_ti
   calls_.push_back(std::move(latest));
 }
 
-void KernelInode::RecordGrowth(uint64_t size, TimePoint now) {
+void KernelInode::RecordGrowth(uint64_t size) {
+  RecordLockedResize(size);
   attributes_.status.size = std::max(attributes_.status.size, size);
-  open_->change_time = now;
 }
 
-void KernelInode::RecordTruncation(uint64_t size, TimePoint now) {
-  // The kernel does not order the truncation of an open with the writes through other handles.
-  if (min_size_ || GetHandleCount() > 1) ForgetSize(size);
+void KernelInode::RecordTruncation(uint64_t size) {
+  RecordLockedResize(size);
+  if (min_size_) ForgetSize(size);
   attributes_.status.size = size;
   lookup_thread_ = ThreadId::kInvisible;
-  if (open_) open_->change_time = now;
+}
+
+// The caller holds the inode's kernel lock, so the next holder reads the size after this reply.
+void KernelInode::RecordLockedResize(uint64_t size) {
+  if (min_size_) {
+    AddEarlierSize(attributes_.status.size);
+    AddEarlierSize(size);
+  } else if (open_) {
+    open_->earlier_sizes.clear();
+  }
+}
+
+void KernelInode::AddEarlierSize(uint64_t size) {
+  if (open_ && open_->earlier_sizes.size() < kMaxEarlierSizeCount &&
+      std::ranges::count(open_->earlier_sizes, size) == 0) {
+    open_->earlier_sizes.push_back(size);
+  }
+}
+
+bool KernelInode::MayHaveSeenSize(uint64_t size) const {
+  return !open_ || size == attributes_.status.size ||
+         open_->earlier_sizes.size() == kMaxEarlierSizeCount ||
+         std::ranges::count(open_->earlier_sizes, size) > 0;
+}
+
+std::optional<ThreadId> KernelInode::ExchangeFailedWriter(std::optional<ThreadId> thread_id) {
+  return open_ ? std::exchange(open_->failed_writer, thread_id) : std::nullopt;
 }
 
 void KernelInode::RecordUnlink(const CallPointer& call) {
@@ -129,6 +149,8 @@ void KernelInode::RecordUnlink(const CallPointer& call) {
 }
 
 void KernelInode::ForgetSize(uint64_t min_size) {
+  AddEarlierSize(attributes_.status.size);
+  AddEarlierSize(min_size);
   min_size_ = std::min(GetMinimumSize(), min_size);
 }
 
@@ -239,10 +261,9 @@ bool KernelInode::MatchesCopy(const fs::InodeStatus& copy) const {
          (!S_ISREG(copy.mode) || copy.size == attributes_.status.size);
 }
 
-void KernelInode::EndSynchronization(ThreadId thread_id, TimePoint now) {
+void KernelInode::EndSynchronization(ThreadId thread_id) {
   copy_ = CopyState::kKnown;
   if (open_ && min_size_) {
-    open_->change_time = now;
     open_->has_dropped_pages = true;
     open_->synchronizing_thread = thread_id;
   }

@@ -45,7 +45,6 @@ class KernelInode {
 
   // Replies.
   bool IsCurrent(const fs::Attributes& attributes, ReplyKind kind, const Call& call) const;
-  bool MayGetTimeout(TimePoint now) const;
   void RecordReply(const fs::Attributes& attributes, ReplyKind kind, const CallPointer& call,
                    bool has_timeout);
   // The calls that may still give the inode a timeout, if the kernel does not have it yet.
@@ -55,8 +54,8 @@ class KernelInode {
 
   // Changes that the kernel makes to its copy when it applies the reply of `call`.
   void RecordCall(const CallPointer& call, Effect effect, bool has_timeout = false);
-  void RecordGrowth(uint64_t size, TimePoint now);
-  void RecordTruncation(uint64_t size, TimePoint now);
+  void RecordGrowth(uint64_t size);
+  void RecordTruncation(uint64_t size);
   void RecordUnlink(const CallPointer& call);
   // The kernel's size may be anything from `min_size` up.
   void ForgetSize(uint64_t min_size);
@@ -70,6 +69,11 @@ class KernelInode {
   bool AddHandle(HandleMode mode, uint64_t data_version, const CallPointer& call);
   void RemoveHandle(HandleMode mode);
   uint32_t GetHandleCount() const { return open_ ? open_->handle_count : 0; }
+
+  // Whether the holder of the inode's kernel lock may have taken `size` from the kernel's copy.
+  bool MayHaveSeenSize(uint64_t size) const;
+  // Sets or clears the thread whose WRITE has not succeeded, and returns the previous one.
+  std::optional<ThreadId> ExchangeFailedWriter(std::optional<ThreadId> thread_id);
 
   // Pages.
   void RecordCachedPages() { pages_ = PageState::kCached; }
@@ -98,7 +102,7 @@ class KernelInode {
   // grows.
   std::vector<ThreadId> TakeReaders();
   bool MatchesCopy(const fs::InodeStatus& copy) const;
-  void EndSynchronization(ThreadId thread_id, TimePoint now);
+  void EndSynchronization(ThreadId thread_id);
 
  private:
   enum class CopyState : uint8_t {
@@ -118,13 +122,18 @@ class KernelInode {
     uint32_t handle_count = 0;
     uint32_t readable_handle_count = 0;
     std::vector<ThreadId> readers;
-    std::optional<TimePoint> change_time;
+    // What else the kernel's size may have been since the last write or truncation. A full list
+    // stands for every size.
+    std::vector<uint64_t> earlier_sizes;
+    std::optional<ThreadId> failed_writer;
     // Since the last write-through WRITE.
     bool has_dropped_pages = false;
     std::optional<uint64_t> synchronized_size;
     ThreadId synchronizing_thread = ThreadId::kInvisible;
   };
 
+  void AddEarlierSize(uint64_t size);
+  void RecordLockedResize(uint64_t size);
   bool HasOtherCall(Effect min_effect, const Call* own_call) const;
   bool HasSamePermissions(const fs::Attributes& attributes) const;
   bool HasSameSize(const fs::Attributes& attributes) const;

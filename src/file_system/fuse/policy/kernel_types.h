@@ -41,4 +41,13 @@ enum class SystemCall : uint8_t {
   kExchange,  // RENAME_EXCHANGE.
 };
 
+// The system call that has sent a WRITE, or a SETATTR of the size.
+enum class WriteCall : uint8_t {
+  kUnknown,
+  kTruncate,    // ftruncate.
+  kWrite,       // It appends if its descriptor has O_APPEND.
+  kAppend,      // With RWF_APPEND.
+  kPositioned,  // With RWF_NOAPPEND.
+};
+
 }  // namespace wutong::fuse

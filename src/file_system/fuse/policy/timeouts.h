@@ -1,4 +1,6 @@
-// How long the kernel may cache a reply whose value a cluster lock covers.
+// How long the kernel may cache a reply whose value a cluster lock covers. Only directories and
+// absences get a timeout. The caller can sleep, or drop any number of pages, before it starts the
+// timeout of a file; and each read of a file must name its thread and its handle.
 #pragma once
 
 #include <sys/stat.h>
@@ -11,9 +13,7 @@ namespace wutong::fuse {
 
 inline constexpr Duration kMaxCacheTimeout = 1s;
 inline constexpr Duration kSharedDirectoryTimeout = 4ms;
-// Saves the GETATTR of the permission check that follows CREATE.
-inline constexpr Duration kNewFileTimeout = 1ms;
-// A name whose directory or file changed more recently than this is not cached.
+// An absence in a directory that changed more recently than this is not cached.
 inline constexpr Duration kMinEntryAge = 10ms;
 // The kernel rounds a timeout up by at most two ticks, and a tick is at most 10 ms.
 inline constexpr Duration kMaxTimeoutRounding = 20ms;
@@ -27,8 +27,8 @@ constexpr TimePoint GetCachingCutoff(TimePoint lease_deadline) {
 
 // Invalidating attributes never blocks, so a long timeout delays nothing.
 constexpr Duration ChooseAttributeTimeout(const fs::Attributes& attributes) {
-  if (attributes.is_cacheable) return kMaxCacheTimeout;
-  return S_ISDIR(attributes.status.mode) ? kSharedDirectoryTimeout : 0ns;
+  if (!S_ISDIR(attributes.status.mode)) return 0ns;
+  return attributes.is_cacheable ? kMaxCacheTimeout : kSharedDirectoryTimeout;
 }
 
 // Local calls may have to wait until an entry expires. What changed recently is likely to change
@@ -36,9 +36,10 @@ constexpr Duration ChooseAttributeTimeout(const fs::Attributes& attributes) {
 // the Unix epoch.
 constexpr Duration ChooseEntryTimeout(const fs::Entry& entry, Duration wall_time) {
   if (!entry.is_cacheable) return 0ns;
-  const fs::InodeStatus& status = entry.attributes.status;
-  if (S_ISDIR(status.mode)) return kMaxCacheTimeout;
-  const fs::Timestamp change_time = std::max(entry.parent_change_time, status.change_time);
+  if (entry.attributes.inode != 0) {
+    return S_ISDIR(entry.attributes.status.mode) ? kMaxCacheTimeout : 0ns;
+  }
+  const fs::Timestamp change_time = entry.parent_change_time;
   const Duration age =
       wall_time - std::chrono::seconds(change_time.seconds) - Duration(change_time.nanoseconds);
   return age < kMinEntryAge ? 0ns : std::min(age, kMaxCacheTimeout);

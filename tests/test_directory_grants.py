@@ -1,0 +1,60 @@
+"""The kernel caches the names and attributes of directories. None outlasts a peer's change."""
+
+import contextlib
+import os
+import stat
+import time
+from concurrent.futures import ThreadPoolExecutor, wait
+
+from local_cluster import FULL_TIMEOUT_AGE, wait_until
+from posix_support import cache_name, requires_root
+from starved_caller import StarvedCaller
+
+
+def get_mode(descriptor):
+    return stat.S_IMODE(os.fstat(descriptor).st_mode)
+
+
+def test_replaced_directory_is_not_cached(cluster):
+    local, peer, _ = cluster.mounts
+    for name in map(str, range(5)):
+        for directory, contents in ((name, b"old"), ("next", b"new")):
+            (peer / directory).mkdir()
+            (peer / directory / "frame").write_bytes(contents)
+        assert cache_name(local / name)
+        (peer / name).rename(peer / f"{name}.old")
+        (peer / "next").rename(peer / name)
+        assert (local / name / "frame").read_bytes() == b"new"
+
+
+def test_crashed_node_leaves_no_cached_mode(cluster):
+    (cluster.mounts[0] / "shot").mkdir(0o700)
+    descriptor = os.open(cluster.mounts[2] / "shot", os.O_PATH)
+    try:
+        assert [get_mode(descriptor) for _ in range(3)] == [0o700] * 3
+        cluster.kill_nodes(2)
+        (cluster.mounts[0] / "shot").chmod(0o755)
+        with contextlib.suppress(OSError):
+            assert get_mode(descriptor) == 0o755, "stale mode"
+    finally:
+        os.close(descriptor)
+
+
+@requires_root
+def test_late_caller_caches_no_mode_past_lease_of_paused_node(cluster):
+    peer, local = (cluster.mounts[index] / "shot" for index in (0, 2))
+    peer.mkdir(0o700)
+    descriptor = os.open(local, os.O_PATH)
+    with ThreadPoolExecutor(1) as pool, contextlib.ExitStack() as pause:
+        with StarvedCaller(f"descriptor = os.open({str(local)!r}, os.O_PATH)") as caller:
+            time.sleep(FULL_TIMEOUT_AGE + 0.2)
+            caller.start_call("os.fstat(descriptor)", cluster, [2], 8)
+            wait_until(caller.is_runnable, interval=0.001)
+            cluster.pause_node(2)
+            pause.callback(cluster.resume_node, 2)
+            peer.chmod(0o755)
+            assert caller.is_runnable()
+        mode = pool.submit(get_mode, descriptor)
+        wait([mode], timeout=1)
+    os.close(descriptor)
+    assert mode.result() == 0o755, "stale mode"
