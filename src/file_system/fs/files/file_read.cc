@@ -34,15 +34,21 @@ void PrefetchExtents(Session& session, Readahead& readahead, const std::vector<E
   }
 }
 
+// Archive formats and disk images describe holes in whole sectors, and their tools lose data at any
+// other boundary. A unit that has any stored byte therefore counts as data.
+constexpr uint64_t kHoleAlignment = 4 * kKiB;
+
+uint64_t AlignHoleEnd(uint64_t offset) { return offset / kHoleAlignment * kHoleAlignment; }
+uint64_t AlignHoleBegin(uint64_t offset) { return AlignHoleEnd(offset + kHoleAlignment - 1); }
+
 Task<Result<uint64_t>> FindDataOrHole(Session& session, const LockedInode& locked, uint64_t offset,
                                       int whence) {
   const uint64_t size = locked.GetInode().status.size;
-  const uint64_t inline_size = locked.GetInode().inline_data.size();
+  const uint64_t inline_end = std::min(AlignHoleBegin(locked.GetInode().inline_data.size()), size);
   if (offset >= size) co_return MakePosixError(ENXIO);
-  if (offset < inline_size) co_return whence == SEEK_DATA ? offset : inline_size;
-
+  if (offset < inline_end) co_return whence == SEEK_DATA ? offset : inline_end;
   CO_TRY(co_await VerifyHoles(session, *locked.cached));
-  uint64_t position = offset;
+  uint64_t position = AlignHoleEnd(offset);
   while (position < size) {
     FileMap map(session, *locked.cached);
     const std::optional<uint32_t> page = CO_TRY(co_await map.FindPage(position / kPageSpan));
@@ -51,14 +57,15 @@ Task<Result<uint64_t>> FindDataOrHole(Session& session, const LockedInode& locke
     const uint64_t page_end = (*page + 1) * kPageSpan;
     CO_TRY(co_await map.LoadPages(position, page_end));
     for (const Extent& extent : map.GetExtents(position, page_end)) {
-      if (whence == SEEK_DATA) co_return extent.offset;
-      if (extent.offset == position) position = extent.GetEnd();
+      const uint64_t data_begin = AlignHoleEnd(extent.offset);
+      if (whence == SEEK_DATA) co_return std::max(data_begin, offset);
+      if (data_begin <= position) position = AlignHoleBegin(extent.GetEnd());
     }
     if (whence == SEEK_HOLE && position < page_end) break;
     position = page_end;
   }
   if (whence == SEEK_DATA) co_return MakePosixError(ENXIO);
-  co_return std::min(position, size);
+  co_return std::clamp(position, offset, size);
 }
 
 }  // namespace
@@ -130,10 +137,11 @@ Task<Result<std::vector<Buffer>>> ReadLockedFile(Session& session, const LockedI
         PrefetchExtents(session, readahead,
                         map.GetExtents(prefetch_begin, std::min(prefetch_end, inode.status.size)));
       }
+      const Version version = locked.cached->version;
       const Result<> result =
           co_await ReadExtents(session, *locked.cached, std::move(extents), bytes, is_sequential);
       // A writer on this node may have replaced the blocks meanwhile.
-      if (!result && inode.data_version != data_version) continue;
+      if (!result && locked.cached->version != version) continue;
       CO_TRY(result);
     }
     bytes.InsertFrom(buffered);
