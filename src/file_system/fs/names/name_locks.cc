@@ -8,6 +8,10 @@
 namespace wutong::fs {
 namespace {
 
+// This many of the longest names take about a quarter of a block. A directory has at least 2^20
+// buckets, so only chosen names reach the limit.
+constexpr size_t kMaxBucketEntryCount = 1024;
+
 lock::LockRights GetChildRights(const StoredEntry& entry) {
   return S_ISDIR(entry.type) && IsRuleEnabled("name_lock") ? lock::kModeX | lock::kModeNameX
                                                            : lock::kModeX;
@@ -50,7 +54,8 @@ Task<Result<>> NameLocks::Acquire() {
       }
       if (child.HasRights(rights)) slots_[i].locked_child = entry->inode;
     }
-    if (!IsCurrent()) continue;
+    if (!HasRequiredLocks()) continue;
+    if (HasBucketConflict()) co_return MakePosixError(ENOSPC);
     const std::optional<BlockNumber> full_block = FindBlockWithoutSpace();
     if (!full_block) co_return {};
     Unlock();
@@ -144,7 +149,21 @@ Task<Result<>> NameLocks::LockBuckets() {
   co_return {};
 }
 
-bool NameLocks::IsCurrent() const {
+// A position is a readdir offset, so a listing could not resume between two names that shared one.
+bool NameLocks::HasBucketConflict() const {
+  return std::ranges::any_of(slots_, [this](const Slot& slot) {
+    const Bucket& bucket = GetBucket(slot);
+    if (!slot.request.may_insert || bucket.FindEntry(slot.request.name) != nullptr) return false;
+    const Inode& parent = GetLocked(slot.request.parent).GetInode();
+    const uint64_t position = GetNamePosition(parent, slot.request.name);
+    return bucket.entries.size() >= kMaxBucketEntryCount ||
+           std::ranges::any_of(bucket.entries, [&](const StoredEntry& entry) {
+             return GetNamePosition(parent, entry.name) == position;
+           });
+  });
+}
+
+bool NameLocks::HasRequiredLocks() const {
   for (size_t i = 0; i < slots_.size(); ++i) {
     const Slot& slot = slots_[i];
     const Inode& parent = GetLocked(slot.request.parent).GetInode();

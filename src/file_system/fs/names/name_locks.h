@@ -25,11 +25,12 @@ class NameLocks {
 
   // Also asks for kDelete on the inodes that it locks in X, where no other node has them open.
   void PreferDeleteRight() { preferred_rights_ = lock::kDelete; }
-  // On success IsCurrent holds. Fails with ENOENT if a parent has been removed.
+  // On success IsCurrent holds. Fails with ENOENT if a parent has been removed, and with ENOSPC if
+  // a name that may be inserted does not fit in its bucket.
   Task<Result<>> Acquire();
   // Whether the locks suffice for the entries as they are now. Other tasks of this node may change
   // them during a suspension.
-  bool IsCurrent() const;
+  bool IsCurrent() const { return HasRequiredLocks() && !HasBucketConflict(); }
 
   // `index` selects a request. The entry is null if the name is absent.
   const StoredEntry* GetEntry(size_t index) const;
@@ -56,6 +57,9 @@ class NameLocks {
   void Unlock();
   // Returns a block that would gain an entry, if its disks have no room for that.
   std::optional<BlockNumber> FindBlockWithoutSpace() const;
+  // Whether a name that may be inserted has a full bucket, or the position of another name.
+  bool HasBucketConflict() const;
+  bool HasRequiredLocks() const;
   Bucket& GetBucket(const Slot& slot) const;
 
   Session& session_;
