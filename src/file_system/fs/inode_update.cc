@@ -6,6 +6,7 @@
 #include "base/concatenate_buffers.h"
 #include "fs/access_checks.h"
 #include "fs/caching/inode_locks.h"
+#include "fs/files/file_commit.h"
 #include "fs/files/file_map.h"
 #include "fs/files/file_write.h"
 #include "fs/permissions.h"
@@ -106,6 +107,11 @@ Task<Result<wal::Sequence>> CommitUpdate(Session& session, CachedInode& cached, 
   }
   FileMap map(session, cached);
   CO_TRY(co_await map.PrepareRemoval(update.hole_begin, update.hole_end));
+  if (update.hole_begin < update.hole_end && update.hole_end < kMaxFileSize) {
+    const std::shared_ptr<OpenFile> file = session.open_files.FindFile(cached.number);
+    CO_TRY(co_await FileCommit(session, cached, *file)
+               .PrepareHole(map, {update.hole_begin, update.hole_end}));
+  }
   if (update.visibility == Visibility::kImmediate) {
     co_await WaitForProvisionalChanges(session, cached);
   }

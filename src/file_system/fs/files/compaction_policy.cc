@@ -48,4 +48,27 @@ bool CompactionPolicy::NeedsCompaction(std::span<const Extent> kept,
          CountJoinableRanges(kept, runs) >= max_joinable_count_;
 }
 
+std::vector<ByteRange> CompactionPolicy::FillHoles(std::vector<ByteRange> runs,
+                                                   size_t budget_bytes) const {
+  if (runs.size() <= max_extent_count_ / 4 * 3) return runs;
+  std::vector<std::pair<uint64_t, size_t>> holes;  // The size, and the index of the next run.
+  for (size_t i = 1; i < runs.size(); ++i) holes.emplace_back(runs[i].begin - runs[i - 1].end, i);
+  std::ranges::sort(holes);
+
+  std::vector<bool> joins_previous_run(runs.size());
+  size_t run_count = runs.size();
+  for (size_t filled_bytes = 0; const auto& [size, index] : holes) {
+    filled_bytes += size;
+    if (filled_bytes > budget_bytes && run_count <= max_extent_count_) break;
+    joins_previous_run[index] = true;
+    --run_count;
+  }
+  std::vector<ByteRange> filled_runs;
+  for (size_t i = 0; i < runs.size(); ++i) {
+    if (!joins_previous_run[i]) filled_runs.push_back(runs[i]);
+    filled_runs.back().end = runs[i].end;
+  }
+  return filled_runs;
+}
+
 }  // namespace wutong::fs

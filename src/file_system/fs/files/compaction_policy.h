@@ -19,8 +19,9 @@ class CompactionPolicy {
   size_t GetMaxExtentCount() const { return max_extent_count_; }
   // `kept` are the window's extents without the bytes of the new `runs`.
   bool NeedsCompaction(std::span<const Extent> kept, std::span<const ByteRange> runs) const;
-  // Whether a compaction must store zeros in the holes between `run_count` runs.
-  bool MustFillHoles(size_t run_count) const { return run_count > max_extent_count_ / 4 * 3; }
+  // Returns the ranges that a compaction of `runs` stores. Near the extent limit, these include the
+  // smallest holes as zeros: as many as the limit requires, or as fit in `budget_bytes`.
+  std::vector<ByteRange> FillHoles(std::vector<ByteRange> runs, size_t budget_bytes) const;
 
  private:
   size_t max_extent_count_;

@@ -43,8 +43,9 @@ std::vector<WindowWrite> SelectWindows(const ByteRanges& data, const Buffer& inl
 }
 
 // Returns the size of the logged blocks.
-size_t AppendTransaction(Change& change, FileMap& map, const CachedInode& cached, OpenFile& file) {
-  map.PutPages(change);
+size_t AppendTransaction(Change& change, FileMap& map, const CachedInode& cached, OpenFile& file,
+                         bool changes_contents) {
+  map.PutPages(change, changes_contents);
   size_t page_bytes = 0;
   for (const auto& [number, image] : change.GetTransaction().images) page_bytes += image.size();
   file.known_data_version = cached.inode.data_version;
@@ -87,6 +88,11 @@ Task<Result<CommittedBatch>> FileCommit::CommitBatch(const ByteRanges& data) {
     std::vector<WindowWrite> windows = SelectWindows(data, inode.inline_data, max_page_count_);
     const uint64_t selected_end = windows.back().data.GetEnd();
     CO_TRY(co_await batch.PlanWindows(std::move(windows)));
+    // Earlier releases punched holes without a limit, so a stored page can be nearly a full block.
+    if (const auto offset = map.FindOversizedWindow(policy_.GetMaxExtentCount())) {
+      CO_TRY(co_await CompactWindow(*offset));
+      co_return CommittedBatch{};
+    }
     end = batch.GetLastWindow().data.GetEnd();
     max_page_count_ = end == selected_end ? std::min(2 * max_page_count_, kMaxBatchPageCount) : 1;
     CO_TRY(co_await batch.StoreWindows(/*is_last_batch=*/end >= data.GetEnd()));
@@ -99,7 +105,8 @@ Task<Result<CommittedBatch>> FileCommit::CommitBatch(const ByteRanges& data) {
   inode.status.modify_time = modify_time_;
   inode.status.change_time = std::max(inode.status.change_time, write_time_);
   session_.write_marks.MarkFile(change.GetTransaction(), file_);
-  co_return CommittedBatch{end, AppendTransaction(change, map, cached_, file_)};
+  co_return CommittedBatch{
+      end, AppendTransaction(change, map, cached_, file_, /*changes_contents=*/true)};
 }
 
 Task<Result<uint64_t>> FileCommit::RewriteBatch(const WrittenBlocks& blocks, uint64_t offset) {
@@ -117,15 +124,42 @@ Task<Result<uint64_t>> FileCommit::RewriteBatch(const WrittenBlocks& blocks, uin
           {.offset = extent.offset / kWindowSize * kWindowSize, .is_compaction = true});
     }
   }
-  // A new `data_version` would fail the uncommitted writes of a fenced peer for no change.
   if (windows.empty()) co_return page_end;
+  co_return co_await RewriteWindows(std::move(windows));
+}
+
+Task<Result<>> FileCommit::PrepareHole(const FileMap& map, ByteRange hole) {
+  const size_t max_extent_count = policy_.GetMaxExtentCount();
+  while (const auto offset = map.FindOversizedWindow(max_extent_count)) {
+    CO_TRY(co_await CompactWindow(*offset));
+  }
+  const uint64_t offset = hole.begin / kWindowSize * kWindowSize;
+  const std::vector<Extent> extents = map.GetExtents(offset, offset + kWindowSize);
+  const auto is_split = [hole](const Extent& extent) {
+    return extent.offset < hole.begin && hole.end < extent.GetEnd();
+  };
+  if (extents.size() < max_extent_count || std::ranges::none_of(extents, is_split)) co_return {};
+  co_return co_await CompactWindow(offset);
+}
+
+Task<Result<>> FileCommit::CompactWindow(uint64_t offset) {
+  CO_TRY(co_await session_.space.CheckAvailable(kWindowSize));
+  co_await session_.log.WaitForCapacity();
+  std::vector<WindowWrite> windows;
+  windows.push_back({.offset = offset, .is_compaction = true, .fill_budget_bytes = kWindowSize});
+  CO_TRY(co_await RewriteWindows(std::move(windows)));
+  co_return {};
+}
+
+Task<Result<uint64_t>> FileCommit::RewriteWindows(std::vector<WindowWrite> windows) {
+  FileMap map(session_, cached_);
 
   WindowBatch batch(session_, cached_, map, policy_);
   CO_TRY(co_await batch.PlanWindows(std::move(windows)));
   CO_TRY(co_await batch.StoreWindows(/*is_last_batch=*/false));
   Change change(session_);
   batch.ApplyWindows(change, file_.unflushed_blocks);
-  AppendTransaction(change, map, cached_, file_);
+  AppendTransaction(change, map, cached_, file_, /*changes_contents=*/false);
   co_return batch.GetLastWindow().GetEnd();
 }
 

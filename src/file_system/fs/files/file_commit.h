@@ -1,6 +1,7 @@
 #pragma once
 
 #include "fs/files/compaction_policy.h"
+#include "fs/files/window_batch.h"
 #include "fs/session.h"
 
 namespace wutong::fs {
@@ -22,9 +23,16 @@ class FileCommit {
   // Rewrites some of the windows from `offset` on that use `blocks`, and returns the offset at
   // which to continue.
   Task<Result<uint64_t>> RewriteBatch(const WrittenBlocks& blocks, uint64_t offset);
+  // Compacts the windows that would exceed the extent limit after a punch of `hole`, for which
+  // `map` has been prepared.
+  Task<Result<>> PrepareHole(const FileMap& map, ByteRange hole);
 
  private:
   bool FitsInInode(const ByteRanges& data) const;
+  // Compacts a prefix of `windows` in one transaction, and returns its end offset.
+  Task<Result<uint64_t>> RewriteWindows(std::vector<WindowWrite> windows);
+  // Reduces the window to under 3/4 of the extent limit. Fails with ENOSPC if it may not fit.
+  Task<Result<>> CompactWindow(uint64_t offset);
 
   Session& session_;
   CachedInode& cached_;

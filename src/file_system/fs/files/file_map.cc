@@ -148,6 +148,18 @@ std::vector<Extent> FileMap::GetExtents(uint64_t begin, uint64_t end) const {
   return found;
 }
 
+std::optional<uint64_t> FileMap::FindOversizedWindow(size_t max_extent_count) const {
+  std::vector<const MapPage*> pages{&file_.inode.first_page};
+  for (const auto& [index, page] : pages_) pages.push_back(page.get());
+  for (const MapPage* page : pages) {
+    for (size_t i = max_extent_count; i < page->extents.size(); ++i) {
+      const uint64_t window_offset = page->extents[i].offset / kWindowSize * kWindowSize;
+      if (page->extents[i - max_extent_count].offset >= window_offset) return window_offset;
+    }
+  }
+  return std::nullopt;
+}
+
 void FileMap::ReplaceExtents(Change& change, uint64_t begin, uint64_t end,
                              std::span<const Extent> extents) {
   const uint32_t index = begin / kPageSpan;
@@ -203,13 +215,16 @@ void FileMap::RemoveRange(Change& change, uint64_t begin, uint64_t end) {
   change.AddOrphan(file_.number);
 }
 
-void FileMap::PutPages(Change& change) {
+void FileMap::PutPages(Change& change, bool changes_contents) {
   for (const uint32_t index : std::exchange(changed_pages_, {})) {
     const MapPage& page = GetPage(index);
     change.PutBlock(file_.inode.GetPageNumber(index),
                     page.extents.empty() ? Buffer() : EncodeTagged(page));
   }
-  file_.inode.data_version = session_.membership.GetVersionClock().IssueVersion();
+  // A new `data_version` fails the uncommitted writes of a fenced peer.
+  if (changes_contents) {
+    file_.inode.data_version = session_.membership.GetVersionClock().IssueVersion();
+  }
   change.PutInode(file_);
 }
 

@@ -23,6 +23,9 @@ class FileMap {
   size_t CountExtents(uint32_t page) const { return GetPage(page).extents.size(); }
   // Returns the extents in [begin, end), clipped to it. The pages must be loaded.
   std::vector<Extent> GetExtents(uint64_t begin, uint64_t end) const;
+  // Returns the offset of a window in a loaded page that has over `max_extent_count` extents.
+  std::optional<uint64_t> FindOversizedWindow(size_t max_extent_count) const;
+
   // Replaces the extents in [begin, end), which lies in one page, with `extents`, and discards the
   // blocks that are no longer referenced.
   void ReplaceExtents(Change& change, uint64_t begin, uint64_t end,
@@ -33,7 +36,7 @@ class FileMap {
   // are only marked as stale.
   void RemoveRange(Change& change, uint64_t begin, uint64_t end);
   // Logs the changed pages and the inode.
-  void PutPages(Change& change);
+  void PutPages(Change& change, bool changes_contents = true);
 
  private:
   MapPage& GetPage(uint32_t index) const;

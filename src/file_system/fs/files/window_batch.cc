@@ -92,13 +92,14 @@ Task<Result<>> WindowBatch::BuildBlock(WindowWrite& window) {
   ByteRanges contents;
   CO_TRY(co_await ReadExtents(session_, cached_, std::exchange(window.kept_extents, {}), contents));
   contents.InsertFrom(window.data);
-  window.runs = contents.GetRuns();
-  if (policy_.MustFillHoles(window.runs.size())) {
-    window.runs = {{contents.GetBegin(), contents.GetEnd()}};
-    window.bytes = ConcatenateBuffers(contents.GetBytes(contents.GetBegin(), contents.GetEnd()));
-  } else {
-    window.bytes = contents.ConcatenateRuns();
+  // Each new run has reserved a page, which exceeds the smallest hole of a window at its limit.
+  window.runs = policy_.FillHoles(
+      contents.GetRuns(), window.fill_budget_bytes + (Buffer::kPageSize * window.runs.size()));
+  std::vector<Buffer> pieces;
+  for (const ByteRange run : window.runs) {
+    std::ranges::move(contents.GetBytes(run.begin, run.end), std::back_inserter(pieces));
   }
+  window.bytes = ConcatenateBuffers(pieces);
   session_.loop.GetMetrics().GetValue("fs_rewritten_bytes_total") += std::ssize(window.bytes);
   co_return {};
 }
