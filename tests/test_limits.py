@@ -98,7 +98,8 @@ def test_terabyte_sparse_file(shared_cluster, directories, removal):
         file.truncate(size)
     with peer.open("r+b", buffering=0) as file:
         descriptor = file.fileno()
-        assert list_data_ranges(descriptor) == [(offset, offset + 65536) for offset in offsets]
+        assert list_data_ranges(descriptor) == [
+            (offset - offset % 4096, offset + 65536 + -offset % 4096) for offset in offsets]
         assert os.pread(descriptor, 17, offsets[-1] - 1) == b"\0%16d" % offsets[-1]
         assert os.fstat(descriptor).st_blocks * 512 == len(offsets) * 65536
         if removal == "truncate":
@@ -118,7 +119,7 @@ def test_punched_hole_takes_no_space(directories):
     with open(directories[0] / "file", "w+b", buffering=0) as file:
         file.write(b"x" * 300_000)
         allocate_range(file.fileno(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, 4096, 200_000)
-        assert list_data_ranges(file.fileno()) == [(0, 4096), (204_096, 300_000)]
+        assert list_data_ranges(file.fileno()) == [(0, 4096), (200_704, 300_000)]
         assert os.fstat(file.fileno()).st_blocks * 512 < 300_512
     assert (directories[1] / "file").read_bytes() == b"x" * 4096 + bytes(200_000) + b"x" * 95_904
 

@@ -324,19 +324,15 @@ class HistoryChecker {
                                  *operation_->end);
   }
 
-  // Whether the file is gone, or another node may have changed it since the open. A flush counts as
-  // part of the writes before it, because it may store their data anew.
+  // Whether the file is gone, or another node may have changed it since the open.
   bool HasConflictingChange() const {
     if (IsRemoved(operation_->inode)) return true;
     const Instant& open_start = history_.operations[operation_->open_index].start;
-    std::set<size_t> written_handles;
     for (const Operation& other : history_.operations) {
       if (other.start.order > operation_->end->order) break;
       if (other.inode != operation_->inode || other.node == operation_->node) continue;
-      if (other.type == kWrite || other.type == kAppend) written_handles.insert(other.open_index);
       const bool is_change = IsDurableByFlush(other.type) || other.type == kTruncate ||
-                             other.type == kPunchHole || other.type == kExtend ||
-                             (other.type == kFlush && written_handles.contains(other.open_index));
+                             other.type == kPunchHole || other.type == kExtend;
       if (is_change && (!other.end || other.end->order > open_start.order)) return true;
     }
     return false;

@@ -42,17 +42,6 @@ std::vector<WindowWrite> SelectWindows(const ByteRanges& data, const Buffer& inl
   return windows;
 }
 
-// Returns the size of the logged blocks.
-size_t AppendTransaction(Change& change, FileMap& map, const CachedInode& cached, OpenFile& file,
-                         bool changes_contents) {
-  map.PutPages(change, changes_contents);
-  size_t page_bytes = 0;
-  for (const auto& [number, image] : change.GetTransaction().images) page_bytes += image.size();
-  file.known_data_version = cached.inode.data_version;
-  file.last_sequence = change.Commit(Visibility::kImmediate);
-  return page_bytes + cached.encoded_size;
-}
-
 }  // namespace
 
 FileCommit::FileCommit(Session& session, CachedInode& cached, OpenFile& file)
@@ -71,6 +60,22 @@ bool FileCommit::FitsInInode(const ByteRanges& data) const {
          !inode.HasMapPages() &&
          (data.GetEnd() <= inode.inline_data.size() ||
           session_.groups.HasMetadataSpace(cached_.number));
+}
+
+size_t FileCommit::AppendTransaction(Change& change, FileMap& map, ByteRange offsets,
+                                     bool changes_contents) {
+  const cluster::ClusterMap& cluster_map = session_.membership.GetMap();
+  map.PutPages(change, changes_contents);
+  size_t page_bytes = 0;
+  for (const auto& [number, image] : change.GetTransaction().images) {
+    page_bytes += image.size();
+    file_.unflushed_blocks.Add(cluster_map, {number, number, cluster_map.epoch, offsets,
+                                             image.size(), BlockKind::kMapPage});
+  }
+  file_.unflushed_blocks.AddInode(cluster_map, cached_.number);
+  file_.known_data_version = cached_.inode.data_version;
+  file_.last_sequence = change.Commit(Visibility::kImmediate);
+  return page_bytes + cached_.encoded_size;
 }
 
 Task<Result<CommittedBatch>> FileCommit::CommitBatch(const ByteRanges& data) {
@@ -106,7 +111,7 @@ Task<Result<CommittedBatch>> FileCommit::CommitBatch(const ByteRanges& data) {
   inode.status.change_time = std::max(inode.status.change_time, write_time_);
   session_.write_marks.MarkFile(change.GetTransaction(), file_);
   co_return CommittedBatch{
-      end, AppendTransaction(change, map, cached_, file_, /*changes_contents=*/true)};
+      end, AppendTransaction(change, map, {data.GetBegin(), end}, /*changes_contents=*/true)};
 }
 
 Task<Result<uint64_t>> FileCommit::RewriteBatch(const WrittenBlocks& blocks, uint64_t offset) {
@@ -128,6 +133,18 @@ Task<Result<uint64_t>> FileCommit::RewriteBatch(const WrittenBlocks& blocks, uin
   co_return co_await RewriteWindows(std::move(windows));
 }
 
+Task<Result<uint64_t>> FileCommit::RewriteMetadata(uint64_t offset) {
+  FileMap map(session_, cached_);
+  const std::optional<uint32_t> page = CO_TRY(co_await map.FindPage(offset / kPageSpan));
+  if (!page) co_return kMaxFileSize;
+  const ByteRange offsets{*page * kPageSpan, (*page + 1) * kPageSpan};
+  CO_TRY(co_await map.LoadPages(offsets.begin, offsets.end));
+  map.MarkChanged(*page);
+  Change change(session_);
+  AppendTransaction(change, map, offsets, /*changes_contents=*/false);
+  co_return offsets.end;
+}
+
 Task<Result<>> FileCommit::PrepareHole(const FileMap& map, ByteRange hole) {
   const size_t max_extent_count = policy_.GetMaxExtentCount();
   while (const auto offset = map.FindOversizedWindow(max_extent_count)) {
@@ -147,11 +164,12 @@ Task<Result<>> FileCommit::CompactWindow(uint64_t offset) {
   co_await session_.log.WaitForCapacity();
   std::vector<WindowWrite> windows;
   windows.push_back({.offset = offset, .is_compaction = true, .fill_budget_bytes = kWindowSize});
-  CO_TRY(co_await RewriteWindows(std::move(windows)));
+  std::ignore = CO_TRY(co_await RewriteWindows(std::move(windows)));
   co_return {};
 }
 
 Task<Result<uint64_t>> FileCommit::RewriteWindows(std::vector<WindowWrite> windows) {
+  const uint64_t begin = windows.front().offset;
   FileMap map(session_, cached_);
 
   WindowBatch batch(session_, cached_, map, policy_);
@@ -159,7 +177,8 @@ Task<Result<uint64_t>> FileCommit::RewriteWindows(std::vector<WindowWrite> windo
   CO_TRY(co_await batch.StoreWindows(/*is_last_batch=*/false));
   Change change(session_);
   batch.ApplyWindows(change, file_.unflushed_blocks);
-  AppendTransaction(change, map, cached_, file_, /*changes_contents=*/false);
+  AppendTransaction(change, map, {begin, batch.GetLastWindow().GetEnd()},
+                    /*changes_contents=*/false);
   co_return batch.GetLastWindow().GetEnd();
 }
 

@@ -23,12 +23,17 @@ class FileCommit {
   // Rewrites some of the windows from `offset` on that use `blocks`, and returns the offset at
   // which to continue.
   Task<Result<uint64_t>> RewriteBatch(const WrittenBlocks& blocks, uint64_t offset);
+  // Logs the inode and the next map page from `offset` on again, and returns likewise.
+  Task<Result<uint64_t>> RewriteMetadata(uint64_t offset);
   // Compacts the windows that would exceed the extent limit after a punch of `hole`, for which
   // `map` has been prepared.
   Task<Result<>> PrepareHole(const FileMap& map, ByteRange hole);
 
  private:
   bool FitsInInode(const ByteRanges& data) const;
+  // Commits `change`, which affects the map within `offsets`. Returns the size of the logged
+  // blocks.
+  size_t AppendTransaction(Change& change, FileMap& map, ByteRange offsets, bool changes_contents);
   // Compacts a prefix of `windows` in one transaction, and returns its end offset.
   Task<Result<uint64_t>> RewriteWindows(std::vector<WindowWrite> windows);
   // Reduces the window to under 3/4 of the extent limit. Fails with ENOSPC if it may not fit.

@@ -181,6 +181,10 @@ void FileMap::ReplaceExtents(Change& change, uint64_t begin, uint64_t end,
   }
   page.insert(page.erase(page.begin() + first, page.begin() + last), updated.begin(),
               updated.end());
+  MarkChanged(index);
+}
+
+void FileMap::MarkChanged(uint32_t index) {
   if (index > 0 && IsPageStored(file_.inode, index)) changed_pages_.insert(index);
 }
 

@@ -35,6 +35,8 @@ class FileMap {
   // Removes the extents in [begin, end) in constant time: the pages between the first and the last
   // are only marked as stale.
   void RemoveRange(Change& change, uint64_t begin, uint64_t end);
+  // Has PutPages log the loaded page `index`.
+  void MarkChanged(uint32_t index);
   // Logs the changed pages and the inode.
   void PutPages(Change& change, bool changes_contents = true);
 

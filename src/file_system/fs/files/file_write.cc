@@ -5,6 +5,7 @@
 #include "fs/change.h"
 #include "fs/files/file_map.h"
 #include "fs/files/file_read.h"
+#include "fs/files/redundancy.h"
 #include "fs/permissions.h"
 
 namespace wutong::fs {
@@ -34,6 +35,24 @@ Task<Result<>> FreeAllStalePages(Session& session, CachedInode& cached) {
   co_return {};
 }
 
+Task<Result<>> SyncDirectory(Session& session, InodeNumber directory) {
+  for (const std::shared_ptr<OpenFile>& file : session.open_files.ListFiles()) {
+    if (!file->unflushed_name || file->unflushed_name->parent != directory) continue;
+    if (file->unflushed_name->is_dropped) co_return MakePosixError(EIO);
+    // An entry is of no use without its inode.
+    const bool needs_flush =
+        !file->unflushed_blocks.ListWithoutRedundancy(session.membership.GetMap()).empty();
+    CO_TRY(co_await (needs_flush ? session.write_back.Flush(*file)
+                                 : RestoreNameRedundancy(session, *file)));
+    co_await YieldIfOverdue();
+  }
+  // The changes to a directory that is not cached were committed when its lock was released.
+  if (const std::shared_ptr<CachedInode> cached = session.inodes.Find(directory)) {
+    co_await session.log.WaitUntilDurable(cached->sequence);
+  }
+  co_return {};
+}
+
 }  // namespace
 
 Task<Result<>> ClearSetIdBitsDurably(Session& session, CachedInode& cached,
@@ -55,6 +74,7 @@ Task<Result<uint64_t>> WriteFile(Session& session, OpenFile& file, const WriteRe
   }
   SpaceReservation reservation = CO_TRY(co_await session.space.Reserve(request.data.size()));
   const bool has_room = write_back.HasRoom(file) || co_await write_back.WaitForRoom(file);
+  if (request.is_synchronous) CO_TRY(co_await RestoreNameRedundancy(session, file));
   const LockedInode locked = CO_TRY(co_await LockInode(session, {file.inode, lock::kModeX}));
   if (request.clears_set_id_bits && !request.data.empty()) {
     CO_TRY(co_await ClearSetIdBitsDurably(session, *locked.cached, call));
@@ -89,23 +109,22 @@ Task<Result<uint64_t>> WriteFile(Session& session, OpenFile& file, const WriteRe
   }
   if (request.is_synchronous || !has_room)
     CO_TRY(co_await write_back.Flush(file, locked.cached.get()));
+  if (request.is_synchronous) file.unflushed_name.reset();
   co_return offset;
 }
 
-Task<Result<>> SyncFile(Session& session, const Handle& handle) {
+Task<Result<>> SyncFile(Session& session, Handle& handle) {
   OpenFile& file = *handle.file;
   if (handle.is_directory) {
-    // The changes to a directory that is not cached were committed when its lock was released.
-    if (const std::shared_ptr<CachedInode> cached = session.inodes.Find(file.inode)) {
-      co_await session.log.WaitUntilDurable(cached->sequence);
-    }
-    co_return {};
+    const Result<> synced = co_await SyncDirectory(session, file.inode);
+    CO_TRY(handle.ReportDroppedChanges());
+    co_return synced;
   }
   const bool holds_lock = (session.locks.GetRights(file.inode) & lock::kRead) != 0;
   CO_TRY(co_await session.write_back.Flush(file));
   // Another node makes its writes durable before it gives up X.
   if (!holds_lock) std::ignore = CO_TRY(co_await session.locks.Acquire({file.inode, lock::kModeS}));
-  co_return {};
+  co_return handle.ReportDroppedChanges();
 }
 
 }  // namespace wutong::fs

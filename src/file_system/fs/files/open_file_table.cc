@@ -8,6 +8,14 @@ constexpr size_t kBytesPerHandle = 2 * kKiB;
 
 }  // namespace
 
+Result<> OpenFile::CheckNoDroppedChanges() const {
+  const auto has_lost_changes = [this](const auto& entry) {
+    return entry.second->failure_count < last_drop_number;
+  };
+  if (std::ranges::any_of(writable_handles, has_lost_changes)) return MakePosixError(last_errno);
+  return {};
+}
+
 OpenFileTable::OpenFileTable(size_t memory_budget_bytes)
     : max_handle_count_(std::max(memory_budget_bytes / kBytesPerHandle, kMaxWritableHandleCount)),
       listing_memory_(memory_budget_bytes / 16) {}
@@ -23,8 +31,9 @@ Result<HandleId> OpenFileTable::AddHandle(InodeNumber inode, bool is_writable) {
   ++file->handle_count;
   file->writable_handle_count += is_writable;
   writable_handle_count_ += is_writable;
-  handles_[++last_handle_id_] =
-      std::make_shared<Handle>(Handle{file, is_writable, false, file->failure_count});
+  handles_[++last_handle_id_] = std::make_shared<Handle>(
+      Handle{file, is_writable, false, file->failure_count, file->reported_drop_number});
+  if (is_writable) file->writable_handles[last_handle_id_] = handles_[last_handle_id_].get();
   return last_handle_id_;
 }
 
@@ -33,6 +42,7 @@ void OpenFileTable::RemoveHandle(HandleId id) {
   OpenFile& file = *handle->file;
   file.writable_handle_count -= handle->is_writable;
   writable_handle_count_ -= handle->is_writable;
+  file.writable_handles.erase(id);
   CHECK(file.writable_handle_count > 0 || !file.buffer.HasUncommittedData());
   if (--file.handle_count == 0) files_.erase(file.inode);
 }
@@ -59,7 +69,7 @@ void OpenFileTable::RecordLostLock(HandleId id) {
   if (!handle) return;
   handle->has_lost_lock = true;
   handle->file->fence_state = FenceState::kLostFileLock;
-  handle->file->FailWritableHandles(EIO);
+  handle->file->FailWritableHandles(EIO, /*drops_changes=*/false);
 }
 
 }  // namespace wutong::fs

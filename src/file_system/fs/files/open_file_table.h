@@ -30,12 +30,23 @@ struct PendingCreate : PendingChange {
   Inode inode;
 };
 
+// The entry of a created file, until a flush has left it on two machines.
+struct UnflushedName {
+  InodeNumber parent{};
+  std::string name;
+  BlockNumber block{};      // The bucket, or the inode of a directory that is not striped.
+  Epoch epoch{};            // Of the map under which the block was logged.
+  bool is_dropped = false;  // A fence has lost the create, and it could not be repeated.
+};
+
 // Whether a file's unflushed changes may be committed.
 enum class FenceState : uint8_t {
   kCurrent,       // Yes: this incarnation has made or revalidated them.
   kFenced,        // They are from an earlier incarnation, and must be revalidated.
   kLostFileLock,  // They were made under a file lock that the fence ended, and must be dropped.
 };
+
+struct Handle;
 
 enum class UploaderState : uint8_t { kIdle, kRunning };
 
@@ -52,11 +63,16 @@ struct OpenFile : IntrusiveListHook, std::enable_shared_from_this<OpenFile> {
   bool HasVolatileChanges() const {
     return !buffer.IsEmpty() || pending_create || pending_truncation;
   }
-  bool NeedsFlush() const { return HasVolatileChanges() || !unflushed_blocks.IsEmpty(); }
-  void FailWritableHandles(int posix_errno) {
+  bool NeedsFlush() const {
+    return HasVolatileChanges() || !unflushed_blocks.IsEmpty() || unflushed_name;
+  }
+  void FailWritableHandles(int posix_errno, bool drops_changes = true) {
     ++failure_count;
     last_errno = posix_errno;
+    if (drops_changes) last_drop_number = failure_count;
   }
+  // Fails while a handle is open whose changes were dropped.
+  Result<> CheckNoDroppedChanges() const;
 
   InodeNumber inode{};
   size_t handle_count = 0;
@@ -79,10 +95,16 @@ struct OpenFile : IntrusiveListHook, std::enable_shared_from_this<OpenFile> {
   std::unique_ptr<PendingCreate> pending_create;
   std::optional<PendingChange> pending_truncation;  // By an open with O_TRUNC.
   UnflushedBlocks unflushed_blocks;
+  std::unique_ptr<UnflushedName> unflushed_name;
 
   // Counts the times that data or a file lock was lost; `last_errno` is the last cause.
   uint64_t failure_count = 0;
   int last_errno = 0;
+  // `failure_count` after the last failure that dropped changes, and after the last such one that a
+  // call has reported. The changes of a directory are the creates in it.
+  uint64_t last_drop_number = 0;
+  uint64_t reported_drop_number = 0;
+  std::map<HandleId, const Handle*> writable_handles;
 };
 
 struct Handle {
@@ -90,15 +112,26 @@ struct Handle {
   // data or a lock since it was opened.
   Result<> CheckUsable() const {
     if (has_lost_lock || (is_writable && failure_count != file->failure_count)) {
+      file->reported_drop_number = file->last_drop_number;
       return MakePosixError(file->last_errno);
     }
     return {};
+  }
+  // For fsync(2). As in Linux, a handle reports once each drop that followed its open, or that no
+  // call had reported by then. A read-only handle also reports it for as long as the writer does.
+  Result<> ReportDroppedChanges() {
+    if (std::exchange(reported_drop_number, file->last_drop_number) != file->last_drop_number) {
+      file->reported_drop_number = file->last_drop_number;
+      return MakePosixError(file->last_errno);
+    }
+    return is_writable ? Result<>() : file->CheckNoDroppedChanges();
   }
 
   std::shared_ptr<OpenFile> file;
   bool is_writable = false;
   bool is_directory = false;
   uint64_t failure_count = 0;  // The file's, at open.
+  uint64_t reported_drop_number = 0;
   std::unique_ptr<ListingCursor> cursor;
   bool has_lost_lock = false;  // It held a file lock when the node was fenced.
   Readahead readahead;

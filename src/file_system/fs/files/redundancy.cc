@@ -2,6 +2,7 @@
 
 #include "fs/caching/inode_locks.h"
 #include "fs/files/file_commit.h"
+#include "fs/names/name_locks.h"
 #include "runtime/combinators.h"
 
 namespace wutong::fs {
@@ -28,7 +29,9 @@ Task<Result<>> RewriteBlocks(Session& session, OpenFile& file, CachedInode* pinn
     if (pinned == nullptr) locked = CO_TRY(co_await LockInode(session, {file.inode, lock::kModeX}));
     CachedInode& cached = pinned != nullptr ? *pinned : *locked.cached;
     const Semaphore::Permit permit = co_await cached.content_mutex.Acquire();
-    offset = CO_TRY(co_await FileCommit(session, cached, file).RewriteBatch(blocks, offset));
+    FileCommit commit(session, cached, file);
+    offset = CO_TRY(co_await (blocks.kind == BlockKind::kData ? commit.RewriteBatch(blocks, offset)
+                                                              : commit.RewriteMetadata(offset)));
   }
   co_await session.log.WaitUntilDurable(file.last_sequence);
   file.unflushed_blocks.Erase(blocks);
@@ -45,6 +48,31 @@ Task<Result<>> RestoreRedundancy(Session& session, OpenFile& file, CachedInode* 
   co_await RunWithTimeout(WaitForResync(session, file), kRewriteTimePerMiB * (byte_count / kMiB));
   for (const WrittenBlocks& blocks : entries) {
     CO_TRY(co_await RewriteBlocks(session, file, pinned, blocks));
+  }
+  co_return {};
+}
+
+Task<Result<>> RestoreNameRedundancy(Session& session, OpenFile& file) {
+  const cluster::ClusterMap& map = session.membership.GetMap();
+  while (file.unflushed_name && !file.unflushed_name->is_dropped &&
+         LacksRedundancy(map, GetGroupId(file.unflushed_name->block), file.unflushed_name->epoch)) {
+    UnflushedName name = *file.unflushed_name;
+    // The log will write the block to the current replicas, even if they are unavailable now.
+    if (!(co_await session.log.CollectBlocks({{name.block, 1}})).empty()) break;
+    co_await session.log.WaitForCapacity();
+    NameLocks names(session, {{.parent = name.parent, .name = name.name}});
+    if (Result<> locked = co_await names.Acquire(); !locked) {
+      const int posix_errno = locked.error().posix_errno;
+      if (posix_errno != ENOENT && posix_errno != ESTALE) co_return locked;
+      break;  // The directory has been removed.
+    }
+    if (names.GetEntry(0) == nullptr || names.GetEntry(0)->inode != file.inode) break;
+    name.block = names.GetEntryBlock(0);
+    name.epoch = map.epoch;
+    Change change(session);
+    names.PutUnchangedEntry(change, 0);
+    co_await session.log.WaitUntilDurable(change.Commit(Visibility::kImmediate));
+    if (file.unflushed_name) *file.unflushed_name = name;
   }
   co_return {};
 }

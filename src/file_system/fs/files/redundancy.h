@@ -8,4 +8,8 @@ namespace wutong::fs {
 // their group's resync or by rewriting them. `pinned` is as in WriteBack::Flush.
 Task<Result<>> RestoreRedundancy(Session& session, OpenFile& file, CachedInode* pinned);
 
+// If the file's unflushed name has lost a replica, logs its entry again and waits for that record.
+// It locks the directory, so the caller must pin no lock.
+Task<Result<>> RestoreNameRedundancy(Session& session, OpenFile& file);
+
 }  // namespace wutong::fs

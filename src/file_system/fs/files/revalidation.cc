@@ -25,11 +25,20 @@ Task<Result<>> RedoChanges(Session& session, OpenFile& file) {
   co_return co_await RedoTruncation(session, *locked.cached, file);
 }
 
+void DropCreate(Session& session, OpenFile& file) {
+  const std::unique_ptr<PendingCreate> create = std::move(file.pending_create);
+  file.unflushed_name =
+      std::make_unique<UnflushedName>(UnflushedName{.parent = create->parent, .is_dropped = true});
+  if (const std::shared_ptr<OpenFile> directory = session.open_files.FindFile(create->parent)) {
+    directory->FailWritableHandles(EIO);
+  }
+}
+
 Task<> RevalidateFile(Session& session, std::shared_ptr<OpenFile> file, Condition& completed) {
   if (const Result<> result = co_await RedoChanges(session, *file)) {
     session.write_back.ResumeFile(*file);
   } else {
-    file->pending_create.reset();
+    if (file->pending_create) DropCreate(session, *file);
     file->pending_truncation.reset();
     file->fence_state = FenceState::kCurrent;
     session.write_back.FailFile(

@@ -1,22 +1,34 @@
 #include "fs/files/unflushed_blocks.h"
 
+#include <set>
+
 #include "base/safety_rules.h"
+#include "cluster/domain_numbering.h"
 
 namespace wutong::fs {
 
-bool WrittenBlocks::LacksRedundancy(const cluster::ClusterMap& map) const {
-  const cluster::GroupRecord& group = map.groups[GetGroupId(first_block)];
-  if (group.write_set_epoch <= epoch || !IsRuleEnabled("rewrite_at_close")) return false;
-  const auto has_blocks = [this](const cluster::Replica& replica) {
-    return replica.is_complete || replica.join_epoch <= epoch;
-  };
-  return group.loss_epoch > epoch || std::ranges::count_if(group.write_set, has_blocks) < 2;
+bool LacksRedundancy(const cluster::ClusterMap& map, GroupId group, Epoch epoch) {
+  const cluster::GroupRecord& record = map.groups[group];
+  if (record.write_set_epoch <= epoch || !IsRuleEnabled("rewrite_at_close")) return false;
+  cluster::DomainNumbering numbering(map);
+  std::set<NodeId> nodes;
+  std::set<uint32_t> domains;
+  std::set<uint32_t> write_set_domains;
+  for (const cluster::Replica& replica : record.write_set) {
+    const uint32_t domain = numbering.GetNumber(map.nodes.at(replica.node));
+    write_set_domains.insert(domain);
+    if (!replica.is_complete && replica.join_epoch > epoch) continue;
+    nodes.insert(replica.node);
+    domains.insert(domain);
+  }
+  return record.loss_epoch > epoch || nodes.size() < 2 ||
+         domains.size() < std::min<size_t>(map.replica_count, write_set_domains.size());
 }
 
 void UnflushedBlocks::Add(const cluster::ClusterMap& map, const WrittenBlocks& added) {
   const GroupId group = GetGroupId(added.first_block);
   const auto entry = std::ranges::find_if(entries_, [&](const WrittenBlocks& blocks) {
-    return GetGroupId(blocks.first_block) == group &&
+    return blocks.kind == added.kind && GetGroupId(blocks.first_block) == group &&
            (blocks.epoch == added.epoch ||
             std::min(blocks.epoch, added.epoch) >= map.groups[group].write_set_epoch);
   });

@@ -8,26 +8,37 @@
 
 namespace wutong::fs {
 
-// Data blocks of one file that the same write set has acknowledged.
+enum class BlockKind : uint8_t { kData, kMapPage, kInode };
+
+// Whether the writes to `group` from `epoch` on are known to be on fewer than two live nodes, or in
+// fewer failure domains than a new write would reach.
+bool LacksRedundancy(const cluster::ClusterMap& map, GroupId group, Epoch epoch);
+
+// Blocks of one file that the same write set has acknowledged. Metadata may go home to a later one.
 struct WrittenBlocks {
   bool Contains(BlockNumber block) const { return first_block <= block && block <= last_block; }
-  // Whether fewer than two live replicas are known to have them.
-  bool LacksRedundancy(const cluster::ClusterMap& map) const;
+  bool LacksRedundancy(const cluster::ClusterMap& map) const {
+    return fs::LacksRedundancy(map, GetGroupId(first_block), epoch);
+  }
 
   BlockNumber first_block = 0;
   BlockNumber last_block = 0;
   Epoch epoch{};      // Of the map under which they were written.
   ByteRange offsets;  // Whole windows; includes all that the blocks belong to.
   uint64_t byte_count = 0;
+  BlockKind kind = BlockKind::kData;
 
   friend bool operator==(const WrittenBlocks&, const WrittenBlocks&) = default;
 };
 
-// The data blocks that a file has received since its last flush, which must leave each on two
+// The blocks that a file has received since its last flush, which must leave each on two
 // machines. Its size depends on the number of groups, and not on that of blocks.
 class UnflushedBlocks {
  public:
   void Add(const cluster::ClusterMap& map, const WrittenBlocks& added);
+  void AddInode(const cluster::ClusterMap& map, BlockNumber inode) {
+    Add(map, {inode, inode, map.epoch, {0, 1}, 0, BlockKind::kInode});
+  }
   void Erase(const WrittenBlocks& blocks) { std::erase(entries_, blocks); }
   void Clear() { entries_.clear(); }
 

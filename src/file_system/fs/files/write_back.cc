@@ -52,9 +52,15 @@ void WriteBack::RollBack(OpenFile& file, wal::Sequence last_sequence) {
   if (!file.HasVolatileChanges()) file.fence_state = FenceState::kCurrent;
 }
 
+void WriteBack::AdvanceTimes(Timestamp& modify_time, Timestamp& change_time, Timestamp now) {
+  if (modify_time == change_time) modify_time = now;
+  change_time = now;
+}
+
 void WriteBack::ResumeFile(OpenFile& file) {
   CHECK(file.fence_state == FenceState::kFenced);
   file.fence_state = FenceState::kCurrent;
+  AdvanceTimes(file.modify_time, file.write_time, session_.GetTimestamp());
   EnqueueFile(file);
 }
 
@@ -158,11 +164,17 @@ Task<Result<>> WriteBack::Flush(OpenFile& file, CachedInode* pinned) {
     if (sequence > session_.log.GetDurableSequence()) {
       co_await session_.log.WaitUntilDurable(sequence);
     }
-    if (file.unflushed_blocks.ListWithoutRedundancy(session_.membership.GetMap()).empty()) {
+    Result<> result;
+    if (pinned == nullptr && file.unflushed_name && !file.unflushed_name->is_dropped) {
+      result = co_await RestoreNameRedundancy(session_, file);
+      file.unflushed_name.reset();
+    } else if (!file.unflushed_blocks.ListWithoutRedundancy(session_.membership.GetMap()).empty()) {
+      result = co_await RestoreRedundancy(session_, file, pinned);
+    } else {
       if (sequence == file.last_sequence) file.unflushed_blocks.Clear();
       break;
     }
-    if (const Result<> result = co_await RestoreRedundancy(session_, file, pinned); !result) {
+    if (!result) {
       file.unflushed_blocks.Clear();
       file.FailWritableHandles(GetPosixErrno(result.error()));
       co_return result;
@@ -176,13 +188,16 @@ Task<Result<>> WriteBack::Flush(OpenFile& file, CachedInode* pinned) {
 Task<Result<>> WriteBack::FlushAll() {
   std::vector<std::shared_ptr<OpenFile>> files = session_.open_files.ListFiles();
   std::erase_if(files, [](const auto& file) {
-    return !file->NeedsFlush() || file->fence_state != FenceState::kCurrent;
+    return (!file->NeedsFlush() && file->CheckNoDroppedChanges()) ||
+           file->fence_state != FenceState::kCurrent;
   });
   Result<> result;
   size_t next_index = 0;
   const auto flush_files = [&]() -> Task<> {
     while (next_index < files.size()) {
-      Result<> flushed = co_await Flush(*files[next_index++]);
+      OpenFile& file = *files[next_index++];
+      Result<> flushed = co_await Flush(file);
+      if (flushed) flushed = file.CheckNoDroppedChanges();
       if (!flushed) result = std::move(flushed);
       co_await YieldIfOverdue();
     }
@@ -202,8 +217,10 @@ void WriteBack::ReleaseDurableChanges(OpenFile& file) {
 
 void WriteBack::ReleaseTruncatedData(OpenFile& file) {
   CHECK(file.pending_truncation.has_value());
+  file.buffer.DropUncommitted();  // It was buffered while the truncation waited for its commit.
   file.buffer.ReleaseLogged(file.last_sequence);
   file.unflushed_blocks.Clear();
+  file.unflushed_blocks.AddInode(session_.membership.GetMap(), file.inode);
   UpdateUsage(file);
 }
 

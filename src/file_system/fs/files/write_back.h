@@ -25,6 +25,9 @@ class WriteBack {
   // After a fence: makes dirty again whatever the records up to `last_sequence` of the earlier log
   // do not hold.
   static void RollBack(OpenFile& file, wal::Sequence last_sequence);
+  // Dates a change that is redone after a fence to `now`, because peers have seen the file without
+  // it. A `modify_time` that differs from `change_time` was set explicitly, and stays.
+  static void AdvanceTimes(Timestamp& modify_time, Timestamp& change_time, Timestamp now);
   // Takes over the data of a file that has been revalidated.
   void ResumeFile(OpenFile& file);
   // Never returns.
@@ -41,9 +44,10 @@ class WriteBack {
   // Appends all buffered writes to `cached`, if it has any, to the log. The node holds X.
   Task<Result<>> Commit(CachedInode& cached, UploadScope scope = UploadScope::kAll);
   // Returns when the file and the writes to it so far are durable on two machines. A caller that
-  // has pinned X passes the inode as `pinned`.
+  // has pinned X passes the inode as `pinned`, which leaves out RestoreNameRedundancy.
   Task<Result<>> Flush(OpenFile& file, CachedInode* pinned = nullptr);
-  // Flushes every file that is not waiting for its revalidation, and returns one of the errors.
+  // Flushes every file that is not waiting for its revalidation, and returns one of the errors,
+  // earlier drops of changes included.
   Task<Result<>> FlushAll();
 
   // Forgets the changes to `file` that are durable, so that a fence does not redo them.

@@ -6,6 +6,7 @@
 #include "fs/access_checks.h"
 #include "fs/names/directory.h"
 #include "fs/names/name_locks.h"
+#include "fs/names/naming_flush.h"
 #include "fs/permissions.h"
 
 namespace wutong::fs {
@@ -51,6 +52,18 @@ class NameInsertion {
     co_return {};
   }
 
+  // Also flushes `inode`, which must be the `existing_inode`.
+  Task<Result<>> LockNameForLink(InodeNumber inode) {
+    NamingFlush flush(session_);
+    for (;;) {
+      CO_TRY(co_await LockAbsentName());
+      if (CO_TRY(co_await flush.FlushFile(names_, *GetLocked(inode).cached)) &&
+          names_.IsCurrent() && names_.GetEntry(0) == nullptr) {
+        co_return {};
+      }
+    }
+  }
+
   // No other node can name the new inode yet, so its lock is outside the lock order.
   Task<Result<LockedInode>> LockNewInodeAndName(InodeNumber number = 0, bool is_directory = false) {
     if (number == 0) number = CO_TRY(co_await session_.allocator.AllocateInode());
@@ -89,6 +102,10 @@ class NameInsertion {
 
     session_.write_marks.MarkFile(change.GetTransaction(), *file);
     file->known_data_version = child.inode.data_version;
+    const cluster::ClusterMap& map = session_.membership.GetMap();
+    file->unflushed_blocks.AddInode(map, child.number);
+    file->unflushed_name = std::make_unique<UnflushedName>(
+        UnflushedName{parent_, name_, names_.GetEntryBlock(0), map.epoch});
     file->last_sequence = change.Commit(Visibility::kImmediate);
     file->pending_create = std::make_unique<PendingCreate>(
         PendingCreate{{file->last_sequence}, parent_, name_, child.inode});
@@ -142,7 +159,7 @@ Task<Result<Entry>> LinkInode(Session& session, InodeNumber inode, InodeNumber p
                               const std::string& name, PendingResult<Entry>& pending) {
   const SpaceReservation reservation = CO_TRY(co_await session.space.Reserve(kNameBytes));
   NameInsertion insertion(session, parent, name, inode);
-  CO_TRY(co_await insertion.LockAbsentName());
+  CO_TRY(co_await insertion.LockNameForLink(inode));
   CO_TRY(insertion.CheckCall(pending.call));
   const LockedInode& child = insertion.GetLocked(inode);
   InodeStatus& status = child.GetInode().status;
@@ -176,6 +193,8 @@ Task<Result<>> RedoCreate(Session& session, OpenFile& file) {
   NameInsertion insertion(session, create.parent, create.name);
   const LockedInode child = CO_TRY(co_await insertion.LockNewInodeAndName(file.inode));
   child.GetInode() = create.inode;
+  InodeStatus& status = child.GetInode().status;
+  WriteBack::AdvanceTimes(status.modify_time, status.change_time, session.GetTimestamp());
   insertion.Commit(*child.cached, &file);
   file.pending_truncation.reset();
   co_return {};

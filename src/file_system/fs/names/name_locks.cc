@@ -72,7 +72,7 @@ std::optional<BlockNumber> NameLocks::FindBlockWithoutSpace() const {
   for (size_t i = 0; i < slots_.size(); ++i) {
     const Slot& slot = slots_[i];
     if (!slot.request.may_insert || GetEntry(i) != nullptr) continue;
-    const BlockNumber number = slot.bucket ? slot.bucket_number : slot.request.parent;
+    const BlockNumber number = GetEntryBlock(i);
     if (!session_.groups.HasMetadataSpace(number)) return number;
   }
   return std::nullopt;
@@ -89,7 +89,7 @@ Task<Result<>> NameLocks::LockInodes(InodeMap<lock::LockRights> exclusive_rights
   }
   for (const Slot& slot : slots_) {
     CachedInode& parent = *GetLocked(slot.request.parent).cached;
-    if (!parent.exists) co_return MakePosixError(ESTALE);
+    if (!parent.exists) co_return MakePosixError(ENOENT);
     if (!parent.inode.IsDirectory()) co_return MakePosixError(ENOTDIR);
     if (slot.request.may_insert &&
         parent.inode.inline_bucket.entries.size() >= kMaxInlineEntryCount) {
@@ -114,8 +114,9 @@ Task<Result<LockedInode>> NameLocks::LockParent(InodeNumber parent) {
     request = inline_request;
   }
   for (;;) {
-    LockedInode locked = CO_TRY(co_await LockInode(session_, request));
+    LockedInode locked = CO_TRY(co_await LockInodeBlock(session_, request));
     CachedInode& cached = *locked.cached;
+    if (!cached.exists) co_return MakePosixError(ENOENT);
     if (!cached.inode.IsDirectory()) co_return MakePosixError(ENOTDIR);
     cached.last_write_lock_time = session_.loop.GetTime();
     // This node may be striping the directory in order to give up X.
@@ -181,6 +182,17 @@ Bucket& NameLocks::GetBucket(const Slot& slot) const {
 
 const StoredEntry* NameLocks::GetEntry(size_t index) const {
   return GetBucket(slots_[index]).FindEntry(slots_[index].request.name);
+}
+
+BlockNumber NameLocks::GetEntryBlock(size_t index) const {
+  const Slot& slot = slots_[index];
+  return slot.bucket ? slot.bucket_number : slot.request.parent;
+}
+
+void NameLocks::PutUnchangedEntry(Change& change, size_t index) const {
+  const Slot& slot = slots_[index];
+  if (!slot.bucket) return change.PutInode(*GetLocked(slot.request.parent).cached);
+  change.PutBlock(slot.bucket_number, EncodeTagged(*slot.bucket));
 }
 
 void NameLocks::SetEntry(Change& change, size_t index, InodeNumber inode, uint32_t type) {

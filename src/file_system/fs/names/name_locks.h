@@ -37,6 +37,12 @@ class NameLocks {
   const LockedInode& GetLocked(InodeNumber inode) const { return inodes_.at(inode); }
   // Makes the name refer to `inode` of file type `type`, or removes it if `inode` is 0.
   void SetEntry(Change& change, size_t index, InodeNumber inode, uint32_t type = 0);
+  BlockNumber GetEntryBlock(size_t index) const;
+  // Logs that block as it is.
+  void PutUnchangedEntry(Change& change, size_t index) const;
+
+  // Drops all pins, until the next Acquire.
+  void Unlock();
 
  private:
   struct Slot {
@@ -54,7 +60,6 @@ class NameLocks {
   Task<Result<>> LockInodes(InodeMap<lock::LockRights> exclusive_rights);
   Task<Result<LockedInode>> LockParent(InodeNumber parent);
   Task<Result<>> LockBuckets();
-  void Unlock();
   // Returns a block that would gain an entry, if its disks have no room for that.
   std::optional<BlockNumber> FindBlockWithoutSpace() const;
   // Whether a name that may be inserted has a full bucket, or the position of another name.

@@ -8,6 +8,7 @@
 #include "fs/access_checks.h"
 #include "fs/caching/lock_tags.h"
 #include "fs/names/name_locks.h"
+#include "fs/names/naming_flush.h"
 #include "fs/names/removal.h"
 
 namespace wutong::fs {
@@ -106,6 +107,7 @@ Task<Result<RenameOutcome>> RenameEntry(Session& session, const RenameRequest& r
                                         PendingResult<RenameOutcome>& pending) {
   const bool is_exchange = request.mode == RenameMode::kExchange;
   std::optional<TreeLock> tree;
+  NamingFlush flush(session);
   for (bool needs_tree_lock = false;;) {
     if (needs_tree_lock && !tree) tree = CO_TRY(co_await LockTree(session, request));
     NameLocks names(session, {{request.source_parent, request.source_name, true, false},
@@ -138,8 +140,8 @@ Task<Result<RenameOutcome>> RenameEntry(Session& session, const RenameRequest& r
     }
 
     CO_TRY(CheckRenamePermission(request, names, *source, target, pending.call));
-    // A file must not take its final name without its data.
-    CO_TRY(co_await session.write_back.Commit(*source));
+    if (!CO_TRY(co_await flush.FlushFile(names, *source))) continue;
+    if (is_exchange && !CO_TRY(co_await flush.FlushFile(names, *target))) continue;
     if (target != nullptr && !is_exchange &&
         !CO_TRY(co_await CheckRemovable(session, *target, source->inode.IsDirectory()))) {
       continue;

@@ -1,0 +1,173 @@
+// Each call that promises durability commits the file, restores its replicas, and reports a drop.
+#include <fcntl.h>
+
+#include "sim/fault_test_fixture.h"
+
+namespace wutong::sim {
+namespace {
+
+constexpr size_t kWriter = 5;
+constexpr size_t kPeer = 6;
+
+class DurabilityPointTest : public testing::Test {
+ protected:
+  fs::HandleId WriteOpenFile(const std::string& path, const std::string& data) {
+    const fs::HandleId handle = farm_.Call(kWriter, &PathClient::Open, path, O_RDWR | O_CREAT);
+    farm_.Call(kWriter, &PathClient::Write, handle, 0, data);
+    return handle;
+  }
+  int SyncHandle(fs::HandleId handle, size_t index = kWriter) {
+    return GetErrno(farm_.RunTask(index, farm_.GetFileSystem(index).SyncFile(handle)));
+  }
+  int SyncPath(const std::string& path, size_t index = kWriter) {
+    return SyncHandle(farm_.Call(index, &PathClient::Open, path, O_RDONLY), index);
+  }
+  // The peer's write fences the writer, and conflicts with its uncommitted changes.
+  void DropChanges(const std::string& path) {
+    farm_.GetMachine(kWriter).Pause();
+    farm_.Call(kPeer, &PathClient::WriteFile, path, "peer");
+    farm_.GetMachine(kWriter).Resume();
+    ASSERT_TRUE(farm_.WaitUntilHealthy());
+  }
+  fs::InodeNumber GetInodeNumber(const std::string& path) {
+    return farm_.Call(kWriter, &PathClient::GetAttributes, path).inode;
+  }
+  fs::Inode ReadInode(const std::string& path) {
+    const auto block = farm_.RunTask(
+        kWriter, farm_.GetFileSystem(kWriter).ReadMetadataBlock(GetInodeNumber(path)));
+    return DecodeTagged<fs::Inode>(block.value().data).value();
+  }
+  void KillReplica(BlockNumber number) {
+    farm_.KillAndRecover(farm_.ListReplicaIndexes(GetGroupId(number)).at(1), kWriter);
+  }
+  size_t CountCopies(BlockNumber number) {
+    farm_.RunTask(kWriter, farm_.GetNode(kWriter)->GetIncarnation()->log->Checkpoint());
+    return std::ranges::count_if(farm_.ListReplicaIndexes(GetGroupId(number)), [&](size_t index) {
+      return farm_.RunTask(index, farm_.GetStore(index).Read({number}))->IsPresent();
+    });
+  }
+
+  FaultTestFarm farm_{{.node_count = 7, .diskless_node_count = 2}};
+};
+
+TEST_F(DurabilityPointTest, LinkAndExchangeStoreTheDataOfOpenFiles) {
+  farm_.Call(kWriter, &PathClient::WriteFile, "/frame", "old");
+  WriteOpenFile("/exchanged", "new");
+  WriteOpenFile("/linked", "data");
+  farm_.Call(kWriter, &PathClient::Rename, "/frame", "/exchanged", fs::RenameMode::kExchange);
+  farm_.Call(kWriter, &PathClient::Link, "/linked", "/link");
+  farm_.KillAndRecover(kWriter, 0);
+  EXPECT_EQ(
+      farm_.ReadTree(0),
+      (Tree{{"/frame", "new"}, {"/exchanged", "old"}, {"/linked", "data"}, {"/link", "data"}}));
+}
+
+TEST_F(DurabilityPointTest, DroppedWritesFailEachCallUntilTheWriterCloses) {
+  farm_.Call(kWriter, &PathClient::WriteFile, "/file", "old");
+  const fs::HandleId writer = WriteOpenFile("/file", "new");
+  const fs::HandleId reader = farm_.Call(kWriter, &PathClient::Open, "/file", O_RDONLY);
+  DropChanges("/file");
+
+  const fs::HandleId later_writer = WriteOpenFile("/file", "later");
+  EXPECT_EQ(SyncHandle(later_writer), EIO);
+  EXPECT_EQ(SyncHandle(later_writer), 0);
+  EXPECT_EQ(SyncPath("/file"), EIO);
+  EXPECT_EQ(GetErrno(farm_.RunTask(kWriter, farm_.GetFileSystem(kWriter).SyncAllFiles())), EIO);
+  EXPECT_EQ(GetErrno(farm_.TryCall(kWriter, &PathClient::Link, "/file", "/link")), EIO);
+  EXPECT_EQ(GetErrno(farm_.TryCall(kWriter, &PathClient::Rename, "/file", "/frame",
+                                   fs::RenameMode::kReplace)),
+            EIO);
+
+  EXPECT_EQ(GetErrno(farm_.TryCall(kWriter, &PathClient::Close, writer)), EIO);
+  EXPECT_EQ(SyncHandle(reader), EIO);
+  EXPECT_EQ(SyncHandle(reader), 0);
+  farm_.Call(kWriter, &PathClient::Rename, "/file", "/frame", fs::RenameMode::kReplace);
+}
+
+TEST_F(DurabilityPointTest, DroppedCreateFailsTheSyncOfItsDirectory) {
+  const fs::HandleId directory = farm_.Call(kWriter, &PathClient::Open, "/", O_RDONLY);
+  const fs::HandleId writer = WriteOpenFile("/file", "new");
+  DropChanges("/file");
+  EXPECT_EQ(SyncPath("/"), EIO);
+  EXPECT_EQ(GetErrno(farm_.TryCall(kWriter, &PathClient::Close, writer)), EIO);
+  EXPECT_EQ(SyncHandle(directory), EIO);
+  EXPECT_EQ(SyncHandle(directory), 0);
+}
+
+TEST_F(DurabilityPointTest, RedoneWriteHasLaterTimesThanAPeerSaw) {
+  farm_.Call(kWriter, &PathClient::WriteFile, "/file", "old");
+  const fs::HandleId writer = WriteOpenFile("/file", "new");
+  farm_.GetMachine(kWriter).Pause();
+  EXPECT_EQ(farm_.Call(kPeer, &PathClient::ReadFile, "/file"), "old");
+  farm_.Call(kPeer, &PathClient::WriteFile, "/backup", "old");
+  farm_.RunFor(1min);
+  farm_.GetMachine(kWriter).Resume();
+  farm_.Call(kWriter, &PathClient::Close, writer);
+  const fs::InodeStatus file = farm_.Call(kPeer, &PathClient::GetAttributes, "/file").status;
+  const fs::InodeStatus backup = farm_.Call(kPeer, &PathClient::GetAttributes, "/backup").status;
+  EXPECT_GT(file.modify_time, backup.modify_time);
+  EXPECT_GT(file.change_time, backup.modify_time);
+}
+
+enum class LostBlock : uint8_t { kData, kMapPage, kInode, kInlineEntry, kBucket };
+enum class FlushCall : uint8_t { kClose, kRename, kSynchronousWrite };
+
+class LostReplicaTest : public DurabilityPointTest,
+                        public testing::WithParamInterface<std::tuple<LostBlock, FlushCall>> {
+ protected:
+  BlockNumber GetBlockNumber(const std::string& path) {
+    switch (std::get<LostBlock>(GetParam())) {
+      case LostBlock::kData:
+        return ReadInode(path).first_page.extents.at(0).block;
+      case LostBlock::kMapPage:
+        return ReadInode(path).GetPageNumber(2);
+      case LostBlock::kInode:
+        return GetInodeNumber(path);
+      case LostBlock::kInlineEntry:
+        return fs::kRootInode;
+      case LostBlock::kBucket:
+        return fs::GetBucketNumber(ReadInode("/"), path.substr(1));
+    }
+    std::unreachable();
+  }
+};
+
+TEST_P(LostReplicaTest, FlushLeavesTwoCopies) {
+  // A substitute would copy these blocks, but not those of a file that has been open for longer.
+  const ScopedRuleRemoval no_copy("substitute_copies_recent_writes");
+  if (std::get<LostBlock>(GetParam()) == LostBlock::kBucket)
+    farm_.ShareDirectory("/", kWriter, kPeer);
+  std::string path = "/file";
+  const fs::HandleId handle = WriteOpenFile(path, GenerateBytes(1, kMiB));
+  farm_.Call(kWriter, &PathClient::Write, handle, 2 * fs::kPageSpan, "end");
+  farm_.RunFor(10s);
+  KillReplica(GetBlockNumber(path));
+  ASSERT_EQ(CountCopies(GetBlockNumber(path)), 1);
+
+  switch (std::get<FlushCall>(GetParam())) {
+    case FlushCall::kClose:
+      farm_.Call(kWriter, &PathClient::Close, handle);
+      break;
+    case FlushCall::kRename:
+      farm_.Call(kWriter, &PathClient::Rename, "/file", path = "/frame", fs::RenameMode::kReplace);
+      break;
+    case FlushCall::kSynchronousWrite:
+      ASSERT_TRUE(
+          farm_.RunTask(kWriter, farm_.GetFileSystem(kWriter).Write({.handle = handle,
+                                                                     .offset = kMiB,
+                                                                     .data = Buffer::CopyFrom("x"),
+                                                                     .is_synchronous = true})));
+      break;
+  }
+  EXPECT_EQ(CountCopies(GetBlockNumber(path)), 2);
+}
+
+INSTANTIATE_TEST_SUITE_P(
+    AllBlocks, LostReplicaTest,
+    testing::Combine(testing::Values(LostBlock::kData, LostBlock::kMapPage, LostBlock::kInode,
+                                     LostBlock::kInlineEntry, LostBlock::kBucket),
+                     testing::Values(FlushCall::kClose, FlushCall::kRename,
+                                     FlushCall::kSynchronousWrite)));
+
+}  // namespace
+}  // namespace wutong::sim
