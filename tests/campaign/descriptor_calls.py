@@ -35,10 +35,16 @@ LOCK_FUNCTIONS: dict[str, Callable[[int, int], object]] = {
 
 
 def poll_contents(descriptor: int, deadline: float) -> str:
-    """Reads each byte of a growing file once, as soon as it exists. Identifies what it read."""
+    """Reads each byte of a growing file once, as soon as it exists. Identifies what it read.
+
+    Only an end of the file that it finds after `deadline` ends the polling early.
+    """
     contents = bytearray()
-    while len(contents) < GROWING_FILE_SIZE and time.monotonic() < deadline:
-        contents += os.pread(descriptor, 1 << 16, len(contents))
+    while len(contents) < GROWING_FILE_SIZE:
+        chunk = os.pread(descriptor, 1 << 16, len(contents))
+        if not chunk and time.monotonic() >= deadline:
+            break
+        contents += chunk
     return identify_contents(bytes(contents))
 
 
