@@ -126,10 +126,12 @@ Task<> ClientSessions::RunMonitor(std::shared_ptr<Session> session) {
       failure_count = 0;
       continue;
     }
+    const bool had_lease = membership_.HasLease();
     const auto response =
         co_await membership_.Call(session->node, ProbeRequest{}, {.timeout = kProbeTimeout});
-    failure_count = response ? 0 : failure_count + 1;
-    if (failure_count >= kFailuresBeforeReport && !session->is_closed && membership_.HasLease()) {
+    // Without a lease, this node is probably the one that is cut off.
+    failure_count = !response && had_lease && membership_.HasLease() ? failure_count + 1 : 0;
+    if (failure_count >= kFailuresBeforeReport && !session->is_closed) {
       Log(LogLevel::kWarning, "node {} has not answered {} lock probes", session->node,
           failure_count);
       membership_.ReportUnresponsivePeer(session->node);
