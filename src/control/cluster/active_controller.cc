@@ -6,6 +6,7 @@
 #include "cluster/generation.h"
 #include "cluster/keyring_edits.h"
 #include "cluster/map_edits.h"
+#include "cluster/map_lineage.h"
 #include "cluster/placement.h"
 #include "cluster/probation.h"
 
@@ -36,6 +37,30 @@ rpc::ResponseTask<Request> RefuseAfterTakeover() {
   co_return MakeError(ErrorCode::kUnavailable, "a takeover has replaced this controller's store");
 }
 
+// Whether a group cannot be merged from the online disks, and has been written to a disk of `node`.
+bool IsNeededForMerge(const ClusterMap& map, NodeId node) {
+  for (size_t id = 0; id < map.groups.size(); ++id) {
+    if (!map.IsLost(id) && !map.IsUnverified(id)) continue;
+    for (const PastWriteSet& set : map.groups[id].past_write_sets) {
+      for (const PastMember& member : set.members) {
+        if (map.disks.at(member.disk).node == node) return true;
+      }
+    }
+  }
+  return false;
+}
+
+// The node on which an operator takes over may have been no controller before.
+void KeepOwnRole(Keyring& restored, const LocalKeyring& local) {
+  for (const auto& [name, record] : local.GetKeyring().records) {
+    if (record.link_key != local.GetOwnLinkKey()) continue;
+    const auto entry = restored.records.find(name);
+    if (entry != restored.records.end() && entry->second.link_key == record.link_key) {
+      entry->second = record;
+    }
+  }
+}
+
 }  // namespace
 
 ActiveController::ActiveController(EventLoop& loop, rpc::RpcEndpoint& rpc, ControllerTerm& term,
@@ -45,17 +70,19 @@ ActiveController::ActiveController(EventLoop& loop, rpc::RpcEndpoint& rpc, Contr
       term_(term),
       exits_(exits),
       options_(options),
-      verifier_(term.GetMap()),
+      verifier_(term.GetMap(), options.keyring, term.GetId()),
       disk_reports_(term.GetWriteCounters()),
       relay_(loop, term.GetMap()),
       draft_(term.GetMap()),
       next_tick_time_(loop.GetTime()),
       next_checkpoint_time_(loop.GetTime()),
+      last_commit_time_(loop.GetTime()),
       scope_(loop) {
   if (draft_.epoch++ == 0) {
     draft_.replica_count = options.replica_count;
     draft_.cluster_id = loop.GenerateRandom();
   }
+  BeginLineageSegment(draft_, term.GetMap().epoch, term.GetId());
   draft_.tick = term.GetTick();
   disk_reports_.SetHorizon(term.GetHorizon());
   for (const auto& [id, node] : draft_.nodes) {
@@ -103,7 +130,7 @@ Task<ActiveController::TermEnd> ActiveController::Run(TimePoint earliest_resigna
   TimePoint start_time = loop_.GetTime();
   while (true) {
     const TimePoint previous_start_time = std::exchange(start_time, loop_.GetTime());
-    if (start_time - previous_start_time > kMaxRoundGap) {
+    if (start_time - previous_start_time > kMaxRoundGap || verifier_.HasDivergedNode()) {
       detector_.RecordControllerStall(start_time);
     }
     if (is_stopping) co_return TermEnd::kResigned;
@@ -118,6 +145,7 @@ Task<ActiveController::TermEnd> ActiveController::Run(TimePoint earliest_resigna
     if (!co_await term_.Commit(std::move(update))) co_return TermEnd::kLost;
     if (is_store_obsolete_) co_return TermEnd::kStoreObsolete;
     ExportCommittedKeyring();
+    last_commit_time_ = loop_.GetTime();
     committed_round_count_ = started_round_count_;
     round_committed_.NotifyAll();
     if (has_new_epoch) epoch_committed_.NotifyAll();
@@ -131,7 +159,11 @@ Task<ActiveController::TermEnd> ActiveController::Run(TimePoint earliest_resigna
 
 TermUpdate ActiveController::PrepareUpdate() {
   const TimePoint now = loop_.GetTime();
-  if (std::optional<ClusterMap> map = verifier_.Update(now)) Restore(*std::move(map));
+  Version horizon = term_.GetHorizon();
+  if (std::optional<ClusterMap> map = verifier_.Update(now)) {
+    Restore(*std::move(map));
+    horizon = 0;  // It has advanced without regard to the logs of the restored map.
+  }
   if (verifier_.IsVerified()) {
     detector_.EvictReportedNodes(now);
     for (const Incarnation incarnation : detector_.ListExpired(now)) {
@@ -146,7 +178,7 @@ TermUpdate ActiveController::PrepareUpdate() {
     next_tick_time_ = std::clamp(next_tick_time_ + kTickInterval, now, now + kTickInterval);
   }
 
-  TermUpdate update{.tick = draft_.tick, .horizon = term_.GetHorizon()};
+  TermUpdate update{.tick = draft_.tick, .horizon = horizon};
   if (verifier_.IsVerified()) {
     update.horizon = std::max(update.horizon, reports_.ComputeLowestBound(draft_));
     const bool updates_assignments = std::exchange(is_draft_edited_, false) || has_new_tick;
@@ -236,6 +268,7 @@ void ActiveController::Restore(ClusterMap map) {
   map.tick = std::max(map.tick, draft_.tick);
   draft_ = std::move(map);
   ImportLocalKeyring();
+  if (options_.keyring != nullptr) KeepOwnRole(draft_.keyring, *options_.keyring);
   draft_.keyring.version += kKeyringVersionJump;
   detector_ = {};
   is_draft_edited_ = true;
@@ -269,8 +302,9 @@ bool ActiveController::IsLiveSender(const rpc::CallHeader& header) const {
 
 Result<> ActiveController::CheckVerified() const {
   if (verifier_.IsVerified()) return {};
-  return MakeError(ErrorCode::kUnavailable,
-                   "the controller is waiting for a majority of the storage nodes");
+  return MakeError(ErrorCode::kUnavailable, "the controller is waiting for {}",
+                   verifier_.HasDivergedNode() ? "an operator; see MAP_DIVERGED in 'wutong status'"
+                                               : "a majority of the storage nodes");
 }
 
 Task<> ActiveController::WaitForRound(bool is_urgent) {
@@ -298,6 +332,11 @@ Task<Result<JoinResponse>> ActiveController::HandleJoin(rpc::CallHeader /*header
   CO_TRY(verifier_.RecordJoin(request, loop_.GetTime()));
   const TimePoint start_time = loop_.GetTime();
   for (Duration delay{}; delay < kMaxJoinWait; delay = loop_.GetTime() - start_time) {
+    // The node has to compare its persisted map with the restored one.
+    if (!request.persisted_map && request.fetched_epoch < FindLastRestoreEpoch(draft_)) {
+      co_await WaitForRound(/*is_urgent=*/false);
+      break;
+    }
     if (std::vector<Address> peers = ListPeersToProbe(request); !peers.empty()) {
       co_return JoinResponse{.peers_to_probe = std::move(peers)};
     }
@@ -321,7 +360,7 @@ Task<Result<JoinResponse>> ActiveController::HandleJoin(rpc::CallHeader /*header
 }
 
 // A node that rejoins over a link that is still cut stalls its peers again. That is the lesser cost
-// only if a group may need its disk.
+// only if a merge needs its disk, even after the nodes that it had evicted have returned.
 std::vector<Address> ActiveController::ListPeersToProbe(const JoinRequest& request) const {
   const std::optional<NodeId> node = FindNodeByName(draft_, request.identity.name);
   if (!node || request.has_reached_peers) return {};
@@ -329,14 +368,18 @@ std::vector<Address> ActiveController::ListPeersToProbe(const JoinRequest& reque
   for (const NodeId peer : detector_.ListUnreachedPeers(*node)) {
     if (IsResponsive(peer)) addresses.push_back(draft_.nodes.at(peer).address);
   }
-  const auto is_unavailable = [](const GroupRecord& group) { return group.write_set.empty(); };
-  if (!addresses.empty() && std::ranges::any_of(draft_.groups, is_unavailable)) return {};
+  if (!addresses.empty() && !detector_.IsCounterpartReturning(*node, loop_.GetTime()) &&
+      IsNeededForMerge(draft_, *node)) {
+    return {};
+  }
   return addresses;
 }
 
 Result<bool> ActiveController::MayAdmit(const JoinRequest& request, Duration delay) {
   const TimePoint now = loop_.GetTime();
   if (!verifier_.IsVerified() || exits_.HasExited(request.process)) return false;
+  if (CountRequiredGroups(request.disks) > draft_.groups.size()) return false;
+  if (draft_.nodes.empty() && verifier_.IsAwaitingFirstMap()) return false;
   const std::optional<NodeId> id = FindNodeByName(draft_, request.identity.name);
   if (!id) return true;
   const NodeRecord& node = draft_.nodes.at(*id);
@@ -381,24 +424,33 @@ Task<Result<HeartbeatResponse>> ActiveController::HandleHeartbeat(rpc::CallHeade
   disk_reports_.RecordStatus(draft_, draft_.incarnations.at(header.sender).node, request.disks,
                              request.counted_writes);
   if (request.renewal_count == 0) next_checkpoint_time_ = loop_.GetTime();
+  detector_.RecordContact(header.sender, loop_.GetTime());
   const Duration lease_duration =
-      verifier_.IsRestorePending()
-          ? 0s
-          : detector_.RecordHeartbeat(header.sender, request, loop_.GetTime());
+      verifier_.MayRenewLeases()
+          ? detector_.RecordHeartbeat(header.sender, request, loop_.GetTime())
+          : 0s;
   co_await WaitForRound(is_urgent);
   if (!term_.GetMap().IsLive(header.sender)) co_return MakeFencedError(header);
   if (lease_duration > 0s) detector_.RecordRenewalSent(header.sender, request, loop_.GetTime());
-  co_return HeartbeatResponse{.lease_duration = lease_duration,
-                              .epoch = term_.GetMap().epoch,
-                              .tick = term_.GetTick(),
-                              .horizon = term_.GetHorizon(),
-                              .space = reports_.GetSpace(),
-                              .utilization = reports_.GetUtilization(request.utilization_checksum)};
+  co_return HeartbeatResponse{
+      .lease_duration = lease_duration,
+      .epoch = term_.GetMap().epoch,
+      .tick = term_.GetTick(),
+      .horizon = term_.GetHorizon(),
+      .space = reports_.GetSpace(),
+      .utilization = reports_.GetUtilization(request.utilization_checksum),
+      .nodes_to_probe = detector_.ListNodesToProbe(header.sender, loop_.GetTime())};
 }
 
 // Needs no check of the term: every epoch that it returns is committed.
 Task<Result<WatchMapResponse>> ActiveController::HandleWatchMap(rpc::CallHeader /*header*/,
                                                                 WatchMapRequest request) {
+  // A node cannot join with the old map of a controller that has lost its term without noticing.
+  if (const Duration age = loop_.GetTime() - last_commit_time_;
+      request.epoch == 0 && age > kMaxRoundGap) {
+    co_return MakeError(ErrorCode::kUnavailable, "the controller's last commit was {} ms ago",
+                        age / 1ms);
+  }
   const TimePoint deadline = loop_.GetTime() + WatchMapRequest::kMaxWait;
   while (term_.GetMap().epoch <= request.epoch) {
     if (loop_.GetTime() >= deadline) co_return WatchMapResponse{};
@@ -411,11 +463,17 @@ Task<Result<Epoch>> ActiveController::HandleChangeMap(rpc::CallHeader header,
                                                       ChangeMapRequest request) {
   CO_TRY(CheckVerified());
   Result<> result = MakeFencedError(header);
-  if (IsLiveSender(header)) {
+  const auto* declaration = std::get_if<SetDisks>(&request.change);
+  if (IsLiveSender(header) && declaration != nullptr &&
+      CountRequiredGroups(declaration->disks) > draft_.groups.size()) {
+    result = MakeError(ErrorCode::kConflict,
+                       "a disk has data of a map with {} groups, but the cluster has {}",
+                       CountRequiredGroups(declaration->disks), draft_.groups.size());
+  } else if (IsLiveSender(header)) {
     result = ApplyMapChange(draft_, header.sender, request, disk_reports_);
     // An attachment raises a disk's write counter to its tick, and the disk waits until that is
     // stored.
-    if (std::holds_alternative<SetDisks>(request.change)) {
+    if (declaration != nullptr) {
       needs_new_tick_ = true;
       next_checkpoint_time_ = loop_.GetTime();
     }
@@ -459,7 +517,10 @@ Task<Result<rpc::EmptyResponse>> ActiveController::HandleLeave(rpc::CallHeader h
 Task<Result<ClusterStatus>> ActiveController::HandleStatus(rpc::CallHeader /*header*/,
                                                            ClusterStatusRequest /*request*/) {
   co_await WaitForRound(/*is_urgent=*/true);
-  ClusterStatus status = reports_.MakeStatus(term_.GetMap(), MakePlacementInputs());
+  ClusterStatus status =
+      reports_.MakeStatus(term_.GetMap(), MakePlacementInputs(), term_.GetVoterCount());
+  status.map_problems = verifier_.GetProblems();
+  if (verifier_.HasDivergedNode()) status.health = ClusterHealth::kUnavailable;
   status.active_controller = rpc_.GetAddress();
   status.feature_level = term_.GetMap().feature_level;
   status.keyring = term_.GetMap().keyring;

@@ -92,6 +92,7 @@ class ActiveController {
   bool is_store_obsolete_ = false;
   TimePoint next_tick_time_;
   TimePoint next_checkpoint_time_;
+  TimePoint last_commit_time_;
 
   uint64_t started_round_count_ = 0;
   uint64_t committed_round_count_ = 0;

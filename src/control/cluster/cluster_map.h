@@ -191,7 +191,18 @@ struct GroupRecord {
   friend bool operator==(const GroupRecord&, const GroupRecord&) = default;
 };
 
+// The epochs from `first_epoch` on that one term has committed. See map_lineage.h.
+struct LineageSegment {
+  Epoch base_epoch = 0;  // The predecessor of `first_epoch`. A restore skips the numbers between.
+  Epoch first_epoch = 0;
+  uint64_t term_id = 0;
+
+  friend bool operator==(const LineageSegment&, const LineageSegment&) = default;
+};
+
 struct ClusterMap {
+  static constexpr size_t kBaseFieldCount = 11;
+
   Epoch epoch = 0;
   uint32_t replica_count = 2;
   std::map<NodeId, NodeRecord> nodes;
@@ -203,6 +214,7 @@ struct ClusterMap {
   Incarnation last_incarnation = 0;
   uint32_t feature_level = 0;  // See feature_level.h.
   Keyring keyring;
+  std::vector<LineageSegment> lineage;  // The latest segments, oldest first.
 
   bool IsLive(Incarnation incarnation) const {
     const auto record = incarnations.find(incarnation);

@@ -5,6 +5,7 @@
 #include "cluster/compression.h"
 #include "cluster/generation.h"
 #include "cluster/local_disks.h"
+#include "cluster/map_lineage.h"
 #include "runtime/combinators.h"
 
 namespace wutong::cluster {
@@ -201,6 +202,11 @@ Task<Result<>> ClusterMember::PersistChanges(const WatchMapResponse& changes) {
   }
   // An earlier map may be older than the persisted one, which the controller has yet to restore.
   if (map.epoch == map_.epoch || map.epoch < admission_.epoch || map.groups.empty()) co_return {};
+  // A map of another history ends this incarnation, and the next join offers the persisted one.
+  if (map_.epoch >= admission_.epoch && !map_.groups.empty() && !IsAncestor(map_, map)) {
+    SetFenced();
+    co_return {};
+  }
   co_return co_await PersistNextMap(*options_.map_storage, map);
 }
 
@@ -313,6 +319,9 @@ Task<> ClusterMember::SendHeartbeat(size_t controller_index, HeartbeatRequest re
     co_return;
   }
   search_time_ = loop_.GetTime() + kSearchDelay;
+  for (const NodeId node : response->nodes_to_probe) {
+    if (node < peers_.size()) peers_[node].activity.has_failure = true;
+  }
   co_await RunWithTimeout(WaitForEpoch(response->epoch),
                           send_time + kLeaseDuration - loop_.GetTime());
   if (map_.epoch < response->epoch) co_return;

@@ -19,18 +19,23 @@ ClusterHealth ComputeHealth(const ClusterMap& map) {
   return is_degraded ? ClusterHealth::kDegraded : ClusterHealth::kOk;
 }
 
+size_t CountConsensusMembers(const ClusterStatus& status) {
+  size_t controller_count = std::ranges::count_if(
+      status.nodes, [](const NodeStatus& node) { return node.record.is_controller; });
+  // The store grows only to odd sizes, but a removal can leave any.
+  if (controller_count > 0 && controller_count % 2 == 0) --controller_count;
+  return std::max<size_t>(controller_count, status.voter_count);
+}
+
 bool IsVoterMissing(const ClusterStatus& status) {
-  int controller_count = 0;
-  int running_count = 0;
-  int voting_count = 0;
+  size_t running_count = 0;
+  size_t voting_count = 0;
   for (const NodeStatus& node : status.nodes) {
     if (!node.record.is_controller) continue;
-    ++controller_count;
     running_count += node.record.incarnation != 0;
     voting_count += node.is_voting;
   }
-  const int member_count = controller_count % 2 == 1 ? controller_count : controller_count - 1;
-  return voting_count < std::min(running_count, member_count);
+  return voting_count < std::min(running_count, CountConsensusMembers(status));
 }
 
 }  // namespace wutong::cluster

@@ -62,9 +62,21 @@ struct PendingRecovery {
   IncarnationRecord record;
 };
 
+// The names of the nodes because of which the controller cannot trust its map.
+struct MapProblems {
+  std::vector<std::string> awaited_nodes;     // The store is empty, and they may have a map.
+  std::vector<std::string> nodes_beyond_map;  // Their disks have groups that the map lacks.
+  std::vector<std::string> diverged_nodes;    // Their disks may have another history's writes.
+
+  friend bool operator==(const MapProblems&, const MapProblems&) = default;
+};
+
 struct ClusterStatus {
-  // As ComputeHealth, but at best kDegraded while a live node's heartbeats are overdue, or while
-  // IsVoterMissing.
+  static constexpr size_t kBaseFieldCount = 17;
+
+  // As ComputeHealth, but at best kDegraded while a live node's heartbeats are overdue, while
+  // IsVoterMissing, or while the failure domains give less protection than they could. It is
+  // kUnavailable while a node is diverged.
   ClusterHealth health = ClusterHealth::kUnavailable;
   Epoch epoch = 0;
   Address active_controller;
@@ -83,10 +95,19 @@ struct ClusterStatus {
   ResyncProgress resync;  // The sum over all nodes.
   uint32_t feature_level = 0;
   Keyring keyring;
+  MapProblems map_problems;
+  uint32_t voter_count = 0;  // The consensus store's voting members, running or not; 0 if unknown.
+  // The groups whose `replica_count` complete replicas are in fewer failure domains.
+  uint32_t shared_domain_group_count = 0;
+  // Drains have left fewer than three failure domains, so that none can take substitutes.
+  bool is_spare_domain_drained = false;
 };
 
+// The number of members on which the consensus store's majority is based, once it has grown.
+size_t CountConsensusMembers(const ClusterStatus& status);
+
 // Whether a running controller has yet to vote, so that the quorum tolerates fewer failures than it
-// appears to. With an even number of controllers, one is not expected to vote.
+// appears to. With an even number of controllers, one may be no member.
 bool IsVoterMissing(const ClusterStatus& status);
 
 }  // namespace wutong::cluster

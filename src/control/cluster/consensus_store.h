@@ -36,6 +36,8 @@ class ConsensusStore {
   virtual Task<Result<int64_t>> Commit(ConsensusTransaction transaction) = 0;
   // Reports that a takeover has replaced this store. This machine's member leaves it.
   virtual void Abandon() = 0;
+  // The number of voting members, running or not, as of the last seconds; 0 if it is unknown.
+  virtual size_t GetVoterCount() const { return 0; }
 };
 
 }  // namespace wutong::cluster

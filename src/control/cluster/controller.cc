@@ -19,7 +19,7 @@ class CandidateController final : public Controller {
  public:
   CandidateController(EventLoop& loop, rpc::RpcEndpoint& rpc, ConsensusStore& store,
                       ControllerOptions options)
-      : exits_(loop, rpc), scope_(loop) {
+      : exits_(loop, rpc), searches_(loop, rpc), scope_(loop) {
     scope_.Spawn(RunTerms(loop, rpc, store, options));
   }
 
@@ -42,7 +42,9 @@ class CandidateController final : public Controller {
                   ControllerOptions options) {
     TimePoint earliest_resignation_time = loop.GetTime();
     while (true) {
-      const auto term = co_await ControllerTerm::Acquire(store, exits_, options.process);
+      searches_.BeginStandby();
+      const auto term = co_await ControllerTerm::Acquire(store, exits_, searches_, options.process);
+      searches_.EndStandby();
       const Result<> usability =
           term ? CheckFeatureLevel((*term)->GetMap(), rpc::SupportedVersions::feature_levels)
                : std::unexpected(term.error());
@@ -73,6 +75,7 @@ class CandidateController final : public Controller {
   }
 
   ExitReports exits_;
+  SearchMonitor searches_;
   bool is_active_ = false;
   bool is_stopping_ = false;
   Condition term_ended_;

@@ -33,11 +33,12 @@ int64_t GetTermRevision(const std::vector<ConsensusEntry>& entries) {
 
 Task<Result<std::unique_ptr<ControllerTerm>>> ControllerTerm::Acquire(ConsensusStore& store,
                                                                       ExitReports& exits,
+                                                                      SearchMonitor& searches,
                                                                       ProcessToken process) {
   EventLoop& loop = co_await GetCurrentLoop();
   while (true) {
     auto term = std::make_unique<ControllerTerm>(loop, store);
-    CO_TRY(co_await term->WaitForIdleHolder(exits));
+    CO_TRY(co_await term->WaitForIdleHolder(exits, searches));
     const auto entries = co_await store.ReadPrefix(kPrefix);
     if (!entries || GetTermRevision(*entries) != term->revision_) continue;
     CO_TRY(term->LoadState(*entries));
@@ -50,7 +51,7 @@ Task<Result<std::unique_ptr<ControllerTerm>>> ControllerTerm::Acquire(ConsensusS
   }
 }
 
-Task<Result<>> ControllerTerm::WaitForIdleHolder(ExitReports& exits) {
+Task<Result<>> ControllerTerm::WaitForIdleHolder(ExitReports& exits, SearchMonitor& searches) {
   TimePoint last_read_time;  // When the last read that succeeded had started.
   for (;; co_await exits.GetReportCondition().WaitUntil(loop_.GetTime() + kPollInterval)) {
     const TimePoint read_time = loop_.GetTime();
@@ -82,7 +83,10 @@ Task<Result<>> ControllerTerm::WaitForIdleHolder(ExitReports& exits) {
     last_renewal_bound_ = std::max(last_renewal_bound_, previous_read_time);
     record_ = record;
     revision_ = entries->front().revision;
-    if (record.is_released || exits.HasExited(record.holder_process)) co_return {};
+    if (searches.RecordCommit(record.holder_id) || record.is_released ||
+        exits.HasExited(record.holder_process)) {
+      co_return {};
+    }
   }
 }
 

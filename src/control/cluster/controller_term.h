@@ -12,6 +12,7 @@
 #include "cluster/exit_reports.h"
 #include "cluster/map_delta.h"
 #include "cluster/protocol.h"
+#include "cluster/search_monitor.h"
 
 namespace wutong::cluster {
 
@@ -29,10 +30,12 @@ struct TermUpdate {
 // check of the term, and a standby that sees the key unchanged knows that no lease was renewed.
 class ControllerTerm {
  public:
-  // Returns when the previous holder has exited or stopped committing, and this controller has
-  // replaced it. Fails with kCorrupt if the store's contents cannot be decoded.
+  // Returns when the previous holder has exited, stopped committing or left `searches` unanswered,
+  // and this controller has replaced it. Fails with kCorrupt if the store's contents cannot be
+  // decoded.
   static Task<Result<std::unique_ptr<ControllerTerm>>> Acquire(ConsensusStore& store,
                                                                ExitReports& exits,
+                                                               SearchMonitor& searches,
                                                                ProcessToken process);
 
   ControllerTerm(EventLoop& loop, ConsensusStore& store) : loop_(loop), store_(store) {}
@@ -41,6 +44,9 @@ class ControllerTerm {
   Task<Result<>> Commit(TermUpdate update);
   // Lets a standby take over at once. No commit may follow.
   Task<> Release();
+
+  uint64_t GetId() const { return record_.holder_id; }
+  size_t GetVoterCount() const { return store_.GetVoterCount(); }
 
   // These return committed state. The map has epoch 0 in a new cluster.
   const ClusterMap& GetMap() const { return map_; }
@@ -71,7 +77,7 @@ class ControllerTerm {
     Buffer encoded;
   };
 
-  Task<Result<>> WaitForIdleHolder(ExitReports& exits);
+  Task<Result<>> WaitForIdleHolder(ExitReports& exits, SearchMonitor& searches);
   Result<> LoadState(const std::vector<ConsensusEntry>& entries);
   // Writes `record` and the other keys of `transaction`.
   Task<Result<>> CommitRecord(Record record, ConsensusTransaction transaction);

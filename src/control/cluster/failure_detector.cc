@@ -28,6 +28,9 @@ constexpr uint64_t kMinConnectionBurstSize = 16;
 constexpr Duration kSecondRejoinDelay = 2500ms;
 constexpr int kMaxRejoinDelayDoublings = 6;
 constexpr size_t kMaxUnreachedPeerCount = 8;
+constexpr size_t kMaxProbedNodeCount = 4;
+// Exceeds a joining node's round of probes.
+constexpr Duration kCounterpartRejoinTime = 8s;
 
 }  // namespace
 
@@ -208,7 +211,7 @@ bool FailureDetector::EvictMostReportedNode(const std::vector<Report>& reports,
   Log(LogLevel::kWarning, "evicting node {}: it and the nodes {} cannot reach each other",
       member.node, eviction.unreached_peers);
   if (now > eviction.rejoin_time + 1min) eviction.count = 0;
-  eviction.rejoin_time = now;
+  eviction.time = eviction.rejoin_time = now;
   if (eviction.count++ > 0) {
     eviction.rejoin_time +=
         kSecondRejoinDelay * (1 << std::min(eviction.count - 2, kMaxRejoinDelayDoublings));
@@ -266,6 +269,26 @@ bool FailureDetector::MayJoin(NodeId node, TimePoint now) const {
 std::vector<NodeId> FailureDetector::ListUnreachedPeers(NodeId node) const {
   const auto eviction = evictions_.find(node);
   return eviction == evictions_.end() ? std::vector<NodeId>() : eviction->second.unreached_peers;
+}
+
+bool FailureDetector::IsCounterpartReturning(NodeId node, TimePoint now) const {
+  const auto eviction = evictions_.find(node);
+  return eviction != evictions_.end() && now < eviction->second.time + kCounterpartRejoinTime &&
+         CountEvictedCounterparts(node) > 0;
+}
+
+std::vector<NodeId> FailureDetector::ListNodesToProbe(Incarnation prober, TimePoint now) const {
+  const auto entry = members_.find(prober);
+  if (entry == members_.end() || !entry->second.is_controller) return {};
+  std::set<NodeId> nodes;
+  for (const Report& report : ListReports(now)) {
+    // Every probe is reported once, so first reports would cause further probes without end.
+    if (report.age <= 0s) continue;
+    nodes.insert({members_.at(report.reporter).node, members_.at(report.peer).node});
+  }
+  nodes.erase(entry->second.node);
+  if (nodes.size() > kMaxProbedNodeCount) return {};
+  return {nodes.begin(), nodes.end()};
 }
 
 }  // namespace wutong::cluster

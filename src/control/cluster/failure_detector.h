@@ -50,6 +50,11 @@ class FailureDetector {
   bool MayJoin(NodeId node, TimePoint now) const;
   // The other ends of the reports for which `node` was evicted, unless it has joined since.
   std::vector<NodeId> ListUnreachedPeers(NodeId node) const;
+  // Whether `node` has just been evicted, and a node that could not rejoin beside it has yet to.
+  bool IsCounterpartReturning(NodeId node, TimePoint now) const;
+  // If `prober` is a controller: the ends of the few lasting reports. A faulty end then gets more
+  // reports than the healthy one, even if it calls no further peer.
+  std::vector<NodeId> ListNodesToProbe(Incarnation prober, TimePoint now) const;
 
  private:
   struct Member {
@@ -76,6 +81,7 @@ class FailureDetector {
   };
   struct Eviction {
     int count = 0;
+    TimePoint time;
     TimePoint rejoin_time;
     std::vector<NodeId> unreached_peers;
   };

@@ -6,6 +6,7 @@
 #include "cluster/compression.h"
 #include "cluster/feature_level.h"
 #include "cluster/local_disks.h"
+#include "cluster/map_lineage.h"
 #include "runtime/combinators.h"
 
 namespace wutong::cluster {
@@ -50,7 +51,8 @@ Task<Result<std::unique_ptr<Membership>>> TryJoin(rpc::RpcEndpoint& rpc, const J
                                                   uint64_t join_id, TimePoint start_time,
                                                   bool& has_reached_peers) {
   auto link = std::make_unique<ControllerLink>(rpc, options.controllers);
-  const WatchMapResponse fetched = CO_TRY(co_await link->Call({}, WatchMapRequest{}));
+  const WatchMapResponse fetched =
+      CO_TRY(co_await link->Call({}, WatchMapRequest{.join_id = join_id}));
   ClusterMap map = CO_TRY(DecodeSnapshot(CO_TRY(DecompressBuffer(fetched.snapshot))));
   CO_TRY(CheckFeatureLevel(map, rpc::SupportedVersions::feature_levels));
   JoinRequest request{
@@ -74,9 +76,7 @@ Task<Result<std::unique_ptr<Membership>>> TryJoin(rpc::RpcEndpoint& rpc, const J
       previous && !previous->groups.empty() && (!persisted || persisted->epoch < previous->epoch)) {
     persisted = *previous;
   }
-  if (persisted && persisted->cluster_id == map.cluster_id && persisted->epoch <= map.epoch) {
-    persisted.reset();
-  }
+  if (persisted && IsAncestor(*persisted, map)) persisted.reset();
   request.disks = options.disks->DeclareForJoin();
 
   request.process = options.process;
@@ -89,6 +89,10 @@ Task<Result<std::unique_ptr<Membership>>> TryJoin(rpc::RpcEndpoint& rpc, const J
     has_reached_peers = co_await ProbePeers(rpc, admission.peers_to_probe);
   }
   if (admission.incarnation == 0) co_return nullptr;
+  // The controller has rejected that history, which would outrank the maps that are saved next.
+  if (options.map_storage != nullptr && persisted && persisted->epoch >= admission.epoch) {
+    co_await ReplacePersistedMap(*options.map_storage, map);
+  }
   // The controller stores these counters before it grants a lease.
   co_await options.disks->RaiseWriteCounters(admission.tick);
   auto member = std::make_unique<ClusterMember>(co_await GetCurrentLoop(), rpc, std::move(link),

@@ -21,6 +21,11 @@ class MapStorage {
   virtual Task<Result<Buffer>> Load(std::string name) = 0;
   // Replaces the contents of `name`, atomically and durably. A cancelled call may take effect.
   virtual Task<Result<>> Save(std::string name, Buffer contents) = 0;
+  // Writes the start of `name` durably, but not atomically. The file has reserved space after its
+  // contents, so that later calls succeed on a full disk.
+  virtual Task<Result<>> Overwrite(std::string name, Buffer contents) {
+    return Save(std::move(name), std::move(contents));
+  }
 };
 
 struct JoinOptions {

@@ -116,7 +116,9 @@ Result<> RegisterNodeKey(ClusterMap& map, KeyRegistration registration) {
   }
   TRY(CheckIdentityIsFree(map, registration));
   if (registration.has_default_role) {
-    record.is_controller = IsControllerNeeded(map.keyring, registration.name);
+    // The name's member of the consensus store would otherwise stay down permanently.
+    record.is_controller = (entry != records.end() && entry->second.is_controller) ||
+                           IsControllerNeeded(map.keyring, registration.name);
   }
   SetRecord(map.keyring, registration.name, std::move(record));
   return {};

@@ -75,6 +75,7 @@ MapDelta ComputeDelta(const ClusterMap& base, const ClusterMap& target) {
                  .disks = CompareRecords(base.disks, target.disks),
                  .keyring_version = target.keyring.version};
   if (base.feature_level != target.feature_level) delta.feature_level = target.feature_level;
+  if (base.lineage != target.lineage) delta.lineage = target.lineage;
   if (base.keyring != target.keyring) {
     delta.keys = CompareRecords(base.keyring.records, target.keyring.records);
   }
@@ -98,6 +99,7 @@ void ApplyDelta(const MapDelta& delta, ClusterMap& map) {
   map.feature_level = delta.feature_level.value_or(map.feature_level);
   map.keyring.version = delta.keyring_version;
   ApplyRecords(delta.keys, map.keyring.records);
+  if (delta.lineage) map.lineage = *delta.lineage;
   map.groups.resize(delta.group_count);
   for (const auto& [id, group] : delta.groups) map.groups[id] = group;
 }

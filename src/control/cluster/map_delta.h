@@ -11,6 +11,7 @@ namespace wutong::cluster {
 // The records that differ between two maps. A snapshot is the delta from the empty map.
 struct MapDelta {
   static constexpr uint8_t kFormatTag = 0x16;
+  static constexpr size_t kBaseFieldCount = 14;
 
   Epoch base_epoch = 0;
   Epoch epoch = 0;
@@ -27,7 +28,9 @@ struct MapDelta {
   std::optional<uint32_t> feature_level;
   uint64_t keyring_version = 0;
   std::vector<std::pair<std::string, std::optional<KeyRecord>>> keys;
+  std::optional<std::vector<LineageSegment>> lineage;
 
+  // A new `lineage` alone needs no epoch.
   bool HasRecords() const {
     return !nodes.empty() || !incarnations.empty() || !groups.empty() || !disks.empty() ||
            feature_level || !keys.empty();

@@ -1,5 +1,7 @@
 #include "cluster/map_persister.h"
 
+#include <array>
+
 #include "base/checksum.h"
 #include "cluster/map_delta.h"
 
@@ -8,7 +10,11 @@ namespace {
 
 constexpr char kSnapshotName[] = "map";
 constexpr char kDeltasName[] = "map-deltas";
-constexpr char kNextSnapshotName[] = "map-next";
+constexpr char kNextSnapshotName[] = "map-next";  // Where earlier releases save the next map.
+// Two copies of the next map, so that a torn write leaves one.
+constexpr std::array kReservedSnapshotNames = {"map-reserved-0", "map-reserved-1"};
+constexpr std::array kSnapshotNames = {kSnapshotName, kNextSnapshotName, kReservedSnapshotNames[0],
+                                       kReservedSnapshotNames[1]};
 constexpr char kSealName[] = "disk-seal";
 // Coalesces bursts of epochs, which every node would otherwise flush one by one.
 constexpr Duration kMinSaveInterval = 1s;
@@ -27,14 +33,22 @@ struct Format1Seal {
   DiskSeal seal;
 };
 
+Buffer AddChecksum(const Buffer& contents) {
+  return Encode(ComputeCrc32c(contents.GetView()), contents);
+}
+
 Task<Result<>> SaveWithChecksum(MapStorage& storage, std::string name, const Buffer& contents) {
-  return storage.Save(std::move(name), Encode(ComputeCrc32c(contents.GetView()), contents));
+  return storage.Save(std::move(name), AddChecksum(contents));
 }
 
 Task<Result<Buffer>> LoadWithChecksum(MapStorage& storage, std::string name) {
-  const auto [checksum, contents] =
-      CO_TRY(Decode<std::pair<uint32_t, Buffer>>(CO_TRY(co_await storage.Load(name))));
-  if (checksum != ComputeCrc32c(contents.GetView())) {
+  // A file that is overwritten in place has further bytes.
+  Decoder decoder(CO_TRY(co_await storage.Load(name)));
+  uint32_t checksum = 0;
+  Buffer contents;
+  decoder.Read(checksum);
+  decoder.Read(contents);
+  if (contents.empty() || checksum != ComputeCrc32c(contents.GetView())) {
     co_return MakeError(ErrorCode::kCorrupt, "file {:?} has a wrong checksum", name);
   }
   co_return contents;
@@ -55,7 +69,20 @@ Task<std::optional<ClusterMap>> LoadSnapshot(MapStorage& storage, std::string na
 }  // namespace
 
 Task<Result<>> PersistNextMap(MapStorage& storage, const ClusterMap& map) {
-  return SaveWithChecksum(storage, kNextSnapshotName, EncodeSnapshot(map));
+  const Buffer contents = AddChecksum(EncodeSnapshot(map));
+  for (const char* name : kReservedSnapshotNames)
+    CO_TRY(co_await storage.Overwrite(name, contents));
+  co_return {};
+}
+
+Task<> ReplacePersistedMap(MapStorage& storage, const ClusterMap& map) {
+  Result<> result =
+      co_await SaveWithChecksum(storage, kDeltasName, EncodeTagged(PersistedDeltas()));
+  for (const char* name : kSnapshotNames) {
+    if (result) result = co_await SaveWithChecksum(storage, name, EncodeSnapshot(map));
+  }
+  if (!result)
+    Log(LogLevel::kWarning, "cannot replace the persisted map: {}", result.error().message);
 }
 
 Task<Result<>> SaveDiskSeals(MapStorage& storage, const DiskSeals& seals) {
@@ -70,9 +97,11 @@ Task<Result<DiskSeals>> LoadDiskSeals(MapStorage& storage) {
 }
 
 Task<std::optional<ClusterMap>> LoadPersistedMap(MapStorage& storage) {
-  std::optional<ClusterMap> map = co_await LoadSnapshot(storage, kSnapshotName);
-  std::optional<ClusterMap> next_map = co_await LoadSnapshot(storage, kNextSnapshotName);
-  if (!map || (next_map && next_map->epoch > map->epoch)) map = std::move(next_map);
+  std::optional<ClusterMap> map;
+  for (const char* name : kSnapshotNames) {
+    std::optional<ClusterMap> snapshot = co_await LoadSnapshot(storage, name);
+    if (!map || (snapshot && snapshot->epoch > map->epoch)) map = std::move(snapshot);
+  }
   if (!map) co_return std::nullopt;
   const Result<Buffer> encoded = co_await LoadWithChecksum(storage, kDeltasName);
   const auto persisted = DecodeTagged<PersistedDeltas>(encoded.value_or(Buffer()));

@@ -13,6 +13,9 @@ Task<std::optional<ClusterMap>> LoadPersistedMap(MapStorage& storage);
 // Saves a map that the node is about to install. Independent of a MapPersister of `storage`.
 Task<Result<>> PersistNextMap(MapStorage& storage, const ClusterMap& map);
 
+// Overwrites every saved map and delta, whatever its epoch. Logs a failure.
+Task<> ReplacePersistedMap(MapStorage& storage, const ClusterMap& map);
+
 // States that the attachment of `attach_epoch` has ended, and that `write_counter` covers all the
 // writes that the disk acknowledged in it. A merge can then rely on this disk alone.
 struct DiskSeal {

@@ -1,67 +1,159 @@
 #include "cluster/map_verifier.h"
 
+#include <set>
+
 #include "base/safety_rules.h"
 #include "cluster/generation.h"
+#include "cluster/map_lineage.h"
 
 namespace wutong::cluster {
 namespace {
 
 // How long the controller waits for nodes, which may be gone permanently.
 constexpr Duration kNodeTimeout = 30s;
+// A node that is not admitted repeats its request at least twice in this time.
+constexpr Duration kRequestLifetime = 12s;
 // Nodes persist each epoch within seconds and the tick within an hour; this many ticks are 12 days.
 constexpr uint64_t kCounterJump = uint64_t{1} << 20;
 
+enum class MapChoice : uint8_t { kCurrent, kOffered, kNeither };
+
+// Returns the map whose history has every write that either history has acknowledged.
+MapChoice ChooseMap(const ClusterMap& current, const ClusterMap& offered) {
+  if (current.groups.empty()) return MapChoice::kOffered;
+  const Epoch shared_epoch = FindLastSharedEpoch(current, offered);
+  if (shared_epoch == current.epoch && offered.epoch > current.epoch) return MapChoice::kOffered;
+  if (!MayHaveWrittenAfter(offered, shared_epoch)) return MapChoice::kCurrent;
+  return MayHaveWrittenAfter(current, shared_epoch) ? MapChoice::kNeither : MapChoice::kOffered;
+}
+
 }  // namespace
 
+size_t CountRequiredGroups(const std::vector<DiskDeclaration>& disks) {
+  size_t count = 0;
+  for (const DiskDeclaration& disk : disks) {
+    if (disk.state != DiskState::kOnline || disk.status.groups.empty()) continue;
+    count = std::max<size_t>(count, disk.status.groups.back().first + 1);
+  }
+  return count;
+}
+
 Result<> MapVerifier::RecordJoin(const JoinRequest& request, TimePoint now) {
-  const ClusterMap& newest = newer_map_ ? *newer_map_ : stored_;
+  const std::string& name = request.identity.name;
+  diverged_nodes_.erase(name);
   if (const auto& map = request.persisted_map; map && IsRuleEnabled("nodes_persist_map")) {
+    const ClusterMap& newest = GetNewestMap();
     if (map->cluster_id != newest.cluster_id && !newest.groups.empty()) {
       return MakeError(ErrorCode::kInvalidArgument,
-                       "the disk of node {:?} belongs to cluster {:016x}, not to {:016x}",
-                       request.identity.name, map->cluster_id, newest.cluster_id);
+                       "the disk of node {:?} belongs to cluster {:016x}, not to {:016x}", name,
+                       map->cluster_id, newest.cluster_id);
     }
-    if (map->epoch > newest.epoch || newest.groups.empty()) {
-      if (!newer_map_) {
-        lease_expiry_time_ = now + AddDriftMargin(kLeaseDuration);
-        first_request_time_ = now;
-      }
-      newer_map_ = map;
-      is_verified_ = false;
-    }
+    ConsiderMap(request, now);
   }
-  // An empty store admits a node that has no map, before a node that has one asks to join.
-  if (!is_verified_ || stored_.groups.empty()) requesting_names_.insert(request.identity.name);
+  requests_[name] = {now, CountRequiredGroups(request.disks)};
   if (!is_verified_) first_request_time_ = first_request_time_.value_or(now);
   return {};
 }
 
+// Writes are on the disks of storage nodes, so in a conflict only their maps count.
+void MapVerifier::ConsiderMap(const JoinRequest& request, TimePoint now) {
+  const ClusterMap& map = request.persisted_map.value();
+  const bool is_storage_node = !request.disks.empty();
+  highest_offered_epoch_ = std::max(highest_offered_epoch_, map.epoch);
+  MapChoice choice = ChooseMap(stored_, map);
+  if (choice == MapChoice::kOffered && newer_map_) {
+    choice = ChooseMap(*newer_map_, map);
+    if (choice == MapChoice::kNeither && is_storage_node && !is_newer_map_from_storage_node_) {
+      choice = MapChoice::kOffered;
+    }
+  }
+  if (choice == MapChoice::kNeither) {
+    Log(LogLevel::kWarning, "node {:?} has a map of another history, with epoch {}; {}",
+        request.identity.name, map.epoch,
+        is_storage_node ? "renewing no lease, see 'wutong status'" : "ignoring it");
+    if (is_storage_node) diverged_nodes_[request.identity.name] = now;
+  }
+  if (choice != MapChoice::kOffered) return;
+  if (!newer_map_) {
+    lease_expiry_time_ = now + AddDriftMargin(kLeaseDuration);
+    first_request_time_ = now;
+  }
+  newer_map_ = map;
+  is_newer_map_from_storage_node_ = is_storage_node;
+  is_verified_ = false;
+}
+
+std::vector<std::string> MapVerifier::ListAbsentNewNodes() const {
+  if (keyring_ == nullptr) return {};
+  std::set<std::string> names;
+  for (const auto& [name, record] : keyring_->GetKeyring().records) {
+    if (!requests_.contains(name)) names.insert(name);
+  }
+  for (const auto& [id, node] : GetNewestMap().nodes) names.erase(node.name);
+  return {names.begin(), names.end()};
+}
+
+std::vector<std::string> MapVerifier::ListNodesBeyondMap() const {
+  std::vector<std::string> names;
+  for (const auto& [name, request] : requests_) {
+    if (request.required_group_count > GetNewestMap().groups.size()) names.push_back(name);
+  }
+  return names;
+}
+
+std::vector<std::string> MapVerifier::ListAwaitedFounders() const {
+  return GetNewestMap().nodes.empty() ? ListAbsentNewNodes() : std::vector<std::string>();
+}
+
+bool MapVerifier::IsAwaitingFirstMap() const {
+  return stored_.nodes.empty() && !(ListAwaitedFounders().empty() && ListNodesBeyondMap().empty());
+}
+
+MapProblems MapVerifier::GetProblems() const {
+  MapProblems problems{.awaited_nodes = ListAwaitedFounders(),
+                       .nodes_beyond_map = ListNodesBeyondMap()};
+  for (const auto& [name, time] : diverged_nodes_) problems.diverged_nodes.push_back(name);
+  return problems;
+}
+
 bool MapVerifier::HasEnoughJoinRequests() const {
   // Once epochs are known to be lost, any node that was running may be the only one with the last.
+  const auto is_absent = [this](const auto& entry) {
+    return entry.second.incarnation != 0 && !requests_.contains(entry.second.name);
+  };
   if (newer_map_ && IsRuleEnabled("restore_waits_for_all_nodes") &&
-      std::ranges::any_of(newer_map_->nodes, [this](const auto& entry) {
-        return entry.second.incarnation != 0 && !requesting_names_.contains(entry.second.name);
-      })) {
+      (std::ranges::any_of(newer_map_->nodes, is_absent) || !ListAbsentNewNodes().empty())) {
     return false;
   }
   int margin = 0;
-  const ClusterMap& map = newer_map_ ? *newer_map_ : stored_;
+  const ClusterMap& map = GetNewestMap();
   for (const auto& [id, node] : map.nodes) {
-    if (map.HasDisk(id)) margin += requesting_names_.contains(node.name) ? 1 : -1;
+    if (map.HasDisk(id)) margin += requests_.contains(node.name) ? 1 : -1;
   }
   return margin > 0;
 }
 
 std::optional<ClusterMap> MapVerifier::Update(TimePoint now) {
+  std::erase_if(diverged_nodes_,
+                [now](const auto& entry) { return now > entry.second + kRequestLifetime; });
+  std::erase_if(requests_, [&](const auto& entry) {
+    // An empty store may admit a node that has no map, before a node that has one asks to join.
+    const bool is_counted = (!is_verified_ || stored_.groups.empty()) &&
+                            entry.second.required_group_count <= GetNewestMap().groups.size();
+    return !is_counted && now > entry.second.time + kRequestLifetime;
+  });
   if (is_verified_ || !first_request_time_) return std::nullopt;
+  if (HasDivergedNode() || !ListNodesBeyondMap().empty()) return std::nullopt;
   if (now < *first_request_time_ + kNodeTimeout && !HasEnoughJoinRequests()) return std::nullopt;
   if (newer_map_ && now < lease_expiry_time_) return std::nullopt;
   is_verified_ = true;
-  requesting_names_.clear();
+  requests_.clear();
   std::optional<ClusterMap> map = std::exchange(newer_map_, std::nullopt);
   if (map) {
-    map->epoch = std::max(map->epoch, stored_.epoch) + kCounterJump;
+    const Epoch base_epoch = map->epoch;
+    map->epoch = std::max(highest_offered_epoch_, stored_.epoch) + kCounterJump;
     if (stored_.groups.empty()) map->epoch = GetNextGenerationEpoch(map->epoch);
+    BeginLineageSegment(*map, base_epoch, term_id_);
     map->tick = std::max(map->tick, stored_.tick) + kCounterJump;
     map->last_incarnation =
         std::max(map->last_incarnation, stored_.last_incarnation) + kCounterJump;

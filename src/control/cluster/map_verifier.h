@@ -1,20 +1,26 @@
 #pragma once
 
+#include <map>
 #include <optional>
-#include <set>
 #include <string>
 
 #include "cluster/protocol.h"
 
 namespace wutong::cluster {
 
+// The number of groups that a map needs to describe everything on the online ones of `disks`.
+size_t CountRequiredGroups(const std::vector<DiskDeclaration>& disks);
+
 // Finds out whether the consensus store has lost committed epochs, by comparing its map with those
 // that the nodes have persisted. The controller changes no map that is not verified.
 class MapVerifier {
  public:
-  // `stored` is the committed map, and must outlive this object.
-  explicit MapVerifier(const ClusterMap& stored)
-      : stored_(stored), is_verified_(stored.groups.empty()) {}
+  // `stored` is the committed map. It and `keyring`, which may be null, must outlive this object.
+  MapVerifier(const ClusterMap& stored, const LocalKeyring* keyring, uint64_t term_id)
+      : stored_(stored),
+        keyring_(keyring),
+        term_id_(term_id),
+        is_verified_(stored.groups.empty()) {}
 
   // Fails with kInvalidArgument if the node belongs to another cluster.
   Result<> RecordJoin(const JoinRequest& request, TimePoint now);
@@ -25,18 +31,39 @@ class MapVerifier {
   // expired. Its epoch, tick and incarnation counters exceed any that the lost epochs used.
   std::optional<ClusterMap> Update(TimePoint now);
 
-  bool IsVerified() const { return is_verified_; }
-  // No lease may be renewed while this holds.
-  bool IsRestorePending() const { return newer_map_.has_value(); }
+  bool IsVerified() const { return is_verified_ && !HasDivergedNode(); }
+  // Whether a storage node asks to join with a map of another history, and both may have written.
+  bool HasDivergedNode() const { return !diverged_nodes_.empty(); }
+  bool MayRenewLeases() const { return !newer_map_ && !HasDivergedNode(); }
+  // An empty store may be that of a takeover. It is that of a new cluster once every node of the
+  // keyring has asked to join, without a map and without data.
+  bool IsAwaitingFirstMap() const;
+  MapProblems GetProblems() const;
 
  private:
+  struct Request {
+    TimePoint time;
+    size_t required_group_count = 0;
+  };
+
+  const ClusterMap& GetNewestMap() const { return newer_map_ ? *newer_map_ : stored_; }
+  void ConsiderMap(const JoinRequest& request, TimePoint now);
+  // The nodes of the keyring that the newest map lacks, and that have not asked to join.
+  std::vector<std::string> ListAbsentNewNodes() const;
+  std::vector<std::string> ListAwaitedFounders() const;
+  std::vector<std::string> ListNodesBeyondMap() const;
   bool HasEnoughJoinRequests() const;
 
   const ClusterMap& stored_;
+  const LocalKeyring* keyring_;
+  uint64_t term_id_;
   bool is_verified_;
-  std::set<std::string> requesting_names_;
+  std::map<std::string, Request> requests_;          // The latest of each node.
+  std::map<std::string, TimePoint> diverged_nodes_;  // With the time of the latest request.
   std::optional<TimePoint> first_request_time_;
   std::optional<ClusterMap> newer_map_;
+  bool is_newer_map_from_storage_node_ = false;
+  Epoch highest_offered_epoch_ = 0;
   TimePoint lease_expiry_time_;
 };
 

@@ -1,5 +1,7 @@
 #include "cluster/node_reports.h"
 
+#include <set>
+
 #include "base/checksum.h"
 #include "base/safety_rules.h"
 
@@ -24,6 +26,32 @@ ClusterSpace ComputeSpace(const ClusterMap& map, const SpaceLedger& ledger) {
     used_bytes += FindGroupBytes(map, ledger, id).value_or(0);
   }
   return {std::max<uint64_t>(ledger.GetUsableBytes(), used_bytes), used_bytes};
+}
+
+void CheckFailureDomains(const ClusterMap& map, const SpaceLedger& ledger, ClusterStatus& status) {
+  // A write needs two domains, so a third must remain when one stops.
+  constexpr size_t kFaultTolerantDomainCount = 3;
+  std::set<uint32_t> domains;
+  std::set<uint32_t> undrained_domains;
+  for (const DiskAccount& disk : ledger.GetAccounts()) {
+    if (disk.is_online) domains.insert(disk.domain);
+    if (disk.is_online && !disk.is_draining) undrained_domains.insert(disk.domain);
+  }
+  status.is_spare_domain_drained = domains.size() >= kFaultTolerantDomainCount &&
+                                   undrained_domains.size() < kFaultTolerantDomainCount;
+  bool is_degraded = status.is_spare_domain_drained;
+  for (size_t id = 0; id < map.groups.size(); ++id) {
+    DiskList disks;  // One of each domain.
+    for (const Replica& replica : map.groups[id].write_set) {
+      if (replica.is_complete && !ledger.SharesDomain(replica.disk, disks)) {
+        disks.push_back(replica.disk);
+      }
+    }
+    if (!map.IsHealthy(id) || disks.size() >= map.replica_count) continue;
+    ++status.shared_domain_group_count;
+    is_degraded |= disks.size() < domains.size();
+  }
+  if (is_degraded) status.health = std::max(status.health, ClusterHealth::kDegraded);
 }
 
 }  // namespace
@@ -75,7 +103,8 @@ void NodeReports::Summarize(const ClusterMap& map, const PlacementInputs& inputs
   utilization_checksum_ = ComputeCrc32c(utilization);
 }
 
-ClusterStatus NodeReports::MakeStatus(const ClusterMap& map, const PlacementInputs& inputs) const {
+ClusterStatus NodeReports::MakeStatus(const ClusterMap& map, const PlacementInputs& inputs,
+                                      size_t voter_count) const {
   const SpaceLedger ledger(map, inputs);
   ClusterStatus status{.health = ComputeHealth(map),
                        .epoch = map.epoch,
@@ -129,6 +158,8 @@ ClusterStatus NodeReports::MakeStatus(const ClusterMap& map, const PlacementInpu
       status.pending_recoveries.push_back({incarnation, record});
     }
   }
+  CheckFailureDomains(map, ledger, status);
+  status.voter_count = voter_count;
   if (IsVoterMissing(status)) status.health = std::max(status.health, ClusterHealth::kDegraded);
   return status;
 }

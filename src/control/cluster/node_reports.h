@@ -29,7 +29,8 @@ class NodeReports {
     return checksum == utilization_checksum_ ? Buffer() : utilization_;
   }
 
-  ClusterStatus MakeStatus(const ClusterMap& map, const PlacementInputs& inputs) const;
+  ClusterStatus MakeStatus(const ClusterMap& map, const PlacementInputs& inputs,
+                           size_t voter_count = 0) const;
 
  private:
   struct Report {

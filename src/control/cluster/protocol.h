@@ -54,7 +54,7 @@ struct JoinRequest {
   Epoch fetched_epoch = 0;
   std::vector<DiskDeclaration> disks;
   Incarnation oldest_awaited_incarnation = 0;
-  // The node's persisted map, if it is later than the fetched one or of another cluster.
+  // The node's persisted map, unless the fetched one descends from it.
   std::optional<ClusterMap> persisted_map;
   bool has_reached_peers = false;  // The `peers_to_probe` of the previous response.
   ProcessToken process = ProcessToken::kNone;
@@ -62,6 +62,8 @@ struct JoinRequest {
 };
 
 struct HeartbeatResponse {
+  static constexpr size_t kBaseFieldCount = 6;
+
   Duration lease_duration{};  // From when the heartbeat was sent; 0 if it is not renewed.
   Epoch epoch = 0;            // The renewal is usable once this epoch is installed.
   uint64_t tick = 0;
@@ -69,6 +71,8 @@ struct HeartbeatResponse {
   ClusterSpace space;
   // One byte per DiskId, as from EncodeUtilization. Empty if the node has the current value.
   Buffer utilization;
+  // The receiver probes these, to show which end of a failed link is faulty.
+  std::vector<NodeId> nodes_to_probe;
 };
 
 struct HeartbeatRequest {
@@ -99,8 +103,10 @@ struct WatchMapRequest {
   static constexpr rpc::MethodId kMethod = 3;
   using Response = WatchMapResponse;
   static constexpr Duration kMaxWait = 30s;
+  static constexpr size_t kBaseFieldCount = 1;
 
   Epoch epoch = 0;
+  uint64_t join_id = 0;  // Set by a node that fetches the map in order to join.
 };
 
 struct ChangeMapRequest {

@@ -85,6 +85,21 @@ bool MayVoteWithSavedData(const std::string& name, const ClusterMap& saved_map, 
              : IsConfirmedByMostNodes(name, saved_map, reports);
 }
 
+bool IsStopRecordSufficient(const std::string& name, const ClusterMap& saved_map,
+                            const std::vector<VoterReport>& reports) {
+  std::set<std::string_view> witnesses;
+  for (const VoterReport& report : reports) {
+    if (report.cluster_id != saved_map.cluster_id) continue;
+    const auto join = report.join_epochs.find(name);
+    if (join != report.join_epochs.end() && join->second > saved_map.epoch) return false;
+    witnesses.insert(report.name);
+  }
+  // Every write is acknowledged by two storage nodes.
+  return std::ranges::count_if(saved_map.nodes, [&](const auto& entry) {
+           return !witnesses.contains(entry.second.name) && saved_map.HasDisk(entry.first);
+         }) < 2;
+}
+
 VoterAdmission::VoterAdmission(EventLoop& loop, rpc::RpcEndpoint& rpc, std::string name,
                                ConsensusMember* member, Sources sources)
     : rpc_(rpc),
@@ -99,6 +114,10 @@ void VoterAdmission::RecordMap(const ClusterMap& map) {
   if (map.epoch <= own_report_.epoch || map.groups.empty()) return;
   own_report_.cluster_id = map.cluster_id;
   own_report_.epoch = map.epoch;
+  own_report_.join_epochs.clear();
+  for (const NodeRecord& node : map.nodes | std::views::values) {
+    if (node.is_controller) own_report_.join_epochs[node.name] = node.join_epoch;
+  }
 }
 
 Task<> VoterAdmission::Run() {
@@ -114,7 +133,7 @@ Task<> VoterAdmission::Run() {
   for (Duration interval = kMinCheckInterval;; co_await Sleep(interval)) {
     const ClusterMap* map = sources_.find_installed_map();
     if (member_->GetState() == VoterState::kUnproven) {
-      if (co_await CheckSavedData(saved_map)) member_->TrustData();
+      co_await CheckSavedData(saved_map);
     } else if (map != nullptr && map->epoch > saved_map.epoch) {
       saved_map = {.epoch = map->epoch, .nodes = map->nodes, .cluster_id = map->cluster_id};
       RecordMap(*map);
@@ -123,7 +142,7 @@ Task<> VoterAdmission::Run() {
   }
 }
 
-Task<bool> VoterAdmission::CheckSavedData(const ClusterMap& saved_map) {
+Task<> VoterAdmission::CheckSavedData(const ClusterMap& saved_map) {
   std::vector<Address> addresses = sources_.list_controllers();
   for (const NodeRecord& node : saved_map.nodes | std::views::values) {
     if (!node.is_controller) addresses.push_back(node.address);
@@ -136,7 +155,10 @@ Task<bool> VoterAdmission::CheckSavedData(const ClusterMap& saved_map) {
   for (auto& [name, report] : std::exchange(received_reports_, {})) {
     if (name != own_report_.name) reports.push_back(std::move(report));
   }
-  co_return MayVoteWithSavedData(own_report_.name, saved_map, member_->GetMemberCount(), reports);
+  member_->SetStopRecordSufficient(IsStopRecordSufficient(own_report_.name, saved_map, reports));
+  if (MayVoteWithSavedData(own_report_.name, saved_map, member_->GetMemberCount(), reports)) {
+    member_->TrustData();
+  }
 }
 
 Task<Result<VoterReport>> VoterAdmission::HandleRequest(rpc::CallHeader /*header*/,

@@ -16,13 +16,15 @@ namespace wutong::cluster {
 
 enum class VoterState : uint8_t {
   kNotController,
-  kJoining,   // It has no data, or is catching up as a learner.
+  kJoining,   // It has no data, or that of a learner.
   kUnproven,  // It has data that may be old, and does not run.
   kStarting,  // It runs and votes, but has not been part of a quorum yet.
   kVoting,
 };
 
 struct VoterReport {
+  static constexpr size_t kBaseFieldCount = 5;
+
   std::string name;
   Address address;
   VoterState state = VoterState::kNotController;
@@ -30,6 +32,8 @@ struct VoterReport {
   // are 0 without a map.
   uint64_t cluster_id = 0;
   Epoch epoch = 0;
+  // When each controller last joined, by name, according to that map.
+  std::map<std::string, Epoch> join_epochs;
 
   bool IsRunning() const { return state == VoterState::kStarting || state == VoterState::kVoting; }
   bool HasData() const { return IsRunning() || state == VoterState::kUnproven; }
@@ -54,6 +58,12 @@ Task<std::vector<VoterReport>> CollectVoterReports(rpc::RpcEndpoint& rpc,
 bool MayVoteWithSavedData(const std::string& name, const ClusterMap& saved_map, size_t member_count,
                           const std::vector<VoterReport>& reports);
 
+// Whether the member `name` may start without a quorum if other members have recorded its stop.
+// They may have been cut off while it ran again, before its disk was rolled back. So the nodes must
+// show that no write can have been acknowledged in such a run.
+bool IsStopRecordSufficient(const std::string& name, const ClusterMap& saved_map,
+                            const std::vector<VoterReport>& reports);
+
 // This machine's member of the consensus store.
 class ConsensusMember {
  public:
@@ -64,6 +74,8 @@ class ConsensusMember {
   virtual size_t GetMemberCount() const = 0;
   // Starts an unproven member with its data.
   virtual void TrustData() = 0;
+  // Passes the latest result of IsStopRecordSufficient to an unproven member.
+  virtual void SetStopRecordSufficient(bool is_sufficient) = 0;
 };
 
 // Answers VoterReportRequest, and starts `member` once the reports of other nodes allow it.
@@ -81,7 +93,7 @@ class VoterAdmission {
 
  private:
   Task<> Run();
-  Task<bool> CheckSavedData(const ClusterMap& saved_map);
+  Task<> CheckSavedData(const ClusterMap& saved_map);
   Task<Result<VoterReport>> HandleRequest(rpc::CallHeader header, VoterReportRequest request);
   void RecordMap(const ClusterMap& map);
 

@@ -65,5 +65,19 @@ TEST(VoterAdmissionTest, RefusesDataFromBeforeTakeover) {
       3, {MakeReport(1, kVoting, GetNextGenerationEpoch(kSavedEpoch)), MakeReport(2, kUnproven)}));
 }
 
+TEST(VoterAdmissionTest, StopRecordNeedsEvidenceAgainstLaterWrites) {
+  ClusterMap map{.epoch = kSavedEpoch, .cluster_id = kClusterId};
+  for (NodeId id = 0; id < 3; ++id) {
+    map.nodes[id] = {.name = std::to_string(id)};
+    map.disks[static_cast<DiskId>(id)] = {.node = id};
+  }
+  std::vector reports = {MakeReport(1, kVoting, 102)};
+  EXPECT_FALSE(IsStopRecordSufficient("0", map, reports));
+  map.disks.erase(DiskId{2});
+  EXPECT_TRUE(IsStopRecordSufficient("0", map, reports));
+  reports[0].join_epochs["0"] = 101;
+  EXPECT_FALSE(IsStopRecordSufficient("0", map, reports));
+}
+
 }  // namespace
 }  // namespace wutong::cluster

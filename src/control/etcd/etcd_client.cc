@@ -91,8 +91,9 @@ Result<std::vector<cluster::ConsensusEntry>> EtcdClient::ReadPrefix(const std::s
                         {"serializable", consistency == Consistency::kLocal}};
   Result<Json> result = Post("/v3/kv/range", request, Access::kRead);
   if (!result && consistency == Consistency::kLinearizable) {
-    TRY(CheckQuorum());
-    result = Post("/v3/kv/range", request, Access::kSlow);
+    // Other threads reorder the members, and a paused one would take the whole long timeout.
+    const host::SocketAddress controller = TRY(FindMemberWithQuorum());
+    result = PostTo({controller}, "/v3/kv/range", request, Access::kSlow);
   }
   const Json response = TRY(std::move(result));
   std::vector<cluster::ConsensusEntry> entries;
@@ -127,8 +128,9 @@ Result<> EtcdClient::WriteKey(const std::string& key, const std::optional<std::s
 
 Result<std::vector<EtcdMember>> EtcdClient::ListMembers() {
   // etcd 3.4 lists members from local state, which a linearizable read brings up to date.
-  TRY(CheckQuorum());
-  return DecodeMembers(TRY(Post("/v3/cluster/member/list", Json::object(), Access::kRead)));
+  const host::SocketAddress controller = TRY(FindMemberWithQuorum());
+  return DecodeMembers(
+      TRY(PostTo({controller}, "/v3/cluster/member/list", Json::object(), Access::kRead)));
 }
 
 Result<std::vector<EtcdMember>> EtcdClient::AddLearner(const host::SocketAddress& controller) {
@@ -203,17 +205,31 @@ Result<> EtcdClient::ClearSpaceAlarms() {
   return {};
 }
 
-Result<> EtcdClient::CheckQuorum() {
-  TRY(Post("/v3/kv/range", {{"key", absl::Base64Escape("absent")}}, Access::kRead));
-  return {};
+Result<host::SocketAddress> EtcdClient::FindMemberWithQuorum() {
+  Result<Json> result = MakeError(ErrorCode::kUnavailable, "no etcd member is known");
+  for (const host::SocketAddress& controller : GetControllers()) {
+    result = PostTo({controller}, "/v3/kv/range", {{"key", absl::Base64Escape("absent")}},
+                    Access::kRead);
+    if (result) return controller;
+  }
+  return std::unexpected(result.error());
+}
+
+std::vector<host::SocketAddress> EtcdClient::GetControllers() {
+  const std::lock_guard lock(mutex_);
+  return controllers_;
 }
 
 Result<Json> EtcdClient::Post(const std::string& path, const Json& request, Access access) {
+  return PostTo(GetControllers(), path, request, access);
+}
+
+Result<Json> EtcdClient::PostTo(const std::vector<host::SocketAddress>& controllers,
+                                const std::string& path, const Json& request, Access access) {
   const std::string body = request.dump();
   Duration timeout = kWriteTimeout + kWriteTimeoutPerKiB * (body.size() / kKiB);
   if (access == Access::kRead) timeout = kReadTimeout;
   if (access == Access::kSlow) timeout = kSlowRequestTimeout;
-  const std::vector<host::SocketAddress> controllers = (std::lock_guard(mutex_), controllers_);
   Result<Json> result = MakeError(ErrorCode::kUnavailable, "no etcd member is known");
   for (const host::SocketAddress& controller : controllers) {
     std::unique_ptr<httplib::SSLClient> connection = TakeConnection(controller);

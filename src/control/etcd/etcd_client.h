@@ -85,8 +85,12 @@ class EtcdClient {
   // All but kWrite may be repeated.
   enum class Access { kRead, kSlow, kWrite };
 
-  // Makes a small linearizable read, and leaves the member that answered first in the order.
-  Result<> CheckQuorum();
+  // Makes a small linearizable read, and returns the controller whose member answered.
+  Result<host::SocketAddress> FindMemberWithQuorum();
+  std::vector<host::SocketAddress> GetControllers();
+  Result<nlohmann::json> PostTo(const std::vector<host::SocketAddress>& controllers,
+                                const std::string& path, const nlohmann::json& request,
+                                Access access);
   Result<nlohmann::json> Post(const std::string& path, const nlohmann::json& request,
                               Access access);
   std::unique_ptr<httplib::SSLClient> TakeConnection(const host::SocketAddress& controller);

@@ -16,6 +16,7 @@ using host::SocketAddress;
 
 constexpr const char* kBootstrapFile = "bootstrap";
 constexpr const char* kTakeoverFile = "takeover";
+constexpr const char* kRejoinFile = "rejoining";
 constexpr const char* kArchiveDirectory = "data-before-takeover";
 constexpr const char* kMembersFile = "members";
 
@@ -71,6 +72,19 @@ bool EtcdDirectory::IsTakeoverPrepared() const {
 
 Result<> EtcdDirectory::EndTakeover() const {
   return host::RemoveRecursively(path_ / kTakeoverFile);
+}
+
+Result<> EtcdDirectory::BeginRejoin() const {
+  return IsRejoining() ? Result<>() : host::ReplaceFile(path_ / kRejoinFile, "1");
+}
+
+bool EtcdDirectory::IsRejoining() const {
+  return !host::ReadWholeFile(path_ / kRejoinFile).value_or("").empty();
+}
+
+// Unlike a deletion, the replacement is durable.
+Result<> EtcdDirectory::EndRejoin() const {
+  return IsRejoining() ? host::ReplaceFile(path_ / kRejoinFile, "") : Result<>();
 }
 
 std::vector<SocketAddress> EtcdDirectory::ReadMembers() const {

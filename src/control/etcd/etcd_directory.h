@@ -27,6 +27,11 @@ class EtcdDirectory {
   bool IsTakeoverPrepared() const;
   Result<> EndTakeover() const;
 
+  // Set from before the member is removed until it is promoted. Its data then gives it no vote.
+  Result<> BeginRejoin() const;
+  bool IsRejoining() const;
+  Result<> EndRejoin() const;
+
   // The voting members when this one last saw a quorum.
   std::vector<host::SocketAddress> ReadMembers() const;
   Result<> WriteMembers(const std::vector<host::SocketAddress>& members) const;

@@ -25,6 +25,12 @@ constexpr auto kRetryInterval = 100ms;
 constexpr auto kRefreshInterval = 1s;
 constexpr auto kMaxListingAge = 5s;
 constexpr auto kLearnerTimeout = 10s;
+constexpr const char* kProbeKey = "etcd-probe";
+// Counting checks as well keeps a pause of this process from restarting the member.
+constexpr auto kProgressTimeout = 6s;
+constexpr int kMinFailedCheckCount = 3;
+// The other members elect a leader in this time.
+constexpr auto kRestartDelay = 1500ms;
 
 // Returns false if a stop was requested.
 bool SleepUnlessStopped(Duration duration, const std::stop_token& stop) {
@@ -47,6 +53,14 @@ Result<> ReclaimSpace(EtcdClient& own_member, int64_t quota_bytes) {
   return own_member.ClearSpaceAlarms();
 }
 
+// Fails unless the member answers and, if it is the leader, commits a write. etcd sends heartbeats
+// and log entries on separate connections, so a leader that replicates nothing keeps its role.
+Result<> CheckProgress(EtcdClient& own_member) {
+  const EtcdMemberStatus status = TRY(own_member.GetMemberStatus());
+  if (!status.is_leader || status.has_space_alarm) return {};
+  return own_member.WriteKey(kProbeKey, std::nullopt);
+}
+
 }  // namespace
 
 class EtcdSupervisor::Store final : public cluster::ConsensusStore {
@@ -64,6 +78,7 @@ class EtcdSupervisor::Store final : public cluster::ConsensusStore {
     });
   }
   void Abandon() override { supervisor_.is_store_obsolete_ = true; }
+  size_t GetVoterCount() const override { return supervisor_.GetMemberCount(); }
 
  private:
   EtcdSupervisor& supervisor_;
@@ -83,8 +98,8 @@ EtcdSupervisor::EtcdSupervisor(EtcdOptions options, TlsFiles tls_files)
       tls_files_(std::move(tls_files)),
       client_(std::make_shared<EtcdClient>(tls_files_, std::vector<SocketAddress>())),
       trusted_keys_(options_.keys.trusted_keys),
-      voters_(directory_.ReadMembers()),
-      state_(directory_.HasData() ? VoterState::kUnproven : VoterState::kJoining) {
+      voters_(directory_.ReadMembers()) {
+  RecordStoppedState();
   UpdateClient();
   thread_ = std::jthread([this](const std::stop_token& stop) { Run(stop); });
 }
@@ -100,7 +115,13 @@ size_t EtcdSupervisor::GetMemberCount() const {
   return voters_.size();
 }
 
-void EtcdSupervisor::TrustData() { is_data_trusted_ = state_ == VoterState::kUnproven; }
+void EtcdSupervisor::TrustData() { is_data_trusted_ = IsWaitingWithData(); }
+
+void EtcdSupervisor::RecordStoppedState() {
+  is_waiting_with_data_ = directory_.HasData();
+  state_ = is_waiting_with_data_ && !directory_.IsRejoining() ? VoterState::kUnproven
+                                                              : VoterState::kJoining;
+}
 
 std::unique_ptr<cluster::ConsensusStore> EtcdSupervisor::CreateStore() {
   return std::make_unique<Store>(*this);
@@ -146,7 +167,7 @@ void EtcdSupervisor::Run(const std::stop_token& stop) {
     const Result<InitialCluster> cluster = PrepareStart();
     const Result<> result = cluster ? RunMember(*cluster, stop) : std::unexpected(cluster.error());
     process_id_ = 0;
-    state_ = directory_.HasData() ? VoterState::kUnproven : VoterState::kJoining;
+    RecordStoppedState();
     UpdateClient();
     if (!result && std::exchange(previous_message, result.error().message) != previous_message) {
       Log(LogLevel::kWarning, "etcd member is not running: {}", previous_message);
@@ -184,7 +205,12 @@ Result<InitialCluster> EtcdSupervisor::PrepareStart() {
     return MakeError(ErrorCode::kUnavailable, "it has no data, and waits for a quorum to join");
   }
   if (is_data_trusted_) return StartWithData("other nodes or an operator have confirmed the data");
-  if (IsStopRecordedWithoutQuorum()) return StartWithData("other members have recorded its stop");
+  if (directory_.IsRejoining()) {
+    return MakeError(ErrorCode::kUnavailable, "it was a learner, and waits for a quorum to join");
+  }
+  if (is_stop_record_sufficient_ && IsStopRecordedWithoutQuorum()) {
+    return StartWithData("other members have recorded its stop");
+  }
   return MakeError(ErrorCode::kUnavailable,
                    "its data may be old, and it waits for a quorum or for more nodes to answer");
 }
@@ -192,6 +218,7 @@ Result<InitialCluster> EtcdSupervisor::PrepareStart() {
 Result<InitialCluster> EtcdSupervisor::FoundCluster(std::vector<SocketAddress> founders,
                                                     std::string token) {
   TRY(RecordVoters(founders));
+  TRY(directory_.EndRejoin());
   state_ = VoterState::kStarting;
   return InitialCluster{std::move(founders), std::move(token)};
 }
@@ -231,6 +258,7 @@ Result<InitialCluster> EtcdSupervisor::JoinAsLearner(EtcdClient& peers,
   if (self != nullptr) {
     // The record would otherwise vouch for a copy of the data that is deleted below.
     TRY(peers.WriteKey(GetStopKey(), std::nullopt));
+    TRY(directory_.BeginRejoin());
     TRY(peers.RemoveMember(*self));
   } else if (members.size() % 2 == 1) {
     const std::vector<ConsensusEntry> candidates = TRY(peers.ReadPrefix(kCandidatePrefix));
@@ -246,6 +274,7 @@ Result<InitialCluster> EtcdSupervisor::JoinAsLearner(EtcdClient& peers,
   // The data belongs to a member whose removal is committed, so no quorum depends on it.
   state_ = VoterState::kJoining;
   TRY(directory_.DeleteData());
+  TRY(directory_.BeginRejoin());
   // etcd admits one learner at a time, and one whose machine has died would block all others.
   for (const EtcdMember& member : members) {
     if (member.is_learner && &member != self) {
@@ -289,18 +318,23 @@ Result<> EtcdSupervisor::StartProcess(const InitialCluster& cluster) {
 void EtcdSupervisor::KillProcess() {
   CHECK(process_id_ > 0);
   kill(process_id_, options_.launcher_descriptor ? SIGTERM : SIGKILL);
+  kill(process_id_, SIGCONT);  // A stopped launcher would not handle SIGTERM.
   waitpid(process_id_, nullptr, 0);
 }
 
 Result<> EtcdSupervisor::RunMember(const InitialCluster& cluster, const std::stop_token& stop) {
   data_digest_.reset();
   is_store_obsolete_ = false;
+  is_waiting_with_data_ = false;
+  is_stop_record_sufficient_ = false;
   TRY(StartProcess(cluster));
   UpdateClient();
 
   EtcdClient own_member(tls_files_, {options_.address});
   Result<> result;
   bool is_listed = true;
+  TimePoint progress_time = std::chrono::steady_clock::now();
+  int failed_check_count = 0;
   do {
     if (int status = 0; waitpid(process_id_, &status, WNOHANG) != 0) {
       has_just_voted_ = IsVoting();
@@ -321,6 +355,20 @@ Result<> EtcdSupervisor::RunMember(const InitialCluster& cluster, const std::sto
     is_listed = result || result.error().code != ErrorCode::kConflict;
     if (result && IsVoting()) result = ReclaimSpace(own_member, options_.quota_bytes);
     if (!result) Log(LogLevel::kDebug, "cannot check the etcd member: {}", result.error().message);
+
+    if (const Result<> progress = IsVoting() && is_listed && !is_store_obsolete_
+                                      ? CheckProgress(own_member)
+                                      : Result<>()) {
+      progress_time = std::chrono::steady_clock::now();
+      failed_check_count = 0;
+    } else if (++failed_check_count >= kMinFailedCheckCount &&
+               std::chrono::steady_clock::now() > progress_time + kProgressTimeout) {
+      KillProcess();
+      has_just_voted_ = true;
+      SleepUnlessStopped(kRestartDelay, stop);
+      return MakeError(ErrorCode::kTimeout, "it made no progress for {} s: {}",
+                       kProgressTimeout / 1s, progress.error().message);
+    }
   } while (is_listed && !is_store_obsolete_ &&
            SleepUnlessStopped(IsVoting() ? kRefreshInterval : kStartPollInterval, stop));
 
@@ -339,16 +387,19 @@ Result<> EtcdSupervisor::RefreshMembership(EtcdClient& own_member) {
   const std::vector<EtcdMember> members = TRY(client_->ListMembers());
   const EtcdMember* self = FindSelf(members);
   if (self == nullptr) return MakeError(ErrorCode::kConflict, "etcd does not list this member");
-  last_listed_time_ = start_time;
+  // Another member may have answered.
+  if (IsVoting() && own_member.ListMembers()) last_listed_time_ = start_time;
   TRY(RecordMembers(members));
   if (self->controller != options_.address) return client_->MoveMember(*self, options_.address);
   if (IsVoting()) return {};
-  if (self->is_learner) return client_->PromoteLearner(*self);
+  if (self->is_learner) TRY(client_->PromoteLearner(*self));
+  TRY(directory_.EndRejoin());
   // The member answers once it has applied this write, and so every earlier one.
   TRY(own_member.WriteKey(GetStopKey(), std::nullopt));
   TRY(directory_.EndBootstrap());
   TRY(directory_.EndTakeover());
   UpdateClient();
+  last_listed_time_ = start_time;
   state_ = VoterState::kVoting;
   Log(LogLevel::kInfo, "etcd member is voting, as one of {}", members.size());
   return {};

@@ -16,11 +16,12 @@
 namespace wutong::etcd {
 
 // Runs this controller's etcd member as a child process, which dies with this process, and restarts
-// it when it exits. The member starts with its data only if that is known to be current: it voted
-// under this supervisor, the other members have recorded its orderly stop, or TrustData was called.
-// Otherwise it waits for a quorum of the others, discards its data and rejoins as a learner, which
-// votes only after it has caught up. A new controller waits for a second one if the number of
-// members is odd, because an even number tolerates no more failures. Thread-safe.
+// it when it exits or makes no progress. The member starts with its data only if that is known to
+// be current: it voted under this supervisor, the other members have recorded its orderly stop, or
+// TrustData was called. Otherwise it waits for a quorum of the others, discards its data and
+// rejoins as a learner, which votes only after it has caught up. A new controller waits for a
+// second one if the number of members is odd, because an even number tolerates no more failures.
+// Thread-safe.
 class EtcdSupervisor final : public cluster::ConsensusMember {
  public:
   // Returns without waiting for the member.
@@ -31,10 +32,16 @@ class EtcdSupervisor final : public cluster::ConsensusMember {
   cluster::VoterState GetState() const override { return state_; }
   size_t GetMemberCount() const override;
   void TrustData() override;
+  void SetStopRecordSufficient(bool is_sufficient) override {
+    is_stop_record_sufficient_ = is_sufficient;
+  }
+  // Whether the member does not run, and TrustData would start it.
+  bool IsWaitingWithData() const { return is_waiting_with_data_; }
 
   // Whether the child process is running and has been seen to be a voting member.
   bool IsVoting() const { return state_ == cluster::VoterState::kVoting; }
-  // Whether a quorum has also listed it in the last seconds. A takeover may have replaced it since.
+  // Whether it has also reached a quorum in the last seconds. A takeover may have replaced it
+  // since.
   bool HasVotedRecently() const;
   pid_t GetProcessId() const { return process_id_; }
   // These two work whether or not this member is running.
@@ -77,6 +84,7 @@ class EtcdSupervisor final : public cluster::ConsensusMember {
   Result<> RunMember(const InitialCluster& cluster, const std::stop_token& stop);
   // Fails with kConflict if a quorum does not list this member.
   Result<> RefreshMembership(EtcdClient& own_member);
+  void RecordStoppedState();
   Result<> RecordMembers(const std::vector<EtcdMember>& members);
   Result<> RecordVoters(std::vector<host::SocketAddress> voters);
   const EtcdMember* FindSelf(const std::vector<EtcdMember>& members) const;
@@ -95,11 +103,13 @@ class EtcdSupervisor final : public cluster::ConsensusMember {
   std::vector<host::SocketAddress> voters_;  // As in EtcdDirectory::ReadMembers.
   std::vector<EtcdMember> members_;
 
-  std::atomic<cluster::VoterState> state_;
+  std::atomic<cluster::VoterState> state_ = cluster::VoterState::kJoining;
   std::atomic<TimePoint> last_listed_time_{};
   std::atomic<pid_t> process_id_ = 0;
   std::atomic<bool> is_data_trusted_ =
       false;  // Applies to the next start, unless there is a quorum.
+  std::atomic<bool> is_stop_record_sufficient_ = false;
+  std::atomic<bool> is_waiting_with_data_ = false;
   std::atomic<bool> is_store_obsolete_ = false;
 
   // Only `thread_` uses these.

@@ -210,14 +210,54 @@ TEST_F(EtcdSupervisorTest, RecordedStopProvesDataOnlyUntilMemberRunsAgain) {
   ASSERT_EQ(ReadValue(0), "first");
   members_[1].reset();
   StartMember(2);
+  members_[2]->SetStopRecordSufficient(true);  // As VoterAdmission does.
   ASSERT_TRUE(WaitUntilVoting(2) && WriteValue(0, "second"));
 
   members_[2].reset();
   std::filesystem::remove_all(GetDirectory(2));
   std::filesystem::rename(root_ / "old", GetDirectory(2));
   StartMember(2);
+  members_[2]->SetStopRecordSufficient(true);
   EXPECT_FALSE(WaitUntil([&] { return members_[2]->GetProcessId() != 0; }, 2s));
   EXPECT_EQ(members_[2]->GetState(), cluster::VoterState::kUnproven);
+}
+
+TEST_F(EtcdSupervisorTest, HungMemberRestartsWithItsData) {
+  BootstrapCluster(3);
+  const std::string id = GetMemberId(0);
+  const pid_t pid = members_[0]->GetProcessId();
+  ASSERT_EQ(kill(pid, SIGSTOP), 0);
+  ASSERT_TRUE(WaitUntil([&] { return !members_[0]->HasVotedRecently(); }));
+  ASSERT_TRUE(WaitUntil(
+      [&] { return members_[0]->GetProcessId() != pid && members_[0]->HasVotedRecently(); }));
+  EXPECT_EQ(GetMemberId(0), id);
+}
+
+TEST_F(EtcdSupervisorTest, RepeatedReadDoesNotWaitForPausedMember) {
+  BootstrapCluster(3);
+  EtcdClient client(WriteCertificates(private_key_, "127.0.0.1", root_ / "client").value(),
+                    {addresses_[0]});
+  // Concurrent calls leave idle connections, on which a paused member accepts requests.
+  std::vector<std::jthread> readers(16);
+  for (std::jthread& reader : readers) {
+    reader = std::jthread([&] {
+      for (int i = 0; i < 10; ++i) std::ignore = client.ReadPrefix("key");
+    });
+  }
+  readers.clear();
+  ASSERT_EQ(kill(members_[0]->GetProcessId(), SIGSTOP), 0);
+  ASSERT_TRUE(WriteValue(1, "during pause"));
+
+  // Stands for other threads' failed calls, which move the working member to the end.
+  const std::jthread reorderer([&](const std::stop_token& stop) {
+    std::this_thread::sleep_for(100ms);
+    for (; !stop.stop_requested(); std::this_thread::sleep_for(100us)) {
+      client.SetControllers({addresses_[0], addresses_[1]});
+    }
+  });
+  const TimePoint start_time = std::chrono::steady_clock::now();
+  std::ignore = client.ReadPrefix("key");
+  EXPECT_LT(std::chrono::steady_clock::now() - start_time, 4s);
 }
 
 TEST_F(EtcdSupervisorTest, ClearsSpaceAlarm) {

@@ -50,7 +50,7 @@ Task<Result<monitor::Json>> SetDraining(AdminContext context, monitor::Json requ
 }
 
 Task<Result<monitor::Json>> TrustEtcdData(AdminContext context, monitor::Json /*request*/) {
-  if (context.etcd == nullptr || context.etcd->GetState() != cluster::VoterState::kUnproven) {
+  if (context.etcd == nullptr || !context.etcd->IsWaitingWithData()) {
     co_return MakeError(ErrorCode::kConflict,
                         "node {:?} has no etcd member that waits for a confirmation of its data",
                         context.config.name);
@@ -59,9 +59,13 @@ Task<Result<monitor::Json>> TrustEtcdData(AdminContext context, monitor::Json /*
   co_return monitor::Json();
 }
 
-Result<> RemoveEtcdMember(etcd::EtcdClient& client, const Address& address) {
+// Another node may have taken the address. A member has no name until its first start.
+Result<> RemoveEtcdMember(etcd::EtcdClient& client, const cluster::NodeRecord& node) {
   for (const etcd::EtcdMember& member : TRY(client.ListMembers())) {
-    if (member.controller.ToString() == address) return client.RemoveMember(member);
+    if (member.name.empty() ? member.controller.ToString() == node.address
+                            : member.name == etcd::MakeMemberName(node.name)) {
+      return client.RemoveMember(member);
+    }
   }
   return {};
 }
@@ -72,18 +76,17 @@ Task<Result<monitor::Json>> DeleteNode(AdminContext context, monitor::Json reque
   const std::string name = request.value("name", "");
   const cluster::ClusterStatus status = CO_TRY(co_await context.monitor.observer.QueryStatus());
   for (const cluster::NodeStatus& node : status.nodes) {
-    if (node.record.name != name || !node.record.is_controller || node.record.incarnation != 0) {
-      continue;
-    }
+    // A former controller may still have a member.
+    if (node.record.name != name || node.record.incarnation != 0) continue;
     if (context.etcd == nullptr) {
+      if (!node.record.is_controller) continue;
       co_return MakeError(ErrorCode::kInvalidArgument,
                           "node {:?} is a controller; run this command on another controller",
                           name);
     }
-    CO_TRY(
-        co_await RunBlocking([client = context.etcd->GetClient(), address = node.record.address] {
-          return RemoveEtcdMember(*client, address);
-        }));
+    CO_TRY(co_await RunBlocking([client = context.etcd->GetClient(), record = node.record] {
+      return RemoveEtcdMember(*client, record);
+    }));
   }
   co_return co_await ApplyChange(context.node, cluster::RemoveNode{name});
 }

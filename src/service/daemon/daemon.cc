@@ -158,6 +158,7 @@ Task<Result<>> ServeUntilStopped(real_runtime::RealEventLoop& loop, node::Node& 
                                          WaitForStopSignal(loop));
   if (!outcome || !*outcome) {
     Log(LogLevel::kWarning, "stopped before leaving the cluster; peers will replay the log");
+    co_await RunWithTimeout(node.SealDisks(), node::Node::kSealTimeout);
   }
   if (etcd == nullptr) co_return {};
   if (const Result<> result = co_await RunBlocking([etcd] { return etcd->StopAndRecord(); });

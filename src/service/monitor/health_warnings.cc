@@ -82,19 +82,44 @@ HealthWarning DescribeUnavailableGroups(const cluster::ClusterStatus& status,
           remedy.append(loss_remedy)};
 }
 
-// With an even number of controllers, one is not a member.
 std::optional<HealthWarning> CheckMajorityMargin(const cluster::ClusterStatus& status) {
   const size_t controller_count = std::ranges::count_if(
       status.nodes, [](const cluster::NodeStatus& node) { return node.record.is_controller; });
   const Names voters = SelectNodes(
       status, [](const cluster::NodeStatus& node) { return node.is_voting && node.is_responsive; });
-  if (voters.empty() || voters.size() > (controller_count + 1) / 2) return std::nullopt;
+  if (voters.empty() || voters.size() - 1 > cluster::CountConsensusMembers(status) / 2) {
+    return std::nullopt;
+  }
   return HealthWarning{"MAJORITY_AT_RISK", false,
                        fmt::format("one more controller failure stops the cluster; voting: {}",
                                    DescribeNodes(voters)),
                        controller_count < 3
                            ? "join machines until there are three controllers"
                            : "stop no voting controller, and start or replace the others"};
+}
+
+void AddMapWarnings(const cluster::ClusterStatus& status, std::vector<HealthWarning>& warnings) {
+  const auto& [awaited_nodes, nodes_beyond_map, diverged_nodes] = status.map_problems;
+  if (!awaited_nodes.empty()) {
+    warnings.push_back({"MAP_MISSING", true, "etcd is empty, and no node has offered a cluster map",
+                        "start " + DescribeNodes(awaited_nodes)});
+  } else if (!nodes_beyond_map.empty()) {
+    warnings.push_back(
+        {"MAP_MISSING", true,
+         "has data of a later cluster map than the controller's: " +
+             DescribeNodes(nodes_beyond_map),
+         "start a node that has that map, after 'wutong node rekey' if its key is refused; if none "
+         "has it, stop the listed nodes"});
+  } else if (status.group_count == 0) {
+    warnings.push_back({"CLUSTER_NOT_FORMED", true, "too few nodes with a disk have joined",
+                        "join more machines with 'wutong join', up to initial_storage_node_count"});
+  }
+  if (!diverged_nodes.empty()) {
+    warnings.push_back(
+        {"MAP_DIVERGED", true,
+         "may have writes that the cluster's history lacks: " + DescribeNodes(diverged_nodes),
+         "every mount waits until you stop the listed nodes; see 'Two histories' in the runbooks"});
+  }
 }
 
 void AddUpgradeWarnings(const cluster::ClusterStatus& status,
@@ -134,10 +159,7 @@ std::vector<HealthWarning> ListHealthWarnings(const cluster::ClusterStatus& stat
     warnings.push_back(
         {code, false, fmt::format("{}: {}", condition, DescribeNodes(names)), std::move(remedy)});
   };
-  if (status.group_count == 0) {
-    warnings.push_back({"CLUSTER_NOT_FORMED", true, "too few nodes with a disk have joined",
-                        "join more machines with 'wutong join', up to initial_storage_node_count"});
-  }
+  AddMapWarnings(status, warnings);
   if (!status.unavailable_groups.empty()) {
     warnings.push_back(DescribeUnavailableGroups(status, map));
   }

@@ -55,6 +55,21 @@ std::vector<HealthWarning> ListStorageWarnings(const cluster::ClusterStatus& sta
              config::FormatApproximateBytes(status.missing_bytes)),
          "start the nodes that are down, add disks with 'wutong disk add', or delete files"});
   }
+  if (status.shared_domain_group_count > 0) {
+    warnings.push_back(
+        {"REPLICAS_SHARE_DOMAIN", false,
+         fmt::format("{} of {} groups have their replicas in fewer than {} failure domains",
+                     status.shared_domain_group_count, status.group_count, status.replica_count),
+         "wait while they move; if this lasts, add disks in other failure domains, or delete "
+         "files"});
+  }
+  if (status.is_spare_domain_drained) {
+    warnings.push_back(
+        {"SPARE_DOMAIN_DRAINED", false,
+         "fewer than three failure domains are not drained, so writes wait while one of them is "
+         "down",
+         "stop none of their nodes before 'wutong node undrain NAME', or join another machine"});
+  }
   warn_about_disks("DISK_FAILED", "disk failed",
                    "'wutong disk list' has the cause; keep the device until health is ok, then "
                    "replace it and run 'wutong disk add PATH'",

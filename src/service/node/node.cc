@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "runtime/combinators.h"
+
 namespace wutong::node {
 namespace {
 
@@ -103,6 +105,12 @@ Task<> Node::Leave(bool waits_for_replicas) {
   if (controller_) co_await controller_->Resign();
 }
 
+Task<> Node::SealDisks() {
+  is_leaving_ = true;
+  if (incarnation_) incarnation_->membership->GetFencedEvent().Set();
+  while (incarnation_ || is_sealing_) co_await state_changed_.Wait();
+}
+
 std::vector<Address> Node::GetControllers() const {
   std::vector<Address> controllers = map_controllers_;
   for (const Address& address : options_.controllers) {
@@ -138,7 +146,8 @@ Task<Result<>> Node::Run() {
     previous_map_ = std::make_shared<cluster::ClusterMap>(incarnation_->membership->GetMap());
     is_sealing_ = true;
     EndIncarnation();
-    co_await disk_manager_.GetDisks().SaveSeals(environment_.map_storage);
+    co_await RunWithTimeout(disk_manager_.GetDisks().SaveSeals(environment_.map_storage),
+                            kSealTimeout);
     is_sealing_ = false;
     state_changed_.NotifyAll();
     Log(is_leaving_ ? LogLevel::kInfo : LogLevel::kWarning, "node {:?}: incarnation {} {}",

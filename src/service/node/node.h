@@ -67,6 +67,9 @@ struct IncarnationComponents {
 // equivalent to a process crash; cancel all calls to it and to its file system first.
 class Node {
  public:
+  // A hung system disk delays a rejoin or a stop by this much.
+  static constexpr Duration kSealTimeout = 5s;
+
   // Fails if it cannot listen. Everything else happens in the background.
   static Result<std::unique_ptr<Node>> Start(NodeEnvironment environment, NodeOptions options);
   ~Node();
@@ -81,6 +84,9 @@ class Node {
   // Makes all data durable and leaves the cluster permanently, so that no peer waits for a lease to
   // expire. Stalls through faults. No kernel may cache anything from this node.
   Task<> Leave(bool waits_for_replicas);
+  // Ends the incarnation permanently, without any peer, and saves the disks' seals. Peers then
+  // replay the log, but a merge can rely on these disks alone. For when Leave does not finish.
+  Task<> SealDisks();
 
   // Its calls stall while the node has no incarnation.
   fs::NodeFileSystem& GetFileSystem() { return *file_system_; }

@@ -287,8 +287,7 @@ bool DoesLastEpochSurviveTakeover(uint64_t seed) {
     cluster.Start(index);
   }
   cluster.GetSimulator().RunFor(15s);
-  CHECK(cluster.StartAll());
-  return HasLogGroup(cluster.GetLatestMap(), incarnation, 7);
+  return cluster.StartAll() && HasLogGroup(cluster.GetLatestMap(), incarnation, 7);
 }
 
 TEST(ColdStartTest, TakeoverKeepsEpochThatOnlyOneNodeHas) {

@@ -74,6 +74,16 @@ Result<> CheckMount(const host::Path& mount_point) {
 Result<> CheckHealth(const NodeProcess& node) {
   const monitor::Json status = TRY(node.Call("status", 10s));
   if (status.at("health") == "ok") return {};
+  // These follow from the configuration, so waiting may never end them.
+  const bool has_domain_warning =
+      std::ranges::any_of(status.at("warnings"), [](const auto& warning) {
+        return warning.at("code") == "REPLICAS_SHARE_DOMAIN" ||
+               warning.at("code") == "SPARE_DOMAIN_DRAINED";
+      });
+  if (has_domain_warning && status.at("health") == "degraded" &&
+      status.at("degraded_group_count") == 0) {
+    return {};
+  }
   return MakeError(ErrorCode::kTimeout, "the cluster's health is {}", status.value("health", ""));
 }
 

@@ -3,6 +3,7 @@
 #include <csignal>
 
 #include "cli/command.h"
+#include "cli/controller_promotion.h"
 #include "cli/key_registration.h"
 #include "cli/local_keys.h"
 #include "cli/node_process.h"
@@ -54,6 +55,7 @@ Result<> TakeOverConsensus(NodeProcess& node) {
     return MakeError(ErrorCode::kInvalidArgument, "node {:?} is not a controller",
                      node.GetConfig().name);
   }
+  TRY(PromoteForTakeover(node.GetConfig()));
   return etcd::EtcdDirectory(daemon::GetEtcdDirectory(node.GetConfig())).PrepareTakeover();
 }
 

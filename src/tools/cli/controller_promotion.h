@@ -1,0 +1,11 @@
+#pragma once
+
+#include "config/node_config.h"
+
+namespace wutong::cli {
+
+// Prepares a takeover after the loss of every controller: makes the stopped node a controller in
+// its own keyring, if it is none. Fails with kConflict if a controller answers.
+Result<> PromoteForTakeover(const config::NodeConfig& config);
+
+}  // namespace wutong::cli
