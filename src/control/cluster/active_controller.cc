@@ -199,7 +199,8 @@ PlacementInputs ActiveController::MakePlacementInputs() const {
           .backfill_delay_ticks = static_cast<uint64_t>(options_.backfill_delay / kTickInterval),
           .now = loop_.GetTime(),
           .is_responsive = std::bind_front(&ActiveController::IsResponsive, this),
-          .get_installed_epoch = std::bind_front(&NodeReports::GetInstalledEpoch, &reports_)};
+          .get_installed_epoch = std::bind_front(&NodeReports::GetInstalledEpoch, &reports_),
+          .is_evicted = [this](NodeId node) { return !ListLivePeersToProbe(node).empty(); }};
 }
 
 std::optional<MapDelta> ActiveController::FinishEpoch(bool updates_assignments) {
@@ -359,15 +360,20 @@ Task<Result<JoinResponse>> ActiveController::HandleJoin(rpc::CallHeader /*header
   co_return JoinResponse{};
 }
 
+std::vector<Address> ActiveController::ListLivePeersToProbe(NodeId node) const {
+  std::vector<Address> addresses;
+  for (const NodeId peer : detector_.ListUnreachedPeers(node)) {
+    if (IsResponsive(peer)) addresses.push_back(draft_.nodes.at(peer).address);
+  }
+  return addresses;
+}
+
 // A node that rejoins over a link that is still cut stalls its peers again. That is the lesser cost
 // only if a merge needs its disk, even after the nodes that it had evicted have returned.
 std::vector<Address> ActiveController::ListPeersToProbe(const JoinRequest& request) const {
   const std::optional<NodeId> node = FindNodeByName(draft_, request.identity.name);
   if (!node || request.has_reached_peers) return {};
-  std::vector<Address> addresses;
-  for (const NodeId peer : detector_.ListUnreachedPeers(*node)) {
-    if (IsResponsive(peer)) addresses.push_back(draft_.nodes.at(peer).address);
-  }
+  std::vector<Address> addresses = ListLivePeersToProbe(*node);
   if (!addresses.empty() && !detector_.IsCounterpartReturning(*node, loop_.GetTime()) &&
       IsNeededForMerge(draft_, *node)) {
     return {};

@@ -54,6 +54,7 @@ class ActiveController {
   Result<bool> MayAdmit(const JoinRequest& request, Duration delay);
   Result<Incarnation> AdmitNode(const JoinRequest& request);
   Task<> FenceExitedProcesses();
+  std::vector<Address> ListLivePeersToProbe(NodeId node) const;
   std::vector<Address> ListPeersToProbe(const JoinRequest& request) const;
   // Returns whether `node_epoch` shows that a takeover has replaced the consensus store.
   bool DetectTakeover(Epoch node_epoch);

@@ -17,6 +17,8 @@ struct PlacementInputs {
   // Whether a live node's heartbeats arrive. Only such a node gets further replicas.
   std::function<bool(NodeId)> is_responsive = [](NodeId) { return true; };
   std::function<Epoch(NodeId)> get_installed_epoch;
+  // Whether a node is down because its links have failed. No merge waits for it.
+  std::function<bool(NodeId)> is_evicted = [](NodeId) { return false; };
 };
 
 // The shares of a disk that copies may fill. Only a repair takes the space that writers need.

@@ -197,8 +197,9 @@ class WriteSetPlanner {
     return std::ranges::any_of(group.past_write_sets, [&](const PastWriteSet& set) {
       return std::ranges::any_of(set.members, [&](const PastMember& member) {
         const DiskRecord& disk = map_.disks.at(member.disk);
-        return disk.MayReturn() && (&set == &group.past_write_sets.back() ||
-                                    map_.tick < disk.detach_tick + (kMergeDelay / kTickInterval));
+        return disk.MayReturn() && !inputs_.is_evicted(disk.node) &&
+               (&set == &group.past_write_sets.back() ||
+                map_.tick < disk.detach_tick + (kMergeDelay / kTickInterval));
       });
     });
   }
