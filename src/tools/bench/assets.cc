@@ -33,7 +33,6 @@ FileContent GetAssetContent(uint64_t seed, size_t asset_index) {
 
 Result<> CreateAssets(const WorkloadOptions& options, FileVerifier& verifier) {
   const std::string root = options.GetRoot(0);
-  TRY(MakeDirectory(root));
   for (const char* prefix : kSearchPath) {
     for (size_t category = 0; category < kCategoryCount; ++category) {
       const std::string path = root + prefix + GetAssetDirectory(category);
@@ -65,6 +64,7 @@ bool LoadAsset(const WorkloadOptions& options, size_t mount_index, uint64_t key,
 }
 
 Result<Report> RunAssets(const WorkloadOptions& options, FileVerifier& verifier) {
+  TRY(MakeRunDirectory(options));
   TRY(CreateAssets(options, verifier));
   const auto load_assets = [&](size_t thread_index, Histogram& latency) {
     const Clock::time_point start = Clock::now();

@@ -24,7 +24,7 @@ Result<uint64_t> GetMaximumOverHosts(const WorkloadOptions& options, const std::
 }  // namespace
 
 Result<Report> RunColdRead(const WorkloadOptions& options, FileVerifier& verifier) {
-  TRY(MakeDirectory(options.GetRoot(0)));
+  TRY(MakeRunDirectory(options));
   const auto get_path = [&](size_t mount_index, size_t file_index) {
     return fmt::format("{}/scene.{}.usd", options.GetRoot(mount_index), file_index);
   };

@@ -28,7 +28,7 @@ bool RunStep(FileVerifier& verifier, int step, const std::string& writer_path,
 }  // namespace
 
 Result<Report> RunHandoff(const WorkloadOptions& options, FileVerifier& verifier) {
-  TRY(MakeDirectory(options.GetRoot(0)));
+  TRY(MakeRunDirectory(options));
   const auto hand_off_files = [&](size_t mount_index, Histogram& latency) {
     const Clock::time_point start = Clock::now();
     for (uint64_t round = 0; GetSecondsSince(start) < options.seconds; ++round) {

@@ -1,6 +1,8 @@
 #include "bench/host_exchange.h"
 
 #include <fmt/format.h>
+#include <sys/stat.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <cstdio>
@@ -32,6 +34,25 @@ Result<HostRecord> WaitForRecord(const WorkloadOptions& options, const std::stri
 }
 
 }  // namespace
+
+Result<> MakeRunDirectory(const WorkloadOptions& options) {
+  const std::string path = options.GetRoot(0);
+  if (options.host_index == 0) {
+    if (mkdir(path.c_str(), 0755) == 0) return {};
+    const int error = errno;
+    return MakeError(ErrorCode::kIo, "mkdir {:?}: {}{}", path,
+                     std::generic_category().message(error),
+                     error == EEXIST ? "; choose another --seed" : "");
+  }
+  for (const Clock::time_point start = Clock::now(); access(path.c_str(), F_OK) != 0;) {
+    if (GetSecondsSince(start) > kTimeoutSeconds) {
+      return MakeError(ErrorCode::kTimeout, "host 0 has not created {:?} after {} s", path,
+                       kTimeoutSeconds);
+    }
+    std::this_thread::sleep_for(GetPollInterval(options));
+  }
+  return {};
+}
 
 std::chrono::microseconds GetUnixTime() {
   return std::chrono::floor<std::chrono::microseconds>(

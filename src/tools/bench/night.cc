@@ -125,7 +125,7 @@ class NightWorkload {
       return Clock::now() + (std::chrono::microseconds(record->ReadValue()) - GetUnixTime());
     }
     TRY(MakeDirectory(options_.state_directory));
-    TRY(MakeDirectory(options_.GetRoot(0)));
+    TRY(MakeRunDirectory(options_));
     if (options_.host_index == 0) {
       TRY(frames_.MakeDirectories());
       TRY(MakeDirectory(options_.GetRoot(0) + "/progress"));

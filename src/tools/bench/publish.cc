@@ -26,7 +26,7 @@ class PublishWorkload {
         frames_(options, worker_count_) {}
 
   Result<Report> RunPhases() {
-    TRY(MakeDirectory(options_.GetRoot(0)));
+    TRY(MakeRunDirectory(options_));
     // The other hosts first touch the directories when they publish, so their locks are cold.
     if (options_.host_index == 0) TRY(frames_.MakeDirectories());
     if (options_.reads_back && options_.host_count > 1) {

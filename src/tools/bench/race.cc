@@ -13,7 +13,7 @@ constexpr size_t kRoundCount = 5;
 }  // namespace
 
 Result<Report> RunRace(const WorkloadOptions& options, FileVerifier& verifier) {
-  TRY(MakeDirectory(options.GetRoot(0)));
+  TRY(MakeRunDirectory(options));
   const Clock::time_point start = TRY(AgreeOnStartTime(options));
   std::vector<std::atomic<uint64_t>> win_counts(kRoundCount);
   const auto run_rounds = [&](size_t mount_index, Histogram& latency) {

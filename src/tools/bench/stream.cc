@@ -6,7 +6,7 @@
 namespace wutong::bench {
 
 Result<Report> RunStream(const WorkloadOptions& options, FileVerifier& verifier) {
-  TRY(MakeDirectory(options.GetRoot(0)));
+  TRY(MakeRunDirectory(options));
   const size_t file_size = options.max_mib * kMiB / options.mounts.size();
   const auto get_path = [&](size_t mount_index, size_t file_index) {
     return fmt::format("{}/volume.{}.vdb", options.GetRoot(mount_index), file_index);

@@ -97,7 +97,7 @@ PublishResults RunRoundTrips(const WorkloadOptions& options, FileVerifier& verif
 }  // namespace
 
 Result<Report> RunTcpLimit(const WorkloadOptions& options, FileVerifier& verifier) {
-  TRY(MakeDirectory(options.GetRoot(0)));
+  TRY(MakeRunDirectory(options));
   PeerServer server;
   const auto hosts = TRY(server.Start(options, /*thread_count=*/1, AnswerRequests));
   PublishResults results = RunRoundTrips(options, verifier, hosts, TRY(AgreeOnStartTime(options)));

@@ -56,6 +56,10 @@ struct WorkloadOptions {
   }
 };
 
+// Host 0 creates the run's directory, and the others wait for it. Fails if it exists, because a run
+// overwrites and deletes its contents.
+Result<> MakeRunDirectory(const WorkloadOptions& options);
+
 // Each fails only if the run cannot be set up; `verifier` counts every other failure.
 Result<Report> RunPublish(const WorkloadOptions& options, FileVerifier& verifier);
 Result<Report> RunNight(const WorkloadOptions& options, FileVerifier& verifier);
