@@ -60,7 +60,7 @@ Instead of \-\-mount, a line in
 can name the mount point:
 .PP
 .nf
-  /etc/wutong/wutong.toml /farm wutong _netdev,nofail,x\-systemd.requires=wutong.service 0 0
+  /etc/wutong/wutong.toml /farm wutong _netdev 0 0
 .fi
 .SH COMMANDS
 END

@@ -17,7 +17,7 @@ OFFLINE_SYSTEMCTL = ["/usr/bin/systemctl", "--root=/"]
 
 
 def read_unit():
-    unit = configparser.ConfigParser(interpolation=None)
+    unit = configparser.ConfigParser(interpolation=None, strict=False)
     unit.read_string(Path("/usr/lib/systemd/system/wutong.service").read_text())
     service = unit["Service"]
     assert (service["Type"], service["KillMode"], service["Restart"]) == (

@@ -29,7 +29,7 @@ def test_failure_under_load_causes_no_error_elsewhere(create_cluster, kind):
             index = cluster.get_active_controller() if is_controller else 3
             with load.record_fault(kind, [index]):
                 inject_fault(cluster, kind, [index], seconds=5)
-    assert load.check_results()
+    assert load.check_results(), load.failure_summary
 
 
 def test_busy_processors_cause_no_eviction(create_cluster):
@@ -42,7 +42,7 @@ def test_busy_processors_cause_no_eviction(create_cluster):
                 for _ in range(2 * len(os.sched_getaffinity(0)))]
         assert [hog.wait() for hog in hogs] == [0] * len(hogs)
     assert [cluster.get_metrics(index)["node_incarnations_total"] for index in range(4)] == [1] * 4
-    assert load.check_results()
+    assert load.check_results(), load.failure_summary
 
 
 def test_restart_after_crash_restores_mount_and_lists_interrupted_file(cluster):
@@ -96,7 +96,10 @@ def test_unmount_returns_and_releases_callers(cluster, state):
         elif state == "killed":
             cluster.kill_nodes(0)
         try:
-            run_wutong("umount", mount, timeout=60)
+            result = run_wutong("umount", mount, timeout=60, check=False)
+            # A node that still has its buffers cannot confirm that they are durable.
+            assert result.returncode == (0 if state == "killed" else 1)
+            assert state == "killed" or "may not be durable" in result.stderr
             assert caller.wait(60) != 0
         finally:
             cluster.stop()

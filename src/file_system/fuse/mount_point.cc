@@ -17,7 +17,9 @@
 #include <vector>
 
 #include "base/log.h"
+#include "fuse/mount_exchange.h"
 #include "fuse/mount_table.h"
+#include "host/files.h"
 
 namespace wutong::fuse {
 namespace {
@@ -140,6 +142,34 @@ Result<real_runtime::OwnedDescriptor> ReplaceDeadMount(const std::filesystem::pa
   return device;
 }
 
+// fusermount3 mounts only on a directory that is writable and has no dead mount. So the mount point
+// is remounted under a temporary name, while another dead mount has its path.
+Result<real_runtime::OwnedDescriptor> ReplaceDeadMountWithoutRoot(
+    const std::filesystem::path& mount_point, const std::string& source, bool allows_other_users) {
+  std::string temporary_path = mount_point.parent_path() / ".wutong-XXXXXX";
+  const auto remount = [&]() -> Result<real_runtime::OwnedDescriptor> {
+    if (mkdtemp(temporary_path.data()) == nullptr) {
+      return host::MakeSystemError("create directory", temporary_path);
+    }
+    std::ignore = TRY(MountWithLibfuse(temporary_path, source, allows_other_users));
+    TRY(ExchangeMountPoints(mount_point, temporary_path));
+    TRY(ForceUnmount(temporary_path));
+    real_runtime::OwnedDescriptor device =
+        TRY(MountWithLibfuse(temporary_path, source, allows_other_users));
+    TRY(ExchangeMountPoints(mount_point, temporary_path));
+    return device;
+  };
+  Result<real_runtime::OwnedDescriptor> device = remount();
+  std::ignore = ForceUnmount(temporary_path);
+  rmdir(temporary_path.c_str());
+  if (device) return device;
+  return MakeError(
+      device.error().code,
+      "cannot replace the dead mount {:?} without root: {}; stop the programs that use "
+      "it, and remove it with 'wutong umount'",
+      mount_point.native(), device.error().message);
+}
+
 }  // namespace
 
 Result<real_runtime::OwnedDescriptor> AttachMount(const std::filesystem::path& mount_point,
@@ -151,7 +181,7 @@ Result<real_runtime::OwnedDescriptor> AttachMount(const std::filesystem::path& m
                        mount_point.native());
     }
     if (geteuid() == 0) return ReplaceDeadMount(mount_point, source, allows_other_users);
-    TRY(RemoveDeadMount(mount_point));
+    return ReplaceDeadMountWithoutRoot(mount_point, source, allows_other_users);
   }
   if (std::error_code error; !std::filesystem::is_directory(mount_point, error)) {
     return MakeError(ErrorCode::kInvalidArgument, "mount point {:?} is not a directory",
@@ -168,7 +198,14 @@ Result<> ForceUnmount(const std::string& mount_point) {
 
 Result<> AbortConnection(const std::string& mount_point) {
   const std::filesystem::path path = ResolveMountPoint(mount_point);
-  if (geteuid() != 0 || !FindMountDevice(path)) return ForceUnmount(path);
+  const std::optional<std::string> device = FindMountDevice(path);
+  if (!device) return {};
+  if (geteuid() != 0) {
+    const std::string abort_path =
+        fmt::format("/sys/fs/fuse/connections/{}/abort", device->substr(device->find(':') + 1));
+    if (std::ofstream(abort_path) << '1' << std::flush) return {};
+    return host::MakeSystemError("write", abort_path);
+  }
   // MNT_FORCE aborts the connection, and then fails because this descriptor keeps the mount busy.
   const real_runtime::OwnedDescriptor root(open(path.c_str(), O_PATH | O_CLOEXEC));
   if (root && (umount2(path.c_str(), MNT_FORCE | UMOUNT_NOFOLLOW) == 0 || errno == EBUSY)) {

@@ -12,7 +12,7 @@
 namespace wutong::fuse {
 
 // Mounts a new FUSE connection at the canonical path `mount_point`, and returns its descriptor.
-// `source` is the device name in the mount table. Replaces a dead mount; for root, atomically.
+// `source` is the device name in the mount table. Replaces a dead mount atomically.
 // Without root privileges it uses fusermount3.
 Result<real_runtime::OwnedDescriptor> AttachMount(const std::filesystem::path& mount_point,
                                                   const std::string& source,
@@ -23,8 +23,8 @@ Result<> RemoveDeadMount(const std::string& mount_point);
 // Detaches the Wutong mounts at `mount_point`, dead or not. For root, it also aborts the
 // connection.
 Result<> ForceUnmount(const std::string& mount_point);
-// Lets a killed node exit if one of its threads is blocked in a kernel notification. For root, the
-// mount stays, dead; otherwise this is ForceUnmount.
+// Lets a killed node exit if one of its threads is blocked in a kernel notification. The mount
+// stays, dead.
 Result<> AbortConnection(const std::string& mount_point);
 
 }  // namespace wutong::fuse

@@ -1,46 +1,104 @@
 #include "fuse/mount_table.h"
 
-#include <fmt/core.h>
+#include <absl/strings/escaping.h>
+#include <absl/strings/str_split.h>
 
 #include <algorithm>
 #include <array>
 #include <climits>
 #include <cstdlib>
 #include <fstream>
-#include <sstream>
+#include <set>
 #include <vector>
+
+#include "host/files.h"
 
 namespace wutong::fuse {
 namespace {
 
-std::string EscapePath(std::string_view path) {
-  std::string escaped;
-  for (const char character : path) {
-    const bool is_special = std::string_view(" \t\n\\").contains(character);
-    escaped += is_special ? fmt::format("\\{:03o}", int{character}) : std::string(1, character);
+// The mount table escapes white space and backslashes in octal.
+std::string UnescapeMountField(const std::string& field) {
+  std::string text;
+  absl::CUnescape(field, &text);
+  return text;
+}
+
+struct TableRow {
+  std::string id;
+  std::string parent_id;
+  std::filesystem::path mount_point;
+  HostMount mount;
+};
+
+// By parent id, and then by mount point. Mounts whose parent is not in the table have an empty one.
+using MountTree = std::map<std::string, std::map<std::filesystem::path, TableRow>>;
+
+MountTree ParseMountTree(std::istream& mount_info) {
+  std::vector<TableRow> rows;
+  std::set<std::string> ids;
+  for (std::string line; std::getline(mount_info, line);) {
+    const std::vector<std::string> fields = absl::StrSplit(line, ' ');
+    const auto separator = std::ranges::find(fields, "-");
+    if (separator - fields.begin() < 6 || fields.end() - separator < 4) continue;
+    ids.insert(fields[0]);
+    rows.push_back({fields[0],
+                    fields[1],
+                    UnescapeMountField(fields[4]),
+                    {.device = fields[2],
+                     .root = UnescapeMountField(fields[3]),
+                     .type = separator[1],
+                     .source = UnescapeMountField(separator[2]),
+                     .is_read_only = fields[5].starts_with("ro"),
+                     .allows_other_users = separator[3].contains(",allow_other")}});
   }
-  return escaped;
+  MountTree tree;
+  for (const TableRow& row : rows) {
+    const bool has_parent = row.parent_id != row.id && ids.contains(row.parent_id);
+    tree[has_parent ? row.parent_id : ""][row.mount_point] = row;
+  }
+  return tree;
+}
+
+void AddReachableChildren(const MountTree& tree, const std::string& parent_id,
+                          MountStacks& stacks) {
+  const auto children = tree.find(parent_id);
+  if (children == tree.end()) return;
+  // A mount covers its siblings below its mount point, which directly follow it in this order.
+  const std::filesystem::path* covered_path = nullptr;
+  for (const auto& [path, row] : children->second) {
+    if (covered_path != nullptr && host::IsPathWithin(path, *covered_path)) continue;
+    // A lookup starts at the process's root, and does not enter a mount on top of it.
+    if (path == "/" && !parent_id.empty()) continue;
+    covered_path = &path;
+    stacks[path].push_back(row.mount);
+    AddReachableChildren(tree, row.id, stacks);
+  }
+}
+
+MountStacks ParseMountStacks(std::istream& mount_info) {
+  MountStacks stacks;
+  AddReachableChildren(ParseMountTree(mount_info), "", stacks);
+  return stacks;
 }
 
 // The Wutong mounts that are stacked at `mount_point` above any other, from the lowest.
 std::vector<std::string> ListMountDevices(std::istream& mount_info,
                                           const std::filesystem::path& mount_point) {
-  const std::string expected_path = EscapePath(mount_point.native());
+  MountStacks stacks = ParseMountStacks(mount_info);
   std::vector<std::string> devices;
-  for (std::string line; std::getline(mount_info, line);) {
-    if (!line.contains(expected_path)) continue;
-    std::string ignored;
-    std::string device;
-    std::string path;
-    std::istringstream(line) >> ignored >> ignored >> device >> ignored >> path;
-    if (path != expected_path) continue;
-    devices.push_back(device);
-    if (!line.contains(" - fuse.wutong ")) devices.clear();
+  for (const HostMount& mount : stacks[mount_point]) {
+    devices.push_back(mount.device);
+    if (!mount.IsWutong()) devices.clear();
   }
   return devices;
 }
 
 }  // namespace
+
+MountStacks ReadMountStacks() {
+  std::ifstream mount_info("/proc/self/mountinfo");
+  return ParseMountStacks(mount_info);
+}
 
 size_t CountStackedMounts(const std::filesystem::path& mount_point) {
   std::ifstream mount_info("/proc/self/mountinfo");

@@ -3,10 +3,29 @@
 
 #include <filesystem>
 #include <istream>
+#include <map>
 #include <optional>
 #include <string>
+#include <vector>
 
 namespace wutong::fuse {
+
+struct HostMount {
+  std::string device;          // "MAJOR:MINOR".
+  std::filesystem::path root;  // The directory of the file system that the mount shows.
+  std::string type;
+  std::string source;
+  bool is_read_only = false;
+  bool allows_other_users = false;
+
+  bool IsWutong() const { return type == "fuse.wutong"; }
+};
+
+// The mounts at each mount point, from the lowest.
+using MountStacks = std::map<std::filesystem::path, std::vector<HostMount>>;
+
+// Omits the mounts to which no path leads, because another mount covers an ancestor.
+MountStacks ReadMountStacks();
 
 // Returns the "MAJOR:MINOR" device number of the topmost mount at the canonical path `mount_point`,
 // if its type is "fuse.wutong".

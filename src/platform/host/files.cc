@@ -4,8 +4,10 @@
 #include <fmt/format.h>
 #include <sys/stat.h>
 
+#include <algorithm>
 #include <array>
 #include <cerrno>
+#include <optional>
 
 namespace wutong::host {
 namespace {
@@ -19,6 +21,23 @@ Result<> WriteAll(int descriptor, std::string_view contents, const Path& path) {
   return {};
 }
 
+Result<real_runtime::OwnedDescriptor> LockPrivateFile(const Path& path) {
+  real_runtime::OwnedDescriptor file(open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600));
+  if (!file) return MakeSystemError("open", path);
+  struct flock lock = {.l_type = F_WRLCK};
+  if (fcntl(file.Get(), F_SETLKW, &lock) != 0) return MakeSystemError("lock", path);
+  return file;
+}
+
+// An owner outside the caller's PID namespace has the id 0.
+std::optional<pid_t> FindWriteLockOwner(const Path& path) {
+  const real_runtime::OwnedDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  struct flock lock = {.l_type = F_RDLCK};
+  if (!file || fcntl(file.Get(), F_GETLK, &lock) != 0 || lock.l_type == F_UNLCK)
+    return std::nullopt;
+  return lock.l_pid;
+}
+
 }  // namespace
 
 std::unexpected<Error> MakeSystemError(std::string_view operation, const std::string& subject) {
@@ -29,6 +48,11 @@ std::unexpected<Error> MakeSystemError(std::string_view operation, const std::st
 }
 
 bool IsPathPresent(const Path& path) { return access(path.c_str(), F_OK) == 0; }
+
+bool IsPathWithin(const Path& path, const Path& directory) {
+  return std::mismatch(directory.begin(), directory.end(), path.begin(), path.end()).first ==
+         directory.end();
+}
 
 Result<std::string> ReadWholeFile(const Path& path, size_t max_size) {
   const real_runtime::OwnedDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
@@ -82,25 +106,24 @@ Result<> RemoveRecursively(const Path& path) {
   return MakeError(ErrorCode::kIo, "cannot remove {:?}: {}", path.string(), error.message());
 }
 
+// Any user can hold a read lock on the pid file, so each process replaces it with one that it has
+// locked before making it readable. The lock of a private file orders the replacements.
 Result<real_runtime::OwnedDescriptor> LockPidFile(const Path& path) {
-  real_runtime::OwnedDescriptor file(open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0644));
-  if (!file) return MakeSystemError("open", path);
-  struct flock lock = {.l_type = F_WRLCK};
-  if (fcntl(file.Get(), F_SETLK, &lock) != 0) {
-    if (errno != EAGAIN && errno != EACCES) return MakeSystemError("lock", path);
+  const real_runtime::OwnedDescriptor guard = TRY(LockPrivateFile(path.string() + ".lock"));
+  if (const std::optional<pid_t> owner = FindWriteLockOwner(path)) {
     return MakeError(ErrorCode::kConflict, "{:?} is locked by running process {}", path.string(),
-                     GetPidFileOwner(path));
+                     *owner);
   }
-  if (ftruncate(file.Get(), 0) != 0) return MakeSystemError("truncate", path);
-  TRY(WriteAll(file.Get(), fmt::format("{}\n", getpid()), path));
+  const Path new_path = path.string() + ".new";
+  unlink(new_path.c_str());
+  real_runtime::OwnedDescriptor file = TRY(LockPrivateFile(new_path));
+  TRY(WriteAll(file.Get(), fmt::format("{}\n", getpid()), new_path));
+  if (fchmod(file.Get(), 0644) != 0 || rename(new_path.c_str(), path.c_str()) != 0) {
+    return MakeSystemError("replace", path);
+  }
   return file;
 }
 
-pid_t GetPidFileOwner(const Path& path) {
-  const real_runtime::OwnedDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
-  struct flock lock = {.l_type = F_WRLCK};
-  if (!file || fcntl(file.Get(), F_GETLK, &lock) != 0 || lock.l_type == F_UNLCK) return 0;
-  return lock.l_pid;
-}
+pid_t GetPidFileOwner(const Path& path) { return FindWriteLockOwner(path).value_or(0); }
 
 }  // namespace wutong::host

@@ -19,6 +19,8 @@ using Path = std::filesystem::path;
 std::unexpected<Error> MakeSystemError(std::string_view operation, const std::string& subject);
 
 bool IsPathPresent(const Path& path);
+// Whether `path` is `directory` or is below it. Compares the components, and accesses nothing.
+bool IsPathWithin(const Path& path, const Path& directory);
 // Fails with kInvalidArgument if the file is longer than `max_size`.
 Result<std::string> ReadWholeFile(const Path& path, size_t max_size = 64 << 20);
 // Replaces the file atomically and durably.

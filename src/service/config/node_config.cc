@@ -164,6 +164,22 @@ bool IsLabel(std::string_view text) {
          });
 }
 
+// The node would wait for itself when it accesses such a path.
+Result<> CheckPathsOutsideMount(const NodeConfig& config, const host::Path& config_path) {
+  if (config.mount_point.empty()) return {};
+  const NodeConfig resolved = ResolvePaths(config, config_path);
+  std::vector<host::Path> paths = ListDiskPaths(resolved);
+  paths.insert(paths.end(),
+               {resolved.data_directory, resolved.runtime_directory, resolved.credentials_file});
+  for (const host::Path& path : paths) {
+    if (!host::IsPathWithin(path, resolved.mount_point)) continue;
+    return MakeError(ErrorCode::kInvalidArgument,
+                     R"(key "mount_point": {:?} must not contain the node's own {:?})",
+                     resolved.mount_point.string(), path.string());
+  }
+  return {};
+}
+
 }  // namespace
 
 Result<NodeConfig> ParseConfig(std::string_view text) {
@@ -252,7 +268,8 @@ std::string FormatConfig(const NodeConfig& config) {
 
 Result<NodeConfig> ReadConfigFile(const host::Path& path) {
   Result<NodeConfig> config = ParseConfig(TRY(host::ReadWholeFile(path, kMaxConfigSize)));
-  const Result<> check = config ? ValidateConfig(*config) : std::unexpected(config.error());
+  Result<> check = config ? ValidateConfig(*config) : std::unexpected(config.error());
+  if (check) check = CheckPathsOutsideMount(*config, path);
   if (!check) {
     return MakeError(check.error().code, "{:?}: {}", path.string(), check.error().message);
   }
@@ -261,6 +278,7 @@ Result<NodeConfig> ReadConfigFile(const host::Path& path) {
 
 Result<> WriteConfigFile(const host::Path& path, const NodeConfig& config) {
   TRY(ValidateConfig(config));
+  TRY(CheckPathsOutsideMount(config, path));
   return host::ReplaceFile(path, FormatConfig(config), 0644);
 }
 
@@ -321,7 +339,23 @@ Result<> CheckDiskDevice(const host::Path& disk_path) {
 }
 
 Result<NodeConfig> LoadConfig(const host::Path& config_path) {
-  return ResolvePaths(TRY(ReadConfigFile(config_path)), config_path);
+  NodeConfig config = ResolvePaths(TRY(ReadConfigFile(config_path)), config_path);
+  if (const host::Path path = config.data_directory / kSeparateCredentialsFile;
+      host::IsPathPresent(path)) {
+    config.credentials_file = path;
+  }
+  return config;
+}
+
+Result<NodeConfig> LoadValidKeys(const host::Path& config_path) {
+  if (Result<NodeConfig> config = LoadConfig(config_path)) return config;
+  std::istringstream input(TRY(host::ReadWholeFile(config_path, kMaxConfigSize)));
+  NodeConfig config;
+  for (std::string line; std::getline(input, line);) {
+    const toml::table table = ParseToml(line + '\n').value_or(toml::table());
+    for (const auto& [name, value] : table) std::ignore = AssignKey(config, name.str(), value);
+  }
+  return ResolvePaths(config, config_path);
 }
 
 }  // namespace wutong::config

@@ -75,8 +75,13 @@ Result<NodeConfig> ReadConfigFile(const host::Path& path);
 Result<> WriteConfigFile(const host::Path& path, const NodeConfig& config);
 // Returns `config` with each relative path made absolute, from the directory of `config_path`.
 NodeConfig ResolvePaths(NodeConfig config, const host::Path& config_path);
-// ReadConfigFile, then ResolvePaths.
+// In the data directory: the credentials of a node that shared those of release 0.1 with another.
+inline constexpr std::string_view kSeparateCredentialsFile = "separate-credentials";
+// ReadConfigFile, then ResolvePaths. kSeparateCredentialsFile, if present, replaces
+// `credentials_file`.
 Result<NodeConfig> LoadConfig(const host::Path& config_path);
+// Like LoadConfig, but if the file is invalid, it takes the lines that are valid by themselves.
+Result<NodeConfig> LoadValidKeys(const host::Path& config_path);
 
 // The disks of a configuration whose paths are resolved.
 std::vector<host::Path> ListDiskPaths(const NodeConfig& config);

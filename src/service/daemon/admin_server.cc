@@ -1,6 +1,8 @@
 #include "daemon/admin_server.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <fmt/format.h>
+#include <poll.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
 
@@ -45,6 +47,14 @@ std::vector<gid_t> GetPeerGroups(int descriptor, gid_t primary_gid) {
   std::vector<gid_t> gids(size / sizeof(gid_t) + 1, primary_gid);
   getsockopt(descriptor, SOL_SOCKET, SO_PEERGROUPS, gids.data(), &size);
   return gids;
+}
+
+// Counts the connection until its client has closed it, or this task is cancelled. The socket is
+// always readable after the request, so the event loop cannot report the close.
+Task<> CountConnection(int descriptor, int& connection_count) {
+  ++connection_count;
+  const absl::Cleanup decrement_count = [&connection_count] { --connection_count; };
+  for (pollfd events{.fd = descriptor}; poll(&events, 1, 0) <= 0;) co_await Sleep(500ms);
 }
 
 }  // namespace
@@ -94,7 +104,8 @@ Task<> AdminServer::AcceptConnections() {
 
 Task<> AdminServer::ServeConnection(real_runtime::OwnedDescriptor connection, uid_t uid,
                                     gid_t gid) {
-  ++connection_counts_[uid];
+  TaskScope counting_scope(loop_);
+  counting_scope.Spawn(CountConnection(connection.Get(), connection_counts_[uid]));
   real_runtime::DescriptorWatcher watcher(loop_, connection.Get());
   if (std::optional<Result<std::string>> request = co_await RunWithTimeout(
           ReceiveRequest(watcher, connection.Get(), uid), kTransferTimeout)) {
@@ -111,14 +122,21 @@ Task<> AdminServer::ServeConnection(real_runtime::OwnedDescriptor connection, ui
         real_runtime::SendAllBytes(watcher, connection.Get(), monitor::FormatJson(response)),
         kTransferTimeout);
   }
-  --connection_counts_[uid];
 }
 
 Task<Result<monitor::Json>> AdminServer::RunCommand(std::string request_text, uid_t uid,
                                                     std::vector<gid_t> gids) {
-  monitor::Json request = monitor::Json::parse(request_text, nullptr, /*allow_exceptions=*/false);
+  // Copying a deeply nested value would overflow the stack, so none is built.
+  bool is_flat = true;
+  const auto check_depth = [&is_flat](int depth, monitor::Json::parse_event_t, monitor::Json&) {
+    is_flat = is_flat && depth <= 1;
+    return is_flat;
+  };
+  monitor::Json request =
+      monitor::Json::parse(request_text, check_depth, /*allow_exceptions=*/false);
   // Handlers can then read any field without an exception.
-  if (!request.is_object() || !std::ranges::all_of(request, &monitor::Json::is_string)) {
+  if (!is_flat || !request.is_object() ||
+      !std::ranges::all_of(request, &monitor::Json::is_string)) {
     co_return MakeError(ErrorCode::kInvalidArgument, "the request is not a JSON object of strings");
   }
   const std::string name = request.value("command", "");
@@ -132,7 +150,16 @@ Task<Result<monitor::Json>> AdminServer::RunCommand(std::string request_text, ui
                         name, geteuid());
   }
   request["caller"] = {{"uid", uid}, {"gids", gids}};
-  co_return co_await command->second.handler(std::move(request));
+  int& handler_count = handler_counts_[{uid, name}];
+  if (handler_count >= kMaxConnectionsPerUser) {
+    co_return MakeError(ErrorCode::kUnavailable,
+                        "{} earlier {:?} requests of uid {} are still waiting; run 'wutong status'",
+                        handler_count, name, uid);
+  }
+  ++handler_count;
+  Result<monitor::Json> result = co_await command->second.handler(std::move(request));
+  --handler_count;
+  co_return result;
 }
 
 }  // namespace wutong::daemon

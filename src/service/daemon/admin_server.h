@@ -42,6 +42,8 @@ class AdminServer {
   real_runtime::OwnedDescriptor listener_;
   AdminCommands commands_;
   std::map<uid_t, int> connection_counts_;
+  // By user and command. A handler cannot be cancelled, so it can outlast its client.
+  std::map<std::pair<uid_t, std::string>, int> handler_counts_;
   TaskScope scope_;
 };
 

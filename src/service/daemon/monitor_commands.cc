@@ -74,7 +74,10 @@ bool MaySearchHostDirectory(const host::Path& path, const fs::UserIdentity& user
 // Succeeds if the kernel would let `user` reach the root of this node's mount.
 Result<> CheckMountAccess(const host::Path& runtime_directory, const fs::UserIdentity& user) {
   for (const auto& [mount_point, mount] : TRY(ListMounts())) {
-    if (mount.runtime_directory != runtime_directory || !mount.allows_other_users) continue;
+    if (mount.runtime_directory != runtime_directory || !mount.allows_other_users ||
+        mount.root != "/") {
+      continue;
+    }
     host::Path ancestor = mount_point.parent_path();
     for (; MaySearchHostDirectory(ancestor, user); ancestor = ancestor.parent_path()) {
       if (!ancestor.has_relative_path()) return {};
@@ -88,6 +91,10 @@ Task<Result<monitor::Json>> InspectPath(Monitor& monitor, monitor::Json request)
   if (!absl::CUnescape(request.value("path", ""), &path)) {
     co_return MakeError(ErrorCode::kInvalidArgument, "\"path\" is not a C-escaped string");
   }
+  std::string mount_root;
+  if (!absl::CUnescape(request.value("mount_root", "/"), &mount_root)) {
+    co_return MakeError(ErrorCode::kInvalidArgument, "\"mount_root\" is not a C-escaped string");
+  }
   fs::UserIdentity user{request.at("caller").at("uid"), request.at("caller").at("gids")};
   if (user.uid == geteuid()) user.uid = 0;  // It can read the disk and the credentials.
   if (user.uid != 0) {
@@ -95,7 +102,8 @@ Task<Result<monitor::Json>> InspectPath(Monitor& monitor, monitor::Json request)
       return CheckMountAccess(directory, user);
     }));
   }
-  co_return co_await monitor.inspector.InspectPath(std::move(path), std::move(user));
+  co_return co_await monitor.inspector.InspectPath(std::move(path), std::move(user),
+                                                   std::move(mount_root));
 }
 
 }  // namespace

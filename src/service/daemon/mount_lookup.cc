@@ -1,40 +1,85 @@
 #include "daemon/mount_lookup.h"
 
-#include <absl/strings/escaping.h>
-
+#include <algorithm>
 #include <deque>
-#include <sstream>
+
+#include "fuse/mount_table.h"
 
 namespace wutong::daemon {
 namespace {
 
 constexpr int kMaxSymbolicLinkCount = 40;
+constexpr std::string_view kMountPointFile = "mount-point";
 
-// The mount table escapes white space and backslashes in octal.
-std::string UnescapeMountField(const std::string& field) {
-  std::string text;
-  absl::CUnescape(field, &text);
-  return text;
+std::optional<MountEntry> MakeMountEntry(const host::Path& mount_point,
+                                         const fuse::HostMount& mount) {
+  if (!mount.IsWutong() || !mount.source.starts_with(kMountSourcePrefix)) return std::nullopt;
+  return MountEntry{mount_point, mount.source.substr(kMountSourcePrefix.size()),
+                    mount.allows_other_users, mount.root, mount.is_read_only};
+}
+
+bool IsMountPointOrAncestor(const fuse::MountStacks& stacks, const host::Path& path) {
+  const auto stack = stacks.lower_bound(path);
+  return stack != stacks.end() && host::IsPathWithin(stack->first, path);
+}
+
+// The innermost Wutong mount on the canonical `path`.
+Result<MountEntry> FindEnclosingMount(const fuse::MountStacks& stacks, const host::Path& path) {
+  std::string nested_type;
+  for (host::Path ancestor = path; ancestor.has_relative_path();
+       ancestor = ancestor.parent_path()) {
+    const auto stack = stacks.find(ancestor);
+    if (stack == stacks.end()) continue;
+    std::optional<MountEntry> entry = MakeMountEntry(ancestor, stack->second.back());
+    if (!entry) {
+      if (nested_type.empty()) nested_type = stack->second.back().type;
+    } else if (nested_type.empty()) {
+      if (path != ancestor) entry->relative_path = path.lexically_relative(ancestor);
+      return *std::move(entry);
+    } else {
+      return MakeError(ErrorCode::kInvalidArgument, "{:?} is on a mount of type {} inside {:?}",
+                       path.string(), nested_type, ancestor.string());
+    }
+  }
+  return MakeError(ErrorCode::kNotFound, "{:?} is not on a Wutong mount", path.string());
 }
 
 }  // namespace
 
 Result<MountTable> ListMounts() {
-  std::istringstream table(TRY(host::ReadWholeFile("/proc/self/mounts")));
   MountTable mounts;
-  for (std::string source, mount_point, type, rest;
-       table >> source >> mount_point >> type && std::getline(table, rest);) {
-    if (type != "fuse.wutong" || !source.starts_with(kMountSourcePrefix)) continue;
-    const host::Path path = UnescapeMountField(mount_point);
-    mounts[path] = {path, UnescapeMountField(source.substr(kMountSourcePrefix.size())),
-                    rest.contains(",allow_other")};
+  for (const auto& [path, stack] : fuse::ReadMountStacks()) {
+    if (auto entry = MakeMountEntry(path, stack.back())) mounts[path] = *std::move(entry);
   }
   return mounts;
 }
 
+Result<> RecordNodeMountPoint(const host::Path& runtime_directory, const host::Path& mount_point) {
+  const host::Path path = runtime_directory / kMountPointFile;
+  if (host::ReadWholeFile(path).value_or("") == mount_point.native()) return {};
+  TRY(host::CreateDirectories(runtime_directory));
+  return host::ReplaceFile(path, mount_point.native(), 0644);
+}
+
+Result<host::Path> FindNodeMountPoint(const host::Path& runtime_directory) {
+  // A node of release 0.2.0 has left no record.
+  const Result<std::string> record = host::ReadWholeFile(runtime_directory / kMountPointFile);
+  std::vector<host::Path> candidates;
+  for (const auto& [path, mount] : TRY(ListMounts())) {
+    if (mount.runtime_directory == runtime_directory && mount.root == "/" &&
+        (record ? path == *record : !mount.is_read_only)) {
+      candidates.push_back(path);
+    }
+  }
+  if (candidates.size() == 1) return candidates.front();
+  return MakeError(ErrorCode::kNotFound, "the node of {:?} has no mount of its own",
+                   runtime_directory.string());
+}
+
 Result<MountEntry> FindMount(const host::Path& path) {
-  const MountTable mounts = TRY(ListMounts());
+  const fuse::MountStacks stacks = fuse::ReadMountStacks();
   std::error_code error;
+  const host::Path working_directory = std::filesystem::current_path(error);
   const host::Path absolute_path = std::filesystem::absolute(path, error);
   std::deque<host::Path> components(absolute_path.begin(), absolute_path.end());
   // Like realpath, but it consults the mount table before it touches each component.
@@ -44,9 +89,14 @@ Result<MountEntry> FindMount(const host::Path& path) {
     components.pop_front();
     if (component.empty() || component == ".") continue;
     const host::Path next = component == ".." ? resolved.parent_path() : resolved / component;
-    if (const auto mount = mounts.find(next); mount != mounts.end()) {
-      MountEntry entry = mount->second;
-      for (const host::Path& remaining : components) entry.relative_path /= remaining;
+    if (IsMountPointOrAncestor(stacks, next) || host::IsPathWithin(working_directory, next)) {
+      resolved = next;  // Known not to be a symbolic link.
+      continue;
+    }
+    if (Result<MountEntry> entry = FindEnclosingMount(stacks, next);
+        entry || entry.error().code != ErrorCode::kNotFound) {
+      if (!entry) return entry;
+      for (const host::Path& remaining : components) entry->relative_path /= remaining;
       return entry;
     }
     if (const host::Path target = std::filesystem::read_symlink(next, error); !error) {
@@ -56,7 +106,22 @@ Result<MountEntry> FindMount(const host::Path& path) {
       resolved = next;
     }
   }
-  return MakeError(ErrorCode::kNotFound, "{:?} is not on a Wutong mount", path.string());
+  return FindEnclosingMount(stacks, resolved);
+}
+
+Result<host::Path> FindServingNode(const host::Path& path) {
+  const MountEntry mount = TRY(FindMount(path));
+  const MountTable mounts = TRY(ListMounts());
+  if (mount.relative_path.empty() || std::ranges::all_of(mounts, [&](const auto& other) {
+        return other.second.runtime_directory == mount.runtime_directory;
+      })) {
+    return mount.runtime_directory;
+  }
+  std::error_code error;
+  const host::Path canonical_path = std::filesystem::weakly_canonical(path, error);
+  if (!error) return TRY(FindMount(canonical_path)).runtime_directory;
+  return MakeError(ErrorCode::kIo, "cannot resolve {:?}: {}; name a mount point instead",
+                   path.string(), error.message());
 }
 
 }  // namespace wutong::daemon

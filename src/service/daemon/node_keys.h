@@ -17,4 +17,8 @@ Result<std::unique_ptr<security::KeyStore>> OpenKeyStore(const config::NodeConfi
 Result<security::JoinToken> IssueJoinToken(const config::NodeConfig& config,
                                            std::chrono::seconds lifetime);
 
+// Nodes of release 0.1 can share a credentials file, but each now needs its own key. Every node
+// but the first gets new credentials, which the returned configuration names.
+Result<config::NodeConfig> SeparateCredentials(config::NodeConfig config);
+
 }  // namespace wutong::daemon

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <fstab.h>
 
+#include "daemon/local_directory.h"
 #include "daemon/mount_lookup.h"
 #include "fuse/mount_point.h"
 #include "fuse/mount_table.h"
@@ -24,36 +25,98 @@ host::Path FindFstabMountPoint(const host::Path& config_path) {
   return mount_point;
 }
 
+// A file system that is mounted later on an ancestor would cover the mount.
+Result<> CheckAncestorsAreMounted(const host::Path& mount_point) {
+  const fuse::MountStacks stacks = fuse::ReadMountStacks();
+  Result<> result;
+  setfsent();
+  while (const fstab* entry = getfsent()) {
+    const host::Path ancestor = (host::Path(entry->fs_file) / "").parent_path();
+    if (!ancestor.is_absolute() || !ancestor.has_relative_path() ||
+        std::string_view(entry->fs_mntops).contains("noauto") ||
+        !host::IsPathWithin((mount_point / "").parent_path().parent_path(), ancestor) ||
+        stacks.contains(fuse::ResolveMountPoint(ancestor))) {
+      continue;
+    }
+    result = MakeError(ErrorCode::kUnavailable,
+                       "cannot mount {:?} before {:?}, which /etc/fstab lists, is mounted",
+                       mount_point.string(), ancestor.string());
+  }
+  endfsent();
+  return result;
+}
+
+// Returns the canonical form of `mount_point`.
+Result<host::Path> CreateMountPoint(const host::Path& mount_point) {
+  if (!fuse::FindMountDevice(fuse::ResolveMountPoint(mount_point))) {
+    TRY(host::CreateDirectories(mount_point));
+  }
+  return fuse::ResolveMountPoint(mount_point);
+}
+
 }  // namespace
 
+host::Path FindPermanentMountPoint(const config::NodeConfig& config,
+                                   const host::Path& config_path) {
+  return config.mount_point.empty() ? FindFstabMountPoint(config_path) : config.mount_point;
+}
+
+void ProtectMountPoint(const host::Path& mount_point) {
+  const Result<host::Path> path = CreateMountPoint(mount_point);
+  const Result<> result =
+      path ? SetLocalDirectoryImmutable(*path, true) : std::unexpected(path.error());
+  if (result) return;
+  Log(LogLevel::kWarning, "programs can write to the local directory while it has no mount: {}",
+      result.error().message);
+}
+
 Result<> ReserveMountPoint(const config::NodeConfig& config, const host::Path& config_path) {
-  const host::Path mount_point =
-      config.mount_point.empty() ? FindFstabMountPoint(config_path) : config.mount_point;
+  const host::Path mount_point = FindPermanentMountPoint(config, config_path);
   if (mount_point.empty() || fuse::FindMountDevice(fuse::ResolveMountPoint(mount_point))) return {};
-  TRY(host::CreateDirectories(mount_point));
+  TRY(CheckAncestorsAreMounted(mount_point));
+  const host::Path path = TRY(CreateMountPoint(mount_point));
+  if (!FindNodeMountPoint(config.runtime_directory)) {
+    TRY(RecordNodeMountPoint(config.runtime_directory, path));
+  }
   // Closing the connection's only descriptor ends the connection.
-  std::ignore = TRY(fuse::AttachMount(fuse::ResolveMountPoint(mount_point), GetMountSource(config),
-                                      config.allows_other_users));
+  std::ignore = TRY(fuse::AttachMount(path, GetMountSource(config), config.allows_other_users));
   return {};
 }
 
 Result<> NodeMount::MountAtStart() {
   if (!config_.mount_point.empty()) return MountAt(config_.mount_point);
-  for (const auto& [mount_point, mount] : TRY(ListMounts())) {
-    if (mount.runtime_directory == config_.runtime_directory) return MountAt(mount_point);
-  }
-  return {};
+  const Result<host::Path> mount_point = FindNodeMountPoint(config_.runtime_directory);
+  return mount_point ? MountAt(*mount_point) : Result<>();
 }
 
 Result<> NodeMount::MountAt(const host::Path& mount_point) {
-  if (!mounts_.empty() && mounts_.back()->IsMounted()) {
-    if (mount_point == mount_point_) return {};
+  // The event loop must not look up a path that waits for this node: one inside its own mount, or
+  // an automount point, whose mount helper is the caller.
+  const Result<MountEntry> enclosing = FindMount(mount_point);
+  const bool is_on_own_mount =
+      enclosing && enclosing->runtime_directory == config_.runtime_directory;
+  if (const Result<host::Path> current = FindNodeMountPoint(config_.runtime_directory);
+      current && !mounts_.empty() && mounts_.back()->IsMounted()) {
+    if (is_on_own_mount && enclosing->mount_point == *current && enclosing->relative_path.empty()) {
+      return {};
+    }
     return MakeError(ErrorCode::kConflict, "node {:?} is already mounted at {:?}", config_.name,
                      mount_point_.string());
   }
+  if (is_on_own_mount && (enclosing->root != "/" || !enclosing->relative_path.empty())) {
+    return MakeError(ErrorCode::kInvalidArgument, "{:?} is inside the file system of node {:?}",
+                     mount_point.string(), config_.name);
+  }
+  fuse::MountStacks stacks = fuse::ReadMountStacks();
+  if (const auto& stack = stacks[mount_point]; !stack.empty() && stack.back().type == "autofs") {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "{:?} is an automount point, which is not supported; remove "
+                     "x-systemd.automount from its entry in /etc/fstab",
+                     mount_point.string());
+  }
+  const host::Path path = TRY(CreateMountPoint(mount_point));
+  TRY(RecordNodeMountPoint(config_.runtime_directory, path));
   Disconnect();
-  const host::Path path = fuse::ResolveMountPoint(mount_point);
-  if (!fuse::FindMountDevice(path)) TRY(host::CreateDirectories(mount_point));
   // This process holds the pid file, so such a mount belongs to a dead node. Its connection can
   // still be open if the watchdog was killed too. MountFileSystem reports a failure to abort it.
   if (const MountTable mounts = TRY(ListMounts());

@@ -9,9 +9,16 @@
 
 namespace wutong::daemon {
 
-// Unless Wutong is mounted there, puts a dead mount on the node's mount point, which is that of
-// `config` or of the entry in /etc/fstab for `config_path`. No program can then write to the local
-// directory, even if the node fails to start.
+// Returns the mount point of `config`, or that of the entry in /etc/fstab that mounts `config_path`
+// at boot, or an empty path.
+host::Path FindPermanentMountPoint(const config::NodeConfig& config, const host::Path& config_path);
+
+// Creates the local directory of `mount_point` and makes it immutable. Logs a failure.
+void ProtectMountPoint(const host::Path& mount_point);
+
+// Unless Wutong is mounted there, puts a dead mount on the node's permanent mount point. No program
+// can then write to the local directory, even if the node fails to start. Fails with kUnavailable
+// while a file system that /etc/fstab mounts above it is absent.
 Result<> ReserveMountPoint(const config::NodeConfig& config, const host::Path& config_path = {});
 
 // The node's one mount, which an operator can add and remove while the node runs. Destruction
@@ -29,6 +36,7 @@ class NodeMount {
   // has left, if there is one.
   Result<> MountAtStart();
   // Creates `mount_point` if necessary. Fails with kConflict if the node is mounted elsewhere.
+  // If its mount was detached or covered, the remaining users of that mount are disconnected.
   Result<> MountAt(const host::Path& mount_point);
   // Leaves a dead mount, which keeps programs out of the local directory until the next start.
   void Disconnect();

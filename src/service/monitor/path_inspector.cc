@@ -97,8 +97,9 @@ Json ConvertLockStatus(const cluster::ClusterMap& map, const lock::LockStatus& s
 
 }  // namespace
 
-Task<Result<Json>> PathInspector::InspectPath(std::string path, fs::UserIdentity user) {
-  Inspection inspection;
+Task<Result<Json>> PathInspector::InspectPath(std::string path, fs::UserIdentity user,
+                                              std::string mount_root) {
+  Inspection inspection{.mount_root = std::move(mount_root)};
   const auto redirect = co_await ResolvePath(path, std::move(user), inspection);
   if (redirect && *redirect) co_return Json{{"redirect", absl::CEscape(**redirect)}};
   // An entry that a stalled node has made may not be stored yet, so the locks are still of use.
@@ -149,16 +150,23 @@ Task<Result<std::optional<std::string>>> PathInspector::ResolvePath(std::string 
     const fs::Inode& inode = steps.back().inode;
     if (S_ISLNK(inode.status.mode)) {
       const std::string target(inode.inline_data.data(), inode.inline_data.size());
-      const host::Path base = host::Path("." + steps.back().path).parent_path() / target;
+      const host::Path base =
+          ("." / host::Path(steps.back().path).lexically_relative(inspection.mount_root))
+              .parent_path() /
+          target;
       co_return fmt::format("{}/{}", base.string(), fmt::join(name, names.end(), "/"));
     }
     if (!inode.IsDirectory()) co_return MakePosixError(ENOTDIR);
     if (!fs::MaySearchDirectory(inode, user)) co_return MakePosixError(EACCES);
     if (*name == ".") continue;
     if (*name == "..") {
-      if (steps.size() == 1) co_return fmt::format("{}", fmt::join(name, names.end(), "/"));
+      if (steps.size() == 1 || steps.back().path == inspection.mount_root) {
+        co_return fmt::format("{}", fmt::join(name, names.end(), "/"));
+      }
       steps.pop_back();
       while (inspection.locks.back().second != steps.back().number) inspection.locks.pop_back();
+      steps.back().inode =
+          CO_TRY(co_await ReadStructure<fs::Inode>(steps.back().number, inspection));
       continue;
     }
     const std::string child_path = host::Path(steps.back().path) / *name;
@@ -184,6 +192,7 @@ Task<Result<>> PathInspector::EnterInode(std::string path, fs::InodeNumber numbe
   inspection.locks.emplace_back(EscapeName(path), number);
   fs::Inode inode = CO_TRY(co_await ReadStructure<fs::Inode>(number, inspection));
   if (inode.status.mode == 0) co_return MakePosixError(ENOENT);
+  if (!inspection.steps.empty()) inspection.steps.back().inode = {};
   inspection.steps.push_back({std::move(path), number, std::move(inode)});
   co_return {};
 }

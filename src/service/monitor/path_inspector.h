@@ -18,15 +18,18 @@ class PathInspector {
   // `path` is relative to the root. A symbolic link at its end is not followed. If the path passes
   // through a link or above the root, the result is only {"redirect": PATH}, C-escaped and relative
   // to the mount point. Like lstat(2), it needs `user` to have search permission on each directory.
-  Task<Result<Json>> InspectPath(std::string path, fs::UserIdentity user);
+  // For a bind mount, `mount_root` is the absolute form of the prefix of `path` that it shows.
+  Task<Result<Json>> InspectPath(std::string path, fs::UserIdentity user,
+                                 std::string mount_root = "/");
 
  private:
   struct Step {
     std::string path;
     fs::InodeNumber number = 0;
-    fs::Inode inode;
+    fs::Inode inode;  // Only of the last step, so that a deep path takes little memory.
   };
   struct Inspection {
+    std::string mount_root;
     std::vector<Step> steps;                                 // From the root on.
     std::vector<std::pair<std::string, BlockNumber>> locks;  // Each with its description.
     bool is_possibly_outdated = false;

@@ -53,7 +53,7 @@ void NodeSelector::AddOptions(CLI::App& command) {
 
 Result<host::Path> NodeSelector::FindRuntimeDirectory() const {
   return mount_point.empty() ? TRY(config::LoadConfig(config_path)).runtime_directory
-                             : TRY(daemon::FindMount(mount_point)).runtime_directory;
+                             : TRY(daemon::FindServingNode(mount_point));
 }
 
 Result<monitor::Json> NodeSelector::Call(std::string_view command, monitor::Json arguments) const {

@@ -38,10 +38,9 @@ DoctorCheck CheckControllerConnections(const std::vector<Address>& addresses) {
 }
 
 DoctorCheck CheckMount(const config::NodeConfig& config, bool is_running) {
-  for (const auto& [mount_point, mount] : daemon::ListMounts().value_or(daemon::MountTable())) {
-    if (mount.runtime_directory != config.runtime_directory) continue;
-    if (is_running) return {"mount", kOk, mount_point};
-    return {"mount", kFailed, fmt::format("{} belongs to the stopped node", mount_point.string()),
+  if (const Result<host::Path> mount_point = daemon::FindNodeMountPoint(config.runtime_directory)) {
+    if (is_running) return {"mount", kOk, *mount_point};
+    return {"mount", kFailed, fmt::format("{} belongs to the stopped node", mount_point->string()),
             "start the node, which replaces the mount"};
   }
   if (config.mount_point.empty()) return {"mount", kOk, "none is configured"};

@@ -18,9 +18,11 @@ Result<monitor::Json> QueryPath(host::Path path) {
   constexpr int kMaxRedirectCount = 40;
   for (int redirect_count = 0; redirect_count < kMaxRedirectCount; ++redirect_count) {
     const daemon::MountEntry mount = TRY(daemon::FindMount(path));
-    Result<monitor::Json> info =
-        daemon::CallNode(mount.runtime_directory, "info",
-                         {{"path", absl::CEscape(mount.relative_path.string())}}, 60s);
+    Result<monitor::Json> info = daemon::CallNode(
+        mount.runtime_directory, "info",
+        {{"path", absl::CEscape((mount.root.relative_path() / mount.relative_path).string())},
+         {"mount_root", absl::CEscape(mount.root.string())}},
+        60s);
     if (!info) return MakeError(info.error().code, "{:?}: {}", path.string(), info.error().message);
     if (!info->contains("redirect")) return info;
     std::string target;

@@ -1,11 +1,41 @@
 #include "cli/command.h"
+#include "daemon/local_directory.h"
 #include "daemon/mount_lookup.h"
 #include "daemon/node_mount.h"
 #include "fuse/mount_point.h"
+#include "fuse/mount_table.h"
 #include "fuse/watchdog.h"
 
 namespace wutong::cli {
 namespace {
+
+Result<> MountNode(const host::Path& config_path, const host::Path& mount_point) {
+  const config::NodeConfig config = TRY(config::LoadConfig(config_path));
+  TRY(daemon::CallNode(config.runtime_directory, "mount", {{"mount_point", mount_point.string()}}));
+  const Result<host::Path> path = daemon::FindNodeMountPoint(config.runtime_directory);
+  if (!path || *path != fuse::ResolveMountPoint(mount_point)) {
+    return MakeError(ErrorCode::kConflict,
+                     "the node's mount is not visible at {:?} in this mount namespace",
+                     mount_point.string());
+  }
+  // Only the machine's own node is run by systemd, which unmounts it at shutdown.
+  if (config_path == config::kDefaultConfigPath &&
+      *path == fuse::ResolveMountPoint(daemon::FindPermanentMountPoint(config, config_path))) {
+    daemon::ProtectMountPoint(*path);
+  }
+  return {};
+}
+
+Result<> ReservePermanentMountPoint(const host::Path& config_path) {
+  const config::NodeConfig config = TRY(config::LoadValidKeys(config_path));
+  const host::Path mount_point = daemon::FindPermanentMountPoint(config, config_path);
+  if (mount_point.empty()) return {};
+  daemon::ProtectMountPoint(mount_point);
+  Result<> result = daemon::ReserveMountPoint(config, config_path);
+  // Until the parent file system is mounted, the immutable directory is the protection.
+  if (!result && result.error().code == ErrorCode::kUnavailable) return {};
+  return result;
+}
 
 Result<> Unmount(const host::Path& path) {
   const daemon::MountEntry mount = TRY(daemon::FindMount(path));
@@ -14,14 +44,28 @@ Result<> Unmount(const host::Path& path) {
                      path.string(), mount.mount_point.string());
   }
   if (host::GetPidFileOwner(mount.runtime_directory / daemon::kPidFile) == 0) {
-    return fuse::RemoveDeadMount(mount.mount_point);
+    return daemon::ReleaseMountPoint(mount.mount_point);
   }
-  const Result<monitor::Json> result =
+  if (daemon::FindNodeMountPoint(mount.runtime_directory).value_or("") != mount.mount_point) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "{:?} is a bind mount, not the node's own; remove it with umount(8)",
+                     path.string());
+  }
+  Result<monitor::Json> result =
       daemon::CallNode(mount.runtime_directory, "umount", monitor::Json::object(), 5s);
+  if (result) {
+    result = daemon::CallNode(mount.runtime_directory, "synchronize");
+  } else if (result.error().code == ErrorCode::kTimeout) {
+    TRY(fuse::ForceUnmount(mount.mount_point));  // The node is paused or hung.
+  } else {
+    return std::unexpected(result.error());
+  }
+  TRY(daemon::ReleaseMountPoint(mount.mount_point));
   if (result) return {};
-  if (result.error().code != ErrorCode::kTimeout) return std::unexpected(result.error());
-  // The node is paused or hung. It saves the data that it has buffered if it runs again.
-  return fuse::ForceUnmount(mount.mount_point);
+  return MakeError(result.error().code,
+                   "{:?} is unmounted, but writes to files that were open may not be durable: {}; "
+                   "leave the node running until 'wutong node wait' succeeds",
+                   path.string(), result.error().message);
 }
 
 }  // namespace
@@ -34,11 +78,8 @@ void AddMountCommands(CLI::App& app) {
   mount.footer(
       "The mount lasts until it is unmounted. To keep it across reboots, set mount_point in the "
       "configuration file.\n\nExample:\n  sudo wutong mount /farm");
-  SetAction(mount, [&arguments]() -> Result<> {
-    TRY(daemon::CallNode(
-        TRY(config::LoadConfig(arguments.config_path)).runtime_directory, "mount",
-        {{"mount_point", std::filesystem::absolute(arguments.mount_point).string()}}));
-    return {};
+  SetAction(mount, [&arguments] {
+    return MountNode(arguments.config_path, std::filesystem::absolute(arguments.mount_point));
   });
 
   CLI::App& umount = *app.add_subcommand("umount", "Unmount; the node keeps serving its disk");
@@ -54,10 +95,7 @@ void AddMountCommands(CLI::App& app) {
   reserve.footer(
       "wutong-mount-point.service runs this early in the boot.\n\nExample:\n  sudo wutong "
       "reserve-mount-point");
-  SetAction(reserve, [&selector]() -> Result<> {
-    return daemon::ReserveMountPoint(TRY(config::LoadConfig(selector.config_path)),
-                                     selector.config_path);
-  });
+  SetAction(reserve, [&selector] { return ReservePermanentMountPoint(selector.config_path); });
 
   // The empty group hides this command, which only a node runs.
   SetAction(*app.add_subcommand(fuse::kWatchdogCommand)->group(""), fuse::RunWatchdog);

@@ -41,8 +41,13 @@ Result<> RemovePaths(const RemoveArguments& arguments) {
 void AddRemoveCommand(CLI::App& app) {
   CLI::App& command = *app.add_subcommand("rm", "Delete files and directory trees in parallel");
   auto& arguments = CreateArguments<RemoveArguments>(command);
+  // CLI11 splits "[a,b]" into two values if the option allows extra arguments. Without those, it
+  // takes arguments up to the expected minimum, which take_all() does not enforce.
   command.add_option("paths", arguments.paths, "What to delete; symbolic links are not followed")
-      ->required();
+      ->required()
+      ->expected(CLI::detail::expected_max_vector_size, CLI::detail::expected_max_vector_size)
+      ->allow_extra_args(false)
+      ->take_all();
   command.add_flag("-r,--recursive", arguments.is_recursive,
                    "Delete directories and their contents");
   command.add_option("--threads", arguments.thread_count, "Concurrent batches")

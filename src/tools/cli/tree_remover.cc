@@ -12,6 +12,7 @@
 
 #include "base/ids.h"
 #include "fs/space/regions.h"
+#include "fuse/mount_table.h"
 #include "fuse/unlink_batch.h"
 #include "real_runtime/posix.h"
 
@@ -62,6 +63,11 @@ struct TreeRemover::Directory {
   std::atomic<size_t> pending_count = 0;  // Its jobs and its open subdirectories.
   std::atomic<bool> has_failed = false;
 };
+
+TreeRemover::TreeRemover(double max_rate) : max_rate_(max_rate) {
+  for (const auto& [path, stack] : fuse::ReadMountStacks())
+    mount_point_names_.insert(path.filename());
+}
 
 Result<> TreeRemover::AddPath(const std::string& path, bool is_recursive) {
   const std::filesystem::path trimmed = path.substr(0, path.find_last_not_of('/') + 1);
@@ -173,10 +179,14 @@ void TreeRemover::ListEntries(const std::shared_ptr<Directory>& directory) {
     PushJob({Job::Kind::kOpenSubdirectory, directory, {std::move(name)}});
   }
   std::vector<std::string> names = OrderForUnlinking(std::move(files));
+  // The rate limit paces whole batches, so a batch takes at most a tenth of a second of it.
+  const size_t max_batch_count =
+      max_rate_ == 0
+          ? fuse::kMaxUnlinkBatchCount
+          : std::clamp<size_t>(static_cast<size_t>(max_rate_ / 10), 1, fuse::kMaxUnlinkBatchCount);
   for (auto name = names.begin(); name != names.end();) {
     Job job{Job::Kind::kUnlinkFiles, directory};
-    for (size_t size = 0; name != names.end() && job.names.size() < fuse::kMaxUnlinkBatchCount;
-         ++name) {
+    for (size_t size = 0; name != names.end() && job.names.size() < max_batch_count; ++name) {
       size += name->size() + 1;
       if (size >= sizeof(fuse::UnlinkBatch)) break;
       job.names.push_back(std::move(*name));
@@ -193,7 +203,11 @@ void TreeRemover::UnlinkFiles(Directory& directory, std::span<const std::string>
   fuse::UnlinkBatch batch;
   char* output = batch.names.data();
   for (const std::string& name : names) output = std::ranges::copy(name, output).out + 1;
-  if (ioctl(directory.descriptor.Get(), fuse::kUnlinkBatchCommand, &batch) == std::ssize(names)) {
+  // The batch bypasses the kernel's refusal to unlink a mount point.
+  const bool may_have_mount_point = std::ranges::any_of(
+      names, [this](const std::string& name) { return mount_point_names_.contains(name); });
+  if (!may_have_mount_point &&
+      ioctl(directory.descriptor.Get(), fuse::kUnlinkBatchCommand, &batch) == std::ssize(names)) {
     removed_count_ += names.size();
     return;
   }

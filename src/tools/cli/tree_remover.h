@@ -4,6 +4,7 @@
 #include <condition_variable>
 #include <memory>
 #include <mutex>
+#include <set>
 #include <span>
 #include <string>
 #include <vector>
@@ -18,7 +19,7 @@ namespace wutong::cli {
 class TreeRemover {
  public:
   // `max_rate` is in entries per second; 0 means no limit.
-  explicit TreeRemover(double max_rate) : max_rate_(max_rate) {}
+  explicit TreeRemover(double max_rate);
 
   // Queues `path`. Refuses ".", "..", a mount point, and a directory unless `is_recursive`.
   Result<> AddPath(const std::string& path, bool is_recursive);
@@ -50,6 +51,7 @@ class TreeRemover {
   void ReportError(Directory& directory, const std::string& name, int error_number);
 
   const double max_rate_;
+  std::set<std::string> mount_point_names_;  // The last components only.
   std::atomic<uint64_t> found_count_ = 0;
   std::atomic<uint64_t> removed_count_ = 0;
   std::atomic<uint64_t> error_count_ = 0;
