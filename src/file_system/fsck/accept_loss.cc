@@ -1,10 +1,15 @@
 #include "fsck/accept_loss.h"
 
+#include <fmt/format.h>
+
+#include "cluster/write_sets.h"
+
 namespace wutong::fsck {
 namespace {
 
 constexpr Duration kPollInterval = 200ms;
 constexpr Duration kRestartTimeout = 10min;
+constexpr Duration kAssessmentTimeout = 4 * cluster::kMergeDelay;
 // One repair can expose the next: a removed entry leaves an inode without one, for example.
 constexpr int kMaxRoundCount = 8;
 // With the longest names, a batch still fits in one request to a node.
@@ -55,16 +60,17 @@ Task<Result<size_t>> RepairFindings(CheckSource& source, const std::vector<Findi
   co_return repair_count;
 }
 
-}  // namespace
-
-Task<Result<LossReport>> AssessLoss(CheckSource& source, std::vector<Incarnation> logs) {
-  const cluster::ClusterMap map = CO_TRY(co_await source.GetMap());
-  LossReport loss;
+// Returns a report without paths.
+Result<LossReport> ClassifyGroups(const cluster::ClusterMap& map, std::vector<Incarnation> logs) {
+  LossReport loss{.named_logs = logs};
+  std::vector<GroupId> merging_groups;
   for (size_t id = 0; id < map.groups.size(); ++id) {
     if (map.FindUnverifiedCopy(id)) {
       loss.trusted_groups.push_back(id);
     } else if (map.IsLost(id) || map.IsUnverified(id)) {
       loss.groups.push_back(id);
+    } else if (map.groups[id].write_set.empty()) {
+      merging_groups.push_back(id);
     }
   }
   for (const auto& [incarnation, record] : map.incarnations) {
@@ -76,33 +82,69 @@ Task<Result<LossReport>> AssessLoss(CheckSource& source, std::vector<Incarnation
     }
   }
   if (!logs.empty()) {
-    co_return MakeError(ErrorCode::kNotFound, "incarnation {} has no log that awaits recovery",
-                        logs.front());
+    return MakeError(ErrorCode::kNotFound, "incarnation {} has no log that awaits recovery",
+                     logs.front());
   }
+  if (merging_groups.empty()) return loss;
+  return MakeError(ErrorCode::kUnavailable, "the replicas of groups [{}] have not merged yet",
+                   fmt::join(merging_groups, ", "));
+}
 
+// Fails with kUnavailable if the list of paths would be incomplete.
+Task<Result<LossReport>> TryAssessLoss(CheckSource& source, std::vector<Incarnation> logs) {
+  LossReport loss = CO_TRY(ClassifyGroups(CO_TRY(co_await source.GetMap()), logs));
   const CheckReport report = CO_TRY(co_await CheckFileSystem(
       source, {.writes_logs_home = false, .scans_unverified_copies = true}));
+  const LossReport current = CO_TRY(ClassifyGroups(CO_TRY(co_await source.GetMap()), logs));
+  if (current.groups != loss.groups || current.trusted_groups != loss.trusted_groups) {
+    co_return MakeError(ErrorCode::kUnavailable, "a disk has failed or returned during the scan");
+  }
   std::set<BlockNumber> lost_blocks;
   for (const Finding& finding : report.findings) {
     if (finding.kind == FindingKind::kLostBlock) lost_blocks.insert(finding.block);
+    if (const GroupId group = GetGroupId(finding.block);
+        finding.kind == FindingKind::kUnavailableGroup &&
+        !std::ranges::binary_search(loss.groups, group) &&
+        !std::ranges::binary_search(loss.trusted_groups, group)) {
+      co_return MakeError(ErrorCode::kUnavailable, "group {} was unavailable during the scan",
+                          group);
+    }
   }
   for (const Finding& finding : report.findings) {
     if (!finding.path.empty() &&
         (lost_blocks.contains(finding.block) ||
          std::ranges::binary_search(loss.groups, GetGroupId(finding.block)))) {
       loss.paths.insert(finding.path);
+      loss.paths.insert(finding.other_paths.begin(), finding.other_paths.end());
     }
   }
   co_return loss;
 }
 
+}  // namespace
+
+Task<Result<LossReport>> AssessLoss(CheckSource& source, std::vector<Incarnation> logs) {
+  const EventLoop& loop = co_await GetCurrentLoop();
+  for (const TimePoint deadline = loop.GetTime() + kAssessmentTimeout;;
+       co_await Sleep(kPollInterval)) {
+    Result<LossReport> loss = co_await TryAssessLoss(source, logs);
+    if (loss || loss.error().code != ErrorCode::kUnavailable) co_return loss;
+    if (loop.GetTime() < deadline) continue;
+    co_return MakeError(
+        ErrorCode::kUnavailable,
+        "cannot list every affected path: {}; see 'wutong status', and repeat this command",
+        loss.error().message);
+  }
+}
+
 Task<Result<>> AcceptLoss(CheckSource& source, LossReport loss,
                           std::function<void(const Finding&)> report_repair) {
-  // The groups go first: the controller refuses if a replica has returned, and then keeps its logs.
+  // The controller gives up the logs of the groups that it resets. It keeps a group, with its logs,
+  // if a replica has returned since the assessment.
   if (!loss.groups.empty())
     CO_TRY(co_await source.ChangeMap(cluster::DeclareGroupsLost{loss.groups}));
   if (!loss.trusted_groups.empty()) CO_TRY(co_await source.ChangeMap(cluster::TrustLiveDisks{}));
-  for (const Incarnation log : loss.logs) {
+  for (const Incarnation log : loss.named_logs) {
     const Result<> result = co_await source.ChangeMap(cluster::DeclareLogLost{log});
     if (!result && result.error().code != ErrorCode::kNotFound) co_return result;
   }

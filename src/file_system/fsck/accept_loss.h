@@ -13,6 +13,7 @@ struct LossReport {
   std::vector<GroupId> trusted_groups;
   std::vector<GroupId> groups;    // The others that are lost or unverified.
   std::vector<Incarnation> logs;  // Those in lost groups, and those that the caller has named.
+  std::vector<Incarnation> named_logs;
   // The other logs that are not replayed. One is lost too if it has records in `groups`.
   std::vector<Incarnation> waiting_logs;
   // Files that have a block in `groups`, and directories, ending in "/", that lose entries.
@@ -20,6 +21,7 @@ struct LossReport {
 };
 
 // Tells what AcceptLoss would give up, and changes nothing. Each of `logs` must await recovery.
+// Waits for the groups that are merging, because their files can have blocks in a lost group.
 Task<Result<LossReport>> AssessLoss(CheckSource& source, std::vector<Incarnation> logs);
 
 // Gives up the groups and logs of `loss`, and repairs the file system until it is clean. Calls

@@ -47,11 +47,12 @@ Task<Result<ClusterState>> WaitForPendingFrees(CheckSource& source) {
 std::vector<BlockNumber> ListDifferingBlocks(const std::set<Finding>& findings) {
   std::vector<BlockNumber> blocks;
   for (const Finding& finding : findings) {
-    if (finding.kind == FindingKind::kReplicasDiffer || finding.kind == FindingKind::kLostBlock ||
-        finding.kind == FindingKind::kUnreadableBlock) {
+    if (finding.kind == FindingKind::kReplicasDiffer || finding.IsCorruptBlock()) {
       blocks.push_back(finding.block);
     }
   }
+  std::ranges::sort(blocks);
+  blocks.erase(std::ranges::unique(blocks).begin(), blocks.end());
   return blocks;
 }
 
@@ -61,6 +62,9 @@ std::vector<fs::InodeNumber> ListAffectedInodes(const std::set<Finding>& finding
     if (finding.affected_inode != 0 && inodes.size() < kMaxExtraInodeCount) {
       inodes.insert(finding.affected_inode);
     }
+    // The next scan then lists the reference to the block, and the one after it the file's path.
+    if (finding.IsCorruptBlock() && inodes.size() < kMaxExtraInodeCount)
+      inodes.insert(finding.block);
   }
   return {inodes.begin(), inodes.end()};
 }

@@ -28,6 +28,8 @@ enum class FindingKind : uint8_t {
 std::string_view GetFindingName(FindingKind kind);
 
 struct Finding {
+  static constexpr size_t kBaseFieldCount = 7;
+
   FindingKind kind = FindingKind::kUnavailableGroup;
   BlockNumber block = 0;
   // Changes whenever a concurrent operation could have caused the finding.
@@ -35,7 +37,12 @@ struct Finding {
   std::string description;  // File names in it are quoted and escaped.
   std::string path;         // If the finding concerns one. That of a directory ends in "/".
   std::vector<fs::Repair> repairs;
-  fs::InodeNumber affected_inode = 0;  // If set, the checker looks up its path for `path`.
+  fs::InodeNumber affected_inode = 0;    // If set, the checker looks up its path for `path`.
+  std::vector<std::string> other_paths;  // The other hard links of `affected_inode`.
+
+  bool IsCorruptBlock() const {
+    return kind == FindingKind::kLostBlock || kind == FindingKind::kUnreadableBlock;
+  }
 
   // Whether `repairs` remove `path`. A file that has lost its entry too is only freed.
   bool DeletesPath() const {

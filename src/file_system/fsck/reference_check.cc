@@ -80,8 +80,20 @@ class ReferenceCheck {
     std::set<Finding> named_findings;
     while (!findings.empty()) {
       auto node = findings.extract(findings.begin());
-      if (Finding& finding = node.value(); finding.affected_inode != 0) {
+      Finding& finding = node.value();
+      if (finding.IsCorruptBlock() && finding.affected_inode == 0) {
+        for (const DataReference& reference : std::ranges::equal_range(
+                 references_.data_references, finding.block, {}, &DataReference::block)) {
+          if (!reference.is_stale) finding.affected_inode = reference.file;
+        }
+      }
+      if (finding.affected_inode != 0) {
         finding.path = GetPath(finding.affected_inode);
+        for (const EntryRecord& link : GetLinks(finding.affected_inode)) {
+          std::string path = GetEntryPath(link);
+          if (!S_ISDIR(link.entry.type) && path != finding.path)
+            finding.other_paths.push_back(std::move(path));
+        }
         finding.description = fmt::format("{:?}: {}", finding.path, finding.description);
       }
       named_findings.insert(named_findings.end(), std::move(node));

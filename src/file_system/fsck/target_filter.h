@@ -31,7 +31,7 @@ struct FilterLevel {
 // Selects the targets whose bit is set in every level, and `extra_inodes`.
 struct TargetFilter {
   std::vector<FilterLevel> levels;
-  std::vector<fs::InodeNumber> extra_inodes;  // Ascending.
+  std::vector<fs::InodeNumber> extra_inodes;  // Ascending. May also have data blocks.
 
   bool IsValid() const;
   bool IsSelected(BlockNumber target) const;

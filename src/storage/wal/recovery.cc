@@ -33,6 +33,7 @@ class Recovery {
           [=, this](GroupId group) { return WaitForReplica(group, attempt_index); },
           record.last_sequence));
     }
+    CO_TRY(CheckLogIsInMap());
     if (HasLostRecordGroup(log.checkpoint)) {
       CO_TRY(co_await membership_.ChangeMap(cluster::MarkRecovered{fenced_, /*is_lost=*/true}));
       ++membership_.GetLoop().GetMetrics().GetValue("wal_lost_logs_total");
@@ -49,9 +50,10 @@ class Recovery {
     FinishStep("read");
     if (!record.IsReplayed()) {
       const bool rewrites_first = IsRuleEnabled("recovery_rewrites_first");
-      if (rewrites_first) co_await RewriteUnconfirmedRecords(log);
+      if (rewrites_first) CO_TRY(co_await RewriteUnconfirmedRecords(log));
+      CO_TRY(CheckLogIsInMap());
       CO_TRY(co_await Replay(log));
-      if (!rewrites_first) co_await RewriteUnconfirmedRecords(log);
+      if (!rewrites_first) CO_TRY(co_await RewriteUnconfirmedRecords(log));
       CO_TRY(co_await MarkLogReplayed(log));
     }
 
@@ -74,6 +76,12 @@ class Recovery {
   const std::string& GetStepTimes() const { return step_times_; }
 
  private:
+  // While this recovery waits for a group, an operator can give up the log, which ends its locks.
+  Result<> CheckLogIsInMap() const {
+    if (membership_.GetMap().incarnations.contains(fenced_)) return {};
+    return MakeError(ErrorCode::kConflict, "the map no longer has the incarnation");
+  }
+
   // A write that the block layer refuses would crash one recoverer after another.
   Result<> ValidateLog(const StoredLog& log) const {
     const auto is_valid_group = [this](GroupId group) {
@@ -120,20 +128,23 @@ class Recovery {
 
   // Afterwards every recoverer finds at least these records, whichever replica it reads. The blocks
   // keep their versions, so that an attachment that has been discarded meanwhile stays discarded.
-  Task<> RewriteUnconfirmedRecords(StoredLog& log) {
-    std::vector<Task<>> writes;
+  Task<Result<>> RewriteUnconfirmedRecords(StoredLog& log) {
+    std::vector<Task<Result<>>> writes;
     writes.reserve(log.unconfirmed_writes.size());
     for (RecordRewrite& rewrite : log.unconfirmed_writes) {
       writes.push_back(RewriteRecord(std::move(rewrite)));
     }
-    co_await WhenAll(std::move(writes));
+    CO_TRY(co_await WhenAllSucceed(std::move(writes)));
     FinishStep("rewrite");
+    co_return {};
   }
 
-  Task<> RewriteRecord(RecordRewrite rewrite) {
-    co_await WriteInBatches(client_, std::move(rewrite.earlier_blocks),
-                            store::Durability::kImmediate);
-    co_await WriteAtomically(client_, std::move(rewrite.blocks));
+  // Once the incarnation has left the map, the horizon passes its versions and disks refuse them.
+  Task<Result<>> RewriteRecord(RecordRewrite rewrite) {
+    CO_TRY(co_await TryWriteInBatches(client_, std::move(rewrite.earlier_blocks),
+                                      store::Durability::kImmediate));
+    std::ignore = CO_TRY(co_await client_.Write(std::move(rewrite.blocks)));
+    co_return {};
   }
 
   // Releases the locks, and makes every later recoverer ignore any further records.

@@ -59,6 +59,7 @@ void PrintRepair(const fsck::Finding& finding) {
     fmt::print("reattached: {:?}\n", fmt::format("/{}/{}", fs::kLostAndFoundName, reattach->name));
   } else if (finding.DeletesPath()) {
     fmt::print("deleted: {:?}\n", finding.path);
+    for (const std::string& path : finding.other_paths) fmt::print("deleted: {:?}\n", path);
   }
 }
 
