@@ -62,6 +62,16 @@ Result<> WriteCredentials(const host::Path& path, const Credentials& credentials
   return host::ReplaceFile(path, EncodeText(EncodeTagged(credentials)) + "\n", 0600);
 }
 
+Result<> CheckCredentialsOwner(const host::Path& path) {
+  struct stat status{};
+  if (stat(path.c_str(), &status) != 0) return host::MakeSystemError("read credentials file", path);
+  if (status.st_uid == 0 || status.st_uid == geteuid()) return {};
+  return MakeError(ErrorCode::kInvalidArgument,
+                   "credentials file {:?} belongs to uid {}, but the node runs as uid {}; run "
+                   "'chown' on it",
+                   path.string(), status.st_uid, geteuid());
+}
+
 Result<Credentials> ReadCredentials(const host::Path& path) {
   struct stat status{};
   if (stat(path.c_str(), &status) != 0) return host::MakeSystemError("read credentials file", path);

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+
 #include "base/checksum.h"
 
 namespace wutong::security {
@@ -35,6 +37,14 @@ Result<std::unique_ptr<KeyStore>> KeyFiles::LoadKeyStore() const {
   const auto [first_path, second_path] = ListKeyringPaths(*this);
   Result<cluster::Keyring> keyring = ReadKeyring(first_path, credentials.cluster_id);
   Result<cluster::Keyring> second = ReadKeyring(second_path, credentials.cluster_id);
+  // A rollback to release 0.1 restores the credentials and the data directory, but can leave the
+  // first keyring, whose keys nobody has any more.
+  if (credentials.shared_key && keyring && !host::IsPathPresent(second_path) &&
+      std::ranges::none_of(keyring->records,
+                           [key = credentials.MakeKeyRecord({}, false).link_key](
+                               const auto& entry) { return entry.second.link_key == key; })) {
+    keyring = cluster::Keyring();
+  }
   if (second && (!keyring || second->version > keyring->version)) keyring = std::move(second);
   if (!keyring && !credentials.shared_key) {
     return MakeError(keyring.error().code,

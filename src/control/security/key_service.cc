@@ -19,7 +19,8 @@ constexpr int kMaxRefusedPollCount = 3;
 bool IsPermanentRefusal(const Result<>& result) {
   if (result) return false;
   const std::optional<rpc::Refusal> refusal = rpc::GetRefusal(result.error());
-  return refusal == rpc::Refusal::kUnknownKey || refusal == rpc::Refusal::kNoCommonVersion;
+  return refusal == rpc::Refusal::kUnknownKey || refusal == rpc::Refusal::kNoCommonVersion ||
+         refusal == rpc::Refusal::kUnexpectedServerKey;
 }
 
 }  // namespace
@@ -135,6 +136,11 @@ Task<> KeyService::PollControllers() {
       refusal.message = fmt::format(
           "the controllers refuse the key of node {:?}, which was revoked or never registered; to "
           "add the node again, run 'wutong node rekey'",
+          options_.name);
+    } else if (rpc::GetRefusal(refusal) == rpc::Refusal::kUnexpectedServerKey) {
+      refusal.message = fmt::format(
+          "the keyring of node {:?} has none of the controllers' current keys; run 'wutong node "
+          "rekey'",
           options_.name);
     }
     options_.on_refusal(std::move(refusal));

@@ -165,8 +165,8 @@ class ServerSession final : public NodeSession {
     std::ignore = TRY(GetNodeRole(GetKeys(), claim->client_key));
     if (claim->server_key != GetKeys().GetOwnLinkKey() ||
         (!claim->server_address.empty() && claim->server_address != own_address_)) {
-      return MakeError(ErrorCode::kUnauthenticated, "the client expects another node at {}",
-                       own_address_);
+      return rpc::MakeRefusal(rpc::Refusal::kUnexpectedServerKey,
+                              "the client expects another node at {}", own_address_);
     }
     return DeriveLinkSecret(GetKeys(), claim->client_key, *claim);
   }

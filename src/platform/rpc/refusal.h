@@ -12,6 +12,7 @@ enum class Refusal : uint8_t {
   kInvalidHandshake = EKEYREJECTED,
   kUnknownKey = EKEYREVOKED,
   kNoCommonVersion = EPROTONOSUPPORT,
+  kUnexpectedServerKey = EKEYEXPIRED,
 };
 
 template <typename... Arguments>
@@ -23,8 +24,8 @@ std::unexpected<Error> MakeRefusal(Refusal refusal, fmt::format_string<Arguments
 }
 
 inline std::optional<Refusal> GetRefusal(const Error& error) {
-  for (const Refusal refusal :
-       {Refusal::kInvalidHandshake, Refusal::kUnknownKey, Refusal::kNoCommonVersion}) {
+  for (const Refusal refusal : {Refusal::kInvalidHandshake, Refusal::kUnknownKey,
+                                Refusal::kNoCommonVersion, Refusal::kUnexpectedServerKey}) {
     if (error.posix_errno == std::to_underlying(refusal)) return refusal;
   }
   return std::nullopt;
