@@ -15,8 +15,7 @@ namespace wutong::fs {
 namespace {
 
 bool NeedsChecks(const CallStatus* call) {
-  return call != nullptr && call->caller != nullptr && call->caller->uid != 0 &&
-         IsRuleEnabled("access_checks");
+  return call != nullptr && call->caller != nullptr && IsRuleEnabled("access_checks");
 }
 
 // Returns null if the call needs no check on `cached`.
@@ -29,8 +28,19 @@ const Caller* FindUncheckedCaller(const CallStatus* call, const CachedInode& cac
                                                                                            : caller;
 }
 
-bool HasCapability(const Caller& caller, int capability) {
-  return caller.privileges && ((caller.privileges->capabilities >> capability) & 1) != 0;
+bool IsMapped(const std::vector<IdRange>& ranges, uint32_t id) {
+  return std::ranges::any_of(
+      ranges, [id](IdRange range) { return id >= range.first && id - range.first < range.count; });
+}
+
+bool HasCapabilityOverUser(const Caller& caller, int capability, uint32_t uid) {
+  return caller.privileges && ((caller.privileges->capabilities >> capability) & 1) != 0 &&
+         IsMapped(caller.privileges->mapped_uids, uid);
+}
+
+bool HasCapability(const Caller& caller, int capability, const InodeStatus& status) {
+  return HasCapabilityOverUser(caller, capability, status.uid) &&
+         IsMapped(caller.privileges->mapped_gids, status.gid);
 }
 
 bool IsMember(const Caller& caller, uint32_t gid) {
@@ -39,7 +49,8 @@ bool IsMember(const Caller& caller, uint32_t gid) {
 }
 
 bool ActsAsOwner(const Caller& caller, const CachedInode& cached) {
-  return caller.uid == cached.inode.status.uid || HasCapability(caller, CAP_FOWNER);
+  const uint32_t uid = cached.inode.status.uid;
+  return caller.uid == uid || HasCapabilityOverUser(caller, CAP_FOWNER, uid);
 }
 
 bool HasAccess(const Caller& caller, const Inode& inode, uint32_t access) {
@@ -51,8 +62,9 @@ bool HasAccess(const Caller& caller, const Inode& inode, uint32_t access) {
            IsAccessGranted(inode, {caller.uid, {inode.status.gid}}, access);
   }
   std::ranges::copy(caller.privileges->gids, std::back_inserter(user.gids));
-  return IsAccessGranted(inode, user, access) || HasCapability(caller, CAP_DAC_OVERRIDE) ||
-         (access == R_OK && HasCapability(caller, CAP_DAC_READ_SEARCH));
+  return IsAccessGranted(inode, user, access) ||
+         HasCapability(caller, CAP_DAC_OVERRIDE, inode.status) ||
+         (access == R_OK && HasCapability(caller, CAP_DAC_READ_SEARCH, inode.status));
 }
 
 Result<> RequirePermission(bool is_permitted, int posix_errno = EPERM) {
@@ -75,7 +87,9 @@ Result<> CheckRemoval(const CallStatus* call, const CachedInode& parent, const C
   TRY(CheckInsertion(call, parent));
   if ((parent.inode.status.mode & S_ISVTX) == 0 || !NeedsChecks(call)) return {};
   const Caller& caller = *call->caller;
-  return RequirePermission(caller.uid == parent.inode.status.uid || ActsAsOwner(caller, child));
+  return RequirePermission(caller.uid == parent.inode.status.uid ||
+                           caller.uid == child.inode.status.uid ||
+                           HasCapability(caller, CAP_FOWNER, child.inode.status));
 }
 
 Result<> CheckExpectedRemoval(const CallStatus* call, InodeNumber inode) {
@@ -85,6 +99,11 @@ Result<> CheckExpectedRemoval(const CallStatus* call, InodeNumber inode) {
   return RequirePermission(std::ranges::count(expected, inode) == std::ssize(expected), ESTALE);
 }
 
+Result<> CheckExpectedSource(const CallStatus* call, InodeNumber inode) {
+  if (call == nullptr || call->caller == nullptr) return {};
+  return RequirePermission(call->caller->expected_source.value_or(inode) == inode, ESTALE);
+}
+
 Result<> CheckAttributeChanges(const CallStatus* call, const CachedInode& cached,
                                const AttributeChanges& changes) {
   const Caller* const caller = FindUncheckedCaller(call, cached);
@@ -92,14 +111,15 @@ Result<> CheckAttributeChanges(const CallStatus* call, const CachedInode& cached
   if (changes.size && !changes.is_through_handle) TRY(CheckAccess(call, cached, W_OK));
   const InodeStatus& status = cached.inode.status;
   const uint32_t gid = changes.gid.value_or(status.gid);
-  if ((changes.uid || changes.gid) && !HasCapability(*caller, CAP_CHOWN)) {
+  if ((changes.uid || changes.gid) && !HasCapability(*caller, CAP_CHOWN, status)) {
     TRY(RequirePermission(caller->uid == status.uid &&
                           changes.uid.value_or(status.uid) == status.uid &&
                           (gid == status.gid || IsMember(*caller, gid))));
   }
   if (changes.mode) {
     // The kernel clears this bit for a caller outside the group that it knows.
-    const bool may_set_group_id = IsMember(*caller, gid) || HasCapability(*caller, CAP_FSETID);
+    const bool may_set_group_id =
+        IsMember(*caller, gid) || HasCapability(*caller, CAP_FSETID, status);
     TRY(RequirePermission(ActsAsOwner(*caller, cached) &&
                           ((*changes.mode & S_ISGID) == 0 || may_set_group_id)));
   }

@@ -12,6 +12,7 @@ Result<> CheckInsertion(const CallStatus* call, const CachedInode& parent);
 Result<> CheckRemoval(const CallStatus* call, const CachedInode& parent, const CachedInode& child);
 // `inode` is 0 if nothing is removed.
 Result<> CheckExpectedRemoval(const CallStatus* call, InodeNumber inode);
+Result<> CheckExpectedSource(const CallStatus* call, InodeNumber inode);
 Result<> CheckAttributeChanges(const CallStatus* call, const CachedInode& cached,
                                const AttributeChanges& changes);
 Result<> CheckExtendedAttributeChange(const CallStatus* call, const CachedInode& cached,

@@ -41,7 +41,8 @@ bool IsPermitted(uint32_t mode, const Caller& caller, uint32_t access,
 }
 
 TEST(AccessChecksTest, UsesFirstMatchingModeClass) {
-  EXPECT_TRUE(IsPermitted(0000, MakeCaller(0), R_OK | W_OK));
+  EXPECT_TRUE(IsPermitted(0000, MakeCaller(0, {}, 1U << CAP_DAC_OVERRIDE), R_OK | W_OK));
+  EXPECT_FALSE(IsPermitted(0000, MakeCaller(0), R_OK | W_OK));
   EXPECT_TRUE(IsPermitted(0600, MakeCaller(kOwner), R_OK | W_OK));
   EXPECT_FALSE(IsPermitted(0466, MakeCaller(kOwner, {kGroup}), R_OK | W_OK));
   EXPECT_TRUE(IsPermitted(0660, MakeCaller(11, {kGroup}), W_OK));
@@ -49,6 +50,18 @@ TEST(AccessChecksTest, UsesFirstMatchingModeClass) {
   EXPECT_FALSE(IsPermitted(0606, MakeCaller(11, {kGroup}), W_OK));
   EXPECT_TRUE(IsPermitted(0606, MakeCaller(11), W_OK));
   EXPECT_TRUE(IsPermitted(0600, MakeCaller(11, {}, 1U << CAP_DAC_OVERRIDE), W_OK));
+}
+
+TEST(AccessChecksTest, CapabilitiesApplyOnlyToMappedIds) {
+  Caller caller = MakeCaller(11, {}, 1U << CAP_DAC_OVERRIDE);
+  caller.privileges->mapped_uids = {{kOwner, 2}};
+  caller.privileges->mapped_gids = {{kGroup, 1}};
+  EXPECT_TRUE(IsPermitted(0600, caller, W_OK));
+  caller.privileges->mapped_gids = {{0, kGroup}};
+  EXPECT_FALSE(IsPermitted(0600, caller, W_OK));
+  caller.privileges->mapped_uids = {{kOwner + 1, 1}};
+  caller.privileges->mapped_gids = {{kGroup, 1}};
+  EXPECT_FALSE(IsPermitted(0600, caller, W_OK));
 }
 
 TEST(AccessChecksTest, AppliesAclEntriesAndMask) {

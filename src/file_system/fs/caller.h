@@ -22,9 +22,18 @@ inline Permissions GetPermissions(const Attributes& attributes) {
   return {status.mode, status.uid, status.gid, attributes.acl_checksum};
 }
 
+struct IdRange {
+  uint32_t first = 0;
+  uint32_t count = UINT32_MAX;
+};
+
 struct Privileges {
   std::vector<uint32_t> gids;  // The supplementary groups.
   uint64_t capabilities = 0;   // The effective set.
+  // The ids that the thread's user namespace maps. Its capabilities apply only to their inodes.
+  std::vector<IdRange> mapped_uids{IdRange()};
+  std::vector<IdRange> mapped_gids{IdRange()};
+  std::optional<uint32_t> uid;  // The thread's own file system uid.
 };
 
 struct Caller {
@@ -36,6 +45,8 @@ struct Caller {
   boost::container::small_vector<std::pair<InodeNumber, Permissions>, 4> checked_inodes;
   // A rename or removal fails with ESTALE unless the inode that it would remove is each of these.
   boost::container::small_vector<InodeNumber, 2> expected_removals;
+  // The same for the inode that a rename would move.
+  std::optional<InodeNumber> expected_source;
 };
 
 }  // namespace wutong::fs

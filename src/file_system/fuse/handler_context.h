@@ -35,6 +35,16 @@ inline void RecordKernelCheck(HandlerContext& context, Request& request, FuseNod
   }
 }
 
+// /proc shows neither an invisible thread nor the credentials with which overlayfs calls on a
+// thread's behalf. Only for those does uid 0 stand for every capability.
+inline Task<> ReadCallerPrivileges(HandlerContext& context, Request& request) {
+  std::optional<fs::Privileges>& privileges = request.caller.privileges;
+  privileges = co_await context.kernel.ReadPrivileges(request.call->thread_id);
+  if (request.header.uid == 0 && (!privileges || privileges->uid != 0U)) {
+    privileges = fs::Privileges{.capabilities = UINT64_MAX};
+  }
+}
+
 // Awaits `operation`, which passes `request.status` to the file system. If the caller's user and
 // group do not suffice for it, repeats it with the caller's further privileges.
 template <typename Operation>
@@ -45,7 +55,7 @@ std::invoke_result_t<Operation> RunWithPrivileges(HandlerContext& context, Reque
   if ((posix_errno != EACCES && posix_errno != EPERM) || request.caller.privileges) {
     co_return result;
   }
-  request.caller.privileges = co_await context.kernel.ReadPrivileges(request.call->thread_id);
+  co_await ReadCallerPrivileges(context, request);
   // The kernel then repeats the call, and its own checks, once.
   if (!request.caller.privileges) co_return MakePosixError(ESTALE);
   co_return co_await operation();

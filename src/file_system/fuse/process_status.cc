@@ -83,6 +83,27 @@ uint64_t ParseMask(std::string_view status, std::string_view field) {
   return value;
 }
 
+// Returns none if `status` lacks the field.
+std::vector<uint32_t> ParseNumbers(const std::string& status, std::string_view field) {
+  const std::string prefix = fmt::format("\n{}:", field);
+  const size_t position = status.find(prefix);
+  if (position == std::string::npos) return {};
+  // The list ends at the name of the next field, which is not a number.
+  std::istringstream fields(status.substr(position + prefix.size()));
+  return {std::istream_iterator<uint32_t>(fields), std::istream_iterator<uint32_t>()};
+}
+
+// For a thread of another user namespace, the second column has the ids of the reader's namespace.
+std::vector<fs::IdRange> ReadIdMap(ThreadId thread_id, std::string_view name) {
+  std::istringstream fields(ReadProcessFile(thread_id, name));
+  std::vector<fs::IdRange> ranges;
+  uint32_t inner_id = 0;
+  for (fs::IdRange range; fields >> inner_id >> range.first >> range.count;) {
+    ranges.push_back(range);
+  }
+  return ranges;
+}
+
 }  // namespace
 
 bool AreAllThreadsVisible() {
@@ -118,6 +139,26 @@ bool IsThreadBeingKilled(ThreadId thread_id) {
          (!status.contains("\nVmSize:") && IsExitingBySignal(ReadProcessFile(thread_id, "stat")));
 }
 
+std::vector<ThreadId> ListAncestors(ThreadId thread_id) {
+  if (thread_id == ThreadId::kInvisible) return {thread_id};
+  // An ancestor that exits during the walk gives its children another parent.
+  constexpr int kMaxAttemptCount = 3;
+  std::vector<ThreadId> ancestors;
+  ThreadId next_id = thread_id;
+  for (int count = 0; count < kMaxAttemptCount && next_id != ThreadId::kInvisible; ++count) {
+    ancestors.clear();
+    for (next_id = thread_id; next_id != ThreadId::kInvisible;) {
+      const std::string status = ReadProcessFile(next_id, "status");
+      const std::vector<uint32_t> table_size = ParseNumbers(status, "FDSize");
+      if (table_size.empty()) break;
+      if (ancestors.empty() && table_size.front() == 0) return {};
+      ancestors.push_back(ThreadId{ParseNumbers(status, "Tgid").at(0)});
+      next_id = ThreadId{ParseNumbers(status, "PPid").at(0)};
+    }
+  }
+  return ancestors;
+}
+
 ThreadState ReadThreadState(ThreadId thread_id) {
   if (!ReadProcessFile(thread_id, "status").contains("\nState:\tR")) return {};
   const std::string statistics = ReadProcessFile(thread_id, "schedstat");
@@ -144,16 +185,16 @@ std::optional<SystemCall> ReadSystemCall(ThreadId thread_id) {
 }
 
 std::optional<fs::Privileges> ReadPrivileges(ThreadId thread_id) {
-  constexpr std::string_view kPrefix = "\nGroups:";
+  constexpr size_t kFileSystemUidIndex = 3;
   const std::string status = ReadProcessFile(thread_id, "status");
-  const size_t position = status.find(kPrefix);
-  if (position == std::string::npos) return std::nullopt;
-  // The list ends at the name of the next field, which is not a number.
-  std::istringstream fields(status.substr(position + kPrefix.size()));
-  fs::Privileges privileges{{std::istream_iterator<uint32_t>(fields), {}}};
-  // Those of another user namespace apply only to the files of its own users.
-  if (ReadLink(GetProcessPath(thread_id, "ns/user")) == ReadLink("/proc/self/ns/user")) {
-    privileges.capabilities = ParseMask(status, "CapEff");
+  const std::vector<uint32_t> uids = ParseNumbers(status, "Uid");
+  if (uids.size() <= kFileSystemUidIndex) return std::nullopt;
+  fs::Privileges privileges{.gids = ParseNumbers(status, "Groups"),
+                            .capabilities = ParseMask(status, "CapEff"),
+                            .uid = uids[kFileSystemUidIndex]};
+  if (ReadLink(GetProcessPath(thread_id, "ns/user")) != ReadLink("/proc/self/ns/user")) {
+    privileges.mapped_uids = ReadIdMap(thread_id, "uid_map");
+    privileges.mapped_gids = ReadIdMap(thread_id, "gid_map");
   }
   return privileges;
 }

@@ -20,6 +20,9 @@ bool HasFatalSignal(std::string_view status);
 // signal. It closes its files then, and the signal may no longer be pending.
 bool IsExitingBySignal(std::string_view stat);
 bool IsThreadBeingKilled(ThreadId thread_id);
+// Returns the id of the thread's process, followed by those of its ancestors. Returns none if the
+// thread has exited or closed its files to exit, and only kInvisible for an invisible thread.
+std::vector<ThreadId> ListAncestors(ThreadId thread_id);
 ThreadState ReadThreadState(ThreadId thread_id);
 // Returns nullopt while the thread is runnable.
 std::optional<SystemCall> ReadSystemCall(ThreadId thread_id);

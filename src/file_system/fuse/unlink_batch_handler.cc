@@ -49,7 +49,7 @@ Task<Result<>> UnlinkBatchHandler::HandleIoctl(Request& request) {
   if ((attributes.status.mode & S_ISVTX) != 0) co_return MakePosixError(EPERM);
 
   RecordKernelCheck(context_, request, request.node, /*holds_inode_lock=*/false);
-  request.caller.privileges = co_await context_.kernel.ReadPrivileges(request.call->thread_id);
+  co_await ReadCallerPrivileges(context_, request);
   // The kernel applies none of these unlinks, so it must not use their names meanwhile.
   CachePolicy& policy = context_.policy;
   std::vector<std::shared_ptr<void>> suspensions;
