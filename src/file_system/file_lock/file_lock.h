@@ -24,6 +24,9 @@ struct LockedRange {
   LockedRange GetRemoteView() const {
     return {excludes_other_nodes ? FileLockType::kExclusive : type, first, last, is_flock};
   }
+  bool IsExclusiveAcrossNodes() const {
+    return type != FileLockType::kUnlocked && GetRemoteView().type == FileLockType::kExclusive;
+  }
   friend bool operator==(const LockedRange&, const LockedRange&) = default;
 
   FileLockType type = FileLockType::kUnlocked;

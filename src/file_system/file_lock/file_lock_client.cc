@@ -47,6 +47,7 @@ Task<Result<>> FileLockClient::SetLock(BlockNumber inode, FileLock request, Even
     } else if (confirmed_holders.insert(*holder).second) {
       co_await AwaitCloses(*locks, request, *holder);
     } else {
+      co_await membership_.WaitForLease();
       co_return MakePosixError(interrupt == nullptr ? EAGAIN : ENOLCK);
     }
   }
@@ -59,6 +60,7 @@ Task<std::optional<FileLock>> FileLockClient::FindConflictingLock(BlockNumber in
   std::set<Incarnation> confirmed_holders;
   for (;;) {
     Semaphore::Permit permit = co_await locks->mutex.Acquire();
+    co_await membership_.WaitForLease();
     if (const FileLock* local = FindConflict(locks->held, request)) co_return *local;
     const auto [conflict] =
         co_await CallMaster(QueryRequest{.inode = inode, .range = request.range.GetRemoteView()});
@@ -79,12 +81,29 @@ Task<> FileLockClient::ReleaseLocks(BlockNumber inode,
   }
 }
 
+void FileLockClient::ConfirmGrant(BlockNumber inode, uint64_t handle) {
+  const InodeCall locks = BeginCall(inode);
+  if (locks->HasLockThrough(handle)) locks->confirmed_handles.insert(handle);
+}
+
+bool FileLockClient::HasExclusiveLock(BlockNumber inode, uint64_t handle, uint64_t owner) const {
+  const auto locks = inodes_.find(inode);
+  return locks != inodes_.end() && std::ranges::any_of(locks->second.held, [&](const auto& lock) {
+           return lock.handle == handle && lock.owner == owner &&
+                  lock.range.IsExclusiveAcrossNodes();
+         });
+}
+
 std::vector<uint64_t> FileLockClient::ListHandles() const {
   std::vector<uint64_t> handles;
   for (const auto& [inode, locks] : inodes_) {
-    for (const FileLock& lock : locks.held) handles.push_back(lock.handle);
+    handles.insert(handles.end(), locks.confirmed_handles.begin(), locks.confirmed_handles.end());
   }
   return handles;
+}
+
+bool FileLockClient::InodeLocks::HasLockThrough(uint64_t handle) const {
+  return std::ranges::find(held, handle, &FileLock::handle) != held.end();
 }
 
 void FileLockClient::CallEnder::operator()(InodeLocks* locks) const {
@@ -157,11 +176,8 @@ Task<> FileLockClient::AwaitLocalCloses(InodeLocks& locks, LockedRange range,
                                         std::optional<uint64_t> requester) {
   for (const FileLock& lock : auto(locks.held)) {
     if (lock.owner == requester || !lock.range.ConflictsWith(range)) continue;
-    const auto has_lock = [&] {
-      return std::ranges::find(locks.held, lock.handle, &FileLock::handle) != locks.held.end();
-    };
-    if (has_lock() && co_await callbacks_.is_handle_closed(lock.handle)) {
-      while (has_lock()) co_await locks.changed.Wait();
+    if (locks.HasLockThrough(lock.handle) && co_await callbacks_.is_handle_closed(lock.handle)) {
+      while (locks.HasLockThrough(lock.handle)) co_await locks.changed.Wait();
     } else if (std::ranges::count(locks.held, lock) > 0) {
       co_return;
     }
@@ -181,6 +197,8 @@ Task<> FileLockClient::ReplaceLocks(InodeLocks& locks, std::vector<FileLock> upd
   if (is_weaker) co_await callbacks_.flush_file(locks.inode);
   lock_count_ += updated.size() - locks.held.size();
   locks.held = std::move(updated);
+  std::erase_if(locks.confirmed_handles,
+                [&locks](uint64_t handle) { return !locks.HasLockThrough(handle); });
   if (!is_weaker) co_return;
   locks.changed.NotifyAll();
   co_await CallMaster(UpdateRequest{.inode = locks.inode, .held = ListRanges(locks.held)});

@@ -3,6 +3,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <set>
 
 #include "cluster/membership.h"
 #include "file_lock/messages.h"
@@ -31,6 +32,8 @@ class FileLockClient {
   // a null `interrupt`, fails with EAGAIN. Fails with ENOLCK beyond the limits above, and in
   // place of a wait for a peer if the range `excludes_other_nodes`.
   Task<Result<>> SetLock(BlockNumber inode, FileLock request, Event* interrupt);
+  // Call as the result of a successful SetLock is given to its program.
+  void ConfirmGrant(BlockNumber inode, uint64_t handle);
   // Returns a lock that would make `request` fail.
   Task<std::optional<FileLock>> FindConflictingLock(BlockNumber inode, FileLock request);
   // Starts after every earlier call for `inode` that is not waiting for a conflict to end.
@@ -38,15 +41,19 @@ class FileLockClient {
 
   // Whether a lock on `inode` is held or requested.
   bool IsInUse(BlockNumber inode) const { return inodes_.contains(inode); }
-  // The handles through which the held locks were taken, with repeats.
+  bool HasExclusiveLock(BlockNumber inode, uint64_t handle, uint64_t owner) const;
+  // The handles that hold a lock whose grant was confirmed.
   std::vector<uint64_t> ListHandles() const;
 
  private:
   using ConflictResponse = ConflictResponse;
 
   struct InodeLocks {
+    bool HasLockThrough(uint64_t handle) const;
+
     BlockNumber inode = 0;
     std::vector<FileLock> held;
+    std::set<uint64_t> confirmed_handles;  // Each has a lock in `held`.
     Semaphore mutex;  // Held from reading `held` until the master has confirmed the change.
     Condition changed;
     size_t call_count = 0;

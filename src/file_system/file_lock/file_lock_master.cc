@@ -7,6 +7,8 @@ namespace {
 
 // Bounds the lifetime of a handler whose caller was interrupted. A waiter then asks again.
 constexpr Duration kMaxWaitTime = 10s;
+// A waiter that asks again within this time keeps its position.
+constexpr Duration kMaxRepeatDelay = 5s;
 // The time that a woken waiter has to request its lock before later waiters may.
 constexpr Duration kReservationTime = 50ms;
 constexpr Duration kReportRetryInterval = 50ms;
@@ -77,24 +79,45 @@ Task<Result<FileLockMaster::ConflictResponse>> FileLockMaster::HandleQuery(rpc::
   const Incarnation client = header.sender;
   const std::shared_ptr<Term> term =
       CO_TRY(co_await WaitForTerm(client, request.inode, request.primary_epoch));
-  std::shared_ptr<InodeLocks> locks = GetInodeLocks(*term, request.inode);
-  const TimePoint deadline = membership_.GetLoop().ComputeDeadline(kMaxWaitTime);
-  // Waiters resume in the order of their arrival, so the first one that fits reserves its range.
-  while (request.is_blocking && !term->has_ended) {
-    const TimePoint now = membership_.GetLoop().GetTime();
-    const Reservation* reservation = locks->FindReservation(client, request.range, now);
-    if (reservation == nullptr && !locks->FindConflict(client, request.range)) {
-      locks->reservations.push_back({client, request.range, now + kReservationTime});
-      membership_.GetScope().Spawn(EraseAfterReservation(term, request.inode));
-      break;
-    }
-    if (now >= deadline) break;
-    co_await locks->changed.WaitUntil(deadline);
-  }
-  const ConflictResponse response{locks->FindConflict(client, request.range)};
-  locks.reset();
+  if (request.is_blocking) co_await WaitInQueue(term, client, request);
+  const ConflictResponse response{
+      GetInodeLocks(*term, request.inode)->FindConflict(client, request.range)};
   EraseIfUnused(*term, request.inode);
   co_return response;
+}
+
+Task<> FileLockMaster::WaitInQueue(std::shared_ptr<Term> term, Incarnation client,
+                                   QueryRequest request) {
+  auto& waits = GetInodeLocks(*term, request.inode)->waits;
+  const auto found = std::ranges::find_if(waits, [&](const std::shared_ptr<QueuedWait>& wait) {
+    return wait->client == client && wait->range == request.range;
+  });
+  const bool is_new = found == waits.end();
+  const std::shared_ptr<QueuedWait> wait =
+      is_new ? waits.emplace_back(std::make_shared<QueuedWait>(client, request.range)) : *found;
+  wait->expiry = membership_.GetLoop().ComputeDeadline(kMaxWaitTime + kMaxRepeatDelay);
+  if (is_new) membership_.GetScope().Spawn(ReserveWhenUnlocked(term, request.inode, wait));
+  co_await RunWithTimeout(wait->ended.Wait(), kMaxWaitTime);
+}
+
+// These tasks resume in the order of their start, so the first one that fits reserves its range.
+Task<> FileLockMaster::ReserveWhenUnlocked(std::shared_ptr<Term> term, BlockNumber inode,
+                                           std::shared_ptr<QueuedWait> wait) {
+  std::shared_ptr<InodeLocks> locks = GetInodeLocks(*term, inode);
+  while (!term->has_ended && membership_.GetLoop().GetTime() < wait->expiry) {
+    const TimePoint now = membership_.GetLoop().GetTime();
+    if (locks->FindReservation(wait->client, wait->range, now) == nullptr &&
+        !locks->FindConflict(wait->client, wait->range)) {
+      locks->reservations.push_back({wait->client, wait->range, now + kReservationTime});
+      membership_.GetScope().Spawn(EraseAfterReservation(term, inode));
+      break;
+    }
+    co_await locks->changed.Wait();
+  }
+  std::erase(locks->waits, wait);
+  wait->ended.Set();
+  locks.reset();
+  EraseIfUnused(*term, inode);
 }
 
 Task<Result<std::shared_ptr<FileLockMaster::Term>>> FileLockMaster::WaitForTerm(
@@ -104,6 +127,7 @@ Task<Result<std::shared_ptr<FileLockMaster::Term>>> FileLockMaster::WaitForTerm(
   const auto found = terms_.find(group);
   const std::shared_ptr<Term> term = found == terms_.end() ? nullptr : found->second;
   while (term && !term->is_rebuilt && !term->has_ended) co_await term_changed_.Wait();
+  co_await membership_.WaitForLease();
   if (!term || term->has_ended || term->primary_epoch != primary_epoch ||
       !membership_.GetMap().IsLive(client)) {
     co_return MakeError(ErrorCode::kStaleEpoch, "group {} has another master than in epoch {}",

@@ -24,6 +24,13 @@ class FileLockMaster {
     LockedRange range;
     TimePoint expiry;
   };
+  // A client's position among the waiters, which lasts across its repeated queries.
+  struct QueuedWait {
+    Incarnation client = 0;
+    LockedRange range;
+    TimePoint expiry;
+    Event ended;
+  };
   struct InodeLocks {
     std::optional<HeldRange> FindConflict(Incarnation client, const LockedRange& range) const;
     const Reservation* FindReservation(Incarnation client, const LockedRange& range,
@@ -31,6 +38,7 @@ class FileLockMaster {
 
     std::map<Incarnation, std::vector<LockedRange>> ranges_by_holder;
     std::vector<Reservation> reservations;
+    std::vector<std::shared_ptr<QueuedWait>> waits;
     Condition changed;
   };
   // This node's term as the master of one group.
@@ -44,7 +52,10 @@ class FileLockMaster {
 
   Task<Result<ConflictResponse>> HandleUpdate(rpc::CallHeader header, UpdateRequest request);
   Task<Result<ConflictResponse>> HandleQuery(rpc::CallHeader header, QueryRequest request);
-  // Returns the rebuilt term, while `client` is live.
+  Task<> WaitInQueue(std::shared_ptr<Term> term, Incarnation client, QueryRequest request);
+  Task<> ReserveWhenUnlocked(std::shared_ptr<Term> term, BlockNumber inode,
+                             std::shared_ptr<QueuedWait> wait);
+  // Returns the rebuilt term, while `client` is live and this node has its lease.
   Task<Result<std::shared_ptr<Term>>> WaitForTerm(Incarnation client, BlockNumber inode,
                                                   Epoch primary_epoch);
   void StartMissingTerms();

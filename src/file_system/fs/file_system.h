@@ -160,6 +160,17 @@ struct SpaceUsage {
 
 struct Caller;
 
+// Decides whether the caller of a change may still make it.
+class CallAdmission {
+ public:
+  virtual ~CallAdmission() = default;
+
+  // Whether the change may take effect now. If not, it waits for VerifyCaller and starts again.
+  virtual bool IsCurrent() const = 0;
+  // Returns the error with which the change must fail.
+  virtual Task<Result<>> VerifyCaller() = 0;
+};
+
 // Lets a caller abandon a change that is stalled. It must outlive the call. A change that has not
 // taken effect by then fails with EINTR, so that it cannot undo what other nodes do afterwards.
 struct CallStatus {
@@ -168,6 +179,7 @@ struct CallStatus {
   // not keep the file from being freed.
   bool follows_own_lookup = false;
   const Caller* caller = nullptr;  // Without it, the call checks no permission.
+  CallAdmission* admission = nullptr;
 };
 
 // Caches above the file system. Each call precedes the release of the lock that covered the data,
@@ -203,6 +215,12 @@ class KernelCache {
   virtual void RecordLostLock(InodeNumber /*inode*/, bool /*had_file_lock*/) {}
   // A fence has ended every lock.
   virtual void InvalidateAll() {}
+  // Returns those of `inodes` that a process may have changed under a file lock that a fence has
+  // ended, on whichever file. Their uncommitted changes are dropped. Makes no call that stalls.
+  virtual Task<std::vector<InodeNumber>> SelectFormerHolderFiles(
+      std::vector<InodeNumber> /*inodes*/) {
+    co_return {};
+  }
 };
 
 // The file system as one node sees it, across its incarnations. Calls stall through faults. Errors
@@ -255,6 +273,9 @@ class FileSystem {
   // Opens a file or a directory. Like Create, fails with ENFILE if the node has too many handles.
   virtual Task<Result<OpenedFile>> Open(InodeNumber inode, OpenOptions options,
                                         const CallStatus* call = nullptr) = 0;
+  // Returns the error of a handle that has lost a file lock or written data. Never waits.
+  virtual Result<> CheckHandle(HandleId handle) const = 0;
+  virtual size_t CountHandles(InodeNumber inode) const = 0;
   // Returns the bytes in pieces; fewer than `size` only at the end of the file.
   virtual Task<Result<std::vector<Buffer>>> Read(HandleId handle, uint64_t offset, size_t size) = 0;
   // Returns the offset at which the data was written.
@@ -280,7 +301,9 @@ class FileSystem {
   // Locks or unlocks through `lock.handle`; an unlock flushes the file first. On a conflict, waits
   // until `interrupt` is set (EINTR), or fails with EAGAIN if that is null. A handle that holds a
   // lock when the node is fenced fails with EIO from then on, like the file's writable handles.
-  virtual Task<Result<>> SetFileLock(file_lock::FileLock lock, Event* interrupt) = 0;
+  // `after_grant` runs under the new lock. If a fence ends that lock first, it is taken again.
+  virtual Task<Result<>> SetFileLock(file_lock::FileLock lock, Event* interrupt,
+                                     std::function<Task<>()> after_grant = {}) = 0;
   virtual Task<Result<std::optional<file_lock::FileLock>>> FindConflictingFileLock(
       file_lock::FileLock lock) = 0;
   // Releases `owner`'s fcntl locks on the handle's file. Without `owner`, releases every lock that
@@ -288,6 +311,8 @@ class FileSystem {
   virtual Task<> ReleaseFileLocks(HandleId handle, std::optional<uint64_t> owner) = 0;
   // Whether a lock on `inode` is held or requested on this node.
   virtual bool HasFileLocks(InodeNumber inode) const = 0;
+  // Whether `owner` holds a lock through `handle` that no other node can share.
+  virtual bool HasExclusiveFileLock(InodeNumber inode, HandleId handle, uint64_t owner) const = 0;
 
   // Returns up to `max_count` entries from `offset` on, "." and ".." included; none at the end.
   virtual Task<Result<std::vector<DirectoryEntry>>> ReadDirectory(HandleId handle, uint64_t offset,

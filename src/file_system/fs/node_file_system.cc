@@ -1,6 +1,7 @@
 #include "fs/node_file_system.h"
 
 #include <sys/stat.h>
+#include <unistd.h>
 
 #include "base/posix_errno.h"
 #include "fs/access_checks.h"
@@ -168,8 +169,11 @@ class SharedDiskFileSystem final : public NodeFileSystem {
     const HandleId id =
         CO_TRY(runner_.GetOpenFiles().AddHandle(inode, options.is_writable || options.truncates));
     Handle& handle = *runner_.GetOpenFiles().FindHandle(id);
-    const Result<Attributes> attributes =
-        co_await runner_.Run<Attributes>([&](Session& session) -> Task<Result<Attributes>> {
+    // The write-back of a shared mapping names no caller, so its open stands for the change.
+    const bool is_mappable = options.is_writable && (options.access & R_OK) != 0;
+    const CallStatus* const change_call = options.truncates || is_mappable ? call : nullptr;
+    const Result<Attributes> attributes = co_await runner_.Run<Attributes>(
+        [&](Session& session) -> Task<Result<Attributes>> {
           // Writes that a fence dropped while this call waited are not this handle's.
           handle.failure_count = handle.file->failure_count;
           if (options.truncates) {
@@ -184,6 +188,7 @@ class SharedDiskFileSystem final : public NodeFileSystem {
           if (IsSharedDirectory(session, inode)) co_await SettleIdleDirectory(session, inode);
           const LockedInode locked = CO_TRY(co_await LockInodeForRead(session, inode, lock::kOpen));
           CO_TRY(CheckAccess(call, *locked.cached, options.access));
+          CO_TRY(CheckNotAbandoned(change_call));
           handle.is_directory = locked.GetInode().IsDirectory();
           session.membership.GetScope().Spawn(session.PinOpenFile(inode));
           if (!options.is_writable && !handle.is_directory) {
@@ -191,10 +196,21 @@ class SharedDiskFileSystem final : public NodeFileSystem {
             session.inode_prefetcher.RecordOpen(locked.cached->last_parent, inode);
           }
           co_return MakeAttributes(session, locked);
-        });
+        },
+        change_call);
     if (attributes) co_return OpenedFile{id, {*attributes}};
     RemoveHandle(id, CloseKind::kCompleted);
     co_return std::unexpected(attributes.error());
+  }
+
+  Result<> CheckHandle(HandleId id) const override {
+    const std::shared_ptr<Handle> handle = runner_.GetOpenFiles().FindHandle(id);
+    return handle ? handle->CheckUsable() : MakePosixError(EBADF);
+  }
+
+  size_t CountHandles(InodeNumber inode) const override {
+    const std::shared_ptr<OpenFile> file = runner_.GetOpenFiles().FindFile(inode);
+    return file ? file->handle_count : 0;
   }
 
   Task<Result<std::vector<Buffer>>> Read(HandleId id, uint64_t offset, size_t size) override {
@@ -205,10 +221,12 @@ class SharedDiskFileSystem final : public NodeFileSystem {
 
   Task<Result<uint64_t>> Write(WriteRequest request, const CallStatus* call) override {
     std::optional<uint64_t> buffered_offset;
-    const Result<uint64_t> offset =
-        co_await RunOnHandle<uint64_t>(request.handle, [&](Session& session, Handle& handle) {
+    const Result<uint64_t> offset = co_await RunOnHandle<uint64_t>(
+        request.handle,
+        [&](Session& session, Handle& handle) {
           return WriteFile(session, *handle.file, request, call, buffered_offset);
-        });
+        },
+        call);
     if (!offset && request.writeback_check) {
       // The pages may hold the stores of any handle's mapping.
       runner_.GetOpenFiles()
@@ -250,7 +268,13 @@ class SharedDiskFileSystem final : public NodeFileSystem {
     });
   }
 
-  Task<Result<>> SyncFile(HandleId id) override { return RunOnHandle<void>(id, fs::SyncFile); }
+  Task<Result<>> SyncFile(HandleId id) override {
+    return RunOnHandle<void>(id, [](Session& session, Handle& handle) -> Task<Result<>> {
+      // Only under the lease does a cached lock show that no peer has unflushed writes.
+      co_await session.membership.WaitForLease();
+      co_return co_await fs::SyncFile(session, handle);
+    });
+  }
 
   Task<Result<>> SyncAllFiles() override {
     return runner_.Run<void>([](Session& session) { return session.write_back.FlushAll(); });
@@ -269,10 +293,25 @@ class SharedDiskFileSystem final : public NodeFileSystem {
     });
   }
 
-  Task<Result<>> SetFileLock(file_lock::FileLock lock, Event* interrupt) override {
-    return RunOnHandle<void>(lock.handle, [=](Session& session, Handle& handle) {
+  Task<Result<>> SetFileLock(file_lock::FileLock lock, Event* interrupt,
+                             std::function<Task<>()> after_grant) override {
+    Incarnation incarnation = 0;
+    const auto set_lock = [&](Session& session, Handle& handle) {
+      incarnation = session.membership.GetIncarnation();
       return session.file_locks.SetLock(handle.file->inode, lock, interrupt);
-    });
+    };
+    const auto confirm_grant = [&](Session& session, Handle& handle) -> Task<Result<bool>> {
+      if (session.membership.GetIncarnation() != incarnation) co_return false;
+      co_await session.membership.WaitForLease();
+      session.file_locks.ConfirmGrant(handle.file->inode, lock.handle);
+      co_return true;
+    };
+    for (;;) {
+      CO_TRY(co_await RunOnHandle<void>(lock.handle, set_lock));
+      if (lock.range.type == file_lock::FileLockType::kUnlocked) co_return {};
+      if (after_grant) co_await after_grant();
+      if (CO_TRY(co_await RunOnHandle<bool>(lock.handle, confirm_grant))) co_return {};
+    }
   }
 
   Task<Result<std::optional<file_lock::FileLock>>> FindConflictingFileLock(
@@ -297,6 +336,11 @@ class SharedDiskFileSystem final : public NodeFileSystem {
   bool HasFileLocks(InodeNumber inode) const override {
     const Session* session = runner_.GetSession();
     return session != nullptr && session->file_locks.IsInUse(inode);
+  }
+
+  bool HasExclusiveFileLock(InodeNumber inode, HandleId id, uint64_t owner) const override {
+    const Session* session = runner_.GetSession();
+    return session != nullptr && session->file_locks.HasExclusiveLock(inode, id, owner);
   }
 
   Task<Result<std::vector<DirectoryEntry>>> ReadDirectory(HandleId id, uint64_t offset,
@@ -332,14 +376,16 @@ class SharedDiskFileSystem final : public NodeFileSystem {
   }
 
   template <typename T, typename Operation>
-  Task<Result<T>> RunOnHandle(HandleId id, Operation operation) {
+  Task<Result<T>> RunOnHandle(HandleId id, Operation operation, const CallStatus* call = nullptr) {
     const std::shared_ptr<Handle> handle = runner_.GetOpenFiles().FindHandle(id);
     if (!handle) co_return MakePosixError(EBADF);
 
-    Result<T> result = co_await runner_.Run<T>([&](Session& session) -> Task<Result<T>> {
-      CO_TRY(handle->CheckUsable());
-      co_return co_await operation(session, *handle);
-    });
+    Result<T> result = co_await runner_.Run<T>(
+        [&](Session& session) -> Task<Result<T>> {
+          CO_TRY(handle->CheckUsable());
+          co_return co_await operation(session, *handle);
+        },
+        call);
     CO_TRY(handle->CheckUsable());
     co_return result;
   }

@@ -79,10 +79,18 @@ struct Session {
   DelayQueue new_orphans{loop, OpenDeadlines::kGracePeriod};
 };
 
-// An operation calls this after its last suspension before a change. `call` may be null.
+inline bool NeedsVerification(const CallStatus* call) {
+  return call != nullptr && call->admission != nullptr && !call->admission->IsCurrent();
+}
+
+// An operation calls this after its last suspension before a change. `call` may be null. After
+// ERESTART, SessionRunner verifies the caller and repeats the operation.
 inline Result<> CheckNotAbandoned(const CallStatus* call) {
-  if (call == nullptr || !call->is_abandoned || !IsRuleEnabled("abandoned_calls")) return {};
-  return MakePosixError(EINTR);
+  if (call != nullptr && call->is_abandoned && IsRuleEnabled("abandoned_calls")) {
+    return MakePosixError(EINTR);
+  }
+  if (NeedsVerification(call)) return MakePosixError(ERESTART);
+  return {};
 }
 
 // The transaction of an operation that is waiting to become durable. If the node is fenced

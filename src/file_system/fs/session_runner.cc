@@ -82,6 +82,7 @@ void SessionRunner::Detach() {
 Task<> SessionRunner::StartSession() {
   cluster::Membership& membership = session_->membership;
   if (outcome_) {
+    co_await MarkFormerHolderFiles();
     outcome_->last_sequence = co_await membership.WaitForLastSequence(outcome_->incarnation);
     for (const std::shared_ptr<OpenFile>& file : open_files_.ListFiles()) {
       WriteBack::RollBack(*file, outcome_->last_sequence.value_or(0));
@@ -98,6 +99,20 @@ Task<> SessionRunner::StartSession() {
   membership.GetScope().Spawn(session_->write_marks.Run());
   is_ready_ = true;
   became_ready_.NotifyAll();
+}
+
+Task<> SessionRunner::MarkFormerHolderFiles() {
+  if (kernel_cache_ == nullptr) co_return;
+  std::vector<InodeNumber> inodes;
+  for (const std::shared_ptr<OpenFile>& file : open_files_.ListFiles()) {
+    if (file->writable_handle_count > 0) inodes.push_back(file->inode);
+  }
+  inodes = co_await kernel_cache_->SelectFormerHolderFiles(std::move(inodes));
+  for (const InodeNumber inode : inodes) {
+    if (const std::shared_ptr<OpenFile> file = open_files_.FindFile(inode)) {
+      file->fence_state = FenceState::kLostFileLock;
+    }
+  }
 }
 
 Task<bool> SessionRunner::WaitForLogCapacity() {

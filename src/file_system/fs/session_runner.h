@@ -28,13 +28,15 @@ class SessionRunner : private lock::LockOwner {
   // Null between incarnations.
   Session* GetSession() const { return session_.get(); }
   OpenFileTable& GetOpenFiles() { return open_files_; }
+  const OpenFileTable& GetOpenFiles() const { return open_files_; }
 
-  // `operation(session)` returns a Task<Result<T>> that can be repeated after a fence.
+  // `operation(session)` returns a Task<Result<T>> that can be repeated after a fence. Pass `call`
+  // if the operation passes it to CheckNotAbandoned.
   template <typename T, typename Operation>
-  Task<Result<T>> Run(Operation operation) {
+  Task<Result<T>> Run(Operation operation, const CallStatus* call = nullptr) {
     return RunAttempts<T>([operation = std::move(operation)](
                               Session& session, PendingResult<T>&) { return operation(session); },
-                          false);
+                          false, call);
   }
   // `operation(session, pending)` commits one transaction through WaitForCommit.
   template <typename T, typename Operation>
@@ -79,15 +81,19 @@ class SessionRunner : private lock::LockOwner {
   };
 
   template <typename T, typename Operation>
-  Task<Result<T>> RunAttempts(Operation operation, bool is_update,
-                              const CallStatus* call = nullptr) {
+  Task<Result<T>> RunAttempts(Operation operation, bool is_update, const CallStatus* call) {
     for (;;) {
       while (!is_ready_) co_await became_ready_.Wait();
       if (is_update && !co_await Attempt<bool>(attempts_, WaitForLogCapacity())) continue;
+      if (NeedsVerification(call)) {
+        CO_TRY(co_await call->admission->VerifyCaller());
+        continue;
+      }
       const std::shared_ptr<const Outcome> outcome = outcome_;
       PendingResult<T> pending{.call = call};
       std::optional<Result<T>> result =
           co_await Attempt<Result<T>>(attempts_, operation(*session_, pending));
+      if (result && !*result && result->error().posix_errno == ERESTART) continue;
       // An error, such as EEXIST, may result from a provisional change.
       if (result && is_update && !*result && pending.sequence == 0 &&
           !co_await Attempt<bool>(attempts_, WaitForProvisionalChanges())) {
@@ -104,6 +110,7 @@ class SessionRunner : private lock::LockOwner {
   Task<bool> WaitForLogCapacity();
   Task<bool> WaitForProvisionalChanges();
   Task<> StartSession();
+  Task<> MarkFormerHolderFiles();
   Task<> ReleaseIdleLocks();
   Task<> FlushBeforeUnlock(InodeNumber inode);
   Task<bool> IsHandleClosed(HandleId handle);

@@ -67,6 +67,8 @@ struct DeviceMessage {
   fuse_in_header header{};
   ArgumentReader arguments;  // Valid until the next read from the device.
   Buffer write_data;         // Of a WRITE.
+  TimePoint
+      read_time;  // The read began after this. The kernel drops unread requests of killed callers.
 };
 
 // Reads the requests of a mounted FUSE connection. Does not own `fd`.

@@ -4,6 +4,7 @@
 
 #include "base/safety_rules.h"
 #include "fuse/metadata_handlers.h"
+#include "fuse/request_admission.h"
 
 namespace wutong::fuse {
 namespace {
@@ -47,7 +48,7 @@ bool IsSynchronous(const DeviceMessage& message) {
       return false;
     case FUSE_WRITE: {
       const auto arguments = auto(message.arguments).ReadStruct<fuse_write_in>();
-      return (arguments.write_flags & FUSE_WRITE_CACHE) == 0 && (arguments.flags & O_DIRECT) == 0;
+      return (arguments.write_flags & FUSE_WRITE_CACHE) == 0;
     }
     default:
       return true;
@@ -68,6 +69,20 @@ int GetAbortErrno(uint32_t opcode) {
                  opcode == FUSE_RENAME2
              ? EIO
              : EINTR;
+}
+
+// Returns the handle through which the caller of `request` changes a file, if any.
+std::optional<fs::HandleId> FindWrittenHandle(const Request& request) {
+  ArgumentReader arguments = request.arguments;
+  if (request.header.opcode == FUSE_FALLOCATE) return arguments.ReadStruct<fuse_fallocate_in>().fh;
+  if (request.header.opcode == FUSE_WRITE) {
+    const auto write = arguments.ReadStruct<fuse_write_in>();
+    if ((write.write_flags & FUSE_WRITE_CACHE) == 0) return write.fh;
+  } else if (request.header.opcode == FUSE_SETATTR) {
+    const auto change = arguments.ReadStruct<fuse_setattr_in>();
+    if ((change.valid & FATTR_FH) != 0) return change.fh;
+  }
+  return std::nullopt;
 }
 
 Task<Result<>> ReplyWithErrno(Request& request, int posix_errno) {
@@ -92,6 +107,7 @@ void RequestDispatcher::FailRequests() {
     file_locks_.InterruptWait(unanswered_requests_.front().header.unique);
     unanswered_requests_.front().SendError(ENOTCONN);
   }
+  holders_.StopTracking();
   handles_.CloseAllHandles(tasks_);
   barrier_.Disconnect();
   context_.cache.InvalidateAllAttributes();
@@ -141,6 +157,7 @@ Task<> RequestDispatcher::WaitForInodeInvalidation(fs::InodeNumber inode) {
 void RequestDispatcher::RecordLostLock(fs::InodeNumber inode, bool had_file_lock) {
   context_.checksums.RecordLockRelease(inode);
   if (had_file_lock) context_.checksums.RecordLostFileLock(inode);
+  holders_.RecordLostLocks(inode);
 }
 
 void RequestDispatcher::DispatchMessage(DeviceMessage message) {
@@ -170,7 +187,7 @@ Task<> RequestDispatcher::RunRequest(DeviceMessage message) {
     policy.lookups.RecordRequest(request.call, GetRequestKind(opcode), node, now);
   }
   context_.appends.RecordRequest(request, is_synchronous);
-  const Result<> result = co_await StartHandler(request);
+  const Result<> result = co_await RunHandler(request);
   context_.cache.ScheduleSweep();
   statistics_.RecordRequest(request.header.opcode, request.inode,
                             context_.loop.GetTime() - request.start_time);
@@ -180,6 +197,25 @@ Task<> RequestDispatcher::RunRequest(DeviceMessage message) {
         context_.file_system.DescribePath(request.inode), result.error().message);
   }
   request.SendError(GetPosixErrno(result.error()));
+}
+
+Task<Result<>> RequestDispatcher::RunHandler(Request& request) {
+  const uint32_t opcode = request.header.opcode;
+  const std::optional<fs::HandleId> written_handle = FindWrittenHandle(request);
+  if (written_handle) handles_.BeginCall(*written_handle)->last_writer_id = request.call->thread_id;
+  std::optional<fs::HandleId> closed_handle;
+  if (opcode == FUSE_RELEASE) {
+    closed_handle = auto(request.arguments).ReadStruct<fuse_release_in>().fh;
+    holders_.RemoveLostLocks(*closed_handle);
+  }
+  RequestAdmission admission(context_, holders_, request, written_handle);
+  const Result<> result = co_await StartHandler(request);
+  if (admission.IsCallerKilled() && request.is_linked()) AbortRequest(request);
+  if (closed_handle) holders_.RemoveLostLocks(*closed_handle);  // Those of a fence meanwhile.
+  if (closed_handle || opcode == FUSE_FLUSH || opcode == FUSE_SETLK || opcode == FUSE_SETLKW) {
+    holders_.RemoveReleasedLocks(request.inode);
+  }
+  co_return result;
 }
 
 Task<Result<>> RequestDispatcher::StartHandler(Request& request) {
@@ -271,7 +307,6 @@ void RequestDispatcher::HandleForget(DeviceMessage& message) {
 // This polls, because the kernel sends no INTERRUPT for a second signal, nor for the FLUSH of a
 // process that is already exiting.
 Task<> RequestDispatcher::AbortKilledCallers() {
-  int64_t& aborted_count = context_.loop.GetMetrics().GetValue("fuse_aborted_requests_total");
   int64_t& stalled_count = context_.loop.GetMetrics().GetValue("fuse_stalled_requests");
   while (true) {
     stalled_count = CountStalledRequests();
@@ -286,16 +321,24 @@ Task<> RequestDispatcher::AbortKilledCallers() {
       if (is_stalled(request)) thread_ids.push_back(request.call->thread_id);
     }
     if (thread_ids.empty()) continue;
+    const TimePoint check_time = context_.loop.GetTime();
     thread_ids = co_await context_.kernel.SelectKilledThreads(std::move(thread_ids));
     for (auto next = unanswered_requests_.begin(); next != unanswered_requests_.end();) {
       Request& request = *next++;
-      if (is_stalled(request) && std::ranges::count(thread_ids, request.call->thread_id) > 0) {
-        ++aborted_count;
-        file_locks_.InterruptWait(request.header.unique);
-        request.SendError(GetAbortErrno(request.header.opcode));
+      if (!is_stalled(request)) continue;
+      if (std::ranges::count(thread_ids, request.call->thread_id) > 0) {
+        AbortRequest(request);
+      } else {
+        request.RecordCallerAlive(check_time);
       }
     }
   }
+}
+
+void RequestDispatcher::AbortRequest(Request& request) {
+  ++aborted_count_;
+  file_locks_.InterruptWait(request.header.unique);
+  request.SendError(GetAbortErrno(request.header.opcode));
 }
 
 int64_t RequestDispatcher::CountStalledRequests() const {

@@ -23,6 +23,7 @@ class RequestDispatcher final : public fs::KernelCache {
   // Invalidates all attributes, so that the kernel answers no later call from its caches.
   void FailRequests();
   ExpiringSemaphore& GetWriteMemory() { return files_.GetWriteMemory(); }
+  LockHolders& GetLockHolders() { return holders_; }
 
   Task<bool> IsHandleClosed(fs::HandleId handle) override {
     return file_locks_.IsHandleClosed(handle);
@@ -36,27 +37,35 @@ class RequestDispatcher final : public fs::KernelCache {
   Task<> WaitForInodeInvalidation(fs::InodeNumber inode) override;
   void RecordLostLock(fs::InodeNumber inode, bool had_file_lock) override;
   void InvalidateAll() override { context_.cache.RevokeAll(); }
+  Task<std::vector<fs::InodeNumber>> SelectFormerHolderFiles(
+      std::vector<fs::InodeNumber> inodes) override {
+    return holders_.SelectFormerHolderFiles(std::move(inodes));
+  }
 
  private:
   static constexpr size_t kOpcodeLimit = 64;
 
   Task<> RunRequest(DeviceMessage message);
+  Task<Result<>> RunHandler(Request& request);
   Task<Result<>> StartHandler(Request& request);
   void HandleForget(DeviceMessage& message);
   Task<> AbortKilledCallers();
+  void AbortRequest(Request& request);
   int64_t CountStalledRequests() const;
 
   RequestStatistics& statistics_;
   HandlerContext context_;
   HandleTable handles_{context_};
+  LockHolders holders_{context_, handles_};
   WriteOverlay overlay_;
   OpenHandlers opens_{context_, handles_, overlay_};
   FileHandlers files_{context_, handles_, overlay_};
   UnlinkBatchHandler unlinks_{context_};
   IntrusiveList<Request> unanswered_requests_;
   QueueBarrier barrier_{context_.kernel};
-  FileLockHandlers file_locks_{context_, handles_, barrier_, unanswered_requests_};
+  FileLockHandlers file_locks_{context_, handles_, holders_, barrier_, unanswered_requests_};
   std::array<int64_t*, kOpcodeLimit> request_counts_{};
+  int64_t& aborted_count_ = context_.loop.GetMetrics().GetValue("fuse_aborted_requests_total");
   Condition request_suspended_;
   TaskScope tasks_;
 };

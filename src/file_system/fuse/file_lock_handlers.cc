@@ -43,26 +43,33 @@ Task<Result<>> FileLockHandlers::HandleGetLock(Request& request) {
 Task<Result<>> FileLockHandlers::HandleSetLock(Request& request) {
   const file_lock::FileLock lock = ParseLock(request);
   const HandleTable::FileCall file = handles_.BeginCall(lock.handle);
+  if (lock.range.IsExclusiveAcrossNodes()) CO_TRY(holders_.ReserveRecords(lock_call_count_ + 1));
   const uint64_t unique = request.header.unique;
   Event* interrupt = request.header.opcode == FUSE_SETLKW ? &interrupts_[unique] : nullptr;
-  const Result<> result = co_await context_.file_system.SetFileLock(lock, interrupt);
+  ++lock_call_count_;
+  const Result<> result = co_await context_.file_system.SetFileLock(
+      lock, interrupt, [&] { return SynchronizeAttributes(request, *file); });
+  --lock_call_count_;
   interrupts_.erase(unique);
   if (lock.range.excludes_other_nodes && !result && GetPosixErrno(result.error()) == ENOLCK) {
     ReportSharedMemoryConflict(file->inode);
   }
   CO_TRY(result);
-  if (lock.range.type != file_lock::FileLockType::kUnlocked) {
-    // After an error, the caller's next request for the attributes fails too.
-    if (const auto attributes = co_await context_.file_system.GetAttributes(file->inode)) {
-      std::ignore = co_await context_.cache.PrepareAttributes(file->record, *attributes,
-                                                              ReplyKind::kChange, *request.call);
-    }
-  }
+  holders_.RecordGrant(lock);
   // The caller was killed, and its descriptors may have been closed before the lock was granted.
   if (!request.SendReply() && !lock.range.is_flock) {
     co_await context_.file_system.ReleaseFileLocks(lock.handle, lock.owner);
   }
   co_return Result<>{};
+}
+
+// After an error, the caller's next request for the attributes fails too.
+Task<> FileLockHandlers::SynchronizeAttributes(const Request& request,
+                                               const HandleTable::OpenFile& file) {
+  if (const auto attributes = co_await context_.file_system.GetAttributes(file.inode)) {
+    std::ignore = co_await context_.cache.PrepareAttributes(file.record, *attributes,
+                                                            ReplyKind::kChange, *request.call);
+  }
 }
 
 // The kernel queues RELEASE during the last close. A read-ahead or write-back of the handle defers

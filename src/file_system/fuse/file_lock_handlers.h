@@ -2,7 +2,7 @@
 
 #include <unordered_map>
 
-#include "fuse/handle_table.h"
+#include "fuse/lock_holders.h"
 #include "fuse/queue_barrier.h"
 
 namespace wutong::fuse {
@@ -11,10 +11,11 @@ namespace wutong::fuse {
 // RELEASE end them.
 class FileLockHandlers {
  public:
-  FileLockHandlers(HandlerContext& context, HandleTable& handles, QueueBarrier& barrier,
-                   const IntrusiveList<Request>& unanswered_requests)
+  FileLockHandlers(HandlerContext& context, HandleTable& handles, LockHolders& holders,
+                   QueueBarrier& barrier, const IntrusiveList<Request>& unanswered_requests)
       : context_(context),
         handles_(handles),
+        holders_(holders),
         barrier_(barrier),
         unanswered_requests_(unanswered_requests) {}
 
@@ -28,13 +29,16 @@ class FileLockHandlers {
 
  private:
   file_lock::FileLock ParseLock(Request& request) const;
+  Task<> SynchronizeAttributes(const Request& request, const HandleTable::OpenFile& file);
   void ReportSharedMemoryConflict(fs::InodeNumber inode);
 
   HandlerContext& context_;
   HandleTable& handles_;
+  LockHolders& holders_;
   QueueBarrier& barrier_;
   const IntrusiveList<Request>& unanswered_requests_;
   TimePoint next_report_time_;
+  size_t lock_call_count_ = 0;                      // Of HandleSetLock, in progress.
   std::unordered_map<uint64_t, Event> interrupts_;  // By Request::header.unique.
 };
 

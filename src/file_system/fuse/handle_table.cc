@@ -18,6 +18,8 @@ fuse_open_out HandleTable::RegisterHandle(const Request& request, const fs::Open
   const fs::Attributes& attributes = opened.entry.attributes;
   OpenFile& file = files_[opened.handle];
   file.inode = attributes.inode;
+  file.serial_number = attributes.serial_number;
+  file.opener_id = request.call->thread_id;
   fuse_open_out reply{.fh = opened.handle};
   if (S_ISDIR(attributes.status.mode)) return reply;
 
@@ -43,6 +45,15 @@ fuse_open_out HandleTable::RegisterHandle(const Request& request, const fs::Open
     reply.open_flags |= FOPEN_NOFLUSH;
   }
   return reply;
+}
+
+std::vector<HandleTable::Writer> HandleTable::ListWriters() const {
+  std::vector<Writer> writers;
+  for (const auto& [handle, file] : files_) {
+    if (file.needs_flush) writers.push_back({file.inode, file.opener_id});
+    if (file.last_writer_id) writers.push_back({file.inode, *file.last_writer_id});
+  }
+  return writers;
 }
 
 HandleTable::FileCall HandleTable::BeginCall(fs::HandleId handle) {

@@ -20,6 +20,9 @@ class HandleTable {
     bool IsMappable() const { return mode.is_readable && mode.is_writable; }
 
     fs::InodeNumber inode = 0;
+    uint64_t serial_number = 0;
+    ThreadId opener_id = ThreadId::kInvisible;
+    std::optional<ThreadId> last_writer_id;
     InodePointer record;  // Null for a directory.
     KernelInode::HandleMode mode;
     bool needs_flush = false;  // It is writable, or its open has created or truncated the file.
@@ -38,6 +41,10 @@ class HandleTable {
     }
   };
   using FileCall = std::unique_ptr<OpenFile, CallEnder>;
+  struct Writer {
+    fs::InodeNumber inode = 0;
+    ThreadId thread_id = ThreadId::kInvisible;
+  };
 
   explicit HandleTable(HandlerContext& context) : context_(context) {}
 
@@ -48,6 +55,8 @@ class HandleTable {
   bool IsOpen(fs::HandleId handle) const {
     return files_.contains(handle) && !files_.at(handle).is_closing;
   }
+  // Returns the opener and the last writer of each writable handle.
+  std::vector<Writer> ListWriters() const;
   // Keeps the handle open until the result is destroyed.
   FileCall BeginCall(fs::HandleId handle);
   // Without `kind`, the handle's WriterState decides.

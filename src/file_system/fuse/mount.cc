@@ -1,6 +1,9 @@
 #include "fuse/mount.h"
 
+#include <sys/sysmacros.h>
+
 #include <fstream>
+#include <sstream>
 
 #include "fuse/dispatcher.h"
 #include "fuse/linux_kernel.h"
@@ -20,12 +23,22 @@ void RaiseReadAhead(const std::string& mount_device) {
   std::ofstream("/sys/class/bdi/" + mount_device + "/read_ahead_kb") << kReadAheadSize / kKiB;
 }
 
+uint64_t ParseDeviceNumber(const std::string& mount_device) {
+  uint32_t major_number = 0;
+  uint32_t minor_number = 0;
+  char colon = 0;
+  std::istringstream(mount_device) >> major_number >> colon >> minor_number;
+  return makedev(major_number, minor_number);
+}
+
 // The parts of a connection whose creation can fail.
 struct Connection {
   real_runtime::OwnedDescriptor descriptor;
   std::unique_ptr<Device> device;
   std::unique_ptr<LinuxKernel> kernel;
   std::shared_ptr<RequestStatistics> statistics;
+  std::unique_ptr<LockHolderFile> lock_holder_file;
+  uint64_t device_number = 0;
 };
 
 class FuseMount final : public Mount {
@@ -36,6 +49,9 @@ class FuseMount final : public Mount {
         connection_(std::move(connection)),
         dispatcher_(loop, file_system, *connection_.kernel, *connection_.statistics),
         readers_(loop) {
+    dispatcher_.GetLockHolders().StartTracking(std::move(connection_.lock_holder_file),
+                                               connection_.kernel->GetWorkers(),
+                                               connection_.device_number);
     file_system.SetKernelCache(&dispatcher_);
     readers_.Spawn(ReadRequests());
     readers_.Spawn(ReadCompletions());
@@ -64,7 +80,8 @@ class FuseMount final : public Mount {
         if (ExpiringSemaphore& memory = dispatcher_.GetWriteMemory(); !memory.IsAvailable()) {
           co_await memory.WaitUntilAvailable();
         }
-        const Result<DeviceMessage> message = connection_.device->ReadMessage();
+        const TimePoint read_time = loop_.GetTime();
+        Result<DeviceMessage> message = connection_.device->ReadMessage();
         if (!message && message.error().posix_errno == EAGAIN) break;
         if (!message) {
           Log(LogLevel::kWarning, "the FUSE connection ended: {}",
@@ -73,6 +90,7 @@ class FuseMount final : public Mount {
           dispatcher_.FailRequests();
           co_return;
         }
+        message->read_time = read_time;
         dispatcher_.DispatchMessage(*message);
       }
     }
@@ -101,6 +119,7 @@ Result<std::unique_ptr<Mount>> MountFileSystem(real_runtime::RealEventLoop& loop
                                                fs::FileSystem& file_system,
                                                const MountOptions& options) {
   const std::filesystem::path path = ResolveMountPoint(options.mount_point);
+  auto lock_holder_file = TRY(LockHolderFile::Open(options.lock_holder_path));
   real_runtime::OwnedDescriptor descriptor =
       TRY(AttachMount(path, options.source, options.allows_other_users));
   // Not libfuse's loop: version 3.14 cannot negotiate the features that Device needs.
@@ -111,7 +130,8 @@ Result<std::unique_ptr<Mount>> MountFileSystem(real_runtime::RealEventLoop& loop
   auto kernel = TRY(LinuxKernel::Create(*device, path, mount_device));
   return std::make_unique<FuseMount>(
       loop, file_system,
-      Connection{std::move(descriptor), std::move(device), std::move(kernel), options.statistics});
+      Connection{std::move(descriptor), std::move(device), std::move(kernel), options.statistics,
+                 std::move(lock_holder_file), ParseDeviceNumber(mount_device)});
 }
 
 }  // namespace wutong::fuse

@@ -24,6 +24,7 @@ class Request : public IntrusiveListHook {
         arguments(message.arguments),
         write_data(std::move(message.write_data)),
         caller{header.uid, header.gid},
+        alive_time(message.read_time),
         kernel_(kernel) {}
   Request(const Request&) = delete;
 
@@ -39,6 +40,7 @@ class Request : public IntrusiveListHook {
     status.is_abandoned = true;
     SendMessage(posix_errno, {});
   }
+  void RecordCallerAlive(TimePoint time) { alive_time = std::max(alive_time, time); }
 
   const fuse_in_header header;
   const FuseNodeId node;
@@ -50,6 +52,7 @@ class Request : public IntrusiveListHook {
   fs::Caller caller;
   fs::CallStatus status{.caller = &caller};
   bool is_abortable = true;
+  TimePoint alive_time;  // The caller had not been killed by then.
 
  private:
   bool SendMessage(int posix_errno, std::span<const iovec> segments) {

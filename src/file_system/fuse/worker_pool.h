@@ -17,7 +17,7 @@ class WorkerPool {
  public:
   // Work of one kind can wait for a request that needs work of a later kind, so each has its
   // threads.
-  enum class WorkKind : uint8_t { kEntries, kInodes, kProcesses };
+  enum class WorkKind : uint8_t { kDescriptors, kEntries, kInodes, kProcesses };
 
   // Of this process's descriptors, the threads keep only `device_fd` and the standard streams.
   explicit WorkerPool(int device_fd);
@@ -43,7 +43,7 @@ class WorkerPool {
   void Stop();
 
  private:
-  static constexpr size_t kKindCount = 3;
+  static constexpr size_t kKindCount = 4;
   static constexpr size_t kMaxThreadsPerKind = 8;
 
   struct Job {

@@ -1,0 +1,191 @@
+#include "fuse/lock_holders.h"
+
+#include <algorithm>
+#include <set>
+
+#include "fuse/process_status.h"
+#include "runtime/combinators.h"
+
+namespace wutong::fuse {
+namespace {
+
+constexpr Duration kRefreshInterval = 1s;
+// A refresh can wait for a request that waits for the refresh. The holders then stay listed.
+constexpr Duration kRefreshTimeout = 2s;
+
+}  // namespace
+
+void LockHolders::StartTracking(std::unique_ptr<LockHolderFile> file, WorkerPool& workers,
+                                uint64_t device) {
+  file_ = std::move(file);
+  workers_ = &workers;
+  device_ = device;
+  for (const auto& [slot, record] : file_->ListRecords()) {
+    // Neither /proc nor a RELEASE would ever show that such a holder has closed its file.
+    std::erase(AddLostLock(slot, std::nullopt).holders.process_ids, ThreadId::kInvisible);
+  }
+  EraseLostLocks([device](const LostLock& lock) { return lock.holders.file.device == device; });
+}
+
+void LockHolders::StopTracking() {
+  file_.reset();
+  held_slots_.clear();
+  lost_locks_.clear();
+}
+
+Result<> LockHolders::ReserveRecords(size_t count) {
+  const Result<> result = file_ ? file_->ReserveSlots(count) : Result<>();
+  if (result) return {};
+  Log(LogLevel::kError, "lock refused: {}", result.error().message);
+  return MakePosixError(ENOLCK);
+}
+
+void LockHolders::RecordGrant(const file_lock::FileLock& lock) {
+  if (!file_ || !lock.range.IsExclusiveAcrossNodes()) return;
+  const HandleTable::OpenFile& file = handles_.GetFile(lock.handle);
+  const auto [held, is_new] = held_slots_.try_emplace({file.inode, lock.handle, lock.owner});
+  if (is_new) held->second = file_->AllocateSlot();
+  file_->StoreRecord(held->second, {.inode = file.inode,
+                                    .file = {device_, file.serial_number},
+                                    .locker_id = context_.kernel.GetThreadId(lock.pid),
+                                    .opener_id = file.opener_id,
+                                    .is_flock = lock.range.is_flock});
+}
+
+void LockHolders::RemoveReleasedLocks(fs::InodeNumber inode) {
+  const auto end = held_slots_.lower_bound({inode + 1, 0, 0});
+  for (auto next = held_slots_.lower_bound({inode, 0, 0}); next != end;) {
+    const auto held = next++;
+    const auto& [key, slot] = *held;
+    if (context_.file_system.HasExclusiveFileLock(inode, std::get<1>(key), std::get<2>(key))) {
+      continue;
+    }
+    file_->FreeSlot(slot);
+    held_slots_.erase(held);
+  }
+}
+
+void LockHolders::RecordLostLocks(fs::InodeNumber inode) {
+  RemoveReleasedLocks(inode);
+  const auto end = held_slots_.lower_bound({inode + 1, 0, 0});
+  for (auto held = held_slots_.lower_bound({inode, 0, 0}); held != end;
+       held = held_slots_.erase(held)) {
+    FileUsers& holders = AddLostLock(held->second, std::get<1>(held->first)).holders;
+    // /proc does not show to which handle a descriptor refers.
+    holders.may_be_inherited =
+        holders.may_be_inherited && context_.file_system.CountHandles(inode) == 1;
+    needs_file_selection_ = true;
+  }
+}
+
+void LockHolders::RemoveLostLocks(fs::HandleId closed_handle) {
+  EraseLostLocks([=](const LostLock& lock) { return lock.handle == closed_handle; });
+}
+
+bool LockHolders::HasLostLockOn(fs::InodeNumber inode) const {
+  return std::ranges::any_of(lost_locks_,
+                             [inode](const auto& item) { return item.second.inode == inode; });
+}
+
+Task<bool> LockHolders::IsFormerHolder(ThreadId thread_id) {
+  const std::vector<ThreadId> ancestors = co_await ReadAncestors(thread_id);
+  const auto needs_refresh = [&] {
+    return context_.loop.GetTime() >= next_refresh_time_ || FindLostLock(ancestors) != nullptr;
+  };
+  if (needs_refresh()) {
+    const Semaphore::Permit permit = co_await refresh_mutex_.Acquire();
+    if (needs_refresh()) co_await RefreshHolders();
+  }
+  LostLock* const lock = FindLostLock(ancestors);
+  if (lock != nullptr && !std::exchange(lock->is_reported, true)) {
+    Log(LogLevel::kError,
+        "change refused: process {} has lost its exclusive lock on path={:?}, because this node "
+        "was {}. Changes by that process and its descendants fail with EIO until it closes the "
+        "file",
+        std::to_underlying(*std::ranges::find_first_of(ancestors, lock->holders.process_ids)),
+        context_.file_system.DescribePath(lock->inode),
+        lock->handle ? "fenced" : "restarted or unmounted");
+  }
+  co_return lock != nullptr;
+}
+
+Task<std::vector<fs::InodeNumber>> LockHolders::SelectFormerHolderFiles(
+    std::vector<fs::InodeNumber> inodes) {
+  if (!needs_file_selection_) co_return {};
+  const Semaphore::Permit permit = co_await refresh_mutex_.Acquire();
+  co_await RefreshHolders();
+  const std::vector<HandleTable::Writer> writers = handles_.ListWriters();
+  std::map<ThreadId, std::vector<ThreadId>> ancestors_by_thread;
+  // A writer that has exited may have been a holder, and so may that of a file without a handle.
+  std::set<fs::InodeNumber> unrelated_inodes;
+  std::set<fs::InodeNumber> holder_inodes;
+  for (const HandleTable::Writer& writer : writers) {
+    const auto [ancestors, is_new] = ancestors_by_thread.try_emplace(writer.thread_id);
+    if (is_new) ancestors->second = co_await ReadAncestors(writer.thread_id);
+    if (ancestors->second.empty()) continue;
+    const bool is_holder = FindLostLock(ancestors->second) != nullptr;
+    (is_holder ? holder_inodes : unrelated_inodes).insert(writer.inode);
+  }
+  std::erase_if(inodes, [&](fs::InodeNumber inode) {
+    return unrelated_inodes.contains(inode) && !holder_inodes.contains(inode);
+  });
+  for (const fs::InodeNumber inode : inodes) context_.checksums.RecordLostFileLock(inode);
+  needs_file_selection_ = false;
+  co_return inodes;
+}
+
+LockHolders::LostLock& LockHolders::AddLostLock(size_t slot, std::optional<fs::HandleId> handle) {
+  const LockHolderRecord& record = file_->GetRecord(slot);
+  next_refresh_time_ = TimePoint::min();
+  return lost_locks_[++loss_count_] = {
+             .slot = slot,
+             .inode = record.inode,
+             .handle = handle,
+             .holders = {record.file, {record.locker_id, record.opener_id}, record.is_flock != 0}};
+}
+
+void LockHolders::EraseLostLocks(const std::function<bool(const LostLock&)>& is_erased) {
+  std::erase_if(lost_locks_, [&](const auto& item) {
+    if (!is_erased(item.second)) return false;
+    file_->FreeSlot(item.second.slot);
+    return true;
+  });
+}
+
+LockHolders::LostLock* LockHolders::FindLostLock(const std::vector<ThreadId>& process_ids) {
+  for (auto& [number, lock] : lost_locks_) {
+    if (std::ranges::find_first_of(process_ids, lock.holders.process_ids) != process_ids.end()) {
+      return &lock;
+    }
+  }
+  return nullptr;
+}
+
+Task<> LockHolders::RefreshHolders() {
+  std::vector<uint64_t> numbers;
+  std::vector<FileUsers> holders;
+  for (auto& [number, lock] : lost_locks_) {
+    numbers.push_back(number);
+    holders.push_back(lock.holders);
+    // Other processes can open the file once the node has rejoined.
+    if (lock.handle) lock.holders.may_be_inherited = false;
+  }
+  Task<std::vector<FileUsers>> update = workers_->RunFunction(
+      WorkerPool::WorkKind::kDescriptors, holders, std::bind_front(UpdateFileUsers, holders));
+  if (const auto updated = co_await RunWithTimeout(std::move(update), kRefreshTimeout)) {
+    for (size_t index = 0; index < numbers.size(); ++index) {
+      const auto lock = lost_locks_.find(numbers[index]);
+      if (lock == lost_locks_.end()) continue;
+      lock->second.holders.process_ids = (*updated)[index].process_ids;
+    }
+  }
+  EraseLostLocks([](const LostLock& lock) { return lock.holders.process_ids.empty(); });
+  next_refresh_time_ = context_.loop.ComputeDeadline(kRefreshInterval);
+}
+
+Task<std::vector<ThreadId>> LockHolders::ReadAncestors(ThreadId thread_id) {
+  return workers_->RunFunction(WorkerPool::WorkKind::kProcesses, std::vector<ThreadId>(),
+                               std::bind_front(ListAncestors, thread_id));
+}
+
+}  // namespace wutong::fuse

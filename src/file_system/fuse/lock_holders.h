@@ -1,0 +1,74 @@
+#pragma once
+
+#include <map>
+#include <tuple>
+
+#include "fuse/handle_table.h"
+#include "fuse/lock_holder_file.h"
+#include "fuse/worker_pool.h"
+
+namespace wutong::fuse {
+
+// Tracks the processes that hold exclusive file locks. A lock can guard any file, and nothing tells
+// its holder that a fence or the end of the mount has ended it. From then until it closes the
+// locked file, that process and its descendants are former holders, which must change nothing.
+class LockHolders {
+ public:
+  LockHolders(HandlerContext& context, const HandleTable& handles)
+      : context_(context), handles_(handles) {}
+
+  // Locks are tracked between these two calls. The records in `file` are those of earlier mounts,
+  // so their locks are lost. `device` is the st_dev of this mount.
+  void StartTracking(std::unique_ptr<LockHolderFile> file, WorkerPool& workers, uint64_t device);
+  void StopTracking();
+
+  // Guarantees that `count` calls of RecordGrant can follow, or fails with ENOLCK.
+  Result<> ReserveRecords(size_t count);
+  // Call before the reply that grants `lock`.
+  void RecordGrant(const file_lock::FileLock& lock);
+  // Call after each request that may have released a lock on `inode`.
+  void RemoveReleasedLocks(fs::InodeNumber inode);
+  // Call at a fence, while the file system still lists its locks.
+  void RecordLostLocks(fs::InodeNumber inode);
+  void RemoveLostLocks(fs::HandleId closed_handle);
+
+  bool HasLostLocks() const { return !lost_locks_.empty(); }
+  bool HasLostLockOn(fs::InodeNumber inode) const;
+  // A thread can become a former holder only when this increases.
+  uint64_t GetLossCount() const { return loss_count_; }
+  Task<bool> IsFormerHolder(ThreadId thread_id);
+  // Implements KernelCache::SelectFormerHolderFiles.
+  Task<std::vector<fs::InodeNumber>> SelectFormerHolderFiles(std::vector<fs::InodeNumber> inodes);
+
+ private:
+  struct LostLock {
+    size_t slot = 0;
+    fs::InodeNumber inode = 0;
+    std::optional<fs::HandleId> handle;  // Unset for a lock of an earlier mount.
+    FileUsers holders;
+    bool is_reported = false;
+  };
+
+  LostLock& AddLostLock(size_t slot, std::optional<fs::HandleId> handle);
+  void EraseLostLocks(const std::function<bool(const LostLock&)>& is_erased);
+  // Returns a lock that one of `process_ids` has lost, or null.
+  LostLock* FindLostLock(const std::vector<ThreadId>& process_ids);
+  // Removes the holders that have closed their file.
+  Task<> RefreshHolders();
+  Task<std::vector<ThreadId>> ReadAncestors(ThreadId thread_id);
+
+  HandlerContext& context_;
+  const HandleTable& handles_;
+  std::unique_ptr<LockHolderFile> file_;
+  WorkerPool* workers_ = nullptr;
+  uint64_t device_ = 0;
+  // By inode, handle and FileLock::owner.
+  std::map<std::tuple<fs::InodeNumber, fs::HandleId, uint64_t>, size_t> held_slots_;
+  std::map<uint64_t, LostLock> lost_locks_;  // By `loss_count_`.
+  uint64_t loss_count_ = 0;
+  bool needs_file_selection_ = false;  // A fence has ended a lock since SelectFormerHolderFiles.
+  Semaphore refresh_mutex_;
+  TimePoint next_refresh_time_;
+};
+
+}  // namespace wutong::fuse

@@ -1,0 +1,101 @@
+"""A process that has lost an exclusive file lock changes nothing, and its neighbors continue."""
+
+import contextlib
+import os
+import subprocess
+
+import pytest
+
+from local_cluster import run_wutong, wait_until
+from remote_interpreter import RemoteInterpreter
+
+HOLDER_NODE = 2
+LOCK = "fcntl.flock(file, fcntl.LOCK_EX)"
+# Each reads names, and prints whether it could make a directory with that name.
+MAKE_DIRECTORIES = "echo locked; while read name; do mkdir $name; echo $?; done"
+SHELL_HOLDERS = {
+    "command": f"exec flock command.lock sh -c '{MAKE_DIRECTORIES}'",
+    "descriptor": f"exec 9> descriptor.lock; flock 9; {MAKE_DIRECTORIES}",
+    "orphan": f"exec 9> orphan.lock 8<&0; flock 9; ({MAKE_DIRECTORIES}) <&8 &",
+}
+
+
+def fence_node(cluster):
+    with cluster.keep_nodes_paused(HOLDER_NODE):
+        wait_until(lambda: cluster.get_node_statuses()[HOLDER_NODE]["state"] == "down")
+    cluster.wait_for_recovery()
+
+
+def restart_killed_node(cluster):
+    cluster.kill_nodes(HOLDER_NODE)
+    cluster.start_node(HOLDER_NODE)
+
+
+def remount_node(cluster):
+    mount = cluster.mounts[HOLDER_NODE]
+    run_wutong("umount", mount)
+    run_wutong("mount", "--config", cluster.get_config_path(HOLDER_NODE), mount)
+
+
+def start_writer(stack, mount, name, lock_expression):
+    """Returns a process that has locked NAME.lock, and has NAME open as `output`."""
+    (mount / f"{name}.lock").touch()  # A fence would drop an unflushed create of a locked file.
+    writer = stack.enter_context(RemoteInterpreter(mount / f"{name}.lock"))
+    for expression in (f"os.chdir('{mount}')", lock_expression,
+                       f"globals().update(output=open('{name}', 'wb', buffering=0))"):
+        assert writer.evaluate_expression(expression) == "None"
+    return writer
+
+
+def can_make_directory(shell, path):
+    print(path, file=shell.stdin, flush=True)
+    return int(shell.stdout.readline()) == 0
+
+
+def test_fence_stops_only_holders_of_exclusive_locks(cluster):
+    mount = cluster.mounts[HOLDER_NODE]
+    locks = {"unrelated": "None", "shared": "fcntl.flock(file, fcntl.LOCK_SH)",
+             "unlocked": f"{LOCK} or fcntl.flock(file, fcntl.LOCK_UN)",
+             "flock": LOCK, "lockf": "fcntl.lockf(file, fcntl.LOCK_EX)"}
+    with contextlib.ExitStack() as stack:
+        writers = {name: start_writer(stack, mount, name, lock) for name, lock in locks.items()}
+        assert writers["unrelated"].evaluate_expression("os.open('flock.lock', 0)").isdigit()
+        for writer in writers.values():
+            assert writer.evaluate_expression("output.write(b'before ')") == "7"
+        fence_node(cluster)
+
+        for name in ("unrelated", "shared", "unlocked"):
+            publish = f"output.write(b'after'), output.close(), os.rename('{name}', '{name}.exr')"
+            assert writers[name].evaluate_expression(publish) == "(5, None, None)"
+            assert (cluster.mounts[0] / f"{name}.exr").read_bytes() == b"before after"
+        for name in ("flock", "lockf"):
+            holder = writers[name]
+            for change in ("output.write(b'after')", "file.truncate(0)", "open('new', 'w')",
+                           "open('shared.exr', 'w')", "open('shared.exr', 'r+')",
+                           "os.rename('shared.exr', 'new')", "os.unlink('shared.exr')",
+                           "os.link('shared.exr', 'new')", "os.chmod('shared.exr', 0)",
+                           "os.setxattr('shared.exr', 'user.a', b'')", "os.mkdir('new')"):
+                assert holder.evaluate_expression(change) == "EIO", change
+            assert holder.evaluate_expression("open('shared.exr').read()") == "'before after'"
+            reopen = "globals().update(file=open(path, 'r+b'))"
+            assert holder.evaluate_expression(f"{reopen} or {LOCK}") == "None"
+            assert holder.evaluate_expression(f"os.mkdir('{name}.new')") == "None"
+    assert "has lost its exclusive lock" in cluster.read_log(HOLDER_NODE)
+
+
+@pytest.mark.parametrize("end_locks", [fence_node, restart_killed_node, remount_node])
+def test_descendants_of_former_holders_change_nothing(cluster, end_locks):
+    mount = cluster.mounts[HOLDER_NODE]
+    with contextlib.ExitStack() as stack:
+        shells = {}
+        for name, script in {**SHELL_HOLDERS, "unrelated": MAKE_DIRECTORIES}.items():
+            shells[name] = stack.enter_context(subprocess.Popen(
+                ["sh", "-c", script], cwd=mount, stdin=subprocess.PIPE, stdout=subprocess.PIPE,
+                text=True))
+            assert shells[name].stdout.readline() == "locked\n"
+            assert can_make_directory(shells[name], mount / f"{name}.before")
+        end_locks(cluster)
+        assert [name for name, shell in shells.items()
+                if can_make_directory(shell, mount / f"{name}.after")] == ["unrelated"]
+    assert [name for name in os.listdir(cluster.mounts[0])
+            if name.endswith(".after")] == ["unrelated.after"]
