@@ -100,7 +100,7 @@ Task<Result<>> HandleGetAttributes(HandlerContext& context, Request& request) {
   }
   const auto prepared = CO_TRY(co_await context.cache.PrepareAttributes(
       record, attributes, ReplyKind::kGetAttributes, *request.call));
-  if ((flags & FUSE_GETATTR_FH) != 0) record->RecordReader(request.call->thread_id);
+  if ((flags & FUSE_GETATTR_FH) != 0) context.cache.RecordReader(record, request.call->thread_id);
   SendAttributes(context, request, *record, prepared.attributes,
                  prepared.is_covered ? ChooseAttributeTimeout(prepared.attributes) : 0ns);
   co_return Result<>{};
@@ -125,6 +125,8 @@ Task<Result<>> HandleSetAttributes(HandlerContext& context, Request& request) {
     // A truncation must not wait for a synchronization: it blocks the write-back that one may need.
     record->RecordCall(request.call, KernelInode::Effect::kChangesAttributes);
     record->RecordTruncation(attributes.status.size);
+    // Like a reader, its thread can sleep on the last page, which it then zeroes.
+    context.cache.RecordReader(record, request.call->thread_id);
   } else if (const auto prepared = co_await context.cache.PrepareAttributes(
                  record, attributes, ReplyKind::kChange, *request.call)) {
     attributes = prepared->attributes;

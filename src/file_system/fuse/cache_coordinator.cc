@@ -148,6 +148,22 @@ void CacheCoordinator::RevokeInode(FuseNodeId node) {
   InvalidateAttributes(record);
   // The next open drops the pages of a closed file.
   if (record->GetHandleCount() > 0 && record->HasCachedPages()) tasks_.Spawn(DropAllPages(record));
+  if (record->HasReadableHandle() && revoked_files_.insert(node).second) {
+    tasks_.Spawn(SynchronizeAfterDelay(record));
+  }
+}
+
+// Asynchronous direct reads and splice(2) end at the kernel's size without any request. The delay
+// bounds how often an idle descriptor takes the lock from a writer.
+Task<> CacheCoordinator::SynchronizeAfterDelay(InodePointer record) {
+  co_await Sleep(kMaxCacheTimeout);
+  Result<fs::Attributes> attributes = MakePosixError(EBADF);
+  if (record->HasReadableHandle()) {
+    attributes = co_await file_system_.GetAttributes(policy_.nodes.ResolveNode(record->GetNode()));
+  }
+  revoked_files_.erase(record->GetNode());
+  if (!attributes) co_return;
+  std::ignore = co_await PrepareAttributes(record, *attributes, ReplyKind::kChange, Call());
 }
 
 void CacheCoordinator::RevokeName(FuseNodeId node) {
@@ -183,22 +199,53 @@ Task<> CacheCoordinator::SynchronizeInode(InodePointer record, fs::Attributes at
                                           ThreadId thread_id) {
   CHECK(!record->mutex.IsIdle());
   ++synchronization_count_;
+  co_await WaitForSizeRefreshes(record);
   InvalidateAttributes(record);  // From here on, every cached read waits in its GETATTR.
   record->BeginSynchronization(attributes);
   if (record->GetHandleCount() > 0 && record->HasPages()) co_await DropAllPages(record);
   CallList calls = record->ListCalls(KernelInode::Effect::kRestoresCopy);
-  for (const ThreadId reader : record->TakeReaders()) {
-    if (reader != thread_id) calls.push_back(policy_.calls.ObserveThread(reader, loop_.GetTime()));
-  }
+  co_await WaitForReaders(record, record->TakeReaders(), thread_id);
   co_await WaitForCalls(std::move(calls));
   co_await WaitForInvalidation(record->GetNode());
   // A local change that needs no mutex can make the kernel discard the refresh too.
   for (PollIntervals intervals;; co_await Sleep(intervals.TakeInterval())) {
     const std::optional<fs::InodeStatus> copy =
         co_await kernel_.RefreshAttributes(record->GetNode(), record->GetAttributes().status.size);
+    co_await WaitForSizeRefreshes(record);
     if (!copy || record->MatchesCopy(*copy)) break;
   }
   record->EndSynchronization(thread_id);
+}
+
+Task<> CacheCoordinator::RefreshSize(InodePointer record) {
+  record->BeginSizeRefresh();
+  co_await kernel_.RefreshSize(record->GetNode());
+  record->EndSizeRefresh();
+  invalidation_ended_.NotifyAll();
+}
+
+Task<> CacheCoordinator::WaitForSizeRefreshes(InodePointer record) {
+  while (record->HasSizeRefresh()) co_await invalidation_ended_.Wait();
+}
+
+void CacheCoordinator::RecordReader(const InodePointer& record, ThreadId thread_id) {
+  if (record->RecordReader(thread_id)) {
+    tasks_.Spawn(WaitForReaders(record, record->ListReaders(), thread_id));
+  }
+}
+
+// A reader that sleeps may be in the middle of its read, so it stays recorded.
+Task<> CacheCoordinator::WaitForReaders(InodePointer record, std::vector<ThreadId> readers,
+                                        ThreadId own_thread_id) {
+  CallList calls;
+  for (const ThreadId reader : readers) {
+    if (reader == own_thread_id) continue;
+    calls.push_back(policy_.calls.ObserveThread(reader, loop_.GetTime()));
+  }
+  co_await WaitForCalls(calls);
+  for (const CallPointer& call : calls) {
+    if (call->has_thread_exited) record->RemoveReader(call->thread_id);
+  }
 }
 
 void CacheCoordinator::DropWrittenPages(InodePointer record, uint64_t offset, uint64_t size) {

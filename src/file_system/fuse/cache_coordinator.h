@@ -61,8 +61,13 @@ class CacheCoordinator {
                                                      ReplyKind kind, const Call& call);
   // Gives the kernel `attributes`, and drops the older pages. Requires `record->mutex`.
   Task<> SynchronizeInode(InodePointer record, fs::Attributes attributes, ThreadId thread_id);
-  // Starts to drop pages of a write-through WRITE. Cached reads wait for that.
+  // Starts to drop outdated pages, as Kernel::DropPages does. Opens and cached reads wait for that.
   void DropWrittenPages(InodePointer record, uint64_t offset, uint64_t size);
+  void RecordReader(const InodePointer& record, ThreadId thread_id);
+  // Returns when none of `readers` is between taking a page and reading the kernel's size.
+  Task<> WaitForReaders(InodePointer record, std::vector<ThreadId> readers, ThreadId own_thread_id);
+  // Gives the kernel the record's size without dropping the pages first. See PageFills.
+  Task<> RefreshSize(InodePointer record);
 
   // Entries. Blocks their directories, and starts to expire them.
   void ExpireSuspectEntries(const EntryList& entries);
@@ -80,6 +85,8 @@ class CacheCoordinator {
  private:
   bool TryInvalidateAttributes(InodeRecord& record);
   Task<> RepeatInvalidation(InodePointer record);
+  Task<> WaitForSizeRefreshes(InodePointer record);
+  Task<> SynchronizeAfterDelay(InodePointer record);
   Task<> DropAllPages(InodePointer record);
   Task<> DropPages(InodePointer record, uint64_t offset, uint64_t size);
   Task<> ExpireEntries(EntryList entries);
@@ -93,6 +100,7 @@ class CacheCoordinator {
   Kernel& kernel_;
   CachePolicy& policy_;
   std::multiset<uint64_t> suspect_entry_times_;  // Of the expiries of present entries in progress.
+  std::set<FuseNodeId> revoked_files_;           // Of SynchronizeAfterDelay.
   Condition has_work_;
   Condition invalidation_ended_;
   int64_t& attribute_invalidation_count_;

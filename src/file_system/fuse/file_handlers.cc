@@ -46,34 +46,13 @@ std::string EncodeListing(const std::vector<fs::DirectoryEntry>& entries, size_t
 Task<Result<>> FileHandlers::HandleRead(Request& request) {
   const auto arguments = request.arguments.ReadStruct<fuse_read_in>();
   const HandleTable::FileCall file = handles_.BeginCall(arguments.fh);
-  InodeRecord& record = *file->record;
   const bool fills_pages = (arguments.read_flags & FUSE_READ_LOCKOWNER) == 0;
-  if (fills_pages) {
-    // A change during the read must drop its pages.
-    record.RecordCachedPages();
-    record.RecordReader(request.call->thread_id);
-  }
-  // A write-back zeroes its page beyond the kernel's size, which a writer may have yet to raise.
-  if (fills_pages && context_.checksums.IsMappable(file->inode)) {
-    CallList calls = record.ListCalls(KernelInode::Effect::kChangesSize);
-    std::erase_if(calls,
-                  [&](const auto& call) { return call->thread_id == request.call->thread_id; });
-    co_await context_.cache.WaitForCalls(std::move(calls));
-  }
-  const std::vector<Buffer> pieces =
-      CO_TRY(co_await context_.file_system.Read(arguments.fh, arguments.offset, arguments.size));
-  size_t size = 0;
-  for (const Buffer& piece : pieces) size += piece.size();
-  if (fills_pages) {
-    // A short read lowers the kernel's size.
-    if (size < arguments.size && arguments.offset + size < record.GetAttributes().status.size) {
-      record.ForgetSize(arguments.offset + size);
-    }
-    context_.checksums.RecordPages(file->inode, arguments.offset, arguments.size, pieces,
-                                   record.GetMinimumSize());
-  }
+  Task<Result<std::vector<Buffer>>> read =
+      fills_pages ? fills_.ReadPages(request, file->record, arguments)
+                  : context_.file_system.Read(arguments.fh, arguments.offset, arguments.size);
+  const std::vector<Buffer> pieces = CO_TRY(co_await read);
   SendPieces(request, pieces);
-  read_bytes_ += size;
+  for (const Buffer& piece : pieces) read_bytes_ += piece.size();
   co_return Result<>{};
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "fuse/handle_table.h"
+#include "fuse/page_fills.h"
 #include "fuse/write_overlay.h"
 #include "runtime/expiring_semaphore.h"
 
@@ -46,6 +47,7 @@ class FileHandlers {
   HandlerContext& context_;
   HandleTable& handles_;
   WriteOverlay& overlay_;
+  PageFills fills_{context_};
   ExpiringSemaphore write_memory_{context_.loop, kMaxUnansweredWriteBytes};
   int64_t& publish_count_ = context_.loop.GetMetrics().GetValue("fuse_publishes_total");
   int64_t& read_bytes_ = context_.loop.GetMetrics().GetValue("fuse_read_bytes_total");

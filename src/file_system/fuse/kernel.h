@@ -58,6 +58,11 @@ class Kernel {
   // the privilege for this, which only raises the size of a regular file to `size`.
   virtual Task<std::optional<fs::InodeStatus>> RefreshAttributes(FuseNodeId node,
                                                                  uint64_t size) = 0;
+  // The same, but it starts however many page drops are blocked. The kernel sets the size first,
+  // and then waits for the READ requests of the file's pages.
+  virtual Task<> RefreshSize(FuseNodeId node) = 0;
+  // Returns the kernel's size without a request for it, or nullopt where RefreshAttributes would.
+  virtual Task<std::optional<uint64_t>> ReadCachedSize(FuseNodeId node) = 0;
   // Makes the kernel send a REMOVEXATTR, for which it takes the inode's lock. Returns after the
   // reply, or at once if that is impossible.
   virtual Task<> ProbeInodeLock(FuseNodeId node) = 0;

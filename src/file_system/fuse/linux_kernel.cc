@@ -5,6 +5,8 @@
 #include <sys/xattr.h>
 #include <unistd.h>
 
+#include <csignal>
+
 #include "fuse/process_status.h"
 #include "fuse/write_call.h"
 
@@ -40,16 +42,18 @@ Result<real_runtime::OwnedDescriptor> OpenNode(const std::filesystem::path& moun
   return file;
 }
 
-std::optional<fs::InodeStatus> RefreshCopy(int fd) {
+std::optional<fs::InodeStatus> ReadCopy(int fd, int sync_mode) {
   struct statx copy{};
-  for (const int mode : {AT_STATX_FORCE_SYNC, AT_STATX_DONT_SYNC}) {
-    if (statx(fd, "", AT_EMPTY_PATH | mode, STATX_BASIC_STATS, &copy) != 0) return std::nullopt;
-  }
+  if (statx(fd, "", AT_EMPTY_PATH | sync_mode, STATX_BASIC_STATS, &copy) != 0) return std::nullopt;
   return fs::InodeStatus{.mode = copy.stx_mode,
                          .uid = copy.stx_uid,
                          .gid = copy.stx_gid,
                          .link_count = copy.stx_nlink,
                          .size = copy.stx_size};
+}
+
+std::optional<fs::InodeStatus> RefreshCopy(int fd) {
+  return ReadCopy(fd, AT_STATX_FORCE_SYNC) ? ReadCopy(fd, AT_STATX_DONT_SYNC) : std::nullopt;
 }
 
 // The kernel raises the size before it copies the stored bytes. The copy from a null address then
@@ -59,6 +63,11 @@ void RaiseSize(int fd, FuseNodeId node, uint64_t size) {
       .nodeid = std::to_underlying(node), .offset = size - 1, .size = 1};
   WriteMessage(fd, 0, FUSE_NOTIFY_STORE, {{MakeSegment(message), iovec{nullptr, 1}}});
   InvalidateInode(fd, node, /*offset=*/0);
+}
+
+ThreadState ReadThreadStateOrExit(ThreadId thread_id) {
+  const bool has_exited = kill(static_cast<pid_t>(thread_id), 0) != 0 && errno == ESRCH;
+  return has_exited ? ThreadState{.has_exited = true} : ReadThreadState(thread_id);
 }
 
 // The thread may not have reached its sleep. One that was killed may never do so.
@@ -171,6 +180,23 @@ Task<std::optional<fs::InodeStatus>> LinuxKernel::RefreshAttributes(FuseNodeId n
   co_return copy.value_or(std::nullopt);
 }
 
+Task<> LinuxKernel::RefreshSize(FuseNodeId node) {
+  return workers_.RunWork(kEntries, [=, this] {
+    if (const auto file = OpenNode(mount_point_, mount_device_, node)) {
+      ReadCopy(file->Get(), AT_STATX_FORCE_SYNC);
+    }
+  });
+}
+
+Task<std::optional<uint64_t>> LinuxKernel::ReadCachedSize(FuseNodeId node) {
+  using Size = std::optional<uint64_t>;
+  return workers_.RunFunction(kProcesses, Size(), [=, this]() -> Size {
+    const Result<real_runtime::OwnedDescriptor> file = OpenNode(mount_point_, mount_device_, node);
+    const auto copy = file ? ReadCopy(file->Get(), AT_STATX_DONT_SYNC) : std::nullopt;
+    return copy ? Size(copy->size) : std::nullopt;
+  });
+}
+
 // The kernel checks no permission for a "system." attribute.
 Task<> LinuxKernel::ProbeInodeLock(FuseNodeId node) {
   return workers_.RunWork(kEntries, [=, this] {
@@ -181,12 +207,12 @@ Task<> LinuxKernel::ProbeInodeLock(FuseNodeId node) {
 }
 
 Task<std::vector<ThreadState>> LinuxKernel::ReadThreadStates(std::vector<ThreadId> thread_ids) {
-  return workers_.RunFunction(kProcesses, std::vector<ThreadState>(thread_ids.size()),
-                              [thread_ids] {
-                                std::vector<ThreadState> states(thread_ids.size());
-                                std::ranges::transform(thread_ids, states.begin(), ReadThreadState);
-                                return states;
-                              });
+  return workers_.RunFunction(
+      kProcesses, std::vector<ThreadState>(thread_ids.size()), [thread_ids] {
+        std::vector<ThreadState> states(thread_ids.size());
+        std::ranges::transform(thread_ids, states.begin(), ReadThreadStateOrExit);
+        return states;
+      });
 }
 
 Task<SystemCall> LinuxKernel::ReadSystemCall(ThreadId thread_id) {

@@ -35,6 +35,8 @@ class LinuxKernel final : public Kernel {
   Task<> DropPages(FuseNodeId node, uint64_t offset, uint64_t size) override;
   Task<> ExpireEntries(FuseNodeId directory, std::vector<std::string> names) override;
   Task<std::optional<fs::InodeStatus>> RefreshAttributes(FuseNodeId node, uint64_t size) override;
+  Task<> RefreshSize(FuseNodeId node) override;
+  Task<std::optional<uint64_t>> ReadCachedSize(FuseNodeId node) override;
   Task<> ProbeInodeLock(FuseNodeId node) override;
   bool IsOwnThread(uint32_t pid) const override {
     return workers_.IsWorkerThread(static_cast<pid_t>(pid));

@@ -93,6 +93,11 @@ Task<Result<OpenHandlers::PreparedOpen>> OpenHandlers::OpenInode(Request& reques
   const HandleTable::FileCall file = handles_.BeginCall(opened->handle);
   const InodePointer& record = file->record;
   if (!record) co_return result;
+  // Nothing would show a concurrent open when the caller's own drop of the pages has ended.
+  if ((result.reply.open_flags & FOPEN_KEEP_CACHE) == 0 && record->HasCachedPages()) {
+    context_.cache.DropWrittenPages(record, 0, 0);
+  }
+  result.reply.open_flags |= FOPEN_KEEP_CACHE;
   if (options.truncates) {
     context_.cache.InvalidateAttributes(record);
     record->RecordCall(request.call, KernelInode::Effect::kChangesSize);
@@ -105,7 +110,7 @@ Task<Result<OpenHandlers::PreparedOpen>> OpenHandlers::OpenInode(Request& reques
     result.attributes = prepared->attributes;
   }
   if (request.status.is_abandoned) record->ForgetContents();
-  if (!file->is_direct) record->RecordReader(request.call->thread_id);
+  if (!file->is_direct) context_.cache.RecordReader(record, request.call->thread_id);
   co_return result;
 }
 

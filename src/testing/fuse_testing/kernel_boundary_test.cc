@@ -256,6 +256,26 @@ void CheckGrowingFile(MountedFarm& farm) {
   farm.RunThroughFence();
 }
 
+// A file is emptied and written again while every node reads it.
+void CheckRewrittenFile(MountedFarm& farm) {
+  farm.Call(0, &sim::PathClient::WriteFile, "/shot/frame", "");
+  const auto rewrite_file = [&](ModelProcess& process) -> Task<> {
+    const auto file = co_await process.OpenFile("shot/frame", O_WRONLY);
+    farm.ExpectErrno(co_await process.SetAttributes("shot/frame", {.valid = FATTR_SIZE}), {0});
+    farm.ExpectErrno(co_await process.AppendBytes(file.value(), std::string(100, 'x')), {0});
+    co_await process.CloseFile(*file);
+  };
+  const auto read_file = [&](ModelProcess& process) -> Task<> {
+    const auto file = co_await process.OpenFile("shot/frame", O_RDONLY);
+    const std::string bytes = (co_await process.ReadPage(file.value(), 0)).value();
+    farm.ExpectTrue(!bytes.contains('\0'), "a read returned padding");
+    co_await process.CloseFile(*file);
+  };
+  farm.RepeatStep(0, rewrite_file, 10ms);
+  farm.RepeatOnAllNodes(read_file);
+  farm.RunThroughFence();
+}
+
 // Every node tries to take each job by a rename. One must succeed, and the others get ENOENT.
 void CheckJobClaims(MountedFarm& farm) {
   for (int job = 0; job < 48; ++job) {
@@ -418,6 +438,7 @@ INSTANTIATE_TEST_SUITE_P(
         Workload{"FirstLookups", CheckFirstLookups, {"retry_overtaking_invalidation"}},
         Workload{"StickyDirectory", CheckStickyDirectory, {"access_checks"}},
         Workload{"GrowingFile", CheckGrowingFile, {"synchronization", "stale_padding"}},
+        Workload{"RewrittenFile", CheckRewrittenFile, {"size_before_fill"}},
         Workload{"JobClaims", CheckJobClaims, {"rename_guard", "directory_aliases"}},
         Workload{"ExchangedNames", CheckExchangedNames, {"rename_guard"}},
         Workload{"ReplacedDirectory", CheckReplacedDirectory, {"removed_directories"}}),

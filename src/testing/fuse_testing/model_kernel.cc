@@ -214,6 +214,17 @@ Task<std::optional<fs::InodeStatus>> ModelKernel::RefreshAttributes(FuseNodeId n
                             .size = copy.size};
 }
 
+Task<> ModelKernel::RefreshSize(FuseNodeId node) { co_await RefreshAttributes(node, /*size=*/0); }
+
+Task<std::optional<uint64_t>> ModelKernel::ReadCachedSize(FuseNodeId node) {
+  co_await Sleep(DrawDelay());
+  const InodePointer inode = FindInode(node);
+  if (!inode) co_return std::nullopt;
+  const uint64_t size = inode->attributes.size;
+  co_await Sleep(DrawDelay());
+  co_return size;
+}
+
 Task<std::vector<ThreadState>> ModelKernel::ReadThreadStates(std::vector<ThreadId> thread_ids) {
   co_await Sleep(DrawDelay());
   std::vector<ThreadState> states(thread_ids.size());

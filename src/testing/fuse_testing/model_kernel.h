@@ -92,6 +92,8 @@ class ModelKernel final : public Kernel {
   Task<> DropPages(FuseNodeId node, uint64_t offset, uint64_t size) override;
   Task<> ExpireEntries(FuseNodeId directory, std::vector<std::string> names) override;
   Task<std::optional<fs::InodeStatus>> RefreshAttributes(FuseNodeId node, uint64_t size) override;
+  Task<> RefreshSize(FuseNodeId node) override;
+  Task<std::optional<uint64_t>> ReadCachedSize(FuseNodeId node) override;
   bool IsOwnThread(uint32_t pid) const override { return pid == kWorkerPid; }
   ThreadId GetThreadId(uint32_t pid) const override { return ThreadId{pid}; }
   Task<std::vector<ThreadState>> ReadThreadStates(std::vector<ThreadId> thread_ids) override;

@@ -10,7 +10,7 @@ namespace wutong::fuse {
 namespace {
 
 constexpr size_t kMaxEarlierSizeCount = 16;
-constexpr size_t kMaxReaderCount = 256;
+constexpr uint32_t kReadersPerExitCheck = 256;
 
 }  // namespace
 
@@ -154,6 +154,21 @@ void KernelInode::ForgetSize(uint64_t min_size) {
   min_size_ = std::min(GetMinimumSize(), min_size);
 }
 
+void KernelInode::LowerSize(const fs::Attributes& attributes) {
+  ExpectNewSize(attributes.status.size);
+  attributes_.status.size = attributes.status.size;
+  attributes_.status.allocated_bytes = attributes.status.allocated_bytes;
+  attributes_.status.modify_time = attributes.status.modify_time;
+  attributes_.status.change_time = attributes.status.change_time;
+}
+
+void KernelInode::ExpectNewSize(uint64_t size) {
+  ForgetSize(size);
+  if (!open_) return;
+  open_->synchronized_size = size;
+  open_->synchronizing_thread = ThreadId::kInvisible;
+}
+
 void KernelInode::ForgetContents() {
   ForgetSize(0);
   RecordCachedPages();
@@ -183,10 +198,7 @@ bool KernelInode::AddHandle(HandleMode mode, uint64_t data_version, const CallPo
     keeps_pages = !HasCachedPages() || (page_version_ == data_version && !mode.is_writable) ||
                   !IsRuleEnabled("keep_cache");
     page_version_ = data_version;
-    if (!keeps_pages) RecordCall(call, Effect::kChangesSize);
-    if (pages_ == PageState::kDropped || (!keeps_pages && mode.is_writable)) {
-      pages_ = PageState::kNone;
-    }
+    if (pages_ == PageState::kDropped) pages_ = PageState::kNone;
   }
   ++open_->handle_count;
   open_->readable_handle_count += mode.is_readable;
@@ -198,10 +210,18 @@ void KernelInode::RemoveHandle(HandleMode mode) {
   if (--open_->handle_count == 0) open_.reset();
 }
 
-void KernelInode::RecordReader(ThreadId thread_id) {
-  if (!open_ || std::ranges::count(open_->readers, thread_id) > 0) return;
-  if (open_->readers.size() == kMaxReaderCount) open_->readers.erase(open_->readers.begin());
-  open_->readers.push_back(thread_id);
+bool KernelInode::RecordReader(ThreadId thread_id) {
+  return open_ && open_->readers.insert(thread_id).second &&
+         ++open_->added_reader_count % kReadersPerExitCheck == 0;
+}
+
+void KernelInode::RemoveReader(ThreadId thread_id) {
+  if (open_) open_->readers.erase(thread_id);
+}
+
+std::vector<ThreadId> KernelInode::ListReaders() const {
+  if (!open_ || !IsRuleEnabled("stale_padding")) return {};
+  return {open_->readers.begin(), open_->readers.end()};
 }
 
 void KernelInode::BeginPageDrop(bool includes_all_pages) {
@@ -218,7 +238,7 @@ void KernelInode::EndPageDrop(bool includes_all_pages) {
 // that arrives after a synchronization can have been copied before it.
 size_t KernelInode::CountIntactBytes(ThreadId thread_id, uint64_t offset, std::string_view data) {
   const std::optional<uint64_t> size = open_->synchronized_size;
-  if (copy_ != CopyState::kSynchronizing) open_->synchronized_size.reset();
+  if (copy_ != CopyState::kSynchronizing && !HasSizeRefresh()) open_->synchronized_size.reset();
   if (!size || (thread_id == open_->synchronizing_thread && thread_id != ThreadId::kInvisible)) {
     return data.size();
   }
@@ -234,14 +254,19 @@ bool KernelInode::TakePageDropFlag() {
   return std::exchange(open_->has_dropped_pages, false) || page_drop_count_ > 0;
 }
 
+void KernelInode::BeginSizeRefresh() {
+  ++size_refresh_count_;
+  ExpectNewSize(attributes_.status.size);
+  BeginPageDrop(/*includes_all_pages=*/false);
+}
+
+void KernelInode::EndSizeRefresh() {
+  --size_refresh_count_;
+  EndPageDrop(/*includes_all_pages=*/true);
+}
+
 void KernelInode::BeginSynchronization(const fs::Attributes& attributes) {
-  if (!HasSameSize(attributes)) {
-    ForgetSize(attributes.status.size);
-    if (open_) {
-      open_->synchronized_size = attributes.status.size;
-      open_->synchronizing_thread = ThreadId::kInvisible;
-    }
-  }
+  if (!HasSameSize(attributes)) ExpectNewSize(attributes.status.size);
   has_new_permissions_ |= copy_ != CopyState::kKnown || !HasSamePermissions(attributes);
   copy_ = CopyState::kSynchronizing;
   attributes_ = attributes;
@@ -250,8 +275,7 @@ void KernelInode::BeginSynchronization(const fs::Attributes& attributes) {
 std::vector<ThreadId> KernelInode::TakeReaders() {
   if (!open_ || pages_ == PageState::kNone || !min_size_) return {};
   if (pages_ == PageState::kDropped) pages_ = PageState::kNone;
-  std::vector<ThreadId> readers = std::exchange(open_->readers, {});
-  return IsRuleEnabled("stale_padding") ? readers : std::vector<ThreadId>();
+  return ListReaders();
 }
 
 bool KernelInode::MatchesCopy(const fs::InodeStatus& copy) const {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <boost/container/flat_set.hpp>
+
 #include "fs/caller.h"
 #include "fuse/policy/call_table.h"
 
@@ -59,15 +61,22 @@ class KernelInode {
   void RecordUnlink(const CallPointer& call);
   // The kernel's size may be anything from `min_size` up.
   void ForgetSize(uint64_t min_size);
+  // A page fill has found the file shorter than the kernel's copy.
+  void LowerSize(const fs::Attributes& attributes);
   // The file has changed by a call whose reply the kernel has not received.
   void ForgetContents();
   // A lower bound of the kernel's size once the recorded calls are applied.
   uint64_t GetMinimumSize() const { return min_size_.value_or(attributes_.status.size); }
+  // Otherwise the kernel's size may exceed the record's.
+  bool IsSizeKnown() const {
+    return !min_size_ && !HasOtherCall(Effect::kChangesAttributes, nullptr);
+  }
   CallList ListCalls(Effect min_effect) const;
 
-  // Handles of a regular file. Returns whether the kernel may keep its pages during the open.
+  // Handles of a regular file. Returns false if the cached pages must be dropped before the reply.
   bool AddHandle(HandleMode mode, uint64_t data_version, const CallPointer& call);
   void RemoveHandle(HandleMode mode);
+  bool HasReadableHandle() const { return open_ && open_->readable_handle_count > 0; }
   uint32_t GetHandleCount() const { return open_ ? open_->handle_count : 0; }
 
   // Whether the holder of the inode's kernel lock may have taken `size` from the kernel's copy.
@@ -77,8 +86,11 @@ class KernelInode {
 
   // Pages.
   void RecordCachedPages() { pages_ = PageState::kCached; }
-  // The thread may read from the page cache without a further request.
-  void RecordReader(ThreadId thread_id);
+  // The thread may read from the page cache without a further request, until it exits or the file
+  // is closed. Returns whether it is time to look for exited readers.
+  bool RecordReader(ThreadId thread_id);
+  void RemoveReader(ThreadId thread_id);
+  std::vector<ThreadId> ListReaders() const;
   bool HasCachedPages() const { return pages_ == PageState::kCached; }
   // Whether pages are cached or being dropped.
   bool HasPages() const { return HasCachedPages() || page_drop_count_ > 0; }
@@ -93,6 +105,12 @@ class KernelInode {
   // Returns whether pages were dropped since the last call. A READ may then have replaced the page
   // of a write-through WRITE with older bytes.
   bool TakePageDropFlag();
+
+  // For Kernel::RefreshSize, which ends by zeroing the cached bytes beyond the size that it has
+  // set.
+  void BeginSizeRefresh();
+  void EndSizeRefresh();
+  bool HasSizeRefresh() const { return size_refresh_count_ > 0; }
 
   // Synchronization: drop the pages, wait for ListCalls and TakeReaders, and then refresh the
   // kernel's copy until it matches.
@@ -121,7 +139,8 @@ class KernelInode {
   struct OpenState {
     uint32_t handle_count = 0;
     uint32_t readable_handle_count = 0;
-    std::vector<ThreadId> readers;
+    boost::container::flat_set<ThreadId> readers;
+    uint32_t added_reader_count = 0;
     // What else the kernel's size may have been since the last write or truncation. A full list
     // stands for every size.
     std::vector<uint64_t> earlier_sizes;
@@ -132,6 +151,7 @@ class KernelInode {
     ThreadId synchronizing_thread = ThreadId::kInvisible;
   };
 
+  void ExpectNewSize(uint64_t size);
   void AddEarlierSize(uint64_t size);
   void RecordLockedResize(uint64_t size);
   bool HasOtherCall(Effect min_effect, const Call* own_call) const;
@@ -146,6 +166,7 @@ class KernelInode {
   bool has_new_permissions_ = false;
   PageState pages_;
   uint16_t page_drop_count_ = 0;
+  uint16_t size_refresh_count_ = 0;
   // Has looked up the closed file since its last change or invalidation. See AddHandle.
   ThreadId lookup_thread_ = ThreadId::kInvisible;
   std::optional<uint64_t> page_version_;  // No cached page is older than this data version.

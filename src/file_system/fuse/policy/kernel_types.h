@@ -29,6 +29,7 @@ struct EntryKey {
 struct ThreadState {
   bool is_runnable = false;  // Otherwise the thread sleeps, is stopped or has exited.
   Duration cpu_time{};       // Set if `is_runnable`.
+  bool has_exited = false;
 };
 
 // The system call that has sent a LOOKUP. The request itself does not name it.
