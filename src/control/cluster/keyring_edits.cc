@@ -41,6 +41,19 @@ Result<> CheckIdentityIsFree(const ClusterMap& map, const KeyRegistration& regis
   return {};
 }
 
+Result<> CheckIssuersAreControllers(const Keyring& keyring, const KeyRegistration& registration) {
+  for (const std::string& key : registration.issuer_keys) {
+    if (std::ranges::none_of(keyring.records, [&key](const auto& entry) {
+          return entry.second.is_controller && entry.second.link_key == key;
+        })) {
+      return MakeError(ErrorCode::kConflict,
+                       "the controller that accepted the token still trusted a revoked key; repeat "
+                       "this command");
+    }
+  }
+  return {};
+}
+
 bool IsControllerNeeded(const Keyring& keyring, const std::string& name) {
   return std::ranges::count_if(keyring.records, [&](const auto& entry) {
            return entry.second.is_controller && entry.first != name;
@@ -114,6 +127,7 @@ Result<> RegisterNodeKey(ClusterMap& map, KeyRegistration registration) {
     return MakeError(ErrorCode::kConflict, "the cluster has the maximum of {} nodes",
                      kMaxNodeCount);
   }
+  TRY(CheckIssuersAreControllers(map.keyring, registration));
   TRY(CheckIdentityIsFree(map, registration));
   if (registration.has_default_role) {
     // The name's member of the consensus store would otherwise stay down permanently.

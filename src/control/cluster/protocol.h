@@ -160,10 +160,14 @@ struct CollectEmptyReportsRequest {
 };
 
 struct KeyRegistration {
+  static constexpr size_t kBaseFieldCount = 3;
+
   std::string name;
   KeyRecord record;
   // The node becomes a controller if the cluster has fewer than three, whatever `record` says.
   bool has_default_role = false;
+  // The link keys whose tokens the forwarding controller accepts. Its keyring may be outdated.
+  std::vector<std::string> issuer_keys;
 };
 
 // From a controller, for the holder of a join token.

@@ -76,6 +76,11 @@ void KeyService::ServeRequests() {
 
 Task<Result<cluster::Keyring>> KeyService::ForwardRegistration(
     cluster::KeyRegistration registration) {
+  // A handler starts without a suspension, so this is the keyring that has authorized the token.
+  registration.issuer_keys.clear();
+  for (const cluster::KeyRecord& controller : keys_.ListControllers()) {
+    if (controller.HasKey()) registration.issuer_keys.push_back(controller.link_key);
+  }
   cluster::Keyring keyring = CO_TRY(co_await cluster::RequestKeyRegistration(
       rpc_, options_.list_controllers(), std::move(registration), kForwardingTimeout));
   keys_.RecordCommittedKeyring(keyring);
