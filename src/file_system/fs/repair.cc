@@ -16,8 +16,14 @@ Task<Result<bool>> HasVersion(Session& session, InodeNumber inode, Version versi
 }
 
 Task<Result<InodeNumber>> EnsureLostAndFound(Session& session) {
-  const std::string name = kLostAndFoundName;
-  Entry entry = CO_TRY(co_await LookUpName(session, kRootInode, name));
+  std::string name;
+  Entry entry;
+  for (int index = 0;
+       index == 0 || (entry.attributes.inode != 0 && !S_ISDIR(entry.attributes.status.mode));
+       ++index) {
+    name = GetLostAndFoundName(index);
+    entry = CO_TRY(co_await LookUpName(session, kRootInode, name));
+  }
   if (entry.attributes.inode == 0) {
     const NewInode request{
         .mode = S_IFDIR | 0700, .uid = session.options.root_uid, .gid = session.options.root_gid};
@@ -98,6 +104,10 @@ Task<Result<>> ApplyRepair(Session& session, const DiscardBlock& repair) {
 }
 
 }  // namespace
+
+std::string GetLostAndFoundName(int index) {
+  return index == 0 ? kLostAndFoundName : fmt::format("{}.{}", kLostAndFoundName, index);
+}
 
 Task<Result<>> ApplyRepairs(Session& session, std::vector<Repair> repairs) {
   const auto start = [&session](const auto& repair) { return ApplyRepair(session, repair); };

@@ -41,6 +41,8 @@ struct DiscardBlock {
 using Repair = std::variant<RemoveEntry, SetLinkCount, ReattachInode, DiscardBlock>;
 
 inline constexpr const char* kLostAndFoundName = "lost+found";
+// The repairs use the first of these names that is absent from the root, or is a directory.
+std::string GetLostAndFoundName(int index);
 
 // Applies `repairs` in order, under the usual locks. Does not wait until they are durable.
 Task<Result<>> ApplyRepairs(Session& session, std::vector<Repair> repairs);

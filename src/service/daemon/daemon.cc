@@ -140,6 +140,10 @@ Task<> WaitForStopSignal(real_runtime::RealEventLoop& loop) {
   co_await loop.WaitForSignal({SIGTERM, SIGINT});
 }
 
+Task<> WaitForInterrupt(real_runtime::RealEventLoop& loop) {
+  co_await loop.WaitForSignal({SIGINT});
+}
+
 Task<> LeaveCluster(node::Node& node, etcd::EtcdSupervisor* etcd) {
   if (etcd != nullptr) co_await etcd->HandOverLeadership();
   co_await node.Leave(/*waits_for_replicas=*/true);
@@ -152,10 +156,12 @@ Task<Result<>> ServeUntilStopped(real_runtime::RealEventLoop& loop, node::Node& 
           co_await RunUntil(node.WaitForFailure(), WaitForStopSignal(loop))) {
     co_return std::unexpected(*std::move(failure));
   }
-  Log(LogLevel::kInfo, "stopping; a second signal stops without waiting");
+  // A second `wutong node stop` must not discard the node's writes.
+  std::signal(SIGTERM, SIG_IGN);
+  Log(LogLevel::kInfo, "stopping; SIGINT stops without waiting");
   mount.Disconnect();
   const auto outcome = co_await RunUntil(RunWithTimeout(LeaveCluster(node, etcd), stop_timeout),
-                                         WaitForStopSignal(loop));
+                                         WaitForInterrupt(loop));
   if (!outcome || !*outcome) {
     Log(LogLevel::kWarning, "stopped before leaving the cluster; peers will replay the log");
     co_await RunWithTimeout(node.SealDisks(), node::Node::kSealTimeout);
@@ -173,8 +179,11 @@ Task<Result<>> ServeUntilStopped(real_runtime::RealEventLoop& loop, node::Node& 
 
 Result<> RunDaemon(const config::NodeConfig& config) {
   SetLogLevel(GetEnvironmentLogLevel().value_or(ParseLogLevel(config.log_level).value()));
+  // Operators send SIGHUP to reload a configuration, and systemd restarts no service that it ends.
+  std::signal(SIGHUP, SIG_IGN);
   // Fails before anything is created. OpenKeyStore may write, so it needs the pid file's lock.
   TRY(security::ReadCredentials(config.credentials_file));
+  TRY(security::CheckCredentialsOwner(config.credentials_file));
   TRY(host::CreateDirectories(config.runtime_directory));
   const real_runtime::OwnedDescriptor pid_file =
       TRY(host::LockPidFile(config.runtime_directory / kPidFile));

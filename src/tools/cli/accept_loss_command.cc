@@ -54,9 +54,20 @@ void PrintAbsentDisks(const cluster::ClusterMap& map, const std::vector<GroupId>
       "node, instead of accepting the loss.\n");
 }
 
-void PrintRepair(const fsck::Finding& finding) {
+std::string FindLostAndFoundName(const NodeSelector& node) {
+  for (int index = 0;; ++index) {
+    std::string name = fs::GetLostAndFoundName(index);
+    const Result<monitor::Json> info = node.Call("info", {{"path", name}});
+    if (!info || info->value("type", "directory") == "directory") return name;
+  }
+}
+
+// `directory_name` caches the result of FindLostAndFoundName.
+void PrintRepair(const NodeSelector& node, std::string& directory_name,
+                 const fsck::Finding& finding) {
   if (const auto* reattach = std::get_if<fs::ReattachInode>(&finding.repairs.front())) {
-    fmt::print("reattached: {:?}\n", fmt::format("/{}/{}", fs::kLostAndFoundName, reattach->name));
+    if (directory_name.empty()) directory_name = FindLostAndFoundName(node);
+    fmt::print("reattached: {:?}\n", fmt::format("/{}/{}", directory_name, reattach->name));
   } else if (finding.DeletesPath()) {
     fmt::print("deleted: {:?}\n", finding.path);
     for (const std::string& path : finding.other_paths) fmt::print("deleted: {:?}\n", path);
@@ -90,7 +101,10 @@ Result<> RunAcceptLoss(const AcceptLossArguments& arguments) {
     PrintAbsentDisks(TRY(loop.RunTask(source->GetMap())), loss.groups);
     return {};
   }
-  TRY(loop.RunTask(fsck::AcceptLoss(*source, loss, PrintRepair)));
+  std::string directory_name;
+  TRY(loop.RunTask(fsck::AcceptLoss(*source, loss, [&](const fsck::Finding& finding) {
+    PrintRepair(arguments.node, directory_name, finding);
+  })));
   fmt::print("The file system is clean.\n");
   return {};
 }

@@ -11,8 +11,8 @@
 #include "cli/local_keys.h"
 #include "cli/local_layout.h"
 #include "daemon/daemon.h"
+#include "daemon/local_directory.h"
 #include "daemon/mount_lookup.h"
-#include "fuse/mount_point.h"
 
 namespace wutong::cli {
 namespace {
@@ -183,7 +183,7 @@ Result<> StopLocalCluster(const host::Path& directory) {
   for (const NodeProcess& node : nodes) {
     const host::Path& mount_point = node.GetConfig().mount_point;
     if (mount_point.empty()) continue;
-    unmounts.push_back(std::async(std::launch::async, fuse::RemoveDeadMount, mount_point.string()));
+    unmounts.push_back(std::async(std::launch::async, daemon::ReleaseMountPoint, mount_point));
   }
   for (std::future<Result<>>& unmount : unmounts) record_failure(unmount.get());
   return outcome;

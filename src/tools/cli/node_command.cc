@@ -9,6 +9,7 @@
 #include "cli/node_process.h"
 #include "daemon/daemon.h"
 #include "daemon/exit_reporter.h"
+#include "daemon/node_keys.h"
 #include "etcd/etcd_directory.h"
 #include "etcd/etcd_launcher.h"
 
@@ -17,7 +18,8 @@ namespace {
 
 Result<> RunNode(NodeProcess& node) {
   TRY(SeparateSharedCredentials(node.GetConfigPath()));
-  return daemon::RunDaemon(TRY(config::LoadConfig(node.GetConfigPath())));
+  return daemon::RunDaemon(
+      TRY(daemon::SeparateCredentials(TRY(config::LoadConfig(node.GetConfigPath())))));
 }
 
 Result<> StartNode(NodeProcess& node) {
