@@ -187,5 +187,17 @@ TEST(PlacementTest, CreatesNoGroupWhoseEndOverflows) {
   EXPECT_GT(CountReplicas(map).back(), 0);
 }
 
+TEST(PlacementTest, ReusedAddressHasTheDomainOfItsLiveNode) {
+  ClusterMap map;
+  AddNodes(map, 4);
+  for (auto& [id, node] : map.nodes) node.address = fmt::format("10.0.0.{}:7000", id % 3);
+  map.nodes[0].incarnation = 0;
+  map.disks[DiskId{0}].state = DiskState::kOffline;
+  map.nodes[3].failure_domain = map.nodes[1].failure_domain;
+  AssignEmptyGroups(map, 3);
+  ASSERT_FALSE(map.groups.empty());
+  ExpectDistinctDomains(map);
+}
+
 }  // namespace
 }  // namespace wutong::cluster
