@@ -95,6 +95,30 @@ Result<> CheckDiskIsNotServedElsewhere(node::Node& node, const std::string& path
                    original.path, map.nodes.at(original.node).name);
 }
 
+// A disk that the map does not know may be of a history that a restore has ended. A resync or a
+// merge would trust its floors and tombstones, so it drops its surplus copies before it is
+// attached.
+Task<Result<>> PrepareStore(node::Node& node, std::string path, store::BlockStore& store) {
+  const uint64_t uuid = store.GetDiskId();
+  CO_TRY(CheckDiskIsNotServedElsewhere(node, path, uuid));
+  const cluster::ClusterMap& map = CO_TRY(FindLeasedMembership(node))->GetMap();
+  if (map.FindDisk(uuid) || node.GetDiskManager().GetDisks().FindDisk(path)) co_return {};
+  std::vector<GroupId> surplus_groups;
+  for (const GroupId group : store.ListGroups()) {
+    if (group >= map.groups.size()) {
+      co_return MakeError(ErrorCode::kConflict,
+                          "disk {:?} has data of group {}, but the cluster has only {} groups, as "
+                          "after a restore; erase the disk to use it",
+                          path, group, map.groups.size());
+    }
+    if (map.IsHealthy(group) && map.groups[group].past_write_sets.empty()) {
+      surplus_groups.push_back(group);
+    }
+  }
+  for (const GroupId group : surplus_groups) CO_TRY(co_await store.DropGroup(group));
+  co_return {};
+}
+
 // With "is_preparation", the disk is formatted and checked, but not used.
 Task<Result<Json>> OpenDisk(node::Node& node, Json request) {
   const config::ByteSize size = CO_TRY(config::ParseByteSize(request.value("size", "")));
@@ -104,8 +128,8 @@ Task<Result<Json>> OpenDisk(node::Node& node, Json request) {
     co_return MakeError(ErrorCode::kInvalidArgument, "disk {:?} is on a Wutong mount", path);
   }
   if (request.value("is_preparation", "") == "true") {
-    const uint64_t uuid = CO_TRY(co_await node.GetDiskManager().PrepareDisk(path, size.bytes));
-    CO_TRY(CheckDiskIsNotServedElsewhere(node, path, uuid));
+    CO_TRY(co_await node.GetDiskManager().PrepareDisk(
+        path, size.bytes, std::bind_front(PrepareStore, std::ref(node), path)));
   } else {
     CO_TRY(co_await node.GetDiskManager().AddDisk(path, size.bytes));
   }

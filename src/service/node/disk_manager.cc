@@ -108,11 +108,12 @@ Task<Result<std::shared_ptr<cluster::LocalDisk>>> DiskManager::FindOrOpenDisk(
   co_return co_await OpenDisk(path, size_if_new);
 }
 
-Task<Result<uint64_t>> DiskManager::PrepareDisk(std::string path, uint64_t size_if_new) {
+Task<Result<>> DiskManager::PrepareDisk(std::string path, uint64_t size_if_new,
+                                        std::function<Task<Result<>>(store::BlockStore&)> prepare) {
   const Semaphore::Permit permit = co_await mutex_.Acquire();
   const auto disk = CO_TRY(co_await FindOrOpenDisk(path, size_if_new));
   CO_TRY(disks_.CheckDiskIsUnique(path, disk->GetStatus().uuid));
-  co_return disk->GetStatus().uuid;
+  co_return co_await prepare(*block::BlockDisk::GetStore(*disk));
 }
 
 Task<Result<>> DiskManager::AddDisk(std::string path, uint64_t size_if_new) {

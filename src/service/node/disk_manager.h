@@ -30,8 +30,9 @@ class DiskManager {
   Task<Result<>> OpenDisks(std::vector<std::string> paths, uint64_t size_if_new);
   // Adds a disk, or replaces a failed one. Does nothing if `path` has a working one.
   Task<Result<>> AddDisk(std::string path, uint64_t size_if_new);
-  // Does what AddDisk does, but closes the disk instead of using it. Returns its uuid.
-  Task<Result<uint64_t>> PrepareDisk(std::string path, uint64_t size_if_new);
+  // Does what AddDisk does, but passes the store to `prepare` instead of using it.
+  Task<Result<>> PrepareDisk(std::string path, uint64_t size_if_new,
+                             std::function<Task<Result<>>(store::BlockStore&)> prepare);
   // Closes the disk, and leaves its contents as they are.
   Task<> RemoveDisk(std::string path);
 

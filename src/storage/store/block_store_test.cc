@@ -304,6 +304,14 @@ TEST_F(StoreTest, DigestsDependOnlyOnContentsAndLocateADifference) {
   EXPECT_THAT(ListSummaries(range), ElementsAre(BlockSummary{{kChanged, 1}, 9}));
 }
 
+TEST_F(StoreTest, RefusesDataAnywhereInTheFirstOrLastMebibyte) {
+  for (const uint64_t offset : {kMiB - 1, 15 * kMiB}) {
+    ReplaceDisk(16 * kMiB);
+    disk_->FlipBit(offset);
+    ExpectRefusal(ErrorCode::kConflict, "not a Wutong store");
+  }
+}
+
 TEST_F(StoreTest, ReportsHungAndFailedDisk) {
   disk_->SetHung(true);
   EXPECT_FALSE(simulator_.TryRunTask(machine_, store_->Write({MakeFilledBlock(1, 1, 9)}, {}), 6s));

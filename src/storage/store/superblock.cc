@@ -6,7 +6,7 @@ namespace wutong::store {
 namespace {
 
 // Partition tables, file systems, LVM and RAID have signatures this close to an end of the disk.
-constexpr size_t kSignatureAreaSize = 132 * kKiB;
+constexpr size_t kSignatureAreaSize = kMiB;
 
 bool IsZero(const Buffer& bytes) {
   return bytes.data()[0] == 0 && std::memcmp(bytes.data(), bytes.data() + 1, bytes.size() - 1) == 0;
