@@ -40,11 +40,14 @@ std::string_view GetHealthName(ClusterHealth health);
 ClusterHealth ComputeHealth(const ClusterMap& map);
 
 struct DiskSummary {
+  static constexpr size_t kBaseFieldCount = 5;
+
   DiskId id{};
   DiskRecord record;
   std::optional<uint64_t> used_bytes;  // As last reported to the active controller.
   uint32_t replica_count = 0;
   uint32_t incomplete_replica_count = 0;
+  uint32_t damaged_replica_count = 0;
 };
 
 struct NodeStatus {

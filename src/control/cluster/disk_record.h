@@ -55,11 +55,14 @@ struct DiskRecord {
 using GroupUsage = std::vector<std::pair<GroupId, uint64_t>>;
 
 struct DiskStatus {
+  static constexpr size_t kBaseFieldCount = 5;
+
   uint64_t uuid = 0;
   uint64_t capacity_bytes = 0;
   uint64_t used_bytes = 0;
   uint64_t write_counter = 0;  // Of completed flushes; an old copy of the disk has a lower one.
   GroupUsage groups;
+  std::vector<GroupId> damaged_groups;  // Those of which its index has lost a range.
 };
 
 // What a node asks the map to record of one of its disks.

@@ -134,7 +134,15 @@ ClusterStatus NodeReports::MakeStatus(const ClusterMap& map, const PlacementInpu
     DiskSummary& disk = nodes[record.node].disks.emplace_back(std::move(disks[id]));
     disk.id = id;
     disk.record = record;
-    if (ledger[id].status != nullptr) disk.used_bytes = ledger[id].status->used_bytes;
+    if (record.state == DiskState::kOnline && !record.failure.empty() && disk.replica_count > 0) {
+      status.health = std::max(status.health, ClusterHealth::kDegraded);
+    }
+    if (ledger[id].status == nullptr) continue;
+    disk.used_bytes = ledger[id].status->used_bytes;
+    for (const GroupId group : ledger[id].status->damaged_groups) {
+      disk.damaged_replica_count +=
+          group < map.groups.size() && map.groups[group].FindReplica(id) != nullptr;
+    }
   }
   for (const auto& [id, record] : map.nodes) {
     NodeStatus& node = status.nodes.emplace_back(std::move(nodes[id]));

@@ -1,6 +1,7 @@
 #include "fsck/check_service.h"
 
 #include "block/partial_scan.h"
+#include "block/past_members.h"
 #include "block/replica_comparison.h"
 #include "fsck/block_check.h"
 #include "runtime/combinators.h"
@@ -50,9 +51,15 @@ Finding MakeLostBlockFinding(const cluster::ClusterMap& map, const Block& block)
   const GroupId group = GetGroupId(number);
   Finding finding{FindingKind::kUnreadableBlock, number, block.version,
                   fmt::format("block {:#x} is corrupt on every replica", number)};
-  if (!map.IsHealthy(group) || !map.groups[group].absent_disks.empty()) {
+  const bool is_lost_range = block.version == 0;
+  if (is_lost_range) {
+    finding.description = fmt::format("the index has lost the blocks {:#x} to {:#x}", number,
+                                      block.range.GetEnd() - 1);
+  }
+  if (!map.IsHealthy(group) || !map.groups[group].absent_disks.empty() ||
+      block::HasOfflineSurplusCopy(map, group)) {
     finding.description += "; an absent disk may have it";
-  } else if (fs::FindRegion(GetBlockIndex(number))) {
+  } else if (!is_lost_range && fs::FindRegion(GetBlockIndex(number))) {
     finding.kind = FindingKind::kLostBlock;
     finding.repairs = {fs::DiscardBlock{number}};
   }
@@ -104,7 +111,7 @@ Task<Result<ScanPage>> CheckService::ReadPage(BlockRange range, bool includes_da
     if (const auto store = server_.ListStores()[*disk]) co_return co_await store->Scan(request);
   }
   auto [page, corrupt_blocks] =
-      CO_TRY(co_await ScanValidBlocks(blocks_, request, membership_.GetNodeId()));
+      CO_TRY(co_await ScanValidBlocks(membership_, blocks_, request, membership_.GetNodeId()));
   for (const Block& block : corrupt_blocks) recorder.AddFinding(MakeLostBlockFinding(map, block));
   co_return std::move(page);
 }

@@ -82,6 +82,16 @@ std::vector<HealthWarning> ListStorageWarnings(const cluster::ClusterStatus& sta
       [](const NodeStatus& node, const DiskSummary& disk) {
         return node.record.incarnation != 0 && disk.record.state == DiskState::kOffline;
       });
+  warn_about_disks(
+      "DISK_DELETED", "disk file deleted while in use",
+      "keep its node running until the disk has no replicas, then run 'wutong disk remove PATH'",
+      [](const NodeStatus&, const DiskSummary& disk) {
+        return disk.record.state == DiskState::kOnline && !disk.record.failure.empty();
+      });
+  warn_about_disks(
+      "DISK_DAMAGED", "index has lost blocks",
+      "start the nodes that are down; if it stays, 'wutong fsck' lists the affected paths",
+      [](const NodeStatus&, const DiskSummary& disk) { return disk.damaged_replica_count > 0; });
   warn_about_disks("DISK_NEARLY_FULL",
                    fmt::format("disk over {:.0f}% full", 100 * kNearlyFullUtilization),
                    "delete files, or add disks with 'wutong disk add'",

@@ -21,8 +21,11 @@ class BlockDisk final : public cluster::LocalDisk {
 
   cluster::DiskStatus GetStatus() const override {
     const store::StoreUsage usage = store_->GetUsage();
-    return {store_->GetDiskId(), usage.capacity_bytes, usage.used_bytes, store_->GetWriteCounter(),
-            store_->ListGroupUsage()};
+    std::vector<GroupId> damaged_groups = store_->ListGroups();
+    std::erase_if(damaged_groups,
+                  [this](GroupId group) { return store_->ListDamagedRanges(group).empty(); });
+    return {store_->GetDiskId(),       usage.capacity_bytes,     usage.used_bytes,
+            store_->GetWriteCounter(), store_->ListGroupUsage(), std::move(damaged_groups)};
   }
   std::optional<Error> GetFailure() const override { return store_->GetFailure(); }
   bool IsMakingProgress() const override { return store_->IsMakingProgress(); }

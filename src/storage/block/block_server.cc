@@ -33,6 +33,7 @@ class BlockServerImpl final : public BlockServer {
           return HandleReadOrRedirect(header.sender_node, request);
         });
     membership.Serve<ScanBlocksRequest>([this](rpc::CallHeader, ScanBlocksRequest request) {
+      if (request.verifies_index) return VerifyIndex(request.scan.range);
       return ScanReplica(request.scan, ServingRole::kComplete);
     });
     membership.Serve<ReadCopyRequest>([this](rpc::CallHeader, ReadCopyRequest request) {
@@ -117,6 +118,13 @@ class BlockServerImpl final : public BlockServer {
     co_return co_await RunOnCompleteReplica(
         GetGroupId(request.range.first),
         [request, role](ServerContext& server) { return server.replicas.Scan(request, role); });
+  }
+
+  Task<Result<ScanPage>> VerifyIndex(BlockRange range) {
+    const store::IndexVerification verification = CO_TRY(co_await RunOnCompleteReplica(
+        GetGroupId(range.first),
+        [range](ServerContext& server) { return server.store.VerifyIndex(range); }));
+    co_return ScanPage{.remainder = verification.remainder};
   }
 
   // A group is on two disks of a node while it moves from one to the other.

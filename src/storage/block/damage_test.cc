@@ -130,6 +130,31 @@ TEST_F(DamageTest, ReplicasRefillEachOther) {
   ExpectIntactReplicas();
 }
 
+TEST_F(DamageTest, ComparisonContinuesAfterALeafThatEveryReplicaHasLost) {
+  WriteBlocks();
+  for (const size_t node : {size_t{0}, cluster_.GetSecondIndex()}) DamageEveryCopy(node);
+  const size_t client = cluster_.GetClientIndex();
+  const auto comparison = cluster_.RunTask(
+      client, CompareReplicas(cluster_.GetMembership(client), cluster_.GetClient(client),
+                              GetGroupRange(cluster_.GetGroup()), true));
+  ASSERT_TRUE(comparison);
+  EXPECT_EQ(comparison->remainder.count, 0);
+  ASSERT_FALSE(comparison->corrupt_blocks.empty());
+  EXPECT_TRUE(comparison->corrupt_blocks.front().range.Contains(cluster_.GetNumber(kDamagedIndex)));
+}
+
+TEST_F(DamageTest, OverlappingLostRangesCostOnlyTheirIntersection) {
+  WriteBlocks();
+  const Version version = cluster_.IssueVersion();
+  for (const auto& [node, index] : {std::pair(size_t{0}, 100), {cluster_.GetSecondIndex(), 130}}) {
+    ASSERT_TRUE(cluster_.RunTask(
+        node, cluster_.GetStore(node).MarkDamaged({{cluster_.GetNumber(index), 40}, version})));
+  }
+  cluster_.GetSimulator().RunFor(30s);
+  EXPECT_EQ(CountCorruptBlocks(0), 10);
+  EXPECT_EQ(CountCorruptBlocks(cluster_.GetSecondIndex()), 10);
+}
+
 TEST_F(DamageTest, ScrubRefillsALostLeaf) {
   cluster_.server_options.scrub_pause = 2min;
   WriteBlocks();

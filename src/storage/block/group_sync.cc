@@ -23,13 +23,6 @@ Block MakeCorruptBlock(const store::BlockSummary& summary) {
   return block;
 }
 
-// Whether `block` reads as corrupt on a disk with `damage`, which may have lost a later version.
-bool IsHiddenByDamage(const store::DamagedRanges& damage, const store::BlockSummary& block) {
-  return std::ranges::any_of(damage, [&block](const store::DamagedRange& damaged) {
-    return damaged.Overlaps(block.range) && block.version < damaged.end_version;
-  });
-}
-
 // Keeps non-urgent syncs waiting for its lifetime.
 class UrgentSyncGuard {
  public:
@@ -133,7 +126,9 @@ class GroupCopier {
       if (damaged.end_version > end_version) continue;
       CO_TRY(co_await CopyRange(damaged.range));
       CO_TRY(deferred_result_);
-      if (!IsDamagedOnSource(damaged.range)) repaired.insert(damaged);
+      if (!IsDamagedOnSource(damaged.range) || CO_TRY(co_await MarkCommonDamage(damaged))) {
+        repaired.insert(damaged);
+      }
     }
     if (repaired.empty()) co_return {};
     CO_TRY(co_await server_.store.MarkRepaired(repaired, lost_page_count));
@@ -181,6 +176,19 @@ class GroupCopier {
       CO_TRY(co_await CopyRange(damaged.range));
     }
     co_return {};
+  }
+
+  // Marks the parts of this disk's `damaged` range that the source has lost too, and returns true,
+  // if that leaves less. The parts have no digest, by which a returning disk could be recognized.
+  Task<Result<bool>> MarkCommonDamage(store::DamagedRange damaged) {
+    const cluster::GroupRecord& group = server_.membership.GetMap().groups[context_.group];
+    const store::DamagedRanges parts = store::IntersectDamage(damaged, source_damage_);
+    if (!group.past_write_sets.empty() || !group.absent_disks.empty() ||
+        std::ranges::count(parts, damaged.range, &store::DamagedRange::range) > 0) {
+      co_return false;
+    }
+    for (const store::DamagedRange& part : parts) CO_TRY(co_await server_.store.MarkDamaged(part));
+    co_return true;
   }
 
   // Whether the source may lack this disk's `block` because of damage, and not of a deletion.
@@ -323,9 +331,9 @@ class GroupCopier {
     const std::vector<store::BlockSummary> listed_blocks =
         std::exchange(difference.missing_blocks, {});
     for (const store::BlockSummary& summary : listed_blocks) {
-      if (!IsHiddenByDamage(source_damage_, summary)) {
+      if (!store::IsHiddenByDamage(source_damage_, summary)) {
         difference.missing_blocks.push_back(summary);
-      } else if (IsHiddenByDamage(recorded_damage_, summary)) {
+      } else if (store::IsHiddenByDamage(recorded_damage_, summary)) {
         std::vector<Block> placeholder{MakeCorruptBlock(summary)};
         CO_TRY(co_await WriteLocally(std::move(placeholder)));
       }

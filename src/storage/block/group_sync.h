@@ -41,8 +41,8 @@ Task<Result<>> ResyncGroup(ServerContext& server, SyncResources& resources, Sync
 Task<Result<>> MergeGroup(ServerContext& server, SyncResources& resources, SyncContext context,
                           SyncProgress& progress);
 
-// Copies this complete replica's damaged ranges from `context.source`, another one. Leaves those
-// that are damaged there too, or that the horizon has not passed yet.
+// Copies this complete replica's damaged ranges from `context.source`, another one. Leaves what
+// is damaged there too, and the ranges that the horizon has not passed yet.
 Task<Result<>> RefillDamagedRanges(ServerContext& server, SyncContext context);
 
 // Copies from `context.source` to this disk, a substitute, the writes that a failed replica may

@@ -62,8 +62,11 @@ struct ReadOrRedirectRequest {
 
 struct ScanBlocksRequest {
   static constexpr rpc::MethodId kMethod = 23;
+  static constexpr size_t kBaseFieldCount = 1;
   using Response = ScanPage;
   ScanRequest scan;
+  // Verifies the index pages of a prefix of the range instead, and returns only the remainder.
+  bool verifies_index = false;
 };
 
 // Reads a disk's copy as it is: it need not be complete, and is not repaired.

@@ -6,12 +6,12 @@ namespace wutong::block {
 
 struct PartialScanPage {
   ScanPage page;
-  std::vector<Block> corrupt_blocks;  // Without data. They are not in `page`.
+  // Without data. They are not in `page`. One of version 0 is a range that the index has lost.
+  std::vector<Block> corrupt_blocks;
 };
 
-// Like BlockClient::Scan, but sets aside the blocks of which no replica has a valid copy. A damaged
-// range of the index still fails it.
-Task<Result<PartialScanPage>> ScanValidBlocks(BlockClient& client, ScanRequest request,
-                                              NodeId replica);
+// Like BlockClient::Scan, but sets aside the blocks of which no replica has a valid copy.
+Task<Result<PartialScanPage>> ScanValidBlocks(cluster::Membership& membership, BlockClient& client,
+                                              ScanRequest request, NodeId replica);
 
 }  // namespace wutong::block

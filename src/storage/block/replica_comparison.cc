@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "block/messages.h"
 #include "block/partial_scan.h"
 
 namespace wutong::block {
@@ -17,12 +18,21 @@ struct ReplicaCursor {
 };
 
 // Leaves `cursor.blocks` empty only at the end of the range.
-Task<Result<>> FillCursor(BlockClient& client, ReplicaCursor& cursor,
-                          std::vector<Block>& corrupt_blocks) {
+Task<Result<>> FillCursor(cluster::Membership& membership, BlockClient& client,
+                          ReplicaCursor& cursor, std::vector<Block>& corrupt_blocks) {
   while (cursor.blocks.empty() && cursor.request.range.count > 0) {
-    auto [page, corrupt] = CO_TRY(co_await ScanValidBlocks(client, cursor.request, cursor.node));
+    auto [page, corrupt] =
+        CO_TRY(co_await ScanValidBlocks(membership, client, cursor.request, cursor.node));
     std::ranges::move(corrupt, std::back_inserter(corrupt_blocks));
     std::ranges::move(page.blocks, std::back_inserter(cursor.blocks));
+    // The scan may have taken the index, with the small blocks in it, from the cache.
+    BlockRange range{cursor.request.range.first, cursor.request.range.count - page.remainder.count};
+    while (cursor.request.includes_data && range.count > 0) {
+      const ScanBlocksRequest request{{.range = range, .includes_data = false},
+                                      /*verifies_index=*/true};
+      range = CO_TRY(co_await membership.Call(cursor.node, request, {rpc::Channel::kBackground}))
+                  .remainder;
+    }
     cursor.request.range = page.remainder;
   }
   co_return {};
@@ -63,7 +73,7 @@ Task<Result<ReplicaComparison>> CompareReplicas(cluster::Membership& membership,
     std::optional<BlockNumber> number;
     for (ReplicaCursor& cursor : cursors) {
       if (cursor.blocks.empty() && cursor.request.range.count > 0) {
-        CO_TRY(co_await FillCursor(blocks, cursor, corrupt_blocks));
+        CO_TRY(co_await FillCursor(membership, blocks, cursor, corrupt_blocks));
         is_overdue = membership.GetLoop().GetTime() >= deadline;
       }
       if (cursor.blocks.empty()) continue;

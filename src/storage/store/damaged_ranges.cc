@@ -10,6 +10,23 @@ bool OverlapsDamage(const DamagedRanges& damage, BlockRange range) {
   return std::ranges::any_of(damage, [range](const auto& item) { return item.Overlaps(range); });
 }
 
+bool IsHiddenByDamage(const DamagedRanges& damage, const BlockSummary& block) {
+  return std::ranges::any_of(damage, [&block](const DamagedRange& damaged) {
+    return damaged.Overlaps(block.range) && block.version < damaged.end_version;
+  });
+}
+
+DamagedRanges IntersectDamage(const DamagedRange& damaged, const DamagedRanges& others) {
+  DamagedRanges parts;
+  for (const DamagedRange& other : others) {
+    if (!damaged.Overlaps(other.range)) continue;
+    const BlockNumber first = std::max(damaged.range.first, other.range.first);
+    const BlockNumber end = std::min(damaged.range.GetEnd(), other.range.GetEnd());
+    parts.insert({{first, end - first}, damaged.end_version, ~uint64_t{0}});
+  }
+  return parts;
+}
+
 Task<Result<bool>> HasLostRows(BlockStore& store, DamagedRange damaged) {
   CO_TRY(ValidateRange(damaged.range));
   uint64_t digest = 0;

@@ -5,6 +5,10 @@
 namespace wutong::store {
 
 bool OverlapsDamage(const DamagedRanges& damage, BlockRange range);
+// Whether `block` reads as corrupt on a disk with `damage`, which may have lost a later version.
+bool IsHiddenByDamage(const DamagedRanges& damage, const BlockSummary& block);
+// The parts of `damaged` that lie in `others`, with a digest that matches no rows.
+DamagedRanges IntersectDamage(const DamagedRange& damaged, const DamagedRanges& others);
 
 // Whether the rows of `store` in another store's damaged range are exactly the lost ones, apart
 // from those of later versions.

@@ -139,6 +139,14 @@ Task<Result<>> LocalStore::MarkRepaired(DamagedRanges repaired, uint64_t lost_pa
                       GetLostPageCount() - lost_page_count);
 }
 
+Task<Result<IndexVerification>> LocalStore::VerifyIndex(BlockRange range) {
+  const uint64_t damage_count = state_->disk.GetDamageCount();
+  const IndexVerification verification = CO_TRY(co_await reader_.VerifyIndex(range));
+  // The last valid copy of a node may be in the cache.
+  if (state_->disk.GetDamageCount() > damage_count) CO_TRY(co_await checkpointer_.CheckpointAll());
+  co_return verification;
+}
+
 std::vector<std::pair<GroupId, uint64_t>> LocalStore::ListGroupUsage() const {
   std::vector<std::pair<GroupId, uint64_t>> usage;
   for (const GroupId group : ListGroups()) {

@@ -50,9 +50,7 @@ class LocalStore final : public BlockStore {
   Task<Result<>> MarkDamaged(DamagedRange damaged) override;
   Task<Result<>> MarkRepaired(DamagedRanges repaired, uint64_t lost_page_count) override;
   uint64_t GetLostPageCount() const override { return state_->nodes.GetLossCount(); }
-  Task<Result<IndexVerification>> VerifyIndex(BlockRange range) override {
-    return reader_.VerifyIndex(range);
-  }
+  Task<Result<IndexVerification>> VerifyIndex(BlockRange range) override;
   std::set<BlockNumber> ListUnreadableBlocks() const override {
     return state_->disk.ListUnreadableBlocks();
   }

@@ -56,6 +56,7 @@ class StoreDisk {
   std::unexpected<Error> RecordDamage(std::string description);
   // Returns a count that grows with all damage, once it is above `known_count`.
   Task<uint64_t> WaitForDamage(uint64_t known_count);
+  uint64_t GetDamageCount() const { return damage_count_; }
   // The data pages of the reads that the device has failed since the last call.
   Extents TakeUnreadableExtents() { return std::exchange(unreadable_extents_, {}); }
   std::set<BlockNumber> ListUnreadableBlocks() const { return queue_.ListUnreadableBlocks(); }
