@@ -274,6 +274,13 @@ class GroupCopier {
                               policy_.is_source_authoritative ? 0 : policy_.floor};
     RangeListing source =
         CO_TRY(co_await server_.membership.Call(source_, std::move(request), kBackground));
+    // A source that has left and resynced meanwhile has dropped tombstones that this pass needs.
+    if (source.floor > policy_.floor && IsRuleEnabled("pinned_floor") &&
+        IsRuleEnabled("merge_floor")) {
+      co_return MakeError(ErrorCode::kStaleEpoch,
+                          "the floor of group {} on node {} has risen from {:#x} to {:#x}",
+                          context_.group, source_, policy_.floor, source.floor);
+    }
     CO_TRY(co_await RecordSourceDamage(source.damaged_ranges));
     RangeListing local = CO_TRY(co_await ListRanges(server_.store, page_ranges));
 

@@ -125,9 +125,12 @@ struct ListDigestsRequest {
 };
 
 struct RangeListing {
+  static constexpr size_t kBaseFieldCount = 3;
+
   std::vector<store::BlockSummary> summaries;
   std::optional<BlockNumber> resume_number;  // If set, the listing covers only lower numbers.
   store::DamagedRanges damaged_ranges;
+  Version floor = 0;  // The source's. Tombstones below it may be missing.
 };
 
 struct ListRangesRequest {

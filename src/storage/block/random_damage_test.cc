@@ -5,6 +5,7 @@
 #include <random>
 
 #include "block_testing/block_scenario.h"
+#include "runtime/combinators.h"
 #include "sim_runtime/test_settings.h"
 
 namespace wutong::block {
@@ -17,7 +18,7 @@ class DamageRun {
  public:
   explicit DamageRun(uint64_t seed)
       : random_(seed),
-        cluster_(kStorageNodeCount, {.seed = seed}),
+        cluster_(kStorageNodeCount, {.seed = seed, .replica_count = seed % 3 == 0 ? 3U : 2U}),
         stride_(seed % 2 == 0 ? 1 : uint64_t{1} << 36) {}
 
   void RunFaults() {
@@ -25,6 +26,14 @@ class DamageRun {
     for (uint64_t index = 0; index < kBlockCount; ++index) WriteBlock(index);
     cluster_.GetSimulator().RunFor(10s);
     const size_t damaged_node = random_() % 2 == 0 ? 0 : cluster_.GetSecondIndex();
+    // Resyncs and merges then span several steps.
+    for (size_t node = 0; node < kStorageNodeCount; ++node) {
+      cluster_.GetHooks(node).before_listing = [this,
+                                                group = cluster_.GetGroup()](BlockRange range) {
+        const bool is_slow = GetGroupId(range.first) == group && random_() % 8 == 0;
+        return SleepFor(std::chrono::seconds(is_slow ? random_() % 60 : 0));
+      };
+    }
     for (int step = 0; step < 12; ++step) {
       const size_t node = random_() % kStorageNodeCount;
       if (stopped_nodes_.erase(node) > 0) {
@@ -40,8 +49,9 @@ class DamageRun {
       // Sometimes long enough for tombstones to expire.
       cluster_.GetSimulator().RunFor(random_() % 2 == 0 ? 7s : 30s);
     }
+    for (size_t node = 0; node < kStorageNodeCount; ++node) cluster_.GetHooks(node) = {};
     cluster_.RestartAndSettle();
-    cluster_.GetSimulator().RunFor(20s);
+    cluster_.GetSimulator().RunFor(80s);
   }
 
   void ExpectAcknowledgedContents() {

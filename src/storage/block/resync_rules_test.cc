@@ -107,6 +107,32 @@ TEST(ResyncRulesTest, SourceKeepsTombstonesDuringResync) {
   EXPECT_EQ(AdvanceHorizonDuringResync(), "revived");
 }
 
+TEST(ResyncRulesTest, SourceThatResyncsMeanwhileRevivesNoBlock) {
+  ListingGate gate;
+  Version bound = 0;
+  BlockScenario cluster(3, {.replica_count = 3});
+  cluster.StartHealthy();
+  bound = cluster.IssueVersion();
+  cluster.GetMembership(cluster.GetClientIndex()).GetVersionClock().AddBoundSource([&] {
+    return bound;
+  });
+  cluster.WriteText(1, "revived");
+  cluster.KillAndFence(0);
+  cluster.DiscardBlocks(1);
+  gate.Install(cluster.GetHooks(0), cluster.GetNumber(kFirstCommitRecordIndex));
+  cluster.Start(0);
+  ASSERT_TRUE(cluster.WaitUntil([&] { return gate.is_reached; }));
+  bound = std::numeric_limits<Version>::max();
+  for (const size_t source : {1, 2}) {
+    cluster.KillAndFence(source);
+    cluster.Start(source);
+    cluster.GetSimulator().RunFor(30s);
+  }
+  gate.opened.Set();
+  cluster.RestartAndSettle();
+  EXPECT_EQ(cluster.ReadStoredText(0, 1), "");
+}
+
 // A write of a record and its data reaches only the source, just before it lists the records.
 std::string WriteRecordDuringResync() {
   ListingGate gate;

@@ -83,6 +83,7 @@ rpc::ResponseTask<ListRangesRequest> ListRequestedRanges(ServerContext& server,
   for (const BlockRange range : request.ranges) CO_TRY(ValidateRange(range));
   RangeListing listing = CO_TRY(co_await ListRanges(server.store, std::move(request.ranges)));
   CO_TRY(CheckContext(server, request.context));
+  listing.floor = server.store.GetFloor(request.context.group);
   std::erase_if(listing.summaries, [&](const store::BlockSummary& summary) {
     return summary.version < request.first_version;
   });
