@@ -123,10 +123,15 @@ TEST(ResyncRulesTest, SourceThatResyncsMeanwhileRevivesNoBlock) {
   cluster.Start(0);
   ASSERT_TRUE(cluster.WaitUntil([&] { return gate.is_reached; }));
   bound = std::numeric_limits<Version>::max();
+  cluster.GetSimulator().RunFor(10s);
   for (const size_t source : {1, 2}) {
     cluster.KillAndFence(source);
     cluster.Start(source);
     cluster.GetSimulator().RunFor(30s);
+    // Otherwise the old connection would fail the target's next call, and so its attempt.
+    std::ignore = cluster.RunTask(
+        0, cluster.GetMembership(0).Call(cluster.GetMembership(source).GetNodeId(),
+                                         ReadBlockRequest{}, {rpc::Channel::kBackground}));
   }
   gate.opened.Set();
   cluster.RestartAndSettle();

@@ -55,14 +55,15 @@ TEST_F(SlowDiskTest, DroppedGroupKeepsNoFloor) {
     disk_->SetHung(true);
     TaskScope scope(machine_);
     // These leave no capacity for the floor's record.
-    for (BlockNumber number = 0; number < 4000; ++number) {
-      scope.Spawn(ExpectSuccess(store_->Write({MakeFilledBlock(number, 1, 500)}, {})));
-    }
+    Block block = MakeFilledBlock(0, 1, 9);
+    while (Run(RunWithTimeout(store_->Write({block}, {Durability::kVisible}), 1us)))
+      ++block.range.first;
     if (is_drop_first) scope.Spawn(ExpectSuccess(store_->DropGroup(1)));
     scope.Spawn(ExpectSuccess(store_->RaiseFloor({1, 2}, 100)));
     if (!is_drop_first) scope.Spawn(ExpectSuccess(store_->DropGroup(1)));
     disk_->SetHung(false);
     while (!scope.IsEmpty()) simulator_.RunFor(10s);
+    ASSERT_TRUE(Restart());
     EXPECT_EQ(store_->GetFloor(1), 0) << "is_drop_first=" << is_drop_first;
     EXPECT_EQ(store_->GetFloor(2), 100);
   }
