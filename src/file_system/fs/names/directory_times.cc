@@ -11,7 +11,7 @@ namespace {
 constexpr Duration kMinIdleTime = 100ms;
 // The lookup of a path walk follows its request for the attributes within this time.
 constexpr Duration kPathWalkTime = 20ms;
-// Of more writers only a sample is asked, which must have been idle for proportionally longer.
+// A sample of this many writers stands for all if it has been idle for proportionally longer.
 constexpr size_t kMaxSampleSize = 16;
 
 Duration GetIdleTime(const Session& session, InodeNumber inode) {
@@ -25,10 +25,10 @@ Task<Result<IdleTimeRequest::Response>> HandleIdleTime(Session& session, rpc::Ca
       static_cast<uint64_t>(GetIdleTime(session, request.directory) / 1us)};
 }
 
-Task<bool> IsWriterIdle(Session& session, NodeId writer, InodeNumber inode,
-                        uint64_t min_idle_microseconds) {
+// Returns 0 if the writer does not answer.
+Task<uint64_t> QueryIdleMicroseconds(Session& session, NodeId writer, InodeNumber inode) {
   const auto response = co_await session.membership.Call(writer, IdleTimeRequest{inode});
-  co_return response.has_value() && response->idle_microseconds >= min_idle_microseconds;
+  co_return response ? response->idle_microseconds : 0;
 }
 
 // Returns false if a writer or the master does not answer: a request for X would then stall.
@@ -40,17 +40,32 @@ Task<bool> AreOtherWritersIdle(Session& session, InodeNumber inode, Duration min
   std::erase_if(writers, [own_node](const lock::LockParticipant& holder) {
     return (holder.rights & lock::kIntentWrite) == 0 || holder.node == own_node;
   });
-  const size_t sample_size = std::min(writers.size(), kMaxSampleSize);
-  if (sample_size == 0) co_return true;
-  const auto query_writer = [&](size_t index) {
-    return IsWriterIdle(session, writers[(own_node + index) % writers.size()].node, inode,
-                        min_idle_time / 1us * writers.size() / sample_size);
-  };
   // The first writer is asked alone, so that a busy directory usually costs one message.
-  if (!co_await query_writer(0)) co_return false;
-  std::vector<Task<bool>> queries;
-  for (size_t index = 1; index < sample_size; ++index) queries.push_back(query_writer(index));
-  co_return std::ranges::all_of(co_await WhenAll(std::move(queries)), std::identity());
+  const uint64_t required_microseconds = min_idle_time / 1us;
+  uint64_t idle_microseconds = UINT64_MAX;
+  for (size_t index = 0, end = 1; index < writers.size(); end = std::max(4 * end, kMaxSampleSize)) {
+    std::vector<Task<uint64_t>> queries;
+    for (; index < std::min(end, writers.size()); ++index) {
+      queries.push_back(
+          QueryIdleMicroseconds(session, writers[(own_node + index) % writers.size()].node, inode));
+    }
+    idle_microseconds =
+        std::min(idle_microseconds, std::ranges::min(co_await WhenAll(std::move(queries))));
+    if (idle_microseconds < required_microseconds) co_return false;
+    if (index >= kMaxSampleSize &&
+        idle_microseconds >= required_microseconds * writers.size() / index) {
+      break;
+    }
+  }
+  co_return true;
+}
+
+// A fenced node has not logged its estimate.
+bool MayHaveLostEstimate(const Session& session, const CachedInode& directory) {
+  return directory.version > directory.inode_version &&
+         std::ranges::any_of(session.membership.GetMap().nodes, [&](const auto& entry) {
+           return GetFirstVersion(entry.second.fence_tick) > directory.inode_version;
+         });
 }
 
 // Damage is left for the next call that reads the directory to report.
@@ -58,6 +73,10 @@ Task<> SettleDirectory(Session& session, InodeNumber inode) {
   co_await session.log.WaitForCapacity();
   if (const Result<LockedInode> locked = co_await LockInodeForWrite(session, inode)) {
     Change change(session);
+    if (MayHaveLostEstimate(session, *locked->cached)) {
+      InodeStatus& status = locked->GetInode().status;
+      status.modify_time = status.change_time = change.GetTime();
+    }
     change.PutInode(*locked->cached);
     change.Commit(Visibility::kImmediate);
     ++session.loop.GetMetrics().GetValue("fs_directories_settled_total");
