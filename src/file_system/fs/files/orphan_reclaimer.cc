@@ -42,7 +42,7 @@ void FreeOrOrphanInode(Session& session, Change& change, CachedInode& cached) {
 
 Task<> OrphanReclaimer::Run() {
   return session_.new_orphans.Run([this](InodeNumber inode) {
-    if (step_start_times_.try_emplace(inode).second)
+    if (step_start_times_.try_emplace(inode, TimePoint::max()).second)
       session_.membership.GetScope().Spawn(Reclaim(inode));
   });
 }
@@ -55,8 +55,10 @@ PendingFrees OrphanReclaimer::CountPendingFrees() const {
     const InodeStatus status = cached ? cached->inode.status : InodeStatus();
     const auto step = step_start_times_.find(inode);
     const bool is_open = step != step_start_times_.end()
-                             ? session_.loop.GetTime() >= step->second + kStepTimeout
-                             : status.link_count == 0 && session_.open_files.FindFile(inode);
+                             ? session_.loop.GetTime() - kStepTimeout >= step->second
+                             : status.link_count == 0 &&
+                                   (!cached || cached->inode.stale_pages.empty()) &&
+                                   session_.open_files.FindFile(inode);
     if (is_open) continue;
     frees.has_any = true;
     const uint64_t kept_bytes = status.link_count == 0 ? 0 : status.size;
@@ -70,6 +72,7 @@ Task<> OrphanReclaimer::Reclaim(InodeNumber inode) {
     const Result<bool> is_complete = co_await RunStep(inode);
     if (!is_complete) {
       Log(LogLevel::kError, "cannot free inode {}: {}", inode, DescribeError(is_complete.error()));
+      step_start_times_[inode] = session_.loop.GetTime();
       co_await Sleep(kErrorRetryInterval);
     } else if (!*is_complete) {
       session_.new_orphans.Push(inode);
@@ -81,21 +84,25 @@ Task<> OrphanReclaimer::Reclaim(InodeNumber inode) {
 
 Task<Result<bool>> OrphanReclaimer::RunStep(InodeNumber inode) {
   const std::shared_ptr<CachedInode> known = session_.inodes.Find(inode);
-  bool is_unlinked = known && known->inode.status.link_count == 0;
+  // The pages of a truncation are freed first, because an unlinked file may stay open.
+  bool is_unlinked =
+      known && known->inode.status.link_count == 0 && known->inode.stale_pages.empty();
   std::optional<Inode> outdated;
   if (is_unlinked && !IsRuleEnabled("free_under_exclusive_lock")) outdated = known->inode;
   // Each round pins the lock anew, so that other nodes can use a large file between the steps.
   for (;;) {
     if (is_unlinked && IsInLocalUse(session_, inode)) co_return false;
-    step_start_times_[inode] = session_.loop.GetTime();
     co_await session_.log.WaitForCapacity();
+    step_start_times_[inode] = session_.loop.GetTime();
     const LockedInode locked = CO_TRY(co_await LockInodeBlock(
         session_,
         {inode, is_unlinked ? lock::LockRights{lock::kModeX | lock::kDelete} : lock::kModeX}));
+    step_start_times_[inode] = TimePoint::max();  // The rest does not wait for a close.
     CachedInode& cached = *locked.cached;
     const Semaphore::Permit permit = co_await cached.content_mutex.Acquire();
     if (outdated) cached.inode = *std::exchange(outdated, std::nullopt);
-    if (cached.exists && cached.inode.status.link_count == 0) {
+    if (cached.exists && cached.inode.status.link_count == 0 &&
+        (is_unlinked || cached.inode.stale_pages.empty())) {
       if (!std::exchange(is_unlinked, true) || IsInLocalUse(session_, inode)) continue;
       if (cached.inode.HasMapPages() && cached.inode.status.size > kPageSpan) {
         cached.inode.status.size = kPageSpan;
