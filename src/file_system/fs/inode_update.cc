@@ -9,6 +9,7 @@
 #include "fs/files/file_commit.h"
 #include "fs/files/file_map.h"
 #include "fs/files/file_write.h"
+#include "fs/names/directory_times.h"
 #include "fs/permissions.h"
 
 namespace wutong::fs {
@@ -150,6 +151,7 @@ Task<Result<>> CommitOpenTruncation(Session& session, CachedInode& cached, OpenF
 Task<Result<Attributes>> UpdateAttributes(Session& session, InodeNumber inode,
                                           const AttributeChanges& changes,
                                           PendingResult<Attributes>& pending) {
+  if (!changes.size) CO_TRY(co_await session.space.WaitForUpdateSpace(inode));
   // The kernel checks the owner of a directory whose entry it has cached without a request.
   const std::shared_ptr<CachedInode> known = session.inodes.Find(inode);
   const bool needs_name_lock =
@@ -200,6 +202,8 @@ Task<Result<>> ChangeExtendedAttribute(Session& session, InodeNumber inode, cons
   if (value) {
     reservation = CO_TRY(co_await session.space.Reserve(name.size() + value->size()));
     CO_TRY(co_await session.space.WaitForMetadataSpace(inode));
+  } else {
+    CO_TRY(co_await session.space.WaitForUpdateSpace(inode));
   }
   const LockedInode locked = CO_TRY(co_await LockForUpdate(session, inode));
   CO_TRY(CheckNotAbandoned(pending.call));
@@ -208,6 +212,7 @@ Task<Result<>> ChangeExtendedAttribute(Session& session, InodeNumber inode, cons
   Change change(session);
   locked.GetInode().status.change_time = change.GetTime();
   change.PutInode(*locked.cached);
+  PreventTimeEstimates(session, inode, {});
   co_return co_await WaitForCommit<void>(
       session, pending, CommitAttributeChange(session, change, *locked.cached), {});
 }
@@ -218,7 +223,10 @@ Task<Result<>> AllocateFileRange(Session& session, OpenFile& file, int mode, uin
   constexpr int kZeroingModes = FALLOC_FL_PUNCH_HOLE | FALLOC_FL_ZERO_RANGE;
   if ((mode & ~(kZeroingModes | FALLOC_FL_KEEP_SIZE)) != 0) co_return MakePosixError(EOPNOTSUPP);
   if (size > kMaxFileSize || offset > kMaxFileSize - size) co_return MakePosixError(EFBIG);
-  if ((mode & kZeroingModes) == 0) CO_TRY(co_await session.space.CheckAvailable(size));
+  if ((mode & kZeroingModes) == 0) {
+    CO_TRY(co_await session.space.CheckAvailable(size));
+    CO_TRY(co_await session.space.WaitForUpdateSpace(file.inode));
+  }
   const LockedInode locked = CO_TRY(co_await LockForUpdate(session, file.inode));
   CachedInode& cached = *locked.cached;
   InodeUpdate update{{.clears_set_id_bits = clears_set_id_bits}};

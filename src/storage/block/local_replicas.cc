@@ -3,6 +3,8 @@
 #include <algorithm>
 
 #include "base/safety_rules.h"
+#include "block/block_client.h"
+#include "block/block_regions.h"
 #include "block/past_members.h"
 
 namespace wutong::block {
@@ -27,6 +29,20 @@ bool MayResyncRestoreRanges(const cluster::ClusterMap& map, GroupId group, clust
   cluster::EraseDisk(others, disk);
   return std::ranges::any_of(map.groups[group].write_set, &cluster::Replica::NeedsResync) &&
          HaveEveryWrite(map.groups[group], others);
+}
+
+bool IsLogBlock(const Block& block) {
+  return block.IsPresent() && GetBlockIndex(block.range.first) >= kFirstCommitRecordIndex;
+}
+
+// A deletion needs a log record, and freeing that record needs a checkpoint. Each of these steps
+// has space that the earlier ones cannot take.
+double GetReserveShare(const Block& block) {
+  constexpr double kHomeShare = 0.5;
+  constexpr double kRecordShare = 0.75;
+  const uint64_t index = GetBlockIndex(block.range.first);
+  if (!IsLogBlock(block)) return kHomeShare;
+  return index % kLogBlockCount >= kRingOffset ? kRecordShare : 1;
 }
 
 }  // namespace
@@ -61,7 +77,27 @@ void LocalReplicas::HandleMapChange() {
   if (has_fenced_write && IsRuleEnabled("drain_at_fence")) ++fence_count_;
 }
 
+// A batch of home writes need not be atomic. Its tombstones free space, and a block that replaces
+// another needs space only until the store's next checkpoint, so its parts can fit one at a time.
 Task<Result<>> LocalReplicas::Write(Incarnation writer, WriteBlocksRequest request) {
+  if (request.is_file_data || request.blocks.size() < 2 ||
+      std::ranges::any_of(request.blocks, IsLogBlock)) {
+    co_return co_await WriteAtomically(writer, std::move(request));
+  }
+  const Result<> result = co_await WriteAtomically(writer, request);
+  if (result || result.error().code != ErrorCode::kNoSpace) co_return result;
+  std::ranges::partition(request.blocks, std::not_fn(&Block::IsPresent));
+  if (request.durability == store::Durability::kDeferred) {
+    request.durability = store::Durability::kImmediate;
+  }
+  WriteBlocksRequest first_half = request;
+  first_half.blocks.resize(request.blocks.size() / 2);
+  request.blocks.erase(request.blocks.begin(), request.blocks.begin() + first_half.blocks.size());
+  CO_TRY(co_await Write(writer, std::move(first_half)));
+  co_return co_await Write(writer, std::move(request));
+}
+
+Task<Result<>> LocalReplicas::WriteAtomically(Incarnation writer, WriteBlocksRequest request) {
   if (!membership_.HasLease()) co_await membership_.WaitForLease();
   // Nothing suspends between these checks and the start of the store's write.
   CO_TRY(CheckWrite(writer, request));
@@ -76,8 +112,12 @@ Task<Result<>> LocalReplicas::Write(Incarnation writer, WriteBlocksRequest reque
   if (request.durability == store::Durability::kImmediate) {
     timer.emplace(throttle_, RequestKind::kWrite).SetByteCount(byte_count);
   }
-  co_return co_await store_.Write(std::move(request.blocks),
-                                  {request.durability, request.is_file_data});
+  store::StoreWriteOptions options{request.durability, request.is_file_data};
+  options.reserve_share = 0;
+  for (const Block& block : request.blocks) {
+    options.reserve_share = std::max(options.reserve_share, GetReserveShare(block));
+  }
+  co_return co_await store_.Write(std::move(request.blocks), std::move(options));
 }
 
 void LocalReplicas::RecordTombstones(const std::vector<Block>& blocks) {

@@ -65,6 +65,7 @@ class LocalReplicas {
   };
 
   void RecordTombstone(GroupId group, Version version);
+  Task<Result<>> WriteAtomically(Incarnation writer, WriteBlocksRequest request);
   Result<> CheckWrite(Incarnation writer, WriteBlocksRequest& request);
   Result<> CheckRole(GroupId group, ServingRole role) const;
   bool IsReadyToRead() const { return membership_.HasLease() && drained_count_ == fence_count_; }

@@ -38,6 +38,8 @@ struct StoreWriteOptions {
   bool is_repair = false;
   // If set, the data of large blocks is written piece by piece. Drain waits for that too.
   std::shared_ptr<WritePacer> pacer;
+  // How much of the reserve may be in use after another kind of write, if that adds data pages.
+  double reserve_share = 1;
 };
 
 // A stored block (`size` > 0) or tombstone, without its data.

@@ -55,6 +55,7 @@ void Memtable::ApplyEntry(BlockNumber number, JournaledEntry journaled) {
 void Memtable::ApplyRangeTombstone(const RangeTombstone& tombstone) {
   generations_.back()->range_tombstones[GetGroupId(tombstone.range.first)].Add(tombstone);
   generations_.back()->memory_bytes += kRangeOverhead;
+  ++generations_.back()->range_count;
   for (const auto& generation : generations_) {
     if (generation->is_frozen) continue;
     auto position = generation->entries.lower_bound(tombstone.range.first);
@@ -138,7 +139,8 @@ uint64_t Memtable::CountUsedPages(GroupId group) const {
 PendingRows Memtable::GetPendingRows() const {
   PendingRows rows;
   for (const auto& generation : generations_) {
-    rows = rows + PendingRows{generation->entries.size(), generation->row_bytes};
+    rows = rows +
+           PendingRows{generation->entries.size(), generation->row_bytes, generation->range_count};
   }
   return rows;
 }

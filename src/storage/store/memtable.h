@@ -34,6 +34,7 @@ struct Generation {
   size_t memory_bytes = 0;
   uint64_t reserved_page_count = 0;  // What destaging will allocate.
   uint64_t row_bytes = 0;            // What `entries` take in the index, at most.
+  uint64_t range_count = 0;          // Added to `range_tombstones`.
   uint64_t direct_bytes = 0;         // Written straight to data pages.
   bool has_entries = false;          // Even if all have been superseded.
   bool is_frozen = false;            // A checkpoint is reading it.

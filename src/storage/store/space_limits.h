@@ -33,9 +33,11 @@ struct SpaceLimits {
 struct PendingRows {
   uint64_t count = 0;
   uint64_t byte_count = 0;
+  uint64_t range_count = 0;  // Of range tombstones, which enter the manifest.
 
   friend PendingRows operator+(PendingRows left, PendingRows right) {
-    return {left.count + right.count, left.byte_count + right.byte_count};
+    return {left.count + right.count, left.byte_count + right.byte_count,
+            left.range_count + right.range_count};
   }
 
   uint64_t EstimatePageCount() const { return kPageCopyCount * byte_count / IndexNode::kCapacity; }
@@ -47,7 +49,10 @@ struct PendingRows {
         std::min(count, node_count + group_count + 2 * byte_count / IndexNode::kCapacity);
     const uint64_t inner_count =
         std::min(2 * leaf_count, (node_count + leaf_count) / 8 + group_count);
-    return kPageCopyCount * (leaf_count + inner_count);
+    // A range can split another in each of two lists, and a commit briefly has two manifests.
+    constexpr uint64_t kMaxRangeBytes = 28;
+    const uint64_t manifest_page_count = 8 * kMaxRangeBytes * range_count / kPageSize;
+    return kPageCopyCount * (leaf_count + inner_count + manifest_page_count);
   }
 };
 

@@ -69,6 +69,8 @@ Result<StoreWriter::PreparedWrite> StoreWriter::Prepare(std::vector<Block> block
 
     if (block.range.count == 1) {
       write.rows = write.rows + PendingRows{1, GetMaxRowSize(entry)};
+    } else {
+      ++write.rows.range_count;
     }
     write.has_blocks |= size > 0;
     write.max_group_count +=
@@ -105,7 +107,10 @@ bool StoreWriter::HasCapacity(size_t record_size) const {
 }
 
 uint64_t StoreWriter::GetUsedPageCount() const {
+  // A commit writes a whole new manifest before it frees this one. SpaceLimits covers one page.
+  const uint64_t manifest_page_count = std::max<uint64_t>(state_.manifest_pages.size(), 1) - 1;
   return state_.allocator.GetUsedPageCount() + unappended_page_count_ +
+         (kPageCopyCount * manifest_page_count) +
          state_.memtable.Sum(&Generation::reserved_page_count);
 }
 
@@ -115,9 +120,10 @@ StoreUsage StoreWriter::GetUsage() const {
           (limits_.for_metadata - limits_.for_file_data) * kPageSize};
 }
 
-Task<Result<PendingRows>> StoreWriter::FindGrowingRows(const PreparedWrite& write) {
+Task<Result<PendingRows>> StoreWriter::FindGrowingRows(PreparedWrite& write) {
   const OperationTracker::Operation read(state_.reads);
-  PendingRows rows;
+  PendingRows rows{.range_count = write.rows.range_count};
+  write.adds_pages = false;
   for (const auto& [range, entry] : write.record.entries) {
     if (range.count > 1) continue;
     Result<Entry> stored;
@@ -126,6 +132,7 @@ Task<Result<PendingRows>> StoreWriter::FindGrowingRows(const PreparedWrite& writ
       CO_TRY(state_.disk.GetStatus());
     }
     const bool fits_in_row = stored && stored->version != 0 && entry.size <= stored->data.size();
+    write.adds_pages |= CountDataPages(entry.size) > CountDataPages(stored ? stored->size : 0);
     if (!fits_in_row) rows = rows + PendingRows{1, GetMaxRowSize(entry)};
   }
   co_return rows;
@@ -145,17 +152,33 @@ bool StoreWriter::AllocateExtents(PreparedWrite& write) {
   return true;
 }
 
-Task<Result<>> StoreWriter::Admit(PreparedWrite& write, bool is_file_data) {
+uint64_t StoreWriter::GetMaxPageCount(const PreparedWrite& write,
+                                      const StoreWriteOptions& options) const {
+  if (!write.has_blocks) {
+    // A few ranges, such as those that trim a log, still fit when no new row does.
+    return limits_.for_tombstones + (write.rows.count == 0 ? SpaceLimits::kExcessNodeCount / 2 : 0);
+  }
+  if (write.direct_page_count + write.journaled_page_count == 0) return limits_.for_index_rows;
+  if (options.is_file_data) return limits_.for_file_data;
+  if (!write.adds_pages) return limits_.for_index_rows;
+  return limits_.for_file_data +
+         static_cast<uint64_t>(options.reserve_share *
+                               (limits_.for_metadata - limits_.for_file_data));
+}
+
+bool StoreWriter::HasSpace(const PreparedWrite& write, const StoreWriteOptions& options,
+                           uint64_t index_growth) const {
   const uint64_t page_count = write.direct_page_count + write.journaled_page_count;
-  uint64_t max_page_count = is_file_data ? limits_.for_file_data : limits_.for_metadata;
-  const uint64_t max_count_with_index =
-      write.has_blocks ? limits_.for_index_rows : limits_.for_tombstones;
-  if (page_count == 0) max_page_count = max_count_with_index;
-  const auto has_space = [&](uint64_t index_growth) {
-    const uint64_t used_count = GetUsedPageCount() + page_count;
-    return page_count + write.rows.count == 0 ||
-           (used_count <= max_page_count && used_count + index_growth <= max_count_with_index);
-  };
+  if (page_count + write.rows.count + write.rows.range_count == 0) return true;
+  const uint64_t used_count = GetUsedPageCount() + page_count;
+  const uint64_t max_count = GetMaxPageCount(write, options);
+  return used_count <= max_count &&
+         used_count + index_growth <= std::max(max_count, limits_.for_index_rows);
+}
+
+Task<Result<>> StoreWriter::Admit(PreparedWrite& write, const StoreWriteOptions& options) {
+  const uint64_t page_count = write.direct_page_count + write.journaled_page_count;
+  const auto has_space = [&](uint64_t growth) { return HasSpace(write, options, growth); };
   const Memtable& memtable = state_.memtable;
   for (bool has_reclaimed = false;;) {
     if (!HasCapacity(write.record_size)) {
@@ -176,7 +199,7 @@ Task<Result<>> StoreWriter::Admit(PreparedWrite& write, bool is_file_data) {
                           "the disk is full: requested_bytes={} new_row_count={} used_bytes={} "
                           "limit_bytes={}",
                           page_count * kPageSize, write.rows.count, GetUsedPageCount() * kPageSize,
-                          max_page_count * kPageSize);
+                          GetMaxPageCount(write, options) * kPageSize);
     }
   }
 }
@@ -254,7 +277,7 @@ Task<Result<>> StoreWriter::Write(std::vector<Block> blocks, StoreWriteOptions o
   PreparedWrite write = CO_TRY(Prepare(std::move(blocks), options));
   uint64_t sequence = write.superseding_sequence;
   if (!write.record.entries.empty()) {
-    CO_TRY(co_await Admit(write, options.is_file_data));
+    CO_TRY(co_await Admit(write, options));
     write.pacer = std::move(options.pacer);
     if (write.direct_page_count <= (write.pacer ? 0 : kMaxBatchedPageCount)) {
       std::vector<DiskWrite> data_writes = TakeDataWrites(write);

@@ -43,6 +43,7 @@ class StoreWriter {
     PendingRows rows;
     size_t max_group_count = 0;
     bool has_blocks = false;  // Besides tombstones.
+    bool adds_pages = true;   // False if each block is known to replace one of at least its size.
     // The last batch that superseded one of the blocks.
     uint64_t superseding_sequence = 0;
     std::shared_ptr<WritePacer> pacer;
@@ -56,13 +57,17 @@ class StoreWriter {
   Result<PreparedWrite> Prepare(std::vector<Block> blocks, const StoreWriteOptions& options) const;
   bool HasCapacity(size_t record_size) const;
   uint64_t GetUsedPageCount() const;
-  // Reads the index to find the rows of `write` that are new or may grow.
-  Task<Result<PendingRows>> FindGrowingRows(const PreparedWrite& write);
+  // Reads the index to find the rows of `write` that are new or may grow. Sets `adds_pages`.
+  Task<Result<PendingRows>> FindGrowingRows(PreparedWrite& write);
+  // `index_growth` is in pages.
+  bool HasSpace(const PreparedWrite& write, const StoreWriteOptions& options,
+                uint64_t index_growth) const;
+  uint64_t GetMaxPageCount(const PreparedWrite& write, const StoreWriteOptions& options) const;
   // Sets the extents of all direct blocks, or of none.
   bool AllocateExtents(PreparedWrite& write);
   // Waits for journal capacity and allocates the extents. The caller must not suspend before using
   // them.
-  Task<Result<>> Admit(PreparedWrite& write, bool is_file_data);
+  Task<Result<>> Admit(PreparedWrite& write, const StoreWriteOptions& options);
   std::vector<DiskWrite> TakeDataWrites(PreparedWrite& write) const;
   uint64_t Append(PreparedWrite write, std::vector<DiskWrite> data_writes);
   Task<Result<>> WritePacedData(std::vector<DiskWrite> writes, WritePacer& pacer);

@@ -4,15 +4,17 @@
 #include <iterator>
 
 #include "base/concatenate_buffers.h"
+#include "block/block_regions.h"
 #include "cluster/map_edits.h"
 
 namespace wutong::wal {
 namespace {
 
-constexpr uint64_t kLogBlockCount = uint64_t{1} << 22;
+using block::kLogBlockCount;
+using block::kRingOffset;
+
 constexpr uint64_t kLogCount = (kGroupBlockCount - kFirstLogIndex) / kLogBlockCount;
 static_assert(kLogCount == cluster::kLogAddressCount);
-constexpr uint64_t kRingOffset = 256;
 static_assert(kCheckpointSlotCount * kCheckpointSlotBlockCount <= kRingOffset);
 static_assert(kRingOffset + kRecordSlotCount * kRecordSlotBlockCount <= kLogBlockCount);
 

@@ -115,6 +115,23 @@ Task<> LogStorage::WriteRecord(Sequence sequence, Buffer encoded, std::vector<Bl
   while (HasLostAnyMember()) co_await map_changed_.Wait();
 }
 
+size_t LogStorage::GetMaxRecordBytes() const {
+  constexpr double kNearlyFullUtilization = 0.99;
+  // Several logs, and the checkpoints that replace them, then fit in the store's reserve of 1/32.
+  constexpr uint64_t kCapacityDivisor = 512;
+  const cluster::ClusterMap& map = membership_.GetMap();
+  size_t max_bytes = SIZE_MAX;
+  for (const std::optional<GroupId> group : {group_, GetGroup()}) {
+    if (!group) continue;
+    for (const cluster::Replica& replica : map.groups[*group].write_set) {
+      if (membership_.GetDiskUtilization(replica.disk) < kNearlyFullUtilization) continue;
+      max_bytes =
+          std::min<size_t>(max_bytes, map.disks.at(replica.disk).capacity_bytes / kCapacityDivisor);
+    }
+  }
+  return max_bytes;
+}
+
 Task<> LogStorage::SwitchGroup(GroupId group) {
   for (requested_group_ = group; requested_group_;) co_await request_handled_.Wait();
 }

@@ -29,6 +29,9 @@ class LogStorage {
   // Discards the records up to `sequence`.
   Task<> Trim(Sequence sequence, store::Durability durability);
 
+  // How many bytes of records the log's disks have room for. Unlimited unless one is nearly full.
+  size_t GetMaxRecordBytes() const;
+
   // As in WriteAheadLog.
   Task<> SwitchGroup(GroupId group);
   std::optional<GroupId> GetGroup() const {

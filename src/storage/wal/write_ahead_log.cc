@@ -71,7 +71,8 @@ class WriteAheadLogImpl final : public WriteAheadLog {
   }
 
   Task<> WaitForCapacity() override {
-    while (record_bytes_ + write_back_.GetBlocks().GetMemoryBytes() > memory_budget_bytes_) {
+    while (record_bytes_ + write_back_.GetBlocks().GetMemoryBytes() > memory_budget_bytes_ ||
+           record_bytes_ > storage_.GetMaxRecordBytes()) {
       RequestCommit(GetLastSequence());
       RequestCheckpoint(GetLastSequence());
       co_await progress_.Wait();

@@ -58,8 +58,9 @@ bool FileCommit::FitsInInode(const ByteRanges& data) const {
   const Inode& inode = cached_.inode;
   return data.GetEnd() <= kMaxInlineDataSize && inode.first_page.extents.empty() &&
          !inode.HasMapPages() &&
-         (data.GetEnd() <= inode.inline_data.size() ||
-          session_.groups.HasMetadataSpace(cached_.number));
+         (data.GetEnd() <= inode.inline_data.size()
+              ? session_.groups.HasSpaceForUpdate(cached_.number)
+              : session_.groups.HasMetadataSpace(cached_.number));
 }
 
 size_t FileCommit::AppendTransaction(Change& change, FileMap& map, ByteRange offsets,

@@ -11,6 +11,10 @@ namespace {
 constexpr size_t kMaxPathBytes = 128 * kKiB;
 
 constexpr size_t kMaxRecordPathBytes = 8 * kKiB;
+// Only an operator frees records, so each node adds at most this much to overfull disks.
+constexpr size_t kMaxOverfullRecordBytes = 256 * kKiB;
+constexpr size_t kRecordOverheadBytes = 128;
+constexpr Duration kSpacePollInterval = 1s;
 // A recoverer's record can be read only once it is home.
 constexpr Duration kMinPollInterval = 100ms;
 constexpr Duration kMaxPollInterval = 60s;
@@ -74,12 +78,23 @@ Task<> WriteMarks::Run() {
   }
   for (;;) {
     while (backlog_.unrecorded_paths.empty()) co_await backlog_changed_.Wait();
+    co_await WaitForRecordSpace();
     co_await StoreRecord();
     backlog_changed_.NotifyAll();
   }
 }
 
-Task<> WriteMarks::StoreRecord() {
+// The files of the backlog keep their marks meanwhile.
+Task<> WriteMarks::WaitForRecordSpace() {
+  for (bool is_counted = false; !session_.groups.HasMetadataSpace(kInterruptedWriteRange.first);
+       co_await Sleep(kSpacePollInterval)) {
+    if (overfull_record_bytes_ < kMaxOverfullRecordBytes) co_return;
+    if (!std::exchange(is_counted, true)) co_await StoreRecord(/*counts_only=*/true);
+  }
+  overfull_record_bytes_ = 0;
+}
+
+Task<> WriteMarks::StoreRecord(bool counts_only) {
   co_await session_.log.WaitForCapacity();
   const BlockNumber number = co_await FindUnusedRecordNumber(session_);
   const cluster::Membership& membership = session_.membership;
@@ -87,14 +102,18 @@ Task<> WriteMarks::StoreRecord() {
                            session_.GetTimestamp()};
   wal::Transaction transaction;
   size_t byte_count = 0;
+  const bool has_space = session_.groups.HasMetadataSpace(number);
+  if (counts_only) record.omitted_count = backlog_.unrecorded_paths.size();
   for (const auto& [inode, path] : backlog_.unrecorded_paths) {
-    record.paths.emplace_back(inode, path);
+    if (counts_only) break;
+    record.paths.emplace_back(inode, has_space ? std::string_view(path) : kUnknownPath);
     const std::shared_ptr<OpenFile> file = session_.open_files.FindFile(inode);
     if (!file || !file->has_write_mark) LogRemoval(transaction, inode);
-    byte_count += path.size() + sizeof(inode);
+    byte_count += record.paths.back().second.size() + sizeof(inode);
     if (byte_count >= kMaxRecordPathBytes) break;
   }
   transaction.images.emplace_back(number, EncodeTagged(record));
+  overfull_record_bytes_ += kRecordOverheadBytes + transaction.images.back().second.size();
   co_await session_.log.WaitUntilDurable(session_.log.Append(std::move(transaction)).sequence);
 
   for (const auto& [inode, path] : record.paths) {

@@ -29,13 +29,17 @@ class WriteMarks {
  private:
   void LogMark(wal::Transaction& transaction, OpenFile& file);
   void LogRemoval(wal::Transaction& transaction, InodeNumber inode);
-  Task<> StoreRecord();
+  // Call before each record.
+  Task<> WaitForRecordSpace();
+  // With `counts_only`, the record counts the backlog as omitted and leaves it unchanged.
+  Task<> StoreRecord(bool counts_only = false);
   Task<> RemoveRecoveredMarks(Incarnation incarnation);
 
   Session& session_;
   InterruptionBacklog& backlog_;
   std::unordered_map<InodeNumber, size_t> path_sizes_;  // Of the marks in this incarnation's log.
   size_t path_bytes_ = 0;
+  size_t overfull_record_bytes_ = 0;  // Stored since the disks of the records last had space.
   Condition backlog_changed_;
 };
 

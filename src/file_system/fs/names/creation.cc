@@ -158,6 +158,7 @@ Task<Result<Entry>> MakeInode(Session& session, InodeNumber parent, const std::s
 Task<Result<Entry>> LinkInode(Session& session, InodeNumber inode, InodeNumber parent,
                               const std::string& name, PendingResult<Entry>& pending) {
   const SpaceReservation reservation = CO_TRY(co_await session.space.Reserve(kNameBytes));
+  CO_TRY(co_await session.space.WaitForUpdateSpace(inode));
   NameInsertion insertion(session, parent, name, inode);
   CO_TRY(co_await insertion.LockNameForLink(inode));
   CO_TRY(insertion.CheckCall(pending.call));

@@ -160,6 +160,16 @@ bool GroupSelector::HasMetadataSpace(BlockNumber number) {
   return !IsAvailable(group) || GetFillLevel(GetUtilization(group)) < FillLevel::kOverfull;
 }
 
+bool GroupSelector::HasSpaceForUpdate(BlockNumber number) {
+  const GroupId group = GetGroupId(number);
+  const auto has_space = [this](const cluster::Replica& replica) {
+    return replica.is_complete ||
+           membership_.GetDiskUtilization(replica.disk) < GetFillLimits().overfull;
+  };
+  return !IsAvailable(group) ||
+         std::ranges::all_of(membership_.GetMap().groups[group].write_set, has_space);
+}
+
 bool GroupSelector::IsExhausted() {
   Refresh();
   return best_rank_.condition.fill_level == FillLevel::kExhausted;

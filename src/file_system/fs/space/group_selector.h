@@ -38,6 +38,8 @@ class GroupSelector {
   bool IsLocal(GroupId group) const;
   // Whether the metadata block `number` may be created or grow.
   bool HasMetadataSpace(BlockNumber number);
+  // Whether block `number` may be written again. An incomplete replica stores it as a new block.
+  bool HasSpaceForUpdate(BlockNumber number);
   // Whether every group has a disk beyond FillLimits::kExhausted.
   bool IsExhausted();
   FillLimits GetFillLimits();

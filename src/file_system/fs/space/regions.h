@@ -4,12 +4,13 @@
 #include <optional>
 
 #include "base/ids.h"
+#include "block/block_regions.h"
 
 namespace wutong::fs {
 
 // Index 0 of each group is its GroupHeader. Logs follow the file data.
 inline constexpr uint64_t kFirstMetadataIndex = uint64_t{1} << 28;
-inline constexpr uint64_t kFirstDataIndex = uint64_t{1} << 47;
+inline constexpr uint64_t kFirstDataIndex = block::kFirstFileDataIndex;
 inline constexpr uint64_t kInodeIndexCount = uint64_t{1} << 36;
 inline constexpr uint64_t kFirstInodeIndex = kFirstDataIndex - kInodeIndexCount;
 

@@ -21,11 +21,11 @@ Task<> RunAndSetEvent(Task<> task, std::shared_ptr<Event> completed) {
   completed->Set();
 }
 
-// A commit must not be cancelled, so `step` runs on after the timeout.
-Task<> WaitForStep(TaskScope& scope, Task<> step) {
+// A commit must not be cancelled, so `step` runs on after the timeout. Returns false then.
+Task<bool> WaitForStep(TaskScope& scope, Task<> step) {
   const auto completed = std::make_shared<Event>();
   scope.Spawn(RunAndSetEvent(std::move(step), completed));
-  co_await RunWithTimeout(completed->Wait(), kSurveyStepTimeout);
+  co_return (co_await RunWithTimeout(completed->Wait(), kSurveyStepTimeout)).has_value();
 }
 
 }  // namespace
@@ -54,8 +54,16 @@ uint64_t SpaceManager::GetNodeShare(int64_t byte_count) const {
 // Credit that no survey has confirmed is small enough for the headroom of the disks to hold that of
 // all nodes twice. With disks of terabytes it exceeds what a node can write between two reports.
 void SpaceManager::AdjustCreditToReport() {
-  const SpaceUsage usage = GetReportedUsage();
+  const uint64_t online_bytes = groups_.GetOnlineCapacity();
+  const bool has_lost_capacity = online_bytes < std::exchange(online_capacity_bytes_, online_bytes);
+  if (GetTime() < next_report_time_ && !has_lost_capacity) return;
+  SpaceUsage usage = GetReportedUsage();
   if (usage.capacity_bytes == 0) return;
+  // The report may count a disk that is offline.
+  const auto offline_bytes = static_cast<uint64_t>(
+      std::max(0.0, usage.capacity_bytes - (online_bytes * groups_.GetFillLimits().full)));
+  usage.capacity_bytes -= offline_bytes;
+  usage.available_bytes -= std::min(usage.available_bytes, offline_bytes);
   next_report_time_ = GetTime() + kReportDelay;
   available_bytes_ = usage.available_bytes;
   const double headroom_share = (FillLimits::kExhausted / groups_.GetFillLimits().full) - 1;
@@ -69,7 +77,7 @@ void SpaceManager::AdjustCreditToReport() {
 
 Task<Result<SpaceReservation>> SpaceManager::Reserve(uint64_t byte_count) {
   byte_count = (byte_count + Buffer::kPageSize - 1) / Buffer::kPageSize * Buffer::kPageSize;
-  if (GetTime() >= next_report_time_) AdjustCreditToReport();
+  AdjustCreditToReport();
   while (credit_bytes_ < byte_count) CO_TRY(co_await AcquireCredit(byte_count));
   credit_bytes_ -= byte_count;
   reserved_bytes_ += byte_count;
@@ -109,7 +117,7 @@ Task<Result<>> SpaceManager::AcquireCredit(uint64_t byte_count) {
 }
 
 Task<Result<>> SpaceManager::CheckAvailable(uint64_t byte_count) {
-  if (GetTime() >= next_report_time_) AdjustCreditToReport();
+  AdjustCreditToReport();
   const auto is_sufficient = [byte_count](const Estimate& estimate) {
     return std::cmp_greater_equal(estimate.available_bytes, byte_count);
   };
@@ -132,6 +140,13 @@ Task<Result<>> SpaceManager::WaitForMetadataSpace(BlockNumber number) {
   co_return co_await RepeatWhileFreeing(
       [this] { return EstimateSpace(SurveyDepth::kReclaim); },
       [&](const Estimate&) { return groups_.HasMetadataSpace(number); });
+}
+
+Task<Result<>> SpaceManager::WaitForUpdateSpace(BlockNumber number) {
+  if (groups_.HasSpaceForUpdate(number)) co_return {};
+  co_return co_await RepeatWhileFreeing(
+      [this] { return EstimateSpace(SurveyDepth::kReclaim); },
+      [&](const Estimate&) { return groups_.HasSpaceForUpdate(number); });
 }
 
 Task<Result<>> SpaceManager::RepeatWhileFreeing(
@@ -197,9 +212,13 @@ Task<SpaceManager::Estimate> SpaceManager::EstimateSpace(SurveyDepth depth) {
 Task<PromisedSpace> SpaceManager::ReportPromises(SurveyDepth depth) {
   if (depth >= SurveyDepth::kFlush)
     co_await WaitForStep(membership_.GetScope(), write_back_.store_all());
-  const PendingFrees frees = IsRuleEnabled("wait_for_frees") ? count_frees_() : PendingFrees();
+  PendingFrees frees = IsRuleEnabled("wait_for_frees") ? count_frees_() : PendingFrees();
   if (depth >= SurveyDepth::kReclaim) {
-    co_await WaitForStep(membership_.GetScope(), log_.Checkpoint());
+    // A discard that a slow disk has yet to receive is a pending free.
+    if (!co_await WaitForStep(membership_.GetScope(), log_.Checkpoint())) {
+      frees.has_any |=
+          std::ranges::all_of(membership_.GetMap().groups, &cluster::GroupRecord::IsWritable);
+    }
     credit_bytes_ = extra_bytes_ = renewal_threshold_bytes_ = 0;
     available_bytes_ = 0;
     next_report_time_ = GetTime() + kReportDelay;

@@ -45,6 +45,8 @@ class SpaceManager {
   Task<Result<>> WaitForDiskSpace();
   // A metadata block cannot move to another group: waits likewise until its own has room.
   Task<Result<>> WaitForMetadataSpace(BlockNumber number);
+  // For a change that neither grows nor frees: waits likewise for GroupSelector::HasSpaceForUpdate.
+  Task<Result<>> WaitForUpdateSpace(BlockNumber number);
 
   // Waits until a controller has reported it, which takes a moment in a new incarnation.
   Task<SpaceUsage> GetUsage();
@@ -62,6 +64,7 @@ class SpaceManager {
   SpaceUsage GetReportedUsage();
   // The part of `byte_count` that one node may take as credit.
   uint64_t GetNodeShare(int64_t byte_count) const;
+  // Does nothing unless a report is due, or a disk has gone offline.
   void AdjustCreditToReport();
   Task<> RenewCreditInBackground();
   Task<Result<>> AcquireCredit(uint64_t byte_count);
@@ -82,6 +85,7 @@ class SpaceManager {
 
   uint64_t credit_bytes_ = 0;
   uint64_t reserved_bytes_ = 0;
+  uint64_t online_capacity_bytes_ = 0;  // That `credit_bytes_` counts on.
   uint64_t renewal_threshold_bytes_ = 0;
   // Announced credit that a running survey has yet to confirm. Only the second part is revocable.
   uint64_t required_bytes_ = 0;
