@@ -2,6 +2,7 @@
 #include "cache/peer_reader.h"
 #include "cluster/protocol.h"
 #include "file_lock/messages.h"
+#include "fs/files/peer_flush.h"
 #include "fs/names/directory_times.h"
 #include "fs/pending_work.h"
 #include "fsck/messages.h"
@@ -69,9 +70,9 @@ constexpr auto kRequestTypes = ListRequestTypes<
     block::ListDigestsRequest, block::ListRangesRequest, block::FetchBlocksRequest,
     block::FetchSliceRequest, cache::ReadCachedSliceRequest, lock::StreamToClient::IncomingRequest,
     lock::StreamToMaster::IncomingRequest, lock::ProbeRequest, lock::LockStatusRequest,
-    file_lock::AwaitClosesRequest, fs::IdleTimeRequest, file_lock::UpdateRequest,
-    file_lock::QueryRequest, file_lock::ReportRequest, cluster::RegisterKeyRequest,
-    security::FetchKeyringRequest, security::ExchangeKeysRequest,
+    file_lock::AwaitClosesRequest, fs::IdleTimeRequest, fs::FlushFileRequest,
+    file_lock::UpdateRequest, file_lock::QueryRequest, file_lock::ReportRequest,
+    cluster::RegisterKeyRequest, security::FetchKeyringRequest, security::ExchangeKeysRequest,
     security::TokenRegistrationRequest, fsck::ScanGroupRequest, fsck::ScanRangesRequest,
     fsck::CompareReplicasRequest, fs::PendingWorkRequest, monitor::ActivityReportRequest,
     monitor::ClusterActivityRequest>();

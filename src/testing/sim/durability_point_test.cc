@@ -110,7 +110,7 @@ TEST_F(DurabilityPointTest, RedoneWriteHasLaterTimesThanAPeerSaw) {
 }
 
 enum class LostBlock : uint8_t { kData, kMapPage, kInode, kInlineEntry, kBucket };
-enum class FlushCall : uint8_t { kClose, kRename, kSynchronousWrite };
+enum class FlushCall : uint8_t { kClose, kRename, kSynchronousWrite, kPeerSync };
 
 class LostReplicaTest : public DurabilityPointTest,
                         public testing::WithParamInterface<std::tuple<LostBlock, FlushCall>> {
@@ -148,6 +148,9 @@ TEST_P(LostReplicaTest, FlushLeavesTwoCopies) {
     case FlushCall::kClose:
       farm_.Call(kWriter, &PathClient::Close, handle);
       break;
+    case FlushCall::kPeerSync:
+      EXPECT_EQ(SyncPath(path, kPeer), 0);
+      break;
     case FlushCall::kRename:
       farm_.Call(kWriter, &PathClient::Rename, "/file", path = "/frame", fs::RenameMode::kReplace);
       break;
@@ -167,7 +170,7 @@ INSTANTIATE_TEST_SUITE_P(
     testing::Combine(testing::Values(LostBlock::kData, LostBlock::kMapPage, LostBlock::kInode,
                                      LostBlock::kInlineEntry, LostBlock::kBucket),
                      testing::Values(FlushCall::kClose, FlushCall::kRename,
-                                     FlushCall::kSynchronousWrite)));
+                                     FlushCall::kSynchronousWrite, FlushCall::kPeerSync)));
 
 }  // namespace
 }  // namespace wutong::sim

@@ -51,6 +51,7 @@ struct CachedInode : IntrusiveListHook {
   // to any entry of a striped directory.
   wal::Sequence provisional_sequence = 0;
   wal::Sequence provisional_bucket_sequence = 0;
+  uint32_t unreturned_unlink_count = 0;  // See UnreturnedUnlink.
   size_t encoded_size = 0;
   size_t accounted_bytes = 0;
   // Serializes changes to a file's contents, and the striping of a directory. Taken under X.

@@ -16,6 +16,9 @@ bool NeedsDirectoryTimes(const LockedInode& locked) {
 }  // namespace
 
 Task<Result<LockedInode>> LockInodeBlock(Session& session, lock::LockRequest request) {
+  if (session.write_back.IsRevalidating(request.name)) {
+    co_await session.write_back.WaitForRevalidation(request.name);
+  }
   LockedInode locked{CO_TRY(co_await session.locks.Acquire(request))};
   locked.cached = session.inodes.Find(request.name);
   if (!locked.cached) {
@@ -39,6 +42,7 @@ Task<Result<LockedInode>> LockInode(Session& session, lock::LockRequest request)
 }
 
 std::optional<LockedInode> TryLockInode(Session& session, lock::LockRequest request) {
+  if (session.write_back.IsRevalidating(request.name)) return std::nullopt;
   LockedInode locked{session.locks.TryPin(request.name, request.minimum, request.preferred),
                      session.inodes.Find(request.name)};
   if (!locked.pin || !locked.cached || !locked.cached->IsUsable() ||
@@ -89,6 +93,7 @@ Task<Result<LockedInode>> LockInodeForWrite(Session& session, InodeNumber inode,
 Task<> WaitForProvisionalChanges(Session& session, const CachedInode& cached) {
   while (HasProvisionalChange(session, cached)) {
     co_await session.log.WaitUntilDurable(cached.provisional_sequence);
+    if (cached.unreturned_unlink_count > 0) co_await Sleep(0ns);
   }
 }
 

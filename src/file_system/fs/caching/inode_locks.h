@@ -35,8 +35,26 @@ Task<Result<LockedInode>> LockInodeForRead(Session& session, InodeNumber inode,
 Task<Result<LockedInode>> LockInodeForWrite(Session& session, InodeNumber inode,
                                             lock::LockRights extra_rights = 0);
 
+// Keeps the removal of a link provisional until its call returns. The kernel decrements its link
+// count at that reply, so it would subtract twice if another call had already shown the new count.
+class UnreturnedUnlink {
+ public:
+  // `cached` may be null, and must outlive this object.
+  explicit UnreturnedUnlink(CachedInode* cached) : cached_(cached) {
+    if (cached_ != nullptr) ++cached_->unreturned_unlink_count;
+  }
+  UnreturnedUnlink(const UnreturnedUnlink&) = delete;
+  ~UnreturnedUnlink() {
+    if (cached_ != nullptr) --cached_->unreturned_unlink_count;
+  }
+
+ private:
+  CachedInode* cached_;
+};
+
 inline bool HasProvisionalChange(const Session& session, const CachedInode& cached) {
-  return session.provisional.IsProvisional(cached.provisional_sequence);
+  return session.provisional.IsProvisional(cached.provisional_sequence) ||
+         (cached.unreturned_unlink_count > 0 && IsRuleEnabled("durable_observations"));
 }
 // HasProvisionalChange is false on return, until the caller next suspends.
 Task<> WaitForProvisionalChanges(Session& session, const CachedInode& cached);

@@ -5,6 +5,7 @@
 #include "fs/change.h"
 #include "fs/files/file_map.h"
 #include "fs/files/file_read.h"
+#include "fs/files/peer_flush.h"
 #include "fs/files/redundancy.h"
 #include "fs/permissions.h"
 
@@ -124,6 +125,7 @@ Task<Result<>> SyncFile(Session& session, Handle& handle) {
   CO_TRY(co_await session.write_back.Flush(file));
   // Another node makes its writes durable before it gives up X.
   if (!holds_lock) std::ignore = CO_TRY(co_await session.locks.Acquire({file.inode, lock::kModeS}));
+  CO_TRY(co_await FlushOnPeers(session, file.inode));
   co_return handle.ReportDroppedChanges();
 }
 

@@ -9,6 +9,8 @@ namespace wutong::fs {
 namespace {
 
 constexpr size_t kFilesPerStep = 64;
+// A lock that takes longer may be in an unavailable group.
+constexpr Duration kLockTimeout = 1s;
 
 Task<Result<>> RedoChanges(Session& session, OpenFile& file) {
   // Another node may have read the file under its own lock since.
@@ -34,7 +36,8 @@ void DropCreate(Session& session, OpenFile& file) {
   }
 }
 
-Task<> RevalidateFile(Session& session, std::shared_ptr<OpenFile> file, Condition& completed) {
+Task<> RevalidateFile(Session& session, std::shared_ptr<OpenFile> file,
+                      std::shared_ptr<Condition> completed) {
   if (const Result<> result = co_await RedoChanges(session, *file)) {
     session.write_back.ResumeFile(*file);
   } else {
@@ -44,23 +47,35 @@ Task<> RevalidateFile(Session& session, std::shared_ptr<OpenFile> file, Conditio
     session.write_back.FailFile(
         *file, {ErrorCode::kIo, "this node was fenced: " + DescribeError(result.error())});
   }
-  completed.NotifyAll();
+  session.write_back.SetRevalidating(file->inode, false);
+  completed->NotifyAll();
 }
 
 }  // namespace
 
 Task<> RevalidateOpenFiles(Session& session) {
-  Condition completed;
-  TaskScope tasks(session.loop);
-  for (size_t count = 0; const std::shared_ptr<OpenFile>& file : session.open_files.ListFiles()) {
+  const auto completed = std::make_shared<Condition>();
+  const std::vector<std::shared_ptr<OpenFile>> files = session.open_files.ListFiles();
+  for (size_t count = 0; const std::shared_ptr<OpenFile>& file : files) {
     if (++count % kFilesPerStep == 0) co_await YieldToOtherTasks();
     session.membership.GetScope().Spawn(session.PinOpenFile(file->inode));
     session.write_marks.RestoreMark(*file);
     if (file->fence_state != FenceState::kCurrent) {
-      tasks.Spawn(RevalidateFile(session, file, completed));
+      session.membership.GetScope().Spawn(RevalidateFile(session, file, completed));
     }
   }
-  while (!tasks.IsEmpty()) co_await completed.Wait();
+  const TimePoint deadline = session.loop.GetTime() + kLockTimeout;
+  for (const std::shared_ptr<OpenFile>& file : files) {
+    // Any lookup or listing could show that a pending create is absent, so that has no timeout.
+    while (file->fence_state != FenceState::kCurrent &&
+           (file->pending_create || session.loop.GetTime() < deadline)) {
+      co_await completed->WaitUntil(file->pending_create ? TimePoint::max() : deadline);
+    }
+  }
+  // Each remaining task has requested its lock, so this delays only other calls.
+  for (const std::shared_ptr<OpenFile>& file : files) {
+    session.write_back.SetRevalidating(file->inode, file->fence_state != FenceState::kCurrent);
+  }
 }
 
 }  // namespace wutong::fs

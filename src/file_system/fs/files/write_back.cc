@@ -3,6 +3,7 @@
 #include "base/posix_errno.h"
 #include "fs/caching/inode_locks.h"
 #include "fs/files/file_commit.h"
+#include "fs/files/peer_flush.h"
 #include "fs/files/redundancy.h"
 #include "runtime/combinators.h"
 
@@ -10,7 +11,9 @@ namespace wutong::fs {
 namespace {
 
 constexpr size_t kMinUploadMemoryBytes = 16 * kMiB;
-constexpr size_t kMaxConcurrentCommitCount = 16;
+// Enough to commit every writable file within 2 s on disks that take 15 ms. `upload_memory_` bounds
+// the bytes.
+constexpr size_t kMaxConcurrentCommitCount = 512;
 // A file with less buffered data may use the last eighth of the budget, so that streams, which
 // take all that they can get, do not delay a small frame.
 constexpr size_t kSmallBufferBytes = 256 * kKiB;
@@ -64,7 +67,20 @@ void WriteBack::ResumeFile(OpenFile& file) {
   EnqueueFile(file);
 }
 
+void WriteBack::SetRevalidating(InodeNumber inode, bool is_revalidating) {
+  if (is_revalidating) {
+    revalidating_inodes_.insert(inode);
+  } else if (revalidating_inodes_.erase(inode) > 0) {
+    progress_.NotifyAll();
+  }
+}
+
+Task<> WriteBack::WaitForRevalidation(InodeNumber inode) {
+  while (IsRevalidating(inode)) co_await progress_.Wait();
+}
+
 Task<> WriteBack::Run() {
+  ServeFileFlushes(session_);
   for (;;) {
     ReleaseDurableData();
     const TimePoint now = session_.loop.GetTime();
@@ -152,6 +168,7 @@ Task<Result<>> WriteBack::Commit(CachedInode& cached, UploadScope scope) {
 }
 
 Task<Result<>> WriteBack::Flush(OpenFile& file, CachedInode* pinned) {
+  co_await WaitForRevalidation(file.inode);
   CHECK(file.fence_state == FenceState::kCurrent);
   if (pinned != nullptr) {
     co_await session_.log.WaitForCapacity();
@@ -187,7 +204,8 @@ Task<Result<>> WriteBack::Flush(OpenFile& file, CachedInode* pinned) {
 
 Task<Result<>> WriteBack::FlushAll() {
   std::vector<std::shared_ptr<OpenFile>> files = session_.open_files.ListFiles();
-  std::erase_if(files, [](const auto& file) {
+  std::erase_if(files, [this](const auto& file) {
+    if (IsRevalidating(file->inode)) return false;
     return (!file->NeedsFlush() && file->CheckNoDroppedChanges()) ||
            file->fence_state != FenceState::kCurrent;
   });
@@ -203,7 +221,8 @@ Task<Result<>> WriteBack::FlushAll() {
     }
   };
   std::vector<Task<>> workers;
-  while (workers.size() < kMaxConcurrentCommitCount) workers.push_back(flush_files());
+  while (workers.size() < std::min(files.size(), kMaxConcurrentCommitCount))
+    workers.push_back(flush_files());
   co_await WhenAll(std::move(workers));
   co_return result;
 }

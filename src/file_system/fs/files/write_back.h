@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <set>
 
 #include "fs/files/open_file_table.h"
 #include "runtime/expiring_semaphore.h"
@@ -30,6 +31,10 @@ class WriteBack {
   static void AdvanceTimes(Timestamp& modify_time, Timestamp& change_time, Timestamp now);
   // Takes over the data of a file that has been revalidated.
   void ResumeFile(OpenFile& file);
+  // The revalidation of such a file continues while the session is in use, and calls on it wait.
+  void SetRevalidating(InodeNumber inode, bool is_revalidating);
+  bool IsRevalidating(InodeNumber inode) const { return revalidating_inodes_.contains(inode); }
+  Task<> WaitForRevalidation(InodeNumber inode);
   // Never returns.
   Task<> Run();
 
@@ -46,8 +51,8 @@ class WriteBack {
   // Returns when the file and the writes to it so far are durable on two machines. A caller that
   // has pinned X passes the inode as `pinned`, which leaves out RestoreNameRedundancy.
   Task<Result<>> Flush(OpenFile& file, CachedInode* pinned = nullptr);
-  // Flushes every file that is not waiting for its revalidation, and returns one of the errors,
-  // earlier drops of changes included.
+  // Flushes every file, and returns one of the errors, earlier drops of changes included. Until the
+  // session is in use, it skips the files that wait for their revalidation.
   Task<Result<>> FlushAll();
 
   // Forgets the changes to `file` that are durable, so that a fence does not redo them.
@@ -82,6 +87,7 @@ class WriteBack {
 
   IntrusiveList<OpenFile> dirty_files_;  // By `dirty_time`.
   std::deque<std::pair<wal::Sequence, std::shared_ptr<OpenFile>>> logged_files_;
+  std::set<InodeNumber> revalidating_inodes_;
   OpenFile::Usage usage_;
   std::optional<TimePoint> exhaustion_time_;  // Since when large writers have had no room.
   Condition work_added_;                      // Run waits for this while it has no timer.

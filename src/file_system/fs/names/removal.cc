@@ -70,6 +70,7 @@ Task<Result<InodeNumber>> RemoveName(Session& session, InodeNumber parent, const
                                      bool expects_directory, PendingResult<InodeNumber>& pending) {
   NameLocks names(session, {{.parent = parent, .name = name, .locks_child = true}});
   CO_TRY(co_await CommitRemoval(session, parent, names, expects_directory, pending));
+  const UnreturnedUnlink unlink(names.GetLocked(*pending.value).cached.get());
   if (!expects_directory) {
     session.inode_prefetcher.RecordUnlink(parent, *pending.value);
     session.tree_prefetcher.RecordUnlink(parent);

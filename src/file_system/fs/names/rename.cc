@@ -7,6 +7,7 @@
 
 #include "fs/access_checks.h"
 #include "fs/caching/lock_tags.h"
+#include "fs/names/directory_times.h"
 #include "fs/names/name_locks.h"
 #include "fs/names/naming_flush.h"
 #include "fs/names/removal.h"
@@ -27,6 +28,7 @@ void MoveInode(Session& session, Change& change, CachedInode& child, InodeNumber
   child.inode.name = name;
   if (child.inode.IsDirectory()) session.names.Insert(child.number, {parent, name});
   change.PutInode(child);
+  PreventTimeEstimates(session, child.number, {});
 }
 
 // The cluster's rename lock, under which no directory changes its parent, and the paths from the
@@ -140,6 +142,11 @@ Task<Result<RenameOutcome>> RenameEntry(Session& session, const RenameRequest& r
     }
 
     CO_TRY(CheckRenamePermission(request, names, *source, target, pending.call));
+    if (!session.groups.HasSpaceForUpdate(outcome.moved_inode)) {
+      names.Unlock();
+      CO_TRY(co_await session.space.WaitForUpdateSpace(outcome.moved_inode));
+      continue;
+    }
     if (!CO_TRY(co_await flush.FlushFile(names, *source))) continue;
     if (is_exchange && !CO_TRY(co_await flush.FlushFile(names, *target))) continue;
     if (target != nullptr && !is_exchange &&
@@ -150,6 +157,7 @@ Task<Result<RenameOutcome>> RenameEntry(Session& session, const RenameRequest& r
     CO_TRY(CheckNotAbandoned(pending.call));
     CO_TRY(CheckExpectedRemoval(pending.call, outcome.other_inode));
     const wal::Sequence sequence = CommitRename(session, request, names, *source, target);
+    const UnreturnedUnlink unlink(is_exchange ? nullptr : target);
     co_return co_await WaitForCommit<RenameOutcome>(session, pending, sequence, outcome);
   }
 }
