@@ -74,6 +74,9 @@ struct NewInode {
   uint32_t gid = 0;
   uint64_t device = 0;
   std::string symlink_target;
+  // For Create with O_EXCL, which is durable on return: its caller may hold the name as a lock, so
+  // a fence must not let a peer take it.
+  bool is_exclusive = false;
 };
 
 struct AttributeChanges {

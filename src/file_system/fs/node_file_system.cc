@@ -89,9 +89,14 @@ class SharedDiskFileSystem final : public NodeFileSystem {
 
   Task<Result<OpenedFile>> Create(InodeNumber parent, std::string name, NewInode inode,
                                   const CallStatus* call) override {
-    co_return co_await runner_.RunUpdate<OpenedFile>(call, [&](Session& session, auto&) {
-      return CreateFile(session, parent, name, inode, call);
-    });
+    std::optional<HandleId> handle;  // Of the latest attempt.
+    const Result<OpenedFile> opened =
+        co_await runner_.RunUpdate<OpenedFile>(call, [&](Session& session, auto& pending) {
+          if (handle) RemoveHandle(*std::exchange(handle, std::nullopt), CloseKind::kCompleted);
+          return CreateFile(session, parent, name, inode, pending, handle);
+        });
+    if (!opened && handle) co_await Close(*handle, CloseKind::kInterrupted);
+    co_return opened;
   }
 
   Task<Result<InodeNumber>> Unlink(InodeNumber parent, std::string name,

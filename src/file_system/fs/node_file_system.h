@@ -28,9 +28,10 @@ struct FileSystemOptions {
 };
 
 struct InterruptedWritesQuery {
-  uint64_t position = 0;          // 0, or the `next_position` of the previous page.
-  std::optional<uint32_t> owner;  // If set, selects the files of this user.
-  bool removes_records = false;   // Those of all users.
+  uint64_t position = 0;             // 0, or the `next_position` of the previous page.
+  std::optional<uint32_t> owner;     // If set, selects the files of this user.
+  bool removes_records = false;      // Those of all users.
+  std::vector<uint32_t> owner_gids;  // With `owner`: decide which paths the user may see.
 };
 
 // The files of one stored record can be spread over consecutive pages.

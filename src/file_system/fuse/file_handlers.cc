@@ -227,9 +227,9 @@ Task<Result<>> FileHandlers::HandleFlush(Request& request) {
   const auto arguments = request.arguments.ReadStruct<fuse_flush_in>();
   const HandleTable::FileCall file = handles_.BeginCall(arguments.fh);
   if (file->needs_flush && co_await context_.kernel.IsThreadFailing(request.header.pid)) {
-    file->writer.RecordFailedExit(arguments.lock_owner);
+    file->writer.RecordFailedExit(arguments.lock_owner, request.header.pid);
   } else {
-    file->writer.RecordClose();
+    file->writer.RecordClose(arguments.lock_owner, request.header.pid);
   }
   if (context_.file_system.HasFileLocks(file->inode)) {
     co_await context_.file_system.ReleaseFileLocks(arguments.fh, arguments.lock_owner);

@@ -49,7 +49,8 @@ Task<Result<std::optional<OpenHandlers::PreparedOpen>>> OpenHandlers::CreateOrOp
   const fs::NewInode inode{.mode = arguments.mode,
                            .umask = arguments.umask,
                            .uid = request.header.uid,
-                           .gid = request.header.gid};
+                           .gid = request.header.gid,
+                           .is_exclusive = (arguments.flags & O_EXCL) != 0};
   const Result<fs::OpenedFile> created = co_await RunWithPrivileges(context_, request, [&] {
     return context_.file_system.Create(request.inode, key.name, inode, &request.status);
   });

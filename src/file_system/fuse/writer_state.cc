@@ -22,6 +22,11 @@ bool IsThreadExiting(uint32_t thread_id) {
          errno == ESRCH;
 }
 
+// Signal 0 only checks that the thread exists in the process.
+bool IsThreadOfProcess(uint32_t thread_id, uint32_t process_id) {
+  return syscall(SYS_tgkill, process_id, thread_id, 0) == 0 || errno == EPERM;
+}
+
 bool HasExitCodeZero(uint32_t thread_id) {
   // Field numbers of proc_pid_stat(5).
   constexpr int kNameField = 2;
@@ -42,24 +47,32 @@ Task<bool> IsThreadFailing(uint32_t thread_id) {
 }
 
 void WriterState::RecordWrite(std::optional<uint64_t> owner) {
-  state_ = State::kOpen;
+  has_writer_failed_ = false;
   last_writer_ = owner;
+  writer_process_id_.reset();
 }
 
-void WriterState::RecordClose() {
-  if (state_ == State::kOpen) state_ = State::kClosed;
+void WriterState::RecordClose(uint64_t owner, uint32_t thread_id) {
+  is_closed_ = true;
+  if (owner == last_writer_ && !writer_process_id_ && IsThreadOfProcess(thread_id, thread_id)) {
+    writer_process_id_ = thread_id;
+  }
 }
 
-void WriterState::RecordFailedExit(uint64_t owner) {
+// The kernel reuses the descriptor table, and so the `owner`, of a process that has exited.
+void WriterState::RecordFailedExit(uint64_t owner, uint32_t thread_id) {
   if (!last_writer_) {
-    state_ = State::kOpen;  // It may have been the writer.
-  } else if (*last_writer_ == owner) {
-    state_ = State::kWriterFailed;
+    is_closed_ = false;  // It may have been the writer.
+  } else if (*last_writer_ == owner &&
+             (!writer_process_id_ || IsThreadOfProcess(thread_id, *writer_process_id_))) {
+    has_writer_failed_ = true;
+    is_closed_ = false;
   }
 }
 
 fs::CloseKind WriterState::GetCloseKind() const {
-  return state_ == State::kClosed ? fs::CloseKind::kCompleted : fs::CloseKind::kInterrupted;
+  return is_closed_ && !has_writer_failed_ ? fs::CloseKind::kCompleted
+                                           : fs::CloseKind::kInterrupted;
 }
 
 }  // namespace wutong::fuse

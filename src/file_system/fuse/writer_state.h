@@ -18,22 +18,22 @@ class WriterState {
   // An `owner` is the `lock_owner` of the request, which identifies a descriptor table. A write
   // through the page cache has none.
   void RecordWrite(std::optional<uint64_t> owner);
-  void RecordClose();
+  void RecordClose(uint64_t owner, uint32_t thread_id);
   // A failing process has dropped its descriptor.
-  void RecordFailedExit(uint64_t owner);
+  void RecordFailedExit(uint64_t owner, uint32_t thread_id);
 
   // For the RELEASE.
   fs::CloseKind GetCloseKind() const;
 
  private:
-  enum class State : uint8_t {
-    kOpen,
-    kClosed,
-    kWriterFailed,  // A close by another process, such as the parent, completes nothing.
-  };
-
-  State state_ = State::kOpen;
+  // A write does not clear this: a process flushes after its last write, but a loop device does
+  // not.
+  bool is_closed_ = false;
+  // A close by another process, such as the parent, then completes nothing.
+  bool has_writer_failed_ = false;
   std::optional<uint64_t> last_writer_;
+  // The process of `last_writer_`, once its main thread has closed a descriptor after the write.
+  std::optional<uint32_t> writer_process_id_;
 };
 
 }  // namespace wutong::fuse

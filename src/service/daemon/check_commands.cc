@@ -48,6 +48,7 @@ Task<Result<monitor::Json>> ListInterrupted(bool removes_records, node::Node& no
   }
   if (const uid_t uid = request.at("caller").at("uid"); uid != 0 && uid != geteuid()) {
     query.owner = uid;
+    request.at("caller").at("gids").get_to(query.owner_gids);
   }
   const fs::InterruptedWritesPage page =
       CO_TRY(co_await node.GetFileSystem().ListInterruptedWrites(query));

@@ -109,6 +109,24 @@ TEST_F(DurabilityPointTest, RedoneWriteHasLaterTimesThanAPeerSaw) {
   EXPECT_GT(file.change_time, backup.modify_time);
 }
 
+TEST_F(DurabilityPointTest, ExclusiveCreateHasOneWinnerAcrossAFence) {
+  for (Duration delay = 50us; delay < 20ms; delay *= 2) {
+    const std::string path = fmt::format("/{}", delay / 1us);
+    const int flags = O_WRONLY | O_CREAT | O_EXCL;
+    farm_.Call(kWriter, &PathClient::MakeDirectory, path);
+    const auto create = farm_.StartCall(kWriter, &PathClient::Open, path + "/lock", flags);
+    farm_.RunFor(delay);
+    farm_.GetMachine(kWriter).Pause();
+    const bool has_returned = create->has_value();
+    const auto peer_create = farm_.TryCall(kPeer, &PathClient::Open, path + "/lock", flags);
+    farm_.GetMachine(kWriter).Resume();
+    EXPECT_FALSE(has_returned && peer_create);
+    EXPECT_EQ(GetErrno(farm_.WaitForCall(create)), peer_create ? EEXIST : 0);
+    ASSERT_TRUE(farm_.WaitUntilHealthy());
+    farm_.RunFor(2min);
+  }
+}
+
 enum class LostBlock : uint8_t { kData, kMapPage, kInode, kInlineEntry, kBucket };
 enum class FlushCall : uint8_t { kClose, kRename, kSynchronousWrite, kPeerSync };
 

@@ -60,9 +60,10 @@ Task<Result<fs::HandleId>> PathClient::Open(std::string path, int flags) const {
     if (found.inode != 0 && (flags & O_EXCL) != 0) co_return MakePosixError(EEXIST);
     if (S_ISDIR(found.status.mode) && options.is_writable) co_return MakePosixError(EISDIR);
     const Result<fs::OpenedFile> opened =
-        found.inode != 0
-            ? co_await file_system_->Open(found.inode, options)
-            : co_await file_system_->Create(location.parent, location.name, {S_IFREG | 0644});
+        found.inode != 0 ? co_await file_system_->Open(found.inode, options)
+                         : co_await file_system_->Create(
+                               location.parent, location.name,
+                               {.mode = S_IFREG | 0644, .is_exclusive = (flags & O_EXCL) != 0});
     if (opened) co_return opened->handle;
     const int error = opened.error().posix_errno;
     // The kernel repeats the lookup once after ESTALE.

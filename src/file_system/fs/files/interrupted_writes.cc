@@ -4,6 +4,7 @@
 #include <climits>
 
 #include "fs/pending_work.h"
+#include "fs/permissions.h"
 #include "runtime/combinators.h"
 
 namespace wutong::fs {
@@ -21,16 +22,23 @@ constexpr size_t kConcurrentReadCount = 16;
 constexpr Duration kInspectionTimeout = 5s;
 
 // By inode number: the parent and name. The parent is 0 if the inode names no entry.
-using Locations = std::map<InodeNumber, NameCache::Location>;
+struct Locations {
+  std::map<InodeNumber, NameCache::Location> by_inode;
+  // If set, so is that of a directory that this user cannot search, which hides the names below it.
+  std::optional<UserIdentity> user;
+};
 
 // Returns nullopt if the inode cannot be read. An absent one has no links.
 Task<std::optional<InodeStatus>> ReadLocation(Session& session, InodeNumber number,
                                               Locations& locations) {
   const Result<Block> block = co_await session.metadata.Read(number);
   Result<Inode> inode = DecodeBlock<Inode>(block.value_or(Block()));
-  NameCache::Location& location = locations[number];
+  NameCache::Location& location = locations.by_inode[number];
   if (!block || !inode) co_return std::nullopt;
-  if (inode->status.link_count > 0) location = {inode->parent, std::move(inode->name)};
+  const bool is_hidden =
+      locations.user && inode->IsDirectory() && !IsAccessGranted(*inode, *locations.user, X_OK);
+  if (inode->status.link_count > 0 && !is_hidden)
+    location = {inode->parent, std::move(inode->name)};
   co_return inode->status;
 }
 
@@ -38,8 +46,8 @@ Task<std::optional<InodeStatus>> ReadLocation(Session& session, InodeNumber numb
 Task<std::optional<std::string>> ResolvePath(Session& session, InodeNumber number, std::string path,
                                              Locations& locations) {
   while (number != kRootInode) {
-    if (!locations.contains(number)) co_await ReadLocation(session, number, locations);
-    const auto& [parent, name] = locations.at(number);
+    if (!locations.by_inode.contains(number)) co_await ReadLocation(session, number, locations);
+    const auto& [parent, name] = locations.by_inode.at(number);
     if (parent == 0 || path.size() > PATH_MAX) co_return std::nullopt;
     path.insert(0, "/" + name);
     number = parent;
@@ -63,8 +71,10 @@ Task<> UpdatePath(Session& session, InodeNumber number, std::string& path, Locat
 
 // Updates the paths in `records`, and adds the status of each inode that can be read.
 Task<> InspectFiles(Session& session, std::vector<InterruptedWrites>& records,
-                    std::map<InodeNumber, InodeStatus>& statuses) {
+                    std::map<InodeNumber, InodeStatus>& statuses,
+                    const InterruptedWritesQuery& query) {
   Locations locations;
+  if (query.owner) locations.user = {*query.owner, query.owner_gids};
   Semaphore reads(kConcurrentReadCount);
   const auto inspect_file = [&](InodeNumber number, std::string& path) -> Task<> {
     if (path == kUnknownPath) path = fmt::format("<inode {}>", number);
@@ -83,9 +93,10 @@ Task<> InspectFiles(Session& session, std::vector<InterruptedWrites>& records,
 
 // Removes the files that have been deleted, and with `owner` those of other users.
 Task<> FilterFiles(Session& session, std::vector<InterruptedWrites>& records,
-                   std::optional<uint32_t> owner) {
+                   const InterruptedWritesQuery& query) {
+  const std::optional<uint32_t> owner = query.owner;
   std::map<InodeNumber, InodeStatus> statuses;
-  co_await RunWithTimeout(InspectFiles(session, records, statuses), kInspectionTimeout);
+  co_await RunWithTimeout(InspectFiles(session, records, statuses, query), kInspectionTimeout);
   for (InterruptedWrites& record : records) {
     std::erase_if(record.paths, [&](const auto& file) {
       const auto status = statuses.find(file.first);
@@ -178,7 +189,7 @@ Task<Result<InterruptedWritesPage>> ListInterruptedWrites(Session& session,
     }
     if (query.removes_records) removal.discards.push_back(block.range);
   }
-  co_await FilterFiles(session, page.records, query.owner);
+  co_await FilterFiles(session, page.records, query);
   if (!removal.discards.empty()) {
     session.log.Append(std::move(removal));
     co_await session.log.Checkpoint();

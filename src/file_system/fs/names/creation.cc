@@ -85,7 +85,7 @@ class NameInsertion {
   }
 
   // Logs the entry and `child`. With `file`, also marks it as being written.
-  wal::Sequence Commit(CachedInode& child, OpenFile* file = nullptr) {
+  wal::Sequence Commit(CachedInode& child, OpenFile* file, Visibility visibility) {
     child.exists = true;
     child.last_parent = parent_;
     child.last_name = name_;
@@ -98,7 +98,7 @@ class NameInsertion {
     Change change(session_);
     change.PutInode(child);
     names_.SetEntry(change, 0, child.number, child.inode.status.mode & S_IFMT);
-    if (file == nullptr) return change.Commit();
+    if (file == nullptr) return change.Commit(visibility);
 
     session_.write_marks.MarkFile(change.GetTransaction(), *file);
     file->known_data_version = child.inode.data_version;
@@ -106,7 +106,8 @@ class NameInsertion {
     file->unflushed_blocks.AddInode(map, child.number);
     file->unflushed_name = std::make_unique<UnflushedName>(
         UnflushedName{parent_, name_, names_.GetEntryBlock(0), map.epoch});
-    file->last_sequence = change.Commit(Visibility::kImmediate);
+    file->last_sequence = change.Commit(visibility);
+    if (visibility == Visibility::kWhenDurable) return file->last_sequence;
     file->pending_create = std::make_unique<PendingCreate>(
         PendingCreate{{file->last_sequence}, parent_, name_, child.inode});
     return file->last_sequence;
@@ -120,17 +121,21 @@ class NameInsertion {
             parent.GetInode().status.change_time};
   }
 
-  Task<Result<Entry>> CommitDurably(const LockedInode& child, PendingResult<Entry>& pending) {
-    const wal::Sequence sequence = Commit(*child.cached);
+  // `make_value` converts the entry to the call's result.
+  template <typename T, typename MakeValue = std::identity>
+  Task<Result<T>> CommitDurably(const LockedInode& child, PendingResult<T>& pending,
+                                OpenFile* file = nullptr, MakeValue make_value = {}) {
+    const wal::Sequence sequence = Commit(*child.cached, file, Visibility::kWhenDurable);
     // After a fence, no lock covers the pending value.
     Entry entry = MakeEntry(child);
     entry.is_cacheable = entry.attributes.is_cacheable = false;
-    CO_TRY(co_await WaitForCommit<Entry>(session_, pending, sequence, entry));
+    CO_TRY(co_await WaitForCommit<T>(session_, pending, sequence, make_value(entry)));
     // Returns the pending value if another call has changed the inode or the name meanwhile.
     const wal::Sequence later_sequence =
         std::max(child.cached->provisional_sequence,
                  GetEntrySequence(session_, *GetLocked(parent_).cached, name_));
-    co_return session_.provisional.IsProvisional(later_sequence) ? entry : MakeEntry(child);
+    co_return make_value(session_.provisional.IsProvisional(later_sequence) ? entry
+                                                                            : MakeEntry(child));
   }
 
  private:
@@ -175,18 +180,24 @@ Task<Result<Entry>> LinkInode(Session& session, InodeNumber inode, InodeNumber p
 }
 
 Task<Result<OpenedFile>> CreateFile(Session& session, InodeNumber parent, const std::string& name,
-                                    const NewInode& request, const CallStatus* call) {
+                                    const NewInode& request, PendingResult<OpenedFile>& pending,
+                                    std::optional<HandleId>& handle) {
   const SpaceReservation reservation = CO_TRY(co_await session.space.Reserve(kNameBytes));
   NameInsertion insertion(session, parent, name);
   const LockedInode child = CO_TRY(co_await insertion.LockNewInodeAndName());
-  CO_TRY(insertion.CheckCall(call));
+  CO_TRY(insertion.CheckCall(pending.call));
   const InodeNumber number = child.cached->number;
 
-  const HandleId handle = CO_TRY(session.open_files.AddHandle(number, true));
+  handle = CO_TRY(session.open_files.AddHandle(number, true));
   child.GetInode() = BuildInode(session, request, insertion.GetLocked(parent).GetInode());
   session.membership.GetScope().Spawn(session.PinOpenFile(number));
-  insertion.Commit(*child.cached, session.open_files.FindFile(number).get());
-  co_return OpenedFile{handle, insertion.MakeEntry(child)};
+  const std::shared_ptr<OpenFile> file = session.open_files.FindFile(number);
+  const auto add_handle = [id = *handle](Entry entry) { return OpenedFile{id, entry}; };
+  if (request.is_exclusive) {
+    co_return co_await insertion.CommitDurably(child, pending, file.get(), add_handle);
+  }
+  insertion.Commit(*child.cached, file.get(), Visibility::kImmediate);
+  co_return add_handle(insertion.MakeEntry(child));
 }
 
 Task<Result<>> RedoCreate(Session& session, OpenFile& file) {
@@ -196,7 +207,7 @@ Task<Result<>> RedoCreate(Session& session, OpenFile& file) {
   child.GetInode() = create.inode;
   InodeStatus& status = child.GetInode().status;
   WriteBack::AdvanceTimes(status.modify_time, status.change_time, session.GetTimestamp());
-  insertion.Commit(*child.cached, &file);
+  insertion.Commit(*child.cached, &file, Visibility::kImmediate);
   file.pending_truncation.reset();
   co_return {};
 }

@@ -11,9 +11,11 @@ Task<Result<Entry>> MakeInode(Session& session, InodeNumber parent, const std::s
 Task<Result<Entry>> LinkInode(Session& session, InodeNumber inode, InodeNumber parent,
                               const std::string& name, PendingResult<Entry>& pending);
 
-// Returns before the create is durable; the file's first flush shares its record.
+// Unless it is exclusive, returns before the create is durable; the file's first flush shares its
+// record. Sets `handle` when it opens the file, for a caller whose attempt a fence interrupts.
 Task<Result<OpenedFile>> CreateFile(Session& session, InodeNumber parent, const std::string& name,
-                                    const NewInode& request, const CallStatus* call);
+                                    const NewInode& request, PendingResult<OpenedFile>& pending,
+                                    std::optional<HandleId>& handle);
 
 // Repeats `file.pending_create`, whose record a fence has lost, with the same inode number.
 Task<Result<>> RedoCreate(Session& session, OpenFile& file);

@@ -156,6 +156,7 @@ Task<Result<RenameOutcome>> RenameEntry(Session& session, const RenameRequest& r
     if (!names.IsCurrent()) continue;
     CO_TRY(CheckNotAbandoned(pending.call));
     CO_TRY(CheckExpectedRemoval(pending.call, outcome.other_inode));
+    CO_TRY(CheckExpectedSource(pending.call, source->number));
     const wal::Sequence sequence = CommitRename(session, request, names, *source, target);
     const UnreturnedUnlink unlink(is_exchange ? nullptr : target);
     co_return co_await WaitForCommit<RenameOutcome>(session, pending, sequence, outcome);
