@@ -6,8 +6,9 @@
 
 **Cause.** TCP resent a heartbeat after 1.7 s and next after 3.4 s. A lock master counted the probes that had failed while it had no lease.
 
-**Fix.** Sockets set `TCP_THIN_LINEAR_TIMEOUTS`, so a connection with under four packets in flight backs off only after its sixth retransmission. A probe counts only if it starts and ends under a lease.
+**Fix.** 2.7 s after its last answered heartbeat, a node sends one on another connection. `TCP_THIN_LINEAR_TIMEOUTS` was tried first,
+and outages of 1.9 s still fenced nodes. A probe counts only if it starts and ends under a lease.
 
-**Cost.** A few more retransmissions during an outage.
+**Cost.** Each node opens a further connection to a controller that has been silent for 2.7 s.
 
 **Tests.** `tests/reproductions/control_short_outage_fences_node.py`, `tests/reproductions/history_short_outage_fences_node.py`, `tests/reproductions/control_switch_outage_evicts_healthy_node.py`.

@@ -16,6 +16,9 @@ constexpr Duration kSearchDelay = 900ms;
 constexpr Duration kSearchInterval = 250ms;
 // After a controller has resigned or exited, its successor is active within tens of milliseconds.
 constexpr Duration kFirstSearchInterval = 10ms;
+// TCP's backoff can delay a connection's heartbeats until after the fence. So one heartbeat uses
+// another connection, this long after the last answered one. An outage under 2 s has then ended.
+constexpr Duration kSecondConnectionDelay = 2s + kHeartbeatInterval + kRoundInterval;
 constexpr Duration kWatchRetryInterval = 250ms;
 constexpr Duration kWatchTimeout = WatchMapRequest::kMaxWait + 5s;
 constexpr Duration kRelayTimeout = 2s;
@@ -299,26 +302,37 @@ Task<> ClusterMember::SendHeartbeats() {
     const bool announces_takeover = options_.is_controller && GetGeneration(map_.epoch) > 0;
     for (size_t index = 0; index < link_->GetControllerCount(); ++index) {
       if (is_searching || announces_takeover || index == link_->GetActiveIndex()) {
-        internal_scope_.Spawn(SendHeartbeat(index, request));
+        internal_scope_.Spawn(SendHeartbeat(index, request, rpc::Channel::kControl));
       }
     }
-    co_await search_requested_.WaitUntil(loop_.GetTime() +
-                                         (is_searching ? search_interval_ : kHeartbeatInterval));
+    if (loop_.GetTime() >= second_connection_time_) {
+      second_connection_time_ = TimePoint::max();
+      internal_scope_.Spawn(
+          SendHeartbeat(link_->GetActiveIndex(), request, rpc::Channel::kPathProbe));
+    }
+    const Duration interval = is_searching ? search_interval_ : kHeartbeatInterval;
+    co_await search_requested_.WaitUntil(
+        std::min(loop_.GetTime() + interval, second_connection_time_));
     search_interval_ = std::min(search_interval_ * 5 / 4, kSearchInterval);
   }
 }
 
-Task<> ClusterMember::SendHeartbeat(size_t controller_index, HeartbeatRequest request) {
+Task<> ClusterMember::SendHeartbeat(size_t controller_index, HeartbeatRequest request,
+                                    rpc::Channel channel) {
   const Duration paused_time = GetPausedTime();
   const TimePoint send_time = loop_.GetTime();
   const TimePoint lease_start = send_time + paused_time;
-  const Result<HeartbeatResponse> response =
-      co_await link_->CallOnce(controller_index, MakeHeader(0), std::move(request), kLeaseDuration);
+  const Result<HeartbeatResponse> response = co_await link_->CallOnce(
+      controller_index, MakeHeader(0), std::move(request), kLeaseDuration, channel);
   if (!response) {
     if (response.error().code == ErrorCode::kFenced) SetFenced();
     co_return;
   }
   search_time_ = loop_.GetTime() + kSearchDelay;
+  if (send_time > last_answered_time_) {
+    last_answered_time_ = send_time;
+    second_connection_time_ = send_time + kSecondConnectionDelay;
+  }
   for (const NodeId node : response->nodes_to_probe) {
     if (node < peers_.size()) peers_[node].activity.has_failure = true;
   }

@@ -68,7 +68,7 @@ class ClusterMember final : public Membership {
   void ObserveTick(uint64_t tick);
 
   Task<> SendHeartbeats();
-  Task<> SendHeartbeat(size_t controller_index, HeartbeatRequest request);
+  Task<> SendHeartbeat(size_t controller_index, HeartbeatRequest request, rpc::Channel channel);
   void ProbeStalledPeers();
   void ConnectToNextPeers();
   Duration GetPausedTime() const {
@@ -109,6 +109,8 @@ class ClusterMember final : public Membership {
   Version lower_bound_ = 0;
   TimePoint search_time_;  // From then on, heartbeats go to every controller.
   Duration search_interval_;
+  TimePoint last_answered_time_;  // When the latest heartbeat that was answered had been sent.
+  TimePoint second_connection_time_ = TimePoint::max();  // See kSecondConnectionDelay.
   Condition search_requested_;
   Event fenced_;
 

@@ -35,9 +35,10 @@ class ControllerLink {
 
   template <typename Request>
   rpc::ResponseTask<Request> CallOnce(size_t index, rpc::CallHeader header, Request request,
-                                      Duration timeout) {
-    auto result = co_await rpc_.Call(addresses_[index], header, std::move(request),
-                                     {rpc::Channel::kControl, timeout});
+                                      Duration timeout,
+                                      rpc::Channel channel = rpc::Channel::kControl) {
+    auto result =
+        co_await rpc_.Call(addresses_[index], header, std::move(request), {channel, timeout});
     if (result && std::exchange(active_index_, index) != index) active_changed_.NotifyAll();
     co_return result;
   }

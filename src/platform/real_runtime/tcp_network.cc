@@ -88,12 +88,10 @@ Result<OwnedDescriptor> CreateSocket(const SocketAddress& address) {
     int name;
     int value;
   };
-  constexpr std::array<Option, 8> kOptions = {{
+  constexpr std::array<Option, 7> kOptions = {{
       {SOL_SOCKET, SO_REUSEADDR, 1},
       {IPPROTO_TCP, TCP_NODELAY, 1},
       {IPPROTO_TCP, TCP_QUICKACK, 0},  // The last packet of a connect carries the first frame.
-      // With exponential backoff, a heartbeat that is lost for 1.7 s is resent after the fence.
-      {IPPROTO_TCP, TCP_THIN_LINEAR_TIMEOUTS, 1},
       {SOL_SOCKET, SO_KEEPALIVE, 1},
       {IPPROTO_TCP, TCP_KEEPIDLE, kKeepaliveIdleTime / 1s},
       {IPPROTO_TCP, TCP_KEEPINTVL, kKeepaliveInterval / 1s},
