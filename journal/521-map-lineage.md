@@ -14,12 +14,14 @@ the controller's descends from it. [The manual](../docs/membership.md#recovery-f
 | --- | --- |
 | A history is dropped if none of its own epochs had a writable group. | It has acknowledged no write, and has dropped no copy, which needs a healthy group. Past write sets are cleared only while a group is writable, and one is added when that ends, so the evidence stays. `accept-loss` replaces them, and so counts as a write. |
 | If both have written, a diskless node's map is ignored. | The other history's writes are on storage nodes, which offer their own maps. |
+| A diskless node's later map is ignored if it has attached every disk with data again, and no storage node's map or write counter shows that. | All those nodes were rolled back together with etcd, so the later map describes no existing disk. |
 | If both have written, a storage node is not admitted, and no lease is renewed while it asks. | Neither history's disks change. |
 
 These cases remain:
 
 - A takeover cannot tell dead controllers from cut-off ones, so two clusters can run until they meet.
-- After a restore from a backup, a workstation that asks to join before the cluster has written is indistinguishable from the only witness of a rolled-back etcd. Its map is restored.
+- After a restore from a backup, a workstation's map is still restored if it asks to join first, and a storage node then stays away for 30 s or has not rejoined since the backup.
+  The workstation is then indistinguishable from the only witness of a rolled-back etcd.
 - A storage node without its data directory offers no map. Its disk reveals a later history only by a new group id.
 - Maps without a lineage, or over 256 terms apart, are compared by epoch.
 

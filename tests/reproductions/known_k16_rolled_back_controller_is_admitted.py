@@ -1,8 +1,9 @@
 #!/usr/bin/python3
 """A node with an old disk catches up before it votes or answers.
 
-Trigger: node 1 of three is stopped and backed up. Node 0 is cut off. Node 1 starts, and a file
-is rewritten and closed on nodes 1 and 2. Both crash. Node 1 is restored from the backup, and the
+Trigger: node 1 of three is stopped and backed up. Node 0 is cut off. Node 1 starts, an operator
+confirms its disk if it asks for that, and a file is rewritten and closed on nodes 1 and 2.
+Both crash. Node 1 is restored from the backup, and the
 network heals. Nodes 0 and 1 then serve the old contents.
 Control: node 1 keeps its data.
 """
@@ -12,7 +13,7 @@ import shutil
 import time
 
 import search_path  # noqa: F401
-from known_support import IS_CONTROL, Program, Verdict, crash_nodes, run_case
+from known_support import IS_CONTROL, Program, Verdict, crash_nodes, run_case, run_wutong
 
 from namespace_cluster import NamespaceCluster
 
@@ -23,6 +24,7 @@ def check_contents(cluster):
     cluster.back_up_node(1)
     cluster.partition_nodes([0], [1, 2])
     cluster.start_node(1)
+    run_wutong("node", "trust-disk", "--config", cluster.get_config_path(1), check=False)
     Program(path=cluster.mounts[2] / "frame").run_source("path.write_bytes(b'new')")
     crash_nodes(cluster, 1, 2)
     time.sleep(3)

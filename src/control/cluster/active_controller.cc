@@ -469,17 +469,11 @@ Task<Result<Epoch>> ActiveController::HandleChangeMap(rpc::CallHeader header,
                                                       ChangeMapRequest request) {
   CO_TRY(CheckVerified());
   Result<> result = MakeFencedError(header);
-  const auto* declaration = std::get_if<SetDisks>(&request.change);
-  if (IsLiveSender(header) && declaration != nullptr &&
-      CountRequiredGroups(declaration->disks) > draft_.groups.size()) {
-    result = MakeError(ErrorCode::kConflict,
-                       "a disk has data of a map with {} groups, but the cluster has {}",
-                       CountRequiredGroups(declaration->disks), draft_.groups.size());
-  } else if (IsLiveSender(header)) {
+  if (IsLiveSender(header)) {
     result = ApplyMapChange(draft_, header.sender, request, disk_reports_);
     // An attachment raises a disk's write counter to its tick, and the disk waits until that is
     // stored.
-    if (declaration != nullptr) {
+    if (std::holds_alternative<SetDisks>(request.change)) {
       needs_new_tick_ = true;
       next_checkpoint_time_ = loop_.GetTime();
     }

@@ -2,6 +2,7 @@
 
 #include "base/safety_rules.h"
 #include "cluster/disk_reports.h"
+#include "cluster/map_verifier.h"
 #include "runtime/combinators.h"
 
 namespace wutong::cluster {
@@ -28,6 +29,7 @@ bool IsSameDeclaration(const DiskDeclaration& left, const DiskDeclaration& right
 }  // namespace
 
 std::optional<Error> LocalDisks::Entry::GetFailure() const {
+  if (refusal) return refusal;
   if (disk) return (*disk)->GetFailure();
   if (disk.error().code == ErrorCode::kUnavailable) return std::nullopt;
   return disk.error();
@@ -165,7 +167,7 @@ Task<> LocalDisks::ServeDisks(Membership& membership) {
   for (TimePoint check_time = loop.GetTime() + kCheckInterval;;) {
     const bool is_periodic = loop.GetTime() >= check_time;
     if (is_periodic) check_time = loop.GetTime() + kCheckInterval;
-    const bool is_attaching = CheckDisks(loop.GetTime(), is_periodic);
+    const bool is_attaching = CheckDisks(membership.GetMap(), loop.GetTime(), is_periodic);
     SetDisks change{MakeDeclarations()};
     if (std::ranges::equal(change.disks, declarations_, IsSameDeclaration)) {
       co_await check_requested_.WaitUntil(check_time);
@@ -194,7 +196,7 @@ bool LocalDisks::IsDeclaredOnline(uint64_t uuid) const {
   });
 }
 
-bool LocalDisks::CheckDisks(TimePoint now, bool is_periodic) {
+bool LocalDisks::CheckDisks(const ClusterMap& map, TimePoint now, bool is_periodic) {
   bool is_attaching = false;
   for (const auto& [path, entry] : entries_) {
     const bool is_working = entry->IsWorking();
@@ -208,6 +210,15 @@ bool LocalDisks::CheckDisks(TimePoint now, bool is_periodic) {
       DelayAttachment(*entry, now);
     } else if (entry->phase == Phase::kDetached && is_working && now >= entry->next_attach_time &&
                !IsDeclaredOnline(entry->uuid)) {
+      if (const size_t count = CountRequiredGroups((*entry->disk)->GetStatus());
+          count > map.groups.size()) {
+        entry->refusal = MakeError(ErrorCode::kConflict,
+                                   "disk {:?} has data of a later cluster map, with at least {} "
+                                   "groups; the cluster has {}",
+                                   path, count, map.groups.size())
+                             .error();
+        continue;
+      }
       entry->phase = Phase::kDeclared;
       is_attaching = true;
     }

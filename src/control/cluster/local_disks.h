@@ -80,6 +80,7 @@ class LocalDisks {
     int stalled_check_count = 0;
     Duration attach_delay{};
     TimePoint next_attach_time = TimePoint::min();
+    std::optional<Error> refusal;  // Why the disk must not be attached.
 
     std::optional<Error> GetFailure() const;
     bool IsWorking() const { return disk && !GetFailure() && (*disk)->IsMakingProgress(); }
@@ -89,7 +90,7 @@ class LocalDisks {
   std::vector<DiskDeclaration> MakeDeclarations() const;
   bool IsDeclaredOnline(uint64_t uuid) const;
   // Returns whether it has moved a disk to kDeclared.
-  bool CheckDisks(TimePoint now, bool is_periodic);
+  bool CheckDisks(const ClusterMap& map, TimePoint now, bool is_periodic);
   void BeginServices(Membership& membership);
   void EndService(Entry& entry);
   static void DelayAttachment(Entry& entry, TimePoint now);

@@ -1,8 +1,7 @@
 #include "cluster/map_verifier.h"
 
-#include <set>
-
 #include "base/safety_rules.h"
+#include "cluster/disk_reports.h"
 #include "cluster/generation.h"
 #include "cluster/map_lineage.h"
 
@@ -29,11 +28,14 @@ MapChoice ChooseMap(const ClusterMap& current, const ClusterMap& offered) {
 
 }  // namespace
 
+size_t CountRequiredGroups(const DiskStatus& disk) {
+  return disk.groups.empty() ? 0 : disk.groups.back().first + 1;
+}
+
 size_t CountRequiredGroups(const std::vector<DiskDeclaration>& disks) {
   size_t count = 0;
   for (const DiskDeclaration& disk : disks) {
-    if (disk.state != DiskState::kOnline || disk.status.groups.empty()) continue;
-    count = std::max<size_t>(count, disk.status.groups.back().first + 1);
+    if (disk.state == DiskState::kOnline) count = std::max(count, CountRequiredGroups(disk.status));
   }
   return count;
 }
@@ -49,16 +51,46 @@ Result<> MapVerifier::RecordJoin(const JoinRequest& request, TimePoint now) {
                        map->cluster_id, newest.cluster_id);
     }
     ConsiderMap(request, now);
+  } else {
+    for (const DiskDeclaration& disk : request.disks) {
+      if (disk.status.write_counter / kWriteCountPerTick <= initial_tick_)
+        unchanged_disks_.insert(disk.status.uuid);
+    }
+  }
+  if (newer_map_ && !is_newer_map_from_storage_node_ && IsAbandoned(*newer_map_)) {
+    // The nodes ask again, with any map that this one has outranked.
+    newer_map_.reset();
+    requests_.clear();
+    first_request_time_ = now;
   }
   requests_[name] = {now, CountRequiredGroups(request.disks)};
   if (!is_verified_) first_request_time_ = first_request_time_.value_or(now);
   return {};
 }
 
+bool MapVerifier::IsAbandoned(const ClusterMap& map) const {
+  const auto is_rolled_back = [&](DiskId disk) {
+    const uint64_t uuid = stored_.disks.at(disk).uuid;
+    if (!unchanged_disks_.contains(uuid)) return false;
+    const auto record = map.disks.find(disk);
+    return record != map.disks.end() && record->second.uuid == uuid &&
+           record->second.attach_epoch > initial_epoch_;
+  };
+  const auto is_set_rolled_back = [&](const PastWriteSet& set) {
+    return std::ranges::all_of(set.members, is_rolled_back, &PastMember::disk);
+  };
+  return !stored_.groups.empty() && FindLastRestoreEpoch(stored_) <= initial_epoch_ &&
+         std::ranges::all_of(stored_.groups, [&](const GroupRecord& group) {
+           return std::ranges::all_of(group.write_set, is_rolled_back, &Replica::disk) &&
+                  std::ranges::all_of(group.past_write_sets, is_set_rolled_back);
+         });
+}
+
 // Writes are on the disks of storage nodes, so in a conflict only their maps count.
 void MapVerifier::ConsiderMap(const JoinRequest& request, TimePoint now) {
   const ClusterMap& map = request.persisted_map.value();
   const bool is_storage_node = !request.disks.empty();
+  if (!is_storage_node && IsAbandoned(map)) return;
   highest_offered_epoch_ = std::max(highest_offered_epoch_, map.epoch);
   MapChoice choice = ChooseMap(stored_, map);
   if (choice == MapChoice::kOffered && newer_map_) {

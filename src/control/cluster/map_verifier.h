@@ -2,13 +2,16 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 
 #include "cluster/protocol.h"
 
 namespace wutong::cluster {
 
-// The number of groups that a map needs to describe everything on the online ones of `disks`.
+// The number of groups that a map needs to describe everything on a disk, or on the online ones of
+// `disks`.
+size_t CountRequiredGroups(const DiskStatus& disk);
 size_t CountRequiredGroups(const std::vector<DiskDeclaration>& disks);
 
 // Finds out whether the consensus store has lost committed epochs, by comparing its map with those
@@ -20,6 +23,8 @@ class MapVerifier {
       : stored_(stored),
         keyring_(keyring),
         term_id_(term_id),
+        initial_epoch_(stored.epoch),
+        initial_tick_(stored.tick),
         is_verified_(stored.groups.empty()) {}
 
   // Fails with kInvalidArgument if the node belongs to another cluster.
@@ -47,6 +52,9 @@ class MapVerifier {
   };
 
   const ClusterMap& GetNewestMap() const { return newer_map_ ? *newer_map_ : stored_; }
+  // Whether `map` has attached every disk with data since the stored map, although none shows it.
+  // The whole cluster has then been restored from a backup, and `map` does not describe its disks.
+  bool IsAbandoned(const ClusterMap& map) const;
   void ConsiderMap(const JoinRequest& request, TimePoint now);
   // The nodes of the keyring that the newest map lacks, and that have not asked to join.
   std::vector<std::string> ListAbsentNewNodes() const;
@@ -57,7 +65,11 @@ class MapVerifier {
   const ClusterMap& stored_;
   const LocalKeyring* keyring_;
   uint64_t term_id_;
+  Epoch initial_epoch_;  // This and the next are of the stored map, at the start of the term.
+  uint64_t initial_tick_;
   bool is_verified_;
+  // The uuids of the disks whose node's map and write counter show no later attachment.
+  std::set<uint64_t> unchanged_disks_;
   std::map<std::string, Request> requests_;          // The latest of each node.
   std::map<std::string, TimePoint> diverged_nodes_;  // With the time of the latest request.
   std::optional<TimePoint> first_request_time_;

@@ -109,7 +109,7 @@ void AddMapWarnings(const cluster::ClusterStatus& status, std::vector<HealthWarn
          "has data of a later cluster map than the controller's: " +
              DescribeNodes(nodes_beyond_map),
          "start a node that has that map, after 'wutong node rekey' if its key is refused; if none "
-         "has it, stop the listed nodes"});
+         "has it, stop the listed nodes or take out that disk"});
   } else if (status.group_count == 0) {
     warnings.push_back({"CLUSTER_NOT_FORMED", true, "too few nodes with a disk have joined",
                         "join more machines with 'wutong join', up to initial_storage_node_count"});

@@ -116,6 +116,23 @@ TEST_P(MapHistoryTest, IgnoresWorkstationMapOfAbandonedHistory) {
   EXPECT_EQ(saved_map.value().epoch, cluster_.GetLatestMap().epoch);
 }
 
+TEST_P(MapHistoryTest, IgnoresWorkstationThatStartsBeforeRestoredCluster) {
+  const Incarnation writer = RestartWithLog(4);
+  old_state_ = cluster_.GetConsensusState();
+  for (size_t index = 0; index < kWorkstation; ++index) cluster_.Kill(index);
+  ASSERT_TRUE(cluster_.StartAll());
+  const Incarnation abandoned = RestartWithLog(kWorkstation);
+
+  RollBackCluster(old_state_, {});
+  cluster_.Start(kWorkstation);
+  RunFor(10s);
+  for (size_t index = 0; index < kWorkstation; ++index)
+    cluster_.GetNode(index).map_storage = old_storage_;
+  ASSERT_TRUE(cluster_.StartAll());
+  EXPECT_TRUE(HasLog(writer));
+  EXPECT_FALSE(HasLog(abandoned));
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, MapHistoryTest, testing::Range<uint64_t>(1, 6));
 
 }  // namespace
