@@ -7,8 +7,10 @@ namespace {
 
 constexpr Duration kSizePollInterval = 50us;
 
+using Sizes = std::pair<uint64_t, uint64_t>;  // The kernel's and the record's.
+
 // The references to `token` show whether `task` is still running.
-Task<> RunWithToken(Task<> task, std::shared_ptr<uint64_t> /*token*/) { co_await task; }
+Task<> RunWithToken(Task<> task, std::shared_ptr<Sizes> /*token*/) { co_await task; }
 
 }  // namespace
 
@@ -25,7 +27,6 @@ Task<Result<std::vector<Buffer>>> PageFills::ReadPages(const Request& request, I
   }
   const uint64_t end_offset = arguments.offset + arguments.size;
   std::optional<uint64_t> corrected_size;
-  std::optional<uint64_t> kernel_size;
   while (true) {
     std::vector<Buffer> pieces =
         CO_TRY(co_await context_.file_system.Read(arguments.fh, arguments.offset, arguments.size));
@@ -40,40 +41,28 @@ Task<Result<std::vector<Buffer>>> PageFills::ReadPages(const Request& request, I
       }
     } else if (record->IsSizeKnown() || end_offset <= record->GetMinimumSize() ||
                corrected_size == size) {
-      if (corrected_size != size) kernel_size.reset();
       context_.checksums.RecordPages(request.inode, arguments.offset, arguments.size, pieces,
-                                     kernel_size.value_or(record->GetMinimumSize()));
+                                     record->GetMinimumSize());
       co_return pieces;
     }
-    kernel_size = co_await CorrectKernelSize(request, record, end_offset);
+    co_await LowerKernelSize(record);
     corrected_size = record->GetAttributes().status.size;
   }
 }
 
-Task<std::optional<uint64_t>> PageFills::CorrectKernelSize(const Request& request,
-                                                           InodePointer record,
-                                                           uint64_t end_offset) {
-  std::weak_ptr<uint64_t> refreshed_size;  // Of the latest refresh, while it runs.
+// This must not wait for a larger size: Linux 7.3 needs the last page before it raises its own.
+Task<> PageFills::LowerKernelSize(InodePointer record) {
+  std::weak_ptr<Sizes> refreshed_sizes;  // Of the latest refresh, while it runs.
   for (;; co_await Sleep(kSizePollInterval)) {
     co_await context_.cache.WaitForCalls(record->ListCalls(KernelInode::Effect::kRestoresCopy));
     const std::optional<uint64_t> kernel_size =
-        co_await context_.kernel.ReadCachedSize(request.node);
+        co_await context_.kernel.ReadCachedSize(record->GetNode());
     const uint64_t size = record->GetAttributes().status.size;
-    if (!kernel_size || *kernel_size == size) co_return kernel_size;
-    if (const auto latest_size = refreshed_size.lock(); latest_size && *latest_size == size)
-      continue;
-    if (*kernel_size < size) {
-      // Only a fill of the kernel's last page shows that its padded predecessor is not cached.
-      if (end_offset <= *kernel_size || !context_.checksums.IsMappable(request.inode) ||
-          !IsRuleEnabled("growth_before_fill")) {
-        co_return kernel_size;
-      }
-      co_await context_.cache.WaitForReaders(record, record->ListReaders(),
-                                             request.call->thread_id);
-    }
-    const auto token = std::make_shared<uint64_t>(size);
-    refreshed_size = token;
-    refreshes_.Spawn(RunWithToken(context_.cache.RefreshSize(record), token));
+    if (!kernel_size || *kernel_size <= size) co_return;
+    const auto sizes = std::make_shared<Sizes>(*kernel_size, size);
+    if (const auto latest = refreshed_sizes.lock(); latest && *latest == *sizes) continue;
+    refreshed_sizes = sizes;
+    refreshes_.Spawn(RunWithToken(context_.cache.RefreshSize(record), sizes));
   }
 }
 

@@ -4,9 +4,8 @@
 
 namespace wutong::fuse {
 
-// Reads for the kernel's page cache. The kernel pads a short reply with zeros, and a write-back
-// zeroes its page beyond the kernel's size. A reader takes those zeros for data if that size is, or
-// becomes, larger. So the kernel gets the right size before the pages, which are locked until then.
+// Reads for the kernel's page cache. The kernel pads a short reply with zeros, which a reader takes
+// for data up to the kernel's size. So that size is lowered first, while the pages are locked.
 class PageFills {
  public:
   explicit PageFills(HandlerContext& context) : context_(context), refreshes_(context.loop) {}
@@ -16,10 +15,8 @@ class PageFills {
                                               fuse_read_in arguments);
 
  private:
-  // Returns the kernel's size, if that can be read, once pages that end at `end_offset` may be
-  // filled under the record's present size.
-  Task<std::optional<uint64_t>> CorrectKernelSize(const Request& request, InodePointer record,
-                                                  uint64_t end_offset);
+  // Returns when the kernel's size does not exceed the record's, or cannot be read.
+  Task<> LowerKernelSize(InodePointer record);
 
   HandlerContext& context_;
   TaskScope refreshes_;
