@@ -67,6 +67,30 @@ Task<bool> MayBeWriteRollback(Kernel& kernel, InodeRecord& record,
   co_return co_await kernel.ReadWriteCall(thread_id) != WriteCall::kTruncate;
 }
 
+template <typename T>
+bool IsFreedDirectory(HandlerContext& context, const Request& request, const Result<T>& result) {
+  if (result || GetPosixErrno(result.error()) != ESTALE) return false;
+  const InodePointer record = context.policy.inodes.FindRecord(request.node);
+  return record && S_ISDIR(record->GetAttributes().status.mode);
+}
+
+// A process can be in a directory that has been freed, if its call was stalled or if that is its
+// working directory. A retry finds the current path. Otherwise the last attributes must do.
+Task<Result<>> ReplyForFreedDirectory(HandlerContext& context, Request& request,
+                                      const InodeRecord& record) {
+  const ThreadId thread_id = request.call->thread_id;
+  if (context.policy.lookups.CanRetry(thread_id)) {
+    const SystemCall call = co_await context.kernel.ReadSystemCall(thread_id);
+    if (call >= SystemCall::kOpen) context.cache.PrepareRetry(thread_id);
+    if (call >= SystemCall::kPathWalk) co_return MakePosixError(ESTALE);
+  }
+  CO_TRY(co_await context.cache.WaitForEntries(request.node, thread_id));
+  fs::Attributes attributes = record.GetAttributes();
+  attributes.status.link_count = 0;
+  request.SendReply(fuse_attr_out{.attr = ConvertAttributes(attributes)});
+  co_return Result<>{};
+}
+
 }  // namespace
 
 void RecordInodeChange(HandlerContext& context, const Request& request, fs::InodeNumber inode,
@@ -82,13 +106,17 @@ void RecordInodeChange(HandlerContext& context, const Request& request, fs::Inod
 }
 
 Task<Result<>> HandleGetAttributes(HandlerContext& context, Request& request) {
-  const uint32_t flags = request.arguments.ReadStruct<fuse_getattr_in>().getattr_flags;
+  const auto arguments = request.arguments.ReadStruct<fuse_getattr_in>();
   const InodePointer record = context.cache.GetRecord(request.node);
   // A refresh, or its permission check on the root, waits for nothing that could wait for it.
   const bool is_refresh = context.kernel.IsOwnThread(request.header.pid);
   fs::Attributes attributes = record->GetAttributes();
   if (!is_refresh || attributes.inode == 0) {
-    attributes = CO_TRY(co_await context.file_system.GetAttributes(request.inode));
+    const Result<fs::Attributes> result = co_await context.file_system.GetAttributes(request.inode);
+    if (!is_refresh && IsFreedDirectory(context, request, result)) {
+      co_return co_await ReplyForFreedDirectory(context, request, *record);
+    }
+    attributes = CO_TRY(result);
   }
   if (is_refresh) {
     request.SendReply(fuse_attr_out{.attr = ConvertAttributes(attributes)});
@@ -98,9 +126,17 @@ Task<Result<>> HandleGetAttributes(HandlerContext& context, Request& request) {
     CO_TRY(co_await context.cache.WaitForEntries(request.node, request.call->thread_id));
     attributes = CO_TRY(co_await context.file_system.GetAttributes(request.inode));
   }
-  const auto prepared = CO_TRY(co_await context.cache.PrepareAttributes(
-      record, attributes, ReplyKind::kGetAttributes, *request.call));
-  if ((flags & FUSE_GETATTR_FH) != 0) context.cache.RecordReader(record, request.call->thread_id);
+  const auto result = co_await context.cache.PrepareAttributes(
+      record, attributes, ReplyKind::kGetAttributes, *request.call);
+  if (IsFreedDirectory(context, request, result)) {
+    co_return co_await ReplyForFreedDirectory(context, request, *record);
+  }
+  const auto prepared = CO_TRY(result);
+  // This is the only request of a read of cached pages.
+  if ((arguments.getattr_flags & FUSE_GETATTR_FH) != 0) {
+    CO_TRY(context.file_system.CheckHandle(arguments.fh));
+    context.cache.RecordReader(record, request.call->thread_id);
+  }
   SendAttributes(context, request, *record, prepared.attributes,
                  prepared.is_covered ? ChooseAttributeTimeout(prepared.attributes) : 0ns);
   co_return Result<>{};
@@ -142,7 +178,9 @@ Task<Result<>> HandleGetExtendedAttribute(HandlerContext& context, Request& requ
   const uint32_t buffer_size = request.arguments.ReadStruct<fuse_getxattr_in>().size;
   const std::string name = request.arguments.ReadName();
   if (name == kCapabilityAttribute) co_return MakePosixError(ENODATA);
-  const auto values = CO_TRY(co_await context.file_system.GetExtendedAttributes(inode));
+  auto result = co_await context.file_system.GetExtendedAttributes(inode);
+  if (IsFreedDirectory(context, request, result)) co_return MakePosixError(ENODATA);
+  const auto values = CO_TRY(std::move(result));
   // The kernel caches an ACL, or its absence, until it next requests the attributes.
   if (name.starts_with(XATTR_SYSTEM_PREFIX)) {
     context.policy.inodes.RecordGrant(*context.cache.GetRecord(request.node), /*has_timeout=*/false,

@@ -99,6 +99,8 @@ RequestDispatcher::RequestDispatcher(EventLoop& loop, fs::FileSystem& file_syste
   for (const auto& [opcode, name] : kOpcodeNames) {
     request_counts_[opcode] = GetRequestCounter(loop, name);
   }
+  // A move would turn a queued revalidation of the old name into a successful one of the new name.
+  if (kernel.GetFeatures().reads_lookup_names_late) context_.policy.nodes.DisableMoves();
   tasks_.Spawn(AbortKilledCallers());
 }
 
@@ -196,6 +198,7 @@ Task<> RequestDispatcher::RunRequest(DeviceMessage message) {
     Log(LogLevel::kError, "FUSE request failed: opcode={} path={:?}: {}", request.header.opcode,
         context_.file_system.DescribePath(request.inode), result.error().message);
   }
+  if (GetPosixErrno(result.error()) == ESTALE) policy.lookups.RecordStaleReply(thread_id);
   request.SendError(GetPosixErrno(result.error()));
 }
 

@@ -12,6 +12,8 @@ namespace wutong::fuse {
 struct KernelFeatures {
   bool supports_entry_expiry = false;
   bool supports_direct_mappings = false;  // A handle that bypasses the page cache can be mapped.
+  // A LOOKUP that revalidates an entry has the name that the entry has when the request is read.
+  bool reads_lookup_names_late = false;
 };
 
 // The two fields of one timeout in a reply.

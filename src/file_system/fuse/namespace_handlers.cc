@@ -1,6 +1,7 @@
 #include <cstdio>
 
 #include "base/safety_rules.h"
+#include "fuse/expected_directories.h"
 #include "fuse/metadata_handlers.h"
 #include "fuse/policy/timeouts.h"
 #include "fuse/replies.h"
@@ -31,22 +32,24 @@ NodeIdTable::NodeList FindKernelNodes(HandlerContext& context, Request& request,
   return nodes;
 }
 
-// The kernel would mark the directory that it has looked up as removed, and detach its mounts.
-void ExpectRemovedNodes(HandlerContext& context, Request& request,
-                        const NodeIdTable::NodeList& nodes) {
-  if (!context.policy.lookups.CanRetry(request.call->thread_id)) return;
-  for (const FuseNodeId node : nodes) {
+NodeIdTable::NodeList SelectDirectories(HandlerContext& context, NodeIdTable::NodeList nodes) {
+  const auto is_file = [&context](FuseNodeId node) {
     const InodePointer record = context.policy.inodes.FindRecord(node);
-    if (!record || S_ISDIR(record->GetAttributes().status.mode)) {
-      request.caller.expected_removals.push_back(context.policy.nodes.ResolveNode(node));
-    }
-  }
+    return record && !S_ISDIR(record->GetAttributes().status.mode);
+  };
+  nodes.erase(std::remove_if(nodes.begin(), nodes.end(), is_file), nodes.end());
+  return nodes;
 }
 
-// Call before ESTALE is sent to a rename or a removal.
-void PrepareRetry(HandlerContext& context, const Request& request, const Error& error) {
-  if (GetPosixErrno(error) != ESTALE || request.caller.expected_removals.empty()) return;
-  context.cache.PrepareRetry(request.call->thread_id);
+// The kernel moves the entry of `node` to `key`, which now names `inode`. A later lookup that took
+// this for a peer's change would make the kernel drop the entry, and the mounts below it.
+void RecordMovedNode(CachePolicy& policy, FuseNodeId node, fs::InodeNumber inode,
+                     const EntryKey& key) {
+  policy.nodes.RecordRename(node, key);
+  const InodePointer record = policy.inodes.FindRecord(node);
+  if (!record || !S_ISDIR(record->GetAttributes().status.mode)) return;
+  if (record->granted_key_hash) record->granted_key_hash = key.ComputeHash();
+  if (record->naming_count && policy.nodes.ResolveNode(node) == inode) ++*record->naming_count;
 }
 
 // `inode`, which may be 0, has lost a name. The kernel takes that link from one of `nodes`.
@@ -58,7 +61,8 @@ void RecordLostLink(HandlerContext& context, const Request& request, fs::InodeNu
   }
   if (request.status.is_abandoned) return;
   for (const FuseNodeId node : nodes) {
-    if (policy.nodes.ResolveNode(node) != inode && IsRuleEnabled("removed_directories")) {
+    if (policy.nodes.ResolveNode(node) != inode && request.header.opcode != FUSE_UNLINK &&
+        IsRuleEnabled("removed_directories")) {
       policy.nodes.RetireNode(node);
     }
     context.cache.InvalidateAttributes(node);
@@ -90,14 +94,18 @@ std::shared_ptr<CachedEntry> RecordNameChange(HandlerContext& context, const Req
   return policy.entries.RecordChange(key, parent, child, request.call, now);
 }
 
-Task<Result<>> HandleLookup(HandlerContext& context, Request& request) {
+namespace {
+
+// Returns false, without a reply, if the name's inode was freed while the lookup was stalled.
+Task<Result<bool>> TryLookup(HandlerContext& context, Request& request, const EntryKey& key) {
   CachePolicy& policy = context.policy;
-  const EntryKey key{request.node, request.arguments.ReadName()};
   LookupPolicy::Lookup lookup{request.call->thread_id, key, policy.lookups.GetTime()};
   Result<fs::Entry> entry;
   LookupPolicy::Decision decision{};
   while (true) {
     entry = co_await context.file_system.Lookup(request.inode, key.name);
+    // A freed directory has no entries.
+    if (!entry && GetPosixErrno(entry.error()) == ESTALE) entry = fs::Entry();
     if (entry) context.cache.ObserveNaming(entry->attributes);
     lookup.suspect_entry_time = context.cache.GetSuspectEntryTime();
     const std::shared_ptr<CachedEntry> cached = policy.entries.FindEntry(key);
@@ -124,21 +132,40 @@ Task<Result<>> HandleLookup(HandlerContext& context, Request& request) {
   if (decision.kind == DecisionKind::kAbsent) {
     if (entry->attributes.inode == 0) reply.entry_timeout = entry_timeout;
     SendEntry(context, request, reply);
-    co_return Result<>{};
+    co_return true;
   }
   const InodePointer& record = reply.record =
       context.cache.GetRecord(decision.node, Presence::kUnknown);
   if (!record->name_lock_time) record->name_lock_time = policy.lookups.GetTime();
   record->RecordCall(request.call, KernelInode::Effect::kNone);
-  const auto [attributes, is_covered] = CO_TRY(co_await context.cache.PrepareAttributes(
-      record, entry->attributes, ReplyKind::kLookup, *request.call));
+  const auto prepared = co_await context.cache.PrepareAttributes(record, entry->attributes,
+                                                                 ReplyKind::kLookup, *request.call);
+  if (!prepared) policy.nodes.RecordForget(decision.node, 1);
+  if (!prepared && GetPosixErrno(prepared.error()) == ESTALE) co_return false;
+  const auto [attributes, is_covered] = CO_TRY(prepared);
   reply.attributes = attributes;
   const bool is_attempt = decision.kind == DecisionKind::kMoveAttempt;
   if (is_covered && !is_attempt) reply.attribute_timeout = ChooseAttributeTimeout(attributes);
   // A thread that allocates the inode can sleep before it starts the timeout.
   if (is_covered && (record->lookup_count > 0 || is_attempt)) reply.entry_timeout = entry_timeout;
+  // A repeated rename might have to wait for that timeout.
+  if (!is_attempt && policy.lookups.HasRetryInProgress()) reply.entry_timeout = 0ns;
   SendEntry(context, request, reply);
-  co_return Result<>{};
+  co_return true;
+}
+
+}  // namespace
+
+Task<Result<>> HandleLookup(HandlerContext& context, Request& request) {
+  const EntryKey key{request.node, request.arguments.ReadName()};
+  for (;;) {
+    if (CO_TRY(co_await TryLookup(context, request, key))) co_return Result<>{};
+    // Bounds the rate of attempts if the entry and the inode disagree because of damage.
+    co_await Sleep(1ms);
+    if (request.status.is_abandoned) co_return MakePosixError(EINTR);
+    context.policy.lookups.RecordRequest(request.call, LookupPolicy::RequestKind::kLookup,
+                                         request.node, context.loop.GetTime());
+  }
 }
 
 Task<Result<>> HandleMakeInode(HandlerContext& context, Request& request) {
@@ -196,17 +223,17 @@ Task<Result<>> HandleRemove(HandlerContext& context, Request& request) {
   request.status.follows_own_lookup = is_unlink && !context.policy.entries.FindEntry(key);
   RecordKernelCheck(context, request, request.node);
   const NodeIdTable::NodeList nodes = FindKernelNodes(context, request, key);
+  ExpectedDirectories expected(context, request);
   // If the caller has used an entry that has expired since, its retry looks the name up.
   if (!is_unlink) {
-    ExpectRemovedNodes(context, request,
-                       nodes.empty() ? NodeIdTable::NodeList{FuseNodeId::kNone} : nodes);
+    expected.ExpectRemoval(key, nodes.empty() ? NodeIdTable::NodeList{FuseNodeId::kNone}
+                                              : SelectDirectories(context, nodes));
   }
-  const Result<fs::InodeNumber> inode = co_await RunWithPrivileges(context, request, [&] {
+  const Result<fs::InodeNumber> inode = co_await expected.RunChange([&] {
     return is_unlink
                ? context.file_system.Unlink(request.inode, key.name, &request.status)
                : context.file_system.RemoveDirectory(request.inode, key.name, &request.status);
   });
-  if (!inode) PrepareRetry(context, request, inode.error());
   RecordNameChange(context, request, key, CO_TRY(inode));
   RecordLostLink(context, request, *inode, nodes);
   request.SendReply();
@@ -232,16 +259,21 @@ Task<Result<>> HandleRename(HandlerContext& context, Request& request) {
   const NodeIdTable::NodeList source_nodes = FindKernelNodes(context, request, source);
   const NodeIdTable::NodeList target_nodes = FindKernelNodes(context, request, target);
   const bool may_retry = policy.lookups.CanRetry(request.call->thread_id);
-  if (!is_exchange) ExpectRemovedNodes(context, request, target_nodes);
+  ExpectedDirectories expected(context, request);
+  expected.ExpectSource(source, SelectDirectories(context, source_nodes));
+  if (is_exchange) {
+    expected.ExpectExchangedTarget(target, SelectDirectories(context, target_nodes));
+  } else {
+    expected.ExpectRemoval(target, SelectDirectories(context, target_nodes));
+  }
   // The kernel checks write permission on a directory that changes its parent.
   if (source_nodes.size() == 1) RecordKernelCheck(context, request, source_nodes.front(), false);
   if (target_nodes.size() == 1 && is_exchange) {
     RecordKernelCheck(context, request, target_nodes.front(), false);
   }
 
-  const Result<fs::RenameOutcome> result = co_await RunWithPrivileges(
-      context, request, [&] { return context.file_system.Rename(rename, &request.status); });
-  if (!result) PrepareRetry(context, request, result.error());
+  const Result<fs::RenameOutcome> result = co_await expected.RunChange(
+      [&] { return context.file_system.Rename(rename, &request.status); });
   if (!result && GetPosixErrno(result.error()) == ENOENT && !target_nodes.empty() && may_retry) {
     // After ENOENT, Linux 6.12 drops both entries, and detaches the mounts on the one that
     // exists. The retry fails in a lookup instead.
@@ -263,7 +295,7 @@ Task<Result<>> HandleRename(HandlerContext& context, Request& request) {
     RecordInodeChange(context, request, inode, FuseNodeId{inode});
     if (request.status.is_abandoned) return;
     for (const FuseNodeId node : nodes) policy.nodes.ForgetPlacement(node);
-    if (nodes.size() == 1) policy.nodes.RecordRename(nodes.front(), key);
+    if (nodes.size() == 1) RecordMovedNode(policy, nodes.front(), inode, key);
     if (entry == nullptr) return;
     policy.entries.RecordMove(*entry, key);
     if (policy.nodes.ResolveNode(entry->node) != inode ||

@@ -39,7 +39,8 @@ constexpr int kPathWalkCalls[] = {
     SYS_newfstatat, SYS_statx, SYS_faccessat, SYS_faccessat2,
     SYS_readlinkat, SYS_fchmodat, SYS_fchownat, SYS_utimensat, SYS_truncate, SYS_chdir, SYS_execve,
     SYS_statfs, SYS_getxattr, SYS_lgetxattr, SYS_listxattr, SYS_llistxattr, SYS_inotify_add_watch,
-    SYS_mount};
+    SYS_mount, SYS_open_tree, SYS_chroot, SYS_execveat, SYS_connect, SYS_name_to_handle_at,
+    SYS_setxattr, SYS_lsetxattr, SYS_removexattr, SYS_lremovexattr};
 constexpr int kOpenCalls[] = {
 #ifdef SYS_open
     SYS_open, SYS_creat,
@@ -49,7 +50,7 @@ constexpr int kNameChangeCalls[] = {
 #ifdef SYS_mkdir
     SYS_mkdir, SYS_mknod, SYS_symlink, SYS_link, SYS_unlink, SYS_rmdir,
 #endif
-    SYS_mkdirat, SYS_mknodat, SYS_symlinkat, SYS_linkat, SYS_unlinkat, SYS_bind};
+    SYS_mkdirat, SYS_mknodat, SYS_symlinkat, SYS_linkat, SYS_unlinkat};
 constexpr int kRenameCalls[] = {
 #ifdef SYS_rename
     SYS_rename,
@@ -113,6 +114,8 @@ bool AreAllThreadsVisible() {
 
 bool HasFatalSignal(std::string_view status) {
   const uint64_t pending = ParseMask(status, "SigPnd") | ParseMask(status, "ShdPnd");
+  // A debugger can discard any other signal.
+  if (ParseMask(status, "TracerPid") != 0) return (pending & GetSignalBit(SIGKILL)) != 0;
   const uint64_t harmless = ParseMask(status, "SigBlk") | ParseMask(status, "SigIgn") |
                             ParseMask(status, "SigCgt") | kNonFatalSignals;
   return (pending & ~harmless) != 0;
@@ -160,7 +163,8 @@ std::vector<ThreadId> ListAncestors(ThreadId thread_id) {
 }
 
 ThreadState ReadThreadState(ThreadId thread_id) {
-  if (!ReadProcessFile(thread_id, "status").contains("\nState:\tR")) return {};
+  const std::string status = ReadProcessFile(thread_id, "status");
+  if (!status.contains("\nState:\tR")) return {.is_blocked = status.contains("\nState:\tD")};
   const std::string statistics = ReadProcessFile(thread_id, "schedstat");
   int64_t nanoseconds = 0;
   std::from_chars(statistics.data(), statistics.data() + statistics.size(), nanoseconds);

@@ -148,10 +148,10 @@ Task<> ModelKernel::ApplyAttributes(Thread& thread, ModelInode& inode, fuse_attr
 }
 
 Task<Result<fuse_attr>> ModelKernel::RequestAttributes(Thread& thread, ModelInode& inode,
-                                                       uint32_t flags) {
+                                                       fuse_getattr_in arguments) {
   const uint64_t version = version_;
-  const auto reply = DecodeReply<fuse_attr_out>(CO_TRY(co_await SendRequest(
-      thread, FUSE_GETATTR, inode.node, EncodeArguments(fuse_getattr_in{flags}))));
+  const auto reply = DecodeReply<fuse_attr_out>(
+      CO_TRY(co_await SendRequest(thread, FUSE_GETATTR, inode.node, EncodeArguments(arguments))));
   co_await PreemptThread(thread);
   co_await ApplyAttributes(thread, inode, reply.attr,
                            reply.attr_valid * 1s + reply.attr_valid_nsec * 1ns, version);

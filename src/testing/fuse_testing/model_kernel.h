@@ -76,7 +76,8 @@ class ModelKernel final : public Kernel {
   Task<> ApplyAttributes(Thread& thread, ModelInode& inode, fuse_attr attributes, Duration timeout,
                          uint64_t version);
   // fuse_do_getattr. Returns the attributes of the reply, even if they were discarded.
-  Task<Result<fuse_attr>> RequestAttributes(Thread& thread, ModelInode& inode, uint32_t flags = 0);
+  Task<Result<fuse_attr>> RequestAttributes(Thread& thread, ModelInode& inode,
+                                            fuse_getattr_in arguments = {});
   TimePoint ComputeExpiry(Duration timeout) const;
   static Task<> DropInodePages(ModelInode& inode, uint64_t offset = 0, uint64_t size = 0);
 

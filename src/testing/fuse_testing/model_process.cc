@@ -55,9 +55,10 @@ template <typename Operation>
 std::invoke_result_t<Operation, bool> ModelProcess::RunSystemCall(SystemCall call,
                                                                   Operation operation) {
   thread_.system_call = call;
+  thread_.state.is_blocked = true;
   auto result = co_await operation(false);
   if (!result && GetPosixErrno(result.error()) == ESTALE) result = co_await operation(true);
-  thread_.state.is_runnable = false;
+  thread_.state.is_runnable = thread_.state.is_blocked = false;
   co_return result;
 }
 
@@ -179,11 +180,11 @@ Task<Result<fuse_attr>> ModelProcess::GetPathStatus(std::string path) {
       });
 }
 
-Task<Result<fuse_attr>> ModelProcess::GetStatus(InodePointer inode, uint32_t getattr_flags) {
+Task<Result<fuse_attr>> ModelProcess::GetStatus(InodePointer inode, fuse_getattr_in arguments) {
   if (!inode->has_invalid_size && inode->expiry >= kernel_.GetLoop().GetTime()) {
     co_return inode->attributes;
   }
-  co_return co_await kernel_.RequestAttributes(thread_, *inode, getattr_flags);
+  co_return co_await kernel_.RequestAttributes(thread_, *inode, arguments);
 }
 
 Task<Result<>> ModelProcess::SetAttributes(std::string path, fuse_setattr_in changes) {
@@ -307,7 +308,7 @@ Task<> ModelProcess::CloseFile(Descriptor file) {
 // fuse_cache_read_iter and filemap_read.
 Task<Result<std::string>> ModelProcess::ReadPage(Descriptor file, uint64_t offset) {
   ModelInode& inode = *file.inode;
-  CO_TRY(co_await GetStatus(file.inode, FUSE_GETATTR_FH));
+  CO_TRY(co_await GetStatus(file.inode, {.getattr_flags = FUSE_GETATTR_FH, .fh = file.handle}));
   if (offset >= inode.attributes.size) co_return "";
   const uint64_t page_offset = offset - offset % Buffer::kPageSize;
   const auto [position, is_new] =

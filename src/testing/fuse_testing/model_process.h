@@ -25,7 +25,7 @@ class ModelProcess {
   // Like an open with O_PATH, or the mount point of a nested mount.
   Task<Result<EntryPointer>> ResolvePath(std::string path);
   Task<Result<fuse_attr>> GetPathStatus(std::string path);
-  Task<Result<fuse_attr>> GetStatus(InodePointer inode, uint32_t getattr_flags = 0);
+  Task<Result<fuse_attr>> GetStatus(InodePointer inode, fuse_getattr_in arguments = {});
   // Sets the fields of `changes` that its `valid` selects.
   Task<Result<>> SetAttributes(std::string path, fuse_setattr_in changes);
 

@@ -21,6 +21,7 @@ struct Call {
   State state = State::kUnanswered;
   TimePoint apply_time;  // With kApplied: an upper bound.
   std::optional<Duration> first_cpu_time;
+  bool is_thread_blocked = false;  // As last read from /proc.
   bool has_thread_exited = false;
 };
 using CallPointer = std::shared_ptr<Call>;

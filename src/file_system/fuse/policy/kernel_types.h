@@ -29,6 +29,7 @@ struct EntryKey {
 struct ThreadState {
   bool is_runnable = false;  // Otherwise the thread sleeps, is stopped or has exited.
   Duration cpu_time{};       // Set if `is_runnable`.
+  bool is_blocked = false;   // It sleeps uninterruptibly, as it does on a lock of the kernel.
   bool has_exited = false;
 };
 

@@ -39,6 +39,7 @@ void LookupPolicy::RecordRequest(const CallPointer& call, RequestKind kind, Fuse
                                  TimePoint now) {
   Thread& thread = threads_[call->thread_id];
   thread.request_time = now;
+  thread.idle_probe.reset();
   thread.retry_call = thread.retry == RetryState::kNone ? nullptr : call;
   thread.requests = {kind, thread.requests[0]};
   if (auto& attempt = thread.attempt;
@@ -218,18 +219,37 @@ void LookupPolicy::RecordRetry(ThreadId thread_id, std::optional<EntryKey> absen
   thread.absent_key = std::move(absent_key);
 }
 
-void LookupPolicy::RemoveIdleThreads(const CallTable& calls, TimePoint now) {
+void LookupPolicy::RecordStaleReply(ThreadId thread_id) {
+  const auto thread = threads_.find(thread_id);
+  if (thread != threads_.end()) thread->second.may_be_in_retry = true;
+}
+
+void LookupPolicy::RemoveIdleThreads(CallTable& calls, TimePoint now) {
   for (auto item = threads_.begin(); item != threads_.end();) {
     auto& [thread_id, thread] = *item;
-    if (calls.HasCalls(thread_id)) thread.request_time = now;
-    if (thread.retry == RetryState::kAtLastName &&
-        now > thread.request_time + kMaxLastNameIdleTime) {
-      SetRetryState(thread, RetryState::kPastLastName);
-    }
-    const bool is_idle = now > thread.request_time + kMaxIdleTime;
+    const bool is_idle = UpdateIdleState(thread_id, thread, calls, now);
     if (is_idle) SetRetryState(thread, RetryState::kNone);
     item = is_idle ? threads_.erase(item) : std::next(item);
   }
+}
+
+// Returns whether the thread's last call has ended. A retry sends no request for as long as it
+// waits for a kernel lock that a stalled call holds.
+bool LookupPolicy::UpdateIdleState(ThreadId thread_id, Thread& thread, CallTable& calls,
+                                   TimePoint now) {
+  if (thread.idle_probe) {
+    thread.request_time = now;
+    return thread.idle_probe->IsApplied() &&
+           !std::exchange(thread.idle_probe, nullptr)->is_thread_blocked;
+  }
+  if (calls.HasCalls(thread_id)) thread.request_time = now;
+  if (thread.retry == RetryState::kAtLastName && now > thread.request_time + kMaxLastNameIdleTime) {
+    SetRetryState(thread, RetryState::kPastLastName);
+  }
+  if (now <= thread.request_time + kMaxIdleTime) return false;
+  if (!thread.may_be_in_retry && !thread.attempt) return true;
+  thread.idle_probe = calls.ObserveThread(thread_id, now);
+  return false;
 }
 
 void LookupPolicy::SetRetryState(Thread& thread, RetryState state) {

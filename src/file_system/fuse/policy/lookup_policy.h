@@ -61,10 +61,12 @@ class LookupPolicy {
   bool CanRetry(ThreadId thread_id) const;
   // The retry of a rename finds `absent_key` absent, as it has been during the call.
   void RecordRetry(ThreadId thread_id, std::optional<EntryKey> absent_key);
+  // Call for each ESTALE, which may use up the only retry of the thread's call.
+  void RecordStaleReply(ThreadId thread_id);
   // While this holds, no directory may have an attribute timeout.
   bool HasRetryInProgress() const { return retry_count_ > 0; }
 
-  void RemoveIdleThreads(const CallTable& calls, TimePoint now);
+  void RemoveIdleThreads(CallTable& calls, TimePoint now);
   bool IsEmpty() const { return threads_.empty(); }
 
  private:
@@ -104,6 +106,7 @@ class LookupPolicy {
     std::optional<EntryKey> absent_key;
     CallPointer retry_call;  // The latest. CallTable keeps it until it is applied.
     std::optional<MoveAttempt> attempt;
+    CallPointer idle_probe;  // Shows whether the thread is still blocked in its system call.
   };
 
   Hazard FindHazard(const Lookup& lookup, const PastLookup* source,
@@ -113,6 +116,7 @@ class LookupPolicy {
                                     bool has_source);
   Decision::Kind PlaceDirectory(const Thread& thread, const Lookup& lookup,
                                 NodeIdTable::Placement placement, TimePoint now) const;
+  bool UpdateIdleState(ThreadId thread_id, Thread& thread, CallTable& calls, TimePoint now);
   void AdvanceRetry(Thread& thread, Decision::Kind kind);
   void SetRetryState(Thread& thread, RetryState state);
 

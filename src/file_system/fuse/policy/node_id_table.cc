@@ -45,7 +45,7 @@ NodeIdTable::Placement NodeIdTable::FindPlacement(fs::InodeNumber directory,
     } else if (node.state == State::kPlaced) {
       kind = node.key_hash == static_cast<uint32_t>(key.ComputeHash()) ? kInPlace : kCertain;
     }
-    if (kind <= best.kind) best = {kind, id};
+    if (kind <= best.kind && (allows_moves_ || kind == kInPlace)) best = {kind, id};
   }
   const bool is_own_node_free = best.kind == kImpossible && !nodes_.contains(own_node);
   return is_own_node_free || !IsRuleEnabled("directory_aliases") ? Placement{kCertain, own_node}

@@ -37,6 +37,8 @@ class NodeIdTable {
   NodeList ListNodes(fs::InodeNumber inode) const;
   FuseNodeId CreateAlias(fs::InodeNumber inode);
 
+  // From now on, a directory that the kernel has under another name gets an alias.
+  void DisableMoves() { allows_moves_ = false; }
   Placement FindPlacement(fs::InodeNumber directory, const EntryKey& key) const;
   // Adds a kernel reference to a directory or an alias, which RecordForget ends. An uncertain
   // placement lasts until ConfirmPlacement.
@@ -69,6 +71,7 @@ class NodeIdTable {
   boost::unordered_flat_map<fs::InodeNumber, std::vector<FuseNodeId>> aliases_;
   boost::unordered_flat_map<FuseNodeId, fs::InodeNumber> inodes_by_alias_;
   uint64_t alias_count_ = 0;
+  bool allows_moves_ = true;
 };
 
 }  // namespace wutong::fuse

@@ -1,0 +1,72 @@
+#include "fuse/expected_directories.h"
+
+namespace wutong::fuse {
+namespace {
+
+constexpr Duration kExpiryPollInterval = 10ms;
+
+}  // namespace
+
+void ExpectedDirectories::ExpectRemoval(const EntryKey& key, const NodeIdTable::NodeList& nodes) {
+  const ThreadId thread_id = request_.call->thread_id;
+  // The lookups of invisible threads cannot be told apart.
+  if (thread_id == ThreadId::kInvisible) return;
+  for (const FuseNodeId node : nodes) {
+    // A retry uses no cached entry.
+    if (may_retry_ || node == context_.policy.lookups.FindLookedUpNode(thread_id, key)) {
+      request_.caller.expected_removals.push_back(context_.policy.nodes.ResolveNode(node));
+    }
+  }
+}
+
+void ExpectedDirectories::ExpectSource(const EntryKey& key, const NodeIdTable::NodeList& nodes) {
+  request_.caller.expected_source = PrepareMove(key, nodes);
+}
+
+void ExpectedDirectories::ExpectExchangedTarget(const EntryKey& key,
+                                                const NodeIdTable::NodeList& nodes) {
+  is_exchange_ = true;
+  if (const auto inode = PrepareMove(key, nodes)) request_.caller.expected_removals = {*inode};
+}
+
+std::optional<fs::InodeNumber> ExpectedDirectories::PrepareMove(
+    const EntryKey& key, const NodeIdTable::NodeList& nodes) {
+  if (nodes.empty()) return std::nullopt;
+  // The kernel revalidates an entry without the directory's lock.
+  grant_suspensions_.push_back(context_.policy.entries.SuspendGrants(key.parent));
+  if (may_retry_) return nodes.size() == 1 ? context_.policy.nodes.ResolveNode(nodes.front()) : 0;
+  const std::shared_ptr<CachedEntry> entry = context_.policy.entries.FindEntry(key);
+  if (!entry || entry->node == FuseNodeId::kNone) return std::nullopt;
+  moved_entries_.push_back(entry);
+  return context_.policy.nodes.ResolveNode(entry->node);
+}
+
+bool ExpectedDirectories::IsMismatch(const Error& error) const {
+  return GetPosixErrno(error) == ESTALE &&
+         (request_.caller.expected_source || !request_.caller.expected_removals.empty());
+}
+
+Task<Result<>> ExpectedDirectories::ResolveMismatch() {
+  fs::Caller& caller = request_.caller;
+  if (may_retry_) {
+    context_.cache.PrepareRetry(request_.call->thread_id);
+    co_return MakePosixError(ESTALE);
+  }
+  if (!moved_entries_.empty()) {
+    for (const std::shared_ptr<CachedEntry>& entry : moved_entries_) {
+      while (entry->MayBeValid(context_.loop.GetTime())) co_await Sleep(kExpiryPollInterval);
+    }
+    moved_entries_.clear();
+    caller.expected_source.reset();
+    if (is_exchange_) caller.expected_removals.clear();
+    co_return {};
+  }
+  const Result<fs::Attributes> attributes =
+      co_await context_.file_system.GetAttributes(caller.expected_removals.back());
+  if (!attributes && GetPosixErrno(attributes.error()) != ESTALE) CO_TRY(attributes);
+  if (attributes && attributes->status.link_count > 0) co_return MakePosixError(EBUSY);
+  caller.expected_removals.pop_back();
+  co_return {};
+}
+
+}  // namespace wutong::fuse
