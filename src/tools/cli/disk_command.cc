@@ -131,7 +131,7 @@ void AddDiskCommands(CLI::App& app) {
                  "Return once it has no replicas and no group is degraded");
   AddPathCommand(*disk.add_subcommand("undrain", "Let a drained disk store replicas again"),
                  std::bind_front(SetDraining, "undrain-disk"));
-  AddPathCommand(*disk.add_subcommand("remove", "Close a drained or failed disk; erases nothing"),
+  AddPathCommand(*disk.add_subcommand("remove", "Close a drained, failed or stalled disk; erases nothing"),
                  RemoveDisk);
 }
 
