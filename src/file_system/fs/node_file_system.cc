@@ -35,12 +35,16 @@ class SharedDiskFileSystem final : public NodeFileSystem {
   Incarnation GetAwaitedIncarnation() const override { return runner_.GetAwaitedIncarnation(); }
   void SetKernelCache(KernelCache* cache) override { runner_.SetKernelCache(cache); }
 
-  Task<> Synchronize() override {
-    std::ignore = co_await runner_.Run<void>([](Session& session) -> Task<Result<>> {
-      std::ignore = co_await session.write_back.FlushAll();  // A failure has been logged.
+  Task<Result<>> Synchronize() override {
+    return runner_.Run<void>([](Session& session) -> Task<Result<>> {
+      Result<> result = co_await session.write_back.FlushAll();
       co_await session.log.Checkpoint();
-      co_return {};
+      co_return result;
     });
+  }
+
+  bool HasUnflushedFiles() const override {
+    return std::ranges::any_of(runner_.GetOpenFiles().ListFiles(), &OpenFile::NeedsFlush);
   }
 
   Task<Result<InterruptedWritesPage>> ListInterruptedWrites(InterruptedWritesQuery query) override {

@@ -53,7 +53,9 @@ class NodeFileSystem : public FileSystem {
   virtual void Detach() = 0;
   virtual Task<Result<>> ApplyRepairs(std::vector<Repair> repairs) = 0;
   // Makes all buffered data durable and writes the log home; for an orderly stop.
-  virtual Task<> Synchronize() = 0;
+  // Fails if the changes of an open file have been dropped.
+  virtual Task<Result<>> Synchronize() = 0;
+  virtual bool HasUnflushedFiles() const = 0;
   // Lists the files that have a stored change, and whose writers ended without a successful close.
   // They may be incomplete. Omits those that have been deleted since.
   virtual Task<Result<InterruptedWritesPage>> ListInterruptedWrites(

@@ -15,6 +15,8 @@ namespace wutong::daemon {
 
 // In a node's runtime directory.
 inline constexpr const char* kPidFile = "pid";
+// Exists from the start of an orderly stop until the writes to open files are durable.
+inline constexpr const char* kUnsavedWritesFile = "unsaved-writes";
 inline constexpr const char* kLogFile = "log";
 inline constexpr const char* kAdminSocketFile = "admin.sock";
 

@@ -26,16 +26,22 @@ Task<Result<monitor::Json>> AddMount(AdminContext context, monitor::Json request
   co_return monitor::Json();
 }
 
-Task<Result<monitor::Json>> RemoveMount(AdminContext context, monitor::Json /*request*/) {
-  CO_TRY(context.mount.Unmount());
-  co_return monitor::Json();
-}
-
 Task<Result<monitor::Json>> Synchronize(AdminContext context, monitor::Json /*request*/) {
-  if (co_await RunWithTimeout(context.node.Synchronize(), kSynchronizeTimeout))
+  if (std::optional<Result<>> result =
+          co_await RunWithTimeout(context.node.Synchronize(), kSynchronizeTimeout)) {
+    CO_TRY(*std::move(result));
     co_return monitor::Json();
+  }
   co_return MakeError(ErrorCode::kTimeout, "data is still not durable after {} s",
                       kSynchronizeTimeout / 1s);
+}
+
+// The synchronization starts at once, while the files that the unmount closes are still open.
+Task<Result<monitor::Json>> RemoveMount(AdminContext context, monitor::Json request) {
+  CO_TRY(context.mount.Unmount());
+  const Result<monitor::Json> result = co_await Synchronize(context, std::move(request));
+  co_return result ? monitor::Json()
+                   : monitor::Json{{"flush_error", DescribeError(result.error())}};
 }
 
 Task<Result<monitor::Json>> ApplyChange(node::Node& node, cluster::OperatorChange change) {

@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 #include <sys/mman.h>
 #include <sys/resource.h>
+#include <sys/stat.h>
 #include <systemd/sd-daemon.h>
 
 #include <csignal>
@@ -144,14 +145,19 @@ Task<> WaitForInterrupt(real_runtime::RealEventLoop& loop) {
   co_await loop.WaitForSignal({SIGINT});
 }
 
-Task<> LeaveCluster(node::Node& node, etcd::EtcdSupervisor* etcd) {
+Task<> LeaveCluster(node::Node& node, etcd::EtcdSupervisor* etcd, host::Path marker_path) {
+  if (node.GetFileSystem().HasUnflushedFiles()) {
+    mknod(marker_path.c_str(), S_IFREG | 0644, 0);
+    if (co_await node.Synchronize()) unlink(marker_path.c_str());
+  }
   if (etcd != nullptr) co_await etcd->HandOverLeadership();
   co_await node.Leave(/*waits_for_replicas=*/true);
 }
 
 Task<Result<>> ServeUntilStopped(real_runtime::RealEventLoop& loop, node::Node& node,
                                  NodeMount& mount, etcd::EtcdSupervisor* etcd,
-                                 std::chrono::seconds stop_timeout) {
+                                 std::chrono::seconds stop_timeout, host::Path marker_path) {
+  unlink(marker_path.c_str());
   if (std::optional<Error> failure =
           co_await RunUntil(node.WaitForFailure(), WaitForStopSignal(loop))) {
     co_return std::unexpected(*std::move(failure));
@@ -160,8 +166,8 @@ Task<Result<>> ServeUntilStopped(real_runtime::RealEventLoop& loop, node::Node& 
   std::signal(SIGTERM, SIG_IGN);
   Log(LogLevel::kInfo, "stopping; SIGINT stops without waiting");
   mount.Disconnect();
-  const auto outcome = co_await RunUntil(RunWithTimeout(LeaveCluster(node, etcd), stop_timeout),
-                                         WaitForInterrupt(loop));
+  const auto outcome = co_await RunUntil(
+      RunWithTimeout(LeaveCluster(node, etcd, marker_path), stop_timeout), WaitForInterrupt(loop));
   if (!outcome || !*outcome) {
     Log(LogLevel::kWarning, "stopped before leaving the cluster; peers will replay the log");
     co_await RunWithTimeout(node.SealDisks(), node::Node::kSealTimeout);
@@ -228,7 +234,8 @@ Result<> RunDaemon(const config::NodeConfig& config) {
   background_scope.Spawn(TrimHeapWhenIdle());
   sd_notify(/*unset_environment=*/0, "READY=1");
   return loop.RunTask(ServeUntilStopped(loop, *node, mount, resources.etcd.get(),
-                                        std::chrono::seconds(config.stop_timeout_seconds)));
+                                        std::chrono::seconds(config.stop_timeout_seconds),
+                                        config.runtime_directory / kUnsavedWritesFile));
 }
 
 uint64_t ConfigureSockets() {

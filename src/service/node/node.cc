@@ -87,13 +87,14 @@ void Node::RecordFailure(Error error) {
   state_changed_.NotifyAll();
 }
 
-Task<> Node::Synchronize() {
+Task<Result<>> Node::Synchronize() {
   // Before the root directory has answered, nothing can have been written.
-  if (is_ready_) co_await file_system_->Synchronize();
+  if (!is_ready_) co_return {};
+  co_return co_await file_system_->Synchronize();
 }
 
 Task<> Node::Leave(bool waits_for_replicas) {
-  co_await Synchronize();
+  std::ignore = co_await Synchronize();  // A failure has been logged.
   // Peers need a controller right after the fence, to move their logs, so the failover goes first.
   if (controller_ && map_controllers_.size() > 1) co_await controller_->HandOver();
   is_leaving_ = true;

@@ -80,7 +80,7 @@ class Node {
   // Whether the node has joined and its file system has read the root directory. Stays true.
   bool IsReady() const { return is_ready_; }
   // Makes all buffered data durable. Stalls through faults.
-  Task<> Synchronize();
+  Task<Result<>> Synchronize();
   // Makes all data durable and leaves the cluster permanently, so that no peer waits for a lease to
   // expire. Stalls through faults. No kernel may cache anything from this node.
   Task<> Leave(bool waits_for_replicas);

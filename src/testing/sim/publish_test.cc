@@ -191,7 +191,7 @@ TEST(PublishTest, FirstReplicaIsOnTheCreatorAndSecondElsewhere) {
   for (size_t creator = 0; creator < farm.GetNodeCount(); ++creator) {
     const std::string path = fmt::format("/{}", creator);
     farm.Call(creator, &PathClient::WriteFile, path, GenerateBytes(creator, 3 * kMiB));
-    farm.RunTask(creator, farm.GetFileSystem(creator).Synchronize());
+    ASSERT_TRUE(farm.RunTask(creator, farm.GetFileSystem(creator).Synchronize()));
     const fs::InodeNumber inode = farm.Call(creator, &PathClient::GetAttributes, path).inode;
     const auto read_local_block = [&](size_t index, BlockNumber number) {
       return farm.RunTask(index, farm.GetStore(index).Read({number})).value();

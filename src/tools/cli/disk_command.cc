@@ -131,8 +131,9 @@ void AddDiskCommands(CLI::App& app) {
                  "Return once it has no replicas and no group is degraded");
   AddPathCommand(*disk.add_subcommand("undrain", "Let a drained disk store replicas again"),
                  std::bind_front(SetDraining, "undrain-disk"));
-  AddPathCommand(*disk.add_subcommand("remove", "Close a drained, failed or stalled disk; erases nothing"),
-                 RemoveDisk);
+  AddPathCommand(
+      *disk.add_subcommand("remove", "Close a drained, failed or stalled disk; erases nothing"),
+      RemoveDisk);
 }
 
 void AddReplicaCountCommand(CLI::App& app) {

@@ -51,20 +51,17 @@ Result<> Unmount(const host::Path& path) {
                      "{:?} is a bind mount, not the node's own; remove it with umount(8)",
                      path.string());
   }
-  Result<monitor::Json> result =
-      daemon::CallNode(mount.runtime_directory, "umount", monitor::Json::object(), 5s);
-  if (result) {
-    result = daemon::CallNode(mount.runtime_directory, "synchronize");
-  } else if (result.error().code == ErrorCode::kTimeout) {
+  Result<monitor::Json> result = daemon::CallNode(mount.runtime_directory, "umount");
+  if (!result) {
+    if (result.error().code != ErrorCode::kTimeout) return std::unexpected(result.error());
     TRY(fuse::ForceUnmount(mount.mount_point));  // The node is paused or hung.
-  } else {
-    return std::unexpected(result.error());
+  } else if (result->contains("flush_error")) {
+    result = MakeError(ErrorCode::kIo, "{}", result->value("flush_error", ""));
   }
   TRY(daemon::ReleaseMountPoint(mount.mount_point));
   if (result) return {};
   return MakeError(result.error().code,
-                   "{:?} is unmounted, but writes to files that were open may not be durable: {}; "
-                   "leave the node running until 'wutong node wait' succeeds",
+                   "{:?} is unmounted, but writes to files that were open may not be durable: {}",
                    path.string(), result.error().message);
 }
 

@@ -33,8 +33,16 @@ Result<> StartNode(NodeProcess& node) {
 }
 
 Result<> StopNode(NodeProcess& node) {
+  const bool was_running = node.GetProcessId() != 0;
   TRY(node.SendSignal(SIGTERM));
-  return node.WaitForExit(std::chrono::seconds(node.GetConfig().stop_timeout_seconds) + 30s);
+  TRY(node.WaitForExit(std::chrono::seconds(node.GetConfig().stop_timeout_seconds) + 30s));
+  if (!was_running ||
+      !host::IsPathPresent(node.GetConfig().runtime_directory / daemon::kUnsavedWritesFile))
+    return {};
+  return MakeError(ErrorCode::kIo,
+                   "node {:?} has stopped, but could not save the writes to its open files; list "
+                   "them with 'wutong interrupted'",
+                   node.GetConfig().name);
 }
 
 Result<> CheckNodeIsHealthy(const host::Path& runtime_directory) {
