@@ -28,7 +28,8 @@ Task<Result<InodeNumber>> EnsureLostAndFound(Session& session) {
     const NewInode request{
         .mode = S_IFDIR | 0700, .uid = session.options.root_uid, .gid = session.options.root_gid};
     PendingResult<Entry> pending;
-    entry = CO_TRY(co_await MakeInode(session, kRootInode, name, request, pending));
+    entry = CO_TRY(
+        co_await MakeInode(session, kRootInode, name, request, pending, /*may_use_reserve=*/true));
   }
   co_return entry.attributes.inode;
 }
@@ -85,8 +86,10 @@ Task<Result<>> ApplyRepair(Session& session, const ReattachInode& repair) {
   };
   if (CO_TRY(co_await EditInode(session, repair.inode, repair.version, edit)) == 0) co_return {};
 
-  NameLocks names(session, {{.parent = parent, .name = repair.name, .may_insert = true}},
-                  repair.inode);
+  NameLocks names(
+      session,
+      {{.parent = parent, .name = repair.name, .may_insert = true, .may_use_reserve = true}},
+      repair.inode);
   CO_TRY(co_await names.Acquire());
   const CachedInode& child = *names.GetLocked(repair.inode).cached;
   if (names.GetEntry(0) != nullptr || !child.exists) co_return {};

@@ -10,6 +10,8 @@
 namespace wutong::block {
 namespace {
 
+// Of the store's reserve. It is below that of home writes, which must fit after a resync.
+constexpr double kResyncReserveShare = 0.375;
 constexpr rpc::CallOptions kBackground{rpc::Channel::kBackground};
 constexpr int kFetchWorkerCount = 4;
 // A smaller block may be metadata, which must fit on a disk that is full for file data.
@@ -446,7 +448,9 @@ class GroupCopier {
         context_.kind == SyncKind::kResync ? progress_.remaining_bytes : 0;
     const store::StoreUsage usage = server_.store.GetUsage();
     return usage.used_bytes + std::max<uint64_t>(remaining_bytes, kMaxBlockSize) <
-           usage.capacity_bytes + (usage.reserved_bytes / 2);
+           usage.capacity_bytes +
+               (usage.reserved_bytes *
+                (context_.kind == SyncKind::kResync ? kResyncReserveShare : 0.5));
   }
 
   Task<Result<>> WriteLocally(std::vector<Block> blocks, size_t max_write_bytes = kMaxBlockSize) {
@@ -456,6 +460,7 @@ class GroupCopier {
              block.range.first < MakeBlockNumber(context_.group, kFirstCommitRecordIndex);
     });
     store::StoreWriteOptions options{.is_file_data = is_file_data && !MayUseReserve()};
+    if (context_.kind == SyncKind::kResync) options.reserve_share = kResyncReserveShare;
     if (blocks.front().data.size() <=
         std::min(max_write_bytes, server_.throttle->GetRequestBytes())) {
       size_t byte_count = 0;

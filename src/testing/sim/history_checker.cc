@@ -293,8 +293,10 @@ class HistoryChecker {
         if (operation.open_index != 0) return HasRemovedOperand() && WasFencedSinceOpen();
         return HasRemovedOperand() && !IsRetained();
       case EIO:
-        return operation.open_index != 0 && operation.error_message.empty() &&
-               WasFencedSinceOpen() && HasConflictingChange();
+        if (!operation.error_message.empty()) return false;
+        if (type == kLink || type == kRename) return HasWriterWithDroppedChanges();
+        return operation.open_index != 0 && WasFencedSinceOpen() &&
+               HasConflictingChange(history_.operations[operation.open_index]);
       case EINTR:
         return operation.status.is_abandoned;
       case ENOSPC:
@@ -324,16 +326,39 @@ class HistoryChecker {
                                  *operation_->end);
   }
 
+  // Whether the node had a handle open during the call whose changes a fence may have dropped. A
+  // failed rename does not record its inode.
+  bool HasWriterWithDroppedChanges() const {
+    std::set<size_t> open_indexes;
+    for (size_t index = 0; index < history_.operations.size(); ++index) {
+      const Operation& other = history_.operations[index];
+      if (other.start.order > operation_->end->order) break;
+      if (other.node != operation_->node) continue;
+      if (other.type == kCrash) open_indexes.clear();
+      if (IsDurableByFlush(other.type) && other.inode != 0) {
+        open_indexes.insert(other.open_index != 0 ? other.open_index : index);
+      }
+      if (other.type == kClose && other.end && other.end->order < operation_->start.order) {
+        open_indexes.erase(other.open_index);
+      }
+    }
+    return std::ranges::any_of(open_indexes, [this](size_t index) {
+      const Operation& open = history_.operations[index];
+      return open.IsSuccessful() &&
+             (operation_->type == kRename || open.inode == operation_->inode) &&
+             HasChangedIncarnation(open.start, *operation_->end) && HasConflictingChange(open);
+    });
+  }
+
   // Whether the file is gone, or another node may have changed it since the open.
-  bool HasConflictingChange() const {
-    if (IsRemoved(operation_->inode)) return true;
-    const Instant& open_start = history_.operations[operation_->open_index].start;
+  bool HasConflictingChange(const Operation& open) const {
+    if (IsRemoved(open.inode)) return true;
     for (const Operation& other : history_.operations) {
       if (other.start.order > operation_->end->order) break;
-      if (other.inode != operation_->inode || other.node == operation_->node) continue;
+      if (other.inode != open.inode || other.node == operation_->node) continue;
       const bool is_change = IsDurableByFlush(other.type) || other.type == kTruncate ||
                              other.type == kPunchHole || other.type == kExtend;
-      if (is_change && (!other.end || other.end->order > open_start.order)) return true;
+      if (is_change && (!other.end || other.end->order > open.start.order)) return true;
     }
     return false;
   }

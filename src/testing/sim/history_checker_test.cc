@@ -183,6 +183,23 @@ TEST_F(HistoryCheckerTest, WriteMayFailOnlyAfterFenceAndChangeByPeer) {
   ExpectViolation("unexpected error");
 }
 
+TEST_F(HistoryCheckerTest, LinkMayFailOnlyWhileAWriterHasLostChanges) {
+  const Operation link{
+      .type = kLink, .name = {fs::kRootInode, "link"}, .inode = kFile, .error = EIO};
+  AddWrite(6);
+  incarnations_[0] = 3;
+  AddOperation(0, link);
+  ExpectViolation("unexpected error");
+  history_.operations.pop_back();
+  AddOperation(1, {.type = kTruncate, .inode = kFile, .first_slot = 0});
+  AddOperation(0, link);
+  AddFlush(EIO);
+  ExpectValid();
+  AddOperation(0, {.type = kClose, .inode = kFile, .open_index = 1});
+  AddOperation(0, link);
+  ExpectViolation("unexpected error");
+}
+
 TEST_F(HistoryCheckerTest, UnlinkedFileStaysOpenUnlessFenced) {
   AddOperation(1, {.type = kUnlink, .name = name_});
   final_inodes_.erase(kFile);

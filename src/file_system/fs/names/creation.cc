@@ -34,11 +34,16 @@ Inode BuildInode(Session& session, const NewInode& request, const Inode& parent)
 class NameInsertion {
  public:
   NameInsertion(Session& session, InodeNumber parent, const std::string& name,
-                InodeNumber existing_inode = 0)
+                InodeNumber existing_inode = 0, bool may_use_reserve = false)
       : session_(session),
         parent_(parent),
         name_(name),
-        names_(session, {{.parent = parent, .name = name, .may_insert = true}}, existing_inode) {}
+        names_(session,
+               {{.parent = parent,
+                 .name = name,
+                 .may_insert = true,
+                 .may_use_reserve = may_use_reserve}},
+               existing_inode) {}
 
   Task<Result<>> LockAbsentName() {
     for (;;) {
@@ -148,9 +153,11 @@ class NameInsertion {
 }  // namespace
 
 Task<Result<Entry>> MakeInode(Session& session, InodeNumber parent, const std::string& name,
-                              const NewInode& request, PendingResult<Entry>& pending) {
-  const SpaceReservation reservation = CO_TRY(co_await session.space.Reserve(kNameBytes));
-  NameInsertion insertion(session, parent, name);
+                              const NewInode& request, PendingResult<Entry>& pending,
+                              bool may_use_reserve) {
+  const SpaceReservation reservation =
+      CO_TRY(co_await session.space.Reserve(may_use_reserve ? 0 : kNameBytes));
+  NameInsertion insertion(session, parent, name, /*existing_inode=*/0, may_use_reserve);
   const InodeNumber number =
       S_ISDIR(request.mode) ? CO_TRY(co_await session.allocator.AllocateDirectoryInode()) : 0;
   const LockedInode child =

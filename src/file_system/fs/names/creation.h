@@ -5,8 +5,10 @@
 
 namespace wutong::fs {
 
+// With `may_use_reserve`, for a repair, it succeeds on a full cluster.
 Task<Result<Entry>> MakeInode(Session& session, InodeNumber parent, const std::string& name,
-                              const NewInode& request, PendingResult<Entry>& pending);
+                              const NewInode& request, PendingResult<Entry>& pending,
+                              bool may_use_reserve = false);
 
 Task<Result<Entry>> LinkInode(Session& session, InodeNumber inode, InodeNumber parent,
                               const std::string& name, PendingResult<Entry>& pending);

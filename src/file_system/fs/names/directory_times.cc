@@ -64,7 +64,8 @@ Task<bool> AreOtherWritersIdle(Session& session, InodeNumber inode, Duration min
 bool MayHaveLostEstimate(const Session& session, const CachedInode& directory) {
   return directory.version > directory.inode_version &&
          std::ranges::any_of(session.membership.GetMap().nodes, [&](const auto& entry) {
-           return GetFirstVersion(entry.second.fence_tick) > directory.inode_version;
+           const uint64_t tick = entry.second.fence_tick;
+           return tick != 0 && GetFirstVersion(tick + 1) > directory.inode_version;
          });
 }
 

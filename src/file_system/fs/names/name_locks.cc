@@ -71,7 +71,8 @@ void NameLocks::Unlock() {
 std::optional<BlockNumber> NameLocks::FindBlockWithoutSpace() const {
   for (size_t i = 0; i < slots_.size(); ++i) {
     const Slot& slot = slots_[i];
-    if (!slot.request.may_insert || GetEntry(i) != nullptr) continue;
+    if (!slot.request.may_insert || slot.request.may_use_reserve || GetEntry(i) != nullptr)
+      continue;
     const BlockNumber number = GetEntryBlock(i);
     if (!session_.groups.HasMetadataSpace(number)) return number;
   }

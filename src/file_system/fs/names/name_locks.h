@@ -13,6 +13,7 @@ struct NameRequest {
   std::string_view name;
   bool locks_child = false;  // Also take X on the inode that the name refers to.
   bool may_insert = false;
+  bool may_use_reserve = false;  // An insertion succeeds on overfull disks.
 };
 
 // Everything that an operation needs in order to change one or two names: their directories in X or
