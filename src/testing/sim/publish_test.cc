@@ -140,6 +140,10 @@ TEST(PublishTest, ReadersOfAFormerlySharedDirectoryShareTheScanOfItsTimes) {
   TestFarm farm({.node_count = kNodeCount, .disk_size = 64 * kMiB});
   PublishFromAllNodes(farm, 4);
   const fs::InodeNumber directory = farm.Call(0, &PathClient::GetAttributes, "/shot").inode;
+  // Each settling makes the nodes scan again, and their number depends on the timing.
+  farm.GetSimulator().RunFor(1s);
+  farm.Call(0, &PathClient::Close, farm.Call(0, &PathClient::Open, "/shot", O_RDONLY));
+  farm.GetSimulator().RunFor(10s);
   const int64_t scan_count = farm.SumMetric("lock_master_scans_total");
   for (size_t i = 0; i < 8 * kNodeCount; ++i) {
     farm.GetMachine(i / 8).GetScope().Spawn(PollAttributes(farm.GetFileSystem(i / 8), directory));
@@ -153,7 +157,7 @@ TEST(PublishTest, ReadersOfAFormerlySharedDirectoryShareTheScanOfItsTimes) {
     farm.GetSimulator().RunFor(250us);
   }
   EXPECT_GT(farm.SumMetric("lock_master_scans_total"), scan_count);
-  EXPECT_LE(farm.SumMetric("lock_master_scans_total"), scan_count + kNodeCount);
+  EXPECT_LT(farm.SumMetric("lock_master_scans_total"), scan_count + kNodeCount - 1);
 }
 
 // Needs several GiB and minutes.
