@@ -10,6 +10,9 @@ Senders repeated the failed writes, so each round added load.
 The 5 s count only from the time at which a request is the oldest at the device. So no queue, in the node or in the device, counts,
 and one hung request is still noticed while others complete.
 
-**Cost.** The device's queue depth per kind fell from 256 to 64. A disk that is slow but completes its requests in order stays online.
+The independent test of this fix found that a disk which had fallen to 1 MiB/s then stayed online, and stalled writers for as long.
+So a device also counts as stalled if it works off a backlog at under 3.2 MiB/s and 13 requests a second.
+
+**Cost.** The device's queue depth per kind fell from 256 to 64.
 
 **Tests.** `tests/reproductions/storage_busy_disks_go_offline.py`, and `SlowDiskTest` in `store_test`.

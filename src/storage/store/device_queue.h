@@ -19,7 +19,8 @@ struct DiskWrite {
   std::vector<Buffer> segments;
 };
 
-// Bounds the requests that a device has at once, and tells a hung device from a busy one.
+// Bounds the requests that a device has at once, and tells a hung or very slow device from a busy
+// one.
 //
 // Reads, durable writes and other writes each have their own bound, so a backlog of file data
 // delays neither the journal nor a read by more than that bound.
@@ -37,7 +38,7 @@ class DeviceQueue {
   // Runs `writes` concurrently. With `is_durable`, one flush follows.
   Task<Result<>> Write(const std::vector<DiskWrite>& writes, bool is_durable);
 
-  // The `block_number` of each read that would now fail at once.
+  // The `block_number` of each recent read that failed after kHangTimeout.
   std::set<BlockNumber> ListUnreadableBlocks() const;
   bool IsMakingProgress() const;
 
@@ -45,22 +46,26 @@ class DeviceQueue {
   // A request at the device for which a caller waits.
   struct Request : IntrusiveListHook {
     TimePoint submit_time;
-    TimePoint front_time;  // Since when no earlier request is at the device.
+    TimePoint front_time;              // Since when no earlier request is at the device.
+    int64_t completed_slot_count = 0;  // As of `submit_time`.
   };
   struct PendingRead {
     uint64_t offset = 0;
     size_t size = 0;
     std::optional<BlockNumber> block_number;
     std::optional<Result<Buffer>> result;
-    TimePoint end_time;
+    // After a slow failure, the device gets no such read until `retry_time`.
+    Duration retry_delay{};
+    TimePoint retry_time;
     Condition completed;
   };
 
   template <typename T>
-  Task<Result<T>> TrackRequest(Task<Result<T>> task);
+  Task<Result<T>> TrackRequest(Task<Result<T>> task, size_t size);
   Task<Result<Buffer>> SubmitRead(std::shared_ptr<PendingRead> read);
   Task<> CompleteRead(std::shared_ptr<PendingRead> read);
   Task<Result<>> SubmitWrite(const DiskWrite& write, Semaphore& slots, bool has_flush);
+  void RecordFailedRead(std::shared_ptr<PendingRead> read);
   bool IsRecent(const PendingRead& read) const;
 
   EventLoop& loop_;
@@ -71,6 +76,7 @@ class DeviceQueue {
   Semaphore cached_write_slots_;
   IntrusiveList<Request> requests_;
   TimePoint last_completion_time_;
+  int64_t completed_slot_count_ = 0;
   std::vector<std::shared_ptr<PendingRead>> failed_reads_;
   TaskScope scope_;
 };

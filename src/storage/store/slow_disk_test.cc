@@ -50,6 +50,30 @@ TEST_F(SlowDiskTest, CancelledReadOfBadSectorIsRecordedAndNotRepeated) {
   EXPECT_EQ(Read(1).data, block.data);
 }
 
+TEST_F(SlowDiskTest, TransientReadErrorEndsWithinSeconds) {
+  const Block block = MakeFilledBlock(1, 1, 200 * kKiB);
+  ASSERT_TRUE(Write(block));
+  const Buffer page = Run(disk_->Read(GetDataOffset(), kPageSize)).value();
+  disk_->SetUnreadable(GetDataOffset());
+  disk_->GetOptions().read_error_latency = 2s;
+  EXPECT_FALSE(Run(store_->Read({1})));
+  ASSERT_TRUE(Run(disk_->Write(GetDataOffset(), {page}, /*is_durable=*/true)));
+  simulator_.RunFor(10s);
+  EXPECT_TRUE(Run(store_->Read({1})));
+}
+
+TEST_F(SlowDiskTest, BacklogAtOneMebibytePerSecondIsNoProgress) {
+  ReplaceDisk(kGiB);
+  ASSERT_TRUE(Restart());
+  disk_->GetOptions().bytes_per_second = kMiB;
+  TaskScope scope(machine_);
+  for (BlockNumber number = 0; number < 20; ++number) {
+    scope.Spawn(ExpectSuccess(store_->Write({MakeFilledBlock(number, 1, kMiB)}, {})));
+  }
+  simulator_.RunFor(5500ms);
+  EXPECT_FALSE(store_->IsMakingProgress());
+}
+
 TEST_F(SlowDiskTest, DroppedGroupKeepsNoFloor) {
   for (const bool is_drop_first : {false, true}) {
     disk_->SetHung(true);
