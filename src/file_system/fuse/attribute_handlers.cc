@@ -74,6 +74,19 @@ bool IsFreedDirectory(HandlerContext& context, const Request& request, const Res
   return record && S_ISDIR(record->GetAttributes().status.mode);
 }
 
+// rename(2) checks write permission on a directory after its lookups. If a peer has moved the
+// directory since, the mode may be one that it never had under that name.
+bool MayRefuseRenameAfterMove(HandlerContext& context, const Request& request,
+                              const InodeRecord& record, const fs::Attributes& attributes) {
+  const fs::InodeStatus& status = attributes.status;
+  const uint32_t write_bits = request.header.uid == status.uid ? S_IWUSR : S_IWGRP | S_IWOTH;
+  const LookupPolicy& lookups = context.policy.lookups;
+  return S_ISDIR(status.mode) && request.header.uid != 0 &&
+         ((status.mode & write_bits) != write_bits || attributes.acl_checksum != 0) &&
+         lookups.MayHaveMoved(request.call->thread_id, record, attributes.naming_count) &&
+         lookups.CanRetry(request.call->thread_id);
+}
+
 // A process can be in a directory that has been freed, if its call was stalled or if that is its
 // working directory. A retry finds the current path. Otherwise the last attributes must do.
 Task<Result<>> ReplyForFreedDirectory(HandlerContext& context, Request& request,
@@ -105,8 +118,10 @@ void RecordInodeChange(HandlerContext& context, const Request& request, fs::Inod
   }
 }
 
-Task<Result<>> HandleGetAttributes(HandlerContext& context, Request& request) {
-  const auto arguments = request.arguments.ReadStruct<fuse_getattr_in>();
+namespace {
+
+Task<Result<>> ReplyWithAttributes(HandlerContext& context, Request& request,
+                                   fuse_getattr_in arguments, bool may_be_rename) {
   const InodePointer record = context.cache.GetRecord(request.node);
   // A refresh, or its permission check on the root, waits for nothing that could wait for it.
   const bool is_refresh = context.kernel.IsOwnThread(request.header.pid);
@@ -128,6 +143,15 @@ Task<Result<>> HandleGetAttributes(HandlerContext& context, Request& request) {
   }
   const auto result = co_await context.cache.PrepareAttributes(
       record, attributes, ReplyKind::kGetAttributes, *request.call);
+  if (result && may_be_rename &&
+      MayRefuseRenameAfterMove(context, request, *record, result->attributes)) {
+    if (co_await context.kernel.ReadSystemCall(request.call->thread_id) >= SystemCall::kRename) {
+      ++context.retry_count;
+      context.cache.PrepareRetry(request.call->thread_id);
+      co_return MakePosixError(ESTALE);
+    }
+    co_return co_await ReplyWithAttributes(context, request, arguments, /*may_be_rename=*/false);
+  }
   if (IsFreedDirectory(context, request, result)) {
     co_return co_await ReplyForFreedDirectory(context, request, *record);
   }
@@ -140,6 +164,13 @@ Task<Result<>> HandleGetAttributes(HandlerContext& context, Request& request) {
   SendAttributes(context, request, *record, prepared.attributes,
                  prepared.is_covered ? ChooseAttributeTimeout(prepared.attributes) : 0ns);
   co_return Result<>{};
+}
+
+}  // namespace
+
+Task<Result<>> HandleGetAttributes(HandlerContext& context, Request& request) {
+  return ReplyWithAttributes(context, request, request.arguments.ReadStruct<fuse_getattr_in>(),
+                             /*may_be_rename=*/true);
 }
 
 Task<Result<>> HandleSetAttributes(HandlerContext& context, Request& request) {

@@ -96,6 +96,25 @@ std::shared_ptr<CachedEntry> RecordNameChange(HandlerContext& context, const Req
 
 namespace {
 
+// A repeated open with O_CREAT has no retry left for a CREATE that finds a symbolic link again. So
+// its lookup makes the file if the name is absent.
+Task<Result<fs::Entry>> LookUpOrCreateFile(HandlerContext& context, Request& request,
+                                           const EntryKey& key, fs::NewInode inode) {
+  for (bool may_create = true;;) {
+    Result<fs::Entry> entry = co_await context.file_system.Lookup(request.inode, key.name);
+    if (!may_create || !entry || entry->attributes.inode != 0) co_return entry;
+    entry = co_await RunWithPrivileges(context, request, [&] {
+      return context.file_system.MakeInode(request.inode, key.name, inode, &request.status);
+    });
+    if (entry) {
+      RecordNameChange(context, request, key, entry->attributes.inode);
+      context.cache.InvalidateAttributes(request.node);
+      co_return entry;
+    }
+    may_create = GetPosixErrno(entry.error()) == EEXIST;  // The CREATE reports any other error.
+  }
+}
+
 // Returns false, without a reply, if the name's inode was freed while the lookup was stalled.
 Task<Result<bool>> TryLookup(HandlerContext& context, Request& request, const EntryKey& key) {
   CachePolicy& policy = context.policy;
@@ -103,7 +122,13 @@ Task<Result<bool>> TryLookup(HandlerContext& context, Request& request, const En
   Result<fs::Entry> entry;
   LookupPolicy::Decision decision{};
   while (true) {
-    entry = co_await context.file_system.Lookup(request.inode, key.name);
+    if (auto inode = policy.lookups.TakeRetriedCreate(lookup.thread_id, key)) {
+      lookup.system_call = co_await context.kernel.ReadSystemCall(lookup.thread_id);
+      if (lookup.system_call != SystemCall::kOpen) continue;
+      entry = co_await LookUpOrCreateFile(context, request, key, std::move(*inode));
+    } else {
+      entry = co_await context.file_system.Lookup(request.inode, key.name);
+    }
     // A freed directory has no entries.
     if (!entry && GetPosixErrno(entry.error()) == ESTALE) entry = fs::Entry();
     if (entry) context.cache.ObserveNaming(entry->attributes);

@@ -67,7 +67,14 @@ Task<Result<std::optional<OpenHandlers::PreparedOpen>>> OpenHandlers::CreateOrOp
   if (existing.inode == 0) co_return std::nullopt;
   if (S_ISDIR(existing.status.mode)) co_return MakePosixError(EISDIR);
   // Only the kernel can follow a symbolic link or open a special file. It repeats the open once.
-  if (!S_ISREG(existing.status.mode)) co_return MakePosixError(ESTALE);
+  if (!S_ISREG(existing.status.mode)) {
+    // The kernel checks the permissions of a file that a lookup has made.
+    const uint32_t owner_access = ParseOpenFlags(arguments.flags, 0).access << 6;
+    if ((inode.mode & ~inode.umask & owner_access) == owner_access) {
+      context_.policy.lookups.RecordRetriedCreate(request.call->thread_id, key, inode);
+    }
+    co_return MakePosixError(ESTALE);
+  }
   co_return CO_TRY(
       co_await OpenInode(request, existing.inode, arguments.flags, arguments.open_flags));
 }

@@ -1,4 +1,6 @@
 // Scripted requests of calls that the kernel repeats after ESTALE, which it does only once.
+#include <fcntl.h>
+
 #include "fuse/dispatcher.h"
 #include "fuse_testing/model_kernel.h"
 #include "sim/fault_test_fixture.h"
@@ -68,6 +70,7 @@ class ScriptedFarm : public sim::FaultTestFarm {
     return GetErrno(SendRequest(FUSE_RMDIR, name + '\0'));
   }
 
+  void SetUser(uint32_t uid) { thread_.uid = uid; }
   void BlockThread() { thread_.state = {.is_blocked = true}; }
   void RenameOnPeer(const char* source, const char* target,
                     fs::RenameMode mode = fs::RenameMode::kReplace) {
@@ -137,6 +140,43 @@ TEST(NameRetryTest, LastRemovalSucceedsOnlyIfLookedUpDirectoryIsRemoved) {
     farm.RenameOnPeer("/b", "/a", mode);
     EXPECT_EQ(farm.RemoveDirectory("a"), mode == fs::RenameMode::kExchange ? EBUSY : 0);
   }
+}
+
+TEST(NameRetryTest, RepeatedTargetOfExchangeIsNotItsSource) {
+  ScriptedFarm farm(SystemCall::kExchange);
+  ASSERT_TRUE(farm.LookUpName("a"));
+  farm.ExchangeOnPeer();
+  ASSERT_EQ(GetErrno(farm.LookUpName("b")), ESTALE);
+
+  ASSERT_TRUE(farm.RequestAttributes());
+  const uint64_t source = farm.LookUpName("a").value().nodeid;
+  farm.ExchangeOnPeer();
+  farm.ExchangeOnPeer();
+  ASSERT_NE(farm.LookUpName("b").value().nodeid, source);
+  farm.ExchangeOnPeer();
+  EXPECT_NE(farm.LookUpName("b").value().nodeid, source);
+}
+
+TEST(NameRetryTest, RenameChecksNoModeFromAfterMoveOfItsSource) {
+  ScriptedFarm farm(SystemCall::kRename);
+  farm.SetUser(1000);
+  const fs::InodeNumber source = farm.LookUpName("a").value().nodeid;
+  ASSERT_EQ(farm.LookUpName("c").value().nodeid, 0);
+  farm.RenameOnPeer("/a", "/b/a");
+  ASSERT_TRUE(farm.RunTask(kPeer, farm.GetFileSystem(kPeer).SetAttributes(source, {.mode = 0555})));
+  EXPECT_EQ(GetErrno(farm.RequestAttributes(FuseNodeId{source})), ESTALE);
+}
+
+TEST(NameRetryTest, RepeatedOpenCreatesItsFileInLookup) {
+  ScriptedFarm farm(SystemCall::kOpen);
+  fs::FileSystem& peer = farm.GetFileSystem(kPeer);
+  ASSERT_EQ(farm.LookUpName("c").value().nodeid, 0);
+  ASSERT_TRUE(farm.RunTask(kPeer, peer.MakeInode(fs::kRootInode, "c", {S_IFIFO})));
+  const std::string arguments =
+      EncodeArguments(fuse_create_in{O_WRONLY | O_CREAT, S_IFREG | 0644}) + "c" + '\0';
+  ASSERT_EQ(GetErrno(farm.SendRequest(FUSE_CREATE, arguments)), ESTALE);
+  ASSERT_TRUE(farm.RunTask(kPeer, peer.Unlink(fs::kRootInode, "c")));
+  EXPECT_EQ(farm.LookUpName("c").value().attr.mode, S_IFREG | 0644);
 }
 
 TEST(NameRetryTest, MovedDirectoryGetsAliasIfKernelReadsNamesLate) {

@@ -18,6 +18,7 @@ constexpr Duration kMoveRetryTimeout = kMaxCacheTimeout / 2;
 // These end a retry that the kernel has failed without a request.
 constexpr Duration kMaxLastNameIdleTime = 200ms;
 constexpr Duration kMaxIdleTime = 5s;
+constexpr Duration kMaxSweepInterval = 1s;
 constexpr uint32_t kMaxRetryRequestCount = 4096;
 
 bool IsPathWalk(SystemCall call) {
@@ -50,6 +51,7 @@ void LookupPolicy::RecordRequest(const CallPointer& call, RequestKind kind, Fuse
   if (kind == RequestKind::kOther) {
     thread.attempt.reset();
     thread.may_be_in_retry = false;
+    thread.retried_create.reset();
   }
 
   if (thread.retry == RetryState::kNone) return;
@@ -128,7 +130,9 @@ LookupPolicy::Decision LookupPolicy::DecideLookup(const Lookup& lookup, const fs
     nodes_.RecordLookup(decision.node, lookup.key, decision.kind != Kind::kMoveAttempt);
   }
   thread.hazard = is_guarded ? hazard : Hazard::kNone;
-  thread.has_source = has_source && (hazard == Hazard::kNone || is_guarded);
+  // The kernel can look up the target of an exchange again after a reply that was not guarded.
+  const bool is_rename = lookup.system_call >= SystemCall::kRename;
+  thread.has_source = has_source && (hazard == Hazard::kNone || is_guarded || is_rename);
   AdvanceRetry(thread, decision.kind);
   AdvanceTime();
   thread.lookups = {
@@ -206,6 +210,14 @@ FuseNodeId LookupPolicy::FindLookedUpNode(ThreadId thread_id, const EntryKey& ke
   return found == lookups.end() ? FuseNodeId::kNone : found->node;
 }
 
+bool LookupPolicy::MayHaveMoved(ThreadId thread_id, const InodeRecord& record,
+                                uint32_t naming_count) const {
+  const auto thread = threads_.find(thread_id);
+  return thread != threads_.end() && naming_count > 0 &&
+         (record.naming_count != naming_count ||
+          record.naming_time > thread->second.lookups[1].time);
+}
+
 bool LookupPolicy::CanRetry(ThreadId thread_id) const {
   const auto thread = threads_.find(thread_id);
   return thread_id != ThreadId::kInvisible && thread != threads_.end() &&
@@ -219,14 +231,30 @@ void LookupPolicy::RecordRetry(ThreadId thread_id, std::optional<EntryKey> absen
   thread.absent_key = std::move(absent_key);
 }
 
+void LookupPolicy::RecordRetriedCreate(ThreadId thread_id, EntryKey key, fs::NewInode inode) {
+  threads_[thread_id].retried_create.emplace(std::move(key), std::move(inode));
+}
+
+std::optional<fs::NewInode> LookupPolicy::TakeRetriedCreate(ThreadId thread_id,
+                                                            const EntryKey& key) {
+  auto& create = threads_[thread_id].retried_create;
+  if (!create || create->first != key) return std::nullopt;
+  fs::NewInode inode = std::move(create->second);
+  create.reset();
+  return inode;
+}
+
 void LookupPolicy::RecordStaleReply(ThreadId thread_id) {
   const auto thread = threads_.find(thread_id);
   if (thread != threads_.end()) thread->second.may_be_in_retry = true;
 }
 
 void LookupPolicy::RemoveIdleThreads(CallTable& calls, TimePoint now) {
+  // After a pause of this process, a thread's next request can still be in the kernel's queue.
+  const bool was_paused = now > std::exchange(sweep_time_, now) + kMaxSweepInterval;
   for (auto item = threads_.begin(); item != threads_.end();) {
     auto& [thread_id, thread] = *item;
+    if (was_paused) thread.request_time = now;
     const bool is_idle = UpdateIdleState(thread_id, thread, calls, now);
     if (is_idle) SetRetryState(thread, RetryState::kNone);
     item = is_idle ? threads_.erase(item) : std::next(item);

@@ -55,12 +55,18 @@ class LookupPolicy {
   Decision DecideLookup(const Lookup& lookup, const fs::Entry& entry, TimePoint now);
   // Returns the node that one of the thread's last two lookups gave for `key`, or kNone.
   FuseNodeId FindLookedUpNode(ThreadId thread_id, const EntryKey& key) const;
+  // Whether the inode, which now has `naming_count`, may have been renamed during the thread's
+  // call.
+  bool MayHaveMoved(ThreadId thread_id, const InodeRecord& record, uint32_t naming_count) const;
 
   // Whether the kernel would repeat the thread's call after ESTALE for its current request. False
   // if that is uncertain.
   bool CanRetry(ThreadId thread_id) const;
   // The retry of a rename finds `absent_key` absent, as it has been during the call.
   void RecordRetry(ThreadId thread_id, std::optional<EntryKey> absent_key);
+  // The kernel is about to repeat an open with O_CREAT, whose lookup of `key` takes `inode`.
+  void RecordRetriedCreate(ThreadId thread_id, EntryKey key, fs::NewInode inode);
+  std::optional<fs::NewInode> TakeRetriedCreate(ThreadId thread_id, const EntryKey& key);
   // Call for each ESTALE, which may use up the only retry of the thread's call.
   void RecordStaleReply(ThreadId thread_id);
   // While this holds, no directory may have an attribute timeout.
@@ -104,6 +110,7 @@ class LookupPolicy {
     // looks up its last name between a failed permission check and the retry.
     bool may_be_in_retry = false;
     std::optional<EntryKey> absent_key;
+    std::optional<std::pair<EntryKey, fs::NewInode>> retried_create;
     CallPointer retry_call;  // The latest. CallTable keeps it until it is applied.
     std::optional<MoveAttempt> attempt;
     CallPointer idle_probe;  // Shows whether the thread is still blocked in its system call.
@@ -125,6 +132,7 @@ class LookupPolicy {
   uint64_t time_ = 0;
   std::map<ThreadId, Thread> threads_;
   int retry_count_ = 0;
+  TimePoint sweep_time_;
 };
 
 }  // namespace wutong::fuse
