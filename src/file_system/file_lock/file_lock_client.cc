@@ -25,13 +25,14 @@ FileLockClient::FileLockClient(cluster::Membership& membership, Callbacks callba
   membership.Serve<ReportRequest>(std::bind_front(&FileLockClient::HandleReport, this));
 }
 
-Task<Result<>> FileLockClient::SetLock(BlockNumber inode, FileLock request, Event* interrupt) {
+Task<Result<>> FileLockClient::SetLock(BlockNumber inode, FileLock request, Event* interrupt,
+                                       const bool& is_abandoned) {
   const InodeCall locks = BeginCall(inode);
   // flock(2) drops a shared lock before it asks for an exclusive one, so two upgraders do not
   // deadlock.
   if (request.range.is_flock && request.range.type == FileLockType::kExclusive) {
-    co_await ReleaseLocks(inode, [&request](const FileLock& lock) {
-      return lock.range.is_flock && lock.owner == request.owner &&
+    co_await ReleaseLocks(inode, [&](const FileLock& lock) {
+      return !is_abandoned && lock.range.is_flock && lock.owner == request.owner &&
              lock.range.type == FileLockType::kShared;
     });
   }
@@ -39,7 +40,7 @@ Task<Result<>> FileLockClient::SetLock(BlockNumber inode, FileLock request, Even
   std::set<Incarnation> confirmed_holders;
   for (;;) {
     const std::optional<Incarnation> holder =
-        CO_TRY(co_await TrySetLock(*locks, request, is_blocking));
+        CO_TRY(co_await TrySetLock(*locks, request, is_blocking, is_abandoned));
     if (!holder) co_return {};
     if (is_blocking || (interrupt != nullptr && holder == membership_.GetIncarnation())) {
       co_await RunUntil(WaitForConflict(*locks, request, *holder), interrupt->Wait());
@@ -119,8 +120,11 @@ FileLockClient::InodeCall FileLockClient::BeginCall(BlockNumber inode) {
 
 Task<Result<std::optional<Incarnation>>> FileLockClient::TrySetLock(InodeLocks& locks,
                                                                     FileLock request,
-                                                                    bool is_blocking) {
+                                                                    bool is_blocking,
+                                                                    const bool& is_abandoned) {
   const Semaphore::Permit permit = co_await locks.mutex.Acquire();
+  // The owner of a killed process can denote another process by now.
+  if (is_abandoned) co_return MakePosixError(EINTR);
   const bool is_unlock = request.range.type == FileLockType::kUnlocked;
   if (!is_unlock && FindConflict(locks.held, request) != nullptr) {
     co_return std::optional(membership_.GetIncarnation());
@@ -139,6 +143,10 @@ Task<Result<std::optional<Incarnation>>> FileLockClient::TrySetLock(InodeLocks& 
                                           .requested = request.range.GetRemoteView(),
                                           .is_blocking = is_blocking});
     if (response.conflict) co_return std::optional(response.conflict->holder);
+    if (is_abandoned) {
+      co_await CallMaster(UpdateRequest{.inode = locks.inode, .held = ListRanges(locks.held)});
+      co_return MakePosixError(EINTR);
+    }
   }
   const bool is_weaker = WeakensLock(locks.held, request);
   // A report during the flush must include the grant.

@@ -31,7 +31,9 @@ class FileLockClient {
   // Locks or unlocks. On a conflict, waits until `interrupt` is set and then fails with EINTR; with
   // a null `interrupt`, fails with EAGAIN. Fails with ENOLCK beyond the limits above, and in
   // place of a wait for a peer if the range `excludes_other_nodes`.
-  Task<Result<>> SetLock(BlockNumber inode, FileLock request, Event* interrupt);
+  // Once `is_abandoned` is set, it fails with EINTR and leaves the locks as they are.
+  Task<Result<>> SetLock(BlockNumber inode, FileLock request, Event* interrupt,
+                         const bool& is_abandoned);
   // Call as the result of a successful SetLock is given to its program.
   void ConfirmGrant(BlockNumber inode, uint64_t handle);
   // Returns a lock that would make `request` fail.
@@ -67,7 +69,7 @@ class FileLockClient {
   InodeCall BeginCall(BlockNumber inode);
   // Returns the holder of a conflicting lock, which can be this incarnation.
   Task<Result<std::optional<Incarnation>>> TrySetLock(InodeLocks& locks, FileLock request,
-                                                      bool is_blocking);
+                                                      bool is_blocking, const bool& is_abandoned);
   Task<> WaitForConflict(InodeLocks& locks, FileLock request, Incarnation holder);
   // Returns when `holder` has released the conflicting locks of the handles that are closed by now,
   // or is known to have had one on an open handle.

@@ -19,8 +19,9 @@ std::optional<HeldRange> FileLockMaster::InodeLocks::FindConflict(Incarnation cl
                                                                   const LockedRange& range) const {
   for (const auto& [holder, held_ranges] : ranges_by_holder) {
     if (holder == client) continue;
-    for (const LockedRange& held : held_ranges) {
-      if (held.ConflictsWith(range)) return HeldRange{holder, held};
+    // The latest grant is last, and may have upgraded an earlier range.
+    for (auto held = held_ranges.rbegin(); held != held_ranges.rend(); ++held) {
+      if (held->ConflictsWith(range)) return HeldRange{holder, *held};
     }
   }
   return std::nullopt;

@@ -306,7 +306,8 @@ class FileSystem {
   // lock when the node is fenced fails with EIO from then on, like the file's writable handles.
   // `after_grant` runs under the new lock. If a fence ends that lock first, it is taken again.
   virtual Task<Result<>> SetFileLock(file_lock::FileLock lock, Event* interrupt,
-                                     std::function<Task<>()> after_grant = {}) = 0;
+                                     std::function<Task<>()> after_grant = {},
+                                     const CallStatus* call = nullptr) = 0;
   virtual Task<Result<std::optional<file_lock::FileLock>>> FindConflictingFileLock(
       file_lock::FileLock lock) = 0;
   // Releases `owner`'s fcntl locks on the handle's file. Without `owner`, releases every lock that

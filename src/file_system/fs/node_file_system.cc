@@ -303,11 +303,13 @@ class SharedDiskFileSystem final : public NodeFileSystem {
   }
 
   Task<Result<>> SetFileLock(file_lock::FileLock lock, Event* interrupt,
-                             std::function<Task<>()> after_grant) override {
+                             std::function<Task<>()> after_grant, const CallStatus* call) override {
+    const CallStatus default_status;
+    const bool& is_abandoned = (call == nullptr ? &default_status : call)->is_abandoned;
     Incarnation incarnation = 0;
     const auto set_lock = [&](Session& session, Handle& handle) {
       incarnation = session.membership.GetIncarnation();
-      return session.file_locks.SetLock(handle.file->inode, lock, interrupt);
+      return session.file_locks.SetLock(handle.file->inode, lock, interrupt, is_abandoned);
     };
     const auto confirm_grant = [&](Session& session, Handle& handle) -> Task<Result<bool>> {
       if (session.membership.GetIncarnation() != incarnation) co_return false;

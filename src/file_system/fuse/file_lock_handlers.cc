@@ -7,6 +7,7 @@ namespace {
 
 constexpr Duration kTransferPollInterval = 200us;
 constexpr Duration kMinReportInterval = 10s;
+constexpr uint64_t kMinLmdbLockFileSize = 128;  // Its header alone takes two cache lines.
 
 }  // namespace
 
@@ -24,8 +25,9 @@ file_lock::FileLock FileLockHandlers::ParseLock(Request& request) const {
 }
 
 Task<Result<>> FileLockHandlers::HandleGetLock(Request& request) {
-  const file_lock::FileLock lock = ParseLock(request);
+  file_lock::FileLock lock = ParseLock(request);
   const HandleTable::FileCall file = handles_.BeginCall(lock.handle);
+  if (co_await IsOrdinaryLockFile(request, lock)) lock.range.excludes_other_nodes = false;
   const std::optional<file_lock::FileLock> conflict =
       CO_TRY(co_await context_.file_system.FindConflictingFileLock(lock));
   fuse_lk_out reply{.lk = {.type = F_UNLCK}};
@@ -41,26 +43,63 @@ Task<Result<>> FileLockHandlers::HandleGetLock(Request& request) {
 }
 
 Task<Result<>> FileLockHandlers::HandleSetLock(Request& request) {
-  const file_lock::FileLock lock = ParseLock(request);
-  const HandleTable::FileCall file = handles_.BeginCall(lock.handle);
+  interrupts_.try_emplace(request.header.unique);
+  const Result<> result = co_await SetRequestedLock(request, ParseLock(request));
+  interrupts_.erase(request.header.unique);
+  co_return result;
+}
+
+Task<Result<>> FileLockHandlers::SetRequestedLock(Request& request, file_lock::FileLock requested) {
+  const HandleTable::FileCall file = handles_.BeginCall(requested.handle);
+  file_lock::FileLock lock = requested;
+  bool is_ordinary = co_await IsOrdinaryLockFile(request, requested);
+  if (is_ordinary) lock.range.excludes_other_nodes = false;
+  const auto after_grant = [&]() -> Task<> {
+    // The previous holder may have created the database.
+    if (is_ordinary) is_ordinary = co_await IsOrdinaryLockFile(request, requested);
+    co_await SynchronizeAttributes(request, *file);
+  };
+  CO_TRY(co_await SetLock(request, lock, after_grant));
+  if (lock != requested && !is_ordinary) {
+    lock.range.type = file_lock::FileLockType::kUnlocked;
+    CO_TRY(co_await SetLock(request, std::exchange(lock, requested), {}));
+    CO_TRY(co_await SetLock(request, lock, after_grant));
+  }
+  holders_.RecordGrant(lock);
+  // If the caller has been killed since the grant, the close of its descriptor ends the lock.
+  request.SendReply();
+  co_return Result<>{};
+}
+
+Task<Result<>> FileLockHandlers::SetLock(Request& request, file_lock::FileLock lock,
+                                         std::function<Task<>()> after_grant) {
   if (lock.range.IsExclusiveAcrossNodes()) CO_TRY(holders_.ReserveRecords(lock_call_count_ + 1));
   const uint64_t unique = request.header.unique;
   Event* interrupt = request.header.opcode == FUSE_SETLKW ? &interrupts_[unique] : nullptr;
   ++lock_call_count_;
   const Result<> result = co_await context_.file_system.SetFileLock(
-      lock, interrupt, [&] { return SynchronizeAttributes(request, *file); });
+      lock, interrupt, std::move(after_grant), &request.status);
   --lock_call_count_;
-  interrupts_.erase(unique);
   if (lock.range.excludes_other_nodes && !result && GetPosixErrno(result.error()) == ENOLCK) {
-    ReportSharedMemoryConflict(file->inode);
+    ReportSharedMemoryConflict(request.inode);
   }
-  CO_TRY(result);
-  holders_.RecordGrant(lock);
-  // The caller was killed, and its descriptors may have been closed before the lock was granted.
-  if (!request.SendReply() && !lock.range.is_flock) {
-    co_await context_.file_system.ReleaseFileLocks(lock.handle, lock.owner);
+  co_return result;
+}
+
+// LMDB opens its lock file with O_RDWR, and sets its size under an exclusive lock, which needs no
+// distinction.
+Task<bool> FileLockHandlers::IsOrdinaryLockFile(const Request& request, file_lock::FileLock lock) {
+  if (!lock.range.excludes_other_nodes ||
+      !context_.shared_memory_files.HasAmbiguousName(request.header.nodeid)) {
+    co_return false;
   }
-  co_return Result<>{};
+  if (lock.range.type != file_lock::FileLockType::kShared ||
+      !handles_.GetFile(lock.handle).IsMappable()) {
+    co_return true;
+  }
+  const auto attributes = co_await context_.file_system.GetAttributes(request.inode);
+  if (!attributes) co_return false;
+  co_return attributes->status.size < kMinLmdbLockFileSize;
 }
 
 // After an error, the caller's next request for the attributes fails too.

@@ -29,6 +29,11 @@ class FileLockHandlers {
 
  private:
   file_lock::FileLock ParseLock(Request& request) const;
+  Task<Result<>> SetRequestedLock(Request& request, file_lock::FileLock requested);
+  Task<Result<>> SetLock(Request& request, file_lock::FileLock lock,
+                         std::function<Task<>()> after_grant);
+  // Whether `lock` excludes other nodes only because an ordinary file has the name of a database's.
+  Task<bool> IsOrdinaryLockFile(const Request& request, file_lock::FileLock lock);
   Task<> SynchronizeAttributes(const Request& request, const HandleTable::OpenFile& file);
   void ReportSharedMemoryConflict(fs::InodeNumber inode);
 

@@ -8,19 +8,22 @@ namespace {
 struct Convention {
   std::string_view name_suffix;
   uint64_t lock_offset = 0;
+  bool is_ambiguous = false;
 };
 
 constexpr Convention kConventions[] = {
-    {"-shm", 128},    // The index of SQLite's write-ahead log.
-    {"lock.mdb", 0},  // LMDB's reader table and writer mutex.
-    {"-lock", 0},     // The same, with MDB_NOSUBDIR.
+    {"-shm", 128},       // The index of SQLite's write-ahead log.
+    {"lock.mdb", 0},     // LMDB's reader table and writer mutex.
+    {"-lock", 0, true},  // The same, with MDB_NOSUBDIR.
 };
 
 }  // namespace
 
 void SharedMemoryFiles::RecordLookup(uint64_t node, std::string_view name) {
   for (const Convention& convention : kConventions) {
-    if (name.ends_with(convention.name_suffix)) files_[node].lock_offset = convention.lock_offset;
+    if (!name.ends_with(convention.name_suffix)) continue;
+    files_[node].lock_offset = convention.lock_offset;
+    files_[node].has_ambiguous_name = convention.is_ambiguous;
   }
   if (const auto file = files_.find(node); file != files_.end()) ++file->second.lookup_count;
 }
@@ -30,6 +33,11 @@ void SharedMemoryFiles::RecordForget(uint64_t node, uint64_t lookup_count) {
   if (file == files_.end()) return;
   file->second.lookup_count -= std::min(file->second.lookup_count, lookup_count);
   if (file->second.lookup_count == 0) files_.erase(file);
+}
+
+bool SharedMemoryFiles::HasAmbiguousName(uint64_t node) const {
+  const auto file = files_.find(node);
+  return file != files_.end() && file->second.has_ambiguous_name;
 }
 
 bool SharedMemoryFiles::IsMappingLock(uint64_t node, const file_lock::LockedRange& range) const {

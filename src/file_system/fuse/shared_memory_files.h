@@ -17,12 +17,15 @@ class SharedMemoryFiles {
   void RecordLookup(uint64_t node, std::string_view name);
   void RecordForget(uint64_t node, uint64_t lookup_count);
 
+  // Whether the name is also one of ordinary lock files, so that only the size can tell.
+  bool HasAmbiguousName(uint64_t node) const;
   bool IsMappingLock(uint64_t node, const file_lock::LockedRange& range) const;
 
  private:
   struct File {
     uint64_t lock_offset = 0;
     uint64_t lookup_count = 0;
+    bool has_ambiguous_name = false;
   };
 
   std::map<uint64_t, File> files_;  // By node.

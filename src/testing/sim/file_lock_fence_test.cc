@@ -45,6 +45,18 @@ TEST_F(FileLockFenceTest, GrantThatEndsBeforeItsReplyIsRequestedAgain) {
   EXPECT_TRUE(farm_.WaitForCall(call));
 }
 
+TEST_F(FileLockFenceTest, AbandonedCallNeitherTakesNorReleasesLocks) {
+  ASSERT_TRUE(farm_.WaitForCall(StartLock(0, {file_lock::FileLockType::kExclusive, 0, 0})));
+  fs::CallStatus status;
+  const auto call = farm_.StartTask(
+      0, farm_.GetFileSystem(0).SetFileLock({kExclusive, 1, handles_[0]}, nullptr, {}, &status));
+  status.is_abandoned = true;
+  EXPECT_EQ(GetErrno(farm_.WaitForCall(call)), EINTR);
+  const auto conflict = farm_.RunTask(
+      1, farm_.GetFileSystem(1).FindConflictingFileLock({kExclusive, 1, handles_[1]}));
+  EXPECT_EQ(conflict.value(), (file_lock::FileLock{{file_lock::FileLockType::kExclusive, 0, 0}}));
+}
+
 TEST_F(FileLockFenceTest, QueryAndSyncWaitForTheLease) {
   ASSERT_TRUE(farm_.WaitForCall(StartLock(kMaster, kExclusive)));
   ASSERT_TRUE(farm_.WaitForCall(StartLock(kMaster, kUnlocked)));
