@@ -16,7 +16,7 @@ if [[ ${1:-build} == test ]]; then
     acl blender ctdb dbench ffmpeg fio git libpython3.11-testsuite openimageio-tools rsync stress-ng
     chromium chromium-driver prometheus python3-selenium
     busybox-static cpio e2fsprogs kmod python3-lmdb qemu-system-x86
-    gcc python3-bsddb3 python3-tdb qemu-utils
+    gcc gdb lib32gcc-12-dev libc6-dev-i386 python3-bsddb3 python3-tdb qemu-utils
     iproute2 logrotate man-db nftables openssl plocate strace systemd xz-utils
   )
 fi
