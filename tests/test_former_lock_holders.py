@@ -99,3 +99,17 @@ def test_descendants_of_former_holders_change_nothing(cluster, end_locks):
                 if can_make_directory(shell, mount / f"{name}.after")] == ["unrelated"]
     assert [name for name in os.listdir(cluster.mounts[0])
             if name.endswith(".after")] == ["unrelated.after"]
+
+
+@pytest.mark.parametrize("function", ["flock", "lockf"])
+def test_holder_recovers_while_its_child_has_the_old_descriptor(cluster, function):
+    lock = f"fcntl.{function}(file, fcntl.LOCK_EX)"
+    start_child = ("globals().update(child=__import__('subprocess').Popen("
+                   "'cat', stdin=-1, pass_fds=[file.fileno()]))")
+    with contextlib.ExitStack() as stack:
+        holder = start_writer(stack, cluster.mounts[HOLDER_NODE], "list", lock)
+        assert holder.evaluate_expression(start_child) == "None"
+        fence_node(cluster)
+        assert holder.evaluate_expression("os.mkdir('new')") == "EIO"
+        reopen = "globals().update(file=open(path, 'r+b'))"
+        assert holder.evaluate_expression(f"{reopen} or {lock} or os.mkdir('new')") == "None"

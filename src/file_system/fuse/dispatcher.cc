@@ -210,6 +210,9 @@ Task<Result<>> RequestDispatcher::RunHandler(Request& request) {
   if (opcode == FUSE_RELEASE) {
     closed_handle = auto(request.arguments).ReadStruct<fuse_release_in>().fh;
     holders_.RemoveLostLocks(*closed_handle);
+  } else if (opcode == FUSE_FLUSH) {
+    holders_.RemoveLostProcessLocks(request.inode,
+                                    auto(request.arguments).ReadStruct<fuse_flush_in>().lock_owner);
   }
   RequestAdmission admission(context_, holders_, request, written_handle);
   const Result<> result = co_await StartHandler(request);
@@ -218,6 +221,7 @@ Task<Result<>> RequestDispatcher::RunHandler(Request& request) {
   if (closed_handle || opcode == FUSE_FLUSH || opcode == FUSE_SETLK || opcode == FUSE_SETLKW) {
     holders_.RemoveReleasedLocks(request.inode);
   }
+  if (opcode == FUSE_FLUSH) holders_.RecordSurvivingLocks(request.inode, request.call->thread_id);
   co_return result;
 }
 

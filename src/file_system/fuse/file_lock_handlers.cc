@@ -51,6 +51,7 @@ Task<Result<>> FileLockHandlers::HandleSetLock(Request& request) {
 
 Task<Result<>> FileLockHandlers::SetRequestedLock(Request& request, file_lock::FileLock requested) {
   const HandleTable::FileCall file = handles_.BeginCall(requested.handle);
+  co_await holders_.RecordLockRequest(requested);
   file_lock::FileLock lock = requested;
   bool is_ordinary = co_await IsOrdinaryLockFile(request, requested);
   if (is_ordinary) lock.range.excludes_other_nodes = false;

@@ -16,7 +16,7 @@ struct LockHolderRecord {
   FileIdentity file;
   ThreadId locker_id = ThreadId::kInvisible;
   ThreadId opener_id = ThreadId::kInvisible;  // `flock 9` in a shell exits once it has the lock.
-  uint64_t is_flock = 0;
+  uint64_t is_inheritable = 0;  // The lock is known to belong to its open file description.
 };
 
 // The holders of exclusive file locks, in a mapped file that the node's next mount reads. It has to

@@ -40,6 +40,19 @@ Result<> LockHolders::ReserveRecords(size_t count) {
   return MakePosixError(ENOLCK);
 }
 
+Task<> LockHolders::RecordLockRequest(file_lock::FileLock lock) {
+  const fs::InodeNumber inode = handles_.GetFile(lock.handle).inode;
+  const ThreadId process_id = context_.kernel.GetThreadId(lock.pid);
+  if (FindLostLock({process_id}) == nullptr || !HasLostLockOn(inode)) co_return;
+  const Semaphore::Permit permit = co_await refresh_mutex_.Acquire();
+  for (auto& [number, lost] : lost_locks_) {
+    if (lost.inode == inode && lost.handle.value_or(lock.handle) != lock.handle) {
+      lost.holders.reopener_id = process_id;
+    }
+  }
+  co_await RefreshHolders();
+}
+
 void LockHolders::RecordGrant(const file_lock::FileLock& lock) {
   if (!file_ || !lock.range.IsExclusiveAcrossNodes()) return;
   const HandleTable::OpenFile& file = handles_.GetFile(lock.handle);
@@ -49,7 +62,7 @@ void LockHolders::RecordGrant(const file_lock::FileLock& lock) {
                                     .file = {device_, file.serial_number},
                                     .locker_id = context_.kernel.GetThreadId(lock.pid),
                                     .opener_id = file.opener_id,
-                                    .is_flock = lock.range.is_flock});
+                                    .is_inheritable = lock.range.is_flock});
 }
 
 void LockHolders::RemoveReleasedLocks(fs::InodeNumber inode) {
@@ -70,16 +83,30 @@ void LockHolders::RecordLostLocks(fs::InodeNumber inode) {
   const auto end = held_slots_.lower_bound({inode + 1, 0, 0});
   for (auto held = held_slots_.lower_bound({inode, 0, 0}); held != end;
        held = held_slots_.erase(held)) {
-    FileUsers& holders = AddLostLock(held->second, std::get<1>(held->first)).holders;
-    // /proc does not show to which handle a descriptor refers.
-    holders.may_be_inherited =
-        holders.may_be_inherited && context_.file_system.CountHandles(inode) == 1;
+    LostLock& lock = AddLostLock(held->second, std::get<1>(held->first));
+    lock.owner = std::get<2>(held->first);
+    lock.holders.may_be_inherited = true;  // Otherwise its holder's FLUSH removes it.
     needs_file_selection_ = true;
   }
 }
 
 void LockHolders::RemoveLostLocks(fs::HandleId closed_handle) {
   EraseLostLocks([=](const LostLock& lock) { return lock.handle == closed_handle; });
+}
+
+void LockHolders::RemoveLostProcessLocks(fs::InodeNumber inode, uint64_t owner) {
+  EraseLostLocks([=](const LostLock& lock) { return lock.inode == inode && lock.owner == owner; });
+}
+
+// Requests do not distinguish an OFD lock from a process lock, but only it outlasts this close.
+void LockHolders::RecordSurvivingLocks(fs::InodeNumber inode, ThreadId thread_id) {
+  const auto end = held_slots_.lower_bound({inode + 1, 0, 0});
+  for (auto held = held_slots_.lower_bound({inode, 0, 0}); held != end; ++held) {
+    LockHolderRecord record = file_->GetRecord(held->second);
+    if (record.locker_id != thread_id) continue;
+    record.is_inheritable = 1;
+    file_->StoreRecord(held->second, record);
+  }
 }
 
 bool LockHolders::HasLostLockOn(fs::InodeNumber inode) const {
@@ -141,7 +168,8 @@ LockHolders::LostLock& LockHolders::AddLostLock(size_t slot, std::optional<fs::H
              .slot = slot,
              .inode = record.inode,
              .handle = handle,
-             .holders = {record.file, {record.locker_id, record.opener_id}, record.is_flock != 0}};
+             .holders = {
+                 record.file, {record.locker_id, record.opener_id}, record.is_inheritable != 0}};
 }
 
 void LockHolders::EraseLostLocks(const std::function<bool(const LostLock&)>& is_erased) {
@@ -166,9 +194,8 @@ Task<> LockHolders::RefreshHolders() {
   std::vector<FileUsers> holders;
   for (auto& [number, lock] : lost_locks_) {
     numbers.push_back(number);
-    holders.push_back(lock.holders);
-    // Other processes can open the file once the node has rejoined.
-    if (lock.handle) lock.holders.may_be_inherited = false;
+    holders.emplace_back(lock.holders).other_opener_ids = ListOtherOpeners(lock.inode);
+    lock.holders.reopener_id.reset();
   }
   Task<std::vector<FileUsers>> update = workers_->RunFunction(
       WorkerPool::WorkKind::kDescriptors, holders, std::bind_front(UpdateFileUsers, holders));
@@ -181,6 +208,17 @@ Task<> LockHolders::RefreshHolders() {
   }
   EraseLostLocks([](const LostLock& lock) { return lock.holders.process_ids.empty(); });
   next_refresh_time_ = context_.loop.ComputeDeadline(kRefreshInterval);
+}
+
+std::vector<ThreadId> LockHolders::ListOtherOpeners(fs::InodeNumber inode) const {
+  std::map<fs::HandleId, ThreadId> openers = handles_.ListOpeners(inode);
+  for (const auto& [number, lock] : lost_locks_) {
+    if (lock.handle) openers.erase(*lock.handle);
+  }
+  std::vector<ThreadId> opener_ids;
+  opener_ids.reserve(openers.size());
+  for (const auto& [handle, opener_id] : openers) opener_ids.push_back(opener_id);
+  return opener_ids;
 }
 
 Task<std::vector<ThreadId>> LockHolders::ReadAncestors(ThreadId thread_id) {

@@ -24,6 +24,8 @@ class LockHolders {
 
   // Guarantees that `count` calls of RecordGrant can follow, or fails with ENOLCK.
   Result<> ReserveRecords(size_t count);
+  // A process that requests `lock` through a new handle may have closed the one that lost its lock.
+  Task<> RecordLockRequest(file_lock::FileLock lock);
   // Call before the reply that grants `lock`.
   void RecordGrant(const file_lock::FileLock& lock);
   // Call after each request that may have released a lock on `inode`.
@@ -31,6 +33,9 @@ class LockHolders {
   // Call at a fence, while the file system still lists its locks.
   void RecordLostLocks(fs::InodeNumber inode);
   void RemoveLostLocks(fs::HandleId closed_handle);
+  // Call before and after the FLUSH in which `thread_id` releases the process locks of `owner`.
+  void RemoveLostProcessLocks(fs::InodeNumber inode, uint64_t owner);
+  void RecordSurvivingLocks(fs::InodeNumber inode, ThreadId thread_id);
 
   bool HasLostLocks() const { return !lost_locks_.empty(); }
   bool HasLostLockOn(fs::InodeNumber inode) const;
@@ -45,6 +50,7 @@ class LockHolders {
     size_t slot = 0;
     fs::InodeNumber inode = 0;
     std::optional<fs::HandleId> handle;  // Unset for a lock of an earlier mount.
+    std::optional<uint64_t> owner;       // The same.
     FileUsers holders;
     bool is_reported = false;
   };
@@ -55,6 +61,7 @@ class LockHolders {
   LostLock* FindLostLock(const std::vector<ThreadId>& process_ids);
   // Removes the holders that have closed their file.
   Task<> RefreshHolders();
+  std::vector<ThreadId> ListOtherOpeners(fs::InodeNumber inode) const;
   Task<std::vector<ThreadId>> ReadAncestors(ThreadId thread_id);
 
   HandlerContext& context_;
