@@ -8,6 +8,7 @@
 kernel decremented that at the reply to the unlink.
 
 **Fix.** The removal of a link, by `unlink` or `rename`, stays provisional until its call returns.
+A refresh of the kernel's copy that is already running keeps the old count until the kernel has applied the unlink.
 
 **Cost.** None.
 

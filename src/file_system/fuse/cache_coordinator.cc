@@ -212,7 +212,12 @@ Task<> CacheCoordinator::SynchronizeInode(InodePointer record, fs::Attributes at
     const std::optional<fs::InodeStatus> copy =
         co_await kernel_.RefreshAttributes(record->GetNode(), record->GetAttributes().status.size);
     co_await WaitForSizeRefreshes(record);
-    if (!copy || record->MatchesCopy(*copy)) break;
+    if (const CallList unlinks = record->GetDeferredUnlinks(); !unlinks.empty()) {
+      co_await WaitForCalls(unlinks);
+      record->ApplyDeferredUnlinks(unlinks.size());
+    } else if (!copy || record->MatchesCopy(*copy)) {
+      break;
+    }
   }
   record->EndSynchronization(thread_id);
 }

@@ -141,9 +141,15 @@ std::optional<ThreadId> KernelInode::ExchangeFailedWriter(std::optional<ThreadId
   return open_ ? std::exchange(open_->failed_writer, thread_id) : std::nullopt;
 }
 
-void KernelInode::RecordUnlink(const CallPointer& call) {
+void KernelInode::ApplyDeferredUnlinks(size_t count) {
   uint32_t& link_count = attributes_.status.link_count;
-  if (link_count > 0) --link_count;
+  link_count -= std::min<size_t>(link_count, count);
+  deferred_unlinks_.erase(deferred_unlinks_.begin(), deferred_unlinks_.begin() + count);
+}
+
+void KernelInode::RecordUnlink(const CallPointer& call) {
+  deferred_unlinks_.push_back(call);
+  if (copy_ != CopyState::kSynchronizing) ApplyDeferredUnlinks(deferred_unlinks_.size());
   lookup_thread_ = ThreadId::kInvisible;
   RecordCall(call, Effect::kChangesAttributes);
 }

@@ -58,7 +58,12 @@ class KernelInode {
   void RecordCall(const CallPointer& call, Effect effect, bool has_timeout = false);
   void RecordGrowth(uint64_t size);
   void RecordTruncation(uint64_t size);
+  // During a synchronization, this defers the decrement of the link count: a refresh with the new
+  // count could precede the kernel's own decrement.
   void RecordUnlink(const CallPointer& call);
+  const CallList& GetDeferredUnlinks() const { return deferred_unlinks_; }
+  // The kernel has applied the first `count` of them.
+  void ApplyDeferredUnlinks(size_t count);
   // The kernel's size may be anything from `min_size` up.
   void ForgetSize(uint64_t min_size);
   // A page fill has found the file shorter than the kernel's copy.
@@ -171,6 +176,7 @@ class KernelInode {
   ThreadId lookup_thread_ = ThreadId::kInvisible;
   std::optional<uint64_t> page_version_;  // No cached page is older than this data version.
   boost::container::small_vector<RecordedCall, 1> calls_;
+  CallList deferred_unlinks_;
   std::unique_ptr<OpenState> open_;
 };
 
