@@ -85,7 +85,11 @@ Task<Result<>> LocalReplicas::Write(Incarnation writer, WriteBlocksRequest reque
     co_return co_await WriteAtomically(writer, std::move(request));
   }
   const Result<> result = co_await WriteAtomically(writer, request);
-  if (result || result.error().code != ErrorCode::kNoSpace) co_return result;
+  // The store refuses a batch that exceeds a journal record as an invalid argument.
+  if (result || (result.error().code != ErrorCode::kNoSpace &&
+                 result.error().code != ErrorCode::kInvalidArgument)) {
+    co_return result;
+  }
   std::ranges::partition(request.blocks, std::not_fn(&Block::IsPresent));
   if (request.durability == store::Durability::kDeferred) {
     request.durability = store::Durability::kImmediate;

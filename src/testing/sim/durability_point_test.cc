@@ -127,6 +127,24 @@ TEST_F(DurabilityPointTest, ExclusiveCreateHasOneWinnerAcrossAFence) {
   }
 }
 
+TEST(HomeWriteTest, BatchOfSmallBlocksMayExceedAJournalRecord) {
+  constexpr uint64_t kBlockCount = 2000;
+  const std::string data = GenerateBytes(1, 400);
+  FaultTestFarm farm({.node = {.memory_budget_bytes = kGiB}});
+  node::IncarnationComponents& components = *farm.GetNode(0)->GetIncarnation();
+  const BlockNumber first_block = fs::kInterruptedWriteRange.first;
+  wal::Transaction transaction;
+  for (uint64_t index = 0; index < kBlockCount; ++index) {
+    transaction.images.emplace_back(first_block + index, Buffer::CopyFrom(data));
+  }
+  components.log->Append(std::move(transaction));
+  farm.RunTask(0, components.log->Checkpoint());
+  for (uint64_t index = 0; index < kBlockCount; ++index) {
+    ASSERT_EQ(farm.RunTask(0, components.block_client->Read({first_block + index}))->data.GetView(),
+              data);
+  }
+}
+
 enum class LostBlock : uint8_t { kData, kMapPage, kInode, kInlineEntry, kBucket };
 enum class FlushCall : uint8_t { kClose, kRename, kSynchronousWrite, kPeerSync };
 

@@ -250,8 +250,7 @@ TEST(WriteMarksTest, NodeThatOutlivesItsFenceKeepsOnlyTheFilesThatFailed) {
 }
 
 TEST(WriteMarksTest, ListsThousandsOfLongPathsInPages) {
-  // That of the smallest real disk. The block client sizes its batches for it.
-  FaultTestFarm farm({.node = {.journal_bytes = 8 * kMiB}});
+  FaultTestFarm farm;
   std::string directory;
   for (int depth = 0; depth < 15; ++depth) {
     farm.Call(kWriter, &PathClient::MakeDirectory, directory += "/" + std::string(255, 'd'));
