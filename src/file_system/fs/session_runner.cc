@@ -36,7 +36,8 @@ void SessionRunner::Attach(cluster::Membership& membership, block::BlockClient& 
   reclaimer_ = std::make_unique<OrphanReclaimer>(*session_);
   session_->space.SetReclaimer([this] { return reclaimer_->CountPendingFrees(); });
   session_->space.SetWriteBack({[this] { return session_->write_back.GetUnstoredBytes(); },
-                                [this] { return FlushAllFiles(*session_); }});
+                                [this] { return FlushAllFiles(*session_); },
+                                session_->write_back.GetBufferBudgetBytes()});
   wal::StartRecoveryService(membership, blocks, log, [this](wal::RecoveredLog recovered) {
     for (const InodeNumber inode : recovered.orphans) session_->new_orphans.Push(inode);
     return RecordRecoveredMarks(*session_, std::move(recovered));

@@ -64,6 +64,7 @@ class WriteBack {
 
   // The disk space that uncommitted data will take.
   size_t GetUnstoredBytes() const { return usage_.disk_bytes; }
+  size_t GetBufferBudgetBytes() const { return buffer_budget_bytes_; }
   // Bounds the copies that commits make.
   ExpiringSemaphore& GetUploadMemory() { return upload_memory_; }
 

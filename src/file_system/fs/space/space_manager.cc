@@ -204,8 +204,9 @@ Task<SpaceManager::Estimate> SpaceManager::EstimateSpace(SurveyDepth depth) {
       static_cast<int64_t>(ComputePlaceableBytes(map, std::move(free_bytes)));
   const auto unstored_bytes = static_cast<int64_t>(survey.promised.unstored_bytes);
   const auto credit_bytes = static_cast<int64_t>(survey.promised.credit_bytes);
-  co_return Estimate{std::min(total_bytes, placeable_bytes * map.replica_count) - unstored_bytes,
-                     std::min(total_bytes, placeable_bytes) - unstored_bytes - credit_bytes,
+  const auto accepted_bytes = unstored_bytes + static_cast<int64_t>(survey.retained_bytes);
+  co_return Estimate{std::min(total_bytes, placeable_bytes * map.replica_count) - accepted_bytes,
+                     std::min(total_bytes, placeable_bytes) - accepted_bytes - credit_bytes,
                      unstored_bytes, survey.promised.frees};
 }
 
@@ -225,7 +226,8 @@ Task<PromisedSpace> SpaceManager::ReportPromises(SurveyDepth depth) {
   }
   if (!IsRuleEnabled("count_unstored_data")) co_return PromisedSpace{0, 0, frees};
   co_return PromisedSpace{reserved_bytes_ + write_back_.get_unstored_bytes(),
-                          credit_bytes_ + required_bytes_ + extra_bytes_, frees};
+                          credit_bytes_ + required_bytes_ + extra_bytes_, frees,
+                          write_back_.max_buffered_bytes};
 }
 
 Task<SpaceUsage> SpaceManager::GetUsage() {

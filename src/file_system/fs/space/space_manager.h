@@ -21,6 +21,7 @@ struct WriteBackHooks {
   // An upper bound on what this node has accepted and not stored yet.
   std::function<uint64_t()> get_unstored_bytes;
   std::function<Task<>()> store_all;
+  uint64_t max_buffered_bytes = 0;
 };
 
 // Ensures that all data that any node accepts fits on the disks. A node holds a credit, which it

@@ -1,6 +1,7 @@
 #include "fs/space/space_survey.h"
 
 #include "block/block_disk.h"
+#include "cluster/write_sets.h"
 #include "runtime/combinators.h"
 
 namespace wutong::fs {
@@ -9,6 +10,8 @@ namespace {
 // Bounds the share of its time that a node spends on surveys when a large cluster is full.
 constexpr Duration kRoundIntervalPerNode = 250us;
 constexpr Duration kRetryDelay = 50ms;
+// A node whose lease has expired keeps the space of its buffered data for this long.
+constexpr Duration kRetentionTime = 10min;
 
 struct SurveyRequest {
   static constexpr rpc::MethodId kMethod = 90;
@@ -23,9 +26,11 @@ struct ReportPromisesRequest {
 };
 
 struct MeasureDisksRequest {
+  static constexpr size_t kBaseFieldCount = 1;
   static constexpr rpc::MethodId kMethod = 92;
   using Response = std::vector<DiskUsage>;
   SurveyDepth depth = SurveyDepth::kMeasure;
+  uint64_t max_buffered_bytes = 0;  // Of the sender, for the node that surveys after its fence.
 };
 
 // In ascending order.
@@ -68,8 +73,10 @@ SpaceSurveyor::SpaceSurveyor(cluster::Membership& membership, block::BlockServer
       [this](rpc::CallHeader, auto request) { return JoinNextRound(request.depth); });
   membership.Serve<ReportPromisesRequest>(
       [this](rpc::CallHeader, auto request) { return ReportPromises(request.depth); });
-  membership.Serve<MeasureDisksRequest>(
-      [this](rpc::CallHeader, auto request) { return MeasureDisks(request.depth); });
+  membership.Serve<MeasureDisksRequest>([this](rpc::CallHeader header, auto request) {
+    max_buffered_bytes_[header.sender_node] = request.max_buffered_bytes;
+    return MeasureDisks(request.depth);
+  });
 }
 
 Task<SpaceSurvey> SpaceSurveyor::RunSurvey(SurveyDepth depth) {
@@ -99,18 +106,36 @@ Task<Result<SpaceSurvey>> SpaceSurveyor::JoinNextRound(SurveyDepth depth) {
 
 Task<Result<SpaceSurvey>> SpaceSurveyor::RunRound(SurveyDepth depth) {
   SpaceSurvey survey;
+  const std::vector<NodeId> nodes = ListLiveNodes(membership_.GetMap());
   const auto promises = CO_TRY(co_await CallLiveNodes(membership_, ReportPromisesRequest{depth}));
-  for (const PromisedSpace& promised : promises) {
+  for (size_t index = 0; const PromisedSpace& promised : promises) {
+    max_buffered_bytes_[nodes[index++]] =
+        std::min(promised.max_buffered_bytes, promised.unstored_bytes + promised.credit_bytes);
     survey.promised.unstored_bytes += promised.unstored_bytes;
     survey.promised.credit_bytes += promised.credit_bytes;
     survey.promised.frees.has_any |= promised.frees.has_any;
     survey.promised.frees.byte_count += promised.frees.byte_count;
   }
-  const auto usages = CO_TRY(co_await CallLiveNodes(membership_, MeasureDisksRequest{depth}));
+  survey.retained_bytes = CountRetainedBytes();
+  const MeasureDisksRequest request{depth, max_buffered_bytes_[membership_.GetNodeId()]};
+  const auto usages = CO_TRY(co_await CallLiveNodes(membership_, request));
   for (const std::vector<DiskUsage>& disks : usages) {
     survey.disks.insert(survey.disks.end(), disks.begin(), disks.end());
   }
   co_return survey;
+}
+
+uint64_t SpaceSurveyor::CountRetainedBytes() const {
+  const cluster::ClusterMap& map = membership_.GetMap();
+  uint64_t retained_bytes = 0;
+  for (const auto& [id, node] : map.nodes) {
+    if (node.incarnation == 0 && max_buffered_bytes_.contains(id) &&
+        node.stability.last_fence_cause == cluster::FenceCause::kLeaseExpiry &&
+        map.tick < node.fence_tick + (kRetentionTime / cluster::kTickInterval)) {
+      retained_bytes += max_buffered_bytes_.at(id);
+    }
+  }
+  return retained_bytes;
 }
 
 Task<Result<PromisedSpace>> SpaceSurveyor::ReportPromises(SurveyDepth depth) {

@@ -27,9 +27,11 @@ struct PendingFrees {
 
 // Of one node, or summed over all.
 struct PromisedSpace {
+  static constexpr size_t kBaseFieldCount = 3;
   uint64_t unstored_bytes = 0;  // Accepted, and possibly on no disk yet.
   uint64_t credit_bytes = 0;    // May be accepted without another survey.
   PendingFrees frees;
+  uint64_t max_buffered_bytes = 0;  // Of one node.
 };
 
 struct DiskUsage {
@@ -40,13 +42,15 @@ struct DiskUsage {
 };
 
 struct SpaceSurvey {
+  static constexpr size_t kBaseFieldCount = 2;
   PromisedSpace promised;
   // Measured after `promised`, so that data that is stored meanwhile counts at least once.
   std::vector<DiskUsage> disks;
+  uint64_t retained_bytes = 0;  // For the buffered data of fenced nodes, which may resume.
 };
 
-// One node asks all the others, so that concurrent surveys share their messages. It keeps no state
-// between surveys, and so needs no failover.
+// One node asks all the others, so that concurrent surveys share their messages. Between surveys it
+// keeps only what each node may have buffered. The others keep that figure for it.
 class SpaceSurveyor {
  public:
   using PromiseSource = std::function<Task<PromisedSpace>(SurveyDepth)>;
@@ -61,6 +65,7 @@ class SpaceSurveyor {
  private:
   Task<Result<SpaceSurvey>> JoinNextRound(SurveyDepth depth);
   Task<Result<SpaceSurvey>> RunRound(SurveyDepth depth);
+  uint64_t CountRetainedBytes() const;
   Task<Result<PromisedSpace>> ReportPromises(SurveyDepth depth);
   Task<Result<std::vector<DiskUsage>>> MeasureDisks(SurveyDepth depth);
 
@@ -75,6 +80,7 @@ class SpaceSurveyor {
   std::shared_ptr<Round> next_round_;
   Semaphore round_mutex_;
   TimePoint next_round_time_;
+  std::map<NodeId, uint64_t> max_buffered_bytes_;  // By the latest survey that included the node.
 };
 
 }  // namespace wutong::fs
