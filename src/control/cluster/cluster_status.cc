@@ -35,6 +35,8 @@ bool IsVoterMissing(const ClusterStatus& status) {
     running_count += node.record.incarnation != 0;
     voting_count += node.is_voting;
   }
+  // After a takeover, a member can still vote in the store that was replaced.
+  if (status.voter_count > 0) voting_count = std::min<size_t>(voting_count, status.voter_count);
   return voting_count < std::min(running_count, CountConsensusMembers(status));
 }
 
