@@ -314,6 +314,16 @@ class GroupCopier {
   Task<Result<>> ApplyDifference(ListingDifference difference) {
     std::erase_if(difference.deleted_blocks,
                   std::bind_front(&GroupCopier::MayBeLostOnSource, this));
+    // A prune before the copy of an earlier version would leave a merge with neither.
+    std::set<BlockNumber> missing_numbers;
+    for (const store::BlockSummary& summary : difference.missing_blocks) {
+      missing_numbers.insert(summary.range.first);
+    }
+    std::erase_if(difference.deleted_blocks, [&](const store::BlockSummary& summary) {
+      if (!missing_numbers.contains(summary.range.first)) return false;
+      abandoned_blocks_[summary.range.first] = summary;
+      return true;
+    });
     if (!difference.deleted_blocks.empty()) {
       server_.GetMetric("resync_pruned_blocks_total") += difference.deleted_blocks.size();
       CO_TRY(co_await server_.store.Prune(std::move(difference.deleted_blocks)));
@@ -344,6 +354,7 @@ class GroupCopier {
         difference.missing_blocks.push_back(summary);
       } else if (store::IsHiddenByDamage(recorded_damage_, summary)) {
         std::vector<Block> placeholder{MakeCorruptBlock(summary)};
+        CO_TRY(co_await RevertAbandonedBlock(placeholder.front()));
         CO_TRY(co_await WriteLocally(std::move(placeholder)));
       }
     }
@@ -359,6 +370,16 @@ class GroupCopier {
     for (int i = 0; i < kFetchWorkerCount; ++i) workers.push_back(RunFetchWorker(queue));
     CO_TRY(co_await WhenAllSucceed(std::move(workers)));
     co_return {};
+  }
+
+  // Replaces this disk's abandoned version, if it has one, by the source's `block`.
+  Task<Result<>> RevertAbandonedBlock(Block block) {
+    const auto abandoned = abandoned_blocks_.extract(block.range.first);
+    if (!abandoned || abandoned.mapped().version <= block.version) co_return {};
+    ++server_.GetMetric("resync_pruned_blocks_total");
+    std::vector<store::BlockSummary> summaries{abandoned.mapped()};
+    if (!block.IsPresent()) co_return co_await server_.store.Prune(std::move(summaries));
+    co_return co_await server_.store.RevertBlock(std::move(block), abandoned.mapped().version);
   }
 
   Task<Result<>> RunFetchWorker(std::span<const store::BlockSummary>& queue) {
@@ -423,8 +444,12 @@ class GroupCopier {
           Log(LogLevel::kError, "block {:#x} is corrupt on node {}, and has no other copy",
               summaries[first].range.first, source_);
           blocks.push_back(MakeCorruptBlock(summaries[first]));
-        } else if (copy->version > 0) {
+          CO_TRY(co_await RevertAbandonedBlock(blocks.back()));
+        } else if (copy->version == 0) {
+          CO_TRY(co_await RevertAbandonedBlock({summaries[first].range}));
+        } else {
           CO_TRY(ValidateBlock(*copy));
+          CO_TRY(co_await RevertAbandonedBlock(*copy));
           byte_count += copy->data.size();
           blocks.push_back(*std::move(copy));
         }
@@ -481,6 +506,8 @@ class GroupCopier {
   SyncProgress& progress_;
   std::optional<UrgentSyncGuard> urgent_guard_;
   uint64_t expected_bytes_ = 0;
+  // This disk's blocks below the floor of which the source has an earlier version.
+  std::map<BlockNumber, store::BlockSummary> abandoned_blocks_;
   store::DamagedRanges source_damage_;
   // Of `source_damage_`, the ranges that this disk has marked damaged or has the lost rows of.
   store::DamagedRanges recorded_damage_;

@@ -138,6 +138,31 @@ TEST(ResyncRulesTest, SourceThatResyncsMeanwhileRevivesNoBlock) {
   EXPECT_EQ(cluster.ReadStoredText(0, 1), "");
 }
 
+TEST(ResyncRulesTest, InterruptedReplacementOfAbandonedVersionLosesNoBlock) {
+  for (const size_t size : {10, 100'000}) {
+    ListingGate gate;
+    BlockScenario cluster;
+    cluster.StartHealthy();
+    const size_t target = cluster.GetSecondIndex();
+    const std::string acknowledged(size, 'a');
+    cluster.WriteText(1, acknowledged);
+    ASSERT_TRUE(cluster.RunTask(
+        target, cluster.GetStore(target).Write({cluster.MakeTextBlock(1, "abandoned")}, {})));
+    cluster.GetSimulator().RunFor(10s);
+    cluster.KillAndFence(target);
+    cluster.GetHooks(0).before_read = [&gate](BlockNumber) { return gate.WaitIfGated(true); };
+    cluster.Start(target);
+    cluster.GetSimulator().RunFor(3s);
+    ASSERT_TRUE(gate.is_reached);
+    // A merge without the source would serve this.
+    EXPECT_EQ(cluster.ReadStoredText(target, 1), "abandoned");
+    gate.opened.Set();
+    cluster.RestartAndSettle();
+    cluster.WriteText(2, std::string(kMiB, 'b'));
+    EXPECT_TRUE(cluster.ReadStoredText(target, 1) == acknowledged);
+  }
+}
+
 // A write of a record and its data reaches only the source, just before it lists the records.
 std::string WriteRecordDuringResync() {
   ListingGate gate;

@@ -128,6 +128,9 @@ class BlockStore {
   // Removes each listed block or tombstone that still has the listed version, leaving no tombstone.
   // Costs a checkpoint, so pass many at once.
   virtual Task<Result<>> Prune(std::vector<BlockSummary> summaries) = 0;
+  // Replaces a stored block that still has `later_version` by `block`, which is present, atomically
+  // with respect to crashes. Costs a checkpoint. Fails as Write does.
+  virtual Task<Result<>> RevertBlock(Block block, Version later_version) = 0;
   // Removes everything of `group`, including its floor, atomically with respect to crashes and
   // cancellation. Later writes to the group wait for it; concurrent reads may see a part.
   virtual Task<Result<>> DropGroup(GroupId group) = 0;

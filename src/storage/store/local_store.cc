@@ -53,6 +53,36 @@ Task<Result<>> LocalStore::Prune(std::vector<BlockSummary> summaries) {
   co_return co_await checkpointer_.CheckpointAll(std::move(prune));
 }
 
+Task<Result<>> LocalStore::ReplaceRow(Block block, Version later_version,
+                                      IndexTransaction& transaction) const {
+  Entry entry{block.version, static_cast<uint32_t>(block.data.size()), std::move(block.checksums)};
+  if (entry.size <= kMaxInlineSize) {
+    entry.data = block.data;
+  } else {
+    entry.extents = CO_TRY(co_await state_->space_map.Allocate(CountPages(entry.size)));
+    std::vector<DiskWrite> writes;
+    state_->disk.AddDataWrites(writes, entry.extents, block.data);
+    CO_TRY(co_await state_->disk.Write(std::move(writes), /*is_durable=*/true));
+  }
+  CO_TRY(co_await transaction.EditRows({&block.range.first, 1}, [&](size_t, const Entry& previous) {
+    return previous.version == later_version ? &entry : nullptr;
+  }));
+  co_return co_await state_->space_map.DeferRelease(std::move(entry.extents));
+}
+
+Task<Result<>> LocalStore::RevertBlock(Block block, Version later_version) {
+  // One at a time, because nothing reserves the pages.
+  const Semaphore::Permit permit = co_await revert_mutex_.Acquire();
+  const StoreUsage usage = GetUsage();
+  if (block.data.size() > kMaxInlineSize &&
+      usage.used_bytes + block.data.size() > usage.capacity_bytes + usage.reserved_bytes) {
+    co_return MakeError(ErrorCode::kNoSpace, "the disk is full: requested_bytes={} used_bytes={}",
+                        block.data.size(), usage.used_bytes);
+  }
+  co_return co_await checkpointer_.CheckpointAll(
+      std::bind_front(&LocalStore::ReplaceRow, this, std::move(block), later_version));
+}
+
 Task<> LocalStore::RunDrop(GroupId group) {
   co_await writer_.WaitForEarlierWrites();
   // A floor that followed the drop would declare that the group has no block below it.

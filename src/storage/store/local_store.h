@@ -39,6 +39,7 @@ class LocalStore final : public BlockStore {
   }
 
   Task<Result<>> Prune(std::vector<BlockSummary> summaries) override;
+  Task<Result<>> RevertBlock(Block block, Version later_version) override;
   Task<Result<>> DropGroup(GroupId group) override;
   std::vector<GroupId> ListGroups() const override { return state_->memtable.ListGroups(); }
   Task<Result<>> RaiseFloor(std::vector<GroupId> groups, Version floor) override;
@@ -71,6 +72,8 @@ class LocalStore final : public BlockStore {
  private:
   Version GetIndexedFloor(GroupId group) const;
   Task<> RunDrop(GroupId group);
+  Task<Result<>> ReplaceRow(Block block, Version later_version,
+                            IndexTransaction& transaction) const;
   // Replaces every lost node by a damaged range.
   Task<Result<>> RemoveLostNodes(IndexTransaction& transaction) const;
 
@@ -81,6 +84,7 @@ class LocalStore final : public BlockStore {
   StoreWriter writer_;
   std::map<GroupId, Version> raised_floors_;
   OperationTracker floor_writes_;
+  Semaphore revert_mutex_;
   int64_t write_counter_offset_;
   TaskScope scope_;
 };

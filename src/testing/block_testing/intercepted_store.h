@@ -40,6 +40,9 @@ class InterceptedStore final : public store::BlockStore {
   Task<Result<>> Prune(std::vector<store::BlockSummary> summaries) override {
     return store_->Prune(std::move(summaries));
   }
+  Task<Result<>> RevertBlock(Block block, Version later_version) override {
+    return store_->RevertBlock(std::move(block), later_version);
+  }
   Task<Result<>> DropGroup(GroupId group) override { return store_->DropGroup(group); }
   std::vector<GroupId> ListGroups() const override { return store_->ListGroups(); }
   Task<Result<>> RaiseFloor(std::vector<GroupId> groups, Version floor) override {
