@@ -278,7 +278,6 @@ class FileSystem {
                                         const CallStatus* call = nullptr) = 0;
   // Returns the error of a handle that has lost a file lock or written data. Never waits.
   virtual Result<> CheckHandle(HandleId handle) const = 0;
-  virtual size_t CountHandles(InodeNumber inode) const = 0;
   // Returns the bytes in pieces; fewer than `size` only at the end of the file.
   virtual Task<Result<std::vector<Buffer>>> Read(HandleId handle, uint64_t offset, size_t size) = 0;
   // Returns the offset at which the data was written.
@@ -323,6 +322,8 @@ class FileSystem {
                                                                   size_t max_count) = 0;
 
   virtual Task<Result<SpaceUsage>> GetSpaceUsage() = 0;
+  // Reads the names of the directory and its ancestors one after another. Empty for the root.
+  virtual Task<Result<std::string>> FindDirectoryPath(InodeNumber directory) = 0;
   // The path by which this node last reached `inode`, for log messages. Never waits.
   virtual std::string DescribePath(InodeNumber inode) const = 0;
 };

@@ -3,6 +3,8 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <climits>
+
 #include "base/posix_errno.h"
 #include "fs/access_checks.h"
 #include "fs/caching/inode_locks.h"
@@ -70,6 +72,24 @@ class SharedDiskFileSystem final : public NodeFileSystem {
   std::string DescribePath(InodeNumber inode) const override {
     const Session* session = runner_.GetSession();
     return session == nullptr ? fmt::format("<inode {}>", inode) : session->DescribePath(inode);
+  }
+
+  Task<Result<std::string>> FindDirectoryPath(InodeNumber directory) override {
+    const auto get_location = [](Session&,
+                                 const LockedInode& locked) -> Result<NameCache::Location> {
+      const Inode& inode = locked.GetInode();
+      if (inode.status.link_count == 0) return MakePosixError(ENOENT);
+      return NameCache::Location{inode.parent, inode.name};
+    };
+    std::string path;
+    while (directory != kRootInode) {
+      const auto [parent, name] =
+          CO_TRY(co_await ReadInode<NameCache::Location>(directory, get_location));
+      path.insert(0, name).insert(0, 1, '/');
+      if (path.size() >= PATH_MAX) co_return MakePosixError(ENAMETOOLONG);
+      directory = parent;
+    }
+    co_return path;
   }
 
   Task<Result<Entry>> Lookup(InodeNumber parent, std::string name) override {
@@ -215,11 +235,6 @@ class SharedDiskFileSystem final : public NodeFileSystem {
   Result<> CheckHandle(HandleId id) const override {
     const std::shared_ptr<Handle> handle = runner_.GetOpenFiles().FindHandle(id);
     return handle ? handle->CheckUsable() : MakePosixError(EBADF);
-  }
-
-  size_t CountHandles(InodeNumber inode) const override {
-    const std::shared_ptr<OpenFile> file = runner_.GetOpenFiles().FindFile(inode);
-    return file ? file->handle_count : 0;
   }
 
   Task<Result<std::vector<Buffer>>> Read(HandleId id, uint64_t offset, size_t size) override {

@@ -130,6 +130,7 @@ void RequestDispatcher::InvalidateAbsences(fs::InodeNumber directory) {
 }
 
 void RequestDispatcher::InvalidateName(fs::InodeNumber inode) {
+  working_directories_.RecordLostNameLock(inode);
   for (const FuseNodeId node : context_.policy.nodes.ListNodes(inode)) {
     context_.cache.RevokeName(node);
   }
@@ -215,7 +216,9 @@ Task<Result<>> RequestDispatcher::RunHandler(Request& request) {
                                     auto(request.arguments).ReadStruct<fuse_flush_in>().lock_owner);
   }
   RequestAdmission admission(context_, holders_, request, written_handle);
+  const std::optional<FuseNodeId> locked_node = invisible_calls_.BeginRequest(request);
   const Result<> result = co_await StartHandler(request);
+  if (locked_node) invisible_calls_.EndRequest(*locked_node, request.call);
   if (admission.IsCallerKilled() && request.is_linked()) AbortRequest(request);
   if (closed_handle) holders_.RemoveLostLocks(*closed_handle);  // Those of a fence meanwhile.
   if (closed_handle || opcode == FUSE_FLUSH || opcode == FUSE_SETLK || opcode == FUSE_SETLKW) {

@@ -4,9 +4,11 @@
 
 #include "fuse/file_handlers.h"
 #include "fuse/file_lock_handlers.h"
+#include "fuse/invisible_calls.h"
 #include "fuse/open_handlers.h"
 #include "fuse/request_statistics.h"
 #include "fuse/unlink_batch_handler.h"
+#include "fuse/working_directories.h"
 #include "runtime/task_scope.h"
 
 namespace wutong::fuse {
@@ -24,6 +26,7 @@ class RequestDispatcher final : public fs::KernelCache {
   void FailRequests();
   ExpiringSemaphore& GetWriteMemory() { return files_.GetWriteMemory(); }
   LockHolders& GetLockHolders() { return holders_; }
+  WorkingDirectories& GetWorkingDirectories() { return working_directories_; }
 
   Task<bool> IsHandleClosed(fs::HandleId handle) override {
     return file_locks_.IsHandleClosed(handle);
@@ -36,7 +39,10 @@ class RequestDispatcher final : public fs::KernelCache {
   void PublishNameChanges(std::optional<fs::InodeNumber> directory) override;
   Task<> WaitForInodeInvalidation(fs::InodeNumber inode) override;
   void RecordLostLock(fs::InodeNumber inode, bool had_file_lock) override;
-  void InvalidateAll() override { context_.cache.RevokeAll(); }
+  void InvalidateAll() override {
+    context_.cache.RevokeAll();
+    working_directories_.RecordLostNameLock(std::nullopt);
+  }
   Task<std::vector<fs::InodeNumber>> SelectFormerHolderFiles(
       std::vector<fs::InodeNumber> inodes) override {
     return holders_.SelectFormerHolderFiles(std::move(inodes));
@@ -57,6 +63,8 @@ class RequestDispatcher final : public fs::KernelCache {
   HandlerContext context_;
   HandleTable handles_{context_};
   LockHolders holders_{context_, handles_};
+  InvisibleCalls invisible_calls_{context_};
+  WorkingDirectories working_directories_{context_};
   WriteOverlay overlay_;
   OpenHandlers opens_{context_, handles_, overlay_};
   FileHandlers files_{context_, handles_, overlay_};

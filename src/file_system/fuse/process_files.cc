@@ -9,6 +9,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <array>
 #include <charconv>
 #include <filesystem>
 #include <functional>
@@ -140,6 +141,24 @@ std::vector<FileUsers> UpdateFileUsers(std::vector<FileUsers> all_users) {
     users.process_ids.assign(process_ids.begin(), process_ids.end());
   }
   return all_users;
+}
+
+std::set<FuseNodeId> ListWorkingDirectories(uint64_t device) {
+  std::set<FuseNodeId> nodes;
+  for (const ThreadId process_id : ListProcesses()) {
+    const std::string path = fmt::format("/proc/{}/cwd", std::to_underlying(process_id));
+    struct statx status{};
+    // A struct file_handle with the two halves of the node id, and the generation.
+    std::array<uint32_t, 5> handle = {3 * sizeof(uint32_t)};
+    int mount_id = 0;
+    if (statx(AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC, 0, &status) == 0 &&
+        makedev(status.stx_dev_major, status.stx_dev_minor) == device &&
+        name_to_handle_at(AT_FDCWD, path.c_str(), reinterpret_cast<file_handle*>(handle.data()),
+                          &mount_id, AT_SYMLINK_FOLLOW) == 0) {
+      nodes.insert(FuseNodeId{(uint64_t{handle[2]} << 32) | handle[3]});
+    }
+  }
+  return nodes;
 }
 
 }  // namespace wutong::fuse

@@ -2,6 +2,7 @@
 // stalled in a FLUSH, so they must not run on the event loop.
 #pragma once
 
+#include <set>
 #include <vector>
 
 #include "fuse/policy/kernel_types.h"
@@ -28,5 +29,8 @@ struct FileUsers {
 // Removes the processes that are known to have no descriptor of their file, and replaces the id of
 // a thread with that of its process.
 std::vector<FileUsers> UpdateFileUsers(std::vector<FileUsers> all_users);
+
+// Returns the working directories of all processes that are on the FUSE mount with this st_dev.
+std::set<FuseNodeId> ListWorkingDirectories(uint64_t device);
 
 }  // namespace wutong::fuse

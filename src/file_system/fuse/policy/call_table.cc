@@ -39,6 +39,7 @@ CallPointer CallTable::BeginCall(ThreadId thread_id, bool is_synchronous, TimePo
 
 void CallTable::RecordAnswer(Call& call, TimePoint now) {
   call.state = Call::State::kAnswered;
+  if (call.awaits_inode_lock) return;
   if (call.thread_id == ThreadId::kInvisible || !IsRuleEnabled("late_callers")) {
     MarkApplied(call, now);
   }
@@ -46,12 +47,18 @@ void CallTable::RecordAnswer(Call& call, TimePoint now) {
 
 // The write of the reply has made the thread runnable.
 void CallTable::RecordThreadState(Call& call, const ThreadState& state, TimePoint now) {
+  if (call.awaits_inode_lock) return;
   call.has_thread_exited = state.has_exited;
   call.is_thread_blocked = state.is_blocked;
   if (!call.first_cpu_time) call.first_cpu_time = state.cpu_time;
   if (!state.is_runnable || state.cpu_time - *call.first_cpu_time >= kMaxApplyCpuTime) {
     MarkApplied(call, now);
   }
+}
+
+void CallTable::RecordInodeUnlock(Call& call, TimePoint now) {
+  call.awaits_inode_lock = false;
+  MarkApplied(call, now);
 }
 
 CallPointer CallTable::ObserveThread(ThreadId thread_id, TimePoint now) {

@@ -21,6 +21,7 @@ struct Call {
   State state = State::kUnanswered;
   TimePoint apply_time;  // With kApplied: an upper bound.
   std::optional<Duration> first_cpu_time;
+  bool awaits_inode_lock = false;  // Only RecordInodeUnlock shows that it is applied.
   bool is_thread_blocked = false;  // As last read from /proc.
   bool has_thread_exited = false;
 };
@@ -36,6 +37,7 @@ class CallTable {
   static void RecordAnswer(Call& call, TimePoint now);
   // `state` must have been read after the answer.
   static void RecordThreadState(Call& call, const ThreadState& state, TimePoint now);
+  static void RecordInodeUnlock(Call& call, TimePoint now);
   // Returns a call that is applied when the thread has left the kernel code that it is running now.
   CallPointer ObserveThread(ThreadId thread_id, TimePoint now);
 

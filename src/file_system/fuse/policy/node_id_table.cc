@@ -52,6 +52,12 @@ NodeIdTable::Placement NodeIdTable::FindPlacement(fs::InodeNumber directory,
                                                                  : best;
 }
 
+std::set<FuseNodeId> NodeIdTable::ListPathNodes(FuseNodeId node) const {
+  std::set<FuseNodeId> path_nodes;
+  while (nodes_.contains(node) && path_nodes.insert(node).second) node = nodes_.at(node).parent;
+  return path_nodes;
+}
+
 bool NodeIdTable::MayBeAncestor(FuseNodeId node, FuseNodeId descendant) const {
   constexpr int kMaxAncestorCount = 4096;
   for (int count = 0; descendant != FuseNodeId::kRoot; ++count) {

@@ -2,6 +2,7 @@
 
 #include <boost/container/small_vector.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <set>
 
 #include "fuse/policy/kernel_types.h"
 
@@ -40,6 +41,12 @@ class NodeIdTable {
   // From now on, a directory that the kernel has under another name gets an alias.
   void DisableMoves() { allows_moves_ = false; }
   Placement FindPlacement(fs::InodeNumber directory, const EntryKey& key) const;
+  // Whether the kernel has `inode` as a directory or an alias.
+  bool HasPlacement(fs::InodeNumber inode) const {
+    return nodes_.contains(FuseNodeId{inode}) || aliases_.contains(inode);
+  }
+  // Returns `node` and its known ancestors in the kernel, without the root.
+  std::set<FuseNodeId> ListPathNodes(FuseNodeId node) const;
   // Adds a kernel reference to a directory or an alias, which RecordForget ends. An uncertain
   // placement lasts until ConfirmPlacement.
   void RecordLookup(FuseNodeId node, const EntryKey& key, bool is_certain);
