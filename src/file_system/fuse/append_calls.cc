@@ -11,6 +11,11 @@ constexpr size_t kMinSplitRequestSize = kMaxTransferSize / Buffer::kPageSize;
 // and needs a lock of the waiting peer.
 constexpr Duration kProbeTimeout = 1s;
 
+bool HoldsInodeLock(uint32_t opcode) {
+  return opcode == FUSE_REMOVEXATTR || opcode == FUSE_SETXATTR || opcode == FUSE_SETATTR ||
+         opcode == FUSE_FSYNC || opcode == FUSE_FALLOCATE;
+}
+
 }  // namespace
 
 void AppendCalls::RecordRequest(const Request& request, bool is_synchronous) {
@@ -20,7 +25,7 @@ void AppendCalls::RecordRequest(const Request& request, bool is_synchronous) {
     const bool is_released =
         opcode == FUSE_RELEASE &&
         auto(request.arguments).ReadStruct<fuse_release_in>().fh == append->second->handle;
-    if (is_released || opcode == FUSE_REMOVEXATTR) EndCall(request.inode);
+    if (is_released || HoldsInodeLock(opcode)) EndCall(request.inode);
   }
   const auto previous = inodes_by_thread_.find(request.call->thread_id);
   if (previous == inodes_by_thread_.end()) return;
@@ -29,19 +34,34 @@ void AppendCalls::RecordRequest(const Request& request, bool is_synchronous) {
   if (is_synchronous && !may_continue && opcode != FUSE_GETATTR) EndCall(previous->second);
 }
 
-void AppendCalls::BeginWrite(const Request& request, fs::WriteRequest& write) {
+bool AppendCalls::MayContinueAppend(const Request& request, uint64_t kernel_offset) const {
+  const auto found = appends_.find(request.inode);
+  return found != appends_.end() && found->second->is_append && found->second->end_offset &&
+         found->second->thread_id == request.call->thread_id &&
+         found->second->next_kernel_offset == kernel_offset;
+}
+
+void AppendCalls::BeginWrite(const Request& request, const WritePart& part,
+                             fs::WriteRequest& write) {
   const ThreadId thread_id = request.call->thread_id;
+  const bool is_append = !write.offset;
+  // A timeout or a fence may have ended the lock. A short write is allowed, and a torn one is not.
+  if (is_append && MayContinueAppend(request, part.kernel_offset)) {
+    write.expected_append_offset = appends_.at(request.inode)->end_offset;
+  }
+  const uint64_t kernel_end = part.kernel_offset + write.data.size();
+  write.may_be_continued = (part.is_direct ? write.data.size() >= kMinSplitRequestSize
+                                           : kernel_end % Buffer::kPageSize == 0) &&
+                           IsRuleEnabled("split_appends");
   std::shared_ptr<Append>& append = appends_[request.inode];
   if (append) inodes_by_thread_.erase(append->thread_id);
-  // A short write is allowed, and a torn one is not.
-  if (append && append->has_timed_out && append->thread_id == thread_id) {
-    write.expected_append_offset = append->end_offset;
-  }
   if (!append || append->has_timed_out) append = std::make_shared<Append>();
-  *append = {request.node, write.handle, thread_id};
+  *append = {request.node, write.handle, thread_id, part.serial_number, is_append};
+  if (write.may_be_continued) append->next_kernel_offset = kernel_end;
   if (thread_id != ThreadId::kInvisible) inodes_by_thread_[thread_id] = request.inode;
-  write.may_be_continued =
-      write.data.size() >= kMinSplitRequestSize && IsRuleEnabled("split_appends");
+  if (is_append && write.may_be_continued && delayed_probes_.insert(request.inode).second) {
+    tasks_.Spawn(ProbeAfterDelay(request.inode));
+  }
 }
 
 void AppendCalls::EndWrite(fs::InodeNumber inode, std::optional<uint64_t> end_offset) {
@@ -60,16 +80,32 @@ void AppendCalls::RequestEnd(fs::InodeNumber inode) {
 Task<> AppendCalls::ProbeInodeLock(fs::InodeNumber inode, std::shared_ptr<Append> append) {
   TaskScope timer(loop_);
   timer.Spawn(ReleaseAfterTimeout(inode, *append));
-  co_await kernel_.ProbeInodeLock(append->node);
+  co_await kernel_.ProbeInodeLock(append->node, append->thread_id, append->serial_number);
   // The probe's request has ended the call, unless this node cannot send one.
-  if (IsCurrent(inode, *append)) EndCall(inode);
+  ReleaseWithoutProof(inode, *append);
 }
 
+// Without proof by the time of a fence, the thread's next append would count as a continuation.
+Task<> AppendCalls::ProbeAfterDelay(fs::InodeNumber inode) {
+  co_await Sleep(kProbeTimeout);
+  delayed_probes_.erase(inode);
+  const auto found = appends_.find(inode);
+  if (found == appends_.end() || !found->second->reply_time) co_return;
+  const Append append = *found->second;
+  co_await kernel_.ProbeInodeLock(append.node, append.thread_id, append.serial_number);
+}
+
+// Only an append is atomic at any size, and so keeps the lock for as long as it makes progress.
 Task<> AppendCalls::ReleaseAfterTimeout(fs::InodeNumber inode, Append& append) {
   do {
     co_await Sleep(kProbeTimeout);
-  } while (!append.reply_time || loop_.GetTime() < *append.reply_time + kProbeTimeout);
-  if (!IsCurrent(inode, append)) co_return;
+  } while (append.is_append &&
+           (!append.reply_time || loop_.GetTime() < *append.reply_time + kProbeTimeout));
+  ReleaseWithoutProof(inode, append);
+}
+
+void AppendCalls::ReleaseWithoutProof(fs::InodeNumber inode, Append& append) {
+  if (!IsCurrent(inode, append)) return;
   append.has_timed_out = true;
   file_system_.EndAppend(inode);
 }

@@ -1,25 +1,35 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "fuse/request.h"
 #include "runtime/task_scope.h"
 
 namespace wutong::fuse {
 
-// Keeps a peer from appending between the WRITE requests of one system call. No request says that
-// it is the last, so the node keeps the file's lock until it has proof that the call has ended:
-// its thread makes another call, its handle is released, or a REMOVEXATTR arrives, whose sender
-// holds the kernel's inode lock as an append does. When a peer waits, the node causes one itself.
+// Keeps a peer from writing between the WRITE requests of one system call. No request says that it
+// is the last, so the node keeps the file's lock until it has proof that the call has ended: its
+// thread makes another call, its handle is released, or a request arrives whose sender holds the
+// kernel's inode lock as a write does. When a peer waits, the node causes one itself.
 class AppendCalls {
  public:
+  // What the kernel has made of one WRITE.
+  struct WritePart {
+    uint64_t kernel_offset = 0;
+    uint64_t serial_number = 0;
+    bool is_direct = false;
+  };
+
   AppendCalls(EventLoop& loop, fs::FileSystem& file_system, Kernel& kernel)
       : loop_(loop), file_system_(file_system), kernel_(kernel), tasks_(loop) {}
 
   // Call for each request before its handler. `is_synchronous` is as in CallTable::BeginCall.
   void RecordRequest(const Request& request, bool is_synchronous);
-  // Call these around the FileSystem::Write of an append. `end_offset` is unset after a failure.
-  void BeginWrite(const Request& request, fs::WriteRequest& write);
+  // Whether a WRITE at `kernel_offset` may be the next part of an append.
+  bool MayContinueAppend(const Request& request, uint64_t kernel_offset) const;
+  // Call these around FileSystem::Write. `end_offset` is unset after a failure.
+  void BeginWrite(const Request& request, const WritePart& part, fs::WriteRequest& write);
   void EndWrite(fs::InodeNumber inode, std::optional<uint64_t> end_offset);
   // Implements KernelCache::RequestAppendEnd.
   void RequestEnd(fs::InodeNumber inode);
@@ -30,13 +40,18 @@ class AppendCalls {
     FuseNodeId node{};
     fs::HandleId handle = 0;
     ThreadId thread_id = ThreadId::kInvisible;
+    uint64_t serial_number = 0;
+    bool is_append = false;
+    std::optional<uint64_t> next_kernel_offset;  // Set if the request may be continued.
     std::optional<uint64_t> end_offset;
     std::optional<TimePoint> reply_time;  // Unset while the file system has one of its requests.
     bool has_timed_out = false;           // The lock was given up without proof.
   };
 
   Task<> ProbeInodeLock(fs::InodeNumber inode, std::shared_ptr<Append> append);
+  Task<> ProbeAfterDelay(fs::InodeNumber inode);
   Task<> ReleaseAfterTimeout(fs::InodeNumber inode, Append& append);
+  void ReleaseWithoutProof(fs::InodeNumber inode, Append& append);
   bool IsCurrent(fs::InodeNumber inode, const Append& append) const;
   void EndCall(fs::InodeNumber inode);
 
@@ -45,6 +60,7 @@ class AppendCalls {
   Kernel& kernel_;
   std::map<fs::InodeNumber, std::shared_ptr<Append>> appends_;
   std::map<ThreadId, fs::InodeNumber> inodes_by_thread_;  // Of `appends_`.
+  std::set<fs::InodeNumber> delayed_probes_;
   TaskScope tasks_;
 };
 

@@ -2,6 +2,7 @@
 #include <sys/stat.h>
 
 #include "base/safety_rules.h"
+#include "fuse/mapped_stores.h"
 #include "fuse/metadata_handlers.h"
 #include "fuse/policy/timeouts.h"
 #include "fuse/replies.h"
@@ -60,11 +61,12 @@ Task<Result<>> ClearSetGroupIdBit(fs::FileSystem& file_system, fs::InodeNumber i
 // ignores an error.
 Task<bool> MayBeWriteRollback(Kernel& kernel, InodeRecord& record,
                               const fs::AttributeChanges& changes, ThreadId thread_id) {
-  if (!changes.size || record.ExchangeFailedWriter(std::nullopt) != thread_id ||
-      !changes.is_through_handle || !record.MayHaveSeenSize(*changes.size)) {
-    co_return false;
-  }
-  co_return co_await kernel.ReadWriteCall(thread_id) != WriteCall::kTruncate;
+  if (!changes.size) co_return false;
+  const bool follows_failure = record.ExchangeFailedWriter(std::nullopt) == thread_id;
+  if (!changes.is_through_handle || !record.MayHaveSeenSize(*changes.size)) co_return false;
+  // The write can also have failed before its first request.
+  const WriteCall call = co_await kernel.ReadWriteCall(thread_id);
+  co_return call == WriteCall::kUnknown ? follows_failure : call != WriteCall::kTruncate;
 }
 
 template <typename T>
@@ -178,6 +180,8 @@ Task<Result<>> HandleSetAttributes(HandlerContext& context, Request& request) {
       ParseChanges(request.arguments.ReadStruct<fuse_setattr_in>(), context.loop.GetWallTime());
   RecordKernelCheck(context, request, request.node);
   const InodePointer record = context.cache.GetRecord(request.node);
+  // A later write-back would replace the time.
+  if (changes.modify_time && !changes.size) co_await WriteBackMappedStores(context, record);
   fs::Attributes attributes;
   if (co_await MayBeWriteRollback(context.kernel, *record, changes, request.call->thread_id)) {
     attributes = CO_TRY(co_await context.file_system.GetAttributes(request.inode));

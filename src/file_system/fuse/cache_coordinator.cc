@@ -185,7 +185,9 @@ Task<Result<CacheCoordinator::PreparedAttributes>> CacheCoordinator::PrepareAttr
   if (record->mutex.IsIdle() && record->IsCurrent(attributes, kind, call)) {
     co_return PreparedAttributes{attributes};
   }
+  const auto waiter = waiting_threads_.insert(call.thread_id);
   const Semaphore::Permit permit = co_await record->mutex.Acquire();
+  waiting_threads_.erase(waiter);
   attributes = CO_TRY(co_await file_system_.GetAttributes(attributes.inode));
   if (!record->IsCurrent(attributes, kind, call)) {
     co_await SynchronizeInode(record, attributes, call.thread_id);
@@ -204,7 +206,10 @@ Task<> CacheCoordinator::SynchronizeInode(InodePointer record, fs::Attributes at
   record->BeginSynchronization(attributes);
   if (record->GetHandleCount() > 0 && record->HasPages()) co_await DropAllPages(record);
   CallList calls = record->ListCalls(KernelInode::Effect::kRestoresCopy);
-  co_await WaitForReaders(record, record->TakeReaders(), thread_id);
+  std::vector<ThreadId> readers = record->TakeReaders();
+  // A mapping can still fill the last page, whose write-back then zeroes it beyond the old size.
+  if (!record->IsSizeKnown()) readers = record->ListReaders();
+  co_await WaitForReaders(record, std::move(readers), thread_id);
   co_await WaitForCalls(std::move(calls));
   co_await WaitForInvalidation(record->GetNode());
   // A local change that needs no mutex can make the kernel discard the refresh too.
@@ -239,17 +244,28 @@ void CacheCoordinator::RecordReader(const InodePointer& record, ThreadId thread_
   }
 }
 
-// A reader that sleeps may be in the middle of its read, so it stays recorded.
+// A reader stays recorded, because splice(2) reads pages without any request.
 Task<> CacheCoordinator::WaitForReaders(InodePointer record, std::vector<ThreadId> readers,
                                         ThreadId own_thread_id) {
-  CallList calls;
-  for (const ThreadId reader : readers) {
-    if (reader == own_thread_id) continue;
-    calls.push_back(policy_.calls.ObserveThread(reader, loop_.GetTime()));
-  }
-  co_await WaitForCalls(calls);
-  for (const CallPointer& call : calls) {
-    if (call->has_thread_exited) record->RemoveReader(call->thread_id);
+  std::erase(readers, own_thread_id);
+  std::erase(readers, ThreadId::kInvisible);
+  std::map<ThreadId, Call> reads;
+  for (const ThreadId reader : readers) reads[reader].state = Call::State::kAnswered;
+  const auto remove_ended_reads = [&] {
+    std::erase_if(readers, [&](ThreadId reader) {
+      return reads[reader].IsApplied() || waiting_threads_.contains(reader);
+    });
+    return readers.empty();
+  };
+  for (PollIntervals intervals; !remove_ended_reads();) {
+    const std::vector<ThreadState> states =
+        co_await kernel_.ReadReaderStates(readers, record->GetAttributes().serial_number);
+    for (size_t index = 0; index < readers.size(); ++index) {
+      if (states[index].has_exited) record->RemoveReader(readers[index]);
+      if (states[index].is_in_read) continue;
+      CallTable::RecordThreadState(reads[readers[index]], states[index], loop_.GetTime());
+    }
+    if (!remove_ended_reads()) co_await Sleep(intervals.TakeInterval());
   }
 }
 

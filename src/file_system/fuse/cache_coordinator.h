@@ -63,8 +63,9 @@ class CacheCoordinator {
   Task<> SynchronizeInode(InodePointer record, fs::Attributes attributes, ThreadId thread_id);
   // Starts to drop outdated pages, as Kernel::DropPages does. Opens and cached reads wait for that.
   void DropWrittenPages(InodePointer record, uint64_t offset, uint64_t size);
+  Task<> DropAllPages(InodePointer record);
   void RecordReader(const InodePointer& record, ThreadId thread_id);
-  // Returns when none of `readers` is between taking a page and reading the kernel's size.
+  // Returns when `readers` have left the cached reads that they are in.
   Task<> WaitForReaders(InodePointer record, std::vector<ThreadId> readers, ThreadId own_thread_id);
   // Gives the kernel the record's size without dropping the pages first. See PageFills.
   Task<> RefreshSize(InodePointer record);
@@ -87,7 +88,6 @@ class CacheCoordinator {
   Task<> RepeatInvalidation(InodePointer record);
   Task<> WaitForSizeRefreshes(InodePointer record);
   Task<> SynchronizeAfterDelay(InodePointer record);
-  Task<> DropAllPages(InodePointer record);
   Task<> DropPages(InodePointer record, uint64_t offset, uint64_t size);
   Task<> ExpireEntries(EntryList entries);
   Task<bool> AreSuspectEntriesCurrent(FuseNodeId directory);
@@ -101,6 +101,7 @@ class CacheCoordinator {
   CachePolicy& policy_;
   std::multiset<uint64_t> suspect_entry_times_;  // Of the expiries of present entries in progress.
   std::set<FuseNodeId> revoked_files_;           // Of SynchronizeAfterDelay.
+  std::multiset<ThreadId> waiting_threads_;      // For a record's mutex.
   Condition has_work_;
   Condition invalidation_ended_;
   int64_t& attribute_invalidation_count_;

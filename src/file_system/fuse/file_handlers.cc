@@ -6,6 +6,7 @@
 #include <boost/container/small_vector.hpp>
 #include <climits>
 
+#include "fuse/mapped_stores.h"
 #include "fuse/metadata_handlers.h"
 
 namespace wutong::fuse {
@@ -84,7 +85,7 @@ Task<Result<>> FileHandlers::HandleWrite(Request& request) {
     if ((arguments.flags & O_APPEND) != 0) write.offset.reset();
     Task<Result<size_t>> task =
         file->is_direct ? WriteDirectly(request, *file, std::move(write), arguments.offset)
-                        : WriteThroughCache(request, *file, std::move(write));
+                        : WriteThroughCache(request, *file, std::move(write), arguments.offset);
     size = CO_TRY(co_await task);
     file->record->RecordGrowth(arguments.offset + size);
     if (!request.status.is_abandoned) file->record->ExchangeFailedWriter(std::nullopt);
@@ -101,13 +102,14 @@ Task<Result<size_t>> FileHandlers::WriteDirectly(Request& request, HandleTable::
   const Semaphore::Permit permit = co_await record->mutex.Acquire();
   WriteOverlay::Write ordered{.inode = file.inode, .data = write.data};
   if (overlay_.BeginWrite(ordered)) co_await overlay_.WaitForEarlierWrites(ordered);
-  const bool is_append = !write.offset;
-  if (is_append) context_.appends.BeginWrite(request, write);
-  const Result<uint64_t> offset = co_await WriteFile(file, std::move(write), &request.status);
-  if (is_append) {
-    context_.appends.EndWrite(file.inode, offset ? std::optional(*offset + size) : std::nullopt);
-  }
+  const Result<uint64_t> offset =
+      co_await WriteForCall(request, file, std::move(write), kernel_offset);
   overlay_.EndWrite(ordered, offset ? std::optional(*offset) : std::nullopt);
+  if (!offset && GetPosixErrno(offset.error()) == EAGAIN) {
+    const auto attributes = CO_TRY(co_await context_.file_system.GetAttributes(file.inode));
+    co_await context_.cache.SynchronizeInode(record, attributes, request.call->thread_id);
+    record->RecordGrowth(0);  // The retry reads the size again.
+  }
   if (!offset) co_return std::unexpected(offset.error());
   if (!record->MayHavePageInUse()) co_return size;
   if (std::max(*offset, kernel_offset) + size <= record->GetMinimumSize()) {
@@ -120,35 +122,77 @@ Task<Result<size_t>> FileHandlers::WriteDirectly(Request& request, HandleTable::
 
 // The caller may hold a page lock, so this waits for no notification.
 Task<Result<size_t>> FileHandlers::WriteThroughCache(Request& request, HandleTable::OpenFile& file,
-                                                     fs::WriteRequest write) {
+                                                     fs::WriteRequest write,
+                                                     uint64_t kernel_offset) {
   const InodePointer& record = file.record;
-  const std::optional<uint64_t> kernel_offset = write.offset;
-  if (kernel_offset) {
-    write.data = write.data.Slice(
-        0, record->CountIntactBytes(request.call->thread_id, *kernel_offset, write.data.GetView()));
-  }
+  write.data = write.data.Slice(
+      0, record->CountIntactBytes(request.call->thread_id, kernel_offset, write.data.GetView()));
   const size_t size = write.data.size();
   if (size == 0) co_return MakePosixError(EINTR);
   record->RecordCachedPages();
-  const uint64_t offset = CO_TRY(co_await WriteFile(file, std::move(write), &request.status));
+  const Result<uint64_t> result =
+      co_await WriteForCall(request, file, std::move(write), kernel_offset);
+  if (!result && GetPosixErrno(result.error()) == EAGAIN) {
+    // The failed write invalidates the attributes, so an fstat(2) gives its retry the present size.
+    record->RecordGrowth(0);
+    context_.cache.DropWrittenPages(record, kernel_offset, size);
+  }
+  const uint64_t offset = CO_TRY(result);
   context_.checksums.RecordWrittenPages(file.inode, offset, size,
                                         std::max(record->GetMinimumSize(), offset + size));
-  // With O_APPEND from fcntl(2), the kernel may have cached the bytes at another offset.
-  if (record->TakePageDropFlag() || !kernel_offset) {
-    context_.cache.DropWrittenPages(record, kernel_offset.value_or(0), kernel_offset ? size : 0);
+  // The kernel may have cached the bytes of an append at another offset.
+  const bool is_moved = offset != kernel_offset;
+  if (record->TakePageDropFlag() || is_moved) {
+    context_.cache.DropWrittenPages(record, is_moved ? 0 : offset, is_moved ? 0 : size);
   }
   co_return size;
+}
+
+// The request shows neither RWF_APPEND, for which the kernel takes its own size as the offset, nor
+// RWF_NOAPPEND. The system call is read only where those would make a difference.
+Task<Result<uint64_t>> FileHandlers::WriteForCall(Request& request, HandleTable::OpenFile& file,
+                                                  fs::WriteRequest write, uint64_t kernel_offset) {
+  const auto write_part = [&](fs::WriteRequest part) -> Task<Result<uint64_t>> {
+    const size_t size = part.data.size();
+    context_.appends.BeginWrite(request, {kernel_offset, file.serial_number, file.is_direct}, part);
+    Result<uint64_t> offset = co_await context_.file_system.Write(std::move(part), &request.status);
+    context_.appends.EndWrite(file.inode, offset ? std::optional(*offset + size) : std::nullopt);
+    co_return offset;
+  };
+  const ThreadId thread_id = request.call->thread_id;
+  const bool may_continue = context_.appends.MayContinueAppend(request, kernel_offset);
+  const bool may_append = may_continue || file.record->MayHaveSeenSize(kernel_offset);
+  if (write.offset && may_append && !may_continue) {
+    write.expected_append_offset = kernel_offset;
+    const Result<uint64_t> offset = co_await write_part(write);
+    if (offset || GetPosixErrno(offset.error()) != EINTR || request.status.is_abandoned) {
+      co_return RecordWriteResult(file, write.data.size(), offset);
+    }
+    write.expected_append_offset.reset();
+  }
+  if (write.offset.has_value() == may_append) {
+    const WriteCall call = co_await context_.kernel.ReadWriteCall(thread_id);
+    // Once the kernel has the present size, a retry is right with and without the flag.
+    if (call == WriteCall::kAsynchronous && may_append) co_return MakePosixError(EAGAIN);
+    if (call == WriteCall::kAppend) write.offset.reset();
+    if (call == WriteCall::kPositioned) write.offset = kernel_offset;
+  }
+  co_return RecordWriteResult(file, write.data.size(), co_await write_part(write));
 }
 
 Task<Result<size_t>> FileHandlers::WriteBackPages(HandleTable::OpenFile& file,
                                                   fs::WriteRequest write) {
   const uint64_t offset = *write.offset;
   const size_t size = write.data.size();
+  ++file.record->writeback_count;
   WriteOverlay::Write ordered{.inode = file.inode, .is_writeback = true, .data = write.data};
   if (overlay_.BeginWrite(ordered)) co_await overlay_.WaitForEarlierWrites(ordered);
   write.data = ordered.data = overlay_.OverlayWrites(ordered, offset);
   write.writeback_check = context_.checksums.MakeCheck(file.inode, offset, write.data);
-  const bool is_written = (co_await WriteFile(file, std::move(write), nullptr)).has_value();
+  const bool is_written = RecordWriteResult(file, ordered.data.size(),
+                                            co_await context_.file_system.Write(std::move(write)))
+                              .has_value();
+  --file.record->writeback_count;
   overlay_.EndWrite(ordered, is_written ? std::optional(offset) : std::nullopt);
   if (is_written) {
     context_.checksums.RecordPages(file.inode, offset, ordered.data.size(), {ordered.data},
@@ -163,17 +207,15 @@ Task<Result<size_t>> FileHandlers::WriteBackPages(HandleTable::OpenFile& file,
   co_return size;
 }
 
-Task<Result<uint64_t>> FileHandlers::WriteFile(HandleTable::OpenFile& file, fs::WriteRequest write,
-                                               const fs::CallStatus* call) {
-  const size_t size = write.data.size();
-  Result<uint64_t> offset = co_await context_.file_system.Write(std::move(write), call);
+Result<uint64_t> FileHandlers::RecordWriteResult(HandleTable::OpenFile& file, size_t size,
+                                                 Result<uint64_t> offset) {
   if (offset) {
     file.is_dirty = true;
     written_bytes_ += size;
   } else {
     handles_.ReportWriteFailure("write", file.inode, offset.error());
   }
-  co_return offset;
+  return offset;
 }
 
 Task<Result<>> FileHandlers::HandleAllocate(Request& request) {
@@ -207,6 +249,7 @@ Task<Result<>> FileHandlers::HandleAllocate(Request& request) {
 Task<Result<>> FileHandlers::HandleSeek(Request& request) {
   const auto arguments = request.arguments.ReadStruct<fuse_lseek_in>();
   const HandleTable::FileCall file = handles_.BeginCall(arguments.fh);
+  co_await WriteBackMappedStores(context_, file->record);
   const uint64_t offset = CO_TRY(co_await context_.file_system.Seek(
       arguments.fh, arguments.offset, static_cast<int>(arguments.whence)));
   request.SendReply(fuse_lseek_out{.offset = offset});

@@ -35,11 +35,14 @@ class FileHandlers {
   Task<Result<size_t>> WriteDirectly(Request& request, HandleTable::OpenFile& file,
                                      fs::WriteRequest write, uint64_t kernel_offset);
   Task<Result<size_t>> WriteThroughCache(Request& request, HandleTable::OpenFile& file,
-                                         fs::WriteRequest write);
+                                         fs::WriteRequest write, uint64_t kernel_offset);
   Task<Result<size_t>> WriteBackPages(HandleTable::OpenFile& file, fs::WriteRequest write);
   // Returns the offset of the data.
-  Task<Result<uint64_t>> WriteFile(HandleTable::OpenFile& file, fs::WriteRequest write,
-                                   const fs::CallStatus* call);
+  Task<Result<uint64_t>> WriteForCall(Request& request, HandleTable::OpenFile& file,
+                                      fs::WriteRequest write, uint64_t kernel_offset);
+  // Returns `offset`, the result of a FileSystem::Write of `size` bytes.
+  Result<uint64_t> RecordWriteResult(HandleTable::OpenFile& file, size_t size,
+                                     Result<uint64_t> offset);
   // Awaits `flush`, which makes `file` durable for the system call `operation`.
   Task<Result<>> FlushFile(HandleTable::OpenFile& file, std::string_view operation,
                            Task<Result<>> flush);

@@ -2,6 +2,8 @@
 
 #include <fcntl.h>
 
+#include "fuse/mapped_stores.h"
+
 namespace wutong::fuse {
 namespace {
 
@@ -52,6 +54,13 @@ Task<Result<>> FileLockHandlers::HandleSetLock(Request& request) {
 Task<Result<>> FileLockHandlers::SetRequestedLock(Request& request, file_lock::FileLock requested) {
   const HandleTable::FileCall file = handles_.BeginCall(requested.handle);
   co_await holders_.RecordLockRequest(requested);
+  // The next holder may be on another node. A shared lock can replace an exclusive one.
+  if (requested.range.type == file_lock::FileLockType::kExclusive) {
+    file->record->was_locked_exclusively = true;
+  } else if (file->record->was_locked_exclusively &&
+             !context_.shared_memory_files.IsSharedMemory(request.header.nodeid)) {
+    co_await WriteBackMappedStores(context_, file->record);
+  }
   file_lock::FileLock lock = requested;
   bool is_ordinary = co_await IsOrdinaryLockFile(request, requested);
   if (is_ordinary) lock.range.excludes_other_nodes = false;

@@ -2,6 +2,8 @@
 
 #include <sys/stat.h>
 
+#include "fuse/mapped_stores.h"
+
 namespace wutong::fuse {
 
 void HandleTable::CloseAllHandles(TaskScope& scope) {
@@ -74,6 +76,10 @@ Task<> HandleTable::CloseHandle(fs::HandleId handle, std::optional<fs::CloseKind
   const auto found = files_.find(handle);
   if (found == files_.end() || std::exchange(found->second.is_closing, true)) co_return;
   OpenFile& file = found->second;  // Only this task erases it.
+  if (file.record && file.record->GetHandleCount() > 1 &&
+      context_.file_system.HasFileLocks(file.inode)) {
+    co_await WriteBackMappedStores(context_, file.record);
+  }
   while (file.call_count > 0) co_await file.call_ended.Wait();
   const fs::InodeNumber inode = file.inode;
   // Stores through a mapping that outlived its descriptor are followed by no FLUSH.

@@ -66,14 +66,17 @@ class Kernel {
   // Returns the kernel's size without a request for it, or nullopt where RefreshAttributes would.
   virtual Task<std::optional<uint64_t>> ReadCachedSize(FuseNodeId node) = 0;
   // Makes the kernel send a REMOVEXATTR, for which it takes the inode's lock. Returns after the
-  // reply, or at once if that is impossible.
-  virtual Task<> ProbeInodeLock(FuseNodeId node) = 0;
+  // reply, or at once if that is impossible. The thread has the file `serial_number` open.
+  virtual Task<> ProbeInodeLock(FuseNodeId node, ThreadId thread_id, uint64_t serial_number) = 0;
   // Whether a request of this thread belongs to RefreshAttributes or ProbeInodeLock.
   virtual bool IsOwnThread(uint32_t pid) const = 0;
 
   // Converts the `pid` of a request.
   virtual ThreadId GetThreadId(uint32_t pid) const = 0;
   virtual Task<std::vector<ThreadState>> ReadThreadStates(std::vector<ThreadId> thread_ids) = 0;
+  // The same, and reports the threads that sleep in a cached read of the file `serial_number`.
+  virtual Task<std::vector<ThreadState>> ReadReaderStates(std::vector<ThreadId> thread_ids,
+                                                          uint64_t serial_number) = 0;
   // The remaining methods require that the threads wait for a reply.
   virtual Task<SystemCall> ReadSystemCall(ThreadId thread_id) = 0;
   virtual Task<WriteCall> ReadWriteCall(ThreadId thread_id) = 0;

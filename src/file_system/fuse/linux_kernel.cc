@@ -8,6 +8,7 @@
 #include <csignal>
 
 #include "fuse/process_status.h"
+#include "fuse/thread_files.h"
 #include "fuse/write_call.h"
 
 namespace wutong::fuse {
@@ -181,7 +182,7 @@ Task<std::optional<fs::InodeStatus>> LinuxKernel::RefreshAttributes(FuseNodeId n
 }
 
 Task<> LinuxKernel::RefreshSize(FuseNodeId node) {
-  return workers_.RunWork(kEntries, [=, this] {
+  return workers_.RunWork(kSizes, [=, this] {
     if (const auto file = OpenNode(mount_point_, mount_device_, node)) {
       ReadCopy(file->Get(), AT_STATX_FORCE_SYNC);
     }
@@ -190,7 +191,7 @@ Task<> LinuxKernel::RefreshSize(FuseNodeId node) {
 
 Task<std::optional<uint64_t>> LinuxKernel::ReadCachedSize(FuseNodeId node) {
   using Size = std::optional<uint64_t>;
-  return workers_.RunFunction(kProcesses, Size(), [=, this]() -> Size {
+  return workers_.RunFunction(kSizes, Size(), [=, this]() -> Size {
     const Result<real_runtime::OwnedDescriptor> file = OpenNode(mount_point_, mount_device_, node);
     const auto copy = file ? ReadCopy(file->Get(), AT_STATX_DONT_SYNC) : std::nullopt;
     return copy ? Size(copy->size) : std::nullopt;
@@ -198,11 +199,29 @@ Task<std::optional<uint64_t>> LinuxKernel::ReadCachedSize(FuseNodeId node) {
 }
 
 // The kernel checks no permission for a "system." attribute.
-Task<> LinuxKernel::ProbeInodeLock(FuseNodeId node) {
+Task<> LinuxKernel::ProbeInodeLock(FuseNodeId node, ThreadId thread_id, uint64_t serial_number) {
   return workers_.RunWork(kEntries, [=, this] {
     const Result<real_runtime::OwnedDescriptor> file = OpenNode(mount_point_, mount_device_, node);
-    if (!file || !file->IsValid()) return;
-    removexattr(fmt::format("/proc/thread-self/fd/{}", file->Get()).c_str(), "system.wutong.probe");
+    const std::optional<std::string> path =
+        file ? fmt::format("/proc/thread-self/fd/{}", file->Get())
+             : FindDescriptorPath(thread_id, {mount_device_, serial_number});
+    if (path) removexattr(path->c_str(), "system.wutong.probe");
+  });
+}
+
+Task<std::vector<ThreadState>> LinuxKernel::ReadReaderStates(std::vector<ThreadId> thread_ids,
+                                                             uint64_t serial_number) {
+  const auto read_state = [=, this](ThreadId thread_id) {
+    ThreadState state = ReadThreadStateOrExit(thread_id);
+    state.is_in_read =
+        !state.is_runnable && MayBeInCachedRead(thread_id, {mount_device_, serial_number},
+                                                GetFeatures().supports_direct_mappings);
+    return state;
+  };
+  return workers_.RunFunction(kProcesses, std::vector<ThreadState>(thread_ids.size()), [=] {
+    std::vector<ThreadState> states(thread_ids.size());
+    std::ranges::transform(thread_ids, states.begin(), read_state);
+    return states;
   });
 }
 

@@ -37,7 +37,7 @@ class LinuxKernel final : public Kernel {
   Task<std::optional<fs::InodeStatus>> RefreshAttributes(FuseNodeId node, uint64_t size) override;
   Task<> RefreshSize(FuseNodeId node) override;
   Task<std::optional<uint64_t>> ReadCachedSize(FuseNodeId node) override;
-  Task<> ProbeInodeLock(FuseNodeId node) override;
+  Task<> ProbeInodeLock(FuseNodeId node, ThreadId thread_id, uint64_t serial_number) override;
   bool IsOwnThread(uint32_t pid) const override {
     return workers_.IsWorkerThread(static_cast<pid_t>(pid));
   }
@@ -45,6 +45,8 @@ class LinuxKernel final : public Kernel {
     return are_threads_visible_ ? ThreadId{pid} : ThreadId::kInvisible;
   }
   Task<std::vector<ThreadState>> ReadThreadStates(std::vector<ThreadId> thread_ids) override;
+  Task<std::vector<ThreadState>> ReadReaderStates(std::vector<ThreadId> thread_ids,
+                                                  uint64_t serial_number) override;
   Task<SystemCall> ReadSystemCall(ThreadId thread_id) override;
   Task<WriteCall> ReadWriteCall(ThreadId thread_id) override;
   Task<std::optional<fs::Privileges>> ReadPrivileges(ThreadId thread_id) override;

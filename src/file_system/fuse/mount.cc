@@ -10,12 +10,14 @@
 #include "fuse/mount_point.h"
 #include "fuse/mount_table.h"
 #include "real_runtime/descriptor_watcher.h"
+#include "runtime/combinators.h"
 
 namespace wutong::fuse {
 namespace {
 
 // Bounds the delay of the loop's other work.
 constexpr int kMaxRequestsPerTurn = 32;
+constexpr Duration kWorkerPollInterval = 1ms;
 constexpr size_t kReadAheadSize = 4 * kMiB;
 
 // INIT can only lower the read-ahead. This setting belongs to the one mount, and needs root.
@@ -77,8 +79,10 @@ class FuseMount final : public Mount {
       co_await watcher.WaitUntilReadable();
       for (int i = 0; i < kMaxRequestsPerTurn; ++i) {
         co_await YieldIfOverdue();
-        if (ExpiringSemaphore& memory = dispatcher_.GetWriteMemory(); !memory.IsAvailable()) {
-          co_await memory.WaitUntilAvailable();
+        // A write that holds memory may itself wait for a worker's request.
+        for (ExpiringSemaphore& memory = dispatcher_.GetWriteMemory();
+             !memory.IsAvailable() && !connection_.kernel->GetWorkers().MayWaitForRequest();) {
+          co_await RunWithTimeout(memory.WaitUntilAvailable(), kWorkerPollInterval);
         }
         const TimePoint read_time = loop_.GetTime();
         Result<DeviceMessage> message = connection_.device->ReadMessage();

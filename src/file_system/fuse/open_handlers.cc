@@ -34,6 +34,13 @@ Task<Result<>> OpenHandlers::HandleCreate(Request& request) {
 
   const fs::Attributes& attributes = opened->attributes;
   const InodePointer record = context_.cache.GetRecord(FuseNodeId{attributes.inode});
+  if (SharedMemoryFiles::IsRegionName(key.name)) {
+    // The reply has to wait, so it cannot replace a cached absence in time.
+    context_.cache.ExpireSuspectEntries(
+        context_.policy.entries.SuspectEntry(key, context_.loop.GetTime()));
+    context_.cache.InvalidateAttributes(key.parent);
+    CO_TRY(co_await LockSharedMemory(request, opened->reply.fh));
+  }
   RecordNameChange(context_, request, key, attributes.inode);
   if (!SendEntry(
           context_, request,
@@ -132,8 +139,31 @@ Task<Result<>> OpenHandlers::HandleOpen(Request& request) {
   const fuse_open_out reply =
       CO_TRY(co_await OpenInode(request, request.inode, arguments.flags, arguments.open_flags))
           .reply;
+  if (context_.shared_memory_files.NeedsHandleLock(request.header.nodeid)) {
+    CO_TRY(co_await LockSharedMemory(request, reply.fh));
+  }
   if (!request.SendReply(reply)) co_await handles_.CloseHandle(reply.fh);
   co_return Result<>{};
+}
+
+Task<Result<>> OpenHandlers::LockSharedMemory(const Request& request, fs::HandleId handle) {
+  if (!handles_.IsOpen(handle) || !handles_.GetFile(handle).IsMappable()) co_return Result<>{};
+  const fs::InodeNumber inode = handles_.GetFile(handle).inode;
+  const file_lock::FileLock lock{.range = {.type = file_lock::FileLockType::kShared,
+                                           .first = file_lock::LockedRange::kLastOffset,
+                                           .excludes_other_nodes = true},
+                                 .owner = handle,
+                                 .handle = handle};
+  const Result<> result =
+      co_await context_.file_system.SetFileLock(lock, nullptr, {}, &request.status);
+  if (result) co_return result;
+  Log(LogLevel::kWarning,
+      "open refused: path={:?} is the shared memory of a Berkeley DB environment, which works on "
+      "one "
+      "node at a time: {}",
+      context_.file_system.DescribePath(inode), DescribeError(result.error()));
+  co_await handles_.CloseHandle(handle, fs::CloseKind::kCompleted);
+  co_return MakePosixError(ENOLCK);
 }
 
 Task<Result<>> OpenHandlers::HandleRelease(Request& request) {

@@ -26,6 +26,8 @@ class OpenHandlers {
   // Opens an existing inode. Send the reply without suspending.
   Task<Result<PreparedOpen>> OpenInode(Request& request, fs::InodeNumber inode, uint32_t flags,
                                        uint32_t fuse_flags);
+  // Makes a handle that can be mapped exclude other nodes. Closes it after a failure.
+  Task<Result<>> LockSharedMemory(const Request& request, fs::HandleId handle);
   // Returns nullopt if the name is absent after a create has found it present.
   Task<Result<std::optional<PreparedOpen>>> CreateOrOpenFile(Request& request, const EntryKey& key,
                                                              fuse_create_in arguments);

@@ -6,6 +6,9 @@ namespace wutong::fuse {
 namespace {
 
 constexpr Duration kSizePollInterval = 50us;
+constexpr Duration kMaxRetryDelay = 4ms;
+constexpr Duration kRefreshTimeout = 10s;
+constexpr int kMaxRefreshCount = 200;
 
 using Sizes = std::pair<uint64_t, uint64_t>;  // The kernel's and the record's.
 
@@ -26,42 +29,57 @@ Task<Result<std::vector<Buffer>>> PageFills::ReadPages(const Request& request, I
     co_await context_.cache.WaitForCalls(std::move(calls));
   }
   const uint64_t end_offset = arguments.offset + arguments.size;
-  std::optional<uint64_t> corrected_size;
   while (true) {
     std::vector<Buffer> pieces =
         CO_TRY(co_await context_.file_system.Read(arguments.fh, arguments.offset, arguments.size));
     uint64_t data_end = arguments.offset;
     for (const Buffer& piece : pieces) data_end += piece.size();
-    const uint64_t size = record->GetAttributes().status.size;
     // A short read lowers the kernel's size only if nothing has invalidated the inode meanwhile.
-    if (data_end < std::min(end_offset, size) && IsRuleEnabled("size_before_fill")) {
-      const auto attributes = CO_TRY(co_await context_.file_system.GetAttributes(request.inode));
-      if (attributes.status.size < record->GetAttributes().status.size) {
-        record->LowerSize(attributes);
-      }
-    } else if (record->IsSizeKnown() || end_offset <= record->GetMinimumSize() ||
-               corrected_size == size) {
-      context_.checksums.RecordPages(request.inode, arguments.offset, arguments.size, pieces,
-                                     record->GetMinimumSize());
-      co_return pieces;
+    const auto is_padding_visible = [&] {
+      return data_end < std::min(end_offset, record->GetAttributes().status.size) &&
+             IsRuleEnabled("size_before_fill");
+    };
+    uint64_t file_size = data_end;
+    if (is_padding_visible() && data_end == arguments.offset && data_end > 0) {
+      file_size = CO_TRY(co_await context_.file_system.GetAttributes(request.inode)).status.size;
     }
-    co_await LowerKernelSize(record);
-    corrected_size = record->GetAttributes().status.size;
+    if (file_size > data_end) {
+      // The file has grown again. A peer that alternates two sizes must not stay in step with this.
+      co_await Sleep(Duration(context_.loop.GenerateRandom() % kMaxRetryDelay.count()));
+      continue;
+    }
+    if (is_padding_visible()) {
+      fs::Attributes attributes = record->GetAttributes();
+      attributes.status.size = file_size;
+      record->LowerSize(attributes);
+    }
+    context_.checksums.RecordPages(request.inode, arguments.offset, arguments.size, pieces,
+                                   record->GetMinimumSize());
+    if (!record->IsSizeKnown() && end_offset > record->GetMinimumSize()) {
+      CO_TRY(co_await LowerKernelSize(record));
+    }
+    if (!is_padding_visible()) co_return pieces;
   }
 }
 
 // This must not wait for a larger size: Linux 7.3 needs the last page before it raises its own.
-Task<> PageFills::LowerKernelSize(InodePointer record) {
+Task<Result<>> PageFills::LowerKernelSize(InodePointer record) {
   std::weak_ptr<Sizes> refreshed_sizes;  // Of the latest refresh, while it runs.
-  for (;; co_await Sleep(kSizePollInterval)) {
+  const TimePoint deadline = context_.loop.GetTime() + kRefreshTimeout;
+  for (int refresh_count = 0;; co_await Sleep(kSizePollInterval)) {
     co_await context_.cache.WaitForCalls(record->ListCalls(KernelInode::Effect::kRestoresCopy));
     const std::optional<uint64_t> kernel_size =
         co_await context_.kernel.ReadCachedSize(record->GetNode());
     const uint64_t size = record->GetAttributes().status.size;
-    if (!kernel_size || *kernel_size <= size) co_return;
+    if (!kernel_size || *kernel_size <= size) co_return {};
+    // The kernel discards each refresh while a local truncation waits for these pages. It repeats a
+    // read-ahead that has failed.
+    if (refresh_count == kMaxRefreshCount || context_.loop.GetTime() > deadline)
+      co_return MakePosixError(EINTR);
     const auto sizes = std::make_shared<Sizes>(*kernel_size, size);
     if (const auto latest = refreshed_sizes.lock(); latest && *latest == *sizes) continue;
     refreshed_sizes = sizes;
+    ++refresh_count;
     refreshes_.Spawn(RunWithToken(context_.cache.RefreshSize(record), sizes));
   }
 }

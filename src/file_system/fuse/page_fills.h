@@ -16,7 +16,7 @@ class PageFills {
 
  private:
   // Returns when the kernel's size does not exceed the record's, or cannot be read.
-  Task<> LowerKernelSize(InodePointer record);
+  Task<Result<>> LowerKernelSize(InodePointer record);
 
   HandlerContext& context_;
   TaskScope refreshes_;

@@ -1,5 +1,6 @@
 #include "fuse/replies.h"
 
+#include "fuse/mapped_stores.h"
 #include "fuse/policy/timeouts.h"
 
 namespace wutong::fuse {
@@ -104,6 +105,10 @@ bool SendAttributes(HandlerContext& context, Request& request, InodeRecord& reco
                     const fs::Attributes& attributes, Duration max_timeout) {
   if (request.status.is_abandoned) return false;
   fuse_attr_out reply{.attr = ConvertAttributes(attributes)};
+  // tar --sparse takes a file without blocks for one hole.
+  if (reply.attr.blocks == 0 && reply.attr.size > 0 && MayHaveMappedStores(context, record)) {
+    reply.attr.blocks = 1;
+  }
   const Duration timeout = GrantAttributes(context, request, record, attributes, max_timeout);
   context.kernel.GuardTimeouts(GetCutoff(context),
                                StoreTimeout(timeout, reply.attr_valid, reply.attr_valid_nsec), {});

@@ -25,6 +25,10 @@ void SharedMemoryFiles::RecordLookup(uint64_t node, std::string_view name) {
     files_[node].lock_offset = convention.lock_offset;
     files_[node].has_ambiguous_name = convention.is_ambiguous;
   }
+  if (IsRegionName(name)) {
+    files_[node].lock_offset = file_lock::LockedRange::kLastOffset;
+    files_[node].needs_handle_lock = true;
+  }
   if (const auto file = files_.find(node); file != files_.end()) ++file->second.lookup_count;
 }
 
@@ -39,6 +43,14 @@ bool SharedMemoryFiles::HasAmbiguousName(uint64_t node) const {
   const auto file = files_.find(node);
   return file != files_.end() && file->second.has_ambiguous_name;
 }
+
+bool SharedMemoryFiles::NeedsHandleLock(uint64_t node) const {
+  const auto file = files_.find(node);
+  return file != files_.end() && file->second.needs_handle_lock;
+}
+
+// Every user of a Berkeley DB environment maps this region first.
+bool SharedMemoryFiles::IsRegionName(std::string_view name) { return name == "__db.001"; }
 
 bool SharedMemoryFiles::IsMappingLock(uint64_t node, const file_lock::LockedRange& range) const {
   const auto file = files_.find(node);

@@ -19,6 +19,12 @@ class SharedMemoryFiles {
 
   // Whether the name is also one of ordinary lock files, so that only the size can tell.
   bool HasAmbiguousName(uint64_t node) const;
+  bool IsSharedMemory(uint64_t node) const {
+    return files_.contains(node) && !HasAmbiguousName(node);
+  }
+  // Whether its users hold no lock, so that each handle that can map it must hold one.
+  bool NeedsHandleLock(uint64_t node) const;
+  static bool IsRegionName(std::string_view name);
   bool IsMappingLock(uint64_t node, const file_lock::LockedRange& range) const;
 
  private:
@@ -26,6 +32,7 @@ class SharedMemoryFiles {
     uint64_t lock_offset = 0;
     uint64_t lookup_count = 0;
     bool has_ambiguous_name = false;
+    bool needs_handle_lock = false;
   };
 
   std::map<uint64_t, File> files_;  // By node.

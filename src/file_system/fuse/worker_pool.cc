@@ -38,11 +38,11 @@ Task<> WorkerPool::RunWork(WorkKind kind, std::move_only_function<void()> work) 
     const std::scoped_lock lock(mutex_);
     if (is_stopping_) co_return;
     queue.jobs.push_back(job);
-    if (queue.thread_count <
-        std::min(queue.running_count + queue.jobs.size(), kMaxThreadsPerKind)) {
+    if (queue.thread_count < std::min(queue.running_count + queue.jobs.size(),
+                                      kind == WorkKind::kSizes ? SIZE_MAX : kMaxThreadsPerKind)) {
       ++queue.thread_count;
       threads_.emplace_back(&WorkerPool::RunThread, this, std::ref(queue),
-                            std::ref(thread_ids_.at(threads_.size())));
+                            std::ref(thread_ids_.emplace_back()));
     }
   }
   queue.changed.notify_one();
@@ -51,8 +51,13 @@ Task<> WorkerPool::RunWork(WorkKind kind, std::move_only_function<void()> work) 
 
 bool WorkerPool::IsWorkerThread(pid_t thread_id) const {
   return thread_id != 0 &&
-         std::ranges::count(std::span(thread_ids_).first(threads_.size()), thread_id,
-                            [](const auto& id) { return id.load(); }) > 0;
+         std::ranges::count(thread_ids_, thread_id, [](const auto& id) { return id.load(); }) > 0;
+}
+
+bool WorkerPool::MayWaitForRequest() {
+  const std::scoped_lock lock(mutex_);
+  return std::ranges::any_of(std::span(queues_).first(std::to_underlying(WorkKind::kProcesses)),
+                             [](const Queue& queue) { return queue.running_count > 0; });
 }
 
 void WorkerPool::CollectCompletions() {

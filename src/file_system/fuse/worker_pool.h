@@ -16,8 +16,8 @@ namespace wutong::fuse {
 class WorkerPool {
  public:
   // Work of one kind can wait for a request that needs work of a later kind, so each has its
-  // threads.
-  enum class WorkKind : uint8_t { kDescriptors, kEntries, kInodes, kProcesses };
+  // threads. Work of kSizes can wait for further such work, so its threads have no limit.
+  enum class WorkKind : uint8_t { kDescriptors, kEntries, kInodes, kSizes, kProcesses };
 
   // Of this process's descriptors, the threads keep only `device_fd` and the standard streams.
   explicit WorkerPool(int device_fd);
@@ -32,6 +32,8 @@ class WorkerPool {
     co_return std::move(*result);
   }
   Task<> RunWork(WorkKind kind, std::move_only_function<void()> work);
+  // Whether running work may wait for a request.
+  bool MayWaitForRequest();
   bool IsWorkerThread(pid_t thread_id) const;
 
   // Call CollectCompletions on the event loop whenever this descriptor is readable.
@@ -43,7 +45,7 @@ class WorkerPool {
   void Stop();
 
  private:
-  static constexpr size_t kKindCount = 4;
+  static constexpr size_t kKindCount = 5;
   static constexpr size_t kMaxThreadsPerKind = 8;
 
   struct Job {
@@ -62,7 +64,7 @@ class WorkerPool {
   const int device_fd_;
   const real_runtime::OwnedDescriptor completion_fd_;
   std::vector<std::thread> threads_;
-  std::array<std::atomic<pid_t>, kKindCount * kMaxThreadsPerKind> thread_ids_{};
+  std::deque<std::atomic<pid_t>> thread_ids_;
 
   std::mutex mutex_;
   bool is_stopping_ = false;

@@ -38,14 +38,14 @@ WriteCall ReadSubmittedWrites(ThreadId thread_id, uint64_t request_count, uint64
     const std::optional<iocb> request =
         ReadThreadMemory<uint64_t>(thread_id, array_address + index * sizeof(uint64_t))
             .and_then(std::bind_front(ReadThreadMemory<iocb>, thread_id));
-    if (!request) return WriteCall::kUnknown;
+    if (!request) return WriteCall::kAsynchronous;
     if (request->aio_lio_opcode != IOCB_CMD_PWRITE && request->aio_lio_opcode != IOCB_CMD_PWRITEV) {
       continue;
     }
     const WriteCall call = ParseWriteFlags(request->aio_rw_flags);
-    if (std::exchange(common_call, call).value_or(call) != call) return WriteCall::kUnknown;
+    if (std::exchange(common_call, call).value_or(call) != call) return WriteCall::kAsynchronous;
   }
-  return common_call.value_or(WriteCall::kUnknown);
+  return common_call.value_or(WriteCall::kAsynchronous);
 }
 
 }  // namespace
@@ -61,8 +61,9 @@ std::optional<WriteCall> ReadWriteCall(ThreadId thread_id) {
   fields >> number >> std::hex;
   for (uint64_t& argument : arguments) fields >> argument;
   fields >> stack_pointer;
-  // A worker thread of io_uring shows the call of the thread that created it.
-  if (stack_pointer == 0) return WriteCall::kUnknown;
+  if (text.empty()) return WriteCall::kUnknown;
+  // A worker thread of io_uring has no stack, and shows the call of the thread that created it.
+  if (stack_pointer == 0 || number == SYS_io_uring_enter) return WriteCall::kAsynchronous;
   if (number == SYS_ftruncate) return WriteCall::kTruncate;
   if (number == SYS_pwritev2) return ParseWriteFlags(arguments[5]);
   if (number == SYS_io_submit) return ReadSubmittedWrites(thread_id, arguments[1], arguments[2]);

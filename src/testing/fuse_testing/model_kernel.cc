@@ -214,6 +214,15 @@ Task<std::optional<fs::InodeStatus>> ModelKernel::RefreshAttributes(FuseNodeId n
                             .size = copy.size};
 }
 
+Task<> ModelKernel::ProbeInodeLock(FuseNodeId node, ThreadId /*thread_id*/,
+                                   uint64_t /*serial_number*/) {
+  Thread worker{kWorkerPid};
+  const InodePointer inode = FindInode(node);
+  if (!inode) co_return;
+  const Semaphore::Permit lock = co_await inode->lock.Acquire(ModelInode::kExclusive);
+  std::ignore = co_await SendRequest(worker, FUSE_REMOVEXATTR, node, "");
+}
+
 Task<> ModelKernel::RefreshSize(FuseNodeId node) { co_await RefreshAttributes(node, /*size=*/0); }
 
 Task<std::optional<uint64_t>> ModelKernel::ReadCachedSize(FuseNodeId node) {

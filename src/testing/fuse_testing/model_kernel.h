@@ -98,12 +98,16 @@ class ModelKernel final : public Kernel {
   bool IsOwnThread(uint32_t pid) const override { return pid == kWorkerPid; }
   ThreadId GetThreadId(uint32_t pid) const override { return ThreadId{pid}; }
   Task<std::vector<ThreadState>> ReadThreadStates(std::vector<ThreadId> thread_ids) override;
+  Task<std::vector<ThreadState>> ReadReaderStates(std::vector<ThreadId> thread_ids,
+                                                  uint64_t /*serial_number*/) override {
+    return ReadThreadStates(std::move(thread_ids));
+  }
   Task<SystemCall> ReadSystemCall(ThreadId thread_id) override;
   Task<WriteCall> ReadWriteCall(ThreadId /*thread_id*/) override { co_return WriteCall::kWrite; }
   Task<std::optional<fs::Privileges>> ReadPrivileges(ThreadId /*thread_id*/) override {
     co_return fs::Privileges();
   }
-  Task<> ProbeInodeLock(FuseNodeId /*node*/) override { co_return; }
+  Task<> ProbeInodeLock(FuseNodeId node, ThreadId thread_id, uint64_t serial_number) override;
   Task<bool> IsThreadFailing(uint32_t /*pid*/) override { co_return false; }
   Task<std::vector<ThreadId>> SelectKilledThreads(std::vector<ThreadId> /*thread_ids*/) override {
     co_return {};

@@ -80,16 +80,17 @@ Task<Result<uint64_t>> WriteFile(Session& session, OpenFile& file, const WriteRe
   if (request.clears_set_id_bits && !request.data.empty()) {
     CO_TRY(co_await ClearSetIdBitsDurably(session, *locked.cached, call));
   }
-  if (request.may_be_continued && !locked.cached->inode.stale_pages.empty()) {
+  if (request.may_be_continued && !request.offset && !locked.cached->inode.stale_pages.empty()) {
     CO_TRY(co_await FreeAllStalePages(session, *locked.cached));
   }
   // The offset of an append shows the size.
   co_await WaitForProvisionalChanges(session, *locked.cached);
   CO_TRY(CheckNotAbandoned(call));
-  const uint64_t offset =
-      request.offset ? *request.offset : MakeAttributes(session, locked).status.size;
+  const uint64_t file_size = MakeAttributes(session, locked).status.size;
+  const uint64_t offset = request.offset.value_or(file_size);
   if (offset > kMaxFileSize - request.data.size()) co_return MakePosixError(EFBIG);
-  if (offset != request.expected_append_offset.value_or(offset)) co_return MakePosixError(EINTR);
+  if (file_size != request.expected_append_offset.value_or(file_size))
+    co_return MakePosixError(EINTR);
   Buffer data = request.data;
   if (request.writeback_check) {
     CO_TRY(co_await CheckWriteback(session, locked, file, offset, data.size(),
@@ -105,7 +106,7 @@ Task<Result<uint64_t>> WriteFile(Session& session, OpenFile& file, const WriteRe
   buffered_offset = offset;
   if (request.may_be_continued) {
     session.locks.DeferRelease(file.inode);
-  } else if (!request.offset) {
+  } else if (!request.writeback_check) {
     session.locks.EndDeferral(file.inode);
   }
   if (request.is_synchronous || !has_room)

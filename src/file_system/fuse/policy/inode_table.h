@@ -23,8 +23,10 @@ struct InodeRecord : KernelInode, IntrusiveListHook {
   std::optional<size_t> granted_key_hash;  // Of the latest entry that got a timeout.
   std::weak_ptr<CachedEntry> suspect_entry;
   std::optional<uint32_t> naming_count;
-  uint64_t naming_time = 0;  // When a lookup found the inode new to the kernel, or renamed.
-  Semaphore mutex;           // Orders synchronizations, replies and direct writes.
+  uint64_t naming_time = 0;      // When a lookup found the inode new to the kernel, or renamed.
+  uint32_t writeback_count = 0;  // Of the WRITE requests of mapped pages in progress.
+  bool was_locked_exclusively = false;  // With a file lock.
+  Semaphore mutex;                      // Orders synchronizations, replies and direct writes.
 };
 using InodePointer = std::shared_ptr<InodeRecord>;
 

@@ -31,6 +31,7 @@ struct ThreadState {
   Duration cpu_time{};       // Set if `is_runnable`.
   bool is_blocked = false;   // It sleeps uninterruptibly, as it does on a lock of the kernel.
   bool has_exited = false;
+  bool is_in_read = false;  // See Kernel::ReadReaderStates.
 };
 
 // The system call that has sent a LOOKUP. The request itself does not name it.
@@ -46,10 +47,11 @@ enum class SystemCall : uint8_t {
 // The system call that has sent a WRITE, or a SETATTR of the size.
 enum class WriteCall : uint8_t {
   kUnknown,
-  kTruncate,    // ftruncate.
-  kWrite,       // It appends if its descriptor has O_APPEND.
-  kAppend,      // With RWF_APPEND.
-  kPositioned,  // With RWF_NOAPPEND.
+  kAsynchronous,  // Of io_uring or AIO, with unknown flags.
+  kTruncate,      // ftruncate.
+  kWrite,         // It appends if its descriptor has O_APPEND.
+  kAppend,        // With RWF_APPEND.
+  kPositioned,    // With RWF_NOAPPEND.
 };
 
 }  // namespace wutong::fuse

@@ -1,0 +1,23 @@
+// Reads from /proc how a thread uses a file. These reads can block, so they must not run on the
+// event loop.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "fuse/policy/kernel_types.h"
+
+namespace wutong::fuse {
+
+struct FileIdentity {
+  std::string mount_device;  // "MAJOR:MINOR".
+  uint64_t serial_number = 0;
+};
+
+// Returns the path in /proc of a descriptor that the thread has for `file`.
+std::optional<std::string> FindDescriptorPath(ThreadId thread_id, const FileIdentity& file);
+// Whether the thread is runnable, or sleeps in a read(2) of `file` through the page cache.
+// `has_direct_mappings` is KernelFeatures::supports_direct_mappings.
+bool MayBeInCachedRead(ThreadId thread_id, const FileIdentity& file, bool has_direct_mappings);
+
+}  // namespace wutong::fuse
