@@ -6,6 +6,7 @@ import stat
 import time
 from concurrent.futures import ThreadPoolExecutor, wait
 
+from background_load import keep_creating_files
 from local_cluster import FULL_TIMEOUT_AGE, wait_until
 from posix_support import cache_name, requires_root
 from starved_caller import StarvedCaller
@@ -25,6 +26,37 @@ def test_replaced_directory_is_not_cached(cluster):
         (peer / name).rename(peer / f"{name}.old")
         (peer / "next").rename(peer / name)
         assert (local / name / "frame").read_bytes() == b"new"
+
+
+def test_directory_renamed_into_shared_directory_is_not_cached(cluster):
+    quiet, shared = ([mount / name for mount in cluster.mounts] for name in ("quiet", "shared"))
+    shared[0].mkdir()
+    with keep_creating_files(shared[1], shared[2]):
+        for name in (f"shot{index}" for index in range(5)):
+            for directory, contents in ((quiet[0] / name, b"old"), (shared[1] / "next", b"new")):
+                directory.mkdir(parents=True)
+                (directory / "frame").write_bytes(contents)
+            assert cache_name(quiet[0] / name)
+            (quiet[0] / name).rename(shared[0] / name)
+            (shared[1] / name).rename(shared[1] / f"{name}.old")
+            (shared[1] / "next").rename(shared[1] / name)
+            assert (shared[0] / name / "frame").read_bytes() == b"new"
+
+
+@requires_root
+def test_open_directory_has_mode_that_peer_has_seen(cluster):
+    local, peer, _ = (mount / "shot" for mount in cluster.mounts)
+    local.mkdir(0o700)
+    with contextlib.ExitStack() as cleanup:
+        descriptor = os.open(local, os.O_PATH)
+        cleanup.callback(os.close, descriptor)
+        caller = cleanup.enter_context(StarvedCaller(f"fd = os.open({str(local)!r}, os.O_RDONLY)"))
+        assert stat.S_IMODE(peer.stat().st_mode) == 0o700
+        time.sleep(FULL_TIMEOUT_AGE + 0.2)
+        assert [get_mode(descriptor) for _ in range(3)] == [0o700] * 3
+        caller.start_call("os.fchmod(fd, 0o755)", cluster, [1, 2], 3)
+        wait_until(lambda: stat.S_IMODE(peer.stat().st_mode) == 0o755, interval=0.005)
+        assert get_mode(descriptor) == 0o755, "stale mode"
 
 
 def test_crashed_node_leaves_no_cached_mode(cluster):

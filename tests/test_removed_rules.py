@@ -43,6 +43,17 @@ def test_replaced_file_is_stale_without_rule(create_cluster_without_rule):
     cluster = create_cluster_without_rule("suspect_entries")
     with pytest.raises(AssertionError, match="b'old' == b'new'"):
         grants.test_replaced_directory_is_not_cached(cluster)
+    with pytest.raises(AssertionError, match="b'old' == b'new'"):
+        grants.test_directory_renamed_into_shared_directory_is_not_cached(cluster)
+
+
+@requires_root
+def test_open_directory_has_stale_mode_without_rule(create_cluster_without_rule):
+    # The peer must see the change within the cache timeout of 1 s, which a busy machine can exceed.
+    with pytest.raises(AssertionError, match="stale mode"):
+        for _ in range(5):
+            grants.test_open_directory_has_mode_that_peer_has_seen(
+                create_cluster_without_rule("unapplied_changes"))
 
 
 @requires_root

@@ -29,7 +29,7 @@ def starve_lookup(cluster, index, path, seconds):
 
 
 def describe_path(path):
-    return (path.stat().st_ino, path.stat().st_size) if path.exists() else None
+    return (path.stat().st_ino, path.stat().st_size, path.stat().st_mode) if path.exists() else None
 
 
 # Name: how node 0 creates the path, and how it then changes it.
@@ -37,13 +37,17 @@ CHANGES = {
     "create": (lambda path: None, Path.touch),
     "unlink": (Path.touch, Path.unlink),
     "write": (Path.touch, lambda path: path.write_bytes(b"frame")),
+    "rmdir": (Path.mkdir, Path.rmdir),
+    "chmod_directory": (Path.mkdir, lambda path: path.chmod(0o700)),
     "rename_directory": (Path.mkdir, lambda path: path.rename(path.with_name("moved"))),
 }
 
 
 @pytest.mark.parametrize("change,is_known_to_kernel,delay", [
     ("create", False, 0.1), ("create", False, 1.4), ("unlink", False, 0.1), ("unlink", True, 1.4),
-    ("write", False, 1.4), ("write", True, 1.4), ("rename_directory", True, 0.1)])
+    ("write", False, 1.4), ("write", True, 1.4), ("rename_directory", True, 0.1),
+    ("rmdir", False, 0.1), ("rmdir", True, 1.4), ("chmod_directory", False, 1.4),
+    ("chmod_directory", True, 1.4)])
 def test_late_caller_caches_nothing_that_peer_has_changed(shared_cluster, directories, change,
                                                           is_known_to_kernel, delay):
     writer, reader, _ = (directory / "frame" for directory in directories)
@@ -61,11 +65,11 @@ def test_late_caller_caches_nothing_that_peer_has_changed(shared_cluster, direct
 def test_late_caller_caches_nothing_past_lease(namespace_cluster):
     cluster = namespace_cluster
     writer, reader = (cluster.mounts[index] / "frame" for index in (0, 4))
-    writer.touch()
+    writer.mkdir()  # A file gets no timeout.
     time.sleep(FULL_TIMEOUT_AGE)
     with starve_lookup(cluster, 4, reader, 6):
         cluster.partition_nodes([4], range(4))
-        writer.unlink()
+        writer.rmdir()
     with subprocess.Popen(["test", "-e", reader]) as check:
         try:
             wait_until(lambda: check.poll() is not None or is_waiting_for_reply(check.pid))

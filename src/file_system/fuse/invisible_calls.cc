@@ -52,7 +52,9 @@ void InvisibleCalls::EndRequest(FuseNodeId node, CallPointer call) {
 }
 
 Task<> InvisibleCalls::ProbeInodeLock(FuseNodeId node, CallPointer call) {
-  co_await RunWithTimeout(context_.kernel.ProbeInodeLock(node), kProbeTimeout);
+  co_await RunWithTimeout(
+      context_.kernel.ProbeInodeLock(node, ThreadId::kInvisible, /*serial_number=*/0),
+      kProbeTimeout);
   if (const auto latest = calls_.find(node); latest != calls_.end() && latest->second == call) {
     MarkApplied(node);
   }

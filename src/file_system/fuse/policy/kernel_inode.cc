@@ -33,7 +33,7 @@ std::optional<fs::Permissions> KernelInode::GetCheckedPermissions(bool holds_ino
 bool KernelInode::IsCurrent(const fs::Attributes& attributes, ReplyKind kind,
                             const Call& call) const {
   if (copy_ == CopyState::kAbsent || !IsRuleEnabled("synchronization")) return true;
-  if (kind != ReplyKind::kChange && copy_ != CopyState::kUnrecorded &&
+  if (kind != ReplyKind::kChange &&
       (copy_ != CopyState::kKnown || !HasSamePermissions(attributes) ||
        HasOtherCall(Effect::kChangesAttributes, &call))) {
     return false;

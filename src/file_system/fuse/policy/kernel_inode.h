@@ -130,7 +130,7 @@ class KernelInode {
  private:
   enum class CopyState : uint8_t {
     kAbsent,
-    kUnrecorded,  // Of any age, but no earlier reply or invalidation can discard the next reply.
+    kUnrecorded,  // Of any age.
     kKnown,
     kUnknown,
     kSynchronizing,

@@ -1,0 +1,33 @@
+"""RWF_APPEND appends after a peer's bytes, although the kernel has an older size."""
+
+import errno
+import functools
+import os
+
+import pytest
+
+import asynchronous_io as aio
+from posix_support import MIB, requires_root
+
+APPENDS = {
+    "pwritev2": lambda descriptor, record, flags: os.pwritev(descriptor, [record], 0, flags),
+    "aio": functools.partial(aio.run_aio_request, aio.IOCB_CMD_PWRITE),
+    "io_uring": functools.partial(aio.run_io_uring_request, aio.IORING_OP_WRITE),
+}
+
+
+@requires_root
+@pytest.mark.parametrize("flags", [0, os.RWF_APPEND])
+@pytest.mark.parametrize("size", [2, 3 * MIB])
+@pytest.mark.parametrize("interface", APPENDS)
+def test_write_at_outdated_size(directories, interface, size, flags):
+    local, peer, observer = (directory / "log" for directory in directories)
+    record = b"L" * size
+    with local.open("wb", buffering=0) as file:
+        with peer.open("ab") as peer_file:
+            peer_file.write(b"peer")
+        result = APPENDS[interface](file.fileno(), record, flags)
+        if interface == "io_uring" and result == -errno.EAGAIN:
+            result = APPENDS[interface](file.fileno(), record, flags)
+        assert result == size
+    assert observer.read_bytes() == (b"peer" + record if flags else record + b"peer"[size:])
