@@ -120,9 +120,9 @@ struct WriteRequest {
   // outdated ones, so do the file's writable handles.
   std::optional<WritebackCheck> writeback_check;
   bool is_synchronous = false;  // As with O_DSYNC: the write is durable on return.
-  // For one of several appends that must be contiguous. With the first field, the node keeps the
-  // file's lock until EndAppend, or an append without it. With the second, the append fails with
-  // EINTR unless the file has this size.
+  // For one of several writes that must be contiguous. With the first field, the node keeps the
+  // file's lock until EndAppend, or a write without it. With the second, the write fails with EINTR
+  // unless the file has this size.
   bool may_be_continued = false;
   std::optional<uint64_t> expected_append_offset;
 };

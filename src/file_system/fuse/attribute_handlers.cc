@@ -218,8 +218,7 @@ Task<Result<>> HandleGetExtendedAttribute(HandlerContext& context, Request& requ
   const auto values = CO_TRY(std::move(result));
   // The kernel caches an ACL, or its absence, until it next requests the attributes.
   if (name.starts_with(XATTR_SYSTEM_PREFIX)) {
-    context.policy.inodes.RecordGrant(*context.cache.GetRecord(request.node), /*has_timeout=*/false,
-                                      context.loop.GetTime());
+    GrantAcl(context, *context.cache.GetRecord(request.node));
   }
   const auto found = values.find(name);
   if (found == values.end()) co_return MakePosixError(ENODATA);

@@ -4,6 +4,7 @@
 
 #include "base/safety_rules.h"
 #include "fuse/metadata_handlers.h"
+#include "fuse/policy/timeouts.h"
 #include "fuse/request_admission.h"
 
 namespace wutong::fuse {
@@ -109,6 +110,7 @@ void RequestDispatcher::FailRequests() {
     file_locks_.InterruptWait(unanswered_requests_.front().header.unique);
     unanswered_requests_.front().SendError(ENOTCONN);
   }
+  if (!disconnect_time_) disconnect_time_ = context_.loop.GetTime();
   holders_.StopTracking();
   handles_.CloseAllHandles(tasks_);
   barrier_.Disconnect();
@@ -154,6 +156,12 @@ void RequestDispatcher::PublishNameChanges(std::optional<fs::InodeNumber> direct
 Task<> RequestDispatcher::WaitForInodeInvalidation(fs::InodeNumber inode) {
   for (const FuseNodeId node : context_.policy.nodes.ListNodes(inode)) {
     co_await context_.cache.WaitForInvalidation(node);
+  }
+  // An aborted connection takes no invalidation, so its grants must expire.
+  if (disconnect_time_) {
+    const Duration delay =
+        *disconnect_time_ + kMaxCacheTimeout + kLeaseMargin - context_.loop.GetTime();
+    if (delay > 0ns) co_await Sleep(delay);
   }
 }
 

@@ -74,6 +74,7 @@ class RequestDispatcher final : public fs::KernelCache {
   FileLockHandlers file_locks_{context_, handles_, holders_, barrier_, unanswered_requests_};
   std::array<int64_t*, kOpcodeLimit> request_counts_{};
   int64_t& aborted_count_ = context_.loop.GetMetrics().GetValue("fuse_aborted_requests_total");
+  std::optional<TimePoint> disconnect_time_;
   Condition request_suspended_;
   TaskScope tasks_;
 };

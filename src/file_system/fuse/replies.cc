@@ -115,4 +115,10 @@ bool SendAttributes(HandlerContext& context, Request& request, InodeRecord& reco
   return request.SendReply(reply);
 }
 
+void GrantAcl(HandlerContext& context, InodeRecord& record) {
+  context.policy.inodes.RecordGrant(record, /*has_timeout=*/false, context.loop.GetTime());
+  if (!record.grant_slot) record.grant_slot = context.kernel.AddGrant(record.GetNode());
+  context.kernel.GuardTimeouts(GetCutoff(context), {}, {});
+}
+
 }  // namespace wutong::fuse

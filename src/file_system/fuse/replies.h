@@ -21,4 +21,7 @@ bool SendEntry(HandlerContext& context, Request& request, const EntryReply& entr
 bool SendAttributes(HandlerContext& context, Request& request, InodeRecord& record,
                     const fs::Attributes& attributes, Duration max_timeout);
 
+// Call just before a reply with an ACL or its absence, which the kernel caches without a timeout.
+void GrantAcl(HandlerContext& context, InodeRecord& record);
+
 }  // namespace wutong::fuse

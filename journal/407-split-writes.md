@@ -1,0 +1,16 @@
+# Split writes were torn, interleaved or failed
+
+**Found by** independent tests of the data path, of call histories and of the known limits.
+
+| Symptom | Cause | Fix |
+| --- | --- | --- |
+| A write of 1 MiB, or on Linux 6.1 of 200 bytes, interleaved with a peer's | Only direct appends kept the lock between their requests. | `AppendCalls` covers every write. |
+| An append was torn by a fence | Its next part checked the size only after a timeout. | Every possible continuation checks it, so the write is short. |
+| An append was torn without `CAP_DAC_READ_SEARCH` | A probe that could not be sent counted as proof. | The probe uses the caller's descriptor in `/proc`, and its failure is no proof. |
+| A small append failed with `EINTR` behind a stalled `fsync` | Only the probe proved the end of the previous call. | So does each request that holds the inode lock. |
+
+**Cost.** A probe per lock transfer after any write of 256 bytes or more, and one per second for a file that gets such appends. A crash
+can still leave a prefix of a large append; that needs staged blocks in the log format.
+
+**Tests.** In `tests/reproductions`: `data_one_mib_writes_interleave.py`, `known_k9_fence_tears_append.py`,
+`known_k9_append_torn_without_capability.py` and `history_append_fails_with_eintr.py`.
