@@ -41,6 +41,7 @@ struct Connection {
   std::shared_ptr<RequestStatistics> statistics;
   std::unique_ptr<LockHolderFile> lock_holder_file;
   uint64_t device_number = 0;
+  std::filesystem::path mount_point;
 };
 
 class FuseMount final : public Mount {
@@ -54,6 +55,8 @@ class FuseMount final : public Mount {
     dispatcher_.GetLockHolders().StartTracking(std::move(connection_.lock_holder_file),
                                                connection_.kernel->GetWorkers(),
                                                connection_.device_number);
+    dispatcher_.GetWorkingDirectories().StartTracking(
+        connection_.kernel->GetWorkers(), connection_.mount_point, connection_.device_number);
     file_system.SetKernelCache(&dispatcher_);
     readers_.Spawn(ReadRequests());
     readers_.Spawn(ReadCompletions());
@@ -135,7 +138,7 @@ Result<std::unique_ptr<Mount>> MountFileSystem(real_runtime::RealEventLoop& loop
   return std::make_unique<FuseMount>(
       loop, file_system,
       Connection{std::move(descriptor), std::move(device), std::move(kernel), options.statistics,
-                 std::move(lock_holder_file), ParseDeviceNumber(mount_device)});
+                 std::move(lock_holder_file), ParseDeviceNumber(mount_device), path});
 }
 
 }  // namespace wutong::fuse

@@ -1,0 +1,16 @@
+"""`..` of a working directory that a peer has moved."""
+
+import os
+
+import pytest
+
+
+@pytest.mark.xfail(reason="the kernel keeps the old parent until the node's background lookup")
+def test_parent_is_current_when_rename_returns(directories, monkeypatch):
+    local, peer, _ = directories
+    (local / "old/work").mkdir(parents=True)
+    (local / "new").mkdir()
+    with monkeypatch.context() as patch:
+        patch.chdir(local / "old/work")
+        (peer / "old/work").rename(peer / "new/work")
+        assert os.stat("..").st_ino == (peer / "new").stat().st_ino
