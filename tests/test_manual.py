@@ -347,7 +347,7 @@ def test_lost_data(farm):
     fifth.power_off()
     wait_for_states(first, ["up", "up", "up", "down", "down"])
     wait_for_warnings(first, ["GROUPS_UNAVAILABLE"])
-    assert "The file system is clean" in first.run_script(*read_runbook("Lost data"))
+    assert "The file system is consistent" in first.run_script(*read_runbook("Lost data"))
     second.run_script("find /farm -type f -exec cat {} + > /dev/null; echo new > /farm/new")
     assert third.run_script("cat /farm/new") == "new\n"
 

@@ -215,7 +215,15 @@ struct ClusterMap {
   uint32_t feature_level = 0;  // See feature_level.h.
   Keyring keyring;
   std::vector<LineageSegment> lineage;  // The latest segments, oldest first.
+  // The incarnations whose logs were given up before their replay, in that order.
+  std::vector<Incarnation> lost_logs;
 
+  // Of groups and logs. It rises with each loss that an operator accepts.
+  uint32_t CountLosses() const {
+    uint32_t count = lost_logs.size();
+    for (const GroupRecord& group : groups) count += group.loss_count;
+    return count;
+  }
   bool IsLive(Incarnation incarnation) const {
     const auto record = incarnations.find(incarnation);
     return record != incarnations.end() && record->second.state == IncarnationState::kLive;

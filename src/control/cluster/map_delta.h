@@ -29,6 +29,7 @@ struct MapDelta {
   uint64_t keyring_version = 0;
   std::vector<std::pair<std::string, std::optional<KeyRecord>>> keys;
   std::optional<std::vector<LineageSegment>> lineage;
+  std::optional<std::vector<Incarnation>> lost_logs;
 
   // A new `lineage` alone needs no epoch.
   bool HasRecords() const {

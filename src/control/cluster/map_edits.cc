@@ -34,10 +34,15 @@ Incarnation IssueIncarnation(ClusterMap& map) {
   return map.last_incarnation;
 }
 
+// Without a `last_sequence`, its log is lost.
 void RemoveIncarnation(ClusterMap& map, Incarnation incarnation,
                        std::optional<uint64_t> last_sequence) {
   auto& last_sequences = map.nodes.at(map.incarnations.at(incarnation).node).last_sequences;
-  if (last_sequence) last_sequences[incarnation] = *last_sequence;
+  if (last_sequence) {
+    last_sequences[incarnation] = *last_sequence;
+  } else {
+    map.lost_logs.push_back(incarnation);
+  }
   if (last_sequences.size() > kMaxLastSequenceCount) last_sequences.erase(last_sequences.begin());
   map.incarnations.erase(incarnation);
 }
@@ -237,9 +242,11 @@ struct OperatorChangeEditor {
     ++group.loss_count;
     group.loss_epoch = map.epoch;
     // What remains of a log may be older than blocks that have gone home.
-    std::erase_if(map.incarnations, [&](const auto& entry) {
-      return entry.second.state == IncarnationState::kFenced && entry.second.log_group == id;
-    });
+    for (const auto& [incarnation, record] : auto(map.incarnations)) {
+      if (record.state == IncarnationState::kFenced && record.log_group == id) {
+        RemoveIncarnation(map, incarnation, record.last_sequence);
+      }
+    }
   }
 
   Result<> operator()(const DeclareLogLost& change) const {

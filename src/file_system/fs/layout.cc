@@ -6,11 +6,28 @@
 #include <algorithm>
 #include <bit>
 
+#include "base/safety_rules.h"
+
 namespace wutong::fs {
 
 uint64_t& GroupHeader::GetNextIndex(Region region) {
   if (region == Region::kRanges) return next_range_index;
   return region == Region::kInodes ? next_inode_index : next_data_index;
+}
+
+void GroupHeader::SkipLostReservations(GroupId group, uint32_t loss_count,
+                                       uint32_t new_lost_log_count) {
+  // About 500 reservations in one group, within the few seconds for which they are not home.
+  constexpr uint64_t kSkipDivisor = 1 << 15;
+  if (new_lost_log_count <= lost_log_count || !IsRuleEnabled("skip_lost_reservations")) return;
+  for (const Region region : {Region::kRanges, Region::kInodes, Region::kData}) {
+    const IndexRange indexes = GetAllocatableIndexes(region, loss_count);
+    uint64_t& index = GetNextIndex(region);
+    index = std::max(index, ComputeFirstIndex(group, indexes));
+    index += std::min(indexes.GetCount() / kSkipDivisor * (new_lost_log_count - lost_log_count),
+                      indexes.end - std::min(index, indexes.end));
+  }
+  lost_log_count = new_lost_log_count;
 }
 
 const StoredEntry* Bucket::FindEntry(std::string_view name) const {

@@ -37,8 +37,12 @@ struct GroupHeader {
   uint64_t next_range_index = kFirstMetadataIndex;
   uint64_t next_data_index = kFirstDataIndex;
   uint64_t next_inode_index = kFirstInodeIndex;
+  uint32_t lost_log_count = 0;  // At the last SkipLostReservations.
 
   uint64_t& GetNextIndex(Region region);
+  // A lost log may have advanced the counters of any group. `loss_count` is that of `group`, and
+  // `new_lost_log_count` is the size of ClusterMap::lost_logs.
+  void SkipLostReservations(GroupId group, uint32_t loss_count, uint32_t new_lost_log_count);
 };
 
 // A block of the serial table. The inodes of its chunk have the serial numbers of the unused inode
@@ -132,7 +136,8 @@ struct Inode {
   // Files. Holds the first kSmallMapPageCount pages in place of `map_range`, unless it is 0.
   BlockNumber small_map_range = 0;
 
-  uint32_t naming_count = 0;  // See Attributes.
+  uint32_t naming_count = 0;     // See Attributes.
+  Epoch reattachment_epoch = 0;  // When a repair last moved it to /lost+found.
 
   bool IsDirectory() const;
   uint64_t GetStripeSize() const { return uint64_t{1} << bucket_bit_count; }

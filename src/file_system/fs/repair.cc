@@ -80,6 +80,7 @@ Task<Result<>> ApplyRepair(Session& session, const ReattachInode& repair) {
   const InodeNumber parent = CO_TRY(co_await EnsureLostAndFound(session));
   const auto edit = [&](Change&, Inode& inode) {
     inode.status.link_count = 1;
+    inode.reattachment_epoch = session.membership.GetMap().epoch;
     if (!inode.IsDirectory()) return;
     inode.parent = parent;
     inode.name = repair.name;
@@ -110,6 +111,19 @@ Task<Result<>> ApplyRepair(Session& session, const DiscardBlock& repair) {
 
 std::string GetLostAndFoundName(int index) {
   return index == 0 ? kLostAndFoundName : fmt::format("{}.{}", kLostAndFoundName, index);
+}
+
+bool IsLossSurvivor(const cluster::ClusterMap& map, InodeNumber number, const Inode& inode) {
+  const auto predates_loss = [&](BlockNumber block) {
+    const std::optional<Region> region = FindRegion(GetBlockIndex(block));
+    if (!region || GetGroupId(block) >= map.groups.size()) return false;
+    const cluster::GroupRecord& group = map.groups[GetGroupId(block)];
+    return inode.reattachment_epoch < group.loss_epoch &&
+           GetBlockIndex(block) < GetAllocatableIndexes(*region, group.loss_count).first;
+  };
+  return S_ISREG(inode.status.mode) && inode.status.link_count > 0 &&
+         (predates_loss(number) ||
+          std::ranges::any_of(inode.GetRanges(), predates_loss, &BlockRange::first));
 }
 
 Task<Result<>> ApplyRepairs(Session& session, std::vector<Repair> repairs) {

@@ -5,10 +5,12 @@
 #include <variant>
 #include <vector>
 
+#include "cluster/cluster_map.h"
 #include "fs/file_system.h"
 
 namespace wutong::fs {
 
+struct Inode;
 struct Session;
 
 // Each repair of an inode is skipped unless the inode's block still has `version`, which is 0 for
@@ -43,6 +45,10 @@ using Repair = std::variant<RemoveEntry, SetLinkCount, ReattachInode, DiscardBlo
 inline constexpr const char* kLostAndFoundName = "lost+found";
 // The repairs use the first of these names that is absent from the root, or is a directory.
 std::string GetLostAndFoundName(int index);
+
+// Whether `inode` is a file whose block or map predates the accepted loss of its group, and that no
+// repair has moved since. It comes from an incomplete replica or a log, so it may lack writes.
+bool IsLossSurvivor(const cluster::ClusterMap& map, InodeNumber number, const Inode& inode);
 
 // Applies `repairs` in order, under the usual locks. Does not wait until they are durable.
 Task<Result<>> ApplyRepairs(Session& session, std::vector<Repair> repairs);

@@ -11,7 +11,7 @@ constexpr Duration kPollInterval = 200ms;
 constexpr Duration kRestartTimeout = 10min;
 constexpr Duration kAssessmentTimeout = 4 * cluster::kMergeDelay;
 // One repair can expose the next: a removed entry leaves an inode without one, for example.
-constexpr int kMaxRoundCount = 8;
+constexpr int kMaxRoundCount = 10;
 // With the longest names, a batch still fits in one request to a node.
 constexpr size_t kRepairBatchSize = 16;
 
@@ -62,7 +62,7 @@ Task<Result<size_t>> RepairFindings(CheckSource& source, const std::vector<Findi
 
 // Returns a report without paths.
 Result<LossReport> ClassifyGroups(const cluster::ClusterMap& map, std::vector<Incarnation> logs) {
-  LossReport loss{.named_logs = logs};
+  LossReport loss{.named_logs = logs, .earlier_log_count = map.lost_logs.size()};
   std::vector<GroupId> merging_groups;
   for (size_t id = 0; id < map.groups.size(); ++id) {
     if (map.FindUnverifiedCopy(id)) {
@@ -118,6 +118,10 @@ Task<Result<LossReport>> TryAssessLoss(CheckSource& source, std::vector<Incarnat
       loss.paths.insert(finding.other_paths.begin(), finding.other_paths.end());
     }
   }
+  logs = loss.logs;
+  logs.insert(logs.end(), loss.waiting_logs.begin(), loss.waiting_logs.end());
+  if (!logs.empty()) loss.locked_blocks = CO_TRY(co_await CollectLockedBlocks(source));
+  loss.unverified = CO_TRY(co_await FindUnverifiedInodes(source, logs, loss.locked_blocks));
   co_return loss;
 }
 
@@ -137,8 +141,8 @@ Task<Result<LossReport>> AssessLoss(CheckSource& source, std::vector<Incarnation
   }
 }
 
-Task<Result<>> AcceptLoss(CheckSource& source, LossReport loss,
-                          std::function<void(const Finding&)> report_repair) {
+Task<Result<UnverifiedInodes>> AcceptLoss(CheckSource& source, LossReport loss,
+                                          std::function<void(const Finding&)> report_repair) {
   // The controller gives up the logs of the groups that it resets. It keeps a group, with its logs,
   // if a replica has returned since the assessment.
   if (!loss.groups.empty())
@@ -146,13 +150,14 @@ Task<Result<>> AcceptLoss(CheckSource& source, LossReport loss,
   if (!loss.trusted_groups.empty()) CO_TRY(co_await source.ChangeMap(cluster::TrustLiveDisks{}));
   for (const Incarnation log : loss.named_logs) {
     const Result<> result = co_await source.ChangeMap(cluster::DeclareLogLost{log});
-    if (!result && result.error().code != ErrorCode::kNotFound) co_return result;
+    if (!result && result.error().code != ErrorCode::kNotFound) CO_TRY(result);
   }
   CO_TRY(co_await WaitUntilReadyForRepair(source));
 
   for (int round = 1;; ++round) {
-    const std::vector<Finding> findings = CO_TRY(co_await CheckFileSystem(source)).findings;
-    if (findings.empty()) co_return {};
+    std::vector<Finding> findings = CO_TRY(co_await CheckFileSystem(source)).findings;
+    if (findings.empty()) findings = CO_TRY(co_await FindUnverifiedInodes(source)).findings;
+    if (findings.empty()) break;
     // The blocks that an unreadable one refers to look orphaned, and must not be discarded.
     const auto unreadable =
         std::ranges::find(findings, FindingKind::kUnreadableBlock, &Finding::kind);
@@ -163,6 +168,11 @@ Task<Result<>> AcceptLoss(CheckSource& source, LossReport loss,
                           findings.size(), GetFindingName(example.kind), example.description);
     }
   }
+  std::vector<Incarnation> logs = CO_TRY(co_await source.GetMap()).lost_logs;
+  logs.erase(
+      logs.begin(),
+      std::ranges::next(logs.begin(), static_cast<ptrdiff_t>(loss.earlier_log_count), logs.end()));
+  co_return co_await FindUnverifiedInodes(source, logs, std::move(loss.locked_blocks));
 }
 
 }  // namespace wutong::fsck

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "fsck/check_file_system.h"
+#include "fsck/unverified_inodes.h"
 
 namespace wutong::fsck {
 
@@ -18,15 +19,19 @@ struct LossReport {
   std::vector<Incarnation> waiting_logs;
   // Files that have a block in `groups`, and directories, ending in "/", that lose entries.
   std::set<std::string> paths;
+  std::vector<LockedBlocks> locked_blocks;
+  UnverifiedInodes unverified;   // For `logs` and `waiting_logs`.
+  size_t earlier_log_count = 0;  // The size of ClusterMap::lost_logs.
 };
 
 // Tells what AcceptLoss would give up, and changes nothing. Each of `logs` must await recovery.
 // Waits for the groups that are merging, because their files can have blocks in a lost group.
 Task<Result<LossReport>> AssessLoss(CheckSource& source, std::vector<Incarnation> logs);
 
-// Gives up the groups and logs of `loss`, and repairs the file system until it is clean. Calls
-// `report_repair` for each finding before its repair. May be repeated after a failure.
-Task<Result<>> AcceptLoss(CheckSource& source, LossReport loss,
-                          std::function<void(const Finding&)> report_repair);
+// Gives up the groups and logs of `loss`, repairs the file system until it is consistent, and moves
+// the survivors of lost groups to /lost+found. Calls `report_repair` for each finding before its
+// repair. Returns the inodes that the lost logs may have changed. May be repeated after a failure.
+Task<Result<UnverifiedInodes>> AcceptLoss(CheckSource& source, LossReport loss,
+                                          std::function<void(const Finding&)> report_repair);
 
 }  // namespace wutong::fsck

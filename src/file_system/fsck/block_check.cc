@@ -3,6 +3,7 @@
 #include <sys/stat.h>
 
 #include "fs/caching/metadata_reader.h"
+#include "lock/stored_locks.h"
 
 namespace wutong::fsck {
 namespace {
@@ -66,7 +67,9 @@ bool GroupCheck::IsUnreserved(BlockNumber number) const {
   const uint64_t index = GetBlockIndex(number);
   const std::optional<fs::Region> region = fs::FindRegion(index);
   const uint32_t loss_count = map_.groups[GetGroupId(number)].loss_count;
-  return region && index >= std::max(auto(header_).GetNextIndex(*region),
+  fs::GroupHeader header = header_;
+  header.SkipLostReservations(GetGroupId(number), loss_count, map_.lost_logs.size());
+  return region && index >= std::max(header.GetNextIndex(*region),
                                      fs::GetAllocatableIndexes(*region, loss_count).first);
 }
 
@@ -87,7 +90,7 @@ void GroupCheck::CheckBlock(const Block& block) {
     recorder_.AddDataBlock(number);
   } else if (!fs::FindRegion(index) && number != fs::kRootInode) {
     if (index == 0) SetHeader(block);
-    if (index < fs::kFirstSerialTableIndex) return;
+    if (index < fs::kFirstSerialTableIndex) return AddLockedBlocks(block);
     if (const auto chunk = fs::DecodeBlock<fs::SerialChunk>(block); !chunk) {
       recorder_.AddFinding(
           {FindingKind::kUnreadableBlock, number, block.version, chunk.error().message});
@@ -104,6 +107,10 @@ Result<> GroupCheck::CheckInode(const Block& block) {
   const fs::InodeNumber number = block.range.first;
   fs::Inode inode = TRY(fs::DecodeBlock<fs::Inode>(block));
   ++response_.inode_count;
+  if (fs::IsLossSurvivor(map_, number, inode)) {
+    response_.survivors.push_back(number);
+    recorder_.AddResponseBytes(sizeof(number));
+  }
   InodeRecord record{number, block.version, inode.status.mode & S_IFMT, inode.status.link_count,
                      !inode.stale_pages.empty()};
   if (inode.IsDirectory()) {
@@ -130,6 +137,19 @@ Result<> GroupCheck::CheckInode(const Block& block) {
     recorder_.AddResponseBytes(sizeof(RangeOwner) + response_.range_owners.back().encoding.size());
   }
   return {};
+}
+
+void GroupCheck::AddLockedBlocks(const Block& block) {
+  const std::optional<lock::StoredLocks> stored = lock::DecodeStoredLocks(block);
+  if (!stored) return;
+  LockedBlocks locked{stored->holder, GetGroupId(block.range.first)};
+  for (const lock::HeldLock& held : stored->locks) {
+    if ((held.rights & (lock::kIntentWrite | lock::kNameWrite)) != 0) {
+      locked.numbers.push_back(held.name);
+    }
+  }
+  recorder_.AddResponseBytes(sizeof(locked) + (locked.numbers.size() * sizeof(BlockNumber)));
+  response_.locked_blocks.push_back(std::move(locked));
 }
 
 void GroupCheck::AddOccupiedBlock(BlockNumber number) {

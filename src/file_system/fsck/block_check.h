@@ -21,6 +21,7 @@ class GroupCheck {
 
  private:
   Result<> CheckInode(const Block& block);
+  void AddLockedBlocks(const Block& block);
   void AddOccupiedBlock(BlockNumber number);
 
   const cluster::ClusterMap& map_;

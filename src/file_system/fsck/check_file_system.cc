@@ -19,8 +19,6 @@ constexpr int kMaxAttemptCount = 5;
 constexpr std::array<uint8_t, 6> kCellShifts = {12, 12, 0, 0, 0, 0};
 // For each cell that was unbalanced in the previous scan.
 constexpr size_t kCellsPerImbalance = 64;
-// With the levels of the filter, they must fit in a request.
-constexpr size_t kMaxExtraInodeCount = 1'000'000;
 constexpr Duration kRetryInterval = 1s;
 // Longer than the time for which an unlinked inode is kept for a possible open.
 constexpr Duration kFreeProgressTimeout = 5s;

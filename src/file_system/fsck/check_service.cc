@@ -118,7 +118,7 @@ Task<Result<ScanPage>> CheckService::ReadPage(BlockRange range, bool includes_da
 
 Task<Result<ScanGroupResponse>> CheckService::HandleRequest(ScanGroupRequest request) {
   CO_TRY(ValidateMode(request.mode));
-  ScanGroupResponse response;
+  ScanGroupResponse response{.reports_losses = true};
   ReferenceRecorder recorder(request.mode);
   GroupCheck check(membership_.GetMap(), recorder, response);
   ItemCursor cursor(membership_.GetLoop(), request.items);

@@ -9,7 +9,7 @@ std::string_view GetFindingName(FindingKind kind) {
                                  "torn_directory",    "dangling_entry",   "wrong_link_count",
                                  "directory_cycle",   "missing_block",    "block_referenced_twice",
                                  "orphaned_block",    "unreserved_block", "unavailable_path",
-                                 "lost_block"};
+                                 "lost_block",        "loss_survivor",    "unverified_inode"};
   return kNames.at(static_cast<size_t>(kind));
 }
 

@@ -22,6 +22,9 @@ enum class FindingKind : uint8_t {
   kUnreservedBlock,
   kUnavailablePath,
   kLostBlock,
+  // Only FindUnverifiedInodes returns these.
+  kLossSurvivor,
+  kUnverifiedInode,
 };
 
 // Returns a stable identifier such as "dangling_entry".

@@ -43,6 +43,9 @@ class ClusterScan {
     CO_TRY(co_await RunForAllGroups(&ClusterScan::ScanInodes));
     inventory_.directories = DirectoryTree(std::move(directories_));
     range_table_.emplace(std::move(range_owners_), inventory_);
+    if (plan_.is_range_selected) {
+      inventory_.selected_owners = range_table_->ListOwners(plan_.is_range_selected);
+    }
     CO_TRY(co_await RunForAllGroups(&ClusterScan::ScanRanges));
     CO_TRY(co_await RunForAllGroups(&ClusterScan::CompareGroup));
     inventory_.incomplete_maps = range_table_->FindIncompleteMaps(mapped_bytes_, inventory_);
@@ -145,6 +148,10 @@ class ClusterScan {
                           AddOutput(response.output);
                           inventory_.inode_count += response.inode_count;
                           inventory_.data_block_count += response.data_block_count;
+                          inventory_.group_inode_counts[group] += response.inode_count;
+                          inventory_.reports_losses &= response.reports_losses;
+                          AppendAll(inventory_.survivors, response.survivors);
+                          AppendAll(inventory_.locked_blocks, response.locked_blocks);
                           AppendAll(directories_, response.directories);
                           AppendAll(range_owners_, response.range_owners);
                           AppendAll(occupied_ranges_[group], response.occupied_ranges);

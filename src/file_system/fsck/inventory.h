@@ -17,6 +17,8 @@ struct ScanPlan {
   bool scans_unverified_copies = false;  // As in CheckOptions.
   // Optional. Receives the number of groups that have been scanned, and their total.
   std::function<void(size_t, size_t)> report_progress;
+  // Optional. Selects the stripes and map ranges for Inventory::selected_owners.
+  std::function<bool(BlockRange)> is_range_selected;
 };
 
 // A file whose map pages refer to less data than its inode counts, in a group that has had a loss.
@@ -38,6 +40,11 @@ struct Inventory {
   std::vector<IncompleteMap> incomplete_maps;
   std::set<GroupId> unavailable_groups;
   std::set<Finding> findings;  // Those that need no `references`.
+  std::vector<fs::InodeNumber> selected_owners;
+  bool reports_losses = true;  // These three combine the fields of every ScanGroupResponse.
+  std::vector<fs::InodeNumber> survivors;
+  std::vector<LockedBlocks> locked_blocks;
+  std::map<GroupId, uint64_t> group_inode_counts;
 
   bool IsAvailable(BlockNumber number) const {
     return !unavailable_groups.contains(GetGroupId(number));

@@ -80,7 +80,16 @@ struct RangeOwner {
   Buffer encoding;
 };
 
+// The blocks of `group` of which the log of the fenced `holder` may have a later state.
+struct LockedBlocks {
+  Incarnation holder = 0;
+  GroupId group = 0;
+  std::vector<BlockNumber> numbers;
+};
+
 struct ScanGroupResponse {
+  static constexpr size_t kBaseFieldCount = 7;
+
   ScanProgress progress;
   ScanOutput output;
   uint64_t inode_count = 0;
@@ -89,6 +98,9 @@ struct ScanGroupResponse {
   std::vector<RangeOwner> range_owners;
   // These cover the other metadata blocks. Each is within one aligned range of kOccupiedRangeSize.
   std::vector<BlockRange> occupied_ranges;
+  bool reports_losses = false;             // Whether the node's release fills the next two fields.
+  std::vector<fs::InodeNumber> survivors;  // See fs::IsLossSurvivor.
+  std::vector<LockedBlocks> locked_blocks;
 };
 
 // Visits the inodes and data blocks. An item is within the metadata, or within the rest of a group.

@@ -74,6 +74,18 @@ void RangeTable::AppendItems(BlockRange range, std::vector<OwnedRangeItem>& item
   }
 }
 
+std::vector<fs::InodeNumber> RangeTable::ListOwners(
+    const std::function<bool(BlockRange)>& is_selected) const {
+  std::vector<fs::InodeNumber> numbers;
+  for (const OwnedRange& range : ranges_) {
+    if (range.kind != RangeKind::kTimes &&
+        is_selected({range.first, range.GetEnd() - range.first})) {
+      numbers.push_back(owners_[range.owner_index].number);
+    }
+  }
+  return numbers;
+}
+
 OwnedRangeItem RangeTable::MakeItem(const OwnedRange& owned, BlockRange part) const {
   const RangeOwner& owner = owners_[owned.owner_index];
   const fs::Inode inode = DecodeOwner(owner);

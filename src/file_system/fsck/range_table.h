@@ -15,6 +15,8 @@ class RangeTable {
   // `mapped_bytes` is as in ScanRangesResponse.
   std::vector<IncompleteMap> FindIncompleteMaps(
       const std::map<fs::InodeNumber, uint64_t>& mapped_bytes, const Inventory& inventory) const;
+  // Returns the owner of each selected stripe and map range.
+  std::vector<fs::InodeNumber> ListOwners(const std::function<bool(BlockRange)>& is_selected) const;
 
  private:
   struct OwnedRange {

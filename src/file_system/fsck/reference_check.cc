@@ -12,6 +12,12 @@ namespace {
 
 fs::InodeNumber GetEntryInode(const EntryRecord& record) { return record.entry.inode; }
 
+fs::ReattachInode PlanReattachment(const InodeRecord& inode, const std::string& name) {
+  return {inode.number, inode.version,
+          fmt::format("{}{}{}", fs::GetDisplayNumber(inode.number), name.empty() ? "" : "-", name)
+              .substr(0, fs::kMaxNameLength)};
+}
+
 class ReferenceCheck {
  public:
   explicit ReferenceCheck(Inventory inventory)
@@ -50,6 +56,27 @@ class ReferenceCheck {
       inventory_.directories.FindCycles(inventory_.findings);
     }
     return AddPaths(std::move(inventory_.findings));
+  }
+
+  std::set<Finding> DescribeInodes() {
+    std::ranges::sort(inventory_.survivors);
+    std::set<Finding> findings;
+    for (const InodeRecord& inode : references_.inodes) {
+      if (inode.link_count == 0) continue;
+      Finding finding{.kind = FindingKind::kUnverifiedInode,
+                      .block = inode.number,
+                      .description = fmt::format("inode {} may lack changes", inode.number),
+                      .affected_inode = inode.number};
+      if (std::ranges::binary_search(inventory_.survivors, inode.number)) {
+        const std::span<const EntryRecord> links = GetLinks(inode.number);
+        finding.kind = FindingKind::kLossSurvivor;
+        finding.repairs = PlanEntryRemoval(inode);
+        finding.repairs.emplace_back(
+            PlanReattachment(inode, links.empty() ? "" : links.back().entry.name));
+      }
+      findings.insert(std::move(finding));
+    }
+    return AddPaths(std::move(findings));
   }
 
  private:
@@ -101,13 +128,18 @@ class ReferenceCheck {
     return named_findings;
   }
 
-  // The entries go first, because the last repair changes the version.
-  std::vector<fs::Repair> PlanDeletion(const InodeRecord& inode) const {
+  // The entries go first, because a repair of the inode changes the version.
+  std::vector<fs::Repair> PlanEntryRemoval(const InodeRecord& inode) const {
     std::vector<fs::Repair> repairs;
     for (const EntryRecord& link : GetLinks(inode.number)) {
       repairs.emplace_back(
           fs::RemoveEntry{inode.number, inode.version, link.directory, link.entry.name});
     }
+    return repairs;
+  }
+
+  std::vector<fs::Repair> PlanDeletion(const InodeRecord& inode) const {
+    std::vector<fs::Repair> repairs = PlanEntryRemoval(inode);
     repairs.emplace_back(fs::SetLinkCount{inode.number, inode.version, 0});
     return repairs;
   }
@@ -206,10 +238,7 @@ class ReferenceCheck {
     if (inode.link_count == 0) return PlanDeletion(inode);
     if (entry_count == 0) {
       const std::string& name = S_ISDIR(inode.type) ? inode.name : former_names_[inode.number];
-      return {fs::ReattachInode{
-          inode.number, inode.version,
-          fmt::format("{}{}{}", fs::GetDisplayNumber(inode.number), name.empty() ? "" : "-", name)
-              .substr(0, fs::kMaxNameLength)}};
+      return {PlanReattachment(inode, name)};
     }
     // A directory's surplus entries disagree with it, and are removed for that.
     if (S_ISDIR(inode.type)) return {};
@@ -247,6 +276,10 @@ class ReferenceCheck {
 
 std::set<Finding> CheckReferences(Inventory inventory) {
   return ReferenceCheck(std::move(inventory)).Run();
+}
+
+std::set<Finding> DescribeListedInodes(Inventory inventory) {
+  return ReferenceCheck(std::move(inventory)).DescribeInodes();
 }
 
 }  // namespace wutong::fsck

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "fs/space/regions.h"
+
 namespace wutong::fsck {
 namespace {
 
@@ -28,7 +30,9 @@ bool TargetFilter::IsSelected(BlockNumber target) const {
     return (level.bitmap.data()[cell / 8] & (1 << (cell % 8))) != 0;
   };
   return std::ranges::all_of(levels, is_bit_set) ||
-         std::ranges::binary_search(extra_inodes, target);
+         std::ranges::binary_search(extra_inodes, target) ||
+         (GetBlockIndex(target) < fs::kFirstDataIndex &&
+          std::ranges::binary_search(extra_groups, GetGroupId(target)));
 }
 
 size_t TargetFilter::AddLevel(CellMapping mapping, const std::vector<uint64_t>& sums) {

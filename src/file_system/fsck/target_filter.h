@@ -10,6 +10,8 @@
 namespace wutong::fsck {
 
 inline constexpr uint8_t kMaxCellBitCount = 23;
+// With the levels of the filter, they must fit in a request.
+inline constexpr size_t kMaxExtraInodeCount = 1'000'000;
 
 // Hashes targets to 2^`bit_count` cells. Targets that differ only in their low `shift` bits share
 // a cell.
@@ -28,10 +30,14 @@ struct FilterLevel {
   Buffer bitmap;  // One bit for each cell.
 };
 
-// Selects the targets whose bit is set in every level, and `extra_inodes`.
+// Selects the targets whose bit is set in every level, `extra_inodes`, and the inodes of
+// `extra_groups`.
 struct TargetFilter {
+  static constexpr size_t kBaseFieldCount = 2;
+
   std::vector<FilterLevel> levels;
   std::vector<fs::InodeNumber> extra_inodes;  // Ascending. May also have data blocks.
+  std::vector<GroupId> extra_groups;          // Ascending.
 
   bool IsValid() const;
   bool IsSelected(BlockNumber target) const;

@@ -6,12 +6,6 @@ namespace {
 constexpr uint64_t kFirstIndex = uint64_t{1} << 20;
 constexpr uint64_t kIndexCount = (uint64_t{1} << 24) - kFirstIndex;
 
-struct StoredLocks {
-  static constexpr uint8_t kFormatTag = 40;
-  Incarnation holder = 0;
-  std::vector<HeldLock> locks;
-};
-
 BlockNumber GetStoredLocksNumber(GroupId group, Incarnation holder) {
   return MakeBlockNumber(group, kFirstIndex + holder % kIndexCount);
 }
@@ -25,6 +19,15 @@ Task<> WriteBlock(block::BlockClient& block_client, Block block) {
 }
 
 }  // namespace
+
+std::optional<StoredLocks> DecodeStoredLocks(const Block& block) {
+  const BlockNumber number = block.range.first;
+  auto stored = DecodeTagged<StoredLocks>(block.data);
+  if (!stored || number != GetStoredLocksNumber(GetGroupId(number), stored->holder)) {
+    return std::nullopt;
+  }
+  return *std::move(stored);
+}
 
 Task<> StoreLocks(Mastership& mastership, block::BlockClient& block_client, Incarnation fenced,
                   std::vector<HeldLock> locks) {
@@ -48,7 +51,7 @@ Task<std::optional<std::vector<HeldLock>>> LoadStoredLocks(Mastership& mastershi
                                                            Incarnation fenced) {
   const auto block = co_await mastership.ReadBlock(GetStoredLocksNumber(mastership.group, fenced));
   if (!block || !block->IsPresent()) co_return std::nullopt;
-  auto stored = DecodeTagged<StoredLocks>(block->data);
+  std::optional<StoredLocks> stored = DecodeStoredLocks(*block);
   if (!stored || stored->holder != fenced) co_return std::nullopt;
   co_return std::move(stored->locks);
 }

@@ -11,6 +11,15 @@
 
 namespace wutong::lock {
 
+struct StoredLocks {
+  static constexpr uint8_t kFormatTag = 40;
+  Incarnation holder = 0;
+  std::vector<HeldLock> locks;
+};
+
+// Returns nullopt for any other kind of block.
+std::optional<StoredLocks> DecodeStoredLocks(const Block& block);
+
 // Does nothing if `locks` do not fit in a block; later masters then wait for the recovery.
 Task<> StoreLocks(Mastership& mastership, block::BlockClient& block_client, Incarnation fenced,
                   std::vector<HeldLock> locks);

@@ -31,14 +31,6 @@ class LossScenario : public FaultTestFarm {
 
   // Restarts the nodes with empty disks.
   void EraseDisks(const std::vector<size_t>& indexes) {
-    for (const size_t index : indexes) {
-      const GroupId log_group = *GetNode(index)->GetIncarnation()->log->GetGroup();
-      if (!std::ranges::is_permutation(ListReplicaIndexes(log_group), indexes)) continue;
-      // A change that is only in a lost log cannot be reported.
-      for (const auto& [time, path] : writes_[index]) {
-        if (GetSimulator().GetTime() < time + GetHomeWriteTime()) unreportable_paths.insert(path);
-      }
-    }
     for (const size_t index : indexes) KillNode(index, /*is_power_loss=*/true);
     for (const size_t index : indexes) {
       RestoreDisk(index, {});
@@ -47,21 +39,21 @@ class LossScenario : public FaultTestFarm {
     GetSimulator().RunFor(1min);
   }
 
-  // Returns the affected paths, and those that the repair has deleted.
+  // Returns the affected and unverified paths, and those that the repair has deleted.
   std::set<std::string> AcceptAssessedLoss() {
     node::NodeCheckSource source(*GetNode(0));
     const fsck::LossReport loss = RunTask(0, fsck::AssessLoss(source, {})).value();
     EXPECT_FALSE(loss.groups.empty());
     std::set<std::string> paths = loss.paths;
     const auto record_path = [&paths](const fsck::Finding& finding) { paths.insert(finding.path); };
-    const Result<> result = RunTask(0, fsck::AcceptLoss(source, loss, record_path), 30min);
+    const auto result = RunTask(0, fsck::AcceptLoss(source, loss, record_path), 30min);
     EXPECT_TRUE(result) << result.error().message << DescribeState();
+    if (result) std::ranges::for_each(result->findings, record_path);
     paths.erase("");
     return paths;
   }
 
   Tree written_files;
-  std::set<std::string> unreportable_paths;
   std::multiset<fs::InodeNumber> inodes;
 
  private:
@@ -69,10 +61,7 @@ class LossScenario : public FaultTestFarm {
     written_files[path] = GenerateBytes(inodes.size(), size);
     Call(node, &PathClient::WriteFile, path, written_files[path]);
     inodes.insert(Call(node, &PathClient::GetAttributes, path).inode);
-    writes_[node].emplace_back(GetSimulator().GetTime(), path);
   }
-
-  std::map<size_t, std::vector<std::pair<Duration, std::string>>> writes_;  // By node.
 };
 
 // Returns the number of files whose inode number another file has had.
@@ -84,7 +73,6 @@ size_t RunLossScenario(uint64_t seed, bool loses_root, bool is_written_home) {
   if (is_written_home) farm.GetSimulator().RunFor(farm.GetHomeWriteTime());
   farm.EraseDisks(farm.ListReplicaIndexes(
       loses_root ? 0 : *farm.GetNode(3)->GetIncarnation()->log->GetGroup()));
-  EXPECT_EQ(farm.unreportable_paths.empty(), is_written_home);
   const std::set<std::string> reported_paths = farm.AcceptAssessedLoss();
   farm.ExpectClean();
 
@@ -97,10 +85,8 @@ size_t RunLossScenario(uint64_t seed, bool loses_root, bool is_written_home) {
     const auto is_reported = [&path](const std::string& reported) {
       return reported.ends_with('/') ? path.starts_with(reported) : path == reported;
     };
-    EXPECT_TRUE(remaining_files.contains(path)
-                    ? remaining_files[path] == contents
-                    : farm.unreportable_paths.contains(path) ||
-                          std::ranges::any_of(reported_paths, is_reported))
+    EXPECT_TRUE(remaining_files.contains(path) ? remaining_files[path] == contents
+                                               : std::ranges::any_of(reported_paths, is_reported))
         << path;
   }
   for (const auto& [path, contents] : remaining_files) {

@@ -48,7 +48,8 @@ class LostBlockTest : public testing::Test {
   Result<std::set<std::string>> AcceptLoss() {
     node::NodeCheckSource source(*farm_.GetNode(0));
     const fsck::LossReport loss = TRY(farm_.RunTask(0, fsck::AssessLoss(source, {})));
-    TRY(farm_.RunTask(0, fsck::AcceptLoss(source, loss, [](const fsck::Finding&) {})));
+    std::ignore =
+        TRY(farm_.RunTask(0, fsck::AcceptLoss(source, loss, [](const fsck::Finding&) {})));
     return loss.paths;
   }
 

@@ -18,6 +18,35 @@ struct AcceptLossArguments {
   bool trusts_running_nodes = false;
 };
 
+// Omits `printed_paths`, and adds to them.
+void PrintUnverifiedPaths(const fsck::UnverifiedInodes& unverified,
+                          std::set<std::string>& printed_paths) {
+  const auto print_path = [&printed_paths](const std::string& path) {
+    if (printed_paths.insert(path).second) fmt::print("unverified: {:?}\n", path);
+  };
+  for (const fsck::Finding& finding : unverified.findings) {
+    print_path(finding.path);
+    std::ranges::for_each(finding.other_paths, print_path);
+  }
+  if (!unverified.is_complete) {
+    fmt::print(
+        "Any other path may lack changes too: more than {} are unverified, or a storage node runs "
+        "an older release.\n",
+        fsck::kMaxExtraInodeCount);
+  }
+  std::fflush(stdout);
+}
+
+void PrintOutcome(const cluster::ClusterMap& map, const fsck::LossReport& loss) {
+  if (map.CountLosses() == 0 && loss.trusted_groups.empty()) {
+    fmt::print("The file system is clean.\n");
+    return;
+  }
+  fmt::print(
+      "The file system is consistent. Each remaining path that this or an earlier run has listed "
+      "may have older contents, or zeros in place of writes; verify or restore it.\n");
+}
+
 void PrintLoss(const fsck::LossReport& loss) {
   fmt::print("lost groups: [{}]\nlost logs, by incarnation: [{}]\n", fmt::join(loss.groups, ", "),
              fmt::join(loss.logs, ", "));
@@ -30,7 +59,6 @@ void PrintLoss(const fsck::LossReport& loss) {
                fmt::join(loss.trusted_groups, ", "));
   }
   for (const std::string& path : loss.paths) fmt::print("affected: {:?}\n", path);
-  std::fflush(stdout);
 }
 
 // A group is lost as soon as its disks are offline, even if they are intact.
@@ -65,13 +93,17 @@ std::string FindLostAndFoundName(const NodeSelector& node) {
 // `directory_name` caches the result of FindLostAndFoundName.
 void PrintRepair(const NodeSelector& node, std::string& directory_name,
                  const fsck::Finding& finding) {
-  if (const auto* reattach = std::get_if<fs::ReattachInode>(&finding.repairs.front())) {
+  const auto* reattach = std::get_if<fs::ReattachInode>(&finding.repairs.back());
+  if (finding.DeletesPath()) {
+    const char* label = reattach == nullptr ? "deleted" : "moved";
+    fmt::print("{}: {:?}\n", label, finding.path);
+    for (const std::string& path : finding.other_paths) fmt::print("{}: {:?}\n", label, path);
+  }
+  if (reattach != nullptr) {
     if (directory_name.empty()) directory_name = FindLostAndFoundName(node);
     fmt::print("reattached: {:?}\n", fmt::format("/{}/{}", directory_name, reattach->name));
-  } else if (finding.DeletesPath()) {
-    fmt::print("deleted: {:?}\n", finding.path);
-    for (const std::string& path : finding.other_paths) fmt::print("deleted: {:?}\n", path);
   }
+  std::fflush(stdout);
 }
 
 Result<> TrustRunningNodes(const NodeSelector& node) {
@@ -97,15 +129,19 @@ Result<> RunAcceptLoss(const AcceptLossArguments& arguments) {
       TRY(daemon::ConnectCheckSource(loop, TRY(arguments.node.FindRuntimeDirectory())));
   const fsck::LossReport loss = TRY(loop.RunTask(fsck::AssessLoss(*source, arguments.logs)));
   PrintLoss(loss);
+  std::set<std::string> printed_paths;
+  PrintUnverifiedPaths(loss.unverified, printed_paths);
   if (arguments.is_dry_run) {
     PrintAbsentDisks(TRY(loop.RunTask(source->GetMap())), loss.groups);
     return {};
   }
   std::string directory_name;
-  TRY(loop.RunTask(fsck::AcceptLoss(*source, loss, [&](const fsck::Finding& finding) {
-    PrintRepair(arguments.node, directory_name, finding);
-  })));
-  fmt::print("The file system is clean.\n");
+  const fsck::UnverifiedInodes unverified =
+      TRY(loop.RunTask(fsck::AcceptLoss(*source, loss, [&](const fsck::Finding& finding) {
+        PrintRepair(arguments.node, directory_name, finding);
+      })));
+  PrintUnverifiedPaths(unverified, printed_paths);
+  PrintOutcome(TRY(loop.RunTask(source->GetMap())), loss);
   return {};
 }
 
