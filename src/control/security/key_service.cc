@@ -11,6 +11,7 @@ namespace wutong::security {
 namespace {
 
 constexpr Duration kPollInterval = 500ms;
+constexpr Duration kCollectionInterval = 3s;
 constexpr Duration kSaveRetryInterval = 10s;
 constexpr rpc::CallOptions kPollOptions{rpc::Channel::kControl, /*timeout=*/2s};
 // A controller that has just started may not have loaded the latest keyring yet.
@@ -40,6 +41,7 @@ KeyService::KeyService(EventLoop& loop, Network& network, rpc::RpcEndpoint& rpc,
   }
   if (options_.is_controller) ServeRequests();
   scope_.Spawn(PollControllers());
+  if (options_.is_controller) scope_.Spawn(CollectReportedKeys());
 }
 
 void KeyService::ServeRequests() {
@@ -127,8 +129,9 @@ Task<> KeyService::PollControllers() {
     std::vector<Task<Result<>>> polls;
     for (const Address& controller : options_.list_controllers()) {
       if (controller == rpc_.GetAddress()) continue;
-      polls.push_back(shared_key && !shared_key->expiry_time ? ExchangeKeys(controller, *shared_key)
-                                                             : FetchKeyring(controller));
+      polls.push_back(shared_key && !shared_key->expiry_time
+                          ? ExchangeKeys(controller, *shared_key)
+                          : FetchKeyring(controller, keys_.GetKeyring().version));
     }
     const std::vector<Result<>> results = co_await WhenAll(std::move(polls));
     // A refusal is not authenticated, so it must not end a node whose mount is in use.
@@ -152,9 +155,25 @@ Task<> KeyService::PollControllers() {
   }
 }
 
-Task<Result<>> KeyService::FetchKeyring(Address controller) {
-  std::optional<cluster::Keyring> keyring = CO_TRY(co_await rpc_.Call(
-      controller, {}, FetchKeyringRequest{keys_.GetKeyring().version}, kPollOptions));
+// A node of release 0.1 can report its key only to the controllers that have the shared key.
+Task<> KeyService::CollectReportedKeys() {
+  while (true) {
+    co_await Sleep(kCollectionInterval);
+    if (keys_.GetCredentials().shared_key ||
+        std::ranges::all_of(keys_.GetKeyring().records,
+                            [](const auto& entry) { return entry.second.HasKey(); })) {
+      continue;
+    }
+    for (const Address& controller : options_.list_controllers()) {
+      if (controller == rpc_.GetAddress()) continue;
+      std::ignore = co_await FetchKeyring(controller, /*known_version=*/0);
+    }
+  }
+}
+
+Task<Result<>> KeyService::FetchKeyring(Address controller, uint64_t known_version) {
+  std::optional<cluster::Keyring> keyring =
+      CO_TRY(co_await rpc_.Call(controller, {}, FetchKeyringRequest{known_version}, kPollOptions));
   if (keyring) keys_.MergeKeyring(*std::move(keyring));
   co_return {};
 }
@@ -169,7 +188,8 @@ Task<Result<>> KeyService::ExchangeKeys(Address controller, SharedKey shared_key
     co_return {};
   }
   // A controller deletes the shared key once it has every node's key, which may include this one.
-  if (IsPermanentRefusal(std::unexpected(keyring.error())) && co_await FetchKeyring(controller)) {
+  if (IsPermanentRefusal(std::unexpected(keyring.error())) &&
+      co_await FetchKeyring(controller, keys_.GetKeyring().version)) {
     co_return {};
   }
   co_return std::unexpected(std::move(keyring).error());

@@ -35,7 +35,8 @@ class KeyService {
   Task<> ReportEtcdKeys();
   Task<> SaveChanges();
   Task<> PollControllers();
-  Task<Result<>> FetchKeyring(Address controller);
+  Task<> CollectReportedKeys();
+  Task<Result<>> FetchKeyring(Address controller, uint64_t known_version);
   Task<Result<>> ExchangeKeys(Address controller, SharedKey shared_key);
 
   Network& network_;
