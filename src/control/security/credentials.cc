@@ -72,6 +72,11 @@ Result<> CheckCredentialsOwner(const host::Path& path) {
                    path.string(), status.st_uid, geteuid());
 }
 
+Result<bool> HasOnlySharedKey(const host::Path& path) {
+  const std::string text = TRY(host::ReadWholeFile(path, kMaxTextSize));
+  return DecodeTagged<SharedKeyCredentials>(TRY(DecodeText(text, path.string()))).has_value();
+}
+
 Result<Credentials> ReadCredentials(const host::Path& path) {
   struct stat status{};
   if (stat(path.c_str(), &status) != 0) return host::MakeSystemError("read credentials file", path);

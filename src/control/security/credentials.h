@@ -52,6 +52,8 @@ Result<> WriteCredentials(const host::Path& path, const Credentials& credentials
 // Refuses a file that other users can access. For a file of release 0.1, it generates a seed, which
 // the caller must write before it uses it.
 Result<Credentials> ReadCredentials(const host::Path& path);
+// Whether the file is still that of release 0.1.
+Result<bool> HasOnlySharedKey(const host::Path& path);
 // Fails unless the file belongs to root or to the user of this process.
 Result<> CheckCredentialsOwner(const host::Path& path);
 

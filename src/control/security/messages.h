@@ -22,6 +22,19 @@ struct ExchangeKeysRequest {
   cluster::KeyRecord record;
 };
 
+enum class UpgradeState : uint8_t { kChecking, kReady, kRefused };
+
+// Needs the shared key. Unlike the others, it is served by a node that has not yet converted its
+// files of release 0.1, and answered with that node's own report.
+struct UpgradeReport {
+  static constexpr rpc::MethodId kMethod = 134;
+  using Response = UpgradeReport;
+
+  std::string name;
+  UpgradeState state = UpgradeState::kChecking;
+  std::string refusal;
+};
+
 // These two need a join token, and are forwarded to the active controller, for which the token may
 // have no secret.
 struct TokenStatusRequest {

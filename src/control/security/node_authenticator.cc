@@ -18,6 +18,7 @@ bool MayCallMethod(PeerRole role, rpc::MethodId method) {
     case TokenRegistrationRequest::kMethod:
       return role == PeerRole::kTokenHolder;
     case ExchangeKeysRequest::kMethod:
+    case UpgradeReport::kMethod:
       return role == PeerRole::kSharedKeyHolder;
     default:
       return role == PeerRole::kNode || role == PeerRole::kController;

@@ -14,6 +14,7 @@
 #include "daemon/file_map_storage.h"
 #include "daemon/heap.h"
 #include "daemon/node_keys.h"
+#include "daemon/upgrade_barrier.h"
 #include "host/pause_detector.h"
 #include "real_runtime/tcp_network.h"
 #include "security/key_service.h"
@@ -183,7 +184,7 @@ Task<Result<>> ServeUntilStopped(real_runtime::RealEventLoop& loop, node::Node& 
 
 }  // namespace
 
-Result<> RunDaemon(const config::NodeConfig& config) {
+Result<> RunDaemon(config::NodeConfig config) {
   SetLogLevel(GetEnvironmentLogLevel().value_or(ParseLogLevel(config.log_level).value()));
   // Operators send SIGHUP to reload a configuration, and systemd restarts no service that it ends.
   std::signal(SIGHUP, SIG_IGN);
@@ -194,6 +195,9 @@ Result<> RunDaemon(const config::NodeConfig& config) {
   const real_runtime::OwnedDescriptor pid_file =
       TRY(host::LockPidFile(config.runtime_directory / kPidFile));
   TRY(ReserveMountPoint(config));
+  ConfigureSockets();
+  TRY(WaitAtUpgradeBarrier(config));
+  config = TRY(SeparateCredentials(config));
   const std::unique_ptr<security::KeyStore> keys = TRY(OpenKeyStore(config));
   const auto authenticator = security::CreateNodeAuthenticator(*keys, config.uses_tls);
   ConfigureProcess();

@@ -11,7 +11,7 @@ namespace wutong::daemon {
 // Each `config` is valid, and its paths are absolute.
 
 // Runs a node in this process, until SIGTERM, SIGINT or a failure.
-Result<> RunDaemon(const config::NodeConfig& config);
+Result<> RunDaemon(config::NodeConfig config);
 
 // Lets this controller bootstrap a cluster, together with the others in `config.controllers`.
 Result<> PrepareNewCluster(const config::NodeConfig& config);

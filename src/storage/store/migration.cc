@@ -149,14 +149,13 @@ bool HasSpaceForRecovery(const StoreState& state) {
          SpaceLimits(state.disk.GetLayout().data_page_count).for_index_rows;
 }
 
-}  // namespace
-
-Task<Result<Superblock>> MigrateFromFormat1(EventLoop& loop, Disk& disk, DiskLayout layout,
-                                            StoreOptions options) {
+Task<Result<Superblock>> RunMigration(EventLoop& loop, Disk& disk, DiskLayout layout,
+                                      StoreOptions options, bool is_dry_run) {
   const std::shared_ptr<Format1Index> index = options.format1_index;
   const format1::IndexHeader header =
       CO_TRY(co_await ReadMatchingHeader(disk, layout.disk_id, index));
-  Log(LogLevel::kInfo, "migrating disk {:016x} from format 1", layout.disk_id);
+  Log(LogLevel::kInfo, "{} disk {:016x} from format 1",
+      is_dry_run ? "checking the migration of" : "migrating", layout.disk_id);
   layout.data_page_count =
       std::max(layout.data_page_count, CountAvailableDataPages(layout, disk.GetSize()));
   Superblock superblock{
@@ -181,11 +180,28 @@ Task<Result<Superblock>> MigrateFromFormat1(EventLoop& loop, Disk& disk, DiskLay
                         layout.disk_id);
   }
   CO_TRY(result);
+  if (is_dry_run) co_return superblock;
   superblock.layout.format_version = kFormatVersion;
   superblock.manifest = state.manifest_pages.front();
   CO_TRY(co_await state.disk.WriteSuperblock(superblock));
   Log(LogLevel::kInfo, "migrated disk {:016x} to format {}", layout.disk_id, kFormatVersion);
   co_return state.disk.GetSuperblock();
+}
+
+}  // namespace
+
+Task<Result<Superblock>> MigrateFromFormat1(EventLoop& loop, Disk& disk, DiskLayout layout,
+                                            StoreOptions options) {
+  return RunMigration(loop, disk, layout, std::move(options), /*is_dry_run=*/false);
+}
+
+Task<Result<>> CheckMigration(EventLoop& loop, Disk& disk, StoreOptions options) {
+  const std::optional<Superblock> superblock =
+      (co_await FindSuperblock(disk, options.cluster_id)).value_or(std::nullopt);
+  if (!superblock || superblock->layout.format_version != 1) co_return {};
+  std::ignore = CO_TRY(co_await RunMigration(loop, disk, superblock->layout, std::move(options),
+                                             /*is_dry_run=*/true));
+  co_return {};
 }
 
 Task<> DeleteFormat1Index(std::shared_ptr<Format1Index> index, uint64_t disk_id) {

@@ -11,6 +11,10 @@ namespace wutong::store {
 Task<Result<Superblock>> MigrateFromFormat1(EventLoop& loop, Disk& disk, DiskLayout layout,
                                             StoreOptions options);
 
+// Fails as the migration of `disk` would. Writes only free pages, so the disk keeps format 1.
+// Succeeds for any other disk.
+Task<Result<>> CheckMigration(EventLoop& loop, Disk& disk, StoreOptions options);
+
 // Deletes `index` if it belongs to the migrated disk `disk_id`.
 Task<> DeleteFormat1Index(std::shared_ptr<Format1Index> index, uint64_t disk_id);
 

@@ -18,8 +18,7 @@ namespace {
 
 Result<> RunNode(NodeProcess& node) {
   TRY(SeparateSharedCredentials(node.GetConfigPath()));
-  return daemon::RunDaemon(
-      TRY(daemon::SeparateCredentials(TRY(config::LoadConfig(node.GetConfigPath())))));
+  return daemon::RunDaemon(TRY(config::LoadConfig(node.GetConfigPath())));
 }
 
 Result<> StartNode(NodeProcess& node) {
