@@ -5,22 +5,25 @@
 
 #include <algorithm>
 #include <csignal>
+#include <functional>
 
 #include "etcd/etcd_arguments.h"
 #include "etcd/etcd_client.h"
+#include "etcd/handshake_limiter.h"
 #include "host/child_process.h"
 #include "runtime/network.h"
 
 namespace wutong::etcd {
 namespace {
 
-Result<> HandOverLeadership(const std::vector<std::string>& arguments) {
-  const auto get_option = [&](std::string_view prefix) {
-    const auto argument = std::ranges::find_if(
-        arguments, [&](const std::string& entry) { return entry.starts_with(prefix); });
-    return argument == arguments.end() ? "" : argument->substr(prefix.size());
-  };
-  const HostAndPort client = TRY(ParseAddress(get_option("--advertise-client-urls=https://")));
+std::string GetOption(const std::vector<std::string>& arguments, std::string_view prefix) {
+  const auto argument = std::ranges::find_if(
+      arguments, [&](const std::string& entry) { return entry.starts_with(prefix); });
+  return argument == arguments.end() ? "" : argument->substr(prefix.size());
+}
+
+Result<> HandOverLeadership(const std::vector<std::string>& arguments, const HostAndPort& client) {
+  const auto get_option = std::bind_front(GetOption, std::cref(arguments));
   return EtcdClient(
              {get_option("--trusted-ca-file="), get_option("--cert-file="),
               get_option("--key-file=")},
@@ -32,6 +35,8 @@ Result<> HandOverLeadership(const std::vector<std::string>& arguments) {
 
 Result<> RunEtcdLauncher(const std::vector<std::string>& arguments) {
   prctl(PR_SET_NAME, "wutong-etcd");
+  const HostAndPort client =
+      TRY(ParseAddress(GetOption(arguments, "--advertise-client-urls=https://")));
   sigset_t signals;
   sigemptyset(&signals);
   sigaddset(&signals, SIGTERM);
@@ -40,12 +45,16 @@ Result<> RunEtcdLauncher(const std::vector<std::string>& arguments) {
   prctl(PR_SET_PDEATHSIG, SIGTERM);
   const pid_t pid = TRY(host::StartChildProcess(
       {.arguments = arguments, .environment = {kEtcdEnvironment}, .dies_with_parent = true}));
-  for (int signal_number = 0; sigwait(&signals, &signal_number) != 0 || signal_number != SIGTERM;) {
+  HandshakeLimiter limiter(pid, client.port);
+  constexpr timespec kCheckInterval{.tv_sec = 1};
+  while (sigtimedwait(&signals, nullptr, &kCheckInterval) != SIGTERM) {
     if (int status = 0; waitpid(pid, &status, WNOHANG) != 0) {
       return MakeError(ErrorCode::kUnavailable, "etcd exited with wait status {}", status);
     }
+    limiter.CloseStalledConnections();
   }
-  std::ignore = HandOverLeadership(arguments);  // Otherwise the other members elect a leader.
+  // Otherwise the other members elect a leader.
+  std::ignore = HandOverLeadership(arguments, client);
   kill(pid, SIGKILL);
   waitpid(pid, nullptr, 0);
   return {};
