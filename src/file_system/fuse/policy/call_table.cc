@@ -48,7 +48,6 @@ void CallTable::RecordAnswer(Call& call, TimePoint now) {
 // The write of the reply has made the thread runnable.
 void CallTable::RecordThreadState(Call& call, const ThreadState& state, TimePoint now) {
   if (call.awaits_inode_lock) return;
-  call.has_thread_exited = state.has_exited;
   call.is_thread_blocked = state.is_blocked;
   if (!call.first_cpu_time) call.first_cpu_time = state.cpu_time;
   if (!state.is_runnable || state.cpu_time - *call.first_cpu_time >= kMaxApplyCpuTime) {

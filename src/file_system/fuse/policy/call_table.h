@@ -23,7 +23,6 @@ struct Call {
   std::optional<Duration> first_cpu_time;
   bool awaits_inode_lock = false;  // Only RecordInodeUnlock shows that it is applied.
   bool is_thread_blocked = false;  // As last read from /proc.
-  bool has_thread_exited = false;
 };
 using CallPointer = std::shared_ptr<Call>;
 using CallList = std::vector<CallPointer>;
