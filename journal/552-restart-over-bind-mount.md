@@ -8,8 +8,9 @@ stayed dead.
 **Cause.** The node took the first mount with its source, from a table that does not show a mount's root.
 
 **Fix.** The node records its mount point in its runtime directory, because even `mountinfo` does not distinguish a
-mount from a bind mount of its root. Without a record, as after the upgrade, it mounts only if exactly one writable
-mount of the root exists.
+mount from a bind mount of its root. Without a usable record, as after the upgrade, it takes the first writable mount of
+the root that its latest connection has. The first attempt required a single candidate, and an independent test of the
+upgrade showed that a bind mount then left the real mount dead (`tools_upgrade_leaves_mount_dead.py`).
 
 **Cost.** One small file.
 

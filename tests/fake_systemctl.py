@@ -17,8 +17,10 @@ OFFLINE_SYSTEMCTL = ["/usr/bin/systemctl", "--root=/"]
 
 
 def read_unit():
-    unit = configparser.ConfigParser(interpolation=None, strict=False)
-    unit.read_string(Path("/usr/lib/systemd/system/wutong.service").read_text())
+    unit = configparser.ConfigParser(interpolation=None)
+    lines = Path("/usr/lib/systemd/system/wutong.service").read_text().splitlines()
+    # This key may be repeated. tests/reproductions runs its commands under the real systemd.
+    unit.read_file(line for line in lines if not line.startswith("ExecStartPre="))
     service = unit["Service"]
     assert (service["Type"], service["KillMode"], service["Restart"]) == (
         "notify", "process", "on-failure")

@@ -49,7 +49,8 @@ MountTree ParseMountTree(std::istream& mount_info) {
                      .type = separator[1],
                      .source = UnescapeMountField(separator[2]),
                      .is_read_only = fields[5].starts_with("ro"),
-                     .allows_other_users = separator[3].contains(",allow_other")}});
+                     .allows_other_users = separator[3].contains(",allow_other"),
+                     .row_index = rows.size()}});
   }
   MountTree tree;
   for (const TableRow& row : rows) {

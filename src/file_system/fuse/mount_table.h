@@ -17,6 +17,7 @@ struct HostMount {
   std::string source;
   bool is_read_only = false;
   bool allows_other_users = false;
+  size_t row_index = 0;  // A later mount has a higher one.
 
   bool IsWutong() const { return type == "fuse.wutong"; }
 };

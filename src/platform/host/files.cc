@@ -114,6 +114,7 @@ Result<real_runtime::OwnedDescriptor> LockPidFile(const Path& path) {
     return MakeError(ErrorCode::kConflict, "{:?} is locked by running process {}", path.string(),
                      *owner);
   }
+  std::ignore = truncate(path.c_str(), 0);  // Makes room, if the file system is full.
   const Path new_path = path.string() + ".new";
   unlink(new_path.c_str());
   real_runtime::OwnedDescriptor file = TRY(LockPrivateFile(new_path));

@@ -26,9 +26,9 @@ Task<Result<monitor::Json>> AddMount(AdminContext context, monitor::Json request
   co_return monitor::Json();
 }
 
-Task<Result<monitor::Json>> Synchronize(AdminContext context, monitor::Json /*request*/) {
+Task<Result<monitor::Json>> WaitForFlush(Task<Result<>> flush) {
   if (std::optional<Result<>> result =
-          co_await RunWithTimeout(context.node.Synchronize(), kSynchronizeTimeout)) {
+          co_await RunWithTimeout(std::move(flush), kSynchronizeTimeout)) {
     CO_TRY(*std::move(result));
     co_return monitor::Json();
   }
@@ -36,10 +36,15 @@ Task<Result<monitor::Json>> Synchronize(AdminContext context, monitor::Json /*re
                       kSynchronizeTimeout / 1s);
 }
 
+Task<Result<monitor::Json>> Synchronize(AdminContext context, monitor::Json /*request*/) {
+  return WaitForFlush(context.node.Synchronize());
+}
+
 // The synchronization starts at once, while the files that the unmount closes are still open.
-Task<Result<monitor::Json>> RemoveMount(AdminContext context, monitor::Json request) {
+Task<Result<monitor::Json>> RemoveMount(AdminContext context, monitor::Json /*request*/) {
   CO_TRY(context.mount.Unmount());
-  const Result<monitor::Json> result = co_await Synchronize(context, std::move(request));
+  const Result<monitor::Json> result =
+      co_await WaitForFlush(context.node.SynchronizeClosingFiles());
   co_return result ? monitor::Json()
                    : monitor::Json{{"flush_error", DescribeError(result.error())}};
 }

@@ -149,7 +149,7 @@ Task<> WaitForInterrupt(real_runtime::RealEventLoop& loop) {
 Task<> LeaveCluster(node::Node& node, etcd::EtcdSupervisor* etcd, host::Path marker_path) {
   if (node.GetFileSystem().HasUnflushedFiles()) {
     mknod(marker_path.c_str(), S_IFREG | 0644, 0);
-    if (co_await node.Synchronize()) unlink(marker_path.c_str());
+    if (co_await node.SynchronizeClosingFiles()) unlink(marker_path.c_str());
   }
   if (etcd != nullptr) co_await etcd->HandOverLeadership();
   co_await node.Leave(/*waits_for_replicas=*/true);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <deque>
+#include <set>
 
 #include "fuse/mount_table.h"
 
@@ -62,16 +63,24 @@ Result<> RecordNodeMountPoint(const host::Path& runtime_directory, const host::P
 }
 
 Result<host::Path> FindNodeMountPoint(const host::Path& runtime_directory) {
-  // A node of release 0.2.0 has left no record.
   const Result<std::string> record = host::ReadWholeFile(runtime_directory / kMountPointFile);
-  std::vector<host::Path> candidates;
-  for (const auto& [path, mount] : TRY(ListMounts())) {
-    if (mount.runtime_directory == runtime_directory && mount.root == "/" &&
-        (record ? path == *record : !mount.is_read_only)) {
-      candidates.push_back(path);
-    }
+  std::map<size_t, std::pair<host::Path, std::string>> writable_roots;  // With their devices.
+  for (const auto& [path, stack] : fuse::ReadMountStacks()) {
+    const std::optional<MountEntry> mount = MakeMountEntry(path, stack.back());
+    if (!mount || mount->runtime_directory != runtime_directory || mount->root != "/") continue;
+    if (record && path == *record) return path;
+    if (!mount->is_read_only) writable_roots[stack.back().row_index] = {path, stack.back().device};
   }
-  if (candidates.size() == 1) return candidates.front();
+  // Release 0.2.0 leaves no record, and renaming an ancestor outdates it. A mount precedes its bind
+  // mounts, so the node's is the first one of its latest connection.
+  if (!writable_roots.empty() && (!record || !host::IsPathPresent(*record))) {
+    std::set<std::string> devices;
+    host::Path mount_point;
+    for (const auto& [row_index, root] : writable_roots) {
+      if (devices.insert(root.second).second) mount_point = root.first;
+    }
+    return mount_point;
+  }
   return MakeError(ErrorCode::kNotFound, "the node of {:?} has no mount of its own",
                    runtime_directory.string());
 }

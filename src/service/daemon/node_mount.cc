@@ -74,6 +74,7 @@ Result<> ReserveMountPoint(const config::NodeConfig& config, const host::Path& c
   const host::Path mount_point = FindPermanentMountPoint(config, config_path);
   if (mount_point.empty() || fuse::FindMountDevice(fuse::ResolveMountPoint(mount_point))) return {};
   TRY(CheckAncestorsAreMounted(mount_point));
+  if (geteuid() != 0) return {};  // Only root can replace a dead mount everywhere.
   const host::Path path = TRY(CreateMountPoint(mount_point));
   if (!FindNodeMountPoint(config.runtime_directory)) {
     TRY(RecordNodeMountPoint(config.runtime_directory, path));

@@ -93,6 +93,20 @@ Task<Result<>> Node::Synchronize() {
   co_return co_await file_system_->Synchronize();
 }
 
+Task<Result<>> Node::SynchronizeClosingFiles() {
+  const int64_t& drop_count =
+      (co_await GetCurrentLoop()).GetMetrics().GetValue("fs_write_drops_total");
+  const int64_t initial_drop_count = drop_count;
+  Result<> result = co_await Synchronize();
+  // After a fence, Synchronize omits the files that are still being revalidated.
+  while (result && drop_count == initial_drop_count && file_system_->HasUnflushedFiles())
+    co_await Sleep(10ms);
+  if (drop_count == initial_drop_count) co_return result;
+  co_return MakeError(ErrorCode::kIo,
+                      "the writes to {} files were dropped; the node's log names them",
+                      drop_count - initial_drop_count);
+}
+
 Task<> Node::Leave(bool waits_for_replicas) {
   std::ignore = co_await Synchronize();  // A failure has been logged.
   // Peers need a controller right after the fence, to move their logs, so the failover goes first.

@@ -81,6 +81,8 @@ class Node {
   bool IsReady() const { return is_ready_; }
   // Makes all buffered data durable. Stalls through faults.
   Task<Result<>> Synchronize();
+  // For a disconnected mount: also waits for its closes, and fails if one of them drops writes.
+  Task<Result<>> SynchronizeClosingFiles();
   // Makes all data durable and leaves the cluster permanently, so that no peer waits for a lease to
   // expire. Stalls through faults. No kernel may cache anything from this node.
   Task<> Leave(bool waits_for_replicas);

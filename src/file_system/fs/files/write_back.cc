@@ -246,6 +246,7 @@ void WriteBack::ReleaseTruncatedData(OpenFile& file) {
 void WriteBack::FailFile(OpenFile& file, const Error& error) {
   Log(LogLevel::kError, "dropped the uncommitted writes to {:?}: {}",
       session_.DescribePath(file.inode), DescribeError(error));
+  ++session_.loop.GetMetrics().GetValue("fs_write_drops_total");
   file.buffer.DropUncommitted();
   file.unflushed_blocks.Clear();
   file.FailWritableHandles(GetPosixErrno(error));
