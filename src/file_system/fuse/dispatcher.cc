@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/safety_rules.h"
+#include "fuse/mapped_stores.h"
 #include "fuse/metadata_handlers.h"
 #include "fuse/policy/timeouts.h"
 #include "fuse/request_admission.h"
@@ -115,6 +116,20 @@ void RequestDispatcher::FailRequests() {
   handles_.CloseAllHandles(tasks_);
   barrier_.Disconnect();
   context_.cache.InvalidateAllAttributes();
+}
+
+Task<> RequestDispatcher::WriteBackMappings() {
+  const auto write_back = [](HandlerContext& context, InodePointer record,
+                             std::shared_ptr<Event> completion) -> Task<> {
+    co_await WriteBackMappedStores(context, std::move(record));
+    completion->Set();
+  };
+  std::vector<std::shared_ptr<Event>> completions;
+  for (const InodePointer& record : context_.policy.inodes.ListRecords()) {
+    if (!MayHaveMappedStores(context_, *record)) continue;
+    tasks_.Spawn(write_back(context_, record, completions.emplace_back(std::make_shared<Event>())));
+  }
+  for (const std::shared_ptr<Event>& completion : completions) co_await completion->Wait();
 }
 
 void RequestDispatcher::InvalidateInode(fs::InodeNumber inode) {

@@ -24,6 +24,8 @@ class RequestDispatcher final : public fs::KernelCache {
   // Closes the handles, which the kernel cannot release any more, and with them the file locks.
   // Invalidates all attributes, so that the kernel answers no later call from its caches.
   void FailRequests();
+  // Waits for WriteBackMappedStores of every file. If this is cancelled, those continue.
+  Task<> WriteBackMappings();
   ExpiringSemaphore& GetWriteMemory() { return files_.GetWriteMemory(); }
   LockHolders& GetLockHolders() { return holders_; }
   WorkingDirectories& GetWorkingDirectories() { return working_directories_; }

@@ -73,6 +73,7 @@ class FuseMount final : public Mount {
     connection_.descriptor = real_runtime::OwnedDescriptor();
   }
 
+  Task<> WriteBackMappings() override { return dispatcher_.WriteBackMappings(); }
   bool IsMounted() const override { return is_mounted_; }
 
  private:

@@ -35,6 +35,8 @@ class Mount {
   // leaves a dead mount (see fuse/mount_point.h). The FileSystem calls in progress run on.
   // Idempotent.
   virtual void Disconnect() = 0;
+  // Returns when the file system has the earlier stores of all shared mappings.
+  virtual Task<> WriteBackMappings() = 0;
   // False after Disconnect or an external unmount.
   virtual bool IsMounted() const = 0;
 };

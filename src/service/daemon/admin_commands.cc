@@ -42,9 +42,10 @@ Task<Result<monitor::Json>> Synchronize(AdminContext context, monitor::Json /*re
 
 // The synchronization starts at once, while the files that the unmount closes are still open.
 Task<Result<monitor::Json>> RemoveMount(AdminContext context, monitor::Json /*request*/) {
+  const Result<> write_back = co_await context.mount.WriteBackMappings();
   CO_TRY(context.mount.Unmount());
-  const Result<monitor::Json> result =
-      co_await WaitForFlush(context.node.SynchronizeClosingFiles());
+  Result<monitor::Json> result = co_await WaitForFlush(context.node.SynchronizeClosingFiles());
+  if (!write_back) result = std::unexpected(write_back.error());
   co_return result ? monitor::Json()
                    : monitor::Json{{"flush_error", DescribeError(result.error())}};
 }

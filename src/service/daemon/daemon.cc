@@ -146,10 +146,11 @@ Task<> WaitForInterrupt(real_runtime::RealEventLoop& loop) {
   co_await loop.WaitForSignal({SIGINT});
 }
 
-Task<> LeaveCluster(node::Node& node, etcd::EtcdSupervisor* etcd, host::Path marker_path) {
-  if (node.GetFileSystem().HasUnflushedFiles()) {
+Task<> LeaveCluster(node::Node& node, etcd::EtcdSupervisor* etcd, host::Path marker_path,
+                    bool has_mapped_stores) {
+  if (has_mapped_stores || node.GetFileSystem().HasUnflushedFiles()) {
     mknod(marker_path.c_str(), S_IFREG | 0644, 0);
-    if (co_await node.SynchronizeClosingFiles()) unlink(marker_path.c_str());
+    if (co_await node.SynchronizeClosingFiles() && !has_mapped_stores) unlink(marker_path.c_str());
   }
   if (etcd != nullptr) co_await etcd->HandOverLeadership();
   co_await node.Leave(/*waits_for_replicas=*/true);
@@ -166,9 +167,11 @@ Task<Result<>> ServeUntilStopped(real_runtime::RealEventLoop& loop, node::Node& 
   // A second `wutong node stop` must not discard the node's writes.
   std::signal(SIGTERM, SIG_IGN);
   Log(LogLevel::kInfo, "stopping; SIGINT stops without waiting");
+  const bool has_mapped_stores = !co_await mount.WriteBackMappings();
   mount.Disconnect();
   const auto outcome = co_await RunUntil(
-      RunWithTimeout(LeaveCluster(node, etcd, marker_path), stop_timeout), WaitForInterrupt(loop));
+      RunWithTimeout(LeaveCluster(node, etcd, marker_path, has_mapped_stores), stop_timeout),
+      WaitForInterrupt(loop));
   if (!outcome || !*outcome) {
     Log(LogLevel::kWarning, "stopped before leaving the cluster; peers will replay the log");
     co_await RunWithTimeout(node.SealDisks(), node::Node::kSealTimeout);

@@ -7,6 +7,7 @@
 #include "daemon/mount_lookup.h"
 #include "fuse/mount_point.h"
 #include "fuse/mount_table.h"
+#include "runtime/combinators.h"
 
 namespace wutong::daemon {
 namespace {
@@ -135,6 +136,14 @@ Result<> NodeMount::MountAt(const host::Path& mount_point) {
   mount_point_ = mount_point;
   Log(LogLevel::kInfo, "mounted at {:?}", mount_point.string());
   return {};
+}
+
+Task<Result<>> NodeMount::WriteBackMappings() {
+  constexpr Duration kTimeout = 4s;
+  if (mounts_.empty() || !mounts_.back()->IsMounted()) co_return {};
+  if (co_await RunWithTimeout(mounts_.back()->WriteBackMappings(), kTimeout)) co_return {};
+  co_return MakeError(ErrorCode::kTimeout, "mapped pages are not written back after {} s",
+                      kTimeout / 1s);
 }
 
 void NodeMount::Disconnect() {

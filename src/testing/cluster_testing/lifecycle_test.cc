@@ -287,7 +287,11 @@ bool DoesLastEpochSurviveTakeover(uint64_t seed) {
     cluster.Start(index);
   }
   cluster.GetSimulator().RunFor(15s);
-  return cluster.StartAll() && HasLogGroup(cluster.GetLatestMap(), incarnation, 7);
+  if (!cluster.StartAll()) {
+    EXPECT_EQ(QueryStatus(cluster).diverged_nodes, std::vector<std::string>{"node4"});
+    return false;
+  }
+  return HasLogGroup(cluster.GetLatestMap(), incarnation, 7);
 }
 
 TEST(ColdStartTest, TakeoverKeepsEpochThatOnlyOneNodeHas) {
