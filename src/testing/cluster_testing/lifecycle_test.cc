@@ -288,7 +288,7 @@ bool DoesLastEpochSurviveTakeover(uint64_t seed) {
   }
   cluster.GetSimulator().RunFor(15s);
   if (!cluster.StartAll()) {
-    EXPECT_EQ(QueryStatus(cluster).diverged_nodes, std::vector<std::string>{"node4"});
+    EXPECT_EQ(QueryStatus(cluster).map_problems.diverged_nodes, std::vector<std::string>{"node4"});
     return false;
   }
   return HasLogGroup(cluster.GetLatestMap(), incarnation, 7);
