@@ -12,7 +12,7 @@ an independent check lost data with a write that failed with `EFAULT` before its
  Ignoring it always would turn a program's own cleanup into a false success. `FUSE_ASYNC_DIO` is off, so that each write
 has a thread that waits for it under the inode lock.
 
-**Cost.** `io_submit` blocks until its requests are complete. An `ftruncate` to an outdated size fails with `EIO` if it comes from io_uring,
+**Cost.** `io_submit` blocks until its requests are complete. An `ftruncate` to an outdated size fails with `EIO` if it comes from io_uring and the node may not read `/proc/TID/stack`,
 or follows a failed write where the call cannot be read.
 
 **Tests.** `tests/reproductions/data_failed_async_write_truncates_peer_data.py`, `tests/test_failed_writes.py`.

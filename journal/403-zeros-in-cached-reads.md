@@ -13,6 +13,7 @@ having left its read. It could then take the zeroed page under the new size.
 
 Two earlier versions hung, as the mapping tests and an independent check showed. A fill must not wait for a larger size: Linux 7.3 waits
 for the last page before it raises its own. And a fill that reads the file again after each step never ends beside a peer that keeps resizing it.
+A third waited for a reader that was stopped on its return from `read`; `/proc/TID/wchan` must now show a wait for a page or a reply.
 
 **Cost.** A short fill makes two or more `statx` calls. If a local truncation waits for the same pages while a peer shrinks the file, the fill
 fails with `EINTR`; the kernel repeats a read-ahead, but a second failure reaches the program. A node that cannot use `statx` lowers no size.

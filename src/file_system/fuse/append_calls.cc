@@ -46,8 +46,11 @@ void AppendCalls::BeginWrite(const Request& request, const WritePart& part,
   const ThreadId thread_id = request.call->thread_id;
   const bool is_append = !write.offset;
   // A timeout or a fence may have ended the lock. A short write is allowed, and a torn one is not.
+  // After a fence, a smaller request is far more likely to have been a whole call.
   if (is_append && MayContinueAppend(request, part.kernel_offset)) {
-    write.expected_append_offset = appends_.at(request.inode)->end_offset;
+    const Append& previous = *appends_.at(request.inode);
+    if (previous.has_timed_out || previous.is_full)
+      write.expected_append_offset = previous.end_offset;
   }
   const uint64_t kernel_end = part.kernel_offset + write.data.size();
   write.may_be_continued = (part.is_direct ? write.data.size() >= kMinSplitRequestSize
@@ -57,6 +60,7 @@ void AppendCalls::BeginWrite(const Request& request, const WritePart& part,
   if (append) inodes_by_thread_.erase(append->thread_id);
   if (!append || append->has_timed_out) append = std::make_shared<Append>();
   *append = {request.node, write.handle, thread_id, part.serial_number, is_append};
+  append->is_full = write.data.size() > kMaxTransferSize - Buffer::kPageSize;
   if (write.may_be_continued) append->next_kernel_offset = kernel_end;
   if (thread_id != ThreadId::kInvisible) inodes_by_thread_[thread_id] = request.inode;
   if (is_append && write.may_be_continued && delayed_probes_.insert(request.inode).second) {

@@ -42,6 +42,7 @@ class AppendCalls {
     ThreadId thread_id = ThreadId::kInvisible;
     uint64_t serial_number = 0;
     bool is_append = false;
+    bool is_full = false;  // The request has the size at which the kernel splits one buffer.
     std::optional<uint64_t> next_kernel_offset;  // Set if the request may be continued.
     std::optional<uint64_t> end_offset;
     std::optional<TimePoint> reply_time;  // Unset while the file system has one of its requests.

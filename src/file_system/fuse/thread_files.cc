@@ -13,8 +13,10 @@ namespace wutong::fuse {
 namespace {
 
 constexpr int kReadCalls[] = {SYS_read, SYS_readv, SYS_pread64, SYS_preadv, SYS_preadv2};
+// Parts of the names of the kernel functions in which a cached read sleeps.
+constexpr std::string_view kReadWaitNames[] = {"folio", "page", "filemap", "request_wait_answer"};
 
-bool IsSameFile(const std::string& path, const FileIdentity& file) {
+bool IsSameFile(const std::string& path, const MountedFile& file) {
   struct statx status{};
   return statx(AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC, STATX_INO, &status) == 0 &&
          status.stx_ino == file.serial_number &&
@@ -23,7 +25,7 @@ bool IsSameFile(const std::string& path, const FileIdentity& file) {
 
 }  // namespace
 
-std::optional<std::string> FindDescriptorPath(ThreadId thread_id, const FileIdentity& file) {
+std::optional<std::string> FindDescriptorPath(ThreadId thread_id, const MountedFile& file) {
   std::error_code error;
   std::filesystem::directory_iterator entry(
       fmt::format("/proc/{}/fd", std::to_underlying(thread_id)), error);
@@ -33,7 +35,7 @@ std::optional<std::string> FindDescriptorPath(ThreadId thread_id, const FileIden
   return std::nullopt;
 }
 
-bool MayBeInCachedRead(ThreadId thread_id, const FileIdentity& file, bool has_direct_mappings) {
+bool MayBeInCachedRead(ThreadId thread_id, const MountedFile& file, bool has_direct_mappings) {
   const std::string directory = fmt::format("/proc/{}", std::to_underlying(thread_id));
   std::string text;
   std::getline(std::ifstream(directory + "/syscall"), text);
@@ -43,6 +45,17 @@ bool MayBeInCachedRead(ThreadId thread_id, const FileIdentity& file, bool has_di
   std::istringstream(text) >> number >> std::hex >> descriptor;
   if (std::ranges::count(kReadCalls, number) == 0 ||
       !IsSameFile(fmt::format("{}/fd/{}", directory, descriptor), file)) {
+    return false;
+  }
+  // A thread that is stopped or frozen on its return still shows the call. Within it, a thread
+  // waits only for a page or for a reply.
+  std::getline(std::ifstream(directory + "/wchan"), text);
+  if (text == "0") {  // It may have woken meanwhile.
+    std::getline(std::ifstream(directory + "/syscall"), text);
+    return text == "running";
+  }
+  if (std::ranges::none_of(kReadWaitNames,
+                           [&](std::string_view name) { return text.contains(name); })) {
     return false;
   }
   // The file starts with "pos: OFFSET flags: OCTAL". A direct read can wait for the inode's lock.

@@ -9,15 +9,15 @@
 
 namespace wutong::fuse {
 
-struct FileIdentity {
+struct MountedFile {
   std::string mount_device;  // "MAJOR:MINOR".
   uint64_t serial_number = 0;
 };
 
 // Returns the path in /proc of a descriptor that the thread has for `file`.
-std::optional<std::string> FindDescriptorPath(ThreadId thread_id, const FileIdentity& file);
+std::optional<std::string> FindDescriptorPath(ThreadId thread_id, const MountedFile& file);
 // Whether the thread is runnable, or sleeps in a read(2) of `file` through the page cache.
 // `has_direct_mappings` is KernelFeatures::supports_direct_mappings.
-bool MayBeInCachedRead(ThreadId thread_id, const FileIdentity& file, bool has_direct_mappings);
+bool MayBeInCachedRead(ThreadId thread_id, const MountedFile& file, bool has_direct_mappings);
 
 }  // namespace wutong::fuse

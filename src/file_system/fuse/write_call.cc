@@ -63,7 +63,11 @@ std::optional<WriteCall> ReadWriteCall(ThreadId thread_id) {
   fields >> stack_pointer;
   if (text.empty()) return WriteCall::kUnknown;
   // A worker thread of io_uring has no stack, and shows the call of the thread that created it.
-  if (stack_pointer == 0 || number == SYS_io_uring_enter) return WriteCall::kAsynchronous;
+  if (stack_pointer == 0 || number == SYS_io_uring_enter) {
+    std::getline(std::ifstream(fmt::format("/proc/{}/stack", std::to_underlying(thread_id))), text,
+                 '\0');
+    return text.contains("_ftruncate+") ? WriteCall::kTruncate : WriteCall::kAsynchronous;
+  }
   if (number == SYS_ftruncate) return WriteCall::kTruncate;
   if (number == SYS_pwritev2) return ParseWriteFlags(arguments[5]);
   if (number == SYS_io_submit) return ReadSubmittedWrites(thread_id, arguments[1], arguments[2]);
