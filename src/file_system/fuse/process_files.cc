@@ -85,6 +85,16 @@ bool HaveSameDescription(Descriptor first, Descriptor second) {
                  uint64_t{second.number}) == 0;
 }
 
+size_t CountDescriptions(std::vector<Descriptor> descriptors) {
+  size_t count = 0;
+  for (; !descriptors.empty(); ++count) {
+    const Descriptor last = descriptors.back();
+    descriptors.pop_back();
+    std::erase_if(descriptors, std::bind_front(HaveSameDescription, last));
+  }
+  return count;
+}
+
 // Reads the descriptors of each process once.
 class DescriptorScan {
  public:
@@ -98,19 +108,24 @@ class DescriptorScan {
   std::set<ThreadId> SelectRemainingUsers(const FileUsers& users) {
     std::set<ThreadId> process_ids;
     for (const ThreadId process_id : ConvertToProcessIds(users.process_ids)) {
-      auto descriptors = FindDescriptors(process_id, users.file);
-      if (descriptors && !descriptors->empty() && process_id == users.reopener_id) {
-        std::erase_if(*descriptors, std::bind_front(HaveSameDescription, descriptors->front()));
+      const auto descriptors = FindDescriptors(process_id, users.file);
+      const size_t other_count = process_id == users.reopener_id ? 1 : 0;
+      if (!descriptors || CountDescriptions(*descriptors) > other_count) {
+        process_ids.insert(process_id);
       }
-      if (!descriptors || !descriptors->empty()) process_ids.insert(process_id);
     }
     return process_ids;
   }
 
   std::set<ThreadId> FindInheritors(const FileUsers& users) {
     std::vector<Descriptor> excluded;
-    for (const ThreadId process_id : ConvertToProcessIds(users.other_opener_ids)) {
-      if (const auto descriptors = FindDescriptors(process_id, users.file)) {
+    std::map<ThreadId, size_t> open_counts;
+    for (const ThreadId thread_id : users.other_opener_ids) {
+      for (const ThreadId process_id : ConvertToProcessIds({thread_id})) ++open_counts[process_id];
+    }
+    for (const auto& [process_id, open_count] : open_counts) {
+      const auto descriptors = FindDescriptors(process_id, users.file);
+      if (descriptors && CountDescriptions(*descriptors) <= open_count) {
         excluded.insert(excluded.end(), descriptors->begin(), descriptors->end());
       }
     }

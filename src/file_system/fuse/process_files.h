@@ -20,7 +20,8 @@ struct FileUsers {
   std::vector<ThreadId> process_ids;
   // If none of `process_ids` has the file open, any process that has it open replaces them.
   bool may_be_inherited = false;
-  // The open file descriptions that these threads have do not count for that.
+  // One per other open of the file. A process's descriptions do not count as inherited unless it
+  // has more than it has opened.
   std::vector<ThreadId> other_opener_ids;
   // Has an open file description that does not count, and is a user only if it has a second one.
   std::optional<ThreadId> reopener_id;
