@@ -11,7 +11,8 @@ pages without any request, so the node could not wait for it before it raised th
 **Fix.** Only directories and absent names get timeouts; applying those replies does no unbounded work. Pages stay cached. A stricter
 test of the thread cannot work, because a sleeping thread may be waiting for the node.
 
-**Cost.** Each `stat`, `open` and `read` of a file makes requests; docs/caching.md has the times.
+**Cost.** Each `stat`, `open` and `read` of a file makes requests. On a busy machine, a `stat` took 56 µs, a cached `pread` 26 µs, and
+an `open` with a read 161 µs; earlier measurements gave 4.0, 0.9 and 51 µs.
 
 **Tests.** `names_old_file_after_rename.py` and `known_k4_growing_file_reads_zeros.py` in `tests/reproductions`. The tests that remove a
 rule for grants now use directories (`tests/test_directory_grants.py`).
