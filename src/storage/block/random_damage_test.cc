@@ -16,9 +16,11 @@ constexpr uint64_t kBlockCount = 150;
 
 class DamageRun {
  public:
-  explicit DamageRun(uint64_t seed)
-      : random_(seed),
-        cluster_(kStorageNodeCount, {.seed = seed, .replica_count = seed % 3 == 0 ? 3U : 2U}),
+  DamageRun(uint64_t seed, bool has_slow_listings)
+      : has_slow_listings_(has_slow_listings),
+        random_(seed),
+        cluster_(kStorageNodeCount,
+                 {.seed = seed, .replica_count = has_slow_listings && seed % 3 == 0 ? 3U : 2U}),
         stride_(seed % 2 == 0 ? 1 : uint64_t{1} << 36) {}
 
   void RunFaults() {
@@ -27,7 +29,7 @@ class DamageRun {
     cluster_.GetSimulator().RunFor(10s);
     const size_t damaged_node = random_() % 2 == 0 ? 0 : cluster_.GetSecondIndex();
     // Resyncs and merges then span several steps.
-    for (size_t node = 0; node < kStorageNodeCount; ++node) {
+    for (size_t node = 0; has_slow_listings_ && node < kStorageNodeCount; ++node) {
       cluster_.GetHooks(node).before_listing = [this,
                                                 group = cluster_.GetGroup()](BlockRange range) {
         const bool is_slow = GetGroupId(range.first) == group && random_() % 8 == 0;
@@ -51,7 +53,8 @@ class DamageRun {
     }
     for (size_t node = 0; node < kStorageNodeCount; ++node) cluster_.GetHooks(node) = {};
     cluster_.RestartAndSettle();
-    cluster_.GetSimulator().RunFor(80s);
+    // A listing that has begun can sleep for another minute.
+    cluster_.GetSimulator().RunFor(has_slow_listings_ ? 80s : 20s);
   }
 
   void ExpectAcknowledgedContents() {
@@ -108,6 +111,7 @@ class DamageRun {
     cluster_.Start(node);
   }
 
+  bool has_slow_listings_;
   std::mt19937_64 random_;
   BlockScenario cluster_;
   uint64_t stride_;
@@ -121,10 +125,12 @@ TEST(RandomDamageTest, DamageToOneDiskCostsNoBlock) {
   const uint64_t first_seed = sim_runtime::GetEnvironmentNumber("WUTONG_FIRST_SEED", 1);
   const uint64_t seed_count = sim_runtime::GetEnvironmentNumber("WUTONG_SEED_COUNT", 40);
   for (uint64_t seed = first_seed; seed < first_seed + seed_count; ++seed) {
-    SCOPED_TRACE(fmt::format("seed={}", seed));
-    DamageRun run(seed);
-    run.RunFaults();
-    run.ExpectAcknowledgedContents();
+    for (const bool has_slow_listings : {false, true}) {
+      SCOPED_TRACE(fmt::format("seed={} has_slow_listings={}", seed, has_slow_listings));
+      DamageRun run(seed, has_slow_listings);
+      run.RunFaults();
+      run.ExpectAcknowledgedContents();
+    }
   }
   SetLogLevel(GetEnvironmentLogLevel().value_or(LogLevel::kWarning));
 }

@@ -326,8 +326,18 @@ class HistoryChecker {
                                  *operation_->end);
   }
 
-  // Whether the node had a handle open during the call whose changes a fence may have dropped. A
-  // failed rename does not record its inode.
+  // A failed rename does not record its inode, so any that has had one of its names may be it.
+  bool MayBeOperand(fs::InodeNumber inode) const {
+    if (operation_->type != kRename) return inode == operation_->inode;
+    const std::set<Name> names = {operation_->name, operation_->target};
+    return std::ranges::any_of(history_.operations, [&](const Operation& other) {
+      return (names.contains(other.name) || names.contains(other.target)) &&
+             (other.inode == inode || other.replaced_inode == inode ||
+              (other.type == kRename && !other.end));
+    });
+  }
+
+  // Whether the node had a handle open during the call whose changes a fence may have dropped.
   bool HasWriterWithDroppedChanges() const {
     std::set<size_t> open_indexes;
     for (size_t index = 0; index < history_.operations.size(); ++index) {
@@ -344,8 +354,7 @@ class HistoryChecker {
     }
     return std::ranges::any_of(open_indexes, [this](size_t index) {
       const Operation& open = history_.operations[index];
-      return open.IsSuccessful() &&
-             (operation_->type == kRename || open.inode == operation_->inode) &&
+      return open.IsSuccessful() && MayBeOperand(open.inode) &&
              HasChangedIncarnation(open.start, *operation_->end) && HasConflictingChange(open);
     });
   }
