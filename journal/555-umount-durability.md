@@ -10,6 +10,6 @@
 `test_unmount_returns_and_releases_callers` required exit code 0 from a stalled node; it now requires 1 and the message,
 and keeps its other assertions.
 
-**Cost.** The command takes as long as the flush, and at most 15 s.
+**Cost.** The command takes as long as the flush, and at most 25 s.
 
 **Test.** `tests/reproductions/operator_umount_is_not_durable.py`.

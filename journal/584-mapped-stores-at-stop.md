@@ -6,9 +6,10 @@
 
 **Cause.** The node disconnected before the kernel had written back its dirty pages.
 
-**Fix.** It first has the pages of every mappable file written back. If that takes over 4 s, it disconnects, and the
-command exits with 1.
+**Fix.** It first has the pages of every mappable file written back. After 10 s for `umount`, or about half of
+`stop_timeout_seconds`, it disconnects, and the command exits with 1. A first timeout of 4 s was shorter than one failover
+(`recovery_stop_during_failover_drops_mapped_stores.py`).
 
-**Cost.** Up to 4 s more for a stop during an outage.
+**Cost.** That wait, for a stop with dirty mappings during an outage.
 
 **Test.** `tests/reproductions/tools_stop_and_umount_drop_mapped_stores.py`.

@@ -128,11 +128,12 @@ Result<std::unique_ptr<Mount>> MountFileSystem(real_runtime::RealEventLoop& loop
                                                const MountOptions& options) {
   const std::filesystem::path path = ResolveMountPoint(options.mount_point);
   auto lock_holder_file = TRY(LockHolderFile::Open(options.lock_holder_path));
-  auto [descriptor, mount_device] =
+  real_runtime::OwnedDescriptor descriptor =
       TRY(AttachMount(path, options.source, options.allows_other_users));
   // Not libfuse's loop: version 3.14 cannot negotiate the features that Device needs.
   auto device = std::make_unique<Device>(descriptor.Get());
   TRY(device->NegotiateFeatures());
+  const std::string mount_device = FindMountDevice(path).value_or("");
   RaiseReadAhead(mount_device);
   auto kernel = TRY(LinuxKernel::Create(*device, path, mount_device));
   return std::make_unique<FuseMount>(

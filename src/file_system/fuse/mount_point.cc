@@ -5,7 +5,6 @@
 #include <fuse3/fuse.h>
 #include <spawn.h>
 #include <sys/mount.h>
-#include <sys/stat.h>
 #include <sys/statfs.h>
 #include <sys/wait.h>
 #include <unistd.h>
@@ -20,7 +19,6 @@
 #include "base/log.h"
 #include "fuse/mount_exchange.h"
 #include "fuse/mount_table.h"
-#include "fuse/mount_views.h"
 #include "host/files.h"
 
 namespace wutong::fuse {
@@ -91,15 +89,13 @@ Result<real_runtime::OwnedDescriptor> MountWithLibfuse(const std::filesystem::pa
 
 // Returns a mount of `device` that is not attached anywhere, with the options of MountWithLibfuse.
 Result<real_runtime::OwnedDescriptor> CreateDetachedMount(int device, const std::string& source,
-                                                          bool allows_other_users,
-                                                          const char* subtype = "wutong",
-                                                          mode_t root_type = S_IFDIR) {
+                                                          bool allows_other_users) {
   const real_runtime::OwnedDescriptor context(fsopen("fuse", FSOPEN_CLOEXEC));
   if (!context) return real_runtime::MakeErrnoError(ErrorCode::kIo, "fsopen failed");
   std::vector<std::pair<const char*, std::string>> options = {
       {"source", source},
-      {"subtype", subtype},
-      {"rootmode", fmt::format("{:o}", root_type)},
+      {"subtype", "wutong"},
+      {"rootmode", "40000"},
       {"fd", std::to_string(device)},
       {"user_id", std::to_string(getuid())},
       {"group_id", std::to_string(getgid())},
@@ -121,48 +117,29 @@ Result<real_runtime::OwnedDescriptor> CreateDetachedMount(int device, const std:
   return mount;
 }
 
-Result<real_runtime::OwnedDescriptor> OpenFuseDevice() {
-  real_runtime::OwnedDescriptor device(open("/dev/fuse", O_RDWR | O_CLOEXEC));
-  if (!device) return real_runtime::MakeErrnoError(ErrorCode::kIo, "cannot open /dev/fuse");
-  return device;
-}
-
-// The mount is dead, because its connection ends with `device`.
-Result<real_runtime::OwnedDescriptor> CreatePlaceholder(bool is_directory) {
-  const real_runtime::OwnedDescriptor device = TRY(OpenFuseDevice());
-  return CreateDetachedMount(device.Get(), "none", /*allows_other_users=*/true, "lost-mount",
-                             is_directory ? S_IFDIR : S_IFREG);
-}
-
-Result<> AttachOverDeadMount(const std::filesystem::path& mount_point, int mount) {
+// libfuse cannot do this: it fails to stat a dead mount point.
+Result<real_runtime::OwnedDescriptor> ReplaceDeadMount(const std::filesystem::path& mount_point,
+                                                       const std::string& source,
+                                                       bool allows_other_users) {
   // Where the new mount goes on top, each start would leave one more. One dead mount must remain.
   while (CountStackedMounts(mount_point) > 1 && IsConnectionAborted(mount_point)) {
     TRY(DetachTopmostMount(mount_point));
   }
-  const auto attach = [&](unsigned flags) {
-    return move_mount(mount, "", AT_FDCWD, mount_point.c_str(), MOVE_MOUNT_F_EMPTY_PATH | flags) ==
-           0;
-  };
-  if (attach(kMoveMountBeneath)) return DetachTopmostMount(mount_point);
-  if (attach(0)) return {};  // Before Linux 6.5, the dead mount has to stay under the new one.
-  return real_runtime::MakeErrnoError(ErrorCode::kIo,
-                                      fmt::format("cannot mount {:?}", mount_point.native()));
-}
-
-// libfuse cannot do this: it fails to stat a dead mount point.
-Result<AttachedMount> ReplaceDeadMount(const std::filesystem::path& mount_point,
-                                       const std::string& source, bool allows_other_users) {
-  real_runtime::OwnedDescriptor device = TRY(OpenFuseDevice());
-  real_runtime::OwnedDescriptor mount =
+  real_runtime::OwnedDescriptor device(open("/dev/fuse", O_RDWR | O_CLOEXEC));
+  if (!device) return real_runtime::MakeErrnoError(ErrorCode::kIo, "cannot open /dev/fuse");
+  const real_runtime::OwnedDescriptor mount =
       TRY(CreateDetachedMount(device.Get(), source, allows_other_users));
-  struct statx root{};
-  if (statx(mount.Get(), "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, 0, &root) != 0) {
-    return real_runtime::MakeErrnoError(ErrorCode::kIo, "cannot get the new mount's device number");
+  const auto attach = [&](unsigned flags) {
+    return move_mount(mount.Get(), "", AT_FDCWD, mount_point.c_str(),
+                      MOVE_MOUNT_F_EMPTY_PATH | flags) == 0;
+  };
+  if (attach(kMoveMountBeneath)) {
+    TRY(DetachTopmostMount(mount_point));
+  } else if (!attach(0)) {  // Before Linux 6.5, the dead mount has to stay under the new one.
+    return real_runtime::MakeErrnoError(ErrorCode::kIo,
+                                        fmt::format("cannot mount {:?}", mount_point.native()));
   }
-  TRY(ReplaceMountViews({mount_point, std::move(mount),
-                         std::bind_front(AttachOverDeadMount, mount_point), CreatePlaceholder}));
-  return AttachedMount{std::move(device),
-                       fmt::format("{}:{}", root.stx_dev_major, root.stx_dev_minor)};
+  return device;
 }
 
 // fusermount3 mounts only on a directory that is writable and has no dead mount. So the mount point
@@ -195,25 +172,22 @@ Result<real_runtime::OwnedDescriptor> ReplaceDeadMountWithoutRoot(
 
 }  // namespace
 
-Result<AttachedMount> AttachMount(const std::filesystem::path& mount_point,
-                                  const std::string& source, bool allows_other_users) {
-  const auto add_device_number = [&](real_runtime::OwnedDescriptor connection) {
-    return AttachedMount{std::move(connection), FindMountDevice(mount_point).value_or("")};
-  };
+Result<real_runtime::OwnedDescriptor> AttachMount(const std::filesystem::path& mount_point,
+                                                  const std::string& source,
+                                                  bool allows_other_users) {
   if (FindMountDevice(mount_point)) {
     if (!IsConnectionAborted(mount_point)) {
       return MakeError(ErrorCode::kConflict, "{:?} is already mounted by a running or paused node",
                        mount_point.native());
     }
     if (geteuid() == 0) return ReplaceDeadMount(mount_point, source, allows_other_users);
-    return add_device_number(
-        TRY(ReplaceDeadMountWithoutRoot(mount_point, source, allows_other_users)));
+    return ReplaceDeadMountWithoutRoot(mount_point, source, allows_other_users);
   }
   if (std::error_code error; !std::filesystem::is_directory(mount_point, error)) {
     return MakeError(ErrorCode::kInvalidArgument, "mount point {:?} is not a directory",
                      mount_point.native());
   }
-  return add_device_number(TRY(MountWithLibfuse(mount_point, source, allows_other_users)));
+  return MountWithLibfuse(mount_point, source, allows_other_users);
 }
 
 Result<> ForceUnmount(const std::string& mount_point) {

@@ -11,17 +11,12 @@
 
 namespace wutong::fuse {
 
-struct AttachedMount {
-  real_runtime::OwnedDescriptor connection;
-  std::string device_number;  // "MAJOR:MINOR".
-};
-
-// Mounts a new FUSE connection at the canonical path `mount_point`.
-// `source` is the device name in the mount table. Replaces a dead mount atomically, with
-// ReplaceMountViews.
+// Mounts a new FUSE connection at the canonical path `mount_point`, and returns its descriptor.
+// `source` is the device name in the mount table. Replaces a dead mount atomically.
 // Without root privileges it uses fusermount3.
-Result<AttachedMount> AttachMount(const std::filesystem::path& mount_point,
-                                  const std::string& source, bool allows_other_users);
+Result<real_runtime::OwnedDescriptor> AttachMount(const std::filesystem::path& mount_point,
+                                                  const std::string& source,
+                                                  bool allows_other_users);
 
 // Detaches the dead Wutong mounts at `mount_point`. Succeeds if there is none.
 Result<> RemoveDeadMount(const std::string& mount_point);

@@ -42,7 +42,7 @@ Task<Result<monitor::Json>> Synchronize(AdminContext context, monitor::Json /*re
 
 // The synchronization starts at once, while the files that the unmount closes are still open.
 Task<Result<monitor::Json>> RemoveMount(AdminContext context, monitor::Json /*request*/) {
-  const Result<> write_back = co_await context.mount.WriteBackMappings();
+  const Result<> write_back = co_await context.mount.WriteBackMappings(kSynchronizeTimeout);
   CO_TRY(context.mount.Unmount());
   Result<monitor::Json> result = co_await WaitForFlush(context.node.SynchronizeClosingFiles());
   if (!write_back) result = std::unexpected(write_back.error());

@@ -167,7 +167,8 @@ Task<Result<>> ServeUntilStopped(real_runtime::RealEventLoop& loop, node::Node& 
   // A second `wutong node stop` must not discard the node's writes.
   std::signal(SIGTERM, SIG_IGN);
   Log(LogLevel::kInfo, "stopping; SIGINT stops without waiting");
-  const bool has_mapped_stores = !co_await mount.WriteBackMappings();
+  // The default exceeds one failover, and keeps the whole stop within the unit's TimeoutStopSec.
+  const bool has_mapped_stores = !co_await mount.WriteBackMappings(stop_timeout / 2 + 1s);
   mount.Disconnect();
   const auto outcome = co_await RunUntil(
       RunWithTimeout(LeaveCluster(node, etcd, marker_path, has_mapped_stores), stop_timeout),

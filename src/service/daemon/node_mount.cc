@@ -138,12 +138,11 @@ Result<> NodeMount::MountAt(const host::Path& mount_point) {
   return {};
 }
 
-Task<Result<>> NodeMount::WriteBackMappings() {
-  constexpr Duration kTimeout = 4s;
+Task<Result<>> NodeMount::WriteBackMappings(Duration timeout) {
   if (mounts_.empty() || !mounts_.back()->IsMounted()) co_return {};
-  if (co_await RunWithTimeout(mounts_.back()->WriteBackMappings(), kTimeout)) co_return {};
+  if (co_await RunWithTimeout(mounts_.back()->WriteBackMappings(), timeout)) co_return {};
   co_return MakeError(ErrorCode::kTimeout, "mapped pages are not written back after {} s",
-                      kTimeout / 1s);
+                      timeout / 1s);
 }
 
 void NodeMount::Disconnect() {

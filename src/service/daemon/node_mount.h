@@ -39,7 +39,7 @@ class NodeMount {
   // If its mount was detached or covered, the remaining users of that mount are disconnected.
   Result<> MountAt(const host::Path& mount_point);
   // Call it before a disconnection, which discards the kernel's dirty pages. Fails with kTimeout.
-  Task<Result<>> WriteBackMappings();
+  Task<Result<>> WriteBackMappings(Duration timeout);
   // Leaves a dead mount, which keeps programs out of the local directory until the next start.
   void Disconnect();
   Result<> Unmount();

@@ -39,8 +39,8 @@ class LossScenario : public FaultTestFarm {
     GetSimulator().RunFor(1min);
   }
 
-  // Returns the affected and unverified paths, and those that the repair has deleted.
-  std::set<std::string> AcceptAssessedLoss() {
+  // Returns the affected paths, and those that the repair has deleted.
+  std::set<std::string> AcceptAssessedLoss(bool includes_unverified = false) {
     node::NodeCheckSource source(*GetNode(0));
     const fsck::LossReport loss = RunTask(0, fsck::AssessLoss(source, {})).value();
     EXPECT_FALSE(loss.groups.empty());
@@ -48,7 +48,7 @@ class LossScenario : public FaultTestFarm {
     const auto record_path = [&paths](const fsck::Finding& finding) { paths.insert(finding.path); };
     const auto result = RunTask(0, fsck::AcceptLoss(source, loss, record_path), 30min);
     EXPECT_TRUE(result) << result.error().message << DescribeState();
-    if (result) std::ranges::for_each(result->findings, record_path);
+    if (result && includes_unverified) std::ranges::for_each(result->findings, record_path);
     paths.erase("");
     return paths;
   }
@@ -73,7 +73,8 @@ size_t RunLossScenario(uint64_t seed, bool loses_root, bool is_written_home) {
   if (is_written_home) farm.GetSimulator().RunFor(farm.GetHomeWriteTime());
   farm.EraseDisks(farm.ListReplicaIndexes(
       loses_root ? 0 : *farm.GetNode(3)->GetIncarnation()->log->GetGroup()));
-  const std::set<std::string> reported_paths = farm.AcceptAssessedLoss();
+  const std::set<std::string> reported_paths =
+      farm.AcceptAssessedLoss(/*includes_unverified=*/!is_written_home);
   farm.ExpectClean();
 
   Tree remaining_files = farm.ReadTree(seed % farm.GetNodeCount());

@@ -51,7 +51,8 @@ Result<> Unmount(const host::Path& path) {
                      "{:?} is a bind mount, not the node's own; remove it with umount(8)",
                      path.string());
   }
-  Result<monitor::Json> result = daemon::CallNode(mount.runtime_directory, "umount");
+  Result<monitor::Json> result =
+      daemon::CallNode(mount.runtime_directory, "umount", monitor::Json::object(), 25s);
   if (!result) {
     if (result.error().code != ErrorCode::kTimeout) return std::unexpected(result.error());
     TRY(fuse::ForceUnmount(mount.mount_point));  // The node is paused or hung.
