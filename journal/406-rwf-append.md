@@ -8,7 +8,10 @@
 Otherwise the node reads the flags of `pwritev2` or `io_submit` from the caller. Those of io_uring cannot be read, so that write gets
 `EAGAIN` after a synchronization, and its retry is right either way.
 
-**Cost.** That `EAGAIN` also hits an io_uring write without the flag. A caller that `/proc` does not show, or a 32-bit program, still writes
-at the offset: failing it would fail every `pwrite` at an outdated size.
+A 32-bit program has other call numbers, none of which is a write in the 64-bit ABI, so one table serves both. If the node may not read
+the call at all and the file is larger than the offset, the write gets `EINTR` after a synchronization.
+
+**Cost.** Both errors also hit a write without the flag. Most runtimes repeat a call after `EINTR`; C's stdio does not. If the file is smaller,
+an untraceable write goes to its offset and overwrites nothing: a node without privileges cannot lower the kernel's size, so each retry would fail.
 
 **Tests.** `tests/test_write_flags.py`, `tests/reproductions/known_k2_rwf_append_overwrites_peer.py`.

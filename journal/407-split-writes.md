@@ -5,7 +5,7 @@
 | Symptom | Cause | Fix |
 | --- | --- | --- |
 | A write of 1 MiB, or on Linux 6.1 of 200 bytes, interleaved with a peer's | Only direct appends kept the lock between their requests. | `AppendCalls` covers every write. |
-| An append was torn by a fence | Its next part checked the size only after a timeout. | So does the part after a request of 1 MiB, and the write is short. Checking after smaller ones failed separate appends with `EINTR`, so a call of over 256 segments can still be torn. |
+| An append was torn by a fence | Its next part checked the size only after a timeout. | So does [every later part](651-writev-torn-by-a-fence.md), and the write is short. |
 | An append was torn without `CAP_DAC_READ_SEARCH` | A probe that could not be sent counted as proof. | The probe uses the caller's descriptor in `/proc`, and its failure is no proof. |
 | A small append failed with `EINTR` behind a stalled `fsync` | Only the probe proved the end of the previous call. | So does each request that holds the inode lock. |
 

@@ -15,16 +15,15 @@ close the locked file. It also checks the handle of a write or truncation. Every
 in `CheckNotAbandoned`. Before the rejoined node repeats uncommitted changes, it drops those of each file that a former holder has
 opened for writing or written last, and of each file whose writers have all exited. Other files are kept as before.
 
-A process lock ends with its owner's FLUSH. Any other lock passes to the processes that still have its open file description, which `kcmp` tells
-from those of the file's other handles.
+A process lock ends with its owner's FLUSH. Any other lock passes to the [processes that have its open file description](650-inherited-lock-descriptors.md).
 
 Taking the lock again if it is free was rejected: the master keeps no history, so a peer may have held it in between.
 
 **Cost.** While a former holder exists, each change on that node first reads its caller's ancestors from `/proc`. A daemon that has lost
 a lock blocks its children's changes until it closes the descriptor; the log names it. No message or disk format changes.
 
-**What remains.** Nothing connects a holder to an unrelated process that acts for it, or to an orphaned descendant while the holder
-itself runs. A holder that `/proc` does not show is forgotten at a restart, and so is the inheritor of an OFD lock whose locker exits only after it.
+**What remains.** Nothing connects a holder to [an unrelated process that acts for it](650-inherited-lock-descriptors.md).
+A holder that `/proc` does not show is forgotten at a restart, and so is the inheritor of an OFD lock whose locker exits only after it.
 
 **Tests.** `tests/test_former_lock_holders.py`, which also shows that unrelated writers survive the fence, and in `tests/reproductions`:
 `known_k1_*.py`, `history_sqlite_journal_undoes_commits.py` and `data_ftruncate_after_lost_lock_erases_file.py`.

@@ -17,6 +17,8 @@ SHELL_HOLDERS = {
     "command": f"exec flock command.lock sh -c '{MAKE_DIRECTORIES}'",
     "descriptor": f"exec 9> descriptor.lock; flock 9; {MAKE_DIRECTORIES}",
     "orphan": f"exec 9> orphan.lock 8<&0; flock 9; ({MAKE_DIRECTORIES}) <&8 &",
+    "orphan_beside_holder":
+        f"exec 9> beside.lock 8<&0; flock 9; ( ({MAKE_DIRECTORIES}) <&8 &) | cat",
 }
 
 
@@ -57,6 +59,8 @@ def test_fence_stops_only_holders_of_exclusive_locks(cluster):
     locks = {"unrelated": "None", "shared": "fcntl.flock(file, fcntl.LOCK_SH)",
              "unlocked": f"{LOCK} or fcntl.flock(file, fcntl.LOCK_UN)",
              "flock": LOCK, "lockf": "fcntl.lockf(file, fcntl.LOCK_EX)"}
+    (mount / "empty").mkdir()
+    os.setxattr(mount / "empty", "user.a", b"")
     with contextlib.ExitStack() as stack:
         writers = {name: start_writer(stack, mount, name, lock) for name, lock in locks.items()}
         assert writers["unrelated"].evaluate_expression("os.open('flock.lock', 0)").isdigit()
@@ -74,7 +78,13 @@ def test_fence_stops_only_holders_of_exclusive_locks(cluster):
                            "open('shared.exr', 'w')", "open('shared.exr', 'r+')",
                            "os.rename('shared.exr', 'new')", "os.unlink('shared.exr')",
                            "os.link('shared.exr', 'new')", "os.chmod('shared.exr', 0)",
-                           "os.setxattr('shared.exr', 'user.a', b'')", "os.mkdir('new')"):
+                           "os.setxattr('shared.exr', 'user.a', b'')", "os.mkdir('new')",
+                           "os.truncate('shared.exr', 0)", "os.utime('shared.exr')",
+                           "os.posix_fallocate(os.open('shared.exr', os.O_WRONLY), 0, 99)",
+                           "os.write(os.open('shared.exr', os.O_WRONLY), b'x')",
+                           "os.chown('shared.exr', os.getuid(), -1)", "os.rmdir('empty')",
+                           "os.removexattr('empty', 'user.a')", "os.symlink('a', 'new')",
+                           "os.mkfifo('new')"):
                 assert holder.evaluate_expression(change) == "EIO", change
             assert holder.evaluate_expression("open('shared.exr').read()") == "'before after'"
             reopen = "globals().update(file=open(path, 'r+b'))"
@@ -113,3 +123,16 @@ def test_holder_recovers_while_its_child_has_the_old_descriptor(cluster, functio
         assert holder.evaluate_expression("os.mkdir('new')") == "EIO"
         reopen = "globals().update(file=open(path, 'r+b'))"
         assert holder.evaluate_expression(f"{reopen} or {lock} or os.mkdir('new')") == "None"
+
+
+@pytest.mark.xfail(reason="no request shows for which process a server acts", strict=True,
+                   raises=AssertionError)
+def test_server_changes_nothing_for_former_holder(cluster):
+    with contextlib.ExitStack() as stack:
+        mount = cluster.mounts[HOLDER_NODE]
+        holder = start_writer(stack, mount, "list", LOCK)
+        server = start_writer(stack, mount, "server", "None")
+        fence_node(cluster)
+        connection = f"open('/proc/{server.process.pid}/fd/0', 'w')"
+        holder.evaluate_expression(f"print('os.mkdir(\"new\")', file={connection}, flush=True)")
+        assert server.read_result() == "EIO"

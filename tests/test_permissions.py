@@ -83,3 +83,21 @@ def test_set_id_bits_change_as_on_local_disk(directories, local_directory, mode,
             for index, script in enumerate(scripts)] == [
         get_outcome(script, local_directory / str(index), local_directory / str(index))
         for index, script in enumerate(scripts)]
+
+
+@pytest.mark.parametrize("prefix,has_capabilities", [
+    ([], True),
+    (["setpriv", "--bounding-set=-fsetid,-sys_admin"], False),
+    (["unshare", "--map-root-user"], False),
+    (["setpriv", f"--reuid={OTHER}", "--inh-caps=+fsetid,+sys_admin",
+      "--ambient-caps=+fsetid,+sys_admin"], True)])
+def test_fallocate_and_listxattr_depend_on_capabilities(directories, prefix, has_capabilities):
+    path = directories[0] / "program"
+    path.touch()
+    path.chmod(0o4777)
+    os.setxattr(path, "trusted.origin", b"")
+    source = ("import os, sys; os.posix_fallocate(os.open(sys.argv[1], os.O_WRONLY), 0, 1);"
+              "print(os.listxattr(sys.argv[1]))")
+    names = run_command(*prefix, "/usr/bin/python3", "-c", source, path)
+    assert ("trusted.origin" in names) == has_capabilities
+    assert bool(path.stat().st_mode & stat.S_ISUID) == has_capabilities

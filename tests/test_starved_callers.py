@@ -62,14 +62,16 @@ def test_late_caller_caches_nothing_that_peer_has_changed(shared_cluster, direct
     assert describe_path(reader) == describe_path(writer)
 
 
-def test_late_caller_caches_nothing_past_lease(namespace_cluster):
+@pytest.mark.parametrize("change", ["unlink", "rmdir"])
+def test_late_caller_caches_nothing_past_lease(namespace_cluster, change):
+    create_path, remove_path = CHANGES[change]
     cluster = namespace_cluster
     writer, reader = (cluster.mounts[index] / "frame" for index in (0, 4))
-    writer.mkdir()  # A file gets no timeout.
+    create_path(writer)
     time.sleep(FULL_TIMEOUT_AGE)
     with starve_lookup(cluster, 4, reader, 6):
         cluster.partition_nodes([4], range(4))
-        writer.rmdir()
+        remove_path(writer)
     with subprocess.Popen(["test", "-e", reader]) as check:
         try:
             wait_until(lambda: check.poll() is not None or is_waiting_for_reply(check.pid))

@@ -7,13 +7,19 @@ import os
 import pytest
 
 import asynchronous_io as aio
-from posix_support import MIB, requires_root
+from local_cluster import WUTONG
+from posix_support import MIB, requires_root, run_command
 
 APPENDS = {
     "pwritev2": lambda descriptor, record, flags: os.pwritev(descriptor, [record], 0, flags),
     "aio": functools.partial(aio.run_aio_request, aio.IOCB_CMD_PWRITE),
     "io_uring": functools.partial(aio.run_io_uring_request, aio.IORING_OP_WRITE),
 }
+APPEND_SOURCE = """
+#define _GNU_SOURCE
+#include <sys/uio.h>
+int main(void) { return pwritev2(0, &(struct iovec){"local", 5}, 1, 0, RWF_APPEND) != 5; }
+"""
 
 
 @requires_root
@@ -31,3 +37,30 @@ def test_write_at_outdated_size(directories, interface, size, flags):
             result = APPENDS[interface](file.fileno(), record, flags)
         assert result == size
     assert observer.read_bytes() == (b"peer" + record if flags else record + b"peer"[size:])
+
+
+@requires_root
+def test_32_bit_program_appends_at_outdated_size(directories, tmp_path):
+    run_command("gcc", "-m32", "-xc", "-", "-o", tmp_path / "append", input=APPEND_SOURCE)
+    local, peer, observer = (directory / "log" for directory in directories)
+    with local.open("wb", buffering=0) as file:
+        peer.write_bytes(b"peer")
+        run_command(tmp_path / "append", stdin=file)
+    assert observer.read_bytes() == b"peerlocal"
+
+
+@requires_root
+@pytest.mark.parametrize("capabilities", ["-sys_ptrace", "-sys_ptrace,-dac_read_search"])
+def test_untraceable_program_writes_at_outdated_size(cluster, capabilities):
+    cluster.stop_node(2)
+    run_command("setpriv", f"--bounding-set={capabilities}", WUTONG, "local", "start",
+                cluster.directory, 2)
+    peer, observer, local = (mount / "log" for mount in cluster.mounts)
+    for access_mode in (os.O_WRONLY, os.O_RDWR):
+        for peer_data, flags, expected in [(b"oldpeer", os.RWF_APPEND, b"oldpeerL"),
+                                           (b"oldpeer", 0, b"oldLeer"), (b"p", 0, b"p\0\0L")]:
+            local.write_bytes(b"old")
+            with open(os.open(local, access_mode), "wb", buffering=0) as file:
+                peer.write_bytes(peer_data)
+                assert os.pwritev(file.fileno(), [b"L"], 3, flags) == 1
+            assert observer.read_bytes() == expected

@@ -41,16 +41,34 @@ bool AppendCalls::MayContinueAppend(const Request& request, uint64_t kernel_offs
          found->second->next_kernel_offset == kernel_offset;
 }
 
+Task<Result<uint64_t>> AppendCalls::WriteRequestData(Request& request, WritePart part,
+                                                     fs::WriteRequest write) {
+  const size_t size = write.data.size();
+  const bool may_continue = !write.offset && MayContinueAppend(request, part.kernel_offset);
+  const bool follows_full_request = may_continue && appends_.at(request.inode)->is_full;
+  fs::WriteRequest checked_write = write;
+  BeginWrite(request, part, checked_write);
+  const Result<uint64_t> offset =
+      co_await file_system_.Write(std::move(checked_write), &request.status);
+  EndWrite(request.inode, offset ? std::optional(*offset + size) : std::nullopt);
+  if (offset || !may_continue || GetPosixErrno(offset.error()) != EINTR ||
+      request.status.is_abandoned) {
+    co_return offset;
+  }
+  // A peer has changed the size, so only the first request of a call may append.
+  const WriteSize call = co_await kernel_.ReadWriteSize(request.call->thread_id);
+  if (call.byte_count != size && (call.segment_count != 1 || follows_full_request))
+    co_return offset;
+  co_return co_await WriteRequestData(request, part, std::move(write));
+}
+
 void AppendCalls::BeginWrite(const Request& request, const WritePart& part,
                              fs::WriteRequest& write) {
   const ThreadId thread_id = request.call->thread_id;
   const bool is_append = !write.offset;
   // A timeout or a fence may have ended the lock. A short write is allowed, and a torn one is not.
-  // After a fence, a smaller request is far more likely to have been a whole call.
   if (is_append && MayContinueAppend(request, part.kernel_offset)) {
-    const Append& previous = *appends_.at(request.inode);
-    if (previous.has_timed_out || previous.is_full)
-      write.expected_append_offset = previous.end_offset;
+    write.expected_append_offset = appends_.at(request.inode)->end_offset;
   }
   const uint64_t kernel_end = part.kernel_offset + write.data.size();
   write.may_be_continued = (part.is_direct ? write.data.size() >= kMinSplitRequestSize
@@ -60,7 +78,7 @@ void AppendCalls::BeginWrite(const Request& request, const WritePart& part,
   if (append) inodes_by_thread_.erase(append->thread_id);
   if (!append || append->has_timed_out) append = std::make_shared<Append>();
   *append = {request.node, write.handle, thread_id, part.serial_number, is_append};
-  append->is_full = write.data.size() > kMaxTransferSize - Buffer::kPageSize;
+  append->is_full = !part.is_direct || write.data.size() > kMaxTransferSize - Buffer::kPageSize;
   if (write.may_be_continued) append->next_kernel_offset = kernel_end;
   if (thread_id != ThreadId::kInvisible) inodes_by_thread_[thread_id] = request.inode;
   if (is_append && write.may_be_continued && delayed_probes_.insert(request.inode).second) {

@@ -28,9 +28,8 @@ class AppendCalls {
   void RecordRequest(const Request& request, bool is_synchronous);
   // Whether a WRITE at `kernel_offset` may be the next part of an append.
   bool MayContinueAppend(const Request& request, uint64_t kernel_offset) const;
-  // Call these around FileSystem::Write. `end_offset` is unset after a failure.
-  void BeginWrite(const Request& request, const WritePart& part, fs::WriteRequest& write);
-  void EndWrite(fs::InodeNumber inode, std::optional<uint64_t> end_offset);
+  // Calls FileSystem::Write. Fails with EINTR if that might tear an append.
+  Task<Result<uint64_t>> WriteRequestData(Request& request, WritePart part, fs::WriteRequest write);
   // Implements KernelCache::RequestAppendEnd.
   void RequestEnd(fs::InodeNumber inode);
 
@@ -49,6 +48,9 @@ class AppendCalls {
     bool has_timed_out = false;           // The lock was given up without proof.
   };
 
+  // Call these around FileSystem::Write. `end_offset` is unset after a failure.
+  void BeginWrite(const Request& request, const WritePart& part, fs::WriteRequest& write);
+  void EndWrite(fs::InodeNumber inode, std::optional<uint64_t> end_offset);
   Task<> ProbeInodeLock(fs::InodeNumber inode, std::shared_ptr<Append> append);
   Task<> ProbeAfterDelay(fs::InodeNumber inode);
   Task<> ReleaseAfterTimeout(fs::InodeNumber inode, Append& append);

@@ -1,3 +1,4 @@
+#include <linux/capability.h>
 #include <linux/xattr.h>
 #include <sys/stat.h>
 
@@ -228,10 +229,14 @@ Task<Result<>> HandleGetExtendedAttribute(HandlerContext& context, Request& requ
 Task<Result<>> HandleListExtendedAttributes(HandlerContext& context, Request& request) {
   const uint32_t buffer_size = request.arguments.ReadStruct<fuse_getxattr_in>().size;
   const auto values = CO_TRY(co_await context.file_system.GetExtendedAttributes(request.inode));
+  const auto is_trusted = [](const auto& entry) {
+    return entry.first.starts_with(XATTR_TRUSTED_PREFIX);
+  };
+  bool hides_trusted = std::ranges::any_of(values, is_trusted);
+  if (hides_trusted) hides_trusted = !co_await HasGlobalCapability(context, request, CAP_SYS_ADMIN);
   std::string names;
-  for (const auto& [name, value] : values) {
-    if (request.header.uid != 0 && name.starts_with(XATTR_TRUSTED_PREFIX)) continue;
-    names.append(name).push_back('\0');
+  for (const auto& entry : values) {
+    if (!hides_trusted || !is_trusted(entry)) names.append(entry.first).push_back('\0');
   }
   co_return SendSizedValue(request, names, buffer_size);
 }

@@ -2,6 +2,7 @@
 
 #include <dirent.h>
 #include <fcntl.h>
+#include <linux/capability.h>
 
 #include <boost/container/small_vector.hpp>
 #include <climits>
@@ -40,6 +41,12 @@ std::string EncodeListing(const std::vector<fs::DirectoryEntry>& entries, size_t
     listing.resize(end);
   }
   return listing;
+}
+
+// Whether `result` of WriteForCall asks for a retry with the file's present size.
+bool NeedsCurrentSize(const Request& request, const Result<uint64_t>& result) {
+  const int posix_errno = result ? 0 : GetPosixErrno(result.error());
+  return posix_errno == EAGAIN || (posix_errno == EINTR && !request.status.is_abandoned);
 }
 
 }  // namespace
@@ -105,7 +112,7 @@ Task<Result<size_t>> FileHandlers::WriteDirectly(Request& request, HandleTable::
   const Result<uint64_t> offset =
       co_await WriteForCall(request, file, std::move(write), kernel_offset);
   overlay_.EndWrite(ordered, offset ? std::optional(*offset) : std::nullopt);
-  if (!offset && GetPosixErrno(offset.error()) == EAGAIN) {
+  if (NeedsCurrentSize(request, offset)) {
     const auto attributes = CO_TRY(co_await context_.file_system.GetAttributes(file.inode));
     co_await context_.cache.SynchronizeInode(record, attributes, request.call->thread_id);
     record->RecordGrowth(0);  // The retry reads the size again.
@@ -132,7 +139,7 @@ Task<Result<size_t>> FileHandlers::WriteThroughCache(Request& request, HandleTab
   record->RecordCachedPages();
   const Result<uint64_t> result =
       co_await WriteForCall(request, file, std::move(write), kernel_offset);
-  if (!result && GetPosixErrno(result.error()) == EAGAIN) {
+  if (NeedsCurrentSize(request, result)) {
     // The failed write invalidates the attributes, so an fstat(2) gives its retry the present size.
     record->RecordGrowth(0);
     context_.cache.DropWrittenPages(record, kernel_offset, size);
@@ -152,16 +159,14 @@ Task<Result<size_t>> FileHandlers::WriteThroughCache(Request& request, HandleTab
 // RWF_NOAPPEND. The system call is read only where those would make a difference.
 Task<Result<uint64_t>> FileHandlers::WriteForCall(Request& request, HandleTable::OpenFile& file,
                                                   fs::WriteRequest write, uint64_t kernel_offset) {
-  const auto write_part = [&](fs::WriteRequest part) -> Task<Result<uint64_t>> {
-    const size_t size = part.data.size();
-    context_.appends.BeginWrite(request, {kernel_offset, file.serial_number, file.is_direct}, part);
-    Result<uint64_t> offset = co_await context_.file_system.Write(std::move(part), &request.status);
-    context_.appends.EndWrite(file.inode, offset ? std::optional(*offset + size) : std::nullopt);
-    co_return offset;
+  const auto write_part = [&](fs::WriteRequest part) {
+    return context_.appends.WriteRequestData(
+        request, {kernel_offset, file.serial_number, file.is_direct}, std::move(part));
   };
   const ThreadId thread_id = request.call->thread_id;
   const bool may_continue = context_.appends.MayContinueAppend(request, kernel_offset);
-  const bool may_append = may_continue || file.record->MayHaveSeenSize(kernel_offset);
+  const bool may_be_size = file.record->MayHaveSeenSize(kernel_offset);
+  const bool may_append = may_continue || may_be_size;
   if (write.offset && may_append && !may_continue) {
     write.expected_append_offset = kernel_offset;
     const Result<uint64_t> offset = co_await write_part(write);
@@ -174,6 +179,12 @@ Task<Result<uint64_t>> FileHandlers::WriteForCall(Request& request, HandleTable:
     const WriteCall call = co_await context_.kernel.ReadWriteCall(thread_id);
     // Once the kernel has the present size, a retry is right with and without the flag.
     if (call == WriteCall::kAsynchronous && may_append) co_return MakePosixError(EAGAIN);
+    // Most runtimes repeat a call after EINTR. A node without privileges cannot lower the kernel's
+    // size, so a write beyond the end, which overwrites nothing, would be repeated forever.
+    if (call == WriteCall::kUnknown && may_be_size) {
+      const auto attributes = CO_TRY(co_await context_.file_system.GetAttributes(file.inode));
+      write.expected_append_offset = std::min(attributes.status.size, kernel_offset);
+    }
     if (call == WriteCall::kAppend) write.offset.reset();
     if (call == WriteCall::kPositioned) write.offset = kernel_offset;
   }
@@ -222,7 +233,7 @@ Task<Result<>> FileHandlers::HandleAllocate(Request& request) {
   const auto arguments = request.arguments.ReadStruct<fuse_fallocate_in>();
   const HandleTable::FileCall file = handles_.BeginCall(arguments.fh);
   // Unlike WRITE, this request does not say whether the caller has CAP_FSETID.
-  const bool clears_set_id_bits = request.header.uid != 0;
+  const bool clears_set_id_bits = !co_await HasGlobalCapability(context_, request, CAP_FSETID);
   const bool is_zeroing = (arguments.mode & (FALLOC_FL_PUNCH_HOLE | FALLOC_FL_ZERO_RANGE)) != 0;
   WriteOverlay::Write ordered{.inode = file->inode,
                               .zero_count = is_zeroing ? arguments.length : 0};
@@ -267,6 +278,10 @@ Task<Result<>> FileHandlers::HandleReadDirectory(Request& request) {
 }
 
 Task<Result<>> FileHandlers::HandleFlush(Request& request) {
+  if (context_.kernel.IsOwnThread(request.header.pid)) {  // DescriptorScan closes a duplicate.
+    request.SendReply();
+    co_return Result<>{};
+  }
   const auto arguments = request.arguments.ReadStruct<fuse_flush_in>();
   const HandleTable::FileCall file = handles_.BeginCall(arguments.fh);
   if (file->needs_flush && co_await context_.kernel.IsThreadFailing(request.header.pid)) {

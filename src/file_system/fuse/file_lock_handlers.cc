@@ -28,6 +28,10 @@ file_lock::FileLock FileLockHandlers::ParseLock(Request& request) const {
 
 Task<Result<>> FileLockHandlers::HandleGetLock(Request& request) {
   file_lock::FileLock lock = ParseLock(request);
+  if (context_.kernel.IsOwnThread(request.header.pid)) {  // DescriptorScan asks for the handle.
+    request.SendReply(fuse_lk_out{.lk = {lock.handle, lock.handle, F_RDLCK}});
+    co_return Result<>{};
+  }
   const HandleTable::FileCall file = handles_.BeginCall(lock.handle);
   if (co_await IsOrdinaryLockFile(request, lock)) lock.range.excludes_other_nodes = false;
   const std::optional<file_lock::FileLock> conflict =
@@ -53,7 +57,6 @@ Task<Result<>> FileLockHandlers::HandleSetLock(Request& request) {
 
 Task<Result<>> FileLockHandlers::SetRequestedLock(Request& request, file_lock::FileLock requested) {
   const HandleTable::FileCall file = handles_.BeginCall(requested.handle);
-  co_await holders_.RecordLockRequest(requested);
   // The next holder may be on another node. A shared lock can replace an exclusive one.
   if (requested.range.type == file_lock::FileLockType::kExclusive) {
     file->record->was_locked_exclusively = true;

@@ -58,14 +58,6 @@ std::vector<HandleTable::Writer> HandleTable::ListWriters() const {
   return writers;
 }
 
-std::map<fs::HandleId, ThreadId> HandleTable::ListOpeners(fs::InodeNumber inode) const {
-  std::map<fs::HandleId, ThreadId> openers;
-  for (const auto& [handle, file] : files_) {
-    if (file.inode == inode) openers[handle] = file.opener_id;
-  }
-  return openers;
-}
-
 HandleTable::FileCall HandleTable::BeginCall(fs::HandleId handle) {
   OpenFile& file = files_.at(handle);
   ++file.call_count;

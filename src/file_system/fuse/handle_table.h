@@ -57,7 +57,6 @@ class HandleTable {
   }
   // Returns the opener and the last writer of each writable handle.
   std::vector<Writer> ListWriters() const;
-  std::map<fs::HandleId, ThreadId> ListOpeners(fs::InodeNumber inode) const;
   // Keeps the handle open until the result is destroyed.
   FileCall BeginCall(fs::HandleId handle);
   // Without `kind`, the handle's WriterState decides.

@@ -45,6 +45,14 @@ inline Task<> ReadCallerPrivileges(HandlerContext& context, Request& request) {
   }
 }
 
+// Like the kernel's capable(), for which the root of a user namespace has no capability.
+inline Task<bool> HasGlobalCapability(HandlerContext& context, Request& request, int capability) {
+  co_await ReadCallerPrivileges(context, request);
+  const std::optional<fs::Privileges>& privileges = request.caller.privileges;
+  if (!privileges || ((privileges->capabilities >> capability) & 1) == 0) co_return false;
+  co_return std::ranges::count(privileges->mapped_uids, UINT32_MAX, &fs::IdRange::count) > 0;
+}
+
 // Awaits `operation`, which passes `request.status` to the file system. If the caller's user and
 // group do not suffice for it, repeats it with the caller's further privileges.
 template <typename Operation>

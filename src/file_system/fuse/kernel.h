@@ -16,6 +16,12 @@ struct KernelFeatures {
   bool reads_lookup_names_late = false;
 };
 
+// The data of a write(2) or writev(2).
+struct WriteSize {
+  uint64_t byte_count = 0;
+  uint64_t segment_count = 0;  // 0 if the call is unknown.
+};
+
 // The two fields of one timeout in a reply.
 struct TimeoutFields {
   uint64_t* seconds = nullptr;
@@ -80,6 +86,7 @@ class Kernel {
   // The remaining methods require that the threads wait for a reply.
   virtual Task<SystemCall> ReadSystemCall(ThreadId thread_id) = 0;
   virtual Task<WriteCall> ReadWriteCall(ThreadId thread_id) = 0;
+  virtual Task<WriteSize> ReadWriteSize(ThreadId thread_id) = 0;
   virtual Task<std::optional<fs::Privileges>> ReadPrivileges(ThreadId thread_id) = 0;
   // Whether the sender of a FLUSH is exiting with a signal or a nonzero status.
   virtual Task<bool> IsThreadFailing(uint32_t pid) = 0;

@@ -78,11 +78,11 @@ Task<CallKind> ReadBlockedCall(WorkerPool& workers, std::optional<CallKind> (*re
   constexpr int kMaxAttemptCount = 1000;
   for (int count = 0; count < kMaxAttemptCount; ++count) {
     const std::optional<CallKind> call = co_await workers.RunFunction(
-        kProcesses, std::optional(CallKind::kUnknown), std::bind_front(read_call, thread_id));
+        kProcesses, std::optional(CallKind{}), std::bind_front(read_call, thread_id));
     if (call) co_return *call;
     co_await Sleep(count * 20us);
   }
-  co_return CallKind::kUnknown;
+  co_return CallKind{};
 }
 
 }  // namespace
@@ -106,8 +106,21 @@ Result<std::unique_ptr<LinuxKernel>> LinuxKernel::Create(Device& device,
 }
 
 void LinuxKernel::Disconnect() {
-  while (!workers_.TryStop()) device_.FailNextRequest();
-  workers_.Stop();
+  constexpr Duration kWorkerTimeout = 200ms;
+  const auto deadline = std::chrono::steady_clock::now() + kWorkerTimeout;
+  while (!workers_.TryStop() && std::chrono::steady_clock::now() < deadline) {
+    device_.FailNextRequest();
+  }
+  if (workers_.TryStop()) {
+    workers_.Stop();
+  } else {
+    // A worker waits for a kernel lock whose holder waits for another file system. Its descriptor
+    // keeps the connection alive.
+    workers_.CancelQueuedWork();
+    request_drainer_ = std::jthread([this, fd = std::move(cloned_fd_)] {
+      for (Device device(fd.Get()); !workers_.TryStop();) device.FailNextRequest();
+    });
+  }
   cloned_fd_ = real_runtime::OwnedDescriptor();
   watchdog_->Stop();
 }
@@ -240,6 +253,10 @@ Task<SystemCall> LinuxKernel::ReadSystemCall(ThreadId thread_id) {
 
 Task<WriteCall> LinuxKernel::ReadWriteCall(ThreadId thread_id) {
   return ReadBlockedCall(workers_, fuse::ReadWriteCall, thread_id);
+}
+
+Task<WriteSize> LinuxKernel::ReadWriteSize(ThreadId thread_id) {
+  return ReadBlockedCall(workers_, fuse::ReadWriteSize, thread_id);
 }
 
 Task<std::optional<fs::Privileges>> LinuxKernel::ReadPrivileges(ThreadId thread_id) {

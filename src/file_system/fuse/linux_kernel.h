@@ -21,6 +21,7 @@ class LinuxKernel final : public Kernel {
 
   WorkerPool& GetWorkers() { return workers_; }
   // Fails requests until no worker is blocked, and releases this object's hold on the connection.
+  // If that takes long, it continues on a thread, for which the destructor waits.
   void Disconnect();
 
   const KernelFeatures& GetFeatures() const override { return device_.GetFeatures(); }
@@ -49,6 +50,7 @@ class LinuxKernel final : public Kernel {
                                                   uint64_t serial_number) override;
   Task<SystemCall> ReadSystemCall(ThreadId thread_id) override;
   Task<WriteCall> ReadWriteCall(ThreadId thread_id) override;
+  Task<WriteSize> ReadWriteSize(ThreadId thread_id) override;
   Task<std::optional<fs::Privileges>> ReadPrivileges(ThreadId thread_id) override;
   Task<bool> IsThreadFailing(uint32_t pid) override { return fuse::IsThreadFailing(pid); }
   Task<std::vector<ThreadId>> SelectKilledThreads(std::vector<ThreadId> thread_ids) override;
@@ -66,6 +68,7 @@ class LinuxKernel final : public Kernel {
   std::unique_ptr<TimeoutGuard> guard_;
   std::unique_ptr<Watchdog> watchdog_;
   WorkerPool workers_{cloned_fd_.Get()};
+  std::jthread request_drainer_;
 };
 
 }  // namespace wutong::fuse

@@ -40,19 +40,6 @@ Result<> LockHolders::ReserveRecords(size_t count) {
   return MakePosixError(ENOLCK);
 }
 
-Task<> LockHolders::RecordLockRequest(file_lock::FileLock lock) {
-  const fs::InodeNumber inode = handles_.GetFile(lock.handle).inode;
-  const ThreadId process_id = context_.kernel.GetThreadId(lock.pid);
-  if (FindLostLock({process_id}) == nullptr || !HasLostLockOn(inode)) co_return;
-  const Semaphore::Permit permit = co_await refresh_mutex_.Acquire();
-  for (auto& [number, lost] : lost_locks_) {
-    if (lost.inode == inode && lost.handle.value_or(lock.handle) != lock.handle) {
-      lost.holders.reopener_id = process_id;
-    }
-  }
-  co_await RefreshHolders();
-}
-
 void LockHolders::RecordGrant(const file_lock::FileLock& lock) {
   if (!file_ || !lock.range.IsExclusiveAcrossNodes()) return;
   const HandleTable::OpenFile& file = handles_.GetFile(lock.handle);
@@ -91,7 +78,7 @@ void LockHolders::RecordLostLocks(fs::InodeNumber inode) {
 }
 
 void LockHolders::RemoveLostLocks(fs::HandleId closed_handle) {
-  EraseLostLocks([=](const LostLock& lock) { return lock.handle == closed_handle; });
+  EraseLostLocks([=](const LostLock& lock) { return lock.holders.handle == closed_handle; });
 }
 
 void LockHolders::RemoveLostProcessLocks(fs::InodeNumber inode, uint64_t owner) {
@@ -117,11 +104,13 @@ bool LockHolders::HasLostLockOn(fs::InodeNumber inode) const {
 Task<bool> LockHolders::IsFormerHolder(ThreadId thread_id) {
   const std::vector<ThreadId> ancestors = co_await ReadAncestors(thread_id);
   const auto needs_refresh = [&] {
-    return context_.loop.GetTime() >= next_refresh_time_ || FindLostLock(ancestors) != nullptr;
+    return context_.loop.GetTime() >= next_refresh_time_ || FindLostLock(ancestors) != nullptr ||
+           !std::ranges::all_of(ancestors,
+                                [this](ThreadId id) { return checked_process_ids_.contains(id); });
   };
   if (needs_refresh()) {
     const Semaphore::Permit permit = co_await refresh_mutex_.Acquire();
-    if (needs_refresh()) co_await RefreshHolders();
+    if (needs_refresh()) co_await RefreshHolders(ancestors);
   }
   LostLock* const lock = FindLostLock(ancestors);
   if (lock != nullptr && !std::exchange(lock->is_reported, true)) {
@@ -131,7 +120,7 @@ Task<bool> LockHolders::IsFormerHolder(ThreadId thread_id) {
         "file",
         std::to_underlying(*std::ranges::find_first_of(ancestors, lock->holders.process_ids)),
         context_.file_system.DescribePath(lock->inode),
-        lock->handle ? "fenced" : "restarted or unmounted");
+        lock->holders.handle ? "fenced" : "restarted or unmounted");
   }
   co_return lock != nullptr;
 }
@@ -140,17 +129,23 @@ Task<std::vector<fs::InodeNumber>> LockHolders::SelectFormerHolderFiles(
     std::vector<fs::InodeNumber> inodes) {
   if (!needs_file_selection_) co_return {};
   const Semaphore::Permit permit = co_await refresh_mutex_.Acquire();
-  co_await RefreshHolders();
   const std::vector<HandleTable::Writer> writers = handles_.ListWriters();
   std::map<ThreadId, std::vector<ThreadId>> ancestors_by_thread;
+  std::set<ThreadId> candidate_ids;
+  for (const HandleTable::Writer& writer : writers) {
+    const auto [ancestors, is_new] = ancestors_by_thread.try_emplace(writer.thread_id);
+    if (!is_new) continue;
+    ancestors->second = co_await ReadAncestors(writer.thread_id);
+    candidate_ids.insert(ancestors->second.begin(), ancestors->second.end());
+  }
+  co_await RefreshHolders({candidate_ids.begin(), candidate_ids.end()});
   // A writer that has exited may have been a holder, and so may that of a file without a handle.
   std::set<fs::InodeNumber> unrelated_inodes;
   std::set<fs::InodeNumber> holder_inodes;
   for (const HandleTable::Writer& writer : writers) {
-    const auto [ancestors, is_new] = ancestors_by_thread.try_emplace(writer.thread_id);
-    if (is_new) ancestors->second = co_await ReadAncestors(writer.thread_id);
-    if (ancestors->second.empty()) continue;
-    const bool is_holder = FindLostLock(ancestors->second) != nullptr;
+    const std::vector<ThreadId>& ancestors = ancestors_by_thread.at(writer.thread_id);
+    if (ancestors.empty()) continue;
+    const bool is_holder = FindLostLock(ancestors) != nullptr;
     (is_holder ? holder_inodes : unrelated_inodes).insert(writer.inode);
   }
   std::erase_if(inodes, [&](fs::InodeNumber inode) {
@@ -164,12 +159,12 @@ Task<std::vector<fs::InodeNumber>> LockHolders::SelectFormerHolderFiles(
 LockHolders::LostLock& LockHolders::AddLostLock(size_t slot, std::optional<fs::HandleId> handle) {
   const LockHolderRecord& record = file_->GetRecord(slot);
   next_refresh_time_ = TimePoint::min();
-  return lost_locks_[++loss_count_] = {
-             .slot = slot,
-             .inode = record.inode,
-             .handle = handle,
-             .holders = {
-                 record.file, {record.locker_id, record.opener_id}, record.is_inheritable != 0}};
+  return lost_locks_[++loss_count_] = {.slot = slot,
+                                       .inode = record.inode,
+                                       .holders = {record.file,
+                                                   {record.locker_id, record.opener_id},
+                                                   record.is_inheritable != 0,
+                                                   handle}};
 }
 
 void LockHolders::EraseLostLocks(const std::function<bool(const LostLock&)>& is_erased) {
@@ -189,36 +184,30 @@ LockHolders::LostLock* LockHolders::FindLostLock(const std::vector<ThreadId>& pr
   return nullptr;
 }
 
-Task<> LockHolders::RefreshHolders() {
-  std::vector<uint64_t> numbers;
-  std::vector<FileUsers> holders;
-  for (auto& [number, lock] : lost_locks_) {
-    numbers.push_back(number);
-    holders.emplace_back(lock.holders).other_opener_ids = ListOtherOpeners(lock.inode);
-    lock.holders.reopener_id.reset();
+Task<> LockHolders::RefreshHolders(std::vector<ThreadId> candidate_ids) {
+  if (context_.loop.GetTime() >= next_refresh_time_) {
+    checked_process_ids_.clear();
+    next_refresh_time_ = context_.loop.ComputeDeadline(kRefreshInterval);
   }
-  Task<std::vector<FileUsers>> update = workers_->RunFunction(
-      WorkerPool::WorkKind::kDescriptors, holders, std::bind_front(UpdateFileUsers, holders));
+  std::map<uint64_t, FileUsers> holders;
+  for (const auto& [number, lock] : lost_locks_) holders[number] = lock.holders;
+  auto select_users = [scan = DescriptorScan(), holders, candidate_ids]() mutable {
+    for (auto& [number, users] : holders)
+      users.process_ids = scan.SelectUsers(users, candidate_ids);
+    return holders;
+  };
+  Task<std::map<uint64_t, FileUsers>> update =
+      workers_->RunFunction(WorkerPool::WorkKind::kDescriptors, holders, std::move(select_users));
   if (const auto updated = co_await RunWithTimeout(std::move(update), kRefreshTimeout)) {
-    for (size_t index = 0; index < numbers.size(); ++index) {
-      const auto lock = lost_locks_.find(numbers[index]);
-      if (lock == lost_locks_.end()) continue;
-      lock->second.holders.process_ids = (*updated)[index].process_ids;
+    for (const auto& [number, users] : *updated) {
+      if (lost_locks_.contains(number)) lost_locks_.at(number).holders = users;
     }
+    checked_process_ids_.insert(candidate_ids.begin(), candidate_ids.end());
   }
-  EraseLostLocks([](const LostLock& lock) { return lock.holders.process_ids.empty(); });
-  next_refresh_time_ = context_.loop.ComputeDeadline(kRefreshInterval);
-}
-
-std::vector<ThreadId> LockHolders::ListOtherOpeners(fs::InodeNumber inode) const {
-  std::map<fs::HandleId, ThreadId> openers = handles_.ListOpeners(inode);
-  for (const auto& [number, lock] : lost_locks_) {
-    if (lock.handle) openers.erase(*lock.handle);
-  }
-  std::vector<ThreadId> opener_ids;
-  opener_ids.reserve(openers.size());
-  for (const auto& [handle, opener_id] : openers) opener_ids.push_back(opener_id);
-  return opener_ids;
+  // Until its RELEASE, some process has the handle.
+  EraseLostLocks([](const LostLock& lock) {
+    return !lock.holders.handle && lock.holders.process_ids.empty();
+  });
 }
 
 Task<std::vector<ThreadId>> LockHolders::ReadAncestors(ThreadId thread_id) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <tuple>
 
 #include "fuse/handle_table.h"
@@ -24,8 +25,6 @@ class LockHolders {
 
   // Guarantees that `count` calls of RecordGrant can follow, or fails with ENOLCK.
   Result<> ReserveRecords(size_t count);
-  // A process that requests `lock` through a new handle may have closed the one that lost its lock.
-  Task<> RecordLockRequest(file_lock::FileLock lock);
   // Call before the reply that grants `lock`.
   void RecordGrant(const file_lock::FileLock& lock);
   // Call after each request that may have released a lock on `inode`.
@@ -49,8 +48,7 @@ class LockHolders {
   struct LostLock {
     size_t slot = 0;
     fs::InodeNumber inode = 0;
-    std::optional<fs::HandleId> handle;  // Unset for a lock of an earlier mount.
-    std::optional<uint64_t> owner;       // The same.
+    std::optional<uint64_t> owner;  // Unset for a lock of an earlier mount.
     FileUsers holders;
     bool is_reported = false;
   };
@@ -59,9 +57,9 @@ class LockHolders {
   void EraseLostLocks(const std::function<bool(const LostLock&)>& is_erased);
   // Returns a lock that one of `process_ids` has lost, or null.
   LostLock* FindLostLock(const std::vector<ThreadId>& process_ids);
-  // Removes the holders that have closed their file.
-  Task<> RefreshHolders();
-  std::vector<ThreadId> ListOtherOpeners(fs::InodeNumber inode) const;
+  // Removes the holders that have closed their file, and adds those of `candidate_ids` that have
+  // inherited one.
+  Task<> RefreshHolders(std::vector<ThreadId> candidate_ids);
   Task<std::vector<ThreadId>> ReadAncestors(ThreadId thread_id);
 
   HandlerContext& context_;
@@ -75,6 +73,7 @@ class LockHolders {
   uint64_t loss_count_ = 0;
   bool needs_file_selection_ = false;  // A fence has ended a lock since SelectFormerHolderFiles.
   Semaphore refresh_mutex_;
+  std::set<ThreadId> checked_process_ids_;  // Valid until `next_refresh_time_`.
   TimePoint next_refresh_time_;
 };
 

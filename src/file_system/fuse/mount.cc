@@ -59,7 +59,7 @@ class FuseMount final : public Mount {
         connection_.kernel->GetWorkers(), connection_.mount_point, connection_.device_number);
     file_system.SetKernelCache(&dispatcher_);
     readers_.Spawn(ReadRequests());
-    readers_.Spawn(ReadCompletions());
+    completion_reader_.Spawn(ReadCompletions());
   }
   ~FuseMount() override { Disconnect(); }
 
@@ -119,6 +119,7 @@ class FuseMount final : public Mount {
   RequestDispatcher dispatcher_;
   bool is_mounted_ = true;
   TaskScope readers_;
+  TaskScope completion_reader_{loop_};  // A blocked worker can complete after Disconnect.
 };
 
 }  // namespace

@@ -24,12 +24,6 @@ namespace {
 
 using DirectoryIterator = std::filesystem::directory_iterator;
 
-struct Descriptor {
-  ThreadId process_id;
-  uint32_t number = 0;
-};
-using OpenFiles = std::map<FileIdentity, std::vector<Descriptor>>;
-
 // Returns 0 if the name is not a number.
 uint32_t ParseEntryName(const std::filesystem::directory_entry& entry) {
   const std::string name = entry.path().filename();
@@ -58,8 +52,9 @@ std::vector<ThreadId> ListProcesses() {
   return process_ids;
 }
 
-// Returns nullopt if this process may not inspect the descriptors of `process_id`.
-std::optional<OpenFiles> ListOpenFiles(ThreadId process_id) {
+}  // namespace
+
+std::optional<DescriptorScan::OpenFiles> DescriptorScan::ListOpenFiles(ThreadId process_id) {
   if (process_id == ThreadId::kInvisible) return std::nullopt;
   OpenFiles files;
   std::error_code error;
@@ -79,83 +74,65 @@ std::optional<OpenFiles> ListOpenFiles(ThreadId process_id) {
   return files;
 }
 
-bool HaveSameDescription(Descriptor first, Descriptor second) {
+bool DescriptorScan::HaveSameDescription(Descriptor first, Descriptor second) {
   return syscall(SYS_kcmp, std::to_underlying(first.process_id),
                  std::to_underlying(second.process_id), KCMP_FILE, uint64_t{first.number},
                  uint64_t{second.number}) == 0;
 }
 
-size_t CountDescriptions(std::vector<Descriptor> descriptors) {
-  size_t count = 0;
-  for (; !descriptors.empty(); ++count) {
-    const Descriptor last = descriptors.back();
-    descriptors.pop_back();
-    std::erase_if(descriptors, std::bind_front(HaveSameDescription, last));
-  }
-  return count;
+std::optional<std::vector<DescriptorScan::Descriptor>> DescriptorScan::FindDescriptors(
+    ThreadId process_id, FileIdentity file) {
+  const auto [files, is_new] = files_by_process_.try_emplace(process_id);
+  if (is_new) files->second = ListOpenFiles(process_id);
+  return files->second ? std::optional((*files->second)[file]) : std::nullopt;
 }
 
-// Reads the descriptors of each process once.
-class DescriptorScan {
- public:
-  // Returns nullopt like ListOpenFiles.
-  std::optional<std::vector<Descriptor>> FindDescriptors(ThreadId process_id, FileIdentity file) {
-    const auto [files, is_new] = files_by_process_.try_emplace(process_id);
-    if (is_new) files->second = ListOpenFiles(process_id);
-    return files->second ? std::optional((*files->second)[file]) : std::nullopt;
-  }
+// Only a request shows the handle of a descriptor. FileLockHandlers returns it in `l_start`.
+std::optional<bool> DescriptorScan::HasHandle(Descriptor descriptor,
+                                              std::optional<uint64_t> handle) {
+  if (!handle) return std::nullopt;
+  const real_runtime::OwnedDescriptor process(
+      static_cast<int>(syscall(SYS_pidfd_open, std::to_underlying(descriptor.process_id), 0)));
+  if (!process) return errno == ESRCH ? std::optional(false) : std::nullopt;
+  const int duplicate =
+      static_cast<int>(syscall(SYS_pidfd_getfd, process.Get(), descriptor.number, 0));
+  if (duplicate < 0) return errno == ESRCH || errno == EBADF ? std::optional(false) : std::nullopt;
+  duplicates_.emplace_back(duplicate);
+  struct flock query{.l_type = F_WRLCK};
+  if (fcntl(duplicate, F_OFD_GETLK, &query) != 0) return false;  // As with O_PATH.
+  return query.l_type != F_UNLCK && std::cmp_equal(query.l_start, *handle);
+}
 
-  std::set<ThreadId> SelectRemainingUsers(const FileUsers& users) {
-    std::set<ThreadId> process_ids;
-    for (const ThreadId process_id : ConvertToProcessIds(users.process_ids)) {
-      const auto descriptors = FindDescriptors(process_id, users.file);
-      const size_t other_count = process_id == users.reopener_id ? 1 : 0;
-      if (!descriptors || CountDescriptions(*descriptors) > other_count) {
-        process_ids.insert(process_id);
-      }
+std::vector<ThreadId> DescriptorScan::SelectUsers(const FileUsers& users,
+                                                  const std::vector<ThreadId>& candidate_ids) {
+  std::set<ThreadId> user_ids;
+  std::vector<Descriptor> known_descriptors;
+  for (const ThreadId process_id : ConvertToProcessIds(users.process_ids)) {
+    const auto descriptors = FindDescriptors(process_id, users.file);
+    if (!descriptors) user_ids.insert(process_id);
+    for (const Descriptor descriptor : descriptors.value_or(std::vector<Descriptor>())) {
+      if (!HasHandle(descriptor, users.handle).value_or(true)) continue;
+      user_ids.insert(process_id);
+      known_descriptors.push_back(descriptor);
     }
-    return process_ids;
   }
+  if (!users.may_be_inherited) return {user_ids.begin(), user_ids.end()};
 
-  std::set<ThreadId> FindInheritors(const FileUsers& users) {
-    std::vector<Descriptor> excluded;
-    std::map<ThreadId, size_t> open_counts;
-    for (const ThreadId thread_id : users.other_opener_ids) {
-      for (const ThreadId process_id : ConvertToProcessIds({thread_id})) ++open_counts[process_id];
+  const bool has_known_user = !user_ids.empty();
+  const auto may_be_inherited = [&](Descriptor descriptor) {
+    if (const std::optional<bool> matches = HasHandle(descriptor, users.handle)) return *matches;
+    return !has_known_user ||
+           std::ranges::any_of(known_descriptors, std::bind_front(HaveSameDescription, descriptor));
+  };
+  for (const ThreadId process_id :
+       has_known_user || users.handle ? candidate_ids : ListProcesses()) {
+    if (user_ids.contains(process_id)) continue;
+    const auto descriptors = FindDescriptors(process_id, users.file);
+    if (descriptors && std::ranges::any_of(*descriptors, may_be_inherited)) {
+      user_ids.insert(process_id);
     }
-    for (const auto& [process_id, open_count] : open_counts) {
-      const auto descriptors = FindDescriptors(process_id, users.file);
-      if (descriptors && CountDescriptions(*descriptors) <= open_count) {
-        excluded.insert(excluded.end(), descriptors->begin(), descriptors->end());
-      }
-    }
-    const auto is_inherited = [&excluded](Descriptor descriptor) {
-      return std::ranges::none_of(excluded, std::bind_front(HaveSameDescription, descriptor));
-    };
-    std::set<ThreadId> process_ids;
-    for (const ThreadId process_id : ListProcesses()) {
-      const auto descriptors = FindDescriptors(process_id, users.file);
-      if (descriptors && std::ranges::any_of(*descriptors, is_inherited)) {
-        process_ids.insert(process_id);
-      }
-    }
-    return process_ids;
   }
-
- private:
-  std::map<ThreadId, std::optional<OpenFiles>> files_by_process_;
-};
-
-}  // namespace
-
-std::vector<FileUsers> UpdateFileUsers(std::vector<FileUsers> all_users) {
-  DescriptorScan scan;
-  for (FileUsers& users : all_users) {
-    std::set<ThreadId> process_ids = scan.SelectRemainingUsers(users);
-    if (process_ids.empty() && users.may_be_inherited) process_ids = scan.FindInheritors(users);
-    users.process_ids.assign(process_ids.begin(), process_ids.end());
-  }
-  return all_users;
+  return {user_ids.begin(), user_ids.end()};
 }
 
 std::set<FuseNodeId> ListWorkingDirectories(uint64_t device) {

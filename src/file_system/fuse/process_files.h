@@ -2,10 +2,12 @@
 // stalled in a FLUSH, so they must not run on the event loop.
 #pragma once
 
+#include <map>
 #include <set>
 #include <vector>
 
 #include "fuse/policy/kernel_types.h"
+#include "real_runtime/posix.h"
 
 namespace wutong::fuse {
 
@@ -18,18 +20,38 @@ struct FileIdentity {
 struct FileUsers {
   FileIdentity file;
   std::vector<ThreadId> process_ids;
-  // If none of `process_ids` has the file open, any process that has it open replaces them.
+  // Whether other processes count if they have the same open file description.
   bool may_be_inherited = false;
-  // One per other open of the file. A process's descriptions do not count as inherited unless it
-  // has more than it has opened.
-  std::vector<ThreadId> other_opener_ids;
-  // Has an open file description that does not count, and is a user only if it has a second one.
-  std::optional<ThreadId> reopener_id;
+  // The `fh` of that description. Unset if its mount has ended.
+  std::optional<uint64_t> handle;
 };
 
-// Removes the processes that are known to have no descriptor of their file, and replaces the id of
-// a thread with that of its process.
-std::vector<FileUsers> UpdateFileUsers(std::vector<FileUsers> all_users);
+// Reads the descriptors of each process once. Use and destroy it on one thread of the mount's
+// WorkerPool. Destruction closes duplicates of descriptors, which waits for writes to their files.
+class DescriptorScan {
+ public:
+  // Returns the processes among `users.process_ids` and `candidate_ids` that may have the open file
+  // description. Without `users.handle`, it returns none only if no process at all may have it.
+  std::vector<ThreadId> SelectUsers(const FileUsers& users,
+                                    const std::vector<ThreadId>& candidate_ids);
+
+ private:
+  struct Descriptor {
+    ThreadId process_id;
+    uint32_t number = 0;
+  };
+  using OpenFiles = std::map<FileIdentity, std::vector<Descriptor>>;
+
+  // Both return nullopt if this process may not inspect the descriptors of `process_id`.
+  static std::optional<OpenFiles> ListOpenFiles(ThreadId process_id);
+  std::optional<std::vector<Descriptor>> FindDescriptors(ThreadId process_id, FileIdentity file);
+  static bool HaveSameDescription(Descriptor first, Descriptor second);
+  // Returns nullopt without `handle`, or if this process may not duplicate `descriptor`.
+  std::optional<bool> HasHandle(Descriptor descriptor, std::optional<uint64_t> handle);
+
+  std::map<ThreadId, std::optional<OpenFiles>> files_by_process_;
+  std::vector<real_runtime::OwnedDescriptor> duplicates_;
+};
 
 // Returns the working directories of all processes that are on the FUSE mount with this st_dev.
 std::set<FuseNodeId> ListWorkingDirectories(uint64_t device);

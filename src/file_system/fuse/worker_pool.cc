@@ -77,7 +77,12 @@ bool WorkerPool::TryStop() {
 void WorkerPool::Stop() {
   TryStop();
   for (std::thread& thread : std::exchange(threads_, {})) thread.join();
+  CancelQueuedWork();
+}
+
+void WorkerPool::CancelQueuedWork() {
   for (Queue& queue : queues_) {
+    const std::scoped_lock lock(mutex_);
     std::ranges::move(std::exchange(queue.jobs, {}), std::back_inserter(completions_));
   }
   CollectCompletions();
@@ -100,13 +105,15 @@ void WorkerPool::RunThread(Queue& queue, std::atomic<pid_t>& thread_id) {
     queue.jobs.pop_front();
     ++queue.running_count;
     lock.unlock();
-    job->work();
+    std::move_only_function<void()> work = std::exchange(job->work, nullptr);
+    work();
     lock.lock();
-    --queue.running_count;
     completions_.push_back(std::move(job));
     lock.unlock();
     eventfd_write(completion_fd_.Get(), 1);
+    work = nullptr;
     lock.lock();
+    --queue.running_count;
   }
 }
 

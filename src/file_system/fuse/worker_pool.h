@@ -28,9 +28,11 @@ class WorkerPool {
   template <typename T, typename Function>
   Task<T> RunFunction(WorkKind kind, T fallback, Function function) {
     const auto result = std::make_shared<T>(std::move(fallback));
-    co_await RunWork(kind, [result, function = std::move(function)] { *result = function(); });
+    co_await RunWork(kind,
+                     [result, function = std::move(function)]() mutable { *result = function(); });
     co_return std::move(*result);
   }
+  // If `work` runs, its thread destroys it after reporting the completion.
   Task<> RunWork(WorkKind kind, std::move_only_function<void()> work);
   // Whether running work may wait for a request.
   bool MayWaitForRequest();
@@ -41,6 +43,8 @@ class WorkerPool {
   void CollectCompletions();
   // Starts no more work. Returns false while some is still running.
   bool TryStop();
+  // Completes the work that has not started. Call it after TryStop.
+  void CancelQueuedWork();
   // Blocks until TryStop would return true, and completes all work.
   void Stop();
 

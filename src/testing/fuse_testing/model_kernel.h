@@ -49,6 +49,7 @@ class ModelKernel final : public Kernel {
     uint32_t uid = 0;
     ThreadState state;
     SystemCall system_call = SystemCall::kUnknown;
+    WriteSize write_size;
   };
   using InodePointer = std::shared_ptr<ModelInode>;
 
@@ -104,6 +105,9 @@ class ModelKernel final : public Kernel {
   }
   Task<SystemCall> ReadSystemCall(ThreadId thread_id) override;
   Task<WriteCall> ReadWriteCall(ThreadId /*thread_id*/) override { co_return WriteCall::kWrite; }
+  Task<WriteSize> ReadWriteSize(ThreadId thread_id) override {
+    co_return threads_[std::to_underlying(thread_id)].write_size;
+  }
   Task<std::optional<fs::Privileges>> ReadPrivileges(ThreadId /*thread_id*/) override {
     co_return fs::Privileges();
   }

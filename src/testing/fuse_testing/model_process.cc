@@ -343,6 +343,7 @@ Task<Result<>> ModelProcess::AppendBytes(Descriptor file, std::string data) {
                                 .offset = inode.attributes.size,
                                 .size = static_cast<uint32_t>(data.size()),
                                 .flags = file.flags | O_APPEND};
+  thread_.write_size = {data.size(), 1};
   CO_TRY(co_await SendRequest(FUSE_WRITE, inode, EncodeArguments(arguments), data));
   kernel_.AdvanceVersion(inode);
   inode.attributes.size = std::max<uint64_t>(inode.attributes.size, arguments.offset + data.size());

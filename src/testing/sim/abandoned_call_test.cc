@@ -35,11 +35,16 @@ bool KeepsOutputOfRerun(StartChange start_change) {
   EXPECT_FALSE(call->has_value());
   status.is_abandoned = true;
   farm.Call(0, &PathClient::WriteFile, "/frame", "second run");
+  const Tree tree = farm.ReadTree(0);
+  const fs::Timestamp change_time =
+      farm.Call(0, &PathClient::GetAttributes, "/frame").status.change_time;
 
   farm.SetIsolated(kIsolatedNode, false);
   const int error = GetErrno(farm.WaitForCall(call));
   EXPECT_EQ(error, IsRuleEnabled("abandoned_calls") ? EINTR : 0);
-  return farm.TryCall(1, &PathClient::ReadFile, "/frame").value_or("") == "second run";
+  return farm.TryCall(1, &PathClient::ReadFile, "/frame").value_or("") == "second run" &&
+         farm.ReadTree(1) == tree &&
+         farm.Call(1, &PathClient::GetAttributes, "/frame").status.change_time == change_time;
 }
 
 template <typename StartChange>
@@ -84,6 +89,27 @@ TEST(AbandonedCallTest, HolePunchHasNoEffect) {
   ExpectOutputOfRerunIsKept([](const CallArguments& call) {
     return call.file_system.Allocate(call.handle, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, 0, 4,
                                      false, call.status);
+  });
+}
+
+TEST(AbandonedCallTest, CreateMakeInodeAndLinkAddNoName) {
+  ExpectOutputOfRerunIsKept([](const CallArguments& call) {
+    return call.file_system.Create(fs::kRootInode, "new", {S_IFREG}, call.status);
+  });
+  ExpectOutputOfRerunIsKept([](const CallArguments& call) {
+    return call.file_system.MakeInode(fs::kRootInode, "new", {S_IFDIR}, call.status);
+  });
+  ExpectOutputOfRerunIsKept([](const CallArguments& call) {
+    return call.file_system.Link(call.inode, fs::kRootInode, "new", call.status);
+  });
+}
+
+TEST(AbandonedCallTest, AttributeChangesHaveNoEffect) {
+  ExpectOutputOfRerunIsKept([](const CallArguments& call) {
+    return call.file_system.SetAttributes(call.inode, {.mode = 0}, call.status);
+  });
+  ExpectOutputOfRerunIsKept([](const CallArguments& call) {
+    return call.file_system.SetExtendedAttribute(call.inode, "user.run", "first", 0, call.status);
   });
 }
 
