@@ -1,5 +1,6 @@
 // Exit reports, probation and paused machines. The times are simulated.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "sim/fault_test_fixture.h"
 #include "sim/history_checker.h"
@@ -165,6 +166,17 @@ TEST(PausedMachineTest, ReadsNoStaleContentsAfterItsClockStoodStill) {
     farm.ThawMachine(3);
     return farm.Call(3, &PathClient::ReadFile, "/frame") == "new";
   });
+}
+
+// An expected failure: see "Paused virtual machines" in docs/failover.md.
+TEST(PausedMachineTest, ReadsNoStaleContentsAfterUndetectedPause) {
+  FaultTestFarm farm({.node_count = 4});
+  farm.Call(3, &PathClient::WriteFile, "/frame", "old");
+  farm.FreezeMachine(3);
+  farm.Call(0, &PathClient::WriteFile, "/frame", "new");
+  farm.ThawMachine(3, /*is_detected=*/false);
+  const std::string contents = farm.Call(3, &PathClient::ReadFile, "/frame");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(contents, "new"), "old");
 }
 
 }  // namespace

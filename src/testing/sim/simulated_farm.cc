@@ -95,8 +95,10 @@ void SimulatedFarm::FreezeMachine(size_t index) {
   GetSimulator().GetNetwork().SetIsolated(GetMachine(index).GetNetwork(), true);
 }
 
-void SimulatedFarm::ThawMachine(size_t index) {
-  hosts_.at(index)->paused_time += GetSimulator().GetTime() - hosts_[index]->freeze_time;
+void SimulatedFarm::ThawMachine(size_t index, bool is_detected) {
+  if (is_detected) {
+    hosts_.at(index)->paused_time += GetSimulator().GetTime() - hosts_[index]->freeze_time;
+  }
   GetSimulator().GetNetwork().SetIsolated(GetMachine(index).GetNetwork(), false);
   GetMachine(index).SetClockDrift(0);
   GetMachine(index).Resume();

@@ -43,7 +43,8 @@ class SimulatedFarm : public cluster::ClusterSimulation {
   void CrashNode(size_t index, Duration report_delay = 0s);
   // Like a hypervisor's pause: the machine's clock stops too, and its packets are dropped.
   void FreezeMachine(size_t index);
-  void ThawMachine(size_t index);
+  // `is_detected`: the node has a clock that has counted the pause.
+  void ThawMachine(size_t index, bool is_detected = true);
   // Returns the path of the new disk, which is its index on the machine. The next process opens it.
   std::string AddDisk(size_t index, std::optional<uint64_t> size = {});
   // These are for the first disk. For RestoreDisk, the node must not be running.

@@ -1,0 +1,108 @@
+#include "fuse/policy/kernel_inode.h"
+
+#include <gtest/gtest.h>
+#include <sys/stat.h>
+
+namespace wutong::fuse {
+namespace {
+
+constexpr ThreadId kReader{10};
+constexpr ThreadId kOtherThread{11};
+constexpr KernelInode::HandleMode kReadOnly{.is_readable = true};
+
+fs::Attributes MakeFileAttributes(uint64_t size) {
+  return {.inode = 2, .status = {.mode = S_IFREG | 0644, .link_count = 1, .size = size}};
+}
+
+CallPointer MakeCall(ThreadId thread_id, Call::State state = Call::State::kApplied) {
+  return std::make_shared<Call>(Call{thread_id, state});
+}
+
+// A file of 10 bytes, whose page kReader has read.
+class KernelInodeTest : public testing::Test {
+ protected:
+  KernelInodeTest() {
+    inode_.RecordReply(MakeFileAttributes(10), ReplyKind::kLookup, MakeCall(kReader), false);
+    inode_.AddHandle(kReadOnly, /*data_version=*/1, MakeCall(kReader));
+    inode_.RecordCachedPages();
+    inode_.RecordReader(kReader);
+  }
+  bool MayShowSize(uint64_t size) const {
+    return inode_.IsCurrent(MakeFileAttributes(size), ReplyKind::kGetAttributes, Call());
+  }
+  void DropPages() {
+    inode_.BeginPageDrop(/*includes_all_pages=*/true);
+    inode_.EndPageDrop(/*includes_all_pages=*/true);
+  }
+
+  KernelInode inode_{FuseNodeId{2}, /*exists_in_kernel=*/false};
+};
+
+TEST_F(KernelInodeTest, ShowsNewSizeOfOpenFileOnlyAfterSynchronization) {
+  EXPECT_TRUE(MayShowSize(10));
+  EXPECT_FALSE(MayShowSize(5));
+  EXPECT_FALSE(MayShowSize(20));
+  inode_.BeginSynchronization(MakeFileAttributes(20));
+  EXPECT_FALSE(MayShowSize(20));
+  inode_.EndSynchronization(kOtherThread);
+  EXPECT_TRUE(MayShowSize(20));
+}
+
+TEST_F(KernelInodeTest, ShowsNoSizeWhilePagesAreBeingDropped) {
+  inode_.BeginPageDrop(/*includes_all_pages=*/true);
+  EXPECT_FALSE(MayShowSize(10));
+  inode_.EndPageDrop(/*includes_all_pages=*/true);
+  EXPECT_TRUE(MayShowSize(10));
+}
+
+TEST_F(KernelInodeTest, LargerSizeWaitsForReaderOfDroppedPadding) {
+  DropPages();
+  inode_.BeginSynchronization(MakeFileAttributes(10));
+  EXPECT_TRUE(inode_.TakeReaders().empty());
+  inode_.EndSynchronization(kOtherThread);
+  inode_.BeginSynchronization(MakeFileAttributes(20));
+  EXPECT_EQ(inode_.TakeReaders(), std::vector{kReader});
+}
+
+TEST_F(KernelInodeTest, SizeWaitsForWriterThatHasNotRaisedIt) {
+  const CallPointer write = MakeCall(kOtherThread, Call::State::kAnswered);
+  inode_.RecordCall(write, KernelInode::Effect::kChangesSize);
+  inode_.RecordGrowth(20);
+  EXPECT_FALSE(MayShowSize(20));
+  write->state = Call::State::kApplied;
+  EXPECT_TRUE(MayShowSize(20));
+}
+
+TEST_F(KernelInodeTest, LargerSizeWaitsForThreadThatMayRestoreEarlierSize) {
+  const CallPointer change = MakeCall(kOtherThread, Call::State::kAnswered);
+  inode_.RecordReply(MakeFileAttributes(10), ReplyKind::kChange, change, false);
+  inode_.BeginSynchronization(MakeFileAttributes(20));
+  EXPECT_EQ(inode_.ListCalls(KernelInode::Effect::kRestoresCopy), CallList{change});
+}
+
+TEST_F(KernelInodeTest, OnlyOpenBySameThreadConfirmsSizeOfLookup) {
+  for (uint64_t size = 20; const ThreadId opener : {kOtherThread, kReader}) {
+    inode_.RemoveHandle(kReadOnly);
+    inode_.RecordReply(MakeFileAttributes(++size), ReplyKind::kLookup, MakeCall(kReader), false);
+    inode_.AddHandle(kReadOnly, /*data_version=*/size, MakeCall(opener));
+    EXPECT_EQ(MayShowSize(size), opener == kReader);
+  }
+}
+
+TEST_F(KernelInodeTest, OpenKeepsOnlyPagesOfItsDataVersion) {
+  for (const uint64_t data_version : {1, 2}) {
+    inode_.RemoveHandle(kReadOnly);
+    EXPECT_EQ(inode_.AddHandle(kReadOnly, data_version, MakeCall(kReader)), data_version == 1);
+  }
+}
+
+TEST_F(KernelInodeTest, AcceptsNoZerosThatNewSizeMayHaveStoredInWrite) {
+  inode_.BeginSynchronization(MakeFileAttributes(2));
+  inode_.EndSynchronization(kOtherThread);
+  const std::string_view data("ab\0\0", 4);
+  EXPECT_EQ(inode_.CountIntactBytes(kReader, 0, data), 2);
+  EXPECT_EQ(inode_.CountIntactBytes(kReader, 2, data.substr(2)), 2);
+}
+
+}  // namespace
+}  // namespace wutong::fuse
