@@ -26,7 +26,8 @@ def make_node(node_id, has_racks):
             "is_controller": node_id in (0, 200, 400), "is_draining": node_id == 130,
             "has_disk": True, "disks": [usage], **usage,
             "replica_count": 32, "incomplete_replica_count": 2 * is_resyncing,
-            "resync": {"remaining_bytes": is_resyncing * TIB // 16}}
+            "resync": {"replica_count": 2 * is_resyncing,
+                       "remaining_bytes": is_resyncing * TIB // 16}}
 
 
 def make_activity(nodes):
@@ -52,10 +53,11 @@ def make_activity(nodes):
 
 def make_overview(has_racks):
     nodes = [make_node(node_id, has_racks) for node_id in range(NODE_COUNT)]
+    used_bytes = sum(node["used_bytes"] for node in nodes) // 2
     status = {
         "health": "degraded", "replica_count": 2, "capacity_bytes": NODE_COUNT * TIB,
-        "used_bytes": sum(node["used_bytes"] for node in nodes) // 2, "group_count": 9600,
-        "degraded_group_count": 128, "unavailable_groups": [], "nodes": nodes,
+        "used_bytes": used_bytes, "available_bytes": NODE_COUNT * TIB * 95 // 100 - used_bytes,
+        "group_count": 9600, "degraded_group_count": 128, "unavailable_groups": [], "nodes": nodes,
         "resync": {"copied_bytes": 3 * TIB // 2, "remaining_bytes": TIB, "replica_count": 34,
                    "bytes_per_second": 1 << 31, "remaining_seconds": 512},
         "warnings": [{"code": "NODE_DOWN", "severity": "warning",

@@ -2,6 +2,9 @@
 
 import json
 import os
+import shutil
+
+import pytest
 
 from local_cluster import run_wutong, wait_until
 
@@ -33,3 +36,27 @@ def test_no_false_figure_while_active_controller_is_replaced(create_cluster):
     assert space["files"]["used_bytes"] >= STORED_BYTES and space["raw"]["used_bytes"] is None
     for command in (["df"], ["node", "list"]):
         assert "unknown" in run_wutong(*command, cluster.mounts[5]).stdout
+
+
+def test_substitutes_of_stopped_node_do_not_count_as_resync(create_cluster):
+    cluster = create_cluster(4)
+    cluster.kill_nodes(3)
+
+    def has_only_idle_substitutes():
+        status = cluster.get_status(0)
+        return (any(node["incomplete_replica_count"] for node in status["nodes"])
+                and not any(item["resync"]["replica_count"] for item in [status, *status["nodes"]]))
+
+    wait_until(has_only_idle_substitutes)
+    assert "\nresync " not in run_wutong("status", cluster.mounts[0]).stdout
+
+
+def test_available_bytes_agree_with_statfs(create_cluster):
+    cluster = create_cluster(3, disk_size="160M")
+    mount = cluster.mounts[0]
+
+    def is_within_one_percent():
+        files = json.loads(run_wutong("df", mount, "--json").stdout)["files"]
+        return files["available_bytes"] == pytest.approx(shutil.disk_usage(mount).free, rel=0.01)
+
+    wait_until(is_within_one_percent)

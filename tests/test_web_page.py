@@ -5,6 +5,7 @@ import json
 import os
 import shutil
 import threading
+from pathlib import Path
 
 import pytest
 from selenium import webdriver
@@ -155,3 +156,76 @@ def test_page_fits_a_phone(browser):
         page_width = browser.execute_script("return document.documentElement.scrollWidth")
     browser.execute_cdp_cmd("Emulation.clearDeviceMetricsOverride", {})
     assert page_width <= 390
+
+
+def edit_overviews(monkeypatch, edit_overview):
+    make_overview = synthetic_overview.make_overview
+
+    def make_edited_overview(has_racks):
+        overview = make_overview(has_racks)
+        edit_overview(overview)
+        return overview
+
+    monkeypatch.setattr(synthetic_overview, "make_overview", make_edited_overview)
+
+
+@pytest.mark.parametrize("row_index", [1, 8])
+def test_selected_path_survives_reordering_of_rows(browser, monkeypatch, row_index):
+    with open_synthetic_page(browser):
+        paths = get_texts(browser, ".path")
+        browser.execute_script("getSelection().selectAllChildren(arguments[0])",
+                               browser.find_elements("css selector", ".path span")[row_index])
+        edit_overviews(monkeypatch, lambda overview: overview["activity"]["directories"].reverse())
+        wait_until(lambda: get_texts(browser, ".path") == paths[::-1])
+        assert browser.execute_script("return getSelection().toString()") == paths[row_index]
+
+
+def test_right_to_left_names_keep_their_direction_and_order(browser, monkeypatch):
+    path = "/\u05d0\u05d1/\u05d2\u05d3"
+    edit_overviews(monkeypatch,
+                   lambda overview: overview["activity"]["directories"][0].update(path=path))
+    with open_synthetic_page(browser):
+        positions = browser.execute_script("""
+            const walker = document.createTreeWalker(document.querySelector(".path"),
+                                                     NodeFilter.SHOW_TEXT);
+            const [range, positions] = [new Range(), []];
+            while (walker.nextNode()) {
+              for (let index = 0; index < walker.currentNode.length; ++index) {
+                range.setStart(walker.currentNode, index);
+                range.setEnd(walker.currentNode, index + 1);
+                positions.push(range.getBoundingClientRect().left);
+              }
+            }
+            return positions;""")
+    drawn_text = "".join(character for _, character in sorted(zip(positions, path)))
+    assert drawn_text == "/\u05d1\u05d0/\u05d3\u05d2"
+
+
+def test_removed_node_has_no_detail_line(browser, monkeypatch):
+    with open_synthetic_page(browser):
+        browser.find_element("id", "filter").send_keys("render599")
+        assert "render599" in get_texts(browser, "#node-detail")[0]
+        edit_overviews(monkeypatch, lambda overview: overview["status"]["nodes"].pop())
+        wait_until(lambda: len(get_texts(browser, "#map .node")) == 599)
+        assert "render599" not in get_texts(browser, "#node-detail")[0]
+
+
+def test_long_path_is_cut_between_characters(cluster, browser):
+    name = "梧" * 80
+    directory = cluster.mounts[0] / name / name / name / "xyzw"
+    directory.mkdir(parents=True)
+    with keep_creating_files(directory, interval=0.005):
+        browser.get(run_wutong("web", cluster.mounts[0]).stdout.strip())
+        wait_until(lambda: f".../{name}/{name}/xyzw" in get_texts(browser, ".path"))
+
+
+def test_unknown_ancestor_is_shown_by_its_st_ino(cluster, browser):
+    directory = cluster.mounts[0] / "parent" / "child"
+    directory.mkdir(parents=True)
+    expected_paths = {f"<inode {directory.parent.stat().st_ino}>/child", "/renamed/child"}
+    descriptor = os.open(directory, os.O_RDONLY)
+    with keep_creating_files(Path(f"/proc/self/fd/{descriptor}"), interval=0.005):
+        (cluster.mounts[1] / "parent").rename(cluster.mounts[1] / "renamed")
+        browser.get(run_wutong("web", cluster.mounts[0]).stdout.strip())
+        wait_until(lambda: expected_paths & set(get_texts(browser, ".path")))
+    os.close(descriptor)

@@ -48,6 +48,7 @@ struct DiskSummary {
   uint32_t replica_count = 0;
   uint32_t incomplete_replica_count = 0;
   uint32_t damaged_replica_count = 0;
+  uint32_t idle_substitute_count = 0;  // Incomplete replicas that only take new writes.
 };
 
 struct NodeStatus {

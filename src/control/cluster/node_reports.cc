@@ -126,6 +126,8 @@ ClusterStatus NodeReports::MakeStatus(const ClusterMap& map, const PlacementInpu
     for (const Replica& replica : map.groups[id].write_set) {
       ++disks[replica.disk].replica_count;
       disks[replica.disk].incomplete_replica_count += !replica.is_complete;
+      disks[replica.disk].idle_substitute_count +=
+          replica.role == ReplicaRole::kSubstitute && !replica.NeedsRecentWrites();
     }
   }
   std::map<NodeId, NodeStatus> nodes;

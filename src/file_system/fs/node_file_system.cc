@@ -18,6 +18,7 @@
 #include "fs/names/lookup.h"
 #include "fs/names/removal.h"
 #include "fs/names/rename.h"
+#include "fs/path_description.h"
 #include "fs/session_runner.h"
 #include "runtime/combinators.h"
 
@@ -71,7 +72,8 @@ class SharedDiskFileSystem final : public NodeFileSystem {
 
   std::string DescribePath(InodeNumber inode) const override {
     const Session* session = runner_.GetSession();
-    return session == nullptr ? fmt::format("<inode {}>", inode) : session->DescribePath(inode);
+    return ConvertToDisplayPath(session == nullptr ? fmt::format("<inode {}>", inode)
+                                                   : session->DescribePath(inode));
   }
 
   Task<Result<std::string>> FindDirectoryPath(InodeNumber directory) override {

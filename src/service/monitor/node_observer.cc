@@ -105,7 +105,8 @@ Task<Result<ActivityReport>> NodeObserver::TakeReport() {
   for (const auto [inode, count] : statistics_->directories.TakeTopItems(kReportedDirectoryCount)) {
     std::string path = node_.GetFileSystem().DescribePath(inode);
     if (path.size() > kMaxReportedPathLength) {
-      path.replace(0, path.size() - kMaxReportedPathLength, "...");
+      // A name has at most 255 bytes, so a separator follows, and no character is split.
+      path.replace(0, path.find('/', path.size() - kMaxReportedPathLength), "...");
     }
     report.directories.push_back({inode, std::move(path), count});
   }

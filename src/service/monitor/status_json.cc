@@ -1,5 +1,7 @@
 #include "monitor/status_json.h"
 
+#include "fs/space/fill_limits.h"
+
 namespace wutong::monitor {
 namespace {
 
@@ -50,6 +52,7 @@ Json ConvertNode(const cluster::NodeStatus& node) {
                          : std::nullopt;
     sum.replica_count += disk.replica_count;
     sum.incomplete_replica_count += disk.incomplete_replica_count;
+    sum.idle_substitute_count += disk.idle_substitute_count;
   }
   return {{"id", node.id},
           {"name", node.record.name},
@@ -67,7 +70,21 @@ Json ConvertNode(const cluster::NodeStatus& node) {
           {"replica_count", sum.replica_count},
           {"incomplete_replica_count", sum.incomplete_replica_count},
           {"disks", std::move(disks)},
-          {"resync", ConvertResync(node.resync, sum.incomplete_replica_count)}};
+          {"resync",
+           ConvertResync(node.resync, sum.incomplete_replica_count - sum.idle_substitute_count)}};
+}
+
+// As statfs does, omits the share of the capacity that files cannot use.
+uint64_t ComputeAvailableBytes(const cluster::ClusterStatus& status) {
+  uint64_t raw_bytes = 0;
+  size_t disk_count = 0;
+  for (const cluster::NodeStatus& node : status.nodes) {
+    for (const cluster::DiskSummary& disk : node.disks) raw_bytes += disk.record.capacity_bytes;
+    disk_count += node.disks.size();
+  }
+  const fs::FillLimits limits = fs::ComputeFillLimits(raw_bytes / std::max<size_t>(disk_count, 1));
+  const auto limit_bytes = static_cast<uint64_t>(status.space.capacity_bytes * limits.full);
+  return limit_bytes - std::min(limit_bytes, status.space.used_bytes);
 }
 
 }  // namespace
@@ -99,9 +116,9 @@ Json ConvertStatusToJson(const Result<cluster::ClusterStatus>& result,
   }
   Json nodes = Json::array();
   for (const cluster::NodeStatus& node : status.nodes) nodes.push_back(ConvertNode(node));
-  uint32_t incomplete_replica_count = 0;
+  uint32_t resync_replica_count = 0;
   for (const Json& node : nodes)
-    incomplete_replica_count += node.value("incomplete_replica_count", 0);
+    resync_replica_count += node.at("resync").value("replica_count", 0);
   std::sort(nodes.begin(), nodes.end(), [](const Json& left, const Json& right) {
     return strverscmp(left.at("name").get_ref<const std::string&>().c_str(),
                       right.at("name").get_ref<const std::string&>().c_str()) < 0;
@@ -114,13 +131,15 @@ Json ConvertStatusToJson(const Result<cluster::ClusterStatus>& result,
           {"replica_count", status.replica_count},
           {"capacity_bytes", status.space.capacity_bytes},
           {"used_bytes", status.has_all_group_sizes ? Json(status.space.used_bytes) : Json()},
+          {"available_bytes",
+           status.has_all_group_sizes ? Json(ComputeAvailableBytes(status)) : Json()},
           {"group_count", status.group_count},
           {"degraded_group_count", status.degraded_group_count},
           {"moving_group_count", status.moving_group_count},
           {"missing_bytes", status.missing_bytes},
           {"unavailable_groups", status.unavailable_groups},
           {"pending_recoveries", std::move(recoveries)},
-          {"resync", ConvertResync(status.resync, incomplete_replica_count)},
+          {"resync", ConvertResync(status.resync, resync_replica_count)},
           {"nodes", std::move(nodes)}};
 }
 

@@ -24,8 +24,8 @@ monitor::Json MakeUsage(uint64_t capacity_bytes, const monitor::Json& used_bytes
 
 double GetUtilization(const monitor::Json& usage) {
   if (usage.at("used_bytes").is_null()) return 0;
-  return usage.at("used_bytes").get<double>() /
-         std::max(1.0, usage.at("capacity_bytes").get<double>());
+  const double used_bytes = usage.at("used_bytes");
+  return used_bytes / std::max(1.0, used_bytes + usage.at("available_bytes").get<double>());
 }
 
 monitor::Json SummarizeSpace(const monitor::Json& status) {
@@ -44,8 +44,11 @@ monitor::Json SummarizeSpace(const monitor::Json& status) {
     }
   }
   std::ranges::sort(disks, std::greater(), GetUtilization);
+  monitor::Json files = MakeUsage(status.at("capacity_bytes"), status.at("used_bytes"));
+  // A node that has not been restarted since the upgrade from 0.2.0 does not report it.
+  if (status.contains("available_bytes")) files["available_bytes"] = status.at("available_bytes");
   return {{"replica_count", status.at("replica_count")},
-          {"files", MakeUsage(status.at("capacity_bytes"), status.at("used_bytes"))},
+          {"files", std::move(files)},
           {"raw", MakeUsage(capacity_bytes,
                             has_all_reports ? monitor::Json(used_bytes) : monitor::Json())},
           {"disks", std::move(disks)}};

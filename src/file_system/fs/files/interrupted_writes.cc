@@ -1,8 +1,8 @@
 #include "fs/files/interrupted_writes.h"
 
-#include <charconv>
 #include <climits>
 
+#include "fs/path_description.h"
 #include "fs/pending_work.h"
 #include "fs/permissions.h"
 #include "runtime/combinators.h"
@@ -58,13 +58,10 @@ Task<std::optional<std::string>> ResolvePath(Session& session, InodeNumber numbe
 // Replaces the writer's `path` by the current one. Failing that, resolves the "<inode N>" with
 // which Session::DescribePath may have started it, or replaces N with its st_ino.
 Task<> UpdatePath(Session& session, InodeNumber number, std::string& path, Locations& locations) {
-  constexpr std::string_view kPrefix = "<inode ";
   std::optional<std::string> resolved = co_await ResolvePath(session, number, "", locations);
-  if (!resolved && path.starts_with(kPrefix)) {
-    std::from_chars(path.data() + kPrefix.size(), path.data() + path.size(), number);
-    const std::string suffix = path.substr(path.find('>') + 1);
-    path = fmt::format("<inode {}>{}", GetDisplayNumber(number), suffix);
-    resolved = co_await ResolvePath(session, number, suffix, locations);
+  if (const std::optional<PartialPath> partial = ParsePartialPath(path); partial && !resolved) {
+    path = ConvertToDisplayPath(path);
+    resolved = co_await ResolvePath(session, partial->ancestor, partial->suffix, locations);
   }
   if (resolved) path = *std::move(resolved);
 }

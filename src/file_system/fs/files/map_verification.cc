@@ -1,6 +1,7 @@
 #include "fs/files/map_verification.h"
 
 #include "fs/files/file_map.h"
+#include "fs/path_description.h"
 
 namespace wutong::fs {
 namespace {
@@ -32,9 +33,10 @@ Task<Result<>> VerifyMapPages(Session& session, CachedInode& file) {
     }
   }
   if (mapped_bytes < file.inode.status.allocated_bytes) {
-    co_return MakeError(
-        ErrorCode::kCorrupt, "{:?} has lost a map page: mapped_bytes={} allocated_bytes={}",
-        session.DescribePath(file.number), mapped_bytes, file.inode.status.allocated_bytes);
+    co_return MakeError(ErrorCode::kCorrupt,
+                        "{:?} has lost a map page: mapped_bytes={} allocated_bytes={}",
+                        ConvertToDisplayPath(session.DescribePath(file.number)), mapped_bytes,
+                        file.inode.status.allocated_bytes);
   }
   file.has_verified_map = true;
   co_return {};

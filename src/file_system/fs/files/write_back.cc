@@ -5,6 +5,7 @@
 #include "fs/files/file_commit.h"
 #include "fs/files/peer_flush.h"
 #include "fs/files/redundancy.h"
+#include "fs/path_description.h"
 #include "runtime/combinators.h"
 
 namespace wutong::fs {
@@ -245,7 +246,7 @@ void WriteBack::ReleaseTruncatedData(OpenFile& file) {
 
 void WriteBack::FailFile(OpenFile& file, const Error& error) {
   Log(LogLevel::kError, "dropped the uncommitted writes to {:?}: {}",
-      session_.DescribePath(file.inode), DescribeError(error));
+      ConvertToDisplayPath(session_.DescribePath(file.inode)), DescribeError(error));
   ++session_.loop.GetMetrics().GetValue("fs_write_drops_total");
   file.buffer.DropUncommitted();
   file.unflushed_blocks.Clear();

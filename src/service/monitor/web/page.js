@@ -33,6 +33,7 @@ let selectedNodeId = null;
 let activitySamples = [];
 
 const getElement = id => document.getElementById(id);
+const NODE_DETAIL_PLACEHOLDER = getElement("node-detail").textContent;
 
 function createElement(tag, className, ...children) {
   const element = document.createElement(tag);
@@ -137,7 +138,7 @@ function renderSummaries(status) {
                   "Some disks have not reported");
   } else {
     renderSummary(
-      "capacity", `${formatBytes(status.capacity_bytes - status.used_bytes)} free`,
+      "capacity", `${formatBytes(status.available_bytes)} free`,
       [[utilization > NEARLY_FULL_UTILIZATION ? "warning" : "active", utilization]],
       `${formatBytes(status.used_bytes)} of ${formatBytes(status.capacity_bytes)} used; ` +
         `the fullest disk is at ${formatPercent(Math.max(0, ...diskUtilizations))}`);
@@ -173,7 +174,7 @@ function classifyNode(node, activity) {
   if (activity?.stalled_request_count > 0) return "stalled";
   if (getUtilization(node) > NEARLY_FULL_UTILIZATION) return "full";
   if (node.is_draining) return "draining";
-  return node.incomplete_replica_count > 0 ? "resyncing" : "up";
+  return node.resync.replica_count > 0 ? "resyncing" : "up";
 }
 
 function describeNode(node, activity) {
@@ -231,9 +232,8 @@ function renderMap() {
   const counts = {};
   const groups = groupNodes(nodes);
   const selectedNode = nodes.find(node => node.id === selectedNodeId);
-  if (selectedNode) {
-    updateText("node-detail", describeNode(selectedNode, activities.get(selectedNode.id)));
-  }
+  updateText("node-detail", selectedNode ? describeNode(selectedNode, activities.get(selectedNode.id))
+                                         : NODE_DETAIL_PLACEHOLDER);
 
   const createCell = node => {
     const activity = activities.get(node.id);
@@ -362,18 +362,35 @@ function renderCharts() {
               {formatValue: formatLatency, isLogarithmic: true});
 }
 
-// One line, which shows the end of a long path.
+// One line, which shows the end of a long path. Its names run from left to right, and the
+// characters of each name in the direction of their script.
 function createPathCell(path) {
-  const cell = createElement("div", "path", createElement("span", "", path));
+  const names = path.split("/").flatMap(name => ["/", createElement("bdi", "", name)]).slice(1);
+  const cell = createElement("div", "path", createElement("span", "", ...names));
   cell.title = path;
   return cell;
 }
 
+// Moving a row would drop its selected text, so rows are added or removed above it until it has
+// the index of its directory in `rows`.
+function alignSelectedRow(table, rows) {
+  const selectedRow = [...table.children].find(row => row.contains(getSelection().anchorNode));
+  const index = rows.findIndex(row => row.dataset.inode === selectedRow?.dataset.inode);
+  if (index < 0) return;
+  while (selectedRow.sectionRowIndex > index) table.firstChild.remove();
+  while (selectedRow.sectionRowIndex < index) table.prepend(createRow());
+}
+
 function renderTables(activity) {
   const directories = activity?.directories ?? [];
-  updateChildren(getElement("directories"), ...directories.map(directory => createRow(
-    createPathCell(directory.path ?? `inode ${directory.inode}`),
-    formatCount(directory.requests_per_second), directory.node_count)));
+  const rows = directories.map(directory => {
+    const row = createRow(createPathCell(directory.path ?? `inode ${directory.inode}`),
+                          formatCount(directory.requests_per_second), directory.node_count);
+    row.dataset.inode = directory.inode;
+    return row;
+  });
+  alignSelectedRow(getElement("directories"), rows);
+  updateChildren(getElement("directories"), ...rows);
   updateText("directory-note",
     !activity ? "No activity report has arrived."
     : directories.length === 0 ? "No directory is in use."
