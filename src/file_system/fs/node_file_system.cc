@@ -324,9 +324,13 @@ class SharedDiskFileSystem final : public NodeFileSystem {
     const CallStatus default_status;
     const bool& is_abandoned = (call == nullptr ? &default_status : call)->is_abandoned;
     Incarnation incarnation = 0;
-    const auto set_lock = [&](Session& session, Handle& handle) {
+    const auto set_lock = [&](Session& session, Handle& handle) -> Task<Result<>> {
       incarnation = session.membership.GetIncarnation();
-      return session.file_locks.SetLock(handle.file->inode, lock, interrupt, is_abandoned);
+      const InodeNumber inode = handle.file->inode;
+      const bool ends_exclusion = lock.range.type != file_lock::FileLockType::kExclusive &&
+                                  HasExclusiveFileLock(inode, lock.handle, lock.owner);
+      CO_TRY(co_await session.file_locks.SetLock(inode, lock, interrupt, is_abandoned));
+      co_return ends_exclusion && !handle.is_writable ? handle.ReportDroppedChanges() : Result<>();
     };
     const auto confirm_grant = [&](Session& session, Handle& handle) -> Task<Result<bool>> {
       if (session.membership.GetIncarnation() != incarnation) co_return false;

@@ -6,6 +6,8 @@
 namespace wutong::sim {
 namespace {
 
+using enum file_lock::FileLockType;
+
 constexpr size_t kWriter = 5;
 constexpr size_t kPeer = 6;
 
@@ -21,6 +23,11 @@ class DurabilityPointTest : public testing::Test {
   }
   int SyncPath(const std::string& path, size_t index = kWriter) {
     return SyncHandle(farm_.Call(index, &PathClient::Open, path, O_RDONLY), index);
+  }
+  int SetFlock(fs::HandleId handle, file_lock::FileLockType type) {
+    const file_lock::FileLock lock{{.type = type, .is_flock = true}, handle, handle};
+    return GetErrno(
+        farm_.RunTask(kWriter, farm_.GetFileSystem(kWriter).SetFileLock(lock, nullptr)));
   }
   // The peer's write fences the writer, and conflicts with its uncommitted changes.
   void DropChanges(const std::string& path) {
@@ -82,6 +89,69 @@ TEST_F(DurabilityPointTest, DroppedWritesFailEachCallUntilTheWriterCloses) {
   EXPECT_EQ(SyncHandle(reader), EIO);
   EXPECT_EQ(SyncHandle(reader), 0);
   farm_.Call(kWriter, &PathClient::Rename, "/file", "/frame", fs::RenameMode::kReplace);
+}
+
+TEST_F(DurabilityPointTest, DroppedWritesFailAnUnlockThroughAReadOnlyHandle) {
+  farm_.Call(kWriter, &PathClient::WriteFile, "/file", "old");
+  const fs::HandleId writer = WriteOpenFile("/file", "new");
+  const fs::HandleId reader = farm_.Call(kWriter, &PathClient::Open, "/file", O_RDONLY);
+  DropChanges("/file");
+
+  for (const file_lock::FileLockType weaker_type : {kShared, kUnlocked}) {
+    EXPECT_EQ(SetFlock(reader, kExclusive), 0);
+    EXPECT_EQ(SetFlock(reader, weaker_type), EIO);
+  }
+  EXPECT_FALSE(farm_.GetFileSystem(kWriter).HasFileLocks(GetInodeNumber("/file")));
+  // A shared lock guards no write.
+  EXPECT_EQ(SetFlock(reader, kShared), 0);
+  EXPECT_EQ(SetFlock(reader, kUnlocked), 0);
+  EXPECT_EQ(GetErrno(farm_.TryCall(kWriter, &PathClient::Close, writer)), EIO);
+  EXPECT_EQ(SetFlock(reader, kExclusive), 0);
+  EXPECT_EQ(SetFlock(reader, kUnlocked), 0);
+}
+
+TEST_F(DurabilityPointTest, DroppedWritesFailTheWritersCallsAndAnExchange) {
+  farm_.Call(kWriter, &PathClient::WriteFile, "/file", "old");
+  farm_.Call(kWriter, &PathClient::WriteFile, "/frame", "old");
+  const fs::HandleId writer = WriteOpenFile("/file", "new");
+  DropChanges("/file");
+
+  const fs::WriteRequest write{
+      .handle = writer, .data = Buffer::CopyFrom("x"), .is_synchronous = true};
+  EXPECT_EQ(GetErrno(farm_.RunTask(kWriter, farm_.GetFileSystem(kWriter).Write(write))), EIO);
+  EXPECT_EQ(SyncHandle(writer), EIO);
+  EXPECT_EQ(SetFlock(writer, kUnlocked), EIO);
+  EXPECT_EQ(GetErrno(farm_.TryCall(kWriter, &PathClient::Rename, "/frame", "/file",
+                                   fs::RenameMode::kExchange)),
+            EIO);
+}
+
+TEST_F(DurabilityPointTest, SynchronousAppendRestoresItsNameBesideAPeersRename) {
+  const ScopedRuleRemoval no_copy("substitute_copies_recent_writes");
+  // Its RequestAppendEnd does nothing, as in a mount while a request of the append is unanswered.
+  struct AppendingKernel final : fs::KernelCache {
+    void InvalidateInode(fs::InodeNumber /*inode*/) override {}
+    void InvalidateAbsences(fs::InodeNumber /*directory*/) override {}
+    void InvalidateName(fs::InodeNumber /*inode*/) override {}
+  } kernel;
+  fs::FileSystem& file_system = farm_.GetFileSystem(kWriter);
+  file_system.SetKernelCache(&kernel);
+  fs::WriteRequest write{.handle = WriteOpenFile("/file", "a"),
+                         .data = Buffer::CopyFrom("b"),
+                         .may_be_continued = true};
+  EXPECT_TRUE(farm_.RunTask(kWriter, file_system.Write(write)));
+  farm_.RunFor(10s);
+  KillReplica(fs::kRootInode);
+
+  const auto rename =
+      farm_.StartCall(kPeer, &PathClient::Rename, "/file", "/frame", fs::RenameMode::kReplace);
+  farm_.RunFor(100ms);
+  write.is_synchronous = true;
+  const auto append = farm_.StartTask(kWriter, file_system.Write(write));
+  farm_.RunFor(20s);
+  EXPECT_TRUE(rename->has_value() && **rename);
+  EXPECT_TRUE(append->has_value() && **append);
+  file_system.SetKernelCache(nullptr);
 }
 
 TEST_F(DurabilityPointTest, DroppedCreateFailsTheSyncOfItsDirectory) {
@@ -146,7 +216,17 @@ TEST(HomeWriteTest, BatchOfSmallBlocksMayExceedAJournalRecord) {
 }
 
 enum class LostBlock : uint8_t { kData, kMapPage, kInode, kInlineEntry, kBucket };
-enum class FlushCall : uint8_t { kClose, kRename, kSynchronousWrite, kPeerSync };
+enum class FlushCall : uint8_t {
+  kClose,
+  kRename,
+  kSynchronousWrite,
+  kPeerSync,
+  kSync,
+  kSyncAll,
+  kLink,
+  kExchange,
+  kUnlock
+};
 
 class LostReplicaTest : public DurabilityPointTest,
                         public testing::WithParamInterface<std::tuple<LostBlock, FlushCall>> {
@@ -187,6 +267,23 @@ TEST_P(LostReplicaTest, FlushLeavesTwoCopies) {
     case FlushCall::kPeerSync:
       EXPECT_EQ(SyncPath(path, kPeer), 0);
       break;
+    case FlushCall::kSync:
+      EXPECT_EQ(SyncPath(path), 0);
+      break;
+    case FlushCall::kSyncAll:
+      EXPECT_TRUE(farm_.RunTask(kWriter, farm_.GetFileSystem(kWriter).SyncAllFiles()));
+      break;
+    case FlushCall::kLink:
+      farm_.Call(kWriter, &PathClient::Link, path, "/link");
+      break;
+    case FlushCall::kExchange:
+      farm_.Call(kWriter, &PathClient::WriteFile, "/frame", "old");
+      farm_.Call(kWriter, &PathClient::Rename, path = "/frame", "/file", fs::RenameMode::kExchange);
+      break;
+    case FlushCall::kUnlock:
+      EXPECT_EQ(SetFlock(handle, kExclusive), 0);
+      EXPECT_EQ(SetFlock(handle, kUnlocked), 0);
+      break;
     case FlushCall::kRename:
       farm_.Call(kWriter, &PathClient::Rename, "/file", path = "/frame", fs::RenameMode::kReplace);
       break;
@@ -206,7 +303,9 @@ INSTANTIATE_TEST_SUITE_P(
     testing::Combine(testing::Values(LostBlock::kData, LostBlock::kMapPage, LostBlock::kInode,
                                      LostBlock::kInlineEntry, LostBlock::kBucket),
                      testing::Values(FlushCall::kClose, FlushCall::kRename,
-                                     FlushCall::kSynchronousWrite, FlushCall::kPeerSync)));
+                                     FlushCall::kSynchronousWrite, FlushCall::kPeerSync,
+                                     FlushCall::kSync, FlushCall::kSyncAll, FlushCall::kLink,
+                                     FlushCall::kExchange, FlushCall::kUnlock)));
 
 }  // namespace
 }  // namespace wutong::sim

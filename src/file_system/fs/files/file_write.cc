@@ -75,7 +75,12 @@ Task<Result<uint64_t>> WriteFile(Session& session, OpenFile& file, const WriteRe
   }
   SpaceReservation reservation = CO_TRY(co_await session.space.Reserve(request.data.size()));
   const bool has_room = write_back.HasRoom(file) || co_await write_back.WaitForRoom(file);
-  if (request.is_synchronous) CO_TRY(co_await RestoreNameRedundancy(session, file));
+  if (request.is_synchronous && file.unflushed_name) {
+    // This is the first request of its call. A peer that has the name's lock may wait for the
+    // file's.
+    session.locks.EndDeferral(file.inode);
+    CO_TRY(co_await RestoreNameRedundancy(session, file));
+  }
   const LockedInode locked = CO_TRY(co_await LockInode(session, {file.inode, lock::kModeX}));
   if (request.clears_set_id_bits && !request.data.empty()) {
     CO_TRY(co_await ClearSetIdBitsDurably(session, *locked.cached, call));
