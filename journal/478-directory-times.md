@@ -11,7 +11,7 @@ fenced node never logs its estimate.
 **Fix.** Both calls give up IX. If the sample has been idle for only 0.1 s, the other writers are asked too. A directory with unsettled changes is
 settled at the current time if a node has been fenced since its inode was written.
 
-**Still open.** `cp -a` lost the time of one copy in 1 of 26 later runs, under load. The cause of that race is unknown, so its script is an expected failure.
+A [second fix](670-explicit-directory-time.md) was needed for `cp -a`.
 
 **Cost.** One message per writer when such a directory is opened.
 

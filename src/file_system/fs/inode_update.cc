@@ -126,6 +126,7 @@ Task<Result<wal::Sequence>> CommitUpdate(Session& session, CachedInode& cached, 
     inode.status.modify_time = change.GetTime();
   }
   ApplyAttributeChanges(inode, changes);
+  if (changes.modify_time && inode.IsDirectory()) MarkExplicitTime(session, inode);
   inode.status.change_time = change.GetTime();
   change.PutInode(cached);
   if (const std::shared_ptr<OpenFile> file = session.open_files.FindFile(cached.number)) {

@@ -138,6 +138,8 @@ struct Inode {
 
   uint32_t naming_count = 0;     // See Attributes.
   Epoch reattachment_epoch = 0;  // When a repair last moved it to /lost+found.
+  // Of a directory: no entry has changed since a call set `modify_time`. The next change needs X.
+  bool has_explicit_time = false;
 
   bool IsDirectory() const;
   uint64_t GetStripeSize() const { return uint64_t{1} << bucket_bit_count; }

@@ -65,7 +65,11 @@ void InodeCache::MarkUsed(CachedInode& cached) {
   cached.unlink();
   recency_order_.push_back(cached);
   UpdateBucketRecency(cached);
-  if (inode_bytes_ > budget_bytes_ / 4 * 3) ReleaseExcessLocks();
+  const size_t max_bytes = budget_bytes_ / 4 * 3;
+  // Releases complete later, so twice the inode's size per call keeps pace with insertions.
+  if (inode_bytes_ > max_bytes) {
+    ReleaseExcessLocks(std::min(inode_bytes_ - max_bytes, 2 * cached.accounted_bytes));
+  }
 }
 
 void InodeCache::SetEncodedSize(CachedInode& cached, size_t encoded_size) {
@@ -86,10 +90,11 @@ void InodeCache::InsertPage(CachedInode& file, uint32_t index, MapPage page) {
   SetEncodedSize(file, file.encoded_size);
 }
 
-void InodeCache::ReleaseExcessLocks() {
-  // Releases complete later, so a few per call keep pace with insertions.
-  for (int i = 0; i < 2; ++i) {
+void InodeCache::ReleaseExcessLocks(size_t min_bytes) {
+  size_t released_bytes = 0;
+  for (size_t i = 0; i < 2 || (released_bytes < min_bytes && i < inodes_.size()); ++i) {
     CachedInode& oldest = recency_order_.front();
+    released_bytes += oldest.accounted_bytes;
     recency_order_.pop_front();
     recency_order_.push_back(oldest);
     locks_.Release(oldest.number, lock::kModeX);

@@ -123,7 +123,7 @@ class InodeCache {
   Task<> FreeErasedBuckets();
 
  private:
-  void ReleaseExcessLocks();
+  void ReleaseExcessLocks(size_t min_bytes);
   // Makes `directory` the most recently used of those with buckets, or removes it from them.
   void UpdateBucketRecency(CachedInode& directory);
 

@@ -112,7 +112,7 @@ Attributes MakeAttributes(Session& session, const LockedInode& locked) {
       status.link_count =
           2 + std::ranges::count(inode.inline_bucket.entries, S_IFDIR, &StoredEntry::type);
     }
-    if (!attributes.is_cacheable) {
+    if (!attributes.is_cacheable && !inode.has_explicit_time) {
       status.modify_time = status.change_time = EstimateDirectoryTime(session, *locked.cached);
       attributes.data_version = session.membership.GetVersionClock().IssueVersion();
     }

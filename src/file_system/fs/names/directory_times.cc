@@ -153,6 +153,12 @@ void ReleaseDirectoryTimes(Session& session, CachedInode& directory,
   }
 }
 
+void MarkExplicitTime(const Session& session, Inode& directory) {
+  // A node of a lower level would change entries under IX, and leave the flag set.
+  constexpr uint32_t kMinFeatureLevel = 2;
+  directory.has_explicit_time = session.membership.GetMap().feature_level >= kMinFeatureLevel;
+}
+
 void PreventTimeEstimates(Session& session, InodeNumber inode, const AttributeChanges& changes) {
   const std::shared_ptr<CachedInode> cached = session.inodes.Find(inode);
   if (!cached || !cached->inode.IsStriped()) return;

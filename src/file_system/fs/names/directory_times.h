@@ -32,6 +32,9 @@ Timestamp EstimateDirectoryTime(Session& session, CachedInode& directory);
 void ReleaseDirectoryTimes(Session& session, CachedInode& directory,
                            const lock::LockRelease& release);
 
+// Call under X, when setting the modification time. No node estimates it until an entry changes.
+void MarkExplicitTime(const Session& session, Inode& directory);
+
 // Call after a change of attributes. Gives up IX unless this node is changing entries, because
 // peers would replace an explicit time with their estimates.
 void PreventTimeEstimates(Session& session, InodeNumber inode, const AttributeChanges& changes);

@@ -17,6 +17,11 @@ lock::LockRights GetChildRights(const StoredEntry& entry) {
                                                            : lock::kModeX;
 }
 
+// Whether a change of an entry must write the inode, and so needs X.
+bool NeedsInodeWrite(const Inode& directory) {
+  return !directory.IsStriped() || directory.has_explicit_time;
+}
+
 }  // namespace
 
 NameLocks::NameLocks(Session& session, std::initializer_list<NameRequest> requests,
@@ -111,7 +116,8 @@ Task<Result<LockedInode>> NameLocks::LockParent(InodeNumber parent) {
                             lock::kModeX};
   if (const auto known = session_.inodes.Find(parent);
       known && (session_.locks.GetRights(parent) & lock::kIntentRead) != 0 &&
-      known->inode.IsDirectory() && !known->inode.IsStriped() && session_.options.uses_name_locks) {
+      known->inode.IsDirectory() && NeedsInodeWrite(known->inode) &&
+      session_.options.uses_name_locks) {
     request = inline_request;
   }
   for (;;) {
@@ -124,7 +130,7 @@ Task<Result<LockedInode>> NameLocks::LockParent(InodeNumber parent) {
     if (!locked.HasRights(lock::kWrite) && !cached.content_mutex.IsIdle()) {
       co_await cached.content_mutex.Acquire();
     }
-    if (locked.HasRights(lock::kWrite) || cached.inode.IsStriped()) co_return locked;
+    if (locked.HasRights(lock::kWrite) || !NeedsInodeWrite(cached.inode)) co_return locked;
     request = inline_request;
   }
 }
@@ -170,6 +176,9 @@ bool NameLocks::HasRequiredLocks() const {
     const Slot& slot = slots_[i];
     const Inode& parent = GetLocked(slot.request.parent).GetInode();
     if (parent.status.link_count == 0 || (parent.IsStriped() && !slot.bucket)) return false;
+    if (parent.has_explicit_time && !GetLocked(slot.request.parent).HasRights(lock::kWrite)) {
+      return false;
+    }
     if (!slot.request.locks_child) continue;
     const StoredEntry* entry = GetEntry(i);
     if ((entry == nullptr ? 0 : entry->inode) != slot.locked_child) return false;
@@ -205,6 +214,7 @@ void NameLocks::SetEntry(Change& change, size_t index, InodeNumber inode, uint32
   const LockedInode& parent = GetLocked(slot.request.parent);
   InodeStatus& status = parent.GetInode().status;
   status.modify_time = status.change_time = change.GetTime();
+  parent.GetInode().has_explicit_time = false;
   if (!slot.bucket) return change.PutInode(*parent.cached);
   change.PutBucket(*parent.cached, slot.bucket_number, bucket, parent.HasRights(lock::kWrite));
   if (!parent.HasRights(lock::kWrite)) return;
