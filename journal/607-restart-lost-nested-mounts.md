@@ -1,21 +1,29 @@
-# A restart lost nested mounts and read-only flags (not fixed)
+# A restart lost nested mounts and read-only flags
 
-**Found by.** Independent tests of the known issues, and of the package under systemd.
+**Found by.** Independent tests of the known issues, of the package under systemd, and of the first fix.
 
-**Symptom.** After a restart, writes to a nested mount's path went into the shared tree. A service with `ReadOnlyPaths` could write, and one with
-`ReadWritePaths` kept the dead mount.
+**Symptom.** After a restart, writes to a nested mount's path went into the shared tree. A service with `ReadOnlyPaths` could write, also after
+`wutong umount` and `wutong mount`. One with `ReadWritePaths` kept the dead mount.
 
 **Cause.** A new mount propagates with the node's flags and without children, and an unmount does not propagate to a copy that has children.
 
-**Attempt,** in commit 7880624. The node reads each namespace's flags and nested mounts from its mount table. It assembles that tree on the new mount in a private namespace, and
-attaches it in one step, so no caller sees a part of it.
+**Fix.** Before a mount is removed or replaced, each namespace's restricted copy is covered with a private clone. That dead clone stays on top whatever
+propagates, and is the only record of the restrictions. After mounting, the node finds the namespaces that have its new mount beneath such a clone.
+It assembles the same tree in a private namespace and attaches it in one step, so no caller sees a part of it.
 
-A nested mount of another file system gets a dead placeholder, and is still lost. No path leads to it through a dead mount. A bind mount in the runtime directory
+A nested mount of another file system gets a dead placeholder. No path leads to it through a dead mount. A bind mount in the runtime directory
 could keep it across an orderly stop, but would keep it busy if the node never returns, and `rm -r` of that directory would delete its files.
 
-**Why it is reverted.** An independent test showed that a node with a nested mount, if killed before it had joined, never exited: the thread that
-assembles the tree waited for the node's own reply, and kept `/dev/fuse` open. That thread needs its own descriptor table. A stop before the join also left
-a service's mount dead, and each restart added mounts to its namespace.
+**What failed.** Commit 7880624 was reverted for three faults:
 
-**Test.** `known_k29_restart_loses_nested_mount.py` and `package_restart_breaks_sandboxed_services.py` in `tests/reproductions` are expected to fail.
-`recovery_killed_node_with_nested_mount_never_exits.py` must keep passing.
+| Fault | Now |
+| --- | --- |
+| The assembling thread kept `/dev/fuse` open, so a node that was killed before its join never exited. | The thread has its own descriptor table. |
+| Namespaces were found by the previous mount's device, so a stop before the join lost them. | They are found by the new mount. |
+| Each restart added mounts to a service's namespace. | All but one dead mount are removed first. |
+
+**Not fixed.** Namespaces of other user namespaces are left alone, because any user controls where a path leads in them.
+
+**Test.** `tests/test_mount_views.py`, and the scripts `known_k29_restart_*`, `package_restart_*`, `recovery_remount_*`, `recovery_second_*` and `recovery_killed_node_*`.
+
+**Cost.** A mount with nested mounts stays dead until the node has joined. Each mount and unmount reads the mount table of every namespace.

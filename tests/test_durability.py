@@ -151,7 +151,7 @@ def durability_cluster():
 @pytest.mark.parametrize("name", REQUESTS)
 def test_request_survives_kill_of_its_node(durability_cluster, name):
     cluster = durability_cluster
-    if name in ("sync", "syncfs") and not is_syncfs_forwarded(cluster):
+    if name == "sync" and not is_syncfs_forwarded(cluster):
         pytest.skip("this kernel lacks FUSE_HAS_SYNCFS")
     index = STORAGE_NODE_COUNT + list(REQUESTS).index(name)
     path, peer_path = (cluster.mounts[node] / name / "file" for node in (index, 0))

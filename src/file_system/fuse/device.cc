@@ -62,6 +62,16 @@ Result<real_runtime::OwnedDescriptor> CloneDevice(int fd) {
   return clone;
 }
 
+real_runtime::OwnedDescriptor OpenByNodeId(int mount_fd, FuseNodeId node, int flags) {
+  constexpr int kFuseHandleType = 0x81;
+  const uint64_t id = std::to_underlying(node);
+  // A struct file_handle with the two halves of the node id, and the generation.
+  std::array<uint32_t, 5> handle = {3 * sizeof(uint32_t), kFuseHandleType,
+                                    static_cast<uint32_t>(id >> 32), static_cast<uint32_t>(id), 0};
+  return real_runtime::OwnedDescriptor(open_by_handle_at(
+      mount_fd, reinterpret_cast<file_handle*>(handle.data()), flags | O_CLOEXEC));
+}
+
 Device::Device(int fd) : fd_(fd), buffer_(Buffer::AllocateAligned(kBufferSize)) {}
 
 Result<> Device::NegotiateFeatures() {
@@ -95,7 +105,8 @@ Result<> Device::NegotiateFeatures() {
   features_ = {.supports_entry_expiry = (offered_flags & FUSE_HAS_EXPIRE_ONLY) != 0,
                .supports_direct_mappings =
                    (flags & kDirectIoAllowMmap) != 0 && IsRuleEnabled("direct_mappings"),
-               .reads_lookup_names_late = offer.minor < kStableNamesVersion};
+               .reads_lookup_names_late = offer.minor < kStableNamesVersion,
+               .sends_syncfs = (flags & kHasSyncfs) != 0};
   return {};
 }
 

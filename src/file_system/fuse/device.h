@@ -34,6 +34,8 @@ int WriteMessage(int fd, uint64_t unique, int32_t code, std::span<const iovec> s
 bool InvalidateInode(int fd, FuseNodeId node, int64_t offset = -1, int64_t size = 0);
 // Returns a non-blocking descriptor of the same connection, with its own requests in progress.
 Result<real_runtime::OwnedDescriptor> CloneDevice(int fd);
+// Needs CAP_DAC_READ_SEARCH. Fails with ESTALE in errno if the kernel does not have the inode.
+real_runtime::OwnedDescriptor OpenByNodeId(int mount_fd, FuseNodeId node, int flags);
 
 // Consumes the arguments of a request in order.
 class ArgumentReader {

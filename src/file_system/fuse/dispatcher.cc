@@ -132,6 +132,14 @@ Task<> RequestDispatcher::WriteBackMappings() {
   for (const std::shared_ptr<Event>& completion : completions) co_await completion->Wait();
 }
 
+std::vector<FuseNodeId> RequestDispatcher::ListMappedFiles() {
+  std::vector<FuseNodeId> nodes;
+  for (const InodePointer& record : context_.policy.inodes.ListRecords()) {
+    if (MayHaveMappedStores(context_, *record)) nodes.push_back(record->GetNode());
+  }
+  return nodes;
+}
+
 void RequestDispatcher::InvalidateInode(fs::InodeNumber inode) {
   context_.checksums.RecordLockRelease(inode);
   for (const FuseNodeId node : context_.policy.nodes.ListNodes(inode)) {
@@ -240,7 +248,10 @@ Task<Result<>> RequestDispatcher::RunHandler(Request& request) {
   }
   RequestAdmission admission(context_, holders_, request, written_handle);
   const std::optional<FuseNodeId> locked_node = invisible_calls_.BeginRequest(request);
+  const bool changes_handles = closed_handle || opcode == FUSE_OPEN || opcode == FUSE_CREATE;
+  handle_change_count_ += changes_handles;
   const Result<> result = co_await StartHandler(request);
+  handle_change_count_ -= changes_handles;
   if (locked_node) invisible_calls_.EndRequest(*locked_node, request.call);
   if (admission.IsCallerKilled() && request.is_linked()) AbortRequest(request);
   if (closed_handle) holders_.RemoveLostLocks(*closed_handle);  // Those of a fence meanwhile.

@@ -26,6 +26,10 @@ class RequestDispatcher final : public fs::KernelCache {
   void FailRequests();
   // Waits for WriteBackMappedStores of every file. If this is cancelled, those continue.
   Task<> WriteBackMappings();
+  // The files for which the kernel may have stores through a shared mapping.
+  std::vector<FuseNodeId> ListMappedFiles();
+  // Whether a file is open for writing, or one is being opened or released.
+  bool HasWriters() const { return handle_change_count_ > 0 || handles_.HasWriters(); }
   ExpiringSemaphore& GetWriteMemory() { return files_.GetWriteMemory(); }
   LockHolders& GetLockHolders() { return holders_; }
   WorkingDirectories& GetWorkingDirectories() { return working_directories_; }
@@ -77,6 +81,7 @@ class RequestDispatcher final : public fs::KernelCache {
   std::array<int64_t*, kOpcodeLimit> request_counts_{};
   int64_t& aborted_count_ = context_.loop.GetMetrics().GetValue("fuse_aborted_requests_total");
   std::optional<TimePoint> disconnect_time_;
+  int handle_change_count_ = 0;
   Condition request_suspended_;
   TaskScope tasks_;
 };

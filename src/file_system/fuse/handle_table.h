@@ -57,6 +57,9 @@ class HandleTable {
   }
   // Returns the opener and the last writer of each writable handle.
   std::vector<Writer> ListWriters() const;
+  bool HasWriters() const {
+    return std::ranges::any_of(files_, [](const auto& entry) { return entry.second.needs_flush; });
+  }
   // Keeps the handle open until the result is destroyed.
   FileCall BeginCall(fs::HandleId handle);
   // Without `kind`, the handle's WriterState decides.

@@ -14,6 +14,7 @@ struct KernelFeatures {
   bool supports_direct_mappings = false;  // A handle that bypasses the page cache can be mapped.
   // A LOOKUP that revalidates an entry has the name that the entry has when the request is read.
   bool reads_lookup_names_late = false;
+  bool sends_syncfs = false;
 };
 
 // The data of a write(2) or writev(2).

@@ -20,11 +20,6 @@ using enum WorkerPool::WorkKind;
 // CAP_DAC_READ_SEARCH. Unlike a path walk, this takes no lock that a waiting caller can hold.
 Result<real_runtime::OwnedDescriptor> OpenNode(const std::filesystem::path& mount_point,
                                                std::string_view mount_device, FuseNodeId node) {
-  constexpr int kFuseHandleType = 0x81;
-  const uint64_t id = std::to_underlying(node);
-  // A struct file_handle with the two halves of the node id, and the generation.
-  std::array<uint32_t, 5> handle = {3 * sizeof(uint32_t), kFuseHandleType,
-                                    static_cast<uint32_t>(id >> 32), static_cast<uint32_t>(id), 0};
   if (chdir(mount_point.c_str()) != 0) {
     return real_runtime::MakeErrnoError(ErrorCode::kIo, "cannot enter the mount point");
   }
@@ -33,8 +28,7 @@ Result<real_runtime::OwnedDescriptor> OpenNode(const std::filesystem::path& moun
   if (struct statx root{};
       statx(AT_FDCWD, "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, 0, &root) == 0 &&
       fmt::format("{}:{}", root.stx_dev_major, root.stx_dev_minor) == mount_device) {
-    file = real_runtime::OwnedDescriptor(open_by_handle_at(
-        AT_FDCWD, reinterpret_cast<file_handle*>(handle.data()), O_PATH | O_CLOEXEC));
+    file = OpenByNodeId(AT_FDCWD, node, O_PATH);
     if (!file->IsValid() && errno != ESTALE) {
       file = real_runtime::MakeErrnoError(ErrorCode::kIo, "open_by_handle_at failed");
     }

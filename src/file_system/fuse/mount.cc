@@ -9,6 +9,7 @@
 #include "fuse/linux_kernel.h"
 #include "fuse/mount_point.h"
 #include "fuse/mount_table.h"
+#include "fuse/sync_calls.h"
 #include "real_runtime/descriptor_watcher.h"
 #include "runtime/combinators.h"
 
@@ -42,6 +43,7 @@ struct Connection {
   std::unique_ptr<LockHolderFile> lock_holder_file;
   uint64_t device_number = 0;
   std::filesystem::path mount_point;
+  std::future<void> view_restoration;
 };
 
 class FuseMount final : public Mount {
@@ -51,6 +53,7 @@ class FuseMount final : public Mount {
         file_system_(file_system),
         connection_(std::move(connection)),
         dispatcher_(loop, file_system, *connection_.kernel, *connection_.statistics),
+        sync_calls_(loop, file_system, *connection_.kernel, dispatcher_, connection_.mount_point),
         readers_(loop) {
     dispatcher_.GetLockHolders().StartTracking(std::move(connection_.lock_holder_file),
                                                connection_.kernel->GetWorkers(),
@@ -59,7 +62,8 @@ class FuseMount final : public Mount {
         connection_.kernel->GetWorkers(), connection_.mount_point, connection_.device_number);
     file_system.SetKernelCache(&dispatcher_);
     readers_.Spawn(ReadRequests());
-    completion_reader_.Spawn(ReadCompletions());
+    completion_reader_.Spawn(ReadCompletions(connection_.kernel->GetWorkers()));
+    readers_.Spawn(ReadCompletions(sync_calls_.GetWorkers()));
   }
   ~FuseMount() override { Disconnect(); }
 
@@ -68,6 +72,7 @@ class FuseMount final : public Mount {
     is_mounted_ = false;
     file_system_.SetKernelCache(nullptr);
     readers_.Close();
+    sync_calls_.Disconnect();
     dispatcher_.FailRequests();
     connection_.kernel->Disconnect();
     connection_.descriptor = real_runtime::OwnedDescriptor();
@@ -75,6 +80,9 @@ class FuseMount final : public Mount {
 
   Task<> WriteBackMappings() override { return dispatcher_.WriteBackMappings(); }
   bool IsMounted() const override { return is_mounted_; }
+  bool IsRestoringViews() const override {
+    return connection_.view_restoration.wait_for(0s) != std::future_status::ready;
+  }
 
  private:
   Task<> ReadRequests() {
@@ -95,21 +103,21 @@ class FuseMount final : public Mount {
           Log(LogLevel::kWarning, "the FUSE connection ended: {}",
               std::strerror(message.error().posix_errno));
           is_mounted_ = false;
+          sync_calls_.Disconnect();
           dispatcher_.FailRequests();
           co_return;
         }
         message->read_time = read_time;
-        dispatcher_.DispatchMessage(*message);
+        sync_calls_.DispatchMessage(*std::move(message));
       }
     }
   }
 
-  Task<> ReadCompletions() {
-    real_runtime::DescriptorWatcher watcher(
-        loop_, connection_.kernel->GetWorkers().GetCompletionDescriptor());
+  Task<> ReadCompletions(WorkerPool& workers) {
+    real_runtime::DescriptorWatcher watcher(loop_, workers.GetCompletionDescriptor());
     while (true) {
       co_await watcher.WaitUntilReadable();
-      connection_.kernel->GetWorkers().CollectCompletions();
+      workers.CollectCompletions();
     }
   }
 
@@ -117,6 +125,7 @@ class FuseMount final : public Mount {
   fs::FileSystem& file_system_;
   Connection connection_;
   RequestDispatcher dispatcher_;
+  SyncCalls sync_calls_;
   bool is_mounted_ = true;
   TaskScope readers_;
   TaskScope completion_reader_{loop_};  // A blocked worker can complete after Disconnect.
@@ -129,18 +138,18 @@ Result<std::unique_ptr<Mount>> MountFileSystem(real_runtime::RealEventLoop& loop
                                                const MountOptions& options) {
   const std::filesystem::path path = ResolveMountPoint(options.mount_point);
   auto lock_holder_file = TRY(LockHolderFile::Open(options.lock_holder_path));
-  real_runtime::OwnedDescriptor descriptor =
-      TRY(AttachMount(path, options.source, options.allows_other_users));
+  NewMount mount = TRY(AttachMount(path, options.source, options.allows_other_users));
   // Not libfuse's loop: version 3.14 cannot negotiate the features that Device needs.
-  auto device = std::make_unique<Device>(descriptor.Get());
+  auto device = std::make_unique<Device>(mount.connection.Get());
   TRY(device->NegotiateFeatures());
-  const std::string mount_device = FindMountDevice(path).value_or("");
+  const std::string& mount_device = mount.device_number;
   RaiseReadAhead(mount_device);
   auto kernel = TRY(LinuxKernel::Create(*device, path, mount_device));
   return std::make_unique<FuseMount>(
       loop, file_system,
-      Connection{std::move(descriptor), std::move(device), std::move(kernel), options.statistics,
-                 std::move(lock_holder_file), ParseDeviceNumber(mount_device), path});
+      Connection{std::move(mount.connection), std::move(device), std::move(kernel),
+                 options.statistics, std::move(lock_holder_file), ParseDeviceNumber(mount_device),
+                 path, RestoreMountViews(path, mount)});
 }
 
 }  // namespace wutong::fuse

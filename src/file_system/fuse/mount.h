@@ -39,6 +39,8 @@ class Mount {
   virtual Task<> WriteBackMappings() = 0;
   // False after Disconnect or an external unmount.
   virtual bool IsMounted() const = 0;
+  // Whether some mount namespace may still see the dead mount; see fuse/view_restoration.h.
+  virtual bool IsRestoringViews() const = 0;
 };
 
 // Mounts `file_system`, which is served on `loop`, and registers itself as its KernelCache.

@@ -5,6 +5,7 @@
 #include <fuse3/fuse.h>
 #include <spawn.h>
 #include <sys/mount.h>
+#include <sys/stat.h>
 #include <sys/statfs.h>
 #include <sys/wait.h>
 #include <unistd.h>
@@ -19,6 +20,8 @@
 #include "base/log.h"
 #include "fuse/mount_exchange.h"
 #include "fuse/mount_table.h"
+#include "fuse/mount_views.h"
+#include "fuse/view_restoration.h"
 #include "host/files.h"
 
 namespace wutong::fuse {
@@ -89,13 +92,15 @@ Result<real_runtime::OwnedDescriptor> MountWithLibfuse(const std::filesystem::pa
 
 // Returns a mount of `device` that is not attached anywhere, with the options of MountWithLibfuse.
 Result<real_runtime::OwnedDescriptor> CreateDetachedMount(int device, const std::string& source,
-                                                          bool allows_other_users) {
+                                                          bool allows_other_users,
+                                                          const char* subtype = "wutong",
+                                                          mode_t root_type = S_IFDIR) {
   const real_runtime::OwnedDescriptor context(fsopen("fuse", FSOPEN_CLOEXEC));
   if (!context) return real_runtime::MakeErrnoError(ErrorCode::kIo, "fsopen failed");
   std::vector<std::pair<const char*, std::string>> options = {
       {"source", source},
-      {"subtype", "wutong"},
-      {"rootmode", "40000"},
+      {"subtype", subtype},
+      {"rootmode", fmt::format("{:o}", root_type)},
       {"fd", std::to_string(device)},
       {"user_id", std::to_string(getuid())},
       {"group_id", std::to_string(getgid())},
@@ -117,29 +122,55 @@ Result<real_runtime::OwnedDescriptor> CreateDetachedMount(int device, const std:
   return mount;
 }
 
-// libfuse cannot do this: it fails to stat a dead mount point.
-Result<real_runtime::OwnedDescriptor> ReplaceDeadMount(const std::filesystem::path& mount_point,
-                                                       const std::string& source,
-                                                       bool allows_other_users) {
+Result<real_runtime::OwnedDescriptor> OpenFuseDevice() {
+  real_runtime::OwnedDescriptor device(open("/dev/fuse", O_RDWR | O_CLOEXEC));
+  if (!device) return real_runtime::MakeErrnoError(ErrorCode::kIo, "cannot open /dev/fuse");
+  return device;
+}
+
+// The mount is dead, because its connection ends with `device`.
+Result<real_runtime::OwnedDescriptor> CreatePlaceholder(bool is_directory) {
+  const real_runtime::OwnedDescriptor device = TRY(OpenFuseDevice());
+  return CreateDetachedMount(device.Get(), "none", /*allows_other_users=*/true, "lost-mount",
+                             is_directory ? S_IFDIR : S_IFREG);
+}
+
+Result<> AttachOverDeadMount(const std::filesystem::path& mount_point, int mount) {
+  PreserveViews(mount_point);
   // Where the new mount goes on top, each start would leave one more. One dead mount must remain.
   while (CountStackedMounts(mount_point) > 1 && IsConnectionAborted(mount_point)) {
     TRY(DetachTopmostMount(mount_point));
   }
-  real_runtime::OwnedDescriptor device(open("/dev/fuse", O_RDWR | O_CLOEXEC));
-  if (!device) return real_runtime::MakeErrnoError(ErrorCode::kIo, "cannot open /dev/fuse");
-  const real_runtime::OwnedDescriptor mount =
-      TRY(CreateDetachedMount(device.Get(), source, allows_other_users));
   const auto attach = [&](unsigned flags) {
-    return move_mount(mount.Get(), "", AT_FDCWD, mount_point.c_str(),
-                      MOVE_MOUNT_F_EMPTY_PATH | flags) == 0;
+    return move_mount(mount, "", AT_FDCWD, mount_point.c_str(), MOVE_MOUNT_F_EMPTY_PATH | flags) ==
+           0;
   };
-  if (attach(kMoveMountBeneath)) {
-    TRY(DetachTopmostMount(mount_point));
-  } else if (!attach(0)) {  // Before Linux 6.5, the dead mount has to stay under the new one.
-    return real_runtime::MakeErrnoError(ErrorCode::kIo,
-                                        fmt::format("cannot mount {:?}", mount_point.native()));
+  if (attach(kMoveMountBeneath)) return DetachTopmostMount(mount_point);
+  if (attach(0)) return {};  // Before Linux 6.5, the dead mount has to stay under the new one.
+  return real_runtime::MakeErrnoError(ErrorCode::kIo,
+                                      fmt::format("cannot mount {:?}", mount_point.native()));
+}
+
+// libfuse cannot do this: it fails to stat a dead mount point.
+Result<NewMount> ReplaceDeadMount(const std::filesystem::path& mount_point,
+                                  const std::string& source, bool allows_other_users) {
+  NewMount result{TRY(OpenFuseDevice())};
+  real_runtime::OwnedDescriptor mount =
+      TRY(CreateDetachedMount(result.connection.Get(), source, allows_other_users));
+  const MountView view = GetMountView(ReadMountStacks(), mount_point);
+  mount_attr change{.attr_set = view.attributes};
+  struct statx root{};
+  if (mount_setattr(mount.Get(), "", AT_EMPTY_PATH, &change, sizeof(change)) != 0 ||
+      statx(mount.Get(), "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, 0, &root) != 0) {
+    return host::MakeSystemError("prepare the mount for", mount_point);
   }
-  return device;
+  result.device_number = fmt::format("{}:{}", root.stx_dev_major, root.stx_dev_minor);
+  if (view.nested_mounts.empty()) {
+    TRY(AttachOverDeadMount(mount_point, mount.Get()));
+  } else {
+    result.detached_mount = std::move(mount);
+  }
+  return result;
 }
 
 // fusermount3 mounts only on a directory that is writable and has no dead mount. So the mount point
@@ -172,26 +203,37 @@ Result<real_runtime::OwnedDescriptor> ReplaceDeadMountWithoutRoot(
 
 }  // namespace
 
-Result<real_runtime::OwnedDescriptor> AttachMount(const std::filesystem::path& mount_point,
-                                                  const std::string& source,
-                                                  bool allows_other_users) {
+Result<NewMount> AttachMount(const std::filesystem::path& mount_point, const std::string& source,
+                             bool allows_other_users) {
+  const auto add_device_number = [&](real_runtime::OwnedDescriptor connection) {
+    return NewMount{std::move(connection), FindMountDevice(mount_point).value_or("")};
+  };
   if (FindMountDevice(mount_point)) {
     if (!IsConnectionAborted(mount_point)) {
       return MakeError(ErrorCode::kConflict, "{:?} is already mounted by a running or paused node",
                        mount_point.native());
     }
     if (geteuid() == 0) return ReplaceDeadMount(mount_point, source, allows_other_users);
-    return ReplaceDeadMountWithoutRoot(mount_point, source, allows_other_users);
+    return add_device_number(
+        TRY(ReplaceDeadMountWithoutRoot(mount_point, source, allows_other_users)));
   }
   if (std::error_code error; !std::filesystem::is_directory(mount_point, error)) {
     return MakeError(ErrorCode::kInvalidArgument, "mount point {:?} is not a directory",
                      mount_point.native());
   }
-  return MountWithLibfuse(mount_point, source, allows_other_users);
+  return add_device_number(TRY(MountWithLibfuse(mount_point, source, allows_other_users)));
+}
+
+std::future<void> RestoreMountViews(const std::filesystem::path& mount_point,
+                                    const NewMount& mount) {
+  return StartRestoringViews({mount_point, mount.detached_mount.Get(),
+                              std::bind_front(AttachOverDeadMount, mount_point),
+                              CreatePlaceholder});
 }
 
 Result<> ForceUnmount(const std::string& mount_point) {
   const std::filesystem::path path = ResolveMountPoint(mount_point);
+  PreserveViews(path);
   while (FindMountDevice(path)) TRY(DetachTopmostMount(path));
   return {};
 }
@@ -217,7 +259,10 @@ Result<> AbortConnection(const std::string& mount_point) {
 
 Result<> RemoveDeadMount(const std::string& mount_point) {
   const std::filesystem::path path = ResolveMountPoint(mount_point);
-  while (FindMountDevice(path) && IsConnectionAborted(path)) TRY(DetachTopmostMount(path));
+  while (FindMountDevice(path) && IsConnectionAborted(path)) {
+    PreserveViews(path);
+    TRY(DetachTopmostMount(path));
+  }
   return {};
 }
 

@@ -4,6 +4,7 @@
 #pragma once
 
 #include <filesystem>
+#include <future>
 #include <string>
 
 #include "base/result.h"
@@ -11,12 +12,22 @@
 
 namespace wutong::fuse {
 
-// Mounts a new FUSE connection at the canonical path `mount_point`, and returns its descriptor.
+struct NewMount {
+  real_runtime::OwnedDescriptor connection;
+  std::string device_number;  // "MAJOR:MINOR".
+  // Valid if the dead mount has nested mounts, and so remains until RestoreMountViews replaces it.
+  real_runtime::OwnedDescriptor detached_mount{-1};
+};
+
+// Mounts a new FUSE connection at the canonical path `mount_point`.
 // `source` is the device name in the mount table. Replaces a dead mount atomically.
 // Without root privileges it uses fusermount3.
-Result<real_runtime::OwnedDescriptor> AttachMount(const std::filesystem::path& mount_point,
-                                                  const std::string& source,
-                                                  bool allows_other_users);
+Result<NewMount> AttachMount(const std::filesystem::path& mount_point, const std::string& source,
+                             bool allows_other_users);
+// Gives each mount namespace, in the background, the flags and nested mounts that it had on the
+// previous mount.
+std::future<void> RestoreMountViews(const std::filesystem::path& mount_point,
+                                    const NewMount& mount);
 
 // Detaches the dead Wutong mounts at `mount_point`. Succeeds if there is none.
 Result<> RemoveDeadMount(const std::string& mount_point);

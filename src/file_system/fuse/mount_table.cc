@@ -49,6 +49,7 @@ MountTree ParseMountTree(std::istream& mount_info) {
                      .type = separator[1],
                      .source = UnescapeMountField(separator[2]),
                      .is_read_only = fields[5].starts_with("ro"),
+                     .forbids_execution = fields[5].contains(",noexec"),
                      .allows_other_users = separator[3].contains(",allow_other"),
                      .row_index = rows.size()}});
   }
@@ -96,8 +97,8 @@ std::vector<std::string> ListMountDevices(std::istream& mount_info,
 
 }  // namespace
 
-MountStacks ReadMountStacks() {
-  std::ifstream mount_info("/proc/self/mountinfo");
+MountStacks ReadMountStacks(const std::filesystem::path& process_directory) {
+  std::ifstream mount_info(process_directory / "mountinfo");
   return ParseMountStacks(mount_info);
 }
 

@@ -16,6 +16,7 @@ struct HostMount {
   std::string type;
   std::string source;
   bool is_read_only = false;
+  bool forbids_execution = false;
   bool allows_other_users = false;
   size_t row_index = 0;  // A later mount has a higher one.
 
@@ -26,7 +27,7 @@ struct HostMount {
 using MountStacks = std::map<std::filesystem::path, std::vector<HostMount>>;
 
 // Omits the mounts to which no path leads, because another mount covers an ancestor.
-MountStacks ReadMountStacks();
+MountStacks ReadMountStacks(const std::filesystem::path& process_directory = "/proc/self");
 
 // Returns the "MAJOR:MINOR" device number of the topmost mount at the canonical path `mount_point`,
 // if its type is "fuse.wutong".

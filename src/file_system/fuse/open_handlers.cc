@@ -57,7 +57,7 @@ Task<Result<std::optional<OpenHandlers::PreparedOpen>>> OpenHandlers::CreateOrOp
                            .umask = arguments.umask,
                            .uid = request.header.uid,
                            .gid = request.header.gid,
-                           .is_exclusive = (arguments.flags & O_EXCL) != 0};
+                           .is_exclusive = (arguments.flags & (O_EXCL | O_DSYNC)) != 0};
   const Result<fs::OpenedFile> created = co_await RunWithPrivileges(context_, request, [&] {
     return context_.file_system.Create(request.inode, key.name, inode, &request.status);
   });

@@ -25,8 +25,10 @@ void KeepOnlyDescriptors(int first_fd, int second_fd) {
 
 }  // namespace
 
-WorkerPool::WorkerPool(int device_fd)
-    : device_fd_(device_fd), completion_fd_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)) {
+WorkerPool::WorkerPool(int device_fd, size_t max_threads_per_kind)
+    : device_fd_(device_fd),
+      max_threads_per_kind_(max_threads_per_kind),
+      completion_fd_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)) {
   CHECK(completion_fd_.IsValid());
 }
 
@@ -38,8 +40,9 @@ Task<> WorkerPool::RunWork(WorkKind kind, std::move_only_function<void()> work) 
     const std::scoped_lock lock(mutex_);
     if (is_stopping_) co_return;
     queue.jobs.push_back(job);
-    if (queue.thread_count < std::min(queue.running_count + queue.jobs.size(),
-                                      kind == WorkKind::kSizes ? SIZE_MAX : kMaxThreadsPerKind)) {
+    if (queue.thread_count <
+        std::min(queue.running_count + queue.jobs.size(),
+                 kind == WorkKind::kSizes ? SIZE_MAX : max_threads_per_kind_)) {
       ++queue.thread_count;
       threads_.emplace_back(&WorkerPool::RunThread, this, std::ref(queue),
                             std::ref(thread_ids_.emplace_back()));

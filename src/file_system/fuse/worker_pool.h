@@ -20,7 +20,7 @@ class WorkerPool {
   enum class WorkKind : uint8_t { kDescriptors, kEntries, kInodes, kSizes, kProcesses };
 
   // Of this process's descriptors, the threads keep only `device_fd` and the standard streams.
-  explicit WorkerPool(int device_fd);
+  explicit WorkerPool(int device_fd, size_t max_threads_per_kind = 8);
   WorkerPool(const WorkerPool&) = delete;
   ~WorkerPool() { Stop(); }
 
@@ -50,7 +50,6 @@ class WorkerPool {
 
  private:
   static constexpr size_t kKindCount = 5;
-  static constexpr size_t kMaxThreadsPerKind = 8;
 
   struct Job {
     std::move_only_function<void()> work;
@@ -66,6 +65,7 @@ class WorkerPool {
   void RunThread(Queue& queue, std::atomic<pid_t>& thread_id);
 
   const int device_fd_;
+  const size_t max_threads_per_kind_;
   const real_runtime::OwnedDescriptor completion_fd_;
   std::vector<std::thread> threads_;
   std::deque<std::atomic<pid_t>> thread_ids_;

@@ -17,7 +17,9 @@ Task<Result<monitor::Json>> Ping(AdminContext context, monitor::Json /*request*/
   co_return monitor::Json{
       {"name", context.node.GetOptions().name},
       {"has_joined", context.node.GetIncarnation() != nullptr},
-      {"is_ready", context.node.IsReady() && (!context.etcd || context.etcd->IsVoting())},
+      {"is_ready", context.node.IsReady() && !context.mount.IsRestoringViews() &&
+                       (!context.etcd || context.etcd->IsVoting())},
+      {"is_restoring_mounts", context.mount.IsRestoringViews()},
       {"controllers", context.node.GetControllers()}};
 }
 

@@ -43,6 +43,7 @@ class NodeMount {
   // Leaves a dead mount, which keeps programs out of the local directory until the next start.
   void Disconnect();
   Result<> Unmount();
+  bool IsRestoringViews() const { return !mounts_.empty() && mounts_.back()->IsRestoringViews(); }
   // Accumulated over all mounts of this process.
   const std::shared_ptr<fuse::RequestStatistics>& GetStatistics() const { return statistics_; }
 

@@ -49,7 +49,10 @@ Result<> CheckNodeIsHealthy(const host::Path& runtime_directory) {
   const std::string name = state.at("name");
   const bool has_joined = state.at("has_joined");
   const std::string health = TRY(daemon::CallNode(runtime_directory, "status")).at("health");
-  if (has_joined && health == "ok") return {};
+  if (has_joined && health == "ok") {
+    if (!state.value("is_restoring_mounts", false)) return {};
+    return MakeError(ErrorCode::kTimeout, "node {:?} has not restored its nested mounts", name);
+  }
   return MakeError(ErrorCode::kTimeout,
                    "node {:?} has {}joined and health is {}; run 'wutong status'", name,
                    has_joined ? "" : "not ", health);

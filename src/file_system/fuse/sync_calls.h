@@ -1,0 +1,56 @@
+// Makes sync(2) and syncfs(2) wait for this node's writes on a kernel that sends no FUSE_SYNCFS.
+// While a file is open for writing, the SentinelFile is dirty, or its SETATTR is unanswered and
+// blocks the mount's flusher thread. Where neither can be achieved, writes are synchronous.
+#pragma once
+
+#include "fuse/dispatcher.h"
+#include "fuse/sentinel_file.h"
+
+namespace wutong::fuse {
+
+class SyncCalls {
+ public:
+  SyncCalls(EventLoop& loop, fs::FileSystem& file_system, Kernel& kernel,
+            RequestDispatcher& dispatcher, std::filesystem::path mount_point);
+
+  // Passes `message` to the dispatcher. One that can leave an unflushed change first waits until
+  // the sentinel is dirty.
+  void DispatchMessage(DeviceMessage message);
+  void Disconnect();
+  WorkerPool& GetWorkers() { return sentinel_.GetWorkers(); }
+
+ private:
+  struct DeferredMessage {
+    DeviceMessage message;
+    std::string arguments;
+  };
+
+  Task<> MaintainSentinel();
+  Task<> MarkSentinelDirty();
+  Task<> CloseSentinel();
+  Task<> SynchronizeFiles();
+  bool IsSentinelNeeded() const;
+  void RecordInodeWrite(uint64_t unique);
+  void AnswerInodeWrite();
+  Task<> ExpireDeferredMessages();
+  void DispatchDeferredMessages();
+
+  EventLoop& loop_;
+  fs::FileSystem& file_system_;
+  Kernel& kernel_;
+  RequestDispatcher& dispatcher_;
+  SentinelFile sentinel_;
+  bool is_dirty_ = false;
+  bool is_closing_ = false;
+  bool has_failed_ = false;  // The latest attempt to mark the sentinel dirty.
+  bool has_new_change_ = false;
+  uint64_t inode_write_ = 0;  // The `unique` of the unanswered SETATTR, or 0.
+  TimePoint last_use_time_;
+  std::optional<TimePoint> deferral_deadline_;
+  std::vector<DeferredMessage> deferred_messages_;
+  Condition state_changed_;
+  Condition message_deferred_;
+  TaskScope tasks_;
+};
+
+}  // namespace wutong::fuse

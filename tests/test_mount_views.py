@@ -1,0 +1,92 @@
+"""A node's next mount keeps the flags and the nested mounts that each namespace had."""
+
+import contextlib
+import errno
+import os
+import subprocess
+from pathlib import Path
+
+import pytest
+
+from local_cluster import run_wutong, wait_until
+from posix_support import get_errno, requires_root, run_command
+
+
+@pytest.fixture
+def propagating_cluster(cluster):
+    """Node 2's mounts and unmounts propagate to other namespaces, as they do under systemd."""
+    mount = cluster.mounts[2]
+    run_wutong("umount", mount)
+    run_command("mount", "--make-shared", "-t", "tmpfs", "none", mount)
+    run_wutong("mount", "--config", cluster.get_config_path(2), mount)
+    yield cluster
+    cluster.stop()
+    run_command("umount", mount)
+
+
+@contextlib.contextmanager
+def start_sandbox(mount, script, propagation="slave"):
+    """Yields the /proc directory of a process in a new mount namespace that has run `script`."""
+    with subprocess.Popen(["unshare", "--mount", "--propagation", propagation, "sh", "-ec",
+                           f"{script}; echo started; read -r line", mount],
+                          stdin=subprocess.PIPE, stdout=subprocess.PIPE) as process:
+        assert process.stdout.readline() == b"started\n"
+        yield Path(f"/proc/{process.pid}")
+
+
+def replace_mount(cluster, method):
+    if method == "umount":
+        run_wutong("umount", cluster.mounts[2])
+        run_wutong("mount", "--config", cluster.get_config_path(2), cluster.mounts[2])
+    else:
+        (cluster.kill_nodes if method == "kill" else cluster.stop_node)(2)
+        cluster.start_node(2)
+    wait_until(lambda: cluster.is_node_ready(2))
+
+
+@requires_root
+def test_new_mount_keeps_restrictions_of_sandboxes(propagating_cluster):
+    cluster = propagating_cluster
+    mount = cluster.mounts[2]
+    for name in ("output", "secret"):
+        (mount / name).mkdir()
+    (mount / "scene").write_text("scene")
+    make_read_only = 'mount -o remount,bind,ro "$0"'
+    add_mounts = 'mount --bind "$0/output" "$0/output"; mount -t tmpfs none "$0/secret"'
+    with (start_sandbox(mount, make_read_only) as reader,
+          start_sandbox(mount, make_read_only, propagation="unchanged") as peer,
+          start_sandbox(mount, f"{add_mounts}; {make_read_only}") as worker):
+        mount_counts = []
+        for index, method in enumerate(("kill", "stop", "umount", "stop", "stop")):
+            replace_mount(cluster, method)
+            for process in (reader, peer, worker):
+                view = Path(f"{process}/root{mount}")
+                assert (view / "scene").read_text() == "scene"
+                assert get_errno((view / "new").touch) == errno.EROFS
+            assert get_errno(os.listdir, view / "secret") == errno.ENOTCONN
+            (view / f"output/{index}").write_text("frame")
+            assert (cluster.mounts[0] / f"output/{index}").read_text() == "frame"
+            (mount / f"secret/{index}").touch()
+            mount_counts.append([(process / "mountinfo").read_text().count(f" {mount}")
+                                 for process in (reader, peer, worker, Path("/proc/self"))])
+        assert mount_counts[-1] == mount_counts[-2]
+
+
+@requires_root
+def test_lost_nested_mount_fails_until_it_is_unmounted(propagating_cluster):
+    cluster = propagating_cluster
+    path = cluster.mounts[2] / "scratch"
+    path.mkdir()
+    run_command("mount", "-t", "tmpfs", "none", path)
+    with (start_sandbox(path.parent, "true") as plain,
+          start_sandbox(path.parent, 'mount -o remount,bind,noexec "$0"') as restricted):
+        views = [path, Path(f"{plain}/root{path}"), Path(f"{restricted}/root{path}")]
+        for _ in range(2):
+            replace_mount(cluster, "stop")
+            for view in views:
+                assert os.listdir(view.parent) == ["scratch"]
+                assert get_errno((view / "frame").touch) == errno.ENOTCONN
+        run_command("umount", path)
+        run_command("mount", "-t", "tmpfs", "none", path)
+        (path / "frame").touch()
+        assert [os.listdir(view) for view in views] == [["frame"]] * 3

@@ -1,0 +1,94 @@
+"""syncfs and sync wait for the writes to open files. test_debian_kernel.py repeats some tests."""
+
+import errno
+import mmap
+import os
+import subprocess
+
+import pytest
+
+from posix_support import call_libc, get_errno, requires_root, run_command, run_in_parallel
+
+
+def check_changes_survive_kill(cluster, synchronize):
+    mount = cluster.mounts[2]
+    (mount / "mapped").write_bytes(b"old")
+    with (open(mount / "written", "wb", buffering=0) as written,
+          open(mount / "mapped", "r+b") as mapped):
+        descriptors = [os.dup(written.fileno())]
+        mapping = mmap.mmap(mapped.fileno(), 0)
+    for contents in (b"one", b"two", b"new"):
+        os.pwrite(descriptors[0], contents, 0)
+        mapping[:] = contents
+        descriptors.append(os.open(mount / contents.decode(), os.O_CREAT | os.O_WRONLY))
+        synchronize(descriptors[0])
+    cluster.kill_nodes(2)
+    mapping.close()
+    for descriptor in descriptors:
+        get_errno(os.close, descriptor)
+    assert {path.name: path.read_bytes() for path in cluster.mounts[0].iterdir()} == {
+        "written": b"new", "mapped": b"new", "one": b"", "two": b"", "new": b""}
+    assert "writes are synchronous" not in cluster.read_log(2)
+
+
+def call_syncfs(descriptor):
+    call_libc("syncfs", descriptor)
+
+
+def test_each_syncfs_makes_changes_durable(cluster):
+    check_changes_survive_kill(cluster, call_syncfs)
+
+
+def test_concurrent_syncfs_calls_make_writes_durable(cluster):
+    round_count = 50
+    descriptors = [os.open(cluster.mounts[2] / str(index), os.O_CREAT | os.O_WRONLY)
+                   for index in range(4)]
+
+    def write_and_synchronize(descriptor):
+        for _ in range(round_count):
+            os.write(descriptor, b"x")
+            call_syncfs(descriptor)
+
+    run_in_parallel(write_and_synchronize, descriptors)
+    cluster.kill_nodes(2)
+    for index, descriptor in enumerate(descriptors):
+        get_errno(os.close, descriptor)
+        assert (cluster.mounts[0] / str(index)).read_bytes() == b"x" * round_count
+
+
+def test_syncfs_reports_dropped_write(cluster):
+    (cluster.mounts[2] / "frame").write_bytes(b"old")
+    descriptor = os.open(cluster.mounts[2] / "frame", os.O_WRONLY)
+    os.write(descriptor, b"new")
+    with cluster.keep_nodes_paused(2):
+        (cluster.mounts[0] / "frame").write_bytes(b"peer")
+    assert (cluster.mounts[2] / "frame").read_bytes() == b"peer"
+    error = get_errno(call_syncfs, descriptor)
+    get_errno(os.close, descriptor)
+    assert error == errno.EIO
+
+
+@requires_root
+def test_mount_is_not_busy_after_last_close(cluster):
+    (cluster.mounts[2] / "frame").write_bytes(b"frame")
+    call_libc("umount", bytes(cluster.mounts[2]))
+
+
+@requires_root
+def test_writes_on_detached_mount_are_synchronous(cluster):
+    root = os.open(cluster.mounts[2], os.O_PATH)
+    subprocess.run(["umount", "--lazy", cluster.mounts[2]], check=True, timeout=30)
+    descriptor = os.open("frame", os.O_CREAT | os.O_WRONLY, dir_fd=root)
+    os.close(root)
+    os.write(descriptor, b"frame")
+    call_syncfs(descriptor)
+    cluster.kill_nodes(2)
+    get_errno(os.close, descriptor)
+    assert (cluster.mounts[0] / "frame").read_bytes() == b"frame"
+
+
+@pytest.mark.skipif(not os.uname().release.startswith("6.1."),
+                    reason="would flush other tests' files, and Linux 7.0 to 7.3 do not wait")
+def test_each_sync_makes_changes_durable(cluster):
+    check_changes_survive_kill(cluster, lambda _: os.sync())
+    assert "WARNING: CPU" not in run_command("dmesg")
