@@ -12,10 +12,17 @@ import pytest
 from local_cluster import WUTONG, run_wutong, wait_until
 from posix_support import NOBODY, requires_root, run_as_user, write_without_closing
 
-PROLOGUE = """import os, signal, sys, threading, time
+PROLOGUE = """import ctypes, mmap, os, signal, sys, threading, time
 descriptor = os.open(sys.argv[1], os.O_CREAT | os.O_WRONLY)
 os.write(descriptor, b"first half")
 def kill_process(): os.kill(os.getpid(), signal.SIGKILL)
+def store_after_close():
+    libc = ctypes.CDLL(None)
+    libc.mmap.restype = ctypes.c_void_p
+    with open(sys.argv[1], "r+b") as file:
+        address = libc.mmap(None, 1, mmap.PROT_WRITE, mmap.MAP_SHARED, file.fileno(), None)
+    os.close(descriptor)
+    ctypes.memset(address, 1, 1)
 """
 INTERRUPTED_ENDINGS = {
     "killed": "kill_process()",
@@ -25,11 +32,13 @@ INTERRUPTED_ENDINGS = {
     "killed_after_fsync": "os.fsync(descriptor); kill_process()",
     "killed_after_closing_duplicate": "os.close(os.dup(descriptor)); kill_process()",
     "killed_after_child_exit": "os.fork() or os._exit(0); os.wait(); kill_process()",
+    "killed_with_mapping": "store_after_close(); kill_process()",
     "writing_child_killed": "os.fork() or (os.write(descriptor, b'x'), kill_process()); os.wait()",
 }
 COMPLETED_ENDINGS = {
     "closed": "os.close(descriptor)",
     "exited_successfully": "os._exit(0)",
+    "exited_with_mapping": "store_after_close()",
     "killed_after_close": "os.close(descriptor); kill_process()",
     "idle_child_killed": "child = os.fork() or time.sleep(60); os.close(descriptor); "
                          "os.kill(child, signal.SIGKILL); os.wait()",

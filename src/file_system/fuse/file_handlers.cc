@@ -198,6 +198,12 @@ Task<Result<size_t>> FileHandlers::WriteBackPages(HandleTable::OpenFile& file,
   ++file.record->writeback_count;
   WriteOverlay::Write ordered{.inode = file.inode, .is_writeback = true, .data = write.data};
   if (overlay_.BeginWrite(ordered)) co_await overlay_.WaitForEarlierWrites(ordered);
+  if (const std::optional<uint32_t> closer_id = file.writer.GetLastCloser()) {
+    const ThreadId thread_id = context_.kernel.GetThreadId(*closer_id);
+    if (!(co_await context_.kernel.SelectKilledThreads({thread_id})).empty()) {
+      file.writer.RecordKilledMapper();
+    }
+  }
   write.data = ordered.data = overlay_.OverlayWrites(ordered, offset);
   write.writeback_check = context_.checksums.MakeCheck(file.inode, offset, write.data);
   const bool is_written = RecordWriteResult(file, ordered.data.size(),

@@ -54,6 +54,7 @@ void WriterState::RecordWrite(std::optional<uint64_t> owner) {
 
 void WriterState::RecordClose(uint64_t owner, uint32_t thread_id) {
   is_closed_ = true;
+  last_closer_id_ = thread_id;
   if (owner == last_writer_ && !writer_process_id_ && IsThreadOfProcess(thread_id, thread_id)) {
     writer_process_id_ = thread_id;
   }

@@ -21,6 +21,10 @@ class WriterState {
   void RecordClose(uint64_t owner, uint32_t thread_id);
   // A failing process has dropped its descriptor.
   void RecordFailedExit(uint64_t owner, uint32_t thread_id);
+  // The thread that has last closed a descriptor. Its process may still have a mapping.
+  std::optional<uint32_t> GetLastCloser() const { return last_closer_id_; }
+  // That thread is being killed during a write-back, which its exit waits for.
+  void RecordKilledMapper() { has_writer_failed_ = true; }
 
   // For the RELEASE.
   fs::CloseKind GetCloseKind() const;
@@ -32,6 +36,7 @@ class WriterState {
   // A close by another process, such as the parent, then completes nothing.
   bool has_writer_failed_ = false;
   std::optional<uint64_t> last_writer_;
+  std::optional<uint32_t> last_closer_id_;
   // The process of `last_writer_`, once its main thread has closed a descriptor after the write.
   std::optional<uint32_t> writer_process_id_;
 };
