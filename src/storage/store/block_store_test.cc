@@ -61,6 +61,8 @@ TEST_F(StoreTest, DropsLastBatchWithIncompleteData) {
   ASSERT_TRUE(Write(MakeFilledBlock(1, 1, 100)));
   ASSERT_TRUE(
       Run(store_->Write({MakeFilledBlock(1, 2, 100), MakeFilledBlock(2, 2, 200 * kKiB)}, {})));
+  // After a crash during the flush, the third page of the journal has no commit marker.
+  disk_->FlipBit(kJournalOffset + (2 * kPageSize));
   disk_->FlipBit(GetDataOffset());
   ASSERT_TRUE(Restart());
   EXPECT_EQ(Read(1).version, 1);
@@ -196,8 +198,9 @@ TEST_F(StoreTest, ConcurrentWritesShareOneFlush) {
   }
   ASSERT_TRUE(Run(WhenAllSucceed(std::move(writes))));
   ASSERT_TRUE(Write(MakeFilledBlock(2, 1, 10'100), {Durability::kDeferred}));
-  EXPECT_EQ(disk_->GetStatistics().flush_count, flush_count + 1);
-  EXPECT_EQ(GetMetric("store_flushes_total"), flush_count + 1);
+  // The second flush is that of the commit marker.
+  EXPECT_EQ(disk_->GetStatistics().flush_count, flush_count + 2);
+  EXPECT_EQ(GetMetric("store_flushes_total"), flush_count + 2);
 }
 
 TEST_F(StoreTest, MediumBlocksBypassTheJournalOnlyOnABusyDisk) {

@@ -268,17 +268,27 @@ TEST_F(DamageTest, DamagedBatchCostsOnlyItsRecordsAndResetsTheWriteCounter) {
   }
 }
 
-TEST_F(DamageTest, DamagedLastBatchLowersTheWriteCounterAndStaysDropped) {
+TEST_F(DamageTest, DamagedLastBatchResetsTheWriteCounterAndStaysDropped) {
   ASSERT_TRUE(Write(MakeFilledBlock(0, 1, 100)));
   ASSERT_TRUE(Write(MakeFilledBlock(1, 1, 100)));
-  const uint64_t write_counter = store_->GetWriteCounter();
   // The second flip restores the batch.
   for (int flip_count = 0; flip_count < 2; ++flip_count) {
     disk_->FlipBit(kJournalOffset + kPageSize + 80);
     ASSERT_TRUE(Restart());
     EXPECT_TRUE(Read(0).IsPresent() && !Read(1).IsPresent());
-    EXPECT_EQ(store_->GetWriteCounter(), write_counter - 1);
+    EXPECT_EQ(store_->GetWriteCounter(), 0);
   }
+}
+
+TEST_F(DamageTest, DamagedDataPageOfTheLastBatchReadsAsCorrupt) {
+  ASSERT_TRUE(Write(MakeFilledBlock(0, 1, 100)));
+  const Block block = MakeFilledBlock(0, 2, 256 * kKiB);
+  ASSERT_TRUE(Write(block));
+  disk_->FlipBit(FindInDataPages(block.data.GetView().substr(0, 64)).at(0));
+  ASSERT_TRUE(Restart());
+  const Result<Block> result = Run(store_->Read({0}));
+  ASSERT_FALSE(result);
+  EXPECT_EQ(result.error().code, ErrorCode::kCorrupt);
 }
 
 TEST_F(DamageTest, ErasedDiskFailsAtTheNextReadOrCheckpoint) {

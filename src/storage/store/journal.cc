@@ -23,6 +23,7 @@ Journal::Journal(EventLoop& loop, StoreDisk& disk, JournalPosition tail, Journal
       prewritten_offset_(std::max(head.offset + kJournalOffset, disk.GetAllocatedPrefixSize()) -
                          kJournalOffset),
       durable_sequence_(head.sequence),
+      committed_sequence_(head.sequence),
       scope_(loop) {
   scope_.Spawn(CommitBatches());
 }
@@ -30,8 +31,8 @@ Journal::Journal(EventLoop& loop, StoreDisk& disk, JournalPosition tail, Journal
 uint64_t Journal::GetUsedBytes() const { return head_.offset - tail_offset_ + open_.size; }
 
 bool Journal::HasCapacity(size_t record_size) const {
-  // Append may seal one batch and open another.
-  return GetUsedBytes() + record_size + 2 * kBatchOverhead <= GetCapacity();
+  // Append may seal one batch and open another, which a commit marker follows.
+  return GetUsedBytes() + record_size + 2 * kBatchOverhead + kPageSize <= GetCapacity();
 }
 
 bool Journal::IsLightlyLoaded() const {
@@ -100,28 +101,42 @@ Task<Result<>> Journal::WaitUntilDurable(uint64_t sequence, Duration delay) {
   if (sequence > head_.sequence) {
     AdvanceDeadline(delay > 0ns ? loop_.GetTime() + delay : TimePoint::min());
   }
-  while (sequence > durable_sequence_) {
+  while (sequence > committed_sequence_) {
     if (has_stopped_) co_return disk_.GetStatus();
     co_await batch_finished_.Wait();
   }
   co_return {};
 }
 
+Task<Result<>> Journal::WriteBatch() {
+  std::vector<DiskWrite> writes = std::move(sealed_batches_.front());
+  sealed_batches_.pop_front();
+  const TimePoint start_time = loop_.GetTime();
+  CO_TRY(co_await disk_.Write(std::move(writes), /*is_durable=*/true));
+  average_batch_duration_ += (loop_.GetTime() - start_time - average_batch_duration_) / 8;
+  committed_sequence_ = durable_sequence_++;
+  co_return {};
+}
+
+Task<Result<>> Journal::WriteCommitMarker() {
+  const Buffer header = Encode(BatchHeader{head_.journal_id, head_.sequence + 1});
+  std::vector<DiskWrite> writes;
+  AddDiskWrite(writes, kJournalOffset + (head_.offset % GetCapacity()),
+               EncodeFrame(kBatchMagic, {&header, 1}));
+  CO_TRY(co_await disk_.Write(std::move(writes), /*is_durable=*/true));
+  committed_sequence_ = durable_sequence_;
+  co_return {};
+}
+
 Task<> Journal::CommitBatches() {
   while (!has_stopped_) {
-    if (sealed_batches_.empty()) {
-      if (open_.deadline > loop_.GetTime()) {
-        co_await work_added_.WaitUntil(open_.deadline);
-        continue;
-      }
-      Seal();
+    if (sealed_batches_.empty() && open_.deadline <= loop_.GetTime()) Seal();
+    if (sealed_batches_.empty() && committed_sequence_ == durable_sequence_) {
+      co_await work_added_.WaitUntil(open_.deadline);
+      continue;
     }
-    std::vector<DiskWrite> writes = std::move(sealed_batches_.front());
-    sealed_batches_.pop_front();
-    const TimePoint start_time = loop_.GetTime();
-    has_stopped_ = !co_await disk_.Write(std::move(writes), /*is_durable=*/true);
-    average_batch_duration_ += (loop_.GetTime() - start_time - average_batch_duration_) / 8;
-    if (!has_stopped_) ++durable_sequence_;
+    auto write = sealed_batches_.empty() ? WriteCommitMarker() : WriteBatch();
+    has_stopped_ = !co_await write;
     batch_finished_.NotifyAll();
   }
 }

@@ -12,7 +12,9 @@
 namespace wutong::store {
 
 // The ring of record batches. Each batch takes one flush, and a batch is written only when its
-// predecessor is durable, so a crash can damage the last batch alone.
+// predecessor is durable, so a crash can damage the last batch alone. A replay drops an invalid
+// last batch as torn, so a batch is acknowledged only when a successor is durable too. If none is
+// ready, that is a commit marker: an empty batch, which the next one overwrites.
 class Journal {
  public:
   // The ring holds the durable batches between `tail` and `head`.
@@ -32,7 +34,7 @@ class Journal {
                   std::vector<DiskWrite> data_writes);
   // Closes the open batch, and returns the position that separates earlier and later records.
   JournalPosition Seal();
-  // Starts the flush of batch `sequence` within `delay`, and waits for it.
+  // Starts the flush of batch `sequence` within `delay`, and waits for it and its successor.
   Task<Result<>> WaitUntilDurable(uint64_t sequence, Duration delay = 0ns);
 
   uint64_t GetLastSequence() const { return head_.sequence + (open_.record_count > 0); }
@@ -52,6 +54,8 @@ class Journal {
 
   void AdvanceDeadline(TimePoint deadline);
   void AddRingWrites(std::vector<DiskWrite>& writes, const Buffer& frame);
+  Task<Result<>> WriteBatch();
+  Task<Result<>> WriteCommitMarker();
   Task<> CommitBatches();
 
   EventLoop& loop_;
@@ -60,6 +64,7 @@ class Journal {
   JournalPosition head_;  // After the last sealed batch.
   uint64_t prewritten_offset_;
   uint64_t durable_sequence_;
+  uint64_t committed_sequence_;  // The last batch that has a durable successor.
   Duration average_batch_duration_ = 0ns;
   OpenBatch open_;
   std::deque<std::vector<DiskWrite>> sealed_batches_;

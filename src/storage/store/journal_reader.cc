@@ -25,7 +25,7 @@ class JournalReader {
         capacity_(disk.GetLayout().journal_bytes),
         read_ahead_size_(std::min(CountPages(capacity_ / 8) * kPageSize, kMaxReadAheadSize)) {}
 
-  // Returns the batch after `position`, or nullopt if it is absent or damaged.
+  // Returns the batch after `position`, or nullopt if it is absent, damaged or a commit marker.
   Task<Result<std::optional<Batch>>> ReadBatch(JournalPosition position) {
     const Buffer first_page = CO_TRY(co_await ReadRing(position.offset, kPageSize));
     if (ParseSequence(first_page) != position.sequence + 1) co_return std::nullopt;
@@ -41,6 +41,7 @@ class JournalReader {
       batch.records.push_back(decoder.ReadValue<JournalRecord>());
       if (decoder.HasFailed() || !IsValidRecord(batch.records.back())) co_return std::nullopt;
     }
+    if (batch.records.empty()) co_return std::nullopt;
     co_return batch;
   }
 
@@ -60,6 +61,12 @@ class JournalReader {
       }
     }
     co_return std::nullopt;
+  }
+
+  // Whether the write of a batch or commit marker after `position` has begun.
+  Task<Result<bool>> HasSuccessor(JournalPosition position) {
+    co_return ParseSequence(CO_TRY(co_await ReadRing(position.offset, kPageSize))) ==
+        position.sequence + 1;
   }
 
   Task<bool> HasIntactData(const Batch& batch) {
@@ -162,6 +169,7 @@ Task<Result<ReplayResult>> ReplayJournal(StoreDisk& disk,
   // A batch shares its flush with its data pages, so the last one may have survived without them.
   if (last_batch && (last_batch->end.sequence <= durable_sequence ||
                      !IsRuleEnabled("store_validates_last_batch") ||
+                     CO_TRY(co_await reader.HasSuccessor(last_batch->end)) ||
                      co_await reader.HasIntactData(*last_batch))) {
     apply_batch(*std::move(last_batch));
   }

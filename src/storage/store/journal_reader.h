@@ -9,8 +9,8 @@ namespace wutong::store {
 
 struct ReplayResult {
   JournalPosition head;  // After the last applied batch.
-  // Whether a batch is missing that is known to have been durable. A missing last batch may just as
-  // well have been torn by a crash.
+  // Whether a batch is missing that is known to have been durable. That covers every acknowledged
+  // one.
   bool has_lost_batches = false;
 };
 
