@@ -7,11 +7,14 @@
 **Fix.** `fsck` lists such a part of a replica as a resync does. It reports the range as `unreadable_block`, checks the later blocks in it, and continues, so the dangling entries name the paths.
 `status` shows `DISK_DAMAGED`. If two replicas have lost overlapping ranges, each now keeps only the intersection; before, reads of the rest waited for good on the damaged primary.
 
-**Still open.** `accept-loss` refuses at that finding, and changes nothing. A tombstone for the range would also delete the blocks that are written to it meanwhile.
-Unmarking it would make the group's allocation counters or a log's records read as absent if the leaf held them, so numbers could be used twice.
-Both need a new operator change of the map.
+`accept-loss` has a replica write a tombstone for the range, with the first version after the lost ones, and unmark it. The other replicas repair the range from that one.
+Every node then rejoins, which drops cached copies, and the usual repairs follow. If the range has the group's allocation counters, the map first moves the group to unused numbers.
 
-**Cost.** Extensions of `DiskStatus` and `DiskSummary`.
+**Why it is safe.** The tombstone hides no block that was written after the damage. A replica discards a range only while the group is healthy, has no absent disk, and every replica has lost
+at least the same numbers and versions. The horizon must have passed those versions, so no log needs a record among them. A log's checkpoint can be older, so the command
+refuses a range that may hold one, and names the log to give up.
 
-**Tests.** `DamageTest.ComparisonContinuesAfterALeafThatEveryReplicaHasLost` and `OverlappingLostRangesCostOnlyTheirIntersection`.
-`tests/reproductions/known_k11_damaged_index_stops_repair.py` still fails.
+**Cost.** Extensions of `DiskStatus`, `DiskSummary`, `GroupRecord` and `Finding`, and a method and a map change at feature level 2. Lost counters cost the group half of its remaining numbers.
+
+**Tests.** `DamageTest.ComparisonContinuesAfterALeafThatEveryReplicaHasLost`, `OverlappingLostRangesCostOnlyTheirIntersection`, `LostRangeTest`,
+`tests/reproductions/known_k11_damaged_index_stops_repair.py`.

@@ -11,7 +11,6 @@
 move, so an interrupted command continues, and a later one leaves a file that the operator has moved back. The command no longer prints "clean" in a
 cluster that has had a loss.
 
-**Cost.** One appended field in the inode, and up to three more scans in each of the command's two phases. Between the loss and the move, a program
-can still read the old contents.
+**Cost.** One appended field in the inode, and up to three more scans in each of the command's two phases. Until the move, [reads fail](692-old-contents-during-accept-loss.md).
 
 **Test.** `RollbackTest.FileFromAStaleReplicaMovesToLostAndFoundOnce`, `tests/reproductions/known_k10_accept_loss_keeps_old_contents.py`.

@@ -252,10 +252,7 @@ void ActiveController::Fence(Incarnation incarnation, FenceCause cause) {
 
 // They may have cached blocks that the lost groups no longer store.
 void ActiveController::EndIncarnationsBeforeLoss() {
-  Epoch loss_epoch = 0;
-  for (const GroupRecord& group : draft_.groups) {
-    loss_epoch = std::max(loss_epoch, group.loss_epoch);
-  }
+  const Epoch loss_epoch = draft_.GetLastLossEpoch();
   for (const auto& [id, node] : draft_.nodes) {
     if (node.incarnation != 0 && node.join_epoch <= loss_epoch) {
       detector_.StopRenewing(node.incarnation);

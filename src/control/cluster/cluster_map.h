@@ -134,6 +134,8 @@ struct PastWriteSet {
 };
 
 struct GroupRecord {
+  static constexpr size_t kBaseFieldCount = 15;
+
   NodeId home_node = 0;
   // Every write goes to all of these. Their disks are online, and no node has two complete ones.
   // The first complete one is the primary, whose node is the group's lock master. Empty if no
@@ -165,7 +167,16 @@ struct GroupRecord {
   // How often an operator has accepted the loss of the group's contents, and when last.
   uint32_t loss_count = 0;
   Epoch loss_epoch = 0;
+  // Set by a loss whose repair moves the surviving files. Release 0.2.0 left them in place.
+  bool are_survivors_moved = false;
+  // The accepted losses of only the allocation counters, since `loss_count` last rose.
+  uint32_t counter_loss_count = 0;
+  Epoch range_loss_epoch = 0;  // Of the last DeclareRangesLost.
 
+  // Selects the block numbers that the group hands out.
+  uint32_t CountCounterLosses() const { return loss_count + counter_loss_count; }
+  // An incarnation that has joined by then may have cached blocks that the group no longer stores.
+  Epoch GetLastLossEpoch() const { return std::max(loss_epoch, range_loss_epoch); }
   const Replica* FindPrimaryReplica() const {
     const auto replica = std::ranges::find(write_set, true, &Replica::is_complete);
     return replica == write_set.end() ? nullptr : &*replica;
@@ -223,6 +234,13 @@ struct ClusterMap {
     uint32_t count = lost_logs.size();
     for (const GroupRecord& group : groups) count += group.loss_count;
     return count;
+  }
+  Epoch GetLastLossEpoch() const {
+    Epoch last_epoch = 0;
+    for (const GroupRecord& group : groups) {
+      last_epoch = std::max(last_epoch, group.GetLastLossEpoch());
+    }
+    return last_epoch;
   }
   bool IsLive(Incarnation incarnation) const {
     const auto record = incarnations.find(incarnation);

@@ -97,8 +97,15 @@ struct RemoveDisk {
 struct SetReplicaCount {
   uint32_t count = 0;
 };
+// Records that groups lose ranges of blocks, and ends every live incarnation.
+struct DeclareRangesLost {
+  static constexpr uint32_t kFeatureLevel = 2;
+  // Each with its CountCounterLosses(), plus 1 if it loses its allocation counters.
+  std::vector<std::pair<GroupId, uint32_t>> groups;
+};
 
-using OperatorChange = std::variant<DrainNode, RemoveNode, DeclareGroupsLost, DeclareLogLost,
-                                    TrustLiveDisks, DrainDisk, RemoveDisk, SetReplicaCount>;
+using OperatorChange =
+    std::variant<DrainNode, RemoveNode, DeclareGroupsLost, DeclareLogLost, TrustLiveDisks,
+                 DrainDisk, RemoveDisk, SetReplicaCount, DeclareRangesLost>;
 
 }  // namespace wutong::cluster

@@ -217,6 +217,16 @@ struct OperatorChangeEditor {
     return {};
   }
 
+  Result<> operator()(const DeclareRangesLost& change) const {
+    for (const auto& [id, count] : change.groups) TRY(CheckGroupId(map, id));
+    for (const auto& [id, count] : change.groups) {
+      GroupRecord& group = map.groups[id];
+      group.counter_loss_count += count > group.CountCounterLosses();
+      group.range_loss_epoch = map.epoch;
+    }
+    return {};
+  }
+
   Result<> operator()(const TrustLiveDisks& /*change*/) const {
     for (size_t id = 0; id < map.groups.size(); ++id) {
       if (map.IsUnverified(id)) TrustLiveMembers(map, id);
@@ -239,7 +249,8 @@ struct OperatorChangeEditor {
       if (sets.empty() && map.IsOnline(disk)) sets.push_back({.members = {{disk}}});
     }
     group.past_write_sets = std::move(sets);
-    ++group.loss_count;
+    group.loss_count += 1 + std::exchange(group.counter_loss_count, 0);
+    group.are_survivors_moved = true;
     group.loss_epoch = map.epoch;
     // What remains of a log may be older than blocks that have gone home.
     for (const auto& [incarnation, record] : auto(map.incarnations)) {

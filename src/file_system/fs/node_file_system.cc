@@ -220,6 +220,7 @@ class SharedDiskFileSystem final : public NodeFileSystem {
           const LockedInode locked = CO_TRY(co_await LockInodeForRead(session, inode, lock::kOpen));
           CO_TRY(CheckAccess(call, *locked.cached, options.access));
           CO_TRY(CheckNotAbandoned(change_call));
+          CO_TRY(CheckContentsAreCurrent(session, inode, locked.GetInode()));
           handle.is_directory = locked.GetInode().IsDirectory();
           session.membership.GetScope().Spawn(session.PinOpenFile(inode));
           if (!options.is_writable && !handle.is_directory) {

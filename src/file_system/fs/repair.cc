@@ -107,6 +107,21 @@ Task<Result<>> ApplyRepair(Session& session, const DiscardBlock& repair) {
   co_return {};
 }
 
+// Considers only the groups that `is_selected` accepts.
+bool HasSurvivedLoss(const cluster::ClusterMap& map, InodeNumber number, const Inode& inode,
+                     auto is_selected) {
+  const auto predates_loss = [&](BlockNumber block) {
+    const std::optional<Region> region = FindRegion(GetBlockIndex(block));
+    if (!region || GetGroupId(block) >= map.groups.size()) return false;
+    const cluster::GroupRecord& group = map.groups[GetGroupId(block)];
+    return std::invoke(is_selected, group) && inode.reattachment_epoch < group.loss_epoch &&
+           GetBlockIndex(block) < GetAllocatableIndexes(*region, group.loss_count).first;
+  };
+  return S_ISREG(inode.status.mode) && inode.status.link_count > 0 &&
+         (predates_loss(number) ||
+          std::ranges::any_of(inode.GetRanges(), predates_loss, &BlockRange::first));
+}
+
 }  // namespace
 
 std::string GetLostAndFoundName(int index) {
@@ -114,16 +129,18 @@ std::string GetLostAndFoundName(int index) {
 }
 
 bool IsLossSurvivor(const cluster::ClusterMap& map, InodeNumber number, const Inode& inode) {
-  const auto predates_loss = [&](BlockNumber block) {
-    const std::optional<Region> region = FindRegion(GetBlockIndex(block));
-    if (!region || GetGroupId(block) >= map.groups.size()) return false;
-    const cluster::GroupRecord& group = map.groups[GetGroupId(block)];
-    return inode.reattachment_epoch < group.loss_epoch &&
-           GetBlockIndex(block) < GetAllocatableIndexes(*region, group.loss_count).first;
-  };
-  return S_ISREG(inode.status.mode) && inode.status.link_count > 0 &&
-         (predates_loss(number) ||
-          std::ranges::any_of(inode.GetRanges(), predates_loss, &BlockRange::first));
+  return HasSurvivedLoss(map, number, inode, [](const cluster::GroupRecord&) { return true; });
+}
+
+Result<> CheckContentsAreCurrent(Session& session, InodeNumber number, const Inode& inode) {
+  if (!HasSurvivedLoss(session.membership.GetMap(), number, inode,
+                       &cluster::GroupRecord::are_survivors_moved)) {
+    return {};
+  }
+  return MakeError(
+      ErrorCode::kCorrupt,
+      "{:?} may lack writes, and is unreadable until 'wutong accept-loss' has moved it",
+      session.DescribePath(number));
 }
 
 Task<Result<>> ApplyRepairs(Session& session, std::vector<Repair> repairs) {

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "cluster/write_sets.h"
+#include "fsck/range_loss.h"
 
 namespace wutong::fsck {
 namespace {
@@ -18,10 +19,9 @@ constexpr size_t kRepairBatchSize = 16;
 // Whether every group accepts writes, every log is recovered, and every incarnation from before a
 // loss has ended.
 bool IsReadyForRepair(const cluster::ClusterMap& map) {
-  Epoch loss_epoch = 0;
+  const Epoch loss_epoch = map.GetLastLossEpoch();
   for (size_t group = 0; group < map.groups.size(); ++group) {
     if (!map.IsWritable(group)) return false;
-    loss_epoch = std::max(loss_epoch, map.groups[group].loss_epoch);
   }
   return std::ranges::all_of(map.incarnations, [&](const auto& entry) {
     return entry.second.state == cluster::IncarnationState::kLive &&
@@ -29,11 +29,12 @@ bool IsReadyForRepair(const cluster::ClusterMap& map) {
   });
 }
 
-Task<Result<>> WaitUntilReadyForRepair(CheckSource& source) {
+// `min_loss_epoch` excludes a map that predates the caller's change.
+Task<Result<>> WaitUntilReadyForRepair(CheckSource& source, Epoch min_loss_epoch = 0) {
   const EventLoop& loop = co_await GetCurrentLoop();
   for (const TimePoint deadline = loop.GetTime() + kRestartTimeout; loop.GetTime() < deadline;) {
     const Result<cluster::ClusterMap> map = co_await source.GetMap();
-    if (map && IsReadyForRepair(*map)) co_return {};
+    if (map && map->GetLastLossEpoch() >= min_loss_epoch && IsReadyForRepair(*map)) co_return {};
     co_await Sleep(kPollInterval);
   }
   co_return MakeError(ErrorCode::kTimeout,
@@ -110,9 +111,19 @@ Task<Result<LossReport>> TryAssessLoss(CheckSource& source, std::vector<Incarnat
                           group);
     }
   }
+  const std::vector<BlockRange> lost_ranges = ListLostRanges(report.findings);
+  for (const BlockRange range : lost_ranges) {
+    if (range.Contains(fs::kRootInode)) loss.paths.insert("/");
+  }
   for (const Finding& finding : report.findings) {
+    // For a missing map page, the finding has the first number of the whole map.
+    const auto has_block = [&finding](BlockRange range) {
+      return finding.kind == FindingKind::kMissingBlock
+                 ? GetGroupId(finding.block) == GetGroupId(range.first)
+                 : range.Contains(finding.block);
+    };
     if (!finding.path.empty() &&
-        (lost_blocks.contains(finding.block) ||
+        (lost_blocks.contains(finding.block) || std::ranges::any_of(lost_ranges, has_block) ||
          std::ranges::binary_search(loss.groups, GetGroupId(finding.block)))) {
       loss.paths.insert(finding.path);
       loss.paths.insert(finding.other_paths.begin(), finding.other_paths.end());
@@ -158,6 +169,11 @@ Task<Result<UnverifiedInodes>> AcceptLoss(CheckSource& source, LossReport loss,
     std::vector<Finding> findings = CO_TRY(co_await CheckFileSystem(source)).findings;
     if (findings.empty()) findings = CO_TRY(co_await FindUnverifiedInodes(source)).findings;
     if (findings.empty()) break;
+    if (const auto ranges = ListLostRanges(findings); !ranges.empty() && round <= kMaxRoundCount) {
+      const Epoch min_loss_epoch = CO_TRY(co_await AcceptRangeLoss(source, ranges));
+      CO_TRY(co_await WaitUntilReadyForRepair(source, min_loss_epoch));
+      continue;
+    }
     // The blocks that an unreadable one refers to look orphaned, and must not be discarded.
     const auto unreadable =
         std::ranges::find(findings, FindingKind::kUnreadableBlock, &Finding::kind);

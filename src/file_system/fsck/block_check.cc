@@ -66,7 +66,7 @@ void GroupCheck::SetHeader(const Block& block) {
 bool GroupCheck::IsUnreserved(BlockNumber number) const {
   const uint64_t index = GetBlockIndex(number);
   const std::optional<fs::Region> region = fs::FindRegion(index);
-  const uint32_t loss_count = map_.groups[GetGroupId(number)].loss_count;
+  const uint32_t loss_count = map_.groups[GetGroupId(number)].CountCounterLosses();
   fs::GroupHeader header = header_;
   header.SkipLostReservations(GetGroupId(number), loss_count, map_.lost_logs.size());
   return region && index >= std::max(header.GetNextIndex(*region),

@@ -1,9 +1,11 @@
 #include "fsck/check_service.h"
 
+#include "block/lost_ranges.h"
 #include "block/partial_scan.h"
 #include "block/past_members.h"
 #include "block/replica_comparison.h"
 #include "fsck/block_check.h"
+#include "fsck/range_loss.h"
 #include "runtime/combinators.h"
 #include "wal/write_ahead_log.h"
 
@@ -56,10 +58,11 @@ Finding MakeLostBlockFinding(const cluster::ClusterMap& map, const Block& block)
     finding.description = fmt::format("the index has lost the blocks {:#x} to {:#x}", number,
                                       block.range.GetEnd() - 1);
   }
-  if (!map.IsHealthy(group) || !map.groups[group].absent_disks.empty() ||
-      block::HasOfflineSurplusCopy(map, group)) {
+  if (block::MayHaveAbsentCopy(map, group)) {
     finding.description += "; an absent disk may have it";
-  } else if (!is_lost_range && fs::FindRegion(GetBlockIndex(number))) {
+  } else if (is_lost_range) {
+    finding.lost_number_count = block.range.count;
+  } else if (fs::FindRegion(GetBlockIndex(number))) {
     finding.kind = FindingKind::kLostBlock;
     finding.repairs = {fs::DiscardBlock{number}};
   }
@@ -82,7 +85,8 @@ CheckService::CheckService(rpc::RpcEndpoint& rpc, cluster::Membership& membershi
   };
   registrations_ = {rpc.Serve<ScanGroupRequest>(membership.GetScope(), admit),
                     rpc.Serve<ScanRangesRequest>(membership.GetScope(), admit),
-                    rpc.Serve<CompareReplicasRequest>(membership.GetScope(), admit)};
+                    rpc.Serve<CompareReplicasRequest>(membership.GetScope(), admit),
+                    rpc.Serve<DiscardLostRangesRequest>(membership.GetScope(), admit)};
 }
 
 template <typename Request>
@@ -185,6 +189,19 @@ Task<Result<CompareReplicasResponse>> CheckService::HandleRequest(CompareReplica
     cursor.SetRemainder(comparison.remainder);
   }
   response.progress = cursor.GetProgress();
+  co_return response;
+}
+
+rpc::ResponseTask<DiscardLostRangesRequest> CheckService::HandleRequest(
+    DiscardLostRangesRequest request) {
+  DiscardLostRangesRequest::Response response;
+  for (const RangeItem& item : request.items) {
+    CO_TRY(CheckNoLogCheckpoint(membership_.GetMap(), item.range));
+    for (const auto& [disk, store] : server_.ListStores()) {
+      response.has_damage |=
+          CO_TRY(co_await block::DiscardLostRanges(membership_, disk, *store, item.range));
+    }
+  }
   co_return response;
 }
 

@@ -23,6 +23,7 @@ class CheckService {
   Task<Result<ScanGroupResponse>> HandleRequest(ScanGroupRequest request);
   Task<Result<ScanRangesResponse>> HandleRequest(ScanRangesRequest request);
   Task<Result<CompareReplicasResponse>> HandleRequest(CompareReplicasRequest request);
+  rpc::ResponseTask<DiscardLostRangesRequest> HandleRequest(DiscardLostRangesRequest request);
   Task<Result<ScanPage>> ReadPage(BlockRange range, bool includes_data,
                                   ReferenceRecorder& recorder);
 
@@ -30,7 +31,7 @@ class CheckService {
   block::BlockClient& blocks_;
   block::BlockServer& server_;
   Semaphore mutex_;
-  std::array<std::shared_ptr<void>, 3> registrations_;
+  std::array<std::shared_ptr<void>, 4> registrations_;
 };
 
 }  // namespace wutong::fsck

@@ -42,6 +42,8 @@ struct Finding {
   std::vector<fs::Repair> repairs;
   fs::InodeNumber affected_inode = 0;    // If set, the checker looks up its path for `path`.
   std::vector<std::string> other_paths;  // The other hard links of `affected_inode`.
+  // If set, the index has lost this many numbers from `block` on, and no absent disk has them.
+  uint64_t lost_number_count = 0;
 
   bool IsCorruptBlock() const {
     return kind == FindingKind::kLostBlock || kind == FindingKind::kUnreadableBlock;

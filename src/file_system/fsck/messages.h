@@ -156,4 +156,14 @@ struct CompareReplicasRequest {
   bool compares_data = false;
 };
 
+// Runs block::DiscardLostRanges on the node's replica of each item.
+struct DiscardLostRangesRequest {
+  static constexpr rpc::MethodId kMethod = 114;
+  struct Response {
+    bool has_damage = false;  // Some remains in the items.
+  };
+  Epoch epoch = 0;
+  std::vector<RangeItem> items;
+};
+
 }  // namespace wutong::fsck

@@ -6,6 +6,16 @@
 namespace wutong::block {
 namespace {
 
+// A scan fails anywhere in a damaged range, and a read of a later block does not.
+Task<Result<ScanPage>> ReadAsPage(BlockClient& client, BlockNumber number) {
+  Block block = CO_TRY(co_await client.Read({number}));
+  ScanPage page;
+  if (block.IsPresent()) page.blocks.push_back(std::move(block));
+  co_return page;
+}
+
+}  // namespace
+
 // A complete replica is a source for itself, so it answers this request from any node.
 Task<Result<RangeListing>> ListReplica(cluster::Membership& membership, BlockRange range,
                                        NodeId node) {
@@ -19,16 +29,6 @@ Task<Result<RangeListing>> ListReplica(cluster::Membership& membership, BlockRan
   co_return MakeError(ErrorCode::kUnavailable, "node {} has no complete replica of group {}", node,
                       group);
 }
-
-// A scan fails anywhere in a damaged range, and a read of a later block does not.
-Task<Result<ScanPage>> ReadAsPage(BlockClient& client, BlockNumber number) {
-  Block block = CO_TRY(co_await client.Read({number}));
-  ScanPage page;
-  if (block.IsPresent()) page.blocks.push_back(std::move(block));
-  co_return page;
-}
-
-}  // namespace
 
 Task<Result<PartialScanPage>> ScanValidBlocks(cluster::Membership& membership, BlockClient& client,
                                               ScanRequest request, NodeId replica) {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "block/block_client.h"
+#include "block/messages.h"
 
 namespace wutong::block {
 
@@ -9,6 +9,10 @@ struct PartialScanPage {
   // Without data. They are not in `page`. One of version 0 is a range that the index has lost.
   std::vector<Block> corrupt_blocks;
 };
+
+// Lists a prefix of `range` on the complete replica of `node`.
+Task<Result<RangeListing>> ListReplica(cluster::Membership& membership, BlockRange range,
+                                       NodeId node);
 
 // Like BlockClient::Scan, but sets aside the blocks of which no replica has a valid copy.
 Task<Result<PartialScanPage>> ScanValidBlocks(cluster::Membership& membership, BlockClient& client,

@@ -40,4 +40,9 @@ bool HasOfflineSurplusCopy(const cluster::ClusterMap& map, GroupId group) {
                              });
 }
 
+bool MayHaveAbsentCopy(const cluster::ClusterMap& map, GroupId group) {
+  return !map.IsHealthy(group) || !map.groups[group].absent_disks.empty() ||
+         HasOfflineSurplusCopy(map, group);
+}
+
 }  // namespace wutong::block

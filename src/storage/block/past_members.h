@@ -17,4 +17,7 @@ bool HaveEveryWrite(const cluster::GroupRecord& group, const cluster::DiskList& 
 // Whether a disk that is offline would drop its copy of `group` if it returned after the resyncs.
 bool HasOfflineSurplusCopy(const cluster::ClusterMap& map, GroupId group);
 
+// Whether a disk that is not a complete replica may have blocks of `group` that those have lost.
+bool MayHaveAbsentCopy(const cluster::ClusterMap& map, GroupId group);
+
 }  // namespace wutong::block

@@ -75,7 +75,7 @@ constexpr auto kRequestTypes = ListRequestTypes<
     cluster::RegisterKeyRequest, security::FetchKeyringRequest, security::ExchangeKeysRequest,
     security::TokenRegistrationRequest, fsck::ScanGroupRequest, fsck::ScanRangesRequest,
     fsck::CompareReplicasRequest, fs::PendingWorkRequest, monitor::ActivityReportRequest,
-    monitor::ClusterActivityRequest>();
+    monitor::ClusterActivityRequest, fsck::DiscardLostRangesRequest>();
 
 rpc::HelloFrame GenerateHello(FuzzInput& input) {
   const Buffer message = input.ReadIndex(2) == 0

@@ -53,9 +53,9 @@ class LostBlockTest : public testing::Test {
     return loss.paths;
   }
 
-  const std::map<std::string, std::string> files_{{"/inline", GenerateBytes(1, 3000)},
-                                                  {"/neighbor", GenerateBytes(2, 3000)},
-                                                  {"/large", GenerateBytes(3, 100 * kKiB)}};
+  std::map<std::string, std::string> files_{{"/inline", GenerateBytes(1, 3000)},
+                                            {"/neighbor", GenerateBytes(2, 3000)},
+                                            {"/large", GenerateBytes(3, 100 * kKiB)}};
   TestFarm farm_;
 };
 
@@ -100,6 +100,58 @@ TEST_F(LostBlockTest, BlockIsNotDiscardedWhileAnAbsentDiskMayHaveIt) {
   EXPECT_TRUE(farm_.Call(0, &PathClient::ReadFile, "/inline") == files_.at("/inline"));
   farm_.ExpectClean();
 }
+
+// The parameter selects the file whose leaf is lost. The first leaf of a group also
+// has the group's allocation counters.
+class LostRangeTest : public LostBlockTest, public testing::WithParamInterface<size_t> {
+ protected:
+  static constexpr size_t kFileCount = 64;
+
+  LostRangeTest() {
+    files_.clear();
+    for (size_t i = 0; i < kFileCount; ++i) files_[GetPath(i)] = GenerateBytes(i, 300);
+  }
+  static std::string GetPath(size_t index) { return fmt::format("/{:02}", index); }
+
+  void DamageLeaf(const std::string& path) {
+    for (size_t i = 0; i < farm_.GetNodeCount(); ++i) farm_.KillNode(i);
+    for (size_t i = 0; i < farm_.GetNodeCount(); ++i) MakeUnreadable(i, path);
+    for (size_t i = 0; i < farm_.GetNodeCount(); ++i) farm_.StartNode(i);
+    farm_.GetSimulator().RunFor(1min);
+  }
+};
+
+TEST_F(LostRangeTest, LostRootIsReplaced) {
+  DamageLeaf(GetPath(0));
+  EXPECT_THAT(AcceptLoss().value(), ElementsAre("/"));
+  EXPECT_GT(farm_.Call(1, &PathClient::ListDirectory, "/lost+found").size(), kFileCount * 3 / 4);
+  farm_.ExpectClean();
+}
+
+TEST_P(LostRangeTest, AcceptingALostLeafDeletesOnlyItsFilesAndReusesNoNumber) {
+  std::set<fs::InodeNumber> inodes;
+  for (const auto& [path, contents] : files_) {
+    inodes.insert(farm_.Call(0, &PathClient::GetAttributes, path).inode);
+  }
+  DamageLeaf(GetPath(GetParam()));
+
+  const std::set<std::string> lost_paths = AcceptLoss().value();
+  EXPECT_THAT(lost_paths, Contains(GetPath(GetParam())));
+  EXPECT_LT(lost_paths.size(), kFileCount / 4);
+  for (const auto& [path, contents] : files_) {
+    const Result<std::string> result = farm_.TryCall(1, &PathClient::ReadFile, path);
+    EXPECT_TRUE(lost_paths.contains(path) ? GetErrno(result) == ENOENT : result == contents);
+  }
+  for (size_t i = 0; i < 10 * kFileCount; ++i) {
+    const std::string path = fmt::format("/new{}", i);
+    farm_.Call(0, &PathClient::WriteFile, path, "");
+    EXPECT_TRUE(inodes.insert(farm_.Call(0, &PathClient::GetAttributes, path).inode).second);
+  }
+  farm_.ExpectClean();
+  EXPECT_TRUE(farm_.WaitUntilHealthy());
+}
+
+INSTANTIATE_TEST_SUITE_P(Leaves, LostRangeTest, testing::Values(20, 32, 63));
 
 }  // namespace
 }  // namespace wutong::sim

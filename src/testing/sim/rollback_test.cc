@@ -54,6 +54,13 @@ TEST(RollbackTest, FileFromAStaleReplicaMovesToLostAndFoundOnce) {
   farm.RunFor(20s);
   farm.EraseDisks(farm.ListReplicaIndexes(group));
   farm.StartNode(stale_node);
+  // A command that is interrupted after its first step.
+  farm.RunFor(1min);
+  node::NodeCheckSource source(*farm.GetNode(0));
+  const fsck::LossReport loss = farm.RunTask(0, fsck::AssessLoss(source, {})).value();
+  ASSERT_TRUE(farm.RunTask(0, source.ChangeMap(cluster::DeclareGroupsLost{loss.groups})));
+  farm.RunFor(1min);
+  EXPECT_EQ(GetErrno(farm.TryCall(0, &PathClient::ReadFile, "/shot/frame")), EIO);
   farm.AcceptLoss();
 
   Tree files = farm.ReadTree(0);

@@ -20,7 +20,7 @@ bool IsPageStored(const Inode& inode, uint32_t index) {
 bool HasPagesInLostGroup(const cluster::ClusterMap& map, const Inode& inode) {
   return std::ranges::any_of(inode.GetRanges(), [&map](BlockRange range) {
     const GroupId group = GetGroupId(range.first);
-    return group < map.groups.size() && map.groups[group].loss_count > 0;
+    return group < map.groups.size() && map.groups[group].GetLastLossEpoch() > 0;
   });
 }
 

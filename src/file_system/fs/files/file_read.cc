@@ -4,6 +4,7 @@
 
 #include "fs/caching/inode_locks.h"
 #include "fs/files/map_verification.h"
+#include "fs/repair.h"
 #include "runtime/combinators.h"
 
 namespace wutong::fs {
@@ -113,6 +114,7 @@ Task<Result<std::vector<Buffer>>> ReadLockedFile(Session& session, const LockedI
                                                  uint64_t offset, size_t size) {
   const Inode& inode = locked.GetInode();
   if (inode.IsDirectory()) co_return MakePosixError(EISDIR);
+  CO_TRY(CheckContentsAreCurrent(session, file.inode, inode));
   if (offset >= kMaxFileSize) co_return std::vector<Buffer>();
   readahead.RecordRead(offset, size);
   const bool is_sequential = readahead.IsSequential();

@@ -20,7 +20,7 @@ Task<Result<ReservedNumbers>> GroupCounters::ReserveNumbers(GroupId group, Regio
   // If this node failed while it held the lock, the group could not be used until its recovery.
   idle_locks_.Push(header_number);
   auto header = CO_TRY(DecodeBlock<GroupHeader>(CO_TRY(co_await metadata_.Read(header_number))));
-  const uint32_t loss_count = membership_.GetMap().groups[group].loss_count;
+  const uint32_t loss_count = membership_.GetMap().groups[group].CountCounterLosses();
   header.SkipLostReservations(group, loss_count, membership_.GetMap().lost_logs.size());
   const IndexRange ranges = GetAllocatableIndexes(Region::kRanges, loss_count);
   if (header.next_range_index > ranges.first) {

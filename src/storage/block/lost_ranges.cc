@@ -1,0 +1,52 @@
+#include "block/lost_ranges.h"
+
+#include "block/local_replicas.h"
+#include "block/partial_scan.h"
+#include "block/past_members.h"
+#include "store/damaged_ranges.h"
+
+namespace wutong::block {
+namespace {
+
+Task<Result<bool>> IsLostOnEveryReplica(cluster::Membership& membership,
+                                        store::DamagedRange damaged) {
+  const cluster::ClusterMap& map = membership.GetMap();
+  const GroupId group = GetGroupId(damaged.range.first);
+  // A log may still need a record in the range, or write an earlier version home.
+  if (damaged.end_version >= membership.GetHorizon()) co_return false;
+  const auto covers_damage = [&damaged](const store::DamagedRange& other) {
+    return other.range.first <= damaged.range.first &&
+           other.range.GetEnd() >= damaged.range.GetEnd() &&
+           other.end_version >= damaged.end_version;
+  };
+  const std::vector<cluster::Replica> write_set = map.groups[group].write_set;
+  for (const cluster::Replica& replica : write_set) {
+    if (!replica.is_complete) co_return false;
+    const RangeListing listing =
+        CO_TRY(co_await ListReplica(membership, {damaged.range.first, 1}, replica.node));
+    if (std::ranges::none_of(listing.damaged_ranges, covers_damage)) co_return false;
+  }
+  co_return map.groups[group].write_set == write_set && !MayHaveAbsentCopy(map, group);
+}
+
+}  // namespace
+
+Task<Result<bool>> DiscardLostRanges(cluster::Membership& membership, cluster::DiskId disk,
+                                     store::BlockStore& store, BlockRange range) {
+  const GroupId group = GetGroupId(range.first);
+  if (FindReplica(membership.GetMap(), group, disk) == nullptr) co_return false;
+  const uint64_t lost_page_count = store.GetLostPageCount();
+  for (const store::DamagedRange& damaged : store.ListDamagedRanges(group)) {
+    if (!damaged.Overlaps(range)) continue;
+    if (!CO_TRY(co_await IsLostOnEveryReplica(membership, damaged))) continue;
+    Log(LogLevel::kWarning, "discarding the lost range first={:#x} count={}", damaged.range.first,
+        damaged.range.count);
+    std::vector<Block> blocks{MakeTombstone(damaged.range, damaged.end_version)};
+    CO_TRY(co_await store.Write(std::move(blocks), {}));
+    store::DamagedRanges discarded{damaged};
+    CO_TRY(co_await store.MarkRepaired(std::move(discarded), lost_page_count));
+  }
+  co_return store::OverlapsDamage(store.ListDamagedRanges(group), range);
+}
+
+}  // namespace wutong::block
