@@ -11,6 +11,6 @@ counting either copy.
 merge starts from the highest floor.
 
 **Cost.** If that substitute is later merged with an old disk, the deleted data blocks return as unreferenced ones, which `fsck` reports. Tombstones
-of inodes and entries stay, so deletion still stalls once those alone fill a substitute.
+of inodes and entries are [compacted](690-deletion-on-a-full-substitute.md) instead.
 
 **Tests.** `tests/reproductions/leads_deletion_fails_substitute_disk.py`.

@@ -8,6 +8,8 @@ namespace wutong::cluster {
 namespace {
 
 constexpr double kNearlyFullUtilization = 0.9;
+// Below kRepairFillLimit, so that two disks do not keep replacing each other as substitutes.
+constexpr double kMaxReplacementUtilization = 0.98;
 
 bool Contains(const auto& disks, DiskId disk) {
   return std::ranges::find(disks, disk) != disks.end();
@@ -116,6 +118,7 @@ class WriteSetPlanner {
     const PrimaryTracker tracker(group, map_.epoch);
     AddAssignedDisks(group);
     RemoveSurplusReplicas(group);
+    ReplaceFullSubstitutes(group);
     AddSubstitutes(id);
 
     const auto home = std::ranges::find_if(group.write_set, [&](const Replica& replica) {
@@ -238,6 +241,36 @@ class WriteSetPlanner {
     }
   }
 
+  void AddSubstitute(GroupRecord& group, DiskId disk) {
+    AddReplica(group, ledger_[disk].node, disk, ReplicaRole::kSubstitute, map_.epoch);
+    // A repair that starts with the next tick would cancel the copy.
+    if (inputs_.backfill_delay_ticks <= 1) group.write_set.back().needs_recent_writes = false;
+    ledger_.RecordTransfer(disk);
+  }
+
+  // Each deletion takes space on a substitute. One that is replaced stays in the past write sets.
+  void ReplaceFullSubstitutes(GroupRecord& group) {
+    const auto full = std::ranges::find_if(group.write_set, [this](const Replica& replica) {
+      const DiskAccount& disk = ledger_[replica.disk];
+      return replica.role == ReplicaRole::kSubstitute && disk.status != nullptr &&
+             disk.status->used_bytes >= kRepairFillLimit * disk.capacity_bytes;
+    });
+    if (full == group.write_set.end()) return;
+    DiskList others;
+    for (const Replica& replica : group.write_set) {
+      if (replica.disk != full->disk) others.push_back(replica.disk);
+    }
+    const auto get_cost = [](const DiskAccount& disk) -> std::optional<double> {
+      const double free_bytes =
+          (kMaxReplacementUtilization * disk.capacity_bytes) - disk.promised_bytes;
+      return disk.status != nullptr && free_bytes > 0 ? std::optional(-free_bytes) : std::nullopt;
+    };
+    if (const std::optional<DiskId> replacement = ledger_.ChooseDisk(others, get_cost)) {
+      RemoveReplica(group, full->disk, map_.epoch);
+      AddSubstitute(group, *replacement);
+    }
+  }
+
   void AddSubstitutes(GroupId id) {
     GroupRecord& group = map_.groups[id];
     DiskList disks;  // One of each failure domain.
@@ -259,10 +292,7 @@ class WriteSetPlanner {
     while (disks.size() < map_.replica_count) {
       const std::optional<DiskId> disk = ledger_.ChooseDisk(disks, get_cost);
       if (!disk) break;
-      AddReplica(group, ledger_[*disk].node, *disk, ReplicaRole::kSubstitute, map_.epoch);
-      // A repair that starts with the next tick would cancel the copy.
-      if (inputs_.backfill_delay_ticks <= 1) group.write_set.back().needs_recent_writes = false;
-      ledger_.RecordTransfer(*disk);
+      AddSubstitute(group, *disk);
       disks.push_back(*disk);
     }
   }

@@ -354,5 +354,25 @@ TEST(RandomHistoryTest, LosesWritesIfMergeNeedNotCoverPastWriteSets) {
   EXPECT_GT(failure_count, 0);
 }
 
+TEST_F(WriteSetTest, FullSubstituteIsReplacedWhileAnotherDiskHasRoom) {
+  const auto report_usage = [this](NodeId node, uint64_t used_bytes) {
+    reports.RecordStatus(map, node, {{node + 1U, kGiB, used_bytes}}, {});
+  };
+  Fence(1);
+  CommitEpoch();
+  std::set<NodeId> substitutes;
+  for (int i = 0; i < 4; ++i) {
+    ASSERT_EQ(GetGroup().write_set.size(), 2);
+    substitutes.insert(GetGroup().write_set.back().node);
+    report_usage(GetGroup().write_set.back().node, kGiB);
+    CommitEpoch();
+  }
+  EXPECT_EQ(substitutes, (std::set<NodeId>{2, 3, 4}));
+  EXPECT_EQ(GetGroup().past_write_sets.size(), 3);
+  const GroupRecord expected_group = GetGroup();
+  CommitEpoch();
+  EXPECT_EQ(GetGroup(), expected_group);
+}
+
 }  // namespace
 }  // namespace wutong::cluster

@@ -5,6 +5,7 @@
 #include "block/floor_updater.h"
 #include "block/range_repair.h"
 #include "block/scrubber.h"
+#include "block/tombstone_compactor.h"
 
 namespace wutong::block {
 
@@ -22,6 +23,7 @@ void DiskServer::Start(BlockServerOptions options, ResyncMeter& meter) {
   if (options.scrub_bytes_per_second > 0) scope_.Spawn(RunScrubber(context_, options));
   scope_.Spawn(RunRangeRepair(context_));
   scope_.Spawn(RunFloorUpdater(context_));
+  scope_.Spawn(RunTombstoneCompactor(context_));
 }
 
 void DiskServer::HandleMapChange(const std::vector<GroupId>& groups) {

@@ -182,9 +182,11 @@ Result<> LocalReplicas::CheckWrite(Incarnation writer, WriteBlocksRequest& reque
     }
     if (is_below_floor(block)) {
       ++GetMetric(membership_, "block_below_floor_writes_rejected_total");
-      return MakeError(
-          ErrorCode::kConflict, "block {:#x} has version {:#x}, below horizon {:#x} or floor {:#x}",
-          block.range.first, block.version, membership_.GetHorizon(), store_.GetFloor(group));
+      return MakeError(ErrorCode::kConflict,
+                       "block {:#x} has version {:#x}, below horizon {:#x} or floor {:#x} of disk "
+                       "{:016x} on node {}",
+                       block.range.first, block.version, membership_.GetHorizon(),
+                       store_.GetFloor(group), store_.GetDiskId(), membership_.GetNodeId());
     }
   }
   return {};

@@ -87,6 +87,18 @@ class ResyncService {
     co_return co_await server_.membership.ChangeMap(std::move(change));
   }
 
+  // Whether this disk may have more of `group` than a merge has copied to it. Even an old copy is
+  // all that remains if the merge disks fail.
+  bool MayHaveEarlierCopy(const cluster::GroupRecord& group) const {
+    const auto has_this_disk = [this](const cluster::PastWriteSet& set) {
+      return set.Contains(disk_) ||
+             std::ranges::count(set.former_members, server_.store.GetDiskId(),
+                                &cluster::FormerMember::uuid) > 0;
+    };
+    return std::ranges::any_of(group.past_write_sets, has_this_disk) ||
+           std::ranges::count(group.absent_disks, disk_) > 0;
+  }
+
   Task<Result<>> AttemptMerge(Session& session) {
     const cluster::GroupEpoch group{session.context.group, session.context.epoch, disk_};
     const Result<> result =
@@ -96,13 +108,7 @@ class ResyncService {
     if (result.error().code != ErrorCode::kNoSpace) co_return result;
     Log(LogLevel::kWarning, "declining to merge group {}: {}", group.group, result.error().message);
     const cluster::GroupRecord& record = map_.groups[group.group];
-    const auto has_this_disk = [this](const cluster::PastWriteSet& set) {
-      return set.Contains(disk_);
-    };
-    if (record.is_merge_target_full &&
-        std::ranges::none_of(record.past_write_sets, has_this_disk)) {
-      co_await DropGroup(group.group);
-    }
+    if (record.is_merge_target_full && !MayHaveEarlierCopy(record)) co_await DropGroup(group.group);
     // Limits the rate of epochs while no disk has space.
     if (map_.groups[group.group].is_merge_target_full) co_await Sleep(kFailureRetryInterval);
     co_return co_await server_.membership.ChangeMap(cluster::DeclineMerge{group});

@@ -2,6 +2,7 @@
 #include <fcntl.h>
 #include <gtest/gtest.h>
 
+#include "runtime/combinators.h"
 #include "sim/fault_test_fixture.h"
 
 namespace wutong::sim {
@@ -194,6 +195,47 @@ TEST(FullClusterTest, LinksEndWithEnospc) {
     }
     return posix_errno;
   });
+}
+
+// Creates or removes the directories "/0", "/1" and so on, with their files.
+Task<Result<>> ChangeShots(PathClient client, size_t shot_count, bool removes) {
+  constexpr size_t kFrameCount = 500;
+  for (size_t shot = 0; shot < shot_count; ++shot) {
+    if (!removes) CO_TRY(co_await client.MakeDirectory(fmt::format("/{}", shot)));
+    std::vector<Task<Result<>>> calls;
+    for (size_t frame = 0; frame < kFrameCount; ++frame) {
+      const std::string path = fmt::format("/{}/{}", shot, frame);
+      calls.push_back(removes ? client.Unlink(path) : client.WriteFile(path, ""));
+    }
+    CO_TRY(co_await WhenAllSucceed(std::move(calls)));
+    if (removes) CO_TRY(co_await client.RemoveDirectory(fmt::format("/{}", shot)));
+  }
+  co_return {};
+}
+
+TEST(FullClusterTest, DeletionFitsOnASmallSubstituteAndSurvivesTheLossOfItsSource) {
+  constexpr size_t kShotCount = 60;
+  constexpr size_t kSource = 1;
+  constexpr size_t kAbsent = 2;
+  SmallFarm farm({.node_count = 3, .disk_size = kDiskSize, .disk_sizes = {{0, {16 * kMiB}}}});
+  const PathClient client(farm.GetFileSystem(0));
+  ASSERT_TRUE(farm.RunTask(0, ChangeShots(client, kShotCount, /*removes=*/false)));
+  farm.FillFile(0, "/fill");
+  farm.RunFor(30s);
+  farm.KillAndRecover(kAbsent, 0);
+  const auto removal = farm.StartTask(0, ChangeShots(client, kShotCount - 1, /*removes=*/true));
+  ASSERT_TRUE(farm.GetSimulator().RunUntil([&] { return removal->has_value(); }, 5min));
+  ASSERT_TRUE(**removal);
+  const Tree expected_tree = farm.ReadTree(0);
+  farm.ExpectClean();
+
+  farm.KillNode(kSource, /*is_power_loss=*/true);
+  farm.RestoreDisk(kSource, {});
+  farm.StartNode(kAbsent);
+  farm.StartNode(kSource);
+  farm.RunFor(2min);
+  EXPECT_TRUE(farm.ReadTree(1) == expected_tree);
+  farm.ExpectClean();
 }
 
 }  // namespace
