@@ -11,6 +11,6 @@ The audit read each `CHECK`, abort and unchecked lookup of the two layers, and f
 | A disk has one server | It depends on the order of calls in `LocalDisks`. |
 | Staging is not refused | Disk errors and checksum mismatches are retried, and staging skips versions below the floor. Only a malformed block of the caller is refused. |
 
-The log aborts on a refused write, and a disk's floor can cause a refusal only if the disk is of [another history](507-disk-of-a-later-history.md).
+[The log's assertions](696-refused-write-aborted-the-writer.md) have their own entry.
 
 `RandomDamageTest.ReachesNoAssertion` in `store_test` damages up to 30% of the pages between random calls. It passed 600 seeds.

@@ -10,11 +10,19 @@ namespace {
 
 constexpr size_t kMaxBatchBytes = 4 * kMiB;
 constexpr size_t kBlockOverheadBytes = 64;
+constexpr Duration kRefusalRetryDelay = 1s;
 
-// BlockClient::Write refuses a log or metadata block only because of a bug in its caller.
-template <typename T>
-void AbortIfRefused(const Result<T>& result) {
-  if (!result) AbortWithMessage("cannot write log or metadata blocks: " + result.error().message);
+// A replica refuses a valid write if its disk has a floor of another history of the cluster. The
+// write succeeds once that disk has left the group.
+template <typename Write>
+std::invoke_result_t<Write> RetryWhileRefused(Write write) {
+  while (true) {
+    auto result = co_await write();
+    if (result) co_return result;
+    Log(LogLevel::kError, "cannot write log or metadata blocks, and will retry: {}",
+        result.error().message);
+    co_await Sleep(kRefusalRetryDelay);
+  }
 }
 
 }  // namespace
@@ -37,11 +45,13 @@ Task<Result<>> TryWriteInBatches(block::BlockClient& client, std::vector<Block> 
 
 Task<> WriteInBatches(block::BlockClient& client, std::vector<Block> blocks,
                       store::Durability durability) {
-  AbortIfRefused(co_await TryWriteInBatches(client, std::move(blocks), durability));
+  const auto write = [&] { return TryWriteInBatches(client, blocks, durability); };
+  std::ignore = co_await RetryWhileRefused(write);
 }
 
-Task<> WriteAtomically(block::BlockClient& client, std::vector<Block> blocks) {
-  AbortIfRefused(co_await client.Write(std::move(blocks)));
+Task<Epoch> WriteAtomically(block::BlockClient& client, std::vector<Block> blocks) {
+  const auto write = [&] { return client.Write(blocks); };
+  co_return *co_await RetryWhileRefused(write);
 }
 
 Task<Result<std::vector<Block>>> ScanRange(block::BlockClient& client, BlockRange range,

@@ -102,7 +102,7 @@ Task<> LogStorage::WriteRecord(Sequence sequence, Buffer encoded, std::vector<Bl
   if (!earlier_blocks.empty()) {
     membership_.GetLoop().GetMetrics().GetValue("wal_separate_attachments_total") +=
         std::ssize(earlier_blocks);
-    earlier_epoch = (co_await client_.Write(earlier_blocks)).value();
+    earlier_epoch = co_await WriteAtomically(client_, earlier_blocks);
   }
   co_await WriteAtomically(client_, std::move(blocks));
   // Under a valid lease, no recoverer can have read the log before this record arrived.
@@ -110,7 +110,7 @@ Task<> LogStorage::WriteRecord(Sequence sequence, Buffer encoded, std::vector<Bl
   while (std::ranges::any_of(earlier_blocks, [&](const Block& block) {
     return map.groups[GetGroupId(block.range.first)].write_set_epoch > earlier_epoch;
   })) {
-    earlier_epoch = (co_await client_.Write(earlier_blocks)).value();
+    earlier_epoch = co_await WriteAtomically(client_, earlier_blocks);
   }
   while (HasLostAnyMember()) co_await map_changed_.Wait();
 }

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "base/safety_rules.h"
+#include "block/block_regions.h"
 #include "runtime/combinators.h"
 #include "wal/block_io.h"
 #include "wal/block_state_map.h"
@@ -15,6 +16,29 @@ constexpr Duration kMinRetryDelay = 10ms;
 constexpr Duration kMaxRetryDelay = 1s;
 // Keeps each transaction of a takeover within the log's size limit.
 constexpr size_t kMaxTakeoverItemCount = 32768;
+
+std::vector<Block> TakeLatestStates(StoredLog& log) {
+  BlockStateMap blocks;
+  for (Block& block : log.checkpoint.blocks) blocks.Insert(std::move(block));
+  for (LogRecord& record : log.records) {
+    for (Block& block : record.blocks) blocks.Insert(std::move(block));
+  }
+  return blocks.CopyBlocks();
+}
+
+// Removes the tombstones of file data from `blocks`. No file refers to those numbers and none is
+// used again, so they can be discarded after the locks have been released, with any later version.
+std::vector<BlockRange> TakeDataDiscards(std::vector<Block>& blocks) {
+  std::vector<BlockRange> discards;
+  std::erase_if(blocks, [&discards](const Block& block) {
+    const uint64_t index = GetBlockIndex(block.range.first);
+    const bool is_data_discard = !block.IsPresent() && index >= block::kFirstFileDataIndex &&
+                                 index + block.range.count <= kFirstLogIndex;
+    if (is_data_discard) discards.push_back(block.range);
+    return is_data_discard;
+  });
+  return discards;
+}
 
 // Recovers one fenced incarnation. Every step may be repeated by a later recoverer.
 class Recovery {
@@ -48,11 +72,13 @@ class Recovery {
     }
     CO_TRY(ValidateLog(log));
     FinishStep("read");
+    std::vector<Block> blocks = TakeLatestStates(log);
+    std::vector<BlockRange> discards = TakeDataDiscards(blocks);
     if (!record.IsReplayed()) {
       const bool rewrites_first = IsRuleEnabled("recovery_rewrites_first");
       if (rewrites_first) CO_TRY(co_await RewriteUnconfirmedRecords(log));
       CO_TRY(CheckLogIsInMap());
-      CO_TRY(co_await Replay(log));
+      CO_TRY(co_await Replay(std::move(blocks), log.records.size()));
       if (!rewrites_first) CO_TRY(co_await RewriteUnconfirmedRecords(log));
       CO_TRY(co_await MarkLogReplayed(log));
     }
@@ -61,7 +87,11 @@ class Recovery {
     for (const LogRecord& stored : log.records) state.Apply(stored.changes);
     std::vector<GroupId>& groups = log.checkpoint.retired_groups;
     groups.insert(groups.end(), record.spare_log_groups.begin(), record.spare_log_groups.end());
-    if (record.log_group) co_await TakeOver(state, groups, *record.log_group);
+    if (record.log_group) {
+      groups.push_back(*record.log_group);
+      for (const GroupId group : groups) discards.push_back(LogLocation{fenced_, group}.GetRange());
+      co_await TakeOver(state, std::move(discards));
+    }
     co_return RecoveredLog{.node = record.node,
                            .incarnation = fenced_,
                            .orphans = {state.orphans.begin(), state.orphans.end()},
@@ -160,15 +190,9 @@ class Recovery {
                         log.GetLastSequence());
   }
 
-  Task<Result<>> Replay(StoredLog& log) {
-    BlockStateMap blocks;
-    for (Block& block : log.checkpoint.blocks) blocks.Insert(std::move(block));
-    for (LogRecord& record : log.records) {
-      for (Block& block : record.blocks) blocks.Insert(std::move(block));
-    }
-    membership_.GetLoop().GetMetrics().GetValue("wal_replayed_records_total") +=
-        std::ssize(log.records);
-    CO_TRY(co_await TryWriteInBatches(client_, blocks.CopyBlocks(), store::Durability::kImmediate));
+  Task<Result<>> Replay(std::vector<Block> blocks, size_t record_count) {
+    membership_.GetLoop().GetMetrics().GetValue("wal_replayed_records_total") += record_count;
+    CO_TRY(co_await TryWriteInBatches(client_, std::move(blocks), store::Durability::kImmediate));
     FinishStep("replay");
     co_return {};
   }
@@ -176,8 +200,7 @@ class Recovery {
   // Logs the clean-up in this incarnation's log, so that it is completed even if this node dies,
   // and a stalled group does not delay the recovery. The fence advanced the tick, so
   // the discards have higher versions than any write of the fenced incarnation.
-  Task<> TakeOver(const LogState& state, const std::vector<GroupId>& unused_groups,
-                  GroupId log_group) {
+  Task<> TakeOver(const LogState& state, std::vector<BlockRange> discards) {
     Transaction transaction;
     const auto append_if_full = [&] {
       if (transaction.discards.size() + transaction.added_orphans.size() >= kMaxTakeoverItemCount) {
@@ -192,10 +215,10 @@ class Recovery {
       if (IsRuleEnabled("discard_unclaimed_ranges")) transaction.discards.push_back(range);
       append_if_full();
     }
-    for (const GroupId group : unused_groups) {
-      transaction.discards.push_back(LogLocation{fenced_, group}.GetRange());
+    for (const BlockRange range : discards) {
+      append_if_full();
+      transaction.discards.push_back(range);
     }
-    transaction.discards.push_back(LogLocation{fenced_, log_group}.GetRange());
     co_await own_log_.WaitUntilDurable(own_log_.Append(std::move(transaction)).sequence);
   }
 

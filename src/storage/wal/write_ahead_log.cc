@@ -6,6 +6,7 @@
 #include "base/safety_rules.h"
 #include "runtime/combinators.h"
 #include "wal/block_state_map.h"
+#include "wal/discard_pacing.h"
 #include "wal/log_format.h"
 #include "wal/log_storage.h"
 #include "wal/write_back_queue.h"
@@ -71,12 +72,19 @@ class WriteAheadLogImpl final : public WriteAheadLog {
   }
 
   Task<> WaitForCapacity() override {
+    if (admission_time_ > loop_.GetTime()) co_await Sleep(admission_time_ - loop_.GetTime());
     while (record_bytes_ + write_back_.GetBlocks().GetMemoryBytes() > memory_budget_bytes_ ||
            record_bytes_ > storage_.GetMaxRecordBytes()) {
       RequestCommit(GetLastSequence());
       RequestCheckpoint(GetLastSequence());
       co_await progress_.Wait();
     }
+  }
+
+  bool HasCapacityForGroup(GroupId group) const override {
+    return record_bytes_ - durable_bytes_ + write_back_.GetBlocks().GetMemoryBytes() <
+               memory_budget_bytes_ / 2 ||
+           membership_.GetMap().IsWritable(group);
   }
 
   size_t GetSlotBytes() const override {
@@ -102,6 +110,8 @@ class WriteAheadLogImpl final : public WriteAheadLog {
     SetMemoryBytes(record, record.memory_bytes + size);
     for (const BlockRange range : transaction.discards) {
       if (range.count > 0) record.blocks.InsertJoinedTombstone(MakeTombstone(range, version));
+      admission_time_ = std::max(admission_time_, loop_.GetTime()) +
+                        GetDiscardDelay(membership_, GetGroupId(range.first));
     }
     for (auto& [number, data] : transaction.images) {
       record.blocks.Insert(MakeBlock(number, version, std::move(data)));
@@ -374,6 +384,7 @@ class WriteAheadLogImpl final : public WriteAheadLog {
   Sequence requested_sequence_ = 0;
   Sequence requested_checkpoint_sequence_ = 0;
   TimePoint commit_deadline_;  // Of the open record.
+  TimePoint admission_time_;   // See GetDiscardDelay.
 };
 
 }  // namespace

@@ -64,6 +64,9 @@ class WriteAheadLog {
 
   // Returns when the backlog of unwritten records and blocks is within its memory bound.
   virtual Task<> WaitForCapacity() = 0;
+  // False while `group` accepts no write and the blocks that are not home fill half of that bound.
+  // Further changes to the group would take the memory that other groups need.
+  virtual bool HasCapacityForGroup(GroupId group) const = 0;
   // kMaxSlotBytes, or less with a smaller memory budget. Size transactions for half of it.
   virtual size_t GetSlotBytes() const = 0;
   // Adds `transaction`, which must fit in a slot, to the open record, where a later state of a

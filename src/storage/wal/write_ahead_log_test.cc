@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "block/block_regions.h"
 #include "wal/block_io.h"
 #include "wal/log_format.h"
 #include "wal_testing/log_workload.h"
@@ -268,6 +269,33 @@ TEST(LogMoveTest, RandomPowerLossesDuringCommitsLoseNothing) {
     cluster.GetCluster().LosePower(0);
     ASSERT_EQ(workload.FindViolation(), "") << "seed " << seed;
   }
+}
+
+TEST_F(WriteAheadLogTest, ReplicaThatRefusesWritesStallsOnlyItsGroup) {
+  const size_t replica = cluster_.GetReplicas(GetGroupId(first_)).front();
+  // As on a disk of a later history of the cluster.
+  ASSERT_TRUE(nodes_.RunTask(
+      replica, nodes_.GetStore(replica).RaiseFloor({GetGroupId(first_)}, Version{1} << 62)));
+  ASSERT_TRUE(Commit(MakeWrite(first_, "refused")));
+  ASSERT_TRUE(Commit(MakeWrite(second_, "accepted")));
+  simulator_.RunFor(5s);
+  EXPECT_TRUE(log_.HasPendingBlocks({first_, 1}));
+  EXPECT_FALSE(log_.HasPendingBlocks({second_, 1}));
+}
+
+TEST_F(WriteAheadLogTest, RecoveryDoesNotWaitForDiscardsOfFileData) {
+  const BlockNumber data = MakeBlockNumber(GetGroupId(first_), block::kFirstFileDataIndex);
+  ASSERT_TRUE(Commit({.attachments = {{data, Buffer::CopyFrom("old")}}}));
+  cluster_.is_write_stalled = [data](const Block& block) { return block.range.first == data; };
+  ASSERT_TRUE(Commit({.images = {{second_, Buffer::CopyFrom("inode")}}, .discards = {{data, 1}}}));
+  nodes_.LosePower(0);
+  simulator_.RunFor(6s);
+  EXPECT_EQ(cluster_.recovered_logs.size(), 1);
+  EXPECT_EQ(ReadHome(second_) + ReadHome(data), "inodeold");
+
+  cluster_.is_write_stalled = nullptr;
+  ASSERT_TRUE(cluster_.RestartAndWaitUntilIdle());
+  EXPECT_EQ(ReadHome(data), "");
 }
 
 }  // namespace

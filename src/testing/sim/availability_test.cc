@@ -108,6 +108,59 @@ TEST(FailoverTrafficTest, NodesWithoutLocksOpenNoConnectionToNewMasters) {
   EXPECT_LT(new_count, 3 * kNodeCount);
 }
 
+// The writer has open, locked files whose inodes are in groups with one dead and one paused
+// replica.
+class UnavailableInodeTest : public testing::Test {
+ protected:
+  static constexpr size_t kWriter = 6;
+  static constexpr size_t kCreator = 3;
+
+  void SetUp() override {
+    std::vector<size_t> replicas;
+    for (size_t index = 0; files_.size() < 200; ++index) {
+      const std::string path = fmt::format("/{}", index);
+      farm_.Call(kCreator, &PathClient::WriteFile, path, "");
+      const fs::InodeNumber inode = farm_.Call(kCreator, &PathClient::GetAttributes, path).inode;
+      if (replicas.empty()) replicas = farm_.ListReplicaIndexes(GetGroupId(inode));
+      const bool is_affected = farm_.ListReplicaIndexes(GetGroupId(inode)) == replicas;
+      const fs::HandleId handle = farm_.Call(kWriter, &PathClient::Open, path, O_WRONLY);
+      ASSERT_TRUE(WriteAndSync(handle));
+      (is_affected ? files_[inode] : available_handle_) = handle;
+    }
+    farm_.KillAndRecover(replicas.front(), kWriter);
+    farm_.RunFor(5s);
+    farm_.GetMachine(replicas.back()).Pause();
+  }
+
+  bool WriteAndSync(fs::HandleId handle) {
+    const auto call =
+        farm_.StartTask(kWriter, [](PathClient client, fs::HandleId handle) -> Task<Result<>> {
+          CO_TRY(co_await client.Write(handle, 0, "frame"));
+          co_return co_await client.GetFileSystem().SyncFile(handle);
+        }(PathClient(farm_.GetFileSystem(kWriter)), handle));
+    return farm_.GetSimulator().RunUntil([&] { return call->has_value(); }, 6s) && **call;
+  }
+
+  FaultTestFarm farm_{
+      {.node_count = 7, .diskless_node_count = 1, .node = {.memory_budget_bytes = 64 * kMiB}}};
+  std::map<fs::InodeNumber, fs::HandleId> files_;
+  fs::HandleId available_handle_ = 0;
+};
+
+TEST_F(UnavailableInodeTest, SyncNeedsOnlyTheLog) {
+  EXPECT_TRUE(WriteAndSync(files_.begin()->second));
+}
+
+TEST_F(UnavailableInodeTest, ChangesLeaveLogMemoryForOtherGroups) {
+  farm_.RunFor(6s);
+  for (const auto& [inode, handle] : files_) {
+    farm_.StartTask(kWriter, farm_.GetFileSystem(kWriter).SetExtendedAttribute(
+                                 inode, "user.data", std::string(60'000, 'x'), 0));
+    farm_.RunFor(20ms);
+  }
+  EXPECT_TRUE(WriteAndSync(available_handle_));
+}
+
 TEST(DurabilityTest, FilesClosedWhileNodeIsDownSurviveLossOfTheirWriter) {
   constexpr size_t kDownNode = 3;
   constexpr size_t kWriter = 4;

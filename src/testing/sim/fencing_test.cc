@@ -16,6 +16,7 @@ struct RejectedWrites {
   int64_t metadata_count = 0;
   int64_t log_count = 0;
   int64_t data_count = 0;
+  int64_t below_floor_count = 0;
 };
 
 // With `stops_early`, it returns before the writer learns of its fence.
@@ -45,7 +46,9 @@ RejectedWrites ResumeWriterWithPendingWrites(uint64_t seed, bool stops_early = f
   farm.GetMachine(kWriter).Resume();
   farm.RunFor(2s);
   EXPECT_FALSE(creation->has_value());
-  if (stops_early) return {};
+  if (stops_early) {
+    return {.below_floor_count = farm.SumMetric("block_below_floor_writes_rejected_total")};
+  }
   farm.GetSimulator().GetNetwork().Heal();
 
   EXPECT_TRUE(farm.WaitForCall(creation));
@@ -96,15 +99,14 @@ TEST(FencingTest, StaleWriteChangesNoBlock) {
   ExpectRuleIsNeeded("fencing", OverwriteInodeAfterFence);
 }
 
-// The stale writes then reach the check of their versions, whose failure is fatal to their sender.
-TEST(FencingDeathTest, StaleWritesPassWithoutFencingRule) {
+// The stale writes then reach the check of their versions.
+TEST(FencingTest, StaleWritesPassWithoutFencingRule) {
   const ScopedRuleRemoval removal("fencing");
   // A write waits instead if one of its replicas is on the unreachable controller.
-  const auto try_placements = [] {
-    for (uint64_t seed = 1; seed <= kPlacementCount; ++seed)
-      ResumeWriterWithPendingWrites(seed, /*stops_early=*/true);
-  };
-  EXPECT_DEATH(try_placements(), "cannot write log or metadata blocks: .* below horizon");
+  int64_t below_floor_count = 0;
+  for (uint64_t seed = 1; seed <= kPlacementCount && below_floor_count == 0; ++seed)
+    below_floor_count = ResumeWriterWithPendingWrites(seed, /*stops_early=*/true).below_floor_count;
+  EXPECT_GT(below_floor_count, 0);
 }
 
 // The parameter is the size of the writes.

@@ -19,6 +19,10 @@ Task<Result<LockedInode>> LockInodeBlock(Session& session, lock::LockRequest req
   if (session.write_back.IsRevalidating(request.name)) {
     co_await session.write_back.WaitForRevalidation(request.name);
   }
+  while ((request.minimum & lock::kWrite) != 0 &&
+         !session.log.HasCapacityForGroup(GetGroupId(request.name))) {
+    co_await session.membership.GetChangeCondition().Wait();
+  }
   LockedInode locked{CO_TRY(co_await session.locks.Acquire(request))};
   locked.cached = session.inodes.Find(request.name);
   if (!locked.cached) {

@@ -9,6 +9,8 @@ namespace wutong::fs {
 namespace {
 
 constexpr Duration kRetryInterval = 100ms;
+// With more, waiting for their reports to the lock master costs less than calling them.
+constexpr size_t kMaxUnreportedNodeCount = 8;
 
 Task<Result<FlushFileRequest::Response>> HandleFlushFile(Session& session,
                                                          rpc::CallHeader /*header*/,
@@ -21,20 +23,39 @@ Task<Result<FlushFileRequest::Response>> HandleFlushFile(Session& session,
   co_return FlushFileRequest::Response{!co_await session.write_back.Flush(*file)};
 }
 
-// Fails with kPosix if a flush has failed, and otherwise if the attempt must be repeated.
-Task<Result<>> TryFlushOnPeers(Session& session, InodeNumber inode) {
-  const lock::LockStatus status = CO_TRY(co_await lock::QueryLockStatus(session.membership, inode));
+// Returns the live nodes that may have `inode` open.
+Task<Result<std::vector<NodeId>>> ListOpeningNodes(Session& session, InodeNumber inode) {
   const cluster::ClusterMap& map = session.membership.GetMap();
-  if (std::ranges::any_of(status.unreported,
-                          [&map](Incarnation other) { return map.IsLive(other); })) {
+  std::vector<NodeId> nodes;
+  // No lock master answers until a replica returns, but a flush needs only the logs.
+  if (!map.IsWritable(GetGroupId(inode))) {
+    for (const auto& [id, node] : map.nodes) {
+      if (node.incarnation != 0) nodes.push_back(id);
+    }
+    co_return nodes;
+  }
+  const lock::LockStatus status = CO_TRY(co_await lock::QueryLockStatus(session.membership, inode));
+  for (const Incarnation unreported : status.unreported) {
+    if (map.IsLive(unreported)) nodes.push_back(map.incarnations.at(unreported).node);
+  }
+  if (nodes.size() > kMaxUnreportedNodeCount) {
     co_return MakeError(ErrorCode::kUnavailable, "the master of inode {} is rebuilding", inode);
   }
-  std::vector<Task<Result<FlushFileRequest::Response>>> calls;
   for (const lock::LockParticipant& holder : status.holders) {
-    if ((holder.rights & lock::kOpen) != 0 && holder.node != session.membership.GetNodeId() &&
-        map.IsLive(holder.incarnation)) {
-      calls.push_back(session.membership.Call(holder.node, FlushFileRequest{inode}));
+    if ((holder.rights & lock::kOpen) != 0 && map.IsLive(holder.incarnation)) {
+      nodes.push_back(holder.node);
     }
+  }
+  co_return nodes;
+}
+
+// Fails with kPosix if a flush has failed, and otherwise if the attempt must be repeated.
+Task<Result<>> TryFlushOnPeers(Session& session, InodeNumber inode) {
+  const std::vector<NodeId> nodes = CO_TRY(co_await ListOpeningNodes(session, inode));
+  std::vector<Task<Result<FlushFileRequest::Response>>> calls;
+  for (const NodeId node : nodes) {
+    if (node == session.membership.GetNodeId()) continue;
+    calls.push_back(session.membership.Call(node, FlushFileRequest{inode}));
   }
   const auto responses = CO_TRY(co_await WhenAllSucceed(std::move(calls)));
   if (std::ranges::any_of(responses, &FlushFileRequest::Response::has_failed)) {
