@@ -11,6 +11,7 @@
 #include "fs/files/file_read.h"
 #include "fs/files/file_write.h"
 #include "fs/files/interrupted_writes.h"
+#include "fs/files/running_programs.h"
 #include "fs/inode_update.h"
 #include "fs/names/creation.h"
 #include "fs/names/directory_times.h"
@@ -159,9 +160,12 @@ class SharedDiskFileSystem final : public NodeFileSystem {
 
   Task<Result<Attributes>> SetAttributes(InodeNumber inode, AttributeChanges changes,
                                          const CallStatus* call) override {
-    const Result<Attributes> attributes =
-        co_await runner_.RunUpdate<Attributes>(call, [&](Session& session, auto& pending) {
-          return UpdateAttributes(session, inode, changes, pending);
+    const Result<Attributes> attributes = co_await runner_.RunUpdate<Attributes>(
+        call, [&](Session& session, auto& pending) -> Task<Result<Attributes>> {
+          if (changes.size && !changes.is_through_handle) {
+            CO_TRY(co_await CheckProgramIsNotRunning(session, inode));
+          }
+          co_return co_await UpdateAttributes(session, inode, changes, pending);
         });
     Session* session = runner_.GetSession();
     if (attributes && S_ISDIR(attributes->status.mode) && session != nullptr) {
@@ -207,6 +211,11 @@ class SharedDiskFileSystem final : public NodeFileSystem {
         [&](Session& session) -> Task<Result<Attributes>> {
           // Writes that a fence dropped while this call waited are not this handle's.
           handle.failure_count = handle.file->failure_count;
+          if (handle.is_writable) CO_TRY(co_await CheckProgramIsNotRunning(session, inode));
+          if (options.access == X_OK) {
+            handle.file->executed_handles.insert(id);
+            co_await LockRunningProgram(session, inode, id);
+          }
           if (options.truncates) {
             co_return co_await TruncateOpenFile(session, *handle.file, options, call);
           }
@@ -231,7 +240,13 @@ class SharedDiskFileSystem final : public NodeFileSystem {
         },
         change_call);
     if (attributes) co_return OpenedFile{id, {*attributes}};
-    RemoveHandle(id, CloseKind::kCompleted);
+    co_await UnlockRunningProgram(id, *handle.file);
+    // A refused caller gets here without a session, or before the file's revalidation.
+    std::ignore = co_await runner_.Run<void>([&](Session& session) -> Task<Result<>> {
+      co_await session.write_back.WaitForRevalidation(inode);
+      RemoveHandle(id, CloseKind::kCompleted);
+      co_return {};
+    });
     co_return std::unexpected(attributes.error());
   }
 
@@ -310,6 +325,7 @@ class SharedDiskFileSystem final : public NodeFileSystem {
   Task<> Close(HandleId id, CloseKind kind) override {
     const std::shared_ptr<Handle> handle = runner_.GetOpenFiles().FindHandle(id);
     if (!handle) co_return;
+    co_await UnlockRunningProgram(id, *handle->file);
     if (!handle->is_writable) co_return RemoveHandle(id, kind);
     std::ignore = co_await runner_.Run<void>([&](Session& session) -> Task<Result<>> {
       // Writes through a shared mapping arrive after the last flush. A failure fails the handle.
@@ -421,6 +437,10 @@ class SharedDiskFileSystem final : public NodeFileSystem {
         call);
     CO_TRY(handle->CheckUsable());
     co_return result;
+  }
+
+  Task<> UnlockRunningProgram(HandleId id, OpenFile& file) {
+    if (file.executed_handles.erase(id) > 0) co_await ReleaseFileLocks(id, std::nullopt);
   }
 
   // A writable handle needs a session that is ready.

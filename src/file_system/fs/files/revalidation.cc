@@ -1,6 +1,7 @@
 #include "fs/files/revalidation.h"
 
 #include "fs/caching/inode_locks.h"
+#include "fs/files/running_programs.h"
 #include "fs/inode_update.h"
 #include "fs/names/creation.h"
 #include "runtime/task_scope.h"
@@ -59,6 +60,9 @@ Task<> RevalidateOpenFiles(Session& session) {
   for (size_t count = 0; const std::shared_ptr<OpenFile>& file : files) {
     if (++count % kFilesPerStep == 0) co_await YieldToOtherTasks();
     session.membership.GetScope().Spawn(session.PinOpenFile(file->inode));
+    for (const HandleId handle : file->executed_handles) {
+      session.membership.GetScope().Spawn(LockRunningProgram(session, file->inode, handle));
+    }
     session.write_marks.RestoreMark(*file);
     if (file->fence_state != FenceState::kCurrent) {
       session.membership.GetScope().Spawn(RevalidateFile(session, file, completed));

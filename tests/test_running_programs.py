@@ -1,0 +1,36 @@
+"""No node changes the file of a program that another node runs."""
+
+import errno
+import os
+import shutil
+import subprocess
+
+import pytest
+
+from local_cluster import wait_until
+from posix_support import get_errno, run_command
+
+
+def test_peer_changes_program_only_after_it_exits(cluster):
+    peer, _, local = (mount / "renderer" for mount in cluster.mounts)
+    shutil.copy("/bin/cat", peer)
+    with subprocess.Popen([local], stdin=subprocess.PIPE, stdout=subprocess.PIPE) as process:
+        assert get_errno(os.open, peer, os.O_WRONLY) == errno.ETXTBSY
+        with cluster.keep_nodes_paused(2):
+            wait_until(lambda: cluster.get_node_statuses()[2]["state"] == "down")
+        local.stat()  # Waits for the rejoin.
+        cluster.wait_for_recovery()
+        assert get_errno(os.truncate, peer, 0) == errno.ETXTBSY
+        assert process.communicate(b"frame", timeout=60)[0] == b"frame"
+    for _ in range(50):
+        shutil.copy("/bin/true", peer)
+        run_command(local)
+
+
+@pytest.mark.xfail(reason="a writable descriptor holds no cluster lock", strict=True,
+                   raises=AssertionError)
+def test_program_does_not_start_while_peer_has_it_open_for_writing(directories):
+    peer, local, _ = (directory / "renderer" for directory in directories)
+    shutil.copy("/bin/true", peer)
+    with peer.open("r+b"):
+        assert get_errno(run_command, local) == errno.ETXTBSY
