@@ -143,6 +143,54 @@ def test_write_back_fails_only_if_peer_has_changed_its_page(cluster, is_fenced):
     assert (peer / "same_page").read_bytes()[:2] == b"MP"
 
 
+def test_write_back_undoes_no_write_while_peer_changes_mode(directories):
+    local_path, peer_path, _ = (directory / "table" for directory in directories)
+    local_path.write_bytes(bytes(PAGE_SIZE))
+    write_count = 1500
+    is_finished = multiprocessing.Event()
+
+    def store_first_byte():
+        with open(local_path, "r+b") as file, mmap.mmap(file.fileno(), 0) as mapping:
+            while not is_finished.is_set():
+                mapping[0] ^= 1
+                time.sleep(0.0001)
+
+    def change_mode():
+        while not is_finished.wait(0.001):
+            peer_path.chmod(peer_path.stat().st_mode ^ 0o020)
+
+    def write_each_byte():
+        with contextlib.ExitStack() as cleanup, open(local_path, "r+b") as file:
+            cleanup.callback(is_finished.set)
+            for offset in range(1, write_count + 1):
+                os.pwrite(file.fileno(), b"w", offset)
+
+    assert not any(run_in_processes([store_first_byte, change_mode, write_each_byte]))
+    assert peer_path.read_bytes().count(b"w") == write_count
+
+
+@pytest.mark.parametrize("fault", ["pause", "stop"])
+def test_sendfile_returns_no_old_page_without_lease(cluster, fault):
+    peer_path, _, local_path = (mount / "asset" for mount in cluster.mounts)
+    for path in (peer_path, peer_path.with_name("dirty")):
+        path.write_bytes(b"old")
+    read_file = "os.read((pipe := os.pipe())[0], os.sendfile(pipe[1], file.fileno(), 0, 3))"
+    with (RemoteInterpreter(local_path.with_name("dirty")) as writer,
+          RemoteInterpreter(local_path, "rb") as reader):
+        assert writer.evaluate_expression(DIRTY_FIRST_BYTE) == "1"  # It blocks its file's drop.
+        assert reader.evaluate_expression(read_file) == "b'old'"
+        if fault == "stop":
+            cluster.stop_node(2)
+        with cluster.keep_nodes_paused(*[2] * (fault == "pause")):
+            write_byte(peer_path, 0)
+            reader.send_expression(read_file)
+            result = reader.read_result(1)
+        assert (result or reader.read_result()) in ("b'Pld'", "EIO", "ENOTCONN")
+        if fault == "pause":
+            assert writer.evaluate_expression("mapping.flush()") == "None"
+    assert peer_path.with_name("dirty").read_bytes() == b"Mld"
+
+
 def test_lost_file_lock_drops_stores_through_another_descriptor(cluster):
     local_path, peer_path, _ = (mount / "table" for mount in cluster.mounts)
     peer_path.write_bytes(b"old")

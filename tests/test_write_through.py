@@ -11,6 +11,7 @@ import test_changing_files as changing_files
 import test_mappings as mappings
 import test_stress_loops as loops
 from conftest import manage_clusters
+from posix_support import run_in_processes
 
 
 @pytest.fixture(scope="module")
@@ -33,8 +34,17 @@ def test_reads_through_writable_descriptor_are_cached(shared_cluster, directorie
     assert counters["fuse_read_requests_total"] == 0
 
 
+def test_write_of_zeros_is_complete_after_new_size_from_peer(directories):
+    with open(directories[0] / "table", "w+b", buffering=0) as file:
+        os.truncate(directories[1] / "table", 2)
+        assert not any(run_in_processes([lambda: os.fstat(file.fileno())]))
+        assert file.write(b"ab\0\0") == 4
+    assert (directories[1] / "table").read_bytes() == b"ab\0\0"
+
+
 test_write_survives_new_size_from_peer = changing_files.test_write_survives_new_size_from_peer
 test_write_and_store_survive = mappings.test_write_and_mapped_store_to_one_page_both_survive
+test_write_back_undoes_no_write = mappings.test_write_back_undoes_no_write_while_peer_changes_mode
 test_change_survives_write_back_at_unmap = mappings.test_change_survives_write_back_at_unmap
 test_truncating_open_survives_write_back = mappings.test_truncating_open_survives_write_back
 

@@ -108,7 +108,8 @@ struct OpenedFile {
 struct WritebackCheck {
   std::function<bool()> may_be_outdated;
   // Called only if so, with the file's bytes from the write's offset to the end of its last page.
-  std::function<bool(std::string_view)> matches_contents;
+  // Returns the data to write instead, or nullopt if it conflicts with those bytes.
+  std::function<std::optional<Buffer>(std::string_view)> merge_contents;
 };
 
 struct WriteRequest {

@@ -49,9 +49,9 @@ InodePointer CacheCoordinator::GetRecord(FuseNodeId node, Presence presence) {
       policy_.inodes.RemoveRecord(std::move(evicted));
     }
   }
-  return policy_.inodes.CreateRecord(node, presence == Presence::kUnknown
-                                               ? kernel_.HasInode(node)
-                                               : presence == Presence::kPresent);
+  return policy_.inodes.CreateRecord(
+      node, presence == Presence::kUnknown ? large_files_.contains(node) || kernel_.HasInode(node)
+                                           : presence == Presence::kPresent);
 }
 
 void CacheCoordinator::ObserveNaming(const fs::Attributes& attributes) {
@@ -71,12 +71,23 @@ void CacheCoordinator::ObserveNaming(const fs::Attributes& attributes) {
 void CacheCoordinator::RecordForget(FuseNodeId node, uint64_t lookup_count) {
   policy_.nodes.RecordForget(node, lookup_count);
   InodePointer record = policy_.inodes.FindRecord(node);
+  if (!record || record->lookup_count <= lookup_count) large_files_.erase(node);
   if (!record) return;
   record->lookup_count -= std::min(record->lookup_count, lookup_count);
   // This may be for an earlier kernel inode, whose successor a caller has yet to create.
   if (record->lookup_count > 0 || !record->ListCallsWithTimeout().empty()) return;
   InvalidateAttributes(record);
   policy_.inodes.RemoveRecord(std::move(record));
+}
+
+bool CacheCoordinator::MayHaveManyPages(const InodeRecord& record) {
+  constexpr uint64_t kMinSize = 4 * kMiB;  // The kernel frees its pages in 1 ms of CPU time.
+  return record.HasPages() && record.GetAttributes().status.size >= kMinSize;
+}
+
+void CacheCoordinator::ReleaseLargeFile(FuseNodeId node, uint64_t unique) {
+  large_files_.insert(node);
+  tasks_.Spawn(kernel_.ReleaseLargeFile(unique));
 }
 
 Task<> CacheCoordinator::WaitForCalls(CallList calls) {
@@ -103,7 +114,25 @@ Task<> CacheCoordinator::CheckCalls(CallList calls) {
 void CacheCoordinator::InvalidateAttributes(const InodePointer& record) {
   if (!record->grant_time) return;
   policy_.inodes.RecordInvalidation(*record);
-  if (!TryInvalidateAttributes(*record)) tasks_.Spawn(RepeatInvalidation(record));
+  if (record->GetHandleCount() == 0 && large_files_.contains(record->GetNode())) {
+    tasks_.Spawn(InvalidateLargeFile(record));
+  } else if (!TryInvalidateAttributes(*record)) {
+    tasks_.Spawn(RepeatInvalidation(record));
+  }
+}
+
+// A file has no timeouts, so this needs no repetition. Replies wait for it.
+Task<> CacheCoordinator::InvalidateLargeFile(InodePointer record) {
+  ++attribute_invalidation_count_;
+  ++record->pending_invalidation_count;
+  record->RecordInvalidation(/*exists_in_kernel=*/true);
+  co_await kernel_.InvalidateLargeFile(record->GetNode());
+  record->RecordInvalidation(/*exists_in_kernel=*/true);
+  if (--record->pending_invalidation_count == 0 && !record->grant_time) {
+    if (const auto slot = std::exchange(record->grant_slot, std::nullopt))
+      kernel_.RemoveGrant(*slot);
+  }
+  invalidation_ended_.NotifyAll();
 }
 
 void CacheCoordinator::InvalidateAttributes(FuseNodeId node) {
@@ -129,7 +158,10 @@ Task<> CacheCoordinator::RepeatInvalidation(InodePointer record) {
 
 Task<> CacheCoordinator::WaitForInvalidation(FuseNodeId node) {
   const InodePointer record = policy_.inodes.FindRecord(node);
-  while (record && record->grant_slot && !record->grant_time) co_await invalidation_ended_.Wait();
+  while (record && record->grant_slot &&
+         (!record->grant_time || record->pending_invalidation_count > 0)) {
+    co_await invalidation_ended_.Wait();
+  }
 }
 
 void CacheCoordinator::InvalidateAllAttributes() {
@@ -182,12 +214,14 @@ void CacheCoordinator::RevokeAll() {
 
 Task<Result<CacheCoordinator::PreparedAttributes>> CacheCoordinator::PrepareAttributes(
     InodePointer record, fs::Attributes attributes, ReplyKind kind, const Call& call) {
-  if (record->mutex.IsIdle() && record->IsCurrent(attributes, kind, call)) {
+  if (record->mutex.IsIdle() && record->pending_invalidation_count == 0 &&
+      record->IsCurrent(attributes, kind, call)) {
     co_return PreparedAttributes{attributes};
   }
   const auto waiter = waiting_threads_.insert(call.thread_id);
   const Semaphore::Permit permit = co_await record->mutex.Acquire();
   waiting_threads_.erase(waiter);
+  while (record->pending_invalidation_count > 0) co_await invalidation_ended_.Wait();
   attributes = CO_TRY(co_await file_system_.GetAttributes(attributes.inode));
   if (!record->IsCurrent(attributes, kind, call)) {
     co_await SynchronizeInode(record, attributes, call.thread_id);
@@ -212,10 +246,11 @@ Task<> CacheCoordinator::SynchronizeInode(InodePointer record, fs::Attributes at
   co_await WaitForReaders(record, std::move(readers), thread_id);
   co_await WaitForCalls(std::move(calls));
   co_await WaitForInvalidation(record->GetNode());
+  while (record->pending_invalidation_count > 0) co_await invalidation_ended_.Wait();
   // A local change that needs no mutex can make the kernel discard the refresh too.
   for (PollIntervals intervals;; co_await Sleep(intervals.TakeInterval())) {
     const std::optional<fs::InodeStatus> copy =
-        co_await kernel_.RefreshAttributes(record->GetNode(), record->GetAttributes().status.size);
+        co_await kernel_.RefreshAttributes(RefreshTarget(*record));
     co_await WaitForSizeRefreshes(record);
     if (const CallList unlinks = record->GetDeferredUnlinks(); !unlinks.empty()) {
       co_await WaitForCalls(unlinks);
@@ -229,7 +264,7 @@ Task<> CacheCoordinator::SynchronizeInode(InodePointer record, fs::Attributes at
 
 Task<> CacheCoordinator::RefreshSize(InodePointer record) {
   record->BeginSizeRefresh();
-  co_await kernel_.RefreshSize(record->GetNode());
+  co_await kernel_.RefreshSize(RefreshTarget(*record));
   record->EndSizeRefresh();
   invalidation_ended_.NotifyAll();
 }

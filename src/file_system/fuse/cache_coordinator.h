@@ -1,5 +1,6 @@
 #pragma once
 
+#include <boost/unordered/unordered_flat_set.hpp>
 #include <set>
 
 #include "fuse/kernel.h"
@@ -39,6 +40,10 @@ class CacheCoordinator {
   // Call with the result of each lookup, before LookupPolicy::DecideLookup.
   void ObserveNaming(const fs::Attributes& attributes);
   void RecordForget(FuseNodeId node, uint64_t lookup_count);
+  // Whether an eviction of the kernel's inode can take too long for the event loop to wait.
+  static bool MayHaveManyPages(const InodeRecord& record);
+  // Answers a RELEASE of such a file. Its later invalidations run in the background too.
+  void ReleaseLargeFile(FuseNodeId node, uint64_t unique);
   // Call after each request, so that what it has recorded expires.
   void ScheduleSweep() { has_work_.NotifyAll(); }
 
@@ -86,6 +91,7 @@ class CacheCoordinator {
  private:
   bool TryInvalidateAttributes(InodeRecord& record);
   Task<> RepeatInvalidation(InodePointer record);
+  Task<> InvalidateLargeFile(InodePointer record);
   Task<> WaitForSizeRefreshes(InodePointer record);
   Task<> SynchronizeAfterDelay(InodePointer record);
   Task<> DropPages(InodePointer record, uint64_t offset, uint64_t size);
@@ -101,7 +107,8 @@ class CacheCoordinator {
   CachePolicy& policy_;
   std::multiset<uint64_t> suspect_entry_times_;  // Of the expiries of present entries in progress.
   std::set<FuseNodeId> revoked_files_;           // Of SynchronizeAfterDelay.
-  std::multiset<ThreadId> waiting_threads_;      // For a record's mutex.
+  boost::unordered_flat_set<FuseNodeId> large_files_;  // Of ReleaseLargeFile, until FORGET.
+  std::multiset<ThreadId> waiting_threads_;            // For a record's mutex.
   Condition has_work_;
   Condition invalidation_ended_;
   int64_t& attribute_invalidation_count_;

@@ -198,7 +198,10 @@ void RequestDispatcher::DispatchMessage(DeviceMessage message) {
   const uint32_t opcode = message.header.opcode;
   ++*request_counts_[opcode < kOpcodeLimit ? opcode : 0];
   if (opcode == FUSE_FORGET || opcode == FUSE_BATCH_FORGET) return HandleForget(message);
-  if (opcode == FUSE_NOTIFY_REPLY) return barrier_.RecordMarker(message.header.unique);
+  if (opcode == FUSE_NOTIFY_REPLY) {
+    const uint32_t size = message.arguments.ReadStruct<fuse_notify_retrieve_in>().size;
+    return barrier_.RecordMarker(message.header.unique, message.arguments.ReadBytes(size));
+  }
   // Every handled signal sends one, and applications expect EINTR only from a wait for a lock.
   if (opcode == FUSE_INTERRUPT) {
     return file_locks_.InterruptWait(message.arguments.ReadStruct<fuse_interrupt_in>().unique);

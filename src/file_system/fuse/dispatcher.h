@@ -73,10 +73,10 @@ class RequestDispatcher final : public fs::KernelCache {
   WorkingDirectories working_directories_{context_};
   WriteOverlay overlay_;
   OpenHandlers opens_{context_, handles_, overlay_};
-  FileHandlers files_{context_, handles_, overlay_};
+  QueueBarrier barrier_{context_.kernel};
+  FileHandlers files_{context_, handles_, overlay_, barrier_};
   UnlinkBatchHandler unlinks_{context_};
   IntrusiveList<Request> unanswered_requests_;
-  QueueBarrier barrier_{context_.kernel};
   FileLockHandlers file_locks_{context_, handles_, holders_, barrier_, unanswered_requests_};
   std::array<int64_t*, kOpcodeLimit> request_counts_{};
   int64_t& aborted_count_ = context_.loop.GetMetrics().GetValue("fuse_aborted_requests_total");

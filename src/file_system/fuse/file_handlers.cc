@@ -59,6 +59,10 @@ Task<Result<>> FileHandlers::HandleRead(Request& request) {
       fills_pages ? fills_.ReadPages(request, file->record, arguments)
                   : context_.file_system.Read(arguments.fh, arguments.offset, arguments.size);
   const std::vector<Buffer> pieces = CO_TRY(co_await read);
+  if (!fills_pages) {
+    CO_TRY(co_await CopyToMappedBuffers(context_, request, file->serial_number, arguments.offset,
+                                        pieces));
+  }
   SendPieces(request, pieces);
   for (const Buffer& piece : pieces) read_bytes_ += piece.size();
   co_return Result<>{};
@@ -67,7 +71,10 @@ Task<Result<>> FileHandlers::HandleRead(Request& request) {
 Task<Result<>> FileHandlers::HandleWrite(Request& request) {
   const auto arguments = request.arguments.ReadStruct<fuse_write_in>();
   const HandleTable::FileCall file = handles_.BeginCall(arguments.fh);
-  const ExpiringSemaphore::Permit memory = write_memory_.AcquireWithoutWaiting(arguments.size);
+  const bool is_writeback = (arguments.write_flags & FUSE_WRITE_CACHE) != 0;
+  // WriteThroughCache counts its data later, because it may first wait for a further request.
+  const ExpiringSemaphore::Permit memory =
+      write_memory_.AcquireWithoutWaiting(is_writeback || file->is_direct ? arguments.size : 0);
   // The kernel also sets O_DSYNC for O_SYNC, RWF_SYNC, RWF_DSYNC and the mount option "sync".
   fs::WriteRequest write{
       .handle = arguments.fh,
@@ -80,7 +87,7 @@ Task<Result<>> FileHandlers::HandleWrite(Request& request) {
     write.data = write.data.Slice(0, fs::kMaxFileSize - arguments.offset);
   }
   size_t size = 0;
-  if ((arguments.write_flags & FUSE_WRITE_CACHE) != 0) {
+  if (is_writeback) {
     request.is_abortable = false;  // It is sent in the name of an arbitrary thread.
     size = CO_TRY(co_await WriteBackPages(*file, std::move(write)));
   } else {
@@ -107,6 +114,8 @@ Task<Result<size_t>> FileHandlers::WriteDirectly(Request& request, HandleTable::
   const InodePointer& record = file.record;
   const size_t size = write.data.size();
   const Semaphore::Permit permit = co_await record->mutex.Acquire();
+  co_await KeepBoundaryPages(context_, file.inode, write.handle, kernel_offset,
+                             kernel_offset + size, OriginalPages::Purpose::kWrite);
   WriteOverlay::Write ordered{.inode = file.inode, .data = write.data};
   if (overlay_.BeginWrite(ordered)) co_await overlay_.WaitForEarlierWrites(ordered);
   const Result<uint64_t> offset =
@@ -118,6 +127,7 @@ Task<Result<size_t>> FileHandlers::WriteDirectly(Request& request, HandleTable::
     record->RecordGrowth(0);  // The retry reads the size again.
   }
   if (!offset) co_return std::unexpected(offset.error());
+  context_.checksums.RecordWrite(file.inode, *offset, ordered.data.GetView(), std::nullopt);
   if (!record->MayHavePageInUse()) co_return size;
   if (std::max(*offset, kernel_offset) + size <= record->GetMinimumSize()) {
     if (record->HasPages()) co_await context_.kernel.DropPages(request.node, *offset, size);
@@ -132,24 +142,39 @@ Task<Result<size_t>> FileHandlers::WriteThroughCache(Request& request, HandleTab
                                                      fs::WriteRequest write,
                                                      uint64_t kernel_offset) {
   const InodePointer& record = file.record;
-  write.data = write.data.Slice(
-      0, record->CountIntactBytes(request.call->thread_id, kernel_offset, write.data.GetView()));
+  const ThreadId thread_id = request.call->thread_id;
+  const size_t intact_size =
+      record->CountIntactBytes(thread_id, kernel_offset, write.data.GetView());
+  Buffer caller_data;
+  if (intact_size < write.data.size() && write.offset) {
+    caller_data = co_await context_.kernel.ReadWrittenBytes(thread_id, file.serial_number,
+                                                            kernel_offset, write.data.size());
+  }
+  write.data = caller_data.empty() ? write.data.Slice(0, intact_size) : caller_data;
   const size_t size = write.data.size();
   if (size == 0) co_return MakePosixError(EINTR);
   record->RecordCachedPages();
+  co_await VerifyWrittenPages(context_, barrier_, file.inode, kernel_offset, write.data);
+  const ExpiringSemaphore::Permit memory = write_memory_.AcquireWithoutWaiting(size);
+  co_await KeepBoundaryPages(context_, file.inode, write.handle, kernel_offset,
+                             kernel_offset + size, OriginalPages::Purpose::kWrite);
+  WriteOverlay::Write ordered{.inode = file.inode, .data = write.data};
+  if (overlay_.BeginWrite(ordered)) co_await overlay_.WaitForEarlierWrites(ordered);
   const Result<uint64_t> result =
       co_await WriteForCall(request, file, std::move(write), kernel_offset);
+  overlay_.EndWrite(ordered, std::nullopt);  // A later store may replace these bytes at once.
   if (NeedsCurrentSize(request, result)) {
     // The failed write invalidates the attributes, so an fstat(2) gives its retry the present size.
     record->RecordGrowth(0);
     context_.cache.DropWrittenPages(record, kernel_offset, size);
   }
   const uint64_t offset = CO_TRY(result);
-  context_.checksums.RecordWrittenPages(file.inode, offset, size,
-                                        std::max(record->GetMinimumSize(), offset + size));
   // The kernel may have cached the bytes of an append at another offset.
   const bool is_moved = offset != kernel_offset;
-  if (record->TakePageDropFlag() || is_moved) {
+  const bool is_cached = !is_moved && context_.checksums.RecordWrite(
+                                          file.inode, offset, ordered.data.GetView(),
+                                          std::max(record->GetMinimumSize(), offset + size));
+  if (record->TakePageDropFlag() || !is_cached) {
     context_.cache.DropWrittenPages(record, is_moved ? 0 : offset, is_moved ? 0 : size);
   }
   co_return size;
@@ -212,8 +237,7 @@ Task<Result<size_t>> FileHandlers::WriteBackPages(HandleTable::OpenFile& file,
   --file.record->writeback_count;
   overlay_.EndWrite(ordered, is_written ? std::optional(offset) : std::nullopt);
   if (is_written) {
-    context_.checksums.RecordPages(file.inode, offset, ordered.data.size(), {ordered.data},
-                                   offset + ordered.data.size());
+    context_.checksums.RecordWriteback(file.inode, offset, ordered.data.GetView());
     context_.cache.InvalidateAttributes(file.record);
   } else {
     // The writable handles now report the error. The kernel would give it to any later caller, and

@@ -2,6 +2,7 @@
 
 #include "fuse/handle_table.h"
 #include "fuse/page_fills.h"
+#include "fuse/queue_barrier.h"
 #include "fuse/write_overlay.h"
 #include "runtime/expiring_semaphore.h"
 
@@ -10,8 +11,9 @@ namespace wutong::fuse {
 // Handles the requests that use a handle.
 class FileHandlers {
  public:
-  FileHandlers(HandlerContext& context, HandleTable& handles, WriteOverlay& overlay)
-      : context_(context), handles_(handles), overlay_(overlay) {}
+  FileHandlers(HandlerContext& context, HandleTable& handles, WriteOverlay& overlay,
+               QueueBarrier& barrier)
+      : context_(context), handles_(handles), overlay_(overlay), barrier_(barrier) {}
 
   Task<Result<>> HandleRead(Request& request);
   Task<Result<>> HandleWrite(Request& request);
@@ -50,6 +52,7 @@ class FileHandlers {
   HandlerContext& context_;
   HandleTable& handles_;
   WriteOverlay& overlay_;
+  QueueBarrier& barrier_;
   PageFills fills_{context_};
   ExpiringSemaphore write_memory_{context_.loop, kMaxUnansweredWriteBytes};
   int64_t& publish_count_ = context_.loop.GetMetrics().GetValue("fuse_publishes_total");

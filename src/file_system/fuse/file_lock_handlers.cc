@@ -64,6 +64,10 @@ Task<Result<>> FileLockHandlers::SetRequestedLock(Request& request, file_lock::F
              !context_.shared_memory_files.IsSharedMemory(request.header.nodeid)) {
     co_await WriteBackMappedStores(context_, file->record);
   }
+  if (requested.range.type == file_lock::FileLockType::kExclusive) {
+    co_await KeepBoundaryPages(context_, file->inode, requested.handle, requested.range.first,
+                               requested.range.last + 1, OriginalPages::Purpose::kLock);
+  }
   file_lock::FileLock lock = requested;
   bool is_ordinary = co_await IsOrdinaryLockFile(request, requested);
   if (is_ordinary) lock.range.excludes_other_nodes = false;

@@ -29,6 +29,8 @@ fuse_open_out HandleTable::RegisterHandle(const Request& request, const fs::Open
                                          is_created ? Presence::kAbsent : Presence::kUnknown);
   file.mode = {.is_readable = (open_flags & O_ACCMODE) != O_WRONLY,
                .is_writable = IsWritable(open_flags)};
+  if (file.mode.is_readable)
+    file.watchdog_slot = context_.kernel.AddOpenFile(file.record->GetNode());
   file.needs_flush = file.mode.is_writable || is_created || (open_flags & O_TRUNC) != 0;
   // Writes go through the page cache only where a shared mapping needs that. The kernel splits such
   // a write at a page boundary, which would tear an append.
@@ -79,6 +81,7 @@ Task<> HandleTable::CloseHandle(fs::HandleId handle, std::optional<fs::CloseKind
   if (!kind) kind = file.writer.GetCloseKind();
   if (file.IsMappable()) context_.checksums.RemoveHandle(inode, handle);
   if (file.record) file.record->RemoveHandle(file.mode);
+  if (file.watchdog_slot) context_.kernel.RemoveOpenFile(*file.watchdog_slot);
   files_.erase(handle);
   if (context_.file_system.HasFileLocks(inode)) {
     co_await context_.file_system.ReleaseFileLocks(handle, std::nullopt);

@@ -7,6 +7,8 @@
 
 #include <csignal>
 
+#include "fuse/mapped_buffers.h"
+#include "fuse/page_dropper.h"
 #include "fuse/process_status.h"
 #include "fuse/thread_files.h"
 #include "fuse/write_call.h"
@@ -35,6 +37,22 @@ Result<real_runtime::OwnedDescriptor> OpenNode(const std::filesystem::path& moun
   }
   CHECK(chdir("/") == 0);
   return file;
+}
+
+Result<real_runtime::OwnedDescriptor> OpenTarget(const std::filesystem::path& mount_point,
+                                                 const std::string& mount_device,
+                                                 const RefreshTarget& target) {
+  Result<real_runtime::OwnedDescriptor> result = OpenNode(mount_point, mount_device, target.node);
+  if (result) return result;
+  const MountedFile identity{mount_device, target.serial_number};
+  for (const ThreadId reader_id : target.reader_ids) {
+    const std::optional<std::string> path = FindDescriptorPath(reader_id, identity);
+    if (!path) continue;
+    real_runtime::OwnedDescriptor file(open(path->c_str(), O_PATH | O_CLOEXEC));
+    // The reader may have reused its descriptor meanwhile.
+    if (IsSameFile(fmt::format("/proc/thread-self/fd/{}", file.Get()), identity)) return file;
+  }
+  return result;
 }
 
 std::optional<fs::InodeStatus> ReadCopy(int fd, int sync_mode) {
@@ -66,9 +84,9 @@ ThreadState ReadThreadStateOrExit(ThreadId thread_id) {
 }
 
 // The thread may not have reached its sleep. One that was killed may never do so.
-template <typename CallKind>
-Task<CallKind> ReadBlockedCall(WorkerPool& workers, std::optional<CallKind> (*read_call)(ThreadId),
-                               ThreadId thread_id) {
+template <typename Function,
+          typename CallKind = std::invoke_result_t<Function, ThreadId>::value_type>
+Task<CallKind> ReadBlockedCall(WorkerPool& workers, Function read_call, ThreadId thread_id) {
   constexpr int kMaxAttemptCount = 1000;
   for (int count = 0; count < kMaxAttemptCount; ++count) {
     const std::optional<CallKind> call = co_await workers.RunFunction(
@@ -99,20 +117,27 @@ Result<std::unique_ptr<LinuxKernel>> LinuxKernel::Create(Device& device,
   return kernel;
 }
 
+void LinuxKernel::DropPagesOfOpenFiles() {
+  final_page_drop_ = DropPagesInThread(cloned_fd_.Get(), watchdog_->GetOpenFiles().ListGrants());
+}
+
 void LinuxKernel::Disconnect() {
+  const auto try_stop = [this] {
+    return workers_.TryStop() && final_page_drop_.wait_for(0ns) == std::future_status::ready;
+  };
   constexpr Duration kWorkerTimeout = 200ms;
   const auto deadline = std::chrono::steady_clock::now() + kWorkerTimeout;
-  while (!workers_.TryStop() && std::chrono::steady_clock::now() < deadline) {
+  while (!try_stop() && std::chrono::steady_clock::now() < deadline) {
     device_.FailNextRequest();
   }
-  if (workers_.TryStop()) {
+  if (try_stop()) {
     workers_.Stop();
   } else {
-    // A worker waits for a kernel lock whose holder waits for another file system. Its descriptor
-    // keeps the connection alive.
+    // A worker waits for a kernel lock whose holder waits for another file system, or there are
+    // many pages to drop. The descriptor keeps the connection alive.
     workers_.CancelQueuedWork();
-    request_drainer_ = std::jthread([this, fd = std::move(cloned_fd_)] {
-      for (Device device(fd.Get()); !workers_.TryStop();) device.FailNextRequest();
+    request_drainer_ = std::jthread([try_stop, fd = std::move(cloned_fd_)] {
+      for (Device device(fd.Get()); !try_stop();) device.FailNextRequest();
     });
   }
   cloned_fd_ = real_runtime::OwnedDescriptor();
@@ -135,9 +160,9 @@ void LinuxKernel::GuardTimeouts(TimePoint cutoff, TimeoutFields attribute_timeou
   guard_->BeginReply(cutoff, attribute_timeout, entry_timeout);
 }
 
-bool LinuxKernel::QueueMarker(FuseNodeId node, uint64_t marker) {
-  const fuse_notify_retrieve_out message{.notify_unique = marker,
-                                         .nodeid = std::to_underlying(node)};
+bool LinuxKernel::QueueMarker(FuseNodeId node, uint64_t marker, uint64_t offset, uint32_t size) {
+  const fuse_notify_retrieve_out message{
+      .notify_unique = marker, .nodeid = std::to_underlying(node), .offset = offset, .size = size};
   return WriteMessage(cloned_fd_.Get(), 0, FUSE_NOTIFY_RETRIEVE, {{MakeSegment(message)}}) == 0;
 }
 
@@ -149,6 +174,16 @@ bool LinuxKernel::HasInode(FuseNodeId node) {
 
 bool LinuxKernel::InvalidateAttributes(FuseNodeId node) {
   return InvalidateInode(cloned_fd_.Get(), node);
+}
+
+Task<> LinuxKernel::InvalidateLargeFile(FuseNodeId node) {
+  return workers_.RunWork(kEvictions, [node, fd = cloned_fd_.Get()] { InvalidateInode(fd, node); });
+}
+
+// Only the descriptor that has read a request can answer it.
+Task<> LinuxKernel::ReleaseLargeFile(uint64_t unique) {
+  return workers_.RunWork(
+      kEvictions, [unique, fd = device_.GetDescriptor()] { WriteMessage(fd, unique, 0, {}); });
 }
 
 Task<> LinuxKernel::DropPages(FuseNodeId node, uint64_t offset, uint64_t size) {
@@ -170,13 +205,13 @@ Task<> LinuxKernel::ExpireEntries(FuseNodeId directory, std::vector<std::string>
   });
 }
 
-Task<std::optional<fs::InodeStatus>> LinuxKernel::RefreshAttributes(FuseNodeId node,
-                                                                    uint64_t size) {
+Task<std::optional<fs::InodeStatus>> LinuxKernel::RefreshAttributes(RefreshTarget target) {
   using Copy = Result<std::optional<fs::InodeStatus>>;
   const Copy copy = co_await workers_.RunFunction(kInodes, Copy(), [=, this]() -> Copy {
-    const Result<real_runtime::OwnedDescriptor> file = OpenNode(mount_point_, mount_device_, node);
+    const Result<real_runtime::OwnedDescriptor> file =
+        OpenTarget(mount_point_, mount_device_, target);
     if (file) return RefreshCopy(file->Get());
-    if (size > 0) RaiseSize(cloned_fd_.Get(), node, size);
+    if (target.size > 0) RaiseSize(cloned_fd_.Get(), target.node, target.size);
     return std::unexpected(file.error());
   });
   if (!copy && cloned_fd_ && !std::exchange(has_reported_refresh_failure_, true)) {
@@ -188,18 +223,19 @@ Task<std::optional<fs::InodeStatus>> LinuxKernel::RefreshAttributes(FuseNodeId n
   co_return copy.value_or(std::nullopt);
 }
 
-Task<> LinuxKernel::RefreshSize(FuseNodeId node) {
+Task<> LinuxKernel::RefreshSize(RefreshTarget target) {
   return workers_.RunWork(kSizes, [=, this] {
-    if (const auto file = OpenNode(mount_point_, mount_device_, node)) {
+    if (const auto file = OpenTarget(mount_point_, mount_device_, target)) {
       ReadCopy(file->Get(), AT_STATX_FORCE_SYNC);
     }
   });
 }
 
-Task<std::optional<uint64_t>> LinuxKernel::ReadCachedSize(FuseNodeId node) {
+Task<std::optional<uint64_t>> LinuxKernel::ReadCachedSize(RefreshTarget target) {
   using Size = std::optional<uint64_t>;
   return workers_.RunFunction(kSizes, Size(), [=, this]() -> Size {
-    const Result<real_runtime::OwnedDescriptor> file = OpenNode(mount_point_, mount_device_, node);
+    const Result<real_runtime::OwnedDescriptor> file =
+        OpenTarget(mount_point_, mount_device_, target);
     const auto copy = file ? ReadCopy(file->Get(), AT_STATX_DONT_SYNC) : std::nullopt;
     return copy ? Size(copy->size) : std::nullopt;
   });
@@ -243,6 +279,29 @@ Task<std::vector<ThreadState>> LinuxKernel::ReadThreadStates(std::vector<ThreadI
 
 Task<SystemCall> LinuxKernel::ReadSystemCall(ThreadId thread_id) {
   return ReadBlockedCall(workers_, fuse::ReadSystemCall, thread_id);
+}
+
+Task<std::optional<std::vector<MappedBuffer>>> LinuxKernel::FindMappedBuffers(
+    ThreadId thread_id, uint64_t serial_number, uint64_t offset, size_t size) {
+  return workers_.RunFunction(
+      kBuffers, std::optional(std::vector<MappedBuffer>()),
+      std::bind_front(fuse::FindMappedBuffers, thread_id, MountedFile{mount_device_, serial_number},
+                      offset, size));
+}
+
+Task<bool> LinuxKernel::WriteMappedBuffers(ThreadId thread_id, std::vector<MappedBuffer> buffers,
+                                           Buffer data) {
+  return workers_.RunFunction(
+      kBuffers, false,
+      std::bind_front(fuse::WriteMappedBuffers, thread_id, std::move(buffers), std::move(data)));
+}
+
+Task<Buffer> LinuxKernel::ReadWrittenBytes(ThreadId thread_id, uint64_t serial_number,
+                                           uint64_t offset, size_t size) {
+  const auto read_bytes = [=, this](ThreadId id) {
+    return fuse::ReadWrittenBytes(id, {mount_device_, serial_number}, offset, size);
+  };
+  return ReadBlockedCall(workers_, read_bytes, thread_id);
 }
 
 Task<WriteCall> LinuxKernel::ReadWriteCall(ThreadId thread_id) {

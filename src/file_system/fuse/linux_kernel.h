@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <future>
 
 #include "fuse/device.h"
 #include "fuse/kernel.h"
@@ -20,6 +21,9 @@ class LinuxKernel final : public Kernel {
                                                      std::string mount_device);
 
   WorkerPool& GetWorkers() { return workers_; }
+  Watchdog& GetWatchdog() { return *watchdog_; }
+  // Only starts the drop. Call Disconnect next.
+  void DropPagesOfOpenFiles();
   // Fails requests until no worker is blocked, and releases this object's hold on the connection.
   // If that takes long, it continues on a thread, for which the destructor waits.
   void Disconnect();
@@ -30,14 +34,20 @@ class LinuxKernel final : public Kernel {
                      TimeoutFields entry_timeout) override;
   GrantSlot AddGrant(FuseNodeId node) override { return watchdog_->GetGrants().AddGrant(node); }
   void RemoveGrant(GrantSlot slot) override { watchdog_->GetGrants().RemoveGrant(slot); }
-  bool QueueMarker(FuseNodeId node, uint64_t marker) override;
+  GrantSlot AddOpenFile(FuseNodeId node) override {
+    return watchdog_->GetOpenFiles().AddGrant(node);
+  }
+  void RemoveOpenFile(GrantSlot slot) override { watchdog_->GetOpenFiles().RemoveGrant(slot); }
+  bool QueueMarker(FuseNodeId node, uint64_t marker, uint64_t offset, uint32_t size) override;
   bool HasInode(FuseNodeId node) override;
   bool InvalidateAttributes(FuseNodeId node) override;
+  Task<> InvalidateLargeFile(FuseNodeId node) override;
+  Task<> ReleaseLargeFile(uint64_t unique) override;
   Task<> DropPages(FuseNodeId node, uint64_t offset, uint64_t size) override;
   Task<> ExpireEntries(FuseNodeId directory, std::vector<std::string> names) override;
-  Task<std::optional<fs::InodeStatus>> RefreshAttributes(FuseNodeId node, uint64_t size) override;
-  Task<> RefreshSize(FuseNodeId node) override;
-  Task<std::optional<uint64_t>> ReadCachedSize(FuseNodeId node) override;
+  Task<std::optional<fs::InodeStatus>> RefreshAttributes(RefreshTarget target) override;
+  Task<> RefreshSize(RefreshTarget target) override;
+  Task<std::optional<uint64_t>> ReadCachedSize(RefreshTarget target) override;
   Task<> ProbeInodeLock(FuseNodeId node, ThreadId thread_id, uint64_t serial_number) override;
   bool IsOwnThread(uint32_t pid) const override {
     return workers_.IsWorkerThread(static_cast<pid_t>(pid));
@@ -49,6 +59,14 @@ class LinuxKernel final : public Kernel {
   Task<std::vector<ThreadState>> ReadReaderStates(std::vector<ThreadId> thread_ids,
                                                   uint64_t serial_number) override;
   Task<SystemCall> ReadSystemCall(ThreadId thread_id) override;
+  Task<std::optional<std::vector<MappedBuffer>>> FindMappedBuffers(ThreadId thread_id,
+                                                                   uint64_t serial_number,
+                                                                   uint64_t offset,
+                                                                   size_t size) override;
+  Task<bool> WriteMappedBuffers(ThreadId thread_id, std::vector<MappedBuffer> buffers,
+                                Buffer data) override;
+  Task<Buffer> ReadWrittenBytes(ThreadId thread_id, uint64_t serial_number, uint64_t offset,
+                                size_t size) override;
   Task<WriteCall> ReadWriteCall(ThreadId thread_id) override;
   Task<WriteSize> ReadWriteSize(ThreadId thread_id) override;
   Task<std::optional<fs::Privileges>> ReadPrivileges(ThreadId thread_id) override;
@@ -68,6 +86,7 @@ class LinuxKernel final : public Kernel {
   std::unique_ptr<TimeoutGuard> guard_;
   std::unique_ptr<Watchdog> watchdog_;
   WorkerPool workers_{cloned_fd_.Get()};
+  std::future<void> final_page_drop_;
   std::jthread request_drainer_;
 };
 

@@ -19,6 +19,7 @@ namespace {
 // Bounds the delay of the loop's other work.
 constexpr int kMaxRequestsPerTurn = 32;
 constexpr Duration kWorkerPollInterval = 1ms;
+constexpr Duration kLeaseUpdateInterval = 500ms;
 constexpr size_t kReadAheadSize = 4 * kMiB;
 
 // INIT can only lower the read-ahead. This setting belongs to the one mount, and needs root.
@@ -62,6 +63,7 @@ class FuseMount final : public Mount {
         connection_.kernel->GetWorkers(), connection_.mount_point, connection_.device_number);
     file_system.SetKernelCache(&dispatcher_);
     readers_.Spawn(ReadRequests());
+    readers_.Spawn(PublishLeaseDeadline());
     completion_reader_.Spawn(ReadCompletions(connection_.kernel->GetWorkers()));
     readers_.Spawn(ReadCompletions(sync_calls_.GetWorkers()));
   }
@@ -73,6 +75,7 @@ class FuseMount final : public Mount {
     file_system_.SetKernelCache(nullptr);
     readers_.Close();
     sync_calls_.Disconnect();
+    connection_.kernel->DropPagesOfOpenFiles();
     dispatcher_.FailRequests();
     connection_.kernel->Disconnect();
     connection_.descriptor = real_runtime::OwnedDescriptor();
@@ -110,6 +113,12 @@ class FuseMount final : public Mount {
         message->read_time = read_time;
         sync_calls_.DispatchMessage(*std::move(message));
       }
+    }
+  }
+
+  Task<> PublishLeaseDeadline() {
+    for (;; co_await Sleep(kLeaseUpdateInterval)) {
+      connection_.kernel->GetWatchdog().SetLeaseDeadline(file_system_.GetLeaseDeadline());
     }
   }
 

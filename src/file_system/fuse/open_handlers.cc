@@ -169,7 +169,13 @@ Task<Result<>> OpenHandlers::LockSharedMemory(const Request& request, fs::Handle
 Task<Result<>> OpenHandlers::HandleRelease(Request& request) {
   const fs::HandleId handle = request.arguments.ReadStruct<fuse_release_in>().fh;
   // No caller waits for this reply, and until then it counts toward max_background.
-  request.SendReply();
+  const InodeRecord* record =
+      handles_.IsOpen(handle) ? handles_.GetFile(handle).record.get() : nullptr;
+  if (record == nullptr || !CacheCoordinator::MayHaveManyPages(*record)) {
+    request.SendReply();
+  } else if (request.MarkAnswered()) {
+    context_.cache.ReleaseLargeFile(record->GetNode(), request.header.unique);
+  }
   co_await handles_.CloseHandle(handle);
   co_return Result<>{};
 }

@@ -17,6 +17,22 @@ uint32_t ComputePageChecksum(std::string_view bytes) {
   return ComputeCrc32c({page.data(), page.size()});
 }
 
+// Returns how many bytes of the page at `offset` are below `file_size`.
+uint16_t CountPageBytes(uint64_t offset, uint64_t file_size) {
+  return std::clamp(file_size, offset, offset + kPageSize) - offset;
+}
+
+// Gives `stored` the bytes of `contents` wherever it equals `original`. Returns false if both have
+// changed a byte, to different values.
+bool MergePage(std::string_view original, std::string_view contents, std::span<char> stored) {
+  bool is_consistent = true;
+  for (size_t index = 0; index < stored.size(); ++index) {
+    if (stored[index] == original[index]) stored[index] = contents[index];
+    is_consistent &= contents[index] == original[index] || contents[index] == stored[index];
+  }
+  return is_consistent;
+}
+
 }  // namespace
 
 bool PageChecksums::AddHandle(fs::InodeNumber inode, fs::HandleId handle) {
@@ -32,6 +48,7 @@ void PageChecksums::RemoveHandle(fs::InodeNumber inode, fs::HandleId handle) {
   if (!file.handles.empty() || !file.failed_handles.empty()) return;
   chunk_count_ -= file.chunks.size();
   files_.erase(inode);
+  originals_.RemoveFile(inode);
 }
 
 void PageChecksums::RecordPages(fs::InodeNumber inode, uint64_t offset, size_t size,
@@ -40,29 +57,99 @@ void PageChecksums::RecordPages(fs::InodeNumber inode, uint64_t offset, size_t s
   if (found == files_.end()) return;
   const Buffer buffer = ConcatenateBuffers(pieces);
   for (size_t position = 0; position < size; position += kPageSize) {
-    const std::string_view bytes =
-        buffer.GetView().substr(std::min(position, buffer.size()), kPageSize);
-    StorePage(found->second, offset + position,
-              {.checksum = ComputePageChecksum(bytes), .size = static_cast<uint16_t>(bytes.size())},
-              kernel_size);
+    Page page{.is_known = true,
+              .is_filled = true,
+              .kernel_size = CountPageBytes(offset + position, kernel_size),
+              .release_count = found->second.release_count};
+    SetContents(inode, offset + position, page,
+                buffer.GetView().substr(std::min(position, buffer.size()), kPageSize));
+    StorePage(found->second, offset + position, page);
   }
 }
 
-// The checksum of the page's older contents stays, so a write-back fails after any lock release.
-void PageChecksums::RecordWrittenPages(fs::InodeNumber inode, uint64_t offset, size_t size,
-                                       uint64_t kernel_size) {
+void PageChecksums::RecordWriteback(fs::InodeNumber inode, uint64_t offset, std::string_view data) {
   File& file = files_.at(inode);
-  for (uint64_t begin = offset - offset % kPageSize; begin < offset + size; begin += kPageSize) {
-    const bool is_overwritten = offset <= begin && begin + kPageSize <= offset + size;
-    const Page page = file.FindPage(begin);
-    if (is_overwritten || file.IsCurrent(page)) StorePage(file, begin, page, kernel_size);
+  for (uint64_t begin = offset; begin < offset + data.size(); begin += kPageSize) {
+    Page page = file.FindPage(begin);
+    // An outdated page stays so: after a merge, the kernel's copy lacks the other changes.
+    if (!page.is_known) page.release_count = file.release_count;
+    page.is_known = true;
+    page.kernel_size = CountPageBytes(begin, offset + data.size());
+    SetContents(inode, begin, page, data.substr(begin - offset, kPageSize));
+    StorePage(file, begin, page);
   }
 }
 
-void PageChecksums::StorePage(File& file, uint64_t offset, Page page, uint64_t kernel_size) {
-  page.is_known = true;
-  page.kernel_size = std::clamp(kernel_size, offset, offset + kPageSize) - offset;
-  page.release_count = file.release_count;
+bool PageChecksums::KeepOriginal(fs::InodeNumber inode, uint64_t offset,
+                                 OriginalPages::Purpose purpose) {
+  return IsMappable(inode) && originals_.AddPage(inode, offset, purpose) &&
+         files_.at(inode).FindPage(offset).is_known;
+}
+
+void PageChecksums::OfferOriginal(fs::InodeNumber inode, uint64_t offset,
+                                  std::string_view contents) {
+  if (!IsMappable(inode)) return;
+  Page page = files_.at(inode).FindPage(offset);
+  contents = contents.substr(0, page.size);
+  if (page.is_known && page.checksum == ComputePageChecksum(contents)) {
+    SetContents(inode, offset, page, contents);
+  }
+}
+
+bool PageChecksums::ExchangeFillFlag(fs::InodeNumber inode, uint64_t offset, bool is_filled) {
+  File& file = files_.at(inode);
+  Page page = file.FindPage(offset);
+  const bool was_filled = page.is_filled;
+  page.is_filled = is_filled;
+  if (page.is_known) StorePage(file, offset, page);
+  return was_filled;
+}
+
+bool PageChecksums::RecordWrite(fs::InodeNumber inode, uint64_t offset, std::string_view data,
+                                std::optional<uint64_t> kernel_size) {
+  if (!IsMappable(inode)) return true;
+  File& file = files_.at(inode);
+  bool is_included = true;
+  for (uint64_t begin = offset - (offset % kPageSize); begin < offset + data.size();
+       begin += kPageSize) {
+    const size_t start = std::max(offset, begin) - begin;
+    const std::string_view part = data.substr(begin + start - offset, kPageSize - start);
+    Page page = file.FindPage(begin);
+    const bool is_overwritten = part.size() == kPageSize;
+    if (!page.is_known && !(kernel_size && is_overwritten)) continue;
+    const OriginalPages::Page* original = originals_.FindPage(inode, begin);
+    if (kernel_size && page.is_filled) {
+      page.may_lack_write = true;
+      is_included = false;
+    } else if (is_overwritten) {
+      page = {.is_known = true,
+              .is_filled = page.is_filled,
+              .kernel_size = page.kernel_size,
+              .release_count = file.release_count};
+      SetContents(inode, begin, page, part);
+    } else if (original != nullptr && !original->bytes.empty()) {
+      std::string bytes = original->bytes;
+      bytes.replace(start, part.size(), part);
+      bytes.resize(std::max<size_t>(page.size, start + part.size()));
+      SetContents(inode, begin, page, bytes);
+    }
+    // Otherwise the older checksum stays, so a write-back fails after any lock release.
+    if (kernel_size && !page.is_filled) page.kernel_size = CountPageBytes(begin, *kernel_size);
+    StorePage(file, begin, page);
+  }
+  return is_included;
+}
+
+void PageChecksums::SetContents(fs::InodeNumber inode, uint64_t offset, Page& page,
+                                std::string_view bytes) {
+  page.checksum = ComputePageChecksum(bytes);
+  page.size = bytes.size();
+  if (OriginalPages::Page* original = originals_.FindPage(inode, offset)) {
+    original->bytes.assign(bytes).resize(kPageSize);
+  }
+}
+
+void PageChecksums::StorePage(File& file, uint64_t offset, Page page) {
   const auto [chunk, is_new] = file.chunks.try_emplace(offset / kPageSize / kChunkPageCount);
   chunk->second[offset / kPageSize % kChunkPageCount] = page;
   chunk_count_ += is_new;
@@ -84,7 +171,7 @@ fs::WritebackCheck PageChecksums::MakeCheck(fs::InodeNumber inode, uint64_t offs
                                             const Buffer& data) const {
   const File* file = &files_.at(inode);
   return {std::bind_front(&File::MayBeOutdated, file, offset, data.size()),
-          std::bind_front(&File::MatchesContents, file, offset, data)};
+          std::bind_front(&PageChecksums::MergeContents, this, inode, offset, data)};
 }
 
 bool PageChecksums::File::MayBeOutdated(uint64_t offset, size_t size) const {
@@ -97,24 +184,41 @@ bool PageChecksums::File::MayBeOutdated(uint64_t offset, size_t size) const {
   return !failed_handles.empty();
 }
 
-bool PageChecksums::File::MatchesContents(uint64_t offset, const Buffer& data,
-                                          std::string_view contents) const {
+std::string_view PageChecksums::FindMergeBase(fs::InodeNumber inode, uint64_t offset) const {
+  const OriginalPages::Page* original = originals_.FindPage(inode, offset);
+  if (original == nullptr) return {};
+  const bool may_merge = original->purpose == OriginalPages::Purpose::kLock ||
+                         files_.at(inode).FindPage(offset).may_lack_write;
+  return may_merge ? original->bytes : std::string_view();
+}
+
+std::optional<Buffer> PageChecksums::MergeContents(fs::InodeNumber inode, uint64_t offset,
+                                                   const Buffer& data,
+                                                   std::string_view contents) const {
+  const File& file = files_.at(inode);
+  if (!file.failed_handles.empty()) return std::nullopt;
+  Buffer merged = Buffer::CopyFrom(data.GetView());
   const size_t size = data.size();
   for (size_t position = 0; position < std::min(size, contents.size()); position += kPageSize) {
-    const Page page = FindPage(offset + position);
+    const Page page = file.FindPage(offset + position);
+    if (!page.is_known) return std::nullopt;
+    const std::string_view original = FindMergeBase(inode, offset + position);
     const size_t end = std::min({position + kPageSize, size, contents.size()});
-    for (size_t index = position + page.kernel_size; index < end; ++index) {
-      if (data.data()[index] == 0 && contents[index] != 0) return false;
-    }
-    if (IsCurrent(page)) continue;
     // A peer may have appended to the page, beyond the end of the write-back.
     const size_t compared_size = std::clamp<size_t>(size - position, page.size, kPageSize);
-    if (!page.is_known ||
+    if (!file.IsCurrent(page) &&
         page.checksum != ComputePageChecksum(contents.substr(position, compared_size))) {
-      return false;
+      if (original.empty()) return std::nullopt;
+      const bool is_consistent = MergePage(original, contents.substr(position),
+                                           {merged.GetMutableData() + position, end - position});
+      // A store may replace the bytes of a local write.
+      if (!is_consistent && page.release_count != file.release_count) return std::nullopt;
+    }
+    for (size_t index = position + page.kernel_size; index < end; ++index) {
+      if (merged.data()[index] == 0 && contents[index] != 0) return std::nullopt;
     }
   }
-  return failed_handles.empty();
+  return merged;
 }
 
 PageChecksums::Page PageChecksums::File::FindPage(uint64_t offset) const {

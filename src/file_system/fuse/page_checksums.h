@@ -6,13 +6,15 @@
 #include <unordered_map>
 
 #include "fuse/kernel.h"
+#include "fuse/original_pages.h"
 #include "runtime/task_scope.h"
 
 namespace wutong::fuse {
 
 // The kernel writes a mapped page back whole, so it would undo a peer's change to other bytes of
 // that page. This class keeps a checksum of each page that a mapping could dirty, as the kernel got
-// it, so that such a write-back is refused. See journal/168-mapped-pages.md.
+// it, so that such a write-back is refused. Where a byte-range lock ends within the page, the two
+// changes are merged instead. See journal/168-mapped-pages.md.
 class PageChecksums {
  public:
   static constexpr size_t kChunkPageCount = 64;
@@ -30,11 +32,23 @@ class PageChecksums {
   // followed by zeros. The kernel's size is at least `kernel_size`.
   void RecordPages(fs::InodeNumber inode, uint64_t offset, size_t size,
                    const std::vector<Buffer>& pieces, uint64_t kernel_size);
-  // A write-through WRITE has changed these bytes in the kernel's pages, whose checksums are then
-  // unknown. The kernel's size is at least `kernel_size`.
-  void RecordWrittenPages(fs::InodeNumber inode, uint64_t offset, size_t size,
-                          uint64_t kernel_size);
+  // The file system has accepted the write-back of `data`.
+  void RecordWriteback(fs::InodeNumber inode, uint64_t offset, std::string_view data);
+
+  // Keeps the bytes of the page at `offset`, which RecordWrite and a merge need. Returns whether
+  // the caller should pass the file's present bytes of that page to OfferOriginal.
+  bool KeepOriginal(fs::InodeNumber inode, uint64_t offset, OriginalPages::Purpose purpose);
+  void OfferOriginal(fs::InodeNumber inode, uint64_t offset, std::string_view contents);
+  // The kernel copies a write-through WRITE to its pages before it sends the request, so a page
+  // that is filled in between lacks the data. Each fill sets this flag.
+  bool ExchangeFillFlag(fs::InodeNumber inode, uint64_t offset, bool is_filled);
+  // Every later write-back includes `data`. For a write-through WRITE, `kernel_size` is a lower
+  // bound of the kernel's size, and the pages with the fill flag are excepted; returns false if
+  // there is one.
+  bool RecordWrite(fs::InodeNumber inode, uint64_t offset, std::string_view data,
+                   std::optional<uint64_t> kernel_size);
   bool IsMappable(fs::InodeNumber inode) const { return files_.contains(inode); }
+  bool HasMappablePages() const { return chunk_count_ > 0 || is_evicting_; }  // Of any file.
   // From now on, a peer may change the file.
   void RecordLockRelease(fs::InodeNumber inode);
   // Refuses every write-back until the current handles are closed: their mappings share the pages
@@ -47,7 +61,9 @@ class PageChecksums {
  private:
   struct Page {
     uint32_t checksum = 0;  // With the padding.
-    bool is_known = false;
+    bool is_known : 1 = false;
+    bool is_filled : 1 = false;
+    bool may_lack_write : 1 = false;  // Of this node.
     uint16_t size = 0;
     uint16_t kernel_size = 0;  // A write-back may have zeroed the page from here on.
     uint16_t release_count = 0;
@@ -55,9 +71,10 @@ class PageChecksums {
   using Chunks = std::map<uint64_t, std::array<Page, kChunkPageCount>>;
   struct File {
     Page FindPage(uint64_t offset) const;
-    bool IsCurrent(Page page) const { return page.is_known && page.release_count == release_count; }
+    bool IsCurrent(Page page) const {
+      return page.is_known && page.release_count == release_count && !page.may_lack_write;
+    }
     bool MayBeOutdated(uint64_t offset, size_t size) const;
-    bool MatchesContents(uint64_t offset, const Buffer& data, std::string_view contents) const;
 
     Chunks chunks;
     Chunks evicted_chunks;  // Until the kernel has dropped their pages.
@@ -66,12 +83,19 @@ class PageChecksums {
     uint16_t release_count = 0;  // Each release drops the pages, so it cannot wrap around for one.
   };
 
-  void StorePage(File& file, uint64_t offset, Page page, uint64_t kernel_size);
+  // Gives `page` the checksum of `bytes`.
+  void SetContents(fs::InodeNumber inode, uint64_t offset, Page& page, std::string_view bytes);
+  void StorePage(File& file, uint64_t offset, Page page);
+  // Returns the original bytes of the page if its changes may be merged, and otherwise none.
+  std::string_view FindMergeBase(fs::InodeNumber inode, uint64_t offset) const;
+  std::optional<Buffer> MergeContents(fs::InodeNumber inode, uint64_t offset, const Buffer& data,
+                                      std::string_view contents) const;
   Task<> EvictLargestFile();
 
   Kernel& kernel_;
   size_t max_chunk_count_;
   std::unordered_map<fs::InodeNumber, File> files_;
+  OriginalPages originals_;
   size_t chunk_count_ = 0;
   bool is_evicting_ = false;
   TaskScope evictions_;

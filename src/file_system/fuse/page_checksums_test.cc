@@ -24,7 +24,16 @@ class PageChecksumsTest : public testing::Test {
   bool IsAccepted(uint64_t offset, size_t size, std::string_view contents) {
     const fs::WritebackCheck check =
         checksums_.MakeCheck(kInode, offset, Buffer::CopyFrom(std::string(size, 'M')));
-    return !check.may_be_outdated() || check.matches_contents(contents);
+    return !check.may_be_outdated() || check.merge_contents(contents);
+  }
+  // Returns the bytes that a write-back of the first page stores, or nullopt if it is refused.
+  std::optional<std::string> WriteBackPage(std::string_view data, std::string_view contents) {
+    const fs::WritebackCheck check = checksums_.MakeCheck(kInode, 0, Buffer::CopyFrom(data));
+    const std::optional<Buffer> merged =
+        check.may_be_outdated() ? check.merge_contents(contents) : Buffer::CopyFrom(data);
+    if (!merged) return std::nullopt;
+    checksums_.RecordWriteback(kInode, 0, data);
+    return std::string(merged->GetView());
   }
 
   sim_runtime::Simulator simulator_;
@@ -42,6 +51,44 @@ TEST_F(PageChecksumsTest, ComparesOnlyPagesFromBeforeLockRelease) {
   EXPECT_TRUE(IsAccepted(0, 3, "abX"));
 }
 
+TEST_F(PageChecksumsTest, MergesOtherBytesOfPageWithLockBoundary) {
+  FillPage(0, "abcd");
+  ASSERT_TRUE(checksums_.KeepOriginal(kInode, 0, OriginalPages::Purpose::kLock));
+  checksums_.OfferOriginal(kInode, 0, "abcd");
+  checksums_.RecordLockRelease(kInode);
+  EXPECT_EQ(WriteBackPage("Mbcd", "abcP"), "MbcP");
+  EXPECT_EQ(WriteBackPage("aMcd", "MbcP"), "aMcP");
+  EXPECT_EQ(WriteBackPage("aMcM", "aMcP"), std::nullopt);
+}
+
+TEST_F(PageChecksumsTest, RejectsOriginalThatPeerHasChanged) {
+  FillPage(0, "abcd");
+  checksums_.RecordLockRelease(kInode);
+  ASSERT_TRUE(checksums_.KeepOriginal(kInode, 0, OriginalPages::Purpose::kLock));
+  checksums_.OfferOriginal(kInode, 0, "abcP");
+  EXPECT_EQ(WriteBackPage("Mbcd", "abcP"), std::nullopt);
+}
+
+TEST_F(PageChecksumsTest, LocalWriteIsNoConflictAfterLockRelease) {
+  for (const std::optional<uint64_t> kernel_size : {std::optional<uint64_t>(), {4}}) {
+    checksums_.KeepOriginal(kInode, 0, OriginalPages::Purpose::kWrite);
+    FillPage(0, "abcd");
+    checksums_.ExchangeFillFlag(kInode, 0, false);
+    EXPECT_TRUE(checksums_.RecordWrite(kInode, 1, "W", kernel_size));
+    checksums_.RecordLockRelease(kInode);
+    EXPECT_EQ(WriteBackPage("MWcd", "aWcP"), std::nullopt);
+    EXPECT_EQ(WriteBackPage("MWcd", "aWcd"), "MWcd");
+  }
+}
+
+TEST_F(PageChecksumsTest, PageThatIsFilledDuringWriteThroughDoesNotUndoIt) {
+  checksums_.KeepOriginal(kInode, 0, OriginalPages::Purpose::kWrite);
+  FillPage(0, "abcd");
+  EXPECT_FALSE(checksums_.RecordWrite(kInode, 1, "W", /*kernel_size=*/4));
+  EXPECT_EQ(WriteBackPage("Mbcd", "aWcd"), "MWcd");
+  EXPECT_EQ(WriteBackPage("MMcd", "MWcd"), "MMcd");
+}
+
 TEST_F(PageChecksumsTest, AppendConflictsOnlyWithWritebackThatCoversIt) {
   FillPage(0, "abc");
   checksums_.RecordLockRelease(kInode);
@@ -57,7 +104,7 @@ TEST_F(PageChecksumsTest, RefusesZerosOnlyOverBytesThatWereReadBeyondKernelSize)
     page[zero_index] = 0;
     const fs::WritebackCheck check = checksums_.MakeCheck(kInode, 0, Buffer::CopyFrom(page));
     EXPECT_TRUE(check.may_be_outdated());
-    EXPECT_EQ(check.matches_contents("abc"), zero_index < 2);
+    EXPECT_EQ(check.merge_contents("abc").has_value(), zero_index < 2);
   }
 }
 

@@ -69,7 +69,7 @@ Task<Result<>> PageFills::LowerKernelSize(InodePointer record) {
   for (int refresh_count = 0;; co_await Sleep(kSizePollInterval)) {
     co_await context_.cache.WaitForCalls(record->ListCalls(KernelInode::Effect::kRestoresCopy));
     const std::optional<uint64_t> kernel_size =
-        co_await context_.kernel.ReadCachedSize(record->GetNode());
+        co_await context_.kernel.ReadCachedSize(RefreshTarget(*record));
     const uint64_t size = record->GetAttributes().status.size;
     if (!kernel_size || *kernel_size <= size) co_return {};
     // The kernel discards each refresh while a local truncation waits for these pages. It repeats a

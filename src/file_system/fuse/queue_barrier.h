@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include "fuse/kernel.h"
 #include "runtime/sync.h"
 
@@ -14,8 +16,11 @@ class QueueBarrier {
   // Returns when every request for `node` that the kernel has queued so far has been dispatched.
   // `node` must be a regular file.
   Task<> WaitForQueuedRequests(FuseNodeId node);
-  // Call with the `unique` of each FUSE_NOTIFY_REPLY.
-  void RecordMarker(uint64_t marker);
+  // The same, and returns the bytes that the page cache has from `offset` up to the kernel's size
+  // or the first absent page. Takes no page lock.
+  Task<std::string> ReadCachedBytes(FuseNodeId node, uint64_t offset, uint32_t size);
+  // Call with the `unique` and the data of each FUSE_NOTIFY_REPLY.
+  void RecordMarker(uint64_t marker, std::string_view bytes = {});
   // Ends all present and future waits.
   void Disconnect() { RecordMarker(kDisconnected); }
 
@@ -25,6 +30,7 @@ class QueueBarrier {
   Kernel& kernel_;
   uint64_t last_sent_marker_ = 0;
   uint64_t last_received_marker_ = 0;
+  std::map<uint64_t, std::string> received_bytes_;  // By marker.
   Condition marker_received_;
 };
 

@@ -40,6 +40,13 @@ class Request : public IntrusiveListHook {
     status.is_abandoned = true;
     SendMessage(posix_errno, {});
   }
+  // Returns whether the request was unanswered. The caller must then send its reply.
+  bool MarkAnswered() {
+    if (!is_linked()) return false;
+    unlink();
+    CallTable::RecordAnswer(*call, start_time);
+    return true;
+  }
   void RecordCallerAlive(TimePoint time) { alive_time = std::max(alive_time, time); }
 
   const fuse_in_header header;
@@ -56,10 +63,7 @@ class Request : public IntrusiveListHook {
 
  private:
   bool SendMessage(int posix_errno, std::span<const iovec> segments) {
-    if (!is_linked()) return false;
-    unlink();
-    CallTable::RecordAnswer(*call, start_time);
-    return kernel_.SendReply(header.unique, posix_errno, segments);
+    return MarkAnswered() && kernel_.SendReply(header.unique, posix_errno, segments);
   }
 
   Kernel& kernel_;

@@ -16,14 +16,14 @@ constexpr int kReadCalls[] = {SYS_read, SYS_readv, SYS_pread64, SYS_preadv, SYS_
 // Parts of the names of the kernel functions in which a cached read sleeps.
 constexpr std::string_view kReadWaitNames[] = {"folio", "page", "filemap", "request_wait_answer"};
 
+}  // namespace
+
 bool IsSameFile(const std::string& path, const MountedFile& file) {
   struct statx status{};
   return statx(AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC, STATX_INO, &status) == 0 &&
          status.stx_ino == file.serial_number &&
          fmt::format("{}:{}", status.stx_dev_major, status.stx_dev_minor) == file.mount_device;
 }
-
-}  // namespace
 
 std::optional<std::string> FindDescriptorPath(ThreadId thread_id, const MountedFile& file) {
   std::error_code error;

@@ -14,6 +14,8 @@ struct MountedFile {
   uint64_t serial_number = 0;
 };
 
+// Sends no request.
+bool IsSameFile(const std::string& path, const MountedFile& file);
 // Returns the path in /proc of a descriptor that the thread has for `file`.
 std::optional<std::string> FindDescriptorPath(ThreadId thread_id, const MountedFile& file);
 // Whether the thread is runnable, or sleeps in a read(2) of `file` through the page cache.

@@ -13,6 +13,7 @@
 #include "base/safety_rules.h"
 #include "fuse/device.h"
 #include "fuse/exit_confirmation.h"
+#include "fuse/page_dropper.h"
 #include "fuse/timeout_guard.h"
 #include "host/child_process.h"
 
@@ -24,6 +25,11 @@ constexpr int kDeviceDescriptor = STDERR_FILENO + 1;
 constexpr int kTableDescriptor = kDeviceDescriptor + 1;
 constexpr int kTimerDescriptor = kTableDescriptor + 1;
 constexpr int kExitSocketDescriptor = kTimerDescriptor + 1;
+constexpr int kOpenFilesDescriptor = kExitSocketDescriptor + 1;
+constexpr int kLeaseTimerDescriptor = kOpenFilesDescriptor + 1;
+
+// The node can renew its lease and fill pages before it sets the new deadline.
+constexpr Duration kPageDropInterval = 500ms;
 
 // Tells the watchdog that the node answers no more requests.
 constexpr int kNodeExitSignal = SIGUSR1;
@@ -66,7 +72,9 @@ bool InvalidateAfterNodeExit(const GrantTable& table, Device& device) {
 // A worker thread of a killed node can wait uninterruptibly for a page or a directory whose
 // request the node has not read. It would keep the connection open and the process unreaped, so
 // that callers hang and no supervisor restarts the node. See journal/170-real-systemd.md.
-Result<> HandleNodeExit(int device_fd, std::shared_ptr<const GrantTable> table) {
+Result<> HandleNodeExit(int device_fd, std::shared_ptr<const GrantTable> table,
+                        std::shared_ptr<const GrantTable> open_files,
+                        std::shared_ptr<PageDropper> dropper) {
   real_runtime::OwnedDescriptor node_pidfd(static_cast<int>(syscall(SYS_pidfd_open, getppid(), 0)));
   if (!node_pidfd) return real_runtime::MakeErrnoError(ErrorCode::kIo, "pidfd_open failed");
   sigset_t signals;
@@ -74,17 +82,17 @@ Result<> HandleNodeExit(int device_fd, std::shared_ptr<const GrantTable> table) 
   sigaddset(&signals, kNodeExitSignal);
   pthread_sigmask(SIG_BLOCK, &signals, nullptr);
   prctl(PR_SET_PDEATHSIG, kNodeExitSignal);
-  std::thread([device_fd, signals, table = std::move(table),
-               invalidates = IsRuleEnabled("invalidate_after_exit"),
+  std::thread([device_fd, signals, table = std::move(table), open_files = std::move(open_files),
+               dropper = std::move(dropper), invalidates = IsRuleEnabled("invalidate_after_exit"),
                node_pidfd = std::move(node_pidfd)] {
     int signal_number = 0;
     sigwait(&signals, &signal_number);
     Device device(device_fd);
     pollfd node_exit{.fd = node_pidfd.Get(), .events = POLLIN};
     while (poll(&node_exit, 1, /*timeout=*/0) <= 0) device.FailNextRequest();
-    if (!invalidates || InvalidateAfterNodeExit(*table, device)) {
-      ConfirmInvalidation(kExitSocketDescriptor);
-    }
+    const bool is_invalidated = !invalidates || InvalidateAfterNodeExit(*table, device);
+    dropper->CompleteDrops(open_files->ListGrants(), device);
+    if (is_invalidated) ConfirmInvalidation(kExitSocketDescriptor);
     _exit(0);
   }).detach();
   return {};
@@ -98,7 +106,15 @@ Result<> RunWatchdog() {
   close(kDeviceDescriptor);  // The node's exit then ends the requests that it has read.
   const std::shared_ptr<const GrantTable> table =
       TRY(GrantTable::Attach(real_runtime::OwnedDescriptor(kTableDescriptor)));
-  TRY(HandleNodeExit(device.Get(), table));
+  const std::shared_ptr<const GrantTable> open_files =
+      TRY(GrantTable::Attach(real_runtime::OwnedDescriptor(kOpenFilesDescriptor)));
+  const auto dropper = std::make_shared<PageDropper>(device.Get());
+  TRY(HandleNodeExit(device.Get(), table, open_files, dropper));
+  std::thread([open_files, dropper] {
+    for (uint64_t count = 0; read(kLeaseTimerDescriptor, &count, sizeof(count)) > 0;) {
+      if (IsRuleEnabled("watchdog")) dropper->StartDrops(open_files->ListGrants());
+    }
+  }).detach();
   for (uint64_t count = 0; read(kTimerDescriptor, &count, sizeof(count)) > 0;) {
     if (IsRuleEnabled("watchdog")) InvalidateGrants(*table, device.Get());
   }
@@ -109,10 +125,13 @@ void Watchdog::SetExitSocket(int exit_socket) { process_exit_socket = exit_socke
 
 Result<std::unique_ptr<Watchdog>> Watchdog::Start(int device_fd) {
   CHECK(process_exit_socket >= 0);
-  auto table = TRY(GrantTable::Create());
-  real_runtime::OwnedDescriptor timer(timerfd_create(CLOCK_BOOTTIME, TFD_CLOEXEC));
-  if (!timer) return real_runtime::MakeErrnoError(ErrorCode::kIo, "timerfd_create failed");
-  auto watchdog = std::make_unique<Watchdog>(device_fd, std::move(table), std::move(timer));
+  auto watchdog = std::make_unique<Watchdog>(device_fd);
+  watchdog->table_ = TRY(GrantTable::Create());
+  watchdog->open_files_ = TRY(GrantTable::Create());
+  for (real_runtime::OwnedDescriptor* timer : {&watchdog->timer_, &watchdog->lease_timer_}) {
+    *timer = real_runtime::OwnedDescriptor(timerfd_create(CLOCK_BOOTTIME, TFD_CLOEXEC));
+    if (!*timer) return real_runtime::MakeErrnoError(ErrorCode::kIo, "timerfd_create failed");
+  }
   TRY(watchdog->StartProcess());
   current_watchdog = watchdog.get();
   for (const int signal_number : {SIGABRT, SIGBUS, SIGFPE, SIGILL, SIGQUIT, SIGSEGV, SIGTRAP}) {
@@ -140,7 +159,8 @@ void Watchdog::HandleFatalSignal(int signal_number) {
 Result<> Watchdog::StartProcess() {
   pid_ = TRY(host::StartChildProcess(
       {.arguments = {"/proc/self/exe", kWatchdogCommand},
-       .descriptors = {device_fd_, table_->GetDescriptor(), timer_.Get(), process_exit_socket},
+       .descriptors = {device_fd_, table_->GetDescriptor(), timer_.Get(), process_exit_socket,
+                       open_files_->GetDescriptor(), lease_timer_.Get()},
        .dies_with_parent = true}));
   return {};
 }
@@ -165,11 +185,18 @@ void Watchdog::SetCutoff(TimePoint cutoff) {
   CHECK(timerfd_settime(timer_.Get(), TFD_TIMER_ABSTIME, &expiry, nullptr) == 0);
 }
 
+void Watchdog::SetLeaseDeadline(TimePoint deadline) {
+  itimerspec expiry = MakeTimerExpiry(std::max(deadline, TimePoint(1ns)));  // 0 would disarm it.
+  expiry.it_interval.tv_nsec = kPageDropInterval.count();
+  CHECK(timerfd_settime(lease_timer_.Get(), TFD_TIMER_ABSTIME, &expiry, nullptr) == 0);
+}
+
 void Watchdog::Stop() {
   if (current_watchdog == this) current_watchdog = nullptr;
   if (IsProcessRunning()) {
     kill(pid_, SIGKILL);
-    waitpid(pid_, nullptr, 0);
+    // A drop of pages waits uninterruptibly for its requests.
+    for (Device device(device_fd_); IsProcessRunning();) device.FailNextRequest();
   }
   pid_ = 0;
 }

@@ -1,7 +1,7 @@
 // A caller that gets no CPU starts its timeouts late, so the node ends each grant of attributes
 // with an invalidation. A second process does that for a node that is paused or hung. That also
-// ends the cached names, which the kernel uses only under valid attributes of their directory. See
-// journal/138-watchdog.md.
+// ends the cached names, which the kernel uses only under valid attributes of their directory. Once
+// the lease has ended, it also drops the pages of open files. See journal/138-watchdog.md.
 #pragma once
 
 #include <sys/types.h>
@@ -21,21 +21,23 @@ Result<> RunWatchdog();
 
 // Owns the watchdog process, which keeps the connection open. Once the thread that created it has
 // ended, the process fails all requests with ENOTCONN. After the node's last thread, it
-// invalidates the grants, calls ConfirmInvalidation and exits.
+// invalidates the grants, drops the pages, calls ConfirmInvalidation and exits.
 class Watchdog {
  public:
   // The argument of ConfirmInvalidation, for all watchdogs of this process. Set it before Start.
   static void SetExitSocket(int exit_socket);
   static Result<std::unique_ptr<Watchdog>> Start(int device_fd);
-  Watchdog(int device_fd, std::unique_ptr<GrantTable> table, real_runtime::OwnedDescriptor timer)
-      : device_fd_(device_fd), table_(std::move(table)), timer_(std::move(timer)) {}
+  explicit Watchdog(int device_fd) : device_fd_(device_fd) {}
   Watchdog(const Watchdog&) = delete;
   ~Watchdog() { Stop(); }
 
   GrantTable& GetGrants() { return *table_; }
   // The process invalidates the grants if CLOCK_BOOTTIME passes the latest `cutoff`.
   void SetCutoff(TimePoint cutoff);
-  // Returns when the process has exited. Idempotent.
+  GrantTable& GetOpenFiles() { return *open_files_; }
+  // The process keeps dropping the pages of those files while CLOCK_BOOTTIME is past `deadline`.
+  void SetLeaseDeadline(TimePoint deadline);
+  // Fails requests until the process has exited. Idempotent.
   void Stop();
 
  private:
@@ -47,6 +49,8 @@ class Watchdog {
   int device_fd_;
   std::unique_ptr<GrantTable> table_;
   real_runtime::OwnedDescriptor timer_;
+  std::unique_ptr<GrantTable> open_files_;
+  real_runtime::OwnedDescriptor lease_timer_;
   pid_t pid_ = 0;
   TimePoint armed_cutoff_;
 };

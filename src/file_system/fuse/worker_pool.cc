@@ -40,9 +40,10 @@ Task<> WorkerPool::RunWork(WorkKind kind, std::move_only_function<void()> work) 
     const std::scoped_lock lock(mutex_);
     if (is_stopping_) co_return;
     queue.jobs.push_back(job);
-    if (queue.thread_count <
-        std::min(queue.running_count + queue.jobs.size(),
-                 kind == WorkKind::kSizes ? SIZE_MAX : max_threads_per_kind_)) {
+    if (queue.thread_count < std::min(queue.running_count + queue.jobs.size(),
+                                      kind == WorkKind::kSizes || kind == WorkKind::kBuffers
+                                          ? SIZE_MAX
+                                          : max_threads_per_kind_)) {
       ++queue.thread_count;
       threads_.emplace_back(&WorkerPool::RunThread, this, std::ref(queue),
                             std::ref(thread_ids_.emplace_back()));
@@ -96,7 +97,9 @@ void WorkerPool::RunThread(Queue& queue, std::atomic<pid_t>& thread_id) {
   sigfillset(&signals);
   pthread_sigmask(SIG_BLOCK, &signals, nullptr);
   pthread_setname_np(pthread_self(), "fuse-notifier");
-  KeepOnlyDescriptors(device_fd_, completion_fd_.Get());
+  if (&queue != &queues_.at(std::to_underlying(WorkKind::kEvictions))) {
+    KeepOnlyDescriptors(device_fd_, completion_fd_.Get());
+  }
   CHECK(unshare(CLONE_FS) == 0);  // Lets the work change its working directory.
   thread_id = gettid();
 

@@ -16,10 +16,20 @@ namespace wutong::fuse {
 class WorkerPool {
  public:
   // Work of one kind can wait for a request that needs work of a later kind, so each has its
-  // threads. Work of kSizes can wait for further such work, so its threads have no limit.
-  enum class WorkKind : uint8_t { kDescriptors, kEntries, kInodes, kSizes, kProcesses };
+  // threads. Work of kSizes can wait for further such work, and work of kBuffers for an unavailable
+  // file, so their threads have no limit.
+  enum class WorkKind : uint8_t {
+    kBuffers,
+    kDescriptors,
+    kEntries,
+    kInodes,
+    kSizes,
+    kProcesses,
+    kEvictions
+  };
 
   // Of this process's descriptors, the threads keep only `device_fd` and the standard streams.
+  // Those of kEvictions, which wait for no request, keep all.
   explicit WorkerPool(int device_fd, size_t max_threads_per_kind = 8);
   WorkerPool(const WorkerPool&) = delete;
   ~WorkerPool() { Stop(); }
@@ -49,7 +59,7 @@ class WorkerPool {
   void Stop();
 
  private:
-  static constexpr size_t kKindCount = 5;
+  static constexpr size_t kKindCount = std::to_underlying(WorkKind::kEvictions) + 1;
 
   struct Job {
     std::move_only_function<void()> work;

@@ -199,11 +199,10 @@ Task<> ModelKernel::ExpireEntries(FuseNodeId directory, std::vector<std::string>
   co_await Sleep(DrawDelay());
 }
 
-Task<std::optional<fs::InodeStatus>> ModelKernel::RefreshAttributes(FuseNodeId node,
-                                                                    uint64_t /*size*/) {
+Task<std::optional<fs::InodeStatus>> ModelKernel::RefreshAttributes(RefreshTarget target) {
   Thread worker{kWorkerPid};
   if (root_->expiry < loop_.GetTime()) std::ignore = co_await RequestAttributes(worker, *root_);
-  const InodePointer inode = FindInode(node);
+  const InodePointer inode = FindInode(target.node);
   if (!inode || !co_await RequestAttributes(worker, *inode)) co_return std::nullopt;
   const fuse_attr copy = inode->attributes;
   co_await Sleep(DrawDelay());
@@ -223,11 +222,13 @@ Task<> ModelKernel::ProbeInodeLock(FuseNodeId node, ThreadId /*thread_id*/,
   std::ignore = co_await SendRequest(worker, FUSE_REMOVEXATTR, node, "");
 }
 
-Task<> ModelKernel::RefreshSize(FuseNodeId node) { co_await RefreshAttributes(node, /*size=*/0); }
+Task<> ModelKernel::RefreshSize(RefreshTarget target) {
+  co_await RefreshAttributes(std::move(target));
+}
 
-Task<std::optional<uint64_t>> ModelKernel::ReadCachedSize(FuseNodeId node) {
+Task<std::optional<uint64_t>> ModelKernel::ReadCachedSize(RefreshTarget target) {
   co_await Sleep(DrawDelay());
-  const InodePointer inode = FindInode(node);
+  const InodePointer inode = FindInode(target.node);
   if (!inode) co_return std::nullopt;
   const uint64_t size = inode->attributes.size;
   co_await Sleep(DrawDelay());

@@ -88,14 +88,27 @@ class ModelKernel final : public Kernel {
                      TimeoutFields entry_timeout) override;
   GrantSlot AddGrant(FuseNodeId /*node*/) override { return {}; }
   void RemoveGrant(GrantSlot /*slot*/) override {}
-  bool QueueMarker(FuseNodeId /*node*/, uint64_t /*marker*/) override { return false; }
+  GrantSlot AddOpenFile(FuseNodeId /*node*/) override { return {}; }
+  void RemoveOpenFile(GrantSlot /*slot*/) override {}
+  bool QueueMarker(FuseNodeId /*node*/, uint64_t /*marker*/, uint64_t /*offset*/,
+                   uint32_t /*size*/) override {
+    return false;
+  }
   bool HasInode(FuseNodeId node) override { return FindInode(node) != nullptr; }
   bool InvalidateAttributes(FuseNodeId node) override;
+  Task<> InvalidateLargeFile(FuseNodeId node) override {
+    co_await Sleep(DrawDelay());
+    InvalidateAttributes(node);
+  }
+  Task<> ReleaseLargeFile(uint64_t unique) override {
+    co_await Sleep(DrawDelay());
+    SendReply(unique, 0, {});
+  }
   Task<> DropPages(FuseNodeId node, uint64_t offset, uint64_t size) override;
   Task<> ExpireEntries(FuseNodeId directory, std::vector<std::string> names) override;
-  Task<std::optional<fs::InodeStatus>> RefreshAttributes(FuseNodeId node, uint64_t size) override;
-  Task<> RefreshSize(FuseNodeId node) override;
-  Task<std::optional<uint64_t>> ReadCachedSize(FuseNodeId node) override;
+  Task<std::optional<fs::InodeStatus>> RefreshAttributes(RefreshTarget target) override;
+  Task<> RefreshSize(RefreshTarget target) override;
+  Task<std::optional<uint64_t>> ReadCachedSize(RefreshTarget target) override;
   bool IsOwnThread(uint32_t pid) const override { return pid == kWorkerPid; }
   ThreadId GetThreadId(uint32_t pid) const override { return ThreadId{pid}; }
   Task<std::vector<ThreadState>> ReadThreadStates(std::vector<ThreadId> thread_ids) override;
@@ -104,6 +117,20 @@ class ModelKernel final : public Kernel {
     return ReadThreadStates(std::move(thread_ids));
   }
   Task<SystemCall> ReadSystemCall(ThreadId thread_id) override;
+  Task<std::optional<std::vector<MappedBuffer>>> FindMappedBuffers(ThreadId /*thread_id*/,
+                                                                   uint64_t /*serial_number*/,
+                                                                   uint64_t /*offset*/,
+                                                                   size_t /*size*/) override {
+    co_return std::vector<MappedBuffer>();
+  }
+  Task<bool> WriteMappedBuffers(ThreadId /*thread_id*/, std::vector<MappedBuffer> /*buffers*/,
+                                Buffer /*data*/) override {
+    co_return true;
+  }
+  Task<Buffer> ReadWrittenBytes(ThreadId /*thread_id*/, uint64_t /*serial_number*/,
+                                uint64_t /*offset*/, size_t /*size*/) override {
+    co_return Buffer();
+  }
   Task<WriteCall> ReadWriteCall(ThreadId /*thread_id*/) override { co_return WriteCall::kWrite; }
   Task<WriteSize> ReadWriteSize(ThreadId thread_id) override {
     co_return threads_[std::to_underlying(thread_id)].write_size;

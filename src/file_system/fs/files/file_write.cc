@@ -12,14 +12,16 @@
 namespace wutong::fs {
 namespace {
 
-Task<Result<>> CheckWriteback(Session& session, const LockedInode& locked, const OpenFile& file,
-                              uint64_t offset, size_t size, const WritebackCheck& check) {
-  if (!check.may_be_outdated()) co_return {};
+// Returns the data to write.
+Task<Result<Buffer>> CheckWriteback(Session& session, const LockedInode& locked,
+                                    const OpenFile& file, uint64_t offset, Buffer data,
+                                    const WritebackCheck& check) {
+  if (!check.may_be_outdated()) co_return data;
   Readahead readahead;
-  const size_t page_count = (size + Buffer::kPageSize - 1) / Buffer::kPageSize;
+  const size_t page_count = (data.size() + Buffer::kPageSize - 1) / Buffer::kPageSize;
   const std::vector<Buffer> pieces = CO_TRY(co_await ReadLockedFile(
       session, locked, file, readahead, offset, page_count * Buffer::kPageSize));
-  if (check.matches_contents(ConcatenateBuffers(pieces).GetView())) co_return {};
+  if (auto merged = check.merge_contents(ConcatenateBuffers(pieces).GetView())) co_return *merged;
   co_return MakeError(ErrorCode::kConflict,
                       "dropped the mapped pages at offset {}: another node has changed them, or a "
                       "file lock was lost",
@@ -98,8 +100,8 @@ Task<Result<uint64_t>> WriteFile(Session& session, OpenFile& file, const WriteRe
     co_return MakePosixError(EINTR);
   Buffer data = request.data;
   if (request.writeback_check) {
-    CO_TRY(co_await CheckWriteback(session, locked, file, offset, data.size(),
-                                   *request.writeback_check));
+    data = CO_TRY(
+        co_await CheckWriteback(session, locked, file, offset, data, *request.writeback_check));
     // A truncation may have overtaken it.
     const uint64_t size = MakeAttributes(session, locked).status.size;
     data = data.Slice(0, std::clamp(size, offset, offset + data.size()) - offset);

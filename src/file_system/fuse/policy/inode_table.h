@@ -25,8 +25,9 @@ struct InodeRecord : KernelInode, IntrusiveListHook {
   std::optional<uint32_t> naming_count;
   uint64_t naming_time = 0;      // When a lookup found the inode new to the kernel, or renamed.
   uint32_t writeback_count = 0;  // Of the WRITE requests of mapped pages in progress.
-  bool was_locked_exclusively = false;  // With a file lock.
-  Semaphore mutex;                      // Orders synchronizations, replies and direct writes.
+  uint32_t pending_invalidation_count = 0;  // Of Kernel::InvalidateLargeFile.
+  bool was_locked_exclusively = false;      // With a file lock.
+  Semaphore mutex;                          // Orders synchronizations, replies and direct writes.
 };
 using InodePointer = std::shared_ptr<InodeRecord>;
 

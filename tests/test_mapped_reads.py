@@ -1,0 +1,75 @@
+"""A direct read into a shared mapping survives a drop of the pages that it has pinned."""
+
+import concurrent.futures
+import contextlib
+import ctypes
+import mmap
+import os
+import struct
+import threading
+
+import pytest
+
+from asynchronous_io import SYS_IO_SETUP, SYS_IO_SUBMIT, invoke_system_call
+from local_cluster import is_waiting_for_reply, wait_until
+
+SOURCE_OFFSET, TARGET_OFFSET, SIZE = 7, 100, 1_200_000
+
+
+def submit_read(descriptor, target):
+    context = ctypes.c_ulong()
+    invoke_system_call(SYS_IO_SETUP, 1, ctypes.byref(context))
+    request = ctypes.create_string_buffer(struct.pack(  # struct iocb, with IOCB_CMD_PREAD
+        "=20xIQQQ16x", descriptor, ctypes.addressof(ctypes.c_char.from_buffer(target)), SIZE,
+        SOURCE_OFFSET))
+    invoke_system_call(SYS_IO_SUBMIT, context, 1, ctypes.byref(ctypes.pointer(request)))
+
+
+READS = {
+    "read": lambda descriptor, target: open(descriptor, "rb", 0, closefd=False).readinto(target),
+    "readv": lambda descriptor, target: os.readv(descriptor, [target[:5000], target[5000:]]),
+    "preadv": lambda descriptor, target: os.preadv(descriptor, [bytearray(SOURCE_OFFSET), target],
+                                                   0),
+    "io_submit": submit_read,
+}
+
+
+@pytest.mark.parametrize("source_index", [
+    pytest.param(0, id="same_mount"),
+    pytest.param(1, id="other_mount", marks=pytest.mark.xfail(
+        reason="a read from another file system sends the node no request",
+        raises=AssertionError))])
+def test_read_into_mapping_survives_page_drop(cluster, source_index):
+    contents = os.urandom(SOURCE_OFFSET + SIZE)
+    (cluster.mounts[2] / "source").write_bytes(bytes(len(contents)))
+    thread_ids = {}
+
+    def read_source(name, descriptor, mapping):
+        thread_ids[name] = threading.get_native_id()
+        READS[name](descriptor, memoryview(mapping)[TARGET_OFFSET:])
+        mapping.flush()
+
+    with contextlib.ExitStack() as files, concurrent.futures.ThreadPoolExecutor(4) as executor:
+        calls, outputs = [], []
+        for name in READS:
+            source = files.enter_context(open(cluster.mounts[source_index] / "source", "r+b", 0))
+            source.seek(SOURCE_OFFSET)
+            outputs.append(files.enter_context(open(cluster.mounts[0] / name, "ab", 0)))
+            outputs[-1].write(bytes(TARGET_OFFSET + SIZE))
+            with open(cluster.mounts[0] / name, "r+b") as file:
+                mapping = files.enter_context(mmap.mmap(file.fileno(), 0))
+            calls.append((name, source.fileno(), mapping))
+        (cluster.mounts[2] / "source").write_bytes(contents)
+        # The reads wait for the lock of the source, while each append drops its file's pages.
+        with cluster.keep_nodes_paused(2):
+            reads = [executor.submit(read_source, *call) for call in calls]
+            wait_until(lambda: all(
+                read.done() or (name in thread_ids and is_waiting_for_reply(thread_ids[name]))
+                for name, read in zip(READS, reads)))
+            for output in outputs:
+                output.write(b"x")
+        for read in reads:
+            read.result(60)
+    expected_contents = bytes(TARGET_OFFSET) + contents[SOURCE_OFFSET:] + b"x"
+    assert [name for name in READS
+            if (cluster.mounts[2] / name).read_bytes() != expected_contents] == []
