@@ -37,6 +37,17 @@ rpc::ResponseTask<Request> RefuseAfterTakeover() {
   co_return MakeError(ErrorCode::kUnavailable, "a takeover has replaced this controller's store");
 }
 
+// A node without a disk or a vote may be all that remains of a takeover that a restore has undone.
+bool MayRetireStore(const HeartbeatRequest& request) {
+  return request.is_voting || !request.disks.empty();
+}
+
+bool MayRetireStore(const JoinRequest& request) {
+  return request.identity.is_controller || !request.disks.empty();
+}
+
+bool MayRetireStore(const auto& /*request*/) { return false; }
+
 // Whether a group cannot be merged from the online disks, and has been written to a disk of `node`.
 bool IsNeededForMerge(const ClusterMap& map, NodeId node) {
   for (size_t id = 0; id < map.groups.size(); ++id) {
@@ -112,17 +123,32 @@ void ActiveController::Serve(
     rpc::ResponseTask<Request> (ActiveController::*handler)(rpc::CallHeader, Request)) {
   registrations_.push_back(
       rpc_.Serve<Request>(scope_, [this, handler](rpc::CallHeader header, Request request) {
-        return DetectTakeover(header.epoch) ? RefuseAfterTakeover<Request>()
-                                            : (this->*handler)(header, std::move(request));
+        if (MayRetireStore(request)) DetectTakeover(header.epoch);
+        return is_store_obsolete_ || IsAfterTakeover(header.epoch)
+                   ? RefuseAfterTakeover<Request>()
+                   : (this->*handler)(header, std::move(request));
       }));
 }
 
 // A store without groups is the new one, before it has restored the map.
-bool ActiveController::DetectTakeover(Epoch node_epoch) {
+bool ActiveController::IsAfterTakeover(Epoch node_epoch) const {
   const ClusterMap& map = term_.GetMap();
-  is_store_obsolete_ |= GetGeneration(node_epoch) > GetGeneration(map.epoch) &&
-                        !map.groups.empty() && IsRuleEnabled("takeover_retires_store");
+  return GetGeneration(node_epoch) > GetGeneration(map.epoch) && !map.groups.empty() &&
+         IsRuleEnabled("takeover_retires_store");
+}
+
+bool ActiveController::DetectTakeover(Epoch node_epoch) {
+  is_store_obsolete_ |= IsAfterTakeover(node_epoch);
   return is_store_obsolete_;
+}
+
+// A consensus store that was restored from a copy can have the latest epoch and an old tick. Its
+// versions would then be below those on the disks.
+void ActiveController::AdvanceTickBeyond(uint64_t known_tick) {
+  if (known_tick <= draft_.tick || draft_.groups.empty()) return;
+  Log(LogLevel::kWarning, "a node has used tick {}, but this controller has tick {}; advancing it",
+      known_tick, draft_.tick);
+  draft_.tick = known_tick + kCounterJump;
 }
 
 Task<ActiveController::TermEnd> ActiveController::Run(TimePoint earliest_resignation_time,
@@ -321,13 +347,18 @@ Task<> ActiveController::CommitDraft() {
 
 Task<Result<JoinResponse>> ActiveController::HandleJoin(rpc::CallHeader /*header*/,
                                                         JoinRequest request) {
-  if (const auto& map = request.persisted_map;
-      map && map->cluster_id == draft_.cluster_id && DetectTakeover(map->epoch)) {
+  const auto& map = request.persisted_map;
+  const Epoch persisted_epoch = map && map->cluster_id == draft_.cluster_id ? map->epoch : 0;
+  if (MayRetireStore(request) && DetectTakeover(persisted_epoch)) {
     co_return co_await RefuseAfterTakeover<JoinRequest>();
   }
   // Only after a check of the term does a later persisted map prove that the store is old.
   if (request.persisted_map) co_await WaitForRound(/*is_urgent=*/true);
   CO_TRY(verifier_.RecordJoin(request, loop_.GetTime()));
+  if (IsAfterTakeover(persisted_epoch) && verifier_.HasDivergedNode()) {
+    co_return co_await RefuseAfterTakeover<JoinRequest>();
+  }
+  if (!request.disks.empty()) AdvanceTickBeyond(request.known_tick);
   const TimePoint start_time = loop_.GetTime();
   for (Duration delay{}; delay < kMaxJoinWait; delay = loop_.GetTime() - start_time) {
     // The node has to compare its persisted map with the restored one.
@@ -416,7 +447,10 @@ Result<Incarnation> ActiveController::AdmitNode(const JoinRequest& request) {
 
 Task<Result<HeartbeatResponse>> ActiveController::HandleHeartbeat(rpc::CallHeader header,
                                                                   HeartbeatRequest request) {
-  if (!IsLiveSender(header)) {
+  if (!request.disks.empty()) AdvanceTickBeyond(request.known_tick);
+  // A store that was restored from a copy issues ticks and incarnation numbers again.
+  if (!IsLiveSender(header) || request.known_tick > draft_.tick ||
+      (request.join_id != 0 && request.join_id != draft_.incarnations.at(header.sender).join_id)) {
     co_await WaitForRound(/*is_urgent=*/false);
     co_return MakeFencedError(header);
   }

@@ -57,7 +57,10 @@ class ActiveController {
   std::vector<Address> ListLivePeersToProbe(NodeId node) const;
   std::vector<Address> ListPeersToProbe(const JoinRequest& request) const;
   // Returns whether `node_epoch` shows that a takeover has replaced the consensus store.
+  bool IsAfterTakeover(Epoch node_epoch) const;
+  // Then also marks the store as obsolete. Returns whether it is.
   bool DetectTakeover(Epoch node_epoch);
+  void AdvanceTickBeyond(uint64_t known_tick);
   bool IsLiveSender(const rpc::CallHeader& header) const;
   Result<> CheckVerified() const;
   bool IsResponsive(NodeId node) const;

@@ -42,6 +42,13 @@ Task<> WaitForNewPrimaries(rpc::RpcEndpoint& rpc, const ClusterMap& map, Epoch p
   }
 }
 
+// Allows a working disk one interval.
+Task<> WaitUntilNotVoting(std::function<bool()> is_voting) {
+  do {
+    co_await Sleep(kHeartbeatInterval);
+  } while (is_voting());
+}
+
 Result<> DecompressChanges(WatchMapResponse& changes) {
   if (!changes.snapshot.empty()) changes.snapshot = TRY(DecompressBuffer(changes.snapshot));
   for (Buffer& delta : changes.deltas) delta = TRY(DecompressBuffer(delta));
@@ -52,12 +59,13 @@ Result<> DecompressChanges(WatchMapResponse& changes) {
 
 ClusterMember::ClusterMember(EventLoop& loop, rpc::RpcEndpoint& rpc,
                              std::unique_ptr<ControllerLink> link, JoinOptions options,
-                             ClusterMap map, JoinResponse admission)
+                             ClusterMap map, JoinResponse admission, uint64_t join_id)
     : Membership(rpc),
       loop_(loop),
       link_(std::move(link)),
       options_(std::move(options)),
       admission_(admission),
+      join_id_(join_id),
       map_(std::move(map)),
       lease_deadline_(loop.GetTime()),
       search_time_(loop.GetTime() + kSearchDelay),
@@ -210,7 +218,13 @@ Task<Result<>> ClusterMember::PersistChanges(const WatchMapResponse& changes) {
     SetFenced();
     co_return {};
   }
-  co_return co_await PersistNextMap(*options_.map_storage, map);
+  Task<Result<>> save = PersistNextMap(*options_.map_storage, map);
+  if (HasSingleConsensusMember(map_) || !options_.is_voting) co_return co_await save;
+  // A failed or hung system disk also stops the member of the consensus store. The others have then
+  // committed this epoch without it, and the node continues like one that is no controller.
+  const std::optional<Result<>> result =
+      co_await RunUntil(std::move(save), WaitUntilNotVoting(options_.is_voting));
+  co_return result&& options_.is_voting() ? *result : Result<>();
 }
 
 Result<> ClusterMember::InstallChanges(const WatchMapResponse& changes) {
@@ -293,7 +307,9 @@ Task<> ClusterMember::SendHeartbeats() {
         .is_voting = options_.is_controller && (!options_.is_voting || options_.is_voting()),
         .counted_writes = {horizon_, get_oldest_write_epoch_ && !scope_.IsClosed()
                                          ? get_oldest_write_epoch_()
-                                         : 0}};
+                                         : 0},
+        .join_id = join_id_,
+        .known_tick = tick_};
     request.accepted_connection_count =
         loop_.GetMetrics().GetValue(rpc::kAcceptedConnectionsMetric);
     // Heartbeats overlap, so that one slow answer does not delay the next renewal.

@@ -19,7 +19,7 @@ class ClusterMember final : public Membership {
  public:
   // Starts to follow the map from `map` on, and to renew the lease.
   ClusterMember(EventLoop& loop, rpc::RpcEndpoint& rpc, std::unique_ptr<ControllerLink> link,
-                JoinOptions options, ClusterMap map, JoinResponse admission);
+                JoinOptions options, ClusterMap map, JoinResponse admission, uint64_t join_id);
   ~ClusterMember() override;
 
   // Starts to serve the node's disks. Requires a lease.
@@ -29,6 +29,7 @@ class ClusterMember final : public Membership {
   TaskScope& GetScope() override { return scope_; }
   NodeId GetNodeId() const override { return admission_.node; }
   Incarnation GetIncarnation() const override { return admission_.incarnation; }
+  uint64_t GetTick() const override { return tick_; }
   VersionClock& GetVersionClock() override { return version_clock_; }
   Version GetHorizon() const override { return horizon_; }
 
@@ -81,6 +82,7 @@ class ClusterMember final : public Membership {
   std::unique_ptr<ControllerLink> link_;
   JoinOptions options_;
   JoinResponse admission_;
+  uint64_t join_id_;
 
   ClusterMap map_;
   std::set<Address> peer_addresses_;            // Owns every Peer::address.

@@ -46,6 +46,21 @@ Task<bool> ProbePeers(rpc::RpcEndpoint& rpc, const std::vector<Address>& peers) 
   co_return false;
 }
 
+// A cluster that was restored from a copy issues inode numbers again, so the open files and kernel
+// inodes of this process could refer to other files.
+Result<> CheckHistoryContinues(const JoinOptions& options, const Membership& membership) {
+  const ClusterMap* previous = options.previous_map.get();
+  if (previous == nullptr || previous->groups.empty() ||
+      (IsAncestor(*previous, membership.GetMap()) && options.known_tick <= membership.GetTick())) {
+    return {};
+  }
+  return MakeError(
+      ErrorCode::kConflict,
+      "the cluster was restored to a state before epoch {} or tick {}, which this node "
+      "has used, so its open files are invalid; start the node again",
+      previous->epoch, options.known_tick);
+}
+
 // Returns nullptr if the node must try again.
 Task<Result<std::unique_ptr<Membership>>> TryJoin(rpc::RpcEndpoint& rpc, const JoinOptions& options,
                                                   uint64_t join_id, TimePoint start_time,
@@ -65,9 +80,12 @@ Task<Result<std::unique_ptr<Membership>>> TryJoin(rpc::RpcEndpoint& rpc, const J
       .join_id = join_id,
       .fetched_epoch = map.epoch,
       .oldest_awaited_incarnation = options.oldest_awaited_incarnation,
-      .has_reached_peers = std::exchange(has_reached_peers, false)};
+      .has_reached_peers = std::exchange(has_reached_peers, false),
+      .known_tick = options.known_tick};
+  uint64_t keyring_version = 0;
   if (options.keyring != nullptr) {
     options.keyring->RecordCommittedKeyring(map.keyring);
+    keyring_version = options.keyring->GetKeyring().version;
     request.identity.link_key = options.keyring->GetOwnLinkKey();
   }
   std::optional<ClusterMap>& persisted = request.persisted_map;
@@ -96,10 +114,15 @@ Task<Result<std::unique_ptr<Membership>>> TryJoin(rpc::RpcEndpoint& rpc, const J
   // The controller stores these counters before it grants a lease.
   co_await options.disks->RaiseWriteCounters(admission.tick);
   auto member = std::make_unique<ClusterMember>(co_await GetCurrentLoop(), rpc, std::move(link),
-                                                options, std::move(map), admission);
+                                                options, std::move(map), admission, join_id);
   while (!member->HasLease()) {
     if (member->GetFencedEvent().IsSet()) co_return nullptr;
     co_await member->GetChangeCondition().Wait();
+  }
+  CO_TRY(CheckHistoryContinues(options, *member));
+  // The map is later than every keyring that its history had committed before the request.
+  if (keyring_version > member->GetMap().keyring.version) {
+    options.keyring->ReplaceKeyring(member->GetMap().keyring);
   }
   member->ServeDisks();
   co_return member;

@@ -45,6 +45,8 @@ struct JoinOptions {
 
   // The last map of this process's previous incarnation, if any. The stored copy may lag behind it.
   std::shared_ptr<const ClusterMap> previous_map;
+  // The latest tick that this process has received, or that the floors of its disks show.
+  uint64_t known_tick = 0;
 
   ProcessToken process = ProcessToken::kNone;  // Set if its exit may be reported.
   // Optional. The total time for which the machine has been paused while its clock stood still.
@@ -58,8 +60,8 @@ struct JoinOptions {
 // Joins as a new incarnation at `rpc.GetAddress()`, and returns with a map and a lease; the map has
 // no groups until the cluster has formed. Retries while no controller is active, and waits until
 // the node's previous incarnation is fenced. Fails with kConflict if another running process has
-// the name, and with kInvalidArgument if the options are invalid or the disk belongs to another
-// cluster.
+// the name, or if the cluster has lost the history of the previous incarnation. Fails with
+// kInvalidArgument if the options are invalid or the disk belongs to another cluster.
 //
 // `rpc` must outlive the result. Destroy the previous Membership of `rpc` first.
 Task<Result<std::unique_ptr<Membership>>> JoinCluster(rpc::RpcEndpoint& rpc, JoinOptions options);

@@ -35,6 +35,8 @@ class LocalKeyring {
   virtual const std::string& GetOwnLinkKey() const = 0;
   // Takes the keyring of a committed map. Is cheap if that has not changed.
   virtual void RecordCommittedKeyring(const Keyring& keyring) = 0;
+  // The same, even if the local keyring has a higher version, which another history has committed.
+  virtual void ReplaceKeyring(Keyring keyring) = 0;
 };
 
 }  // namespace wutong::cluster

@@ -12,8 +12,6 @@ namespace {
 constexpr Duration kNodeTimeout = 30s;
 // A node that is not admitted repeats its request at least twice in this time.
 constexpr Duration kRequestLifetime = 12s;
-// Nodes persist each epoch within seconds and the tick within an hour; this many ticks are 12 days.
-constexpr uint64_t kCounterJump = uint64_t{1} << 20;
 
 enum class MapChoice : uint8_t { kCurrent, kOffered, kNeither };
 
@@ -91,6 +89,12 @@ void MapVerifier::ConsiderMap(const JoinRequest& request, TimePoint now) {
   const ClusterMap& map = request.persisted_map.value();
   const bool is_storage_node = !request.disks.empty();
   if (!is_storage_node && IsAbandoned(map)) return;
+  if (!is_storage_node && !stored_.groups.empty() &&
+      GetGeneration(map.epoch) > GetGeneration(stored_.epoch)) {
+    // Only an operator knows whether the store of that takeover still exists.
+    diverged_nodes_[request.identity.name] = now;
+    return;
+  }
   highest_offered_epoch_ = std::max(highest_offered_epoch_, map.epoch);
   MapChoice choice = ChooseMap(stored_, map);
   if (choice == MapChoice::kOffered && newer_map_) {

@@ -9,6 +9,9 @@
 
 namespace wutong::cluster {
 
+// Nodes persist each epoch within seconds and the tick within an hour; this many ticks are 12 days.
+inline constexpr uint64_t kCounterJump = uint64_t{1} << 20;
+
 // The number of groups that a map needs to describe everything on a disk, or on the online ones of
 // `disks`.
 size_t CountRequiredGroups(const DiskStatus& disk);

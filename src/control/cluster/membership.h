@@ -37,6 +37,8 @@ class Membership {
   virtual TaskScope& GetScope() = 0;
   virtual NodeId GetNodeId() const = 0;
   virtual Incarnation GetIncarnation() const = 0;
+  // The latest tick that a controller has sent.
+  virtual uint64_t GetTick() const = 0;
   // Observes each tick before the epoch or the renewal that carries it is installed.
   virtual VersionClock& GetVersionClock() = 0;
   virtual Version GetHorizon() const = 0;

@@ -46,6 +46,7 @@ struct JoinResponse {
 struct JoinRequest {
   static constexpr rpc::MethodId kMethod = 1;
   using Response = JoinResponse;
+  static constexpr size_t kBaseFieldCount = 9;
 
   NodeIdentity identity;
   uint64_t join_id = 0;
@@ -58,7 +59,8 @@ struct JoinRequest {
   std::optional<ClusterMap> persisted_map;
   bool has_reached_peers = false;  // The `peers_to_probe` of the previous response.
   ProcessToken process = ProcessToken::kNone;
-  Duration wait_time{};  // For how long the process has been asking to join.
+  Duration wait_time{};     // For how long the process has been asking to join.
+  uint64_t known_tick = 0;  // As in JoinOptions.
 };
 
 struct HeartbeatResponse {
@@ -78,6 +80,7 @@ struct HeartbeatResponse {
 struct HeartbeatRequest {
   static constexpr rpc::MethodId kMethod = 2;
   using Response = HeartbeatResponse;
+  static constexpr size_t kBaseFieldCount = 9;
 
   // Of the answers whose epoch the node has installed in time, from its first renewal on.
   uint64_t renewal_count = 0;
@@ -90,6 +93,9 @@ struct HeartbeatRequest {
   bool is_voting = false;                  // In the consensus store.
   CountedWrites counted_writes;            // By the write counters of `disks`.
   uint64_t accepted_connection_count = 0;  // Since the process started.
+  // These two reveal a consensus store that was restored from a copy. Release 0.2.0 sends 0.
+  uint64_t join_id = 0;
+  uint64_t known_tick = 0;
 };
 
 // Both parts are empty if no later epoch was committed in time. Each buffer is compressed.

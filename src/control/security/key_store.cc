@@ -24,6 +24,12 @@ void KeyStore::RecordCommittedKeyring(const cluster::Keyring& keyring) {
   RetireSharedKey(keyring);
 }
 
+void KeyStore::ReplaceKeyring(cluster::Keyring keyring) {
+  committed_version_ = keyring.version;
+  cluster::FillMissingKeys(keyring, keyring_);
+  SetKeyring(std::move(keyring));
+}
+
 void KeyStore::MergeKeyring(cluster::Keyring other) {
   cluster::Keyring merged = keyring_;
   if (other.version == 0 && merged.version == 0) {

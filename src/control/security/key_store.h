@@ -17,6 +17,7 @@ class KeyStore final : public cluster::LocalKeyring {
   const cluster::Keyring& GetKeyring() const override { return keyring_; }
   const std::string& GetOwnLinkKey() const override { return link_key_.GetPublicKey(); }
   void RecordCommittedKeyring(const cluster::Keyring& keyring) override;
+  void ReplaceKeyring(cluster::Keyring keyring) override;
 
   // Keeps the later of the two keyrings, and takes the keys that it lacks from the other.
   void MergeKeyring(cluster::Keyring other);

@@ -22,10 +22,10 @@ struct ExchangeKeysRequest {
   cluster::KeyRecord record;
 };
 
-enum class UpgradeState : uint8_t { kChecking, kReady, kRefused };
+enum class UpgradeState : uint8_t { kChecking, kReady, kRefused, kUpgraded };
 
-// Needs the shared key. Unlike the others, it is served by a node that has not yet converted its
-// files of release 0.1, and answered with that node's own report.
+// Needs the shared key. Unlike the others, it is also served by a node that has not yet converted
+// its files of release 0.1, and answered with that node's own report.
 struct UpgradeReport {
   static constexpr rpc::MethodId kMethod = 134;
   using Response = UpgradeReport;

@@ -62,22 +62,30 @@ class UpgradeBarrier {
       if (!admin_server_ && elapsed > kStartNotificationDelay) CO_TRY(NotifyStart());
     }
     co_return MakeError(ErrorCode::kConflict,
-                        "the upgrade has not begun, and release 0.1 still starts: {}",
-                        report_.refusal);
+                        "the upgrade has not begun, and release 0.1 still starts: {}", refusal_);
   }
 
  private:
-  bool IsRefused() const { return report_.state == UpgradeState::kRefused; }
+  bool IsRefused() const { return !refusal_.empty(); }
+
+  // A node does not pass a peer's refusal on. Restarted nodes would keep it after its cause is
+  // gone.
+  void ScheduleExit(const std::string& refusal) {
+    if (IsRefused()) return;
+    refusal_ = refusal;
+    report_.state = UpgradeState::kChecking;
+    exit_time_ = loop_.GetTime() + kRefusalDuration;
+  }
 
   void RecordRefusal(std::string refusal) {
-    if (IsRefused()) return;
+    ScheduleExit(refusal);
     report_ = {config_.name, UpgradeState::kRefused, std::move(refusal)};
-    exit_time_ = loop_.GetTime() + kRefusalDuration;
   }
 
   void RecordReport(const UpgradeReport& report) {
     peer_states_[report.name] = report.state;
-    if (report.state == UpgradeState::kRefused) RecordRefusal(report.refusal);
+    has_upgraded_peer_ |= report.state == UpgradeState::kUpgraded;
+    if (report.state == UpgradeState::kRefused) ScheduleExit(report.refusal);
   }
 
   // Release 0.1 had one disk per node. If it does not open, that release would not start either.
@@ -116,7 +124,7 @@ class UpgradeBarrier {
       co_return RecordRefusal(
           fmt::format("stop the node at {} first: {}", address, report.error().message));
     }
-    // An upgraded controller answers this, and records nothing for a request without a key.
+    // A controller of 0.2.0 answers this, and records nothing for a request without a key.
     const security::ExchangeKeysRequest probe{.record = {.is_controller = true}};
     if (refusal == rpc::Refusal::kUnknownKey ||
         co_await client_.Call(address, {}, probe, kPollOptions)) {
@@ -182,6 +190,7 @@ class UpgradeBarrier {
   rpc::RpcEndpoint& client_;
   cluster::ClusterMap map_;
   UpgradeReport report_;
+  std::string refusal_;  // This node's or a peer's.
   TimePoint exit_time_;  // After a refusal.
   std::map<std::string, UpgradeState> peer_states_;
   std::set<std::string> awaited_names_;

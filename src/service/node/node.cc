@@ -159,6 +159,7 @@ Task<Result<>> Node::Run() {
     const Incarnation incarnation = incarnation_->membership->GetIncarnation();
     co_await incarnation_->membership->GetFencedEvent().Wait();
     previous_map_ = std::make_shared<cluster::ClusterMap>(incarnation_->membership->GetMap());
+    previous_tick_ = incarnation_->membership->GetTick();
     is_sealing_ = true;
     EndIncarnation();
     co_await RunWithTimeout(disk_manager_.GetDisks().SaveSeals(environment_.map_storage),
@@ -172,6 +173,12 @@ Task<Result<>> Node::Run() {
 }
 
 cluster::JoinOptions Node::MakeJoinOptions() {
+  uint64_t known_tick = previous_tick_;
+  for (const auto& store : disk_manager_.ListStores()) {
+    for (const GroupId group : store->ListGroups()) {
+      known_tick = std::max(known_tick, store->GetFloor(group) / GetFirstVersion(1));
+    }
+  }
   return {.name = options_.name,
           .failure_domain = options_.failure_domain,
           .controllers = GetControllers(),
@@ -182,6 +189,7 @@ cluster::JoinOptions Node::MakeJoinOptions() {
           .map_storage = environment_.map_storage,
           .keyring = options_.controller.keyring,
           .previous_map = std::move(previous_map_),
+          .known_tick = known_tick,
           .process = options_.controller.process,
           .get_paused_time = environment_.get_paused_time,
           .oldest_awaited_incarnation = file_system_->GetAwaitedIncarnation()};

@@ -149,6 +149,7 @@ class Node {
   std::vector<Address> map_controllers_;
   std::shared_ptr<const cluster::ClusterMap>
       previous_map_;  // From a fence until the next join starts.
+  uint64_t previous_tick_ = 0;
   bool is_ready_ = false;
   bool is_leaving_ = false;
   bool is_sealing_ = false;

@@ -23,6 +23,7 @@ class ScriptedMembership final : public cluster::Membership {
   TaskScope& GetScope() override { return scope_; }
   NodeId GetNodeId() const override { return node_; }
   Incarnation GetIncarnation() const override { return incarnation_; }
+  uint64_t GetTick() const override { return map_.tick; }
   cluster::VersionClock& GetVersionClock() override { return version_clock_; }
   const cluster::ClusterMap& GetMap() const override { return map_; }
   void AddMapObserver(std::function<void(const std::vector<GroupId>&)> observer) override {

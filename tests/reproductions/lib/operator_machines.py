@@ -171,6 +171,12 @@ class Machine:
     def wait_for_health(self, timeout: int = 60) -> None:
         self.run_command("node", "wait", "--timeout", timeout, timeout=timeout + 20)
 
+    def restart_if_node_exits(self, timeout: float) -> None:
+        """Does what Restart=on-failure in wutong.service does."""
+        if wait_until(lambda: not self.is_node_running(), timeout):
+            time.sleep(1)
+            self.start_node()
+
     def read_log(self) -> str:
         return (self.directory / "run/log").read_text(errors="replace")
 
@@ -187,6 +193,15 @@ def wait_until(predicate: Callable[[], object], timeout: float, interval: float 
 def run_in_parallel(function: Callable[[Machine], object], machines: list[Machine]) -> list[Any]:
     with ThreadPoolExecutor(max(1, len(machines))) as executor:
         return list(executor.map(function, machines))
+
+
+def run_while_stopped(servers: list[Machine], command: str) -> None:
+    run_in_parallel(Machine.stop_node, servers)
+    time.sleep(1)
+    for server in servers:
+        subprocess.run(command, shell=True, check=True, cwd=server.directory)
+    run_in_parallel(Machine.start_node, servers)
+    run_in_parallel(Machine.wait_for_health, servers)
 
 
 def create_cluster(
