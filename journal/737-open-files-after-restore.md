@@ -6,7 +6,7 @@
 
 **Cause.** The restored cluster issued inode numbers again, and the workstation treated its return as an ordinary fence.
 
-**Fix.** A process exits if its previous map is no ancestor of the one that admits it, or if the tick has decreased. That ends its kernel's inodes too.
+**Fix.** A process exits if its previous map had a writable group in an epoch that the admitting history lacks, or if the tick has decreased. That ends its kernel's inodes too.
 Failing each open file would have left the directories and the cached names.
 
 **Cost.** A node that had installed an epoch which a restore of etcd then loses also exits, although its files may be valid. systemd restarts it.

@@ -50,8 +50,9 @@ Task<bool> ProbePeers(rpc::RpcEndpoint& rpc, const std::vector<Address>& peers) 
 // inodes of this process could refer to other files.
 Result<> CheckHistoryContinues(const JoinOptions& options, const Membership& membership) {
   const ClusterMap* previous = options.previous_map.get();
-  if (previous == nullptr || previous->groups.empty() ||
-      (IsAncestor(*previous, membership.GetMap()) && options.known_tick <= membership.GetTick())) {
+  if (previous == nullptr || previous->groups.empty()) return {};
+  const Epoch shared_epoch = FindLastSharedEpoch(*previous, membership.GetMap());
+  if (!MayHaveWrittenAfter(*previous, shared_epoch) && options.known_tick <= membership.GetTick()) {
     return {};
   }
   return MakeError(

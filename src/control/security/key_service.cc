@@ -40,7 +40,8 @@ KeyService::KeyService(EventLoop& loop, Network& network, rpc::RpcEndpoint& rpc,
     keys.MergeKeyring({.records = {{options_.name, own_record_}}});
   }
   if (options_.is_controller) ServeRequests();
-  registrations_.push_back(rpc_.Serve<UpgradeReport>(scope_, [this](rpc::CallHeader, UpgradeReport) -> rpc::ResponseTask<UpgradeReport> {
+  registrations_.push_back(rpc_.Serve<UpgradeReport>(
+      scope_, [this](rpc::CallHeader, UpgradeReport) -> rpc::ResponseTask<UpgradeReport> {
         co_return UpgradeReport{options_.name, UpgradeState::kUpgraded};
       }));
   scope_.Spawn(PollControllers());
