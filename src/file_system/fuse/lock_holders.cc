@@ -129,7 +129,7 @@ Task<std::vector<fs::InodeNumber>> LockHolders::SelectFormerHolderFiles(
     std::vector<fs::InodeNumber> inodes) {
   if (!needs_file_selection_) co_return {};
   const Semaphore::Permit permit = co_await refresh_mutex_.Acquire();
-  const std::vector<HandleTable::Writer> writers = handles_.ListWriters();
+  const std::vector<HandleTable::Writer> writers = co_await FindWriters();
   std::map<ThreadId, std::vector<ThreadId>> ancestors_by_thread;
   std::set<ThreadId> candidate_ids;
   for (const HandleTable::Writer& writer : writers) {
@@ -208,6 +208,35 @@ Task<> LockHolders::RefreshHolders(std::vector<ThreadId> candidate_ids) {
   EraseLostLocks([](const LostLock& lock) {
     return !lock.holders.handle && lock.holders.process_ids.empty();
   });
+}
+
+Task<std::vector<HandleTable::Writer>> LockHolders::FindWriters() {
+  std::vector<HandleTable::Writer> writers = handles_.ListWriters();
+  std::map<ThreadId, bool> is_alive;
+  std::set<fs::InodeNumber> attributed_inodes;
+  for (const HandleTable::Writer& writer : writers) {
+    const auto [thread, is_new] = is_alive.try_emplace(writer.thread_id);
+    if (is_new) thread->second = !(co_await ReadAncestors(writer.thread_id)).empty();
+    if (thread->second) attributed_inodes.insert(writer.inode);
+  }
+  std::set<FileIdentity> files;
+  std::map<FileIdentity, fs::InodeNumber> inodes;
+  for (const HandleTable::Writer& writer : writers) {
+    const InodePointer record = context_.policy.inodes.FindRecord(FuseNodeId{writer.inode});
+    if (!record || attributed_inodes.contains(writer.inode)) continue;
+    const FileIdentity file{device_, record->GetAttributes().serial_number};
+    files.insert(file);
+    inodes[file] = writer.inode;
+  }
+  if (files.empty()) co_return writers;
+  using Processes = std::multimap<FileIdentity, ThreadId>;
+  Task<Processes> scan = workers_->RunFunction(WorkerPool::WorkKind::kDescriptors, Processes(),
+                                               std::bind_front(DescriptorScan::FindWriters, files));
+  if (const auto processes = co_await RunWithTimeout(std::move(scan), kRefreshTimeout)) {
+    for (const auto& [file, process_id] : *processes)
+      writers.push_back({inodes.at(file), process_id});
+  }
+  co_return writers;
 }
 
 Task<std::vector<ThreadId>> LockHolders::ReadAncestors(ThreadId thread_id) {

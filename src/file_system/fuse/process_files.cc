@@ -12,10 +12,12 @@
 #include <array>
 #include <charconv>
 #include <filesystem>
+#include <fstream>
 #include <functional>
 #include <map>
 #include <optional>
 #include <set>
+#include <sstream>
 
 #include "fuse/process_status.h"
 
@@ -50,6 +52,32 @@ std::vector<ThreadId> ListProcesses() {
     if (const uint32_t pid = ParseEntryName(*entry); pid != 0) process_ids.push_back(ThreadId{pid});
   }
   return process_ids;
+}
+
+std::set<FileIdentity> ListWritableMappings(ThreadId process_id) {
+  std::set<FileIdentity> files;
+  std::ifstream maps(fmt::format("/proc/{}/maps", std::to_underlying(process_id)));
+  for (std::string line; std::getline(maps, line);) {
+    std::string ignored;
+    std::string permissions;
+    uint32_t major_number = 0;
+    uint32_t minor_number = 0;
+    char colon = 0;
+    uint64_t serial_number = 0;
+    std::istringstream(line) >> ignored >> permissions >> ignored >> std::hex >> major_number >>
+        colon >> minor_number >> std::dec >> serial_number;
+    if (permissions.contains('w') && permissions.contains('s')) {
+      files.insert({makedev(major_number, minor_number), serial_number});
+    }
+  }
+  return files;
+}
+
+// The mode of the link shows the access mode.
+bool IsDescriptorWritable(ThreadId process_id, uint32_t number) {
+  const std::string path = fmt::format("/proc/{}/fd/{}", std::to_underlying(process_id), number);
+  struct stat link{};
+  return lstat(path.c_str(), &link) == 0 && (link.st_mode & S_IWUSR) != 0;
 }
 
 }  // namespace
@@ -101,6 +129,24 @@ std::optional<bool> DescriptorScan::HasHandle(Descriptor descriptor,
   struct flock query{.l_type = F_WRLCK};
   if (fcntl(duplicate, F_OFD_GETLK, &query) != 0) return false;  // As with O_PATH.
   return query.l_type != F_UNLCK && std::cmp_equal(query.l_start, *handle);
+}
+
+std::multimap<FileIdentity, ThreadId> DescriptorScan::FindWriters(
+    const std::set<FileIdentity>& files) {
+  std::multimap<FileIdentity, ThreadId> writers;
+  for (const ThreadId process_id : ListProcesses()) {
+    for (const FileIdentity file : ListWritableMappings(process_id)) {
+      if (files.contains(file)) writers.emplace(file, process_id);
+    }
+    for (const auto& [file, descriptors] : ListOpenFiles(process_id).value_or(OpenFiles())) {
+      if (files.contains(file) &&
+          std::ranges::any_of(descriptors, std::bind_front(IsDescriptorWritable, process_id),
+                              &Descriptor::number)) {
+        writers.emplace(file, process_id);
+      }
+    }
+  }
+  return writers;
 }
 
 std::vector<ThreadId> DescriptorScan::SelectUsers(const FileUsers& users,

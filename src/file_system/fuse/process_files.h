@@ -34,6 +34,8 @@ class DescriptorScan {
   // description. Without `users.handle`, it returns none only if no process at all may have it.
   std::vector<ThreadId> SelectUsers(const FileUsers& users,
                                     const std::vector<ThreadId>& candidate_ids);
+  // Returns the processes that have a writable descriptor or shared mapping of one of `files`.
+  static std::multimap<FileIdentity, ThreadId> FindWriters(const std::set<FileIdentity>& files);
 
  private:
   struct Descriptor {
