@@ -9,7 +9,7 @@
 **Fix.** Three rules apply from 99% of the substitute's capacity on.
 
 1. The controller replaces it if a disk of a suitable failure domain is below 98%. It stays in the past write sets, with all its rows.
-2. It asks the group's primary which blocks lie between its tombstones, and replaces each run without one by a range tombstone.
+2. It asks the group's primary which blocks lie between its tombstones, and replaces each run without one by a range tombstone. Its copy of recent writes skips what a range covers.
 3. Logs limit their discards in its groups to one a second for each 32 KiB of its capacity. Rule 2 covers only versions below the horizon, and a stalled write holds the horizon.
 
 **Why it is safe.** A range gets a version below the primary's floor. The primary has the final state of every such version, so a block that it lacks in that range is deleted,
@@ -23,5 +23,5 @@ An `unlink` is durable on two machines, and the second must store which files ar
 
 **Cost.** On a full substitute of 64 MiB, a node discards 1,800 blocks a second; on one of 100 GB the limit is 3 million. The primary lists the affected parts of its index for up to half of the time.
 
-**Tests.** `FullClusterTest.DeletionFitsOnASmallSubstituteAndSurvivesTheLossOfItsSource`, `WriteSetTest.FullSubstituteIsReplacedWhileAnotherDiskHasRoom`, and
-`tests/reproductions/leads_deletion_fails_substitute_disk.py` with `--single-run`.
+**Tests.** `FullClusterTest.DeletionFitsOnASmallSubstituteAndSurvivesTheLossOfItsSource`, `WriteSetTest.FullSubstituteIsReplacedWhileAnotherDiskHasRoom`,
+`ListingDifferenceTest.CopiesNoTombstoneThatALaterRangeCovers`.

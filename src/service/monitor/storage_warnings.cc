@@ -89,7 +89,7 @@ std::vector<HealthWarning> ListStorageWarnings(const cluster::ClusterStatus& sta
         return disk.record.state == DiskState::kOnline && !disk.record.failure.empty();
       });
   warn_about_disks(
-      "DISK_DAMAGED", "index has lost blocks",
+      "DISK_DAMAGED", "disk has lost blocks",
       "start the nodes that are down; if it stays, 'wutong fsck' lists the affected paths",
       [](const NodeStatus&, const DiskSummary& disk) { return disk.damaged_replica_count > 0; });
   warn_about_disks("DISK_NEARLY_FULL",

@@ -22,8 +22,9 @@ class BlockDisk final : public cluster::LocalDisk {
   cluster::DiskStatus GetStatus() const override {
     const store::StoreUsage usage = store_->GetUsage();
     std::vector<GroupId> damaged_groups = store_->ListGroups();
-    std::erase_if(damaged_groups,
-                  [this](GroupId group) { return store_->ListDamagedRanges(group).empty(); });
+    std::erase_if(damaged_groups, [this](GroupId group) {
+      return store_->ListDamagedRanges(group).empty() && store_->ListPlaceholders(group).empty();
+    });
     return {store_->GetDiskId(),       usage.capacity_bytes,     usage.used_bytes,
             store_->GetWriteCounter(), store_->ListGroupUsage(), std::move(damaged_groups)};
   }

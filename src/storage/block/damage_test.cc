@@ -276,5 +276,20 @@ TEST_F(DamageTest, LastReplicaThatDropsABatchServesNoOldContents) {
   EXPECT_TRUE(is_group_served(3));
 }
 
+TEST_F(DamageTest, BlockThatWasUnreadableDuringAResyncIsCopiedLater) {
+  WriteBlocks(5000);
+  const size_t target = cluster_.GetSecondIndex();
+  // A lower offset is in the journal.
+  const uint64_t offset = std::ranges::max(FindText(0, MakeText(kDamagedIndex, 16)));
+  GetDisk(0).FlipBit(offset);
+  cluster_.KillAndFence(target);
+  cluster_.RestoreDisk(target, {});
+  ASSERT_TRUE(cluster_.StartAll() && cluster_.WaitUntilHealthy());
+  cluster_.LosePowerOfStorageNodes();
+  ASSERT_TRUE(cluster_.StartAll() && cluster_.WaitUntilHealthy());
+  GetDisk(0).FlipBit(offset);
+  ExpectIntactReplicas();
+}
+
 }  // namespace
 }  // namespace wutong::block

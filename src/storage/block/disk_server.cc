@@ -22,6 +22,7 @@ void DiskServer::Start(BlockServerOptions options, ResyncMeter& meter) {
   scope_.Spawn(RunResyncService(context_, changes_, meter));
   if (options.scrub_bytes_per_second > 0) scope_.Spawn(RunScrubber(context_, options));
   scope_.Spawn(RunRangeRepair(context_));
+  scope_.Spawn(RunPlaceholderRepair(context_));
   scope_.Spawn(RunFloorUpdater(context_));
   scope_.Spawn(RunTombstoneCompactor(context_));
 }

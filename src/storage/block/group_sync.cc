@@ -17,14 +17,6 @@ constexpr int kFetchWorkerCount = 4;
 // A smaller block may be metadata, which must fit on a disk that is full for file data.
 constexpr size_t kMinFileDataBytes = 16 * kKiB;
 
-// Stands for a block of which no valid copy is known: it reads as corrupt, never as absent or as an
-// older version, until a repair finds one.
-Block MakeCorruptBlock(const store::BlockSummary& summary) {
-  Block block = MakeBlock(summary.range.first, summary.version, Buffer::CopyFrom("corrupt"));
-  block.checksums.front() ^= 1;
-  return block;
-}
-
 // Keeps non-urgent syncs waiting for its lifetime.
 class UrgentSyncGuard {
  public:
@@ -112,6 +104,8 @@ class GroupCopier {
     CO_TRY(co_await ResolveSourceDamage());
     CO_TRY(deferred_result_);
     if (!policy_.is_source_authoritative) co_return {};
+    // This pass could not prune the rows of those nodes.
+    CO_TRY(co_await server_.store.AbandonLostNodes(context_.group));
     // The floor declares the blocks below it final, so they must be durable first.
     CO_TRY(co_await server_.replicas.DrainGroup(context_.group));
     std::vector<GroupId> groups{context_.group};
@@ -353,7 +347,7 @@ class GroupCopier {
       if (!store::IsHiddenByDamage(source_damage_, summary)) {
         difference.missing_blocks.push_back(summary);
       } else if (store::IsHiddenByDamage(recorded_damage_, summary)) {
-        std::vector<Block> placeholder{MakeCorruptBlock(summary)};
+        std::vector<Block> placeholder{store::MakeCorruptBlock(summary)};
         CO_TRY(co_await RevertAbandonedBlock(placeholder.front()));
         CO_TRY(co_await WriteLocally(std::move(placeholder)));
       }
@@ -443,7 +437,7 @@ class GroupCopier {
         } else if (!copy) {
           Log(LogLevel::kError, "block {:#x} is corrupt on node {}, and has no other copy",
               summaries[first].range.first, source_);
-          blocks.push_back(MakeCorruptBlock(summaries[first]));
+          blocks.push_back(store::MakeCorruptBlock(summaries[first]));
           CO_TRY(co_await RevertAbandonedBlock(blocks.back()));
         } else if (copy->version == 0) {
           CO_TRY(co_await RevertAbandonedBlock({summaries[first].range}));

@@ -4,8 +4,19 @@
 #include <set>
 
 #include "store/damaged_ranges.h"
+#include "store/range_tombstones.h"
 
 namespace wutong::block {
+namespace {
+
+bool IsCovered(const store::RangeTombstones& ranges, const store::BlockSummary& tombstone) {
+  return std::ranges::any_of(ranges.List(tombstone.range, 1), [&](const auto& cover) {
+    return cover.version >= tombstone.version && cover.range.first <= tombstone.range.first &&
+           cover.range.GetEnd() >= tombstone.range.GetEnd();
+  });
+}
+
+}  // namespace
 
 void CompareListings(const std::vector<store::BlockSummary>& target,
                      const std::vector<store::BlockSummary>& source, SyncPolicy policy,
@@ -17,9 +28,11 @@ void CompareListings(const std::vector<store::BlockSummary>& target,
 
   boost::unordered_flat_map<BlockNumber, Version> target_versions;
   std::set<std::pair<BlockRange, Version>> target_tombstones;
+  store::RangeTombstones target_ranges;  // A full substitute has joined its tombstones into these.
   for (const store::BlockSummary& summary : target) {
     if (summary.size == 0) {
       target_tombstones.emplace(summary.range, summary.version);
+      if (summary.range.count > 1) target_ranges.Add({summary.range, summary.version});
       continue;
     }
     const auto source_version = source_versions.find(summary.range.first);
@@ -36,6 +49,7 @@ void CompareListings(const std::vector<store::BlockSummary>& target,
     const bool is_below_floor = summary.version < policy.floor;
     if (summary.size == 0) {
       if ((!is_below_floor || store::OverlapsDamage(source_damage, summary.range)) &&
+          !IsCovered(target_ranges, summary) &&
           target_tombstones.emplace(summary.range, summary.version).second) {
         difference.missing_tombstones.push_back(MakeTombstone(summary.range, summary.version));
       }

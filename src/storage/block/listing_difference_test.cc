@@ -60,5 +60,12 @@ TEST(ListingDifferenceTest, AuthoritativeTargetIgnoresVersionsBelowFloor) {
   EXPECT_THAT(difference.missing_blocks, ElementsAre(SummarizeBlock(3, kFloor)));
 }
 
+TEST(ListingDifferenceTest, CopiesNoTombstoneThatALaterRangeCovers) {
+  const ListingDifference difference =
+      ComputeDifference({{{1, 10}, 200}}, {{{2, 1}, 150}, {{3, 1}, 201}, {{9, 3}, 150}});
+  ASSERT_EQ(difference.missing_tombstones.size(), 2);
+  EXPECT_EQ(difference.missing_tombstones.front().range.first, 3);
+}
+
 }  // namespace
 }  // namespace wutong::block

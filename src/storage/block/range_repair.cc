@@ -8,6 +8,7 @@ namespace {
 
 constexpr Duration kMinRetryInterval = 100ms;
 constexpr Duration kMaxRetryInterval = 5s;
+constexpr Duration kMinPlaceholderInterval = 10s;
 
 Task<> RepairGroup(ServerContext& server, GroupId group) {
   const cluster::Replica* own = FindReplica(server.membership.GetMap(), group, server.disk);
@@ -24,6 +25,11 @@ Task<> RepairGroup(ServerContext& server, GroupId group) {
     }
   }
   server.group_in_range_repair.reset();
+  // A resync must not miss rows that return after it has compared their range.
+  own = FindReplica(server.membership.GetMap(), group, server.disk);
+  if (own != nullptr && own->is_complete && !server.store.ListDamagedRanges(group).empty()) {
+    std::ignore = co_await server.store.RetryLostNodes(group);
+  }
 }
 
 // Returns how many remain.
@@ -63,6 +69,23 @@ Task<> RunRangeRepair(ServerContext& server) {
       if (block_count + co_await RepairRanges(server) == 0) break;
       co_await Sleep(interval);
     }
+  }
+}
+
+Task<> RunPlaceholderRepair(ServerContext& server) {
+  constexpr int kPauseFactor = 10;
+  const EventLoop& loop = server.membership.GetLoop();
+  for (Duration pass_duration = 0ns;;) {
+    co_await Sleep(std::max(kMinPlaceholderInterval, kPauseFactor * pass_duration));
+    const TimePoint start_time = loop.GetTime();
+    for (const GroupId group : server.store.ListGroups()) {
+      for (const BlockNumber number : server.store.ListPlaceholders(group)) {
+        const cluster::Replica* own = FindReplica(server.membership.GetMap(), group, server.disk);
+        if (own == nullptr || !own->is_complete) break;
+        std::ignore = co_await server.replicas.RepairBlock(number);
+      }
+    }
+    pass_duration = loop.GetTime() - start_time;
   }
 }
 

@@ -152,6 +152,13 @@ class BlockStore {
   // Durably removes damaged ranges whose contents have been written again. Fails with kConflict
   // unless GetLostPageCount() is still `lost_page_count`, as it was before those writes.
   virtual Task<Result<>> MarkRepaired(DamagedRanges repaired, uint64_t lost_page_count) = 0;
+  // Reads the lost index nodes of `group` again, and repairs the damaged ranges of those that are
+  // valid now. Opening the store does that too. Costs a checkpoint.
+  virtual Task<Result<>> RetryLostNodes(GroupId group) = 0;
+  // Durably excludes the present lost nodes from that, because they may have deleted blocks.
+  virtual Task<Result<>> AbandonLostNodes(GroupId group) = 0;
+  // The blocks of `group` from MakeCorruptBlock, as of the last checkpoint.
+  virtual std::vector<BlockNumber> ListPlaceholders(GroupId group) const = 0;
   // The index pages that have been found without a valid copy since the store was opened.
   virtual uint64_t GetLostPageCount() const = 0;
   // Reads every copy of the index pages of a prefix of `range`. The store replaces damaged copies.

@@ -340,5 +340,56 @@ TEST_F(DamageTest, WritesWaitWhileTheHostIsFull) {
   EXPECT_EQ(Read(kBlockCount).data, block.data);
 }
 
+class TransientDamageTest : public DamageTest {
+ protected:
+  // Both copies of the marked block's leaf, or of the root, are invalid while two blocks change.
+  void ChangeBlocksDuringFault(bool affects_root) {
+    WriteBlocksAndRestart();
+    constexpr std::string_view kRootHeader("\2\0\0\0", 4);
+    std::vector<uint64_t> offsets = FindInDataPages(affects_root ? kRootHeader : kMarker);
+    if (affects_root)
+      std::erase_if(offsets, [](uint64_t offset) { return offset % kPageSize > 0; });
+    for (const uint64_t offset : offsets) disk_->FlipBit(offset);
+    EXPECT_FALSE(Run(store_->Read({kMarked})));
+    for (const uint64_t offset : offsets) disk_->FlipBit(offset);
+    ASSERT_TRUE(Write(MakeTombstone({kMarked + 1, 1}, 2)));
+    ASSERT_TRUE(Write(MakeTombstone({kMarked - 2, 2}, 2)));
+    ASSERT_TRUE(Run(store_->RaiseFloor({0}, 3)));
+    Checkpoint();
+    FillDisk(MakeBlockNumber(1, 0), 100 * kKiB, /*is_file_data=*/true);
+  }
+
+  void ExpectOnlyTheChanges() {
+    EXPECT_THAT(store_->ListDamagedRanges(0), IsEmpty());
+    for (BlockNumber number = 0; number < kBlockCount; ++number) {
+      const bool is_deleted = number != kMarked && number >= kMarked - 2 && number <= kMarked + 1;
+      const Result<Block> block = Run(store_->Read({number}));
+      ASSERT_TRUE(block && block->data == (is_deleted ? Buffer() : MakeExpectedBlock(number).data))
+          << "number=" << number;
+    }
+  }
+};
+
+TEST_F(TransientDamageTest, RetryRestoresALeaf) {
+  ChangeBlocksDuringFault(/*affects_root=*/false);
+  ASSERT_TRUE(Run(store_->RetryLostNodes(0)));
+  ExpectOnlyTheChanges();
+}
+
+TEST_F(TransientDamageTest, OpeningRestoresAWholeTree) {
+  ChangeBlocksDuringFault(/*affects_root=*/true);
+  for (int restart_count = 0; restart_count < 2; ++restart_count) {
+    ASSERT_TRUE(Restart());
+    ExpectOnlyTheChanges();
+  }
+}
+
+TEST_F(TransientDamageTest, AbandonedLeafStaysDamaged) {
+  ChangeBlocksDuringFault(/*affects_root=*/false);
+  ASSERT_TRUE(Run(store_->AbandonLostNodes(0)));
+  ASSERT_TRUE(Restart());
+  EXPECT_THAT(store_->ListDamagedRanges(0), SizeIs(1));
+}
+
 }  // namespace
 }  // namespace wutong::store

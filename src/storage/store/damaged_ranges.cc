@@ -5,6 +5,11 @@
 #include "store/format.h"
 
 namespace wutong::store {
+namespace {
+
+constexpr std::string_view kPlaceholderData = "corrupt";
+
+}  // namespace
 
 bool OverlapsDamage(const DamagedRanges& damage, BlockRange range) {
   return std::ranges::any_of(damage, [range](const auto& item) { return item.Overlaps(range); });
@@ -40,6 +45,16 @@ Task<Result<bool>> HasLostRows(BlockStore& store, DamagedRange damaged) {
     range = page.remainder;
   }
   co_return digest == damaged.digest;
+}
+
+Block MakeCorruptBlock(const BlockSummary& summary) {
+  Block block = MakeBlock(summary.range.first, summary.version, Buffer::CopyFrom(kPlaceholderData));
+  block.checksums.front() ^= 1;
+  return block;
+}
+
+bool IsPlaceholder(const Buffer& data, const ChunkChecksums& checksums) {
+  return data.GetView() == kPlaceholderData && checksums != ComputeChunkChecksums(data);
 }
 
 }  // namespace wutong::store

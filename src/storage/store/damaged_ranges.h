@@ -14,4 +14,10 @@ DamagedRanges IntersectDamage(const DamagedRange& damaged, const DamagedRanges& 
 // from those of later versions.
 Task<Result<bool>> HasLostRows(BlockStore& store, DamagedRange damaged);
 
+// Stands for a block of which no valid copy is known: it reads as corrupt, never as absent or as an
+// older version, until a repair finds one.
+Block MakeCorruptBlock(const BlockSummary& summary);
+// Whether these are the contents of a result of MakeCorruptBlock.
+bool IsPlaceholder(const Buffer& data, const ChunkChecksums& checksums);
+
 }  // namespace wutong::store

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "store/damaged_ranges.h"
+
 namespace wutong::store {
 namespace {
 
@@ -30,8 +32,21 @@ IndexedGroup& IndexTransaction::EditGroup(GroupId group) {
 
 void IndexTransaction::RemoveGroup(GroupId group) {
   CHECK(!groups_.at(group)->root);
+  ReleaseDetachedSubtrees(group);
   groups_.erase(group);
   edited_groups_.erase(group);
+}
+
+void IndexTransaction::ReleaseDetachedSubtrees(GroupId group) {
+  if (!groups_.contains(group)) return;
+  for (const Subtree& subtree : std::exchange(EditGroup(group).detached_subtrees, {})) {
+    ReleaseDetachedNode(subtree);
+  }
+}
+
+void IndexTransaction::ReleaseDetachedNode(const Subtree& subtree) {
+  nodes_.RemoveNode(subtree);
+  if (subtree.level > 0 || subtree.data_page_count > 0) state_.space_map.RecordLeak();
 }
 
 Task<Result<size_t>> IndexTransaction::EditGroupRows(std::span<const BlockNumber> numbers,
@@ -43,8 +58,12 @@ Task<Result<size_t>> IndexTransaction::EditGroupRows(std::span<const BlockNumber
   const TreeEditResult result = CO_TRY(co_await EditTree(nodes_, root, std::move(edit)));
   EditGroup(group).root = result.root;
   for (const Subtree& subtree : result.removed_lost_subtrees) {
-    EditGroup(group).damaged_ranges.insert(MakeDamagedRange(subtree));
-    if (subtree.level > 0 || subtree.data_page_count > 0) state_.space_map.RecordLeak();
+    IndexedGroup& edited = EditGroup(group);
+    edited.damaged_ranges.insert(MakeDamagedRange(subtree));
+    edited.detached_subtrees.push_back(subtree);
+    edited.placeholders.erase(edited.placeholders.lower_bound(subtree.first),
+                              edited.placeholders.upper_bound(subtree.last));
+    removed_nodes_.push_back(subtree.pointer);
   }
   co_return result.applied_count;
 }
@@ -59,6 +78,10 @@ Task<Result<>> IndexTransaction::EditRows(std::span<const BlockNumber> numbers,
     if (entry != nullptr) {
       AppendExtents(freed_extents, previous.extents);
       AppendExtents(added_extents, entry->extents);
+      const BlockNumber number = numbers[first_index + index];
+      std::set<BlockNumber>& placeholders = EditGroup(GetGroupId(number)).placeholders;
+      placeholders.erase(number);
+      if (IsPlaceholder(entry->data, entry->checksums)) placeholders.insert(number);
     }
     return entry;
   };
@@ -81,6 +104,13 @@ Task<Result<>> IndexTransaction::EditRows(std::span<const BlockNumber> numbers,
 }
 
 Task<Result<PagePointer>> IndexTransaction::Prepare() {
+  for (const auto& [id, group] : edited_groups_) {
+    std::erase_if(group->detached_subtrees, [&](const Subtree& subtree) {
+      const bool is_repaired = !group->damaged_ranges.contains(MakeDamagedRange(subtree));
+      if (is_repaired) ReleaseDetachedNode(subtree);
+      return is_repaired;
+    });
+  }
   Manifest manifest{.space_map = state_.space_map.GetRoot()};
   for (const auto& [id, group] : groups_) {
     const GroupRecord& record = manifest.groups[id] = GroupRecord::FromGroup(id, *group);
@@ -88,9 +118,11 @@ Task<Result<PagePointer>> IndexTransaction::Prepare() {
   }
   const uint64_t manifest_page_count = CountManifestPages(manifest);
 
-  removed_nodes_ = nodes_.TakeRemovedNodes();
   Extents replaced_pages;
-  for (const PagePointer& pointer : removed_nodes_) AppendExtents(replaced_pages, pointer);
+  for (const PagePointer& pointer : nodes_.TakeRemovedNodes()) {
+    AppendExtents(replaced_pages, pointer);
+    removed_nodes_.push_back(pointer);
+  }
   for (const PagePointer& pointer : state_.manifest_pages) AppendExtents(replaced_pages, pointer);
   CO_TRY(co_await state_.space_map.Unrecord(std::move(replaced_pages)));
 

@@ -22,9 +22,14 @@ class IndexTransaction {
   IndexedGroup& EditGroup(GroupId group);
   // The group's tree must be empty.
   void RemoveGroup(GroupId group);
+  // Gives up the rows of the group's detached subtrees. Their ranges stay damaged.
+  void ReleaseDetachedSubtrees(GroupId group);
+  // Frees the page of a node that has been taken out of `detached_subtrees`. The pages below it
+  // that the index does not adopt stay in use until the next opening.
+  void ReleaseDetachedNode(const Subtree& subtree);
 
   // As TreeEdit, for numbers of any groups. Records the pages of new rows, and frees those of
-  // replaced ones. A lost node on the way becomes a damaged range.
+  // replaced ones. A lost node on the way becomes a damaged range and a detached subtree.
   Task<Result<>> EditRows(std::span<const BlockNumber> numbers, RowUpdater update_row);
 
   // Writes the new pages, flushes the disk, and returns the manifest's first page.
@@ -43,7 +48,7 @@ class IndexTransaction {
   TransactionNodes nodes_;
   IndexedGroups groups_;
   std::map<GroupId, std::shared_ptr<IndexedGroup>> edited_groups_;
-  std::vector<PagePointer> removed_nodes_;
+  std::vector<PagePointer> removed_nodes_;  // Also the detached ones.
 };
 
 }  // namespace wutong::store

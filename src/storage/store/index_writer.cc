@@ -187,6 +187,10 @@ Task<Result<>> PruneRows(IndexTransaction& transaction, std::vector<BlockSummary
   for (const auto& [range, version, size, checksum] : summaries) {
     const GroupId group = GetGroupId(range.first);
     if (!transaction.GetGroups().contains(group)) continue;
+    // Nothing would hide an earlier row of a detached subtree.
+    if (OverlapsDamage(transaction.GetGroups().at(group)->damaged_ranges, range)) {
+      transaction.ReleaseDetachedSubtrees(group);
+    }
     if (size == 0) transaction.EditGroup(group).range_tombstones.Remove({range, version});
     if (range.count == 1) rows.emplace(range.first, version);
   }

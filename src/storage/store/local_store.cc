@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "store/damaged_ranges.h"
+#include "store/detached_subtrees.h"
 #include "store/index_writer.h"
 
 namespace wutong::store {
@@ -19,7 +20,17 @@ LocalStore::LocalStore(std::unique_ptr<StoreState> state, JournalPosition journa
       scope_(state_->loop) {}
 
 Task<Result<>> LocalStore::FinishRecovery() {
-  CO_TRY(co_await checkpointer_.CheckpointAll(std::bind_front(&LocalStore::RemoveLostNodes, this)));
+  // So far only a rebuild of the space map has read the index. It frees the pages below lost nodes.
+  const bool has_freed_lost_pages = GetLostPageCount() > 0;
+  const auto recover_index = [=, this](IndexTransaction& transaction) -> Task<Result<>> {
+    CO_TRY(co_await RemoveLostNodes(transaction));
+    for (const GroupId group : ListGroups()) {
+      if (has_freed_lost_pages) transaction.ReleaseDetachedSubtrees(group);
+      CO_TRY(co_await RestoreDetachedSubtrees(transaction, state_->nodes, group));
+    }
+    co_return {};
+  };
+  CO_TRY(co_await checkpointer_.CheckpointAll(recover_index));
   for (const GroupId group : ListGroups()) {
     if (state_->memtable.FindIndexedGroup(group)->is_partly_dropped) {
       CO_TRY(co_await DropGroup(group));
@@ -167,6 +178,30 @@ Task<Result<>> LocalStore::MarkRepaired(DamagedRanges repaired, uint64_t lost_pa
   if (GetLostPageCount() == lost_page_count) co_return {};
   co_return MakeError(ErrorCode::kConflict, "{} more index pages were lost during the repair",
                       GetLostPageCount() - lost_page_count);
+}
+
+Task<Result<>> LocalStore::RetryLostNodes(GroupId group) {
+  const auto restore_rows = [=, this](IndexTransaction& transaction) -> Task<Result<>> {
+    CO_TRY(co_await RemoveLostNodes(transaction));
+    co_return co_await RestoreDetachedSubtrees(transaction, state_->nodes, group);
+  };
+  co_return co_await checkpointer_.CheckpointAll(restore_rows);
+}
+
+Task<Result<>> LocalStore::AbandonLostNodes(GroupId group) {
+  if (ListDamagedRanges(group).empty()) co_return {};
+  const auto release_nodes = [=, this](IndexTransaction& transaction) -> Task<Result<>> {
+    CO_TRY(co_await RemoveLostNodes(transaction));
+    transaction.ReleaseDetachedSubtrees(group);
+    co_return {};
+  };
+  co_return co_await checkpointer_.CheckpointAll(release_nodes);
+}
+
+std::vector<BlockNumber> LocalStore::ListPlaceholders(GroupId group) const {
+  const IndexedGroup* indexed = state_->memtable.FindIndexedGroup(group);
+  if (indexed == nullptr) return {};
+  return {indexed->placeholders.begin(), indexed->placeholders.end()};
 }
 
 Task<Result<IndexVerification>> LocalStore::VerifyIndex(BlockRange range) {

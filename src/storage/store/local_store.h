@@ -50,6 +50,9 @@ class LocalStore final : public BlockStore {
   }
   Task<Result<>> MarkDamaged(DamagedRange damaged) override;
   Task<Result<>> MarkRepaired(DamagedRanges repaired, uint64_t lost_page_count) override;
+  Task<Result<>> RetryLostNodes(GroupId group) override;
+  Task<Result<>> AbandonLostNodes(GroupId group) override;
+  std::vector<BlockNumber> ListPlaceholders(GroupId group) const override;
   uint64_t GetLostPageCount() const override { return state_->nodes.GetLossCount(); }
   Task<Result<IndexVerification>> VerifyIndex(BlockRange range) override;
   std::set<BlockNumber> ListUnreadableBlocks() const override {

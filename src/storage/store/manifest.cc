@@ -38,7 +38,9 @@ GroupRecord GroupRecord::FromGroup(GroupId id, const IndexedGroup& group) {
           group.range_tombstones.ListAll(id),
           group.unswept_ranges.ListAll(id),
           group.damaged_ranges,
-          group.is_partly_dropped};
+          group.is_partly_dropped,
+          group.detached_subtrees,
+          group.placeholders};
 }
 
 Result<IndexedGroup> GroupRecord::ToGroup(GroupId id) const {
@@ -51,6 +53,10 @@ Result<IndexedGroup> GroupRecord::ToGroup(GroupId id) const {
   group.unswept_ranges = TRY(MakeRangeTombstones(id, unswept_ranges));
   for (const DamagedRange& damaged : damaged_ranges) TRY(ValidateGroupRange(id, damaged.range));
   group.damaged_ranges = damaged_ranges;
+  for (const Subtree& subtree : detached_subtrees) TRY(ValidateGroupRange(id, subtree.GetRange()));
+  group.detached_subtrees = detached_subtrees;
+  for (const BlockNumber number : placeholders) TRY(ValidateGroupRange(id, {number, 1}));
+  group.placeholders = placeholders;
   return group;
 }
 

@@ -25,11 +25,17 @@ struct IndexedGroup {
   DamagedRanges damaged_ranges;
   // Some rows have been removed; recovery removes the others.
   bool is_partly_dropped = false;
+  // Lost nodes that have left the tree. Their pages stay in use for as long as their range is in
+  // `damaged_ranges`, because a read error can be transient.
+  std::vector<Subtree> detached_subtrees;
+  std::set<BlockNumber> placeholders;  // The rows from MakeCorruptBlock.
 };
 using IndexedGroups = std::map<GroupId, std::shared_ptr<const IndexedGroup>>;
 
 // The stored form of an IndexedGroup.
 struct GroupRecord {
+  static constexpr size_t kBaseFieldCount = 6;
+
   static GroupRecord FromGroup(GroupId id, const IndexedGroup& group);
   // Fails with kCorrupt unless every range is within the group.
   Result<IndexedGroup> ToGroup(GroupId id) const;
@@ -40,6 +46,8 @@ struct GroupRecord {
   std::vector<RangeTombstone> unswept_ranges;
   DamagedRanges damaged_ranges;
   bool is_partly_dropped = false;
+  std::vector<Subtree> detached_subtrees;
+  std::set<BlockNumber> placeholders;
 };
 
 struct Manifest {

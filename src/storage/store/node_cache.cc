@@ -64,6 +64,11 @@ Task<Result<>> NodeCache::Verify(Subtree subtree) {
   co_return disk_.GetStatus();
 }
 
+Task<Result<IndexNode>> NodeCache::ReadDetached(Subtree subtree) {
+  const Buffer page = CO_TRY(co_await disk_.ReadPage(subtree.pointer, CopySelection::kFirstValid));
+  co_return IndexNode::Decode(page, subtree, disk_.GetLayout().data_page_count);
+}
+
 void NodeCache::Insert(const PagePointer& pointer, IndexNode node) {
   Evict(pointer.pages[0]);
   used_bytes_ += EstimateMemoryBytes(node);

@@ -20,6 +20,9 @@ class NodeCache final : public NodeSource {
   // Reads every copy from the disk, and leaves the cache as it is. Fails only if the disk has.
   Task<Result<>> Verify(Subtree subtree);
 
+  // Reads a node that is in no tree. Neither caches it nor tracks its damage.
+  Task<Result<IndexNode>> ReadDetached(Subtree subtree);
+
   void Insert(const PagePointer& pointer, IndexNode node);
   // For a node that neither the index nor any running read refers to.
   void Erase(const PagePointer& pointer);

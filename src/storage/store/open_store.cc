@@ -63,9 +63,11 @@ Task<Result<>> RebuildSpaceMap(StoreState& state) {
   };
   std::ranges::for_each(state.manifest_pages, record_page);
   for (const auto& [id, group] : state.memtable.GetIndexedGroups()) {
-    if (!group->root) continue;
-    std::ignore =
-        CO_TRY(co_await TraverseTree(state.nodes, *group->root, GetGroupRange(id), visitor));
+    std::vector<Subtree> roots = group->detached_subtrees;
+    if (group->root) roots.push_back(*group->root);
+    for (const Subtree& root : roots) {
+      std::ignore = CO_TRY(co_await TraverseTree(state.nodes, root, GetGroupRange(id), visitor));
+    }
   }
   co_return {};
 }

@@ -97,7 +97,8 @@ class TreeEditor {
   Task<Result<bool>> EditNode(Subtree subtree, BlockNumber last, Rows& output) {
     if (++visited_count_ % kNodesPerStep == 0) co_await YieldToOtherTasks();
     Rows rows;
-    if (!CO_TRY(co_await LoadRows(subtree, rows))) {
+    const bool is_lost = !CO_TRY(co_await LoadRows(subtree, rows));
+    if (is_lost) {
       result_.removed_lost_subtrees.push_back(subtree);
       EditLeaf({}, last, rows);
       for (uint32_t level = 0; level < subtree.level; ++level) {
@@ -109,7 +110,7 @@ class TreeEditor {
     } else if (!CO_TRY(co_await EditChildren(subtree.level - 1, rows, last, output))) {
       co_return false;
     }
-    nodes_.RemoveNode(subtree);
+    if (!is_lost) nodes_.RemoveNode(subtree);
     max_new_bytes_ += 2 * IndexNode::kCapacity;
     co_return true;
   }

@@ -24,6 +24,7 @@ struct TreeEditResult {
   std::optional<Subtree> root;
   size_t applied_count = 0;  // A prefix of the numbers.
   // The nodes on the paths that were lost. The tree has been edited as if they were empty.
+  // Their pages stay in use.
   std::vector<Subtree> removed_lost_subtrees;
 };
 

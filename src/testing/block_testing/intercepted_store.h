@@ -58,6 +58,13 @@ class InterceptedStore final : public store::BlockStore {
   Task<Result<>> MarkRepaired(store::DamagedRanges repaired, uint64_t lost_page_count) override {
     return store_->MarkRepaired(std::move(repaired), lost_page_count);
   }
+  Task<Result<>> RetryLostNodes(GroupId group) override { return store_->RetryLostNodes(group); }
+  Task<Result<>> AbandonLostNodes(GroupId group) override {
+    return store_->AbandonLostNodes(group);
+  }
+  std::vector<BlockNumber> ListPlaceholders(GroupId group) const override {
+    return store_->ListPlaceholders(group);
+  }
   uint64_t GetLostPageCount() const override { return store_->GetLostPageCount(); }
   Task<Result<store::IndexVerification>> VerifyIndex(BlockRange range) override {
     return store_->VerifyIndex(range);
