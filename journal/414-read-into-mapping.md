@@ -1,13 +1,19 @@
-# Bytes that `read` copies into a mapping are lost (not fixed)
+# Bytes that `read` copied into a mapping were lost
 
 **Found by** an independent test of the data path. A `pread` from an `O_RDWR` descriptor into a mapped file left pages of zeros while a
 peer wrote other pages of that file. `msync` and `close` succeeded.
 
-**Cause.** A direct read pins its target pages until the reply. An invalidation detaches them from the page cache nevertheless.
+**Cause.** A direct read pins its target pages until the reply. `invalidate_inode_pages2` detaches them from the page cache nevertheless.
 
-**Attempt.** Before its reply, the node found the buffer in `/proc/TID/syscall` and `/proc/TID/maps`, and copied the data into it with
-`process_vm_writev`. That lost nothing in 24 rounds, against a loss in 13 of 24. It is not included: it handled only positioned reads of one
-segment, read `/proc` for every direct read while any file was mapped, and could write to a caller that was killed meanwhile. An `O_DIRECT`
-read from another file system sends the node no request, so this approach cannot cover it.
+**Fix.** Before its reply, the node finds the buffer in `/proc/TID/syscall`. If that is a mapping of the same mount, it stores the data with
+`process_vm_writev` and reads each page back, because that call pins its page too. The request is not aborted meanwhile. This covers `read`,
+`readv`, their positioned forms and `io_submit`. An earlier attempt handled only `pread`, and could write to a caller that had been killed.
 
-**Test.** `tests/reproductions/data_read_into_mapping_is_lost.py`, which is expected to fail.
+**Cost.** While any file that is open with `O_RDWR` has had cached pages, each direct read on that node reads up to five files of `/proc`. A read
+into a mapping takes two more system calls per page, and cannot be killed while the mapped file is unavailable.
+
+**What remains.** An `O_DIRECT` read from another file system sends the node no request, and the node cannot avoid the drop:
+`fuse_change_attributes` and `fuse_file_mmap` make their own. `/proc` does not show the buffer of an io_uring request, of a caller that the node may
+not trace, or of one of two requests of an `io_submit` for the same bytes.
+
+**Tests.** `tests/reproductions/data_read_into_mapping_is_lost.py`, and `tests/test_mapped_reads.py`, whose case `other_mount` is expected to fail.

@@ -191,6 +191,19 @@ def test_sendfile_returns_no_old_page_without_lease(cluster, fault):
     assert peer_path.with_name("dirty").read_bytes() == b"Mld"
 
 
+@pytest.mark.xfail(reason="the drop of a file's pages waits at the first dirty one",
+                   raises=AssertionError)
+def test_mapping_with_dirty_page_returns_no_old_page_without_lease(cluster):
+    peer_path, _, local_path = (mount / "asset" for mount in cluster.mounts)
+    peer_path.write_bytes(b"o" * (PAGE_SIZE + 1))
+    with RemoteInterpreter(local_path) as process:
+        assert process.evaluate_expression(f"{DIRTY_FIRST_BYTE}, mapping[-1:]") == "(1, b'o')"
+        with cluster.keep_nodes_paused(2):
+            write_byte(peer_path, PAGE_SIZE)
+            process.send_expression("mapping[-1:]")
+            assert process.read_result(1) != "b'o'"
+
+
 def test_lost_file_lock_drops_stores_through_another_descriptor(cluster):
     local_path, peer_path, _ = (mount / "table" for mount in cluster.mounts)
     peer_path.write_bytes(b"old")
