@@ -68,6 +68,7 @@ print_commands
 cat <<'END'
 .SH EXIT STATUS
 0 on success, 1 on failure, 2 on a usage error.
+3 if node run or local down has stopped without saving the writes to open files.
 .SH FILES
 .TP
 .I /etc/wutong/wutong.toml

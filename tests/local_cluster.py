@@ -15,6 +15,7 @@ from pathlib import Path
 WUTONG = Path(os.environ.get("WUTONG_BINARY", Path(__file__).parents[1] / "build/wutong"))
 # Names in a directory are cached for as long as it has been unchanged, up to one second.
 FULL_TIMEOUT_AGE = 1.1
+UNSAVED_WRITES_EXIT_CODE = 3
 
 
 def run_wutong(*arguments, check=True, timeout=180, **options):
@@ -77,7 +78,8 @@ class LocalCluster:
                           *(f"--set={setting}" for setting in self._settings))
 
     def stop(self):
-        run_wutong("local", "down", self.directory)
+        result = run_wutong("local", "down", self.directory, check=False)
+        assert result.returncode in (0, UNSAVED_WRITES_EXIT_CODE), result.stderr
 
     def start_node(self, index):
         run_wutong("local", "start", self.directory, index)

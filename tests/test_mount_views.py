@@ -25,10 +25,10 @@ def propagating_cluster(cluster):
 
 
 @contextlib.contextmanager
-def start_sandbox(mount, script, propagation="slave"):
+def start_sandbox(mount, script, propagation="slave", options=()):
     """Yields the /proc directory of a process in a new mount namespace that has run `script`."""
-    with subprocess.Popen(["unshare", "--mount", "--propagation", propagation, "sh", "-ec",
-                           f"{script}; echo started; read -r line", mount],
+    with subprocess.Popen(["unshare", *options, "--mount", "--propagation", propagation, "sh",
+                           "-ec", f"{script}; echo started; read -r line", mount],
                           stdin=subprocess.PIPE, stdout=subprocess.PIPE) as process:
         assert process.stdout.readline() == b"started\n"
         yield Path(f"/proc/{process.pid}")
@@ -90,3 +90,12 @@ def test_lost_nested_mount_fails_until_it_is_unmounted(propagating_cluster):
         run_command("mount", "-t", "tmpfs", "none", path)
         (path / "frame").touch()
         assert [os.listdir(view) for view in views] == [["frame"]] * 3
+
+
+@requires_root
+@pytest.mark.xfail(reason="the node does not enter the namespaces of another user namespace")
+def test_new_mount_stays_read_only_in_user_namespace(propagating_cluster):
+    mount = propagating_cluster.mounts[2]
+    with start_sandbox(mount, 'mount -o remount,bind,ro "$0"', options=["-r"]) as reader:
+        replace_mount(propagating_cluster, "stop")
+        assert get_errno(Path(f"{reader}/root{mount}/new").touch) != 0

@@ -1,4 +1,4 @@
-"""syncfs and sync wait for the writes to open files. test_debian_kernel.py repeats some tests."""
+"""syncfs and sync wait for the writes to open files. test_debian_kernel.py runs the last test."""
 
 import errno
 import mmap

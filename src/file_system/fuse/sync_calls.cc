@@ -46,9 +46,7 @@ SyncCalls::SyncCalls(EventLoop& loop, fs::FileSystem& file_system, Kernel& kerne
 }
 
 void SyncCalls::DispatchMessage(DeviceMessage message) {
-  if (kernel_.GetFeatures().sends_syncfs || kernel_.GetFeatures().reads_lookup_names_late) {
-    return dispatcher_.DispatchMessage(std::move(message));
-  }
+  if (kernel_.GetFeatures().sends_syncfs) return dispatcher_.DispatchMessage(std::move(message));
   if (sentinel_.HandleMessage(message)) return;
   const uint32_t opcode = message.header.opcode;
   if (opcode == FUSE_RELEASE && is_dirty_ && sentinel_.KeepsMountBusy()) state_changed_.NotifyAll();

@@ -180,6 +180,12 @@ Result<> CheckPathsOutsideMount(const NodeConfig& config, const host::Path& conf
   return {};
 }
 
+Result<> ReplaceConfigFile(const host::Path& path, std::string_view text) {
+  std::error_code error;
+  const host::Path target = canonical(path, error);
+  return host::ReplaceFile(error ? path : target, text, 0644);
+}
+
 }  // namespace
 
 Result<NodeConfig> ParseConfig(std::string_view text) {
@@ -276,10 +282,20 @@ Result<NodeConfig> ReadConfigFile(const host::Path& path) {
   return config;
 }
 
-Result<> WriteConfigFile(const host::Path& path, const NodeConfig& config) {
+Result<> CheckConfigIsStorable(const host::Path& path, const NodeConfig& config) {
   TRY(ValidateConfig(config));
-  TRY(CheckPathsOutsideMount(config, path));
-  return host::ReplaceFile(path, FormatConfig(config), 0644);
+  const NodeConfig stored = TRY(ParseConfig(FormatConfig(config)));
+  for (const Key& key : kKeys) {
+    if (std::visit([&](auto field) { return stored.*field == config.*field; }, key.field)) continue;
+    return MakeError(ErrorCode::kInvalidArgument, "key {:?}: the value must be valid UTF-8",
+                     key.name);
+  }
+  return CheckPathsOutsideMount(config, path);
+}
+
+Result<> WriteConfigFile(const host::Path& path, const NodeConfig& config) {
+  TRY(CheckConfigIsStorable(path, config));
+  return ReplaceConfigFile(path, FormatConfig(config));
 }
 
 NodeConfig ResolvePaths(NodeConfig config, const host::Path& config_path) {
@@ -324,11 +340,9 @@ Result<> SetDiskInConfigFile(const host::Path& config_path, const host::Path& di
     disk_config.disk_path = paths.front();
     disk_config.additional_disk_paths.assign(paths.begin() + 1, paths.end());
   }
-  return host::ReplaceFile(
-      config_path,
-      TRY(RemoveKeys(text, {"has_disk", "disk_path", "additional_disk_paths"})) +
-          FormatConfig(disk_config),
-      0644);
+  return ReplaceConfigFile(
+      config_path, TRY(RemoveKeys(text, {"has_disk", "disk_path", "additional_disk_paths"})) +
+                       FormatConfig(disk_config));
 }
 
 Result<> CheckDiskDevice(const host::Path& disk_path) {

@@ -71,7 +71,9 @@ std::string FormatConfig(const NodeConfig& config);
 
 // Parses and validates the file at `path`.
 Result<NodeConfig> ReadConfigFile(const host::Path& path);
-// Validates `config` first.
+// Fails unless `config` is valid, and a file at `path` can hold its values unchanged.
+Result<> CheckConfigIsStorable(const host::Path& path, const NodeConfig& config);
+// Calls CheckConfigIsStorable first. This and SetDiskInConfigFile follow a symbolic link.
 Result<> WriteConfigFile(const host::Path& path, const NodeConfig& config);
 // Returns `config` with each relative path made absolute, from the directory of `config_path`.
 NodeConfig ResolvePaths(NodeConfig config, const host::Path& config_path);

@@ -1,5 +1,6 @@
 #include "daemon/admin_client.h"
 
+#include <absl/strings/escaping.h>
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/socket.h>
@@ -41,6 +42,14 @@ Result<monitor::Json> CallNode(const host::Path& runtime_directory, std::string_
   if (response.contains("result")) return std::move(response["result"]);
   return std::unexpected(
       Error{response.value("code", ErrorCode::kIo), response.value("error", "")});
+}
+
+// JSON holds only UTF-8. A node of release 0.2.0 reads "mount_point".
+Result<> RequestMount(const host::Path& runtime_directory, const host::Path& mount_point) {
+  TRY(CallNode(runtime_directory, "mount",
+               {{"mount_point", mount_point.string()},
+                {"escaped_mount_point", absl::CEscape(mount_point.string())}}));
+  return {};
 }
 
 Result<AdminSocketAddress> AdminSocketAddress::Open(const host::Path& runtime_directory) {

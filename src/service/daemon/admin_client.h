@@ -20,10 +20,15 @@ inline constexpr const char* kUnsavedWritesFile = "unsaved-writes";
 inline constexpr const char* kLogFile = "log";
 inline constexpr const char* kAdminSocketFile = "admin.sock";
 
+// The time that the command "synchronize" gives a node to save its open files.
+inline constexpr Duration kFinalFlushTimeout = 3s;
+
 // Sends {"command": command} with the fields of `arguments`. Returns the node's result or error.
 Result<monitor::Json> CallNode(const host::Path& runtime_directory, std::string_view command,
                                monitor::Json arguments = monitor::Json::object(),
                                Duration timeout = 15s);
+
+Result<> RequestMount(const host::Path& runtime_directory, const host::Path& mount_point);
 
 // Names the socket through a descriptor of its directory, because the kernel limits the path of a
 // socket to 107 bytes.

@@ -1,5 +1,7 @@
 #include "daemon/admin_commands.h"
 
+#include <absl/strings/escaping.h>
+
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -24,7 +26,11 @@ Task<Result<monitor::Json>> Ping(AdminContext context, monitor::Json /*request*/
 }
 
 Task<Result<monitor::Json>> AddMount(AdminContext context, monitor::Json request) {
-  CO_TRY(context.mount.MountAt(request.value("mount_point", "")));
+  std::string mount_point = request.value("mount_point", "");
+  if (request.contains("escaped_mount_point")) {
+    absl::CUnescape(request.value("escaped_mount_point", ""), &mount_point);
+  }
+  CO_TRY(context.mount.MountAt(mount_point));
   co_return monitor::Json();
 }
 
@@ -38,8 +44,18 @@ Task<Result<monitor::Json>> WaitForFlush(Task<Result<>> flush) {
                       kSynchronizeTimeout / 1s);
 }
 
+// The caller kills the node next, so no further write may succeed.
 Task<Result<monitor::Json>> Synchronize(AdminContext context, monitor::Json /*request*/) {
-  return WaitForFlush(context.node.Synchronize());
+  const TimePoint deadline = context.loop.GetTime() + kFinalFlushTimeout;
+  bool are_writes_saved =
+      (co_await context.mount.WriteBackMappings(kFinalFlushTimeout)).has_value();
+  context.mount.Disconnect();
+  const bool had_unflushed_files = context.node.GetFileSystem().HasUnflushedFiles();
+  const std::optional<Result<>> flush = co_await RunWithTimeout(
+      context.node.SynchronizeClosingFiles(), deadline - context.loop.GetTime());
+  if (had_unflushed_files && (flush ? !*flush : context.node.GetFileSystem().HasUnflushedFiles()))
+    are_writes_saved = false;
+  co_return monitor::Json{{"has_unsaved_writes", !are_writes_saved}};
 }
 
 // The synchronization starts at once, while the files that the unmount closes are still open.

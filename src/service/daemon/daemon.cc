@@ -147,18 +147,20 @@ Task<> WaitForInterrupt(real_runtime::RealEventLoop& loop) {
 }
 
 Task<> LeaveCluster(node::Node& node, etcd::EtcdSupervisor* etcd, host::Path marker_path,
-                    bool has_mapped_stores) {
+                    bool has_mapped_stores, bool& are_writes_saved) {
   if (has_mapped_stores || node.GetFileSystem().HasUnflushedFiles()) {
     mknod(marker_path.c_str(), S_IFREG | 0644, 0);
-    if (co_await node.SynchronizeClosingFiles() && !has_mapped_stores) unlink(marker_path.c_str());
+    are_writes_saved = false;  // Remains if this task is cancelled.
+    are_writes_saved = co_await node.SynchronizeClosingFiles() && !has_mapped_stores;
+    if (are_writes_saved) unlink(marker_path.c_str());
   }
   if (etcd != nullptr) co_await etcd->HandOverLeadership();
   co_await node.Leave(/*waits_for_replicas=*/true);
 }
 
-Task<Result<>> ServeUntilStopped(real_runtime::RealEventLoop& loop, node::Node& node,
-                                 NodeMount& mount, etcd::EtcdSupervisor* etcd,
-                                 std::chrono::seconds stop_timeout, host::Path marker_path) {
+Task<Result<bool>> ServeUntilStopped(real_runtime::RealEventLoop& loop, node::Node& node,
+                                     NodeMount& mount, etcd::EtcdSupervisor* etcd,
+                                     std::chrono::seconds stop_timeout, host::Path marker_path) {
   unlink(marker_path.c_str());
   if (std::optional<Error> failure =
           co_await RunUntil(node.WaitForFailure(), WaitForStopSignal(loop))) {
@@ -170,25 +172,27 @@ Task<Result<>> ServeUntilStopped(real_runtime::RealEventLoop& loop, node::Node& 
   // The default exceeds one failover, and keeps the whole stop within the unit's TimeoutStopSec.
   const bool has_mapped_stores = !co_await mount.WriteBackMappings(stop_timeout / 2 + 1s);
   mount.Disconnect();
+  bool are_writes_saved = true;
   const auto outcome = co_await RunUntil(
-      RunWithTimeout(LeaveCluster(node, etcd, marker_path, has_mapped_stores), stop_timeout),
+      RunWithTimeout(LeaveCluster(node, etcd, marker_path, has_mapped_stores, are_writes_saved),
+                     stop_timeout),
       WaitForInterrupt(loop));
   if (!outcome || !*outcome) {
     Log(LogLevel::kWarning, "stopped before leaving the cluster; peers will replay the log");
     co_await RunWithTimeout(node.SealDisks(), node::Node::kSealTimeout);
   }
-  if (etcd == nullptr) co_return {};
+  if (etcd == nullptr) co_return are_writes_saved;
   if (const Result<> result = co_await RunBlocking([etcd] { return etcd->StopAndRecord(); });
       !result) {
     Log(LogLevel::kWarning, "cannot record the stop of the etcd member: {}",
         result.error().message);
   }
-  co_return {};
+  co_return are_writes_saved;
 }
 
 }  // namespace
 
-Result<> RunDaemon(config::NodeConfig config) {
+Result<bool> RunDaemon(config::NodeConfig config) {
   SetLogLevel(GetEnvironmentLogLevel().value_or(ParseLogLevel(config.log_level).value()));
   // Operators send SIGHUP to reload a configuration, and systemd restarts no service that it ends.
   std::signal(SIGHUP, SIG_IGN);

@@ -10,8 +10,9 @@ namespace wutong::daemon {
 
 // Each `config` is valid, and its paths are absolute.
 
-// Runs a node in this process, until SIGTERM, SIGINT or a failure.
-Result<> RunDaemon(config::NodeConfig config);
+// Runs a node in this process, until SIGTERM, SIGINT or a failure. Returns whether the writes to
+// its open files were saved.
+Result<bool> RunDaemon(config::NodeConfig config);
 
 // Lets this controller bootstrap a cluster, together with the others in `config.controllers`.
 Result<> PrepareNewCluster(const config::NodeConfig& config);

@@ -14,6 +14,22 @@ void SetAction(CLI::App& command, std::function<Result<>()> action) {
   });
 }
 
+void ExitWithUnsavedWrites(std::string_view node_names) {
+  fmt::print(stderr, "wutong: {}\n", DescribeUnsavedWrites(node_names));
+  throw CLI::RuntimeError(3);
+}
+
+std::string DescribeUnsavedWrites(std::string_view node_names) {
+  return fmt::format(
+      "node {:?} has stopped, but could not save the writes to its open files; list them with "
+      "'wutong interrupted'",
+      node_names);
+}
+
+std::string CheckNotEmpty(const std::string& path) {
+  return path.empty() ? "the path is empty" : "";
+}
+
 void AddConfigOption(CLI::App& command, std::string& config_path) {
   config_path = config::kDefaultConfigPath;
   command.add_option("--config", config_path, "The node's configuration file")
@@ -48,6 +64,7 @@ std::string Colorize(const std::string& text, Color color) {
 void NodeSelector::AddOptions(CLI::App& command) {
   AddConfigOption(command, config_path);
   command.add_option("MOUNT_POINT", mount_point, "Ask the node that serves this mount")
+      ->check(CheckNotEmpty)
       ->excludes("--config");
 }
 

@@ -32,6 +32,12 @@ void AddInterruptedCommand(CLI::App& app);
 // Runs `action` when `command` is chosen. An error is printed, and the exit code is 1.
 void SetAction(CLI::App& command, std::function<Result<>()> action);
 
+// Prints DescribeUnsavedWrites, and ends the command with the exit code 3.
+[[noreturn]] void ExitWithUnsavedWrites(std::string_view node_names);
+std::string DescribeUnsavedWrites(std::string_view node_names);
+// A validator for a path whose empty value would select a default.
+std::string CheckNotEmpty(const std::string& path);
+
 // Returns a default-constructed T that lives as long as `command`, for its options to fill.
 template <typename T>
 T& CreateArguments(CLI::App& command) {

@@ -26,6 +26,12 @@ Result<> AddDisk(const DiskArguments& arguments) {
   config::NodeConfig config = TRY(config::LoadConfig(arguments.config_path));
   if (!arguments.size.empty()) config.disk_size = TRY(config::ParseByteSize(arguments.size));
   TRY(config::ValidateConfig(config));
+  config::NodeConfig stored_config = TRY(config::ReadConfigFile(arguments.config_path));
+  stored_config.has_disk = true;
+  if (std::ranges::count(config::ListDiskPaths(config), arguments.GetPath()) == 0) {
+    stored_config.disk_path = arguments.GetPath();
+  }
+  TRY(config::CheckConfigIsStorable(arguments.config_path, stored_config));
   const Json request{{"path", arguments.GetPath()},
                      {"size", config::FormatByteSize(config.disk_size)}};
   // The disk gets no replica before it is in the configuration file, or a restart would drop it.

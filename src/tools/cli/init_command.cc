@@ -10,11 +10,12 @@ Result<> InitializeCluster(const MachineArguments& arguments) {
   config::NodeConfig config = TRY(ApplyMachineArguments({}, arguments));
   config.is_controller = true;
   config.controllers = {config.address};
-  TRY(CheckMachineConfig(config));
+  TRY(CheckMachineConfig(arguments.config_path, config));
   const security::ClusterKeys keys = security::GenerateClusterKeys(
       {{config.name, config.address.ToString(), config.is_controller}});
-  TRY(WriteMachineFiles(arguments.config_path, config, keys.credentials[0], keys.keyring));
+  // The configuration file is written last, so it shows that the files are complete.
   TRY(daemon::PrepareNewCluster(config::ResolvePaths(config, arguments.config_path)));
+  TRY(WriteMachineFiles(arguments.config_path, config, keys.credentials[0], keys.keyring));
   fmt::print(
       "Created a cluster, with node {} in {}.\n"
       "Next, run {}.\nThen run 'wutong token' for the other machines.\n"

@@ -57,7 +57,7 @@ Result<> ConfigureMachine(const MachineArguments& arguments, const std::string& 
   const cluster::ClusterStatus status = TRY(client.QueryStatus());
   config::NodeConfig defaults = TRY(MakeDefaultConfig(arguments, token, status));
   config::NodeConfig config = TRY(ApplyMachineArguments(defaults, arguments));
-  TRY(CheckMachineConfig(config));
+  TRY(CheckMachineConfig(arguments.config_path, config));
   TRY(CheckFailureDomain(config, status));
 
   // Unless a setting names the role, the controller chooses it, as joins may be concurrent.

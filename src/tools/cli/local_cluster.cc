@@ -20,7 +20,7 @@ namespace {
 constexpr Duration kClusterStartTimeout = 120s;
 constexpr Duration kStartTimeoutPerNode = 500ms;
 constexpr Duration kRejoinTimeout = 20s;
-constexpr Duration kSynchronizeTimeout = 3s;
+constexpr Duration kSynchronizeTimeout = daemon::kFinalFlushTimeout + 500ms;
 constexpr Duration kKillTimeout = 60s;
 
 // The single controller of a two-node cluster has no peer to copy from. It starts an empty etcd,
@@ -84,7 +84,11 @@ Result<> CheckHealth(const NodeProcess& node) {
       status.at("degraded_group_count") == 0) {
     return {};
   }
-  return MakeError(ErrorCode::kTimeout, "the cluster's health is {}", status.value("health", ""));
+  std::string codes;
+  for (const monitor::Json& warning : status.at("warnings"))
+    codes += ", " + warning.value("code", "");
+  return MakeError(ErrorCode::kTimeout, "the cluster's health is {}{}", status.value("health", ""),
+                   codes);
 }
 
 Result<> WaitUntilClusterIsReady(std::vector<NodeProcess>& nodes) {
@@ -131,8 +135,7 @@ Result<std::vector<std::string>> StartLocalCluster(const host::Path& directory,
     if (mount_point.empty()) continue;
     // A running node may have been unmounted.
     if (!daemon::FindMount(mount_point)) {
-      TRY(daemon::CallNode(node.GetConfig().runtime_directory, "mount",
-                           {{"mount_point", mount_point.string()}}));
+      TRY(daemon::RequestMount(node.GetConfig().runtime_directory, mount_point));
     }
     TRY(CheckMount(mount_point));
     mount_points.push_back(mount_point);
@@ -160,16 +163,21 @@ Result<> StartLocalNode(const host::Path& directory, uint32_t index) {
   return {};
 }
 
-Result<> StopLocalCluster(const host::Path& directory) {
+Result<std::vector<std::string>> StopLocalCluster(const host::Path& directory) {
   const std::vector<NodeProcess> nodes = TRY(LoadLocalNodes(directory));
   // Saves the data of files that are still open. A node that fails to has lost nothing that was
   // closed. SIGTERM would be slower: each node would wait for peers that are stopping too.
-  {
-    std::vector<std::jthread> threads;
-    threads.reserve(nodes.size());
-    for (const NodeProcess& node : nodes) {
-      threads.emplace_back(
-          [&node] { std::ignore = node.Call("synchronize", kSynchronizeTimeout); });
+  std::vector<std::future<Result<monitor::Json>>> flushes;
+  flushes.reserve(nodes.size());
+  for (const NodeProcess& node : nodes) {
+    flushes.push_back(std::async(std::launch::async, &NodeProcess::Call, &node, "synchronize",
+                                 kSynchronizeTimeout));
+  }
+  std::vector<std::string> unsaved_names;
+  for (size_t index = 0; index < nodes.size(); ++index) {
+    const Result<monitor::Json> flush = flushes[index].get();
+    if (flush && flush->is_object() && flush->value("has_unsaved_writes", false)) {
+      unsaved_names.push_back(nodes[index].GetConfig().name);
     }
   }
   Result<> outcome;
@@ -186,7 +194,8 @@ Result<> StopLocalCluster(const host::Path& directory) {
     unmounts.push_back(std::async(std::launch::async, daemon::ReleaseMountPoint, mount_point));
   }
   for (std::future<Result<>>& unmount : unmounts) record_failure(unmount.get());
-  return outcome;
+  TRY(outcome);
+  return unsaved_names;
 }
 
 }  // namespace wutong::cli

@@ -20,6 +20,12 @@ Result<> RunUp(const Arguments& arguments) {
   return {};
 }
 
+Result<> RunDown(const Arguments& arguments) {
+  const std::vector<std::string> names = TRY(StopLocalCluster(arguments.directory));
+  if (!names.empty()) ExitWithUnsavedWrites(fmt::format("{}", fmt::join(names, ", ")));
+  return {};
+}
+
 }  // namespace
 
 void AddLocalCommands(CLI::App& app) {
@@ -29,6 +35,7 @@ void AddLocalCommands(CLI::App& app) {
   const auto add_command = [&](const char* name, const char* description) -> CLI::App& {
     CLI::App& command = *local.add_subcommand(name, description);
     command.add_option("DIRECTORY", arguments.directory, "Holds the cluster's data and mounts")
+        ->check(CheckNotEmpty)
         ->required();
     command.footer(fmt::format("Example:\n  wutong local {} /var/tmp/farm", name));
     return command;
@@ -52,7 +59,7 @@ void AddLocalCommands(CLI::App& app) {
             [&arguments] { return StartLocalNode(arguments.directory, arguments.node_index); });
 
   SetAction(add_command("down", "Unmount and stop every node; keep the data"),
-            [&arguments] { return StopLocalCluster(arguments.directory); });
+            [&arguments] { return RunDown(arguments); });
 }
 
 }  // namespace wutong::cli

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 #include <sys/utsname.h>
+#include <unistd.h>
 
 #include "daemon/node_keys.h"
 #include "etcd/etcd_client.h"
@@ -26,6 +27,13 @@ Result<> CheckPathsAreUnused(const host::Path& config_path, const config::NodeCo
                      path.string());
   }
   return {};
+}
+
+Result<> CheckFileCanBeCreated(const host::Path& path) {
+  host::Path directory = path.parent_path();
+  while (!host::IsPathPresent(directory)) directory = directory.parent_path();
+  if (access((directory / "").c_str(), W_OK | X_OK) == 0) return {};
+  return host::MakeSystemError("create", path);
 }
 
 }  // namespace
@@ -71,8 +79,10 @@ std::string FormatStartCommand(const host::Path& config_path) {
   return "'systemctl start wutong' (without systemd, 'wutong node start')";
 }
 
-Result<> CheckMachineConfig(const config::NodeConfig& config) {
-  TRY(config::ValidateConfig(config));
+Result<> CheckMachineConfig(const host::Path& config_path, const config::NodeConfig& config) {
+  TRY(config::CheckConfigIsStorable(config_path, config));
+  TRY(CheckFileCanBeCreated(absolute(config_path)));
+  TRY(CheckFileCanBeCreated(config::ResolvePaths(config, config_path).credentials_file));
   return host::CheckPortsAreFree(config.address,
                                  config.is_controller ? etcd::kControllerPortCount : 1);
 }

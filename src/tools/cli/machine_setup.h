@@ -26,8 +26,8 @@ Result<config::NodeConfig> ApplyMachineArguments(config::NodeConfig config,
                                                  const MachineArguments& arguments);
 // Returns the quoted command that starts the node of `config_path`, for messages.
 std::string FormatStartCommand(const host::Path& config_path);
-// Fails unless `config` is valid and its ports are free.
-Result<> CheckMachineConfig(const config::NodeConfig& config);
+// Fails unless `config` is valid, its ports are free and its files can be created.
+Result<> CheckMachineConfig(const host::Path& config_path, const config::NodeConfig& config);
 // Writes the keys, and then the configuration file.
 Result<> WriteMachineFiles(const host::Path& config_path, const config::NodeConfig& config,
                            const security::Credentials& credentials,

@@ -28,6 +28,11 @@ int main(int argc, char** argv) {
   wutong::cli::AddAcceptLossCommand(app);
   wutong::cli::AddInterruptedCommand(app);
   wutong::bench::AddBenchCommands(app, exit_code);
+  // CLI11 would take "++" as the end of a subcommand. Only a path can have that value.
+  std::string escaped_path = "./++";
+  std::replace_if(
+      argv, argv + argc, [](std::string_view argument) { return argument == "++"; },
+      escaped_path.data());
   try {
     app.parse(argc, argv);
   } catch (const CLI::RuntimeError& error) {
@@ -36,6 +41,10 @@ int main(int argc, char** argv) {
     return app.exit(error) == 0 ? 0 : kUsageExitCode;
   } catch (const std::exception& error) {
     fmt::print(stderr, "wutong: {}\n", error.what());
+    return 1;
+  }
+  if (std::fflush(stdout) != 0) {
+    std::perror("wutong: cannot write to standard output");
     return 1;
   }
   return exit_code;

@@ -11,7 +11,7 @@ namespace {
 
 Result<> MountNode(const host::Path& config_path, const host::Path& mount_point) {
   const config::NodeConfig config = TRY(config::LoadConfig(config_path));
-  TRY(daemon::CallNode(config.runtime_directory, "mount", {{"mount_point", mount_point.string()}}));
+  TRY(daemon::RequestMount(config.runtime_directory, mount_point));
   const Result<host::Path> path = daemon::FindNodeMountPoint(config.runtime_directory);
   if (!path || *path != fuse::ResolveMountPoint(mount_point)) {
     return MakeError(ErrorCode::kConflict,

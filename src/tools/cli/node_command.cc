@@ -18,7 +18,10 @@ namespace {
 
 Result<> RunNode(NodeProcess& node) {
   TRY(SeparateSharedCredentials(node.GetConfigPath()));
-  return daemon::RunDaemon(TRY(config::LoadConfig(node.GetConfigPath())));
+  const bool are_writes_saved =
+      TRY(daemon::RunDaemon(TRY(config::LoadConfig(node.GetConfigPath()))));
+  if (!are_writes_saved) ExitWithUnsavedWrites(node.GetConfig().name);
+  return {};
 }
 
 Result<> StartNode(NodeProcess& node) {
@@ -38,10 +41,7 @@ Result<> StopNode(NodeProcess& node) {
   if (!was_running ||
       !host::IsPathPresent(node.GetConfig().runtime_directory / daemon::kUnsavedWritesFile))
     return {};
-  return MakeError(ErrorCode::kIo,
-                   "node {:?} has stopped, but could not save the writes to its open files; list "
-                   "them with 'wutong interrupted'",
-                   node.GetConfig().name);
+  return MakeError(ErrorCode::kIo, "{}", DescribeUnsavedWrites(node.GetConfig().name));
 }
 
 Result<> CheckNodeIsHealthy(const host::Path& runtime_directory) {

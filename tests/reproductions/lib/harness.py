@@ -38,7 +38,8 @@ class Cluster:
         self.mounts = [Path(mount) for mount in output.splitlines()[-1].split(",")]
 
     def stop_all(self) -> None:
-        run_command(WUTONG, "local", "down", self.directory)
+        # The exit code 3 reports unsaved writes to files that are still open.
+        run_command("sh", "-c", '"$@" || [ $? = 3 ]', "sh", WUTONG, "local", "down", self.directory)
 
     def start_node(self, index: int) -> None:
         run_command(WUTONG, "local", "start", self.directory, index)
