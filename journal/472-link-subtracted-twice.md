@@ -14,4 +14,4 @@ A refresh of the kernel's copy that is already running keeps the old count until
 
 **Tests.** `tests/reproductions/scale_linked_file_has_zero_links.py`.
 
-**Still open.** In one of three later runs under load, one `link` gave `ENOENT`. The cause of that race is unknown, so the script is an expected failure.
+A rarer race needed [a second fix](672-cpu-time-is-no-proof.md).

@@ -93,6 +93,18 @@ uint32_t ComputeAclChecksum(const Inode& inode) {
   return acl == inode.extended_attributes.end() ? 0 : std::max(ComputeCrc32c(acl->second), 1U);
 }
 
+std::string EncodeMinimalAcl(uint32_t mode) {
+  const auto make_entry = [mode](uint16_t tag, int shift) {
+    return posix_acl_xattr_entry{tag, static_cast<uint16_t>((mode >> shift) & 7), UINT32_MAX};
+  };
+  const struct {
+    posix_acl_xattr_header header;
+    std::array<posix_acl_xattr_entry, 3> entries;
+  } acl{{POSIX_ACL_XATTR_VERSION},
+        {make_entry(ACL_USER_OBJ, 6), make_entry(ACL_GROUP_OBJ, 3), make_entry(ACL_OTHER, 0)}};
+  return {reinterpret_cast<const char*>(&acl), sizeof(acl)};
+}
+
 bool MaySearchDirectory(const Inode& directory, const UserIdentity& user) {
   return user.uid == 0 || IsAccessGranted(directory, user, X_OK);
 }

@@ -17,6 +17,8 @@ struct UserIdentity {
 bool IsAccessGranted(const Inode& inode, const UserIdentity& user, uint32_t access);
 // Returns 0 if the inode has no access ACL.
 uint32_t ComputeAclChecksum(const Inode& inode);
+// Returns the value of the access ACL that grants exactly what `mode` does.
+std::string EncodeMinimalAcl(uint32_t mode);
 // The kernel's check for a lookup in `directory`, for queries that do not pass through the kernel.
 bool MaySearchDirectory(const Inode& directory, const UserIdentity& user);
 

@@ -3,6 +3,7 @@
 #include <sys/stat.h>
 
 #include "base/safety_rules.h"
+#include "fs/permissions.h"
 #include "fuse/mapped_stores.h"
 #include "fuse/metadata_handlers.h"
 #include "fuse/policy/timeouts.h"
@@ -169,6 +170,32 @@ Task<Result<>> ReplyWithAttributes(HandlerContext& context, Request& request,
   co_return Result<>{};
 }
 
+// A permission check reads the mode and then the access ACL. If that ACL has been removed in
+// between, its absence would grant its mask to the file's group.
+bool MayHaveReadAclMask(HandlerContext& context, const Request& request) {
+  const InodePointer record = context.policy.inodes.FindRecord(request.node);
+  return record &&
+         (record->GetAttributes().acl_checksum != 0 ||
+          record->acl_removal_time > context.policy.lookups.GetReplyTime(request.call->thread_id));
+}
+
+// A check gets an ACL that equals the new mode, which the kernel does not cache. Returns false,
+// without a reply, if the inode has an ACL again.
+Task<Result<bool>> ReplyForRemovedAcl(HandlerContext& context, Request& request,
+                                      uint32_t buffer_size) {
+  const SystemCall call = co_await context.kernel.ReadSystemCall(request.call->thread_id);
+  const Result<fs::Attributes> result = co_await context.file_system.GetAttributes(request.inode);
+  if (IsFreedDirectory(context, request, result)) co_return false;
+  const fs::Attributes attributes = CO_TRY(result);
+  if (attributes.acl_checksum != 0) co_return false;
+  const InodePointer record = context.cache.GetRecord(request.node);
+  GrantAcl(context, *record);
+  context.cache.InvalidateAttributes(record);
+  if (call == SystemCall::kReadAcl) co_return MakePosixError(ENODATA);
+  CO_TRY(SendSizedValue(request, fs::EncodeMinimalAcl(attributes.status.mode), buffer_size));
+  co_return true;
+}
+
 }  // namespace
 
 Task<Result<>> HandleGetAttributes(HandlerContext& context, Request& request) {
@@ -215,6 +242,11 @@ Task<Result<>> HandleGetExtendedAttribute(HandlerContext& context, Request& requ
   const std::string name = request.arguments.ReadName();
   if (name == kCapabilityAttribute) co_return MakePosixError(ENODATA);
   auto result = co_await context.file_system.GetExtendedAttributes(inode);
+  while (name == XATTR_NAME_POSIX_ACL_ACCESS && result && !result->contains(name) &&
+         MayHaveReadAclMask(context, request)) {
+    if (CO_TRY(co_await ReplyForRemovedAcl(context, request, buffer_size))) co_return {};
+    result = co_await context.file_system.GetExtendedAttributes(inode);
+  }
   if (IsFreedDirectory(context, request, result)) co_return MakePosixError(ENODATA);
   const auto values = CO_TRY(std::move(result));
   // The kernel caches an ACL, or its absence, until it next requests the attributes.

@@ -107,7 +107,20 @@ Task<> CacheCoordinator::CheckCalls(CallList calls) {
   std::ranges::transform(calls, thread_ids.begin(), &Call::thread_id);
   const std::vector<ThreadState> states = co_await kernel_.ReadThreadStates(std::move(thread_ids));
   for (size_t index = 0; index < calls.size(); ++index) {
-    CallTable::RecordThreadState(*calls[index], states[index], loop_.GetTime());
+    if (CallTable::RecordThreadState(*calls[index], states[index], loop_.GetTime())) {
+      tasks_.Spawn(ProbeInodeLock(calls[index]));
+    }
+  }
+}
+
+// InvisibleCalls takes the probe's request as the proof.
+Task<> CacheCoordinator::ProbeInodeLock(CallPointer call) {
+  const InodePointer record = policy_.inodes.FindRecord(call->locked_node);
+  if (record) {
+    co_await kernel_.ProbeInodeLock(call->locked_node, call->thread_id,
+                                    record->GetAttributes().serial_number);
+  } else {
+    CallTable::RecordInodeUnlock(*call, loop_.GetTime());  // The kernel has forgotten the inode.
   }
 }
 
@@ -237,7 +250,9 @@ Task<> CacheCoordinator::SynchronizeInode(InodePointer record, fs::Attributes at
   ++synchronization_count_;
   co_await WaitForSizeRefreshes(record);
   InvalidateAttributes(record);  // From here on, every cached read waits in its GETATTR.
+  const fs::Permissions previous = fs::GetPermissions(record->GetAttributes());
   record->BeginSynchronization(attributes);
+  record->RecordPermissionChange(previous, UINT64_MAX);
   if (record->GetHandleCount() > 0 && record->HasPages()) co_await DropAllPages(record);
   CallList calls = record->ListCalls(KernelInode::Effect::kRestoresCopy);
   std::vector<ThreadId> readers = record->TakeReaders();
@@ -260,6 +275,9 @@ Task<> CacheCoordinator::SynchronizeInode(InodePointer record, fs::Attributes at
     }
   }
   record->EndSynchronization(thread_id);
+  const uint64_t time = policy_.lookups.AdvanceTime();
+  record->permission_time = std::min(record->permission_time, time);
+  record->acl_removal_time = std::min(record->acl_removal_time, time);
 }
 
 Task<> CacheCoordinator::RefreshSize(InodePointer record) {

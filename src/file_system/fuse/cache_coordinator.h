@@ -99,6 +99,7 @@ class CacheCoordinator {
   Task<bool> AreSuspectEntriesCurrent(FuseNodeId directory);
   Task<> SuspendEntryGrants(FuseNodeId directory);
   Task<> CheckCalls(CallList calls);
+  Task<> ProbeInodeLock(CallPointer call);
   Task<> RunSweeps();
 
   EventLoop& loop_;

@@ -30,6 +30,11 @@ inline void RecordKernelCheck(HandlerContext& context, Request& request, FuseNod
                               bool holds_inode_lock = true) {
   const InodePointer record = context.policy.inodes.FindRecord(node);
   if (!record) return;
+  // The kernel's copy may have been refreshed since its check.
+  if (!holds_inode_lock &&
+      record->permission_time > context.policy.lookups.GetCallStartTime(request.call->thread_id)) {
+    return;
+  }
   if (const auto permissions = record->GetCheckedPermissions(holds_inode_lock)) {
     request.caller.checked_inodes.emplace_back(record->GetAttributes().inode, *permissions);
   }

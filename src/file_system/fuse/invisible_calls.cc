@@ -36,12 +36,17 @@ FuseNodeId FindLockedNode(const Request& request) {
 std::optional<FuseNodeId> InvisibleCalls::BeginRequest(const Request& request) {
   const FuseNodeId node = FindLockedNode(request);
   MarkApplied(node);
-  if (request.call->thread_id != ThreadId::kInvisible ||
-      (request.header.opcode != FUSE_SETATTR && request.header.opcode != FUSE_LINK)) {
+  const InodePointer record = context_.policy.inodes.FindRecord(node);
+  if (!record) return std::nullopt;
+  for (const CallPointer& call : record->ListCalls(KernelInode::Effect::kRestoresCopy)) {
+    if (call->locked_node == node) CallTable::RecordInodeUnlock(*call, context_.loop.GetTime());
+  }
+  if ((request.header.opcode != FUSE_SETATTR && request.header.opcode != FUSE_LINK) ||
+      !S_ISREG(record->GetAttributes().status.mode)) {
     return std::nullopt;
   }
-  const InodePointer record = context_.policy.inodes.FindRecord(node);
-  if (!record || !S_ISREG(record->GetAttributes().status.mode)) return std::nullopt;
+  request.call->locked_node = node;
+  if (request.call->thread_id != ThreadId::kInvisible) return std::nullopt;
   request.call->awaits_inode_lock = true;
   calls_[node] = request.call;
   return node;

@@ -9,7 +9,8 @@ namespace wutong::fuse {
 
 // The reply to a SETATTR or LINK sets the kernel's size of a file however late it is applied, and
 // /proc does not show when an invisible thread has done so. That thread holds the inode's kernel
-// lock until then, so the next request under that lock is the proof.
+// lock until then, so the next request under that lock is the proof. It is also that of a visible
+// thread's call with a `locked_node`.
 class InvisibleCalls {
  public:
   explicit InvisibleCalls(HandlerContext& context) : context_(context), probes_(context.loop) {}

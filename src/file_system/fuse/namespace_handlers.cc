@@ -68,6 +68,7 @@ void RecordLostLink(HandlerContext& context, const Request& request, fs::InodeNu
     context.cache.InvalidateAttributes(node);
     if (const InodePointer record = policy.inodes.FindRecord(node)) {
       record->RecordUnlink(request.call);
+      if (!S_ISDIR(record->GetAttributes().status.mode)) request.call->locked_node = node;
     }
   }
 }

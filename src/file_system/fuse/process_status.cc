@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/core.h>
+#include <linux/xattr.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
 #include <unistd.h>
@@ -14,6 +15,8 @@
 #include <fstream>
 #include <iterator>
 #include <sstream>
+
+#include "fuse/blocked_call.h"
 
 namespace wutong::fuse {
 namespace {
@@ -66,6 +69,11 @@ std::string ReadProcessFile(ThreadId thread_id, std::string_view name) {
   std::string text;
   std::getline(std::ifstream(GetProcessPath(thread_id, name)), text, '\0');
   return text;
+}
+
+bool IsAccessAclName(ThreadId thread_id, uint64_t address) {
+  constexpr auto kName = std::to_array(XATTR_NAME_POSIX_ACL_ACCESS);
+  return ReadThreadMemory<std::array<char, kName.size()>>(thread_id, address) == kName;
 }
 
 // Returns an empty path on failure.
@@ -181,6 +189,10 @@ std::optional<SystemCall> ReadSystemCall(ThreadId thread_id) {
   for (uint64_t& argument : arguments) fields >> argument;
   if (number == SYS_renameat2 && (arguments[4] & RENAME_EXCHANGE) != 0)
     return SystemCall::kExchange;
+  if ((number == SYS_getxattr || number == SYS_lgetxattr || number == SYS_fgetxattr) &&
+      IsAccessAclName(thread_id, arguments[1])) {
+    return SystemCall::kReadAcl;
+  }
   if (std::ranges::count(kRenameCalls, number) > 0) return SystemCall::kRename;
   if (std::ranges::count(kNameChangeCalls, number) > 0) return SystemCall::kNameChange;
   if (std::ranges::count(kOpenCalls, number) > 0) return SystemCall::kOpen;

@@ -33,7 +33,11 @@ Duration GrantAttributes(HandlerContext& context, const Request& request, InodeR
       kind == ReplyKind::kGetAttributes || request.call->thread_id != ThreadId::kInvisible;
   if (is_blocked || !is_revocable) timeout = 0ns;
 
+  const fs::Permissions previous =
+      fs::GetPermissions(record.IsAbsent() ? attributes : record.GetAttributes());
   record.RecordReply(attributes, kind, request.call, timeout > 0ns);
+  record.RecordPermissionChange(previous, policy.lookups.AdvanceTime());
+  policy.lookups.RecordReply(request.call->thread_id);
   policy.inodes.RecordGrant(record, timeout > 0ns, now);
   if (timeout > 0ns && !record.grant_slot) {
     record.grant_slot = context.kernel.AddGrant(record.GetNode());

@@ -1,88 +1,10 @@
 // Scripted requests of calls that the kernel repeats after ESTALE, which it does only once.
 #include <fcntl.h>
 
-#include "fuse/dispatcher.h"
-#include "fuse_testing/model_kernel.h"
-#include "sim/fault_test_fixture.h"
+#include "fuse_testing/scripted_farm.h"
 
 namespace wutong::fuse {
 namespace {
-
-using sim::GetErrno;
-using sim::PathClient;
-
-constexpr size_t kMountedNode = 0;
-constexpr size_t kPeer = 1;
-
-class ScriptedMount {
- public:
-  ScriptedMount(EventLoop& loop, fs::FileSystem& file_system, KernelFeatures features)
-      : file_system_(file_system),
-        kernel_(loop, features),
-        dispatcher_(loop, file_system, kernel_, statistics_) {
-    kernel_.SetReceiver(std::bind_front(&RequestDispatcher::DispatchMessage, &dispatcher_));
-    file_system.SetKernelCache(&dispatcher_);
-  }
-  ScriptedMount(const ScriptedMount&) = delete;
-  ~ScriptedMount() { file_system_.SetKernelCache(nullptr); }
-
-  ModelKernel& GetKernel() { return kernel_; }
-
- private:
-  fs::FileSystem& file_system_;
-  RequestStatistics statistics_;
-  ModelKernel kernel_;
-  RequestDispatcher dispatcher_;
-};
-
-// One thread, which sends the requests of `system_call` for names in the root.
-class ScriptedFarm : public sim::FaultTestFarm {
- public:
-  explicit ScriptedFarm(SystemCall system_call, KernelFeatures features = {true, true})
-      : FaultTestFarm({.seed = 1, .node_count = 3}),
-        kernel_(GetMachine(kMountedNode)
-                    .Adopt(std::make_unique<ScriptedMount>(GetMachine(kMountedNode),
-                                                           GetFileSystem(kMountedNode), features))
-                    .GetKernel()),
-        thread_(kernel_.AddThread(0)) {
-    thread_.system_call = system_call;
-    for (const char* path : {"/a", "/b"}) Call(kPeer, &PathClient::MakeDirectory, path);
-  }
-
-  Result<std::string> SendRequest(uint32_t opcode, std::string arguments,
-                                  FuseNodeId node = FuseNodeId::kRoot) {
-    return RunTask(kMountedNode, kernel_.SendRequest(thread_, opcode, node, std::move(arguments)));
-  }
-  Result<std::string> RequestAttributes(FuseNodeId node = FuseNodeId::kRoot) {
-    return SendRequest(FUSE_GETATTR, EncodeArguments(fuse_getattr_in{}), node);
-  }
-  Result<fuse_entry_out> LookUpName(const std::string& name,
-                                    FuseNodeId parent = FuseNodeId::kRoot) {
-    return DecodeReply<fuse_entry_out>(TRY(SendRequest(FUSE_LOOKUP, name + '\0', parent)));
-  }
-  // Both return the errno.
-  int RenameEntry(const std::string& source, const std::string& target) {
-    const std::string names = source + '\0' + target + '\0';
-    return GetErrno(
-        SendRequest(FUSE_RENAME, EncodeArguments(fuse_rename_in{fs::kRootInode}) + names));
-  }
-  int RemoveDirectory(const std::string& name) {
-    return GetErrno(SendRequest(FUSE_RMDIR, name + '\0'));
-  }
-
-  void SetUser(uint32_t uid) { thread_.uid = uid; }
-  void BlockThread() { thread_.state = {.is_blocked = true}; }
-  void RenameOnPeer(const char* source, const char* target,
-                    fs::RenameMode mode = fs::RenameMode::kReplace) {
-    BlockThread();
-    Call(kPeer, &PathClient::Rename, source, target, mode);
-  }
-  void ExchangeOnPeer() { RenameOnPeer("/a", "/b", fs::RenameMode::kExchange); }
-
- private:
-  ModelKernel& kernel_;
-  ModelKernel::Thread& thread_;
-};
 
 TEST(NameRetryTest, RetryThatWaitsForKernelLockGetsNoSecondEstale) {
   ScriptedFarm farm(SystemCall::kRename);

@@ -9,6 +9,8 @@ namespace {
 
 // Applying a reply takes a few microseconds.
 constexpr Duration kMaxApplyCpuTime = 500us;
+// A probe can fail, or wait behind a holder of the lock whose request waits for the call.
+constexpr Duration kMaxProbedCpuTime = 200ms;
 
 void MarkApplied(Call& call, TimePoint now) {
   if (call.state != Call::State::kAnswered) return;
@@ -46,13 +48,17 @@ void CallTable::RecordAnswer(Call& call, TimePoint now) {
 }
 
 // The write of the reply has made the thread runnable.
-void CallTable::RecordThreadState(Call& call, const ThreadState& state, TimePoint now) {
-  if (call.awaits_inode_lock) return;
+bool CallTable::RecordThreadState(Call& call, const ThreadState& state, TimePoint now) {
+  if (call.awaits_inode_lock) return false;
   call.is_thread_blocked = state.is_blocked;
   if (!call.first_cpu_time) call.first_cpu_time = state.cpu_time;
-  if (!state.is_runnable || state.cpu_time - *call.first_cpu_time >= kMaxApplyCpuTime) {
+  const Duration cpu_time = state.cpu_time - *call.first_cpu_time;
+  const bool holds_lock = call.locked_node != FuseNodeId::kNone;
+  if (!state.is_runnable || cpu_time >= (holds_lock ? kMaxProbedCpuTime : kMaxApplyCpuTime)) {
     MarkApplied(call, now);
   }
+  return holds_lock && !call.IsApplied() && cpu_time >= kMaxApplyCpuTime &&
+         !std::exchange(call.has_lock_probe, true);
 }
 
 void CallTable::RecordInodeUnlock(Call& call, TimePoint now) {

@@ -22,20 +22,25 @@ struct Call {
   TimePoint apply_time;  // With kApplied: an upper bound.
   std::optional<Duration> first_cpu_time;
   bool awaits_inode_lock = false;  // Only RecordInodeUnlock shows that it is applied.
+  // The file whose exclusive kernel lock the thread holds until it has applied the reply.
+  FuseNodeId locked_node = FuseNodeId::kNone;
+  bool has_lock_probe = false;
   bool is_thread_blocked = false;  // As last read from /proc.
 };
 using CallPointer = std::shared_ptr<Call>;
 using CallList = std::vector<CallPointer>;
 
 // Decides when a reply has been applied: when its thread sends another synchronous request, or is
-// seen to sleep, or has used more CPU time than any reply takes.
+// seen to sleep, or has used more CPU time than any reply takes. That time includes interrupts and
+// stalls of a virtual CPU, so for a call with a `locked_node`, the next holder of the lock decides.
 class CallTable {
  public:
   // A request that `is_synchronous` proves that its thread has applied all earlier replies.
   CallPointer BeginCall(ThreadId thread_id, bool is_synchronous, TimePoint now);
   static void RecordAnswer(Call& call, TimePoint now);
-  // `state` must have been read after the answer.
-  static void RecordThreadState(Call& call, const ThreadState& state, TimePoint now);
+  // `state` must have been read after the answer. Returns true, once, if the lock of the call's
+  // `locked_node` must be probed.
+  static bool RecordThreadState(Call& call, const ThreadState& state, TimePoint now);
   static void RecordInodeUnlock(Call& call, TimePoint now);
   // Returns a call that is applied when the thread has left the kernel code that it is running now.
   CallPointer ObserveThread(ThreadId thread_id, TimePoint now);

@@ -14,6 +14,13 @@ enum class GrantSlot : uint32_t {};
 struct InodeRecord : KernelInode, IntrusiveListHook {
   using KernelInode::KernelInode;
 
+  // The kernel's copy may be `previous` until `time`.
+  void RecordPermissionChange(const fs::Permissions& previous, uint64_t time) {
+    if (previous == fs::GetPermissions(GetAttributes())) return;
+    permission_time = time;
+    if (previous.acl_checksum != 0 && GetAttributes().acl_checksum == 0) acl_removal_time = time;
+  }
+
   uint64_t lookup_count = 0;  // Omits the replies that preceded the record.
   // Set from a reply until the next invalidation, because its caller can apply it at any time.
   std::optional<TimePoint> grant_time;
@@ -23,8 +30,10 @@ struct InodeRecord : KernelInode, IntrusiveListHook {
   std::optional<size_t> granted_key_hash;  // Of the latest entry that got a timeout.
   std::weak_ptr<CachedEntry> suspect_entry;
   std::optional<uint32_t> naming_count;
-  uint64_t naming_time = 0;      // When a lookup found the inode new to the kernel, or renamed.
-  uint32_t writeback_count = 0;  // Of the WRITE requests of mapped pages in progress.
+  uint64_t naming_time = 0;       // When a lookup found the inode new to the kernel, or renamed.
+  uint64_t permission_time = 0;   // Since when the kernel has had the present permissions.
+  uint64_t acl_removal_time = 0;  // Since when its mode has had no mask of an ACL.
+  uint32_t writeback_count = 0;   // Of the WRITE requests of mapped pages in progress.
   uint32_t pending_invalidation_count = 0;  // Of Kernel::InvalidateLargeFile.
   bool was_locked_exclusively = false;      // With a file lock.
   Semaphore mutex;                          // Orders synchronizations, replies and direct writes.

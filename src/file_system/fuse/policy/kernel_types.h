@@ -38,6 +38,7 @@ struct ThreadState {
 enum class SystemCall : uint8_t {
   kUnknown,
   kPathWalk,    // Repeats its path walk once after ESTALE, and needs that retry for nothing else.
+  kReadAcl,     // The same, for a getxattr of the access ACL.
   kOpen,        // The same, but it may hold the lock of a directory.
   kNameChange,  // mkdir, mknod, symlink, link, unlink or rmdir.
   kRename,

@@ -22,7 +22,7 @@ constexpr Duration kMaxSweepInterval = 1s;
 constexpr uint32_t kMaxRetryRequestCount = 4096;
 
 bool IsPathWalk(SystemCall call) {
-  return call == SystemCall::kPathWalk || call == SystemCall::kOpen;
+  return call >= SystemCall::kPathWalk && call <= SystemCall::kOpen;
 }
 
 // The expiry of a suspect entry waits for a rename in progress. A kernel without that notification
@@ -49,6 +49,7 @@ void LookupPolicy::RecordRequest(const CallPointer& call, RequestKind kind, Fuse
     nodes_.ConfirmPlacement(node, attempt->key.parent);
   }
   if (kind == RequestKind::kOther) {
+    thread.call_times = {time_, thread.call_times[0]};
     thread.attempt.reset();
     thread.may_be_in_retry = false;
     thread.retried_create.reset();

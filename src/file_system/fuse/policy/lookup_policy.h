@@ -59,6 +59,12 @@ class LookupPolicy {
   // call.
   bool MayHaveMoved(ThreadId thread_id, const InodeRecord& record, uint32_t naming_count) const;
 
+  // Call for a reply with attributes. Its thread reads the mode anew for any later check.
+  void RecordReply(ThreadId thread_id) { threads_[thread_id].reply_time = time_; }
+  uint64_t GetReplyTime(ThreadId thread_id) { return threads_[thread_id].reply_time; }
+  // The thread's current request, which is no part of a path walk, was checked after this time.
+  uint64_t GetCallStartTime(ThreadId thread_id) { return threads_[thread_id].call_times[1]; }
+
   // Whether the kernel would repeat the thread's call after ESTALE for its current request. False
   // if that is uncertain.
   bool CanRetry(ThreadId thread_id) const;
@@ -102,6 +108,8 @@ class LookupPolicy {
     TimePoint request_time;
     std::array<RequestKind, 2> requests{RequestKind::kOther, RequestKind::kOther};  // Latest first.
     std::array<PastLookup, 2> lookups;                                              // Latest first.
+    std::array<uint64_t, 2> call_times{};  // Of the requests of kOther, latest first.
+    uint64_t reply_time = 0;
     Hazard hazard = Hazard::kNone;  // Of the latest lookup, unless its system call rules it out.
     bool has_source = false;        // The latest lookup directly followed a successful one.
     RetryState retry = RetryState::kNone;
