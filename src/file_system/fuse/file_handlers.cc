@@ -15,6 +15,7 @@ namespace {
 
 // The size of a listed entry whose name has 9 to 16 bytes.
 constexpr size_t kTypicalDirentSize = FUSE_NAME_OFFSET + 16;
+constexpr Duration kWriteRetryDelay = 100ms;
 
 void SendPieces(Request& request, const std::vector<Buffer>& pieces) {
   if (pieces.size() >= IOV_MAX) {
@@ -164,6 +165,8 @@ Task<Result<size_t>> FileHandlers::WriteThroughCache(Request& request, HandleTab
       co_await WriteForCall(request, file, std::move(write), kernel_offset);
   overlay_.EndWrite(ordered, std::nullopt);  // A later store may replace these bytes at once.
   if (NeedsCurrentSize(request, result)) {
+    // Each failed write makes the kernel discard the reply to a concurrent refresh of its size.
+    co_await Sleep(kWriteRetryDelay);
     // The failed write invalidates the attributes, so an fstat(2) gives its retry the present size.
     record->RecordGrowth(0);
     context_.cache.DropWrittenPages(record, kernel_offset, size);

@@ -53,11 +53,24 @@ WriteCall ReadSubmittedWrites(ThreadId thread_id, const BlockedCall& submit) {
   return common_call.value_or(WriteCall::kAsynchronous);
 }
 
+// A thread that is not exiting lacks an address space only if it is one of the kernel's.
+bool IsKernelThread(ThreadId thread_id) {
+  std::string status;
+  std::getline(std::ifstream(fmt::format("/proc/{}/status", std::to_underlying(thread_id))), status,
+               '\0');
+  return !status.empty() && !status.contains("\nVmSize:");
+}
+
 }  // namespace
 
 std::optional<WriteCall> ReadWriteCall(ThreadId thread_id) {
   const std::optional<BlockedCall> call = ReadBlockedCall(thread_id, kCallNumbers);
   if (!call) return std::nullopt;
+  // The loop driver and nfsd set no flag, and repeat no write.
+  if ((call->kind == CallKind::kRing || call->kind == CallKind::kUnknown) &&
+      IsKernelThread(thread_id)) {
+    return WriteCall::kWrite;
+  }
   if (call->kind == CallKind::kRing) {
     std::string text;
     std::getline(std::ifstream(fmt::format("/proc/{}/stack", std::to_underlying(thread_id))), text,
