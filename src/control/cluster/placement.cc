@@ -171,7 +171,7 @@ class Assigner {
     const std::vector<int> home_counts = CountSharedHomeGroups(others);
     const std::vector<int> shared_counts = assignments_.CountSharedGroups(others);
     const DiskId first_disk = others.empty() ? DiskId{} : others.front();
-    using Cost = std::tuple<bool, int, double, double, double, bool>;
+    using Cost = std::tuple<bool, bool, int, double, double, double, bool>;
     return ledger_.ChooseDisk(others, [&](const DiskAccount& disk) -> std::optional<Cost> {
       const bool is_complete = IsCompleteOn(id, disk.id);
       if (!is_complete &&
@@ -179,11 +179,13 @@ class Assigner {
            std::ranges::count(awaited_disks_, disk.id) > 0)) {
         return std::nullopt;
       }
+      // Writers get ENOSPC from a disk that a repair fills.
       // A substitute has the latest writes. Beyond that, a repair is fastest if every disk has the
       // same number of transfers, and a new group is placed for the sake of later repairs.
       const size_t index = std::to_underlying(disk.id);
       const double capacity = disk.capacity_bytes;
       return Cost(
+          is_repair && !is_complete && !ledger_.HasRoom(disk, id, kNearlyFullUtilization),
           is_repair ? group.FindReplica(disk.id) == nullptr : !is_complete,
           is_repair ? disk.transfer_count : 0,
           group.write_set.empty() ? home_counts[index] / capacity : 0,

@@ -24,6 +24,8 @@ struct PlacementInputs {
 // The shares of a disk that copies may fill. Only a repair takes the space that writers need.
 inline constexpr double kMoveFillLimit = 0.95;
 inline constexpr double kRepairFillLimit = 0.99;
+// Repairs and substitutes prefer a disk that stays below this.
+inline constexpr double kNearlyFullUtilization = 0.9;
 
 struct DiskAccount {
   DiskId id{};

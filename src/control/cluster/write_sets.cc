@@ -7,7 +7,6 @@
 namespace wutong::cluster {
 namespace {
 
-constexpr double kNearlyFullUtilization = 0.9;
 // Below kRepairFillLimit, so that two disks do not keep replacing each other as substitutes.
 constexpr double kMaxReplacementUtilization = 0.98;
 

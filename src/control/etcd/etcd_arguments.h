@@ -30,6 +30,9 @@ struct EtcdOptions {
   // If set, etcd runs under this executable's kEtcdLauncherCommand, which keeps a copy of this
   // descriptor until etcd has exited.
   std::optional<int> launcher_descriptor;
+  // If set, etcd grows by this member only after the first EtcdSupervisor::SetMapControllers. A
+  // node that the cluster refuses must not become part of its majority.
+  bool waits_for_admission = false;
 };
 
 // The cluster that a member founds or joins. etcd ignores it if the member has data.

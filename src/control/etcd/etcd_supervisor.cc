@@ -261,6 +261,9 @@ Result<InitialCluster> EtcdSupervisor::JoinAsLearner(EtcdClient& peers,
     TRY(directory_.BeginRejoin());
     TRY(peers.RemoveMember(*self));
   } else if (members.size() % 2 == 1) {
+    if (options_.waits_for_admission && (std::lock_guard(mutex_), map_controllers_.empty())) {
+      return MakeError(ErrorCode::kUnavailable, "it is no member, and its node has not joined yet");
+    }
     const std::vector<ConsensusEntry> candidates = TRY(peers.ReadPrefix(kCandidatePrefix));
     const auto own_count = std::ranges::count(candidates, candidate_key, &ConsensusEntry::key);
     if (own_count == 0) TRY(peers.WriteKey(candidate_key, ""));

@@ -298,7 +298,7 @@ class SharedDiskFileSystem final : public NodeFileSystem {
     return RunOnHandle<uint64_t>(
         id, [=](Session& session, Handle& handle) -> Task<Result<uint64_t>> {
           if (handle.file->buffer.HasUncommittedData()) {
-            CO_TRY(co_await session.write_back.Flush(*handle.file));
+            CO_TRY(co_await session.write_back.Flush(*handle.file, nullptr, FlushKind::kInternal));
           }
           co_return co_await SeekFile(session, handle.file->inode, offset, whence);
         });

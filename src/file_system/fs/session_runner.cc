@@ -15,7 +15,7 @@ constexpr size_t kBytesPerLock = 2 * kKiB;
 
 Task<> FlushAllFiles(Session& session) {
   // A failure has been logged, and has failed the handles of its file.
-  std::ignore = co_await session.write_back.FlushAll();
+  std::ignore = co_await session.write_back.FlushAll(FlushKind::kInternal);
 }
 
 }  // namespace

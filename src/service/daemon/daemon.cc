@@ -103,7 +103,8 @@ Result<HostResources> OpenResources(real_runtime::RealEventLoop& loop,
                                          .address = config.address,
                                          .controllers = config.controllers,
                                          .node_name = config.name,
-                                         .launcher_descriptor = exit_reporter.GetDescriptor()}));
+                                         .launcher_descriptor = exit_reporter.GetDescriptor(),
+                                         .waits_for_admission = true}));
     resources.consensus_store = resources.etcd->CreateStore();
   }
   return resources;

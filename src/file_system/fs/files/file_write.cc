@@ -71,8 +71,10 @@ Task<Result<>> ClearSetIdBitsDurably(Session& session, CachedInode& cached,
 Task<Result<uint64_t>> WriteFile(Session& session, OpenFile& file, const WriteRequest& request,
                                  const CallStatus* call, std::optional<uint64_t>& buffered_offset) {
   WriteBack& write_back = session.write_back;
+  const FlushKind flush_kind =
+      request.is_synchronous ? FlushKind::kRequested : FlushKind::kInternal;
   if (buffered_offset) {
-    CO_TRY(co_await write_back.Flush(file));
+    CO_TRY(co_await write_back.Flush(file, nullptr, flush_kind));
     co_return *buffered_offset;
   }
   SpaceReservation reservation = CO_TRY(co_await session.space.Reserve(request.data.size()));
@@ -117,7 +119,7 @@ Task<Result<uint64_t>> WriteFile(Session& session, OpenFile& file, const WriteRe
     session.locks.EndDeferral(file.inode);
   }
   if (request.is_synchronous || !has_room)
-    CO_TRY(co_await write_back.Flush(file, locked.cached.get()));
+    CO_TRY(co_await write_back.Flush(file, locked.cached.get(), flush_kind));
   if (request.is_synchronous) file.unflushed_name.reset();
   co_return offset;
 }

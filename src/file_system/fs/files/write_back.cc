@@ -168,7 +168,7 @@ Task<Result<>> WriteBack::Commit(CachedInode& cached, UploadScope scope) {
   co_return {};
 }
 
-Task<Result<>> WriteBack::Flush(OpenFile& file, CachedInode* pinned) {
+Task<Result<>> WriteBack::Flush(OpenFile& file, CachedInode* pinned, FlushKind kind) {
   co_await WaitForRevalidation(file.inode);
   CHECK(file.fence_state == FenceState::kCurrent);
   if (pinned != nullptr) {
@@ -182,6 +182,7 @@ Task<Result<>> WriteBack::Flush(OpenFile& file, CachedInode* pinned) {
     if (sequence > session_.log.GetDurableSequence()) {
       co_await session_.log.WaitUntilDurable(sequence);
     }
+    if (kind == FlushKind::kInternal) break;
     Result<> result;
     if (pinned == nullptr && file.unflushed_name && !file.unflushed_name->is_dropped) {
       result = co_await RestoreNameRedundancy(session_, file);
@@ -203,7 +204,7 @@ Task<Result<>> WriteBack::Flush(OpenFile& file, CachedInode* pinned) {
   co_return {};
 }
 
-Task<Result<>> WriteBack::FlushAll() {
+Task<Result<>> WriteBack::FlushAll(FlushKind kind) {
   std::vector<std::shared_ptr<OpenFile>> files = session_.open_files.ListFiles();
   std::erase_if(files, [this](const auto& file) {
     if (IsRevalidating(file->inode)) return false;
@@ -215,7 +216,7 @@ Task<Result<>> WriteBack::FlushAll() {
   const auto flush_files = [&]() -> Task<> {
     while (next_index < files.size()) {
       OpenFile& file = *files[next_index++];
-      Result<> flushed = co_await Flush(file);
+      Result<> flushed = co_await Flush(file, nullptr, kind);
       if (flushed) flushed = file.CheckNoDroppedChanges();
       if (!flushed) result = std::move(flushed);
       co_await YieldIfOverdue();

@@ -8,6 +8,10 @@
 
 namespace wutong::fs {
 
+// No program waits for an internal flush. It leaves the check of the blocks' redundancy to the next
+// requested one.
+enum class FlushKind : uint8_t { kRequested, kInternal };
+
 struct CachedInode;
 struct Session;
 
@@ -50,10 +54,11 @@ class WriteBack {
   Task<Result<>> Commit(CachedInode& cached, UploadScope scope = UploadScope::kAll);
   // Returns when the file and the writes to it so far are durable on two machines. A caller that
   // has pinned X passes the inode as `pinned`, which leaves out RestoreNameRedundancy.
-  Task<Result<>> Flush(OpenFile& file, CachedInode* pinned = nullptr);
+  Task<Result<>> Flush(OpenFile& file, CachedInode* pinned = nullptr,
+                       FlushKind kind = FlushKind::kRequested);
   // Flushes every file, and returns one of the errors, earlier drops of changes included. Until the
   // session is in use, it skips the files that wait for their revalidation.
-  Task<Result<>> FlushAll();
+  Task<Result<>> FlushAll(FlushKind kind = FlushKind::kRequested);
 
   // Forgets the changes to `file` that are durable, so that a fence does not redo them.
   void ReleaseDurableChanges(OpenFile& file);
