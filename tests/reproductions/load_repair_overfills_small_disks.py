@@ -2,7 +2,7 @@
 """When one machine fails, the other machines see no error; data fits up to 95% of the space.
 
 Trigger: four disks of 800 MiB and five of about 200 MiB are 60% full. A large one is lost. The
-repair fills the small disks to up to 99%, although the remaining disks are then 75% full on average.
+repair fills the small disks to up to 99%, although the other disks are then 75% full on average.
 The large disks are slow, so that the repair lasts. --control loses a small disk instead.
 """
 

@@ -1,0 +1,13 @@
+# A new controller took the term and never joined
+
+**Found by.** Independent test of the operator's tools.
+
+**Symptom.** The other controllers paused for 1.9 s during its first start. Its mount hung, and `status` there showed `NO_CONTROLLER`.
+
+**Cause.** Its configuration was written before it was registered, so it never asked its own address.
+
+**Fix.** A controller's list always includes itself.
+
+**Cost.** None.
+
+**Test.** `runbook_new_controller_takes_term_and_never_joins.py`.
