@@ -23,6 +23,15 @@ Task<Result<LockedInode>> LockForUpdate(Session& session, InodeNumber inode,
   co_return locked;
 }
 
+// For a truncation or a hole that can leave inline data, which an incomplete replica stores anew.
+Task<Result<>> WaitForRemovalSpace(Session& session, InodeNumber inode) {
+  if (session.groups.HasSpaceForUpdate(inode, UpdateKind::kRemoval)) co_return {};
+  const size_t inline_size =
+      CO_TRY(co_await LockInodeForRead(session, inode)).GetInode().inline_data.size();
+  if (inline_size <= kMaxUncheckedInodeBytes) co_return {};
+  co_return co_await session.space.WaitForUpdateSpace(inode, UpdateKind::kRemoval);
+}
+
 // Whether `changes` repeat a mode and an owner that no fence can undo. Archivers set them on every
 // file, and waiting for the new change time alone would cost a flush.
 bool IsRedundant(const Session& session, const CachedInode& cached,
@@ -153,6 +162,7 @@ Task<Result<Attributes>> UpdateAttributes(Session& session, InodeNumber inode,
                                           const AttributeChanges& changes,
                                           PendingResult<Attributes>& pending) {
   if (!changes.size) CO_TRY(co_await session.space.WaitForUpdateSpace(inode));
+  if (changes.size > kMaxUncheckedInodeBytes) CO_TRY(co_await WaitForRemovalSpace(session, inode));
   // The kernel checks the owner of a directory whose entry it has cached without a request.
   const std::shared_ptr<CachedInode> known = session.inodes.Find(inode);
   const bool needs_name_lock =
@@ -227,6 +237,8 @@ Task<Result<>> AllocateFileRange(Session& session, OpenFile& file, int mode, uin
   if ((mode & kZeroingModes) == 0) {
     CO_TRY(co_await session.space.CheckAvailable(size));
     CO_TRY(co_await session.space.WaitForUpdateSpace(file.inode));
+  } else {
+    CO_TRY(co_await WaitForRemovalSpace(session, file.inode));
   }
   const LockedInode locked = CO_TRY(co_await LockForUpdate(session, file.inode));
   CachedInode& cached = *locked.cached;

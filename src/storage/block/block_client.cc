@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <limits>
 #include <ranges>
+#include <set>
 
 #include "base/safety_rules.h"
 #include "block/messages.h"
@@ -180,6 +181,7 @@ class BlockClientImpl final : public BlockClient {
         const Error& error = delivery.result.error();
         Log(LogLevel::kDebug, "block write to node {} failed: {}", delivery.node, error.message);
         if (!IsRetryable(error.code, options)) co_return std::unexpected(error);
+        if (error.code == ErrorCode::kNoSpace) RecordFullDisk(delivery);
         pending_groups.insert(pending_groups.end(), delivery.groups.begin(), delivery.groups.end());
       }
       if (pending_groups.empty()) co_return first_success_epoch.value_or(epoch);
@@ -192,6 +194,18 @@ class BlockClientImpl final : public BlockClient {
       co_await backoff.WaitForRetry(epoch);
     }
     co_return membership_.GetMap().epoch;
+  }
+
+  // A refusal carries no utilization. It identifies a disk if all its groups are on the same one.
+  void RecordFullDisk(const Delivery& delivery) {
+    std::set<cluster::DiskId> disks;
+    for (const GroupId group : delivery.groups) {
+      for (const cluster::Replica& replica : membership_.GetMap().groups[group].write_set) {
+        if (replica.node == delivery.node) disks.insert(replica.disk);
+      }
+    }
+    if (disks.size() == 1)
+      membership_.RecordDiskUtilization(*disks.begin(), cluster::kMaxEncodedUtilization);
   }
 
   static bool IsRetryable(ErrorCode code, WriteOptions options) {

@@ -576,7 +576,11 @@ Task<Result<>> MergeGroup(ServerContext& server, SyncResources& resources, SyncC
     }
     merged_disks.push_back(source);
   }
-  co_return {};
+  if (group.loss_epoch < group.write_set_epoch) co_return {};
+  // A disk that returns after an accepted loss must not supply its blocks to a later merge.
+  CO_TRY(co_await server.replicas.DrainGroup(context.group));
+  std::vector<GroupId> groups{context.group};
+  co_return co_await server.store.RaiseFloor(std::move(groups), server.membership.GetHorizon());
 }
 
 Task<Result<Version>> CopyRecentWrites(ServerContext& server, SyncResources& resources,

@@ -194,5 +194,28 @@ TEST(MergeTest, FullDiskMergesSmallDifferenceIntoItsReserve) { EXPECT_EQ(MergeWi
 
 TEST(MergeTest, AnotherNodeMergesForFullDisk) { EXPECT_NE(MergeWithFullDisk(32), 0); }
 
+TEST(MergeTest, DiskThatReturnsAfterAnAcceptedLossRevivesNoBlock) {
+  BlockScenario cluster;
+  cluster.StartHealthy();
+  cluster.GetSimulator().RunFor(1min);
+  cluster.WriteText(1, "given up");
+  cluster.GetSimulator().RunFor(5s);
+  cluster.KillAndFence(0);
+  cluster.KillAndFence(cluster.GetSecondIndex());
+  ASSERT_TRUE(cluster.RequestChange(cluster::DeclareGroupsLost{{cluster.GetGroup()}}));
+  cluster.GetSimulator().RunFor(6s);
+  ASSERT_TRUE(WaitUntilMerged(cluster));
+  // The resync of node 0 does not end before the power loss.
+  cluster.GetHooks(0).before_listing = [](BlockRange) -> Task<> { co_await Sleep(1min); };
+  cluster.Start(0);
+  ASSERT_TRUE(cluster.WaitUntil(
+      [&] { return std::ranges::count(cluster.ListReplicaIndexes(cluster.GetGroup()), 0) > 0; }));
+  cluster.LosePowerOfStorageNodes();
+  cluster.GetHooks(0) = {};
+  cluster.StartStorageNodesExcept(cluster.GetSecondIndex());
+  cluster.GetSimulator().RunFor(1min);
+  EXPECT_EQ(cluster.ReadText(1), "");
+}
+
 }  // namespace
 }  // namespace wutong::block

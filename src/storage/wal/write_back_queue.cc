@@ -43,6 +43,7 @@ void WriteBackQueue::Add(std::vector<Block> blocks) {
   for (Block& block : blocks) {
     added_bytes_ += sizeof(Block) + block.data.size();
     added_tombstone_count_ += !block.IsPresent();
+    last_added_version_ = std::max(last_added_version_, block.version);
     blocks_.Insert(std::move(block));
   }
   if (!std::exchange(has_unsent_blocks_, true)) batch_condition_.NotifyAll();
@@ -126,8 +127,25 @@ Task<> WriteBackQueue::WriteBatch(std::vector<Block> batch) {
   }
 }
 
+Task<> WriteBackQueue::WriteLaterTombstones(GroupId group, Version last_version) {
+  std::vector<Block> blocks;
+  while (blocks.empty()) {
+    co_await Sleep(kBatchTimeout);
+    blocks_.CopyRange(GetGroupRange(group), blocks);
+    std::erase_if(blocks, [last_version](const Block& block) {
+      return block.IsPresent() || block.version <= last_version;
+    });
+  }
+  co_await WriteAndRemove(std::move(blocks), store::Durability::kDeferred);
+}
+
 Task<> WriteBackQueue::WriteStalledGroup(GroupId group) {
-  co_await WriteHome(GetGroupRange(group), store::Durability::kDeferred);
+  // On a full disk, later deletions free the space that the write needs, or supersede its blocks.
+  for (bool is_home = false; !is_home;) {
+    is_home = (co_await RunUntil(WriteHome(GetGroupRange(group), store::Durability::kDeferred),
+                                 WriteLaterTombstones(group, last_added_version_)))
+                  .has_value();
+  }
   stalled_groups_.erase(group);
   // Batches skipped the blocks that were added to the group meanwhile.
   if (blocks_.Intersects(GetGroupRange(group))) {

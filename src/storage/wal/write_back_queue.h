@@ -35,6 +35,8 @@ class WriteBackQueue {
   uint64_t ChooseSkippedBatchCount(GroupId group) const;
   std::vector<Block> TakeBatch();
   Task<> WriteBatch(std::vector<Block> batch);
+  // Returns when it has written some tombstones of `group` above `last_version`.
+  Task<> WriteLaterTombstones(GroupId group, Version last_version);
   Task<> WriteStalledGroup(GroupId group);
   Task<> WriteAndRemove(std::vector<Block> blocks, store::Durability durability);
 
@@ -50,6 +52,7 @@ class WriteBackQueue {
   std::map<GroupId, uint64_t> skipped_batch_counts_;  // Until the unsent blocks of a group are due.
   size_t added_bytes_ = 0;                            // Since the last batch started.
   size_t added_tombstone_count_ = 0;
+  Version last_added_version_ = 0;
   bool has_unsent_blocks_ = false;
   bool is_batch_requested_ = false;
   Condition batch_condition_;

@@ -238,5 +238,40 @@ TEST(FullClusterTest, DeletionFitsOnASmallSubstituteAndSurvivesTheLossOfItsSourc
   farm.ExpectClean();
 }
 
+TEST(FullClusterTest, RemovalsThatKeepInlineDataEndWithEnospcOnAFullSubstitute) {
+  for (const bool truncates : {false, true}) {
+    constexpr size_t kFileCount = 4000;
+    SmallFarm farm({.node_count = 3, .disk_size = kDiskSize, .disk_sizes = {{0, {16 * kMiB}}}});
+    for (size_t i = 0; i < kFileCount; ++i) {
+      farm.Call(1, &PathClient::WriteFile, fmt::format("/{}", i), std::string(7000, 'x'));
+      if (!truncates)
+        farm.Call(1, &PathClient::Link, fmt::format("/{}", i), fmt::format("/{}.link", i));
+    }
+    farm.RunFor(30s);
+    farm.KillAndRecover(2, 0);
+    size_t changed_count = 0;
+    for (int posix_errno = 0; posix_errno != ENOSPC; changed_count += posix_errno == 0) {
+      ASSERT_TRUE(posix_errno == 0 && changed_count < kFileCount);
+      const std::string path = fmt::format("/{}", changed_count);
+      const fs::InodeNumber inode = farm.Call(1, &PathClient::GetAttributes, path).inode;
+      posix_errno = truncates ? GetErrno(farm.RunTask(
+                                    1, farm.GetFileSystem(1).SetAttributes(inode, {.size = 6999})))
+                              : GetErrno(farm.TryCall(1, &PathClient::Unlink, path + ".link"));
+    }
+    for (size_t i = 0; i < changed_count; ++i)
+      farm.Call(1, &PathClient::Unlink, fmt::format("/{}", i));
+    farm.ExpectClean();
+  }
+}
+
+TEST(FullClusterTest, OfflineDiskLeavesTheFreeSpaceOfTheOthersUsable) {
+  SmallFarm farm({.node_count = 3, .disk_size = 4 * kDiskSize, .disk_sizes = {{0, {kDiskSize}}}});
+  for (size_t i = 0; i < 50; ++i) farm.FillFile(1, fmt::format("/{}", i), kMiB, 5 * kMiB);
+  farm.RunFor(30s);
+  farm.KillAndRecover(2, 0);
+  farm.RunFor(10s);
+  EXPECT_EQ(farm.FillFile(1, "/frame", kMiB, 5 * kMiB), 5 * kMiB);
+}
+
 }  // namespace
 }  // namespace wutong::sim

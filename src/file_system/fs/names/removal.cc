@@ -20,6 +20,11 @@ Task<Result<>> CommitRemoval(Session& session, InodeNumber parent, NameLocks& na
     CO_TRY(CheckRemoval(pending.call, *names.GetLocked(parent).cached, child));
     if (!CO_TRY(co_await CheckRemovable(session, child, expects_directory))) continue;
     if (!names.IsCurrent()) continue;
+    if (const InodeNumber inode = child.number; !HasSpaceToDropLink(session, child)) {
+      names.Unlock();
+      CO_TRY(co_await session.space.WaitForUpdateSpace(inode, UpdateKind::kRemoval));
+      continue;
+    }
     CO_TRY(CheckNotAbandoned(pending.call));
     CO_TRY(CheckExpectedRemoval(pending.call, child.number));
     if (pending.call != nullptr && pending.call->follows_own_lookup) {
@@ -52,6 +57,11 @@ Task<Result<bool>> CheckRemovable(Session& session, CachedInode& child, bool exp
   const bool is_empty = CO_TRY(co_await IsDirectoryEmpty(session, child));
   if (!is_empty) co_return MakePosixError(ENOTEMPTY);
   co_return child.version == version;
+}
+
+bool HasSpaceToDropLink(Session& session, const CachedInode& child) {
+  return child.inode.status.link_count <= 1 || child.encoded_size <= kMaxUncheckedInodeBytes ||
+         session.groups.HasSpaceForUpdate(child.number, UpdateKind::kRemoval);
 }
 
 void DropLink(Session& session, Change& change, CachedInode& child, InodeNumber parent,

@@ -14,6 +14,9 @@ Task<Result<bool>> CheckRemovable(Session& session, CachedInode& child, bool exp
 void DropLink(Session& session, Change& change, CachedInode& child, InodeNumber parent,
               std::string_view name);
 
+// An inode that keeps a link is written again, and an incomplete replica stores it anew.
+bool HasSpaceToDropLink(Session& session, const CachedInode& child);
+
 // Implements Unlink, or RemoveDirectory if `expects_directory`. Returns the inode that the name
 // referred to.
 Task<Result<InodeNumber>> RemoveName(Session& session, InodeNumber parent, const std::string& name,

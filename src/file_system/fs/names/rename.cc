@@ -147,6 +147,11 @@ Task<Result<RenameOutcome>> RenameEntry(Session& session, const RenameRequest& r
       CO_TRY(co_await session.space.WaitForUpdateSpace(outcome.moved_inode));
       continue;
     }
+    if (target != nullptr && !HasSpaceToDropLink(session, *target)) {
+      names.Unlock();
+      CO_TRY(co_await session.space.WaitForUpdateSpace(outcome.other_inode, UpdateKind::kRemoval));
+      continue;
+    }
     if (!CO_TRY(co_await flush.FlushFile(names, *source))) continue;
     if (is_exchange && !CO_TRY(co_await flush.FlushFile(names, *target))) continue;
     if (target != nullptr && !is_exchange &&

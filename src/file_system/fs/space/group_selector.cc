@@ -14,6 +14,8 @@ constexpr double kUtilizationMargin = 0.25;
 constexpr size_t kMaxRemoteGroupCount = 16;
 constexpr Duration kRefreshInterval = 250ms;
 constexpr Duration kFullBackoff = 2s;
+// For the batches of home writes that a known utilization does not include yet.
+constexpr size_t kRemovalHeadroomBytes = 4 * kMiB;
 
 }  // namespace
 
@@ -160,11 +162,15 @@ bool GroupSelector::HasMetadataSpace(BlockNumber number) {
   return !IsAvailable(group) || GetFillLevel(GetUtilization(group)) < FillLevel::kOverfull;
 }
 
-bool GroupSelector::HasSpaceForUpdate(BlockNumber number) {
+bool GroupSelector::HasSpaceForUpdate(BlockNumber number, UpdateKind kind) {
   const GroupId group = GetGroupId(number);
-  const auto has_space = [this](const cluster::Replica& replica) {
-    return replica.is_complete ||
-           membership_.GetDiskUtilization(replica.disk) < GetFillLimits().overfull;
+  const auto has_space = [this, kind](const cluster::Replica& replica) {
+    if (replica.is_complete) return true;
+    const double utilization = membership_.GetDiskUtilization(replica.disk);
+    const uint64_t capacity_bytes = membership_.GetMap().disks.at(replica.disk).capacity_bytes;
+    return utilization < GetFillLimits().overfull ||
+           (kind == UpdateKind::kRemoval &&
+            (1 - utilization) * capacity_bytes >= kRemovalHeadroomBytes);
   };
   return !IsAvailable(group) ||
          std::ranges::all_of(membership_.GetMap().groups[group].write_set, has_space);

@@ -12,6 +12,11 @@
 
 namespace wutong::fs {
 
+// A removal of a link or of a part of a file may fill a disk further than other changes.
+enum class UpdateKind : uint8_t { kRemoval, kOther };
+// A removal that leaves at most this much of an inode needs about as much space as a tombstone.
+inline constexpr size_t kMaxUncheckedInodeBytes = 512;
+
 // Each rotates over the preferred groups by itself, so that each is spread evenly.
 enum class GroupUse : uint8_t { kInodes, kData, kLogRecords };
 
@@ -39,7 +44,7 @@ class GroupSelector {
   // Whether the metadata block `number` may be created or grow.
   bool HasMetadataSpace(BlockNumber number);
   // Whether block `number` may be written again. An incomplete replica stores it as a new block.
-  bool HasSpaceForUpdate(BlockNumber number);
+  bool HasSpaceForUpdate(BlockNumber number, UpdateKind kind = UpdateKind::kOther);
   // Whether every group has a disk beyond FillLimits::kExhausted.
   bool IsExhausted();
   FillLimits GetFillLimits();

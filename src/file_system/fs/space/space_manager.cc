@@ -1,6 +1,9 @@
 #include "fs/space/space_manager.h"
 
+#include <ranges>
+
 #include "base/safety_rules.h"
+#include "cluster/usable_bytes.h"
 #include "runtime/combinators.h"
 
 namespace wutong::fs {
@@ -26,6 +29,27 @@ Task<bool> WaitForStep(TaskScope& scope, Task<> step) {
   const auto completed = std::make_shared<Event>();
   scope.Spawn(RunAndSetEvent(std::move(step), completed));
   co_return (co_await RunWithTimeout(completed->Wait(), kSurveyStepTimeout)).has_value();
+}
+
+// The bytes that fit with all their copies until each failure domain has `utilization`.
+int64_t ComputeFreeBytes(const cluster::ClusterMap& map, const std::vector<DiskUsage>& disks,
+                         double utilization) {
+  std::map<std::string_view, int64_t> bytes_by_domain;
+  for (const DiskUsage& disk : disks) {
+    const auto record = map.disks.find(disk.id);
+    if (record == map.disks.end()) continue;
+    const cluster::NodeRecord& node = map.nodes.at(record->second.node);
+    const bool is_draining = record->second.is_draining || node.is_draining;
+    bytes_by_domain[node.failure_domain] += static_cast<int64_t>(
+        (is_draining ? 0 : disk.capacity_bytes * utilization) - disk.used_bytes);
+  }
+  std::vector<int64_t> domain_bytes;
+  domain_bytes.reserve(bytes_by_domain.size());
+  for (const auto& [domain, byte_count] : bytes_by_domain) {
+    // ComputeUsableBytes would require no copy in a domain of 0 bytes.
+    domain_bytes.push_back(std::max<int64_t>(byte_count, 1));
+  }
+  return cluster::ComputeUsableBytes(std::move(domain_bytes), map.replica_count);
 }
 
 }  // namespace
@@ -142,11 +166,11 @@ Task<Result<>> SpaceManager::WaitForMetadataSpace(BlockNumber number) {
       [&](const Estimate&) { return groups_.HasMetadataSpace(number); });
 }
 
-Task<Result<>> SpaceManager::WaitForUpdateSpace(BlockNumber number) {
-  if (groups_.HasSpaceForUpdate(number)) co_return {};
+Task<Result<>> SpaceManager::WaitForUpdateSpace(BlockNumber number, UpdateKind kind) {
+  if (groups_.HasSpaceForUpdate(number, kind)) co_return {};
   co_return co_await RepeatWhileFreeing(
       [this] { return EstimateSpace(SurveyDepth::kReclaim); },
-      [&](const Estimate&) { return groups_.HasSpaceForUpdate(number); });
+      [&](const Estimate&) { return groups_.HasSpaceForUpdate(number, kind); });
 }
 
 Task<Result<>> SpaceManager::RepeatWhileFreeing(
@@ -198,8 +222,12 @@ Task<SpaceManager::Estimate> SpaceManager::EstimateSpace(SurveyDepth depth) {
         (disk.used_bytes - std::min(disk.used_bytes, disk.surplus_bytes)) / map.replica_count;
     free_bytes[disk.id] = std::max(0.0, (disk.capacity_bytes * limits.overfull) - disk.used_bytes);
   }
-  const int64_t total_bytes =
+  int64_t total_bytes =
       static_cast<int64_t>(groups_.GetOnlineCapacity() * limits.full) - used_bytes;
+  // `used_bytes` then counts copies in a large domain for which the capacity has no partner.
+  if (std::ranges::any_of(map.disks | std::views::values, &cluster::DiskRecord::MayReturn)) {
+    total_bytes = std::max(total_bytes, ComputeFreeBytes(map, survey.disks, limits.full));
+  }
   const auto placeable_bytes =
       static_cast<int64_t>(ComputePlaceableBytes(map, std::move(free_bytes)));
   const auto unstored_bytes = static_cast<int64_t>(survey.promised.unstored_bytes);

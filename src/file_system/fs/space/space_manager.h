@@ -47,7 +47,7 @@ class SpaceManager {
   // A metadata block cannot move to another group: waits likewise until its own has room.
   Task<Result<>> WaitForMetadataSpace(BlockNumber number);
   // For a change that neither grows nor frees: waits likewise for GroupSelector::HasSpaceForUpdate.
-  Task<Result<>> WaitForUpdateSpace(BlockNumber number);
+  Task<Result<>> WaitForUpdateSpace(BlockNumber number, UpdateKind kind = UpdateKind::kOther);
 
   // Waits until a controller has reported it, which takes a moment in a new incarnation.
   Task<SpaceUsage> GetUsage();
