@@ -173,7 +173,8 @@ void KernelInode::LowerSize(const fs::Attributes& attributes) {
 void KernelInode::ExpectNewSize(uint64_t size) {
   ForgetSize(size);
   if (!open_) return;
-  open_->synchronized_size = size;
+  const auto [smallest, largest] = open_->synchronized_sizes.value_or(std::pair(size, size));
+  open_->synchronized_sizes = {std::min(smallest, size), std::max(largest, size)};
   open_->synchronizing_thread = ThreadId::kInvisible;
 }
 
@@ -245,17 +246,23 @@ void KernelInode::EndPageDrop(bool includes_all_pages) {
 // A new size zeroes the rest of its page. The kernel serializes these writes, so only the first
 // that arrives after a synchronization can have been copied before it.
 size_t KernelInode::CountIntactBytes(ThreadId thread_id, uint64_t offset, std::string_view data) {
-  const std::optional<uint64_t> size = open_->synchronized_size;
-  if (copy_ != CopyState::kSynchronizing && !HasSizeRefresh()) open_->synchronized_size.reset();
-  if (!size || (thread_id == open_->synchronizing_thread && thread_id != ThreadId::kInvisible)) {
+  const auto sizes = open_->synchronized_sizes;
+  if (copy_ != CopyState::kSynchronizing && !HasSizeRefresh()) open_->synchronized_sizes.reset();
+  if (!sizes || (thread_id == open_->synchronizing_thread && thread_id != ThreadId::kInvisible)) {
     return data.size();
   }
-  const uint64_t page_end = (*size + Buffer::kPageSize - 1) / Buffer::kPageSize * Buffer::kPageSize;
-  const uint64_t begin = std::max(offset, *size);
-  const uint64_t end = std::min(offset + data.size(), page_end);
-  const bool may_be_zeroed =
-      begin < end && data.substr(begin - offset, end - begin).find_first_not_of('\0') == data.npos;
-  return may_be_zeroed ? begin - offset : data.size();
+  const auto [smallest, largest] = *sizes;
+  for (uint64_t begin = std::max(offset, smallest); begin < offset + data.size();) {
+    const uint64_t page_offset = begin - (begin % Buffer::kPageSize);
+    if (largest <= page_offset) break;
+    const uint64_t end = std::min(offset + data.size(), page_offset + Buffer::kPageSize);
+    // The sum is `begin` if all bytes are zeros.
+    const uint64_t zero_offset =
+        begin + (data.substr(begin - offset, end - begin).find_last_not_of('\0') + 1);
+    if (zero_offset < end && zero_offset <= std::max(begin, largest)) return zero_offset - offset;
+    begin = end;
+  }
+  return data.size();
 }
 
 bool KernelInode::TakePageDropFlag() {

@@ -152,7 +152,7 @@ class KernelInode {
     std::optional<ThreadId> failed_writer;
     // Since the last write-through WRITE.
     bool has_dropped_pages = false;
-    std::optional<uint64_t> synchronized_size;
+    std::optional<std::pair<uint64_t, uint64_t>> synchronized_sizes;  // The smallest and largest.
     ThreadId synchronizing_thread = ThreadId::kInvisible;
   };
 

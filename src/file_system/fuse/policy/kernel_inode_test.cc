@@ -104,5 +104,13 @@ TEST_F(KernelInodeTest, AcceptsNoZerosThatNewSizeMayHaveStoredInWrite) {
   EXPECT_EQ(inode_.CountIntactBytes(kReader, 2, data.substr(2)), 2);
 }
 
+TEST_F(KernelInodeTest, AcceptsNoZerosThatAnEarlierSizeMayHaveStoredInWrite) {
+  for (const uint64_t size : {5000, 2, 9000}) {
+    inode_.BeginSynchronization(MakeFileAttributes(size));
+    inode_.EndSynchronization(kOtherThread);
+  }
+  EXPECT_EQ(inode_.CountIntactBytes(kReader, 0, std::string_view("ab\0\0", 4)), 2);
+}
+
 }  // namespace
 }  // namespace wutong::fuse
