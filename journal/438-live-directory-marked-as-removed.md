@@ -9,7 +9,6 @@
 **Fix.** The retry also requires the directory that the kernel has looked up, unless that one has been removed too. Otherwise `rmdir` or `rename`
 fails with `EBUSY`, and changes nothing. Holding the name's lock from the lookup to the request was rejected, because no request need follow.
 
-**Cost.** `EBUSY` if peers move a directory away from that name during both attempts. The tree model accepts it only if a directory had the name
-during the call, and later existed under another name.
+**Cost.** `EBUSY` if peers move a directory away from that name during both attempts. A [later fix](675-ebusy-for-unused-directories.md) limits that to a directory in use.
 
 **Tests.** `NameRetryTest.LastRemovalSucceedsOnlyIfLookedUpDirectoryIsRemoved` and `tests/reproductions/history_live_directory_appears_removed.py`.

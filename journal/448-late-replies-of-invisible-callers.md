@@ -14,9 +14,9 @@ lock as the proof, and causes one with `ProbeInodeLock`. It gives up after 5 s, 
 
 **What remains.** An invisible caller that gets no CPU for 5 s, and the late replies of its other calls, such as a `write` that raises the size.
 
-The stale mode remains too. Only a reply sets the kernel's mode, and the kernel discards a reply if the inode has changed since its request, for example
+The stale mode remains too, unless a reader of the file has a descriptor through which the node can refresh it. Only a reply sets the kernel's mode, and the kernel discards a reply if the inode has changed since its request, for example
 by an older reply or a page drop. It then checks permissions with the old mode. So the node needs a newer request of its own. Without the capability
 it can make one only by path, which can wait for a directory lock that the caller holds. Refusing to mount would end clusters without root.
 
-**Tests.** In `tests/reproductions`: `known_k14_mapped_store_lost_in_pid_namespace.py`, `known_k14_stale_size_in_pid_namespace.py` and, still failing,
+**Tests.** In `tests/reproductions`: `known_k14_mapped_store_lost_in_pid_namespace.py`, `known_k14_stale_size_in_pid_namespace.py` and
 `known_k14_stale_mode_without_capability.py`.

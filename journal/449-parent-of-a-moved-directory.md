@@ -13,7 +13,7 @@ looks up its current path.
 **Cost.** Up to two listings of `/proc` per second while peers move or remove directories that the kernel has.
 
 **What remains.** This only bounds the error. Making the lookup before the peer's `rename` returns would let a local caller that holds a kernel lock stall
-the peer. The old parent stays if the lookup needs an alias, which is always so [before Linux 6.14](439-moved-entries-before-linux-6-14.md), if the node had
+the peer. The old parent stays if the lookup needs an alias, if the node had
 given up the name lock before the process entered the directory, and for a directory that is only open.
 
 **Tests.** In `tests/reproductions`: `known_k28_parent_of_moved_directory_is_stale.py` and `leads_rename_refused_in_moved_directory.py`.

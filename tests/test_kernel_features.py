@@ -9,6 +9,7 @@ import test_databases as databases
 import test_file_locks as file_locks
 import test_file_operations as file_operations
 import test_kernel_decisions as decisions
+from local_cluster import wait_until
 from posix_support import get_errno, run_in_parallel, run_in_processes
 
 ROUND_COUNT = 10
@@ -59,3 +60,12 @@ def test_exec_flushes_inherited_descriptor(directories):
             log.write(b"x")
             subprocess.run(["true"], cwd=directories[0], close_fds=False, check=True)
             assert (directories[1] / "log").read_bytes() == b"x" * (index + 1)
+
+
+def test_working_directory_follows_move_by_peer(directories, monkeypatch):
+    local, peer, _ = directories
+    (local / "old/work").mkdir(parents=True)
+    with monkeypatch.context() as patch:
+        patch.chdir(local / "old/work")
+        (peer / "old/work").rename(peer / "work")
+        wait_until(lambda: os.getcwd() == str(local / "work"))

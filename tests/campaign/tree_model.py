@@ -143,20 +143,6 @@ class Call:
         if (operation.name == "rename" and operation.error in ("EISDIR", "ENOTDIR")
                 and self._arguments["entry"] == self._arguments["target"]):
             self._plan_two_lookups(parents)
-        if operation.error == "EBUSY" and operation.name == "rmdir":
-            self._plan_moved_directory_check(self._arguments["entry"])
-        if (operation.error == "EBUSY" and operation.name == "rename"
-                and self._arguments["flags"] == 0):
-            self._plan_moved_directory_check(self._arguments["target"])
-
-    def _plan_moved_directory_check(self, path: str) -> None:
-        """docs/posix.md: a removal can fail if the directory at `path` moves during the call."""
-        def check_move(tree: Tree, position: Position) -> StepResult:
-            return select_errors(
-                EBUSY=tree.is_directory(position.inode) and tree.count_links(position.inode) > 0
-                and tree.entries.get((position.source, path.split("/")[-1])) != position.inode)
-
-        self._plan_check_after_lookup(path, check_move)
 
     def _plan_two_lookups(self, parents: list[str]) -> None:
         """docs/posix.md: the kernel can compare the types that one name had at two moments."""
@@ -168,17 +154,13 @@ class Call:
 
     def _plan_late_sticky_check(self, path: str) -> None:
         """docs/posix.md: the kernel can apply the sticky bit to an inode that has lost `path`."""
-        self._plan_check_after_lookup(path, lambda tree, position: self._check_sticky_bit(
-            tree, position.source, position.inode))
-
-    def _plan_check_after_lookup(self, path: str, check: Step) -> None:
-        """`check` gets the inode that `path` had at an earlier step, and its parent as `source`."""
         *parents, name = path.split("/")
         self.initial_positions.append(Position(len(self.steps)))
         self.steps += [
             *self._plan_walk(parents),
             lambda _, position: Position(position.step_index + 1, position.inode, position.inode),
-            partial(self._look_up_name, name), check]
+            partial(self._look_up_name, name),
+            lambda tree, position: self._check_sticky_bit(tree, position.source, position.inode)]
 
     def _plan_walk(self, directories: list[str]) -> list[Step]:
         steps: list[Step] = []  # Every user may search the root.

@@ -156,7 +156,8 @@ Task<Result<>> ReplyWithAttributes(HandlerContext& context, Request& request,
     }
     co_return co_await ReplyWithAttributes(context, request, arguments, /*may_be_rename=*/false);
   }
-  if (IsFreedDirectory(context, request, result)) {
+  if (IsFreedDirectory(context, request, result) ||
+      context.policy.nodes.WasRetiredUnused(request.node)) {
     co_return co_await ReplyForFreedDirectory(context, request, *record);
   }
   const auto prepared = CO_TRY(result);

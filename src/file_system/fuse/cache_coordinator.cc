@@ -451,6 +451,7 @@ Task<> CacheCoordinator::RunSweeps() {
     }
     if (checks.IsEmpty()) checks.Spawn(CheckCalls(policy_.calls.ListAwaitedCalls()));
     policy_.entries.RemoveExpiredEntries(loop_.GetTime());
+    policy_.invisible_lookups.RemoveIdleNames(loop_.GetTime());
     policy_.lookups.RemoveIdleThreads(policy_.calls, loop_.GetTime());
   }
 }

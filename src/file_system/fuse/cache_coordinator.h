@@ -5,6 +5,7 @@
 
 #include "fuse/kernel.h"
 #include "fuse/policy/entry_table.h"
+#include "fuse/policy/invisible_lookups.h"
 #include "fuse/policy/lookup_policy.h"
 #include "runtime/task_scope.h"
 
@@ -17,6 +18,7 @@ struct CachePolicy {
   InodeTable inodes{/*max_record_count=*/32768};
   EntryTable entries{/*max_entry_count=*/32768};
   LookupPolicy lookups{nodes, inodes};
+  InvisibleLookups invisible_lookups;
 };
 
 // Whether the kernel has an inode.

@@ -114,6 +114,7 @@ void RequestDispatcher::FailRequests() {
   if (!disconnect_time_) disconnect_time_ = context_.loop.GetTime();
   holders_.StopTracking();
   handles_.CloseAllHandles(tasks_);
+  context_.unlinked_inodes.CloseAllHandles();
   barrier_.Disconnect();
   context_.cache.InvalidateAllAttributes();
 }
@@ -338,6 +339,7 @@ Task<Result<>> RequestDispatcher::StartHandler(Request& request) {
 void RequestDispatcher::HandleForget(DeviceMessage& message) {
   const auto record_forget = [this](uint64_t node, uint64_t lookup_count) {
     context_.cache.RecordForget(FuseNodeId{node}, lookup_count);
+    context_.unlinked_inodes.RecordForget(FuseNodeId{node});
     context_.shared_memory_files.RecordForget(node, lookup_count);
   };
   if (message.header.opcode == FUSE_FORGET) {

@@ -9,12 +9,12 @@ constexpr Duration kExpiryPollInterval = 10ms;
 
 void ExpectedDirectories::ExpectRemoval(const EntryKey& key, const NodeIdTable::NodeList& nodes) {
   const ThreadId thread_id = request_.call->thread_id;
-  // The lookups of invisible threads cannot be told apart.
-  if (thread_id == ThreadId::kInvisible) return;
   for (const FuseNodeId node : nodes) {
     // A retry uses no cached entry.
-    if (may_retry_ || node == context_.policy.lookups.FindLookedUpNode(thread_id, key)) {
+    if (may_retry_ || thread_id == ThreadId::kInvisible ||
+        node == context_.policy.lookups.FindLookedUpNode(thread_id, key)) {
       request_.caller.expected_removals.push_back(context_.policy.nodes.ResolveNode(node));
+      removed_nodes_.push_back(node);
     }
   }
 }
@@ -49,7 +49,11 @@ bool ExpectedDirectories::IsMismatch(const Error& error) const {
 Task<Result<>> ExpectedDirectories::ResolveMismatch() {
   fs::Caller& caller = request_.caller;
   if (may_retry_) {
-    context_.cache.PrepareRetry(request_.call->thread_id);
+    if (request_.call->thread_id == ThreadId::kInvisible) {
+      context_.policy.invisible_lookups.RecordRetry(key_, context_.loop.GetTime());
+    } else {
+      context_.cache.PrepareRetry(request_.call->thread_id);
+    }
     co_return MakePosixError(ESTALE);
   }
   if (!moved_entries_.empty()) {
@@ -64,9 +68,36 @@ Task<Result<>> ExpectedDirectories::ResolveMismatch() {
   const Result<fs::Attributes> attributes =
       co_await context_.file_system.GetAttributes(caller.expected_removals.back());
   if (!attributes && GetPosixErrno(attributes.error()) != ESTALE) CO_TRY(attributes);
-  if (attributes && attributes->status.link_count > 0) co_return MakePosixError(EBUSY);
+  if (attributes && attributes->status.link_count > 0)
+    CO_TRY(co_await ExcludeUsers(removed_nodes_.back()));
   caller.expected_removals.pop_back();
+  removed_nodes_.pop_back();
   co_return {};
+}
+
+// An open or a chdir(2) needs a reply for the node, which waits for its mutex.
+Task<Result<>> ExpectedDirectories::ExcludeUsers(FuseNodeId node) {
+  const NodeIdTable& nodes = context_.policy.nodes;
+  const InodePointer record = context_.cache.GetRecord(node);
+  Semaphore::Permit permit = co_await record->mutex.Acquire();
+  context_.cache.InvalidateAttributes(record);
+  co_await context_.cache.WaitForCalls(record->ListCalls(KernelInode::Effect::kNone));
+  const UsedNodes used = co_await context_.kernel.ListUsedNodes();
+  const auto is_below_node = [&](FuseNodeId other) {
+    return nodes.ListPathNodes(other).contains(node);
+  };
+  if (!used.is_complete || context_.policy.invisible_lookups.HasSeenCaller() ||
+      nodes.HasHandles(node) || std::ranges::any_of(used.nodes, is_below_node)) {
+    co_return MakePosixError(EBUSY);
+  }
+  unused_records_.emplace_back(record, std::move(permit));
+  co_return {};
+}
+
+void ExpectedDirectories::RetireUnusedNodes() {
+  for (const auto& [record, permit] : unused_records_) {
+    context_.policy.nodes.RetireUnusedNode(record->GetNode());
+  }
 }
 
 }  // namespace wutong::fuse

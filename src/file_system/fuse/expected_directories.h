@@ -7,13 +7,18 @@ namespace wutong::fuse {
 // A rename or rmdir changes whichever inodes have its names, but the kernel applies the reply to
 // the directories that it has looked up. If they differ, this has the kernel repeat the call. The
 // kernel does so only once. In that retry, the change fails if it would make the kernel treat an
-// existing directory as removed, and otherwise waits until no moved entry has a timeout.
+// existing directory as removed while a process uses it, and otherwise waits until no moved entry
+// has a timeout.
 class ExpectedDirectories {
  public:
-  ExpectedDirectories(HandlerContext& context, Request& request)
+  // `key` is the request's first name, and must outlive this object.
+  ExpectedDirectories(HandlerContext& context, Request& request, const EntryKey& key)
       : context_(context),
         request_(request),
-        may_retry_(context.policy.lookups.CanRetry(request.call->thread_id)) {}
+        key_(key),
+        may_retry_(request.call->thread_id == ThreadId::kInvisible
+                       ? !context.policy.invisible_lookups.TakeRetry(key)
+                       : context.policy.lookups.CanRetry(request.call->thread_id)) {}
 
   // `nodes` are the directories that the caller may have found at `key`. Call these before
   // suspending.
@@ -26,6 +31,7 @@ class ExpectedDirectories {
   std::invoke_result_t<Operation> RunChange(Operation operation) {
     for (;;) {
       auto result = co_await RunWithPrivileges(context_, request_, operation);
+      if (result) RetireUnusedNodes();
       if (result || !IsMismatch(result.error())) co_return result;
       CO_TRY(co_await ResolveMismatch());
     }
@@ -38,12 +44,18 @@ class ExpectedDirectories {
   bool IsMismatch(const Error& error) const;
   // Returns the error of the request, or succeeds once an expectation is no longer needed.
   Task<Result<>> ResolveMismatch();
+  // Fails with EBUSY if a process uses `node`. Otherwise none can start to until this object ends.
+  Task<Result<>> ExcludeUsers(FuseNodeId node);
+  void RetireUnusedNodes();
 
   HandlerContext& context_;
   Request& request_;
+  const EntryKey& key_;
   const bool may_retry_;
   bool is_exchange_ = false;
   EntryList moved_entries_;
+  NodeIdTable::NodeList removed_nodes_;  // Those of `expected_removals`.
+  std::vector<std::pair<InodePointer, Semaphore::Permit>> unused_records_;
   std::vector<std::shared_ptr<void>> grant_suspensions_;
 };
 

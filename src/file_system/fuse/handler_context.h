@@ -7,6 +7,7 @@
 #include "fuse/page_checksums.h"
 #include "fuse/request.h"
 #include "fuse/shared_memory_files.h"
+#include "fuse/unlinked_inodes.h"
 
 namespace wutong::fuse {
 
@@ -19,6 +20,7 @@ struct HandlerContext {
   PageChecksums checksums{loop, kernel};
   SharedMemoryFiles shared_memory_files;
   AppendCalls appends{loop, file_system, kernel};
+  UnlinkedInodes unlinked_inodes{loop, file_system, kernel, policy};
   int64_t& alias_count = loop.GetMetrics().GetValue("fuse_directory_aliases_total");
   int64_t& retry_count = loop.GetMetrics().GetValue("fuse_rename_retries_total");
 };
@@ -30,12 +32,16 @@ inline void RecordKernelCheck(HandlerContext& context, Request& request, FuseNod
                               bool holds_inode_lock = true) {
   const InodePointer record = context.policy.inodes.FindRecord(node);
   if (!record) return;
-  // The kernel's copy may have been refreshed since its check.
-  if (!holds_inode_lock &&
-      record->permission_time > context.policy.lookups.GetCallStartTime(request.call->thread_id)) {
-    return;
+  const ThreadId thread_id = request.call->thread_id;
+  const bool may_have_changed =
+      record->permission_time > context.policy.lookups.GetCallStartTime(thread_id);
+  if (may_have_changed && !holds_inode_lock) return;
+  std::optional<fs::Permissions> permissions = record->GetCheckedPermissions(holds_inode_lock);
+  // The node cannot check such a thread's groups, so a change of only the size must not count.
+  if (thread_id == ThreadId::kInvisible && !may_have_changed) {
+    permissions = fs::GetPermissions(record->GetAttributes());
   }
-  if (const auto permissions = record->GetCheckedPermissions(holds_inode_lock)) {
+  if (permissions) {
     request.caller.checked_inodes.emplace_back(record->GetAttributes().inode, *permissions);
   }
 }

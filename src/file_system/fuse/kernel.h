@@ -109,6 +109,10 @@ class Kernel {
   // Whether a request of this thread belongs to RefreshAttributes or ProbeInodeLock.
   virtual bool IsOwnThread(uint32_t pid) const = 0;
 
+  // These two cover the processes that the node may inspect.
+  virtual Task<std::set<FuseNodeId>> ListWorkingDirectories() = 0;
+  virtual Task<UsedNodes> ListUsedNodes() = 0;
+
   // Converts the `pid` of a request.
   virtual ThreadId GetThreadId(uint32_t pid) const = 0;
   virtual Task<std::vector<ThreadState>> ReadThreadStates(std::vector<ThreadId> thread_ids) = 0;

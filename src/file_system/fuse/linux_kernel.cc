@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/stat.h>
+#include <sys/sysmacros.h>
 #include <sys/xattr.h>
 #include <unistd.h>
 
@@ -9,6 +10,7 @@
 
 #include "fuse/mapped_buffers.h"
 #include "fuse/page_dropper.h"
+#include "fuse/process_files.h"
 #include "fuse/process_status.h"
 #include "fuse/thread_files.h"
 #include "fuse/write_call.h"
@@ -76,6 +78,11 @@ void RaiseSize(int fd, FuseNodeId node, uint64_t size) {
       .nodeid = std::to_underlying(node), .offset = size - 1, .size = 1};
   WriteMessage(fd, 0, FUSE_NOTIFY_STORE, {{MakeSegment(message), iovec{nullptr, 1}}});
   InvalidateInode(fd, node, /*offset=*/0);
+}
+
+uint64_t ParseDeviceNumber(const std::string& mount_device) {
+  return makedev(std::stoul(mount_device),
+                 std::stoul(mount_device.substr(mount_device.find(':') + 1)));
 }
 
 ThreadState ReadThreadStateOrExit(ThreadId thread_id) {
@@ -275,6 +282,18 @@ Task<std::vector<ThreadState>> LinuxKernel::ReadThreadStates(std::vector<ThreadI
         std::ranges::transform(thread_ids, states.begin(), ReadThreadStateOrExit);
         return states;
       });
+}
+
+Task<std::set<FuseNodeId>> LinuxKernel::ListWorkingDirectories() {
+  return workers_.RunFunction(
+      kProcesses, std::set<FuseNodeId>(),
+      std::bind_front(fuse::ListWorkingDirectories, ParseDeviceNumber(mount_device_)));
+}
+
+Task<UsedNodes> LinuxKernel::ListUsedNodes() {
+  return workers_.RunFunction(
+      kProcesses, UsedNodes(),
+      std::bind_front(fuse::ListUsedNodes, ParseDeviceNumber(mount_device_)));
 }
 
 Task<SystemCall> LinuxKernel::ReadSystemCall(ThreadId thread_id) {

@@ -52,6 +52,8 @@ class LinuxKernel final : public Kernel {
   bool IsOwnThread(uint32_t pid) const override {
     return workers_.IsWorkerThread(static_cast<pid_t>(pid));
   }
+  Task<std::set<FuseNodeId>> ListWorkingDirectories() override;
+  Task<UsedNodes> ListUsedNodes() override;
   ThreadId GetThreadId(uint32_t pid) const override {
     return are_threads_visible_ ? ThreadId{pid} : ThreadId::kInvisible;
   }

@@ -5,6 +5,7 @@
 #include "fuse/metadata_handlers.h"
 #include "fuse/policy/timeouts.h"
 #include "fuse/replies.h"
+#include "fuse/working_directories.h"
 
 namespace wutong::fuse {
 namespace {
@@ -23,6 +24,9 @@ Result<fs::RenameMode> ParseRenameFlags(uint32_t flags) {
 NodeIdTable::NodeList FindKernelNodes(HandlerContext& context, Request& request,
                                       const EntryKey& key) {
   NodeIdTable::NodeList nodes;
+  if (request.call->thread_id == ThreadId::kInvisible) {
+    nodes = context.policy.invisible_lookups.TakeDirectories(key);
+  }
   const std::shared_ptr<CachedEntry> entry = context.policy.entries.FindEntry(key);
   for (const FuseNodeId node :
        {context.policy.lookups.FindLookedUpNode(request.call->thread_id, key),
@@ -67,8 +71,12 @@ void RecordLostLink(HandlerContext& context, const Request& request, fs::InodeNu
     }
     context.cache.InvalidateAttributes(node);
     if (const InodePointer record = policy.inodes.FindRecord(node)) {
+      const fs::InodeStatus& status = record->GetAttributes().status;
+      if (S_ISDIR(status.mode) || status.link_count <= 1) {
+        context.unlinked_inodes.RecordLastUnlink(node);
+      }
       record->RecordUnlink(request.call);
-      if (!S_ISDIR(record->GetAttributes().status.mode)) request.call->locked_node = node;
+      if (!S_ISDIR(status.mode)) request.call->locked_node = node;
     }
   }
 }
@@ -122,6 +130,8 @@ Task<Result<bool>> TryLookup(HandlerContext& context, Request& request, const En
   LookupPolicy::Lookup lookup{request.call->thread_id, key, policy.lookups.GetTime()};
   Result<fs::Entry> entry;
   LookupPolicy::Decision decision{};
+  bool may_allow_move = context.kernel.GetFeatures().reads_lookup_names_late &&
+                        lookup.thread_id != ThreadId::kInvisible;
   while (true) {
     if (auto inode = policy.lookups.TakeRetriedCreate(lookup.thread_id, key)) {
       lookup.system_call = co_await context.kernel.ReadSystemCall(lookup.thread_id);
@@ -132,6 +142,13 @@ Task<Result<bool>> TryLookup(HandlerContext& context, Request& request, const En
     }
     // A freed directory has no entries.
     if (!entry && GetPosixErrno(entry.error()) == ESTALE) entry = fs::Entry();
+    if (const fs::InodeNumber inode = entry ? entry->attributes.inode : 0;
+        may_allow_move && policy.nodes.HasPlacement(inode) &&
+        policy.nodes.FindPlacement(inode, key).kind != NodeIdTable::Placement::Kind::kInPlace) {
+      may_allow_move = false;
+      co_await AllowMovesOfWorkingDirectory(context, inode);
+      continue;
+    }
     if (entry) context.cache.ObserveNaming(entry->attributes);
     lookup.suspect_entry_time = context.cache.GetSuspectEntryTime();
     const std::shared_ptr<CachedEntry> cached = policy.entries.FindEntry(key);
@@ -162,6 +179,9 @@ Task<Result<bool>> TryLookup(HandlerContext& context, Request& request, const En
   }
   const InodePointer& record = reply.record =
       context.cache.GetRecord(decision.node, Presence::kUnknown);
+  if (lookup.thread_id == ThreadId::kInvisible && S_ISDIR(entry->attributes.status.mode)) {
+    policy.invisible_lookups.RecordDirectory(key, decision.node, context.loop.GetTime());
+  }
   if (!record->name_lock_time) record->name_lock_time = policy.lookups.GetTime();
   record->RecordCall(request.call, KernelInode::Effect::kNone);
   const auto prepared = co_await context.cache.PrepareAttributes(record, entry->attributes,
@@ -246,10 +266,15 @@ Task<Result<>> HandleLink(HandlerContext& context, Request& request) {
 Task<Result<>> HandleRemove(HandlerContext& context, Request& request) {
   const EntryKey key{request.node, request.arguments.ReadName()};
   const bool is_unlink = request.header.opcode == FUSE_UNLINK;
-  request.status.follows_own_lookup = is_unlink && !context.policy.entries.FindEntry(key);
   RecordKernelCheck(context, request, request.node);
   const NodeIdTable::NodeList nodes = FindKernelNodes(context, request, key);
-  ExpectedDirectories expected(context, request);
+  // An earlier lookup may have led to a use without a handle. See UnlinkedInodes.
+  const InodePointer record =
+      nodes.empty() ? nullptr : context.policy.inodes.FindRecord(nodes.front());
+  request.status.follows_own_lookup = is_unlink && !context.policy.entries.FindEntry(key) &&
+                                      record && record->counts_all_lookups &&
+                                      record->lookup_count == 1;
+  ExpectedDirectories expected(context, request, key);
   // If the caller has used an entry that has expired since, its retry looks the name up.
   if (!is_unlink) {
     expected.ExpectRemoval(key, nodes.empty() ? NodeIdTable::NodeList{FuseNodeId::kNone}
@@ -285,7 +310,7 @@ Task<Result<>> HandleRename(HandlerContext& context, Request& request) {
   const NodeIdTable::NodeList source_nodes = FindKernelNodes(context, request, source);
   const NodeIdTable::NodeList target_nodes = FindKernelNodes(context, request, target);
   const bool may_retry = policy.lookups.CanRetry(request.call->thread_id);
-  ExpectedDirectories expected(context, request);
+  ExpectedDirectories expected(context, request, source);
   expected.ExpectSource(source, SelectDirectories(context, source_nodes));
   if (is_exchange) {
     expected.ExpectExchangedTarget(target, SelectDirectories(context, target_nodes));

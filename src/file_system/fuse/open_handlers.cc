@@ -142,6 +142,16 @@ Task<Result<>> OpenHandlers::HandleOpen(Request& request) {
   if (context_.shared_memory_files.NeedsHandleLock(request.header.nodeid)) {
     CO_TRY(co_await LockSharedMemory(request, reply.fh));
   }
+  if (request.header.opcode == FUSE_OPENDIR) {
+    // See ExpectedDirectories::ExcludeUsers.
+    const InodePointer record = context_.cache.GetRecord(request.node);
+    if (!record->mutex.IsIdle()) co_await record->mutex.Acquire();
+    if (context_.policy.nodes.WasRetiredUnused(request.node)) {
+      co_await handles_.CloseHandle(reply.fh);
+      co_return MakePosixError(ESTALE);
+    }
+    if (!request.status.is_abandoned) context_.policy.nodes.AddHandles(request.node, 1);
+  }
   if (!request.SendReply(reply)) co_await handles_.CloseHandle(reply.fh);
   co_return Result<>{};
 }
@@ -168,6 +178,7 @@ Task<Result<>> OpenHandlers::LockSharedMemory(const Request& request, fs::Handle
 
 Task<Result<>> OpenHandlers::HandleRelease(Request& request) {
   const fs::HandleId handle = request.arguments.ReadStruct<fuse_release_in>().fh;
+  if (request.header.opcode == FUSE_RELEASEDIR) context_.policy.nodes.AddHandles(request.node, -1);
   // No caller waits for this reply, and until then it counts toward max_background.
   const InodeRecord* record =
       handles_.IsOpen(handle) ? handles_.GetFile(handle).record.get() : nullptr;

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <fmt/core.h>
 #include <linux/kcmp.h>
+#include <linux/openat2.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/sysmacros.h>
@@ -19,6 +20,7 @@
 #include <set>
 #include <sstream>
 
+#include "fuse/mount_table.h"
 #include "fuse/process_status.h"
 
 namespace wutong::fuse {
@@ -78,6 +80,43 @@ bool IsDescriptorWritable(ThreadId process_id, uint32_t number) {
   const std::string path = fmt::format("/proc/{}/fd/{}", std::to_underlying(process_id), number);
   struct stat link{};
   return lstat(path.c_str(), &link) == 0 && (link.st_mode & S_IWUSR) != 0;
+}
+
+// `link` is a link of /proc, which leads to its target without a path walk.
+void InsertLinkedNode(const std::filesystem::path& link, uint64_t device,
+                      std::set<FuseNodeId>& nodes) {
+  struct statx status{};
+  // A struct file_handle with the two halves of the node id, and the generation.
+  std::array<uint32_t, 5> handle = {3 * sizeof(uint32_t)};
+  int mount_id = 0;
+  if (statx(AT_FDCWD, link.c_str(), AT_STATX_DONT_SYNC, 0, &status) == 0 &&
+      makedev(status.stx_dev_major, status.stx_dev_minor) == device &&
+      name_to_handle_at(AT_FDCWD, link.c_str(), reinterpret_cast<file_handle*>(handle.data()),
+                        &mount_id, AT_SYMLINK_FOLLOW) == 0) {
+    nodes.insert(FuseNodeId{(uint64_t{handle[2]} << 32) | handle[3]});
+  }
+}
+
+void InsertMountedNodes(const std::filesystem::path& process_directory, uint64_t device,
+                        UsedNodes& used) {
+  const std::string device_name = fmt::format("{}:{}", major(device), minor(device));
+  const auto is_bind_mount = [&](const HostMount& mount) {
+    return mount.device == device_name && mount.root != "/";
+  };
+  for (const auto& [path, stack] : ReadMountStacks(process_directory)) {
+    if (std::any_of(stack.begin(), stack.end() - 1, is_bind_mount)) used.is_complete = false;
+    if (!is_bind_mount(stack.back())) continue;
+    const real_runtime::OwnedDescriptor root(
+        open((process_directory / "root").c_str(), O_PATH | O_CLOEXEC));
+    const open_how how{.flags = O_PATH | O_CLOEXEC, .resolve = RESOLVE_CACHED | RESOLVE_IN_ROOT};
+    const real_runtime::OwnedDescriptor target(
+        static_cast<int>(syscall(SYS_openat2, root.Get(), path.c_str(), &how, sizeof(how))));
+    if (!target) {
+      used.is_complete = false;
+      used.omits_unlinked_node |= stack.back().root.native().ends_with("//deleted");
+    }
+    InsertLinkedNode(fmt::format("/proc/thread-self/fd/{}", target.Get()), device, used.nodes);
+  }
 }
 
 }  // namespace
@@ -184,19 +223,26 @@ std::vector<ThreadId> DescriptorScan::SelectUsers(const FileUsers& users,
 std::set<FuseNodeId> ListWorkingDirectories(uint64_t device) {
   std::set<FuseNodeId> nodes;
   for (const ThreadId process_id : ListProcesses()) {
-    const std::string path = fmt::format("/proc/{}/cwd", std::to_underlying(process_id));
-    struct statx status{};
-    // A struct file_handle with the two halves of the node id, and the generation.
-    std::array<uint32_t, 5> handle = {3 * sizeof(uint32_t)};
-    int mount_id = 0;
-    if (statx(AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC, 0, &status) == 0 &&
-        makedev(status.stx_dev_major, status.stx_dev_minor) == device &&
-        name_to_handle_at(AT_FDCWD, path.c_str(), reinterpret_cast<file_handle*>(handle.data()),
-                          &mount_id, AT_SYMLINK_FOLLOW) == 0) {
-      nodes.insert(FuseNodeId{(uint64_t{handle[2]} << 32) | handle[3]});
-    }
+    InsertLinkedNode(fmt::format("/proc/{}/cwd", std::to_underlying(process_id)), device, nodes);
   }
   return nodes;
+}
+
+UsedNodes ListUsedNodes(uint64_t device) {
+  UsedNodes used{.is_complete = true};
+  std::set<std::filesystem::path> namespaces;
+  for (const ThreadId process_id : ListProcesses()) {
+    const std::filesystem::path directory = fmt::format("/proc/{}", std::to_underlying(process_id));
+    for (const char* name : {"cwd", "root"}) InsertLinkedNode(directory / name, device, used.nodes);
+    std::error_code error;
+    for (DirectoryIterator entry(directory / "fd", error); entry != DirectoryIterator();
+         entry.increment(error)) {
+      InsertLinkedNode(entry->path(), device, used.nodes);
+    }
+    const std::filesystem::path name = std::filesystem::read_symlink(directory / "ns/mnt", error);
+    if (!error && namespaces.insert(name).second) InsertMountedNodes(directory, device, used);
+  }
+  return used;
 }
 
 }  // namespace wutong::fuse

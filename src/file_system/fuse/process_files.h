@@ -57,5 +57,7 @@ class DescriptorScan {
 
 // Returns the working directories of all processes that are on the FUSE mount with this st_dev.
 std::set<FuseNodeId> ListWorkingDirectories(uint64_t device);
+// Sends no request to any file system.
+UsedNodes ListUsedNodes(uint64_t device);
 
 }  // namespace wutong::fuse

@@ -24,10 +24,17 @@ void LookUpPath(const std::string& path) {
 
 }  // namespace
 
+Task<> AllowMovesOfWorkingDirectory(HandlerContext& context, fs::InodeNumber directory) {
+  NodeIdTable& nodes = context.policy.nodes;
+  for (const FuseNodeId working_node : co_await context.kernel.ListWorkingDirectories()) {
+    for (const FuseNodeId node : nodes.ListPathNodes(working_node)) {
+      if (nodes.ResolveNode(node) == directory) nodes.AllowMove(node);
+    }
+  }
+}
+
 void WorkingDirectories::StartTracking(WorkerPool& workers, std::filesystem::path mount_point,
                                        uint64_t device) {
-  // No lookup moves an entry on such a kernel.
-  if (context_.kernel.GetFeatures().reads_lookup_names_late) return;
   workers_ = &workers;
   mount_point_ = std::move(mount_point);
   device_ = device;

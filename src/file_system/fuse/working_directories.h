@@ -9,6 +9,9 @@
 
 namespace wutong::fuse {
 
+// Calls NodeIdTable::AllowMove for each node of `directory` in or below which a process works.
+Task<> AllowMovesOfWorkingDirectory(HandlerContext& context, fs::InodeNumber directory);
+
 // The kernel answers getcwd(2) and ".." from its own entries, and moves one only when a lookup
 // finds the directory elsewhere. This makes that lookup for each directory that a peer may have
 // moved while a process works in it or below it.

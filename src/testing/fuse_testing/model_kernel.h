@@ -61,6 +61,7 @@ class ModelKernel final : public Kernel {
   const InodePointer& GetRoot() const { return root_; }
   Semaphore& GetRenameLock() { return rename_lock_; }
   Thread& AddThread(uint32_t uid);
+  void AddWorkingDirectory(FuseNodeId node) { working_directories_.insert(node); }
 
   // The thread stays runnable without a CPU: mostly for microseconds, and rarely for over a
   // timeout.
@@ -110,6 +111,8 @@ class ModelKernel final : public Kernel {
   Task<> RefreshSize(RefreshTarget target) override;
   Task<std::optional<uint64_t>> ReadCachedSize(RefreshTarget target) override;
   bool IsOwnThread(uint32_t pid) const override { return pid == kWorkerPid; }
+  Task<std::set<FuseNodeId>> ListWorkingDirectories() override { co_return working_directories_; }
+  Task<UsedNodes> ListUsedNodes() override { co_return UsedNodes{working_directories_, true}; }
   ThreadId GetThreadId(uint32_t pid) const override { return ThreadId{pid}; }
   Task<std::vector<ThreadState>> ReadThreadStates(std::vector<ThreadId> thread_ids) override;
   Task<std::vector<ThreadState>> ReadReaderStates(std::vector<ThreadId> thread_ids,
@@ -173,6 +176,7 @@ class ModelKernel final : public Kernel {
   Condition request_queued_;
   std::map<uint64_t, std::weak_ptr<PendingRequest>> pending_requests_;
   std::map<FuseNodeId, std::weak_ptr<ModelInode>> inodes_;
+  std::set<FuseNodeId> working_directories_;
   Semaphore rename_lock_;
   InodePointer root_;
   TaskScope tasks_;

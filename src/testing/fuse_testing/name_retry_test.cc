@@ -58,9 +58,31 @@ TEST(NameRetryTest, LastRemovalSucceedsOnlyIfLookedUpDirectoryIsRemoved) {
     ASSERT_EQ(farm.RemoveDirectory("a"), ESTALE);
 
     ASSERT_TRUE(farm.RequestAttributes());
-    ASSERT_TRUE(farm.LookUpName("a"));
+    farm.GetKernel().AddWorkingDirectory(FuseNodeId{farm.LookUpName("a").value().nodeid});
     farm.RenameOnPeer("/b", "/a", mode);
     EXPECT_EQ(farm.RemoveDirectory("a"), mode == fs::RenameMode::kExchange ? EBUSY : 0);
+  }
+}
+
+TEST(NameRetryTest, LastRemovalSucceedsUnlessLookedUpDirectoryIsOpen) {
+  for (const bool is_open : {false, true}) {
+    ScriptedFarm farm(SystemCall::kNameChange);
+    ASSERT_TRUE(farm.LookUpName("a"));
+    farm.ExchangeOnPeer();
+    ASSERT_EQ(farm.RemoveDirectory("a"), ESTALE);
+
+    ASSERT_TRUE(farm.RequestAttributes());
+    const FuseNodeId node{farm.LookUpName("a").value().nodeid};
+    const auto open_directory = [&] {
+      ModelKernel& kernel = farm.GetKernel();
+      return GetErrno(
+          farm.RunTask(kMountedNode, kernel.SendRequest(kernel.AddThread(0), FUSE_OPENDIR, node,
+                                                        EncodeArguments(fuse_open_in{}))));
+    };
+    ASSERT_TRUE(!is_open || open_directory() == 0);
+    farm.ExchangeOnPeer();
+    EXPECT_EQ(farm.RemoveDirectory("a"), is_open ? EBUSY : 0);
+    EXPECT_EQ(open_directory(), is_open ? 0 : ESTALE);
   }
 }
 
@@ -109,6 +131,28 @@ TEST(NameRetryTest, MovedDirectoryGetsAliasIfKernelReadsNamesLate) {
   EXPECT_EQ(after.attr.ino, before.attr.ino);
   EXPECT_NE(after.nodeid, before.nodeid);
   EXPECT_EQ(farm.LookUpName("c").value().nodeid, after.nodeid);
+}
+
+TEST(NameRetryTest, WorkingDirectoryMovesButNoPendingRevalidationSucceeds) {
+  ScriptedFarm farm(SystemCall::kPathWalk, {.reads_lookup_names_late = true});
+  ModelKernel& kernel = farm.GetKernel();
+  const uint64_t node = farm.LookUpName("a").value().nodeid;
+  kernel.AddWorkingDirectory(FuseNodeId{node});
+  farm.RenameOnPeer("/a", "/c");
+  ASSERT_EQ(farm.LookUpName("c").value().nodeid, node);
+  farm.BlockThread();
+
+  const auto look_up_node = [&](ModelKernel::Thread& thread) {
+    const auto reply = farm.RunTask(
+        kMountedNode, kernel.SendRequest(thread, FUSE_LOOKUP, FuseNodeId::kRoot, {'c', '\0'}));
+    thread.state = {};
+    return DecodeReply<fuse_entry_out>(reply.value()).nodeid;
+  };
+  ModelKernel::Thread& early_thread = kernel.AddThread(0);
+  EXPECT_NE(look_up_node(early_thread), node);
+  EXPECT_EQ(look_up_node(early_thread), node);
+  farm.RunFor(1s);
+  EXPECT_EQ(look_up_node(kernel.AddThread(0)), node);
 }
 
 }  // namespace

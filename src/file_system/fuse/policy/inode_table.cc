@@ -19,6 +19,7 @@ InodePointer InodeTable::FindRecord(FuseNodeId node) const {
 InodePointer InodeTable::CreateRecord(FuseNodeId node, bool exists_in_kernel) {
   InodePointer record = std::allocate_shared<InodeRecord>(
       std::pmr::polymorphic_allocator<>(&record_pool_), node, exists_in_kernel);
+  record->counts_all_lookups = !exists_in_kernel;
   CHECK(records_.emplace(node, record).second);
   invalid_records_.push_back(*record);
   return record;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <boost/container_hash/hash.hpp>
+#include <set>
 #include <string>
 #include <utility>
 
@@ -24,6 +25,13 @@ struct EntryKey {
 
   FuseNodeId parent = FuseNodeId::kNone;
   std::string name;
+};
+
+// The kernel inodes that are the target of a descriptor, a working or root directory, or a mount.
+struct UsedNodes {
+  std::set<FuseNodeId> nodes;
+  bool is_complete = false;
+  bool omits_unlinked_node = false;
 };
 
 struct ThreadState {

@@ -19,6 +19,8 @@ constexpr Duration kMoveRetryTimeout = kMaxCacheTimeout / 2;
 constexpr Duration kMaxLastNameIdleTime = 200ms;
 constexpr Duration kMaxIdleTime = 5s;
 constexpr Duration kMaxSweepInterval = 1s;
+// These end before the timeout of the moved entry, after which each caller revalidates it.
+constexpr int kRecentMoveSweepCount = 6;
 constexpr uint32_t kMaxRetryRequestCount = 4096;
 
 bool IsPathWalk(SystemCall call) {
@@ -41,6 +43,7 @@ void LookupPolicy::RecordRequest(const CallPointer& call, RequestKind kind, Fuse
   Thread& thread = threads_[call->thread_id];
   thread.request_time = now;
   thread.idle_probe.reset();
+  thread.latest_call = call;
   thread.retry_call = thread.retry == RetryState::kNone ? nullptr : call;
   thread.requests = {kind, thread.requests[0]};
   if (auto& attempt = thread.attempt;
@@ -84,6 +87,12 @@ LookupPolicy::Decision LookupPolicy::DecideLookup(const Lookup& lookup, const fs
                                       : follows_lookup && previous.node != FuseNodeId::kNone &&
                                             previous.node != lookup.key.parent;
 
+  const FuseNodeId withheld_node = std::exchange(thread.withheld_node, FuseNodeId::kNone);
+  if (const auto move = recent_moves_.find(withheld_node);
+      is_repeated && withheld_node != FuseNodeId::kNone) {
+    nodes_.ForgetPlacement(thread.lookups[0].node);
+    if (move != recent_moves_.end()) move->second.mover_ids.insert(lookup.thread_id);
+  }
   const Placement placement = is_directory
                                   ? nodes_.FindPlacement(inode, lookup.key)
                                   : Placement{Placement::Kind::kInPlace, FuseNodeId{inode}};
@@ -112,6 +121,21 @@ LookupPolicy::Decision LookupPolicy::DecideLookup(const Lookup& lookup, const fs
   if (inode == 0 && !is_guarded) decision.kind = Kind::kAbsent;
   if (is_directory && !is_guarded) decision.kind = PlaceDirectory(thread, lookup, placement, now);
   if (decision.kind == Kind::kNeedsSystemCall) return decision;
+
+  const bool may_complete_move = std::exchange(thread.has_started_move, false) && is_repeated;
+  if (decision.kind == Kind::kPresent || decision.kind == Kind::kMoveAttempt) {
+    if (MayPrecedeMove(lookup.thread_id, placement.node)) {
+      decision.kind = Kind::kNewAlias;
+      if (lookup.thread_id != ThreadId::kInvisible) thread.withheld_node = placement.node;
+    } else if (placement.kind != Placement::Kind::kInPlace &&
+               nodes_.IsMoveAllowed(placement.node)) {
+      thread.has_started_move = true;
+      recent_moves_[placement.node] = {{lookup.thread_id}, {thread.latest_call.lock()}};
+    } else if (may_complete_move && recent_moves_.contains(placement.node)) {
+      // The first reply has only failed the revalidation of another entry.
+      recent_moves_[placement.node].calls.push_back(thread.latest_call.lock());
+    }
+  }
 
   if (decision.kind == Kind::kMoveAttempt) {
     thread.attempt = {lookup.key, decision.node};
@@ -157,6 +181,11 @@ LookupPolicy::Hazard LookupPolicy::FindHazard(const Lookup& lookup, const PastLo
   const bool has_new_name = placement.kind != Placement::Kind::kInPlace ||
                             (record && record->naming_time > lookup.start_time);
   return source_time && has_new_name ? Hazard::kInconsistentPair : Hazard::kNone;
+}
+
+bool LookupPolicy::MayPrecedeMove(ThreadId thread_id, FuseNodeId node) const {
+  const auto move = recent_moves_.find(node);
+  return move != recent_moves_.end() && !move->second.mover_ids.contains(thread_id);
 }
 
 bool LookupPolicy::IsNameLockedSince(FuseNodeId node, uint64_t time) const {
@@ -253,6 +282,11 @@ void LookupPolicy::RecordStaleReply(ThreadId thread_id) {
 void LookupPolicy::RemoveIdleThreads(CallTable& calls, TimePoint now) {
   // After a pause of this process, a thread's next request can still be in the kernel's queue.
   const bool was_paused = now > std::exchange(sweep_time_, now) + kMaxSweepInterval;
+  for (auto& [node, move] : recent_moves_) {
+    move.sweep_count = std::ranges::all_of(move.calls, &Call::IsApplied) ? move.sweep_count + 1 : 0;
+  }
+  std::erase_if(recent_moves_,
+                [](const auto& item) { return item.second.sweep_count >= kRecentMoveSweepCount; });
   for (auto item = threads_.begin(); item != threads_.end();) {
     auto& [thread_id, thread] = *item;
     if (was_paused) thread.request_time = now;

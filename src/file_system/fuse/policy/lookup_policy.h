@@ -18,6 +18,9 @@ namespace wutong::fuse {
 //
 // The kernel can fail to move its entry of a directory that a peer has moved. Only a call with a
 // retry attempts that move. Its retry, and every other call, gets an alias.
+//
+// Before Linux 6.14, a move turns a pending revalidation of the old name into one of the new name.
+// So for a while, the first lookup of each other thread gets an alias, which fails a revalidation.
 class LookupPolicy {
  public:
   enum class RequestKind : uint8_t { kLookup, kPathWalk, kOther };
@@ -79,7 +82,7 @@ class LookupPolicy {
   bool HasRetryInProgress() const { return retry_count_ > 0; }
 
   void RemoveIdleThreads(CallTable& calls, TimePoint now);
-  bool IsEmpty() const { return threads_.empty(); }
+  bool IsEmpty() const { return threads_.empty() && recent_moves_.empty(); }
 
  private:
   enum class RetryState : uint8_t {
@@ -104,6 +107,11 @@ class LookupPolicy {
     // Set if the next request was for `node`. A retry that starts in the directory also sends one.
     std::optional<TimePoint> success_time;
   };
+  struct RecentMove {
+    std::set<ThreadId> mover_ids;  // Their next lookups follow the move.
+    CallList calls;
+    int sweep_count = 0;  // Since `calls` were applied. Unlike a time, it stands still in a pause.
+  };
   struct Thread {
     TimePoint request_time;
     std::array<RequestKind, 2> requests{RequestKind::kOther, RequestKind::kOther};  // Latest first.
@@ -119,6 +127,9 @@ class LookupPolicy {
     bool may_be_in_retry = false;
     std::optional<EntryKey> absent_key;
     std::optional<std::pair<EntryKey, fs::NewInode>> retried_create;
+    FuseNodeId withheld_node = FuseNodeId::kNone;  // The latest lookup got an alias of it.
+    bool has_started_move = false;                 // With the latest lookup.
+    std::weak_ptr<Call> latest_call;
     CallPointer retry_call;  // The latest. CallTable keeps it until it is applied.
     std::optional<MoveAttempt> attempt;
     CallPointer idle_probe;  // Shows whether the thread is still blocked in its system call.
@@ -131,6 +142,8 @@ class LookupPolicy {
                                     bool has_source);
   Decision::Kind PlaceDirectory(const Thread& thread, const Lookup& lookup,
                                 NodeIdTable::Placement placement, TimePoint now) const;
+  // Returns whether the lookup may be a revalidation that started before a move of `node`.
+  bool MayPrecedeMove(ThreadId thread_id, FuseNodeId node) const;
   bool UpdateIdleState(ThreadId thread_id, Thread& thread, CallTable& calls, TimePoint now);
   void AdvanceRetry(Thread& thread, Decision::Kind kind);
   void SetRetryState(Thread& thread, RetryState state);
@@ -139,6 +152,7 @@ class LookupPolicy {
   InodeTable& inodes_;
   uint64_t time_ = 0;
   std::map<ThreadId, Thread> threads_;
+  std::map<FuseNodeId, RecentMove> recent_moves_;
   int retry_count_ = 0;
   TimePoint sweep_time_;
 };

@@ -45,7 +45,8 @@ NodeIdTable::Placement NodeIdTable::FindPlacement(fs::InodeNumber directory,
     } else if (node.state == State::kPlaced) {
       kind = node.key_hash == static_cast<uint32_t>(key.ComputeHash()) ? kInPlace : kCertain;
     }
-    if (kind <= best.kind && (allows_moves_ || kind == kInPlace)) best = {kind, id};
+    if (kind <= best.kind && (allows_moves_ || node.may_move || kind == kInPlace))
+      best = {kind, id};
   }
   const bool is_own_node_free = best.kind == kImpossible && !nodes_.contains(own_node);
   return is_own_node_free || !IsRuleEnabled("directory_aliases") ? Placement{kCertain, own_node}
@@ -70,8 +71,11 @@ bool NodeIdTable::MayBeAncestor(FuseNodeId node, FuseNodeId descendant) const {
 
 void NodeIdTable::RecordLookup(FuseNodeId node, const EntryKey& key, bool is_certain) {
   Node& record = nodes_[node];
-  record = {key.parent, record.lookup_count + 1, static_cast<uint32_t>(key.ComputeHash()),
-            is_certain ? State::kPlaced : State::kMoving};
+  record = {.parent = key.parent,
+            .lookup_count = record.lookup_count + 1,
+            .key_hash = static_cast<uint32_t>(key.ComputeHash()),
+            .state = is_certain ? State::kPlaced : State::kMoving,
+            .handle_count = record.handle_count};
 }
 
 void NodeIdTable::RecordForget(FuseNodeId node, uint64_t lookup_count) {
@@ -106,6 +110,29 @@ void NodeIdTable::RecordRename(FuseNodeId node, const EntryKey& key) {
 
 void NodeIdTable::RetireNode(FuseNodeId node) {
   if (Node* const record = FindNode(node)) record->state = State::kRetired;
+}
+
+void NodeIdTable::AllowMove(FuseNodeId node) {
+  if (Node* const record = FindNode(node)) record->may_move = true;
+}
+
+void NodeIdTable::RetireUnusedNode(FuseNodeId node) {
+  RetireNode(node);
+  if (Node* const record = FindNode(node)) record->was_retired_unused = true;
+}
+
+bool NodeIdTable::WasRetiredUnused(FuseNodeId node) const {
+  const auto found = nodes_.find(node);
+  return found != nodes_.end() && found->second.was_retired_unused;
+}
+
+void NodeIdTable::AddHandles(FuseNodeId node, int count) {
+  if (Node* const record = FindNode(node)) record->handle_count += count;
+}
+
+bool NodeIdTable::HasHandles(FuseNodeId node) const {
+  const auto found = nodes_.find(node);
+  return found != nodes_.end() && found->second.handle_count > 0;
 }
 
 NodeIdTable::Node* NodeIdTable::FindNode(FuseNodeId node) {

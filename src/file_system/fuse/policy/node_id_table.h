@@ -40,6 +40,11 @@ class NodeIdTable {
 
   // From now on, a directory that the kernel has under another name gets an alias.
   void DisableMoves() { allows_moves_ = false; }
+  // Exempts `node` from that, until its next lookup.
+  void AllowMove(FuseNodeId node);
+  bool IsMoveAllowed(FuseNodeId node) const {
+    return nodes_.contains(node) && nodes_.at(node).may_move;
+  }
   Placement FindPlacement(fs::InodeNumber directory, const EntryKey& key) const;
   // Whether the kernel has `inode` as a directory or an alias.
   bool HasPlacement(fs::InodeNumber inode) const {
@@ -57,6 +62,12 @@ class NodeIdTable {
   void RecordRename(FuseNodeId node, const EntryKey& key);
   // The kernel treats the directory as removed, although it exists. No lookup returns `node` again.
   void RetireNode(FuseNodeId node);
+  // The same for a node that no process was using. Only calls in progress can still reach it.
+  void RetireUnusedNode(FuseNodeId node);
+  bool WasRetiredUnused(FuseNodeId node) const;
+  // Counts the open descriptors of a directory.
+  void AddHandles(FuseNodeId node, int count);
+  bool HasHandles(FuseNodeId node) const;
 
  private:
   // Inodes are in the lower half of each group.
@@ -68,6 +79,9 @@ class NodeIdTable {
     uint64_t lookup_count = 0;
     uint32_t key_hash = 0;
     State state = State::kPlaced;
+    bool may_move = false;
+    bool was_retired_unused = false;
+    int handle_count = 0;
   };
 
   Node* FindNode(FuseNodeId node);
