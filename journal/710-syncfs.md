@@ -33,3 +33,5 @@ If that fails or takes over 500 ms, writes and creates are synchronous meanwhile
 
 **Cost.** Two threads for each mount, and about ten more requests for the first writable open after 200 ms without one. The kernel's own
 write-back commits all open files, at least every 35 s. `sync` stalls while a node with a writable file does. A create with `O_DSYNC` is now durable.
+Without root, the sentinel keeps the mount busy for about 1 ms after the last close: 1 of 60 immediate calls of `fusermount3 -u` failed on an overloaded machine.
+On that machine, such an open took about 0.5 ms longer, and 400 MiB of mapped stores took 2.1 to 3.0 s instead of 1.6 s. Small files were as fast as before.

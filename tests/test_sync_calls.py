@@ -75,6 +75,17 @@ def test_mount_is_not_busy_after_last_close(cluster):
 
 
 @requires_root
+def test_bind_mount_of_read_only_mount_buffers_writes(cluster, tmp_path):
+    run_command("mount", "--bind", cluster.mounts[2], tmp_path)
+    try:
+        run_command("mount", "-o", "remount,bind,ro", cluster.mounts[2])
+        (tmp_path / "frame").write_bytes(b"frame")
+    finally:
+        run_command("umount", tmp_path)
+    assert "writes are synchronous" not in cluster.read_log(2)
+
+
+@requires_root
 def test_writes_on_detached_mount_are_synchronous(cluster):
     root = os.open(cluster.mounts[2], os.O_PATH)
     subprocess.run(["umount", "--lazy", cluster.mounts[2]], check=True, timeout=30)

@@ -81,6 +81,9 @@ Task<Result<>> SentinelFile::MarkInodeDirty() {
 Result<> SentinelFile::OpenForWriting() {
   real_runtime::OwnedDescriptor mount_copy(
       open_tree(AT_FDCWD, mount_point_.c_str(), OPEN_TREE_CLONE | OPEN_TREE_CLOEXEC));
+  // A read-only mount can have a writable bind mount.
+  mount_attr change{.attr_clr = MOUNT_ATTR_RDONLY};
+  mount_setattr(mount_copy.Get(), "", AT_EMPTY_PATH, &change, sizeof(change));
   const std::filesystem::path path = (mount_copy ? "." : mount_point_) / directory_name_;
   const real_runtime::OwnedDescriptor directory(
       openat(mount_copy.Get(), path.c_str(), O_PATH | O_NOFOLLOW | O_CLOEXEC));

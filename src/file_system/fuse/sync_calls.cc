@@ -10,6 +10,8 @@ constexpr Duration kIdleTimeout = 200ms;
 constexpr Duration kPollInterval = 100ms;
 // Limits the rate of IsSentinelNeeded, which scans the open files.
 constexpr Duration kMinPollInterval = 200us;
+// Covers the handler of a RELEASE, after which an unmount must not find the sentinel open.
+constexpr Duration kFastPollDuration = 10ms;
 
 bool MayLeaveUnflushedChange(const DeviceMessage& message) {
   ArgumentReader arguments = message.arguments;
@@ -49,7 +51,10 @@ void SyncCalls::DispatchMessage(DeviceMessage message) {
   if (kernel_.GetFeatures().sends_syncfs) return dispatcher_.DispatchMessage(std::move(message));
   if (sentinel_.HandleMessage(message)) return;
   const uint32_t opcode = message.header.opcode;
-  if (opcode == FUSE_RELEASE && is_dirty_ && sentinel_.KeepsMountBusy()) state_changed_.NotifyAll();
+  if (opcode == FUSE_RELEASE && is_dirty_ && sentinel_.KeepsMountBusy()) {
+    fast_poll_deadline_ = loop_.GetTime() + kFastPollDuration;
+    state_changed_.NotifyAll();
+  }
   if (!MayLeaveUnflushedChange(message)) return dispatcher_.DispatchMessage(std::move(message));
   last_use_time_ = loop_.GetTime();
   if (is_dirty_) return dispatcher_.DispatchMessage(std::move(message));
@@ -85,7 +90,9 @@ Task<> SyncCalls::MaintainSentinel() {
       if (!is_dirty_) co_await MarkSentinelDirty();
       if (has_inode_write) co_await SynchronizeFiles();
       if (inode_write_ != 0) continue;
-      co_await state_changed_.WaitUntil(loop_.GetTime() + kPollInterval);
+      if (loop_.GetTime() >= fast_poll_deadline_) {
+        co_await state_changed_.WaitUntil(loop_.GetTime() + kPollInterval);
+      }
       co_await Sleep(kMinPollInterval);
     } while (IsSentinelNeeded());
     co_await CloseSentinel();

@@ -46,6 +46,7 @@ class SyncCalls {
   bool has_new_change_ = false;
   uint64_t inode_write_ = 0;  // The `unique` of the unanswered SETATTR, or 0.
   TimePoint last_use_time_;
+  TimePoint fast_poll_deadline_;
   std::optional<TimePoint> deferral_deadline_;
   std::vector<DeferredMessage> deferred_messages_;
   Condition state_changed_;
