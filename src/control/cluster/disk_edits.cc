@@ -14,12 +14,24 @@ DiskId AddDiskRecord(ClusterMap& map) {
   return DiskId{number};
 }
 
+// Whether a group has been degraded since the previous absence of `disk`.
+bool IsCatchingUp(const ClusterMap& map, DiskId disk) {
+  return std::ranges::any_of(map.groups, [&](const GroupRecord& group) {
+    if (group.CountCompleteReplicas() >= map.replica_count) return false;
+    const Replica* replica = group.FindReplica(disk);
+    if (replica == nullptr) return std::ranges::count(group.absent_disks, disk) > 0;
+    return replica->NeedsResync() && replica->join_epoch <= map.disks.at(disk).attach_epoch;
+  });
+}
+
 // The write counters are stored in the same transaction as this epoch.
 void DetachDisk(ClusterMap& map, DiskId id, DiskState state, const DiskReports& reports) {
   DiskRecord& disk = map.disks.at(id);
   if (std::exchange(disk.state, state) != DiskState::kOnline) return;
-  // A node that keeps failing must not postpone the backfill.
-  if (map.nodes.at(disk.node).stability.IsTrusted()) disk.detach_tick = map.tick;
+  // A node or disk that keeps failing must not postpone the backfill.
+  if (map.nodes.at(disk.node).stability.IsTrusted() && !IsCatchingUp(map, id)) {
+    disk.detach_tick = map.tick;
+  }
   disk.counted_writes = reports.GetWriteCounter(disk.uuid).counted_writes;
   RemoveReplicas(map, id);
 }

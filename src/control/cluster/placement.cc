@@ -75,16 +75,33 @@ class Assigner {
     if (map_.IsHealthy(id)) group.is_under_repair = false;
   }
 
+  // Whether an absent disk may have the only valid copy of a block.
+  bool MayLackBlocks(GroupId id) const {
+    return !map_.IsHealthy(id) ||
+           std::ranges::any_of(map_.groups[id].write_set, [&](const Replica& replica) {
+             const DiskStatus* status = ledger_[replica.disk].status;
+             return status == nullptr || std::ranges::count(status->damaged_groups, id) > 0;
+           });
+  }
+
+  // Each return of a disk that keeps failing would cancel the running backfill. Such a disk has
+  // counted writes from after its `detach_tick`.
+  bool AwaitsBackfill(GroupId id, DiskId disk) const {
+    const DiskRecord& record = map_.disks.at(disk);
+    return record.counted_writes.horizon >= GetFirstVersion(record.detach_tick + 1) &&
+           std::ranges::any_of(map_.groups[id].write_set, &Replica::NeedsResync);
+  }
+
   // Such a disk lacks only the changes since it left, so it is complete sooner than any other.
   void RestoreReturnedDisks(GroupId id) {
     GroupRecord& group = map_.groups[id];
     for (const DiskId disk : DiskList(group.absent_disks)) {
       if (!ledger_[disk].is_serving) continue;
+      const bool is_assigned = std::ranges::count(group.assigned_disks, disk) > 0;
+      const bool is_unfit = ledger_[disk].is_draining || !ledger_.HasRoom(ledger_[disk], id, 1);
+      if (!is_assigned && (is_unfit ? MayLackBlocks(id) : AwaitsBackfill(id, disk))) continue;
       EraseDisk(group.absent_disks, disk);
-      if (ledger_[disk].is_draining || std::ranges::count(group.assigned_disks, disk) > 0 ||
-          !ledger_.HasRoom(ledger_[disk], id, 1)) {
-        continue;
-      }
+      if (is_assigned || is_unfit) continue;
       for (const DiskId other : DiskList(group.assigned_disks)) {
         if (ledger_[other].domain == ledger_[disk].domain) assignments_.RemoveDisk(id, other);
       }

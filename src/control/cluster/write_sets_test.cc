@@ -6,6 +6,7 @@
 #include <set>
 
 #include "base/safety_rules.h"
+#include "cluster/disk_edits.h"
 #include "cluster/map_delta.h"
 #include "cluster/map_edits.h"
 #include "cluster/placement.h"
@@ -372,6 +373,25 @@ TEST_F(WriteSetTest, FullSubstituteIsReplacedWhileAnotherDiskHasRoom) {
   const GroupRecord expected_group = GetGroup();
   CommitEpoch();
   EXPECT_EQ(GetGroup(), expected_group);
+}
+
+TEST_F(WriteSetTest, DiskThatKeepsGoingOfflineNeitherPostponesNorCancelsTheBackfill) {
+  const auto set_disk_state = [this](DiskState state) {
+    const DiskStatus status{.uuid = 2, .capacity_bytes = kGiB, .write_counter = 1000};
+    reports.RecordStatus(map, 1, {status}, {GetFirstVersion(map.tick += 15), map.epoch});
+    SetNodeDisks(map, 1, {{.path = "disk", .state = state, .status = status}}, reports);
+    CommitEpoch();
+  };
+  while (map.tick < 700) {
+    set_disk_state(DiskState::kOnline);
+    set_disk_state(DiskState::kOffline);
+  }
+  const std::vector<Replica> expected_write_set = GetGroup().write_set;
+  EXPECT_TRUE(expected_write_set.back().NeedsResync());
+  for (const DiskState state : {DiskState::kOnline, DiskState::kOffline, DiskState::kOnline}) {
+    set_disk_state(state);
+    EXPECT_EQ(GetGroup().write_set, expected_write_set);
+  }
 }
 
 }  // namespace

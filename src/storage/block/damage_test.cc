@@ -291,5 +291,18 @@ TEST_F(DamageTest, BlockThatWasUnreadableDuringAResyncIsCopiedLater) {
   ExpectIntactReplicas();
 }
 
+TEST_F(DamageTest, DiskThatWasDrainedWhileAbsentSuppliesTheLastValidCopy) {
+  WriteBlocks(5000);
+  DamageEveryCopy(0);
+  const size_t drained = cluster_.GetSecondIndex();
+  cluster_.KillAndFence(drained);
+  cluster_.GetSimulator().RunFor(11min);
+  ASSERT_TRUE(cluster_.RequestDrain(drained));
+  ASSERT_TRUE(cluster_.StartAll());
+  ExpectIntactReplicas();
+  cluster_.GetSimulator().RunFor(20s);
+  EXPECT_THAT(cluster_.GetStore(drained).ListGroups(), IsEmpty());
+}
+
 }  // namespace
 }  // namespace wutong::block

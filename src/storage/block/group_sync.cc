@@ -103,6 +103,8 @@ class GroupCopier {
     CO_TRY(co_await ApplyDifference(std::move(records)));
     CO_TRY(co_await ResolveSourceDamage());
     CO_TRY(deferred_result_);
+    // The disk's status must list them when the controller learns that this copy is complete.
+    if (has_placeholders_) CO_TRY(co_await server_.refresh_digests.Run());
     if (!policy_.is_source_authoritative) co_return {};
     // This pass could not prune the rows of those nodes.
     CO_TRY(co_await server_.store.AbandonLostNodes(context_.group));
@@ -437,6 +439,7 @@ class GroupCopier {
         } else if (!copy) {
           Log(LogLevel::kError, "block {:#x} is corrupt on node {}, and has no other copy",
               summaries[first].range.first, source_);
+          has_placeholders_ = true;
           blocks.push_back(store::MakeCorruptBlock(summaries[first]));
           CO_TRY(co_await RevertAbandonedBlock(blocks.back()));
         } else if (copy->version == 0) {
@@ -500,6 +503,7 @@ class GroupCopier {
   SyncProgress& progress_;
   std::optional<UrgentSyncGuard> urgent_guard_;
   uint64_t expected_bytes_ = 0;
+  bool has_placeholders_ = false;
   // This disk's blocks below the floor of which the source has an earlier version.
   std::map<BlockNumber, store::BlockSummary> abandoned_blocks_;
   store::DamagedRanges source_damage_;

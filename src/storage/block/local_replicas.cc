@@ -313,8 +313,12 @@ Task<Result<>> LocalReplicas::RepairBlock(BlockNumber number) {
   const cluster::ClusterMap& map = membership_.GetMap();
   std::vector<cluster::Replica> sources = map.groups[group].write_set;
   const size_t replica_count = sources.size();
-  for (const cluster::DiskId disk : ListMembersInState(map, group, cluster::DiskState::kOnline)) {
-    if (FindReplica(map, group, disk) == nullptr)
+  cluster::DiskList disks = ListMembers(map.groups[group]);
+  for (const cluster::DiskId disk : map.groups[group].absent_disks) {
+    if (std::ranges::count(disks, disk) == 0) disks.push_back(disk);
+  }
+  for (const cluster::DiskId disk : disks) {
+    if (map.IsOnline(disk) && FindReplica(map, group, disk) == nullptr)
       sources.push_back({map.disks.at(disk).node, disk});
   }
   for (size_t index = 0; index < sources.size(); ++index) {

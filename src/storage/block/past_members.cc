@@ -41,7 +41,8 @@ bool HasOfflineSurplusCopy(const cluster::ClusterMap& map, GroupId group) {
 }
 
 bool MayHaveAbsentCopy(const cluster::ClusterMap& map, GroupId group) {
-  return !map.IsHealthy(group) || !map.groups[group].absent_disks.empty() ||
+  const auto is_online = [&map](cluster::DiskId disk) { return map.IsOnline(disk); };
+  return !map.IsHealthy(group) || !std::ranges::all_of(map.groups[group].absent_disks, is_online) ||
          HasOfflineSurplusCopy(map, group);
 }
 

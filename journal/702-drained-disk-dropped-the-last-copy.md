@@ -1,0 +1,12 @@
+# A disk that was drained while absent dropped the last valid copy
+
+**Found by** an independent test of storage faults. One disk had corrupt pages. Its partner stayed away beyond the backfill delay, was drained, and returned. Those files were then lost.
+
+**Cause.** The backfill stores placeholders, because an absent disk normally gets its groups back. One that was draining, or had no room, dropped them at once.
+
+**Fix.** Such a disk stays among the group's absent disks, and so keeps its copy, until the group is healthy and no replica reports damage.
+`RepairBlock` asks it for exactly the local version. A resync checkpoints its placeholders before it reports its end, so that the report lists them.
+
+**Cost.** The copy takes space for as long as the group has a lost block.
+
+**Tests.** `DamageTest.DiskThatWasDrainedWhileAbsentSuppliesTheLastValidCopy`, `tests/reproductions/load_drain_deletes_last_valid_copy.py`.
