@@ -9,10 +9,13 @@
 
 #include "fuse/mapped_stores.h"
 #include "fuse/metadata_handlers.h"
+#include "runtime/combinators.h"
 
 namespace wutong::fuse {
 namespace {
 
+// Some kernels also retrieve a page that the writer has locked, which then counts as replaced.
+constexpr Duration kPageDropTimeout = 100ms;
 // The size of a listed entry whose name has 9 to 16 bytes.
 constexpr size_t kTypicalDirentSize = FUSE_NAME_OFFSET + 16;
 constexpr Duration kWriteRetryDelay = 100ms;
@@ -138,7 +141,7 @@ Task<Result<size_t>> FileHandlers::WriteDirectly(Request& request, HandleTable::
   co_return size;
 }
 
-// The caller may hold a page lock, so this waits for no notification.
+// The caller may hold a page lock, so this waits for a notification only with a timeout.
 Task<Result<size_t>> FileHandlers::WriteThroughCache(Request& request, HandleTable::OpenFile& file,
                                                      fs::WriteRequest write,
                                                      uint64_t kernel_offset) {
@@ -163,7 +166,7 @@ Task<Result<size_t>> FileHandlers::WriteThroughCache(Request& request, HandleTab
   if (overlay_.BeginWrite(ordered)) co_await overlay_.WaitForEarlierWrites(ordered);
   const Result<uint64_t> result =
       co_await WriteForCall(request, file, std::move(write), kernel_offset);
-  overlay_.EndWrite(ordered, std::nullopt);  // A later store may replace these bytes at once.
+  overlay_.EndWrite(ordered, std::nullopt);
   if (NeedsCurrentSize(request, result)) {
     // Each failed write makes the kernel discard the reply to a concurrent refresh of its size.
     co_await Sleep(kWriteRetryDelay);
@@ -174,10 +177,18 @@ Task<Result<size_t>> FileHandlers::WriteThroughCache(Request& request, HandleTab
   const uint64_t offset = CO_TRY(result);
   // The kernel may have cached the bytes of an append at another offset.
   const bool is_moved = offset != kernel_offset;
-  const bool is_cached = !is_moved && context_.checksums.RecordWrite(
-                                          file.inode, offset, ordered.data.GetView(),
-                                          std::max(record->GetMinimumSize(), offset + size));
-  if (record->TakePageDropFlag() || !is_cached) {
+  const uint64_t replaced_end =
+      is_moved ? 0
+               : context_.checksums.RecordWrite(file.inode, offset, ordered.data.GetView(),
+                                                std::max(record->GetMinimumSize(), offset + size));
+  bool needs_drop = is_moved;
+  if (replaced_end > 0) {
+    ordered.applied_offset = offset;
+    needs_drop = !co_await RunWithTimeout(
+        context_.kernel.DropPages(request.node, offset, replaced_end - offset), kPageDropTimeout);
+    co_await barrier_.WaitForQueuedRequests(request.node);
+  }
+  if (record->TakePageDropFlag() || needs_drop) {
     context_.cache.DropWrittenPages(record, is_moved ? 0 : offset, is_moved ? 0 : size);
   }
   co_return size;

@@ -60,7 +60,7 @@ Task<> VerifyWrittenPages(HandlerContext& context, QueueBarrier& barrier, fs::In
                           uint64_t offset, Buffer data) {
   const uint64_t end = offset + data.size();
   std::vector<uint64_t> filled_offsets;
-  for (uint64_t begin = offset; begin < end; begin += kPageSize - (begin % kPageSize)) {
+  for (uint64_t begin = offset - (offset % kPageSize); begin < end; begin += kPageSize) {
     if (context.checksums.ExchangeFillFlag(inode, begin, false)) filled_offsets.push_back(begin);
   }
   std::string cached_bytes;
@@ -70,10 +70,12 @@ Task<> VerifyWrittenPages(HandlerContext& context, QueueBarrier& barrier, fs::In
       cached_offset = begin;
       cached_bytes = co_await barrier.ReadCachedBytes(FuseNodeId{inode}, begin, end - begin);
     }
-    const std::string_view part =
-        std::string_view(cached_bytes)
-            .substr(begin - cached_offset, kPageSize - (begin % kPageSize));
-    if (!data.GetView().substr(begin - offset).starts_with(part)) {
+    const std::string_view page =
+        std::string_view(cached_bytes).substr(begin - cached_offset, kPageSize);
+    const size_t start = std::max(begin, offset) - begin;
+    // Data beyond the kernel's size cannot be compared, and so counts as missing.
+    if (!page.empty() && page.substr(std::min(start, page.size())) !=
+                             data.GetView().substr(begin + start - offset, kPageSize - start)) {
       context.checksums.ExchangeFillFlag(inode, begin, true);
     }
   }

@@ -105,11 +105,11 @@ bool PageChecksums::ExchangeFillFlag(fs::InodeNumber inode, uint64_t offset, boo
   return was_filled;
 }
 
-bool PageChecksums::RecordWrite(fs::InodeNumber inode, uint64_t offset, std::string_view data,
-                                std::optional<uint64_t> kernel_size) {
-  if (!IsMappable(inode)) return true;
+uint64_t PageChecksums::RecordWrite(fs::InodeNumber inode, uint64_t offset, std::string_view data,
+                                    std::optional<uint64_t> kernel_size) {
+  if (!IsMappable(inode)) return 0;
   File& file = files_.at(inode);
-  bool is_included = true;
+  uint64_t replaced_end = 0;
   for (uint64_t begin = offset - (offset % kPageSize); begin < offset + data.size();
        begin += kPageSize) {
     const size_t start = std::max(offset, begin) - begin;
@@ -118,9 +118,10 @@ bool PageChecksums::RecordWrite(fs::InodeNumber inode, uint64_t offset, std::str
     const bool is_overwritten = part.size() == kPageSize;
     if (!page.is_known && !(kernel_size && is_overwritten)) continue;
     const OriginalPages::Page* original = originals_.FindPage(inode, begin);
-    if (kernel_size && page.is_filled) {
+    const bool is_replaced = kernel_size && page.is_filled;
+    if (is_replaced) replaced_end = begin + kPageSize;
+    if (is_replaced && !is_overwritten) {
       page.may_lack_write = true;
-      is_included = false;
     } else if (is_overwritten) {
       page = {.is_known = true,
               .is_filled = page.is_filled,
@@ -134,10 +135,10 @@ bool PageChecksums::RecordWrite(fs::InodeNumber inode, uint64_t offset, std::str
       SetContents(inode, begin, page, bytes);
     }
     // Otherwise the older checksum stays, so a write-back fails after any lock release.
-    if (kernel_size && !page.is_filled) page.kernel_size = CountPageBytes(begin, *kernel_size);
+    if (kernel_size && !page.may_lack_write) page.kernel_size = CountPageBytes(begin, *kernel_size);
     StorePage(file, begin, page);
   }
-  return is_included;
+  return replaced_end;
 }
 
 void PageChecksums::SetContents(fs::InodeNumber inode, uint64_t offset, Page& page,

@@ -43,10 +43,10 @@ class PageChecksums {
   // that is filled in between lacks the data. Each fill sets this flag.
   bool ExchangeFillFlag(fs::InodeNumber inode, uint64_t offset, bool is_filled);
   // Every later write-back includes `data`. For a write-through WRITE, `kernel_size` is a lower
-  // bound of the kernel's size, and the pages with the fill flag are excepted; returns false if
-  // there is one.
-  bool RecordWrite(fs::InodeNumber inode, uint64_t offset, std::string_view data,
-                   std::optional<uint64_t> kernel_size);
+  // bound of the kernel's size, and the pages with the fill flag may lack the data; returns the end
+  // of the last one, or 0.
+  uint64_t RecordWrite(fs::InodeNumber inode, uint64_t offset, std::string_view data,
+                       std::optional<uint64_t> kernel_size);
   bool IsMappable(fs::InodeNumber inode) const { return files_.contains(inode); }
   bool HasMappablePages() const { return chunk_count_ > 0 || is_evicting_; }  // Of any file.
   // From now on, a peer may change the file.

@@ -74,7 +74,7 @@ TEST_F(PageChecksumsTest, LocalWriteIsNoConflictAfterLockRelease) {
     checksums_.KeepOriginal(kInode, 0, OriginalPages::Purpose::kWrite);
     FillPage(0, "abcd");
     checksums_.ExchangeFillFlag(kInode, 0, false);
-    EXPECT_TRUE(checksums_.RecordWrite(kInode, 1, "W", kernel_size));
+    EXPECT_EQ(checksums_.RecordWrite(kInode, 1, "W", kernel_size), 0);
     checksums_.RecordLockRelease(kInode);
     EXPECT_EQ(WriteBackPage("MWcd", "aWcP"), std::nullopt);
     EXPECT_EQ(WriteBackPage("MWcd", "aWcd"), "MWcd");
@@ -84,7 +84,7 @@ TEST_F(PageChecksumsTest, LocalWriteIsNoConflictAfterLockRelease) {
 TEST_F(PageChecksumsTest, PageThatIsFilledDuringWriteThroughDoesNotUndoIt) {
   checksums_.KeepOriginal(kInode, 0, OriginalPages::Purpose::kWrite);
   FillPage(0, "abcd");
-  EXPECT_FALSE(checksums_.RecordWrite(kInode, 1, "W", /*kernel_size=*/4));
+  EXPECT_EQ(checksums_.RecordWrite(kInode, 1, "W", /*kernel_size=*/4), kPageSize);
   EXPECT_EQ(WriteBackPage("Mbcd", "aWcd"), "MWcd");
   EXPECT_EQ(WriteBackPage("MMcd", "MWcd"), "MMcd");
 }
