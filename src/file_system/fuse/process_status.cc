@@ -170,9 +170,15 @@ std::vector<ThreadId> ListAncestors(ThreadId thread_id) {
   return ancestors;
 }
 
+bool IsAllocatingInode(std::string_view stack) { return stack.contains(" fuse_alloc_inode+"); }
+
 ThreadState ReadThreadState(ThreadId thread_id) {
   const std::string status = ReadProcessFile(thread_id, "status");
-  if (!status.contains("\nState:\tR")) return {.is_blocked = status.contains("\nState:\tD")};
+  if (status.contains("\nState:\tD")) {
+    if (!IsAllocatingInode(ReadProcessFile(thread_id, "stack"))) return {.is_blocked = true};
+  } else if (!status.contains("\nState:\tR")) {
+    return {};
+  }
   const std::string statistics = ReadProcessFile(thread_id, "schedstat");
   int64_t nanoseconds = 0;
   std::from_chars(statistics.data(), statistics.data() + statistics.size(), nanoseconds);

@@ -44,5 +44,12 @@ TEST(ProcessStatusTest, ReadsStateAndPrivilegesOfOneThread) {
   EXPECT_EQ(ReadSystemCall(ThreadId::kInvisible), SystemCall::kUnknown);
 }
 
+TEST(ProcessStatusTest, SleepForInodeMemoryDiffersFromSleepForLock) {
+  EXPECT_TRUE(IsAllocatingInode(
+      "[<0>] reclaim_throttle+0x1a5/0x2b0\n[<0>] fuse_alloc_inode+0x25/0xd0 [fuse]\n"));
+  EXPECT_FALSE(IsAllocatingInode(
+      "[<0>] folio_wait_bit_common+0x13d/0x350\n[<0>] fuse_iget+0xf1/0x270 [fuse]\n"));
+}
+
 }  // namespace
 }  // namespace wutong::fuse
