@@ -9,9 +9,7 @@ directories that they cannot search.
 the next one counted as the writer. Paths were resolved without a permission check.
 
 **Fix.** Only a failed exit counts as an interruption, and it must be of the writer's process. A user sees `<inode N>` for a file below such a
-directory. Three cases remain, in `tests/reproductions/known_k26_interrupted_list_is_wrong.py`: the kernel reports the last close only after the call
-has returned, so a crash in between lists the file; it names no process when a mapping ends; and a later writer's close does not show whether it has
-replaced the incomplete contents.
+directory. [Mappings](658-killed-writer-with-a-mapping.md) and [rewrites](664-rewritten-file-stayed-listed.md) have their own entries.
 
 **Cost.** None.
 

@@ -67,6 +67,11 @@ def test_lists_files_of_writers_that_died(cluster):
         run_writer(cluster.mounts[1] / name, ending)
     wait_for_names(cluster.mounts[0], set(INTERRUPTED_ENDINGS))
 
+    (cluster.mounts[2] / "killed").write_bytes(b"complete")
+    run_writer(cluster.mounts[2] / "failed", "os.ftruncate(descriptor, 0); kill_process()")
+    run_writer(cluster.mounts[2] / "terminated", "os.close(descriptor)")  # No truncation.
+    wait_for_names(cluster.mounts[0], set(INTERRUPTED_ENDINGS) - {"killed"})
+
 
 @pytest.mark.parametrize("ending", ["kill", "stop", "unmount"])
 def test_lists_flushed_open_file_when_its_mount_ends(cluster, ending):

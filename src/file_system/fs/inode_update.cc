@@ -9,6 +9,7 @@
 #include "fs/files/file_commit.h"
 #include "fs/files/file_map.h"
 #include "fs/files/file_write.h"
+#include "fs/files/staged_appends.h"
 #include "fs/names/directory_times.h"
 #include "fs/permissions.h"
 
@@ -109,6 +110,9 @@ Task<Result<wal::Sequence>> CommitUpdate(Session& session, CachedInode& cached, 
     update.hole_begin = *changes.size;
     update.hole_end = kMaxFileSize;
   }
+  if (changes.size || update.min_size > 0 || update.hole_end > 0) {
+    CO_TRY(co_await ResolveStagedData(session, cached));
+  }
   if (update.min_size > inode.status.size) changes.size = update.min_size;
   const bool changes_contents = changes.size || update.hole_begin < update.hole_end;
   // No byte past the size is mapped.
@@ -132,6 +136,7 @@ Task<Result<wal::Sequence>> CommitUpdate(Session& session, CachedInode& cached, 
     PunchInlineData(inode, update.hole_begin, update.hole_end);
     map.RemoveRange(change, update.hole_begin, update.hole_end);
     map.PutPages(change);
+    if (changes.size == 0U) inode.emptied_version = inode.data_version;
     inode.status.modify_time = change.GetTime();
   }
   ApplyAttributeChanges(inode, changes);

@@ -141,7 +141,15 @@ struct Inode {
   // Of a directory: no entry has changed since a call set `modify_time`. The next change needs X.
   bool has_explicit_time = false;
 
+  // Files. The bytes from the size up to `staged_end` are mapped, but belong to an append that is
+  // not complete. See fs/files/staged_appends.h.
+  uint64_t staged_end = 0;
+  Version staging_id = 0;
+  Version emptied_version = 0;  // The `data_version` of the last truncation to size 0.
+
   bool IsDirectory() const;
+  // No byte from this offset on is mapped.
+  uint64_t GetMappedEnd() const { return std::max(status.size, staged_end); }
   uint64_t GetStripeSize() const { return uint64_t{1} << bucket_bit_count; }
   bool HasMapPages() const { return GetPageCount() > 1; }
   // The pages below this index have block numbers, except page 0, which is in the inode.

@@ -51,7 +51,7 @@ bool IsWellFormed(const MapPage& page) {
 }
 
 bool IsWellFormed(const Inode& inode) {
-  return inode.status.size <= kMaxFileSize && IsWellFormed(inode.first_page) &&
+  return inode.GetMappedEnd() <= kMaxFileSize && IsWellFormed(inode.first_page) &&
          HasValidStalePages(inode) && inode.bucket_bit_count <= kMaxBucketBitCount &&
          (inode.stripes.empty() || std::has_single_bit(inode.stripes.size())) &&
          std::ranges::all_of(inode.GetRanges(), IsMetadataRange);

@@ -279,7 +279,12 @@ class SharedDiskFileSystem final : public NodeFileSystem {
   }
 
   void EndAppend(InodeNumber inode) override {
-    if (Session* session = runner_.GetSession()) session->locks.EndDeferral(inode);
+    Session* const session = runner_.GetSession();
+    const std::shared_ptr<OpenFile> file = runner_.GetOpenFiles().FindFile(inode);
+    if (file && std::exchange(file->incomplete_append_offset, std::nullopt) && session != nullptr) {
+      session->write_back.EndAppend(*file);
+    }
+    if (session != nullptr) session->locks.EndDeferral(inode);
   }
 
   Task<Result<>> Allocate(HandleId id, int mode, uint64_t offset, uint64_t size,

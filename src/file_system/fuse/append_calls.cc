@@ -87,6 +87,7 @@ void AppendCalls::BeginWrite(const Request& request, const WritePart& part,
 }
 
 void AppendCalls::EndWrite(fs::InodeNumber inode, std::optional<uint64_t> end_offset) {
+  write_ended_.NotifyAll();
   const auto append = appends_.find(inode);
   if (append == appends_.end()) return;  // The caller was killed.
   append->second->end_offset = end_offset;
@@ -107,14 +108,16 @@ Task<> AppendCalls::ProbeInodeLock(fs::InodeNumber inode, std::shared_ptr<Append
   ReleaseWithoutProof(inode, *append);
 }
 
-// Without proof by the time of a fence, the thread's next append would count as a continuation.
+// An append becomes durable only once its call has ended.
 Task<> AppendCalls::ProbeAfterDelay(fs::InodeNumber inode) {
-  co_await Sleep(kProbeTimeout);
+  while (appends_.contains(inode) && !appends_.at(inode)->has_timed_out) {
+    co_await Sleep(kProbeTimeout);
+    // Behind a stalled request, the probe would occupy a worker.
+    while (appends_.contains(inode) && !appends_.at(inode)->reply_time)
+      co_await write_ended_.Wait();
+    if (appends_.contains(inode)) co_await ProbeInodeLock(inode, appends_.at(inode));
+  }
   delayed_probes_.erase(inode);
-  const auto found = appends_.find(inode);
-  if (found == appends_.end() || !found->second->reply_time) co_return;
-  const Append append = *found->second;
-  co_await kernel_.ProbeInodeLock(append.node, append.thread_id, append.serial_number);
 }
 
 // Only an append is atomic at any size, and so keeps the lock for as long as it makes progress.

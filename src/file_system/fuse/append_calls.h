@@ -64,6 +64,7 @@ class AppendCalls {
   std::map<fs::InodeNumber, std::shared_ptr<Append>> appends_;
   std::map<ThreadId, fs::InodeNumber> inodes_by_thread_;  // Of `appends_`.
   std::set<fs::InodeNumber> delayed_probes_;
+  Condition write_ended_;
   TaskScope tasks_;
 };
 

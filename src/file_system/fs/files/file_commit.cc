@@ -1,6 +1,7 @@
 #include "fs/files/file_commit.h"
 
 #include "base/concatenate_buffers.h"
+#include "fs/files/staged_appends.h"
 #include "fs/files/window_batch.h"
 
 namespace wutong::fs {
@@ -79,13 +80,14 @@ size_t FileCommit::AppendTransaction(Change& change, FileMap& map, ByteRange off
   return page_bytes + cached_.encoded_size;
 }
 
-Task<Result<CommittedBatch>> FileCommit::CommitBatch(const ByteRanges& data) {
+Task<Result<CommittedBatch>> FileCommit::CommitBatch(const ByteRanges& data, uint64_t max_size) {
   CHECK(!data.IsEmpty());
   Inode& inode = cached_.inode;
+  if (inode.staging_id != file_.staging_id) CO_TRY(co_await ResolveStagedData(session_, cached_));
   FileMap map(session_, cached_);
   WindowBatch batch(session_, cached_, map, policy_);
   uint64_t end = data.GetEnd();
-  if (FitsInInode(data)) {
+  if (end <= max_size && FitsInInode(data)) {
     ByteRanges contents;
     contents.Insert(0, inode.inline_data);
     contents.InsertFrom(data);
@@ -107,7 +109,13 @@ Task<Result<CommittedBatch>> FileCommit::CommitBatch(const ByteRanges& data) {
 
   Change change(session_);
   batch.ApplyWindows(change, file_.unflushed_blocks);
-  inode.status.size = std::max(inode.status.size, end);
+  // A batch can end within any append.
+  if (file_.staging_id != 0 && end < data.GetEnd()) max_size = 0;
+  const uint64_t mapped_end = std::max(inode.GetMappedEnd(), end);
+  inode.status.size = std::clamp(max_size, inode.status.size, mapped_end);
+  const bool is_staged = inode.status.size < mapped_end;
+  inode.staged_end = is_staged ? mapped_end : 0;
+  inode.staging_id = is_staged ? file_.staging_id : 0;
   inode.status.modify_time = modify_time_;
   inode.status.change_time = std::max(inode.status.change_time, write_time_);
   session_.write_marks.MarkFile(change.GetTransaction(), file_);

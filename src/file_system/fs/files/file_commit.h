@@ -18,8 +18,8 @@ class FileCommit {
  public:
   FileCommit(Session& session, CachedInode& cached, OpenFile& file);
 
-  // Commits a prefix of `data`.
-  Task<Result<CommittedBatch>> CommitBatch(const ByteRanges& data);
+  // Commits a prefix of `data`. Stages what is beyond `max_size`.
+  Task<Result<CommittedBatch>> CommitBatch(const ByteRanges& data, uint64_t max_size);
   // Rewrites some of the windows from `offset` on that use `blocks`, and returns the offset at
   // which to continue.
   Task<Result<uint64_t>> RewriteBatch(const WrittenBlocks& blocks, uint64_t offset);

@@ -207,7 +207,7 @@ void FileMap::RemoveRange(Change& change, uint64_t begin, uint64_t end) {
   Inode& inode = file_.inode;
   const PageRange whole_pages(begin / kPageSpan + 1, end / kPageSpan);
   ReplaceExtents(change, begin, std::min(end, whole_pages.first * kPageSpan), {});
-  if (!inode.HasMapPages() || inode.status.size <= whole_pages.first * kPageSpan) return;
+  if (!inode.HasMapPages() || inode.GetMappedEnd() <= whole_pages.first * kPageSpan) return;
   if (whole_pages.first <= whole_pages.end && end % kPageSpan != 0) {
     ReplaceExtents(change, whole_pages.end * kPageSpan, end, {});
   }

@@ -4,6 +4,7 @@
 
 #include "fs/caching/inode_locks.h"
 #include "fs/files/map_verification.h"
+#include "fs/files/staged_appends.h"
 #include "fs/repair.h"
 #include "runtime/combinators.h"
 
@@ -57,7 +58,7 @@ Task<Result<uint64_t>> FindDataOrHole(Session& session, const LockedInode& locke
     position = std::max(position, *page * kPageSpan);
     const uint64_t page_end = (*page + 1) * kPageSpan;
     CO_TRY(co_await map.LoadPages(position, page_end));
-    for (const Extent& extent : map.GetExtents(position, page_end)) {
+    for (const Extent& extent : map.GetExtents(position, std::min(page_end, size))) {
       const uint64_t data_begin = AlignHoleEnd(extent.offset);
       if (whence == SEEK_DATA) co_return std::max(data_begin, offset);
       if (data_begin <= position) position = AlignHoleBegin(extent.GetEnd());
@@ -90,7 +91,7 @@ Task<Result<>> ReadExtents(Session& session, const CachedInode& file, std::vecto
 }
 
 void PrefetchSmallFile(Session& session, CachedInode& file) {
-  if (std::exchange(file.has_been_opened, true) || file.inode.status.size > kWindowSize ||
+  if (std::exchange(file.has_been_opened, true) || file.inode.GetMappedEnd() > kWindowSize ||
       !IsDataStored(session, file)) {
     return;
   }
@@ -121,8 +122,9 @@ Task<Result<std::vector<Buffer>>> ReadLockedFile(Session& session, const LockedI
   const auto [prefetch_begin, prefetch_end] = readahead.GetPrefetchRange();
   for (;;) {
     const Version data_version = inode.data_version;
+    const uint64_t stored_end = GetStoredEnd(inode, file);
     FileMap map(session, *locked.cached);
-    CO_TRY(co_await map.LoadPages(offset, std::min(prefetch_end, inode.status.size)));
+    CO_TRY(co_await map.LoadPages(offset, std::min(prefetch_end, stored_end)));
     co_await WaitForProvisionalChanges(session, *locked.cached);
     if (inode.data_version != data_version) continue;
     const uint64_t end = std::min(offset + size, MakeAttributes(session, locked).status.size);
@@ -132,12 +134,12 @@ Task<Result<std::vector<Buffer>>> ReadLockedFile(Session& session, const LockedI
     ByteRanges bytes;
     bytes.Insert(0, inode.inline_data);
     if (buffered.GetByteCount() < end - offset) {
-      std::vector<Extent> extents = map.GetExtents(offset, std::min(end, inode.status.size));
+      std::vector<Extent> extents = map.GetExtents(offset, std::min(end, stored_end));
       if (is_sequential && IsDataStored(session, *locked.cached)) {
         // The requested blocks go first, so that they do not wait behind the prefetched ones.
         PrefetchExtents(session, readahead, extents);
         PrefetchExtents(session, readahead,
-                        map.GetExtents(prefetch_begin, std::min(prefetch_end, inode.status.size)));
+                        map.GetExtents(prefetch_begin, std::min(prefetch_end, stored_end)));
       }
       const Version version = locked.cached->version;
       const Result<> result =

@@ -7,6 +7,7 @@
 #include "fs/files/file_read.h"
 #include "fs/files/peer_flush.h"
 #include "fs/files/redundancy.h"
+#include "fs/files/staged_appends.h"
 #include "fs/permissions.h"
 
 namespace wutong::fs {
@@ -36,6 +37,21 @@ Task<Result<>> FreeAllStalePages(Session& session, CachedInode& cached) {
     if (!cached.inode.stale_pages.empty()) CO_TRY(co_await FreeStalePages(session, cached));
   }
   co_return {};
+}
+
+// Call before `request`, which is no write-back, is buffered at `offset`.
+void RecordAppendState(Session& session, OpenFile& file, const WriteRequest& request,
+                       uint64_t offset) {
+  cluster::Membership& membership = session.membership;
+  const bool may_stage =
+      !request.offset && membership.GetMap().feature_level >= kStagedAppendFeatureLevel;
+  if (may_stage && file.staging_id == 0)
+    file.staging_id = membership.GetVersionClock().IssueVersion();
+  if (!may_stage || !request.may_be_continued) {
+    file.incomplete_append_offset.reset();
+  } else if (!file.incomplete_append_offset || !request.expected_append_offset) {
+    file.incomplete_append_offset = offset;
+  }
 }
 
 Task<Result<>> SyncDirectory(Session& session, InodeNumber directory) {
@@ -109,6 +125,7 @@ Task<Result<uint64_t>> WriteFile(Session& session, OpenFile& file, const WriteRe
     data = data.Slice(0, std::clamp(size, offset, offset + data.size()) - offset);
   }
   if (data.empty()) co_return offset;
+  if (!request.writeback_check) RecordAppendState(session, file, request, offset);
   write_back.BufferWrite(*locked.cached, file, offset, std::move(data),
                          request.offset ? WriteKind::kPositioned : WriteKind::kAppend);
   reservation.reset();

@@ -28,9 +28,13 @@ struct Locations {
   std::optional<UserIdentity> user;
 };
 
+struct FileStatus : InodeStatus {
+  Version emptied_version = 0;
+};
+
 // Returns nullopt if the inode cannot be read. An absent one has no links.
-Task<std::optional<InodeStatus>> ReadLocation(Session& session, InodeNumber number,
-                                              Locations& locations) {
+Task<std::optional<FileStatus>> ReadLocation(Session& session, InodeNumber number,
+                                             Locations& locations) {
   const Result<Block> block = co_await session.metadata.Read(number);
   Result<Inode> inode = DecodeBlock<Inode>(block.value_or(Block()));
   NameCache::Location& location = locations.by_inode[number];
@@ -39,7 +43,7 @@ Task<std::optional<InodeStatus>> ReadLocation(Session& session, InodeNumber numb
       locations.user && inode->IsDirectory() && !IsAccessGranted(*inode, *locations.user, X_OK);
   if (inode->status.link_count > 0 && !is_hidden)
     location = {inode->parent, std::move(inode->name)};
-  co_return inode->status;
+  co_return FileStatus{inode->status, inode->emptied_version};
 }
 
 // Returns the current path of inode `number`, followed by `path`.
@@ -68,7 +72,7 @@ Task<> UpdatePath(Session& session, InodeNumber number, std::string& path, Locat
 
 // Updates the paths in `records`, and adds the status of each inode that can be read.
 Task<> InspectFiles(Session& session, std::vector<InterruptedWrites>& records,
-                    std::map<InodeNumber, InodeStatus>& statuses,
+                    std::map<InodeNumber, FileStatus>& statuses,
                     const InterruptedWritesQuery& query) {
   Locations locations;
   if (query.owner) locations.user = {*query.owner, query.owner_gids};
@@ -88,20 +92,23 @@ Task<> InspectFiles(Session& session, std::vector<InterruptedWrites>& records,
   co_await WhenAll(std::move(tasks));
 }
 
-// Removes the files that have been deleted, and with `owner` those of other users.
+// Removes the files that have been deleted or emptied since, and with `owner` those of other users.
+// `blocks` are those of `records`.
 Task<> FilterFiles(Session& session, std::vector<InterruptedWrites>& records,
-                   const InterruptedWritesQuery& query) {
+                   const std::vector<Block>& blocks, const InterruptedWritesQuery& query) {
   const std::optional<uint32_t> owner = query.owner;
-  std::map<InodeNumber, InodeStatus> statuses;
+  std::map<InodeNumber, FileStatus> statuses;
   co_await RunWithTimeout(InspectFiles(session, records, statuses, query), kInspectionTimeout);
-  for (InterruptedWrites& record : records) {
+  for (size_t index = 0; InterruptedWrites & record : records) {
+    const Version record_version = blocks[index++].version;
     std::erase_if(record.paths, [&](const auto& file) {
       const auto status = statuses.find(file.first);
       if (status == statuses.end()) {
         record.omitted_count += owner.has_value();
         return owner.has_value();
       }
-      return status->second.link_count == 0 || (owner && status->second.uid != *owner);
+      return status->second.link_count == 0 || status->second.emptied_version > record_version ||
+             (owner && status->second.uid != *owner);
     });
   }
   std::erase_if(records, [](const InterruptedWrites& record) {
@@ -186,7 +193,7 @@ Task<Result<InterruptedWritesPage>> ListInterruptedWrites(Session& session,
     }
     if (query.removes_records) removal.discards.push_back(block.range);
   }
-  co_await FilterFiles(session, page.records, query);
+  co_await FilterFiles(session, page.records, scan.blocks, query);
   if (!removal.discards.empty()) {
     session.log.Append(std::move(removal));
     co_await session.log.Checkpoint();

@@ -86,6 +86,11 @@ struct OpenFile : IntrusiveListHook, std::enable_shared_from_this<OpenFile> {
   TimePoint dirty_time;  // When it entered WriteBack's queue.
   UploaderState uploader_state = UploaderState::kIdle;
 
+  // Not 0 once it has had an append that may be staged. A drop of its changes resets it.
+  Version staging_id{};
+  // Where an append starts whose system call may send more data.
+  std::optional<uint64_t> incomplete_append_offset;
+
   Timestamp write_time;          // Of the last write.
   Timestamp modify_time;         // The same, unless a call has set another since.
   Version write_version{};       // Replaces the inode's `data_version` while data is uncommitted.

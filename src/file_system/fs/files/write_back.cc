@@ -140,20 +140,27 @@ void WriteBack::BufferWrite(CachedInode& cached, OpenFile& file, uint64_t offset
   }
 }
 
+void WriteBack::EndAppend(OpenFile& file) {
+  if (file.fence_state == FenceState::kCurrent) EnqueueFile(file);
+}
+
 Task<Result<>> WriteBack::Commit(CachedInode& cached, UploadScope scope) {
   const std::shared_ptr<OpenFile> file = session_.open_files.FindFile(cached.number);
   if (!file || file->fence_state != FenceState::kCurrent || !file->buffer.HasUncommittedData()) {
     co_return {};
   }
   const Semaphore::Permit permit = co_await cached.content_mutex.Acquire();
-  file->buffer.BeginUpload(scope);
+  if (scope == UploadScope::kAll) file->incomplete_append_offset.reset();
+  const uint64_t max_size = file->incomplete_append_offset.value_or(UINT64_MAX);
+  file->buffer.BeginUpload(scope, max_size);
   UpdateUsage(*file);
   progress_.NotifyAll();
 
   FileCommit commit(session_, cached, *file);
   for (size_t batch_index = 0; !file->buffer.GetUploading().IsEmpty(); ++batch_index) {
     if (batch_index > 0) co_await session_.log.WaitForCapacity();
-    const Result<CommittedBatch> batch = co_await commit.CommitBatch(file->buffer.GetUploading());
+    const Result<CommittedBatch> batch =
+        co_await commit.CommitBatch(file->buffer.GetUploading(), max_size);
     if (!batch) {
       FailFile(*file, batch.error());
       co_return std::unexpected(batch.error());
@@ -250,6 +257,8 @@ void WriteBack::FailFile(OpenFile& file, const Error& error) {
       ConvertToDisplayPath(session_.DescribePath(file.inode)), DescribeError(error));
   ++session_.loop.GetMetrics().GetValue("fs_write_drops_total");
   file.buffer.DropUncommitted();
+  file.staging_id = 0;
+  file.incomplete_append_offset.reset();
   file.unflushed_blocks.Clear();
   file.FailWritableHandles(GetPosixErrno(error));
   session_.write_marks.RecordInterruption(file);
@@ -311,7 +320,7 @@ Task<Result<>> WriteBack::LockAndCommit(OpenFile& file, UploadScope scope) {
 // The log sends the record by itself, together with those of other files.
 Task<> WriteBack::CommitQueuedFile(std::shared_ptr<OpenFile> file,
                                    ExpiringSemaphore::Permit /*permit*/) {
-  std::ignore = co_await LockAndCommit(*file, UploadScope::kAll);
+  std::ignore = co_await LockAndCommit(*file, UploadScope::kCompleteAppends);
 }
 
 Task<> WriteBack::RunUploader(std::shared_ptr<OpenFile> file) {

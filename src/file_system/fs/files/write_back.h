@@ -50,6 +50,9 @@ class WriteBack {
   void BufferWrite(CachedInode& cached, OpenFile& file, uint64_t offset, Buffer data,
                    WriteKind kind);
 
+  // The system call of the file's last append has ended.
+  void EndAppend(OpenFile& file);
+
   // Appends all buffered writes to `cached`, if it has any, to the log. The node holds X.
   Task<Result<>> Commit(CachedInode& cached, UploadScope scope = UploadScope::kAll);
   // Returns when the file and the writes to it so far are durable on two machines. A caller that

@@ -26,14 +26,18 @@ void WriteBuffer::Insert(uint64_t offset, Buffer data, WriteKind kind) {
   dirty_.InsertAndCompact(offset, std::move(data));
 }
 
-void WriteBuffer::BeginUpload(UploadScope scope) {
+void WriteBuffer::BeginUpload(UploadScope scope, uint64_t incomplete_append_offset) {
   CHECK(uploading_.IsEmpty());
   const uint64_t last_window = last_write_end_ / kWindowSize * kWindowSize;
   const bool leaves_last_window =
       scope == UploadScope::kCompleteWindows && last_write_kind_ == WriteKind::kPositioned &&
       dirty_.GetByteCount() >= kMinUploadBytes && last_write_end_ == dirty_.GetEnd() &&
       last_window > dirty_.GetBegin();
-  uploading_ = dirty_.ExtractPrefix(leaves_last_window ? last_window : UINT64_MAX);
+  const uint64_t tail_alignment =
+      dirty_.GetByteCount() >= kMinUploadBytes ? kWindowSize : Buffer::kPageSize;
+  const uint64_t tail_offset =
+      std::max(incomplete_append_offset, (dirty_.GetEnd() - 1) / tail_alignment * tail_alignment);
+  uploading_ = dirty_.ExtractPrefix(leaves_last_window ? last_window : tail_offset);
   dirty_page_count_ = !dirty_.IsEmpty();
   pending_metadata_bytes_ = 0;
 }

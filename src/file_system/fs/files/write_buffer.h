@@ -16,7 +16,8 @@ enum class DirtyLevel : uint8_t {
 
 enum class UploadScope : uint8_t {
   kAll,
-  kCompleteWindows,  // Leaves the window that a large stream is still filling.
+  kCompleteAppends,  // Leaves the end of an append that may be continued, and stages the rest.
+  kCompleteWindows,  // Also leaves the window that a large stream is still filling.
 };
 
 // A crash must not keep part of an append, because a peer's next append would follow that part.
@@ -28,7 +29,8 @@ enum class WriteKind : uint8_t { kPositioned, kAppend };
 class WriteBuffer {
  public:
   void Insert(uint64_t offset, Buffer data, WriteKind kind = WriteKind::kPositioned);
-  void BeginUpload(UploadScope scope);
+  // Leaves at least the last byte from `incomplete_append_offset` on.
+  void BeginUpload(UploadScope scope, uint64_t incomplete_append_offset = UINT64_MAX);
   // The uploading data below `end` is in record `sequence`, with `metadata_bytes` of blocks.
   void MarkLogged(uint64_t end, wal::Sequence sequence, size_t metadata_bytes = 0);
   // Drops the data of the records up to `sequence`.

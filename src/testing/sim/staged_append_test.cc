@@ -1,0 +1,106 @@
+// An append that takes several transactions is visible whole or not at all.
+#include <fcntl.h>
+
+#include "sim/fault_test_fixture.h"
+
+namespace wutong::sim {
+namespace {
+
+constexpr size_t kWriter = 3;
+constexpr size_t kPeer = 4;
+constexpr size_t kPartSize = kMiB - 100;
+
+// The parameter is the file's size before the append.
+class StagedAppendTest : public testing::TestWithParam<uint64_t> {
+ protected:
+  StagedAppendTest() {
+    farm_.Call(kWriter, &PathClient::Write, handle_, GetParam() - 3, "old");
+    AppendParts(5);
+    farm_.RunFor(5s);
+  }
+
+  void AppendParts(size_t count) {
+    for (size_t index = 0; index < count; ++index) {
+      const std::string part = GenerateBytes(record_.size(), kPartSize);
+      const fs::WriteRequest write{.handle = handle_,
+                                   .data = Buffer::CopyFrom(part),
+                                   .may_be_continued = true,
+                                   .expected_append_offset = GetParam() + record_.size()};
+      EXPECT_TRUE(farm_.RunTask(kWriter, farm_.GetFileSystem(kWriter).Write(write)));
+      record_ += part;
+    }
+  }
+  // Returns the contents from "old" on.
+  std::string ReadTail(size_t index) {
+    const fs::HandleId handle = farm_.Call(index, &PathClient::Open, "/log", O_RDONLY);
+    std::string data = farm_.Call(index, &PathClient::Read, handle, GetParam() - 3, 16 * kMiB);
+    farm_.Call(index, &PathClient::Close, handle);
+    return data;
+  }
+  void WriteOnPeer(std::optional<uint64_t> offset) {
+    const fs::HandleId handle = farm_.Call(kPeer, &PathClient::Open, "/log", O_WRONLY);
+    farm_.Call(kPeer, &PathClient::Write, handle, offset, "peer");
+    farm_.Call(kPeer, &PathClient::Close, handle);
+  }
+  void TearDown() override {
+    farm_.RunFor(10s);
+    farm_.ExpectClean();
+  }
+
+  FaultTestFarm farm_{{.node_count = 5, .diskless_node_count = 2}};
+  const fs::HandleId handle_ = farm_.Call(kWriter, &PathClient::Open, "/log", O_WRONLY | O_CREAT);
+  const fs::InodeNumber inode_ = farm_.Call(kWriter, &PathClient::GetAttributes, "/log").inode;
+  std::string record_;
+};
+
+TEST_P(StagedAppendTest, IsReadableLocallyAndDurableSoonAfterItsCallEnds) {
+  EXPECT_TRUE(ReadTail(kWriter) == "old" + record_);
+  farm_.GetFileSystem(kWriter).EndAppend(inode_);
+  farm_.RunFor(3s);
+  farm_.KillAndRecover(kWriter, kPeer);
+  EXPECT_TRUE(ReadTail(kPeer) == "old" + record_);
+}
+
+TEST_P(StagedAppendTest, CrashLeavesNoneOfItBelowALaterWrite) {
+  farm_.KillAndRecover(kWriter, kPeer);
+  EXPECT_TRUE(ReadTail(kPeer) == "old");
+  WriteOnPeer(GetParam() + (3 * kMiB));
+  EXPECT_TRUE(ReadTail(0) == "old" + std::string(3 * kMiB, '\0') + "peer");
+}
+
+TEST_P(StagedAppendTest, CrashLeavesNoneOfItBelowALaterSize) {
+  farm_.KillAndRecover(kWriter, kPeer);
+  const fs::AttributeChanges changes{.size = GetParam() + (3 * kMiB)};
+  EXPECT_TRUE(farm_.RunTask(kPeer, farm_.GetFileSystem(kPeer).SetAttributes(inode_, changes)));
+  EXPECT_TRUE(ReadTail(0) == "old" + std::string(3 * kMiB, '\0'));
+}
+
+TEST_P(StagedAppendTest, RemovalAfterACrashFreesIt) {
+  farm_.KillAndRecover(kWriter, kPeer);
+  farm_.ExpectClean();
+  farm_.Call(kPeer, &PathClient::Unlink, "/log");
+  farm_.ExpectOnlyRootAfterFrees();
+}
+
+TEST_P(StagedAppendTest, ContinuesAfterAFence) {
+  farm_.GetMachine(kWriter).Pause();
+  EXPECT_TRUE(ReadTail(kPeer) == "old");
+  farm_.GetMachine(kWriter).Resume();
+  AppendParts(3);
+  farm_.Call(kWriter, &PathClient::Close, handle_);
+  EXPECT_TRUE(ReadTail(kPeer) == "old" + record_);
+}
+
+TEST_P(StagedAppendTest, FailsIfAPeerAppendsDuringAFence) {
+  farm_.GetMachine(kWriter).Pause();
+  WriteOnPeer(std::nullopt);
+  farm_.GetMachine(kWriter).Resume();
+  EXPECT_EQ(GetErrno(farm_.TryCall(kWriter, &PathClient::Close, handle_)), EIO);
+  EXPECT_TRUE(ReadTail(kWriter) == "oldpeer");
+}
+
+INSTANTIATE_TEST_SUITE_P(InlineAndMapped, StagedAppendTest,
+                         testing::Values(3, fs::kPageSpan - kMiB - 7));
+
+}  // namespace
+}  // namespace wutong::sim
