@@ -36,11 +36,29 @@ uint32_t ParseEntryName(const std::filesystem::directory_entry& entry) {
   return number;
 }
 
+// Returns `thread_id`, unless it is a main thread that has exited before the rest of its process.
+// /proc shows neither descriptors nor mappings for that one.
+ThreadId FindLiveThread(ThreadId thread_id) {
+  const auto has_exited = [](const std::filesystem::path& directory) {
+    std::error_code error;
+    std::ignore = std::filesystem::read_symlink(directory / "root", error);
+    return error == std::errc::no_such_file_or_directory;
+  };
+  const std::filesystem::path directory = fmt::format("/proc/{}", std::to_underlying(thread_id));
+  if (!has_exited(directory)) return thread_id;
+  std::error_code error;
+  for (DirectoryIterator entry(directory / "task", error); entry != DirectoryIterator();
+       entry.increment(error)) {
+    if (!has_exited(entry->path())) return ThreadId{ParseEntryName(*entry)};
+  }
+  return thread_id;
+}
+
 // Omits the threads that have exited.
 std::set<ThreadId> ConvertToProcessIds(const std::vector<ThreadId>& thread_ids) {
   std::set<ThreadId> process_ids;
   for (const ThreadId thread_id : thread_ids) {
-    const std::vector<ThreadId> ancestors = ListAncestors(thread_id);
+    const std::vector<ThreadId> ancestors = ListAncestors(FindLiveThread(thread_id));
     if (!ancestors.empty()) process_ids.insert(ancestors.front());
   }
   return process_ids;
@@ -150,7 +168,7 @@ bool DescriptorScan::HaveSameDescription(Descriptor first, Descriptor second) {
 std::optional<std::vector<DescriptorScan::Descriptor>> DescriptorScan::FindDescriptors(
     ThreadId process_id, FileIdentity file) {
   const auto [files, is_new] = files_by_process_.try_emplace(process_id);
-  if (is_new) files->second = ListOpenFiles(process_id);
+  if (is_new) files->second = ListOpenFiles(FindLiveThread(process_id));
   return files->second ? std::optional((*files->second)[file]) : std::nullopt;
 }
 
@@ -174,14 +192,15 @@ std::multimap<FileIdentity, ThreadId> DescriptorScan::FindWriters(
     const std::set<FileIdentity>& files) {
   std::multimap<FileIdentity, ThreadId> writers;
   for (const ThreadId process_id : ListProcesses()) {
-    for (const FileIdentity file : ListWritableMappings(process_id)) {
-      if (files.contains(file)) writers.emplace(file, process_id);
+    const ThreadId thread_id = FindLiveThread(process_id);
+    for (const FileIdentity file : ListWritableMappings(thread_id)) {
+      if (files.contains(file)) writers.emplace(file, thread_id);
     }
-    for (const auto& [file, descriptors] : ListOpenFiles(process_id).value_or(OpenFiles())) {
+    for (const auto& [file, descriptors] : ListOpenFiles(thread_id).value_or(OpenFiles())) {
       if (files.contains(file) &&
-          std::ranges::any_of(descriptors, std::bind_front(IsDescriptorWritable, process_id),
+          std::ranges::any_of(descriptors, std::bind_front(IsDescriptorWritable, thread_id),
                               &Descriptor::number)) {
-        writers.emplace(file, process_id);
+        writers.emplace(file, thread_id);
       }
     }
   }

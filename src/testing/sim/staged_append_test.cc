@@ -33,7 +33,7 @@ class StagedAppendTest : public testing::TestWithParam<uint64_t> {
   // Returns the contents from "old" on.
   std::string ReadTail(size_t index) {
     const fs::HandleId handle = farm_.Call(index, &PathClient::Open, "/log", O_RDONLY);
-    std::string data = farm_.Call(index, &PathClient::Read, handle, GetParam() - 3, 16 * kMiB);
+    std::string data = farm_.Call(index, &PathClient::Read, handle, GetParam() - 3, 48 * kMiB);
     farm_.Call(index, &PathClient::Close, handle);
     return data;
   }
@@ -97,6 +97,27 @@ TEST_P(StagedAppendTest, FailsIfAPeerAppendsDuringAFence) {
   farm_.GetMachine(kWriter).Resume();
   EXPECT_EQ(GetErrno(farm_.TryCall(kWriter, &PathClient::Close, handle_)), EIO);
   EXPECT_TRUE(ReadTail(kWriter) == "oldpeer");
+}
+
+TEST_P(StagedAppendTest, RandomFencesShowAPeerOnlyWholeCalls) {
+  Random random(farm_.GetSimulator().GetSeed());
+  std::set<size_t> call_ends{0};
+  for (int step = 0; step < 12; ++step) {
+    AppendParts(1 + random.GenerateIndex(3));
+    if (random.GenerateBool()) {
+      farm_.GetFileSystem(kWriter).EndAppend(inode_);
+      call_ends.insert(record_.size());
+    }
+    farm_.RunFor(Duration(1us) * (1 << random.GenerateIndex(23)));
+    farm_.GetMachine(kWriter).Pause();
+    const std::string visible = ReadTail(kPeer).substr(3);
+    EXPECT_TRUE(call_ends.contains(visible.size()) && record_.starts_with(visible));
+    farm_.GetMachine(kWriter).Resume();
+    ASSERT_TRUE(farm_.WaitUntilHealthy());
+    farm_.RunFor(2min);
+  }
+  farm_.Call(kWriter, &PathClient::Close, handle_);
+  EXPECT_TRUE(ReadTail(kPeer) == "old" + record_);
 }
 
 INSTANTIATE_TEST_SUITE_P(InlineAndMapped, StagedAppendTest,
