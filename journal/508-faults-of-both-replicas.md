@@ -3,7 +3,13 @@
 These were found by the independent test of the known limits, and stay open. Their scripts in `tests/reproductions` are expected to fail.
 
 **Two old disks** (`known_k15_two_old_disks_lose_file.py`). Both disks are restored to a state from under 2 s before a crash, and the writer has crashed too.
-Every disk and etcd then hold exactly what they would after a crash before the write, so no program can tell the two apart. Only a third durable copy of each flush could, which is `replica_count = 3`.
+No node can tell these executions apart:
+
+1. The disks are copied. A file is written and closed. The writer and both storage nodes crash before their next heartbeat, and the copies are restored.
+2. The disks are copied, and the three nodes crash before that write.
+
+Only those three nodes have seen the write, so every disk, every running node and etcd have the same state in both. The second must recover by itself, as after any power loss.
+A fix therefore needs a further machine that learns of each write before `close` returns. The controller cannot take a call for each flush of 600 nodes; `replica_count = 3` is that machine.
 
 **Groups of format 1 that fit on no disk** (`known_k21_format_1_group_keeps_one_copy.py`). Five groups of 35% of a disk need ten replicas, and four disks hold two each.
 A block's number contains its group, so only rewriting the files helps. `status` rightly shows `SPACE_MISSING`.

@@ -23,5 +23,5 @@ An `unlink` is durable on two machines, and the second must store which files ar
 
 **Cost.** On a full substitute of 64 MiB, a node discards 1,800 blocks a second; on one of 100 GB the limit is 3 million. The 112,000 files took 150 s. The primary lists the affected parts of its index for up to half of the time.
 
-**Tests.** `FullClusterTest.DeletionFitsOnASmallSubstituteAndSurvivesTheLossOfItsSource`, `WriteSetTest.FullSubstituteIsReplacedWhileAnotherDiskHasRoom`,
+**Tests.** `SmallSubstituteTest`, with an expected failure for alternating files, `WriteSetTest.FullSubstituteIsReplacedWhileAnotherDiskHasRoom`,
 `ListingDifferenceTest.CopiesNoTombstoneThatALaterRangeCovers`.

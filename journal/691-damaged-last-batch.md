@@ -14,7 +14,8 @@ The marker has no sequence number of its own, so write counters and the ring's u
 | Count every invalid last batch as lost | An ordinary power loss under load would make groups need `accept-loss`. |
 | A marker without a flush | A power loss drops it. |
 
-**Cost.** Each durable write waits for two flushes in sequence instead of one. If both replicas have such a batch, their groups wait for `accept-loss`. The format is unchanged.
+**Cost.** Each durable write waits for two flushes in sequence instead of one. On three nodes of one busy machine, the median time to create, write and close 20 KB
+was 1.1 to 1.3 ms before and 1.5 to 2.6 ms afterwards, in three alternating runs. The rate of 16 writers differed by less than its noise. If both replicas have such a batch, their groups wait for `accept-loss`. The format is unchanged.
 
 **Tests.** `DamageTest.DamagedLastBatchResetsTheWriteCounterAndStaysDropped`, `DamageTest.DamagedDataPageOfTheLastBatchReadsAsCorrupt`,
 `tests/reproductions/known_k15_damaged_last_batches_lose_file.py`.

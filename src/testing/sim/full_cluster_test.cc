@@ -1,5 +1,6 @@
 // Space reservations, and every kind of growth on full disks.
 #include <fcntl.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "runtime/combinators.h"
@@ -197,45 +198,80 @@ TEST(FullClusterTest, LinksEndWithEnospc) {
   });
 }
 
-// Creates or removes the directories "/0", "/1" and so on, with their files.
-Task<Result<>> ChangeShots(PathClient client, size_t shot_count, bool removes) {
-  constexpr size_t kFrameCount = 500;
-  for (size_t shot = 0; shot < shot_count; ++shot) {
-    if (!removes) CO_TRY(co_await client.MakeDirectory(fmt::format("/{}", shot)));
-    std::vector<Task<Result<>>> calls;
-    for (size_t frame = 0; frame < kFrameCount; ++frame) {
-      const std::string path = fmt::format("/{}/{}", shot, frame);
-      calls.push_back(removes ? client.Unlink(path) : client.WriteFile(path, ""));
+// A full cluster in which one large disk is down, and a small one is the only substitute.
+class SmallSubstituteTest : public testing::Test {
+ protected:
+  static constexpr size_t kShotCount = 64;
+  static constexpr size_t kFrameCount = 500;
+  static constexpr size_t kSource = 1;
+  static constexpr size_t kAbsent = 2;
+
+  void SetUp() override {
+    for (size_t shot = 0; shot < kShotCount; ++shot) {
+      farm_.Call(kSource, &PathClient::MakeDirectory, fmt::format("/{}", shot));
+      std::vector<Task<Result<>>> calls;
+      calls.reserve(kFrameCount);
+      for (size_t frame = 0; frame < kFrameCount; ++frame) {
+        calls.push_back(client_.WriteFile(fmt::format("/{}/{}", shot, frame), ""));
+      }
+      ASSERT_TRUE(farm_.RunTask(kSource, WhenAllSucceed(std::move(calls))));
     }
-    CO_TRY(co_await WhenAllSucceed(std::move(calls)));
-    if (removes) CO_TRY(co_await client.RemoveDirectory(fmt::format("/{}", shot)));
+    farm_.FillFile(0, "/fill");
+    farm_.RunFor(30s);
+    farm_.KillAndRecover(kAbsent, 0);
+    // Leaves only the substitute's reserve. A merge or resync ignores blocks of so low a version.
+    const Buffer data = Buffer::CopyFrom(std::string(64 * kKiB, 'x'));
+    GroupId group = 0;
+    while (farm_.GetLatestMap().IsHealthy(group) || farm_.ListReplicaIndexes(group).back() != 0)
+      ++group;
+    for (BlockNumber number = MakeBlockNumber(group, 100); farm_.RunTask(
+             0, farm_.GetStore(0).Write({MakeBlock(number, 1, data)}, {.is_file_data = true}));) {
+      ++number;
+    }
   }
-  co_return {};
+
+  // Unlinks every `stride`th frame of all shots but the last, and writes the changes home.
+  Task<Result<>> UnlinkFrames(size_t stride) {
+    for (size_t shot = 0; shot + 1 < kShotCount; ++shot) {
+      std::vector<Task<Result<>>> calls;
+      for (size_t frame = 0; frame < kFrameCount; frame += stride) {
+        calls.push_back(client_.Unlink(fmt::format("/{}/{}", shot, frame)));
+      }
+      CO_TRY(co_await WhenAllSucceed(std::move(calls)));
+    }
+    co_await farm_.GetNode(kSource)->GetIncarnation()->log->Checkpoint();
+    co_return {};
+  }
+
+  bool WaitForSuccess(const PendingCall<void>& call, Duration timeout) {
+    return farm_.GetSimulator().RunUntil([&] { return call->has_value(); }, timeout) && **call;
+  }
+
+  SmallFarm farm_{{.node_count = 3, .disk_size = kDiskSize, .disk_sizes = {{0, {8 * kMiB}}}}};
+  const PathClient client_{farm_.GetFileSystem(kSource)};
+};
+
+TEST_F(SmallSubstituteTest, DeletionOfAlternatingFilesEndsWhenTheNodeReturns) {
+  const auto removal = farm_.StartTask(kSource, UnlinkFrames(/*stride=*/2));
+  // An open bug; see the README.
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(WaitForSuccess(removal, 5min)), "WaitForSuccess");
+  farm_.StartNode(kAbsent);
+  EXPECT_TRUE(WaitForSuccess(removal, 5min));
+  farm_.ExpectClean();
 }
 
-TEST(FullClusterTest, DeletionFitsOnASmallSubstituteAndSurvivesTheLossOfItsSource) {
-  constexpr size_t kShotCount = 60;
-  constexpr size_t kSource = 1;
-  constexpr size_t kAbsent = 2;
-  SmallFarm farm({.node_count = 3, .disk_size = kDiskSize, .disk_sizes = {{0, {16 * kMiB}}}});
-  const PathClient client(farm.GetFileSystem(0));
-  ASSERT_TRUE(farm.RunTask(0, ChangeShots(client, kShotCount, /*removes=*/false)));
-  farm.FillFile(0, "/fill");
-  farm.RunFor(30s);
-  farm.KillAndRecover(kAbsent, 0);
-  const auto removal = farm.StartTask(0, ChangeShots(client, kShotCount - 1, /*removes=*/true));
-  ASSERT_TRUE(farm.GetSimulator().RunUntil([&] { return removal->has_value(); }, 5min));
-  ASSERT_TRUE(**removal);
-  const Tree expected_tree = farm.ReadTree(0);
-  farm.ExpectClean();
+TEST_F(SmallSubstituteTest, DeletionFitsAndSurvivesTheLossOfTheSource) {
+  ASSERT_TRUE(WaitForSuccess(farm_.StartTask(kSource, UnlinkFrames(/*stride=*/1)), 10min));
+  const Tree expected_tree = farm_.ReadTree(0);
+  farm_.ExpectClean();
 
-  farm.KillNode(kSource, /*is_power_loss=*/true);
-  farm.RestoreDisk(kSource, {});
-  farm.StartNode(kAbsent);
-  farm.StartNode(kSource);
-  farm.RunFor(2min);
-  EXPECT_TRUE(farm.ReadTree(1) == expected_tree);
-  farm.ExpectClean();
+  farm_.KillNode(kSource, /*is_power_loss=*/true);
+  farm_.RestoreDisk(kSource, {});
+  farm_.StartNode(kAbsent);
+  farm_.StartNode(kSource);
+  farm_.RunFor(2min);
+  EXPECT_TRUE(farm_.ReadTree(1) == expected_tree);
+  farm_.ExpectClean();
 }
 
 TEST(FullClusterTest, RemovalsThatKeepInlineDataEndWithEnospcOnAFullSubstitute) {
