@@ -1,4 +1,5 @@
 // Merges while a replica stays away, and merges into a full disk.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "base/safety_rules.h"
@@ -194,27 +195,40 @@ TEST(MergeTest, FullDiskMergesSmallDifferenceIntoItsReserve) { EXPECT_EQ(MergeWi
 
 TEST(MergeTest, AnotherNodeMergesForFullDisk) { EXPECT_NE(MergeWithFullDisk(32), 0); }
 
-TEST(MergeTest, DiskThatReturnsAfterAnAcceptedLossRevivesNoBlock) {
+// Node 0 returns after the loss of its group has been accepted, and all nodes then lose power.
+// Returns the block that only it has. A log that waits for the group would hold the horizon.
+std::string MergeWithGivenUpDisk(bool holds_horizon) {
   BlockScenario cluster;
   cluster.StartHealthy();
   cluster.GetSimulator().RunFor(1min);
+  if (holds_horizon) {
+    cluster.GetMembership(cluster.GetClientIndex())
+        .GetVersionClock()
+        .AddBoundSource([version = cluster.IssueVersion()] { return version; });
+  }
   cluster.WriteText(1, "given up");
   cluster.GetSimulator().RunFor(5s);
   cluster.KillAndFence(0);
   cluster.KillAndFence(cluster.GetSecondIndex());
-  ASSERT_TRUE(cluster.RequestChange(cluster::DeclareGroupsLost{{cluster.GetGroup()}}));
+  EXPECT_TRUE(cluster.RequestChange(cluster::DeclareGroupsLost{{cluster.GetGroup()}}));
   cluster.GetSimulator().RunFor(6s);
-  ASSERT_TRUE(WaitUntilMerged(cluster));
+  EXPECT_TRUE(WaitUntilMerged(cluster));
   // The resync of node 0 does not end before the power loss.
   cluster.GetHooks(0).before_listing = [](BlockRange) -> Task<> { co_await Sleep(1min); };
   cluster.Start(0);
-  ASSERT_TRUE(cluster.WaitUntil(
+  EXPECT_TRUE(cluster.WaitUntil(
       [&] { return std::ranges::count(cluster.ListReplicaIndexes(cluster.GetGroup()), 0) > 0; }));
   cluster.LosePowerOfStorageNodes();
   cluster.GetHooks(0) = {};
   cluster.StartStorageNodesExcept(cluster.GetSecondIndex());
   cluster.GetSimulator().RunFor(1min);
-  EXPECT_EQ(cluster.ReadText(1), "");
+  return cluster.ReadText(1);
+}
+
+TEST(MergeTest, DiskThatReturnsAfterAnAcceptedLossRevivesNoBlock) {
+  EXPECT_EQ(MergeWithGivenUpDisk(/*holds_horizon=*/false), "");
+  // An open bug; see the README.
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(MergeWithGivenUpDisk(/*holds_horizon=*/true), ""), "given up");
 }
 
 }  // namespace
