@@ -30,6 +30,7 @@ class RequestDispatcher final : public fs::KernelCache {
   std::vector<FuseNodeId> ListMappedFiles();
   // Whether a file is open for writing, or one is being opened or released.
   bool HasWriters() const { return handle_change_count_ > 0 || handles_.HasWriters(); }
+  int64_t GetRefusedWritebackCount() const { return files_.GetRefusedWritebackCount(); }
   ExpiringSemaphore& GetWriteMemory() { return files_.GetWriteMemory(); }
   LockHolders& GetLockHolders() { return holders_; }
   WorkingDirectories& GetWorkingDirectories() { return working_directories_; }

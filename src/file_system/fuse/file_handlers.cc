@@ -256,6 +256,7 @@ Task<Result<size_t>> FileHandlers::WriteBackPages(HandleTable::OpenFile& file,
   } else {
     // The writable handles now report the error. The kernel would give it to any later caller, and
     // keep the page as if it were stored.
+    ++refused_writeback_count_;
     file.record->RecordCachedPages();
     context_.cache.RevokeInode(file.record->GetNode());
   }

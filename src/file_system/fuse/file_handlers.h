@@ -28,6 +28,7 @@ class FileHandlers {
   // Counts the data of unanswered WRITE requests. Read no request while it is unavailable: those
   // that wait in the kernel take no memory here.
   ExpiringSemaphore& GetWriteMemory() { return write_memory_; }
+  int64_t GetRefusedWritebackCount() const { return refused_writeback_count_; }
 
  private:
   static constexpr size_t kMaxUnansweredWriteBytes = 32 * kMiB;
@@ -58,6 +59,7 @@ class FileHandlers {
   int64_t& publish_count_ = context_.loop.GetMetrics().GetValue("fuse_publishes_total");
   int64_t& read_bytes_ = context_.loop.GetMetrics().GetValue("fuse_read_bytes_total");
   int64_t& written_bytes_ = context_.loop.GetMetrics().GetValue("fuse_written_bytes_total");
+  int64_t refused_writeback_count_ = 0;
 };
 
 }  // namespace wutong::fuse

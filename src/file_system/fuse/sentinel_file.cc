@@ -12,6 +12,7 @@ namespace {
 
 constexpr WorkerPool::WorkKind kWriterThread = WorkerPool::WorkKind::kInodes;
 constexpr WorkerPool::WorkKind kReaderThread = WorkerPool::WorkKind::kEntries;
+constexpr WorkerPool::WorkKind kWriteBackThread = WorkerPool::WorkKind::kDescriptors;
 
 // No inode or alias has these ids. The directory keeps events from inotify watches on the root.
 constexpr uint64_t kDirectoryNode = UINT64_MAX - 2;
@@ -128,8 +129,11 @@ Task<> SentinelFile::CloseFile() {
 }
 
 Task<bool> SentinelFile::WriteBackPages(FuseNodeId node) {
-  return workers_.RunFunction(kWriterThread, true, [this, node] {
-    const real_runtime::OwnedDescriptor file = OpenByNodeId(write_fd_, node, O_RDONLY);
+  const auto directory = write_fd_path_.parent_path() / std::to_string(directory_fd_);
+  return workers_.RunFunction(kWriteBackThread, true, [directory, node] {
+    if (chdir(directory.c_str()) != 0) return false;
+    const real_runtime::OwnedDescriptor file = OpenByNodeId(AT_FDCWD, node, O_RDONLY);
+    CHECK(chdir("/") == 0);
     if (file) fdatasync(file.Get());
     return file.IsValid();
   });

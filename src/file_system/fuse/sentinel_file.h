@@ -26,7 +26,7 @@ class SentinelFile {
   // Leaves the inode clean, because the kernel warns if it evicts a dirty one.
   Task<> CloseFile();
   // Writes back the dirty pages of `node`, but does not drop them. The file must be open. Returns
-  // false without CAP_DAC_READ_SEARCH.
+  // false without CAP_DAC_READ_SEARCH. If this is cancelled, it delays none of the other tasks.
   Task<bool> WriteBackPages(FuseNodeId node);
   // Makes syncfs(2) fail, as after a failed write-back. The file must be open.
   Task<> SetWriteBackError(int posix_errno);

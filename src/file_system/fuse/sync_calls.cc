@@ -1,5 +1,8 @@
 #include "fuse/sync_calls.h"
 
+#include "fuse/sync_callers.h"
+#include "runtime/combinators.h"
+
 namespace wutong::fuse {
 namespace {
 
@@ -8,6 +11,7 @@ constexpr Duration kMaxDeferral = 500ms;
 // Consecutive files share one dirty sentinel.
 constexpr Duration kIdleTimeout = 200ms;
 constexpr Duration kPollInterval = 100ms;
+constexpr Duration kKillCheckInterval = 1s;
 // Limits the rate of IsSentinelNeeded, which scans the open files.
 constexpr Duration kMinPollInterval = 200us;
 // Covers the handler of a RELEASE, after which an unmount must not find the sentinel open.
@@ -88,7 +92,8 @@ Task<> SyncCalls::MaintainSentinel() {
       // The sentinel must be dirty again before the reply lets the next call in.
       const bool has_inode_write = inode_write_ != 0;
       if (!is_dirty_) co_await MarkSentinelDirty();
-      if (has_inode_write) co_await SynchronizeFiles();
+      if (has_inode_write) co_await HandleInodeWrite();
+      co_await ReportNewDrops();
       if (inode_write_ != 0) continue;
       if (loop_.GetTime() >= fast_poll_deadline_) {
         co_await state_changed_.WaitUntil(loop_.GetTime() + kPollInterval);
@@ -120,21 +125,44 @@ Task<> SyncCalls::CloseSentinel() {
   is_closing_ = false;
 }
 
-Task<> SyncCalls::SynchronizeFiles() {
+Task<> SyncCalls::HandleInodeWrite() {
   ++loop_.GetMetrics().GetValue("fuse_syncfs_requests_total");
+  const std::optional<Result<>> result =
+      co_await RunUntil(SynchronizeFiles(), WaitUntilCallersAreKilled());
+  co_await ReportNewDrops();
+  if (result && !*result) co_await sentinel_.SetWriteBackError(GetPosixErrno(result->error()));
+  AnswerInodeWrite();
+}
+
+Task<Result<>> SyncCalls::SynchronizeFiles() {
   bool are_pages_written = true;
   for (const FuseNodeId node : dispatcher_.ListMappedFiles()) {
     are_pages_written &= co_await sentinel_.WriteBackPages(node);
   }
   if (!are_pages_written) co_await dispatcher_.WriteBackMappings();
-  if (const Result<> result = co_await file_system_.SyncAllFiles(); !result) {
-    co_await sentinel_.SetWriteBackError(GetPosixErrno(result.error()));
-  }
-  AnswerInodeWrite();
+  co_return co_await file_system_.SyncAllFiles();
+}
+
+// The callers wait uninterruptibly for the flusher thread, which has sent the request.
+Task<> SyncCalls::WaitUntilCallersAreKilled() {
+  do {
+    co_await Sleep(kKillCheckInterval);
+  } while (!is_dirty_ || !co_await GetWorkers().RunFunction(WorkerPool::WorkKind::kProcesses, false,
+                                                            &AreAllSyncCallersKilled));
+}
+
+int64_t SyncCalls::CountDrops() const {
+  return file_drop_count_ + dispatcher_.GetRefusedWritebackCount();
+}
+
+// A later syncfs(2) must fail even if the file has been closed by then.
+Task<> SyncCalls::ReportNewDrops() {
+  if (std::exchange(reported_drop_count_, CountDrops()) == CountDrops()) co_return;
+  co_await sentinel_.SetWriteBackError(EIO);
 }
 
 bool SyncCalls::IsSentinelNeeded() const {
-  return has_new_change_ || inode_write_ != 0 ||
+  return has_new_change_ || inode_write_ != 0 || reported_drop_count_ != CountDrops() ||
          (!sentinel_.KeepsMountBusy() && loop_.GetTime() < last_use_time_ + kIdleTimeout) ||
          dispatcher_.HasWriters();
 }

@@ -28,7 +28,11 @@ class SyncCalls {
   Task<> MaintainSentinel();
   Task<> MarkSentinelDirty();
   Task<> CloseSentinel();
-  Task<> SynchronizeFiles();
+  Task<> HandleInodeWrite();
+  Task<Result<>> SynchronizeFiles();
+  Task<> WaitUntilCallersAreKilled();
+  int64_t CountDrops() const;
+  Task<> ReportNewDrops();
   bool IsSentinelNeeded() const;
   void RecordInodeWrite(uint64_t unique);
   void AnswerInodeWrite();
@@ -45,6 +49,8 @@ class SyncCalls {
   bool has_failed_ = false;  // The latest attempt to mark the sentinel dirty.
   bool has_new_change_ = false;
   uint64_t inode_write_ = 0;  // The `unique` of the unanswered SETATTR, or 0.
+  const int64_t& file_drop_count_ = loop_.GetMetrics().GetValue("fs_write_drops_total");
+  int64_t reported_drop_count_ = file_drop_count_;
   TimePoint last_use_time_;
   TimePoint fast_poll_deadline_;
   std::optional<TimePoint> deferral_deadline_;
