@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 
 #include <csignal>
+#include <set>
 
 #include "cli/command.h"
 #include "cli/controller_promotion.h"
@@ -44,12 +45,42 @@ Result<> StopNode(NodeProcess& node) {
   return MakeError(ErrorCode::kIo, "{}", DescribeUnsavedWrites(node.GetConfig().name));
 }
 
+// A write needs two failure domains, so a third must work before a machine stops.
+Result<> CheckSpareDomain(const monitor::Json& status) {
+  std::set<std::string> domains;
+  std::set<std::string> working_domains;
+  for (const monitor::Json& node : status.at("nodes")) {
+    for (const monitor::Json& disk : node.at("disks")) {
+      domains.insert(node.at("failure_domain"));
+      if (disk.at("state") == "up") working_domains.insert(node.at("failure_domain"));
+    }
+  }
+  if (domains.size() < 3 || working_domains.size() >= 3) return {};
+  return MakeError(
+      ErrorCode::kTimeout,
+      "all copies are complete, but only {} of {} failure domains have a working disk, "
+      "so another stop could stall writes; run 'wutong status'",
+      working_domains.size(), domains.size());
+}
+
+Result<> CheckSpareController(const monitor::Json& status) {
+  std::set<std::string> codes;
+  for (const monitor::Json& warning : status.at("warnings")) codes.insert(warning.at("code"));
+  if (!codes.contains("CONTROLLER_DOWN") || !codes.contains("MAJORITY_AT_RISK")) return {};
+  return MakeError(ErrorCode::kTimeout,
+                   "all copies are complete, but a controller is down, so another stop could end "
+                   "the majority; run 'wutong status'");
+}
+
 Result<> CheckNodeIsHealthy(const host::Path& runtime_directory) {
   const monitor::Json state = TRY(daemon::CallNode(runtime_directory, "ping"));
   const std::string name = state.at("name");
   const bool has_joined = state.at("has_joined");
-  const std::string health = TRY(daemon::CallNode(runtime_directory, "status")).at("health");
+  const monitor::Json status = TRY(daemon::CallNode(runtime_directory, "status"));
+  const std::string health = status.at("health");
   if (has_joined && health == "ok") {
+    TRY(CheckSpareDomain(status));
+    TRY(CheckSpareController(status));
     if (!state.value("is_restoring_mounts", false)) return {};
     return MakeError(ErrorCode::kTimeout, "node {:?} has not restored its nested mounts", name);
   }
