@@ -38,6 +38,13 @@ TEST_F(FaultCampaignTest, FixedSeedsKeepPromisesWhileDisksChange) {
   }
 }
 
+TEST_F(FaultCampaignTest, FixedSeedsKeepPromisesDuringLongFaults) {
+  for (uint64_t seed = kFirstLongFaultSeed; seed < kFirstLongFaultSeed + 50; ++seed) {
+    const SeedResult result = RunSeed(seed);
+    EXPECT_TRUE(result.violations.empty()) << DescribeFailure(seed, result);
+  }
+}
+
 // Write-back delays, release delays, stripe counts and inode placement depend on the node count.
 TEST_F(FaultCampaignTest, FixedSeedsKeepPromisesInLargeCluster) {
   constexpr size_t kNodeCount = 64;

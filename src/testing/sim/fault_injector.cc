@@ -64,6 +64,10 @@ FaultInjector::FaultInjector(SimulatedFarm& farm, RandomWorkload& workload)
       faults_.insert(faults_.end(), random_.SelectValue<size_t>({0, 1, 3, 6}), fault);
     }
   }
+  if (simulator_.GetSeed() >= kFirstLongFaultSeed) {
+    faults_.insert(faults_.end(), random_.SelectValue<size_t>({0, 1, 3}),
+                   &Self::LimitDiskBandwidth);
+  }
   if (farm_.GetDiskSize() <= kSmallDiskSize) {
     faults_.insert(faults_.end(), faults_.size(), &Self::FillDisks);
   }
@@ -140,6 +144,9 @@ std::optional<size_t> FaultInjector::WaitForRepair() {
 }
 
 Duration FaultInjector::SelectDuration() {
+  if (simulator_.GetSeed() >= kFirstLongFaultSeed && random_.GenerateBool(0.2)) {
+    return random_.GenerateDuration(30s, 90s);
+  }
   return random_.GenerateDuration(100ms, random_.SelectValue<Duration>({1s, 5s, 8s, 20s}));
 }
 
@@ -302,6 +309,14 @@ void FaultInjector::SlowDownDisk(size_t node) {
               [&max_latency] { max_latency = sim_runtime::SimulatedDiskOptions().max_latency; });
 }
 
+void FaultInjector::LimitDiskBandwidth(size_t node) {
+  if (!farm_.HasDisk(node)) return;
+  LogFault("limited disk bandwidth", node);
+  uint64_t& rate = farm_.GetMachine(node).GetDisk(SelectDisk(node)).GetOptions().bytes_per_second;
+  rate = random_.SelectValue({100 * kKiB, kMiB, 10 * kMiB});
+  ScheduleEnd(SelectDuration(), [&rate] { rate = 0; });
+}
+
 void FaultInjector::StallConsensus(size_t node) {
   LogFault("consensus store stalls", node);
   const Duration duration = SelectDuration();
@@ -331,6 +346,11 @@ void FaultInjector::RollBackConsensus(size_t node) {
 void FaultInjector::FillDisks(size_t node) {
   if (farm_.GetNode(node) == nullptr || farm_.GetMachine(node).IsPaused()) return;
   LogFault("full disks", node);
+  if (simulator_.GetSeed() >= kFirstLongFaultSeed && random_.GenerateBool()) {
+    farm_.GetMachine(node).GetScope().Spawn(
+        WriteInlineFillerFiles(farm_.GetFileSystem(node), workload_.BeginFillingDisks()));
+    return ScheduleEnd(SelectDuration(), [] {});
+  }
   filler_names_.push_back(std::to_string(filler_names_.size()));
   farm_.GetMachine(node).GetScope().Spawn(
       WriteFillerFile(farm_.GetFileSystem(node), workload_.BeginFillingDisks(),
@@ -338,8 +358,24 @@ void FaultInjector::FillDisks(size_t node) {
   ScheduleEnd(SelectDuration(), [] {});
 }
 
+// Their data is in their inodes, so it passes through the log.
+Task<> FaultInjector::WriteInlineFillerFiles(fs::FileSystem& file_system,
+                                             fs::InodeNumber directory) {
+  const Buffer data = Buffer::CopyFrom(std::string(7000, 'x'));
+  for (const std::shared_ptr<bool> is_filling = is_filling_; *is_filling;) {
+    filler_names_.push_back(std::to_string(filler_names_.size()));
+    const auto file = co_await file_system.Create(directory, filler_names_.back(), {S_IFREG});
+    if (!file) break;
+    const bool is_written = co_await file_system.Write({.handle = file->handle, .data = data}) &&
+                            co_await file_system.Flush(file->handle);
+    co_await file_system.Close(file->handle);
+    if (!is_written) break;
+  }
+}
+
 // A removal that stalls shows as a stall of the clients or of the final check.
 void FaultInjector::RemoveFillerFiles() {
+  *is_filling_ = false;
   for (const std::string& name : filler_names_) {
     farm_.GetMachine(0).GetScope().Spawn(
         RemoveFile(farm_.GetFileSystem(0), workload_.BeginFillingDisks(), name));

@@ -14,6 +14,9 @@ inline constexpr Duration kOperatorTimeout = 10s;
 
 // From this seed on, nodes have several disks of unequal sizes, and operators change them.
 inline constexpr uint64_t kFirstDiskChangeSeed = 1'000'000;
+// From this seed on, faults can outlast the 30 s timeouts, disks can have a limited bandwidth, and
+// inline files fill them too.
+inline constexpr uint64_t kFirstLongFaultSeed = 100'000'000;
 
 // Injects random, overlapping faults into a farm under load. They stay within what the promises
 // cover: the contents of at most one disk are damaged between two healthy states.
@@ -53,9 +56,11 @@ class FaultInjector {
   void HangDisk(size_t node);
   void FailDisk(size_t node);
   void SlowDownDisk(size_t node);
+  void LimitDiskBandwidth(size_t node);
   void StallConsensus(size_t node);
   void RollBackConsensus(size_t node);
   void FillDisks(size_t node);
+  Task<> WriteInlineFillerFiles(fs::FileSystem& file_system, fs::InodeNumber directory);
   void RemoveFillerFiles();
   void DrainNode(size_t node);
   void ResetConnections(size_t node);
@@ -79,6 +84,8 @@ class FaultInjector {
   std::multimap<Duration, std::function<void()>> ends_;
   std::optional<size_t> damaged_node_;
   std::vector<std::string> filler_names_;
+  // Shared with the filling tasks, which outlive this object.
+  std::shared_ptr<bool> is_filling_ = std::make_shared<bool>(true);
   std::vector<cluster::OperatorChange> reversals_;  // Of all operator changes so far.
   std::map<size_t, block::DiskSnapshot> old_disks_;
 };
