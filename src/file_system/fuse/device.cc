@@ -29,7 +29,8 @@ constexpr uint64_t kHasSyncfs = uint64_t{1} << 44;
 constexpr uint64_t kRequiredFlags = FUSE_ASYNC_READ | FUSE_BIG_WRITES | FUSE_DONT_MASK |
                                     FUSE_AUTO_INVAL_DATA | FUSE_PARALLEL_DIROPS | FUSE_POSIX_ACL |
                                     FUSE_MAX_PAGES | FUSE_CACHE_SYMLINKS | FUSE_HANDLE_KILLPRIV_V2 |
-                                    FUSE_SETXATTR_EXT | FUSE_POSIX_LOCKS | FUSE_FLOCK_LOCKS;
+                                    FUSE_SETXATTR_EXT | FUSE_POSIX_LOCKS | FUSE_FLOCK_LOCKS |
+                                    FUSE_EXPORT_SUPPORT;
 constexpr uint64_t kOptionalFlags = FUSE_INIT_EXT | kDirectIoAllowMmap | kHasSyncfs;
 // Beyond this limit the kernel would hold back RELEASE requests, which end file locks.
 constexpr uint16_t kMaxBackgroundRequestCount = UINT16_MAX;

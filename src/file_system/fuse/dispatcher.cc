@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/safety_rules.h"
+#include "fuse/handle_lookup.h"
 #include "fuse/mapped_stores.h"
 #include "fuse/metadata_handlers.h"
 #include "fuse/policy/timeouts.h"
@@ -269,7 +270,8 @@ Task<Result<>> RequestDispatcher::RunHandler(Request& request) {
 Task<Result<>> RequestDispatcher::StartHandler(Request& request) {
   switch (request.header.opcode) {
     case FUSE_LOOKUP:
-      return HandleLookup(context_, request);
+      return IsHandleLookup(request) ? ResolveFileHandle(context_, working_directories_, request)
+                                     : HandleLookup(context_, request);
     case FUSE_MKNOD:
     case FUSE_MKDIR:
     case FUSE_SYMLINK:

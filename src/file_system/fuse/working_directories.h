@@ -23,10 +23,11 @@ class WorkingDirectories {
   void StartTracking(WorkerPool& workers, std::filesystem::path mount_point, uint64_t device);
   // A peer may move `inode` from now on, or without it any directory.
   void RecordLostNameLock(std::optional<fs::InodeNumber> inode);
+  // Makes the kernel walk the current path of `directory`.
+  Task<> LookUpDirectory(fs::InodeNumber directory);
 
  private:
   Task<> RunLookups();
-  Task<> LookUpDirectory(fs::InodeNumber directory);
 
   HandlerContext& context_;
   WorkerPool* workers_ = nullptr;

@@ -30,10 +30,24 @@ Task<Result<std::optional<Entry>>> LookUpDirectory(Session& session, InodeNumber
   co_return Entry{MakeAttributes(session, locked), true};
 }
 
+// `inode` comes from a file handle, so it can be any number. In format 1, inodes shared their
+// region with blocks that have locks of another kind.
+Task<Result<Entry>> LookUpInode(Session& session, InodeNumber inode) {
+  if (GetGroupId(inode) >= session.membership.GetMap().groups.size() ||
+      FindRegion(GetBlockIndex(inode)) != Region::kInodes) {
+    co_return MakePosixError(ESTALE);
+  }
+  const LockedInode locked = CO_TRY(co_await LockInodeForRead(session, inode, lock::kOpen));
+  if (locked.GetInode().status.link_count == 0) co_return MakePosixError(ESTALE);
+  session.open_deadlines.Extend(inode, session.loop.GetTime());
+  co_return Entry{MakeAttributes(session, locked)};
+}
+
 }  // namespace
 
 Task<Result<Entry>> LookUpName(Session& session, InodeNumber parent, const std::string& name) {
   if (name.size() > kMaxNameLength) co_return MakePosixError(ENAMETOOLONG);
+  if (name == ".") co_return co_await LookUpInode(session, parent);
   NameCache::Location location{parent, name};
   if (const std::optional<InodeNumber> directory = session.names.Find(location)) {
     const std::optional<Entry> entry =

@@ -78,6 +78,13 @@ void NodeIdTable::RecordLookup(FuseNodeId node, const EntryKey& key, bool is_cer
             .handle_count = record.handle_count};
 }
 
+bool NodeIdTable::AddReference(FuseNodeId node) {
+  Node* const record = FindNode(node);
+  if (record == nullptr || record->state == State::kRetired) return false;
+  ++record->lookup_count;
+  return true;
+}
+
 void NodeIdTable::RecordForget(FuseNodeId node, uint64_t lookup_count) {
   Node* const record = FindNode(node);
   if (record == nullptr) return;

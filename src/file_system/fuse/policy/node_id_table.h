@@ -55,6 +55,8 @@ class NodeIdTable {
   // Adds a kernel reference to a directory or an alias, which RecordForget ends. An uncertain
   // placement lasts until ConfirmPlacement.
   void RecordLookup(FuseNodeId node, const EntryKey& key, bool is_certain);
+  // The same, without a new placement. Returns false if the kernel does not have `node`.
+  bool AddReference(FuseNodeId node);
   void RecordForget(FuseNodeId node, uint64_t lookup_count);
   void ConfirmPlacement(FuseNodeId node, FuseNodeId parent);
   void ForgetPlacement(FuseNodeId node);
