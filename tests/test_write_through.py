@@ -11,7 +11,7 @@ import test_changing_files as changing_files
 import test_mappings as mappings
 import test_stress_loops as loops
 from conftest import manage_clusters
-from posix_support import run_in_processes
+from posix_support import libc, run_in_processes
 
 
 @pytest.fixture(scope="module")
@@ -40,6 +40,18 @@ def test_write_of_zeros_is_complete_after_new_size_from_peer(directories):
         assert not any(run_in_processes([lambda: os.fstat(file.fileno())]))
         assert file.write(b"ab\0\0") == 4
     assert (directories[1] / "table").read_bytes() == b"ab\0\0"
+
+
+def test_copy_of_zeros_is_complete_after_new_size_and_open(directories):
+    (directories[0] / "source").write_bytes(bytes(4))
+    with open(directories[0] / "table", "w+b") as other_file:
+        os.truncate(directories[1] / "table", 2)
+        assert not any(run_in_processes([lambda: os.fstat(other_file.fileno())]))
+        with (open(directories[0] / "table", "r+b") as file,
+              open(directories[0] / "source", "rb") as source):
+            file.seek(2)
+            # os.sendfile would repeat the call after EINTR.
+            assert libc.sendfile(file.fileno(), source.fileno(), None, 4) == 4
 
 
 test_write_survives_new_size_from_peer = changing_files.test_write_survives_new_size_from_peer

@@ -229,6 +229,7 @@ Task<Result<CacheCoordinator::PreparedAttributes>> CacheCoordinator::PrepareAttr
     InodePointer record, fs::Attributes attributes, ReplyKind kind, const Call& call) {
   if (record->mutex.IsIdle() && record->pending_invalidation_count == 0 &&
       record->IsCurrent(attributes, kind, call)) {
+    record->RecordSynchronizedThread(call.thread_id);
     co_return PreparedAttributes{attributes};
   }
   const auto waiter = waiting_threads_.insert(call.thread_id);
@@ -240,6 +241,8 @@ Task<Result<CacheCoordinator::PreparedAttributes>> CacheCoordinator::PrepareAttr
     co_await SynchronizeInode(record, attributes, call.thread_id);
     // Newer attributes could need another synchronization, for as long as the file changes.
     attributes = record->GetAttributes();
+  } else {
+    record->RecordSynchronizedThread(call.thread_id);
   }
   co_return PreparedAttributes{attributes, /*is_covered=*/false};
 }

@@ -175,7 +175,7 @@ void KernelInode::ExpectNewSize(uint64_t size) {
   if (!open_) return;
   const auto [smallest, largest] = open_->synchronized_sizes.value_or(std::pair(size, size));
   open_->synchronized_sizes = {std::min(smallest, size), std::max(largest, size)};
-  open_->synchronizing_thread = ThreadId::kInvisible;
+  open_->synchronized_threads.clear();
 }
 
 void KernelInode::ForgetContents() {
@@ -248,7 +248,7 @@ void KernelInode::EndPageDrop(bool includes_all_pages) {
 size_t KernelInode::CountIntactBytes(ThreadId thread_id, uint64_t offset, std::string_view data) {
   const auto sizes = open_->synchronized_sizes;
   if (copy_ != CopyState::kSynchronizing && !HasSizeRefresh()) open_->synchronized_sizes.reset();
-  if (!sizes || (thread_id == open_->synchronizing_thread && thread_id != ThreadId::kInvisible)) {
+  if (!sizes || std::ranges::count(open_->synchronized_threads, thread_id) > 0) {
     return data.size();
   }
   const auto [smallest, largest] = *sizes;
@@ -263,6 +263,15 @@ size_t KernelInode::CountIntactBytes(ThreadId thread_id, uint64_t offset, std::s
     begin = end;
   }
   return data.size();
+}
+
+void KernelInode::RecordSynchronizedThread(ThreadId thread_id) {
+  constexpr size_t kMaxThreadCount = 64;
+  if (!open_ || !open_->synchronized_sizes || thread_id == ThreadId::kInvisible) return;
+  std::vector<ThreadId>& threads = open_->synchronized_threads;
+  std::erase(threads, thread_id);
+  if (threads.size() == kMaxThreadCount) threads.erase(threads.begin());
+  threads.push_back(thread_id);
 }
 
 bool KernelInode::TakePageDropFlag() {
@@ -304,7 +313,7 @@ void KernelInode::EndSynchronization(ThreadId thread_id) {
   copy_ = CopyState::kKnown;
   if (open_ && min_size_) {
     open_->has_dropped_pages = true;
-    open_->synchronizing_thread = thread_id;
+    RecordSynchronizedThread(thread_id);
   }
   min_size_.reset();
 }

@@ -107,6 +107,8 @@ class KernelInode {
   // A write-through WRITE takes its data from the page cache after the kernel has unlocked the
   // page. Returns the number of leading bytes that a synchronization cannot have zeroed meanwhile.
   size_t CountIntactBytes(ThreadId thread_id, uint64_t offset, std::string_view data);
+  // The kernel has the present size, and the thread is not within a write.
+  void RecordSynchronizedThread(ThreadId thread_id);
   // Returns whether pages were dropped since the last call. A READ may then have replaced the page
   // of a write-through WRITE with older bytes.
   bool TakePageDropFlag();
@@ -153,7 +155,7 @@ class KernelInode {
     // Since the last write-through WRITE.
     bool has_dropped_pages = false;
     std::optional<std::pair<uint64_t, uint64_t>> synchronized_sizes;  // The smallest and largest.
-    ThreadId synchronizing_thread = ThreadId::kInvisible;
+    std::vector<ThreadId> synchronized_threads;
   };
 
   void ExpectNewSize(uint64_t size);
