@@ -315,9 +315,20 @@ Task<Result<>> FileHandlers::HandleSeek(Request& request) {
 Task<Result<>> FileHandlers::HandleReadDirectory(Request& request) {
   const auto arguments = request.arguments.ReadStruct<fuse_read_in>();
   const HandleTable::FileCall file = handles_.BeginCall(arguments.fh);
-  const std::vector<fs::DirectoryEntry> entries =
-      CO_TRY(co_await context_.file_system.ReadDirectory(arguments.fh, arguments.offset,
-                                                         arguments.size / kTypicalDirentSize + 1));
+  if (!std::exchange(file->was_listed, true) &&
+      co_await context_.kernel.ReadSystemCall(request.call->thread_id) ==
+          SystemCall::kListing32Bit) {
+    file->listing_offsets = std::make_unique<ListingOffsets>();
+  }
+  uint64_t offset = arguments.offset;
+  if (file->listing_offsets) offset = CO_TRY(file->listing_offsets->GetOffset(offset));
+  std::vector<fs::DirectoryEntry> entries = CO_TRY(co_await context_.file_system.ReadDirectory(
+      arguments.fh, offset, arguments.size / kTypicalDirentSize + 1));
+  if (file->listing_offsets) {
+    for (fs::DirectoryEntry& entry : entries) {
+      entry.next_offset = file->listing_offsets->AddOffset(entry.next_offset);
+    }
+  }
   request.SendBytes(EncodeListing(entries, arguments.size));
   co_return Result<>{};
 }

@@ -6,6 +6,7 @@
 #include <memory>
 
 #include "fuse/handler_context.h"
+#include "fuse/listing_offsets.h"
 #include "fuse/writer_state.h"
 
 namespace wutong::fuse {
@@ -30,6 +31,8 @@ class HandleTable {
     bool is_direct = false;    // Bypasses the page cache.
     bool is_dirty = false;     // Written since the last flush began.
     bool is_closing = false;
+    bool was_listed = false;
+    std::unique_ptr<ListingOffsets> listing_offsets;  // Set if a 32-bit program listed it first.
     WriterState writer;
     // The kernel releases the handle of a killed caller while that caller's calls still run.
     int call_count = 0;

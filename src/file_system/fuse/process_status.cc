@@ -199,6 +199,10 @@ std::optional<SystemCall> ReadSystemCall(ThreadId thread_id) {
       IsAccessAclName(thread_id, arguments[1])) {
     return SystemCall::kReadAcl;
   }
+#ifdef __x86_64__
+  constexpr int kI386ListingCalls[] = {89, 141, 220};  // readdir, getdents and getdents64.
+  if (std::ranges::count(kI386ListingCalls, number) > 0) return SystemCall::kListing32Bit;
+#endif
   if (std::ranges::count(kRenameCalls, number) > 0) return SystemCall::kRename;
   if (std::ranges::count(kNameChangeCalls, number) > 0) return SystemCall::kNameChange;
   if (std::ranges::count(kOpenCalls, number) > 0) return SystemCall::kOpen;

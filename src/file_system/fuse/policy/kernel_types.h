@@ -45,10 +45,11 @@ struct ThreadState {
 // The system call that has sent a LOOKUP. The request itself does not name it.
 enum class SystemCall : uint8_t {
   kUnknown,
-  kPathWalk,    // Repeats its path walk once after ESTALE, and needs that retry for nothing else.
-  kReadAcl,     // The same, for a getxattr of the access ACL.
-  kOpen,        // The same, but it may hold the lock of a directory.
-  kNameChange,  // mkdir, mknod, symlink, link, unlink or rmdir.
+  kListing32Bit,  // getdents of a 32-bit program, which sends only READDIR.
+  kPathWalk,      // Repeats its path walk once after ESTALE, and needs that retry for nothing else.
+  kReadAcl,       // The same, for a getxattr of the access ACL.
+  kOpen,          // The same, but it may hold the lock of a directory.
+  kNameChange,    // mkdir, mknod, symlink, link, unlink or rmdir.
   kRename,
   kExchange,  // RENAME_EXCHANGE.
 };
