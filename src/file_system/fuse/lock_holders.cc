@@ -223,7 +223,10 @@ Task<std::vector<HandleTable::Writer>> LockHolders::FindWriters() {
   std::map<FileIdentity, fs::InodeNumber> inodes;
   for (const HandleTable::Writer& writer : writers) {
     const InodePointer record = context_.policy.inodes.FindRecord(FuseNodeId{writer.inode});
-    if (!record || attributed_inodes.contains(writer.inode)) continue;
+    // No request names the process that stores through a mapping.
+    const bool needs_scan =
+        !attributed_inodes.contains(writer.inode) || context_.checksums.IsMappable(writer.inode);
+    if (!record || !needs_scan || HasLostLockOn(writer.inode)) continue;
     const FileIdentity file{device_, record->GetAttributes().serial_number};
     files.insert(file);
     inodes[file] = writer.inode;

@@ -60,7 +60,8 @@ class LockHolders {
   // Removes the holders that have closed their file, and adds those of `candidate_ids` that have
   // inherited one.
   Task<> RefreshHolders(std::vector<ThreadId> candidate_ids);
-  // The writers of the handles, and the processes that can write a file without a live one.
+  // The writers of the handles, and the processes that can write a file that is mappable or has no
+  // live one.
   Task<std::vector<HandleTable::Writer>> FindWriters();
   Task<std::vector<ThreadId>> ReadAncestors(ThreadId thread_id);
 

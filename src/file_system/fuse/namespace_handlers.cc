@@ -2,6 +2,7 @@
 
 #include "base/safety_rules.h"
 #include "fuse/expected_directories.h"
+#include "fuse/mapped_stores.h"
 #include "fuse/metadata_handlers.h"
 #include "fuse/policy/timeouts.h"
 #include "fuse/replies.h"
@@ -78,6 +79,15 @@ void RecordLostLink(HandlerContext& context, const Request& request, fs::InodeNu
       record->RecordUnlink(request.call);
       if (!S_ISDIR(status.mode)) request.call->locked_node = node;
     }
+  }
+}
+
+// A new name publishes the file's contents.
+Task<> WriteBackBeforeNaming(HandlerContext& context, NodeIdTable::NodeList nodes) {
+  for (const FuseNodeId node : nodes) {
+    const InodePointer record =
+        context.policy.inodes.FindRecord(FuseNodeId{context.policy.nodes.ResolveNode(node)});
+    if (record) co_await WriteBackMappedStores(context, record);
   }
 }
 
@@ -247,6 +257,7 @@ Task<Result<>> HandleLink(HandlerContext& context, Request& request) {
   const fs::InodeNumber inode = context.policy.nodes.ResolveNode(node);
   const EntryKey key{request.node, request.arguments.ReadName()};
   RecordKernelCheck(context, request, request.node);
+  co_await WriteBackBeforeNaming(context, {node});
   const fs::Entry entry = CO_TRY(co_await RunWithPrivileges(context, request, [&] {
     return context.file_system.Link(inode, request.inode, key.name, &request.status);
   }));
@@ -323,6 +334,8 @@ Task<Result<>> HandleRename(HandlerContext& context, Request& request) {
     RecordKernelCheck(context, request, target_nodes.front(), false);
   }
 
+  co_await WriteBackBeforeNaming(context, source_nodes);
+  if (is_exchange) co_await WriteBackBeforeNaming(context, target_nodes);
   const Result<fs::RenameOutcome> result = co_await expected.RunChange(
       [&] { return context.file_system.Rename(rename, &request.status); });
   if (!result && GetPosixErrno(result.error()) == ENOENT && !target_nodes.empty() && may_retry) {

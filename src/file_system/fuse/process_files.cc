@@ -74,8 +74,9 @@ std::vector<ThreadId> ListProcesses() {
   return process_ids;
 }
 
-std::set<FileIdentity> ListWritableMappings(ThreadId process_id) {
-  std::set<FileIdentity> files;
+// The value says whether a mapping of the file is shared and writable.
+std::map<FileIdentity, bool> ListMappedFiles(ThreadId process_id) {
+  std::map<FileIdentity, bool> files;
   std::ifstream maps(fmt::format("/proc/{}/maps", std::to_underlying(process_id)));
   for (std::string line; std::getline(maps, line);) {
     std::string ignored;
@@ -86,9 +87,8 @@ std::set<FileIdentity> ListWritableMappings(ThreadId process_id) {
     uint64_t serial_number = 0;
     std::istringstream(line) >> ignored >> permissions >> ignored >> std::hex >> major_number >>
         colon >> minor_number >> std::dec >> serial_number;
-    if (permissions.contains('w') && permissions.contains('s')) {
-      files.insert({makedev(major_number, minor_number), serial_number});
-    }
+    files[{makedev(major_number, minor_number), serial_number}] |=
+        permissions.contains('w') && permissions.contains('s');
   }
   return files;
 }
@@ -193,8 +193,8 @@ std::multimap<FileIdentity, ThreadId> DescriptorScan::FindWriters(
   std::multimap<FileIdentity, ThreadId> writers;
   for (const ThreadId process_id : ListProcesses()) {
     const ThreadId thread_id = FindLiveThread(process_id);
-    for (const FileIdentity file : ListWritableMappings(thread_id)) {
-      if (files.contains(file)) writers.emplace(file, thread_id);
+    for (const auto& [file, is_writable] : ListMappedFiles(thread_id)) {
+      if (is_writable && files.contains(file)) writers.emplace(file, thread_id);
     }
     for (const auto& [file, descriptors] : ListOpenFiles(thread_id).value_or(OpenFiles())) {
       if (files.contains(file) &&
@@ -218,6 +218,11 @@ std::vector<ThreadId> DescriptorScan::SelectUsers(const FileUsers& users,
       if (!HasHandle(descriptor, users.handle).value_or(true)) continue;
       user_ids.insert(process_id);
       known_descriptors.push_back(descriptor);
+    }
+    // A mapping keeps an open file description, and so its lock.
+    if (users.may_be_inherited && !user_ids.contains(process_id) &&
+        ListMappedFiles(FindLiveThread(process_id)).contains(users.file)) {
+      user_ids.insert(process_id);
     }
   }
   if (!users.may_be_inherited) return {user_ids.begin(), user_ids.end()};
