@@ -8,6 +8,7 @@ peer wrote other pages of that file. `msync` and `close` succeeded.
 **Fix.** Before its reply, the node finds the buffer in `/proc/TID/syscall`. If that is a mapping of the same mount, it stores the data with
 `process_vm_writev` and reads each page back, because that call pins its page too. The request is not aborted meanwhile. This covers `read`,
 `readv`, their positioned forms and `io_submit`. An earlier attempt handled only `pread`, and could write to a caller that had been killed.
+An independent test of the fix found that reading back with `process_vm_readv` failed for a mapping without `PROT_READ`, so it uses `/proc/TID/mem`.
 
 **Cost.** While any file that is open with `O_RDWR` has had cached pages, each direct read on that node reads up to five files of `/proc`. A read
 into a mapping takes two more system calls per page, and cannot be killed while the mapped file is unavailable.

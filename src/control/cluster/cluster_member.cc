@@ -310,6 +310,7 @@ Task<> ClusterMember::SendHeartbeats() {
                                          : 0},
         .join_id = join_id_,
         .known_tick = tick_};
+    if (!scope_.IsClosed()) request.preallocated_bytes = GetPreallocatedBytes();
     request.accepted_connection_count =
         loop_.GetMetrics().GetValue(rpc::kAcceptedConnectionsMetric);
     // Heartbeats overlap, so that one slow answer does not delay the next renewal.

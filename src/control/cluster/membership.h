@@ -82,6 +82,14 @@ class Membership {
   virtual ClusterSpace GetClusterSpace() const = 0;
   // Heartbeats carry the latest value, for the cluster status.
   virtual void SetResyncProgress(ResyncProgress progress) = 0;
+  // Heartbeats carry these bytes, which fallocate(2) has reserved. GetClusterSpace counts those of
+  // all nodes as used.
+  void SetPreallocationSource(std::function<uint64_t()> source) {
+    preallocation_source_ = std::move(source);
+  }
+  uint64_t GetPreallocatedBytes() const {
+    return preallocation_source_ ? preallocation_source_() : 0;
+  }
   // Tells the controller that `node` is reachable but does not do its work.
   virtual void ReportUnresponsivePeer(NodeId node) = 0;
   // These make one attempt at the active controller. Even a published report may be lost.
@@ -147,6 +155,7 @@ class Membership {
   std::function<Epoch()> get_oldest_write_epoch_;
 
  private:
+  std::function<uint64_t()> preallocation_source_;
   template <typename Request>
   using Handler = std::function<rpc::ResponseTask<Request>(rpc::CallHeader, Request)>;
 

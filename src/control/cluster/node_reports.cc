@@ -65,7 +65,8 @@ void NodeReports::RecordHeartbeat(const ClusterMap& map, const rpc::CallHeader& 
                                   const HeartbeatRequest& request) {
   const NodeId node = map.incarnations.at(header.sender).node;
   Report& report = reports_[node];
-  report = {std::max(report.installed_epoch, header.epoch), request.resync, request.is_voting};
+  report = {std::max(report.installed_epoch, header.epoch), request.resync, request.is_voting,
+            request.preallocated_bytes};
   bounds_[header.sender] = request.lower_bound;
 }
 
@@ -93,6 +94,11 @@ void NodeReports::Summarize(const ClusterMap& map, const PlacementInputs& inputs
                 [&](const auto& entry) { return !map.incarnations.contains(entry.first); });
   const SpaceLedger ledger(map, inputs);
   space_ = ledger.HasAllReports() ? ComputeSpace(map, ledger) : ClusterSpace();
+  for (const auto& [node, report] : reports_) {
+    if (map.nodes.at(node).incarnation == 0) continue;
+    space_.used_bytes +=
+        std::min(report.preallocated_bytes, space_.capacity_bytes - space_.used_bytes);
+  }
   std::string utilization;
   for (const DiskAccount& disk : ledger.GetAccounts()) {
     // An unused id counts as empty, because a new disk may get it before the next summary.

@@ -37,6 +37,7 @@ class NodeReports {
     Epoch installed_epoch = 0;
     ResyncProgress resync;
     bool is_voting = false;
+    uint64_t preallocated_bytes = 0;
   };
 
   std::map<NodeId, Report> reports_;

@@ -78,9 +78,9 @@ struct HeartbeatResponse {
 };
 
 struct HeartbeatRequest {
+  static constexpr size_t kBaseFieldCount = 9;
   static constexpr rpc::MethodId kMethod = 2;
   using Response = HeartbeatResponse;
-  static constexpr size_t kBaseFieldCount = 9;
 
   // Of the answers whose epoch the node has installed in time, from its first renewal on.
   uint64_t renewal_count = 0;
@@ -96,6 +96,7 @@ struct HeartbeatRequest {
   // These two reveal a consensus store that was restored from a copy. Release 0.2.0 sends 0.
   uint64_t join_id = 0;
   uint64_t known_tick = 0;
+  uint64_t preallocated_bytes = 0;
 };
 
 // Both parts are empty if no later epoch was committed in time. Each buffer is compressed.

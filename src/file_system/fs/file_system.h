@@ -87,6 +87,7 @@ struct AttributeChanges {
   std::optional<Timestamp> access_time;
   std::optional<Timestamp> modify_time;
   bool clears_set_id_bits = false;
+  bool defers_release = false;  // Like WriteRequest::may_be_continued.
   // These two only select the permission that the changes need.
   bool is_through_handle = false;
   bool is_touch = false;  // Both times are the current time.

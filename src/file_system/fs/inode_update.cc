@@ -175,6 +175,7 @@ Task<Result<Attributes>> UpdateAttributes(Session& session, InodeNumber inode,
   const LockedInode locked =
       CO_TRY(co_await LockForUpdate(session, inode, needs_name_lock ? lock::kModeNameX : 0));
   CO_TRY(CheckAttributeChanges(pending.call, *locked.cached, changes));
+  const bool is_shrinking = changes.size && *changes.size < locked.GetInode().status.size;
   if (IsRedundant(session, *locked.cached, changes)) {
     CO_TRY(CheckNotAbandoned(pending.call));
     Change change(session);
@@ -185,6 +186,9 @@ Task<Result<Attributes>> UpdateAttributes(Session& session, InodeNumber inode,
   }
   const wal::Sequence sequence =
       CO_TRY(co_await CommitUpdate(session, *locked.cached, {changes}, pending.call));
+  if (is_shrinking)
+    session.open_files.GetPreallocations().RemoveRange(inode, changes.size, kMaxFileSize);
+  if (changes.defers_release) session.locks.DeferRelease(inode);
   if (sequence == 0) co_return MakeAttributes(session, locked);
   // After a fence, no lock covers the pending value.
   Attributes attributes = MakeAttributes(session, locked);
@@ -239,8 +243,12 @@ Task<Result<>> AllocateFileRange(Session& session, OpenFile& file, int mode, uin
   constexpr int kZeroingModes = FALLOC_FL_PUNCH_HOLE | FALLOC_FL_ZERO_RANGE;
   if ((mode & ~(kZeroingModes | FALLOC_FL_KEEP_SIZE)) != 0) co_return MakePosixError(EOPNOTSUPP);
   if (size > kMaxFileSize || offset > kMaxFileSize - size) co_return MakePosixError(EFBIG);
+  Preallocations& preallocations = session.open_files.GetPreallocations();
+  SpaceReservation reservation;
   if ((mode & kZeroingModes) == 0) {
-    CO_TRY(co_await session.space.CheckAvailable(size));
+    const uint64_t byte_count = preallocations.CountUnreservedBytes(file.inode, offset, size);
+    CO_TRY(co_await session.space.CheckAvailable(byte_count));
+    reservation = CO_TRY(co_await session.space.Reserve(byte_count));
     CO_TRY(co_await session.space.WaitForUpdateSpace(file.inode));
   } else {
     CO_TRY(co_await WaitForRemovalSpace(session, file.inode));
@@ -255,6 +263,8 @@ Task<Result<>> AllocateFileRange(Session& session, OpenFile& file, int mode, uin
   }
   const wal::Sequence sequence =
       CO_TRY(co_await CommitUpdate(session, cached, update, pending.call));
+  if (std::exchange(reservation, nullptr)) preallocations.AddRange(file.inode, offset, size);
+  if ((mode & FALLOC_FL_PUNCH_HOLE) != 0) preallocations.RemoveRange(file.inode, offset, size);
   CO_TRY(co_await WaitForCommit<void>(session, pending, sequence, {}));
 
   // One step makes st_blocks exact after all but the largest holes. The orphan reclaimer does the

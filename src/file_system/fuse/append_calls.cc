@@ -62,6 +62,26 @@ Task<Result<uint64_t>> AppendCalls::WriteRequestData(Request& request, WritePart
   co_return co_await WriteRequestData(request, part, std::move(write));
 }
 
+void AppendCalls::BeginTruncation(const Request& request, uint64_t serial_number) {
+  BeginCall(request.inode, {.node = request.node,
+                            .thread_id = request.call->thread_id,
+                            .serial_number = serial_number,
+                            .is_truncation = true});
+}
+
+bool AppendCalls::MayBeTruncating(fs::InodeNumber inode) const {
+  const auto found = appends_.find(inode);
+  return found != appends_.end() && found->second->is_truncation && !found->second->has_timed_out;
+}
+
+AppendCalls::Append& AppendCalls::BeginCall(fs::InodeNumber inode, const Append& call) {
+  std::shared_ptr<Append>& append = appends_[inode];
+  if (append) inodes_by_thread_.erase(append->thread_id);
+  if (!append || append->has_timed_out) append = std::make_shared<Append>();
+  if (call.thread_id != ThreadId::kInvisible) inodes_by_thread_[call.thread_id] = inode;
+  return *append = call;
+}
+
 void AppendCalls::BeginWrite(const Request& request, const WritePart& part,
                              fs::WriteRequest& write) {
   const ThreadId thread_id = request.call->thread_id;
@@ -74,13 +94,10 @@ void AppendCalls::BeginWrite(const Request& request, const WritePart& part,
   write.may_be_continued = (part.is_direct ? write.data.size() >= kMinSplitRequestSize
                                            : kernel_end % Buffer::kPageSize == 0) &&
                            IsRuleEnabled("split_appends");
-  std::shared_ptr<Append>& append = appends_[request.inode];
-  if (append) inodes_by_thread_.erase(append->thread_id);
-  if (!append || append->has_timed_out) append = std::make_shared<Append>();
-  *append = {request.node, write.handle, thread_id, part.serial_number, is_append};
-  append->is_full = !part.is_direct || write.data.size() > kMaxTransferSize - Buffer::kPageSize;
-  if (write.may_be_continued) append->next_kernel_offset = kernel_end;
-  if (thread_id != ThreadId::kInvisible) inodes_by_thread_[thread_id] = request.inode;
+  Append& append = BeginCall(
+      request.inode, {request.node, write.handle, thread_id, part.serial_number, is_append});
+  append.is_full = !part.is_direct || write.data.size() > kMaxTransferSize - Buffer::kPageSize;
+  if (write.may_be_continued) append.next_kernel_offset = kernel_end;
   if (is_append && write.may_be_continued && delayed_probes_.insert(request.inode).second) {
     tasks_.Spawn(ProbeAfterDelay(request.inode));
   }

@@ -30,6 +30,10 @@ class AppendCalls {
   bool MayContinueAppend(const Request& request, uint64_t kernel_offset) const;
   // Calls FileSystem::Write. Fails with EINTR if that might tear an append.
   Task<Result<uint64_t>> WriteRequestData(Request& request, WritePart part, fs::WriteRequest write);
+  // Call before a truncation with AttributeChanges::defers_release. Until its end, the kernel
+  // discards every other size and waits for the page fills, so those could not show a peer's.
+  void BeginTruncation(const Request& request, uint64_t serial_number);
+  bool MayBeTruncating(fs::InodeNumber inode) const;
   // Implements KernelCache::RequestAppendEnd.
   void RequestEnd(fs::InodeNumber inode);
 
@@ -46,8 +50,10 @@ class AppendCalls {
     std::optional<uint64_t> end_offset;
     std::optional<TimePoint> reply_time;  // Unset while the file system has one of its requests.
     bool has_timed_out = false;           // The lock was given up without proof.
+    bool is_truncation = false;
   };
 
+  Append& BeginCall(fs::InodeNumber inode, const Append& call);
   // Call these around FileSystem::Write. `end_offset` is unset after a failure.
   void BeginWrite(const Request& request, const WritePart& part, fs::WriteRequest& write);
   void EndWrite(fs::InodeNumber inode, std::optional<uint64_t> end_offset);

@@ -205,7 +205,7 @@ Task<Result<>> HandleGetAttributes(HandlerContext& context, Request& request) {
 }
 
 Task<Result<>> HandleSetAttributes(HandlerContext& context, Request& request) {
-  const fs::AttributeChanges changes =
+  fs::AttributeChanges changes =
       ParseChanges(request.arguments.ReadStruct<fuse_setattr_in>(), context.loop.GetWallTime());
   RecordKernelCheck(context, request, request.node);
   const InodePointer record = context.cache.GetRecord(request.node);
@@ -216,6 +216,10 @@ Task<Result<>> HandleSetAttributes(HandlerContext& context, Request& request) {
     attributes = CO_TRY(co_await context.file_system.GetAttributes(request.inode));
     if (attributes.status.size != changes.size) co_return MakePosixError(EIO);
   } else {
+    changes.defers_release = changes.size && record->HasReadableHandle();
+    if (changes.defers_release) {
+      context.appends.BeginTruncation(request, record->GetAttributes().serial_number);
+    }
     attributes = CO_TRY(co_await RunWithPrivileges(context, request, [&] {
       return context.file_system.SetAttributes(request.inode, changes, &request.status);
     }));

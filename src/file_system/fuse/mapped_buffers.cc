@@ -159,18 +159,19 @@ std::vector<MappedBuffer> SelectMappedParts(ThreadId thread_id,
 
 // process_vm_writev(2) pins its page too, so only reading it back shows that the page cache has the
 // bytes.
-bool WriteMappedPage(ThreadId thread_id, uint64_t address, std::string_view bytes) {
+bool WriteMappedPage(ThreadId thread_id, int memory_fd, uint64_t address, std::string_view bytes) {
   constexpr int kMaxAttemptCount = 100;
   std::string copy(bytes.size(), '\0');
   const iovec source = MakeByteSegment(bytes);
-  const iovec target = MakeByteSegment(copy);
   const iovec remote{std::bit_cast<void*>(address), bytes.size()};
   for (int count = 0; count < kMaxAttemptCount; ++count) {
-    if (process_vm_writev(static_cast<pid_t>(thread_id), &source, 1, &remote, 1, 0) < 0 ||
-        process_vm_readv(static_cast<pid_t>(thread_id), &target, 1, &remote, 1, 0) < 0) {
+    if (process_vm_writev(static_cast<pid_t>(thread_id), &source, 1, &remote, 1, 0) < 0) {
       return errno != EFAULT;  // Otherwise this node may not access the thread.
     }
-    if (copy == bytes) return true;
+    if (pread(memory_fd, copy.data(), copy.size(), static_cast<off_t>(address)) <= 0 ||
+        copy == bytes) {
+      return true;
+    }
   }
   return false;
 }
@@ -206,12 +207,15 @@ std::optional<Buffer> ReadWrittenBytes(ThreadId thread_id, const MountedFile& fi
 
 bool WriteMappedBuffers(ThreadId thread_id, const std::vector<MappedBuffer>& buffers,
                         const Buffer& data) {
+  // Unlike process_vm_readv(2), this can read a mapping without PROT_READ.
+  const real_runtime::OwnedDescriptor memory(
+      open(GetThreadPath(thread_id, "mem").c_str(), O_RDONLY | O_CLOEXEC));
   for (const MappedBuffer& buffer : buffers) {
     const std::string_view bytes = data.GetView().substr(buffer.data_offset, buffer.size);
     for (size_t position = 0; position < bytes.size();) {
       const uint64_t address = buffer.address + position;
       const std::string_view page = bytes.substr(position, kPageSize - (address % kPageSize));
-      if (!WriteMappedPage(thread_id, address, page)) return false;
+      if (!WriteMappedPage(thread_id, memory.Get(), address, page)) return false;
       position += page.size();
     }
   }

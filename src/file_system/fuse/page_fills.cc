@@ -64,6 +64,7 @@ Task<Result<std::vector<Buffer>>> PageFills::ReadPages(const Request& request, I
 
 // This must not wait for a larger size: Linux 7.3 needs the last page before it raises its own.
 Task<Result<>> PageFills::LowerKernelSize(InodePointer record) {
+  const fs::InodeNumber inode = std::to_underlying(record->GetNode());
   std::weak_ptr<Sizes> refreshed_sizes;  // Of the latest refresh, while it runs.
   const TimePoint deadline = context_.loop.GetTime() + kRefreshTimeout;
   for (int refresh_count = 0;; co_await Sleep(kSizePollInterval)) {
@@ -72,8 +73,13 @@ Task<Result<>> PageFills::LowerKernelSize(InodePointer record) {
         co_await context_.kernel.ReadCachedSize(RefreshTarget(*record));
     const uint64_t size = record->GetAttributes().status.size;
     if (!kernel_size || *kernel_size <= size) co_return {};
-    // The kernel discards each refresh while a local truncation waits for these pages. It repeats a
-    // read-ahead that has failed.
+    // The kernel discards each refresh during a local call that changes the size. A truncation
+    // keeps the file's lock, but a write-through WRITE may be waiting for these pages. The kernel
+    // repeats a read-ahead that has failed.
+    const bool may_be_deadlocked = !context_.kernel.GetFeatures().supports_direct_mappings &&
+                                   context_.checksums.IsMappable(inode) &&
+                                   !context_.appends.MayBeTruncating(inode);
+    if (!may_be_deadlocked) refresh_count = 0;
     if (refresh_count == kMaxRefreshCount || context_.loop.GetTime() > deadline)
       co_return MakePosixError(EINTR);
     const auto sizes = std::make_shared<Sizes>(*kernel_size, size);

@@ -67,6 +67,25 @@ TEST(FullClusterTest, BufferedDataIsStoredAfterAPeerHasFilledTheCluster) {
   });
 }
 
+TEST(FullClusterTest, PreallocatedSpaceIsKeptUntilItIsWrittenOrItsFileIsClosed) {
+  constexpr uint64_t kSize = 40 * kMiB;
+  SmallFarm farm;
+  const fs::HandleId handle = farm.Call(0, &PathClient::Open, "/frame", O_WRONLY | O_CREAT);
+  ASSERT_TRUE(farm.RunTask(0, farm.GetFileSystem(0).Allocate(handle, 0, 0, 2 * kSize)));
+  // Each report of the controller could give the peer new credit.
+  for (int round = 0; round < 40; ++round) {
+    farm.FillFile(1, fmt::format("/{}", round), 256 * kKiB);
+    farm.GetSimulator().RunFor(4s);
+  }
+  farm.GetSimulator().RunFor(20s);
+  EXPECT_LT(farm.GetUsage(2).available_bytes, 4 * kMiB);
+  for (uint64_t offset = 0; offset < kSize; offset += kMiB) {
+    farm.Call(0, &PathClient::Write, handle, offset, std::string(kMiB, 'x'));
+  }
+  farm.Call(0, &PathClient::Close, handle);
+  EXPECT_NEAR(farm.FillFile(1, "/rest"), kSize, 4 * kMiB);
+}
+
 TEST(FullClusterTest, ConcurrentWritersLoseNothingAndUseAllSpace) {
   for (uint64_t seed = 1; seed <= 4; ++seed) {
     SCOPED_TRACE(seed);

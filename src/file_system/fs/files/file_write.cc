@@ -93,7 +93,9 @@ Task<Result<uint64_t>> WriteFile(Session& session, OpenFile& file, const WriteRe
     CO_TRY(co_await write_back.Flush(file, nullptr, flush_kind));
     co_return *buffered_offset;
   }
-  SpaceReservation reservation = CO_TRY(co_await session.space.Reserve(request.data.size()));
+  Preallocations& preallocations = session.open_files.GetPreallocations();
+  SpaceReservation reservation = CO_TRY(co_await session.space.Reserve(
+      preallocations.CountUnreservedBytes(file.inode, request.offset, request.data.size())));
   const bool has_room = write_back.HasRoom(file) || co_await write_back.WaitForRoom(file);
   if (request.is_synchronous && file.unflushed_name) {
     // This is the first request of its call. A peer that has the name's lock may wait for the
@@ -129,6 +131,7 @@ Task<Result<uint64_t>> WriteFile(Session& session, OpenFile& file, const WriteRe
   write_back.BufferWrite(*locked.cached, file, offset, std::move(data),
                          request.offset ? WriteKind::kPositioned : WriteKind::kAppend);
   reservation.reset();
+  preallocations.RemoveRange(file.inode, request.offset, request.data.size());
   buffered_offset = offset;
   if (request.may_be_continued) {
     session.locks.DeferRelease(file.inode);

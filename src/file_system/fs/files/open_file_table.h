@@ -12,6 +12,7 @@
 #include "fs/files/write_buffer.h"
 #include "fs/layout.h"
 #include "fs/names/listing_cursor.h"
+#include "fs/space/preallocations.h"
 
 namespace wutong::fs {
 
@@ -171,11 +172,14 @@ class OpenFileTable {
 
   ListingMemory& GetListingMemory() { return listing_memory_; }
   InterruptionBacklog& GetInterruptionBacklog() { return interruption_backlog_; }
+  // Those of a file end with its last writable handle.
+  Preallocations& GetPreallocations() { return preallocations_; }
 
  private:
   const size_t max_handle_count_;
   ListingMemory listing_memory_;
   InterruptionBacklog interruption_backlog_;
+  Preallocations preallocations_;
   std::unordered_map<HandleId, std::shared_ptr<Handle>> handles_;
   std::map<InodeNumber, std::shared_ptr<OpenFile>> files_;
   HandleId last_handle_id_ = 0;

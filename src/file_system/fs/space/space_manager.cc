@@ -233,7 +233,8 @@ Task<SpaceManager::Estimate> SpaceManager::EstimateSpace(SurveyDepth depth) {
   const auto unstored_bytes = static_cast<int64_t>(survey.promised.unstored_bytes);
   const auto credit_bytes = static_cast<int64_t>(survey.promised.credit_bytes);
   const auto accepted_bytes = unstored_bytes + static_cast<int64_t>(survey.retained_bytes);
-  co_return Estimate{std::min(total_bytes, placeable_bytes * map.replica_count) - accepted_bytes,
+  co_return Estimate{std::min(total_bytes, placeable_bytes * map.replica_count) - accepted_bytes -
+                         static_cast<int64_t>(survey.promised.preallocated_bytes),
                      std::min(total_bytes, placeable_bytes) - accepted_bytes - credit_bytes,
                      unstored_bytes, survey.promised.frees};
 }
@@ -253,9 +254,10 @@ Task<PromisedSpace> SpaceManager::ReportPromises(SurveyDepth depth) {
     next_report_time_ = GetTime() + kReportDelay;
   }
   if (!IsRuleEnabled("count_unstored_data")) co_return PromisedSpace{0, 0, frees};
+  const uint64_t preallocated_bytes = membership_.GetPreallocatedBytes();
   co_return PromisedSpace{reserved_bytes_ + write_back_.get_unstored_bytes(),
-                          credit_bytes_ + required_bytes_ + extra_bytes_, frees,
-                          write_back_.max_buffered_bytes};
+                          credit_bytes_ + required_bytes_ + extra_bytes_ + preallocated_bytes,
+                          frees, write_back_.max_buffered_bytes, preallocated_bytes};
 }
 
 Task<SpaceUsage> SpaceManager::GetUsage() {

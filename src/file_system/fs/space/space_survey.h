@@ -32,6 +32,7 @@ struct PromisedSpace {
   uint64_t credit_bytes = 0;    // May be accepted without another survey.
   PendingFrees frees;
   uint64_t max_buffered_bytes = 0;  // Of one node.
+  uint64_t preallocated_bytes = 0;  // The part of `credit_bytes` that fallocate(2) has reserved.
 };
 
 struct DiskUsage {
