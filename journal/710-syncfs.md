@@ -18,7 +18,7 @@ Without `FUSE_WRITEBACK_CACHE`, FUSE never dirties an inode. `generic_file_direc
 3. The second thread reads the new page ahead. The empty reply lowers the size.
 4. The node answers the first read. The kernel raises the size again and dirties the inode in the same branch, so the size proves the result.
 
-If that fails or takes over 500 ms, writes and creates are synchronous meanwhile. The threads have no descriptor of the connection. Their
+If that fails or takes over 1 s, writes and creates are synchronous meanwhile. The threads have no descriptor of the connection. Their
 `close`, also in a killed node, cleans the inode; `fuse_evict_inode` would warn about a dirty one. No step needs root.
 
 | Option | Why it lost |
@@ -31,7 +31,7 @@ If that fails or takes over 500 ms, writes and creates are synchronous meanwhile
 
 **Test.** `tests/test_sync_calls.py` and `known_k3_syncfs_loses_open_file.py`.
 
-**Cost.** Two threads for each mount, and about ten more requests for the first writable open after 200 ms without one. The kernel's own
+**Cost.** Up to four threads for each mount, and about twenty more requests for the first writable open after 200 ms without one. The kernel's own
 write-back commits all open files, at least every 35 s. `sync` stalls while a node with a writable file does. A create with `O_DSYNC` is now durable.
-Without root, the sentinel keeps the mount busy for about 1 ms after the last close: 1 of 60 immediate calls of `fusermount3 -u` failed on an overloaded machine.
-On that machine, such an open took about 0.5 ms longer, and 400 MiB of mapped stores took 2.1 to 3.0 s instead of 1.6 s. Small files were as fast as before.
+Without root, the sentinel keeps the mount busy for a few milliseconds after the last close: 4 of 90 immediate calls of `fusermount3 -u` failed on an overloaded machine.
+On that machine, such an open took under 1 ms longer, and 400 MiB of mapped stores took 2.1 to 3.0 s instead of 1.6 s. Small files were as fast as before.

@@ -24,6 +24,7 @@ def check_changes_survive_kill(cluster, synchronize):
         synchronize(descriptors[0])
     cluster.kill_nodes(2)
     mapping.close()
+    assert get_errno(call_syncfs, descriptors[0]) != 0
     for descriptor in descriptors:
         get_errno(os.close, descriptor)
     assert {path.name: path.read_bytes() for path in cluster.mounts[0].iterdir()} == {

@@ -4,6 +4,7 @@
 #include <sys/mman.h>
 #include <sys/mount.h>
 #include <sys/stat.h>
+#include <sys/xattr.h>
 
 #include "runtime/combinators.h"
 
@@ -15,11 +16,10 @@ constexpr WorkerPool::WorkKind kReaderThread = WorkerPool::WorkKind::kEntries;
 constexpr WorkerPool::WorkKind kWriteBackThread = WorkerPool::WorkKind::kDescriptors;
 
 // No inode or alias has these ids. The directory keeps events from inotify watches on the root.
-constexpr uint64_t kDirectoryNode = UINT64_MAX - 2;
-constexpr uint64_t kSentinelNode = UINT64_MAX - 1;
-constexpr uint64_t kErrorNode = UINT64_MAX;
+constexpr uint64_t kDirectoryNode = UINT64_MAX - 3;
+constexpr uint64_t kSentinelNode = UINT64_MAX - 2;
+constexpr std::array<uint64_t, 2> kErrorNodes = {UINT64_MAX - 1, UINT64_MAX};
 constexpr char kSentinelName[] = "sentinel";
-constexpr char kErrorName[] = "error";
 constexpr uint64_t kHandle = UINT64_MAX;
 constexpr uint64_t kCacheTimeoutSeconds = 365ULL * 24 * 3600;
 constexpr Duration kSizeTimeout = 1s;
@@ -54,29 +54,37 @@ Task<Result<>> SentinelFile::MarkInodeDirty() {
     co_await workers_.RunWork(
         kReaderThread, [this] { read_fd_ = open(write_fd_path_.c_str(), O_RDONLY | O_CLOEXEC); });
   }
+  if (held_write_back_ == 0) CO_TRY(co_await RenewWriteBack(0));
   const uint64_t old_size = size_;
-  std::optional<bool> is_extended;
-  const auto extend_file = [&]() -> Task<> {
-    is_extended = co_await workers_.RunFunction(kWriterThread, false, [this, old_size] {
-      const auto offset = static_cast<off_t>(old_size - page_size_);
-      return pwrite(write_fd_, zeros_.data(), zeros_.size(), offset) > 0 &&
-             ReadKernelSize(write_fd_) == old_size + page_size_;
-    });
-    write_held_.NotifyAll();
+  co_return co_await RunDuringHeldCall(
+      held_write_,
+      [this, old_size] {
+        const auto offset = static_cast<off_t>(old_size - page_size_);
+        return pwrite(write_fd_, zeros_.data(), zeros_.size(), offset) > 0 &&
+               ReadKernelSize(write_fd_) == old_size + page_size_;
+      },
+      [this, old_size] { return ShrinkDuringWrite(old_size); });
+}
+
+Task<Result<>> SentinelFile::RunDuringHeldCall(const uint64_t& held_request,
+                                               std::function<bool()> call,
+                                               std::function<Result<>()> work) {
+  std::optional<bool> has_succeeded;
+  const auto run_call = [&]() -> Task<> {
+    has_succeeded = co_await workers_.RunFunction(kWriterThread, false, std::move(call));
+    request_held_.NotifyAll();
   };
   TaskScope scope(co_await GetCurrentLoop());
-  scope.Spawn(extend_file());
-  while (held_write_ == 0 && !is_extended) co_await write_held_.Wait();
-  Result<> result = MakeError(ErrorCode::kIo, "the write to the sentinel file failed");
-  if (!is_extended) {
-    result = co_await workers_.RunFunction(
-        kReaderThread, disconnected, [this, old_size] { return ShrinkDuringWrite(old_size); });
-  }
+  scope.Spawn(run_call());
+  while (held_request == 0 && !has_succeeded) co_await request_held_.Wait();
+  const Result<> failure = MakeError(ErrorCode::kIo, "direct I/O on the sentinel file failed");
+  Result<> result = failure;
+  if (!has_succeeded)
+    result = co_await workers_.RunFunction(kReaderThread, failure, std::move(work));
   AnswerHeldWrite();
   AnswerHeldRead();
-  while (!is_extended) co_await write_held_.Wait();
-  if (!result || *is_extended) co_return result;
-  co_return MakeError(ErrorCode::kIo, "the kernel did not raise the sentinel file's size again");
+  while (!has_succeeded) co_await request_held_.Wait();
+  co_return !result || *has_succeeded ? result : failure;
 }
 
 Result<> SentinelFile::OpenForWriting() {
@@ -88,13 +96,15 @@ Result<> SentinelFile::OpenForWriting() {
   const std::filesystem::path path = (mount_copy ? "." : mount_point_) / directory_name_;
   const real_runtime::OwnedDescriptor directory(
       openat(mount_copy.Get(), path.c_str(), O_PATH | O_NOFOLLOW | O_CLOEXEC));
-  if (directory)
-    write_fd_ = openat(directory.Get(), kSentinelName, O_WRONLY | O_DIRECT | O_CLOEXEC);
+  if (directory) write_fd_ = openat(directory.Get(), kSentinelName, O_RDWR | O_DIRECT | O_CLOEXEC);
   if (write_fd_ < 0) {
     return real_runtime::MakeErrnoError(ErrorCode::kIo, "cannot open the sentinel file");
   }
   mount_copy_fd_ = fcntl(mount_copy.Get(), F_DUPFD_CLOEXEC, 0);
   directory_fd_ = fcntl(directory.Get(), F_DUPFD_CLOEXEC, 0);
+  std::ranges::transform(kErrorNodes, error_fds_.begin(), [this](uint64_t node) {
+    return openat(directory_fd_, std::to_string(node).c_str(), O_RDWR | O_CLOEXEC);
+  });
   std::error_code error;
   write_fd_path_ = "/proc" / std::filesystem::read_symlink("/proc/thread-self", error) / "fd" /
                    std::to_string(write_fd_);
@@ -122,9 +132,11 @@ Result<> SentinelFile::ShrinkDuringWrite(uint64_t old_size) const {
 }
 
 Task<> SentinelFile::CloseFile() {
+  AnswerHeldWriteBack(0);
   co_await workers_.RunWork(kReaderThread, [this] { close(std::exchange(read_fd_, -1)); });
   co_await workers_.RunWork(kWriterThread, [this] {
     for (int* fd : {&write_fd_, &directory_fd_, &mount_copy_fd_}) close(std::exchange(*fd, -1));
+    for (int& fd : error_fds_) close(std::exchange(fd, -1));
   });
 }
 
@@ -139,23 +151,41 @@ Task<bool> SentinelFile::WriteBackPages(FuseNodeId node) {
   });
 }
 
-// Only a mapping dirties a page. Unlike a store, MADV_POPULATE_WRITE raises no SIGBUS. It and
-// munmap must not wait for the event loop, whose allocations they block: so the page is read and
-// written by other calls.
-Task<> SentinelFile::SetWriteBackError(int posix_errno) {
-  write_back_errno_ = posix_errno;
-  return workers_.RunWork(kWriterThread, [this] {
-    const real_runtime::OwnedDescriptor file(openat(directory_fd_, kErrorName, O_RDWR | O_CLOEXEC));
-    if (char byte = 0; pread(file.Get(), &byte, 1, 0) != 1) return;
-    void* const page = mmap(nullptr, page_size_, PROT_WRITE, MAP_SHARED, file.Get(), 0);
-    if (page == MAP_FAILED) return;
-    madvise(page, page_size_, MADV_POPULATE_WRITE);
-    fdatasync(file.Get());
-    munmap(page, page_size_);
+// A page is dirtied through a mapping, but munmap(2) and exit(2) wait for the file's write-back. So
+// a direct read pins the mapped page, and dirties it again after the mapping is gone.
+Task<Result<>> SentinelFile::RenewWriteBack(int posix_errno) {
+  const size_t file_index = held_write_back_node_ == kErrorNodes[0] ? 1 : 0;
+  const int fd = error_fds_.at(file_index);
+  void* const page = co_await workers_.RunFunction(kWriterThread, MAP_FAILED, [this, fd] {
+    // A page fault must not wait for the event loop, whose allocations it would block.
+    if (char byte = 0; pread(fd, &byte, 1, 0) != 1) return MAP_FAILED;
+    return mmap(nullptr, page_size_, PROT_WRITE, MAP_SHARED, fd, 0);
   });
+  if (page != MAP_FAILED) {
+    std::ignore = co_await RunDuringHeldCall(
+        held_read_, [this, page] { return pread(write_fd_, page, page_size_, 0) > 0; },
+        [this, page] {
+          msync(page, page_size_, MS_SYNC);
+          munmap(page, page_size_);
+          expects_write_back_ = true;
+          return Result<>();
+        });
+    co_await workers_.RunWork(kWriterThread, [fd] {
+      sync_file_range(fd, 0, 0, SYNC_FILE_RANGE_WRITE);
+      fgetxattr(fd, "user.barrier", nullptr, 0);  // Its request follows the WRITE.
+    });
+    expects_write_back_ = false;
+  }
+  const uint64_t new_write_back = std::exchange(new_write_back_, 0);
+  if (new_write_back != 0 || posix_errno != 0) AnswerHeldWriteBack(posix_errno);
+  if (new_write_back == 0) co_return MakeError(ErrorCode::kIo, "the kernel started no write-back");
+  held_write_back_ = new_write_back;
+  held_write_back_node_ = kErrorNodes.at(file_index);
+  co_return {};
 }
 
 void SentinelFile::Disconnect() {
+  AnswerHeldWriteBack(ENOTCONN);
   AnswerHeldWrite();
   AnswerHeldRead();
   workers_.TryStop();
@@ -191,8 +221,12 @@ void SentinelFile::AnswerRequest(const DeviceMessage& message) {
     case FUSE_FORGET:
       return;
     case FUSE_LOOKUP:
-      return SendEntry(
-          unique, auto(message.arguments).ReadName() == kErrorName ? kErrorNode : kSentinelNode);
+      for (const uint64_t error_node : kErrorNodes) {
+        if (auto(message.arguments).ReadName() == std::to_string(error_node)) {
+          return SendEntry(unique, error_node);
+        }
+      }
+      return SendEntry(unique, kSentinelNode);
     case FUSE_SETATTR:
       if (!workers_.IsWorkerThread(static_cast<pid_t>(message.header.pid))) {
         return on_inode_write_(unique);
@@ -206,18 +240,26 @@ void SentinelFile::AnswerRequest(const DeviceMessage& message) {
       return send_reply(fuse_open_out{.fh = kHandle, .open_flags = flags});
     }
     case FUSE_WRITE:
-      posix_errno = write_back_errno_;
-      // With the mount option "sync", the write would wait until the inode is clean.
-      if (node == kErrorNode ||
-          (auto(message.arguments).ReadStruct<fuse_write_in>().flags & O_DSYNC) != 0) {
-        break;
+      if (node != kSentinelNode) {
+        if (!expects_write_back_.exchange(false)) {
+          return send_reply(fuse_write_out{.size = static_cast<uint32_t>(page_size_)});
+        }
+        new_write_back_ = unique;
+        return;
       }
+      // With the mount option "sync", the write would wait until the inode is clean.
+      posix_errno = EIO;
+      if ((auto(message.arguments).ReadStruct<fuse_write_in>().flags & O_DSYNC) != 0) break;
       held_write_ = unique;
-      return write_held_.NotifyAll();
-    case FUSE_READ:
-      if (node == kSentinelNode && held_write_ == 0) break;
+      return request_held_.NotifyAll();
+    case FUSE_READ: {
+      const auto read = auto(message.arguments).ReadStruct<fuse_read_in>();
+      const bool is_direct = (read.read_flags & FUSE_READ_LOCKOWNER) != 0;
+      if (node == kSentinelNode && held_write_ == 0 && !is_direct) break;
       held_read_ = unique;
-      return node == kErrorNode ? AnswerHeldRead() : AnswerHeldWrite();
+      if (is_direct) return request_held_.NotifyAll();
+      return node == kSentinelNode ? AnswerHeldWrite() : AnswerHeldRead();
+    }
     case FUSE_FSYNC:
     case FUSE_FLUSH:
     case FUSE_RELEASE:
@@ -251,6 +293,14 @@ void SentinelFile::AnswerHeldWrite() {
   size_ += page_size_;
   const fuse_write_out reply{.size = static_cast<uint32_t>(zeros_.size())};
   kernel_.SendReply(std::exchange(held_write_, 0), 0, {{MakeSegment(reply)}});
+}
+
+void SentinelFile::AnswerHeldWriteBack(int posix_errno) {
+  if (held_write_back_ == 0) return;
+  const fuse_write_out reply{.size = static_cast<uint32_t>(page_size_)};
+  const iovec segment = MakeSegment(reply);
+  kernel_.SendReply(std::exchange(held_write_back_, 0), posix_errno,
+                    {&segment, posix_errno == 0 ? 1U : 0U});
 }
 
 void SentinelFile::AnswerHeldRead() {

@@ -28,8 +28,9 @@ class SentinelFile {
   // Writes back the dirty pages of `node`, but does not drop them. The file must be open. Returns
   // false without CAP_DAC_READ_SEARCH. If this is cancelled, it delays none of the other tasks.
   Task<bool> WriteBackPages(FuseNodeId node);
-  // Makes syncfs(2) fail, as after a failed write-back. The file must be open.
-  Task<> SetWriteBackError(int posix_errno);
+  // While the file is open, one write-back of another hidden file is unanswered, so that syncfs(2)
+  // fails if the connection ends. This starts a new one, and ends the old one with `posix_errno`.
+  Task<Result<>> RenewWriteBack(int posix_errno);
 
   bool WasLookedUp() const { return was_looked_up_; }
   // True without root, which is needed to open the file through a private copy of the mount.
@@ -39,12 +40,16 @@ class SentinelFile {
   void Disconnect();
 
  private:
+  // Runs `work` while `call` waits for the request that is stored in `held_request`.
+  Task<Result<>> RunDuringHeldCall(const uint64_t& held_request, std::function<bool()> call,
+                                   std::function<Result<>()> work);
   Result<> OpenForWriting();
   Result<> ShrinkDuringWrite(uint64_t old_size) const;
   void AnswerRequest(const DeviceMessage& message);
   void SendEntry(uint64_t unique, uint64_t node);
   fuse_attr GetAttributes(uint64_t node) const;
   void AnswerHeldWrite();
+  void AnswerHeldWriteBack(int posix_errno);
   void AnswerHeldRead();
 
   Kernel& kernel_;
@@ -55,17 +60,21 @@ class SentinelFile {
   const std::string zeros_;  // Two pages.
   uint64_t size_;
   bool was_looked_up_ = false;
-  int write_back_errno_ = EIO;
+  std::atomic<bool> expects_write_back_ = false;
+  uint64_t held_write_back_node_ = 0;
   // The `unique` of each request, or 0.
   uint64_t held_write_ = 0;
   uint64_t held_read_ = 0;
-  Condition write_held_;
+  uint64_t held_write_back_ = 0;
+  uint64_t new_write_back_ = 0;
+  Condition request_held_;
 
   // These are in the workers' own descriptor tables.
   int mount_copy_fd_ = -1;
   int directory_fd_ = -1;
   int write_fd_ = -1;
   int read_fd_ = -1;
+  std::array<int, 2> error_fds_ = {-1, -1};
   std::filesystem::path write_fd_path_;
   // Its threads have no descriptor of the connection, because closing the file waits for a reply.
   WorkerPool workers_{STDERR_FILENO, /*max_threads_per_kind=*/1};

@@ -7,11 +7,13 @@ namespace wutong::fuse {
 namespace {
 
 // The sentinel's lookup can wait for a lock that a deferred caller holds.
-constexpr Duration kMaxDeferral = 500ms;
+constexpr Duration kMaxDeferral = 1s;
 // Consecutive files share one dirty sentinel.
 constexpr Duration kIdleTimeout = 200ms;
 constexpr Duration kPollInterval = 100ms;
 constexpr Duration kKillCheckInterval = 1s;
+// Page migration, and sync(2) on some kernels, wait for the sentinel's write-back.
+constexpr Duration kRenewalInterval = 1s;
 // Limits the rate of IsSentinelNeeded, which scans the open files.
 constexpr Duration kMinPollInterval = 200us;
 // Covers the handler of a RELEASE, after which an unmount must not find the sentinel open.
@@ -87,6 +89,7 @@ void SyncCalls::Disconnect() {
 Task<> SyncCalls::MaintainSentinel() {
   while (true) {
     while (!has_new_change_) co_await state_changed_.Wait();
+    renewal_time_ = loop_.GetTime();
     do {
       has_new_change_ = false;
       // The sentinel must be dirty again before the reply lets the next call in.
@@ -94,6 +97,8 @@ Task<> SyncCalls::MaintainSentinel() {
       if (!is_dirty_) co_await MarkSentinelDirty();
       if (has_inode_write) co_await HandleInodeWrite();
       co_await ReportNewDrops();
+      if (is_dirty_ && loop_.GetTime() > renewal_time_ + kRenewalInterval)
+        co_await RenewWriteBack(0);
       if (inode_write_ != 0) continue;
       if (loop_.GetTime() >= fast_poll_deadline_) {
         co_await state_changed_.WaitUntil(loop_.GetTime() + kPollInterval);
@@ -130,7 +135,7 @@ Task<> SyncCalls::HandleInodeWrite() {
   const std::optional<Result<>> result =
       co_await RunUntil(SynchronizeFiles(), WaitUntilCallersAreKilled());
   co_await ReportNewDrops();
-  if (result && !*result) co_await sentinel_.SetWriteBackError(GetPosixErrno(result->error()));
+  if (result && !*result) co_await RenewWriteBack(GetPosixErrno(result->error()));
   AnswerInodeWrite();
 }
 
@@ -158,7 +163,12 @@ int64_t SyncCalls::CountDrops() const {
 // A later syncfs(2) must fail even if the file has been closed by then.
 Task<> SyncCalls::ReportNewDrops() {
   if (std::exchange(reported_drop_count_, CountDrops()) == CountDrops()) co_return;
-  co_await sentinel_.SetWriteBackError(EIO);
+  co_await RenewWriteBack(EIO);
+}
+
+Task<> SyncCalls::RenewWriteBack(int posix_errno) {
+  renewal_time_ = loop_.GetTime();
+  if (!co_await sentinel_.RenewWriteBack(posix_errno)) is_dirty_ = false;
 }
 
 bool SyncCalls::IsSentinelNeeded() const {

@@ -33,6 +33,7 @@ class SyncCalls {
   Task<> WaitUntilCallersAreKilled();
   int64_t CountDrops() const;
   Task<> ReportNewDrops();
+  Task<> RenewWriteBack(int posix_errno);
   bool IsSentinelNeeded() const;
   void RecordInodeWrite(uint64_t unique);
   void AnswerInodeWrite();
@@ -51,6 +52,7 @@ class SyncCalls {
   uint64_t inode_write_ = 0;  // The `unique` of the unanswered SETATTR, or 0.
   const int64_t& file_drop_count_ = loop_.GetMetrics().GetValue("fs_write_drops_total");
   int64_t reported_drop_count_ = file_drop_count_;
+  TimePoint renewal_time_;
   TimePoint last_use_time_;
   TimePoint fast_poll_deadline_;
   std::optional<TimePoint> deferral_deadline_;

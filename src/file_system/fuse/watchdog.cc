@@ -89,6 +89,8 @@ Result<> HandleNodeExit(int device_fd, std::shared_ptr<const GrantTable> table,
     sigwait(&signals, &signal_number);
     Device device(device_fd);
     pollfd node_exit{.fd = node_pidfd.Get(), .events = POLLIN};
+    // The node's own requests must fail first, or syncfs(2) would return before its error is set.
+    poll(&node_exit, 1, /*timeout=*/20);
     while (poll(&node_exit, 1, /*timeout=*/0) <= 0) device.FailNextRequest();
     const bool is_invalidated = !invalidates || InvalidateAfterNodeExit(*table, device);
     dropper->CompleteDrops(open_files->ListGrants(), device);

@@ -27,7 +27,7 @@ Result<> AddDisk(const DiskArguments& arguments) {
   if (!arguments.size.empty()) config.disk_size = TRY(config::ParseByteSize(arguments.size));
   TRY(config::ValidateConfig(config));
   config::NodeConfig stored_config = TRY(config::ReadConfigFile(arguments.config_path));
-  stored_config.has_disk = true;
+  stored_config.mount_point.clear();  // The node refuses a disk on any Wutong mount.
   if (std::ranges::count(config::ListDiskPaths(config), arguments.GetPath()) == 0) {
     stored_config.disk_path = arguments.GetPath();
   }
