@@ -18,13 +18,13 @@ pytestmark = requires_root
 
 
 @contextlib.contextmanager
-def starve_lookup(cluster, index, path, seconds):
+def starve_lookup(cluster, index, path, seconds, call="os.access({!r}, os.F_OK)"):
     """Node `index` answers a lookup of `path` whose caller then gets no CPU for `seconds`."""
     with StarvedCaller() as caller:
         # Caches the path to the parent, and uses up the lookups that get no timeout.
         for _ in range(5):
             path.with_name("other").exists()
-        caller.start_call(f"os.access({str(path)!r}, os.F_OK)", cluster, [index], seconds)
+        caller.start_call(call.format(str(path)), cluster, [index], seconds)
         yield
 
 
@@ -62,14 +62,17 @@ def test_late_caller_caches_nothing_that_peer_has_changed(shared_cluster, direct
     assert describe_path(reader) == describe_path(writer)
 
 
-@pytest.mark.parametrize("change", ["unlink", "rmdir"])
-def test_late_caller_caches_nothing_past_lease(namespace_cluster, change):
+@pytest.mark.parametrize("change,call", [
+    # For a file, access(2) would send a second request, which stalls during the partition.
+    ("unlink", "os.open({!r}, os.O_PATH)"), ("rmdir", "os.access({!r}, os.F_OK)")],
+    ids=["unlink", "rmdir"])
+def test_late_caller_caches_nothing_past_lease(namespace_cluster, change, call):
     create_path, remove_path = CHANGES[change]
     cluster = namespace_cluster
     writer, reader = (cluster.mounts[index] / "frame" for index in (0, 4))
     create_path(writer)
     time.sleep(FULL_TIMEOUT_AGE)
-    with starve_lookup(cluster, 4, reader, 6):
+    with starve_lookup(cluster, 4, reader, 6, call):
         cluster.partition_nodes([4], range(4))
         remove_path(writer)
     with subprocess.Popen(["test", "-e", reader]) as check:
