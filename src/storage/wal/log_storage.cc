@@ -119,14 +119,17 @@ size_t LogStorage::GetMaxRecordBytes() const {
   constexpr double kNearlyFullUtilization = 0.99;
   // Several logs, and the checkpoints that replace them, then fit in the store's reserve of 1/32.
   constexpr uint64_t kCapacityDivisor = 512;
+  constexpr uint64_t kReserveDivisor = 32;
   const cluster::ClusterMap& map = membership_.GetMap();
   size_t max_bytes = SIZE_MAX;
   for (const std::optional<GroupId> group : {group_, GetGroup()}) {
     if (!group) continue;
     for (const cluster::Replica& replica : map.groups[*group].write_set) {
-      if (membership_.GetDiskUtilization(replica.disk) < kNearlyFullUtilization) continue;
+      const bool is_nearly_full =
+          membership_.GetDiskUtilization(replica.disk) >= kNearlyFullUtilization;
       max_bytes =
-          std::min<size_t>(max_bytes, map.disks.at(replica.disk).capacity_bytes / kCapacityDivisor);
+          std::min<size_t>(max_bytes, map.disks.at(replica.disk).capacity_bytes /
+                                          (is_nearly_full ? kCapacityDivisor : kReserveDivisor));
     }
   }
   return max_bytes;
@@ -144,12 +147,18 @@ std::optional<GroupId> LogStorage::ChooseNextRecordGroup() const {
   return requested_group_ == group_ ? std::nullopt : requested_group_;
 }
 
-Task<> LogStorage::WriteCheckpoint(LogCheckpoint checkpoint, store::Durability durability) {
+Task<> LogStorage::WriteCheckpoint(LogCheckpoint checkpoint, store::Durability durability,
+                                   Task<> blocks_are_home) {
   const std::optional<GroupId> request = requested_group_;
   const std::optional<GroupId> next = ChooseNextRecordGroup();
   checkpoint.record_groups =
       record_groups_.BeginCheckpoint(membership_.GetMap(), checkpoint.sequence, next);
-  co_await WriteCheckpointSlot(*group_, checkpoint, durability);
+  if (checkpoint.blocks.empty() ||
+      !co_await RunUntil(WriteCheckpointSlot(*group_, checkpoint, durability),
+                         std::move(blocks_are_home))) {
+    checkpoint.blocks.clear();
+    co_await WriteCheckpointSlot(*group_, checkpoint, durability);
+  }
   checkpoint_ = std::move(checkpoint);
   for (const GroupId group : record_groups_.EndCheckpoint(next)) {
     membership_.GetScope().Spawn(DiscardRetiredCopy(group));

@@ -25,11 +25,14 @@ class LogStorage {
   // Returns when the record and `attachments` are on the whole write sets of their groups. Never
   // returns once one of the log's write sets has lost a member.
   Task<> WriteRecord(Sequence sequence, Buffer encoded, std::vector<Block> attachments);
-  Task<> WriteCheckpoint(LogCheckpoint checkpoint, store::Durability durability);
+  // If `blocks_are_home` completes first, starts again without `checkpoint.blocks`, for which a
+  // full disk may have no room.
+  Task<> WriteCheckpoint(LogCheckpoint checkpoint, store::Durability durability,
+                         Task<> blocks_are_home);
   // Discards the records up to `sequence`.
   Task<> Trim(Sequence sequence, store::Durability durability);
 
-  // How many bytes of records the log's disks have room for. Unlimited unless one is nearly full.
+  // How many bytes of records the log's disks have room for. Less if one is nearly full.
   size_t GetMaxRecordBytes() const;
 
   // As in WriteAheadLog.

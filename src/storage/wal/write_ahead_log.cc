@@ -96,7 +96,8 @@ class WriteAheadLogImpl final : public WriteAheadLog {
     CHECK(size <= kMaxSlotBytes);
     max_transaction_bytes_ = std::max<int64_t>(max_transaction_bytes_, size);
     const Version version = membership_.GetVersionClock().IssueVersion();
-    if (HasOpenRecord() && records_.back().memory_bytes + size > GetSlotBytes() / 2) {
+    if (HasOpenRecord() && records_.back().memory_bytes + size >
+                               std::min(GetSlotBytes(), storage_.GetMaxRecordBytes()) / 2) {
       sealed_sequence_ = GetLastSequence();
     }
     if (!HasOpenRecord()) {
@@ -234,7 +235,8 @@ class WriteAheadLogImpl final : public WriteAheadLog {
     for (Sequence next = durable_sequence_ + 1;;) {
       if (next > GetLastSequence() || next > durable_sequence_ + kMaxRecordsInFlight) {
         co_await send_condition_.Wait();
-      } else if (next > storage_.GetTrimmedSequence() + kRecordSlotCount) {
+      } else if (next > storage_.GetTrimmedSequence() + kRecordSlotCount ||
+                 durable_bytes_ > storage_.GetMaxRecordBytes()) {
         RequestCheckpoint(durable_sequence_);
         co_await progress_.Wait();
       } else if (next > std::max(sealed_sequence_, requested_sequence_) &&
@@ -315,6 +317,12 @@ class WriteAheadLogImpl final : public WriteAheadLog {
     }
   }
 
+  // Takes at least kWriteBackTimeout, so that only a stalled checkpoint is repeated.
+  Task<> WaitUntilHome(Version version) {
+    co_await Sleep(kWriteBackTimeout);
+    while (write_back_.GetBlocks().HasVersionUpTo(version)) co_await progress_.Wait();
+  }
+
   Task<> WriteCheckpoint(Sequence sequence) {
     const Version version =
         sequence > GetCheckpointSequence() ? GetRecord(sequence).highest_version : kNoVersion;
@@ -341,7 +349,7 @@ class WriteAheadLogImpl final : public WriteAheadLog {
     const store::Durability durability =
         IsCheckpointUrgent() ? store::Durability::kImmediate : store::Durability::kDeferred;
     if (!IsRuleEnabled("checkpoint_before_trim")) co_await storage_.Trim(sequence, durability);
-    co_await storage_.WriteCheckpoint(std::move(checkpoint), durability);
+    co_await storage_.WriteCheckpoint(std::move(checkpoint), durability, WaitUntilHome(version));
 
     for (size_t i = 0; i < record_count; ++i) {
       durable_bytes_ -= records_.front().memory_bytes;

@@ -298,5 +298,19 @@ TEST_F(WriteAheadLogTest, RecoveryDoesNotWaitForDiscardsOfFileData) {
   EXPECT_EQ(ReadHome(data), "");
 }
 
+TEST_F(WriteAheadLogTest, CheckpointThatDoesNotFitShrinksOnceItsBlocksAreHome) {
+  StallGroup(GetGroupId(first_));
+  for (int i = 0; i < 4; ++i) {
+    ASSERT_TRUE(Commit(MakeWrite(first_ + i, std::string(100 * kKiB, 'x'))));
+  }
+  const auto is_too_large = [](const Block& block) { return block.data.size() > 300 * kKiB; };
+  cluster_.is_write_stalled = [&](const Block& block) {
+    return is_too_large(block) || GetGroupId(block.range.first) == GetGroupId(first_);
+  };
+  simulator_.RunFor(5s);
+  cluster_.is_write_stalled = is_too_large;
+  EXPECT_TRUE(CompletesWithin(5s, log_.Checkpoint()));
+}
+
 }  // namespace
 }  // namespace wutong::wal
