@@ -4,7 +4,15 @@ namespace wutong::cluster {
 
 void Assignments::SetDisks(GroupId group, const DiskList& disks) {
   GroupRecord& record = map_.groups[group];
-  for (const DiskId disk : record.assigned_disks) ledger_.RecordUnassignment(group, disk);
+  for (const DiskId disk : record.assigned_disks) {
+    ledger_.RecordUnassignment(group, disk);
+    // It may have the last valid copy of a block.
+    if ((!ledger_[disk].is_serving || ledger_[disk].is_draining) &&
+        std::ranges::count(disks, disk) + std::ranges::count(record.absent_disks, disk) == 0 &&
+        MayBeDamaged(group)) {
+      record.absent_disks.push_back(disk);
+    }
+  }
   if (!record.assigned_disks.empty()) ledger_.AddHomeCount(record.assigned_disks.front(), -1);
   record.assigned_disks = disks;
   for (const DiskId disk : disks) ledger_.RecordAssignment(group, disk);
@@ -31,6 +39,17 @@ DiskList Assignments::ListOtherDisks(GroupId group, DiskId disk) const {
   DiskList disks = map_.groups[group].assigned_disks;
   CHECK(EraseDisk(disks, disk));
   return disks;
+}
+
+bool Assignments::MayBeDamaged(GroupId group) const {
+  return std::ranges::any_of(map_.groups[group].write_set, [&](const Replica& replica) {
+    return MayBeDamagedOn(group, replica.disk);
+  });
+}
+
+bool Assignments::MayBeDamagedOn(GroupId group, DiskId disk) const {
+  const DiskStatus* status = ledger_[disk].status;
+  return status == nullptr || std::ranges::count(status->damaged_groups, group) > 0;
 }
 
 bool Assignments::IsSettled(GroupId group) const {

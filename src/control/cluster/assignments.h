@@ -24,6 +24,9 @@ class Assignments {
   DiskList ListOtherDisks(GroupId group, DiskId disk) const;
   // Whether the group is complete on exactly its assigned disks, or is being created.
   bool IsSettled(GroupId group) const;
+  // Whether a replica, or `disk`, has reported lost blocks of `group`, or has not reported.
+  bool MayBeDamaged(GroupId group) const;
+  bool MayBeDamagedOn(GroupId group, DiskId disk) const;
   // For each DiskId, the number of groups that it shares with `disks`. The repair of a disk has as
   // many sources as the disk has partners.
   std::vector<int> CountSharedGroups(const DiskList& disks) const;

@@ -157,7 +157,8 @@ Result<> CheckDiskIsExpendable(const ClusterMap& map, DiskId disk) {
   const std::string& node_name = map.nodes.at(record.node).name;
   for (size_t id = 0; id < map.groups.size(); ++id) {
     const GroupRecord& group = map.groups[id];
-    if (group.FindReplica(disk) != nullptr) {
+    if (group.FindReplica(disk) != nullptr ||
+        (map.IsOnline(disk) && std::ranges::count(group.absent_disks, disk) > 0)) {
       return MakeError(ErrorCode::kConflict, "disk {:?} of node {:?} has replicas: drain it first",
                        record.path, node_name);
     }

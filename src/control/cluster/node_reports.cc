@@ -135,6 +135,11 @@ ClusterStatus NodeReports::MakeStatus(const ClusterMap& map, const PlacementInpu
       disks[replica.disk].idle_substitute_count +=
           replica.role == ReplicaRole::kSubstitute && !replica.NeedsRecentWrites();
     }
+    // A drain has not ended while the other replicas may need blocks of this copy.
+    for (const DiskId disk : map.groups[id].absent_disks) {
+      disks[disk].replica_count += ledger[disk].is_online && ledger[disk].is_draining &&
+                                   map.groups[id].FindReplica(disk) == nullptr;
+    }
   }
   std::map<NodeId, NodeStatus> nodes;
   for (const auto& [id, record] : map.disks) {

@@ -77,11 +77,7 @@ class Assigner {
 
   // Whether an absent disk may have the only valid copy of a block.
   bool MayLackBlocks(GroupId id) const {
-    return !map_.IsHealthy(id) ||
-           std::ranges::any_of(map_.groups[id].write_set, [&](const Replica& replica) {
-             const DiskStatus* status = ledger_[replica.disk].status;
-             return status == nullptr || std::ranges::count(status->damaged_groups, id) > 0;
-           });
+    return !map_.IsHealthy(id) || assignments_.MayBeDamaged(id);
   }
 
   // Each return of a disk that keeps failing would cancel the running backfill. Such a disk has
@@ -123,7 +119,8 @@ class Assigner {
   void RemoveSurplusDisk(GroupId id) {
     const DiskList& disks = map_.groups[id].assigned_disks;
     const auto get_rank = [&](DiskId disk) {
-      return std::tuple(!IsCompleteOn(id, disk), ledger_[disk].is_draining, disk != disks.front(),
+      return std::tuple(!IsCompleteOn(id, disk), ledger_[disk].is_draining,
+                        assignments_.MayBeDamagedOn(id, disk), disk != disks.front(),
                         ledger_.GetProjectedUtilization(ledger_[disk]));
     };
     assignments_.RemoveDisk(id, std::ranges::max(disks, {}, get_rank));

@@ -304,5 +304,17 @@ TEST_F(DamageTest, DiskThatWasDrainedWhileAbsentSuppliesTheLastValidCopy) {
   EXPECT_THAT(cluster_.GetStore(drained).ListGroups(), IsEmpty());
 }
 
+TEST_F(DamageTest, DiskThatLostItsAssignmentWhileOfflineSuppliesTheLastValidCopy) {
+  WriteBlocks(5000);
+  DamageEveryCopy(0);
+  cluster_.KillAndFence(cluster_.GetSecondIndex());
+  for (const size_t node : {size_t{0}, cluster_.GetSecondIndex()}) {
+    ASSERT_TRUE(cluster_.RequestDrain(node));
+    cluster_.GetSimulator().RunFor(20s);
+  }
+  ASSERT_TRUE(cluster_.StartAll());
+  ExpectIntactReplicas();
+}
+
 }  // namespace
 }  // namespace wutong::block
