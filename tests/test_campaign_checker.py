@@ -75,6 +75,8 @@ CASES = {
     "truncated file": ("corrupt", PUBLISH, [make_read(1, 0.6, PARTIAL)],
                        [make_read(1, 2, PARTIAL)]),
     "damaged file": ("corrupt", REWRITE, [make_read(1, 3, MIXED)], [make_read(1, 6, MIXED)]),
+    "zeros beside a truncation": ("corrupt", APPENDS, [make_read(1, 4, 0, name="count_zeros")],
+                                  [make_read(1, 4, 5, name="count_zeros")]),
     "old contents": ("stale", REWRITE, [make_read(1, 4, OLD)], [make_read(1, 6, OLD)]),
     "future contents": ("stale", REWRITE, [make_read(1, 2, NEW)], [make_read(1, 1.1, NEW)]),
     "unlinked file": ("stale", UNLINK, [make_read(1, 4, OLD)], [make_read(1, 6, OLD)]),

@@ -21,7 +21,7 @@ CREATIONS = ("create", "mkdir", "symlink", "link")
 REMOVALS = ("unlink", "rmdir", "removexattr")
 APPENDS = ("append", "locked_append")
 CONTENT_READS = ("read", "follow", "getxattr")
-LOOKUPS = ("stat", "read_log", "list", *CONTENT_READS)
+LOOKUPS = ("stat", "read_log", "count_zeros", "list", *CONTENT_READS)
 # These open no file, so a fence gives them no reason to fail.
 PATH_OPERATIONS = ("stat", "mkdir", "symlink", "link", "chmod", "rename", "truncate", "setxattr",
                    "getxattr", "mknod", "chown", *REMOVALS)
@@ -222,6 +222,12 @@ def check_open_files(operations: list[Operation]) -> Iterator[Violation]:
             yield Violation("open_file", "an open file's contents changed", [operation])
 
 
+def check_zeros(operations: list[Operation]) -> Iterator[Violation]:
+    for operation in operations:
+        if operation.name == "count_zeros" and operation.result:
+            yield Violation("corrupt", "a read returned zeros that no client wrote", [operation])
+
+
 def check_errors(operations: list[Operation], faults: list[Fault]) -> Iterator[Violation]:
     """Only a node that is itself faulty may fail an operation, and never with a wrong answer."""
     for operation in operations:
@@ -279,4 +285,4 @@ def find_violations(operations: list[Operation], faults: list[Fault],
     return [*violations, *check_reads(registers), *check_listings(operations, registers),
             *check_exclusion(operations), *check_appends(operations),
             *check_locks(operations, clock_tolerance), *check_open_files(operations),
-            *check_coverage(operations, registers)]
+            *check_zeros(operations), *check_coverage(operations, registers)]

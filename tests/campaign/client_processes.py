@@ -80,6 +80,8 @@ def verify_tree(root: Path, record_directory: Path, node: int, node_count: int) 
                 calls.read_log(path)
             elif directory in ("sizes", "links"):
                 calls.stat_path(path)
+            elif directory == "truncated":
+                calls.count_zeros(path)
             elif directory == "resized":
                 calls.read_digest(path)
             elif directory != "exclusive" and (

@@ -1,11 +1,12 @@
 """Recorded operations. Each is a few system calls on a path relative to the working directory."""
 
+import ctypes
 import errno
 import os
 import stat
 from pathlib import Path
 
-from posix_support import FALLOC_FL_KEEP_SIZE, FALLOC_FL_PUNCH_HOLE, allocate_range
+from posix_support import FALLOC_FL_KEEP_SIZE, FALLOC_FL_PUNCH_HOLE, allocate_range, libc
 
 from .contents import (MIN_SIZE, compute_digest, generate_contents, identify_contents,
                        parse_version, split_log)
@@ -16,12 +17,20 @@ READ_SIZE = WRITE_SIZE = 256 * 1024
 XATTR_NAME = "user.version"
 
 
+def check_byte_count(byte_count: int) -> int:
+    """For calls through libc. Those of `os` are repeated after EINTR, which would hide it."""
+    if byte_count < 0:
+        raise OSError(ctypes.get_errno(), "the transfer failed")
+    return byte_count
+
+
 def write_file(path: str, flags: int, contents: bytes) -> None:
     descriptor = os.open(path, os.O_WRONLY | flags, 0o644)
     try:
         offset = 0
         while offset < len(contents):
-            offset += os.write(descriptor, contents[offset:offset + WRITE_SIZE])
+            piece = contents[offset:offset + WRITE_SIZE]
+            offset += check_byte_count(libc.write(descriptor, piece, ctypes.c_size_t(len(piece))))
     finally:
         os.close(descriptor)
 
@@ -34,10 +43,21 @@ def check_write_size(written_size: int, expected_size: int) -> None:
 
 def read_to_end(descriptor: int) -> bytes:
     """Stops at the first short read, because a second one could hide an outdated size."""
-    contents = b""
-    while len(piece := os.pread(descriptor, READ_SIZE, len(contents))) == READ_SIZE:
-        contents += piece
-    return contents + piece
+    contents, buffer, byte_count = b"", ctypes.create_string_buffer(READ_SIZE), READ_SIZE
+    while byte_count == READ_SIZE:
+        byte_count = check_byte_count(libc.pread(descriptor, buffer, ctypes.c_size_t(READ_SIZE),
+                                                 ctypes.c_int64(len(contents))))
+        contents += ctypes.string_at(buffer, byte_count)
+    return contents
+
+
+def read_without_stat(path: str) -> bytes:
+    """An `fstat` would refresh the size."""
+    descriptor = os.open(path, os.O_RDONLY)
+    try:
+        return read_to_end(descriptor)
+    finally:
+        os.close(descriptor)
 
 
 class FileCalls:
@@ -54,8 +74,8 @@ class FileCalls:
         return self._run("rewrite", path, lambda: write_file(path, flags, contents),
                          version=version)
 
-    def append_line(self, path: str, line: str) -> Operation:
-        flags, contents = os.O_CREAT | os.O_APPEND, line.encode() + b"\n"
+    def append_line(self, path: str, line: str, extra_flags: int = 0) -> Operation:
+        flags, contents = os.O_CREAT | os.O_APPEND | extra_flags, line.encode() + b"\n"
         return self._run("append", path, lambda: write_file(path, flags, contents), line=line)
 
     def create_exclusive(self, path: str) -> Operation:
@@ -158,14 +178,10 @@ class FileCalls:
         return self._run("read", path, lambda: os.readlink(path))
 
     def read_log(self, path: str) -> Operation:
-        def read_lines() -> list[str]:
-            descriptor = os.open(path, os.O_RDONLY)  # No `fstat`, which would refresh the size.
-            try:
-                return split_log(read_to_end(descriptor))
-            finally:
-                os.close(descriptor)
+        return self._run("read_log", path, lambda: split_log(read_without_stat(path)))
 
-        return self._run("read_log", path, read_lines)
+    def count_zeros(self, path: str) -> Operation:
+        return self._run("count_zeros", path, lambda: read_without_stat(path).count(0))
 
     def list_directory(self, path: str) -> Operation:
         return self._run("list", path, lambda: os.listdir(path))

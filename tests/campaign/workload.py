@@ -12,6 +12,7 @@
   owned/CLIENT/   changed only by CLIENT and read by all: rewrites, links and a moving directory
   links/          hard links to owned/CLIENT/rewritten: one is permanent, the other comes and goes
   resized/CLIENT  a file that only CLIENT truncates and punches holes in, and that all read
+  truncated/N     files without a zero byte, which all clients create, truncate, append to and read
   growing/SECOND  written in small pieces, while threads on the same node and on a peer poll its end
   trees/N/        for the clients of tree_workload.py
   slow/           for the clients of slow_writers.py
@@ -46,6 +47,7 @@ MODE_PATHS = [f"modes/{index}" for index in range(3)]
 QUIET_CHANGE_INTERVAL = 0.6  # Mean seconds between two changes in QUIET_DIRECTORIES.
 MOVING_DIRECTORY_NAMES = ["first", "second", "parent/third"]
 REWRITTEN_SIZE = 40_000
+TRUNCATION_SECONDS = 0.4
 
 
 def create_tree(root: Path, record_directory: Path, node: int, client_count: int) -> None:
@@ -56,7 +58,7 @@ def create_tree(root: Path, record_directory: Path, node: int, client_count: int
     owned = [f"owned/{client}" for client in range(client_count)]
     directories = ["frames", "assets", "hot", "quiet", "modes", "sizes", "exclusive", "logs",
                    "watched", "owned", "temporary", "links", "resized", "growing", TREES_DIRECTORY,
-                   SLOW_DIRECTORY, *QUIET_DIRECTORIES, *owned,
+                   "truncated", SLOW_DIRECTORY, *QUIET_DIRECTORIES, *owned,
                    *(f"{directory}/{name}" for directory in owned for name in ("parent", "first"))]
     sizes = {path: generator.randrange(1_500_000) for path in ASSET_PATHS}
     sizes |= dict.fromkeys(MODE_PATHS + [f"{path}/rewritten" for path in owned], REWRITTEN_SIZE)
@@ -105,6 +107,7 @@ class Client:
             due[1]()
         if int(now) > self._last_growth_second:
             self._use_growing_file(int(now))
+        self._use_truncated_file()
         if now > self._next_quiet_time:
             self._next_quiet_time = self._draw_quiet_time()
             self._change_name(self._random.choice(QUIET_PATHS))
@@ -269,6 +272,18 @@ class Client:
             self._descriptor_calls.append_under_lock(path, f"{self._draw_name()}...")
         else:
             self._descriptor_calls.read_under_lock(path)
+
+    def _use_truncated_file(self) -> None:
+        """All clients do this together, at the end of each period."""
+        path = f"truncated/{self._get_period()}"
+        is_writer = (self._index + self._get_period()) % 3 == 0
+        while (time.time() % PERIOD_SECONDS > PERIOD_SECONDS - TRUNCATION_SECONDS
+               and not self._recorder.is_disconnected):
+            if is_writer:
+                self._calls.append_line(path, self._draw_name() * self._random.randint(1, 20),
+                                        self._random.choice([0, os.O_TRUNC]))
+            else:
+                self._calls.count_zeros(path)
 
     def _rewrite_file(self) -> None:
         path = f"{self._own_directory}/rewritten"
