@@ -105,6 +105,14 @@ bool PageChecksums::ExchangeFillFlag(fs::InodeNumber inode, uint64_t offset, boo
   return was_filled;
 }
 
+bool PageChecksums::HasFillFlags(fs::InodeNumber inode, uint64_t offset, size_t size) const {
+  for (size_t position = 0; IsMappable(inode) && position < size; position += kPageSize) {
+    const Page page = files_.at(inode).FindPage(offset + position);
+    if (page.is_known && !page.is_filled) return false;
+  }
+  return true;
+}
+
 uint64_t PageChecksums::RecordWrite(fs::InodeNumber inode, uint64_t offset, std::string_view data,
                                     std::optional<uint64_t> kernel_size) {
   if (!IsMappable(inode)) return 0;

@@ -42,6 +42,8 @@ class PageChecksums {
   // The kernel copies a write-through WRITE to its pages before it sends the request, so a page
   // that is filled in between lacks the data. Each fill sets this flag.
   bool ExchangeFillFlag(fs::InodeNumber inode, uint64_t offset, bool is_filled);
+  // Whether no page of the range has lost that flag.
+  bool HasFillFlags(fs::InodeNumber inode, uint64_t offset, size_t size) const;
   // Every later write-back includes `data`. For a write-through WRITE, `kernel_size` is a lower
   // bound of the kernel's size, and the pages with the fill flag may lack the data; returns the end
   // of the last one, or 0.

@@ -73,7 +73,9 @@ TEST_F(PageChecksumsTest, LocalWriteIsNoConflictAfterLockRelease) {
   for (const std::optional<uint64_t> kernel_size : {std::optional<uint64_t>(), {4}}) {
     checksums_.KeepOriginal(kInode, 0, OriginalPages::Purpose::kWrite);
     FillPage(0, "abcd");
+    EXPECT_TRUE(checksums_.HasFillFlags(kInode, 0, kPageSize));
     checksums_.ExchangeFillFlag(kInode, 0, false);
+    EXPECT_FALSE(checksums_.HasFillFlags(kInode, 0, kPageSize));
     EXPECT_EQ(checksums_.RecordWrite(kInode, 1, "W", kernel_size), 0);
     checksums_.RecordLockRelease(kInode);
     EXPECT_EQ(WriteBackPage("MWcd", "aWcP"), std::nullopt);

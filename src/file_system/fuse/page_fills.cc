@@ -57,6 +57,9 @@ Task<Result<std::vector<Buffer>>> PageFills::ReadPages(const Request& request, I
                                    record->GetMinimumSize());
     if (!record->IsSizeKnown() && end_offset > record->GetMinimumSize()) {
       CO_TRY(co_await LowerKernelSize(record));
+      // VerifyWrittenPages does not see a page before its reply.
+      if (!context_.checksums.HasFillFlags(request.inode, arguments.offset, arguments.size))
+        continue;
     }
     if (!is_padding_visible()) co_return pieces;
   }
