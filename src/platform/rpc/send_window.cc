@@ -10,6 +10,9 @@ namespace {
 
 constexpr uint64_t kMinWindowBytes = 3 * kMiB;
 constexpr Duration kMaxQueueDelay = 150ms;
+// If a link's rate drops abruptly, the whole window is in its queue. This is 2 s of the slowest
+// supported link, and 5 ms at 25 Gbit/s.
+constexpr uint64_t kMaxWindowBytes = 16 * kMiB;
 // Permitted without acknowledgements, so that a stalled peer does not block the others.
 constexpr int64_t kMinBytesPerSecond = 8 * kMiB;
 
@@ -56,7 +59,8 @@ void SendWindow::RemoveOldestFrame() {
 
 bool SendWindow::HasSpace() {
   DecayRecentByteCount();
-  return byte_count_ < kMinWindowBytes + static_cast<uint64_t>(recent_byte_count_) ||
+  const uint64_t window_bytes = kMinWindowBytes + static_cast<uint64_t>(recent_byte_count_);
+  return byte_count_ < std::min(window_bytes, kMaxWindowBytes) ||
          loop_.GetTime() >= next_send_time_ || !IsRuleEnabled("send_window");
 }
 

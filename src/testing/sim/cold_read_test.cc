@@ -78,6 +78,13 @@ TEST(ColdReadTest, SaturatedLinksFenceNodesOnlyWithoutWindows) {
   }
 }
 
+// The writer's send window still reflects the uncapped link that it wrote through.
+TEST(ColdReadTest, AbruptDropOfLinkRateFencesNoNode) {
+  for (const uint64_t seed : {2, 4}) {
+    EXPECT_EQ(CountFencedNodes(seed, 60, 64 * kMiB), 0) << "seed=" << seed;
+  }
+}
+
 // With these seeds, the writer is the active controller. Its send window still reflects the
 // uncapped link that it wrote through.
 TEST(ColdReadTest, AbruptDropOfActiveControllersLinkRateFencesNoNode) {
