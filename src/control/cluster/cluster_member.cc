@@ -25,13 +25,8 @@ constexpr Duration kRelayTimeout = 2s;
 constexpr int kConnectCountPerHeartbeat = 4;
 // By then the controller's value includes the write.
 constexpr Duration kRecentUtilizationLifetime = 3s;
-
-// Whether the consensus store runs on one node, as it does until a third controller has joined.
-bool HasSingleConsensusMember(const ClusterMap& map) {
-  const auto controller_count = std::ranges::count_if(
-      map.nodes, [](const auto& entry) { return entry.second.is_controller; });
-  return controller_count == 1 || controller_count == 2;
-}
+// Far below the jump of the tick at a restore.
+constexpr uint64_t kTickCountPerSave = 3600;
 
 // What installing an epoch would wait for if it included the reports to new lock masters.
 Task<> WaitForNewPrimaries(rpc::RpcEndpoint& rpc, const ClusterMap& map, Epoch previous_epoch) {
@@ -40,13 +35,6 @@ Task<> WaitForNewPrimaries(rpc::RpcEndpoint& rpc, const ClusterMap& map, Epoch p
     const Address& address = map.nodes.at(*group.GetPrimary()).address;
     while (!co_await rpc.Call(address, {}, ReachabilityProbeRequest{})) co_await Sleep(1s);
   }
-}
-
-// Allows a working disk one interval.
-Task<> WaitUntilNotVoting(std::function<bool()> is_voting) {
-  do {
-    co_await Sleep(kHeartbeatInterval);
-  } while (is_voting());
 }
 
 Result<> DecompressChanges(WatchMapResponse& changes) {
@@ -71,6 +59,7 @@ ClusterMember::ClusterMember(EventLoop& loop, rpc::RpcEndpoint& rpc,
       search_time_(loop.GetTime() + kSearchDelay),
       search_interval_(kSearchInterval),
       peer_monitor_(loop, rpc, map_),
+      next_map_saver_(loop, options_),
       internal_scope_(loop),
       scope_(loop) {
   options_.previous_map.reset();
@@ -198,13 +187,10 @@ Task<> ClusterMember::FollowMap() {
   }
 }
 
-// If the consensus store is lost, the map is restored from the nodes, so an acknowledged write must
-// not depend on an epoch that is only in memory. With a redundant store, only the controllers wait
-// for the save: it would otherwise make every node's lease depend on its system disk.
 Task<Result<>> ClusterMember::PersistChanges(const WatchMapResponse& changes) {
-  if (options_.map_storage == nullptr ||
-      (!options_.is_controller && !HasSingleConsensusMember(map_)) ||
-      !IsRuleEnabled("map_persisted_before_use")) {
+  const bool is_tick_due = tick_ >= saved_tick_ + kTickCountPerSave;
+  if ((changes.snapshot.empty() && changes.deltas.empty() && !is_tick_due) ||
+      !next_map_saver_.IsSaveNeeded(map_) || !IsRuleEnabled("map_persisted_before_use")) {
     co_return {};
   }
   ClusterMap map = changes.snapshot.empty() ? map_ : CO_TRY(DecodeSnapshot(changes.snapshot));
@@ -212,19 +198,14 @@ Task<Result<>> ClusterMember::PersistChanges(const WatchMapResponse& changes) {
     ApplyDelta(CO_TRY(DecodeDelta(encoded, map.epoch)), map);
   }
   // An earlier map may be older than the persisted one, which the controller has yet to restore.
-  if (map.epoch == map_.epoch || map.epoch < admission_.epoch || map.groups.empty()) co_return {};
+  if (map.epoch < admission_.epoch || map.groups.empty()) co_return {};
   // A map of another history ends this incarnation, and the next join offers the persisted one.
   if (map_.epoch >= admission_.epoch && !map_.groups.empty() && !IsAncestor(map_, map)) {
     SetFenced();
     co_return {};
   }
-  Task<Result<>> save = PersistNextMap(*options_.map_storage, map);
-  if (HasSingleConsensusMember(map_) || !options_.is_voting) co_return co_await save;
-  // A failed or hung system disk also stops the member of the consensus store. The others have then
-  // committed this epoch without it, and the node continues like one that is no controller.
-  const std::optional<Result<>> result =
-      co_await RunUntil(std::move(save), WaitUntilNotVoting(options_.is_voting));
-  co_return result&& options_.is_voting() ? *result : Result<>();
+  saved_tick_ = map.tick = std::max(map.tick, tick_);
+  co_return co_await next_map_saver_.SaveMap(map_, std::move(map));
 }
 
 Result<> ClusterMember::InstallChanges(const WatchMapResponse& changes) {

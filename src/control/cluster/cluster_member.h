@@ -9,6 +9,7 @@
 #include "cluster/join.h"
 #include "cluster/map_delta.h"
 #include "cluster/map_persister.h"
+#include "cluster/next_map_saver.h"
 #include "cluster/peer_monitor.h"
 #include "cluster/protocol.h"
 
@@ -117,6 +118,8 @@ class ClusterMember final : public Membership {
   Event fenced_;
 
   PeerMonitor peer_monitor_;
+  NextMapSaver next_map_saver_;
+  uint64_t saved_tick_ = 0;
   std::optional<MapPersister> persister_;
   TaskScope internal_scope_;
   TaskScope scope_;

@@ -96,6 +96,7 @@ Task<Result<std::unique_ptr<Membership>>> TryJoin(rpc::RpcEndpoint& rpc, const J
     persisted = *previous;
   }
   if (persisted && IsAncestor(*persisted, map)) persisted.reset();
+  co_await options.disks->CheckSavedMaps(map, &persisted);
   request.disks = options.disks->DeclareForJoin();
 
   request.process = options.process;

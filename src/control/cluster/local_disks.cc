@@ -1,7 +1,10 @@
 #include "cluster/local_disks.h"
 
 #include "base/safety_rules.h"
+#include "cluster/compression.h"
 #include "cluster/disk_reports.h"
+#include "cluster/map_delta.h"
+#include "cluster/map_lineage.h"
 #include "cluster/map_verifier.h"
 #include "runtime/combinators.h"
 
@@ -17,8 +20,20 @@ constexpr Duration kMinAttachDelay = 1s;
 constexpr Duration kMaxAttachDelay = 32s;
 constexpr Duration kAttachDelayLifetime = 10min;
 
-Task<> WaitUntilStalled(const LocalDisk& disk) {
-  while (disk.IsMakingProgress()) co_await Sleep(kCheckInterval / 4);
+Task<Result<ClusterMap>> ReadSavedMap(LocalDisk& disk) {
+  const Buffer contents = CO_TRY(co_await disk.LoadMap());
+  co_return DecodeSnapshot(CO_TRY(DecompressBuffer(contents)));
+}
+
+// Returns nullopt if `disk` has no valid map.
+Task<std::optional<ClusterMap>> LoadSavedMap(LocalDisk& disk, std::string path) {
+  if (!disk.CanSaveMap()) co_return std::nullopt;
+  Result<ClusterMap> map = co_await ReadSavedMap(disk);
+  if (map) co_return *std::move(map);
+  if (map.error().code != ErrorCode::kNotFound) {
+    Log(LogLevel::kWarning, "ignoring the map on disk {:?}: {}", path, map.error().message);
+  }
+  co_return std::nullopt;
 }
 
 bool IsSameDeclaration(const DiskDeclaration& left, const DiskDeclaration& right) {
@@ -27,6 +42,10 @@ bool IsSameDeclaration(const DiskDeclaration& left, const DiskDeclaration& right
 }
 
 }  // namespace
+
+Task<> WaitUntilStalled(const LocalDisk& disk) {
+  while (disk.IsMakingProgress()) co_await Sleep(kCheckInterval / 4);
+}
 
 std::optional<Error> LocalDisks::Entry::GetFailure() const {
   if (refusal) return refusal;
@@ -86,6 +105,26 @@ std::vector<DiskStatus> LocalDisks::ListStatuses() const {
   return statuses;
 }
 
+std::vector<std::shared_ptr<LocalDisk>> LocalDisks::ListMapDisks() const {
+  std::vector<std::shared_ptr<LocalDisk>> disks;
+  for (const auto& [path, entry] : entries_) {
+    if (entry->phase >= Phase::kCounterRaised && (*entry->disk)->CanSaveMap() &&
+        entry->IsWorking()) {
+      disks.push_back(*entry->disk);
+    }
+  }
+  return disks;
+}
+
+Task<ClusterMap> LocalDisks::LoadLatestMap() const {
+  ClusterMap latest;
+  for (const std::shared_ptr<LocalDisk>& disk : ListOpenDisks()) {
+    auto map = co_await RunUntil(ReadSavedMap(*disk), WaitUntilStalled(*disk));
+    if (map && *map && (*map)->epoch > latest.epoch) latest = std::move(**map);
+  }
+  co_return latest;
+}
+
 Task<> LocalDisks::LoadSeals(MapStorage* storage) {
   if (seals_) co_return;
   DiskSeals seals;
@@ -105,10 +144,38 @@ Task<> LocalDisks::SaveSeals(MapStorage* storage) const {
   }
 }
 
+Task<> LocalDisks::CheckSavedMaps(const ClusterMap& current, std::optional<ClusterMap>* offered) {
+  for (const auto& [path, entry] : auto(entries_)) {
+    if (offered != nullptr && entry->needs_counter_raise) entry->is_map_checked = false;
+    if (entry->is_map_checked || !entry->IsWorking()) continue;
+    LocalDisk& disk = **entry->disk;
+    auto result = co_await RunUntil(LoadSavedMap(disk, path), WaitUntilStalled(disk));
+    entry->is_map_checked = result.has_value();
+    if (!result || !*result || IsAncestor(**result, current)) continue;
+
+    ClusterMap& saved = **result;
+    const bool has_offer = offered != nullptr && offered->has_value();
+    const MapChoice choice = ChooseMap(has_offer ? **offered : current, saved);
+    if (choice == MapChoice::kCurrent) continue;
+    if (offered != nullptr && (choice == MapChoice::kOffered || !has_offer)) {
+      *offered = std::move(saved);
+    } else if (offered == nullptr && IsAncestor(current, saved)) {
+      entry->is_map_checked = false;  // This node has yet to install that epoch.
+    } else {
+      entry->refusal = MakeError(ErrorCode::kConflict,
+                                 "disk {:?} was last used in epoch {}, which the cluster has lost; "
+                                 "see 'Restore from backups' in the runbooks",
+                                 path, saved.epoch)
+                           .error();
+    }
+  }
+}
+
 std::vector<DiskDeclaration> LocalDisks::DeclareForJoin() {
   for (const auto& [path, entry] : entries_) {
     CHECK(entry->phase != Phase::kServed);
-    entry->phase = entry->IsWorking() ? Phase::kDeclared : Phase::kDetached;
+    entry->phase =
+        entry->IsWorking() && entry->is_map_checked ? Phase::kDeclared : Phase::kDetached;
   }
   return declarations_ = MakeDeclarations();
 }
@@ -165,6 +232,7 @@ Task<> LocalDisks::ServeDisks(Membership& membership) {
   }
   BeginServices(membership);
   for (TimePoint check_time = loop.GetTime() + kCheckInterval;;) {
+    co_await CheckSavedMaps(membership.GetMap(), /*offered=*/nullptr);
     const bool is_periodic = loop.GetTime() >= check_time;
     if (is_periodic) check_time = loop.GetTime() + kCheckInterval;
     const bool is_attaching = CheckDisks(membership.GetMap(), loop.GetTime(), is_periodic);
@@ -209,7 +277,7 @@ bool LocalDisks::CheckDisks(const ClusterMap& map, TimePoint now, bool is_period
       EndService(*entry);
       DelayAttachment(*entry, now);
     } else if (entry->phase == Phase::kDetached && is_working && now >= entry->next_attach_time &&
-               !IsDeclaredOnline(entry->uuid)) {
+               entry->is_map_checked && !IsDeclaredOnline(entry->uuid)) {
       if (const size_t count = CountRequiredGroups((*entry->disk)->GetStatus());
           count > map.groups.size()) {
         entry->refusal = MakeError(ErrorCode::kConflict,

@@ -25,7 +25,16 @@ class LocalDisk {
   virtual bool IsFileDeleted() const { return false; }
   // Durably raises the write counter to at least `minimum`.
   virtual Task<Result<>> RaiseWriteCounter(uint64_t minimum) = 0;
+
+  // Whether the disk keeps a copy of the cluster map.
+  virtual bool CanSaveMap() const = 0;
+  // Precedes the first SaveMap. Fails with kNotFound if no map was ever saved.
+  virtual Task<Result<Buffer>> LoadMap() = 0;
+  // Replaces the copy atomically and durably. Of concurrent calls, the last takes effect.
+  virtual Task<Result<>> SaveMap(Buffer contents) = 0;
 };
+
+Task<> WaitUntilStalled(const LocalDisk& disk);
 
 // The disks of one process, across its incarnations. It decides which of them are *served*, and
 // keeps the cluster map in step.
@@ -55,9 +64,17 @@ class LocalDisks {
   void RequestCheck() { check_requested_.NotifyAll(); }
   // For the requests to the controller, which stores the write counters.
   std::vector<DiskStatus> ListStatuses() const;
+  // The attached, working disks on which the node saves each epoch.
+  std::vector<std::shared_ptr<LocalDisk>> ListMapDisks() const;
+  // Returns the map with the highest epoch on the working disks, or an empty one.
+  Task<ClusterMap> LoadLatestMap() const;
 
   // The steps of an incarnation, in order. `storage` is optional.
   Task<> LoadSeals(MapStorage* storage);
+  // Compares the maps on the disks that were never attached with `current`, the controller's. A map
+  // with further writes replaces `*offered`, for the join. If that is impossible, or `offered` is
+  // null, its disk is refused.
+  Task<> CheckSavedMaps(const ClusterMap& current, std::optional<ClusterMap>* offered);
   std::vector<DiskDeclaration> DeclareForJoin();
   // Follows the commit of the declarations, in a later tick than any earlier attachment's.
   Task<> RaiseWriteCounters(uint64_t tick);
@@ -75,6 +92,7 @@ class LocalDisks {
     Phase phase = Phase::kDetached;
     // A disk can be exchanged for an old copy only before it is opened.
     bool needs_counter_raise = true;
+    bool is_map_checked = false;
     DiskId id{};  // This and `attach_epoch` are valid in kServed.
     Epoch attach_epoch = 0;
     int stalled_check_count = 0;

@@ -51,6 +51,14 @@ bool MayHaveWrittenAfter(const ClusterMap& map, Epoch epoch) {
          });
 }
 
+MapChoice ChooseMap(const ClusterMap& current, const ClusterMap& offered) {
+  if (current.groups.empty()) return MapChoice::kOffered;
+  const Epoch shared_epoch = FindLastSharedEpoch(current, offered);
+  if (shared_epoch == current.epoch && offered.epoch > current.epoch) return MapChoice::kOffered;
+  if (!MayHaveWrittenAfter(offered, shared_epoch)) return MapChoice::kCurrent;
+  return MayHaveWrittenAfter(current, shared_epoch) ? MapChoice::kNeither : MapChoice::kOffered;
+}
+
 Epoch FindLastRestoreEpoch(const ClusterMap& map) {
   for (const LineageSegment& segment : map.lineage | std::views::reverse) {
     if (segment.first_epoch != segment.base_epoch + 1) return segment.first_epoch;

@@ -27,4 +27,9 @@ bool MayHaveWrittenAfter(const ClusterMap& map, Epoch epoch);
 // Returns the first epoch of the latest restore, or 0.
 Epoch FindLastRestoreEpoch(const ClusterMap& map);
 
+enum class MapChoice : uint8_t { kCurrent, kOffered, kNeither };
+
+// Returns the map whose history has every write that either history has acknowledged.
+MapChoice ChooseMap(const ClusterMap& current, const ClusterMap& offered);
+
 }  // namespace wutong::cluster

@@ -13,17 +13,6 @@ constexpr Duration kNodeTimeout = 30s;
 // A node that is not admitted repeats its request at least twice in this time.
 constexpr Duration kRequestLifetime = 12s;
 
-enum class MapChoice : uint8_t { kCurrent, kOffered, kNeither };
-
-// Returns the map whose history has every write that either history has acknowledged.
-MapChoice ChooseMap(const ClusterMap& current, const ClusterMap& offered) {
-  if (current.groups.empty()) return MapChoice::kOffered;
-  const Epoch shared_epoch = FindLastSharedEpoch(current, offered);
-  if (shared_epoch == current.epoch && offered.epoch > current.epoch) return MapChoice::kOffered;
-  if (!MayHaveWrittenAfter(offered, shared_epoch)) return MapChoice::kCurrent;
-  return MayHaveWrittenAfter(current, shared_epoch) ? MapChoice::kNeither : MapChoice::kOffered;
-}
-
 }  // namespace
 
 size_t CountRequiredGroups(const DiskStatus& disk) {

@@ -5,6 +5,7 @@
 
 #include "cluster/generation.h"
 #include "cluster/map_persister.h"
+#include "rpc/refusal.h"
 #include "runtime/combinators.h"
 
 namespace wutong::cluster {
@@ -13,6 +14,8 @@ namespace {
 constexpr Duration kReportTimeout = 1s;
 constexpr Duration kMinCheckInterval = 20ms;
 constexpr Duration kMaxCheckInterval = 500ms;
+// A new disk can take longer to format, and other machines cannot join without a store.
+constexpr Duration kDiskMapTimeout = 10s;
 
 // With every controller present, the majority that has the latest data starts, and the others catch
 // up from it. Names break a tie below the latest epoch, so that every majority of the members that
@@ -51,7 +54,8 @@ bool IsConfirmedByMostNodes(const std::string& name, const ClusterMap& map,
 
 Task<std::vector<VoterReport>> CollectVoterReports(rpc::RpcEndpoint& rpc,
                                                    std::vector<Address> addresses,
-                                                   VoterReportRequest request) {
+                                                   VoterReportRequest request,
+                                                   std::vector<Address>* refusing_addresses) {
   std::vector<Task<Result<VoterReport>>> calls;
   calls.reserve(addresses.size());
   for (const Address& address : addresses) {
@@ -59,7 +63,13 @@ Task<std::vector<VoterReport>> CollectVoterReports(rpc::RpcEndpoint& rpc,
   }
   std::vector<VoterReport> reports;
   std::set<std::string> names;  // Two addresses can lead to one node.
-  for (Result<VoterReport>& report : co_await WhenAll(std::move(calls))) {
+  std::vector<Result<VoterReport>> results = co_await WhenAll(std::move(calls));
+  for (size_t index = 0; index < results.size(); ++index) {
+    Result<VoterReport>& report = results[index];
+    if (refusing_addresses != nullptr && !report &&
+        rpc::GetRefusal(report.error()) == rpc::Refusal::kUnknownKey) {
+      refusing_addresses->push_back(addresses[index]);
+    }
     if (report && names.insert(report->name).second) reports.push_back(*std::move(report));
   }
   co_return reports;
@@ -108,6 +118,30 @@ VoterAdmission::VoterAdmission(EventLoop& loop, rpc::RpcEndpoint& rpc, std::stri
       own_report_{.name = std::move(name), .address = rpc.GetAddress()},
       scope_(loop) {
   scope_.Spawn(Run());
+  if (member_ != nullptr) scope_.Spawn(LoadDiskControllers());
+}
+
+Task<> VoterAdmission::LoadDiskControllers() {
+  for (std::optional<std::vector<Address>> addresses; !addresses;) {
+    addresses = co_await RunWithTimeout(sources_.wait_for_disk_controllers(), kDiskMapTimeout);
+    disk_controllers_ = addresses.value_or(std::vector<Address>());
+    member_->SetDiskControllers(*disk_controllers_);
+  }
+}
+
+// Whether the data disks show that controllers have joined since the only member's data was saved,
+// and one of them does not answer.
+bool VoterAdmission::MayStoreHaveGrown(const ClusterMap& saved_map,
+                                       const std::vector<VoterReport>& reports) const {
+  if (member_->GetMemberCount() > 1) return false;
+  if (!disk_controllers_) return true;
+  const ptrdiff_t saved_count =
+      std::ranges::count(saved_map.nodes | std::views::values, true, &NodeRecord::is_controller);
+  return std::ssize(*disk_controllers_) > std::max<ptrdiff_t>(saved_count, 2) &&
+         std::ranges::any_of(*disk_controllers_, [&](const Address& address) {
+           return address != own_report_.address &&
+                  std::ranges::count(reports, address, &VoterReport::address) == 0;
+         });
 }
 
 void VoterAdmission::RecordMap(const ClusterMap& map) {
@@ -148,12 +182,34 @@ Task<> VoterAdmission::CheckSavedData(const ClusterMap& saved_map) {
     if (!node.is_controller) addresses.push_back(node.address);
   }
   own_report_.state = VoterState::kUnproven;
-  for (VoterReport& report : co_await CollectVoterReports(rpc_, addresses, {own_report_})) {
+  own_report_.store_id = member_->GetStoreId();
+  std::vector<Address> refusing_addresses;
+  for (VoterReport& report :
+       co_await CollectVoterReports(rpc_, addresses, {own_report_}, &refusing_addresses)) {
     received_reports_[report.name] = report;
   }
   std::vector<VoterReport> reports;
   for (auto& [name, report] : std::exchange(received_reports_, {})) {
+    // The data of the store from before a takeover gives no vote in this one.
+    if (GetGeneration(saved_map.epoch) > 0 && report.HasData() && !report.store_id.empty() &&
+        !own_report_.store_id.empty() && report.store_id != own_report_.store_id) {
+      report.state = VoterState::kJoining;
+    }
     if (name != own_report_.name) reports.push_back(std::move(report));
+  }
+  const bool is_key_refused =
+      std::ranges::any_of(saved_map.nodes | std::views::values, [&](const NodeRecord& node) {
+        return node.is_controller && std::ranges::count(refusing_addresses, node.address) > 0;
+      });
+  if (!std::exchange(is_key_refused_, is_key_refused) && is_key_refused) {
+    Log(LogLevel::kWarning,
+        "the etcd member does not vote: the node at {} refuses this node's key, so the cluster may "
+        "have removed this node",
+        refusing_addresses.front());
+  }
+  if (is_key_refused || MayStoreHaveGrown(saved_map, reports)) {
+    member_->SetStopRecordSufficient(false);
+    co_return;
   }
   member_->SetStopRecordSufficient(IsStopRecordSufficient(own_report_.name, saved_map, reports));
   if (MayVoteWithSavedData(own_report_.name, saved_map, member_->GetMemberCount(), reports)) {
@@ -163,7 +219,10 @@ Task<> VoterAdmission::CheckSavedData(const ClusterMap& saved_map) {
 
 Task<Result<VoterReport>> VoterAdmission::HandleRequest(rpc::CallHeader /*header*/,
                                                         VoterReportRequest request) {
-  if (member_ != nullptr) own_report_.state = member_->GetState();
+  if (member_ != nullptr) {
+    own_report_.state = member_->GetState();
+    own_report_.store_id = member_->GetStoreId();
+  }
   if (own_report_.state == VoterState::kUnproven) {
     if (request.sender) received_reports_[request.sender->name] = *request.sender;
   } else if (const ClusterMap* map = sources_.find_installed_map()) {

@@ -34,6 +34,7 @@ struct VoterReport {
   Epoch epoch = 0;
   // When each controller last joined, by name, according to that map.
   std::map<std::string, Epoch> join_epochs;
+  std::string store_id;  // As in ConsensusMember.
 
   bool IsRunning() const { return state == VoterState::kStarting || state == VoterState::kVoting; }
   bool HasData() const { return IsRunning() || state == VoterState::kUnproven; }
@@ -48,10 +49,11 @@ struct VoterReportRequest {
   std::optional<VoterReport> sender;
 };
 
-// Returns the reports of the nodes that answer within a second.
-Task<std::vector<VoterReport>> CollectVoterReports(rpc::RpcEndpoint& rpc,
-                                                   std::vector<Address> addresses,
-                                                   VoterReportRequest request = {});
+// Returns the reports of the nodes that answer within a second. `refusing_addresses` is optional,
+// and receives those of the nodes that do not know this node's key.
+Task<std::vector<VoterReport>> CollectVoterReports(
+    rpc::RpcEndpoint& rpc, std::vector<Address> addresses, VoterReportRequest request = {},
+    std::vector<Address>* refusing_addresses = nullptr);
 
 // Whether the unproven member `name` may start. `saved_map` and `member_count` describe the cluster
 // as of its data. `reports` has at most one entry for each other node.
@@ -72,6 +74,10 @@ class ConsensusMember {
   virtual VoterState GetState() const = 0;
   // The number of voting members when this one last saw a quorum; 0 if it never did.
   virtual size_t GetMemberCount() const = 0;
+  // Identifies the store in which this member last voted. Empty if that is unknown.
+  virtual std::string GetStoreId() const = 0;
+  // Passes the controllers of the map on the node's data disks, or none if they have no map.
+  virtual void SetDiskControllers(const std::vector<Address>& addresses) = 0;
   // Starts an unproven member with its data.
   virtual void TrustData() = 0;
   // Passes the latest result of IsStopRecordSufficient to an unproven member.
@@ -85,6 +91,7 @@ class VoterAdmission {
     MapStorage& map_storage;
     std::function<const ClusterMap*()> find_installed_map;
     std::function<std::vector<Address>()> list_controllers;
+    std::function<Task<std::vector<Address>>()> wait_for_disk_controllers;
   };
 
   // `member` is null unless the node is a controller. The arguments must outlive this object.
@@ -93,6 +100,9 @@ class VoterAdmission {
 
  private:
   Task<> Run();
+  Task<> LoadDiskControllers();
+  bool MayStoreHaveGrown(const ClusterMap& saved_map,
+                         const std::vector<VoterReport>& reports) const;
   Task<> CheckSavedData(const ClusterMap& saved_map);
   Task<Result<VoterReport>> HandleRequest(rpc::CallHeader header, VoterReportRequest request);
   void RecordMap(const ClusterMap& map);
@@ -102,6 +112,8 @@ class VoterAdmission {
   Sources sources_;
   VoterReport own_report_;
   std::map<std::string, VoterReport> received_reports_;  // By name, since the last check.
+  std::optional<std::vector<Address>> disk_controllers_;
+  bool is_key_refused_ = false;  // In the last check.
   TaskScope scope_;
   std::shared_ptr<void> registration_;
 };

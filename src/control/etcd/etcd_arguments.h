@@ -31,7 +31,8 @@ struct EtcdOptions {
   // descriptor until etcd has exited.
   std::optional<int> launcher_descriptor;
   // If set, etcd grows by this member only after the first EtcdSupervisor::SetMapControllers. A
-  // node that the cluster refuses must not become part of its majority.
+  // node that the cluster refuses must not become part of its majority. A takeover also ends only
+  // then, and a bootstrap waits for EtcdSupervisor::SetDiskControllers.
   bool waits_for_admission = false;
 };
 

@@ -162,6 +162,7 @@ Result<EtcdMemberStatus> EtcdClient::GetMemberStatus() {
   const std::string id = header.value("member_id", "");
   return EtcdMemberStatus{
       .id = id,
+      .cluster_id = header.value("cluster_id", ""),
       .is_leader = response.value("leader", "") == id,
       .revision = DecodeInteger(header, "revision"),
       .database_bytes = DecodeInteger(response, "dbSize"),

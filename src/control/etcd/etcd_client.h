@@ -35,6 +35,7 @@ struct EtcdMember {
 
 struct EtcdMemberStatus {
   std::string id;
+  std::string cluster_id;
   bool is_leader = false;
   int64_t revision = 0;
   int64_t database_bytes = 0;

@@ -19,6 +19,7 @@ constexpr const char* kTakeoverFile = "takeover";
 constexpr const char* kRejoinFile = "rejoining";
 constexpr const char* kArchiveDirectory = "data-before-takeover";
 constexpr const char* kMembersFile = "members";
+constexpr const char* kClusterIdFile = "cluster-id";
 
 struct ControllerList {
   static constexpr uint8_t kFormatTag = 0xe0;
@@ -93,6 +94,14 @@ std::vector<SocketAddress> EtcdDirectory::ReadMembers() const {
 
 Result<> EtcdDirectory::WriteMembers(const std::vector<SocketAddress>& members) const {
   return WriteControllerList(path_ / kMembersFile, members);
+}
+
+std::string EtcdDirectory::ReadClusterId() const {
+  return host::ReadWholeFile(path_ / kClusterIdFile).value_or("");
+}
+
+Result<> EtcdDirectory::WriteClusterId(const std::string& id) const {
+  return id == ReadClusterId() ? Result<>() : host::ReplaceFile(path_ / kClusterIdFile, id);
 }
 
 bool EtcdDirectory::HasData() const { return host::IsPathPresent(GetDataPath() / "member/wal"); }

@@ -36,6 +36,10 @@ class EtcdDirectory {
   std::vector<host::SocketAddress> ReadMembers() const;
   Result<> WriteMembers(const std::vector<host::SocketAddress>& members) const;
 
+  // etcd's cluster id when this member last voted, or an empty string.
+  std::string ReadClusterId() const;
+  Result<> WriteClusterId(const std::string& id) const;
+
   host::Path GetDataPath() const { return path_ / "data"; }
   host::Path GetLogPath() const { return path_ / "etcd.log"; }
   bool HasData() const;

@@ -25,6 +25,7 @@ constexpr auto kRetryInterval = 100ms;
 constexpr auto kRefreshInterval = 1s;
 constexpr auto kMaxListingAge = 5s;
 constexpr auto kLearnerTimeout = 10s;
+constexpr auto kRejoinTimeout = 8s;
 constexpr const char* kProbeKey = "etcd-probe";
 // Counting checks as well keeps a pause of this process from restarting the member.
 constexpr auto kProgressTimeout = 6s;
@@ -98,7 +99,8 @@ EtcdSupervisor::EtcdSupervisor(EtcdOptions options, TlsFiles tls_files)
       tls_files_(std::move(tls_files)),
       client_(std::make_shared<EtcdClient>(tls_files_, std::vector<SocketAddress>())),
       trusted_keys_(options_.keys.trusted_keys),
-      voters_(directory_.ReadMembers()) {
+      voters_(directory_.ReadMembers()),
+      store_id_(directory_.ReadClusterId()) {
   RecordStoppedState();
   UpdateClient();
   thread_ = std::jthread([this](const std::stop_token& stop) { Run(stop); });
@@ -113,6 +115,25 @@ bool EtcdSupervisor::HasVotedRecently() const {
 size_t EtcdSupervisor::GetMemberCount() const {
   const std::lock_guard lock(mutex_);
   return voters_.size();
+}
+
+std::string EtcdSupervisor::GetStoreId() const {
+  const std::lock_guard lock(mutex_);
+  return store_id_;
+}
+
+void EtcdSupervisor::SetDiskControllers(const std::vector<Address>& addresses) {
+  const std::lock_guard lock(mutex_);
+  std::vector<SocketAddress>& controllers = disk_controllers_.emplace();
+  for (const Address& address : addresses) {
+    if (const auto controller = host::ParseSocketAddress(address))
+      controllers.push_back(*controller);
+  }
+}
+
+bool EtcdSupervisor::IsNodeAdmitted() const {
+  const std::lock_guard lock(mutex_);
+  return !options_.waits_for_admission || !map_controllers_.empty();
 }
 
 void EtcdSupervisor::TrustData() { is_data_trusted_ = IsWaitingWithData(); }
@@ -148,7 +169,19 @@ Task<> EtcdSupervisor::HandOverLeadership() const {
   });
 }
 
+// A member that has discarded its data needs the votes of both others until it is promoted.
+void EtcdSupervisor::WaitForRejoiningMember() {
+  const TimePoint deadline = std::chrono::steady_clock::now() + kRejoinTimeout;
+  while (HasVotedRecently() && std::chrono::steady_clock::now() < deadline &&
+         (std::lock_guard(mutex_), map_controllers_.size() > 2)) {
+    const Result<std::vector<EtcdMember>> members = client_->ListMembers();
+    if (!members || std::ranges::count(*members, false, &EtcdMember::is_learner) != 2) return;
+    std::this_thread::sleep_for(kRetryInterval);
+  }
+}
+
 Result<> EtcdSupervisor::StopAndRecord() {
+  WaitForRejoiningMember();
   thread_ = {};
   if (!has_just_voted_ || ListOtherVoters().empty()) return {};
   const std::string digest = TRY(directory_.ComputeDataDigest());
@@ -162,6 +195,10 @@ std::string EtcdSupervisor::GetStopKey() const {
 }
 
 void EtcdSupervisor::Run(const std::stop_token& stop) {
+  while (options_.waits_for_admission && !directory_.ReadFounders().empty() &&
+         (std::lock_guard(mutex_), !disk_controllers_)) {
+    if (!SleepUnlessStopped(kStartPollInterval, stop)) return;
+  }
   std::string previous_message;
   do {
     const Result<InitialCluster> cluster = PrepareStart();
@@ -178,7 +215,10 @@ void EtcdSupervisor::Run(const std::stop_token& stop) {
 Result<InitialCluster> EtcdSupervisor::PrepareStart() {
   std::ignore = TRY(UpdateAuthorities());
   const bool has_data = directory_.HasData();
-  if (has_data) TRY(directory_.EndBootstrap());
+  // A backup of the system disk can have the permission to bootstrap a cluster that exists.
+  const bool has_disk_map =
+      (std::lock_guard(mutex_), disk_controllers_ && !disk_controllers_->empty());
+  if (has_data || has_disk_map) TRY(directory_.EndBootstrap());
   if (std::exchange(has_just_voted_, false) && has_data) {
     return StartWithData("it has voted since this process started");
   }
@@ -261,7 +301,7 @@ Result<InitialCluster> EtcdSupervisor::JoinAsLearner(EtcdClient& peers,
     TRY(directory_.BeginRejoin());
     TRY(peers.RemoveMember(*self));
   } else if (members.size() % 2 == 1) {
-    if (options_.waits_for_admission && (std::lock_guard(mutex_), map_controllers_.empty())) {
+    if (!IsNodeAdmitted()) {
       return MakeError(ErrorCode::kUnavailable, "it is no member, and its node has not joined yet");
     }
     const std::vector<ConsensusEntry> candidates = TRY(peers.ReadPrefix(kCandidatePrefix));
@@ -394,13 +434,17 @@ Result<> EtcdSupervisor::RefreshMembership(EtcdClient& own_member) {
   if (IsVoting() && own_member.ListMembers()) last_listed_time_ = start_time;
   TRY(RecordMembers(members));
   if (self->controller != options_.address) return client_->MoveMember(*self, options_.address);
+  // Until the node has saved a map of the new generation, a restart has to repeat the takeover.
+  if (IsNodeAdmitted() || members.size() > 1) TRY(directory_.EndTakeover());
   if (IsVoting()) return {};
+  const std::string store_id = TRY(own_member.GetMemberStatus()).cluster_id;
+  TRY(directory_.WriteClusterId(store_id));
+  (std::lock_guard(mutex_), store_id_ = store_id);
   if (self->is_learner) TRY(client_->PromoteLearner(*self));
   TRY(directory_.EndRejoin());
   // The member answers once it has applied this write, and so every earlier one.
   TRY(own_member.WriteKey(GetStopKey(), std::nullopt));
   TRY(directory_.EndBootstrap());
-  TRY(directory_.EndTakeover());
   UpdateClient();
   last_listed_time_ = start_time;
   state_ = VoterState::kVoting;
@@ -445,7 +489,10 @@ std::vector<SocketAddress> EtcdSupervisor::ListOtherVoters() const {
 std::vector<SocketAddress> EtcdSupervisor::ListPeers() const {
   std::vector<SocketAddress> peers = ListOtherVoters();
   const std::lock_guard lock(mutex_);
-  for (const auto* controllers : {&options_.controllers, &map_controllers_}) {
+  // The map on the data disks is older than the one of an admission.
+  const auto& known =
+      map_controllers_.empty() && disk_controllers_ ? *disk_controllers_ : map_controllers_;
+  for (const auto* controllers : {&options_.controllers, &known}) {
     for (const SocketAddress& controller : *controllers) {
       if (std::ranges::count(peers, controller) == 0) peers.push_back(controller);
     }

@@ -31,6 +31,8 @@ class EtcdSupervisor final : public cluster::ConsensusMember {
 
   cluster::VoterState GetState() const override { return state_; }
   size_t GetMemberCount() const override;
+  std::string GetStoreId() const override;
+  void SetDiskControllers(const std::vector<Address>& addresses) override;
   void TrustData() override;
   void SetStopRecordSufficient(bool is_sufficient) override {
     is_stop_record_sufficient_ = is_sufficient;
@@ -84,6 +86,8 @@ class EtcdSupervisor final : public cluster::ConsensusMember {
   Result<> RunMember(const InitialCluster& cluster, const std::stop_token& stop);
   // Fails with kConflict if a quorum does not list this member.
   Result<> RefreshMembership(EtcdClient& own_member);
+  bool IsNodeAdmitted() const;
+  void WaitForRejoiningMember();
   void RecordStoppedState();
   Result<> RecordMembers(const std::vector<EtcdMember>& members);
   Result<> RecordVoters(std::vector<host::SocketAddress> voters);
@@ -97,11 +101,13 @@ class EtcdSupervisor final : public cluster::ConsensusMember {
   const TlsFiles tls_files_;
   const std::shared_ptr<EtcdClient> client_;
 
-  mutable std::mutex mutex_;  // For the next four.
+  mutable std::mutex mutex_;  // For the next six.
   std::set<std::string> trusted_keys_;
   std::vector<host::SocketAddress> map_controllers_;
   std::vector<host::SocketAddress> voters_;  // As in EtcdDirectory::ReadMembers.
   std::vector<EtcdMember> members_;
+  std::optional<std::vector<host::SocketAddress>> disk_controllers_;
+  std::string store_id_;
 
   std::atomic<cluster::VoterState> state_ = cluster::VoterState::kJoining;
   std::atomic<TimePoint> last_listed_time_{};

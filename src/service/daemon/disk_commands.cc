@@ -6,6 +6,7 @@
 #include "cluster/operator_client.h"
 #include "daemon/mount_lookup.h"
 #include "real_runtime/direct_disk.h"
+#include "store/reserved_group.h"
 
 namespace wutong::daemon {
 namespace {
@@ -116,6 +117,7 @@ Task<Result<>> PrepareStore(node::Node& node, std::string path, store::BlockStor
     }
   }
   for (const GroupId group : surplus_groups) CO_TRY(co_await store.DropGroup(group));
+  if (store.ListGroups().empty()) CO_TRY(co_await store.DropGroup(store::kReservedGroup));
   co_return {};
 }
 

@@ -157,6 +157,7 @@ Task<> Node::DetectReadiness() {
 Task<Result<>> Node::Run() {
   co_await LoadControllers();
   CO_TRY(co_await disk_manager_.OpenDisks(options_.disk_paths, options_.new_disk_bytes));
+  co_await LoadPeersFromDisks();
   while (!is_leaving_) {
     BeginIncarnation(CO_TRY(co_await cluster::JoinCluster(*rpc_, MakeJoinOptions())));
     const Incarnation incarnation = incarnation_->membership->GetIncarnation();
@@ -243,6 +244,24 @@ Task<> Node::LoadControllers() {
       co_return;
     }
   }
+}
+
+// The system disk may be a backup from before the other controllers joined.
+Task<> Node::LoadPeersFromDisks() {
+  const cluster::ClusterMap map = co_await disk_manager_.GetDisks().LoadLatestMap();
+  disk_controllers_ = ListControllers(map);
+  if (cluster::LocalKeyring* keyring = options_.controller.keyring;
+      keyring != nullptr && keyring->GetKeyring().version < map.keyring.version) {
+    keyring->RecordCommittedKeyring(map.keyring);
+    map_controllers_.clear();
+  }
+  if (map_controllers_.empty()) map_controllers_ = *disk_controllers_;
+  state_changed_.NotifyAll();
+}
+
+Task<std::vector<Address>> Node::WaitForDiskControllers() {
+  while (!disk_controllers_) co_await state_changed_.Wait();
+  co_return *disk_controllers_;
 }
 
 Task<> Node::SaveControllers(cluster::MapStorage* storage, std::string name) {

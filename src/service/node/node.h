@@ -96,6 +96,8 @@ class Node {
   const NodeOptions& GetOptions() const { return options_; }
   // Those of the latest map that this node has seen, then the configured ones.
   std::vector<Address> GetControllers() const;
+  // Returns those of the map on the data disks, once these have been opened.
+  Task<std::vector<Address>> WaitForDiskControllers();
   bool IsActiveController() const { return controller_ && controller_->IsActive(); }
   DiskManager& GetDiskManager() { return disk_manager_; }
   // Null between incarnations. A task that keeps the result across a suspension must run in the
@@ -134,6 +136,7 @@ class Node {
   void BeginIncarnation(std::unique_ptr<cluster::Membership> membership);
   void EndIncarnation();
   Task<> LoadControllers();
+  Task<> LoadPeersFromDisks();
   Task<> SaveControllers(cluster::MapStorage* storage, std::string name);
   Task<> TrackControllers(cluster::Membership& membership);
 
@@ -147,6 +150,7 @@ class Node {
   std::unique_ptr<IncarnationComponents> incarnation_;
 
   std::vector<Address> map_controllers_;
+  std::optional<std::vector<Address>> disk_controllers_;
   std::shared_ptr<const cluster::ClusterMap>
       previous_map_;  // From a fence until the next join starts.
   uint64_t previous_tick_ = 0;

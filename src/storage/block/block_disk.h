@@ -34,10 +34,16 @@ class BlockDisk final : public cluster::LocalDisk {
   Task<Result<>> RaiseWriteCounter(uint64_t minimum) override {
     return store_->RaiseWriteCounter(minimum);
   }
+  bool CanSaveMap() const override { return true; }
+  Task<Result<Buffer>> LoadMap() override;
+  Task<Result<>> SaveMap(Buffer contents) override;
 
  private:
+  Task<Result<>> LoadVersionOfDamagedMap();
+
   std::shared_ptr<store::BlockStore> store_;
   const Disk* device_;
+  Version map_version_ = 0;  // The highest among the blocks of the map, from LoadMap on.
 };
 
 }  // namespace wutong::block

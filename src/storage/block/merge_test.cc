@@ -149,6 +149,8 @@ std::string RestoreDiskFromBeforeResync() {
 }
 
 TEST(MergeTest, WriteCounterCoversCompletedResync) {
+  // The saves of the map would raise the counter too.
+  const ScopedRuleRemoval save_removal("map_persisted_before_use");
   EXPECT_EQ(RestoreDiskFromBeforeResync(), "new");
   const ScopedRuleRemoval removal("copies_are_counted");
   EXPECT_EQ(RestoreDiskFromBeforeResync(), "old");

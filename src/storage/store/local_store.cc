@@ -5,6 +5,7 @@
 #include "store/damaged_ranges.h"
 #include "store/detached_subtrees.h"
 #include "store/index_writer.h"
+#include "store/reserved_group.h"
 
 namespace wutong::store {
 
@@ -24,7 +25,7 @@ Task<Result<>> LocalStore::FinishRecovery() {
   const bool has_freed_lost_pages = GetLostPageCount() > 0;
   const auto recover_index = [=, this](IndexTransaction& transaction) -> Task<Result<>> {
     CO_TRY(co_await RemoveLostNodes(transaction));
-    for (const GroupId group : ListGroups()) {
+    for (const GroupId group : state_->memtable.ListGroups()) {
       if (has_freed_lost_pages) transaction.ReleaseDetachedSubtrees(group);
       CO_TRY(co_await RestoreDetachedSubtrees(transaction, state_->nodes, group));
     }
@@ -115,6 +116,12 @@ Task<Result<>> LocalStore::DropGroup(GroupId group) {
   scope_.Spawn(RunDrop(group));
   co_await writer_.WaitUntilResumed(group);
   co_return state_->disk.GetStatus();
+}
+
+std::vector<GroupId> LocalStore::ListGroups() const {
+  std::vector<GroupId> groups = state_->memtable.ListGroups();
+  std::erase(groups, kReservedGroup);
+  return groups;
 }
 
 Task<Result<>> LocalStore::RaiseFloor(std::vector<GroupId> groups, Version floor) {

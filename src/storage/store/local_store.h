@@ -41,7 +41,7 @@ class LocalStore final : public BlockStore {
   Task<Result<>> Prune(std::vector<BlockSummary> summaries) override;
   Task<Result<>> RevertBlock(Block block, Version later_version) override;
   Task<Result<>> DropGroup(GroupId group) override;
-  std::vector<GroupId> ListGroups() const override { return state_->memtable.ListGroups(); }
+  std::vector<GroupId> ListGroups() const override;
   Task<Result<>> RaiseFloor(std::vector<GroupId> groups, Version floor) override;
   Version GetFloor(GroupId group) const override;
 

@@ -47,6 +47,12 @@ class MapHistoryTest : public testing::TestWithParam<uint64_t> {
     RunFor(80s);
   }
 
+  void EnableMapsOnDisks() {
+    for (size_t index = 0; index < kWorkstation; ++index) {
+      cluster_.GetNode(index).disk->can_save_map = true;
+    }
+  }
+
   bool HasLog(Incarnation incarnation) {
     const auto& records = cluster_.GetLatestMap().incarnations;
     return records.contains(incarnation) && records.at(incarnation).log_group == kLogGroup;
@@ -99,6 +105,36 @@ TEST_P(MapHistoryTest, StallsWhileStorageNodeHasWritesOfAnotherHistory) {
   cluster_.Kill(4);
   ASSERT_TRUE(cluster_.WaitUntil([&] { return HasLease(0); }, 20s));
   EXPECT_EQ(cluster_.GetMembership(0).GetIncarnation(), incarnation);
+}
+
+TEST_P(MapHistoryTest, MapOnDataDisksReplacesOldSystemDisks) {
+  EnableMapsOnDisks();
+  const Incarnation writer = RestartWithLog(kWorkstation);
+  RollBackCluster(old_state_, {0, 1, 2, 3, 4, kWorkstation});
+  EXPECT_TRUE(HasLog(writer));
+  EXPECT_TRUE(HasLease(0));
+}
+
+TEST_P(MapHistoryTest, StallsWhileDataDiskHasWritesOfAnotherHistory) {
+  cluster_.GetNode(4).disk->can_save_map = true;
+  RestartWithLog(4);
+  RollBackCluster({}, {0, 1, 2});
+  cluster_.GetNode(4).map_storage = old_storage_;
+  cluster_.Start(4);
+  RunFor(20s);
+  EXPECT_FALSE(cluster_.IsReady(4));
+  EXPECT_FALSE(HasLease(0));
+}
+
+TEST_P(MapHistoryTest, RefusesLateDiskWithWritesOfAnotherHistory) {
+  const std::shared_ptr<FakeDisk> disk = cluster_.GetNode(4).disk;
+  disk->can_save_map = true;
+  RestartWithLog(4);
+  RollBackCluster({}, {0, 1, 2});
+  ASSERT_TRUE(cluster_.GetNode(0).disks->SetDisk("moved", disk));
+  RunFor(10s);
+  const ClusterMap& map = cluster_.GetLatestMap();
+  EXPECT_EQ(map.disks.at(map.FindDisk(disk->status.uuid).value()).state, DiskState::kFailed);
 }
 
 TEST_P(MapHistoryTest, IgnoresWorkstationMapOfAbandonedHistory) {

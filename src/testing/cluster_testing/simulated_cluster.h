@@ -37,10 +37,18 @@ struct FakeDisk final : cluster::LocalDisk {
   std::optional<Error> GetFailure() const override { return failure; }
   bool IsMakingProgress() const override { return is_making_progress; }
   Task<Result<>> RaiseWriteCounter(uint64_t /*minimum*/) override { co_return {}; }
+  bool CanSaveMap() const override { return can_save_map; }
+  Task<Result<Buffer>> LoadMap() override { co_return saved_map; }
+  Task<Result<>> SaveMap(Buffer contents) override {
+    saved_map = std::move(contents);
+    co_return {};
+  }
 
   cluster::DiskStatus status{.capacity_bytes = kGiB};
   std::optional<Error> failure;
   bool is_making_progress = true;
+  bool can_save_map = false;
+  Result<Buffer> saved_map = MakeError(ErrorCode::kNotFound, "the disk has no map");
 };
 
 struct SimulatedNode {
