@@ -14,6 +14,9 @@ It assembles the same tree in a private namespace and attaches it in one step, s
 A nested mount of another file system gets a dead placeholder. No path leads to it through a dead mount. A bind mount in the runtime directory
 could keep it across an orderly stop, but would keep it busy if the node never returns, and `rm -r` of that directory would delete its files.
 
+So does a bind mount, unless it binds a path onto itself. The first version bound the source path from the mount table. An independent test showed that this is
+another directory after a peer's rename, so that a write overwrote the wrong file (`paths_restart_binds_wrong_directory.py`).
+
 **What failed.** Commit 7880624 was reverted for three faults:
 
 | Fault | Now |
@@ -22,7 +25,9 @@ could keep it across an orderly stop, but would keep it busy if the node never r
 | Namespaces were found by the previous mount's device, so a stop before the join lost them. | They are found by the new mount. |
 | Each restart added mounts to a service's namespace. | All but one dead mount are removed first. |
 
-**Not fixed.** Namespaces of other user namespaces are left alone, because any user controls where a path leads in them.
+**Not fixed.** Namespaces of other user namespaces are left alone, because any user controls where a path leads in them. So are those that no
+process shows, or whose first process has called `chroot`, and before Linux 6.5 bind mounts in the node's own namespace. A nested mount whose path a peer has
+renamed is lost with only a warning: there is no path for a placeholder. The scripts `paths_restart_drops_*` and `paths_restart_makes_*` are expected to fail.
 
 **Test.** `tests/test_mount_views.py`, and the scripts `known_k29_restart_*`, `package_restart_*`, `recovery_remount_*`, `recovery_second_*` and `recovery_killed_node_*`.
 

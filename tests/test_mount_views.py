@@ -93,6 +93,16 @@ def test_lost_nested_mount_fails_until_it_is_unmounted(propagating_cluster):
 
 
 @requires_root
+def test_new_mount_stays_read_only_below_bind_mount(propagating_cluster, tmp_path):
+    mount = propagating_cluster.mounts[2]
+    path = tmp_path / mount.name
+    script = f'mount --rbind "$0" {tmp_path}; mount -o remount,bind,ro {path}'
+    with start_sandbox(mount.parent, script) as reader:
+        replace_mount(propagating_cluster, "stop")
+        assert get_errno(Path(f"{reader}/root{path}/new").touch) == errno.EROFS
+
+
+@requires_root
 @pytest.mark.xfail(reason="the node does not enter the namespaces of another user namespace")
 def test_new_mount_stays_read_only_in_user_namespace(propagating_cluster):
     mount = propagating_cluster.mounts[2]

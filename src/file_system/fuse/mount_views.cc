@@ -61,8 +61,8 @@ MountView GetMountView(const MountStacks& stacks, const Path& mount_point) {
     const HostMount& mount = stack->second.back();
     NestedMount& nested =
         view.nested_mounts.emplace_back(stack->first.lexically_relative(mount_point));
-    if (mount.device == root.device) {
-      nested.source = Path(".") / mount.root.relative_path();
+    if (mount.device == root.device && mount.root.relative_path() == nested.path) {
+      nested.is_self_bind = true;
       nested.attributes = GetMountAttributes(mount);
     } else {
       foreign_path = &stack->first;
@@ -83,21 +83,22 @@ std::vector<NamespaceView> ListRestrictedViews(const Path& mount_point) {
   std::error_code error;
   for (std::filesystem::directory_iterator entry("/proc", error);
        entry != std::filesystem::directory_iterator(); entry.increment(error)) {
-    MountNamespace other(entry->path());
+    const MountNamespace other(entry->path());
     if (!visited_ids.insert(other.GetId()).second ||
         other.GetUserNamespaceId() != own_namespace.GetUserNamespaceId()) {
       continue;
     }
-    MountStacks stacks = ReadMountStacks(entry->path());
-    const std::vector<HostMount>& stack = stacks[mount_point];
-    if (std::ranges::count(stack, own_mount.device, &HostMount::device) == 0 ||
-        stack.back().source != own_mount.source || stack.back().root != "/") {
-      continue;
-    }
-    const MountView view = GetMountView(stacks, mount_point);
-    const bool is_earlier_mount = stack.back().device != own_mount.device;
-    if (is_earlier_mount || (view != MountView() && view != own_view)) {
-      views.push_back({std::move(other), stack, view, is_earlier_mount});
+    const MountStacks stacks = ReadMountStacks(entry->path());
+    for (const auto& [path, stack] : stacks) {
+      if (std::ranges::count(stack, own_mount.device, &HostMount::device) == 0 ||
+          stack.back().source != own_mount.source || stack.back().root != "/") {
+        continue;
+      }
+      const MountView view = GetMountView(stacks, path);
+      const bool is_earlier_mount = stack.back().device != own_mount.device;
+      if (is_earlier_mount || (view != MountView() && view != own_view)) {
+        views.push_back({MountNamespace(entry->path()), path, stack, view, is_earlier_mount});
+      }
     }
   }
   return views;

@@ -9,8 +9,9 @@ namespace wutong::fuse {
 
 struct NestedMount {
   std::filesystem::path path;  // Relative to the mount point.
-  // For a bind mount of the file system itself; relative to its root.
-  std::optional<std::filesystem::path> source;
+  // A bind mount of a path onto itself. The source of any other one cannot be identified, because
+  // the mount table misses a peer's renames.
+  bool is_self_bind = false;
   uint64_t attributes = 0;  // MOUNT_ATTR_* flags.
 
   friend bool operator==(const NestedMount&, const NestedMount&) = default;
@@ -43,15 +44,16 @@ class MountNamespace {
 
 struct NamespaceView {
   MountNamespace mount_namespace;
-  std::vector<HostMount> stack;   // At the mount point, from the lowest.
-  MountView view;                 // Of the topmost.
-  bool is_earlier_mount = false;  // The topmost is a dead predecessor of the node's mount.
+  std::filesystem::path mount_point;  // In that namespace.
+  std::vector<HostMount> stack;       // At the mount point, from the lowest.
+  MountView view;                     // Of the topmost.
+  bool is_earlier_mount = false;      // The topmost is a dead predecessor of the node's mount.
 };
 
 // Returns the view of the topmost mount at `mount_point`.
 MountView GetMountView(const MountStacks& stacks, const std::filesystem::path& mount_point);
 
-// Lists the other namespaces that have a copy of the Wutong mount at `mount_point`, and there see a
+// Lists the copies of the Wutong mount at `mount_point` where another namespace sees a
 // mount of the same node with a view that propagation does not give them. Omits those of other user
 // namespaces, in which any user controls where a path leads.
 std::vector<NamespaceView> ListRestrictedViews(const std::filesystem::path& mount_point);

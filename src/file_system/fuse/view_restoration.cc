@@ -122,9 +122,9 @@ class ViewRestorer {
     };
     for (size_t count = target.stack.size(); count > 1 && is_dead(target.stack[count - 2]);
          --count) {
-      if (umount2(mount_point_.c_str(), MNT_DETACH | UMOUNT_NOFOLLOW) != 0) break;
+      if (umount2(target.mount_point.c_str(), MNT_DETACH | UMOUNT_NOFOLLOW) != 0) break;
     }
-    return MountOnTop(tree, mount_point_);
+    return MountOnTop(tree, target.mount_point);
   }
 
   // Returns a detached tree. Linux before 6.15 mounts nothing on a detached mount, so this works in
@@ -137,18 +137,19 @@ class ViewRestorer {
     TRY(MoveMount(base, AT_FDCWD, mount_point_));
     const OwnedDescriptor root = TRY(CreateBindMount(base, view.attributes));
     TRY(MoveMount(root, AT_FDCWD, mount_point_));
-    for (const NestedMount& nested : view.nested_mounts) TRY(AddNestedMount(base, root, nested));
+    for (const NestedMount& nested : view.nested_mounts) TRY(AddNestedMount(root, nested));
     return CloneMount(root.Get(), "", AT_RECURSIVE);
   }
 
-  Result<> AddNestedMount(const OwnedDescriptor& base, const OwnedDescriptor& root,
-                          const NestedMount& nested) const {
+  Result<> AddNestedMount(const OwnedDescriptor& root, const NestedMount& nested) const {
     const OwnedDescriptor target = TRY(OpenBeneath(root, nested.path));
-    if (!target) return {};
-    OwnedDescriptor source;
-    if (nested.source) source = TRY(OpenBeneath(base, *nested.source));
-    if (source && IsDirectory(source) == IsDirectory(target)) {
-      return MoveMount(TRY(CreateBindMount(source, nested.attributes)), target.Get(), "");
+    if (!target) {
+      Log(LogLevel::kWarning, "the mount at {:?} is lost, because its path no longer exists",
+          (mount_point_ / nested.path).native());
+      return {};
+    }
+    if (nested.is_self_bind) {
+      return MoveMount(TRY(CreateBindMount(target, nested.attributes)), target.Get(), "");
     }
     Log(LogLevel::kWarning,
         "the mount at {:?} was nested in the dead mount; unmount it, and mount it again",
@@ -169,7 +170,7 @@ void PreserveViews(const Path& mount_point) {
     for (const NamespaceView& target : ListRestrictedViews(mount_point)) {
       // The view of an earlier mount is covered already.
       if (target.is_earlier_mount) continue;
-      ReportFailure(CoverView(target.mount_namespace, mount_point), mount_point,
+      ReportFailure(CoverView(target.mount_namespace, target.mount_point), mount_point,
                     target.mount_namespace);
     }
   }).join();

@@ -22,7 +22,7 @@ struct ViewRestoration {
   // Replaces that dead mount.
   std::function<Result<>(int mount)> attach_mount;
   // Returns a detached mount on which every call fails. No path leads through a dead mount, so this
-  // replaces each nested mount of another file system.
+  // replaces each nested mount but a self-bind.
   std::function<Result<real_runtime::OwnedDescriptor>(bool is_directory)> create_placeholder;
 };
 
