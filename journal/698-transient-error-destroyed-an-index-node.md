@@ -8,7 +8,8 @@
 The rows of a readable node return to the tree, and its range is no longer damaged.
 
 **Why it is safe.** Rows return by version, and tombstones do not expire in a damaged range. A block can vanish without a tombstone only by a prune, or while the disk is out of the write set.
-A prune in the range, and the end of a resync, therefore give the detached nodes up. So does a rebuild of the space map that cannot read every node, because it frees the pages below them.
+A prune in the range, and the end of a resync, therefore give the detached nodes up. A rebuild of the space map would free the pages below an unreadable node,
+as a second test found. The opening therefore keeps the stored map then, and gives the nodes up only if that is damaged too.
 
 **Cost.** An extension of the manifest. While a range is lost on every replica, each has a checkpoint and two failed reads per node every 5 s.
 

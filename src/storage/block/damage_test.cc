@@ -316,5 +316,29 @@ TEST_F(DamageTest, DiskThatLostItsAssignmentWhileOfflineSuppliesTheLastValidCopy
   ExpectIntactReplicas();
 }
 
+// The parameter selects the replica that has the only, corrupt copy of an unacknowledged write.
+class UnacknowledgedDamageTest : public DamageTest, public testing::WithParamInterface<size_t> {};
+
+TEST_P(UnacknowledgedDamageTest, LogStaysReadableAndItsReplayRepairsTheBlock) {
+  cluster_.StartHealthy();
+  const std::vector<size_t> replicas = cluster_.ListReplicaIndexes(cluster_.GetGroup());
+  const size_t damaged = replicas[GetParam()];
+  const Block block = cluster_.MakeTextBlock(kDamagedIndex, MakeText(kDamagedIndex, 200 * kKiB));
+  cluster_.GetMembership(cluster_.GetClientIndex())
+      .GetVersionClock()
+      .AddBoundSource([version = block.version] { return version; });
+  const Block record = cluster_.MakeTextBlock(kFirstCommitRecordIndex, block.data.GetView());
+  ASSERT_TRUE(cluster_.RunTask(damaged, cluster_.GetStore(damaged).Write({block, record}, {})));
+  DamageEveryCopy(damaged);
+  cluster_.LosePowerOfStorageNodes();
+  cluster_.RestartAndSettle();
+
+  EXPECT_EQ(cluster_.ReadStoredText(replicas[1 - GetParam()], kFirstCommitRecordIndex), "");
+  cluster_.WriteBlocks({block});
+  EXPECT_TRUE(cluster_.ReadText(kDamagedIndex) == block.data.GetView());
+}
+
+INSTANTIATE_TEST_SUITE_P(Replicas, UnacknowledgedDamageTest, testing::Values(0, 1));
+
 }  // namespace
 }  // namespace wutong::block

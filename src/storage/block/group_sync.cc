@@ -396,6 +396,19 @@ class GroupCopier {
     co_return {};
   }
 
+  // Whether this disk has every acknowledged write, and lacks the log block `missing`. A recovery
+  // can then read the log here, which a placeholder would prevent.
+  bool IsUnacknowledgedLogBlock(const store::BlockSummary& missing) const {
+    const cluster::GroupRecord& group = server_.membership.GetMap().groups[context_.group];
+    const auto has_this_disk = [this](const cluster::PastWriteSet& set) {
+      return set.Contains(server_.disk);
+    };
+    return GetBlockIndex(missing.range.first) >= kFirstCommitRecordIndex &&
+           !group.may_have_old_disk && !group.past_write_sets.empty() &&
+           std::ranges::all_of(group.past_write_sets, has_this_disk) &&
+           !store::OverlapsDamage(server_.store.ListDamagedRanges(context_.group), missing.range);
+  }
+
   Task<Result<>> CopyBlocks(std::span<const store::BlockSummary> summaries) {
     FetchBlocksRequest::Response copies;
     size_t max_write_bytes = kMaxBlockSize;
@@ -430,6 +443,7 @@ class GroupCopier {
       uint64_t byte_count = 0;
       for (const size_t end = first + count; first < end; ++first) {
         std::optional<Block>& copy = copies[first];
+        if (!copy && IsUnacknowledgedLogBlock(summaries[first])) continue;
         if (!copy && context_.kind == SyncKind::kResync &&
             HasOfflineSurplusCopy(server_.membership.GetMap(), context_.group)) {
           deferred_result_ = MakeError(ErrorCode::kCorrupt,

@@ -31,6 +31,15 @@ bool MayResyncRestoreRanges(const cluster::ClusterMap& map, GroupId group, clust
          HaveEveryWrite(map.groups[group], others);
 }
 
+// Whether `store` has a placeholder in a group of `blocks`.
+bool HasPlaceholders(const store::BlockStore& store, const std::vector<Block>& blocks) {
+  std::optional<GroupId> last_group;
+  return std::ranges::any_of(blocks, [&](const Block& block) {
+    const GroupId group = GetGroupId(block.range.first);
+    return std::exchange(last_group, group) != group && !store.ListPlaceholders(group).empty();
+  });
+}
+
 bool IsLogBlock(const Block& block) {
   return block.IsPresent() && GetBlockIndex(block.range.first) >= kFirstCommitRecordIndex;
 }
@@ -117,6 +126,8 @@ Task<Result<>> LocalReplicas::WriteAtomically(Incarnation writer, WriteBlocksReq
     timer.emplace(throttle_, RequestKind::kWrite).SetByteCount(byte_count);
   }
   store::StoreWriteOptions options{request.durability, request.is_file_data};
+  // A log can write a version home for which a resync has stored a placeholder.
+  options.is_repair = HasPlaceholders(store_, request.blocks);
   options.reserve_share = 0;
   for (const Block& block : request.blocks) {
     options.reserve_share = std::max(options.reserve_share, GetReserveShare(block));

@@ -384,6 +384,20 @@ TEST_F(TransientDamageTest, OpeningRestoresAWholeTree) {
   }
 }
 
+TEST_F(TransientDamageTest, LeafSurvivesAnOpeningThatLooksForLeakedPages) {
+  // Restoring the leaf records a leak.
+  ChangeBlocksDuringFault(/*affects_root=*/false);
+  ASSERT_TRUE(Run(store_->RetryLostNodes(0)));
+  ASSERT_TRUE(Run(store_->DropGroup(1)));
+  for (const uint64_t offset : FindInDataPages(kMarker)) disk_->FlipBit(offset);
+  ASSERT_TRUE(Restart());
+  ASSERT_FALSE(Run(store_->Read({kMarked})));
+  FillDisk(MakeBlockNumber(1, 0), 100 * kKiB, /*is_file_data=*/true);
+  for (const uint64_t offset : FindInDataPages(kMarker.substr(1))) disk_->FlipBit(offset - 1);
+  ASSERT_TRUE(Restart());
+  ExpectOnlyTheChanges();
+}
+
 TEST_F(TransientDamageTest, AbandonedLeafStaysDamaged) {
   ChangeBlocksDuringFault(/*affects_root=*/false);
   ASSERT_TRUE(Run(store_->AbandonLostNodes(0)));

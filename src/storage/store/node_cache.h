@@ -30,6 +30,11 @@ class NodeCache final : public NodeSource {
   // By their first page. They stay lost until they are erased, and are not read again.
   const std::map<uint64_t, Subtree>& GetLostNodes() const { return lost_nodes_; }
   uint64_t GetLossCount() const { return loss_count_; }
+  // Only for an opening, before anything has relied on those losses.
+  void ForgetLostNodes() {
+    lost_nodes_.clear();
+    loss_count_ = 0;
+  }
   // The first numbers of the nodes that were found with a damaged copy since the last call.
   std::set<BlockNumber> TakeDegradedNodes() { return std::exchange(degraded_nodes_, {}); }
 

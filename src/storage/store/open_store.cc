@@ -80,8 +80,20 @@ Task<Result<>> LoadManifest(StoreState& state, PagePointer first_page) {
   }
   state.memtable.SetIndexedGroups(std::move(groups));
   state.manifest_pages = std::move(pages);
+  CO_TRY(co_await state.space_map.Load(manifest.space_map));
+  if (!state.space_map.GetRoot().has_leaked_pages) co_return {};
+  CO_TRY(co_await RebuildSpaceMap(state));
+  if (state.nodes.GetLossCount() == 0) co_return {};
+
+  // A lost node can become readable, and only the stored map has the pages below it.
+  const bool has_table = std::ranges::any_of(manifest.space_map.table_pages,
+                                             [](const auto& page) { return page.has_value(); });
+  manifest.space_map.has_leaked_pages = !has_table;
+  state.space_map.Clear();
   CO_TRY(co_await state.space_map.Load(std::move(manifest.space_map)));
-  if (state.space_map.GetRoot().has_leaked_pages) CO_TRY(co_await RebuildSpaceMap(state));
+  if (state.space_map.GetRoot().has_leaked_pages) co_return co_await RebuildSpaceMap(state);
+  state.space_map.RecordLeak();
+  state.nodes.ForgetLostNodes();
   co_return {};
 }
 
