@@ -172,8 +172,11 @@ class Machine:
         self.run_command("node", "wait", "--timeout", timeout, timeout=timeout + 20)
 
     def restart_if_node_exits(self, timeout: float) -> None:
-        """Does what Restart=on-failure in wutong.service does."""
+        """Does what Restart=on-failure in wutong.service does, if a restore has ended the node."""
         if wait_until(lambda: not self.is_node_running(), timeout):
+            assert not IS_CONTROL and "the cluster was restored" in self.read_log(), (
+                f"{self.name} has exited for another reason"
+            )
             time.sleep(1)
             self.start_node()
 
