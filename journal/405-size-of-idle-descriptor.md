@@ -8,6 +8,7 @@
 **Fix, in part.** One second after a file with a readable handle has lost its lock, the node takes the lock again and synchronizes the
 inode. Within that second the old size remains, because such a call sends nothing that the node could hold.
 
+Synchronizing without the delay still failed `tests/test_stale_size.py` in 5 of 5 runs.
 Two complete fixes were examined and not built. Raising the kernel's size before the lock is released would make every such call send a request, but
 `sendfile` would return the padding of the last page until that is dropped, and the drop can wait for a fill that needs the lock. Making the writer's
 `close` wait until every node that has the file open has synchronized it would let one paused or starved reader stall each `close`.
