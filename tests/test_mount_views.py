@@ -103,6 +103,19 @@ def test_new_mount_stays_read_only_below_bind_mount(propagating_cluster, tmp_pat
 
 
 @requires_root
+def test_mount_command_fails_while_nested_mount_is_unavailable(cluster):
+    mount = cluster.mounts[2]
+    (mount / "scratch").mkdir()
+    run_command("mount", "-t", "tmpfs", "none", mount / "scratch")
+    cluster.kill_nodes(0, 1, 2)
+    cluster.launch_nodes(2)
+    command = ["mount", "--config", cluster.get_config_path(2), mount]
+    assert "stays dead" in run_wutong(*command, check=False).stderr
+    run_wutong("umount", mount)
+    run_wutong(*command)
+
+
+@requires_root
 @pytest.mark.xfail(reason="the node does not enter the namespaces of another user namespace")
 def test_new_mount_stays_read_only_in_user_namespace(propagating_cluster):
     mount = propagating_cluster.mounts[2]

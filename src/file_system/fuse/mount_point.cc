@@ -30,17 +30,6 @@ namespace {
 constexpr std::chrono::seconds kProbeTimeout{2};
 constexpr unsigned kMoveMountBeneath = 0x200;  // Newer than Debian 12's <sys/mount.h>.
 
-// The probe has its own thread because it never returns if the mount's process is paused.
-bool IsConnectionAborted(const std::filesystem::path& mount_point) {
-  std::packaged_task<bool()> probe([mount_point] {
-    struct statfs usage{};
-    return statfs(mount_point.c_str(), &usage) != 0 && (errno == ENOTCONN || errno == ECONNABORTED);
-  });
-  std::future<bool> is_aborted = probe.get_future();
-  std::thread(std::move(probe)).detach();
-  return is_aborted.wait_for(kProbeTimeout) == std::future_status::ready && is_aborted.get();
-}
-
 Result<> RunFusermount(const std::filesystem::path& mount_point) {
   const std::array<const char*, 5> arguments = {"fusermount3", "-uz", "--", mount_point.c_str()};
   pid_t child = 0;
@@ -202,6 +191,17 @@ Result<real_runtime::OwnedDescriptor> ReplaceDeadMountWithoutRoot(
 }
 
 }  // namespace
+
+// The probe has its own thread because it never returns if the mount's process is paused.
+bool IsConnectionAborted(const std::filesystem::path& mount_point) {
+  std::packaged_task<bool()> probe([mount_point] {
+    struct statfs usage{};
+    return statfs(mount_point.c_str(), &usage) != 0 && (errno == ENOTCONN || errno == ECONNABORTED);
+  });
+  std::future<bool> is_aborted = probe.get_future();
+  std::thread(std::move(probe)).detach();
+  return is_aborted.wait_for(kProbeTimeout) == std::future_status::ready && is_aborted.get();
+}
 
 Result<NewMount> AttachMount(const std::filesystem::path& mount_point, const std::string& source,
                              bool allows_other_users) {

@@ -29,6 +29,8 @@ Result<NewMount> AttachMount(const std::filesystem::path& mount_point, const std
 std::future<void> RestoreMountViews(const std::filesystem::path& mount_point,
                                     const NewMount& mount);
 
+// Whether the mount at `mount_point` is dead. Takes 2 s if it is stalled.
+bool IsConnectionAborted(const std::filesystem::path& mount_point);
 // Detaches the dead Wutong mounts at `mount_point`. Succeeds if there is none.
 Result<> RemoveDeadMount(const std::string& mount_point);
 // Detaches the Wutong mounts at `mount_point`, dead or not. For root, it also aborts the

@@ -1,4 +1,5 @@
 #include "cli/command.h"
+#include "cli/node_process.h"
 #include "daemon/local_directory.h"
 #include "daemon/mount_lookup.h"
 #include "daemon/node_mount.h"
@@ -17,6 +18,17 @@ Result<> MountNode(const host::Path& config_path, const host::Path& mount_point)
     return MakeError(ErrorCode::kConflict,
                      "the node's mount is not visible at {:?} in this mount namespace",
                      mount_point.string());
+  }
+  const auto is_attached = [&] {
+    const Result<monitor::Json> state = daemon::CallNode(config.runtime_directory, "ping");
+    return (state && !state->value("is_restoring_mounts", false)) ||
+           !fuse::IsConnectionAborted(*path);
+  };
+  if (!WaitUntil(is_attached, 5s)) {
+    return MakeError(ErrorCode::kTimeout,
+                     "{:?} stays dead until the paths of its nested mounts are available; to "
+                     "discard those mounts, run 'wutong umount' and mount again",
+                     path->string());
   }
   // Only the machine's own node is run by systemd, which unmounts it at shutdown.
   if (config_path == config::kDefaultConfigPath &&
