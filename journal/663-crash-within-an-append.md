@@ -13,4 +13,7 @@ and their commit raises the size. `Inode::staging_id` tells the writer, also aft
 that directly precedes a long append of its thread only with that one. After a crash, the staged blocks stay allocated until the file is changed or removed.
 A synchronous append still raises the size with each request, because no request says that it is the last.
 
+So does any flush during the call: another process's `close`, an unlock, `syncfs`, or a write without buffer room. An independent test of this fix
+found that, and `appends_other_close_leaves_partial_append.py` shows it. No fix has been tried.
+
 **Tests.** `StagedAppendTest`, `tests/reproductions/known_k9_crash_leaves_partial_append.py`.
