@@ -10,4 +10,4 @@
 
 **Cost.** Streaming reads were up to about 10% slower with the limit in the measurement of 165.
 
-**Test.** `ColdReadTest.AbruptDropOfLinkRateFencesNoNode`, with its original seeds.
+**Test.** `ColdReadTest.DropOfLinkRateDuringReadsFencesNoNode`; without the limit, 3 of 3 seeds fenced a node. `AbruptDropOfLinkRateFencesNoNode` is restored with its original seeds, but now passes without the limit too.

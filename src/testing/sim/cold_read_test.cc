@@ -93,6 +93,27 @@ TEST(ColdReadTest, AbruptDropOfActiveControllersLinkRateFencesNoNode) {
   }
 }
 
+// From 10 Gbit/s to 100 Mbit/s, on a node that is sending to many readers.
+TEST(ColdReadTest, DropOfLinkRateDuringReadsFencesNoNode) {
+  for (const uint64_t seed : {1, 2}) {
+    ColdReadScenario scenario({.seed = seed,
+                               .reader_count = 100,
+                               .file_size = 64 * kMiB,
+                               .link_bytes_per_second = 1200 * kMiB,
+                               .uses_cooperative_cache = false});
+    SimulatedFarm& farm = scenario.GetFarm();
+    farm.GetSimulator().GetNetwork().GetOptions().has_single_send_queue = true;
+    const auto incarnations = farm.GetLatestMap().incarnations;
+    scenario.StartAllReaders();
+    farm.GetSimulator().RunFor(150ms);
+    farm.GetMachine(0).GetNetwork().SetBandwidth(12 * kMiB, 12 * kMiB);
+    farm.GetSimulator().RunFor(10s);
+    for (const auto& [incarnation, record] : incarnations) {
+      EXPECT_TRUE(farm.GetLatestMap().IsLive(incarnation)) << "seed=" << seed;
+    }
+  }
+}
+
 // One block for each reader is 6 s of a replica's link.
 TEST(ColdReadTest, ManyReadersOfOneReplicaFenceNoNode) {
   EXPECT_EQ(CountFencedNodes(1, 100, 8 * kMiB), 0);

@@ -1,0 +1,29 @@
+#include "block/block_disk.h"
+
+#include <gtest/gtest.h>
+
+#include "block_testing/block_scenario.h"
+
+namespace wutong::block {
+namespace {
+
+TEST(BlockDiskTest, LoadsLastSavedMapOfAnySize) {
+  BlockScenario cluster;
+  cluster.StartHealthy();
+  cluster.GetSimulator().RunFor(5s);
+  const std::shared_ptr<store::BlockStore> store(std::shared_ptr<void>(), &cluster.GetStore(0));
+  const std::vector<GroupId> groups = store->ListGroups();
+  char letter = 'a';
+  for (const size_t size : {(2 * kMaxBlockSize) + 1, kMaxBlockSize, size_t{100}}) {
+    BlockDisk writer(store);
+    ASSERT_TRUE(cluster.RunTask(0, writer.LoadMap()));
+    const std::string contents(size, letter++);
+    ASSERT_TRUE(cluster.RunTask(0, writer.SaveMap(Buffer::CopyFrom(contents))));
+    BlockDisk reader(store);
+    EXPECT_TRUE(cluster.RunTask(0, reader.LoadMap()).value().GetView() == contents) << size;
+  }
+  EXPECT_EQ(store->ListGroups(), groups);
+}
+
+}  // namespace
+}  // namespace wutong::block
