@@ -41,7 +41,7 @@ Task<> ReleaseInode(Session& session, KernelCache* kernel_cache, CachedInode& ca
   ReleaseDirectoryTimes(session, cached, release);
   if ((release.dropped & (lock::kWrite | lock::kModeIX)) != 0 &&
       IsRuleEnabled("directory_release")) {
-    co_await session.metadata.StageRanges(cached.inode.GetRanges());
+    co_await session.metadata.PublishRanges(cached.inode.GetRanges(), session.membership);
   }
   if (kernel_cache == nullptr) co_return;
   if ((release.dropped & (lock::kWrite | lock::kIntentWrite)) != 0) {

@@ -1,5 +1,8 @@
 #include "fs/caching/metadata_reader.h"
 
+#include "base/safety_rules.h"
+#include "runtime/combinators.h"
+
 namespace wutong::fs {
 
 Task<> MetadataReader::StageRanges(std::vector<BlockRange> ranges) {
@@ -7,6 +10,29 @@ Task<> MetadataReader::StageRanges(std::vector<BlockRange> ranges) {
   if (ranges.empty()) co_return;
   std::vector<Block> pending = co_await log_.CollectBlocks(std::move(ranges));
   if (!pending.empty()) co_await blocks_.Stage(std::move(pending));
+}
+
+Task<> MetadataReader::PublishRanges(std::vector<BlockRange> ranges,
+                                     const cluster::Membership& membership) {
+  std::erase_if(ranges, [this](BlockRange range) { return !log_.HasPendingBlocks(range); });
+  co_await StageRanges(ranges);
+  std::vector<Task<>> waits;
+  for (const BlockRange range : ranges) {
+    const GroupId group = GetGroupId(range.first);
+    const cluster::GroupRecord& record = membership.GetMap().groups.at(group);
+    if (record.primary_epoch > std::max(record.creation_epoch, serving_epochs_[group]) &&
+        IsRuleEnabled("staging_waits_for_master")) {
+      waits.push_back(WaitForMaster(range.first, record.primary_epoch));
+    }
+  }
+  if (!waits.empty()) co_await WhenAll(std::move(waits));
+}
+
+Task<> MetadataReader::WaitForMaster(BlockNumber number, Epoch primary_epoch) {
+  // An error is an answer too.
+  std::ignore = co_await locks_.Scan({.range = {number, 1}, .includes_data = false},
+                                     /*collects_from_holders=*/false);
+  serving_epochs_[GetGroupId(number)] = primary_epoch;
 }
 
 Task<Result<Block>> MetadataReader::Read(BlockNumber number,

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <vector>
 
 #include "base/codec.h"
@@ -18,6 +19,9 @@ class MetadataReader {
 
   // Commits this node's changes to `ranges` and makes them visible at their masters.
   Task<> StageRanges(std::vector<BlockRange> ranges);
+  // The same, before a peer may read them. A peer with an older map would ask a former master, so
+  // this also waits until each new master serves: every node has its map by then.
+  Task<> PublishRanges(std::vector<BlockRange> ranges, const cluster::Membership& membership);
   // With `absent_lock_tag`, also locks the block if it is absent (LockClient::ReadOrAcquireAbsent).
   Task<Result<Block>> Read(BlockNumber number, std::optional<uint64_t> absent_lock_tag = {});
   Task<Result<ScanPage>> Scan(ScanRequest request, bool collects_from_holders = false);
@@ -25,9 +29,13 @@ class MetadataReader {
   Task<Result<std::vector<Block>>> ScanIfChanged(BlockRange range, Version version);
 
  private:
+  Task<> WaitForMaster(BlockNumber number, Epoch primary_epoch);
+
   lock::LockClient& locks_;
   block::BlockClient& blocks_;
   wal::WriteAheadLog& log_;
+  std::map<GroupId, Epoch>
+      serving_epochs_;  // The latest `primary_epoch` whose master has answered.
 };
 
 // An absent block decodes to a default T.
