@@ -161,6 +161,27 @@ Task<Result<>> CommitOpenTruncation(Session& session, CachedInode& cached, OpenF
   co_return {};
 }
 
+// Credit must fit on the disks however its data is placed, so all free space takes several steps.
+Task<Result<>> PreallocateRange(Session& session, InodeNumber inode, uint64_t offset,
+                                uint64_t size) {
+  constexpr uint64_t kMaxStepCount = 8;
+  Preallocations& preallocations = session.open_files.GetPreallocations();
+  CO_TRY(co_await session.space.CheckAvailable(
+      preallocations.CountUnreservedBytes(inode, offset, size)));
+  for (uint64_t position = 0; position < size;) {
+    const uint64_t step_size = std::min(size - position, (size / kMaxStepCount) + kMiB);
+    const Result<SpaceReservation> reservation = co_await session.space.Reserve(
+        preallocations.CountUnreservedBytes(inode, offset + position, step_size));
+    if (!reservation) {
+      preallocations.RemoveRange(inode, offset, position);
+      co_return std::unexpected(reservation.error());
+    }
+    preallocations.AddRange(inode, offset + position, step_size);
+    position += step_size;
+  }
+  co_return {};
+}
+
 }  // namespace
 
 Task<Result<Attributes>> UpdateAttributes(Session& session, InodeNumber inode,
@@ -244,11 +265,8 @@ Task<Result<>> AllocateFileRange(Session& session, OpenFile& file, int mode, uin
   if ((mode & ~(kZeroingModes | FALLOC_FL_KEEP_SIZE)) != 0) co_return MakePosixError(EOPNOTSUPP);
   if (size > kMaxFileSize || offset > kMaxFileSize - size) co_return MakePosixError(EFBIG);
   Preallocations& preallocations = session.open_files.GetPreallocations();
-  SpaceReservation reservation;
   if ((mode & kZeroingModes) == 0) {
-    const uint64_t byte_count = preallocations.CountUnreservedBytes(file.inode, offset, size);
-    CO_TRY(co_await session.space.CheckAvailable(byte_count));
-    reservation = CO_TRY(co_await session.space.Reserve(byte_count));
+    CO_TRY(co_await PreallocateRange(session, file.inode, offset, size));
     CO_TRY(co_await session.space.WaitForUpdateSpace(file.inode));
   } else {
     CO_TRY(co_await WaitForRemovalSpace(session, file.inode));
@@ -263,7 +281,6 @@ Task<Result<>> AllocateFileRange(Session& session, OpenFile& file, int mode, uin
   }
   const wal::Sequence sequence =
       CO_TRY(co_await CommitUpdate(session, cached, update, pending.call));
-  if (std::exchange(reservation, nullptr)) preallocations.AddRange(file.inode, offset, size);
   if ((mode & FALLOC_FL_PUNCH_HOLE) != 0) preallocations.RemoveRange(file.inode, offset, size);
   CO_TRY(co_await WaitForCommit<void>(session, pending, sequence, {}));
 

@@ -43,6 +43,10 @@ Task<> ReleaseInode(Session& session, KernelCache* kernel_cache, CachedInode& ca
       IsRuleEnabled("directory_release")) {
     co_await session.metadata.PublishRanges(cached.inode.GetRanges(), session.membership);
   }
+  // What a peer writes into a reserved range would count twice.
+  if ((release.dropped & lock::kRead) != 0) {
+    session.open_files.GetPreallocations().RemoveRange(cached.number, 0, kMaxFileSize);
+  }
   if (kernel_cache == nullptr) co_return;
   if ((release.dropped & (lock::kWrite | lock::kIntentWrite)) != 0) {
     kernel_cache->PublishInodeChanges(cached.number);

@@ -231,11 +231,13 @@ Task<SpaceManager::Estimate> SpaceManager::EstimateSpace(SurveyDepth depth) {
   const auto placeable_bytes =
       static_cast<int64_t>(ComputePlaceableBytes(map, std::move(free_bytes)));
   const auto unstored_bytes = static_cast<int64_t>(survey.promised.unstored_bytes);
-  const auto credit_bytes = static_cast<int64_t>(survey.promised.credit_bytes);
+  const auto preallocated_bytes = static_cast<int64_t>(survey.promised.preallocated_bytes);
+  const auto credit_bytes = static_cast<int64_t>(survey.promised.credit_bytes) - preallocated_bytes;
   const auto accepted_bytes = unstored_bytes + static_cast<int64_t>(survey.retained_bytes);
-  co_return Estimate{std::min(total_bytes, placeable_bytes * map.replica_count) - accepted_bytes -
-                         static_cast<int64_t>(survey.promised.preallocated_bytes),
-                     std::min(total_bytes, placeable_bytes) - accepted_bytes - credit_bytes,
+  const int64_t unallocated_bytes =
+      std::min(total_bytes, placeable_bytes * map.replica_count) - preallocated_bytes;
+  co_return Estimate{unallocated_bytes - accepted_bytes,
+                     std::min(unallocated_bytes, placeable_bytes) - accepted_bytes - credit_bytes,
                      unstored_bytes, survey.promised.frees};
 }
 
