@@ -8,10 +8,11 @@
 
 **Fix.** A directory in or below which a process works is moved again. Until 0.5 s after the kernel has applied the move, the first lookup of each other thread gets an alias.
 That fails a revalidation, and the kernel then looks up the name that the caller gave. The time is counted in sweeps, so a pause of the node does not shorten it.
+This applies only to the names that the entry has got. An independent test of paths showed that the lookup for a second move otherwise got an alias too.
 
 **Cost.** On those kernels, one listing of `/proc` for the first lookup of a directory that a peer has renamed.
 
 **What remains.** A thread that is preempted for over 0.5 s between finding such an entry and queuing its request can reach the directory under its old name.
 If an alias keeps the name, `..` is right, but `getcwd` fails with `ENOENT`.
 
-**Tests.** `NameRetryTest.WorkingDirectoryMovesButNoPendingRevalidationSucceeds`, and `test_working_directory_follows_move_by_peer`, which also runs on Linux 6.1.
+**Tests.** `NameRetryTest.WorkingDirectoryMovesButNoPendingRevalidationSucceeds`, `NameRetryTest.WorkingDirectoryFollowsTwoQuickMoves`, and `test_working_directory_follows_move_by_peer`, which also runs on Linux 6.1.

@@ -155,5 +155,18 @@ TEST(NameRetryTest, WorkingDirectoryMovesButNoPendingRevalidationSucceeds) {
   EXPECT_EQ(look_up_node(kernel.AddThread(0)), node);
 }
 
+TEST(NameRetryTest, WorkingDirectoryFollowsTwoQuickMoves) {
+  ScriptedFarm farm(SystemCall::kPathWalk, {.reads_lookup_names_late = true});
+  ModelKernel& kernel = farm.GetKernel();
+  const uint64_t node = farm.LookUpName("a").value().nodeid;
+  kernel.AddWorkingDirectory(FuseNodeId{node});
+  farm.RenameOnPeer("/a", "/c");
+  ASSERT_EQ(farm.LookUpName("c").value().nodeid, node);
+  farm.RenameOnPeer("/c", "/d");
+  const auto reply = farm.RunTask(kMountedNode, kernel.SendRequest(kernel.AddThread(0), FUSE_LOOKUP,
+                                                                   FuseNodeId::kRoot, {'d', '\0'}));
+  EXPECT_EQ(DecodeReply<fuse_entry_out>(reply.value()).nodeid, node);
+}
+
 }  // namespace
 }  // namespace wutong::fuse

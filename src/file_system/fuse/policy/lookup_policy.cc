@@ -124,13 +124,15 @@ LookupPolicy::Decision LookupPolicy::DecideLookup(const Lookup& lookup, const fs
 
   const bool may_complete_move = std::exchange(thread.has_started_move, false) && is_repeated;
   if (decision.kind == Kind::kPresent || decision.kind == Kind::kMoveAttempt) {
-    if (MayPrecedeMove(lookup.thread_id, placement.node)) {
+    if (MayPrecedeMove(lookup, placement.node)) {
       decision.kind = Kind::kNewAlias;
       if (lookup.thread_id != ThreadId::kInvisible) thread.withheld_node = placement.node;
     } else if (placement.kind != Placement::Kind::kInPlace &&
                nodes_.IsMoveAllowed(placement.node)) {
       thread.has_started_move = true;
-      recent_moves_[placement.node] = {{lookup.thread_id}, {thread.latest_call.lock()}};
+      RecentMove& move = recent_moves_[placement.node];
+      move = {{lookup.thread_id}, {thread.latest_call.lock()}, move.key_hashes};
+      move.key_hashes.insert(key_hash);
     } else if (may_complete_move && recent_moves_.contains(placement.node)) {
       // The first reply has only failed the revalidation of another entry.
       recent_moves_[placement.node].calls.push_back(thread.latest_call.lock());
@@ -183,9 +185,10 @@ LookupPolicy::Hazard LookupPolicy::FindHazard(const Lookup& lookup, const PastLo
   return source_time && has_new_name ? Hazard::kInconsistentPair : Hazard::kNone;
 }
 
-bool LookupPolicy::MayPrecedeMove(ThreadId thread_id, FuseNodeId node) const {
+bool LookupPolicy::MayPrecedeMove(const Lookup& lookup, FuseNodeId node) const {
   const auto move = recent_moves_.find(node);
-  return move != recent_moves_.end() && !move->second.mover_ids.contains(thread_id);
+  return move != recent_moves_.end() && !move->second.mover_ids.contains(lookup.thread_id) &&
+         move->second.key_hashes.contains(lookup.key.ComputeHash());
 }
 
 bool LookupPolicy::IsNameLockedSince(FuseNodeId node, uint64_t time) const {

@@ -110,6 +110,7 @@ class LookupPolicy {
   struct RecentMove {
     std::set<ThreadId> mover_ids;  // Their next lookups follow the move.
     CallList calls;
+    std::set<size_t> key_hashes;  // Of the names that the moves have given the entry.
     int sweep_count = 0;  // Since `calls` were applied. Unlike a time, it stands still in a pause.
   };
   struct Thread {
@@ -143,7 +144,7 @@ class LookupPolicy {
   Decision::Kind PlaceDirectory(const Thread& thread, const Lookup& lookup,
                                 NodeIdTable::Placement placement, TimePoint now) const;
   // Returns whether the lookup may be a revalidation that started before a move of `node`.
-  bool MayPrecedeMove(ThreadId thread_id, FuseNodeId node) const;
+  bool MayPrecedeMove(const Lookup& lookup, FuseNodeId node) const;
   bool UpdateIdleState(ThreadId thread_id, Thread& thread, CallTable& calls, TimePoint now);
   void AdvanceRetry(Thread& thread, Decision::Kind kind);
   void SetRetryState(Thread& thread, RetryState state);
