@@ -1,0 +1,42 @@
+"""Known issues: a peer changes an inode that a local process holds."""
+
+import os
+import subprocess
+import time
+
+import pytest
+
+from posix_support import requires_root
+from test_kernel_decisions import NOBODY, switch_user
+from test_unlinked_inodes import GRACE_SECONDS
+
+
+@requires_root
+@pytest.mark.xfail(raises=PermissionError, reason="setattr_prepare refuses without a request")
+def test_new_owner_can_change_open_file(directories):
+    with open(directories[0] / "frame", "w") as file:
+        os.chown(directories[1] / "frame", NOBODY, -1)
+        with switch_user(NOBODY):
+            os.fchmod(file.fileno(), 0o600)
+
+
+@requires_root
+@pytest.mark.xfail(raises=AssertionError, reason="d_invalidate detaches the mounts below an entry")
+def test_nested_mount_follows_rename_by_peer(directories):
+    local, peer, _ = directories
+    (local / "shot/scratch").mkdir(parents=True)
+    script = ('mount -t tmpfs none shot/scratch; touch shot/scratch/frame; '
+              'mv "$0/shot" "$0/final"; test ! -e shot; ls final/scratch')
+    output = subprocess.check_output(["unshare", "--mount", "sh", "-ec", script, peer], cwd=local,
+                                     text=True, timeout=60)
+    assert output == "frame\n"
+
+
+@pytest.mark.xfail(raises=OSError, reason="a fence ends the locks that keep an unlinked file")
+def test_open_file_survives_unlink_during_fence(cluster):
+    (cluster.mounts[0] / "frame").write_bytes(b"pixels")
+    with open(cluster.mounts[2] / "frame", "rb", buffering=0) as file:
+        with cluster.keep_nodes_paused(2):
+            (cluster.mounts[0] / "frame").unlink()
+            time.sleep(1.5 * GRACE_SECONDS)
+        assert file.read() == b"pixels"
