@@ -9,11 +9,11 @@
 **Fix.** A transaction that may end within an append maps its data beyond the size, up to `Inode::staged_end`. The writer keeps the last bytes in its buffer,
 and their commit raises the size. `Inode::staging_id` tells the writer, also after a fence, that the data is its own. Any other writer frees it first.
 
-**Cost.** Two added fields of the inode, used from feature level 2. An unflushed append of 256 bytes or more can become durable about 1 s later, and one
-that directly precedes a long append of its thread only with that one. After a crash, the staged blocks stay allocated until the file is changed or removed.
+**Cost.** Two added fields of the inode, used from feature level 2. A read of `/proc` for each append whose first request is full.
+ After a crash, the staged blocks stay allocated until the file is changed or removed.
 A synchronous append still raises the size with each request, because no request says that it is the last.
 
 So does any flush during the call: another process's `close`, an unlock, `syncfs`, or a write without buffer room. An independent test of this fix
 found that, and `appends_other_close_leaves_partial_append.py` shows it. No fix has been tried.
 
-**Tests.** `StagedAppendTest`, `tests/reproductions/known_k9_crash_leaves_partial_append.py`.
+**Tests.** An append whose size the node cannot read, or a `writev` of small segments, is not staged (751). `StagedAppendTest`, `tests/reproductions/known_k9_crash_leaves_partial_append.py`.

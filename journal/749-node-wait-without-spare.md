@@ -6,8 +6,9 @@
 
 **Cause.** Health is `ok` as soon as two copies exist, and the command checked nothing else.
 
-**Fix.** It also needs working disks in three failure domains, if the cluster has that many, and a spare controller, if one is down.
+**Fix.** While a node is down, it also needs three working failure domains and a spare controller.
+The failed disk stays open. Counting it broke the runbook for a dead disk and `storage_truncated_disk_stays_healthy.py`, which wait for the copies before the replacement.
 
-**Cost.** In such a cluster, the command waits until the disk or node is replaced or removed. Its error says that the copies are complete.
+**Cost.** In such a cluster, the command waits until the node returns or is removed. Its error says that the copies are complete.
 
-**Test.** `operator_any_machine_stops_after_node_wait.py`.
+**Test.** `operator_any_machine_stops_after_node_wait.py`. `operator_node_wait_ignores_failed_disk.py` shows the open case.

@@ -2,12 +2,10 @@
 """Once `wutong node wait` has succeeded, any one machine can stop without a loss or a stall.
 
 Trigger: in a cluster of three, another machine is killed as soon as the command returns: after the
-installation, a crash, the loss of a data directory, and the loss of a data disk. The control kills
-none.
+installation, a crash, and the loss of a data directory. The control kills none.
 """
 
 import shutil
-import time
 from pathlib import Path
 
 import search_path  # noqa: F401
@@ -24,26 +22,29 @@ from operator_machines import (
 DAMAGES = {
     "crash": lambda machine: None,
     "lost data directory": lambda machine: shutil.rmtree(machine.directory / "lib"),
-    "lost data disk": lambda machine: machine.disk_path.unlink(),
     "last crash": lambda machine: None,
 }
 
 
-def stop_each_machine(root_directory: Path) -> str:
-    machines = create_cluster(root_directory, 3, "stop_timeout_seconds=2")
+def stop_each_machine(root_directory: Path, damages=DAMAGES) -> str:
+    machines = create_cluster(root_directory, 3, "backfill_delay_seconds=1")
     files = {}
-    for index, (name, apply_damage) in enumerate(DAMAGES.items()):
+    for index, (name, apply_damage) in enumerate(damages.items()):
         victim = machines[index % len(machines)]
         survivors = [machine for machine in machines if machine is not victim]
         if not IS_CONTROL:
             victim.kill_node()
-        files |= write_files(survivors, f"shot{index}", 40, 100 * KIB, timeout=30)
+        try:
+            files |= write_files(survivors, f"shot{index}", 40, 100 * KIB, timeout=30)
+        except AssertionError as error:
+            raise PromiseBroken(f"expected writes without {victim.name}, got: {error}") from error
         for survivor in survivors:
             if failure := find_read_failure(survivor, files):
                 raise PromiseBroken(f"expected every file without {victim.name}, got {failure}")
         if not IS_CONTROL:
             print(f"{victim.name}: {name}")
-            time.sleep(1)  # Its etcd member exits.
+            if survivors[0].try_command("node", "wait", "--timeout", 6).returncode == 0:
+                raise PromiseBroken(f"expected 'node wait' to wait for {victim.name}, got success")
             apply_damage(victim)
             victim.start_node()
         if (
@@ -55,4 +56,5 @@ def stop_each_machine(root_directory: Path) -> str:
     return f"expected {len(files)} files, got all"
 
 
-run_scenario(stop_each_machine)
+if __name__ == "__main__":
+    run_scenario(stop_each_machine)

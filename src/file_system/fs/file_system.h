@@ -127,6 +127,9 @@ struct WriteRequest {
   // unless the file has this size.
   bool may_be_continued = false;
   std::optional<uint64_t> expected_append_offset;
+  // Clear it if the call may end with this write, whose durability must then not wait for
+  // EndAppend.
+  bool may_be_staged = true;
 };
 
 // How the user of a handle ended.

@@ -11,6 +11,11 @@ constexpr size_t kMinSplitRequestSize = kMaxTransferSize / Buffer::kPageSize;
 // and needs a lock of the waiting peer.
 constexpr Duration kProbeTimeout = 1s;
 
+bool IsFullRequest(const AppendCalls::WritePart& part, size_t size) {
+  return part.is_direct ? size > kMaxTransferSize - Buffer::kPageSize
+                        : (part.kernel_offset + size) % Buffer::kPageSize == 0;
+}
+
 bool HoldsInodeLock(uint32_t opcode) {
   return opcode == FUSE_REMOVEXATTR || opcode == FUSE_SETXATTR || opcode == FUSE_SETATTR ||
          opcode == FUSE_FSYNC || opcode == FUSE_FALLOCATE;
@@ -46,8 +51,16 @@ Task<Result<uint64_t>> AppendCalls::WriteRequestData(Request& request, WritePart
   const size_t size = write.data.size();
   const bool may_continue = !write.offset && MayContinueAppend(request, part.kernel_offset);
   const bool follows_full_request = may_continue && appends_.at(request.inode)->is_full;
+  uint64_t call_byte_count = may_continue ? appends_.at(request.inode)->remaining_byte_count : 0;
+  if (call_byte_count == 0 && !write.offset && IsFullRequest(part, size)) {
+    call_byte_count = (co_await kernel_.ReadWriteSize(request.call->thread_id)).byte_count;
+  }
   fs::WriteRequest checked_write = write;
+  checked_write.may_be_staged = call_byte_count > size;
   BeginWrite(request, part, checked_write);
+  if (checked_write.may_be_staged) {
+    appends_.at(request.inode)->remaining_byte_count = call_byte_count - size;
+  }
   const Result<uint64_t> offset =
       co_await file_system_.Write(std::move(checked_write), &request.status);
   EndWrite(request.inode, offset ? std::optional(*offset + size) : std::nullopt);
@@ -96,7 +109,7 @@ void AppendCalls::BeginWrite(const Request& request, const WritePart& part,
                            IsRuleEnabled("split_appends");
   Append& append = BeginCall(
       request.inode, {request.node, write.handle, thread_id, part.serial_number, is_append});
-  append.is_full = !part.is_direct || write.data.size() > kMaxTransferSize - Buffer::kPageSize;
+  append.is_full = IsFullRequest(part, write.data.size());
   if (write.may_be_continued) append.next_kernel_offset = kernel_end;
   if (is_append && write.may_be_continued && delayed_probes_.insert(request.inode).second) {
     tasks_.Spawn(ProbeAfterDelay(request.inode));

@@ -51,6 +51,7 @@ class AppendCalls {
     std::optional<TimePoint> reply_time;  // Unset while the file system has one of its requests.
     bool has_timed_out = false;           // The lock was given up without proof.
     bool is_truncation = false;
+    uint64_t remaining_byte_count = 0;  // That an append is known to send after this request.
   };
 
   Append& BeginCall(fs::InodeNumber inode, const Append& call);

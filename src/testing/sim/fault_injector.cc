@@ -8,8 +8,9 @@ namespace {
 // The margin of a lease covers two clocks that drift by this much in opposite directions.
 constexpr int64_t kMaxDriftPartsPerMillion = 20'000;
 
-Task<> RemoveFile(fs::FileSystem& file_system, fs::InodeNumber directory, std::string name) {
-  std::ignore = co_await file_system.Unlink(directory, std::move(name));
+Task<> RemoveFiles(fs::FileSystem& file_system, fs::InodeNumber directory,
+                   std::vector<std::string> names) {
+  for (const std::string& name : names) std::ignore = co_await file_system.Unlink(directory, name);
 }
 
 // Writes and flushes until that fails.
@@ -376,9 +377,14 @@ Task<> FaultInjector::WriteInlineFillerFiles(fs::FileSystem& file_system,
 // A removal that stalls shows as a stall of the clients or of the final check.
 void FaultInjector::RemoveFillerFiles() {
   *is_filling_ = false;
-  for (const std::string& name : filler_names_) {
+  constexpr size_t kMaxTaskCount = 16;
+  std::map<size_t, std::vector<std::string>> names_by_task;
+  for (size_t index = 0; index < filler_names_.size(); ++index) {
+    names_by_task[index % kMaxTaskCount].push_back(filler_names_[index]);
+  }
+  for (const auto& [task_index, names] : names_by_task) {
     farm_.GetMachine(0).GetScope().Spawn(
-        RemoveFile(farm_.GetFileSystem(0), workload_.BeginFillingDisks(), name));
+        RemoveFiles(farm_.GetFileSystem(0), workload_.BeginFillingDisks(), names));
   }
 }
 

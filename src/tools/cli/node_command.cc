@@ -45,13 +45,14 @@ Result<> StopNode(NodeProcess& node) {
   return MakeError(ErrorCode::kIo, "{}", DescribeUnsavedWrites(node.GetConfig().name));
 }
 
-// A write needs two failure domains, so a third must work before a machine stops.
+// A write needs two failure domains, so a third must work before a machine stops. A failed disk
+// does not count, because its runbook waits for the copies before it replaces the disk.
 Result<> CheckSpareDomain(const monitor::Json& status) {
   std::set<std::string> domains;
   std::set<std::string> working_domains;
   for (const monitor::Json& node : status.at("nodes")) {
     for (const monitor::Json& disk : node.at("disks")) {
-      domains.insert(node.at("failure_domain"));
+      if (disk.at("state") != "failed") domains.insert(node.at("failure_domain"));
       if (disk.at("state") == "up") working_domains.insert(node.at("failure_domain"));
     }
   }
