@@ -10,6 +10,8 @@ constexpr size_t kMinSplitRequestSize = kMaxTransferSize / Buffer::kPageSize;
 // The probe also waits for a caller that gets no CPU, and for a rename that holds the inode lock
 // and needs a lock of the waiting peer.
 constexpr Duration kProbeTimeout = 1s;
+// Replaces it for a truncation, once a request may be that of such a rename.
+constexpr Duration kTruncationEndDelay = 5ms;
 
 bool IsFullRequest(const AppendCalls::WritePart& part, size_t size) {
   return part.is_direct ? size > kMaxTransferSize - Buffer::kPageSize
@@ -31,6 +33,13 @@ void AppendCalls::RecordRequest(const Request& request, bool is_synchronous) {
         opcode == FUSE_RELEASE &&
         auto(request.arguments).ReadStruct<fuse_release_in>().fh == append->second->handle;
     if (is_released || HoldsInodeLock(opcode)) EndCall(request.inode);
+  }
+  if (opcode == FUSE_RENAME || opcode == FUSE_RENAME2 || opcode == FUSE_LINK ||
+      opcode == FUSE_UNLINK) {
+    for (const auto& [inode, append] : appends_) {
+      if (append->is_truncation && !append->is_ending)
+        tasks_.Spawn(EndTruncationAfterDelay(inode, append));
+    }
   }
   const auto previous = inodes_by_thread_.find(request.call->thread_id);
   if (previous == inodes_by_thread_.end()) return;
@@ -80,6 +89,12 @@ void AppendCalls::BeginTruncation(const Request& request, uint64_t serial_number
                             .thread_id = request.call->thread_id,
                             .serial_number = serial_number,
                             .is_truncation = true});
+}
+
+Task<> AppendCalls::EndTruncationAfterDelay(fs::InodeNumber inode, std::shared_ptr<Append> append) {
+  append->is_ending = true;
+  co_await Sleep(kTruncationEndDelay);
+  if (IsCurrent(inode, *append) && append->is_ending) EndCall(inode);
 }
 
 bool AppendCalls::MayBeTruncating(fs::InodeNumber inode) const {

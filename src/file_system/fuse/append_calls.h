@@ -51,6 +51,7 @@ class AppendCalls {
     std::optional<TimePoint> reply_time;  // Unset while the file system has one of its requests.
     bool has_timed_out = false;           // The lock was given up without proof.
     bool is_truncation = false;
+    bool is_ending = false;             // Set by EndTruncationAfterDelay.
     uint64_t remaining_byte_count = 0;  // That an append is known to send after this request.
   };
 
@@ -59,6 +60,7 @@ class AppendCalls {
   void BeginWrite(const Request& request, const WritePart& part, fs::WriteRequest& write);
   void EndWrite(fs::InodeNumber inode, std::optional<uint64_t> end_offset);
   Task<> ProbeInodeLock(fs::InodeNumber inode, std::shared_ptr<Append> append);
+  Task<> EndTruncationAfterDelay(fs::InodeNumber inode, std::shared_ptr<Append> append);
   Task<> ProbeAfterDelay(fs::InodeNumber inode);
   Task<> ReleaseAfterTimeout(fs::InodeNumber inode, Append& append);
   void ReleaseWithoutProof(fs::InodeNumber inode, Append& append);
