@@ -34,7 +34,7 @@ def return_former_controllers(root_directory: Path) -> str:
     successor.set_config_key("is_controller", True)
     successor.run_command("node", "take-over", "--other-controllers-are-lost")
     run_in_parallel(Machine.start_node, survivors)
-    successor.wait_for_health(90)
+    successor.wait_for_copies()
     files = write_files(survivors, "shot", 20, 20 * KIB)
     run_in_parallel(Machine.start_node, former)
     for machine in former:

@@ -30,7 +30,7 @@ def stop_beside_learner(root_directory: Path) -> str:
     first, stopped, crashed, reader = machines
     files = write_files([first], "shot", 20, 20 * KIB)
     crashed.kill_node()
-    first.wait_for_health()
+    first.wait_for_copies()
     log_offset = len(crashed.read_log())
     threading.Thread(target=crashed.start_node).start()
     assert wait_until(lambda: "as a learner" in crashed.read_log()[log_offset:], 30, 0.002)

@@ -34,7 +34,7 @@ def start_removed_controllers(root_directory: Path) -> str:
     run_in_parallel(Machine.kill_node, former)
     successor.run_command("node", "take-over", "--other-controllers-are-lost")
     run_in_parallel(Machine.start_node, [successor, storage])
-    successor.wait_for_health(90)
+    successor.wait_for_copies()
     for machine in [] if IS_CONTROL else former:
         successor.run_command("node", "remove", machine.name)
     log_offset = len(former[0].read_log())

@@ -248,7 +248,11 @@ Task<> Node::LoadControllers() {
 
 // The system disk may be a backup from before the other controllers joined.
 Task<> Node::LoadPeersFromDisks() {
-  const cluster::ClusterMap map = co_await disk_manager_.GetDisks().LoadLatestMap();
+  cluster::ClusterMap map = co_await disk_manager_.GetDisks().LoadLatestMap();
+  if (environment_.map_storage != nullptr) {
+    const auto saved = co_await cluster::LoadPersistedMap(*environment_.map_storage);
+    if (saved && saved->epoch >= map.epoch) map = {};
+  }
   disk_controllers_ = ListControllers(map);
   if (cluster::LocalKeyring* keyring = options_.controller.keyring;
       keyring != nullptr && keyring->GetKeyring().version < map.keyring.version) {

@@ -171,6 +171,12 @@ class Machine:
     def wait_for_health(self, timeout: int = 60) -> None:
         self.run_command("node", "wait", "--timeout", timeout, timeout=timeout + 20)
 
+    def wait_for_copies(self, timeout: int = 90) -> None:
+        """Unlike `wait_for_health`, does not wait for a spare controller."""
+        assert wait_until(lambda: self.get_status()["health"] == "ok", timeout), (
+            f"{self.name}: expected health ok, got {self.describe_status()}"
+        )
+
     def restart_if_node_exits(self, timeout: float) -> None:
         """Does what Restart=on-failure in wutong.service does, if a restore has ended the node."""
         if wait_until(lambda: not self.is_node_running(), timeout):
