@@ -6,7 +6,8 @@
 
 **Cause.** Its configuration was written before it was registered, so it never asked its own address.
 
-**Fix.** A controller's list always includes itself.
+**Fix.** A node that joins or searches also asks every controller of its keyring.
+Adding only its own address broke `operator_new_cluster_never_forms_after_reboot.py`: the first machine then searched alone, and one search takes no term from its holder.
 
 **Cost.** None.
 

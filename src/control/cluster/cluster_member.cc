@@ -296,6 +296,7 @@ Task<> ClusterMember::SendHeartbeats() {
         loop_.GetMetrics().GetValue(rpc::kAcceptedConnectionsMetric);
     // Heartbeats overlap, so that one slow answer does not delay the next renewal.
     const bool is_searching = loop_.GetTime() >= search_time_;
+    if (is_searching) link_->AddRegisteredControllers();
     // Controllers that were cut off during a takeover learn of it from these heartbeats.
     const bool announces_takeover = options_.is_controller && GetGeneration(map_.epoch) > 0;
     for (size_t index = 0; index < link_->GetControllerCount(); ++index) {

@@ -5,6 +5,7 @@
 #include <optional>
 #include <vector>
 
+#include "cluster/keyring.h"
 #include "rpc/rpc_endpoint.h"
 #include "runtime/sync.h"
 
@@ -13,12 +14,21 @@ namespace wutong::cluster {
 // Finds the active controller and calls it. A standby fails every call with kUnavailable.
 class ControllerLink {
  public:
-  ControllerLink(rpc::RpcEndpoint& rpc, const std::vector<Address>& addresses)
-      : rpc_(rpc), addresses_(addresses.begin(), addresses.end()) {}
+  // `keyring` must outlive this object.
+  ControllerLink(rpc::RpcEndpoint& rpc, const std::vector<Address>& addresses,
+                 const LocalKeyring* keyring = nullptr)
+      : rpc_(rpc), keyring_(keyring), addresses_(addresses.begin(), addresses.end()) {}
 
   // For a controller that the caller of the constructor did not know.
   void AddController(const Address& address) {
     if (std::ranges::count(addresses_, address) == 0) addresses_.push_back(address);
+  }
+  // A registered controller can become active before the map lists it.
+  void AddRegisteredControllers() {
+    if (keyring_ == nullptr) return;
+    for (const auto& [name, record] : keyring_->GetKeyring().records) {
+      if (record.is_controller && !record.address.empty()) AddController(record.address);
+    }
   }
 
   // Whether `result` comes from an active controller.
@@ -73,12 +83,14 @@ class ControllerLink {
     while (!decision) {
       auto result = co_await CallOnce(index, header, request, kAttemptTimeout);
       if (IsDecision(result) && !decision) decision.emplace(std::move(result));
+      if (!decision) AddRegisteredControllers();
       progressed.NotifyAll();
       if (!decision) co_await Sleep(kRetryInterval);
     }
   }
 
   rpc::RpcEndpoint& rpc_;
+  const LocalKeyring* keyring_;
   std::deque<Address> addresses_;  // Calls in progress refer to the elements.
   size_t active_index_ = 0;
   Condition active_changed_;

@@ -67,7 +67,7 @@ Result<> CheckHistoryContinues(const JoinOptions& options, const Membership& mem
 Task<Result<std::unique_ptr<Membership>>> TryJoin(rpc::RpcEndpoint& rpc, const JoinOptions& options,
                                                   uint64_t join_id, TimePoint start_time,
                                                   bool& has_reached_peers) {
-  auto link = std::make_unique<ControllerLink>(rpc, options.controllers);
+  auto link = std::make_unique<ControllerLink>(rpc, options.controllers, options.keyring);
   const WatchMapResponse fetched =
       CO_TRY(co_await link->Call({}, WatchMapRequest{.join_id = join_id}));
   ClusterMap map = CO_TRY(DecodeSnapshot(CO_TRY(DecompressBuffer(fetched.snapshot))));

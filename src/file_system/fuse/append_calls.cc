@@ -160,7 +160,12 @@ Task<> AppendCalls::ProbeAfterDelay(fs::InodeNumber inode) {
     // Behind a stalled request, the probe would occupy a worker.
     while (appends_.contains(inode) && !appends_.at(inode)->reply_time)
       co_await write_ended_.Wait();
-    if (appends_.contains(inode)) co_await ProbeInodeLock(inode, appends_.at(inode));
+    if (!appends_.contains(inode)) break;
+    // So it would behind a call that is still sending requests.
+    const std::shared_ptr<Append> append = appends_.at(inode);
+    if (append->remaining_byte_count == 0 || append->reply_time < loop_.GetTime() - kProbeTimeout) {
+      co_await ProbeInodeLock(inode, append);
+    }
   }
   delayed_probes_.erase(inode);
 }

@@ -30,6 +30,7 @@ std::vector<char*> MakePointerArray(const std::vector<std::string>& strings) {
     if (getppid() != required_parent) _exit(1);
     setpgid(0, 0);  // A terminal's SIGINT must reach only the parent, which stops in order.
   }
+  std::signal(SIGTERM, SIG_DFL);  // A stopping node ignores it, and exec would keep that.
   sigset_t no_signals;
   sigemptyset(&no_signals);
   sigprocmask(SIG_SETMASK, &no_signals, nullptr);

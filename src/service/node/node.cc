@@ -128,10 +128,7 @@ Task<> Node::SealDisks() {
 
 std::vector<Address> Node::GetControllers() const {
   std::vector<Address> controllers = map_controllers_;
-  std::vector<Address> configured = options_.controllers;
-  // A new controller can become active before the map lists it.
-  if (controller_) configured.push_back(rpc_->GetAddress());
-  for (const Address& address : configured) {
+  for (const Address& address : options_.controllers) {
     if (std::ranges::count(controllers, address) == 0) controllers.push_back(address);
   }
   return controllers;
