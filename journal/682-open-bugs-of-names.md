@@ -10,4 +10,4 @@
 | A second stalled caller in one directory cannot be killed | It waits in `inode_lock` for the first, and has no request. Only a false error for the first would release it. |
 | A crash undoes a change of only `st_ctime` | `IsRedundant` in `fs/inode_update.cc` skips the flush. Removing it would cost one flush per such call. |
 
-**Tests.** `tests/test_changes_by_peers.py` and `tests/reproductions/names_second_stalled_caller_unkillable.py`, all expected failures. The racing `rename` and `st_ctime` have none.
+**Tests.** `tests/test_changes_by_peers.py`, `tests/test_crashes.py` and `tests/reproductions/names_second_stalled_caller_unkillable.py`, all expected failures. The racing `rename` has none.

@@ -105,6 +105,12 @@ class LocalCluster:
     def stop_node(self, index):
         run_wutong("node", "stop", "--config", self.get_config_path(index))
 
+    def restart_node_with_capabilities(self, index, capabilities):
+        """`capabilities` changes the bounding set, in the syntax of setpriv(1)."""
+        self.stop_node(index)
+        subprocess.run(["setpriv", f"--bounding-set={capabilities}", WUTONG, "local", "start",
+                        self.directory, str(index)], check=True, timeout=180)
+
     def erase_nodes(self, *indexes):
         """Kills the nodes, and deletes all that they store."""
         self.kill_nodes(*indexes)

@@ -1,10 +1,12 @@
 """System calls and commands for the tests on real mounts."""
 
 import ctypes
+import functools
 import multiprocessing
 import os
 import struct
 import subprocess
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -38,6 +40,21 @@ def run_in_processes(functions):
     for process in processes:
         process.join()
     return [process.exitcode for process in processes]
+
+
+def repeat_in_processes(functions, seconds):
+    """Repeats each function for `seconds`, or until one raises. Returns the exit codes."""
+    deadline = multiprocessing.RawValue("d", time.monotonic() + seconds)
+
+    def repeat_function(function):
+        try:
+            while time.monotonic() < deadline.value:
+                function()
+        finally:
+            deadline.value = 0
+
+    return run_in_processes([functools.partial(repeat_function, function)
+                             for function in functions])
 
 
 def run_command(*arguments, timeout=600, **options):

@@ -4,6 +4,8 @@ import contextlib
 import os
 import signal
 
+import pytest
+
 from background_load import PublishLoad
 from local_cluster import wait_until
 
@@ -51,3 +53,13 @@ def test_node_that_keeps_crashing_gets_no_replica_until_it_is_stable(create_clus
     load.verify_files(cluster.mounts[3])
     cluster.wait_for_health()
     assert cluster.get_node(3)["replica_count"] > 0
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="a change of only st_ctime is not flushed")
+def test_change_time_of_redundant_chmod_survives_crash(cluster):
+    peer_path, _, local_path = (mount / "frame" for mount in cluster.mounts)
+    peer_path.touch(0o600)
+    local_path.chmod(0o600)
+    change_time = local_path.stat().st_ctime_ns
+    cluster.kill_nodes(2)
+    assert peer_path.stat().st_ctime_ns == change_time

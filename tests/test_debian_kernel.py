@@ -18,4 +18,5 @@ def test_features_work_on_debian_kernel(selection):
     output = run_command("timeout", GUEST_TIMEOUT, "scripts/run-on-debian-kernel.sh", "sh", "-c",
                          f"uname -r && {sys.executable} -m pytest -q tests/{selection}",
                          cwd=Path(__file__).parents[1], timeout=None)
-    assert re.search(r"^6\.1\..*^\d+ passed in", output, re.MULTILINE | re.DOTALL), output
+    assert re.search(r"^6\.1\..*^\d+ passed(, \d+ x(failed|passed))* in", output,
+                     re.MULTILINE | re.DOTALL), output

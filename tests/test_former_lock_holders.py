@@ -136,3 +136,14 @@ def test_server_changes_nothing_for_former_holder(cluster):
         connection = f"open('/proc/{server.process.pid}/fd/0', 'w')"
         holder.evaluate_expression(f"print('os.mkdir(\"new\")', file={connection}, flush=True)")
         assert server.read_result() == "EIO"
+
+
+@pytest.mark.xfail(reason="nothing in /proc links the orphan to the holder", raises=AssertionError)
+def test_orphan_without_descriptor_changes_nothing(cluster):
+    mount = cluster.mounts[HOLDER_NODE]
+    script = f"exec 9> job.lock 8<&0; flock 9; ( (exec 9>&-; {MAKE_DIRECTORIES}) <&8 &) | cat"
+    with subprocess.Popen(["sh", "-c", script], cwd=mount, stdin=subprocess.PIPE,
+                          stdout=subprocess.PIPE, text=True) as shell:
+        shell.stdout.readline()
+        restart_killed_node(cluster)
+        assert not can_make_directory(shell, mount / "after")

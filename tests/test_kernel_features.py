@@ -3,7 +3,10 @@
 import functools
 import mmap
 import os
+import re
 import subprocess
+
+import pytest
 
 import test_databases as databases
 import test_file_locks as file_locks
@@ -12,6 +15,7 @@ import test_kernel_decisions as decisions
 from local_cluster import wait_until
 from posix_support import get_errno, run_in_parallel, run_in_processes
 
+KERNEL_VERSION = tuple(map(int, re.findall(r"\d+", os.uname().release)[:2]))
 ROUND_COUNT = 10
 
 wal_directories = databases.wal_directories
@@ -69,3 +73,11 @@ def test_working_directory_follows_move_by_peer(directories, monkeypatch):
         patch.chdir(local / "old/work")
         (peer / "old/work").rename(peer / "work")
         wait_until(lambda: os.getcwd() == str(local / "work"))
+
+
+@pytest.mark.xfail(KERNEL_VERSION < (6, 6), raises=OSError,
+                   reason="fuse_file_mmap gives ENODEV for FOPEN_DIRECT_IO")
+def test_append_descriptor_can_be_mapped(directories):
+    (directories[0] / "log").write_bytes(b"line")
+    with open(directories[0] / "log", "a+b") as file, mmap.mmap(file.fileno(), 0) as mapping:
+        assert mapping[:] == b"line"

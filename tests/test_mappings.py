@@ -4,11 +4,12 @@ import contextlib
 import mmap
 import multiprocessing
 import os
+import subprocess
 import time
 
 import pytest
 
-from posix_support import allocate_range, run_in_processes
+from posix_support import allocate_range, requires_root, run_in_processes
 from remote_interpreter import RemoteInterpreter
 
 RECORD = b"x" * 16
@@ -220,3 +221,16 @@ def test_lost_file_lock_drops_stores_through_another_descriptor(cluster):
             assert reader.evaluate_expression(first_byte) == "b'o'"
             assert holder.evaluate_expression("mapping.write(b'M'), mapping.flush()") == "EIO"
     assert [path.read_bytes() for path in (peer_path, local_path)] == [b"old"] * 2
+
+
+@requires_root
+@pytest.mark.xfail(reason="an aborted connection takes no notification", raises=AssertionError)
+def test_mapping_returns_no_old_page_after_forced_unmount(cluster):
+    peer_path, _, local_path = (mount / "asset" for mount in cluster.mounts)
+    peer_path.write_bytes(b"old")
+    with RemoteInterpreter(local_path, "rb") as process:
+        process.evaluate_expression(
+            "(mapping := mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ))[:]")
+        subprocess.run(["umount", "-f", cluster.mounts[2]], timeout=60)  # Aborts, and gives EBUSY.
+        write_byte(peer_path, 0)
+        assert process.evaluate_expression("mapping[:]") != "b'old'"

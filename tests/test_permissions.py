@@ -5,7 +5,8 @@ import stat
 
 import pytest
 
-from posix_support import NOBODY, encode_acl, requires_root, run_as_user, run_command
+from posix_support import (NOBODY, encode_acl, get_errno, repeat_in_processes, requires_root,
+                           run_as_user, run_command)
 
 pytestmark = requires_root
 
@@ -101,3 +102,23 @@ def test_fallocate_and_listxattr_depend_on_capabilities(directories, prefix, has
     names = run_command(*prefix, "/usr/bin/python3", "-c", source, path)
     assert ("trusted.origin" in names) == has_capabilities
     assert bool(path.stat().st_mode & stat.S_ISUID) == has_capabilities
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="getxattr and its path walk send the same request")
+def test_group_reads_no_acl_below_directory_whose_acl_peer_removes(directories):
+    local, peer, _ = directories
+    name = "system.posix_acl_access"
+    acls = [encode_acl((1, 7, -1), (2, 7, OTHER), (4, 0, -1), (16, 7, -1), (32, 0, -1)),
+            encode_acl((1, 7, -1), (4, 0, -1), (32, 0, -1))]
+    (peer / "contract").touch()
+    os.chown(peer, 0, GROUP)
+    for path in (peer, peer / "contract"):
+        os.setxattr(path, name, acls[0])
+
+    def read_acl():
+        os.setgid(GROUP)
+        os.setuid(MEMBER)
+        assert get_errno(os.getxattr, local / "contract", name) != 0
+
+    assert not any(repeat_in_processes(
+        [read_acl, lambda: [os.setxattr(peer, name, acl) for acl in acls]], seconds=4))

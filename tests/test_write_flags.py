@@ -7,7 +7,6 @@ import os
 import pytest
 
 import asynchronous_io as aio
-from local_cluster import WUTONG
 from posix_support import MIB, requires_root, run_command
 
 APPENDS = {
@@ -52,9 +51,7 @@ def test_32_bit_program_appends_at_outdated_size(directories, tmp_path):
 @requires_root
 @pytest.mark.parametrize("capabilities", ["-sys_ptrace", "-sys_ptrace,-dac_read_search"])
 def test_untraceable_program_writes_at_outdated_size(cluster, capabilities):
-    cluster.stop_node(2)
-    run_command("setpriv", f"--bounding-set={capabilities}", WUTONG, "local", "start",
-                cluster.directory, 2)
+    cluster.restart_node_with_capabilities(2, capabilities)
     peer, observer, local = (mount / "log" for mount in cluster.mounts)
     for access_mode in (os.O_WRONLY, os.O_RDWR):
         for peer_data, flags, expected in [(b"oldpeer", os.RWF_APPEND, b"oldpeerL"),
@@ -64,3 +61,23 @@ def test_untraceable_program_writes_at_outdated_size(cluster, capabilities):
                 peer.write_bytes(peer_data)
                 assert os.pwritev(file.fileno(), [b"L"], 3, flags) == 1
             assert observer.read_bytes() == expected
+
+
+@requires_root
+@pytest.mark.xfail(raises=AssertionError, reason="no request has the flag RWF_APPEND")
+def test_untraceable_append_leaves_no_hole_after_truncation(cluster):
+    cluster.restart_node_with_capabilities(2, "-sys_ptrace")
+    peer, observer, local = (mount / "log" for mount in cluster.mounts)
+    local.write_bytes(b"old")
+    with open(os.open(local, os.O_WRONLY), "wb", buffering=0) as file:
+        peer.write_bytes(b"p")
+        os.pwritev(file.fileno(), [b"L"], 0, os.RWF_APPEND)
+    assert observer.read_bytes() == b"pL"
+
+
+@requires_root
+@pytest.mark.xfail(raises=AssertionError, reason="the node cannot read the flags, and gives EAGAIN")
+def test_io_uring_write_at_outdated_size_needs_no_retry(directories):
+    with open(directories[0] / "log", "wb", buffering=0) as file:
+        (directories[1] / "log").write_bytes(b"peer")
+        assert APPENDS["io_uring"](file.fileno(), b"L", 0) == 1

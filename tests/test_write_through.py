@@ -54,6 +54,14 @@ def test_copy_of_zeros_is_complete_after_new_size_and_open(directories):
             assert libc.sendfile(file.fileno(), source.fileno(), None, 4) == 4
 
 
+@pytest.mark.xfail(raises=AssertionError, reason="the node does not read the buffers of pwritev2")
+def test_pwritev2_of_zeros_is_complete_after_new_size_from_peer(directories):
+    with open(directories[0] / "table", "w+b", buffering=0) as file:
+        os.truncate(directories[1] / "table", 2)
+        run_in_processes([lambda: os.fstat(file.fileno())])
+        assert os.pwritev(file.fileno(), [b"ab\0\0"], 0, os.RWF_DSYNC) == 4
+
+
 test_write_survives_new_size_from_peer = changing_files.test_write_survives_new_size_from_peer
 test_write_and_store_survive = mappings.test_write_and_mapped_store_to_one_page_both_survive
 test_write_back_undoes_no_write = mappings.test_write_back_undoes_no_write_while_peer_changes_mode

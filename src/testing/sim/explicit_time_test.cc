@@ -1,4 +1,7 @@
 // A modification time that a call has set on a shared directory.
+#include <gtest/gtest-spi.h>
+
+#include "rpc/versions.h"
 #include "sim/fault_test_fixture.h"
 
 namespace wutong::sim {
@@ -47,6 +50,27 @@ TEST_F(ExplicitTimeTest, SurvivesFenceOfReader) {
   Call(1, &PathClient::ListDirectory, "/shot");
   RunFor(30s);
   EXPECT_EQ(GetModifySeconds(2), kExplicitSeconds);
+}
+
+// Limits every node to the feature level of release 0.2.0.
+class ScopedOldFeatureLevel {
+ public:
+  ScopedOldFeatureLevel() { rpc::SupportedVersions::feature_levels.max = 1; }
+  ~ScopedOldFeatureLevel() { rpc::SupportedVersions::feature_levels = saved_levels_; }
+
+ private:
+  rpc::VersionRange saved_levels_ = rpc::SupportedVersions::feature_levels;
+};
+
+class MixedReleaseTimeTest : ScopedOldFeatureLevel, public ExplicitTimeTest {};
+
+// An expected failure: `Inode::has_explicit_time` needs feature level 2.
+TEST_F(MixedReleaseTimeTest, SurvivesCallsThatChangeNothing) {
+  RemoveAbsentAttribute();
+  GetModifySeconds(1);
+  EXPECT_EQ(GetErrno(WaitForCall(StartCall(2, &PathClient::Unlink, "/shot/absent"))), ENOENT);
+  const int64_t modify_seconds = GetModifySeconds(1);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(modify_seconds, kExplicitSeconds), "modify_seconds");
 }
 
 }  // namespace
