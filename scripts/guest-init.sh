@@ -21,6 +21,8 @@ mount -t tmpfs run /merged/run
 ln -s /proc/self/fd /dev/fd
 cp /command /merged/run
 ip link set lo up
+# Under QEMU 7.2, a CPU can loop in an exception while the booting kernel patches its code.
+for path in /merged/sys/devices/system/cpu/cpu[1-9]*/online; do echo 1 >"$path"; done
 
 exit_status=0
 chroot /merged bash -o pipefail -c 'bash /run/command </dev/null 2>&1 | cat' || exit_status=$?

@@ -51,8 +51,8 @@ for check in "${!lint_pids[@]}"; do
   fi
 done
 
-# Each test has its own cluster and addresses. Six cores for each keep its nodes from starving.
-run_suite pytest /usr/bin/python3 -m pytest tests -rsf --numprocesses=$(($(nproc) / 6)) \
+# Each test has its own cluster and addresses. Four cores for each keep its nodes from starving.
+run_suite pytest /usr/bin/python3 -m pytest tests -rsf --numprocesses=$(($(nproc) / 4)) \
   --ignore=tests/reproductions --dist=loadfile --durations=10 \
   --junitxml="$report_directory/pytest/all.xml"
 

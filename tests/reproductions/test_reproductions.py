@@ -18,7 +18,7 @@ LISTS = tomllib.loads((SCRIPT_DIRECTORY / "lists.toml").read_text())
 SCRIPTS = {path.stem: path for path in sorted(SCRIPT_DIRECTORY.iterdir())
            if path.is_file() and os.access(path, os.X_OK)}
 TIMEOUT_SECONDS = 420
-CORES_PER_SCRIPT = 3
+CORES_PER_SCRIPT = 2
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="creates namespaces and mounts")
 

@@ -248,7 +248,9 @@ Task<> Node::LoadPeersFromDisks() {
   cluster::ClusterMap map = co_await disk_manager_.GetDisks().LoadLatestMap();
   if (environment_.map_storage != nullptr) {
     const auto saved = co_await cluster::LoadPersistedMap(*environment_.map_storage);
-    if (saved && saved->epoch >= map.epoch) map = {};
+    // After any stop, the background save can lack the last epochs. Each change of a controller
+    // changes the keyring.
+    if (saved && (saved->epoch >= map.epoch || saved->keyring == map.keyring)) map = {};
   }
   disk_controllers_ = ListControllers(map);
   if (cluster::LocalKeyring* keyring = options_.controller.keyring;

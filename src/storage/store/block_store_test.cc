@@ -188,7 +188,7 @@ TEST_F(StoreTest, ReusesFreedPagesBeforeUntouchedOnes) {
   EXPECT_LT(std::ranges::count_if(disk_->ListPageOffsets(), is_data_page), 1.2 * kMiB / kPageSize);
 }
 
-TEST_F(StoreTest, ConcurrentWritesShareOneFlush) {
+TEST_F(StoreTest, ConcurrentWritesShareFlushes) {
   const uint64_t flush_count = disk_->GetStatistics().flush_count;
   std::vector<Task<Result<>>> writes;
   writes.reserve(10);

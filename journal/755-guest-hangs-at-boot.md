@@ -1,0 +1,13 @@
+# The test guest hung at boot
+
+**Found by.** A run of the reproduction scripts.
+
+**Symptom.** Once, a guest that was to run `true` reported a soft lockup from its second second on.
+
+**Cause.** One virtual CPU looped in an exception. That fits a stale translation of code that another CPU was patching, but this was not confirmed.
+
+**Fix.** The guest boots with one CPU, and starts the others after its modules are loaded.
+
+**Cost.** None.
+
+**Test.** None: it showed once in hundreds of boots.
