@@ -7,6 +7,7 @@
 **Cause.** The node compared its last tick with the present one.
 
 **Fix.** It compares with the tick of its fence, which comes a few seconds after the restored cluster starts.
+That applies only if its last map is an ancestor. Otherwise a node whose abandoned history had not written exited, as `known_k16_takeover_loses_log.py` showed.
 A snapshot that is younger than those seconds when the node is suspended is still missed. An exact check needs the identity of each inode, and has not been tried.
 
 **Cost.** None.

@@ -52,9 +52,11 @@ Result<> CheckHistoryContinues(const JoinOptions& options, const Membership& mem
   const ClusterMap* previous = options.previous_map.get();
   if (previous == nullptr || previous->groups.empty()) return {};
   const Epoch shared_epoch = FindLastSharedEpoch(*previous, membership.GetMap());
-  // The present tick may have caught up since the fence. A node that was removed has no fence tick.
+  // The present tick may have caught up since the fence. A node that was removed has no fence tick,
+  // and one of an abandoned history has that of an earlier incarnation.
   const uint64_t fence_tick = membership.GetMap().nodes.at(membership.GetNodeId()).fence_tick;
-  const uint64_t last_tick = fence_tick != 0 ? fence_tick : membership.GetTick();
+  const uint64_t last_tick =
+      fence_tick != 0 && shared_epoch == previous->epoch ? fence_tick : membership.GetTick();
   if (!MayHaveWrittenAfter(*previous, shared_epoch) && options.known_tick <= last_tick) return {};
   return MakeError(
       ErrorCode::kConflict,
