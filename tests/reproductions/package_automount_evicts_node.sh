@@ -9,7 +9,13 @@ set -u
 PATH=$PATH:/usr/sbin
 script_path=$(realpath "$0")
 
+# systemd's start makes the kernel patch its code; see scripts/guest-init.sh.
+set_other_cpus_online() {
+  for path in /sys/devices/system/cpu/cpu[1-9]*/online; do echo "$1" > "$path" || exit; done
+}
+
 check_mount() {
+  set_other_cpus_online 1
   wutong local up /srv/cluster --nodes 3 --disk-size 64M --set disk_prewrite_size=0 \
     --set uses_busy_polling=false || exit
   echo frame > /srv/cluster/mnt/0/frame
@@ -44,6 +50,7 @@ DefaultDependencies=no
 ExecStart=sh -c '$script_path --check $unit; touch /run/is-finished'
 StandardOutput=file:/run/output
 END
+  set_other_cpus_online 0
   container=namespaces SYSTEMD_UNIT_PATH=/run/units SYSTEMD_GENERATOR_PATH=/nonexistent \
     unshare --pid --mount-proc --propagation private --kill-child \
     /lib/systemd/systemd --log-level err --unit case.service &> /run/systemd.log &
