@@ -9,9 +9,9 @@
 #include <vector>
 
 #include "base/ids.h"
-#include "cluster/disk_record.h"
-#include "cluster/keyring.h"
-#include "cluster/node_stability.h"
+#include "cluster/controller/node_stability.h"
+#include "cluster/map/disk_record.h"
+#include "cluster/map/keyring.h"
 #include "cluster/process_token.h"
 #include "rpc/rpc_endpoint.h"
 

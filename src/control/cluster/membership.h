@@ -10,7 +10,7 @@
 #include "cluster/cluster_map.h"
 #include "cluster/cluster_status.h"
 #include "cluster/empty_report.h"
-#include "cluster/map_change.h"
+#include "cluster/map/map_change.h"
 #include "cluster/version_clock.h"
 #include "rpc/rpc_endpoint.h"
 #include "runtime/sync.h"

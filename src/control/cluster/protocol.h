@@ -7,7 +7,7 @@
 
 #include "cluster/cluster_status.h"
 #include "cluster/empty_report.h"
-#include "cluster/map_change.h"
+#include "cluster/map/map_change.h"
 #include "rpc/rpc_endpoint.h"
 #include "rpc/versions.h"
 

@@ -7,7 +7,7 @@
 #include <string>
 #include <vector>
 
-#include "cluster/consensus_store.h"
+#include "cluster/controller/consensus_store.h"
 #include "etcd/certificates.h"
 #include "host/socket_address.h"
 #include "runtime/event_loop.h"

@@ -8,7 +8,7 @@
 #include <thread>
 #include <vector>
 
-#include "cluster/voter_admission.h"
+#include "cluster/controller/voter_admission.h"
 #include "etcd/etcd_arguments.h"
 #include "etcd/etcd_client.h"
 #include "etcd/etcd_directory.h"

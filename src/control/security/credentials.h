@@ -4,7 +4,7 @@
 #include <optional>
 #include <string>
 
-#include "cluster/keyring.h"
+#include "cluster/map/keyring.h"
 #include "host/files.h"
 #include "tls/key_pair.h"
 

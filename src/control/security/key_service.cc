@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include "cluster/operator_client.h"
+#include "cluster/member/operator_client.h"
 #include "rpc/refusal.h"
 #include "runtime/combinators.h"
 #include "security/secret_authenticator.h"

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
-#include "cluster/keyring_edits.h"
+#include "cluster/edits/keyring_edits.h"
 
 namespace wutong::security {
 namespace {

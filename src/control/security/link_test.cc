@@ -1,7 +1,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include "cluster/keyring_edits.h"
+#include "cluster/edits/keyring_edits.h"
 #include "rpc/refusal.h"
 #include "rpc/wire_format.h"
 #include "runtime/combinators.h"

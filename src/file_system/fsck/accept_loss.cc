@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include "cluster/write_sets.h"
+#include "cluster/edits/write_sets.h"
 #include "fsck/differing_blocks.h"
 #include "fsck/range_loss.h"
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "cluster/map_change.h"
+#include "cluster/map/map_change.h"
 #include "fs/pending_work.h"
 #include "fs/repair.h"
 

@@ -3,11 +3,11 @@
 #include <algorithm>
 
 #include "base/safety_rules.h"
-#include "fuse/handle_lookup.h"
-#include "fuse/mapped_stores.h"
-#include "fuse/metadata_handlers.h"
+#include "fuse/handlers/handle_lookup.h"
+#include "fuse/handlers/metadata_handlers.h"
+#include "fuse/handlers/request_admission.h"
+#include "fuse/pages/mapped_stores.h"
 #include "fuse/policy/timeouts.h"
-#include "fuse/request_admission.h"
 
 namespace wutong::fuse {
 namespace {

@@ -2,13 +2,13 @@
 
 #include <array>
 
-#include "fuse/file_handlers.h"
-#include "fuse/file_lock_handlers.h"
-#include "fuse/invisible_calls.h"
-#include "fuse/open_handlers.h"
+#include "fuse/coherence/invisible_calls.h"
+#include "fuse/coherence/working_directories.h"
+#include "fuse/handlers/file_handlers.h"
+#include "fuse/handlers/file_lock_handlers.h"
+#include "fuse/handlers/open_handlers.h"
+#include "fuse/handlers/unlink_batch_handler.h"
 #include "fuse/request_statistics.h"
-#include "fuse/unlink_batch_handler.h"
-#include "fuse/working_directories.h"
 #include "runtime/task_scope.h"
 
 namespace wutong::fuse {

@@ -2,14 +2,14 @@
 // error for its caller to send.
 #pragma once
 
-#include "fuse/append_calls.h"
-#include "fuse/cache_coordinator.h"
-#include "fuse/page_checksums.h"
-#include "fuse/pending_mounts.h"
-#include "fuse/queue_barrier.h"
+#include "fuse/coherence/cache_coordinator.h"
+#include "fuse/coherence/queue_barrier.h"
+#include "fuse/coherence/unlinked_inodes.h"
+#include "fuse/file_locks/shared_memory_files.h"
+#include "fuse/linux/mounts/pending_mounts.h"
+#include "fuse/pages/append_calls.h"
+#include "fuse/pages/page_checksums.h"
 #include "fuse/request.h"
-#include "fuse/shared_memory_files.h"
-#include "fuse/unlinked_inodes.h"
 
 namespace wutong::fuse {
 

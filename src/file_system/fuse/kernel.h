@@ -132,7 +132,7 @@ class Kernel {
   virtual Task<bool> IsRemovingUnmountedName(ThreadId thread_id, std::string name) = 0;
   // Returns that path, or an empty string.
   virtual Task<std::string> ReadRemovedPath(ThreadId thread_id) = 0;
-  // See fuse/mapped_buffers.h for these three.
+  // See fuse/linux/procfs/mapped_buffers.h for these three.
   virtual Task<std::optional<std::vector<MappedBuffer>>> FindMappedBuffers(ThreadId thread_id,
                                                                            uint64_t serial_number,
                                                                            uint64_t offset,

@@ -4,8 +4,8 @@
 #include <initializer_list>
 
 #include "base/posix_errno.h"
-#include "fuse/device.h"
 #include "fuse/kernel.h"
+#include "fuse/linux/connection/device.h"
 
 namespace wutong::fuse {
 

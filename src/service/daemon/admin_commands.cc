@@ -6,8 +6,8 @@
 
 #include <algorithm>
 
-#include "cluster/map_edits.h"
-#include "cluster/operator_client.h"
+#include "cluster/edits/map_edits.h"
+#include "cluster/member/operator_client.h"
 #include "daemon/check_commands.h"
 #include "daemon/demoted_members.h"
 #include "daemon/disk_commands.h"

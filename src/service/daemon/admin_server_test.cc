@@ -7,7 +7,7 @@
 #include <numeric>
 #include <thread>
 
-#include "cluster/map_change.h"
+#include "cluster/map/map_change.h"
 #include "daemon/json_codec.h"
 
 namespace wutong::daemon {

@@ -2,8 +2,8 @@
 
 #include <absl/strings/numbers.h>
 
-#include "cluster/disk_edits.h"
-#include "cluster/operator_client.h"
+#include "cluster/edits/disk_edits.h"
+#include "cluster/member/operator_client.h"
 #include "daemon/mount_lookup.h"
 #include "real_runtime/direct_disk.h"
 #include "store/reserved_group.h"

@@ -11,10 +11,10 @@
 #include <climits>
 #include <csignal>
 
-#include "cluster/exit_reports.h"
+#include "cluster/controller/exit_reports.h"
 #include "daemon/node_keys.h"
-#include "fuse/exit_confirmation.h"
-#include "fuse/watchdog.h"
+#include "fuse/linux/connection/exit_confirmation.h"
+#include "fuse/linux/connection/watchdog.h"
 #include "host/child_process.h"
 #include "security/cluster_client.h"
 

@@ -2,7 +2,7 @@
 
 #include <memory>
 
-#include "cluster/join.h"
+#include "cluster/member/join.h"
 #include "host/files.h"
 
 namespace wutong::daemon {

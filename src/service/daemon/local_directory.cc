@@ -5,8 +5,8 @@
 #include <sys/ioctl.h>
 #include <sys/mount.h>
 
-#include "fuse/mount_point.h"
-#include "fuse/mount_table.h"
+#include "fuse/linux/mounts/mount_point.h"
+#include "fuse/linux/mounts/mount_table.h"
 
 namespace wutong::daemon {
 

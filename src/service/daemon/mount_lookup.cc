@@ -4,7 +4,7 @@
 #include <deque>
 #include <set>
 
-#include "fuse/mount_table.h"
+#include "fuse/linux/mounts/mount_table.h"
 
 namespace wutong::daemon {
 namespace {

@@ -3,7 +3,7 @@
 #include <fmt/format.h>
 #include <systemd/sd-daemon.h>
 
-#include "cluster/map_persister.h"
+#include "cluster/map/map_persister.h"
 #include "daemon/disk_commands.h"
 #include "daemon/file_map_storage.h"
 #include "daemon/node_keys.h"

@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "cluster/cluster_status.h"
-#include "cluster/voter_admission.h"
+#include "cluster/controller/voter_admission.h"
 
 namespace wutong::monitor {
 

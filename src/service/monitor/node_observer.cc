@@ -2,7 +2,7 @@
 
 #include <sys/resource.h>
 
-#include "cluster/operator_client.h"
+#include "cluster/member/operator_client.h"
 #include "runtime/combinators.h"
 
 namespace wutong::monitor {

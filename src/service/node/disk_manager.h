@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "cluster/local_disks.h"
+#include "cluster/member/local_disks.h"
 #include "runtime/disk.h"
 #include "store/open_store.h"
 

@@ -5,8 +5,8 @@
 #include <string>
 #include <vector>
 
-#include "cluster/controller.h"
-#include "cluster/join.h"
+#include "cluster/controller/controller.h"
+#include "cluster/member/join.h"
 #include "fs/node_file_system.h"
 #include "fsck/check_service.h"
 #include "lock/lock_master.h"

@@ -1,6 +1,6 @@
 #include "node/node_check_source.h"
 
-#include "cluster/operator_client.h"
+#include "cluster/member/operator_client.h"
 
 namespace wutong::node {
 

@@ -2,7 +2,7 @@
 
 #include <memory>
 
-#include "cluster/local_disks.h"
+#include "cluster/member/local_disks.h"
 #include "runtime/disk.h"
 #include "store/block_store.h"
 

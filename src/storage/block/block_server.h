@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "base/block.h"
-#include "cluster/local_disks.h"
+#include "cluster/member/local_disks.h"
 #include "store/block_store.h"
 
 namespace wutong::block {

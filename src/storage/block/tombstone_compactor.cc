@@ -4,7 +4,7 @@
 
 #include "block/block_regions.h"
 #include "block/group_sync.h"
-#include "cluster/space_ledger.h"
+#include "cluster/member/space_ledger.h"
 #include "runtime/combinators.h"
 #include "store/damaged_ranges.h"
 

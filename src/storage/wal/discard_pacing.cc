@@ -1,6 +1,6 @@
 #include "wal/discard_pacing.h"
 
-#include "cluster/space_ledger.h"
+#include "cluster/member/space_ledger.h"
 
 namespace wutong::wal {
 

@@ -5,7 +5,7 @@
 
 #include "base/concatenate_buffers.h"
 #include "block/block_regions.h"
-#include "cluster/map_edits.h"
+#include "cluster/edits/map_edits.h"
 
 namespace wutong::wal {
 namespace {

@@ -6,7 +6,7 @@
 #include "block/replica_comparison.h"
 #include "block_testing/block_cluster.h"
 #include "block_testing/intercepted_store.h"
-#include "cluster/operator_client.h"
+#include "cluster/member/operator_client.h"
 
 namespace wutong::block {
 

@@ -1,8 +1,8 @@
 // Joining, leaving, restarting and the operator's requests.
 #include <gtest/gtest.h>
 
-#include "cluster/generation.h"
-#include "cluster/operator_client.h"
+#include "cluster/map/generation.h"
+#include "cluster/member/operator_client.h"
 #include "cluster_testing/simulated_cluster.h"
 
 namespace wutong::cluster {

@@ -1,7 +1,7 @@
 // Nodes whose saved maps or disks belong to another history than the consensus store.
 #include <gtest/gtest.h>
 
-#include "cluster/map_persister.h"
+#include "cluster/map/map_persister.h"
 #include "cluster_testing/simulated_cluster.h"
 
 namespace wutong::cluster {

@@ -4,7 +4,7 @@
 #include <map>
 #include <string>
 
-#include "cluster/consensus_store.h"
+#include "cluster/controller/consensus_store.h"
 #include "runtime/event_loop.h"
 
 namespace wutong::cluster {

@@ -1,6 +1,6 @@
 #include <gtest/gtest.h>
 
-#include "cluster/map_delta.h"
+#include "cluster/map/map_delta.h"
 #include "cluster_testing/simulated_cluster.h"
 
 namespace wutong::cluster {

@@ -1,4 +1,4 @@
-#include "cluster/report_relay.h"
+#include "cluster/controller/report_relay.h"
 
 #include <gmock/gmock.h>
 

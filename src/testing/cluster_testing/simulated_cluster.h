@@ -16,9 +16,9 @@
 #include <memory>
 #include <vector>
 
-#include "cluster/controller.h"
-#include "cluster/join.h"
-#include "cluster/local_disks.h"
+#include "cluster/controller/controller.h"
+#include "cluster/member/join.h"
+#include "cluster/member/local_disks.h"
 #include "cluster_testing/cluster_simulation.h"
 
 namespace wutong::cluster {

@@ -1,8 +1,8 @@
 #include "cluster_testing/storage_model.h"
 
-#include "cluster/disk_edits.h"
-#include "cluster/map_edits.h"
-#include "cluster/placement.h"
+#include "cluster/edits/disk_edits.h"
+#include "cluster/edits/map_edits.h"
+#include "cluster/edits/placement.h"
 
 namespace wutong::cluster {
 

@@ -3,8 +3,8 @@
 #include <map>
 #include <vector>
 
-#include "cluster/map_change.h"
-#include "cluster/write_sets.h"
+#include "cluster/edits/write_sets.h"
+#include "cluster/map/map_change.h"
 #include "runtime/random.h"
 
 namespace wutong::cluster {

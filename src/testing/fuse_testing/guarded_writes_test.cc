@@ -1,5 +1,5 @@
 // What the release of a lock waits for, and what it leaves for a fence to drop.
-#include "fuse/guarded_writes.h"
+#include "fuse/file_locks/guarded_writes.h"
 
 #include <fcntl.h>
 

@@ -6,7 +6,7 @@
 #include <deque>
 #include <map>
 
-#include "fuse/device.h"
+#include "fuse/linux/connection/device.h"
 #include "runtime/task_scope.h"
 
 namespace wutong::fuse {

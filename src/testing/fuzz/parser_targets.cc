@@ -1,5 +1,5 @@
-#include "cluster/map_delta.h"
-#include "cluster/node_reports.h"
+#include "cluster/controller/node_reports.h"
+#include "cluster/map/map_delta.h"
 #include "config/node_config.h"
 #include "fuzz/fuzz_targets.h"
 #include "security/join_token.h"

@@ -2,8 +2,8 @@
 #include <fcntl.h>
 #include <gmock/gmock.h>
 
+#include "cluster/edits/write_sets.h"
 #include "cluster/protocol.h"
-#include "cluster/write_sets.h"
 #include "sim/fault_test_fixture.h"
 #include "sim/random_workload.h"
 

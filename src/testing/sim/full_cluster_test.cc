@@ -3,7 +3,7 @@
 #include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
-#include "cluster/operator_client.h"
+#include "cluster/member/operator_client.h"
 #include "runtime/combinators.h"
 #include "sim/fault_test_fixture.h"
 

@@ -1,5 +1,5 @@
 // A directory's lock is transferred while the nodes disagree about the masters of its stripes.
-#include "cluster/operator_client.h"
+#include "cluster/member/operator_client.h"
 #include "sim/fault_test_fixture.h"
 
 namespace wutong::sim {

@@ -1,5 +1,5 @@
 // The faults of FaultInjector that are the commands of an operator.
-#include "cluster/operator_client.h"
+#include "cluster/member/operator_client.h"
 #include "sim/fault_injector.h"
 
 namespace wutong::sim {

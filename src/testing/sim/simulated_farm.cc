@@ -1,6 +1,6 @@
 #include "sim/simulated_farm.h"
 
-#include "cluster/exit_reports.h"
+#include "cluster/controller/exit_reports.h"
 
 #include <fmt/ranges.h>
 

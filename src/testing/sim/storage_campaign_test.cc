@@ -1,7 +1,7 @@
 // Redundancy returns by itself on unequal, nearly full and partly unreadable disks.
 #include <gtest/gtest-spi.h>
 
-#include "cluster/operator_client.h"
+#include "cluster/member/operator_client.h"
 #include "sim/farm_test_fixture.h"
 #include "sim_runtime/test_settings.h"
 

@@ -1,7 +1,7 @@
 #include <fmt/format.h>
 
 #include "cli/command.h"
-#include "cluster/write_sets.h"
+#include "cluster/edits/write_sets.h"
 #include "daemon/remote_check_source.h"
 #include "fsck/accept_loss.h"
 

@@ -1,6 +1,6 @@
 #include "cli/controller_promotion.h"
 
-#include "cluster/voter_admission.h"
+#include "cluster/controller/voter_admission.h"
 #include "daemon/node_keys.h"
 #include "security/cluster_client.h"
 

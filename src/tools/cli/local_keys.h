@@ -2,7 +2,7 @@
 #pragma once
 
 #include "cli/node_process.h"
-#include "cluster/keyring.h"
+#include "cluster/map/keyring.h"
 
 namespace wutong::cli {
 

@@ -12,7 +12,7 @@
 
 #include "base/ids.h"
 #include "fs/space/regions.h"
-#include "fuse/mount_table.h"
+#include "fuse/linux/mounts/mount_table.h"
 #include "fuse/unlink_batch.h"
 #include "real_runtime/posix.h"
 

@@ -3,7 +3,7 @@
 #include <set>
 
 #include "base/safety_rules.h"
-#include "cluster/domain_numbering.h"
+#include "cluster/map/domain_numbering.h"
 
 namespace wutong::fs {
 

@@ -4,7 +4,7 @@
 #include <random>
 #include <utility>
 
-#include "cluster/usable_bytes.h"
+#include "cluster/map/usable_bytes.h"
 
 namespace wutong::fs {
 namespace {

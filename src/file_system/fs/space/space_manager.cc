@@ -3,7 +3,7 @@
 #include <ranges>
 
 #include "base/safety_rules.h"
-#include "cluster/usable_bytes.h"
+#include "cluster/map/usable_bytes.h"
 #include "runtime/combinators.h"
 
 namespace wutong::fs {

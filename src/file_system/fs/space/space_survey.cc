@@ -1,7 +1,7 @@
 #include "fs/space/space_survey.h"
 
 #include "block/block_disk.h"
-#include "cluster/write_sets.h"
+#include "cluster/edits/write_sets.h"
 #include "runtime/combinators.h"
 
 namespace wutong::fs {

@@ -1,0 +1,633 @@
+#include "cluster/controller/active_controller.h"
+
+#include "base/safety_rules.h"
+#include "cluster/edits/disk_edits.h"
+#include "cluster/edits/keyring_edits.h"
+#include "cluster/edits/map_edits.h"
+#include "cluster/edits/placement.h"
+#include "cluster/edits/probation.h"
+#include "cluster/map/feature_level.h"
+#include "cluster/map/generation.h"
+#include "cluster/map/map_lineage.h"
+
+namespace wutong::cluster {
+namespace {
+
+constexpr Duration kWriteCounterCheckpointInterval = 2s;
+// After a longer time between rounds, nodes may have been unable to reach the controller.
+constexpr Duration kMaxRoundGap = 1200ms;
+// Every epoch is sent to every node, so a large cluster batches its changes for longer.
+constexpr Duration kMinRoundIntervalPerNode = 100us;
+// Exceeds a lease, so that a restarted node does not fetch the map twice.
+constexpr Duration kMaxJoinWait = 5s;
+// Nodes that have waited for the same epoch should join in one, or each would get substitutes on
+// the others. Their repeated requests arrive within this time.
+constexpr Duration kJoinBatchTime = 10ms;
+// Only nodes that have found a new controller can be substitutes in its first fence.
+constexpr Duration kFirstFenceDelay = 30ms;
+// Makes a restored keyring supersede every copy from the lost epochs.
+constexpr uint64_t kKeyringVersionJump = uint64_t{1} << 20;
+// Each epoch carries this many write counters, and one epoch in each interval carries all.
+constexpr size_t kWriteCounterCountPerEpoch = 32;
+constexpr uint64_t kWriteCounterIntervalTicks = 600;
+
+std::unexpected<Error> MakeFencedError(const rpc::CallHeader& header) {
+  return MakeError(ErrorCode::kFenced, "incarnation {} is fenced", header.sender);
+}
+
+template <typename Request>
+rpc::ResponseTask<Request> RefuseAfterTakeover() {
+  co_return MakeError(ErrorCode::kUnavailable, "a takeover has replaced this controller's store");
+}
+
+// A node without a disk or a vote may be all that remains of a takeover that a restore has undone.
+bool MayRetireStore(const HeartbeatRequest& request) {
+  return request.is_voting || !request.disks.empty();
+}
+
+bool MayRetireStore(const JoinRequest& request) {
+  return request.identity.is_controller || !request.disks.empty();
+}
+
+bool MayRetireStore(const auto& /*request*/) { return false; }
+
+// Whether a group cannot be merged from the online disks, and has been written to a disk of `node`.
+bool IsNeededForMerge(const ClusterMap& map, NodeId node) {
+  for (size_t id = 0; id < map.groups.size(); ++id) {
+    if (!map.IsLost(id) && !map.IsUnverified(id)) continue;
+    for (const PastWriteSet& set : map.groups[id].past_write_sets) {
+      for (const PastMember& member : set.members) {
+        if (map.disks.at(member.disk).node == node) return true;
+      }
+    }
+  }
+  return false;
+}
+
+bool IsDemotion(const ClusterMap& map, const NodeIdentity& identity) {
+  if (identity.is_controller) return false;
+  const std::optional<NodeId> node = FindNodeByName(map, identity.name);
+  return node && map.nodes.at(*node).is_controller;
+}
+
+bool MustFetchMapAgain(const JoinRequest& request, const ClusterMap& map) {
+  // The node has to compare its persisted map with the restored one.
+  if (request.fetched_epoch < FindLastRestoreEpoch(map)) return !request.persisted_map;
+  // It would apply this history's deltas to a map of another, as from an interrupted takeover.
+  return request.fetched_term_id != 0 &&
+         request.fetched_term_id != FindTermId(map, request.fetched_epoch);
+}
+
+// The node on which an operator takes over may have been no controller before.
+void KeepOwnRole(Keyring& restored, const LocalKeyring& local) {
+  for (const auto& [name, record] : local.GetKeyring().records) {
+    if (record.link_key != local.GetOwnLinkKey()) continue;
+    const auto entry = restored.records.find(name);
+    if (entry != restored.records.end() && entry->second.link_key == record.link_key) {
+      entry->second = record;
+    }
+  }
+}
+
+}  // namespace
+
+ActiveController::ActiveController(EventLoop& loop, rpc::RpcEndpoint& rpc, ControllerTerm& term,
+                                   ExitReports& exits, ControllerOptions options)
+    : loop_(loop),
+      rpc_(rpc),
+      term_(term),
+      exits_(exits),
+      options_(options),
+      verifier_(term.GetMap(), options.keyring, term.GetId()),
+      disk_reports_(term.GetWriteCounters()),
+      relay_(loop, term.GetMap()),
+      draft_(term.GetMap()),
+      next_tick_time_(loop.GetTime()),
+      next_checkpoint_time_(loop.GetTime()),
+      last_commit_time_(loop.GetTime()),
+      scope_(loop) {
+  if (draft_.epoch++ == 0) {
+    draft_.replica_count = options.replica_count;
+    draft_.cluster_id = loop.GenerateRandom();
+  }
+  BeginLineageSegment(draft_, term.GetMap().epoch, term.GetId());
+  draft_.tick = term.GetTick();
+  disk_reports_.SetHorizon(term.GetHorizon());
+  for (const auto& [id, node] : draft_.nodes) {
+    if (node.incarnation == 0) continue;
+    detector_.AddIncarnation(node.incarnation, id, node.is_controller, term.GetLastRenewalBound());
+  }
+  detector_.RecordTakeover(loop.GetTime());
+  EndIncarnationsBeforeLoss();
+  ExportCommittedKeyring();
+
+  scope_.Spawn(FenceExitedProcesses());
+  Serve(&ActiveController::HandleJoin);
+  Serve(&ActiveController::HandleHeartbeat);
+  Serve(&ActiveController::HandleWatchMap);
+  Serve(&ActiveController::HandleChangeMap);
+  Serve(&ActiveController::HandlePrepareLeave);
+  Serve(&ActiveController::HandleLeave);
+  Serve(&ActiveController::HandleStatus);
+  Serve(&ActiveController::HandleRegisterKey);
+  Serve(&ActiveController::HandleOperatorChange);
+  Serve(&ActiveController::HandlePublishEmptyReport);
+  Serve(&ActiveController::HandleCollectEmptyReports);
+}
+
+template <typename Request>
+void ActiveController::Serve(
+    rpc::ResponseTask<Request> (ActiveController::*handler)(rpc::CallHeader, Request)) {
+  registrations_.push_back(
+      rpc_.Serve<Request>(scope_, [this, handler](rpc::CallHeader header, Request request) {
+        if (MayRetireStore(request)) DetectTakeover(header.epoch);
+        return is_store_obsolete_ || IsAfterTakeover(header.epoch)
+                   ? RefuseAfterTakeover<Request>()
+                   : (this->*handler)(header, std::move(request));
+      }));
+}
+
+// A store without groups is the new one, before it has restored the map.
+bool ActiveController::IsAfterTakeover(Epoch node_epoch) const {
+  const ClusterMap& map = term_.GetMap();
+  return GetGeneration(node_epoch) > GetGeneration(map.epoch) && !map.groups.empty() &&
+         IsRuleEnabled("takeover_retires_store");
+}
+
+bool ActiveController::DetectTakeover(Epoch node_epoch) {
+  is_store_obsolete_ |= IsAfterTakeover(node_epoch);
+  return is_store_obsolete_;
+}
+
+// A consensus store that was restored from a copy can have the latest epoch and an old tick. Its
+// versions would then be below those on the disks.
+void ActiveController::AdvanceTickBeyond(uint64_t known_tick) {
+  if (known_tick <= draft_.tick || draft_.groups.empty()) return;
+  Log(LogLevel::kWarning, "a node has used tick {}, but this controller has tick {}; advancing it",
+      known_tick, draft_.tick);
+  draft_.tick = known_tick + kCounterJump;
+}
+
+Task<ActiveController::TermEnd> ActiveController::Run(TimePoint earliest_resignation_time,
+                                                      const bool& is_stopping) {
+  TimePoint start_time = loop_.GetTime();
+  while (true) {
+    const TimePoint previous_start_time = std::exchange(start_time, loop_.GetTime());
+    if (start_time - previous_start_time > kMaxRoundGap || verifier_.HasDivergedNode()) {
+      detector_.RecordControllerStall(start_time);
+    }
+    if (is_stopping) co_return TermEnd::kResigned;
+    if (start_time >= earliest_resignation_time && detector_.HasLostMajority(start_time)) {
+      co_return TermEnd::kResigned;
+    }
+
+    ++started_round_count_;
+    is_round_requested_ = false;
+    TermUpdate update = PrepareUpdate();
+    const bool has_new_epoch = update.delta.has_value();
+    if (!co_await term_.Commit(std::move(update))) co_return TermEnd::kLost;
+    if (is_store_obsolete_) co_return TermEnd::kStoreObsolete;
+    ExportCommittedKeyring();
+    last_commit_time_ = loop_.GetTime();
+    committed_round_count_ = started_round_count_;
+    round_committed_.NotifyAll();
+    if (has_new_epoch) epoch_committed_.NotifyAll();
+
+    const Duration min_interval =
+        std::min<Duration>(kMinRoundIntervalPerNode * draft_.nodes.size(), kRoundInterval);
+    co_await Sleep(start_time + min_interval - loop_.GetTime());
+    if (!is_round_requested_) co_await round_requested_.WaitUntil(start_time + kRoundInterval);
+  }
+}
+
+TermUpdate ActiveController::PrepareUpdate() {
+  const TimePoint now = loop_.GetTime();
+  Version horizon = term_.GetHorizon();
+  if (std::optional<ClusterMap> map = verifier_.Update(now)) {
+    Restore(*std::move(map));
+    horizon = 0;  // It has advanced without regard to the logs of the restored map.
+  }
+  if (verifier_.IsVerified()) {
+    detector_.EvictReportedNodes(now);
+    for (const Incarnation incarnation : detector_.ListExpired(now)) {
+      Fence(incarnation, FenceCause::kLeaseExpiry);
+    }
+  }
+  // The tick of a fence's epoch exceeds every version that the fenced incarnation has issued.
+  const bool has_new_tick = std::exchange(needs_new_tick_, false) || now >= next_tick_time_;
+  if (has_new_tick) {
+    ++draft_.tick;
+    relay_.RemoveExpiredReports();
+    next_tick_time_ = std::clamp(next_tick_time_ + kTickInterval, now, now + kTickInterval);
+  }
+
+  TermUpdate update{.tick = draft_.tick, .horizon = horizon};
+  if (verifier_.IsVerified()) {
+    update.horizon = std::max(update.horizon, reports_.ComputeLowestBound(draft_));
+    const bool updates_assignments = std::exchange(is_draft_edited_, false) || has_new_tick;
+    if (updates_assignments || has_pending_work_) update.delta = FinishEpoch(updates_assignments);
+  }
+  disk_reports_.SetHorizon(term_.GetHorizon());
+  if (has_new_tick || update.delta) reports_.Summarize(draft_, MakePlacementInputs());
+  if (update.delta || now >= next_checkpoint_time_) {
+    update.write_counters = disk_reports_.TakeChangedWriteCounters();
+    next_checkpoint_time_ = now + kWriteCounterCheckpointInterval;
+  }
+  return update;
+}
+
+PlacementInputs ActiveController::MakePlacementInputs() const {
+  return {.reports = disk_reports_,
+          .initial_storage_node_count = options_.initial_storage_node_count,
+          .backfill_delay_ticks = static_cast<uint64_t>(options_.backfill_delay / kTickInterval),
+          .now = loop_.GetTime(),
+          .is_responsive = std::bind_front(&ActiveController::IsResponsive, this),
+          .get_installed_epoch = std::bind_front(&NodeReports::GetInstalledEpoch, &reports_),
+          .is_evicted = [this](NodeId node) { return !ListLivePeersToProbe(node).empty(); }};
+}
+
+std::optional<MapDelta> ActiveController::FinishEpoch(bool updates_assignments) {
+  const PlacementInputs inputs = MakePlacementInputs();
+  if (updates_assignments) {
+    EndDueProbations(draft_);
+    DeleteRemovedDisks(draft_);
+    disk_reports_.RemoveDeletedDisks(draft_);
+    UpdateAssignments(draft_, inputs);
+  }
+  has_pending_work_ = UpdateWriteSets(draft_, inputs, merge_timers_);
+  has_pending_work_ |= AssignRecoverers(draft_, inputs.is_responsive);
+  RaiseFeatureLevel(draft_);
+
+  if (draft_.tick / kWriteCounterIntervalTicks > term_.GetMap().tick / kWriteCounterIntervalTicks) {
+    CopyWriteCounters(draft_, disk_reports_, kMaxDiskCount);
+  }
+  MapDelta delta = ComputeDelta(term_.GetMap(), draft_);
+  if (!delta.HasRecords() && delta.replica_count == term_.GetMap().replica_count &&
+      delta.base_epoch != 0 && delta.epoch == delta.base_epoch + 1) {
+    return std::nullopt;
+  }
+  if (CopyWriteCounters(draft_, disk_reports_, kWriteCounterCountPerEpoch)) {
+    delta = ComputeDelta(term_.GetMap(), draft_);
+  }
+  ++draft_.epoch;
+  return delta;
+}
+
+Task<> ActiveController::FenceExitedProcesses() {
+  co_await Sleep(kFirstFenceDelay);
+  for (;; co_await exits_.GetReportCondition().Wait()) {
+    while (!verifier_.IsVerified()) co_await round_committed_.Wait();
+    for (const auto& [id, node] : draft_.nodes) {
+      if (node.incarnation != 0 &&
+          exits_.HasExited(draft_.incarnations.at(node.incarnation).process)) {
+        Fence(node.incarnation, FenceCause::kProcessExit);
+        scope_.Spawn(CommitDraft());
+      }
+    }
+  }
+}
+
+void ActiveController::Fence(Incarnation incarnation, FenceCause cause) {
+  NodeRecord& node = draft_.nodes.at(draft_.incarnations.at(incarnation).node);
+  Log(LogLevel::kInfo, "fencing incarnation {} of node {:?} in epoch {}: {}", incarnation,
+      node.name, draft_.epoch, DescribeFenceCause(cause));
+  FenceIncarnation(draft_, incarnation, disk_reports_);
+  RecordFence(node, cause, draft_.tick);
+  detector_.RemoveIncarnation(incarnation);
+  leaving_incarnations_.erase(incarnation);
+  needs_new_tick_ = true;
+  is_draft_edited_ = true;
+}
+
+// They may have cached blocks that the lost groups no longer store.
+void ActiveController::EndIncarnationsBeforeLoss() {
+  const Epoch loss_epoch = draft_.GetLastLossEpoch();
+  for (const auto& [id, node] : draft_.nodes) {
+    if (node.incarnation != 0 && node.join_epoch <= loss_epoch) {
+      detector_.StopRenewing(node.incarnation);
+    }
+  }
+}
+
+void ActiveController::Restore(ClusterMap map) {
+  Log(LogLevel::kWarning, "the consensus store has lost epochs after {}; restoring a node's map",
+      term_.GetMap().epoch);
+  map.tick = std::max(map.tick, draft_.tick);
+  draft_ = std::move(map);
+  ImportLocalKeyring();
+  if (options_.keyring != nullptr) KeepOwnRole(draft_.keyring, *options_.keyring);
+  draft_.keyring.version += kKeyringVersionJump;
+  disk_reports_.RecordRestoredMap(draft_);
+  detector_ = {};
+  is_draft_edited_ = true;
+  for (const auto& [id, node] : draft_.nodes) {
+    if (node.incarnation != 0) Fence(node.incarnation, FenceCause::kOrderly);
+  }
+  for (GroupRecord& group : draft_.groups) {
+    group.may_have_old_disk = IsRuleEnabled("restore_distrusts_write_counters");
+  }
+}
+
+void ActiveController::ImportLocalKeyring() {
+  if (options_.keyring != nullptr) MergeLocalKeyring(draft_, options_.keyring->GetKeyring());
+}
+
+void ActiveController::ExportCommittedKeyring() {
+  if (options_.keyring != nullptr) options_.keyring->RecordCommittedKeyring(term_.GetMap().keyring);
+}
+
+bool ActiveController::IsResponsive(NodeId node) const {
+  const auto record = draft_.nodes.find(node);
+  return record != draft_.nodes.end() &&
+         detector_.IsResponsive(record->second.incarnation, loop_.GetTime());
+}
+
+// A sender with a later epoch belongs to a history that the consensus store has lost, unless this
+// controller has lost its term, in which case no answer is sent.
+bool ActiveController::IsLiveSender(const rpc::CallHeader& header) const {
+  return header.epoch < draft_.epoch && draft_.IsLive(header.sender);
+}
+
+Result<> ActiveController::CheckVerified() const {
+  if (verifier_.IsVerified()) return {};
+  return MakeError(ErrorCode::kUnavailable, "the controller is waiting for {}",
+                   verifier_.HasDivergedNode() ? "an operator; see MAP_DIVERGED in 'wutong status'"
+                                               : "a majority of the storage nodes");
+}
+
+Task<> ActiveController::WaitForRound(bool is_urgent) {
+  if (is_urgent) {
+    is_round_requested_ = true;
+    round_requested_.NotifyAll();
+  }
+  const uint64_t round = started_round_count_ + 1;
+  while (committed_round_count_ < round) co_await round_committed_.Wait();
+}
+
+Task<> ActiveController::CommitDraft() {
+  is_draft_edited_ = true;
+  return WaitForRound(/*is_urgent=*/true);
+}
+
+Task<Result<JoinResponse>> ActiveController::HandleJoin(rpc::CallHeader /*header*/,
+                                                        JoinRequest request) {
+  const auto& map = request.persisted_map;
+  const Epoch persisted_epoch = map && map->cluster_id == draft_.cluster_id ? map->epoch : 0;
+  if (MayRetireStore(request) && DetectTakeover(persisted_epoch)) {
+    co_return co_await RefuseAfterTakeover<JoinRequest>();
+  }
+  // The node's member of the store has stopped. If the quorum needs it, the node has to become a
+  // controller again, which a later commit of this request would forbid.
+  if (IsDemotion(draft_, request.identity)) {
+    const TimePoint deadline = loop_.GetTime() + kMaxRoundGap;
+    co_await WaitForRound(/*is_urgent=*/true);
+    if (loop_.GetTime() > deadline) co_return JoinResponse{.needs_repetition = true};
+  }
+  // Only after a check of the term does a later persisted map prove that the store is old.
+  if (request.persisted_map) co_await WaitForRound(/*is_urgent=*/true);
+  CO_TRY(verifier_.RecordJoin(request, loop_.GetTime()));
+  if (IsAfterTakeover(persisted_epoch) && verifier_.HasDivergedNode()) {
+    co_return co_await RefuseAfterTakeover<JoinRequest>();
+  }
+  if (!request.disks.empty()) AdvanceTickBeyond(request.known_tick);
+  const TimePoint start_time = loop_.GetTime();
+  for (Duration delay{}; delay < kMaxJoinWait; delay = loop_.GetTime() - start_time) {
+    if (MustFetchMapAgain(request, draft_)) {
+      co_await WaitForRound(/*is_urgent=*/false);
+      break;
+    }
+    if (std::vector<Address> peers = ListPeersToProbe(request); !peers.empty()) {
+      co_return JoinResponse{.peers_to_probe = std::move(peers)};
+    }
+    const Result<bool> may_admit = MayAdmit(request, delay);
+    if (may_admit && !*may_admit) {
+      co_await WaitForRound(/*is_urgent=*/false);
+      continue;
+    }
+    if (may_admit && delay > 0s && IsRuleEnabled("join_is_repeated")) {
+      co_return JoinResponse{.needs_repetition = true};
+    }
+    const Result<Incarnation> incarnation =
+        may_admit ? AdmitNode(request) : std::unexpected(may_admit.error());
+    const NodeId node = incarnation ? draft_.incarnations.at(*incarnation).node : 0;
+    is_draft_edited_ = true;
+    if (request.wait_time > kRoundInterval) co_await Sleep(kJoinBatchTime);
+    co_await CommitDraft();
+    co_return JoinResponse{CO_TRY(incarnation), node, term_.GetMap().epoch, term_.GetTick()};
+  }
+  co_return JoinResponse{};
+}
+
+std::vector<Address> ActiveController::ListLivePeersToProbe(NodeId node) const {
+  std::vector<Address> addresses;
+  for (const NodeId peer : detector_.ListUnreachedPeers(node)) {
+    if (IsResponsive(peer)) addresses.push_back(draft_.nodes.at(peer).address);
+  }
+  return addresses;
+}
+
+// A node that rejoins over a link that is still cut stalls its peers again. That is the lesser cost
+// only if a merge needs its disk, even after the nodes that it had evicted have returned.
+std::vector<Address> ActiveController::ListPeersToProbe(const JoinRequest& request) const {
+  const std::optional<NodeId> node = FindNodeByName(draft_, request.identity.name);
+  if (!node || request.has_reached_peers) return {};
+  std::vector<Address> addresses = ListLivePeersToProbe(*node);
+  if (!addresses.empty() && !detector_.IsCounterpartReturning(*node, loop_.GetTime()) &&
+      IsNeededForMerge(draft_, *node)) {
+    return {};
+  }
+  return addresses;
+}
+
+Result<bool> ActiveController::MayAdmit(const JoinRequest& request, Duration delay) {
+  const TimePoint now = loop_.GetTime();
+  if (!verifier_.IsVerified() || exits_.HasExited(request.process)) return false;
+  if (CountRequiredGroups(request.disks) > draft_.groups.size()) return false;
+  if (draft_.nodes.empty() && verifier_.IsAwaitingFirstMap()) return false;
+  const std::optional<NodeId> id = FindNodeByName(draft_, request.identity.name);
+  if (!id) return true;
+  const NodeRecord& node = draft_.nodes.at(*id);
+  if (node.incarnation == 0) {
+    return node.join_epoch <= request.fetched_epoch && detector_.MayJoin(*id, now) &&
+           request.wait_time + delay >= GetJoinDelay(draft_, *id);
+  }
+  if (draft_.incarnations.at(node.incarnation).join_id == request.join_id) return true;
+  if (detector_.RecordReplacement(node.incarnation, request.join_id, now)) return false;
+  return MakeError(ErrorCode::kConflict, "a node named {:?} is already running at {}", node.name,
+                   node.address);
+}
+
+Result<Incarnation> ActiveController::AdmitNode(const JoinRequest& request) {
+  const TimePoint now = loop_.GetTime();
+  const std::optional<NodeId> id = FindNodeByName(draft_, request.identity.name);
+  if (id && draft_.nodes.at(*id).incarnation != 0) return draft_.nodes.at(*id).incarnation;
+
+  TRY(CheckFeatureLevel(draft_, request.identity.feature_levels));
+  ImportLocalKeyring();
+  if (options_.keyring != nullptr) TRY(AdmitNodeKey(draft_.keyring, request.identity));
+  const Incarnation incarnation = TRY(AddIncarnation(draft_, request, disk_reports_));
+  Log(LogLevel::kInfo, "node {:?} joins as incarnation {} in epoch {}", request.identity.name,
+      incarnation, draft_.epoch);
+  detector_.AddIncarnation(incarnation, draft_.incarnations.at(incarnation).node,
+                           request.identity.is_controller, now);
+  detector_.RecordContact(incarnation, now);
+  reports_.RecordJoin(draft_, incarnation);
+  return incarnation;
+}
+
+Task<Result<HeartbeatResponse>> ActiveController::HandleHeartbeat(rpc::CallHeader header,
+                                                                  HeartbeatRequest request) {
+  if (!request.disks.empty()) AdvanceTickBeyond(request.known_tick);
+  // A store that was restored from a copy issues ticks and incarnation numbers again.
+  if (!IsLiveSender(header) || request.known_tick > draft_.tick ||
+      (request.join_id != 0 && request.join_id != draft_.incarnations.at(header.sender).join_id)) {
+    co_await WaitForRound(/*is_urgent=*/false);
+    co_return MakeFencedError(header);
+  }
+  // The node follows this controller's map only after an answer.
+  const bool is_urgent = request.renewal_count == 0 || !detector_.HasContact(header.sender);
+  verifier_.RecordRunningNode();
+  reports_.RecordHeartbeat(draft_, header, request);
+  disk_reports_.RecordStatus(draft_, draft_.incarnations.at(header.sender).node, request.disks,
+                             request.counted_writes);
+  if (request.renewal_count == 0) next_checkpoint_time_ = loop_.GetTime();
+  detector_.RecordContact(header.sender, loop_.GetTime());
+  const Duration lease_duration =
+      verifier_.MayRenewLeases()
+          ? detector_.RecordHeartbeat(header.sender, request, loop_.GetTime())
+          : 0s;
+  co_await WaitForRound(is_urgent);
+  if (!term_.GetMap().IsLive(header.sender)) co_return MakeFencedError(header);
+  if (lease_duration > 0s) detector_.RecordRenewalSent(header.sender, request, loop_.GetTime());
+  co_return HeartbeatResponse{
+      .lease_duration = lease_duration,
+      .epoch = term_.GetMap().epoch,
+      .tick = term_.GetTick(),
+      .horizon = term_.GetHorizon(),
+      .space = reports_.GetSpace(),
+      .utilization = reports_.GetUtilization(request.utilization_checksum),
+      .nodes_to_probe = detector_.ListNodesToProbe(header.sender, loop_.GetTime())};
+}
+
+// Needs no check of the term: every epoch that it returns is committed.
+Task<Result<WatchMapResponse>> ActiveController::HandleWatchMap(rpc::CallHeader /*header*/,
+                                                                WatchMapRequest request) {
+  // A node cannot join with the old map of a controller that has lost its term without noticing.
+  if (const Duration age = loop_.GetTime() - last_commit_time_;
+      request.epoch == 0 && age > kMaxRoundGap) {
+    co_return MakeError(ErrorCode::kUnavailable, "the controller's last commit was {} ms ago",
+                        age / 1ms);
+  }
+  const TimePoint deadline = loop_.GetTime() + WatchMapRequest::kMaxWait;
+  while (term_.GetMap().epoch <= request.epoch) {
+    if (loop_.GetTime() >= deadline) co_return WatchMapResponse{};
+    co_await epoch_committed_.WaitUntil(deadline);
+  }
+  co_return term_.GetChangesSince(request.epoch);
+}
+
+Task<Result<Epoch>> ActiveController::HandleChangeMap(rpc::CallHeader header,
+                                                      ChangeMapRequest request) {
+  CO_TRY(CheckVerified());
+  Result<> result = MakeFencedError(header);
+  if (IsLiveSender(header)) {
+    result = ApplyMapChange(draft_, header.sender, request, disk_reports_);
+    // An attachment raises a disk's write counter to its tick, and the disk waits until that is
+    // stored.
+    if (std::holds_alternative<SetDisks>(request.change)) {
+      needs_new_tick_ = true;
+      next_checkpoint_time_ = loop_.GetTime();
+    }
+    if (IsRuleEnabled("copies_are_counted")) {
+      disk_reports_.RecordStatus(draft_, draft_.incarnations.at(header.sender).node, request.disks,
+                                 {});
+    }
+  }
+  co_await CommitDraft();
+  CO_TRY(result);
+  co_return term_.GetMap().epoch;
+}
+
+Task<Result<bool>> ActiveController::HandlePrepareLeave(rpc::CallHeader header,
+                                                        PrepareLeaveRequest /*request*/) {
+  bool may_leave = true;
+  if (IsLiveSender(header)) {
+    const NodeId node = draft_.incarnations.at(header.sender).node;
+    const auto stays_complete = [&](const Replica& replica) {
+      return replica.is_complete && replica.node != node && IsResponsive(replica.node) &&
+             !leaving_incarnations_.contains(draft_.nodes.at(replica.node).incarnation);
+    };
+    may_leave = std::ranges::all_of(draft_.groups, [&](const GroupRecord& group) {
+      return std::ranges::count(group.write_set, node, &Replica::node) == 0 ||
+             std::ranges::any_of(group.write_set, stays_complete);
+    });
+    if (may_leave) leaving_incarnations_.insert(header.sender);
+  }
+  co_await WaitForRound(/*is_urgent=*/may_leave);
+  co_return may_leave;
+}
+
+Task<Result<rpc::EmptyResponse>> ActiveController::HandleLeave(rpc::CallHeader header,
+                                                               LeaveRequest /*request*/) {
+  CO_TRY(CheckVerified());
+  if (IsLiveSender(header)) Fence(header.sender, FenceCause::kOrderly);
+  co_await CommitDraft();
+  co_return rpc::EmptyResponse{};
+}
+
+Task<Result<ClusterStatus>> ActiveController::HandleStatus(rpc::CallHeader /*header*/,
+                                                           ClusterStatusRequest /*request*/) {
+  co_await WaitForRound(/*is_urgent=*/true);
+  ClusterStatus status =
+      reports_.MakeStatus(term_.GetMap(), MakePlacementInputs(), term_.GetVoterCount());
+  status.map_problems = verifier_.GetProblems();
+  if (verifier_.HasDivergedNode()) status.health = ClusterHealth::kUnavailable;
+  status.active_controller = rpc_.GetAddress();
+  status.feature_level = term_.GetMap().feature_level;
+  status.keyring = term_.GetMap().keyring;
+  co_return status;
+}
+
+Task<Result<Keyring>> ActiveController::HandleRegisterKey(rpc::CallHeader /*header*/,
+                                                          RegisterKeyRequest request) {
+  // A commit after the caller's timeout would revoke the only key that the node has saved.
+  const TimePoint deadline = loop_.GetTime() + kMaxRoundGap;
+  co_await WaitForRound(/*is_urgent=*/true);
+  if (loop_.GetTime() > deadline) {
+    co_return MakeError(ErrorCode::kUnavailable, "the controller had no commit for over {} ms",
+                        kMaxRoundGap / 1ms);
+  }
+  CO_TRY(CheckVerified());
+  ImportLocalKeyring();
+  const Result<> result = RegisterNodeKey(draft_, std::move(request.registration));
+  co_await CommitDraft();
+  CO_TRY(result);
+  co_return term_.GetMap().keyring;
+}
+
+Task<Result<rpc::EmptyResponse>> ActiveController::HandleOperatorChange(
+    rpc::CallHeader /*header*/, OperatorChangeRequest request) {
+  CO_TRY(CheckVerified());
+  const Result<> result = ApplyOperatorChange(draft_, request.change, MakePlacementInputs());
+  EndIncarnationsBeforeLoss();
+  co_await CommitDraft();
+  CO_TRY(result);
+  co_return rpc::EmptyResponse{};
+}
+
+// These two need no check of the term: a report is a fact about its sender.
+Task<Result<rpc::EmptyResponse>> ActiveController::HandlePublishEmptyReport(
+    rpc::CallHeader header, PublishEmptyReportRequest request) {
+  CO_TRY(CheckVerified());
+  CO_TRY(relay_.AddReport(header.sender, std::move(request.report)));
+  co_return rpc::EmptyResponse{};
+}
+
+Task<Result<CollectedEmptyReports>> ActiveController::HandleCollectEmptyReports(
+    rpc::CallHeader header, CollectEmptyReportsRequest request) {
+  CO_TRY(CheckVerified());
+  if (!IsLiveSender(header)) co_return MakeFencedError(header);
+  co_return co_await relay_.CollectReports(std::move(request));
+}
+
+}  // namespace wutong::cluster

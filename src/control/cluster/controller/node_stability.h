@@ -1,0 +1,28 @@
+#pragma once
+
+#include <cstdint>
+
+namespace wutong::cluster {
+
+// A live node that is not trusted keeps its mount and its locks, but gets no replica, and so is no
+// lock master.
+enum class NodeStanding : uint8_t { kTrusted, kFailedRepeatedly };
+
+enum class FenceCause : uint8_t {
+  kOrderly,      // The node has left, or the fence is not its fault.
+  kProcessExit,  // It was reported, so no peer has waited for the lease.
+  kLeaseExpiry,
+};
+
+// Maintained by cluster/edits/probation.h.
+struct NodeStability {
+  NodeStanding standing = NodeStanding::kTrusted;
+  uint32_t failure_count = 0;  // Since the node was last stable.
+  FenceCause last_fence_cause = FenceCause::kOrderly;
+  uint64_t trust_tick = 0;  // From when its latest incarnation is trusted.
+
+  bool IsTrusted() const { return standing == NodeStanding::kTrusted; }
+  friend bool operator==(const NodeStability&, const NodeStability&) = default;
+};
+
+}  // namespace wutong::cluster

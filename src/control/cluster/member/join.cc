@@ -1,0 +1,151 @@
+#include "cluster/member/join.h"
+
+#include <fmt/ranges.h>
+
+#include "cluster/map/compression.h"
+#include "cluster/map/feature_level.h"
+#include "cluster/map/map_lineage.h"
+#include "cluster/member/cluster_member.h"
+#include "cluster/member/local_disks.h"
+#include "runtime/combinators.h"
+
+namespace wutong::cluster {
+namespace {
+
+constexpr size_t kMaxNameLength = 255;
+constexpr Duration kProbeRoundTime = 5s;
+
+Result<> CheckOptions(const JoinOptions& options) {
+  if (options.name.empty() || options.name.size() > kMaxNameLength) {
+    return MakeError(ErrorCode::kInvalidArgument, "a node name has 1 to {} bytes, not {}",
+                     kMaxNameLength, options.name.size());
+  }
+  if (options.failure_domain.size() > kMaxNameLength) {
+    return MakeError(ErrorCode::kInvalidArgument, "a failure domain has at most {} bytes, not {}",
+                     kMaxNameLength, options.failure_domain.size());
+  }
+  if (options.controllers.empty()) {
+    return MakeError(ErrorCode::kInvalidArgument, "no controller address");
+  }
+
+  return {};
+}
+
+Task<> ProbeUntilAnswered(rpc::RpcEndpoint& rpc, Address peer) {
+  while (!co_await ProbePath(rpc, peer)) co_await Sleep(kHeartbeatInterval);
+}
+
+// Returns whether all `peers` answer within a few seconds.
+Task<bool> ProbePeers(rpc::RpcEndpoint& rpc, const std::vector<Address>& peers) {
+  std::vector<Task<>> probes;
+  probes.reserve(peers.size());
+  for (const Address& peer : peers) probes.push_back(ProbeUntilAnswered(rpc, peer));
+  if (co_await RunWithTimeout(WhenAll(std::move(probes)), kProbeRoundTime)) co_return true;
+  Log(LogLevel::kWarning, "cannot rejoin: one of the nodes at {} is still unreachable",
+      fmt::join(peers, ", "));
+  co_return false;
+}
+
+// A cluster that was restored from a copy issues inode numbers again, so the open files and kernel
+// inodes of this process could refer to other files.
+Result<> CheckHistoryContinues(const JoinOptions& options, const Membership& membership) {
+  const ClusterMap* previous = options.previous_map.get();
+  if (previous == nullptr || previous->groups.empty()) return {};
+  const Epoch shared_epoch = FindLastSharedEpoch(*previous, membership.GetMap());
+  // The present tick may have caught up since the fence. A node that was removed has no fence tick,
+  // and one of an abandoned history has that of an earlier incarnation.
+  const uint64_t fence_tick = membership.GetMap().nodes.at(membership.GetNodeId()).fence_tick;
+  const uint64_t last_tick =
+      fence_tick != 0 && shared_epoch == previous->epoch ? fence_tick : membership.GetTick();
+  if (!MayHaveWrittenAfter(*previous, shared_epoch) && options.known_tick <= last_tick) return {};
+  return MakeError(
+      ErrorCode::kConflict,
+      "the cluster was restored to a state before epoch {} or tick {}, which this node "
+      "has used, so its open files are invalid; start the node again",
+      previous->epoch, options.known_tick);
+}
+
+// Returns nullptr if the node must try again.
+Task<Result<std::unique_ptr<Membership>>> TryJoin(rpc::RpcEndpoint& rpc, const JoinOptions& options,
+                                                  uint64_t join_id, TimePoint start_time,
+                                                  bool& has_reached_peers) {
+  auto link = std::make_unique<ControllerLink>(rpc, options.controllers, options.keyring);
+  const WatchMapResponse fetched =
+      CO_TRY(co_await link->Call({}, WatchMapRequest{.join_id = join_id}));
+  ClusterMap map = CO_TRY(DecodeSnapshot(CO_TRY(DecompressBuffer(fetched.snapshot))));
+  CO_TRY(CheckFeatureLevel(map, rpc::SupportedVersions::feature_levels));
+  JoinRequest request{
+      .identity = {.name = options.name,
+                   .address = rpc.GetAddress(),
+                   .failure_domain =
+                       options.failure_domain.empty() ? options.name : options.failure_domain,
+
+                   .is_controller = options.is_controller},
+      .join_id = join_id,
+      .fetched_epoch = map.epoch,
+      .oldest_awaited_incarnation = options.oldest_awaited_incarnation,
+      .has_reached_peers = std::exchange(has_reached_peers, false),
+      .known_tick = options.known_tick,
+      .fetched_term_id = FindTermId(map, map.epoch)};
+  uint64_t keyring_version = 0;
+  if (options.keyring != nullptr) {
+    options.keyring->RecordCommittedKeyring(map.keyring);
+    keyring_version = options.keyring->GetKeyring().version;
+    request.identity.link_key = options.keyring->GetOwnLinkKey();
+  }
+  std::optional<ClusterMap>& persisted = request.persisted_map;
+  if (options.map_storage != nullptr) persisted = co_await LoadPersistedMap(*options.map_storage);
+  if (const auto& previous = options.previous_map;
+      previous && !previous->groups.empty() && (!persisted || persisted->epoch < previous->epoch)) {
+    persisted = *previous;
+  }
+  if (persisted && IsAncestor(*persisted, map)) persisted.reset();
+  co_await options.disks->CheckSavedMaps(map, &persisted);
+  request.disks = options.disks->DeclareForJoin();
+
+  request.process = options.process;
+  JoinResponse admission;
+  do {
+    request.wait_time = (co_await GetCurrentLoop()).GetTime() - start_time;
+    admission = CO_TRY(co_await link->Call({}, request));
+  } while (admission.needs_repetition);
+  if (!admission.peers_to_probe.empty()) {
+    has_reached_peers = co_await ProbePeers(rpc, admission.peers_to_probe);
+  }
+  if (admission.incarnation == 0) co_return nullptr;
+  // The controller has rejected that history, which would outrank the maps that are saved next.
+  if (options.map_storage != nullptr && persisted && persisted->epoch >= admission.epoch) {
+    co_await ReplacePersistedMap(*options.map_storage, map);
+  }
+  // The controller stores these counters before it grants a lease.
+  co_await options.disks->RaiseWriteCounters(admission.tick);
+  auto member = std::make_unique<ClusterMember>(co_await GetCurrentLoop(), rpc, std::move(link),
+                                                options, std::move(map), admission, join_id);
+  while (!member->HasLease()) {
+    if (member->GetFencedEvent().IsSet()) co_return nullptr;
+    co_await member->GetChangeCondition().Wait();
+  }
+  CO_TRY(CheckHistoryContinues(options, *member));
+  // The map is later than every keyring that its history had committed before the request.
+  if (keyring_version > member->GetMap().keyring.version) {
+    options.keyring->ReplaceKeyring(member->GetMap().keyring);
+  }
+  member->ServeDisks();
+  co_return member;
+}
+
+}  // namespace
+
+Task<Result<std::unique_ptr<Membership>>> JoinCluster(rpc::RpcEndpoint& rpc, JoinOptions options) {
+  CO_TRY(CheckOptions(options));
+  co_await options.disks->LoadSeals(options.map_storage);
+  const uint64_t join_id = (co_await GetCurrentLoop()).GenerateRandom() | 1;
+  const TimePoint start_time = (co_await GetCurrentLoop()).GetTime();
+  for (bool has_reached_peers = false;;) {
+    std::unique_ptr<Membership> membership =
+        CO_TRY(co_await TryJoin(rpc, options, join_id, start_time, has_reached_peers));
+    if (membership) co_return membership;
+  }
+}
+
+}  // namespace wutong::cluster

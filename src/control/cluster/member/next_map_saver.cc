@@ -1,0 +1,87 @@
+#include "cluster/member/next_map_saver.h"
+
+#include "cluster/map/compression.h"
+#include "cluster/map/feature_level.h"
+#include "cluster/map/map_delta.h"
+#include "runtime/combinators.h"
+
+namespace wutong::cluster {
+namespace {
+
+// After this time, the node waits only for the copies without which it must not continue.
+constexpr Duration kSaveTimeout = 100ms;
+
+// Whether the consensus store runs on one node, as it does until a third controller has joined.
+bool HasSingleConsensusMember(const ClusterMap& map) {
+  const auto controller_count = std::ranges::count_if(
+      map.nodes, [](const auto& entry) { return entry.second.is_controller; });
+  return controller_count == 1 || controller_count == 2;
+}
+
+}  // namespace
+
+// With a redundant store, only the controllers wait for their system disks.
+bool NextMapSaver::UsesSystemDisk(const ClusterMap& installed) const {
+  return options_.map_storage != nullptr &&
+         (options_.is_controller || HasSingleConsensusMember(installed));
+}
+
+bool NextMapSaver::IsSaveNeeded(const ClusterMap& installed) const {
+  return UsesSystemDisk(installed) || !options_.disks->ListMapDisks().empty();
+}
+
+Task<Result<>> NextMapSaver::SaveMap(const ClusterMap& installed, ClusterMap next) {
+  const auto progress = std::make_shared<Progress>();
+  const bool uses_data_disks = next.feature_level >= kDiskMapFeatureLevel;
+  bool has_data_disk = false;
+  if (auto disks = options_.disks->ListMapDisks(); uses_data_disks && !disks.empty()) {
+    has_data_disk = true;
+    progress->running_count = disks.size();
+    const Buffer contents = CompressBuffer(EncodeSnapshot(next));
+    for (auto& disk : disks) scope_.Spawn(SaveOnDataDisk(std::move(disk), contents, progress));
+  }
+  if (UsesSystemDisk(installed)) {
+    ++progress->running_count;
+    queued_save_.emplace(std::move(next), progress);
+    if (!std::exchange(is_system_disk_busy_, true)) scope_.Spawn(SaveOnSystemDisk());
+  }
+  const EventLoop& loop = scope_.GetLoop();
+  const TimePoint deadline = loop.GetTime() + kSaveTimeout;
+  while (progress->running_count > 0 && loop.GetTime() < deadline) {
+    co_await save_finished_.WaitUntil(deadline);
+  }
+  if (!UsesSystemDisk(installed)) co_return {};
+
+  for (;; co_await save_finished_.WaitUntil(loop.GetTime() + kSaveTimeout)) {
+    // A node without a data disk acknowledges no write. A failed or hung system disk also stops
+    // the member of the consensus store; the others have then committed this epoch without it.
+    const bool may_continue = progress->is_on_data_disk || (uses_data_disks && !has_data_disk) ||
+                              (options_.is_voting && !options_.is_voting());
+    if (may_continue && !HasSingleConsensusMember(installed)) co_return {};
+    if (progress->system_disk_result) co_return *progress->system_disk_result;
+  }
+}
+
+Task<> NextMapSaver::SaveOnDataDisk(std::shared_ptr<LocalDisk> disk, Buffer contents,
+                                    std::shared_ptr<Progress> progress) {
+  const std::optional<Result<>> result =
+      co_await RunUntil(disk->SaveMap(std::move(contents)), WaitUntilStalled(*disk));
+  if (result && !*result) {
+    Log(LogLevel::kWarning, "cannot save the map on a data disk: {}", result->error().message);
+  }
+  if (result && *result) progress->is_on_data_disk = true;
+  --progress->running_count;
+  save_finished_.NotifyAll();
+}
+
+Task<> NextMapSaver::SaveOnSystemDisk() {
+  while (const auto save = std::exchange(queued_save_, std::nullopt)) {
+    const auto& [map, progress] = *save;
+    progress->system_disk_result = co_await PersistNextMap(*options_.map_storage, map);
+    --progress->running_count;
+    save_finished_.NotifyAll();
+  }
+  is_system_disk_busy_ = false;
+}
+
+}  // namespace wutong::cluster

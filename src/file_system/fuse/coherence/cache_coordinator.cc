@@ -1,0 +1,462 @@
+#include "fuse/coherence/cache_coordinator.h"
+
+#include <algorithm>
+
+#include "fuse/policy/timeouts.h"
+
+namespace wutong::fuse {
+namespace {
+
+constexpr Duration kSweepInterval = 100ms;
+static_assert(kSweepInterval + kMaxTimeoutRounding < kLeaseMargin);
+
+// The intervals between the checks of a condition that nothing signals.
+class PollIntervals {
+ public:
+  Duration TakeInterval() { return std::exchange(next_, std::min<Duration>(2 * next_, 2ms)); }
+
+ private:
+  Duration next_ = 50us;
+};
+
+bool IsPresent(const std::shared_ptr<CachedEntry>& entry) {
+  return entry->node != FuseNodeId::kNone;
+}
+
+}  // namespace
+
+CacheCoordinator::CacheCoordinator(EventLoop& loop, fs::FileSystem& file_system, Kernel& kernel,
+                                   CachePolicy& policy)
+    : loop_(loop),
+      file_system_(file_system),
+      kernel_(kernel),
+      policy_(policy),
+      attribute_invalidation_count_(
+          loop.GetMetrics().GetValue("fuse_attribute_invalidations_total")),
+      entry_invalidation_count_(loop.GetMetrics().GetValue("fuse_entry_invalidations_total")),
+      entry_wait_count_(loop.GetMetrics().GetValue("fuse_entry_waits_total")),
+      synchronization_count_(loop.GetMetrics().GetValue("fuse_attribute_refreshes_total")),
+      tasks_(loop) {
+  tasks_.Spawn(RunSweeps());
+}
+
+InodePointer CacheCoordinator::GetRecord(FuseNodeId node, Presence presence) {
+  if (InodePointer record = policy_.inodes.FindRecord(node)) return record;
+  // Two evictions let the table shrink after many files have been open.
+  for (int count = 0; count < 2; ++count) {
+    if (InodePointer evicted = policy_.inodes.FindEvictionCandidate()) {
+      InvalidateAttributes(evicted);
+      policy_.inodes.RemoveRecord(std::move(evicted));
+    }
+  }
+  return policy_.inodes.CreateRecord(
+      node, presence == Presence::kUnknown ? large_files_.contains(node) || kernel_.HasInode(node)
+                                           : presence == Presence::kPresent);
+}
+
+void CacheCoordinator::ObserveNaming(const fs::Attributes& attributes) {
+  if (attributes.inode == 0) return;
+  // Which node of a directory the reply will have is undecided.
+  if (!S_ISDIR(attributes.status.mode)) GetRecord(FuseNodeId{attributes.inode}, Presence::kUnknown);
+  for (const FuseNodeId node : policy_.nodes.ListNodes(attributes.inode)) {
+    const InodePointer record = policy_.inodes.FindRecord(node);
+    if (!record) continue;
+    const uint32_t count = attributes.naming_count;
+    if (std::exchange(record->naming_count, count).value_or(count) != count || record->IsAbsent()) {
+      record->naming_time = policy_.lookups.AdvanceTime();
+    }
+  }
+}
+
+void CacheCoordinator::RecordForget(FuseNodeId node, uint64_t lookup_count) {
+  policy_.nodes.RecordForget(node, lookup_count);
+  InodePointer record = policy_.inodes.FindRecord(node);
+  if (!record || record->lookup_count <= lookup_count) large_files_.erase(node);
+  if (!record) return;
+  record->lookup_count -= std::min(record->lookup_count, lookup_count);
+  // This may be for an earlier kernel inode, whose successor a caller has yet to create.
+  if (record->lookup_count > 0 || !record->ListCallsWithTimeout().empty()) return;
+  InvalidateAttributes(record);
+  policy_.inodes.RemoveRecord(std::move(record));
+}
+
+bool CacheCoordinator::MayHaveManyPages(const InodeRecord& record) {
+  constexpr uint64_t kMinSize = 4 * kMiB;  // The kernel frees its pages in 1 ms of CPU time.
+  return record.HasPages() && record.GetAttributes().status.size >= kMinSize;
+}
+
+void CacheCoordinator::ReleaseLargeFile(FuseNodeId node, uint64_t unique) {
+  large_files_.insert(node);
+  tasks_.Spawn(kernel_.ReleaseLargeFile(unique));
+}
+
+Task<> CacheCoordinator::WaitForCalls(CallList calls) {
+  const auto remove_applied_calls = [&calls] {
+    std::erase_if(calls, [](const auto& call) { return call->state != Call::State::kAnswered; });
+    return calls.empty();
+  };
+  for (PollIntervals intervals; !remove_applied_calls();) {
+    co_await CheckCalls(calls);
+    if (!remove_applied_calls()) co_await Sleep(intervals.TakeInterval());
+  }
+}
+
+Task<> CacheCoordinator::CheckCalls(CallList calls) {
+  if (calls.empty()) co_return;
+  std::vector<ThreadId> thread_ids(calls.size());
+  std::ranges::transform(calls, thread_ids.begin(), &Call::thread_id);
+  const std::vector<ThreadState> states = co_await kernel_.ReadThreadStates(std::move(thread_ids));
+  for (size_t index = 0; index < calls.size(); ++index) {
+    if (CallTable::RecordThreadState(*calls[index], states[index], loop_.GetTime())) {
+      tasks_.Spawn(ProbeInodeLock(calls[index]));
+    }
+  }
+}
+
+// InvisibleCalls takes the probe's request as the proof.
+Task<> CacheCoordinator::ProbeInodeLock(CallPointer call) {
+  const InodePointer record = policy_.inodes.FindRecord(call->locked_node);
+  if (record) {
+    co_await kernel_.ProbeInodeLock(call->locked_node, call->thread_id,
+                                    record->GetAttributes().serial_number);
+  } else {
+    CallTable::RecordInodeUnlock(*call, loop_.GetTime());  // The kernel has forgotten the inode.
+  }
+}
+
+void CacheCoordinator::InvalidateAttributes(const InodePointer& record) {
+  if (!record->grant_time) return;
+  policy_.inodes.RecordInvalidation(*record);
+  if (record->GetHandleCount() == 0 && large_files_.contains(record->GetNode())) {
+    tasks_.Spawn(InvalidateLargeFile(record));
+  } else if (!TryInvalidateAttributes(*record)) {
+    tasks_.Spawn(RepeatInvalidation(record));
+  }
+}
+
+// A file has no timeouts, so this needs no repetition. Replies wait for it.
+Task<> CacheCoordinator::InvalidateLargeFile(InodePointer record) {
+  ++attribute_invalidation_count_;
+  ++record->pending_invalidation_count;
+  record->RecordInvalidation(/*exists_in_kernel=*/true);
+  co_await kernel_.InvalidateLargeFile(record->GetNode());
+  record->RecordInvalidation(/*exists_in_kernel=*/true);
+  if (--record->pending_invalidation_count == 0 && !record->grant_time) {
+    if (const auto slot = std::exchange(record->grant_slot, std::nullopt))
+      kernel_.RemoveGrant(*slot);
+  }
+  invalidation_ended_.NotifyAll();
+}
+
+void CacheCoordinator::InvalidateAttributes(FuseNodeId node) {
+  if (const InodePointer record = policy_.inodes.FindRecord(node)) InvalidateAttributes(record);
+}
+
+bool CacheCoordinator::TryInvalidateAttributes(InodeRecord& record) {
+  ++attribute_invalidation_count_;
+  if (!record.RecordInvalidation(kernel_.InvalidateAttributes(record.GetNode()))) return false;
+  if (const auto slot = std::exchange(record.grant_slot, std::nullopt)) kernel_.RemoveGrant(*slot);
+  return true;
+}
+
+// A later reply synchronizes the inode first, which ends this too.
+Task<> CacheCoordinator::RepeatInvalidation(InodePointer record) {
+  for (PollIntervals intervals;;) {
+    co_await Sleep(intervals.TakeInterval());
+    if (record->grant_time || !record->grant_slot || TryInvalidateAttributes(*record)) break;
+    co_await CheckCalls(record->ListCallsWithTimeout());
+  }
+  invalidation_ended_.NotifyAll();
+}
+
+Task<> CacheCoordinator::WaitForInvalidation(FuseNodeId node) {
+  const InodePointer record = policy_.inodes.FindRecord(node);
+  while (record && record->grant_slot &&
+         (!record->grant_time || record->pending_invalidation_count > 0)) {
+    co_await invalidation_ended_.Wait();
+  }
+}
+
+void CacheCoordinator::InvalidateAllAttributes() {
+  for (const InodePointer& record : policy_.inodes.ListGrants()) InvalidateAttributes(record);
+}
+
+void CacheCoordinator::InvalidateDirectoryAttributes() {
+  for (const InodePointer& record : policy_.inodes.ListGrants()) {
+    if (S_ISDIR(record->GetAttributes().status.mode)) InvalidateAttributes(record);
+  }
+}
+
+void CacheCoordinator::RevokeInode(FuseNodeId node) {
+  const InodePointer record = policy_.inodes.FindRecord(node);
+  if (!record) return;
+  InvalidateAttributes(record);
+  // The next open drops the pages of a closed file.
+  if (record->GetHandleCount() > 0 && record->HasCachedPages()) tasks_.Spawn(DropAllPages(record));
+  if (record->HasReadableHandle() && revoked_files_.insert(node).second) {
+    tasks_.Spawn(SynchronizeAfterDelay(record));
+  }
+}
+
+// Asynchronous direct reads and splice(2) end at the kernel's size without any request. The delay
+// bounds how often an idle descriptor takes the lock from a writer.
+Task<> CacheCoordinator::SynchronizeAfterDelay(InodePointer record) {
+  co_await Sleep(kMaxCacheTimeout);
+  Result<fs::Attributes> attributes = MakePosixError(EBADF);
+  if (record->HasReadableHandle()) {
+    attributes = co_await file_system_.GetAttributes(policy_.nodes.ResolveNode(record->GetNode()));
+  }
+  revoked_files_.erase(record->GetNode());
+  if (!attributes) co_return;
+  std::ignore = co_await PrepareAttributes(record, *attributes, ReplyKind::kChange, Call());
+}
+
+void CacheCoordinator::RevokeName(FuseNodeId node) {
+  if (const InodePointer record = policy_.inodes.FindRecord(node)) record->name_lock_time.reset();
+  ExpireSuspectEntries(policy_.entries.SuspectEntryOfNode(node, loop_.GetTime()));
+}
+
+void CacheCoordinator::RevokeAll() {
+  for (const InodePointer& record : policy_.inodes.ListRecords()) {
+    record->name_lock_time.reset();
+    RevokeInode(record->GetNode());
+  }
+  ExpireSuspectEntries(policy_.entries.SuspectAllEntries(loop_.GetTime()));
+  policy_.entries.PublishChanges(std::nullopt);
+}
+
+Task<Result<CacheCoordinator::PreparedAttributes>> CacheCoordinator::PrepareAttributes(
+    InodePointer record, fs::Attributes attributes, ReplyKind kind, const Call& call) {
+  if (record->mutex.IsIdle() && record->pending_invalidation_count == 0 &&
+      record->IsCurrent(attributes, kind, call)) {
+    record->RecordSynchronizedThread(call.thread_id);
+    co_return PreparedAttributes{attributes};
+  }
+  const auto waiter = waiting_threads_.insert(call.thread_id);
+  const Semaphore::Permit permit = co_await record->mutex.Acquire();
+  waiting_threads_.erase(waiter);
+  while (record->pending_invalidation_count > 0) co_await invalidation_ended_.Wait();
+  attributes = CO_TRY(co_await file_system_.GetAttributes(attributes.inode));
+  if (!record->IsCurrent(attributes, kind, call)) {
+    co_await SynchronizeInode(record, attributes, call.thread_id);
+    // Newer attributes could need another synchronization, for as long as the file changes.
+    attributes = record->GetAttributes();
+  } else {
+    record->RecordSynchronizedThread(call.thread_id);
+  }
+  co_return PreparedAttributes{attributes, /*is_covered=*/false};
+}
+
+Task<> CacheCoordinator::SynchronizeInode(InodePointer record, fs::Attributes attributes,
+                                          ThreadId thread_id) {
+  CHECK(!record->mutex.IsIdle());
+  ++synchronization_count_;
+  co_await WaitForSizeRefreshes(record);
+  InvalidateAttributes(record);  // From here on, every cached read waits in its GETATTR.
+  const fs::Permissions previous = fs::GetPermissions(record->GetAttributes());
+  record->BeginSynchronization(attributes);
+  record->RecordPermissionChange(previous, UINT64_MAX);
+  if (record->GetHandleCount() > 0 && record->HasPages()) co_await DropAllPages(record);
+  CallList calls = record->ListCalls(KernelInode::Effect::kRestoresCopy);
+  std::vector<ThreadId> readers = record->TakeReaders();
+  // A mapping can still fill the last page, whose write-back then zeroes it beyond the old size.
+  if (!record->IsSizeKnown()) readers = record->ListReaders();
+  co_await WaitForReaders(record, std::move(readers), thread_id);
+  co_await WaitForCalls(std::move(calls));
+  co_await WaitForInvalidation(record->GetNode());
+  while (record->pending_invalidation_count > 0) co_await invalidation_ended_.Wait();
+  // A local change that needs no mutex can make the kernel discard the refresh too.
+  for (PollIntervals intervals;; co_await Sleep(intervals.TakeInterval())) {
+    const std::optional<fs::InodeStatus> copy =
+        co_await kernel_.RefreshAttributes(RefreshTarget(*record));
+    co_await WaitForSizeRefreshes(record);
+    if (const CallList unlinks = record->GetDeferredUnlinks(); !unlinks.empty()) {
+      co_await WaitForCalls(unlinks);
+      record->ApplyDeferredUnlinks(unlinks.size());
+    } else if (!copy || record->MatchesCopy(*copy)) {
+      break;
+    }
+  }
+  record->EndSynchronization(thread_id);
+  const uint64_t time = policy_.lookups.AdvanceTime();
+  record->permission_time = std::min(record->permission_time, time);
+  record->acl_removal_time = std::min(record->acl_removal_time, time);
+}
+
+Task<> CacheCoordinator::RefreshSize(InodePointer record) {
+  record->BeginSizeRefresh();
+  co_await kernel_.RefreshSize(RefreshTarget(*record));
+  record->EndSizeRefresh();
+  invalidation_ended_.NotifyAll();
+}
+
+Task<> CacheCoordinator::WaitForSizeRefreshes(InodePointer record) {
+  while (record->HasSizeRefresh()) co_await invalidation_ended_.Wait();
+}
+
+void CacheCoordinator::RecordReader(const InodePointer& record, ThreadId thread_id) {
+  if (record->RecordReader(thread_id)) {
+    tasks_.Spawn(WaitForReaders(record, record->ListReaders(), thread_id));
+  }
+}
+
+// A reader stays recorded, because splice(2) reads pages without any request.
+Task<> CacheCoordinator::WaitForReaders(InodePointer record, std::vector<ThreadId> readers,
+                                        ThreadId own_thread_id) {
+  std::erase(readers, own_thread_id);
+  std::erase(readers, ThreadId::kInvisible);
+  std::map<ThreadId, Call> reads;
+  for (const ThreadId reader : readers) reads[reader].state = Call::State::kAnswered;
+  const auto remove_ended_reads = [&] {
+    std::erase_if(readers, [&](ThreadId reader) {
+      return reads[reader].IsApplied() || waiting_threads_.contains(reader);
+    });
+    return readers.empty();
+  };
+  for (PollIntervals intervals; !remove_ended_reads();) {
+    const std::vector<ThreadState> states =
+        co_await kernel_.ReadReaderStates(readers, record->GetAttributes().serial_number);
+    for (size_t index = 0; index < readers.size(); ++index) {
+      if (states[index].has_exited) record->RemoveReader(readers[index]);
+      if (states[index].is_in_read) continue;
+      CallTable::RecordThreadState(reads[readers[index]], states[index], loop_.GetTime());
+    }
+    if (!remove_ended_reads()) co_await Sleep(intervals.TakeInterval());
+  }
+}
+
+void CacheCoordinator::DropWrittenPages(InodePointer record, uint64_t offset, uint64_t size) {
+  tasks_.Spawn(DropPages(std::move(record), offset, size));
+}
+
+Task<> CacheCoordinator::DropAllPages(InodePointer record) {
+  return DropPages(std::move(record), 0, 0);
+}
+
+Task<> CacheCoordinator::DropPages(InodePointer record, uint64_t offset, uint64_t size) {
+  const bool includes_all_pages = offset == 0 && size == 0;
+  record->BeginPageDrop(includes_all_pages);
+  co_await kernel_.DropPages(record->GetNode(), offset, size);
+  record->EndPageDrop(includes_all_pages);
+}
+
+void CacheCoordinator::ExpireSuspectEntries(const EntryList& entries) {
+  for (const auto& entry : entries) {
+    if (const InodePointer record = policy_.inodes.FindRecord(entry->node))
+      record->suspect_entry = entry;
+  }
+  for (auto first = entries.begin(); first != entries.end();) {
+    const FuseNodeId directory = (*first)->key.parent;
+    const auto last = std::find_if(first, entries.end(), [directory](const auto& entry) {
+      return entry->key.parent != directory;
+    });
+    InvalidateAttributes(directory);
+    tasks_.Spawn(ExpireEntries({std::exchange(first, last), last}));
+  }
+}
+
+Task<> CacheCoordinator::ExpireEntries(EntryList entries) {
+  const FuseNodeId directory = entries.front()->key.parent;
+  // Dropping a present entry would detach the mounts on it. Its timeout ends it instead.
+  if (!kernel_.GetFeatures().supports_entry_expiry) std::erase_if(entries, IsPresent);
+  if (entries.empty()) co_return;
+  CallList calls;
+  std::vector<std::string> names;
+  for (const auto& entry : entries) {
+    calls.insert(calls.end(), entry->calls.begin(), entry->calls.end());
+    names.push_back(entry->key.name);
+  }
+  entry_invalidation_count_ += std::ssize(names);
+  const auto time = std::ranges::any_of(entries, IsPresent)
+                        ? suspect_entry_times_.insert(policy_.lookups.GetTime())
+                        : suspect_entry_times_.end();
+  co_await WaitForCalls(std::move(calls));
+  co_await kernel_.ExpireEntries(directory, std::move(names));
+  if (time != suspect_entry_times_.end()) suspect_entry_times_.erase(time);
+  for (const auto& entry : entries) entry->has_ended = true;
+  invalidation_ended_.NotifyAll();
+}
+
+// The waiting caller may hold the kernel lock that ExpireEntries needs. It proceeds if the entries
+// turn out to be unchanged, or else releases the lock for a retry, or else waits for their
+// timeouts.
+Task<Result<>> CacheCoordinator::WaitForEntries(FuseNodeId directory, ThreadId thread_id) {
+  ++entry_wait_count_;
+  const auto is_blocked = [&] { return policy_.entries.IsBlocked(directory, loop_.GetTime()); };
+  std::optional<TimePoint> deadlock_time = loop_.GetTime() + 2ms;
+  for (PollIntervals intervals; is_blocked();) {
+    if (deadlock_time && loop_.GetTime() > *deadlock_time) {
+      deadlock_time.reset();
+      if (co_await AreSuspectEntriesCurrent(directory)) break;
+      if (is_blocked()) tasks_.Spawn(SuspendEntryGrants(directory));
+      if (kernel_.GetFeatures().supports_entry_expiry && policy_.lookups.CanRetry(thread_id) &&
+          co_await kernel_.ReadSystemCall(thread_id) >= SystemCall::kOpen && is_blocked()) {
+        PrepareRetry(thread_id);
+        co_return MakePosixError(ESTALE);
+      }
+    }
+    co_await invalidation_ended_.WaitUntil(loop_.GetTime() + intervals.TakeInterval());
+    co_await CheckCalls(policy_.entries.ListPublishedChanges(directory));
+  }
+  co_return {};
+}
+
+// Where several nodes contend for cached names, each new entry could cause another wait.
+Task<> CacheCoordinator::SuspendEntryGrants(FuseNodeId directory) {
+  const std::shared_ptr<void> suspension = policy_.entries.SuspendGrants(directory);
+  if (suspension.use_count() == 1) co_await Sleep(10s);
+}
+
+void CacheCoordinator::PrepareRetry(ThreadId thread_id, std::optional<EntryKey> absent_key) {
+  policy_.lookups.RecordRetry(thread_id, std::move(absent_key));
+  InvalidateDirectoryAttributes();
+}
+
+Task<bool> CacheCoordinator::AreSuspectEntriesCurrent(FuseNodeId directory) {
+  constexpr size_t kMaxComparedCount = 256;
+  const EntryList entries = policy_.entries.ListSuspectEntries(directory);
+  if (entries.size() > kMaxComparedCount) co_return false;
+  co_await WaitForCalls(policy_.entries.ListPublishedChanges(directory));
+  for (const auto& cached : entries) {
+    if (!cached->MayBeValid(loop_.GetTime())) continue;
+    const Result<fs::Entry> entry =
+        co_await file_system_.Lookup(policy_.nodes.ResolveNode(directory), cached->key.name);
+    if (!entry || entry->attributes.inode != policy_.nodes.ResolveNode(cached->node)) {
+      co_return false;
+    }
+    // The kernel checks the owner of a cached entry's inode without a request.
+    const InodePointer record = policy_.inodes.FindRecord(cached->node);
+    if (IsPresent(cached) && (!record || record->GetCheckedPermissions(false) !=
+                                             fs::GetPermissions(entry->attributes))) {
+      co_return false;
+    }
+  }
+  co_return true;
+}
+
+Task<> CacheCoordinator::RunSweeps() {
+  constexpr int kMaxInvalidationsPerStep = 64;
+  // A check of /proc must not delay the end of a grant.
+  TaskScope checks(loop_);
+  while (true) {
+    if (policy_.calls.IsEmpty() && policy_.entries.IsEmpty() && policy_.lookups.IsEmpty() &&
+        !policy_.inodes.FindOldestGrant()) {
+      co_await has_work_.Wait();
+    }
+    co_await Sleep(kSweepInterval);
+    // The caller may have started the timeout late.
+    const TimePoint expired_time = loop_.GetTime() - kMaxCacheTimeout;
+    for (int count = 1;; ++count) {
+      const InodePointer record = policy_.inodes.FindOldestGrant();
+      if (!record || record->grant_time > expired_time) break;
+      InvalidateAttributes(record);
+      if (count % kMaxInvalidationsPerStep == 0) co_await Sleep(0ns);
+    }
+    if (checks.IsEmpty()) checks.Spawn(CheckCalls(policy_.calls.ListAwaitedCalls()));
+    policy_.entries.RemoveExpiredEntries(loop_.GetTime());
+    policy_.invisible_lookups.RemoveIdleNames(loop_.GetTime());
+    policy_.lookups.RemoveIdleThreads(policy_.calls, loop_.GetTime());
+  }
+}
+
+}  // namespace wutong::fuse

@@ -1,0 +1,134 @@
+#include "fuse/handlers/handle_table.h"
+
+#include <sys/stat.h>
+
+#include "fuse/pages/mapped_stores.h"
+
+namespace wutong::fuse {
+
+void HandleTable::CloseAllHandles(TaskScope& scope) {
+  std::vector<Task<>> closes;
+  closes.reserve(files_.size());
+  for (const auto& [handle, file] : files_) {
+    closes.push_back(CloseHandle(handle, fs::CloseKind::kInterrupted));
+  }
+  for (Task<>& task : closes) scope.Spawn(std::move(task));
+}
+
+fuse_open_out HandleTable::RegisterHandle(const Request& request, const fs::OpenedFile& opened,
+                                          uint32_t open_flags, bool is_created) {
+  const fs::Attributes& attributes = opened.entry.attributes;
+  OpenFile& file = files_[opened.handle];
+  file.inode = attributes.inode;
+  file.serial_number = attributes.serial_number;
+  file.opener_id = request.call->thread_id;
+  fuse_open_out reply{.fh = opened.handle};
+  if (S_ISDIR(attributes.status.mode)) return reply;
+
+  file.record = context_.cache.GetRecord(FuseNodeId{file.inode},
+                                         is_created ? Presence::kAbsent : Presence::kUnknown);
+  file.mode = {.is_readable = (open_flags & O_ACCMODE) != O_WRONLY,
+               .is_writable = IsWritable(open_flags)};
+  if (file.IsMappable()) file.opener_process_id = context_.kernel.FindProcessId(file.opener_id);
+  if (file.mode.is_readable)
+    file.watchdog_slot = context_.kernel.AddOpenFile(file.record->GetNode());
+  file.needs_flush = file.mode.is_writable || is_created || (open_flags & O_TRUNC) != 0;
+  // Writes go through the page cache only where a shared mapping needs that. The kernel splits such
+  // a write at a page boundary, which would tear an append.
+  file.is_direct =
+      file.mode.is_writable && (context_.kernel.GetFeatures().supports_direct_mappings ||
+                                !file.IsMappable() || (open_flags & O_APPEND) != 0);
+  if (file.is_direct) reply.open_flags |= FOPEN_DIRECT_IO;
+  const bool lacks_checksums =
+      file.IsMappable() && context_.checksums.AddHandle(file.inode, opened.handle);
+  if (file.record->AddHandle(file.mode, attributes.data_version) && !lacks_checksums) {
+    reply.open_flags |= FOPEN_KEEP_CACHE;
+  }
+  // FLUSH is what releases the fcntl locks of a process that closes any descriptor of the file.
+  if (!file.needs_flush && !context_.file_system.HasFileLocks(file.inode)) {
+    reply.open_flags |= FOPEN_NOFLUSH;
+  }
+  return reply;
+}
+
+std::vector<HandleTable::Writer> HandleTable::ListWriters() const {
+  std::vector<Writer> writers;
+  for (const auto& [handle, file] : files_) {
+    if (file.needs_flush) writers.push_back({file.inode, file.opener_id});
+    if (file.last_writer_id) writers.push_back({file.inode, *file.last_writer_id});
+  }
+  return writers;
+}
+
+std::vector<HandleTable::Writer> HandleTable::ListWritersSince(TimePoint time) const {
+  std::vector<Writer> writers;
+  for (const auto& [handle, file] : files_) {
+    if (!file.last_writer_id || file.last_write_time < time) continue;
+    writers.push_back({file.inode, file.opener_id});
+    writers.push_back({file.inode, *file.last_writer_id});
+  }
+  return writers;
+}
+
+std::vector<const HandleTable::OpenFile*> HandleTable::ListMappableFiles() const {
+  std::vector<const OpenFile*> files;
+  for (const auto& [handle, file] : files_) {
+    if (file.IsMappable()) files.push_back(&file);
+  }
+  return files;
+}
+
+std::vector<ThreadId> HandleTable::ListPossibleMappers(fs::InodeNumber inode) const {
+  std::vector<ThreadId> thread_ids;
+  for (const auto& [handle, file] : files_) {
+    if (file.inode != inode || !file.IsMappable()) continue;
+    thread_ids.push_back(file.opener_id);
+    thread_ids.insert(thread_ids.end(), file.filler_process_ids.begin(),
+                      file.filler_process_ids.end());
+  }
+  return thread_ids;
+}
+
+HandleTable::FileCall HandleTable::BeginCall(fs::HandleId handle) {
+  OpenFile& file = files_.at(handle);
+  ++file.call_count;
+  return FileCall(&file);
+}
+
+Task<> HandleTable::CloseHandle(fs::HandleId handle, std::optional<fs::CloseKind> kind) {
+  const auto found = files_.find(handle);
+  if (found == files_.end() || std::exchange(found->second.is_closing, true)) co_return;
+  OpenFile& file = found->second;  // Only this task erases it.
+  if (file.record && file.record->GetHandleCount() > 1 &&
+      context_.file_system.HasFileLocks(file.inode)) {
+    co_await WriteBackMappedStores(context_, file.record);
+  }
+  while (file.call_count > 0) co_await file.call_ended.Wait();
+  const fs::InodeNumber inode = file.inode;
+  // Stores through a mapping that outlived its descriptor are followed by no FLUSH.
+  const bool is_dirty = file.is_dirty;
+  if (!kind) kind = file.writer.GetCloseKind();
+  if (file.IsMappable()) context_.checksums.RemoveHandle(inode, handle);
+  if (file.record) file.record->RemoveHandle(file.mode);
+  if (file.watchdog_slot) context_.kernel.RemoveOpenFile(*file.watchdog_slot);
+  files_.erase(handle);
+  if (context_.file_system.HasFileLocks(inode)) {
+    co_await context_.file_system.ReleaseFileLocks(handle, std::nullopt);
+  }
+  if (is_dirty) {
+    const Result<> result = co_await context_.file_system.Flush(handle);
+    if (!result) ReportWriteFailure("close", inode, result.error());
+  }
+  co_await context_.file_system.Close(handle, *kind);
+}
+
+// Most render tools ignore these errors, so the log may be their only record.
+void HandleTable::ReportWriteFailure(std::string_view operation, fs::InodeNumber inode,
+                                     const Error& error) {
+  ++failed_write_count_;
+  Log(LogLevel::kError, "{} failed: path={:?} inode={}: {}", operation,
+      context_.file_system.DescribePath(inode), inode,
+      error.message.empty() ? std::strerror(GetPosixErrno(error)) : error.message);
+}
+
+}  // namespace wutong::fuse

@@ -1,0 +1,536 @@
+#include <cstdio>
+
+#include "base/safety_rules.h"
+#include "fuse/coherence/expected_directories.h"
+#include "fuse/coherence/working_directories.h"
+#include "fuse/handlers/metadata_handlers.h"
+#include "fuse/handlers/replies.h"
+#include "fuse/pages/mapped_stores.h"
+#include "fuse/policy/timeouts.h"
+
+namespace wutong::fuse {
+namespace {
+
+using DecisionKind = LookupPolicy::Decision::Kind;
+
+Result<fs::RenameMode> ParseRenameFlags(uint32_t flags) {
+  if (flags == 0) return fs::RenameMode::kReplace;
+  if (flags == RENAME_NOREPLACE) return fs::RenameMode::kNoReplace;
+  if (flags == RENAME_EXCHANGE) return fs::RenameMode::kExchange;
+  return MakePosixError(EINVAL);
+}
+
+// A request names only `key`. Returns the nodes that its caller may have found there, which are the
+// ones that the kernel has checked and will update.
+NodeIdTable::NodeList FindKernelNodes(HandlerContext& context, Request& request,
+                                      const EntryKey& key) {
+  NodeIdTable::NodeList nodes;
+  if (request.call->thread_id == ThreadId::kInvisible) {
+    nodes = context.policy.invisible_lookups.TakeDirectories(key);
+  }
+  const std::shared_ptr<CachedEntry> entry = context.policy.entries.FindEntry(key);
+  for (const FuseNodeId node :
+       {context.policy.lookups.FindLookedUpNode(request.call->thread_id, key),
+        entry ? entry->node : FuseNodeId::kNone}) {
+    if (node != FuseNodeId::kNone && std::ranges::count(nodes, node) == 0) nodes.push_back(node);
+  }
+  return nodes;
+}
+
+NodeIdTable::NodeList SelectDirectories(HandlerContext& context, NodeIdTable::NodeList nodes) {
+  const auto is_file = [&context](FuseNodeId node) {
+    const InodePointer record = context.policy.inodes.FindRecord(node);
+    return record && !S_ISDIR(record->GetAttributes().status.mode);
+  };
+  nodes.erase(std::remove_if(nodes.begin(), nodes.end(), is_file), nodes.end());
+  return nodes;
+}
+
+// The kernel moves the entry of `node` to `key`, which now names `inode`. A later lookup that took
+// this for a peer's change would make the kernel drop the entry, and the mounts below it.
+void RecordMovedNode(CachePolicy& policy, FuseNodeId node, fs::InodeNumber inode,
+                     const EntryKey& key) {
+  policy.nodes.RecordRename(node, key);
+  const InodePointer record = policy.inodes.FindRecord(node);
+  if (!record || !S_ISDIR(record->GetAttributes().status.mode)) return;
+  if (record->granted_key_hash) record->granted_key_hash = key.ComputeHash();
+  if (record->naming_count && policy.nodes.ResolveNode(node) == inode) ++*record->naming_count;
+}
+
+// `inode`, which may be 0, has lost a name. The kernel takes that link from one of `nodes`.
+void RecordLostLink(HandlerContext& context, const Request& request, fs::InodeNumber inode,
+                    const NodeIdTable::NodeList& nodes) {
+  CachePolicy& policy = context.policy;
+  for (const FuseNodeId node : policy.nodes.ListNodes(inode)) {
+    context.cache.InvalidateAttributes(node);
+  }
+  if (request.status.is_abandoned) return;
+  for (const FuseNodeId node : nodes) {
+    if (policy.nodes.ResolveNode(node) != inode && request.header.opcode != FUSE_UNLINK &&
+        IsRuleEnabled("removed_directories")) {
+      policy.nodes.RetireNode(node);
+    }
+    context.cache.InvalidateAttributes(node);
+    if (const InodePointer record = policy.inodes.FindRecord(node)) {
+      const fs::InodeStatus& status = record->GetAttributes().status;
+      if (S_ISDIR(status.mode) || status.link_count <= 1) {
+        context.unlinked_inodes.RecordLastUnlink(node);
+      }
+      record->RecordUnlink(request.call);
+      if (!S_ISDIR(status.mode)) request.call->locked_node = node;
+    }
+  }
+}
+
+// A new name publishes the file's contents.
+Task<> WriteBackBeforeNaming(HandlerContext& context, NodeIdTable::NodeList nodes) {
+  for (const FuseNodeId node : nodes) {
+    const InodePointer record =
+        context.policy.inodes.FindRecord(FuseNodeId{context.policy.nodes.ResolveNode(node)});
+    if (record) co_await WriteBackMappedStores(context, record);
+  }
+}
+
+// `key` may be a lock. `nodes` are those of FindKernelNodes.
+Task<GuardedWrites::PendingCommits> CommitBeforeRemoval(HandlerContext& context,
+                                                        const Request& request,
+                                                        LockHolders& holders, const EntryKey& key,
+                                                        const NodeIdTable::NodeList& nodes) {
+  const CachePolicy& policy = context.policy;
+  fs::InodeNumber excluded_inode = nodes.empty() ? 0 : policy.nodes.ResolveNode(nodes.front());
+  // The unlink of one of several links neither flushes nor removes the file.
+  if (request.header.opcode == FUSE_UNLINK && !nodes.empty()) {
+    const InodePointer record = policy.inodes.FindRecord(nodes.front());
+    if (!record || record->GetAttributes().status.link_count > 1) excluded_inode = 0;
+  }
+  return holders.CommitGuardedWrites(request, policy.nodes.ResolveNode(key.parent), {key.name},
+                                     excluded_inode);
+}
+
+Task<> UnlockEnvironment(HandlerContext& context, fs::HandleId handle) {
+  co_await context.file_system.ReleaseFileLocks(handle, std::nullopt);
+  co_await context.file_system.Close(handle);
+}
+
+// Berkeley DB's recovery replaces the regions even if it cannot open them. Their new inodes would
+// exclude no peer. Returns the handle to pass to UnlockEnvironment after the removal of the region
+// `name`, unless the directory has no first region.
+Task<Result<std::optional<fs::HandleId>>> LockEnvironment(HandlerContext& context, Request& request,
+                                                          std::string name) {
+  fs::FileSystem& file_system = context.file_system;
+  const std::string first_name(SharedMemoryFiles::kFirstRegionName);
+  fs::Attributes region;
+  fs::HandleId handle = 0;
+  // A peer's removal must not count as a use, so removals first wait for each other.
+  for (;;) {
+    const fs::InodeNumber locked_inode = region.inode;
+    const Result<fs::Entry> entry = co_await file_system.Lookup(request.inode, first_name);
+    if (handle != 0 && entry && entry->attributes.inode == locked_inode) break;
+    if (handle != 0) co_await UnlockEnvironment(context, std::exchange(handle, 0));
+    region = CO_TRY(entry).attributes;
+    if (region.inode == 0 && name == first_name) co_return MakePosixError(ENOENT);
+    if (region.inode == 0 || !S_ISREG(region.status.mode)) co_return std::nullopt;
+    handle = CO_TRY(co_await file_system.Open(region.inode, {})).handle;
+    constexpr uint64_t kOffset =
+        file_lock::LockedRange::kLastOffset + 2;  // No program can lock it.
+    const file_lock::FileLock lock{.range = {file_lock::FileLockType::kExclusive, kOffset, kOffset},
+                                   .owner = handle,
+                                   .handle = handle};
+    Event interrupt;
+    if (const Result<> locked =
+            co_await file_system.SetFileLock(lock, &interrupt, {}, &request.status);
+        !locked) {
+      co_await UnlockEnvironment(context, handle);
+      co_return std::unexpected(locked.error());
+    }
+  }
+  const Result<> result = co_await file_system.SetFileLock(
+      SharedMemoryFiles::MakeHandleLock(handle), nullptr, {}, &request.status);
+  if (result) co_return handle;
+  Log(LogLevel::kWarning,
+      "removal of {:?} refused: path={:?} is the shared memory of a Berkeley DB environment that "
+      "another node is using: {}",
+      name, file_system.DescribePath(region.inode), DescribeError(result.error()));
+  co_await UnlockEnvironment(context, handle);
+  co_return MakePosixError(ENOLCK);
+}
+
+void ExpireName(HandlerContext& context, const EntryKey& key) {
+  context.cache.ExpireSuspectEntries(
+      context.policy.entries.SuspectEntry(key, context.loop.GetTime()));
+  context.cache.InvalidateAttributes(key.parent);
+}
+
+}  // namespace
+
+void RecordAbortedChange(HandlerContext& context, const Request& request) {
+  const NodeIdTable& nodes = context.policy.nodes;
+  for (const EntryKey& key : request.changed_keys) {
+    for (const FuseNodeId node : nodes.ListNodes(nodes.ResolveNode(key.parent))) {
+      ExpireName(context, {node, key.name});
+    }
+  }
+  const uint32_t opcode = request.header.opcode;
+  if (opcode != FUSE_SETATTR && opcode != FUSE_SETXATTR && opcode != FUSE_REMOVEXATTR) return;
+  for (const FuseNodeId node : nodes.ListNodes(request.inode)) {
+    context.cache.InvalidateAttributes(node);
+    context.cache.RevokeName(node);
+  }
+}
+
+std::shared_ptr<CachedEntry> RecordNameChange(HandlerContext& context, const Request& request,
+                                              const EntryKey& key, fs::InodeNumber child) {
+  CachePolicy& policy = context.policy;
+  const TimePoint now = context.loop.GetTime();
+  const fs::InodeNumber parent = policy.nodes.ResolveNode(key.parent);
+  for (const FuseNodeId node : policy.nodes.ListNodes(parent)) {
+    if (node != key.parent || request.status.is_abandoned) {
+      ExpireName(context, {node, key.name});
+    }
+  }
+  if (request.status.is_abandoned) return nullptr;
+  // The kernel invalidates the directory's times, but a late reply would restore them.
+  if (const InodePointer record = policy.inodes.FindRecord(key.parent);
+      record && record->GetAttributes().is_cacheable && !record->ListCallsWithTimeout().empty()) {
+    context.cache.InvalidateAttributes(record);
+  }
+  return policy.entries.RecordChange(key, parent, child, request.call, now);
+}
+
+namespace {
+
+// A repeated open with O_CREAT has no retry left for a CREATE that finds a symbolic link again. So
+// its lookup makes the file if the name is absent.
+Task<Result<fs::Entry>> LookUpOrCreateFile(HandlerContext& context, Request& request,
+                                           const EntryKey& key, fs::NewInode inode) {
+  for (bool may_create = true;;) {
+    Result<fs::Entry> entry = co_await context.file_system.Lookup(request.inode, key.name);
+    if (!may_create || !entry || entry->attributes.inode != 0) co_return entry;
+    entry = co_await RunWithPrivileges(context, request, [&] {
+      return context.file_system.MakeInode(request.inode, key.name, inode, &request.status);
+    });
+    if (entry) {
+      RecordNameChange(context, request, key, entry->attributes.inode);
+      context.cache.InvalidateAttributes(request.node);
+      co_return entry;
+    }
+    may_create = GetPosixErrno(entry.error()) == EEXIST;  // The CREATE reports any other error.
+  }
+}
+
+// For the lookup of a directory by a thread that may have no retry left. A private alias replaces
+// the kernel's entry, which would detach its mounts and make getcwd(2) fail. Returns the
+// directories that are excluded for the latter reason, or nullopt if none may get such an alias.
+Task<std::optional<std::set<fs::InodeNumber>>> PrepareRemovalRetry(HandlerContext& context,
+                                                                   LookupPolicy::Lookup& lookup) {
+  const SystemCall call = co_await context.kernel.ReadSystemCall(lookup.thread_id);
+  if (call >= SystemCall::kNameChange) context.policy.lookups.EndSuccessfulMove(lookup.thread_id);
+  if (context.policy.lookups.CanRetry(lookup.thread_id)) co_return std::nullopt;
+  lookup.may_be_removal_retry = call == SystemCall::kUnknown || call >= SystemCall::kNameChange;
+  if (call < SystemCall::kNameChange ||
+      !co_await context.kernel.IsRemovingUnmountedName(lookup.thread_id, lookup.key.name)) {
+    co_return std::nullopt;
+  }
+  // rename(2) walks each path separately, so a parent with the removed name would get two aliases.
+  // The kernel would then require write permission on a directory that keeps its parent.
+  const std::string path = co_await context.kernel.ReadRemovedPath(lookup.thread_id);
+  if (!context.policy.nodes.MayBeLastComponent(lookup.key, path)) co_return std::nullopt;
+  co_return ListPathInodes(context.policy.nodes, co_await context.kernel.ListWorkingDirectories());
+}
+
+// Another thread's reply can have given a sticky directory new permissions with a timeout during
+// this lookup. The caller's check must then send a GETATTR, which refreshes the entry's owner.
+void InvalidateChangedStickyParents(HandlerContext& context, const Request& request) {
+  for (const LookupPolicy::FoundEntry& entry : context.policy.lookups.ListOutdatedStickyEntries(
+           request.call->thread_id, request.header.uid)) {
+    context.cache.InvalidateAttributes(entry.parent);
+  }
+}
+
+// Returns false, without a reply, if the name's inode was freed while the lookup was stalled.
+Task<Result<bool>> TryLookup(HandlerContext& context, Request& request, const EntryKey& key) {
+  CachePolicy& policy = context.policy;
+  LookupPolicy::Lookup lookup{request.call->thread_id, key, policy.lookups.GetTime()};
+  Result<fs::Entry> entry;
+  LookupPolicy::Decision decision{};
+  bool may_allow_move = context.kernel.GetFeatures().reads_lookup_names_late &&
+                        lookup.thread_id != ThreadId::kInvisible;
+  bool may_be_retry =
+      lookup.thread_id != ThreadId::kInvisible && !policy.lookups.CanRetry(lookup.thread_id);
+  std::optional<std::set<fs::InodeNumber>> working_inodes;
+  while (true) {
+    if (auto inode = policy.lookups.TakeRetriedCreate(lookup.thread_id, key)) {
+      lookup.system_call = co_await context.kernel.ReadSystemCall(lookup.thread_id);
+      if (lookup.system_call != SystemCall::kOpen) continue;
+      entry = co_await LookUpOrCreateFile(context, request, key, std::move(*inode));
+    } else {
+      entry = co_await context.file_system.Lookup(request.inode, key.name);
+    }
+    // A freed directory has no entries.
+    if (!entry && GetPosixErrno(entry.error()) == ESTALE) entry = fs::Entry();
+    if (const fs::InodeNumber inode = entry ? entry->attributes.inode : 0;
+        may_allow_move && policy.nodes.HasPlacement(inode) &&
+        policy.nodes.FindPlacement(inode, key).kind != NodeIdTable::Placement::Kind::kInPlace) {
+      may_allow_move = false;
+      co_await AllowMovesOfWorkingDirectory(context, inode);
+      continue;
+    }
+    const bool is_directory = entry && S_ISDIR(entry->attributes.status.mode);
+    if (is_directory && std::exchange(may_be_retry, false)) {
+      working_inodes = co_await PrepareRemovalRetry(context, lookup);
+      continue;
+    }
+    lookup.needs_private_alias =
+        is_directory && working_inodes && !working_inodes->contains(entry->attributes.inode);
+    if (entry) context.cache.ObserveNaming(entry->attributes);
+    lookup.suspect_entry_time = context.cache.GetSuspectEntryTime();
+    const std::shared_ptr<CachedEntry> cached = policy.entries.FindEntry(key);
+    lookup.cached_node = cached ? cached->node : FuseNodeId::kNone;
+    decision =
+        policy.lookups.DecideLookup(lookup, entry.value_or(fs::Entry()), context.loop.GetTime());
+    if (decision.kind != DecisionKind::kNeedsSystemCall) break;
+    lookup.system_call = co_await context.kernel.ReadSystemCall(lookup.thread_id);
+    if (const InodePointer record = policy.inodes.FindRecord(decision.node);
+        record && S_ISDIR(entry->attributes.status.mode)) {
+      co_await context.cache.WaitForCalls(record->ListCalls(KernelInode::Effect::kNone));
+    }
+  }
+  CO_TRY(entry);
+  if (lookup.needs_private_alias) request.aliased_directory = entry->attributes.inode;
+  if (decision.kind == DecisionKind::kNewAlias) ++context.alias_count;
+  if (decision.kind == DecisionKind::kStale) {
+    ++context.retry_count;
+    context.cache.InvalidateDirectoryAttributes();
+    co_return MakePosixError(ESTALE);
+  }
+
+  EntryReply reply{key};
+  const Duration entry_timeout = ChooseEntryTimeout(*entry, context.loop.GetWallTime());
+  if (decision.kind == DecisionKind::kAbsent) {
+    if (entry->attributes.inode == 0) reply.entry_timeout = entry_timeout;
+    InvalidateChangedStickyParents(context, request);
+    SendEntry(context, request, reply);
+    co_return true;
+  }
+  const InodePointer& record = reply.record =
+      context.cache.GetRecord(decision.node, Presence::kUnknown);
+  if (lookup.thread_id == ThreadId::kInvisible && S_ISDIR(entry->attributes.status.mode)) {
+    policy.invisible_lookups.RecordDirectory(key, decision.node, context.loop.GetTime());
+  }
+  if (!record->name_lock_time) record->name_lock_time = policy.lookups.GetTime();
+  record->RecordCall(request.call, KernelInode::Effect::kNone);
+  const auto prepared = co_await context.cache.PrepareAttributes(record, entry->attributes,
+                                                                 ReplyKind::kLookup, *request.call);
+  if (!prepared) policy.nodes.RecordForget(decision.node, 1);
+  if (!prepared && GetPosixErrno(prepared.error()) == ESTALE) co_return false;
+  const auto [attributes, is_covered] = CO_TRY(prepared);
+  reply.attributes = attributes;
+  const bool is_attempt = decision.kind == DecisionKind::kMoveAttempt;
+  if (is_covered && !is_attempt) reply.attribute_timeout = ChooseAttributeTimeout(attributes);
+  // A thread that allocates the inode can sleep before it starts the timeout.
+  if (is_covered && (record->lookup_count > 0 || is_attempt)) reply.entry_timeout = entry_timeout;
+  // A repeated rename might have to wait for that timeout.
+  if (!is_attempt && policy.lookups.HasRetryInProgress()) reply.entry_timeout = 0ns;
+  InvalidateChangedStickyParents(context, request);
+  SendEntry(context, request, reply);
+  co_return true;
+}
+
+}  // namespace
+
+Task<Result<>> HandleLookup(HandlerContext& context, Request& request) {
+  const EntryKey key{request.node, request.arguments.ReadName()};
+  request.lookup_name = key.name;
+  for (;;) {
+    if (CO_TRY(co_await TryLookup(context, request, key))) co_return Result<>{};
+    // Bounds the rate of attempts if the entry and the inode disagree because of damage.
+    co_await Sleep(1ms);
+    if (request.status.is_abandoned) co_return MakePosixError(EINTR);
+    context.policy.lookups.RecordRequest(request.call, LookupPolicy::RequestKind::kLookup,
+                                         request.node, context.loop.GetTime());
+  }
+}
+
+Task<Result<>> HandleMakeInode(HandlerContext& context, Request& request) {
+  fs::NewInode inode{
+      .mode = S_IFLNK | ACCESSPERMS, .uid = request.header.uid, .gid = request.header.gid};
+  if (request.header.opcode == FUSE_MKNOD) {
+    const auto arguments = request.arguments.ReadStruct<fuse_mknod_in>();
+    inode.mode = arguments.mode;
+    inode.umask = arguments.umask;
+    inode.device = arguments.rdev;
+  } else if (request.header.opcode == FUSE_MKDIR) {
+    const auto arguments = request.arguments.ReadStruct<fuse_mkdir_in>();
+    inode.mode = S_IFDIR | arguments.mode;
+    inode.umask = arguments.umask;
+  }
+  const EntryKey key{request.node, request.arguments.ReadName()};
+  request.changed_keys = {key};
+  if (request.header.opcode == FUSE_SYMLINK) inode.symlink_target = request.arguments.ReadName();
+
+  RecordKernelCheck(context, request, request.node);
+  const fs::Attributes attributes =
+      CO_TRY(co_await RunWithPrivileges(context, request, [&] {
+        return context.file_system.MakeInode(request.inode, key.name, inode, &request.status);
+      })).attributes;
+  RecordNameChange(context, request, key, attributes.inode);
+  const FuseNodeId node{attributes.inode};
+  if (S_ISDIR(inode.mode)) context.policy.nodes.RecordLookup(node, key, /*is_certain=*/true);
+  SendEntry(context, request, {key, context.cache.GetRecord(node, Presence::kAbsent), attributes});
+  co_return Result<>{};
+}
+
+Task<Result<>> HandleLink(HandlerContext& context, Request& request) {
+  const FuseNodeId node{request.arguments.ReadStruct<fuse_link_in>().oldnodeid};
+  const fs::InodeNumber inode = context.policy.nodes.ResolveNode(node);
+  const EntryKey key{request.node, request.arguments.ReadName()};
+  RecordKernelCheck(context, request, request.node);
+  request.changed_keys = {key};
+  co_await WriteBackBeforeNaming(context, {node});
+  const fs::Entry entry = CO_TRY(co_await RunWithPrivileges(context, request, [&] {
+    return context.file_system.Link(inode, request.inode, key.name, &request.status);
+  }));
+  // The reply may have to wait, so it cannot replace a cached absence in time.
+  context.cache.ExpireSuspectEntries(
+      context.policy.entries.SuspectEntry(key, context.loop.GetTime()));
+  RecordInodeChange(context, request, inode, node);
+  const InodePointer record = context.cache.GetRecord(node);
+  const auto prepared = co_await context.cache.PrepareAttributes(record, entry.attributes,
+                                                                 ReplyKind::kChange, *request.call);
+  RecordNameChange(context, request, key, inode);
+  if (NodeIdTable::IsAlias(node)) context.policy.nodes.RecordLookup(node, key, /*is_certain=*/true);
+  SendEntry(context, request, {key, record, prepared ? prepared->attributes : entry.attributes});
+  co_return Result<>{};
+}
+
+Task<Result<>> HandleRemove(HandlerContext& context, Request& request, LockHolders& holders) {
+  const EntryKey key{request.node, request.arguments.ReadName()};
+  request.changed_keys = {key};
+  const bool is_unlink = request.header.opcode == FUSE_UNLINK;
+  RecordKernelCheck(context, request, request.node);
+  const NodeIdTable::NodeList nodes = FindKernelNodes(context, request, key);
+  // An earlier lookup may have led to a use without a handle. See UnlinkedInodes.
+  const InodePointer record =
+      nodes.empty() ? nullptr : context.policy.inodes.FindRecord(nodes.front());
+  request.status.follows_own_lookup = is_unlink && !context.policy.entries.FindEntry(key) &&
+                                      record && record->counts_all_lookups &&
+                                      record->lookup_count == 1;
+  ExpectedDirectories expected(context, request, key);
+  // If the caller has used an entry that has expired since, its retry looks the name up.
+  if (!is_unlink) {
+    expected.ExpectRemoval(key, nodes.empty() ? NodeIdTable::NodeList{FuseNodeId::kNone}
+                                              : SelectDirectories(context, nodes));
+  }
+  const GuardedWrites::PendingCommits commits =
+      co_await CommitBeforeRemoval(context, request, holders, key, nodes);
+  std::optional<fs::HandleId> region_handle;
+  if (is_unlink && SharedMemoryFiles::IsAnyRegionName(key.name)) {
+    region_handle = CO_TRY(co_await LockEnvironment(context, request, key.name));
+  }
+  const Result<fs::InodeNumber> inode = co_await expected.RunChange([&] {
+    return is_unlink
+               ? context.file_system.Unlink(request.inode, key.name, &request.status)
+               : context.file_system.RemoveDirectory(request.inode, key.name, &request.status);
+  });
+  if (inode) {
+    RecordNameChange(context, request, key, *inode);
+    RecordLostLink(context, request, *inode, nodes);
+    holders.RecordRemovedName(request.inode, key.name);
+    holders.RecordRelease(commits);
+    request.SendReply();
+  }
+  if (region_handle) co_await UnlockEnvironment(context, *region_handle);
+  if (!inode) co_return std::unexpected(inode.error());
+  co_return Result<>{};
+}
+
+Task<Result<>> HandleRename(HandlerContext& context, Request& request, LockHolders& holders) {
+  CachePolicy& policy = context.policy;
+  fuse_rename2_in arguments{};
+  if (request.header.opcode == FUSE_RENAME2) {
+    arguments = request.arguments.ReadStruct<fuse_rename2_in>();
+  } else {
+    arguments.newdir = request.arguments.ReadStruct<fuse_rename_in>().newdir;
+  }
+  const EntryKey source{request.node, request.arguments.ReadName()};
+  const EntryKey target{FuseNodeId{arguments.newdir}, request.arguments.ReadName()};
+  request.changed_keys = {source, target};
+  const fs::RenameRequest rename{request.inode, source.name,
+                                 policy.nodes.ResolveNode(target.parent), target.name,
+                                 CO_TRY(ParseRenameFlags(arguments.flags))};
+  const bool is_exchange = rename.mode == fs::RenameMode::kExchange;
+  RecordKernelCheck(context, request, source.parent);
+  if (target.parent != source.parent) RecordKernelCheck(context, request, target.parent);
+  const NodeIdTable::NodeList source_nodes = FindKernelNodes(context, request, source);
+  const NodeIdTable::NodeList target_nodes = FindKernelNodes(context, request, target);
+  const bool may_retry = policy.lookups.CanRetry(request.call->thread_id);
+  ExpectedDirectories expected(context, request, source);
+  expected.ExpectSource(source, SelectDirectories(context, source_nodes));
+  if (is_exchange) {
+    expected.ExpectExchangedTarget(target, SelectDirectories(context, target_nodes));
+  } else {
+    expected.ExpectRemoval(target, SelectDirectories(context, target_nodes));
+  }
+  // The kernel checks write permission on a directory that changes its parent.
+  if (source_nodes.size() == 1) RecordKernelCheck(context, request, source_nodes.front(), false);
+  if (target_nodes.size() == 1 && is_exchange) {
+    RecordKernelCheck(context, request, target_nodes.front(), false);
+  }
+
+  co_await WriteBackBeforeNaming(context, source_nodes);
+  if (is_exchange) co_await WriteBackBeforeNaming(context, target_nodes);
+  const GuardedWrites::PendingCommits commits =
+      co_await CommitBeforeRemoval(context, request, holders, source, source_nodes);
+  const Result<fs::RenameOutcome> result = co_await expected.RunChange(
+      [&] { return context.file_system.Rename(rename, &request.status); });
+  if (!result && GetPosixErrno(result.error()) == ENOENT && !target_nodes.empty() && may_retry) {
+    // After ENOENT, Linux 6.12 drops both entries, and detaches the mounts on the one that
+    // exists. The retry fails in a lookup instead.
+    const Result<fs::Entry> entry = co_await context.file_system.Lookup(request.inode, source.name);
+    const bool has_source =
+        is_exchange && entry && std::ranges::any_of(source_nodes, [&](FuseNodeId node) {
+          return policy.nodes.ResolveNode(node) == entry->attributes.inode;
+        });
+    context.cache.PrepareRetry(request.call->thread_id, has_source ? target : source);
+    co_return MakePosixError(ESTALE);
+  }
+  const fs::RenameOutcome outcome = CO_TRY(result);
+  if (!is_exchange) holders.RecordRemovedName(rename.source_parent, source.name);
+  holders.RecordRelease(commits);
+  // Only one of several concurrent renames of `source` succeeds, so it can take a lock.
+  holders.RecordRenamedName(request, rename.target_parent, target.name);
+
+  const auto source_entry = RecordNameChange(context, request, source, outcome.moved_inode);
+  const auto target_entry = RecordNameChange(context, request, target, outcome.other_inode);
+  // The kernel moves the entry that it has looked up, with its timeout.
+  const auto record_move = [&](const NodeIdTable::NodeList& nodes, const CachedEntry* entry,
+                               fs::InodeNumber inode, const EntryKey& key) {
+    RecordInodeChange(context, request, inode, FuseNodeId{inode});
+    context.pending_mounts->RecordEntry(policy.nodes.ResolveNode(key.parent), key.name, inode,
+                                        /*is_new_name=*/false);
+    if (request.status.is_abandoned) return;
+    for (const FuseNodeId node : nodes) policy.nodes.ForgetPlacement(node);
+    if (nodes.size() == 1) RecordMovedNode(policy, nodes.front(), inode, key);
+    if (entry == nullptr) return;
+    policy.entries.RecordMove(*entry, key);
+    if (policy.nodes.ResolveNode(entry->node) != inode ||
+        policy.entries.IsBlocked(entry->key.parent, context.loop.GetTime())) {
+      context.cache.ExpireSuspectEntries(policy.entries.SuspectEntry(key, context.loop.GetTime()));
+    }
+  };
+  record_move(source_nodes, source_entry.get(), outcome.moved_inode, target);
+  if (is_exchange) {
+    record_move(target_nodes, target_entry.get(), outcome.other_inode, source);
+  } else {
+    RecordLostLink(context, request, outcome.other_inode, target_nodes);
+  }
+  request.SendReply();
+  co_return Result<>{};
+}
+
+Task<Result<>> HandleReadLink(HandlerContext& context, Request& request) {
+  request.SendBytes(CO_TRY(co_await context.file_system.ReadLink(request.inode)));
+  co_return Result<>{};
+}
+
+}  // namespace wutong::fuse

@@ -1,0 +1,58 @@
+#include "fuse/handlers/request_admission.h"
+
+namespace wutong::fuse {
+namespace {
+
+// Exceeds two intervals of the poll for killed callers, so only a delay of this process reaches it.
+constexpr Duration kMaxKillCheckAge = 250ms;
+
+}  // namespace
+
+RequestAdmission::RequestAdmission(HandlerContext& context, LockHolders& holders, Request& request,
+                                   std::optional<fs::HandleId> handle)
+    : context_(context), holders_(holders), request_(request), handle_(handle) {
+  request.status.admission = this;
+}
+
+bool RequestAdmission::IsCurrent() const {
+  return !NeedsKillCheck() && !NeedsHolderCheck() && CheckHandle();
+}
+
+Task<Result<>> RequestAdmission::VerifyCaller() {
+  CO_TRY(CheckHandle());
+  const ThreadId thread_id = request_.call->thread_id;
+  if (NeedsHolderCheck()) {
+    const uint64_t loss_count = holders_.GetLossCount();
+    if (co_await holders_.IsFormerHolder(thread_id)) co_return MakePosixError(EIO);
+    checked_loss_count_ = loss_count;
+  }
+  if (NeedsKillCheck()) {
+    const TimePoint check_time = context_.loop.GetTime();
+    is_caller_killed_ = !(co_await context_.kernel.SelectKilledThreads({thread_id})).empty();
+    if (is_caller_killed_) co_return MakePosixError(EINTR);
+    request_.RecordCallerAlive(check_time);
+  }
+  co_return {};
+}
+
+bool RequestAdmission::NeedsKillCheck() const {
+  return context_.loop.GetTime() > request_.alive_time + kMaxKillCheckAge;
+}
+
+// To recover, a program may open the locked file again before it closes its old descriptor.
+bool RequestAdmission::NeedsHolderCheck() const {
+  return holders_.HasLostLocks() && checked_loss_count_ != holders_.GetLossCount() &&
+         !(request_.header.opcode == FUSE_OPEN && holders_.HasLostLockOn(request_.inode));
+}
+
+Result<> RequestAdmission::CheckHandle() const {
+  if (!handle_) return {};
+  Result<> result = context_.file_system.CheckHandle(*handle_);
+  // After ENOSPC, a program can still truncate the file to free its space.
+  if (!result && request_.header.opcode == FUSE_SETATTR && GetPosixErrno(result.error()) != EIO) {
+    return {};
+  }
+  return result;
+}
+
+}  // namespace wutong::fuse
