@@ -132,7 +132,12 @@ void AddUpgradeWarnings(const cluster::ClusterStatus& status,
     return node.record.max_feature_level < highest_level;
   });
   if (names.empty()) return;
-  warnings.push_back({"UPGRADE_INCOMPLETE", false, "earlier release: " + DescribeNodes(names),
+  const std::string effect =
+      status.feature_level < highest_level
+          ? fmt::format("disables the fixes of feature level {} on every node", highest_level)
+          : "the cluster now refuses";
+  warnings.push_back({"UPGRADE_INCOMPLETE", false,
+                      fmt::format("earlier release, which {}: {}", effect, DescribeNodes(names)),
                       "upgrade and start it, or delete it with 'wutong node remove NAME'"});
 }
 

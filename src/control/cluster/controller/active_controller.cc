@@ -256,7 +256,7 @@ std::optional<MapDelta> ActiveController::FinishEpoch(bool updates_assignments) 
   }
   has_pending_work_ = UpdateWriteSets(draft_, inputs, merge_timers_);
   has_pending_work_ |= AssignRecoverers(draft_, inputs.is_responsive);
-  RaiseFeatureLevel(draft_);
+  RaiseFeatureLevel(draft_, inputs.backfill_delay_ticks);
 
   if (draft_.tick / kWriteCounterIntervalTicks > term_.GetMap().tick / kWriteCounterIntervalTicks) {
     CopyWriteCounters(draft_, disk_reports_, kMaxDiskCount);

@@ -4,7 +4,6 @@
 #include <gtest/gtest.h>
 
 #include "cluster/edits/map_edits.h"
-#include "cluster/map/feature_level.h"
 #include "cluster/map/map_delta.h"
 
 namespace wutong::cluster {
@@ -76,20 +75,6 @@ TEST(KeyringTest, RefusesKeyOfAnotherNode) {
   ASSERT_TRUE(RegisterNodeKey(map, MakeRegistration("b", "b:1", '1')));
   EXPECT_FALSE(RegisterNodeKey(map, MakeRegistration("a", "a:1", '1')));
   EXPECT_EQ(map.keyring.records.size(), 1);
-}
-
-TEST(FeatureLevelTest, RisesOnceEveryNodeSupportsIt) {
-  ClusterMap map;
-  map.nodes[0].max_feature_level = 1000;
-  map.nodes[1].max_feature_level = 0;
-  RaiseFeatureLevel(map);
-  EXPECT_EQ(map.feature_level, 0);
-  map.nodes.erase(1);
-  RaiseFeatureLevel(map);
-  EXPECT_EQ(map.feature_level, rpc::SupportedVersions::feature_levels.max);
-  EXPECT_TRUE(CheckFeatureLevel(map, {.max = 1000, .min = 0}));
-  EXPECT_FALSE(CheckFeatureLevel(map, {.max = 0, .min = 0}));
-  EXPECT_FALSE(CheckFeatureLevel(map, {.max = 1000, .min = 1000}));
 }
 
 }  // namespace

@@ -1,6 +1,26 @@
 #include "cluster/map/feature_level.h"
 
 namespace wutong::cluster {
+namespace {
+
+// Returns the lowest level among `level` and the nodes whose disks a degraded group may need.
+uint32_t LimitLevelByRequiredDisks(const ClusterMap& map, uint32_t level) {
+  const auto require_disk = [&](DiskId disk) {
+    level = std::min(level, map.nodes.at(map.disks.at(disk).node).max_feature_level);
+  };
+  for (size_t id = 0; id < map.groups.size(); ++id) {
+    const GroupRecord& group = map.groups[id];
+    for (const PastWriteSet& set : group.past_write_sets) {
+      for (const PastMember& member : set.members) require_disk(member.disk);
+    }
+    if (map.IsHealthy(id)) continue;
+    std::ranges::for_each(group.assigned_disks, require_disk);
+    std::ranges::for_each(group.absent_disks, require_disk);
+  }
+  return level;
+}
+
+}  // namespace
 
 Result<> CheckFeatureLevel(const ClusterMap& map, rpc::VersionRange levels) {
   if (map.nodes.empty() || levels.Contains(map.feature_level)) return {};
@@ -10,10 +30,17 @@ Result<> CheckFeatureLevel(const ClusterMap& map, rpc::VersionRange levels) {
                    map.feature_level, levels.min, levels.max);
 }
 
-void RaiseFeatureLevel(ClusterMap& map) {
+void RaiseFeatureLevel(ClusterMap& map, uint64_t absence_ticks) {
   uint32_t level = rpc::SupportedVersions::feature_levels.max;
-  for (const auto& [id, node] : map.nodes) level = std::min(level, node.max_feature_level);
+  for (const auto& [id, node] : map.nodes) {
+    // A refused controller would stop its member of the consensus store.
+    if (node.incarnation != 0 || node.is_controller || map.tick < node.fence_tick + absence_ticks) {
+      level = std::min(level, node.max_feature_level);
+    }
+  }
   if (map.nodes.empty() || level <= map.feature_level) return;
+  level = LimitLevelByRequiredDisks(map, level);
+  if (level <= map.feature_level) return;
   Log(LogLevel::kInfo, "raising the feature level from {} to {} in epoch {}", map.feature_level,
       level, map.epoch);
   map.feature_level = level;

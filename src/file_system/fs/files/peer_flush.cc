@@ -53,8 +53,11 @@ Task<Result<std::vector<NodeId>>> ListOpeningNodes(Session& session, InodeNumber
 Task<Result<>> TryFlushOnPeers(Session& session, InodeNumber inode) {
   const std::vector<NodeId> nodes = CO_TRY(co_await ListOpeningNodes(session, inode));
   std::vector<Task<Result<FlushFileRequest::Response>>> calls;
+  const auto& records = session.membership.GetMap().nodes;
   for (const NodeId node : nodes) {
-    if (node == session.membership.GetNodeId()) continue;
+    if (node == session.membership.GetNodeId() || !records.contains(node)) continue;
+    // The method stores nothing, so it needs only the receiver's support, and not the map's level.
+    if (records.at(node).max_feature_level < FlushFileRequest::kFeatureLevel) continue;
     calls.push_back(session.membership.Call(node, FlushFileRequest{inode}));
   }
   const auto responses = CO_TRY(co_await WhenAllSucceed(std::move(calls)));
@@ -77,7 +80,7 @@ void ServeFileFlushes(Session& session) {
 
 Task<Result<>> FlushOnPeers(Session& session, InodeNumber inode) {
   const cluster::ClusterMap& map = session.membership.GetMap();
-  while (map.feature_level >= FlushFileRequest::kFeatureLevel && !AreAllGroupsHealthy(map)) {
+  while (!AreAllGroupsHealthy(map)) {
     const Result<> result = co_await TryFlushOnPeers(session, inode);
     if (result || result.error().code == ErrorCode::kPosix) co_return result;
     co_await Sleep(kRetryInterval);
