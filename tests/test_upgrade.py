@@ -114,7 +114,7 @@ def image_cluster(local_directory, request):
         yield cluster
 
 
-@pytest.mark.parametrize("image_cluster", ["format-1", "format-2"], indirect=True)
+@pytest.mark.parametrize("image_cluster", ["format-1", "format-2", "format-3"], indirect=True)
 def test_cluster_that_was_killed_under_load_opens_whole(image_cluster):
     start_and_verify(image_cluster)
     mounts = image_cluster.mounts
