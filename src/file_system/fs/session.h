@@ -50,7 +50,8 @@ struct Session {
   file_lock::FileLockClient& file_locks;
   OpenFileTable& open_files;
   const FileSystemOptions& options;
-  block::BlockServer* local_server;  // Null on a node without a disk.
+  block::BlockServer* local_server;     // Null on a node without a disk.
+  KernelCache* kernel_cache = nullptr;  // Null without a mount.
 
   DelayQueue idle_locks{loop, kIdleLockHoldTime};  // On buckets, group headers and freed inodes.
   MetadataReader metadata{locks, blocks, log};

@@ -33,6 +33,7 @@ void SessionRunner::Attach(cluster::Membership& membership, block::BlockClient& 
   if (local_server != nullptr) {
     local_server->SetCopySource(std::bind_front(&InodeCache::CopyInlineFile, &session_->inodes));
   }
+  session_->kernel_cache = kernel_cache_;
   reclaimer_ = std::make_unique<OrphanReclaimer>(*session_);
   session_->space.SetReclaimer([this] { return reclaimer_->CountPendingFrees(); });
   session_->space.SetWriteBack(

@@ -23,7 +23,10 @@ class SessionRunner : private lock::LockOwner {
               block::BlockServer* local_server, wal::WriteAheadLog& log);
   void Detach();
   Incarnation GetAwaitedIncarnation() const { return outcome_ ? outcome_->incarnation : 0; }
-  void SetKernelCache(KernelCache* cache) { kernel_cache_ = cache; }
+  void SetKernelCache(KernelCache* cache) {
+    kernel_cache_ = cache;
+    if (session_) session_->kernel_cache = cache;
+  }
 
   // Null between incarnations.
   Session* GetSession() const { return session_.get(); }
