@@ -50,7 +50,7 @@ bool IsSynchronous(const DeviceMessage& message) {
     case FUSE_GETXATTR:
       return false;
     case FUSE_WRITE: {
-      const auto arguments = auto(message.arguments).ReadStruct<fuse_write_in>();
+      const auto arguments = message.GetArguments().ReadStruct<fuse_write_in>();
       return (arguments.write_flags & FUSE_WRITE_CACHE) == 0;
     }
     default:
@@ -105,9 +105,10 @@ Task<Result<>> ReplyWithErrno(Request& request, int posix_errno) {
 
 }  // namespace
 
-RequestDispatcher::RequestDispatcher(EventLoop& loop, fs::FileSystem& file_system, Kernel& kernel,
+RequestDispatcher::RequestDispatcher(EventLoop& loop, fs::FileSystem& file_system,
+                                     KernelConnection& kernel, ProcessInspector& processes,
                                      RequestStatistics& statistics)
-    : statistics_(statistics), context_{loop, file_system, kernel}, tasks_(loop) {
+    : statistics_(statistics), context_{loop, file_system, kernel, processes}, tasks_(loop) {
   request_counts_.fill(GetRequestCounter(loop, "other"));
   for (const auto& [opcode, name] : kOpcodeNames) {
     request_counts_[opcode] = GetRequestCounter(loop, name);
@@ -225,13 +226,14 @@ void RequestDispatcher::DispatchMessage(DeviceMessage message) {
   const uint32_t opcode = message.header.opcode;
   ++*request_counts_[opcode < kOpcodeLimit ? opcode : 0];
   if (opcode == FUSE_FORGET || opcode == FUSE_BATCH_FORGET) return HandleForget(message);
+  ArgumentReader arguments = message.GetArguments();
   if (opcode == FUSE_NOTIFY_REPLY) {
-    const uint32_t size = message.arguments.ReadStruct<fuse_notify_retrieve_in>().size;
-    return barrier_.RecordMarker(message.header.unique, message.arguments.ReadBytes(size));
+    const uint32_t size = arguments.ReadStruct<fuse_notify_retrieve_in>().size;
+    return barrier_.RecordMarker(message.header.unique, arguments.ReadBytes(size));
   }
   // Every handled signal sends one, and applications expect EINTR only from a wait for a lock.
   if (opcode == FUSE_INTERRUPT) {
-    return file_locks_.InterruptWait(message.arguments.ReadStruct<fuse_interrupt_in>().unique);
+    return file_locks_.InterruptWait(arguments.ReadStruct<fuse_interrupt_in>().unique);
   }
   tasks_.Spawn(RunRequest(std::move(message)));
   if (!unanswered_requests_.empty()) request_suspended_.NotifyAll();
@@ -242,7 +244,7 @@ Task<> RequestDispatcher::RunRequest(DeviceMessage message) {
   const TimePoint now = context_.loop.GetTime();
   const uint32_t opcode = message.header.opcode;
   const FuseNodeId node{message.header.nodeid};
-  const ThreadId thread_id = context_.kernel.GetThreadId(message.header.pid);
+  const ThreadId thread_id = context_.processes.GetThreadId(message.header.pid);
   const bool is_synchronous = IsSynchronous(message);
   Request request(context_.kernel, std::move(message), policy.nodes.ResolveNode(node),
                   policy.calls.BeginCall(thread_id, is_synchronous, now), now);
@@ -380,19 +382,19 @@ Task<Result<>> RequestDispatcher::StartHandler(Request& request) {
   }
 }
 
-void RequestDispatcher::HandleForget(DeviceMessage& message) {
+void RequestDispatcher::HandleForget(const DeviceMessage& message) {
   const auto record_forget = [this](uint64_t node, uint64_t lookup_count) {
     context_.cache.RecordForget(FuseNodeId{node}, lookup_count);
     context_.unlinked_inodes.RecordForget(FuseNodeId{node});
     context_.shared_memory_files.RecordForget(node, lookup_count);
   };
+  ArgumentReader arguments = message.GetArguments();
   if (message.header.opcode == FUSE_FORGET) {
-    return record_forget(message.header.nodeid,
-                         message.arguments.ReadStruct<fuse_forget_in>().nlookup);
+    return record_forget(message.header.nodeid, arguments.ReadStruct<fuse_forget_in>().nlookup);
   }
-  const uint32_t count = message.arguments.ReadStruct<fuse_batch_forget_in>().count;
+  const uint32_t count = arguments.ReadStruct<fuse_batch_forget_in>().count;
   for (uint32_t i = 0; i < count; ++i) {
-    const auto forget = message.arguments.ReadStruct<fuse_forget_one>();
+    const auto forget = arguments.ReadStruct<fuse_forget_one>();
     record_forget(forget.nodeid, forget.nlookup);
   }
 }
@@ -415,7 +417,7 @@ Task<> RequestDispatcher::AbortKilledCallers() {
     }
     if (thread_ids.empty()) continue;
     const TimePoint check_time = context_.loop.GetTime();
-    thread_ids = co_await context_.kernel.SelectKilledThreads(std::move(thread_ids));
+    thread_ids = co_await context_.processes.SelectKilledThreads(std::move(thread_ids));
     for (auto next = unanswered_requests_.begin(); next != unanswered_requests_.end();) {
       Request& request = *next++;
       if (!is_stalled(request)) continue;

@@ -16,8 +16,8 @@ namespace wutong::fuse {
 // Runs each request of one FUSE connection as a task, and is the file system's KernelCache.
 class RequestDispatcher final : public fs::KernelCache {
  public:
-  RequestDispatcher(EventLoop& loop, fs::FileSystem& file_system, Kernel& kernel,
-                    RequestStatistics& statistics);
+  RequestDispatcher(EventLoop& loop, fs::FileSystem& file_system, KernelConnection& kernel,
+                    ProcessInspector& processes, RequestStatistics& statistics);
 
   void DispatchMessage(DeviceMessage message);
   // Fails the requests in progress with ENOTCONN. Their tasks run on until destruction.
@@ -37,8 +37,7 @@ class RequestDispatcher final : public fs::KernelCache {
   int64_t GetRefusedWritebackCount() const { return files_.GetRefusedWritebackCount(); }
   ExpiringSemaphore& GetWriteMemory() { return files_.GetWriteMemory(); }
   LockHolders& GetLockHolders() { return holders_; }
-  WorkingDirectories& GetWorkingDirectories() { return working_directories_; }
-  void SetPendingMounts(std::shared_ptr<PendingMounts> mounts) {
+  void SetPendingMounts(std::shared_ptr<PendingMountTracker> mounts) {
     context_.pending_mounts = std::move(mounts);
   }
 
@@ -69,7 +68,7 @@ class RequestDispatcher final : public fs::KernelCache {
   Task<> RunRequest(DeviceMessage message);
   Task<Result<>> RunHandler(Request& request);
   Task<Result<>> StartHandler(Request& request);
-  void HandleForget(DeviceMessage& message);
+  void HandleForget(const DeviceMessage& message);
   Task<> AbortKilledCallers();
   void AbortRequest(Request& request);
   int64_t CountStalledRequests() const;

@@ -6,9 +6,9 @@
 #include "fuse/coherence/queue_barrier.h"
 #include "fuse/coherence/unlinked_inodes.h"
 #include "fuse/file_locks/shared_memory_files.h"
-#include "fuse/linux/mounts/pending_mounts.h"
 #include "fuse/pages/append_calls.h"
 #include "fuse/pages/page_checksums.h"
+#include "fuse/pending_mount_tracker.h"
 #include "fuse/request.h"
 
 namespace wutong::fuse {
@@ -24,17 +24,18 @@ struct HandlerContext {
 
   EventLoop& loop;
   fs::FileSystem& file_system;
-  Kernel& kernel;
+  KernelConnection& kernel;
+  ProcessInspector& processes;
   CachePolicy policy;
-  CacheCoordinator cache{loop, file_system, kernel, policy};
+  CacheCoordinator cache{loop, file_system, kernel, processes, policy};
   QueueBarrier barrier{kernel};
   PageChecksums checksums{loop, kernel,
                           std::bind_front(&fs::FileSystem::GetChangeVersions, &file_system),
                           std::bind_front(&HandlerContext::WaitForWritebacks, this)};
   SharedMemoryFiles shared_memory_files;
-  AppendCalls appends{loop, file_system, kernel};
-  UnlinkedInodes unlinked_inodes{loop, file_system, kernel, policy};
-  std::shared_ptr<PendingMounts> pending_mounts = std::make_shared<PendingMounts>();
+  AppendCalls appends{loop, file_system, kernel, processes};
+  UnlinkedInodes unlinked_inodes{loop, file_system, processes, policy};
+  std::shared_ptr<PendingMountTracker> pending_mounts = std::make_shared<NoPendingMounts>();
   int64_t& alias_count = loop.GetMetrics().GetValue("fuse_directory_aliases_total");
   int64_t& retry_count = loop.GetMetrics().GetValue("fuse_rename_retries_total");
 };
@@ -64,7 +65,7 @@ inline void RecordKernelCheck(HandlerContext& context, Request& request, FuseNod
 // thread's behalf. Only for those does uid 0 stand for every capability.
 inline Task<> ReadCallerPrivileges(HandlerContext& context, Request& request) {
   std::optional<fs::Privileges>& privileges = request.caller.privileges;
-  privileges = co_await context.kernel.ReadPrivileges(request.call->thread_id);
+  privileges = co_await context.processes.ReadPrivileges(request.call->thread_id);
   if (request.header.uid == 0 && (!privileges || privileges->uid != 0U)) {
     privileges = fs::Privileges{.capabilities = UINT64_MAX};
   }

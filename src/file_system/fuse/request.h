@@ -4,8 +4,9 @@
 #include <initializer_list>
 
 #include "base/posix_errno.h"
-#include "fuse/kernel.h"
-#include "fuse/linux/connection/device.h"
+#include "fs/caller.h"
+#include "fuse/kernel_connection.h"
+#include "fuse/message.h"
 
 namespace wutong::fuse {
 
@@ -14,14 +15,14 @@ namespace wutong::fuse {
 // made yet, and its reply is dropped.
 class Request : public IntrusiveListHook {
  public:
-  Request(Kernel& kernel, DeviceMessage message, fs::InodeNumber inode, CallPointer call,
+  Request(KernelConnection& kernel, DeviceMessage message, fs::InodeNumber inode, CallPointer call,
           TimePoint start_time)
       : header(message.header),
         node{header.nodeid},
         inode(inode),
         call(std::move(call)),
         start_time(start_time),
-        arguments(message.arguments),
+        argument_bytes(std::move(message.argument_bytes)),
         write_data(std::move(message.write_data)),
         caller{header.uid, header.gid},
         alive_time(message.read_time),
@@ -54,7 +55,8 @@ class Request : public IntrusiveListHook {
   const fs::InodeNumber inode;  // Of `node`.
   const CallPointer call;
   const TimePoint start_time;
-  ArgumentReader arguments;  // Valid only until the handler first suspends.
+  const ArgumentBytes argument_bytes;
+  ArgumentReader arguments{{argument_bytes.data(), argument_bytes.size()}};
   Buffer write_data;
   fs::Caller caller;
   fs::CallStatus status{.caller = &caller};
@@ -69,7 +71,7 @@ class Request : public IntrusiveListHook {
     return MarkAnswered() && kernel_.SendReply(header.unique, posix_errno, segments);
   }
 
-  Kernel& kernel_;
+  KernelConnection& kernel_;
 };
 
 }  // namespace wutong::fuse

@@ -13,8 +13,8 @@
 
 #include "cluster/controller/exit_reports.h"
 #include "daemon/node_keys.h"
-#include "fuse/linux/connection/exit_confirmation.h"
-#include "fuse/linux/connection/watchdog.h"
+#include "fuse_linux/connection/exit_confirmation.h"
+#include "fuse_linux/connection/watchdog.h"
 #include "host/child_process.h"
 #include "security/cluster_client.h"
 

@@ -5,8 +5,8 @@
 #include <sys/ioctl.h>
 #include <sys/mount.h>
 
-#include "fuse/linux/mounts/mount_point.h"
-#include "fuse/linux/mounts/mount_table.h"
+#include "fuse_linux/mounts/mount_point.h"
+#include "fuse_linux/mounts/mount_table.h"
 
 namespace wutong::daemon {
 

@@ -4,7 +4,7 @@
 #include <deque>
 #include <set>
 
-#include "fuse/linux/mounts/mount_table.h"
+#include "fuse_linux/mounts/mount_table.h"
 
 namespace wutong::daemon {
 namespace {

@@ -5,8 +5,8 @@
 
 #include "daemon/local_directory.h"
 #include "daemon/mount_lookup.h"
-#include "fuse/linux/mounts/mount_point.h"
-#include "fuse/linux/mounts/mount_table.h"
+#include "fuse_linux/mounts/mount_point.h"
+#include "fuse_linux/mounts/mount_table.h"
 #include "runtime/combinators.h"
 
 namespace wutong::daemon {

@@ -5,7 +5,7 @@
 
 #include "config/node_config.h"
 #include "daemon/exit_reporter.h"
-#include "fuse/linux/connection/mount.h"
+#include "fuse_linux/connection/mount.h"
 
 namespace wutong::daemon {
 

@@ -10,7 +10,7 @@ namespace {
 
 struct MountParts {
   MountParts(EventLoop& loop, fs::FileSystem& file_system)
-      : kernel(loop), context{loop, file_system, kernel} {}
+      : kernel(loop), context{loop, file_system, kernel, kernel} {}
 
   ModelKernel kernel;
   HandlerContext context;

@@ -81,7 +81,8 @@ Task<> ModelKernel::DeliverRequests() {
     co_await Sleep(DrawDelay() / 8);
     const QueuedRequest request = std::move(queue_.front());
     queue_.pop_front();
-    receiver_({request.header, ArgumentReader(request.arguments), Buffer::CopyFrom(request.data)});
+    receiver_({request.header, ArgumentBytes(request.arguments.begin(), request.arguments.end()),
+               Buffer::CopyFrom(request.data)});
   }
 }
 

@@ -6,7 +6,9 @@
 #include <deque>
 #include <map>
 
-#include "fuse/linux/connection/device.h"
+#include "fuse/kernel_connection.h"
+#include "fuse/message.h"
+#include "fuse/process_inspector.h"
 #include "runtime/task_scope.h"
 
 namespace wutong::fuse {
@@ -42,7 +44,7 @@ struct ModelInode {
   std::map<uint64_t, std::shared_ptr<ModelPage>> pages;  // By offset.
 };
 
-class ModelKernel final : public Kernel {
+class ModelKernel final : public KernelConnection, public ProcessInspector {
  public:
   struct Thread {
     uint32_t pid = 0;
@@ -113,11 +115,19 @@ class ModelKernel final : public Kernel {
   Task<std::optional<fs::InodeStatus>> RefreshAttributes(RefreshTarget target) override;
   Task<> RefreshSize(RefreshTarget target) override;
   Task<std::optional<uint64_t>> ReadCachedSize(RefreshTarget target) override;
+  Task<> LookUpPath(std::string /*path*/) override { co_return; }
   bool IsOwnThread(uint32_t pid) const override { return pid == kWorkerPid; }
   Task<std::set<FuseNodeId>> ListWorkingDirectories() override { co_return working_directories_; }
+  Task<std::set<FuseNodeId>> ListWorkingDirectoriesInBackground() override {
+    return ListWorkingDirectories();
+  }
   Task<UsedNodes> ListUsedNodes() override { co_return UsedNodes{working_directories_, true}; }
   ThreadId GetThreadId(uint32_t pid) const override { return ThreadId{pid}; }
   ThreadId FindProcessId(ThreadId thread_id) const override { return thread_id; }
+  bool IsThreadExiting(uint32_t /*pid*/) const override { return false; }
+  bool IsThreadOfProcess(uint32_t pid, uint32_t process_id) const override {
+    return pid == process_id;
+  }
   Task<std::vector<ThreadState>> ReadThreadStates(std::vector<ThreadId> thread_ids) override;
   Task<std::vector<ThreadState>> ReadReaderStates(std::vector<ThreadId> thread_ids,
                                                   uint64_t /*serial_number*/) override {

@@ -3,9 +3,9 @@
 #include "daemon/local_directory.h"
 #include "daemon/mount_lookup.h"
 #include "daemon/node_mount.h"
-#include "fuse/linux/connection/watchdog.h"
-#include "fuse/linux/mounts/mount_point.h"
-#include "fuse/linux/mounts/mount_table.h"
+#include "fuse_linux/connection/watchdog.h"
+#include "fuse_linux/mounts/mount_point.h"
+#include "fuse_linux/mounts/mount_table.h"
 
 namespace wutong::cli {
 namespace {

@@ -8,7 +8,7 @@
 #include <thread>
 
 #include "etcd/etcd_client.h"
-#include "fuse/linux/mounts/mount_point.h"
+#include "fuse_linux/mounts/mount_point.h"
 #include "host/child_process.h"
 
 namespace wutong::cli {

@@ -12,8 +12,8 @@
 
 #include "base/ids.h"
 #include "fs/space/regions.h"
-#include "fuse/linux/mounts/mount_table.h"
 #include "fuse/unlink_batch.h"
+#include "fuse_linux/mounts/mount_table.h"
 #include "real_runtime/posix.h"
 
 namespace wutong::cli {

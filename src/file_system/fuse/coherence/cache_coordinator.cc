@@ -25,11 +25,13 @@ bool IsPresent(const std::shared_ptr<CachedEntry>& entry) {
 
 }  // namespace
 
-CacheCoordinator::CacheCoordinator(EventLoop& loop, fs::FileSystem& file_system, Kernel& kernel,
+CacheCoordinator::CacheCoordinator(EventLoop& loop, fs::FileSystem& file_system,
+                                   KernelConnection& kernel, ProcessInspector& processes,
                                    CachePolicy& policy)
     : loop_(loop),
       file_system_(file_system),
       kernel_(kernel),
+      processes_(processes),
       policy_(policy),
       attribute_invalidation_count_(
           loop.GetMetrics().GetValue("fuse_attribute_invalidations_total")),
@@ -105,7 +107,8 @@ Task<> CacheCoordinator::CheckCalls(CallList calls) {
   if (calls.empty()) co_return;
   std::vector<ThreadId> thread_ids(calls.size());
   std::ranges::transform(calls, thread_ids.begin(), &Call::thread_id);
-  const std::vector<ThreadState> states = co_await kernel_.ReadThreadStates(std::move(thread_ids));
+  const std::vector<ThreadState> states =
+      co_await processes_.ReadThreadStates(std::move(thread_ids));
   for (size_t index = 0; index < calls.size(); ++index) {
     if (CallTable::RecordThreadState(*calls[index], states[index], loop_.GetTime())) {
       tasks_.Spawn(ProbeInodeLock(calls[index]));
@@ -315,7 +318,7 @@ Task<> CacheCoordinator::WaitForReaders(InodePointer record, std::vector<ThreadI
   };
   for (PollIntervals intervals; !remove_ended_reads();) {
     const std::vector<ThreadState> states =
-        co_await kernel_.ReadReaderStates(readers, record->GetAttributes().serial_number);
+        co_await processes_.ReadReaderStates(readers, record->GetAttributes().serial_number);
     for (size_t index = 0; index < readers.size(); ++index) {
       if (states[index].has_exited) record->RemoveReader(readers[index]);
       if (states[index].is_in_read) continue;
@@ -390,7 +393,7 @@ Task<Result<>> CacheCoordinator::WaitForEntries(FuseNodeId directory, ThreadId t
       if (co_await AreSuspectEntriesCurrent(directory)) break;
       if (is_blocked()) tasks_.Spawn(SuspendEntryGrants(directory));
       if (kernel_.GetFeatures().supports_entry_expiry && policy_.lookups.CanRetry(thread_id) &&
-          co_await kernel_.ReadSystemCall(thread_id) >= SystemCall::kOpen && is_blocked()) {
+          co_await processes_.ReadSystemCall(thread_id) >= SystemCall::kOpen && is_blocked()) {
         PrepareRetry(thread_id);
         co_return MakePosixError(ESTALE);
       }

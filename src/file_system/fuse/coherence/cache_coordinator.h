@@ -3,10 +3,11 @@
 #include <boost/unordered/unordered_flat_set.hpp>
 #include <set>
 
-#include "fuse/kernel.h"
+#include "fuse/kernel_connection.h"
 #include "fuse/policy/entry_table.h"
 #include "fuse/policy/invisible_lookups.h"
 #include "fuse/policy/lookup_policy.h"
+#include "fuse/process_inspector.h"
 #include "runtime/task_scope.h"
 
 namespace wutong::fuse {
@@ -34,8 +35,8 @@ class CacheCoordinator {
     bool is_covered = true;  // Otherwise the lock may have been released since they were read.
   };
 
-  CacheCoordinator(EventLoop& loop, fs::FileSystem& file_system, Kernel& kernel,
-                   CachePolicy& policy);
+  CacheCoordinator(EventLoop& loop, fs::FileSystem& file_system, KernelConnection& kernel,
+                   ProcessInspector& processes, CachePolicy& policy);
 
   // Creates the record if necessary.
   InodePointer GetRecord(FuseNodeId node, Presence presence = Presence::kPresent);
@@ -68,7 +69,8 @@ class CacheCoordinator {
                                                      ReplyKind kind, const Call& call);
   // Gives the kernel `attributes`, and drops the older pages. Requires `record->mutex`.
   Task<> SynchronizeInode(InodePointer record, fs::Attributes attributes, ThreadId thread_id);
-  // Starts to drop outdated pages, as Kernel::DropPages does. Opens and cached reads wait for that.
+  // Starts to drop outdated pages, as KernelConnection::DropPages does. Opens and cached reads wait
+  // for that.
   void DropWrittenPages(InodePointer record, uint64_t offset, uint64_t size);
   Task<> DropAllPages(InodePointer record);
   void RecordReader(const InodePointer& record, ThreadId thread_id);
@@ -106,7 +108,8 @@ class CacheCoordinator {
 
   EventLoop& loop_;
   fs::FileSystem& file_system_;
-  Kernel& kernel_;
+  KernelConnection& kernel_;
+  ProcessInspector& processes_;
   CachePolicy& policy_;
   std::multiset<uint64_t> suspect_entry_times_;  // Of the expiries of present entries in progress.
   std::set<FuseNodeId> revoked_files_;           // Of SynchronizeAfterDelay.

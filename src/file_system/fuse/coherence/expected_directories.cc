@@ -88,7 +88,7 @@ Task<Result<>> ExpectedDirectories::ExcludeUsers(FuseNodeId node) {
   Semaphore::Permit permit = co_await record->mutex.Acquire();
   context_.cache.InvalidateAttributes(record);
   co_await context_.cache.WaitForCalls(record->ListCalls(KernelInode::Effect::kNone));
-  const UsedNodes used = co_await context_.kernel.ListUsedNodes();
+  const UsedNodes used = co_await context_.processes.ListUsedNodes();
   const auto is_below_node = [&](FuseNodeId other) {
     return nodes.ListPathNodes(other).contains(node);
   };

@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "fuse/kernel.h"
+#include "fuse/kernel_connection.h"
 #include "runtime/sync.h"
 
 namespace wutong::fuse {
@@ -11,7 +11,7 @@ namespace wutong::fuse {
 // so this appends a marker to it: the kernel answers FUSE_NOTIFY_RETRIEVE through the same queue.
 class QueueBarrier {
  public:
-  explicit QueueBarrier(Kernel& kernel) : kernel_(kernel) {}
+  explicit QueueBarrier(KernelConnection& kernel) : kernel_(kernel) {}
 
   // Returns when every request for `node` that the kernel has queued so far has been dispatched.
   // `node` must be a regular file.
@@ -27,7 +27,7 @@ class QueueBarrier {
  private:
   static constexpr uint64_t kDisconnected = UINT64_MAX;
 
-  Kernel& kernel_;
+  KernelConnection& kernel_;
   uint64_t last_sent_marker_ = 0;
   uint64_t last_received_marker_ = 0;
   std::map<uint64_t, std::string> received_bytes_;  // By marker.

@@ -55,7 +55,7 @@ Task<> UnlinkedInodes::CheckNodes(std::vector<FuseNodeId> nodes) {
       co_await file_system_.Close(opened->handle);
     }
   }
-  const UsedNodes used = co_await kernel_.ListUsedNodes();
+  const UsedNodes used = co_await processes_.ListUsedNodes();
   std::set<FuseNodeId> reachable_nodes = used.nodes;
   for (const FuseNodeId node : used.nodes) reachable_nodes.merge(policy_.nodes.ListPathNodes(node));
   for (const FuseNodeId node : nodes) {

@@ -11,8 +11,13 @@ namespace wutong::fuse {
 // FIFOs are rare, so it keeps each one that is in use, whichever node removes it.
 class UnlinkedInodes {
  public:
-  UnlinkedInodes(EventLoop& loop, fs::FileSystem& file_system, Kernel& kernel, CachePolicy& policy)
-      : loop_(loop), file_system_(file_system), kernel_(kernel), policy_(policy), tasks_(loop) {
+  UnlinkedInodes(EventLoop& loop, fs::FileSystem& file_system, ProcessInspector& processes,
+                 CachePolicy& policy)
+      : loop_(loop),
+        file_system_(file_system),
+        processes_(processes),
+        policy_(policy),
+        tasks_(loop) {
     tasks_.Spawn(RunChecks());
   }
 
@@ -33,7 +38,7 @@ class UnlinkedInodes {
 
   EventLoop& loop_;
   fs::FileSystem& file_system_;
-  Kernel& kernel_;
+  ProcessInspector& processes_;
   CachePolicy& policy_;
   std::map<FuseNodeId, Entry> entries_;
   Condition entry_added_;

@@ -1,10 +1,8 @@
 #pragma once
 
-#include <filesystem>
 #include <set>
 
 #include "fuse/handler_context.h"
-#include "fuse/linux/connection/worker_pool.h"
 #include "runtime/task_scope.h"
 
 namespace wutong::fuse {
@@ -20,10 +18,8 @@ Task<> AllowMovesOfWorkingDirectory(HandlerContext& context, fs::InodeNumber dir
 // moved while a process works in it or below it.
 class WorkingDirectories {
  public:
-  explicit WorkingDirectories(HandlerContext& context) : context_(context), tasks_(context.loop) {}
+  explicit WorkingDirectories(HandlerContext& context);
 
-  // `device` is the st_dev of the mount.
-  void StartTracking(WorkerPool& workers, std::filesystem::path mount_point, uint64_t device);
   // A peer may move `inode` from now on, or without it any directory.
   void RecordLostNameLock(std::optional<fs::InodeNumber> inode);
   // Makes that lookup even if no process works there yet. A descriptor may have the dropped entry.
@@ -35,9 +31,6 @@ class WorkingDirectories {
   Task<> RunLookups();
 
   HandlerContext& context_;
-  WorkerPool* workers_ = nullptr;
-  std::filesystem::path mount_point_;
-  uint64_t device_ = 0;
   std::set<std::optional<fs::InodeNumber>> unlocked_inodes_;
   std::set<fs::InodeNumber> dropped_inodes_;
   Condition lock_lost_;

@@ -1,7 +1,7 @@
 #include "fuse/file_locks/guarded_writes.h"
 
-#include "fuse/linux/procfs/process_files.h"
 #include "fuse/pages/mapped_stores.h"
+#include "fuse_linux/procfs/process_files.h"
 #include "runtime/combinators.h"
 
 namespace wutong::fuse {

@@ -4,7 +4,7 @@
 #include <set>
 
 #include "fuse/handlers/handle_table.h"
-#include "fuse/linux/connection/worker_pool.h"
+#include "fuse_linux/connection/worker_pool.h"
 
 namespace wutong::fuse {
 

@@ -5,7 +5,7 @@
 #include <memory>
 
 #include "fs/file_system.h"
-#include "fuse/linux/procfs/process_files.h"
+#include "fuse_linux/procfs/process_files.h"
 #include "real_runtime/posix.h"
 
 namespace wutong::fuse {

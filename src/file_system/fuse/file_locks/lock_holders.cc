@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <set>
 
-#include "fuse/linux/procfs/process_status.h"
 #include "fuse/pages/mapped_stores.h"
+#include "fuse_linux/procfs/process_status.h"
 #include "runtime/combinators.h"
 
 namespace wutong::fuse {
@@ -81,7 +81,7 @@ void LockHolders::RecordGrant(const file_lock::FileLock& lock) {
                          (is_only_flock ? LockHolderRecord::kOnlyFlockBit : 0);
   file_->StoreRecord(held->second, {.inode = file.inode,
                                     .file = {device_, file.serial_number},
-                                    .locker_id = context_.kernel.GetThreadId(lock.pid),
+                                    .locker_id = context_.processes.GetThreadId(lock.pid),
                                     .opener_id = file.opener_id,
                                     .is_inheritable = flags});
   if (!lock.range.is_flock) return;
@@ -91,7 +91,7 @@ void LockHolders::RecordGrant(const file_lock::FileLock& lock) {
     // A peer's byte-range lock does not conflict with this grant.
     if (!IsOnlyFlock(file_->GetRecord(lost.slot))) continue;
     std::vector<ThreadId>& relocker_ids = lost.holders.relocker_ids;
-    const ThreadId thread_id = context_.kernel.GetThreadId(lock.pid);
+    const ThreadId thread_id = context_.processes.GetThreadId(lock.pid);
     std::erase(relocker_ids, thread_id);
     if (relocker_ids.size() == kMaxRelockerCount) relocker_ids.erase(relocker_ids.begin());
     relocker_ids.push_back(thread_id);
@@ -132,9 +132,9 @@ Task<> LockHolders::PrepareClose(fs::InodeNumber inode, fs::HandleId handle, Thr
   if (lock.holder_ids.empty()) co_return;
   // Their write-back duplicates a mapper's descriptor, which would delay the end of its own flock.
   // So it must not happen whenever a child closes an inherited descriptor.
-  const ThreadId process_id = context_.kernel.FindProcessId(closer_id);
+  const ThreadId process_id = context_.processes.FindProcessId(closer_id);
   lock.omits_mapped_stores = std::ranges::none_of(lock.holder_ids, [&](ThreadId holder_id) {
-    return context_.kernel.FindProcessId(holder_id) == process_id;
+    return context_.processes.FindProcessId(holder_id) == process_id;
   });
   // The lock is still held, so PrepareUnlock handles the commits that have stalled.
   std::ignore = co_await guarded_writes_.CommitWrites(std::move(lock), *workers_, device_);

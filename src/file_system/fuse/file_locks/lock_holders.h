@@ -7,7 +7,7 @@
 #include "fuse/file_locks/guarded_writes.h"
 #include "fuse/file_locks/lock_holder_file.h"
 #include "fuse/handlers/handle_table.h"
-#include "fuse/linux/connection/worker_pool.h"
+#include "fuse_linux/connection/worker_pool.h"
 
 namespace wutong::fuse {
 

@@ -61,13 +61,13 @@ Task<Result<>> ClearSetGroupIdBit(fs::FileSystem& file_system, fs::InodeNumber i
 // After a failed asynchronous or O_DIRECT write beyond its size, the kernel truncates the file to
 // that size, which a peer may have raised since. Its request equals that of ftruncate(2), and it
 // ignores an error.
-Task<bool> MayBeWriteRollback(Kernel& kernel, InodeRecord& record,
+Task<bool> MayBeWriteRollback(ProcessInspector& processes, InodeRecord& record,
                               const fs::AttributeChanges& changes, ThreadId thread_id) {
   if (!changes.size) co_return false;
   const bool follows_failure = record.ExchangeFailedWriter(std::nullopt) == thread_id;
   if (!changes.is_through_handle || !record.MayHaveSeenSize(*changes.size)) co_return false;
   // The write can also have failed before its first request.
-  const WriteCall call = co_await kernel.ReadWriteCall(thread_id);
+  const WriteCall call = co_await processes.ReadWriteCall(thread_id);
   co_return call == WriteCall::kUnknown ? follows_failure : call != WriteCall::kTruncate;
 }
 
@@ -120,7 +120,7 @@ Task<Result<>> ReplyForFreedDirectory(HandlerContext& context, Request& request,
                                       const InodeRecord& record) {
   const ThreadId thread_id = request.call->thread_id;
   if (context.policy.lookups.CanRetry(thread_id)) {
-    const SystemCall call = co_await context.kernel.ReadSystemCall(thread_id);
+    const SystemCall call = co_await context.processes.ReadSystemCall(thread_id);
     if (call >= SystemCall::kOpen) context.cache.PrepareRetry(thread_id);
     if (call >= SystemCall::kPathWalk) co_return MakePosixError(ESTALE);
   }
@@ -172,7 +172,7 @@ Task<Result<>> ReplyWithAttributes(HandlerContext& context, Request& request,
       record, attributes, ReplyKind::kGetAttributes, *request.call);
   if (result && may_be_rename &&
       MayRefuseRenameAfterMove(context, request, *record, result->attributes)) {
-    if (co_await context.kernel.ReadSystemCall(request.call->thread_id) >= SystemCall::kRename) {
+    if (co_await context.processes.ReadSystemCall(request.call->thread_id) >= SystemCall::kRename) {
       ++context.retry_count;
       context.cache.PrepareRetry(request.call->thread_id);
       co_return MakePosixError(ESTALE);
@@ -221,7 +221,7 @@ bool MayHaveReadAclMask(HandlerContext& context, const Request& request) {
 // without a reply, if the inode has an ACL again.
 Task<Result<bool>> ReplyForRemovedAcl(HandlerContext& context, Request& request,
                                       uint32_t buffer_size) {
-  const SystemCall call = co_await context.kernel.ReadSystemCall(request.call->thread_id);
+  const SystemCall call = co_await context.processes.ReadSystemCall(request.call->thread_id);
   const Result<fs::Attributes> result = co_await context.file_system.GetAttributes(request.inode);
   if (IsFreedDirectory(context, request, result)) co_return false;
   const fs::Attributes attributes = CO_TRY(result);
@@ -254,7 +254,7 @@ Task<Result<>> HandleSetAttributes(HandlerContext& context, Request& request) {
   // A later write-back would replace the time.
   if (changes.modify_time && !changes.size) co_await WriteBackMappedStores(context, record);
   fs::Attributes attributes;
-  if (co_await MayBeWriteRollback(context.kernel, *record, changes, request.call->thread_id)) {
+  if (co_await MayBeWriteRollback(context.processes, *record, changes, request.call->thread_id)) {
     attributes = CO_TRY(co_await context.file_system.GetAttributes(request.inode));
     if (attributes.status.size != changes.size) co_return MakePosixError(EIO);
   } else {
@@ -322,7 +322,7 @@ Task<Result<>> HandleListExtendedAttributes(HandlerContext& context, Request& re
 }
 
 Task<Result<>> HandleSetExtendedAttribute(HandlerContext& context, Request& request) {
-  // Kernel::ProbeInodeLock, whose request AppendCalls has seen.
+  // KernelConnection::ProbeInodeLock, whose request AppendCalls has seen.
   if (context.kernel.IsOwnThread(request.header.pid)) co_return MakePosixError(ENODATA);
   const fs::InodeNumber inode = request.inode;
   const bool is_removal = request.header.opcode == FUSE_REMOVEXATTR;

@@ -61,7 +61,8 @@ Task<Result<>> FileHandlers::HandleRead(Request& request) {
   const bool fills_pages = (arguments.read_flags & FUSE_READ_LOCKOWNER) == 0;
   if (fills_pages && file->IsMappable() && file->filler_ids.size() < HandleTable::kMaxFillerCount) {
     const ThreadId thread_id = request.call->thread_id;
-    if (file->filler_ids.insert(thread_id).second && IsMainThread(request.header.pid)) {
+    if (file->filler_ids.insert(thread_id).second &&
+        context_.processes.IsMainThread(request.header.pid)) {
       file->filler_process_ids.push_back(thread_id);
     }
   }
@@ -162,8 +163,8 @@ Task<Result<size_t>> FileHandlers::WriteThroughCache(Request& request, HandleTab
       record->CountIntactBytes(thread_id, kernel_offset, write.data.GetView());
   Buffer caller_data;
   if (intact_size < write.data.size() && write.offset) {
-    caller_data = co_await context_.kernel.ReadWrittenBytes(thread_id, file.serial_number,
-                                                            kernel_offset, write.data.size());
+    caller_data = co_await context_.processes.ReadWrittenBytes(thread_id, file.serial_number,
+                                                               kernel_offset, write.data.size());
   }
   write.data = caller_data.empty() ? write.data.Slice(0, intact_size) : caller_data;
   const size_t size = write.data.size();
@@ -226,7 +227,7 @@ Task<Result<uint64_t>> FileHandlers::WriteForCall(Request& request, HandleTable:
     write.expected_append_offset.reset();
   }
   if (write.offset.has_value() == may_append) {
-    const WriteCall call = co_await context_.kernel.ReadWriteCall(thread_id);
+    const WriteCall call = co_await context_.processes.ReadWriteCall(thread_id);
     // Once the kernel has the present size, a retry is right with and without the flag.
     if (call == WriteCall::kAsynchronous && may_append) co_return MakePosixError(EAGAIN);
     // Most runtimes repeat a call after EINTR. A node without privileges cannot lower the kernel's
@@ -250,8 +251,8 @@ Task<Result<size_t>> FileHandlers::WriteBackPages(HandleTable::OpenFile& file,
   WriteOverlay::Write ordered{.inode = file.inode, .is_writeback = true, .data = write.data};
   if (overlay_.BeginWrite(ordered)) co_await overlay_.WaitForEarlierWrites(ordered);
   if (const std::optional<uint32_t> closer_id = file.writer.GetLastCloser()) {
-    const ThreadId thread_id = context_.kernel.GetThreadId(*closer_id);
-    if (!(co_await context_.kernel.SelectKilledThreads({thread_id})).empty()) {
+    const ThreadId thread_id = context_.processes.GetThreadId(*closer_id);
+    if (!(co_await context_.processes.SelectKilledThreads({thread_id})).empty()) {
       file.writer.RecordKilledMapper();
     }
   }
@@ -285,7 +286,7 @@ Task<bool> FileHandlers::IsWritebackSuperseded(fs::InodeNumber inode, uint64_t s
   constexpr Duration kThreadCheckTimeout = 2s;  // The caller has the file's lock.
   if (!context_.checksums.HasPeerChangeAcrossFence(inode, offset, size)) co_return false;
   Task<bool> check =
-      context_.kernel.HasEndedMapper(handles_.ListPossibleMappers(inode), serial_number);
+      context_.processes.HasEndedMapper(handles_.ListPossibleMappers(inode), serial_number);
   co_return (co_await RunWithTimeout(std::move(check), kThreadCheckTimeout)).value_or(true);
 }
 
@@ -342,7 +343,7 @@ Task<Result<>> FileHandlers::HandleReadDirectory(Request& request) {
   const auto arguments = request.arguments.ReadStruct<fuse_read_in>();
   const HandleTable::FileCall file = handles_.BeginCall(arguments.fh);
   if (!std::exchange(file->was_listed, true) &&
-      co_await context_.kernel.ReadSystemCall(request.call->thread_id) ==
+      co_await context_.processes.ReadSystemCall(request.call->thread_id) ==
           SystemCall::kListing32Bit) {
     file->listing_offsets = std::make_unique<ListingOffsets>();
   }
@@ -366,14 +367,15 @@ Task<Result<>> FileHandlers::HandleFlush(Request& request, LockHolders& holders)
   }
   const auto arguments = request.arguments.ReadStruct<fuse_flush_in>();
   const HandleTable::FileCall file = handles_.BeginCall(arguments.fh);
-  if (file->needs_flush && co_await context_.kernel.IsThreadFailing(request.header.pid)) {
+  if (file->needs_flush && co_await context_.processes.IsThreadFailing(request.header.pid)) {
     file->writer.RecordFailedExit(
-        arguments.lock_owner, request.header.pid,
+        context_.processes, arguments.lock_owner, request.header.pid,
         file->record->was_written_back && file->filler_ids.contains(request.call->thread_id));
   } else {
-    file->writer.RecordClose(arguments.lock_owner, request.header.pid);
+    file->writer.RecordClose(context_.processes, arguments.lock_owner, request.header.pid);
     // A successful exit has written its stores back.
-    if (!file->filler_process_ids.empty() && IsExitFlush(request.header.pid)) {
+    if (!file->filler_process_ids.empty() &&
+        context_.processes.IsThreadExiting(request.header.pid)) {
       std::erase(file->filler_process_ids, request.call->thread_id);
     }
   }
@@ -383,7 +385,7 @@ Task<Result<>> FileHandlers::HandleFlush(Request& request, LockHolders& holders)
   // Linux before 5.16 ignores FOPEN_NOFLUSH.
   if (file->needs_flush) {
     co_await holders.PrepareClose(file->inode, arguments.fh,
-                                  context_.kernel.GetThreadId(request.header.pid));
+                                  context_.processes.GetThreadId(request.header.pid));
     CO_TRY(co_await FlushFile(*file, "close", context_.file_system.Flush(arguments.fh)));
   }
   request.SendReply();

@@ -68,7 +68,7 @@ Task<Result<>> FileLockHandlers::SetRequestedLock(Request& request, file_lock::F
                                requested.range.last + 1, OriginalPages::Purpose::kLock);
   } else {
     holders_.RecordUnlocker(requested, file->inode,
-                            context_.kernel.GetThreadId(request.header.pid));
+                            context_.processes.GetThreadId(request.header.pid));
   }
   file_lock::FileLock lock = requested;
   bool is_ordinary = co_await IsOrdinaryLockFile(request, requested);

@@ -29,7 +29,7 @@ fuse_open_out HandleTable::RegisterHandle(const Request& request, const fs::Open
                                          is_created ? Presence::kAbsent : Presence::kUnknown);
   file.mode = {.is_readable = (open_flags & O_ACCMODE) != O_WRONLY,
                .is_writable = IsWritable(open_flags)};
-  if (file.IsMappable()) file.opener_process_id = context_.kernel.FindProcessId(file.opener_id);
+  if (file.IsMappable()) file.opener_process_id = context_.processes.FindProcessId(file.opener_id);
   if (file.mode.is_readable)
     file.watchdog_slot = context_.kernel.AddOpenFile(file.record->GetNode());
   file.needs_flush = file.mode.is_writable || is_created || (open_flags & O_TRUNC) != 0;

@@ -35,7 +35,7 @@ class HandleTable {
     std::vector<ThreadId> filler_process_ids;
     InodePointer record;  // Null for a directory.
     KernelInode::HandleMode mode;
-    std::optional<GrantSlot> watchdog_slot;  // Of Kernel::AddOpenFile.
+    std::optional<GrantSlot> watchdog_slot;  // Of KernelConnection::AddOpenFile.
     bool needs_flush = false;  // It is writable, or its open has created or truncated the file.
     bool is_direct = false;    // Bypasses the page cache.
     bool is_dirty = false;     // Written since the last flush began.

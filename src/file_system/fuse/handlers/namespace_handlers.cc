@@ -223,19 +223,20 @@ Task<Result<fs::Entry>> LookUpOrCreateFile(HandlerContext& context, Request& req
 // directories that are excluded for the latter reason, or nullopt if none may get such an alias.
 Task<std::optional<std::set<fs::InodeNumber>>> PrepareRemovalRetry(HandlerContext& context,
                                                                    LookupPolicy::Lookup& lookup) {
-  const SystemCall call = co_await context.kernel.ReadSystemCall(lookup.thread_id);
+  const SystemCall call = co_await context.processes.ReadSystemCall(lookup.thread_id);
   if (call >= SystemCall::kNameChange) context.policy.lookups.EndSuccessfulMove(lookup.thread_id);
   if (context.policy.lookups.CanRetry(lookup.thread_id)) co_return std::nullopt;
   lookup.may_be_removal_retry = call == SystemCall::kUnknown || call >= SystemCall::kNameChange;
   if (call < SystemCall::kNameChange ||
-      !co_await context.kernel.IsRemovingUnmountedName(lookup.thread_id, lookup.key.name)) {
+      !co_await context.processes.IsRemovingUnmountedName(lookup.thread_id, lookup.key.name)) {
     co_return std::nullopt;
   }
   // rename(2) walks each path separately, so a parent with the removed name would get two aliases.
   // The kernel would then require write permission on a directory that keeps its parent.
-  const std::string path = co_await context.kernel.ReadRemovedPath(lookup.thread_id);
+  const std::string path = co_await context.processes.ReadRemovedPath(lookup.thread_id);
   if (!context.policy.nodes.MayBeLastComponent(lookup.key, path)) co_return std::nullopt;
-  co_return ListPathInodes(context.policy.nodes, co_await context.kernel.ListWorkingDirectories());
+  co_return ListPathInodes(context.policy.nodes,
+                           co_await context.processes.ListWorkingDirectories());
 }
 
 // Another thread's reply can have given a sticky directory new permissions with a timeout during
@@ -260,7 +261,7 @@ Task<Result<bool>> TryLookup(HandlerContext& context, Request& request, const En
   std::optional<std::set<fs::InodeNumber>> working_inodes;
   while (true) {
     if (auto inode = policy.lookups.TakeRetriedCreate(lookup.thread_id, key)) {
-      lookup.system_call = co_await context.kernel.ReadSystemCall(lookup.thread_id);
+      lookup.system_call = co_await context.processes.ReadSystemCall(lookup.thread_id);
       if (lookup.system_call != SystemCall::kOpen) continue;
       entry = co_await LookUpOrCreateFile(context, request, key, std::move(*inode));
     } else {
@@ -289,7 +290,7 @@ Task<Result<bool>> TryLookup(HandlerContext& context, Request& request, const En
     decision =
         policy.lookups.DecideLookup(lookup, entry.value_or(fs::Entry()), context.loop.GetTime());
     if (decision.kind != DecisionKind::kNeedsSystemCall) break;
-    lookup.system_call = co_await context.kernel.ReadSystemCall(lookup.thread_id);
+    lookup.system_call = co_await context.processes.ReadSystemCall(lookup.thread_id);
     if (const InodePointer record = policy.inodes.FindRecord(decision.node);
         record && S_ISDIR(entry->attributes.status.mode)) {
       co_await context.cache.WaitForCalls(record->ListCalls(KernelInode::Effect::kNone));

@@ -28,7 +28,7 @@ Task<Result<>> RequestAdmission::VerifyCaller() {
   }
   if (NeedsKillCheck()) {
     const TimePoint check_time = context_.loop.GetTime();
-    is_caller_killed_ = !(co_await context_.kernel.SelectKilledThreads({thread_id})).empty();
+    is_caller_killed_ = !(co_await context_.processes.SelectKilledThreads({thread_id})).empty();
     if (is_caller_killed_) co_return MakePosixError(EINTR);
     request_.RecordCallerAlive(check_time);
   }

@@ -2,17 +2,9 @@
 
 #include <optional>
 
-#include "fs/file_system.h"
+#include "fuse/process_inspector.h"
 
 namespace wutong::fuse {
-
-// Whether the thread that has sent a FLUSH is exiting with a signal or a nonzero status. Await it
-// before the reply. For a thread that is not exiting, it takes 1 µs and does not suspend.
-Task<bool> IsThreadFailing(uint32_t thread_id);
-
-// Neither blocks. Call the first before the reply to a FLUSH of the thread.
-bool IsExitFlush(uint32_t thread_id);
-bool IsMainThread(uint32_t thread_id);
 
 // Decides from the requests on one writable handle whether its writer has completed the file. A
 // FLUSH alone does not show that: the kernel sends one for each inherited or duplicated descriptor,
@@ -22,10 +14,11 @@ class WriterState {
   // An `owner` is the `lock_owner` of the request, which identifies a descriptor table. A write
   // through the page cache has none.
   void RecordWrite(std::optional<uint64_t> owner);
-  void RecordClose(uint64_t owner, uint32_t thread_id);
+  void RecordClose(const ProcessInspector& processes, uint64_t owner, uint32_t thread_id);
   // A failing process has dropped its descriptor.
   // `has_mapped`: its thread has read pages through the handle, so it may have stored into them.
-  void RecordFailedExit(uint64_t owner, uint32_t thread_id, bool has_mapped);
+  void RecordFailedExit(const ProcessInspector& processes, uint64_t owner, uint32_t thread_id,
+                        bool has_mapped);
   // The thread that has last closed a descriptor. Its process may still have a mapping.
   std::optional<uint32_t> GetLastCloser() const { return last_closer_id_; }
   // That thread is being killed during a write-back, which its exit waits for.

@@ -62,7 +62,7 @@ Task<Result<uint64_t>> AppendCalls::WriteRequestData(Request& request, WritePart
   const bool follows_full_request = may_continue && appends_.at(request.inode)->is_full;
   uint64_t call_byte_count = may_continue ? appends_.at(request.inode)->remaining_byte_count : 0;
   if (call_byte_count == 0 && !write.offset && IsFullRequest(part, size)) {
-    call_byte_count = (co_await kernel_.ReadWriteSize(request.call->thread_id)).byte_count;
+    call_byte_count = (co_await processes_.ReadWriteSize(request.call->thread_id)).byte_count;
   }
   fs::WriteRequest checked_write = write;
   checked_write.may_be_staged = call_byte_count > size;
@@ -78,7 +78,7 @@ Task<Result<uint64_t>> AppendCalls::WriteRequestData(Request& request, WritePart
     co_return offset;
   }
   // A peer has changed the size, so only the first request of a call may append.
-  const WriteSize call = co_await kernel_.ReadWriteSize(request.call->thread_id);
+  const WriteSize call = co_await processes_.ReadWriteSize(request.call->thread_id);
   if (call.byte_count != size && (call.segment_count != 1 || follows_full_request))
     co_return offset;
   co_return co_await WriteRequestData(request, part, std::move(write));

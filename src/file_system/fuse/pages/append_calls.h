@@ -3,6 +3,7 @@
 #include <map>
 #include <set>
 
+#include "fuse/process_inspector.h"
 #include "fuse/request.h"
 #include "runtime/task_scope.h"
 
@@ -21,8 +22,13 @@ class AppendCalls {
     bool is_direct = false;
   };
 
-  AppendCalls(EventLoop& loop, fs::FileSystem& file_system, Kernel& kernel)
-      : loop_(loop), file_system_(file_system), kernel_(kernel), tasks_(loop) {}
+  AppendCalls(EventLoop& loop, fs::FileSystem& file_system, KernelConnection& kernel,
+              ProcessInspector& processes)
+      : loop_(loop),
+        file_system_(file_system),
+        kernel_(kernel),
+        processes_(processes),
+        tasks_(loop) {}
 
   // Call for each request before its handler. `is_synchronous` is as in CallTable::BeginCall.
   void RecordRequest(const Request& request, bool is_synchronous);
@@ -69,7 +75,8 @@ class AppendCalls {
 
   EventLoop& loop_;
   fs::FileSystem& file_system_;
-  Kernel& kernel_;
+  KernelConnection& kernel_;
+  ProcessInspector& processes_;
   std::map<fs::InodeNumber, std::shared_ptr<Append>> appends_;
   std::map<ThreadId, fs::InodeNumber> inodes_by_thread_;  // Of `appends_`.
   std::set<fs::InodeNumber> delayed_probes_;

@@ -35,14 +35,14 @@ Task<Result<>> CopyToMappedBuffers(HandlerContext& context, Request& request,
     co_return {};
   std::optional<std::vector<MappedBuffer>> buffers;
   for (Duration delay = 20us; request.is_linked(); delay = std::min<Duration>(2 * delay, 2ms)) {
-    buffers = co_await context.kernel.FindMappedBuffers(thread_id, serial_number, offset, size);
+    buffers = co_await context.processes.FindMappedBuffers(thread_id, serial_number, offset, size);
     if (buffers) break;
     co_await Sleep(delay);
   }
   if (!request.is_linked() || !buffers || buffers->empty()) co_return {};
   request.is_abortable = false;  // The caller must not return during the copy.
-  if (!co_await context.kernel.WriteMappedBuffers(thread_id, *buffers,
-                                                  ConcatenateBuffers(pieces))) {
+  if (!co_await context.processes.WriteMappedBuffers(thread_id, *buffers,
+                                                     ConcatenateBuffers(pieces))) {
     co_return MakePosixError(EFAULT);
   }
   co_return {};

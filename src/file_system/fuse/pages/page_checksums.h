@@ -5,7 +5,7 @@
 #include <set>
 #include <unordered_map>
 
-#include "fuse/kernel.h"
+#include "fuse/kernel_connection.h"
 #include "fuse/pages/original_pages.h"
 #include "runtime/task_scope.h"
 
@@ -22,7 +22,7 @@ class PageChecksums {
   // The default covers 4 GiB of pages in 25 MiB. Beyond it, the largest file's pages are dropped.
   // `get_versions` is FileSystem::GetChangeVersions, and `wait_for_writebacks` is
   // HandlerContext::WaitForWritebacks.
-  PageChecksums(EventLoop& loop, Kernel& kernel,
+  PageChecksums(EventLoop& loop, KernelConnection& kernel,
                 std::function<fs::ChangeVersions(fs::InodeNumber)> get_versions,
                 std::function<Task<>(fs::InodeNumber)> wait_for_writebacks,
                 size_t max_chunk_count = 16384)
@@ -115,7 +115,7 @@ class PageChecksums {
                                       std::string_view contents) const;
   Task<> EvictLargestFile();
 
-  Kernel& kernel_;
+  KernelConnection& kernel_;
   std::function<fs::ChangeVersions(fs::InodeNumber)> get_versions_;
   std::function<Task<>(fs::InodeNumber)> wait_for_writebacks_;
   size_t max_chunk_count_;

@@ -37,7 +37,7 @@ struct InodeRecord : KernelInode, IntrusiveListHook {
   uint64_t permission_time = 0;   // Since when the kernel has had the present permissions.
   uint64_t acl_removal_time = 0;  // Since when its mode has had no mask of an ACL.
   uint32_t writeback_count = 0;   // Of the WRITE requests of mapped pages in progress.
-  uint32_t pending_invalidation_count = 0;  // Of Kernel::InvalidateLargeFile.
+  uint32_t pending_invalidation_count = 0;  // Of KernelConnection::InvalidateLargeFile.
   bool was_written_back = false;            // It has had a WRITE of mapped pages.
   bool was_locked_exclusively = false;      // With a file lock.
   Semaphore mutex;                          // Orders synchronizations, replies and direct writes.

@@ -117,8 +117,8 @@ class KernelInode {
   // of a write-through WRITE with older bytes.
   bool TakePageDropFlag();
 
-  // For Kernel::RefreshSize, which ends by zeroing the cached bytes beyond the size that it has
-  // set.
+  // For KernelConnection::RefreshSize, which ends by zeroing the cached bytes beyond the size that
+  // it has set.
   void BeginSizeRefresh();
   void EndSizeRefresh();
   bool HasSizeRefresh() const { return size_refresh_count_ > 0; }

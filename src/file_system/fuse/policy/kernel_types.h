@@ -39,7 +39,7 @@ struct ThreadState {
   Duration cpu_time{};       // Set if `is_runnable`.
   bool is_blocked = false;   // It sleeps uninterruptibly, as it does on a lock of the kernel.
   bool has_exited = false;
-  bool is_in_read = false;  // See Kernel::ReadReaderStates.
+  bool is_in_read = false;  // See ProcessInspector::ReadReaderStates.
 };
 
 // The system call that has sent a LOOKUP. The request itself does not name it.

@@ -1,0 +1,73 @@
+#pragma once
+
+#include "fs/caller.h"
+#include "fuse/policy/kernel_types.h"
+
+namespace wutong::fuse {
+
+// The data of a write(2) or writev(2).
+struct WriteSize {
+  uint64_t byte_count = 0;
+  uint64_t segment_count = 0;  // 0 if the call is unknown.
+};
+
+// Memory of a caller that receives the `size` bytes from `data_offset` on of a READ's reply.
+struct MappedBuffer {
+  uint64_t address = 0;
+  size_t data_offset = 0;
+  size_t size = 0;
+};
+
+// What the handlers of one mount learn about the processes of the machine. LinuxProcessInspector is
+// the real one, and the simulation has a model. No call blocks the event loop. A task that is
+// started after the connection has ended completes at once.
+class ProcessInspector {
+ public:
+  virtual ~ProcessInspector() = default;
+
+  // These three cover the processes that the node may inspect.
+  virtual Task<std::set<FuseNodeId>> ListWorkingDirectories() = 0;
+  // The same, on a thread that no inspection of a caller waits for.
+  virtual Task<std::set<FuseNodeId>> ListWorkingDirectoriesInBackground() = 0;
+  virtual Task<UsedNodes> ListUsedNodes() = 0;
+
+  // Converts the `pid` of a request.
+  virtual ThreadId GetThreadId(uint32_t pid) const = 0;
+  // Returns the id of the thread's process, or `thread_id` if it is invisible or has exited.
+  virtual ThreadId FindProcessId(ThreadId thread_id) const = 0;
+  // These two take the `pid` of a request. Call the first before the reply to the thread's FLUSH.
+  virtual bool IsThreadExiting(uint32_t pid) const = 0;
+  virtual bool IsThreadOfProcess(uint32_t pid, uint32_t process_id) const = 0;
+  bool IsMainThread(uint32_t pid) const { return IsThreadOfProcess(pid, pid); }
+  virtual Task<std::vector<ThreadState>> ReadThreadStates(std::vector<ThreadId> thread_ids) = 0;
+  // The same, and reports the threads that sleep in a cached read of the file `serial_number`.
+  virtual Task<std::vector<ThreadState>> ReadReaderStates(std::vector<ThreadId> thread_ids,
+                                                          uint64_t serial_number) = 0;
+  // Whether one of the threads is being killed or has exited, or a process that is being killed has
+  // a writable descriptor of the file `serial_number`. Invisible threads do not count.
+  virtual Task<bool> HasEndedMapper(std::vector<ThreadId> thread_ids, uint64_t serial_number) = 0;
+  // The remaining methods require that the threads wait for a reply.
+  virtual Task<SystemCall> ReadSystemCall(ThreadId thread_id) = 0;
+  // Whether `name` is the last name of the path that the thread's rmdir(2) removes or its rename(2)
+  // replaces, and no mount is on or below an entry of that name.
+  virtual Task<bool> IsRemovingUnmountedName(ThreadId thread_id, std::string name) = 0;
+  // Returns that path, or an empty string.
+  virtual Task<std::string> ReadRemovedPath(ThreadId thread_id) = 0;
+  // See fuse_linux/procfs/mapped_buffers.h for these three.
+  virtual Task<std::optional<std::vector<MappedBuffer>>> FindMappedBuffers(ThreadId thread_id,
+                                                                           uint64_t serial_number,
+                                                                           uint64_t offset,
+                                                                           size_t size) = 0;
+  virtual Task<bool> WriteMappedBuffers(ThreadId thread_id, std::vector<MappedBuffer> buffers,
+                                        Buffer data) = 0;
+  virtual Task<Buffer> ReadWrittenBytes(ThreadId thread_id, uint64_t serial_number, uint64_t offset,
+                                        size_t size) = 0;
+  virtual Task<WriteCall> ReadWriteCall(ThreadId thread_id) = 0;
+  virtual Task<WriteSize> ReadWriteSize(ThreadId thread_id) = 0;
+  virtual Task<std::optional<fs::Privileges>> ReadPrivileges(ThreadId thread_id) = 0;
+  // Whether the sender of a FLUSH is exiting with a signal or a nonzero status.
+  virtual Task<bool> IsThreadFailing(uint32_t pid) = 0;
+  virtual Task<std::vector<ThreadId>> SelectKilledThreads(std::vector<ThreadId> thread_ids) = 0;
+};
+
+}  // namespace wutong::fuse

@@ -1,0 +1,1 @@
+wutong_add_layer(fuse_linux LAYERS fuse host LIBRARIES fuse3)

@@ -1,0 +1,54 @@
+#include "fuse_linux/connection/connection_aborter.h"
+
+#include <fcntl.h>
+#include <sys/mount.h>
+#include <sys/wait.h>
+
+#include <array>
+
+#include "host/child_process.h"
+
+namespace wutong::fuse {
+namespace {
+
+using real_runtime::OwnedDescriptor;
+
+constexpr char kAbortScript[] = "read -r line <&3; echo 1 >&4";
+// Runs the script "$0" as an orphan. systemd sets INVOCATION_ID for a service.
+constexpr char kLaunchScript[] =
+    R"(cd /; { [ "$INVOCATION_ID" ] && systemd-run --scope --collect --no-ask-password )"
+    R"(--description "FUSE connection aborter" /bin/sh -c "$0" || eval "$0"; } &)";
+
+// Unlike its path, the descriptor cannot come to refer to a later connection.
+Result<OwnedDescriptor> OpenAbortFile(const std::string& mount_device) {
+  const std::string name = mount_device.substr(mount_device.find(':') + 1) + "/abort";
+  const std::string path = "/sys/fs/fuse/connections/" + name;
+  if (OwnedDescriptor file(open(path.c_str(), O_WRONLY | O_CLOEXEC)); file) return file;
+  const auto error = host::MakeSystemError("open", path);
+  const OwnedDescriptor context(fsopen("fusectl", FSOPEN_CLOEXEC));
+  fsconfig(context.Get(), FSCONFIG_CMD_CREATE, nullptr, nullptr, 0);
+  const OwnedDescriptor directory(fsmount(context.Get(), FSMOUNT_CLOEXEC, 0));
+  OwnedDescriptor file(openat(directory.Get(), name.c_str(), O_WRONLY | O_CLOEXEC));
+  if (!file) return error;
+  return file;
+}
+
+}  // namespace
+
+Result<OwnedDescriptor> StartConnectionAborter(const std::string& mount_device) {
+  const OwnedDescriptor abort_file = TRY(OpenAbortFile(mount_device));
+  std::array<int, 2> pipe_fds{};
+  if (pipe2(pipe_fds.data(), O_CLOEXEC) != 0) {
+    return real_runtime::MakeErrnoError(ErrorCode::kIo, "pipe2 failed");
+  }
+  const OwnedDescriptor read_end(pipe_fds[0]);
+  OwnedDescriptor write_end(pipe_fds[1]);
+  const pid_t launcher =
+      TRY(host::StartChildProcess({.arguments = {"/bin/sh", "-c", kLaunchScript, kAbortScript},
+                                   .log_path = "/dev/null",
+                                   .descriptors = {read_end.Get(), abort_file.Get()}}));
+  TEMP_FAILURE_RETRY(waitpid(launcher, nullptr, 0));
+  return write_end;
+}
+
+}  // namespace wutong::fuse

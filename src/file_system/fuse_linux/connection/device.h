@@ -1,0 +1,55 @@
+// The framing of the FUSE protocol on /dev/fuse.
+#pragma once
+
+#include <set>
+#include <span>
+#include <string>
+#include <string_view>
+
+#include "base/buffer.h"
+#include "base/result.h"
+#include "fuse/kernel_connection.h"
+#include "fuse/message.h"
+#include "real_runtime/posix.h"
+
+namespace wutong::fuse {
+
+// Writes a reply, or with a `unique` of 0 a notification. Returns 0 or an errno.
+int WriteMessage(int fd, uint64_t unique, int32_t code, std::span<const iovec> segments);
+
+// Invalidates the attributes of `node`, and unless `offset` is negative, its pages. Only the latter
+// can block. Returns false if the kernel does not have the inode.
+bool InvalidateInode(int fd, FuseNodeId node, int64_t offset = -1, int64_t size = 0);
+// Returns a non-blocking descriptor of the same connection, with its own requests in progress.
+Result<real_runtime::OwnedDescriptor> CloneDevice(int fd);
+// Needs CAP_DAC_READ_SEARCH. Fails with ESTALE in errno if the kernel does not have the inode.
+real_runtime::OwnedDescriptor OpenByNodeId(int mount_fd, FuseNodeId node, int flags);
+
+// Reads the requests of a mounted FUSE connection. Does not own `fd`.
+class Device {
+ public:
+  explicit Device(int fd);
+
+  // Answers the INIT request, and makes the descriptor non-blocking.
+  Result<> NegotiateFeatures();
+  // Fails with the errno of read(2): EAGAIN if no request is waiting, ENODEV after an unmount.
+  Result<DeviceMessage> ReadMessage();
+  // Waits up to 1 ms for a request, and answers it with ENOTCONN.
+  // A LOOKUP of one of `interrupted_names` gets EINTR instead.
+  void FailNextRequest(const std::set<std::string>& interrupted_names = {});
+
+  // No request may be read afterwards.
+  void FreeBuffer() { buffer_ = Buffer(); }
+
+  int GetDescriptor() const { return fd_; }
+  const KernelFeatures& GetFeatures() const { return features_; }
+
+ private:
+  Buffer TakeWriteData(size_t size);
+
+  int fd_;
+  KernelFeatures features_;
+  Buffer buffer_;
+};
+
+}  // namespace wutong::fuse

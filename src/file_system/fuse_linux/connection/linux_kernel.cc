@@ -1,0 +1,246 @@
+#include "fuse_linux/connection/linux_kernel.h"
+
+#include <fcntl.h>
+#include <linux/openat2.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
+#include <sys/xattr.h>
+#include <unistd.h>
+
+#include "fuse_linux/connection/page_dropper.h"
+#include "fuse_linux/procfs/mapped_buffers.h"
+#include "fuse_linux/procfs/process_files.h"
+#include "fuse_linux/procfs/process_status.h"
+#include "fuse_linux/procfs/thread_files.h"
+
+namespace wutong::fuse {
+namespace {
+
+using enum WorkerPool::WorkKind;
+
+// Returns an O_PATH descriptor, or an invalid one if the kernel does not have the inode. Needs
+// CAP_DAC_READ_SEARCH. Unlike a path walk, this takes no lock that a waiting caller can hold.
+Result<real_runtime::OwnedDescriptor> OpenNode(const std::filesystem::path& mount_point,
+                                               std::string_view mount_device, FuseNodeId node) {
+  if (chdir(mount_point.c_str()) != 0) {
+    return real_runtime::MakeErrnoError(ErrorCode::kIo, "cannot enter the mount point");
+  }
+  Result<real_runtime::OwnedDescriptor> file =
+      MakeError(ErrorCode::kIo, "the mount has been detached or covered");
+  if (struct statx root{};
+      statx(AT_FDCWD, "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, 0, &root) == 0 &&
+      fmt::format("{}:{}", root.stx_dev_major, root.stx_dev_minor) == mount_device) {
+    file = OpenByNodeId(AT_FDCWD, node, O_PATH);
+    if (!file->IsValid() && errno != ESTALE) {
+      file = real_runtime::MakeErrnoError(ErrorCode::kIo, "open_by_handle_at failed");
+    }
+  }
+  CHECK(chdir("/") == 0);
+  return file;
+}
+
+Result<real_runtime::OwnedDescriptor> OpenTarget(const std::filesystem::path& mount_point,
+                                                 const std::string& mount_device,
+                                                 const RefreshTarget& target) {
+  Result<real_runtime::OwnedDescriptor> result = OpenNode(mount_point, mount_device, target.node);
+  if (result) return result;
+  const MountedFile identity{mount_device, target.serial_number};
+  for (const ThreadId reader_id : target.reader_ids) {
+    const std::optional<std::string> path = FindDescriptorPath(reader_id, identity);
+    if (!path) continue;
+    real_runtime::OwnedDescriptor file(open(path->c_str(), O_PATH | O_CLOEXEC));
+    // The reader may have reused its descriptor meanwhile.
+    if (IsSameFile(fmt::format("/proc/thread-self/fd/{}", file.Get()), identity)) return file;
+  }
+  return result;
+}
+
+std::optional<fs::InodeStatus> ReadCopy(int fd, int sync_mode) {
+  struct statx copy{};
+  if (statx(fd, "", AT_EMPTY_PATH | sync_mode, STATX_BASIC_STATS, &copy) != 0) return std::nullopt;
+  return fs::InodeStatus{.mode = copy.stx_mode,
+                         .uid = copy.stx_uid,
+                         .gid = copy.stx_gid,
+                         .link_count = copy.stx_nlink,
+                         .size = copy.stx_size};
+}
+
+std::optional<fs::InodeStatus> RefreshCopy(int fd) {
+  return ReadCopy(fd, AT_STATX_FORCE_SYNC) ? ReadCopy(fd, AT_STATX_DONT_SYNC) : std::nullopt;
+}
+
+// The kernel raises the size before it copies the stored bytes. The copy from a null address then
+// fails, so that no cached byte is overwritten.
+void RaiseSize(int fd, FuseNodeId node, uint64_t size) {
+  const fuse_notify_store_out message{
+      .nodeid = std::to_underlying(node), .offset = size - 1, .size = 1};
+  WriteMessage(fd, 0, FUSE_NOTIFY_STORE, {{MakeSegment(message), iovec{nullptr, 1}}});
+  InvalidateInode(fd, node, /*offset=*/0);
+}
+
+// The request for the attributes tells LookupPolicy that the kernel has moved the entry.
+void LookUpDirectory(const std::string& path) {
+  const open_how how{.flags = O_PATH | O_DIRECTORY | O_CLOEXEC, .resolve = RESOLVE_NO_SYMLINKS};
+  const real_runtime::OwnedDescriptor directory(
+      static_cast<int>(syscall(SYS_openat2, AT_FDCWD, path.c_str(), &how, sizeof(how))));
+  struct statx status{};
+  statx(directory.Get(), "", AT_EMPTY_PATH | AT_STATX_FORCE_SYNC, STATX_MODE, &status);
+}
+
+}  // namespace
+
+Result<std::unique_ptr<LinuxKernel>> LinuxKernel::Create(Device& device,
+                                                         std::filesystem::path mount_point,
+                                                         std::string mount_device) {
+  std::unique_ptr<LinuxKernel> kernel(
+      new LinuxKernel(device, TRY(CloneDevice(device.GetDescriptor()))));
+  kernel->mount_point_ = std::move(mount_point);
+  kernel->mount_device_ = std::move(mount_device);
+  kernel->guard_ = TRY(TimeoutGuard::Create());
+  kernel->watchdog_ = TRY(Watchdog::Start(device.GetDescriptor(), kernel->mount_device_));
+  return kernel;
+}
+
+void LinuxKernel::DropPagesOfOpenFiles() {
+  final_page_drop_ = DropPagesInThread(cloned_fd_.Get(), watchdog_->GetOpenFiles().ListGrants());
+}
+
+void LinuxKernel::Disconnect() {
+  const auto try_stop = [this] {
+    return workers_.TryStop() && final_page_drop_.wait_for(0ns) == std::future_status::ready;
+  };
+  constexpr Duration kWorkerTimeout = 200ms;
+  const auto deadline = std::chrono::steady_clock::now() + kWorkerTimeout;
+  while (!try_stop() && std::chrono::steady_clock::now() < deadline) {
+    device_.FailNextRequest();
+  }
+  real_runtime::OwnedDescriptor aborter_pipe = watchdog_->TakeAborterPipe();
+  if (try_stop()) {
+    workers_.Stop();
+  } else {
+    // A worker waits for a kernel lock whose holder waits for another file system, or there are
+    // many pages to drop. The descriptor keeps the connection alive.
+    workers_.CancelQueuedWork();
+    request_drainer_ =
+        std::jthread([try_stop, fd = std::move(cloned_fd_), pipe = std::move(aborter_pipe)] {
+          for (Device device(fd.Get()); !try_stop();) device.FailNextRequest();
+        });
+  }
+  cloned_fd_ = real_runtime::OwnedDescriptor();
+  watchdog_->Stop();
+}
+
+bool LinuxKernel::SendReply(uint64_t unique, int posix_errno, std::span<const iovec> segments) {
+  const int error = WriteMessage(device_.GetDescriptor(), unique, -posix_errno, segments);
+  TimeoutGuard::EndReply();
+  // These two mean that the connection was aborted.
+  if (error != 0 && error != ENOENT && error != ENODEV) {
+    Log(LogLevel::kError, "FUSE reply failed: unique={}: {}", unique, std::strerror(error));
+  }
+  return error == 0;
+}
+
+void LinuxKernel::GuardTimeouts(TimePoint cutoff, TimeoutFields attribute_timeout,
+                                TimeoutFields entry_timeout) {
+  watchdog_->SetCutoff(cutoff);
+  guard_->BeginReply(cutoff, attribute_timeout, entry_timeout);
+}
+
+bool LinuxKernel::QueueMarker(FuseNodeId node, uint64_t marker, uint64_t offset, uint32_t size) {
+  const fuse_notify_retrieve_out message{
+      .notify_unique = marker, .nodeid = std::to_underlying(node), .offset = offset, .size = size};
+  return WriteMessage(cloned_fd_.Get(), 0, FUSE_NOTIFY_RETRIEVE, {{MakeSegment(message)}}) == 0;
+}
+
+// Storing no bytes changes nothing.
+bool LinuxKernel::HasInode(FuseNodeId node) {
+  const fuse_notify_store_out message{.nodeid = std::to_underlying(node)};
+  return WriteMessage(cloned_fd_.Get(), 0, FUSE_NOTIFY_STORE, {{MakeSegment(message)}}) != ENOENT;
+}
+
+bool LinuxKernel::InvalidateAttributes(FuseNodeId node) {
+  return InvalidateInode(cloned_fd_.Get(), node);
+}
+
+Task<> LinuxKernel::InvalidateLargeFile(FuseNodeId node) {
+  return workers_.RunWork(kEvictions, [node, fd = cloned_fd_.Get()] { InvalidateInode(fd, node); });
+}
+
+// Only the descriptor that has read a request can answer it.
+Task<> LinuxKernel::ReleaseLargeFile(uint64_t unique) {
+  return workers_.RunWork(
+      kEvictions, [unique, fd = device_.GetDescriptor()] { WriteMessage(fd, unique, 0, {}); });
+}
+
+Task<> LinuxKernel::DropPages(FuseNodeId node, uint64_t offset, uint64_t size) {
+  return workers_.RunWork(kInodes, [=, fd = cloned_fd_.Get()] {
+    InvalidateInode(fd, node, static_cast<int64_t>(offset), static_cast<int64_t>(size));
+  });
+}
+
+// The only errors mean that the directory, the entry or the connection no longer exists.
+Task<> LinuxKernel::ExpireEntries(FuseNodeId directory, std::vector<std::string> names) {
+  return workers_.RunWork(kEntries, [directory, names = std::move(names), fd = cloned_fd_.Get()] {
+    for (const std::string& name : names) {
+      const fuse_notify_inval_entry_out message{.parent = std::to_underlying(directory),
+                                                .namelen = static_cast<uint32_t>(name.size()),
+                                                .flags = FUSE_EXPIRE_ONLY};
+      WriteMessage(fd, 0, FUSE_NOTIFY_INVAL_ENTRY,
+                   {{MakeSegment(message), MakeByteSegment({name.c_str(), name.size() + 1})}});
+    }
+  });
+}
+
+Task<std::optional<fs::InodeStatus>> LinuxKernel::RefreshAttributes(RefreshTarget target) {
+  using Copy = Result<std::optional<fs::InodeStatus>>;
+  const Copy copy = co_await workers_.RunFunction(kInodes, Copy(), [=, this]() -> Copy {
+    const Result<real_runtime::OwnedDescriptor> file =
+        OpenTarget(mount_point_, mount_device_, target);
+    if (file) return RefreshCopy(file->Get());
+    if (target.size > 0) RaiseSize(cloned_fd_.Get(), target.node, target.size);
+    return std::unexpected(file.error());
+  });
+  if (!copy && cloned_fd_ && !std::exchange(has_reported_refresh_failure_, true)) {
+    Log(LogLevel::kWarning,
+        "cannot refresh the kernel's attributes in {:?}, so a call can use the mode or size from "
+        "before a peer's latest change: {}",
+        mount_point_.native(), copy.error().message);
+  }
+  co_return copy.value_or(std::nullopt);
+}
+
+Task<> LinuxKernel::RefreshSize(RefreshTarget target) {
+  return workers_.RunWork(kSizes, [=, this] {
+    if (const auto file = OpenTarget(mount_point_, mount_device_, target)) {
+      ReadCopy(file->Get(), AT_STATX_FORCE_SYNC);
+    }
+  });
+}
+
+Task<std::optional<uint64_t>> LinuxKernel::ReadCachedSize(RefreshTarget target) {
+  using Size = std::optional<uint64_t>;
+  return workers_.RunFunction(kSizes, Size(), [=, this]() -> Size {
+    const Result<real_runtime::OwnedDescriptor> file =
+        OpenTarget(mount_point_, mount_device_, target);
+    const auto copy = file ? ReadCopy(file->Get(), AT_STATX_DONT_SYNC) : std::nullopt;
+    return copy ? Size(copy->size) : std::nullopt;
+  });
+}
+
+// The kernel checks no permission for a "system." attribute.
+Task<> LinuxKernel::ProbeInodeLock(FuseNodeId node, ThreadId thread_id, uint64_t serial_number) {
+  return workers_.RunWork(kEntries, [=, this] {
+    const Result<real_runtime::OwnedDescriptor> file = OpenNode(mount_point_, mount_device_, node);
+    const std::optional<std::string> path =
+        file ? fmt::format("/proc/thread-self/fd/{}", file->Get())
+             : FindDescriptorPath(thread_id, {mount_device_, serial_number});
+    if (path) removexattr(path->c_str(), "system.wutong.probe");
+  });
+}
+
+Task<> LinuxKernel::LookUpPath(std::string path) {
+  return workers_.RunWork(kDescriptors,
+                          std::bind_front(LookUpDirectory, mount_point_.native() + path));
+}
+
+}  // namespace wutong::fuse

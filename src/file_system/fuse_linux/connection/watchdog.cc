@@ -1,0 +1,223 @@
+#include "fuse_linux/connection/watchdog.h"
+
+#include <poll.h>
+#include <sys/prctl.h>
+#include <sys/syscall.h>
+#include <sys/timerfd.h>
+#include <sys/wait.h>
+
+#include <atomic>
+#include <csignal>
+#include <thread>
+
+#include "base/safety_rules.h"
+#include "fuse_linux/connection/connection_aborter.h"
+#include "fuse_linux/connection/device.h"
+#include "fuse_linux/connection/exit_confirmation.h"
+#include "fuse_linux/connection/page_dropper.h"
+#include "fuse_linux/connection/timeout_guard.h"
+#include "host/child_process.h"
+
+namespace wutong::fuse {
+namespace {
+
+// The descriptors of the watchdog process.
+constexpr int kDeviceDescriptor = STDERR_FILENO + 1;
+constexpr int kTableDescriptor = kDeviceDescriptor + 1;
+constexpr int kTimerDescriptor = kTableDescriptor + 1;
+constexpr int kExitSocketDescriptor = kTimerDescriptor + 1;
+constexpr int kOpenFilesDescriptor = kExitSocketDescriptor + 1;
+constexpr int kLeaseTimerDescriptor = kOpenFilesDescriptor + 1;
+
+// The node can renew its lease and fill pages before it sets the new deadline.
+constexpr Duration kPageDropInterval = 500ms;
+
+// Tells the watchdog that the node answers no more requests.
+constexpr int kNodeExitSignal = SIGUSR1;
+
+// A node has one connected mount at a time.
+std::atomic<const Watchdog*> current_watchdog = nullptr;
+int process_exit_socket = -1;
+
+// Only the node arms the timer, and it then ends its grants itself.
+bool IsTimerArmed() {
+  itimerspec timer{};
+  CHECK(timerfd_gettime(kTimerDescriptor, &timer) == 0);
+  return timer.it_value.tv_sec != 0 || timer.it_value.tv_nsec != 0;
+}
+
+// The inode of a first lookup does not exist before its caller has applied the reply.
+void InvalidateGrants(const GrantTable& table, int device_fd) {
+  for (std::vector<FuseNodeId> nodes = table.ListGrants(); !nodes.empty() && !IsTimerArmed();) {
+    std::erase_if(nodes, [device_fd](FuseNodeId node) { return InvalidateInode(device_fd, node); });
+    std::this_thread::sleep_for(2ms);
+  }
+}
+
+// Returns whether the kernel can answer nothing from its caches. An aborted connection takes no
+// invalidation, but keeps them.
+bool InvalidateAfterNodeExit(const GrantTable& table, Device& device) {
+  const TimePoint deadline = std::chrono::steady_clock::now() + 1s;
+  std::vector<FuseNodeId> nodes = table.ListGrants();
+  const auto invalidate = [&](FuseNodeId node) {
+    return InvalidateInode(device.GetDescriptor(), node);
+  };
+  for (std::erase_if(nodes, invalidate); !nodes.empty(); std::erase_if(nodes, invalidate)) {
+    if (std::chrono::steady_clock::now() >= deadline) return false;
+    device.FailNextRequest();
+  }
+  pollfd connection{.fd = device.GetDescriptor()};
+  return poll(&connection, 1, /*timeout=*/0) == 0;  // POLLERR after an abort.
+}
+
+// A worker thread of a killed node can wait uninterruptibly for a page or a directory whose
+// request the node has not read. It would keep the connection open and the process unreaped, so
+// that callers hang and no supervisor restarts the node. See journal/170-real-systemd.md.
+Result<> HandleNodeExit(int device_fd, std::shared_ptr<const GrantTable> table,
+                        std::shared_ptr<const GrantTable> open_files,
+                        std::shared_ptr<PageDropper> dropper) {
+  real_runtime::OwnedDescriptor node_pidfd(static_cast<int>(syscall(SYS_pidfd_open, getppid(), 0)));
+  if (!node_pidfd) return real_runtime::MakeErrnoError(ErrorCode::kIo, "pidfd_open failed");
+  sigset_t signals;
+  sigemptyset(&signals);
+  sigaddset(&signals, kNodeExitSignal);
+  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+  prctl(PR_SET_PDEATHSIG, kNodeExitSignal);
+  std::thread([device_fd, signals, table = std::move(table), open_files = std::move(open_files),
+               dropper = std::move(dropper), invalidates = IsRuleEnabled("invalidate_after_exit"),
+               node_pidfd = std::move(node_pidfd)] {
+    int signal_number = 0;
+    sigwait(&signals, &signal_number);
+    Device device(device_fd);
+    pollfd node_exit{.fd = node_pidfd.Get(), .events = POLLIN};
+    // The node's own requests must fail first, or syncfs(2) would return before its error is set.
+    poll(&node_exit, 1, /*timeout=*/20);
+    while (poll(&node_exit, 1, /*timeout=*/0) <= 0) device.FailNextRequest();
+    const bool is_invalidated = !invalidates || InvalidateAfterNodeExit(*table, device);
+    dropper->CompleteDrops(open_files->ListGrants(), device);
+    if (is_invalidated) ConfirmInvalidation(kExitSocketDescriptor);
+    _exit(0);
+  }).detach();
+  return {};
+}
+
+}  // namespace
+
+Result<> RunWatchdog() {
+  prctl(PR_SET_NAME, "wutong-watchdog");
+  const real_runtime::OwnedDescriptor device = TRY(CloneDevice(kDeviceDescriptor));
+  close(kDeviceDescriptor);  // The node's exit then ends the requests that it has read.
+  const std::shared_ptr<const GrantTable> table =
+      TRY(GrantTable::Attach(real_runtime::OwnedDescriptor(kTableDescriptor)));
+  const std::shared_ptr<const GrantTable> open_files =
+      TRY(GrantTable::Attach(real_runtime::OwnedDescriptor(kOpenFilesDescriptor)));
+  const auto dropper = std::make_shared<PageDropper>(device.Get());
+  TRY(HandleNodeExit(device.Get(), table, open_files, dropper));
+  std::thread([open_files, dropper] {
+    for (uint64_t count = 0; read(kLeaseTimerDescriptor, &count, sizeof(count)) > 0;) {
+      if (IsRuleEnabled("watchdog")) dropper->StartDrops(open_files->ListGrants());
+    }
+  }).detach();
+  for (uint64_t count = 0; read(kTimerDescriptor, &count, sizeof(count)) > 0;) {
+    if (IsRuleEnabled("watchdog")) InvalidateGrants(*table, device.Get());
+  }
+  return real_runtime::MakeErrnoError(ErrorCode::kIo, "cannot read the watchdog's timer");
+}
+
+void Watchdog::SetExitSocket(int exit_socket) { process_exit_socket = exit_socket; }
+
+Result<std::unique_ptr<Watchdog>> Watchdog::Start(int device_fd, const std::string& mount_device) {
+  CHECK(process_exit_socket >= 0);
+  auto watchdog = std::make_unique<Watchdog>(device_fd);
+  watchdog->table_ = TRY(GrantTable::Create());
+  watchdog->open_files_ = TRY(GrantTable::Create());
+  for (real_runtime::OwnedDescriptor* timer : {&watchdog->timer_, &watchdog->lease_timer_}) {
+    *timer = real_runtime::OwnedDescriptor(timerfd_create(CLOCK_BOOTTIME, TFD_CLOEXEC));
+    if (!*timer) return real_runtime::MakeErrnoError(ErrorCode::kIo, "timerfd_create failed");
+  }
+  if (Result<real_runtime::OwnedDescriptor> pipe = StartConnectionAborter(mount_device)) {
+    watchdog->aborter_pipe_ = *std::move(pipe);
+  } else {
+    Log(LogLevel::kWarning,
+        "the mount can hang if the node and its watchdog are killed together: {}",
+        pipe.error().message);
+  }
+  TRY(watchdog->StartProcess());
+  current_watchdog = watchdog.get();
+  for (const int signal_number : {SIGABRT, SIGBUS, SIGFPE, SIGILL, SIGQUIT, SIGSEGV, SIGTRAP}) {
+    struct sigaction action{};
+    sigaction(signal_number, nullptr, &action);
+    // A sanitizer's handler stays installed.
+    if (action.sa_handler == SIG_DFL) std::signal(signal_number, HandleFatalSignal);
+  }
+  return watchdog;
+}
+
+// A core dump waits for every thread, even with a size limit of 0, and closes no descriptor first.
+// It would wait forever for a worker thread that a request blocks.
+void Watchdog::HandleFatalSignal(int signal_number) {
+  if (const Watchdog* watchdog = current_watchdog) {
+    // Closes the device, but keeps other threads from reusing its descriptor number.
+    dup2(watchdog->timer_.Get(), watchdog->device_fd_);
+    const pid_t pid = watchdog->pid_;
+    if (watchdog->IsProcessRunning()) kill(pid, kNodeExitSignal);
+  }
+  std::signal(signal_number, SIG_DFL);
+  std::raise(signal_number);
+}
+
+Result<> Watchdog::StartProcess() {
+  std::vector<int> descriptors = {
+      device_fd_,          table_->GetDescriptor(),      timer_.Get(),
+      process_exit_socket, open_files_->GetDescriptor(), lease_timer_.Get()};
+  // An aborted connection would take none of the process's invalidations.
+  if (aborter_pipe_) descriptors.push_back(aborter_pipe_.Get());
+  pid_ = TRY(host::StartChildProcess({.arguments = {"/proc/self/exe", kWatchdogCommand},
+                                      .descriptors = std::move(descriptors),
+                                      .dies_with_parent = true}));
+  return {};
+}
+
+bool Watchdog::IsProcessRunning() const {
+  return pid_ != 0 && waitpid(pid_, nullptr, WNOHANG) == 0;
+}
+
+// After a failed start, `pid_` names no child, so the next call tries again.
+void Watchdog::RestartExitedProcess() {
+  if (pid_ == 0 || IsProcessRunning()) return;
+  const Result<> result = StartProcess();
+  Log(LogLevel::kWarning, "the watchdog process has exited; {}",
+      result ? "restarted it" : result.error().message);
+}
+
+void Watchdog::SetCutoff(TimePoint cutoff) {
+  if (!timer_) return;  // Requests can continue after Stop.
+  if (cutoff <= TimePoint() || std::exchange(armed_cutoff_, cutoff) == cutoff) return;
+  RestartExitedProcess();
+  // The write of the last reply before the cutoff has ended by then.
+  const itimerspec expiry = MakeTimerExpiry(cutoff + 20ms);
+  CHECK(timerfd_settime(timer_.Get(), TFD_TIMER_ABSTIME, &expiry, nullptr) == 0);
+}
+
+void Watchdog::SetLeaseDeadline(TimePoint deadline) {
+  itimerspec expiry = MakeTimerExpiry(std::max(deadline, TimePoint(1ns)));  // 0 would disarm it.
+  expiry.it_interval.tv_nsec = kPageDropInterval.count();
+  CHECK(timerfd_settime(lease_timer_.Get(), TFD_TIMER_ABSTIME, &expiry, nullptr) == 0);
+}
+
+void Watchdog::Stop() {
+  if (current_watchdog == this) current_watchdog = nullptr;
+  if (IsProcessRunning()) {
+    kill(pid_, SIGKILL);
+    // A drop of pages waits uninterruptibly for its requests.
+    for (Device device(device_fd_); IsProcessRunning();) device.FailNextRequest();
+  }
+  pid_ = 0;
+  timer_ = real_runtime::OwnedDescriptor();
+  lease_timer_ = real_runtime::OwnedDescriptor();
+  for (GrantTable* table : {table_.get(), open_files_.get()}) {
+    if (table != nullptr) table->CloseDescriptor();
+  }
+}
+
+}  // namespace wutong::fuse

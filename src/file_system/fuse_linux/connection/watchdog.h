@@ -1,0 +1,63 @@
+// A caller that gets no CPU starts its timeouts late, so the node ends each grant of attributes
+// with an invalidation. A second process does that for a node that is paused or hung. That also
+// ends the cached names, which the kernel uses only under valid attributes of their directory. Once
+// the lease has ended, it also drops the pages of open files. See journal/138-watchdog.md.
+#pragma once
+
+#include <sys/types.h>
+
+#include <memory>
+
+#include "fuse_linux/connection/grant_table.h"
+#include "runtime/event_loop.h"
+
+namespace wutong::fuse {
+
+// The command of this executable that calls RunWatchdog.
+inline constexpr char kWatchdogCommand[] = "watch-mount";
+
+// Runs as a child of Watchdog, and returns only on failure.
+Result<> RunWatchdog();
+
+// Owns the watchdog process, which keeps the connection open. Once the thread that created it has
+// ended, the process fails all requests with ENOTCONN. After the node's last thread, it
+// invalidates the grants, drops the pages, calls ConfirmInvalidation and exits.
+class Watchdog {
+ public:
+  // The argument of ConfirmInvalidation, for all watchdogs of this process. Set it before Start.
+  static void SetExitSocket(int exit_socket);
+  // Also calls StartConnectionAborter for `mount_device`.
+  static Result<std::unique_ptr<Watchdog>> Start(int device_fd, const std::string& mount_device);
+  explicit Watchdog(int device_fd) : device_fd_(device_fd) {}
+  Watchdog(const Watchdog&) = delete;
+  ~Watchdog() { Stop(); }
+
+  GrantTable& GetGrants() { return *table_; }
+  // The process invalidates the grants if CLOCK_BOOTTIME passes the latest `cutoff`.
+  void SetCutoff(TimePoint cutoff);
+  GrantTable& GetOpenFiles() { return *open_files_; }
+  // The process keeps dropping the pages of those files while CLOCK_BOOTTIME is past `deadline`.
+  // Do not call it after Stop.
+  void SetLeaseDeadline(TimePoint deadline);
+  // Fails requests until the process has exited, and closes the timers and tables. Idempotent.
+  void Stop();
+  // After Stop, closing the result aborts the connection.
+  real_runtime::OwnedDescriptor TakeAborterPipe() { return std::move(aborter_pipe_); }
+
+ private:
+  static void HandleFatalSignal(int signal_number);
+  Result<> StartProcess();
+  bool IsProcessRunning() const;
+  void RestartExitedProcess();
+
+  int device_fd_;
+  std::unique_ptr<GrantTable> table_;
+  real_runtime::OwnedDescriptor timer_;
+  std::unique_ptr<GrantTable> open_files_;
+  real_runtime::OwnedDescriptor lease_timer_;
+  real_runtime::OwnedDescriptor aborter_pipe_;
+  pid_t pid_ = 0;
+  TimePoint armed_cutoff_;
+};
+
+}  // namespace wutong::fuse

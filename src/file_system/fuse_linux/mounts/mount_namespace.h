@@ -1,0 +1,45 @@
+#pragma once
+
+#include <memory>
+
+#include "fuse_linux/mounts/mount_table.h"
+#include "real_runtime/posix.h"
+
+namespace wutong::fuse {
+
+// A mount namespace of this host. Construct it on a thread that is in the node's.
+class MountNamespace {
+ public:
+  // `path` leads to a file of nsfs.
+  explicit MountNamespace(std::filesystem::path path = "/proc/self/ns/mnt");
+
+  // Moves the calling thread there, with its own directory of the node's /proc as its working
+  // directory. Its root is that of the namespace, or in the node's namespace that of the node.
+  Result<> Enter() const;
+  // Calls Enter, and returns an O_PATH descriptor of the topmost mount at `mount_point`. Fails
+  // unless that has the "MAJOR:MINOR" number `device`, because a user may control the path.
+  Result<real_runtime::OwnedDescriptor> OpenMount(const std::filesystem::path& mount_point,
+                                                  const std::string& device) const;
+  // Returns 0 if the process had exited, or may not be inspected.
+  ino_t GetId() const;
+  bool IsOwn() const { return root_directory_.IsValid(); }
+  // Whether it belongs to another user namespace than the node's mount namespace.
+  bool HasOtherOwner() const { return has_other_owner_; }
+  const std::filesystem::path& GetPath() const { return path_; }
+
+ private:
+  std::filesystem::path path_;
+  real_runtime::OwnedDescriptor descriptor_;
+  real_runtime::OwnedDescriptor proc_directory_;
+  real_runtime::OwnedDescriptor root_directory_;
+  bool has_other_owner_ = false;
+};
+
+// Returns the node's namespace, and then the others that a process, a descriptor or a bind mount
+// keeps.
+std::vector<std::shared_ptr<const MountNamespace>> ListMountNamespaces();
+
+// Detaches a result of OpenMount from the calling thread's namespace.
+bool DetachMount(const real_runtime::OwnedDescriptor& root);
+
+}  // namespace wutong::fuse

@@ -1,0 +1,212 @@
+#include "fuse_linux/procfs/linux_process_inspector.h"
+
+#include <linux/futex.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <csignal>
+#include <fstream>
+#include <sstream>
+
+#include "fuse_linux/mounts/mount_table.h"
+#include "fuse_linux/procfs/mapped_buffers.h"
+#include "fuse_linux/procfs/process_files.h"
+#include "fuse_linux/procfs/process_status.h"
+#include "fuse_linux/procfs/removal_call.h"
+#include "fuse_linux/procfs/thread_files.h"
+#include "fuse_linux/procfs/write_call.h"
+#include "runtime/combinators.h"
+
+namespace wutong::fuse {
+namespace {
+
+using enum WorkerPool::WorkKind;
+
+bool HasExitCodeZero(uint32_t thread_id) {
+  // Field numbers of proc_pid_stat(5).
+  constexpr int kNameField = 2;
+  constexpr int kExitCodeField = 52;
+  std::string text;
+  std::getline(std::ifstream(fmt::format("/proc/{}/stat", thread_id)), text, '\0');
+  std::istringstream fields(text.substr(text.rfind(')') + 1));
+  std::string field;
+  for (int number = kNameField; number < kExitCodeField; ++number) fields >> field;
+  return fields && field == "0";
+}
+
+ThreadState ReadThreadStateOrExit(ThreadId thread_id) {
+  const bool has_exited = kill(static_cast<pid_t>(thread_id), 0) != 0 && errno == ESRCH;
+  return has_exited ? ThreadState{.has_exited = true} : ReadThreadState(thread_id);
+}
+
+// The thread may not have reached its sleep. One that was killed may never do so.
+template <typename Function,
+          typename CallKind = std::invoke_result_t<Function, ThreadId>::value_type>
+Task<CallKind> ReadBlockedCall(WorkerPool& workers, Function read_call, ThreadId thread_id) {
+  constexpr int kMaxAttemptCount = 1000;
+  for (int count = 0; count < kMaxAttemptCount; ++count) {
+    const std::optional<CallKind> call = co_await workers.RunFunction(
+        kProcesses, std::optional(CallKind{}), std::bind_front(read_call, thread_id));
+    if (call) co_return *call;
+    co_await Sleep(count * 20us);
+  }
+  co_return CallKind{};
+}
+
+}  // namespace
+
+LinuxProcessInspector::LinuxProcessInspector(WorkerPool& workers, std::string mount_device,
+                                             bool supports_direct_mappings)
+    : workers_(workers),
+      mount_device_(std::move(mount_device)),
+      supports_direct_mappings_(supports_direct_mappings),
+      are_threads_visible_(AreAllThreadsVisible()) {
+  if (!are_threads_visible_) {
+    Log(LogLevel::kWarning,
+        "/proc hides other processes from this node; the kernel will cache no names, and a "
+        "stalled caller cannot be killed");
+  }
+}
+
+Task<std::vector<ThreadState>> LinuxProcessInspector::ReadReaderStates(
+    std::vector<ThreadId> thread_ids, uint64_t serial_number) {
+  const auto read_state = [file = MountedFile{mount_device_, serial_number},
+                           supports_direct_mappings =
+                               supports_direct_mappings_](ThreadId thread_id) {
+    ThreadState state = ReadThreadStateOrExit(thread_id);
+    state.is_in_read =
+        !state.is_runnable && MayBeInCachedRead(thread_id, file, supports_direct_mappings);
+    return state;
+  };
+  return workers_.RunFunction(kProcesses, std::vector<ThreadState>(thread_ids.size()), [=] {
+    std::vector<ThreadState> states(thread_ids.size());
+    std::ranges::transform(thread_ids, states.begin(), read_state);
+    return states;
+  });
+}
+
+Task<std::vector<ThreadState>> LinuxProcessInspector::ReadThreadStates(
+    std::vector<ThreadId> thread_ids) {
+  return workers_.RunFunction(
+      kProcesses, std::vector<ThreadState>(thread_ids.size()), [thread_ids] {
+        std::vector<ThreadState> states(thread_ids.size());
+        std::ranges::transform(thread_ids, states.begin(), ReadThreadStateOrExit);
+        return states;
+      });
+}
+
+Task<std::set<FuseNodeId>> LinuxProcessInspector::ListWorkingDirectories() {
+  return workers_.RunFunction(
+      kProcesses, std::set<FuseNodeId>(),
+      std::bind_front(fuse::ListWorkingDirectories, ParseDeviceNumber(mount_device_)));
+}
+
+Task<std::set<FuseNodeId>> LinuxProcessInspector::ListWorkingDirectoriesInBackground() {
+  return workers_.RunFunction(
+      kDescriptors, std::set<FuseNodeId>(),
+      std::bind_front(fuse::ListWorkingDirectories, ParseDeviceNumber(mount_device_)));
+}
+
+Task<UsedNodes> LinuxProcessInspector::ListUsedNodes() {
+  return workers_.RunFunction(
+      kProcesses, UsedNodes(),
+      std::bind_front(fuse::ListUsedNodes, ParseDeviceNumber(mount_device_)));
+}
+
+Task<SystemCall> LinuxProcessInspector::ReadSystemCall(ThreadId thread_id) {
+  return ReadBlockedCall(workers_, fuse::ReadSystemCall, thread_id);
+}
+
+Task<bool> LinuxProcessInspector::IsRemovingUnmountedName(ThreadId thread_id, std::string name) {
+  if (co_await ReadBlockedCall(workers_, ReadRemovedName, thread_id) != name) co_return false;
+  co_return !co_await workers_.RunFunction(kProcesses, true,
+                                           std::bind_front(HasMountBelowName, mount_device_, name));
+}
+
+Task<std::string> LinuxProcessInspector::ReadRemovedPath(ThreadId thread_id) {
+  return ReadBlockedCall(workers_, fuse::ReadRemovedPath, thread_id);
+}
+
+Task<std::optional<std::vector<MappedBuffer>>> LinuxProcessInspector::FindMappedBuffers(
+    ThreadId thread_id, uint64_t serial_number, uint64_t offset, size_t size) {
+  return workers_.RunFunction(
+      kBuffers, std::optional(std::vector<MappedBuffer>()),
+      std::bind_front(fuse::FindMappedBuffers, thread_id, MountedFile{mount_device_, serial_number},
+                      offset, size));
+}
+
+Task<bool> LinuxProcessInspector::WriteMappedBuffers(ThreadId thread_id,
+                                                     std::vector<MappedBuffer> buffers,
+                                                     Buffer data) {
+  return workers_.RunFunction(
+      kBuffers, false,
+      std::bind_front(fuse::WriteMappedBuffers, thread_id, std::move(buffers), std::move(data)));
+}
+
+Task<Buffer> LinuxProcessInspector::ReadWrittenBytes(ThreadId thread_id, uint64_t serial_number,
+                                                     uint64_t offset, size_t size) {
+  const auto read_bytes = [=, file = MountedFile{mount_device_, serial_number}](ThreadId id) {
+    return fuse::ReadWrittenBytes(id, file, offset, size);
+  };
+  return ReadBlockedCall(workers_, read_bytes, thread_id);
+}
+
+Task<WriteCall> LinuxProcessInspector::ReadWriteCall(ThreadId thread_id) {
+  return ReadBlockedCall(workers_, fuse::ReadWriteCall, thread_id);
+}
+
+Task<WriteSize> LinuxProcessInspector::ReadWriteSize(ThreadId thread_id) {
+  return ReadBlockedCall(workers_, fuse::ReadWriteSize, thread_id);
+}
+
+Task<std::optional<fs::Privileges>> LinuxProcessInspector::ReadPrivileges(ThreadId thread_id) {
+  return workers_.RunFunction(kProcesses, std::optional<fs::Privileges>(),
+                              std::bind_front(fuse::ReadPrivileges, thread_id));
+}
+
+Task<std::vector<ThreadId>> LinuxProcessInspector::SelectKilledThreads(
+    std::vector<ThreadId> thread_ids) {
+  return workers_.RunFunction(kProcesses, std::vector<ThreadId>(), [thread_ids] {
+    std::vector<ThreadId> killed_ids;
+    std::ranges::copy_if(thread_ids, std::back_inserter(killed_ids), IsThreadBeingKilled);
+    return killed_ids;
+  });
+}
+
+Task<bool> LinuxProcessInspector::HasEndedMapper(std::vector<ThreadId> thread_ids,
+                                                 uint64_t serial_number) {
+  const FileIdentity file{ParseDeviceNumber(mount_device_), serial_number};
+  return workers_.RunFunction(kProcesses, true, [thread_ids, file] {
+    const auto has_ended = [](ThreadId id) {
+      return IsThreadBeingKilled(id) || ListAncestors(id).empty();
+    };
+    return std::ranges::any_of(thread_ids, has_ended) || DescriptorScan::HasKilledWriter(file);
+  });
+}
+
+ThreadId LinuxProcessInspector::FindProcessId(ThreadId thread_id) const {
+  return fuse::FindProcessId(thread_id);
+}
+
+// Locking a priority-inheritance futex fails with ESRCH if its owner has passed futex_exit_release,
+// which do_exit calls before it closes the descriptors. Unlike a read from /proc, this never
+// blocks.
+bool LinuxProcessInspector::IsThreadExiting(uint32_t pid) const {
+  uint32_t futex = pid;
+  return pid != 0 && syscall(SYS_futex, &futex, FUTEX_TRYLOCK_PI, 0, nullptr, nullptr, 0) != 0 &&
+         errno == ESRCH;
+}
+
+// Signal 0 only checks that the thread exists in the process.
+bool LinuxProcessInspector::IsThreadOfProcess(uint32_t pid, uint32_t process_id) const {
+  return syscall(SYS_tgkill, process_id, pid, 0) == 0 || errno == EPERM;
+}
+
+// For a thread that is not exiting, this takes 1 µs and does not suspend.
+Task<bool> LinuxProcessInspector::IsThreadFailing(uint32_t pid) {
+  if (!IsThreadExiting(pid)) co_return false;
+  co_return !co_await RunBlocking([pid] { return HasExitCodeZero(pid); });
+}
+
+}  // namespace wutong::fuse

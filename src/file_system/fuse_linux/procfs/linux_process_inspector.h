@@ -1,0 +1,53 @@
+#pragma once
+
+#include "fuse/process_inspector.h"
+#include "fuse_linux/connection/worker_pool.h"
+
+namespace wutong::fuse {
+
+// Inspects the processes of a real machine.
+class LinuxProcessInspector final : public ProcessInspector {
+ public:
+  // `workers` are those of the connection, which recognizes their requests. Their work may outlive
+  // this object, so it must not refer to it. `mount_device` is the "MAJOR:MINOR" of the mount.
+  LinuxProcessInspector(WorkerPool& workers, std::string mount_device,
+                        bool supports_direct_mappings);
+
+  Task<std::set<FuseNodeId>> ListWorkingDirectories() override;
+  Task<std::set<FuseNodeId>> ListWorkingDirectoriesInBackground() override;
+  Task<UsedNodes> ListUsedNodes() override;
+  ThreadId GetThreadId(uint32_t pid) const override {
+    return are_threads_visible_ ? ThreadId{pid} : ThreadId::kInvisible;
+  }
+  ThreadId FindProcessId(ThreadId thread_id) const override;
+  bool IsThreadExiting(uint32_t pid) const override;
+  bool IsThreadOfProcess(uint32_t pid, uint32_t process_id) const override;
+  Task<std::vector<ThreadState>> ReadThreadStates(std::vector<ThreadId> thread_ids) override;
+  Task<std::vector<ThreadState>> ReadReaderStates(std::vector<ThreadId> thread_ids,
+                                                  uint64_t serial_number) override;
+  Task<SystemCall> ReadSystemCall(ThreadId thread_id) override;
+  Task<bool> IsRemovingUnmountedName(ThreadId thread_id, std::string name) override;
+  Task<std::string> ReadRemovedPath(ThreadId thread_id) override;
+  Task<std::optional<std::vector<MappedBuffer>>> FindMappedBuffers(ThreadId thread_id,
+                                                                   uint64_t serial_number,
+                                                                   uint64_t offset,
+                                                                   size_t size) override;
+  Task<bool> WriteMappedBuffers(ThreadId thread_id, std::vector<MappedBuffer> buffers,
+                                Buffer data) override;
+  Task<Buffer> ReadWrittenBytes(ThreadId thread_id, uint64_t serial_number, uint64_t offset,
+                                size_t size) override;
+  Task<WriteCall> ReadWriteCall(ThreadId thread_id) override;
+  Task<WriteSize> ReadWriteSize(ThreadId thread_id) override;
+  Task<std::optional<fs::Privileges>> ReadPrivileges(ThreadId thread_id) override;
+  Task<bool> IsThreadFailing(uint32_t pid) override;
+  Task<std::vector<ThreadId>> SelectKilledThreads(std::vector<ThreadId> thread_ids) override;
+  Task<bool> HasEndedMapper(std::vector<ThreadId> thread_ids, uint64_t serial_number) override;
+
+ private:
+  WorkerPool& workers_;
+  const std::string mount_device_;
+  const bool supports_direct_mappings_;
+  const bool are_threads_visible_;
+};
+
+}  // namespace wutong::fuse

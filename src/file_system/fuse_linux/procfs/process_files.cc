@@ -1,0 +1,371 @@
+#include "fuse_linux/procfs/process_files.h"
+
+#include <fcntl.h>
+#include <fmt/core.h>
+#include <linux/kcmp.h>
+#include <linux/openat2.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
+#include <sys/sysmacros.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <array>
+#include <charconv>
+#include <filesystem>
+#include <fstream>
+#include <functional>
+#include <map>
+#include <optional>
+#include <set>
+#include <sstream>
+
+#include "fuse_linux/mounts/mount_table.h"
+#include "fuse_linux/procfs/process_status.h"
+
+namespace wutong::fuse {
+namespace {
+
+using DirectoryIterator = std::filesystem::directory_iterator;
+
+// Returns 0 if the name is not a number.
+uint32_t ParseEntryName(const std::filesystem::directory_entry& entry) {
+  const std::string name = entry.path().filename();
+  uint32_t number = 0;
+  std::from_chars(name.data(), name.data() + name.size(), number);
+  return number;
+}
+
+// Returns `thread_id`, unless it is a main thread that has exited before the rest of its process.
+// /proc shows neither descriptors nor mappings for that one.
+ThreadId FindLiveThread(ThreadId thread_id) {
+  const auto has_exited = [](const std::filesystem::path& directory) {
+    std::error_code error;
+    std::ignore = std::filesystem::read_symlink(directory / "root", error);
+    return error == std::errc::no_such_file_or_directory;
+  };
+  const std::filesystem::path directory = fmt::format("/proc/{}", std::to_underlying(thread_id));
+  if (!has_exited(directory)) return thread_id;
+  std::error_code error;
+  for (DirectoryIterator entry(directory / "task", error); entry != DirectoryIterator();
+       entry.increment(error)) {
+    if (!has_exited(entry->path())) return ThreadId{ParseEntryName(*entry)};
+  }
+  return thread_id;
+}
+
+// Omits the threads that have exited.
+std::set<ThreadId> ConvertToProcessIds(const std::vector<ThreadId>& thread_ids) {
+  std::set<ThreadId> process_ids;
+  for (const ThreadId thread_id : thread_ids) {
+    const std::vector<ThreadId> ancestors = ListAncestors(FindLiveThread(thread_id));
+    if (!ancestors.empty()) process_ids.insert(ancestors.front());
+  }
+  return process_ids;
+}
+
+std::vector<ThreadId> ListProcesses() {
+  std::vector<ThreadId> process_ids;
+  std::error_code error;
+  for (DirectoryIterator entry("/proc", error); entry != DirectoryIterator();
+       entry.increment(error)) {
+    if (const uint32_t pid = ParseEntryName(*entry); pid != 0) process_ids.push_back(ThreadId{pid});
+  }
+  return process_ids;
+}
+
+// Returns the /proc directory of one process in each mount namespace.
+std::vector<std::filesystem::path> ListNamespaceProcesses() {
+  std::set<std::filesystem::path> namespaces;
+  std::vector<std::filesystem::path> directories;
+  for (const ThreadId process_id : ListProcesses()) {
+    const std::filesystem::path directory = fmt::format("/proc/{}", std::to_underlying(process_id));
+    std::error_code error;
+    const std::filesystem::path name = std::filesystem::read_symlink(directory / "ns/mnt", error);
+    if (!error && namespaces.insert(name).second) directories.push_back(directory);
+  }
+  return directories;
+}
+
+// The value says whether a mapping of the file is shared and, with `must_be_writable`, writable.
+std::map<FileIdentity, bool> ListMappedFiles(ThreadId process_id, bool must_be_writable = true) {
+  std::map<FileIdentity, bool> files;
+  std::ifstream maps(fmt::format("/proc/{}/maps", std::to_underlying(process_id)));
+  for (std::string line; std::getline(maps, line);) {
+    std::string ignored;
+    std::string permissions;
+    uint32_t major_number = 0;
+    uint32_t minor_number = 0;
+    char colon = 0;
+    uint64_t serial_number = 0;
+    std::istringstream(line) >> ignored >> permissions >> ignored >> std::hex >> major_number >>
+        colon >> minor_number >> std::dec >> serial_number;
+    files[{makedev(major_number, minor_number), serial_number}] |=
+        (!must_be_writable || permissions.contains('w')) && permissions.contains('s');
+  }
+  return files;
+}
+
+// The mode of the link shows the access mode.
+bool IsDescriptorWritable(ThreadId process_id, uint32_t number) {
+  const std::string path = fmt::format("/proc/{}/fd/{}", std::to_underlying(process_id), number);
+  struct stat link{};
+  return lstat(path.c_str(), &link) == 0 && (link.st_mode & S_IWUSR) != 0;
+}
+
+// `link` is a link of /proc, which leads to its target without a path walk.
+void InsertLinkedNode(const std::filesystem::path& link, uint64_t device,
+                      std::set<FuseNodeId>& nodes) {
+  struct statx status{};
+  // A struct file_handle with the two halves of the node id, and the generation.
+  std::array<uint32_t, 5> handle = {3 * sizeof(uint32_t)};
+  int mount_id = 0;
+  if (statx(AT_FDCWD, link.c_str(), AT_STATX_DONT_SYNC, 0, &status) == 0 &&
+      makedev(status.stx_dev_major, status.stx_dev_minor) == device &&
+      name_to_handle_at(AT_FDCWD, link.c_str(), reinterpret_cast<file_handle*>(handle.data()),
+                        &mount_id, AT_SYMLINK_FOLLOW) == 0) {
+    nodes.insert(FuseNodeId{(uint64_t{handle[2]} << 32) | handle[3]});
+  }
+}
+
+void InsertMountedNodes(const std::filesystem::path& process_directory, uint64_t device,
+                        UsedNodes& used) {
+  const std::string device_name = fmt::format("{}:{}", major(device), minor(device));
+  const auto is_bind_mount = [&](const HostMount& mount) {
+    return mount.device == device_name && mount.root != "/";
+  };
+  for (const auto& [path, stack] : ReadMountStacks(process_directory)) {
+    if (std::any_of(stack.begin(), stack.end() - 1, is_bind_mount)) used.is_complete = false;
+    if (!is_bind_mount(stack.back())) continue;
+    const real_runtime::OwnedDescriptor root(
+        open((process_directory / "root").c_str(), O_PATH | O_CLOEXEC));
+    const open_how how{.flags = O_PATH | O_CLOEXEC, .resolve = RESOLVE_CACHED | RESOLVE_IN_ROOT};
+    const real_runtime::OwnedDescriptor target(
+        static_cast<int>(syscall(SYS_openat2, root.Get(), path.c_str(), &how, sizeof(how))));
+    if (!target) {
+      used.is_complete = false;
+      used.omits_unlinked_node |= stack.back().root.native().ends_with("//deleted");
+    }
+    InsertLinkedNode(fmt::format("/proc/thread-self/fd/{}", target.Get()), device, used.nodes);
+  }
+}
+
+}  // namespace
+
+std::optional<DescriptorScan::OpenFiles> DescriptorScan::ListOpenFiles(ThreadId process_id) {
+  if (process_id == ThreadId::kInvisible) return std::nullopt;
+  OpenFiles files;
+  std::error_code error;
+  for (DirectoryIterator entry(fmt::format("/proc/{}/fd", std::to_underlying(process_id)), error);
+       entry != DirectoryIterator(); entry.increment(error)) {
+    if (struct statx status{};
+        statx(AT_FDCWD, entry->path().c_str(), AT_STATX_DONT_SYNC, STATX_INO, &status) == 0) {
+      const FileIdentity file{makedev(status.stx_dev_major, status.stx_dev_minor), status.stx_ino};
+      files[file].push_back({process_id, ParseEntryName(*entry)});
+      continue;
+    }
+    // Unlike an error of statx, this one cannot come from the descriptor's file system.
+    std::ignore = std::filesystem::read_symlink(entry->path(), error);
+    if (error == std::errc::permission_denied) break;
+  }
+  if (error == std::errc::permission_denied) return std::nullopt;
+  return files;
+}
+
+bool DescriptorScan::HaveSameDescription(Descriptor first, Descriptor second) {
+  return syscall(SYS_kcmp, std::to_underlying(first.process_id),
+                 std::to_underlying(second.process_id), KCMP_FILE, uint64_t{first.number},
+                 uint64_t{second.number}) == 0;
+}
+
+std::optional<std::vector<DescriptorScan::Descriptor>> DescriptorScan::FindDescriptors(
+    ThreadId process_id, FileIdentity file) {
+  const auto [files, is_new] = files_by_process_.try_emplace(process_id);
+  if (is_new) files->second = ListOpenFiles(FindLiveThread(process_id));
+  return files->second ? std::optional((*files->second)[file]) : std::nullopt;
+}
+
+// Only a request shows the handle of a descriptor. FileLockHandlers returns it in `l_start`.
+std::optional<bool> DescriptorScan::HasHandle(Descriptor descriptor,
+                                              std::optional<uint64_t> handle) {
+  if (!handle) return std::nullopt;
+  const real_runtime::OwnedDescriptor process(
+      static_cast<int>(syscall(SYS_pidfd_open, std::to_underlying(descriptor.process_id), 0)));
+  if (!process) return errno == ESRCH ? std::optional(false) : std::nullopt;
+  const int duplicate =
+      static_cast<int>(syscall(SYS_pidfd_getfd, process.Get(), descriptor.number, 0));
+  if (duplicate < 0) return errno == ESRCH || errno == EBADF ? std::optional(false) : std::nullopt;
+  duplicates_.emplace_back(duplicate);
+  struct flock query{.l_type = F_WRLCK};
+  if (fcntl(duplicate, F_OFD_GETLK, &query) != 0) return false;  // As with O_PATH.
+  return query.l_type != F_UNLCK && std::cmp_equal(query.l_start, *handle);
+}
+
+std::multimap<FileIdentity, ThreadId> DescriptorScan::FindWriters(
+    const std::set<FileIdentity>& files) {
+  std::multimap<FileIdentity, ThreadId> writers;
+  for (const ThreadId process_id : ListProcesses()) {
+    const ThreadId thread_id = FindLiveThread(process_id);
+    for (const auto& [file, is_writable] : ListMappedFiles(thread_id)) {
+      if (is_writable && files.contains(file)) writers.emplace(file, thread_id);
+    }
+    for (const auto& [file, descriptors] : ListOpenFiles(thread_id).value_or(OpenFiles())) {
+      if (files.contains(file) &&
+          std::ranges::any_of(descriptors, std::bind_front(IsDescriptorWritable, thread_id),
+                              &Descriptor::number)) {
+        writers.emplace(file, thread_id);
+      }
+    }
+  }
+  return writers;
+}
+
+bool DescriptorScan::HasKilledWriter(FileIdentity file) {
+  return std::ranges::any_of(ListProcesses(), [file](ThreadId process_id) {
+    if (!IsThreadBeingKilled(process_id)) return false;
+    const ThreadId thread_id = FindLiveThread(process_id);
+    return std::ranges::any_of(ListOpenFiles(thread_id).value_or(OpenFiles())[file],
+                               std::bind_front(IsDescriptorWritable, thread_id),
+                               &Descriptor::number);
+  });
+}
+
+void DescriptorScan::WriteBackPages(FileIdentity file, const std::vector<ThreadId>& user_ids) {
+  for (const ThreadId process_id : ConvertToProcessIds(user_ids)) {
+    OpenFiles files = ListOpenFiles(process_id).value_or(OpenFiles());
+    const real_runtime::OwnedDescriptor process(
+        static_cast<int>(syscall(SYS_pidfd_open, std::to_underlying(process_id), 0)));
+    for (const Descriptor descriptor : files[file]) {
+      if (!IsDescriptorWritable(process_id, descriptor.number)) continue;  // It may lack FLUSH.
+      const real_runtime::OwnedDescriptor duplicate(
+          static_cast<int>(syscall(SYS_pidfd_getfd, process.Get(), descriptor.number, 0)));
+      // The process may have reused the descriptor meanwhile.
+      struct statx status{};
+      if (!duplicate ||
+          statx(duplicate.Get(), "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_INO, &status) != 0 ||
+          FileIdentity{makedev(status.stx_dev_major, status.stx_dev_minor), status.stx_ino} !=
+              file) {
+        continue;
+      }
+      // A flag that waits would consume the descriptor's pending error. The close waits instead.
+      if (sync_file_range(duplicate.Get(), 0, 0, SYNC_FILE_RANGE_WRITE) == 0) return;
+    }
+  }
+}
+
+std::vector<ThreadId> DescriptorScan::SelectUsers(const FileUsers& users,
+                                                  const std::vector<ThreadId>& candidate_ids) {
+  std::set<ThreadId> user_ids;
+  std::vector<Descriptor> known_descriptors;
+  const std::set<ThreadId> relocker_ids = ConvertToProcessIds(users.relocker_ids);
+  for (const ThreadId process_id : ConvertToProcessIds(users.process_ids)) {
+    const auto descriptors = FindDescriptors(process_id, users.file);
+    if (!descriptors) user_ids.insert(process_id);
+    for (const Descriptor descriptor : descriptors.value_or(std::vector<Descriptor>())) {
+      if (!HasHandle(descriptor, users.handle).value_or(true)) continue;
+      user_ids.insert(process_id);
+      known_descriptors.push_back(descriptor);
+    }
+    // A mapping keeps an open file description, and so its lock.
+    if (users.may_be_inherited && !user_ids.contains(process_id) &&
+        !relocker_ids.contains(process_id) &&
+        ListMappedFiles(FindLiveThread(process_id)).contains(users.file)) {
+      user_ids.insert(process_id);
+    }
+  }
+  if (!users.may_be_inherited) return {user_ids.begin(), user_ids.end()};
+
+  const bool has_known_user = !user_ids.empty();
+  const auto may_be_inherited = [&](Descriptor descriptor) {
+    if (const std::optional<bool> matches = HasHandle(descriptor, users.handle)) return *matches;
+    return !has_known_user ||
+           std::ranges::any_of(known_descriptors, std::bind_front(HaveSameDescription, descriptor));
+  };
+  for (const ThreadId process_id :
+       has_known_user || users.handle ? candidate_ids : ListProcesses()) {
+    if (user_ids.contains(process_id)) continue;
+    const auto descriptors = FindDescriptors(process_id, users.file);
+    if (descriptors && std::ranges::any_of(*descriptors, may_be_inherited)) {
+      user_ids.insert(process_id);
+    }
+  }
+  return {user_ids.begin(), user_ids.end()};
+}
+
+std::set<FileIdentity> SelectMappedFiles(const std::multimap<FileIdentity, ThreadId>& openers,
+                                         const std::vector<ThreadId>& holder_ids,
+                                         std::optional<ThreadId> remover_id) {
+  std::set<ThreadId> process_ids = ConvertToProcessIds(holder_ids);
+  if (remover_id) {
+    std::vector<ThreadId> ancestors = ListAncestors(*remover_id);
+    ancestors.resize(std::min<size_t>(ancestors.size(), process_ids.empty() ? 2 : 1));
+    process_ids.insert(ancestors.begin(), ancestors.end());
+  }
+  std::map<ThreadId, std::vector<FileIdentity>> files_by_opener;
+  for (const auto& [file, opener_id] : openers) files_by_opener[opener_id].push_back(file);
+  std::map<ThreadId, std::set<FileIdentity>> files_by_process;
+  for (const ThreadId process_id : process_ids) files_by_process.try_emplace(process_id);
+  for (const auto& [opener_id, files] : files_by_opener) {
+    const std::vector<ThreadId> ancestors = ListAncestors(FindLiveThread(opener_id));
+    if (std::ranges::find_first_of(ancestors, process_ids) == ancestors.end()) continue;
+    files_by_process[ancestors.front()].insert(files.begin(), files.end());
+  }
+  std::set<FileIdentity> selected;
+  for (const auto& [process_id, opened_files] : files_by_process) {
+    // A page stays dirty after mprotect(2) has made its mapping read-only.
+    const std::map<FileIdentity, bool> mappings =
+        ListMappedFiles(FindLiveThread(process_id), /*must_be_writable=*/false);
+    // The process is invisible, or this one may not inspect it.
+    if (mappings.empty()) selected.insert(opened_files.begin(), opened_files.end());
+    for (const auto& [file, is_shared] : mappings) {
+      if (is_shared && openers.contains(file)) selected.insert(file);
+    }
+  }
+  return selected;
+}
+
+std::set<FuseNodeId> ListWorkingDirectories(uint64_t device) {
+  std::set<FuseNodeId> nodes;
+  for (const ThreadId process_id : ListProcesses()) {
+    InsertLinkedNode(fmt::format("/proc/{}/cwd", std::to_underlying(process_id)), device, nodes);
+  }
+  return nodes;
+}
+
+UsedNodes ListUsedNodes(uint64_t device) {
+  UsedNodes used{.is_complete = true};
+  for (const ThreadId process_id : ListProcesses()) {
+    const std::filesystem::path directory = fmt::format("/proc/{}", std::to_underlying(process_id));
+    for (const char* name : {"cwd", "root"}) InsertLinkedNode(directory / name, device, used.nodes);
+    std::error_code error;
+    for (DirectoryIterator entry(directory / "fd", error); entry != DirectoryIterator();
+         entry.increment(error)) {
+      InsertLinkedNode(entry->path(), device, used.nodes);
+    }
+  }
+  for (const auto& directory : ListNamespaceProcesses())
+    InsertMountedNodes(directory, device, used);
+  return used;
+}
+
+std::set<std::string> ListMountPathNames(const std::string& device) {
+  std::set<std::string> names;
+  for (const std::filesystem::path& directory : ListNamespaceProcesses()) {
+    for (const auto& [path, stack] : ReadMountStacks(directory)) {
+      for (const HostMount& mount : stack) {
+        if (!mount.covered_directory.starts_with(device + '/')) continue;
+        const std::filesystem::path covered_path = mount.covered_directory.substr(device.size());
+        for (const std::filesystem::path& name : covered_path.relative_path()) {
+          if (!name.empty()) names.insert(name);
+        }
+      }
+    }
+  }
+  return names;
+}
+
+bool HasMountBelowName(const std::string& device, const std::string& name) {
+  return ListMountPathNames(device).contains(name);
+}
+
+}  // namespace wutong::fuse

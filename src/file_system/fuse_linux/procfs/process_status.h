@@ -1,0 +1,40 @@
+// Reads the /proc files of single threads that have sent a request. These reads can block, so they
+// must not run on the event loop.
+#pragma once
+
+#include <optional>
+#include <string_view>
+
+#include "fs/caller.h"
+#include "fuse/policy/kernel_types.h"
+
+namespace wutong::fuse {
+
+// Whether /proc shows every thread of this process's PID namespace. Never blocks.
+bool AreAllThreadsVisible();
+// Implements ProcessInspector::FindProcessId. Never blocks.
+ThreadId FindProcessId(ThreadId thread_id);
+
+// Returns whether `status`, the text of /proc/PID/status, shows a pending signal that terminates
+// the thread.
+bool HasFatalSignal(std::string_view status);
+// Returns whether `stat`, the text of /proc/PID/stat, shows a thread that is exiting because of a
+// signal. It closes its files then, and the signal may no longer be pending.
+bool IsExitingBySignal(std::string_view stat);
+bool IsThreadBeingKilled(ThreadId thread_id);
+// Returns the id of the thread's process, followed by those of its ancestors. Returns none if the
+// thread has exited or closed its files to exit, and only kInvisible for an invisible thread.
+std::vector<ThreadId> ListAncestors(ThreadId thread_id);
+// Returns the threads of the process that has `thread_id`, or only kInvisible for an invisible one.
+std::vector<ThreadId> ListProcessThreads(ThreadId thread_id);
+// Returns whether `stack`, the text of /proc/PID/stack, shows a thread that is allocating the inode
+// of a reply. It has not started that reply's timeouts.
+bool IsAllocatingInode(std::string_view stack);
+// Such a thread counts as runnable. Reading its stack needs CAP_SYS_ADMIN.
+ThreadState ReadThreadState(ThreadId thread_id);
+// Returns nullopt while the thread is runnable.
+std::optional<SystemCall> ReadSystemCall(ThreadId thread_id);
+// Returns nullopt if the thread is not visible.
+std::optional<fs::Privileges> ReadPrivileges(ThreadId thread_id);
+
+}  // namespace wutong::fuse

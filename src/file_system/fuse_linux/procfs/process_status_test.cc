@@ -1,0 +1,80 @@
+#include "fuse_linux/procfs/process_status.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
+#include <sched.h>
+#include <sys/mount.h>
+#include <unistd.h>
+
+#include <fstream>
+#include <thread>
+
+namespace wutong::fuse {
+namespace {
+
+bool IsFatal(uint64_t pending, uint64_t caught) {
+  return HasFatalSignal(
+      fmt::format("Name:\tblender\nSigPnd:\t{:016x}\nShdPnd:\t{:016x}\nSigCgt:\t{:016x}\n", 0,
+                  pending, caught));
+}
+
+TEST(ProcessStatusTest, OnlyUnhandledTerminatingSignalsAreFatal) {
+  constexpr uint64_t kKill = 0x100;
+  constexpr uint64_t kTerminate = 0x4000;
+  constexpr uint64_t kStop = 0x40000;
+  EXPECT_TRUE(IsFatal(kKill, kTerminate));
+  EXPECT_TRUE(IsFatal(kTerminate, 0));
+  EXPECT_FALSE(IsFatal(kTerminate, kTerminate));
+  EXPECT_FALSE(IsFatal(kStop, 0));
+  EXPECT_FALSE(HasFatalSignal(""));
+}
+
+TEST(ProcessStatusTest, NormalExitIsNotAKill) {
+  const auto is_killed = [](int flags, int exit_code) {
+    std::string stat = fmt::format("7 (a) b) S 1 1 1 0 -1 {}", flags);
+    for (int field = 10; field < 52; ++field) stat += " 0";
+    return IsExitingBySignal(fmt::format("{} {}\n", stat, exit_code));
+  };
+  EXPECT_TRUE(is_killed(0x404, 15));
+  EXPECT_FALSE(is_killed(0x404, 1 << 8));
+  EXPECT_FALSE(is_killed(0, 15));
+  EXPECT_FALSE(IsExitingBySignal(""));
+}
+
+TEST(ProcessStatusTest, ReadsStateAndPrivilegesOfOneThread) {
+  const auto thread_id = static_cast<ThreadId>(gettid());
+  EXPECT_TRUE(ReadThreadState(thread_id).is_runnable);
+  EXPECT_FALSE(ReadThreadState(ThreadId::kInvisible).is_runnable);
+  EXPECT_EQ(ReadPrivileges(thread_id).value().gids.size(), getgroups(0, nullptr));
+  EXPECT_FALSE(ReadPrivileges(ThreadId::kInvisible));
+  EXPECT_EQ(ReadSystemCall(ThreadId::kInvisible), SystemCall::kUnknown);
+}
+
+TEST(ProcessStatusTest, SleepForInodeMemoryDiffersFromSleepForLock) {
+  EXPECT_TRUE(IsAllocatingInode(
+      "[<0>] reclaim_throttle+0x1a5/0x2b0\n[<0>] fuse_alloc_inode+0x25/0xd0 [fuse]\n"));
+  EXPECT_FALSE(IsAllocatingInode(
+      "[<0>] folio_wait_bit_common+0x13d/0x350\n[<0>] fuse_iget+0xf1/0x270 [fuse]\n"));
+}
+
+// A known issue. The files are those of a thread that a fully preemptible kernel has preempted
+// between prepare_to_wait and finish_wait.
+TEST(ProcessStatusTest, PreemptedThreadWithSleepingStateIsRunnable) {
+  std::optional<ThreadState> state;
+  std::thread([&state] {
+    if (unshare(CLONE_NEWNS) != 0 ||
+        mount(nullptr, "/", nullptr, MS_REC | MS_PRIVATE, nullptr) != 0 ||
+        mount("none", "/proc/1", "tmpfs", 0, nullptr) != 0) {
+      return;
+    }
+    std::ofstream("/proc/1/status") << "Name:\tblender\nState:\tS (sleeping)\n";
+    std::ofstream("/proc/1/wchan") << "0";
+    std::ofstream("/proc/1/syscall") << "running\n";
+    state = ReadThreadState(ThreadId{1});
+  }).join();
+  if (!state) GTEST_SKIP() << "needs root";
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(state->is_runnable), "is_runnable");
+}
+
+}  // namespace
+}  // namespace wutong::fuse
