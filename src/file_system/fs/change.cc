@@ -37,6 +37,47 @@ void Change::AddOrphan(InodeNumber inode) {
   session_.new_orphans.Push(inode);
 }
 
+void Change::RemoveOrphan(InodeNumber inode) { transaction_.removed_orphans.push_back(inode); }
+
+void Change::PutWriteMark(InodeNumber inode, std::string path) {
+  transaction_.open_files.emplace_back(inode, std::move(path));
+}
+
+void Change::ReserveDataBlocks(BlockRange blocks) { transaction_.reserved.push_back(blocks); }
+
+void Change::AddBlocks(Inode& owner, BlockRange blocks, uint64_t byte_count) {
+  owner.status.allocated_bytes += byte_count;
+  for (BlockNumber number = blocks.first; number < blocks.GetEnd(); ++number) {
+    transaction_.claimed.push_back(number);
+  }
+}
+
+void Change::FreeBlocks(Inode& owner, BlockRange blocks, uint64_t byte_count) {
+  owner.status.allocated_bytes -= byte_count;
+  transaction_.discards.push_back(blocks);
+}
+
+void Change::AttachBlock(BlockNumber number, Buffer data) {
+  transaction_.attachments.emplace_back(number, std::move(data));
+}
+
+void Change::DiscardUnusedBlock(BlockNumber number) {
+  transaction_.discards.push_back({number, 1});
+  transaction_.claimed.push_back(number);
+}
+
+void Change::CheckLockCoverage() const {
+  const auto may_write = [this](BlockNumber name) {
+    return (session_.locks.GetGrantedRights(name) & lock::kWrite) != 0;
+  };
+  for (const CachedInode* cached : inodes_) {
+    CHECK(may_write(cached->number) || !IsRuleEnabled("new_inode_locks"));
+  }
+  for (const BucketChange& bucket : buckets_) {
+    CHECK(may_write(bucket.is_exclusive ? bucket.directory->number : bucket.number));
+  }
+}
+
 void Change::EncodeInode(CachedInode& cached) {
   Buffer image = cached.exists ? EncodeTagged(cached.inode) : Buffer();
   session_.inodes.SetEncodedSize(cached, image.size());
@@ -44,6 +85,7 @@ void Change::EncodeInode(CachedInode& cached) {
 }
 
 wal::Sequence Change::Commit(Visibility visibility) {
+  CheckLockCoverage();
   for (CachedInode* cached : inodes_) EncodeInode(*cached);
   const CachedInode* encoded_directory = nullptr;
   for (const BucketChange& bucket : buckets_) {

@@ -13,13 +13,15 @@ enum class Visibility : uint8_t {
 };
 
 // Builds one transaction. The caller modifies cached blocks, records them here and commits, all
-// without suspending, so that no other task sees a part of the change.
+// without suspending, so that no other task sees a part of the change. The file system appends to
+// its log only through this class.
 class Change {
  public:
   explicit Change(Session& session) : session_(session), time_(session.GetTimestamp()) {}
 
   Timestamp GetTime() const { return time_; }
-  wal::Transaction& GetTransaction() { return transaction_; }
+  // The blocks of PutBlock and PutBucket so far, as (number, contents).
+  const auto& GetImages() const { return transaction_.images; }
 
   // Logs the inode as it is at Commit, or its removal if it does not exist.
   void PutInode(CachedInode& cached);
@@ -33,6 +35,20 @@ class Change {
   void PutBlock(BlockNumber number, Buffer data);
   // Has the inode's stale pages freed later, and the inode too if it has no links.
   void AddOrphan(InodeNumber inode);
+  void RemoveOrphan(InodeNumber inode);
+  // See write_marks.h. An empty `path` removes the mark.
+  void PutWriteMark(InodeNumber inode, std::string path);
+
+  // See wal::Transaction::reserved.
+  void ReserveDataBlocks(BlockRange blocks);
+  // Makes `owner` the owner of new data blocks that store `byte_count` bytes.
+  void AddBlocks(Inode& owner, BlockRange blocks, uint64_t byte_count);
+  // Frees blocks of `owner`. `byte_count` is that of AddBlocks, and 0 for metadata.
+  void FreeBlocks(Inode& owner, BlockRange blocks, uint64_t byte_count);
+  // Stores the contents of an added block together with the log record.
+  void AttachBlock(BlockNumber number, Buffer data);
+  // Frees an allocated data block that no inode has owned.
+  void DiscardUnusedBlock(BlockNumber number);
 
   wal::Sequence Commit(Visibility visibility = Visibility::kWhenDurable);
   // Turns a Commit with Visibility::kImmediate, which returned `sequence`, into the other kind.
@@ -45,6 +61,7 @@ class Change {
     bool is_exclusive = false;
   };
 
+  void CheckLockCoverage() const;
   void EncodeInode(CachedInode& cached);
 
   Session& session_;

@@ -135,7 +135,7 @@ Task<Result<wal::Sequence>> CommitUpdate(Session& session, CachedInode& cached, 
   if (const std::shared_ptr<OpenFile> file = session.open_files.FindFile(cached.number)) {
     file->known_data_version = inode.data_version;
     if (changes_contents && file->writable_handle_count > 0) {
-      session.write_marks.MarkFile(change.GetTransaction(), *file);
+      session.write_marks.MarkFile(change, *file);
     }
   }
   if (!changes_contents) co_return CommitAttributeChange(session, change, cached);

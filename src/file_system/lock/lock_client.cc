@@ -57,6 +57,11 @@ class CachingLockClient final : public LockClient,
     return lock != nullptr ? lock->GetUsableRights() : 0;
   }
 
+  LockRights GetGrantedRights(BlockNumber name) const override {
+    const CachedLock* lock = FindLock(name);
+    return lock != nullptr ? lock->held | lock->releasing : 0;
+  }
+
   void Release(BlockNumber name, LockRights rights) override {
     CachedLock* lock = FindLock(name);
     if (lock != nullptr && releaser_.MarkForRelease(*lock, rights)) AdvanceLock(*lock);

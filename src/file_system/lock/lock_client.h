@@ -110,6 +110,8 @@ class LockClient {
   virtual LockPin TryPin(BlockNumber name, LockRights minimum, LockRights preferred = 0) = 0;
   // The rights that are held and not being revoked. Here and in pins, kWrite implies kModeX.
   virtual LockRights GetRights(BlockNumber name) const = 0;
+  // Also includes the rights that are being revoked, until PrepareRelease has returned.
+  virtual LockRights GetGrantedRights(BlockNumber name) const = 0;
   // Gives up `rights` in the background if none of them is pinned. Releases are batched per master.
   virtual void Release(BlockNumber name, LockRights rights) = 0;
   // Keeps the mode, which the caller has pinned, until EndDeferral. Unlike a pin, this admits new

@@ -69,7 +69,7 @@ size_t FileCommit::AppendTransaction(Change& change, FileMap& map, ByteRange off
   const cluster::ClusterMap& cluster_map = session_.membership.GetMap();
   map.PutPages(change, changes_contents);
   size_t page_bytes = 0;
-  for (const auto& [number, image] : change.GetTransaction().images) {
+  for (const auto& [number, image] : change.GetImages()) {
     page_bytes += image.size();
     file_.unflushed_blocks.Add(cluster_map, {number, number, cluster_map.epoch, offsets,
                                              image.size(), BlockKind::kMapPage});
@@ -118,7 +118,7 @@ Task<Result<CommittedBatch>> FileCommit::CommitBatch(const ByteRanges& data, uin
   inode.staging_id = is_staged ? file_.staging_id : 0;
   inode.status.modify_time = modify_time_;
   inode.status.change_time = std::max(inode.status.change_time, write_time_);
-  session_.write_marks.MarkFile(change.GetTransaction(), file_);
+  session_.write_marks.MarkFile(change, file_);
   co_return CommittedBatch{
       end, AppendTransaction(change, map, {data.GetBegin(), end}, /*changes_contents=*/true)};
 }

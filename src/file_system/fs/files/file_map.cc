@@ -172,12 +172,9 @@ void FileMap::ReplaceExtents(Change& change, uint64_t begin, uint64_t end,
   updated.insert(updated.end(), extents.begin(), extents.end());
   std::ranges::sort(updated, {}, &Extent::offset);
 
-  uint64_t& allocated_bytes = file_.inode.status.allocated_bytes;
   const BlockSizes kept_blocks = GetBlockSizes(updated);
-  for (const auto& [block, size] : kept_blocks) allocated_bytes += size;
   for (const auto& [block, size] : GetBlockSizes(previous)) {
-    allocated_bytes -= size;
-    if (!kept_blocks.contains(block)) change.GetTransaction().discards.push_back({block, 1});
+    if (!kept_blocks.contains(block)) change.FreeBlocks(file_.inode, {block, 1}, size);
   }
   page.insert(page.erase(page.begin() + first, page.begin() + last), updated.begin(),
               updated.end());
@@ -234,8 +231,7 @@ void FileMap::PutPages(Change& change, bool changes_contents) {
 
 void DiscardPageBlocks(Change& change, Inode& inode, const MapPage& page) {
   for (const auto& [block, size] : GetBlockSizes(page.extents)) {
-    inode.status.allocated_bytes -= size;
-    change.GetTransaction().discards.push_back({block, 1});
+    change.FreeBlocks(inode, {block, 1}, size);
   }
 }
 
@@ -267,7 +263,7 @@ Task<Result<>> FreeStalePages(Session& session, CachedInode& file, uint32_t firs
   Change change(session);
   for (size_t i = 0; i < pages.size(); ++i) {
     DiscardPageBlocks(change, inode, pages[i]);
-    change.GetTransaction().discards.push_back(scan.blocks[i].range);
+    change.FreeBlocks(inode, scan.blocks[i].range, /*byte_count=*/0);
   }
   // The pages below the remainder are now absent, which also reads as empty.
   if (scanned_end - range.count < inode.GetPageCount()) freed.end = scanned_end - range.count;

@@ -26,8 +26,8 @@ class FileMap {
   // Returns the offset of a window in a loaded page that has over `max_extent_count` extents.
   std::optional<uint64_t> FindOversizedWindow(size_t max_extent_count) const;
 
-  // Replaces the extents in [begin, end), which lies in one page, with `extents`, and discards the
-  // blocks that are no longer referenced.
+  // Replaces the extents in [begin, end), which lies in one page, with `extents`, and frees the
+  // blocks that are no longer referenced. The caller adds new blocks to `change`.
   void ReplaceExtents(Change& change, uint64_t begin, uint64_t end,
                       std::span<const Extent> extents);
   // Prepares RemoveRange with the same arguments. Requires X and `content_mutex`.

@@ -2,6 +2,7 @@
 
 #include <climits>
 
+#include "fs/change.h"
 #include "fs/path_description.h"
 #include "fs/pending_work.h"
 #include "fs/permissions.h"
@@ -162,9 +163,9 @@ Task<> RecordRecoveredMarks(Session& session, wal::RecoveredLog log) {
       record.paths.emplace_back(inode, std::move(path));
     }
   }
-  wal::Transaction transaction;
-  transaction.images.emplace_back(GetRecoveryRecordNumber(log.incarnation), EncodeTagged(record));
-  co_await session.log.WaitUntilDurable(session.log.Append(std::move(transaction)).sequence);
+  Change change(session);
+  change.PutBlock(GetRecoveryRecordNumber(log.incarnation), EncodeTagged(record));
+  co_await session.log.WaitUntilDurable(change.Commit(Visibility::kImmediate));
 }
 
 Task<Result<InterruptedWritesPage>> ListInterruptedWrites(Session& session,
@@ -182,7 +183,7 @@ Task<Result<InterruptedWritesPage>> ListInterruptedWrites(Session& session,
 
   InterruptedWritesPage page;
   if (scan.remainder.count > 0) page.next_position = GetRecordPosition(scan.remainder.first);
-  wal::Transaction removal;
+  std::vector<BlockNumber> removed_records;
   size_t remaining_count = kMaxPageFileCount;
   for (const Block& block : scan.blocks) {
     const uint64_t position = GetRecordPosition(block.range.first);
@@ -198,11 +199,13 @@ Task<Result<InterruptedWritesPage>> ListInterruptedWrites(Session& session,
       page.next_position = position + end_index;
       break;
     }
-    if (query.removes_records) removal.discards.push_back(block.range);
+    if (query.removes_records) removed_records.push_back(block.range.first);
   }
   co_await FilterFiles(session, page.records, scan.blocks, query);
-  if (!removal.discards.empty()) {
-    session.log.Append(std::move(removal));
+  if (!removed_records.empty()) {
+    Change removal(session);
+    for (const BlockNumber number : removed_records) removal.PutBlock(number, {});
+    removal.Commit(Visibility::kImmediate);
     co_await session.log.Checkpoint();
   }
   co_return page;

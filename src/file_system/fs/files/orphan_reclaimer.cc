@@ -16,7 +16,7 @@ constexpr Duration kStepTimeout = OpenDeadlines::kGracePeriod + 1s;
 void FreeInode(Change& change, CachedInode& cached) {
   DiscardPageBlocks(change, cached.inode, cached.inode.first_page);
   for (const BlockRange range : cached.inode.GetRanges()) {
-    change.GetTransaction().discards.push_back(range);
+    change.FreeBlocks(cached.inode, range, /*byte_count=*/0);
   }
   cached.exists = false;
   cached.inode.inline_data = {};
@@ -118,7 +118,7 @@ Task<Result<bool>> OrphanReclaimer::RunStep(InodeNumber inode) {
     }
     Change change(session_);
     if (cached.exists && is_unlinked) FreeInode(change, cached);
-    change.GetTransaction().removed_orphans.push_back(inode);
+    change.RemoveOrphan(inode);
     change.Commit();
     if (!cached.exists) session_.idle_locks.Push(inode);
     co_return true;

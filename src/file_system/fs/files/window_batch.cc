@@ -153,13 +153,14 @@ Task<Result<>> WindowBatch::WriteBlocks(std::span<WindowWrite> windows) {
 void WindowBatch::DiscardBlocks(std::span<WindowWrite> windows) {
   for (WindowWrite& window : windows) {
     if (const BlockNumber block = std::exchange(window.block, 0)) {
-      session_.log.Append({.discards = {{block, 1}}, .claimed = {block}});
+      Change change(session_);
+      change.DiscardUnusedBlock(block);
+      change.Commit(Visibility::kImmediate);
     }
   }
 }
 
 void WindowBatch::ApplyWindows(Change& change, UnflushedBlocks& unflushed_blocks) {
-  wal::Transaction& transaction = change.GetTransaction();
   for (WindowWrite& window : windows_) {
     uint32_t block_size = 0;
     for (const ByteRange run : window.runs) block_size += run.end - run.begin;
@@ -170,12 +171,9 @@ void WindowBatch::ApplyWindows(Change& change, UnflushedBlocks& unflushed_blocks
       block_offset += size;
     }
     CHECK(extents.size() <= policy_.GetMaxExtentCount());
+    change.AddBlocks(cached_.inode, {window.block, 1}, block_size);
     map_.ReplaceExtents(change, window.offset, window.GetEnd(), extents);
-
-    transaction.claimed.push_back(window.block);
-    if (!window.bytes.empty()) {
-      transaction.attachments.emplace_back(window.block, std::move(window.bytes));
-    }
+    if (!window.bytes.empty()) change.AttachBlock(window.block, std::move(window.bytes));
     unflushed_blocks.Add(
         session_.membership.GetMap(),
         {window.block, window.block, window.epoch, {window.offset, window.GetEnd()}, block_size});

@@ -1,5 +1,6 @@
 #include "fs/files/write_marks.h"
 
+#include "fs/change.h"
 #include "fs/files/interrupted_writes.h"
 
 namespace wutong::fs {
@@ -24,16 +25,16 @@ constexpr Duration kMaxPollInterval = 60s;
 WriteMarks::WriteMarks(Session& session)
     : session_(session), backlog_(session.open_files.GetInterruptionBacklog()) {}
 
-void WriteMarks::MarkFile(wal::Transaction& transaction, OpenFile& file) {
+void WriteMarks::MarkFile(Change& change, OpenFile& file) {
   CHECK(file.writable_handle_count > 0);
-  if (!std::exchange(file.has_write_mark, true)) LogMark(transaction, file);
+  if (!std::exchange(file.has_write_mark, true)) LogMark(change, file);
 }
 
 void WriteMarks::RestoreMark(OpenFile& file) {
   if (!file.has_write_mark) return;
-  wal::Transaction transaction;
-  LogMark(transaction, file);
-  session_.log.Append(std::move(transaction));
+  Change change(session_);
+  LogMark(change, file);
+  change.Commit(Visibility::kImmediate);
 }
 
 void WriteMarks::UnmarkFile(OpenFile& file) {
@@ -41,9 +42,9 @@ void WriteMarks::UnmarkFile(OpenFile& file) {
       backlog_.unrecorded_paths.contains(file.inode)) {
     return;
   }
-  wal::Transaction transaction;
-  LogRemoval(transaction, file.inode);
-  session_.log.Append(std::move(transaction));
+  Change change(session_);
+  LogRemoval(change, file.inode);
+  change.Commit(Visibility::kImmediate);
 }
 
 void WriteMarks::RecordInterruption(OpenFile& file) {
@@ -58,7 +59,7 @@ void WriteMarks::RecordInterruption(OpenFile& file) {
   backlog_changed_.NotifyAll();
 }
 
-void WriteMarks::LogMark(wal::Transaction& transaction, OpenFile& file) {
+void WriteMarks::LogMark(Change& change, OpenFile& file) {
   const InodeNumber inode = file.inode;
   size_t& path_size = path_sizes_[inode];
   path_bytes_ -= path_size;
@@ -66,13 +67,13 @@ void WriteMarks::LogMark(wal::Transaction& transaction, OpenFile& file) {
   if (path_bytes_ < kMaxPathBytes) file.last_known_path = path = session_.DescribePath(inode);
   path_size = path.size();
   path_bytes_ += path_size;
-  transaction.open_files.emplace_back(inode, std::move(path));
+  change.PutWriteMark(inode, std::move(path));
   backlog_.marking_incarnations.insert(session_.membership.GetIncarnation());
 }
 
-void WriteMarks::LogRemoval(wal::Transaction& transaction, InodeNumber inode) {
+void WriteMarks::LogRemoval(Change& change, InodeNumber inode) {
   if (const auto entry = path_sizes_.extract(inode)) path_bytes_ -= entry.mapped();
-  transaction.open_files.emplace_back(inode, "");
+  change.PutWriteMark(inode, "");
 }
 
 Task<> WriteMarks::Run() {
@@ -104,7 +105,7 @@ Task<> WriteMarks::StoreRecord(bool counts_only) {
   const cluster::Membership& membership = session_.membership;
   InterruptedWrites record{membership.GetMap().nodes.at(membership.GetNodeId()).name,
                            session_.GetTimestamp()};
-  wal::Transaction transaction;
+  Change change(session_);
   size_t byte_count = 0;
   const bool has_space = session_.groups.HasMetadataSpace(number);
   record.max_data_version = backlog_.max_data_version;
@@ -113,22 +114,23 @@ Task<> WriteMarks::StoreRecord(bool counts_only) {
     if (counts_only) break;
     record.paths.emplace_back(inode, has_space ? std::string_view(path) : kUnknownPath);
     const std::shared_ptr<OpenFile> file = session_.open_files.FindFile(inode);
-    if (!file || !file->has_write_mark) LogRemoval(transaction, inode);
+    if (!file || !file->has_write_mark) LogRemoval(change, inode);
     byte_count += record.paths.back().second.size() + sizeof(inode);
     if (byte_count >= kMaxRecordPathBytes) break;
   }
-  transaction.images.emplace_back(number, EncodeTagged(record));
-  overfull_record_bytes_ += kRecordOverheadBytes + transaction.images.back().second.size();
-  co_await session_.log.WaitUntilDurable(session_.log.Append(std::move(transaction)).sequence);
+  const Buffer image = EncodeTagged(record);
+  change.PutBlock(number, image);
+  overfull_record_bytes_ += kRecordOverheadBytes + image.size();
+  co_await session_.log.WaitUntilDurable(change.Commit(Visibility::kImmediate));
 
   for (const auto& [inode, path] : record.paths) {
     backlog_.unrecorded_paths.erase(inode);
     // UnmarkFile has left the mark of a later writer that completed meanwhile.
     const std::shared_ptr<OpenFile> file = session_.open_files.FindFile(inode);
     if (!path_sizes_.contains(inode) || (file && file->has_write_mark)) continue;
-    wal::Transaction removal;
+    Change removal(session_);
     LogRemoval(removal, inode);
-    session_.log.Append(std::move(removal));
+    removal.Commit(Visibility::kImmediate);
   }
 }
 
@@ -144,8 +146,9 @@ Task<> WriteMarks::RemoveRecoveredMarks(Incarnation incarnation) {
     co_await Sleep(interval);
     if (!(co_await session_.metadata.Read(number)).value_or(Block()).IsPresent()) continue;
     while (!backlog_.unrecorded_paths.empty()) co_await backlog_changed_.Wait();
-    co_await session_.log.WaitUntilDurable(
-        session_.log.Append({.discards = {{number, 1}}}).sequence);
+    Change removal(session_);
+    removal.PutBlock(number, {});
+    co_await session_.log.WaitUntilDurable(removal.Commit(Visibility::kImmediate));
     break;
   }
   backlog_.marking_incarnations.erase(incarnation);

@@ -4,6 +4,7 @@
 
 namespace wutong::fs {
 
+class Change;
 struct Session;
 
 // Tracks which files may be incomplete. A file is *marked* in the log from its first stored change
@@ -14,7 +15,7 @@ class WriteMarks {
   explicit WriteMarks(Session& session);
 
   // Adds the mark, unless the file has it, to the transaction that changes the file.
-  void MarkFile(wal::Transaction& transaction, OpenFile& file);
+  void MarkFile(Change& change, OpenFile& file);
   // After a fence: copies the file's mark, if it has one, to the new log.
   void RestoreMark(OpenFile& file);
   // Removes the mark of a complete file. The removal waits for the log's next record.
@@ -27,8 +28,8 @@ class WriteMarks {
   Task<> Run();
 
  private:
-  void LogMark(wal::Transaction& transaction, OpenFile& file);
-  void LogRemoval(wal::Transaction& transaction, InodeNumber inode);
+  void LogMark(Change& change, OpenFile& file);
+  void LogRemoval(Change& change, InodeNumber inode);
   // Call before each record.
   Task<> WaitForRecordSpace();
   // With `counts_only`, the record counts the backlog as omitted and leaves it unchanged.

@@ -106,7 +106,7 @@ class NameInsertion {
     names_.SetEntry(change, 0, child.number, child.inode.status.mode & S_IFMT);
     if (file == nullptr) return change.Commit(visibility);
 
-    session_.write_marks.MarkFile(change.GetTransaction(), *file);
+    session_.write_marks.MarkFile(change, *file);
     file->known_data_version = child.inode.data_version;
     const cluster::ClusterMap& map = session_.membership.GetMap();
     file->unflushed_blocks.AddInode(map, child.number);
