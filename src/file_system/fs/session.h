@@ -57,9 +57,9 @@ struct Session {
   MetadataReader metadata{locks, blocks, log};
   GroupSelector groups{membership};
   SpaceManager space{membership, local_server, log, groups};
-  GroupCounters counters{membership, locks, log, metadata, idle_locks};
+  GroupCounters counters{*this};
   Allocator allocator{membership, locks, log, counters, groups, space};
-  SerialTable serial_table{locks, log, metadata, counters};
+  SerialTable serial_table{*this};
   InodeCache inodes{locks, options.memory_budget_bytes / 8 * 3};
   cache::DataCache data{
       membership, blocks, {options.memory_budget_bytes / 4, options.uses_cooperative_cache}};

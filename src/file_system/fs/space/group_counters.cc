@@ -1,7 +1,7 @@
 #include "fs/space/group_counters.h"
 
 #include "fs/caching/lock_tags.h"
-#include "fs/layout.h"
+#include "fs/change.h"
 
 namespace wutong::fs {
 
@@ -15,15 +15,16 @@ Task<Result<ReservedNumbers>> GroupCounters::ReserveNumbers(GroupId group, Regio
                                                             uint64_t count) {
   const BlockNumber header_number = MakeBlockNumber(group, 0);
   const Semaphore::Permit permit = co_await header_mutexes_[group].Acquire();
-  const lock::LockPin pin = CO_TRY(co_await locks_.Acquire(
+  const lock::LockPin pin = CO_TRY(co_await session_.locks.Acquire(
       {.name = header_number, .minimum = lock::kModeX, .tag = kUncachedTag}));
   // If this node failed while it held the lock, the group could not be used until its recovery.
-  idle_locks_.Push(header_number);
-  auto header = CO_TRY(DecodeBlock<GroupHeader>(CO_TRY(co_await metadata_.Read(header_number))));
-  const uint32_t loss_count = membership_.GetMap().groups[group].CountCounterLosses();
-  header.SkipLostReservations(group, loss_count, membership_.GetMap().lost_logs.size());
-  header.SkipRevertedReservations(group, loss_count,
-                                  membership_.GetMap().groups[group].merge_count);
+  session_.idle_locks.Push(header_number);
+  auto header =
+      CO_TRY(DecodeBlock<GroupHeader>(CO_TRY(co_await session_.metadata.Read(header_number))));
+  const cluster::ClusterMap& map = session_.membership.GetMap();
+  const uint32_t loss_count = map.groups[group].CountCounterLosses();
+  header.SkipLostReservations(group, loss_count, map.lost_logs.size());
+  header.SkipRevertedReservations(group, loss_count, map.groups[group].merge_count);
   const IndexRange ranges = GetAllocatableIndexes(Region::kRanges, loss_count);
   if (header.next_range_index > ranges.first) {
     used_range_share_ = std::max(
@@ -37,10 +38,10 @@ Task<Result<ReservedNumbers>> GroupCounters::ReserveNumbers(GroupId group, Regio
   if (next_index > allocatable.end) co_return MakePosixError(ENOSPC);
 
   const BlockRange range{MakeBlockNumber(group, first_index), count};
-  wal::Transaction transaction;
-  transaction.images.emplace_back(header_number, EncodeTagged(header));
-  if (region == Region::kData) transaction.reserved.push_back(range);
-  co_return ReservedNumbers{range, log_.Append(std::move(transaction)).sequence};
+  Change change(session_);
+  change.PutBlock(header_number, EncodeTagged(header));
+  if (region == Region::kData) change.ReserveDataBlocks(range);
+  co_return ReservedNumbers{range, change.Commit(Visibility::kImmediate)};
 }
 
 }  // namespace wutong::fs

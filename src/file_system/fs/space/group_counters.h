@@ -3,10 +3,11 @@
 #include <map>
 
 #include "fs/caching/metadata_reader.h"
-#include "fs/delay_queue.h"
 #include "fs/space/regions.h"
 
 namespace wutong::fs {
+
+struct Session;
 
 // Block numbers that have never been used, and the log record that takes them from their counter.
 // Nothing outside this node's log may refer to them before that record is durable.
@@ -21,13 +22,7 @@ struct ReservedNumbers {
 // Advances the counters in the groups' headers, whose locks are the last in the lock order.
 class GroupCounters {
  public:
-  GroupCounters(cluster::Membership& membership, lock::LockClient& locks, wal::WriteAheadLog& log,
-                MetadataReader& metadata, DelayQueue& idle_locks)
-      : membership_(membership),
-        locks_(locks),
-        log_(log),
-        metadata_(metadata),
-        idle_locks_(idle_locks) {}
+  explicit GroupCounters(Session& session) : session_(session) {}
 
   // Fails with ENOSPC if `region` of `group` is used up. A transaction must claim each number of
   // Region::kData that is used.
@@ -36,11 +31,7 @@ class GroupCounters {
   double GetUsedRangeShare() const { return used_range_share_; }
 
  private:
-  cluster::Membership& membership_;
-  lock::LockClient& locks_;
-  wal::WriteAheadLog& log_;
-  MetadataReader& metadata_;
-  DelayQueue& idle_locks_;
+  Session& session_;
   std::map<GroupId, Semaphore> header_mutexes_;
   double used_range_share_ = 0;
 };

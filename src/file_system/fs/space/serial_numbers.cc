@@ -1,6 +1,7 @@
 #include "fs/space/serial_numbers.h"
 
 #include "fs/caching/lock_tags.h"
+#include "fs/change.h"
 
 namespace wutong::fs {
 namespace {
@@ -54,19 +55,19 @@ Task<Result<std::vector<DirectoryEntry>>> SerialTable::AddSerialNumbers(
 Task<Result<SerialChunk>> SerialTable::ReadOrCreateChunk(BlockNumber number) {
   const Semaphore::Permit permit = co_await group_mutexes_[GetGroupId(number)].Acquire();
   if (cached_chunks_.contains(number)) co_return cached_chunks_.at(number);
-  Block block = CO_TRY(co_await metadata_.Read(number));
+  Block block = CO_TRY(co_await session_.metadata.Read(number));
   if (block.IsPresent()) co_return DecodeBlock<SerialChunk>(block);
 
-  const lock::LockPin pin = CO_TRY(
-      co_await locks_.Acquire({.name = number, .minimum = lock::kModeX, .tag = kUncachedTag}));
-  block = CO_TRY(co_await metadata_.Read(number));
+  const lock::LockPin pin = CO_TRY(co_await session_.locks.Acquire(
+      {.name = number, .minimum = lock::kModeX, .tag = kUncachedTag}));
+  block = CO_TRY(co_await session_.metadata.Read(number));
   if (block.IsPresent()) co_return DecodeBlock<SerialChunk>(block);
-  const ReservedNumbers unused = CO_TRY(
-      co_await counters_.ReserveNumbers(GetGroupId(number), Region::kInodes, kFormat1ChunkSize));
+  const ReservedNumbers unused = CO_TRY(co_await session_.counters.ReserveNumbers(
+      GetGroupId(number), Region::kInodes, kFormat1ChunkSize));
   const SerialChunk chunk{unused.range.first};
-  wal::Transaction transaction;
-  transaction.images.emplace_back(number, EncodeTagged(chunk));
-  co_await log_.WaitUntilDurable(log_.Append(std::move(transaction)).sequence);
+  Change change(session_);
+  change.PutBlock(number, EncodeTagged(chunk));
+  co_await session_.log.WaitUntilDurable(change.Commit(Visibility::kImmediate));
   co_return chunk;
 }
 

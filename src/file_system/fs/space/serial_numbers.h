@@ -20,9 +20,7 @@ inline uint64_t GetDisplayNumber(InodeNumber inode) {
 // inode numbers, when a node first needs one.
 class SerialTable {
  public:
-  SerialTable(lock::LockClient& locks, wal::WriteAheadLog& log, MetadataReader& metadata,
-              GroupCounters& counters)
-      : locks_(locks), log_(log), metadata_(metadata), counters_(counters) {}
+  explicit SerialTable(Session& session) : session_(session) {}
 
   // Takes only locks that follow those of inodes and buckets in the lock order.
   Task<Result<uint64_t>> GetSerialNumber(InodeNumber inode);
@@ -32,10 +30,7 @@ class SerialTable {
  private:
   Task<Result<SerialChunk>> ReadOrCreateChunk(BlockNumber number);
 
-  lock::LockClient& locks_;
-  wal::WriteAheadLog& log_;
-  MetadataReader& metadata_;
-  GroupCounters& counters_;
+  Session& session_;
   std::map<GroupId, Semaphore> group_mutexes_;
   boost::unordered_flat_map<BlockNumber, SerialChunk> cached_chunks_;  // They never change.
 };
