@@ -23,6 +23,11 @@ class FaultCampaignTest : public testing::Test {
     return false;
   }
 
+  static void ExpectNoViolation(uint64_t seed, size_t node_count = 0) {
+    const SeedResult result = RunSeed(seed, node_count);
+    EXPECT_TRUE(result.violations.empty()) << DescribeFailure(seed, result, node_count);
+  }
+
   // Skips the test if `seed` reports a violation that contains `text`. That is not required,
   // because a change of timing can make the seed miss its race.
   static void RunSeedWithExpectedFailure(uint64_t seed, std::string_view text) {
@@ -68,14 +73,13 @@ TEST_F(FaultCampaignTest, FixedSeedsMakeProgressDuringSustainedFaults) {
   }
 }
 
-// Two expected failures: a stall, and ENOSPC. A change of timing can change which violation such a
-// seed reports, so `text` is the prefix of every violation.
 TEST_F(FaultCampaignTest, RemovalsCompleteOnFullDisks) {
   RunSeedWithExpectedFailure(300'001'184, "seed 300001184: ");
 }
 
 TEST_F(FaultCampaignTest, FlushSucceedsOnFullDisks) {
-  RunSeedWithExpectedFailure(300'001'208, "seed 300001208: ");
+  ExpectNoViolation(300'001'208);
+  ExpectNoViolation(373'300'091, /*node_count=*/3);
 }
 
 TEST_F(FaultCampaignTest, ClusterContinuesAfterTwoRollbacksOfConsensusStoreWithinSeconds) {

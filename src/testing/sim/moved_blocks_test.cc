@@ -61,6 +61,32 @@ TEST_F(MovedBlocksTest, CloseRewritesWindowThatPeerHasCompacted) {
   EXPECT_EQ(CountLiveCopies(get_last_block(kWriter)), 2);
 }
 
+TEST_F(MovedBlocksTest, CloseAfterPeerRenameRewritesNoFlushedData) {
+  constexpr uint64_t kFileSize = 200 * fs::kWindowSize;
+  const std::string flushed_data(16 * kKiB, 'x');
+  const fs::HandleId peer_handle =
+      farm_.Call(kPeer, &PathClient::Open, "/file", O_WRONLY | O_CREAT);
+  for (uint64_t offset = 1; offset < kFileSize; offset += fs::kWindowSize) {
+    farm_.Call(kPeer, &PathClient::Write, peer_handle, offset, flushed_data);
+  }
+  farm_.Call(kPeer, &PathClient::Close, peer_handle);
+  const BlockNumber flushed_block = ReadStoredInode(kPeer, "/file").first_page.extents[0].block;
+  // A node with a disk writes to its own groups.
+  size_t writer = 0;
+  const std::vector<size_t> replicas = farm_.ListReplicaIndexes(GetGroupId(flushed_block));
+  while (std::ranges::count(replicas, writer) > 0) ++writer;
+  const fs::HandleId handle = farm_.Call(writer, &PathClient::Open, "/file", O_WRONLY);
+  for (uint64_t offset = 0; offset < kFileSize; offset += 2 * fs::kWindowSize) {
+    farm_.Call(writer, &PathClient::Write, handle, offset, "y");
+  }
+  farm_.Call(kPeer, &PathClient::Rename, "/file", "/renamed", fs::RenameMode::kReplace);
+  ASSERT_TRUE(
+      KillReplica(flushed_block, ReadStoredInode(kPeer, "/renamed").first_page.extents[0].block));
+  farm_.Call(writer, &PathClient::Close, handle);
+  // The first window may have been inline data.
+  EXPECT_LE(farm_.GetMetric(writer, "fs_rewritten_bytes_total"), flushed_data.size() + 1);
+}
+
 TEST_F(MovedBlocksTest, CloseRewritesEntryThatPeerHasStriped) {
   farm_.Call(kWriter, &PathClient::MakeDirectory, "/directory");
   const fs::InodeNumber directory =

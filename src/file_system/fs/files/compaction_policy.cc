@@ -22,6 +22,14 @@ size_t CountJoinableRanges(std::span<const Extent> kept, std::span<const ByteRan
   return count;
 }
 
+// Returns a factor from 0.5 to 1 that usually stays the same until the window is rewritten. Windows
+// that are written alike then reach their limits in different commits.
+double ComputeLimitFactor(const BlockSizes& blocks) {
+  constexpr uint64_t kFibonacciHashMultiplier = 0x9e3779b97f4a7c15;
+  const auto largest = std::ranges::max_element(blocks, {}, &BlockSizes::value_type::second);
+  return 1 - std::ldexp(static_cast<double>(largest->first * kFibonacciHashMultiplier), -65);
+}
+
 }  // namespace
 
 // With a limit of N extents, a write pays for 1/N of a compaction, and for N/`runs_per_page` of the
@@ -32,9 +40,8 @@ CompactionPolicy::CompactionPolicy(size_t log_slot_bytes, size_t runs_per_page)
       max_joinable_count_(static_cast<size_t>(kJoinableCountForOneRun *
                                               std::sqrt(std::max<size_t>(runs_per_page, 1)))) {}
 
-bool CompactionPolicy::NeedsCompaction(std::span<const Extent> kept,
-                                       std::span<const ByteRange> runs) const {
-  if (kept.size() + runs.size() > max_extent_count_) return true;
+bool CompactionPolicy::PrefersCompaction(std::span<const Extent> kept,
+                                         std::span<const ByteRange> runs) const {
   if (kept.empty()) return false;
   size_t live_bytes = 0;
   for (const ByteRange run : runs) live_bytes += run.end - run.begin;
@@ -42,10 +49,12 @@ bool CompactionPolicy::NeedsCompaction(std::span<const Extent> kept,
   for (const Extent& extent : kept) live_bytes += extent.size;
   const BlockSizes blocks = GetBlockSizes(kept);
   for (const auto& [block, size] : blocks) stored_bytes += size;
+  const double factor = ComputeLimitFactor(blocks);
   // Each block costs a reader a request, and a truncation a tombstone.
-  return blocks.size() >= max_extent_count_ / 3 ||
-         stored_bytes > (2 * live_bytes) + kToleratedGarbageBytes ||
-         CountJoinableRanges(kept, runs) >= max_joinable_count_;
+  return blocks.size() >= std::max(2.0, factor * max_extent_count_ / 3) ||
+         stored_bytes > ((1 + factor) * live_bytes) + kToleratedGarbageBytes ||
+         CountJoinableRanges(kept, runs) >=
+             factor * std::min(max_joinable_count_, kMaxWindowExtentCount);
 }
 
 std::vector<ByteRange> CompactionPolicy::FillHoles(std::vector<ByteRange> runs,

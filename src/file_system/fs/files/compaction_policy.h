@@ -17,8 +17,13 @@ class CompactionPolicy {
   // The most extents that a commit leaves in a window. A map page then fits in a block, and in a
   // tenth of a log slot.
   size_t GetMaxExtentCount() const { return max_extent_count_; }
-  // `kept` are the window's extents without the bytes of the new `runs`.
-  bool NeedsCompaction(std::span<const Extent> kept, std::span<const ByteRange> runs) const;
+  // Whether the window would exceed GetMaxExtentCount. `kept` are its extents without the bytes of
+  // the new `runs`.
+  bool RequiresCompaction(std::span<const Extent> kept, std::span<const ByteRange> runs) const {
+    return kept.size() + runs.size() > max_extent_count_;
+  }
+  // Whether it would have too many blocks, overwritten bytes or extents that a rewrite would join.
+  bool PrefersCompaction(std::span<const Extent> kept, std::span<const ByteRange> runs) const;
   // Returns the ranges that a compaction of `runs` stores. Near the extent limit, these include the
   // smallest holes as zeros: as many as the limit requires, or as fit in `budget_bytes`.
   std::vector<ByteRange> FillHoles(std::vector<ByteRange> runs, size_t budget_bytes) const;

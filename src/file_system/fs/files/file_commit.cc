@@ -11,6 +11,9 @@ namespace {
 constexpr size_t kMaxBatchBytes = 10 * kMiB;
 constexpr size_t kMaxBatchPieceCount = 8192;
 constexpr size_t kMaxBatchPageCount = 8;
+// A commit of this age leaves optional compactions to later ones, because its writes must be
+// durable 3 s after its start.
+constexpr Duration kMaxCompactionTime = 1s;
 
 size_t CountRunsPerPage(const ByteRanges& data) {
   const std::vector<ByteRange> runs = data.GetRuns();
@@ -51,7 +54,8 @@ FileCommit::FileCommit(Session& session, CachedInode& cached, OpenFile& file)
       file_(file),
       write_time_(file.write_time),
       modify_time_(file.modify_time),
-      policy_(session.log.GetSlotBytes(), CountRunsPerPage(file.buffer.GetUploading())) {
+      policy_(session.log.GetSlotBytes(), CountRunsPerPage(file.buffer.GetUploading())),
+      compaction_deadline_(session.loop.GetTime() + kMaxCompactionTime) {
   CHECK(cached.number == file.inode && !cached.content_mutex.IsIdle());
 }
 
@@ -95,7 +99,7 @@ Task<Result<CommittedBatch>> FileCommit::CommitBatch(const ByteRanges& data, uin
   } else {
     std::vector<WindowWrite> windows = SelectWindows(data, inode.inline_data, max_page_count_);
     const uint64_t selected_end = windows.back().data.GetEnd();
-    CO_TRY(co_await batch.PlanWindows(std::move(windows)));
+    CO_TRY(co_await batch.PlanWindows(std::move(windows), compaction_deadline_));
     // Earlier releases punched holes without a limit, so a stored page can be nearly a full block.
     if (const auto offset = map.FindOversizedWindow(policy_.GetMaxExtentCount())) {
       CO_TRY(co_await CompactWindow(*offset));
@@ -123,7 +127,14 @@ Task<Result<CommittedBatch>> FileCommit::CommitBatch(const ByteRanges& data, uin
       end, AppendTransaction(change, map, {data.GetBegin(), end}, /*changes_contents=*/true)};
 }
 
-Task<Result<uint64_t>> FileCommit::RewriteBatch(const WrittenBlocks& blocks, uint64_t offset) {
+Task<Result<uint64_t>> FileCommit::RewriteBatch(const WrittenBlocks& blocks,
+                                                std::span<const ByteRange> ranges,
+                                                uint64_t offset) {
+  const auto find_offset_in_ranges = [ranges](uint64_t first_offset) {
+    const auto range = std::ranges::upper_bound(ranges, first_offset, {}, &ByteRange::end);
+    return range == ranges.end() ? kMaxFileSize : std::max(first_offset, range->begin);
+  };
+  offset = find_offset_in_ranges(offset);
   FileMap map(session_, cached_);
   const std::optional<uint32_t> page = CO_TRY(co_await map.FindPage(offset / kPageSpan));
   if (!page) co_return kMaxFileSize;
@@ -133,7 +144,7 @@ Task<Result<uint64_t>> FileCommit::RewriteBatch(const WrittenBlocks& blocks, uin
   CO_TRY(co_await map.LoadPages(offset, end));
   std::vector<WindowWrite> windows;
   for (const Extent& extent : map.GetExtents(offset, end)) {
-    if (blocks.Contains(extent.block) &&
+    if (blocks.Contains(extent.block) && find_offset_in_ranges(extent.offset) < extent.GetEnd() &&
         (windows.empty() || windows.back().GetEnd() <= extent.offset)) {
       windows.push_back(
           {.offset = extent.offset / kWindowSize * kWindowSize, .is_compaction = true});
@@ -183,7 +194,7 @@ Task<Result<uint64_t>> FileCommit::RewriteWindows(std::vector<WindowWrite> windo
   FileMap map(session_, cached_);
 
   WindowBatch batch(session_, cached_, map, policy_);
-  CO_TRY(co_await batch.PlanWindows(std::move(windows)));
+  CO_TRY(co_await batch.PlanWindows(std::move(windows), compaction_deadline_));
   CO_TRY(co_await batch.StoreWindows(/*is_last_batch=*/false));
   Change change(session_);
   batch.ApplyWindows(change, file_.unflushed_blocks);

@@ -20,9 +20,10 @@ class FileCommit {
 
   // Commits a prefix of `data`. Stages what is beyond `max_size`.
   Task<Result<CommittedBatch>> CommitBatch(const ByteRanges& data, uint64_t max_size);
-  // Rewrites some of the windows from `offset` on that use `blocks`, and returns the offset at
-  // which to continue.
-  Task<Result<uint64_t>> RewriteBatch(const WrittenBlocks& blocks, uint64_t offset);
+  // Rewrites some of the windows from `offset` on that use `blocks` within the ascending `ranges`,
+  // and returns the offset at which to continue.
+  Task<Result<uint64_t>> RewriteBatch(const WrittenBlocks& blocks,
+                                      std::span<const ByteRange> ranges, uint64_t offset);
   // Logs the inode and the next map page from `offset` on again, and returns likewise.
   Task<Result<uint64_t>> RewriteMetadata(uint64_t offset);
   // Compacts the windows that would exceed the extent limit after a punch of `hole`, for which
@@ -45,6 +46,7 @@ class FileCommit {
   const Timestamp write_time_;
   const Timestamp modify_time_;
   const CompactionPolicy policy_;
+  const TimePoint compaction_deadline_;
   // The size of a map page is known only once it has been read, so this grows while all fit.
   size_t max_page_count_ = 2;
 };

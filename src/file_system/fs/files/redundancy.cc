@@ -1,5 +1,6 @@
 #include "fs/files/redundancy.h"
 
+#include "base/posix_errno.h"
 #include "fs/caching/inode_locks.h"
 #include "fs/files/file_commit.h"
 #include "fs/names/name_locks.h"
@@ -28,9 +29,10 @@ Task<> WaitForResync(Session& session, const OpenFile& file) {
 }
 
 Task<Result<>> RewriteBlocks(Session& session, OpenFile& file, CachedInode* pinned,
-                             WrittenBlocks blocks) {
+                             WrittenBlocks blocks, std::vector<ByteRange> ranges) {
   uint64_t offset = blocks.offsets.begin;
-  while (offset < blocks.offsets.end) {
+  for (bool lacks_space = false; offset < blocks.offsets.end;) {
+    if (lacks_space) co_await Sleep(WriteBack::kSpaceRetryInterval);
     if (!blocks.LacksRedundancy(session.membership.GetMap())) co_return {};
     co_await session.log.WaitForCapacity();
     // Each batch pins the lock anew, so that peers can use the file in between.
@@ -39,8 +41,13 @@ Task<Result<>> RewriteBlocks(Session& session, OpenFile& file, CachedInode* pinn
     CachedInode& cached = pinned != nullptr ? *pinned : *locked.cached;
     const Semaphore::Permit permit = co_await cached.content_mutex.Acquire();
     FileCommit commit(session, cached, file);
-    offset = CO_TRY(co_await (blocks.kind == BlockKind::kData ? commit.RewriteBatch(blocks, offset)
-                                                              : commit.RewriteMetadata(offset)));
+    const Result<uint64_t> next_offset =
+        co_await (blocks.kind == BlockKind::kData ? commit.RewriteBatch(blocks, ranges, offset)
+                                                  : commit.RewriteMetadata(offset));
+    // One copy exists, so the flush waits, without the lock, for space or for the absent replica.
+    lacks_space = !next_offset && GetPosixErrno(next_offset.error()) == ENOSPC &&
+                  pinned == nullptr && cached.inode.status.link_count > 0;
+    if (!lacks_space) offset = CO_TRY(next_offset);
   }
   co_await session.log.WaitUntilDurable(file.last_sequence);
   file.unflushed_blocks.Erase(blocks);
@@ -81,8 +88,9 @@ Task<Result<>> RestoreMovedData(Session& session, OpenFile& file, CachedInode* p
   const std::vector<GroupId> groups =
       ListGroupsWithoutRedundancy(session.membership.GetMap(), *epoch);
   if (groups.empty()) co_return {};
-  std::vector<ByteRange> ranges = file.unflushed_blocks.GetDataRanges();
-  ranges.push_back({0, kWindowSize});  // Inline data moves to the first window.
+  UnflushedBlocks unflushed = file.unflushed_blocks;
+  unflushed.AddDataRange({0, kWindowSize});  // Inline data moves to the first window.
+  const std::vector<ByteRange>& ranges = unflushed.GetDataRanges();
   Version inode_version = 0;
   if (pinned != nullptr) {
     file.RecordVersions(pinned->inode);
@@ -96,11 +104,10 @@ Task<Result<>> RestoreMovedData(Session& session, OpenFile& file, CachedInode* p
   // A peer's rewrite moves data without changing `data_version`.
   if (!file.unflushed_blocks.HasPeerWrittenInode(inode_version)) co_return {};
   for (const GroupId group : groups) {
-    for (const ByteRange offsets : ranges) {
-      const WrittenBlocks blocks{MakeBlockNumber(group, 0),
-                                 MakeBlockNumber(group, kGroupBlockCount - 1), *epoch, offsets};
-      CO_TRY(co_await RewriteBlocks(session, file, pinned, blocks));
-    }
+    const WrittenBlocks blocks{MakeBlockNumber(group, 0),
+                               MakeBlockNumber(group, kGroupBlockCount - 1), *epoch,
+                               ByteRange{0, ranges.back().end}};
+    CO_TRY(co_await RewriteBlocks(session, file, pinned, blocks, ranges));
   }
   co_return {};
 }
@@ -112,7 +119,7 @@ Task<Result<>> RestoreRedundancy(Session& session, OpenFile& file, CachedInode* 
   for (const WrittenBlocks& blocks : entries) byte_count += blocks.byte_count;
   co_await RunWithTimeout(WaitForResync(session, file), kRewriteTimePerMiB * (byte_count / kMiB));
   for (const WrittenBlocks& blocks : entries) {
-    CO_TRY(co_await RewriteBlocks(session, file, pinned, blocks));
+    CO_TRY(co_await RewriteBlocks(session, file, pinned, blocks, {blocks.offsets}));
   }
   co_return {};
 }

@@ -26,7 +26,6 @@ bool LacksRedundancy(const cluster::ClusterMap& map, GroupId group, Epoch epoch)
 }
 
 void UnflushedBlocks::Add(const cluster::ClusterMap& map, const WrittenBlocks& added) {
-  if (added.kind == BlockKind::kData) AddDataRange(added.offsets);
   const GroupId group = GetGroupId(added.first_block);
   const auto entry = std::ranges::find_if(entries_, [&](const WrittenBlocks& blocks) {
     return blocks.kind == added.kind && GetGroupId(blocks.first_block) == group &&
@@ -53,15 +52,17 @@ std::optional<Epoch> UnflushedBlocks::FindEarliestEpoch() const {
 }
 
 void UnflushedBlocks::AddDataRange(ByteRange added) {
-  // A flush may visit each range once for each group, so more ranges are joined into one.
-  constexpr size_t kMaxRangeCount = 64;
-  const bool is_full = data_ranges_.size() == kMaxRangeCount;
-  std::erase_if(data_ranges_, [&](ByteRange range) {
-    if (!is_full && (range.end < added.begin || added.end < range.begin)) return false;
-    added = {std::min(added.begin, range.begin), std::max(added.end, range.end)};
-    return true;
-  });
-  data_ranges_.push_back(added);
+  // Bounds the memory. Beyond it, a range is joined with a neighbour.
+  constexpr size_t kMaxRangeCount = 16384;
+  auto first = std::ranges::lower_bound(data_ranges_, added.begin, {}, &ByteRange::end);
+  auto last = std::ranges::upper_bound(data_ranges_, added.end, {}, &ByteRange::begin);
+  if (first == last && data_ranges_.size() >= kMaxRangeCount) {
+    first == data_ranges_.begin() ? ++last : --first;
+  }
+  if (first != last) {
+    added = {std::min(added.begin, first->begin), std::max(added.end, std::prev(last)->end)};
+  }
+  data_ranges_.insert(data_ranges_.erase(first, last), added);
 }
 
 std::vector<WrittenBlocks> UnflushedBlocks::ListWithoutRedundancy(

@@ -39,6 +39,8 @@ class UnflushedBlocks {
   void AddInode(const cluster::ClusterMap& map, BlockNumber inode) {
     Add(map, {inode, inode, map.epoch, {0, 1}, 0, BlockKind::kInode});
   }
+  // Call for each run of bytes in a block of BlockKind::kData.
+  void AddDataRange(ByteRange added);
   void Erase(const WrittenBlocks& blocks) { std::erase(entries_, blocks); }
   void Clear() { *this = {}; }
   // Call whenever this node logs the file's inode, which replaces `previous_version` of its block.
@@ -51,13 +53,11 @@ class UnflushedBlocks {
     return has_peer_write_ || (last_inode_version_ != 0 && inode_version > last_inode_version_);
   }
   std::optional<Epoch> FindEarliestEpoch() const;
-  // Disjoint ranges that cover the windows of every added block of BlockKind::kData.
+  // Sorted, disjoint ranges that cover the bytes of every added block of BlockKind::kData.
   const std::vector<ByteRange>& GetDataRanges() const { return data_ranges_; }
   std::vector<WrittenBlocks> ListWithoutRedundancy(const cluster::ClusterMap& map) const;
 
  private:
-  void AddDataRange(ByteRange added);
-
   std::vector<WrittenBlocks> entries_;
   std::vector<ByteRange> data_ranges_;
   Version last_inode_version_ = 0;  // Of this node's last write; 0 before the first.

@@ -38,7 +38,8 @@ Task<Result<>> WindowBatch::LoadPages() {
   co_return {};
 }
 
-Task<Result<>> WindowBatch::PlanWindows(std::vector<WindowWrite> windows) {
+Task<Result<>> WindowBatch::PlanWindows(std::vector<WindowWrite> windows,
+                                        TimePoint compaction_deadline) {
   CHECK(!windows.empty() && std::ranges::is_sorted(windows, {}, &WindowWrite::offset));
   windows_ = std::move(windows);
   CO_TRY(co_await LoadPages());
@@ -60,7 +61,9 @@ Task<Result<>> WindowBatch::PlanWindows(std::vector<WindowWrite> windows) {
     const std::vector<Extent> extents = map_.GetExtents(window.offset, window.GetEnd());
     window.runs = window.data.GetRuns();
     window.kept_extents = RemoveByteRanges(extents, window.runs);
-    if (!window.is_compaction && policy_.NeedsCompaction(window.kept_extents, window.runs)) {
+    if (!window.is_compaction && (policy_.RequiresCompaction(window.kept_extents, window.runs) ||
+                                  (session_.loop.GetTime() < compaction_deadline &&
+                                   policy_.PrefersCompaction(window.kept_extents, window.runs)))) {
       window.is_compaction = true;
       for (const Extent& extent : window.kept_extents) compacted_bytes += extent.size;
     }
@@ -169,6 +172,7 @@ void WindowBatch::ApplyWindows(Change& change, UnflushedBlocks& unflushed_blocks
       const uint32_t size = run.end - run.begin;
       extents.push_back({run.begin, size, window.block, block_offset, block_size});
       block_offset += size;
+      unflushed_blocks.AddDataRange(run);
     }
     CHECK(extents.size() <= policy_.GetMaxExtentCount());
     change.AddBlocks(cached_.inode, {window.block, 1}, block_size);

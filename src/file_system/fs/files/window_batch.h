@@ -28,8 +28,9 @@ class WindowBatch {
   WindowBatch(Session& session, CachedInode& cached, FileMap& map, const CompactionPolicy& policy)
       : session_(session), cached_(cached), map_(map), policy_(policy) {}
 
-  // Takes as many of the ascending `windows` as fit in a transaction, and at least one.
-  Task<Result<>> PlanWindows(std::vector<WindowWrite> windows);
+  // Takes as many of the ascending `windows` as fit in a transaction, and at least one. From
+  // `compaction_deadline` on, it compacts only those that the policy requires.
+  Task<Result<>> PlanWindows(std::vector<WindowWrite> windows, TimePoint compaction_deadline);
   const WindowWrite& GetLastWindow() const { return windows_.back(); }
   // Writes the blocks. Those of a small last batch are attached to the log record instead.
   Task<Result<>> StoreWindows(bool is_last_batch);

@@ -24,6 +24,7 @@ class WriteBack {
  public:
   // Dirty data is committed at this age at the latest.
   static constexpr Duration kMaxDirtyAge = 2s;
+  static constexpr Duration kSpaceRetryInterval = 1s;
 
   WriteBack(Session& session, size_t budget_bytes);
 
