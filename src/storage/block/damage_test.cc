@@ -441,6 +441,57 @@ TEST_F(DamageTest, ReplicaRepairsItsPlaceholderWhenTheWriteSetChanges) {
   EXPECT_TRUE(cluster_.RunTask(0, store.Read({number})));
 }
 
+TEST_F(DamageTest, DisplacedDiskKeepsLastValidCopyUntilPlaceholdersAreRepaired) {
+  WriteBlocks(5000);
+  const BlockNumber number = cluster_.GetNumber(kDamagedIndex);
+  const Version version = cluster_.ReadBlock(kDamagedIndex).value().version;
+  const size_t returning = cluster_.GetSecondIndex();
+  const auto store_placeholder = [&](size_t node) {
+    store::BlockStore& store = cluster_.GetStore(node);
+    ASSERT_TRUE(cluster_.RunTask(
+        node, store.Write({store::MakeCorruptBlock({{number, 1}, version})}, {.is_repair = true})));
+    ASSERT_TRUE(cluster_.RunTask(node, store.RefreshDigests()));
+  };
+  store_placeholder(returning);
+  cluster_.KillAndFence(returning);
+  cluster_.GetSimulator().RunFor(11min);
+  const size_t displaced = std::ranges::max(cluster_.ListReplicaIndexes(cluster_.GetGroup()));
+  // Every request for the valid copy times out until the returning disk has replaced this one.
+  cluster_.GetHooks(displaced).before_read = [number](BlockNumber read_number) {
+    return SleepFor(read_number == number ? 3s : 0s);
+  };
+  store_placeholder(0);
+  cluster_.RestartAndSettle();
+  cluster_.GetSimulator().RunFor(1min);
+  ASSERT_THAT(cluster_.ListReplicaIndexes(cluster_.GetGroup()),
+              testing::UnorderedElementsAre(0, returning));
+
+  cluster_.GetHooks(displaced) = {};
+  ExpectIntactReplicas();
+  cluster_.GetSimulator().RunFor(20s);
+  EXPECT_EQ(std::ranges::count(cluster_.GetStore(displaced).ListGroups(), cluster_.GetGroup()), 0);
+}
+
+TEST_F(DamageTest, RestartsBesideAPermanentlyLostBlockDoNotGrowTheMap) {
+  WriteBlocks(5000);
+  DamageEveryCopy(0);
+  cluster_.KillAndFence(cluster_.GetSecondIndex());
+  cluster_.RestoreDisk(cluster_.GetSecondIndex(), {});
+  for (int round = 0; round < 6; ++round) {
+    cluster_.RestartAndSettle();
+    cluster_.KillAndFence(cluster_.ListReplicaIndexes(cluster_.GetGroup()).at(round % 2));
+    cluster_.GetSimulator().RunFor(2min);
+  }
+  cluster_.RestartAndSettle();
+  cluster_.GetSimulator().RunFor(1min);
+  const cluster::GroupRecord group = cluster_.GetLatestMap().groups[cluster_.GetGroup()];
+  // One set for each of the two disks outside the write set.
+  EXPECT_LE(group.past_write_sets.size(), 2);
+  cluster_.GetSimulator().RunFor(5min);
+  EXPECT_TRUE(cluster_.GetLatestMap().groups[cluster_.GetGroup()] == group);
+  EXPECT_EQ(CountCorruptBlocks(), 1);
+}
+
 TEST_F(DamageTest, DiskThatReturnsAfterItsRemovalSuppliesALostLeafThatHasChanged) {
   WriteBlocks();
   const size_t removed = cluster_.GetSecondIndex();
@@ -577,7 +628,7 @@ TEST_P(UnacknowledgedDamageTest, LogStaysReadableIfTwoReplicasLackTheRecord) {
   EXPECT_TRUE(IsLogReadableAfter([&](size_t) { cluster_.LosePowerOfStorageNodes(); }));
 }
 
-TEST_P(UnacknowledgedDamageTest, RecordDoesNotOutliveTheLostLeafOfItsFileData) {
+TEST_P(UnacknowledgedDamageTest, FileDataOfALostLeafDoesNotLookDiscardedBesideItsRecord) {
   cluster_.StartHealthy();
   const size_t damaged = cluster_.ListReplicaIndexes(cluster_.GetGroup())[GetParam()];
   record_ = cluster_.MakeTextBlock(kFirstCommitRecordIndex, "record");
@@ -591,11 +642,13 @@ TEST_P(UnacknowledgedDamageTest, RecordDoesNotOutliveTheLostLeafOfItsFileData) {
   ASSERT_TRUE(cluster_.RunTask(damaged, store.MarkDamaged(lost_data)));
   cluster_.LosePowerOfStorageNodes();
   cluster_.RestartAndSettle();
-  const Result<Block> data = cluster_.ReadBlock(kDamagedIndex);
-  const bool lacks_file_data =
-      cluster_.ReadText(kFirstCommitRecordIndex) == "record" && data && !data->IsPresent();
-  // An open bug; see the README.
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(lacks_file_data), "lacks_file_data");
+  ASSERT_EQ(cluster_.ReadText(kFirstCommitRecordIndex), "record");
+  // A recovery replays the record only if its file data is present or has a tombstone.
+  for (const size_t node : cluster_.ListReplicaIndexes(cluster_.GetGroup())) {
+    const Result<Block> data = cluster_.CallNode(
+        node, ReadBlockRequest{{.number = lost_data.range.first, .chunk_count = 0}});
+    EXPECT_TRUE(data ? data->version == 0 : node == damaged) << "node=" << node;
+  }
 }
 
 INSTANTIATE_TEST_SUITE_P(Replicas, UnacknowledgedDamageTest, testing::Values(0, 1));

@@ -192,7 +192,8 @@ class GroupCopier {
   Task<Result<bool>> MarkCommonDamage(store::DamagedRange damaged) {
     const cluster::GroupRecord& group = server_.membership.GetMap().groups[context_.group];
     const store::DamagedRanges parts = store::IntersectDamage(damaged, source_damage_);
-    if (!group.past_write_sets.empty() || !group.absent_disks.empty() ||
+    if (!group.IsWritable() || group.CountCompleteReplicas() < group.write_set.size() ||
+        !group.absent_disks.empty() ||
         std::ranges::count(parts, damaged.range, &store::DamagedRange::range) > 0) {
       co_return false;
     }

@@ -129,7 +129,7 @@ class WriteSetPlanner {
     if (home != group.write_set.end()) std::rotate(group.write_set.begin(), home, home + 1);
     if (group.IsWritable() && group.CountCompleteReplicas() == group.write_set.size()) {
       RecordAbsentMembers(id);
-      group.past_write_sets.clear();
+      RemoveUnneededPastSets(id);
       group.may_have_old_disk = false;
     }
   }
@@ -246,24 +246,57 @@ class WriteSetPlanner {
     });
   }
 
-  // An offline member of a past write set may have the only valid copy of a damaged block. As an
-  // absent disk, it keeps that copy after the sets are cleared.
-  void RecordAbsentMembers(GroupId id) const {
-    GroupRecord& group = map_.groups[id];
-    const auto is_damaged = [&](const Replica& replica) {
+  bool HasReportedDamage(GroupId id) const {
+    return std::ranges::any_of(map_.groups[id].write_set, [&](const Replica& replica) {
       const DiskStatus* status = ledger_[replica.disk].status;
       return status != nullptr && std::ranges::count(status->damaged_groups, id) > 0;
-    };
-    if (group.past_write_sets.empty() || std::ranges::none_of(group.write_set, is_damaged)) return;
+    });
+  }
+
+  bool IsStayingOnline(DiskId disk) const {
+    return ledger_[disk].is_online && !ledger_[disk].is_draining;
+  }
+
+  // An offline or draining member of a past write set may have the only valid copy of a damaged
+  // block. As an absent disk, it keeps that copy after the sets are cleared.
+  void RecordAbsentMembers(GroupId id) const {
+    GroupRecord& group = map_.groups[id];
+    if (group.past_write_sets.empty() || !HasReportedDamage(id)) return;
     for (const PastWriteSet& set : group.past_write_sets) {
       for (const auto& [disk, verified_version] : set.members) {
-        if (map_.IsOnline(disk) || map_.disks.at(disk).state == DiskState::kRemoved ||
+        if (IsStayingOnline(disk) || group.FindReplica(disk) != nullptr ||
+            map_.disks.at(disk).state == DiskState::kRemoved ||
             Contains(group.assigned_disks, disk) || Contains(group.absent_disks, disk) ||
             HasObsoleteCopy(group, disk)) {
           continue;
         }
         group.absent_disks.push_back(disk);
       }
+    }
+  }
+
+  // Once every replica is complete, no merge needs the past write sets. While a replica may lack a
+  // block, one set remains for each other online member, which then keeps its copy for the repair.
+  // As an absent disk it would be assigned again, and displace another disk in turn.
+  void RemoveUnneededPastSets(GroupId id) const {
+    GroupRecord& group = map_.groups[id];
+    if (group.past_write_sets.empty()) return;
+    std::vector<PastWriteSet> sets = std::exchange(group.past_write_sets, {});
+    const auto has_reported = [this](DiskId disk) { return ledger_[disk].status != nullptr; };
+    if (std::ranges::all_of(group.write_set, has_reported, &Replica::disk) &&
+        !HasReportedDamage(id)) {
+      return;
+    }
+    std::set<DiskId> retained_disks;
+    for (PastWriteSet& set : sets) {
+      const size_t previous_count = retained_disks.size();
+      for (const auto& [disk, verified_version] : set.members) {
+        if (ledger_[disk].is_online && group.FindReplica(disk) == nullptr &&
+            !Contains(group.absent_disks, disk)) {
+          retained_disks.insert(disk);
+        }
+      }
+      if (retained_disks.size() > previous_count) group.past_write_sets.push_back(std::move(set));
     }
   }
 
