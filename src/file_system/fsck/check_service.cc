@@ -114,8 +114,8 @@ Task<Result<ScanPage>> CheckService::ReadPage(BlockRange range, bool includes_da
   if (const auto disk = group < map.groups.size() ? map.FindUnverifiedCopy(group) : std::nullopt) {
     if (const auto store = server_.ListStores()[*disk]) co_return co_await store->Scan(request);
   }
-  auto [page, corrupt_blocks] =
-      CO_TRY(co_await ScanValidBlocks(membership_, blocks_, request, membership_.GetNodeId()));
+  auto [page, corrupt_blocks] = CO_TRY(
+      co_await ScanValidBlocksForCheck(membership_, blocks_, request, membership_.GetNodeId()));
   for (const Block& block : corrupt_blocks) recorder.AddFinding(MakeLostBlockFinding(map, block));
   co_return std::move(page);
 }

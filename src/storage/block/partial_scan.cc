@@ -69,4 +69,23 @@ Task<Result<PartialScanPage>> ScanValidBlocks(cluster::Membership& membership, B
   co_return result;
 }
 
+Task<Result<PartialScanPage>> ScanValidBlocksForCheck(cluster::Membership& membership,
+                                                      BlockClient& client, ScanRequest request,
+                                                      NodeId replica) {
+  Result<PartialScanPage> page = co_await ScanValidBlocks(membership, client, request, replica);
+  const cluster::ClusterMap& map = membership.GetMap();
+  if (page || page.error().code != ErrorCode::kUnavailable ||
+      std::ranges::all_of(map.incarnations,
+                          [&map](const auto& entry) { return map.IsLive(entry.first); })) {
+    co_return page;
+  }
+  const std::vector<cluster::Replica> write_set =
+      map.groups[GetGroupId(request.range.first)].write_set;
+  for (const cluster::Replica& other : write_set) {
+    if (page || other.node == replica || !other.is_complete) continue;
+    page = co_await ScanValidBlocks(membership, client, request, other.node);
+  }
+  co_return page;
+}
+
 }  // namespace wutong::block

@@ -18,4 +18,10 @@ Task<Result<RangeListing>> ListReplica(cluster::Membership& membership, BlockRan
 Task<Result<PartialScanPage>> ScanValidBlocks(cluster::Membership& membership, BlockClient& client,
                                               ScanRequest request, NodeId replica);
 
+// Like ScanValidBlocks, but scans another complete replica if `replica` is unavailable while a log
+// awaits recovery. That log can delay the refill of a damaged range until its loss is accepted.
+Task<Result<PartialScanPage>> ScanValidBlocksForCheck(cluster::Membership& membership,
+                                                      BlockClient& client, ScanRequest request,
+                                                      NodeId replica);
+
 }  // namespace wutong::block

@@ -22,7 +22,7 @@ Task<Result<>> FillCursor(cluster::Membership& membership, BlockClient& client,
                           ReplicaCursor& cursor, std::vector<Block>& corrupt_blocks) {
   while (cursor.blocks.empty() && cursor.request.range.count > 0) {
     auto [page, corrupt] =
-        CO_TRY(co_await ScanValidBlocks(membership, client, cursor.request, cursor.node));
+        CO_TRY(co_await ScanValidBlocksForCheck(membership, client, cursor.request, cursor.node));
     std::ranges::move(corrupt, std::back_inserter(corrupt_blocks));
     std::ranges::move(page.blocks, std::back_inserter(cursor.blocks));
     // The scan may have taken the index, with the small blocks in it, from the cache.

@@ -87,8 +87,8 @@ Result<const StoredRing*> AppendNextRecord(const std::vector<StoredRing>& rings,
 }  // namespace
 
 Task<Result<StoredLog>> ReadLog(RangeScanner scan_range, LogLocation location,
-                                ReplicaSource select_replica,
-                                std::optional<Sequence> last_sequence) {
+                                ReplicaSource select_replica, std::optional<Sequence> last_sequence,
+                                CorruptAttachmentPolicy policy) {
   StoredLog log;
   const NodeId replica = CO_TRY(co_await select_replica(location.group));
   log.checkpoint = CO_TRY(co_await ReadCheckpoint(scan_range, location, replica));
@@ -108,8 +108,14 @@ Task<Result<StoredLog>> ReadLog(RangeScanner scan_range, LogLocation location,
   }
   for (size_t i = 0; i < log.records.size() && !last_sequence; ++i) {
     if (log.records[i].sequence <= log.records.back().durable_sequence) continue;
-    log.unconfirmed_writes.push_back(
-        CO_TRY(co_await PlanRewrite(scan_range, *sources[i], log.records[i], location)));
+    Result<RecordRewrite> rewrite =
+        co_await PlanRewrite(scan_range, *sources[i], log.records[i], location);
+    if (!rewrite && rewrite.error().code == ErrorCode::kCorrupt &&
+        policy == CorruptAttachmentPolicy::kEndBeforeRecord) {
+      log.records.resize(i);
+      break;
+    }
+    log.unconfirmed_writes.push_back(CO_TRY(std::move(rewrite)));
   }
   co_return log;
 }

@@ -54,8 +54,8 @@ class Recovery {
     const cluster::IncarnationRecord record = membership_.GetMap().incarnations.at(fenced_);
     StoredLog log;
     if (record.log_group) {
-      log = CO_TRY(
-          co_await ReadStoredLog(std::bind_front(ScanRange, std::ref(client_)), attempt_index));
+      log = CO_TRY(co_await ReadStoredLog(std::bind_front(&Recovery::ScanBlocks, this),
+                                          attempt_index, CorruptAttachmentPolicy::kFail));
     }
     CO_TRY(CheckLogIsInMap());
     if (HasLostRecordGroup(log.checkpoint)) {
@@ -103,8 +103,9 @@ class Recovery {
   Task<Result<>> ReplayReadablePrefix(size_t attempt_index) {
     CO_TRY(CheckLogIsInMap());
     if (membership_.GetMap().incarnations.at(fenced_).IsReplayed()) co_return {};
-    StoredLog log = CO_TRY(co_await ReadStoredLog(
-        std::bind_front(&Recovery::ScanReadableBlocks, this), attempt_index));
+    StoredLog log =
+        CO_TRY(co_await ReadStoredLog(std::bind_front(&Recovery::ScanReadableBlocks, this),
+                                      attempt_index, CorruptAttachmentPolicy::kEndBeforeRecord));
     if (HasLostRecordGroup(log.checkpoint)) co_return {};
     CO_TRY(ValidateLog(log));
     CO_TRY(CheckLogIsInMap());
@@ -123,19 +124,32 @@ class Recovery {
   const std::string& GetStepTimes() const { return step_times_; }
 
  private:
-  Task<Result<StoredLog>> ReadStoredLog(RangeScanner scan_range, size_t attempt_index) {
+  Task<Result<StoredLog>> ReadStoredLog(RangeScanner scan_range, size_t attempt_index,
+                                        CorruptAttachmentPolicy policy) {
     const cluster::IncarnationRecord& record = membership_.GetMap().incarnations.at(fenced_);
     return ReadLog(
         std::move(scan_range), {fenced_, *record.log_group},
         [=, this](GroupId group) { return WaitForReplica(group, attempt_index); },
-        record.last_sequence);
+        record.last_sequence, policy);
+  }
+
+  // The unrecovered log holds the horizon below the tombstone of a discarded attachment. One
+  // without a tombstone was lost with a range of the index, which was refilled from a disk that
+  // never received the record.
+  Task<Result<std::vector<Block>>> ScanBlocks(BlockRange range, NodeId replica) {
+    std::vector<Block> blocks = CO_TRY(co_await ScanRange(client_, range, replica));
+    if (!blocks.empty() || GetBlockIndex(range.first) >= kFirstLogIndex) co_return blocks;
+    const block::ReadBlockRequest version_request{{.number = range.first, .chunk_count = 0}};
+    if (CO_TRY(co_await membership_.Call(replica, version_request)).version != 0) co_return blocks;
+    co_return MakeError(
+        ErrorCode::kCorrupt,
+        "node {} has a log record, but neither its attachment {:#x} nor a tombstone", replica,
+        range.first);
   }
 
   // Omits corrupt log blocks. A corrupt attachment is an error, since its record must not go home.
   Task<Result<std::vector<Block>>> ScanReadableBlocks(BlockRange range, NodeId replica) {
-    if (GetBlockIndex(range.first) < kFirstLogIndex) {
-      co_return co_await ScanRange(client_, range, replica);
-    }
+    if (GetBlockIndex(range.first) < kFirstLogIndex) co_return co_await ScanBlocks(range, replica);
     std::vector<Block> blocks;
     while (range.count > 0) {
       ScanPage page =

@@ -4,6 +4,7 @@
 
 #include "sim/fault_injector.h"
 #include "sim/history_checker.h"
+#include "sim/unreadable_logs.h"
 
 namespace wutong::sim {
 namespace {
@@ -90,13 +91,28 @@ std::vector<std::string> CheckStoredState(SimulatedFarm& farm, size_t node,
   }
 }
 
-std::vector<std::string> CheckFarm(SimulatedFarm& farm, RandomWorkload& workload) {
+std::vector<std::string> WaitForRecovery(SimulatedFarm& farm, RandomWorkload& workload) {
   const History& history = workload.GetHistory();
   if (!workload.StopClients(kRecoveryTimeout)) {
     return {DescribeStall("calls do not complete after the faults:", farm, history)};
   }
   if (!farm.WaitUntilHealthy(kRecoveryTimeout)) {
     return {DescribeStall("the cluster does not become healthy:", farm, history)};
+  }
+  return {};
+}
+
+std::vector<std::string> CheckFarm(SimulatedFarm& farm, RandomWorkload& workload) {
+  const History& history = workload.GetHistory();
+  if (std::vector<std::string> stall = WaitForRecovery(farm, workload); !stall.empty()) {
+    const std::vector<Incarnation> logs = ListUnreadableLogs(farm);
+    if (logs.empty()) return stall;
+    Log(LogLevel::kInfo, "accepting the loss of the unreadable logs {}", logs);
+    if (const Result<> result = AcceptLossOfLogs(farm, logs); !result) {
+      return {DescribeStall("accept-loss failed: " + result.error().message, farm, history)};
+    }
+    stall = WaitForRecovery(farm, workload);
+    if (!stall.empty()) return stall;
   }
   workload.EndUnreadablePeriod();
   sim_runtime::Simulator& simulator = farm.GetSimulator();

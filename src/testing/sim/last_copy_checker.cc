@@ -12,8 +12,9 @@ const block::InterceptedStore::Hooks kNoHooks;
 
 class LastCopyChecker::CheckedClient final : public block::BlockClient {
  public:
-  CheckedClient(LastCopyChecker& checker, std::unique_ptr<block::BlockClient> client)
-      : checker_(checker), client_(std::move(client)) {}
+  CheckedClient(LastCopyChecker& checker, const cluster::Membership& membership,
+                std::unique_ptr<block::BlockClient> client)
+      : checker_(checker), map_(membership.GetMap()), client_(std::move(client)) {}
 
   Task<Result<Epoch>> Write(std::vector<Block> blocks, block::WriteOptions options) override {
     std::vector<std::pair<BlockNumber, Version>> versions;
@@ -25,7 +26,15 @@ class LastCopyChecker::CheckedClient final : public block::BlockClient {
         checker_.RecordDiscard({block.range, block.version});
       }
     }
+    const BlockNumber last_number = versions.empty() ? 0 : std::ranges::max(versions).first;
+    if (GetBlockIndex(last_number) >= block::kFirstCommitRecordIndex &&
+        !checker_.acknowledged_blocks_.contains(last_number)) {
+      checker_.unacknowledged_records_.try_emplace(last_number, checker_.simulator_.GetTime(),
+                                                   ListReplicaNames(GetGroupId(last_number)),
+                                                   BlockVersions(versions.begin(), versions.end()));
+    }
     const Epoch epoch = CO_TRY(co_await client_->Write(std::move(blocks), options));
+    checker_.unacknowledged_records_.erase(last_number);
     for (const auto& [number, version] : versions) checker_.RecordAcknowledgement(number, version);
     co_return epoch;
   }
@@ -40,7 +49,16 @@ class LastCopyChecker::CheckedClient final : public block::BlockClient {
   }
 
  private:
+  std::vector<std::string> ListReplicaNames(GroupId group) const {
+    std::vector<std::string> names;
+    for (const cluster::Replica& replica : map_.groups.at(group).write_set) {
+      names.push_back(map_.nodes.at(replica.node).name);
+    }
+    return names;
+  }
+
   LastCopyChecker& checker_;
+  const cluster::ClusterMap& map_;
   std::unique_ptr<block::BlockClient> client_;
 };
 
@@ -107,8 +125,8 @@ class LastCopyChecker::CheckedStore final : public block::InterceptedStore {
 };
 
 std::unique_ptr<block::BlockClient> LastCopyChecker::WrapClient(
-    std::unique_ptr<block::BlockClient> client) {
-  return std::make_unique<CheckedClient>(*this, std::move(client));
+    const cluster::Membership& membership, std::unique_ptr<block::BlockClient> client) {
+  return std::make_unique<CheckedClient>(*this, membership, std::move(client));
 }
 
 std::unique_ptr<store::BlockStore> LastCopyChecker::WrapStore(
@@ -118,6 +136,17 @@ std::unique_ptr<store::BlockStore> LastCopyChecker::WrapStore(
   CheckedDisk& disk =
       known != disks_.end() ? *known : disks_.emplace_back(std::move(disk_name), &device);
   return std::make_unique<CheckedStore>(*this, disk, std::move(store));
+}
+
+std::map<BlockNumber, RecordWrite> LastCopyChecker::ListInvalidUnacknowledgedRecords() const {
+  std::map<BlockNumber, RecordWrite> records;
+  for (auto [number, write] : unacknowledged_records_) {
+    for (const CheckedDisk& disk : disks_) {
+      write.blocks = ListMissingBlocks(disk, std::move(write.blocks));
+    }
+    if (!write.blocks.empty()) records[number] = write;
+  }
+  return records;
 }
 
 void LastCopyChecker::RecordDiscard(const store::RangeTombstone& tombstone) {

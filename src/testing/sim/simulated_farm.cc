@@ -41,6 +41,7 @@ SimulatedFarm::~SimulatedFarm() {
 void SimulatedFarm::StartNode(size_t index) {
   Host& host = *hosts_.at(index);
   CHECK(host.node == nullptr);
+  host.start_time = GetSimulator().GetTime();
   sim_runtime::SimulatedMachine& machine = GetMachine(index);
   node::NodeEnvironment environment{machine, machine.GetNetwork()};
   environment.map_storage = &host.map_storage;
@@ -54,7 +55,7 @@ void SimulatedFarm::StartNode(size_t index) {
                                         std::move(store));
   };
   environment.create_block_client = [this](cluster::Membership& membership) {
-    return last_copy_checker_.WrapClient(block::CreateBlockClient(membership));
+    return last_copy_checker_.WrapClient(membership, block::CreateBlockClient(membership));
   };
   if (IsController(index)) {
     environment.consensus_store = &machine.Adopt(CreateConsensusStore(index));

@@ -61,6 +61,10 @@ class SimulatedFarm : public cluster::ClusterSimulation {
   const std::vector<std::string>& GetLastCopyViolations() const {
     return last_copy_checker_.GetViolations();
   }
+  std::map<BlockNumber, RecordWrite> ListInvalidUnacknowledgedRecords() const {
+    return last_copy_checker_.ListInvalidUnacknowledgedRecords();
+  }
+  Duration GetProcessStartTime(size_t index) const { return hosts_.at(index)->start_time; }
 
  private:
   struct Host {
@@ -68,6 +72,7 @@ class SimulatedFarm : public cluster::ClusterSimulation {
     cluster::MemoryMapStorage map_storage;
     node::Node* node = nullptr;
     cluster::ProcessToken process{};
+    Duration start_time{};
     Duration freeze_time{};
     Duration paused_time{};
     std::string failure;  // Why the process cannot continue.
