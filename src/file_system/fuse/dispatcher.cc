@@ -107,8 +107,9 @@ Task<Result<>> ReplyWithErrno(Request& request, int posix_errno) {
 
 RequestDispatcher::RequestDispatcher(EventLoop& loop, fs::FileSystem& file_system,
                                      KernelConnection& kernel, ProcessInspector& processes,
-                                     RequestStatistics& statistics)
-    : statistics_(statistics), context_{loop, file_system, kernel, processes}, tasks_(loop) {
+                                     ConnectionState& state, RequestStatistics& statistics)
+    : statistics_(statistics), context_{loop, file_system, kernel, processes, state}, tasks_(loop) {
+  CHECK(state.open_files.empty());
   request_counts_.fill(GetRequestCounter(loop, "other"));
   for (const auto& [opcode, name] : kOpcodeNames) {
     request_counts_[opcode] = GetRequestCounter(loop, name);

@@ -16,8 +16,11 @@ namespace wutong::fuse {
 // Runs each request of one FUSE connection as a task, and is the file system's KernelCache.
 class RequestDispatcher final : public fs::KernelCache {
  public:
+  // `state` must have no open file, because the checksums and file locks of a handle end with the
+  // dispatcher that has opened it.
   RequestDispatcher(EventLoop& loop, fs::FileSystem& file_system, KernelConnection& kernel,
-                    ProcessInspector& processes, RequestStatistics& statistics);
+                    ProcessInspector& processes, ConnectionState& state,
+                    RequestStatistics& statistics);
 
   void DispatchMessage(DeviceMessage message);
   // Fails the requests in progress with ENOTCONN. Their tasks run on until destruction.

@@ -5,7 +5,7 @@
 #include "fuse/coherence/cache_coordinator.h"
 #include "fuse/coherence/queue_barrier.h"
 #include "fuse/coherence/unlinked_inodes.h"
-#include "fuse/file_locks/shared_memory_files.h"
+#include "fuse/connection_state.h"
 #include "fuse/pages/append_calls.h"
 #include "fuse/pages/page_checksums.h"
 #include "fuse/pending_mount_tracker.h"
@@ -26,13 +26,14 @@ struct HandlerContext {
   fs::FileSystem& file_system;
   KernelConnection& kernel;
   ProcessInspector& processes;
-  CachePolicy policy;
+  ConnectionState& state;
+  CachePolicy& policy = state.policy;
   CacheCoordinator cache{loop, file_system, kernel, processes, policy};
   QueueBarrier barrier{kernel};
   PageChecksums checksums{loop, kernel,
                           std::bind_front(&fs::FileSystem::GetChangeVersions, &file_system),
                           std::bind_front(&HandlerContext::WaitForWritebacks, this)};
-  SharedMemoryFiles shared_memory_files;
+  SharedMemoryFiles& shared_memory_files = state.shared_memory_files;
   AppendCalls appends{loop, file_system, kernel, processes};
   UnlinkedInodes unlinked_inodes{loop, file_system, processes, policy};
   std::shared_ptr<PendingMountTracker> pending_mounts = std::make_shared<NoPendingMounts>();

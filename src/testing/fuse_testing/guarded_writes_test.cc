@@ -10,9 +10,10 @@ namespace {
 
 struct MountParts {
   MountParts(EventLoop& loop, fs::FileSystem& file_system)
-      : kernel(loop), context{loop, file_system, kernel, kernel} {}
+      : kernel(loop), context{loop, file_system, kernel, kernel, state} {}
 
   ModelKernel kernel;
+  ConnectionState state;
   HandlerContext context;
   HandleTable handles{context};
   WorkerPool workers{-1};  // Gets no work, because no file is mapped.

@@ -24,7 +24,7 @@ class ModelMount {
   ModelMount(EventLoop& loop, fs::FileSystem& file_system, KernelFeatures features)
       : file_system_(file_system),
         kernel_(loop, features),
-        dispatcher_(loop, file_system, kernel_, kernel_, statistics_) {
+        dispatcher_(loop, file_system, kernel_, kernel_, state_, statistics_) {
     kernel_.SetReceiver(std::bind_front(&RequestDispatcher::DispatchMessage, &dispatcher_));
     file_system.SetKernelCache(&dispatcher_);
   }
@@ -37,6 +37,7 @@ class ModelMount {
   fs::FileSystem& file_system_;
   RequestStatistics statistics_;
   ModelKernel kernel_;
+  ConnectionState state_;
   RequestDispatcher dispatcher_;
 };
 

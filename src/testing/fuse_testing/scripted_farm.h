@@ -18,7 +18,7 @@ class ScriptedMount {
   ScriptedMount(EventLoop& loop, fs::FileSystem& file_system, KernelFeatures features)
       : file_system_(file_system),
         kernel_(loop, features),
-        dispatcher_(loop, file_system, kernel_, kernel_, statistics_) {
+        dispatcher_(loop, file_system, kernel_, kernel_, state_, statistics_) {
     kernel_.SetReceiver(std::bind_front(&RequestDispatcher::DispatchMessage, &dispatcher_));
     file_system.SetKernelCache(&dispatcher_);
   }
@@ -36,6 +36,7 @@ class ScriptedMount {
   fs::FileSystem& file_system_;
   RequestStatistics statistics_;
   ModelKernel kernel_;
+  ConnectionState state_;
   RequestDispatcher dispatcher_;
 };
 

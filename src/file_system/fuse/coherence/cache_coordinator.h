@@ -4,23 +4,11 @@
 #include <set>
 
 #include "fuse/kernel_connection.h"
-#include "fuse/policy/entry_table.h"
-#include "fuse/policy/invisible_lookups.h"
-#include "fuse/policy/lookup_policy.h"
+#include "fuse/policy/cache_policy.h"
 #include "fuse/process_inspector.h"
 #include "runtime/task_scope.h"
 
 namespace wutong::fuse {
-
-// The state of the cache policy. It makes no I/O and reads no clock.
-struct CachePolicy {
-  CallTable calls;
-  NodeIdTable nodes;
-  InodeTable inodes{/*max_record_count=*/32768};
-  EntryTable entries{/*max_entry_count=*/32768};
-  LookupPolicy lookups{nodes, inodes};
-  InvisibleLookups invisible_lookups;
-};
 
 // Whether the kernel has an inode.
 enum class Presence : uint8_t { kPresent, kAbsent, kUnknown };

@@ -89,11 +89,12 @@ void LookUpDirectory(const std::string& path) {
 
 }  // namespace
 
-Result<std::unique_ptr<LinuxKernel>> LinuxKernel::Create(Device& device,
+Result<std::unique_ptr<LinuxKernel>> LinuxKernel::Create(Connection& connection,
                                                          std::filesystem::path mount_point,
                                                          std::string mount_device) {
+  const Device& device = connection.GetDevice();
   std::unique_ptr<LinuxKernel> kernel(
-      new LinuxKernel(device, TRY(CloneDevice(device.GetDescriptor()))));
+      new LinuxKernel(connection, TRY(CloneDevice(device.GetDescriptor()))));
   kernel->mount_point_ = std::move(mount_point);
   kernel->mount_device_ = std::move(mount_device);
   kernel->guard_ = TRY(TimeoutGuard::Create());
@@ -131,13 +132,9 @@ void LinuxKernel::Disconnect() {
 }
 
 bool LinuxKernel::SendReply(uint64_t unique, int posix_errno, std::span<const iovec> segments) {
-  const int error = WriteMessage(device_.GetDescriptor(), unique, -posix_errno, segments);
+  const bool was_received = connection_.SendReply(unique, posix_errno, segments);
   TimeoutGuard::EndReply();
-  // These two mean that the connection was aborted.
-  if (error != 0 && error != ENOENT && error != ENODEV) {
-    Log(LogLevel::kError, "FUSE reply failed: unique={}: {}", unique, std::strerror(error));
-  }
-  return error == 0;
+  return was_received;
 }
 
 void LinuxKernel::GuardTimeouts(TimePoint cutoff, TimeoutFields attribute_timeout,

@@ -4,7 +4,7 @@
 #include <future>
 
 #include "fuse/kernel_connection.h"
-#include "fuse_linux/connection/device.h"
+#include "fuse_linux/connection/connection.h"
 #include "fuse_linux/connection/timeout_guard.h"
 #include "fuse_linux/connection/watchdog.h"
 #include "fuse_linux/connection/worker_pool.h"
@@ -14,8 +14,8 @@ namespace wutong::fuse {
 // The kernel of a real mount.
 class LinuxKernel final : public KernelConnection {
  public:
-  // `device` must outlive the result. `mount_device` is the "MAJOR:MINOR" of the mount.
-  static Result<std::unique_ptr<LinuxKernel>> Create(Device& device,
+  // `connection` must outlive the result. `mount_device` is the "MAJOR:MINOR" of the mount.
+  static Result<std::unique_ptr<LinuxKernel>> Create(Connection& connection,
                                                      std::filesystem::path mount_point,
                                                      std::string mount_device);
 
@@ -54,10 +54,11 @@ class LinuxKernel final : public KernelConnection {
   }
 
  private:
-  LinuxKernel(Device& device, real_runtime::OwnedDescriptor cloned_fd)
-      : device_(device), cloned_fd_(std::move(cloned_fd)) {}
+  LinuxKernel(Connection& connection, real_runtime::OwnedDescriptor cloned_fd)
+      : connection_(connection), cloned_fd_(std::move(cloned_fd)) {}
 
-  Device& device_;
+  Connection& connection_;
+  Device& device_ = connection_.GetDevice();
   real_runtime::OwnedDescriptor cloned_fd_;  // For notifications.
   std::filesystem::path mount_point_;
   std::string mount_device_;

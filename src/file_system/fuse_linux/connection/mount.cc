@@ -18,8 +18,6 @@
 namespace wutong::fuse {
 namespace {
 
-// Bounds the delay of the loop's other work.
-constexpr int kMaxRequestsPerTurn = 32;
 constexpr Duration kWorkerPollInterval = 1ms;
 constexpr Duration kLeaseUpdateInterval = 500ms;
 constexpr Duration kMountScanTimeout = 2s;
@@ -31,10 +29,9 @@ void RaiseReadAhead(const std::string& mount_device) {
   std::ofstream("/sys/class/bdi/" + mount_device + "/read_ahead_kb") << kReadAheadSize / kKiB;
 }
 
-// The parts of a connection whose creation can fail.
-struct Connection {
-  real_runtime::OwnedDescriptor descriptor;
-  std::unique_ptr<Device> device;
+// What a mount has apart from its handlers. Creating these can fail.
+struct MountParts {
+  std::unique_ptr<Connection> connection;
   std::unique_ptr<LinuxKernel> kernel;
   std::unique_ptr<ProcessInspector> processes;
   std::shared_ptr<RequestStatistics> statistics;
@@ -45,70 +42,103 @@ struct Connection {
   std::shared_ptr<PendingMounts> pending_mounts;
 };
 
+// Passes each message through SyncCalls to the RequestDispatcher.
+class MountHandlers final : public MessageHandlers {
+ public:
+  MountHandlers(real_runtime::RealEventLoop& loop, fs::FileSystem& file_system, MountParts& parts)
+      : workers_(parts.kernel->GetWorkers()),
+        dispatcher_(loop, file_system, *parts.kernel, *parts.processes,
+                    parts.connection->GetState(), *parts.statistics),
+        sync_calls_(loop, file_system, *parts.kernel, *parts.processes, dispatcher_,
+                    parts.mount_point) {
+    dispatcher_.GetLockHolders().StartTracking(std::move(parts.lock_holder_file), workers_,
+                                               parts.device_number);
+    dispatcher_.SetPendingMounts(parts.pending_mounts);
+  }
+
+  RequestDispatcher& GetDispatcher() { return dispatcher_; }
+  SyncCalls& GetSyncCalls() { return sync_calls_; }
+
+  // A write that holds memory may itself wait for a worker's request.
+  bool HasCapacity() override {
+    return dispatcher_.GetWriteMemory().IsAvailable() || workers_.MayWaitForRequest();
+  }
+  Task<> WaitForCapacity() override {
+    co_await RunWithTimeout(dispatcher_.GetWriteMemory().WaitUntilAvailable(), kWorkerPollInterval);
+  }
+  void DispatchMessage(DeviceMessage message) override {
+    sync_calls_.DispatchMessage(std::move(message));
+  }
+  void RecordConnectionEnd() override {
+    sync_calls_.Disconnect();
+    dispatcher_.FailRequests();
+  }
+
+ private:
+  WorkerPool& workers_;
+  RequestDispatcher dispatcher_;
+  SyncCalls sync_calls_;
+};
+
 class FuseMount final : public Mount {
  public:
-  FuseMount(real_runtime::RealEventLoop& loop, fs::FileSystem& file_system, Connection connection)
+  FuseMount(real_runtime::RealEventLoop& loop, fs::FileSystem& file_system, MountParts parts)
       : loop_(loop),
         file_system_(file_system),
-        connection_(std::move(connection)),
-        dispatcher_(loop, file_system, *connection_.kernel, *connection_.processes,
-                    *connection_.statistics),
-        sync_calls_(loop, file_system, *connection_.kernel, *connection_.processes, dispatcher_,
-                    connection_.mount_point),
+        parts_(std::move(parts)),
+        handlers_(loop, file_system, parts_),
         readers_(loop) {
-    dispatcher_.GetLockHolders().StartTracking(std::move(connection_.lock_holder_file),
-                                               connection_.kernel->GetWorkers(),
-                                               connection_.device_number);
-    dispatcher_.SetPendingMounts(connection_.pending_mounts);
-    file_system.SetKernelCache(&dispatcher_);
-    readers_.Spawn(ReadRequests());
+    file_system.SetKernelCache(&handlers_.GetDispatcher());
+    parts_.connection->AttachHandlers(handlers_);
     readers_.Spawn(PublishLeaseDeadline());
-    completion_reader_.Spawn(ReadCompletions(connection_.kernel->GetWorkers()));
-    for (WorkerPool* workers : sync_calls_.GetWorkers()) readers_.Spawn(ReadCompletions(*workers));
+    completion_reader_.Spawn(ReadCompletions(parts_.kernel->GetWorkers()));
+    for (WorkerPool* workers : handlers_.GetSyncCalls().GetWorkers()) {
+      readers_.Spawn(ReadCompletions(*workers));
+    }
   }
   ~FuseMount() override { Disconnect(); }
 
   void Disconnect() override {
-    if (!connection_.descriptor) return;
+    if (!parts_.connection->IsOpen()) return;
     // Any error of a lookup but EINTR makes the kernel detach the mounts on and below its entry.
     const std::set<std::string> mount_names =
-        is_mounted_ ? ReadMountNames() : std::set<std::string>();
-    is_mounted_ = false;
+        IsMounted() ? ReadMountNames() : std::set<std::string>();
     file_system_.SetKernelCache(nullptr);
     readers_.Close();
-    sync_calls_.Disconnect();
-    connection_.kernel->DropPagesOfOpenFiles();
-    dispatcher_.InterruptLookups(mount_names);
-    dispatcher_.FailRequests();
+    parts_.connection->DetachHandlers();
+    handlers_.GetSyncCalls().Disconnect();
+    parts_.kernel->DropPagesOfOpenFiles();
+    handlers_.GetDispatcher().InterruptLookups(mount_names);
+    handlers_.GetDispatcher().FailRequests();
     if (!mount_names.empty()) FailQueuedRequests(mount_names);
-    connection_.kernel->Disconnect();
-    connection_.descriptor = real_runtime::OwnedDescriptor();
-    connection_.pending_mounts->Close();
+    parts_.kernel->Disconnect();
+    parts_.connection->CloseDescriptor();
+    parts_.pending_mounts->Close();
   }
 
   void CloseIdleWorkers() override {
-    CHECK(!connection_.descriptor);
-    dispatcher_.FreeCacheRecords();
-    connection_.device->FreeBuffer();
-    for (WorkerPool* workers : sync_calls_.GetWorkers()) {
+    CHECK(!parts_.connection->IsOpen());
+    handlers_.GetDispatcher().FreeCacheRecords();
+    parts_.connection->GetDevice().FreeBuffer();
+    for (WorkerPool* workers : handlers_.GetSyncCalls().GetWorkers()) {
       if (workers->TryStop()) workers->Close();
     }
-    if (WorkerPool& workers = connection_.kernel->GetWorkers(); workers.TryStop()) {
+    if (WorkerPool& workers = parts_.kernel->GetWorkers(); workers.TryStop()) {
       completion_reader_.Close();
       workers.Close();
     }
   }
 
-  Task<> WriteBackMappings() override { return dispatcher_.WriteBackMappings(); }
-  bool IsMounted() const override { return is_mounted_; }
+  Task<> WriteBackMappings() override { return handlers_.GetDispatcher().WriteBackMappings(); }
+  bool IsMounted() const override { return parts_.connection->IsConnected(); }
   bool IsRestoringViews() const override {
-    return connection_.view_restoration.wait_for(0s) != std::future_status::ready;
+    return parts_.view_restoration.wait_for(0s) != std::future_status::ready;
   }
 
  private:
   // A read of /proc can wait for a process that waits for this mount.
   std::set<std::string> ReadMountNames() {
-    const uint64_t device = connection_.device_number;
+    const uint64_t device = parts_.device_number;
     mount_scan_ = std::async(std::launch::async, ListMountPathNames,
                              fmt::format("{}:{}", major(device), minor(device)));
     if (mount_scan_.wait_for(kMountScanTimeout) != std::future_status::ready) return {};
@@ -119,41 +149,13 @@ class FuseMount final : public Mount {
   void FailQueuedRequests(const std::set<std::string>& mount_names) {
     const TimePoint deadline = std::chrono::steady_clock::now() + kQueueDrainTimeout;
     while (std::chrono::steady_clock::now() < deadline) {
-      connection_.device->FailNextRequest(mount_names);
-    }
-  }
-
-  Task<> ReadRequests() {
-    real_runtime::DescriptorWatcher watcher(loop_, connection_.device->GetDescriptor());
-    while (true) {
-      co_await watcher.WaitUntilReadable();
-      for (int i = 0; i < kMaxRequestsPerTurn; ++i) {
-        co_await YieldIfOverdue();
-        // A write that holds memory may itself wait for a worker's request.
-        for (ExpiringSemaphore& memory = dispatcher_.GetWriteMemory();
-             !memory.IsAvailable() && !connection_.kernel->GetWorkers().MayWaitForRequest();) {
-          co_await RunWithTimeout(memory.WaitUntilAvailable(), kWorkerPollInterval);
-        }
-        const TimePoint read_time = loop_.GetTime();
-        Result<DeviceMessage> message = connection_.device->ReadMessage();
-        if (!message && message.error().posix_errno == EAGAIN) break;
-        if (!message) {
-          Log(LogLevel::kWarning, "the FUSE connection ended: {}",
-              std::strerror(message.error().posix_errno));
-          is_mounted_ = false;
-          sync_calls_.Disconnect();
-          dispatcher_.FailRequests();
-          co_return;
-        }
-        message->read_time = read_time;
-        sync_calls_.DispatchMessage(*std::move(message));
-      }
+      parts_.connection->GetDevice().FailNextRequest(mount_names);
     }
   }
 
   Task<> PublishLeaseDeadline() {
     for (;; co_await Sleep(kLeaseUpdateInterval)) {
-      connection_.kernel->GetWatchdog().SetLeaseDeadline(file_system_.GetLeaseDeadline());
+      parts_.kernel->GetWatchdog().SetLeaseDeadline(file_system_.GetLeaseDeadline());
     }
   }
 
@@ -167,10 +169,8 @@ class FuseMount final : public Mount {
 
   real_runtime::RealEventLoop& loop_;
   fs::FileSystem& file_system_;
-  Connection connection_;
-  RequestDispatcher dispatcher_;
-  SyncCalls sync_calls_;
-  bool is_mounted_ = true;
+  MountParts parts_;
+  MountHandlers handlers_;
   std::future<std::set<std::string>> mount_scan_;  // Its destructor waits for the scan.
   TaskScope readers_;
   TaskScope completion_reader_{loop_};  // A blocked worker can complete after Disconnect.
@@ -187,18 +187,17 @@ Result<std::unique_ptr<Mount>> MountFileSystem(real_runtime::RealEventLoop& loop
   if (FindMountDevice(path)) pending_mounts->LoadPaths();
   NewMount mount = TRY(AttachMount(path, options.source, options.allows_other_users));
   // Not libfuse's loop: version 3.14 cannot negotiate the features that Device needs.
-  auto device = std::make_unique<Device>(mount.connection.Get());
-  TRY(device->NegotiateFeatures());
+  auto connection = std::make_unique<Connection>(loop, std::move(mount.connection));
+  TRY(connection->GetDevice().NegotiateFeatures());
   const std::string& mount_device = mount.device_number;
   RaiseReadAhead(mount_device);
-  auto kernel = TRY(LinuxKernel::Create(*device, path, mount_device));
+  auto kernel = TRY(LinuxKernel::Create(*connection, path, mount_device));
   auto processes = std::make_unique<LinuxProcessInspector>(
       kernel->GetWorkers(), mount_device, kernel->GetFeatures().supports_direct_mappings);
   return std::make_unique<FuseMount>(
       loop, file_system,
-      Connection{std::move(mount.connection), std::move(device), std::move(kernel),
-                 std::move(processes), options.statistics, std::move(lock_holder_file),
-                 ParseDeviceNumber(mount_device), path,
+      MountParts{std::move(connection), std::move(kernel), std::move(processes), options.statistics,
+                 std::move(lock_holder_file), ParseDeviceNumber(mount_device), path,
                  RestoreMountViews(path, mount, pending_mounts), pending_mounts});
 }
 

@@ -1,0 +1,20 @@
+#pragma once
+
+#include <map>
+
+#include "fuse/file_locks/shared_memory_files.h"
+#include "fuse/handlers/open_file.h"
+#include "fuse/policy/cache_policy.h"
+
+namespace wutong::fuse {
+
+// The handles, node ids and lookup counts that the kernel has got from one connection. Any later
+// request can refer to them, so this belongs to the connection, and outlives the handlers. It has
+// no task, and no reference to a handler or to the file system.
+struct ConnectionState {
+  CachePolicy policy;  // Its `nodes` and `inodes` have the node ids and their lookup counts.
+  SharedMemoryFiles shared_memory_files;
+  std::map<fs::HandleId, OpenFile> open_files;
+};
+
+}  // namespace wutong::fuse

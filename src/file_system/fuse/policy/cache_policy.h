@@ -1,0 +1,19 @@
+#pragma once
+
+#include "fuse/policy/entry_table.h"
+#include "fuse/policy/invisible_lookups.h"
+#include "fuse/policy/lookup_policy.h"
+
+namespace wutong::fuse {
+
+// The state of the cache policy. It makes no I/O and reads no clock.
+struct CachePolicy {
+  CallTable calls;
+  NodeIdTable nodes;
+  InodeTable inodes{/*max_record_count=*/32768};
+  EntryTable entries{/*max_entry_count=*/32768};
+  LookupPolicy lookups{nodes, inodes};
+  InvisibleLookups invisible_lookups;
+};
+
+}  // namespace wutong::fuse
