@@ -16,6 +16,8 @@ namespace {
 
 using Transfer = DiskOperation::Transfer;
 
+constexpr Duration kRetryInterval = 10ms;
+
 class DirectDisk final : public Disk {
  public:
   DirectDisk(RealEventLoop& loop, OwnedDescriptor file, uint64_t size)
@@ -54,6 +56,7 @@ class DirectDisk final : public Disk {
     const auto request = MakeRequest(std::move(slot), offset, {Buffer::AllocateAligned(size)});
     request->transfer = Transfer::kRead;
     co_await Submit(request);
+    if (HasTransientError(*request)) co_await RetryRequest(request);
     CO_TRY(GetOutcome(*request, "read", offset));
     co_return std::move(request->buffers.front());
   }
@@ -84,6 +87,7 @@ class DirectDisk final : public Disk {
       request->transfer = is_durable ? Transfer::kDurableWrite : Transfer::kWrite;
     }
     co_await Submit(request);
+    if (HasTransientError(*request)) co_await RetryRequest(request);
     co_return GetOutcome(*request, size > 0 ? "write" : "flush", offset);
   }
 
@@ -102,12 +106,35 @@ class DirectDisk final : public Disk {
     Condition completed;
   };
 
+  // A write is short if the file system fills up during it. It may be repeated, unlike a flush.
+  static bool IsFileSystemFull(const Request& request) {
+    return request.transfer != Transfer::kRead &&
+           request.transferred_size < request.expected_size &&
+           (request.error_number == ENOSPC || request.transferred_size > 0);
+  }
+
+  // These errors come from the kernel's submission path, and say nothing about the device.
+  static bool HasTransientError(const Request& request) {
+    const int error_number = request.error_number;
+    return (error_number == EAGAIN || error_number == EINTR || error_number == ENOMEM ||
+            error_number == ECANCELED) &&
+           !IsFileSystemFull(request);
+  }
+
+  // Repeats the whole request, with its flush. While the error lasts, the disk appears to hang.
+  Task<> RetryRequest(std::shared_ptr<Request> request) {
+    while (HasTransientError(*request)) {
+      co_await Sleep(kRetryInterval);
+      request->slot = co_await request_slots_.Acquire();
+      request->error_number = 0;
+      request->transferred_size = 0;
+      co_await Submit(request);
+    }
+  }
+
   static Result<> GetOutcome(const Request& request, std::string_view operation, uint64_t offset) {
     if (request.error_number == 0 && request.transferred_size == request.expected_size) return {};
-    // A write is short if the file system fills up during it. It may be repeated, unlike a flush.
-    const bool is_full = request.transfer != Transfer::kRead &&
-                         request.transferred_size < request.expected_size &&
-                         (request.error_number == ENOSPC || request.transferred_size > 0);
+    const bool is_full = IsFileSystemFull(request);
     const int error_number = request.error_number != 0 ? request.error_number : EIO;
     return MakeErrnoError(is_full ? ErrorCode::kNoSpace : ErrorCode::kIo,
                           fmt::format("disk {} at offset {} failed after {} of {} bytes", operation,
@@ -198,7 +225,10 @@ Result<std::unique_ptr<Disk>> OpenAndLock(RealEventLoop& loop, const std::filesy
   OwnedDescriptor file(open(path.c_str(), kFlags));
   if (!file.IsValid() || flock(file.Get(), LOCK_EX | LOCK_NB) != 0) {
     if (errno == EBUSY || errno == EWOULDBLOCK) {
-      return MakeError(ErrorCode::kConflict, "it is mounted or in use by another process");
+      const bool is_lock_shared = file.IsValid() && flock(file.Get(), LOCK_SH | LOCK_NB) == 0;
+      return std::unexpected(Error{ErrorCode::kConflict,
+                                   "it is mounted or in use by another process",
+                                   is_lock_shared ? EWOULDBLOCK : 0});
     }
     return MakeErrnoError(errno == ENOENT ? ErrorCode::kNotFound : ErrorCode::kIo,
                           "open with O_DIRECT");
@@ -228,9 +258,11 @@ Result<std::unique_ptr<Disk>> OpenDirectDisk(RealEventLoop& loop, const std::fil
                                              uint64_t size_if_new, uint64_t prewrite_size) {
   if (size_if_new > 0) TRY(CreateDiskFile(path, size_if_new, prewrite_size));
   Result<std::unique_ptr<Disk>> disk = OpenAndLock(loop, path);
-  if (disk) return disk;
-  return MakeError(disk.error().code, "cannot open disk {:?}: {}", path.string(),
-                   disk.error().message);
+  if (!disk) {
+    disk.error().message =
+        fmt::format("cannot open disk {:?}: {}", path.string(), disk.error().message);
+  }
+  return disk;
 }
 
 }  // namespace wutong::real_runtime

@@ -17,8 +17,9 @@ Result<> CreateDiskFile(const std::filesystem::path& path, uint64_t size, uint64
 // that size; an existing disk keeps its size. The first `prewrite_size` bytes of a new file are
 // written with zeros.
 //
-// Fails with kConflict if another DirectDisk has it open or the device is mounted. The destructor
-// waits for the I/O of cancelled calls, so that none reaches the disk after the next open.
+// Fails with kConflict if another process has locked it or the device is mounted. If that lock is
+// shared, and so not a DirectDisk's, `posix_errno` is EWOULDBLOCK. The destructor waits for the I/O
+// of cancelled calls, so that none reaches the disk after the next open.
 Result<std::unique_ptr<Disk>> OpenDirectDisk(RealEventLoop& loop, const std::filesystem::path& path,
                                              uint64_t size_if_new = 0, uint64_t prewrite_size = 0);
 

@@ -31,6 +31,21 @@ Result<> CheckFormat1DiskExists(const config::NodeConfig& config, const std::str
                    path, index_directory.string());
 }
 
+// udev holds a shared lock on a block device while it probes it, as after a node has closed it.
+Task<Result<std::unique_ptr<Disk>>> OpenWhenUnlocked(real_runtime::RealEventLoop& loop,
+                                                     std::string path) {
+  constexpr Duration kLockTimeout = 5s;
+  constexpr Duration kRetryInterval = 100ms;
+  const TimePoint deadline = loop.ComputeDeadline(kLockTimeout);
+  while (true) {
+    Result<std::unique_ptr<Disk>> disk = real_runtime::OpenDirectDisk(loop, path);
+    if (disk || disk.error().posix_errno != EWOULDBLOCK || loop.GetTime() >= deadline) {
+      co_return disk;
+    }
+    co_await Sleep(kRetryInterval);
+  }
+}
+
 Task<Result<std::shared_ptr<Disk>>> OpenDevice(real_runtime::RealEventLoop& loop,
                                                const config::NodeConfig& config, std::string path,
                                                uint64_t size_if_new) {
@@ -44,7 +59,7 @@ Task<Result<std::shared_ptr<Disk>>> OpenDevice(real_runtime::RealEventLoop& loop
       return real_runtime::CreateDiskFile(path, size_if_new, prewrite_size.bytes);
     }));
   }
-  std::shared_ptr<Disk> disk = CO_TRY(real_runtime::OpenDirectDisk(loop, path));
+  std::shared_ptr<Disk> disk = CO_TRY(co_await OpenWhenUnlocked(loop, path));
   // The journal of a smaller disk cannot hold a large log record. A disk with data still opens.
   if (size_if_new > 0 && disk->GetSize() < 64 * kMiB && !HasFormat1Index(config)) {
     co_return MakeError(ErrorCode::kInvalidArgument,
