@@ -215,6 +215,10 @@ class KernelCache {
   // the node keeps its lease, and may be cancelled.
   virtual Task<> PrepareUnlock(InodeNumber /*inode*/) { co_return; }
 
+  // A peer may be about to remove a name of `inode`, which is a directory or a small file. Waits
+  // for a bounded time, and may be cancelled.
+  virtual Task<> PrepareRemovalByPeer(InodeNumber /*inode*/) { co_return; }
+
   // The lock of `inode` is due for release, and waits for FileSystem::EndAppend.
   virtual void RequestAppendEnd(InodeNumber /*inode*/) {}
 
@@ -233,6 +237,9 @@ class KernelCache {
   // overtook the reply that creates the kernel's inode.
   virtual Task<> WaitForInodeInvalidation(InodeNumber /*inode*/) { co_return; }
 
+  // Whether the changes of `inode` belong to a process that has taken no file lock on it. The loss
+  // of such a lock then fails only the handle that had it.
+  virtual bool IsWrittenWithoutLock(InodeNumber /*inode*/) const { return false; }
   // A fence has ended the lock of an open file. With `had_file_lock`, its dirty pages must not be
   // written back. InvalidateAll follows.
   virtual void RecordLostLock(InodeNumber /*inode*/, bool /*had_file_lock*/) {}
@@ -323,6 +330,8 @@ class FileSystem {
   virtual Task<> CommitFile(InodeNumber inode) = 0;  // The same for one file.
   // The files that have been changed at or after `time`, and in which a fence would redo a change.
   virtual std::vector<InodeNumber> ListChangedFiles(TimePoint time) = 0;
+  // Whether a fence would redo a change of the file.
+  virtual bool HasUncommittedChanges(InodeNumber inode) const = 0;
   // Flushes and ends the handle.
   virtual Task<> Close(HandleId handle, CloseKind kind = CloseKind::kCompleted) = 0;
 

@@ -351,6 +351,11 @@ class SharedDiskFileSystem final : public NodeFileSystem {
     return runner_.GetOpenFiles().ListChangedFiles(time);
   }
 
+  bool HasUncommittedChanges(InodeNumber inode) const override {
+    const std::shared_ptr<OpenFile> file = runner_.GetOpenFiles().FindFile(inode);
+    return file && file->HasVolatileChanges();
+  }
+
   Task<> Close(HandleId id, CloseKind kind) override {
     const std::shared_ptr<Handle> handle = runner_.GetOpenFiles().FindHandle(id);
     if (!handle) co_return;

@@ -69,7 +69,17 @@ void SessionRunner::Detach() {
     }
   }
   if (file_locks_ && IsRuleEnabled("lost_file_locks")) {
-    for (const HandleId handle : file_locks_->ListHandles()) open_files_.RecordLostLock(handle);
+    std::set<InodeNumber> locked_inodes;
+    for (const HandleId id : file_locks_->ListHandles()) {
+      const std::shared_ptr<Handle> handle = open_files_.FindHandle(id);
+      if (!handle) continue;
+      handle->has_lost_lock = true;
+      locked_inodes.insert(handle->file->inode);
+    }
+    for (const InodeNumber inode : locked_inodes) {
+      if (kernel_cache_ != nullptr && kernel_cache_->IsWrittenWithoutLock(inode)) continue;
+      open_files_.FindFile(inode)->RecordLostLock();
+    }
   }
   if (session_ && kernel_cache_ != nullptr) {
     for (const std::shared_ptr<OpenFile>& file : files) {

@@ -28,6 +28,8 @@ class OwnedDescriptor {
   bool IsValid() const { return descriptor_ >= 0; }
   explicit operator bool() const { return IsValid(); }
   int Get() const { return descriptor_; }
+  // The caller must close the result.
+  int ReleaseOwnership() { return std::exchange(descriptor_, -1); }
 
  private:
   int descriptor_;

@@ -23,6 +23,13 @@ bool ShouldStripe(const Session& session, const CachedInode& directory,
          session.loop.GetTime() < directory.last_write_lock_time + kContentionWindow;
 }
 
+// Whether the peer's request can be that of an unlink, rmdir or rename of a lock file or directory.
+bool MayRemoveLockName(const CachedInode& cached, const lock::LockRelease& release) {
+  constexpr uint64_t kMaxLockFileSize = 4 * kKiB;
+  if (cached.inode.IsDirectory()) return (release.requested & lock::kNameWrite) != 0;
+  return (release.requested & lock::kWrite) != 0 && cached.inode.status.size <= kMaxLockFileSize;
+}
+
 bool HasPreallocation(Session& session, InodeNumber inode) {
   return session.open_files.GetPreallocations().CountUnreservedBytes(inode, 0, kMaxFileSize) <
          kMaxFileSize;
@@ -41,6 +48,9 @@ Task<> RevalidatePreallocation(Session& session, InodeNumber inode, Duration del
 
 Task<> ReleaseInode(Session& session, KernelCache* kernel_cache, CachedInode& cached,
                     const lock::LockRelease& release) {
+  if (kernel_cache != nullptr && MayRemoveLockName(cached, release)) {
+    co_await kernel_cache->PrepareRemovalByPeer(cached.number);
+  }
   const bool had_stable_contents = HasStableContents(cached.inode, release.held);
   if ((release.dropped & lock::kWrite) != 0) {
     // A failed commit has failed the file's handles. A directory that stays inline is only slower.

@@ -82,12 +82,4 @@ std::vector<InodeNumber> OpenFileTable::ListChangedFiles(TimePoint time) {
   return inodes;
 }
 
-void OpenFileTable::RecordLostLock(HandleId id) {
-  const std::shared_ptr<Handle> handle = FindHandle(id);
-  if (!handle) return;
-  handle->has_lost_lock = true;
-  handle->file->fence_state = FenceState::kLostFileLock;
-  handle->file->FailWritableHandles(EIO, /*drops_changes=*/false);
-}
-
 }  // namespace wutong::fs

@@ -72,6 +72,11 @@ struct OpenFile : IntrusiveListHook, std::enable_shared_from_this<OpenFile> {
     last_errno = posix_errno;
     if (drops_changes) last_drop_number = failure_count;
   }
+  // After a fence: fails the writable handles, and has the uncommitted changes dropped.
+  void RecordLostLock() {
+    fence_state = FenceState::kLostFileLock;
+    FailWritableHandles(EIO, /*drops_changes=*/false);
+  }
   // Call under the file's lock, before `known_data_version` is updated.
   void RecordVersions(const Inode& current) {
     emptied_version = current.emptied_version;
@@ -130,7 +135,7 @@ struct Handle {
   Result<> CheckUsable() const {
     if (has_lost_lock || (is_writable && failure_count != file->failure_count)) {
       file->reported_drop_number = file->last_drop_number;
-      return MakePosixError(file->last_errno);
+      return MakePosixError(has_lost_lock ? EIO : file->last_errno);
     }
     return {};
   }
@@ -181,10 +186,6 @@ class OpenFileTable {
   void RecordChange(InodeNumber inode, TimePoint time) { change_times_[inode] = time; }
   // Implements FileSystem::ListChangedFiles.
   std::vector<InodeNumber> ListChangedFiles(TimePoint time);
-
-  // After a fence: fails the handle and the file's writable ones, and has the file's uncommitted
-  // changes dropped.
-  void RecordLostLock(HandleId id);
 
   ListingMemory& GetListingMemory() { return listing_memory_; }
   InterruptionBacklog& GetInterruptionBacklog() { return interruption_backlog_; }

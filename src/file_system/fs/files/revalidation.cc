@@ -16,7 +16,7 @@ constexpr Duration kLockTimeout = 1s;
 Task<Result<>> RedoChanges(Session& session, OpenFile& file) {
   // Another node may have read the file under its own lock since.
   if (file.fence_state == FenceState::kLostFileLock) {
-    co_return MakeError(ErrorCode::kConflict, "the file's flock or fcntl lock was lost");
+    co_return MakeError(ErrorCode::kConflict, "the file's writer has lost a flock or fcntl lock");
   }
   // A create in a lost log may have taken effect, and a peer may have renamed or removed the file.
   if (file.pending_create && !file.has_lost_log) co_return co_await RedoCreate(session, file);
