@@ -16,6 +16,7 @@
 #include "fuse_linux/connection/exit_confirmation.h"
 #include "fuse_linux/connection/page_dropper.h"
 #include "fuse_linux/connection/timeout_guard.h"
+#include "fuse_linux/procfs/proc_reader.h"
 #include "host/child_process.h"
 
 namespace wutong::fuse {
@@ -172,7 +173,7 @@ Result<> Watchdog::StartProcess() {
       process_exit_socket, open_files_->GetDescriptor(), lease_timer_.Get()};
   // An aborted connection would take none of the process's invalidations.
   if (aborter_pipe_) descriptors.push_back(aborter_pipe_.Get());
-  pid_ = TRY(host::StartChildProcess({.arguments = {"/proc/self/exe", kWatchdogCommand},
+  pid_ = TRY(host::StartChildProcess({.arguments = {GetOwnProcessPath("exe"), kWatchdogCommand},
                                       .descriptors = std::move(descriptors),
                                       .dies_with_parent = true}));
   return {};

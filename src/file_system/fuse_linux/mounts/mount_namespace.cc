@@ -14,6 +14,7 @@
 #include <set>
 #include <thread>
 
+#include "fuse_linux/procfs/proc_reader.h"
 #include "host/files.h"
 
 namespace wutong::fuse {
@@ -38,15 +39,10 @@ ino_t GetOwnerId(const OwnedDescriptor& mount_namespace) {
   return GetInodeNumber(OwnedDescriptor(ioctl(mount_namespace.Get(), NS_GET_USERNS)));
 }
 
-std::string ReadLink(const Path& link) {
-  std::error_code error;
-  return std::filesystem::read_symlink(link, error);
-}
-
 // A process can replace its descriptor with one whose open blocks or has an effect.
 OwnedDescriptor OpenNamespace(const Path& path) {
   const OwnedDescriptor file(open(path.c_str(), O_PATH | O_CLOEXEC));
-  const std::string link = fmt::format("/proc/thread-self/fd/{}", file.Get());
+  const std::string link = GetOwnDescriptorPath(file.Get());
   if (!ReadLink(link).starts_with(kNamespacePrefix)) return OwnedDescriptor();
   return OwnedDescriptor(open(link.c_str(), O_RDONLY | O_CLOEXEC));
 }
@@ -69,11 +65,13 @@ Result<OwnedDescriptor> OpenMountRoot(const Path& mount_point, const std::string
 
 }  // namespace
 
+MountNamespace::MountNamespace() : MountNamespace(GetOwnProcessPath("ns/mnt")) {}
+
 MountNamespace::MountNamespace(Path path)
     : path_(std::move(path)),
       descriptor_(OpenNamespace(path_)),
-      proc_directory_(open("/proc", O_PATH | O_CLOEXEC)) {
-  const OwnedDescriptor own_namespace = OpenNamespace("/proc/self/ns/mnt");
+      proc_directory_(open(kProcDirectory, O_PATH | O_CLOEXEC)) {
+  const OwnedDescriptor own_namespace = OpenNamespace(GetOwnProcessPath("ns/mnt"));
   has_other_owner_ = GetOwnerId(descriptor_) != GetOwnerId(own_namespace);
   if (GetId() == GetInodeNumber(own_namespace)) {
     root_directory_ = OwnedDescriptor(open("/", O_PATH | O_CLOEXEC));
@@ -117,11 +115,11 @@ std::vector<std::shared_ptr<const MountNamespace>> ListMountNamespaces() {
   };
   for (const auto& [path, stack] : ReadMountStacks()) add_namespace(path, stack.back().root);
   std::error_code error;
-  for (DirectoryIterator process("/proc", error); process != DirectoryIterator();
-       process.increment(error)) {
-    add_namespace(process->path() / "ns/mnt", ReadLink(process->path() / "ns/mnt"));
+  for (const ThreadId process_id : ListProcesses()) {
+    const Path namespace_link = GetThreadPath(process_id, "ns/mnt");
+    add_namespace(namespace_link, ReadLink(namespace_link));
     int count = 0;
-    for (DirectoryIterator link(process->path() / "fd", error);
+    for (DirectoryIterator link(GetThreadPath(process_id, "fd"), error);
          link != DirectoryIterator() && ++count <= kMaxDescriptorCount; link.increment(error)) {
       add_namespace(link->path(), ReadLink(link->path()));
     }

@@ -10,8 +10,10 @@ namespace wutong::fuse {
 // A mount namespace of this host. Construct it on a thread that is in the node's.
 class MountNamespace {
  public:
+  // The namespace of the node.
+  MountNamespace();
   // `path` leads to a file of nsfs.
-  explicit MountNamespace(std::filesystem::path path = "/proc/self/ns/mnt");
+  explicit MountNamespace(std::filesystem::path path);
 
   // Moves the calling thread there, with its own directory of the node's /proc as its working
   // directory. Its root is that of the namespace, or in the node's namespace that of the node.

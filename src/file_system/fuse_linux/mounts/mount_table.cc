@@ -3,15 +3,16 @@
 #include <absl/strings/escaping.h>
 #include <absl/strings/str_split.h>
 #include <sys/sysmacros.h>
-#include <sstream>
 
 #include <algorithm>
 #include <array>
 #include <climits>
 #include <cstdlib>
 #include <fstream>
+#include <sstream>
 #include <vector>
 
+#include "fuse_linux/procfs/proc_reader.h"
 #include "host/files.h"
 
 namespace wutong::fuse {
@@ -115,8 +116,10 @@ MountStacks ReadMountStacks(const std::filesystem::path& process_directory) {
   return ParseMountStacks(mount_info);
 }
 
+MountStacks ReadMountStacks() { return ReadMountStacks(GetOwnProcessPath()); }
+
 size_t CountStackedMounts(const std::filesystem::path& mount_point) {
-  std::ifstream mount_info("/proc/self/mountinfo");
+  std::ifstream mount_info(GetOwnProcessPath("mountinfo"));
   return ListMountDevices(mount_info, mount_point).size();
 }
 
@@ -127,7 +130,7 @@ std::optional<std::string> FindMountDevice(std::istream& mount_info,
 }
 
 std::optional<std::string> FindMountDevice(const std::filesystem::path& mount_point) {
-  std::ifstream mount_info("/proc/self/mountinfo");
+  std::ifstream mount_info(GetOwnProcessPath("mountinfo"));
   return FindMountDevice(mount_info, mount_point);
 }
 

@@ -32,7 +32,9 @@ struct HostMount {
 using MountStacks = std::map<std::filesystem::path, std::vector<HostMount>>;
 
 // Omits the mounts to which no path leads, because another mount covers an ancestor.
-MountStacks ReadMountStacks(const std::filesystem::path& process_directory = "/proc/self");
+MountStacks ReadMountStacks(const std::filesystem::path& process_directory);
+// The same, for this process.
+MountStacks ReadMountStacks();
 
 // Returns the "MAJOR:MINOR" device number of the topmost mount at the canonical path `mount_point`,
 // if its type is "fuse.wutong".

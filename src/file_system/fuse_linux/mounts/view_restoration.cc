@@ -13,6 +13,7 @@
 
 #include "base/log.h"
 #include "fuse_linux/mounts/mount_views.h"
+#include "fuse_linux/procfs/proc_reader.h"
 #include "host/files.h"
 
 namespace wutong::fuse {
@@ -338,7 +339,7 @@ class ViewRestorer {
       return real_runtime::MakeErrnoError(ErrorCode::kIo, "cannot create a mount namespace");
     }
     // Any local directory will do. A mount on the node's root would wait for its stalled lookups.
-    TRY(MoveMount(base, AT_FDCWD, "/proc"));
+    TRY(MoveMount(base, AT_FDCWD, kProcDirectory));
     if (mount_attr change{.attr_set = view.attributes,
                           .attr_clr = MOUNT_ATTR_RDONLY | MOUNT_ATTR_NOEXEC};
         mount_setattr(base.Get(), "", AT_EMPTY_PATH, &change, sizeof(change)) != 0) {

@@ -6,11 +6,11 @@
 
 #include <algorithm>
 #include <csignal>
-#include <fstream>
-#include <sstream>
 
 #include "fuse_linux/mounts/mount_table.h"
 #include "fuse_linux/procfs/mapped_buffers.h"
+#include "fuse_linux/procfs/proc_parsers.h"
+#include "fuse_linux/procfs/proc_reader.h"
 #include "fuse_linux/procfs/process_files.h"
 #include "fuse_linux/procfs/process_status.h"
 #include "fuse_linux/procfs/removal_call.h"
@@ -24,15 +24,9 @@ namespace {
 using enum WorkerPool::WorkKind;
 
 bool HasExitCodeZero(uint32_t thread_id) {
-  // Field numbers of proc_pid_stat(5).
-  constexpr int kNameField = 2;
-  constexpr int kExitCodeField = 52;
-  std::string text;
-  std::getline(std::ifstream(fmt::format("/proc/{}/stat", thread_id)), text, '\0');
-  std::istringstream fields(text.substr(text.rfind(')') + 1));
-  std::string field;
-  for (int number = kNameField; number < kExitCodeField; ++number) fields >> field;
-  return fields && field == "0";
+  const std::optional<ThreadStat> stat =
+      ParseThreadStat(ReadThreadFile(ThreadId{thread_id}, "stat"));
+  return stat && stat->exit_code == 0;
 }
 
 ThreadState ReadThreadStateOrExit(ThreadId thread_id) {

@@ -6,11 +6,12 @@
 
 #include <algorithm>
 #include <climits>
-#include <fstream>
-#include <sstream>
 
 #include "fuse_linux/connection/device.h"
+#include "fuse_linux/mounts/mount_table.h"
 #include "fuse_linux/procfs/blocked_call.h"
+#include "fuse_linux/procfs/proc_parsers.h"
+#include "fuse_linux/procfs/proc_reader.h"
 
 namespace wutong::fuse {
 namespace {
@@ -42,10 +43,6 @@ struct Transfer {
   bool is_vector = false;
 };
 
-std::string GetThreadPath(ThreadId thread_id, std::string_view name) {
-  return fmt::format("/proc/{}/{}", std::to_underlying(thread_id), name);
-}
-
 std::vector<Transfer> ListTransfers(ThreadId thread_id, const BlockedCall& call) {
   const auto& arguments = call.arguments;
   std::vector<Transfer> transfers;
@@ -70,9 +67,10 @@ std::vector<Transfer> ListTransfers(ThreadId thread_id, const BlockedCall& call)
 std::vector<MappedBuffer> ListBufferParts(ThreadId thread_id, Transfer transfer, size_t word_size,
                                           uint64_t offset, size_t size) {
   // The kernel advances a descriptor's offset only at the end of the call.
-  if (std::string label; transfer.offset == kDescriptorOffset) {
-    std::ifstream(GetThreadPath(thread_id, fmt::format("fdinfo/{}", transfer.descriptor))) >>
-        label >> transfer.offset;
+  if (transfer.offset == kDescriptorOffset) {
+    const auto info = ParseDescriptorInfo(ReadDescriptorInfo(thread_id, transfer.descriptor));
+    if (!info) return {};
+    transfer.offset = info->offset;
   }
   const auto read_word = [&](uint64_t index) {
     return ReadThreadMemory<uint64_t>(thread_id, transfer.address + (index * word_size), word_size)
@@ -100,8 +98,7 @@ std::vector<MappedBuffer> FindBufferParts(ThreadId thread_id, const BlockedCall&
   for (const Transfer& transfer : ListTransfers(thread_id, call)) {
     std::vector<MappedBuffer> candidate =
         ListBufferParts(thread_id, transfer, call.word_size, offset, size);
-    if (candidate.empty() ||
-        !IsSameFile(GetThreadPath(thread_id, fmt::format("fd/{}", transfer.descriptor)), file)) {
+    if (candidate.empty() || !IsSameFile(GetDescriptorPath(thread_id, transfer.descriptor), file)) {
       continue;
     }
     // Nothing shows which request of io_submit(2) is running.
@@ -129,27 +126,15 @@ bool IsPrivateMemory(ThreadId thread_id, const MappedBuffer& buffer) {
 
 std::vector<MappedBuffer> SelectMappedParts(ThreadId thread_id,
                                             const std::vector<MappedBuffer>& parts,
-                                            std::string_view mount_device) {
+                                            const std::string& mount_device) {
   std::vector<MappedBuffer> mapped_parts;
   if (std::ranges::all_of(parts, std::bind_front(IsPrivateMemory, thread_id))) return mapped_parts;
-  std::ifstream mappings(GetThreadPath(thread_id, "maps"));
-  for (std::string line; std::getline(mappings, line);) {
-    // "BEGIN-END rw-s OFFSET MAJOR:MINOR ..."
-    uint64_t first_address = 0;
-    uint64_t end_address = 0;
-    std::string permissions;
-    uint64_t file_offset = 0;
-    uint32_t major_number = 0;
-    uint32_t minor_number = 0;
-    char separator = 0;
-    std::istringstream(line) >> std::hex >> first_address >> separator >> end_address >>
-        permissions >> file_offset >> major_number >> separator >> minor_number;
-    if (fmt::format("{}:{}", major_number, minor_number) != mount_device) {
-      continue;
-    }
+  const uint64_t device = ParseDeviceNumber(mount_device);
+  for (const Mapping& mapping : ParseMappings(ReadThreadFile(thread_id, "maps"))) {
+    if (mapping.device != device) continue;
     for (const MappedBuffer& part : parts) {
-      const uint64_t begin = std::max(first_address, part.address);
-      const uint64_t end = std::min(end_address, part.address + part.size);
+      const uint64_t begin = std::max(mapping.first_address, part.address);
+      const uint64_t end = std::min(mapping.end_address, part.address + part.size);
       if (begin < end)
         mapped_parts.push_back({begin, part.data_offset + begin - part.address, end - begin});
     }

@@ -13,14 +13,14 @@
 #include <array>
 #include <charconv>
 #include <filesystem>
-#include <fstream>
 #include <functional>
 #include <map>
 #include <optional>
 #include <set>
-#include <sstream>
 
 #include "fuse_linux/mounts/mount_table.h"
+#include "fuse_linux/procfs/proc_parsers.h"
+#include "fuse_linux/procfs/proc_reader.h"
 #include "fuse_linux/procfs/process_status.h"
 
 namespace wutong::fuse {
@@ -39,19 +39,15 @@ uint32_t ParseEntryName(const std::filesystem::directory_entry& entry) {
 // Returns `thread_id`, unless it is a main thread that has exited before the rest of its process.
 // /proc shows neither descriptors nor mappings for that one.
 ThreadId FindLiveThread(ThreadId thread_id) {
-  const auto has_exited = [](const std::filesystem::path& directory) {
+  const auto is_live = [](ThreadId id) {
     std::error_code error;
-    std::ignore = std::filesystem::read_symlink(directory / "root", error);
-    return error == std::errc::no_such_file_or_directory;
+    std::ignore = std::filesystem::read_symlink(GetThreadPath(id, "root"), error);
+    return error != std::errc::no_such_file_or_directory;
   };
-  const std::filesystem::path directory = fmt::format("/proc/{}", std::to_underlying(thread_id));
-  if (!has_exited(directory)) return thread_id;
-  std::error_code error;
-  for (DirectoryIterator entry(directory / "task", error); entry != DirectoryIterator();
-       entry.increment(error)) {
-    if (!has_exited(entry->path())) return ThreadId{ParseEntryName(*entry)};
-  }
-  return thread_id;
+  if (is_live(thread_id)) return thread_id;
+  const std::vector<ThreadId> thread_ids = ListThreads(thread_id);
+  const auto found = std::ranges::find_if(thread_ids, is_live);
+  return found == thread_ids.end() ? thread_id : *found;
 }
 
 // Omits the threads that have exited.
@@ -64,22 +60,12 @@ std::set<ThreadId> ConvertToProcessIds(const std::vector<ThreadId>& thread_ids) 
   return process_ids;
 }
 
-std::vector<ThreadId> ListProcesses() {
-  std::vector<ThreadId> process_ids;
-  std::error_code error;
-  for (DirectoryIterator entry("/proc", error); entry != DirectoryIterator();
-       entry.increment(error)) {
-    if (const uint32_t pid = ParseEntryName(*entry); pid != 0) process_ids.push_back(ThreadId{pid});
-  }
-  return process_ids;
-}
-
 // Returns the /proc directory of one process in each mount namespace.
 std::vector<std::filesystem::path> ListNamespaceProcesses() {
   std::set<std::filesystem::path> namespaces;
   std::vector<std::filesystem::path> directories;
   for (const ThreadId process_id : ListProcesses()) {
-    const std::filesystem::path directory = fmt::format("/proc/{}", std::to_underlying(process_id));
+    const std::filesystem::path directory = GetThreadPath(process_id);
     std::error_code error;
     const std::filesystem::path name = std::filesystem::read_symlink(directory / "ns/mnt", error);
     if (!error && namespaces.insert(name).second) directories.push_back(directory);
@@ -90,25 +76,16 @@ std::vector<std::filesystem::path> ListNamespaceProcesses() {
 // The value says whether a mapping of the file is shared and, with `must_be_writable`, writable.
 std::map<FileIdentity, bool> ListMappedFiles(ThreadId process_id, bool must_be_writable = true) {
   std::map<FileIdentity, bool> files;
-  std::ifstream maps(fmt::format("/proc/{}/maps", std::to_underlying(process_id)));
-  for (std::string line; std::getline(maps, line);) {
-    std::string ignored;
-    std::string permissions;
-    uint32_t major_number = 0;
-    uint32_t minor_number = 0;
-    char colon = 0;
-    uint64_t serial_number = 0;
-    std::istringstream(line) >> ignored >> permissions >> ignored >> std::hex >> major_number >>
-        colon >> minor_number >> std::dec >> serial_number;
-    files[{makedev(major_number, minor_number), serial_number}] |=
-        (!must_be_writable || permissions.contains('w')) && permissions.contains('s');
+  for (const Mapping& mapping : ParseMappings(ReadThreadFile(process_id, "maps"))) {
+    files[{mapping.device, mapping.serial_number}] |=
+        (!must_be_writable || mapping.is_writable) && mapping.is_shared;
   }
   return files;
 }
 
 // The mode of the link shows the access mode.
 bool IsDescriptorWritable(ThreadId process_id, uint32_t number) {
-  const std::string path = fmt::format("/proc/{}/fd/{}", std::to_underlying(process_id), number);
+  const std::string path = GetDescriptorPath(process_id, number);
   struct stat link{};
   return lstat(path.c_str(), &link) == 0 && (link.st_mode & S_IWUSR) != 0;
 }
@@ -146,7 +123,7 @@ void InsertMountedNodes(const std::filesystem::path& process_directory, uint64_t
       used.is_complete = false;
       used.omits_unlinked_node |= stack.back().root.native().ends_with("//deleted");
     }
-    InsertLinkedNode(fmt::format("/proc/thread-self/fd/{}", target.Get()), device, used.nodes);
+    InsertLinkedNode(GetOwnDescriptorPath(target.Get()), device, used.nodes);
   }
 }
 
@@ -156,7 +133,7 @@ std::optional<DescriptorScan::OpenFiles> DescriptorScan::ListOpenFiles(ThreadId 
   if (process_id == ThreadId::kInvisible) return std::nullopt;
   OpenFiles files;
   std::error_code error;
-  for (DirectoryIterator entry(fmt::format("/proc/{}/fd", std::to_underlying(process_id)), error);
+  for (DirectoryIterator entry(GetThreadPath(process_id, "fd"), error);
        entry != DirectoryIterator(); entry.increment(error)) {
     if (struct statx status{};
         statx(AT_FDCWD, entry->path().c_str(), AT_STATX_DONT_SYNC, STATX_INO, &status) == 0) {
@@ -327,7 +304,7 @@ std::set<FileIdentity> SelectMappedFiles(const std::multimap<FileIdentity, Threa
 std::set<FuseNodeId> ListWorkingDirectories(uint64_t device) {
   std::set<FuseNodeId> nodes;
   for (const ThreadId process_id : ListProcesses()) {
-    InsertLinkedNode(fmt::format("/proc/{}/cwd", std::to_underlying(process_id)), device, nodes);
+    InsertLinkedNode(GetThreadPath(process_id, "cwd"), device, nodes);
   }
   return nodes;
 }
@@ -335,7 +312,7 @@ std::set<FuseNodeId> ListWorkingDirectories(uint64_t device) {
 UsedNodes ListUsedNodes(uint64_t device) {
   UsedNodes used{.is_complete = true};
   for (const ThreadId process_id : ListProcesses()) {
-    const std::filesystem::path directory = fmt::format("/proc/{}", std::to_underlying(process_id));
+    const std::filesystem::path directory = GetThreadPath(process_id);
     for (const char* name : {"cwd", "root"}) InsertLinkedNode(directory / name, device, used.nodes);
     std::error_code error;
     for (DirectoryIterator entry(directory / "fd", error); entry != DirectoryIterator();

@@ -15,9 +15,9 @@ bool AreAllThreadsVisible();
 // Implements ProcessInspector::FindProcessId. Never blocks.
 ThreadId FindProcessId(ThreadId thread_id);
 
-// Returns whether `status`, the text of /proc/PID/status, shows a pending signal that terminates
+// Returns whether the `text` of /proc/PID/status shows a pending signal that terminates
 // the thread.
-bool HasFatalSignal(std::string_view status);
+bool HasFatalSignal(std::string_view text);
 // Returns whether `stat`, the text of /proc/PID/stat, shows a thread that is exiting because of a
 // signal. It closes its files then, and the signal may no longer be pending.
 bool IsExitingBySignal(std::string_view stat);

@@ -6,8 +6,9 @@
 
 #include <algorithm>
 #include <filesystem>
-#include <fstream>
-#include <sstream>
+
+#include "fuse_linux/procfs/proc_parsers.h"
+#include "fuse_linux/procfs/proc_reader.h"
 
 namespace wutong::fuse {
 namespace {
@@ -27,8 +28,7 @@ bool IsSameFile(const std::string& path, const MountedFile& file) {
 
 std::optional<std::string> FindDescriptorPath(ThreadId thread_id, const MountedFile& file) {
   std::error_code error;
-  std::filesystem::directory_iterator entry(
-      fmt::format("/proc/{}/fd", std::to_underlying(thread_id)), error);
+  std::filesystem::directory_iterator entry(GetThreadPath(thread_id, "fd"), error);
   for (; entry != std::filesystem::directory_iterator(); entry.increment(error)) {
     if (IsSameFile(entry->path(), file)) return entry->path();
   }
@@ -36,32 +36,26 @@ std::optional<std::string> FindDescriptorPath(ThreadId thread_id, const MountedF
 }
 
 bool MayBeInCachedRead(ThreadId thread_id, const MountedFile& file, bool has_direct_mappings) {
-  const std::string directory = fmt::format("/proc/{}", std::to_underlying(thread_id));
-  std::string text;
-  std::getline(std::ifstream(directory + "/syscall"), text);
-  if (text == "running") return true;
-  int number = -1;
-  uint32_t descriptor = 0;
-  std::istringstream(text) >> number >> std::hex >> descriptor;
-  if (std::ranges::count(kReadCalls, number) == 0 ||
-      !IsSameFile(fmt::format("{}/fd/{}", directory, descriptor), file)) {
+  const auto call = ParseCallRegisters(ReadThreadFile(thread_id, "syscall"));
+  if (!call) return true;
+  const auto descriptor = static_cast<uint32_t>(call->arguments[0]);
+  if (std::ranges::count(kReadCalls, call->number) == 0 ||
+      !IsSameFile(GetDescriptorPath(thread_id, descriptor), file)) {
     return false;
   }
   // A thread that is stopped or frozen on its return still shows the call. Within it, a thread
   // waits only for a page or for a reply.
-  std::getline(std::ifstream(directory + "/wchan"), text);
-  if (text == "0") {  // It may have woken meanwhile.
-    std::getline(std::ifstream(directory + "/syscall"), text);
-    return text == "running";
-  }
+  const std::string function = ReadThreadFile(thread_id, "wchan");
+  // It may have woken meanwhile.
+  if (function == "0") return !ParseCallRegisters(ReadThreadFile(thread_id, "syscall"));
   if (std::ranges::none_of(kReadWaitNames,
-                           [&](std::string_view name) { return text.contains(name); })) {
+                           [&](std::string_view name) { return function.contains(name); })) {
     return false;
   }
-  // The file starts with "pos: OFFSET flags: OCTAL". A direct read can wait for the inode's lock.
-  uint32_t flags = 0;
-  std::ifstream(fmt::format("{}/fdinfo/{}", directory, descriptor)) >> text >> text >> text >>
-      std::oct >> flags;
+  // A direct read can wait for the inode's lock.
+  const uint32_t flags = ParseDescriptorInfo(ReadDescriptorInfo(thread_id, descriptor))
+                             .value_or(DescriptorInfo())
+                             .open_flags;
   return (flags & O_DIRECT) == 0 &&
          ((flags & O_ACCMODE) == O_RDONLY || (!has_direct_mappings && (flags & O_APPEND) == 0));
 }

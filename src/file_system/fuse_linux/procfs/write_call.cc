@@ -6,9 +6,10 @@
 
 #include <algorithm>
 #include <climits>
-#include <fstream>
 
 #include "fuse_linux/procfs/blocked_call.h"
+#include "fuse_linux/procfs/proc_parsers.h"
+#include "fuse_linux/procfs/proc_reader.h"
 
 namespace wutong::fuse {
 namespace {
@@ -55,10 +56,8 @@ WriteCall ReadSubmittedWrites(ThreadId thread_id, const BlockedCall& submit) {
 
 // A thread that is not exiting lacks an address space only if it is one of the kernel's.
 bool IsKernelThread(ThreadId thread_id) {
-  std::string status;
-  std::getline(std::ifstream(fmt::format("/proc/{}/status", std::to_underlying(thread_id))), status,
-               '\0');
-  return !status.empty() && !status.contains("\nVmSize:");
+  const std::string status = ReadThreadFile(thread_id, "status");
+  return !status.empty() && !ThreadStatus(status).HasAddressSpace();
 }
 
 }  // namespace
@@ -72,10 +71,8 @@ std::optional<WriteCall> ReadWriteCall(ThreadId thread_id) {
     return WriteCall::kWrite;
   }
   if (call->kind == CallKind::kRing) {
-    std::string text;
-    std::getline(std::ifstream(fmt::format("/proc/{}/stack", std::to_underlying(thread_id))), text,
-                 '\0');
-    return text.contains("_ftruncate+") ? WriteCall::kTruncate : WriteCall::kAsynchronous;
+    const std::string stack = ReadThreadFile(thread_id, "stack");
+    return stack.contains("_ftruncate+") ? WriteCall::kTruncate : WriteCall::kAsynchronous;
   }
   if (call->kind == CallKind::kTruncate) return WriteCall::kTruncate;
   if (call->kind == CallKind::kVectorWithFlags) return ParseWriteFlags(call->arguments[5]);
