@@ -16,20 +16,25 @@ inline constexpr size_t kPeer = 1;
 class ScriptedMount {
  public:
   ScriptedMount(EventLoop& loop, fs::FileSystem& file_system, KernelFeatures features)
-      : file_system_(file_system),
-        kernel_(loop, features),
-        dispatcher_(loop, file_system, kernel_, kernel_, state_, statistics_) {
-    kernel_.SetReceiver(std::bind_front(&RequestDispatcher::DispatchMessage, &dispatcher_));
-    file_system.SetKernelCache(&dispatcher_);
+      : file_system_(file_system), kernel_(loop, features) {
+    ReplaceDispatcher();
   }
   ScriptedMount(const ScriptedMount&) = delete;
   ~ScriptedMount() { file_system_.SetKernelCache(nullptr); }
 
   ModelKernel& GetKernel() { return kernel_; }
+  const ConnectionState& GetState() const { return state_; }
+  // Requires that no request is in progress, and that no file is open.
+  void ReplaceDispatcher() {
+    dispatcher_ = std::make_unique<RequestDispatcher>(kernel_.GetLoop(), file_system_, kernel_,
+                                                      kernel_, state_, statistics_);
+    kernel_.SetReceiver(std::bind_front(&RequestDispatcher::DispatchMessage, dispatcher_.get()));
+    file_system_.SetKernelCache(dispatcher_.get());
+  }
   // Like Mount::Disconnect.
   void Disconnect() {
     file_system_.SetKernelCache(nullptr);
-    dispatcher_.FailRequests();
+    dispatcher_->FailRequests();
   }
 
  private:
@@ -37,7 +42,7 @@ class ScriptedMount {
   RequestStatistics statistics_;
   ModelKernel kernel_;
   ConnectionState state_;
-  RequestDispatcher dispatcher_;
+  std::unique_ptr<RequestDispatcher> dispatcher_;
 };
 
 // One thread, which sends the requests of `system_call` for names in the root.
