@@ -520,7 +520,8 @@ class GroupCopier {
              block.range.first < MakeBlockNumber(context_.group, kFirstCommitRecordIndex);
     });
     store::StoreWriteOptions options{.is_file_data = is_file_data && !MayUseReserve()};
-    if (context_.kind == SyncKind::kResync) options.reserve_share = kResyncReserveShare;
+    // Otherwise a copy would take the space that the log record of a deletion needs.
+    if (context_.kind != SyncKind::kMerge) options.reserve_share = kResyncReserveShare;
     if (blocks.front().data.size() <=
         std::min(max_write_bytes, server_.throttle->GetRequestBytes())) {
       size_t byte_count = 0;

@@ -74,7 +74,8 @@ TEST_F(FaultCampaignTest, FixedSeedsMakeProgressDuringSustainedFaults) {
 }
 
 TEST_F(FaultCampaignTest, RemovalsCompleteOnFullDisks) {
-  RunSeedWithExpectedFailure(300'001'184, "seed 300001184: ");
+  ExpectNoViolation(300'001'184);
+  ExpectNoViolation(373'300'259, /*node_count=*/3);
 }
 
 TEST_F(FaultCampaignTest, FlushSucceedsOnFullDisks) {
