@@ -140,7 +140,7 @@ Task<> RunTombstoneCompactor(ServerContext& server) {
     const bool has_new_tombstones = std::ranges::any_of(versions, [&](const auto& entry) {
       return entry.second >= compacted_version && FindSubstitute(server, entry.first) != nullptr;
     });
-    if (!has_new_tombstones || !IsFilledTo(server, cluster::kRepairFillLimit)) continue;
+    if (!has_new_tombstones || !IsFilledTo(server, cluster::kFullSubstituteUtilization)) continue;
     compacted_version = server.membership.GetHorizon();
     const TimePoint start_time = loop.GetTime();
     if (const Result<> result = co_await FreeTombstoneSpace(server); !result) {

@@ -12,7 +12,7 @@ Duration GetDiscardDelay(const cluster::Membership& membership, GroupId group) {
   if (group >= map.groups.size()) return delay;
   for (const cluster::Replica& replica : map.groups[group].write_set) {
     if (replica.role != cluster::ReplicaRole::kSubstitute ||
-        membership.GetDiskUtilization(replica.disk) < cluster::kRepairFillLimit) {
+        membership.GetDiskUtilization(replica.disk) < cluster::kFullSubstituteUtilization) {
       continue;
     }
     const auto capacity_bytes = static_cast<int64_t>(map.disks.at(replica.disk).capacity_bytes);

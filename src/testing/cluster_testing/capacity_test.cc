@@ -123,6 +123,19 @@ TEST(RepairPlanTest, DiskThatReturnsAfterRepairCopiesOnlyChanges) {
   EXPECT_GE(model.MakeLedger()[model.GetDiskId(3)].home_count, kHomeGroupCount - 2);
 }
 
+TEST(RepairPlanTest, LeavesSpaceForAcceptedWrites) {
+  for (int percent = 70; percent <= 90; ++percent) {
+    StorageModel model(MakeEqualNodes(4));
+    model.Fill(percent / 100.0);
+    model.FailDisk(0, 0);
+    ASSERT_TRUE(model.Settle());
+    const SpaceLedger ledger = model.MakeLedger();
+    for (const DiskAccount& disk : ledger.GetAccounts()) {
+      EXPECT_LE(disk.promised_bytes, 0.98 * kTiB) << "percent=" << percent;
+    }
+  }
+}
+
 TEST(RepairPlanTest, NewDiskEndsLackOfSpace) {
   StorageModel model(MakeEqualNodes(4));
   model.Fill(0.9);

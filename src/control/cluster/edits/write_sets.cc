@@ -8,7 +8,8 @@
 namespace wutong::cluster {
 namespace {
 
-// Below kRepairFillLimit, so that two disks do not keep replacing each other as substitutes.
+// Below kFullSubstituteUtilization, so that two disks do not keep replacing each other as
+// substitutes.
 constexpr double kMaxReplacementUtilization = 0.98;
 
 bool Contains(const auto& disks, DiskId disk) {
@@ -346,7 +347,7 @@ class WriteSetPlanner {
     const auto full = std::ranges::find_if(group.write_set, [this](const Replica& replica) {
       const DiskAccount& disk = ledger_[replica.disk];
       return replica.role == ReplicaRole::kSubstitute && disk.status != nullptr &&
-             disk.status->used_bytes >= kRepairFillLimit * disk.capacity_bytes;
+             disk.status->used_bytes >= kFullSubstituteUtilization * disk.capacity_bytes;
     });
     if (full == group.write_set.end()) return;
     DiskList others;

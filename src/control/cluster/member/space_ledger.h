@@ -21,9 +21,12 @@ struct PlacementInputs {
   std::function<bool(NodeId)> is_evicted = [](NodeId) { return false; };
 };
 
-// The shares of a disk that copies may fill. Only a repair takes the space that writers need.
+// The shares of a disk that copies may fill. Only a repair takes the space that writers need,
+// and it leaves them some for the data that they have accepted.
 inline constexpr double kMoveFillLimit = 0.95;
-inline constexpr double kRepairFillLimit = 0.99;
+inline constexpr double kRepairFillLimit = 0.98;
+// From here on a substitute is replaced, compacts its tombstones and delays discards.
+inline constexpr double kFullSubstituteUtilization = 0.99;
 // Repairs and substitutes prefer a disk that stays below this.
 inline constexpr double kNearlyFullUtilization = 0.9;
 
