@@ -2,6 +2,7 @@
 // while they last.
 #include <fmt/ranges.h>
 
+#include "runtime/combinators.h"
 #include "sim/fault_injector.h"
 
 namespace wutong::sim {
@@ -9,18 +10,30 @@ namespace {
 
 // Changes that free nothing come first, and may be refused.
 Task<Result<>> ChangeAndRemoveFiles(fs::FileSystem& file_system, fs::InodeNumber directory,
-                                    std::vector<std::string> names) {
+                                    std::vector<std::string> names, size_t& step_count) {
   for (const std::string& name : names) {
+    ++step_count;
     const fs::Entry entry = CO_TRY(co_await file_system.Lookup(directory, name));
     if (entry.attributes.inode == 0) continue;
     const auto result = co_await file_system.SetAttributes(entry.attributes.inode, {.mode = 0600});
     if (!result && result.error().posix_errno != ENOSPC) co_return std::unexpected(result.error());
   }
   for (const std::string& name : names) {
+    ++step_count;
     const auto result = co_await file_system.Unlink(directory, name);
     if (!result && result.error().posix_errno != ENOENT) co_return std::unexpected(result.error());
   }
   co_return {};
+}
+
+// Returns once `get_step_count` has stayed the same for `timeout`.
+Task<> WaitForStall(std::function<size_t()> get_step_count, Duration timeout) {
+  size_t step_count = get_step_count();
+  for (Duration stall_time = 0s; stall_time < timeout;) {
+    co_await Sleep(1s);
+    stall_time =
+        std::exchange(step_count, get_step_count()) == get_step_count() ? stall_time + 1s : 0s;
+  }
 }
 
 // The write-back of a few nodes keeps too little in flight for a backlog.
@@ -90,18 +103,25 @@ void FaultInjector::SustainDiskBacklog(size_t /*node*/) {
 
 // Removals must not wait for the return of the node.
 void FaultInjector::SustainOutageOfFullCluster(size_t node) {
-  constexpr Duration kTimeout = 10min;
+  // For each file. The number of files and the latency of the disks depend on the seed.
+  constexpr Duration kStepTimeout = 2min;
   const size_t client = (node + 1) % farm_.GetNodeCount();
   sim_runtime::SimulatedMachine& machine = farm_.GetMachine(client);
   fs::FileSystem& file_system = farm_.GetFileSystem(client);
   const fs::InodeNumber directory = workload_.BeginFillingDisks();
   LogFault("full disks", client);
-  if (!simulator_.TryRunTask(machine, WriteInlineFillerFiles(file_system, directory), kTimeout)) {
+  size_t step_count = 0;
+  const auto run_until_stall = [&](auto task) {
+    const auto get_step_count = [&] { return filler_names_.size() + step_count; };
+    return simulator_.RunTask(
+        machine, RunUntil(std::move(task), WaitForStall(get_step_count, kStepTimeout)));
+  };
+  if (!run_until_stall(WriteInlineFillerFiles(file_system, directory))) {
     return violations_.push_back("writes to full disks stall:" + farm_.DescribeState());
   }
   KillNode(node);
-  const std::optional<Result<>> result = simulator_.TryRunTask(
-      machine, ChangeAndRemoveFiles(file_system, directory, filler_names_), kTimeout);
+  const std::optional<Result<>> result =
+      run_until_stall(ChangeAndRemoveFiles(file_system, directory, filler_names_, step_count));
   if (result && *result) return;
   violations_.push_back(fmt::format("removals from full disks fail while node {} is down: {}{}",
                                     node, result ? DescribeError(result->error()) : "timeout",
