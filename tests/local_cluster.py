@@ -16,6 +16,8 @@ WUTONG = Path(os.environ.get("WUTONG_BINARY", Path(__file__).parents[1] / "build
 # Names in a directory are cached for as long as it has been unchanged, up to one second.
 FULL_TIMEOUT_AGE = 1.1
 UNSAVED_WRITES_EXIT_CODE = 3
+# If the tests run under sudo, `wutong local up` would give each root directory to that user.
+os.environ.pop("SUDO_UID", None)
 
 
 def run_wutong(*arguments, check=True, timeout=180, **options):
@@ -104,12 +106,6 @@ class LocalCluster:
 
     def stop_node(self, index):
         run_wutong("node", "stop", "--config", self.get_config_path(index))
-
-    def restart_node_with_capabilities(self, index, capabilities):
-        """`capabilities` changes the bounding set, in the syntax of setpriv(1)."""
-        self.stop_node(index)
-        subprocess.run(["setpriv", f"--bounding-set={capabilities}", WUTONG, "local", "start",
-                        self.directory, str(index)], check=True, timeout=180)
 
     def erase_nodes(self, *indexes):
         """Kills the nodes, and deletes all that they store."""

@@ -10,7 +10,10 @@ from posix_support import requires_root
 MAX_FILE_SIZE = 1 << 50
 
 
-def check_ftruncate_after_failed_write(local, peer, size):
+@requires_root
+@pytest.mark.parametrize("size", [0, 5, 9])
+def test_ftruncate_after_failed_write_takes_effect(directories, size):
+    local, peer, _ = (directory / "log" for directory in directories)
     local.write_bytes(b"first")
     with local.open("r+b", buffering=0) as file:
         with peer.open("ab") as peer_file:
@@ -19,16 +22,3 @@ def check_ftruncate_after_failed_write(local, peer, size):
             os.pwrite(file.fileno(), b"x", MAX_FILE_SIZE)
         os.ftruncate(file.fileno(), size)
     assert peer.read_bytes() == b"firstpeer"[:size]
-
-
-@requires_root
-@pytest.mark.parametrize("size", [0, 5, 9])
-def test_ftruncate_after_failed_write_takes_effect(directories, size):
-    check_ftruncate_after_failed_write(directories[0] / "log", directories[1] / "log", size)
-
-
-@requires_root
-@pytest.mark.xfail(raises=OSError, reason="the kernel's own truncation sends the same request")
-def test_untraceable_ftruncate_after_failed_write_takes_effect(cluster):
-    cluster.restart_node_with_capabilities(2, "-sys_ptrace")
-    check_ftruncate_after_failed_write(cluster.mounts[2] / "log", cluster.mounts[0] / "log", 5)

@@ -13,7 +13,6 @@ import pytest
 from asynchronous_io import (IORING_OP_READ, SYS_IO_SETUP, SYS_IO_SUBMIT, invoke_system_call,
                              run_io_uring_request)
 from local_cluster import is_waiting_for_reply, wait_until
-from posix_support import requires_root
 
 SOURCE_OFFSET, TARGET_OFFSET, SIZE = 7, 100, 1_200_000
 
@@ -36,16 +35,12 @@ READS = {
 }
 
 
-@pytest.mark.parametrize("source_index,is_traceable", [
-    pytest.param(0, True, id="same_mount"),
-    pytest.param(0, False, id="untraceable", marks=[requires_root, pytest.mark.xfail(
-        reason="the node cannot read the address of the buffer", raises=AssertionError)]),
-    pytest.param(1, True, id="other_mount", marks=pytest.mark.xfail(
+@pytest.mark.parametrize("source_index", [
+    pytest.param(0, id="same_mount"),
+    pytest.param(1, id="other_mount", marks=pytest.mark.xfail(
         reason="a read from another file system sends the node no request",
         raises=AssertionError))])
-def test_read_into_mapping_survives_page_drop(cluster, source_index, is_traceable):
-    if not is_traceable:
-        cluster.restart_node_with_capabilities(0, "-sys_ptrace")
+def test_read_into_mapping_survives_page_drop(cluster, source_index):
     contents = os.urandom(SOURCE_OFFSET + SIZE)
     (cluster.mounts[2] / "source").write_bytes(bytes(len(contents)))
     thread_ids = {}

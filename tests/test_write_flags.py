@@ -7,7 +7,7 @@ import os
 import pytest
 
 import asynchronous_io as aio
-from posix_support import MIB, libc, requires_root, run_command
+from posix_support import MIB, requires_root, run_command
 
 APPENDS = {
     "pwritev2": lambda descriptor, record, flags: os.pwritev(descriptor, [record], 0, flags),
@@ -46,42 +46,6 @@ def test_32_bit_program_appends_at_outdated_size(directories, tmp_path):
         peer.write_bytes(b"peer")
         run_command(tmp_path / "append", stdin=file)
     assert observer.read_bytes() == b"peerlocal"
-
-
-@requires_root
-@pytest.mark.parametrize("capabilities", ["-sys_ptrace", "-sys_ptrace,-dac_read_search"])
-def test_untraceable_program_writes_at_outdated_size(cluster, capabilities):
-    cluster.restart_node_with_capabilities(2, capabilities)
-    peer, observer, local = (mount / "log" for mount in cluster.mounts)
-    for access_mode in (os.O_WRONLY, os.O_RDWR):
-        for peer_data, flags, expected in [(b"oldpeer", os.RWF_APPEND, b"oldpeerL"),
-                                           (b"oldpeer", 0, b"oldLeer"), (b"p", 0, b"p\0\0L")]:
-            local.write_bytes(b"old")
-            with open(os.open(local, access_mode), "wb", buffering=0) as file:
-                peer.write_bytes(peer_data)
-                assert os.pwritev(file.fileno(), [b"L"], 3, flags) == 1
-            assert observer.read_bytes() == expected
-
-
-@requires_root
-@pytest.mark.xfail(raises=AssertionError, reason="no request has the flag RWF_APPEND")
-def test_untraceable_append_leaves_no_hole_after_truncation(cluster):
-    cluster.restart_node_with_capabilities(2, "-sys_ptrace")
-    peer, observer, local = (mount / "log" for mount in cluster.mounts)
-    local.write_bytes(b"old")
-    with open(os.open(local, os.O_WRONLY), "wb", buffering=0) as file:
-        peer.write_bytes(b"p")
-        os.pwritev(file.fileno(), [b"L"], 0, os.RWF_APPEND)
-    assert observer.read_bytes() == b"pL"
-
-
-@requires_root
-@pytest.mark.xfail(raises=AssertionError, reason="the node cannot read the flags, and gives EINTR")
-def test_untraceable_write_at_outdated_size_needs_no_retry(cluster):
-    cluster.restart_node_with_capabilities(2, "-sys_ptrace")
-    with open(cluster.mounts[2] / "log", "wb", buffering=0) as file:
-        (cluster.mounts[0] / "log").write_bytes(b"peer")
-        assert libc.write(file.fileno(), b"L", 1) == 1  # os.write repeats a call after EINTR.
 
 
 @requires_root

@@ -5,6 +5,7 @@
 
 #include "daemon/local_directory.h"
 #include "daemon/mount_lookup.h"
+#include "fuse_linux/host_requirements.h"
 #include "fuse_linux/mounts/mount_point.h"
 #include "fuse_linux/mounts/mount_table.h"
 #include "runtime/combinators.h"
@@ -75,7 +76,8 @@ Result<> ReserveMountPoint(const config::NodeConfig& config, const host::Path& c
   const host::Path mount_point = FindPermanentMountPoint(config, config_path);
   if (mount_point.empty() || fuse::FindMountDevice(fuse::ResolveMountPoint(mount_point))) return {};
   TRY(CheckAncestorsAreMounted(mount_point));
-  if (geteuid() != 0) return {};  // Only root can replace a dead mount everywhere.
+  // A directory that cannot get a dead mount must not be created.
+  if (!fuse::MayCreateMounts()) return fuse::CheckHostRequirements();
   const host::Path path = TRY(CreateMountPoint(mount_point));
   if (!FindNodeMountPoint(config.runtime_directory)) {
     TRY(RecordNodeMountPoint(config.runtime_directory, path));
@@ -116,6 +118,7 @@ Result<> NodeMount::MountAt(const host::Path& mount_point) {
                      "x-systemd.automount from its entry in /etc/fstab",
                      mount_point.string());
   }
+  TRY(fuse::CheckHostRequirements());
   const host::Path path = TRY(CreateMountPoint(mount_point));
   TRY(RecordNodeMountPoint(config_.runtime_directory, path));
   Disconnect();

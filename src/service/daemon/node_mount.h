@@ -36,6 +36,7 @@ class NodeMount {
   // has left, if there is one.
   Result<> MountAtStart();
   // Creates `mount_point` if necessary. Fails with kConflict if the node is mounted elsewhere.
+  // Fails if the host does not meet fuse_linux/host_requirements.h.
   // If its mount was detached or covered, the remaining users of that mount are disconnected.
   Result<> MountAt(const host::Path& mount_point);
   // Call it before a disconnection, which discards the kernel's dirty pages. Fails with kTimeout.

@@ -1,5 +1,6 @@
 #include "cli/local_cluster.h"
 
+#include <absl/strings/numbers.h>
 #include <fmt/format.h>
 #include <sys/stat.h>
 
@@ -114,6 +115,25 @@ Result<> WaitUntilClusterIsReady(std::vector<NodeProcess>& nodes) {
                    timeout / 1s, readiness.error().message);
 }
 
+// Returns the user id and group id of the user who has run this command through sudo(8).
+std::optional<std::pair<uid_t, gid_t>> FindSudoUser() {
+  std::pair<uid_t, gid_t> ids;
+  if (!absl::SimpleAtoi(absl::NullSafeStringView(std::getenv("SUDO_UID")), &ids.first) ||
+      !absl::SimpleAtoi(absl::NullSafeStringView(std::getenv("SUDO_GID")), &ids.second)) {
+    return std::nullopt;
+  }
+  return ids;
+}
+
+// Changes the owner of the root directory, unless that has entries or belongs to a user already.
+Result<> SetOwnerOfUnusedRoot(const host::Path& mount_point, uid_t uid, gid_t gid) {
+  struct stat status{};
+  if (stat(mount_point.c_str(), &status) != 0) return host::MakeSystemError("access", mount_point);
+  if (std::error_code error; status.st_uid != 0 || !is_empty(mount_point, error)) return {};
+  if (chown(mount_point.c_str(), uid, gid) == 0) return {};
+  return host::MakeSystemError("change the owner of", mount_point);
+}
+
 bool HasControllerMajority(const std::vector<NodeProcess>& nodes) {
   const size_t running_count = std::ranges::count_if(nodes, [](const NodeProcess& node) {
     return node.GetConfig().is_controller && node.IsRunning();
@@ -125,6 +145,10 @@ bool HasControllerMajority(const std::vector<NodeProcess>& nodes) {
 
 Result<std::vector<std::string>> StartLocalCluster(const host::Path& directory,
                                                    const LocalClusterOptions& options) {
+  const auto sudo_user = FindSudoUser();
+  // sudo keeps a umask of 077, with which its user could not reach the mounts. Each file with a
+  // secret has an explicit mode.
+  if (sudo_user) umask(S_IWGRP | S_IWOTH);
   TRY(ConfigureLocalCluster(directory, options));
   std::vector<NodeProcess> nodes = TRY(LoadLocalNodes(directory));
   for (const NodeProcess& node : nodes) TRY(node.SendSignal(SIGCONT));
@@ -139,6 +163,9 @@ Result<std::vector<std::string>> StartLocalCluster(const host::Path& directory,
     }
     TRY(CheckMount(mount_point));
     mount_points.push_back(mount_point);
+  }
+  if (sudo_user && !mount_points.empty()) {
+    TRY(SetOwnerOfUnusedRoot(mount_points.front(), sudo_user->first, sudo_user->second));
   }
   return mount_points;
 }

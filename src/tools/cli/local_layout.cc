@@ -8,6 +8,7 @@
 #include "daemon/daemon.h"
 #include "daemon/node_keys.h"
 #include "etcd/etcd_supervisor.h"
+#include "fuse_linux/host_requirements.h"
 #include "host/memory.h"
 
 namespace wutong::cli {
@@ -108,6 +109,10 @@ Result<> CreateCluster(const host::Path& directory, const LocalClusterOptions& o
   if (host::IsPathPresent(directory / "node")) {
     return MakeError(ErrorCode::kConflict, R"({:?} is not a complete cluster, but contains "node")",
                      directory.string());
+  }
+  // A second attempt with sudo could not use the credentials of an ordinary user.
+  if (!std::ranges::all_of(configs, &host::Path::empty, &config::NodeConfig::mount_point)) {
+    TRY(fuse::CheckHostRequirements());
   }
   std::vector<security::FoundingNode> founders;
   founders.reserve(configs.size());

@@ -3,22 +3,16 @@
 #define FUSE_USE_VERSION 35
 #include <fcntl.h>
 #include <fuse3/fuse.h>
-#include <spawn.h>
 #include <sys/mount.h>
 #include <sys/stat.h>
 #include <sys/statfs.h>
-#include <sys/wait.h>
 #include <unistd.h>
 
-#include <array>
-#include <cstring>
-#include <fstream>
 #include <future>
 #include <thread>
 #include <vector>
 
 #include "base/log.h"
-#include "fuse_linux/mounts/mount_exchange.h"
 #include "fuse_linux/mounts/mount_table.h"
 #include "fuse_linux/mounts/mount_views.h"
 #include "fuse_linux/mounts/view_restoration.h"
@@ -30,35 +24,10 @@ namespace {
 constexpr std::chrono::seconds kProbeTimeout{2};
 constexpr unsigned kMoveMountBeneath = 0x200;  // Newer than Debian 12's <sys/mount.h>.
 
-Result<> RunFusermount(const std::filesystem::path& mount_point) {
-  const std::array<const char*, 5> arguments = {"fusermount3", "-uz", "--", mount_point.c_str()};
-  pid_t child = 0;
-  if (const int error = posix_spawnp(&child, arguments[0], nullptr, nullptr,
-                                     const_cast<char**>(arguments.data()), environ)) {
-    return MakeError(ErrorCode::kIo, "cannot run fusermount3: {}", std::strerror(error));
-  }
-  while (waitpid(child, nullptr, 0) < 0 && errno == EINTR) continue;
-  if (!FindMountDevice(mount_point)) return {};
-  return MakeError(ErrorCode::kIo, "fusermount3 did not unmount {:?}", mount_point.native());
-}
-
 Result<> DetachTopmostMount(const std::filesystem::path& mount_point) {
-  if (geteuid() != 0) return RunFusermount(mount_point);
   if (umount2(mount_point.c_str(), MNT_FORCE | MNT_DETACH | UMOUNT_NOFOLLOW) == 0) return {};
   return real_runtime::MakeErrnoError(ErrorCode::kIo,
                                       fmt::format("cannot unmount {:?}", mount_point.native()));
-}
-
-bool MayAllowOtherUsers() {
-  if (geteuid() == 0) return true;
-  std::ifstream configuration("/etc/fuse.conf");
-  for (std::string line; std::getline(configuration >> std::ws, line);) {
-    // fusermount3 ignores the option if anything but a comment follows it.
-    line.erase(std::min(line.find('#'), line.size()));
-    line.erase(line.find_last_not_of(" \t\r") + 1);
-    if (line == "user_allow_other") return true;
-  }
-  return false;
 }
 
 Result<real_runtime::OwnedDescriptor> MountWithLibfuse(const std::filesystem::path& mount_point,
@@ -69,7 +38,7 @@ Result<real_runtime::OwnedDescriptor> MountWithLibfuse(const std::filesystem::pa
     if (character == ',' || character == '\\') options += '\\';
     options += character;
   }
-  if (allows_other_users && MayAllowOtherUsers()) options += ",allow_other";
+  if (allows_other_users) options += ",allow_other";
   real_runtime::OwnedDescriptor device(fuse_open_channel(mount_point.c_str(), options.c_str()));
   if (!device) {
     return MakeError(ErrorCode::kIo, "cannot mount {:?}; libfuse wrote the cause to standard error",
@@ -171,40 +140,16 @@ Result<NewMount> ReplaceDeadMount(const std::filesystem::path& mount_point,
   return result;
 }
 
-// fusermount3 mounts only on a directory that is writable and has no dead mount. So the mount point
-// is remounted under a temporary name, while another dead mount has its path.
-Result<real_runtime::OwnedDescriptor> ReplaceDeadMountWithoutRoot(
-    const std::filesystem::path& mount_point, const std::string& source, bool allows_other_users) {
-  std::string temporary_path = mount_point.parent_path() / ".wutong-XXXXXX";
-  const auto remount = [&]() -> Result<real_runtime::OwnedDescriptor> {
-    if (mkdtemp(temporary_path.data()) == nullptr) {
-      return host::MakeSystemError("create directory", temporary_path);
-    }
-    std::ignore = TRY(MountWithLibfuse(temporary_path, source, allows_other_users));
-    TRY(ExchangeMountPoints(mount_point, temporary_path));
-    TRY(ForceUnmount(temporary_path));
-    real_runtime::OwnedDescriptor device =
-        TRY(MountWithLibfuse(temporary_path, source, allows_other_users));
-    TRY(ExchangeMountPoints(mount_point, temporary_path));
-    return device;
-  };
-  Result<real_runtime::OwnedDescriptor> device = remount();
-  std::ignore = ForceUnmount(temporary_path);
-  rmdir(temporary_path.c_str());
-  if (device) return device;
-  return MakeError(
-      device.error().code,
-      "cannot replace the dead mount {:?} without root: {}; stop the programs that use "
-      "it, and remove it with 'wutong umount'",
-      mount_point.native(), device.error().message);
-}
-
 }  // namespace
 
 Result<real_runtime::OwnedDescriptor> OpenFuseDevice() {
   real_runtime::OwnedDescriptor device(open("/dev/fuse", O_RDWR | O_CLOEXEC));
   if (!device) return real_runtime::MakeErrnoError(ErrorCode::kIo, "cannot open /dev/fuse");
   return device;
+}
+
+Result<real_runtime::OwnedDescriptor> CreatePrivateMount(int device) {
+  return CreateDetachedMount(device, "none", /*allows_other_users=*/false);
 }
 
 Result<real_runtime::OwnedDescriptor> CreateDetachedBlockMount(int device,
@@ -226,23 +171,20 @@ bool IsConnectionAborted(const std::filesystem::path& mount_point) {
 
 Result<NewMount> AttachMount(const std::filesystem::path& mount_point, const std::string& source,
                              bool allows_other_users) {
-  const auto add_device_number = [&](real_runtime::OwnedDescriptor connection) {
-    return NewMount{std::move(connection), FindMountDevice(mount_point).value_or("")};
-  };
   if (FindMountDevice(mount_point)) {
     if (!IsConnectionAborted(mount_point)) {
       return MakeError(ErrorCode::kConflict, "{:?} is already mounted by a running or paused node",
                        mount_point.native());
     }
-    if (geteuid() == 0) return ReplaceDeadMount(mount_point, source, allows_other_users);
-    return add_device_number(
-        TRY(ReplaceDeadMountWithoutRoot(mount_point, source, allows_other_users)));
+    return ReplaceDeadMount(mount_point, source, allows_other_users);
   }
   if (std::error_code error; !std::filesystem::is_directory(mount_point, error)) {
     return MakeError(ErrorCode::kInvalidArgument, "mount point {:?} is not a directory",
                      mount_point.native());
   }
-  return add_device_number(TRY(MountWithLibfuse(mount_point, source, allows_other_users)));
+  real_runtime::OwnedDescriptor connection =
+      TRY(MountWithLibfuse(mount_point, source, allows_other_users));
+  return NewMount{std::move(connection), FindMountDevice(mount_point).value_or("")};
 }
 
 std::future<void> RestoreMountViews(const std::filesystem::path& mount_point, const NewMount& mount,
@@ -262,14 +204,7 @@ Result<> ForceUnmount(const std::string& mount_point) {
 
 Result<> AbortConnection(const std::string& mount_point) {
   const std::filesystem::path path = ResolveMountPoint(mount_point);
-  const std::optional<std::string> device = FindMountDevice(path);
-  if (!device) return {};
-  if (geteuid() != 0) {
-    const std::string abort_path =
-        fmt::format("/sys/fs/fuse/connections/{}/abort", device->substr(device->find(':') + 1));
-    if (std::ofstream(abort_path) << '1' << std::flush) return {};
-    return host::MakeSystemError("write", abort_path);
-  }
+  if (!FindMountDevice(path)) return {};
   // MNT_FORCE aborts the connection, and then fails because this descriptor keeps the mount busy.
   const real_runtime::OwnedDescriptor root(open(path.c_str(), O_PATH | O_CLOEXEC));
   if (root && (umount2(path.c_str(), MNT_FORCE | UMOUNT_NOFOLLOW) == 0 || errno == EBUSY)) {

@@ -23,7 +23,6 @@ struct NewMount {
 
 // Mounts a new FUSE connection at the canonical path `mount_point`.
 // `source` is the device name in the mount table. Replaces a dead mount atomically.
-// Without root privileges it uses fusermount3.
 Result<NewMount> AttachMount(const std::filesystem::path& mount_point, const std::string& source,
                              bool allows_other_users);
 // Gives each mount namespace, in the background, the flags and nested mounts that it had on the
@@ -32,6 +31,9 @@ std::future<void> RestoreMountViews(const std::filesystem::path& mount_point, co
                                     std::shared_ptr<PendingMounts> pending_mounts);
 
 Result<real_runtime::OwnedDescriptor> OpenFuseDevice();
+// Returns a mount of the connection `device` that is not attached anywhere. If the connection
+// already has a file system, the mount shares it.
+Result<real_runtime::OwnedDescriptor> CreatePrivateMount(int device);
 // Returns a mount of type "fuseblk" on the block device `source` that is not attached anywhere.
 Result<real_runtime::OwnedDescriptor> CreateDetachedBlockMount(int device,
                                                                const std::string& source);

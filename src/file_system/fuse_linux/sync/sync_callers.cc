@@ -7,11 +7,10 @@
 namespace wutong::fuse {
 
 bool AreAllSyncCallersKilled() {
-  if (!AreAllThreadsVisible()) return false;
   bool has_caller = false;
   for (const ThreadId process_id : ListProcesses()) {
     for (const ThreadId thread_id : ListThreads(process_id)) {
-      // It is "0" for a thread that runs, or that this process may not trace.
+      // It is "0" for a thread that runs.
       const std::string function = ReadThreadFile(thread_id, "wchan");
       if (function != "wb_wait_for_completion" && function != "0") continue;
       const std::string status = ReadThreadFile(thread_id, "status");

@@ -112,8 +112,8 @@ Task<> SyncCalls::MaintainSentinel() {
 
 Task<> SyncCalls::MarkSentinelDirty() {
   const uint64_t earlier_inode_write = inode_write_;
-  const Result<> result = co_await sentinel_.MarkInodeDirty();
-  if (result) co_await sync_mount_.CreateMount();
+  Result<> result = co_await sentinel_.MarkInodeDirty();
+  if (result) result = co_await sync_mount_.CreateMount();
   if (!result && !has_failed_) {
     Log(LogLevel::kWarning, "writes are synchronous, because sync(2) would not wait for them: {}",
         result.error().message);

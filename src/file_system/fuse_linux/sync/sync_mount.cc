@@ -1,14 +1,10 @@
 #include "fuse_linux/sync/sync_mount.h"
 
 #include <fcntl.h>
-#include <linux/loop.h>
-#include <sys/ioctl.h>
-#include <sys/mman.h>
 #include <sys/syscall.h>
 
-#include "base/log.h"
 #include "fuse_linux/mounts/mount_point.h"
-#include "host/files.h"
+#include "fuse_linux/sync/loop_device.h"
 #include "real_runtime/descriptor_watcher.h"
 #include "runtime/combinators.h"
 
@@ -19,41 +15,6 @@ using real_runtime::OwnedDescriptor;
 
 constexpr WorkerPool::WorkKind kMountThread = WorkerPool::WorkKind::kDescriptors;
 constexpr Duration kKillCheckInterval = 100ms;
-constexpr Duration kRetryInterval = 60s;
-// A script may rely on a low index, or on one that `losetup --find` has just printed.
-constexpr uint32_t kFirstLoopIndex = 1024;
-constexpr uint32_t kMaxLoopDeviceCount = 1024;
-
-// Returns the path of a loop device of size 0. It stays open in the caller's descriptor table, and
-// the kernel detaches it when that table is destroyed.
-Result<std::string> AttachEmptyLoopDevice() {
-  const OwnedDescriptor control(open("/dev/loop-control", O_RDWR | O_CLOEXEC));
-  if (!control) return host::MakeSystemError("open", "/dev/loop-control");
-  const OwnedDescriptor backing_file(memfd_create("wutong-sync", MFD_CLOEXEC));
-  if (!backing_file) return real_runtime::MakeErrnoError(ErrorCode::kIo, "memfd_create failed");
-  const loop_config configuration{.fd = static_cast<uint32_t>(backing_file.Get()),
-                                  .info = {.lo_flags = LO_FLAGS_AUTOCLEAR}};
-  for (uint32_t index = kFirstLoopIndex; index < kFirstLoopIndex + kMaxLoopDeviceCount; ++index) {
-    if (host::IsPathPresent(fmt::format("/sys/block/loop{}/loop", index))) continue;
-    std::string path = fmt::format("/dev/loop{}", index);
-    const bool is_new = ioctl(control.Get(), LOOP_CTL_ADD, index) >= 0;
-    if (!is_new && errno != EEXIST) return host::MakeSystemError("create", path);
-    const OwnedDescriptor device(open(path.c_str(), O_RDWR | O_CLOEXEC));
-    if (!device && !is_new) continue;  // Another node may be adding or detaching it.
-    if (!device) {                     // As in a container whose /dev is not devtmpfs.
-      const auto error = host::MakeSystemError("open", path);
-      ioctl(control.Get(), LOOP_CTL_REMOVE, index);
-      return error;
-    }
-    if (ioctl(device.Get(), LOOP_CONFIGURE, &configuration) == 0 &&
-        fcntl(device.Get(), F_DUPFD_CLOEXEC, 0) >= 0) {
-      return path;
-    }
-    if (errno != EBUSY) return host::MakeSystemError("configure", path);
-  }
-  return MakeError(ErrorCode::kIo, "{} loop devices from /dev/loop{} on are in use",
-                   kMaxLoopDeviceCount, kFirstLoopIndex);
-}
 
 }  // namespace
 
@@ -64,16 +25,11 @@ SyncMount::SyncMount(real_runtime::RealEventLoop& loop, KernelConnection& kernel
       processes_(processes),
       synchronize_files_(std::move(synchronize_files)) {}
 
-Task<> SyncMount::CreateMount() {
-  if (connection_ || !kernel_.GetFeatures().sends_fuseblk_syncfs) co_return;
-  if (failure_time_ && loop_.GetTime() < *failure_time_ + kRetryInterval) co_return;
+Task<Result<>> SyncMount::CreateMount() {
+  if (connection_ || !kernel_.GetFeatures().sends_fuseblk_syncfs) co_return {};
   const Result<> result = co_await OpenConnection();
-  if (result) co_return;
-  RemoveMount();
-  if (!std::exchange(failure_time_, loop_.GetTime())) {
-    Log(LogLevel::kWarning, "sync(2) may not wait for writes to open files; use syncfs(2): {}",
-        result.error().message);
-  }
+  if (!result) RemoveMount();
+  co_return result;
 }
 
 void SyncMount::RemoveMount() {
@@ -102,12 +58,16 @@ Task<Result<>> SyncMount::OpenConnection() {
 
 // `device_fd` is in the main thread's descriptor table.
 Result<> SyncMount::MountOnLoopDevice(int device_fd) {
-  if (loop_device_path_.empty()) loop_device_path_ = TRY(AttachEmptyLoopDevice());
+  if (loop_device_fd_ < 0) {
+    const OwnedDescriptor loop_device = TRY(AttachEmptyLoopDevice());
+    loop_device_fd_ = fcntl(loop_device.Get(), F_DUPFD_CLOEXEC, 0);
+  }
   const OwnedDescriptor process(static_cast<int>(syscall(SYS_pidfd_open, getpid(), 0)));
   const OwnedDescriptor device(
       static_cast<int>(syscall(SYS_pidfd_getfd, process.Get(), device_fd, 0)));
   if (!device) return real_runtime::MakeErrnoError(ErrorCode::kIo, "pidfd_getfd failed");
-  const OwnedDescriptor mount = TRY(CreateDetachedBlockMount(device.Get(), loop_device_path_));
+  const OwnedDescriptor mount = TRY(CreateDetachedBlockMount(
+      device.Get(), fmt::format("/proc/thread-self/fd/{}", loop_device_fd_)));
   mount_fd_ = fcntl(mount.Get(), F_DUPFD_CLOEXEC, 0);
   return {};
 }

@@ -17,8 +17,8 @@ class SyncMount {
   SyncMount(real_runtime::RealEventLoop& loop, KernelConnection& kernel,
             ProcessInspector& processes, std::function<Task<Result<>>()> synchronize_files);
 
-  // Does nothing if the mount exists. Logs the first failure, as without root.
-  Task<> CreateMount();
+  // Does nothing if the mount exists.
+  Task<Result<>> CreateMount();
   // Ends the wait of all callers.
   void RemoveMount();
   WorkerPool& GetWorkers() { return workers_; }
@@ -44,12 +44,11 @@ class SyncMount {
   KernelConnection& kernel_;
   ProcessInspector& processes_;
   const std::function<Task<Result<>>()> synchronize_files_;
-  std::optional<TimePoint> failure_time_;
   std::optional<Connection> connection_;
 
   // These belong to the worker, which has no descriptor of the connection: the last close of the
   // mount waits for a reply, or for the end of the connection.
-  std::string loop_device_path_;
+  int loop_device_fd_ = -1;
   int mount_fd_ = -1;
   WorkerPool workers_{STDERR_FILENO, /*max_threads_per_kind=*/1};
   TaskScope unmounts_{loop_};
