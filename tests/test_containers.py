@@ -1,16 +1,12 @@
 """A node in a privileged container serves only the processes of its PID namespace."""
 
-import errno
-import os
-import socket
 import subprocess
-import sys
 from pathlib import Path
 
 import pytest
 
 from local_cluster import WUTONG, run_wutong
-from posix_support import get_errno, run_command
+from posix_support import run_command
 
 # As with `docker run --privileged`, /dev is a tmpfs that gets no device that is added later.
 CONTAINER_SCRIPT = """
