@@ -52,6 +52,31 @@ TEST(NodeConfigTest, SyntaxErrorNamesLine) {
   EXPECT_THAT(ParseConfig("name = 'a'\naddress 7\n").error().message, HasSubstr("line 2"));
 }
 
+TEST(NodeConfigTest, SyntaxErrorQuotesLine) {
+  for (const std::string line :
+       {"mount_point = /farm", "memory_budget = 2G", "has_disk = no", "mount_point = “/farm”"}) {
+    EXPECT_THAT(ParseConfig("name = 'a'\n" + line + "\n").error().message,
+                HasSubstr("line 2 (\"" + line + "\")"));
+  }
+}
+
+TEST(NodeConfigTest, SyntaxErrorOmitsContentsOfCredentialsFile) {
+  EXPECT_FALSE(ParseConfig("wutong-0123abcd-secret\n").error().message.contains("secret"));
+}
+
+TEST(NodeConfigTest, RefusesPathWithOuterWhiteSpaceOrTilde) {
+  for (const std::string value :
+       {"'/farm '", "' /farm'", "'~/farm'", "'/farm\t'", "'/farm\u00a0'"}) {
+    for (const std::string key : {"mount_point", "disk_path", "data_directory"}) {
+      const Result<NodeConfig> config = ParseConfig(fmt::format("{} = {}", key, value));
+      ASSERT_FALSE(config) << key << " = " << value;
+      EXPECT_THAT(config.error().message, HasSubstr(key));
+    }
+    EXPECT_FALSE(ParseConfig(fmt::format("additional_disk_paths = [{}]", value))) << value;
+  }
+  EXPECT_EQ(ParseConfig("mount_point = '/render farm/~a'").value().mount_point, "/render farm/~a");
+}
+
 TEST(NodeConfigTest, SyntaxErrorEscapesLoneCarriageReturn) {
   const std::string message = ParseConfig("name = \"a\"\rhas_disk = true\r").error().message;
   EXPECT_TRUE(message.contains("line 1") && !message.contains('\r')) << message;

@@ -1,6 +1,7 @@
 #include "config/node_config.h"
 
 #include <absl/strings/str_replace.h>
+#include <absl/strings/str_split.h>
 #include <fmt/format.h>
 #include <toml++/toml.h>
 
@@ -11,12 +12,14 @@
 #include <variant>
 
 #include "base/ids.h"
+#include "config/path_syntax.h"
 
 namespace wutong::config {
 namespace {
 
 constexpr size_t kMaxConfigSize = 64 * kKiB;
 constexpr size_t kMaxLabelLength = 64;
+constexpr size_t kMaxQuotedLineLength = 40;
 
 template <typename... Types>
 using FieldOf = std::variant<Types NodeConfig::*...>;
@@ -86,8 +89,10 @@ Result<T> DecodeValue(const toml::node& node) {
       return ParseByteSize(text);
     } else if constexpr (std::is_same_v<T, host::SocketAddress>) {
       return host::ParseSocketAddress(text);
+    } else if constexpr (std::is_same_v<T, host::Path>) {
+      return ParsePath(text);
     } else {
-      return T(text);
+      return text;
     }
   } else {
     using Element = typename T::value_type;
@@ -132,12 +137,23 @@ Result<> AssignKey(NodeConfig& config, std::string_view name, const toml::node& 
       key->field);
 }
 
+// Returns an empty string for a line of a credentials file or a token, which are secret.
+std::string QuoteLine(std::string_view text, size_t line_number) {
+  const std::vector<std::string> lines = absl::StrSplit(std::string(text), '\n');
+  if (line_number == 0 || line_number > lines.size()) return "";
+  const std::string& line = lines[line_number - 1];
+  if (line.starts_with("wutong-")) return "";
+  return fmt::format(" ({:?}{})", line.substr(0, kMaxQuotedLineLength),
+                     line.size() > kMaxQuotedLineLength ? "..." : "");
+}
+
 Result<toml::table> ParseToml(std::string_view text) {
   try {
     return toml::parse(text);
   } catch (const toml::parse_error& error) {
+    const size_t line_number = error.source().begin.line;
     return MakeError(
-        ErrorCode::kInvalidArgument, "line {}: {}", error.source().begin.line,
+        ErrorCode::kInvalidArgument, "line {}{}: {}", line_number, QuoteLine(text, line_number),
         absl::StrReplaceAll(std::string(error.description()), {{"\r", "\\r"}, {"\n", "\\n"}}));
   }
 }

@@ -4,6 +4,7 @@
 
 #include "cli/command.h"
 #include "cli/progress_bar.h"
+#include "config/path_syntax.h"
 
 namespace wutong::cli {
 namespace {
@@ -30,6 +31,7 @@ Result<> UpdateConfigFile(const config::NodeConfig& config, const DiskArguments&
 }
 
 Result<> AddDisk(const DiskArguments& arguments) {
+  TRY(config::ParsePath(arguments.path));
   config::NodeConfig config = TRY(config::LoadConfig(arguments.config_path));
   if (!arguments.size.empty()) config.disk_size = TRY(config::ParseByteSize(arguments.size));
   TRY(config::ValidateConfig(config));

@@ -6,6 +6,7 @@
 
 #include <csignal>
 
+#include "config/path_syntax.h"
 #include "daemon/node_keys.h"
 #include "etcd/etcd_client.h"
 
@@ -66,9 +67,10 @@ Result<config::NodeConfig> ApplyMachineArguments(config::NodeConfig config,
   }
   if (!arguments.disk_size.empty())
     config.disk_size = TRY(config::ParseByteSize(arguments.disk_size));
-  if (!arguments.disk_path.empty()) config.disk_path = absolute(host::Path(arguments.disk_path));
+  if (!arguments.disk_path.empty())
+    config.disk_path = absolute(TRY(config::ParsePath(arguments.disk_path)));
   if (!arguments.mount_point.empty())
-    config.mount_point = absolute(host::Path(arguments.mount_point));
+    config.mount_point = absolute(TRY(config::ParsePath(arguments.mount_point)));
   for (const std::string& setting : arguments.settings) TRY(config::ApplySetting(config, setting));
   const config::NodeConfig resolved_config = config::ResolvePaths(config, arguments.config_path);
   TRY(CheckPathsAreUnused(arguments.config_path, resolved_config));

@@ -1,5 +1,6 @@
 #include "cli/command.h"
 #include "cli/node_process.h"
+#include "config/path_syntax.h"
 #include "daemon/local_directory.h"
 #include "daemon/mount_lookup.h"
 #include "daemon/node_mount.h"
@@ -88,8 +89,9 @@ void AddMountCommands(CLI::App& app) {
   mount.footer(
       "The mount lasts until it is unmounted. To keep it across reboots, set mount_point in the "
       "configuration file.\n\nExample:\n  sudo wutong mount /farm");
-  SetAction(mount, [&arguments] {
-    return MountNode(arguments.config_path, std::filesystem::absolute(arguments.mount_point));
+  SetAction(mount, [&arguments]() -> Result<> {
+    return MountNode(arguments.config_path,
+                     absolute(TRY(config::ParsePath(arguments.mount_point))));
   });
 
   CLI::App& umount = *app.add_subcommand("umount", "Unmount; the node keeps serving its disk");
