@@ -9,7 +9,7 @@ namespace wutong::security {
 namespace {
 
 std::string AddChecksum(const std::string& payload) {
-  return fmt::format("wutong-{:08x}-{}", ComputeCrc32c(payload), payload);
+  return fmt::format("{}{:08x}-{}", kTextPrefix, ComputeCrc32c(payload), payload);
 }
 
 }  // namespace

@@ -9,6 +9,7 @@
 namespace wutong::security {
 
 inline constexpr size_t kMaxTextSize = 16 * kKiB;
+inline constexpr std::string_view kTextPrefix = "wutong-";
 
 std::string EncodeText(const Buffer& bytes);
 // The error names `description`, and does not repeat the text.

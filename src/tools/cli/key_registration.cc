@@ -3,8 +3,10 @@
 #include <fmt/format.h>
 
 #include <iostream>
+#include <sstream>
 
 #include "cli/node_process.h"
+#include "cli/token_input.h"
 #include "daemon/daemon.h"
 #include "daemon/node_keys.h"
 #include "etcd/etcd_directory.h"
@@ -30,8 +32,12 @@ void AddTokenArgument(CLI::App& command, std::string& token_argument) {
 }
 
 Result<security::JoinToken> ReadJoinToken(std::string token_argument) {
-  if (token_argument.empty()) std::getline(std::cin, token_argument);
-  return security::ParseJoinToken(token_argument);
+  if (token_argument.empty()) {
+    if (!isatty(STDIN_FILENO)) return ExtractJoinToken(std::cin);
+    std::getline(std::cin, token_argument);  // After a damaged token, a terminal sends no EOF.
+  }
+  std::istringstream input(token_argument);
+  return ExtractJoinToken(input);
 }
 
 Result<> ReplaceNodeKey(const config::NodeConfig& config, const security::JoinToken& token) {
