@@ -122,3 +122,17 @@ def test_group_reads_no_acl_below_directory_whose_acl_peer_removes(directories):
 
     assert not any(repeat_in_processes(
         [read_acl, lambda: [os.setxattr(peer, name, acl) for acl in acls]], seconds=4))
+
+
+def test_user_copies_read_only_file_with_acl_and_attribute(directories):
+    local, peer, _ = directories
+    local.chmod(0o777)
+    (local / "asset").write_text("released")
+    os.setxattr(local / "asset", "user.checksum", b"0123")
+    run_command("setfacl", "-m", f"g:{GROUP}:r", local / "asset")
+    (local / "asset").chmod(0o444)
+    result = run_as_user(OTHER, "/usr/bin/python3", "-c",
+                         "import shutil, sys; shutil.copy2(*sys.argv[1:])",
+                         peer / "asset", peer / "copy")
+    assert result.returncode == 0, result.stderr
+    assert os.listxattr(local / "copy") == ["user.checksum", "system.posix_acl_access"]

@@ -315,10 +315,14 @@ Task<Result<>> HandleListExtendedAttributes(HandlerContext& context, Request& re
   bool hides_trusted = std::ranges::any_of(values, is_trusted);
   if (hides_trusted) hides_trusted = !co_await HasGlobalCapability(context, request, CAP_SYS_ADMIN);
   std::string names;
+  // Programs copy attributes in this order, and an ACL can remove their permission to set others.
+  std::string acl_names;
   for (const auto& entry : values) {
-    if (!hides_trusted || !is_trusted(entry)) names.append(entry.first).push_back('\0');
+    if (hides_trusted && is_trusted(entry)) continue;
+    std::string& list = entry.first.starts_with(XATTR_SYSTEM_PREFIX) ? acl_names : names;
+    list.append(entry.first).push_back('\0');
   }
-  co_return SendSizedValue(request, names, buffer_size);
+  co_return SendSizedValue(request, names + acl_names, buffer_size);
 }
 
 Task<Result<>> HandleSetExtendedAttribute(HandlerContext& context, Request& request) {
