@@ -36,8 +36,8 @@ A closed file is durable on two machines, and visible on all at once.")
 set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
 set(CPACK_DEBIAN_PACKAGE_SECTION admin)
 set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
-# The controllers pass options that etcd 3.4 introduced.
-set(CPACK_DEBIAN_PACKAGE_DEPENDS "etcd-server (>= 3.4), fuse3")
+# src/control/etcd/etcd_version.cc has the reasons for these versions.
+set(CPACK_DEBIAN_PACKAGE_DEPENDS "etcd-server (>= 3.4.21), etcd-server (<< 3.7), fuse3")
 set(CPACK_DEBIAN_PACKAGE_SUGGESTS "bash-completion, logrotate, prometheus")
 set(CPACK_DEBIAN_PACKAGE_CONTROL_STRICT_PERMISSION ON)
 file(GLOB CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA ${packaging}/debian/*)

@@ -4,6 +4,7 @@
 
 #include "runtime/hmac.h"
 #include "tls/byte_casts.h"
+#include "tls/link_cipher.h"
 
 namespace wutong::tls {
 namespace {
@@ -63,12 +64,10 @@ void FrameCipher::StartFrame(size_t plaintext_size) {
 }
 
 void FrameCipher::InstallNextKey() {
-  // Fetched once, because the lookup is slow and takes a process-wide lock.
-  static const EVP_CIPHER* const cipher = EVP_CIPHER_fetch(nullptr, "AES-128-OCB", nullptr);
   const std::string key = ComputeHmacSha256(secret_, "key");
   secret_ = ComputeHmacSha256(secret_, "next secret");
   key_byte_count_ = 0;
-  CHECK(EVP_CipherInit_ex2(context_.get(), cipher, CastToBytes(key), nullptr,
+  CHECK(EVP_CipherInit_ex2(context_.get(), FetchLinkCipher().value(), CastToBytes(key), nullptr,
                            std::to_underlying(direction_), nullptr) == 1);
 }
 

@@ -11,6 +11,7 @@
 
 #include "daemon/admin_commands.h"
 #include "daemon/demoted_members.h"
+#include "daemon/dependency_checks.h"
 #include "daemon/disk_commands.h"
 #include "daemon/file_map_storage.h"
 #include "daemon/heap.h"
@@ -215,6 +216,7 @@ Result<bool> RunDaemon(config::NodeConfig config) {
   const real_runtime::OwnedDescriptor pid_file =
       TRY(host::LockPidFile(config.runtime_directory / kPidFile));
   TRY(ReserveMountPoint(config));
+  TRY(CheckDependencies(config));
   ConfigureSockets();
   TRY(WaitAtUpgradeBarrier(config));
   config = TRY(SeparateCredentials(config));

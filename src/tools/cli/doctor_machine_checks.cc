@@ -1,12 +1,14 @@
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
 #include <liburing.h>
+#include <linux/magic.h>
 #include <mntent.h>
 #include <sys/stat.h>
-#include <sys/statvfs.h>
+#include <sys/statfs.h>
 
 #include "cli/doctor_checks.h"
 #include "daemon/daemon.h"
+#include "etcd/etcd_version.h"
 #include "host/memory.h"
 #include "security/credentials.h"
 
@@ -52,8 +54,9 @@ DoctorCheck CheckFuse(const config::NodeConfig& config) {
 }
 
 DoctorCheck CheckEtcd() {
-  if (IsProgramInstalled("etcd")) return {"etcd", kOk, "installed"};
-  return {"etcd", kFailed, "a controller needs etcd in PATH", "install the package etcd-server"};
+  const Result<std::string> version = etcd::CheckEtcdVersion();
+  if (version) return {"etcd", kOk, "version " + *version};
+  return {"etcd", kFailed, version.error().message, "install the package etcd-server"};
 }
 
 DoctorCheck CheckIoUring() {
@@ -74,13 +77,17 @@ DoctorCheck CheckDisk(const host::Path& path) {
             "attach the device, or set disk_path to its name in /dev/disk/by-id"};
   }
   struct stat status{};
-  struct statvfs space{};
-  if (stat(path.c_str(), &status) != 0 || statvfs(path.c_str(), &space) != 0) {
+  struct statfs space{};
+  if (stat(path.c_str(), &status) != 0 || statfs(path.c_str(), &space) != 0) {
     const bool is_denied = errno == EACCES;
     return {"disk", is_denied ? kSkipped : kWarning,
             host::MakeSystemError("inspect", path).error().message,
             is_denied ? "run 'sudo wutong doctor'"
                       : "attach the disk, or create a new one with 'wutong disk add'"};
+  }
+  if (S_ISREG(status.st_mode) && (space.f_type == TMPFS_MAGIC || space.f_type == RAMFS_MAGIC)) {
+    return {"disk", kWarning, fmt::format("{} is in memory, so a reboot erases it", path.string()),
+            "add a disk on persistent storage, and remove this one"};
   }
   const int64_t unwritten_bytes =
       S_ISREG(status.st_mode) ? status.st_size - status.st_blocks * 512 : 0;

@@ -1,5 +1,7 @@
 #include <fmt/format.h>
 
+#include <fstream>
+
 #include "cli/doctor_checks.h"
 #include "cli/machine_setup.h"
 #include "cli/node_process.h"
@@ -49,6 +51,21 @@ DoctorCheck CheckMount(const config::NodeConfig& config, bool is_running) {
                      : "start the node"};
 }
 
+// A node connects to every storage node. When the table is full, packets to further peers on the
+// same subnet are dropped. Only the initial network namespace shows the limit.
+void CheckNeighborTable(size_t node_count, std::vector<DoctorCheck>& checks) {
+  size_t max_entry_count = 0;
+  if (!(std::ifstream("/proc/sys/net/ipv4/neigh/default/gc_thresh3") >> max_entry_count)) return;
+  const std::string detail =
+      fmt::format("the neighbor table has {} entries for {} nodes", max_entry_count, node_count);
+  checks.push_back(
+      max_entry_count >= node_count + node_count / 2
+          ? DoctorCheck{"neighbors", kOk, detail}
+          : DoctorCheck{"neighbors", kWarning, detail,
+                        fmt::format("set net.ipv4.neigh.default.gc_thresh3 to at least {}",
+                                    2 * node_count)});
+}
+
 void CheckCluster(const monitor::Json& status, std::vector<DoctorCheck>& checks) {
   const monitor::Json& node = status.at("this_node");
   checks.push_back(node.at("has_lease")
@@ -68,6 +85,7 @@ void CheckCluster(const monitor::Json& status, std::vector<DoctorCheck>& checks)
                       warning.at("detail"), warning.at("remedy")});
   }
   if (!status.contains("nodes")) return;
+  CheckNeighborTable(status.at("nodes").size(), checks);
   if (status.at("warnings").empty()) {
     checks.push_back({"cluster", kOk, "health is " + status.value("health", "")});
   }
