@@ -1,7 +1,8 @@
 cmake_minimum_required(VERSION 3.25)
-project(wutong VERSION 0.2.1 LANGUAGES CXX)
+project(wutong VERSION 0.3.0 LANGUAGES CXX)
 
 option(WUTONG_SANITIZE "Build with AddressSanitizer and UndefinedBehaviorSanitizer" OFF)
+option(WUTONG_SANITIZE_THREADS "Build with ThreadSanitizer" OFF)
 
 set(CMAKE_CXX_STANDARD 23)
 set(CMAKE_CXX_STANDARD_REQUIRED ON)
@@ -13,6 +14,9 @@ add_link_options(-fuse-ld=lld-19)
 if(WUTONG_SANITIZE)
   add_compile_options(-O1 -fsanitize=address,undefined,fuzzer-no-link -fno-sanitize-recover=undefined)
   add_link_options(-fsanitize=address,undefined)
+elseif(WUTONG_SANITIZE_THREADS)
+  add_compile_options(-O1 -fsanitize=thread)
+  add_link_options(-fsanitize=thread)
 endif()
 
 find_package(GTest REQUIRED)
@@ -25,5 +29,9 @@ foreach(layer_list IN LISTS layer_lists)
   cmake_path(GET layer_list PARENT_PATH layer_directory)
   add_subdirectory(${layer_directory})
 endforeach()
+
+# The program, and the tests of the layers that start threads.
+add_custom_target(threaded_programs)
+add_dependencies(threaded_programs wutong daemon_test etcd_test real_runtime_test)
 
 include(cmake/install.cmake)

@@ -1,4 +1,4 @@
-"""Prints the numbers of passed and failed test cases in a directory of JUnit XML reports."""
+"""Prints the numbers of passed, failed and skipped test cases in a directory of JUnit reports."""
 
 import sys
 from collections import Counter
@@ -17,7 +17,7 @@ def print_counts(report_directory: Path) -> None:
     counts = Counter(get_outcome(test_case)
                      for report in report_directory.glob("*.xml")
                      for test_case in ElementTree.parse(report).iter("testcase"))
-    print(counts["passed"], counts["failed"])
+    print(counts["passed"], counts["failed"], counts["skipped"])
 
 
 if __name__ == "__main__":

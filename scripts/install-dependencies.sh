@@ -11,7 +11,7 @@ packages=(
 )
 if [[ ${1:-build} == test ]]; then
   packages+=(
-    clang-format-19 clang-tidy-19 flake8 libclang-rt-19-dev mypy python3-matplotlib
+    clang-format-19 clang-tidy-22 flake8 libclang-rt-19-dev mypy python3-matplotlib
     python3-pytest python3-pytest-xdist python3-seccomp shellcheck
     acl blender ctdb dbench ffmpeg fio git libpython3.11-testsuite openimageio-tools rsync stress-ng
     chromium chromium-driver prometheus python3-selenium

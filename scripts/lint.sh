@@ -14,7 +14,8 @@ case ${1:-} in
     list_files \( -name '*.cc' -o -name '*.h' \) | xargs clang-format-19 --dry-run --Werror
     ;;
   clang-tidy)
-    list_files -name '*.cc' | xargs -n 1 -P "$(nproc)" clang-tidy-19 -p build --quiet \
+    # Unlike version 19, this one skips system headers, and so takes a third of the time.
+    list_files -name '*.cc' | xargs -n 1 -P "$(nproc)" clang-tidy-22 -p build --quiet \
       --extra-arg=-fno-caret-diagnostics
     ;;
   shellcheck)

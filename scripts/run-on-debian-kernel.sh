@@ -1,8 +1,9 @@
 #!/usr/bin/env bash
-# Usage: run-on-debian-kernel.sh COMMAND [ARGUMENT...]
+# Usage: run-on-debian-kernel.sh [COMMAND [ARGUMENT...]]
 # Runs a command as root under Debian 12's current kernel, in QEMU with software emulation, and
 # exits with its status. The guest has a copy-on-write view of this machine's files, the same
-# working directory and WUTONG* variables, and no network. The first run downloads the kernel.
+# working directory and WUTONG* variables, and no network. The first run downloads the kernel;
+# without COMMAND, that is all.
 set -euo pipefail
 script_directory=$(realpath "$(dirname "$0")")
 package=$(apt-cache depends linux-image-amd64 | awk '$1 == "Depends:" { print $2 }')
@@ -32,6 +33,7 @@ extract_kernel() (
 )
 
 [[ -d $cache_directory ]] || extract_kernel
+(($# > 0)) || exit 0
 
 mkdir "$work_directory/initramfs"
 {

@@ -33,7 +33,9 @@ def find_quiet_core():
     """A hog on a core that handles a disk's interrupts would also stall the nodes' flushes."""
     header, *rows = map(str.split, Path("/proc/interrupts").read_text().splitlines())
     device_rows = [row for row in rows if row[0].removesuffix(":").isdigit()]
-    return min(sorted(os.sched_getaffinity(0), reverse=True), key=lambda core: sum(
+    spare_cores = os.environ.get("SPARE_CORES")  # scripts/test.sh runs no node on these.
+    cores = map(int, spare_cores.split(",")) if spare_cores else os.sched_getaffinity(0)
+    return min(sorted(cores, reverse=True), key=lambda core: sum(
         int(row[1 + header.index(f"CPU{core}")]) for row in device_rows))
 
 

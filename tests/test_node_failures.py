@@ -15,8 +15,8 @@ import pytest
 from background_load import repeat_in_background
 from campaign.faults import inject_fault
 from campaign.recorded_load import RecordedLoad
-from local_cluster import (is_process_running, is_waiting_for_reply, publish_files, run_wutong,
-                           verify_files, wait_until)
+from local_cluster import (FULL_TIMEOUT_AGE, is_process_running, is_waiting_for_reply,
+                           publish_files, run_wutong, verify_files, wait_until)
 from posix_support import requires_root, write_without_closing
 
 
@@ -131,7 +131,7 @@ def pause_with_blocked_notifier(cluster, index):
         cluster.resume_node(index)
 
 
-def test_killed_node_exits_while_it_invalidates_names_under_load(cluster):
+def test_killed_node_exits_while_it_invalidates_names_under_load(create_cluster):
     """A notification waits for a directory's kernel lock, which a request to its node holds."""
     source = """if True:
         import contextlib, os, sys, time
@@ -142,16 +142,31 @@ def test_killed_node_exits_while_it_invalidates_names_under_load(cluster):
                 else:
                     time.sleep(0.3)
                     os.mkdir(f"{sys.argv[1]}/{os.getpid()}.{index}")"""
-    (cluster.mounts[0] / "shot").mkdir()
-    roles = [(0, "writer")] + [(2, "reader")] * 4
-    clients = [subprocess.Popen([sys.executable, "-c", source, cluster.mounts[index] / "shot",
-                                 role], stderr=subprocess.DEVNULL) for index, role in roles]
+    cluster = create_cluster(4, settings={"3:has_disk": False})
+    directories = [mount / "shot" for mount in cluster.mounts]
+    directories[0].mkdir()
+    (directories[0] / "frame").touch()
+    (directories[3] / "frame").chmod(0o600)  # Node 3 keeps the lock of this inode.
+    clients = []
+
+    def start_client(*command):
+        clients.append(subprocess.Popen(command, stderr=subprocess.DEVNULL))
+
     pid = cluster.get_pid(2)
     try:
-        pause_with_blocked_notifier(cluster, 2)
-        os.kill(pid, signal.SIGKILL)
+        for _ in range(4):
+            start_client(sys.executable, "-c", source, directories[2], "reader")
+        assert not (directories[2] / "first").exists()
+        time.sleep(FULL_TIMEOUT_AGE)
+        with cluster.keep_nodes_paused(3):
+            # This lookup holds the directory's kernel lock until node 3 is fenced.
+            start_client("stat", directories[2] / "frame")
+            wait_until(lambda: is_waiting_for_reply(clients[-1].pid))
+            start_client(sys.executable, "-c", source, directories[0], "writer")
+            pause_with_blocked_notifier(cluster, 2)
+            os.kill(pid, signal.SIGKILL)
         wait_until(lambda: not is_process_running(pid), timeout=20)
-        assert all(client.wait(20) != 0 for client in clients[1:])
+        assert all(client.wait(20) != 0 for client in clients[:-1])
     finally:
         for client in clients:
             client.kill()

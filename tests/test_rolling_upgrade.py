@@ -1,14 +1,24 @@
-"""A cluster that runs two releases at once. tests/next_release.cc describes the later one."""
+"""A cluster that runs two releases at once. tests/next_release.cc imitates the next one."""
 
 import subprocess
 
+import pytest
+
+import local_cluster
 from campaign.recorded_load import RecordedLoad
 from local_cluster import WUTONG, publish_files, run_wutong, verify_files, wait_until
 
+LAST_RELEASE = WUTONG.parent / "wutong-0.2.1"
 NEXT_RELEASE = WUTONG.parent / "tests/wutong_next_release"
 
 
-def test_cluster_is_upgraded_node_by_node_under_load(create_cluster):
+@pytest.mark.parametrize("old_program, new_program", [
+    pytest.param(LAST_RELEASE, WUTONG, id="from_last_release", marks=pytest.mark.skipif(
+        not LAST_RELEASE.exists(), reason="scripts/build-releases.sh builds it")),
+    pytest.param(WUTONG, NEXT_RELEASE, id="to_next_release")])
+def test_cluster_is_upgraded_node_by_node_under_load(create_cluster, monkeypatch, old_program,
+                                                     new_program):
+    monkeypatch.setattr(local_cluster, "WUTONG", old_program)
     cluster = create_cluster(4, disk_size="1G")
     initial_level = cluster.get_status()["feature_level"]
     load = RecordedLoad(cluster)
@@ -28,14 +38,14 @@ def test_cluster_is_upgraded_node_by_node_under_load(create_cluster):
             verify_files(mount, files)
 
     with load.run_clients():
-        replace_program(3, NEXT_RELEASE)
-        # A rollback: this release replays the next one's log, and opens its disk.
-        replace_program(3, WUTONG, "kill")
+        replace_program(3, new_program)
+        # A rollback: the old release replays the new one's log, and opens its disk.
+        replace_program(3, old_program, "kill")
         for index in range(3):
-            replace_program(index, NEXT_RELEASE)
+            replace_program(index, new_program)
         assert cluster.get_status()["feature_level"] == initial_level
         assert "UPGRADE_INCOMPLETE" in str(cluster.get_status()["warnings"])
-        replace_program(3, NEXT_RELEASE, "kill")
+        replace_program(3, new_program, "kill")
     assert load.check_results(), load.failure_summary
     assert cluster.get_status()["feature_level"] == initial_level + 1
     assert "UPGRADE_INCOMPLETE" not in str(cluster.get_status()["warnings"])

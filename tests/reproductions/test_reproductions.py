@@ -3,9 +3,7 @@
 import os
 import subprocess
 import tempfile
-import time
 import tomllib
-from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -18,8 +16,6 @@ LISTS = tomllib.loads((SCRIPT_DIRECTORY / "lists.toml").read_text())
 SCRIPTS = {path.stem: path for path in sorted(SCRIPT_DIRECTORY.iterdir())
            if path.is_file() and os.access(path, os.X_OK)}
 TIMEOUT_SECONDS = 420
-CORES_PER_SCRIPT = 3
-CORES_PER_GUEST = 16
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="creates namespaces and mounts")
 
@@ -28,7 +24,6 @@ pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="creates namespaces an
 class Outcome:
     exit_code: int
     output: str
-    seconds: float
 
     def get_last_line(self):
         return (self.output.strip().splitlines() or [""])[-1]
@@ -39,7 +34,6 @@ class Outcome:
 
 
 def run_script(name):
-    start_time = time.monotonic()
     # Unlike a pipe, a file does not wait for a process that the script has left behind.
     with tempfile.TemporaryFile("w+", errors="replace") as output:
         process = subprocess.run(
@@ -47,12 +41,7 @@ def run_script(name):
             stdin=subprocess.DEVNULL, stdout=output, stderr=output, cwd=PROJECT_DIRECTORY,
             env=os.environ | {"OLD_WUTONG": str(OLD_PROGRAM), "PYTHONDONTWRITEBYTECODE": "1"})
         output.seek(0)
-        return Outcome(process.returncode, output.read(), time.monotonic() - start_time)
-
-
-def list_selected_names():
-    omitted_names = () if os.environ.get("WUTONG_FULL_SIZE") else LISTS["has_quicker_test"]
-    return [name for name in SCRIPTS if name not in omitted_names]
+        return Outcome(process.returncode, output.read())
 
 
 def lacks_previous_program(name):
@@ -65,38 +54,18 @@ def can_run_script(name):
     return name not in LISTS["needs_old_program"] or OLD_PROGRAM.exists()
 
 
-def create_executor(cores_per_worker):
-    return ThreadPoolExecutor(max(1, len(os.sched_getaffinity(0)) // cores_per_worker))
-
-
-@pytest.fixture(scope="module")
-def outcomes(request):
-    """Runs the scripts of all selected tests, and returns their outcomes by name."""
-    names = [item.callspec.params["name"] for item in request.session.items
-             if item.originalname == test_promise_is_kept.__name__]
-    names = sorted(filter(can_run_script, names), key=lambda name: name not in LISTS["slow"])
-    # Downloads the guest's kernel once. A failure shows in the scripts that need it.
-    subprocess.run([PROJECT_DIRECTORY / "scripts/run-on-debian-kernel.sh", "true"], timeout=600)
-    results = {name: run_script(name) for name in names if name in LISTS["runs_alone"]}
-    with create_executor(CORES_PER_SCRIPT) as host, create_executor(CORES_PER_GUEST) as guests:
-        futures = {name: (guests if name in LISTS["uses_guest"] else host).submit(run_script, name)
-                   for name in names if name not in results}
-        return results | {name: future.result() for name, future in futures.items()}
-
-
 def test_lists_name_existing_scripts():
     assert {name for names in LISTS.values() for name in names} - set(SCRIPTS) == set()
     assert set(LISTS["open"]) & set(LISTS["has_quicker_test"]) == set()
 
 
-@pytest.mark.parametrize("name", list_selected_names())
-def test_promise_is_kept(outcomes, record_testsuite_property, name):
+@pytest.mark.parametrize("name", SCRIPTS)
+def test_promise_is_kept(name):
     if lacks_previous_program(name):
         pytest.skip("PREVIOUS_WUTONG must name a build of release 0.2.0")
     if not can_run_script(name):
-        pytest.skip(f"needs release 0.1.0 at {OLD_PROGRAM}; run scripts/build-old-release.sh")
-    outcome = outcomes[name]
-    record_testsuite_property(f"{name}_seconds", round(outcome.seconds))
+        pytest.skip(f"needs release 0.1.0 at {OLD_PROGRAM}; run scripts/build-releases.sh")
+    outcome = run_script(name)
     print(outcome.output[-10_000:])
     if name in LISTS["open"]:
         if not outcome.has_verdict():

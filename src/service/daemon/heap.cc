@@ -36,7 +36,7 @@ Task<bool> StaysIdleFor(Duration interval) {
 // Runs a command of jemalloc, or sets one of its options. The sanitizer has its own allocator.
 void ControlJemalloc([[maybe_unused]] const std::string& name,
                      [[maybe_unused]] void* value = nullptr, [[maybe_unused]] size_t size = 0) {
-#if !__has_feature(address_sanitizer)
+#if !__has_feature(address_sanitizer) && !__has_feature(thread_sanitizer)
   if (const int error_number = mallctl(name.c_str(), nullptr, nullptr, value, size)) {
     Log(LogLevel::kWarning, "mallctl {:?} failed: error_number={}", name, error_number);
   }

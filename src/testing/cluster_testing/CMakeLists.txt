@@ -1,1 +1,1 @@
-wutong_add_layer(cluster_testing LAYERS cluster sim_runtime)
+wutong_add_layer(cluster_testing LAYERS cluster sim_runtime TEST_SHARD_COUNT 4)

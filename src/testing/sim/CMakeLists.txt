@@ -1,5 +1,5 @@
 find_package(CLI11 REQUIRED)
-wutong_add_layer(sim LAYERS node fsck block_testing TEST_SHARD_COUNT 8)
+wutong_add_layer(sim LAYERS node fsck block_testing TEST_SHARD_COUNT 24)
 
 add_executable(wutong_simulate main.cc)
 set_target_properties(wutong_simulate PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
