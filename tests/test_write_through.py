@@ -66,7 +66,6 @@ def test_pwritev2_of_zeros_is_complete_after_local_direct_write(directories):
         assert os.pwritev(file.fileno(), [b"b\0\0"], 1, os.RWF_DSYNC) == 3
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="the node does not read the buffers of pwritev2")
 def test_pwritev2_of_zeros_is_complete_after_new_size_from_peer(directories):
     with open(directories[0] / "table", "w+b", buffering=0) as file:
         os.truncate(directories[1] / "table", 2)

@@ -26,12 +26,10 @@ constexpr CallNumbers kReadCallNumbers[] = {
     {CallKind::kVector, SYS_preadv2, 378}, {CallKind::kSubmit, SYS_io_submit, 248},
 };
 
-// Without the calls that can have RWF_APPEND.
 constexpr CallNumbers kWriteCallNumbers[] = {
-    {CallKind::kBuffer, SYS_write, 4},
-    {CallKind::kBuffer, SYS_pwrite64, 181},
-    {CallKind::kVector, SYS_writev, 146},
-    {CallKind::kVector, SYS_pwritev, 334},
+    {CallKind::kBuffer, SYS_write, 4},      {CallKind::kBuffer, SYS_pwrite64, 181},
+    {CallKind::kVector, SYS_writev, 146},   {CallKind::kVector, SYS_pwritev, 334},
+    {CallKind::kVector, SYS_pwritev2, 379},
 };
 constexpr int kCallsWithoutOffset[] = {SYS_read, SYS_readv, SYS_write, SYS_writev};
 
@@ -176,6 +174,9 @@ std::optional<Buffer> ReadWrittenBytes(ThreadId thread_id, const MountedFile& fi
                                        size_t size) {
   const std::optional<BlockedCall> call = ReadBlockedCall(thread_id, kWriteCallNumbers);
   if (!call) return std::nullopt;
+  // With RWF_APPEND, the call's offset does not locate the bytes in its buffer.
+  if (call->native_number == SYS_pwritev2 && (call->arguments[5] & RWF_APPEND) != 0)
+    return Buffer();
   const std::vector<MappedBuffer> parts = FindBufferParts(thread_id, *call, file, offset, size);
   // A page fault could need the page that the thread has locked.
   if (parts.empty() || !SelectMappedParts(thread_id, parts, file.mount_device).empty())
