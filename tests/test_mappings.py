@@ -124,7 +124,7 @@ def test_mapping_covers_fstat_size_of_growing_file(directories, writer_index):
 
 
 @pytest.mark.parametrize("is_fenced", [False, True], ids=["member", "fenced"])
-def test_write_back_fails_only_if_peer_has_changed_its_page(cluster, is_fenced):
+def test_write_back_fails_if_peer_has_changed_its_page_or_its_file_during_fence(cluster, is_fenced):
     local, peer, _ = cluster.mounts
     for name in ("same_page", "other_page"):
         (peer / name).write_bytes(b"o" * (PAGE_SIZE + 1))
@@ -138,16 +138,16 @@ def test_write_back_fails_only_if_peer_has_changed_its_page(cluster, is_fenced):
         results = [process.evaluate_expression("mapping.flush()")
                    for process in (conflicting, disjoint)]
         assert (peer / "same_page").read_bytes()[:2] == b"oP"
-        assert (peer / "other_page").read_bytes()[::PAGE_SIZE] == b"MP"
-        assert results == ["EIO", "None"]
+        assert (peer / "other_page").read_bytes()[::PAGE_SIZE] == (b"oP" if is_fenced else b"MP")
+        assert results == ["EIO", "EIO" if is_fenced else "None"]
+        assert disjoint.evaluate_expression("file.close()") == results[1]
         assert conflicting.evaluate_expression("file.close()") == "EIO"
     with RemoteInterpreter(local / "same_page") as successor:
         assert successor.evaluate_expression(f"{DIRTY_FIRST_BYTE}, mapping.flush()") == "(1, None)"
     assert (peer / "same_page").read_bytes()[:2] == b"MP"
 
 
-@pytest.mark.parametrize("truncated_size", [0, pytest.param(1, marks=pytest.mark.xfail(
-    raises=AssertionError, reason="the inode records only a truncation to size 0"))])
+@pytest.mark.parametrize("truncated_size", [0, 1])
 def test_write_back_after_fence_undoes_no_truncation(cluster, truncated_size):
     local, peer, _ = cluster.mounts
     zeros = bytes(PAGE_SIZE)
@@ -164,6 +164,23 @@ def test_write_back_after_fence_undoes_no_truncation(cluster, truncated_size):
         assert successor.evaluate_expression(DIRTY_FIRST_BYTE) == "1"
         (peer / "image").chmod(0o600)
         assert successor.evaluate_expression("mapping.flush()") == "None"
+
+
+@pytest.mark.parametrize("change", ["chmod", "write", "punch"])
+def test_live_mapper_keeps_its_stores_across_fence_unless_peer_has_written(cluster, change):
+    local_path, peer_path, _ = (mount / "image" for mount in cluster.mounts)
+    zeros, punch_hole_mode = bytes(PAGE_SIZE), 3
+    peer_path.write_bytes(zeros)
+    with RemoteInterpreter(local_path) as job:
+        assert job.evaluate_expression(DIRTY_FIRST_BYTE) == "1"
+        with cluster.keep_nodes_paused(0), open(peer_path, "r+b") as file:
+            peer_path.chmod(0o600)  # Waits for the fence.
+            if change == "write":
+                file.write(zeros)
+            elif change == "punch":
+                allocate_range(file.fileno(), punch_hole_mode, 0, PAGE_SIZE)
+        result = job.evaluate_expression("mapping.flush()"), peer_path.read_bytes()[:1]
+        assert result == (("None", b"M") if change == "chmod" else ("EIO", b"\0"))
 
 
 @pytest.mark.parametrize("has_rerun", [False, True])

@@ -73,7 +73,8 @@ def test_open_keeps_stale_pages_without_rule(create_cluster_without_rule):
 def test_write_back_replaces_byte_of_peer_without_rule(create_cluster_without_rule):
     cluster = create_cluster_without_rule("page_checksums")
     with pytest.raises(AssertionError, match="b'Mo' == b'oP'"):
-        mappings.test_write_back_fails_only_if_peer_has_changed_its_page(cluster, is_fenced=True)
+        mappings.test_write_back_fails_if_peer_has_changed_its_page_or_its_file_during_fence(
+            cluster, is_fenced=True)
 
 
 def test_killed_caller_truncates_file_without_rule(create_cluster_without_rule):

@@ -2,7 +2,7 @@
 """A fence drops the mapped stores of a live process, because its child has exited normally.
 
 Two nodes render different tiles of one image. The first stores through a mapping, and is paused and
-fenced while the second writes its own tile, in other pages.
+fenced while the second, which has finished its own tile, reads the image.
 Trigger: a forked child of the first program has earlier read the mapping, and exited with 0.
 Control: there is no child.
 """
@@ -15,7 +15,7 @@ READ_IN_CHILD = "os.waitpid(os.fork() or (mapping[0], os._exit(0)), 0)"
 
 
 def check_tiles(cluster):
-    (cluster.mounts[0] / "image").write_bytes(bytes(2 * MIB))
+    (cluster.mounts[0] / "image").write_bytes(bytes(MIB) + b"B" * MIB)
     renderer = Program(path=cluster.mounts[3] / "image")
     renderer.run_source("file = open(path, 'r+b'); mapping = mmap.mmap(file.fileno(), 4096)")
     if not IS_CONTROL:
@@ -23,9 +23,7 @@ def check_tiles(cluster):
     renderer.run_source(RENDER)
     with cluster.keep_nodes_paused(3):
         wait_for_fence(cluster, 3)
-        with open(cluster.mounts[0] / "image", "r+b") as file:
-            file.seek(MIB)
-            file.write(b"B" * 4096)
+        (cluster.mounts[0] / "image").read_bytes()
     error = renderer.try_source("mapping.flush(); mapping.close(); file.close()").error
     contents = (cluster.mounts[1] / "image").read_bytes()
     tiles = contents[:1] + contents[MIB:MIB + 1]

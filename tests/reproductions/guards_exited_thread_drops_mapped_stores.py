@@ -2,7 +2,7 @@
 """A fence drops the mapped stores of a live process, because one of its threads has ended normally.
 
 Two nodes render different tiles of one image. The first stores through a mapping, and is paused and
-fenced while the second writes its own tile, in other pages.
+fenced while the second, which has finished its own tile, reads the image.
 Trigger: the first program has rendered in a thread that it has joined.
 Control: it has rendered in its main thread.
 """
@@ -20,15 +20,13 @@ thread.join()
 
 
 def check_tiles(cluster):
-    (cluster.mounts[0] / "image").write_bytes(bytes(2 * MIB))
+    (cluster.mounts[0] / "image").write_bytes(bytes(MIB) + b"B" * MIB)
     renderer = Program(path=cluster.mounts[3] / "image")
     renderer.run_source("file = open(path, 'r+b'); mapping = mmap.mmap(file.fileno(), 4096)")
     renderer.run_source(RENDER if IS_CONTROL else RENDER_IN_THREAD)
     with cluster.keep_nodes_paused(3):
         wait_for_fence(cluster, 3)
-        with open(cluster.mounts[0] / "image", "r+b") as file:
-            file.seek(MIB)
-            file.write(b"B" * 4096)
+        (cluster.mounts[0] / "image").read_bytes()
     error = renderer.try_source("mapping.flush(); mapping.close(); file.close()").error
     contents = (cluster.mounts[1] / "image").read_bytes()
     tiles = contents[:1] + contents[MIB:MIB + 1]

@@ -60,11 +60,7 @@ Task<Result<>> FileHandlers::HandleRead(Request& request) {
   const HandleTable::FileCall file = handles_.BeginCall(arguments.fh);
   const bool fills_pages = (arguments.read_flags & FUSE_READ_LOCKOWNER) == 0;
   if (fills_pages && file->IsMappable() && file->filler_ids.size() < HandleTable::kMaxFillerCount) {
-    const ThreadId thread_id = request.call->thread_id;
-    if (file->filler_ids.insert(thread_id).second &&
-        context_.processes.IsMainThread(request.header.pid)) {
-      file->filler_process_ids.push_back(thread_id);
-    }
+    file->filler_ids.insert(request.call->thread_id);
   }
   // Before Linux 6.6, the kernel writes no dirty page back for a read of a direct handle.
   if (!fills_pages && file->is_direct && !context_.kernel.GetFeatures().supports_direct_mappings) {
@@ -258,9 +254,6 @@ Task<Result<size_t>> FileHandlers::WriteBackPages(HandleTable::OpenFile& file,
   }
   write.data = ordered.data = overlay_.OverlayWrites(ordered, offset);
   write.writeback_check = context_.checksums.MakeCheck(file.inode, offset, write.data);
-  write.writeback_check->is_superseded =
-      std::bind_front(&FileHandlers::IsWritebackSuperseded, this, file.inode, file.serial_number,
-                      offset, write.data.size());
   const bool is_written = RecordWriteResult(file, ordered.data.size(),
                                             co_await context_.file_system.Write(std::move(write)))
                               .has_value();
@@ -277,17 +270,6 @@ Task<Result<size_t>> FileHandlers::WriteBackPages(HandleTable::OpenFile& file,
     context_.cache.RevokeInode(file.record->GetNode());
   }
   co_return size;
-}
-
-// The rerun of a killed job can have written bytes that equal those which the job had mapped, so no
-// checksum shows its change. The stores of a live process are merely concurrent with a peer's.
-Task<bool> FileHandlers::IsWritebackSuperseded(fs::InodeNumber inode, uint64_t serial_number,
-                                               uint64_t offset, size_t size) {
-  constexpr Duration kThreadCheckTimeout = 2s;  // The caller has the file's lock.
-  if (!context_.checksums.HasPeerChangeAcrossFence(inode, offset, size)) co_return false;
-  Task<bool> check =
-      context_.processes.HasEndedMapper(handles_.ListPossibleMappers(inode), serial_number);
-  co_return (co_await RunWithTimeout(std::move(check), kThreadCheckTimeout)).value_or(true);
 }
 
 Result<uint64_t> FileHandlers::RecordWriteResult(HandleTable::OpenFile& file, size_t size,
@@ -373,11 +355,6 @@ Task<Result<>> FileHandlers::HandleFlush(Request& request, LockHolders& holders)
         file->record->was_written_back && file->filler_ids.contains(request.call->thread_id));
   } else {
     file->writer.RecordClose(context_.processes, arguments.lock_owner, request.header.pid);
-    // A successful exit has written its stores back.
-    if (!file->filler_process_ids.empty() &&
-        context_.processes.IsThreadExiting(request.header.pid)) {
-      std::erase(file->filler_process_ids, request.call->thread_id);
-    }
   }
   if (context_.file_system.HasFileLocks(file->inode)) {
     co_await context_.file_system.ReleaseFileLocks(arguments.fh, arguments.lock_owner);

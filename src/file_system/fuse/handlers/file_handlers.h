@@ -41,9 +41,6 @@ class FileHandlers {
   Task<Result<size_t>> WriteThroughCache(Request& request, HandleTable::OpenFile& file,
                                          fs::WriteRequest write, uint64_t kernel_offset);
   Task<Result<size_t>> WriteBackPages(HandleTable::OpenFile& file, fs::WriteRequest write);
-  // Implements WritebackCheck::is_superseded.
-  Task<bool> IsWritebackSuperseded(fs::InodeNumber inode, uint64_t serial_number, uint64_t offset,
-                                   size_t size);
   // Returns the offset of the data.
   Task<Result<uint64_t>> WriteForCall(Request& request, HandleTable::OpenFile& file,
                                       fs::WriteRequest write, uint64_t kernel_offset);

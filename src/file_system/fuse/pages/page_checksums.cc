@@ -217,16 +217,6 @@ fs::WritebackCheck PageChecksums::MakeCheck(fs::InodeNumber inode, uint64_t offs
           std::bind_front(&PageChecksums::MergeContents, this, inode, offset, data)};
 }
 
-bool PageChecksums::HasPeerChangeAcrossFence(fs::InodeNumber inode, uint64_t offset,
-                                             size_t size) const {
-  const Version peer_version = get_versions_(inode).peer_version;
-  for (size_t position = 0; position < size; position += kPageSize) {
-    const Page page = files_.at(inode).FindPage(offset + position);
-    if (page.is_fenced && page.version < peer_version) return true;
-  }
-  return false;
-}
-
 bool PageChecksums::File::MayBeOutdated(uint64_t offset, size_t size) const {
   for (size_t position = 0; position < size; position += kPageSize) {
     const Page page = FindPage(offset + position);
@@ -255,6 +245,8 @@ std::optional<Buffer> PageChecksums::MergeContents(fs::InodeNumber inode, uint64
   for (size_t position = 0; position < std::min(size, contents.size()); position += kPageSize) {
     const Page page = file.FindPage(offset + position);
     if (!page.is_known) return std::nullopt;
+    // A rerun on a peer may have written the bytes that the page had, which no checksum shows.
+    if (page.is_fenced && page.version < get_versions_(inode).peer_version) return std::nullopt;
     // A peer that has emptied and rewritten the file has replaced even the bytes that are equal.
     if (page.release_count != file.release_count &&
         page.version < get_versions_(inode).emptied_version) {

@@ -73,8 +73,6 @@ class PageChecksums {
 
   // For a write-back of `data` at `offset`, whose handle must outlive the check.
   fs::WritebackCheck MakeCheck(fs::InodeNumber inode, uint64_t offset, const Buffer& data) const;
-  // Whether a page of the range is from before a fence, and a peer has changed the file since then.
-  bool HasPeerChangeAcrossFence(fs::InodeNumber inode, uint64_t offset, size_t size) const;
 
  private:
   struct Page {

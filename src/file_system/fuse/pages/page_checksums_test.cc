@@ -90,19 +90,19 @@ TEST_F(PageChecksumsTest, AcceptsPageThatThisNodeHasTruncatedUnlessPeerHasChange
   EXPECT_FALSE(IsAccepted(0, 2, "aX"));
 }
 
-TEST_F(PageChecksumsTest, ReportsPeerChangeOnlyForPagesFromBeforeFence) {
+TEST_F(PageChecksumsTest, RefusesUnchangedPageOfChangedFileOnlyAcrossFence) {
   FillPage(0, "abc");
   checksums_.RecordLockRelease(kInode);
   ++versions_.peer_version;
-  EXPECT_FALSE(checksums_.HasPeerChangeAcrossFence(kInode, 0, 3));
+  EXPECT_TRUE(IsAccepted(0, 3, "abc"));
   FillPage(0, "abc");
   checksums_.RecordFence(kInode);
-  EXPECT_FALSE(checksums_.HasPeerChangeAcrossFence(kInode, 0, 3));
+  EXPECT_TRUE(IsAccepted(0, 3, "abc"));
   FillPage(kPageSize, "abc");
+  checksums_.RecordLockRelease(kInode);
   ++versions_.peer_version;
-  EXPECT_FALSE(checksums_.HasPeerChangeAcrossFence(kInode, kPageSize, 3));
-  checksums_.RecordFence(kInode);
-  EXPECT_TRUE(checksums_.HasPeerChangeAcrossFence(kInode, 0, 3));
+  EXPECT_TRUE(IsAccepted(kPageSize, 3, "abc"));
+  EXPECT_FALSE(IsAccepted(0, 3, "abc"));
 }
 
 TEST_F(PageChecksumsTest, MergesOtherBytesOfPageWithLockBoundary) {
