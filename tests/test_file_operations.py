@@ -39,8 +39,8 @@ def test_sparse_file_seek_and_allocate(cluster):
     local, peer, _ = (mount / "volume" for mount in cluster.mounts)
     with local.open("wb") as file:
         os.pwrite(file.fileno(), b"data", 64 << 20)
-        os.posix_fallocate(file.fileno(), 0, 128 << 20)
-    assert peer.stat().st_size == 128 << 20
+        os.posix_fallocate(file.fileno(), 64 << 20, 64 << 20)
+    assert (peer.stat().st_size, peer.stat().st_blocks * 512) == (128 << 20, 64 << 20)
     with peer.open("rb") as file:
         assert os.lseek(file.fileno(), 0, os.SEEK_DATA) == 64 << 20
         assert os.pread(file.fileno(), 6, (64 << 20) - 1) == b"\0data\0"

@@ -3,13 +3,9 @@
 import contextlib
 import os
 
-import pytest
-
 from posix_support import MIB
 
 
-@pytest.mark.xfail(reason="a reservation ends with its file's last writable descriptor",
-                   raises=OSError)
 def test_preallocated_space_outlasts_close(create_cluster):
     local, peer, _ = create_cluster(disk_size="160M").mounts
     with open(local / "frame", "wb") as file:

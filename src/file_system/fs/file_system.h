@@ -311,7 +311,7 @@ class FileSystem {
   virtual Task<Result<uint64_t>> Write(WriteRequest request, const CallStatus* call = nullptr) = 0;
   // See WriteRequest::may_be_continued.
   virtual void EndAppend(InodeNumber inode) = 0;
-  // `mode` is that of fallocate(2). See Preallocations for the space that it reserves.
+  // `mode` is that of fallocate(2). See files/preallocation.h for the space that it reserves.
   virtual Task<Result<>> Allocate(HandleId handle, int mode, uint64_t offset, uint64_t size,
                                   bool clears_set_id_bits = false,
                                   const CallStatus* call = nullptr) = 0;

@@ -9,6 +9,7 @@
 #include "fs/files/file_commit.h"
 #include "fs/files/file_map.h"
 #include "fs/files/file_write.h"
+#include "fs/files/preallocation.h"
 #include "fs/files/staged_appends.h"
 #include "fs/names/directory_times.h"
 #include "fs/permissions.h"
@@ -151,33 +152,6 @@ Task<Result<>> CommitOpenTruncation(Session& session, CachedInode& cached, OpenF
   co_return {};
 }
 
-// Credit must fit on the disks however its data is placed, so all free space takes several steps.
-Task<Result<>> PreallocateRange(Session& session, InodeNumber inode, uint64_t offset,
-                                uint64_t size) {
-  constexpr uint64_t kMaxStepCount = 8;
-  Preallocations& preallocations = session.open_files.GetPreallocations();
-  uint64_t required_bytes = preallocations.CountUnreservedBytes(inode, offset, size);
-  // The space of an earlier grant may be gone.
-  if (required_bytes < size) {
-    const bool is_confirmed = co_await session.space.ConfirmPreallocations();
-    if (!is_confirmed) required_bytes = size;
-  }
-  CO_TRY(co_await session.space.CheckAvailable(required_bytes));
-  for (uint64_t position = 0; position < size;) {
-    const uint64_t step_size = std::min(size - position, (size / kMaxStepCount) + kMiB);
-    const Result<SpaceReservation> reservation = co_await session.space.Reserve(
-        preallocations.CountUnreservedBytes(inode, offset + position, step_size));
-    if (!reservation) {
-      preallocations.RemoveRange(inode, offset, position);
-      co_return std::unexpected(reservation.error());
-    }
-    preallocations.AddRange(inode, offset + position, step_size);
-    session.space.RecordPreallocation();
-    position += step_size;
-  }
-  co_return {};
-}
-
 }  // namespace
 
 Task<Result<Attributes>> UpdateAttributes(Session& session, InodeNumber inode,
@@ -192,11 +166,8 @@ Task<Result<Attributes>> UpdateAttributes(Session& session, InodeNumber inode,
   const LockedInode locked =
       CO_TRY(co_await LockForUpdate(session, inode, needs_name_lock ? lock::kModeNameX : 0));
   CO_TRY(CheckAttributeChanges(pending.call, *locked.cached, changes));
-  const bool is_shrinking = changes.size && *changes.size < locked.GetInode().status.size;
   const wal::Sequence sequence =
       CO_TRY(co_await CommitUpdate(session, *locked.cached, {changes}, pending.call));
-  if (is_shrinking)
-    session.open_files.GetPreallocations().RemoveRange(inode, changes.size, kMaxFileSize);
   if (changes.defers_release) session.locks.DeferRelease(inode);
   if (sequence == 0) co_return MakeAttributes(session, locked);
   // After a fence, no lock covers the pending value.
@@ -252,9 +223,8 @@ Task<Result<>> AllocateFileRange(Session& session, OpenFile& file, int mode, uin
   constexpr int kZeroingModes = FALLOC_FL_PUNCH_HOLE | FALLOC_FL_ZERO_RANGE;
   if ((mode & ~(kZeroingModes | FALLOC_FL_KEEP_SIZE)) != 0) co_return MakePosixError(EOPNOTSUPP);
   if (size > kMaxFileSize || offset > kMaxFileSize - size) co_return MakePosixError(EFBIG);
-  Preallocations& preallocations = session.open_files.GetPreallocations();
   if ((mode & kZeroingModes) == 0) {
-    CO_TRY(co_await PreallocateRange(session, file.inode, offset, size));
+    CO_TRY(co_await CheckPreallocationFits(session, file.inode, {offset, offset + size}));
     CO_TRY(co_await session.space.WaitForUpdateSpace(file.inode));
   } else {
     CO_TRY(co_await WaitForRemovalSpace(session, file.inode));
@@ -269,7 +239,6 @@ Task<Result<>> AllocateFileRange(Session& session, OpenFile& file, int mode, uin
   }
   const wal::Sequence sequence =
       CO_TRY(co_await CommitUpdate(session, cached, update, pending.call));
-  if ((mode & FALLOC_FL_PUNCH_HOLE) != 0) preallocations.RemoveRange(file.inode, offset, size);
   CO_TRY(co_await WaitForCommit<void>(session, pending, sequence, {}));
 
   // One step makes st_blocks exact after all but the largest holes. The orphan reclaimer does the

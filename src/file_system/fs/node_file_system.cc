@@ -1,5 +1,6 @@
 #include "fs/node_file_system.h"
 
+#include <fcntl.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -11,6 +12,7 @@
 #include "fs/files/file_read.h"
 #include "fs/files/file_write.h"
 #include "fs/files/interrupted_writes.h"
+#include "fs/files/preallocation.h"
 #include "fs/files/running_programs.h"
 #include "fs/inode_update.h"
 #include "fs/names/creation.h"
@@ -295,12 +297,22 @@ class SharedDiskFileSystem final : public NodeFileSystem {
                           bool clears_set_id_bits, const CallStatus* call) override {
     const std::shared_ptr<Handle> handle = runner_.GetOpenFiles().FindHandle(id);
     if (!handle) co_return MakePosixError(EBADF);
-    co_return co_await runner_.RunUpdate<void>(
-        call, [&](Session& session, auto& pending) -> Task<Result<>> {
-          CO_TRY(handle->CheckUsable());
-          co_return co_await AllocateFileRange(session, *handle->file, mode, offset, size,
-                                               clears_set_id_bits, pending);
-        });
+    const auto update_inode = [&](Session& session, auto& pending) -> Task<Result<>> {
+      CO_TRY(handle->CheckUsable());
+      co_return co_await AllocateFileRange(session, *handle->file, mode, offset, size,
+                                           clears_set_id_bits, pending);
+    };
+    CO_TRY(co_await runner_.RunUpdate<void>(call, update_inode));
+    if ((mode & ~FALLOC_FL_KEEP_SIZE) != 0) co_return {};
+    const auto store_zeros = [&](Session& session, Handle&) {
+      return StoreZerosInHoles(session, *handle->file, {offset, offset + size}, call);
+    };
+    const Result<> result = co_await RunOnHandle<void>(id, store_zeros, call);
+    // The kernel assumes that a failed call has left the size unchanged.
+    if (KernelCache* cache = runner_.GetKernelCache(); !result && cache != nullptr) {
+      cache->InvalidateInode(handle->file->inode);
+    }
+    co_return result;
   }
 
   Task<Result<uint64_t>> Seek(HandleId id, uint64_t offset, int whence) override {

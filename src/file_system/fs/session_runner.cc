@@ -39,9 +39,7 @@ void SessionRunner::Attach(cluster::Membership& membership, block::BlockClient& 
   session_->space.SetWriteBack(
       {[this] { return session_->write_back.GetUnstoredBytes(); },
        [this] { return session_->write_back.CountIncompleteAppendBytes(); },
-       [this] { return FlushAllFiles(*session_); }, session_->write_back.GetBufferBudgetBytes()});
-  membership.SetPreallocationSource(
-      [this] { return GetOpenFiles().GetPreallocations().GetByteCount(); });
+       [this] { return FlushAllFiles(*session_); }});
   wal::StartRecoveryService(membership, blocks, log, [this](wal::RecoveredLog recovered) {
     for (const InodeNumber inode : recovered.orphans) session_->new_orphans.Push(inode);
     return RecordRecoveredMarks(*session_, std::move(recovered));

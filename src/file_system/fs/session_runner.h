@@ -23,6 +23,7 @@ class SessionRunner : private lock::LockOwner {
               block::BlockServer* local_server, wal::WriteAheadLog& log);
   void Detach();
   Incarnation GetAwaitedIncarnation() const { return outcome_ ? outcome_->incarnation : 0; }
+  KernelCache* GetKernelCache() const { return kernel_cache_; }
   void SetKernelCache(KernelCache* cache) {
     kernel_cache_ = cache;
     if (session_) session_->kernel_cache = cache;

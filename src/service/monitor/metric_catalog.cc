@@ -33,6 +33,7 @@ constexpr MetricDescription kCatalog[] = {
     {"event_loop_sleeps_total", "Times that the event loop blocked to wait for events."},
     {"fs_directories_settled_total", "Idle shared directories whose times this node stored."},
     {"fs_buffered_bytes", "Memory of written data that is not durable yet."},
+    {"fs_commit_space_waits_total", "Commits that found no disk space, and will be repeated."},
     {"fs_directories_striped_total", "Directories that this node split into stripes."},
     {"fs_prefetched_directories_total", "Directories loaded ahead of a tree walk."},
     {"fs_space_surveys_total", "Times that this node had all nodes measure their space."},

@@ -4,6 +4,7 @@
 #include "block/past_members.h"
 #include "block/range_merge.h"
 #include "block/store_access.h"
+#include "cluster/member/space_ledger.h"
 #include "runtime/combinators.h"
 #include "store/damaged_ranges.h"
 
@@ -520,6 +521,15 @@ class GroupCopier {
              block.range.first < MakeBlockNumber(context_.group, kFirstCommitRecordIndex);
     });
     store::StoreWriteOptions options{.is_file_data = is_file_data && !MayUseReserve()};
+    // The planner's sizes can be outdated. A resync that cannot finish leaves space for writers.
+    if (const store::StoreUsage usage = server_.store.GetUsage();
+        context_.kind == SyncKind::kResync && options.is_file_data &&
+        usage.used_bytes + blocks.front().data.size() >
+            cluster::kRepairFillLimit * usage.capacity_bytes) {
+      co_return MakeError(ErrorCode::kNoSpace,
+                          "the disk is full: remaining_bytes={} used_bytes={} capacity_bytes={}",
+                          progress_.remaining_bytes, usage.used_bytes, usage.capacity_bytes);
+    }
     // Otherwise a copy would take the space that the log record of a deletion needs.
     if (context_.kind != SyncKind::kMerge) options.reserve_share = kResyncReserveShare;
     if (blocks.front().data.size() <=

@@ -3,62 +3,17 @@
 #include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
-#include "cluster/member/operator_client.h"
 #include "runtime/combinators.h"
-#include "sim/fault_test_fixture.h"
+#include "sim/small_farm.h"
 
 namespace wutong::sim {
 namespace {
 
-constexpr uint64_t kDiskSize = 128 * kMiB;
-
-class SmallFarm : public FaultTestFarm {
- public:
-  explicit SmallFarm(FarmOptions options = {.node_count = 3, .disk_size = kDiskSize})
-      : FaultTestFarm(std::move(options)) {}
-
-  fs::SpaceUsage GetUsage(size_t index) {
-    return RunTask(index, GetFileSystem(index).GetSpaceUsage()).value();
-  }
-
-  // Appends until `max_size` or ENOSPC. Returns the accepted bytes, or the error of the close.
-  PendingCall<uint64_t> StartFilling(size_t index, const std::string& path, size_t write_size,
-                                     uint64_t max_size = UINT64_MAX) {
-    return StartTask(index,
-                     AppendUntilFull(PathClient(GetFileSystem(index)), path, write_size, max_size));
-  }
-  Result<> RequestDrain(size_t sender, size_t index) {
-    node::Node& node = *GetNode(sender);
-    return RunTask(sender,
-                   cluster::RequestOperatorChange(node.GetRpcEndpoint(), node.GetControllers(),
-                                                  cluster::DrainNode{GetMachine(index).GetName()}));
-  }
-  uint64_t FillFile(size_t index, const std::string& path, size_t write_size = kMiB,
-                    uint64_t max_size = UINT64_MAX) {
-    return WaitForCall(StartFilling(index, path, write_size, max_size)).value();
-  }
-
- private:
-  static Task<Result<uint64_t>> AppendUntilFull(PathClient client, std::string path,
-                                                size_t write_size, uint64_t max_size) {
-    const Result<fs::HandleId> handle = co_await client.Open(path, O_WRONLY | O_CREAT);
-    if (GetErrno(handle) == ENOSPC) co_return 0;
-    uint64_t size = 0;
-    for (; size < max_size; size += write_size) {
-      const Result<> result =
-          co_await client.Write(handle.value(), size, std::string(write_size, 'x'));
-      if (GetErrno(result) == ENOSPC) break;
-      CO_TRY(result);
-    }
-    CO_TRY(co_await client.Close(handle.value()));
-    co_return size;
-  }
-};
-
 TEST(FullClusterTest, BufferedDataIsStoredAfterAPeerHasFilledTheCluster) {
   ExpectRuleIsNeeded("count_unstored_data", [] {
     SmallFarm farm(
-        {.node_count = 3, .disk_size = kDiskSize, .node = {.memory_budget_bytes = 2 * kGiB}});
+        {.node_count = 3, .disk_size = kSmallDiskSize, .node = {.memory_budget_bytes = 2 * kGiB}});
+    const uint64_t available_bytes = farm.GetUsage(0).available_bytes;
     std::vector<std::pair<size_t, fs::HandleId>> handles;
     for (size_t i = 0; i < 120; ++i) {
       const size_t index = i % 2;
@@ -67,10 +22,15 @@ TEST(FullClusterTest, BufferedDataIsStoredAfterAPeerHasFilledTheCluster) {
       farm.Call(index, &PathClient::Write, handle, 0, std::string(600 * kKiB, 'x'));
       handles.emplace_back(index, handle);
     }
-    const bool is_filled = farm.WaitForCall(farm.StartFilling(2, "/fill", kMiB)).has_value();
-    return is_filled && std::ranges::all_of(handles, [&](const auto& entry) {
-             return farm.TryCall(entry.first, &PathClient::Close, entry.second).has_value();
-           });
+    const Result<uint64_t> filled_bytes = farm.WaitForCall(farm.StartFilling(2, "/fill", kMiB));
+    // The headroom could hold the buffered data, but is meant for faults.
+    return filled_bytes &&
+           *filled_bytes + (handles.size() * 600 * kKiB) < available_bytes + (4 * kMiB) &&
+           std::ranges::all_of(
+               handles,
+               [&](const auto& entry) {
+                 return farm.TryCall(entry.first, &PathClient::Close, entry.second).has_value();
+               });
   });
 }
 
@@ -93,13 +53,11 @@ TEST(FullClusterTest, IncompleteAppendsDoNotDelayTheError) {
   }
 }
 
-// Two expected failures: without a survey, `df` counts the space that is retained for a fenced
-// node's data as free, and the retention ends after 10 to 20 minutes.
 TEST(FullClusterTest, BufferedDataIsStoredAfterALongFence) {
   constexpr size_t kWriter = 3;
   SmallFarm farm({.node_count = 4,
                   .diskless_node_count = 1,
-                  .disk_size = kDiskSize,
+                  .disk_size = kSmallDiskSize,
                   .node = {.memory_budget_bytes = 2 * kGiB}});
   ASSERT_FALSE(farm.HasDisk(kWriter));
   std::vector<fs::HandleId> handles;
@@ -114,132 +72,98 @@ TEST(FullClusterTest, BufferedDataIsStoredAfterALongFence) {
   farm.RunFor(1min);
   const uint64_t available_bytes = farm.GetUsage(0).available_bytes;
   const uint64_t filled_bytes = farm.FillFile(0, "/rest");
-  EXPECT_NONFATAL_FAILURE(EXPECT_GE(filled_bytes + (32 * kMiB), available_bytes), "filled_bytes");
+  EXPECT_GE(filled_bytes, available_bytes);
   farm.RunFor(25min);
   farm.FillFile(0, "/second");
   farm.GetMachine(kWriter).Resume();
-  const auto enospc_count = std::ranges::count_if(handles, [&farm](fs::HandleId handle) {
-    return GetErrno(farm.TryCall(kWriter, &PathClient::Close, handle)) == ENOSPC;
-  });
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(enospc_count, 0), "enospc_count");
-}
-
-TEST(FullClusterTest, PreallocatedSpaceIsKeptUntilItIsWrittenOrItsFileIsClosed) {
-  constexpr uint64_t kSize = 40 * kMiB;
-  SmallFarm farm;
-  const fs::HandleId handle = farm.Call(0, &PathClient::Open, "/frame", O_WRONLY | O_CREAT);
-  ASSERT_TRUE(farm.RunTask(0, farm.GetFileSystem(0).Allocate(handle, 0, 0, 2 * kSize)));
-  // Each report of the controller could give the peer new credit.
-  for (int round = 0; round < 40; ++round) {
-    farm.FillFile(1, fmt::format("/{}", round), 256 * kKiB);
-    farm.GetSimulator().RunFor(4s);
-  }
-  farm.GetSimulator().RunFor(20s);
-  EXPECT_LT(farm.GetUsage(2).available_bytes, 4 * kMiB);
-  for (uint64_t offset = 0; offset < kSize; offset += kMiB) {
-    farm.Call(0, &PathClient::Write, handle, offset, std::string(kMiB, 'x'));
-  }
-  farm.Call(0, &PathClient::Close, handle);
-  EXPECT_NEAR(farm.FillFile(1, "/rest"), kSize, 4 * kMiB);
-}
-
-TEST(FullClusterTest, PreallocatedSpaceOutlastsTheEvictionOfItsLockUntilAPeerWrites) {
-  constexpr uint64_t kSize = 80 * kMiB;
-  SmallFarm farm(
-      {.node_count = 3, .disk_size = kDiskSize, .node = {.memory_budget_bytes = 8 * kMiB}});
-  const fs::HandleId handle = farm.Call(0, &PathClient::Open, "/frame", O_WRONLY | O_CREAT);
-  ASSERT_TRUE(farm.RunTask(0, farm.GetFileSystem(0).Allocate(handle, 0, 0, kSize)));
-  for (int index = 0; index < 4000; ++index) {
-    farm.Call(0, &PathClient::WriteFile, fmt::format("/{}", index), "");
-  }
-  farm.FillFile(1, "/first");
-  farm.RunFor(20s);
-  EXPECT_LT(farm.FillFile(1, "/second"), 4 * kMiB);
-  farm.Call(1, &PathClient::WriteFile, "/frame", "");
-  farm.RunFor(20s);
-  EXPECT_NEAR(farm.FillFile(1, "/third"), kSize, 8 * kMiB);
-}
-
-constexpr uint64_t kPreallocatedBytes = 140 * kMiB;  // Fits on three disks, but not on two.
-
-fs::HandleId PreallocateFile(SmallFarm& farm, size_t index) {
-  const fs::HandleId handle = farm.Call(index, &PathClient::Open, "/volume", O_WRONLY | O_CREAT);
-  EXPECT_TRUE(
-      farm.RunTask(index, farm.GetFileSystem(index).Allocate(handle, 0, 0, kPreallocatedBytes)));
-  return handle;
-}
-
-// Writes until ENOSPC, expects the accepted bytes to be stored, and returns their count.
-uint64_t WritePreallocatedFile(SmallFarm& farm, size_t index, fs::HandleId handle) {
-  uint64_t size = 0;
-  for (; size < kPreallocatedBytes; size += kMiB) {
-    const Result<> result =
-        farm.TryCall(index, &PathClient::Write, handle, size, std::string(kMiB, 'x'));
-    if (result) continue;
-    EXPECT_EQ(GetErrno(result), ENOSPC);
-    break;
-  }
-  EXPECT_TRUE(farm.TryCall(index, &PathClient::Close, handle));
-  return size;
-}
-
-TEST(FullClusterTest, PreallocationAfterAFenceIsUsedOnlyIfItFits) {
-  for (const bool fills_during_fence : {false, true}) {
-    SCOPED_TRACE(fills_during_fence);
-    SmallFarm farm({.node_count = 4, .diskless_node_count = 1, .disk_size = kDiskSize});
-    const fs::HandleId handle = PreallocateFile(farm, 3);
-    farm.GetMachine(3).Pause();
-    farm.RunFor(20s);
-    if (fills_during_fence) farm.FillFile(0, "/first");
-    farm.GetMachine(3).Resume();
-    farm.RunFor(20s);
-    farm.FillFile(0, "/second");
-    EXPECT_EQ(WritePreallocatedFile(farm, 3, handle) < kPreallocatedBytes, fills_during_fence);
+  for (const fs::HandleId handle : handles) {
+    ASSERT_TRUE(farm.TryCall(kWriter, &PathClient::Close, handle));
   }
 }
 
-TEST(FullClusterTest, PreallocationAfterADrainLosesNoAcceptedWrite) {
-  SmallFarm farm;
-  const fs::HandleId handle = PreallocateFile(farm, 1);
-  ASSERT_TRUE(farm.RequestDrain(0, 2));
-  farm.RunFor(1min);
-  EXPECT_LT(WritePreallocatedFile(farm, 1, handle), kPreallocatedBytes);
-}
+// A node has accepted data, and then every disk fills completely.
+class ExhaustedDisksTest : public testing::Test {
+ protected:
+  static constexpr size_t kWriter = 3;
 
-TEST(FullClusterTest, RepeatedPreallocationFailsIfADrainHasTakenItsSpace) {
-  SmallFarm farm;
-  const fs::HandleId handle = PreallocateFile(farm, 1);
-  ASSERT_TRUE(farm.RequestDrain(0, 2));
-  farm.RunFor(1min);
-  EXPECT_EQ(
-      GetErrno(farm.RunTask(1, farm.GetFileSystem(1).Allocate(handle, 0, 0, kPreallocatedBytes))),
-      ENOSPC);
-}
-
-TEST(FullClusterTest, PreallocationBesideAnOfflineDiskIsUsable) {
-  SmallFarm farm({.node_count = 4, .disk_size = kDiskSize});
-  ASSERT_TRUE(farm.RequestDrain(0, 3));
-  farm.RunFor(1min);
-  farm.GetMachine(3).Pause();
-  farm.RunFor(20s);
-  const fs::HandleId handle = PreallocateFile(farm, 1);
-  farm.FillFile(0, "/fill");
-  EXPECT_EQ(WritePreallocatedFile(farm, 1, handle), kPreallocatedBytes);
-}
-
-TEST(FullClusterTest, PreallocationOutlastsTheRemovalOfOtherFiles) {
-  constexpr int kFileCount = 10;
-  SmallFarm farm;
-  for (int index = 0; index < kFileCount; ++index) {
-    farm.Call(0, &PathClient::WriteFile, fmt::format("/old{}", index), "old");
+  void AcceptDataAndFillDisks() {
+    farm_.FillFile(0, "/old", kMiB, 16 * kMiB);
+    farm_.RunFor(20s);
+    farm_.Call(kWriter, &PathClient::Write, handle_, 0, contents_);
+    farm_.GetMachine(kWriter).Pause();
+    farm_.RunFor(20s);
+    const Buffer data = Buffer::CopyFrom(std::string(128 * kKiB, 'x'));
+    for (size_t index = 0; index < kWriter; ++index) {
+      store::BlockStore& store = farm_.GetStore(index);
+      GroupId group = 0;
+      while (farm_.ListReplicaIndexes(group).front() != index) ++group;
+      BlockNumber number = MakeBlockNumber(group, 100);
+      while (
+          farm_.RunTask(index, store.Write({MakeBlock(number, 1, data)}, {.is_file_data = true})))
+        ++number;
+      first_fillers_.push_back(MakeBlockNumber(group, 100));
+    }
+    farm_.RunFor(10s);
+    farm_.GetMachine(kWriter).Resume();
   }
-  const fs::HandleId handle = PreallocateFile(farm, 1);
-  farm.Call(0, &PathClient::ListDirectory, "/");
-  for (int index = 0; index < kFileCount; ++index) {
-    farm.Call(0, &PathClient::Unlink, fmt::format("/old{}", index));
+
+  void ExpectCallWaitsForSpace(const PendingCall<void>& call) {
+    farm_.RunFor(2min);
+    ASSERT_FALSE(call->has_value()) << "errno=" << GetErrno(**call);
+    const Duration start_time = farm_.GetSimulator().GetTime();
+    EXPECT_EQ(farm_.FillFile(1, "/refused"), 0);
+    EXPECT_LT(farm_.GetSimulator().GetTime() - start_time, 2s);
+    farm_.Call(1, &PathClient::Unlink, "/old");
+    ASSERT_TRUE(farm_.WaitForCall(call));
+    EXPECT_TRUE(farm_.Call(0, &PathClient::ReadFile, "/frame") == contents_);
   }
-  farm.FillFile(0, "/fill");
-  EXPECT_EQ(WritePreallocatedFile(farm, 1, handle), kPreallocatedBytes);
+
+  SmallFarm farm_{{.node_count = 4, .diskless_node_count = 1, .disk_size = kSmallDiskSize}};
+  std::vector<BlockNumber> first_fillers_;  // By node index.
+  const std::string contents_ = GenerateBytes(1, 600 * kKiB);
+  const fs::HandleId handle_ = farm_.Call(kWriter, &PathClient::Open, "/frame", O_WRONLY | O_CREAT);
+};
+
+TEST_F(ExhaustedDisksTest, CloseWaitsForSpace) {
+  AcceptDataAndFillDisks();
+  ExpectCallWaitsForSpace(farm_.StartCall(kWriter, &PathClient::Close, handle_));
+}
+
+TEST_F(ExhaustedDisksTest, BackgroundCommitIsRepeated) {
+  AcceptDataAndFillDisks();
+  farm_.RunFor(1min);
+  farm_.Call(1, &PathClient::Unlink, "/old");
+  farm_.RunFor(20s);
+  farm_.KillAndRecover(kWriter, 0);
+  EXPECT_TRUE(farm_.Call(0, &PathClient::ReadFile, "/frame") == contents_);
+}
+
+TEST_F(ExhaustedDisksTest, LockReleaseUsesTheLastPercent) {
+  AcceptDataAndFillDisks();
+  farm_.RunFor(1min);
+  for (size_t index = 0; index < kWriter; ++index) {
+    ASSERT_TRUE(farm_.RunTask(
+        index, farm_.GetStore(index).Write({MakeTombstone({first_fillers_[index], 7}, 2)}, {})));
+  }
+  farm_.RunFor(1min);
+  EXPECT_TRUE(farm_.Call(0, &PathClient::ReadFile, "/frame") == contents_);
+  EXPECT_TRUE(farm_.TryCall(kWriter, &PathClient::Close, handle_));
+}
+
+TEST_F(ExhaustedDisksTest, PeerCanRemoveTheFileOfAWaitingClose) {
+  AcceptDataAndFillDisks();
+  const PendingCall<void> call = farm_.StartCall(kWriter, &PathClient::Close, handle_);
+  farm_.RunFor(1min);
+  farm_.Call(0, &PathClient::Unlink, "/frame");
+  EXPECT_EQ(GetErrno(farm_.WaitForCall(call)), ENOSPC);
+}
+
+TEST_F(ExhaustedDisksTest, LocalRemovalEndsAWaitingClose) {
+  AcceptDataAndFillDisks();
+  const PendingCall<void> call = farm_.StartCall(kWriter, &PathClient::Close, handle_);
+  farm_.RunFor(1min);
+  farm_.Call(kWriter, &PathClient::Unlink, "/frame");
+  EXPECT_EQ(GetErrno(farm_.WaitForCall(call)), ENOSPC);
 }
 
 TEST(FullClusterTest, CompactionOfMoreThanTheFreeSpaceLosesNoAcceptedWrite) {
@@ -265,7 +189,7 @@ TEST(FullClusterTest, ConcurrentWritersLoseNothingAndUseAllSpace) {
     SmallFarm farm({.seed = seed,
                     .node_count = 2 + seed,
                     .diskless_node_count = seed / 3,
-                    .disk_size = kDiskSize});
+                    .disk_size = kSmallDiskSize});
     const uint64_t available_bytes = farm.GetUsage(0).available_bytes;
     std::map<std::string, PendingCall<uint64_t>> writers;
     for (size_t i = 0; i < 6 * seed; ++i) {
@@ -333,7 +257,7 @@ TEST(FullClusterTest, FreedSpaceIsUsableBeforeEveryDiskHasCheckpointed) {
 }
 
 TEST(FullClusterTest, NewDataAvoidsAMovingGroup) {
-  SmallFarm farm({.node_count = 4, .disk_size = kDiskSize});
+  SmallFarm farm({.node_count = 4, .disk_size = kSmallDiskSize});
   const fs::HandleId handle = farm.Call(0, &PathClient::Open, "/cache", O_WRONLY | O_CREAT);
   auto append_data = [&, offset = uint64_t{0}](uint64_t size) mutable {
     for (const uint64_t end = offset + size; offset < end; offset += kMiB) {
@@ -391,7 +315,7 @@ TEST(FullClusterTest, UnlinkedFileThatIsOpenMakesNoWriterWaitForever) {
 using Growth = std::function<int(SmallFarm&, const std::string& path, fs::InodeNumber)>;
 
 void ExpectGrowthEndsWithEnospc(size_t file_count, bool fills_first, const Growth& grow) {
-  SmallFarm farm({.node_count = 5, .disk_size = kDiskSize});
+  SmallFarm farm({.node_count = 5, .disk_size = kSmallDiskSize});
   std::map<std::string, fs::InodeNumber> files;
   for (size_t i = 0; i < file_count; ++i) {
     const std::string path = fmt::format("/{}", i);
@@ -486,7 +410,7 @@ class SmallSubstituteTest : public testing::Test {
     return farm_.GetSimulator().RunUntil([&] { return call->has_value(); }, timeout) && **call;
   }
 
-  SmallFarm farm_{{.node_count = 3, .disk_size = kDiskSize, .disk_sizes = {{0, {8 * kMiB}}}}};
+  SmallFarm farm_{{.node_count = 3, .disk_size = kSmallDiskSize, .disk_sizes = {{0, {8 * kMiB}}}}};
   const PathClient client_{farm_.GetFileSystem(kSource)};
 };
 
@@ -513,10 +437,11 @@ TEST_F(SmallSubstituteTest, DeletionFitsAndSurvivesTheLossOfTheSource) {
   farm_.ExpectClean();
 }
 
-TEST(FullClusterTest, RemovalsThatKeepInlineDataEndWithEnospcOnAFullSubstitute) {
+TEST(FullClusterTest, RemovalsThatKeepInlineDataWaitForAFullSubstitute) {
   for (const bool truncates : {false, true}) {
     constexpr size_t kFileCount = 4000;
-    SmallFarm farm({.node_count = 3, .disk_size = kDiskSize, .disk_sizes = {{0, {16 * kMiB}}}});
+    SmallFarm farm(
+        {.node_count = 3, .disk_size = kSmallDiskSize, .disk_sizes = {{0, {16 * kMiB}}}});
     for (size_t i = 0; i < kFileCount; ++i) {
       farm.Call(1, &PathClient::WriteFile, fmt::format("/{}", i), std::string(7000, 'x'));
       if (!truncates)
@@ -524,24 +449,33 @@ TEST(FullClusterTest, RemovalsThatKeepInlineDataEndWithEnospcOnAFullSubstitute) 
     }
     farm.RunFor(30s);
     farm.KillAndRecover(2, 0);
-    size_t changed_count = 0;
-    for (int posix_errno = 0; posix_errno != ENOSPC; changed_count += posix_errno == 0) {
-      ASSERT_TRUE(posix_errno == 0 && changed_count < kFileCount);
-      const std::string path = fmt::format("/{}", changed_count);
+    size_t wait_count = 0;
+    for (size_t i = 0, removed_count = 0; i < kFileCount; ++i) {
+      const std::string path = fmt::format("/{}", i);
       const fs::InodeNumber inode = farm.Call(1, &PathClient::GetAttributes, path).inode;
-      posix_errno = truncates ? GetErrno(farm.RunTask(
-                                    1, farm.GetFileSystem(1).SetAttributes(inode, {.size = 6999})))
-                              : GetErrno(farm.TryCall(1, &PathClient::Unlink, path + ".link"));
+      const auto truncate = [](fs::FileSystem& file_system,
+                               fs::InodeNumber number) -> Task<Result<>> {
+        std::ignore = CO_TRY(co_await file_system.SetAttributes(number, {.size = 6999}));
+        co_return {};
+      };
+      const PendingCall<void> call = truncates
+                                         ? farm.StartTask(1, truncate(farm.GetFileSystem(1), inode))
+                                         : farm.StartCall(1, &PathClient::Unlink, path + ".link");
+      if (!farm.GetSimulator().RunUntil([&] { return call->has_value(); }, 2min)) {
+        ++wait_count;
+        while (removed_count < i)
+          farm.Call(1, &PathClient::Unlink, fmt::format("/{}", removed_count++));
+      }
+      ASSERT_TRUE(farm.WaitForCall(call)) << "path=" << path;
     }
-    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(changed_count, kFileCount), "changed_count");
-    for (size_t i = 0; i < changed_count; ++i)
-      farm.Call(1, &PathClient::Unlink, fmt::format("/{}", i));
+    EXPECT_GT(wait_count, 0);
     farm.ExpectClean();
   }
 }
 
 TEST(FullClusterTest, OfflineDiskLeavesTheFreeSpaceOfTheOthersUsable) {
-  SmallFarm farm({.node_count = 3, .disk_size = 4 * kDiskSize, .disk_sizes = {{0, {kDiskSize}}}});
+  SmallFarm farm(
+      {.node_count = 3, .disk_size = 4 * kSmallDiskSize, .disk_sizes = {{0, {kSmallDiskSize}}}});
   for (size_t i = 0; i < 50; ++i) farm.FillFile(1, fmt::format("/{}", i), kMiB, 5 * kMiB);
   farm.RunFor(30s);
   farm.KillAndRecover(2, 0);

@@ -29,7 +29,8 @@ class SparseFileTest : public testing::Test {
 
 TEST_F(SparseFileTest, HolesAreAlignedToPages) {
   WriteBytes(0, "inline");
-  ASSERT_TRUE(farm_.RunTask(0, farm_.GetFileSystem(0).Allocate(handle_, 0, 0, 50'001)));
+  const fs::InodeNumber inode = farm_.Call(0, &PathClient::GetAttributes, "/file").inode;
+  ASSERT_TRUE(farm_.RunTask(0, farm_.GetFileSystem(0).SetAttributes(inode, {.size = 50'001})));
   EXPECT_EQ(SeekFile(0, SEEK_HOLE), 4096);
   EXPECT_EQ(SeekFile(100, SEEK_DATA), 100);
 

@@ -11,8 +11,6 @@ namespace {
 
 // Two nodes that lock a directory for changes within this time contend for it.
 constexpr Duration kContentionWindow = 1s;
-// Bounds the rate of lock requests if there are more preallocated files than cached locks.
-constexpr Duration kRelockDelay = 2s;
 
 bool ShouldStripe(const Session& session, const CachedInode& directory,
                   const lock::LockRelease& release) {
@@ -30,22 +28,6 @@ bool MayRemoveLockName(const CachedInode& cached, const lock::LockRelease& relea
   return (release.requested & lock::kWrite) != 0 && cached.inode.status.size <= kMaxLockFileSize;
 }
 
-bool HasPreallocation(Session& session, InodeNumber inode) {
-  return session.open_files.GetPreallocations().CountUnreservedBytes(inode, 0, kMaxFileSize) <
-         kMaxFileSize;
-}
-
-// Takes a released lock again, because only its revocation shows that a peer changes the file.
-Task<> RevalidatePreallocation(Session& session, InodeNumber inode, Duration delay) {
-  co_await Sleep(delay);
-  if (!HasPreallocation(session, inode)) co_return;
-  const Result<LockedInode> locked = co_await LockInodeForRead(session, inode);
-  const std::shared_ptr<OpenFile> file = session.open_files.FindFile(inode);
-  if (locked && file && locked->GetInode().data_version > file->known_data_version) {
-    session.open_files.GetPreallocations().RemoveRange(inode, 0, kMaxFileSize);
-  }
-}
-
 Task<> ReleaseInode(Session& session, KernelCache* kernel_cache, CachedInode& cached,
                     const lock::LockRelease& release) {
   if (kernel_cache != nullptr && MayRemoveLockName(cached, release)) {
@@ -54,7 +36,7 @@ Task<> ReleaseInode(Session& session, KernelCache* kernel_cache, CachedInode& ca
   const bool had_stable_contents = HasStableContents(cached.inode, release.held);
   if ((release.dropped & lock::kWrite) != 0) {
     // A failed commit has failed the file's handles. A directory that stays inline is only slower.
-    std::ignore = co_await session.write_back.Commit(cached);
+    co_await session.write_back.CommitBeforeLockRelease(cached);
     if (ShouldStripe(session, cached, release)) {
       std::ignore = co_await StripeDirectory(session, cached, /*is_shared=*/true);
     }
@@ -75,18 +57,6 @@ Task<> ReleaseInode(Session& session, KernelCache* kernel_cache, CachedInode& ca
   if ((release.dropped & (lock::kWrite | lock::kModeIX)) != 0 &&
       IsRuleEnabled("directory_release")) {
     co_await session.metadata.PublishRanges(cached.inode.GetRanges(), session.membership);
-  }
-  // What a peer writes into a reserved range would count twice.
-  if ((release.dropped & lock::kRead) != 0 && HasPreallocation(session, cached.number)) {
-    TaskScope& scope = session.membership.GetScope();
-    if (release.requested == 0) {
-      scope.Spawn(RevalidatePreallocation(session, cached.number, kRelockDelay));
-    } else if (lock::HasAllRights(release.requested, lock::kModeX | lock::kOpen)) {
-      // InodePrefetcher requests these rights for files that the peer may never remove.
-      scope.Spawn(RevalidatePreallocation(session, cached.number, 0ns));
-    } else {
-      session.open_files.GetPreallocations().RemoveRange(cached.number, 0, kMaxFileSize);
-    }
   }
   if (kernel_cache == nullptr) co_return;
   if ((release.dropped & (lock::kWrite | lock::kIntentWrite)) != 0) {

@@ -48,10 +48,11 @@ std::vector<WindowWrite> SelectWindows(const ByteRanges& data, const Buffer& inl
 
 }  // namespace
 
-FileCommit::FileCommit(Session& session, CachedInode& cached, OpenFile& file)
+FileCommit::FileCommit(Session& session, CachedInode& cached, OpenFile& file, DiskLimit disk_limit)
     : session_(session),
       cached_(cached),
       file_(file),
+      disk_limit_(disk_limit),
       write_time_(file.write_time),
       modify_time_(file.modify_time),
       policy_(session.log.GetSlotBytes(), CountRunsPerPage(file.buffer.GetUploading())),
@@ -89,7 +90,7 @@ Task<Result<CommittedBatch>> FileCommit::CommitBatch(const ByteRanges& data, uin
   Inode& inode = cached_.inode;
   if (inode.staging_id != file_.staging_id) CO_TRY(co_await ResolveStagedData(session_, cached_));
   FileMap map(session_, cached_);
-  WindowBatch batch(session_, cached_, map, policy_);
+  WindowBatch batch(session_, cached_, map, policy_, disk_limit_);
   uint64_t end = data.GetEnd();
   if (end <= max_size && FitsInInode(data)) {
     ByteRanges contents;
@@ -98,6 +99,9 @@ Task<Result<CommittedBatch>> FileCommit::CommitBatch(const ByteRanges& data, uin
     inode.inline_data = ConcatenateBuffers(contents.GetBytes(0, contents.GetEnd()));
   } else {
     std::vector<WindowWrite> windows = SelectWindows(data, inode.inline_data, max_page_count_);
+    for (WindowWrite& window : windows) {
+      window.is_unreserved = file_.unreserved_windows.contains(window.offset);
+    }
     const uint64_t selected_end = windows.back().data.GetEnd();
     CO_TRY(co_await batch.PlanWindows(std::move(windows), compaction_deadline_));
     // Earlier releases punched holes without a limit, so a stored page can be nearly a full block.
@@ -166,6 +170,10 @@ Task<Result<uint64_t>> FileCommit::RewriteMetadata(uint64_t offset) {
   co_return offsets.end;
 }
 
+Task<Result<uint64_t>> FileCommit::StoreZeros(const ByteRanges& zeros) {
+  return RewriteWindows(SelectWindows(zeros, cached_.inode.inline_data, max_page_count_));
+}
+
 Task<Result<>> FileCommit::PrepareHole(const FileMap& map, ByteRange hole) {
   const size_t max_extent_count = policy_.GetMaxExtentCount();
   while (const auto offset = map.FindOversizedWindow(max_extent_count)) {
@@ -193,9 +201,10 @@ Task<Result<uint64_t>> FileCommit::RewriteWindows(std::vector<WindowWrite> windo
   const uint64_t begin = windows.front().offset;
   FileMap map(session_, cached_);
 
-  WindowBatch batch(session_, cached_, map, policy_);
+  WindowBatch batch(session_, cached_, map, policy_, disk_limit_);
   CO_TRY(co_await batch.PlanWindows(std::move(windows), compaction_deadline_));
   CO_TRY(co_await batch.StoreWindows(/*is_last_batch=*/false));
+  cached_.inode.inline_data = {};  // SelectWindows has put it in the first window.
   Change change(session_);
   batch.ApplyWindows(change, file_.unflushed_blocks);
   AppendTransaction(change, map, {begin, batch.GetLastWindow().GetEnd()},

@@ -16,7 +16,8 @@ struct CommittedBatch {
 // The node holds X on the inode, and the caller its `content_mutex`.
 class FileCommit {
  public:
-  FileCommit(Session& session, CachedInode& cached, OpenFile& file);
+  FileCommit(Session& session, CachedInode& cached, OpenFile& file,
+             DiskLimit disk_limit = DiskLimit::kExhausted);
 
   // Commits a prefix of `data`. Stages what is beyond `max_size`.
   Task<Result<CommittedBatch>> CommitBatch(const ByteRanges& data, uint64_t max_size);
@@ -26,6 +27,8 @@ class FileCommit {
                                       std::span<const ByteRange> ranges, uint64_t offset);
   // Logs the inode and the next map page from `offset` on again, and returns likewise.
   Task<Result<uint64_t>> RewriteMetadata(uint64_t offset);
+  // Stores a prefix of `zeros`, which lie in holes below the size, and returns likewise.
+  Task<Result<uint64_t>> StoreZeros(const ByteRanges& zeros);
   // Compacts the windows that would exceed the extent limit after a punch of `hole`, for which
   // `map` has been prepared.
   Task<Result<>> PrepareHole(const FileMap& map, ByteRange hole);
@@ -35,7 +38,8 @@ class FileCommit {
   // Commits `change`, which affects the map within `offsets`. Returns the size of the logged
   // blocks.
   size_t AppendTransaction(Change& change, FileMap& map, ByteRange offsets, bool changes_contents);
-  // Compacts a prefix of `windows` in one transaction, and returns its end offset.
+  // Stores a prefix of `windows`, which change no contents, in one transaction, and returns its end
+  // offset.
   Task<Result<uint64_t>> RewriteWindows(std::vector<WindowWrite> windows);
   // Reduces the window to under 3/4 of the extent limit. Fails with ENOSPC if it may not fit.
   Task<Result<>> CompactWindow(uint64_t offset);
@@ -43,6 +47,7 @@ class FileCommit {
   Session& session_;
   CachedInode& cached_;
   OpenFile& file_;
+  const DiskLimit disk_limit_;
   const Timestamp write_time_;
   const Timestamp modify_time_;
   const CompactionPolicy policy_;

@@ -1,17 +1,22 @@
 #include "fs/files/file_write.h"
 
 #include "base/concatenate_buffers.h"
+#include "base/posix_errno.h"
 #include "fs/caching/inode_locks.h"
 #include "fs/change.h"
 #include "fs/files/file_map.h"
 #include "fs/files/file_read.h"
 #include "fs/files/peer_flush.h"
+#include "fs/files/preallocation.h"
 #include "fs/files/redundancy.h"
 #include "fs/files/staged_appends.h"
 #include "fs/permissions.h"
 
 namespace wutong::fs {
 namespace {
+
+// Bounds the data that one commit must rewrite.
+constexpr size_t kMaxUnreservedWindowCount = 8;
 
 // Returns the data to write.
 Task<Result<Buffer>> CheckWriteback(Session& session, const LockedInode& locked,
@@ -99,15 +104,7 @@ Task<Result<uint64_t>> WriteFile(Session& session, OpenFile& file, const WriteRe
     CO_TRY(co_await write_back.Flush(file, nullptr, flush_kind));
     co_return *buffered_offset;
   }
-  Preallocations& preallocations = session.open_files.GetPreallocations();
-  uint64_t unreserved_bytes =
-      preallocations.CountUnreservedBytes(file.inode, request.offset, request.data.size());
-  // If the preallocated space is gone, a write call has to fail before it accepts data.
-  if (unreserved_bytes < request.data.size() && !request.writeback_check) {
-    const bool is_confirmed = co_await session.space.ConfirmPreallocations();
-    if (!is_confirmed) unreserved_bytes = request.data.size();
-  }
-  SpaceReservation reservation = CO_TRY(co_await session.space.Reserve(unreserved_bytes));
+  SpaceReservation reservation = CO_TRY(co_await ReserveWriteSpace(session, file, request));
   const bool has_room = write_back.HasRoom(file) || co_await write_back.WaitForRoom(file);
   if (request.is_synchronous && file.unflushed_name) {
     // This is the first request of its call. A peer that has the name's lock may wait for the
@@ -115,7 +112,7 @@ Task<Result<uint64_t>> WriteFile(Session& session, OpenFile& file, const WriteRe
     session.locks.EndDeferral(file.inode);
     CO_TRY(co_await RestoreNameRedundancy(session, file));
   }
-  const LockedInode locked = CO_TRY(co_await LockInode(session, {file.inode, lock::kModeX}));
+  LockedInode locked = CO_TRY(co_await LockInode(session, {file.inode, lock::kModeX}));
   if (request.clears_set_id_bits && !request.data.empty()) {
     CO_TRY(co_await ClearSetIdBitsDurably(session, *locked.cached, call));
   }
@@ -141,18 +138,28 @@ Task<Result<uint64_t>> WriteFile(Session& session, OpenFile& file, const WriteRe
   }
   if (data.empty()) co_return offset;
   if (!request.writeback_check) RecordAppendState(session, file, request, offset);
+  if (!reservation) {
+    const std::vector<uint64_t> windows = ListWindowOffsets({offset, offset + data.size()});
+    file.unreserved_windows.insert(windows.begin(), windows.end());
+  }
   write_back.BufferWrite(*locked.cached, file, offset, std::move(data),
                          request.offset ? WriteKind::kPositioned : WriteKind::kAppend);
   reservation.reset();
-  preallocations.RemoveRange(file.inode, request.offset, request.data.size());
   buffered_offset = offset;
   if (request.may_be_continued) {
     session.locks.DeferRelease(file.inode);
   } else if (!request.writeback_check) {
     session.locks.EndDeferral(file.inode);
   }
-  if (request.is_synchronous || !has_room)
-    CO_TRY(co_await write_back.Flush(file, locked.cached.get(), flush_kind));
+  if (request.is_synchronous || !has_room ||
+      file.unreserved_windows.size() >= kMaxUnreservedWindowCount) {
+    Result<> flushed = co_await write_back.Flush(file, locked.cached.get(), flush_kind);
+    if (!flushed && GetPosixErrno(flushed.error()) == ENOSPC) {
+      locked = {};
+      flushed = co_await write_back.Flush(file, nullptr, flush_kind);
+    }
+    CO_TRY(flushed);
+  }
   if (request.is_synchronous) file.unflushed_name.reset();
   co_return offset;
 }

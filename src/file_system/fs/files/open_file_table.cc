@@ -44,7 +44,6 @@ void OpenFileTable::RemoveHandle(HandleId id) {
   writable_handle_count_ -= handle->is_writable;
   file.writable_handles.erase(id);
   CHECK(file.writable_handle_count > 0 || !file.buffer.HasUncommittedData());
-  if (file.writable_handle_count == 0) preallocations_.RemoveRange(file.inode, 0, kMaxFileSize);
   if (--file.handle_count > 0) return;
   change_times_.erase(file.inode);
   files_.erase(file.inode);

@@ -12,7 +12,6 @@
 #include "fs/files/write_buffer.h"
 #include "fs/layout.h"
 #include "fs/names/listing_cursor.h"
-#include "fs/space/preallocations.h"
 
 namespace wutong::fs {
 
@@ -99,6 +98,9 @@ struct OpenFile : IntrusiveListHook, std::enable_shared_from_this<OpenFile> {
   Usage usage;
   TimePoint dirty_time;  // When it entered WriteBack's queue.
   UploaderState uploader_state = UploaderState::kIdle;
+  // The offsets of the windows with overwrites that have no reservation. Their commit compacts
+  // them, so that the file's disk usage does not grow.
+  std::set<uint64_t> unreserved_windows;
 
   // Not 0 once it has had an append that may be staged. A drop of its changes resets it.
   Version staging_id{};
@@ -189,14 +191,11 @@ class OpenFileTable {
 
   ListingMemory& GetListingMemory() { return listing_memory_; }
   InterruptionBacklog& GetInterruptionBacklog() { return interruption_backlog_; }
-  // Those of a file end with its last writable handle.
-  Preallocations& GetPreallocations() { return preallocations_; }
 
  private:
   const size_t max_handle_count_;
   ListingMemory listing_memory_;
   InterruptionBacklog interruption_backlog_;
-  Preallocations preallocations_;
   std::unordered_map<HandleId, std::shared_ptr<Handle>> handles_;
   std::map<InodeNumber, std::shared_ptr<OpenFile>> files_;
   std::map<InodeNumber, TimePoint> change_times_;  // Of each file's latest change.

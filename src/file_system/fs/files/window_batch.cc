@@ -16,6 +16,8 @@ constexpr size_t kMaxAttachedWindowCount = 2;
 // A batch also ends once its writes cause this many stored bytes to be rewritten. No write has
 // reserved space for them, and the old blocks are freed only after the transaction.
 constexpr size_t kMaxCompactedBytes = 8 * kMiB;
+// After this many groups have refused a block, DiskLimit::kCapacity no longer applies to it.
+constexpr int kMaxRefusalCount = 8;
 
 // Up to this much data shares the record's flush. More would delay the records behind it.
 size_t GetMaxAttachedBytes(const wal::WriteAheadLog& log) { return log.GetSlotBytes() / 16; }
@@ -42,6 +44,7 @@ Task<Result<>> WindowBatch::PlanWindows(std::vector<WindowWrite> windows,
                                         TimePoint compaction_deadline) {
   CHECK(!windows.empty() && std::ranges::is_sorted(windows, {}, &WindowWrite::offset));
   windows_ = std::move(windows);
+  if (session_.space.HasRecentlyLackedDiskSpace()) windows_.resize(1);
   CO_TRY(co_await LoadPages());
 
   const size_t max_extent_count = kWindowsPerPage * policy_.GetMaxExtentCount();
@@ -59,6 +62,10 @@ Task<Result<>> WindowBatch::PlanWindows(std::vector<WindowWrite> windows,
     }
     co_await YieldIfOverdue();
     const std::vector<Extent> extents = map_.GetExtents(window.offset, window.GetEnd());
+    if (window.is_unreserved && !extents.empty()) {
+      window.is_compaction = true;
+      window.preferred_group = GetGroupId(std::ranges::max(extents, {}, &Extent::block_size).block);
+    }
     window.runs = window.data.GetRuns();
     window.kept_extents = RemoveByteRanges(extents, window.runs);
     if (!window.is_compaction && (policy_.RequiresCompaction(window.kept_extents, window.runs) ||
@@ -87,6 +94,8 @@ Task<Result<>> WindowBatch::StoreWindows(bool is_last_batch) {
   }
   may_attach_ = is_last_batch && windows_.size() <= kMaxAttachedWindowCount &&
                 total_bytes <= GetMaxAttachedBytes(session_.log);
+  // No disk refuses an attachment: it would take the space of log records.
+  may_attach_ = may_attach_ && !session_.groups.IsExhausted();
   const auto result = co_await WhenAllSucceed(std::move(uploads));
   if (result) co_return {};
   DiscardBlocks(windows_);
@@ -121,10 +130,12 @@ Task<Result<>> WindowBatch::UploadWindows(std::span<WindowWrite> windows, size_t
     permit.emplace(co_await session_.write_back.GetUploadMemory().Acquire(memory_bytes));
   }
   for (WindowWrite& window : windows) CO_TRY(co_await BuildBlock(window));
-  for (;;) {
+  for (int refusal_count = 0;; ++refusal_count) {
+    const DiskLimit limit = refusal_count < kMaxRefusalCount ? disk_limit_ : DiskLimit::kExhausted;
     for (WindowWrite& window : windows) {
       window.block = CO_TRY(co_await session_.allocator.AllocateDataBlock(
-          cached_, {window.offset, window.bytes.size(), may_attach_}));
+          cached_,
+          {window.offset, window.bytes.size(), may_attach_, limit, window.preferred_group}));
     }
     const Result<> result = co_await WriteBlocks(windows);
     if (result || result.error().code != ErrorCode::kNoSpace) co_return result;

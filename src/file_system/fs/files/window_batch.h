@@ -12,11 +12,13 @@ struct WindowWrite {
   uint64_t offset = 0;
   ByteRanges data;               // The new bytes.
   bool is_compaction = false;    // The block also takes the window's stored bytes.
+  bool is_unreserved = false;    // See OpenFile::unreserved_windows.
   size_t fill_budget_bytes = 0;  // Free space for zeros in holes, beyond what `data` has reserved.
 
   // WindowBatch sets the rest.
   std::vector<Extent> kept_extents;  // The stored bytes that `data` does not replace.
   std::vector<ByteRange> runs;       // The block's contents, in order.
+  std::optional<GroupId> preferred_group;
   BlockNumber block = 0;
   Buffer bytes;  // Cleared once it is stored; otherwise it is attached to the log record.
   Epoch epoch{};
@@ -25,8 +27,9 @@ struct WindowWrite {
 // The windows of one transaction. Call the functions in the order of their declarations.
 class WindowBatch {
  public:
-  WindowBatch(Session& session, CachedInode& cached, FileMap& map, const CompactionPolicy& policy)
-      : session_(session), cached_(cached), map_(map), policy_(policy) {}
+  WindowBatch(Session& session, CachedInode& cached, FileMap& map, const CompactionPolicy& policy,
+              DiskLimit disk_limit)
+      : session_(session), cached_(cached), map_(map), policy_(policy), disk_limit_(disk_limit) {}
 
   // Takes as many of the ascending `windows` as fit in a transaction, and at least one. From
   // `compaction_deadline` on, it compacts only those that the policy requires.
@@ -49,6 +52,7 @@ class WindowBatch {
   CachedInode& cached_;
   FileMap& map_;
   const CompactionPolicy& policy_;
+  const DiskLimit disk_limit_;
   std::vector<WindowWrite> windows_;
   bool may_attach_ = false;
 };

@@ -56,7 +56,7 @@ Task<> WaitForAppendEnd(EventLoop& loop, OpenFile& file) {
 
 WriteBack::WriteBack(Session& session, size_t budget_bytes)
     : session_(session),
-      buffer_budget_bytes_(budget_bytes / 4 * 3),
+      max_buffer_budget_bytes_(budget_bytes / 4 * 3),
       upload_memory_(session.loop, std::max(budget_bytes / 4, kMinUploadMemoryBytes)),
       background_commits_(session.loop, kMaxConcurrentCommitCount),
       buffered_bytes_metric_(session.loop.GetMetrics().GetValue("fs_buffered_bytes")),
@@ -176,13 +176,24 @@ Task<Result<>> WriteBack::Commit(CachedInode& cached, UploadScope scope) {
   UpdateUsage(*file);
   progress_.NotifyAll();
 
-  FileCommit commit(session_, cached, *file);
+  // The blocks of an unlinked file are freed only after its last flush has ended.
+  const bool is_unlinked = cached.inode.status.link_count == 0;
+  FileCommit commit(
+      session_, cached, *file,
+      scope == UploadScope::kAll || is_unlinked ? DiskLimit::kCapacity : DiskLimit::kExhausted);
   for (size_t batch_index = 0; !file->buffer.GetUploading().IsEmpty(); ++batch_index) {
     if (batch_index > 0) co_await session_.log.WaitForCapacity();
     const Result<CommittedBatch> batch =
         co_await commit.CommitBatch(file->buffer.GetUploading(), max_size);
     if (!batch) {
-      FailFile(*file, batch.error());
+      if (GetPosixErrno(batch.error()) == ENOSPC && !is_unlinked) {
+        file->buffer.CancelUpload();
+        EnqueueFile(*file);
+        space_retry_time_ = session_.loop.GetTime() + kSpaceRetryInterval;
+        ++session_.loop.GetMetrics().GetValue("fs_commit_space_waits_total");
+      } else {
+        FailFile(*file, batch.error());
+      }
       co_return std::unexpected(batch.error());
     }
     file->buffer.MarkLogged(batch->end, file->last_sequence, batch->metadata_bytes);
@@ -192,7 +203,17 @@ Task<Result<>> WriteBack::Commit(CachedInode& cached, UploadScope scope) {
     work_added_.NotifyAll();
     progress_.NotifyAll();
   }
+  std::erase_if(file->unreserved_windows, [&file](uint64_t offset) {
+    return file->buffer.GetDirty().FindData(offset) >= offset + kWindowSize;
+  });
   co_return {};
+}
+
+Task<> WriteBack::CommitBeforeLockRelease(CachedInode& cached) {
+  const Result<> result = co_await Commit(cached);
+  if (result) co_return;
+  const std::shared_ptr<OpenFile> file = session_.open_files.FindFile(cached.number);
+  if (file && file->buffer.HasUncommittedData()) FailFile(*file, result.error());
 }
 
 Task<Result<>> WriteBack::Flush(OpenFile& file, CachedInode* pinned, FlushKind kind) {
@@ -203,7 +224,11 @@ Task<Result<>> WriteBack::Flush(OpenFile& file, CachedInode* pinned, FlushKind k
     CO_TRY(co_await Commit(*pinned, UploadScope::kCompleteAppends));
   } else if (file.buffer.HasUncommittedData()) {
     if (kind == FlushKind::kRequested) co_await WaitForAppendEnd(session_.loop, file);
-    CO_TRY(co_await LockAndCommit(file, UploadScope::kCompleteAppends));
+    for (;; co_await Sleep(kSpaceRetryInterval)) {
+      const Result<> result = co_await LockAndCommit(file, UploadScope::kCompleteAppends);
+      if (result) break;
+      if (!file.buffer.HasUncommittedData()) co_return result;
+    }
   }
   for (bool has_checked_moves = false;;) {
     const wal::Sequence sequence = file.last_sequence;
@@ -224,6 +249,7 @@ Task<Result<>> WriteBack::Flush(OpenFile& file, CachedInode* pinned, FlushKind k
       break;
     }
     if (!result) {
+      if (pinned != nullptr && GetPosixErrno(result.error()) == ENOSPC) co_return result;
       file.unflushed_blocks.Clear();
       file.FailWritableHandles(GetPosixErrno(result.error()));
       co_return result;
@@ -325,6 +351,7 @@ void WriteBack::UpdateUsage(OpenFile& file) {
   usage_.disk_bytes += file.usage.disk_bytes - previous.disk_bytes;
   buffered_bytes_metric_ = static_cast<int64_t>(usage_.memory_bytes);
 
+  buffer_budget_bytes_ = std::min(max_buffer_budget_bytes_, session_.space.GetMaxBufferedBytes());
   if (usage_.memory_bytes < GetLargeWriterLimit(buffer_budget_bytes_)) {
     exhaustion_time_.reset();
   } else if (!exhaustion_time_) {

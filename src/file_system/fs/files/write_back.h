@@ -18,8 +18,8 @@ struct Session;
 // Owns the node's written data until it is durable. It keeps all of it within one memory budget,
 // and commits it in the background, oldest first. See docs/write-back.md.
 //
-// If a commit fails, the file's uncommitted data is dropped, its writable handles fail from then
-// on, and it is listed as interrupted.
+// A commit that finds no disk space is repeated. If one fails otherwise, the file's uncommitted
+// data is dropped, its writable handles fail from then on, and it is listed as interrupted.
 class WriteBack {
  public:
   // Dirty data is committed at this age at the latest.
@@ -54,10 +54,15 @@ class WriteBack {
   // The system call of the file's last append has ended.
   void EndAppend(OpenFile& file);
 
-  // Appends all buffered writes to `cached`, if it has any, to the log. The node holds X.
+  // Appends all buffered writes to `cached`, if it has any, to the log. The node holds X. With
+  // UploadScope::kAll, it may fill the disks completely. After ENOSPC, a file that has a link keeps
+  // its buffer.
   Task<Result<>> Commit(CachedInode& cached, UploadScope scope = UploadScope::kAll);
+  // Leaves no uncommitted data. Waiting for space would block the removal of the file by a peer.
+  Task<> CommitBeforeLockRelease(CachedInode& cached);
   // Returns when the file and the writes to it so far are durable on two machines. A caller that
-  // has pinned X passes the inode as `pinned`, which leaves out RestoreNameRedundancy.
+  // has pinned X passes the inode as `pinned`, which leaves out RestoreNameRedundancy and the
+  // wait for disk space: after ENOSPC, that caller unpins the lock and flushes again.
   // A requested flush waits for an incomplete append, and an internal one only stages it.
   Task<Result<>> Flush(OpenFile& file, CachedInode* pinned = nullptr,
                        FlushKind kind = FlushKind::kRequested);
@@ -76,7 +81,6 @@ class WriteBack {
   size_t GetUnstoredBytes() const { return usage_.disk_bytes; }
   // The part of that which waits for the rest of an append, and which FlushAll therefore leaves.
   size_t CountIncompleteAppendBytes() const;
-  size_t GetBufferBudgetBytes() const { return buffer_budget_bytes_; }
   // Bounds the copies that commits make.
   ExpiringSemaphore& GetUploadMemory() { return upload_memory_; }
 
@@ -94,7 +98,8 @@ class WriteBack {
   Task<> ReleaseWhenDurable(wal::Sequence sequence);
 
   Session& session_;
-  const size_t buffer_budget_bytes_;
+  const size_t max_buffer_budget_bytes_;
+  size_t buffer_budget_bytes_ = max_buffer_budget_bytes_;  // Lower if the disks are small.
   ExpiringSemaphore upload_memory_;
   ExpiringSemaphore background_commits_;
 
@@ -103,6 +108,7 @@ class WriteBack {
   std::set<InodeNumber> revalidating_inodes_;
   OpenFile::Usage usage_;
   std::optional<TimePoint> exhaustion_time_;  // Since when large writers have had no room.
+  TimePoint space_retry_time_;                // No background commit starts earlier.
   Condition work_added_;                      // Run waits for this while it has no timer.
   Condition pressure_rose_;
   Condition progress_;  // Of any commit.

@@ -42,6 +42,11 @@ void WriteBuffer::BeginUpload(UploadScope scope, uint64_t incomplete_append_offs
   pending_metadata_bytes_ = 0;
 }
 
+void WriteBuffer::CancelUpload() {
+  uploading_.InsertFrom(dirty_);
+  dirty_ = std::exchange(uploading_, {});
+}
+
 void WriteBuffer::MarkLogged(uint64_t end, wal::Sequence sequence, size_t metadata_bytes) {
   CHECK(logged_.empty() || logged_.back().first <= sequence);
   logged_.emplace_back(sequence, uploading_.ExtractPrefix(end));
@@ -65,7 +70,7 @@ void WriteBuffer::DropUncommitted() {
 void WriteBuffer::RollBack() {
   ByteRanges all_data;
   for (const auto& [sequence, data] : std::exchange(logged_, {})) all_data.InsertFrom(data);
-  all_data.InsertFrom(std::exchange(uploading_, {}));
+  CancelUpload();
   all_data.InsertFrom(dirty_);
   dirty_ = std::move(all_data);
   logged_memory_bytes_ = 0;

@@ -31,6 +31,8 @@ class WriteBuffer {
   void Insert(uint64_t offset, Buffer data, WriteKind kind = WriteKind::kPositioned);
   // Leaves at least the last byte from `incomplete_append_offset` on.
   void BeginUpload(UploadScope scope, uint64_t incomplete_append_offset = UINT64_MAX);
+  // Makes the uploading data dirty again.
+  void CancelUpload();
   // The uploading data below `end` is in record `sequence`, with `metadata_bytes` of blocks.
   void MarkLogged(uint64_t end, wal::Sequence sequence, size_t metadata_bytes = 0);
   // Drops the data of the records up to `sequence`.

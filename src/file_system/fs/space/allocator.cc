@@ -154,6 +154,10 @@ GroupId Allocator::SelectDataGroup(std::optional<GroupId> previous) {
 
 void Allocator::PlaceData(CachedInode& file, DataBlockRequest request) {
   DataPlacement& placement = file.data_placement;
+  if (request.preferred_group && groups_.HasHeadroom(*request.preferred_group)) {
+    placement = {request.preferred_group};
+    return;
+  }
   const std::optional<GroupId> log_group = log_.GetGroup();
   const std::vector<Extent>& extents = file.inode.first_page.extents;
   if (!placement.group && !extents.empty()) {
@@ -184,7 +188,9 @@ Task<Result<BlockNumber>> Allocator::AllocateDataBlock(CachedInode& file,
                                                        DataBlockRequest request) {
   ReservedNumbers block;
   while (block.range.count == 0) {
-    if (groups_.IsExhausted()) CO_TRY(co_await space_.WaitForDiskSpace());
+    if (request.disk_limit == DiskLimit::kExhausted && groups_.IsExhausted()) {
+      CO_TRY(co_await space_.WaitForDiskSpace());
+    }
     if (!groups_.HasGroups()) co_await groups_.WaitForGroups();
     PlaceData(file, request);
     block = CO_TRY(co_await TakeNumbers(*file.data_placement.group, Region::kData, 1));

@@ -15,6 +15,10 @@ struct DataBlockRequest {
   uint64_t offset = 0;  // In the file.
   size_t size = 0;
   bool may_attach = false;  // It can share the flush of a log record, if it is in the log's group.
+  DiskLimit disk_limit = DiskLimit::kExhausted;
+  // That of the block which it replaces on a full cluster. In any other, some disk would get
+  // fuller.
+  std::optional<GroupId> preferred_group;
 };
 
 // Hands out block numbers, from reserves in the groups that the GroupSelector chooses.

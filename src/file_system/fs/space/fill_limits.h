@@ -17,6 +17,12 @@ struct FillLimits {
   static constexpr double kExhausted = 0.99;
 };
 
+// How far a commit may fill a disk.
+enum class DiskLimit : uint8_t {
+  kExhausted,  // To FillLimits::kExhausted.
+  kCapacity,   // For a commit that cannot wait for space.
+};
+
 FillLimits ComputeFillLimits(uint64_t average_disk_bytes);
 
 // Returns a lower bound, within a factor of the replica count, on the bytes that can be stored in

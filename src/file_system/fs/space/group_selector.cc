@@ -41,7 +41,8 @@ double GroupSelector::GetUtilization(GroupId group) const {
 GroupSelector::FillLevel GroupSelector::GetFillLevel(double utilization) const {
   if (utilization < limits_.full) return FillLevel::kFree;
   if (utilization < limits_.overfull) return FillLevel::kFull;
-  return utilization < FillLimits::kExhausted ? FillLevel::kOverfull : FillLevel::kExhausted;
+  if (utilization < FillLimits::kExhausted) return FillLevel::kOverfull;
+  return utilization < 1 ? FillLevel::kExhausted : FillLevel::kAtCapacity;
 }
 
 GroupSelector::Rank GroupSelector::GetRank(GroupId group) const {
@@ -180,9 +181,15 @@ bool GroupSelector::HasSpaceForUpdate(BlockNumber number, UpdateKind kind) {
          std::ranges::all_of(membership_.GetMap().groups[group].write_set, has_space);
 }
 
+bool GroupSelector::HasHeadroom(GroupId group) {
+  Refresh();
+  return group < membership_.GetMap().groups.size() && IsAvailable(group) &&
+         GetUtilization(group) < FillLimits::kExhausted;
+}
+
 bool GroupSelector::IsExhausted() {
   Refresh();
-  return best_rank_.condition.fill_level == FillLevel::kExhausted;
+  return best_rank_.condition.fill_level >= FillLevel::kExhausted;
 }
 
 FillLimits GroupSelector::GetFillLimits() {

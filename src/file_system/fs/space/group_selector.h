@@ -45,6 +45,8 @@ class GroupSelector {
   bool HasMetadataSpace(BlockNumber number);
   // Whether block `number` may be written again. An incomplete replica stores it as a new block.
   bool HasSpaceForUpdate(BlockNumber number, UpdateKind kind = UpdateKind::kOther);
+  // Whether `group` is available, and its disks are below FillLimits::kExhausted.
+  bool HasHeadroom(GroupId group);
   // Whether every group has a disk beyond FillLimits::kExhausted.
   bool IsExhausted();
   FillLimits GetFillLimits();
@@ -57,7 +59,7 @@ class GroupSelector {
   void SetStalled(GroupId group, bool is_stalled);
 
  private:
-  enum class FillLevel : uint8_t { kFree, kFull, kOverfull, kExhausted };
+  enum class FillLevel : uint8_t { kFree, kFull, kOverfull, kExhausted, kAtCapacity };
   // Lower is better, in both.
   struct Condition {
     FillLevel fill_level = FillLevel::kFree;

@@ -18,6 +18,9 @@ constexpr Duration kMaxFreeWaitTime = 60s;
 // If a survey takes longer, `df` shows the report.
 constexpr Duration kUsageTimeout = 2s;
 constexpr Duration kFreePollInterval = 100ms;
+// `df` omits the last bytes, in which the reservation of a write request may not fit.
+constexpr uint64_t kUnreportedBytes = 2 * kMiB;
+constexpr uint64_t kMinBufferBytes = 2 * kMiB;
 
 Task<> RunAndSetEvent(Task<> task, std::shared_ptr<Event> completed) {
   co_await task;
@@ -103,7 +106,6 @@ Task<Result<SpaceReservation>> SpaceManager::Reserve(uint64_t byte_count) {
   byte_count = (byte_count + Buffer::kPageSize - 1) / Buffer::kPageSize * Buffer::kPageSize;
   AdjustCreditToReport();
   while (credit_bytes_ < byte_count) CO_TRY(co_await AcquireCredit(byte_count));
-  UpdatePreallocationCapacity();
   credit_bytes_ -= byte_count;
   reserved_bytes_ += byte_count;
   SpaceReservation reservation(&reserved_bytes_, {byte_count});
@@ -133,10 +135,14 @@ Task<Result<>> SpaceManager::AcquireCredit(uint64_t byte_count) {
         attempt_time = GetTime();
         return RequestCredit(byte_count, 0, SurveyDepth::kFlush);
       },
-      [&](const Estimate&) { return credit_bytes_ >= byte_count; });
+      [&](const Estimate& estimate) {
+        headroom_bytes_ = estimate.headroom_bytes;
+        return credit_bytes_ >= byte_count;
+      });
   if (!result) {
     refused_bytes_ = byte_count;
     refusal_time_ = attempt_time;
+    headroom_credit_bytes_ = std::max<uint64_t>(GetNodeShare(headroom_bytes_), 1);
   }
   co_return result;
 }
@@ -154,40 +160,27 @@ Task<Result<>> SpaceManager::CheckAvailable(uint64_t byte_count) {
                                         is_sufficient);
 }
 
-void SpaceManager::UpdatePreallocationCapacity() {
-  if (membership_.GetPreallocatedBytes() == 0) preallocation_capacity_bytes_ = 0;
-  preallocation_capacity_bytes_ =
-      std::max(preallocation_capacity_bytes_, groups_.GetOnlineCapacity());
+bool SpaceManager::HasRecentlyRefused(uint64_t byte_count) const {
+  return refused_bytes_ > 0 && credit_bytes_ < byte_count &&
+         GetTime() < refusal_time_ + kReportDelay;
 }
 
-bool SpaceManager::IsRepairPending() const {
-  const cluster::ClusterMap& map = membership_.GetMap();
-  for (size_t group = 0; group < map.groups.size(); ++group) {
-    if (!map.IsHealthy(group)) return true;
-  }
-  return false;
+bool SpaceManager::TryReserveHeadroom(uint64_t byte_count) {
+  if (!HasHeadroom() || (headroom_credit_bytes_ == 0 && byte_count > 0)) return false;
+  // The last reservation may exceed the share, which can be smaller than one block.
+  headroom_credit_bytes_ -= std::min(headroom_credit_bytes_, byte_count);
+  return true;
 }
 
-void SpaceManager::RecordPreallocation() {
-  if (IsRepairPending()) preallocation_capacity_bytes_ = UINT64_MAX;
-}
-
-Task<bool> SpaceManager::ConfirmPreallocations() {
-  const uint64_t capacity_bytes = groups_.GetOnlineCapacity();
-  if (capacity_bytes >= preallocation_capacity_bytes_) co_return true;
-  if (IsRepairPending()) co_return false;
-  const cluster::ClusterMap& map = membership_.GetMap();
-  const Epoch epoch = map.epoch;
-  // On a full cluster, unconfirmed credit may have taken a quarter of the headroom.
-  const auto tolerated_bytes = static_cast<int64_t>(
-      capacity_bytes * (FillLimits::kExhausted - groups_.GetFillLimits().full) / 4);
-  const Estimate estimate = co_await EstimateSpace(SurveyDepth::kMeasure);
-  if (map.epoch != epoch || estimate.available_bytes < -tolerated_bytes) co_return false;
-  preallocation_capacity_bytes_ = capacity_bytes;
-  co_return true;
+uint64_t SpaceManager::GetMaxBufferedBytes() {
+  const double headroom_share = FillLimits::kExhausted - groups_.GetFillLimits().full;
+  return std::max<uint64_t>(
+      groups_.GetOnlineCapacity() * headroom_share / membership_.GetMap().nodes.size(),
+      kMinBufferBytes);
 }
 
 Task<Result<>> SpaceManager::WaitForDiskSpace() {
+  exhaustion_deadline_ = GetTime() + kExactUsagePeriod;
   // With kFlush, the survey would wait for the caller.
   return RepeatWhileFreeing([this] { return EstimateSpace(SurveyDepth::kReclaim); },
                             [this](const Estimate&) { return !groups_.IsExhausted(); });
@@ -202,9 +195,13 @@ Task<Result<>> SpaceManager::WaitForMetadataSpace(BlockNumber number) {
 
 Task<Result<>> SpaceManager::WaitForUpdateSpace(BlockNumber number, UpdateKind kind) {
   if (groups_.HasSpaceForUpdate(number, kind)) co_return {};
-  co_return co_await RepeatWhileFreeing(
+  const Result<> result = co_await RepeatWhileFreeing(
       [this] { return EstimateSpace(SurveyDepth::kReclaim); },
       [&](const Estimate&) { return groups_.HasSpaceForUpdate(number, kind); });
+  if (kind != UpdateKind::kRemoval) co_return result;
+  // Heartbeats update the map and the utilizations, so this needs no further survey.
+  while (!groups_.HasSpaceForUpdate(number, kind)) co_await Sleep(kFreePollInterval);
+  co_return {};
 }
 
 Task<Result<>> SpaceManager::RepeatWhileFreeing(
@@ -249,12 +246,15 @@ Task<SpaceManager::Estimate> SpaceManager::EstimateSpace(SurveyDepth depth) {
   const FillLimits limits = groups_.GetFillLimits();
   int64_t used_bytes = 0;
   std::map<cluster::DiskId, uint64_t> free_bytes;
+  std::map<cluster::DiskId, uint64_t> headroom_bytes;
   for (const DiskUsage& disk : survey.disks) {
     membership_.RecordDiskUtilization(
         disk.id, cluster::EncodeUtilization(disk.used_bytes, disk.capacity_bytes));
     used_bytes +=
         (disk.used_bytes - std::min(disk.used_bytes, disk.surplus_bytes)) / map.replica_count;
     free_bytes[disk.id] = std::max(0.0, (disk.capacity_bytes * limits.overfull) - disk.used_bytes);
+    headroom_bytes[disk.id] =
+        std::max(0.0, (disk.capacity_bytes * FillLimits::kExhausted) - disk.used_bytes);
   }
   int64_t total_bytes =
       static_cast<int64_t>(groups_.GetOnlineCapacity() * limits.full) - used_bytes;
@@ -265,20 +265,19 @@ Task<SpaceManager::Estimate> SpaceManager::EstimateSpace(SurveyDepth depth) {
   const auto placeable_bytes =
       static_cast<int64_t>(ComputePlaceableBytes(map, std::move(free_bytes)));
   const auto unstored_bytes = static_cast<int64_t>(survey.promised.unstored_bytes);
-  const auto preallocated_bytes = static_cast<int64_t>(survey.promised.preallocated_bytes);
-  const auto credit_bytes = static_cast<int64_t>(survey.promised.credit_bytes) - preallocated_bytes;
-  const auto accepted_bytes = unstored_bytes + static_cast<int64_t>(survey.retained_bytes);
-  const int64_t unallocated_bytes =
-      std::min(total_bytes, placeable_bytes * map.replica_count) - preallocated_bytes;
-  co_return Estimate{unallocated_bytes - accepted_bytes,
-                     std::min(unallocated_bytes, placeable_bytes) - accepted_bytes - credit_bytes,
+  const auto credit_bytes = static_cast<int64_t>(survey.promised.credit_bytes);
+  const int64_t unallocated_bytes = std::min(total_bytes, placeable_bytes * map.replica_count);
+  co_return Estimate{unallocated_bytes - unstored_bytes,
+                     std::min(unallocated_bytes, placeable_bytes) - unstored_bytes - credit_bytes,
                      unstored_bytes - static_cast<int64_t>(survey.promised.incomplete_append_bytes),
-                     survey.promised.frees};
+                     survey.promised.frees, ComputePlaceableBytes(map, std::move(headroom_bytes))};
 }
 
 Task<PromisedSpace> SpaceManager::ReportPromises(SurveyDepth depth) {
-  if (depth >= SurveyDepth::kFlush)
+  // On exhausted disks, the commits would wait for this survey.
+  if (depth >= SurveyDepth::kFlush && !groups_.IsExhausted()) {
     co_await WaitForStep(membership_.GetScope(), write_back_.store_all());
+  }
   PendingFrees frees = IsRuleEnabled("wait_for_frees") ? count_frees_() : PendingFrees();
   if (depth >= SurveyDepth::kReclaim) {
     // A discard that a slow disk has yet to receive is a pending free.
@@ -291,19 +290,22 @@ Task<PromisedSpace> SpaceManager::ReportPromises(SurveyDepth depth) {
     next_report_time_ = GetTime() + kReportDelay;
   }
   if (!IsRuleEnabled("count_unstored_data")) co_return PromisedSpace{0, 0, frees};
-  const uint64_t preallocated_bytes = membership_.GetPreallocatedBytes();
-  // The surveying peer may use capacity that has been added.
-  if (preallocated_bytes > 0) UpdatePreallocationCapacity();
   co_return PromisedSpace{
-      reserved_bytes_ + write_back_.get_unstored_bytes(),
-      credit_bytes_ + required_bytes_ + extra_bytes_ + preallocated_bytes,
-      frees,
-      write_back_.max_buffered_bytes,
-      preallocated_bytes,
-      depth >= SurveyDepth::kFlush ? write_back_.count_incomplete_append_bytes() : 0};
+      .unstored_bytes = reserved_bytes_ + write_back_.get_unstored_bytes(),
+      .credit_bytes = credit_bytes_ + required_bytes_ + extra_bytes_,
+      .frees = frees,
+      .incomplete_append_bytes =
+          depth >= SurveyDepth::kFlush ? write_back_.count_incomplete_append_bytes() : 0};
 }
 
 Task<SpaceUsage> SpaceManager::GetUsage() {
+  SpaceUsage usage = co_await MeasureUsage();
+  usage.capacity_bytes -= std::min(usage.capacity_bytes, kUnreportedBytes);
+  usage.available_bytes -= std::min(usage.available_bytes, kUnreportedBytes);
+  co_return usage;
+}
+
+Task<SpaceUsage> SpaceManager::MeasureUsage() {
   while (GetReportedUsage().capacity_bytes == 0) co_await membership_.GetChangeCondition().Wait();
   SpaceUsage usage = GetReportedUsage();
   if (GetTime() >= measuring_deadline_) co_return usage;

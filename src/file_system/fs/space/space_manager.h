@@ -23,7 +23,6 @@ struct WriteBackHooks {
   // The part of that which `store_all` leaves.
   std::function<uint64_t()> count_incomplete_append_bytes;
   std::function<Task<>()> store_all;
-  uint64_t max_buffered_bytes = 0;
 };
 
 // Ensures that all data that any node accepts fits on the disks. A node holds a credit, which it
@@ -44,16 +43,23 @@ class SpaceManager {
   Task<Result<SpaceReservation>> Reserve(uint64_t byte_count);
   // Like Reserve, but promises nothing.
   Task<Result<>> CheckAvailable(uint64_t byte_count);
-  // Call after each addition to this node's preallocated ranges.
-  void RecordPreallocation();
-  // Returns whether this node's preallocated bytes are known to fit. Suspends only after a fence, a
-  // loss of capacity or a grant during a repair. The caller must hold no lock.
-  Task<bool> ConfirmPreallocations();
+  // Whether Reserve has failed in the last seconds, and would need a survey for `byte_count`.
+  bool HasRecentlyRefused(uint64_t byte_count) const;
+  // The *headroom* is the space between FillLimits::full and FillLimits::kExhausted. A block that
+  // replaces one of its size needs it only until the next reclaiming survey, so each failure of
+  // Reserve renews this node's share of it, unless it is used up.
+  bool HasHeadroom() const { return headroom_bytes_ > 0; }
+  bool TryReserveHeadroom(uint64_t byte_count);
+  // With this bound, the headroom holds the data of any fenced nodes after peers have filled the
+  // cluster.
+  uint64_t GetMaxBufferedBytes();
   // For reserved data: waits likewise while GroupSelector::IsExhausted.
   Task<Result<>> WaitForDiskSpace();
+  bool HasRecentlyLackedDiskSpace() const { return GetTime() < exhaustion_deadline_; }
   // A metadata block cannot move to another group: waits likewise until its own has room.
   Task<Result<>> WaitForMetadataSpace(BlockNumber number);
   // For a change that neither grows nor frees: waits likewise for GroupSelector::HasSpaceForUpdate.
+  // With UpdateKind::kRemoval, it waits without a timeout.
   Task<Result<>> WaitForUpdateSpace(BlockNumber number, UpdateKind kind = UpdateKind::kOther);
 
   // Waits until a controller has reported it, which takes a moment in a new incarnation.
@@ -66,17 +72,16 @@ class SpaceManager {
     int64_t unpromised_bytes = 0;  // What certainly fits beyond all credit. May be negative.
     int64_t storable_bytes = 0;    // The unstored data that may have been stored during the survey.
     PendingFrees frees;
+    uint64_t headroom_bytes = 0;  // What fits below FillLimits::kExhausted.
   };
 
   TimePoint GetTime() const { return membership_.GetLoop().GetTime(); }
   SpaceUsage GetReportedUsage();
+  Task<SpaceUsage> MeasureUsage();
   // The part of `byte_count` that one node may take as credit.
   uint64_t GetNodeShare(int64_t byte_count) const;
   // Does nothing unless a report is due, or a disk has gone offline.
   void AdjustCreditToReport();
-  void UpdatePreallocationCapacity();
-  // A survey does not count the copies that a repair has yet to make.
-  bool IsRepairPending() const;
   Task<> RenewCreditInBackground();
   Task<Result<>> AcquireCredit(uint64_t byte_count);
   // Requests up to `extra_bytes` more credit, and takes what fits.
@@ -97,9 +102,6 @@ class SpaceManager {
   uint64_t credit_bytes_ = 0;
   uint64_t reserved_bytes_ = 0;
   uint64_t online_capacity_bytes_ = 0;  // That `credit_bytes_` counts on.
-  // The highest online capacity since the preallocations were granted or confirmed. The initial
-  // value leaves those of an earlier incarnation unconfirmed.
-  uint64_t preallocation_capacity_bytes_ = UINT64_MAX;
   uint64_t renewal_threshold_bytes_ = 0;
   // Announced credit that a running survey has yet to confirm. Only the second part is revocable.
   uint64_t required_bytes_ = 0;
@@ -114,6 +116,9 @@ class SpaceManager {
   // The latest request that failed, so that those queued behind it need no survey of their own.
   uint64_t refused_bytes_ = 0;
   TimePoint refusal_time_;
+  uint64_t headroom_bytes_ = 0;  // By the survey of that request.
+  uint64_t headroom_credit_bytes_ = 0;
+  TimePoint exhaustion_deadline_;
 };
 
 }  // namespace wutong::fs

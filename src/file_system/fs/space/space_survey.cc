@@ -10,8 +10,6 @@ namespace {
 // Bounds the share of its time that a node spends on surveys when a large cluster is full.
 constexpr Duration kRoundIntervalPerNode = 250us;
 constexpr Duration kRetryDelay = 50ms;
-// A node whose lease has expired keeps the space of its buffered data for this long.
-constexpr Duration kRetentionTime = 10min;
 // A store counts discarded data as used until its next checkpoint, which comes sooner on the disks
 // that are being written. Writers would fill those alone, and strand the space of the others. A
 // survey therefore requests a checkpoint once discards may have freed this share of the capacity.
@@ -35,7 +33,7 @@ struct MeasureDisksRequest {
   static constexpr rpc::MethodId kMethod = 92;
   using Response = std::vector<DiskUsage>;
   SurveyDepth depth = SurveyDepth::kMeasure;
-  uint64_t max_buffered_bytes = 0;  // Of the sender, for the node that surveys after its fence.
+  uint64_t max_buffered_bytes = 0;  // Only earlier releases set it.
 };
 
 // In ascending order.
@@ -78,10 +76,8 @@ SpaceSurveyor::SpaceSurveyor(cluster::Membership& membership, block::BlockServer
       [this](rpc::CallHeader, auto request) { return JoinNextRound(request.depth); });
   membership.Serve<ReportPromisesRequest>(
       [this](rpc::CallHeader, auto request) { return ReportPromises(request.depth); });
-  membership.Serve<MeasureDisksRequest>([this](rpc::CallHeader header, auto request) {
-    max_buffered_bytes_[header.sender_node] = request.max_buffered_bytes;
-    return MeasureDisks(request.depth);
-  });
+  membership.Serve<MeasureDisksRequest>(
+      [this](rpc::CallHeader, auto request) { return MeasureDisks(request.depth); });
 }
 
 Task<SpaceSurvey> SpaceSurveyor::RunSurvey(SurveyDepth depth) {
@@ -111,38 +107,19 @@ Task<Result<SpaceSurvey>> SpaceSurveyor::JoinNextRound(SurveyDepth depth) {
 
 Task<Result<SpaceSurvey>> SpaceSurveyor::RunRound(SurveyDepth depth) {
   SpaceSurvey survey;
-  const std::vector<NodeId> nodes = ListLiveNodes(membership_.GetMap());
   const auto promises = CO_TRY(co_await CallLiveNodes(membership_, ReportPromisesRequest{depth}));
-  for (size_t index = 0; const PromisedSpace& promised : promises) {
-    max_buffered_bytes_[nodes[index++]] =
-        std::min(promised.max_buffered_bytes, promised.unstored_bytes + promised.credit_bytes);
+  for (const PromisedSpace& promised : promises) {
     survey.promised.unstored_bytes += promised.unstored_bytes;
     survey.promised.credit_bytes += promised.credit_bytes;
-    survey.promised.preallocated_bytes += promised.preallocated_bytes;
     survey.promised.incomplete_append_bytes += promised.incomplete_append_bytes;
     survey.promised.frees.has_any |= promised.frees.has_any;
     survey.promised.frees.byte_count += promised.frees.byte_count;
   }
-  survey.retained_bytes = CountRetainedBytes();
-  const MeasureDisksRequest request{depth, max_buffered_bytes_[membership_.GetNodeId()]};
-  const auto usages = CO_TRY(co_await CallLiveNodes(membership_, request));
+  const auto usages = CO_TRY(co_await CallLiveNodes(membership_, MeasureDisksRequest{depth}));
   for (const std::vector<DiskUsage>& disks : usages) {
     survey.disks.insert(survey.disks.end(), disks.begin(), disks.end());
   }
   co_return survey;
-}
-
-uint64_t SpaceSurveyor::CountRetainedBytes() const {
-  const cluster::ClusterMap& map = membership_.GetMap();
-  uint64_t retained_bytes = 0;
-  for (const auto& [id, node] : map.nodes) {
-    if (node.incarnation == 0 && max_buffered_bytes_.contains(id) &&
-        node.stability.last_fence_cause == cluster::FenceCause::kLeaseExpiry &&
-        map.tick < node.fence_tick + (kRetentionTime / cluster::kTickInterval)) {
-      retained_bytes += max_buffered_bytes_.at(id);
-    }
-  }
-  return retained_bytes;
 }
 
 Task<Result<PromisedSpace>> SpaceSurveyor::ReportPromises(SurveyDepth depth) {

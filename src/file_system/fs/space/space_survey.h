@@ -31,8 +31,9 @@ struct PromisedSpace {
   uint64_t unstored_bytes = 0;  // Accepted, and possibly on no disk yet.
   uint64_t credit_bytes = 0;    // May be accepted without another survey.
   PendingFrees frees;
-  uint64_t max_buffered_bytes = 0;  // Of one node.
-  uint64_t preallocated_bytes = 0;  // The part of `credit_bytes` that fallocate(2) has reserved.
+  // Only earlier releases set these two.
+  uint64_t max_buffered_bytes = 0;
+  uint64_t preallocated_bytes = 0;
   // With kFlush: the part of `unstored_bytes` that waits for the rest of an append.
   uint64_t incomplete_append_bytes = 0;
 };
@@ -49,11 +50,10 @@ struct SpaceSurvey {
   PromisedSpace promised;
   // Measured after `promised`, so that data that is stored meanwhile counts at least once.
   std::vector<DiskUsage> disks;
-  uint64_t retained_bytes = 0;  // For the buffered data of fenced nodes, which may resume.
+  uint64_t retained_bytes = 0;  // Only earlier releases set it.
 };
 
-// One node asks all the others, so that concurrent surveys share their messages. Between surveys it
-// keeps only what each node may have buffered. The others keep that figure for it.
+// One node asks all the others, so that concurrent surveys share their messages.
 class SpaceSurveyor {
  public:
   using PromiseSource = std::function<Task<PromisedSpace>(SurveyDepth)>;
@@ -68,7 +68,6 @@ class SpaceSurveyor {
  private:
   Task<Result<SpaceSurvey>> JoinNextRound(SurveyDepth depth);
   Task<Result<SpaceSurvey>> RunRound(SurveyDepth depth);
-  uint64_t CountRetainedBytes() const;
   Task<Result<PromisedSpace>> ReportPromises(SurveyDepth depth);
   Task<Result<std::vector<DiskUsage>>> MeasureDisks(SurveyDepth depth);
 
@@ -83,7 +82,6 @@ class SpaceSurveyor {
   std::shared_ptr<Round> next_round_;
   Semaphore round_mutex_;
   TimePoint next_round_time_;
-  std::map<NodeId, uint64_t> max_buffered_bytes_;  // By the latest survey that included the node.
   // BlockServer::GetDiscardedDataBlockCount at the last checkpoint that a survey requested.
   std::map<cluster::DiskId, uint64_t> applied_discard_counts_;
 };
