@@ -5,6 +5,8 @@
 #include <gtest/gtest.h>
 
 #include "base/safety_rules.h"
+#include "block/block_regions.h"
+#include "block/lost_ranges.h"
 #include "block_testing/block_scenario.h"
 #include "store/damaged_ranges.h"
 
@@ -27,11 +29,13 @@ class DamageTest : public testing::Test {
     return fmt::format("{:.<{}}", fmt::format("block {} ", index), size);
   }
 
+  uint64_t GetIndex(uint64_t position) const { return first_index_ + (position * stride_); }
+
   // Afterwards the blocks are in the indexes, and in no cache.
   void WriteBlocks(size_t size = 100) {
     cluster_.StartHealthy();
     for (uint64_t index = 0; index < kBlockCount; ++index) {
-      cluster_.WriteText(index * stride_, MakeText(index, size));
+      cluster_.WriteText(GetIndex(index), MakeText(index, size));
     }
     size_ = size;
     cluster_.GetSimulator().RunFor(10s);
@@ -58,8 +62,8 @@ class DamageTest : public testing::Test {
     for (uint64_t index = 0; index < kBlockCount; ++index) {
       const Result<Block> block =
           node ? cluster_.RunTask(
-                     *node, cluster_.GetStore(*node).Read({cluster_.GetNumber(index * stride_)}))
-               : cluster_.ReadBlock(index * stride_);
+                     *node, cluster_.GetStore(*node).Read({cluster_.GetNumber(GetIndex(index))}))
+               : cluster_.ReadBlock(GetIndex(index));
       count += IsCorrupt(block);
       EXPECT_TRUE(IsCorrupt(block) || (block && block->data.GetView() == MakeText(index, size_)))
           << "index=" << index;
@@ -78,6 +82,7 @@ class DamageTest : public testing::Test {
   sim_runtime::SimulatedDisk& GetDisk(size_t node) { return cluster_.GetMachine(node).GetDisk(); }
 
   BlockScenario cluster_;
+  uint64_t first_index_ = 0;
   uint64_t stride_ = 1;
   size_t size_ = 0;
 };
@@ -228,7 +233,7 @@ TEST_F(DamageTest, MergeKeepsWhatEitherReplicaHasLost) {
   stride_ = kStride;
   WriteBlocks();
   // The replicas' lost leaves then differ from the other's.
-  for (const uint64_t index : {101, 501}) cluster_.WriteText(index * stride_, MakeText(index));
+  for (const uint64_t index : {101, 501}) cluster_.WriteText(GetIndex(index), MakeText(index));
   cluster_.LosePowerOfStorageNodes();
   DamageEveryCopy(0, 100);
   DamageEveryCopy(cluster_.GetSecondIndex(), 500);
@@ -492,23 +497,70 @@ TEST_F(DamageTest, RestartsBesideAPermanentlyLostBlockDoNotGrowTheMap) {
   EXPECT_EQ(CountCorruptBlocks(), 1);
 }
 
-TEST_F(DamageTest, DiskThatReturnsAfterItsRemovalSuppliesALostLeafThatHasChanged) {
+class RemovedDiskTest : public DamageTest {
+ protected:
+  // Node 0 loses a leaf that `change_leaf` has changed since the other replica left.
+  void LoseLeafAndReturnRemovedDisk(const std::function<void()>& change_leaf) {
+    const size_t removed = cluster_.GetSecondIndex();
+    cluster_.KillAndFence(removed);
+    change_leaf();
+    cluster_.GetSimulator().RunFor(20s);
+    cluster_.KillAndFence(0);
+    DamageEveryCopy(0);
+    cluster_.Start(0);
+    cluster_.GetSimulator().RunFor(1min);
+    ASSERT_TRUE(
+        cluster_.RequestChange(cluster::RemoveNode{cluster_.GetMachine(removed).GetName()}));
+    cluster_.GetSimulator().RunFor(1min);
+    cluster_.RestartAndSettle();
+    cluster_.GetSimulator().RunFor(1min);
+  }
+};
+
+TEST_F(RemovedDiskTest, SuppliesMetadataOfALostLeafThatHasChanged) {
   WriteBlocks();
-  const size_t removed = cluster_.GetSecondIndex();
-  cluster_.KillAndFence(removed);
-  cluster_.WriteText(kDamagedIndex, MakeText(kDamagedIndex));
-  cluster_.GetSimulator().RunFor(20s);
-  cluster_.KillAndFence(0);
-  DamageEveryCopy(0);
-  cluster_.Start(0);
-  cluster_.GetSimulator().RunFor(1min);
-  ASSERT_TRUE(cluster_.RequestChange(cluster::RemoveNode{cluster_.GetMachine(removed).GetName()}));
-  cluster_.GetSimulator().RunFor(1min);
-  cluster_.RestartAndSettle();
-  cluster_.GetSimulator().RunFor(1min);
+  LoseLeafAndReturnRemovedDisk([&] { cluster_.WriteText(kDamagedIndex, MakeText(kDamagedIndex)); });
   const size_t corrupt_count = CountCorruptBlocks();
   // An open bug; see the README.
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(corrupt_count, 0), "corrupt_count");
+}
+
+TEST_F(RemovedDiskTest, SuppliesFileDataOfALostLeafThatHasChanged) {
+  first_index_ = kFirstFileDataIndex;
+  stride_ = 2;
+  WriteBlocks();
+  const uint64_t added_index = GetIndex(kDamagedIndex) + 1;
+  LoseLeafAndReturnRemovedDisk([&] { cluster_.WriteText(added_index, "later"); });
+  EXPECT_EQ(cluster_.ReadText(added_index), "later");
+  ExpectIntactReplicas();
+}
+
+TEST_F(RemovedDiskTest, SuppliesFileDataOfARangeThatStaysDamaged) {
+  first_index_ = kFirstFileDataIndex;
+  stride_ = 2;
+  WriteBlocks();
+  // No other disk has this block, so no digest matches that of the lost leaf.
+  const Block lost_block = cluster_.MakeTextBlock(GetIndex(kDamagedIndex) + 1, "lost");
+  LoseLeafAndReturnRemovedDisk(
+      [&] { ASSERT_TRUE(cluster_.RunTask(0, cluster_.GetStore(0).Write({lost_block}, {}))); });
+  EXPECT_TRUE(IsCorrupt(cluster_.ReadBlock(GetBlockIndex(lost_block.range.first))));
+  const GroupId group = cluster_.GetGroup();
+  for (const size_t node : cluster_.ListReplicaIndexes(group)) {
+    ASSERT_FALSE(cluster_.GetStore(node).ListDamagedRanges(group).empty());
+    EXPECT_EQ(CountCorruptBlocks(node), 0) << "node=" << node;
+  }
+
+  // Accepting the loss of the range keeps those blocks.
+  for (const size_t node : cluster_.ListReplicaIndexes(group)) {
+    const Result<bool> has_damage = cluster_.RunTask(
+        node, DiscardLostRanges(cluster_.GetMembership(node), cluster_.GetDiskId(node),
+                                cluster_.GetStore(node), GetGroupRange(group)));
+    ASSERT_TRUE(has_damage);
+  }
+  ExpectIntactReplicas();
+  for (const size_t node : cluster_.ListReplicaIndexes(group)) {
+    EXPECT_THAT(cluster_.GetStore(node).ListDamagedRanges(group), IsEmpty());
+  }
 }
 
 TEST_F(DamageTest, RangeRepairEndsWhenItsDiskLeavesTheGroup) {

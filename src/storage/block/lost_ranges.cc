@@ -1,5 +1,6 @@
 #include "block/lost_ranges.h"
 
+#include "block/block_regions.h"
 #include "block/local_replicas.h"
 #include "block/messages.h"
 #include "block/partial_scan.h"
@@ -8,6 +9,23 @@
 
 namespace wutong::block {
 namespace {
+
+static_assert(store::kFileDataIndexes.first == kFirstFileDataIndex &&
+              store::kFileDataIndexes.count == kFirstCommitRecordIndex - kFirstFileDataIndex);
+
+// Covers `damaged` except for its file data, of which every remaining block is valid.
+std::vector<Block> MakeTombstones(const store::DamagedRange& damaged) {
+  const GroupId group = GetGroupId(damaged.range.first);
+  std::vector<Block> tombstones;
+  const auto add_tombstone = [&](BlockNumber first, BlockNumber end) {
+    if (first < end) tombstones.push_back(MakeTombstone({first, end - first}, damaged.end_version));
+  };
+  add_tombstone(damaged.range.first,
+                std::min(damaged.range.GetEnd(), MakeBlockNumber(group, kFirstFileDataIndex)));
+  add_tombstone(std::max(damaged.range.first, MakeBlockNumber(group, kFirstCommitRecordIndex)),
+                damaged.range.GetEnd());
+  return tombstones;
+}
 
 Task<Result<bool>> IsLostOnEveryReplica(cluster::Membership& membership,
                                         store::DamagedRange damaged) {
@@ -42,8 +60,8 @@ Task<Result<bool>> DiscardLostRanges(cluster::Membership& membership, cluster::D
     if (!CO_TRY(co_await IsLostOnEveryReplica(membership, damaged))) continue;
     Log(LogLevel::kWarning, "discarding the lost range first={:#x} count={}", damaged.range.first,
         damaged.range.count);
-    std::vector<Block> blocks{MakeTombstone(damaged.range, damaged.end_version)};
-    CO_TRY(co_await store.Write(std::move(blocks), {}));
+    std::vector<Block> tombstones = MakeTombstones(damaged);
+    if (!tombstones.empty()) CO_TRY(co_await store.Write(std::move(tombstones), {}));
     store::DamagedRanges discarded{damaged};
     CO_TRY(co_await store.MarkRepaired(std::move(discarded), lost_page_count));
   }

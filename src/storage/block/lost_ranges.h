@@ -6,9 +6,9 @@
 namespace wutong::block {
 
 // Makes the lost blocks read as absent in each damaged range of `disk` that overlaps `range` and
-// that every other replica has lost too. Keeps the blocks that were written after the damage. The
-// other replicas then repair the range from this one. Returns whether `disk` is a replica that is
-// still damaged in `range`.
+// that every other replica has lost too. Keeps file data, and the blocks that were written after
+// the damage. The other replicas then repair the range from this one. Returns whether `disk` is a
+// replica that is still damaged in `range`.
 Task<Result<bool>> DiscardLostRanges(cluster::Membership& membership, cluster::DiskId disk,
                                      store::BlockStore& store, BlockRange range);
 

@@ -16,6 +16,7 @@ bool OverlapsDamage(const DamagedRanges& damage, BlockRange range) {
 }
 
 bool IsHiddenByDamage(const DamagedRanges& damage, const BlockSummary& block) {
+  if (block.size > 0 && kFileDataIndexes.Contains(GetBlockIndex(block.range.first))) return false;
   return std::ranges::any_of(damage, [&block](const DamagedRange& damaged) {
     return damaged.Overlaps(block.range) && block.version < damaged.end_version;
   });

@@ -4,8 +4,12 @@
 
 namespace wutong::store {
 
+// File data is written once, so a block that is present has no later version other than a
+// tombstone.
+inline constexpr BlockRange kFileDataIndexes{uint64_t{1} << 47, uint64_t{1} << 46};
+
 bool OverlapsDamage(const DamagedRanges& damage, BlockRange range);
-// Whether `block` reads as corrupt on a disk with `damage`, which may have lost a later version.
+// Whether `block` reads as corrupt on a disk with `damage`, which may have lost later contents.
 bool IsHiddenByDamage(const DamagedRanges& damage, const BlockSummary& block);
 // The parts of `damaged` that lie in `others`, with a digest that matches no rows.
 DamagedRanges IntersectDamage(const DamagedRange& damaged, const DamagedRanges& others);

@@ -5,6 +5,7 @@
 
 #include "base/checksum.h"
 #include "runtime/combinators.h"
+#include "store/damaged_ranges.h"
 
 namespace wutong::store {
 namespace {
@@ -69,12 +70,11 @@ Task<Result<Block>> StoreReader::Read(BlockSlice slice) {
   }
 
   const Version version = std::max(range_version, found.entry.version);
-  for (const DamagedRange& damaged : damage) {
-    if (version < damaged.end_version) co_return MakeDamageError(damaged.range);
+  const uint32_t size = range_version > found.entry.version ? 0 : found.entry.size;
+  if (!damage.empty() && IsHiddenByDamage(damage, {{slice.number, 1}, version, size})) {
+    co_return MakeDamageError(damage.begin()->range);
   }
-  if (found.entry.size == 0 || range_version > found.entry.version) {
-    co_return MakeTombstone({slice.number, 1}, version);
-  }
+  if (size == 0) co_return MakeTombstone({slice.number, 1}, version);
   co_return co_await ReadBlock(slice, std::move(found));
 }
 
