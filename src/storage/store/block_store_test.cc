@@ -156,13 +156,13 @@ TEST_F(StoreTest, ReportsTheUsageOfEachGroup) {
               ElementsAre(Usage(3, kMiB + kNodeBytes), Usage(5, 8 * kKiB + kNodeBytes)));
 }
 
-TEST_F(StoreTest, CheckpointTakesTwoFlushes) {
+TEST_F(StoreTest, CheckpointTakesThreeFlushes) {
   for (GroupId group = 0; group < 8; ++group) {
     ASSERT_TRUE(Write(MakeFilledBlock(MakeBlockNumber(group, 0), 1, 100 + 200 * group)));
   }
   const uint64_t flush_count = disk_->GetStatistics().flush_count;
   Checkpoint();
-  EXPECT_EQ(disk_->GetStatistics().flush_count, flush_count + 2);
+  EXPECT_EQ(disk_->GetStatistics().flush_count, flush_count + 3);
 }
 
 TEST_F(StoreTest, StoresLargeBlockInFragmentedSpace) {

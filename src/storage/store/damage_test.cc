@@ -1,5 +1,4 @@
 // Bad sectors, flipped bits and a full host, for each structure of the disk.
-#include <gtest/gtest-spi.h>
 
 #include "base/checksum.h"
 #include "store/damaged_ranges.h"
@@ -390,7 +389,7 @@ TEST_F(DamageTest, PowerLossThatGarblesTheUnflushedSuperblockCopiesLosesNothing)
     EXPECT_EQ(Run(store_->Read({kMarked})).value().data.GetView(), kMarker);
   }
   EXPECT_EQ(garbled_count, 3);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(failure_count, 0), "failure_count");
+  EXPECT_EQ(failure_count, 0);
 }
 
 TEST_F(DamageTest, ErasedDiskFailsAtTheNextReadOrCheckpoint) {

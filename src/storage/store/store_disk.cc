@@ -86,11 +86,14 @@ Task<Result<>> StoreDisk::WriteSuperblock(Superblock superblock) {
   const Semaphore::Permit permit = co_await superblock_mutex_.Acquire();
   superblock.commit_number = superblock_.commit_number + 1;
   const Buffer page = EncodeSuperblock(superblock);
-  std::vector<DiskWrite> writes;
+  // A power loss can garble every sector that is being written, so the copies take two flushes.
+  std::vector<DiskWrite> first_copy;
+  std::vector<DiskWrite> other_copies;
   for (const uint64_t offset : ListSuperblockOffsets(superblock.layout, disk_.GetSize())) {
-    AddDiskWrite(writes, offset, page);
+    AddDiskWrite(first_copy.empty() ? first_copy : other_copies, offset, page);
   }
-  CO_TRY(co_await Write(std::move(writes), /*is_durable=*/true));
+  CO_TRY(co_await Write(std::move(first_copy), /*is_durable=*/true));
+  CO_TRY(co_await Write(std::move(other_copies), /*is_durable=*/true));
   superblock_ = superblock;
   co_return {};
 }

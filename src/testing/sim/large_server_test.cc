@@ -7,10 +7,11 @@ namespace wutong::sim {
 namespace {
 
 uint64_t MeasureReportBytes(size_t disk_count) {
-  FaultTestFarm farm({.node_count = 3, .disk_sizes = {{1, std::vector(disk_count, kGiB)}}});
+  constexpr size_t kServer = 3;  // No controller, so its reports cross the network.
+  FaultTestFarm farm({.node_count = 4, .disk_sizes = {{kServer, std::vector(disk_count, kGiB)}}});
   farm.RunFor(1min);
   constexpr size_t kReportCount = 1000;
-  cluster::Membership& membership = farm.GetMembership(1);
+  cluster::Membership& membership = farm.GetMembership(kServer);
   const auto disk = std::ranges::find_if(membership.GetMap().disks, [&](const auto& entry) {
     return entry.second.node == membership.GetNodeId();
   });
@@ -20,7 +21,7 @@ uint64_t MeasureReportBytes(size_t disk_count) {
   const uint64_t initial_byte_count = network.GetByteCount();
   std::vector<PendingCall<void>> calls;
   while (calls.size() < kReportCount)
-    calls.push_back(farm.StartTask(1, membership.ChangeMap(report)));
+    calls.push_back(farm.StartTask(kServer, membership.ChangeMap(report)));
   for (const PendingCall<void>& call : calls) EXPECT_TRUE(farm.WaitForCall(call));
   return (network.GetByteCount() - initial_byte_count) / kReportCount;
 }

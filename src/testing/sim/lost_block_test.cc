@@ -14,9 +14,11 @@ using ::testing::ElementsAre;
 
 class LostBlockTest : public testing::Test {
  protected:
+  virtual size_t GetWriterIndex() { return 0; }
+
   void SetUp() override {
     for (const auto& [path, contents] : files_)
-      farm_.Call(0, &PathClient::WriteFile, path, contents);
+      farm_.Call(GetWriterIndex(), &PathClient::WriteFile, path, contents);
     farm_.ExpectClean();
     farm_.GetSimulator().RunFor(10s);
     for (size_t i = 0; i < farm_.GetNodeCount(); ++i) farm_.KillNode(i);
@@ -157,7 +159,15 @@ class LostRangeTest : public LostBlockTest, public testing::WithParamInterface<s
   }
 };
 
-TEST_F(LostRangeTest, LostRootIsReplaced) {
+class LostRootTest : public LostRangeTest {
+ protected:
+  // The first inodes then share a leaf of the index with the root.
+  size_t GetWriterIndex() override {
+    return farm_.ListReplicaIndexes(GetGroupId(fs::kRootInode)).front();
+  }
+};
+
+TEST_F(LostRootTest, LostRootIsReplaced) {
   DamageLeaf(GetPath(0));
   EXPECT_THAT(AcceptLoss().value(), ElementsAre("/"));
   EXPECT_GT(farm_.Call(1, &PathClient::ListDirectory, "/lost+found").size(), kFileCount * 3 / 4);
@@ -171,7 +181,9 @@ TEST_P(LostRangeTest, AcceptingALostLeafDeletesOnlyItsFilesAndReusesNoNumber) {
   }
   DamageLeaf(GetPath(GetParam()));
 
-  const std::set<std::string> lost_paths = AcceptLoss().value();
+  const Result<std::set<std::string>> preview = AcceptLoss();
+  ASSERT_TRUE(preview) << preview.error().message;
+  const std::set<std::string>& lost_paths = *preview;
   EXPECT_THAT(lost_paths, Contains(GetPath(GetParam())));
   EXPECT_LT(lost_paths.size(), kFileCount / 4);
   for (const auto& [path, contents] : files_) {

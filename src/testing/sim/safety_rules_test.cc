@@ -20,25 +20,27 @@ TEST(SafetyRulesTest, DirectoryWithEntryThatIsNotHomeIsNotEmpty) {
   ExpectRuleIsNeeded("directory_release", RemoveDirectoryWithEntryThatIsNotHome);
 }
 
-bool CreateNameOverTombstoneOfFasterClock() {
+bool CreateNameOverTombstoneOfFasterClock(size_t creator) {
   constexpr size_t kRemover = 1;
-  constexpr size_t kCreator = 2;
   FaultTestFarm farm({.node_count = 5});
   farm.Call(0, &PathClient::MakeDirectory, "/directory");
-  farm.ShareDirectory("/directory", kRemover, kCreator);
+  farm.ShareDirectory("/directory", kRemover, creator);
   farm.Call(kRemover, &PathClient::WriteFile, "/directory/name", "old");
   cluster::VersionClock& clock = farm.GetMembership(kRemover).GetVersionClock();
   clock.Observe(clock.GetHighest() + 1'000'000);
   farm.Call(kRemover, &PathClient::Unlink, "/directory/name");
-  EXPECT_TRUE(farm.Call(kCreator, &PathClient::ListDirectory, "/directory").empty());
+  EXPECT_TRUE(farm.Call(creator, &PathClient::ListDirectory, "/directory").empty());
   const bool is_created =
-      farm.TryCall(kCreator, &PathClient::WriteFile, "/directory/name", "new").has_value();
+      farm.TryCall(creator, &PathClient::WriteFile, "/directory/name", "new").has_value();
   return is_created &&
          farm.TryCall(3, &PathClient::ReadFile, "/directory/name").value_or("") == "new";
 }
 
 TEST(SafetyRulesTest, CreateAfterScanExceedsVersionOfTombstone) {
-  ExpectRuleIsNeeded("lock_message_versions", CreateNameOverTombstoneOfFasterClock);
+  // A creator that stores the name's bucket sees the version in any case.
+  ExpectRuleIsNeeded("lock_message_versions", [] {
+    return std::ranges::all_of(std::array{0, 2, 4}, CreateNameOverTombstoneOfFasterClock);
+  });
 }
 
 bool RestartAllNodes() {
