@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "base/safety_rules.h"
+#include "block/block_regions.h"
 #include "block_testing/block_scenario.h"
 
 namespace wutong::block {
@@ -243,6 +244,40 @@ TEST(MergeTest, DiskThatReturnsAfterAnAcceptedLossRevivesNoBlock) {
   const ScopedRuleRemoval removal("drop_obsolete_copies");
   EXPECT_EQ(MergeWithGivenUpDisk(/*holds_horizon=*/false), "");
   EXPECT_EQ(MergeWithGivenUpDisk(/*holds_horizon=*/true), "given up");
+}
+
+TEST(FullSubstituteTest, MergeRevivesNoDiscardedFileData) {
+  constexpr uint64_t kBlockCount = 20;
+  BlockScenario cluster(3);
+  cluster.disk_bytes = 64 * kMiB;
+  cluster.StartHealthy();
+  for (uint64_t index = 0; index < kBlockCount; ++index) {
+    cluster.WriteText(kFirstFileDataIndex + index, "data");
+  }
+  cluster.GetSimulator().RunFor(20s);
+  cluster.KillAndFence(cluster.GetSecondIndex());
+  cluster.GetSimulator().RunFor(5s);
+  const size_t substitute = cluster.ListReplicaIndexes(cluster.GetGroup()).back();
+  // Fills the substitute in one of its own groups.
+  const Buffer data = Buffer::CopyFrom(std::string(64 * kKiB, 'x'));
+  store::BlockStore& store = cluster.GetStore(substitute);
+  const BlockRange filler{MakeBlockNumber(cluster.FindHomeGroup(substitute), 1), 10'000};
+  for (BlockNumber number = filler.first;
+       store.GetUsage().used_bytes < store.GetUsage().capacity_bytes + data.size(); ++number) {
+    ASSERT_TRUE(cluster.RunTask(substitute, store.Write({MakeBlock(number, 1, data)}, {})));
+  }
+  for (uint64_t index = 0; index < kBlockCount; index += 2) {
+    cluster.DiscardBlocks(kFirstFileDataIndex + index);
+  }
+  cluster.GetSimulator().RunFor(30s);
+
+  cluster.WriteBlocks({MakeTombstone(filler, cluster.IssueVersion())});
+  cluster.KillAndFence(0);
+  cluster.RestoreDisk(0, {});
+  cluster.RestartAndSettle();
+  for (uint64_t index = 0; index < kBlockCount; ++index) {
+    EXPECT_EQ(cluster.ReadText(kFirstFileDataIndex + index), index % 2 == 0 ? "" : "data");
+  }
 }
 
 }  // namespace
