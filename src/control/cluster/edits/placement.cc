@@ -50,7 +50,30 @@ class Assigner {
     }
   }
 
+  // Replaces one assigned disk that is not serving, unless a second one is.
+  void StartEarlyRepair(GroupId id) {
+    GroupRecord& group = map_.groups[id];
+    const auto is_serving = [this](DiskId disk) { return ledger_[disk].is_serving; };
+    const auto entry = std::ranges::find_if_not(group.assigned_disks, is_serving);
+    if (!ledger_.HasAllReports() || entry == group.assigned_disks.end() ||
+        std::ranges::count_if(group.assigned_disks, is_serving) > 1) {
+      return;
+    }
+    const DiskId absent_disk = *entry;
+    const std::optional<DiskId> target =
+        ChooseDisk(id, assignments_.ListOtherDisks(id, absent_disk), Urgency::kRepair);
+    if (!target) return;
+    RecordAbsentDisk(group, absent_disk);
+    assignments_.RemoveDisk(id, absent_disk);
+    assignments_.AddDisk(id, *target);
+    group.is_under_repair = true;
+  }
+
  private:
+  void RecordAbsentDisk(GroupRecord& group, DiskId disk) const {
+    if (group.absent_disks.size() < map_.replica_count) group.absent_disks.push_back(disk);
+  }
+
   bool IsCompleteOn(GroupId id, DiskId disk) const {
     const Replica* replica = map_.groups[id].FindReplica(disk);
     return replica != nullptr && replica->is_complete;
@@ -64,7 +87,7 @@ class Assigner {
         return other != disk && ledger_[other].node == ledger_[disk].node;
       };
       if (ledger_[disk].is_lost && group.FindReplica(disk) == nullptr) {
-        if (group.absent_disks.size() < map_.replica_count) group.absent_disks.push_back(disk);
+        RecordAbsentDisk(group, disk);
       } else if (std::ranges::none_of(group.assigned_disks, is_on_same_node) ||
                  IsCompleteOn(id, disk)) {
         continue;
@@ -303,6 +326,25 @@ size_t CountMissingDomains(const ClusterMap& map, const SpaceLedger& ledger) {
 
 void UpdateAssignments(ClusterMap& map, const PlacementInputs& inputs) {
   Assigner(map, inputs).UpdateAll();
+}
+
+std::vector<GroupId> ListLastReplicas(const ClusterMap& map, NodeId node) {
+  std::vector<GroupId> groups;
+  for (size_t id = 0; id < map.groups.size(); ++id) {
+    const GroupRecord& group = map.groups[id];
+    if (group.GetPrimary() == node && group.CountCompleteReplicas() == 1) groups.push_back(id);
+  }
+  return groups;
+}
+
+void StartCopiesOfLastReplicas(ClusterMap& map, const PlacementInputs& inputs, NodeId node) {
+  std::vector<GroupId> groups = ListLastReplicas(map, node);
+  std::erase_if(groups, [&map](GroupId id) {
+    return std::ranges::any_of(map.groups[id].write_set, &Replica::NeedsResync);
+  });
+  if (groups.empty()) return;
+  Assigner assigner(map, inputs);
+  for (const GroupId id : groups) assigner.StartEarlyRepair(id);
 }
 
 Result<> CheckRoomForChange(ClusterMap map, ClusterMap changed_map, const PlacementInputs& inputs) {

@@ -12,6 +12,12 @@ namespace wutong::cluster {
 // that have room for it, and levels the disks. In a large cluster, each tick levels a part of them.
 void UpdateAssignments(ClusterMap& map, const PlacementInputs& inputs);
 
+// The groups whose only complete replica is on `node`.
+std::vector<GroupId> ListLastReplicas(const ClusterMap& map, NodeId node);
+
+// Starts the repair of those groups without the backfill delay, where a disk has room.
+void StartCopiesOfLastReplicas(ClusterMap& map, const PlacementInputs& inputs, NodeId node);
+
 // Fails with kNoSpace if, after UpdateAssignments, more replicas would lack a disk that stays in
 // `changed_map` than in `map`.
 Result<> CheckRoomForChange(ClusterMap map, ClusterMap changed_map, const PlacementInputs& inputs);
