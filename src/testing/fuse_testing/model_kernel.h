@@ -115,8 +115,10 @@ class ModelKernel final : public KernelConnection, public ProcessInspector {
   Task<std::optional<fs::InodeStatus>> RefreshAttributes(RefreshTarget target) override;
   Task<> RefreshSize(RefreshTarget target) override;
   Task<std::optional<uint64_t>> ReadCachedSize(RefreshTarget target) override;
-  Task<> LookUpPath(std::string /*path*/) override { co_return; }
-  bool IsOwnThread(uint32_t pid) const override { return pid == kWorkerPid; }
+  Task<> LookUpPath(std::string path) override;
+  bool IsOwnThread(uint32_t pid) const override {
+    return pid == kWorkerPid || path_walker_pids_.contains(pid);
+  }
   Task<std::set<FuseNodeId>> ListWorkingDirectories() override { co_return working_directories_; }
   Task<std::set<FuseNodeId>> ListWorkingDirectoriesInBackground() override {
     return ListWorkingDirectories();
@@ -197,6 +199,7 @@ class ModelKernel final : public KernelConnection, public ProcessInspector {
   uint64_t last_unique_ = 0;
   uint64_t delivery_limit_ = UINT64_MAX;
   std::map<uint32_t, Thread> threads_;
+  std::set<uint32_t> path_walker_pids_;  // The threads of LookUpPath.
   std::deque<QueuedRequest> queue_;
   Condition request_queued_;
   std::map<uint64_t, std::weak_ptr<PendingRequest>> pending_requests_;

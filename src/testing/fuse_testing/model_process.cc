@@ -354,4 +354,13 @@ Task<Result<>> ModelProcess::AppendBytes(Descriptor file, std::string data) {
   co_return {};
 }
 
+// A worker of the node walks a path like any process.
+Task<> ModelKernel::LookUpPath(std::string path) {
+  ModelProcess process(*this, /*uid=*/0);
+  path_walker_pids_.insert(process.GetPid());
+  const Result<EntryPointer> entry = co_await process.ResolvePath(path.erase(0, 1));
+  if (entry)
+    std::ignore = co_await RequestAttributes(threads_.at(process.GetPid()), *(*entry)->inode);
+}
+
 }  // namespace wutong::fuse

@@ -19,6 +19,7 @@ class ModelProcess {
   ModelProcess(ModelKernel& kernel, uint32_t uid)
       : kernel_(kernel), thread_(kernel.AddThread(uid)) {}
 
+  uint32_t GetPid() const { return thread_.pid; }
   // Sleeps or computes between two calls, for a random time up to `max_duration`.
   Task<> RunUserCode(Duration max_duration);
 

@@ -6,6 +6,7 @@
 #include <sys/stat.h>
 #include <sys/xattr.h>
 
+#include "fuse_linux/procfs/proc_reader.h"
 #include "host/files.h"
 #include "runtime/combinators.h"
 
@@ -139,9 +140,7 @@ Result<> SentinelFile::OpenForWriting() {
   std::ranges::transform(kErrorNodes, error_fds_.begin(), [this](uint64_t node) {
     return openat(directory_fd_, std::to_string(node).c_str(), O_RDWR | O_CLOEXEC);
   });
-  std::error_code error;
-  write_fd_path_ = "/proc" / std::filesystem::read_symlink("/proc/thread-self", error) / "fd" /
-                   std::to_string(write_fd_);
+  write_fd_path_ = ResolveOwnDescriptorPath(write_fd_);
   return {};
 }
 

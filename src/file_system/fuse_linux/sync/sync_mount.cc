@@ -4,6 +4,7 @@
 #include <sys/syscall.h>
 
 #include "fuse_linux/mounts/mount_point.h"
+#include "fuse_linux/procfs/proc_reader.h"
 #include "fuse_linux/sync/loop_device.h"
 #include "real_runtime/descriptor_watcher.h"
 #include "runtime/combinators.h"
@@ -66,8 +67,8 @@ Result<> SyncMount::MountOnLoopDevice(int device_fd) {
   const OwnedDescriptor device(
       static_cast<int>(syscall(SYS_pidfd_getfd, process.Get(), device_fd, 0)));
   if (!device) return real_runtime::MakeErrnoError(ErrorCode::kIo, "pidfd_getfd failed");
-  const OwnedDescriptor mount = TRY(CreateDetachedBlockMount(
-      device.Get(), fmt::format("/proc/thread-self/fd/{}", loop_device_fd_)));
+  const OwnedDescriptor mount =
+      TRY(CreateDetachedBlockMount(device.Get(), GetOwnDescriptorPath(loop_device_fd_)));
   mount_fd_ = fcntl(mount.Get(), F_DUPFD_CLOEXEC, 0);
   return {};
 }
