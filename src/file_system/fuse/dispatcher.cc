@@ -3,6 +3,8 @@
 #include <algorithm>
 
 #include "base/safety_rules.h"
+#include "fuse/coherence/inode_lock_order.h"
+#include "fuse/handlers/caller_visibility.h"
 #include "fuse/handlers/handle_lookup.h"
 #include "fuse/handlers/metadata_handlers.h"
 #include "fuse/handlers/request_admission.h"
@@ -270,6 +272,15 @@ Task<> RequestDispatcher::RunRequest(DeviceMessage message) {
 }
 
 Task<Result<>> RequestDispatcher::RunHandler(Request& request) {
+  if (request.call->thread_id == ThreadId::kInvisible && NeedsVisibleCaller(request)) {
+    if (!std::exchange(has_refused_caller_, true)) {
+      Log(LogLevel::kWarning,
+          "refusing a process of user {} with EACCES: it is outside the node's PID namespace; "
+          "give the node's container --pid=host",
+          request.header.uid);
+    }
+    co_return MakePosixError(EACCES);
+  }
   const uint32_t opcode = request.header.opcode;
   const std::optional<fs::HandleId> written_handle = FindWrittenHandle(request);
   if (written_handle) {
@@ -287,7 +298,7 @@ Task<Result<>> RequestDispatcher::RunHandler(Request& request) {
                                     auto(request.arguments).ReadStruct<fuse_flush_in>().lock_owner);
   }
   RequestAdmission admission(context_, holders_, request, written_handle);
-  const std::optional<FuseNodeId> locked_node = invisible_calls_.BeginRequest(request);
+  RecordInodeLockHolder(context_, request);
   const bool changes_handles = closed_handle || opcode == FUSE_OPEN || opcode == FUSE_CREATE;
   handle_change_count_ += changes_handles;
   const Result<> result = co_await StartHandler(request);
@@ -296,7 +307,6 @@ Task<Result<>> RequestDispatcher::RunHandler(Request& request) {
     holders_.RecordExclusiveName(request, request.inode, request.changed_keys.at(0).name);
   }
   if (request.aliased_directory != 0) working_directories_.RestoreEntry(request.aliased_directory);
-  if (locked_node) invisible_calls_.EndRequest(*locked_node, request.call);
   if (admission.IsCallerKilled() && request.is_linked()) AbortRequest(request);
   if (closed_handle) holders_.RemoveLostLocks(*closed_handle);  // Those of a fence meanwhile.
   if (closed_handle || opcode == FUSE_FLUSH || opcode == FUSE_SETLK || opcode == FUSE_SETLKW) {

@@ -2,7 +2,6 @@
 
 #include <array>
 
-#include "fuse/coherence/invisible_calls.h"
 #include "fuse/coherence/working_directories.h"
 #include "fuse/handlers/file_handlers.h"
 #include "fuse/handlers/file_lock_handlers.h"
@@ -80,7 +79,6 @@ class RequestDispatcher final : public fs::KernelCache {
   HandlerContext context_;
   HandleTable handles_{context_};
   LockHolders holders_{context_, handles_};
-  InvisibleCalls invisible_calls_{context_};
   WorkingDirectories working_directories_{context_};
   WriteOverlay overlay_;
   QueueBarrier& barrier_ = context_.barrier;
@@ -92,6 +90,7 @@ class RequestDispatcher final : public fs::KernelCache {
   std::array<int64_t*, kOpcodeLimit> request_counts_{};
   int64_t& aborted_count_ = context_.loop.GetMetrics().GetValue("fuse_aborted_requests_total");
   std::optional<TimePoint> disconnect_time_;
+  bool has_refused_caller_ = false;
   int handle_change_count_ = 0;
   int running_handler_count_ = 0;
   Condition request_suspended_;

@@ -52,12 +52,7 @@ inline void RecordKernelCheck(HandlerContext& context, Request& request, FuseNod
   const bool may_have_changed =
       record->permission_time > context.policy.lookups.GetCallStartTime(thread_id);
   if (may_have_changed && !holds_inode_lock) return;
-  std::optional<fs::Permissions> permissions = record->GetCheckedPermissions(holds_inode_lock);
-  // The node cannot check such a thread's groups, so a change of only the size must not count.
-  if (thread_id == ThreadId::kInvisible && !may_have_changed) {
-    permissions = fs::GetPermissions(record->GetAttributes());
-  }
-  if (permissions) {
+  if (const auto permissions = record->GetCheckedPermissions(holds_inode_lock)) {
     request.caller.checked_inodes.emplace_back(record->GetAttributes().inode, *permissions);
   }
 }

@@ -365,19 +365,20 @@ TEST(NameRetryTest, ExclusiveCreateOfFreedFileIsNotRepeated) {
   EXPECT_EQ(GetErrno(farm.RequestAttributes(node)), ESTALE);
 }
 
-TEST(NameRetryTest, RepeatedOpenOfInvisibleThreadGetsNoEstale) {
+TEST(NameRetryTest, InvisibleThreadGetsNoTimeoutAndCannotCreate) {
   ScriptedFarm farm(SystemCall::kUnknown);
   farm.GetThread().pid = std::to_underlying(ThreadId::kInvisible);
   fs::FileSystem& peer = farm.GetFileSystem(kPeer);
   const std::string arguments =
       EncodeArguments(fuse_create_in{O_WRONLY | O_CREAT, S_IFREG | 0644}) + "c" + '\0';
-  int attempt_count = 0;
-  for (; attempt_count < 2 && farm.LookUpName("c").value().nodeid == 0; ++attempt_count) {
-    ASSERT_TRUE(farm.RunTask(kPeer, peer.MakeInode(fs::kRootInode, "c", {S_IFIFO})));
-    if (GetErrno(farm.SendRequest(FUSE_CREATE, arguments)) != ESTALE) break;
-    ASSERT_TRUE(farm.RunTask(kPeer, peer.Unlink(fs::kRootInode, "c")));
+  EXPECT_EQ(GetErrno(farm.SendRequest(FUSE_CREATE, arguments)), EACCES);
+  ASSERT_TRUE(farm.RunTask(kPeer, peer.MakeInode(fs::kRootInode, "c", {S_IFDIR})));
+  for (int count = 0; count < 2; ++count) {
+    const fuse_entry_out entry = farm.LookUpName("c").value();
+    EXPECT_NE(entry.nodeid, 0U);
+    EXPECT_EQ(entry.entry_valid + entry.entry_valid_nsec, 0U);
+    EXPECT_EQ(entry.attr_valid + entry.attr_valid_nsec, 0U);
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(attempt_count, 2), "attempt_count");
 }
 
 }  // namespace

@@ -116,14 +116,14 @@ Task<> CacheCoordinator::CheckCalls(CallList calls) {
   }
 }
 
-// InvisibleCalls takes the probe's request as the proof.
+// RecordInodeLockHolder takes the probe's request as the proof.
 Task<> CacheCoordinator::ProbeInodeLock(CallPointer call) {
   const InodePointer record = policy_.inodes.FindRecord(call->locked_node);
   if (record) {
     co_await kernel_.ProbeInodeLock(call->locked_node, call->thread_id,
                                     record->GetAttributes().serial_number);
   } else {
-    CallTable::RecordInodeUnlock(*call, loop_.GetTime());  // The kernel has forgotten the inode.
+    CallTable::MarkApplied(*call, loop_.GetTime());  // The kernel has forgotten the inode.
   }
 }
 
@@ -457,7 +457,6 @@ Task<> CacheCoordinator::RunSweeps() {
     }
     if (checks.IsEmpty()) checks.Spawn(CheckCalls(policy_.calls.ListAwaitedCalls()));
     policy_.entries.RemoveExpiredEntries(loop_.GetTime());
-    policy_.invisible_lookups.RemoveIdleNames(loop_.GetTime());
     policy_.lookups.RemoveIdleThreads(policy_.calls, loop_.GetTime());
   }
 }

@@ -10,15 +10,13 @@ constexpr Duration kExpiryPollInterval = 10ms;
 void ExpectedDirectories::ExpectRemoval(const EntryKey& key, const NodeIdTable::NodeList& nodes) {
   const ThreadId thread_id = request_.call->thread_id;
   const LookupPolicy& lookups = context_.policy.lookups;
-  if (request_.header.opcode == FUSE_RMDIR && thread_id != ThreadId::kInvisible &&
-      !lookups.MayBeRemovalRetry(thread_id, key)) {
+  if (request_.header.opcode == FUSE_RMDIR && !lookups.MayBeRemovalRetry(thread_id, key)) {
     may_retry_ = true;  // A retry would have looked up `key`.
   }
   if (!may_retry_ && lookups.HasPrivateAlias(thread_id, key)) return;
   for (const FuseNodeId node : nodes) {
     // A retry uses no cached entry.
-    if (may_retry_ || thread_id == ThreadId::kInvisible ||
-        node == context_.policy.lookups.FindLookedUpNode(thread_id, key)) {
+    if (may_retry_ || node == context_.policy.lookups.FindLookedUpNode(thread_id, key)) {
       request_.caller.expected_removals.push_back(context_.policy.nodes.ResolveNode(node));
       removed_nodes_.push_back(node);
     }
@@ -55,11 +53,7 @@ bool ExpectedDirectories::IsMismatch(const Error& error) const {
 Task<Result<>> ExpectedDirectories::ResolveMismatch() {
   fs::Caller& caller = request_.caller;
   if (may_retry_) {
-    if (request_.call->thread_id == ThreadId::kInvisible) {
-      context_.policy.invisible_lookups.RecordRetry(key_, context_.loop.GetTime());
-    } else {
-      context_.cache.PrepareRetry(request_.call->thread_id);
-    }
+    context_.cache.PrepareRetry(request_.call->thread_id);
     co_return MakePosixError(ESTALE);
   }
   if (!moved_entries_.empty()) {
@@ -92,8 +86,8 @@ Task<Result<>> ExpectedDirectories::ExcludeUsers(FuseNodeId node) {
   const auto is_below_node = [&](FuseNodeId other) {
     return nodes.ListPathNodes(other).contains(node);
   };
-  if (!used.is_complete || context_.policy.invisible_lookups.HasSeenCaller() ||
-      nodes.HasHandles(node) || std::ranges::any_of(used.nodes, is_below_node)) {
+  if (!used.is_complete || nodes.HasHandles(node) ||
+      std::ranges::any_of(used.nodes, is_below_node)) {
     co_return MakePosixError(EBUSY);
   }
   unused_records_.emplace_back(record, std::move(permit));

@@ -11,14 +11,10 @@ namespace wutong::fuse {
 // has a timeout. The first cannot happen to a private alias; see LookupPolicy.
 class ExpectedDirectories {
  public:
-  // `key` is the request's first name, and must outlive this object.
-  ExpectedDirectories(HandlerContext& context, Request& request, const EntryKey& key)
+  ExpectedDirectories(HandlerContext& context, Request& request)
       : context_(context),
         request_(request),
-        key_(key),
-        may_retry_(request.call->thread_id == ThreadId::kInvisible
-                       ? !context.policy.invisible_lookups.TakeRetry(key)
-                       : context.policy.lookups.CanRetry(request.call->thread_id)) {}
+        may_retry_(context.policy.lookups.CanRetry(request.call->thread_id)) {}
 
   // `nodes` are the directories that the caller may have found at `key`. Call these before
   // suspending.
@@ -50,7 +46,6 @@ class ExpectedDirectories {
 
   HandlerContext& context_;
   Request& request_;
-  const EntryKey& key_;
   bool may_retry_;
   bool is_exchange_ = false;
   EntryList moved_entries_;

@@ -25,9 +25,6 @@ Result<fs::RenameMode> ParseRenameFlags(uint32_t flags) {
 NodeIdTable::NodeList FindKernelNodes(HandlerContext& context, Request& request,
                                       const EntryKey& key) {
   NodeIdTable::NodeList nodes;
-  if (request.call->thread_id == ThreadId::kInvisible) {
-    nodes = context.policy.invisible_lookups.TakeDirectories(key);
-  }
   const std::shared_ptr<CachedEntry> entry = context.policy.entries.FindEntry(key);
   for (const FuseNodeId node :
        {context.policy.lookups.FindLookedUpNode(request.call->thread_id, key),
@@ -315,9 +312,6 @@ Task<Result<bool>> TryLookup(HandlerContext& context, Request& request, const En
   }
   const InodePointer& record = reply.record =
       context.cache.GetRecord(decision.node, Presence::kUnknown);
-  if (lookup.thread_id == ThreadId::kInvisible && S_ISDIR(entry->attributes.status.mode)) {
-    policy.invisible_lookups.RecordDirectory(key, decision.node, context.loop.GetTime());
-  }
   if (!record->name_lock_time) record->name_lock_time = policy.lookups.GetTime();
   record->RecordCall(request.call, KernelInode::Effect::kNone);
   const auto prepared = co_await context.cache.PrepareAttributes(record, entry->attributes,
@@ -416,7 +410,7 @@ Task<Result<>> HandleRemove(HandlerContext& context, Request& request, LockHolde
   request.status.follows_own_lookup = is_unlink && !context.policy.entries.FindEntry(key) &&
                                       record && record->counts_all_lookups &&
                                       record->lookup_count == 1;
-  ExpectedDirectories expected(context, request, key);
+  ExpectedDirectories expected(context, request);
   // If the caller has used an entry that has expired since, its retry looks the name up.
   if (!is_unlink) {
     expected.ExpectRemoval(key, nodes.empty() ? NodeIdTable::NodeList{FuseNodeId::kNone}
@@ -465,7 +459,7 @@ Task<Result<>> HandleRename(HandlerContext& context, Request& request, LockHolde
   const NodeIdTable::NodeList source_nodes = FindKernelNodes(context, request, source);
   const NodeIdTable::NodeList target_nodes = FindKernelNodes(context, request, target);
   const bool may_retry = policy.lookups.CanRetry(request.call->thread_id);
-  ExpectedDirectories expected(context, request, source);
+  ExpectedDirectories expected(context, request);
   expected.ExpectSource(source, SelectDirectories(context, source_nodes));
   if (is_exchange) {
     expected.ExpectExchangedTarget(target, SelectDirectories(context, target_nodes));

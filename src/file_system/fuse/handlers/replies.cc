@@ -28,9 +28,8 @@ Duration GrantAttributes(HandlerContext& context, const Request& request, InodeR
       S_ISDIR(attributes.status.mode)
           ? policy.lookups.HasRetryInProgress() || policy.entries.IsBlocked(record.GetNode(), now)
           : NodeIdTable::IsAlias(record.GetNode());
-  // Nothing shows when an invisible thread has created the inode.
-  const bool is_revocable =
-      kind == ReplyKind::kGetAttributes || request.call->thread_id != ThreadId::kInvisible;
+  // Nothing shows when an invisible thread has applied the reply.
+  const bool is_revocable = request.call->thread_id != ThreadId::kInvisible;
   if (is_blocked || !is_revocable || context.pending_mounts->IsInodeTracked(attributes.inode)) {
     timeout = 0ns;
   }
@@ -53,10 +52,7 @@ Duration GrantEntry(HandlerContext& context, const Request& request, const Entry
                           context.policy.entries.TryGrant(
                               entry.key, entry.record ? entry.record->GetNode() : FuseNodeId::kNone,
                               entry.entry_timeout, request.call, context.loop.GetTime());
-  // The lookups of invisible threads cannot be told apart, so each counts as a cached one.
-  if (entry.record && (is_granted || request.call->thread_id == ThreadId::kInvisible)) {
-    entry.record->granted_key_hash = entry.key.ComputeHash();
-  }
+  if (entry.record && is_granted) entry.record->granted_key_hash = entry.key.ComputeHash();
   return is_granted ? entry.entry_timeout : 0ns;
 }
 

@@ -26,8 +26,7 @@ Task<Result<>> UnlinkBatchHandler::HandleUnlink(Request& request, LockHolders& h
   const Authorization authorization{caller.nodeid, caller.pid, caller.uid, caller.gid,
                                     context_.loop.GetTime() + kAuthorizationDuration};
   CO_TRY(co_await HandleRemove(context_, request, holders));
-  // Every thread outside this process's PID namespace has the id 0.
-  if (caller.pid != 0) authorizations_.push_front(authorization);
+  authorizations_.push_front(authorization);
   co_return Result<>{};
 }
 

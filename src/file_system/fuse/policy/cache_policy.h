@@ -1,7 +1,6 @@
 #pragma once
 
 #include "fuse/policy/entry_table.h"
-#include "fuse/policy/invisible_lookups.h"
 #include "fuse/policy/lookup_policy.h"
 
 namespace wutong::fuse {
@@ -13,7 +12,6 @@ struct CachePolicy {
   InodeTable inodes{/*max_record_count=*/32768};
   EntryTable entries{/*max_entry_count=*/32768};
   LookupPolicy lookups{nodes, inodes};
-  InvisibleLookups invisible_lookups;
 };
 
 }  // namespace wutong::fuse

@@ -12,12 +12,6 @@ constexpr Duration kMaxApplyCpuTime = 500us;
 // A probe can fail, or wait behind a holder of the lock whose request waits for the call.
 constexpr Duration kMaxProbedCpuTime = 200ms;
 
-void MarkApplied(Call& call, TimePoint now) {
-  if (call.state != Call::State::kAnswered) return;
-  call.state = Call::State::kApplied;
-  call.apply_time = now;
-}
-
 void RemoveUnusedCalls(auto& calls) {
   const auto is_unused = [](const CallPointer& call) {
     return call->IsApplied() || call.use_count() == 1;
@@ -41,7 +35,6 @@ CallPointer CallTable::BeginCall(ThreadId thread_id, bool is_synchronous, TimePo
 
 void CallTable::RecordAnswer(Call& call, TimePoint now) {
   call.state = Call::State::kAnswered;
-  if (call.awaits_inode_lock) return;
   if (call.thread_id == ThreadId::kInvisible || !IsRuleEnabled("late_callers")) {
     MarkApplied(call, now);
   }
@@ -49,7 +42,6 @@ void CallTable::RecordAnswer(Call& call, TimePoint now) {
 
 // The write of the reply has made the thread runnable.
 bool CallTable::RecordThreadState(Call& call, const ThreadState& state, TimePoint now) {
-  if (call.awaits_inode_lock) return false;
   call.is_thread_blocked = state.is_blocked;
   if (!call.first_cpu_time) call.first_cpu_time = state.cpu_time;
   const Duration cpu_time = state.cpu_time - *call.first_cpu_time;
@@ -61,9 +53,10 @@ bool CallTable::RecordThreadState(Call& call, const ThreadState& state, TimePoin
          !std::exchange(call.has_lock_probe, true);
 }
 
-void CallTable::RecordInodeUnlock(Call& call, TimePoint now) {
-  call.awaits_inode_lock = false;
-  MarkApplied(call, now);
+void CallTable::MarkApplied(Call& call, TimePoint now) {
+  if (call.state != Call::State::kAnswered) return;
+  call.state = Call::State::kApplied;
+  call.apply_time = now;
 }
 
 CallPointer CallTable::ObserveThread(ThreadId thread_id, TimePoint now) {

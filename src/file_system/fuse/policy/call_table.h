@@ -21,7 +21,6 @@ struct Call {
   State state = State::kUnanswered;
   TimePoint apply_time;  // With kApplied: an upper bound.
   std::optional<Duration> first_cpu_time;
-  bool awaits_inode_lock = false;  // Only RecordInodeUnlock shows that it is applied.
   // The file whose exclusive kernel lock the thread holds until it has applied the reply.
   FuseNodeId locked_node = FuseNodeId::kNone;
   bool has_lock_probe = false;
@@ -41,7 +40,8 @@ class CallTable {
   // `state` must have been read after the answer. Returns true, once, if the lock of the call's
   // `locked_node` must be probed.
   static bool RecordThreadState(Call& call, const ThreadState& state, TimePoint now);
-  static void RecordInodeUnlock(Call& call, TimePoint now);
+  // Does nothing unless the call is answered.
+  static void MarkApplied(Call& call, TimePoint now);
   // Returns a call that is applied when the thread has left the kernel code that it is running now.
   CallPointer ObserveThread(ThreadId thread_id, TimePoint now);
 

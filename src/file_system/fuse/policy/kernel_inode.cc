@@ -91,8 +91,6 @@ void KernelInode::RecordCall(const CallPointer& call, Effect effect, bool has_ti
   const auto is_superseded = [&latest](const RecordedCall& recorded) {
     if (recorded.call->IsApplied()) return true;
     if (recorded.call->thread_id != latest.call->thread_id) return false;
-    // The latest call of an invisible thread can be that of another one.
-    if (recorded.call->awaits_inode_lock && recorded.call != latest.call) return false;
     latest.effect = std::max(latest.effect, recorded.effect);
     latest.has_timeout |= recorded.has_timeout;
     return true;

@@ -12,7 +12,7 @@ namespace wutong::fuse {
 
 // The id of a kernel inode: the number of its inode, or an alias. See NodeIdTable.
 enum class FuseNodeId : uint64_t { kNone = 0, kRoot = fs::kRootInode };
-// kInvisible stands for every thread whose state the node cannot read.
+// kInvisible stands for every thread outside the node's PID namespace, and for a write-back.
 enum class ThreadId : uint32_t { kInvisible = 0 };
 
 struct EntryKey {
