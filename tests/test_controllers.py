@@ -45,6 +45,16 @@ def test_stopped_controller_votes_at_once_after_another_has_died(create_cluster)
     load.verify_files(cluster.mounts[1])
 
 
+def test_controller_with_disk_restarts_while_another_is_down(create_cluster):
+    cluster = create_cluster(5, disk_size="256M", settings={"backfill_delay_seconds": 1})
+    files = publish_files(cluster.mounts[3], "before")
+    cluster.kill_nodes(2)
+    wait_until(lambda: cluster.get_node(2)["state"] == "down")
+    cluster.stop_node(1)
+    cluster.start_node(1)
+    verify_files(cluster.mounts[1], files | publish_files(cluster.mounts[3], "after"))
+
+
 def test_refused_removal_keeps_etcd_member(create_cluster):
     cluster = create_cluster(5, disk_size="256M", settings={"0:has_disk": False,
                                                             "1:has_disk": False})

@@ -37,7 +37,7 @@ bool ClusterMap::IsUnverified(GroupId group) const {
            });
   };
   return record.write_set.empty() && record.merge_disks.empty() &&
-         std::ranges::any_of(record.past_write_sets, is_unverified);
+         (record.may_lack_epochs || std::ranges::any_of(record.past_write_sets, is_unverified));
 }
 
 std::optional<DiskId> ClusterMap::FindUnverifiedCopy(GroupId group) const {

@@ -178,6 +178,7 @@ struct GroupRecord {
   // merge until it has dropped its copy.
   std::vector<uint64_t> obsolete_copy_uuids;
   uint32_t merge_count = 0;
+  bool may_lack_epochs = false;  // See cluster/edits/unverified_groups.h.
 
   bool HasObsoleteCopy(uint64_t uuid) const {
     return std::ranges::count(obsolete_copy_uuids, uuid) > 0;
@@ -277,7 +278,7 @@ struct ClusterMap {
   // Whether the group is unavailable, and some acknowledged writes are on no online disk.
   bool IsLost(GroupId group) const;
   // Whether the group is unavailable, because its only online copy of some writes may lack the last
-  // ones, and a disk that may return has another copy.
+  // ones, and a disk that may return has another copy; or because of `may_lack_epochs`.
   bool IsUnverified(GroupId group) const;
   // If the group is unverified but not lost, and one online disk has all that remains of it: that
   // disk.

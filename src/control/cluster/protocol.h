@@ -20,8 +20,15 @@ inline constexpr Duration kRoundInterval = 200ms;
 // A node is evicted when consecutive heartbeats over this time have listed one peer as silent.
 inline constexpr Duration kEvictionReportAge = 2250ms;
 
-// Converts a duration on another machine's clock to an upper bound on this one's.
-constexpr Duration AddDriftMargin(Duration duration) { return duration + duration / 20; }
+// Converts a duration on another machine's clock to an upper bound on this one's. adjtimex(2) can
+// slow one clock and speed up the other, by 10% each.
+constexpr Duration AddDriftMargin(Duration duration) { return duration * 11 / 9; }
+// The part of a granted lease that its holder uses. A later fence would delay every failover.
+constexpr Duration GetUsableLease(Duration granted) { return granted * 5 / 6; }
+// From the start of a lease until its holder may be fenced, on the controller's clock.
+inline constexpr Duration kFenceDelay = 3150ms;
+// The remainder covers a pause of a virtual machine that is too short to be detected.
+static_assert(AddDriftMargin(GetUsableLease(kLeaseDuration)) + 90ms < kFenceDelay);
 
 struct NodeIdentity {
   std::string name;
@@ -62,6 +69,8 @@ struct JoinRequest {
   Duration wait_time{};          // For how long the process has been asking to join.
   uint64_t known_tick = 0;       // As in JoinOptions.
   uint64_t fetched_term_id = 0;  // The term that committed `fetched_epoch`, or 0 if it is unknown.
+  DiskCounters witnessed_counters;            // See counter_witness.h.
+  std::vector<std::string> unverified_nodes;  // As in JoinOptions.
 };
 
 struct HeartbeatResponse {
@@ -76,6 +85,7 @@ struct HeartbeatResponse {
   Buffer utilization;
   // The receiver probes these, to show which end of a failed link is faulty.
   std::vector<NodeId> nodes_to_probe;
+  DiskCounters write_counters;  // A few, for a storage node to witness.
 };
 
 struct HeartbeatRequest {
@@ -131,6 +141,10 @@ struct ChangeMapRequest {
 struct PrepareLeaveRequest {
   static constexpr rpc::MethodId kMethod = 5;
   using Response = bool;
+  static constexpr size_t kBaseFieldCount = 0;
+
+  // The sender waits until its last replicas have been copied, or every node is stopping.
+  bool copies_last_replicas = false;
 };
 
 // The sender has released its lease permanently.

@@ -8,6 +8,9 @@
 
 namespace wutong::etcd {
 
+// The subdirectory with the member's certificates.
+inline constexpr const char* kTlsDirectory = "tls";
+
 // The files of one controller's etcd member. Calls block.
 class EtcdDirectory {
  public:

@@ -21,7 +21,6 @@ using cluster::VoterState;
 using host::SocketAddress;
 
 constexpr const char* kCandidatePrefix = "etcd-candidate/";
-constexpr const char* kTlsDirectory = "tls";
 constexpr auto kStartPollInterval = 50ms;
 constexpr auto kRetryInterval = 100ms;
 constexpr auto kRefreshInterval = 1s;
@@ -169,6 +168,21 @@ Duration EtcdSupervisor::GetRefreshInterval() const {
   const std::lock_guard lock(mutex_);
   // The only member has to record the second before a third votes; see MayVoteWithSavedData.
   return voters_.size() == 1 && map_controllers_.size() > 2 ? kRetryInterval : kRefreshInterval;
+}
+
+Task<std::vector<std::vector<ConsensusEntry>>> EtcdSupervisor::ReadOtherMembers(
+    std::string prefix) const {
+  return RunBlocking(
+      [tls_files = tls_files_, voters = ListOtherVoters(), prefix = std::move(prefix)] {
+        std::vector<std::vector<ConsensusEntry>> contents;
+        for (const SocketAddress& voter : voters) {
+          EtcdClient peer(tls_files, {voter});
+          if (auto entries = peer.ReadPrefix(prefix, EtcdClient::Consistency::kLocal)) {
+            contents.push_back(*std::move(entries));
+          }
+        }
+        return contents;
+      });
 }
 
 void EtcdSupervisor::TrustData() { is_data_trusted_ = IsWaitingWithData(); }

@@ -34,6 +34,8 @@ class EtcdSupervisor final : public cluster::ConsensusMember {
   std::vector<std::string> ListMemberNames() const override;
   std::string GetStoreId() const override;
   void SetDiskControllers(const std::vector<Address>& addresses) override;
+  Task<std::vector<std::vector<cluster::ConsensusEntry>>> ReadOtherMembers(
+      std::string prefix) const override;
   void TrustData() override;
   void SetStopRecordSufficient(bool is_sufficient) override {
     is_stop_record_sufficient_ = is_sufficient;

@@ -7,6 +7,7 @@
 #include <list>
 
 #include "rpc/call_channel.h"
+#include "rpc/connect_tracker.h"
 #include "rpc/dispatcher.h"
 #include "rpc/handshake.h"
 #include "rpc/remote_channel.h"
@@ -60,6 +61,10 @@ class NetworkRpcEndpoint final : public RpcEndpoint {
       const std::shared_ptr<RemoteChannel> remote = slot.lock();
       if (remote) remote->Close({ErrorCode::kUnavailable, "disconnected by the caller"});
     }
+  }
+
+  Duration GetConnectDelay(const Address& address) const override {
+    return connect_tracker_.GetConnectDelay(address, loop_.GetTime());
   }
 
  private:
@@ -134,9 +139,20 @@ class NetworkRpcEndpoint final : public RpcEndpoint {
     remote.Close(error);
   }
 
+  Task<Result<std::unique_ptr<Connection>>> OpenConnection(Address address) {
+    bool is_connected = false;
+    connect_tracker_.BeginAttempt(address, loop_.GetTime());
+    const absl::Cleanup end_attempt = [&] {
+      connect_tracker_.EndAttempt(address, is_connected, loop_.GetTime());
+    };
+    Result<std::unique_ptr<Connection>> connection = co_await network_.Connect(address);
+    is_connected = connection.has_value();
+    co_return connection;
+  }
+
   Task<Result<PeerLink>> OpenLink(Address address, Channel channel) {
     PeerLink link;
-    link.connection = CO_TRY(co_await network_.Connect(address));
+    link.connection = CO_TRY(co_await OpenConnection(address));
     if (authenticator_ != nullptr) link.session = authenticator_->CreateClientSession(address);
     if (channel == Channel::kForeground) link.return_address = address_;
     CO_TRY(co_await RunClientHandshake(link));
@@ -212,6 +228,7 @@ class NetworkRpcEndpoint final : public RpcEndpoint {
   Condition handshake_ended_;
   Dispatcher dispatcher_;
   SendWindow send_window_;
+  ConnectTracker connect_tracker_;
   std::shared_ptr<LocalChannel> local_channel_;
   boost::unordered_flat_map<Address, std::array<std::weak_ptr<RemoteChannel>, kChannelCount>>
       peers_;

@@ -103,6 +103,9 @@ class RpcEndpoint {
   virtual void PrepareConnection(const Address& address) = 0;
   // Closes the connections to `address`; their calls fail with kUnavailable.
   virtual void Disconnect(const Address& address) = 0;
+  // For how long the attempts to open a TCP connection to `address` have been pending or failing,
+  // whether or not other connections to it work. It is 0 once one succeeds, or none is repeated.
+  virtual Duration GetConnectDelay(const Address& address) const = 0;
 
  protected:
   using EncodedHandler = std::function<Task<Result<Encoder>>(CallHeader, Decoder)>;

@@ -74,15 +74,6 @@ node::NodeOptions MakeNodeOptions(const config::NodeConfig& config, security::Ke
   return options;
 }
 
-// Whether the node is a controller according to its keyring, and etcd had one other voter at its
-// last quorum. That voter can neither commit nor remove this member without its vote.
-bool IsVoteRequired(const config::NodeConfig& config, const security::KeyStore& keys) {
-  const cluster::KeyRecord* record = keys.FindByKey(keys.GetOwnLinkKey());
-  const etcd::EtcdDirectory directory(GetEtcdDirectory(config));
-  return record != nullptr && record->is_controller && directory.HasData() &&
-         !directory.IsRejoining() && directory.ReadMembers().size() == 2;
-}
-
 // The real counterparts of a NodeEnvironment.
 struct HostResources {
   std::unique_ptr<Network> network;
@@ -131,9 +122,9 @@ void ReportControllers(etcd::EtcdSupervisor* etcd, const std::vector<Address>& a
   etcd->SetMapControllers(std::move(controllers));
 }
 
-const cluster::ClusterMap* FindInstalledMap(node::Node* node) {
+cluster::Membership* FindMembership(node::Node* node) {
   const node::IncarnationComponents* incarnation = node->GetIncarnation();
-  return incarnation == nullptr ? nullptr : &incarnation->membership->GetMap();
+  return incarnation == nullptr ? nullptr : incarnation->membership.get();
 }
 
 security::KeyServiceOptions MakeKeyServiceOptions(const config::NodeConfig& config,
@@ -223,7 +214,7 @@ Result<bool> RunDaemon(config::NodeConfig config) {
   const std::unique_ptr<security::KeyStore> keys = TRY(OpenKeyStore(config));
   if (!config.is_controller && IsVoteRequired(config, *keys)) {
     Log(LogLevel::kWarning,
-        "ignoring is_controller = false: etcd has 2 voters, and no quorum without this node; add a "
+        "ignoring is_controller = false: etcd has no quorum without this node; start or add a "
         "controller, and then restart this node");
     config.is_controller = true;
   }
@@ -240,22 +231,24 @@ Result<bool> RunDaemon(config::NodeConfig config) {
   options.controller.process = cluster::ProcessToken{loop.GenerateRandom() | 1};
   const ExitReporter exit_reporter = TRY(ExitReporter::Start(config, options.controller.process));
   const HostResources resources = TRY(OpenResources(loop, config, *keys, exit_reporter));
+  std::vector<std::string> unverified_nodes;
   const std::unique_ptr<node::Node> node = TRY(node::Node::Start(
       {loop, *resources.network, MakeDiskOpener(loop, config), resources.consensus_store.get(),
        resources.map_storage.get(), resources.configuration_storage.get(),
        std::bind_front(ReportControllers, resources.etcd.get()),
        [&resources] { return resources.etcd && resources.etcd->HasVotedRecently(); },
-       std::bind_front(&host::PauseDetector::GetPausedTime, &pause_detector)},
+       std::bind_front(&host::PauseDetector::GetPausedTime, &pause_detector), &unverified_nodes},
       std::move(options)));
   const security::KeyService key_service(
       loop, *resources.network, node->GetRpcEndpoint(), *keys,
       MakeKeyServiceOptions(config, *node, resources.etcd.get()));
   cluster::VoterAdmission voter_admission(
       loop, node->GetRpcEndpoint(), config.name, resources.etcd.get(),
-      {*resources.map_storage, std::bind_front(FindInstalledMap, node.get()),
+      {*resources.map_storage, std::bind_front(FindMembership, node.get()),
        std::bind_front(&node::Node::GetControllers, node.get()),
        std::bind_front(&node::Node::WaitForDiskControllers, node.get()),
-       std::bind_front(&security::KeyStore::RecordControllerAddress, keys.get())});
+       std::bind_front(&security::KeyStore::RecordControllerAddress, keys.get()),
+       unverified_nodes});
   // Mounted before the node has joined, so that early callers stall instead of writing into the
   // directory underneath.
   NodeMount mount(loop, node->GetFileSystem(), config, exit_reporter);

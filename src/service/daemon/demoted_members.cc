@@ -3,13 +3,18 @@
 #include <algorithm>
 #include <map>
 #include <ranges>
+#include <thread>
 
+#include "daemon/daemon.h"
 #include "runtime/combinators.h"
 
 namespace wutong::daemon {
 namespace {
 
 constexpr Duration kCheckInterval = 1s;
+// Exceeds the restart of every member after a change of the controllers' keys.
+constexpr Duration kQuorumTimeout = 8s;
+constexpr Duration kQuorumPollInterval = 100ms;
 
 // Returns the live node of `member_name` if the map says that it is no controller.
 std::optional<cluster::NodeRecord> FindDemotedNode(node::Node& node,
@@ -26,6 +31,27 @@ std::optional<cluster::NodeRecord> FindDemotedNode(node::Node& node,
 }
 
 }  // namespace
+
+bool IsVoteRequired(const config::NodeConfig& config, const security::KeyStore& keys) {
+  const cluster::KeyRecord* record = keys.FindByKey(keys.GetOwnLinkKey());
+  const host::Path path = GetEtcdDirectory(config);
+  const etcd::EtcdDirectory directory(path);
+  if (record == nullptr || !record->is_controller || !directory.HasData() ||
+      directory.IsRejoining()) {
+    return false;
+  }
+  std::vector<host::SocketAddress> voters = directory.ReadMembers();
+  if (voters.size() <= 2) return voters.size() == 2;
+  // The recorded list may include a member that has been removed since.
+  std::erase(voters, config.address);
+  etcd::EtcdClient peers(etcd::GetTlsFiles(path / etcd::kTlsDirectory), voters);
+  const TimePoint deadline = std::chrono::steady_clock::now() + kQuorumTimeout;
+  while (std::chrono::steady_clock::now() < deadline) {
+    if (peers.ListMembers()) return false;
+    std::this_thread::sleep_for(kQuorumPollInterval);
+  }
+  return true;
+}
 
 Task<> RemoveDemotedMembers(node::Node& node, const etcd::EtcdSupervisor& etcd) {
   std::map<std::string, std::string> requested_removals;  // Node names by member id.

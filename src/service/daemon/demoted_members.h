@@ -1,9 +1,15 @@
 #pragma once
 
+#include "config/node_config.h"
 #include "etcd/etcd_supervisor.h"
 #include "node/node.h"
+#include "security/key_store.h"
 
 namespace wutong::daemon {
+
+// Whether the node is a controller according to its keyring, and the other voters of etcd have no
+// quorum with which to remove its member. That member must not run. Blocks for several seconds.
+bool IsVoteRequired(const config::NodeConfig& config, const security::KeyStore& keys);
 
 // Removes the etcd members of nodes that now run with `is_controller = false`. Such a member counts
 // as down, and keeps a successor from voting. Runs until it is cancelled.

@@ -191,6 +191,7 @@ cluster::JoinOptions Node::MakeJoinOptions() {
           .controllers = std::move(controllers),
           .is_controller = controller_ != nullptr,
           .is_voting = environment_.is_voting,
+          .unverified_nodes = environment_.unverified_nodes,
           .connects_in_advance = options_.connects_in_advance,
           .disks = &disk_manager_.GetDisks(),
           .map_storage = environment_.map_storage,

@@ -59,6 +59,25 @@ INSTANTIATE_TEST_SUITE_P(Faults, SingleFaultTest,
                                                           Fault::kPause, Fault::kIsolation),
                                           testing::Bool(), testing::Values(0ms, 1000ms)));
 
+TEST(FailoverTest, LeaseEndsBeforeFenceWhileClocksAreSlewedInOppositeDirections) {
+  constexpr int64_t kMaxSlewPartsPerMillion = 100'000;
+  for (uint64_t seed = 1; seed <= 40; ++seed) {
+    SimulatedCluster cluster({.seed = seed, .node_count = 4});
+    ASSERT_TRUE(cluster.StartAll());
+    const size_t isolated_index = (*cluster.FindActiveController() + seed % 2) % 3;
+    for (size_t index = 0; index < cluster.GetNodeCount(); ++index) {
+      cluster.GetMachine(index).SetClockDrift(index == isolated_index ? -kMaxSlewPartsPerMillion
+                                                                      : kMaxSlewPartsPerMillion);
+    }
+    cluster.GetSimulator().RunFor(5s + seed * 25ms);
+    Membership& isolated = cluster.GetMembership(isolated_index);
+    InjectFault(cluster, isolated_index, Fault::kIsolation);
+    ASSERT_TRUE(cluster.WaitUntil(
+        [&] { return !cluster.GetLatestMap().IsLive(isolated.GetIncarnation()); }));
+    EXPECT_FALSE(isolated.HasLease()) << "seed=" << seed;
+  }
+}
+
 TEST(FailoverTest, KeepsLeasesWhenActiveControllerIsPaused) {
   for (uint64_t seed = 1; seed <= 20; ++seed) {
     SimulatedCluster cluster({.seed = seed, .has_separate_controllers = true});

@@ -228,10 +228,66 @@ TEST_P(PeerCallTest, EvictsFaultyCallerInsteadOfEachPeerInTurn) {
   }
   StartBulkCalls(0, {ids_.begin() + 1, ids_.end()});
   simulator_.RunFor(1min);
-  // The first report cannot show which end is faulty.
-  EXPECT_EQ(ListFencedNodes(), (std::vector<size_t>{0, 1}));
+  EXPECT_EQ(ListFencedNodes(), std::vector<size_t>{0});
   EXPECT_TRUE(cluster_.IsReady(1));
 }
+
+using sim_runtime::ConnectFilter;
+
+class BlockedConnectTest : public PeerCallTest {
+ protected:
+  static constexpr size_t kFaultyIndex = 0;
+
+  // Every pair of nodes keeps exchanging calls on an established connection.
+  void ExpectOnlyFaultyNodeIsEvicted(ConnectFilter incoming, ConnectFilter outgoing,
+                                     bool is_caller) {
+    StartTraffic();
+    simulator_.RunFor(1s + GetParam() * 53ms);
+    cluster_.GetMachine(kFaultyIndex).GetNetwork().SetConnectFilters(incoming, outgoing);
+    const size_t peer = 1 + GetParam() % (kNodeCount - 1);
+    StartBulkCalls(is_caller ? kFaultyIndex : peer, {ids_[is_caller ? peer : kFaultyIndex]});
+    const Incarnation last_incarnation = cluster_.GetLatestMap().last_incarnation;
+    simulator_.RunFor(5500ms);
+    EXPECT_EQ(ListFencedNodes(), std::vector{kFaultyIndex});
+    simulator_.RunFor(1min);
+    EXPECT_EQ(ListFencedNodes(), std::vector{kFaultyIndex});
+    if (outgoing != ConnectFilter::kAccept) {
+      EXPECT_EQ(cluster_.GetLatestMap().last_incarnation, last_incarnation);
+    }
+    simulator_.GetNetwork().Heal();
+    EXPECT_TRUE(cluster_.WaitUntilHealthy(5min));
+  }
+};
+
+TEST_P(BlockedConnectTest, EvictsCallerWhoseConnectionsAreDropped) {
+  ExpectOnlyFaultyNodeIsEvicted(ConnectFilter::kDrop, ConnectFilter::kDrop, /*is_caller=*/true);
+}
+
+TEST_P(BlockedConnectTest, EvictsCallerWhoseConnectionsAreRejected) {
+  ExpectOnlyFaultyNodeIsEvicted(ConnectFilter::kAccept, ConnectFilter::kReject, /*is_caller=*/true);
+}
+
+TEST_P(BlockedConnectTest, EvictsReceiverThatDropsConnections) {
+  ExpectOnlyFaultyNodeIsEvicted(ConnectFilter::kDrop, ConnectFilter::kDrop, /*is_caller=*/false);
+}
+
+TEST_P(BlockedConnectTest, EvictsReceiverThatRejectsConnections) {
+  ExpectOnlyFaultyNodeIsEvicted(ConnectFilter::kReject, ConnectFilter::kAccept,
+                                /*is_caller=*/false);
+}
+
+TEST_P(BlockedConnectTest, KeepsNodeThatDropsConnectionsForUnderTwoSeconds) {
+  StartTraffic();
+  simulator_.RunFor(1s + GetParam() * 53ms);
+  cluster_.GetMachine(1).GetNetwork().SetConnectFilters(ConnectFilter::kDrop, ConnectFilter::kDrop);
+  StartBulkCalls(0, {ids_[1]});
+  simulator_.RunFor(1950ms);
+  simulator_.GetNetwork().Heal();
+  simulator_.RunFor(10s);
+  EXPECT_TRUE(ListFencedNodes().empty());
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, BlockedConnectTest, testing::Range<uint64_t>(1, 11));
 
 TEST_P(PeerCallTest, KeepsSlowNodeWhoseConnectionsAreReset) {
   sim_runtime::SimulatedHost& host = cluster_.GetMachine(1).GetNetwork();

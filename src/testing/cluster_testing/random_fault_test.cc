@@ -65,7 +65,7 @@ class RandomFaultRun {
       case 5:
         return cluster_.StallConsensus(GenerateBelow(3000) * 1ms);
       case 6:
-        return machine.SetClockDrift(static_cast<int64_t>(GenerateBelow(40000)) - 20000);
+        return machine.SetClockDrift(static_cast<int64_t>(GenerateBelow(200'000)) - 100'000);
       case 7:
         if (cluster_.IsReady(index)) {
           Membership& membership = cluster_.GetMembership(index);

@@ -6,7 +6,7 @@ namespace wutong::sim {
 namespace {
 
 // The margin of a lease covers two clocks that drift by this much in opposite directions.
-constexpr int64_t kMaxDriftPartsPerMillion = 20'000;
+constexpr int64_t kMaxDriftPartsPerMillion = 100'000;
 
 Task<> RemoveFiles(fs::FileSystem& file_system, fs::InodeNumber directory,
                    std::vector<std::string> names) {

@@ -42,8 +42,15 @@ class BackupFarm : public FaultTestFarm {
   // Leaves all servers stopped, and the first `count` restored.
   void RestoreServers(size_t count) {
     KillServers();
+    RestoreOnlyFirstServers(count);
+  }
+  // The other servers keep running.
+  void RestoreOnlyFirstServers(size_t count) {
     GetConsensusState() = consensus_state_;
-    for (size_t index = 0; index < count; ++index) RestoreDisk(index, snapshots_[index]);
+    for (size_t index = 0; index < count; ++index) {
+      if (GetNode(index) != nullptr) KillNode(index, /*is_power_loss=*/true);
+      RestoreDisk(index, snapshots_[index]);
+    }
   }
 
   // Returns the inodes of the new files.
@@ -71,10 +78,10 @@ class BackupFarm : public FaultTestFarm {
 class RestoredBackupTest : public testing::TestWithParam<uint64_t> {
  protected:
   // No fault or command causes an epoch in this time.
-  void WriteAfterSnapshots() {
+  void WriteAfterSnapshots(Duration idle_time = 10min) {
     farm_.TakeSnapshots();
     farm_.WriteFiles("frame", kServerCount);
-    farm_.RunFor(10min);
+    farm_.RunFor(idle_time);
   }
 
   // The third server stays down for longer than the controller waits for absent nodes.
@@ -257,15 +264,54 @@ TEST_P(RestoredBackupTest, TakeoverWithOnlyWorkstationMapWaitsForFirstRestoredDi
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(farm_.CountLostGroups(), 0), "CountLostGroups");
 }
 
-// An open bug: no surviving map has a later write counter.
+// No surviving map has a later write counter in the next three tests.
 TEST_P(RestoredBackupTest, GroupWithTwoReplicasFromLastEpochIsLost) {
-  farm_.TakeSnapshots();
-  farm_.WriteFiles("frame", kServerCount);
-  farm_.RunFor(1min);
+  WriteAfterSnapshots(1min);
   farm_.RestoreServers(2);
   farm_.StartServers();
   farm_.RunFor(1min);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(farm_.CountLostGroups(), 0), "CountLostGroups");
+  EXPECT_GT(farm_.CountLostGroups(), 0);
+}
+
+TEST_P(RestoredBackupTest, LateWitnessRevealsReplicasFromLastEpoch) {
+  WriteAfterSnapshots(10s);
+  StartTwoRestoredServers(2);
+  farm_.StartServers();
+  farm_.RunFor(1min);
+  EXPECT_GT(farm_.CountLostGroups(), 0) << farm_.DescribeState();
+}
+
+TEST_P(RestoredBackupTest, RunningWitnessRevealsReplicasFromLastEpoch) {
+  WriteAfterSnapshots(1min);
+  farm_.RestoreOnlyFirstServers(2);
+  farm_.StartServers();
+  farm_.RunFor(1min);
+  EXPECT_GT(farm_.CountLostGroups(), 0) << farm_.DescribeState();
+}
+
+TEST_P(RestoredBackupTest, LateWitnessOfOneOldDiskLosesNothing) {
+  WriteAfterSnapshots(1min);
+  const Tree tree = farm_.ReadTree(0);
+  StartTwoRestoredServers(1);
+  farm_.StartServers();
+  farm_.RunFor(1min);
+  ASSERT_EQ(farm_.CountLostGroups(), 0) << farm_.DescribeState();
+  EXPECT_EQ(farm_.ReadTree(0), tree);
+}
+
+bool DetectsReplicasFromLastEpoch() {
+  BackupFarm farm(1);
+  farm.TakeSnapshots();
+  farm.WriteFiles("frame", kServerCount);
+  farm.RunFor(10s);
+  farm.RestoreServers(2);
+  farm.StartServers();
+  farm.RunFor(1min);
+  return farm.CountLostGroups() > 0;
+}
+
+TEST(RestoredSnapshotTest, WitnessedWriteCountersAreNeeded) {
+  ExpectRuleIsNeeded("nodes_witness_write_counters", DetectsReplicasFromLastEpoch);
 }
 
 class LaterDiskTest : public RestoredBackupTest {

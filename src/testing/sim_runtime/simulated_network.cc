@@ -289,14 +289,17 @@ Task<Result<std::unique_ptr<Connection>>> SimulatedHost::Connect(Address address
   co_await Sleep(2 * network_.GenerateLatency(*this, server ? *server : *this));
   if (!server) co_return MakeError(ErrorCode::kUnavailable, "unknown host {:?}", target.host);
   const Duration deadline = network_.events_.GetTime() + network_.options_.connect_timeout;
-  while (!server->has_power_ || network_.IsBlocked(*this, *server) ||
-         network_.IsBlocked(*server, *this)) {
+  const auto has_filter = [&](ConnectFilter filter) {
+    return outgoing_filter_ == filter || server->incoming_filter_ == filter;
+  };
+  while (!server->has_power_ || has_filter(ConnectFilter::kDrop) ||
+         network_.IsBlocked(*this, *server) || network_.IsBlocked(*server, *this)) {
     const Duration remaining = deadline - network_.events_.GetTime();
     if (remaining <= 0ns) co_return MakeError(ErrorCode::kUnavailable, "connect timed out");
     co_await Sleep(std::min(remaining, kRetransmissionInterval));
   }
   const auto listener = server->listeners_.find(target.port);
-  if (listener == server->listeners_.end()) {
+  if (listener == server->listeners_.end() || has_filter(ConnectFilter::kReject)) {
     co_return MakeError(ErrorCode::kUnavailable, "connection refused");
   }
   const auto link = std::make_shared<Link>(*this, *server);
@@ -335,6 +338,9 @@ void SimulatedNetwork::Heal() {
   blocked_pairs_.clear();
   isolated_hosts_.clear();
   max_frame_sizes_.clear();
+  for (const auto& [name, host] : hosts_) {
+    host->SetConnectFilters(ConnectFilter::kAccept, ConnectFilter::kAccept);
+  }
   ResumeStalledLinks();
 }
 

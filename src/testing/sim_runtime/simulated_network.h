@@ -32,6 +32,9 @@ struct SimulatedNetworkOptions {
   Duration dead_peer_timeout = kDeadPeerTimeout;
 };
 
+// What happens to a new connection, as with a stateful firewall or a full conntrack table.
+enum class ConnectFilter : uint8_t { kAccept, kDrop, kReject };
+
 class SimulatedNetwork;
 
 // The network stack of one machine, reachable as "name:port". It listens on a port regardless of
@@ -50,6 +53,11 @@ class SimulatedHost final : public Network {
   // frames in transit still arrives. After a power loss the peers are not notified, and the host
   // answers nothing until its next Listen or Connect.
   void CloseSockets(bool is_power_loss);
+  // Established connections keep working.
+  void SetConnectFilters(ConnectFilter incoming, ConnectFilter outgoing) {
+    incoming_filter_ = incoming;
+    outgoing_filter_ = outgoing;
+  }
   // Adds `delay` to every frame to or from this host.
   void SetExtraLatency(Duration delay) { extra_latency_ = delay; }
   // Caps what this host sends and receives; 0 means no cap. Connections share a cap equally.
@@ -76,6 +84,8 @@ class SimulatedHost final : public Network {
   std::string name_;
   uint64_t index_;
   bool has_power_ = true;
+  ConnectFilter incoming_filter_ = ConnectFilter::kAccept;
+  ConnectFilter outgoing_filter_ = ConnectFilter::kAccept;
   Duration extra_latency_{};
   BandwidthLimit uplink_;
   BandwidthLimit downlink_;
@@ -104,7 +114,7 @@ class SimulatedNetwork {
   void LimitFrameSize(const SimulatedHost& source, const SimulatedHost& destination, size_t size) {
     max_frame_sizes_[MakePairKey(source, destination)] = size;
   }
-  // Ends every block, isolation and frame size limit.
+  // Ends every block, isolation, connect filter and frame size limit.
   void Heal();
   bool IsBlocked(const SimulatedHost& source, const SimulatedHost& destination) const;
 

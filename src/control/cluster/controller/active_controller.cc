@@ -6,6 +6,7 @@
 #include "cluster/edits/map_edits.h"
 #include "cluster/edits/placement.h"
 #include "cluster/edits/probation.h"
+#include "cluster/edits/unverified_groups.h"
 #include "cluster/map/feature_level.h"
 #include "cluster/map/generation.h"
 #include "cluster/map/map_lineage.h"
@@ -30,6 +31,8 @@ constexpr uint64_t kKeyringVersionJump = uint64_t{1} << 20;
 // Each epoch carries this many write counters, and one epoch in each interval carries all.
 constexpr size_t kWriteCounterCountPerEpoch = 32;
 constexpr uint64_t kWriteCounterIntervalTicks = 600;
+// The golden ratio of the range of uuids, so that successive answers cover all disks evenly.
+constexpr uint64_t kWitnessStride = 0x9e3779b97f4a7c15;
 
 std::unexpected<Error> MakeFencedError(const rpc::CallHeader& header) {
   return MakeError(ErrorCode::kFenced, "incarnation {} is fenced", header.sender);
@@ -166,6 +169,28 @@ void ActiveController::AdvanceTickBeyond(uint64_t known_tick) {
   Log(LogLevel::kWarning, "a node has used tick {}, but this controller has tick {}; advancing it",
       known_tick, draft_.tick);
   draft_.tick = known_tick + kCounterJump;
+  // The write counters are old too. A running node offers those that it has witnessed if it
+  // rejoins.
+  for (const auto& [id, node] : draft_.nodes) {
+    if (node.incarnation != 0 && node.join_epoch < draft_.lineage.back().first_epoch &&
+        draft_.HasDisk(id)) {
+      detector_.StopRenewing(node.incarnation);
+    }
+  }
+}
+
+void ActiveController::ApplyWitnessedCounters(const JoinRequest& request) {
+  if (verifier_.HasDivergedNode()) return;
+  for (const DiskId id :
+       disk_reports_.RecordWitnessedCounters(draft_, request.witnessed_counters)) {
+    const DiskRecord& disk = draft_.disks.at(id);
+    const NodeRecord& node = draft_.nodes.at(disk.node);
+    if (!draft_.IsOnline(id) || !old_disk_incarnations_.insert(node.incarnation).second) continue;
+    Log(LogLevel::kWarning,
+        "disk {:?} of node {:?} is an old copy: node {:?} has seen a later write counter",
+        disk.path, node.name, request.identity.name);
+    detector_.StopRenewing(node.incarnation);
+  }
 }
 
 Task<ActiveController::TermEnd> ActiveController::Run(TimePoint earliest_resignation_time,
@@ -254,6 +279,7 @@ std::optional<MapDelta> ActiveController::FinishEpoch(bool updates_assignments) 
     disk_reports_.RemoveDeletedDisks(draft_);
     UpdateAssignments(draft_, inputs);
   }
+  ReleaseUnverifiedGroups(draft_, inputs.is_responsive);
   has_pending_work_ = UpdateWriteSets(draft_, inputs, merge_timers_);
   has_pending_work_ |= AssignRecoverers(draft_, inputs.is_responsive);
   RaiseFeatureLevel(draft_, inputs.backfill_delay_ticks);
@@ -295,6 +321,7 @@ void ActiveController::Fence(Incarnation incarnation, FenceCause cause) {
   RecordFence(node, cause, draft_.tick);
   detector_.RemoveIncarnation(incarnation);
   leaving_incarnations_.erase(incarnation);
+  old_disk_incarnations_.erase(incarnation);
   needs_new_tick_ = true;
   is_draft_edited_ = true;
 }
@@ -319,6 +346,7 @@ void ActiveController::Restore(ClusterMap map) {
   draft_.keyring.version += kKeyringVersionJump;
   disk_reports_.RecordRestoredMap(draft_);
   detector_ = {};
+  old_disk_incarnations_.clear();
   is_draft_edited_ = true;
   for (const auto& [id, node] : draft_.nodes) {
     if (node.incarnation != 0) Fence(node.incarnation, FenceCause::kOrderly);
@@ -390,6 +418,7 @@ Task<Result<JoinResponse>> ActiveController::HandleJoin(rpc::CallHeader /*header
     co_return co_await RefuseAfterTakeover<JoinRequest>();
   }
   if (!request.disks.empty()) AdvanceTickBeyond(request.known_tick);
+  ApplyWitnessedCounters(request);
   const TimePoint start_time = loop_.GetTime();
   for (Duration delay{}; delay < kMaxJoinWait; delay = loop_.GetTime() - start_time) {
     if (MustFetchMapAgain(request, draft_)) {
@@ -448,6 +477,8 @@ Result<bool> ActiveController::MayAdmit(const JoinRequest& request, Duration del
   if (!id) return true;
   const NodeRecord& node = draft_.nodes.at(*id);
   if (node.incarnation == 0) {
+    // A disk that resynced from an old copy would count as complete.
+    if (!old_disk_incarnations_.empty()) return false;
     return node.join_epoch <= request.fetched_epoch && detector_.MayJoin(*id, now) &&
            request.wait_time + delay >= GetJoinDelay(draft_, *id);
   }
@@ -468,6 +499,7 @@ Result<Incarnation> ActiveController::AdmitNode(const JoinRequest& request) {
   const Incarnation incarnation = TRY(AddIncarnation(draft_, request, disk_reports_));
   Log(LogLevel::kInfo, "node {:?} joins as incarnation {} in epoch {}", request.identity.name,
       incarnation, draft_.epoch);
+  MarkUnverifiedGroups(draft_, request.unverified_nodes, MakePlacementInputs().is_responsive);
   detector_.AddIncarnation(incarnation, draft_.incarnations.at(incarnation).node,
                            request.identity.is_controller, now);
   detector_.RecordContact(incarnation, now);
@@ -499,6 +531,7 @@ Task<Result<HeartbeatResponse>> ActiveController::HandleHeartbeat(rpc::CallHeade
   co_await WaitForRound(is_urgent);
   if (!term_.GetMap().IsLive(header.sender)) co_return MakeFencedError(header);
   if (lease_duration > 0s) detector_.RecordRenewalSent(header.sender, request, loop_.GetTime());
+  const uint64_t first_uuid = (header.sender + request.renewal_count) * kWitnessStride;
   co_return HeartbeatResponse{
       .lease_duration = lease_duration,
       .epoch = term_.GetMap().epoch,
@@ -506,7 +539,9 @@ Task<Result<HeartbeatResponse>> ActiveController::HandleHeartbeat(rpc::CallHeade
       .horizon = term_.GetHorizon(),
       .space = reports_.GetSpace(),
       .utilization = reports_.GetUtilization(request.utilization_checksum),
-      .nodes_to_probe = detector_.ListNodesToProbe(header.sender, loop_.GetTime())};
+      .nodes_to_probe = detector_.ListNodesToProbe(header.sender, loop_.GetTime()),
+      .write_counters =
+          request.disks.empty() ? DiskCounters() : disk_reports_.SelectCounters(first_uuid)};
 }
 
 // Needs no check of the term: every epoch that it returns is committed.

@@ -61,6 +61,7 @@ class ActiveController {
   // Then also marks the store as obsolete. Returns whether it is.
   bool DetectTakeover(Epoch node_epoch);
   void AdvanceTickBeyond(uint64_t known_tick);
+  void ApplyWitnessedCounters(const JoinRequest& request);
   bool IsLiveSender(const rpc::CallHeader& header) const;
   Result<> CheckVerified() const;
   bool IsResponsive(NodeId node) const;
@@ -88,6 +89,8 @@ class ActiveController {
   ReportRelay relay_;
   MergeTimers merge_timers_;
   std::set<Incarnation> leaving_incarnations_;
+  // The live incarnations that a witness has shown to serve an old copy of a disk.
+  std::set<Incarnation> old_disk_incarnations_;
 
   ClusterMap draft_;  // Its epoch is the next one to commit.
   bool is_draft_edited_ = true;

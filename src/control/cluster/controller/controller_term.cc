@@ -30,7 +30,22 @@ std::string GetTermValue(const std::vector<ConsensusEntry>& entries) {
   return entry == entries.end() ? "" : entry->value;
 }
 
+Result<> ApplyMapEntry(const ConsensusEntry& entry, ClusterMap& map) {
+  if (entry.key == kSnapshotKey) {
+    map = TRY(DecodeSnapshot(Buffer::CopyFrom(entry.value)));
+  } else if (entry.key.starts_with(kDeltaPrefix)) {
+    ApplyDelta(TRY(DecodeDelta(Buffer::CopyFrom(entry.value), map.epoch)), map);
+  }
+  return {};
+}
+
 }  // namespace
+
+Result<ClusterMap> DecodeStoredMap(const std::vector<ConsensusEntry>& entries) {
+  ClusterMap map;
+  for (const ConsensusEntry& entry : entries) TRY(ApplyMapEntry(entry, map));
+  return map;
+}
 
 Task<Result<std::unique_ptr<ControllerTerm>>> ControllerTerm::Acquire(ConsensusStore& store,
                                                                       ExitReports& exits,
@@ -119,15 +134,14 @@ Result<> ControllerTerm::LoadState(const std::vector<ConsensusEntry>& entries) {
     if (entry.key == kWriteCountersKey) {
       write_counters_ = TRY(DecodeEntry<WriteCounters>(entry));
     } else if (entry.key == kSnapshotKey) {
-      map_ = TRY(DecodeSnapshot(Buffer::CopyFrom(entry.value)));
       stored_snapshot_bytes_ = entry.value.size();
     } else if (entry.key.starts_with(kDeltaPrefix)) {
       const Buffer encoded = Buffer::CopyFrom(entry.value);
       AddRecentDelta(map_.epoch, encoded);
-      ApplyDelta(TRY(DecodeDelta(encoded, map_.epoch)), map_);
       stored_delta_keys_.push_back(entry.key);
       stored_delta_bytes_ += encoded.size();
     }
+    TRY(ApplyMapEntry(entry, map_));
   }
   return {};
 }

@@ -24,6 +24,12 @@ struct TermUpdate {
   std::optional<WriteCounters> write_counters;
 };
 
+// The prefix of the keys under which the consensus store has the map.
+inline constexpr char kMapKeyPrefix[] = "wutong/map/";
+
+// `entries` are in key order, and may include other keys.
+Result<ClusterMap> DecodeStoredMap(const std::vector<ConsensusEntry>& entries);
+
 // The right to act as the controller, and the state that the consensus store holds for it.
 //
 // Every commit rewrites the term key, conditionally on its revision. So a commit is a linearizable

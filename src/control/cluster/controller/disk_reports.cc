@@ -16,8 +16,55 @@ void DiskReports::RecordAttachment(const ClusterMap& map, DiskId disk, const Dis
   CHECK(map.disks.at(disk).uuid == status.uuid);
   statuses_[status.uuid] = {disk, status};
   initial_counters_.emplace(status.uuid, status.write_counter);
-  write_counters_.by_disk[status.uuid] = {status.write_counter, {horizon_, map.epoch}};
+  if (IsDiskOld(status)) {
+    write_counters_.by_disk.erase(status.uuid);
+    pending_skips_.erase(status.uuid);
+  } else {
+    pending_skips_[status.uuid] = {status.write_counter + 1, map.tick * kWriteCountPerTick};
+  }
+  WriteCounter& counter = write_counters_.by_disk[status.uuid];
+  counter.value = status.write_counter;
+  counter.counted_writes = {horizon_, map.epoch};
   have_write_counters_changed_ = true;
+}
+
+void DiskReports::RecordSkippedValues(const DiskStatus& status) {
+  const auto skip = pending_skips_.extract(status.uuid);
+  if (!skip || status.write_counter < skip.mapped().end) return;
+  WriteCounter& counter = write_counters_.by_disk[status.uuid];
+  counter.first_skipped_value = skip.mapped().first;
+  counter.end_skipped_value = skip.mapped().end;
+}
+
+std::vector<DiskId> DiskReports::RecordWitnessedCounters(const ClusterMap& map,
+                                                         const DiskCounters& counters) {
+  // An attachment that is in progress raises the counter to an earlier tick than this many ahead.
+  constexpr uint64_t kMaxAttachmentTickCount = 3600;
+  std::vector<DiskId> old_disks;
+  if (!IsRuleEnabled("nodes_witness_write_counters")) return old_disks;
+  for (const auto& [uuid, value] : counters) {
+    const WriteCounter stored = GetWriteCounter(uuid);
+    const auto pending = pending_skips_.find(uuid);
+    const bool was_old =
+        (stored.first_skipped_value <= value && value < stored.end_skipped_value) ||
+        (pending != pending_skips_.end() && pending->second.first <= value);
+    RaiseWriteCounter(
+        uuid, {was_old ? (map.tick + kMaxAttachmentTickCount) * kWriteCountPerTick : value});
+    if (!was_old) continue;
+    if (const std::optional<DiskId> disk = FindDisk(map, uuid)) old_disks.push_back(*disk);
+  }
+  return old_disks;
+}
+
+DiskCounters DiskReports::SelectCounters(uint64_t first_uuid) const {
+  constexpr size_t kMaxCount = 16;
+  DiskCounters counters;
+  for (auto entry = statuses_.lower_bound(first_uuid);
+       counters.size() < std::min(kMaxCount, statuses_.size()); ++entry) {
+    if (entry == statuses_.end()) entry = statuses_.begin();
+    counters[entry->first] = entry->second.second.write_counter;
+  }
+  return counters;
 }
 
 void DiskReports::RecordRestoredMap(const ClusterMap& map) {
@@ -36,6 +83,7 @@ void DiskReports::RecordStatus(const ClusterMap& map, NodeId node,
   for (const DiskStatus& status : disks) {
     const std::optional<DiskId> id = FindDisk(map, status.uuid);
     if (!id || !map.IsOnline(*id) || map.disks.at(*id).node != node) continue;
+    RecordSkippedValues(status);
     RaiseWriteCounter(status.uuid, {status.write_counter, counted_writes});
     const auto set_group_bytes = [&](GroupId group, uint64_t byte_count) {
       if (group >= map.groups.size()) return;

@@ -13,8 +13,14 @@ namespace wutong::cluster {
 inline constexpr uint64_t kWriteCountPerTick = uint64_t{1} << 20;
 
 struct WriteCounter {
+  static constexpr size_t kBaseFieldCount = 2;
+
   uint64_t value = 0;
   CountedWrites counted_writes;
+  // The values that the disk skipped when it was last opened. If a node has witnessed one of them,
+  // the disk was an old copy.
+  uint64_t first_skipped_value = 0;
+  uint64_t end_skipped_value = 0;
 };
 
 // The highest write counter that each disk has reported, by uuid.
@@ -38,6 +44,11 @@ class DiskReports {
                     CountedWrites counted_writes);
   // Takes the write counters of a restored `map`, whose tick exceeds that of every attachment.
   void RecordRestoredMap(const ClusterMap& map);
+  // Returns the disks that `counters` reveal to have been attached as old copies. IsDiskOld holds
+  // for these until their next attachment.
+  std::vector<DiskId> RecordWitnessedCounters(const ClusterMap& map, const DiskCounters& counters);
+  // Returns the last reports of a few disks, starting at the uuid `first_uuid`.
+  DiskCounters SelectCounters(uint64_t first_uuid) const;
   void SetHorizon(Version horizon) { horizon_ = horizon; }
   // Drops what it knows of the disks that `map` has deleted.
   void RemoveDeletedDisks(const ClusterMap& map);
@@ -54,6 +65,12 @@ class DiskReports {
   }
 
  private:
+  struct SkippedValues {
+    uint64_t first = 0;
+    uint64_t end = 0;
+  };
+
+  void RecordSkippedValues(const DiskStatus& status);
   std::optional<DiskId> FindDisk(const ClusterMap& map, uint64_t uuid) const;
   void RaiseWriteCounter(uint64_t uuid, WriteCounter counter);
 
@@ -62,6 +79,8 @@ class DiskReports {
   Version horizon_ = 0;
   std::map<uint64_t, std::pair<DiskId, DiskStatus>> statuses_;  // By uuid.
   std::map<uint64_t, uint64_t> initial_counters_;  // At each disk's first attachment, by uuid.
+  // What each disk that has not reported since its attachment will skip if it was opened anew.
+  std::map<uint64_t, SkippedValues> pending_skips_;
   std::vector<uint64_t> group_bytes_;
 };
 

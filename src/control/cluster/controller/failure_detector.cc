@@ -240,7 +240,7 @@ std::vector<Incarnation> FailureDetector::ListExpired(TimePoint now) {
   for (const auto& [incarnation, member] : members_) {
     const bool is_replaced = member.replacement_id != 0 &&
                              member.last_renewal < member.replacement_time + kLeaseDuration;
-    Duration timeout = AddDriftMargin(kLeaseDuration);
+    Duration timeout = kFenceDelay;
     if (!IsRuleEnabled("fence_waits_for_lease")) timeout = kMaxHeartbeatGap;
     if (is_mass_failure && !member.is_evicted && !is_replaced) timeout += kMassFailureDelay;
     // A shortened lease only lapses, unless the node's fault lasts.

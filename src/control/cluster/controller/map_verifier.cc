@@ -185,7 +185,7 @@ void MapVerifier::ConsiderMap(const JoinRequest& request, TimePoint now) {
   }
   if (choice != MapChoice::kOffered) return;
   if (!newer_map_) {
-    lease_expiry_time_ = now + AddDriftMargin(kLeaseDuration);
+    lease_expiry_time_ = now + kFenceDelay;
     first_request_time_ = now;
   }
   newer_map_ = map;

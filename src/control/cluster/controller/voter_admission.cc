@@ -3,7 +3,11 @@
 #include <ranges>
 #include <set>
 
+#include "cluster/controller/controller_term.h"
+#include "cluster/edits/map_edits.h"
+#include "cluster/edits/unverified_groups.h"
 #include "cluster/map/generation.h"
+#include "cluster/map/map_lineage.h"
 #include "cluster/map/map_persister.h"
 #include "rpc/refusal.h"
 #include "runtime/combinators.h"
@@ -57,6 +61,32 @@ bool IsConfirmedByMostNodes(const std::string& name, const ClusterMap& map,
   return margin > 0;
 }
 
+// The recorded `member_count` can include a removed controller, whose key has been revoked.
+size_t CountMembersWithKeys(const Keyring& keyring, size_t member_count) {
+  const size_t key_count =
+      std::ranges::count(keyring.records | std::views::values, true, &KeyRecord::is_controller);
+  return key_count < 2 ? member_count : std::min(key_count, member_count);
+}
+
+// A node does not save the epochs from its own fence on. If it has not joined since, the running
+// members' map counts instead of its own, because every leader will have their committed entries.
+const ClusterMap& SelectQuorumMap(const std::string& name, const ClusterMap& saved_map,
+                                  const ClusterMap* stored_map) {
+  if (stored_map == nullptr || !IsAncestor(saved_map, *stored_map)) return saved_map;
+  const std::optional<NodeId> node = FindNodeByName(*stored_map, name);
+  return node && stored_map->nodes.at(*node).join_epoch <= saved_map.epoch ? *stored_map
+                                                                           : saved_map;
+}
+
+Task<std::optional<ClusterMap>> ReadEarliestStoredMap(const ConsensusMember& member) {
+  std::optional<ClusterMap> earliest;
+  for (const auto& entries : co_await member.ReadOtherMembers(kMapKeyPrefix)) {
+    ClusterMap map = DecodeStoredMap(entries).value_or(ClusterMap());
+    if (!earliest || map.epoch < earliest->epoch) earliest = std::move(map);
+  }
+  co_return earliest;
+}
+
 }  // namespace
 
 Task<std::vector<VoterReport>> CollectVoterReports(rpc::RpcEndpoint& rpc,
@@ -83,7 +113,7 @@ Task<std::vector<VoterReport>> CollectVoterReports(rpc::RpcEndpoint& rpc,
 }
 
 bool MayVoteWithSavedData(const std::string& name, const ClusterMap& saved_map, size_t member_count,
-                          const std::vector<VoterReport>& reports) {
+                          const std::vector<VoterReport>& reports, const ClusterMap* stored_map) {
   if (std::ranges::any_of(reports, [&](const VoterReport& report) {
         return report.cluster_id == saved_map.cluster_id &&
                GetGeneration(report.epoch) > GetGeneration(saved_map.epoch);
@@ -91,7 +121,7 @@ bool MayVoteWithSavedData(const std::string& name, const ClusterMap& saved_map, 
     return false;
   }
   const size_t controller_count = std::max<size_t>(
-      member_count,
+      CountMembersWithKeys(saved_map.keyring, member_count),
       std::ranges::count(saved_map.nodes | std::views::values, true, &NodeRecord::is_controller));
   const size_t present_count =
       1 + reports.size() -
@@ -101,9 +131,41 @@ bool MayVoteWithSavedData(const std::string& name, const ClusterMap& saved_map, 
            (present_count >= std::max<size_t>(controller_count, 3) &&
             HasGrownToTwoMembers(reports));
   }
-  return present_count >= controller_count
-             ? IsAmongLatestMajority(name, saved_map.epoch, member_count, reports)
-             : IsConfirmedByMostNodes(name, saved_map, reports);
+  if (present_count >= controller_count) {
+    return IsAmongLatestMajority(name, saved_map.epoch, member_count, reports);
+  }
+  if (!IsConfirmedByMostNodes(name, SelectQuorumMap(name, saved_map, stored_map), reports)) {
+    return false;
+  }
+  // A suspended incarnation would resume with its caches and replicas. If all have ended, every
+  // group needs a merge, which the controller can delay for the unverified nodes' groups alone.
+  return std::ranges::none_of(reports, &VoterReport::has_incarnation) ||
+         ListUnverifiedNodes(name, saved_map, member_count, reports, stored_map).empty();
+}
+
+std::vector<std::string> ListUnverifiedNodes(const std::string& name, const ClusterMap& saved_map,
+                                             size_t member_count,
+                                             const std::vector<VoterReport>& reports,
+                                             const ClusterMap* stored_map) {
+  const ClusterMap& map = SelectQuorumMap(name, saved_map, stored_map);
+  std::set<std::string_view> witnesses;
+  for (const VoterReport& report : reports) {
+    if (report.cluster_id != map.cluster_id) continue;
+    if (report.has_lease) return {};  // No controller can have fenced that node yet.
+    witnesses.insert(report.name);
+  }
+  std::vector<std::string> names;
+  size_t controller_count = 0;
+  for (const NodeRecord& node : map.nodes | std::views::values) {
+    if (witnesses.contains(node.name)) continue;
+    names.push_back(node.name);
+    controller_count += node.is_controller;
+  }
+  const size_t answering_member_count = std::ranges::count_if(reports, &VoterReport::HasData);
+  const bool may_have_quorum =
+      controller_count > member_count / 2 && answering_member_count * 2 < member_count;
+  if (member_count < 3 || !may_have_quorum || !CanWriteWithoutOthers(map, names)) return {};
+  return names;
 }
 
 bool IsStopRecordSufficient(const std::string& name, const ClusterMap& saved_map,
@@ -165,6 +227,11 @@ void VoterAdmission::RecordMap(const ClusterMap& map) {
   }
 }
 
+const ClusterMap* VoterAdmission::FindInstalledMap() const {
+  const Membership* membership = sources_.find_membership();
+  return membership == nullptr ? nullptr : &membership->GetMap();
+}
+
 Task<> VoterAdmission::Run() {
   // Loaded before the node can join, which would save a later map beside old data.
   ClusterMap saved_map;
@@ -176,12 +243,13 @@ Task<> VoterAdmission::Run() {
       rpc_.Serve<VoterReportRequest>(scope_, std::bind_front(&VoterAdmission::HandleRequest, this));
   if (member_ == nullptr) co_return;
   for (Duration interval = kMinCheckInterval;; co_await Sleep(interval)) {
-    const ClusterMap* map = sources_.find_installed_map();
+    const ClusterMap* map = FindInstalledMap();
     if (member_->GetState() == VoterState::kUnproven) {
       co_await CheckSavedData(saved_map);
     } else if (map != nullptr && map->epoch > saved_map.epoch) {
       saved_map = {.epoch = map->epoch, .nodes = map->nodes, .cluster_id = map->cluster_id};
       RecordMap(*map);
+      sources_.unverified_nodes.clear();
     }
     interval = std::min(interval * 3 / 2, kMaxCheckInterval);
   }
@@ -224,9 +292,19 @@ Task<> VoterAdmission::CheckSavedData(const ClusterMap& saved_map) {
     co_return;
   }
   member_->SetStopRecordSufficient(IsStopRecordSufficient(own_report_.name, saved_map, reports));
-  if (MayVoteWithSavedData(own_report_.name, saved_map, member_->GetMemberCount(), reports)) {
-    member_->TrustData();
+  std::optional<ClusterMap> map;
+  if (std::ranges::any_of(reports, &VoterReport::IsRunning) &&
+      std::ranges::any_of(reports,
+                          [&](const auto& report) { return report.epoch > saved_map.epoch; })) {
+    map = co_await ReadEarliestStoredMap(*member_);
   }
+  const ClusterMap* stored_map = map ? &*map : nullptr;
+  const std::string& name = own_report_.name;
+  const size_t member_count = member_->GetMemberCount();
+  if (!MayVoteWithSavedData(name, saved_map, member_count, reports, stored_map)) co_return;
+  sources_.unverified_nodes =
+      ListUnverifiedNodes(name, saved_map, member_count, reports, stored_map);
+  member_->TrustData();
 }
 
 Task<Result<VoterReport>> VoterAdmission::HandleRequest(rpc::CallHeader /*header*/,
@@ -240,12 +318,16 @@ Task<Result<VoterReport>> VoterAdmission::HandleRequest(rpc::CallHeader /*header
   }
   if (own_report_.state == VoterState::kUnproven) {
     if (request.sender) received_reports_[request.sender->name] = *request.sender;
-  } else if (const ClusterMap* map = sources_.find_installed_map()) {
+  } else if (const ClusterMap* map = FindInstalledMap()) {
     RecordMap(*map);
   } else if (const auto saved_map = co_await LoadPersistedMap(sources_.map_storage)) {
     RecordMap(*saved_map);
   }
-  co_return own_report_;
+  VoterReport report = own_report_;
+  Membership* membership = sources_.find_membership();
+  report.has_incarnation = membership != nullptr;
+  report.has_lease = membership != nullptr && membership->HasLease();
+  co_return report;
 }
 
 }  // namespace wutong::cluster

@@ -10,6 +10,7 @@
 #include <string>
 #include <vector>
 
+#include "cluster/controller/consensus_store.h"
 #include "cluster/member/join.h"
 
 namespace wutong::cluster {
@@ -37,6 +38,8 @@ struct VoterReport {
   std::string store_id;  // This and the next two are as in ConsensusMember.
   uint32_t member_count = 0;
   std::vector<std::string> member_names;
+  bool has_incarnation = false;
+  bool has_lease = false;
 
   bool IsRunning() const { return state == VoterState::kStarting || state == VoterState::kVoting; }
   bool HasData() const { return IsRunning() || state == VoterState::kUnproven; }
@@ -58,9 +61,19 @@ Task<std::vector<VoterReport>> CollectVoterReports(
     std::vector<Address>* refusing_addresses = nullptr);
 
 // Whether the unproven member `name` may start. `saved_map` and `member_count` describe the cluster
-// as of its data. `reports` has at most one entry for each other node.
+// as of its data. `reports` has at most one entry for each other node. `stored_map` is
+// optional, and is the earliest map that the running members have in their stores.
 bool MayVoteWithSavedData(const std::string& name, const ClusterMap& saved_map, size_t member_count,
-                          const std::vector<VoterReport>& reports);
+                          const std::vector<VoterReport>& reports,
+                          const ClusterMap* stored_map = nullptr);
+
+// Returns `name` and the nodes without a report if they could have had a quorum and written a group
+// by themselves, before the disk of `name` was rolled back. Otherwise returns none. The parameters
+// are as above.
+std::vector<std::string> ListUnverifiedNodes(const std::string& name, const ClusterMap& saved_map,
+                                             size_t member_count,
+                                             const std::vector<VoterReport>& reports,
+                                             const ClusterMap* stored_map = nullptr);
 
 // Whether the member `name` may start without a quorum if other members have recorded its stop.
 // They may have been cut off while it ran again, before its disk was rolled back. So the nodes must
@@ -82,6 +95,9 @@ class ConsensusMember {
   virtual std::string GetStoreId() const = 0;
   // Passes the controllers of the map on the node's data disks, or none if they have no map.
   virtual void SetDiskControllers(const std::vector<Address>& addresses) = 0;
+  // Returns the entries under `prefix` of each other member that runs, with or without a quorum.
+  virtual Task<std::vector<std::vector<ConsensusEntry>>> ReadOtherMembers(
+      std::string prefix) const = 0;
   // Starts an unproven member with its data.
   virtual void TrustData() = 0;
   // Passes the latest result of IsStopRecordSufficient to an unproven member.
@@ -93,11 +109,13 @@ class VoterAdmission {
  public:
   struct Sources {
     MapStorage& map_storage;
-    std::function<const ClusterMap*()> find_installed_map;
+    std::function<Membership*()> find_membership;
     std::function<std::vector<Address>()> list_controllers;
     std::function<Task<std::vector<Address>>()> wait_for_disk_controllers;
     // Receives the address that each unproven member states in its request.
     std::function<void(const Address&)> on_member_address;
+    // Receives the value for JoinOptions::unverified_nodes.
+    std::vector<std::string>& unverified_nodes;
   };
 
   // `member` is null unless the node is a controller. The arguments must outlive this object.
@@ -109,6 +127,7 @@ class VoterAdmission {
   Task<> LoadDiskControllers();
   bool MayStoreHaveGrown(const ClusterMap& saved_map,
                          const std::vector<VoterReport>& reports) const;
+  const ClusterMap* FindInstalledMap() const;
   Task<> CheckSavedData(const ClusterMap& saved_map);
   Task<Result<VoterReport>> HandleRequest(rpc::CallHeader header, VoterReportRequest request);
   void RecordMap(const ClusterMap& map);

@@ -1,6 +1,5 @@
 #include "cluster/controller/voter_admission.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "cluster/map/generation.h"
@@ -55,12 +54,69 @@ TEST(VoterAdmissionTest, NeedsMostOtherNodesIfControllerIsAbsent) {
   EXPECT_FALSE(MayVote(6, reports));
 }
 
-// An open bug. The nodes 0 and 2 have written while all others were cut off. Then node 2 was lost,
-// and node 0 was rolled back. A power loss after which node 2 does not boot gives the same reports.
-TEST(VoterAdmissionTest, RefusesRolledBackMemberWhoseWitnessesWereCutOff) {
-  const bool may_vote = MayVote(
-      5, {MakeReport(1, kVoting), MakeReport(3, kNotController), MakeReport(4, kNotController)});
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(may_vote), "may_vote");
+// Node 0 asks to vote, and controller 2 is absent. They may have written while all others were cut
+// off, before node 0 was rolled back. All five nodes have a disk, and nodes 0 and 1 store the
+// group.
+class AbsentControllerTest : public testing::Test {
+ protected:
+  AbsentControllerTest() {
+    for (NodeId id = 0; id < 5; ++id) {
+      map_.nodes[id] = {.name = std::to_string(id), .incarnation = id + 1, .is_controller = id < 3};
+      map_.disks[DiskId(id)] = {.node = id};
+    }
+    map_.groups = {{.write_set = {{0, DiskId{0}}, {1, DiskId{1}}}}};
+    for (VoterReport& report : reports_) report.has_incarnation = true;
+  }
+
+  bool MayVote(const ClusterMap* stored_map = nullptr) const {
+    return MayVoteWithSavedData("0", map_, 3, reports_, stored_map);
+  }
+  // Returns the map of an epoch that every node but node 0 has installed.
+  ClusterMap LeaveCluster() {
+    ClusterMap map = map_;
+    for (VoterReport& report : reports_) report.epoch = map.epoch = kSavedEpoch + 1;
+    map.nodes[0].incarnation = 0;
+    map.groups[0].write_set[0] = {3, DiskId{3}};
+    return map;
+  }
+
+  ClusterMap map_{.epoch = kSavedEpoch, .cluster_id = kClusterId};
+  std::vector<VoterReport> reports_ = {MakeReport(1, kVoting), MakeReport(3, kNotController),
+                                       MakeReport(4, kNotController)};
+};
+
+TEST_F(AbsentControllerTest, RefusesRolledBackMemberWhoseWitnessesWereCutOff) {
+  EXPECT_FALSE(MayVote());
+}
+
+TEST_F(AbsentControllerTest, AdmitsMemberThatHadNoSecondStorageNode) {
+  map_.disks.erase(DiskId{2});
+  EXPECT_TRUE(MayVote());
+}
+
+TEST_F(AbsentControllerTest, AdmitsMemberWhileWitnessHasLease) {
+  reports_.back().has_lease = true;
+  EXPECT_TRUE(MayVote());
+}
+
+TEST_F(AbsentControllerTest, AdmitsMemberAfterPowerLossAndListsUnverifiedNodes) {
+  for (VoterReport& report : reports_) report.has_incarnation = false;
+  EXPECT_TRUE(MayVote());
+  EXPECT_EQ(ListUnverifiedNodes("0", map_, 3, reports_), (std::vector<std::string>{"0", "2"}));
+}
+
+TEST_F(AbsentControllerTest, AdmitsMemberThatHasLeftIfRunningMemberHasEveryEpoch) {
+  const ClusterMap stored_map = LeaveCluster();
+  EXPECT_FALSE(MayVote());
+  EXPECT_TRUE(MayVote(&stored_map));
+  ++reports_.back().epoch;
+  EXPECT_FALSE(MayVote(&stored_map));
+}
+
+TEST_F(AbsentControllerTest, RefusesMemberThatHasJoinedSinceItsSavedMap) {
+  ClusterMap stored_map = LeaveCluster();
+  stored_map.nodes[0].join_epoch = stored_map.epoch;
+  EXPECT_FALSE(MayVote(&stored_map));
 }
 
 TEST(VoterAdmissionTest, StartsOnlyMemberUnlessStoreHasGrown) {
@@ -77,6 +133,15 @@ TEST(VoterAdmissionTest, StartsFirstMemberIfSecondHasNoQuorumWithoutIt) {
   EXPECT_FALSE(MayVote(3, {second}, /*member_count=*/1));
   second.member_count = 1;
   EXPECT_FALSE(MayVote(3, {second, MakeReport(2, kJoining)}, /*member_count=*/1));
+}
+
+TEST(VoterAdmissionTest, AwaitsNoMemberWhoseKeyIsRevoked) {
+  ClusterMap map{.epoch = kSavedEpoch, .cluster_id = kClusterId};
+  for (const char* name : {"0", "1", "2"}) map.keyring.records[name].is_controller = true;
+  const std::vector reports = {MakeReport(1, kVoting, 101)};
+  EXPECT_FALSE(MayVoteWithSavedData("0", map, 3, reports));
+  map.keyring.records.erase("2");
+  EXPECT_TRUE(MayVoteWithSavedData("0", map, 3, reports));
 }
 
 TEST(VoterAdmissionTest, RefusesDataFromBeforeTakeover) {

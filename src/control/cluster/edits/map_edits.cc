@@ -207,6 +207,7 @@ struct OperatorChangeEditor {
     }
     for (const GroupId id : change.groups) {
       TrustLiveMembers(map, id);
+      map.groups[id].may_lack_epochs = false;
       if (map.IsLost(id)) ResetLostGroup(id);
     }
     return {};
@@ -225,6 +226,7 @@ struct OperatorChangeEditor {
   Result<> operator()(const TrustLiveDisks& /*change*/) const {
     for (size_t id = 0; id < map.groups.size(); ++id) {
       if (map.IsUnverified(id)) TrustLiveMembers(map, id);
+      map.groups[id].may_lack_epochs = false;
     }
     return {};
   }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <string>
 #include <utility>
 #include <vector>
@@ -69,6 +70,9 @@ struct DiskStatus {
   std::vector<GroupId> damaged_groups;  // Those of which its index has lost a range.
   bool drops_obsolete_copies = false;   // An earlier release does not.
 };
+
+// Values of DiskStatus::write_counter, by uuid.
+using DiskCounters = std::map<uint64_t, uint64_t>;
 
 // What a node asks the map to record of one of its disks.
 struct DiskDeclaration {

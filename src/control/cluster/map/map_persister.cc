@@ -16,6 +16,7 @@ constexpr std::array kReservedSnapshotNames = {"map-reserved-0", "map-reserved-1
 constexpr std::array kSnapshotNames = {kSnapshotName, kNextSnapshotName, kReservedSnapshotNames[0],
                                        kReservedSnapshotNames[1]};
 constexpr char kSealName[] = "disk-seal";
+constexpr char kWitnessName[] = "map-write-counters";
 // Coalesces bursts of epochs, which every node would otherwise flush one by one.
 constexpr Duration kMinSaveInterval = 1s;
 constexpr Duration kTickSaveInterval = 1h;
@@ -94,6 +95,14 @@ Task<Result<DiskSeals>> LoadDiskSeals(MapStorage& storage) {
   if (const auto old = DecodeTagged<Format1Seal>(encoded))
     co_return DiskSeals{{{old->uuid, old->seal}}};
   co_return DecodeTagged<DiskSeals>(encoded);
+}
+
+Task<Result<>> SaveWitnessRecord(MapStorage& storage, const WitnessRecord& record) {
+  return SaveWithChecksum(storage, kWitnessName, EncodeTagged(record));
+}
+
+Task<Result<WitnessRecord>> LoadWitnessRecord(MapStorage& storage) {
+  co_return DecodeTagged<WitnessRecord>(CO_TRY(co_await LoadWithChecksum(storage, kWitnessName)));
 }
 
 Task<std::optional<ClusterMap>> LoadPersistedMap(MapStorage& storage) {

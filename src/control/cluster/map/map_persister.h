@@ -31,6 +31,17 @@ struct DiskSeals {
 Task<Result<>> SaveDiskSeals(MapStorage& storage, const DiskSeals& seals);
 Task<Result<DiskSeals>> LoadDiskSeals(MapStorage& storage);
 
+// See counter_witness.h.
+struct WitnessRecord {
+  static constexpr uint8_t kFormatTag = 0x18;
+  uint64_t cluster_id = 0;
+  Epoch join_epoch = 0;  // Of the incarnation that has saved it.
+  DiskCounters counters;
+};
+
+Task<Result<>> SaveWitnessRecord(MapStorage& storage, const WitnessRecord& record);
+Task<Result<WitnessRecord>> LoadWitnessRecord(MapStorage& storage);
+
 // Keeps a node's map in a MapStorage, as a snapshot and the deltas since.
 class MapPersister {
  public:

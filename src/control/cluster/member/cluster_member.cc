@@ -58,7 +58,8 @@ ClusterMember::ClusterMember(EventLoop& loop, rpc::RpcEndpoint& rpc,
       lease_deadline_(loop.GetTime()),
       search_time_(loop.GetTime() + kSearchDelay),
       search_interval_(kSearchInterval),
-      peer_monitor_(loop, rpc, map_),
+      peer_monitor_(loop, rpc, map_, admission.node),
+      counter_witness_(loop, options_, map_),
       next_map_saver_(loop, options_),
       internal_scope_(loop),
       scope_(loop) {
@@ -381,8 +382,10 @@ Task<> ClusterMember::SendHeartbeat(size_t controller_index, HeartbeatRequest re
     utilization_checksum_ = ComputeCrc32c(utilization_.GetView());
   }
   if (response->lease_duration > 0s && !has_released_lease_) {
-    lease_deadline_ = std::max(lease_deadline_, lease_start + response->lease_duration);
+    lease_deadline_ =
+        std::max(lease_deadline_, lease_start + GetUsableLease(response->lease_duration));
     ++renewal_count_;
+    counter_witness_.RecordCounters(response->write_counters);
   } else if (renewal_count_ > 0) {
     ++renewal_count_;  // Otherwise the loss of a few renewals would end them permanently.
   }

@@ -8,6 +8,7 @@
 #include "cluster/map/map_delta.h"
 #include "cluster/map/map_persister.h"
 #include "cluster/member/controller_link.h"
+#include "cluster/member/counter_witness.h"
 #include "cluster/member/join.h"
 #include "cluster/member/next_map_saver.h"
 #include "cluster/member/peer_monitor.h"
@@ -133,6 +134,7 @@ class ClusterMember final : public Membership {
   Event fenced_;
 
   PeerMonitor peer_monitor_;
+  CounterWitness counter_witness_;
   NextMapSaver next_map_saver_;
   uint64_t saved_tick_ = 0;
   std::optional<MapPersister> persister_;

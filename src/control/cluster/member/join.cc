@@ -101,7 +101,10 @@ Task<Result<std::unique_ptr<Membership>>> TryJoin(rpc::RpcEndpoint& rpc, const J
   }
   if (persisted && IsAncestor(*persisted, map)) persisted.reset();
   co_await options.disks->CheckSavedMaps(map, &persisted);
+  request.witnessed_counters =
+      co_await LoadWitnessedCounters(options, persisted ? *persisted : map);
   request.disks = options.disks->DeclareForJoin();
+  if (options.unverified_nodes != nullptr) request.unverified_nodes = *options.unverified_nodes;
 
   request.process = options.process;
   JoinResponse admission;

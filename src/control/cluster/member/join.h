@@ -35,6 +35,8 @@ struct JoinOptions {
   bool is_controller = false;  // Whether this node runs a member of the consensus store.
   // Whether that member has caught up and votes. Called for each heartbeat; unset means always.
   std::function<bool()> is_voting;
+  // Optional. As from ListUnverifiedNodes, when that member began to vote. Read for each request.
+  const std::vector<std::string>* unverified_nodes = nullptr;
 
   // Keeps a foreground connection to every storage node, and opens those gradually.
   bool connects_in_advance = false;

@@ -10,6 +10,11 @@ constexpr Duration kProbeRetryInterval = 100ms;
 constexpr Duration kReportDuration = kEvictionReportAge + 2 * kHeartbeatInterval;
 // Exceeds a jumbo frame.
 constexpr size_t kLargeProbeSize = 10 * kKiB;
+// A report of a reference peer has then lasted long enough to count before the first eviction.
+constexpr Duration kMinSuspiciousConnectDelay = 400ms;
+// Exceeds the time after which TCP repeats a lost SYN.
+constexpr Duration kMaxConnectDelay = 1200ms;
+constexpr size_t kReferencePeerCount = 3;
 
 Task<Result<Buffer>> AnswerProbe(rpc::CallHeader /*header*/, ReachabilityProbeRequest request) {
   co_return std::move(request.padding);
@@ -22,6 +27,10 @@ Task<bool> SendProbe(rpc::RpcEndpoint& rpc, Address address, rpc::Channel channe
       .has_value();
 }
 
+Task<> OpenProbeConnection(rpc::RpcEndpoint& rpc, Address address) {
+  co_await SendProbe(rpc, std::move(address), rpc::Channel::kPathProbe);
+}
+
 }  // namespace
 
 // On its own connection, because a packet that is dropped blocks the heartbeats behind it.
@@ -29,15 +38,20 @@ Task<bool> ProbePath(rpc::RpcEndpoint& rpc, Address address) {
   return SendProbe(rpc, std::move(address), rpc::Channel::kPathProbe, kLargeProbeSize);
 }
 
-PeerMonitor::PeerMonitor(EventLoop& loop, rpc::RpcEndpoint& rpc, const ClusterMap& map)
+PeerMonitor::PeerMonitor(EventLoop& loop, rpc::RpcEndpoint& rpc, const ClusterMap& map,
+                         NodeId own_node)
     : rpc_(rpc),
       map_(map),
+      own_node_(own_node),
       scope_(loop),
       registration_(rpc.Serve<ReachabilityProbeRequest>(scope_, AnswerProbe)) {}
 
 void PeerMonitor::UpdatePeer(NodeId node, bool has_response, bool has_unanswered_call) {
-  if (probes_.empty() && (has_response || !has_unanswered_call)) return;
+  if (probes_.empty() && !has_unanswered_call) return;
   const NodeRecord& record = map_.nodes.at(node);
+  if (has_unanswered_call && rpc_.GetConnectDelay(record.address) >= kMinSuspiciousConnectDelay) {
+    connecting_nodes_.insert(node);
+  }
   if (const auto probe = probes_.find(record.incarnation); probe != probes_.end()) {
     probe->second.is_peer_silent = !has_response;
     if (probe->second.is_answered) probes_.erase(probe);
@@ -72,6 +86,20 @@ Task<> PeerMonitor::ProbePathUntilAnswered(Incarnation peer, Address address) {
   path_report_times_.erase(peer);
 }
 
+// Each node selects its successors, so that no node accepts many connections at once.
+void PeerMonitor::ConnectToReferencePeers() {
+  auto entry = map_.nodes.upper_bound(own_node_);
+  for (size_t i = 0, count = 0; i < map_.nodes.size() && count < kReferencePeerCount;
+       ++i, ++entry) {
+    if (entry == map_.nodes.end()) entry = map_.nodes.begin();
+    const auto& [node, record] = *entry;
+    if (node == own_node_ || record.incarnation == 0) continue;
+    ++count;
+    connecting_nodes_.insert(node);
+    scope_.Spawn(OpenProbeConnection(rpc_, record.address));
+  }
+}
+
 void PeerMonitor::AddReport(NodeId node) {
   report_deadlines_[map_.nodes.at(node).incarnation] = scope_.GetLoop().GetTime() + kReportDuration;
 }
@@ -87,6 +115,13 @@ std::vector<Incarnation> PeerMonitor::ListSilentPeers() {
   for (const auto& [peer, deadline] : report_deadlines_) peers.push_back(peer);
   for (const auto& [peer, report_time] : path_report_times_) {
     if (now >= report_time) peers.push_back(peer);
+  }
+  if (!connecting_nodes_.empty()) ConnectToReferencePeers();
+  for (const NodeId node : std::exchange(connecting_nodes_, {})) {
+    const NodeRecord& record = map_.nodes.at(node);
+    if (rpc_.GetConnectDelay(record.address) >= kMaxConnectDelay) {
+      peers.push_back(record.incarnation);
+    }
   }
   return peers;
 }

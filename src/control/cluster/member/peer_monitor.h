@@ -2,6 +2,7 @@
 
 #include <map>
 #include <memory>
+#include <set>
 #include <vector>
 
 #include "cluster/cluster_map.h"
@@ -13,10 +14,11 @@ namespace wutong::cluster {
 class PeerMonitor {
  public:
   // Answers the peers' probes. `map` must outlive this object.
-  PeerMonitor(EventLoop& loop, rpc::RpcEndpoint& rpc, const ClusterMap& map);
+  PeerMonitor(EventLoop& loop, rpc::RpcEndpoint& rpc, const ClusterMap& map, NodeId own_node);
 
   // Ends a heartbeat interval for the live `node`. If nothing came from it in that interval while a
   // call or a probe waited, it is listed as silent, and probed until it answers or is fenced.
+  // It is also listed while a call waits for a new connection, whatever other responses arrive.
   void UpdatePeer(NodeId node, bool has_response, bool has_unanswered_call);
   // Sends large probes to the live `node` until one is answered. If it answers only small ones, as
   // on a path with a wrong MTU, it is listed as silent whatever other responses arrive.
@@ -33,9 +35,14 @@ class PeerMonitor {
 
   Task<> ProbeUntilAnswered(Incarnation peer, Address address);
   Task<> ProbePathUntilAnswered(Incarnation peer, Address address);
+  // Adds a few further peers to `connecting_nodes_`, and connects to them. If that fails too, the
+  // reports show the controller that this node is the faulty one.
+  void ConnectToReferencePeers();
 
   rpc::RpcEndpoint& rpc_;
   const ClusterMap& map_;
+  NodeId own_node_;
+  std::set<NodeId> connecting_nodes_;  // In this heartbeat interval.
   std::map<Incarnation, Probe> probes_;
   std::map<Incarnation, TimePoint> report_deadlines_;
   // For each running CheckPath, the time from which the peer is listed as silent.
