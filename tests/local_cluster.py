@@ -12,6 +12,8 @@ import time
 import tomllib
 from pathlib import Path
 
+from forced_stop import get_forced_stop_arguments
+
 WUTONG = Path(os.environ.get("WUTONG_BINARY", Path(__file__).parents[1] / "build/wutong"))
 # Names in a directory are cached for as long as it has been unchanged, up to one second.
 FULL_TIMEOUT_AGE = 1.1
@@ -105,7 +107,7 @@ class LocalCluster:
             run_wutong("node", "start", "--config", self.get_config_path(index))
 
     def stop_node(self, index):
-        run_wutong("node", "stop", "--config", self.get_config_path(index))
+        run_wutong(*get_forced_stop_arguments(WUTONG), "--config", self.get_config_path(index))
 
     def erase_nodes(self, *indexes):
         """Kills the nodes, and deletes all that they store."""

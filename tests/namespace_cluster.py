@@ -6,6 +6,7 @@ import signal
 from pathlib import Path
 
 import local_cluster
+from forced_stop import get_forced_stop_arguments
 from local_cluster import LocalCluster, is_process_running, run_wutong, wait_until
 from network_namespace import NetworkNamespace, Switch
 
@@ -38,7 +39,7 @@ class NamespaceCluster(LocalCluster):
         self._run_on_node(index, "node", "start")
 
     def stop_node(self, index):
-        self._run_on_node(index, "node", "stop")
+        self._run_on_node(index, *get_forced_stop_arguments(local_cluster.WUTONG))
 
     def stop(self):
         pids = list(map(self.get_pid, filter(self.is_node_running, range(self.node_count))))

@@ -46,9 +46,9 @@ def stop_twice(root_directory: Path) -> str:
     signal.alarm(0)
     for peer in peers:
         peer.signal_node(signal.SIGSTOP)
-    first_stop = ThreadPoolExecutor(1).submit(writer.try_command, "node", "stop")
+    first_stop = ThreadPoolExecutor(1).submit(writer.try_command, "node", "stop", "--force")
     time.sleep(1)
-    exit_codes = [] if IS_CONTROL else [writer.try_command("node", "stop").returncode]
+    exit_codes = [] if IS_CONTROL else [writer.try_command("node", "stop", "--force").returncode]
     for peer in peers:
         peer.signal_node(signal.SIGCONT)
     exit_codes.append(first_stop.result().returncode)

@@ -13,6 +13,7 @@ import time
 from pathlib import Path
 
 import search_path  # noqa: F401
+from forced_stop import get_forced_stop_arguments
 from operator_machines import (
     IS_CONTROL,
     KIB,
@@ -50,7 +51,9 @@ def upgrade_cluster(root_directory: Path) -> str:
     time.sleep(4)
     print(controllers[0].read_log().splitlines()[-1])
 
-    run_in_parallel(lambda machine: machine.try_command("node", "stop"), machines)
+    run_in_parallel(
+        lambda machine: machine.try_command(*get_forced_stop_arguments(machine.program)), machines
+    )
     late.program = WUTONG
     start_nodes(machines)
     if controllers[0].try_command("node", "wait", "--timeout", 60).returncode != 0:

@@ -43,7 +43,7 @@ def check_exit_code(root_directory: Path) -> str:
     arguments = (
         ["umount", writer.mount]
         if "--umount" in sys.argv
-        else ["node", "stop", "--config", writer.config_path]
+        else ["node", "stop", "--force", "--config", writer.config_path]
     )
     command = ThreadPoolExecutor(1).submit(writer.try_command, *arguments, uses_config=False)
     time.sleep(0.7)

@@ -11,6 +11,7 @@
 #include "daemon/check_commands.h"
 #include "daemon/demoted_members.h"
 #include "daemon/disk_commands.h"
+#include "daemon/stop_request.h"
 
 namespace wutong::daemon {
 namespace {
@@ -76,6 +77,10 @@ Task<Result<monitor::Json>> RemoveMount(AdminContext context, monitor::Json /*re
   if (!write_back) result = std::unexpected(write_back.error());
   co_return result ? monitor::Json()
                    : monitor::Json{{"flush_error", DescribeError(result.error())}};
+}
+
+Task<Result<monitor::Json>> RequestStop(AdminContext context, monitor::Json /*request*/) {
+  return HandleStopRequest(context.node);
 }
 
 Task<Result<monitor::Json>> ApplyChange(node::Node& node, cluster::OperatorChange change) {
@@ -176,6 +181,7 @@ AdminCommands MakeAdminCommands(AdminContext context) {
                          {"mount", action(AddMount)},
                          {"umount", action(RemoveMount)},
                          {"synchronize", action(Synchronize)},
+                         {"stop", action(RequestStop)},
                          {"drain", action(SetDraining<true>)},
                          {"undrain", action(SetDraining<false>)},
                          {"trust-disk", action(TrustEtcdData)},

@@ -1,6 +1,5 @@
 #include <fmt/format.h>
 
-#include <csignal>
 #include <set>
 
 #include "cli/command.h"
@@ -8,6 +7,7 @@
 #include "cli/key_registration.h"
 #include "cli/local_keys.h"
 #include "cli/node_process.h"
+#include "cli/node_stop.h"
 #include "daemon/daemon.h"
 #include "daemon/exit_reporter.h"
 #include "daemon/node_keys.h"
@@ -33,16 +33,6 @@ Result<> StartNode(NodeProcess& node) {
   fmt::print("Node {} is running, and logs to {}.\n", node.GetConfig().name,
              (node.GetConfig().runtime_directory / daemon::kLogFile).string());
   return {};
-}
-
-Result<> StopNode(NodeProcess& node) {
-  const bool was_running = node.GetProcessId() != 0;
-  TRY(node.SendSignal(SIGTERM));
-  TRY(node.WaitForExit(std::chrono::seconds(node.GetConfig().stop_timeout_seconds) + 30s));
-  if (!was_running ||
-      !host::IsPathPresent(node.GetConfig().runtime_directory / daemon::kUnsavedWritesFile))
-    return {};
-  return MakeError(ErrorCode::kIo, "{}", DescribeUnsavedWrites(node.GetConfig().name));
 }
 
 // A write needs two failure domains, so a third must work before a machine stops.
@@ -147,12 +137,12 @@ void AddWaitCommand(CLI::App& parent) {
 }
 
 CLI::App& AddProcessCommand(CLI::App& parent, const char* name, const char* description,
-                            Result<> (*action)(NodeProcess&)) {
+                            std::function<Result<>(NodeProcess&)> action) {
   CLI::App& command = *parent.add_subcommand(name, description);
   auto& config_path = CreateArguments<std::string>(command);
   AddConfigOption(command, config_path);
   command.footer(fmt::format("Example:\n  sudo wutong node {}", name));
-  SetAction(command, [&config_path, action]() -> Result<> {
+  SetAction(command, [&config_path, action = std::move(action)]() -> Result<> {
     NodeProcess node = TRY(NodeProcess::Load(config_path));
     return action(node);
   });
@@ -211,8 +201,11 @@ void AddNodeCommands(CLI::App& app) {
   AddProcessCommand(node, "run", "Run the node in the foreground, until SIGTERM or SIGINT",
                     RunNode);
   AddProcessCommand(node, "start", "Run the node in the background", StartNode);
-  AddProcessCommand(node, "stop", "Disconnect the mount, save all data and leave the cluster",
-                    StopNode);
+  auto& is_stop_forced = CreateArguments<bool>(node);
+  AddProcessCommand(
+      node, "stop", "Copy any last replica, save all data and leave the cluster",
+      [&is_stop_forced](NodeProcess& process) { return StopNode(process, is_stop_forced); })
+      .add_flag("--force", is_stop_forced, "Copy no replica, even if groups become unavailable");
   AddQueryCommand(node, "list", "List the nodes of the cluster", "nodes", PrintNodes)
       .footer("Example:\n  wutong node list /farm");
   AddWaitCommand(node);

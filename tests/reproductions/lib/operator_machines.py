@@ -22,6 +22,8 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
+from forced_stop import get_forced_stop_arguments
+
 WUTONG = Path(os.environ.get("WUTONG", "build/wutong")).resolve()
 IS_CONTROL = "--control" in sys.argv
 IS_VERBOSE = "--verbose" in sys.argv
@@ -117,7 +119,7 @@ class Machine:
         self.run_command("node", "start")
 
     def stop_node(self) -> None:
-        self.run_command("node", "stop")
+        self.run_command(*get_forced_stop_arguments(self.program))
 
     def get_process_id(self) -> int:
         return int((self.directory / "run/pid").read_text())

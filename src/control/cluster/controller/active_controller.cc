@@ -320,8 +320,8 @@ void ActiveController::Fence(Incarnation incarnation, FenceCause cause) {
   FenceIncarnation(draft_, incarnation, disk_reports_);
   RecordFence(node, cause, draft_.tick);
   detector_.RemoveIncarnation(incarnation);
-  leaving_incarnations_.erase(incarnation);
   old_disk_incarnations_.erase(incarnation);
+  leave_coordinator_.RemoveIncarnation(incarnation);
   needs_new_tick_ = true;
   is_draft_edited_ = true;
 }
@@ -584,19 +584,15 @@ Task<Result<Epoch>> ActiveController::HandleChangeMap(rpc::CallHeader header,
 }
 
 Task<Result<bool>> ActiveController::HandlePrepareLeave(rpc::CallHeader header,
-                                                        PrepareLeaveRequest /*request*/) {
+                                                        PrepareLeaveRequest request) {
   bool may_leave = true;
-  if (IsLiveSender(header)) {
-    const NodeId node = draft_.incarnations.at(header.sender).node;
-    const auto stays_complete = [&](const Replica& replica) {
-      return replica.is_complete && replica.node != node && IsResponsive(replica.node) &&
-             !leaving_incarnations_.contains(draft_.nodes.at(replica.node).incarnation);
-    };
-    may_leave = std::ranges::all_of(draft_.groups, [&](const GroupRecord& group) {
-      return std::ranges::count(group.write_set, node, &Replica::node) == 0 ||
-             std::ranges::any_of(group.write_set, stays_complete);
-    });
-    if (may_leave) leaving_incarnations_.insert(header.sender);
+  if (IsLiveSender(header) && request.copies_last_replicas) {
+    CO_TRY(CheckVerified());
+    may_leave =
+        leave_coordinator_.RequestLeaveAfterCopy(draft_, MakePlacementInputs(), header.sender);
+    is_draft_edited_ |= !may_leave;
+  } else if (IsLiveSender(header)) {
+    may_leave = leave_coordinator_.RequestLeave(draft_, MakePlacementInputs(), header.sender);
   }
   co_await WaitForRound(/*is_urgent=*/may_leave);
   co_return may_leave;

@@ -7,6 +7,7 @@
 #include "cluster/controller/controller.h"
 #include "cluster/controller/controller_term.h"
 #include "cluster/controller/failure_detector.h"
+#include "cluster/controller/leave_coordinator.h"
 #include "cluster/controller/map_verifier.h"
 #include "cluster/controller/node_reports.h"
 #include "cluster/controller/report_relay.h"
@@ -88,9 +89,9 @@ class ActiveController {
   DiskReports disk_reports_;
   ReportRelay relay_;
   MergeTimers merge_timers_;
-  std::set<Incarnation> leaving_incarnations_;
   // The live incarnations that a witness has shown to serve an old copy of a disk.
   std::set<Incarnation> old_disk_incarnations_;
+  LeaveCoordinator leave_coordinator_;
 
   ClusterMap draft_;  // Its epoch is the next one to commit.
   bool is_draft_edited_ = true;

@@ -12,12 +12,12 @@ namespace {
 template <typename Request>
 rpc::ResponseTask<Request> CallActiveController(rpc::RpcEndpoint& rpc,
                                                 std::vector<Address> controllers, Request request,
-                                                Duration timeout) {
+                                                Duration timeout, rpc::CallHeader header = {}) {
   if (controllers.empty()) {
     co_return MakeError(ErrorCode::kInvalidArgument, "no controller address");
   }
   ControllerLink link(rpc, controllers);
-  auto result = co_await RunWithTimeout(link.Call({}, std::move(request)), timeout);
+  auto result = co_await RunWithTimeout(link.Call(header, std::move(request)), timeout);
   if (result) co_return std::move(*result);
   co_return MakeError(ErrorCode::kTimeout, "no active controller answered within {} ms at {}",
                       timeout / 1ms, fmt::join(controllers, ", "));
@@ -35,6 +35,12 @@ Task<Result<>> RequestOperatorChange(rpc::RpcEndpoint& rpc, std::vector<Address>
   CO_TRY(co_await CallActiveController(rpc, std::move(controllers),
                                        OperatorChangeRequest{std::move(change)}, timeout));
   co_return {};
+}
+
+Task<Result<bool>> RequestLeaveAfterCopy(rpc::RpcEndpoint& rpc, std::vector<Address> controllers,
+                                         rpc::CallHeader header, Duration timeout) {
+  return CallActiveController(rpc, std::move(controllers),
+                              PrepareLeaveRequest{.copies_last_replicas = true}, timeout, header);
 }
 
 Task<Result<Keyring>> RequestKeyRegistration(rpc::RpcEndpoint& rpc,

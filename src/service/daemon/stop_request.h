@@ -1,0 +1,13 @@
+#pragma once
+
+#include "monitor/json.h"
+#include "node/node.h"
+
+namespace wutong::daemon {
+
+// One step of `wutong node stop`. Sends SIGTERM to this process if its groups stay available, if
+// every node is stopping, or if it has no controller. Otherwise has its last replicas copied.
+// Returns "is_stopping" and, if that is false, "last_replica_count".
+Task<Result<monitor::Json>> HandleStopRequest(node::Node& node);
+
+}  // namespace wutong::daemon
