@@ -12,14 +12,20 @@ void Change::PutBucket(CachedInode& directory, BlockNumber number, const Bucket&
                        bool is_exclusive) {
   buckets_.push_back({&directory, number, is_exclusive});
   PutBlock(number, bucket.entries.empty() ? Buffer() : EncodeTagged(bucket));
-  if (!is_exclusive) PutDirectoryTime(directory, time_);
+  if (is_exclusive) return;
+  PutDirectoryTime(directory, time_);
+  directory.time.has_logged_change =
+      session_.membership.GetMap().feature_level >= kTimeMasterFeatureLevel;
 }
 
 void Change::PutDirectoryTime(CachedInode& directory, Timestamp time) {
-  PutBlock(directory.inode.time_range + session_.membership.GetNodeId(),
-           EncodeTagged(DirectoryTime{time}));
-  directory.estimated_time.reset();
-  directory.has_current_times = false;
+  using enum DirectoryTime::Kind;
+  const NodeId node = session_.membership.GetNodeId();
+  DirectoryTime value{time, node == DirectoryTime::kMasterIndex ? kPermits : kChange};
+  if (session_.membership.GetMap().feature_level < kTimeMasterFeatureLevel) value.kind = kUntracked;
+  PutBlock(directory.inode.time_range + node, EncodeTagged(value));
+  directory.time.estimate.reset();
+  directory.time.is_current = false;
 }
 
 void Change::PutBlock(BlockNumber number, Buffer data) {
@@ -99,7 +105,7 @@ wal::Sequence Change::Commit(Visibility visibility) {
     cached.sequence = sequence;
     if (!is_inode_written) return;
     cached.inode_version = version;
-    cached.estimated_time.reset();
+    cached.time.estimate.reset();
   };
   for (CachedInode* cached : inodes_) {
     if (const std::shared_ptr<OpenFile> file = session_.open_files.FindFile(cached->number)) {

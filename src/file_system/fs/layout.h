@@ -106,10 +106,22 @@ struct Bucket {
   const StoredEntry* FindEntry(std::string_view name) const;
 };
 
-// When one node last changed a shared directory.
+// When one node last changed a shared directory, or what its master knows of the directory's time.
+// See names/directory_times.h.
 struct DirectoryTime {
   static constexpr uint8_t kFormatTag = 0x43;
+  static constexpr size_t kBaseFieldCount = 1;
+  // The master shares the block of the highest node id, whose changes therefore have kPermits.
+  static constexpr NodeId kMasterIndex = kMaxNodeCount - 1;
+  enum class Kind : uint8_t {
+    kUntracked,  // From below feature level 3. It does not make the directory unsettled.
+    kChange,
+    kPermits,  // From the master: nodes may have permits to estimate the time.
+    kSettled,  // From the master: `time` replaces those of all blocks with a lower version.
+  };
+
   Timestamp time;
+  Kind kind = Kind::kUntracked;
 };
 
 struct Inode {

@@ -161,7 +161,9 @@ class SharedDiskFileSystem final : public NodeFileSystem {
   }
 
   Task<Result<Attributes>> GetAttributes(InodeNumber inode) override {
-    return ReadInode<Attributes>(inode, MakeAttributes);
+    return runner_.Run<Attributes>([=](Session& session) -> Task<Result<Attributes>> {
+      co_return MakeAttributes(session, CO_TRY(co_await LockInodeForAttributes(session, inode)));
+    });
   }
 
   Task<Result<Attributes>> SetAttributes(InodeNumber inode, AttributeChanges changes,
@@ -232,7 +234,8 @@ class SharedDiskFileSystem final : public NodeFileSystem {
           }
           // Archivers compare the times from before and after their listing.
           if (IsSharedDirectory(session, inode)) co_await SettleForListing(session, inode);
-          const LockedInode locked = CO_TRY(co_await LockInodeForRead(session, inode, lock::kOpen));
+          const LockedInode locked =
+              CO_TRY(co_await LockInodeForAttributes(session, inode, lock::kOpen));
           CO_TRY(CheckAccess(call, *locked.cached, options.access));
           CO_TRY(CheckNotAbandoned(change_call));
           CO_TRY(CheckContentsAreCurrent(session, inode, locked.GetInode()));

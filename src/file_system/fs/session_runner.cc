@@ -44,7 +44,7 @@ void SessionRunner::Attach(cluster::Membership& membership, block::BlockClient& 
     for (const InodeNumber inode : recovered.orphans) session_->new_orphans.Push(inode);
     return RecordRecoveredMarks(*session_, std::move(recovered));
   });
-  ServeIdleTimes(*session_);
+  ServeDirectoryTimes(*session_);
   ServePendingWork(membership, log);
   membership.GetScope().Spawn(reclaimer_->Run());
   membership.GetScope().Spawn(ReleaseIdleLocks());

@@ -62,6 +62,17 @@ class CachingLockClient final : public LockClient,
     return lock != nullptr ? lock->held | lock->releasing : 0;
   }
 
+  bool MayHoldRights(BlockNumber name, LockRights rights) const override {
+    const CachedLock* lock = FindLock(name);
+    if (lock == nullptr) return false;
+    LockRights possible_rights = lock->held | lock->releasing;
+    if (const LockActivity* activity = lock->activity.get()) {
+      for (const auto& waiter : activity->waiters) possible_rights |= waiter.request.minimum;
+      for (const auto& request : activity->requests) possible_rights |= request.minimum;
+    }
+    return (possible_rights & rights) != 0;
+  }
+
   void Release(BlockNumber name, LockRights rights) override {
     CachedLock* lock = FindLock(name);
     if (lock != nullptr && releaser_.MarkForRelease(*lock, rights)) AdvanceLock(*lock);
@@ -73,6 +84,30 @@ class CachingLockClient final : public LockClient,
     if (lock == nullptr) return;
     lock->revoking |= AddDependentRights(rights) & lock->held;
     AdvanceLock(*lock);
+  }
+
+  Task<> FlushReleases(BlockNumber name) override {
+    for (CachedLock* lock = FindLock(name);
+         lock != nullptr && (lock->releasing | lock->GetReleasableRights()) != 0;
+         lock = FindLock(name)) {
+      co_await lock->GetActivity().released.Wait();
+    }
+    // The master handles messages in order, and an error is an answer too.
+    std::ignore = co_await router_.Read(name, std::nullopt);
+  }
+
+  void RequestUpgrade(BlockNumber name, LockRights mode) override {
+    CachedLock* lock = FindLock(name);
+    if (lock == nullptr || HasAllRights(lock->held, mode)) return;
+    lock->next_upgrade_time = TimePoint();
+    TryPin(name, kModeIS, mode);
+    router_.Flush(GetGroupId(name));
+  }
+
+  void PostponeUpgrade(BlockNumber name, Duration delay) override {
+    if (CachedLock* lock = FindLock(name)) {
+      lock->next_upgrade_time = std::max(lock->next_upgrade_time, GetTime() + delay);
+    }
   }
 
   void DeferRelease(BlockNumber name) override {

@@ -112,6 +112,9 @@ class LockClient {
   virtual LockRights GetRights(BlockNumber name) const = 0;
   // Also includes the rights that are being revoked, until PrepareRelease has returned.
   virtual LockRights GetGrantedRights(BlockNumber name) const = 0;
+  // Whether the master may list this node as a holder of any of `rights`, now or once it has
+  // answered the pending requests with their minimum.
+  virtual bool MayHoldRights(BlockNumber name, LockRights rights) const = 0;
   // Gives up `rights` in the background if none of them is pinned. Releases are batched per master.
   virtual void Release(BlockNumber name, LockRights rights) = 0;
   // Keeps the mode, which the caller has pinned, until EndDeferral. Unlike a pin, this admits new
@@ -121,6 +124,12 @@ class LockClient {
   virtual void EndDeferral(BlockNumber name) = 0;
   // Like Release, but admits no new pins and waits for the present ones. Only for rights of kModeX.
   virtual void ReleaseWhenUnpinned(BlockNumber name, LockRights rights) = 0;
+  // Returns once the master has handled the releases of `name` that wait for no pin.
+  virtual Task<> FlushReleases(BlockNumber name) = 0;
+  // A node that uses a lock asks for its preferred mode once per quiet period, and gets it if
+  // nobody conflicts. These ask at once, and not within `delay`.
+  virtual void RequestUpgrade(BlockNumber name, LockRights mode) = 0;
+  virtual void PostponeUpgrade(BlockNumber name, Duration delay) = 0;
 
   // Returns the latest state of a block without taking its lock: the master first has any other
   // node that holds kWrite on it run CollectBlocks, and stages the result.

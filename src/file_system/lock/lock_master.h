@@ -45,12 +45,16 @@ struct LockParticipant {
 };
 
 struct LockStatus {
+  static constexpr size_t kBaseFieldCount = 4;
+
   NodeId master = 0;
   std::vector<LockParticipant> holders;
   std::vector<LockParticipant> waiters;  // In queue order.
   // The incarnations whose report or replay the master still needs. While there are any, it
   // grants nothing and `holders` may be incomplete.
   std::vector<Incarnation> unreported;
+  // How often this master has granted IX without X, for any lock of the group.
+  uint64_t intent_write_grant_count = 0;
 };
 
 // Asks the master of `name`, once. Fails with kUnavailable if there is none, or with kTimeout.

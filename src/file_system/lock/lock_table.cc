@@ -133,6 +133,7 @@ Task<> LockTable::GrantIfAbsent(std::shared_ptr<LockTable> /*self*/, Iterator lo
 void LockTable::SendGrants(LockState::Grants& grants) {
   for (LockState::Grant& grant : grants) {
     grant_count_ += grant.message.rights != 0;
+    intent_write_grant_count_ += (grant.message.rights & (kIntentWrite | kWrite)) == kIntentWrite;
     mastership_->Send(grant.client, std::move(grant.message));
   }
 }
@@ -203,7 +204,8 @@ std::vector<HeldLock> LockTable::ListHeldLocks(Incarnation client) const {
 }
 
 LockStatus LockTable::GetStatus(BlockNumber name) const {
-  LockStatus status{mastership_->membership.GetNodeId()};
+  LockStatus status{.master = mastership_->membership.GetNodeId(),
+                    .intent_write_grant_count = intent_write_grant_count_};
   const auto lock = locks_.find(name);
   if (lock == locks_.end()) return status;
   const auto& incarnations = mastership_->membership.GetMap().incarnations;

@@ -57,7 +57,8 @@ class LockTable : public std::enable_shared_from_this<LockTable> {
   std::shared_ptr<Mastership> mastership_;
   int64_t& grant_count_;
   int64_t& revoke_count_;
-  std::map<BlockNumber, Entry> locks_;  // Ordered, for ListWriters.
+  uint64_t intent_write_grant_count_ = 0;  // See LockStatus.
+  std::map<BlockNumber, Entry> locks_;     // Ordered, for ListWriters.
   BlockNumber eviction_cursor_ = 0;
   bool is_active_ = false;
 };

@@ -3,7 +3,7 @@
 #include "cluster/protocol.h"
 #include "file_lock/messages.h"
 #include "fs/files/peer_flush.h"
-#include "fs/names/directory_times.h"
+#include "fs/names/time_messages.h"
 #include "fs/pending_work.h"
 #include "fsck/messages.h"
 #include "fuzz/fuzz_targets.h"
@@ -75,7 +75,8 @@ constexpr auto kRequestTypes = ListRequestTypes<
     cluster::RegisterKeyRequest, security::FetchKeyringRequest, security::ExchangeKeysRequest,
     security::TokenRegistrationRequest, fsck::ScanGroupRequest, fsck::ScanRangesRequest,
     fsck::CompareReplicasRequest, fs::PendingWorkRequest, monitor::ActivityReportRequest,
-    monitor::ClusterActivityRequest, fsck::DiscardLostRangesRequest>();
+    monitor::ClusterActivityRequest, fsck::DiscardLostRangesRequest, fs::QueryTimeRequest,
+    fs::SettleTimeRequest, fs::EndEstimatesRequest>();
 
 rpc::HelloFrame GenerateHello(FuzzInput& input) {
   const Buffer message = input.ReadIndex(2) == 0

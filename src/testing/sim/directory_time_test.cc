@@ -1,11 +1,11 @@
 // The order of the times that different nodes report for a shared directory.
 #include <fcntl.h>
-#include <gtest/gtest-spi.h>
 
 #include <array>
 #include <random>
 
 #include "sim/fault_test_fixture.h"
+#include "sim/scoped_old_feature_level.h"
 
 namespace wutong::sim {
 namespace {
@@ -14,9 +14,10 @@ constexpr size_t kNodeCount = 4;
 
 class StripedDirectoryFarm : public FaultTestFarm {
  public:
-  explicit StripedDirectoryFarm(uint64_t seed = 1)
+  // Node `master_index` creates the directory, and so is the master of its lock.
+  explicit StripedDirectoryFarm(uint64_t seed = 1, size_t master_index = 0)
       : FaultTestFarm({.seed = seed, .node_count = kNodeCount}) {
-    Call(0, &PathClient::MakeDirectory, "/shot");
+    Call(master_index, &PathClient::MakeDirectory, "/shot");
     for (int count = 0; count < 70; ++count) AddEntry(0);
   }
 
@@ -26,6 +27,15 @@ class StripedDirectoryFarm : public FaultTestFarm {
   Duration GetModifyTime(size_t index) {
     const fs::Timestamp time = Call(index, &PathClient::GetAttributes, "/shot").status.modify_time;
     return std::chrono::seconds(time.seconds) + Duration(time.nanoseconds);
+  }
+  void ExpectConstantTimeAfterListing(Duration min_time) {
+    Call(2, &PathClient::ListDirectory, "/shot");
+    const Duration settled_time = GetModifyTime(2);
+    EXPECT_GE(settled_time, min_time);
+    for (const size_t index : {0, 1, 2, 0, 1, 2}) {
+      EXPECT_EQ(GetModifyTime(index), settled_time) << "index=" << index;
+      RunFor(1s);
+    }
   }
 
  private:
@@ -84,7 +94,7 @@ TEST_F(DirectoryTimeTest, DoesNotDecreaseAfterOrderlyStopOfLastWriter) {
   EXPECT_GE(GetModifyTime(2), earlier_time);
 }
 
-// An expected failure: the fence lets node 2 get S while node 1 still has only IS.
+// The fence lets node 2 get S while node 1 still has only IS.
 TEST_F(DirectoryTimeTest, DoesNotDecreaseAfterFenceOfLastWriter) {
   for (int count = 0; count < 4; ++count) {
     AddEntry(3);
@@ -93,10 +103,79 @@ TEST_F(DirectoryTimeTest, DoesNotDecreaseAfterFenceOfLastWriter) {
   KillAndRecover(3, 0);
   const Duration earlier_time = GetModifyTime(1);
   const Duration later_time = GetModifyTime(2);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GE(later_time, earlier_time), "later_time");
+  EXPECT_GE(later_time, earlier_time);
 }
 
-TEST(DirectoryTimeOrderTest, RandomCallsShowEachChangeAndNoDecrease) {
+TEST_F(DirectoryTimeTest, DoesNotDecreaseAfterFenceOfReaderOfUnchangedDirectory) {
+  ShareDirectory("/shot", 0, 1);
+  RunFor(200ms);
+  Call(0, &PathClient::ListDirectory, "/shot");
+  EXPECT_EQ(GetErrno(TryCall(1, &PathClient::Unlink, "/shot/absent")), ENOENT);
+  GetModifyTime(3);
+  RunFor(10ms);
+  const Duration reader_time = GetModifyTime(3);
+  KillAndRecover(3, 0);
+  ExpectConstantTimeAfterListing(reader_time);
+}
+
+TEST(DirectoryTimeMasterTest, SuccessorEndsPermitsOfFencedMaster) {
+  StripedDirectoryFarm farm(/*seed=*/1, /*master_index=*/3);
+  const GroupId group = GetGroupId(farm.Call(0, &PathClient::GetAttributes, "/shot").inode);
+  ASSERT_EQ(farm.GetMembership(0).GetMap().groups[group].GetPrimary(),
+            farm.GetMembership(3).GetNodeId());
+  farm.ShareDirectory("/shot", 0, 2);
+  farm.GetModifyTime(1);
+  farm.KillAndRecover(3, 0);
+  farm.ExpectConstantTimeAfterListing(farm.GetModifyTime(1));
+}
+
+// Calls overlap with the changes of the lock, which reach node 3 late.
+TEST(DirectoryTimeOrderTest, ConcurrentCallsShowEachChangeAndNoDecrease) {
+  constexpr std::array<Duration, 6> kIntervals = {1ms, 5ms, 30ms, 120ms, 300ms, 1500ms};
+  for (uint64_t seed = 1; seed <= 20; ++seed) {
+    StripedDirectoryFarm farm(seed, seed % kNodeCount);
+    farm.GetMachine(3).GetNetwork().SetExtraLatency(20ms);
+    fs::Timestamp latest_time;
+    fs::Timestamp outdated_time;  // Was reported before a change that has returned.
+    size_t running_count = kNodeCount;
+    const auto make_calls = [&](size_t index) -> Task<> {
+      const PathClient client(farm.GetFileSystem(index));
+      std::mt19937_64 generator((seed * kNodeCount) + index);
+      for (int step = 0; step < 200; ++step) {
+        const auto [min_time, excluded_time] = std::pair(latest_time, outdated_time);
+        const fs::Attributes attributes = (co_await client.GetAttributes("/shot")).value();
+        const fs::Timestamp time = attributes.status.modify_time;
+        EXPECT_TRUE(time >= min_time && time > excluded_time)
+            << "seed=" << seed << " index=" << index << " step=" << step;
+        const fs::Timestamp earlier_time = latest_time = std::max(latest_time, time);
+        const uint64_t operation = generator() % 48;
+        if (operation < 3) {
+          EXPECT_TRUE(co_await client.MakeDirectory(fmt::format("/shot/{}.{}", index, step)));
+          outdated_time = std::max(outdated_time, earlier_time);
+        } else if (operation == 3) {
+          EXPECT_EQ(GetErrno(co_await client.Unlink("/shot/absent")), ENOENT);
+        } else if (operation == 4) {
+          EXPECT_TRUE(co_await client.GetFileSystem().SetAttributes(attributes.inode, {.uid = 0}));
+        } else if (operation < 9) {
+          EXPECT_TRUE(co_await client.ListDirectory("/shot"));
+        }
+        co_await Sleep(kIntervals[generator() % kIntervals.size()]);
+      }
+      --running_count;
+    };
+    for (size_t index = 0; index < kNodeCount; ++index) {
+      farm.GetMachine(index).GetScope().Spawn(make_calls(index));
+    }
+    if (seed % 3 == 0) {
+      farm.RunFor(20s);
+      farm.KillAndRecover(3, 0);
+      --running_count;
+    }
+    CHECK(farm.GetSimulator().RunUntil([&] { return running_count == 0; }, 10min));
+  }
+}
+
+void CheckRandomCalls() {
   constexpr std::array<Duration, 8> kIntervals = {2ms, 10ms, 25ms, 50ms, 150ms, 150ms, 1200ms, 6s};
   for (uint64_t seed = 1; seed <= 20; ++seed) {
     StripedDirectoryFarm farm(seed);
@@ -118,6 +197,13 @@ TEST(DirectoryTimeOrderTest, RandomCallsShowEachChangeAndNoDecrease) {
       farm.RunFor(kIntervals[generator() % kIntervals.size()]);
     }
   }
+}
+
+TEST(DirectoryTimeOrderTest, RandomCallsShowEachChangeAndNoDecrease) { CheckRandomCalls(); }
+
+TEST(DirectoryTimeOrderTest, RandomCallsShowEachChangeAndNoDecreaseDuringUpgrade) {
+  const ScopedOldFeatureLevel level(2);
+  CheckRandomCalls();
 }
 
 }  // namespace

@@ -4,10 +4,12 @@
 
 namespace wutong::sim {
 
-// Limits every node to the feature level of release 0.2.0.
+// Limits every node to `level`. Release 0.2.0 has level 1.
 class ScopedOldFeatureLevel {
  public:
-  ScopedOldFeatureLevel() { rpc::SupportedVersions::feature_levels.max = 1; }
+  explicit ScopedOldFeatureLevel(uint32_t level = 1) {
+    rpc::SupportedVersions::feature_levels.max = level;
+  }
   ~ScopedOldFeatureLevel() { rpc::SupportedVersions::feature_levels = saved_levels_; }
 
  private:

@@ -9,6 +9,7 @@
 
 #include "fs/caching/removal_predictor.h"
 #include "fs/layout.h"
+#include "fs/names/directory_time_state.h"
 #include "lock/lock_client.h"
 #include "wal/write_ahead_log.h"
 
@@ -21,9 +22,6 @@ struct BucketRequest : IntrusiveListHook {
   // directory, and that change can be home by the time the grant arrives.
   bool is_outdated = false;
 };
-
-// What the latest estimate of a directory's time was for; see names/directory_times.h.
-enum class EstimateUse : uint8_t { kNone, kStat, kPathWalk };
 
 // The group that takes a file's new data blocks, and how many bytes it has taken.
 struct DataPlacement {
@@ -69,11 +67,8 @@ struct CachedInode : IntrusiveListHook {
   Semaphore prefetch_mutex;          // Held while `buckets` is loaded in the background.
   uint64_t shared_lookup_count = 0;  // Under IX.
   IntrusiveList<BucketRequest> bucket_requests;
-  bool has_all_buckets = false;    // A bucket that is not in `buckets` is empty.
-  bool has_current_times = false;  // `inode.status` includes the DirectoryTime blocks.
-  EstimateUse estimate_use = EstimateUse::kNone;
-  std::optional<Timestamp> estimated_time;  // Reported to a caller, and not logged yet.
-  Semaphore time_mutex;            // Lets concurrent operations share one load of those blocks.
+  bool has_all_buckets = false;  // A bucket that is not in `buckets` is empty.
+  DirectoryTimeState time;
   TimePoint last_write_lock_time;  // When an operation last locked the directory to change it.
   // A listing of a shared directory interrupts every writer. The next open waits for as long as it
   // took, so that a loop of listings does that for at most half of the time.

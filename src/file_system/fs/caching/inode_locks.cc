@@ -6,29 +6,6 @@
 #include "fs/permissions.h"
 
 namespace wutong::fs {
-namespace {
-
-lock::LockRights GetNodeRights(const Session& session, const LockedInode& locked) {
-  return locked.pin.GetRights() | session.locks.GetRights(locked.cached->number);
-}
-
-bool NeedsDirectoryTimes(const Session& session, const LockedInode& locked) {
-  return locked.GetInode().IsStriped() && locked.HasRights(lock::kRead) &&
-         !locked.cached->has_current_times &&
-         !ForcesPeersToEstimate(locked.GetInode(), GetNodeRights(session, locked));
-}
-
-// The rights can have changed since `locked` was loaded, so the times can be absent under S.
-bool CanReportStoredTimes(const Session& session, const LockedInode& locked) {
-  const Inode& directory = locked.GetInode();
-  if (!directory.IsStriped() || directory.has_explicit_time || locked.HasRights(lock::kWrite)) {
-    return true;
-  }
-  return locked.cached->has_current_times &&
-         !ForcesPeersToEstimate(directory, GetNodeRights(session, locked));
-}
-
-}  // namespace
 
 Task<Result<LockedInode>> LockInodeBlock(Session& session, lock::LockRequest request) {
   if (session.write_back.IsRevalidating(request.name)) {
@@ -38,6 +15,7 @@ Task<Result<LockedInode>> LockInodeBlock(Session& session, lock::LockRequest req
          !session.log.HasCapacityForGroup(GetGroupId(request.name))) {
     co_await session.membership.GetChangeCondition().Wait();
   }
+  if ((request.minimum & lock::kIntentWrite) != 0) PrepareForIntentWrite(session, request.name);
   LockedInode locked{CO_TRY(co_await session.locks.Acquire(request))};
   locked.cached = session.inodes.Find(request.name);
   if (!locked.cached) {
@@ -49,8 +27,7 @@ Task<Result<LockedInode>> LockInodeBlock(Session& session, lock::LockRequest req
     locked.cached->serial_number =
         CO_TRY(co_await session.serial_table.GetSerialNumber(request.name));
   }
-  if (NeedsDirectoryTimes(session, locked))
-    CO_TRY(co_await LoadDirectoryTimes(session, *locked.cached));
+  if (NeedsTimeLoad(session, locked)) CO_TRY(co_await LoadDirectoryTimes(session, locked));
   co_return locked;
 }
 
@@ -66,7 +43,7 @@ std::optional<LockedInode> TryLockInode(Session& session, lock::LockRequest requ
   LockedInode locked{session.locks.TryPin(request.name, request.minimum, request.preferred),
                      session.inodes.Find(request.name)};
   if (!locked.pin || !locked.cached || !locked.cached->IsUsable() ||
-      !locked.cached->serial_number || NeedsDirectoryTimes(session, locked)) {
+      !locked.cached->serial_number || NeedsTimeLoad(session, locked)) {
     return std::nullopt;
   }
   session.inodes.MarkUsed(*locked.cached);
@@ -96,18 +73,20 @@ Task<Result<LockedInode>> LockInodeForRead(Session& session, InodeNumber inode,
   co_return locked;
 }
 
+Task<Result<LockedInode>> LockInodeForAttributes(Session& session, InodeNumber inode,
+                                                 lock::LockRights extra_rights) {
+  for (std::optional<QueriedTime> queried_time;;) {
+    LockedInode locked = CO_TRY(co_await LockInodeForRead(session, inode, extra_rights));
+    locked.queried_time = queried_time;
+    if (queried_time || !NeedsTimeQuery(session, locked)) co_return locked;
+    locked.pin = {};  // The master locks the directory too, possibly after a request for X.
+    queried_time = CO_TRY(co_await QueryDirectoryTime(session, *locked.cached));
+  }
+}
+
 Task<Result<LockedInode>> LockInodeForWrite(Session& session, InodeNumber inode,
                                             lock::LockRights extra_rights) {
-  const bool is_upgrade =
-      (session.locks.GetRights(inode) & (lock::kRead | lock::kWrite)) == lock::kRead;
-  LockedInode locked = CO_TRY(co_await LockInode(
-      session, {inode, static_cast<lock::LockRights>(lock::kModeX | extra_rights)}));
-  if (is_upgrade && locked.GetInode().IsStriped()) {
-    // The peers that have lost IS have logged their estimates.
-    locked.cached->has_current_times = false;
-    CO_TRY(co_await LoadDirectoryTimes(session, *locked.cached));
-  }
-  co_return locked;
+  return LockInode(session, {inode, static_cast<lock::LockRights>(lock::kModeX | extra_rights)});
 }
 
 Task<> WaitForProvisionalChanges(Session& session, const CachedInode& cached) {
@@ -132,11 +111,7 @@ Attributes MakeAttributes(Session& session, const LockedInode& locked) {
       status.link_count =
           2 + std::ranges::count(inode.inline_bucket.entries, S_IFDIR, &StoredEntry::type);
     }
-    if (!CanReportStoredTimes(session, locked)) attributes.is_cacheable = false;
-    if (!attributes.is_cacheable && !inode.has_explicit_time) {
-      status.modify_time = status.change_time = EstimateDirectoryTime(session, *locked.cached);
-      attributes.data_version = session.membership.GetVersionClock().IssueVersion();
-    }
+    ReportDirectoryTimes(session, locked, attributes);
     // Waiting instead would delay every path walk through a busy directory, without a bound.
     if (session.provisional.IsProvisional(locked.cached->provisional_bucket_sequence)) {
       attributes.is_cacheable = false;

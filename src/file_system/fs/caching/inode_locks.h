@@ -8,6 +8,12 @@
 
 namespace wutong::fs {
 
+// The time of a striped directory, as its master gave it for one call.
+struct QueriedTime {
+  Timestamp time;
+  std::optional<Version> settled_version;  // Of the block that stores `time`, if there is one.
+};
+
 struct LockedInode {
   Inode& GetInode() const { return cached->inode; }
   bool HasRights(lock::LockRights rights) const {
@@ -16,6 +22,7 @@ struct LockedInode {
 
   lock::LockPin pin;
   std::shared_ptr<CachedInode> cached;
+  std::optional<QueriedTime> queried_time;
 };
 
 // The inode need not exist. `request.minimum` must include kIntentRead.
@@ -31,6 +38,9 @@ lock::LockRequest MakeReadRequest(const Session& session, InodeNumber inode, uin
 // Locks an inode whose type is not known for reading. It has no provisional change on return.
 Task<Result<LockedInode>> LockInodeForRead(Session& session, InodeNumber inode,
                                            lock::LockRights extra_rights = 0);
+// Like LockInodeForRead, for a call that reports the times of a directory. The caller pins no lock.
+Task<Result<LockedInode>> LockInodeForAttributes(Session& session, InodeNumber inode,
+                                                 lock::LockRights extra_rights = 0);
 // Locks an inode in X, for a change of its attributes.
 Task<Result<LockedInode>> LockInodeForWrite(Session& session, InodeNumber inode,
                                             lock::LockRights extra_rights = 0);
@@ -66,7 +76,7 @@ inline bool HasStableContents(const Inode& inode, lock::LockRights rights) {
          ((rights & lock::kIntentRead) != 0 && inode.IsDirectory() && !inode.IsStriped());
 }
 
-// Includes this node's buffered writes.
+// Includes this node's buffered writes. A directory's times need X or LockInodeForAttributes.
 Attributes MakeAttributes(Session& session, const LockedInode& locked);
 
 }  // namespace wutong::fs

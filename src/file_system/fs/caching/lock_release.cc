@@ -47,12 +47,12 @@ Task<> ReleaseInode(Session& session, KernelCache* kernel_cache, CachedInode& ca
       (release.held & lock::kRead) != 0 ? lock::kRead : lock::kWrite;
   if ((release.dropped & (bucket_rights | lock::kIntentRead)) != 0) {
     session.inodes.EraseBuckets(cached);
-    cached.has_current_times = false;
+    cached.time.is_current = false;
   }
   const bool starts_estimates =
       (release.dropped & lock::kWrite) != 0 &&
       ForcesPeersToEstimate(cached.inode, release.held & ~release.dropped);
-  if (starts_estimates) cached.has_current_times = false;
+  if (starts_estimates) cached.time.is_current = false;
   ReleaseDirectoryTimes(session, cached, release);
   if ((release.dropped & (lock::kWrite | lock::kModeIX)) != 0 &&
       IsRuleEnabled("directory_release")) {

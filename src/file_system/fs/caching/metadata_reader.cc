@@ -47,20 +47,17 @@ Task<Result<ScanPage>> MetadataReader::Scan(ScanRequest request, bool collects_f
   co_return co_await locks_.Scan(request, collects_from_holders);
 }
 
-Task<Result<std::vector<Block>>> MetadataReader::ScanIfChanged(BlockRange range, Version version) {
+Task<Result<std::optional<Block>>> MetadataReader::FindLatestBlock(BlockRange range) {
   co_await StageRanges({range});
+  std::optional<Block> latest;
   while (range.count > 0) {
-    const ScanPage page = CO_TRY(co_await locks_.ScanForLatest(range));
-    if (!page.blocks.empty() && page.blocks.front().version > version) break;
+    ScanPage page = CO_TRY(co_await locks_.ScanForLatest(range));
+    for (Block& block : page.blocks) {
+      if (!latest || block.version > latest->version) latest = std::move(block);
+    }
     range = page.remainder;
   }
-  std::vector<Block> blocks;
-  while (range.count > 0) {
-    ScanPage page = CO_TRY(co_await locks_.Scan({.range = range}, /*collects_from_holders=*/false));
-    std::ranges::move(page.blocks, std::back_inserter(blocks));
-    range = page.remainder;
-  }
-  co_return blocks;
+  co_return latest;
 }
 
 }  // namespace wutong::fs

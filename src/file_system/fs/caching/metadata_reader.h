@@ -25,8 +25,8 @@ class MetadataReader {
   // With `absent_lock_tag`, also locks the block if it is absent (LockClient::ReadOrAcquireAbsent).
   Task<Result<Block>> Read(BlockNumber number, std::optional<uint64_t> absent_lock_tag = {});
   Task<Result<ScanPage>> Scan(ScanRequest request, bool collects_from_holders = false);
-  // Returns a superset of the blocks of `range` above `version`; nothing if there are none.
-  Task<Result<std::vector<Block>>> ScanIfChanged(BlockRange range, Version version);
+  // Returns the block of `range` with the highest version, without its data.
+  Task<Result<std::optional<Block>>> FindLatestBlock(BlockRange range);
 
  private:
   Task<> WaitForMaster(BlockNumber number, Epoch primary_epoch);

@@ -58,7 +58,9 @@ Task<Result<std::optional<StoredEntry>>> FindEntry(Session& session, const Locke
                                                    const std::string& name) {
   CachedInode& cached = *directory.cached;
   if (!cached.inode.IsStriped()) co_return CopyEntry(cached.inode.inline_bucket, name);
-  if (cached.estimate_use == EstimateUse::kStat) cached.estimate_use = EstimateUse::kPathWalk;
+  if (cached.time.estimate_use == EstimateUse::kStat) {
+    cached.time.estimate_use = EstimateUse::kPathWalk;
+  }
   const BlockNumber number = GetBucketNumber(cached.inode, name);
   if (const auto bucket = cached.buckets.find(number); bucket != cached.buckets.end()) {
     co_return CopyEntry(*bucket->second, name);
@@ -154,7 +156,7 @@ Task<Result<>> StripeDirectory(Session& session, CachedInode& directory, bool is
     const BlockNumber number = GetBucketNumber(inode, entry.name);
     buckets[number].entries.push_back(std::move(entry));
   }
-  directory.has_all_buckets = directory.has_current_times = true;
+  directory.has_all_buckets = directory.time.is_current = true;
   Change change(session);
   for (auto& [number, bucket] : buckets) {
     change.PutBlock(number, EncodeTagged(bucket));

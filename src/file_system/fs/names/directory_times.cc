@@ -1,121 +1,153 @@
 #include "fs/names/directory_times.h"
 
 #include "fs/change.h"
-#include "lock/lock_master.h"
+#include "fs/names/exclusive_settling.h"
+#include "fs/names/idle_writers.h"
+#include "fs/names/stored_time.h"
+#include "fs/names/time_master.h"
+#include "fs/names/time_messages.h"
 #include "runtime/combinators.h"
 
 namespace wutong::fs {
 namespace {
 
-// A directory is idle if no node has changed it for this long.
-constexpr Duration kMinIdleTime = 100ms;
 // The lookup of a path walk follows its request for the attributes within this time.
 constexpr Duration kPathWalkTime = 20ms;
-// A sample of this many writers stands for all if it has been idle for proportionally longer.
-constexpr size_t kMaxSampleSize = 16;
+// A node repeats SettleTrigger::kStat after this time for each node of the cluster, because a new
+// master does not know of it.
+constexpr Duration kRequestIntervalPerNode = 250ms;
+constexpr Duration kQueryRetryInterval = 50ms;
+// After this many queries of a settled time, a node asks for S, under which it can cache the time.
+constexpr uint8_t kMaxSettledAnswerCount = 8;
+// After a settling, a node waits this long before it asks for S for another reason. A slow node
+// thus stays without S, for which a writer would have to wait.
+constexpr Duration kUpgradeDelay = 2s;
 
-Duration GetIdleTime(const Session& session, InodeNumber inode) {
-  const std::shared_ptr<CachedInode> directory = session.inodes.Find(inode);
-  return session.loop.GetTime() - (directory ? directory->last_write_lock_time : TimePoint());
+bool HasTimeMaster(const Session& session) {
+  return session.membership.GetMap().feature_level >= kTimeMasterFeatureLevel;
 }
 
-Task<Result<IdleTimeRequest::Response>> HandleIdleTime(Session& session, rpc::CallHeader /*header*/,
-                                                       IdleTimeRequest request) {
-  co_return IdleTimeRequest::Response{
-      static_cast<uint64_t>(GetIdleTime(session, request.directory) / 1us)};
+lock::LockRights GetNodeRights(const Session& session, const LockedInode& locked) {
+  return locked.pin.GetRights() | session.locks.GetRights(locked.cached->number);
 }
 
-// Returns 0 if the writer does not answer.
-Task<uint64_t> QueryIdleMicroseconds(Session& session, NodeId writer, InodeNumber inode) {
-  const auto response = co_await session.membership.Call(writer, IdleTimeRequest{inode});
-  co_return response ? response->idle_microseconds : 0;
+// The rights can have changed since `locked` was loaded, so the times can be absent under S.
+bool CanReportStoredTimes(const Session& session, const LockedInode& locked) {
+  const Inode& directory = locked.GetInode();
+  if (!HasTimeBlocks(directory) || locked.HasRights(lock::kWrite)) return true;
+  return locked.cached->time.is_current &&
+         !ForcesPeersToEstimate(directory, GetNodeRights(session, locked));
 }
 
-// Returns false if a writer or the master does not answer: a request for X would then stall.
-Task<bool> AreOtherWritersIdle(Session& session, InodeNumber inode, Duration min_idle_time) {
-  Result<lock::LockStatus> status = co_await lock::QueryLockStatus(session.membership, inode);
-  if (!status || !status->unreported.empty()) co_return false;
-  std::vector<lock::LockParticipant>& writers = status->holders;
-  const NodeId own_node = session.membership.GetNodeId();
-  std::erase_if(writers, [own_node](const lock::LockParticipant& holder) {
-    return (holder.rights & lock::kIntentWrite) == 0 || holder.node == own_node;
-  });
-  // The first writer is asked alone, so that a busy directory usually costs one message.
-  const uint64_t required_microseconds = min_idle_time / 1us;
-  uint64_t idle_microseconds = UINT64_MAX;
-  for (size_t index = 0, end = 1; index < writers.size(); end = std::max(4 * end, kMaxSampleSize)) {
-    std::vector<Task<uint64_t>> queries;
-    for (; index < std::min(end, writers.size()); ++index) {
-      queries.push_back(
-          QueryIdleMicroseconds(session, writers[(own_node + index) % writers.size()].node, inode));
-    }
-    idle_microseconds =
-        std::min(idle_microseconds, std::ranges::min(co_await WhenAll(std::move(queries))));
-    if (idle_microseconds < required_microseconds) co_return false;
-    if (index >= kMaxSampleSize &&
-        idle_microseconds >= required_microseconds * writers.size() / index) {
-      break;
-    }
+bool MayEstimate(const Session& session, const DirectoryTimeState& state) {
+  return state.has_permit || state.has_logged_change || !HasTimeMaster(session);
+}
+
+void InvalidateStoredTimes(Session& session, CachedInode& directory) {
+  if (std::exchange(directory.time.is_current, false) && session.kernel_cache != nullptr) {
+    session.kernel_cache->InvalidateInode(directory.number);
   }
-  co_return true;
 }
 
-// A fenced node has not logged its estimate.
-bool MayHaveLostEstimate(const Session& session, const CachedInode& directory) {
-  return directory.version > directory.inode_version &&
-         std::ranges::any_of(session.membership.GetMap().nodes, [&](const auto& entry) {
-           const uint64_t tick = entry.second.fence_tick;
-           return tick != 0 && GetFirstVersion(tick + 1) > directory.inode_version;
-         });
+void StopEstimating(DirectoryTimeState& state) {
+  state.has_permit = state.has_logged_change = state.is_unsettled = false;
+  state.estimate.reset();
+  state.next_request_time = TimePoint();
+  ++state.generation;
 }
 
-// Damage is left for the next call that reads the directory to report.
-Task<> SettleDirectory(Session& session, InodeNumber inode) {
-  co_await session.log.WaitForCapacity();
-  if (const Result<LockedInode> locked = co_await LockInodeForWrite(session, inode)) {
-    Change change(session);
-    if (MayHaveLostEstimate(session, *locked->cached)) {
-      InodeStatus& status = locked->GetInode().status;
-      status.modify_time = status.change_time = change.GetTime();
-    }
-    change.PutInode(*locked->cached);
-    change.Commit(Visibility::kImmediate);
-    ++session.loop.GetMetrics().GetValue("fs_directories_settled_total");
-  }
-  // The release also invalidates the kernel's copy of the times.
-  session.locks.ReleaseWhenUnpinned(inode, lock::kModeX);
+void LogEstimate(Session& session, CachedInode& directory) {
+  if (!directory.time.estimate) return;
+  Change change(session);
+  change.PutDirectoryTime(directory, *directory.time.estimate);
+  change.Commit(Visibility::kImmediate);
 }
 
-Task<> SettleIdleDirectory(Session& session, InodeNumber inode, Duration min_idle_time) {
-  if (IsSharedDirectory(session, inode) && GetIdleTime(session, inode) >= min_idle_time &&
-      co_await AreOtherWritersIdle(session, inode, min_idle_time) &&
-      IsSharedDirectory(session, inode)) {
-    co_await SettleDirectory(session, inode);
+template <typename Request>
+rpc::ResponseTask<Request> CallMaster(Session& session, Request request) {
+  const GroupId group = GetGroupId(request.directory);
+  const std::optional<NodeId> master = session.membership.GetMap().groups[group].GetPrimary();
+  if (!master) co_return MakeError(ErrorCode::kUnavailable, "group {} has no lock master", group);
+  co_return co_await session.membership.Call(*master, request);
+}
+
+// `min_idle_time` applies to the other writers, and only without a master of the time.
+Task<> RequestSettling(Session& session, InodeNumber inode, SettleTrigger trigger,
+                       Duration min_idle_time = kMinIdleTime) {
+  if (!HasTimeMaster(session)) co_return co_await SettleExclusively(session, inode, min_idle_time);
+  const auto response = co_await CallMaster(session, SettleTimeRequest{inode, trigger});
+  if (trigger == SettleTrigger::kListing && response && response->is_settled &&
+      session.kernel_cache != nullptr) {
+    session.kernel_cache->InvalidateInode(inode);
+    co_await session.kernel_cache->WaitForInodeInvalidation(inode);
   }
 }
 
 Task<> SettleUnlessPathWalk(Session& session, InodeNumber inode) {
   co_await Sleep(kPathWalkTime);
   const std::shared_ptr<CachedInode> directory = session.inodes.Find(inode);
-  if (directory &&
-      std::exchange(directory->estimate_use, EstimateUse::kNone) == EstimateUse::kStat) {
-    co_await SettleIdleDirectory(session, inode, kMinIdleTime);
+  if (!directory) co_return;
+  DirectoryTimeState& state = directory->time;
+  const TimePoint now = session.loop.GetTime();
+  if (std::exchange(state.estimate_use, EstimateUse::kNone) != EstimateUse::kStat ||
+      now < state.next_request_time || GetIdleTime(session, inode) < kMinIdleTime ||
+      !MayEstimate(session, state) || !IsSharedDirectory(session, inode)) {
+    co_return;
   }
+  if (HasTimeMaster(session)) {
+    state.next_request_time =
+        now + std::ssize(session.membership.GetMap().nodes) * kRequestIntervalPerNode;
+  }
+  co_await RequestSettling(session, inode, SettleTrigger::kStat);
 }
 
-// Otherwise a node that keeps IS would estimate the time when it next uses the directory, which
-// can be hours later.
-Task<> SettleIfLastWriter(Session& session, InodeNumber inode, Duration idle_time) {
-  if (co_await AreOtherWritersIdle(session, inode, idle_time)) {
-    co_await SettleDirectory(session, inode);
+Timestamp EstimateDirectoryTime(Session& session, CachedInode& directory) {
+  DirectoryTimeState& state = directory.time;
+  if (std::exchange(state.estimate_use, EstimateUse::kStat) == EstimateUse::kNone) {
+    session.membership.GetScope().Spawn(SettleUnlessPathWalk(session, directory.number));
   }
+  state.is_current = false;
+  return state.estimate.emplace(session.GetTimestamp());
 }
 
-void LogEstimate(Session& session, CachedInode& directory) {
-  if (!directory.estimated_time) return;
-  Change change(session);
-  change.PutDirectoryTime(directory, *directory.estimated_time);
-  change.Commit(Visibility::kImmediate);
+rpc::ResponseTask<EndEstimatesRequest> HandleEndEstimates(Session& session,
+                                                          rpc::CallHeader /*header*/,
+                                                          EndEstimatesRequest request) {
+  const InodeNumber inode = request.directory;
+  EndEstimatesRequest::Response response;
+  const std::shared_ptr<CachedInode> directory = session.inodes.Find(inode);
+  if (directory && directory->inode.IsStriped() &&
+      (session.locks.GetRights(inode) & lock::kWrite) == 0) {
+    session.locks.Release(inode, lock::kIntentWrite);
+    if ((session.locks.GetRights(inode) & lock::kIntentWrite) != 0) {
+      co_return MakeError(ErrorCode::kConflict, "node {} is changing directory {}",
+                          session.membership.GetNodeId(), inode);
+    }
+    response = {directory->time.has_permit, directory->time.estimate};
+    StopEstimating(directory->time);
+    InvalidateStoredTimes(session, *directory);
+    session.locks.PostponeUpgrade(inode, kUpgradeDelay);
+  }
+  if (request.awaits_release) co_await session.locks.FlushReleases(inode);
+  co_return response;
+}
+
+// An estimate from below kTimeMasterFeatureLevel is unknown to the master. Logging it makes the
+// directory unsettled.
+Task<> LogEstimatesAtUpgrade(Session& session) {
+  while (!HasTimeMaster(session)) co_await session.membership.GetChangeCondition().Wait();
+  const auto publish_estimate = [&session](InodeNumber inode, BlockRange range) -> Task<> {
+    co_await session.metadata.PublishRanges({range}, session.membership);
+    co_await RequestSettling(session, inode, SettleTrigger::kRelease);
+  };
+  std::vector<Task<>> tasks;
+  for (const InodeNumber inode : session.inodes.ListStripedDirectories()) {
+    CachedInode& directory = *session.inodes.Find(inode);
+    if (!directory.time.estimate || !HasTimeBlocks(directory.inode)) continue;
+    LogEstimate(session, directory);
+    tasks.push_back(publish_estimate(inode, directory.inode.GetTimeRange()));
+  }
+  co_await WhenAll(std::move(tasks));
 }
 
 Task<> SettleWrittenDirectories(Session& session, std::shared_ptr<Event> completion) {
@@ -125,11 +157,12 @@ Task<> SettleWrittenDirectories(Session& session, std::shared_ptr<Event> complet
     const std::shared_ptr<CachedInode> directory = session.inodes.Find(inode);
     const lock::LockRights rights = session.locks.GetRights(inode);
     if (!directory || directory->inode.status.link_count == 0) continue;
-    if (const lock::LockPin pin = session.locks.TryPin(inode, lock::kModeIS, lock::kModeIS)) {
+    if (const lock::LockPin pin = session.locks.TryPin(inode, lock::kModeIS, lock::kModeIS);
+        pin && !directory->time.has_permit) {
       LogEstimate(session, *directory);
     }
-    if (ForcesPeersToEstimate(directory->inode, rights)) {
-      tasks.push_back(SettleIfLastWriter(session, inode, kMinIdleTime));
+    if (ForcesPeersToEstimate(directory->inode, rights) || directory->time.master) {
+      tasks.push_back(RequestSettling(session, inode, SettleTrigger::kListing));
     }
   }
   co_await WhenAll(std::move(tasks));
@@ -138,30 +171,116 @@ Task<> SettleWrittenDirectories(Session& session, std::shared_ptr<Event> complet
 
 }  // namespace
 
-void ServeIdleTimes(Session& session) {
-  session.membership.Serve<IdleTimeRequest>(std::bind_front(HandleIdleTime, std::ref(session)));
+void ServeDirectoryTimes(Session& session) {
+  ServeIdleTimes(session);
+  ServeTimeMaster(session);
+  session.membership.Serve<EndEstimatesRequest>(
+      std::bind_front(HandleEndEstimates, std::ref(session)));
+  session.membership.GetScope().Spawn(LogEstimatesAtUpgrade(session));
 }
 
-Task<Result<>> LoadDirectoryTimes(Session& session, CachedInode& directory) {
-  const Semaphore::Permit permit = co_await directory.time_mutex.Acquire();
-  if (directory.has_current_times) co_return {};
-  const std::vector<Block> blocks = CO_TRY(co_await session.metadata.ScanIfChanged(
-      directory.inode.GetTimeRange(), directory.inode_version));
-  std::optional<Timestamp> latest_time = directory.estimated_time;
+void PrepareForIntentWrite(Session& session, InodeNumber inode) {
+  if ((session.locks.GetRights(inode) & lock::kIntentWrite) != 0) return;
+  if (const auto directory = session.inodes.Find(inode)) InvalidateStoredTimes(session, *directory);
+}
+
+bool NeedsTimeLoad(const Session& session, const LockedInode& locked) {
+  const DirectoryTimeState& state = locked.cached->time;
+  if (!locked.GetInode().IsStriped() || !locked.HasRights(lock::kRead) || state.is_current) {
+    return false;
+  }
+  const lock::LockRights rights = GetNodeRights(session, locked);
+  return (rights & lock::kWrite) != 0 || (!ForcesPeersToEstimate(locked.GetInode(), rights) &&
+                                          !state.has_permit && !state.is_unsettled);
+}
+
+Task<Result<>> LoadDirectoryTimes(Session& session, const LockedInode& locked) {
+  CachedInode& directory = *locked.cached;
+  DirectoryTimeState& state = directory.time;
+  const Semaphore::Permit permit = co_await state.load_mutex.Acquire();
+  if (!NeedsTimeLoad(session, locked)) co_return {};
+  const lock::LockPin write_pin = session.locks.TryPin(directory.number, lock::kModeX);
+  const bool is_exclusive = write_pin || locked.HasRights(lock::kWrite);
+  const uint32_t generation = state.generation;
+  StoredTime stored;
+  if (HasTimeBlocks(directory.inode)) {
+    stored = CO_TRY(
+        co_await ReadStoredTime(session, directory.inode.GetTimeRange(), directory.inode_version));
+  }
+  if (!is_exclusive) {
+    if (generation != state.generation) co_return {};
+    state.is_unsettled = stored.is_unsettled;
+    if (stored.is_unsettled || session.locks.MayHoldRights(directory.number, lock::kIntentWrite)) {
+      co_return {};
+    }
+  }
+
   InodeStatus& status = directory.inode.status;
+  std::optional<Timestamp> time = std::max(stored.time, state.estimate);
   // This node can have made a change during the scan.
   if (directory.version > directory.inode_version) {
-    latest_time = std::max(latest_time, std::optional(status.change_time));
+    time = std::max(time, std::optional(status.change_time));
   }
-  for (const Block& block : blocks) {
-    if (block.version <= directory.inode_version) continue;
-    const Timestamp time = CO_TRY(DecodeBlock<DirectoryTime>(block)).time;
-    latest_time = std::max(latest_time, std::optional(time));
-    directory.version = std::max(directory.version, block.version);
+  if (stored.is_unsettled) time = std::max(time, std::optional(session.GetTimestamp()));
+  if (time) status.modify_time = status.change_time = *time;
+  directory.version = std::max(directory.version, stored.max_version);
+  state.is_current = true;
+  if (!is_exclusive || !HasTimeMaster(session)) co_return {};
+
+  // X has ended the estimates of all peers.
+  StopEstimating(state);
+  state.master.reset();
+  if (stored.is_unsettled) {
+    Change change(session);
+    change.PutInode(directory);
+    change.Commit(Visibility::kImmediate);
+    ++session.loop.GetMetrics().GetValue("fs_directories_settled_total");
   }
-  if (latest_time) status.modify_time = status.change_time = *latest_time;
-  directory.has_current_times = true;
   co_return {};
+}
+
+bool NeedsTimeQuery(const Session& session, const LockedInode& locked) {
+  return !CanReportStoredTimes(session, locked) && !MayEstimate(session, locked.cached->time);
+}
+
+Task<Result<std::optional<QueriedTime>>> QueryDirectoryTime(Session& session,
+                                                            CachedInode& directory) {
+  DirectoryTimeState& state = directory.time;
+  const uint32_t generation = state.generation;
+  const Timestamp request_time = session.GetTimestamp();
+  const auto response = co_await CallMaster(session, QueryTimeRequest{directory.number});
+  if (!response) {
+    if (response.error().code == ErrorCode::kCorrupt) co_return std::unexpected(response.error());
+    co_await Sleep(kQueryRetryInterval);
+    co_return std::nullopt;
+  }
+  if (!response->is_settled) {
+    state.has_permit |= response->has_permit && generation == state.generation;
+    state.settled_answer_count = 0;
+    co_return QueriedTime{request_time};
+  }
+  state.is_unsettled = false;
+  if (++state.settled_answer_count % kMaxSettledAnswerCount == 0) {
+    session.locks.RequestUpgrade(directory.number, lock::kModeS);
+  }
+  co_return QueriedTime{response->time, response->version};
+}
+
+void ReportDirectoryTimes(Session& session, const LockedInode& locked, Attributes& attributes) {
+  if (CanReportStoredTimes(session, locked)) return;
+  CachedInode& directory = *locked.cached;
+  InodeStatus& status = attributes.status;
+  attributes.is_cacheable = false;
+  attributes.data_version = session.membership.GetVersionClock().IssueVersion();
+  if (MayEstimate(session, directory.time)) {
+    status.modify_time = status.change_time = EstimateDirectoryTime(session, directory);
+  } else if (const std::optional<QueriedTime>& queried = locked.queried_time) {
+    // A holder of X can have written the inode since the query.
+    const bool is_latest = queried->settled_version
+                               ? *queried->settled_version > directory.inode_version
+                               : queried->time > status.modify_time;
+    if (is_latest) status.modify_time = status.change_time = queried->time;
+  }
 }
 
 bool ForcesPeersToEstimate(const Inode& directory, lock::LockRights rights) {
@@ -169,27 +288,31 @@ bool ForcesPeersToEstimate(const Inode& directory, lock::LockRights rights) {
          (rights & (lock::kIntentWrite | lock::kWrite)) == lock::kIntentWrite;
 }
 
-Timestamp EstimateDirectoryTime(Session& session, CachedInode& directory) {
-  if (std::exchange(directory.estimate_use, EstimateUse::kStat) == EstimateUse::kNone) {
-    session.membership.GetScope().Spawn(SettleUnlessPathWalk(session, directory.number));
-  }
-  directory.has_current_times = false;
-  return directory.estimated_time.emplace(session.GetTimestamp());
-}
-
 void ReleaseDirectoryTimes(Session& session, CachedInode& directory,
                            const lock::LockRelease& release) {
+  DirectoryTimeState& state = directory.time;
+  if ((release.dropped & lock::kModeX) != 0) ++state.generation;
   if (!directory.inode.IsStriped() || directory.inode.status.link_count == 0) return;
-  if ((release.dropped & lock::kIntentRead) != 0) LogEstimate(session, directory);
+  const bool drops_intent_write = (release.dropped & lock::kIntentWrite) != 0;
   const Duration idle_time = GetIdleTime(session, directory.number);
-  if ((release.dropped & (lock::kIntentWrite | lock::kWrite)) == lock::kIntentWrite &&
-      release.requested == 0 && idle_time >= kMinIdleTime) {
-    session.membership.GetScope().Spawn(SettleIfLastWriter(session, directory.number, idle_time));
+  bool needs_settling = false;
+  if (!HasTimeMaster(session)) {
+    if ((release.dropped & lock::kIntentRead) != 0) LogEstimate(session, directory);
+    needs_settling = drops_intent_write && (release.dropped & lock::kWrite) == 0 &&
+                     release.requested == 0 && idle_time >= kMinIdleTime;
+  } else if (drops_intent_write && std::exchange(state.has_logged_change, false)) {
+    if (!state.has_permit) LogEstimate(session, directory);
+    needs_settling = (release.requested & lock::kWrite) == 0;
+  }
+  // Otherwise the next access, which can be hours later, would become the directory's time.
+  if (needs_settling) {
+    session.membership.GetScope().Spawn(
+        RequestSettling(session, directory.number, SettleTrigger::kRelease, idle_time));
   }
 }
 
 Task<> SettleBeforeLeaving(Session& session) {
-  constexpr Duration kTimeout = 1s;  // X waits for every holder, and one may be unreachable.
+  constexpr Duration kTimeout = 1s;  // A holder may be unreachable.
   const auto completion = std::make_shared<Event>();
   session.membership.GetScope().Spawn(SettleWrittenDirectories(session, completion));
   co_await RunWithTimeout(completion->Wait(), kTimeout);
@@ -212,15 +335,18 @@ void PreventTimeEstimates(Session& session, InodeNumber inode, const AttributeCh
 
 bool IsSharedDirectory(const Session& session, InodeNumber inode) {
   const std::shared_ptr<CachedInode> cached = session.inodes.Find(inode);
-  if (!cached || !cached->inode.IsStriped()) return false;
+  if (!cached || !HasTimeBlocks(cached->inode)) return false;
   const lock::LockRights mode = session.locks.GetRights(inode) & lock::kModeX;
-  return mode != 0 && mode != lock::kModeS && mode != lock::kModeX;
+  if (mode == lock::kModeS) return HasTimeMaster(session) && !cached->time.is_current;
+  return mode != 0 && mode != lock::kModeX;
 }
 
 Task<> SettleForListing(Session& session, InodeNumber inode) {
   // Under SIX, a job can archive what it has just written.
   const bool is_only_writer = (session.locks.GetRights(inode) & lock::kRead) != 0;
-  return SettleIdleDirectory(session, inode, is_only_writer ? 0ms : kMinIdleTime);
+  if (is_only_writer || GetIdleTime(session, inode) >= kMinIdleTime) {
+    co_await RequestSettling(session, inode, SettleTrigger::kListing);
+  }
 }
 
 }  // namespace wutong::fs

@@ -4,6 +4,7 @@
 
 #include "base/safety_rules.h"
 #include "fs/names/directory.h"
+#include "fs/names/directory_times.h"
 
 namespace wutong::fs {
 namespace {
@@ -15,9 +16,16 @@ constexpr int kMaxUnlinkedRetryCount = 3;
 Task<Result<std::optional<Entry>>> LookUpDirectory(Session& session, InodeNumber directory,
                                                    NameCache::Location location) {
   session.inode_prefetcher.RecordLookup(location.first, directory, S_IFDIR);
-  const LockedInode locked = CO_TRY(co_await LockInodeBlock(
-      session, MakeReadRequest(session, directory, S_IFDIR, lock::kNameRead | lock::kOpen)));
+  constexpr lock::LockRights kExtraRights = lock::kNameRead | lock::kOpen;
+  LockedInode locked = CO_TRY(
+      co_await LockInodeBlock(session, MakeReadRequest(session, directory, S_IFDIR, kExtraRights)));
   co_await WaitForProvisionalChanges(session, *locked.cached);
+  if (NeedsTimeQuery(session, locked)) {
+    locked = {};
+    Result<LockedInode> result = co_await LockInodeForAttributes(session, directory, kExtraRights);
+    if (!result && result.error().posix_errno == ESTALE) co_return std::nullopt;
+    locked = CO_TRY(std::move(result));
+  }
   const Inode& inode = locked.GetInode();
   if (inode.status.link_count == 0 || inode.parent != location.first ||
       inode.name != location.second) {
@@ -37,7 +45,7 @@ Task<Result<Entry>> LookUpInode(Session& session, InodeNumber inode) {
       FindRegion(GetBlockIndex(inode)) != Region::kInodes) {
     co_return MakePosixError(ESTALE);
   }
-  const LockedInode locked = CO_TRY(co_await LockInodeForRead(session, inode, lock::kOpen));
+  const LockedInode locked = CO_TRY(co_await LockInodeForAttributes(session, inode, lock::kOpen));
   if (locked.GetInode().status.link_count == 0) co_return MakePosixError(ESTALE);
   session.open_deadlines.Extend(inode, session.loop.GetTime());
   co_return Entry{MakeAttributes(session, locked)};
@@ -100,13 +108,14 @@ Task<Result<Entry>> LookUpName(Session& session, InodeNumber parent, const std::
     std::optional<LockedInode> child = TryLockInode(session, request);
     if (!child || HasProvisionalChange(session, *child->cached)) {
       const Version version = directory.cached->version;
+      const uint32_t generation = directory.cached->time.generation;
       directory.pin = {};
       if (!child) child = CO_TRY(co_await LockInodeBlock(session, request));
       co_await WaitForProvisionalChanges(session, *child->cached);
       entry.is_cacheable =
           entry.is_cacheable && session.inodes.Find(parent) == directory.cached &&
           directory.cached->version == version &&
-          directory.cached->has_current_times == directory.GetInode().IsStriped() &&
+          (!directory.GetInode().IsStriped() || directory.cached->time.generation == generation) &&
           HasStableContents(directory.GetInode(), session.locks.GetRights(parent));
     }
     if (!child->cached->exists) {
