@@ -9,6 +9,7 @@ import pytest
 
 from local_cluster import wait_until
 from posix_support import get_errno, run_command
+from remote_interpreter import RemoteInterpreter
 
 
 def test_peer_changes_program_only_after_it_exits(cluster):
@@ -37,10 +38,30 @@ def test_program_stays_busy_without_its_execute_permission(directories, command)
     os.truncate(peer, 0)
 
 
-@pytest.mark.xfail(reason="a writable descriptor holds no cluster lock", strict=True,
-                   raises=AssertionError)
 def test_program_does_not_start_while_peer_has_it_open_for_writing(directories):
     peer, local, _ = (directory / "renderer" for directory in directories)
     shutil.copy("/bin/true", peer)
     with peer.open("r+b"):
+        assert get_errno(run_command, local) == errno.ETXTBSY
+    run_command(local)
+
+
+def test_writer_of_executable_file_survives_fence_after_unlock(cluster):
+    peer, _, local = (mount / "table" for mount in cluster.mounts)
+    peer.touch(0o755)
+    with RemoteInterpreter(local) as writer:
+        for operation in ("LOCK_SH", "LOCK_UN"):
+            assert writer.evaluate_expression(f"fcntl.flock(file, fcntl.{operation})") == "None"
+        with cluster.keep_nodes_paused(2):
+            wait_until(lambda: cluster.get_node_statuses()[2]["state"] == "down")
+        assert writer.evaluate_expression("file.write(b'row'), file.close()") == "(3, None)"
+
+
+@pytest.mark.xfail(reason="the handle that creates a file holds no cluster lock", strict=True,
+                   raises=AssertionError)
+def test_program_does_not_start_while_peer_is_creating_it(directories):
+    peer, local, _ = (directory / "renderer" for directory in directories)
+    with peer.open("wb", buffering=0) as file, open("/bin/true", "rb") as source:
+        shutil.copyfileobj(source, file)
+        peer.chmod(0o755)
         assert get_errno(run_command, local) == errno.ETXTBSY

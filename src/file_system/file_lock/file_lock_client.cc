@@ -17,6 +17,12 @@ std::vector<LockedRange> ListRanges(const std::vector<FileLock>& locks) {
   return ranges;
 }
 
+bool HasRequestedLock(const std::vector<FileLock>& locks, uint64_t handle) {
+  return std::ranges::any_of(locks, [handle](const FileLock& lock) {
+    return lock.handle == handle && lock.range.first != kWriterLockOffset;
+  });
+}
+
 }  // namespace
 
 FileLockClient::FileLockClient(cluster::Membership& membership, Callbacks callbacks)
@@ -84,7 +90,7 @@ Task<> FileLockClient::ReleaseLocks(BlockNumber inode,
 
 void FileLockClient::ConfirmGrant(BlockNumber inode, uint64_t handle) {
   const InodeCall locks = BeginCall(inode);
-  if (locks->HasLockThrough(handle)) locks->confirmed_handles.insert(handle);
+  if (HasRequestedLock(locks->held, handle)) locks->confirmed_handles.insert(handle);
 }
 
 bool FileLockClient::HasExclusiveLock(BlockNumber inode, uint64_t handle, uint64_t owner) const {
@@ -213,7 +219,7 @@ Task<> FileLockClient::ReplaceLocks(InodeLocks& locks, std::vector<FileLock> upd
   lock_count_ += updated.size() - locks.held.size();
   locks.held = std::move(updated);
   std::erase_if(locks.confirmed_handles,
-                [&locks](uint64_t handle) { return !locks.HasLockThrough(handle); });
+                [&locks](uint64_t handle) { return !HasRequestedLock(locks.held, handle); });
   if (!is_weaker) co_return;
   locks.changed.NotifyAll();
   co_await CallMaster(UpdateRequest{.inode = locks.inode, .held = ListRanges(locks.held)});

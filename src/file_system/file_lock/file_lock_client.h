@@ -14,6 +14,9 @@ namespace wutong::file_lock {
 inline constexpr size_t kMaxFileLockCount = 262144;
 // Of one node on one file; each change sends all of them.
 inline constexpr size_t kMaxFileLockCountPerInode = 4096;
+// A lock on this byte only announces a writable handle, so ListHandles ignores it. No program can
+// lock it, and the file system uses the two bytes before it.
+inline constexpr uint64_t kWriterLockOffset = LockedRange::kLastOffset + 3;
 
 // The file locks of one incarnation's processes. Calls stall while a master is unavailable, and may
 // be cancelled only after the membership's scope is closed.

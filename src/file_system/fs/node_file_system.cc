@@ -219,10 +219,8 @@ class SharedDiskFileSystem final : public NodeFileSystem {
         [&](Session& session) -> Task<Result<Attributes>> {
           // Writes that a fence dropped while this call waited are not this handle's.
           handle.failure_count = handle.file->failure_count;
-          if (handle.is_writable) CO_TRY(co_await CheckProgramIsNotRunning(session, inode));
-          if (options.access == X_OK) {
-            handle.file->executed_handles.insert(id);
-            co_await LockRunningProgram(session, inode, id);
+          if (handle.is_writable || options.access == X_OK) {
+            CO_TRY(co_await RegisterProgramHandle(session, id));
           }
           if (options.truncates) {
             co_return co_await TruncateOpenFile(session, *handle.file, options, call);
@@ -249,7 +247,7 @@ class SharedDiskFileSystem final : public NodeFileSystem {
         },
         change_call);
     if (attributes) co_return OpenedFile{id, {*attributes}};
-    co_await UnlockRunningProgram(id, *handle.file);
+    co_await UnlockProgram(id, *handle.file);
     // A refused caller gets here without a session, or before the file's revalidation.
     std::ignore = co_await runner_.Run<void>([&](Session& session) -> Task<Result<>> {
       co_await session.write_back.WaitForRevalidation(inode);
@@ -374,7 +372,7 @@ class SharedDiskFileSystem final : public NodeFileSystem {
   Task<> Close(HandleId id, CloseKind kind) override {
     const std::shared_ptr<Handle> handle = runner_.GetOpenFiles().FindHandle(id);
     if (!handle) co_return;
-    co_await UnlockRunningProgram(id, *handle->file);
+    co_await UnlockProgram(id, *handle->file);
     if (!handle->is_writable) co_return RemoveHandle(id, kind);
     std::ignore = co_await runner_.Run<void>([&](Session& session) -> Task<Result<>> {
       // Writes through a shared mapping arrive after the last flush. A failure fails the handle.
@@ -498,8 +496,8 @@ class SharedDiskFileSystem final : public NodeFileSystem {
     co_return result;
   }
 
-  Task<> UnlockRunningProgram(HandleId id, OpenFile& file) {
-    if (file.executed_handles.erase(id) > 0) co_await ReleaseFileLocks(id, std::nullopt);
+  Task<> UnlockProgram(HandleId id, OpenFile& file) {
+    if (file.program_handles.erase(id) > 0) co_await ReleaseFileLocks(id, std::nullopt);
   }
 
   // A writable handle needs a session that is ready.

@@ -128,7 +128,7 @@ struct OpenFile : IntrusiveListHook, std::enable_shared_from_this<OpenFile> {
   uint64_t last_drop_number = 0;
   uint64_t reported_drop_number = 0;
   std::map<HandleId, const Handle*> writable_handles;
-  std::set<HandleId> executed_handles;  // See running_programs.h.
+  std::set<HandleId> program_handles;  // See running_programs.h.
 };
 
 struct Handle {

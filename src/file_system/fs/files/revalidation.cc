@@ -72,9 +72,7 @@ Task<> RevalidateOpenFiles(Session& session) {
   for (size_t count = 0; const std::shared_ptr<OpenFile>& file : files) {
     if (++count % kFilesPerStep == 0) co_await YieldToOtherTasks();
     session.membership.GetScope().Spawn(session.PinOpenFile(file->inode));
-    for (const HandleId handle : file->executed_handles) {
-      session.membership.GetScope().Spawn(LockRunningProgram(session, file->inode, handle));
-    }
+    RestoreProgramLocks(session, *file);
     session.write_marks.RestoreMark(*file);
     if (file->fence_state != FenceState::kCurrent) {
       session.membership.GetScope().Spawn(RevalidateFile(session, file, completed));

@@ -1,5 +1,6 @@
-// Each kernel refuses to change a program that it runs. To extend that to peers, the handle of an
-// execve(2) holds a shared file lock on a byte that no program can lock. A fence does not fail that
+// Each kernel refuses to change a program that it runs, and to run one that is open for writing. To
+// extend that to peers, the handle of an execve(2) and a writable handle of an executable file each
+// hold a shared file lock, on two bytes that no program can lock. A fence does not fail such a
 // handle: it takes the lock again.
 #pragma once
 
@@ -7,8 +8,11 @@
 
 namespace wutong::fs {
 
-// FileSystem::ReleaseFileLocks ends the lock.
-Task<> LockRunningProgram(Session& session, InodeNumber inode, HandleId handle);
+// For a new handle that is writable or that of an execve(2). Fails with ETXTBSY if any node has a
+// handle of the other kind. FileSystem::ReleaseFileLocks ends the lock, also after a failure.
+Task<Result<>> RegisterProgramHandle(Session& session, HandleId handle_id);
+// Takes the locks of `file.program_handles` in a new session.
+void RestoreProgramLocks(Session& session, const OpenFile& file);
 // Fails with ETXTBSY if `inode` is or has been executable, and any node runs it.
 Task<Result<>> CheckProgramIsNotRunning(Session& session, InodeNumber inode);
 
