@@ -68,6 +68,12 @@ def test_append_that_stalls_between_requests_is_short_and_does_not_block_peer(cr
     assert write_with_stalled_request(create_cluster, "ab", b"b") == (MIB, bytes(MIB) + b"b")
 
 
+@pytest.mark.parametrize("peer_size", [MIB, MIB + 1])
+def test_write_that_stalls_between_requests_is_short_after_peer_write(create_cluster, peer_size):
+    peer_data = b"b" * peer_size
+    assert write_with_stalled_request(create_cluster, "wb", peer_data) == (MIB, peer_data)
+
+
 @pytest.mark.xfail(raises=AssertionError, reason="the node gives up the lock after 1 s")
 @pytest.mark.parametrize("mode", ["ab", "wb"])
 def test_write_that_stalls_between_requests_is_complete_and_atomic(create_cluster, mode):

@@ -111,9 +111,6 @@ struct WritebackCheck {
   // Called only if so, with the file's bytes from the write's offset to the end of its last page.
   // Returns the data to write instead, or nullopt if it conflicts with those bytes.
   std::function<std::optional<Buffer>(std::string_view)> merge_contents;
-  // Optional, and also called only if so. Whether the pages must be refused whatever those bytes
-  // are.
-  std::function<Task<bool>()> is_superseded;
 };
 
 // Values of an open file's `data_version`, as of this node's last read or write.
@@ -141,6 +138,8 @@ struct WriteRequest {
   // Clear it if the call may end with this write, whose durability must then not wait for
   // EndAppend.
   bool may_be_staged = true;
+  // The write fails with EINTR unless the file has this ChangeVersions::peer_version.
+  std::optional<Version> expected_peer_version;
 };
 
 // How the user of a handle ended.

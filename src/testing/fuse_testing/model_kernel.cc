@@ -3,6 +3,30 @@
 #include <sys/stat.h>
 
 namespace wutong::fuse {
+namespace {
+
+// truncate_pagecache, which takes no lock of the inode. To keep the model's files small, each page
+// costs the CPU time that Linux needs for 25 MiB.
+Task<> TruncatePages(ModelKernel& kernel, ModelKernel::Thread& thread, ModelInode& inode,
+                     uint64_t size) {
+  constexpr Duration kCpuTimePerPage = 1ms;
+  while (inode.pages.lower_bound(size) != inode.pages.end()) {
+    const auto [offset, page] = *inode.pages.lower_bound(size);
+    co_await ModelKernel::DropInodePages(inode, offset, Buffer::kPageSize);
+    thread.state.cpu_time += kCpuTimePerPage;
+    co_await kernel.PreemptThread(thread);
+  }
+  const uint64_t tail_size = size % Buffer::kPageSize;
+  if (const auto last = inode.pages.find(size - tail_size);
+      last != inode.pages.end() && tail_size > 0) {
+    const std::shared_ptr<ModelPage> page = last->second;
+    co_await page->filled.Wait();
+    std::fill(page->bytes.begin() + static_cast<int>(tail_size), page->bytes.end(), '\0');
+    co_await kernel.PreemptThread(thread);
+  }
+}
+
+}  // namespace
 
 ModelKernel::ModelKernel(EventLoop& loop, KernelFeatures features)
     : loop_(loop), features_(features), tasks_(loop) {
@@ -162,14 +186,7 @@ Task<> ModelKernel::ApplyAttributes(Thread& thread, ModelInode& inode, fuse_attr
     co_return;
   }
   co_await PreemptThread(thread);
-  const uint64_t tail_size = attributes.size % Buffer::kPageSize;
-  if (const auto last = inode.pages.find(attributes.size - tail_size);
-      last != inode.pages.end() && old.size != attributes.size && tail_size > 0) {
-    const std::shared_ptr<ModelPage> page = last->second;
-    co_await page->filled.Wait();
-    std::fill(page->bytes.begin() + static_cast<int>(tail_size), page->bytes.end(), '\0');
-    co_await PreemptThread(thread);
-  }
+  if (old.size != attributes.size) co_await TruncatePages(*this, thread, inode, attributes.size);
   co_await DropInodePages(inode);
 }
 

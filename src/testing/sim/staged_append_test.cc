@@ -72,6 +72,20 @@ TEST_P(StagedAppendTest, CrashDuringAnotherCallersFlushLeavesNoneOfIt) {
   EXPECT_TRUE(ReadTail(kPeer) == "old");
 }
 
+TEST_P(StagedAppendTest, CrashAfterALongStallDuringAFlushLeavesNoneOfIt) {
+  // A mount reports no end of an append while one of its requests is stalled.
+  struct StalledMount final : fs::KernelCache {
+    void InvalidateInode(fs::InodeNumber /*inode*/) override {}
+    void InvalidateAbsences(fs::InodeNumber /*directory*/) override {}
+    void InvalidateName(fs::InodeNumber /*inode*/) override {}
+  } mount;
+  farm_.GetFileSystem(kWriter).SetKernelCache(&mount);
+  farm_.StartTask(kWriter, farm_.GetFileSystem(kWriter).SyncAllFiles());
+  farm_.RunFor(1min);
+  farm_.KillAndRecover(kWriter, kPeer);
+  EXPECT_TRUE(ReadTail(kPeer) == "old");
+}
+
 TEST_P(StagedAppendTest, FlushCommitsItButNoneOfTheNextAppend) {
   const auto flush = farm_.StartTask(kWriter, farm_.GetFileSystem(kWriter).Flush(handle_));
   farm_.RunFor(1s);

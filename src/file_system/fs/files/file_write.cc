@@ -23,20 +23,14 @@ Task<Result<Buffer>> CheckWriteback(Session& session, const LockedInode& locked,
                                     const OpenFile& file, uint64_t offset, Buffer data,
                                     const WritebackCheck& check) {
   if (!check.may_be_outdated()) co_return data;
-  if (check.is_superseded && co_await check.is_superseded()) {
-    co_return MakeError(ErrorCode::kConflict,
-                        "dropped the mapped pages at offset {}: their process has ended, and "
-                        "another node has changed the file since this node was fenced",
-                        offset);
-  }
   Readahead readahead;
   const size_t page_count = (data.size() + Buffer::kPageSize - 1) / Buffer::kPageSize;
   const std::vector<Buffer> pieces = CO_TRY(co_await ReadLockedFile(
       session, locked, file, readahead, offset, page_count * Buffer::kPageSize));
   if (auto merged = check.merge_contents(ConcatenateBuffers(pieces).GetView())) co_return *merged;
   co_return MakeError(ErrorCode::kConflict,
-                      "dropped the mapped pages at offset {}: another node has changed them, or a "
-                      "file lock was lost",
+                      "dropped the mapped pages at offset {}: another node has changed them, or "
+                      "has changed the file after this node was fenced, or a file lock was lost",
                       offset);
 }
 
@@ -128,6 +122,8 @@ Task<Result<uint64_t>> WriteFile(Session& session, OpenFile& file, const WriteRe
   if (file_size != request.expected_append_offset.value_or(file_size))
     co_return MakePosixError(EINTR);
   file.RecordVersions(locked.GetInode());
+  if (file.peer_version != request.expected_peer_version.value_or(file.peer_version))
+    co_return MakePosixError(EINTR);
   Buffer data = request.data;
   if (request.writeback_check) {
     data = CO_TRY(

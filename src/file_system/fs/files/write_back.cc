@@ -20,7 +20,8 @@ constexpr size_t kMaxConcurrentCommitCount = 512;
 constexpr size_t kSmallBufferBytes = 256 * kKiB;
 // The commits that hold the budget count as stalled once it has been exhausted for this long.
 constexpr Duration kStallTimeout = 2s;
-// A flush commits the part of an append that has made no progress for this long.
+// Only a mount reports the end of each append. Without one, a flush commits an append that has made
+// no progress for this long.
 constexpr Duration kAppendIdleTimeout = 10s;
 constexpr Duration kAppendPollInterval = 1ms;
 
@@ -38,14 +39,14 @@ void ReleaseChanges(OpenFile& file, wal::Sequence durable_sequence) {
 
 // A flush must not commit a part of a running append. Nor can it skip the append, whose call may
 // have returned early, as after a fault in its buffer.
-Task<> WaitForAppendEnd(EventLoop& loop, OpenFile& file) {
+Task<> WaitForAppendEnd(Session& session, OpenFile& file) {
   const std::optional<uint64_t> offset = file.incomplete_append_offset;
   Version write_version = 0;
   TimePoint deadline;
   while (offset && file.incomplete_append_offset == offset) {
     if (std::exchange(write_version, file.write_version) != file.write_version) {
-      deadline = loop.ComputeDeadline(kAppendIdleTimeout);
-    } else if (loop.GetTime() >= deadline) {
+      deadline = session.loop.ComputeDeadline(kAppendIdleTimeout);
+    } else if (session.kernel_cache == nullptr && session.loop.GetTime() >= deadline) {
       file.incomplete_append_offset.reset();
     }
     co_await Sleep(kAppendPollInterval);
@@ -223,7 +224,7 @@ Task<Result<>> WriteBack::Flush(OpenFile& file, CachedInode* pinned, FlushKind k
     co_await session_.log.WaitForCapacity();
     CO_TRY(co_await Commit(*pinned, UploadScope::kCompleteAppends));
   } else if (file.buffer.HasUncommittedData()) {
-    if (kind == FlushKind::kRequested) co_await WaitForAppendEnd(session_.loop, file);
+    if (kind == FlushKind::kRequested) co_await WaitForAppendEnd(session_, file);
     for (;; co_await Sleep(kSpaceRetryInterval)) {
       const Result<> result = co_await LockAndCommit(file, UploadScope::kCompleteAppends);
       if (result) break;

@@ -10,12 +10,19 @@ constexpr size_t kMinSplitRequestSize = kMaxTransferSize / Buffer::kPageSize;
 // The probe also waits for a caller that gets no CPU, and for a rename that holds the inode lock
 // and needs a lock of the waiting peer.
 constexpr Duration kProbeTimeout = 1s;
+// Replaces it for a large positioned write that makes progress. Unlike an append, that can wait for
+// space which only the waiting peer frees.
+constexpr Duration kPositionedWriteTimeout = 30s;
 // Replaces it for a truncation, once a request may be that of such a rename.
 constexpr Duration kTruncationEndDelay = 5ms;
 
 bool IsFullRequest(const AppendCalls::WritePart& part, size_t size) {
   return part.is_direct ? size > kMaxTransferSize - Buffer::kPageSize
                         : (part.kernel_offset + size) % Buffer::kPageSize == 0;
+}
+
+bool MayBeSplit(const AppendCalls::WritePart& part, size_t size) {
+  return part.is_direct ? size >= kMinSplitRequestSize : IsFullRequest(part, size);
 }
 
 bool HoldsInodeLock(uint32_t opcode) {
@@ -48,39 +55,64 @@ void AppendCalls::RecordRequest(const Request& request, bool is_synchronous) {
   if (is_synchronous && !may_continue && opcode != FUSE_GETATTR) EndCall(previous->second);
 }
 
-bool AppendCalls::MayContinueAppend(const Request& request, uint64_t kernel_offset) const {
+const AppendCalls::Append* AppendCalls::FindContinuedCall(const Request& request,
+                                                          uint64_t kernel_offset) const {
   const auto found = appends_.find(request.inode);
-  return found != appends_.end() && found->second->is_append && found->second->end_offset &&
-         found->second->thread_id == request.call->thread_id &&
-         found->second->next_kernel_offset == kernel_offset;
+  const bool may_continue = found != appends_.end() && found->second->end_offset &&
+                            found->second->thread_id == request.call->thread_id &&
+                            found->second->next_kernel_offset == kernel_offset;
+  return may_continue ? found->second.get() : nullptr;
+}
+
+bool AppendCalls::MayContinueAppend(const Request& request, uint64_t kernel_offset) const {
+  const Append* call = FindContinuedCall(request, kernel_offset);
+  return call != nullptr && call->is_append;
+}
+
+std::optional<AppendCalls::Predecessor> AppendCalls::FindPredecessor(const Request& request,
+                                                                     uint64_t kernel_offset) const {
+  // One request can take several attempts.
+  if (const auto found = appends_.find(request.inode);
+      found != appends_.end() && found->second->request_id == request.header.unique) {
+    return found->second->predecessor;
+  }
+  const Append* call = FindContinuedCall(request, kernel_offset);
+  if (call == nullptr || call->is_append) return std::nullopt;
+  return Predecessor{call->peer_version, call->is_full};
 }
 
 Task<Result<uint64_t>> AppendCalls::WriteRequestData(Request& request, WritePart part,
                                                      fs::WriteRequest write) {
   const size_t size = write.data.size();
   const bool may_continue = !write.offset && MayContinueAppend(request, part.kernel_offset);
-  const bool follows_full_request = may_continue && appends_.at(request.inode)->is_full;
+  const std::optional<Predecessor> predecessor =
+      write.offset ? FindPredecessor(request, part.kernel_offset) : std::nullopt;
+  const bool follows_full_request =
+      predecessor ? predecessor->is_full : may_continue && appends_.at(request.inode)->is_full;
   uint64_t call_byte_count = may_continue ? appends_.at(request.inode)->remaining_byte_count : 0;
-  if (call_byte_count == 0 && !write.offset && IsFullRequest(part, size)) {
+  if (call_byte_count == 0 && !write.offset && MayBeSplit(part, size)) {
     call_byte_count = (co_await processes_.ReadWriteSize(request.call->thread_id)).byte_count;
   }
   fs::WriteRequest checked_write = write;
   checked_write.may_be_staged = call_byte_count > size;
+  if (predecessor) checked_write.expected_peer_version = predecessor->peer_version;
   BeginWrite(request, part, checked_write);
+  appends_.at(request.inode)->predecessor = predecessor;
   if (checked_write.may_be_staged) {
     appends_.at(request.inode)->remaining_byte_count = call_byte_count - size;
   }
   const Result<uint64_t> offset =
       co_await file_system_.Write(std::move(checked_write), &request.status);
   EndWrite(request.inode, offset ? std::optional(*offset + size) : std::nullopt);
-  if (offset || !may_continue || GetPosixErrno(offset.error()) != EINTR ||
+  if (offset || (!may_continue && !predecessor) || GetPosixErrno(offset.error()) != EINTR ||
       request.status.is_abandoned) {
     co_return offset;
   }
-  // A peer has changed the size, so only the first request of a call may append.
+  // A peer has changed the file, so only the first request of a call may write.
   const WriteSize call = co_await processes_.ReadWriteSize(request.call->thread_id);
   if (call.byte_count != size && (call.segment_count != 1 || follows_full_request))
     co_return offset;
+  if (appends_.contains(request.inode)) appends_.at(request.inode)->predecessor.reset();
   co_return co_await WriteRequestData(request, part, std::move(write));
 }
 
@@ -119,11 +151,10 @@ void AppendCalls::BeginWrite(const Request& request, const WritePart& part,
     write.expected_append_offset = appends_.at(request.inode)->end_offset;
   }
   const uint64_t kernel_end = part.kernel_offset + write.data.size();
-  write.may_be_continued = (part.is_direct ? write.data.size() >= kMinSplitRequestSize
-                                           : kernel_end % Buffer::kPageSize == 0) &&
-                           IsRuleEnabled("split_appends");
+  write.may_be_continued = MayBeSplit(part, write.data.size()) && IsRuleEnabled("split_appends");
   Append& append = BeginCall(
       request.inode, {request.node, write.handle, thread_id, part.serial_number, is_append});
+  append.request_id = request.header.unique;
   append.is_full = IsFullRequest(part, write.data.size());
   if (write.may_be_continued) append.next_kernel_offset = kernel_end;
   if (is_append && write.may_be_continued && delayed_probes_.insert(request.inode).second) {
@@ -136,6 +167,7 @@ void AppendCalls::EndWrite(fs::InodeNumber inode, std::optional<uint64_t> end_of
   const auto append = appends_.find(inode);
   if (append == appends_.end()) return;  // The caller was killed.
   append->second->end_offset = end_offset;
+  append->second->peer_version = file_system_.GetChangeVersions(inode).peer_version;
   append->second->reply_time = loop_.GetTime();
 }
 
@@ -170,11 +202,12 @@ Task<> AppendCalls::ProbeAfterDelay(fs::InodeNumber inode) {
   delayed_probes_.erase(inode);
 }
 
-// Only an append is atomic at any size, and so keeps the lock for as long as it makes progress.
+// The release can make the call short, so a call keeps the lock while it makes progress.
 Task<> AppendCalls::ReleaseAfterTimeout(fs::InodeNumber inode, Append& append) {
+  const TimePoint deadline = loop_.ComputeDeadline(kPositionedWriteTimeout);
   do {
     co_await Sleep(kProbeTimeout);
-  } while (append.is_append &&
+  } while ((append.is_append || (append.is_full && loop_.GetTime() < deadline)) &&
            (!append.reply_time || loop_.GetTime() < *append.reply_time + kProbeTimeout));
   ReleaseWithoutProof(inode, append);
 }

@@ -34,7 +34,7 @@ class AppendCalls {
   void RecordRequest(const Request& request, bool is_synchronous);
   // Whether a WRITE at `kernel_offset` may be the next part of an append.
   bool MayContinueAppend(const Request& request, uint64_t kernel_offset) const;
-  // Calls FileSystem::Write. Fails with EINTR if that might tear an append.
+  // Calls FileSystem::Write. Fails with EINTR if a peer may have changed the file within the call.
   Task<Result<uint64_t>> WriteRequestData(Request& request, WritePart part, fs::WriteRequest write);
   // Call before a truncation with AttributeChanges::defers_release. Until its end, the kernel
   // discards every other size and waits for the page fills, so those could not show a peer's.
@@ -44,6 +44,11 @@ class AppendCalls {
   void RequestEnd(fs::InodeNumber inode);
 
  private:
+  // The request that a positioned WRITE may continue.
+  struct Predecessor {
+    Version peer_version = 0;
+    bool is_full = false;
+  };
   // A system call that may send further requests.
   struct Append {
     FuseNodeId node{};
@@ -59,8 +64,14 @@ class AppendCalls {
     bool is_truncation = false;
     bool is_ending = false;             // Set by EndTruncationAfterDelay.
     uint64_t remaining_byte_count = 0;  // That an append is known to send after this request.
+    uint64_t request_id = 0;
+    std::optional<Predecessor> predecessor;
+    Version peer_version = 0;  // Of fs::ChangeVersions, after the request.
   };
 
+  // Returns the call that a WRITE at `kernel_offset` may continue, or null.
+  const Append* FindContinuedCall(const Request& request, uint64_t kernel_offset) const;
+  std::optional<Predecessor> FindPredecessor(const Request& request, uint64_t kernel_offset) const;
   Append& BeginCall(fs::InodeNumber inode, const Append& call);
   // Call these around FileSystem::Write. `end_offset` is unset after a failure.
   void BeginWrite(const Request& request, const WritePart& part, fs::WriteRequest& write);
