@@ -172,11 +172,13 @@ def test_removal_of_lock_name_commits_writes_of_its_holder(cluster):
 @requires_root
 @pytest.mark.parametrize("lock, unlock", [
     ("os.mkdir(lock)", "os.rmdir(lock)"),
+    ("os.mkdir(lock)", "os.rename(lock, lock + '.old')"),
+    ("open(lock, 'x').close()", "os.unlink(lock)"),
     ("open(lock, 'x').close()", "os.rename(lock, lock + '.old')"),
     ("os.rename(lock + '.free', lock)", "os.rename(lock, lock + '.free')"),
     ("fcntl.flock(guard, fcntl.LOCK_EX)", "fcntl.flock(guard, fcntl.LOCK_UN)"),
     ("fcntl.lockf(guard, fcntl.LOCK_EX)", "guard.close()"),
-], ids=["rmdir", "rename", "rename_twice", "flock", "close"])
+], ids=["rmdir", "rename_directory", "unlink", "rename", "rename_twice", "flock", "close"])
 def test_release_commits_mapped_stores_and_writes_of_other_processes(cluster, lock, unlock):
     mount = cluster.mounts[HOLDER_NODE]
     for name in ("mapped", "written", "lock.free"):
@@ -188,14 +190,17 @@ def test_release_commits_mapped_stores_and_writes_of_other_processes(cluster, lo
             assert holder.evaluate_expression(expression) == "None"
         store = "(mapping := mmap.mmap(file.fileno(), 0)).write(b'new')"
         assert holder.evaluate_expression(store) == "3"
-        assert server.evaluate_expression("file.write(b'new')") == "3"
+        # The rename of a regular file commits only the files of its creator and renamer.
+        writer = holder if "os.rename" in unlock and "mkdir" not in lock else server
+        write = f"os.write(os.open('{mount}/written', os.O_WRONLY), b'new')"
+        assert writer.evaluate_expression(write) == "3"
         assert holder.evaluate_expression(unlock) == "None"
         cluster.kill_nodes(HOLDER_NODE)
     contents = {name: (cluster.mounts[0] / name).read_bytes() for name in ("mapped", "written")}
     assert contents == {"mapped": b"new", "written": b"new"}
 
 
-def test_release_keeps_mapped_pages_of_unrelated_process(cluster):
+def test_release_writes_back_and_keeps_mapped_pages_of_unrelated_process(cluster):
     mount = cluster.mounts[HOLDER_NODE]
     (mount / "image").write_bytes(b"old")
     with contextlib.ExitStack() as stack:
@@ -203,7 +208,10 @@ def test_release_keeps_mapped_pages_of_unrelated_process(cluster):
         holder = start_writer(stack, mount, "list", LOCK)
         store = "(mapping := mmap.mmap(file.fileno(), 0)).write(b'new')"
         assert mapper.evaluate_expression(store) == "3"
-        byte_count = cluster.get_metrics(HOLDER_NODE)["fuse_written_bytes_total"]
+        byte_count = cluster.get_metrics(HOLDER_NODE)["fuse_read_bytes_total"]
         release = "fcntl.flock(file, fcntl.LOCK_UN) or os.mkdir('lock') or os.rmdir('lock')"
         assert holder.evaluate_expression(release) == "None"
-        assert cluster.get_metrics(HOLDER_NODE)["fuse_written_bytes_total"] == byte_count
+        assert mapper.evaluate_expression("mapping[:]") == "b'new'"
+        assert cluster.get_metrics(HOLDER_NODE)["fuse_read_bytes_total"] == byte_count
+        cluster.kill_nodes(HOLDER_NODE)
+    assert (cluster.mounts[0] / "image").read_bytes() == b"new"

@@ -9,6 +9,7 @@
 #include "fuse/handlers/metadata_handlers.h"
 #include "fuse/handlers/request_admission.h"
 #include "fuse/pages/mapped_stores.h"
+#include "fuse/pages/write_back_requests.h"
 #include "fuse/policy/timeouts.h"
 
 namespace wutong::fuse {
@@ -238,6 +239,7 @@ void RequestDispatcher::DispatchMessage(DeviceMessage message) {
   if (opcode == FUSE_INTERRUPT) {
     return file_locks_.InterruptWait(arguments.ReadStruct<fuse_interrupt_in>().unique);
   }
+  if (AnswerWriteBackRequest(context_, message)) return;
   tasks_.Spawn(RunRequest(std::move(message)));
   if (!unanswered_requests_.empty()) request_suspended_.NotifyAll();
 }
@@ -283,36 +285,35 @@ Task<Result<>> RequestDispatcher::RunHandler(Request& request) {
   }
   const uint32_t opcode = request.header.opcode;
   const std::optional<fs::HandleId> written_handle = FindWrittenHandle(request);
+  FileWriters& writers = handles_.GetWriters();
+  FormerHolders& former_holders = holders_.GetFormerHolders();
+  std::optional<ThreadId> writer_id;
   if (written_handle) {
-    const HandleTable::FileCall file = handles_.BeginCall(*written_handle);
-    file->last_writer_id = request.call->thread_id;
-    file->last_write_time = request.start_time;
+    writer_id = writers.BeginChange(request.inode, *written_handle, request.call->thread_id);
   }
   const bool is_exclusive_creation = IsExclusiveCreation(request);
   std::optional<fs::HandleId> closed_handle;
   if (opcode == FUSE_RELEASE) {
     closed_handle = auto(request.arguments).ReadStruct<fuse_release_in>().fh;
-    holders_.RemoveLostLocks(*closed_handle);
-  } else if (opcode == FUSE_FLUSH) {
-    holders_.RemoveLostProcessLocks(request.inode,
-                                    auto(request.arguments).ReadStruct<fuse_flush_in>().lock_owner);
+    former_holders.RemoveLostLocks(*closed_handle);
   }
-  RequestAdmission admission(context_, holders_, request, written_handle);
+  RequestAdmission admission(context_, former_holders, request, written_handle);
   RecordInodeLockHolder(context_, request);
   const bool changes_handles = closed_handle || opcode == FUSE_OPEN || opcode == FUSE_CREATE;
   handle_change_count_ += changes_handles;
   const Result<> result = co_await StartHandler(request);
   handle_change_count_ -= changes_handles;
+  if (writer_id) writers.EndChange(request.inode, *writer_id, result && opcode == FUSE_WRITE);
   if (result && is_exclusive_creation) {
-    holders_.RecordExclusiveName(request, request.inode, request.changed_keys.at(0).name);
+    holders_.GetNames().RecordExclusiveName(request, request.inode, request.changed_keys.at(0).name,
+                                            request.named_inode);
   }
   if (request.aliased_directory != 0) working_directories_.RestoreEntry(request.aliased_directory);
   if (admission.IsCallerKilled() && request.is_linked()) AbortRequest(request);
-  if (closed_handle) holders_.RemoveLostLocks(*closed_handle);  // Those of a fence meanwhile.
-  if (closed_handle || opcode == FUSE_FLUSH || opcode == FUSE_SETLK || opcode == FUSE_SETLKW) {
+  if (closed_handle) former_holders.RemoveLostLocks(*closed_handle);  // Those of a fence meanwhile.
+  if (closed_handle || opcode == FUSE_SETLK || opcode == FUSE_SETLKW) {
     holders_.RecordUnlock(request.inode);
   }
-  if (opcode == FUSE_FLUSH) holders_.RecordSurvivingLocks(request.inode, request.call->thread_id);
   co_return result;
 }
 
@@ -371,7 +372,7 @@ Task<Result<>> RequestDispatcher::StartHandler(Request& request) {
     case FUSE_READDIR:
       return files_.HandleReadDirectory(request);
     case FUSE_FLUSH:
-      return files_.HandleFlush(request, holders_);
+      return holders_.TrackFlush(request, files_.HandleFlush(request, holders_));
     case FUSE_FSYNC:
     case FUSE_FSYNCDIR:
       return files_.HandleSync(request);
@@ -429,6 +430,8 @@ Task<> RequestDispatcher::AbortKilledCallers() {
     if (thread_ids.empty()) continue;
     const TimePoint check_time = context_.loop.GetTime();
     thread_ids = co_await context_.processes.SelectKilledThreads(std::move(thread_ids));
+    // Without its FLUSH, a process can end before its writes are committed.
+    for (const ThreadId id : thread_ids) co_await handles_.GetWriters().SaveAncestors(id);
     for (auto next = unanswered_requests_.begin(); next != unanswered_requests_.end();) {
       Request& request = *next++;
       if (!is_stalled(request)) continue;

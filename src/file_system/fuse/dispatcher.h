@@ -47,6 +47,12 @@ class RequestDispatcher final : public fs::KernelCache {
     return file_locks_.IsHandleClosed(handle);
   }
   Task<> PrepareUnlock(fs::InodeNumber inode) override { return holders_.PrepareUnlock(inode); }
+  Task<> PrepareRemovalByPeer(fs::InodeNumber inode) override {
+    return holders_.GetNames().CommitBeforeRemovalByPeer(inode);
+  }
+  bool IsWrittenWithoutLock(fs::InodeNumber inode) const override {
+    return handles_.GetWriters().IsWrittenWithoutLock(inode);
+  }
   void RequestAppendEnd(fs::InodeNumber inode) override { context_.appends.RequestEnd(inode); }
   void InvalidateInode(fs::InodeNumber inode) override;
   void InvalidateAbsences(fs::InodeNumber directory) override;

@@ -78,6 +78,16 @@ class KernelConnection {
   // Invalidates the attributes, and then writes back and drops pages. A `size` of 0 extends to the
   // end of the file. Waits for the READ and WRITE requests of those pages.
   virtual Task<> DropPages(FuseNodeId node, uint64_t offset, uint64_t size) = 0;
+  // Call for each handle that permits a writable shared mapping. While a file has one, the node can
+  // keep its own descriptor of the file. See AnswerWriteBackRequest.
+  virtual void AddMappableHandle(FuseNodeId node) = 0;
+  virtual void RemoveMappableHandle(FuseNodeId node) = 0;
+  // Opens that descriptor. Otherwise the first WriteBackPages does, which breaks the file's lease.
+  virtual Task<> PrepareWriteBack(FuseNodeId node) = 0;
+  // Writes the dirty pages back and keeps them, or returns false if the file cannot be opened. Only
+  // with `locks_inode`, which takes the inode's kernel lock, have the WRITE requests been answered.
+  virtual Task<bool> WriteBackPages(FuseNodeId node, bool locks_inode) = 0;
+  virtual bool IsWriteBackThread(uint32_t pid) const = 0;
   // Ends the timeouts of `names`, or without `supports_entry_expiry` drops their entries. Waits for
   // the kernel's lock on `directory`.
   virtual Task<> ExpireEntries(FuseNodeId directory, std::vector<std::string> names) = 0;

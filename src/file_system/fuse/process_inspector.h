@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include "fs/caller.h"
 #include "fuse/policy/kernel_types.h"
 
@@ -18,6 +20,30 @@ struct MappedBuffer {
   size_t size = 0;
 };
 
+struct FileIdentity {
+  uint64_t device = 0;         // st_dev. No other mount gets it while the file is open.
+  uint64_t serial_number = 0;  // st_ino.
+  friend auto operator<=>(const FileIdentity&, const FileIdentity&) = default;
+};
+
+// The processes that have one open file description.
+struct FileUsers {
+  FileIdentity file;
+  std::vector<ThreadId> process_ids;
+  bool may_be_inherited = false;   // Other processes count if they have the same description.
+  std::optional<uint64_t> handle;  // Its `fh`. Unset if its mount has ended.
+  // Its access mode. Both are false if that is unknown.
+  bool is_readable = false;
+  bool is_writable = false;
+  bool includes_exited = false;  // Those of `process_ids` that are exiting or have exited count.
+  // Threads that have since taken an exclusive flock on the file. A mapping that kept an earlier
+  // lock would have blocked that, so the mappings of their processes do not count.
+  std::vector<ThreadId> relocker_ids;
+};
+
+// A scan of descriptors can wait for a request that waits for the scan.
+inline constexpr Duration kDescriptorScanTimeout = 2s;
+
 // What the handlers of one mount learn about the processes of the machine. LinuxProcessInspector is
 // the real one, and the simulation has a model. No call blocks the event loop. A task that is
 // started after the connection has ended completes at once.
@@ -30,6 +56,18 @@ class ProcessInspector {
   // The same, on a thread that no inspection of a caller waits for.
   virtual Task<std::set<FuseNodeId>> ListWorkingDirectoriesInBackground() = 0;
   virtual Task<UsedNodes> ListUsedNodes() = 0;
+
+  // The next two need kDescriptorScanTimeout. This sets each `process_ids` to those among them and
+  // `candidate_ids` that may have the description. Without a `handle`, it leaves none only if no
+  // process at all may have it.
+  virtual Task<std::vector<FileUsers>> SelectFileUsers(std::vector<FileUsers> users,
+                                                       std::vector<ThreadId> candidate_ids) = 0;
+  // Returns the processes that have a writable descriptor or shared mapping of one of `files`.
+  virtual Task<std::multimap<FileIdentity, ThreadId>> FindFileWriters(
+      std::set<FileIdentity> files) = 0;
+  // Returns the id of the thread's process, followed by those of its ancestors. Returns none once
+  // the thread has been reaped.
+  virtual Task<std::vector<ThreadId>> ListAncestors(ThreadId thread_id) = 0;
 
   // Converts the `pid` of a request.
   virtual ThreadId GetThreadId(uint32_t pid) const = 0;

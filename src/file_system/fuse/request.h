@@ -61,6 +61,7 @@ class Request : public IntrusiveListHook {
   fs::Caller caller;
   fs::CallStatus status{.caller = &caller};
   std::vector<EntryKey> changed_keys;     // The names that it may add, remove or replace.
+  fs::InodeNumber named_inode = 0;        // Of the name that a creation or LINK has added.
   fs::InodeNumber aliased_directory = 0;  // Set if a private alias may replace its entry.
   std::string lookup_name;                // Of a LOOKUP.
   bool is_abortable = true;

@@ -16,8 +16,7 @@ struct MountParts {
   ConnectionState state;
   HandlerContext context;
   HandleTable handles{context};
-  WorkerPool workers{-1};  // Gets no work, because no file is mapped.
-  GuardedWrites writes{context, handles};
+  GuardedWrites writes{context, handles.GetWriters()};
 };
 
 class GuardedWritesTest : public testing::Test, public sim::FaultTestFarm {
@@ -38,7 +37,7 @@ class GuardedWritesTest : public testing::Test, public sim::FaultTestFarm {
     return file.entry.attributes.inode;
   }
   GuardedWrites::PendingCommits CommitWrites(TimePoint grant_time) {
-    return RunTask(kMountedNode, GetWrites().CommitWrites({grant_time}, parts_.workers, 0));
+    return RunTask(kMountedNode, GetWrites().CommitFiles(GetWrites().ListChangedFiles(grant_time)));
   }
   GuardedWrites& GetWrites() { return parts_.writes; }
   TimePoint GetTime() { return GetMachine(kMountedNode).GetTime(); }
@@ -68,7 +67,7 @@ TEST_F(GuardedWritesTest, ListsStalledCommitOnlyFromReleaseUntilItsEnd) {
   EXPECT_TRUE(GetWrites().ListReleasedFiles().empty());
 
   GetWrites().RecordRelease(commits);
-  EXPECT_EQ(GetWrites().ListReleasedFiles(), std::vector{inode});
+  EXPECT_EQ(GetWrites().ListReleasedFiles(), std::set{inode});
   SetIsolated(kMountedNode, false);
   EXPECT_TRUE(WaitUntil([&] { return GetWrites().ListReleasedFiles().empty(); }));
 }

@@ -111,6 +111,12 @@ class ModelKernel final : public KernelConnection, public ProcessInspector {
     SendReply(unique, 0, {});
   }
   Task<> DropPages(FuseNodeId node, uint64_t offset, uint64_t size) override;
+  // The node cannot open a file of the model, so it drops the pages instead.
+  void AddMappableHandle(FuseNodeId /*node*/) override {}
+  void RemoveMappableHandle(FuseNodeId /*node*/) override {}
+  Task<> PrepareWriteBack(FuseNodeId /*node*/) override { co_return; }
+  Task<bool> WriteBackPages(FuseNodeId /*node*/, bool /*locks_inode*/) override { co_return false; }
+  bool IsWriteBackThread(uint32_t /*pid*/) const override { return false; }
   Task<> ExpireEntries(FuseNodeId directory, std::vector<std::string> names) override;
   Task<std::optional<fs::InodeStatus>> RefreshAttributes(RefreshTarget target) override;
   Task<> RefreshSize(RefreshTarget target) override;
@@ -125,6 +131,18 @@ class ModelKernel final : public KernelConnection, public ProcessInspector {
   }
   Task<UsedNodes> ListUsedNodes() override { co_return UsedNodes{working_directories_, true}; }
   ThreadId GetThreadId(uint32_t pid) const override { return ThreadId{pid}; }
+  // Descriptors are not modelled, so each known user keeps its own.
+  Task<std::vector<FileUsers>> SelectFileUsers(std::vector<FileUsers> users,
+                                               std::vector<ThreadId> /*candidate_ids*/) override {
+    co_return users;
+  }
+  Task<std::multimap<FileIdentity, ThreadId>> FindFileWriters(
+      std::set<FileIdentity> /*files*/) override {
+    co_return {};
+  }
+  Task<std::vector<ThreadId>> ListAncestors(ThreadId thread_id) override {
+    co_return std::vector{thread_id};
+  }
   ThreadId FindProcessId(ThreadId thread_id) const override { return thread_id; }
   bool IsThreadExiting(uint32_t /*pid*/) const override { return false; }
   bool IsThreadOfProcess(uint32_t pid, uint32_t process_id) const override {

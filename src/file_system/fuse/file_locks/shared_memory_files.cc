@@ -49,6 +49,17 @@ bool SharedMemoryFiles::NeedsHandleLock(uint64_t node) const {
   return file != files_.end() && file->second.needs_handle_lock;
 }
 
+void SharedMemoryFiles::RecordLocalRemoval(uint64_t node) {
+  if (const auto file = files_.find(node); file != files_.end()) {
+    file->second.is_removed_locally = true;
+  }
+}
+
+bool SharedMemoryFiles::IsRemovedLocally(uint64_t node) const {
+  const auto file = files_.find(node);
+  return file != files_.end() && file->second.is_removed_locally;
+}
+
 bool SharedMemoryFiles::IsAnyRegionName(std::string_view name) {
   constexpr std::string_view kPrefix = "__db.";
   return name.size() == kFirstRegionName.size() && name.starts_with(kPrefix) &&

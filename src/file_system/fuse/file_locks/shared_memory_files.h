@@ -31,12 +31,16 @@ class SharedMemoryFiles {
   // The lock of a handle for which NeedsHandleLock holds.
   static file_lock::FileLock MakeHandleLock(uint64_t handle);
   bool IsMappingLock(uint64_t node, const file_lock::LockedRange& range) const;
+  // This node is removing the file's name.
+  void RecordLocalRemoval(uint64_t node);
+  bool IsRemovedLocally(uint64_t node) const;
 
  private:
   struct File {
     uint64_t lock_offset = 0;
     uint64_t lookup_count = 0;
     bool has_ambiguous_name = false;
+    bool is_removed_locally = false;
     bool needs_handle_lock = false;
   };
 

@@ -242,6 +242,7 @@ Task<Result<size_t>> FileHandlers::WriteBackPages(HandleTable::OpenFile& file,
                                                   fs::WriteRequest write) {
   const uint64_t offset = *write.offset;
   const size_t size = write.data.size();
+  handles_.GetWriters().RecordWriteBack(file.inode);
   ++file.record->writeback_count;
   file.record->was_written_back = true;
   WriteOverlay::Write ordered{.inode = file.inode, .is_writeback = true, .data = write.data};
@@ -359,10 +360,8 @@ Task<Result<>> FileHandlers::HandleFlush(Request& request, LockHolders& holders)
   if (context_.file_system.HasFileLocks(file->inode)) {
     co_await context_.file_system.ReleaseFileLocks(arguments.fh, arguments.lock_owner);
   }
-  // Linux before 5.16 ignores FOPEN_NOFLUSH.
+  co_await holders.PrepareClose(arguments.fh);
   if (file->needs_flush) {
-    co_await holders.PrepareClose(file->inode, arguments.fh,
-                                  context_.processes.GetThreadId(request.header.pid));
     CO_TRY(co_await FlushFile(*file, "close", context_.file_system.Flush(arguments.fh)));
   }
   request.SendReply();
@@ -385,11 +384,13 @@ Task<Result<>> FileHandlers::HandleSyncAll(Request& request) {
 
 Task<Result<>> FileHandlers::FlushFile(HandleTable::OpenFile& file, std::string_view operation,
                                        Task<Result<>> flush) {
+  const TimePoint start_time = context_.loop.GetTime();
   const bool was_dirty = std::exchange(file.is_dirty, false);
   if (const Result<> result = co_await flush; !result) {
     handles_.ReportWriteFailure(operation, file.inode, result.error());
     co_return result;
   }
+  handles_.GetWriters().RecordFlush(file.inode, start_time);
   publish_count_ += was_dirty;
   co_return Result<>{};
 }

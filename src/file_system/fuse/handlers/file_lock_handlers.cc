@@ -66,9 +66,6 @@ Task<Result<>> FileLockHandlers::SetRequestedLock(Request& request, file_lock::F
   if (requested.range.type == file_lock::FileLockType::kExclusive) {
     co_await KeepBoundaryPages(context_, file->inode, requested.handle, requested.range.first,
                                requested.range.last + 1, OriginalPages::Purpose::kLock);
-  } else {
-    holders_.RecordUnlocker(requested, file->inode,
-                            context_.processes.GetThreadId(request.header.pid));
   }
   file_lock::FileLock lock = requested;
   bool is_ordinary = co_await IsOrdinaryLockFile(request, requested);
@@ -93,14 +90,18 @@ Task<Result<>> FileLockHandlers::SetRequestedLock(Request& request, file_lock::F
 Task<Result<>> FileLockHandlers::SetHandleLock(Request& request, fs::HandleId handle) {
   const HandleTable::FileCall file = handles_.BeginCall(handle);
   file_lock::FileLock lock = SharedMemoryFiles::MakeHandleLock(handle);
-  lock.pid = request.header.pid;
+  lock.pid = std::to_underlying(handles_.FindOpenerProcess(handle));
   // A peer's removal of the file may have preceded the grant. Its successor is another inode.
   Result<fs::Attributes> attributes;
   const auto after_grant = [&]() -> Task<> {
     attributes = co_await context_.file_system.GetAttributes(file->inode);
   };
   CO_TRY(co_await SetLock(request, lock, after_grant));
-  if (CO_TRY(attributes).status.link_count == 0) co_return MakePosixError(ENOENT);
+  // This node's own removal could equally have followed the open.
+  if (CO_TRY(attributes).status.link_count == 0 &&
+      !context_.shared_memory_files.IsRemovedLocally(file->inode)) {
+    co_return MakePosixError(ENOENT);
+  }
   if (!request.status.is_abandoned) holders_.RecordGrant(lock);
   co_return Result<>{};
 }
@@ -108,6 +109,10 @@ Task<Result<>> FileLockHandlers::SetHandleLock(Request& request, fs::HandleId ha
 Task<Result<>> FileLockHandlers::SetLock(Request& request, file_lock::FileLock lock,
                                          std::function<Task<>()> after_grant) {
   if (lock.range.IsExclusiveAcrossNodes()) CO_TRY(holders_.ReserveRecords(lock_call_count_ + 1));
+  if (lock.range.type != file_lock::FileLockType::kUnlocked) {
+    handles_.GetWriters().RecordLock(handles_.GetFile(lock.handle).inode, lock.handle,
+                                     context_.processes.GetThreadId(lock.pid));
+  }
   const uint64_t unique = request.header.unique;
   Event* interrupt = request.header.opcode == FUSE_SETLKW ? &interrupts_[unique] : nullptr;
   ++lock_call_count_;

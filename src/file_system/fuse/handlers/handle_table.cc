@@ -29,10 +29,14 @@ fuse_open_out HandleTable::RegisterHandle(const Request& request, const fs::Open
                                          is_created ? Presence::kAbsent : Presence::kUnknown);
   file.mode = {.is_readable = (open_flags & O_ACCMODE) != O_WRONLY,
                .is_writable = IsWritable(open_flags)};
-  if (file.IsMappable()) file.opener_process_id = context_.processes.FindProcessId(file.opener_id);
+  if (file.IsMappable()) context_.kernel.AddMappableHandle(file.record->GetNode());
   if (file.mode.is_readable)
     file.watchdog_slot = context_.kernel.AddOpenFile(file.record->GetNode());
   file.needs_flush = file.mode.is_writable || is_created || (open_flags & O_TRUNC) != 0;
+  if (file.needs_flush) {
+    writers_.AddHandle(file.inode, opened.handle, FindOpenerProcess(opened.handle),
+                       file.IsMappable());
+  }
   // Writes go through the page cache only where a shared mapping needs that. The kernel splits such
   // a write at a page boundary, which would tear an append.
   file.is_direct =
@@ -44,38 +48,17 @@ fuse_open_out HandleTable::RegisterHandle(const Request& request, const fs::Open
   if (file.record->AddHandle(file.mode, attributes.data_version) && !lacks_checksums) {
     reply.open_flags |= FOPEN_KEEP_CACHE;
   }
-  // FLUSH is what releases the fcntl locks of a process that closes any descriptor of the file.
-  if (!file.needs_flush && !context_.file_system.HasFileLocks(file.inode)) {
-    reply.open_flags |= FOPEN_NOFLUSH;
-  }
+  // FOPEN_NOFLUSH would save a reader one request. But any handle can get a flock, and only a FLUSH
+  // makes its close wait for the writes that the lock has guarded.
   return reply;
 }
 
-std::vector<HandleTable::Writer> HandleTable::ListWriters() const {
-  std::vector<Writer> writers;
-  for (const auto& [handle, file] : files_) {
-    if (file.needs_flush) writers.push_back({file.inode, file.opener_id});
-    if (file.last_writer_id) writers.push_back({file.inode, *file.last_writer_id});
+ThreadId HandleTable::FindOpenerProcess(fs::HandleId handle) {
+  OpenFile& file = files_.at(handle);
+  if (file.opener_process_id == ThreadId::kInvisible) {
+    file.opener_process_id = context_.processes.FindProcessId(file.opener_id);
   }
-  return writers;
-}
-
-std::vector<HandleTable::Writer> HandleTable::ListWritersSince(TimePoint time) const {
-  std::vector<Writer> writers;
-  for (const auto& [handle, file] : files_) {
-    if (!file.last_writer_id || file.last_write_time < time) continue;
-    writers.push_back({file.inode, file.opener_id});
-    writers.push_back({file.inode, *file.last_writer_id});
-  }
-  return writers;
-}
-
-std::vector<const HandleTable::OpenFile*> HandleTable::ListMappableFiles() const {
-  std::vector<const OpenFile*> files;
-  for (const auto& [handle, file] : files_) {
-    if (file.IsMappable()) files.push_back(&file);
-  }
-  return files;
+  return file.opener_process_id;
 }
 
 std::vector<ThreadId> HandleTable::ListPossibleMappers(fs::InodeNumber inode) const {
@@ -108,7 +91,10 @@ Task<> HandleTable::CloseHandle(fs::HandleId handle, std::optional<fs::CloseKind
   // Stores through a mapping that outlived its descriptor are followed by no FLUSH.
   const bool is_dirty = file.is_dirty;
   if (!kind) kind = file.writer.GetCloseKind();
-  if (file.IsMappable()) context_.checksums.RemoveHandle(inode, handle);
+  if (file.IsMappable()) {
+    context_.checksums.RemoveHandle(inode, handle);
+    context_.kernel.RemoveMappableHandle(file.record->GetNode());
+  }
   if (file.record) file.record->RemoveHandle(file.mode);
   if (file.watchdog_slot) context_.kernel.RemoveOpenFile(*file.watchdog_slot);
   files_.erase(handle);
@@ -120,6 +106,7 @@ Task<> HandleTable::CloseHandle(fs::HandleId handle, std::optional<fs::CloseKind
     if (!result) ReportWriteFailure("close", inode, result.error());
   }
   co_await context_.file_system.Close(handle, *kind);
+  writers_.RemoveHandle(inode, handle);
 }
 
 // Most render tools ignore these errors, so the log may be their only record.

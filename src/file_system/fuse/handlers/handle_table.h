@@ -5,6 +5,7 @@
 #include <map>
 #include <memory>
 
+#include "fuse/file_locks/file_writers.h"
 #include "fuse/handler_context.h"
 
 namespace wutong::fuse {
@@ -24,10 +25,6 @@ class HandleTable {
     }
   };
   using FileCall = std::unique_ptr<OpenFile, CallEnder>;
-  struct Writer {
-    fs::InodeNumber inode = 0;
-    ThreadId thread_id = ThreadId::kInvisible;
-  };
 
   explicit HandleTable(HandlerContext& context) : context_(context) {}
 
@@ -38,12 +35,10 @@ class HandleTable {
   bool IsOpen(fs::HandleId handle) const {
     return files_.contains(handle) && !files_.at(handle).is_closing;
   }
-  // Returns the opener and the last writer of each writable handle.
-  std::vector<Writer> ListWriters() const;
-  // The same for the handles that have been written since `time`.
-  std::vector<Writer> ListWritersSince(TimePoint time) const;
-  // The pointers are valid until the caller suspends.
-  std::vector<const OpenFile*> ListMappableFiles() const;
+  // Returns the opener's own id if that thread has exited before the first call.
+  ThreadId FindOpenerProcess(fs::HandleId handle);
+  FileWriters& GetWriters() { return writers_; }
+  const FileWriters& GetWriters() const { return writers_; }
   // Returns the openers and `filler_process_ids` of the file's mappable handles.
   std::vector<ThreadId> ListPossibleMappers(fs::InodeNumber inode) const;
   bool HasWriters() const {
@@ -60,6 +55,7 @@ class HandleTable {
  private:
   HandlerContext& context_;
   std::map<fs::HandleId, OpenFile>& files_ = context_.state.open_files;
+  FileWriters writers_{context_.loop, context_.file_system, context_.processes};
   int64_t& failed_write_count_ = context_.loop.GetMetrics().GetValue("fuse_failed_writes_total");
 };
 

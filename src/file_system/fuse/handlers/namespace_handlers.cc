@@ -88,20 +88,30 @@ Task<> WriteBackBeforeNaming(HandlerContext& context, NodeIdTable::NodeList node
   }
 }
 
-// `key` may be a lock. `nodes` are those of FindKernelNodes.
-Task<GuardedWrites::PendingCommits> CommitBeforeRemoval(HandlerContext& context,
-                                                        const Request& request,
-                                                        LockHolders& holders, const EntryKey& key,
-                                                        const NodeIdTable::NodeList& nodes) {
+// `key` may be a lock. The lists are those of FindKernelNodes for it and for a rename's target.
+Task<> CommitBeforeRemoval(HandlerContext& context, const Request& request, LockNames& lock_names,
+                           const EntryKey& key, const NodeIdTable::NodeList& nodes,
+                           const NodeIdTable::NodeList& target_nodes = {}) {
   const CachePolicy& policy = context.policy;
-  fs::InodeNumber excluded_inode = nodes.empty() ? 0 : policy.nodes.ResolveNode(nodes.front());
-  // The unlink of one of several links neither flushes nor removes the file.
-  if (request.header.opcode == FUSE_UNLINK && !nodes.empty()) {
-    const InodePointer record = policy.inodes.FindRecord(nodes.front());
-    if (!record || record->GetAttributes().status.link_count > 1) excluded_inode = 0;
+  LockNames::Removal removal{.directory = policy.nodes.ResolveNode(key.parent),
+                             .names = {key.name},
+                             .thread_id = request.call->thread_id};
+  for (const NodeIdTable::NodeList* list : {&nodes, &target_nodes}) {
+    for (const FuseNodeId node : *list) {
+      removal.kernel_locked_inodes.push_back(policy.nodes.ResolveNode(node));
+    }
   }
-  return holders.CommitGuardedWrites(request, policy.nodes.ResolveNode(key.parent), {key.name},
-                                     excluded_inode);
+  const InodePointer record = nodes.empty() ? nullptr : policy.inodes.FindRecord(nodes.front());
+  if (record) {
+    const fs::InodeStatus& status = record->GetAttributes().status;
+    const bool is_unlink = request.header.opcode == FUSE_UNLINK;
+    removal.may_publish = !is_unlink && S_ISREG(status.mode);
+    // The unlink of one of several links neither flushes nor removes the file.
+    if (!is_unlink || status.link_count <= 1) {
+      removal.omitted_inode = policy.nodes.ResolveNode(nodes.front());
+    }
+  }
+  return lock_names.CommitBeforeRemoval(std::move(removal));
 }
 
 Task<> UnlockEnvironment(HandlerContext& context, fs::HandleId handle) {
@@ -143,7 +153,10 @@ Task<Result<std::optional<fs::HandleId>>> LockEnvironment(HandlerContext& contex
   }
   const Result<> result = co_await file_system.SetFileLock(
       SharedMemoryFiles::MakeHandleLock(handle), nullptr, {}, &request.status);
-  if (result) co_return handle;
+  if (result) {
+    if (name == first_name) context.shared_memory_files.RecordLocalRemoval(region.inode);
+    co_return handle;
+  }
   Log(LogLevel::kWarning,
       "removal of {:?} refused: path={:?} is the shared memory of a Berkeley DB environment that "
       "another node is using: {}",
@@ -369,6 +382,7 @@ Task<Result<>> HandleMakeInode(HandlerContext& context, Request& request) {
         return context.file_system.MakeInode(request.inode, key.name, inode, &request.status);
       })).attributes;
   RecordNameChange(context, request, key, attributes.inode);
+  request.named_inode = attributes.inode;
   const FuseNodeId node{attributes.inode};
   if (S_ISDIR(inode.mode)) context.policy.nodes.RecordLookup(node, key, /*is_certain=*/true);
   SendEntry(context, request, {key, context.cache.GetRecord(node, Presence::kAbsent), attributes});
@@ -393,6 +407,7 @@ Task<Result<>> HandleLink(HandlerContext& context, Request& request) {
   const auto prepared = co_await context.cache.PrepareAttributes(record, entry.attributes,
                                                                  ReplyKind::kChange, *request.call);
   RecordNameChange(context, request, key, inode);
+  request.named_inode = inode;
   if (NodeIdTable::IsAlias(node)) context.policy.nodes.RecordLookup(node, key, /*is_certain=*/true);
   SendEntry(context, request, {key, record, prepared ? prepared->attributes : entry.attributes});
   co_return Result<>{};
@@ -416,8 +431,7 @@ Task<Result<>> HandleRemove(HandlerContext& context, Request& request, LockHolde
     expected.ExpectRemoval(key, nodes.empty() ? NodeIdTable::NodeList{FuseNodeId::kNone}
                                               : SelectDirectories(context, nodes));
   }
-  const GuardedWrites::PendingCommits commits =
-      co_await CommitBeforeRemoval(context, request, holders, key, nodes);
+  co_await CommitBeforeRemoval(context, request, holders.GetNames(), key, nodes);
   std::optional<fs::HandleId> region_handle;
   if (is_unlink && SharedMemoryFiles::IsAnyRegionName(key.name)) {
     region_handle = CO_TRY(co_await LockEnvironment(context, request, key.name));
@@ -430,8 +444,7 @@ Task<Result<>> HandleRemove(HandlerContext& context, Request& request, LockHolde
   if (inode) {
     RecordNameChange(context, request, key, *inode);
     RecordLostLink(context, request, *inode, nodes);
-    holders.RecordRemovedName(request.inode, key.name);
-    holders.RecordRelease(commits);
+    holders.GetNames().RecordRemovedName(request.inode, key.name);
     request.SendReply();
   }
   if (region_handle) co_await UnlockEnvironment(context, *region_handle);
@@ -474,8 +487,8 @@ Task<Result<>> HandleRename(HandlerContext& context, Request& request, LockHolde
 
   co_await WriteBackBeforeNaming(context, source_nodes);
   if (is_exchange) co_await WriteBackBeforeNaming(context, target_nodes);
-  const GuardedWrites::PendingCommits commits =
-      co_await CommitBeforeRemoval(context, request, holders, source, source_nodes);
+  co_await CommitBeforeRemoval(context, request, holders.GetNames(), source, source_nodes,
+                               target_nodes);
   const Result<fs::RenameOutcome> result = co_await expected.RunChange(
       [&] { return context.file_system.Rename(rename, &request.status); });
   if (!result && GetPosixErrno(result.error()) == ENOENT && !target_nodes.empty() && may_retry) {
@@ -490,10 +503,10 @@ Task<Result<>> HandleRename(HandlerContext& context, Request& request, LockHolde
     co_return MakePosixError(ESTALE);
   }
   const fs::RenameOutcome outcome = CO_TRY(result);
-  if (!is_exchange) holders.RecordRemovedName(rename.source_parent, source.name);
-  holders.RecordRelease(commits);
+  if (!is_exchange) holders.GetNames().RecordRemovedName(rename.source_parent, source.name);
   // Only one of several concurrent renames of `source` succeeds, so it can take a lock.
-  holders.RecordRenamedName(request, rename.target_parent, target.name);
+  holders.GetNames().RecordRenamedName(request, rename.target_parent, target.name,
+                                       outcome.moved_inode);
 
   const auto source_entry = RecordNameChange(context, request, source, outcome.moved_inode);
   const auto target_entry = RecordNameChange(context, request, target, outcome.other_inode);

@@ -17,9 +17,7 @@ struct OpenFile {
   fs::InodeNumber inode = 0;
   uint64_t serial_number = 0;
   ThreadId opener_id = ThreadId::kInvisible;
-  ThreadId opener_process_id = ThreadId::kInvisible;  // Set only if IsMappable.
-  std::optional<ThreadId> last_writer_id;
-  TimePoint last_write_time;
+  ThreadId opener_process_id = ThreadId::kInvisible;  // See HandleTable::FindOpenerProcess.
   // The threads for which pages were filled through a mappable handle, up to kMaxFillerCount.
   std::set<ThreadId> filler_ids;
   // Those that are main threads. Any other can return while its process keeps the mapping.

@@ -6,12 +6,15 @@
 #include "base/safety_rules.h"
 #include "fuse/handlers/metadata_handlers.h"
 #include "fuse/handlers/replies.h"
+#include "runtime/combinators.h"
 
 namespace wutong::fuse {
 namespace {
 
 // The kernel's __FMODE_EXEC, which marks the open of execve(2).
 constexpr uint32_t kExecuteFlag = 0x20;
+// The threads that open descriptors for write-backs can all be waiting for unavailable files.
+constexpr Duration kWriteBackOpenTimeout = 1s;
 
 fs::OpenOptions ParseOpenFlags(uint32_t flags, uint32_t fuse_flags) {
   fs::OpenOptions options{.is_writable = IsWritable(flags),
@@ -43,6 +46,7 @@ Task<Result<>> OpenHandlers::HandleCreate(Request& request) {
     CO_TRY(co_await LockSharedMemory(request, opened->reply.fh));
   }
   RecordNameChange(context_, request, key, attributes.inode);
+  request.named_inode = attributes.inode;
   if ((arguments.flags & O_EXCL) != 0) record->exclusive_creator_id = request.call->thread_id;
   if (!SendEntry(
           context_, request,
@@ -140,9 +144,16 @@ Task<Result<>> OpenHandlers::HandleOpen(Request& request) {
     co_return MakePosixError(ESTALE);
   }
   RecordKernelCheck(context_, request, request.node, /*holds_inode_lock=*/false);
-  const fuse_open_out reply =
-      CO_TRY(co_await OpenInode(request, request.inode, arguments.flags, arguments.open_flags))
-          .reply;
+  // No lease on the file can start before this open has ended.
+  const bool is_mappable = (arguments.flags & O_ACCMODE) == O_RDWR;
+  if (is_mappable) {
+    context_.kernel.AddMappableHandle(request.node);
+    co_await RunWithTimeout(context_.kernel.PrepareWriteBack(request.node), kWriteBackOpenTimeout);
+  }
+  const Result<PreparedOpen> opened =
+      co_await OpenInode(request, request.inode, arguments.flags, arguments.open_flags);
+  if (is_mappable) context_.kernel.RemoveMappableHandle(request.node);
+  const fuse_open_out reply = CO_TRY(opened).reply;
   if (context_.shared_memory_files.NeedsHandleLock(request.header.nodeid)) {
     CO_TRY(co_await LockSharedMemory(request, reply.fh));
   }

@@ -8,8 +8,8 @@ constexpr Duration kMaxKillCheckAge = 250ms;
 
 }  // namespace
 
-RequestAdmission::RequestAdmission(HandlerContext& context, LockHolders& holders, Request& request,
-                                   std::optional<fs::HandleId> handle)
+RequestAdmission::RequestAdmission(HandlerContext& context, FormerHolders& holders,
+                                   Request& request, std::optional<fs::HandleId> handle)
     : context_(context), holders_(holders), request_(request), handle_(handle) {
   request.status.admission = this;
 }
@@ -42,6 +42,7 @@ bool RequestAdmission::NeedsKillCheck() const {
 // To recover, a program may open the locked file again before it closes its old descriptor.
 bool RequestAdmission::NeedsHolderCheck() const {
   return holders_.HasLostLocks() && checked_loss_count_ != holders_.GetLossCount() &&
+         !holders_.IsKnownUnrelated(request_.call->thread_id) &&
          !(request_.header.opcode == FUSE_OPEN && holders_.HasLostLockOn(request_.inode));
 }
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "fuse/file_locks/lock_holders.h"
+#include "fuse/file_locks/former_holders.h"
 
 namespace wutong::fuse {
 
@@ -9,7 +9,7 @@ namespace wutong::fuse {
 class RequestAdmission final : public fs::CallAdmission {
  public:
   // `handle` is the one through which `request` changes a file. Registers itself in the request.
-  RequestAdmission(HandlerContext& context, LockHolders& holders, Request& request,
+  RequestAdmission(HandlerContext& context, FormerHolders& holders, Request& request,
                    std::optional<fs::HandleId> handle);
   RequestAdmission(const RequestAdmission&) = delete;
 
@@ -24,7 +24,7 @@ class RequestAdmission final : public fs::CallAdmission {
   Result<> CheckHandle() const;
 
   HandlerContext& context_;
-  LockHolders& holders_;
+  FormerHolders& holders_;
   Request& request_;
   const std::optional<fs::HandleId> handle_;
   uint64_t checked_loss_count_ = 0;

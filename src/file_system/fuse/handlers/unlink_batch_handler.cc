@@ -49,8 +49,8 @@ Task<Result<>> UnlinkBatchHandler::HandleIoctl(Request& request, LockHolders& ho
 
   RecordKernelCheck(context_, request, request.node, /*holds_inode_lock=*/false);
   co_await ReadCallerPrivileges(context_, request);
-  const GuardedWrites::PendingCommits commits =
-      co_await holders.CommitGuardedWrites(request, directory, names, 0);
+  co_await holders.GetNames().CommitBeforeRemoval(
+      {.directory = directory, .names = names, .thread_id = request.call->thread_id});
   // The kernel applies none of these unlinks, so it must not use their names meanwhile.
   CachePolicy& policy = context_.policy;
   std::vector<std::shared_ptr<void>> suspensions;
@@ -71,7 +71,6 @@ Task<Result<>> UnlinkBatchHandler::HandleIoctl(Request& request, LockHolders& ho
     context_.cache.InvalidateAttributes(FuseNodeId{*inode});
     context_.cache.RevokeName(FuseNodeId{*inode});
   }
-  holders.RecordRelease(commits);
   revoke_directory();
   request.SendReply(reply);
   co_return Result<>{};

@@ -38,6 +38,7 @@ class Connection {
   bool IsOpen() const { return descriptor_.IsValid(); }
   // False after CloseDescriptor, or once a read has shown that the kernel has ended the connection.
   bool IsConnected() const { return IsOpen() && !has_ended_; }
+  EventLoop& GetLoop() { return loop_; }
   Device& GetDevice() { return device_; }
   ConnectionState& GetState() { return state_; }
 

@@ -8,7 +8,9 @@
 #include <unistd.h>
 
 #include "fuse_linux/connection/page_dropper.h"
+#include "fuse_linux/mounts/mount_table.h"
 #include "fuse_linux/procfs/mapped_buffers.h"
+#include "fuse_linux/procfs/proc_reader.h"
 #include "fuse_linux/procfs/process_files.h"
 #include "fuse_linux/procfs/process_status.h"
 #include "fuse_linux/procfs/thread_files.h"
@@ -50,7 +52,7 @@ Result<real_runtime::OwnedDescriptor> OpenTarget(const std::filesystem::path& mo
     if (!path) continue;
     real_runtime::OwnedDescriptor file(open(path->c_str(), O_PATH | O_CLOEXEC));
     // The reader may have reused its descriptor meanwhile.
-    if (IsSameFile(fmt::format("/proc/thread-self/fd/{}", file.Get()), identity)) return file;
+    if (IsSameFile(GetOwnDescriptorPath(file.Get()), identity)) return file;
   }
   return result;
 }
@@ -97,6 +99,8 @@ Result<std::unique_ptr<LinuxKernel>> LinuxKernel::Create(Connection& connection,
       new LinuxKernel(connection, TRY(CloneDevice(device.GetDescriptor()))));
   kernel->mount_point_ = std::move(mount_point);
   kernel->mount_device_ = std::move(mount_device);
+  kernel->mapped_files_ = std::make_unique<MappedFileDescriptors>(
+      connection.GetLoop(), kernel->mount_point_, ParseDeviceNumber(kernel->mount_device_));
   kernel->guard_ = TRY(TimeoutGuard::Create());
   kernel->watchdog_ = TRY(Watchdog::Start(device.GetDescriptor(), kernel->mount_device_));
   return kernel;
@@ -107,6 +111,7 @@ void LinuxKernel::DropPagesOfOpenFiles() {
 }
 
 void LinuxKernel::Disconnect() {
+  GetWriteBackWorkers().TryStop();
   const auto try_stop = [this] {
     return workers_.TryStop() && final_page_drop_.wait_for(0ns) == std::future_status::ready;
   };
@@ -229,7 +234,7 @@ Task<> LinuxKernel::ProbeInodeLock(FuseNodeId node, ThreadId thread_id, uint64_t
   return workers_.RunWork(kEntries, [=, this] {
     const Result<real_runtime::OwnedDescriptor> file = OpenNode(mount_point_, mount_device_, node);
     const std::optional<std::string> path =
-        file ? fmt::format("/proc/thread-self/fd/{}", file->Get())
+        file ? GetOwnDescriptorPath(file->Get())
              : FindDescriptorPath(thread_id, {mount_device_, serial_number});
     if (path) removexattr(path->c_str(), "system.wutong.probe");
   });

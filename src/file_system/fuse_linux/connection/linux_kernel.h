@@ -5,6 +5,7 @@
 
 #include "fuse/kernel_connection.h"
 #include "fuse_linux/connection/connection.h"
+#include "fuse_linux/connection/mapped_file_descriptors.h"
 #include "fuse_linux/connection/timeout_guard.h"
 #include "fuse_linux/connection/watchdog.h"
 #include "fuse_linux/connection/worker_pool.h"
@@ -20,6 +21,7 @@ class LinuxKernel final : public KernelConnection {
                                                      std::string mount_device);
 
   WorkerPool& GetWorkers() { return workers_; }
+  WorkerPool& GetWriteBackWorkers() { return mapped_files_->GetWorkers(); }
   Watchdog& GetWatchdog() { return *watchdog_; }
   // Only starts the drop. Call Disconnect next.
   void DropPagesOfOpenFiles();
@@ -43,6 +45,17 @@ class LinuxKernel final : public KernelConnection {
   Task<> InvalidateLargeFile(FuseNodeId node) override;
   Task<> ReleaseLargeFile(uint64_t unique) override;
   Task<> DropPages(FuseNodeId node, uint64_t offset, uint64_t size) override;
+  void AddMappableHandle(FuseNodeId node) override { mapped_files_->AddMappableHandle(node); }
+  void RemoveMappableHandle(FuseNodeId node) override { mapped_files_->RemoveMappableHandle(node); }
+  Task<> PrepareWriteBack(FuseNodeId node) override {
+    return mapped_files_->PrepareWriteBack(node);
+  }
+  Task<bool> WriteBackPages(FuseNodeId node, bool locks_inode) override {
+    return mapped_files_->WriteBackPages(node, locks_inode);
+  }
+  bool IsWriteBackThread(uint32_t pid) const override {
+    return mapped_files_->GetWorkers().IsWorkerThread(static_cast<pid_t>(pid));
+  }
   Task<> ExpireEntries(FuseNodeId directory, std::vector<std::string> names) override;
   Task<std::optional<fs::InodeStatus>> RefreshAttributes(RefreshTarget target) override;
   Task<> RefreshSize(RefreshTarget target) override;
@@ -63,6 +76,7 @@ class LinuxKernel final : public KernelConnection {
   std::filesystem::path mount_point_;
   std::string mount_device_;
   bool has_reported_refresh_failure_ = false;
+  std::unique_ptr<MappedFileDescriptors> mapped_files_;
   std::unique_ptr<TimeoutGuard> guard_;
   std::unique_ptr<Watchdog> watchdog_;
   WorkerPool workers_{cloned_fd_.Get()};

@@ -6,6 +6,7 @@
 
 #include "fuse/dispatcher.h"
 #include "fuse_linux/connection/linux_kernel.h"
+#include "fuse_linux/connection/lock_holder_file.h"
 #include "fuse_linux/mounts/mount_point.h"
 #include "fuse_linux/mounts/mount_table.h"
 #include "fuse_linux/mounts/pending_mounts.h"
@@ -51,7 +52,7 @@ class MountHandlers final : public MessageHandlers {
                     parts.connection->GetState(), *parts.statistics),
         sync_calls_(loop, file_system, *parts.kernel, *parts.processes, dispatcher_,
                     parts.mount_point) {
-    dispatcher_.GetLockHolders().StartTracking(std::move(parts.lock_holder_file), workers_,
+    dispatcher_.GetLockHolders().StartTracking(std::move(parts.lock_holder_file),
                                                parts.device_number);
     dispatcher_.SetPendingMounts(parts.pending_mounts);
   }
@@ -92,7 +93,7 @@ class FuseMount final : public Mount {
     parts_.connection->AttachHandlers(handlers_);
     readers_.Spawn(PublishLeaseDeadline());
     completion_reader_.Spawn(ReadCompletions(parts_.kernel->GetWorkers()));
-    for (WorkerPool* workers : handlers_.GetSyncCalls().GetWorkers()) {
+    for (WorkerPool* workers : ListFileWorkers()) {
       readers_.Spawn(ReadCompletions(*workers));
     }
   }
@@ -120,7 +121,7 @@ class FuseMount final : public Mount {
     CHECK(!parts_.connection->IsOpen());
     handlers_.GetDispatcher().FreeCacheRecords();
     parts_.connection->GetDevice().FreeBuffer();
-    for (WorkerPool* workers : handlers_.GetSyncCalls().GetWorkers()) {
+    for (WorkerPool* workers : ListFileWorkers()) {
       if (workers->TryStop()) workers->Close();
     }
     if (WorkerPool& workers = parts_.kernel->GetWorkers(); workers.TryStop()) {
@@ -136,6 +137,13 @@ class FuseMount final : public Mount {
   }
 
  private:
+  // The pools whose threads have files of the mount open.
+  std::vector<WorkerPool*> ListFileWorkers() {
+    std::vector<WorkerPool*> pools{&parts_.kernel->GetWriteBackWorkers()};
+    std::ranges::copy(handlers_.GetSyncCalls().GetWorkers(), std::back_inserter(pools));
+    return pools;
+  }
+
   // A read of /proc can wait for a process that waits for this mount.
   std::set<std::string> ReadMountNames() {
     const uint64_t device = parts_.device_number;

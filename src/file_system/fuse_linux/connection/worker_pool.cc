@@ -39,14 +39,13 @@ Task<> WorkerPool::RunWork(WorkKind kind, std::move_only_function<void()> work) 
   {
     const std::scoped_lock lock(mutex_);
     if (is_stopping_) co_return;
+    if (threads_.empty() && !shared_kinds_.empty()) StartSharingThreads();
     queue.jobs.push_back(job);
     if (queue.thread_count < std::min(queue.running_count + queue.jobs.size(),
                                       kind == WorkKind::kSizes || kind == WorkKind::kBuffers
                                           ? SIZE_MAX
                                           : max_threads_per_kind_)) {
-      ++queue.thread_count;
-      threads_.emplace_back(&WorkerPool::RunThread, this, std::ref(queue),
-                            std::ref(thread_ids_.emplace_back()));
+      StartThread(queue);
     }
   }
   queue.changed.notify_one();
@@ -97,12 +96,29 @@ void WorkerPool::CancelQueuedWork() {
   CollectCompletions();
 }
 
+void WorkerPool::StartThread(Queue& queue) {
+  ++queue.thread_count;
+  threads_.emplace_back(&WorkerPool::RunThread, this, std::ref(queue),
+                        std::ref(thread_ids_.emplace_back()));
+}
+
+// A thread inherits the descriptor table of the thread that starts it.
+void WorkerPool::StartSharingThreads() {
+  std::thread([this] {
+    KeepOnlyDescriptors(device_fd_, completion_fd_.Get());
+    for (const WorkKind kind : shared_kinds_) {
+      Queue& queue = queues_.at(std::to_underlying(kind));
+      while (queue.thread_count < max_threads_per_kind_) StartThread(queue);
+    }
+  }).join();
+}
+
 void WorkerPool::RunThread(Queue& queue, std::atomic<pid_t>& thread_id) {
   sigset_t signals;
   sigfillset(&signals);
   pthread_sigmask(SIG_BLOCK, &signals, nullptr);
   pthread_setname_np(pthread_self(), "fuse-notifier");
-  if (&queue != &queues_.at(std::to_underlying(WorkKind::kEvictions))) {
+  if (shared_kinds_.empty() && &queue != &queues_.at(std::to_underlying(WorkKind::kEvictions))) {
     KeepOnlyDescriptors(device_fd_, completion_fd_.Get());
   }
   CHECK(unshare(CLONE_FS) == 0);  // Lets the work change its working directory.

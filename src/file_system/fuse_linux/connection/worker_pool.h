@@ -34,6 +34,10 @@ class WorkerPool {
   WorkerPool(const WorkerPool&) = delete;
   ~WorkerPool() { Stop(); }
 
+  // Gives all threads one descriptor table, instead of one each. They then start together, with the
+  // first work, which like all later work must be of `kinds`.
+  void ShareDescriptorTable(std::vector<WorkKind> kinds) { shared_kinds_ = std::move(kinds); }
+
   // Returns the value of `function`, which must own what it uses, or `fallback` after TryStop.
   template <typename T, typename Function>
   Task<T> RunFunction(WorkKind kind, T fallback, Function function) {
@@ -74,10 +78,13 @@ class WorkerPool {
     size_t running_count = 0;
   };
 
+  void StartThread(Queue& queue);
+  void StartSharingThreads();
   void RunThread(Queue& queue, std::atomic<pid_t>& thread_id);
 
   const int device_fd_;
   const size_t max_threads_per_kind_;
+  std::vector<WorkKind> shared_kinds_;
   real_runtime::OwnedDescriptor completion_fd_;
   std::vector<std::thread> threads_;
   std::deque<std::atomic<pid_t>> thread_ids_;

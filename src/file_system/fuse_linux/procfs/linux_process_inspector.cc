@@ -108,6 +108,26 @@ Task<UsedNodes> LinuxProcessInspector::ListUsedNodes() {
       std::bind_front(fuse::ListUsedNodes, ParseDeviceNumber(mount_device_)));
 }
 
+Task<std::vector<FileUsers>> LinuxProcessInspector::SelectFileUsers(
+    std::vector<FileUsers> users, std::vector<ThreadId> candidate_ids) {
+  auto select_users = [scan = DescriptorScan(), users, candidate_ids]() mutable {
+    for (FileUsers& entry : users) entry.process_ids = scan.SelectUsers(entry, candidate_ids);
+    return users;
+  };
+  return workers_.RunFunction(kDescriptors, std::move(users), std::move(select_users));
+}
+
+Task<std::multimap<FileIdentity, ThreadId>> LinuxProcessInspector::FindFileWriters(
+    std::set<FileIdentity> files) {
+  return workers_.RunFunction(kDescriptors, std::multimap<FileIdentity, ThreadId>(),
+                              std::bind_front(DescriptorScan::FindWriters, std::move(files)));
+}
+
+Task<std::vector<ThreadId>> LinuxProcessInspector::ListAncestors(ThreadId thread_id) {
+  return workers_.RunFunction(kProcesses, std::vector<ThreadId>(),
+                              std::bind_front(fuse::ListAncestors, thread_id));
+}
+
 Task<SystemCall> LinuxProcessInspector::ReadSystemCall(ThreadId thread_id) {
   return ReadBlockedCall(workers_, fuse::ReadSystemCall, thread_id);
 }
@@ -173,7 +193,7 @@ Task<bool> LinuxProcessInspector::HasEndedMapper(std::vector<ThreadId> thread_id
   const FileIdentity file{ParseDeviceNumber(mount_device_), serial_number};
   return workers_.RunFunction(kProcesses, true, [thread_ids, file] {
     const auto has_ended = [](ThreadId id) {
-      return IsThreadBeingKilled(id) || ListAncestors(id).empty();
+      return IsThreadBeingKilled(id) || HasClosedFiles(id);
     };
     return std::ranges::any_of(thread_ids, has_ended) || DescriptorScan::HasKilledWriter(file);
   });

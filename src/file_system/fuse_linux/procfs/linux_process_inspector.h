@@ -16,6 +16,11 @@ class LinuxProcessInspector final : public ProcessInspector {
   Task<std::set<FuseNodeId>> ListWorkingDirectories() override;
   Task<std::set<FuseNodeId>> ListWorkingDirectoriesInBackground() override;
   Task<UsedNodes> ListUsedNodes() override;
+  Task<std::vector<FileUsers>> SelectFileUsers(std::vector<FileUsers> users,
+                                               std::vector<ThreadId> candidate_ids) override;
+  Task<std::multimap<FileIdentity, ThreadId>> FindFileWriters(
+      std::set<FileIdentity> files) override;
+  Task<std::vector<ThreadId>> ListAncestors(ThreadId thread_id) override;
   ThreadId GetThreadId(uint32_t pid) const override {
     return are_threads_visible_ ? ThreadId{pid} : ThreadId::kInvisible;
   }

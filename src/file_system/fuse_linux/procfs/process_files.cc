@@ -54,8 +54,7 @@ ThreadId FindLiveThread(ThreadId thread_id) {
 std::set<ThreadId> ConvertToProcessIds(const std::vector<ThreadId>& thread_ids) {
   std::set<ThreadId> process_ids;
   for (const ThreadId thread_id : thread_ids) {
-    const std::vector<ThreadId> ancestors = ListAncestors(FindLiveThread(thread_id));
-    if (!ancestors.empty()) process_ids.insert(ancestors.front());
+    if (!HasClosedFiles(FindLiveThread(thread_id))) process_ids.insert(FindProcessId(thread_id));
   }
   return process_ids;
 }
@@ -73,21 +72,24 @@ std::vector<std::filesystem::path> ListNamespaceProcesses() {
   return directories;
 }
 
-// The value says whether a mapping of the file is shared and, with `must_be_writable`, writable.
-std::map<FileIdentity, bool> ListMappedFiles(ThreadId process_id, bool must_be_writable = true) {
+// The value says whether a mapping of the file is shared and writable.
+std::map<FileIdentity, bool> ListMappedFiles(ThreadId process_id) {
   std::map<FileIdentity, bool> files;
   for (const Mapping& mapping : ParseMappings(ReadThreadFile(process_id, "maps"))) {
-    files[{mapping.device, mapping.serial_number}] |=
-        (!must_be_writable || mapping.is_writable) && mapping.is_shared;
+    files[{mapping.device, mapping.serial_number}] |= mapping.is_writable && mapping.is_shared;
   }
   return files;
 }
 
-// The mode of the link shows the access mode.
-bool IsDescriptorWritable(ThreadId process_id, uint32_t number) {
-  const std::string path = GetDescriptorPath(process_id, number);
+// Returns S_IRUSR, S_IWUSR, both or neither, which are in the mode of the descriptor's link.
+mode_t ReadAccessMode(ThreadId process_id, uint32_t number) {
   struct stat link{};
-  return lstat(path.c_str(), &link) == 0 && (link.st_mode & S_IWUSR) != 0;
+  if (lstat(GetDescriptorPath(process_id, number).c_str(), &link) != 0) return 0;
+  return link.st_mode & (S_IRUSR | S_IWUSR);
+}
+
+bool IsDescriptorWritable(ThreadId process_id, uint32_t number) {
+  return (ReadAccessMode(process_id, number) & S_IWUSR) != 0;
 }
 
 // `link` is a link of /proc, which leads to its target without a path walk.
@@ -163,9 +165,10 @@ std::optional<std::vector<DescriptorScan::Descriptor>> DescriptorScan::FindDescr
 }
 
 // Only a request shows the handle of a descriptor. FileLockHandlers returns it in `l_start`.
-std::optional<bool> DescriptorScan::HasHandle(Descriptor descriptor,
-                                              std::optional<uint64_t> handle) {
-  if (!handle) return std::nullopt;
+std::optional<bool> DescriptorScan::HasDescription(Descriptor descriptor, const FileUsers& users) {
+  const mode_t mode = (users.is_readable ? S_IRUSR : 0) | (users.is_writable ? S_IWUSR : 0);
+  if (mode != 0 && ReadAccessMode(descriptor.process_id, descriptor.number) != mode) return false;
+  if (!users.handle) return std::nullopt;
   const real_runtime::OwnedDescriptor process(
       static_cast<int>(syscall(SYS_pidfd_open, std::to_underlying(descriptor.process_id), 0)));
   if (!process) return errno == ESRCH ? std::optional(false) : std::nullopt;
@@ -175,7 +178,7 @@ std::optional<bool> DescriptorScan::HasHandle(Descriptor descriptor,
   duplicates_.emplace_back(duplicate);
   struct flock query{.l_type = F_WRLCK};
   if (fcntl(duplicate, F_OFD_GETLK, &query) != 0) return false;  // As with O_PATH.
-  return query.l_type != F_UNLCK && std::cmp_equal(query.l_start, *handle);
+  return query.l_type != F_UNLCK && std::cmp_equal(query.l_start, *users.handle);
 }
 
 std::multimap<FileIdentity, ThreadId> DescriptorScan::FindWriters(
@@ -207,29 +210,6 @@ bool DescriptorScan::HasKilledWriter(FileIdentity file) {
   });
 }
 
-void DescriptorScan::WriteBackPages(FileIdentity file, const std::vector<ThreadId>& user_ids) {
-  for (const ThreadId process_id : ConvertToProcessIds(user_ids)) {
-    OpenFiles files = ListOpenFiles(process_id).value_or(OpenFiles());
-    const real_runtime::OwnedDescriptor process(
-        static_cast<int>(syscall(SYS_pidfd_open, std::to_underlying(process_id), 0)));
-    for (const Descriptor descriptor : files[file]) {
-      if (!IsDescriptorWritable(process_id, descriptor.number)) continue;  // It may lack FLUSH.
-      const real_runtime::OwnedDescriptor duplicate(
-          static_cast<int>(syscall(SYS_pidfd_getfd, process.Get(), descriptor.number, 0)));
-      // The process may have reused the descriptor meanwhile.
-      struct statx status{};
-      if (!duplicate ||
-          statx(duplicate.Get(), "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_INO, &status) != 0 ||
-          FileIdentity{makedev(status.stx_dev_major, status.stx_dev_minor), status.stx_ino} !=
-              file) {
-        continue;
-      }
-      // A flag that waits would consume the descriptor's pending error. The close waits instead.
-      if (sync_file_range(duplicate.Get(), 0, 0, SYNC_FILE_RANGE_WRITE) == 0) return;
-    }
-  }
-}
-
 std::vector<ThreadId> DescriptorScan::SelectUsers(const FileUsers& users,
                                                   const std::vector<ThreadId>& candidate_ids) {
   std::set<ThreadId> user_ids;
@@ -239,7 +219,7 @@ std::vector<ThreadId> DescriptorScan::SelectUsers(const FileUsers& users,
     const auto descriptors = FindDescriptors(process_id, users.file);
     if (!descriptors) user_ids.insert(process_id);
     for (const Descriptor descriptor : descriptors.value_or(std::vector<Descriptor>())) {
-      if (!HasHandle(descriptor, users.handle).value_or(true)) continue;
+      if (!HasDescription(descriptor, users).value_or(true)) continue;
       user_ids.insert(process_id);
       known_descriptors.push_back(descriptor);
     }
@@ -250,11 +230,16 @@ std::vector<ThreadId> DescriptorScan::SelectUsers(const FileUsers& users,
       user_ids.insert(process_id);
     }
   }
+  const bool has_known_user = !user_ids.empty();
+  for (const ThreadId process_id : users.process_ids) {
+    if (users.includes_exited && HasClosedFiles(FindLiveThread(process_id))) {
+      user_ids.insert(process_id);
+    }
+  }
   if (!users.may_be_inherited) return {user_ids.begin(), user_ids.end()};
 
-  const bool has_known_user = !user_ids.empty();
   const auto may_be_inherited = [&](Descriptor descriptor) {
-    if (const std::optional<bool> matches = HasHandle(descriptor, users.handle)) return *matches;
+    if (const std::optional<bool> matches = HasDescription(descriptor, users)) return *matches;
     return !has_known_user ||
            std::ranges::any_of(known_descriptors, std::bind_front(HaveSameDescription, descriptor));
   };
@@ -267,38 +252,6 @@ std::vector<ThreadId> DescriptorScan::SelectUsers(const FileUsers& users,
     }
   }
   return {user_ids.begin(), user_ids.end()};
-}
-
-std::set<FileIdentity> SelectMappedFiles(const std::multimap<FileIdentity, ThreadId>& openers,
-                                         const std::vector<ThreadId>& holder_ids,
-                                         std::optional<ThreadId> remover_id) {
-  std::set<ThreadId> process_ids = ConvertToProcessIds(holder_ids);
-  if (remover_id) {
-    std::vector<ThreadId> ancestors = ListAncestors(*remover_id);
-    ancestors.resize(std::min<size_t>(ancestors.size(), process_ids.empty() ? 2 : 1));
-    process_ids.insert(ancestors.begin(), ancestors.end());
-  }
-  std::map<ThreadId, std::vector<FileIdentity>> files_by_opener;
-  for (const auto& [file, opener_id] : openers) files_by_opener[opener_id].push_back(file);
-  std::map<ThreadId, std::set<FileIdentity>> files_by_process;
-  for (const ThreadId process_id : process_ids) files_by_process.try_emplace(process_id);
-  for (const auto& [opener_id, files] : files_by_opener) {
-    const std::vector<ThreadId> ancestors = ListAncestors(FindLiveThread(opener_id));
-    if (std::ranges::find_first_of(ancestors, process_ids) == ancestors.end()) continue;
-    files_by_process[ancestors.front()].insert(files.begin(), files.end());
-  }
-  std::set<FileIdentity> selected;
-  for (const auto& [process_id, opened_files] : files_by_process) {
-    // A page stays dirty after mprotect(2) has made its mapping read-only.
-    const std::map<FileIdentity, bool> mappings =
-        ListMappedFiles(FindLiveThread(process_id), /*must_be_writable=*/false);
-    // The process is invisible, or this one may not inspect it.
-    if (mappings.empty()) selected.insert(opened_files.begin(), opened_files.end());
-    for (const auto& [file, is_shared] : mappings) {
-      if (is_shared && openers.contains(file)) selected.insert(file);
-    }
-  }
-  return selected;
 }
 
 std::set<FuseNodeId> ListWorkingDirectories(uint64_t device) {

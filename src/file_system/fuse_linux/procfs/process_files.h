@@ -7,45 +7,22 @@
 #include <set>
 #include <vector>
 
-#include "fuse/policy/kernel_types.h"
+#include "fuse/process_inspector.h"
 #include "real_runtime/posix.h"
 
 namespace wutong::fuse {
-
-struct FileIdentity {
-  uint64_t device = 0;         // st_dev. No other mount gets it while the file is open.
-  uint64_t serial_number = 0;  // st_ino.
-  friend auto operator<=>(const FileIdentity&, const FileIdentity&) = default;
-};
-
-struct FileUsers {
-  FileIdentity file;
-  std::vector<ThreadId> process_ids;
-  // Whether other processes count if they have the same open file description.
-  bool may_be_inherited = false;
-  // The `fh` of that description. Unset if its mount has ended.
-  std::optional<uint64_t> handle;
-  // Threads that have since taken an exclusive flock on the file. A mapping that kept an earlier
-  // lock would have blocked that, so the mappings of their processes do not count.
-  std::vector<ThreadId> relocker_ids;
-};
 
 // Reads the descriptors of each process once. Use and destroy it on one thread of the mount's
 // WorkerPool. Destruction closes duplicates of descriptors, which waits for writes to their files.
 class DescriptorScan {
  public:
-  // Returns the processes among `users.process_ids` and `candidate_ids` that may have the open file
-  // description. Without `users.handle`, it returns none only if no process at all may have it.
+  // These two implement ProcessInspector::SelectFileUsers and FindFileWriters.
   std::vector<ThreadId> SelectUsers(const FileUsers& users,
                                     const std::vector<ThreadId>& candidate_ids);
-  // Returns the processes that have a writable descriptor or shared mapping of one of `files`.
   static std::multimap<FileIdentity, ThreadId> FindWriters(const std::set<FileIdentity>& files);
   // Whether a process that is being killed has a writable descriptor of `file`. Its exit waits for
   // the write-back of its mappings before it closes its descriptors.
   static bool HasKilledWriter(FileIdentity file);
-  // Writes back the dirty pages of `file`, if this process may duplicate a descriptor that one of
-  // `user_ids` has. A new open could drop the pages, and with them the bytes of a direct read.
-  static void WriteBackPages(FileIdentity file, const std::vector<ThreadId>& user_ids);
 
  private:
   struct Descriptor {
@@ -58,19 +35,13 @@ class DescriptorScan {
   static std::optional<OpenFiles> ListOpenFiles(ThreadId process_id);
   std::optional<std::vector<Descriptor>> FindDescriptors(ThreadId process_id, FileIdentity file);
   static bool HaveSameDescription(Descriptor first, Descriptor second);
-  // Returns nullopt without `handle`, or if this process may not duplicate `descriptor`.
-  std::optional<bool> HasHandle(Descriptor descriptor, std::optional<uint64_t> handle);
+  // Returns nullopt if the access mode matches, and no request can show the descriptor's handle.
+  std::optional<bool> HasDescription(Descriptor descriptor, const FileUsers& users);
 
   std::map<ThreadId, std::optional<OpenFiles>> files_by_process_;
   std::vector<real_runtime::OwnedDescriptor> duplicates_;
 };
 
-// Returns the keys of `openers` that may have a shared mapping in the process of one of
-// `holder_ids` or `remover_id`, or in a descendant that has opened them. If the holders have
-// exited, the remover can be a command such as rm(1), so its parent counts instead.
-std::set<FileIdentity> SelectMappedFiles(const std::multimap<FileIdentity, ThreadId>& openers,
-                                         const std::vector<ThreadId>& holder_ids,
-                                         std::optional<ThreadId> remover_id);
 // Returns the working directories of all processes that are on the FUSE mount with this st_dev.
 std::set<FuseNodeId> ListWorkingDirectories(uint64_t device);
 // Sends no request to any file system.

@@ -133,20 +133,19 @@ std::vector<ThreadId> ListAncestors(ThreadId thread_id) {
     for (next_id = thread_id; next_id != ThreadId::kInvisible;) {
       const std::string text = ReadThreadFile(next_id, "status");
       const ThreadStatus status(text);
-      const std::vector<uint32_t> table_size = status.GetNumbers("FDSize");
-      if (table_size.empty()) break;
-      if (ancestors.empty() && table_size.front() == 0) return {};
-      ancestors.push_back(ThreadId{status.GetNumbers("Tgid").at(0)});
+      const std::vector<uint32_t> process_id = status.GetNumbers("Tgid");
+      if (process_id.empty()) break;
+      ancestors.push_back(ThreadId{process_id.front()});
       next_id = ThreadId{status.GetNumbers("PPid").at(0)};
     }
   }
   return ancestors;
 }
 
-std::vector<ThreadId> ListProcessThreads(ThreadId thread_id) {
-  std::vector<ThreadId> thread_ids = ListThreads(thread_id);
-  thread_ids.insert(thread_ids.begin(), thread_id);
-  return thread_ids;
+bool HasClosedFiles(ThreadId thread_id) {
+  const std::string text = ReadThreadFile(thread_id, "status");
+  const std::vector<uint32_t> table_size = ThreadStatus(text).GetNumbers("FDSize");
+  return table_size.empty() || table_size.front() == 0;
 }
 
 bool IsAllocatingInode(std::string_view stack) { return stack.contains(" fuse_alloc_inode+"); }

@@ -22,11 +22,10 @@ bool HasFatalSignal(std::string_view text);
 // signal. It closes its files then, and the signal may no longer be pending.
 bool IsExitingBySignal(std::string_view stat);
 bool IsThreadBeingKilled(ThreadId thread_id);
-// Returns the id of the thread's process, followed by those of its ancestors. Returns none if the
-// thread has exited or closed its files to exit, and only kInvisible for an invisible thread.
+// Implements ProcessInspector::ListAncestors.
 std::vector<ThreadId> ListAncestors(ThreadId thread_id);
-// Returns the threads of the process that has `thread_id`, or only kInvisible for an invisible one.
-std::vector<ThreadId> ListProcessThreads(ThreadId thread_id);
+// Whether the thread has exited, or has given up its descriptors in order to exit.
+bool HasClosedFiles(ThreadId thread_id);
 // Returns whether `stack`, the text of /proc/PID/stack, shows a thread that is allocating the inode
 // of a reply. It has not started that reply's timeouts.
 bool IsAllocatingInode(std::string_view stack);

@@ -1,4 +1,4 @@
-#include "fuse/file_locks/lock_holder_file.h"
+#include "fuse_linux/connection/lock_holder_file.h"
 
 #include <fcntl.h>
 #include <sys/mman.h>

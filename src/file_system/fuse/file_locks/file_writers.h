@@ -1,0 +1,95 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <set>
+
+#include "fuse/process_inspector.h"
+#include "runtime/task_scope.h"
+
+namespace wutong::fuse {
+
+// Records from the requests which processes change and lock each open regular file. Every id that
+// it returns is that of a process, because a thread can exit before its writes are committed.
+class FileWriters {
+ public:
+  // A process that has changed a file, or has opened it for writing.
+  struct User {
+    ThreadId process_id = ThreadId::kInvisible;
+    // It has completed a write, and no later change has found the file committed.
+    bool has_written = false;
+    bool may_map = false;  // It can store through a mapping, which no request would show.
+  };
+
+  FileWriters(EventLoop& loop, fs::FileSystem& file_system, ProcessInspector& processes)
+      : loop_(loop), file_system_(file_system), processes_(processes) {}
+
+  // For a handle that can change its file. `opener_id` is a process.
+  void AddHandle(fs::InodeNumber inode, fs::HandleId handle, ThreadId opener_id, bool is_mappable);
+  // Call when the file system has closed any handle.
+  void RemoveHandle(fs::InodeNumber inode, fs::HandleId handle);
+  void RecordLock(fs::InodeNumber inode, fs::HandleId handle, ThreadId process_id);
+  // Call around a change through a writable handle. The first returns the thread's process.
+  ThreadId BeginChange(fs::InodeNumber inode, fs::HandleId handle, ThreadId thread_id);
+  void EndChange(fs::InodeNumber inode, ThreadId process_id, bool has_written);
+  // Call before the file system gets mapped pages.
+  void RecordWriteBack(fs::InodeNumber inode);
+  // The changes that had ended before `start_time` have been committed.
+  void RecordFlush(fs::InodeNumber inode, TimePoint start_time);
+
+  // A process can be listed several times.
+  std::vector<User> ListUsers(fs::InodeNumber inode) const;
+  // Whether the file's changes belong to a process that has taken no lock on it.
+  bool IsWrittenWithoutLock(fs::InodeNumber inode) const;
+  // The files that the process has changed since `time`, and those that it has opened with a
+  // mappable handle and for which `may_have_stores` is true.
+  std::set<fs::InodeNumber> ListFiles(
+      ThreadId process_id, TimePoint time,
+      const std::function<bool(fs::InodeNumber)>& may_have_stores) const;
+  std::vector<ThreadId> ListProcesses() const;
+  const std::set<fs::InodeNumber>& GetMappableFiles() const { return mappable_inodes_; }
+
+  // Like ProcessInspector::ListAncestors, but remembers the result beyond the process's exit.
+  Task<std::vector<ThreadId>> ReadAncestors(ThreadId process_id);
+  // Call before the thread's process can exit with uncommitted changes.
+  Task<> SaveAncestors(ThreadId thread_id);
+
+ private:
+  struct Handle {
+    std::optional<ThreadId> opener_id;  // Set if the handle can change the file.
+    std::optional<ThreadId> locker_id;  // Of its latest file lock.
+    bool is_mappable = false;
+  };
+  struct Writer {
+    fs::HandleId handle = 0;
+    TimePoint end_time;  // Of its latest change.
+    int call_count = 0;
+    bool has_written = false;
+  };
+  struct File {
+    std::map<fs::HandleId, Handle> handles;
+    std::map<ThreadId, Writer> writers;
+    size_t mappable_handle_count = 0;
+    bool has_new_mapper = false;
+    // The thread of the latest change, and its process.
+    std::optional<std::pair<ThreadId, ThreadId>> last_thread;
+  };
+  struct Process {
+    std::multiset<fs::InodeNumber> inodes;  // Once for each of its Handle and Writer records.
+    std::vector<ThreadId> ancestor_ids;
+  };
+
+  void RemoveCommittedWriters(fs::InodeNumber inode, File& file);
+  void RemoveWritersBefore(fs::InodeNumber inode, File& file, TimePoint time);
+  void RemoveReference(ThreadId process_id, fs::InodeNumber inode);
+
+  EventLoop& loop_;
+  fs::FileSystem& file_system_;
+  ProcessInspector& processes_;
+  std::map<fs::InodeNumber, File> files_;
+  std::map<ThreadId, Process> processes_by_id_;
+  std::set<fs::InodeNumber> mappable_inodes_;
+  TaskScope tasks_{loop_};
+};
+
+}  // namespace wutong::fuse

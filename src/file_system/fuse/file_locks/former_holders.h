@@ -1,0 +1,63 @@
+#pragma once
+
+#include "fuse/file_locks/lock_holder_store.h"
+#include "fuse/handler_context.h"
+
+namespace wutong::fuse {
+
+// A lock can guard any file, and nothing tells its holder that a fence or the end of the mount has
+// ended it. From then until it closes the locked file, that process and its descendants are former
+// holders, which must change nothing.
+class FormerHolders {
+ public:
+  explicit FormerHolders(HandlerContext& context) : context_(context) {}
+
+  // The records in `store` are those of earlier mounts, so their locks are lost. `device` is the
+  // st_dev of this mount.
+  void LoadLostLocks(LockHolderStore& store, uint64_t device);
+  // Leaves the records in the store, for the next mount.
+  void ForgetLostLocks() { lost_locks_.clear(); }
+  // Takes over `slot` of the store. `owner` is the lock's FileLock::owner.
+  void AddLostLock(size_t slot, fs::HandleId handle, uint64_t owner);
+  void RemoveLostLocks(fs::HandleId closed_handle);
+  void RemoveLostProcessLocks(fs::InodeNumber inode, uint64_t owner);
+  // `process_id` has been granted an exclusive flock on `inode`.
+  void RecordFlock(fs::InodeNumber inode, ThreadId process_id);
+
+  bool HasLostLocks() const { return !lost_locks_.empty(); }
+  bool HasLostLockOn(fs::InodeNumber inode) const;
+  // A thread can become a former holder only when this increases.
+  uint64_t GetLossCount() const { return loss_count_; }
+  // Whether IsFormerHolder has returned false for the thread since the latest refresh.
+  bool IsKnownUnrelated(ThreadId thread_id) const;
+  Task<bool> IsFormerHolder(ThreadId thread_id);
+
+ private:
+  struct LostLock {
+    size_t slot = 0;
+    fs::InodeNumber inode = 0;
+    std::optional<uint64_t> owner;  // Unset for a lock of an earlier mount.
+    FileUsers holders;
+    bool is_reported = false;
+  };
+
+  LostLock& InsertLostLock(size_t slot, std::optional<fs::HandleId> handle);
+  void EraseLostLocks(const std::function<bool(const LostLock&)>& is_erased);
+  // Returns a lock that one of `process_ids` has lost, or null.
+  LostLock* FindLostLock(const std::vector<ThreadId>& process_ids);
+  // Removes the holders that have closed their file, and adds those of `candidate_ids` that have
+  // inherited one.
+  Task<> RefreshHolders(std::vector<ThreadId> candidate_ids);
+
+  HandlerContext& context_;
+  LockHolderStore* store_ = nullptr;
+  std::map<uint64_t, LostLock> lost_locks_;  // By `loss_count_`.
+  uint64_t loss_count_ = 0;
+  Semaphore refresh_mutex_;
+  // Both are valid until `next_refresh_time_`.
+  std::set<ThreadId> checked_process_ids_;
+  std::set<ThreadId> unrelated_thread_ids_;
+  TimePoint next_refresh_time_;
+};
+
+}  // namespace wutong::fuse

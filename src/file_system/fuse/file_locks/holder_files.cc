@@ -1,0 +1,100 @@
+#include "fuse/file_locks/holder_files.h"
+
+#include <algorithm>
+
+#include "runtime/combinators.h"
+
+namespace wutong::fuse {
+namespace {
+
+using UsersByInode = std::map<fs::InodeNumber, std::vector<FileWriters::User>>;
+
+// No request names the process that stores through a mapping, which it may have inherited.
+Task<UsersByInode> FindUsers(HandlerContext& context, const FileWriters& writers, uint64_t device,
+                             std::vector<fs::InodeNumber> inodes) {
+  UsersByInode users;
+  std::set<FileIdentity> mappable_files;
+  std::map<FileIdentity, fs::InodeNumber> inodes_by_file;
+  for (const fs::InodeNumber inode : inodes) {
+    users[inode] = writers.ListUsers(inode);
+    const InodePointer record = context.policy.inodes.FindRecord(FuseNodeId{inode});
+    if (!record || !writers.GetMappableFiles().contains(inode)) continue;
+    const FileIdentity file{device, record->GetAttributes().serial_number};
+    mappable_files.insert(file);
+    inodes_by_file[file] = inode;
+  }
+  if (mappable_files.empty()) co_return users;
+  if (const auto mappers = co_await RunWithTimeout(
+          context.processes.FindFileWriters(std::move(mappable_files)), kDescriptorScanTimeout)) {
+    for (const auto& [file, process_id] : *mappers) {
+      users[inodes_by_file.at(file)].push_back({.process_id = process_id, .may_map = true});
+    }
+  }
+  co_return users;
+}
+
+Task<std::set<ThreadId>> FindHolders(ProcessInspector& processes,
+                                     std::vector<std::shared_ptr<LockProcesses>> locks,
+                                     std::vector<ThreadId> candidate_ids) {
+  std::vector<FileUsers> users;
+  for (const std::shared_ptr<LockProcesses>& lock : locks) {
+    users.emplace_back(lock->users).includes_exited = true;
+  }
+  const std::optional<std::vector<FileUsers>> selected_users = co_await RunWithTimeout(
+      processes.SelectFileUsers(users, std::move(candidate_ids)), kDescriptorScanTimeout);
+  std::set<ThreadId> holder_ids;
+  for (const FileUsers& selected : selected_users.value_or(users)) {
+    holder_ids.insert(selected.process_ids.begin(), selected.process_ids.end());
+  }
+  for (const std::shared_ptr<LockProcesses>& lock : locks) {
+    holder_ids.insert(lock->closer_ids.begin(), lock->closer_ids.end());
+  }
+  co_return holder_ids;
+}
+
+}  // namespace
+
+Task<std::set<fs::InodeNumber>> SelectHolderFiles(HandlerContext& context, FileWriters& writers,
+                                                  uint64_t device,
+                                                  std::vector<std::shared_ptr<LockProcesses>> locks,
+                                                  std::vector<fs::InodeNumber> inodes) {
+  const UsersByInode users_by_inode =
+      co_await FindUsers(context, writers, device, std::move(inodes));
+  // Each list starts with the process itself, and is empty if that has exited unobserved.
+  std::map<ThreadId, std::vector<ThreadId>> ancestors_by_process;
+  std::set<ThreadId> candidate_ids;
+  for (const auto& [inode, users] : users_by_inode) {
+    for (const FileWriters::User& user : users) {
+      const auto [ancestors, is_new] = ancestors_by_process.try_emplace(user.process_id);
+      if (!is_new) continue;
+      ancestors->second = co_await writers.ReadAncestors(user.process_id);
+      candidate_ids.insert(ancestors->second.begin(), ancestors->second.end());
+    }
+  }
+  const std::set<ThreadId> holder_ids = co_await FindHolders(
+      context.processes, std::move(locks), {candidate_ids.begin(), candidate_ids.end()});
+  const auto is_holder = [&](ThreadId process_id) { return holder_ids.contains(process_id); };
+
+  std::set<fs::InodeNumber> holder_inodes;
+  for (const auto& [inode, users] : users_by_inode) {
+    bool has_holder = false;
+    bool may_holder_map = false;
+    bool has_other_writer = false;
+    for (const FileWriters::User& user : users) {
+      const std::vector<ThreadId>& ancestor_ids = ancestors_by_process.at(user.process_id);
+      if (is_holder(user.process_id) || std::ranges::any_of(ancestor_ids, is_holder)) {
+        has_holder = true;
+        may_holder_map |= user.may_map;
+      } else {
+        has_other_writer |= user.has_written && !ancestor_ids.empty();
+      }
+    }
+    // Dropping the holder's dirty pages then loses no write of the other process.
+    if (may_holder_map && !context.file_system.HasUncommittedChanges(inode))
+      has_other_writer = false;
+    if (has_holder && !has_other_writer) holder_inodes.insert(inode);
+  }
+  co_return holder_inodes;
+}
+
+}  // namespace wutong::fuse

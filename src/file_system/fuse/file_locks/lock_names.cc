@@ -1,0 +1,147 @@
+#include "fuse/file_locks/lock_names.h"
+
+#include <algorithm>
+#include <array>
+
+#include "base/bit_mixing.h"
+
+namespace wutong::fuse {
+namespace {
+
+constexpr size_t kMaxRecentNameCount = 16384;
+// 2 MiB. After a million evicted names, 2% of other removals commit files needlessly.
+constexpr size_t kFilterBitCount = size_t{1} << 24;
+constexpr size_t kBitsPerName = 4;
+
+std::array<size_t, kBitsPerName> ComputeBitIndexes(fs::InodeNumber directory,
+                                                   const std::string& name, ThreadId process_id) {
+  uint64_t hash =
+      MixBits(EntryKey{FuseNodeId{directory}, name}.ComputeHash()) + std::to_underlying(process_id);
+  std::array<size_t, kBitsPerName> indexes{};
+  for (size_t& index : indexes) {
+    hash += kGoldenRatio;
+    index = MixBits(hash) % kFilterBitCount;
+  }
+  return indexes;
+}
+
+}  // namespace
+
+void LockNames::RecordExclusiveName(const Request& request, fs::InodeNumber directory,
+                                    const std::string& name, fs::InodeNumber inode) {
+  RecordRemovedName(directory, name);  // A peer may have removed an earlier one.
+  InsertCreation({directory, name}, {context_.processes.FindProcessId(request.call->thread_id),
+                                     request.start_time, inode});
+}
+
+void LockNames::RecordRenamedName(const Request& request, fs::InodeNumber directory,
+                                  const std::string& name, fs::InodeNumber inode) {
+  std::optional<Creation> creation = ExtractCreation({directory, name});
+  if (!creation) {
+    creation = {context_.processes.FindProcessId(request.call->thread_id), request.start_time};
+  } else if (creation->inode != 0) {
+    creation->inode = inode;
+  }
+  InsertCreation({directory, name}, *creation);
+}
+
+void LockNames::RecordRemovedName(fs::InodeNumber directory, const std::string& name) {
+  std::ignore = ExtractCreation({directory, name});
+}
+
+Task<> LockNames::CommitBeforeRemoval(Removal removal) {
+  TimePoint time = TimePoint::max();
+  std::set<ThreadId> holder_ids;
+  for (std::string& name : removal.names) {
+    for (const Creation& creation : FindCreations({removal.directory, std::move(name)})) {
+      time = std::min(time, creation.time);
+      holder_ids.insert(creation.process_id);
+    }
+  }
+  if (holder_ids.empty()) co_return;
+  const ThreadId remover_id = context_.processes.FindProcessId(removal.thread_id);
+  const bool is_remover_creator = !holder_ids.insert(remover_id).second;
+  const auto list_holder_files = [&] {
+    std::set<fs::InodeNumber> inodes;
+    for (const ThreadId id : holder_ids) inodes.merge(guarded_writes_.ListChangedFiles(time, id));
+    return inodes;
+  };
+  std::set<fs::InodeNumber> inodes =
+      removal.may_publish ? list_holder_files() : guarded_writes_.ListChangedFiles(time);
+  inodes.erase(removal.omitted_inode);
+  if (inodes.empty()) co_return;
+
+  std::vector<std::shared_ptr<void>> kernel_locks;
+  kernel_locks.reserve(removal.kernel_locked_inodes.size());
+  for (const fs::InodeNumber inode : removal.kernel_locked_inodes) {
+    kernel_locks.push_back(guarded_writes_.RecordKernelLock(inode));
+  }
+  GuardedWrites::PendingCommits commits = co_await guarded_writes_.CommitFiles(std::move(inodes));
+  if (commits.empty()) co_return;
+  // The remover can be a command such as rm(1), whose parent is the holder.
+  if (!is_remover_creator) {
+    const std::vector<ThreadId> ancestor_ids =
+        co_await context_.processes.ListAncestors(remover_id);
+    if (ancestor_ids.size() > 1) holder_ids.insert(ancestor_ids[1]);
+  }
+  const std::set<fs::InodeNumber> holder_inodes = list_holder_files();
+  std::erase_if(commits, [&](const auto& commit) { return !holder_inodes.contains(commit.first); });
+  co_await guarded_writes_.WaitForCommits(std::move(commits));
+}
+
+Task<> LockNames::CommitBeforeRemovalByPeer(fs::InodeNumber inode) {
+  const auto earliest = inode_times_.lower_bound({inode, TimePoint::min()});
+  if (earliest == inode_times_.end() || earliest->first != inode) co_return;
+  std::set<fs::InodeNumber> inodes = guarded_writes_.ListChangedFiles(earliest->second);
+  inodes.erase(inode);
+  std::ignore = co_await guarded_writes_.CommitFiles(std::move(inodes));
+}
+
+void LockNames::InsertCreation(Key key, const Creation& creation) {
+  if (recent_names_.size() == kMaxRecentNameCount) {
+    for (const auto& [old_key, old] :
+         std::exchange(older_names_, std::exchange(recent_names_, {}))) {
+      evicted_bits_.resize(kFilterBitCount);
+      if (old.inode != 0) inode_times_.erase(inode_times_.find({old.inode, old.time}));
+      for (const ThreadId process_id : {ThreadId::kInvisible, old.process_id}) {
+        for (const size_t index : ComputeBitIndexes(old_key.first, old_key.second, process_id)) {
+          evicted_bits_[index] = true;
+        }
+      }
+    }
+  }
+  if (creation.inode != 0) inode_times_.emplace(creation.inode, creation.time);
+  recent_names_.emplace(std::move(key), creation);
+}
+
+std::optional<LockNames::Creation> LockNames::ExtractCreation(const Key& key) {
+  auto entry = recent_names_.extract(key);
+  if (!entry) entry = older_names_.extract(key);
+  if (!entry) return std::nullopt;
+  const Creation& creation = entry.mapped();
+  if (creation.inode != 0) inode_times_.erase(inode_times_.find({creation.inode, creation.time}));
+  return creation;
+}
+
+std::vector<LockNames::Creation> LockNames::FindCreations(const Key& key) const {
+  std::vector<Creation> creations;
+  for (const std::map<Key, Creation>* names : {&recent_names_, &older_names_}) {
+    if (const auto found = names->find(key); found != names->end()) creations = {found->second};
+  }
+  // A rename can have refreshed an evicted name.
+  const bool is_exclusive = !creations.empty() && creations.front().inode != 0;
+  if (is_exclusive || !MayBeEvicted(key, ThreadId::kInvisible)) return creations;
+  creations.push_back({.time = TimePoint::min()});
+  for (const ThreadId process_id : writers_.ListProcesses()) {
+    if (MayBeEvicted(key, process_id)) creations.push_back({process_id, TimePoint::min()});
+  }
+  return creations;
+}
+
+bool LockNames::MayBeEvicted(const Key& key, ThreadId process_id) const {
+  return !evicted_bits_.empty() &&
+         std::ranges::all_of(ComputeBitIndexes(key.first, key.second, process_id),
+                             [this](size_t index) { return evicted_bits_[index]; });
+}
+
+}  // namespace wutong::fuse

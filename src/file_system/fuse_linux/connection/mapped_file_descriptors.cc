@@ -1,0 +1,102 @@
+#include "fuse_linux/connection/mapped_file_descriptors.h"
+
+#include <fcntl.h>
+#include <sys/mount.h>
+#include <sys/stat.h>
+#include <sys/sysmacros.h>
+#include <unistd.h>
+
+#include "fuse_linux/connection/device.h"
+
+namespace wutong::fuse {
+namespace {
+
+// An fdatasync(2) can wait for a request that needs either of the other kinds.
+constexpr WorkerPool::WorkKind kLockingWriteBacks = WorkerPool::WorkKind::kEntries;
+constexpr WorkerPool::WorkKind kOtherWriteBacks = WorkerPool::WorkKind::kInodes;
+constexpr WorkerPool::WorkKind kOpens = WorkerPool::WorkKind::kProcesses;
+// Consecutive files share one copy of the mount, whose removal waits for an RCU grace period.
+constexpr Duration kMountIdleTimeout = 200ms;
+
+// Returns -1 if the mount has been detached or covered.
+int CopyMount(const std::filesystem::path& mount_point, uint64_t device) {
+  const int fd = open_tree(AT_FDCWD, mount_point.c_str(), OPEN_TREE_CLONE | OPEN_TREE_CLOEXEC);
+  if (struct statx root{}; statx(fd, "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, 0, &root) == 0 &&
+                           makedev(root.stx_dev_major, root.stx_dev_minor) == device) {
+    return fd;
+  }
+  close(fd);
+  return -1;
+}
+
+// With O_NONBLOCK, the open fails instead of waiting for the holder of a lease.
+int OpenWithoutAccess(int mount_fd, FuseNodeId node) {
+  if (fchdir(mount_fd) != 0) return -1;
+  real_runtime::OwnedDescriptor file = OpenByNodeId(AT_FDCWD, node, O_ACCMODE | O_NONBLOCK);
+  CHECK(chdir("/") == 0);
+  return file.ReleaseOwnership();
+}
+
+}  // namespace
+
+MappedFileDescriptors::MappedFileDescriptors(EventLoop& loop, std::filesystem::path mount_point,
+                                             uint64_t device)
+    : mount_point_(std::move(mount_point)), device_(device), tasks_(loop) {
+  workers_.ShareDescriptorTable({kLockingWriteBacks, kOtherWriteBacks, kOpens});
+}
+
+void MappedFileDescriptors::AddMappableHandle(FuseNodeId node) {
+  std::shared_ptr<File>& file = files_[node];
+  if (!file) file = std::make_shared<File>();
+  ++file->handle_count;
+}
+
+void MappedFileDescriptors::RemoveMappableHandle(FuseNodeId node) {
+  if (--files_.at(node)->handle_count == 0) files_.extract(node).mapped()->removed.Set();
+}
+
+Task<> MappedFileDescriptors::PrepareWriteBack(FuseNodeId node) {
+  const auto found = files_.find(node);
+  if (found == files_.end()) co_return;
+  const std::shared_ptr<File> file = found->second;
+  if (!std::exchange(file->is_open_started, true)) tasks_.Spawn(MaintainDescriptor(node, file));
+  co_await file->opened.Wait();
+}
+
+Task<bool> MappedFileDescriptors::WriteBackPages(FuseNodeId node, bool locks_inode) {
+  // The kernel releases a file's last mappable handle after its write-backs.
+  const auto found = files_.find(node);
+  if (found == files_.end()) co_return true;
+  const std::shared_ptr<File> file = found->second;
+  co_await PrepareWriteBack(node);
+  const int fd = file->fd;
+  bool is_written = false;
+  if (locks_inode) {
+    is_written = co_await workers_.RunFunction(kLockingWriteBacks, false,
+                                               [fd] { return fdatasync(fd) == 0; });
+  } else {
+    // Without all three flags, the kernel writes nothing while the connection is congested.
+    is_written = co_await workers_.RunFunction(kOtherWriteBacks, false, [fd] {
+      return sync_file_range(fd, 0, 0, SYNC_FILE_RANGE_WRITE_AND_WAIT) == 0;
+    });
+  }
+  co_return is_written || file->handle_count == 0;
+}
+
+Task<> MappedFileDescriptors::MaintainDescriptor(FuseNodeId node, std::shared_ptr<File> file) {
+  ++mount_user_count_;
+  if (const Semaphore::Permit permit = co_await mount_mutex_.Acquire(); mount_fd_ < 0) {
+    mount_fd_ = co_await workers_.RunFunction(kOpens, -1,
+                                              std::bind_front(CopyMount, mount_point_, device_));
+  }
+  file->fd = co_await workers_.RunFunction(kOpens, -1,
+                                           std::bind_front(OpenWithoutAccess, mount_fd_, node));
+  file->opened.Set();
+  co_await file->removed.Wait();
+  co_await workers_.RunWork(kOpens, [fd = std::exchange(file->fd, -1)] { close(fd); });
+  co_await Sleep(kMountIdleTimeout);
+  if (--mount_user_count_ > 0) co_return;
+  co_await workers_.RunWork(kOpens, [fd = std::exchange(mount_fd_, -1)] { close(fd); });
+}
+
+}  // namespace wutong::fuse
