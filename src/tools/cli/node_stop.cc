@@ -24,7 +24,7 @@ uint64_t QueryCopiedBytes(const NodeProcess& node) {
   return status.value(monitor::Json::json_pointer("/resync/copied_bytes"), uint64_t{0});
 }
 
-Result<> WaitUntilLastReplicasAreCopied(const NodeProcess& node) {
+Result<> SignalAfterCopyOfLastReplicas(const NodeProcess& node) {
   ProgressBar progress("copying", "replicas");
   uint64_t total_count = 0;
   uint64_t previous_count = 0;
@@ -33,7 +33,8 @@ Result<> WaitUntilLastReplicasAreCopied(const NodeProcess& node) {
        std::this_thread::sleep_for(kPollInterval)) {
     const Result<monitor::Json> state = node.Call("stop", kCallTimeout);
     // The process is starting, exiting or hung, or runs a release that lacks the command.
-    if (!state || state->at("is_stopping")) return {};
+    if (!state) return node.SendSignal(SIGTERM);
+    if (state->at("is_stopping")) return {};  // The process has signalled itself.
     const uint64_t count = state->at("last_replica_count");
     if (count > total_count) {
       progress.Erase();
@@ -66,8 +67,8 @@ Result<> WaitUntilLastReplicasAreCopied(const NodeProcess& node) {
 
 Result<> StopNode(const NodeProcess& node, bool is_forced) {
   const bool was_running = node.GetProcessId() != 0;
-  if (node.IsRunning() && !is_forced) TRY(WaitUntilLastReplicasAreCopied(node));
-  TRY(node.SendSignal(SIGTERM));
+  TRY(node.IsRunning() && !is_forced ? SignalAfterCopyOfLastReplicas(node)
+                                     : node.SendSignal(SIGTERM));
   TRY(node.WaitForExit(std::chrono::seconds(node.GetConfig().stop_timeout_seconds) + 30s));
   if (!was_running ||
       !host::IsPathPresent(node.GetConfig().runtime_directory / daemon::kUnsavedWritesFile))
