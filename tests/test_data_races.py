@@ -4,6 +4,7 @@ import contextlib
 import fcntl
 import mmap
 import os
+import re
 import subprocess
 from pathlib import Path
 
@@ -35,7 +36,7 @@ def collect_reports(directory, monkeypatch):
             # The sanitizer identifies a descriptor by its number, but some threads have their own
             # descriptor tables.
             reports += [report for report in path.read_text().split(REPORT_SEPARATOR)
-                        if ": ThreadSanitizer" in report
+                        if re.search("ThreadSanitizer:(?! reported)", report)
                         and "Location is file descriptor" not in report]
         print(*reports)
 

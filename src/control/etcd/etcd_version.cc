@@ -9,6 +9,7 @@ namespace wutong::etcd {
 Result<std::string> CheckEtcdVersion() {
   std::array<char, 32> version{};
   int match_count = 0;
+  // NOLINTNEXTLINE(bugprone-command-processor): the command is a constant.
   if (std::FILE* output = popen("etcd --version 2>/dev/null", "re")) {
     match_count = std::fscanf(output, "etcd Version: %31s", version.data());
     pclose(output);

@@ -98,9 +98,11 @@ Result<std::string> CheckProcfs() {
 // With CAP_SYS_PTRACE, only a security module can refuse, and none exempts a child. The child
 // shares this process's memory, so its cost does not depend on the size of the caches.
 Result<std::string> CheckTracing() {
+  // ThreadSanitizer treats each clone as a fork.
+  constexpr int kMemoryFlag = __has_feature(thread_sanitizer) ? 0 : CLONE_VM;
   std::vector<std::max_align_t> stack(1024);
   const pid_t child_pid = clone([](void*) { return 0; }, stack.data() + stack.size(),
-                                CLONE_VM | CLONE_VFORK | CLONE_FILES, nullptr);
+                                kMemoryFlag | CLONE_VFORK | CLONE_FILES, nullptr);
   if (child_pid < 0) return real_runtime::MakeErrnoError(kUnmet, "clone failed");
   const absl::Cleanup reap_child = [child_pid] {
     TEMP_FAILURE_RETRY(waitpid(child_pid, nullptr, __WALL));
