@@ -16,5 +16,5 @@ The command polls twice a second, and asks for the cluster's status only after 1
 
 **Tests.** `tests/test_orderly_stop.py`. About 190 calls in the fault tests stop a node through three helpers, many to take a last replica offline. The helpers pass `--force`, which is the former behaviour.
 
-**A mistake.** At first the command sent its own `SIGTERM` after the node's. `tools_stop_and_umount_drop_mapped_stores` then lost its stores in 1 of 3 runs. By reading, the second signal can arrive between
+**A mistake.** At first the command sent its own `SIGTERM` after the node's. `tools_stop_and_umount_drop_mapped_stores` then lost its stores in 3 of 24 runs, and in 0 of 40 without it. By reading, the second signal can arrive between
 the end of `WaitForSignal`, which restores the default action, and the `SIG_IGN` that follows. The command now sends none. That window remains for two signals from elsewhere.
