@@ -295,12 +295,12 @@ Result<InitialCluster> EtcdSupervisor::PrepareStart() {
   if (!has_data) {
     return MakeError(ErrorCode::kUnavailable, "it has no data, and waits for a quorum to join");
   }
+  if (is_stop_record_sufficient_ && !directory_.IsRejoining() && IsStopRecordedWithoutQuorum()) {
+    return StartWithData("other members have recorded its stop");
+  }
   if (is_data_trusted_) return StartWithData("other nodes or an operator have confirmed the data");
   if (directory_.IsRejoining()) {
     return MakeError(ErrorCode::kUnavailable, "it was a learner, and waits for a quorum to join");
-  }
-  if (is_stop_record_sufficient_ && IsStopRecordedWithoutQuorum()) {
-    return StartWithData("other members have recorded its stop");
   }
   return MakeError(ErrorCode::kUnavailable,
                    "its data may be old, and it waits for a quorum or for more nodes to answer");
