@@ -137,6 +137,28 @@ TEST_P(MapHistoryTest, RefusesLateDiskWithWritesOfAnotherHistory) {
   EXPECT_EQ(map.disks.at(map.FindDisk(disk->status.uuid).value()).state, DiskState::kFailed);
 }
 
+TEST_P(MapHistoryTest, RefusesUnknownDiskWithDataAndWithoutMapUntilItIsAdded) {
+  constexpr uint64_t kUuid = 100;
+  cluster_.Kill(4);
+  FakeDisk& disk = *cluster_.GetNode(4).disk;
+  disk.can_save_map = true;
+  disk.status.uuid = kUuid;
+  disk.status.groups = {{0, kMiB}};
+  const auto get_state = [&] {
+    const ClusterMap& map = cluster_.GetLatestMap();
+    return map.disks.at(map.FindDisk(kUuid).value()).state;
+  };
+  for (int start_index = 0; start_index < 2; ++start_index) {
+    cluster_.Kill(4);
+    cluster_.Start(4);
+    RunFor(30s);
+    EXPECT_EQ(get_state(), DiskState::kFailed) << "start_index=" << start_index;
+  }
+  cluster_.GetNode(4).disks->ConfirmDisk("disk");
+  RunFor(5s);
+  EXPECT_EQ(get_state(), DiskState::kOnline);
+}
+
 TEST_P(MapHistoryTest, IgnoresWorkstationMapOfAbandonedHistory) {
   for (int i = 0; i < 50; ++i) {
     ASSERT_TRUE(cluster_.RunTask(0, cluster_.GetMembership(0).ChangeMap(SetLogGroups{})));

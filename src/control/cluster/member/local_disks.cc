@@ -36,6 +36,22 @@ Task<std::optional<ClusterMap>> LoadSavedMap(LocalDisk& disk, std::string path) 
   co_return std::nullopt;
 }
 
+// Whether the disk has data, and `map` has never attached it. It may be from after a restored
+// backup, so that its blocks would hide the current ones.
+bool HasUnknownData(const DiskStatus& disk, const ClusterMap& map) {
+  const auto has_former_member = [&](const PastWriteSet& set) {
+    return std::ranges::count(set.former_members, disk.uuid, &FormerMember::uuid) > 0;
+  };
+  // A refused disk gets a record too.
+  const std::optional<DiskId> id = map.FindDisk(disk.uuid);
+  if (id && map.disks.at(*id).attach_epoch != 0) return false;
+  return !disk.groups.empty() && !map.groups.empty() &&
+         std::ranges::none_of(map.groups, [&](const GroupRecord& group) {
+           return group.HasObsoleteCopy(disk.uuid) ||
+                  std::ranges::any_of(group.past_write_sets, has_former_member);
+         });
+}
+
 bool IsSameDeclaration(const DiskDeclaration& left, const DiskDeclaration& right) {
   return left.path == right.path && left.state == right.state && left.failure == right.failure &&
          left.status.uuid == right.status.uuid;
@@ -69,6 +85,14 @@ Result<> LocalDisks::SetDisk(const std::string& path, Result<std::shared_ptr<Loc
   entries_[path] = std::make_shared<Entry>(std::move(disk), uuid);
   RequestCheck();
   return {};
+}
+
+void LocalDisks::ConfirmDisk(const std::string& path) {
+  Entry& entry = *entries_.at(path);
+  entry.is_confirmed = true;
+  // The repeated checks restore a refusal that has another cause.
+  if (std::exchange(entry.refusal, std::nullopt)) entry.is_map_checked = false;
+  RequestCheck();
 }
 
 void LocalDisks::RemoveDisk(const std::string& path) {
@@ -158,10 +182,19 @@ Task<> LocalDisks::CheckSavedMaps(const ClusterMap& current, std::optional<Clust
     LocalDisk& disk = **entry->disk;
     auto result = co_await RunUntil(LoadSavedMap(disk, path), WaitUntilStalled(disk));
     entry->is_map_checked = result.has_value();
+    const bool has_offer = offered != nullptr && offered->has_value();
+    if (result && !*result && disk.CanSaveMap() && !entry->is_confirmed &&
+        HasUnknownData(disk.GetStatus(), has_offer ? **offered : current)) {
+      entry->refusal =
+          MakeError(ErrorCode::kConflict,
+                    "disk {:?} has data, but the cluster has no record of it; erase it if "
+                    "it was used after a restored backup, and run 'wutong disk add'",
+                    path)
+              .error();
+    }
     if (!result || !*result || IsAncestor(**result, current)) continue;
 
     ClusterMap& saved = **result;
-    const bool has_offer = offered != nullptr && offered->has_value();
     const MapChoice choice = ChooseMap(has_offer ? **offered : current, saved);
     if (choice == MapChoice::kCurrent) continue;
     if (offered != nullptr && (choice == MapChoice::kOffered || !has_offer)) {

@@ -51,6 +51,8 @@ class LocalDisks {
   Result<> SetDisk(const std::string& path, Result<std::shared_ptr<LocalDisk>> disk);
   // Fails as SetDisk would for a disk with `uuid`.
   Result<> CheckDiskIsUnique(const std::string& path, uint64_t uuid) const;
+  // Records that an operator has added the disk of `path`. It may then have data of unknown origin.
+  void ConfirmDisk(const std::string& path);
   void RemoveDisk(const std::string& path);
   // Returns the argument of SetDisk, or fails with kNotFound.
   Result<std::shared_ptr<LocalDisk>> FindDisk(const std::string& path) const;
@@ -75,7 +77,7 @@ class LocalDisks {
   Task<> LoadSeals(MapStorage* storage);
   // Compares the maps on the disks that were never attached with `current`, the controller's. A map
   // with further writes replaces `*offered`, for the join. If that is impossible, or `offered` is
-  // null, its disk is refused.
+  // null, its disk is refused. So is an unconfirmed disk with data that has no map and is in none.
   Task<> CheckSavedMaps(const ClusterMap& current, std::optional<ClusterMap>* offered);
   std::vector<DiskDeclaration> DeclareForJoin();
   // Follows the commit of the declarations, in a later tick than any earlier attachment's.
@@ -95,6 +97,7 @@ class LocalDisks {
     // A disk can be exchanged for an old copy only before it is opened.
     bool needs_counter_raise = true;
     bool is_map_checked = false;
+    bool is_confirmed = false;
     DiskId id{};  // This and `attach_epoch` are valid in kServed.
     Epoch attach_epoch = 0;
     int stalled_check_count = 0;
