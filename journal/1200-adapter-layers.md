@@ -14,6 +14,7 @@
 | One method to list working directories? | Two, because the periodic scan ran on `kDescriptors` | One would put that scan on the threads for which callers wait. |
 
 While `LockHolderFile` was still in `fuse`, the symbol check reported `open`, `close`, `fstat`, `mmap`, `munmap` and `posix_fallocate`.
+Under `strace`, `fuse_testing_test` now makes no `tgkill`, and opens nothing in `/proc`.
 
 The model's first `LookUpPath` did nothing, and all 55 simulation tests passed: none needed `WorkingDirectories`. It now walks the
 path, and `WorkingDirectoriesTest` fails without that.

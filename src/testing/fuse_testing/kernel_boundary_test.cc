@@ -7,6 +7,7 @@
 #include <source_location>
 
 #include "fuse/dispatcher.h"
+#include "fuse_testing/model_lock_holder_store.h"
 #include "fuse_testing/model_process.h"
 #include "sim/fault_test_fixture.h"
 
@@ -25,6 +26,8 @@ class ModelMount {
       : file_system_(file_system),
         kernel_(loop, features),
         dispatcher_(loop, file_system, kernel_, kernel_, state_, statistics_) {
+    dispatcher_.GetLockHolders().StartTracking(
+        std::make_unique<ModelLockHolderStore>(lock_holder_records_), /*device=*/1);
     kernel_.SetReceiver(std::bind_front(&RequestDispatcher::DispatchMessage, &dispatcher_));
     file_system.SetKernelCache(&dispatcher_);
   }
@@ -38,6 +41,7 @@ class ModelMount {
   RequestStatistics statistics_;
   ModelKernel kernel_;
   ConnectionState state_;
+  ModelLockHolderStore::Records lock_holder_records_;
   RequestDispatcher dispatcher_;
 };
 
