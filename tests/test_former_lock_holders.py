@@ -1,6 +1,7 @@
 """A process that has lost an exclusive file lock changes nothing, and its neighbors continue."""
 
 import contextlib
+import mmap
 import os
 import subprocess
 
@@ -215,3 +216,45 @@ def test_release_writes_back_and_keeps_mapped_pages_of_unrelated_process(cluster
         assert cluster.get_metrics(HOLDER_NODE)["fuse_read_bytes_total"] == byte_count
         cluster.kill_nodes(HOLDER_NODE)
     assert (cluster.mounts[0] / "image").read_bytes() == b"new"
+
+
+@pytest.mark.parametrize("operation", ["LOCK_SH", "LOCK_EX"])
+def test_fence_keeps_writes_without_lock_to_files_of_holder(cluster, operation):
+    mount = cluster.mounts[HOLDER_NODE]
+    with contextlib.ExitStack() as stack:
+        start_writer(stack, mount, "log", f"fcntl.flock(file, fcntl.{operation})")
+        writers = {name: stack.enter_context(RemoteInterpreter(mount / name))
+                   for name in ("log", "log.lock")}
+        for writer in writers.values():
+            assert writer.evaluate_expression("file.write(b'record')") == "6"
+        fence_node(cluster)
+        for name, writer in writers.items():
+            writer.evaluate_expression("file.close()")  # Can fail if a commit preceded the fence.
+            assert (cluster.mounts[0] / name).read_bytes() == b"record"
+
+
+def test_release_keeps_lease_on_mapped_file(cluster):
+    mount = cluster.mounts[HOLDER_NODE]
+    (mount / "image").write_bytes(b"old")
+    with RemoteInterpreter(mount / "image") as mapper:
+        lease = "fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_WRLCK)"
+        store = "(mapping := mmap.mmap(file.fileno(), 0)).write(b'new')"
+        assert mapper.evaluate_expression(f"{lease} or {store}") == "3"
+        (mount / "lock").mkdir()
+        (mount / "lock").rmdir()
+        has_lease = "fcntl.fcntl(file, fcntl.F_GETLEASE) == fcntl.F_WRLCK"
+        assert mapper.evaluate_expression(has_lease) == "True"
+        assert (cluster.mounts[0] / "image").read_bytes() == b"new"
+
+
+def test_release_starts_bounded_number_of_threads(cluster):
+    mount = cluster.mounts[HOLDER_NODE]
+    node_pid = int((cluster.directory / f"node/{HOLDER_NODE}/pid").read_text())
+    with contextlib.ExitStack() as stack:
+        for index in range(500):
+            with open(mount / f"cache.{index}", "w+b") as file:
+                file.truncate(1)
+                stack.enter_context(mmap.mmap(file.fileno(), 0)).write(b"x")
+        (mount / "frame.tmp").touch(exist_ok=False)
+        (mount / "frame.tmp").rename(mount / "frame")
+        assert len(os.listdir(f"/proc/{node_pid}/task")) <= 100

@@ -59,10 +59,11 @@ def test_start_removes_stacked_dead_mounts(cluster):
 def test_kernel_answers_nothing_from_caches_after_disconnection(cluster):
     mount = cluster.mounts[1]
     (mount / "frame").write_bytes(b"frame")
-    with (mount / "frame").open("rb", buffering=0) as file:
-        assert file.read() == b"frame" and mount.stat()
-        run_wutong("umount", mount)
-        assert get_errno(os.pread, file.fileno(), 5, 0) == errno.ENOTCONN
+    file = (mount / "frame").open("rb", buffering=0)
+    assert file.read() == b"frame" and mount.stat()
+    run_wutong("umount", mount)
+    assert get_errno(os.pread, file.fileno(), 5, 0) == errno.ENOTCONN
+    assert get_errno(file.close) == errno.ENOTCONN
 
 
 @pytest.mark.parametrize("is_running", [False, True], ids=["stopped", "restarted"])

@@ -3,10 +3,15 @@
 
 #include <fcntl.h>
 
+#include "fuse/file_locks/lock_names.h"
 #include "fuse_testing/scripted_farm.h"
 
 namespace wutong::fuse {
 namespace {
+
+constexpr ThreadId kCreatorId{10};
+constexpr ThreadId kRemoverId{11};
+constexpr ThreadId kOtherId{12};
 
 struct MountParts {
   MountParts(EventLoop& loop, fs::FileSystem& file_system)
@@ -17,6 +22,7 @@ struct MountParts {
   HandlerContext context;
   HandleTable handles{context};
   GuardedWrites writes{context, handles.GetWriters()};
+  LockNames names{context, handles.GetWriters(), writes};
 };
 
 class GuardedWritesTest : public testing::Test, public sim::FaultTestFarm {
@@ -28,13 +34,32 @@ class GuardedWritesTest : public testing::Test, public sim::FaultTestFarm {
                                                        GetFileSystem(kMountedNode)))) {}
 
   // Returns the inode of a new file that has an uncommitted write.
-  fs::InodeNumber WriteOpenFile(const std::string& name) {
+  fs::InodeNumber WriteOpenFile(const std::string& name, ThreadId writer_id = kOtherId) {
     fs::FileSystem& file_system = GetFileSystem(kMountedNode);
     const fs::OpenedFile file =
         RunTask(kMountedNode, file_system.Create(fs::kRootInode, name, {S_IFREG | 0644})).value();
     EXPECT_TRUE(RunTask(kMountedNode, file_system.Flush(file.handle)));
     EXPECT_TRUE(RunTask(kMountedNode, file_system.Write({file.handle, 0, Buffer::CopyFrom("x")})));
-    return file.entry.attributes.inode;
+    const fs::InodeNumber inode = file.entry.attributes.inode;
+    FileWriters& writers = parts_.handles.GetWriters();
+    writers.EndChange(inode, writers.BeginChange(inode, file.handle, writer_id),
+                      /*has_written=*/true);
+    return inode;
+  }
+  void CreateName(const std::string& name) {
+    const CallPointer call =
+        parts_.context.policy.calls.BeginCall(kCreatorId, /*is_synchronous=*/true, GetTime());
+    const Request request(parts_.kernel, {}, fs::kRootInode, call, GetTime());
+    parts_.names.RecordExclusiveName(request, fs::kRootInode, name, /*inode=*/2);
+  }
+  void RemoveName(const std::string& name, bool may_publish) {
+    RunTask(kMountedNode, parts_.names.CommitBeforeRemoval({.directory = fs::kRootInode,
+                                                            .names = {name},
+                                                            .thread_id = kRemoverId,
+                                                            .may_publish = may_publish}));
+  }
+  std::vector<fs::InodeNumber> ListUncommittedFiles() {
+    return GetFileSystem(kMountedNode).ListChangedFiles(TimePoint());
   }
   GuardedWrites::PendingCommits CommitWrites(TimePoint grant_time) {
     return RunTask(kMountedNode, GetWrites().CommitFiles(GetWrites().ListChangedFiles(grant_time)));
@@ -70,6 +95,30 @@ TEST_F(GuardedWritesTest, ListsStalledCommitOnlyFromReleaseUntilItsEnd) {
   EXPECT_EQ(GetWrites().ListReleasedFiles(), std::set{inode});
   SetIsolated(kMountedNode, false);
   EXPECT_TRUE(WaitUntil([&] { return GetWrites().ListReleasedFiles().empty(); }));
+}
+
+TEST_F(GuardedWritesTest, PublishCommitsOnlyFilesOfCreatorAndRenamer) {
+  CreateName("temporary");
+  WriteOpenFile("creator", kCreatorId);
+  WriteOpenFile("renamer", kRemoverId);
+  const fs::InodeNumber other_inode = WriteOpenFile("other");
+  RemoveName("temporary", /*may_publish=*/true);
+  EXPECT_EQ(ListUncommittedFiles(), std::vector{other_inode});
+  RemoveName("temporary", /*may_publish=*/false);
+  EXPECT_TRUE(ListUncommittedFiles().empty());
+}
+
+TEST_F(GuardedWritesTest, EvictedNameStillCommitsWrites) {
+  CreateName("lock");
+  for (int index = 0; index < 40'000; ++index) CreateName(std::to_string(index));
+  WriteOpenFile("creator", kCreatorId);
+  const fs::InodeNumber other_inode = WriteOpenFile("other");
+  RemoveName("unknown", /*may_publish=*/false);
+  EXPECT_EQ(ListUncommittedFiles().size(), 2);
+  RemoveName("lock", /*may_publish=*/true);
+  EXPECT_EQ(ListUncommittedFiles(), std::vector{other_inode});
+  RemoveName("lock", /*may_publish=*/false);
+  EXPECT_TRUE(ListUncommittedFiles().empty());
 }
 
 }  // namespace
