@@ -125,6 +125,15 @@ TEST(PreallocationTest, SpaceOutlastsAFence) {
   ExpectOverwriteIsStored(farm, 3, handle);
 }
 
+TEST(PreallocationTest, SpaceOutlastsADrain) {
+  SmallFarm farm;
+  const fs::HandleId handle = PreallocateFile(farm, 1);
+  ASSERT_TRUE(farm.RequestDrain(0, 2));
+  farm.RunFor(1min);
+  EXPECT_TRUE(farm.RunTask(1, farm.GetFileSystem(1).Allocate(handle, 0, 0, kPreallocatedBytes)));
+  ExpectOverwriteIsStored(farm, 1, handle);
+}
+
 TEST(PreallocationTest, SpaceBesideAnOfflineDiskIsUsable) {
   SmallFarm farm({.node_count = 4, .disk_size = kSmallDiskSize});
   ASSERT_TRUE(farm.RequestDrain(0, 3));

@@ -193,6 +193,17 @@ class Assigner {
     }
   }
 
+  // Returns an unassigned disk that still has a complete replica, even if it is draining.
+  std::optional<DiskId> FindMoveSource(GroupId id, const DiskList& others) const {
+    for (const Replica& replica : map_.groups[id].write_set) {
+      if (replica.is_complete && ledger_[replica.disk].is_serving &&
+          !ledger_.SharesDomain(replica.disk, others)) {
+        return replica.disk;
+      }
+    }
+    return std::nullopt;
+  }
+
   // A disk keeps its replica while no other disk can take it.
   void ReplaceUnfitDisks(GroupId id) {
     for (const DiskId disk : DiskList(map_.groups[id].assigned_disks)) {
@@ -204,8 +215,10 @@ class Assigner {
                                     account.GetStoredBytes(id) < ledger_.GetGroupBytes(id);
       if (!is_overcommitted && !account.is_draining && !ledger_.SharesDomain(disk, others))
         continue;
-      const std::optional<DiskId> target =
+      std::optional<DiskId> target =
           ChooseDisk(id, others, map_.IsHealthy(id) ? Urgency::kMove : Urgency::kRepair);
+      // The partial copy would take the space of writers, and grow with each overwrite.
+      if (!target && is_overcommitted) target = FindMoveSource(id, others);
       if (target) assignments_.MoveReplica(id, disk, *target);
     }
   }
