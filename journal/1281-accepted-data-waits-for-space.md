@@ -21,10 +21,12 @@ and made `df` show 103 MiB free where 2 MiB could be written. The bound binds on
 
 - *Subtracting the copies that repairs have yet to make from each survey.* That protected reservations of `fallocate`, which [no longer exist](1282-fallocate-stores-zeros.md).
   For buffered data the 98% limit and the retry suffice. It would refuse new frames while a node is off although the other disks have room.
-- *Waiting in the commit that releases a lock.* A peer's `rm -r` would stall on that file before it had freed anything. That commit uses the last 1% instead, and drops the data only if the disks refuse it.
+- *Waiting without a timeout in the commit that releases a lock.* A peer's `rm -r` would stall on that file before it had freed anything. That commit uses the last 1% instead, and then waits up to 10 minutes.
+  Without that wait, 2 of 300 fresh three-node seeds still dropped data.
   An unlinked file is treated alike, because its blocks are freed only after its `close`.
 
 **Not done.** Only a commit with the lock may hold uncommitted data. Keeping the buffer across a release, as across a fence, would let a peer read the file without writes that have returned.
 
 **A wrong guess.** Lowering the planner's limit to 98% was not enough. A drain just after 140 MiB had been written was planned with outdated sizes, and its resyncs filled both other disks to 100%
 (`PreallocationTest.SpaceOutlastsADrain`). A resync that cannot finish now stops at 98% by itself.
+The partial copies then grew with each overwrite, which failed after 37 MiB. So the planner also cancels a move that no disk has room for.

@@ -84,7 +84,7 @@ uint64_t ComputeAvailableBytes(const cluster::ClusterStatus& status) {
   }
   const fs::FillLimits limits = fs::ComputeFillLimits(raw_bytes / std::max<size_t>(disk_count, 1));
   const auto limit_bytes = static_cast<uint64_t>(status.space.capacity_bytes * limits.full);
-  return limit_bytes - std::min(limit_bytes, status.space.used_bytes);
+  return limit_bytes - std::min(limit_bytes, status.space.used_bytes + fs::kUnreportedBytes);
 }
 
 }  // namespace

@@ -150,11 +150,21 @@ TEST_F(ExhaustedDisksTest, LockReleaseUsesTheLastPercent) {
   EXPECT_TRUE(farm_.TryCall(kWriter, &PathClient::Close, handle_));
 }
 
+TEST_F(ExhaustedDisksTest, LockReleaseWaitsForSpace) {
+  AcceptDataAndFillDisks();
+  farm_.RunFor(1min);
+  const PendingCall<std::string> read = farm_.StartCall(0, &PathClient::ReadFile, "/frame");
+  ExpectCallWaitsForSpace(farm_.StartCall(kWriter, &PathClient::Close, handle_));
+  EXPECT_TRUE(farm_.WaitForCall(read) == contents_);
+}
+
 TEST_F(ExhaustedDisksTest, PeerCanRemoveTheFileOfAWaitingClose) {
   AcceptDataAndFillDisks();
   const PendingCall<void> call = farm_.StartCall(kWriter, &PathClient::Close, handle_);
   farm_.RunFor(1min);
-  farm_.Call(0, &PathClient::Unlink, "/frame");
+  const PendingCall<void> removal = farm_.StartCall(0, &PathClient::Unlink, "/frame");
+  farm_.RunFor(9min);
+  EXPECT_TRUE(farm_.WaitForCall(removal));
   EXPECT_EQ(GetErrno(farm_.WaitForCall(call)), ENOSPC);
 }
 
@@ -163,6 +173,8 @@ TEST_F(ExhaustedDisksTest, LocalRemovalEndsAWaitingClose) {
   const PendingCall<void> call = farm_.StartCall(kWriter, &PathClient::Close, handle_);
   farm_.RunFor(1min);
   farm_.Call(kWriter, &PathClient::Unlink, "/frame");
+  farm_.RunFor(8min);
+  EXPECT_FALSE(call->has_value());
   EXPECT_EQ(GetErrno(farm_.WaitForCall(call)), ENOSPC);
 }
 

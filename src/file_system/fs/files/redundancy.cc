@@ -46,7 +46,8 @@ Task<Result<>> RewriteBlocks(Session& session, OpenFile& file, CachedInode* pinn
                                                   : commit.RewriteMetadata(offset));
     // One copy exists, so the flush waits, without the lock, for space or for the absent replica.
     lacks_space = !next_offset && GetPosixErrno(next_offset.error()) == ENOSPC &&
-                  pinned == nullptr && cached.inode.status.link_count > 0;
+                  pinned == nullptr &&
+                  (cached.inode.status.link_count > 0 || !session.space.HasDiskSpaceTimedOut());
     if (!lacks_space) offset = CO_TRY(next_offset);
   }
   co_await session.log.WaitUntilDurable(file.last_sequence);

@@ -110,6 +110,8 @@ Task<> WriteBack::Run() {
     } else if (const TimePoint deadline = dirty_files_.front().dirty_time + kMaxDirtyAge;
                now < deadline && !IsUnderPressure()) {
       co_await pressure_rose_.WaitUntil(deadline);
+    } else if (now < space_retry_time_) {
+      co_await Sleep(space_retry_time_ - now);
     } else if (!background_commits_.IsAvailable()) {
       co_await background_commits_.WaitUntilAvailable();
     } else {
@@ -187,7 +189,8 @@ Task<Result<>> WriteBack::Commit(CachedInode& cached, UploadScope scope) {
     const Result<CommittedBatch> batch =
         co_await commit.CommitBatch(file->buffer.GetUploading(), max_size);
     if (!batch) {
-      if (GetPosixErrno(batch.error()) == ENOSPC && !is_unlinked) {
+      if (GetPosixErrno(batch.error()) == ENOSPC &&
+          !(is_unlinked && session_.space.HasDiskSpaceTimedOut())) {
         file->buffer.CancelUpload();
         EnqueueFile(*file);
         space_retry_time_ = session_.loop.GetTime() + kSpaceRetryInterval;
@@ -211,10 +214,13 @@ Task<Result<>> WriteBack::Commit(CachedInode& cached, UploadScope scope) {
 }
 
 Task<> WriteBack::CommitBeforeLockRelease(CachedInode& cached) {
-  const Result<> result = co_await Commit(cached);
-  if (result) co_return;
-  const std::shared_ptr<OpenFile> file = session_.open_files.FindFile(cached.number);
-  if (file && file->buffer.HasUncommittedData()) FailFile(*file, result.error());
+  for (;; co_await Sleep(kSpaceRetryInterval)) {
+    const Result<> result = co_await Commit(cached);
+    if (result) co_return;
+    const std::shared_ptr<OpenFile> file = session_.open_files.FindFile(cached.number);
+    if (!file || !file->buffer.HasUncommittedData()) co_return;
+    if (session_.space.HasDiskSpaceTimedOut()) co_return FailFile(*file, result.error());
+  }
 }
 
 Task<Result<>> WriteBack::Flush(OpenFile& file, CachedInode* pinned, FlushKind kind) {

@@ -55,10 +55,11 @@ class WriteBack {
   void EndAppend(OpenFile& file);
 
   // Appends all buffered writes to `cached`, if it has any, to the log. The node holds X. With
-  // UploadScope::kAll, it may fill the disks completely. After ENOSPC, a file that has a link keeps
-  // its buffer.
+  // UploadScope::kAll, it may fill the disks completely. After ENOSPC the file keeps its buffer,
+  // unless it is unlinked and SpaceManager::HasDiskSpaceTimedOut.
   Task<Result<>> Commit(CachedInode& cached, UploadScope scope = UploadScope::kAll);
-  // Leaves no uncommitted data. Waiting for space would block the removal of the file by a peer.
+  // Leaves no uncommitted data. Its wait for space blocks a peer's removal of the file, so it ends
+  // once SpaceManager::HasDiskSpaceTimedOut.
   Task<> CommitBeforeLockRelease(CachedInode& cached);
   // Returns when the file and the writes to it so far are durable on two machines. A caller that
   // has pinned X passes the inode as `pinned`, which leaves out RestoreNameRedundancy and the

@@ -17,10 +17,13 @@ struct FillLimits {
   static constexpr double kExhausted = 0.99;
 };
 
+// Figures of free space omit these last bytes, in which the reservation of a write may not fit.
+inline constexpr uint64_t kUnreportedBytes = 2 * kMiB;
+
 // How far a commit may fill a disk.
 enum class DiskLimit : uint8_t {
   kExhausted,  // To FillLimits::kExhausted.
-  kCapacity,   // For a commit that cannot wait for space.
+  kCapacity,   // For a commit whose wait would block other calls.
 };
 
 FillLimits ComputeFillLimits(uint64_t average_disk_bytes);

@@ -18,8 +18,7 @@ constexpr Duration kMaxFreeWaitTime = 60s;
 // If a survey takes longer, `df` shows the report.
 constexpr Duration kUsageTimeout = 2s;
 constexpr Duration kFreePollInterval = 100ms;
-// `df` omits the last bytes, in which the reservation of a write request may not fit.
-constexpr uint64_t kUnreportedBytes = 2 * kMiB;
+constexpr Duration kDiskSpaceTimeout = 10min;
 constexpr uint64_t kMinBufferBytes = 2 * kMiB;
 
 Task<> RunAndSetEvent(Task<> task, std::shared_ptr<Event> completed) {
@@ -180,10 +179,20 @@ uint64_t SpaceManager::GetMaxBufferedBytes() {
 }
 
 Task<Result<>> SpaceManager::WaitForDiskSpace() {
-  exhaustion_deadline_ = GetTime() + kExactUsagePeriod;
+  if (!HasRecentlyLackedDiskSpace()) exhaustion_start_time_ = GetTime();
   // With kFlush, the survey would wait for the caller.
-  return RepeatWhileFreeing([this] { return EstimateSpace(SurveyDepth::kReclaim); },
-                            [this](const Estimate&) { return !groups_.IsExhausted(); });
+  const Result<> result =
+      co_await RepeatWhileFreeing([this] { return EstimateSpace(SurveyDepth::kReclaim); },
+                                  [this](const Estimate&) {
+                                    exhaustion_deadline_ = GetTime() + kExactUsagePeriod;
+                                    return !groups_.IsExhausted();
+                                  });
+  if (result) exhaustion_start_time_ = GetTime();
+  co_return result;
+}
+
+bool SpaceManager::HasDiskSpaceTimedOut() const {
+  return GetTime() >= exhaustion_start_time_ + kDiskSpaceTimeout;
 }
 
 Task<Result<>> SpaceManager::WaitForMetadataSpace(BlockNumber number) {

@@ -56,6 +56,8 @@ class SpaceManager {
   // For reserved data: waits likewise while GroupSelector::IsExhausted.
   Task<Result<>> WaitForDiskSpace();
   bool HasRecentlyLackedDiskSpace() const { return GetTime() < exhaustion_deadline_; }
+  // After a failure of WaitForDiskSpace: whether all its calls have failed for 10 minutes.
+  bool HasDiskSpaceTimedOut() const;
   // A metadata block cannot move to another group: waits likewise until its own has room.
   Task<Result<>> WaitForMetadataSpace(BlockNumber number);
   // For a change that neither grows nor frees: waits likewise for GroupSelector::HasSpaceForUpdate.
@@ -118,6 +120,7 @@ class SpaceManager {
   TimePoint refusal_time_;
   uint64_t headroom_bytes_ = 0;  // By the survey of that request.
   uint64_t headroom_credit_bytes_ = 0;
+  TimePoint exhaustion_start_time_;
   TimePoint exhaustion_deadline_;
 };
 
