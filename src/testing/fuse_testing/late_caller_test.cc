@@ -102,12 +102,44 @@ TEST_F(LateCallerTest, OpenWaitsForSizeThatKernelDiscardsDuringTruncation) {
   const std::string contents = "a longer frame";
   Call(kPeer, &PathClient::WriteFile, "/kept", contents);
   GetInode().is_truncating = true;
-  ASSERT_EQ(LookUpName("link").value().attr.size, contents.size());
+  const auto lookup = StartTask(
+      kMountedNode, GetKernel().SendRequest(GetKernel().AddThread(0), FUSE_LOOKUP,
+                                            FuseNodeId::kRoot, std::string("link") + '\0'));
+  RunFor(4s);  // Exceeds the longest preemption of the thread.
   const auto open = StartRequest(FUSE_OPEN, EncodeArguments(fuse_open_in{O_RDONLY}));
   RunFor(100ms);
   GetInode().is_truncating = false;
   ASSERT_TRUE(WaitForCall(open));
   EXPECT_EQ(GetInode().attributes.size, contents.size());
+  EXPECT_EQ(DecodeReply<fuse_entry_out>(WaitForCall(lookup).value()).attr.size, contents.size());
+}
+
+TEST_F(LateCallerTest, StatOfTruncatedFileZeroesNoPageOfLaterOpen) {
+  Call(kPeer, &PathClient::WriteFile, "/kept", std::string(2 * Buffer::kPageSize, 'x'));
+  ASSERT_TRUE(WaitForCall(StartStat()));
+  const uint64_t handle = MapFirstPage();
+  ASSERT_TRUE(WaitForCall(StartRequest(FUSE_RELEASE, EncodeArguments(fuse_release_in{handle}))));
+  BlockThread();
+  Call(kPeer, &PathClient::WriteFile, "/kept", "x");
+
+  // The truncating thread stops at this page, which no other thread waits for.
+  const auto old_page = GetInode().pages[Buffer::kPageSize] = std::make_shared<ModelPage>();
+  const auto stat = StartStat();
+  RunFor(10s);
+  ASSERT_EQ(GetInode().attributes.size, 1);
+  GetInode().pages.clear();
+
+  const std::string contents(Buffer::kPageSize, 'x');
+  Call(kPeer, &PathClient::WriteFile, "/kept", contents);
+  const auto open = StartRequest(FUSE_OPEN, EncodeArguments(fuse_open_in{O_RDONLY}));
+  RunFor(10s);
+  const auto new_page = std::make_shared<ModelPage>(contents);
+  new_page->filled.Set();
+  if (open->has_value()) GetInode().pages[0] = new_page;
+  old_page->filled.Set();
+  ASSERT_TRUE(WaitForCall(stat));
+  ASSERT_TRUE(WaitForCall(open));
+  EXPECT_TRUE(new_page->bytes == contents);
 }
 
 // Some kernels end a drop of the pages while the write-back of a page's copy is still queued.

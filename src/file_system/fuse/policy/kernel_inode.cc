@@ -38,8 +38,10 @@ bool KernelInode::IsCurrent(const fs::Attributes& attributes, ReplyKind kind,
        HasOtherCall(Effect::kChangesAttributes, &call))) {
     return false;
   }
-  // Only handles use the size and the pages. Writers are ordered by the inode's kernel lock.
-  if (!open_) return true;
+  // A caller that applies a new size truncates the pages without a lock, even those of a later
+  // open.
+  if (!open_) return HasSameSize(attributes);
+  // Writers are ordered by the inode's kernel lock.
   return HasSameSize(attributes) && page_drop_count_ == 0 &&
          (open_->readable_handle_count == 0 || !HasOtherCall(Effect::kChangesSize, &call));
 }

@@ -49,6 +49,15 @@ TEST_F(KernelInodeTest, ShowsNewSizeOfOpenFileOnlyAfterSynchronization) {
   EXPECT_TRUE(MayShowSize(20));
 }
 
+TEST_F(KernelInodeTest, ShowsNewSizeOfClosedFileOnlyAfterSynchronization) {
+  inode_.RemoveHandle(kReadOnly);
+  EXPECT_TRUE(MayShowSize(10));
+  EXPECT_FALSE(MayShowSize(5));
+  inode_.BeginSynchronization(MakeFileAttributes(5));
+  inode_.EndSynchronization(kOtherThread);
+  EXPECT_TRUE(MayShowSize(5));
+}
+
 TEST_F(KernelInodeTest, ShowsNoSizeWhilePagesAreBeingDropped) {
   inode_.BeginPageDrop(/*includes_all_pages=*/true);
   EXPECT_FALSE(MayShowSize(10));
