@@ -263,8 +263,10 @@ TEST(NameRetryTest, WorkingDirectoryFollowsTwoQuickMoves) {
   farm.RenameOnPeer("/a", "/c");
   ASSERT_EQ(farm.LookUpName("c").value().nodeid, node);
   farm.RenameOnPeer("/c", "/d");
-  const auto reply = farm.RunTask(kMountedNode, kernel.SendRequest(kernel.AddThread(0), FUSE_LOOKUP,
-                                                                   FuseNodeId::kRoot, {'d', '\0'}));
+  ModelKernel::Thread& other_thread = kernel.AddThread(0);
+  other_thread.system_call = SystemCall::kPathWalk;
+  const auto reply = farm.RunTask(
+      kMountedNode, kernel.SendRequest(other_thread, FUSE_LOOKUP, FuseNodeId::kRoot, {'d', '\0'}));
   EXPECT_EQ(DecodeReply<fuse_entry_out>(reply.value()).nodeid, node);
 }
 

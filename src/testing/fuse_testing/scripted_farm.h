@@ -31,6 +31,7 @@ class ScriptedMount {
     kernel_.SetReceiver(std::bind_front(&RequestDispatcher::DispatchMessage, dispatcher_.get()));
     file_system_.SetKernelCache(dispatcher_.get());
   }
+  void PinInode(ModelKernel::InodePointer inode) { pinned_inodes_.push_back(std::move(inode)); }
   // Like Mount::Disconnect.
   void Disconnect() {
     file_system_.SetKernelCache(nullptr);
@@ -41,6 +42,7 @@ class ScriptedMount {
   fs::FileSystem& file_system_;
   RequestStatistics statistics_;
   ModelKernel kernel_;
+  std::vector<ModelKernel::InodePointer> pinned_inodes_;
   ConnectionState state_;
   std::unique_ptr<RequestDispatcher> dispatcher_;
 };
@@ -68,7 +70,12 @@ class ScriptedFarm : public sim::FaultTestFarm {
   }
   Result<fuse_entry_out> LookUpName(const std::string& name,
                                     FuseNodeId parent = FuseNodeId::kRoot) {
-    return DecodeReply<fuse_entry_out>(TRY(SendRequest(FUSE_LOOKUP, name + '\0', parent)));
+    const auto entry =
+        DecodeReply<fuse_entry_out>(TRY(SendRequest(FUSE_LOOKUP, name + '\0', parent)));
+    // The node repeats the invalidation of a directory until the kernel has its inode.
+    if (S_ISDIR(entry.attr.mode))
+      mount_.PinInode(kernel_.AcquireInode(FuseNodeId{entry.nodeid}, entry.attr));
+    return entry;
   }
   // Both return the errno.
   int RenameEntry(const std::string& source, const std::string& target) {

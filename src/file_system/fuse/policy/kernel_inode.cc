@@ -62,6 +62,7 @@ void KernelInode::RecordReply(const fs::Attributes& attributes, ReplyKind kind,
   if (copy_ == CopyState::kUnrecorded) has_new_permissions_ = true;
   if (copy_ == CopyState::kAbsent || copy_ == CopyState::kUnrecorded) copy_ = CopyState::kKnown;
   attributes_ = attributes;
+  may_be_created_ |= has_timeout && kind != ReplyKind::kGetAttributes;
   if (effect != Effect::kNone || has_timeout || kind == ReplyKind::kLookup) {
     RecordCall(call, effect, has_timeout);
   }
@@ -76,13 +77,15 @@ CallList KernelInode::ListCallsWithTimeout() const {
 }
 
 bool KernelInode::RecordInvalidation(bool exists_in_kernel) {
-  const bool is_effective = exists_in_kernel || ListCallsWithTimeout().empty() ||
+  const bool is_effective = exists_in_kernel ||
+                            (!may_be_created_ && ListCallsWithTimeout().empty()) ||
                             !IsRuleEnabled("retry_overtaking_invalidation");
   if (copy_ == CopyState::kKnown &&
       (!is_effective || HasOtherCall(Effect::kChangesAttributes, nullptr))) {
     copy_ = CopyState::kUnknown;
   }
   if (!is_effective) return false;
+  may_be_created_ = false;
   for (RecordedCall& recorded : calls_) recorded.has_timeout = false;
   return true;
 }

@@ -51,8 +51,10 @@ class KernelInode {
                    bool has_timeout);
   // The calls that may still give the inode a timeout, if the kernel does not have it yet.
   CallList ListCallsWithTimeout() const;
-  // Returns false if the invalidation must be repeated after those calls.
+  // Returns false if the invalidation must be repeated, because a caller may yet create the inode.
   bool RecordInvalidation(bool exists_in_kernel);
+  // The kernel has forgotten as many replies as this record has had.
+  void RecordLastForget() { may_be_created_ = false; }
 
   // Changes that the kernel makes to its copy when it applies the reply of `call`.
   void RecordCall(const CallPointer& call, Effect effect, bool has_timeout = false);
@@ -175,6 +177,9 @@ class KernelInode {
   CopyState copy_;
   // A caller that waits for the inode's kernel lock may have been checked against older ones.
   bool has_new_permissions_ = false;
+  // With a timeout. The kernel either creates the inode of a reply or sends FORGET, and its caller
+  // can use any amount of time to reclaim memory first.
+  bool may_be_created_ = false;
   PageState pages_;
   uint16_t page_drop_count_ = 0;
   uint16_t size_refresh_count_ = 0;

@@ -1,6 +1,5 @@
 #include "fuse/policy/kernel_inode.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 #include <sys/stat.h>
 
@@ -122,7 +121,6 @@ TEST_F(KernelInodeTest, AcceptsNoZerosThatAnEarlierSizeMayHaveStoredInWrite) {
   EXPECT_EQ(inode_.CountIntactBytes(kReader, 0, std::string_view("ab\0\0", 4)), 2);
 }
 
-// An expected failure: CPU time counts as proof that a caller has applied its reply.
 TEST(FirstLookupTest, InvalidationWaitsForACallerThatReclaimsMemoryForTheInode) {
   KernelInode inode{FuseNodeId{2}, /*exists_in_kernel=*/false};
   const CallPointer call = MakeCall(kReader, Call::State::kAnswered);
@@ -131,8 +129,9 @@ TEST(FirstLookupTest, InvalidationWaitsForACallerThatReclaimsMemoryForTheInode) 
   CallTable::RecordThreadState(*call, {.is_runnable = true}, TimePoint());
   EXPECT_FALSE(inode.RecordInvalidation(/*exists_in_kernel=*/false));
   CallTable::RecordThreadState(*call, {.is_runnable = true, .cpu_time = 1ms}, TimePoint());
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(inode.RecordInvalidation(/*exists_in_kernel=*/false)),
-                          "RecordInvalidation");
+  EXPECT_FALSE(inode.RecordInvalidation(/*exists_in_kernel=*/false));
+  inode.RecordLastForget();
+  EXPECT_TRUE(inode.RecordInvalidation(/*exists_in_kernel=*/false));
 }
 
 }  // namespace
