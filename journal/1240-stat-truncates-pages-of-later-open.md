@@ -13,7 +13,8 @@ The next `open` proceeded, and the truncation discarded its dirty pages or zeroe
 Only a caller's own truncation now runs `truncate_pagecache`, under the inode's lock.
 
 **Cost.** One synchronization per new size of a closed file that the kernel has. An `open` used to make the same one, and now finds the size known.
-A publish and a peer's first read make none.
+A publish and a peer's first read make none. In three alternating runs over 500 files on a busy machine, a `stat` after a peer's rewrite took
+350, 268 and 256 µs, against 162, 278 and 471 µs in the release, so the noise exceeds the cost.
 
 **Tests.** `LateCallerTest.StatOfTruncatedFileDiscardsNoPageOfLaterOpen`, on a model kernel that now truncates page by page and charges CPU time.
 On Linux: `kernel_stat_discards_mapped_stores.py` and `kernel_stat_zeroes_closed_file.py`.

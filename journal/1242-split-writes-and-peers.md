@@ -20,7 +20,7 @@ the second call gives `EINTR` once.
 
 | Case | Fix | Cost |
 | --- | --- | --- |
-| A `writev` of small segments, whose requests are not full | The node reads the call's size for each append of 256 bytes or more. | One read of `/proc` per such append. |
+| A `writev` of small segments, whose requests are not full | The node reads the call's size for each append of 256 bytes or more. | One read of `/proc` per such append. One of 300 bytes took 53, 53 and 56 µs, against 27, 21 and 18 µs in the release (alternating runs on a busy machine, with other fixes included). |
 | A flush committed an append that had sent no request for 10 s | While a mount is connected, the flush has no timeout, because `AppendCalls` reports the end of each call. Removing it altogether blocked a `close` without a mount forever. | None. |
 
 A synchronous append keeps the issue, because any request can be its last. So does a thread that stalls for 2 s between two requests: it may be waiting
