@@ -103,6 +103,26 @@ def test_lists_flushed_open_file_when_its_mount_ends(cluster, ending):
     assert (cluster.mounts[0] / "open").read_bytes() == b"first half"
 
 
+@pytest.mark.parametrize("ending", ["kill", "stop"])
+def test_marks_open_files_without_write_after_fsync(cluster, ending):
+    """An NFS server keeps the descriptors of the files that its clients have committed."""
+    mount = cluster.mounts[2]
+    descriptors = {name: write_without_closing(mount / name, b"data")
+                   for name in ("synced", "rewritten")}
+    for descriptor in descriptors.values():
+        os.fsync(descriptor)
+    os.write(descriptors["rewritten"], b"more")
+    os.close(os.dup(descriptors["rewritten"]))
+    (mount / "later").mkdir()  # Makes the earlier log records durable.
+    {"kill": cluster.kill_nodes, "stop": cluster.stop_node}[ending](2)
+    for descriptor in descriptors.values():
+        with contextlib.suppress(OSError):
+            os.close(descriptor)
+    wait_for_names(cluster.mounts[0], set(descriptors))
+    lines = run_wutong("interrupted", cluster.mounts[0]).stdout.splitlines()
+    assert [line.split()[0] for line in lines if "may be complete" in line] == ['"/synced"']
+
+
 @requires_root
 def test_user_lists_only_own_files_and_cannot_clear(cluster, local_directory):
     mount = cluster.mounts[0]

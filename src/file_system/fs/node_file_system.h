@@ -38,6 +38,8 @@ struct InterruptedWritesQuery {
 struct InterruptedWritesPage {
   std::vector<InterruptedWrites> records;
   std::optional<uint64_t> next_position;
+  std::vector<InodeNumber>
+      synced_inodes;  // The files with no stored change after their last fsync.
 };
 
 // Every node runs one, with or without a mount, because it also runs the lock client and recovery.

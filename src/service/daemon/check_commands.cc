@@ -56,8 +56,9 @@ Task<Result<monitor::Json>> ListInterrupted(bool removes_records, node::Node& no
   for (const fs::InterruptedWrites& record : page.records) {
     monitor::Json files = monitor::Json::array();
     for (const auto& [inode, path] : record.paths) {
-      files.push_back(
-          {{"inode", fs::GetDisplayNumber(inode)}, {"path", monitor::EscapeName(path)}});
+      files.push_back({{"inode", fs::GetDisplayNumber(inode)},
+                       {"path", monitor::EscapeName(path)},
+                       {"is_synced", std::ranges::count(page.synced_inodes, inode) > 0}});
     }
     failures.push_back({{"node", record.node_name},
                         {"recovery_time", record.recovery_time.seconds},

@@ -18,7 +18,10 @@ void PrintFailures(const Json& failures) {
     fmt::print("node {:?}, at {:%F %T}:\n", failure.at("node").get<std::string>(),
                fmt::localtime(failure.at("recovery_time").get<time_t>()));
     for (const Json& file : failure.at("files")) {
-      fmt::print("  \"{}\"\n", file.at("path").get<std::string>());
+      fmt::print("  \"{}\"{}\n", file.at("path").get<std::string>(),
+                 file.value("is_synced", false)
+                     ? " (synced, may be complete: check before deleting)"
+                     : "");
     }
     if (const auto count = failure.at("omitted_count").get<uint64_t>(); count > 0) {
       fmt::print("  and {} more that cannot be listed\n", count);

@@ -172,6 +172,7 @@ Task<Result<>> SyncFile(Session& session, Handle& handle) {
   // Another node makes its writes durable before it gives up X.
   if (!holds_lock) std::ignore = CO_TRY(co_await session.locks.Acquire({file.inode, lock::kModeS}));
   CO_TRY(co_await FlushOnPeers(session, file.inode));
+  session.write_marks.RecordSync(file);
   co_return handle.ReportDroppedChanges();
 }
 

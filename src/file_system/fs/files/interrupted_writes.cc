@@ -194,6 +194,11 @@ Task<Result<InterruptedWritesPage>> ListInterruptedWrites(Session& session,
     const size_t end_index = std::min(first_index + remaining_count, file_count);
     record.paths = {record.paths.begin() + first_index, record.paths.begin() + end_index};
     remaining_count -= record.paths.size();
+    for (auto& [inode, path] : record.paths) {
+      if (!path.ends_with(kSyncedSuffix)) continue;
+      path.pop_back();
+      page.synced_inodes.push_back(inode);
+    }
     if (end_index < file_count) {
       record.omitted_count = 0;  // The record's last part has it.
       page.next_position = position + end_index;

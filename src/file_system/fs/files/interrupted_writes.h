@@ -9,6 +9,8 @@ namespace wutong::fs {
 
 // Stands for a path in a mark or a record that has no room for it.
 inline constexpr std::string_view kUnknownPath = "?";
+// Follows the stored path of a file that has no stored change after its last fsync.
+inline constexpr char kSyncedSuffix = '/';
 
 // The block that lists the marks in the log of `incarnation`.
 BlockNumber GetRecoveryRecordNumber(Incarnation incarnation);

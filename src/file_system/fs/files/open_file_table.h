@@ -90,6 +90,7 @@ struct OpenFile : IntrusiveListHook, std::enable_shared_from_this<OpenFile> {
   FenceState fence_state = FenceState::kCurrent;
   std::string last_known_path;  // For when the caches no longer have its names.
   bool has_write_mark = false;  // See write_marks.h.
+  bool is_synced = false;       // No stored change has followed its last fsync.
   bool has_lost_log = false;    // A lost log may have had changes to it. Revalidation resets this.
   // An interrupted writer has ended the mark, and other writable handles are still open.
   bool has_unmarked_writers = false;

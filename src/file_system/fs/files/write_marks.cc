@@ -27,7 +27,14 @@ WriteMarks::WriteMarks(Session& session)
 
 void WriteMarks::MarkFile(Change& change, OpenFile& file) {
   CHECK(file.writable_handle_count > 0);
-  if (!std::exchange(file.has_write_mark, true)) LogMark(change, file);
+  const bool was_synced = std::exchange(file.is_synced, false);
+  if (!std::exchange(file.has_write_mark, true) || was_synced) LogMark(change, file);
+}
+
+void WriteMarks::RecordSync(OpenFile& file) {
+  if (file.is_synced || file.failure_count > 0 || file.buffer.HasUncommittedData()) return;
+  file.is_synced = true;
+  RestoreMark(file);
 }
 
 void WriteMarks::RestoreMark(OpenFile& file) {
@@ -53,9 +60,9 @@ void WriteMarks::RecordInterruption(OpenFile& file) {
   // Changes that were dropped may have followed a peer's truncation.
   const Version data_version = file.failure_count == 0 ? file.known_data_version : UINT64_MAX;
   backlog_.max_data_version = std::max(backlog_.max_data_version, data_version);
-  const std::string& path = backlog_.unrecorded_paths[file.inode] =
-      session_.DescribePath(file.inode);
+  std::string& path = backlog_.unrecorded_paths[file.inode] = session_.DescribePath(file.inode);
   Log(LogLevel::kWarning, "the writer of {:?} ended without a successful close", path);
+  if (file.is_synced && file.failure_count == 0) path += kSyncedSuffix;
   backlog_changed_.NotifyAll();
 }
 
@@ -65,6 +72,7 @@ void WriteMarks::LogMark(Change& change, OpenFile& file) {
   path_bytes_ -= path_size;
   std::string path(kUnknownPath);
   if (path_bytes_ < kMaxPathBytes) file.last_known_path = path = session_.DescribePath(inode);
+  if (file.is_synced) path += kSyncedSuffix;
   path_size = path.size();
   path_bytes_ += path_size;
   change.PutWriteMark(inode, std::move(path));
@@ -113,6 +121,7 @@ Task<> WriteMarks::StoreRecord(bool counts_only) {
   for (const auto& [inode, path] : backlog_.unrecorded_paths) {
     if (counts_only) break;
     record.paths.emplace_back(inode, has_space ? std::string_view(path) : kUnknownPath);
+    if (!has_space && path.ends_with(kSyncedSuffix)) record.paths.back().second += kSyncedSuffix;
     const std::shared_ptr<OpenFile> file = session_.open_files.FindFile(inode);
     if (!file || !file->has_write_mark) LogRemoval(change, inode);
     byte_count += record.paths.back().second.size() + sizeof(inode);

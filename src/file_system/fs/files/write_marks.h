@@ -16,6 +16,8 @@ class WriteMarks {
 
   // Adds the mark, unless the file has it, to the transaction that changes the file.
   void MarkFile(Change& change, OpenFile& file);
+  // After an fsync: notes in the file's mark, until its next change, that it may be complete.
+  void RecordSync(OpenFile& file);
   // After a fence: copies the file's mark, if it has one, to the new log.
   void RestoreMark(OpenFile& file);
   // Removes the mark of a complete file. The removal waits for the log's next record.
