@@ -1,6 +1,7 @@
 """A node runs on a restricted host, or refuses to mount there and names the cause."""
 
 import errno
+import json
 import os
 import shutil
 import subprocess
@@ -90,6 +91,10 @@ def test_restricted_node_refuses_to_mount(cluster_with_stopped_node, prefix, che
     assert start.returncode == 1
     assert "refusing to mount" in start.stderr and cause in start.stderr
     assert get_errno((cluster.mounts[2] / "frame").touch) == errno.ENOTCONN
+    checks = json.loads(run_restricted(prefix, "doctor", "--json", *selector).stdout)
+    (check,) = (check for check in checks if check["check"] == check_name)
+    assert check["outcome"] == "failed" and cause in check["detail"]
+    assert check["remedy"] in start.stderr
 
 
 def test_refused_first_mount_keeps_writes_off_local_disk(cluster):

@@ -1,4 +1,3 @@
-#include <absl/strings/str_split.h>
 #include <fmt/format.h>
 #include <liburing.h>
 #include <linux/magic.h>
@@ -9,6 +8,7 @@
 #include "cli/doctor_checks.h"
 #include "daemon/daemon.h"
 #include "etcd/etcd_version.h"
+#include "fuse_linux/host_requirements.h"
 #include "host/memory.h"
 #include "security/credentials.h"
 
@@ -16,15 +16,6 @@ namespace wutong::cli {
 namespace {
 
 using enum CheckOutcome;
-
-bool IsProgramInstalled(std::string_view name) {
-  const char* search_path = std::getenv("PATH");
-  const std::vector<std::string> directories =
-      absl::StrSplit(search_path == nullptr ? "" : search_path, ':');
-  return std::ranges::any_of(directories, [&](const std::string& directory) {
-    return access((host::Path(directory) / name).c_str(), X_OK) == 0;
-  });
-}
 
 DoctorCheck CheckCredentials(const config::NodeConfig& config) {
   if (access(config.credentials_file.c_str(), R_OK) != 0 && errno == EACCES) {
@@ -40,17 +31,19 @@ DoctorCheck CheckCredentials(const config::NodeConfig& config) {
                       config.credentials_file.string())};
 }
 
-DoctorCheck CheckFuse(const config::NodeConfig& config) {
+// These run with the privileges of this command, which stand for those of the node.
+void CheckHost(const config::NodeConfig& config, std::vector<DoctorCheck>& checks) {
   const CheckOutcome failure = config.mount_point.empty() ? kWarning : kFailed;
-  if (!host::IsPathPresent("/dev/fuse")) {
-    return {"fuse", failure, "/dev/fuse does not exist",
-            "run 'modprobe fuse'; in a container, pass the device in"};
+  for (const auto& [name, outcome, remedy] : fuse::RunHostChecks()) {
+    if (outcome) {
+      checks.emplace_back(std::string(name), kOk, *outcome);
+    } else if (name == "privileges" && geteuid() != 0) {
+      checks.emplace_back(std::string(name), kSkipped, "only root can mount, or test for that",
+                          "run 'sudo wutong doctor'");
+    } else {
+      checks.emplace_back(std::string(name), failure, outcome.error().message, std::string(remedy));
+    }
   }
-  if (geteuid() != 0 && !IsProgramInstalled("fusermount3")) {
-    return {"fuse", kWarning, "fusermount3 is not in PATH, so only root can mount",
-            "install the package fuse3"};
-  }
-  return {"fuse", kOk, "/dev/fuse exists"};
 }
 
 DoctorCheck CheckEtcd() {
@@ -131,8 +124,8 @@ void CheckFstab(std::vector<DoctorCheck>& checks) {
 }  // namespace
 
 std::vector<DoctorCheck> CheckMachine(const config::NodeConfig& config) {
-  std::vector<DoctorCheck> checks = {CheckCredentials(config), CheckFuse(config),
-                                     CheckMemory(config)};
+  std::vector<DoctorCheck> checks = {CheckCredentials(config), CheckMemory(config)};
+  CheckHost(config, checks);
   if (config.is_controller) checks.push_back(CheckEtcd());
   if (config.has_disk) checks.push_back(CheckIoUring());
   for (const host::Path& path : config::ListDiskPaths(config)) checks.push_back(CheckDisk(path));
