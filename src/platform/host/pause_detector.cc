@@ -55,13 +55,15 @@ std::optional<ReferenceClock> OpenHypervisorClock() {
   return std::nullopt;
 }
 
+bool IsGuest() { return ReadWholeFile("/proc/cpuinfo").value_or("").contains(" hypervisor"); }
+
 }  // namespace
+
+bool IsGuestWithoutHypervisorClock() { return IsGuest() && !OpenHypervisorClock(); }
 
 ReferenceClock OpenReferenceClock() {
   if (std::optional<ReferenceClock> clock = OpenHypervisorClock()) return *std::move(clock);
-  if (const auto rtc = OpenForReading(kRtcPath);
-      ReadSeconds(rtc->Get()) &&
-      ReadWholeFile("/proc/cpuinfo").value_or("").contains(" hypervisor")) {
+  if (const auto rtc = OpenForReading(kRtcPath); ReadSeconds(rtc->Get()) && IsGuest()) {
     return {kRtcPath, 1s, kRtcReadInterval, [rtc] { return ReadSeconds(rtc->Get()); }};
   }
   return {"CLOCK_REALTIME", 0s, kReadInterval, [] { return ReadClock(CLOCK_REALTIME); }};

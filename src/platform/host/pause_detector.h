@@ -18,6 +18,8 @@ struct ReferenceClock {
 
 // Returns the most exact one that the machine has. docs/failover.md lists them.
 ReferenceClock OpenReferenceClock();
+// Whether this is a virtual machine in which a pause can go undetected.
+bool IsGuestWithoutHypervisorClock();
 
 // Finds the time that the local clock has not counted.
 class PauseDetector {

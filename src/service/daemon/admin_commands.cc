@@ -12,6 +12,8 @@
 #include "daemon/demoted_members.h"
 #include "daemon/disk_commands.h"
 #include "daemon/stop_request.h"
+#include "fuse/policy/timeouts.h"
+#include "fuse_linux/connection/timeout_guard.h"
 
 namespace wutong::daemon {
 namespace {
@@ -42,6 +44,14 @@ Task<Result<monitor::Json>> AddMount(AdminContext context, monitor::Json request
     absl::CUnescape(request.value("escaped_mount_point", ""), &mount_point);
   }
   CO_TRY(context.mount.MountAt(mount_point));
+  co_return monitor::Json();
+}
+
+// Returns when the earlier grants have ended.
+Task<Result<monitor::Json>> RunSleepHook(AdminContext /*context*/, monitor::Json request) {
+  const bool is_suspended = request.value("phase", "") == "pre";
+  fuse::TimeoutGuard::SetGrantsSuspended(is_suspended);
+  if (is_suspended) co_await Sleep(fuse::kMaxCacheTimeout + fuse::kLeaseMargin);
   co_return monitor::Json();
 }
 
@@ -179,6 +189,7 @@ AdminCommands MakeAdminCommands(AdminContext context) {
   };
   AdminCommands commands{{"ping", query(Ping)},
                          {"mount", action(AddMount)},
+                         {"sleep-hook", action(RunSleepHook)},
                          {"umount", action(RemoveMount)},
                          {"synchronize", action(Synchronize)},
                          {"stop", action(RequestStop)},

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "daemon/admin_server.h"
+#include "host/pause_detector.h"
 #include "monitor/path_inspector.h"
 #include "monitor/web_service.h"
 
@@ -19,6 +20,8 @@ struct Monitor {
   monitor::NodeObserver observer;
   monitor::PathInspector inspector;
   monitor::WebService web;
+  // The node opens its clock only at its start.
+  const bool lacks_hypervisor_clock = host::IsGuestWithoutHypervisorClock();
 };
 
 // `monitor` must outlive the AdminServer.

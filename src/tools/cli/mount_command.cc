@@ -109,6 +109,20 @@ void AddMountCommands(CLI::App& app) {
       "reserve-mount-point");
   SetAction(reserve, [&selector] { return ReservePermanentMountPoint(selector.config_path); });
 
+  CLI::App& hook = *app.add_subcommand(
+      "sleep-hook", "Keep the kernel from caching attributes while this machine sleeps");
+  auto& [hook_selector, phase] = CreateArguments<std::pair<NodeSelector, std::string>>(hook);
+  hook.add_option("PHASE", phase, "Before or after the sleep")
+      ->check(CLI::IsMember({"pre", "post"}))
+      ->required();
+  AddConfigOption(hook, hook_selector.config_path);
+  hook.footer("wutong-sleep.service runs this.\n\nExample:\n  sudo wutong sleep-hook pre");
+  SetAction(hook, [&hook_selector, &phase]() -> Result<> {
+    std::ignore = TRY(daemon::CallNode(TRY(hook_selector.FindRuntimeDirectory()), "sleep-hook",
+                                       {{"phase", phase}}, 5s));
+    return {};
+  });
+
   // The empty group hides this command, which only a node runs.
   SetAction(*app.add_subcommand(fuse::kWatchdogCommand)->group(""), fuse::RunWatchdog);
 }

@@ -100,6 +100,9 @@ void PrintStatus(const monitor::Json& status) {
   PrintRow("this node",
            node.value("name", "") +
                (node.at("has_lease") ? "" : ", without a lease: its mount is stalled"));
+  if (node.contains("clock_warning")) {
+    PrintRow("clock", Colorize(node.value("clock_warning", ""), Color::kYellow));
+  }
   PrintRow("web page", node.at("web_url").is_null() ? node.value("web_error", "disabled")
                                                     : node.value("web_url", ""));
 }

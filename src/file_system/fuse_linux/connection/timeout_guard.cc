@@ -13,6 +13,7 @@
 namespace wutong::fuse {
 namespace {
 
+bool are_grants_suspended = false;
 thread_local std::array<TimeoutFields, 2> guarded_fields;
 thread_local volatile std::sig_atomic_t is_reply_guarded = 0;
 
@@ -57,13 +58,15 @@ Result<std::unique_ptr<TimeoutGuard>> TimeoutGuard::Create() {
 
 TimeoutGuard::~TimeoutGuard() { timer_delete(timer_); }
 
+void TimeoutGuard::SetGrantsSuspended(bool is_suspended) { are_grants_suspended = is_suspended; }
+
 void TimeoutGuard::BeginReply(TimePoint cutoff, TimeoutFields attribute_timeout,
                               TimeoutFields entry_timeout) {
   guarded_fields = {attribute_timeout, entry_timeout};
   std::atomic_signal_fence(std::memory_order_seq_cst);
   is_reply_guarded = 1;
   std::atomic_signal_fence(std::memory_order_seq_cst);
-  if (ReadBootTime() >= cutoff) return ClearTimeouts(0);
+  if (are_grants_suspended || ReadBootTime() >= cutoff) return ClearTimeouts(0);
   if (std::exchange(armed_cutoff_, cutoff) == cutoff) return;
   const itimerspec expiry = MakeTimerExpiry(cutoff);
   CHECK(timer_settime(timer_, TIMER_ABSTIME, &expiry, nullptr) == 0);

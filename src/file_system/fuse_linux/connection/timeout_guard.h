@@ -25,6 +25,9 @@ class TimeoutGuard {
   // Until EndReply, zeroes the fields as soon as CLOCK_BOOTTIME passes `cutoff`.
   void BeginReply(TimePoint cutoff, TimeoutFields attribute_timeout, TimeoutFields entry_timeout);
   static void EndReply();
+  // While grants are suspended, no reply of this process has a timeout. The kernel's timeouts do
+  // not count the time for which the machine sleeps.
+  static void SetGrantsSuspended(bool is_suspended);
 
  private:
   timer_t timer_;
