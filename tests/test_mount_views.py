@@ -5,6 +5,7 @@ import errno
 import itertools
 import json
 import os
+import signal
 import subprocess
 from pathlib import Path
 
@@ -105,6 +106,80 @@ def test_lookup_in_progress_at_unmount_keeps_nested_mount(propagating_cluster):
         assert get_errno(view.write_text, "overwritten") == errno.EROFS
 
 
+def fail_lookup_by_crash(cluster, name, kills_watchdog=False):
+    """Kills node 2 during a lookup of the file `name`, so that the kernel detaches its mounts."""
+    (cluster.mounts[1] / name).write_text("Takes the file's lock.")
+    os.stat(cluster.mounts[2])
+    lookup_count = cluster.get_metrics(2)["fuse_lookup_requests_total"]
+    with (cluster.keep_nodes_paused(1),
+          subprocess.Popen(["stat", cluster.mounts[2] / name]) as caller):
+        wait_until(lambda: cluster.get_metrics(2)["fuse_lookup_requests_total"] > lookup_count)
+        if kills_watchdog:
+            cluster.pause_node(2)
+            os.kill(*cluster.list_watchdogs(2), signal.SIGKILL)
+        cluster.kill_nodes(2)
+    if caller.returncode == 0:
+        pytest.skip("node 1 was fenced, and the lookup ended, before the crash")
+
+
+@requires_root
+@pytest.mark.parametrize("fault", ["crash", "crash_and_umount", "crash_with_watchdog"])
+def test_view_stays_dead_if_crash_has_detached_its_nested_mount(propagating_cluster, fault):
+    cluster = propagating_cluster
+    path = cluster.mounts[2] / "asset"
+    path.write_text("asset")
+    script = 'mount --bind -o ro,nosuid,nodev,noatime "$0" "$0"'
+    with (start_sandbox(path, script) as service,
+          start_sandbox(path, script, options=["-r"]) as rootless,
+          start_sandbox(path, "true") as plain):
+        fail_lookup_by_crash(cluster, "asset", kills_watchdog=fault == "crash_with_watchdog")
+        if fault == "crash_and_umount":
+            wait_until(lambda: (cluster.get_node_directory(2) / "nested-mounts").read_bytes())
+            run_wutong("umount", cluster.mounts[2])
+        cluster.start_node(2)
+        for _ in range(2):
+            wait_until(lambda: cluster.is_node_ready(2))
+            for process in (service, rootless):
+                view = Path(f"{process}/root{path}")
+                assert get_errno(view.write_text, "overwritten") == errno.ENOTCONN
+            path.write_text("asset")
+            if fault != "crash_with_watchdog":
+                assert Path(f"{plain}/root{path}").read_text() == "asset"
+            replace_mount(cluster, "stop")
+
+
+@requires_root
+def test_nested_mount_of_host_fails_after_crash_has_detached_it(cluster, tmp_path):
+    path = cluster.mounts[2] / "asset"
+    for file_path in (path, tmp_path / "local"):
+        file_path.touch()
+    run_command("mount", "--bind", tmp_path / "local", path)
+    fail_lookup_by_crash(cluster, "asset")
+    cluster.start_node(2)
+    wait_until(lambda: cluster.is_node_ready(2))
+    assert get_errno(path.write_text, "local") == errno.ENOTCONN
+
+
+@requires_root
+@pytest.mark.parametrize("method", ["stop", "umount"])
+@pytest.mark.parametrize("restriction", ['mount -o remount,bind,ro "$0"',
+                                         'umount --lazy "$0"; mount -t tmpfs -o ro none "$0"',
+                                         'mount --bind -o ro "$0/frame" "$0/frame"'])
+def test_user_namespace_cannot_undo_inherited_restriction(propagating_cluster, restriction, method):
+    mount = propagating_cluster.mounts[2]
+    (mount / "frame").write_text("frame")
+    script = (f"{restriction}; exec unshare -rm --propagation unchanged "
+              "sh -c 'echo started; read -r line'")
+    overwrite = ('for _ in 1 2 3; do mount -c -o remount,bind,rw "$0"; echo new > "$0/frame"; '
+                 'umount -cl "$0"; done; true')
+    with start_sandbox(mount, script) as process:
+        for _ in range(2):
+            replace_mount(propagating_cluster, method)
+            run_command("nsenter", "--target", process.name, "--user", "--mount",
+                        "--preserve-credentials", "bash", "-c", overwrite, mount)
+            assert (mount / "frame").read_text() == "frame"
+
+
 @requires_root
 def test_lost_nested_mount_fails_until_it_is_unmounted(propagating_cluster):
     cluster = propagating_cluster
@@ -200,6 +275,19 @@ def test_absent_path_of_nested_mount_fails_when_it_returns(propagating_cluster):
         wait_until(lambda: f" {path} " in Path("/proc/self/mountinfo").read_text())
         run_command("umount", "--lazy", path)
         wait_until(lambda: os.access(path, os.W_OK))
+
+
+@requires_root
+def test_detached_mount_uses_current_mode(cluster):
+    peer_path = cluster.mounts[0] / "tool"
+    peer_path.touch()
+    root = os.open(cluster.mounts[2], os.O_PATH)
+    run_command("umount", "--lazy", cluster.mounts[2])
+    for mode in (0o700, 0o600) * 10:
+        peer_path.chmod(mode)
+        assert os.access("tool", os.X_OK, dir_fd=root) == (mode == 0o700)
+    assert "cannot refresh" not in cluster.read_log(2)
+    os.close(root)
 
 
 def get_replica_indexes(path):

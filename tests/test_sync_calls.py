@@ -92,7 +92,6 @@ def test_commit_continues_after_its_syncfs_is_killed(cluster):
 
 
 @requires_root
-@pytest.mark.xfail(raises=AssertionError, reason="the kernel ignores the error of the SETATTR")
 def test_syncfs_fails_if_killed_node_closes_its_connection_late(cluster):
     pid = cluster.get_pid(2)
     process = os.pidfd_open(pid)

@@ -8,10 +8,13 @@
 #include "fuse_linux/host_requirements.h"
 #include "fuse_linux/mounts/mount_point.h"
 #include "fuse_linux/mounts/mount_table.h"
+#include "fuse_linux/mounts/view_isolation.h"
 #include "runtime/combinators.h"
 
 namespace wutong::daemon {
 namespace {
+
+constexpr char kNestedMountFile[] = "nested-mounts";
 
 std::string GetMountSource(const config::NodeConfig& config) {
   return std::string(kMountSourcePrefix) + config.runtime_directory.string();
@@ -82,6 +85,11 @@ Result<> ReserveMountPoint(const config::NodeConfig& config, const host::Path& c
   if (!FindNodeMountPoint(config.runtime_directory)) {
     TRY(RecordNodeMountPoint(config.runtime_directory, path));
   }
+  // An empty record would disable every view of this mount, which has never had nested mounts.
+  if (const host::Path record_path = config.runtime_directory / kNestedMountFile;
+      host::ReadWholeFile(record_path).value_or("").empty()) {
+    TRY(host::RemoveRecursively(record_path));
+  }
   // Closing the connection's only descriptor ends the connection.
   std::ignore = TRY(fuse::AttachMount(path, GetMountSource(config), config.allows_other_users));
   return {};
@@ -123,6 +131,7 @@ Result<> NodeMount::MountAt(const host::Path& mount_point) {
   TRY(RecordNodeMountPoint(config_.runtime_directory, path));
   Disconnect();
   for (const std::unique_ptr<fuse::Mount>& mount : mounts_) mount->CloseIdleWorkers();
+  fuse::NestedMountRecord{path, config_.runtime_directory / kNestedMountFile}.WaitForSave();
   // This process holds the pid file, so such a mount belongs to a dead node. Its connection can
   // still be open if the watchdog was killed too. MountFileSystem reports a failure to abort it.
   if (const MountTable mounts = TRY(ListMounts());
@@ -131,13 +140,15 @@ Result<> NodeMount::MountAt(const host::Path& mount_point) {
   }
   const host::Path holder_path = config_.runtime_directory / "lock-holders";
   const host::Path pending_path = config_.runtime_directory / "pending-mounts";
-  mounts_.push_back(TRY(fuse::MountFileSystem(loop_, file_system_,
-                                              {.mount_point = mount_point,
-                                               .source = GetMountSource(config_),
-                                               .allows_other_users = config_.allows_other_users,
-                                               .statistics = statistics_,
-                                               .lock_holder_path = holder_path,
-                                               .pending_mount_path = pending_path})));
+  mounts_.push_back(TRY(
+      fuse::MountFileSystem(loop_, file_system_,
+                            {.mount_point = mount_point,
+                             .source = GetMountSource(config_),
+                             .allows_other_users = config_.allows_other_users,
+                             .statistics = statistics_,
+                             .lock_holder_path = holder_path,
+                             .pending_mount_path = pending_path,
+                             .nested_mount_path = config_.runtime_directory / kNestedMountFile})));
   exit_reporter_.RecordMount();  // The loop has not run, so no request has been answered.
   mount_point_ = mount_point;
   Log(LogLevel::kInfo, "mounted at {:?}", mount_point.string());

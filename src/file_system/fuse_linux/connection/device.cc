@@ -133,11 +133,30 @@ Result<DeviceMessage> Device::ReadMessage() {
 void Device::FailNextRequest(const std::set<std::string>& interrupted_names) {
   pollfd device{.fd = fd_, .events = POLLIN};
   poll(&device, 1, /*timeout=*/1);
-  if (Result<DeviceMessage> message = ReadMessage()) {
-    const bool is_interrupted = message->header.opcode == FUSE_LOOKUP &&
-                                interrupted_names.contains(message->GetArguments().ReadName());
-    WriteMessage(fd_, message->header.unique, is_interrupted ? -EINTR : -ENOTCONN, {});
+  if (const Result<DeviceMessage> message = ReadMessage()) FailRequest(*message, interrupted_names);
+}
+
+void Device::FailRequest(const DeviceMessage& message,
+                         const std::set<std::string>& interrupted_names) const {
+  const bool is_interrupted = message.header.opcode == FUSE_LOOKUP &&
+                              interrupted_names.contains(message.GetArguments().ReadName());
+  WriteMessage(fd_, message.header.unique, is_interrupted ? -EINTR : -ENOTCONN, {});
+}
+
+std::vector<DeviceMessage> Device::DeferLookupsDuring(const std::future<void>& scan) {
+  const TimePoint deadline = std::chrono::steady_clock::now() + 2s;
+  std::vector<DeviceMessage> lookups;
+  for (Duration interval = 1ms; scan.wait_for(interval) != std::future_status::ready &&
+                                std::chrono::steady_clock::now() < deadline;) {
+    Result<DeviceMessage> message = ReadMessage();
+    interval = message ? 0ms : 1ms;
+    if (message && message->header.opcode == FUSE_LOOKUP) {
+      lookups.push_back(*std::move(message));
+    } else if (message) {
+      FailRequest(*message);
+    }
   }
+  return lookups;
 }
 
 Buffer Device::TakeWriteData(size_t size) {

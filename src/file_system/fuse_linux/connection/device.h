@@ -1,6 +1,7 @@
 // The framing of the FUSE protocol on /dev/fuse.
 #pragma once
 
+#include <future>
 #include <set>
 #include <span>
 #include <string>
@@ -37,6 +38,13 @@ class Device {
   // Waits up to 1 ms for a request, and answers it with ENOTCONN.
   // A LOOKUP of one of `interrupted_names` gets EINTR instead.
   void FailNextRequest(const std::set<std::string>& interrupted_names = {});
+
+  // Does the same for `message`.
+  void FailRequest(const DeviceMessage& message,
+                   const std::set<std::string>& interrupted_names = {}) const;
+  // Waits up to 2 s for `scan`, which reads /proc and so can wait for a process that waits for this
+  // mount. Meanwhile it fails all requests but lookups, which it returns unanswered.
+  std::vector<DeviceMessage> DeferLookupsDuring(const std::future<void>& scan);
 
   // No request may be read afterwards.
   void FreeBuffer() { buffer_ = Buffer(); }

@@ -1,5 +1,6 @@
 #include "fuse_linux/connection/linux_kernel.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
 #include <linux/openat2.h>
 #include <sys/stat.h>
@@ -8,6 +9,7 @@
 #include <unistd.h>
 
 #include "fuse_linux/connection/page_dropper.h"
+#include "fuse_linux/mounts/mount_point.h"
 #include "fuse_linux/mounts/mount_table.h"
 #include "fuse_linux/procfs/mapped_buffers.h"
 #include "fuse_linux/procfs/proc_reader.h"
@@ -20,41 +22,27 @@ namespace {
 
 using enum WorkerPool::WorkKind;
 
-// Returns an O_PATH descriptor, or an invalid one if the kernel does not have the inode. Needs
-// CAP_DAC_READ_SEARCH. Unlike a path walk, this takes no lock that a waiting caller can hold.
-Result<real_runtime::OwnedDescriptor> OpenNode(const std::filesystem::path& mount_point,
-                                               std::string_view mount_device, FuseNodeId node) {
-  if (chdir(mount_point.c_str()) != 0) {
-    return real_runtime::MakeErrnoError(ErrorCode::kIo, "cannot enter the mount point");
-  }
-  Result<real_runtime::OwnedDescriptor> file =
-      MakeError(ErrorCode::kIo, "the mount has been detached or covered");
+// Makes the mount's root the thread's working directory. A mount that has been detached or covered
+// can still have users, and is then reached through a new mount of the connection `device_fd`.
+Result<> EnterMount(const std::filesystem::path& mount_point, std::string_view mount_device,
+                    int device_fd) {
   if (struct statx root{};
+      chdir(mount_point.c_str()) == 0 &&
       statx(AT_FDCWD, "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, 0, &root) == 0 &&
       fmt::format("{}:{}", root.stx_dev_major, root.stx_dev_minor) == mount_device) {
-    file = OpenByNodeId(AT_FDCWD, node, O_PATH);
-    if (!file->IsValid() && errno != ESTALE) {
-      file = real_runtime::MakeErrnoError(ErrorCode::kIo, "open_by_handle_at failed");
-    }
+    return {};
   }
-  CHECK(chdir("/") == 0);
-  return file;
+  const real_runtime::OwnedDescriptor mount = TRY(CreatePrivateMount(device_fd));
+  if (fchdir(mount.Get()) == 0) return {};
+  return real_runtime::MakeErrnoError(ErrorCode::kIo, "cannot enter the mount");
 }
 
-Result<real_runtime::OwnedDescriptor> OpenTarget(const std::filesystem::path& mount_point,
-                                                 const std::string& mount_device,
-                                                 const RefreshTarget& target) {
-  Result<real_runtime::OwnedDescriptor> result = OpenNode(mount_point, mount_device, target.node);
-  if (result) return result;
-  const MountedFile identity{mount_device, target.serial_number};
-  for (const ThreadId reader_id : target.reader_ids) {
-    const std::optional<std::string> path = FindDescriptorPath(reader_id, identity);
-    if (!path) continue;
-    real_runtime::OwnedDescriptor file(open(path->c_str(), O_PATH | O_CLOEXEC));
-    // The reader may have reused its descriptor meanwhile.
-    if (IsSameFile(GetOwnDescriptorPath(file.Get()), identity)) return file;
-  }
-  return result;
+// Returns an O_PATH descriptor, or an invalid one if the kernel does not have the inode. Unlike a
+// path walk, this takes no lock that a waiting caller can hold.
+Result<real_runtime::OwnedDescriptor> OpenInWorkingMount(FuseNodeId node) {
+  real_runtime::OwnedDescriptor file = OpenByNodeId(AT_FDCWD, node, O_PATH);
+  if (file || errno == ESTALE) return file;
+  return real_runtime::MakeErrnoError(ErrorCode::kIo, "open_by_handle_at failed");
 }
 
 std::optional<fs::InodeStatus> ReadCopy(int fd, int sync_mode) {
@@ -69,15 +57,6 @@ std::optional<fs::InodeStatus> ReadCopy(int fd, int sync_mode) {
 
 std::optional<fs::InodeStatus> RefreshCopy(int fd) {
   return ReadCopy(fd, AT_STATX_FORCE_SYNC) ? ReadCopy(fd, AT_STATX_DONT_SYNC) : std::nullopt;
-}
-
-// The kernel raises the size before it copies the stored bytes. The copy from a null address then
-// fails, so that no cached byte is overwritten.
-void RaiseSize(int fd, FuseNodeId node, uint64_t size) {
-  const fuse_notify_store_out message{
-      .nodeid = std::to_underlying(node), .offset = size - 1, .size = 1};
-  WriteMessage(fd, 0, FUSE_NOTIFY_STORE, {{MakeSegment(message), iovec{nullptr, 1}}});
-  InvalidateInode(fd, node, /*offset=*/0);
 }
 
 // The request for the attributes tells LookupPolicy that the kernel has moved the entry.
@@ -193,13 +172,17 @@ Task<> LinuxKernel::ExpireEntries(FuseNodeId directory, std::vector<std::string>
   });
 }
 
+Result<real_runtime::OwnedDescriptor> LinuxKernel::OpenNode(FuseNodeId node) const {
+  const absl::Cleanup leave_mount = [] { CHECK(chdir("/") == 0); };
+  TRY(EnterMount(mount_point_, mount_device_, cloned_fd_.Get()));
+  return OpenInWorkingMount(node);
+}
+
 Task<std::optional<fs::InodeStatus>> LinuxKernel::RefreshAttributes(RefreshTarget target) {
   using Copy = Result<std::optional<fs::InodeStatus>>;
   const Copy copy = co_await workers_.RunFunction(kInodes, Copy(), [=, this]() -> Copy {
-    const Result<real_runtime::OwnedDescriptor> file =
-        OpenTarget(mount_point_, mount_device_, target);
+    const Result<real_runtime::OwnedDescriptor> file = OpenNode(target.node);
     if (file) return RefreshCopy(file->Get());
-    if (target.size > 0) RaiseSize(cloned_fd_.Get(), target.node, target.size);
     return std::unexpected(file.error());
   });
   if (!copy && cloned_fd_ && !std::exchange(has_reported_refresh_failure_, true)) {
@@ -213,7 +196,7 @@ Task<std::optional<fs::InodeStatus>> LinuxKernel::RefreshAttributes(RefreshTarge
 
 Task<> LinuxKernel::RefreshSize(RefreshTarget target) {
   return workers_.RunWork(kSizes, [=, this] {
-    if (const auto file = OpenTarget(mount_point_, mount_device_, target)) {
+    if (const auto file = OpenNode(target.node)) {
       ReadCopy(file->Get(), AT_STATX_FORCE_SYNC);
     }
   });
@@ -222,21 +205,19 @@ Task<> LinuxKernel::RefreshSize(RefreshTarget target) {
 Task<std::optional<uint64_t>> LinuxKernel::ReadCachedSize(RefreshTarget target) {
   using Size = std::optional<uint64_t>;
   return workers_.RunFunction(kSizes, Size(), [=, this]() -> Size {
-    const Result<real_runtime::OwnedDescriptor> file =
-        OpenTarget(mount_point_, mount_device_, target);
+    const Result<real_runtime::OwnedDescriptor> file = OpenNode(target.node);
     const auto copy = file ? ReadCopy(file->Get(), AT_STATX_DONT_SYNC) : std::nullopt;
     return copy ? Size(copy->size) : std::nullopt;
   });
 }
 
 // The kernel checks no permission for a "system." attribute.
-Task<> LinuxKernel::ProbeInodeLock(FuseNodeId node, ThreadId thread_id, uint64_t serial_number) {
+Task<> LinuxKernel::ProbeInodeLock(FuseNodeId node, ThreadId /*thread_id*/,
+                                   uint64_t /*serial_number*/) {
   return workers_.RunWork(kEntries, [=, this] {
-    const Result<real_runtime::OwnedDescriptor> file = OpenNode(mount_point_, mount_device_, node);
-    const std::optional<std::string> path =
-        file ? GetOwnDescriptorPath(file->Get())
-             : FindDescriptorPath(thread_id, {mount_device_, serial_number});
-    if (path) removexattr(path->c_str(), "system.wutong.probe");
+    if (const Result<real_runtime::OwnedDescriptor> file = OpenNode(node)) {
+      removexattr(GetOwnDescriptorPath(file->Get()).c_str(), "system.wutong.probe");
+    }
   });
 }
 

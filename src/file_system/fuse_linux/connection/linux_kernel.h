@@ -67,6 +67,9 @@ class LinuxKernel final : public KernelConnection {
   }
 
  private:
+  // Call it on a worker.
+  Result<real_runtime::OwnedDescriptor> OpenNode(FuseNodeId node) const;
+
   LinuxKernel(Connection& connection, real_runtime::OwnedDescriptor cloned_fd)
       : connection_(connection), cloned_fd_(std::move(cloned_fd)) {}
 

@@ -21,7 +21,6 @@ namespace {
 
 constexpr Duration kWorkerPollInterval = 1ms;
 constexpr Duration kLeaseUpdateInterval = 500ms;
-constexpr Duration kMountScanTimeout = 2s;
 constexpr Duration kQueueDrainTimeout = 20ms;
 constexpr size_t kReadAheadSize = 4 * kMiB;
 
@@ -41,6 +40,7 @@ struct MountParts {
   std::filesystem::path mount_point;
   std::future<void> view_restoration;
   std::shared_ptr<PendingMounts> pending_mounts;
+  NestedMountRecord nested_mounts;
 };
 
 // Passes each message through SyncCalls to the RequestDispatcher.
@@ -51,7 +51,7 @@ class MountHandlers final : public MessageHandlers {
         dispatcher_(loop, file_system, *parts.kernel, *parts.processes,
                     parts.connection->GetState(), *parts.statistics),
         sync_calls_(loop, file_system, *parts.kernel, *parts.processes, dispatcher_,
-                    parts.mount_point) {
+                    parts.mount_point, parts.kernel->GetWatchdog()) {
     dispatcher_.GetLockHolders().StartTracking(std::move(parts.lock_holder_file),
                                                parts.device_number);
     dispatcher_.SetPendingMounts(parts.pending_mounts);
@@ -101,13 +101,11 @@ class FuseMount final : public Mount {
 
   void Disconnect() override {
     if (!parts_.connection->IsOpen()) return;
-    // Any error of a lookup but EINTR makes the kernel detach the mounts on and below its entry.
-    const std::set<std::string> mount_names =
-        IsMounted() ? ReadMountNames() : std::set<std::string>();
     file_system_.SetKernelCache(nullptr);
     readers_.Close();
     parts_.connection->DetachHandlers();
     handlers_.GetSyncCalls().Disconnect();
+    const std::set<std::string> mount_names = ScanNestedMounts();
     parts_.kernel->DropPagesOfOpenFiles();
     handlers_.GetDispatcher().InterruptLookups(mount_names);
     handlers_.GetDispatcher().FailRequests();
@@ -144,13 +142,23 @@ class FuseMount final : public Mount {
     return pools;
   }
 
-  // A read of /proc can wait for a process that waits for this mount.
-  std::set<std::string> ReadMountNames() {
-    const uint64_t device = parts_.device_number;
-    mount_scan_ = std::async(std::launch::async, ListMountPathNames,
-                             fmt::format("{}:{}", major(device), minor(device)));
-    if (mount_scan_.wait_for(kMountScanTimeout) != std::future_status::ready) return {};
-    return mount_scan_.get();
+  // Any error of a lookup but EINTR makes the kernel detach the mounts on and below its entry.
+  // Records those mounts, and returns the names on their paths.
+  std::set<std::string> ScanNestedMounts() {
+    std::promise<std::set<std::string>> promise;
+    std::future<std::set<std::string>> result = promise.get_future();
+    mount_scan_ = std::async(std::launch::async, [this, promise = std::move(promise)] mutable {
+      const uint64_t device = parts_.device_number;
+      promise.set_value(ListMountPathNames(fmt::format("{}:{}", major(device), minor(device))));
+      parts_.nested_mounts.Save(is_scan_late_);
+    });
+    Device& device = parts_.connection->GetDevice();
+    const std::vector<DeviceMessage> lookups = device.DeferLookupsDuring(mount_scan_);
+    is_scan_late_ = true;
+    std::set<std::string> names;
+    if (result.wait_for(0s) == std::future_status::ready) names = result.get();
+    for (const DeviceMessage& lookup : lookups) device.FailRequest(lookup, names);
+    return names;
   }
 
   // No path walk passes the root after FailRequests. This answers those that had passed it.
@@ -179,7 +187,8 @@ class FuseMount final : public Mount {
   fs::FileSystem& file_system_;
   MountParts parts_;
   MountHandlers handlers_;
-  std::future<std::set<std::string>> mount_scan_;  // Its destructor waits for the scan.
+  std::atomic<bool> is_scan_late_ = false;
+  std::future<void> mount_scan_;  // Its destructor waits for the scan.
   TaskScope readers_;
   TaskScope completion_reader_{loop_};  // A blocked worker can complete after Disconnect.
 };
@@ -192,21 +201,32 @@ Result<std::unique_ptr<Mount>> MountFileSystem(real_runtime::RealEventLoop& loop
   const std::filesystem::path path = ResolveMountPoint(options.mount_point);
   auto lock_holder_file = TRY(LockHolderFile::Open(options.lock_holder_path));
   const auto pending_mounts = std::make_shared<PendingMounts>(options.pending_mount_path);
-  if (FindMountDevice(path)) pending_mounts->LoadPaths();
+  const NestedMountRecord nested_mounts{path, options.nested_mount_path};
+  const bool has_dead_mount = FindMountDevice(path).has_value();
+  if (has_dead_mount) {
+    pending_mounts->LoadPaths();
+    for (const std::filesystem::path& lost_path : nested_mounts.DisableIncompleteViews()) {
+      pending_mounts->MarkPending(lost_path);
+    }
+    pending_mounts->SavePaths();
+  }
   NewMount mount = TRY(AttachMount(path, options.source, options.allows_other_users));
+  // After an unmount, the views exist only now. No request has been answered.
+  if (!has_dead_mount) nested_mounts.DisableIncompleteViews();
   // Not libfuse's loop: version 3.14 cannot negotiate the features that Device needs.
   auto connection = std::make_unique<Connection>(loop, std::move(mount.connection));
   TRY(connection->GetDevice().NegotiateFeatures());
   const std::string& mount_device = mount.device_number;
   RaiseReadAhead(mount_device);
   auto kernel = TRY(LinuxKernel::Create(*connection, path, mount_device));
+  TRY(kernel->GetWatchdog().LaunchProcess(nested_mounts));
   auto processes = std::make_unique<LinuxProcessInspector>(
       kernel->GetWorkers(), mount_device, kernel->GetFeatures().supports_direct_mappings);
   return std::make_unique<FuseMount>(
       loop, file_system,
       MountParts{std::move(connection), std::move(kernel), std::move(processes), options.statistics,
                  std::move(lock_holder_file), ParseDeviceNumber(mount_device), path,
-                 RestoreMountViews(path, mount, pending_mounts), pending_mounts});
+                 RestoreMountViews(path, mount, pending_mounts), pending_mounts, nested_mounts});
 }
 
 }  // namespace wutong::fuse

@@ -24,6 +24,8 @@ struct MountOptions {
   std::string lock_holder_path;
   // A file that lists lost nested mounts for it. See fuse_linux/mounts/pending_mounts.h.
   std::string pending_mount_path;
+  // The file of the NestedMountRecord. See fuse_linux/mounts/view_isolation.h.
+  std::string nested_mount_path;
 };
 
 // A mounted file system of type "fuse.wutong". Use it on the loop's thread. Destruction

@@ -1,12 +1,14 @@
 #include "fuse_linux/connection/watchdog.h"
 
 #include <poll.h>
+#include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/syscall.h>
 #include <sys/timerfd.h>
 #include <sys/wait.h>
 
 #include <atomic>
+#include <climits>
 #include <csignal>
 #include <thread>
 
@@ -29,6 +31,7 @@ constexpr int kTimerDescriptor = kTableDescriptor + 1;
 constexpr int kExitSocketDescriptor = kTimerDescriptor + 1;
 constexpr int kOpenFilesDescriptor = kExitSocketDescriptor + 1;
 constexpr int kLeaseTimerDescriptor = kOpenFilesDescriptor + 1;
+constexpr int kExitStateDescriptor = kLeaseTimerDescriptor + 1;
 
 // The node can renew its lease and fill pages before it sets the new deadline.
 constexpr Duration kPageDropInterval = 500ms;
@@ -71,6 +74,26 @@ bool InvalidateAfterNodeExit(const GrantTable& table, Device& device) {
   return poll(&connection, 1, /*timeout=*/0) == 0;  // POLLERR after an abort.
 }
 
+// Ends the requests that the node has read. The kernel would do so in an arbitrary order at the
+// last close of the node's descriptor. Returns the scan, whose destructor waits for it.
+std::future<void> EndRequestsOfNode(Device& device) {
+  std::string bytes(sizeof(uint64_t) + (2UL * PATH_MAX), '\0');
+  CHECK(pread(kExitStateDescriptor, bytes.data(), bytes.size(), 0) >= 0);
+  ArgumentReader state(bytes);
+  // syncfs(2) must find this error when its SETATTR ends.
+  if (const auto unique = state.ReadStruct<uint64_t>(); unique != 0) {
+    WriteMessage(kDeviceDescriptor, unique, -ENOTCONN, {});
+  }
+  const NestedMountRecord record{state.ReadName(), state.ReadName()};
+  const auto is_late = std::make_shared<std::atomic<bool>>();
+  std::future<void> scan = std::async(std::launch::async, [=] { record.Save(*is_late); });
+  const std::vector<DeviceMessage> lookups = device.DeferLookupsDuring(scan);
+  *is_late = true;
+  for (const DeviceMessage& lookup : lookups) device.FailRequest(lookup);
+  close(kDeviceDescriptor);
+  return scan;
+}
+
 // A worker thread of a killed node can wait uninterruptibly for a page or a directory whose
 // request the node has not read. It would keep the connection open and the process unreaped, so
 // that callers hang and no supervisor restarts the node. See journal/170-real-systemd.md.
@@ -91,8 +114,7 @@ Result<> HandleNodeExit(int device_fd, std::shared_ptr<const GrantTable> table,
     sigwait(&signals, &signal_number);
     Device device(device_fd);
     pollfd node_exit{.fd = node_pidfd.Get(), .events = POLLIN};
-    // The node's own requests must fail first, or syncfs(2) would return before its error is set.
-    poll(&node_exit, 1, /*timeout=*/20);
+    const std::future<void> scan = EndRequestsOfNode(device);
     while (poll(&node_exit, 1, /*timeout=*/0) <= 0) device.FailNextRequest();
     const bool is_invalidated = !invalidates || InvalidateAfterNodeExit(*table, device);
     dropper->CompleteDrops(open_files->ListGrants(), device);
@@ -107,7 +129,6 @@ Result<> HandleNodeExit(int device_fd, std::shared_ptr<const GrantTable> table,
 Result<> RunWatchdog() {
   prctl(PR_SET_NAME, "wutong-watchdog");
   const real_runtime::OwnedDescriptor device = TRY(CloneDevice(kDeviceDescriptor));
-  close(kDeviceDescriptor);  // The node's exit then ends the requests that it has read.
   const std::shared_ptr<const GrantTable> table =
       TRY(GrantTable::Attach(real_runtime::OwnedDescriptor(kTableDescriptor)));
   const std::shared_ptr<const GrantTable> open_files =
@@ -136,6 +157,9 @@ Result<std::unique_ptr<Watchdog>> Watchdog::Start(int device_fd, const std::stri
     *timer = real_runtime::OwnedDescriptor(timerfd_create(CLOCK_BOOTTIME, TFD_CLOEXEC));
     if (!*timer) return real_runtime::MakeErrnoError(ErrorCode::kIo, "timerfd_create failed");
   }
+  watchdog->exit_state_ = real_runtime::OwnedDescriptor(memfd_create("exit-state", MFD_CLOEXEC));
+  if (!watchdog->exit_state_)
+    return real_runtime::MakeErrnoError(ErrorCode::kIo, "memfd_create failed");
   if (Result<real_runtime::OwnedDescriptor> pipe = StartConnectionAborter(mount_device)) {
     watchdog->aborter_pipe_ = *std::move(pipe);
   } else {
@@ -143,7 +167,6 @@ Result<std::unique_ptr<Watchdog>> Watchdog::Start(int device_fd, const std::stri
         "the mount can hang if the node and its watchdog are killed together: {}",
         pipe.error().message);
   }
-  TRY(watchdog->StartProcess());
   current_watchdog = watchdog.get();
   for (const int signal_number : {SIGABRT, SIGBUS, SIGFPE, SIGILL, SIGQUIT, SIGSEGV, SIGTRAP}) {
     struct sigaction action{};
@@ -168,9 +191,14 @@ void Watchdog::HandleFatalSignal(int signal_number) {
 }
 
 Result<> Watchdog::StartProcess() {
-  std::vector<int> descriptors = {
-      device_fd_,          table_->GetDescriptor(),      timer_.Get(),
-      process_exit_socket, open_files_->GetDescriptor(), lease_timer_.Get()};
+  std::vector<int> descriptors = {device_fd_,
+                                  table_->GetDescriptor(),
+                                  timer_.Get(),
+                                  process_exit_socket,
+                                  open_files_->GetDescriptor(),
+                                  lease_timer_.Get(),
+                                  exit_state_.Get(),
+                                  record_lock_.Get()};
   // An aborted connection would take none of the process's invalidations.
   if (aborter_pipe_) descriptors.push_back(aborter_pipe_.Get());
   pid_ = TRY(host::StartChildProcess({.arguments = {GetOwnProcessPath("exe"), kWatchdogCommand},
@@ -189,6 +217,18 @@ void Watchdog::RestartExitedProcess() {
   const Result<> result = StartProcess();
   Log(LogLevel::kWarning, "the watchdog process has exited; {}",
       result ? "restarted it" : result.error().message);
+}
+
+Result<> Watchdog::LaunchProcess(const NestedMountRecord& record) {
+  const std::string paths = record.mount_point.native() + '\0' + record.record_path.native() + '\0';
+  CHECK(pwrite(exit_state_.Get(), paths.data(), paths.size(), sizeof(uint64_t)) ==
+        std::ssize(paths));
+  record_lock_ = TRY(record.MarkUnknown());
+  return StartProcess();
+}
+
+void Watchdog::SetHeldWriteBack(uint64_t unique) {
+  CHECK(pwrite(exit_state_.Get(), &unique, sizeof(unique), 0) == sizeof(unique));
 }
 
 void Watchdog::SetCutoff(TimePoint cutoff) {
@@ -216,6 +256,8 @@ void Watchdog::Stop() {
   pid_ = 0;
   timer_ = real_runtime::OwnedDescriptor();
   lease_timer_ = real_runtime::OwnedDescriptor();
+  exit_state_ = real_runtime::OwnedDescriptor();
+  record_lock_ = real_runtime::OwnedDescriptor();
   for (GrantTable* table : {table_.get(), open_files_.get()}) {
     if (table != nullptr) table->CloseDescriptor();
   }

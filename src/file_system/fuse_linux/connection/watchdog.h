@@ -9,6 +9,7 @@
 #include <memory>
 
 #include "fuse_linux/connection/grant_table.h"
+#include "fuse_linux/mounts/view_isolation.h"
 #include "runtime/event_loop.h"
 
 namespace wutong::fuse {
@@ -20,18 +21,23 @@ inline constexpr char kWatchdogCommand[] = "watch-mount";
 Result<> RunWatchdog();
 
 // Owns the watchdog process, which keeps the connection open. Once the thread that created it has
-// ended, the process fails all requests with ENOTCONN. After the node's last thread, it
-// invalidates the grants, drops the pages, calls ConfirmInvalidation and exits.
+// ended, the process fails the held write-back, saves the NestedMountRecord, and fails all other
+// requests. After the node's last thread, it invalidates the grants, drops the pages, calls
+// ConfirmInvalidation and exits.
 class Watchdog {
  public:
   // The argument of ConfirmInvalidation, for all watchdogs of this process. Set it before Start.
   static void SetExitSocket(int exit_socket);
-  // Also calls StartConnectionAborter for `mount_device`.
+  // Creates the timers and tables, and calls StartConnectionAborter for `mount_device`.
   static Result<std::unique_ptr<Watchdog>> Start(int device_fd, const std::string& mount_device);
   explicit Watchdog(int device_fd) : device_fd_(device_fd) {}
   Watchdog(const Watchdog&) = delete;
   ~Watchdog() { Stop(); }
 
+  // Starts the process. Call it once, before the mount answers.
+  Result<> LaunchProcess(const NestedMountRecord& record);
+  // `unique` is that of the WRITE whose failure makes syncfs(2) fail; see SentinelFile.
+  void SetHeldWriteBack(uint64_t unique);
   GrantTable& GetGrants() { return *table_; }
   // The process invalidates the grants if CLOCK_BOOTTIME passes the latest `cutoff`.
   void SetCutoff(TimePoint cutoff);
@@ -55,6 +61,9 @@ class Watchdog {
   real_runtime::OwnedDescriptor timer_;
   std::unique_ptr<GrantTable> open_files_;
   real_runtime::OwnedDescriptor lease_timer_;
+  // A file with the held write-back, and then the two paths of the record, each followed by NUL.
+  real_runtime::OwnedDescriptor exit_state_;
+  real_runtime::OwnedDescriptor record_lock_;
   real_runtime::OwnedDescriptor aborter_pipe_;
   pid_t pid_ = 0;
   TimePoint armed_cutoff_;

@@ -101,6 +101,12 @@ Result<OwnedDescriptor> MountNamespace::OpenMount(const Path& mount_point,
 
 ino_t MountNamespace::GetId() const { return GetInodeNumber(descriptor_); }
 
+uint64_t MountNamespace::GetUniqueId() const {
+  constexpr auto kGetIdRequest = _IOR(NSIO, 5, uint64_t);  // NS_GET_MNTNS_ID
+  uint64_t id = 0;
+  return ioctl(descriptor_.Get(), kGetIdRequest, &id) == 0 ? id : GetId();
+}
+
 std::vector<std::shared_ptr<const MountNamespace>> ListMountNamespaces() {
   std::vector<std::shared_ptr<const MountNamespace>> namespaces = {
       std::make_shared<MountNamespace>()};

@@ -24,6 +24,8 @@ class MountNamespace {
                                                   const std::string& device) const;
   // Returns 0 if the process had exited, or may not be inspected.
   ino_t GetId() const;
+  // Before Linux 6.11, this is GetId, which the kernel reuses for later namespaces.
+  uint64_t GetUniqueId() const;
   bool IsOwn() const { return root_directory_.IsValid(); }
   // Whether it belongs to another user namespace than the node's mount namespace.
   bool HasOtherOwner() const { return has_other_owner_; }

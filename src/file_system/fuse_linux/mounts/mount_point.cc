@@ -15,6 +15,7 @@
 #include "base/log.h"
 #include "fuse_linux/mounts/mount_table.h"
 #include "fuse_linux/mounts/mount_views.h"
+#include "fuse_linux/mounts/view_isolation.h"
 #include "fuse_linux/mounts/view_restoration.h"
 #include "host/files.h"
 
@@ -81,13 +82,6 @@ Result<real_runtime::OwnedDescriptor> CreateDetachedMount(int device, const std:
   return mount;
 }
 
-// The mount is dead, because its connection ends with `device`.
-Result<real_runtime::OwnedDescriptor> CreatePlaceholder(bool is_directory) {
-  const real_runtime::OwnedDescriptor device = TRY(OpenFuseDevice());
-  return CreateDetachedMount(device.Get(), "none", /*allows_other_users=*/true, "lost-mount",
-                             is_directory ? S_IFDIR : S_IFREG);
-}
-
 Result<> AttachOverDeadMount(const std::filesystem::path& mount_point, int mount) {
   const auto detach_dead_mounts = [&]() -> Result<> {
     while (CountStackedMounts(mount_point) > 1 && IsConnectionAborted(mount_point)) {
@@ -103,6 +97,7 @@ Result<> AttachOverDeadMount(const std::filesystem::path& mount_point, int mount
     return real_runtime::MakeErrnoError(ErrorCode::kIo,
                                         fmt::format("cannot mount {:?}", mount_point.native()));
   };
+  IsolateLockedViews(mount_point);
   // Where the new mount goes on top, each start would leave one more. One dead mount must remain.
   if (CountStackedMounts(mount_point) > 1) {
     TRY(PreserveViews(mount_point, MountChange::kUncover, detach_dead_mounts));
@@ -146,6 +141,13 @@ Result<real_runtime::OwnedDescriptor> OpenFuseDevice() {
   real_runtime::OwnedDescriptor device(open("/dev/fuse", O_RDWR | O_CLOEXEC));
   if (!device) return real_runtime::MakeErrnoError(ErrorCode::kIo, "cannot open /dev/fuse");
   return device;
+}
+
+// The mount is dead, because its connection ends with `device`.
+Result<real_runtime::OwnedDescriptor> CreatePlaceholder(bool is_directory) {
+  const real_runtime::OwnedDescriptor device = TRY(OpenFuseDevice());
+  return CreateDetachedMount(device.Get(), "none", /*allows_other_users=*/true, "lost-mount",
+                             is_directory ? S_IFDIR : S_IFREG);
 }
 
 Result<real_runtime::OwnedDescriptor> CreatePrivateMount(int device) {
@@ -196,6 +198,7 @@ std::future<void> RestoreMountViews(const std::filesystem::path& mount_point, co
 
 Result<> ForceUnmount(const std::string& mount_point) {
   const std::filesystem::path path = ResolveMountPoint(mount_point);
+  IsolateLockedViews(path);
   return PreserveViews(path, MountChange::kUnmount, [&path]() -> Result<> {
     while (FindMountDevice(path)) TRY(DetachTopmostMount(path));
     return {};
@@ -217,6 +220,7 @@ Result<> AbortConnection(const std::string& mount_point) {
 Result<> RemoveDeadMount(const std::string& mount_point) {
   const std::filesystem::path path = ResolveMountPoint(mount_point);
   while (FindMountDevice(path) && IsConnectionAborted(path)) {
+    IsolateLockedViews(path);
     TRY(PreserveViews(path, MountChange::kUnmount, std::bind_front(DetachTopmostMount, path)));
   }
   return {};

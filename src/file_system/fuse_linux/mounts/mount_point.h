@@ -31,6 +31,8 @@ std::future<void> RestoreMountViews(const std::filesystem::path& mount_point, co
                                     std::shared_ptr<PendingMounts> pending_mounts);
 
 Result<real_runtime::OwnedDescriptor> OpenFuseDevice();
+// Returns a detached mount on which every call fails with ENOTCONN.
+Result<real_runtime::OwnedDescriptor> CreatePlaceholder(bool is_directory);
 // Returns a mount of the connection `device` that is not attached anywhere. If the connection
 // already has a file system, the mount shares it.
 Result<real_runtime::OwnedDescriptor> CreatePrivateMount(int device);

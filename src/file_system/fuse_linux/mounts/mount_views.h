@@ -2,6 +2,7 @@
 // new mount propagates without either.
 #pragma once
 
+#include <algorithm>
 #include <set>
 
 #include "fuse_linux/mounts/mount_namespace.h"
@@ -26,6 +27,12 @@ struct MountView {
 };
 
 struct NamespaceView {
+  // Whether a user owns the namespace, and no mount propagates to the view.
+  bool IsIsolated() const {
+    return mount_namespace->HasOtherOwner() && stack.front().has_private_parent &&
+           std::ranges::none_of(stack, &HostMount::has_propagation);
+  }
+
   std::shared_ptr<const MountNamespace> mount_namespace;
   std::filesystem::path mount_point;  // In that namespace.
   std::vector<HostMount> stack;       // At the mount point, from the lowest.

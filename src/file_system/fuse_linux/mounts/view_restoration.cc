@@ -12,6 +12,7 @@
 #include <thread>
 
 #include "base/log.h"
+#include "fuse_linux/mounts/mount_operations.h"
 #include "fuse_linux/mounts/mount_views.h"
 #include "fuse_linux/procfs/proc_reader.h"
 #include "host/files.h"
@@ -29,37 +30,9 @@ constexpr Duration kSelfBindLookupTimeout = 30s;
 // A caller that has passed a path just before it got its placeholder must still fail.
 constexpr Duration kPlaceholderOverlap = 200ms;
 
-Result<OwnedDescriptor> CloneMount(int directory, const Path& path, unsigned flags,
-                                   mount_attr change = {}) {
-  OwnedDescriptor mount(open_tree(directory, path.c_str(),
-                                  OPEN_TREE_CLONE | OPEN_TREE_CLOEXEC | AT_EMPTY_PATH | flags));
-  if (mount &&
-      mount_setattr(mount.Get(), "", AT_EMPTY_PATH | flags, &change, sizeof(change)) == 0) {
-    return mount;
-  }
-  return MakeSystemError("clone mount", path);
-}
-
 Result<OwnedDescriptor> CreateBindMount(const OwnedDescriptor& source, uint64_t attributes) {
   return CloneMount(source.Get(), "", 0,
                     {.attr_set = attributes, .attr_clr = MOUNT_ATTR_RDONLY | MOUNT_ATTR_NOEXEC});
-}
-
-Result<> MoveMount(const OwnedDescriptor& mount, int directory, const Path& path) {
-  if (move_mount(mount.Get(), "", directory, path.c_str(),
-                 MOVE_MOUNT_F_EMPTY_PATH | MOVE_MOUNT_T_EMPTY_PATH) == 0) {
-    return {};
-  }
-  return MakeSystemError("mount", path);
-}
-
-// Does not propagate to the node's namespace.
-Result<> MountOnTop(const OwnedDescriptor& tree, const OwnedDescriptor& root) {
-  if (mount_attr change{.propagation = MS_SLAVE};
-      mount_setattr(root.Get(), "", AT_EMPTY_PATH, &change, sizeof(change)) != 0) {
-    return real_runtime::MakeErrnoError(ErrorCode::kIo, "cannot change the propagation");
-  }
-  return MoveMount(tree, root.Get(), "");
 }
 
 // Unlike the mount table, this also works after the dead mount has been detached.
@@ -99,20 +72,9 @@ std::future<bool> StartLookup(const OwnedDescriptor& root, const Path& path) {
   return is_present;
 }
 
-void ReportFailure(const Result<>& result, const Path& mount_point, const MountNamespace& target) {
-  if (result) return;
-  Log(LogLevel::kError, "cannot keep the flags and nested mounts of {:?} for {}: {}",
-      mount_point.native(), target.GetPath().native(), result.error().message);
-}
-
 Result<> CoverMount(const OwnedDescriptor& root) {
   return MountOnTop(TRY(CloneMount(root.Get(), "", AT_RECURSIVE, {.propagation = MS_PRIVATE})),
                     root);
-}
-
-HostMount GetTopmostMount(const Path& mount_point) {
-  const MountStacks stacks = ReadMountStacks();
-  return stacks.contains(mount_point) ? stacks.at(mount_point).back() : HostMount();
 }
 
 // Changes the namespace of its thread.
@@ -183,6 +145,7 @@ class ViewPreserver {
 
   Result<> CoverView(const NamespaceView& target) {
     const MountNamespace& mount_namespace = *target.mount_namespace;
+    if (target.IsIsolated()) return {};
     if (target.is_other_mount) {
       return CoverMount(
           TRY(mount_namespace.OpenMount(target.mount_point, target.stack.back().device)));
@@ -384,7 +347,6 @@ class ViewRestorer {
 
 Result<> PreserveViews(const Path& mount_point, MountChange kind,
                        const std::function<Result<>()>& change) {
-  if (geteuid() != 0) return change();
   ViewPreserver preserver(mount_point, kind);
   if (!preserver.MayPropagate()) return change();
   std::thread(&ViewPreserver::CoverViews, &preserver).join();
@@ -410,7 +372,6 @@ std::future<void> StartRestoringViews(ViewRestoration restoration) {
     OwnedDescriptor detached_mount(dup2(restoration.detached_mount, kMountDescriptor));
     close_range(detached_mount ? kMountDescriptor + 1 : kMountDescriptor, ~0U, 0);
     promise.set_value();
-    if (geteuid() != 0) return restored.set_value();
     ViewRestorer(std::move(restoration))
         .RestoreViews(std::move(detached_mount), std::move(restored));
   }).detach();

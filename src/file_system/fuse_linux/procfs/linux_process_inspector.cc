@@ -54,14 +54,7 @@ LinuxProcessInspector::LinuxProcessInspector(WorkerPool& workers, std::string mo
                                              bool supports_direct_mappings)
     : workers_(workers),
       mount_device_(std::move(mount_device)),
-      supports_direct_mappings_(supports_direct_mappings),
-      are_threads_visible_(AreAllThreadsVisible()) {
-  if (!are_threads_visible_) {
-    Log(LogLevel::kWarning,
-        "/proc hides other processes from this node; the kernel will cache no names, and a "
-        "stalled caller cannot be killed");
-  }
-}
+      supports_direct_mappings_(supports_direct_mappings) {}
 
 Task<std::vector<ThreadState>> LinuxProcessInspector::ReadReaderStates(
     std::vector<ThreadId> thread_ids, uint64_t serial_number) {

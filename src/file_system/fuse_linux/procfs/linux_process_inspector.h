@@ -21,9 +21,7 @@ class LinuxProcessInspector final : public ProcessInspector {
   Task<std::multimap<FileIdentity, ThreadId>> FindFileWriters(
       std::set<FileIdentity> files) override;
   Task<std::vector<ThreadId>> ListAncestors(ThreadId thread_id) override;
-  ThreadId GetThreadId(uint32_t pid) const override {
-    return are_threads_visible_ ? ThreadId{pid} : ThreadId::kInvisible;
-  }
+  ThreadId GetThreadId(uint32_t pid) const override { return ThreadId{pid}; }
   ThreadId FindProcessId(ThreadId thread_id) const override;
   bool IsThreadExiting(uint32_t pid) const override;
   bool IsThreadOfProcess(uint32_t pid, uint32_t process_id) const override;
@@ -52,7 +50,6 @@ class LinuxProcessInspector final : public ProcessInspector {
   WorkerPool& workers_;
   const std::string mount_device_;
   const bool supports_direct_mappings_;
-  const bool are_threads_visible_;
 };
 
 }  // namespace wutong::fuse

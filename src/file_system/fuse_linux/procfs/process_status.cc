@@ -74,11 +74,6 @@ std::vector<fs::IdRange> ReadIdMap(ThreadId thread_id, std::string_view name) {
 
 }  // namespace
 
-bool AreAllThreadsVisible() {
-  return ReadLink(std::filesystem::path(kProcDirectory) / "self") == std::to_string(getpid()) &&
-         faccessat(AT_FDCWD, GetThreadPath(ThreadId{1}).c_str(), X_OK, AT_EACCESS) == 0;
-}
-
 // proc_task_readdir lists the main thread first. Unlike a read of "status", it takes no reference
 // to the address space, whose release can wait for a write-back.
 ThreadId FindProcessId(ThreadId thread_id) {

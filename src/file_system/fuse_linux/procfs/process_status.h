@@ -10,8 +10,6 @@
 
 namespace wutong::fuse {
 
-// Whether /proc shows every thread of this process's PID namespace. Never blocks.
-bool AreAllThreadsVisible();
 // Implements ProcessInspector::FindProcessId. Never blocks.
 ThreadId FindProcessId(ThreadId thread_id);
 

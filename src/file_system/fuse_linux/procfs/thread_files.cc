@@ -26,15 +26,6 @@ bool IsSameFile(const std::string& path, const MountedFile& file) {
          fmt::format("{}:{}", status.stx_dev_major, status.stx_dev_minor) == file.mount_device;
 }
 
-std::optional<std::string> FindDescriptorPath(ThreadId thread_id, const MountedFile& file) {
-  std::error_code error;
-  std::filesystem::directory_iterator entry(GetThreadPath(thread_id, "fd"), error);
-  for (; entry != std::filesystem::directory_iterator(); entry.increment(error)) {
-    if (IsSameFile(entry->path(), file)) return entry->path();
-  }
-  return std::nullopt;
-}
-
 bool MayBeInCachedRead(ThreadId thread_id, const MountedFile& file, bool has_direct_mappings) {
   const auto call = ParseCallRegisters(ReadThreadFile(thread_id, "syscall"));
   if (!call) return true;

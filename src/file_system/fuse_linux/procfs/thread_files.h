@@ -16,8 +16,6 @@ struct MountedFile {
 
 // Sends no request.
 bool IsSameFile(const std::string& path, const MountedFile& file);
-// Returns the path in /proc of a descriptor that the thread has for `file`.
-std::optional<std::string> FindDescriptorPath(ThreadId thread_id, const MountedFile& file);
 // Whether the thread is runnable, or sleeps in a read(2) of `file` through the page cache.
 // `has_direct_mappings` is KernelFeatures::supports_direct_mappings.
 bool MayBeInCachedRead(ThreadId thread_id, const MountedFile& file, bool has_direct_mappings);

@@ -54,11 +54,13 @@ std::unexpected<Error> MakeSizeError(uint64_t expected_size) {
 }  // namespace
 
 SentinelFile::SentinelFile(KernelConnection& kernel, std::filesystem::path mount_point,
-                           uint64_t random_number, std::function<void(uint64_t)> on_inode_write)
+                           uint64_t random_number, std::function<void(uint64_t)> on_inode_write,
+                           Watchdog& watchdog)
     : kernel_(kernel),
       mount_point_(std::move(mount_point)),
       directory_name_(fmt::format(".wutong-sync-{:016x}", random_number)),
       on_inode_write_(std::move(on_inode_write)),
+      watchdog_(watchdog),
       page_size_(getpagesize()),
       zeros_((kLockablePageCount + 1) * page_size_, '\0'),
       size_(kLockablePageCount * page_size_) {}
@@ -211,6 +213,7 @@ Task<Result<>> SentinelFile::RenewWriteBack(int posix_errno) {
     expects_write_back_ = false;
   }
   const uint64_t new_write_back = std::exchange(new_write_back_, 0);
+  if (new_write_back != 0) watchdog_.SetHeldWriteBack(new_write_back);
   if (new_write_back != 0 || posix_errno != 0) AnswerHeldWriteBack(posix_errno);
   if (new_write_back == 0) co_return MakeError(ErrorCode::kIo, "the kernel started no write-back");
   held_write_back_ = new_write_back;

@@ -6,6 +6,7 @@
 #include <filesystem>
 
 #include "fuse_linux/connection/device.h"
+#include "fuse_linux/connection/watchdog.h"
 #include "fuse_linux/connection/worker_pool.h"
 
 namespace wutong::fuse {
@@ -16,7 +17,7 @@ class SentinelFile {
  public:
   // `on_inode_write` gets the `unique` of each SETATTR by which the kernel cleans the inode.
   SentinelFile(KernelConnection& kernel, std::filesystem::path mount_point, uint64_t random_number,
-               std::function<void(uint64_t)> on_inode_write);
+               std::function<void(uint64_t)> on_inode_write, Watchdog& watchdog);
 
   // Returns false if `message` does not belong to this object.
   bool HandleMessage(const DeviceMessage& message);
@@ -33,7 +34,7 @@ class SentinelFile {
   Task<Result<>> RenewWriteBack(int posix_errno);
 
   bool WasLookedUp() const { return was_looked_up_; }
-  // True without root, which is needed to open the file through a private copy of the mount.
+  // True unless the file is open through a private copy of the mount.
   bool KeepsMountBusy() const { return mount_copy_fd_ < 0; }
   WorkerPool& GetWorkers() { return workers_; }
   // The workers' exit closes the file. Destroy this object only after the connection has ended.
@@ -57,6 +58,7 @@ class SentinelFile {
   const std::filesystem::path mount_point_;
   const std::string directory_name_;
   const std::function<void(uint64_t)> on_inode_write_;
+  Watchdog& watchdog_;
   const uint64_t page_size_;
   const std::string zeros_;
   uint64_t size_;

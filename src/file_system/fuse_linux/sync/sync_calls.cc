@@ -42,13 +42,14 @@ void SetSynchronousFlag(DeviceMessage& message) {
 
 SyncCalls::SyncCalls(real_runtime::RealEventLoop& loop, fs::FileSystem& file_system,
                      KernelConnection& kernel, ProcessInspector& processes,
-                     RequestDispatcher& dispatcher, std::filesystem::path mount_point)
+                     RequestDispatcher& dispatcher, std::filesystem::path mount_point,
+                     Watchdog& watchdog)
     : loop_(loop),
       file_system_(file_system),
       kernel_(kernel),
       dispatcher_(dispatcher),
       sentinel_(kernel, std::move(mount_point), loop.GenerateRandom(),
-                std::bind_front(&SyncCalls::RecordInodeWrite, this)),
+                std::bind_front(&SyncCalls::RecordInodeWrite, this), watchdog),
       sync_mount_(loop, kernel, processes, std::bind_front(&SyncCalls::SynchronizeFiles, this)),
       tasks_(loop) {
   tasks_.Spawn(MaintainSentinel());
@@ -82,8 +83,8 @@ void SyncCalls::Disconnect() {
   for (const DeviceMessage& message : std::exchange(deferred_messages_, {})) {
     kernel_.SendReply(message.header.unique, ENOTCONN, {});
   }
+  sentinel_.Disconnect();  // Sets the error that syncfs(2) must find after the next reply.
   AnswerInodeWrite();
-  sentinel_.Disconnect();
   sync_mount_.Disconnect();
 }
 

@@ -14,7 +14,7 @@ class SyncCalls {
  public:
   SyncCalls(real_runtime::RealEventLoop& loop, fs::FileSystem& file_system,
             KernelConnection& kernel, ProcessInspector& processes, RequestDispatcher& dispatcher,
-            std::filesystem::path mount_point);
+            std::filesystem::path mount_point, Watchdog& watchdog);
 
   // Passes `message` to the dispatcher. One that can leave an unflushed change first waits until
   // the sentinel is dirty.

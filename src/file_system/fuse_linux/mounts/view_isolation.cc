@@ -1,0 +1,171 @@
+#include "fuse_linux/mounts/view_isolation.h"
+
+#include <absl/strings/str_split.h>
+#include <fcntl.h>
+#include <sys/file.h>
+
+#include <thread>
+
+#include "base/log.h"
+#include "fuse_linux/mounts/mount_operations.h"
+#include "fuse_linux/mounts/mount_point.h"
+#include "fuse_linux/mounts/mount_views.h"
+#include "fuse_linux/procfs/proc_reader.h"
+#include "host/files.h"
+
+namespace wutong::fuse {
+namespace {
+
+using host::Path;
+using real_runtime::OwnedDescriptor;
+
+constexpr char kOwnViewKey[] = "own";
+
+std::string GetViewKey(const NamespaceView& target) {
+  return fmt::format("{}:{}", target.mount_namespace->GetUniqueId(), target.mount_point.native());
+}
+
+// No new mount reaches the views of a mount without propagation.
+std::vector<NamespaceView> ListReachableViews(const Path& mount_point) {
+  const HostMount own_mount = GetTopmostMount(mount_point);
+  if (!own_mount.has_propagation) return {};
+  return ListViews(mount_point, own_mount);
+}
+
+bool HasNestedMount(const MountView& view, const Path& path) {
+  return std::ranges::count(view.nested_mounts, path, &NestedMount::path) > 0;
+}
+
+// Even root cannot clear a locked flag of a clone.
+bool HasLockedAttributes(const NamespaceView& target) {
+  const Result<OwnedDescriptor> root =
+      target.mount_namespace->OpenMount(target.mount_point, target.stack.back().device);
+  return !root || !CloneMount(root->Get(), "", AT_RECURSIVE, {.attr_clr = target.view.attributes});
+}
+
+// A new mount would propagate through the mount that contains the mount point, or through one that
+// is covered at the mount point. No path leads to the latter, so this is recursive.
+Result<> MakeParentPrivate(const NamespaceView& target) {
+  TRY(target.mount_namespace->Enter());
+  const MountStacks stacks = ReadMountStacks(".");
+  for (Path path = target.mount_point; path.has_relative_path();) {
+    path = path.parent_path();
+    if (const auto stack = stacks.find(path); stack != stacks.end()) {
+      return SetPropagation(
+          TRY(target.mount_namespace->OpenMount(path, stack->second.back().device)), MS_PRIVATE,
+          AT_RECURSIVE);
+    }
+  }
+  return MakeError(ErrorCode::kNotFound, "{:?} has no parent mount", target.mount_point.native());
+}
+
+void LogDisabledView(const NamespaceView& target, std::string_view cause) {
+  Log(LogLevel::kWarning, "{:?} stays unusable for {} until that sandbox restarts, because {}",
+      target.mount_point.native(), target.mount_namespace->GetPath().native(), cause);
+}
+
+Result<> CoverWithPlaceholder(const NamespaceView& target, const MountNamespace& own_namespace) {
+  TRY(own_namespace.Enter());  // A sandbox can lack /dev/fuse.
+  const OwnedDescriptor placeholder = TRY(CreatePlaceholder(/*is_directory=*/true));
+  return MountOnTop(placeholder, TRY(target.mount_namespace->OpenMount(
+                                     target.mount_point, target.stack.back().device)));
+}
+
+}  // namespace
+
+void IsolateLockedViews(const Path& mount_point) {
+  const MountStacks stacks = ReadMountStacks();
+  const auto stack = stacks.find(mount_point);
+  if (stack == stacks.end() || !stack->second.back().has_propagation) return;
+  const MountView own_view = GetMountView(stacks, mount_point);
+  std::set<std::string> covered_directories;
+  for (const HostMount& mount : stack->second) {
+    if (mount.IsWutong()) covered_directories.insert(mount.covered_directory);
+  }
+  covered_directories.erase("");
+  std::thread([&] {
+    for (const auto& target : ListViews(mount_point, stack->second.back(), covered_directories)) {
+      if (!target.mount_namespace->HasOtherOwner() || target.IsIsolated()) continue;
+      if (target.is_other_mount ||
+          (target.view != own_view &&
+           (!target.view.nested_mounts.empty() || HasLockedAttributes(target)))) {
+        LogDisabledView(target, "its restrictions cannot be locked again");
+        ReportFailure(MakeParentPrivate(target), mount_point, *target.mount_namespace);
+      }
+    }
+  }).join();
+}
+
+// The file is empty while the mounts are unknown, and absent if there were none. Otherwise it has
+// the key of a view and the path of a nested mount in turn, each followed by a NUL byte.
+Result<OwnedDescriptor> NestedMountRecord::MarkUnknown() const {
+  OwnedDescriptor file(open(record_path.c_str(), O_CREAT | O_TRUNC | O_WRONLY | O_CLOEXEC, 0600));
+  if (file && flock(file.Get(), LOCK_SH) == 0) return file;
+  return host::MakeSystemError("create", record_path);
+}
+
+void NestedMountRecord::WaitForSave() const {
+  const OwnedDescriptor file(open(record_path.c_str(), O_RDONLY | O_CLOEXEC));
+  const auto deadline = std::chrono::steady_clock::now() + std::chrono::seconds(3);
+  while (file && flock(file.Get(), LOCK_EX | LOCK_NB) != 0 &&
+         std::chrono::steady_clock::now() < deadline) {
+    std::this_thread::sleep_for(std::chrono::milliseconds(5));
+  }
+}
+
+void NestedMountRecord::Save(const std::atomic<bool>& is_late) const {
+  std::string record;
+  const auto add_view = [&record](const std::string& key, const MountView& view) {
+    for (const NestedMount& nested : view.nested_mounts) {
+      record += key + '\0' + nested.path.native() + '\0';
+    }
+  };
+  add_view(kOwnViewKey, GetMountView(ReadMountStacks(), mount_point));
+  for (const NamespaceView& target : ListReachableViews(mount_point)) {
+    add_view(GetViewKey(target), target.view);
+  }
+  if (is_late) return;
+  const Result<> result = record.empty() ? host::RemoveRecursively(record_path)
+                                         : host::ReplaceFile(record_path, record);
+  if (!result) Log(LogLevel::kError, "cannot record the nested mounts: {}", result.error().message);
+}
+
+std::vector<Path> NestedMountRecord::DisableIncompleteViews() const {
+  if (!host::IsPathPresent(record_path)) return {};
+  const std::string record = host::ReadWholeFile(record_path).value_or("");
+  const std::vector<std::string> fields = absl::StrSplit(record, '\0', absl::SkipEmpty());
+  std::map<std::string, std::set<Path>> paths;
+  for (size_t index = 0; index + 1 < fields.size(); index += 2) {
+    paths[fields[index]].insert(fields[index + 1]);
+  }
+  const std::set<Path>& own_paths = paths[kOwnViewKey];
+  std::thread([&] {
+    const MountNamespace own_namespace;
+    // That of the host, if the node runs in a container.
+    const ino_t init_id = MountNamespace(GetThreadPath(ThreadId{1}, "ns/mnt")).GetId();
+    for (const NamespaceView& target : ListReachableViews(mount_point)) {
+      const MountNamespace& mount_namespace = *target.mount_namespace;
+      // The placeholders of the node's own view propagate.
+      const auto is_lost = [&](const Path& path) {
+        return !own_paths.contains(path) && !HasNestedMount(target.view, path);
+      };
+      if (record.empty() ? mount_namespace.IsOwn() || mount_namespace.GetId() == init_id
+                         : std::ranges::none_of(paths[GetViewKey(target)], is_lost)) {
+        continue;
+      }
+      LogDisabledView(target, record.empty() ? "the node's exit may have detached a nested mount"
+                                             : "the node's exit has detached a nested mount");
+      // The owner of a user namespace can unmount the placeholder.
+      if (mount_namespace.HasOtherOwner()) {
+        ReportFailure(MakeParentPrivate(target), mount_point, mount_namespace);
+      }
+      ReportFailure(CoverWithPlaceholder(target, own_namespace), mount_point, mount_namespace);
+    }
+  }).join();
+  std::vector<Path> lost_paths(own_paths.begin(), own_paths.end());
+  std::erase_if(lost_paths,
+                std::bind_front(HasNestedMount, GetMountView(ReadMountStacks(), mount_point)));
+  return lost_paths;
+}
+
+}  // namespace wutong::fuse
