@@ -521,7 +521,7 @@ TEST_F(RemovedDiskTest, SuppliesMetadataOfALostLeafThatHasChanged) {
   WriteBlocks();
   LoseLeafAndReturnRemovedDisk([&] { cluster_.WriteText(kDamagedIndex, MakeText(kDamagedIndex)); });
   const size_t corrupt_count = CountCorruptBlocks();
-  // An open bug; see the README.
+  // An open bug; see docs/known-issues.md.
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(corrupt_count, 0), "corrupt_count");
 }
 
@@ -647,7 +647,7 @@ class UnacknowledgedDamageTest : public DamageTest, public testing::WithParamInt
 TEST_P(UnacknowledgedDamageTest, LogStaysReadableAndItsReplayRepairsTheBlock) {
   cluster_.StartHealthy();
   const bool is_readable = IsLogReadableAfter([&](size_t) { cluster_.LosePowerOfStorageNodes(); });
-  // An open bug; see the README. The disks have the same state as in the next test.
+  // See docs/known-issues.md. The disks have the same state as in the next test.
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_readable), "is_readable");
 }
 

@@ -44,7 +44,7 @@ TEST_F(CloseStallTest, RewriteTakesUnderSixSeconds) {
   const auto close = farm_.StartCall(kWriter, &PathClient::Close, handle_);
   farm_.RunFor(6s);
   const bool has_returned = close->has_value();
-  // An open bug; see the README.
+  // An open bug; see docs/known-issues.md.
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_returned), "has_returned");
   EXPECT_TRUE(farm_.WaitForCall(close));
 }

@@ -428,7 +428,7 @@ class SmallSubstituteTest : public testing::Test {
 
 TEST_F(SmallSubstituteTest, DeletionOfAlternatingFilesEndsWhenTheNodeReturns) {
   const auto removal = farm_.StartTask(kSource, UnlinkFrames(/*stride=*/2));
-  // An open bug; see the README.
+  // An open bug; see docs/known-issues.md.
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(WaitForSuccess(removal, 5min)), "WaitForSuccess");
   farm_.StartNode(kAbsent);
   EXPECT_TRUE(WaitForSuccess(removal, 5min));
