@@ -1,5 +1,6 @@
 """Modes, ACLs and set-id bits, as other users see them on another mount."""
 
+import errno
 import os
 import stat
 
@@ -104,7 +105,6 @@ def test_fallocate_and_listxattr_depend_on_capabilities(directories, prefix, has
     assert bool(path.stat().st_mode & stat.S_ISUID) == has_capabilities
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="getxattr and its path walk send the same request")
 def test_group_reads_no_acl_below_directory_whose_acl_peer_removes(directories):
     local, peer, _ = directories
     name = "system.posix_acl_access"
@@ -122,6 +122,22 @@ def test_group_reads_no_acl_below_directory_whose_acl_peer_removes(directories):
 
     assert not any(repeat_in_processes(
         [read_acl, lambda: [os.setxattr(peer, name, acl) for acl in acls]], seconds=4))
+
+
+@pytest.mark.parametrize("uses_path", [False, True])
+def test_acl_of_open_directory_is_absent_after_peer_removes_it(directories, uses_path):
+    local, peer, _ = directories
+    name = "system.posix_acl_access"
+    os.chown(peer, OTHER, GROUP)
+    run_command("setfacl", f"--set=u::rwx,u:{MEMBER}:rwx,g::-,o::-", peer)
+    descriptor = os.open(local, os.O_RDONLY)
+    try:
+        target = f"/proc/self/fd/{descriptor}" if uses_path else descriptor
+        assert os.getxattr(target, name)
+        run_command("setfacl", "-b", peer)
+        assert get_errno(os.getxattr, target, name) == errno.ENODATA
+    finally:
+        os.close(descriptor)
 
 
 def test_user_copies_read_only_file_with_acl_and_attribute(directories):

@@ -56,6 +56,8 @@ class ProcessInspector {
   // The same, on a thread that no inspection of a caller waits for.
   virtual Task<std::set<FuseNodeId>> ListWorkingDirectoriesInBackground() = 0;
   virtual Task<UsedNodes> ListUsedNodes() = 0;
+  // Omits the threads of the node.
+  virtual Task<std::vector<ThreadId>> ListRunnableThreads() = 0;
 
   // The next two need kDescriptorScanTimeout. This sets each `process_ids` to those among them and
   // `candidate_ids` that may have the description. Without a `handle`, it leaves none only if no
@@ -81,9 +83,6 @@ class ProcessInspector {
   // The same, and reports the threads that sleep in a cached read of the file `serial_number`.
   virtual Task<std::vector<ThreadState>> ReadReaderStates(std::vector<ThreadId> thread_ids,
                                                           uint64_t serial_number) = 0;
-  // Whether one of the threads is being killed or has exited, or a process that is being killed has
-  // a writable descriptor of the file `serial_number`. Invisible threads do not count.
-  virtual Task<bool> HasEndedMapper(std::vector<ThreadId> thread_ids, uint64_t serial_number) = 0;
   // The remaining methods require that the threads wait for a reply.
   virtual Task<SystemCall> ReadSystemCall(ThreadId thread_id) = 0;
   // Whether `name` is the last name of the path that the thread's rmdir(2) removes or its rename(2)

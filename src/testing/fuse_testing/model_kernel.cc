@@ -278,6 +278,14 @@ Task<std::optional<uint64_t>> ModelKernel::ReadCachedSize(RefreshTarget target) 
   co_return size;
 }
 
+Task<std::vector<ThreadId>> ModelKernel::ListRunnableThreads() {
+  std::vector<ThreadId> thread_ids;
+  for (const auto& [pid, thread] : threads_) {
+    if (thread.state.is_runnable) thread_ids.push_back(ThreadId{pid});
+  }
+  co_return thread_ids;
+}
+
 Task<std::vector<ThreadState>> ModelKernel::ReadThreadStates(std::vector<ThreadId> thread_ids) {
   co_await Sleep(DrawDelay());
   std::vector<ThreadState> states(thread_ids.size());

@@ -129,6 +129,7 @@ class ModelKernel final : public KernelConnection, public ProcessInspector {
   Task<std::set<FuseNodeId>> ListWorkingDirectoriesInBackground() override {
     return ListWorkingDirectories();
   }
+  Task<std::vector<ThreadId>> ListRunnableThreads() override;
   Task<UsedNodes> ListUsedNodes() override { co_return UsedNodes{working_directories_, true}; }
   ThreadId GetThreadId(uint32_t pid) const override { return ThreadId{pid}; }
   // Descriptors are not modelled, so each known user keeps its own.
@@ -184,9 +185,6 @@ class ModelKernel final : public KernelConnection, public ProcessInspector {
   }
   Task<> ProbeInodeLock(FuseNodeId node, ThreadId thread_id, uint64_t serial_number) override;
   Task<bool> IsThreadFailing(uint32_t /*pid*/) override { co_return false; }
-  Task<bool> HasEndedMapper(std::vector<ThreadId> thread_ids, uint64_t /*serial_number*/) override {
-    co_return !(co_await SelectKilledThreads(std::move(thread_ids))).empty();
-  }
   Task<std::vector<ThreadId>> SelectKilledThreads(std::vector<ThreadId> /*thread_ids*/) override {
     co_return {};
   }

@@ -298,7 +298,7 @@ TEST(NameRetryTest, RevalidationFromBeforeMoveFailsAfterLongPreemption) {
   const auto reply = farm.RunTask(kMountedNode, kernel.SendRequest(preempted_thread, FUSE_LOOKUP,
                                                                    FuseNodeId::kRoot, {'c', '\0'}));
   const uint64_t node = DecodeReply<fuse_entry_out>(reply.value()).nodeid;
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(node, moved_node), "moved_node");
+  EXPECT_NE(node, moved_node);
 }
 
 TEST(NameRetryTest, ParentThatMovesBetweenWalksOfRenameKeepsItsNode) {

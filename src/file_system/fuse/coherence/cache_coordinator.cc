@@ -438,6 +438,15 @@ Task<bool> CacheCoordinator::AreSuspectEntriesCurrent(FuseNodeId directory) {
   co_return true;
 }
 
+Task<> CacheCoordinator::RunGracePeriod(std::vector<std::shared_ptr<bool>> end_flags) {
+  CallList calls;
+  for (const ThreadId thread_id : co_await processes_.ListRunnableThreads()) {
+    calls.push_back(policy_.calls.ObserveThread(thread_id, loop_.GetTime()));
+  }
+  co_await WaitForCalls(std::move(calls));
+  for (const std::shared_ptr<bool>& has_ended : end_flags) *has_ended = true;
+}
+
 Task<> CacheCoordinator::RunSweeps() {
   constexpr int kMaxInvalidationsPerStep = 64;
   // A check of /proc must not delay the end of a grant.
@@ -458,6 +467,9 @@ Task<> CacheCoordinator::RunSweeps() {
     }
     if (checks.IsEmpty()) checks.Spawn(CheckCalls(policy_.calls.ListAwaitedCalls()));
     policy_.entries.RemoveExpiredEntries(loop_.GetTime());
+    if (auto end_flags = policy_.lookups.ExpireRecentMoves(); !end_flags.empty()) {
+      tasks_.Spawn(RunGracePeriod(std::move(end_flags)));
+    }
     policy_.lookups.RemoveIdleThreads(policy_.calls, loop_.GetTime());
   }
 }

@@ -92,6 +92,7 @@ class CacheCoordinator {
   Task<> SuspendEntryGrants(FuseNodeId directory);
   Task<> CheckCalls(CallList calls);
   Task<> ProbeInodeLock(CallPointer call);
+  Task<> RunGracePeriod(std::vector<std::shared_ptr<bool>> end_flags);
   Task<> RunSweeps();
 
   EventLoop& loop_;

@@ -227,9 +227,22 @@ Task<Result<bool>> ReplyForRemovedAcl(HandlerContext& context, Request& request,
   const fs::Attributes attributes = CO_TRY(result);
   if (attributes.acl_checksum != 0) co_return false;
   const InodePointer record = context.cache.GetRecord(request.node);
+  // The request of a getxattr(2) equals that of a check in its path walk. The kernel repeats both
+  // with the new mode. The ACL's absence grants nothing to the owner, or to a group that may
+  // search.
+  const fs::InodeStatus& status = attributes.status;
+  if (call == SystemCall::kReadAcl && S_ISDIR(status.mode) && (status.mode & S_IXGRP) == 0 &&
+      request.header.uid != status.uid) {
+    CO_TRY(co_await context.cache.PrepareAttributes(record, attributes, ReplyKind::kGetAttributes,
+                                                    *request.call));
+    context.policy.lookups.RecordReply(request.call->thread_id);
+    co_return MakePosixError(ESTALE);
+  }
   GrantAcl(context, *record);
   context.cache.InvalidateAttributes(record);
-  if (call == SystemCall::kReadAcl) co_return MakePosixError(ENODATA);
+  if (call == SystemCall::kReadAcl || call == SystemCall::kReadOpenAcl) {
+    co_return MakePosixError(ENODATA);
+  }
   CO_TRY(SendSizedValue(request, fs::EncodeMinimalAcl(attributes.status.mode), buffer_size));
   co_return true;
 }

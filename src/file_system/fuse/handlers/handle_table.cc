@@ -61,17 +61,6 @@ ThreadId HandleTable::FindOpenerProcess(fs::HandleId handle) {
   return file.opener_process_id;
 }
 
-std::vector<ThreadId> HandleTable::ListPossibleMappers(fs::InodeNumber inode) const {
-  std::vector<ThreadId> thread_ids;
-  for (const auto& [handle, file] : files_) {
-    if (file.inode != inode || !file.IsMappable()) continue;
-    thread_ids.push_back(file.opener_id);
-    thread_ids.insert(thread_ids.end(), file.filler_process_ids.begin(),
-                      file.filler_process_ids.end());
-  }
-  return thread_ids;
-}
-
 HandleTable::FileCall HandleTable::BeginCall(fs::HandleId handle) {
   OpenFile& file = files_.at(handle);
   ++file.call_count;

@@ -39,8 +39,6 @@ class HandleTable {
   ThreadId FindOpenerProcess(fs::HandleId handle);
   FileWriters& GetWriters() { return writers_; }
   const FileWriters& GetWriters() const { return writers_; }
-  // Returns the openers and `filler_process_ids` of the file's mappable handles.
-  std::vector<ThreadId> ListPossibleMappers(fs::InodeNumber inode) const;
   bool HasWriters() const {
     return std::ranges::any_of(files_, [](const auto& entry) { return entry.second.needs_flush; });
   }

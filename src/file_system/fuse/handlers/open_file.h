@@ -20,8 +20,6 @@ struct OpenFile {
   ThreadId opener_process_id = ThreadId::kInvisible;  // See HandleTable::FindOpenerProcess.
   // The threads for which pages were filled through a mappable handle, up to kMaxFillerCount.
   std::set<ThreadId> filler_ids;
-  // Those that are main threads. Any other can return while its process keeps the mapping.
-  std::vector<ThreadId> filler_process_ids;
   InodePointer record;  // Null for a directory.
   KernelInode::HandleMode mode;
   std::optional<GrantSlot> watchdog_slot;  // Of KernelConnection::AddOpenFile.

@@ -46,6 +46,7 @@ struct ThreadState {
 enum class SystemCall : uint8_t {
   kUnknown,
   kListing32Bit,  // getdents of a 32-bit program, which sends only READDIR.
+  kReadOpenAcl,   // fgetxattr of the access ACL, which checks no permission.
   kPathWalk,      // Repeats its path walk once after ESTALE, and needs that retry for nothing else.
   kReadAcl,       // The same, for a getxattr of the access ACL.
   kOpen,          // The same, but it may hold the lock of a directory.

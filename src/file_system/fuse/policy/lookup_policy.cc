@@ -21,6 +21,8 @@ constexpr Duration kMaxIdleTime = 5s;
 constexpr Duration kMaxSweepInterval = 1s;
 // These end before the timeout of the moved entry, after which each caller revalidates it.
 constexpr int kRecentMoveSweepCount = 6;
+// So many of them follow the grace period, at whose end a revalidation can still be queued.
+constexpr int kQueuedLookupSweepCount = 3;
 constexpr uint32_t kMaxRetryRequestCount = 4096;
 
 bool IsPathWalk(SystemCall call) {
@@ -152,7 +154,9 @@ LookupPolicy::Decision LookupPolicy::DecideLookup(const Lookup& lookup, const fs
       move.key_hashes.insert(key_hash);
     } else if (may_complete_move && recent_moves_.contains(placement.node)) {
       // The first reply has only failed the revalidation of another entry.
-      recent_moves_[placement.node].calls.push_back(thread.latest_call.lock());
+      RecentMove& move = recent_moves_[placement.node];
+      move.calls.push_back(thread.latest_call.lock());
+      move.has_grace_period_ended.reset();
     }
   }
 
@@ -346,14 +350,27 @@ void LookupPolicy::RecordStaleReply(ThreadId thread_id) {
   if (thread != threads_.end()) thread->second.may_be_in_retry = true;
 }
 
-void LookupPolicy::RemoveIdleThreads(CallTable& calls, TimePoint now) {
-  // After a pause of this process, a thread's next request can still be in the kernel's queue.
-  const bool was_paused = now > std::exchange(sweep_time_, now) + kMaxSweepInterval;
+std::vector<std::shared_ptr<bool>> LookupPolicy::ExpireRecentMoves() {
+  std::vector<std::shared_ptr<bool>> grace_periods;
   for (auto& [node, move] : recent_moves_) {
-    move.sweep_count = std::ranges::all_of(move.calls, &Call::IsApplied) ? move.sweep_count + 1 : 0;
+    if (!move.has_grace_period_ended) {
+      move.sweep_count = 0;
+      if (!std::ranges::all_of(move.calls, &Call::IsApplied)) continue;
+      move.has_grace_period_ended = grace_periods.emplace_back(std::make_shared<bool>(false));
+    }
+    if (*move.has_grace_period_ended ||
+        move.sweep_count < kRecentMoveSweepCount - kQueuedLookupSweepCount) {
+      ++move.sweep_count;
+    }
   }
   std::erase_if(recent_moves_,
                 [](const auto& item) { return item.second.sweep_count >= kRecentMoveSweepCount; });
+  return grace_periods;
+}
+
+void LookupPolicy::RemoveIdleThreads(CallTable& calls, TimePoint now) {
+  // After a pause of this process, a thread's next request can still be in the kernel's queue.
+  const bool was_paused = now > std::exchange(sweep_time_, now) + kMaxSweepInterval;
   for (auto item = threads_.begin(); item != threads_.end();) {
     auto& [thread_id, thread] = *item;
     if (was_paused) thread.request_time = now;

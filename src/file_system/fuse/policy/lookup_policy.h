@@ -108,6 +108,9 @@ class LookupPolicy {
   // While this holds, no directory may have an attribute timeout.
   bool HasRetryInProgress() const { return retry_count_ > 0; }
 
+  // Call at each sweep. Returns new grace periods. The caller sets each flag once every thread of
+  // the machine has left the kernel code that it is running now.
+  std::vector<std::shared_ptr<bool>> ExpireRecentMoves();
   void RemoveIdleThreads(CallTable& calls, TimePoint now);
   bool IsEmpty() const { return threads_.empty() && recent_moves_.empty(); }
 
@@ -148,6 +151,7 @@ class LookupPolicy {
     CallList calls;
     std::set<size_t> key_hashes;  // Of the names that the moves have given the entry.
     int sweep_count = 0;  // Since `calls` were applied. Unlike a time, it stands still in a pause.
+    std::shared_ptr<bool> has_grace_period_ended;  // Null until `calls` are applied.
   };
   struct Thread {
     TimePoint request_time;

@@ -34,6 +34,24 @@ ThreadState ReadThreadStateOrExit(ThreadId thread_id) {
   return has_exited ? ThreadState{.has_exited = true} : ReadThreadState(thread_id);
 }
 
+// A read blocks if its thread has just entered execve(2), which can wait for this node. The next
+// attempt omits that read.
+Task<std::vector<ThreadState>> ReadStates(WorkerPool& workers, std::vector<ThreadId> thread_ids,
+                                          std::function<ThreadState(ThreadId)> read_state) {
+  const auto read_states = [thread_ids, read_state] {
+    std::vector<ThreadState> states(thread_ids.size());
+    std::ranges::transform(thread_ids, states.begin(), read_state);
+    return states;
+  };
+  for (Duration timeout = 500ms;; timeout *= 2) {
+    Task<std::vector<ThreadState>> attempt =
+        workers.RunFunction(kProcesses, std::vector<ThreadState>(thread_ids.size()), read_states);
+    if (auto states = co_await RunWithTimeout(std::move(attempt), timeout)) {
+      co_return *std::move(states);
+    }
+  }
+}
+
 // The thread may not have reached its sleep. One that was killed may never do so.
 template <typename Function,
           typename CallKind = std::invoke_result_t<Function, ThreadId>::value_type>
@@ -66,21 +84,12 @@ Task<std::vector<ThreadState>> LinuxProcessInspector::ReadReaderStates(
         !state.is_runnable && MayBeInCachedRead(thread_id, file, supports_direct_mappings);
     return state;
   };
-  return workers_.RunFunction(kProcesses, std::vector<ThreadState>(thread_ids.size()), [=] {
-    std::vector<ThreadState> states(thread_ids.size());
-    std::ranges::transform(thread_ids, states.begin(), read_state);
-    return states;
-  });
+  return ReadStates(workers_, std::move(thread_ids), read_state);
 }
 
 Task<std::vector<ThreadState>> LinuxProcessInspector::ReadThreadStates(
     std::vector<ThreadId> thread_ids) {
-  return workers_.RunFunction(
-      kProcesses, std::vector<ThreadState>(thread_ids.size()), [thread_ids] {
-        std::vector<ThreadState> states(thread_ids.size());
-        std::ranges::transform(thread_ids, states.begin(), ReadThreadStateOrExit);
-        return states;
-      });
+  return ReadStates(workers_, std::move(thread_ids), ReadThreadStateOrExit);
 }
 
 Task<std::set<FuseNodeId>> LinuxProcessInspector::ListWorkingDirectories() {
@@ -93,6 +102,10 @@ Task<std::set<FuseNodeId>> LinuxProcessInspector::ListWorkingDirectoriesInBackgr
   return workers_.RunFunction(
       kDescriptors, std::set<FuseNodeId>(),
       std::bind_front(fuse::ListWorkingDirectories, ParseDeviceNumber(mount_device_)));
+}
+
+Task<std::vector<ThreadId>> LinuxProcessInspector::ListRunnableThreads() {
+  return workers_.RunFunction(kDescriptors, std::vector<ThreadId>(), fuse::ListRunnableThreads);
 }
 
 Task<UsedNodes> LinuxProcessInspector::ListUsedNodes() {
@@ -178,17 +191,6 @@ Task<std::vector<ThreadId>> LinuxProcessInspector::SelectKilledThreads(
     std::vector<ThreadId> killed_ids;
     std::ranges::copy_if(thread_ids, std::back_inserter(killed_ids), IsThreadBeingKilled);
     return killed_ids;
-  });
-}
-
-Task<bool> LinuxProcessInspector::HasEndedMapper(std::vector<ThreadId> thread_ids,
-                                                 uint64_t serial_number) {
-  const FileIdentity file{ParseDeviceNumber(mount_device_), serial_number};
-  return workers_.RunFunction(kProcesses, true, [thread_ids, file] {
-    const auto has_ended = [](ThreadId id) {
-      return IsThreadBeingKilled(id) || HasClosedFiles(id);
-    };
-    return std::ranges::any_of(thread_ids, has_ended) || DescriptorScan::HasKilledWriter(file);
   });
 }
 

@@ -15,6 +15,7 @@ class LinuxProcessInspector final : public ProcessInspector {
 
   Task<std::set<FuseNodeId>> ListWorkingDirectories() override;
   Task<std::set<FuseNodeId>> ListWorkingDirectoriesInBackground() override;
+  Task<std::vector<ThreadId>> ListRunnableThreads() override;
   Task<UsedNodes> ListUsedNodes() override;
   Task<std::vector<FileUsers>> SelectFileUsers(std::vector<FileUsers> users,
                                                std::vector<ThreadId> candidate_ids) override;
@@ -44,7 +45,6 @@ class LinuxProcessInspector final : public ProcessInspector {
   Task<std::optional<fs::Privileges>> ReadPrivileges(ThreadId thread_id) override;
   Task<bool> IsThreadFailing(uint32_t pid) override;
   Task<std::vector<ThreadId>> SelectKilledThreads(std::vector<ThreadId> thread_ids) override;
-  Task<bool> HasEndedMapper(std::vector<ThreadId> thread_ids, uint64_t serial_number) override;
 
  private:
   WorkerPool& workers_;

@@ -21,6 +21,9 @@ class ThreadStatus {
   std::vector<uint32_t> GetNumbers(std::string_view field) const;
   // Only kernel threads and exiting threads have none.
   bool HasAddressSpace() const { return !FindField("VmSize").empty(); }
+  // Whether execve(2) has replaced the address space, and has not loaded the program yet. Reads of
+  // "wchan", "stack" and "syscall" block meanwhile.
+  bool IsLoadingProgram() const { return FindField("VmExe").ends_with(" 0 kB"); }
 
  private:
   std::string_view FindField(std::string_view field) const;

@@ -200,16 +200,6 @@ std::multimap<FileIdentity, ThreadId> DescriptorScan::FindWriters(
   return writers;
 }
 
-bool DescriptorScan::HasKilledWriter(FileIdentity file) {
-  return std::ranges::any_of(ListProcesses(), [file](ThreadId process_id) {
-    if (!IsThreadBeingKilled(process_id)) return false;
-    const ThreadId thread_id = FindLiveThread(process_id);
-    return std::ranges::any_of(ListOpenFiles(thread_id).value_or(OpenFiles())[file],
-                               std::bind_front(IsDescriptorWritable, thread_id),
-                               &Descriptor::number);
-  });
-}
-
 std::vector<ThreadId> DescriptorScan::SelectUsers(const FileUsers& users,
                                                   const std::vector<ThreadId>& candidate_ids) {
   std::set<ThreadId> user_ids;

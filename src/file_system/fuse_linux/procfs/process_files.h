@@ -20,9 +20,6 @@ class DescriptorScan {
   std::vector<ThreadId> SelectUsers(const FileUsers& users,
                                     const std::vector<ThreadId>& candidate_ids);
   static std::multimap<FileIdentity, ThreadId> FindWriters(const std::set<FileIdentity>& files);
-  // Whether a process that is being killed has a writable descriptor of `file`. Its exit waits for
-  // the write-back of its mappings before it closes its descriptors.
-  static bool HasKilledWriter(FileIdentity file);
 
  private:
   struct Descriptor {

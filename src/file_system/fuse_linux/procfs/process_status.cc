@@ -148,15 +148,33 @@ bool IsAllocatingInode(std::string_view stack) { return stack.contains(" fuse_al
 ThreadState ReadThreadState(ThreadId thread_id) {
   const std::string text = ReadThreadFile(thread_id, "status");
   const ThreadStatus status(text);
-  if (status.GetState() == 'D') {
-    if (!IsAllocatingInode(ReadThreadFile(thread_id, "stack"))) return {.is_blocked = true};
-  } else if (status.GetState() != 'R') {
-    return {};
+  const char state = status.GetState();
+  if (state != 'R') {
+    const ThreadState sleeping{.is_blocked = state == 'D'};
+    if ((state != 'S' && state != 'D') || status.IsLoadingProgram()) return sleeping;
+    // A thread sets its state before it checks for its reply. "wchan" is 0 until it has left the
+    // run queue.
+    if (ReadThreadFile(thread_id, "wchan") != "0" &&
+        (state == 'S' || !IsAllocatingInode(ReadThreadFile(thread_id, "stack")))) {
+      return sleeping;
+    }
   }
   const std::string statistics = ReadThreadFile(thread_id, "schedstat");
   int64_t nanoseconds = 0;
   std::from_chars(statistics.data(), statistics.data() + statistics.size(), nanoseconds);
   return {/*is_runnable=*/true, Duration(nanoseconds)};
+}
+
+std::vector<ThreadId> ListRunnableThreads() {
+  std::vector<ThreadId> runnable_ids;
+  for (const ThreadId process_id : ListProcesses()) {
+    if (process_id == static_cast<ThreadId>(getpid())) continue;
+    for (const ThreadId thread_id : ListThreads(process_id)) {
+      const std::string text = ReadThreadFile(thread_id, "status");
+      if (ThreadStatus(text).GetState() == 'R') runnable_ids.push_back(thread_id);
+    }
+  }
+  return runnable_ids;
 }
 
 std::optional<SystemCall> ReadSystemCall(ThreadId thread_id) {
@@ -176,7 +194,7 @@ std::optional<SystemCall> ReadSystemCall(ThreadId thread_id) {
     return SystemCall::kExchange;
   if ((number == SYS_getxattr || number == SYS_lgetxattr || number == SYS_fgetxattr) &&
       IsAccessAclName(thread_id, arguments[1])) {
-    return SystemCall::kReadAcl;
+    return number == SYS_fgetxattr ? SystemCall::kReadOpenAcl : SystemCall::kReadAcl;
   }
   if (std::ranges::count(kRenameCalls, number) > 0) return SystemCall::kRename;
   if (std::ranges::count(kNameChangeCalls, number) > 0) return SystemCall::kNameChange;

@@ -29,6 +29,8 @@ bool HasClosedFiles(ThreadId thread_id);
 bool IsAllocatingInode(std::string_view stack);
 // Such a thread counts as runnable. Reading its stack needs CAP_SYS_ADMIN.
 ThreadState ReadThreadState(ThreadId thread_id);
+// Omits the threads of this process.
+std::vector<ThreadId> ListRunnableThreads();
 // Returns nullopt while the thread is runnable.
 std::optional<SystemCall> ReadSystemCall(ThreadId thread_id);
 // Returns nullopt if the thread is not visible.

@@ -1,7 +1,6 @@
 #include "fuse_linux/procfs/process_status.h"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 #include <sched.h>
 #include <sys/mount.h>
 #include <unistd.h>
@@ -57,23 +56,31 @@ TEST(ProcessStatusTest, SleepForInodeMemoryDiffersFromSleepForLock) {
       "[<0>] folio_wait_bit_common+0x13d/0x350\n[<0>] fuse_iget+0xf1/0x270 [fuse]\n"));
 }
 
-// A known issue. The files are those of a thread that a fully preemptible kernel has preempted
-// between prepare_to_wait and finish_wait.
-TEST(ProcessStatusTest, PreemptedThreadWithSleepingStateIsRunnable) {
+// Reads the state of a thread that has these files. Returns nullopt without root.
+std::optional<ThreadState> ReadStateFromFiles(std::string_view status, std::string_view wchan) {
   std::optional<ThreadState> state;
-  std::thread([&state] {
+  std::thread([&] {
     if (unshare(CLONE_NEWNS) != 0 ||
         mount(nullptr, "/", nullptr, MS_REC | MS_PRIVATE, nullptr) != 0 ||
         mount("none", "/proc/1", "tmpfs", 0, nullptr) != 0) {
       return;
     }
-    std::ofstream("/proc/1/status") << "Name:\tblender\nState:\tS (sleeping)\n";
-    std::ofstream("/proc/1/wchan") << "0";
-    std::ofstream("/proc/1/syscall") << "running\n";
+    std::ofstream("/proc/1/status") << "Name:\tblender\n" << status;
+    std::ofstream("/proc/1/wchan") << wchan;
     state = ReadThreadState(ThreadId{1});
   }).join();
-  if (!state) GTEST_SKIP() << "needs root";
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(state->is_runnable), "is_runnable");
+  return state;
+}
+
+// A fully preemptible kernel can preempt a thread between prepare_to_wait and finish_wait.
+TEST(ProcessStatusTest, PreemptedThreadWithSleepingStateIsRunnable) {
+  for (const std::string status : {"State:\tS (sleeping)\n", "State:\tD (disk sleep)\n"}) {
+    const std::optional<ThreadState> state = ReadStateFromFiles(status, "0");
+    if (!state) GTEST_SKIP() << "needs root";
+    EXPECT_TRUE(state->is_runnable);
+    EXPECT_FALSE(ReadStateFromFiles(status, "request_wait_answer").value().is_runnable);
+    EXPECT_FALSE(ReadStateFromFiles(status + "VmExe:\t       0 kB\n", "0").value().is_runnable);
+  }
 }
 
 }  // namespace
