@@ -225,6 +225,17 @@ def test_clock_tolerance_excuses_only_smaller_differences():
     assert list_kinds(operations, clock_tolerance=0.01) == {"missing"}
 
 
+@pytest.mark.parametrize("error, measurement, expected_kinds", [
+    (None, [100, 100, 0], set()), ("ENOTCONN", None, set()), ("EIO", [0, 0, 0], {"bystander"}),
+    (None, None, {"bystander"}), (None, [50, 50, 0], {"bystander"}),
+    (None, [100, 20, 0], {"bystander"})])
+def test_fence_must_keep_writes_of_process_without_lock(error, measurement, expected_kinds):
+    operations = [make_operation(0, 0, 9, "unlocked_write", error=error, size=100)]
+    if measurement:
+        operations.append(make_read(1, 20, measurement, name="bystander_read"))
+    assert list_kinds(operations, [Fault("pause", [0], 1, 8)]) == expected_kinds
+
+
 def test_stall_excludes_faulty_node():
     stall = make_operation(1, 3, 7, "mkdir")
     assert find_longest_stall([*REPLACE, stall], NODE_0_FAULT) is stall

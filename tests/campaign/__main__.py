@@ -53,7 +53,8 @@ def check_under_faults(directory, options):
     cluster = NamespaceCluster(directory, options.nodes, disk_size="16G")
     try:
         cluster.start()
-        load = RecordedLoad(cluster, options.clients_per_node, runs_all_workloads=True)
+        load = RecordedLoad(cluster, options.clients_per_node, runs_all_workloads=True,
+                            runs_bystanders=True)
         run_faults(cluster, load, options)
         return load.check_results()
     finally:

@@ -8,6 +8,7 @@ from collections import defaultdict
 from collections.abc import Iterator
 from dataclasses import replace
 
+from .bystanders import check_bystanders
 from .contents import MIXED, PARTIAL
 from .history import DISCONNECTION_ERRORS, NO_REPLY, XATTR_SUFFIX, Fault, Operation, Violation
 from .registers import (ABSENT, IN_PLACE_OPERATIONS, PRESENT, Change, Read, Register, Write,
@@ -285,4 +286,5 @@ def find_violations(operations: list[Operation], faults: list[Fault],
     return [*violations, *check_reads(registers), *check_listings(operations, registers),
             *check_exclusion(operations), *check_appends(operations),
             *check_locks(operations, clock_tolerance), *check_open_files(operations),
-            *check_zeros(operations), *check_coverage(operations, registers)]
+            *check_zeros(operations), *check_bystanders(operations),
+            *check_coverage(operations, registers)]

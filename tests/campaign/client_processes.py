@@ -6,6 +6,7 @@ import time
 from collections.abc import Callable
 from pathlib import Path
 
+from .bystanders import BYSTANDER_DIRECTORY, read_bystander_files
 from .file_calls import FileCalls
 from .history import Recorder
 from .slow_writers import SLOW_DIRECTORY, read_slow_files
@@ -52,6 +53,13 @@ def run_tree_client(root: Path, record_directory: Path, node: int, expects_fault
         run_steps(root, recorder, client.run_step, is_finished)
 
 
+def run_bystander(root: Path, record_directory: Path, node: int,
+                  run_step: Callable[[Recorder], None], is_finished: Callable[[], bool]) -> None:
+    recorder = Recorder(record_directory, node)
+    while not is_finished():
+        run_steps(root, recorder, lambda: run_step(recorder), is_finished)
+
+
 def verify_tree(root: Path, record_directory: Path, node: int, node_count: int) -> None:
     """Records a listing of every directory, and this node's share of the reads of every file."""
     calls = FileCalls(recorder := Recorder(record_directory, node))
@@ -66,6 +74,8 @@ def verify_tree(root: Path, record_directory: Path, node: int, node_count: int) 
                 read_slow_files(recorder)
             continue
         if directory == UNRECORDED_DIRECTORY:
+            if node == node_count - 1 and os.path.isdir(BYSTANDER_DIRECTORY):
+                read_bystander_files(recorder)
             continue
         calls.list_directory(directory)
         for entry in sorted(os.scandir(directory), key=lambda entry: entry.name):

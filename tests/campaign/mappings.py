@@ -11,7 +11,8 @@ def map_file(descriptor: int, is_writable: bool) -> mmap.mmap:
                      access=mmap.ACCESS_WRITE if is_writable else mmap.ACCESS_READ)
 
 
-def copy_memory(source: bytes | mmap.mmap, destination: bytearray | mmap.mmap) -> None:
+def copy_memory(source: bytes | mmap.mmap,
+                destination: bytearray | memoryview | mmap.mmap) -> None:
     """Copies in the kernel. Raises EIO if a page of either buffer cannot be accessed."""
     with open(os.memfd_create("copy"), "r+b", buffering=0) as file:
         try:

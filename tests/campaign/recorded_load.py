@@ -6,9 +6,10 @@ import time
 
 from local_cluster import run_wutong
 
+from .bystanders import BYSTANDER_DIRECTORY, Bystanders
 from .checker import find_violations
-from .client_processes import (join_processes, run_client, run_tree_client, start_process,
-                               verify_tree)
+from .client_processes import (join_processes, run_bystander, run_client, run_tree_client,
+                               start_process, verify_tree)
 from .history import Fault, load_operations, save_faults
 from .job_pairs import JobPair
 from .report import format_report
@@ -20,8 +21,10 @@ VERIFICATION_TIMEOUT = 1200
 
 
 class RecordedLoad:
-    def __init__(self, cluster, clients_per_node=2, runs_all_workloads=False):
-        """`runs_all_workloads` adds those of tree_workload.py, slow_writers.py and job_pairs.py."""
+    def __init__(self, cluster, clients_per_node=2, runs_all_workloads=False,
+                 runs_bystanders=False):
+        """`runs_all_workloads` adds those of tree_workload.py, slow_writers.py and job_pairs.py.
+        `runs_bystanders` adds those of bystanders.py."""
         self.faults = []
         self.failure_summary = ""  # Set by check_results.
         self.record_directory = cluster.directory / "record"
@@ -30,6 +33,7 @@ class RecordedLoad:
         self._roots = [mount / "campaign" for mount in cluster.mounts]
         self._client_count = clients_per_node * cluster.node_count
         self._runs_all_workloads = runs_all_workloads
+        self._runs_bystanders = runs_bystanders
 
     @contextlib.contextmanager
     def run_clients(self):
@@ -49,6 +53,11 @@ class RecordedLoad:
                     start_process(run_slow_writers, *arguments, lambda: is_finished.value)]
                 pair = JobPair(self._roots, self.record_directory, node, lambda: is_finished.value)
                 clients += map(start_process, pair.list_clients())
+            for node, root in enumerate(self._roots if self._runs_bystanders else []):
+                (root / BYSTANDER_DIRECTORY).mkdir(exist_ok=True)
+                clients += [start_process(run_bystander, root, self.record_directory, node, step,
+                                          lambda: is_finished.value)
+                            for step in Bystanders().list_steps()]
             yield
             is_finished.value = True
             join_processes(clients, CLIENT_EXIT_TIMEOUT)

@@ -2,6 +2,7 @@
 
 from collections import Counter
 
+from .bystanders import SLEEPING_OPERATIONS
 from .checker import is_answered
 from .history import NO_REPLY, Fault, Operation, Violation
 
@@ -10,6 +11,7 @@ def find_longest_stall(operations: list[Operation], fault: Fault) -> Operation |
     """Returns the longest operation during `fault` on any other node."""
     return max((item for item in operations
                 if item.node not in fault.nodes and item.error != NO_REPLY
+                and item.name not in SLEEPING_OPERATIONS
                 and item.start <= fault.end and fault.start <= item.end),
                key=lambda operation: operation.end - operation.start, default=None)
 
