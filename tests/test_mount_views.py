@@ -299,10 +299,11 @@ def get_replica_indexes(path):
 def test_unavailable_path_of_nested_mount_does_not_keep_mount_dead(create_cluster):
     cluster = create_cluster(6, disk_size="512M", settings={"stop_timeout_seconds": 3})
     mount = cluster.mounts[2]
-    # Nodes 0 to 2 are the controllers.
-    indexes = {4, 5} if get_replica_indexes(mount) == {3, 4} else {3, 4}
+    # Nodes 0 to 2 are the controllers. One replica of the root must stay up.
+    indexes = next(pair for pair in ({3, 4}, {3, 5}, {4, 5})
+                   if get_replica_indexes(mount) - pair - {2})
     for name in map(str, itertools.count()):
-        (path := cluster.mounts[4] / name).mkdir()
+        (path := cluster.mounts[max(indexes)] / name).mkdir()
         if get_replica_indexes(path) == indexes:
             break
         path.rmdir()
