@@ -7,6 +7,7 @@
 #include <sys/stat.h>
 #include <systemd/sd-daemon.h>
 
+#include <boost/asio/signal_set.hpp>
 #include <csignal>
 
 #include "daemon/admin_commands.h"
@@ -225,6 +226,9 @@ Result<bool> RunDaemon(config::NodeConfig config) {
   real_runtime::RealEventLoopOptions loop_options;
   if (!config.uses_busy_polling) loop_options.max_poll_duration = 0ns;
   real_runtime::RealEventLoop loop(loop_options);
+  // Otherwise the end of WaitForStopSignal would restore the default action, and a second SIGTERM
+  // at that moment would kill the node.
+  const boost::asio::signal_set handled_signals(loop.GetIoContext(), SIGTERM);
   host::PauseDetector pause_detector([&loop] { return loop.GetTime(); },
                                      host::OpenReferenceClock());
   node::NodeOptions options = MakeNodeOptions(config, *keys, *authenticator);
