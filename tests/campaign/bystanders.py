@@ -22,7 +22,7 @@ BYSTANDER_DIRECTORY = f"{UNRECORDED_DIRECTORY}/bystanders"
 WRITE_COUNT = 5
 LARGE_WRITE_SIZE = 2_500_000  # The kernel splits it into three requests.
 SMALL_WRITE_SIZE = 9000
-PUBLISH_INTERVAL_SECONDS = 0.2
+CLOSE_DELAY_SECONDS = 0.2
 MAX_LOCK_SECONDS = 20
 POLL_SECONDS = 0.1
 SLEEPING_OPERATIONS = ("unlocked_write", "idle_lock")  # Their durations are no stalls.
@@ -60,14 +60,14 @@ def close_afterwards(descriptor: int) -> Iterator[int]:
 
 
 class Bystanders:
-    """The five clients of one node. Each step must run in a process of its own."""
+    """The clients of one node. Each step must run in a process of its own."""
 
     def __init__(self) -> None:
         self._locked_file_id = multiprocessing.RawValue("q", 0)  # 0 until the first file exists.
 
     def list_steps(self) -> list[Callable[[Recorder], None]]:
         return [self._render_large_file, self._publish_temporary_file, self._store_to_mapping,
-                self._write_locked_file, self._hold_idle_lock]
+                self._run_exiting_job, self._write_locked_file, self._hold_idle_lock]
 
     def _render_large_file(self, recorder: Recorder) -> None:
         def render_file() -> None:
@@ -85,7 +85,7 @@ class Bystanders:
             with open(descriptor, "wb") as file:
                 file.write(generate_prefix(path, SMALL_WRITE_SIZE))
                 file.flush()
-                time.sleep(PUBLISH_INTERVAL_SECONDS)
+                time.sleep(CLOSE_DELAY_SECONDS)
             os.rename(temporary_path, path)
 
         path = format_path("published", generate_file_id())
@@ -103,6 +103,28 @@ class Bystanders:
 
         path, size = format_path("mapped", generate_file_id()), WRITE_COUNT * SMALL_WRITE_SIZE
         recorder.run_operation("unlocked_write", path, store_contents, size=size)
+
+    def _run_exiting_job(self, recorder: Recorder) -> None:
+        """The job exits without a close, so no error can tell it of a dropped write."""
+        def write_and_exit() -> None:
+            try:
+                descriptor = os.open(path, os.O_CREAT | os.O_WRONLY)
+                os.write(descriptor, generate_prefix(path, SMALL_WRITE_SIZE))
+            except OSError as error:
+                os._exit(error.errno)
+            time.sleep(CLOSE_DELAY_SECONDS)
+            os._exit(0)
+
+        def run_job() -> None:
+            if (pid := os.fork()) == 0:
+                write_and_exit()
+            if error_number := os.waitstatus_to_exitcode(os.waitpid(pid, 0)[1]):
+                raise OSError(error_number, os.strerror(error_number))
+            with close_afterwards(os.open(path, os.O_RDONLY)) as descriptor:
+                os.fsync(descriptor)  # Fails if the node exited before the job.
+
+        path = format_path("unclosed", generate_file_id())
+        recorder.run_operation("unlocked_write", path, run_job, size=SMALL_WRITE_SIZE)
 
     def _write_locked_file(self, recorder: Recorder) -> None:
         """Writes the file that `_hold_idle_lock` locks next."""
