@@ -10,6 +10,7 @@ import signal
 from pathlib import Path
 
 import search_path  # noqa: F401
+from forced_stop import get_forced_stop_arguments
 from operator_machines import (
     IS_CONTROL,
     PromiseBroken,
@@ -43,7 +44,7 @@ def stop_writer(root_directory: Path) -> str:
     controller = next(peer for peer in peers if address == f"{peer.host}:7400")
     if not IS_CONTROL:
         controller.signal_node(signal.SIGSTOP)
-    result = writer.try_command("node", "stop")
+    result = writer.try_command(*get_forced_stop_arguments(writer.program))
     controller.signal_node(signal.SIGCONT)
     os.kill(child_id, signal.SIGKILL)
     byte_count = call_with_timeout(lambda: (peers[1].mount / "cache").read_bytes().count(b"n"), 40)

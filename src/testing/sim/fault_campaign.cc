@@ -102,11 +102,12 @@ std::vector<std::string> WaitForRecovery(SimulatedFarm& farm, RandomWorkload& wo
   return {};
 }
 
-std::vector<std::string> CheckFarm(SimulatedFarm& farm, RandomWorkload& workload) {
+std::vector<std::string> CheckFarm(SimulatedFarm& farm, RandomWorkload& workload,
+                                   bool has_damaged_pages) {
   const History& history = workload.GetHistory();
   if (std::vector<std::string> stall = WaitForRecovery(farm, workload); !stall.empty()) {
     const std::vector<Incarnation> logs = ListUnreadableLogs(farm);
-    if (logs.empty()) return stall;
+    if (logs.empty() || !has_damaged_pages) return stall;
     Log(LogLevel::kInfo, "accepting the loss of the unreadable logs {}", logs);
     if (const Result<> result = AcceptLossOfLogs(farm, logs); !result) {
       return {DescribeStall("accept-loss failed: " + result.error().message, farm, history)};
@@ -134,7 +135,8 @@ SeedResult RunSeed(uint64_t seed, size_t node_count) {
   FaultInjector injector(farm, workload);
   injector.Run();
   std::vector<std::string> violations = injector.GetViolations();
-  std::ranges::move(CheckFarm(farm, workload), std::back_inserter(violations));
+  std::ranges::move(CheckFarm(farm, workload, injector.HasDamagedPages()),
+                    std::back_inserter(violations));
   std::ranges::copy(farm.GetLastCopyViolations(), std::inserter(violations, violations.begin()));
   return {std::move(violations), workload.GetHistory().operations.size(),
           farm.GetSimulator().GetTime(), farm.GetSimulator().GetTraceHash()};

@@ -40,6 +40,7 @@ class FaultInjector {
   void Run();
   // Those of the checks during a sustained fault.
   const std::vector<std::string>& GetViolations() const { return violations_; }
+  bool HasDamagedPages() const { return has_damaged_pages_; }
 
  private:
   void InjectFault();

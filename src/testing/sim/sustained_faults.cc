@@ -104,7 +104,7 @@ void FaultInjector::SustainDiskBacklog(size_t /*node*/) {
 // Removals must not wait for the return of the node.
 void FaultInjector::SustainOutageOfFullCluster(size_t node) {
   // For each file. The number of files and the latency of the disks depend on the seed.
-  constexpr Duration kStepTimeout = 2min;
+  constexpr Duration kStepTimeout = 30s;
   const size_t client = (node + 1) % farm_.GetNodeCount();
   sim_runtime::SimulatedMachine& machine = farm_.GetMachine(client);
   fs::FileSystem& file_system = farm_.GetFileSystem(client);
