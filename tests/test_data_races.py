@@ -23,6 +23,18 @@ REPORT_SEPARATOR = 18 * "="
 pytestmark = pytest.mark.skipif(not BUILD_DIRECTORY.exists(), reason="scripts/test.sh builds it")
 
 
+def is_finding(report):
+    # The sanitizer identifies a descriptor by its number, but some threads have their own tables.
+    if "Location is file descriptor" in report:
+        return False
+    # These libraries are not instrumented, so the guards of their static variables are invisible.
+    accesses = report.split("\n\n")[:2]
+    if "data race" in report and all(re.search(r"\(lib(cpp-httplib|ssl|crypto)\.so", stack)
+                                     for stack in accesses):
+        return False
+    return bool(re.search("ThreadSanitizer:(?! reported)", report))
+
+
 @contextlib.contextmanager
 def collect_reports(directory, monkeypatch):
     """Yields a list that afterwards has the reports of all processes that the block started."""
@@ -33,11 +45,7 @@ def collect_reports(directory, monkeypatch):
         yield reports
     finally:
         for path in directory.glob("report.*"):
-            # The sanitizer identifies a descriptor by its number, but some threads have their own
-            # descriptor tables.
-            reports += [report for report in path.read_text().split(REPORT_SEPARATOR)
-                        if re.search("ThreadSanitizer:(?! reported)", report)
-                        and "Location is file descriptor" not in report]
+            reports += filter(is_finding, path.read_text().split(REPORT_SEPARATOR))
         print(*reports)
 
 
@@ -58,7 +66,7 @@ def test_unit_tests_have_no_data_race(tmp_path, monkeypatch, name):
         output = run_command(BUILD_DIRECTORY / "tests" / name, "--gtest_filter=-*HeapTest*",
                              timeout=600)
     assert "[  PASSED  ]" in output
-    assert reports == []
+    assert len(reports) == 0
 
 
 def increment_mapped_counter(path):
@@ -90,4 +98,4 @@ def test_nodes_have_no_data_race(create_cluster, tmp_path, monkeypatch):
         run_wutong("rm", "-r", cluster.mounts[1] / "shot")
         assert "shot" not in os.listdir(cluster.mounts[2])
         cluster.stop()
-    assert reports == []
+    assert len(reports) == 0

@@ -292,6 +292,7 @@ std::string BootOldDiskWithOldConsensusStore() {
 TEST(ResyncRulesTest, MergeDoesNotTrustOneDiskAfterLossOfWriteCounters) {
   EXPECT_EQ(BootOldDiskWithOldConsensusStore(), "new");
   const ScopedRuleRemoval operator_override("merge_needs_verified_disk");
+  const ScopedRuleRemoval no_witnesses("nodes_witness_write_counters");
   EXPECT_EQ(BootOldDiskWithOldConsensusStore(), "new");
   const ScopedRuleRemoval removal("restore_distrusts_write_counters");
   EXPECT_EQ(BootOldDiskWithOldConsensusStore(), "old");

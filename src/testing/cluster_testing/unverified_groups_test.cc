@@ -15,6 +15,7 @@ class UnverifiedGroupsTest : public testing::Test {
   void SetUp() override {
     ASSERT_TRUE(cluster_.StartAll() && cluster_.WaitUntilHealthy());
     std::vector<bool> expected_availability;
+    expected_availability.reserve(cluster_.GetLatestMap().groups.size());
     for (size_t id = 0; id < cluster_.GetLatestMap().groups.size(); ++id) {
       expected_availability.push_back(std::ranges::none_of(
           cluster_.ListReplicaIndexes(id),

@@ -56,6 +56,7 @@ TEST_P(DirectoryTimeBurstTest, MarkersAndPollingCostMessagesInProportionToNodes)
   Call(0, &PathClient::MakeDirectory, "/job/frames");
   ShareDirectory("/job", 0, 1);  // Until it is striped, each change needs X and stores the time.
   std::vector<PendingCall<void>> jobs;
+  jobs.reserve(GetParam());
   for (size_t index = 0; index < GetParam(); ++index) {
     jobs.push_back(StartTask(index, RunJob(index)));
   }

@@ -70,12 +70,11 @@ size_t CountMembersWithKeys(const Keyring& keyring, size_t member_count) {
 
 // A node does not save the epochs from its own fence on. If it has not joined since, the running
 // members' map counts instead of its own, because every leader will have their committed entries.
-const ClusterMap& SelectQuorumMap(const std::string& name, const ClusterMap& saved_map,
-                                  const ClusterMap* stored_map) {
-  if (stored_map == nullptr || !IsAncestor(saved_map, *stored_map)) return saved_map;
+bool IsStoredMapDecisive(const std::string& name, const ClusterMap& saved_map,
+                         const ClusterMap* stored_map) {
+  if (stored_map == nullptr || !IsAncestor(saved_map, *stored_map)) return false;
   const std::optional<NodeId> node = FindNodeByName(*stored_map, name);
-  return node && stored_map->nodes.at(*node).join_epoch <= saved_map.epoch ? *stored_map
-                                                                           : saved_map;
+  return node && stored_map->nodes.at(*node).join_epoch <= saved_map.epoch;
 }
 
 Task<std::optional<ClusterMap>> ReadEarliestStoredMap(const ConsensusMember& member) {
@@ -147,7 +146,8 @@ std::vector<std::string> ListUnverifiedNodes(const std::string& name, const Clus
                                              size_t member_count,
                                              const std::vector<VoterReport>& reports,
                                              const ClusterMap* stored_map) {
-  const ClusterMap& map = SelectQuorumMap(name, saved_map, stored_map);
+  const ClusterMap& map =
+      IsStoredMapDecisive(name, saved_map, stored_map) ? *stored_map : saved_map;
   std::set<std::string_view> witnesses;
   for (const VoterReport& report : reports) {
     if (report.cluster_id != map.cluster_id) continue;
