@@ -16,6 +16,18 @@ from posix_support import call_libc, get_errno, requires_root, run_command, run_
 SYS_PIDFD_GETFD = 438
 
 
+def test_syncfs_keeps_mapped_pages(cluster):
+    with open(cluster.mounts[0] / "image", "w+b") as file:
+        file.truncate(3)
+        with mmap.mmap(file.fileno(), 0) as mapping:
+            assert mapping[:] == bytes(3)
+            byte_count = cluster.get_metrics(0)["fuse_read_bytes_total"]
+            for index in range(3):
+                mapping[index] = 1
+                call_libc("syncfs", file.fileno())
+            assert cluster.get_metrics(0)["fuse_read_bytes_total"] == byte_count
+
+
 def check_changes_survive_kill(cluster, synchronize):
     mount = cluster.mounts[2]
     (mount / "mapped").write_bytes(b"old")

@@ -15,7 +15,6 @@ namespace {
 
 constexpr WorkerPool::WorkKind kWriterThread = WorkerPool::WorkKind::kInodes;
 constexpr WorkerPool::WorkKind kReaderThread = WorkerPool::WorkKind::kEntries;
-constexpr WorkerPool::WorkKind kWriteBackThread = WorkerPool::WorkKind::kDescriptors;
 
 // No inode or alias has these ids. The directory keeps events from inotify watches on the root.
 constexpr uint64_t kDirectoryNode = UINT64_MAX - 3;
@@ -176,17 +175,6 @@ Task<> SentinelFile::CloseFile() {
   });
 }
 
-Task<bool> SentinelFile::WriteBackPages(FuseNodeId node) {
-  const auto directory = write_fd_path_.parent_path() / std::to_string(directory_fd_);
-  return workers_.RunFunction(kWriteBackThread, true, [directory, node] {
-    if (chdir(directory.c_str()) != 0) return false;
-    const real_runtime::OwnedDescriptor file = OpenByNodeId(AT_FDCWD, node, O_RDONLY);
-    CHECK(chdir("/") == 0);
-    if (file) fdatasync(file.Get());
-    return file.IsValid();
-  });
-}
-
 // A page is dirtied through a mapping, but munmap(2) and exit(2) wait for the file's write-back. So
 // a direct read pins the mapped page, and dirties it again after the mapping is gone.
 Task<Result<>> SentinelFile::RenewWriteBack(int posix_errno) {
@@ -237,10 +225,7 @@ bool SentinelFile::HandleMessage(const DeviceMessage& message) {
     return true;
   }
   bool is_own_request = header.nodeid >= kDirectoryNode;
-  if (header.opcode == FUSE_OPEN) {
-    is_own_request |= workers_.IsWorkerThread(static_cast<pid_t>(header.pid));
-  } else if (header.opcode == FUSE_FSYNC || header.opcode == FUSE_FLUSH ||
-             header.opcode == FUSE_RELEASE) {
+  if (header.opcode == FUSE_FSYNC || header.opcode == FUSE_FLUSH || header.opcode == FUSE_RELEASE) {
     is_own_request = message.GetArguments().ReadStruct<uint64_t>() == kHandle;
   }
   if (is_own_request) AnswerRequest(message);

@@ -26,9 +26,6 @@ class SentinelFile {
   Task<Result<>> MarkInodeDirty();
   // Leaves the inode clean, because the kernel warns if it evicts a dirty one.
   Task<> CloseFile();
-  // Writes back the dirty pages of `node`, but does not drop them. The file must be open. Returns
-  // false without CAP_DAC_READ_SEARCH. If this is cancelled, it delays none of the other tasks.
-  Task<bool> WriteBackPages(FuseNodeId node);
   // While the file is open, one write-back of another hidden file is unanswered, so that syncfs(2)
   // fails if the connection ends. This starts a new one, and ends the old one with `posix_errno`.
   Task<Result<>> RenewWriteBack(int posix_errno);

@@ -154,7 +154,7 @@ Task<Result<>> SyncCalls::SynchronizeFiles() {
 Task<> SyncCalls::RunSynchronization(std::shared_ptr<Synchronization> synchronization) {
   bool are_pages_written = true;
   for (const FuseNodeId node : dispatcher_.ListMappedFiles()) {
-    are_pages_written &= co_await sentinel_.WriteBackPages(node);
+    are_pages_written &= co_await kernel_.WriteBackPages(node, /*locks_inode=*/true);
   }
   if (!are_pages_written) co_await dispatcher_.WriteBackMappings();
   synchronization->result = co_await file_system_.SyncAllFiles();
