@@ -10,7 +10,9 @@ They have their own option, because CI's `test_linearizability.py` sets `runs_al
 | Renderer, `mkstemp` publisher, mapper, second writer, and a holder that locks for up to 5 s | No violation in 6 faults |
 | The holder keeps the lock while the second writer has the file open | No violation in 4 pauses and partitions |
 | Also a job that writes, and exits 0.2 s later without a `close` | 2 lost files in the same 4 faults |
+| Each holder locks the file of its own node's writer | 2 lost files, and 2 second writers with `EIO`. The fixed program has no violation. |
 
-**Wrong guess.** The second writer was expected to fail on 0870ca8. It does in a direct test, where the holder's descriptor is `O_RDWR` and the fault follows the write at once.
-The campaign's holder opens the file read-only, because with a writable descriptor `EIO` is the documented result.
-So only the exiting job has been seen to find a real bug.
+**Wrong guess.** The first runs seemed to have too few faults. In fact all nodes' holders locked one file: `multiprocessing` reused the memory of each freed `RawValue`.
+A lock call of 80 s showed it.
+
+The holder opens its file read-only, because with a writable descriptor `EIO` is the documented result. The renderer, publisher and mapper have not been seen to fail on 0870ca8.

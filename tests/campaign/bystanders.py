@@ -4,8 +4,9 @@ No peer uses their files before the end of the campaign, so a fence must keep al
 """
 
 import contextlib
+import ctypes
 import fcntl
-import multiprocessing
+import mmap
 import os
 import random
 import tempfile
@@ -63,7 +64,9 @@ class Bystanders:
     """The clients of one node. Each step must run in a process of its own."""
 
     def __init__(self) -> None:
-        self._locked_file_id = multiprocessing.RawValue("q", 0)  # 0 until the first file exists.
+        # 0 until the first file exists. The memory of a multiprocessing.RawValue would be reused
+        # for the next node once the parent process has freed this object.
+        self._locked_file_id = ctypes.c_int64.from_buffer(mmap.mmap(-1, mmap.PAGESIZE))
 
     def list_steps(self) -> list[Callable[[Recorder], None]]:
         return [self._render_large_file, self._publish_temporary_file, self._store_to_mapping,
