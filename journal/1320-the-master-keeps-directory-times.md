@@ -18,7 +18,19 @@ A constant time and an advancing one must never be reported together. So some `s
 | 24 nodes | 1,012; 112 | 1,473; 565 | 24; 2 |
 | 96 nodes | 16,872; 442 | 20,338; 1,795 | 104; 2 |
 
-A burst with markers on 60 real nodes had 289 directory revokes and 3 settlings, in one run.
+On 400 real nodes of one 32-core machine, 128,000 files with markers, in three alternating runs. "After" (50a33fe) also has the other fixes since 0870ca8.
+
+| | Directory revokes | Settlings | Files/s | Longest publish, s |
+| --- | --- | --- | --- | --- |
+| Before | 12,944; 9,039; 10,615 | 25,124; 1,045; 1,102 | 7,903; 8,852; 9,197 | 2.5; 2.0; 1.9 |
+| After | 894; 1,287; 895 | 3; 3; 2 | 10,063; 9,928; 9,353 | 1.6; 2.0; 1.5 |
+
+So settling was a small part of the lost rate. The same two builds on 16 nodes, per second, in runs of 3 s:
+
+| | `end-to-end` | The same, busy | `hot-directory` | `assets` |
+| --- | --- | --- | --- | --- |
+| Before | 4,294; 4,989; 4,937 | 966; 1,037; 1,008 | 18,365; 19,885; 19,215 | 25,506; 32,948; 32,591 |
+| After | 4,406; 4,535; 4,485 | 1,053; 864; 1,063 | 18,113; 18,515; 17,683 | 28,801; 30,759; 29,234 |
 
 **Wrong guesses.** The first version of the test left the parent inline, and had 6,474 revokes on 96 nodes (before: 11,735). Those are not for its time: a
 revoke for a reader does not stripe a directory, so each of the first 64 markers takes X from all pollers. That remains.
