@@ -133,9 +133,9 @@ bool MayVoteWithSavedData(const std::string& name, const ClusterMap& saved_map, 
   if (present_count >= controller_count) {
     return IsAmongLatestMajority(name, saved_map.epoch, member_count, reports);
   }
-  if (!IsConfirmedByMostNodes(name, SelectQuorumMap(name, saved_map, stored_map), reports)) {
-    return false;
-  }
+  const ClusterMap& map =
+      IsStoredMapDecisive(name, saved_map, stored_map) ? *stored_map : saved_map;
+  if (!IsConfirmedByMostNodes(name, map, reports)) return false;
   // A suspended incarnation would resume with its caches and replicas. If all have ended, every
   // group needs a merge, which the controller can delay for the unverified nodes' groups alone.
   return std::ranges::none_of(reports, &VoterReport::has_incarnation) ||
