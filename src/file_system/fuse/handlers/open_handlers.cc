@@ -115,7 +115,8 @@ Task<Result<OpenHandlers::PreparedOpen>> OpenHandlers::OpenInode(Request& reques
   const InodePointer& record = file->record;
   if (!record) co_return result;
   // Nothing would show a concurrent open when the caller's own drop of the pages has ended.
-  if ((result.reply.open_flags & FOPEN_KEEP_CACHE) == 0 && record->HasCachedPages()) {
+  if ((result.reply.open_flags & FOPEN_KEEP_CACHE) == 0 && record->HasCachedPages() &&
+      !options.truncates) {
     context_.cache.DropWrittenPages(record, 0, 0);
   }
   result.reply.open_flags |= FOPEN_KEEP_CACHE;
@@ -124,7 +125,8 @@ Task<Result<OpenHandlers::PreparedOpen>> OpenHandlers::OpenInode(Request& reques
     record->RecordCall(request.call, KernelInode::Effect::kChangesSize);
     if (record->GetHandleCount() > 1) record->ForgetSize(0);
     record->RecordTruncation(0);
-    if (record->HasPages()) co_await context_.kernel.DropPages(record->GetNode(), 0, 0);
+    // A drop that ran after the reply could detach a page that the caller's direct read has pinned.
+    if (record->HasPages()) co_await context_.cache.DropAllPages(record);
   } else if (const auto prepared = co_await context_.cache.PrepareAttributes(
                  record, result.attributes, ReplyKind::kChange, *request.call)) {
     // Mappings and splice(2) use the kernel's size without a request.
