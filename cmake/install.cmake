@@ -9,7 +9,8 @@ install(FILES ${packaging}/wutong.service ${packaging}/wutong-mount-point.servic
 install(PROGRAMS ${packaging}/wutong-generator DESTINATION lib/systemd/system-generators)
 install(FILES ${packaging}/completion.bash RENAME wutong
   DESTINATION ${CMAKE_INSTALL_DATADIR}/bash-completion/completions)
-install(DIRECTORY ${packaging}/monitoring DESTINATION ${CMAKE_INSTALL_DATADIR}/wutong)
+install(DIRECTORY ${packaging}/gateways ${packaging}/monitoring
+  DESTINATION ${CMAKE_INSTALL_DATADIR}/wutong)
 install(DIRECTORY docs/ TYPE DOC)
 install(FILES CHANGELOG.md TYPE DOC)
 

@@ -18,6 +18,7 @@ if [[ ${1:-build} == test ]]; then
     busybox-static cpio e2fsprogs kmod python3-lmdb qemu-system-x86
     gcc gdb lib32gcc-12-dev libc6-dev-i386 python3-bsddb3 python3-tdb qemu-utils
     iproute2 logrotate man-db nftables openssl plocate strace systemd xz-utils
+    libnfs-utils nfs-ganesha nfs-ganesha-vfs python3-samba rpcbind samba smbclient
   )
 fi
 
@@ -31,6 +32,20 @@ done
 
 as_root=()
 ((EUID == 0)) || as_root=(sudo)
+
+# Debian starts and enables file servers, but the tests need only their programs.
+# A unit that is already installed is left as it is.
+if [[ ${1:-build} == test ]]; then
+  for unit in {nfs-ganesha,nfs-ganesha-lock,nmbd,rpcbind,samba-ad-dc,smbd}.service \
+    nfs-client.target rpcbind.socket; do
+    if [[ ! -e /lib/systemd/system/$unit && ! -e /etc/systemd/system/$unit ]]; then
+      "${as_root[@]}" mkdir -p /etc/systemd/system
+      "${as_root[@]}" ln -s /dev/null "/etc/systemd/system/$unit"
+      echo "Note: $unit is masked; to use it, run: systemctl unmask $unit"
+    fi
+  done
+fi
+
 "${as_root[@]}" apt-get -o DPkg::Lock::Timeout=600 update
 "${as_root[@]}" env DEBIAN_FRONTEND=noninteractive apt-get -o DPkg::Lock::Timeout=600 install -y \
   --no-install-recommends "${missing_packages[@]}"

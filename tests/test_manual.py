@@ -131,7 +131,8 @@ def test_cmake_installs_under_prefix(tmp_path):
     subprocess.run(["cmake", "--install", WUTONG.parent, "--prefix", tmp_path], check=True)
     assert run_wutong("--version", executable=tmp_path / "bin/wutong").stdout.startswith("wutong")
     for name in ("sbin/mount.wutong", "lib/systemd/system/wutong.service",
-                 "share/man/man8/wutong.8.gz", "share/wutong/monitoring/alerts.yml"):
+                 "share/man/man8/wutong.8.gz", "share/wutong/monitoring/alerts.yml",
+                 "share/wutong/gateways/ganesha.conf", "share/wutong/gateways/smb.conf"):
         assert (tmp_path / name).stat().st_size > 0
 
 

@@ -1,0 +1,128 @@
+"""With the files of packaging/gateways, NFS and SMB clients see a peer's changes at once."""
+
+import subprocess
+from pathlib import Path
+
+import pytest
+
+from local_cluster import wait_until
+from posix_support import requires_root
+
+pytestmark = requires_root
+
+CONFIG_DIRECTORY = Path(__file__).resolve().parents[1] / "packaging/gateways"
+
+# Builds a root directory at $1 with the mount $2 at /farm, and without the host's sockets or state.
+NAMESPACE_SCRIPT = """
+ip link set lo up
+ip address add 192.0.2.1/32 dev lo  # getaddrinfo with AI_ADDRCONFIG ignores 127.0.0.1.
+mount -t tmpfs -o mode=755 none "$1"
+cd "$1"
+mkdir -p usr etc dev proc farm config tmp run/{rpcbind,samba,ganesha} \
+  var/{lib/samba/private,lib/nfs/ganesha,cache/samba,log/samba}
+chown _rpc run/rpcbind
+ln -s /run var/run
+for name in bin sbin lib lib64; do ln -s usr/$name $name; done
+for name in usr etc dev; do mount --rbind -o ro /$name $name; done
+mount -t proc none proc
+mount --bind "$2" farm
+cp "$3"/* config
+mkdir host
+pivot_root . host
+umount --lazy /host
+echo ready
+exec cat
+"""
+
+# Requests a batch oplock, as a caching client does, and prints the server's table of open files.
+OPLOCK_SCRIPT = """
+import subprocess
+from samba import credentials
+from samba.samba3 import libsmb_samba_internal, param
+parameters = param.get_context()
+parameters.load("/config/smb.conf")
+account = credentials.Credentials()
+account.guess(parameters)
+account.set_anonymous()
+connection = libsmb_samba_internal.Conn("127.0.0.1", "farm", parameters, account)
+connection.create("frame.1", CreateFlags=6, ShareAccess=7)
+subprocess.run(["smbstatus", "--configfile=/config/smb.conf", "--locks"], check=True)
+"""
+
+
+class Gateway:
+    """Network, mount and PID namespaces. Their processes end with `close` or with this process."""
+
+    def __init__(self, root_directory, mount):
+        self._holder = subprocess.Popen(
+            ["unshare", "--net", "--mount", "--pid", "--kill-child", "bash", "-ec",
+             NAMESPACE_SCRIPT, "-", root_directory, mount, CONFIG_DIRECTORY],
+            stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+        assert self._holder.stdout.readline() == b"ready\n", "cannot create the namespaces"
+
+    def run_command(self, *arguments, check=True):
+        pid = self._holder.pid
+        return subprocess.run(
+            ["nsenter", f"--target={pid}", "--net", "--mount",
+             f"--pid=/proc/{pid}/ns/pid_for_children", *arguments],
+            stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, text=True, timeout=60, check=check)
+
+    def start_server(self, script, probe_command):
+        self.run_command("sh", "-ec", f"({script}) >&2 &")
+        wait_until(lambda: self.run_command(*probe_command, check=False).returncode == 0)
+
+    def close(self):
+        self._holder.communicate(timeout=60)
+
+
+@pytest.fixture
+def gateway(cluster, local_directory):
+    gateway = Gateway(local_directory, cluster.mounts[0])
+    yield gateway
+    gateway.close()
+
+
+def publish_frame(path, content):
+    partial_path = path.with_name("partial")
+    partial_path.write_text(content)
+    partial_path.chmod(0o644)
+    partial_path.rename(path)
+
+
+def verify_changes_are_visible(peer_mount, read_file, list_directory):
+    for index in range(1, 4):
+        content = f"version {index}\n" * index
+        publish_frame(peer_mount / "replaced", content)
+        (peer_mount / "overwritten").write_text(content)
+        (peer_mount / "overwritten").chmod(0o644)
+        publish_frame(peer_mount / f"frame.{index}", content)
+        assert f"frame.{index}" in list_directory().split()
+        for name in ("replaced", "overwritten", f"frame.{index}"):
+            assert read_file(name) == content
+
+
+@pytest.mark.parametrize("version", [3, 4])
+def test_nfs_client_sees_changes_of_peer(cluster, gateway, version):
+    def get_url(name=""):
+        return f"nfs://127.0.0.1/farm{name}?version={version}"
+
+    # The grace period would delay the first open by 90 s.
+    gateway.start_server("echo 'NFSv4 { Graceless = true; }' >> /config/ganesha.conf;"
+                         "rpcbind; exec ganesha.nfsd -F -f /config/ganesha.conf -L STDERR",
+                         ["nfs-ls", get_url()])
+    verify_changes_are_visible(
+        cluster.mounts[1], lambda name: gateway.run_command("nfs-cat", get_url(f"/{name}")).stdout,
+        lambda: gateway.run_command("nfs-ls", get_url()).stdout)
+
+
+def test_smb_client_sees_changes_of_peer_and_gets_no_oplock(cluster, gateway):
+    client = ["smbclient", "--configfile=/config/smb.conf", "-U%", "//127.0.0.1/farm", "-c"]
+    gateway.start_server("echo 'guest ok = yes' >> /config/smb.conf;"
+                         "exec smbd --foreground --debug-stdout --configfile=/config/smb.conf",
+                         [*client, "ls"])
+    verify_changes_are_visible(
+        cluster.mounts[1], lambda name: gateway.run_command(*client, f"get {name} -").stdout,
+        lambda: gateway.run_command(*client, "ls").stdout)
+    open_files = gateway.run_command("/usr/bin/python3", "-c", OPLOCK_SCRIPT).stdout
+    (row,) = (line.split() for line in open_files.splitlines() if "frame.1" in line)
+    assert row[row.index("/farm") - 1] == "NONE"
