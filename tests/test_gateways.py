@@ -96,9 +96,10 @@ def verify_changes_are_visible(peer_mount, read_file, list_directory):
         (peer_mount / "overwritten").write_text(content)
         (peer_mount / "overwritten").chmod(0o644)
         publish_frame(peer_mount / f"frame.{index}", content)
+        assert read_file("replaced") == content
+        assert read_file("overwritten") == content
         assert f"frame.{index}" in list_directory().split()
-        for name in ("replaced", "overwritten", f"frame.{index}"):
-            assert read_file(name) == content
+        assert read_file(f"frame.{index}") == content
 
 
 @pytest.mark.parametrize("version", [3, 4])
