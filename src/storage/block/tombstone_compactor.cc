@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "block/block_regions.h"
 #include "block/group_sync.h"
 #include "cluster/member/space_ledger.h"
 #include "runtime/combinators.h"
@@ -98,7 +99,20 @@ Task<Result<>> CompactGroup(ServerContext& server, GroupId group) {
   co_return {};
 }
 
-Task<> CompactGroups(ServerContext& server) {
+// Tombstones of file data serve only to keep a merge from reviving blocks that no file uses.
+Task<Result<>> PruneDataTombstones(ServerContext& server, GroupId group) {
+  BlockRange range{MakeBlockNumber(group, kFirstFileDataIndex),
+                   kFirstCommitRecordIndex - kFirstFileDataIndex};
+  while (range.count > 0 && FindSubstitute(server, group) != nullptr) {
+    store::SummaryPage page =
+        CO_TRY(co_await ListTombstones(server, range, server.membership.GetHorizon()));
+    CO_TRY(co_await server.store.Prune(std::move(page.summaries)));
+    range = page.remainder;
+  }
+  co_return {};
+}
+
+Task<Result<>> FreeTombstoneSpace(ServerContext& server) {
   std::vector<GroupId> groups = server.store.ListGroups();
   std::erase_if(groups, [&](GroupId group) { return FindSubstitute(server, group) == nullptr; });
   for (const GroupId group : groups) {
@@ -106,6 +120,12 @@ Task<> CompactGroups(ServerContext& server) {
       Log(LogLevel::kDebug, "compacting group {} failed: {}", group, result.error().message);
     }
   }
+  if (groups.empty() || !IsFilledTo(server, 1)) co_return {};
+  CO_TRY(co_await server.refresh_digests.Run());
+  for (const GroupId group : groups) {
+    if (IsFilledTo(server, 1)) CO_TRY(co_await PruneDataTombstones(server, group));
+  }
+  co_return {};
 }
 
 }  // namespace
@@ -123,7 +143,9 @@ Task<> RunTombstoneCompactor(ServerContext& server) {
     if (!has_new_tombstones || !IsFilledTo(server, cluster::kFullSubstituteUtilization)) continue;
     compacted_version = server.membership.GetHorizon();
     const TimePoint start_time = loop.GetTime();
-    co_await CompactGroups(server);
+    if (const Result<> result = co_await FreeTombstoneSpace(server); !result) {
+      Log(LogLevel::kError, "pruning tombstones failed: {}", result.error().message);
+    }
     interval = std::max(interval, loop.GetTime() - start_time);
   }
 }
