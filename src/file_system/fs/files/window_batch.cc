@@ -72,6 +72,7 @@ Task<Result<>> WindowBatch::PlanWindows(std::vector<WindowWrite> windows,
                                   (session_.loop.GetTime() < compaction_deadline &&
                                    policy_.PrefersCompaction(window.kept_extents, window.runs)))) {
       window.is_compaction = true;
+      window.is_compaction_optional = !policy_.RequiresCompaction(window.kept_extents, window.runs);
       for (const Extent& extent : window.kept_extents) compacted_bytes += extent.size;
     }
     window_extent_count += extents.size() + window.runs.size();
@@ -104,12 +105,18 @@ Task<Result<>> WindowBatch::StoreWindows(bool is_last_batch) {
 
 Task<Result<>> WindowBatch::BuildBlock(WindowWrite& window) {
   co_await YieldIfOverdue();
+  ByteRanges contents;
+  if (window.is_compaction) {
+    const Result<> result = co_await ReadExtents(session_, cached_, window.kept_extents, contents);
+    // An unreadable old block must not cost the new data.
+    if (!result && !window.is_compaction_optional) co_return result;
+    window.is_compaction = result.has_value();
+  }
   if (!window.is_compaction) {
     window.bytes = window.data.ConcatenateRuns();
     co_return {};
   }
-  ByteRanges contents;
-  CO_TRY(co_await ReadExtents(session_, cached_, std::exchange(window.kept_extents, {}), contents));
+  window.kept_extents.clear();
   contents.InsertFrom(window.data);
   // Each new run has reserved a page, which exceeds the smallest hole of a window at its limit.
   window.runs = policy_.FillHoles(

@@ -10,8 +10,9 @@ struct WindowWrite {
   uint64_t GetEnd() const { return offset + kWindowSize; }
 
   uint64_t offset = 0;
-  ByteRanges data;               // The new bytes.
-  bool is_compaction = false;    // The block also takes the window's stored bytes.
+  ByteRanges data;             // The new bytes.
+  bool is_compaction = false;  // The block also takes the window's stored bytes.
+  bool is_compaction_optional = false;
   bool is_unreserved = false;    // See OpenFile::unreserved_windows.
   size_t fill_budget_bytes = 0;  // Free space for zeros in holes, beyond what `data` has reserved.
 

@@ -114,7 +114,7 @@ Result<> HandleNodeExit(int device_fd, std::shared_ptr<const GrantTable> table,
     sigwait(&signals, &signal_number);
     Device device(device_fd);
     pollfd node_exit{.fd = node_pidfd.Get(), .events = POLLIN};
-    const std::future<void> scan = EndRequestsOfNode(device);
+    [[maybe_unused]] const std::future<void> scan = EndRequestsOfNode(device);
     while (poll(&node_exit, 1, /*timeout=*/0) <= 0) device.FailNextRequest();
     const bool is_invalidated = !invalidates || InvalidateAfterNodeExit(*table, device);
     dropper->CompleteDrops(open_files->ListGrants(), device);
