@@ -17,3 +17,7 @@ A compaction that the extent limit requires is never skipped; a window gets ther
 After a peer had written the inode and a replica was lost, a flush rewrote every written window that had *any* block in a degraded group, and beyond 64 runs all windows between them.
 It now records the written bytes, in up to 16,384 runs, and rewrites a window only if those bytes are in such a group: 16 KiB instead of 2.6 MiB in `MovedBlocksTest`.
 The prototype visited each run once for each group, which is up to 500,000 scans of map pages. One pass for each group now tests each extent against the runs.
+
+**A regression of the staggered limits.** A commit between the two requests of a 1 MiB overwrite now preferred a compaction, which read the old block. With that block
+damaged and its other replica down, the commit failed and dropped the writes: 32 of 40 runs of the set-up of `storage_range_repair_revives_blocks`.
+An optional compaction is now skipped if its read fails, and 0 of 24 runs fail.
