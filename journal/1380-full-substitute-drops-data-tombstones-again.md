@@ -11,4 +11,6 @@ Dropping tombstones is one way for the disk to return below 99%.
 | Keep such resyncs out of the reserve | Not built. `MayUseReserve` trusts `remaining_bytes`, which covers only the current listing if the disk already has rows of the group. |
 | **Revert entry 1345** | Chosen, because it restores the released behavior. Eleven runs on 4 overloaded cores took 7 to 50 s, and three of the release 13 to 61 s. None started with 2 groups, so they do not prove the cause. |
 
+With entry 1345, the script failed in both whole CI runs. After the revert, 20 more runs beside other load passed within 38 s; one started with 2 groups, and one with 3.
+
 **Cost.** A merge can revive data blocks that no file uses. `FullSubstituteTest` is an expected failure.
