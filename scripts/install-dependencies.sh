@@ -33,28 +33,21 @@ done
 as_root=()
 ((EUID == 0)) || as_root=(sudo)
 
-# Debian starts and enables file servers, but the tests need only their programs.
-# A unit that is already installed is left as it is.
+# Debian starts and enables these servers, some without authentication, but Wutong and its tests need
+# only their programs. A unit that is already installed is left as it is.
+units=(etcd.service)
 if [[ ${1:-build} == test ]]; then
-  for unit in {nfs-ganesha,nfs-ganesha-lock,nmbd,rpcbind,samba-ad-dc,smbd}.service \
-    nfs-client.target rpcbind.socket; do
-    if [[ ! -e /lib/systemd/system/$unit && ! -e /etc/systemd/system/$unit ]]; then
-      "${as_root[@]}" mkdir -p /etc/systemd/system
-      "${as_root[@]}" ln -s /dev/null "/etc/systemd/system/$unit"
-      echo "Note: $unit is masked; to use it, run: systemctl unmask $unit"
-    fi
-  done
+  units+=({nfs-ganesha,nfs-ganesha-lock,nmbd,prometheus,rpcbind,samba-ad-dc,smbd}.service
+    nfs-client.target rpcbind.socket)
 fi
+for unit in "${units[@]}"; do
+  if [[ ! -e /lib/systemd/system/$unit && ! -e /etc/systemd/system/$unit ]]; then
+    "${as_root[@]}" mkdir -p /etc/systemd/system
+    "${as_root[@]}" ln -s /dev/null "/etc/systemd/system/$unit"
+    echo "Note: $unit is masked; to use it, run: systemctl unmask $unit"
+  fi
+done
 
 "${as_root[@]}" apt-get -o DPkg::Lock::Timeout=600 update
 "${as_root[@]}" env DEBIAN_FRONTEND=noninteractive apt-get -o DPkg::Lock::Timeout=600 install -y \
   --no-install-recommends "${missing_packages[@]}"
-
-for package in "${missing_packages[@]}"; do
-  case $package in
-    etcd-server | prometheus)
-      echo "Note: Debian starts $package as a service without authentication. Wutong needs only" \
-        "its program; to stop the service, run: systemctl disable --now ${package%-server}"
-      ;;
-  esac
-done
