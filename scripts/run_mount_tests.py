@@ -62,7 +62,7 @@ def list_script_jobs() -> list[Job]:
     lists = tomllib.loads((SCRIPT_DIRECTORY / "lists.toml").read_text())
     core_counts = tomllib.loads((TEST_DIRECTORY / "schedule.toml").read_text())["core_counts"]
     is_full = os.environ.get("WUTONG_FULL_SIZE") == "1"
-    omitted_names = [] if is_full else lists["open"] + lists["has_quicker_test"]
+    omitted_names = [] if is_full else [*lists["open"], *lists["has_quicker_test"]]
     jobs = [Job("test_reproductions.py", [SCRIPT_TEST_FILE, f"--deselect={SCRIPT_TEST}"], 1)]
     for path in sorted(SCRIPT_DIRECTORY.iterdir()):
         name = path.stem

@@ -1,6 +1,8 @@
 """Runs the scripts of this directory, each of which reproduces one bug. See docs/testing.md."""
 
+import fnmatch
 import os
+import re
 import subprocess
 import tempfile
 import tomllib
@@ -57,6 +59,17 @@ def can_run_script(name):
 def test_lists_name_existing_scripts():
     assert {name for names in LISTS.values() for name in names} - set(SCRIPTS) == set()
     assert set(LISTS["open"]) & set(LISTS["has_quicker_test"]) == set()
+
+
+def test_quicker_tests_exist():
+    test_names = []
+    for path in (PROJECT_DIRECTORY / "src").rglob("*_test.cc"):
+        name_pairs = re.findall(r"^TEST\w*\((\w+),\s*(\w+)", path.read_text(), re.MULTILINE)
+        test_names += map(".".join, name_pairs)
+    for path in SCRIPT_DIRECTORY.parent.glob("test_*.py"):
+        test_names += re.findall(r"^def (test_\w+)", path.read_text(), re.MULTILINE)
+    assert [pattern for pattern in LISTS["has_quicker_test"].values()
+            if not fnmatch.filter(test_names, pattern)] == []
 
 
 @pytest.mark.parametrize("name", SCRIPTS)

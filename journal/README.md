@@ -1,0 +1,635 @@
+# Journal
+
+Each entry records a problem, the options with their numbers, and the choice. It describes the code of its time, and a higher number is later;
+the [manual](../README.md#manual) describes the present.
+
+## Design decisions
+
+### Foundations
+
+- [One block and one lock per directory entry](001-hot-directory.md)
+- [Versioned blocks, and addresses that are never reused](002-versions-and-addresses.md)
+- [etcd for the cluster map, and nothing else](003-consensus.md)
+- [Departures from the first design](005-departures-from-the-first-design.md)
+- [010: The runtime and RPC](010-runtime.md)
+- [012: TLS](012-tls.md)
+- [The node process and local clusters](046-node-process.md)
+- [Block numbers for fifty years](252-block-numbers-for-fifty-years.md)
+- [260: Added fields](260-added-fields.md)
+- [261: Link encryption](261-link-encryption.md)
+- [262: A key per node](262-a-key-per-node.md)
+- [Feature work that was not released](399-unreleased-feature-work.md)
+- [The handlers are a layer without system calls](1200-adapter-layers.md)
+- [A message owns its bytes, and the connection outlives the handlers](1201-connection-outlives-handlers.md)
+
+### Speed of a publish
+
+- [011: Durable writes with io_uring](011-durable-writes.md)
+- [How many records are in flight](035-group-commit.md)
+- [Fixed delays stop batching at scale](071-batching-at-scale.md)
+- [The stripe count at 400 machines](073-stripe-count-at-400-machines.md)
+- [Where a publish spends its time](090-publish-path.md)
+- [The baseline](091-baseline.md)
+- [Alternatives on the publish path](092-publish-alternatives.md)
+- [Fewer calls at the masters of one directory](120-burst.md)
+- [One connection for two nodes](121-connections.md)
+- [The master of many directories](122-many-shared-directories.md)
+- [Where one unlink spends its time](130-one-unlink.md)
+- [First publishes into a new directory](151-first-publishes.md)
+- [First publishes, second attempt](166-first-publishes-again.md)
+- [What made publishing and the first listing slower](232-cost-of-a-publish.md)
+- [Speed against release 0.1.0](282-speed-against-the-release.md)
+
+### Reading, listing and deleting
+
+- [The shape of the distribution tree](060-cooperative-cache.md)
+- [Unlinking one directory in parallel](061-batched-unlinks.md)
+- [What to prefetch, and when](062-prefetching.md)
+- [Resident memory at the smallest budget](063-malloc-arenas.md)
+- [Deleting in small steps](064-deleting-in-small-steps.md)
+- [A listing beside a lone writer](107-listing-beside-a-writer.md)
+- [Pacing a deletion](131-pacing-deletion.md)
+- [Returning memory after a deletion](132-returning-memory.md)
+- [Memory after a deletion, second attempt](140-allocator.md)
+- [What raises the publish p99 during a deletion](141-deletion-latency.md)
+- [Prefetching trees](144-prefetching-trees.md)
+- [What a lister costs a writer](145-cost-of-a-lister.md)
+- [Publish latency during a deletion, third attempt](160-deletion-and-event-loop-turns.md)
+- [jemalloc for small objects, glibc for large buffers](161-two-heaps.md)
+- [Why `local down` was slow after the cycles](162-kernel-inodes-of-deleted-files.md)
+
+### Locks and directories
+
+- [Lock messages travel on an exactly-once stream](030-lock-message-stream.md)
+- [Clients report to a new master unasked](031-lock-table-rebuild.md)
+- [File locks](055-file-locks.md)
+- [Releasing a fenced node's locks one epoch earlier](149-releasing-locks-after-the-replay.md)
+- [Pages of scans at a lock master](164-pages-at-a-lock-master.md)
+- [File locks, the last close, and databases in shared memory](220-locks-and-the-last-close.md)
+- [The times of a shared directory](221-directory-times.md)
+- [Writes under a lock returned after a fence, unless its holder had made them with `write`](1020-guarded-writes.md)
+- [A fence dropped the writes of processes without a lock](1260-what-a-fence-drops.md)
+- [The lock master keeps a directory's time](1320-the-master-keeps-directory-times.md)
+
+### Log, write-back and space
+
+- [Checkpoints, moves and recovery](036-checkpoints-and-recovery.md)
+- [Changes that a fence can roll back](105-provisional-changes.md)
+- [Punching a hole in one transaction](106-atomic-holes.md)
+- [One owner for all dirty data](200-write-back.md)
+- [Which files are incomplete](201-interrupted-files.md)
+- [Random overwrites](202-write-amplification.md)
+- [Calls whose boundaries the kernel hides](203-split-appends.md)
+- [Reserving space without a server](250-space-reservation.md)
+- [Spreading small files without a second flush](251-spreading-small-files.md)
+- [Full disks deadlocked the logs](469-ranked-reserve.md)
+- [One commit rewrote a whole file](1280-bounded-compaction.md)
+- [Accepted data was dropped with ENOSPC](1281-accepted-data-waits-for-space.md)
+- [`fallocate` did not keep its space](1282-fallocate-stores-zeros.md)
+- [Tombstones and the share of logs on a full substitute](1283-tombstones-and-the-share-of-logs.md)
+- [Complete files of an NFS server in `wutong interrupted`](1321-synced-files-in-the-interrupted-list.md)
+
+### Disks, replication and repair
+
+- [The local store](015-local-store.md)
+- [Write sets and merges in the map](021-write-sets-and-merges.md)
+- [Resync without snapshots](025-resync-without-snapshots.md)
+- [Scheduling background I/O](026-background-throttle.md)
+- [Can a merge without one replica lose an acknowledged write?](080-old-disks-in-a-merge.md)
+- [Accepting the loss of a group](081-accepting-a-loss.md)
+- [Repair on real disks](082-repair-on-real-disks.md)
+- [When may a merge rely on one disk?](115-merging-from-one-disk.md)
+- [Sweeping large range tombstones](116-sweeping-large-ranges.md)
+- [Throttling on fast and on capped disks](117-throttling-real-disks.md)
+- [What a resync adds to the read tail](118-resync-profile.md)
+- [Checking without collecting the metadata](125-distributed-fsck.md)
+- [The preview of a loss](167-preview-of-a-loss.md)
+- [Keep the index on the disk, or rebuild it from there?](230-index-on-the-disk.md)
+- [What one damaged page may cost](231-damage.md)
+- [A disk is not a node](240-disks-in-the-map.md)
+- [Placement by bytes](241-placement-by-bytes.md)
+- [How fast a repair may run](242-repair-rate.md)
+
+### Membership and failover
+
+- [The term check is a write](020-controller-term.md)
+- [Running etcd: credentials, restarts and failover](045-etcd-members.md)
+- [Evictions under congestion](072-evictions-under-congestion.md)
+- [085: The map when etcd is lost](085-map-durability.md)
+- [Evictions within one lease](110-evictions-within-one-lease.md)
+- [Empty lock reports go through the controller](111-empty-reports.md)
+- [The sender limits its data in the network](112-send-window.md)
+- [Three failures of a start at 600 nodes](123-starting-600-machines.md)
+- [Memory when every node calls one](150-memory-of-all-to-one-patterns.md)
+- [A path that drops only large packets](153-large-packet-loss.md)
+- [Fences at the end of a mass failure](165-end-of-a-mass-failure.md)
+- [Evidence for a vote](270-evidence-for-a-vote.md)
+- [A node that keeps crashing](271-probation.md)
+- [Failover without the lease wait](272-failover-without-the-lease.md)
+- [Maps were compared by epoch, not by ancestry](521-map-lineage.md)
+- [Open bugs whose executions no node can distinguish](803-executions-that-no-node-can-distinguish.md)
+- [The feature level ignores absent nodes](1300-feature-level-ignores-absent-nodes.md)
+- [The lease covers the slew of NTP](1301-lease-covers-clock-slew.md)
+- [Blocked new connections](1302-blocked-new-connections.md)
+- [Votes while a controller is absent](1303-votes-while-a-controller-is-absent.md)
+- [Storage nodes witness write counters](1304-nodes-witness-write-counters.md)
+- [`node stop` copies last replicas, or refuses](1343-stop-copies-last-replicas.md)
+
+### The kernel adapter
+
+- [Kernel caches bounded by locks and the lease](004-kernel-caches.md)
+- [Speaking the FUSE protocol directly](040-fuse-protocol.md)
+- [Invalidating the kernel's caches](041-kernel-invalidation.md)
+- [Renaming a directory that a peer has moved](056-moved-directories.md)
+- [Callers that apply a reply late](075-callers-without-cpu.md)
+- [A read across a fence ended at the old size](093-discarded-replies.md)
+- [Local changes that the kernel has not applied yet](100-unapplied-changes.md)
+- [Looking up a directory that a peer has moved](101-directory-aliases.md)
+- [No moment without a mount](102-dead-mounts.md)
+- [Replies that outlast the lease of a paused node](138-watchdog.md)
+- [Mapped pages that undo other changes](168-mapped-pages.md)
+- [The kernel boundary](210-kernel-boundary.md)
+- [Replies that the kernel discards](211-discarded-replies.md)
+- [Decisions that the kernel makes from its copies](212-kernel-decisions.md)
+- [Writable mappings before Linux 6.6](213-write-through.md)
+- [A namespace for each layer](281-namespaces.md)
+- [A file's timeouts outlived their lock](402-no-timeouts-for-files.md)
+- [A node refuses to mount on a restricted host](1220-host-requirements.md)
+- [Mapped stores from before a fence replaced a rerun's bytes](1241-mapped-pages-across-a-fence.md)
+- [A split write interleaved with a peer's, and a crash left a prefix of an append](1242-split-writes-and-peers.md)
+- [Three replies counted as applied too early](1243-proofs-that-a-reply-was-applied.md)
+- [A release writes mapped stores back through the node's own descriptors](1261-write-back-through-own-descriptors.md)
+
+### Operation
+
+- [Cluster-wide figures for the web page and Prometheus](065-cluster-wide-figures.md)
+- [Inspecting a blocked file](066-inspecting-a-blocked-file.md)
+- [086: The package, and fuzzing behind checksums](086-package-and-fuzzing.md)
+- [170: The package under real systemd](170-real-systemd.md)
+- [Starting on restricted hosts, and unknown figures](280-hosts-and-status.md)
+- [Gateway configurations](1390-gateway-configurations.md)
+
+### Tests, reviews and measurements
+
+- [Bugs that the simulation of whole nodes found](050-simulation-bugs.md)
+- [Checking histories of a whole cluster](051-history-checker.md)
+- [Everyday programs, and what the POSIX tests found](057-everyday-programs.md)
+- [Measuring on many machines](070-measuring-on-many-machines.md)
+- [The campaign on real mounts, and what it found](076-campaign-on-real-mounts.md)
+- [50 million files, and 10 million in one directory](126-growth-to-50-million-files.md)
+- [Independent review of changed fault tests and of the code from b4b4228 to a7b6665](135-independent-review.md)
+- [An independent check of the promises](136-final-check.md)
+- [A last reading of the layers from the log upward](154-reading-the-upper-layers.md)
+- [Review of the tests of a node that wakes after its fence](156-woken-node-review.md)
+- [Flushes, locks, attributes and growing files in the campaign](157-campaign-descriptors.md)
+- [Review of the kernel cache code and of the changed tests](158-kernel-cache-review.md)
+- [Stress loops and the final check](159-stress-loops-and-final-check.md)
+- [Stress loops in the repository, and the final check](169-stress-loops-and-final-check.md)
+- [Checking a whole tree for linearizability](222-tree-linearizability.md)
+- [Can a disk fault or a peer's reply reach an assertion in `store` or `block`?](509-audit-of-store-assertions.md)
+- [The unit tests of timeouts, sizes and padding were deleted](630-deleted-unit-tests.md)
+- [The reproduction scripts overloaded the test machine](980-overloaded-reproduction-stage.md)
+- [Fifteen of 20,000 simulation seeds failed](986-failing-simulation-seeds.md)
+- [The tests on real mounts run from one queue](1190-one-queue-for-ci.md)
+- [The campaign could not see a dropped write of a process without a lock](1360-bystanders-in-the-campaign.md)
+- [Which known issues have no fix](1370-which-known-issues-have-no-fix.md)
+
+## Single bugs
+
+### File locks and databases
+
+- [Berkeley DB lost commits on two nodes](409-berkeley-db.md)
+- [The holder of a lost lock kept changing files](430-former-lock-holders.md)
+- [A lock call that spanned a fence](432-lock-grant-across-a-fence.md)
+- [Lock waiters lost their order after 10 s](434-order-of-lock-waiters.md)
+- [A descriptor kept reading after it had lost its lock](440-reads-after-a-lost-lock.md)
+- [A killed caller released another process's lock](445-lock-calls-of-killed-callers.md)
+- [`F_GETLK` reported a peer's write lock as a read lock](446-type-of-an-upgraded-lock.md)
+- [A shared lock on `render-lock` gave `ENOLCK`](447-ordinary-files-named-lock.md)
+- [A user's lock on the pid file prevented a restart](568-pid-file-lock.md)
+- [Stores to locked records in one page failed](632-locked-records-in-one-page.md)
+- [The inheritor of a lost lock overwrote a peer's data](650-inherited-lock-descriptors.md)
+- [An unlock through a read-only descriptor ignored dropped writes](654-unlock-after-dropped-writes.md)
+- [`flock` on a directory excludes no peer](657-flock-on-a-directory.md)
+- [A fence failed the mapping of a job that held no lock](661-exited-opener-counted-as-holder.md)
+- [A former holder without a main thread overwrote a peer's data](665-holder-without-a-main-thread.md)
+- [Former holders overwrote a peer's data through mappings](667-former-holders-with-mappings.md)
+- [`fsync` waited for a group that it did not need](693-fsync-waited-for-a-lock-master.md)
+- [Read errors during a repair left blocks with one copy](697-placeholders-were-forgotten.md)
+- [A former holder with a mapping could not recover](844-former-holder-with-mapping-could-not-recover.md)
+- [A resync completed with a placeholder whose valid copy was online](920-placeholder-from-an-earlier-attempt.md)
+- [A slice of a placeholder read as absent](925-slice-of-a-placeholder.md)
+- [A write from before an unlock returned after a fence](943-unlocked-write-returned-after-fence.md)
+- [A failed `rmdir` splits the lock of a moved directory](951-failed-rmdir-splits-directory-lock.md)
+- [A restart unlocked a sandbox's restrictions](981-restart-unlocks-sandbox-mounts.md)
+- [A disk dropped the last valid copy before a placeholder was repaired](1000-placeholder-outlived-last-copy.md)
+- [Berkeley DB's recovery ran on two nodes at once](1021-berkeley-db-recovery.md)
+- [A Berkeley DB program overwrote a peer's commits after a fence](1022-berkeley-db-after-fence.md)
+- [A storage node's crash got a healthy client fenced](1025-lock-reports-fenced-client.md)
+- [A lock file that a peer removes commits no write](1101-lock-file-removed-by-peer.md)
+- [An unlock published no mapped stores if the file's name ended with `-shm`](1130-unlock-of-ordinary-shm-file.md)
+- [A write under the lock `ln data data.lock` returned after a fence](1131-lock-name-linked-to-guarded-file.md)
+- [An unlock omitted the stores of a mapping that had become read-only](1133-guarded-stores-after-mprotect.md)
+- [A crash lost the writes under a `flock` that `close` had released](1134-flock-released-by-close.md)
+- [A `flock` outlasted its last `close` (partly fixed)](1138-flock-outlasted-its-close.md)
+- [An unlock omitted the mapped stores of a daemonized holder (partly fixed)](1139-unlock-omitted-stores-of-daemon.md)
+- [On Linux 6.1, the `unlink` of a lock name omits the stores into its own file (open)](1150-unlink-of-linked-lock-omits-stores.md)
+- [A mapped store returned after a fence if `close` had released its `flock`](1151-mapped-store-returned-after-close-of-lock.md)
+
+### Controllers, membership and restores
+
+- [Adding a disk that was newer than a restored cluster aborted nodes](507-disk-of-a-later-history.md)
+- [A takeover formed an empty cluster over the data](520-takeover-forms-empty-cluster.md)
+- [A partly cut-off controller fenced healthy nodes and kept its term](523-partly-cut-controller.md)
+- [A partly cut-off node stalled the cluster for 90 s](524-readmission-of-evicted-nodes.md)
+- [An etcd member without progress kept its role](525-etcd-member-without-progress.md)
+- [No command recovered from the loss of all controllers](526-loss-of-all-controllers.md)
+- [The status and two commands misjudged etcd's members](527-etcd-membership.md)
+- [The record of an earlier stop admitted a rolled-back controller](528-stop-record-of-rolled-back-controller.md)
+- [A planned shutdown counted as a crash](529-seals-at-stop-timeout.md)
+- [A power loss during a rejoin left etcd without a quorum](530-power-loss-with-learner.md)
+- [A deposed controller kept a node from rejoining](531-map-of-deposed-controller.md)
+- [Short outages fenced healthy nodes](532-fences-after-short-outages.md)
+- [A read of etcd could wait 10 s for a paused member](534-read-from-paused-etcd-member.md)
+- [Votes in a replaced etcd made health `ok`](536-votes-in-replaced-etcd.md)
+- [A removed controller registered a new key](566-revoked-token.md)
+- [A node with an outdated keyring waited with a false remedy](579-outdated-keyring.md)
+- [A late node never joined while a rekeyed controller was active](604-late-key-and-rekeyed-controller.md)
+- [etcd kept connections without a key](605-etcd-handshakes.md)
+- [After a restore, open descriptors wrote into other files](737-open-files-after-restore.md)
+- [A paused node resumed with the incarnation of another](738-incarnation-issued-twice.md)
+- [The keyring of an abandoned history evicted new nodes](739-keyring-of-abandoned-history.md)
+- [A restored etcd issued ticks again](740-restored-etcd-reuses-ticks.md)
+- [A workstation's map made the controllers discard etcd](741-workstation-retires-etcd.md)
+- [A controller's failed system disk made groups unavailable](744-failed-system-disk-of-controller.md)
+- [A new controller took the term and never joined](745-new-controller-cannot-reach-itself.md)
+- [Diverged controllers became part of the majority](746-diverged-controllers-vote.md)
+- [A stop just after a change of controllers never ended](752-stop-hangs-on-etcd-launcher.md)
+- [An old map was served over current disks](760-map-older-than-the-disks.md)
+- [A controller's slow system disk stalled every mount](761-slow-system-disk-of-controller.md)
+- [A power loss after a takeover left no quorum](762-power-loss-after-takeover.md)
+- [An orderly stop stranded a learner](763-orderly-stop-stranded-a-learner.md)
+- [Removed controllers started the former etcd](764-removed-controllers-voted.md)
+- [Former controllers did not rejoin a promoted node](765-former-controllers-after-a-promotion.md)
+- [A restored first controller voted alone](766-restored-first-controller.md)
+- [A drop of a link's rate fenced its node](767-drop-of-link-rate-fenced-a-node.md)
+- [Partial network faults stall peers for over 6 s](768-partial-network-faults.md)
+- [Limits of tokens and of revocation](769-limits-of-tokens-and-revocation.md)
+- [An old data disk kept the only controller from voting](771-old-data-disk-blocked-the-only-controller.md)
+- [A power loss while etcd grew left no quorum](772-power-loss-while-etcd-grows.md)
+- [Restored etcd members diverged, and two controllers were active](800-diverged-etcd-members.md)
+- [A slow save of the map crashed a node that is no controller](801-slow-map-save-crashes-node.md)
+- [A change of controller lost the empty reports](802-empty-reports-lost-with-term.md)
+- [A repeated takeover split the history](804-repeated-takeover-splits-history.md)
+- [A demoted controller kept its etcd member](805-demoted-controller-keeps-member.md)
+- [A draining disk that missed a merge dropped the last valid copy of a block](880-copy-of-offline-past-member.md)
+- [A late server made every group of a restored cluster lost](900-late-server-after-a-restore.md)
+- [A slow or distant etcd member was never compared](901-comparison-of-slow-members.md)
+- [A refused `node remove` deleted the etcd member](902-refused-removal-deleted-the-member.md)
+- [A cut between two racks stalls other nodes for over 6 s](903-cut-between-two-racks.md)
+- [A former controller that was promoted again never voted](904-promoted-former-controller.md)
+- [Two restored etcd members that differ needed a takeover](905-two-differing-members.md)
+- [Restored system disks ran release 0.2.0 on upgraded data disks](927-previous-release-on-restored-system-disks.md)
+- [No node found a controller that had moved during a shutdown](962-moved-controller-was-not-found.md)
+- [A rollback of etcd stops the cluster if the only node with the last epochs is late](983-two-rollbacks-of-etcd.md)
+- [A crash among nodes with many disks got a survivor fenced](1005-crash-of-large-server-fenced-peer.md)
+- [A node that was not restored made every group unavailable (partly fixed)](1040-unrestored-node-after-a-restore.md)
+- [A restore of etcd and both replicas within one epoch goes unnoticed (open)](1041-restore-within-one-epoch.md)
+- [Demoting one of two etcd members stalled the cluster until a takeover](1042-demotion-without-quorum.md)
+- [A return to a backup lost every group if most controllers were not restored](1043-restore-without-controllers.md)
+- [Moving the first machine of a cluster of two stalled both mounts](1044-moved-only-member.md)
+- [Restored system disks leave no quorum if a controller has crashed since its backup (open)](1046-restored-member-with-removed-id.md)
+- [A second `node remove` failed while etcd was restarting](1080-second-removal-met-restarting-etcd.md)
+- [A second demotion right after `node wait` ended the quorum](1090-rolling-demotion-ended-the-quorum.md)
+- [A demotion right after etcd had grown was ignored](1091-early-demotion-was-ignored.md)
+- [The removal of a demoted member was not always logged](1092-member-removal-was-not-logged.md)
+- [A demotion right after `node remove` ends the quorum (open)](1093-demotion-after-removal-ends-the-quorum.md)
+- [Two demotions during the upgrade end the quorum (open)](1094-demotions-during-upgrade-end-the-quorum.md)
+- [A file that 0.2.0 rewrote after `accept-loss` gave `EIO`](1143-restored-file-gave-eio-after-upgrade.md)
+
+### Upgrades
+
+- [A second upgrade from 0.1 never formed a cluster](577-second-upgrade.md)
+- [Nodes that shared a credentials file lost a key in the upgrade](578-shared-credentials.md)
+- [Neither release started after the upgrade of a full cluster](603-upgrade-of-a-full-cluster.md)
+- [A refusal of the upgrade from 0.1 never ended](742-upgrade-refusal-circulates.md)
+- [The upgrade from 0.1 could stop halfway](743-upgrade-splits.md)
+- [System disks from before a new key or a takeover do not start](807-system-disks-from-before-new-keys.md)
+
+### Space and full disks
+
+- [Sparse writes took space that nobody had reserved](463-unreserved-zeros.md)
+- [Freed space was not usable](476-pending-frees.md)
+- [`close` failed with `ENOSPC` after a crash of a large disk](477-credit-of-an-offline-disk.md)
+- [`accept-loss` failed on full disks](481-repairs-on-full-disks.md)
+- [A fence gave a node's reserved space away](483-space-of-a-fenced-node.md)
+- [A full system disk took a controller's mount and replicas offline](533-full-system-disk.md)
+- [`fallocate` reserved no space](640-fallocate-reserved-nothing.md)
+- [`fallocate` and `listxattr` took uid 0 for a capability](653-capabilities-in-fallocate-and-listxattr.md)
+- [Deletion stalled when it had filled a substitute](690-deletion-on-a-full-substitute.md)
+- [A reboot made a half-empty cluster refuse writes](700-false-enospc-during-a-reboot.md)
+- [A checkpoint that did not fit stalled its log for good](706-checkpoint-did-not-fit.md)
+- [A full cluster showed free space](731-free-space-on-full-cluster.md)
+- [A repair filled small disks, and creates failed](747-repair-fills-small-disks.md)
+- [Writes into preallocated space were dropped after a crash](753-preallocation-outlives-its-disk.md)
+- [A controller with a full system disk did not start](806-full-system-disk-prevents-start.md)
+- [Cache eviction ended a preallocation](846-eviction-ended-preallocation.md)
+- [A write just after a peer's deletion stranded a third of the freed space](922-freed-space-was-stranded.md)
+- [A repair does not fit on disks that are 93% full](963-repair-does-not-fit.md)
+- [`df` shows space that no write can use](964-df-shows-unusable-space.md)
+- [`ENOSPC` came after 60 s](984-late-enospc.md)
+- [Seeds with a sustained fault fail on full disks](1103-sustained-faults-on-full-disks.md)
+- [Writes to a preallocated range were dropped after a fence](1120-fence-dropped-preallocated-writes.md)
+- [Writes to a preallocated range were dropped after a drain](1121-drain-dropped-preallocated-writes.md)
+- [Any offline disk made preallocated space unusable](1122-offline-disk-voided-preallocation.md)
+- [A peer's removal of other files ended a preallocation](1123-removal-ended-preallocation.md)
+- [A compaction dropped accepted writes](1124-compaction-dropped-writes.md)
+- [A commit that rewrites a whole file takes over 5 s](1125-compaction-exceeds-5s.md)
+- [A repair took preallocated space, and accepted writes were dropped](1126-repair-took-preallocated-space.md)
+- [A second `fallocate` succeeded without space](1127-repeated-fallocate-reserved-nothing.md)
+- [Preallocated space is unusable on a full cluster that lacks a replica (open)](1128-preallocation-is-unusable-before-a-repair.md)
+- [A failed `fallocate` ended an earlier grant](1129-failed-fallocate-ended-earlier-grant.md)
+- [`wutong interrupted` omits a killed writer outside the node's PID namespace](1135-killed-writer-outside-pid-namespace.md)
+- [A repair takes the space of preallocated mapped stores (open)](1154-repair-drops-preallocated-stores.md)
+- [A full substitute keeps its tombstones of file data](1345-full-substitute-keeps-data-tombstones.md)
+- [A full substitute drops its tombstones of file data again](1380-full-substitute-drops-data-tombstones-again.md)
+
+### Disks, replication and repair
+
+- [Telling a hung index from a slow one](152-hung-index.md)
+- [Deleting files failed an intact disk](471-tombstones-on-a-substitute.md)
+- [A large batch of small blocks aborted its sender](482-batches-beyond-the-journal.md)
+- [A write burst took healthy disks offline](490-busy-disks-went-offline.md)
+- [A dropped group kept a floor, and a merge erased the group](491-floor-of-a-dropped-group.md)
+- [A sector that failed slowly was never repaired](492-slow-bad-sector.md)
+- [A truncated disk file stayed healthy](493-truncated-disk-file.md)
+- [A removed or displaced disk no longer counted when it returned](494-returning-disk-was-forgotten.md)
+- [One bad page and a reboot lost a closed file](495-resync-dropped-the-last-valid-copy.md)
+- [A resync copied index damage onto an intact replica](496-resync-spread-index-damage.md)
+- [The repair of a damaged range revived deleted blocks](497-range-repair-revived-blocks.md)
+- [Closing a hung disk blocked its node](498-hung-disk-blocked-its-node.md)
+- [A late disk stayed failed, and a failed disk stopped the start](499-late-or-failed-disk-at-start.md)
+- [A failed or interrupted `disk add` stayed in effect](500-failed-disk-add-stayed-in-effect.md)
+- [A deleted disk file kept counting as a replica](501-deleted-disk-file.md)
+- [A resync filled its disk before it deleted stale blocks](502-resync-stuck-on-stale-blocks.md)
+- [A range that every replica had lost stopped `fsck`](503-range-lost-on-every-replica.md)
+- [`fsck --data` checked the index in the cache](504-fsck-checked-the-index-cache.md)
+- [A disk with data in its first MiB was formatted](505-foreign-disk-was-formatted.md)
+- [A machine at a dead node's address got that node's failure domain](506-reused-address-kept-the-old-domain.md)
+- [What two replicas cannot detect, and what no placement can repair](508-faults-of-both-replicas.md)
+- [A resync outlived the restart of its source, and revived deleted blocks](510-resync-outlived-its-source.md)
+- [An interrupted resync lost an acknowledged block](511-interrupted-resync-lost-a-block.md)
+- [Health ignored failure domains](522-health-and-failure-domains.md)
+- [A disk under the mount point hung the start](561-disk-under-mount-point.md)
+- [The preview of `accept-loss` omitted files](562-accept-loss-preview.md)
+- [`accept-loss` listed one hard link of each file](563-accept-loss-hard-links.md)
+- [`accept-loss` dropped an intact log](564-accept-loss-intact-log.md)
+- [`accept-loss` aborted a recoverer](565-accept-loss-aborts-recoverer.md)
+- [`accept-loss` stopped at a file named `lost+found`](581-lost-found-name.md)
+- [Files from an incomplete replica kept their paths](600-survivors-of-a-lost-group.md)
+- [A damaged last journal batch passed for a torn one](691-damaged-last-batch.md)
+- [Files had old contents while `accept-loss` ran](692-old-contents-during-accept-loss.md)
+- [Changes in an unavailable group stopped all commits](694-stalled-group-took-the-log.md)
+- [A transient read error destroyed the last copy of an index node](698-transient-error-destroyed-an-index-node.md)
+- [Removing hard links with a node down hung every mount](699-removals-filled-a-substitute.md)
+- [A merge revived a group whose loss had been accepted](701-merge-after-an-accepted-loss.md)
+- [A disk that was drained while absent dropped the last valid copy](702-drained-disk-dropped-the-last-copy.md)
+- [A disk that kept going offline was never replaced](703-flapping-disk.md)
+- [Idle substitutes counted as a resync](730-idle-substitutes-counted-as-resync.md)
+- [Two old data disks were merged under a later map](770-old-replicas-under-a-later-map.md)
+- [A group that moved within one host accepted writes with no copy elsewhere](820-move-within-one-host.md)
+- [A disk that returned after `node remove` erased the last valid copies](823-removed-disk-dropped-the-last-copy.md)
+- [Concurrent disk commands lost edits of the configuration file](864-concurrent-disk-commands.md)
+- [A failed disk that returns adopts the other replica's damaged range](881-returning-disk-adopts-damaged-range.md)
+- [An interrupted `disk remove` let the disk be used again](906-interrupted-disk-removal.md)
+- [The second of two returning disks displaced the first, which dropped the last valid copy](921-second-returning-disk-displaced-the-first.md)
+- [Drains were accepted without room while groups were unavailable](923-drain-while-groups-are-unavailable.md)
+- [A torn journal batch passed its checksums](924-torn-batch-with-equal-crc.md)
+- [A move within a rack left a group writable without the other rack](928-move-within-one-rack.md)
+- [`disk add` dropped the last valid copy of a block](982-added-disk-dropped-last-valid-copy.md)
+- [A range repair deadlocked its disk's resyncs](1001-range-repair-deadlocked-disk.md)
+- [A removed disk cannot supply a lost range that has changed](1004-removed-disk-cannot-supply-lost-range.md)
+- [A slow disk stalls healthy machines](1006-slow-disk-stalls-peers.md)
+- [A flush waits for a resync that cannot start](1070-flush-waits-for-absent-resync.md)
+- [Cycles of drain and undrain stalled calls](1081-drain-cycles-stall-calls.md)
+- [A file whose create was repeated in a lost group gave `EIO`](1142-repeated-create-in-lost-group-gave-eio.md)
+- [`accept-loss` moved files that its preview did not list as affected](1144-preview-omitted-earlier-survivors.md)
+- [A displaced disk keeps its copy while a replica is damaged](1340-displaced-disk-keeps-last-valid-copy.md)
+- [File data in a damaged range is served](1344-file-data-in-a-damaged-range.md)
+
+### Mounts and commands
+
+- [An aborted mount gave stale answers](413-grants-of-aborted-mount.md)
+- [`wutong rm` deleted a path that it was not given](550-rm-brackets.md)
+- [`wutong bench` deleted an existing directory](551-bench-directory.md)
+- [A restart mounted the root over a bind mount](552-restart-over-bind-mount.md)
+- [Commands acted on another mount than they named](553-commands-select-wrong-mount.md)
+- [`wutong mount` succeeded without mounting](554-mount-without-mounting.md)
+- [`wutong umount` returned before the writes were durable](555-umount-durability.md)
+- [systemd exposed the local directory](556-local-directory-under-systemd.md)
+- [A mistyped key exposed the local directory](557-invalid-configuration-at-boot.md)
+- [A restart without root exposed the local directory](558-restart-without-root.md)
+- [At boot, the mount ended beneath its parent file system](559-mount-beneath-parent.md)
+- [An automount point stalled the node](560-automount.md)
+- [Abandoned queries locked root out of its node](567-abandoned-queries.md)
+- [Nested JSON crashed the node](569-nested-json.md)
+- [SIGHUP stopped the node for good](570-sighup.md)
+- [Another user's credentials file was accepted](571-credentials-owner.md)
+- [`wutong info` exceeded the memory budget](572-info-memory.md)
+- [`wutong rm` deleted files that are mount points](573-rm-mounted-file.md)
+- [`wutong rm` exceeded a low rate](574-rm-low-rate.md)
+- [The recorded load kept using a dead mount](575-burst-on-dead-mount.md)
+- [A second `node stop` dropped writes](580-repeated-stop.md)
+- [A stop or unmount succeeded while it dropped a write](582-drop-during-stop.md)
+- [Two fixes kept a node from starting](583-start-regressions.md)
+- [A stop or unmount dropped mapped stores](584-mapped-stores-at-stop.md)
+- [Users of an fstab mount were not ordered with the node](606-order-of-fstab-users.md)
+- [A restart lost nested mounts and read-only flags](607-restart-lost-nested-mounts.md)
+- [`wutong umount` hung the node behind a stalled appender](652-umount-behind-a-stalled-appender.md)
+- [`node run` and `local down` exited with 0 after losing writes](711-exit-code-after-unsaved-writes.md)
+- [Commands changed or dropped path arguments](712-changed-arguments.md)
+- [`init` and `join` checked after they had changed something](713-checks-after-changes.md)
+- [A node that was killed with its watchdog left a hung mount](714-node-killed-with-its-watchdog.md)
+- [Partial paths showed an internal inode number](732-internal-inode-number-in-paths.md)
+- [A long path was cut inside a character](733-path-cut-inside-character.md)
+- [The page reversed right-to-left names](734-right-to-left-names-reversed.md)
+- [The page lost selected text when directories changed order](735-selection-lost-when-rows-reorder.md)
+- [The page kept a removed node's detail line](736-detail-line-of-removed-node.md)
+- [The test guest hung at boot](755-guest-hangs-at-boot.md)
+- [A refused node kept running](756-refused-node-keeps-running.md)
+- [Each remount leaked descriptors](852-remount-leaks-descriptors.md)
+- [A nested mount's path kept the whole mount dead, or was lost](860-pending-nested-mounts.md)
+- [A restart still made some read-only views writable](861-views-that-became-writable.md)
+- [An interrupted `join` could not be repeated](866-interrupted-join.md)
+- [A restart gave the mount to sandboxes that had hidden it](942-restart-uncovered-hidden-mount.md)
+- [A lookup at the node's exit detaches a nested mount](947-lookup-at-exit-detaches-nested-mount.md)
+- [A rootless container's view became writable during a restart](948-rootless-view-writable-during-restart.md)
+- [Each remount leaked the records of the kernel's caches](1024-remount-leaks-cache-records.md)
+- [The test of warm reads counted one READ request](1095-warm-read-test-lost-a-page.md)
+- [A `rename` in a sticky directory failed with `EPERM` for an owner](1110-false-eperm-in-sticky-directory.md)
+- [An unlock omitted a child's mapped stores if the thread that opened the file had exited](1132-mapping-opened-by-exited-thread.md)
+- [A view stays dead if it would lose a restriction](1221-views-that-stay-dead.md)
+- [Sleeping workstations, and guests without a PTP clock](1223-sleep-and-paused-guests.md)
+- [A record whose attachment is gone stops the recovery](1341-record-without-attachment-stops-recovery.md)
+
+### Mapped files and the page cache
+
+- [Cached reads returned zeros that nobody wrote](403-zeros-in-cached-reads.md)
+- [Calls ignored the kernel's dirty pages](408-unwritten-mapped-stores.md)
+- [Bytes that `read` copied into a mapping were lost](414-read-into-mapping.md)
+- [A local write counted as a peer's change of a mapped page](633-write-and-store-in-one-page.md)
+- [Mappings returned old pages on a node without a lease](635-pages-without-a-lease.md)
+- [A node without root returned zeros that nobody wrote](636-zeros-on-a-node-without-root.md)
+- [A write of zeros was short before Linux 6.6](637-short-write-of-zeros.md)
+- [A delayed write stored zeros before Linux 6.6](638-cached-write-stored-zeros.md)
+- [`wutong interrupted` omitted a killed writer that had only a mapping](658-killed-writer-with-a-mapping.md)
+- [`copy_file_range` failed with `EINTR` after a peer's truncation](666-copy-of-zeros-after-an-open.md)
+- [`rename` and `link` published a file without its mapped stores](668-new-names-without-mapped-stores.md)
+- [The rename of a mapped file stalls other renames](847-mapped-rename-stalls-other-renames.md)
+- [On Linux 6.1, an `O_RDWR | O_APPEND` descriptor did not read a mapped store](850-append-descriptor-missed-mapped-store.md)
+- [On Linux 6.1, a write of zeros gave `EINTR` without any peer](851-write-of-zeros-failed-after-local-write.md)
+- [A page's CRC hid a peer's change](944-crc-hid-change-of-mapped-page.md)
+- [A killed job's mapped pages replaced the zeros of its rerun](945-killed-mapper-changed-rerun.md)
+- [A stalled process with a dirty mapped page cannot be killed](949-stalled-mapper-cannot-be-killed.md)
+- [A truncation after a fence dropped the program's own mapped stores](1023-truncation-dropped-mapped-stores.md)
+- [An eviction of checksums dropped mapped stores on Linux 6.1](1028-checksum-eviction-dropped-stores.md)
+- [`wutong interrupted` omitted the file of a killed worker with a mapping](1029-killed-mapping-worker-not-listed.md)
+- [A `stat` destroyed the pages of a later `open`](1240-stat-truncates-pages-of-later-open.md)
+
+### Directories and names
+
+- [Inode numbers that collide in the kernel](148-inode-hash-collisions.md)
+- [A caller was checked against an old mode](411-first-reply-of-unrecorded-inode.md)
+- [A paused node returned an old ACL](412-acl-of-paused-node.md)
+- [A stalled call on a healthy node failed with `ESTALE`](436-false-estale-after-a-stall.md)
+- [The kernel moved another entry than the node](437-rename-of-another-directory.md)
+- [An existing directory listed as empty](438-live-directory-marked-as-removed.md)
+- [An old directory under its old name on Linux 6.1](439-moved-entries-before-linux-6-14.md)
+- [`connect` detached a nested mount](441-unknown-path-walks.md)
+- [An exchange without effect, and a false `EACCES`](443-contended-exchanges.md)
+- [`open` with `O_CREAT` failed with `ESTALE`](444-create-beside-symbolic-links.md)
+- [`..` and `getcwd` kept the old parent](449-parent-of-a-moved-directory.md)
+- [Names with one hash](461-colliding-names.md)
+- [A file took a name without its data](466-names-without-data.md)
+- [A linked file had `st_nlink` 0](472-link-subtracted-twice.md)
+- [Times of shared directories](478-directory-times.md)
+- [`O_EXCL` had two winners](479-exclusive-creates.md)
+- [`fsck` named no path for a lost data block](576-lost-block-path.md)
+- [An estimate replaced a directory's explicit time](670-explicit-directory-time.md)
+- [`stat` exceeded the memory budget](671-large-inodes-exceeded-the-budget.md)
+- [A peer's `setfacl -b` granted access to the group](673-mask-of-a-removed-acl.md)
+- [Contended renames failed with `EBUSY`](675-ebusy-for-unused-directories.md)
+- [`..` and `getcwd` stayed wrong on Linux 6.1](676-working-directories-before-linux-6-14.md)
+- [`ESTALE` without a fence](677-unlinked-inodes-without-a-handle.md)
+- [`ESTALE` and an empty directory on a node in a PID namespace](678-renames-of-invisible-callers.md)
+- [A file handle gave `ESTALE`](679-file-handles-of-evicted-inodes.md)
+- [`seekdir` was wrong in 32-bit programs](680-seekdir-of-32-bit-programs.md)
+- [A former master served an outdated bucket](681-bucket-from-a-former-master.md)
+- [Bugs of names that stay open](682-open-bugs-of-names.md)
+- [Storage paths that a review found, and no test had shown](705-unreported-storage-paths.md)
+- [`realpath` split a directory's `flock`](863-readlink-taken-for-a-listing.md)
+- [A shared directory's time could decrease between nodes](950-shared-directory-time-decreases.md)
+- [A `rename` within one directory failed with `EACCES`](1060-rename-with-two-aliases-of-its-parent.md)
+- [An `open` with `O_EXCL` ran twice across a fence](1111-exclusive-create-ran-twice.md)
+- [A `rename` between two aliases of its parent was refused although it had a retry](1113-rename-between-aliases-of-parent.md)
+- [A `rename` gave `EACCES` for a directory that had lost the source's name](1114-repeated-rename-checks-moved-directory.md)
+- [`open` of an unchanged name gives `ESTALE` outside the node's PID namespace](1136-open-of-invisible-caller-gets-alias.md)
+- [A repeated create erased a file that a peer had closed](1140-repeated-create-erased-closed-file.md)
+- [After a crash, a peer's `rename` can make `close` fail (open)](1153-rename-by-peer-fails-close.md)
+- [A directory's group could read the ACLs below it](1245-getxattr-during-acl-removal.md)
+
+### Writes, the log and syncing
+
+- [Attributes of a file whose create is not durable yet](108-attributes-of-new-files.md)
+- [Reading a file that grows](137-growing-files.md)
+- [A failed asynchronous write truncated a peer's data](400-truncation-after-failed-write.md)
+- [An append beside `O_TRUNC` left a file of zeros](401-append-beside-o-trunc.md)
+- [An idle descriptor kept an old size for ever](405-size-of-idle-descriptor.md)
+- [`RWF_APPEND` overwrote a peer's append](406-rwf-append.md)
+- [Split writes were torn, interleaved or failed](407-split-writes.md)
+- [The limit on unanswered writes blocked the node's own requests](410-write-limit-blocked-workers.md)
+- [Sparse copies were corrupt](460-aligned-holes.md)
+- [Hole punches aborted the node](462-hole-punches.md)
+- [A peer's close dropped a fenced node's writes](464-rewrites-are-no-change.md)
+- [`fsync` and `rename` succeeded after a drop](465-dropped-changes.md)
+- [`close` returned with the file on one machine](467-close-on-one-machine.md)
+- [Contents changed under old times](468-times-of-redone-changes.md)
+- [Records of interrupted files filled the reserve](470-unbounded-interruption-records.md)
+- [A peer's `fsync` left one replica](473-fsync-on-a-peer.md)
+- [Writes to many files were not durable within 5 s](474-many-dirty-files.md)
+- [`wutong interrupted` listed complete files and private paths](480-wrong-interruptions.md)
+- [A lost log reverted files that were not listed](601-files-of-a-lost-log.md)
+- [Block numbers were reused after a lost log](602-counters-of-a-lost-log.md)
+- [Reads failed with `EINTR` while two nodes truncated their file](641-reads-beside-two-truncations.md)
+- [A fence tore a `writev` append](651-writev-torn-by-a-fence.md)
+- [A synchronous append deadlocked with a peer's rename](655-deadlock-of-a-synchronous-append.md)
+- [An append leaves a wrong file offset](656-offset-after-an-append.md)
+- [A peer overwrote a running program](660-overwritten-running-program.md)
+- [A loop device lost a write after a peer enlarged its image](662-loop-write-at-an-outdated-size.md)
+- [A crash left a prefix of a large append](663-crash-within-an-append.md)
+- [`wutong interrupted` listed a file that had been rewritten](664-rewritten-file-stayed-listed.md)
+- [A log's replay waited for data that it only had to delete](695-replay-waited-for-discards.md)
+- [A replica's refusal aborted the writing node](696-refused-write-aborted-the-writer.md)
+- [An unavailable log stalls groups that are available](704-unavailable-log.md)
+- [A corrupt log record that the other replica lacks](707-corrupt-unacknowledged-write.md)
+- [`sync` and `syncfs` returned before writes were durable](710-syncfs.md)
+- [`syncfs` succeeded after its node had exited, or had dropped a store](715-syncfs-missed-errors.md)
+- [A stalled `syncfs` could not be killed](716-unkillable-syncfs.md)
+- [An internal flush let `close` return with one copy](748-internal-flush-forgets-blocks.md)
+- [Open descriptors survived the restore of a live snapshot](750-open-files-after-live-snapshot.md)
+- [Staging delayed appends that had returned](751-staging-delayed-returned-appends.md)
+- [Long appends stalled a peer's read of another file](754-probes-of-long-appends-stall-peer.md)
+- [Millions of unfreed files aborted a node](821-orphans-outgrew-the-checkpoint.md)
+- [A primary's refusal of staged blocks aborted the sender](822-refused-staging-aborted-the-node.md)
+- [All writes were synchronous on one build of Linux 7.3](840-all-writes-were-synchronous.md)
+- [`sync` did not wait on Linux 7.0 to 7.3](841-sync-did-not-wait.md)
+- [A killed `syncfs` aborted its node](842-killed-syncfs-aborted-node.md)
+- [`syncfs` can succeed as its node is killed](843-syncfs-succeeds-as-node-is-killed.md)
+- [Another process's `close` let a crash leave a prefix of an append](845-flush-during-an-append.md)
+- [A peer overwrote a running program after `chmod -x`](848-program-overwritten-after-chmod.md)
+- [`wutong interrupted` listed a file that a peer had rewritten at once](849-promptly-rewritten-file-stayed-listed.md)
+- [A crash undid a change of only `st_ctime`](862-change-time-of-redundant-chmod.md)
+- [A killed caller's change appeared later](865-killed-change-appeared-later.md)
+- [One power loss can garble all copies of the superblock](926-superblock-copies-in-one-flush.md)
+- [An open beside a local `truncate` kept an old size](940-open-beside-truncation-kept-old-size.md)
+- [A queued write-back of a mapped page was not awaited](941-queued-write-back-was-not-awaited.md)
+- [A write-back in progress at an unmount overwrote a peer's data](946-write-back-at-disconnection-overwrote-peer.md)
+- [A missing last checkpoint aborted each recoverer](960-missing-last-checkpoint.md)
+- [A mapping's write-back was suspected of zeroing a peer's append](961-write-back-over-a-peers-append.md)
+- [`accept-loss` left two replicas of a block different](985-staged-block-of-lost-log.md)
+- [A copy of a log exceeded a journal record](1002-log-copy-exceeded-journal-record.md)
+- [A log record can outlive its file data](1003-record-outlives-its-file-data.md)
+- [The close of a large file stalls after a storage node's crash](1026-close-of-large-file-after-crash.md)
+- [A flush did not check data or a name that had moved](1027-flush-missed-moved-blocks.md)
+- [`syncfs` breaks the write lease on a mapped file](1030-syncfs-breaks-write-lease.md)
+- [A flush did not check data that a peer's flush had moved](1100-flush-missed-rewrite-of-peer.md)
+- [Writes to a returned group waited for a throttled resync](1112-drop-waited-for-paced-writes.md)
+- [`close` succeeded although a lost log had earlier writes](1141-close-succeeded-after-lost-log.md)
+- [`close` succeeded after a lost log if another writer had been killed](1145-killed-writer-hid-lost-log.md)
+- [`execve` of a closed program can give `ETXTBSY` (open)](1152-closed-program-is-busy.md)
+- [`syncfs` fails if its node is killed](1222-syncfs-at-a-crash.md)
+- [The copies of the superblock take two flushes](1342-superblock-copies-take-two-flushes.md)
+
+### Other
+
+- [What a user can make a node do](204-aborts-and-long-turns.md)
+- [Concurrent opens read outdated pages](404-concurrent-opens.md)
+- [A resumed node completed the calls of killed jobs](431-killed-callers-after-a-pause.md)
+- [`F_GETLK` and `fsync` answered without a lease](433-answers-without-a-lease.md)
+- [uid 0 stood for capabilities](435-capabilities-of-callers.md)
+- [Ctrl-C in a debugger failed a stalled call](442-signals-under-a-debugger.md)
+- [Stale sizes and modes on a restricted node](448-late-replies-of-invisible-callers.md)
+- [One unavailable file stalled a rejoined node](475-revalidation-of-one-file.md)
+- [The campaign reported its own early stop as a partial file](535-partial-read-of-campaign.md)
+- [A paused virtual machine gives stale answers (not fixed)](631-paused-virtual-machines.md)
+- [The eviction of a large file blocked the event loop](634-evictions-blocked-the-event-loop.md)
+- [A caller that slept for memory counted as having applied its reply](639-caller-that-sleeps-for-memory.md)
+- [A killed `open` aborted a node that had just rejoined](659-killed-open-aborted-a-node.md)
+- [`link` still gave a rare `ENOENT`](672-cpu-time-is-no-proof.md)
+- [A permission check was skipped after a refresh](674-check-skipped-after-refresh.md)
+- [`node wait` succeeded although no machine could stop](749-node-wait-without-spare.md)
+- [Calls of 32-bit programs were taken for native ones](952-i386-calls-were-taken-for-native-ones.md)
+- [A failed `node rekey` revoked the key later](1045-late-commit-of-a-key.md)
+- [Two paused clients stall a master's scans](1102-paused-clients-stall-scans.md)
+- [`sendfile` gives a false end of file outside the node's PID namespace](1137-sendfile-of-invisible-caller-ends-early.md)
+- [A peer's earlier descriptor overwrote a running program](1244-programs-that-a-peer-has-open.md)
