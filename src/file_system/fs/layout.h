@@ -85,6 +85,13 @@ struct MapPage {
   std::vector<Extent> extents;  // Disjoint and ascending.
 };
 
+// A MapPage from a damaged index range, which may be out of date. No file can use it until a repair
+// has marked its inode. See Inode::is_salvaged.
+struct SalvagedMapPage {
+  static constexpr uint8_t kFormatTag = 0x49;
+  MapPage page;
+};
+
 // The map pages [first, end) of a file.
 struct PageRange {
   uint32_t first = 0;
@@ -166,10 +173,15 @@ struct Inode {
   Version staging_id = 0;
   Version emptied_version = 0;  // The `data_version` of the last truncation to size 0.
   bool was_executable = false;  // It has lost its last execute bit, and so may still be running.
+  // The extents from GetWrittenEnd up to this offset hold the zeros of a preallocation.
+  uint64_t preallocated_end = 0;
+  // This block or a map page is from a damaged index range, and no repair has moved the file yet.
+  bool is_salvaged = false;
 
   bool IsDirectory() const;
+  uint64_t GetWrittenEnd() const { return std::max(status.size, staged_end); }
   // No byte from this offset on is mapped.
-  uint64_t GetMappedEnd() const { return std::max(status.size, staged_end); }
+  uint64_t GetMappedEnd() const { return std::max(GetWrittenEnd(), preallocated_end); }
   uint64_t GetStripeSize() const { return uint64_t{1} << bucket_bit_count; }
   bool HasMapPages() const { return GetPageCount() > 1; }
   // The pages below this index have block numbers, except page 0, which is in the inode.
