@@ -265,8 +265,6 @@ def test_sendfile_returns_no_old_page_without_lease(cluster, fault):
     assert peer_path.with_name("dirty").read_bytes() == b"Mld"
 
 
-@pytest.mark.xfail(reason="the drop of a file's pages waits at the first dirty one",
-                   raises=AssertionError)
 def test_mapping_with_dirty_page_returns_no_old_page_without_lease(cluster):
     peer_path, _, local_path = (mount / "asset" for mount in cluster.mounts)
     peer_path.write_bytes(b"o" * (PAGE_SIZE + 1))
@@ -276,6 +274,22 @@ def test_mapping_with_dirty_page_returns_no_old_page_without_lease(cluster):
             write_byte(peer_path, PAGE_SIZE)
             process.send_expression("mapping[-1:]")
             assert process.read_result(1) != "b'o'"
+
+
+def test_mapping_with_scattered_dirty_pages_returns_no_old_page_without_lease(cluster):
+    peer_path, _, local_path = (mount / "asset" for mount in cluster.mounts)
+    stride, dirty_count = 37 * PAGE_SIZE, 8
+    changed_offset = 5 * stride + PAGE_SIZE
+    peer_path.write_bytes(b"o" * stride * dirty_count)
+    with RemoteInterpreter(local_path) as process:
+        process.evaluate_expression("len((mapping := mmap.mmap(file.fileno(), 0))[:])")
+        store = f"mapping.__setitem__(slice(None, None, {stride}), b'M' * {dirty_count})"
+        assert process.evaluate_expression(store) == "None"
+        with cluster.keep_nodes_paused(2):
+            write_byte(peer_path, changed_offset)
+            process.send_expression(f"chr(mapping[{changed_offset}])")
+            result = process.read_result(1)
+        assert (result or process.read_result()) in ("'P'", "")  # SIGBUS ends the output.
 
 
 def test_lost_file_lock_drops_stores_through_another_descriptor(cluster):

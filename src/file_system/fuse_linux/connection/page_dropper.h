@@ -13,27 +13,37 @@ namespace wutong::fuse {
 std::future<void> DropPagesInThread(int device_fd, std::vector<FuseNodeId> nodes);
 
 // Drops the cached pages of files while the node answers no request. Mappings and splice(2) use
-// such pages without one. A drop blocks at a page that is dirty or being filled, so each has its
-// own thread. Thread-safe.
+// such pages without one. A drop blocks at a page that is dirty or being filled, and keeps that
+// page locked. So each drop has its own thread, and the range of a blocked one is split among
+// further drops. Thread-safe.
 class PageDropper {
  public:
   explicit PageDropper(int device_fd) : device_fd_(device_fd) {}
 
-  // Skips the files whose previous drop is still running.
+  // Skips the ranges whose previous drop is still running.
   void StartDrops(const std::vector<FuseNodeId>& nodes);
   // Fails the requests of `device` until all drops have ended. Later calls of StartDrops do
   // nothing.
   void CompleteDrops(const std::vector<FuseNodeId>& nodes, Device& device);
 
  private:
-  static constexpr size_t kMaxThreadCount = 256;
+  struct PageRange {
+    friend auto operator<=>(const PageRange&, const PageRange&) = default;
 
+    FuseNodeId node = FuseNodeId::kNone;
+    uint64_t offset = 0;
+    uint64_t size = fs::kMaxFileSize;
+  };
+
+  // Starts a drop unless one is running. Returns whether that seems to be blocked.
+  bool StartDrop(PageRange range);
+  bool IsDropRunning(PageRange range);
   void RemoveEndedDrops();
 
   int device_fd_;
   std::mutex mutex_;
   std::atomic<bool> is_stopped_ = false;
-  std::map<FuseNodeId, std::future<void>> drops_;
+  std::map<PageRange, std::future<void>> drops_;
 };
 
 }  // namespace wutong::fuse
