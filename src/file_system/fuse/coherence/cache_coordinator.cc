@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "fuse/policy/timeouts.h"
-#include "runtime/combinators.h"
 
 namespace wutong::fuse {
 namespace {
@@ -176,19 +175,6 @@ Task<> CacheCoordinator::RepeatInvalidation(InodePointer record) {
 
 Task<> CacheCoordinator::WaitForInvalidation(FuseNodeId node) {
   const InodePointer record = policy_.inodes.FindRecord(node);
-  // With the largest size, every call that reads reaches the node, which then lowers it.
-  if (getenv("TRY_SIZE") && record && record->HasReadableHandle() && revoked_files_.contains(node) &&
-      record->GetAttributes().status.size != fs::kMaxFileSize) {
-    const auto raised = std::make_shared<Event>();
-    tasks_.Spawn([](CacheCoordinator& self, InodePointer record, std::shared_ptr<Event> raised) -> Task<> {
-      const Semaphore::Permit permit = co_await record->mutex.Acquire();
-      fs::Attributes attributes = record->GetAttributes();
-      attributes.status.size = fs::kMaxFileSize;
-      co_await self.SynchronizeInode(record, attributes, ThreadId::kInvisible);
-      raised->Set();
-    }(*this, record, raised));
-    if (!co_await RunWithTimeout(raised->Wait(), 100ms)) Log(LogLevel::kWarning, "size raise timed out");
-  }
   while (record && record->grant_slot &&
          (!record->grant_time || record->pending_invalidation_count > 0)) {
     co_await invalidation_ended_.Wait();

@@ -29,7 +29,7 @@ fuse_open_out HandleTable::RegisterHandle(const Request& request, const fs::Open
                                          is_created ? Presence::kAbsent : Presence::kUnknown);
   file.mode = {.is_readable = (open_flags & O_ACCMODE) != O_WRONLY,
                .is_writable = IsWritable(open_flags)};
-  if (file.IsMappable() || (getenv("TRY_ABORT") && file.mode.is_readable)) context_.kernel.AddMappableHandle(file.record->GetNode());
+  if (file.IsMappable()) context_.kernel.AddMappableHandle(file.record->GetNode());
   if (file.mode.is_readable)
     file.watchdog_slot = context_.kernel.AddOpenFile(file.record->GetNode());
   file.needs_flush = file.mode.is_writable || is_created || (open_flags & O_TRUNC) != 0;
@@ -84,7 +84,6 @@ Task<> HandleTable::CloseHandle(fs::HandleId handle, std::optional<fs::CloseKind
     context_.checksums.RemoveHandle(inode, handle);
     context_.kernel.RemoveMappableHandle(file.record->GetNode());
   }
-  if (!file.IsMappable() && getenv("TRY_ABORT") && file.mode.is_readable) context_.kernel.RemoveMappableHandle(file.record->GetNode());
   if (file.record) file.record->RemoveHandle(file.mode);
   if (file.watchdog_slot) context_.kernel.RemoveOpenFile(*file.watchdog_slot);
   files_.erase(handle);

@@ -147,7 +147,7 @@ Task<Result<>> OpenHandlers::HandleOpen(Request& request) {
   }
   RecordKernelCheck(context_, request, request.node, /*holds_inode_lock=*/false);
   // No lease on the file can start before this open has ended.
-  const bool is_mappable = (arguments.flags & O_ACCMODE) == O_RDWR || (getenv("TRY_ABORT") && request.header.opcode == FUSE_OPEN && (arguments.flags & O_ACCMODE) == O_RDONLY);
+  const bool is_mappable = (arguments.flags & O_ACCMODE) == O_RDWR;
   if (is_mappable) {
     context_.kernel.AddMappableHandle(request.node);
     co_await RunWithTimeout(context_.kernel.PrepareWriteBack(request.node), kWriteBackOpenTimeout);

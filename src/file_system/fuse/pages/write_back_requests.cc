@@ -21,7 +21,7 @@ bool AnswerWriteBackRequest(HandlerContext& context, const DeviceMessage& messag
       return true;
     case FUSE_OPEN: {
       if (!kernel.IsWriteBackThread(header.pid)) return false;
-      const fuse_open_out reply{.fh = kHandle, .open_flags = FOPEN_KEEP_CACHE | FOPEN_NOFLUSH | (getenv("TRY_ABORT") ? FOPEN_DIRECT_IO : 0U)};
+      const fuse_open_out reply{.fh = kHandle, .open_flags = FOPEN_KEEP_CACHE | FOPEN_NOFLUSH};
       kernel.SendReply(header.unique, 0, {{MakeSegment(reply)}});
       return true;
     }

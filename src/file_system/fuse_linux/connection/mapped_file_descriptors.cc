@@ -1,10 +1,8 @@
 #include "fuse_linux/connection/mapped_file_descriptors.h"
 
 #include <fcntl.h>
-#include <sys/mman.h>
 #include <sys/mount.h>
 #include <sys/stat.h>
-#include <sys/statfs.h>
 #include <sys/sysmacros.h>
 #include <unistd.h>
 
@@ -34,7 +32,7 @@ int CopyMount(const std::filesystem::path& mount_point, uint64_t device) {
 // With O_NONBLOCK, the open fails instead of waiting for the holder of a lease.
 int OpenWithoutAccess(int mount_fd, FuseNodeId node) {
   if (fchdir(mount_fd) != 0) return -1;
-  real_runtime::OwnedDescriptor file = OpenByNodeId(AT_FDCWD, node, (getenv("TRY_ABORT") ? O_RDONLY : O_ACCMODE) | O_NONBLOCK);
+  real_runtime::OwnedDescriptor file = OpenByNodeId(AT_FDCWD, node, O_ACCMODE | O_NONBLOCK);
   CHECK(chdir("/") == 0);
   return file.ReleaseOwnership();
 }
@@ -95,13 +93,6 @@ Task<> MappedFileDescriptors::MaintainDescriptor(FuseNodeId node, std::shared_pt
                                            std::bind_front(OpenWithoutAccess, mount_fd_, node));
   file->opened.Set();
   co_await file->removed.Wait();
-  // An abort removes every handle. A private mapping of a direct descriptor drops all pages.
-  if (getenv("TRY_ABORT")) {
-    co_await workers_.RunWork(kOpens, [fd = file->fd] {
-      if (struct statfs usage{}; fstatfs(fd, &usage) == 0) return;
-      munmap(mmap(nullptr, 1, PROT_READ, MAP_PRIVATE, fd, 0), 1);
-    });
-  }
   co_await workers_.RunWork(kOpens, [fd = std::exchange(file->fd, -1)] { close(fd); });
   co_await Sleep(kMountIdleTimeout);
   if (--mount_user_count_ > 0) co_return;
