@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/log.h"
+
 namespace wutong::file_lock {
 
 const FileLock* FindConflict(const std::vector<FileLock>& locks, const FileLock& request) {
@@ -20,6 +22,7 @@ bool WeakensLock(const std::vector<FileLock>& locks, const FileLock& request) {
 
 void ApplyLock(std::vector<FileLock>& locks, FileLock request) {
   const LockedRange range = request.range;
+  CHECK(range.first <= range.last);
   std::vector<FileLock> updated;
   updated.reserve(locks.size() + 2);
   for (const FileLock& lock : locks) {

@@ -47,6 +47,7 @@ Task<Result<FileLockMaster::ConflictResponse>> FileLockMaster::HandleUpdate(rpc:
   const Incarnation client = header.sender;
   const std::shared_ptr<Term> term =
       CO_TRY(co_await WaitForTerm(client, request.inode, request.primary_epoch));
+  CHECK(term->is_rebuilt && !term->has_ended);
   uint64_t& failed_call_count = failed_call_counts_[client];
   if (request.failed_call_count < failed_call_count) {
     co_return MakeError(ErrorCode::kConflict, "the file lock request predates a failed call");
@@ -115,6 +116,7 @@ Task<> FileLockMaster::ReserveWhenUnlocked(std::shared_ptr<Term> term, BlockNumb
     }
     co_await locks->changed.Wait();
   }
+  CHECK(std::ranges::count(locks->waits, wait) == 1);
   std::erase(locks->waits, wait);
   wait->ended.Set();
   locks.reset();
@@ -216,6 +218,7 @@ void FileLockMaster::EraseIfUnused(Term& term, BlockNumber inode) {
   if (std::erase_if(locks.reservations, has_expired) > 0) locks.changed.NotifyAll();
   if (found->second.use_count() == 1 && locks.ranges_by_holder.empty() &&
       locks.reservations.empty()) {
+    CHECK(locks.waits.empty());
     term.inodes.erase(found);
   }
 }

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 
+#include "base/log.h"
 #include "lock/rights_families.h"
 
 namespace wutong::lock {
@@ -95,6 +96,7 @@ void LockState::RemoveRights(Incarnation client, LockRights rights, TimePoint no
   rights &= holder->rights;
   holder->rights &= ~rights;
   holder->revoked &= ~rights;
+  CHECK((holder->revoked & ~holder->rights) == 0);
   if (holder->rights == 0) holders_.erase(holder);
   if (!queue_) return;
   if (rights & kWrite) {
@@ -148,6 +150,7 @@ LockState::Grants LockState::TakeGrants(BlockNumber name, TimePoint now) {
       policy.RecordIntentWriteGrant(now, (others & kIntentWrite) != 0);
     }
     rights &= ~GetHolder(request.client).rights;
+    CHECK((GetConflictingRights(rights) & held_by_others) == 0);
     AddRights(request.client, rights);
     held.Add(request.client, rights);
     grants.push_back({request.client, {request.id, name, rights, request.uses_fallback}});

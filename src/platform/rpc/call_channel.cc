@@ -7,6 +7,7 @@ CallChannel::~CallChannel() { FailCalls({ErrorCode::kUnavailable, "disconnected 
 void CallChannel::CompleteCall(uint64_t call_id, Result<Decoder> result) {
   const auto call = calls_.find(call_id);
   if (call == calls_.end()) return;
+  CHECK(!call->result.has_value());
   call->result.emplace(std::move(result));
   call->completed.NotifyAll();
   calls_.erase(call);
@@ -22,6 +23,7 @@ LocalChannel::LocalChannel(EventLoop& loop, Dispatcher& dispatcher)
 }
 
 void LocalChannel::StartCall(PendingCall& call) {
+  CHECK(call.prefix.call_id > last_started_id_);
   calls_.push_back(call);
   last_started_id_ = call.prefix.call_id;
   call_started_.NotifyAll();

@@ -1,5 +1,7 @@
 #include "rpc/connect_tracker.h"
 
+#include "base/log.h"
+
 namespace wutong::rpc {
 namespace {
 
@@ -20,6 +22,7 @@ void ConnectTracker::BeginAttempt(const Address& address, TimePoint now) {
 
 void ConnectTracker::EndAttempt(const Address& address, bool is_connected, TimePoint now) {
   Attempts& attempts = attempts_.at(address);
+  CHECK(attempts.pending_count > 0);
   --attempts.pending_count;
   attempts.end_time = now;
   if (!is_connected) return;

@@ -40,6 +40,7 @@ void SendWindow::RecordAcknowledgement(const Frame& frame) {
 }
 
 void SendWindow::RemoveFrame(const Frame& frame) {
+  CHECK(frame.sequence < first_sequence_ + sizes_.size());
   if (frame.sequence >= first_sequence_) {
     byte_count_ -= std::exchange(sizes_[frame.sequence - first_sequence_], 0);
   }
@@ -52,6 +53,7 @@ bool SendWindow::IsOverdue(const Frame& frame) const {
 }
 
 void SendWindow::RemoveOldestFrame() {
+  CHECK(!sizes_.empty() && byte_count_ >= sizes_.front());
   byte_count_ -= sizes_.front();
   sizes_.pop_front();
   ++first_sequence_;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/log.h"
+
 namespace wutong::wal {
 namespace {
 
@@ -89,6 +91,7 @@ BlockStateMap::Entries::const_iterator BlockStateMap::FindFirst(BlockNumber numb
 }
 
 BlockStateMap::Entries::const_iterator BlockStateMap::EraseEntry(Entries::const_iterator entry) {
+  CHECK(memory_bytes_ >= kEntryOverheadBytes + entry->second.block.data.size());
   memory_bytes_ -= kEntryOverheadBytes + entry->second.block.data.size();
   return entries_.erase(entry);
 }
@@ -97,6 +100,7 @@ BlockStateMap::Entries::const_iterator BlockStateMap::AddEntry(Entries::const_it
                                                                Entry entry) {
   memory_bytes_ += kEntryOverheadBytes + entry.block.data.size();
   const BlockNumber first = entry.block.range.first;
+  CHECK(next == entries_.end() || entry.block.range.GetEnd() <= next->first);
   return entries_.emplace_hint(next, first, std::move(entry));
 }
 

@@ -84,6 +84,7 @@ Task<> LogStorage::WaitUntilRelocationIsNeeded() {
 }
 
 Task<> LogStorage::WriteRecord(Sequence sequence, Buffer encoded, std::vector<Block> attachments) {
+  CHECK(group_.has_value() && !encoded.empty());
   // Attachments may have got their numbers before the log changed its group.
   std::optional<GroupId> preferred;
   if (!attachments.empty()) preferred = GetGroupId(attachments.front().range.first);
@@ -149,6 +150,7 @@ std::optional<GroupId> LogStorage::ChooseNextRecordGroup() const {
 
 Task<> LogStorage::WriteCheckpoint(LogCheckpoint checkpoint, store::Durability durability,
                                    Task<> blocks_are_home) {
+  CHECK(checkpoint.sequence >= checkpoint_.sequence);
   const std::optional<GroupId> request = requested_group_;
   const std::optional<GroupId> next = ChooseNextRecordGroup();
   checkpoint.record_groups =
@@ -168,6 +170,8 @@ Task<> LogStorage::WriteCheckpoint(LogCheckpoint checkpoint, store::Durability d
 }
 
 Task<> LogStorage::Trim(Sequence sequence, store::Durability durability) {
+  CHECK(sequence >= trimmed_sequence_);
+  CHECK(sequence <= checkpoint_.sequence || !IsRuleEnabled("checkpoint_before_trim"));
   std::vector<GroupId> groups = record_groups_.ListGroups(trimmed_sequence_ + 1);
   groups.push_back(*group_);
   std::vector<Block> tombstones;

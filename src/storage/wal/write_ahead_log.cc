@@ -107,6 +107,7 @@ class WriteAheadLogImpl final : public WriteAheadLog {
     }
 
     RetainedRecord& record = records_.back();
+    CHECK(record.encoded.empty() && version >= record.highest_version);
     record.highest_version = version;
     SetMemoryBytes(record, record.memory_bytes + size);
     for (const BlockRange range : transaction.discards) {
@@ -128,6 +129,7 @@ class WriteAheadLogImpl final : public WriteAheadLog {
   }
 
   Task<> WaitUntilDurable(Sequence sequence) override {
+    CHECK(sequence <= GetLastSequence());
     RequestCommit(sequence);
     while (durable_sequence_ < sequence) {
       if (!IsRuleEnabled("durable_prefix") && GetRecord(sequence).is_written) break;
@@ -180,6 +182,7 @@ class WriteAheadLogImpl final : public WriteAheadLog {
   Sequence GetLastSequence() const { return GetCheckpointSequence() + records_.size(); }
   bool HasOpenRecord() const { return sealed_sequence_ < GetLastSequence(); }
   RetainedRecord& GetRecord(Sequence sequence) {
+    CHECK(sequence > GetCheckpointSequence() && sequence <= GetLastSequence());
     return records_[sequence - GetCheckpointSequence() - 1];
   }
   Version GetLowestVersion() const {
@@ -254,6 +257,7 @@ class WriteAheadLogImpl final : public WriteAheadLog {
 
   Task<> SendRecord(Sequence sequence) {
     RetainedRecord& record = GetRecord(sequence);
+    CHECK(sequence > durable_sequence_ && sequence <= sealed_sequence_);
     if (record.encoded.empty()) EncodeRecord(sequence, record);
     co_await storage_.WriteRecord(sequence, record.encoded, record.attachments);
     GetRecord(sequence).is_written = true;
@@ -340,6 +344,7 @@ class WriteAheadLogImpl final : public WriteAheadLog {
       co_await progress_.Wait();
     }
 
+    CHECK(sequence >= GetCheckpointSequence() && sequence <= durable_sequence_);
     const size_t record_count = sequence - GetCheckpointSequence();
     LogCheckpoint checkpoint{.incarnation = membership_.GetIncarnation(),
                              .sequence = sequence,
@@ -355,6 +360,7 @@ class WriteAheadLogImpl final : public WriteAheadLog {
     co_await storage_.WriteCheckpoint(std::move(checkpoint), durability, WaitUntilHome(version));
 
     for (size_t i = 0; i < record_count; ++i) {
+      CHECK(durable_bytes_ >= records_.front().memory_bytes && record_bytes_ >= durable_bytes_);
       durable_bytes_ -= records_.front().memory_bytes;
       SetMemoryBytes(records_.front(), 0);
       records_.pop_front();

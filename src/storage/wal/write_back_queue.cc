@@ -41,6 +41,7 @@ WriteBackQueue::WriteBackQueue(cluster::Membership& membership, block::BlockClie
 void WriteBackQueue::Add(std::vector<Block> blocks) {
   if (blocks.empty()) return;
   for (Block& block : blocks) {
+    CHECK(block.version != 0);
     added_bytes_ += sizeof(Block) + block.data.size();
     added_tombstone_count_ += !block.IsPresent();
     last_added_version_ = std::max(last_added_version_, block.version);
