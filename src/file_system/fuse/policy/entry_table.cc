@@ -19,6 +19,7 @@ bool CachedEntry::MayBeValid(TimePoint now) {
 
 bool EntryTable::TryGrant(const EntryKey& key, FuseNodeId node, Duration timeout,
                           const CallPointer& call, TimePoint now) {
+  CHECK(timeout > 0ns && timeout <= kMaxCacheTimeout);
   // Nothing shows when an invisible thread starts the timeout.
   if (call->thread_id == ThreadId::kInvisible || IsBlocked(key.parent, now)) return false;
   if (const auto directory = directories_.find(key.parent);

@@ -143,6 +143,7 @@ std::optional<ThreadId> KernelInode::ExchangeFailedWriter(std::optional<ThreadId
 }
 
 void KernelInode::ApplyDeferredUnlinks(size_t count) {
+  CHECK(count <= deferred_unlinks_.size());
   uint32_t& link_count = attributes_.status.link_count;
   link_count -= std::min<size_t>(link_count, count);
   deferred_unlinks_.erase(deferred_unlinks_.begin(), deferred_unlinks_.begin() + count);
@@ -206,6 +207,7 @@ bool KernelInode::AddHandle(HandleMode mode, uint64_t data_version) {
 }
 
 void KernelInode::RemoveHandle(HandleMode mode) {
+  CHECK(open_ && (!mode.is_readable || open_->readable_handle_count > 0));
   open_->readable_handle_count -= mode.is_readable;
   if (--open_->handle_count == 0) open_.reset();
 }
@@ -230,6 +232,7 @@ void KernelInode::BeginPageDrop(bool includes_all_pages) {
 }
 
 void KernelInode::EndPageDrop(bool includes_all_pages) {
+  CHECK(page_drop_count_ > 0);
   --page_drop_count_;
   if (includes_all_pages && open_) open_->has_dropped_pages = true;
 }
@@ -282,6 +285,7 @@ void KernelInode::BeginSizeRefresh() {
 }
 
 void KernelInode::EndSizeRefresh() {
+  CHECK(size_refresh_count_ > 0);
   --size_refresh_count_;
   EndPageDrop(/*includes_all_pages=*/true);
 }
@@ -307,6 +311,7 @@ bool KernelInode::MatchesCopy(const fs::InodeStatus& copy) const {
 }
 
 void KernelInode::EndSynchronization(ThreadId thread_id) {
+  CHECK(copy_ == CopyState::kSynchronizing);
   copy_ = CopyState::kKnown;
   if (open_ && min_size_) {
     open_->has_dropped_pages = true;
