@@ -521,9 +521,10 @@ class GroupCopier {
              block.range.first < MakeBlockNumber(context_.group, kFirstCommitRecordIndex);
     });
     store::StoreWriteOptions options{.is_file_data = is_file_data && !MayUseReserve()};
-    // The planner's sizes can be outdated. A resync that cannot finish leaves space for writers.
+    // The planner's sizes can be outdated, and a substitute is chosen without room. A copy that
+    // cannot finish leaves space for writers, and for the tombstones of the deletions that free it.
     if (const store::StoreUsage usage = server_.store.GetUsage();
-        context_.kind == SyncKind::kResync && options.is_file_data &&
+        context_.kind != SyncKind::kMerge && options.is_file_data &&
         usage.used_bytes + blocks.front().data.size() >
             cluster::kRepairFillLimit * usage.capacity_bytes) {
       co_return MakeError(ErrorCode::kNoSpace,

@@ -1,10 +1,10 @@
 // Merges while a replica stays away, and merges into a full disk.
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "base/safety_rules.h"
 #include "block/block_regions.h"
 #include "block_testing/block_scenario.h"
+#include "cluster/member/space_ledger.h"
 
 namespace wutong::block {
 namespace {
@@ -247,6 +247,36 @@ TEST(MergeTest, DiskThatReturnsAfterAnAcceptedLossRevivesNoBlock) {
   EXPECT_EQ(MergeWithGivenUpDisk(/*holds_horizon=*/true), "given up");
 }
 
+double GetUtilization(BlockScenario& cluster, size_t index) {
+  const store::StoreUsage usage = cluster.GetStore(index).GetUsage();
+  return static_cast<double>(usage.used_bytes) / usage.capacity_bytes;
+}
+
+// Writes blocks of one of the node's own groups only to its disk. Returns a range that has them.
+BlockRange FillDisk(BlockScenario& cluster, size_t index, double utilization) {
+  const Buffer data = Buffer::CopyFrom(std::string(64 * kKiB, 'x'));
+  const BlockRange filler{MakeBlockNumber(cluster.FindHomeGroup(index), 1), 10'000};
+  for (BlockNumber number = filler.first; GetUtilization(cluster, index) < utilization; ++number) {
+    CHECK(cluster.RunTask(index, cluster.GetStore(index).Write({MakeBlock(number, 1, data)}, {})));
+  }
+  return filler;
+}
+
+TEST(FullSubstituteTest, CopyOfRecentWritesLeavesSpaceForTombstones) {
+  BlockScenario cluster(3);
+  cluster.disk_bytes = 64 * kMiB;
+  cluster.StartHealthy();
+  const size_t substitute = 3 - cluster.GetSecondIndex();
+  FillDisk(cluster, substitute, 0.96);
+  for (uint64_t index = 0; index < 16; ++index) {
+    cluster.WriteText(kFirstFileDataIndex + index, std::string(256 * kKiB, 'x'));
+  }
+  cluster.KillAndFence(cluster.GetSecondIndex());
+  cluster.GetSimulator().RunFor(30s);
+  EXPECT_GT(cluster.GetMetric(substitute, "resync_recent_bytes_total"), 0);
+  EXPECT_LT(GetUtilization(cluster, substitute), cluster::kFullSubstituteUtilization);
+}
+
 TEST(FullSubstituteTest, MergeRevivesNoDiscardedFileData) {
   constexpr uint64_t kBlockCount = 20;
   BlockScenario cluster(3);
@@ -259,14 +289,7 @@ TEST(FullSubstituteTest, MergeRevivesNoDiscardedFileData) {
   cluster.KillAndFence(cluster.GetSecondIndex());
   cluster.GetSimulator().RunFor(5s);
   const size_t substitute = cluster.ListReplicaIndexes(cluster.GetGroup()).back();
-  // Fills the substitute in one of its own groups.
-  const Buffer data = Buffer::CopyFrom(std::string(64 * kKiB, 'x'));
-  store::BlockStore& store = cluster.GetStore(substitute);
-  const BlockRange filler{MakeBlockNumber(cluster.FindHomeGroup(substitute), 1), 10'000};
-  for (BlockNumber number = filler.first;
-       store.GetUsage().used_bytes < store.GetUsage().capacity_bytes + data.size(); ++number) {
-    ASSERT_TRUE(cluster.RunTask(substitute, store.Write({MakeBlock(number, 1, data)}, {})));
-  }
+  const BlockRange filler = FillDisk(cluster, substitute, 1.002);
   for (uint64_t index = 0; index < kBlockCount; index += 2) {
     cluster.DiscardBlocks(kFirstFileDataIndex + index);
   }
@@ -276,13 +299,9 @@ TEST(FullSubstituteTest, MergeRevivesNoDiscardedFileData) {
   cluster.KillAndFence(0);
   cluster.RestoreDisk(0, {});
   cluster.RestartAndSettle();
-  size_t revived_count = 0;
-  for (uint64_t index = 0; index < kBlockCount; index += 2) {
-    if (!cluster.ReadText(kFirstFileDataIndex + index).empty()) ++revived_count;
-    EXPECT_EQ(cluster.ReadText(kFirstFileDataIndex + index + 1), "data");
+  for (uint64_t index = 0; index < kBlockCount; ++index) {
+    EXPECT_EQ(cluster.ReadText(kFirstFileDataIndex + index), index % 2 == 0 ? "" : "data");
   }
-  // An open bug; see docs/known-issues.md.
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(revived_count, 0), "revived_count");
 }
 
 }  // namespace

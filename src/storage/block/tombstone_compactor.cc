@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "block/block_regions.h"
 #include "block/group_sync.h"
 #include "cluster/member/space_ledger.h"
 #include "runtime/combinators.h"
@@ -99,20 +98,7 @@ Task<Result<>> CompactGroup(ServerContext& server, GroupId group) {
   co_return {};
 }
 
-// Tombstones of file data serve only to keep a merge from reviving blocks that no file uses.
-Task<Result<>> PruneDataTombstones(ServerContext& server, GroupId group) {
-  BlockRange range{MakeBlockNumber(group, kFirstFileDataIndex),
-                   kFirstCommitRecordIndex - kFirstFileDataIndex};
-  while (range.count > 0 && FindSubstitute(server, group) != nullptr) {
-    store::SummaryPage page =
-        CO_TRY(co_await ListTombstones(server, range, server.membership.GetHorizon()));
-    CO_TRY(co_await server.store.Prune(std::move(page.summaries)));
-    range = page.remainder;
-  }
-  co_return {};
-}
-
-Task<Result<>> FreeTombstoneSpace(ServerContext& server) {
+Task<> CompactGroups(ServerContext& server) {
   std::vector<GroupId> groups = server.store.ListGroups();
   std::erase_if(groups, [&](GroupId group) { return FindSubstitute(server, group) == nullptr; });
   for (const GroupId group : groups) {
@@ -120,12 +106,6 @@ Task<Result<>> FreeTombstoneSpace(ServerContext& server) {
       Log(LogLevel::kDebug, "compacting group {} failed: {}", group, result.error().message);
     }
   }
-  if (groups.empty() || !IsFilledTo(server, 1)) co_return {};
-  CO_TRY(co_await server.refresh_digests.Run());
-  for (const GroupId group : groups) {
-    if (IsFilledTo(server, 1)) CO_TRY(co_await PruneDataTombstones(server, group));
-  }
-  co_return {};
 }
 
 }  // namespace
@@ -143,9 +123,7 @@ Task<> RunTombstoneCompactor(ServerContext& server) {
     if (!has_new_tombstones || !IsFilledTo(server, cluster::kFullSubstituteUtilization)) continue;
     compacted_version = server.membership.GetHorizon();
     const TimePoint start_time = loop.GetTime();
-    if (const Result<> result = co_await FreeTombstoneSpace(server); !result) {
-      Log(LogLevel::kError, "pruning tombstones failed: {}", result.error().message);
-    }
+    co_await CompactGroups(server);
     interval = std::max(interval, loop.GetTime() - start_time);
   }
 }

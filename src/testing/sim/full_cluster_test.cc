@@ -168,6 +168,26 @@ TEST_F(ExhaustedDisksTest, PeerCanRemoveTheFileOfAWaitingClose) {
   EXPECT_EQ(GetErrno(farm_.WaitForCall(call)), ENOSPC);
 }
 
+TEST_F(ExhaustedDisksTest, EveryLaterCallOfTheWriterReportsADrop) {
+  AcceptDataAndFillDisks();
+  farm_.RunFor(11min);
+  farm_.Call(0, &PathClient::GetAttributes, "/frame");
+  ASSERT_EQ(farm_.GetMetric(kWriter, "fs_write_drops_total"), 1);
+  // The failure outlasts its cause.
+  farm_.Call(1, &PathClient::Unlink, "/old");
+  farm_.RunFor(1min);
+
+  fs::FileSystem& file_system = farm_.GetFileSystem(kWriter);
+  EXPECT_EQ(GetErrno(farm_.TryCall(kWriter, &PathClient::Write, handle_, 0, "x")), ENOSPC);
+  EXPECT_EQ(GetErrno(farm_.RunTask(kWriter, file_system.SyncFile(handle_))), ENOSPC);
+  EXPECT_EQ(GetErrno(farm_.RunTask(kWriter, file_system.SyncAllFiles())), ENOSPC);
+  EXPECT_EQ(GetErrno(farm_.TryCall(kWriter, &PathClient::Link, "/frame", "/final")), ENOSPC);
+  EXPECT_EQ(GetErrno(farm_.TryCall(kWriter, &PathClient::Rename, "/frame", "/final",
+                                   fs::RenameMode::kReplace)),
+            ENOSPC);
+  EXPECT_EQ(GetErrno(farm_.TryCall(kWriter, &PathClient::Close, handle_)), ENOSPC);
+}
+
 TEST_F(ExhaustedDisksTest, LocalRemovalEndsAWaitingClose) {
   AcceptDataAndFillDisks();
   const PendingCall<void> call = farm_.StartCall(kWriter, &PathClient::Close, handle_);
