@@ -1,6 +1,7 @@
 """An O_APPEND call is atomic across nodes, also when the kernel splits it into several requests."""
 
 import collections
+import errno
 import functools
 import mmap
 import multiprocessing
@@ -10,7 +11,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from local_cluster import wait_until
-from posix_support import MIB, requires_root, run_in_processes
+from posix_support import MIB, get_errno, requires_root, run_in_processes
 
 pytestmark = requires_root
 LETTERS = (b"a", b"b", b"c")
@@ -81,3 +82,16 @@ def test_write_that_stalls_between_requests_is_complete_and_atomic(create_cluste
     byte_count, contents = write_with_stalled_request(create_cluster, mode, peer_data)
     assert byte_count == len(data)
     assert contents in ((data + peer_data, peer_data + data) if mode == "ab" else (data, peer_data))
+
+
+def test_kernel_refuses_copy_calls_that_would_append(shared_cluster):
+    """The node could not tell where such a call ends."""
+    directory = shared_cluster.mounts[0]
+    (directory / "record").write_bytes(b"record")
+    pipe_reader, pipe_writer = os.pipe()
+    with (open(directory / "record", "rb") as source, open(directory / "copies", "ab") as log,
+          open(pipe_reader, "rb"), open(pipe_writer, "wb", 0) as pipe):
+        pipe.write(b"record")
+        assert get_errno(os.sendfile, log.fileno(), source.fileno(), 0, 6) == errno.EINVAL
+        assert get_errno(os.splice, pipe_reader, log.fileno(), 6) == errno.EINVAL
+        assert get_errno(os.copy_file_range, source.fileno(), log.fileno(), 6) == errno.EBADF

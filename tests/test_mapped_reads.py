@@ -3,6 +3,9 @@
 import concurrent.futures
 import contextlib
 import ctypes
+import fcntl
+import functools
+import json
 import mmap
 import os
 import struct
@@ -12,7 +15,8 @@ import pytest
 
 from asynchronous_io import (IORING_OP_READ, SYS_IO_SETUP, SYS_IO_SUBMIT, invoke_system_call,
                              run_io_uring_request)
-from local_cluster import is_waiting_for_reply, wait_until
+from local_cluster import is_waiting_for_reply, run_wutong, wait_until
+from posix_support import libc, run_command
 
 SOURCE_OFFSET, TARGET_OFFSET, SIZE = 7, 100, 1_200_000
 
@@ -74,6 +78,41 @@ def test_read_into_mapping_survives_page_drop(cluster, source_index):
     expected_contents = bytes(TARGET_OFFSET) + contents[SOURCE_OFFSET:] + b"x"
     assert [name for name in READS
             if (cluster.mounts[2] / name).read_bytes() != expected_contents] == []
+
+
+@pytest.mark.parametrize("is_detached_first", [False, True])
+@pytest.mark.parametrize("call", ["syncfs", "unlock"])
+def test_write_back_on_detached_mount_drops_no_page(cluster, call, is_detached_first):
+    """A drop would detach a page that a direct read has pinned. It shows as a further READ."""
+    with contextlib.ExitStack() as files:
+        root = os.open(cluster.mounts[0], os.O_PATH)
+        files.callback(os.close, root)
+
+        def open_file(name, mode):
+            return files.enter_context(
+                open(name, mode, 0, opener=functools.partial(os.open, dir_fd=root)))
+
+        def count_reads():
+            stats = run_wutong("stats", "--json", "--config", cluster.get_config_path(0))
+            return json.loads(stats.stdout)["fuse_read_requests_total"]
+
+        lock = open_file("lock", "wb")
+        if is_detached_first:
+            run_command("umount", "--lazy", cluster.mounts[0])
+        target = open_file("target", "w+b")
+        target.truncate(mmap.PAGESIZE)
+        mapping = files.enter_context(mmap.mmap(target.fileno(), 0))
+        mapping[0] = 1
+        if not is_detached_first:
+            run_command("umount", "--lazy", cluster.mounts[0])
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        read_count = count_reads()
+        if call == "syncfs":
+            assert libc.syncfs(lock.fileno()) == 0
+        else:
+            fcntl.flock(lock, fcntl.LOCK_UN)
+        assert mapping[0] == 1
+        assert count_reads() == read_count
 
 
 @pytest.mark.xfail(reason="fuse_file_mmap detaches the pinned page",

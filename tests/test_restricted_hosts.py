@@ -81,6 +81,9 @@ def cluster_with_stopped_node(shared_cluster):
                  "loop_device", "needs a loop device",
                  marks=pytest.mark.skipif(not (6, 18) <= KERNEL_VERSION <= (7, 3),
                                           reason="this kernel needs no loop device")),
+    # Linux 5.14 refuses the second mount of one connection.
+    (["strace", "--follow-forks", "--daemonize=grandchild", "--output=/dev/null", "--trace=fsmount",
+      "--inject=fsmount:error=EINVAL:when=2+"], "fuse", "needs Linux 5.15"),
     (make_sysctl_prefix("max_pages_limit", 255), "request_size", "max_pages_limit is 255"),
     *((make_sysctl_prefix(name, 60), "request_timeout", f"{name} is 60")
       for name in ("default_request_timeout", "max_request_timeout"))])

@@ -134,6 +134,12 @@ Result<KernelFeatures> ProbeKernelFeatures() {
   const OwnedDescriptor mount = TRY(CreatePrivateMount(connection.Get()));
   Device device(connection.Get());
   TRY(device.NegotiateFeatures());
+  // Linux 5.14 has the same protocol version, and vendors backport this.
+  if (const Result<OwnedDescriptor> second_mount = CreatePrivateMount(connection.Get());
+      !second_mount) {
+    return MakeError(kUnmet, "a second mount of a FUSE connection needs Linux 5.15 or later: {}",
+                     second_mount.error().message);
+  }
   return device.GetFeatures();
 }
 

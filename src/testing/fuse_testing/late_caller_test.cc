@@ -177,5 +177,33 @@ TEST_F(LateCallerTest, WriteBackInProgressAtDisconnectionUndoesNoWriteOfPeer) {
   EXPECT_EQ(Call(kPeer, &PathClient::ReadFile, "/kept"), "newer");
 }
 
+TEST_F(LateCallerTest, ForgetOfEvictedDirectoryDoesNotCountForItsNextLookup) {
+  const auto look_up = [this] {
+    return DecodeReply<fuse_entry_out>(SendRequest(FUSE_LOOKUP, {'a', '\0'}).value());
+  };
+  const FuseNodeId node{look_up().nodeid};
+  // The node has evicted its record, and the kernel its inode, whose FORGET is still queued.
+  CachePolicy& policy = const_cast<CachePolicy&>(GetMount().GetState().policy);
+  InodePointer record = policy.inodes.FindRecord(node);
+  record->RecordLastForget();
+  BlockThread();
+  RunFor(3s);
+  policy.inodes.RemoveRecord(std::move(record));
+  ASSERT_FALSE(policy.inodes.FindRecord(node));
+
+  const fuse_entry_out entry = look_up();
+  ASSERT_GT(entry.attr_valid + entry.attr_valid_nsec, 0);
+  GetKernel().QueueForget(node, 1);
+  const auto removal = StartCall(kPeer, &PathClient::RemoveDirectory, "/a");
+  // The caller reclaims memory, and then creates the inode.
+  for (int count = 0; count < 20; ++count) {
+    GetThread().state = {.is_runnable = true, .cpu_time = count * 1ms};
+    RunFor(20ms);
+  }
+  EXPECT_FALSE(removal->has_value());
+  const ModelKernel::InodePointer inode = GetKernel().AcquireInode(node, entry.attr);
+  EXPECT_TRUE(WaitForCall(removal));
+}
+
 }  // namespace
 }  // namespace wutong::fuse

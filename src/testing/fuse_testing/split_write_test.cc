@@ -17,10 +17,11 @@ class SplitWriteTest : public testing::Test, public ScriptedFarm {
     handle_ = DecodeReply<fuse_open_out>(opened.value()).fh;
   }
 
+  void EndCall() { inode_lock_.reset(); }
   // Ends the previous call.
   void BeginCall(WriteSize size) {
     GetThread().write_size = size;
-    inode_lock_.reset();
+    EndCall();
     EXPECT_TRUE(RunTask(kMountedNode, LockInode()));
   }
   // Sends the next WRITE of the call, and returns its errno.
@@ -98,6 +99,46 @@ TEST_F(SplitWriteTest, FenceAfterFlushShowsNoPrefixOfAppendOfSmallSegments) {
   RunFor(500ms);
   GetMachine(kMountedNode).Pause();
   EXPECT_EQ(Call(kPeer, &PathClient::ReadFile, "/file"), "");
+}
+
+TEST_F(SplitWriteTest, FenceAfterLongStallShowsNoPrefixOfAppend) {
+  BeginCall({2 * kMiB, 1});
+  ASSERT_EQ(SendPart(kMiB, O_WRONLY | O_APPEND), 0);
+  StartTask(kMountedNode, GetFileSystem(kMountedNode).SyncAllFiles());
+  RunFor(60s);
+  GetMachine(kMountedNode).Pause();
+  EXPECT_EQ(Call(kPeer, &PathClient::ReadFile, "/file").size(), 0);
+}
+
+TEST_F(SplitWriteTest, FenceShowsNoPrefixOfAppendOfUnknownSize) {
+  BeginCall({});
+  for (int count = 0; count < 8; ++count) ASSERT_EQ(SendPart(kMiB, O_WRONLY | O_APPEND), 0);
+  RunFor(500ms);
+  GetMachine(kMountedNode).Pause();
+  EXPECT_EQ(Call(kPeer, &PathClient::ReadFile, "/file").size(), 0);
+}
+
+TEST_F(SplitWriteTest, FlushFollowsAppendOfUnknownSizePromptly) {
+  BeginCall({});
+  ASSERT_EQ(SendPart(kMiB, O_WRONLY | O_APPEND), 0);
+  EndCall();
+  const TimePoint start_time = GetMachine(kMountedNode).GetTime();
+  ASSERT_TRUE(RunTask(kMountedNode, GetFileSystem(kMountedNode).SyncAllFiles()));
+  EXPECT_LT(GetMachine(kMountedNode).GetTime() - start_time, 500ms);
+  GetMachine(kMountedNode).Pause();
+  EXPECT_EQ(Call(kPeer, &PathClient::ReadFile, "/file").size(), kMiB);
+}
+
+// The call has ended early, and the rename has taken the inode's lock before the probe.
+TEST_F(SplitWriteTest, RenameThatBlocksProbeEndsAppend) {
+  BeginCall({2 * kMiB, 1});
+  ASSERT_EQ(SendPart(kMiB, O_WRONLY | O_APPEND), 0);
+  const std::string names = std::string("file") + '\0' + "renamed" + '\0';
+  ASSERT_TRUE(RunTask(kMountedNode, GetKernel().SendRequest(
+                                        GetKernel().AddThread(0), FUSE_RENAME, FuseNodeId::kRoot,
+                                        EncodeArguments(fuse_rename_in{fs::kRootInode}) + names)));
+  GetMachine(kMountedNode).Pause();
+  EXPECT_EQ(Call(kPeer, &PathClient::ReadFile, "/renamed").size(), kMiB);
 }
 
 }  // namespace

@@ -76,6 +76,8 @@ void CacheCoordinator::RecordForget(FuseNodeId node, uint64_t lookup_count) {
   if (!record || record->lookup_count <= lookup_count) large_files_.erase(node);
   if (!record) return;
   record->lookup_count -= std::min(record->lookup_count, lookup_count);
+  // A directory's count includes the replies that preceded its record, which this may be for.
+  if (policy_.nodes.GetLookupCount(node) > record->unsent_lookup_count) return;
   if (record->lookup_count == 0) record->RecordLastForget();
   // This may be for an earlier kernel inode, whose successor a caller has yet to create.
   if (record->lookup_count > 0 || !record->ListCallsWithTimeout().empty()) return;

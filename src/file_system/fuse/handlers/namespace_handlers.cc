@@ -327,8 +327,10 @@ Task<Result<bool>> TryLookup(HandlerContext& context, Request& request, const En
       context.cache.GetRecord(decision.node, Presence::kUnknown);
   if (!record->name_lock_time) record->name_lock_time = policy.lookups.GetTime();
   record->RecordCall(request.call, KernelInode::Effect::kNone);
+  ++record->unsent_lookup_count;
   const auto prepared = co_await context.cache.PrepareAttributes(record, entry->attributes,
                                                                  ReplyKind::kLookup, *request.call);
+  --record->unsent_lookup_count;
   if (!prepared) policy.nodes.RecordForget(decision.node, 1);
   if (!prepared && GetPosixErrno(prepared.error()) == ESTALE) co_return false;
   const auto [attributes, is_covered] = CO_TRY(prepared);

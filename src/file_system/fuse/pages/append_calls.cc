@@ -13,7 +13,9 @@ constexpr Duration kProbeTimeout = 1s;
 // Replaces it for a large positioned write that makes progress. Unlike an append, that can wait for
 // space which only the waiting peer frees.
 constexpr Duration kPositionedWriteTimeout = 30s;
-// Replaces it for a truncation, once a request may be that of such a rename.
+// A flush waits for the probe that ends an append of unknown size.
+constexpr Duration kUnknownSizeProbeDelay = 5ms;
+// Replaces kProbeTimeout for a truncation, once a request may be that of such a rename.
 constexpr Duration kTruncationEndDelay = 5ms;
 
 bool IsFullRequest(const AppendCalls::WritePart& part, size_t size) {
@@ -24,6 +26,8 @@ bool IsFullRequest(const AppendCalls::WritePart& part, size_t size) {
 bool MayBeSplit(const AppendCalls::WritePart& part, size_t size) {
   return part.is_direct ? size >= kMinSplitRequestSize : IsFullRequest(part, size);
 }
+
+bool IsUnanswered(const CallPointer& call) { return call->state == Call::State::kUnanswered; }
 
 bool HoldsInodeLock(uint32_t opcode) {
   return opcode == FUSE_REMOVEXATTR || opcode == FUSE_SETXATTR || opcode == FUSE_SETATTR ||
@@ -44,6 +48,8 @@ void AppendCalls::RecordRequest(const Request& request, bool is_synchronous) {
   if (opcode == FUSE_RENAME || opcode == FUSE_RENAME2 || opcode == FUSE_LINK ||
       opcode == FUSE_UNLINK) {
     for (const auto& [inode, append] : appends_) {
+      std::erase_if(append->name_changes, std::not_fn(IsUnanswered));
+      append->name_changes.push_back(request.call);
       if (append->is_truncation && !append->is_ending)
         tasks_.Spawn(EndTruncationAfterDelay(inode, append));
     }
@@ -90,16 +96,23 @@ Task<Result<uint64_t>> AppendCalls::WriteRequestData(Request& request, WritePart
   const bool follows_full_request =
       predecessor ? predecessor->is_full : may_continue && appends_.at(request.inode)->is_full;
   uint64_t call_byte_count = may_continue ? appends_.at(request.inode)->remaining_byte_count : 0;
+  bool has_unknown_size = false;
   if (call_byte_count == 0 && !write.offset && MayBeSplit(part, size)) {
     call_byte_count = (co_await processes_.ReadWriteSize(request.call->thread_id)).byte_count;
+    has_unknown_size = call_byte_count == 0;
   }
   fs::WriteRequest checked_write = write;
-  checked_write.may_be_staged = call_byte_count > size;
+  checked_write.may_be_staged = call_byte_count > size || has_unknown_size;
   if (predecessor) checked_write.expected_peer_version = predecessor->peer_version;
   BeginWrite(request, part, checked_write);
   appends_.at(request.inode)->predecessor = predecessor;
-  if (checked_write.may_be_staged) {
+  if (call_byte_count > size) {
     appends_.at(request.inode)->remaining_byte_count = call_byte_count - size;
+  }
+  if (!write.offset && checked_write.may_be_continued &&
+      delayed_probes_.insert(request.inode).second) {
+    tasks_.Spawn(
+        ProbeAfterDelay(request.inode, has_unknown_size ? kUnknownSizeProbeDelay : kProbeTimeout));
   }
   const Result<uint64_t> offset =
       co_await file_system_.Write(std::move(checked_write), &request.status);
@@ -157,9 +170,6 @@ void AppendCalls::BeginWrite(const Request& request, const WritePart& part,
   append.request_id = request.header.unique;
   append.is_full = IsFullRequest(part, write.data.size());
   if (write.may_be_continued) append.next_kernel_offset = kernel_end;
-  if (is_append && write.may_be_continued && delayed_probes_.insert(request.inode).second) {
-    tasks_.Spawn(ProbeAfterDelay(request.inode));
-  }
 }
 
 void AppendCalls::EndWrite(fs::InodeNumber inode, std::optional<uint64_t> end_offset) {
@@ -174,21 +184,23 @@ void AppendCalls::EndWrite(fs::InodeNumber inode, std::optional<uint64_t> end_of
 void AppendCalls::RequestEnd(fs::InodeNumber inode) {
   const auto append = appends_.find(inode);
   if (append == appends_.end()) return file_system_.EndAppend(inode);
-  tasks_.Spawn(ProbeInodeLock(inode, append->second));
+  tasks_.Spawn(ProbeInodeLock(inode, append->second, /*has_waiting_peer=*/true));
 }
 
-Task<> AppendCalls::ProbeInodeLock(fs::InodeNumber inode, std::shared_ptr<Append> append) {
+Task<> AppendCalls::ProbeInodeLock(fs::InodeNumber inode, std::shared_ptr<Append> append,
+                                   bool has_waiting_peer) {
   TaskScope timer(loop_);
-  timer.Spawn(ReleaseAfterTimeout(inode, *append));
+  timer.Spawn(has_waiting_peer ? ReleaseAfterTimeout(inode, *append)
+                               : ReleaseForStalledNameChange(inode, *append));
   co_await kernel_.ProbeInodeLock(append->node, append->thread_id, append->serial_number);
   // The probe's request has ended the call, unless this node cannot send one.
   ReleaseWithoutProof(inode, *append);
 }
 
 // An append becomes durable only once its call has ended.
-Task<> AppendCalls::ProbeAfterDelay(fs::InodeNumber inode) {
+Task<> AppendCalls::ProbeAfterDelay(fs::InodeNumber inode, Duration delay) {
   while (appends_.contains(inode) && !appends_.at(inode)->has_timed_out) {
-    co_await Sleep(kProbeTimeout);
+    co_await Sleep(delay);
     // Behind a stalled request, the probe would occupy a worker.
     while (appends_.contains(inode) && !appends_.at(inode)->reply_time)
       co_await write_ended_.Wait();
@@ -196,7 +208,7 @@ Task<> AppendCalls::ProbeAfterDelay(fs::InodeNumber inode) {
     // So it would behind a call that is still sending requests.
     const std::shared_ptr<Append> append = appends_.at(inode);
     if (append->remaining_byte_count == 0 || append->reply_time < loop_.GetTime() - kProbeTimeout) {
-      co_await ProbeInodeLock(inode, append);
+      co_await ProbeInodeLock(inode, append, /*has_waiting_peer=*/false);
     }
   }
   delayed_probes_.erase(inode);
@@ -209,6 +221,15 @@ Task<> AppendCalls::ReleaseAfterTimeout(fs::InodeNumber inode, Append& append) {
     co_await Sleep(kProbeTimeout);
   } while ((append.is_append || (append.is_full && loop_.GetTime() < deadline)) &&
            (!append.reply_time || loop_.GetTime() < *append.reply_time + kProbeTimeout));
+  ReleaseWithoutProof(inode, append);
+}
+
+// The call may have ended, and the request may hold the inode's lock and wait for the file's flush.
+Task<> AppendCalls::ReleaseForStalledNameChange(fs::InodeNumber inode, Append& append) {
+  for (CallList calls; std::ranges::none_of(calls, IsUnanswered) || append.name_changes.empty();) {
+    calls = append.name_changes;
+    co_await Sleep(kProbeTimeout);
+  }
   ReleaseWithoutProof(inode, append);
 }
 

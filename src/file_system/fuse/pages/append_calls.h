@@ -67,6 +67,7 @@ class AppendCalls {
     uint64_t request_id = 0;
     std::optional<Predecessor> predecessor;
     Version peer_version = 0;  // Of fs::ChangeVersions, after the request.
+    CallList name_changes;     // The renames, links and unlinks that have arrived since then.
   };
 
   // Returns the call that a WRITE at `kernel_offset` may continue, or null.
@@ -76,10 +77,12 @@ class AppendCalls {
   // Call these around FileSystem::Write. `end_offset` is unset after a failure.
   void BeginWrite(const Request& request, const WritePart& part, fs::WriteRequest& write);
   void EndWrite(fs::InodeNumber inode, std::optional<uint64_t> end_offset);
-  Task<> ProbeInodeLock(fs::InodeNumber inode, std::shared_ptr<Append> append);
+  Task<> ProbeInodeLock(fs::InodeNumber inode, std::shared_ptr<Append> append,
+                        bool has_waiting_peer);
   Task<> EndTruncationAfterDelay(fs::InodeNumber inode, std::shared_ptr<Append> append);
-  Task<> ProbeAfterDelay(fs::InodeNumber inode);
+  Task<> ProbeAfterDelay(fs::InodeNumber inode, Duration delay);
   Task<> ReleaseAfterTimeout(fs::InodeNumber inode, Append& append);
+  Task<> ReleaseForStalledNameChange(fs::InodeNumber inode, Append& append);
   void ReleaseWithoutProof(fs::InodeNumber inode, Append& append);
   bool IsCurrent(fs::InodeNumber inode, const Append& append) const;
   void EndCall(fs::InodeNumber inode);

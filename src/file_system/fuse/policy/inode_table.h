@@ -21,8 +21,9 @@ struct InodeRecord : KernelInode, IntrusiveListHook {
     if (previous.acl_checksum != 0 && GetAttributes().acl_checksum == 0) acl_removal_time = time;
   }
 
-  uint64_t lookup_count = 0;        // Omits the replies that preceded the record.
-  bool counts_all_lookups = false;  // There were none.
+  uint64_t lookup_count = 0;         // Omits the replies that preceded the record.
+  bool counts_all_lookups = false;   // There were none.
+  uint32_t unsent_lookup_count = 0;  // That NodeIdTable has counted, and whose reply is waiting.
   // Set from a reply until the next invalidation, because its caller can apply it at any time.
   std::optional<TimePoint> grant_time;
   std::optional<GrantSlot> grant_slot;  // Set if such a reply has a timeout.

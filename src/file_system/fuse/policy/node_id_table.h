@@ -50,6 +50,10 @@ class NodeIdTable {
   bool HasPlacement(fs::InodeNumber inode) const {
     return nodes_.contains(FuseNodeId{inode}) || aliases_.contains(inode);
   }
+  // Returns the kernel's references to a directory or an alias, and 0 for any other node.
+  uint64_t GetLookupCount(FuseNodeId node) const {
+    return nodes_.contains(node) ? nodes_.at(node).lookup_count : 0;
+  }
   // Returns the parent of the kernel's entry of a directory, or kNone if that is unknown.
   FuseNodeId FindParent(FuseNodeId node) const {
     return nodes_.contains(node) ? nodes_.at(node).parent : FuseNodeId::kNone;

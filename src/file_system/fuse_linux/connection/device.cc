@@ -24,7 +24,7 @@ constexpr size_t kMinZeroCopySize = kMaxTransferSize / 4 * 3;
 constexpr uint64_t kDirectIoAllowMmap = uint64_t{1} << 36;
 constexpr uint64_t kHasSyncfs = uint64_t{1} << 44;
 
-// Linux 5.14 offers all of these. With FUSE_ATOMIC_O_TRUNC or FUSE_ASYNC_DIO, the kernel would
+// Linux 5.15 offers all of these. With FUSE_ATOMIC_O_TRUNC or FUSE_ASYNC_DIO, the kernel would
 // truncate and write without its inode lock, and send writes for which no thread waits.
 constexpr uint64_t kRequiredFlags = FUSE_ASYNC_READ | FUSE_BIG_WRITES | FUSE_DONT_MASK |
                                     FUSE_AUTO_INVAL_DATA | FUSE_PARALLEL_DIROPS | FUSE_POSIX_ACL |
@@ -84,7 +84,7 @@ Result<> Device::NegotiateFeatures() {
   const uint64_t offered_flags = offer.flags | (uint64_t{offer.flags2} << 32);
   if (offer.major != FUSE_KERNEL_VERSION || (offered_flags & kRequiredFlags) != kRequiredFlags) {
     return MakeError(ErrorCode::kInvalidArgument,
-                     "FUSE protocol {}.{} lacks the features {:#x}; use Linux 5.14 or later",
+                     "FUSE protocol {}.{} lacks the features {:#x}; use Linux 5.15 or later",
                      offer.major, offer.minor, kRequiredFlags & ~offered_flags);
   }
   const uint64_t flags = offered_flags & (kRequiredFlags | kOptionalFlags);

@@ -79,7 +79,8 @@ Result<std::unique_ptr<LinuxKernel>> LinuxKernel::Create(Connection& connection,
   kernel->mount_point_ = std::move(mount_point);
   kernel->mount_device_ = std::move(mount_device);
   kernel->mapped_files_ = std::make_unique<MappedFileDescriptors>(
-      connection.GetLoop(), kernel->mount_point_, ParseDeviceNumber(kernel->mount_device_));
+      connection.GetLoop(), kernel->mount_point_, ParseDeviceNumber(kernel->mount_device_),
+      kernel->cloned_fd_.Get());
   kernel->guard_ = TRY(TimeoutGuard::Create());
   kernel->watchdog_ = TRY(Watchdog::Start(device.GetDescriptor(), kernel->mount_device_));
   return kernel;

@@ -3,10 +3,13 @@
 #include <fcntl.h>
 #include <sys/mount.h>
 #include <sys/stat.h>
+#include <sys/syscall.h>
 #include <sys/sysmacros.h>
 #include <unistd.h>
 
 #include "fuse_linux/connection/device.h"
+#include "fuse_linux/mounts/mount_point.h"
+#include "runtime/combinators.h"
 
 namespace wutong::fuse {
 namespace {
@@ -17,16 +20,28 @@ constexpr WorkerPool::WorkKind kOtherWriteBacks = WorkerPool::WorkKind::kInodes;
 constexpr WorkerPool::WorkKind kOpens = WorkerPool::WorkKind::kProcesses;
 // Consecutive files share one copy of the mount, whose removal waits for an RCU grace period.
 constexpr Duration kMountIdleTimeout = 200ms;
+// A new mount waits for a syncfs(2), which can wait for a write-back.
+constexpr Duration kMountTimeout = 1s;
 
-// Returns -1 if the mount has been detached or covered.
-int CopyMount(const std::filesystem::path& mount_point, uint64_t device) {
+// For a mount that has been detached or covered. `device_fd` is in the main thread's table.
+int CreateMountOfConnection(int device_fd) {
+  using real_runtime::OwnedDescriptor;
+  const OwnedDescriptor process(static_cast<int>(syscall(SYS_pidfd_open, getpid(), 0)));
+  const OwnedDescriptor device(
+      static_cast<int>(syscall(SYS_pidfd_getfd, process.Get(), device_fd, 0)));
+  Result<OwnedDescriptor> mount = CreatePrivateMount(device.Get());
+  return mount ? mount->ReleaseOwnership() : -1;
+}
+
+// Returns -1 on failure.
+int CopyMount(const std::filesystem::path& mount_point, uint64_t device, int device_fd) {
   const int fd = open_tree(AT_FDCWD, mount_point.c_str(), OPEN_TREE_CLONE | OPEN_TREE_CLOEXEC);
   if (struct statx root{}; statx(fd, "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, 0, &root) == 0 &&
                            makedev(root.stx_dev_major, root.stx_dev_minor) == device) {
     return fd;
   }
   close(fd);
-  return -1;
+  return CreateMountOfConnection(device_fd);
 }
 
 // With O_NONBLOCK, the open fails instead of waiting for the holder of a lease.
@@ -40,27 +55,28 @@ int OpenWithoutAccess(int mount_fd, FuseNodeId node) {
 }  // namespace
 
 MappedFileDescriptors::MappedFileDescriptors(EventLoop& loop, std::filesystem::path mount_point,
-                                             uint64_t device)
-    : mount_point_(std::move(mount_point)), device_(device), tasks_(loop) {
+                                             uint64_t device, int device_fd)
+    : mount_point_(std::move(mount_point)), device_(device), device_fd_(device_fd), tasks_(loop) {
   workers_.ShareDescriptorTable({kLockingWriteBacks, kOtherWriteBacks, kOpens});
 }
 
 void MappedFileDescriptors::AddMappableHandle(FuseNodeId node) {
   std::shared_ptr<File>& file = files_[node];
   if (!file) file = std::make_shared<File>();
-  ++file->handle_count;
+  if (++file->handle_count == 1) tasks_.Spawn(MaintainDescriptor(node, file));
 }
 
 void MappedFileDescriptors::RemoveMappableHandle(FuseNodeId node) {
-  if (--files_.at(node)->handle_count == 0) files_.extract(node).mapped()->removed.Set();
+  if (--files_.at(node)->handle_count == 0) files_.extract(node).mapped()->changed.NotifyAll();
 }
 
 Task<> MappedFileDescriptors::PrepareWriteBack(FuseNodeId node) {
   const auto found = files_.find(node);
   if (found == files_.end()) co_return;
   const std::shared_ptr<File> file = found->second;
-  if (!std::exchange(file->is_open_started, true)) tasks_.Spawn(MaintainDescriptor(node, file));
-  co_await file->opened.Wait();
+  if (!std::exchange(file->needs_descriptor, true)) file->changed.NotifyAll();
+  const auto wait_for_mount = [](File& file) -> Task<> { co_await file.mounted.Wait(); };
+  if (co_await RunWithTimeout(wait_for_mount(*file), kMountTimeout)) co_await file->opened.Wait();
 }
 
 Task<bool> MappedFileDescriptors::WriteBackPages(FuseNodeId node, bool locks_inode) {
@@ -86,14 +102,18 @@ Task<bool> MappedFileDescriptors::WriteBackPages(FuseNodeId node, bool locks_ino
 Task<> MappedFileDescriptors::MaintainDescriptor(FuseNodeId node, std::shared_ptr<File> file) {
   ++mount_user_count_;
   if (const Semaphore::Permit permit = co_await mount_mutex_.Acquire(); mount_fd_ < 0) {
-    mount_fd_ = co_await workers_.RunFunction(kOpens, -1,
-                                              std::bind_front(CopyMount, mount_point_, device_));
+    mount_fd_ = co_await workers_.RunFunction(
+        kOpens, -1, std::bind_front(CopyMount, mount_point_, device_, device_fd_));
   }
-  file->fd = co_await workers_.RunFunction(kOpens, -1,
-                                           std::bind_front(OpenWithoutAccess, mount_fd_, node));
-  file->opened.Set();
-  co_await file->removed.Wait();
-  co_await workers_.RunWork(kOpens, [fd = std::exchange(file->fd, -1)] { close(fd); });
+  file->mounted.Set();
+  while (file->handle_count > 0 && !file->needs_descriptor) co_await file->changed.Wait();
+  if (file->needs_descriptor) {
+    file->fd = co_await workers_.RunFunction(kOpens, -1,
+                                             std::bind_front(OpenWithoutAccess, mount_fd_, node));
+    file->opened.Set();
+    while (file->handle_count > 0) co_await file->changed.Wait();
+    co_await workers_.RunWork(kOpens, [fd = std::exchange(file->fd, -1)] { close(fd); });
+  }
   co_await Sleep(kMountIdleTimeout);
   if (--mount_user_count_ > 0) co_return;
   co_await workers_.RunWork(kOpens, [fd = std::exchange(mount_fd_, -1)] { close(fd); });

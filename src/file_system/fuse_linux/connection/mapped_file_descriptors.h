@@ -16,8 +16,9 @@ namespace wutong::fuse {
 // later lease. Implements the methods of KernelConnection that have the same names.
 class MappedFileDescriptors {
  public:
-  // `device` is the st_dev of the mount.
-  MappedFileDescriptors(EventLoop& loop, std::filesystem::path mount_point, uint64_t device);
+  // `device` is the st_dev of the mount, and `device_fd` a descriptor of its connection.
+  MappedFileDescriptors(EventLoop& loop, std::filesystem::path mount_point, uint64_t device,
+                        int device_fd);
 
   void AddMappableHandle(FuseNodeId node);
   void RemoveMappableHandle(FuseNodeId node);
@@ -30,17 +31,20 @@ class MappedFileDescriptors {
  private:
   struct File {
     size_t handle_count = 0;
-    bool is_open_started = false;
+    bool needs_descriptor = false;
     int fd = -1;
+    Event mounted;
     Event opened;
-    Event removed;
+    Condition changed;
   };
 
-  // Opens the file's descriptor, and closes it after the file's last handle.
+  // Copies the mount at once, before a syncfs(2) can prevent that. Opens the file's descriptor when
+  // it is needed, and closes it after the file's last handle.
   Task<> MaintainDescriptor(FuseNodeId node, std::shared_ptr<File> file);
 
   const std::filesystem::path mount_point_;
   const uint64_t device_;
+  const int device_fd_;
   std::map<FuseNodeId, std::shared_ptr<File>> files_;
   // A detached copy of the mount, so that the descriptors do not keep the mount busy. Like those,
   // it is in the descriptor table of `workers_`.
