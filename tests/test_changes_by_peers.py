@@ -1,4 +1,4 @@
-"""Known issues: a peer changes an inode that a local process holds."""
+"""A peer changes an inode that a local process holds."""
 
 import os
 import subprocess
@@ -8,11 +8,11 @@ import pytest
 
 from posix_support import requires_root
 from test_kernel_decisions import NOBODY, switch_user
+from test_moved_directories import open_directory
 from test_unlinked_inodes import GRACE_SECONDS
 
 
 @requires_root
-@pytest.mark.xfail(raises=PermissionError, reason="setattr_prepare refuses without a request")
 def test_new_owner_can_change_open_file(directories):
     with open(directories[0] / "frame", "w") as file:
         os.chown(directories[1] / "frame", NOBODY, -1)
@@ -21,7 +21,15 @@ def test_new_owner_can_change_open_file(directories):
 
 
 @requires_root
-@pytest.mark.xfail(raises=AssertionError, reason="d_invalidate detaches the mounts below an entry")
+def test_new_owner_can_change_open_directory(directories):
+    (directories[0] / "shot").mkdir()
+    with open_directory(directories[0] / "shot") as descriptor:
+        os.chown(directories[1] / "shot", NOBODY, -1)
+        with switch_user(NOBODY):
+            os.fchmod(descriptor, 0o700)
+
+
+@requires_root
 def test_nested_mount_follows_rename_by_peer(directories):
     local, peer, _ = directories
     (local / "shot/scratch").mkdir(parents=True)

@@ -227,6 +227,9 @@ class KernelCache {
   virtual void InvalidateAbsences(InodeNumber directory) = 0;
   // A peer is about to change a name or the owner of `inode`.
   virtual void InvalidateName(InodeNumber inode) = 0;
+  // A peer has moved `inode` or changed its owner. Returns when the kernel's copy shows that, and
+  // may be cancelled.
+  virtual Task<> RefreshInode(InodeNumber /*inode*/) { co_return; }
 
   // A peer is about to see this node's changes, also those whose callers have not yet returned: to
   // `inode` and its entries, or only to the entries of `directory` (if unset, of any directory).

@@ -9,6 +9,7 @@
 #include "base/posix_errno.h"
 #include "fs/access_checks.h"
 #include "fs/caching/inode_locks.h"
+#include "fs/caching/peer_refresh.h"
 #include "fs/files/file_read.h"
 #include "fs/files/file_write.h"
 #include "fs/files/interrupted_writes.h"
@@ -155,9 +156,17 @@ class SharedDiskFileSystem final : public NodeFileSystem {
   }
 
   Task<Result<RenameOutcome>> Rename(RenameRequest request, const CallStatus* call) override {
-    co_return co_await runner_.RunUpdate<RenameOutcome>(call, [&](Session& session, auto& pending) {
-      return RenameEntry(session, request, pending);
-    });
+    std::vector<PeerRefresh> refreshes;
+    const Result<RenameOutcome> outcome = co_await runner_.RunUpdate<RenameOutcome>(
+        call, [&](Session& session, auto& pending) -> Task<Result<RenameOutcome>> {
+          co_await AppendMoveRefreshes(session, request, refreshes);
+          co_return co_await RenameEntry(session, request, pending);
+        });
+    if (outcome && !refreshes.empty()) {
+      std::ignore = co_await runner_.Run<void>(
+          [&](Session& session) { return RefreshPeers(session, refreshes); });
+    }
+    co_return outcome;
   }
 
   Task<Result<Attributes>> GetAttributes(InodeNumber inode) override {
@@ -168,8 +177,10 @@ class SharedDiskFileSystem final : public NodeFileSystem {
 
   Task<Result<Attributes>> SetAttributes(InodeNumber inode, AttributeChanges changes,
                                          const CallStatus* call) override {
-    const Result<Attributes> attributes = co_await runner_.RunUpdate<Attributes>(
+    std::vector<PeerRefresh> refreshes;
+    Result<Attributes> attributes = co_await runner_.RunUpdate<Attributes>(
         call, [&](Session& session, auto& pending) -> Task<Result<Attributes>> {
+          if (changes.uid) refreshes = co_await ListOwnerRefreshes(session, inode);
           if (changes.size && !changes.is_through_handle) {
             CO_TRY(co_await CheckProgramIsNotRunning(session, inode));
           }
@@ -178,6 +189,13 @@ class SharedDiskFileSystem final : public NodeFileSystem {
     Session* session = runner_.GetSession();
     if (attributes && S_ISDIR(attributes->status.mode) && session != nullptr) {
       PreventTimeEstimates(*session, inode, changes);
+    }
+    if (attributes && !refreshes.empty()) {
+      std::ignore = co_await runner_.Run<void>(
+          [&](Session& current_session) { return RefreshPeers(current_session, refreshes); });
+      // The peers have taken the lock that covered `attributes`.
+      attributes->is_cacheable = false;
+      co_return (co_await GetAttributes(inode)).value_or(*attributes);
     }
     co_return attributes;
   }

@@ -77,6 +77,7 @@ struct Session {
 
   std::unordered_map<InodeNumber, lock::LockPin> open_pins;  // kOpen on each open file.
   Semaphore rename_mutex;
+  int peer_refresh_count = 0;  // Of the calls that wait in RefreshPeers.
   DelayQueue new_orphans{loop, OpenDeadlines::kGracePeriod};
 };
 

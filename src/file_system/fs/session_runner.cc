@@ -1,6 +1,7 @@
 #include "fs/session_runner.h"
 
 #include "fs/caching/lock_release.h"
+#include "fs/caching/peer_refresh.h"
 #include "fs/files/interrupted_writes.h"
 #include "fs/files/revalidation.h"
 #include "fs/names/creation.h"
@@ -45,6 +46,7 @@ void SessionRunner::Attach(cluster::Membership& membership, block::BlockClient& 
     return RecordRecoveredMarks(*session_, std::move(recovered));
   });
   ServeDirectoryTimes(*session_);
+  ServeInodeRefreshes(*session_);
   ServePendingWork(membership, log);
   membership.GetScope().Spawn(reclaimer_->Run());
   membership.GetScope().Spawn(ReleaseIdleLocks());

@@ -193,6 +193,25 @@ void RequestDispatcher::InvalidateName(fs::InodeNumber inode) {
   }
 }
 
+Task<> RequestDispatcher::RefreshInode(fs::InodeNumber inode) {
+  const auto completion = std::make_shared<Event>();
+  tasks_.Spawn(RunRefresh(inode, completion));
+  co_await completion->Wait();
+}
+
+Task<> RequestDispatcher::RunRefresh(fs::InodeNumber inode, std::shared_ptr<Event> completion) {
+  const InodePointer record = context_.policy.inodes.FindRecord(FuseNodeId{inode});
+  if (context_.policy.nodes.HasPlacement(inode)) {
+    co_await working_directories_.LookUpDirectory(inode);
+  } else if (record) {
+    if (const auto attributes = co_await context_.file_system.GetAttributes(inode)) {
+      std::ignore = co_await context_.cache.PrepareAttributes(record, *attributes,
+                                                              ReplyKind::kGetAttributes, Call());
+    }
+  }
+  completion->Set();
+}
+
 void RequestDispatcher::PublishInodeChanges(fs::InodeNumber inode) {
   if (!IsRuleEnabled("unapplied_changes")) return;
   for (const FuseNodeId node : context_.policy.nodes.ListNodes(inode)) {

@@ -2,6 +2,7 @@
 #include "cache/peer_reader.h"
 #include "cluster/protocol.h"
 #include "file_lock/messages.h"
+#include "fs/caching/peer_refresh.h"
 #include "fs/files/peer_flush.h"
 #include "fs/names/time_messages.h"
 #include "fs/pending_work.h"
@@ -71,12 +72,12 @@ constexpr auto kRequestTypes = ListRequestTypes<
     block::FetchSliceRequest, cache::ReadCachedSliceRequest, lock::StreamToClient::IncomingRequest,
     lock::StreamToMaster::IncomingRequest, lock::ProbeRequest, lock::LockStatusRequest,
     file_lock::AwaitClosesRequest, fs::IdleTimeRequest, fs::FlushFileRequest,
-    file_lock::UpdateRequest, file_lock::QueryRequest, file_lock::ReportRequest,
-    cluster::RegisterKeyRequest, security::FetchKeyringRequest, security::ExchangeKeysRequest,
-    security::TokenRegistrationRequest, fsck::ScanGroupRequest, fsck::ScanRangesRequest,
-    fsck::CompareReplicasRequest, fs::PendingWorkRequest, monitor::ActivityReportRequest,
-    monitor::ClusterActivityRequest, fsck::DiscardLostRangesRequest, fs::QueryTimeRequest,
-    fs::SettleTimeRequest, fs::EndEstimatesRequest>();
+    fs::RefreshInodeRequest, file_lock::UpdateRequest, file_lock::QueryRequest,
+    file_lock::ReportRequest, cluster::RegisterKeyRequest, security::FetchKeyringRequest,
+    security::ExchangeKeysRequest, security::TokenRegistrationRequest, fsck::ScanGroupRequest,
+    fsck::ScanRangesRequest, fsck::CompareReplicasRequest, fs::PendingWorkRequest,
+    monitor::ActivityReportRequest, monitor::ClusterActivityRequest, fsck::DiscardLostRangesRequest,
+    fs::QueryTimeRequest, fs::SettleTimeRequest, fs::EndEstimatesRequest>();
 
 rpc::HelloFrame GenerateHello(FuzzInput& input) {
   const Buffer message = input.ReadIndex(2) == 0
