@@ -26,6 +26,7 @@ class UrgentSyncGuard {
   }
   UrgentSyncGuard(const UrgentSyncGuard&) = delete;
   ~UrgentSyncGuard() {
+    CHECK(resources_.urgent_sync_count > 0);
     if (--resources_.urgent_sync_count == 0) resources_.urgent_syncs_finished.NotifyAll();
   }
 
@@ -118,6 +119,8 @@ class GroupCopier {
     // The disk's status must list them when the controller learns that this copy is complete.
     if (has_placeholders_) CO_TRY(co_await server_.refresh_digests.Run());
     if (!policy_.is_source_authoritative) co_return {};
+    // A merge would take a substitute with a raised floor for a complete copy.
+    CHECK(context_.kind != SyncKind::kRecentWrites);
     // This pass could not prune the rows of those nodes.
     CO_TRY(co_await server_.store.AbandonLostNodes(context_.group));
     // The floor declares the blocks below it final, so they must be durable first.
@@ -279,6 +282,7 @@ class GroupCopier {
 
   // Compares a prefix of `ranges`, and removes it from them.
   Task<Result<>> CompareNextPage(std::vector<BlockRange>& ranges, ListingDifference& difference) {
+    CHECK(!ranges.empty());
     const size_t range_count = std::min(ranges.size(), ListRangesRequest::kMaxRangeCount);
     std::vector<BlockRange> page_ranges(ranges.begin(), ranges.begin() + range_count);
     ListRangesRequest request{context_, page_ranges,
@@ -334,6 +338,7 @@ class GroupCopier {
       return true;
     });
     if (!difference.deleted_blocks.empty()) {
+      CHECK(policy_.is_source_authoritative);
       server_.GetMetric("resync_pruned_blocks_total") += difference.deleted_blocks.size();
       CO_TRY(co_await server_.store.Prune(std::move(difference.deleted_blocks)));
     }
@@ -515,6 +520,7 @@ class GroupCopier {
   }
 
   Task<Result<>> WriteLocally(std::vector<Block> blocks, size_t max_write_bytes = kMaxBlockSize) {
+    CHECK(!blocks.empty());
     server_.replicas.RecordTombstones(blocks);
     const bool is_file_data = std::ranges::any_of(blocks, [this](const Block& block) {
       return block.data.size() >= kMinFileDataBytes &&
@@ -581,6 +587,7 @@ Task<Result<bool>> CopyRange(ServerContext& server, SyncResources& resources, Sy
 
 Task<Result<>> ResyncGroup(ServerContext& server, SyncResources& resources, SyncContext context,
                            SyncProgress& progress) {
+  CHECK(context.target == server.disk && context.source != server.disk);
   const BeginSyncResponse begin = CO_TRY(co_await BeginSync(server, context));
   // The previous incarnation's writes must be visible, or they could escape pruning.
   CO_TRY(co_await server.replicas.DrainGroup(context.group));
@@ -608,6 +615,7 @@ Task<Result<>> MergeGroup(ServerContext& server, SyncResources& resources, SyncC
                           SyncProgress& progress) {
   std::vector<cluster::DiskId> sources =
       server.membership.GetMap().groups[context.group].merge_disks;
+  CHECK(!sources.empty() && sources.front() == server.disk);
   std::vector<rpc::ResponseTask<BeginSyncRequest>> calls;
   calls.reserve(sources.size());
   for (const cluster::DiskId source : sources) {

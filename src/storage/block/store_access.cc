@@ -102,6 +102,7 @@ Task<std::vector<Result<Block>>> ReadInBackground(store::BlockStore& store,
         co_await throttle.RunRequest(WhenAll(std::move(reads)), byte_count);
     std::ranges::move(batch_results, std::back_inserter(results));
   }
+  CHECK(results.size() == blocks.size());
   co_return results;
 }
 
