@@ -37,10 +37,23 @@ INTERRUPTED_ENDINGS = {
         "descriptor = os.open(sys.argv[1], os.O_RDWR); os.fork() or "
         "((mapping := mmap.mmap(descriptor, 0)).write(b'x'), kill_process()); os.wait()",
     "writing_child_killed": "os.fork() or (os.write(descriptor, b'x'), kill_process()); os.wait()",
+    "parent_writes_after_kill":
+        "os.fork() or (os.write(descriptor, b'x'), kill_process()); os.wait(); "
+        "os.write(descriptor, b'trailer')",
+    "parent_writes_before_kill":
+        "child = os.fork() or (os.write(descriptor, b'x'), os.kill(os.getpid(), signal.SIGSTOP)); "
+        "os.waitpid(child, os.WUNTRACED); os.write(descriptor, b'y'); "
+        "os.kill(child, signal.SIGKILL); os.wait()",
 }
 COMPLETED_ENDINGS = {
     "closed": "os.close(descriptor)",
     "exited_successfully": "os._exit(0)",
+    "log_continues_after_failed_command":
+        "os.fork() or (os.write(descriptor, b'x'), os._exit(1)); os.wait(); "
+        "os.write(descriptor, b'next command')",
+    "idle_child_killed_after_writing_child":
+        "os.fork() or (os.write(descriptor, b'x'), os._exit(0)); os.wait(); "
+        "os.write(descriptor, b'y'); os.fork() or kill_process(); os.wait()",
     "exited_with_mapping": "store_after_close()",
     "killed_after_close": "os.close(descriptor); kill_process()",
     "idle_child_killed": "child = os.fork() or time.sleep(60); os.close(descriptor); "

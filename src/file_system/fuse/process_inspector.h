@@ -41,6 +41,9 @@ struct FileUsers {
   std::vector<ThreadId> relocker_ids;
 };
 
+// How the sender of a FLUSH is exiting. kNone includes an exit with status 0.
+enum class ExitFailure : uint8_t { kNone, kNonzeroStatus, kSignal };
+
 // A scan of descriptors can wait for a request that waits for the scan.
 inline constexpr Duration kDescriptorScanTimeout = 2s;
 
@@ -102,8 +105,7 @@ class ProcessInspector {
   virtual Task<WriteCall> ReadWriteCall(ThreadId thread_id) = 0;
   virtual Task<WriteSize> ReadWriteSize(ThreadId thread_id) = 0;
   virtual Task<std::optional<fs::Privileges>> ReadPrivileges(ThreadId thread_id) = 0;
-  // Whether the sender of a FLUSH is exiting with a signal or a nonzero status.
-  virtual Task<bool> IsThreadFailing(uint32_t pid) = 0;
+  virtual Task<ExitFailure> ReadExitFailure(uint32_t pid) = 0;
   virtual Task<std::vector<ThreadId>> SelectKilledThreads(std::vector<ThreadId> thread_ids) = 0;
 };
 

@@ -350,9 +350,11 @@ Task<Result<>> FileHandlers::HandleFlush(Request& request, LockHolders& holders)
   }
   const auto arguments = request.arguments.ReadStruct<fuse_flush_in>();
   const HandleTable::FileCall file = handles_.BeginCall(arguments.fh);
-  if (file->needs_flush && co_await context_.processes.IsThreadFailing(request.header.pid)) {
+  ExitFailure failure = ExitFailure::kNone;
+  if (file->needs_flush) failure = co_await context_.processes.ReadExitFailure(request.header.pid);
+  if (failure != ExitFailure::kNone) {
     file->writer.RecordFailedExit(
-        context_.processes, arguments.lock_owner, request.header.pid,
+        context_.processes, arguments.lock_owner, request.header.pid, failure,
         file->record->was_written_back && file->filler_ids.contains(request.call->thread_id));
   } else {
     file->writer.RecordClose(context_.processes, arguments.lock_owner, request.header.pid);

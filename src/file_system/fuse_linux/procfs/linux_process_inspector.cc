@@ -23,10 +23,11 @@ namespace {
 
 using enum WorkerPool::WorkKind;
 
-bool HasExitCodeZero(uint32_t thread_id) {
+ExitFailure ClassifyExit(uint32_t thread_id) {
   const std::optional<ThreadStat> stat =
       ParseThreadStat(ReadThreadFile(ThreadId{thread_id}, "stat"));
-  return stat && stat->exit_code == 0;
+  if (stat && stat->exit_code == 0) return ExitFailure::kNone;
+  return stat && WIFEXITED(stat->exit_code) ? ExitFailure::kNonzeroStatus : ExitFailure::kSignal;
 }
 
 ThreadState ReadThreadStateOrExit(ThreadId thread_id) {
@@ -213,9 +214,9 @@ bool LinuxProcessInspector::IsThreadOfProcess(uint32_t pid, uint32_t process_id)
 }
 
 // For a thread that is not exiting, this takes 1 µs and does not suspend.
-Task<bool> LinuxProcessInspector::IsThreadFailing(uint32_t pid) {
-  if (!IsThreadExiting(pid)) co_return false;
-  co_return !co_await RunBlocking([pid] { return HasExitCodeZero(pid); });
+Task<ExitFailure> LinuxProcessInspector::ReadExitFailure(uint32_t pid) {
+  if (!IsThreadExiting(pid)) co_return ExitFailure::kNone;
+  co_return co_await RunBlocking([pid] { return ClassifyExit(pid); });
 }
 
 }  // namespace wutong::fuse
