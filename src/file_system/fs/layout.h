@@ -56,6 +56,13 @@ struct SerialChunk {
   InodeNumber first_inode = 0;
 };
 
+// A file whose create a fence has dropped, so that its inode is absent.
+struct DroppedCreate {
+  InodeNumber parent = 0;
+  std::string name;
+  uint32_t uid = 0;
+};
+
 // Files whose writers on one node ended without a successful close.
 struct InterruptedWrites {
   static constexpr uint8_t kFormatTag = 0x45;
@@ -66,6 +73,7 @@ struct InterruptedWrites {
   uint64_t omitted_count = 0;  // Of files that did not fit in the block.
   // No `data_version` that these writers have stored is higher. 0 if that is unknown.
   Version max_data_version = 0;
+  std::map<InodeNumber, DroppedCreate> dropped_creates;  // Each is also in `paths`.
 };
 
 // File bytes [offset, offset + size) are at `block_offset` in `block`, which has `block_size`

@@ -249,6 +249,22 @@ TEST(WriteMarksTest, NodeThatOutlivesItsFenceKeepsOnlyTheFilesThatFailed) {
   EXPECT_EQ(ListInterruptedPaths(farm), (std::set<std::string>{"/conflicting", "/still-open"}));
 }
 
+TEST(WriteMarksTest, ListsDroppedCreateUntilItsNameExists) {
+  FaultTestFarm farm;
+  farm.Call(kWriter, &PathClient::MakeDirectory, "/shot");
+  const fs::HandleId handle = CreateFile(farm, "/shot/frame");
+  const file_lock::FileLock lock{{file_lock::FileLockType::kExclusive}, /*owner=*/1, handle};
+  ASSERT_TRUE(farm.RunTask(kWriter, farm.GetFileSystem(kWriter).SetFileLock(lock, nullptr)));
+  FenceWriter(farm);
+  EXPECT_EQ(GetErrno(farm.TryCall(kWriter, &PathClient::Close, handle)), EIO);
+  farm.RunFor(5s);
+  ASSERT_EQ(GetErrno(farm.TryCall(0, &PathClient::GetAttributes, "/shot/frame")), ENOENT);
+  EXPECT_EQ(ListInterruptedPaths(farm), std::set<std::string>{"/shot/frame"});
+  EXPECT_TRUE(ListInterruptedPaths(farm, {.owner = 1000}).empty());
+  farm.Call(0, &PathClient::WriteFile, "/shot/frame", "of a rerun");
+  EXPECT_TRUE(ListInterruptedPaths(farm).empty());
+}
+
 TEST(WriteMarksTest, ListsThousandsOfLongPathsInPages) {
   FaultTestFarm farm;
   std::string directory;

@@ -3,6 +3,7 @@
 #include <climits>
 
 #include "fs/change.h"
+#include "fs/names/lookup.h"
 #include "fs/path_description.h"
 #include "fs/pending_work.h"
 #include "fs/permissions.h"
@@ -47,6 +48,18 @@ Task<std::optional<FileStatus>> ReadLocation(Session& session, InodeNumber numbe
   co_return FileStatus{inode->status, inode->emptied_version};
 }
 
+// Like ReadLocation. The file counts as deleted once its name exists, as after a rerun.
+Task<std::optional<FileStatus>> ReadDroppedLocation(Session& session, InodeNumber number,
+                                                    const DroppedCreate& create,
+                                                    Locations& locations) {
+  locations.by_inode[number] = {create.parent, create.name};
+  const Result<Entry> entry = co_await LookUpName(session, create.parent, create.name);
+  FileStatus status;
+  status.uid = create.uid;
+  status.link_count = entry && entry->attributes.inode == 0 ? 1 : 0;
+  co_return status;
+}
+
 // Returns the current path of inode `number`, followed by `path`.
 Task<std::optional<std::string>> ResolvePath(Session& session, InodeNumber number, std::string path,
                                              Locations& locations) {
@@ -78,17 +91,21 @@ Task<> InspectFiles(Session& session, std::vector<InterruptedWrites>& records,
   Locations locations;
   if (query.owner) locations.user = {*query.owner, query.owner_gids};
   Semaphore reads(kConcurrentReadCount);
-  const auto inspect_file = [&](InodeNumber number, std::string& path) -> Task<> {
+  const auto inspect_file = [&](const InterruptedWrites& record, InodeNumber number,
+                                std::string& path) -> Task<> {
     if (path == kUnknownPath) path = fmt::format("<inode {}>", number);
     const Semaphore::Permit permit = co_await reads.Acquire();
-    if (const auto status = co_await ReadLocation(session, number, locations)) {
-      statuses[number] = *status;
-    }
+    const auto create = record.dropped_creates.find(number);
+    Task<std::optional<FileStatus>> read =
+        create == record.dropped_creates.end()
+            ? ReadLocation(session, number, locations)
+            : ReadDroppedLocation(session, number, create->second, locations);
+    if (const auto status = co_await read) statuses[number] = *status;
     co_await UpdatePath(session, number, path, locations);
   };
   std::vector<Task<>> tasks;
   for (InterruptedWrites& record : records) {
-    for (auto& [inode, path] : record.paths) tasks.push_back(inspect_file(inode, path));
+    for (auto& [inode, path] : record.paths) tasks.push_back(inspect_file(record, inode, path));
   }
   co_await WhenAll(std::move(tasks));
 }

@@ -37,6 +37,7 @@ struct UnflushedName {
   BlockNumber block{};      // The bucket, or the inode of a directory that is not striped.
   Epoch epoch{};            // Of the map under which the block was logged.
   bool is_dropped = false;  // A fence has lost the create, and it could not be repeated.
+  uint32_t uid = 0;         // The owner of such a file.
 };
 
 // Whether a file's unflushed changes may be committed.
@@ -165,7 +166,8 @@ struct Handle {
 // The work of WriteMarks that a fence must not lose.
 struct InterruptionBacklog {
   std::map<InodeNumber, std::string> unrecorded_paths;
-  Version max_data_version = 0;                // Of those files; see InterruptedWrites.
+  std::map<InodeNumber, DroppedCreate> dropped_creates;  // Among those files.
+  Version max_data_version = 0;                          // Of those files; see InterruptedWrites.
   std::set<Incarnation> marking_incarnations;  // Those of this process whose logs may have marks.
 };
 

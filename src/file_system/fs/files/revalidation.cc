@@ -41,7 +41,10 @@ Task<Result<>> RedoChanges(Session& session, OpenFile& file) {
 void DropCreate(Session& session, OpenFile& file) {
   const std::unique_ptr<PendingCreate> create = std::move(file.pending_create);
   file.unflushed_name =
-      std::make_unique<UnflushedName>(UnflushedName{.parent = create->parent, .is_dropped = true});
+      std::make_unique<UnflushedName>(UnflushedName{.parent = create->parent,
+                                                    .name = create->name,
+                                                    .is_dropped = true,
+                                                    .uid = create->inode.status.uid});
   if (const std::shared_ptr<OpenFile> directory = session.open_files.FindFile(create->parent)) {
     directory->FailWritableHandles(EIO);
   }

@@ -63,6 +63,9 @@ void WriteMarks::RecordInterruption(OpenFile& file) {
   std::string& path = backlog_.unrecorded_paths[file.inode] = session_.DescribePath(file.inode);
   Log(LogLevel::kWarning, "the writer of {:?} ended without a successful close", path);
   if (file.is_synced && file.failure_count == 0) path += kSyncedSuffix;
+  if (const UnflushedName* name = file.unflushed_name.get(); name != nullptr && name->is_dropped) {
+    backlog_.dropped_creates[file.inode] = {name->parent, name->name, name->uid};
+  }
   backlog_changed_.NotifyAll();
 }
 
@@ -125,6 +128,11 @@ Task<> WriteMarks::StoreRecord(bool counts_only) {
     const std::shared_ptr<OpenFile> file = session_.open_files.FindFile(inode);
     if (!file || !file->has_write_mark) LogRemoval(change, inode);
     byte_count += record.paths.back().second.size() + sizeof(inode);
+    if (const auto create = backlog_.dropped_creates.find(inode);
+        create != backlog_.dropped_creates.end()) {
+      record.dropped_creates.insert(*create);
+      byte_count += create->second.name.size() + (2 * sizeof(inode));
+    }
     if (byte_count >= kMaxRecordPathBytes) break;
   }
   const Buffer image = EncodeTagged(record);
@@ -134,6 +142,7 @@ Task<> WriteMarks::StoreRecord(bool counts_only) {
 
   for (const auto& [inode, path] : record.paths) {
     backlog_.unrecorded_paths.erase(inode);
+    backlog_.dropped_creates.erase(inode);
     // UnmarkFile has left the mark of a later writer that completed meanwhile.
     const std::shared_ptr<OpenFile> file = session_.open_files.FindFile(inode);
     if (!path_sizes_.contains(inode) || (file && file->has_write_mark)) continue;
