@@ -5,8 +5,10 @@ import errno
 import itertools
 import json
 import os
+import re
 import signal
 import subprocess
+import sys
 from pathlib import Path
 
 import pytest
@@ -149,12 +151,15 @@ def test_view_stays_dead_if_crash_has_detached_its_nested_mount(propagating_clus
 
 
 @requires_root
-def test_nested_mount_of_host_fails_after_crash_has_detached_it(cluster, tmp_path):
+@pytest.mark.parametrize("kills_watchdog", [False, True])
+def test_nested_mount_of_host_fails_after_crash_has_detached_it(cluster, tmp_path, kills_watchdog):
     path = cluster.mounts[2] / "asset"
     for file_path in (path, tmp_path / "local"):
         file_path.touch()
     run_command("mount", "--bind", tmp_path / "local", path)
-    fail_lookup_by_crash(cluster, "asset")
+    if kills_watchdog:
+        wait_until((cluster.get_node_directory(2) / "nested-mounts.own").exists)
+    fail_lookup_by_crash(cluster, "asset", kills_watchdog)
     cluster.start_node(2)
     wait_until(lambda: cluster.is_node_ready(2))
     assert get_errno(path.write_text, "local") == errno.ENOTCONN
@@ -198,6 +203,30 @@ def test_lost_nested_mount_fails_until_it_is_unmounted(propagating_cluster):
         run_command("mount", "-t", "tmpfs", "none", path)
         (path / "frame").touch()
         assert [os.listdir(view) for view in views] == [["frame"]] * 3
+
+
+READ_ONLY_THREAD = """
+import ctypes, os, subprocess, sys, threading
+def run_sandbox():
+    assert ctypes.CDLL(None).unshare(0x20000) == 0  # CLONE_NEWNS
+    subprocess.run(["mount", "--make-rslave", "/"], check=True)
+    subprocess.run(["mount", "-o", "remount,bind,ro", sys.argv[1]], check=True)
+    print(threading.get_native_id(), flush=True)
+    sys.stdin.read()
+threading.Thread(target=run_sandbox).start()
+"""
+
+
+@requires_root
+@pytest.mark.skipif(tuple(map(int, re.findall(r"\d+", os.uname().release)[:2])) < (6, 12),
+                    reason="NS_MNT_GET_NEXT needs Linux 6.12")
+def test_new_mount_stays_read_only_in_namespace_without_process(propagating_cluster):
+    mount = propagating_cluster.mounts[2]
+    with subprocess.Popen([sys.executable, "-c", READ_ONLY_THREAD, mount], stdin=subprocess.PIPE,
+                          stdout=subprocess.PIPE) as process:
+        view = Path(f"/proc/{int(process.stdout.readline())}/root{mount}")
+        replace_mount(propagating_cluster, "stop")
+        assert get_errno((view / "new").touch) == errno.EROFS
 
 
 @requires_root

@@ -126,6 +126,21 @@ def test_syncfs_fails_if_killed_node_closes_its_connection_late(cluster):
 
 
 @requires_root
+def test_syncfs_fails_if_node_is_killed_with_its_watchdog(cluster):
+    """ECONNABORTED would show that the kernel has ended the requests, in an arbitrary order."""
+    descriptor = os.open(cluster.mounts[2] / "frame", os.O_CREAT | os.O_WRONLY)
+    os.write(descriptor, b"frame")
+    with ThreadPoolExecutor(1) as executor, cluster.keep_nodes_paused(0, 1):
+        call = executor.submit(get_errno, call_syncfs, descriptor)
+        wait([call], timeout=0.2)
+        cluster.pause_node(2)
+        os.kill(*cluster.list_watchdogs(2), signal.SIGKILL)
+        cluster.kill_nodes(2)
+    get_errno(os.close, descriptor)
+    assert call.result() == errno.ENOTCONN
+
+
+@requires_root
 def test_mount_is_not_busy_after_last_close(cluster):
     (cluster.mounts[2] / "frame").write_bytes(b"frame")
     call_libc("umount", bytes(cluster.mounts[2]))

@@ -1,6 +1,7 @@
 #include "fuse_linux/connection/connection_aborter.h"
 
 #include <fcntl.h>
+#include <linux/fuse.h>
 #include <sys/mount.h>
 #include <sys/wait.h>
 
@@ -13,11 +14,17 @@ namespace {
 
 using real_runtime::OwnedDescriptor;
 
-constexpr char kAbortScript[] = "read -r line <&3; echo 1 >&4";
-// Runs the script "$0" as an orphan. systemd sets INVOCATION_ID for a service.
+// Descriptor 3 is the pipe, 4 the "abort" file, 5 the device and 6 the last reply.
+constexpr char kAbortScript[] =
+    "read -r line <&3 || head -c 16 <&6 >&5; exec 5>&-; "
+    "while read -r line <&3; do :; done; echo 1 >&4";
+static_assert(sizeof(fuse_out_header) == 16);
+// Runs the script "$0" as an orphan. No waiting shell may keep the device open. systemd sets
+// INVOCATION_ID for a service.
 constexpr char kLaunchScript[] =
-    R"(cd /; { [ "$INVOCATION_ID" ] && systemd-run --scope --collect --no-ask-password )"
-    R"(--description "FUSE connection aborter" /bin/sh -c "$0" || eval "$0"; } &)";
+    R"(cd /; scope="systemd-run --scope --collect --no-ask-password"; )"
+    R"({ [ "$INVOCATION_ID" ] && $scope true && )"
+    R"(exec $scope --description "FUSE connection aborter" /bin/sh -c "$0"; eval "$0"; } &)";
 
 // Unlike its path, the descriptor cannot come to refer to a later connection.
 Result<OwnedDescriptor> OpenAbortFile(const std::string& mount_device) {
@@ -35,7 +42,8 @@ Result<OwnedDescriptor> OpenAbortFile(const std::string& mount_device) {
 
 }  // namespace
 
-Result<OwnedDescriptor> StartConnectionAborter(const std::string& mount_device) {
+Result<OwnedDescriptor> StartConnectionAborter(const std::string& mount_device, int device_fd,
+                                               int last_reply_fd) {
   const OwnedDescriptor abort_file = TRY(OpenAbortFile(mount_device));
   std::array<int, 2> pipe_fds{};
   if (pipe2(pipe_fds.data(), O_CLOEXEC) != 0) {
@@ -43,12 +51,14 @@ Result<OwnedDescriptor> StartConnectionAborter(const std::string& mount_device) 
   }
   const OwnedDescriptor read_end(pipe_fds[0]);
   OwnedDescriptor write_end(pipe_fds[1]);
-  const pid_t launcher =
-      TRY(host::StartChildProcess({.arguments = {"/bin/sh", "-c", kLaunchScript, kAbortScript},
-                                   .log_path = "/dev/null",
-                                   .descriptors = {read_end.Get(), abort_file.Get()}}));
+  const pid_t launcher = TRY(host::StartChildProcess(
+      {.arguments = {"/bin/sh", "-c", kLaunchScript, kAbortScript},
+       .log_path = "/dev/null",
+       .descriptors = {read_end.Get(), abort_file.Get(), device_fd, last_reply_fd}}));
   TEMP_FAILURE_RETRY(waitpid(launcher, nullptr, 0));
   return write_end;
 }
+
+void ReleaseAborterDevice(int pipe_fd) { std::ignore = write(pipe_fd, "\n", 1); }
 
 }  // namespace wutong::fuse

@@ -12,6 +12,11 @@ namespace wutong::fuse {
 // Starts a process that aborts the connection of the mount with the "MAJOR:MINOR" number
 // `mount_device` once all copies of the returned descriptor are closed. It shares no ancestry,
 // session or name with the node, and under systemd no unit.
-Result<real_runtime::OwnedDescriptor> StartConnectionAborter(const std::string& mount_device);
+// Until ReleaseAborterDevice, it also keeps `device_fd` open, and before the abort it sends the
+// fuse_out_header at the start of the file `last_reply_fd`.
+Result<real_runtime::OwnedDescriptor> StartConnectionAborter(const std::string& mount_device,
+                                                             int device_fd, int last_reply_fd);
+// `pipe_fd` is a copy of that result. The process must ignore SIGPIPE.
+void ReleaseAborterDevice(int pipe_fd);
 
 }  // namespace wutong::fuse

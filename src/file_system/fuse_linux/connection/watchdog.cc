@@ -1,5 +1,6 @@
 #include "fuse_linux/connection/watchdog.h"
 
+#include <fcntl.h>
 #include <poll.h>
 #include <sys/mman.h>
 #include <sys/prctl.h>
@@ -32,6 +33,8 @@ constexpr int kExitSocketDescriptor = kTimerDescriptor + 1;
 constexpr int kOpenFilesDescriptor = kExitSocketDescriptor + 1;
 constexpr int kLeaseTimerDescriptor = kOpenFilesDescriptor + 1;
 constexpr int kExitStateDescriptor = kLeaseTimerDescriptor + 1;
+constexpr int kRecordLockDescriptor = kExitStateDescriptor + 1;
+constexpr int kAborterPipeDescriptor = kRecordLockDescriptor + 1;
 
 // The node can renew its lease and fill pages before it sets the new deadline.
 constexpr Duration kPageDropInterval = 500ms;
@@ -42,6 +45,8 @@ constexpr int kNodeExitSignal = SIGUSR1;
 // A node has one connected mount at a time.
 std::atomic<const Watchdog*> current_watchdog = nullptr;
 int process_exit_socket = -1;
+// In the watchdog process.
+std::atomic<bool> has_node_exited = false;
 
 // Only the node arms the timer, and it then ends its grants itself.
 bool IsTimerArmed() {
@@ -74,23 +79,34 @@ bool InvalidateAfterNodeExit(const GrantTable& table, Device& device) {
   return poll(&connection, 1, /*timeout=*/0) == 0;  // POLLERR after an abort.
 }
 
+struct ExitState {
+  uint64_t held_write_back = 0;
+  NestedMountRecord record;
+};
+
+ExitState ReadExitState() {
+  std::string bytes(sizeof(fuse_out_header) + (2UL * PATH_MAX), '\0');
+  CHECK(pread(kExitStateDescriptor, bytes.data(), bytes.size(), 0) >= 0);
+  ArgumentReader state(bytes);
+  return {state.ReadStruct<fuse_out_header>().unique, {state.ReadName(), state.ReadName()}};
+}
+
 // Ends the requests that the node has read. The kernel would do so in an arbitrary order at the
 // last close of the node's descriptor. Returns the scan, whose destructor waits for it.
 std::future<void> EndRequestsOfNode(Device& device) {
-  std::string bytes(sizeof(uint64_t) + (2UL * PATH_MAX), '\0');
-  CHECK(pread(kExitStateDescriptor, bytes.data(), bytes.size(), 0) >= 0);
-  ArgumentReader state(bytes);
+  const ExitState state = ReadExitState();
   // syncfs(2) must find this error when its SETATTR ends.
-  if (const auto unique = state.ReadStruct<uint64_t>(); unique != 0) {
-    WriteMessage(kDeviceDescriptor, unique, -ENOTCONN, {});
+  if (state.held_write_back != 0) {
+    WriteMessage(kDeviceDescriptor, state.held_write_back, -ENOTCONN, {});
   }
-  const NestedMountRecord record{state.ReadName(), state.ReadName()};
+  const NestedMountRecord& record = state.record;
   const auto is_late = std::make_shared<std::atomic<bool>>();
   std::future<void> scan = std::async(std::launch::async, [=] { record.Save(*is_late); });
   const std::vector<DeviceMessage> lookups = device.DeferLookupsDuring(scan);
   *is_late = true;
   for (const DeviceMessage& lookup : lookups) device.FailRequest(lookup);
   close(kDeviceDescriptor);
+  ReleaseAborterDevice(kAborterPipeDescriptor);
   return scan;
 }
 
@@ -112,6 +128,7 @@ Result<> HandleNodeExit(int device_fd, std::shared_ptr<const GrantTable> table,
                node_pidfd = std::move(node_pidfd)] {
     int signal_number = 0;
     sigwait(&signals, &signal_number);
+    has_node_exited = true;
     Device device(device_fd);
     pollfd node_exit{.fd = node_pidfd.Get(), .events = POLLIN};
     [[maybe_unused]] const std::future<void> scan = EndRequestsOfNode(device);
@@ -135,6 +152,7 @@ Result<> RunWatchdog() {
       TRY(GrantTable::Attach(real_runtime::OwnedDescriptor(kOpenFilesDescriptor)));
   const auto dropper = std::make_shared<PageDropper>(device.Get());
   TRY(HandleNodeExit(device.Get(), table, open_files, dropper));
+  std::thread([record = ReadExitState().record] { record.TrackOwnView(has_node_exited); }).detach();
   std::thread([open_files, dropper] {
     for (uint64_t count = 0; read(kLeaseTimerDescriptor, &count, sizeof(count)) > 0;) {
       if (IsRuleEnabled("watchdog")) dropper->StartDrops(open_files->ListGrants());
@@ -160,7 +178,8 @@ Result<std::unique_ptr<Watchdog>> Watchdog::Start(int device_fd, const std::stri
   watchdog->exit_state_ = real_runtime::OwnedDescriptor(memfd_create("exit-state", MFD_CLOEXEC));
   if (!watchdog->exit_state_)
     return real_runtime::MakeErrnoError(ErrorCode::kIo, "memfd_create failed");
-  if (Result<real_runtime::OwnedDescriptor> pipe = StartConnectionAborter(mount_device)) {
+  if (Result<real_runtime::OwnedDescriptor> pipe =
+          StartConnectionAborter(mount_device, device_fd, watchdog->exit_state_.Get())) {
     watchdog->aborter_pipe_ = *std::move(pipe);
   } else {
     Log(LogLevel::kWarning,
@@ -181,8 +200,9 @@ Result<std::unique_ptr<Watchdog>> Watchdog::Start(int device_fd, const std::stri
 // It would wait forever for a worker thread that a request blocks.
 void Watchdog::HandleFatalSignal(int signal_number) {
   if (const Watchdog* watchdog = current_watchdog) {
-    // Closes the device, but keeps other threads from reusing its descriptor number.
+    // Closes the device and the pipe, but keeps other threads from reusing their numbers.
     dup2(watchdog->timer_.Get(), watchdog->device_fd_);
+    dup2(watchdog->timer_.Get(), watchdog->aborter_pipe_.Get());
     const pid_t pid = watchdog->pid_;
     if (watchdog->IsProcessRunning()) kill(pid, kNodeExitSignal);
   }
@@ -200,7 +220,8 @@ Result<> Watchdog::StartProcess() {
                                   exit_state_.Get(),
                                   record_lock_.Get()};
   // An aborted connection would take none of the process's invalidations.
-  if (aborter_pipe_) descriptors.push_back(aborter_pipe_.Get());
+  const real_runtime::OwnedDescriptor null_device(open("/dev/null", O_WRONLY | O_CLOEXEC));
+  descriptors.push_back(aborter_pipe_ ? aborter_pipe_.Get() : null_device.Get());
   pid_ = TRY(host::StartChildProcess({.arguments = {GetOwnProcessPath("exe"), kWatchdogCommand},
                                       .descriptors = std::move(descriptors),
                                       .dies_with_parent = true}));
@@ -221,14 +242,20 @@ void Watchdog::RestartExitedProcess() {
 
 Result<> Watchdog::LaunchProcess(const NestedMountRecord& record) {
   const std::string paths = record.mount_point.native() + '\0' + record.record_path.native() + '\0';
-  CHECK(pwrite(exit_state_.Get(), paths.data(), paths.size(), sizeof(uint64_t)) ==
+  CHECK(pwrite(exit_state_.Get(), paths.data(), paths.size(), sizeof(fuse_out_header)) ==
         std::ssize(paths));
   record_lock_ = TRY(record.MarkUnknown());
   return StartProcess();
 }
 
 void Watchdog::SetHeldWriteBack(uint64_t unique) {
-  CHECK(pwrite(exit_state_.Get(), &unique, sizeof(unique), 0) == sizeof(unique));
+  const fuse_out_header reply{.len = sizeof(reply), .error = -ENOTCONN, .unique = unique};
+  CHECK(pwrite(exit_state_.Get(), &reply, sizeof(reply), 0) == sizeof(reply));
+}
+
+real_runtime::OwnedDescriptor Watchdog::TakeAborterPipe() {
+  if (aborter_pipe_) ReleaseAborterDevice(aborter_pipe_.Get());
+  return std::move(aborter_pipe_);
 }
 
 void Watchdog::SetCutoff(TimePoint cutoff) {

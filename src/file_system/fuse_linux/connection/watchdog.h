@@ -48,7 +48,7 @@ class Watchdog {
   // Fails requests until the process has exited, and closes the timers and tables. Idempotent.
   void Stop();
   // After Stop, closing the result aborts the connection.
-  real_runtime::OwnedDescriptor TakeAborterPipe() { return std::move(aborter_pipe_); }
+  real_runtime::OwnedDescriptor TakeAborterPipe();
 
  private:
   static void HandleFatalSignal(int signal_number);
@@ -61,7 +61,8 @@ class Watchdog {
   real_runtime::OwnedDescriptor timer_;
   std::unique_ptr<GrantTable> open_files_;
   real_runtime::OwnedDescriptor lease_timer_;
-  // A file with the held write-back, and then the two paths of the record, each followed by NUL.
+  // A file with the reply that fails the held write-back, and then the two paths of the record,
+  // each followed by NUL.
   real_runtime::OwnedDescriptor exit_state_;
   real_runtime::OwnedDescriptor record_lock_;
   real_runtime::OwnedDescriptor aborter_pipe_;

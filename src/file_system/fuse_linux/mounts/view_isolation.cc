@@ -2,6 +2,7 @@
 
 #include <absl/strings/str_split.h>
 #include <fcntl.h>
+#include <poll.h>
 #include <sys/file.h>
 
 #include <thread>
@@ -20,6 +21,25 @@ using host::Path;
 using real_runtime::OwnedDescriptor;
 
 constexpr char kOwnViewKey[] = "own";
+
+// Bounds the cost of TrackOwnView on a host whose other mounts change often.
+constexpr std::chrono::milliseconds kMinTrackingInterval{20};
+
+Path GetOwnViewPath(Path record_path) { return record_path += ".own"; }
+
+std::string EncodeView(const std::string& key, const MountView& view) {
+  std::string record;
+  for (const NestedMount& nested : view.nested_mounts) {
+    record += key + '\0' + nested.path.native() + '\0';
+  }
+  return record;
+}
+
+void StoreRecord(const Path& path, const std::string& record) {
+  const Result<> result =
+      record.empty() ? host::RemoveRecursively(path) : host::ReplaceFile(path, record);
+  if (!result) Log(LogLevel::kError, "cannot record the nested mounts: {}", result.error().message);
+}
 
 std::string GetViewKey(const NamespaceView& target) {
   return fmt::format("{}:{}", target.mount_namespace->GetUniqueId(), target.mount_point.native());
@@ -114,26 +134,31 @@ void NestedMountRecord::WaitForSave() const {
 }
 
 void NestedMountRecord::Save(const std::atomic<bool>& is_late) const {
-  std::string record;
-  const auto add_view = [&record](const std::string& key, const MountView& view) {
-    for (const NestedMount& nested : view.nested_mounts) {
-      record += key + '\0' + nested.path.native() + '\0';
-    }
-  };
-  add_view(kOwnViewKey, GetMountView(ReadMountStacks(), mount_point));
+  std::string record = EncodeView(kOwnViewKey, GetMountView(ReadMountStacks(), mount_point));
   for (const NamespaceView& target : ListReachableViews(mount_point)) {
-    add_view(GetViewKey(target), target.view);
+    record += EncodeView(GetViewKey(target), target.view);
   }
-  if (is_late) return;
-  const Result<> result = record.empty() ? host::RemoveRecursively(record_path)
-                                         : host::ReplaceFile(record_path, record);
-  if (!result) Log(LogLevel::kError, "cannot record the nested mounts: {}", result.error().message);
+  if (!is_late) StoreRecord(record_path, record);
+}
+
+void NestedMountRecord::TrackOwnView(const std::atomic<bool>& is_stopped) const {
+  const OwnedDescriptor table(open(GetOwnProcessPath("mountinfo").c_str(), O_RDONLY | O_CLOEXEC));
+  pollfd change{.fd = table.Get(), .events = POLLPRI};
+  for (std::optional<std::string> stored;; poll(&change, 1, /*timeout=*/-1)) {
+    const std::string record =
+        EncodeView(kOwnViewKey, GetMountView(ReadMountStacks(), mount_point));
+    if (is_stopped) return;
+    if (std::exchange(stored, record) != record) StoreRecord(GetOwnViewPath(record_path), record);
+    std::this_thread::sleep_for(kMinTrackingInterval);
+  }
 }
 
 std::vector<Path> NestedMountRecord::DisableIncompleteViews() const {
   if (!host::IsPathPresent(record_path)) return {};
   const std::string record = host::ReadWholeFile(record_path).value_or("");
-  const std::vector<std::string> fields = absl::StrSplit(record, '\0', absl::SkipEmpty());
+  const std::vector<std::string> fields = absl::StrSplit(
+      record.empty() ? host::ReadWholeFile(GetOwnViewPath(record_path)).value_or("") : record, '\0',
+      absl::SkipEmpty());
   std::map<std::string, std::set<Path>> paths;
   for (size_t index = 0; index + 1 < fields.size(); index += 2) {
     paths[fields[index]].insert(fields[index + 1]);

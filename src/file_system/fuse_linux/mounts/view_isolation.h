@@ -26,6 +26,9 @@ struct NestedMountRecord {
   // Call this on a thread that may use MountNamespace::Enter. Set `is_late` before any lookup
   // fails; a scan that has not ended by then is discarded.
   void Save(const std::atomic<bool>& is_late) const;
+  // Keeps a second file with the nested mounts of the node's own view, for the case that no process
+  // survives to call Save. Blocks, and returns at the first change of a mount after `is_stopped`.
+  void TrackOwnView(const std::atomic<bool>& is_stopped) const;
   // Makes every call fail in the other views that have lost a nested mount. Returns the paths that
   // the node's own view has lost, relative to the mount point.
   std::vector<std::filesystem::path> DisableIncompleteViews() const;
