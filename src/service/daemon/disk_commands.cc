@@ -93,9 +93,11 @@ Task<Result<>> WaitForDiskState(node::Node& node, std::string path, bool is_onli
       if ((disk && map.IsOnline(*disk)) == is_online) co_return {};
       co_await membership.GetChangeCondition().WaitUntil(deadline);
     }
-    co_return MakeError(ErrorCode::kTimeout,
-                        "disk {:?} is {} online after {} s; see the node's log", path,
-                        is_online ? "not" : "still", kTimeout / 1s);
+    const auto disk = cluster::FindDiskByPath(map, membership.GetNodeId(), path);
+    const std::string failure = disk ? map.disks.at(*disk).failure : "";
+    co_return MakeError(ErrorCode::kTimeout, "disk {:?} is {} online after {} s; {}", path,
+                        is_online ? "not" : "still", kTimeout / 1s,
+                        failure.empty() ? "see the node's log" : failure);
   };
   return node.RunInIncarnation<void>(wait);
 }

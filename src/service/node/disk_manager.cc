@@ -120,10 +120,8 @@ Task<Result<>> DiskManager::PrepareDisk(std::string path, uint64_t size_if_new,
 Task<Result<>> DiskManager::AddDisk(std::string path, uint64_t size_if_new) {
   const Semaphore::Permit permit = co_await mutex_.Acquire();
   const auto disk = CO_TRY(co_await FindOrOpenDisk(path, size_if_new));
-  const bool is_present = disks_.FindDisk(path).value_or(nullptr) == disk;
-  if (!is_present) CO_TRY(disks_.SetDisk(path, disk));
-  disks_.ConfirmDisk(path);
-  if (is_present) co_return {};
+  if (disks_.FindDisk(path).value_or(nullptr) == disk) co_return {};
+  CO_TRY(disks_.SetDisk(path, disk));
   known_paths_.insert(path);
   co_await SaveKnownPaths();
   co_return {};

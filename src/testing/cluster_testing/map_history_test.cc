@@ -137,7 +137,7 @@ TEST_P(MapHistoryTest, RefusesLateDiskWithWritesOfAnotherHistory) {
   EXPECT_EQ(map.disks.at(map.FindDisk(disk->status.uuid).value()).state, DiskState::kFailed);
 }
 
-TEST_P(MapHistoryTest, RefusesUnknownDiskWithDataAndWithoutMapUntilItIsAdded) {
+TEST_P(MapHistoryTest, RefusesUnknownDiskWithDataAndWithoutMapUntilItIsErased) {
   constexpr uint64_t kUuid = 100;
   cluster_.Kill(4);
   FakeDisk& disk = *cluster_.GetNode(4).disk;
@@ -154,8 +154,15 @@ TEST_P(MapHistoryTest, RefusesUnknownDiskWithDataAndWithoutMapUntilItIsAdded) {
     RunFor(30s);
     EXPECT_EQ(get_state(), DiskState::kFailed) << "start_index=" << start_index;
   }
-  cluster_.GetNode(4).disks->ConfirmDisk("disk");
-  RunFor(5s);
+  const auto add_again = [&] {
+    cluster_.GetNode(4).disks->RemoveDisk("disk");
+    ASSERT_TRUE(cluster_.GetNode(4).disks->SetDisk("disk", cluster_.GetNode(4).disk));
+    RunFor(5s);
+  };
+  add_again();
+  EXPECT_EQ(get_state(), DiskState::kFailed);
+  disk.status.groups.clear();
+  add_again();
   EXPECT_EQ(get_state(), DiskState::kOnline);
 }
 

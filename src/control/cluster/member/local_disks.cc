@@ -87,14 +87,6 @@ Result<> LocalDisks::SetDisk(const std::string& path, Result<std::shared_ptr<Loc
   return {};
 }
 
-void LocalDisks::ConfirmDisk(const std::string& path) {
-  Entry& entry = *entries_.at(path);
-  entry.is_confirmed = true;
-  // The repeated checks restore a refusal that has another cause.
-  if (std::exchange(entry.refusal, std::nullopt)) entry.is_map_checked = false;
-  RequestCheck();
-}
-
 void LocalDisks::RemoveDisk(const std::string& path) {
   if (const auto entry = entries_.extract(path)) EndService(*entry.mapped());
   RequestCheck();
@@ -183,12 +175,12 @@ Task<> LocalDisks::CheckSavedMaps(const ClusterMap& current, std::optional<Clust
     auto result = co_await RunUntil(LoadSavedMap(disk, path), WaitUntilStalled(disk));
     entry->is_map_checked = result.has_value();
     const bool has_offer = offered != nullptr && offered->has_value();
-    if (result && !*result && disk.CanSaveMap() && !entry->is_confirmed &&
+    if (result && !*result && disk.CanSaveMap() &&
         HasUnknownData(disk.GetStatus(), has_offer ? **offered : current)) {
       entry->refusal =
           MakeError(ErrorCode::kConflict,
-                    "disk {:?} has data, but the cluster has no record of it; erase it if "
-                    "it was used after a restored backup, and run 'wutong disk add'",
+                    "disk {:?} has data, but the cluster has no record of it; run 'wutong disk "
+                    "remove', and once health is ok, 'wutong disk add', which erases that data",
                     path)
               .error();
     }

@@ -51,8 +51,6 @@ class LocalDisks {
   Result<> SetDisk(const std::string& path, Result<std::shared_ptr<LocalDisk>> disk);
   // Fails as SetDisk would for a disk with `uuid`.
   Result<> CheckDiskIsUnique(const std::string& path, uint64_t uuid) const;
-  // Records that an operator has added the disk of `path`. It may then have data of unknown origin.
-  void ConfirmDisk(const std::string& path);
   void RemoveDisk(const std::string& path);
   // Returns the argument of SetDisk, or fails with kNotFound.
   Result<std::shared_ptr<LocalDisk>> FindDisk(const std::string& path) const;
@@ -97,7 +95,6 @@ class LocalDisks {
     // A disk can be exchanged for an old copy only before it is opened.
     bool needs_counter_raise = true;
     bool is_map_checked = false;
-    bool is_confirmed = false;
     DiskId id{};  // This and `attach_epoch` are valid in kServed.
     Epoch attach_epoch = 0;
     int stalled_check_count = 0;
