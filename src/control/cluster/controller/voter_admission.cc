@@ -177,10 +177,15 @@ bool IsStopRecordSufficient(const std::string& name, const ClusterMap& saved_map
     if (join != report.join_epochs.end() && join->second > saved_map.epoch) return false;
     witnesses.insert(report.name);
   }
-  // Every write is acknowledged by two storage nodes.
+  // Every write is acknowledged by two storage nodes. With the vote of a silent controller, the
+  // second may have joined unseen.
+  const bool has_silent_controller =
+      std::ranges::any_of(saved_map.nodes | std::views::values, [&](const NodeRecord& node) {
+        return node.is_controller && node.name != name && !witnesses.contains(node.name);
+      });
   return std::ranges::count_if(saved_map.nodes, [&](const auto& entry) {
            return !witnesses.contains(entry.second.name) && saved_map.HasDisk(entry.first);
-         }) < 2;
+         }) < (has_silent_controller ? 1 : 2);
 }
 
 VoterAdmission::VoterAdmission(EventLoop& loop, rpc::RpcEndpoint& rpc, std::string name,

@@ -89,9 +89,18 @@ TEST_F(AbsentControllerTest, RefusesRolledBackMemberWhoseWitnessesWereCutOff) {
   EXPECT_FALSE(MayVote());
 }
 
-TEST_F(AbsentControllerTest, AdmitsMemberThatHadNoSecondStorageNode) {
+TEST_F(AbsentControllerTest, RefusesMemberWhoseSecondStorageNodeMayHaveJoinedLater) {
   map_.disks.erase(DiskId{2});
+  EXPECT_FALSE(MayVote());
+  EXPECT_FALSE(IsStopRecordSufficient("0", map_, reports_));
+}
+
+TEST_F(AbsentControllerTest, AdmitsMemberIfNeitherControllerHasDisk) {
+  map_.disks.erase(DiskId{0});
+  map_.disks.erase(DiskId{2});
+  map_.groups[0].write_set[0] = {3, DiskId{3}};
   EXPECT_TRUE(MayVote());
+  EXPECT_TRUE(IsStopRecordSufficient("0", map_, reports_));
 }
 
 TEST_F(AbsentControllerTest, AdmitsMemberWhileWitnessHasLease) {

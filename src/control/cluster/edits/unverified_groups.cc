@@ -34,11 +34,11 @@ bool HasPastMemberOn(const ClusterMap& map, const GroupRecord& group,
 
 bool CanWriteWithoutOthers(const ClusterMap& map, const std::vector<std::string>& node_names) {
   const std::set<NodeId> nodes = FindStorageNodes(map, node_names);
-  // Every write is acknowledged by two storage nodes. The second may be a substitute.
-  return nodes.size() >= 2 && std::ranges::any_of(map.groups, [&](const GroupRecord& group) {
-           return group.write_set.empty() ? HasPastMemberOn(map, group, nodes)
-                                          : HasReplicaOn(group, nodes);
-         });
+  // The second replica of a write may be a substitute on a node that `map` does not have yet.
+  return std::ranges::any_of(map.groups, [&](const GroupRecord& group) {
+    return group.write_set.empty() ? HasPastMemberOn(map, group, nodes)
+                                   : HasReplicaOn(group, nodes);
+  });
 }
 
 void MarkUnverifiedGroups(ClusterMap& map, const std::vector<std::string>& node_names,

@@ -9,7 +9,7 @@
 
 namespace wutong::cluster {
 
-// Whether the nodes named `node_names` could write some group without any other node.
+// Whether the nodes named `node_names` could write some group without any other node of `map`.
 bool CanWriteWithoutOthers(const ClusterMap& map, const std::vector<std::string>& node_names);
 
 // Sets `may_lack_epochs` in each group of those nodes, unless a responsive node already serves it.
