@@ -129,6 +129,36 @@ TEST(DirectoryTimeMasterTest, SuccessorEndsPermitsOfFencedMaster) {
   farm.ExpectConstantTimeAfterListing(farm.GetModifyTime(1));
 }
 
+// At level 2, node 2 caches the stored time under S while node 1 estimates.
+TEST(DirectoryTimeMasterTest, RiseOfFeatureLevelEndsTimeThatReaderHasCached) {
+  std::optional<ScopedOldFeatureLevel> level(2);
+  StripedDirectoryFarm farm;
+  level.reset();
+  for (const size_t index : {0, 1, 2}) {
+    farm.KillAndRecover(index, 3);
+    farm.StartNode(index);
+    ASSERT_TRUE(farm.WaitUntil([&] { return farm.IsReady(index); }));
+    farm.RunFor(30s);
+  }
+  for (int count = 0; count < 4; ++count) {
+    farm.AddEntry(3);
+    farm.GetModifyTime(1);
+  }
+  farm.KillAndRecover(3, 0);
+  const Duration cached_time = farm.GetModifyTime(2);
+  const Duration estimated_time = farm.GetModifyTime(1);
+  ASSERT_GT(estimated_time, cached_time);
+  farm.TryCall(1, &PathClient::GetAttributes, "/shot/absent");  // A path walk settles nothing.
+  ASSERT_EQ(farm.GetMembership(0).GetMap().feature_level, 2U);
+
+  farm.RunFor(1s);
+  ASSERT_EQ(farm.GetModifyTime(2), cached_time);
+  farm.StartNode(3);
+  ASSERT_TRUE(farm.WaitUntil([&] { return farm.GetMembership(0).GetMap().feature_level > 2; }));
+  farm.RunFor(5s);
+  EXPECT_GE(farm.GetModifyTime(2), estimated_time);
+}
+
 // Calls overlap with the changes of the lock, which reach node 3 late.
 TEST(DirectoryTimeOrderTest, ConcurrentCallsShowEachChangeAndNoDecrease) {
   constexpr std::array<Duration, 6> kIntervals = {1ms, 5ms, 30ms, 120ms, 300ms, 1500ms};

@@ -132,8 +132,8 @@ rpc::ResponseTask<EndEstimatesRequest> HandleEndEstimates(Session& session,
   co_return response;
 }
 
-// An estimate from below kTimeMasterFeatureLevel is unknown to the master. Logging it makes the
-// directory unsettled.
+// An estimate from below kTimeMasterFeatureLevel is unknown to the master, and has revoked no S.
+// Logging it as kPermits makes the master call every holder.
 Task<> LogEstimatesAtUpgrade(Session& session) {
   while (!HasTimeMaster(session)) co_await session.membership.GetChangeCondition().Wait();
   const auto publish_estimate = [&session](InodeNumber inode, BlockRange range) -> Task<> {
@@ -144,7 +144,12 @@ Task<> LogEstimatesAtUpgrade(Session& session) {
   for (const InodeNumber inode : session.inodes.ListStripedDirectories()) {
     CachedInode& directory = *session.inodes.Find(inode);
     if (!directory.time.estimate || !HasTimeBlocks(directory.inode)) continue;
-    LogEstimate(session, directory);
+    const DirectoryTime value{*directory.time.estimate, DirectoryTime::Kind::kPermits};
+    directory.time.estimate.reset();
+    Change change(session);
+    change.PutBlock(directory.inode.time_range + session.membership.GetNodeId(),
+                    EncodeTagged(value));
+    change.Commit(Visibility::kImmediate);
     tasks.push_back(publish_estimate(inode, directory.inode.GetTimeRange()));
   }
   co_await WhenAll(std::move(tasks));

@@ -7,13 +7,14 @@ Result<StoredTime> SummarizeBlocks(std::span<const Block> blocks, Version versio
   using enum DirectoryTime::Kind;
   StoredTime stored;
   Version unsettled_version = 0;
+  Version permits_version = 0;
   for (const Block& block : blocks) {
     if (block.version <= version || !block.IsPresent()) continue;
     const auto [time, kind] = TRY(DecodeBlock<DirectoryTime>(block));
     stored.min_version = stored.time ? std::min(stored.min_version, block.version) : block.version;
     stored.max_version = std::max(stored.max_version, block.version);
     stored.time = std::max(stored.time, std::optional(time));
-    stored.has_permits |= kind == kPermits;
+    if (kind == kPermits) permits_version = std::max(permits_version, block.version);
     if (kind == kSettled) {
       stored.settled_version = block.version;
     } else if (kind != kUntracked) {
@@ -21,6 +22,7 @@ Result<StoredTime> SummarizeBlocks(std::span<const Block> blocks, Version versio
     }
   }
   stored.is_unsettled = unsettled_version > stored.settled_version;
+  stored.has_permits = permits_version > stored.settled_version;
   return stored;
 }
 

@@ -167,9 +167,10 @@ class TimeMaster : public std::enable_shared_from_this<TimeMaster> {
       const std::vector<NodeId> holders = ListHolders(status, lock::kModeX);
       estimates->permit_holders.insert(holders.begin(), holders.end());
     }
-    // If the last writer has just left without a change, a holder of S can have loaded the time
-    // before the block was staged.
-    if (!stored_.is_unsettled && !HasWriters(status)) {
+    // A holder of S can have loaded the time before a block of kPermits was staged: this one, if
+    // the last writer has just left without a change, or an earlier one whose author did not get
+    // here.
+    if ((!stored_.is_unsettled || stored_.has_permits) && !HasWriters(status)) {
       std::vector<rpc::ResponseTask<EndEstimatesRequest>> calls;
       for (const NodeId node : ListHolders(status, lock::kRead)) {
         calls.push_back(session_.membership.Call(node, EndEstimatesRequest{directory_}));
