@@ -97,17 +97,19 @@ Task<Result<wal::Sequence>> CommitUpdate(Session& session, CachedInode& cached, 
       co_return MakePosixError(inode.IsDirectory() ? EISDIR : EINVAL);
     }
     if (*changes.size > kMaxFileSize) co_return MakePosixError(EFBIG);
-    update.hole_begin = *changes.size;
-    update.hole_end = kMaxFileSize;
   }
   if (changes.size || update.min_size > 0 || update.hole_end > 0) {
     CO_TRY(co_await ResolveStagedData(session, cached));
   }
+  // Only an extension keeps the preallocation beyond the size.
+  if (changes.size && *changes.size <= inode.status.size) {
+    update.hole_begin = *changes.size;
+    update.hole_end = kMaxFileSize;
+  }
   if (update.min_size > inode.status.size) changes.size = update.min_size;
   const bool changes_contents = changes.size || update.hole_begin < update.hole_end;
-  // No byte past the size is mapped.
-  if (update.hole_end >= inode.status.size) {
-    update.hole_end = update.hole_begin < inode.status.size ? kMaxFileSize : 0;
+  if (update.hole_end >= inode.GetMappedEnd()) {
+    update.hole_end = update.hole_begin < inode.GetMappedEnd() ? kMaxFileSize : 0;
   }
   FileMap map(session, cached);
   CO_TRY(co_await map.PrepareRemoval(update.hole_begin, update.hole_end));
@@ -125,6 +127,9 @@ Task<Result<wal::Sequence>> CommitUpdate(Session& session, CachedInode& cached, 
   if (changes_contents) {
     PunchInlineData(inode, update.hole_begin, update.hole_end);
     map.RemoveRange(change, update.hole_begin, update.hole_end);
+    if (update.hole_end == kMaxFileSize) {
+      inode.preallocated_end = std::min(inode.preallocated_end, update.hole_begin);
+    }
     map.PutPages(change);
     if (changes.size == 0U) inode.emptied_version = inode.data_version;
     inode.status.modify_time = change.GetTime();
@@ -224,7 +229,7 @@ Task<Result<>> AllocateFileRange(Session& session, OpenFile& file, int mode, uin
   if ((mode & ~(kZeroingModes | FALLOC_FL_KEEP_SIZE)) != 0) co_return MakePosixError(EOPNOTSUPP);
   if (size > kMaxFileSize || offset > kMaxFileSize - size) co_return MakePosixError(EFBIG);
   if ((mode & kZeroingModes) == 0) {
-    CO_TRY(co_await CheckPreallocationFits(session, file.inode, {offset, offset + size}));
+    CO_TRY(co_await PreallocateRange(session, file, {offset, offset + size}, pending.call));
     CO_TRY(co_await session.space.WaitForUpdateSpace(file.inode));
   } else {
     CO_TRY(co_await WaitForRemovalSpace(session, file.inode));

@@ -21,7 +21,8 @@ Task<Result<>> ChangeExtendedAttribute(Session& session, InodeNumber inode, cons
 // After a fence: repeats the file's truncation if its record was lost. Requires X.
 Task<Result<>> RedoTruncation(Session& session, CachedInode& cached, OpenFile& file);
 
-// Implements FileSystem::Allocate, except for StoreZerosInHoles. It is one transaction at any size.
+// Implements FileSystem::Allocate, except for StoreZerosInHoles. The size and the contents change
+// in one transaction, at any size.
 Task<Result<>> AllocateFileRange(Session& session, OpenFile& file, int mode, uint64_t offset,
                                  uint64_t size, bool clears_set_id_bits,
                                  PendingResult<void>& pending);

@@ -171,5 +171,79 @@ TEST(PreallocationTest, SpaceOutlastsLockEvictionAndTheRemovalOfOtherFiles) {
   ExpectOverwriteIsStored(farm, 1, handle);
 }
 
+TEST(PreallocationTest, SpaceBeyondTheSizeServesAppendsOfAnyNode) {
+  constexpr uint64_t kSize = 70 * kMiB;
+  SmallFarm farm;
+  farm.Call(1, &PathClient::WriteFile, "/log", "inline");
+  const fs::HandleId handle = farm.Call(1, &PathClient::Open, "/log", O_WRONLY);
+  ASSERT_TRUE(
+      farm.RunTask(1, farm.GetFileSystem(1).Allocate(handle, FALLOC_FL_KEEP_SIZE, 0, kSize)));
+  farm.Call(1, &PathClient::Close, handle);
+  EXPECT_EQ(farm.Call(0, &PathClient::ReadFile, "/log"), "inline");
+  farm.FillFile(0, "/fill");
+
+  std::string expected = "inline";
+  for (size_t index = 0; expected.size() + kMiB < kSize; index = (index + 1) % 3) {
+    const fs::HandleId appender = farm.Call(index, &PathClient::Open, "/log", O_WRONLY);
+    const std::string data = GenerateBytes(expected.size(), kMiB);
+    ASSERT_TRUE(farm.TryCall(index, &PathClient::Write, appender, std::nullopt, data))
+        << "size=" << expected.size();
+    farm.Call(index, &PathClient::Close, appender);
+    expected += data;
+  }
+  EXPECT_TRUE(farm.Call(0, &PathClient::ReadFile, "/log") == expected);
+  farm.ExpectClean();
+}
+
+TEST(PreallocationTest, SpaceBeyondTheSizeEndsWithATruncationOrRemoval) {
+  constexpr uint64_t kSize = 70 * kMiB;
+  SmallFarm farm;
+  fs::FileSystem& file_system = farm.GetFileSystem(1);
+  const fs::HandleId handle = farm.Call(1, &PathClient::Open, "/log", O_WRONLY | O_CREAT);
+  const auto preallocate = [&] {
+    ASSERT_TRUE(farm.RunTask(1, file_system.Allocate(handle, FALLOC_FL_KEEP_SIZE, 0, kSize)));
+  };
+  // Returns the allocated bytes.
+  const auto set_size = [&](uint64_t size) {
+    const fs::InodeNumber inode = farm.Call(1, &PathClient::GetAttributes, "/log").inode;
+    EXPECT_TRUE(farm.RunTask(1, file_system.SetAttributes(inode, {.size = size})));
+    farm.RunFor(10s);
+    return farm.Call(0, &PathClient::GetAttributes, "/log").status.allocated_bytes;
+  };
+  preallocate();
+  EXPECT_EQ(set_size(kMiB), kSize);
+  EXPECT_TRUE(farm.Call(0, &PathClient::ReadFile, "/log") == std::string(kMiB, '\0'));
+  EXPECT_EQ(set_size(kMiB), kMiB);
+  preallocate();
+  farm.Call(1, &PathClient::Close, handle);
+  farm.Call(0, &PathClient::Unlink, "/log");
+  farm.ExpectOnlyRootAfterFrees();
+}
+
+TEST(PreallocationTest, LateFailureKeepsTheSize) {
+  SmallFarm farm;
+  std::vector<fs::HandleId> handles;
+  std::vector<PendingCall<void>> calls;
+  // Each range fits by itself.
+  for (size_t index = 0; index < 2; ++index) {
+    handles.push_back(
+        farm.Call(index, &PathClient::Open, fmt::format("/{}", index), O_WRONLY | O_CREAT));
+  }
+  for (size_t index = 0; index < 2; ++index) {
+    calls.push_back(farm.StartTask(
+        index, farm.GetFileSystem(index).Allocate(handles[index], 0, 0, kPreallocatedBytes)));
+  }
+  size_t late_failure_count = 0;
+  for (size_t index = 0; index < 2; ++index) {
+    const Result<> result = farm.WaitForCall(calls[index]);
+    const fs::InodeStatus status =
+        farm.Call(2, &PathClient::GetAttributes, fmt::format("/{}", index)).status;
+    EXPECT_EQ(status.size, result ? kPreallocatedBytes : 0);
+    late_failure_count += !result && status.allocated_bytes > 0;
+  }
+  EXPECT_GT(late_failure_count, 0);
+  farm.ExpectClean();
+}
+
 }  // namespace
 }  // namespace wutong::sim

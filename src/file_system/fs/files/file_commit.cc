@@ -119,10 +119,10 @@ Task<Result<CommittedBatch>> FileCommit::CommitBatch(const ByteRanges& data, uin
   batch.ApplyWindows(change, file_.unflushed_blocks);
   // A batch can end within any append.
   if (file_.staging_id != 0 && end < data.GetEnd()) max_size = 0;
-  const uint64_t mapped_end = std::max(inode.GetMappedEnd(), end);
-  inode.status.size = std::clamp(max_size, inode.status.size, mapped_end);
-  const bool is_staged = inode.status.size < mapped_end;
-  inode.staged_end = is_staged ? mapped_end : 0;
+  const uint64_t written_end = std::max(inode.GetWrittenEnd(), end);
+  inode.status.size = std::clamp(max_size, inode.status.size, written_end);
+  const bool is_staged = inode.status.size < written_end;
+  inode.staged_end = is_staged ? written_end : 0;
   inode.staging_id = is_staged ? file_.staging_id : 0;
   inode.status.modify_time = modify_time_;
   inode.status.change_time = std::max(inode.status.change_time, write_time_);
@@ -204,7 +204,12 @@ Task<Result<uint64_t>> FileCommit::RewriteWindows(std::vector<WindowWrite> windo
   WindowBatch batch(session_, cached_, map, policy_, disk_limit_);
   CO_TRY(co_await batch.PlanWindows(std::move(windows), compaction_deadline_));
   CO_TRY(co_await batch.StoreWindows(/*is_last_batch=*/false));
-  cached_.inode.inline_data = {};  // SelectWindows has put it in the first window.
+  Inode& inode = cached_.inode;
+  inode.inline_data = {};  // SelectWindows has put it in the first window.
+  if (const ByteRanges& zeros = batch.GetLastWindow().data;
+      !zeros.IsEmpty() && zeros.GetEnd() > inode.status.size) {
+    inode.preallocated_end = std::max(inode.preallocated_end, zeros.GetEnd());
+  }
   Change change(session_);
   batch.ApplyWindows(change, file_.unflushed_blocks);
   AppendTransaction(change, map, {begin, batch.GetLastWindow().GetEnd()},

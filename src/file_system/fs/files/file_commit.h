@@ -27,7 +27,7 @@ class FileCommit {
                                       std::span<const ByteRange> ranges, uint64_t offset);
   // Logs the inode and the next map page from `offset` on again, and returns likewise.
   Task<Result<uint64_t>> RewriteMetadata(uint64_t offset);
-  // Stores a prefix of `zeros`, which lie in holes below the size, and returns likewise.
+  // Stores a prefix of `zeros`, which lie in holes, and returns likewise.
   Task<Result<uint64_t>> StoreZeros(const ByteRanges& zeros);
   // Compacts the windows that would exceed the extent limit after a punch of `hole`, for which
   // `map` has been prepared.

@@ -105,7 +105,7 @@ Task<Result<bool>> OrphanReclaimer::RunStep(InodeNumber inode) {
         (is_unlinked || cached.inode.stale_pages.empty())) {
       if (!std::exchange(is_unlinked, true) || IsInLocalUse(session_, inode)) continue;
       if (cached.inode.HasMapPages() && cached.inode.GetMappedEnd() > kPageSpan) {
-        cached.inode.staged_end = 0;
+        cached.inode.staged_end = cached.inode.preallocated_end = 0;
         cached.inode.status.size = kPageSpan;
         cached.inode.stale_pages = {{1, kMaxPageCount}};
         if (IsRuleEnabled("partly_freed_is_stale")) cached.inode.data_version = 0;  // See IsUsable.

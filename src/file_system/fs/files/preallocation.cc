@@ -6,6 +6,8 @@
 namespace wutong::fs {
 namespace {
 
+// A node of an earlier level drops Inode::preallocated_end whenever it rewrites an inode.
+constexpr uint32_t kPreallocatedEndFeatureLevel = 3;
 constexpr uint64_t kStepBytes = 8 * kWindowSize;
 
 // Returns the parts of `range` that have neither an extent nor inline data.
@@ -33,14 +35,15 @@ Task<Result<uint64_t>> CountHoleBytes(Session& session, InodeNumber inode, ByteR
 }
 
 // Commits at most one transaction, and returns the offset at which to continue.
-Task<Result<uint64_t>> StoreZeroBatch(Session& session, OpenFile& file, ByteRange range) {
+Task<Result<uint64_t>> StoreZeroBatch(Session& session, OpenFile& file, ByteRange range,
+                                      bool stops_at_size) {
   const uint64_t hole_bytes = CO_TRY(co_await CountHoleBytes(session, file.inode, range));
   if (hole_bytes == 0) co_return range.end;
   const SpaceReservation reservation = CO_TRY(co_await session.space.Reserve(hole_bytes));
   co_await session.log.WaitForCapacity();
   const LockedInode locked = CO_TRY(co_await LockInode(session, {file.inode, lock::kModeX}));
   const Semaphore::Permit permit = co_await locked.cached->content_mutex.Acquire();
-  range.end = std::min(range.end, locked.GetInode().status.size);
+  if (stops_at_size) range.end = std::min(range.end, locked.GetInode().status.size);
   if (range.begin >= range.end) co_return kMaxFileSize;
 
   const std::vector<ByteRange> holes = CO_TRY(co_await ListHoles(session, *locked.cached, range));
@@ -56,43 +59,70 @@ Task<Result<uint64_t>> StoreZeroBatch(Session& session, OpenFile& file, ByteRang
   co_return std::max(range.begin, end);
 }
 
-}  // namespace
-
+// Fails with ENOSPC if the holes of `range` certainly do not fit.
 Task<Result<>> CheckPreallocationFits(Session& session, InodeNumber inode, ByteRange range) {
-  const InodeStatus status =
-      MakeAttributes(session, CO_TRY(co_await LockInode(session, {inode, lock::kModeX}))).status;
-  const uint64_t max_stored_bytes = std::min(
-      std::clamp(status.size, range.begin, range.end) - range.begin, status.allocated_bytes);
-  const uint64_t min_hole_bytes = range.end - range.begin - max_stored_bytes;
+  uint64_t min_hole_bytes = range.end - range.begin;
+  {
+    const LockedInode locked = CO_TRY(co_await LockInode(session, {inode, lock::kModeX}));
+    // Buffered data fills holes too.
+    CO_TRY(co_await session.write_back.Commit(*locked.cached));
+    const Inode& stored = locked.GetInode();
+    min_hole_bytes -=
+        std::min(std::clamp(stored.GetMappedEnd(), range.begin, range.end) - range.begin,
+                 MakeAttributes(session, locked).status.allocated_bytes);
+  }
   if (min_hole_bytes == 0) co_return {};
   co_return co_await session.space.CheckAvailable(min_hole_bytes);
 }
 
-Task<Result<>> StoreZerosInHoles(Session& session, OpenFile& file, ByteRange range,
-                                 const CallStatus* call) {
-  const uint64_t size =
-      CO_TRY(co_await LockInodeForRead(session, file.inode)).GetInode().status.size;
-  range.end = std::min(range.end, size);
+Task<Result<>> StoreZeros(Session& session, OpenFile& file, ByteRange range, bool stops_at_size,
+                          const CallStatus* call) {
+  if (stops_at_size) {
+    range.end = std::min(
+        range.end, CO_TRY(co_await LockInodeForRead(session, file.inode)).GetInode().status.size);
+  }
   while (range.begin < range.end) {
     CO_TRY(CheckNotAbandoned(call));
     const uint64_t end = std::min(range.end, ((range.begin / kStepBytes) + 1) * kStepBytes);
-    range.begin = CO_TRY(co_await StoreZeroBatch(session, file, {range.begin, end}));
+    range.begin = CO_TRY(co_await StoreZeroBatch(session, file, {range.begin, end}, stops_at_size));
     co_await YieldIfOverdue();
   }
   co_return co_await session.write_back.Flush(file);
+}
+
+}  // namespace
+
+Task<Result<>> PreallocateRange(Session& session, OpenFile& file, ByteRange range,
+                                const CallStatus* call) {
+  CO_TRY(co_await CheckPreallocationFits(session, file.inode, range));
+  CO_TRY(co_await session.space.WaitForUpdateSpace(file.inode));
+  const bool stops_at_size =
+      session.membership.GetMap().feature_level < kPreallocatedEndFeatureLevel;
+  co_return co_await StoreZeros(session, file, range, stops_at_size, call);
+}
+
+Task<Result<>> StoreZerosInHoles(Session& session, OpenFile& file, ByteRange range,
+                                 const CallStatus* call) {
+  return StoreZeros(session, file, range, /*stops_at_size=*/true, call);
 }
 
 Task<Result<SpaceReservation>> ReserveWriteSpace(Session& session, const OpenFile& file,
                                                  const WriteRequest& request) {
   SpaceManager& space = session.space;
   const uint64_t size = request.data.size();
-  const bool skips_survey = request.offset && space.HasRecentlyRefused(size);
+  const bool skips_survey = space.HasRecentlyRefused(size);
   if (!skips_survey) {
     Result<SpaceReservation> reservation = co_await space.Reserve(size);
-    if (reservation || !request.offset) co_return reservation;
+    if (reservation) co_return reservation;
   }
-  if (*request.offset > kMaxFileSize - size) co_return MakePosixError(EFBIG);
-  const ByteRange range{*request.offset, *request.offset + size};
+  uint64_t offset = request.offset.value_or(0);
+  if (!request.offset) {
+    offset =
+        MakeAttributes(session, CO_TRY(co_await LockInode(session, {file.inode, lock::kModeX})))
+            .status.size;
+  }
+  if (offset > kMaxFileSize - size) co_return MakePosixError(EFBIG);
+  const ByteRange range{offset, offset + size};
   const uint64_t hole_bytes = CO_TRY(co_await CountHoleBytes(session, file.inode, range));
   if (hole_bytes > 0) {
     if (skips_survey) co_return co_await space.Reserve(size);
@@ -100,8 +130,8 @@ Task<Result<SpaceReservation>> ReserveWriteSpace(Session& session, const OpenFil
   }
 
   const auto count_rewritten_bytes = [&] {
-    return kWindowSize * std::ranges::count_if(ListWindowOffsets(range), [&file](uint64_t offset) {
-             return !file.unreserved_windows.contains(offset);
+    return kWindowSize * std::ranges::count_if(ListWindowOffsets(range), [&file](uint64_t window) {
+             return !file.unreserved_windows.contains(window);
            });
   };
   while (!space.TryReserveHeadroom(count_rewritten_bytes())) {

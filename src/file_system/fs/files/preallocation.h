@@ -6,11 +6,13 @@
 
 namespace wutong::fs {
 
-// Fails with ENOSPC if the holes of `range` certainly do not fit. The caller must hold no lock.
-Task<Result<>> CheckPreallocationFits(Session& session, InodeNumber inode, ByteRange range);
-
-// Stores zeros in the holes of `range` that are below the file's size, and flushes the file. This
-// changes no contents, so peers may use the file meanwhile, and it can be repeated after a fence.
+// Stores zeros in the holes of `range`, also beyond the file's size, and flushes the file. This
+// changes neither the size nor the contents, so peers may use the file meanwhile, and it can be
+// repeated after a fence. The caller must hold no lock.
+Task<Result<>> PreallocateRange(Session& session, OpenFile& file, ByteRange range,
+                                const CallStatus* call);
+// The same below the size. Call it after raising the size: holes remain if a peer has truncated the
+// file meanwhile, or if the feature level allows no zeros beyond the size.
 Task<Result<>> StoreZerosInHoles(Session& session, OpenFile& file, ByteRange range,
                                  const CallStatus* call);
 

@@ -9,11 +9,12 @@ Task<Result<>> ResolveStagedData(Session& session, CachedInode& cached) {
   if (inode.staged_end == 0) co_return {};
   const std::shared_ptr<OpenFile> file = session.open_files.FindFile(cached.number);
   const uint64_t size = file ? GetStoredEnd(inode, *file) : inode.status.size;
+  const uint64_t end = inode.preallocated_end > inode.staged_end ? inode.staged_end : kMaxFileSize;
   FileMap map(session, cached);
-  CO_TRY(co_await map.PrepareRemoval(size, kMaxFileSize));
+  CO_TRY(co_await map.PrepareRemoval(size, end));
 
   Change change(session);
-  map.RemoveRange(change, size, kMaxFileSize);
+  map.RemoveRange(change, size, end);
   inode.status.size = size;
   inode.staged_end = inode.staging_id = 0;
   map.PutPages(change);

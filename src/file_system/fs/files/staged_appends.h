@@ -11,7 +11,7 @@ inline constexpr uint32_t kStagedAppendFeatureLevel = 2;
 
 // The size of `inode`, extended by the data that `file` has staged.
 inline uint64_t GetStoredEnd(const Inode& inode, const OpenFile& file) {
-  return inode.staging_id == file.staging_id ? inode.GetMappedEnd() : inode.status.size;
+  return inode.staging_id == file.staging_id ? inode.GetWrittenEnd() : inode.status.size;
 }
 
 // Leaves `cached` without staged data: raises the size if it is this node's, and frees it if its
