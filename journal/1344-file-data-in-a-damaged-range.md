@@ -14,4 +14,4 @@ Unexpectedly, this often repairs the whole range: the substitute's later blocks 
 | Serve the rows, and then move their files | An interrupted command leaves old contents under the original paths, unless the map records the ranges. |
 | Read the hidden inodes, and write them back after the discard | Sound. It needs a request for hidden rows, a further kind of repair, and a feature level. |
 
-**Tests.** `RemovedDiskTest` in `block_test`; the case of metadata is an expected failure.
+**Tests.** `RemovedDiskTest` in `block_test`. [1520](1520-salvage-of-hidden-inodes.md) adds the salvage.

@@ -81,6 +81,7 @@ Task<Result<>> ApplyRepair(Session& session, const ReattachInode& repair) {
   const auto edit = [&](Change&, Inode& inode) {
     inode.status.link_count = 1;
     inode.reattachment_epoch = session.membership.GetMap().epoch;
+    inode.is_salvaged = false;
     if (!inode.IsDirectory()) return;
     inode.parent = parent;
     inode.name = repair.name;
@@ -107,6 +108,20 @@ Task<Result<>> ApplyRepair(Session& session, const DiscardBlock& repair) {
   co_return {};
 }
 
+Task<Result<>> ApplyRepair(Session& session, const RestoreMapPage& repair) {
+  const LockedInode locked = CO_TRY(co_await LockInodeBlock(session, {repair.inode, lock::kModeX}));
+  const Semaphore::Permit permit = co_await locked.cached->content_mutex.Acquire();
+  const Block block = CO_TRY(co_await session.metadata.Read(repair.number));
+  const Result<SalvagedMapPage> salvaged = DecodeTagged<SalvagedMapPage>(block.data);
+  if (!salvaged || !locked.cached->exists) co_return {};
+  Change change(session);
+  locked.GetInode().is_salvaged = true;
+  change.PutInode(*locked.cached);
+  change.PutBlock(repair.number, EncodeTagged(salvaged->page));
+  change.Commit();
+  co_return {};
+}
+
 // Considers only the groups that `is_selected` accepts.
 bool HasSurvivedLoss(const cluster::ClusterMap& map, InodeNumber number, const Inode& inode,
                      auto is_selected) {
@@ -117,6 +132,7 @@ bool HasSurvivedLoss(const cluster::ClusterMap& map, InodeNumber number, const I
     return std::invoke(is_selected, group) && inode.reattachment_epoch < group.loss_epoch &&
            GetBlockIndex(block) < GetAllocatableIndexes(*region, group.loss_count).first;
   };
+  if (inode.is_salvaged) return inode.status.link_count > 0;
   return S_ISREG(inode.status.mode) && inode.status.link_count > 0 &&
          (predates_loss(number) ||
           std::ranges::any_of(inode.GetRanges(), predates_loss, &BlockRange::first));
@@ -126,6 +142,19 @@ bool HasSurvivedLoss(const cluster::ClusterMap& map, InodeNumber number, const I
 
 std::string GetLostAndFoundName(int index) {
   return index == 0 ? kLostAndFoundName : fmt::format("{}.{}", kLostAndFoundName, index);
+}
+
+Buffer SalvageBlock(const Block& block) {
+  if (!FindRegion(GetBlockIndex(block.range.first))) return {};
+  if (Result<MapPage> page = DecodeStructure<MapPage>(block.data)) {
+    return EncodeTagged(SalvagedMapPage{*std::move(page)});
+  }
+  if (DecodeTagged<SalvagedMapPage>(block.data)) return block.data;
+  Result<Inode> inode = DecodeStructure<Inode>(block.data);
+  // An old directory would give files their former paths. Its children are reattached instead.
+  if (!inode || inode->IsDirectory() || inode->status.link_count == 0) return {};
+  inode->is_salvaged = true;
+  return EncodeTagged(*inode);
 }
 
 bool IsLossSurvivor(const cluster::ClusterMap& map, InodeNumber number, const Inode& inode) {

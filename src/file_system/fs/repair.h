@@ -5,6 +5,7 @@
 #include <variant>
 #include <vector>
 
+#include "base/block.h"
 #include "cluster/cluster_map.h"
 #include "fs/file_system.h"
 
@@ -39,8 +40,18 @@ struct ReattachInode {
 struct DiscardBlock {
   BlockNumber number = 0;
 };
+// Turns the SalvagedMapPage `number` into a map page, and marks its `inode` as salvaged.
+struct RestoreMapPage {
+  InodeNumber inode = 0;
+  BlockNumber number = 0;
+};
 
-using Repair = std::variant<RemoveEntry, SetLinkCount, ReattachInode, DiscardBlock>;
+using Repair = std::variant<RemoveEntry, SetLinkCount, ReattachInode, DiscardBlock, RestoreMapPage>;
+
+inline constexpr uint32_t kSalvageFeatureLevel = 3;
+// For a block that may be out of date. Returns an inode or map page in a form that is unreadable
+// until a repair has moved its file, or nothing for a block that must be discarded.
+Buffer SalvageBlock(const Block& block);
 
 inline constexpr const char* kLostAndFoundName = "lost+found";
 // The repairs use the first of these names that is absent from the root, or is a directory.
@@ -48,6 +59,7 @@ std::string GetLostAndFoundName(int index);
 
 // Whether `inode` is a file whose block or map predates the accepted loss of its group, and that no
 // repair has moved since. It comes from an incomplete replica or a log, so it may lack writes.
+// That also holds for a salvaged file.
 bool IsLossSurvivor(const cluster::ClusterMap& map, InodeNumber number, const Inode& inode);
 // Fails with kCorrupt for such a file, unless its loss was accepted below feature level 2.
 Result<> CheckContentsAreCurrent(Session& session, InodeNumber number, const Inode& inode);

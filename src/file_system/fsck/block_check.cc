@@ -44,7 +44,16 @@ Result<> CheckOwnedBlock(const OwnedRangeItem& item, const Block& block,
                 is_allowed);
   } else if (item.kind == RangeKind::kMap) {
     const bool is_stale = fs::ContainsPage(item.stale_pages, offset);
-    const fs::MapPage page = TRY(fs::DecodeStructure<fs::MapPage>(block.data));
+    const Result<fs::SalvagedMapPage> salvaged = DecodeTagged<fs::SalvagedMapPage>(block.data);
+    if (salvaged) {
+      recorder.AddFinding({.kind = FindingKind::kLossSurvivor,
+                           .block = number,
+                           .description = fmt::format("map page {:#x} may lack changes", number),
+                           .repairs = {fs::RestoreMapPage{item.owner, number}},
+                           .affected_inode = item.owner});
+    }
+    const fs::MapPage page =
+        salvaged ? salvaged->page : TRY(fs::DecodeStructure<fs::MapPage>(block.data));
     response.mapped_bytes[item.owner] += recorder.AddMapPage(item.owner, number, page, is_stale);
   } else {
     std::ignore = TRY(fs::DecodeStructure<fs::DirectoryTime>(block.data));

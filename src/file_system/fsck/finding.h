@@ -22,7 +22,7 @@ enum class FindingKind : uint8_t {
   kUnreservedBlock,
   kUnavailablePath,
   kLostBlock,
-  // Only FindUnverifiedInodes returns these.
+  // Only FindUnverifiedInodes returns these, except for a salvaged map page.
   kLossSurvivor,
   kUnverifiedInode,
 };

@@ -12,8 +12,9 @@ std::vector<BlockRange> ListLostRanges(const std::vector<Finding>& findings);
 // that log for empty.
 Result<> CheckNoLogCheckpoint(const cluster::ClusterMap& map, BlockRange range);
 
-// Returns when no replica is damaged in `ranges`. What some replica has of them is kept, and the
-// rest then reads as absent. Ends every incarnation, and returns a lower bound on that epoch.
+// Returns when no replica is damaged in `ranges`. What some replica has of them is kept, or passed
+// to fs::SalvageBlock if it may be out of date. The rest then reads as absent. Ends every
+// incarnation, and returns a lower bound on that epoch.
 Task<Result<Epoch>> AcceptRangeLoss(CheckSource& source, std::vector<BlockRange> ranges);
 
 }  // namespace wutong::fsck

@@ -57,7 +57,10 @@ Task<Result<UnverifiedInodes>> FindUnverifiedInodes(CheckSource& source,
                                                     std::vector<Incarnation> logs,
                                                     std::vector<LockedBlocks> locked_blocks) {
   const cluster::ClusterMap map = CO_TRY(co_await source.GetMap());
-  if (logs.empty() && map.CountLosses() == 0) co_return UnverifiedInodes();
+  // The map does not record a salvage.
+  if (logs.empty() && map.CountLosses() == 0 && map.feature_level < fs::kSalvageFeatureLevel) {
+    co_return UnverifiedInodes();
+  }
   const LoggedBlocks logged = SelectLoggedBlocks(map, logs, locked_blocks);
   ScanPlan plan = MakeEmptyPlan();
   plan.is_range_selected = std::bind_front(&LoggedBlocks::OverlapsRange, &logged);

@@ -38,7 +38,8 @@ class BlockServerImpl final : public BlockServer {
     });
     membership.Serve<ReadCopyRequest>([this](rpc::CallHeader, ReadCopyRequest request) {
       return disks_.RunOnDisk(request.disk, [request](ServerContext& server) {
-        return server.store.Read({request.number});
+        return request.is_hidden ? server.store.ReadHiddenBlock(request.number)
+                                 : server.store.Read({request.number});
       });
     });
     ServeSyncRequests(membership, disks_);

@@ -520,9 +520,22 @@ class RemovedDiskTest : public DamageTest {
 TEST_F(RemovedDiskTest, SuppliesMetadataOfALostLeafThatHasChanged) {
   WriteBlocks();
   LoseLeafAndReturnRemovedDisk([&] { cluster_.WriteText(kDamagedIndex, MakeText(kDamagedIndex)); });
+  // Nothing proves that the returned rows are current, so they are hidden until the loss is
+  // accepted.
   const size_t corrupt_count = CountCorruptBlocks();
-  // An open bug; see docs/known-issues.md.
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(corrupt_count, 0), "corrupt_count");
+  EXPECT_GT(corrupt_count, 0);
+  size_t salvaged_count = 0;
+  const SalvageFunction salvage = [&salvaged_count](const Block& block) {
+    ++salvaged_count;
+    return block.data;
+  };
+  const size_t node = cluster_.ListReplicaIndexes(cluster_.GetGroup()).front();
+  ASSERT_TRUE(cluster_.RunTask(
+      node,
+      DiscardLostRanges(cluster_.GetMembership(node), cluster_.GetDiskId(node),
+                        cluster_.GetStore(node), GetGroupRange(cluster_.GetGroup()), salvage)));
+  EXPECT_EQ(salvaged_count, corrupt_count);
+  ExpectIntactReplicas();
 }
 
 TEST_F(RemovedDiskTest, SuppliesFileDataOfALostLeafThatHasChanged) {

@@ -48,10 +48,51 @@ Task<Result<bool>> IsLostOnEveryReplica(cluster::Membership& membership,
   co_return map.groups[group].write_set == write_set && !MayHaveAbsentCopy(map, group);
 }
 
+// Stores what `salvage` keeps of the blocks that `tombstone` is going to delete, with a version
+// that outlasts it.
+Task<Result<>> SalvageBlocks(cluster::Membership& membership, store::BlockStore& store,
+                             const Block& tombstone, const SalvageFunction& salvage) {
+  const std::vector<cluster::Replica> write_set =
+      membership.GetMap().groups[GetGroupId(tombstone.range.first)].write_set;
+  for (BlockRange range = tombstone.range; range.count > 0;) {
+    BlockNumber end = range.GetEnd();
+    std::set<BlockNumber> numbers;
+    for (const cluster::Replica& replica : write_set) {
+      const RangeListing listing = CO_TRY(co_await ListReplica(membership, range, replica.node));
+      end = std::min(end, listing.resume_number.value_or(end));
+      for (const store::BlockSummary& summary : listing.summaries) {
+        if (summary.size > 0 && summary.version < tombstone.version) {
+          numbers.insert(summary.range.first);
+        }
+      }
+    }
+    numbers.erase(numbers.lower_bound(end), numbers.end());
+    for (const BlockNumber number : numbers) {
+      Block latest;
+      for (const cluster::Replica& replica : write_set) {
+        Result<Block> copy = co_await membership.Call(
+            replica.node, ReadCopyRequest{number, replica.disk, /*is_hidden=*/true},
+            {rpc::Channel::kBackground});
+        if (IsCorrupt(copy)) continue;
+        Block block = CO_TRY(std::move(copy));
+        if (ValidateBlock(block) && block.version > latest.version) latest = std::move(block);
+      }
+      if (!latest.IsPresent() || latest.version >= tombstone.version) continue;
+      Buffer data = salvage(latest);
+      if (data.empty()) continue;
+      std::vector<Block> blocks{MakeBlock(number, tombstone.version + 1, std::move(data))};
+      CO_TRY(co_await store.Write(std::move(blocks), {}));
+    }
+    range = range.GetSuffix(end);
+  }
+  co_return {};
+}
+
 }  // namespace
 
 Task<Result<bool>> DiscardLostRanges(cluster::Membership& membership, cluster::DiskId disk,
-                                     store::BlockStore& store, BlockRange range) {
+                                     store::BlockStore& store, BlockRange range,
+                                     SalvageFunction salvage) {
   const GroupId group = GetGroupId(range.first);
   if (FindReplica(membership.GetMap(), group, disk) == nullptr) co_return false;
   const uint64_t lost_page_count = store.GetLostPageCount();
@@ -61,6 +102,9 @@ Task<Result<bool>> DiscardLostRanges(cluster::Membership& membership, cluster::D
     Log(LogLevel::kWarning, "discarding the lost range first={:#x} count={}", damaged.range.first,
         damaged.range.count);
     std::vector<Block> tombstones = MakeTombstones(damaged);
+    for (const Block& tombstone : tombstones) {
+      if (salvage) CO_TRY(co_await SalvageBlocks(membership, store, tombstone, salvage));
+    }
     if (!tombstones.empty()) CO_TRY(co_await store.Write(std::move(tombstones), {}));
     store::DamagedRanges discarded{damaged};
     CO_TRY(co_await store.MarkRepaired(std::move(discarded), lost_page_count));

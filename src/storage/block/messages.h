@@ -72,9 +72,11 @@ struct ScanBlocksRequest {
 // Reads a disk's copy as it is: it need not be complete, and is not repaired.
 struct ReadCopyRequest {
   static constexpr rpc::MethodId kMethod = 24;
+  static constexpr size_t kBaseFieldCount = 2;
   using Response = Block;
   BlockNumber number = 0;
   cluster::DiskId disk{};
+  bool is_hidden = false;  // Uses BlockStore::ReadHiddenBlock, from feature level 3 on.
 };
 
 enum class SyncKind : uint8_t { kResync, kMerge, kRecentWrites };

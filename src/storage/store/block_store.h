@@ -112,6 +112,8 @@ class BlockStore {
   // An absent block is returned as a tombstone with its version, or version 0 if none is stored.
   // Fails with kCorrupt if the block is unreadable, has wrong checksums or is in a damaged range.
   virtual Task<Result<Block>> Read(BlockSlice slice) = 0;
+  // Like Read, but returns what remains in a damaged range, which may be out of date.
+  virtual Task<Result<Block>> ReadHiddenBlock(BlockNumber number) = 0;
   // Sees every write that was visible when it started. A page holds at most about 4 MiB. Fails as
   // Read does.
   virtual Task<Result<ScanPage>> Scan(ScanRequest request) = 0;

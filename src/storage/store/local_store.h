@@ -29,6 +29,9 @@ class LocalStore final : public BlockStore {
   Task<Result<>> Drain() override;
 
   Task<Result<Block>> Read(BlockSlice slice) override { return reader_.Read(slice); }
+  Task<Result<Block>> ReadHiddenBlock(BlockNumber number) override {
+    return reader_.Read({number}, /*ignores_damage=*/true);
+  }
   Task<Result<ScanPage>> Scan(ScanRequest request) override { return reader_.Scan(request); }
   Task<Result<SummaryPage>> ListSummaries(BlockRange range, uint32_t max_count) override {
     return reader_.ListSummaries(range, max_count);

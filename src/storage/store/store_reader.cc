@@ -43,7 +43,7 @@ Task<Result<Block>> StoreReader::ReadBlock(BlockSlice slice, JournaledEntry foun
   co_return co_await state_.disk.ReadBlock(slice, std::move(found.entry));
 }
 
-Task<Result<Block>> StoreReader::Read(BlockSlice slice) {
+Task<Result<Block>> StoreReader::Read(BlockSlice slice, bool ignores_damage) {
   CO_TRY(state_.disk.GetStatus());
   const OperationTracker::Operation read(state_.reads);
   JournaledEntry found;
@@ -71,7 +71,8 @@ Task<Result<Block>> StoreReader::Read(BlockSlice slice) {
 
   const Version version = std::max(range_version, found.entry.version);
   const uint32_t size = range_version > found.entry.version ? 0 : found.entry.size;
-  if (!damage.empty() && IsHiddenByDamage(damage, {{slice.number, 1}, version, size})) {
+  if (!damage.empty() && !ignores_damage &&
+      IsHiddenByDamage(damage, {{slice.number, 1}, version, size})) {
     co_return MakeDamageError(damage.begin()->range);
   }
   if (size == 0) co_return MakeTombstone({slice.number, 1}, version);

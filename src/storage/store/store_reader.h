@@ -15,7 +15,7 @@ class StoreReader {
  public:
   StoreReader(StoreState& state, Journal& journal) : state_(state), journal_(journal) {}
 
-  Task<Result<Block>> Read(BlockSlice slice);
+  Task<Result<Block>> Read(BlockSlice slice, bool ignores_damage = false);
   Task<Result<ScanPage>> Scan(ScanRequest request);
   Task<Result<SummaryPage>> ListSummaries(BlockRange range, uint32_t max_count);
   Task<Result<std::vector<RangeDigest>>> ListDigests(BlockRange parent);

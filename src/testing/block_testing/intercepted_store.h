@@ -24,6 +24,9 @@ class InterceptedStore : public store::BlockStore {
     if (hooks_.before_listing) co_await hooks_.before_listing(range);
     co_return co_await store_->ListSummaries(range, max_count);
   }
+  Task<Result<Block>> ReadHiddenBlock(BlockNumber number) override {
+    return store_->ReadHiddenBlock(number);
+  }
   Task<Result<Block>> Read(BlockSlice slice) override {
     if (hooks_.before_read) co_await hooks_.before_read(slice.number);
     co_return co_await store_->Read(slice);

@@ -1,8 +1,10 @@
 // A sector is unreadable on every replica, as when a bad sector meets a dead partner.
+#include <fcntl.h>
 #include <gmock/gmock.h>
 
 #include "base/posix_errno.h"
 #include "fsck/accept_loss.h"
+#include "fsck/range_loss.h"
 #include "node/node_check_source.h"
 #include "sim/farm_test_fixture.h"
 
@@ -200,6 +202,84 @@ TEST_P(LostRangeTest, AcceptingALostLeafDeletesOnlyItsFilesAndReusesNoNumber) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Leaves, LostRangeTest, testing::Values(20, 32, 63));
+
+// The replicas have rows of a damaged range, as after the return of a removed disk.
+class HiddenBlockTest : public LostBlockTest {
+ protected:
+  void HideBlock(BlockNumber number) {
+    const std::vector<size_t> replicas = farm_.ListReplicaIndexes(GetGroupId(number));
+    // Otherwise one replica would be repaired from the other.
+    const auto set_isolated = [&](bool is_isolated) {
+      farm_.GetSimulator().GetNetwork().SetIsolated(farm_.GetMachine(replicas.front()).GetNetwork(),
+                                                    is_isolated);
+    };
+    set_isolated(true);
+    for (const size_t node : replicas) {
+      store::BlockStore& store = *farm_.GetNode(node)->GetDiskManager().ListStores().front();
+      const Version version = farm_.RunTask(node, store.ReadHiddenBlock(number)).value().version;
+      ASSERT_TRUE(farm_.RunTask(node, store.MarkDamaged({{number, 1}, version + 1, 0})));
+    }
+    set_isolated(false);
+    farm_.GetSimulator().RunFor(10s);
+  }
+
+  std::string GetSalvagedPath(const std::string& path) {
+    for (const std::string& name : farm_.Call(1, &PathClient::ListDirectory, "/lost+found")) {
+      if (name.ends_with("-" + path.substr(1))) return "/lost+found/" + name;
+    }
+    return "/absent";
+  }
+};
+
+TEST_F(HiddenBlockTest, AcceptLossMovesTheFileOfAnInode) {
+  const std::vector<std::string> paths{"/inline", "/large"};
+  for (const std::string& path : paths) {
+    HideBlock(farm_.Call(0, &PathClient::GetAttributes, path).inode);
+  }
+  EXPECT_THAT(AcceptLoss().value(), testing::ElementsAreArray(paths));
+  for (const std::string& path : paths) {
+    EXPECT_EQ(GetErrno(farm_.TryCall(1, &PathClient::ReadFile, path)), ENOENT);
+    EXPECT_TRUE(farm_.TryCall(1, &PathClient::ReadFile, GetSalvagedPath(path)) == files_.at(path));
+  }
+  EXPECT_TRUE(farm_.Call(1, &PathClient::ReadFile, "/neighbor") == files_.at("/neighbor"));
+  farm_.ExpectClean();
+}
+
+TEST_F(HiddenBlockTest, FileOfAMapPageIsUnreadableUntilItHasMoved) {
+  const fs::HandleId writer = farm_.Call(0, &PathClient::Open, "/large", O_WRONLY);
+  farm_.Call(0, &PathClient::Write, writer, fs::kPageSpan, "tail");
+  farm_.Call(0, &PathClient::Close, writer);
+  farm_.ExpectClean();
+  farm_.KillNode(0);
+  farm_.StartNode(0);
+  ASSERT_TRUE(farm_.WaitUntilHealthy());
+  farm_.GetSimulator().RunFor(10s);
+  const fs::InodeNumber inode = farm_.Call(0, &PathClient::GetAttributes, "/large").inode;
+  const size_t replica = farm_.ListReplicaIndexes(GetGroupId(inode)).front();
+  const Block block =
+      farm_
+          .RunTask(replica, farm_.GetNode(replica)->GetDiskManager().ListStores()[0]->Read({inode}))
+          .value();
+  const BlockNumber page = DecodeTagged<fs::Inode>(block.data).value().GetPageNumber(1);
+  HideBlock(page);
+  const auto read_tail = [&](const std::string& path) -> Result<std::string> {
+    const fs::HandleId reader = TRY(farm_.TryCall(1, &PathClient::Open, path, O_RDONLY));
+    const Result<std::string> tail = farm_.TryCall(1, &PathClient::Read, reader, fs::kPageSpan, 10);
+    farm_.Call(1, &PathClient::Close, reader);
+    return tail;
+  };
+
+  // The command is interrupted after this step.
+  node::NodeCheckSource source(*farm_.GetNode(0));
+  ASSERT_TRUE(farm_.RunTask(0, fsck::AcceptRangeLoss(source, {{page, 1}})));
+  farm_.GetSimulator().RunFor(20s);
+  EXPECT_EQ(GetErrno(read_tail("/large")), EIO);
+
+  ASSERT_TRUE(AcceptLoss());
+  EXPECT_EQ(GetErrno(read_tail("/large")), ENOENT);
+  EXPECT_EQ(read_tail(GetSalvagedPath("/large")), "tail");
+  farm_.ExpectClean();
+}
 
 }  // namespace
 }  // namespace wutong::sim
