@@ -204,6 +204,7 @@ class CachingLockClient final : public LockClient,
   void Unpin(BlockNumber name, LockRights rights) override {
     if (rights == 0) return;
     CachedLock& lock = *FindLock(name);
+    CHECK(HasAllRights(lock.pinned, rights));
     lock.RemovePins(rights);
     AdvanceLock(lock);
     EvictExcessLocks();
@@ -258,6 +259,7 @@ class CachingLockClient final : public LockClient,
   }
 
   static void CompleteWaiter(AcquireWaiter& waiter, Result<LockPin> result) {
+    CHECK(!waiter.result);
     waiter.result.emplace(std::move(result));
     waiter.unlink();
     waiter.completed.NotifyAll();

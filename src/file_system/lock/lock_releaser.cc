@@ -32,6 +32,7 @@ bool LockReleaser::MarkForRelease(CachedLock& lock, LockRights rights) {
 Task<> LockReleaser::RunReleases(CachedLock& lock) {
   co_await Sleep(0ns);
   while (const LockRights dropped = lock.GetReleasableRights()) {
+    CHECK(lock.releasing == 0 && HasAllRights(lock.held, dropped) && (dropped & lock.pinned) == 0);
     const LockRelease release{lock.name, lock.tag,       lock.held,
                               dropped,   lock.requested, lock.has_fallback};
     lock.held &= ~dropped;
@@ -84,6 +85,7 @@ Task<> LockReleaser::ReleaseOpenAtDeadline(CachedLock& lock) {
       co_await changed.WaitUntil(std::min(deadline, now + kOpenDeadlineCheckInterval));
       continue;
     }
+    CHECK((lock.pinned & kOpen) == 0);
     router_.Send(GetGroupId(lock.name), ReleaseMessage{lock.name, kOpen},
                  lock.is_open_revoked ? Urgency::kImmediate : Urgency::kDeferred);
     lock.held &= ~kOpen;

@@ -77,6 +77,7 @@ Task<> LockTable::GrantWithBlock(std::shared_ptr<LockTable> /*self*/, Iterator l
   auto& [name, entry] = *lock;
   const Result<Block> block = co_await mastership_->ReadBlock(name);
   if (mastership_->has_ended) co_return;
+  CHECK(entry.is_reading);
   if (block) mastership_->ObserveVersion(*block);
   for (LockState::Grant& grant : grants) {
     if (!block && (NeedsBlock(grant) || (grant.message.rights & kModeX))) {
@@ -132,6 +133,7 @@ Task<> LockTable::GrantIfAbsent(std::shared_ptr<LockTable> /*self*/, Iterator lo
 
 void LockTable::SendGrants(LockState::Grants& grants) {
   for (LockState::Grant& grant : grants) {
+    CHECK(is_active_ && NeedsBlock(grant) == grant.message.block.has_value());
     grant_count_ += grant.message.rights != 0;
     intent_write_grant_count_ += (grant.message.rights & (kIntentWrite | kWrite)) == kIntentWrite;
     mastership_->Send(grant.client, std::move(grant.message));
