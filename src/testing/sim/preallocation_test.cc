@@ -222,16 +222,16 @@ TEST(PreallocationTest, SpaceBeyondTheSizeEndsWithATruncationOrRemoval) {
 
 TEST(PreallocationTest, LateFailureKeepsTheSize) {
   SmallFarm farm;
-  std::vector<fs::HandleId> handles;
-  std::vector<PendingCall<void>> calls;
+  std::array<fs::HandleId, 2> handles{};
+  std::array<PendingCall<void>, 2> calls;
   // Each range fits by itself.
   for (size_t index = 0; index < 2; ++index) {
-    handles.push_back(
-        farm.Call(index, &PathClient::Open, fmt::format("/{}", index), O_WRONLY | O_CREAT));
+    handles[index] =
+        farm.Call(index, &PathClient::Open, fmt::format("/{}", index), O_WRONLY | O_CREAT);
   }
   for (size_t index = 0; index < 2; ++index) {
-    calls.push_back(farm.StartTask(
-        index, farm.GetFileSystem(index).Allocate(handles[index], 0, 0, kPreallocatedBytes)));
+    calls[index] = farm.StartTask(
+        index, farm.GetFileSystem(index).Allocate(handles[index], 0, 0, kPreallocatedBytes));
   }
   size_t late_failure_count = 0;
   for (size_t index = 0; index < 2; ++index) {

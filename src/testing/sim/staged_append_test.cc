@@ -72,6 +72,21 @@ TEST_P(StagedAppendTest, CrashDuringAnotherCallersFlushLeavesNoneOfIt) {
   EXPECT_TRUE(ReadTail(kPeer) == "old");
 }
 
+TEST_P(StagedAppendTest, CrashLeavesNoneOfItInAPreallocationBeyondTheSize) {
+  constexpr uint64_t kPreallocatedBytes = 12 * kMiB;
+  ASSERT_TRUE(
+      farm_.RunTask(kWriter, farm_.GetFileSystem(kWriter).Allocate(
+                                 handle_, FALLOC_FL_KEEP_SIZE, GetParam(), kPreallocatedBytes)));
+  const std::string committed = "old" + record_;
+  AppendParts(4);
+  farm_.RunFor(5s);
+  farm_.KillAndRecover(kWriter, kPeer);
+  WriteOnPeer(GetParam() + kPreallocatedBytes - 4);
+  std::string expected = committed;
+  expected.resize(3 + kPreallocatedBytes - 4);
+  EXPECT_TRUE(ReadTail(kPeer) == expected + "peer");
+}
+
 TEST_P(StagedAppendTest, CrashAfterALongStallDuringAFlushLeavesNoneOfIt) {
   // A mount reports no end of an append while one of its requests is stalled.
   struct StalledMount final : fs::KernelCache {
