@@ -57,11 +57,12 @@ def test_writer_of_executable_file_survives_fence_after_unlock(cluster):
         assert writer.evaluate_expression("file.write(b'row'), file.close()") == "(3, None)"
 
 
-@pytest.mark.xfail(reason="the handle that creates a file holds no cluster lock", strict=True,
-                   raises=AssertionError)
-def test_program_does_not_start_while_peer_is_creating_it(directories):
+@pytest.mark.parametrize("chmod_node", [0, 1, 2])
+def test_program_does_not_start_while_peer_is_creating_it(directories, chmod_node):
     peer, local, _ = (directory / "renderer" for directory in directories)
     with peer.open("wb", buffering=0) as file, open("/bin/true", "rb") as source:
         shutil.copyfileobj(source, file)
-        peer.chmod(0o755)
+        local.stat()
+        (directories[chmod_node] / "renderer").chmod(0o755)
         assert get_errno(run_command, local) == errno.ETXTBSY
+    run_command(local)

@@ -523,6 +523,7 @@ class SharedDiskFileSystem final : public NodeFileSystem {
     const std::shared_ptr<Handle> handle = runner_.GetOpenFiles().FindHandle(id);
     OpenFile& file = *handle->file;
     Session* session = runner_.GetSession();
+    UnregisterRemovedHandle(session, file, id);
     runner_.GetOpenFiles().RemoveHandle(id);
     if (handle->is_writable) {
       CHECK(session != nullptr && file.fence_state == FenceState::kCurrent);

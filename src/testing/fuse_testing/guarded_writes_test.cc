@@ -64,6 +64,10 @@ class GuardedWritesTest : public testing::Test, public sim::FaultTestFarm {
   GuardedWrites::PendingCommits CommitWrites(TimePoint grant_time) {
     return RunTask(kMountedNode, GetWrites().CommitFiles(GetWrites().ListChangedFiles(grant_time)));
   }
+  Task<> EndIsolationAfter(Duration delay) {
+    co_await Sleep(delay);
+    SetIsolated(kMountedNode, false);
+  }
   GuardedWrites& GetWrites() { return parts_.writes; }
   TimePoint GetTime() { return GetMachine(kMountedNode).GetTime(); }
 
@@ -105,6 +109,15 @@ TEST_F(GuardedWritesTest, PublishCommitsOnlyFilesOfCreatorAndRenamer) {
   RemoveName("temporary", /*may_publish=*/true);
   EXPECT_EQ(ListUncommittedFiles(), std::vector{other_inode});
   RemoveName("temporary", /*may_publish=*/false);
+  EXPECT_TRUE(ListUncommittedFiles().empty());
+}
+
+TEST_F(GuardedWritesTest, RemovalWaitsForOtherProcessWhileNodeIsCutOff) {
+  CreateName("lock");
+  WriteOpenFile("other");
+  SetIsolated(kMountedNode, true);
+  GetMachine(kMountedNode).GetScope().Spawn(EndIsolationAfter(2s));
+  RemoveName("lock", /*may_publish=*/false);
   EXPECT_TRUE(ListUncommittedFiles().empty());
 }
 

@@ -3,6 +3,7 @@
 #include "base/safety_rules.h"
 #include "fs/caching/inode_locks.h"
 #include "fs/caching/lock_tags.h"
+#include "fs/files/running_programs.h"
 #include "fs/names/directory.h"
 #include "fs/names/directory_times.h"
 
@@ -23,9 +24,7 @@ bool ShouldStripe(const Session& session, const CachedInode& directory,
 
 // Whether the peer's request can be that of an unlink, rmdir or rename of a lock file or directory.
 bool MayRemoveLockName(const CachedInode& cached, const lock::LockRelease& release) {
-  constexpr uint64_t kMaxLockFileSize = 4 * kKiB;
-  if (cached.inode.IsDirectory()) return (release.requested & lock::kNameWrite) != 0;
-  return (release.requested & lock::kWrite) != 0 && cached.inode.status.size <= kMaxLockFileSize;
+  return (release.requested & (cached.inode.IsDirectory() ? lock::kNameWrite : lock::kWrite)) != 0;
 }
 
 Task<> ReleaseInode(Session& session, KernelCache* kernel_cache, CachedInode& cached,
@@ -33,6 +32,7 @@ Task<> ReleaseInode(Session& session, KernelCache* kernel_cache, CachedInode& ca
   if (kernel_cache != nullptr && MayRemoveLockName(cached, release)) {
     co_await kernel_cache->PrepareRemovalByPeer(cached.number);
   }
+  co_await RegisterWritersBeforeRelease(session, cached, release);
   const bool had_stable_contents = HasStableContents(cached.inode, release.held);
   if ((release.dropped & lock::kWrite) != 0) {
     // A failed commit has failed the file's handles. A directory that stays inline is only slower.

@@ -2,12 +2,19 @@
 
 #include "fs/caching/inode_locks.h"
 #include "fs/permissions.h"
+#include "runtime/combinators.h"
 
 namespace wutong::fs {
 namespace {
 
 using file_lock::kWriterLockOffset;
 constexpr uint64_t kExecutionOffset = file_lock::LockedRange::kLastOffset + 1;
+// An unlock of the same file delays the lock, and its flush can wait for the release.
+constexpr Duration kRegistrationTimeout = 1s;
+
+bool MayBeProgram(const Inode& inode) {
+  return IsExecutableFile(inode.status.mode) || inode.was_executable;
+}
 
 Task<> LockProgram(Session& session, InodeNumber inode, HandleId handle_id, bool is_writable) {
   const uint64_t offset = is_writable ? kWriterLockOffset : kExecutionOffset;
@@ -27,9 +34,15 @@ Task<Result<>> CheckByteIsUnlocked(Session& session, InodeNumber inode, uint64_t
   co_return {};
 }
 
+Task<> LockWriter(Session& session, InodeNumber inode, HandleId handle_id,
+                  std::shared_ptr<Event> completion) {
+  co_await LockProgram(session, inode, handle_id, /*is_writable=*/true);
+  completion->Set();
+}
+
 Task<Result<bool>> MayBeProgram(Session& session, InodeNumber inode) {
   const LockedInode locked = CO_TRY(co_await LockInodeForRead(session, inode, lock::kOpen));
-  co_return IsExecutableFile(locked.GetInode().status.mode) || locked.GetInode().was_executable;
+  co_return MayBeProgram(locked.GetInode());
 }
 
 }  // namespace
@@ -38,8 +51,10 @@ Task<Result<bool>> MayBeProgram(Session& session, InodeNumber inode) {
 Task<Result<>> RegisterProgramHandle(Session& session, HandleId handle_id) {
   const std::shared_ptr<Handle> handle = session.open_files.FindHandle(handle_id);
   const InodeNumber inode = handle->file->inode;
+  // This also makes the file's creator register its handle.
+  const bool may_be_program = CO_TRY(co_await MayBeProgram(session, inode));
   if (handle->is_writable) {
-    if (!CO_TRY(co_await MayBeProgram(session, inode))) co_return {};
+    if (!may_be_program) co_return {};
     // A refused writer must not fail further starts of a running program.
     CO_TRY(co_await CheckByteIsUnlocked(session, inode, kExecutionOffset));
   }
@@ -47,6 +62,31 @@ Task<Result<>> RegisterProgramHandle(Session& session, HandleId handle_id) {
   co_await LockProgram(session, inode, handle_id, handle->is_writable);
   co_return co_await CheckByteIsUnlocked(
       session, inode, handle->is_writable ? kExecutionOffset : kWriterLockOffset);
+}
+
+Task<> RegisterWritersBeforeRelease(Session& session, const CachedInode& cached,
+                                    const lock::LockRelease& release) {
+  const lock::LockRights required_right = MayBeProgram(cached.inode) ? lock::kWrite : lock::kRead;
+  if ((release.dropped & required_right) == 0) co_return;
+  const std::shared_ptr<OpenFile> file = session.open_files.FindFile(cached.number);
+  if (!file) co_return;
+  std::vector<std::shared_ptr<Event>> completions;
+  for (const auto& [handle_id, handle] : file->writable_handles) {
+    if (!file->program_handles.insert(handle_id).second) continue;
+    session.membership.GetScope().Spawn(LockWriter(
+        session, file->inode, handle_id, completions.emplace_back(std::make_shared<Event>())));
+  }
+  const TimePoint deadline = session.loop.ComputeDeadline(kRegistrationTimeout);
+  for (const std::shared_ptr<Event>& completion : completions) {
+    co_await RunWithTimeout(completion->Wait(), deadline - session.loop.GetTime());
+  }
+}
+
+void UnregisterRemovedHandle(Session* session, OpenFile& file, HandleId handle_id) {
+  if (file.program_handles.erase(handle_id) == 0 || session == nullptr) return;
+  session->membership.GetScope().Spawn(session->file_locks.ReleaseLocks(
+      file.inode,
+      [handle_id](const file_lock::FileLock& lock) { return lock.handle == handle_id; }));
 }
 
 void RestoreProgramLocks(Session& session, const OpenFile& file) {

@@ -11,6 +11,13 @@ namespace wutong::fs {
 // For a new handle that is writable or that of an execve(2). Fails with ETXTBSY if any node has a
 // handle of the other kind. FileSystem::ReleaseFileLocks ends the lock, also after a failure.
 Task<Result<>> RegisterProgramHandle(Session& session, HandleId handle_id);
+// Call before `release` of the file's lock. A writable handle needs its lock only once a peer can
+// start the file, or can make it executable without a further release by this node. So the handle
+// that publishes a file takes none. Waits for a bounded time.
+Task<> RegisterWritersBeforeRelease(Session& session, const CachedInode& cached,
+                                    const lock::LockRelease& release);
+// Ends the lock that the call above has taken during the close of `handle_id`, if any.
+void UnregisterRemovedHandle(Session* session, OpenFile& file, HandleId handle_id);
 // Takes the locks of `file.program_handles` in a new session.
 void RestoreProgramLocks(Session& session, const OpenFile& file);
 // Fails with ETXTBSY if `inode` is or has been executable, and any node runs it.

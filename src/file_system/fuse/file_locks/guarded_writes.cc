@@ -57,9 +57,11 @@ Task<> GuardedWrites::WaitForCommits(PendingCommits commits) {
 Task<GuardedWrites::PendingCommits> GuardedWrites::WaitForLeaseRenewal(PendingCommits commits) {
   const TimePoint lease_deadline = context_.file_system.GetLeaseDeadline();
   for (const auto& [inode, number] : commits) {
-    while (IsPending(inode, number) &&
-           (context_.file_system.GetLeaseDeadline() <= lease_deadline ||
-            context_.loop.GetTime() < commits_.at(inode).deadline + kEvictionTimeout)) {
+    while (IsPending(inode, number)) {
+      Commit& commit = commits_.at(inode);
+      commit.has_timed_out |= context_.file_system.GetLeaseDeadline() > lease_deadline &&
+                              context_.loop.GetTime() >= commit.deadline + kEvictionTimeout;
+      if (commit.has_timed_out) break;
       co_await commit_ended_.WaitUntil(context_.loop.ComputeDeadline(kLeasePollInterval));
     }
   }
@@ -101,6 +103,7 @@ Task<> GuardedWrites::RunCommits(fs::InodeNumber inode) {
   while (commit.completed_number < commit.requested_number) {
     const uint64_t number = commit.requested_number;
     commit.deadline = context_.loop.ComputeDeadline(kCommitTimeout);
+    commit.has_timed_out = false;
     if (NeedsWriteBack(inode)) co_await WriteBackPages(inode);
     co_await context_.file_system.CommitFile(inode);
     commit.completed_number = number;

@@ -46,7 +46,8 @@ class GuardedWrites {
     uint64_t requested_number = 0;
     uint64_t completed_number = 0;
     uint64_t released_number = 0;
-    TimePoint deadline;  // Of the waits for the present attempt.
+    TimePoint deadline;          // Of the waits for the present attempt.
+    bool has_timed_out = false;  // WaitForLeaseRenewal has given up on that attempt.
     Condition inode_locked;
   };
 

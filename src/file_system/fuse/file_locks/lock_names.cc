@@ -12,6 +12,7 @@ constexpr size_t kMaxRecentNameCount = 16384;
 // 2 MiB. After a million evicted names, 2% of other removals commit files needlessly.
 constexpr size_t kFilterBitCount = size_t{1} << 24;
 constexpr size_t kBitsPerName = 4;
+constexpr uint64_t kMaxLockFileSize = 4 * kKiB;
 
 std::array<size_t, kBitsPerName> ComputeBitIndexes(fs::InodeNumber directory,
                                                    const std::string& name, ThreadId process_id) {
@@ -30,15 +31,18 @@ std::array<size_t, kBitsPerName> ComputeBitIndexes(fs::InodeNumber directory,
 void LockNames::RecordExclusiveName(const Request& request, fs::InodeNumber directory,
                                     const std::string& name, fs::InodeNumber inode) {
   RecordRemovedName(directory, name);  // A peer may have removed an earlier one.
-  InsertCreation({directory, name}, {context_.processes.FindProcessId(request.call->thread_id),
-                                     request.start_time, inode});
+  InsertCreation({directory, name},
+                 {.inode = inode,
+                  .time = request.start_time,
+                  .process_id = context_.processes.FindProcessId(request.call->thread_id)});
 }
 
 void LockNames::RecordRenamedName(const Request& request, fs::InodeNumber directory,
                                   const std::string& name, fs::InodeNumber inode) {
   std::optional<Creation> creation = ExtractCreation({directory, name});
   if (!creation) {
-    creation = {context_.processes.FindProcessId(request.call->thread_id), request.start_time};
+    creation = {.time = request.start_time,
+                .process_id = context_.processes.FindProcessId(request.call->thread_id)};
   } else if (creation->inode != 0) {
     creation->inode = inode;
   }
@@ -77,6 +81,7 @@ Task<> LockNames::CommitBeforeRemoval(Removal removal) {
     kernel_locks.push_back(guarded_writes_.RecordKernelLock(inode));
   }
   GuardedWrites::PendingCommits commits = co_await guarded_writes_.CommitFiles(std::move(inodes));
+  commits = co_await guarded_writes_.WaitForLeaseRenewal(std::move(commits));
   if (commits.empty()) co_return;
   // The remover can be a command such as rm(1), whose parent is the holder.
   if (!is_remover_creator) {
@@ -90,9 +95,16 @@ Task<> LockNames::CommitBeforeRemoval(Removal removal) {
 }
 
 Task<> LockNames::CommitBeforeRemovalByPeer(fs::InodeNumber inode) {
-  const auto earliest = inode_times_.lower_bound({inode, TimePoint::min()});
-  if (earliest == inode_times_.end() || earliest->first != inode) co_return;
-  std::set<fs::InodeNumber> inodes = guarded_writes_.ListChangedFiles(earliest->second);
+  // A large file is rarely a lock, so its writers do not wait for unrelated processes.
+  const InodePointer record = context_.policy.inodes.FindRecord(FuseNodeId{inode});
+  const bool is_large = record && record->GetAttributes().status.size > kMaxLockFileSize;
+  std::set<fs::InodeNumber> inodes;
+  for (const Creation& creation :
+       std::ranges::subrange(creations_by_inode_.lower_bound({inode}),
+                             creations_by_inode_.lower_bound({inode + 1}))) {
+    inodes.merge(is_large ? guarded_writes_.ListChangedFiles(creation.time, creation.process_id)
+                          : guarded_writes_.ListChangedFiles(creation.time));
+  }
   inodes.erase(inode);
   std::ignore = co_await guarded_writes_.CommitFiles(std::move(inodes));
 }
@@ -102,7 +114,7 @@ void LockNames::InsertCreation(Key key, const Creation& creation) {
     for (const auto& [old_key, old] :
          std::exchange(older_names_, std::exchange(recent_names_, {}))) {
       evicted_bits_.resize(kFilterBitCount);
-      if (old.inode != 0) inode_times_.erase(inode_times_.find({old.inode, old.time}));
+      if (old.inode != 0) creations_by_inode_.erase(creations_by_inode_.find(old));
       for (const ThreadId process_id : {ThreadId::kInvisible, old.process_id}) {
         for (const size_t index : ComputeBitIndexes(old_key.first, old_key.second, process_id)) {
           evicted_bits_[index] = true;
@@ -110,7 +122,7 @@ void LockNames::InsertCreation(Key key, const Creation& creation) {
       }
     }
   }
-  if (creation.inode != 0) inode_times_.emplace(creation.inode, creation.time);
+  if (creation.inode != 0) creations_by_inode_.insert(creation);
   recent_names_.emplace(std::move(key), creation);
 }
 
@@ -119,7 +131,7 @@ std::optional<LockNames::Creation> LockNames::ExtractCreation(const Key& key) {
   if (!entry) entry = older_names_.extract(key);
   if (!entry) return std::nullopt;
   const Creation& creation = entry.mapped();
-  if (creation.inode != 0) inode_times_.erase(inode_times_.find({creation.inode, creation.time}));
+  if (creation.inode != 0) creations_by_inode_.erase(creations_by_inode_.find(creation));
   return creation;
 }
 
@@ -131,9 +143,9 @@ std::vector<LockNames::Creation> LockNames::FindCreations(const Key& key) const 
   // A rename can have refreshed an evicted name.
   const bool is_exclusive = !creations.empty() && creations.front().inode != 0;
   if (is_exclusive || !MayBeEvicted(key, ThreadId::kInvisible)) return creations;
-  creations.push_back({.time = TimePoint::min()});
+  creations.emplace_back();
   for (const ThreadId process_id : writers_.ListProcesses()) {
-    if (MayBeEvicted(key, process_id)) creations.push_back({process_id, TimePoint::min()});
+    if (MayBeEvicted(key, process_id)) creations.push_back({.process_id = process_id});
   }
   return creations;
 }

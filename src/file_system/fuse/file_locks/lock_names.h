@@ -36,10 +36,11 @@ class LockNames {
  private:
   using Key = std::pair<fs::InodeNumber, std::string>;  // The directory and the name.
   struct Creation {
-    ThreadId process_id = ThreadId::kInvisible;
-    TimePoint time;
     // 0 for a name that a rename has added, so that a peer replaces a frame without a delay.
     fs::InodeNumber inode = 0;
+    TimePoint time = TimePoint::min();
+    ThreadId process_id = ThreadId::kInvisible;
+    friend auto operator<=>(const Creation&, const Creation&) = default;
   };
 
   void InsertCreation(Key key, const Creation& creation);
@@ -54,7 +55,7 @@ class LockNames {
   // When the first is full, it replaces the second.
   std::map<Key, Creation> recent_names_;
   std::map<Key, Creation> older_names_;
-  std::multiset<std::pair<fs::InodeNumber, TimePoint>> inode_times_;  // Of each Creation.
+  std::multiset<Creation> creations_by_inode_;  // Those that have an inode.
   // A Bloom filter. It has each evicted name with its creator, and with ThreadId::kInvisible.
   std::vector<bool> evicted_bits_;
 };
