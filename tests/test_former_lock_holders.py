@@ -170,6 +170,17 @@ def test_removal_of_lock_name_commits_writes_of_its_holder(cluster):
     assert contents == dict.fromkeys(calls, b"record")
 
 
+def test_removal_of_large_lock_file_by_peer_commits_writes_of_its_creator(cluster):
+    local, peer = cluster.mounts[HOLDER_NODE] / "list", cluster.mounts[0] / "list"
+    local.touch()
+    with RemoteInterpreter(local) as holder:
+        assert holder.evaluate_expression("open(path + '.lock', 'xb').write(bytes(8192))") == "8192"
+        assert holder.evaluate_expression("file.write(b'record')") == "6"
+        peer.with_suffix(".lock").unlink()
+        cluster.kill_nodes(HOLDER_NODE)
+    assert peer.read_bytes() == b"record"
+
+
 @requires_root
 @pytest.mark.parametrize("lock, unlock", [
     ("os.mkdir(lock)", "os.rmdir(lock)"),
@@ -231,6 +242,43 @@ def test_fence_keeps_writes_without_lock_to_files_of_holder(cluster, operation):
         for name, writer in writers.items():
             writer.evaluate_expression("file.close()")  # Can fail if a commit preceded the fence.
             assert (cluster.mounts[0] / name).read_bytes() == b"record"
+
+
+def test_fence_keeps_mapped_stores_without_lock_until_peer_writes(cluster):
+    mount, peer = cluster.mounts[HOLDER_NODE], cluster.mounts[0]
+    map_file = "globals().update(mapping=mmap.mmap(file.fileno(), 0))"
+    store = "mapping.__setitem__(slice(3), b'{}')".format
+    steps = {"dirty": [map_file, store("new")], "untouched": [map_file],
+             "list.lock": [map_file, store("new")]}
+    with contextlib.ExitStack() as stack:
+        for name in (*steps, "unmapped"):
+            (peer / name).write_bytes(b"old")
+        holder = start_writer(stack, mount, "list", LOCK)
+        mappers = {name: stack.enter_context(RemoteInterpreter(mount / name)) for name in steps}
+        stack.enter_context(RemoteInterpreter(mount / "unmapped"))
+        for name, expressions in steps.items():
+            assert holder.evaluate_expression(f"os.open('{name}', os.O_RDWR)").isdigit()
+            for expression in expressions:
+                assert mappers[name].evaluate_expression(expression) == "None"
+        write = "os.write(os.open('unmapped', os.O_RDWR), b'new')"
+        assert holder.evaluate_expression(write) == "3"
+        with cluster.keep_nodes_paused(HOLDER_NODE):
+            committed_bytes = (peer / "unmapped").read_bytes()  # Waits for the fence.
+        cluster.wait_for_recovery()
+
+        assert mappers["untouched"].evaluate_expression(store("new")) == "None"
+        for name, mapper in mappers.items():
+            assert mapper.evaluate_expression("mapping.flush()") == "None", name
+            assert (peer / name).read_bytes() == b"new"
+            assert mapper.evaluate_expression(f"{store('two')} or mapping.flush()") == "None"
+            with open(peer / name, "r+b") as file:
+                assert file.read() == b"two"
+                os.pwrite(file.fileno(), b"end", 0)
+            # No request shows that this store is not the former holder's.
+            assert mapper.evaluate_expression(f"{store('bad')} or mapping.flush()") == "EIO"
+            assert (peer / name).read_bytes() == b"end"
+        # Another process's idle descriptor does not make the fence keep the holder's file.
+        assert (peer / "unmapped").read_bytes() == committed_bytes
 
 
 def test_release_keeps_lease_on_mapped_file(cluster):

@@ -44,6 +44,13 @@ struct FileUsers {
 // How the sender of a FLUSH is exiting. kNone includes an exit with status 0.
 enum class ExitFailure : uint8_t { kNone, kNonzeroStatus, kSignal };
 
+// A process that can store to a file through a shared mapping.
+struct FileWriter {
+  FileIdentity file;
+  ThreadId process_id = ThreadId::kInvisible;
+  bool is_mapping = false;  // Otherwise this stands for an O_RDWR descriptor.
+};
+
 // A scan of descriptors can wait for a request that waits for the scan.
 inline constexpr Duration kDescriptorScanTimeout = 2s;
 
@@ -67,9 +74,9 @@ class ProcessInspector {
   // process at all may have it.
   virtual Task<std::vector<FileUsers>> SelectFileUsers(std::vector<FileUsers> users,
                                                        std::vector<ThreadId> candidate_ids) = 0;
-  // Returns the processes that have a writable descriptor or shared mapping of one of `files`.
-  virtual Task<std::multimap<FileIdentity, ThreadId>> FindFileWriters(
-      std::set<FileIdentity> files) = 0;
+  // Returns the processes that have an O_RDWR descriptor or a writable shared mapping of one of
+  // `files`.
+  virtual Task<std::vector<FileWriter>> FindFileWriters(std::set<FileIdentity> files) = 0;
   // Returns the id of the thread's process, followed by those of its ancestors. Returns none once
   // the thread has been reaped.
   virtual Task<std::vector<ThreadId>> ListAncestors(ThreadId thread_id) = 0;

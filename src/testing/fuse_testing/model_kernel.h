@@ -137,8 +137,7 @@ class ModelKernel final : public KernelConnection, public ProcessInspector {
                                                std::vector<ThreadId> /*candidate_ids*/) override {
     co_return users;
   }
-  Task<std::multimap<FileIdentity, ThreadId>> FindFileWriters(
-      std::set<FileIdentity> /*files*/) override {
+  Task<std::vector<FileWriter>> FindFileWriters(std::set<FileIdentity> /*files*/) override {
     co_return {};
   }
   Task<std::vector<ThreadId>> ListAncestors(ThreadId thread_id) override {

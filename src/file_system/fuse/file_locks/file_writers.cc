@@ -114,7 +114,12 @@ bool FileWriters::IsWrittenWithoutLock(fs::InodeNumber inode) const {
     }
   }
   for (const auto& [id, handle] : file.handles) {
-    may_locker_write |= handle.opener_id && has_lock(id, *handle.opener_id);
+    if (!handle.opener_id) continue;
+    if (has_lock(id, *handle.opener_id)) {
+      may_locker_write = true;
+    } else if (handle.is_mappable) {
+      return true;
+    }
   }
   return !may_locker_write;
 }

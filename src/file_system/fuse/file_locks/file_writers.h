@@ -18,7 +18,8 @@ class FileWriters {
     ThreadId process_id = ThreadId::kInvisible;
     // It has completed a write, and no later change has found the file committed.
     bool has_written = false;
-    bool may_map = false;  // It can store through a mapping, which no request would show.
+    bool may_map = false;     // It can store through a mapping, which no request would show.
+    bool is_mapping = false;  // It is known to have a writable shared mapping.
   };
 
   FileWriters(EventLoop& loop, fs::FileSystem& file_system, ProcessInspector& processes)
@@ -39,7 +40,7 @@ class FileWriters {
 
   // A process can be listed several times.
   std::vector<User> ListUsers(fs::InodeNumber inode) const;
-  // Whether the file's changes belong to a process that has taken no lock on it.
+  // Whether the file's changes can belong to a process that has taken no lock on it.
   bool IsWrittenWithoutLock(fs::InodeNumber inode) const;
   // The files that the process has changed since `time`, and those that it has opened with a
   // mappable handle and for which `may_have_stores` is true.

@@ -26,8 +26,9 @@ Task<UsersByInode> FindUsers(HandlerContext& context, const FileWriters& writers
   if (mappable_files.empty()) co_return users;
   if (const auto mappers = co_await RunWithTimeout(
           context.processes.FindFileWriters(std::move(mappable_files)), kDescriptorScanTimeout)) {
-    for (const auto& [file, process_id] : *mappers) {
-      users[inodes_by_file.at(file)].push_back({.process_id = process_id, .may_map = true});
+    for (const FileWriter& mapper : *mappers) {
+      users[inodes_by_file.at(mapper.file)].push_back(
+          {.process_id = mapper.process_id, .may_map = true, .is_mapping = mapper.is_mapping});
     }
   }
   co_return users;
@@ -52,12 +53,18 @@ Task<std::set<ThreadId>> FindHolders(ProcessInspector& processes,
   co_return holder_ids;
 }
 
+// The mapping of such stores can have ended.
+bool MayHaveUncommittedStores(const HandlerContext& context, fs::InodeNumber inode) {
+  const InodePointer record = context.policy.inodes.FindRecord(FuseNodeId{inode});
+  return record && record->was_written_back &&
+         (record->writeback_count > 0 || context.file_system.HasUncommittedChanges(inode));
+}
+
 }  // namespace
 
-Task<std::set<fs::InodeNumber>> SelectHolderFiles(HandlerContext& context, FileWriters& writers,
-                                                  uint64_t device,
-                                                  std::vector<std::shared_ptr<LockProcesses>> locks,
-                                                  std::vector<fs::InodeNumber> inodes) {
+Task<HolderFiles> SelectHolderFiles(HandlerContext& context, FileWriters& writers, uint64_t device,
+                                    std::vector<std::shared_ptr<LockProcesses>> locks,
+                                    std::vector<fs::InodeNumber> inodes) {
   const UsersByInode users_by_inode =
       co_await FindUsers(context, writers, device, std::move(inodes));
   // Each list starts with the process itself, and is empty if that has exited unobserved.
@@ -75,26 +82,33 @@ Task<std::set<fs::InodeNumber>> SelectHolderFiles(HandlerContext& context, FileW
       context.processes, std::move(locks), {candidate_ids.begin(), candidate_ids.end()});
   const auto is_holder = [&](ThreadId process_id) { return holder_ids.contains(process_id); };
 
-  std::set<fs::InodeNumber> holder_inodes;
+  HolderFiles files;
   for (const auto& [inode, users] : users_by_inode) {
     bool has_holder = false;
     bool may_holder_map = false;
     bool has_other_writer = false;
+    bool has_other_mapper = false;
     for (const FileWriters::User& user : users) {
       const std::vector<ThreadId>& ancestor_ids = ancestors_by_process.at(user.process_id);
       if (is_holder(user.process_id) || std::ranges::any_of(ancestor_ids, is_holder)) {
         has_holder = true;
         may_holder_map |= user.may_map;
-      } else {
-        has_other_writer |= user.has_written && !ancestor_ids.empty();
+      } else if (!ancestor_ids.empty()) {
+        has_other_writer |= user.has_written;
+        has_other_mapper |=
+            user.is_mapping || (user.may_map && MayHaveUncommittedStores(context, inode));
       }
     }
     // Dropping the holder's dirty pages then loses no write of the other process.
     if (may_holder_map && !context.file_system.HasUncommittedChanges(inode))
       has_other_writer = false;
-    if (has_holder && !has_other_writer) holder_inodes.insert(inode);
+    if (has_holder && !has_other_writer && !has_other_mapper) {
+      files.unshared_inodes.insert(inode);
+    } else if (may_holder_map) {
+      files.shared_mappable_inodes.insert(inode);
+    }
   }
-  co_return holder_inodes;
+  co_return files;
 }
 
 }  // namespace wutong::fuse

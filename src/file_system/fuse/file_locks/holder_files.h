@@ -11,12 +11,16 @@ struct LockProcesses {
   std::multiset<ThreadId> closer_ids;  // These no longer have the descriptor that they are closing.
 };
 
-// Returns those of `inodes` whose uncommitted changes belong to a process that has one of `locks`,
-// or to its descendants. Omits a file that also has writes of another process, or only of unknown
-// ones. `device` is the st_dev of the mount.
-Task<std::set<fs::InodeNumber>> SelectHolderFiles(HandlerContext& context, FileWriters& writers,
-                                                  uint64_t device,
-                                                  std::vector<std::shared_ptr<LockProcesses>> locks,
-                                                  std::vector<fs::InodeNumber> inodes);
+// The files that a process which has a lock, or its descendant, can change.
+struct HolderFiles {
+  std::set<fs::InodeNumber> unshared_inodes;  // No other process has writes or stores in these.
+  std::set<fs::InodeNumber> shared_mappable_inodes;  // Those of the others that a holder can map.
+};
+
+// Classifies `inodes` by the holders of `locks`. Omits a file that has only unknown writers.
+// `device` is the st_dev of the mount.
+Task<HolderFiles> SelectHolderFiles(HandlerContext& context, FileWriters& writers, uint64_t device,
+                                    std::vector<std::shared_ptr<LockProcesses>> locks,
+                                    std::vector<fs::InodeNumber> inodes);
 
 }  // namespace wutong::fuse

@@ -86,10 +86,11 @@ Task<> LockHolders::PrepareUnlock(fs::InodeNumber inode) {
       co_await guarded_writes_.CommitFiles(std::move(inodes)));
   if (commits.empty()) co_return;
   const auto stalled_inodes = std::views::keys(commits);
-  const std::set<fs::InodeNumber> holder_inodes =
+  const HolderFiles files =
       co_await SelectHolderFiles(context_, handles_.GetWriters(), device_, locks,
                                  {stalled_inodes.begin(), stalled_inodes.end()});
-  std::erase_if(commits, [&](const auto& commit) { return !holder_inodes.contains(commit.first); });
+  std::erase_if(commits,
+                [&](const auto& commit) { return !files.unshared_inodes.contains(commit.first); });
   guarded_writes_.RecordRelease(commits);
 }
 
@@ -151,10 +152,16 @@ Task<std::vector<fs::InodeNumber>> LockHolders::SelectFormerHolderFiles(
     std::vector<fs::InodeNumber> inodes) {
   std::set<fs::InodeNumber> selected = guarded_writes_.ListReleasedFiles();
   if (!fenced_locks_.empty()) {
-    selected.merge(co_await SelectHolderFiles(
+    HolderFiles files = co_await SelectHolderFiles(
         context_, handles_.GetWriters(), device_,
-        ListLockProcesses({fenced_locks_.begin(), fenced_locks_.end()}), std::move(inodes)));
+        ListLockProcesses({fenced_locks_.begin(), fenced_locks_.end()}), std::move(inodes));
     fenced_locks_.clear();
+    selected.merge(files.unshared_inodes);
+    for (const fs::InodeNumber inode : files.shared_mappable_inodes) {
+      if (const InodePointer record = context_.policy.inodes.FindRecord(FuseNodeId{inode})) {
+        context_.checksums.RecordFormerHolder(inode, record->GetAttributes().data_version);
+      }
+    }
   }
   for (const fs::InodeNumber inode : selected) context_.checksums.RecordLostFileLock(inode);
   co_return std::vector(selected.begin(), selected.end());

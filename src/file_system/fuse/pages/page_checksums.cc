@@ -47,6 +47,7 @@ void PageChecksums::RemoveHandle(fs::InodeNumber inode, fs::HandleId handle) {
   File& file = files_.at(inode);
   file.handles.erase(handle);
   file.failed_handles.erase(handle);
+  file.suspect_handles.erase(handle);
   if (!file.handles.empty() || !file.failed_handles.empty()) return;
   chunk_count_ -= file.chunks.size();
   files_.erase(inode);
@@ -210,6 +211,15 @@ void PageChecksums::RecordLostFileLock(fs::InodeNumber inode) {
   if (found != files_.end()) found->second.failed_handles.merge(found->second.handles);
 }
 
+void PageChecksums::RecordFormerHolder(fs::InodeNumber inode, Version data_version) {
+  if (!IsMappable(inode)) return;
+  File& file = files_.at(inode);
+  if (file.suspect_handles.empty()) {
+    file.fence_version = std::max(data_version, get_versions_(inode).peer_version);
+  }
+  file.suspect_handles = file.handles;
+}
+
 fs::WritebackCheck PageChecksums::MakeCheck(fs::InodeNumber inode, uint64_t offset,
                                             const Buffer& data) const {
   const File* file = &files_.at(inode);
@@ -224,7 +234,7 @@ bool PageChecksums::File::MayBeOutdated(uint64_t offset, size_t size) const {
       return IsRuleEnabled("page_checksums");
     }
   }
-  return !failed_handles.empty();
+  return !failed_handles.empty() || !suspect_handles.empty();
 }
 
 std::string_view PageChecksums::FindMergeBase(fs::InodeNumber inode, uint64_t offset) const {
@@ -240,6 +250,9 @@ std::optional<Buffer> PageChecksums::MergeContents(fs::InodeNumber inode, uint64
                                                    std::string_view contents) const {
   const File& file = files_.at(inode);
   if (!file.failed_handles.empty()) return std::nullopt;
+  if (!file.suspect_handles.empty() && get_versions_(inode).peer_version > file.fence_version) {
+    return std::nullopt;
+  }
   Buffer merged = Buffer::CopyFrom(data.GetView());
   const size_t size = data.size();
   for (size_t position = 0; position < std::min(size, contents.size()); position += kPageSize) {

@@ -70,6 +70,9 @@ class PageChecksums {
   // Refuses every write-back until the current handles are closed: their mappings share the pages
   // of later ones.
   void RecordLostFileLock(fs::InodeNumber inode);
+  // The same for a file that a process without a lock uses too, but only once a peer has changed
+  // it. `data_version` is the file's from before the fence.
+  void RecordFormerHolder(fs::InodeNumber inode, Version data_version);
 
   // For a write-back of `data` at `offset`, whose handle must outlive the check.
   fs::WritebackCheck MakeCheck(fs::InodeNumber inode, uint64_t offset, const Buffer& data) const;
@@ -99,7 +102,9 @@ class PageChecksums {
     Chunks chunks;
     Chunks evicted_chunks;  // Until their pages have been written back and dropped.
     std::set<fs::HandleId> handles;
-    std::set<fs::HandleId> failed_handles;  // Moved from `handles` when a file lock is lost.
+    std::set<fs::HandleId> failed_handles;   // Moved from `handles` when a file lock is lost.
+    std::set<fs::HandleId> suspect_handles;  // Those of `handles` at RecordFormerHolder.
+    Version fence_version = 0;               // A later change by a peer fails them.
     uint16_t release_count = 0;  // Each release drops the pages, so it cannot wrap around for one.
     bool is_disconnected = false;
   };

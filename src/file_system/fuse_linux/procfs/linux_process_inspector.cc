@@ -124,9 +124,8 @@ Task<std::vector<FileUsers>> LinuxProcessInspector::SelectFileUsers(
   return workers_.RunFunction(kDescriptors, std::move(users), std::move(select_users));
 }
 
-Task<std::multimap<FileIdentity, ThreadId>> LinuxProcessInspector::FindFileWriters(
-    std::set<FileIdentity> files) {
-  return workers_.RunFunction(kDescriptors, std::multimap<FileIdentity, ThreadId>(),
+Task<std::vector<FileWriter>> LinuxProcessInspector::FindFileWriters(std::set<FileIdentity> files) {
+  return workers_.RunFunction(kDescriptors, std::vector<FileWriter>(),
                               std::bind_front(DescriptorScan::FindWriters, std::move(files)));
 }
 

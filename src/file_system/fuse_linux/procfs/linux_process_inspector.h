@@ -19,8 +19,7 @@ class LinuxProcessInspector final : public ProcessInspector {
   Task<UsedNodes> ListUsedNodes() override;
   Task<std::vector<FileUsers>> SelectFileUsers(std::vector<FileUsers> users,
                                                std::vector<ThreadId> candidate_ids) override;
-  Task<std::multimap<FileIdentity, ThreadId>> FindFileWriters(
-      std::set<FileIdentity> files) override;
+  Task<std::vector<FileWriter>> FindFileWriters(std::set<FileIdentity> files) override;
   Task<std::vector<ThreadId>> ListAncestors(ThreadId thread_id) override;
   ThreadId GetThreadId(uint32_t pid) const override { return ThreadId{pid}; }
   ThreadId FindProcessId(ThreadId thread_id) const override;

@@ -88,8 +88,8 @@ mode_t ReadAccessMode(ThreadId process_id, uint32_t number) {
   return link.st_mode & (S_IRUSR | S_IWUSR);
 }
 
-bool IsDescriptorWritable(ThreadId process_id, uint32_t number) {
-  return (ReadAccessMode(process_id, number) & S_IWUSR) != 0;
+bool IsDescriptorMappable(ThreadId process_id, uint32_t number) {
+  return ReadAccessMode(process_id, number) == (S_IRUSR | S_IWUSR);
 }
 
 // `link` is a link of /proc, which leads to its target without a path walk.
@@ -181,19 +181,19 @@ std::optional<bool> DescriptorScan::HasDescription(Descriptor descriptor, const 
   return query.l_type != F_UNLCK && std::cmp_equal(query.l_start, *users.handle);
 }
 
-std::multimap<FileIdentity, ThreadId> DescriptorScan::FindWriters(
-    const std::set<FileIdentity>& files) {
-  std::multimap<FileIdentity, ThreadId> writers;
+std::vector<FileWriter> DescriptorScan::FindWriters(const std::set<FileIdentity>& files) {
+  std::vector<FileWriter> writers;
   for (const ThreadId process_id : ListProcesses()) {
     const ThreadId thread_id = FindLiveThread(process_id);
     for (const auto& [file, is_writable] : ListMappedFiles(thread_id)) {
-      if (is_writable && files.contains(file)) writers.emplace(file, thread_id);
+      if (is_writable && files.contains(file))
+        writers.push_back({file, thread_id, /*is_mapping=*/true});
     }
     for (const auto& [file, descriptors] : ListOpenFiles(thread_id).value_or(OpenFiles())) {
       if (files.contains(file) &&
-          std::ranges::any_of(descriptors, std::bind_front(IsDescriptorWritable, thread_id),
+          std::ranges::any_of(descriptors, std::bind_front(IsDescriptorMappable, thread_id),
                               &Descriptor::number)) {
-        writers.emplace(file, thread_id);
+        writers.push_back({file, thread_id});
       }
     }
   }

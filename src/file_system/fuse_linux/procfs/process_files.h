@@ -19,7 +19,7 @@ class DescriptorScan {
   // These two implement ProcessInspector::SelectFileUsers and FindFileWriters.
   std::vector<ThreadId> SelectUsers(const FileUsers& users,
                                     const std::vector<ThreadId>& candidate_ids);
-  static std::multimap<FileIdentity, ThreadId> FindWriters(const std::set<FileIdentity>& files);
+  static std::vector<FileWriter> FindWriters(const std::set<FileIdentity>& files);
 
  private:
   struct Descriptor {
