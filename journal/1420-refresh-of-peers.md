@@ -18,6 +18,7 @@ that waits for peers therefore answers after 20 ms, and any other after 1 s.
 
 **What failed.** The first version refreshed every kernel copy after a `chown`, also of closed files. `KernelBoundaryTest.GivesRightAnswers/StickyOwners` then
 got `EPERM` with seed 2: the kernel compared a file's new owner with its directory's old one. Only nodes with a handle refresh now.
+The wait also let peers see a rename before the local kernel had applied it, which `test_unapplied_changes.py` found. The node now expires its own entries first.
 Nine tests of lookups that move an entry lost their precondition. They now make their moves without the refresh.
 
 **What remains.** A lookup of the old name during the peer's `rename` still detaches mounts, because no reply to a revalidation keeps the entry except `EINTR` and `ENOMEM`.

@@ -56,6 +56,7 @@ CHANGES = {
     "rename_source": (None, "os.rename('frame', 'new')", observe_name("frame")),
     "rename_target": (None, "os.rename('other', 'frame')", observe_name("frame")),
     "rename_directory": (None, "os.rename('shot', 'new')", observe_name("shot")),
+    "rename_directory_target": (None, "os.rename('shot', 'new')", observe_name("new")),
 }
 
 
@@ -82,6 +83,7 @@ def test_local_process_sees_what_peer_has_seen(shared_cluster, aged_directories,
     flags, statement, observe = CHANGES[change]
     local, peer = aged_directories[change]
     with start_caller(local, flags) as caller:
+        assert (peer / "shot").exists()  # A rename of it then waits for that peer.
         old_state = observe(peer)
         for name in ("frame", "new"):
             cache_name(local / name)

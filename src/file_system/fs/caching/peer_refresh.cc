@@ -1,5 +1,7 @@
 #include "fs/caching/peer_refresh.h"
 
+#include <set>
+
 #include "fs/names/idle_writers.h"
 #include "runtime/combinators.h"
 
@@ -36,6 +38,20 @@ Task<> AppendHolders(Session& session, InodeNumber inode, lock::LockRights right
   }
 }
 
+// The local kernel applies a rename only when it returns, and peers can see it from now on.
+void InvalidateLocalNames(Session& session, const std::vector<PeerRefresh>& refreshes) {
+  std::set<InodeNumber> directories;
+  for (const auto& [node, request] : refreshes) {
+    if (!request.requires_handle) directories.insert(request.inode);
+  }
+  for (const InodeNumber directory : directories) {
+    session.kernel_cache->InvalidateName(directory);
+    if (const NameCache::Location* location = session.names.FindLocation(directory)) {
+      session.kernel_cache->InvalidateAbsences(location->first);
+    }
+  }
+}
+
 }  // namespace
 
 void ServeInodeRefreshes(Session& session) {
@@ -47,9 +63,12 @@ Task<> AppendMoveRefreshes(Session& session, const RenameRequest& request,
   if (const auto source = session.names.Find({request.source_parent, request.source_name})) {
     co_await AppendHolders(session, *source, lock::kNameRead, refreshes);
   }
-  if (request.mode != RenameMode::kExchange) co_return;
-  if (const auto target = session.names.Find({request.target_parent, request.target_name})) {
+  const auto target = session.names.Find({request.target_parent, request.target_name});
+  if (target && request.mode == RenameMode::kExchange) {
     co_await AppendHolders(session, *target, lock::kNameRead, refreshes);
+  }
+  if (target && !refreshes.empty()) {
+    refreshes.push_back({session.membership.GetNodeId(), {*target}});  // For InvalidateLocalNames.
   }
 }
 
@@ -60,9 +79,11 @@ Task<std::vector<PeerRefresh>> ListOwnerRefreshes(Session& session, InodeNumber 
 }
 
 Task<Result<>> RefreshPeers(Session& session, std::vector<PeerRefresh> refreshes) {
+  if (session.kernel_cache != nullptr) InvalidateLocalNames(session, refreshes);
   std::vector<rpc::ResponseTask<RefreshInodeRequest>> calls;
   calls.reserve(refreshes.size());
   for (const auto [node, request] : refreshes) {
+    if (node == session.membership.GetNodeId()) continue;
     calls.push_back(session.membership.Call(node, request, {.timeout = 2 * kRefreshTimeout}));
   }
   ++session.peer_refresh_count;  // Only the end of `session` cancels this task.
