@@ -186,6 +186,8 @@ class BlockStore {
   // False after a failure, while the device does not complete its oldest request, or while the host
   // file system of a sparse disk file is full. Load alone does not make it false.
   virtual bool IsMakingProgress() const = 0;
+  // The shortest time that the device took for any of its last few durable writes.
+  virtual Duration GetWriteLatency() const = 0;
 };
 
 }  // namespace wutong::store

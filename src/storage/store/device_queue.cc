@@ -126,13 +126,22 @@ Task<Result<>> DeviceQueue::SubmitWrite(const DiskWrite& write, Semaphore& slots
 
 Task<Result<>> DeviceQueue::Write(const std::vector<DiskWrite>& writes, bool is_durable) {
   Semaphore& slots = is_durable ? durable_write_slots_ : cached_write_slots_;
-  if (writes.size() == 1) co_return co_await SubmitWrite(writes.front(), slots, is_durable);
-  std::vector<Task<Result<>>> tasks;
-  tasks.reserve(writes.size());
-  for (const DiskWrite& write : writes)
-    tasks.push_back(SubmitWrite(write, slots, /*has_flush=*/false));
-  CO_TRY(co_await WhenAllSucceed(std::move(tasks)));
-  if (is_durable) co_return co_await TrackRequest(disk_.Flush(), /*size=*/0);
+  const TimePoint start_time = loop_.GetTime();
+  if (writes.size() == 1) {
+    CO_TRY(co_await SubmitWrite(writes.front(), slots, is_durable));
+  } else {
+    std::vector<Task<Result<>>> tasks;
+    tasks.reserve(writes.size());
+    for (const DiskWrite& write : writes)
+      tasks.push_back(SubmitWrite(write, slots, /*has_flush=*/false));
+    CO_TRY(co_await WhenAllSucceed(std::move(tasks)));
+    if (is_durable) CO_TRY(co_await TrackRequest(disk_.Flush(), /*size=*/0));
+  }
+  // A flush without a write may not reach the medium.
+  if (is_durable && !writes.empty()) {
+    write_latencies_[durable_write_count_++ % write_latencies_.size()] =
+        loop_.GetTime() - start_time;
+  }
   co_return {};
 }
 

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+#include <array>
 #include <functional>
 #include <optional>
 #include <set>
@@ -41,6 +43,8 @@ class DeviceQueue {
   // The `block_number` of each recent read that failed after kHangTimeout.
   std::set<BlockNumber> ListUnreadableBlocks() const;
   bool IsMakingProgress() const;
+  // See BlockStore::GetWriteLatency.
+  Duration GetWriteLatency() const { return std::ranges::min(write_latencies_); }
 
  private:
   // A request at the device for which a caller waits.
@@ -77,6 +81,8 @@ class DeviceQueue {
   IntrusiveList<Request> requests_;
   TimePoint last_completion_time_;
   int64_t completed_slot_count_ = 0;
+  std::array<Duration, 4> write_latencies_{};  // Of the last durable writes, as a ring.
+  size_t durable_write_count_ = 0;
   std::vector<std::shared_ptr<PendingRead>> failed_reads_;
   TaskScope scope_;
 };

@@ -74,6 +74,7 @@ class LocalStore final : public BlockStore {
   std::vector<std::pair<GroupId, uint64_t>> ListGroupUsage() const override;
   std::optional<Error> GetFailure() const override;
   bool IsMakingProgress() const override { return state_->disk.IsMakingProgress(); }
+  Duration GetWriteLatency() const override { return state_->disk.GetWriteLatency(); }
 
  private:
   Version GetIndexedFloor(GroupId group) const;

@@ -65,6 +65,7 @@ class StoreDisk {
   void SetFailed(const Error& error);
   const Result<>& GetStatus() const { return status_; }
   bool IsMakingProgress() const;
+  Duration GetWriteLatency() const { return queue_.GetWriteLatency(); }
 
  private:
   Task<Result<Buffer>> ReadFromDevice(uint64_t offset, size_t size,

@@ -91,6 +91,7 @@ class InterceptedStore : public store::BlockStore {
   }
   store::StoreUsage GetUsage() const override { return store_->GetUsage(); }
   bool IsMakingProgress() const override { return store_->IsMakingProgress(); }
+  Duration GetWriteLatency() const override { return store_->GetWriteLatency(); }
 
  private:
   Task<Result<>> WriteAfterHook(std::vector<Block> blocks, store::StoreWriteOptions options) {
