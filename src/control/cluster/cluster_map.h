@@ -35,6 +35,8 @@ inline bool EraseDisk(DiskList& disks, DiskId disk) {
 }
 
 struct NodeRecord {
+  static constexpr size_t kBaseFieldCount = 11;
+
   std::string name;  // Unique; chosen by the operator.
   Address address;
   std::string failure_domain;
@@ -47,6 +49,7 @@ struct NodeRecord {
   std::map<Incarnation, uint64_t> last_sequences;
   uint32_t max_feature_level = 0;  // Of the program of its latest incarnation.
   NodeStability stability;
+  NodeSlowness slowness;
 
   friend bool operator==(const NodeRecord&, const NodeRecord&) = default;
 };
@@ -178,7 +181,8 @@ struct GroupRecord {
   // merge until it has dropped its copy.
   std::vector<uint64_t> obsolete_copy_uuids;
   uint32_t merge_count = 0;
-  bool may_lack_epochs = false;  // See cluster/edits/unverified_groups.h.
+  bool may_lack_epochs = false;   // See cluster/edits/unverified_groups.h.
+  bool has_slow_replica = false;  // A node of `write_set` is slow, so new blocks avoid the group.
 
   bool HasObsoleteCopy(uint64_t uuid) const {
     return std::ranges::count(obsolete_copy_uuids, uuid) > 0;

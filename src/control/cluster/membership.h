@@ -66,6 +66,8 @@ class Membership {
   // `waits_for_replicas`, first waits until each group that it serves has another complete replica.
   // Stalls while no controller is active. The kernel must cache nothing under this lease.
   virtual Task<> Leave(bool waits_for_replicas) = 0;
+  // Leave runs `hook` after it has released the lease, and before the fence.
+  void SetLeaveHook(std::function<Task<>()> hook) { leave_hook_ = std::move(hook); }
   // Waits until `previous`, an earlier incarnation of this node that is not older than
   // JoinOptions::oldest_awaited_incarnation, has been recovered. Returns the last record of its log
   // (0 if it had none), or nullopt if the log was declared lost.
@@ -153,6 +155,7 @@ class Membership {
   // The latest epoch in which an incarnation joined or was fenced, or an upper bound.
   Epoch incarnation_epoch_ = std::numeric_limits<Epoch>::max();
   std::function<Epoch()> get_oldest_write_epoch_;
+  std::function<Task<>()> leave_hook_;
 
  private:
   std::function<uint64_t()> preallocation_source_;

@@ -25,4 +25,16 @@ struct NodeStability {
   friend bool operator==(const NodeStability&, const NodeStability&) = default;
 };
 
+enum class SlowCause : uint8_t { kNone, kCpu, kNetwork, kDisk };
+
+// Maintained by cluster/controller/slow_node_detector.h.
+struct NodeSlowness {
+  SlowCause cause = SlowCause::kNone;
+  uint32_t demotion_count = 0;  // Since the node was last fast for long.
+  uint64_t change_tick = 0;     // When it was last demoted or promoted.
+
+  bool IsSlow() const { return cause != SlowCause::kNone; }
+  friend bool operator==(const NodeSlowness&, const NodeSlowness&) = default;
+};
+
 }  // namespace wutong::cluster
