@@ -9,6 +9,7 @@
 
 #include "base/block.h"
 #include "base/result.h"
+#include "runtime/event_loop.h"
 #include "runtime/task.h"
 
 namespace wutong::store {
