@@ -78,6 +78,8 @@ TEST_F(FaultCampaignTest, RemovalsCompleteOnFullDisks) {
   ExpectNoViolation(373'300'259, /*node_count=*/3);
 }
 
+TEST_F(FaultCampaignTest, PlaceholderMayReplaceOutdatedInode) { ExpectNoViolation(250'001'042); }
+
 TEST_F(FaultCampaignTest, FlushSucceedsOnFullDisks) {
   ExpectNoViolation(300'001'208);
   ExpectNoViolation(373'300'091, /*node_count=*/3);

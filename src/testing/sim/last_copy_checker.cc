@@ -1,6 +1,7 @@
 #include "sim/last_copy_checker.h"
 
 #include "block_testing/intercepted_store.h"
+#include "fs/space/regions.h"
 #include "store/open_store.h"
 
 namespace wutong::sim {
@@ -78,7 +79,13 @@ class LastCopyChecker::CheckedStore final : public block::InterceptedStore {
       } else if (!HasContents(block)) {
         // Only a repair replaces a block of the same version.
         const Version max_version = options.is_repair ? block.version : block.version - 1;
-        replaced.merge(checker_.ListAcknowledgedBlocks(block.range, max_version));
+        BlockVersions older = checker_.ListAcknowledgedBlocks(block.range, max_version);
+        // Metadata goes home only from a durable record, which stays until that write is
+        // acknowledged. So a placeholder proves that an earlier version is outdated.
+        if (block.IsPresent() && GetBlockIndex(block.range.first) < fs::kFirstDataIndex) {
+          std::erase_if(older, [&](const auto& entry) { return entry.second < block.version; });
+        }
+        replaced.merge(older);
       }
     }
     return RunDeletion("a tombstone or placeholder", std::move(replaced),
