@@ -50,7 +50,12 @@ struct NodeRecord {
   uint32_t max_feature_level = 0;  // Of the program of its latest incarnation.
   NodeStability stability;
   NodeSlowness slowness;
+  uint64_t maintenance_end_tick = 0;  // Not 0 while it is in maintenance; see docs/maintenance.md.
+  bool is_ephemeral = false;          // It has no disk or vote, and is deleted once it has gone.
 
+  bool IsInMaintenance() const { return maintenance_end_tick != 0; }
+  // Whether it may be powered off at any time.
+  bool IsTransient() const { return is_ephemeral || IsInMaintenance(); }
   friend bool operator==(const NodeRecord&, const NodeRecord&) = default;
 };
 

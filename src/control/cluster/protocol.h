@@ -31,12 +31,15 @@ inline constexpr Duration kFenceDelay = 3150ms;
 static_assert(AddDriftMargin(GetUsableLease(kLeaseDuration)) + 90ms < kFenceDelay);
 
 struct NodeIdentity {
+  static constexpr size_t kBaseFieldCount = 6;
+
   std::string name;
   Address address;
   std::string failure_domain;
   bool is_controller = false;
   std::string link_key;
   rpc::VersionRange feature_levels = rpc::SupportedVersions::feature_levels;
+  bool is_ephemeral = false;
 };
 
 struct JoinResponse {

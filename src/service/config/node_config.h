@@ -20,6 +20,7 @@ struct NodeConfig {
   host::SocketAddress address;
   std::vector<host::SocketAddress> controllers;
   bool is_controller = false;
+  bool is_ephemeral = false;
   std::string failure_domain;  // Empty means `name`.
 
   // Turning it off on both ends of a link saves the cost in journal/261-link-encryption.md.
@@ -51,6 +52,7 @@ struct NodeConfig {
   uint32_t replica_count = 2;
   uint32_t initial_storage_node_count = 3;
   uint32_t backfill_delay_seconds = 600;
+  uint32_t ephemeral_retention_seconds = 120;
 
   std::string web_address = "127.0.0.1:7480";  // Empty means no metrics and no web page.
   std::string web_domain;

@@ -190,6 +190,7 @@ cluster::JoinOptions Node::MakeJoinOptions() {
           .failure_domain = options_.failure_domain,
           .controllers = std::move(controllers),
           .is_controller = controller_ != nullptr,
+          .is_ephemeral = options_.is_ephemeral,
           .is_voting = environment_.is_voting,
           .unverified_nodes = environment_.unverified_nodes,
           .connects_in_advance = options_.connects_in_advance,

@@ -39,6 +39,7 @@ struct NodeOptions {
   std::string name;
   std::string failure_domain;  // Empty means `name`.
   Address address;
+  bool is_ephemeral = false;  // As in NodeRecord.
   // Where to look for a controller, in addition to those that the node has seen in the map.
   std::vector<Address> controllers;
   rpc::Authenticator* authenticator = nullptr;  // As in CreateRpcEndpoint.

@@ -62,7 +62,11 @@ void SimulatedFarm::StartNode(size_t index) {
   }
   node::NodeOptions options = options_.node;
   options.controller.process = host.process = cluster::ProcessToken{++process_count_};
-  options.name = machine.GetName();
+  options.name = host.name.value_or(machine.GetName());
+  if (options_.rack_count > 0) {
+    options.failure_domain = fmt::format("rack{}", index % options_.rack_count);
+  }
+  options.is_ephemeral = options_.are_diskless_nodes_ephemeral && host.disk_count == 0;
   options.address = machine.GetAddress();
   for (size_t i = 0; i < host.disk_count; ++i) options.disk_paths.push_back(std::to_string(i));
   host.node = &machine.Adopt(node::Node::Start(std::move(environment), std::move(options)).value());

@@ -18,6 +18,8 @@ struct FarmOptions {
   // By node index, for the nodes that do not have one disk of `disk_size`.
   std::map<size_t, std::vector<uint64_t>> disk_sizes;
   node::NodeOptions node;  // The names and addresses are filled in.
+  size_t rack_count = 0;   // If not 0, node i is in failure domain i % rack_count.
+  bool are_diskless_nodes_ephemeral = false;
 };
 
 // A whole cluster of production nodes in one simulator.
@@ -39,6 +41,8 @@ class SimulatedFarm : public cluster::ClusterSimulation {
   size_t GetDiskCount(size_t index) const { return hosts_.at(index)->disk_count; }
   bool HasDisk(size_t index) const { return GetDiskCount(index) > 0; }
 
+  // Gives the node's later processes another name, so that they join as a new member.
+  void SetNodeName(size_t index, std::string name) { hosts_.at(index)->name = std::move(name); }
   void StartNode(size_t index);
   void KillNode(size_t index, bool is_power_loss = false);
   // Kills the process, and reports its exit after `report_delay` from another running node.
@@ -68,6 +72,7 @@ class SimulatedFarm : public cluster::ClusterSimulation {
 
  private:
   struct Host {
+    std::optional<std::string> name;
     size_t disk_count = 0;
     cluster::MemoryMapStorage map_storage;
     node::Node* node = nullptr;

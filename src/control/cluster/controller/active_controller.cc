@@ -275,6 +275,11 @@ std::optional<MapDelta> ActiveController::FinishEpoch(bool updates_assignments) 
   const PlacementInputs inputs = MakePlacementInputs();
   if (updates_assignments) {
     EndDueProbations(draft_);
+    EndDueMaintenance(draft_);
+    ephemeral_expiry_.RemoveExpiredNodes(draft_, inputs.now);
+    for (const auto& [id, node] : draft_.nodes) {
+      if (node.incarnation != 0) detector_.SetTransient(node.incarnation, node.IsTransient());
+    }
     DeleteRemovedDisks(draft_);
     disk_reports_.RemoveDeletedDisks(draft_);
     UpdateAssignments(draft_, inputs);
@@ -630,7 +635,8 @@ Task<Result<Keyring>> ActiveController::HandleRegisterKey(rpc::CallHeader /*head
   }
   CO_TRY(CheckVerified());
   ImportLocalKeyring();
-  const Result<> result = RegisterNodeKey(draft_, std::move(request.registration));
+  const Result<> result = RegisterNodeKey(draft_, request.registration);
+  if (result) ephemeral_expiry_.RecordRegistration(request.registration.name);
   co_await CommitDraft();
   CO_TRY(result);
   co_return term_.GetMap().keyring;

@@ -6,6 +6,7 @@
 
 #include "cluster/controller/controller.h"
 #include "cluster/controller/controller_term.h"
+#include "cluster/controller/ephemeral_expiry.h"
 #include "cluster/controller/failure_detector.h"
 #include "cluster/controller/leave_coordinator.h"
 #include "cluster/controller/map_verifier.h"
@@ -92,6 +93,7 @@ class ActiveController {
   // The live incarnations that a witness has shown to serve an old copy of a disk.
   std::set<Incarnation> old_disk_incarnations_;
   LeaveCoordinator leave_coordinator_;
+  EphemeralExpiry ephemeral_expiry_{options_.ephemeral_retention};
 
   ClusterMap draft_;  // Its epoch is the next one to commit.
   bool is_draft_edited_ = true;

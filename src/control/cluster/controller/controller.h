@@ -17,6 +17,8 @@ struct ControllerOptions {
   uint32_t initial_storage_node_count = 3;
   // How long a node stays down before its substitutes are backfilled.
   Duration backfill_delay = 10min;
+  // How long an ephemeral node stays in the map after its log has been recovered.
+  Duration ephemeral_retention = 2min;
   LocalKeyring* keyring = nullptr;             // Null in a simulation, whose nodes have no keys.
   ProcessToken process = ProcessToken::kNone;  // As in JoinOptions.
 };

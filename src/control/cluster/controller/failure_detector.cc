@@ -219,15 +219,22 @@ bool FailureDetector::EvictMostReportedNode(const std::vector<Report>& reports,
   return true;
 }
 
+size_t FailureDetector::CountPermanentMembers(
+    const std::function<bool(const Member&)>& is_counted) const {
+  return std::ranges::count_if(members_ | std::views::values, [&](const Member& member) {
+    return !member.is_transient && (!is_counted || is_counted(member));
+  });
+}
+
 bool FailureDetector::DetectMassFailure(TimePoint now) {
-  const size_t silent_count = std::ranges::count_if(members_, [&](const auto& entry) {
-    return !entry.second.is_evicted && now - entry.second.last_renewal > kMaxHeartbeatGap;
+  const size_t silent_count = CountPermanentMembers([now](const Member& member) {
+    return !member.is_evicted && now - member.last_renewal > kMaxHeartbeatGap;
   });
   // Nodes return one at a time, so the count falls below the threshold before the last are back.
   const bool is_recovering = now < mass_failure_end_ && silent_count < silent_count_;
   silent_count_ = silent_count;
   if (is_recovering ||
-      (silent_count >= kMinMassFailureCount && silent_count > members_.size() / 4)) {
+      (silent_count >= kMinMassFailureCount && silent_count > CountPermanentMembers() / 4)) {
     mass_failure_end_ = now + kReconnectTime;
   }
   return now < mass_failure_end_;
@@ -255,10 +262,10 @@ std::vector<Incarnation> FailureDetector::ListExpired(TimePoint now) {
 }
 
 bool FailureDetector::HasLostMajority(TimePoint now) const {
-  const size_t lost_count = std::ranges::count_if(members_, [&](const auto& entry) {
-    return entry.second.last_contact && now - *entry.second.last_contact > kMaxHeartbeatGap;
+  const size_t lost_count = CountPermanentMembers([now](const Member& member) {
+    return member.last_contact && now - *member.last_contact > kMaxHeartbeatGap;
   });
-  return now >= earliest_fence_time_ && lost_count >= 2 && lost_count > members_.size() / 2;
+  return now >= earliest_fence_time_ && lost_count >= 2 && lost_count > CountPermanentMembers() / 2;
 }
 
 bool FailureDetector::MayJoin(NodeId node, TimePoint now) const {

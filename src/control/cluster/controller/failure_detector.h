@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <optional>
 #include <vector>
@@ -16,6 +17,10 @@ class FailureDetector {
   void AddIncarnation(Incarnation incarnation, NodeId node, bool is_controller,
                       TimePoint renewal_bound);
   void RemoveIncarnation(Incarnation incarnation) { members_.erase(incarnation); }
+  // The silence of a transient incarnation suggests no fault of the network or the controller.
+  void SetTransient(Incarnation incarnation, bool is_transient) {
+    members_.at(incarnation).is_transient = is_transient;
+  }
 
   // Records that the incarnation's node sent a request other than a heartbeat.
   void RecordContact(Incarnation incarnation, TimePoint now);
@@ -61,6 +66,7 @@ class FailureDetector {
     NodeId node = 0;
     bool is_controller = false;
     bool is_evicted = false;
+    bool is_transient = false;
     TimePoint last_renewal;
     TimePoint lease_start;  // Before `last_renewal` after a report or a takeover.
     std::optional<TimePoint> oldest_report_start;  // As of the last round.
@@ -92,6 +98,8 @@ class FailureDetector {
     Duration age{};  // At the reporter's last heartbeat.
   };
 
+  // Of the members that are not transient.
+  size_t CountPermanentMembers(const std::function<bool(const Member&)>& is_counted = {}) const;
   // Returns whether fences wait for kMassFailureDelay.
   bool DetectMassFailure(TimePoint now);
   bool IsSteady(Incarnation incarnation, TimePoint now) const;

@@ -163,7 +163,7 @@ ClusterStatus NodeReports::MakeStatus(const ClusterMap& map, const PlacementInpu
     node.record = record;
     node.has_reported = record.incarnation == 0 || reports_.contains(id);
     node.is_responsive = record.incarnation != 0 && inputs.is_responsive(id);
-    if (record.incarnation != 0 && !node.is_responsive) {
+    if (record.incarnation != 0 && !node.is_responsive && !record.is_ephemeral) {
       status.health = std::max(status.health, ClusterHealth::kDegraded);
     }
     if (const auto report = reports_.find(id); report != reports_.end()) {

@@ -108,7 +108,8 @@ Result<> AdmitNodeKey(Keyring& keyring, const NodeIdentity& identity) {
                      identity.name);
   }
   SetRecord(keyring, identity.name,
-            {identity.address, identity.is_controller, identity.link_key, entry->second.etcd_key});
+            {identity.address, identity.is_controller, identity.link_key, entry->second.etcd_key,
+             identity.is_ephemeral});
   return {};
 }
 

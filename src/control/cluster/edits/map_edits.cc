@@ -143,9 +143,27 @@ struct MapChangeEditor {
 
 struct OperatorChangeEditor {
   Result<> operator()(const DrainNode& change) const {
+    return (*this)(DrainNodes{{change.name}, change.is_draining});
+  }
+
+  Result<> operator()(const DrainNodes& change) const {
     ClusterMap changed_map = map;
-    changed_map.nodes.at(TRY(FindNode(change.name))).is_draining = change.is_draining;
+    for (const std::string& name : change.names) {
+      changed_map.nodes.at(TRY(FindNode(name))).is_draining = change.is_draining;
+    }
     return AdoptIfRoom(std::move(changed_map), change.is_draining);
+  }
+
+  Result<> operator()(const SetMaintenance& change) const {
+    const uint64_t tick_count = std::chrono::seconds(change.duration_seconds) / kTickInterval;
+    ClusterMap changed_map = map;
+    for (const std::string& name : change.names) {
+      changed_map.nodes.at(TRY(FindNode(name))).maintenance_end_tick =
+          tick_count == 0 ? 0 : map.tick + tick_count;
+    }
+    if (tick_count > 0) TRY(CheckRoomForMaintenance(changed_map, inputs));
+    map = std::move(changed_map);
+    return {};
   }
 
   Result<> operator()(const DrainDisk& change) const {
@@ -315,6 +333,9 @@ Result<Incarnation> AddIncarnation(ClusterMap& map, const JoinRequest& request,
   node.address = identity.address;
   node.failure_domain = identity.failure_domain;
   node.is_controller = identity.is_controller;
+  node.is_ephemeral = identity.is_ephemeral;
+  // A process that was only fenced may still be about to be powered off.
+  if (request.oldest_awaited_incarnation == 0) node.maintenance_end_tick = 0;
   node.max_feature_level = identity.feature_levels.max;
   node.incarnation = IssueIncarnation(map);
   node.join_epoch = map.epoch;
@@ -339,12 +360,21 @@ void FenceIncarnation(ClusterMap& map, Incarnation incarnation, const DiskReport
   if (!record.log_group) RemoveIncarnation(map, incarnation, 0);
 }
 
+void EndDueMaintenance(ClusterMap& map) {
+  for (auto& [id, node] : map.nodes) {
+    if (!node.IsInMaintenance() || map.tick < node.maintenance_end_tick) continue;
+    Log(LogLevel::kWarning, "the maintenance of node {:?} has expired", node.name);
+    node.maintenance_end_tick = 0;
+  }
+}
+
 bool AssignRecoverers(ClusterMap& map, const std::function<bool(NodeId)>& is_responsive) {
   std::map<Incarnation, int> log_counts;
   std::vector<IncarnationRecord*> unassigned;
   for (auto& [incarnation, record] : map.incarnations) {
     if (record.state == IncarnationState::kLive) {
-      if (is_responsive(record.node)) log_counts.emplace(incarnation, 0);
+      if (!map.nodes.at(record.node).is_ephemeral && is_responsive(record.node))
+        log_counts.emplace(incarnation, 0);
     } else if (!map.IsLive(record.recoverer)) {
       record.recoverer = 0;
       unassigned.push_back(&record);
@@ -360,7 +390,8 @@ bool AssignRecoverers(ClusterMap& map, const std::function<bool(NodeId)>& is_res
     const Incarnation preferred = primary ? map.nodes.at(*primary).incarnation : 0;
     const auto recoverer = std::ranges::min_element(log_counts, {}, [&](const auto& entry) {
       const NodeRecord& node = map.nodes.at(map.incarnations.at(entry.first).node);
-      return std::tuple(!node.stability.IsTrusted(), entry.second, entry.first != preferred);
+      return std::tuple(node.IsInMaintenance(), !node.stability.IsTrusted(), entry.second,
+                        entry.first != preferred);
     });
     record->recoverer = recoverer->first;
     ++recoverer->second;

@@ -24,8 +24,10 @@ Result<Incarnation> AddIncarnation(ClusterMap& map, const JoinRequest& request,
 // `incarnation` must be live and have no lease.
 void FenceIncarnation(ClusterMap& map, Incarnation incarnation, const DiskReports& reports);
 
-// Gives each fenced incarnation a live recoverer for which `is_responsive` holds. Returns whether
-// one still has none.
+void EndDueMaintenance(ClusterMap& map);
+
+// Gives each fenced incarnation a live recoverer that is not ephemeral, and for which
+// `is_responsive` holds. Returns whether one still has none.
 bool AssignRecoverers(ClusterMap& map, const std::function<bool(NodeId)>& is_responsive);
 
 // Fails with kConflict if RemoveNode would refuse `node`.

@@ -17,6 +17,14 @@ constexpr int kMaxRoomSearchCount = 8;
 // Whether restoring a group's replicas comes before the space of writers, and before balance.
 enum class Urgency : uint8_t { kMove, kRepair };
 
+// Whether an available group has an assigned disk in maintenance, and none that is serving.
+bool DependsOnMaintenance(const GroupRecord& group, const SpaceLedger& ledger) {
+  const DiskList& disks = group.assigned_disks;
+  return !group.write_set.empty() &&
+         std::ranges::any_of(disks, [&](DiskId disk) { return ledger[disk].is_in_maintenance; }) &&
+         std::ranges::none_of(disks, [&](DiskId disk) { return ledger[disk].is_serving; });
+}
+
 class Assigner {
  public:
   Assigner(ClusterMap& map, const PlacementInputs& inputs)
@@ -36,6 +44,7 @@ class Assigner {
     for (const GroupId id : available_groups) {
       while (map_.groups[id].assigned_disks.size() > map_.replica_count) RemoveSurplusDisk(id);
       ReplaceUnfitDisks(id);
+      if (ledger_.HasMaintenance()) AssignDiskOutsideMaintenance(id);
     }
     const size_t first_new_id = map_.groups.size();
     CreateGroups();
@@ -223,6 +232,20 @@ class Assigner {
     }
   }
 
+  // The move is permanent, so the next maintenance of the same nodes need not repeat it.
+  void AssignDiskOutsideMaintenance(GroupId id) {
+    GroupRecord& group = map_.groups[id];
+    if (!DependsOnMaintenance(group, ledger_)) return;
+    const DiskId disk = std::ranges::max(group.assigned_disks, {}, [&](DiskId candidate) {
+      return std::pair(!IsCompleteOn(id, candidate), candidate != group.assigned_disks.front());
+    });
+    const std::optional<DiskId> target =
+        ChooseDisk(id, assignments_.ListOtherDisks(id, disk), Urgency::kMove);
+    if (!target) return;
+    if (!ledger_[disk].is_in_maintenance) RecordAbsentDisk(group, disk);
+    assignments_.MoveReplica(id, disk, *target);
+  }
+
   std::optional<DiskId> ChooseDisk(GroupId id, const DiskList& others, Urgency urgency) const {
     const GroupRecord& group = map_.groups[id];
     const bool is_repair = urgency == Urgency::kRepair;
@@ -326,6 +349,11 @@ class Assigner {
   std::vector<DiskId> awaited_disks_;  // Each is being emptied for one group.
 };
 
+Result<> CheckAllReported(const SpaceLedger& ledger) {
+  if (ledger.HasAllReports()) return {};
+  return MakeError(ErrorCode::kUnavailable, "some disks have not reported their usage yet");
+}
+
 // How many more failure domains need a disk that stays, for every group to have its replicas.
 size_t CountMissingDomains(const ClusterMap& map, const SpaceLedger& ledger) {
   std::set<uint32_t> domains;
@@ -360,13 +388,24 @@ void StartCopiesOfLastReplicas(ClusterMap& map, const PlacementInputs& inputs, N
   for (const GroupId id : groups) assigner.StartEarlyRepair(id);
 }
 
+Result<> CheckRoomForMaintenance(ClusterMap map, const PlacementInputs& inputs) {
+  UpdateAssignments(map, inputs);
+  const SpaceLedger ledger(map, inputs);
+  TRY(CheckAllReported(ledger));
+  const size_t count = std::ranges::count_if(
+      map.groups, [&](const GroupRecord& group) { return DependsOnMaintenance(group, ledger); });
+  if (count == 0) return {};
+  return MakeError(ErrorCode::kNoSpace,
+                   "{} groups have no replica outside these nodes, and no other disk has room for "
+                   "one; nothing was changed. Name fewer nodes, add disks or delete files",
+                   count);
+}
+
 Result<> CheckRoomForChange(ClusterMap map, ClusterMap changed_map, const PlacementInputs& inputs) {
   UpdateAssignments(map, inputs);
   UpdateAssignments(changed_map, inputs);
   const SpaceLedger ledger(changed_map, inputs);
-  if (!ledger.HasAllReports()) {
-    return MakeError(ErrorCode::kUnavailable, "some disks have not reported their usage yet");
-  }
+  TRY(CheckAllReported(ledger));
   const SpaceLedger old_ledger(map, inputs);
   // The count below omits unavailable groups.
   if (std::ranges::any_of(map.groups, [](const auto& group) { return group.write_set.empty(); }) &&

@@ -18,6 +18,9 @@ std::vector<GroupId> ListLastReplicas(const ClusterMap& map, NodeId node);
 // Starts the repair of those groups without the backfill delay, where a disk has room.
 void StartCopiesOfLastReplicas(ClusterMap& map, const PlacementInputs& inputs, NodeId node);
 
+// Fails with kNoSpace if UpdateAssignments finds no disk outside the maintenance for some group.
+Result<> CheckRoomForMaintenance(ClusterMap map, const PlacementInputs& inputs);
+
 // Fails with kNoSpace if, after UpdateAssignments, more replicas would lack a disk that stays in
 // `changed_map` than in `map`.
 Result<> CheckRoomForChange(ClusterMap map, ClusterMap changed_map, const PlacementInputs& inputs);

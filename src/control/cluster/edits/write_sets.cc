@@ -112,7 +112,12 @@ bool IsMergeTarget(const GroupRecord& group, DiskId disk, Epoch merge_epoch) {
 class WriteSetPlanner {
  public:
   WriteSetPlanner(ClusterMap& map, const PlacementInputs& inputs)
-      : map_(map), inputs_(inputs), ledger_(map, inputs), domains_(map) {}
+      : map_(map), inputs_(inputs), ledger_(map, inputs), domains_(map) {
+    may_vacate_ = ledger_.HasMaintenance() &&
+                  std::ranges::all_of(map.groups, [this](const GroupRecord& group) {
+                    return group.write_set.empty() || IsCompleteOutsideMaintenance(group);
+                  });
+  }
 
   void UpdateWriteSet(GroupId id) {
     GroupRecord& group = map_.groups[id];
@@ -196,6 +201,17 @@ class WriteSetPlanner {
       return other.node != first &&
              !domains_.ShareMachine(map_.nodes.at(first), map_.nodes.at(other.node));
     });
+  }
+
+  bool IsCompleteOutsideMaintenance(const GroupRecord& group) const {
+    const auto is_in_maintenance = [this](const Replica& replica) {
+      return ledger_[replica.disk].is_in_maintenance;
+    };
+    return std::ranges::none_of(group.write_set, is_in_maintenance) ||
+           std::ranges::any_of(group.write_set, [&](const Replica& replica) {
+             return replica.is_complete && !is_in_maintenance(replica) &&
+                    inputs_.is_responsive(replica.node);
+           });
   }
 
   static bool IsStaying(const Replica& replica) { return replica.role != ReplicaRole::kRetiring; }
@@ -318,9 +334,11 @@ class WriteSetPlanner {
   void RemoveSurplusReplicas(GroupRecord& group) const {
     for (size_t i = group.write_set.size(); i-- > 0;) {
       Replica& replica = group.write_set[i];
-      if (Contains(group.assigned_disks, replica.disk)) continue;
+      const bool is_vacating = may_vacate_ && ledger_[replica.disk].is_in_maintenance;
+      if (Contains(group.assigned_disks, replica.disk) && IsStaying(replica) && !is_vacating)
+        continue;
       if (replica.is_complete) {
-        if (!IsSurplus(group, replica.disk, &Replica::is_complete)) continue;
+        if (!is_vacating && !IsSurplus(group, replica.disk, &Replica::is_complete)) continue;
         replica.is_complete = false;
         replica.role = ReplicaRole::kRetiring;
         replica.retire_epoch = map_.epoch;
@@ -329,8 +347,8 @@ class WriteSetPlanner {
           replica.role == ReplicaRole::kRetiring
               ? inputs_.get_installed_epoch(replica.node) >= replica.retire_epoch ||
                     !IsRuleEnabled("two_epoch_removal")
-              : replica.role == ReplicaRole::kMember || ledger_[replica.disk].is_draining ||
-                    IsSurplus(group, replica.disk, IsStaying);
+              : is_vacating || replica.role == ReplicaRole::kMember ||
+                    ledger_[replica.disk].is_draining || IsSurplus(group, replica.disk, IsStaying);
       if (may_leave) RemoveReplica(group, replica.disk, map_.epoch);
     }
   }
@@ -397,6 +415,8 @@ class WriteSetPlanner {
   const PlacementInputs& inputs_;
   SpaceLedger ledger_;
   DomainNumbering domains_;
+  // Disks in maintenance leave their write sets only when all copies to other disks have ended.
+  bool may_vacate_ = false;
 };
 
 bool IsAtAssignedDisks(const GroupRecord& group) {

@@ -10,10 +10,13 @@
 namespace wutong::cluster {
 
 struct KeyRecord {
+  static constexpr size_t kBaseFieldCount = 4;
+
   Address address;  // Empty once another node has taken it.
   bool is_controller = false;
-  std::string link_key;  // X25519. Empty if the node has not run since the upgrade from 0.1.
-  std::string etcd_key;  // Ed25519, of a controller.
+  std::string link_key;       // X25519. Empty if the node has not run since the upgrade from 0.1.
+  std::string etcd_key;       // Ed25519, of a controller.
+  bool is_ephemeral = false;  // It is revoked if its node does not start.
 
   bool HasKey() const { return !link_key.empty(); }
   friend bool operator==(const KeyRecord&, const KeyRecord&) = default;

@@ -103,9 +103,22 @@ struct DeclareRangesLost {
   // Each with its CountCounterLosses(), plus 1 if it loses its allocation counters.
   std::vector<std::pair<GroupId, uint32_t>> groups;
 };
+// As DrainNode, for all of the nodes or none.
+struct DrainNodes {
+  static constexpr uint32_t kFeatureLevel = 3;
+  std::vector<std::string> names;
+  bool is_draining = true;
+};
+// Prepares all of the nodes, or none, to be off together; see docs/maintenance.md. Refused if no
+// other disk has room for a group that lies wholly on them. A duration of 0 ends their maintenance.
+struct SetMaintenance {
+  static constexpr uint32_t kFeatureLevel = 3;
+  std::vector<std::string> names;
+  uint32_t duration_seconds = 0;
+};
 
-using OperatorChange =
-    std::variant<DrainNode, RemoveNode, DeclareGroupsLost, DeclareLogLost, TrustLiveDisks,
-                 DrainDisk, RemoveDisk, SetReplicaCount, DeclareRangesLost>;
+using OperatorChange = std::variant<DrainNode, RemoveNode, DeclareGroupsLost, DeclareLogLost,
+                                    TrustLiveDisks, DrainDisk, RemoveDisk, SetReplicaCount,
+                                    DeclareRangesLost, DrainNodes, SetMaintenance>;
 
 }  // namespace wutong::cluster

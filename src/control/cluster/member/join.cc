@@ -79,8 +79,8 @@ Task<Result<std::unique_ptr<Membership>>> TryJoin(rpc::RpcEndpoint& rpc, const J
                    .address = rpc.GetAddress(),
                    .failure_domain =
                        options.failure_domain.empty() ? options.name : options.failure_domain,
-
-                   .is_controller = options.is_controller},
+                   .is_controller = options.is_controller,
+                   .is_ephemeral = options.is_ephemeral},
       .join_id = join_id,
       .fetched_epoch = map.epoch,
       .oldest_awaited_incarnation = options.oldest_awaited_incarnation,

@@ -33,7 +33,9 @@ struct JoinOptions {
   std::string failure_domain;  // Empty means `name`.
   std::vector<Address> controllers;
   bool is_controller = false;  // Whether this node runs a member of the consensus store.
-  // Whether that member has caught up and votes. Called for each heartbeat; unset means always.
+  bool is_ephemeral = false;   // As in NodeRecord.
+  // Whether the store's member has caught up and votes. Called for each heartbeat; unset means
+  // always.
   std::function<bool()> is_voting;
   // Optional. As from ListUnverifiedNodes, when that member began to vote. Read for each request.
   const std::vector<std::string>* unverified_nodes = nullptr;

@@ -4,6 +4,19 @@
 #include "cluster/map/usable_bytes.h"
 
 namespace wutong::cluster {
+namespace {
+
+bool SpanTwoServingDomains(const std::vector<DiskAccount>& accounts) {
+  std::optional<uint32_t> first_domain;
+  for (const DiskAccount& disk : accounts) {
+    if (!disk.is_serving || disk.is_draining) continue;
+    if (first_domain.value_or(disk.domain) != disk.domain) return true;
+    first_domain = disk.domain;
+  }
+  return false;
+}
+
+}  // namespace
 
 int64_t DiskAccount::GetStoredBytes(GroupId group) const {
   if (status == nullptr) return 0;
@@ -24,17 +37,19 @@ SpaceLedger::SpaceLedger(const ClusterMap& map, const PlacementInputs& inputs)
     account.node = disk.node;
     account.domain = domains.GetNumber(node);
     account.is_online = disk.state == DiskState::kOnline;
-    account.is_serving = account.is_online && node.stability.IsTrusted();
     account.is_draining = disk.is_draining || node.is_draining;
-    account.is_lost =
-        disk.state >= DiskState::kFailed ||
-        (!account.is_serving && map.tick >= disk.detach_tick + inputs.backfill_delay_ticks);
-    account.can_take_replica = account.is_serving && !account.is_draining &&
-                               disk.capacity_bytes > 0 && inputs.is_responsive(disk.node);
+    SetState(account, inputs, node.IsInMaintenance());
+    has_maintenance_ |= account.is_in_maintenance;
     account.status = reports_.FindStatus(disk);
     account.capacity_bytes = disk.capacity_bytes;
     if (account.status != nullptr) account.promised_bytes = account.status->used_bytes;
     has_all_reports_ &= !account.is_online || account.status != nullptr;
+  }
+  // After failures outside the maintenance, writes need those of its disks that still run.
+  if (has_maintenance_ && !SpanTwoServingDomains(accounts_)) {
+    for (DiskAccount& account : accounts_) {
+      if (account.is_online) SetState(account, inputs, /*is_in_maintenance=*/false);
+    }
   }
   for (size_t id = 0; id < map.groups.size(); ++id) {
     const GroupRecord& group = map.groups[id];
@@ -45,6 +60,19 @@ SpaceLedger::SpaceLedger(const ClusterMap& map, const PlacementInputs& inputs)
     if (primary != nullptr && !map.IsHealthy(id)) RecordTransfer(primary->disk);
   }
   usable_bytes_ = ComputeUsableBytes();
+}
+
+void SpaceLedger::SetState(DiskAccount& account, const PlacementInputs& inputs,
+                           bool is_in_maintenance) const {
+  const DiskRecord& disk = map_.disks.at(account.id);
+  account.is_in_maintenance = is_in_maintenance;
+  account.is_serving =
+      account.is_online && map_.nodes.at(disk.node).stability.IsTrusted() && !is_in_maintenance;
+  account.is_lost = disk.state >= DiskState::kFailed ||
+                    (!account.is_serving && !is_in_maintenance &&
+                     map_.tick >= disk.detach_tick + inputs.backfill_delay_ticks);
+  account.can_take_replica = account.is_serving && !account.is_draining &&
+                             disk.capacity_bytes > 0 && inputs.is_responsive(disk.node);
 }
 
 int64_t SpaceLedger::ComputeUsableBytes() const {

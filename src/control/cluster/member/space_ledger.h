@@ -37,7 +37,8 @@ struct DiskAccount {
   bool is_online = false;
   bool is_serving = false;  // It is online, and may be in write sets.
   bool is_draining = false;
-  bool is_lost = false;  // It has failed, or has not been serving for the backfill delay.
+  bool is_in_maintenance = false;  // It is neither serving nor lost, unless it has failed.
+  bool is_lost = false;            // It has failed, or has not been serving for the backfill delay.
   bool can_take_replica = false;
   const DiskStatus* status = nullptr;  // Null if it has not reported.
 
@@ -63,6 +64,8 @@ class SpaceLedger {
   int64_t GetGroupBytes(GroupId group) const { return reports_.GetGroupBytes(group); }
   // Whether every online disk has reported, so that the available groups' sizes are known.
   bool HasAllReports() const { return has_all_reports_; }
+
+  bool HasMaintenance() const { return has_maintenance_; }
 
   // The bytes that fit with every copy in another failure domain, without the disks that are lost
   // or draining.
@@ -108,6 +111,7 @@ class SpaceLedger {
 
  private:
   DiskAccount& GetAccount(DiskId disk) { return accounts_[std::to_underlying(disk)]; }
+  void SetState(DiskAccount& account, const PlacementInputs& inputs, bool is_in_maintenance) const;
   void AddAssignedBytes(GroupId group, DiskAccount& disk, int sign);
   int64_t ComputeUsableBytes() const;
   uint32_t CountUnplacedReplicas(const GroupRecord& group) const;
@@ -116,6 +120,7 @@ class SpaceLedger {
   const DiskReports& reports_;
   std::vector<DiskAccount> accounts_;
   bool has_all_reports_ = true;
+  bool has_maintenance_ = false;
   int64_t usable_bytes_ = 0;
   int64_t used_bytes_ = 0;
 };
