@@ -7,6 +7,7 @@
 #include <cerrno>
 #include <csignal>
 #include <span>
+#include "real_runtime/priority_governor.h"
 
 namespace wutong::host {
 namespace {
@@ -30,6 +31,7 @@ std::vector<char*> MakePointerArray(const std::vector<std::string>& strings) {
     if (getppid() != required_parent) _exit(1);
     setpgid(0, 0);  // A terminal's SIGINT must reach only the parent, which stops in order.
   }
+  real_runtime::InheritNiceValue(getppid());
   std::signal(SIGTERM, SIG_DFL);  // A stopping node ignores it, and exec would keep that.
   sigset_t no_signals;
   sigemptyset(&no_signals);

@@ -21,13 +21,14 @@ constexpr Duration kRetryInterval = 10ms;
 class DirectDisk final : public Disk {
  public:
   DirectDisk(RealEventLoop& loop, OwnedDescriptor file, uint64_t size)
-      : file_(std::move(file)), size_(size) {
+      : loop_(loop), file_(std::move(file)), size_(size) {
     const auto complete = [this](DiskOperation& operation) {
       CompleteRequest(std::move(static_cast<Request&>(operation).self));
     };
     Result<std::unique_ptr<DiskQueue>> ring = CreateIoUringQueue(loop, file_.Get(), complete);
     if (!ring) Log(LogLevel::kInfo, "the disk uses a thread pool: {}", ring.error().message);
-    queue_ = ring ? *std::move(ring) : CreateThreadPoolQueue(loop, file_.Get(), complete);
+    if (ring) ring_ = *std::move(ring);
+    threads_ = CreateThreadPoolQueue(loop, file_.Get(), complete);
   }
 
   uint64_t GetSize() const override { return size_; }
@@ -177,7 +178,10 @@ class DirectDisk final : public Disk {
 
   Condition::Awaiter Submit(const std::shared_ptr<Request>& request) {
     request->self = request;
-    queue_->Submit(*request);
+    // io_uring completes a write and runs a flush in a kernel worker, which has normal priority.
+    const bool needs_thread =
+        !ring_ || (loop_.IsRealTime() && request->transfer != Transfer::kRead);
+    (needs_thread ? threads_ : ring_)->Submit(*request);
     return request->completed.Wait();
   }
 
@@ -190,6 +194,7 @@ class DirectDisk final : public Disk {
     request->completed.NotifyAll();
   }
 
+  RealEventLoop& loop_;
   OwnedDescriptor file_;
   uint64_t size_;
   bool is_private_ = false;
@@ -197,7 +202,9 @@ class DirectDisk final : public Disk {
   // Completed writes that were not durable. The first stands for those of an earlier process.
   uint64_t cached_write_count_ = 1;
   uint64_t flushed_count_ = 0;
-  std::unique_ptr<DiskQueue> queue_;  // Last, because its destructor completes requests.
+  // Last, because their destructors complete requests.
+  std::unique_ptr<DiskQueue> ring_;  // Null where io_uring is denied.
+  std::unique_ptr<DiskQueue> threads_;
 };
 
 Result<> InitializeFile(int file, const std::filesystem::path& path, uint64_t size,

@@ -48,7 +48,8 @@ class DiskQueue {
 Result<std::unique_ptr<DiskQueue>> CreateIoUringQueue(RealEventLoop& loop, int file,
                                                       DiskQueue::CompletionFunction complete);
 
-// Has its own threads, so that a hung disk blocks no other work.
+// Has its own threads, so that a hung disk blocks no other work. They start on demand, and have
+// the priority of `loop`.
 std::unique_ptr<DiskQueue> CreateThreadPoolQueue(RealEventLoop& loop, int file,
                                                  DiskQueue::CompletionFunction complete);
 

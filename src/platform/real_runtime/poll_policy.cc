@@ -1,10 +1,11 @@
 #include "real_runtime/poll_policy.h"
 
 #include <fcntl.h>
-#include <sched.h>
 
 #include <array>
 #include <charconv>
+
+#include "real_runtime/priority_governor.h"
 
 namespace wutong::real_runtime {
 namespace {
@@ -17,10 +18,8 @@ constexpr double kMinShortPeriodFraction = 0.5;
 
 PollPolicy::PollPolicy(Duration max_poll_duration)
     : max_poll_duration_(max_poll_duration),
-      load_average_file_(open("/proc/loadavg", O_RDONLY | O_CLOEXEC)) {
-  cpu_set_t cpus;
-  if (sched_getaffinity(0, sizeof(cpus), &cpus) == 0) cpu_count_ = CPU_COUNT(&cpus);
-}
+      load_average_file_(open("/proc/loadavg", O_RDONLY | O_CLOEXEC)),
+      cpu_count_(CountAllowedCpus()) {}
 
 Duration PollPolicy::ChoosePollDuration(TimePoint now) {
   if (short_period_fraction_ < kMinShortPeriodFraction) return 0ns;

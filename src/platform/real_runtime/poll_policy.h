@@ -19,7 +19,7 @@ class PollPolicy {
 
   Duration max_poll_duration_;
   OwnedDescriptor load_average_file_;
-  int cpu_count_ = 1;
+  int cpu_count_;
   double short_period_fraction_ = 0;  // An exponential moving average.
   bool has_idle_cpu_ = false;
   TimePoint next_load_check_time_;

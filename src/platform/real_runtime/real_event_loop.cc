@@ -11,6 +11,8 @@
 #include <random>
 #include <thread>
 
+#include "real_runtime/priority_governor.h"
+
 namespace wutong::real_runtime {
 namespace {
 
@@ -23,12 +25,6 @@ constexpr Duration kMaxOutputDelay = 50us;
 
 // Reading the thread's CPU time is a system call, so short turns share a sample.
 constexpr Duration kCpuSampleInterval = 1ms;
-
-Duration ReadClock(clockid_t clock) {
-  timespec time;
-  clock_gettime(clock, &time);
-  return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
-}
 
 uint64_t GenerateSeed() {
   std::random_device device;
@@ -50,6 +46,7 @@ struct RealEventLoop::Reactor {
   asio::io_context offload_context;
   WorkGuard offload_work_guard{offload_context.get_executor()};
   std::vector<std::jthread> offload_threads;
+  std::unique_ptr<PriorityGovernor> governor;
 };
 
 RealEventLoop::RealEventLoop(RealEventLoopOptions options)
@@ -72,7 +69,10 @@ void RealEventLoop::Offload(std::move_only_function<void()> work,
                             std::move_only_function<void()> completion) {
   std::vector<std::jthread>& threads = reactor_->offload_threads;
   if (std::ssize(threads) < std::min(++offload_count_, options_.max_offload_thread_count)) {
-    threads.emplace_back([&context = reactor_->offload_context] { context.run(); });
+    threads.emplace_back([&context = reactor_->offload_context] {
+      InheritNiceValue();
+      context.run();
+    });
   }
   asio::post(reactor_->offload_context, [this, &context = reactor_->context, work = std::move(work),
                                          completion = std::move(completion)]() mutable {
@@ -84,6 +84,15 @@ void RealEventLoop::Offload(std::move_only_function<void()> work,
                  completion();
                });
   });
+}
+
+Result<> RealEventLoop::EnableRealTimePriority() {
+  reactor_->governor = TRY(PriorityGovernor::Start());
+  return {};
+}
+
+bool RealEventLoop::IsRealTime() const {
+  return reactor_->governor && reactor_->governor->IsRealTime();
 }
 
 void RealEventLoop::Run() {
@@ -153,7 +162,9 @@ void RealEventLoop::MeasureTurn() {
 void RealEventLoop::WaitForEvents() {
   const TimePoint start = GetTime();
   const TimePoint deadline = GetNextDeadline().value_or(TimePoint::max());
-  const TimePoint poll_end = std::min(deadline, start + poll_policy_.ChoosePollDuration(start));
+  // A real-time thread yields only to its equals.
+  const TimePoint poll_end =
+      IsRealTime() ? start : std::min(deadline, start + poll_policy_.ChoosePollDuration(start));
   bool has_events = false;
   for (TimePoint now = start; !has_events && now < poll_end; now = GetTime()) {
     has_events = reactor_->context.poll() > 0;

@@ -3,6 +3,7 @@
 #include <memory>
 #include <vector>
 
+#include "base/result.h"
 #include "real_runtime/poll_policy.h"
 #include "runtime/combinators.h"
 #include "runtime/event_loop.h"
@@ -40,6 +41,11 @@ class RealEventLoop final : public EventLoop {
   uint64_t GenerateRandom() override { return random_(); }
   void Offload(std::move_only_function<void()> work,
                std::move_only_function<void()> completion) override;
+
+  // Gives the calling thread, which must be the loop's, real-time priority according to
+  // PriorityPolicy. Fails if that is not permitted.
+  Result<> EnableRealTimePriority();
+  bool IsRealTime() const;
 
   // Runs the loop on the calling thread until Stop is called.
   void Run();

@@ -1,14 +1,15 @@
 #include <fcntl.h>
 #include <sys/eventfd.h>
 
-#include <boost/asio/post.hpp>
-#include <boost/asio/thread_pool.hpp>
+#include <condition_variable>
+#include <deque>
 #include <mutex>
 #include <thread>
 
 #include "real_runtime/descriptor_watcher.h"
 #include "real_runtime/disk_queue.h"
 #include "real_runtime/posix.h"
+#include "real_runtime/priority_governor.h"
 
 namespace wutong::real_runtime {
 namespace {
@@ -16,7 +17,7 @@ namespace {
 using Transfer = DiskOperation::Transfer;
 
 // The queue depth that the device sees.
-constexpr int kThreadCount = 16;
+constexpr size_t kMaxThreadCount = 16;
 
 void RunOperation(int file, DiskOperation& operation) {
   ssize_t result = 0;
@@ -32,17 +33,48 @@ void RunOperation(int file, DiskOperation& operation) {
 
 // What the threads use. It is never destroyed if one of them hangs.
 struct Workers {
+  ~Workers() {
+    std::unique_lock lock(mutex);
+    is_stopping = true;
+    lock.unlock();
+    submitted.notify_all();
+  }
+
+  void RunThread() {
+    pthread_setname_np(pthread_self(), "wutong-disk");
+    for (std::unique_lock lock(mutex);;) {
+      submitted.wait(lock, [this] { return is_stopping || !submitted_operations.empty(); });
+      if (is_stopping) return;
+      DiskOperation& operation = *submitted_operations.front();
+      submitted_operations.pop_front();
+      lock.unlock();
+      FollowLoopPriority(is_real_time);
+      RunOperation(file.Get(), operation);
+      lock.lock();
+      completed_operations.push_back(&operation);
+      if (completed_operations.size() > 1) continue;
+      lock.unlock();
+      eventfd_write(event.Get(), 1);
+      lock.lock();
+    }
+  }
+
   const OwnedDescriptor file;
   const OwnedDescriptor event{eventfd(0, EFD_CLOEXEC)};
-  std::mutex mutex;
-  std::vector<DiskOperation*> completed_operations;  // Guarded by `mutex`.
-  boost::asio::thread_pool threads{kThreadCount};
+  std::atomic<bool> is_real_time = false;
+  std::mutex mutex;  // Guards the following, except `threads`.
+  std::condition_variable submitted;
+  bool is_stopping = false;
+  std::deque<DiskOperation*> submitted_operations;
+  std::vector<DiskOperation*> completed_operations;
+  std::vector<std::jthread> threads;
 };
 
 class ThreadPoolQueue final : public DiskQueue {
  public:
   ThreadPoolQueue(RealEventLoop& loop, int file, CompletionFunction complete)
-      : complete_(std::move(complete)),
+      : loop_(loop),
+        complete_(std::move(complete)),
         workers_(std::make_unique<Workers>(OwnedDescriptor(fcntl(file, F_DUPFD_CLOEXEC, 0)))),
         watcher_(loop, workers_->event.Get()),
         scope_(loop) {
@@ -59,15 +91,15 @@ class ThreadPoolQueue final : public DiskQueue {
   }
 
   void Submit(DiskOperation& operation) override {
-    ++pending_count_;
-    boost::asio::post(workers_->threads, [&workers = *workers_, &operation] {
-      RunOperation(workers.file.Get(), operation);
-      std::unique_lock lock(workers.mutex);
-      const bool was_empty = workers.completed_operations.empty();
-      workers.completed_operations.push_back(&operation);
-      lock.unlock();
-      if (was_empty) eventfd_write(workers.event.Get(), 1);
-    });
+    Workers& workers = *workers_;
+    workers.is_real_time = loop_.IsRealTime();
+    if (workers.threads.size() < std::min(++pending_count_, kMaxThreadCount)) {
+      workers.threads.emplace_back(&Workers::RunThread, &workers);
+    }
+    std::unique_lock lock(workers.mutex);
+    workers.submitted_operations.push_back(&operation);
+    lock.unlock();
+    workers.submitted.notify_one();
   }
 
  private:
@@ -89,6 +121,7 @@ class ThreadPoolQueue final : public DiskQueue {
     for (DiskOperation* operation : operations) complete_(*operation);
   }
 
+  RealEventLoop& loop_;
   const CompletionFunction complete_;
   std::unique_ptr<Workers> workers_;
   DescriptorWatcher watcher_;

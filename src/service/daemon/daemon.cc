@@ -226,6 +226,8 @@ Result<bool> RunDaemon(config::NodeConfig config) {
   real_runtime::RealEventLoopOptions loop_options;
   if (!config.uses_busy_polling) loop_options.max_poll_duration = 0ns;
   real_runtime::RealEventLoop loop(loop_options);
+  const Result<> priority = loop.EnableRealTimePriority();
+  if (!priority) Log(LogLevel::kWarning, "{}", priority.error().message);
   // Otherwise the end of WaitForStopSignal would restore the default action, and a second SIGTERM
   // at that moment would kill the node.
   const boost::asio::signal_set handled_signals(loop.GetIoContext(), SIGTERM);
@@ -258,6 +260,7 @@ Result<bool> RunDaemon(config::NodeConfig config) {
   NodeMount mount(loop, node->GetFileSystem(), config, exit_reporter);
   TRY(mount.MountAtStart());
   Monitor monitor(loop, *node, mount.GetStatistics(), config);
+  monitor.priority = priority;
   const std::unique_ptr<AdminServer> admin_server = TRY(AdminServer::Start(
       loop, config.runtime_directory,
       MakeAdminCommands({loop, config, *node, mount, monitor, resources.etcd.get()})));

@@ -29,6 +29,10 @@ Task<Result<monitor::Json>> GetStatus(Monitor& monitor, monitor::Json /*request*
   if (!url && !monitor.config.web_address.empty()) {
     result["this_node"]["web_error"] = url.error().message;
   }
+  if (!monitor.priority) {
+    result["this_node"]["priority_warning"] =
+        monitor.priority.error().message + "; calls are slower while all CPUs are busy";
+  }
   if (monitor.lacks_hypervisor_clock) {
     result["this_node"]["clock_warning"] =
         "this guest has no PTP clock to detect pauses; load ptp_kvm, and restart the node";

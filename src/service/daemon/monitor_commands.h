@@ -22,6 +22,7 @@ struct Monitor {
   monitor::WebService web;
   // The node opens its clock only at its start.
   const bool lacks_hypervisor_clock = host::IsGuestWithoutHypervisorClock();
+  Result<> priority;  // Of RealEventLoop::EnableRealTimePriority.
 };
 
 // `monitor` must outlive the AdminServer.

@@ -1,5 +1,7 @@
 #include "bench/phase.h"
 
+#include <sched.h>
+
 #include <algorithm>
 #include <cmath>
 #include <latch>
@@ -29,7 +31,9 @@ double Histogram::GetQuantileMs(double quantile) const {
 }
 
 std::vector<std::jthread> StartBusyThreads() {
-  std::vector<std::jthread> threads(std::thread::hardware_concurrency());
+  cpu_set_t cpus{};
+  sched_getaffinity(0, sizeof(cpus), &cpus);
+  std::vector<std::jthread> threads(CPU_COUNT(&cpus));
   for (std::jthread& thread : threads) {
     thread = std::jthread([](const std::stop_token& stop) {
       while (!stop.stop_requested()) continue;

@@ -80,6 +80,11 @@ void CheckCluster(const monitor::Json& status, std::vector<DoctorCheck>& checks)
                         "set web_address to a free port, and restart the node"}
           : DoctorCheck{"web", kOk,
                         node.at("web_url").is_null() ? "disabled" : node.at("web_url")});
+  if (node.contains("priority_warning")) {
+    checks.emplace_back(
+        "priority", kWarning, node.at("priority_warning"),
+        "give the node CAP_SYS_NICE, and its cgroup a cpu.rt_runtime_us if it has that file");
+  }
   for (const monitor::Json& warning : status.at("warnings")) {
     checks.push_back({warning.at("code"), warning.at("severity") == "critical" ? kFailed : kWarning,
                       warning.at("detail"), warning.at("remedy")});

@@ -103,6 +103,9 @@ void PrintStatus(const monitor::Json& status) {
   if (node.contains("clock_warning")) {
     PrintRow("clock", Colorize(node.value("clock_warning", ""), Color::kYellow));
   }
+  if (node.contains("priority_warning")) {
+    PrintRow("priority", Colorize(node.value("priority_warning", ""), Color::kYellow));
+  }
   PrintRow("web page", node.at("web_url").is_null() ? node.value("web_error", "disabled")
                                                     : node.value("web_url", ""));
 }

@@ -9,6 +9,7 @@
 #include <span>
 
 #include "base/log.h"
+#include "real_runtime/priority_governor.h"
 
 namespace wutong::fuse {
 namespace {
@@ -117,6 +118,7 @@ void WorkerPool::RunThread(Queue& queue, std::atomic<pid_t>& thread_id) {
   sigset_t signals;
   sigfillset(&signals);
   pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+  real_runtime::InheritNiceValue();
   pthread_setname_np(pthread_self(), "fuse-notifier");
   if (shared_kinds_.empty() && &queue != &queues_.at(std::to_underlying(WorkKind::kEvictions))) {
     KeepOnlyDescriptors(device_fd_, completion_fd_.Get());

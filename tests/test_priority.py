@@ -1,0 +1,61 @@
+"""A node has real-time priority only within bounds, and reports a refusal."""
+
+import contextlib
+import json
+import os
+import subprocess
+import sys
+
+import pytest
+
+from local_cluster import WUTONG, publish_files, run_wutong, verify_files, wait_until
+from posix_support import requires_root
+
+pytestmark = requires_root
+
+
+@contextlib.contextmanager
+def repeat_statement(statement, cpus):
+    with subprocess.Popen([sys.executable, "-c", f"import os\nwhile True: {statement}"]) as process:
+        try:
+            os.sched_setaffinity(process.pid, cpus)
+            yield
+        finally:
+            process.kill()
+
+
+def get_node_status(cluster, index):
+    return json.loads(run_wutong("status", cluster.mounts[index], "--json").stdout)["this_node"]
+
+
+def test_flooded_node_gives_up_priority_on_its_only_cpu(cluster):
+    if "priority_warning" in get_node_status(cluster, 2):
+        pytest.skip("this machine refuses real-time priority")
+    cpu = max(os.sched_getaffinity(0))
+    cluster.stop_node(2)
+    run_wutong("local", "up", cluster.directory, preexec_fn=lambda: os.sched_setaffinity(0, {cpu}))
+    pid = cluster.get_pid(2)
+
+    def wait_for_policy(policy):
+        wait_until(lambda: os.sched_getscheduler(pid) & ~os.SCHED_RESET_ON_FORK == policy,
+                   interval=0.001)
+
+    with contextlib.ExitStack() as processes:
+        processes.enter_context(repeat_statement("pass", {cpu}))
+        wait_for_policy(os.SCHED_RR)
+        verify_files(cluster.mounts[0], publish_files(cluster.mounts[2], "frame"))
+        for _ in range(4):
+            processes.enter_context(
+                repeat_statement(f"os.statvfs('{cluster.mounts[2]}')", os.sched_getaffinity(0)))
+        for policy in (os.SCHED_OTHER, os.SCHED_RR, os.SCHED_OTHER):
+            wait_for_policy(policy)
+
+
+def test_node_without_priority_works_and_says_so(cluster):
+    cluster.stop_node(2)
+    subprocess.run(["prlimit", "--rtprio=0", "setpriv", "--bounding-set=-sys_nice", WUTONG, "local",
+                    "up", cluster.directory], check=True, capture_output=True, timeout=180)
+    verify_files(cluster.mounts[0], publish_files(cluster.mounts[2], "frame"))
+    assert "real-time priority is refused" in run_wutong("status", cluster.mounts[2]).stdout
+    checks = json.loads(run_wutong("doctor", "--json", cluster.mounts[2], check=False).stdout)
+    assert [check["outcome"] for check in checks if check["check"] == "priority"] == ["warning"]
