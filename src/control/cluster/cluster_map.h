@@ -12,6 +12,7 @@
 #include "cluster/controller/node_stability.h"
 #include "cluster/map/disk_record.h"
 #include "cluster/map/keyring.h"
+#include "cluster/map/snapshot_table.h"
 #include "cluster/process_token.h"
 #include "rpc/rpc_endpoint.h"
 
@@ -249,6 +250,7 @@ struct ClusterMap {
   std::vector<LineageSegment> lineage;  // The latest segments, oldest first.
   // The incarnations whose logs were given up before their replay, in that order.
   std::vector<Incarnation> lost_logs;
+  SnapshotTable snapshots;
 
   // Of groups and logs. It rises with each loss that an operator accepts.
   uint32_t CountLosses() const {

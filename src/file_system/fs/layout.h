@@ -88,9 +88,36 @@ struct Extent {
   uint64_t GetEnd() const { return offset + size; }
 };
 
+// The data block `number` holds what an inode, bucket or map page was in some generations.
+struct PreImage {
+  uint64_t first_generation = 0;
+  uint64_t last_generation = 0;
+  BlockNumber number = 0;
+  uint32_t size = 0;
+
+  friend bool operator==(const PreImage&, const PreImage&) = default;
+};
+
+// What snapshots add to a block. See docs/snapshot-format.md.
+struct BlockHistory {
+  uint64_t generation = 0;           // Of the last change while a snapshot existed.
+  std::vector<PreImage> pre_images;  // The oldest first.
+  // If there are pre-images: the data blocks that this block refers to, and none of them.
+  // Ascending.
+  std::vector<BlockNumber> unshared_blocks;
+  InodeNumber owner = 0;  // Of a bucket or map page whose `generation` is not 0.
+
+  // These are for inodes.
+  bool is_stub = false;           // It has been freed, except for its pre-images and its ranges.
+  bool is_excluded = false;       // No snapshot contains it.
+  bool excludes_entries = false;  // The directory is empty in snapshots. New inodes are excluded.
+};
+
 struct MapPage {
   static constexpr uint8_t kFormatTag = 0x41;
+  static constexpr size_t kBaseFieldCount = 1;
   std::vector<Extent> extents;  // Disjoint and ascending.
+  BlockHistory history;         // In an inode, that of the inode.
 };
 
 // A MapPage from a damaged index range, which may be out of date. No file can use it until a repair
@@ -116,7 +143,9 @@ struct StoredEntry {
 
 struct Bucket {
   static constexpr uint8_t kFormatTag = 0x42;
+  static constexpr size_t kBaseFieldCount = 1;
   std::vector<StoredEntry> entries;
+  BlockHistory history;  // Unused in an inode.
 
   const StoredEntry* FindEntry(std::string_view name) const;
 };
@@ -187,6 +216,9 @@ struct Inode {
   bool is_salvaged = false;
 
   bool IsDirectory() const;
+  // It is in a nested structure, so that it adds no byte to an inode that has other added fields.
+  BlockHistory& GetHistory() { return first_page.history; }
+  const BlockHistory& GetHistory() const { return first_page.history; }
   uint64_t GetWrittenEnd() const { return std::max(status.size, staged_end); }
   // No byte from this offset on is mapped.
   uint64_t GetMappedEnd() const { return std::max(GetWrittenEnd(), preallocated_end); }

@@ -100,6 +100,10 @@ class WriteAheadLogImpl final : public WriteAheadLog {
                                std::min(GetSlotBytes(), storage_.GetMaxRecordBytes()) / 2) {
       sealed_sequence_ = GetLastSequence();
     }
+    if (transaction.is_held && !first_held_sequence_) {
+      sealed_sequence_ = GetLastSequence();
+      first_held_sequence_ = sealed_sequence_ + 1;
+    }
     if (!HasOpenRecord()) {
       records_.push_back({.lowest_version = version});
       commit_deadline_ = loop_.GetTime() + kCommitDelay;
@@ -138,6 +142,10 @@ class WriteAheadLogImpl final : public WriteAheadLog {
   }
 
   Sequence GetDurableSequence() const override { return durable_sequence_; }
+
+  void ReleaseHeldRecords() override {
+    if (std::exchange(first_held_sequence_, std::nullopt)) send_condition_.NotifyAll();
+  }
 
   Task<std::vector<Block>> CollectBlocks(std::vector<BlockRange> ranges) override {
     Sequence sequence = 0;
@@ -239,7 +247,8 @@ class WriteAheadLogImpl final : public WriteAheadLog {
   // record.
   Task<> SendRecords(TaskScope& writers) {
     for (Sequence next = durable_sequence_ + 1;;) {
-      if (next > GetLastSequence() || next > durable_sequence_ + kMaxRecordsInFlight) {
+      if (next > GetLastSequence() || next == first_held_sequence_ ||
+          next > durable_sequence_ + kMaxRecordsInFlight) {
         co_await send_condition_.Wait();
       } else if (next > storage_.GetTrimmedSequence() + kRecordSlotCount ||
                  durable_bytes_ > storage_.GetMaxRecordBytes()) {
@@ -399,6 +408,7 @@ class WriteAheadLogImpl final : public WriteAheadLog {
   Sequence durable_sequence_ = 0;
   Sequence sealed_sequence_ = 0;  // Records up to this one take no more transactions.
   Sequence requested_sequence_ = 0;
+  std::optional<Sequence> first_held_sequence_;
   Sequence requested_checkpoint_sequence_ = 0;
   TimePoint commit_deadline_;  // Of the open record.
   TimePoint admission_time_;   // See GetDiscardDelay.

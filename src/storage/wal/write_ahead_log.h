@@ -48,6 +48,9 @@ struct Transaction {
 
   // Files that are open for writing, by inode number, with their paths; an empty path removes one.
   std::vector<std::pair<BlockNumber, std::string>> open_files;
+
+  // This and all later transactions are not sent before ReleaseHeldRecords.
+  bool is_held = false;
 };
 
 struct AppendResult {
@@ -76,6 +79,7 @@ class WriteAheadLog {
   // Returns when record `sequence` and all earlier ones are durable.
   virtual Task<> WaitUntilDurable(Sequence sequence) = 0;
   virtual Sequence GetDurableSequence() const = 0;
+  virtual void ReleaseHeldRecords() = 0;
 
   // Makes durable every transaction so far that touches `ranges`, and returns the latest durable
   // state, as a block or a tombstone, of everything in them that is not home.

@@ -8,6 +8,7 @@
 #include "cluster/edits/keyring_edits.h"
 #include "cluster/edits/placement.h"
 #include "cluster/edits/probation.h"
+#include "cluster/edits/snapshot_edits.h"
 #include "cluster/edits/write_sets.h"
 
 namespace wutong::cluster {
@@ -114,6 +115,10 @@ struct MapChangeEditor {
     last_sequence = sequence;
     SetNodeDisks(map, map.incarnations.at(sender).node, change.disks, reports);
     return {};
+  }
+
+  Result<> operator()(const SnapshotChange& change) const {
+    return ApplySnapshotChange(map, change);
   }
 
   // Returns nullptr if `fenced` has been recovered.

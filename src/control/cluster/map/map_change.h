@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "cluster/map/disk_record.h"
+#include "cluster/map/snapshot_table.h"
 
 namespace wutong::cluster {
 
@@ -59,7 +60,7 @@ struct SetDisks {
 };
 
 using MapChange = std::variant<SetLogGroups, MarkReplayed, MarkRecovered, MarkComplete, MarkMerged,
-                               MarkRecentWritesCopied, DeclineMerge, SetDisks>;
+                               MarkRecentWritesCopied, DeclineMerge, SetDisks, SnapshotChange>;
 
 // Moves the node's replicas to other nodes, or with `is_draining` false, lets it take replicas.
 struct DrainNode {

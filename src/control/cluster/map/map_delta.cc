@@ -77,6 +77,7 @@ MapDelta ComputeDelta(const ClusterMap& base, const ClusterMap& target) {
   if (base.feature_level != target.feature_level) delta.feature_level = target.feature_level;
   if (base.lineage != target.lineage) delta.lineage = target.lineage;
   if (base.lost_logs != target.lost_logs) delta.lost_logs = target.lost_logs;
+  if (base.snapshots != target.snapshots) delta.snapshots = target.snapshots;
   if (base.keyring != target.keyring) {
     delta.keys = CompareRecords(base.keyring.records, target.keyring.records);
   }
@@ -102,6 +103,7 @@ void ApplyDelta(const MapDelta& delta, ClusterMap& map) {
   ApplyRecords(delta.keys, map.keyring.records);
   if (delta.lineage) map.lineage = *delta.lineage;
   if (delta.lost_logs) map.lost_logs = *delta.lost_logs;
+  if (delta.snapshots) map.snapshots = *delta.snapshots;
   map.groups.resize(delta.group_count);
   for (const auto& [id, group] : delta.groups) map.groups[id] = group;
 }

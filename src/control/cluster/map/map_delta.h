@@ -30,11 +30,12 @@ struct MapDelta {
   std::vector<std::pair<std::string, std::optional<KeyRecord>>> keys;
   std::optional<std::vector<LineageSegment>> lineage;
   std::optional<std::vector<Incarnation>> lost_logs;
+  std::optional<SnapshotTable> snapshots;
 
   // A new `lineage` alone needs no epoch.
   bool HasRecords() const {
     return !nodes.empty() || !incarnations.empty() || !groups.empty() || !disks.empty() ||
-           feature_level || !keys.empty();
+           feature_level || !keys.empty() || snapshots;
   }
 };
 
