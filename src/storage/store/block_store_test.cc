@@ -14,10 +14,10 @@ TEST_F(StoreTest, RefusesDiskOfAnotherCluster) {
 }
 
 TEST_F(StoreTest, RefusesNewerFormatVersion) {
-  const Buffer payload = Encode(kFormatVersionWithMap + 1, std::string("another layout"));
+  const Buffer payload = Encode(kLatestFormatVersion + 1, std::string("another layout"));
   const Buffer page = EncodeFrame(kSuperblockMagic, {{payload}});
   ASSERT_TRUE(Run(disk_->Write(0, {page}, true)));
-  ExpectRefusal(ErrorCode::kConflict, "format version 4");
+  ExpectRefusal(ErrorCode::kConflict, "format version 5");
 }
 
 TEST_F(StoreTest, DiskWithAClusterMapHasAFormatVersionThatThePreviousReleaseRefuses) {
@@ -219,11 +219,18 @@ TEST_F(StoreTest, ConcurrentWritesShareFlushes) {
 
 TEST_F(StoreTest, MediumBlocksBypassTheJournalOnlyOnABusyDisk) {
   constexpr std::string_view kPattern = "\1\2\3\4\5\6\7";
+  options_.journal_bytes = options_.memory_budget_bytes = 4 * kMiB;
+  ReplaceDisk(16 * kMiB);
+  ASSERT_TRUE(Restart());
   ASSERT_TRUE(Write(MakeFilledBlock(0, 1, 64 * kKiB), {.is_file_data = true}));
   EXPECT_THAT(FindInDataPages(kPattern), IsEmpty());
   disk_->GetOptions() = {.min_latency = 20ms, .max_latency = 20ms};
-  ASSERT_TRUE(Write(MakeFilledBlock(1, 1, 100)));
-  ASSERT_TRUE(Write(MakeFilledBlock(2, 1, 64 * kKiB), {.is_file_data = true}));
+  // The last of these finds 256 KiB in the open batch.
+  for (BlockNumber number = 1; number <= 5; ++number) {
+    ASSERT_TRUE(Write(MakeFilledBlock(number, 1, 64 * kKiB),
+                      {.durability = number < 5 ? Durability::kVisible : Durability::kDeferred,
+                       .is_file_data = true}));
+  }
   EXPECT_EQ(FindInDataPages(kPattern).size(), CountPages(64 * kKiB));
 }
 

@@ -49,7 +49,11 @@ uint64_t Checkpointer::GetFillLevel() const {
 bool Checkpointer::IsUnderPressure() const { return GetFillLevel() >= kCheckpointLevel; }
 
 void Checkpointer::NoteChange() {
-  if (is_idle_ || GetFillLevel() >= awaited_level_) changed_.NotifyAll();
+  if (state_.disk.GetLayout().format_version < kFormatVersionWithStamps && !is_upgrading_ &&
+      state_.may_stamp_batches()) {
+    is_upgrading_ = is_requested_ = true;
+  }
+  if (is_idle_ || is_requested_ || GetFillLevel() >= awaited_level_) changed_.NotifyAll();
 }
 
 Task<Result<>> Checkpointer::WaitForCheckpoint(uint64_t number) {
@@ -156,8 +160,10 @@ Task<Result<>> Checkpointer::Commit() {
   }
   superblock.manifest = CO_TRY(co_await transaction_.Prepare());  // Also flushes destaged pages.
   if (transaction_.GetGroups().contains(kReservedGroup)) {
-    superblock.layout.format_version = kFormatVersionWithMap;
+    superblock.layout.format_version =
+        std::max(superblock.layout.format_version, kFormatVersionWithMap);
   }
+  if (is_upgrading_) superblock.layout.format_version = kFormatVersionWithStamps;
   superblock.durable_sequence =
       std::max(superblock.durable_sequence, journal_.GetDurableSequence());
   if (merged_position_) {

@@ -58,6 +58,7 @@ class Checkpointer {
   bool is_idle_ = false;
   bool has_stopped_ = false;
   bool has_backlog_ = false;
+  bool is_upgrading_ = false;  // To kFormatVersionWithStamps.
   uint64_t awaited_level_ = 0;
 
   bool is_requested_ = false;

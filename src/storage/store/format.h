@@ -19,6 +19,9 @@ inline constexpr uint32_t kFormatVersion = 2;
 // The same structures, on a disk that holds a cluster map. Release 0.2.0 would ignore that map and
 // serve the disk under an older one, so it must refuse the disk.
 inline constexpr uint32_t kFormatVersionWithMap = 3;
+// The same, and the journal's new batches have stamped frames.
+inline constexpr uint32_t kFormatVersionWithStamps = 4;
+inline constexpr uint32_t kLatestFormatVersion = kFormatVersionWithStamps;
 inline constexpr size_t kPageSize = Buffer::kPageSize;
 inline constexpr uint64_t kJournalOffset = 2 * kPageSize;
 inline constexpr uint64_t kMaxDataPageCount = uint64_t{1} << 40;

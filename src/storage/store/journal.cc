@@ -2,15 +2,15 @@
 
 #include <algorithm>
 
+#include "store/stamped_frame.h"
+
 namespace wutong::store {
 namespace {
 
-// Bounds the headers and the padding of one batch.
-constexpr size_t kBatchOverhead = kPageSize + 64;
+constexpr size_t kMaxBatchHeaderSize = 48;
 constexpr size_t kMaxPrewriteSize = kMiB;
 // Bounds the memory held by the data writes of a batch that nobody waits for.
 constexpr size_t kMaxDelayedDataSize = kMiB;
-constexpr Duration kMaxLightBatchDuration = 800us;
 constexpr size_t kMaxLightBatchSize = 256 * kKiB;
 
 }  // namespace
@@ -32,13 +32,12 @@ uint64_t Journal::GetUsedBytes() const { return head_.offset - tail_offset_ + op
 
 bool Journal::HasCapacity(size_t record_size) const {
   // Append may seal one batch and open another, which a commit marker follows.
-  return GetUsedBytes() + record_size + 2 * kBatchOverhead + kPageSize <= GetCapacity();
+  return head_.offset - tail_offset_ + ComputeStampedFrameSize(kMaxBatchHeaderSize + open_.size) +
+             ComputeStampedFrameSize(kMaxBatchHeaderSize + record_size) + kPageSize <=
+         GetCapacity();
 }
 
-bool Journal::IsLightlyLoaded() const {
-  return average_batch_duration_ < kMaxLightBatchDuration &&
-         open_.size + open_.data_size < kMaxLightBatchSize;
-}
+bool Journal::IsLightlyLoaded() const { return open_.size + open_.data_size < kMaxLightBatchSize; }
 
 uint64_t Journal::Append(const JournalRecord& record, size_t record_size,
                          std::vector<DiskWrite> data_writes) {
@@ -46,6 +45,8 @@ uint64_t Journal::Append(const JournalRecord& record, size_t record_size,
   open_.records.Write(record);
   ++open_.record_count;
   open_.size += record_size;
+  open_.has_data_pages |= std::ranges::any_of(
+      record.entries, [](const auto& change) { return !change.second.extents.empty(); });
   for (DiskWrite& write : data_writes) {
     open_.data_size += write.size;
     for (Buffer& segment : write.segments) {
@@ -67,13 +68,16 @@ JournalPosition Journal::Seal() {
   if (open_.record_count == 0) return head_;
   OpenBatch batch = std::exchange(open_, {});
   std::vector<Buffer> payload = batch.records.FinishSegments();
-  const BatchHeader header{head_.journal_id, head_.sequence + 1, batch.record_count,
-                           ComputeRecordsHash(payload)};
+  const bool has_stamps = disk_.GetLayout().format_version >= kFormatVersionWithStamps;
+  BatchHeader header{head_.journal_id, head_.sequence + 1, batch.record_count};
+  if (!has_stamps) header.records_hash = ComputeRecordsHash(payload);
   payload.insert(payload.begin(), Encode(header));
-  const Buffer frame = EncodeFrame(kBatchMagic, payload);
+  const Buffer frame = has_stamps
+                           ? StampedFrame(header.journal_id, header.sequence).EncodeFrame(payload)
+                           : EncodeFrame(kBatchMagic, payload);
   AddRingWrites(batch.writes, frame);
   head_ = {head_.journal_id, head_.sequence + 1, head_.offset + frame.size()};
-  sealed_batches_.push_back(std::move(batch.writes));
+  sealed_batches_.push_back({std::move(batch.writes), !has_stamps || batch.has_data_pages});
   work_added_.NotifyAll();
   return head_;
 }
@@ -110,12 +114,11 @@ Task<Result<>> Journal::WaitUntilDurable(uint64_t sequence, Duration delay) {
 }
 
 Task<Result<>> Journal::WriteBatch() {
-  std::vector<DiskWrite> writes = std::move(sealed_batches_.front());
+  SealedBatch batch = std::move(sealed_batches_.front());
   sealed_batches_.pop_front();
-  const TimePoint start_time = loop_.GetTime();
-  CO_TRY(co_await disk_.Write(std::move(writes), /*is_durable=*/true));
-  average_batch_duration_ += (loop_.GetTime() - start_time - average_batch_duration_) / 8;
-  committed_sequence_ = durable_sequence_++;
+  CO_TRY(co_await disk_.Write(std::move(batch.writes), /*is_durable=*/true));
+  ++durable_sequence_;
+  committed_sequence_ = durable_sequence_ - (batch.needs_successor ? 1 : 0);
   co_return {};
 }
 

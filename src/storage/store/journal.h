@@ -12,9 +12,10 @@
 namespace wutong::store {
 
 // The ring of record batches. Each batch takes one flush, and a batch is written only when its
-// predecessor is durable, so a crash can damage the last batch alone. A replay drops an invalid
-// last batch as torn, so a batch is acknowledged only when a successor is durable too. If none is
-// ready, that is a commit marker: an empty batch, which the next one overwrites.
+// predecessor is durable, so a crash can damage the last batch alone. A replay must tell that from
+// the damage of an acknowledged batch. A StampedFrame shows it, but not for data pages. Any other
+// batch is acknowledged only when a successor is durable too. If none is ready, that is a commit
+// marker: an empty batch, which the next one overwrites.
 class Journal {
  public:
   // The ring holds the durable batches between `tail` and `head`.
@@ -25,7 +26,7 @@ class Journal {
   uint64_t GetUsedBytes() const;
   bool HasCapacity(size_t record_size) const;
 
-  // Whether recent batches were fast and the open one is small: the disk has bandwidth to spare.
+  // Whether the open batch is small: the disk has bandwidth to spare.
   bool IsLightlyLoaded() const;
 
   // Adds `record`, of at most `record_size` encoded bytes, to the open batch, and returns that
@@ -34,7 +35,7 @@ class Journal {
                   std::vector<DiskWrite> data_writes);
   // Closes the open batch, and returns the position that separates earlier and later records.
   JournalPosition Seal();
-  // Starts the flush of batch `sequence` within `delay`, and waits for it and its successor.
+  // Starts the flush of batch `sequence` within `delay`, and waits until it may be acknowledged.
   Task<Result<>> WaitUntilDurable(uint64_t sequence, Duration delay = 0ns);
 
   uint64_t GetLastSequence() const { return head_.sequence + (open_.record_count > 0); }
@@ -49,7 +50,12 @@ class Journal {
     size_t size = 0;
     size_t data_size = 0;
     std::vector<DiskWrite> writes;
+    bool has_data_pages = false;
     TimePoint deadline = TimePoint::max();
+  };
+  struct SealedBatch {
+    std::vector<DiskWrite> writes;
+    bool needs_successor = false;
   };
 
   void AdvanceDeadline(TimePoint deadline);
@@ -64,10 +70,9 @@ class Journal {
   JournalPosition head_;  // After the last sealed batch.
   uint64_t prewritten_offset_;
   uint64_t durable_sequence_;
-  uint64_t committed_sequence_;  // The last batch that has a durable successor.
-  Duration average_batch_duration_ = 0ns;
+  uint64_t committed_sequence_;  // The last batch that may be acknowledged.
   OpenBatch open_;
-  std::deque<std::vector<DiskWrite>> sealed_batches_;
+  std::deque<SealedBatch> sealed_batches_;
   Condition work_added_;
   Condition batch_finished_;
   bool has_stopped_ = false;

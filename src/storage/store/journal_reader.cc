@@ -1,9 +1,11 @@
 #include "store/journal_reader.h"
 
 #include <algorithm>
+#include <set>
 
 #include "base/concatenate_buffers.h"
 #include "base/safety_rules.h"
+#include "store/stamped_frame.h"
 
 namespace wutong::store {
 namespace {
@@ -18,6 +20,12 @@ struct Batch {
   bool has_intact_records = true;  // By BatchHeader::records_hash.
 };
 
+// The size of the batch's frame that `page` starts.
+std::optional<uint64_t> GetBatchSize(const Buffer& page) {
+  if (!page.GetView().starts_with(kStampedBatchMagic)) return GetFrameSize(kBatchMagic, page);
+  return ComputeStampedFrameSize(LoadFixed<uint32_t>(page.data() + kStampedBatchMagic.size()));
+}
+
 class JournalReader {
  public:
   explicit JournalReader(StoreDisk& disk)
@@ -28,19 +36,16 @@ class JournalReader {
 
   // Returns the batch after `position`, or nullopt if it is absent, damaged or a commit marker.
   Task<Result<std::optional<Batch>>> ReadBatch(JournalPosition position) {
-    const Buffer first_page = CO_TRY(co_await ReadRing(position.offset, kPageSize));
-    if (ParseSequence(first_page) != position.sequence + 1) co_return std::nullopt;
-    const uint64_t size = *GetFrameSize(kBatchMagic, first_page);
-    if (size > GetRemainingSize(position)) co_return std::nullopt;
-    const std::optional<Buffer> payload =
-        DecodeFrame(kBatchMagic, CO_TRY(co_await ReadRing(position.offset, size)));
-    if (!payload) co_return std::nullopt;
+    std::optional<Frame> frame = CO_TRY(co_await ReadStampedFrame(position));
+    if (!frame) frame = CO_TRY(co_await ReadPlainFrame(position));
+    if (!frame) co_return std::nullopt;
+    const auto& [payload, size] = *frame;
 
-    Decoder decoder(*payload);
+    Decoder decoder(payload);
     Batch batch{.end = {position.journal_id, position.sequence + 1, position.offset + size}};
     const auto header = decoder.ReadValue<BatchHeader>();
     const Buffer records =
-        payload->Slice(payload->size() - decoder.GetRemainingSize(), decoder.GetRemainingSize());
+        payload.Slice(payload.size() - decoder.GetRemainingSize(), decoder.GetRemainingSize());
     batch.has_intact_records =
         !header.records_hash || header.records_hash == ComputeRecordsHash({&records, 1});
     for (auto count = header.record_count; count > 0; --count) {
@@ -56,7 +61,7 @@ class JournalReader {
     const Buffer first_page = CO_TRY(co_await ReadRing(position.offset, kPageSize));
     uint64_t size = std::min(capacity_ / 2, kMaxSearchSize);
     if (ParseSequence(first_page) == position.sequence + 1) {
-      size += *GetFrameSize(kBatchMagic, first_page);
+      size += *GetBatchSize(first_page);
     }
     if (position.sequence < disk_.GetSuperblock().durable_sequence) size = capacity_;
     const uint64_t end_offset = position.offset + std::min(size, GetRemainingSize(position));
@@ -90,7 +95,58 @@ class JournalReader {
     co_return true;
   }
 
+  // Whether ReadBatch has found a frame whose stamps show damage.
+  bool HasFoundDamage() const { return has_found_damage_; }
+
  private:
+  struct Frame {
+    Buffer payload;
+    uint64_t size = 0;
+  };
+
+  Task<Result<std::optional<Frame>>> ReadPlainFrame(JournalPosition position) {
+    const Buffer first_page = CO_TRY(co_await ReadRing(position.offset, kPageSize));
+    const std::optional<uint64_t> size = GetFrameSize(kBatchMagic, first_page);
+    if (!size || *size > GetRemainingSize(position) ||
+        ParseSequence(first_page) != position.sequence + 1) {
+      co_return std::nullopt;
+    }
+    const std::optional<Buffer> payload =
+        DecodeFrame(kBatchMagic, CO_TRY(co_await ReadRing(position.offset, *size)));
+    co_return payload ? std::optional(Frame{*payload, *size}) : std::nullopt;
+  }
+
+  Task<Result<std::optional<Frame>>> ReadStampedFrame(JournalPosition position) {
+    const StampedFrame frame(position.journal_id, position.sequence + 1);
+    const auto is_unreadable = [&](size_t page_index) {
+      return unreadable_offsets_.contains(
+          kJournalOffset + ((position.offset + (page_index * kPageSize)) % capacity_));
+    };
+    const uint64_t max_size = std::min(capacity_ / 2, GetRemainingSize(position));
+    std::optional<uint64_t> size;
+    bool has_damaged_sector = false;
+    // Two readable pages without any stamp show that no write was completed.
+    for (size_t index = 0, absent_count = 0;
+         !size && absent_count < 2 && index < max_size / kPageSize; ++index) {
+      const Buffer page =
+          CO_TRY(co_await ReadRing(position.offset + (index * kPageSize), kPageSize));
+      size = frame.FindFrameSize(page, index);
+      if (frame.HasDamagedSector(page, index)) {
+        has_damaged_sector = true;
+      } else if (!is_unreadable(index)) {
+        ++absent_count;
+      }
+    }
+    if (!size || *size > max_size) {
+      has_found_damage_ |= has_damaged_sector;
+      co_return std::nullopt;
+    }
+    const auto [payload, is_damaged] =
+        frame.DecodeFrame(CO_TRY(co_await ReadRing(position.offset, *size)), is_unreadable);
+    has_found_damage_ |= is_damaged;
+    co_return payload ? std::optional(Frame{*payload, *size}) : std::nullopt;
+  }
+
   uint64_t GetRemainingSize(JournalPosition position) const {
     return capacity_ - (position.offset - start_.offset);
   }
@@ -105,7 +161,7 @@ class JournalReader {
 
   // The sequence number of the batch that `page` starts, without verifying its checksum.
   std::optional<uint64_t> ParseSequence(const Buffer& page) const {
-    const std::optional<uint64_t> size = GetFrameSize(kBatchMagic, page);
+    const std::optional<uint64_t> size = GetBatchSize(page);
     if (!size || *size > capacity_ / 2) return std::nullopt;
     Decoder decoder(page.Slice(kFrameHeaderSize, kPageSize - kFrameHeaderSize));
     const auto header = decoder.ReadValue<BatchHeader>();
@@ -117,7 +173,10 @@ class JournalReader {
   Task<Result<Buffer>> ReadPages(uint64_t offset, size_t size) {
     Result<Buffer> pages = co_await disk_.Read(offset, size);
     if (pages || pages.error().code != ErrorCode::kCorrupt) co_return pages;
-    if (size == kPageSize) co_return Buffer::CopyFrom(std::string(kPageSize, 0));
+    if (size == kPageSize) {
+      unreadable_offsets_.insert(offset);
+      co_return Buffer::CopyFrom(std::string(kPageSize, 0));
+    }
     const size_t first_size = size / kPageSize / 2 * kPageSize;
     const Buffer first = CO_TRY(co_await ReadPages(offset, first_size));
     const Buffer second = CO_TRY(co_await ReadPages(offset + first_size, size - first_size));
@@ -145,6 +204,8 @@ class JournalReader {
   size_t read_ahead_size_;
   uint64_t window_offset_ = 0;
   Buffer window_;
+  std::set<uint64_t> unreadable_offsets_;
+  bool has_found_damage_ = false;
 };
 
 }  // namespace
@@ -184,7 +245,7 @@ Task<Result<ReplayResult>> ReplayJournal(StoreDisk& disk,
                      co_await reader.HasIntactData(*last_batch))) {
     apply_batch(*std::move(last_batch));
   }
-  result.has_lost_batches |= result.head.sequence < durable_sequence;
+  result.has_lost_batches |= result.head.sequence < durable_sequence || reader.HasFoundDamage();
   co_return result;
 }
 

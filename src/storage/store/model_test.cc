@@ -55,8 +55,9 @@ class ModelRun {
       : simulator_(seed),
         random_(seed),
         machine_(simulator_.AddMachine()),
-        disk_(machine_.AddDisk(seed % 2 == 0 ? 6 * kMiB : 32 * kMiB)) {
-    // A slow disk makes medium blocks bypass the journal.
+        disk_(machine_.AddDisk(seed % 2 == 0 ? 6 * kMiB : 32 * kMiB)),
+        upgrade_round_(static_cast<int>(seed % 11)) {
+    // A slow disk makes the batches large.
     if (seed % 3 == 0) disk_.GetOptions().max_latency = 3ms;
   }
   ~ModelRun() { machine_.Kill(); }
@@ -64,6 +65,7 @@ class ModelRun {
   // Returns the first violation.
   Result<> Run() {
     for (int round = 0; round < 8; ++round) {
+      may_stamp_batches_ = round >= upgrade_round_;
       // Some crashes interrupt recovery.
       while (GenerateBelow(3) == 0) {
         simulator_.TryRunTask(machine_, Open(), GenerateBelow(3000) * 1us);
@@ -92,7 +94,9 @@ class ModelRun {
   }
 
   Task<Result<>> Open() {
-    const StoreOptions options{.memory_budget_bytes = 256 * kKiB, .journal_bytes = 512 * kKiB};
+    const StoreOptions options{.memory_budget_bytes = 256 * kKiB,
+                               .journal_bytes = 512 * kKiB,
+                               .may_stamp_batches = [this] { return may_stamp_batches_; }};
     store_ = &machine_.Adopt(CO_TRY(co_await OpenBlockStore(machine_, disk_, options)));
     co_return {};
   }
@@ -304,6 +308,8 @@ class ModelRun {
   std::mt19937_64 random_;
   sim_runtime::SimulatedMachine& machine_;
   sim_runtime::SimulatedDisk& disk_;
+  int upgrade_round_;
+  bool may_stamp_batches_ = false;
   BlockStore* store_ = nullptr;
 
   Model durable_;

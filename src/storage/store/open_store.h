@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <memory>
 
 #include "runtime/disk.h"
@@ -10,6 +11,8 @@
 namespace wutong::store {
 
 class Format1Index;
+
+inline constexpr uint32_t kStampedBatchFeatureLevel = 3;
 
 struct StoreOptions {
   uint64_t cluster_id = 0;
@@ -22,6 +25,9 @@ struct StoreOptions {
   uint64_t journal_bytes = 0;
   // Used only if the disk has format 1, to migrate it.
   std::shared_ptr<Format1Index> format1_index;
+  // Whether the disk may get format 4, which earlier releases refuse. Called at each write until
+  // then.
+  std::function<bool()> may_stamp_batches = [] { return false; };
 };
 
 // Opens the store on `disk` (at least 4 MiB), which is formatted if it is empty. `loop` and `disk`

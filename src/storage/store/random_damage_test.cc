@@ -88,6 +88,7 @@ TEST_F(RandomDamageTest, ReachesNoAssertion) {
     damage_percent_ = 1 + (seed % 30);
     options_.index_cache_bytes = 64 * kKiB;
     options_.memory_budget_bytes = seed % 3 == 0 ? 64 * kKiB : kMiB;
+    options_.may_stamp_batches = [seed] { return seed % 4 < 2; };
     ReplaceDisk(seed % 2 == 0 ? 8 * kMiB : 400 * kMiB);
     ASSERT_TRUE(Restart());
     for (int step = 0; step < 200; ++step) {

@@ -10,6 +10,7 @@ StoreState::StoreState(EventLoop& loop, Disk& device, const Superblock& superblo
       max_memtable_bytes(options.memory_budget_bytes / 16 * 15),
       max_new_node_count(std::min(SpaceLimits(superblock.layout.data_page_count).max_new_node_count,
                                   options.index_cache_bytes / 4 / kPageSize)),
+      may_stamp_batches(options.may_stamp_batches),
       disk(loop, device, superblock),
       nodes(loop, disk, options.index_cache_bytes - max_new_node_count * kPageSize),
       allocator(superblock.layout.data_page_count, options.memory_budget_bytes / 16),

@@ -22,6 +22,7 @@ struct StoreState {
   size_t max_memtable_bytes;
   // A transaction commits once it has this many new nodes.
   size_t max_new_node_count;
+  std::function<bool()> may_stamp_batches;
   StoreDisk disk;
   Memtable memtable;
   NodeCache nodes;

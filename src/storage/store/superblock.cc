@@ -27,10 +27,10 @@ Task<Result<>> CheckDiskIsEmpty(Disk& disk, uint64_t disk_size) {
 
 Result<> ValidateSuperblock(const Superblock& superblock, uint64_t disk_size, uint64_t cluster_id) {
   const DiskLayout& layout = superblock.layout;
-  if (layout.format_version < 1 || layout.format_version > kFormatVersionWithMap) {
+  if (layout.format_version < 1 || layout.format_version > kLatestFormatVersion) {
     return MakeError(ErrorCode::kConflict,
                      "the disk has format version {}, and this program supports versions 1 to {}",
-                     layout.format_version, kFormatVersionWithMap);
+                     layout.format_version, kLatestFormatVersion);
   }
   if (layout.cluster_id != cluster_id) {
     return MakeError(ErrorCode::kConflict, "the disk belongs to cluster {:016x}, not {:016x}",
@@ -71,7 +71,7 @@ Result<Superblock> DecodeSuperblock(const Result<Buffer>& page) {
   if (!payload) return MakeError(ErrorCode::kCorrupt, "the disk's superblock is damaged");
   const auto layout = Decoder(*payload).ReadValue<DiskLayout>();
   const bool is_current =
-      layout.format_version == kFormatVersion || layout.format_version == kFormatVersionWithMap;
+      layout.format_version >= kFormatVersion && layout.format_version <= kLatestFormatVersion;
   return is_current ? Decode<Superblock>(*payload) : Superblock{layout};
 }
 
@@ -89,7 +89,7 @@ Task<Result<std::optional<Superblock>>> FindSuperblock(Disk& disk, uint64_t clus
       foreign_page_count += !IsZero(*page);
     } else if (const Result<Superblock> copy = DecodeSuperblock(page); !copy) {
       damage = std::unexpected(copy.error());
-    } else if (copy->layout.format_version > kFormatVersionWithMap) {
+    } else if (copy->layout.format_version > kLatestFormatVersion) {
       latest = *copy;  // Its commit number is unknown.
       break;
     } else if (!latest || copy->commit_number > latest->commit_number) {
