@@ -51,6 +51,7 @@ constexpr auto kKeys = std::to_array<Key>({
     {"allows_other_users", &NodeConfig::allows_other_users},
     {"memory_budget", &NodeConfig::memory_budget},
     {"uses_busy_polling", &NodeConfig::uses_busy_polling},
+    {"uses_realtime_priority", &NodeConfig::uses_realtime_priority},
     {"connects_in_advance", &NodeConfig::connects_in_advance},
     {"uses_name_locks", &NodeConfig::uses_name_locks},
     {"uses_cooperative_cache", &NodeConfig::uses_cooperative_cache},

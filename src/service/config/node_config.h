@@ -41,6 +41,7 @@ struct NodeConfig {
 
   ByteSize memory_budget{kGiB};
   bool uses_busy_polling = true;
+  bool uses_realtime_priority = true;
   bool connects_in_advance = true;
   bool uses_name_locks = true;
   bool uses_cooperative_cache = true;

@@ -226,7 +226,8 @@ Result<bool> RunDaemon(config::NodeConfig config) {
   real_runtime::RealEventLoopOptions loop_options;
   if (!config.uses_busy_polling) loop_options.max_poll_duration = 0ns;
   real_runtime::RealEventLoop loop(loop_options);
-  const Result<> priority = loop.EnableRealTimePriority();
+  const Result<> priority =
+      config.uses_realtime_priority ? loop.EnableRealTimePriority() : Result<>();
   if (!priority) Log(LogLevel::kWarning, "{}", priority.error().message);
   // Otherwise the end of WaitForStopSignal would restore the default action, and a second SIGTERM
   // at that moment would kill the node.
