@@ -8,6 +8,7 @@
 #include "cluster/cluster_status.h"
 #include "cluster/empty_report.h"
 #include "cluster/map/map_change.h"
+#include "cluster/node_latencies.h"
 #include "rpc/rpc_endpoint.h"
 #include "rpc/versions.h"
 
@@ -89,6 +90,8 @@ struct HeartbeatResponse {
   // The receiver probes these, to show which end of a failed link is faulty.
   std::vector<NodeId> nodes_to_probe;
   DiskCounters write_counters;  // A few, for a storage node to witness.
+  // From the request's arrival to this answer. The default accounts for any delay.
+  Duration hold_time = kLeaseDuration;
 };
 
 struct HeartbeatRequest {
@@ -111,6 +114,7 @@ struct HeartbeatRequest {
   uint64_t join_id = 0;
   uint64_t known_tick = 0;
   uint64_t preallocated_bytes = 0;
+  NodeLatencies latencies;
 };
 
 // Both parts are empty if no later epoch was committed in time. Each buffer is compressed.

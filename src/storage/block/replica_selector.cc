@@ -17,6 +17,12 @@ cluster::NodeList ReplicaSelector::RankReplicas(const cluster::GroupRecord& grou
   std::ranges::sort(nodes, {}, [this](NodeId node) {
     return std::pair(node == local_node_ ? Duration::min() : average_latencies_[node], node);
   });
+  // The primary is slow only if every replica is.
+  if (group.has_slow_replica && !nodes.empty() && nodes[0] != local_node_) {
+    const auto primary = std::ranges::find(nodes, group.GetPrimary());
+    std::rotate(nodes.begin(), primary, primary + 1);
+    return nodes;
+  }
   // Sending every read to the fastest replica would saturate its disk while the other's is idle.
   if (nodes.size() > 1 && nodes[0] != local_node_ &&
       average_latencies_[nodes[1]] <= kSlowReplicaFactor * average_latencies_[nodes[0]]) {

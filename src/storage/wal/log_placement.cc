@@ -7,6 +7,7 @@ namespace wutong::wal {
 
 LogGroupRank GetLogGroupRank(const cluster::ClusterMap& map, NodeId node, GroupId group) {
   if (!map.IsWritable(group) || !map.groups[group].GetPrimary()) return LogGroupRank::kUnusable;
+  if (map.groups[group].has_slow_replica) return LogGroupRank::kSlow;
   if (!map.IsHealthy(group)) return LogGroupRank::kDegraded;
   return map.groups[group].home_node == node ? LogGroupRank::kHealthyHome : LogGroupRank::kHealthy;
 }

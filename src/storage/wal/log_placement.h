@@ -7,7 +7,7 @@
 namespace wutong::wal {
 
 // How suitable a group is for a node's log, from worst to best.
-enum class LogGroupRank { kUnusable, kDegraded, kHealthy, kHealthyHome };
+enum class LogGroupRank { kUnusable, kSlow, kDegraded, kHealthy, kHealthyHome };
 
 LogGroupRank GetLogGroupRank(const cluster::ClusterMap& map, NodeId node, GroupId group);
 

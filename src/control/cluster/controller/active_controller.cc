@@ -101,6 +101,7 @@ ActiveController::ActiveController(EventLoop& loop, rpc::RpcEndpoint& rpc, Contr
       term_(term),
       exits_(exits),
       options_(options),
+      slow_nodes_(loop.GetTime()),
       verifier_(term.GetMap(), options.keyring, term.GetId()),
       disk_reports_(term.GetWriteCounters()),
       relay_(loop, term.GetMap()),
@@ -202,7 +203,8 @@ Task<ActiveController::TermEnd> ActiveController::Run(TimePoint earliest_resigna
       detector_.RecordControllerStall(start_time);
     }
     if (is_stopping) co_return TermEnd::kResigned;
-    if (start_time >= earliest_resignation_time && detector_.HasLostMajority(start_time)) {
+    if (start_time >= earliest_resignation_time &&
+        (detector_.HasLostMajority(start_time) || IsSlowerThanStandbys())) {
       co_return TermEnd::kResigned;
     }
 
@@ -237,6 +239,7 @@ TermUpdate ActiveController::PrepareUpdate() {
     for (const Incarnation incarnation : detector_.ListExpired(now)) {
       Fence(incarnation, FenceCause::kLeaseExpiry);
     }
+    is_draft_edited_ |= slow_nodes_.UpdateMarks(draft_, now);
   }
   // The tick of a fence's epoch exceeds every version that the fenced incarnation has issued.
   const bool has_new_tick = std::exchange(needs_new_tick_, false) || now >= next_tick_time_;
@@ -373,6 +376,21 @@ bool ActiveController::IsResponsive(NodeId node) const {
   const auto record = draft_.nodes.find(node);
   return record != draft_.nodes.end() &&
          detector_.IsResponsive(record->second.incarnation, loop_.GetTime());
+}
+
+// With fewer than two standbys, a resignation would risk a time without a controller.
+bool ActiveController::IsSlowerThanStandbys() const {
+  bool is_slow = false;
+  int standby_count = 0;
+  for (const auto& [id, node] : term_.GetMap().nodes) {
+    if (!node.is_controller) continue;
+    if (node.address == rpc_.GetAddress()) {
+      is_slow = node.slowness.IsSlow();
+    } else {
+      standby_count += !node.slowness.IsSlow() && IsResponsive(id);
+    }
+  }
+  return is_slow && standby_count >= 2;
 }
 
 // A sender with a later epoch belongs to a history that the consensus store has lost, unless this
@@ -527,6 +545,9 @@ Task<Result<HeartbeatResponse>> ActiveController::HandleHeartbeat(rpc::CallHeade
   reports_.RecordHeartbeat(draft_, header, request);
   disk_reports_.RecordStatus(draft_, draft_.incarnations.at(header.sender).node, request.disks,
                              request.counted_writes);
+  const TimePoint arrival_time = loop_.GetTime();
+  slow_nodes_.RecordLatencies(draft_.incarnations.at(header.sender).node, request.latencies,
+                              arrival_time);
   if (request.renewal_count == 0) next_checkpoint_time_ = loop_.GetTime();
   detector_.RecordContact(header.sender, loop_.GetTime());
   const Duration lease_duration =
@@ -546,7 +567,8 @@ Task<Result<HeartbeatResponse>> ActiveController::HandleHeartbeat(rpc::CallHeade
       .utilization = reports_.GetUtilization(request.utilization_checksum),
       .nodes_to_probe = detector_.ListNodesToProbe(header.sender, loop_.GetTime()),
       .write_counters =
-          request.disks.empty() ? DiskCounters() : disk_reports_.SelectCounters(first_uuid)};
+          request.disks.empty() ? DiskCounters() : disk_reports_.SelectCounters(first_uuid),
+      .hold_time = loop_.GetTime() - arrival_time};
 }
 
 // Needs no check of the term: every epoch that it returns is committed.

@@ -12,6 +12,7 @@
 #include "cluster/controller/map_verifier.h"
 #include "cluster/controller/node_reports.h"
 #include "cluster/controller/report_relay.h"
+#include "cluster/controller/slow_node_detector.h"
 #include "cluster/edits/write_sets.h"
 #include "runtime/sync.h"
 
@@ -29,8 +30,8 @@ class ActiveController {
 
   enum class TermEnd : uint8_t { kLost, kResigned, kStoreObsolete };
 
-  // Resigns when `is_stopping` is set, or when most nodes have stopped sending heartbeats after
-  // `earliest_resignation_time`.
+  // Resigns when `is_stopping` is set, or after `earliest_resignation_time` when most nodes have
+  // stopped sending heartbeats or this one is slow.
   Task<TermEnd> Run(TimePoint earliest_resignation_time, const bool& is_stopping);
 
  private:
@@ -67,6 +68,7 @@ class ActiveController {
   bool IsLiveSender(const rpc::CallHeader& header) const;
   Result<> CheckVerified() const;
   bool IsResponsive(NodeId node) const;
+  bool IsSlowerThanStandbys() const;
   PlacementInputs MakePlacementInputs() const;
   void Fence(Incarnation incarnation, FenceCause cause);
   void EndIncarnationsBeforeLoss();
@@ -85,6 +87,7 @@ class ActiveController {
   ExitReports& exits_;
   ControllerOptions options_;
   FailureDetector detector_;
+  SlowNodeDetector slow_nodes_;
   MapVerifier verifier_;
   NodeReports reports_;
   DiskReports disk_reports_;

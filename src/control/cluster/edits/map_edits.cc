@@ -395,8 +395,8 @@ bool AssignRecoverers(ClusterMap& map, const std::function<bool(NodeId)>& is_res
     const Incarnation preferred = primary ? map.nodes.at(*primary).incarnation : 0;
     const auto recoverer = std::ranges::min_element(log_counts, {}, [&](const auto& entry) {
       const NodeRecord& node = map.nodes.at(map.incarnations.at(entry.first).node);
-      return std::tuple(node.IsInMaintenance(), !node.stability.IsTrusted(), entry.second,
-                        entry.first != preferred);
+      return std::tuple(node.IsInMaintenance(), !node.stability.IsTrusted(), node.slowness.IsSlow(),
+                        entry.second, entry.first != preferred);
     });
     record->recoverer = recoverer->first;
     ++recoverer->second;

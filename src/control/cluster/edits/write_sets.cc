@@ -113,6 +113,9 @@ class WriteSetPlanner {
  public:
   WriteSetPlanner(ClusterMap& map, const PlacementInputs& inputs)
       : map_(map), inputs_(inputs), ledger_(map, inputs), domains_(map) {
+    for (const auto& [id, node] : map.nodes) {
+      if (node.slowness.IsSlow()) slow_nodes_.insert(id);
+    }
     may_vacate_ = ledger_.HasMaintenance() &&
                   std::ranges::all_of(map.groups, [this](const GroupRecord& group) {
                     return group.write_set.empty() || IsCompleteOutsideMaintenance(group);
@@ -129,10 +132,7 @@ class WriteSetPlanner {
     AddSubstitutes(id);
     group.lacks_second_domain = group.SpansTwoNodes() && !HasIndependentReplicas(group);
 
-    const auto home = std::ranges::find_if(group.write_set, [&](const Replica& replica) {
-      return replica.node == group.home_node && replica.is_complete;
-    });
-    if (home != group.write_set.end()) std::rotate(group.write_set.begin(), home, home + 1);
+    SelectPrimary(group);
     if (group.IsWritable() && group.CountCompleteReplicas() == group.write_set.size()) {
       RecordAbsentMembers(id);
       RemoveUnneededPastSets(id);
@@ -169,6 +169,21 @@ class WriteSetPlanner {
   }
 
  private:
+  // Prefers a node that is not slow, then the home node, and then the present primary.
+  void SelectPrimary(GroupRecord& group) const {
+    const auto is_slow = [this](const Replica& replica) {
+      return slow_nodes_.contains(replica.node);
+    };
+    group.has_slow_replica = std::ranges::any_of(group.write_set, is_slow);
+    const auto primary = std::ranges::min_element(group.write_set, {}, [&](const Replica& replica) {
+      return std::tuple(!replica.is_complete, is_slow(replica), replica.node != group.home_node);
+    });
+    if (primary != group.write_set.end() &&
+        (primary->node == group.home_node || group.has_slow_replica) && primary->is_complete) {
+      std::rotate(group.write_set.begin(), primary, primary + 1);
+    }
+  }
+
   // Whether the group has `replica_count` replicas that `is_counted` accepts besides `surplus`, in
   // as many failure domains as it needs and would have with `surplus`.
   bool IsSurplus(const GroupRecord& group, DiskId surplus, const auto& is_counted) const {
@@ -394,13 +409,14 @@ class WriteSetPlanner {
     // A substitute becomes the repair's target if it has room. Even a full one keeps the group
     // writable, so that its files can be deleted.
     const auto get_cost =
-        [&](const DiskAccount& disk) -> std::optional<std::tuple<bool, double, int, double>> {
+        [&](const DiskAccount& disk) -> std::optional<std::tuple<bool, double, bool, int, double>> {
       if (group.FindReplica(disk.id) != nullptr || HasObsoleteCopy(group, disk.id))
         return std::nullopt;
       // A small group fits on a nearly full disk, but its new writes may not.
       const double utilization = 1.0 * disk.promised_bytes / disk.capacity_bytes;
       return std::tuple(!ledger_.HasRoom(disk, id, kRepairFillLimit),
-                        std::max(utilization, kNearlyFullUtilization), disk.transfer_count,
+                        std::max(utilization, kNearlyFullUtilization),
+                        slow_nodes_.contains(disk.node), disk.transfer_count,
                         ledger_.GetProjectedUtilization(disk));
     };
     while (disks.size() < map_.replica_count) {
@@ -415,6 +431,7 @@ class WriteSetPlanner {
   const PlacementInputs& inputs_;
   SpaceLedger ledger_;
   DomainNumbering domains_;
+  std::set<NodeId> slow_nodes_;
   // Disks in maintenance leave their write sets only when all copies to other disks have ended.
   bool may_vacate_ = false;
 };

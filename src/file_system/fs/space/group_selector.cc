@@ -57,10 +57,10 @@ GroupSelector::Rank GroupSelector::GetRank(GroupId group) const {
   const bool is_incomplete =
       !map.IsHealthy(group) ||
       std::ranges::any_of(map.groups[group].write_set, &cluster::Replica::NeedsResync);
-  return {
-      {GetFillLevel(utilization), is_incomplete || stalled_groups_.contains(group), strands_space},
-      utilization > lowest_utilization_ + kUtilizationMargin,
-      !IsLocal(group)};
+  return {{GetFillLevel(utilization), map.groups[group].has_slow_replica,
+           is_incomplete || stalled_groups_.contains(group), strands_space},
+          utilization > lowest_utilization_ + kUtilizationMargin,
+          !IsLocal(group)};
 }
 
 void GroupSelector::SummarizeDisks() {
@@ -233,7 +233,7 @@ std::vector<GroupId> GroupSelector::SelectSpreadGroups(size_t count) {
   const cluster::ClusterMap& map = membership_.GetMap();
   std::vector<GroupId> candidates;
   for (size_t group = 0; group < map.groups.size(); ++group) {
-    if (map.IsHealthy(group) &&
+    if (map.IsHealthy(group) && !map.groups[group].has_slow_replica &&
         GetFillLevel(GetUtilization(group)) <= best_rank_.condition.fill_level) {
       candidates.push_back(group);
     }

@@ -63,6 +63,7 @@ class GroupSelector {
   // Lower is better, in both.
   struct Condition {
     FillLevel fill_level = FillLevel::kFree;
+    bool is_slow = false;
     bool is_degraded = false;
     bool strands_space = false;  // It has no replica in `dominant_domain_`.
     friend auto operator<=>(const Condition&, const Condition&) = default;

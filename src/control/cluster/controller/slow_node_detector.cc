@@ -1,0 +1,140 @@
+#include "cluster/controller/slow_node_detector.h"
+
+#include <ranges>
+#include <set>
+
+#include "base/safety_rules.h"
+#include "cluster/edits/write_sets.h"
+
+namespace wutong::cluster {
+namespace {
+
+constexpr uint32_t kSlowNodeFeatureLevel = 3;
+// Of the latency of the median storage node.
+constexpr int kSlowDiskFactor = 8;
+// In this time every other node sends a heartbeat, which shows whether it is slow too.
+constexpr Duration kConfirmationTime = 450ms;
+// A node is promoted once it has been fast for this long, doubling with each demotion.
+constexpr Duration kFirstPromotionDelay = 15s;
+constexpr uint32_t kMaxDoublingCount = 6;
+constexpr uint64_t kDemotionMemoryTickCount = 30min / kTickInterval;
+// If one in this many storage nodes is slow, the cause is the cluster's load.
+constexpr size_t kOverloadDivisor = 4;
+// At most one in this many storage nodes is demoted, but at least one.
+constexpr size_t kDemotionLimitDivisor = 10;
+
+SlowCause FindCause(const NodeLatencies& latencies, Duration median_disk_latency) {
+  if (latencies.loop_delay >= kMinSlowDelay) return SlowCause::kCpu;
+  if (latencies.network_delay >= kMinSlowDelay) return SlowCause::kNetwork;
+  return latencies.disk_latency >= kMinSlowDiskLatency &&
+                 latencies.disk_latency / kSlowDiskFactor >= median_disk_latency
+             ? SlowCause::kDisk
+             : SlowCause::kNone;
+}
+
+}  // namespace
+
+std::string_view GetSlowCauseName(SlowCause cause) {
+  if (cause == SlowCause::kCpu) return "cpu";
+  return cause == SlowCause::kNetwork ? "network" : "disk";
+}
+
+void SlowNodeDetector::RecordLatencies(NodeId node, const NodeLatencies& latencies, TimePoint now) {
+  Report& report = reports_[node];
+  report.latencies = latencies;
+  report.time = now;
+  if (FindCause(latencies, /*median_disk_latency=*/0s) == SlowCause::kNone) {
+    report.high_since.reset();
+  } else if (!report.high_since) {
+    report.high_since = now;
+  }
+}
+
+bool SlowNodeDetector::UpdateMarks(ClusterMap& map, TimePoint now) {
+  std::erase_if(reports_, [&map](const auto& entry) {
+    const auto node = map.nodes.find(entry.first);
+    return node == map.nodes.end() || node->second.incarnation == 0;
+  });
+  const bool has_demoted = DemoteNodes(map, now);
+  return PromoteNodes(map, now) || has_demoted;
+}
+
+bool SlowNodeDetector::DemoteNodes(ClusterMap& map, TimePoint now) {
+  if (std::ranges::none_of(reports_ | std::views::values,
+                           [](const Report& report) { return report.high_since.has_value(); }) ||
+      map.feature_level < kSlowNodeFeatureLevel || !IsRuleEnabled("slow_nodes_are_demoted")) {
+    return false;
+  }
+  std::set<NodeId> storage_nodes;
+  for (const DiskRecord& disk : map.disks | std::views::values) {
+    if (disk.state == DiskState::kOnline && reports_.contains(disk.node)) {
+      storage_nodes.insert(disk.node);
+    }
+  }
+  if (storage_nodes.empty()) return false;
+  std::vector<Duration> disk_latencies;
+  disk_latencies.reserve(storage_nodes.size());
+  for (const NodeId node : storage_nodes) {
+    disk_latencies.push_back(reports_.at(node).latencies.disk_latency);
+  }
+  const auto median = disk_latencies.begin() + std::ssize(disk_latencies) / 2;
+  std::ranges::nth_element(disk_latencies, median);
+
+  size_t slow_count = 0;
+  size_t demoted_count = 0;
+  for (const NodeId node : storage_nodes) {
+    slow_count += FindCause(reports_.at(node).latencies, *median) != SlowCause::kNone;
+    demoted_count += map.nodes.at(node).slowness.IsSlow();
+  }
+  if (kOverloadDivisor * std::max<size_t>(slow_count, 1) >= storage_nodes.size() &&
+      IsRuleEnabled("overload_demotes_nobody")) {
+    overload_end_ = now + kMaxLatencyAge;
+  }
+  const size_t max_count = std::max<size_t>(storage_nodes.size() / kDemotionLimitDivisor, 1);
+  bool has_demoted = false;
+  for (auto& [id, report] : reports_) {
+    const SlowCause cause = FindCause(report.latencies, *median);
+    if (cause == SlowCause::kNone) continue;
+    report.last_slow_time = report.time;
+    NodeRecord& node = map.nodes.at(id);
+    if (node.slowness.IsSlow() || now < overload_end_ ||
+        report.time < report.high_since.value() + kConfirmationTime ||
+        (storage_nodes.contains(id) && demoted_count++ >= max_count)) {
+      continue;
+    }
+    const bool is_repeated = map.tick < node.slowness.change_tick + kDemotionMemoryTickCount;
+    node.slowness = {cause, is_repeated ? node.slowness.demotion_count + 1 : 1, map.tick};
+    has_demoted = true;
+    Log(LogLevel::kWarning,
+        "node {:?} is slow in epoch {}: cause={} loop_delay_ms={} network_delay_ms={} "
+        "disk_latency_ms={}",
+        node.name, map.epoch, GetSlowCauseName(cause), report.latencies.loop_delay / 1ms,
+        report.latencies.network_delay / 1ms, report.latencies.disk_latency / 1ms);
+  }
+  return has_demoted;
+}
+
+bool SlowNodeDetector::PromoteNodes(ClusterMap& map, TimePoint now) {
+  bool has_promoted = false;
+  for (auto& [id, node] : map.nodes) {
+    NodeSlowness& slowness = node.slowness;
+    if (!slowness.IsSlow()) continue;
+    if (node.incarnation != 0) {
+      const auto report = reports_.find(id);
+      const TimePoint fast_since = report == reports_.end()
+                                       ? term_start_
+                                       : std::max(term_start_, report->second.last_slow_time);
+      const uint32_t doubling_count = IsRuleEnabled("promotion_delay_doubles")
+                                          ? std::min(slowness.demotion_count - 1, kMaxDoublingCount)
+                                          : 0;
+      if (now < fast_since + kFirstPromotionDelay * (1 << doubling_count)) continue;
+      Log(LogLevel::kInfo, "node {:?} is no longer slow in epoch {}", node.name, map.epoch);
+    }
+    slowness.cause = SlowCause::kNone;
+    slowness.change_tick = map.tick;
+    has_promoted = true;
+  }
+  return has_promoted;
+}
+
+}  // namespace wutong::cluster

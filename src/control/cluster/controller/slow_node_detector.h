@@ -1,0 +1,40 @@
+#pragma once
+
+#include <map>
+#include <string_view>
+
+#include "cluster/cluster_map.h"
+#include "cluster/node_latencies.h"
+
+namespace wutong::cluster {
+
+// Returns "cpu", "network" or "disk".
+std::string_view GetSlowCauseName(SlowCause cause);
+
+// Decides, from the latencies that the nodes report of themselves, which are marked slow in the
+// map. A mark changes no lease and no write set. It does no I/O.
+class SlowNodeDetector {
+ public:
+  explicit SlowNodeDetector(TimePoint term_start) : term_start_(term_start) {}
+
+  void RecordLatencies(NodeId node, const NodeLatencies& latencies, TimePoint now);
+  // Demotes and promotes nodes. Returns whether it has changed `map`.
+  bool UpdateMarks(ClusterMap& map, TimePoint now);
+
+ private:
+  struct Report {
+    NodeLatencies latencies;
+    TimePoint time;
+    std::optional<TimePoint> high_since;  // Every report since then had a high latency.
+    TimePoint last_slow_time;
+  };
+
+  bool PromoteNodes(ClusterMap& map, TimePoint now);
+  bool DemoteNodes(ClusterMap& map, TimePoint now);
+
+  TimePoint term_start_;
+  std::map<NodeId, Report> reports_;
+  TimePoint overload_end_;  // Until then, high latencies may be those of the whole cluster.
+};
+
+}  // namespace wutong::cluster
