@@ -18,6 +18,7 @@
 #include "fs/inode_update.h"
 #include "fs/names/creation.h"
 #include "fs/names/directory_times.h"
+#include "fs/names/early_release.h"
 #include "fs/names/listing.h"
 #include "fs/names/lookup.h"
 #include "fs/names/removal.h"
@@ -165,6 +166,11 @@ class SharedDiskFileSystem final : public NodeFileSystem {
     if (outcome && !refreshes.empty()) {
       std::ignore = co_await runner_.Run<void>(
           [&](Session& session) { return RefreshPeers(session, refreshes); });
+    }
+    if (const Session* session = runner_.GetSession();
+        outcome && session != nullptr && NeedsEarlyRelease(*session)) {
+      std::ignore = co_await runner_.Run<void>(
+          [&](Session& session) { return ReleasePublishedFile(session, outcome->moved_inode); });
     }
     co_return outcome;
   }
@@ -348,7 +354,8 @@ class SharedDiskFileSystem final : public NodeFileSystem {
 
   Task<Result<>> Flush(HandleId id) override {
     return RunOnHandle<void>(id, [](Session& session, Handle& handle) {
-      return session.write_back.Flush(*handle.file);
+      return NeedsEarlyRelease(session) ? FlushAndReleaseFile(session, handle.file)
+                                        : session.write_back.Flush(*handle.file);
     });
   }
 
