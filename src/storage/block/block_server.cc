@@ -56,6 +56,13 @@ class BlockServerImpl final : public BlockServer {
         group, [group](ServerContext& server) { return server.replicas.PersistStaged(group); });
   }
 
+  Task<Result<std::vector<Block>>> ListStaged(cluster::DiskId disk, GroupId group,
+                                              size_t max_bytes) override {
+    return disks_.RunOnDisk(disk, [group, max_bytes](ServerContext& server) {
+      return server.replicas.ListStaged(group, max_bytes);
+    });
+  }
+
   Task<Result<Block>> Read(BlockNumber number) override {
     std::optional<Block> block = recent_blocks_.Extract(number);
     if (!block && copy_source_) block = copy_source_(number);
@@ -203,7 +210,9 @@ class BlockServerImpl final : public BlockServer {
   }
 
   Task<Result<BlockOrRedirect>> HandleReadOrRedirect(NodeId reader, ReadOrRedirectRequest request) {
-    if (reader != membership_.GetNodeId()) {
+    // A slow reader would delay those that are redirected to it.
+    if (reader != membership_.GetNodeId() &&
+        !membership_.GetMap().nodes.at(reader).slowness.IsSlow()) {
       Redirect redirect = hot_blocks_.AddReader(request.slice, request.size, reader,
                                                 membership_.GetLoop().GetTime());
       if (!redirect.peers.empty()) {

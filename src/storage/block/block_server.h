@@ -32,6 +32,11 @@ class BlockServer {
   virtual Task<Result<>> Stage(Incarnation writer, std::vector<Block> blocks) = 0;
   // Returns once every block that is staged in `group` at the call is durable on its write set.
   virtual Task<Result<>> PersistStaged(GroupId group) = 0;
+  // Returns the blocks that were staged in `group` on `disk` and may not be home, or later
+  // versions. It needs neither the lease nor the primary role. Fails if it cannot return them all
+  // in `max_bytes`.
+  virtual Task<Result<std::vector<Block>>> ListStaged(cluster::DiskId disk, GroupId group,
+                                                      size_t max_bytes) = 0;
   // These see staged blocks, and repair a corrupt copy from another replica. The version of an
   // absent block is at least that of any tombstone that it ever had.
   virtual Task<Result<Block>> Read(BlockNumber number) = 0;

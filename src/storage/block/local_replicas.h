@@ -40,6 +40,9 @@ class LocalReplicas {
   // kUnavailable, or kConflict for a version below the floor, having applied nothing.
   Task<Result<>> Write(Incarnation writer, WriteBlocksRequest request);
   Task<Result<>> PersistStaged(GroupId group);
+  Task<Result<std::vector<Block>>> ListStaged(GroupId group, size_t max_bytes) {
+    return staged_blocks_.ListGroup(group, max_bytes);
+  }
   Task<Result<Block>> Read(BlockSlice slice, ServingRole role);
   Task<Result<ScanPage>> Scan(ScanRequest request, ServingRole role);
 

@@ -18,27 +18,52 @@ void StagedBlocks::RemoveWrittenBlocks() {
   trim_size_ = 2 * states_.size() + 256;
 }
 
-Task<Result<>> StagedBlocks::PersistGroup(GroupId group) {
-  constexpr size_t kBatchSize = 256;
+std::vector<StagedBlocks::Entry> StagedBlocks::ListEntries(GroupId group) {
   RemoveWrittenBlocks();
-  std::vector<std::vector<std::pair<BlockRange, State>>> batches;
+  std::vector<Entry> entries;
   for (auto entry = states_.lower_bound({MakeBlockNumber(group, 0), 0});
        entry != states_.end() && GetGroupId(entry->first.first) == group; ++entry) {
-    if (batches.empty() || batches.back().size() == kBatchSize) batches.emplace_back();
-    batches.back().emplace_back(*entry);
+    entries.emplace_back(*entry);
   }
-  if (!batches.empty()) CO_TRY(co_await store_.Drain());
-  for (auto& batch : batches) CO_TRY(co_await PersistBatch(std::move(batch)));
+  return entries;
+}
+
+Task<Result<Block>> StagedBlocks::ReadBlock(Entry entry) {
+  const auto& [range, state] = entry;
+  if (!state.is_present) co_return MakeTombstone(range, state.version);
+  co_return co_await store_.Read({range.first});
+}
+
+Task<Result<std::vector<Block>>> StagedBlocks::ListGroup(GroupId group, size_t max_bytes) {
+  std::vector<Block> blocks;
+  size_t byte_count = 0;
+  for (const Entry& entry : ListEntries(group)) {
+    const Block& block = blocks.emplace_back(CO_TRY(co_await ReadBlock(entry)));
+    byte_count += sizeof(block) + block.data.size();
+    // The store may still be staging the block, or may have dropped the group.
+    if (block.version < entry.second.version || byte_count > max_bytes) {
+      co_return MakeError(ErrorCode::kUnavailable,
+                          "staged block {:#x} is not stored, or is beyond {} bytes of its group",
+                          entry.first.first, max_bytes);
+    }
+  }
+  co_return blocks;
+}
+
+Task<Result<>> StagedBlocks::PersistGroup(GroupId group) {
+  constexpr size_t kBatchSize = 256;
+  const std::vector<Entry> entries = ListEntries(group);
+  if (!entries.empty()) CO_TRY(co_await store_.Drain());
+  for (size_t index = 0; index < entries.size(); index += kBatchSize) {
+    CO_TRY(co_await PersistBatch(
+        std::span(entries).subspan(index, std::min(kBatchSize, entries.size() - index))));
+  }
   co_return {};
 }
 
-Task<Result<>> StagedBlocks::PersistBatch(std::vector<std::pair<BlockRange, State>> batch) {
+Task<Result<>> StagedBlocks::PersistBatch(std::span<const Entry> batch) {
   std::vector<Block> blocks;
-  for (const auto& [range, state] : batch) {
-    Block block = MakeTombstone(range, state.version);
-    if (state.is_present) block = CO_TRY(co_await store_.Read({range.first}));
-    blocks.push_back(std::move(block));
-  }
+  for (const Entry& entry : batch) blocks.push_back(CO_TRY(co_await ReadBlock(entry)));
   // The horizon can pass another node's versions at any time, and a peer can learn of it first.
   for (RetryBackoff backoff(membership_);;) {
     const Version horizon = membership_.GetHorizon();

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <span>
 
 #include "block/block_client.h"
 
@@ -16,6 +17,8 @@ class StagedBlocks {
   void AddBlocks(const std::vector<Block>& blocks);
   // Writes the staged blocks of `group`, or later versions of them, to its whole write set.
   Task<Result<>> PersistGroup(GroupId group);
+  // See BlockServer::ListStaged.
+  Task<Result<std::vector<Block>>> ListGroup(GroupId group, size_t max_bytes);
 
  private:
   struct State {
@@ -23,8 +26,12 @@ class StagedBlocks {
     bool is_present = false;
   };
 
+  using Entry = std::pair<BlockRange, State>;
+
   void RemoveWrittenBlocks();
-  Task<Result<>> PersistBatch(std::vector<std::pair<BlockRange, State>> batch);
+  std::vector<Entry> ListEntries(GroupId group);
+  Task<Result<Block>> ReadBlock(Entry entry);
+  Task<Result<>> PersistBatch(std::span<const Entry> batch);
 
   cluster::Membership& membership_;
   store::BlockStore& store_;

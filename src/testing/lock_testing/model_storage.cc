@@ -13,7 +13,9 @@ class ModelBlockServer final : public block::BlockServer {
     membership.AddMapObserver([this](const std::vector<GroupId>& groups) {
       for (const GroupId group : groups) {
         const Epoch epoch = membership_.GetMap().groups[group].primary_epoch;
-        if (std::exchange(primary_epochs_[group], epoch) != epoch) staged_.EraseGroup(group);
+        if (std::exchange(primary_epochs_[group], epoch) == epoch) continue;
+        former_staged_.ApplyAll(staged_, GetGroupRange(group));
+        staged_.EraseGroup(group);
       }
     });
   }
@@ -31,6 +33,15 @@ class ModelBlockServer final : public block::BlockServer {
     CO_TRY(co_await AdmitCall(group));
     storage_.home.ApplyAll(staged_, GetGroupRange(group));
     co_return {};
+  }
+
+  Task<Result<std::vector<Block>>> ListStaged(cluster::DiskId /*disk*/, GroupId group,
+                                              size_t /*max_bytes*/) override {
+    BlockMap blocks;
+    blocks.ApplyAll(former_staged_, GetGroupRange(group));
+    blocks.ApplyAll(staged_, GetGroupRange(group));
+    co_await DelayRandomly();
+    co_return blocks.List(GetGroupRange(group));
   }
 
   Task<Result<Block>> Read(BlockNumber number) override {
@@ -82,7 +93,8 @@ class ModelBlockServer final : public block::BlockServer {
 
   cluster::Membership& membership_;
   ModelStorage& storage_;
-  BlockMap staged_;  // Lost when the group's primary changes.
+  BlockMap staged_;         // Lost when the group's primary changes.
+  BlockMap former_staged_;  // Only ListStaged sees these.
   std::map<GroupId, Epoch> primary_epochs_;
 };
 
