@@ -12,6 +12,7 @@
 #include "cluster/controller/node_stability.h"
 #include "cluster/map/disk_record.h"
 #include "cluster/map/keyring.h"
+#include "cluster/map/restart_reservation.h"
 #include "cluster/map/snapshot_table.h"
 #include "cluster/process_token.h"
 #include "rpc/rpc_endpoint.h"
@@ -57,6 +58,8 @@ struct NodeRecord {
   bool IsInMaintenance() const { return maintenance_end_tick != 0; }
   // Whether it may be powered off at any time.
   bool IsTransient() const { return is_ephemeral || IsInMaintenance(); }
+  RestartReservation restart;
+
   friend bool operator==(const NodeRecord&, const NodeRecord&) = default;
 };
 

@@ -6,6 +6,7 @@
 #include "cluster/edits/map_edits.h"
 #include "cluster/edits/placement.h"
 #include "cluster/edits/probation.h"
+#include "cluster/edits/restart_edits.h"
 #include "cluster/edits/unverified_groups.h"
 #include "cluster/map/feature_level.h"
 #include "cluster/map/generation.h"
@@ -278,6 +279,7 @@ std::optional<MapDelta> ActiveController::FinishEpoch(bool updates_assignments) 
   const PlacementInputs inputs = MakePlacementInputs();
   if (updates_assignments) {
     EndDueProbations(draft_);
+    EndExpiredReservations(draft_);
     EndDueMaintenance(draft_);
     ephemeral_expiry_.RemoveExpiredNodes(draft_, inputs.now);
     for (const auto& [id, node] : draft_.nodes) {

@@ -8,6 +8,7 @@
 #include "cluster/edits/keyring_edits.h"
 #include "cluster/edits/placement.h"
 #include "cluster/edits/probation.h"
+#include "cluster/edits/restart_edits.h"
 #include "cluster/edits/snapshot_edits.h"
 #include "cluster/edits/write_sets.h"
 
@@ -119,6 +120,13 @@ struct MapChangeEditor {
 
   Result<> operator()(const SnapshotChange& change) const {
     return ApplySnapshotChange(map, change);
+  }
+
+  Result<> operator()(const ReserveForRestart& change) const {
+    return StartReservation(map, sender, sequence, change);
+  }
+  Result<> operator()(const EndRestartReservation& change) const {
+    return EndReservation(map, sender, sequence, change);
   }
 
   // Returns nullptr if `fenced` has been recovered.

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "cluster/map/disk_record.h"
+#include "cluster/map/restart_reservation.h"
 #include "cluster/map/snapshot_table.h"
 
 namespace wutong::cluster {
@@ -60,7 +61,8 @@ struct SetDisks {
 };
 
 using MapChange = std::variant<SetLogGroups, MarkReplayed, MarkRecovered, MarkComplete, MarkMerged,
-                               MarkRecentWritesCopied, DeclineMerge, SetDisks, SnapshotChange>;
+                               MarkRecentWritesCopied, DeclineMerge, SetDisks, SnapshotChange,
+                               ReserveForRestart, EndRestartReservation>;
 
 // Moves the node's replicas to other nodes, or with `is_draining` false, lets it take replicas.
 struct DrainNode {

@@ -1,0 +1,58 @@
+#include "cluster/edits/restart_edits.h"
+
+namespace wutong::cluster {
+namespace {
+
+using enum RestartReservation::State;
+
+// Peers wait this long for the locks of a node that does not return.
+constexpr uint64_t kReservationTicks = 30;
+
+RestartReservation& GetReservation(ClusterMap& map, Incarnation sender) {
+  return map.nodes.at(map.incarnations.at(sender).node).restart;
+}
+
+}  // namespace
+
+Result<> StartReservation(ClusterMap& map, Incarnation sender, uint64_t sequence,
+                          const ReserveForRestart& change) {
+  if (map.feature_level < kRestartFeatureLevel) {
+    return MakeError(ErrorCode::kConflict, "the cluster has feature level {}, which is below {}",
+                     map.feature_level, kRestartFeatureLevel);
+  }
+  RestartReservation& reservation = GetReservation(map, sender);
+  // A delayed duplicate must not undo a later request.
+  if (reservation.incarnation == sender && sequence <= reservation.sequence) return {};
+  reservation = {kActive, sender, sequence, map.tick + kReservationTicks, change.files};
+  return {};
+}
+
+Result<> EndReservation(ClusterMap& map, Incarnation sender, uint64_t sequence,
+                        const EndRestartReservation& change) {
+  RestartReservation& reservation = GetReservation(map, sender);
+  const bool is_same = reservation.incarnation == change.incarnation;
+  if (change.is_reclaimed && (!is_same || reservation.state == kEnded)) {
+    return MakeError(ErrorCode::kConflict, "the reservation of incarnation {} has expired",
+                     change.incarnation);
+  }
+  if (!is_same) return {};
+  if (sender == reservation.incarnation) {
+    if (sequence <= reservation.sequence) return {};
+    reservation.sequence = sequence;
+  }
+  reservation.state = change.is_reclaimed ? kReclaimed : kEnded;
+  reservation.files = {};
+  return {};
+}
+
+void EndExpiredReservations(ClusterMap& map) {
+  for (auto& [id, node] : map.nodes) {
+    if (node.restart.state != kActive || map.tick < node.restart.expiry_tick) continue;
+    Log(LogLevel::kWarning, "node {:?} has not completed its restart; its file locks end",
+        node.name);
+    node.restart.state = kEnded;
+    node.restart.files = {};
+  }
+}
+
+}  // namespace wutong::cluster
