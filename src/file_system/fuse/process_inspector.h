@@ -66,7 +66,7 @@ class ProcessInspector {
   // The same, on a thread that no inspection of a caller waits for.
   virtual Task<std::set<FuseNodeId>> ListWorkingDirectoriesInBackground() = 0;
   virtual Task<UsedNodes> ListUsedNodes() = 0;
-  // Omits the threads of the node.
+  // Includes those that sleep uninterruptibly, and omits the threads of the node.
   virtual Task<std::vector<ThreadId>> ListRunnableThreads() = 0;
 
   // The next two need kDescriptorScanTimeout. This sets each `process_ids` to those among them and

@@ -7,6 +7,7 @@
 #include <source_location>
 
 #include "fuse/dispatcher.h"
+#include "fuse/policy/timeouts.h"
 #include "fuse_testing/model_lock_holder_store.h"
 #include "fuse_testing/model_process.h"
 #include "sim/fault_test_fixture.h"
@@ -289,6 +290,37 @@ void CheckGrowingFile(MountedFarm& farm) {
   farm.RunThroughFence();
 }
 
+// Threads share a descriptor, so most of them read its last page without ever sending a request.
+void CheckQuietFile(MountedFarm& farm) {
+  farm.Call(0, &sim::PathClient::WriteFile, "/shot/log", std::string(100, 'x'));
+  ModelProcess::Descriptor file;
+  farm.RunProgram(2, [&](ModelProcess& process) -> Task<> {
+    file = (co_await process.OpenFile("shot/log", O_RDONLY)).value();
+    std::ignore = co_await process.ReadPage(file, 0);
+  });
+  for (uint64_t closed_size = 100; closed_size < 400; closed_size += 100) {
+    const auto read_tail = [&, offset = closed_size - 1](ModelProcess& process) -> Task<> {
+      const std::string bytes = (co_await process.ReadPage(file, offset)).value();
+      farm.ExpectTrue(!bytes.empty(), "a read ended before the size of a closed file");
+      farm.ExpectTrue(!bytes.contains('\0'), "a read returned padding");
+    };
+    for (int count = 0; count < 16; ++count) farm.RepeatStep(2, read_tail, 1ms);
+    farm.RunFor(100ms);
+    bool is_appended = false;
+    farm.StartProgram(0, [&](ModelProcess& process) -> Task<> {
+      const auto log = co_await process.OpenFile("shot/log", O_WRONLY);
+      farm.ExpectErrno(co_await process.AppendBytes(log.value(), std::string(100, 'x')), {0});
+      co_await process.CloseFile(*log);
+      is_appended = true;
+    });
+    farm.ExpectTrue(farm.WaitUntil([&] { return is_appended; }, 1min), "an append never returned");
+    farm.RunFor(50ms);
+    farm.WaitForPrograms();
+    farm.RunFor(kQuietFileAge + 2s);
+    farm.RunProgram(2, read_tail);
+  }
+}
+
 // A file is emptied and written again while every node reads it.
 void CheckRewrittenFile(MountedFarm& farm) {
   farm.Call(0, &sim::PathClient::WriteFile, "/shot/frame", "");
@@ -472,6 +504,7 @@ INSTANTIATE_TEST_SUITE_P(
         Workload{"StickyDirectory", CheckStickyDirectory, {"access_checks"}},
         Workload{"StickyOwners", CheckStickyOwners, {}},
         Workload{"GrowingFile", CheckGrowingFile, {"synchronization", "stale_padding"}},
+        Workload{"QuietFile", CheckQuietFile, {"unknown_readers"}},
         Workload{"RewrittenFile", CheckRewrittenFile, {"size_before_fill"}},
         Workload{"JobClaims", CheckJobClaims, {"rename_guard", "directory_aliases"}},
         Workload{"ExchangedNames", CheckExchangedNames, {"rename_guard"}},

@@ -133,14 +133,15 @@ Task<> CacheCoordinator::ProbeInodeLock(CallPointer call) {
 void CacheCoordinator::InvalidateAttributes(const InodePointer& record) {
   if (!record->grant_time) return;
   policy_.inodes.RecordInvalidation(*record);
-  if (record->GetHandleCount() == 0 && large_files_.contains(record->GetNode())) {
+  if (!std::exchange(record->has_file_timeout, false) && record->GetHandleCount() == 0 &&
+      large_files_.contains(record->GetNode())) {
     tasks_.Spawn(InvalidateLargeFile(record));
   } else if (!TryInvalidateAttributes(*record)) {
     tasks_.Spawn(RepeatInvalidation(record));
   }
 }
 
-// A file has no timeouts, so this needs no repetition. Replies wait for it.
+// The file has no timeout, so this needs no repetition. Replies wait for it.
 Task<> CacheCoordinator::InvalidateLargeFile(InodePointer record) {
   ++attribute_invalidation_count_;
   ++record->pending_invalidation_count;
@@ -190,6 +191,33 @@ void CacheCoordinator::InvalidateAllAttributes() {
 void CacheCoordinator::InvalidateDirectoryAttributes() {
   for (const InodePointer& record : policy_.inodes.ListGrants()) {
     if (S_ISDIR(record->GetAttributes().status.mode)) InvalidateAttributes(record);
+  }
+}
+
+bool CacheCoordinator::AdmitFileTimeout(InodeRecord& record, const fs::Attributes& attributes,
+                                        ReplyKind kind) {
+  // A peer would have to wait until the caller has created the inode. `lookup_count` includes this
+  // reply.
+  if (kind == ReplyKind::kLookup && record.lookup_count == 1) return false;
+  if (record.GetHandleCount() > 0) {
+    const bool limits_grace_periods =
+        reader_scan_time_ && loop_.GetTime() < *reader_scan_time_ + kQuietFileAge;
+    if (record.ForbidsTimeouts() ||
+        (limits_grace_periods &&
+         ComputeAge(attributes.status.change_time, loop_.GetWallTime()) < kQuietFileAge)) {
+      return false;
+    }
+    record.RecordUnknownReaders();
+  }
+  record.has_file_timeout = true;
+  return true;
+}
+
+void CacheCoordinator::ReviewFileTimeout(const InodePointer& record, bool forbids_timeouts) {
+  if (forbids_timeouts) record->ForbidTimeouts();
+  if (record->has_file_timeout &&
+      !AdmitFileTimeout(*record, record->GetAttributes(), ReplyKind::kGetAttributes)) {
+    InvalidateAttributes(record);
   }
 }
 
@@ -267,6 +295,11 @@ Task<> CacheCoordinator::SynchronizeInode(InodePointer record, fs::Attributes at
   std::vector<ThreadId> readers = record->TakeReaders();
   // A mapping can still fill the last page, whose write-back then zeroes it beyond the old size.
   if (!record->IsSizeKnown()) readers = record->ListReaders();
+  if (!record->IsSizeKnown() && record->TakeUnknownReaders()) {
+    for (const ThreadId reader : co_await ListPossibleReaders()) {
+      if (std::ranges::count(readers, reader) == 0) readers.push_back(reader);
+    }
+  }
   co_await WaitForReaders(record, std::move(readers), thread_id);
   co_await WaitForCalls(std::move(calls));
   co_await WaitForInvalidation(record->GetNode());
@@ -287,6 +320,19 @@ Task<> CacheCoordinator::SynchronizeInode(InodePointer record, fs::Attributes at
   const uint64_t time = policy_.lookups.AdvanceTime();
   record->permission_time = std::min(record->permission_time, time);
   record->acl_removal_time = std::min(record->acl_removal_time, time);
+}
+
+// A thread that holds a dropped page has not slept interruptibly since it took it. Concurrent
+// callers share one scan of the machine's threads, which starts after their calls.
+Task<std::vector<ThreadId>> CacheCoordinator::ListPossibleReaders() {
+  ++loop_.GetMetrics().GetValue("fuse_reader_grace_periods_total");
+  const TimePoint call_time = loop_.GetTime();
+  const Semaphore::Permit permit = co_await reader_scan_mutex_.Acquire();
+  if (reader_scan_time_ <= call_time) {
+    reader_scan_time_ = loop_.GetTime();
+    possible_readers_ = co_await processes_.ListRunnableThreads();
+  }
+  co_return possible_readers_;
 }
 
 Task<> CacheCoordinator::RefreshSize(InodePointer record) {

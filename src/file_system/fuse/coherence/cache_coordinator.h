@@ -47,6 +47,11 @@ class CacheCoordinator {
   void InvalidateAllAttributes();
   void InvalidateDirectoryAttributes();
   Task<> WaitForInvalidation(FuseNodeId node);
+  // Returns whether the reply that is about to be sent may give the attributes of a non-directory a
+  // timeout, and records that it does.
+  bool AdmitFileTimeout(InodeRecord& record, const fs::Attributes& attributes, ReplyKind kind);
+  // Call for each new handle and file lock. See KernelInode::ForbidTimeouts.
+  void ReviewFileTimeout(const InodePointer& record, bool forbids_timeouts);
   // The inode may change without the kernel's knowledge.
   void RevokeInode(FuseNodeId node);
   void RevokeName(FuseNodeId node);
@@ -82,6 +87,7 @@ class CacheCoordinator {
 
  private:
   bool TryInvalidateAttributes(InodeRecord& record);
+  Task<std::vector<ThreadId>> ListPossibleReaders();
   Task<> RepeatInvalidation(InodePointer record);
   Task<> InvalidateLargeFile(InodePointer record);
   Task<> WaitForSizeRefreshes(InodePointer record);
@@ -104,6 +110,9 @@ class CacheCoordinator {
   std::set<FuseNodeId> revoked_files_;           // Of SynchronizeAfterDelay.
   boost::unordered_flat_set<FuseNodeId> large_files_;  // Of ReleaseLargeFile, until FORGET.
   std::multiset<ThreadId> waiting_threads_;            // For a record's mutex.
+  std::optional<TimePoint> reader_scan_time_;          // The start of the latest.
+  std::vector<ThreadId> possible_readers_;             // Its result.
+  Semaphore reader_scan_mutex_;
   Condition has_work_;
   Condition invalidation_ended_;
   int64_t& attribute_invalidation_count_;

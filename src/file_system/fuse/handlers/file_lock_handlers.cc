@@ -110,6 +110,9 @@ Task<Result<>> FileLockHandlers::SetLock(Request& request, file_lock::FileLock l
                                          std::function<Task<>()> after_grant) {
   if (lock.range.IsExclusiveAcrossNodes()) CO_TRY(holders_.ReserveRecords(lock_call_count_ + 1));
   if (lock.range.type != file_lock::FileLockType::kUnlocked) {
+    // The reads of a handle that has lost its lock must fail.
+    context_.cache.ReviewFileTimeout(handles_.GetFile(lock.handle).record,
+                                     /*forbids_timeouts=*/true);
     handles_.GetWriters().RecordLock(handles_.GetFile(lock.handle).inode, lock.handle,
                                      context_.processes.GetThreadId(lock.pid));
   }

@@ -48,6 +48,7 @@ fuse_open_out HandleTable::RegisterHandle(const Request& request, const fs::Open
   if (file.record->AddHandle(file.mode, attributes.data_version) && !lacks_checksums) {
     reply.open_flags |= FOPEN_KEEP_CACHE;
   }
+  context_.cache.ReviewFileTimeout(file.record, /*forbids_timeouts=*/file.needs_flush);
   // FOPEN_NOFLUSH would save a reader one request. But any handle can get a flock, and only a FLUSH
   // makes its close wait for the writes that the lock has guarded.
   return reply;

@@ -33,6 +33,10 @@ Duration GrantAttributes(HandlerContext& context, const Request& request, InodeR
   if (is_blocked || !is_revocable || context.pending_mounts->IsInodeTracked(attributes.inode)) {
     timeout = 0ns;
   }
+  if (timeout > 0ns && !S_ISDIR(attributes.status.mode) &&
+      !context.cache.AdmitFileTimeout(record, attributes, kind)) {
+    timeout = 0ns;
+  }
 
   const fs::Permissions previous =
       fs::GetPermissions(record.IsAbsent() ? attributes : record.GetAttributes());

@@ -27,6 +27,7 @@ struct InodeRecord : KernelInode, IntrusiveListHook {
   // Set from a reply until the next invalidation, because its caller can apply it at any time.
   std::optional<TimePoint> grant_time;
   std::optional<GrantSlot> grant_slot;  // Set if such a reply has a timeout.
+  bool has_file_timeout = false;  // Such a reply has one for the attributes of a non-directory.
   // From this time of LookupPolicy's clock on, no peer has changed a name of the inode.
   std::optional<uint64_t> name_lock_time;
   std::optional<size_t> granted_key_hash;  // Of the latest entry that got a timeout.

@@ -199,6 +199,7 @@ bool KernelInode::AddHandle(HandleMode mode, uint64_t data_version) {
     keeps_pages = !HasCachedPages() || (page_version_ == data_version && !mode.is_writable) ||
                   !IsRuleEnabled("keep_cache");
     page_version_ = data_version;
+    open_->has_unknown_readers = copy_ == CopyState::kUnrecorded;
     if (pages_ == PageState::kDropped) pages_ = PageState::kNone;
   }
   ++open_->handle_count;
@@ -210,6 +211,11 @@ void KernelInode::RemoveHandle(HandleMode mode) {
   CHECK(open_ && (!mode.is_readable || open_->readable_handle_count > 0));
   open_->readable_handle_count -= mode.is_readable;
   if (--open_->handle_count == 0) open_.reset();
+}
+
+bool KernelInode::TakeUnknownReaders() {
+  return open_ && std::exchange(open_->has_unknown_readers, false) &&
+         IsRuleEnabled("unknown_readers");
 }
 
 bool KernelInode::RecordReader(ThreadId thread_id) {

@@ -88,6 +88,14 @@ class KernelInode {
   bool HasReadableHandle() const { return open_ && open_->readable_handle_count > 0; }
   uint32_t GetHandleCount() const { return open_ ? open_->handle_count : 0; }
 
+  // Under an attribute timeout, a cached read sends no request. These three require a handle.
+  // Until the file is closed, each read must send one, so that the node can check its handle.
+  void ForbidTimeouts() { open_->forbids_timeouts = true; }
+  bool ForbidsTimeouts() const { return open_->forbids_timeouts; }
+  void RecordUnknownReaders() { open_->has_unknown_readers = true; }
+  // Returns whether a thread that ListReaders omits may have started a read since the last call.
+  bool TakeUnknownReaders();
+
   // Whether the holder of the inode's kernel lock may have taken `size` from the kernel's copy.
   bool MayHaveSeenSize(uint64_t size) const;
   // Sets or clears the thread whose WRITE has not succeeded, and returns the previous one.
@@ -154,6 +162,8 @@ class KernelInode {
     uint32_t readable_handle_count = 0;
     boost::container::flat_set<ThreadId> readers;
     uint32_t added_reader_count = 0;
+    bool forbids_timeouts = false;
+    bool has_unknown_readers = false;
     // What else the kernel's size may have been since the last write or truncation. A full list
     // stands for every size.
     std::vector<uint64_t> earlier_sizes;

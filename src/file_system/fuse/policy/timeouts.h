@@ -1,6 +1,5 @@
-// How long the kernel may cache a reply whose value a cluster lock covers. Only directories and
-// absences get a timeout. The caller can sleep, or drop any number of pages, before it starts the
-// timeout of a file; and each read of a file must name its thread and its handle.
+// How long the kernel may cache a reply whose value a cluster lock covers. The name of a file gets
+// no timeout, because its caller can drop any number of pages before it starts that.
 #pragma once
 
 #include <sys/stat.h>
@@ -15,6 +14,9 @@ inline constexpr Duration kMaxCacheTimeout = 1s;
 inline constexpr Duration kSharedDirectoryTimeout = 4ms;
 // An absence in a directory that changed more recently than this is not cached.
 inline constexpr Duration kMinEntryAge = 10ms;
+// For this long after a grace period of readers, the attributes of an open file get a timeout only
+// if it has been unchanged for as long.
+inline constexpr Duration kQuietFileAge = 60s;
 // The kernel rounds a timeout up by at most two ticks, and a tick is at most 10 ms.
 inline constexpr Duration kMaxTimeoutRounding = 20ms;
 // Covers that rounding, and the time that the node takes to end an expired grant.
@@ -25,23 +27,31 @@ constexpr TimePoint GetCachingCutoff(TimePoint lease_deadline) {
   return lease_deadline - kMaxCacheTimeout - kLeaseMargin;
 }
 
-// Invalidating attributes never blocks, so a long timeout delays nothing.
+// `wall_time` is the time since the Unix epoch.
+constexpr Duration ComputeAge(fs::Timestamp change_time, Duration wall_time) {
+  return wall_time - std::chrono::seconds(change_time.seconds) - Duration(change_time.nanoseconds);
+}
+
+// Invalidating attributes never blocks, so a long timeout delays nothing. But it waits for the
+// eviction of an unlinked file. See also CacheCoordinator::AdmitFileTimeout.
 constexpr Duration ChooseAttributeTimeout(const fs::Attributes& attributes) {
-  if (!S_ISDIR(attributes.status.mode)) return 0ns;
-  return attributes.is_cacheable ? kMaxCacheTimeout : kSharedDirectoryTimeout;
+  const fs::InodeStatus& status = attributes.status;
+  if (S_ISDIR(status.mode)) {
+    return attributes.is_cacheable ? kMaxCacheTimeout : kSharedDirectoryTimeout;
+  }
+  const bool is_file_or_link = S_ISREG(status.mode) || S_ISLNK(status.mode);
+  return is_file_or_link && attributes.is_cacheable && status.link_count > 0 ? kMaxCacheTimeout
+                                                                             : 0ns;
 }
 
 // Local calls may have to wait until an entry expires. What changed recently is likely to change
-// again, so the timeout is at most the time since the last change. `wall_time` is the time since
-// the Unix epoch.
+// again, so the timeout is at most the time since the last change.
 constexpr Duration ChooseEntryTimeout(const fs::Entry& entry, Duration wall_time) {
   if (!entry.is_cacheable) return 0ns;
   if (entry.attributes.inode != 0) {
     return S_ISDIR(entry.attributes.status.mode) ? kMaxCacheTimeout : 0ns;
   }
-  const fs::Timestamp change_time = entry.parent_change_time;
-  const Duration age =
-      wall_time - std::chrono::seconds(change_time.seconds) - Duration(change_time.nanoseconds);
+  const Duration age = ComputeAge(entry.parent_change_time, wall_time);
   return age < kMinEntryAge ? 0ns : std::min(age, kMaxCacheTimeout);
 }
 

@@ -106,7 +106,7 @@ Task<std::set<FuseNodeId>> LinuxProcessInspector::ListWorkingDirectoriesInBackgr
 }
 
 Task<std::vector<ThreadId>> LinuxProcessInspector::ListRunnableThreads() {
-  return workers_.RunFunction(kDescriptors, std::vector<ThreadId>(), fuse::ListRunnableThreads);
+  return workers_.RunFunction(kProcesses, std::vector<ThreadId>(), fuse::ListRunnableThreads);
 }
 
 Task<UsedNodes> LinuxProcessInspector::ListUsedNodes() {

@@ -171,7 +171,8 @@ std::vector<ThreadId> ListRunnableThreads() {
     if (process_id == static_cast<ThreadId>(getpid())) continue;
     for (const ThreadId thread_id : ListThreads(process_id)) {
       const std::string text = ReadThreadFile(thread_id, "status");
-      if (ThreadStatus(text).GetState() == 'R') runnable_ids.push_back(thread_id);
+      const char state = ThreadStatus(text).GetState();
+      if (state == 'R' || state == 'D') runnable_ids.push_back(thread_id);
     }
   }
   return runnable_ids;

@@ -29,7 +29,7 @@ bool HasClosedFiles(ThreadId thread_id);
 bool IsAllocatingInode(std::string_view stack);
 // Such a thread counts as runnable. Reading its stack needs CAP_SYS_ADMIN.
 ThreadState ReadThreadState(ThreadId thread_id);
-// Omits the threads of this process.
+// Includes those that sleep uninterruptibly, and omits the threads of this process.
 std::vector<ThreadId> ListRunnableThreads();
 // Returns nullopt while the thread is runnable.
 std::optional<SystemCall> ReadSystemCall(ThreadId thread_id);
