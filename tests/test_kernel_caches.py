@@ -69,6 +69,22 @@ def test_warm_reads_and_misses_are_served_by_the_kernel(cluster):
     assert cluster.measure_counters(1, miss_repeatedly)["fuse_lookup_requests_total"] < 50
 
 
+def test_cached_reads_send_no_request_and_see_a_later_append(cluster):
+    writer, reader, _ = (directory / "texture" for directory in create_directory(cluster, "assets"))
+    writer.write_bytes(b"t" * 100)
+    read_count = 2000
+    with reader.open("rb", buffering=0) as file:
+        def read_repeatedly():
+            assert all(os.pread(file.fileno(), 200, 0) == b"t" * 100 for _ in range(read_count))
+
+        counters = cluster.measure_counters(1, read_repeatedly)
+        assert counters["fuse_getattr_requests_total"] < read_count / 2
+        for size in range(101, 110):
+            with writer.open("ab") as log:
+                log.write(b"t")
+            assert os.pread(file.fileno(), 200, 0) == b"t" * size
+
+
 def test_crossed_unlinks_of_cached_names_do_not_deadlock(cluster):
     directories = create_directory(cluster, "shot")[:2]
     barrier = threading.Barrier(2)
