@@ -293,6 +293,7 @@ void CheckGrowingFile(MountedFarm& farm) {
 // Threads share a descriptor, so most of them read its last page without ever sending a request.
 void CheckQuietFile(MountedFarm& farm) {
   farm.Call(0, &sim::PathClient::WriteFile, "/shot/log", std::string(100, 'x'));
+  farm.RunFor(kQuietFileAge);
   ModelProcess::Descriptor file;
   farm.RunProgram(2, [&](ModelProcess& process) -> Task<> {
     file = (co_await process.OpenFile("shot/log", O_RDONLY)).value();

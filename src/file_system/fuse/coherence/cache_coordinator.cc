@@ -200,13 +200,13 @@ bool CacheCoordinator::AdmitFileTimeout(InodeRecord& record, const fs::Attribute
   // reply.
   if (kind == ReplyKind::kLookup && record.lookup_count == 1) return false;
   if (record.GetHandleCount() > 0) {
-    const bool limits_grace_periods =
-        reader_scan_time_ && loop_.GetTime() < *reader_scan_time_ + kQuietFileAge;
-    if (record.ForbidsTimeouts() ||
-        (limits_grace_periods &&
-         ComputeAge(attributes.status.change_time, loop_.GetWallTime()) < kQuietFileAge)) {
-      return false;
-    }
+    if (record.ForbidsTimeouts()) return false;
+    const Duration age = ComputeAge(attributes.status.change_time, loop_.GetWallTime());
+    const bool is_quiet =
+        reader_scan_time_ && loop_.GetTime() < *reader_scan_time_ + kQuietFileAge
+            ? age >= kQuietFileAge
+            : age >= kMinOpenFileAge || ++record.unchanged_request_count > kMinUnchangedRequestCount;
+    if (!is_quiet) return false;
     record.RecordUnknownReaders();
   }
   record.has_file_timeout = true;
@@ -225,6 +225,7 @@ void CacheCoordinator::RevokeInode(FuseNodeId node) {
   const InodePointer record = policy_.inodes.FindRecord(node);
   if (!record) return;
   InvalidateAttributes(record);
+  record->unchanged_request_count = 0;
   // The next open drops the pages of a closed file.
   if (record->GetHandleCount() > 0 && record->HasCachedPages()) tasks_.Spawn(DropAllPages(record));
   if (record->HasReadableHandle() && revoked_files_.insert(node).second) {

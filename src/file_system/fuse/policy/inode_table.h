@@ -28,6 +28,7 @@ struct InodeRecord : KernelInode, IntrusiveListHook {
   std::optional<TimePoint> grant_time;
   std::optional<GrantSlot> grant_slot;  // Set if such a reply has a timeout.
   bool has_file_timeout = false;  // Such a reply has one for the attributes of a non-directory.
+  uint32_t unchanged_request_count = 0;  // While it was open, since its lock was last released.
   // From this time of LookupPolicy's clock on, no peer has changed a name of the inode.
   std::optional<uint64_t> name_lock_time;
   std::optional<size_t> granted_key_hash;  // Of the latest entry that got a timeout.

@@ -14,8 +14,11 @@ inline constexpr Duration kMaxCacheTimeout = 1s;
 inline constexpr Duration kSharedDirectoryTimeout = 4ms;
 // An absence in a directory that changed more recently than this is not cached.
 inline constexpr Duration kMinEntryAge = 10ms;
-// For this long after a grace period of readers, the attributes of an open file get a timeout only
-// if it has been unchanged for as long.
+// If an open file changes its size after a timeout, its local callers wait for a grace period. So
+// it gets a timeout only once it has been unchanged for this long, or for this many requests.
+inline constexpr Duration kMinOpenFileAge = 1s;
+inline constexpr uint32_t kMinUnchangedRequestCount = 64;
+// For this long after any file's grace period, an open file must have been unchanged for as long.
 inline constexpr Duration kQuietFileAge = 60s;
 // The kernel rounds a timeout up by at most two ticks, and a tick is at most 10 ms.
 inline constexpr Duration kMaxTimeoutRounding = 20ms;
