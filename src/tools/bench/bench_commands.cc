@@ -46,14 +46,18 @@ struct StandardCase {
   const char* name;
   const Workload* workload;
   const char* arguments;
+  // Set for a variant of a case, which runs only if it is named.
+  const char* further_arguments = nullptr;
 };
+
+constexpr const char* kEndToEnd =
+    "--directories 32 --size 65536 --write-size 8192 --rename --read-back";
 
 constexpr StandardCase kStandardCases[] = {
     {"hot-directory", &kPublish, "--directories 1 --size 4096"},
     {"shots", &kPublish, "--directories 32 --size 65536 --rename --list-interval-ms 1000"},
     {"frames", &kPublish, "--directories 32 --size mix"},
-    {"end-to-end", &kPublish,
-     "--directories 32 --size 65536 --write-size 8192 --rename --read-back"},
+    {"end-to-end", &kPublish, kEndToEnd},
     {"small-writes", &kPublish,
      "--size 8388608 --write-size 4096 --rename --read-back --writer-mounts 1 --threads 1 "
      "--seconds 4 --max-mib 1024"},
@@ -61,6 +65,10 @@ constexpr StandardCase kStandardCases[] = {
     {"handoff", &kHandoff, "--seconds 5"},
     {"assets", &kAssets, "--seconds 5 --threads 2"},
     {"stream", &kStream, "--max-mib 2048"},
+    {"other-user", &kPublish, kEndToEnd, "--uid 65534 --parents 5"},
+    {"mkstemp", &kPublish, kEndToEnd, "--mkstemp"},
+    {"renderer", &kPublish, kEndToEnd, "--renderer"},
+    {"one-mount", &kPublish, kEndToEnd, "--writer-mounts 1 --threads 32"},
 };
 
 SizeRange ParseSizeRange(const std::string& text) {
@@ -94,6 +102,10 @@ void AddWorkloadOptions(CLI::App& command, WorkloadOptions& options) {
   add_number("--writer-mounts", options.writer_mount_count, 0, 4096,
              "publish: only the first N mounts write; 0 means all");
   add_number("--directories", options.directory_count, 1, 1'000'000, "publish: directory count");
+  add_number("--parents", options.parent_count, 0, 100,
+             "publish: further directories above those of the files");
+  add_number("--uid", options.uid, 0, INT32_MAX,
+             "publish: as this user, who owns no directory; 0 means the caller");
   command.add_option_function<std::string>("--size", set_file_size, "publish: file size (4096)")
       ->type_name("BYTES|MIN-MAX|mix");
   add_number("--files", options.file_count, 0, int64_t{1} << 40,
@@ -128,6 +140,10 @@ void AddWorkloadOptions(CLI::App& command, WorkloadOptions& options) {
                    "publish: verify this host's files, but leave them out of rate and latency");
   command.add_flag("--fsync", options.uses_fsync, "Call fsync before close");
   command.add_flag("--rename", options.uses_rename, "publish: write a temporary name, then rename");
+  command.add_flag("--mkstemp", options.uses_mkstemp,
+                   "publish: write a file of mkstemp, then rename");
+  command.add_flag("--renderer", options.has_renderer_state,
+                   "publish: with 256 idle threads, 5,000 descriptors and a mapped file per mount");
   command.add_flag("--random-names", options.uses_random_names,
                    "publish: temporary names are unrelated to the final ones");
   command.add_flag("--read-back", options.reads_back,
@@ -182,7 +198,10 @@ ExitCode RunStandardCase(const StandardCase& standard_case, const CLI::App& suit
   WorkloadOptions options{.mounts = mounts, .label = standard_case.name};
   CLI::App parser;
   AddWorkloadOptions(parser, options);
-  std::vector<std::string> arguments = CLI::detail::split(standard_case.arguments, ' ');
+  std::string text = standard_case.arguments;
+  if (standard_case.further_arguments != nullptr)
+    text.append(" ").append(standard_case.further_arguments);
+  std::vector<std::string> arguments = CLI::detail::split(text, ' ');
   for (const CLI::Option* option : suite.parse_order()) {
     if (option->get_positional()) continue;
     arguments.push_back(option->get_name() + "=" + option->results().back());
@@ -217,9 +236,14 @@ void AddSuiteCommand(CLI::App& bench, int& exit_code) {
   CLI::App* const suite = bench.add_subcommand("suite", "Run the standard cases");
   const auto options = std::make_shared<WorkloadOptions>();
   const auto names = std::make_shared<std::vector<std::string>>();
-  for (const StandardCase& standard_case : kStandardCases) names->emplace_back(standard_case.name);
+  std::vector<std::string> all_names;
+  for (const StandardCase& standard_case : kStandardCases) {
+    all_names.emplace_back(standard_case.name);
+    if (standard_case.further_arguments == nullptr) names->emplace_back(standard_case.name);
+  }
   AddMountsOption(*suite, "mounts", *options);
-  suite->add_option("cases", *names, "Cases to run (all)")->check(CLI::IsMember(*names));
+  suite->add_option("cases", *names, "Cases to run (all but the variants of end-to-end)")
+      ->check(CLI::IsMember(all_names));
   AddWorkloadOptions(*suite, *options);
   suite->callback([suite, options, names, &exit_code] {
     exit_code = kClean;

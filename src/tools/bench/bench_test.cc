@@ -60,6 +60,17 @@ TEST_F(BenchTest, VerifierDetectsOneFlippedBitAtAnyOffset) {
   EXPECT_EQ(verifier_.GetErrorCount(), 0);
 }
 
+TEST_F(BenchTest, VariantsOfEndToEndVerifyAndRemoveTheirFiles) {
+  std::filesystem::permissions(directory_, std::filesystem::perms::all);
+  const CommandResult result =
+      RunCommand(fmt::format("suite {0},{0} mkstemp renderer one-mount {1} --files 64", directory_,
+                             geteuid() == 0 ? "other-user" : ""));
+  EXPECT_EQ(result.exit_code, 0);
+  ASSERT_GE(result.lines.size(), 3);
+  for (const nlohmann::json& line : result.lines) EXPECT_EQ(line.at("count"), 64) << line;
+  EXPECT_TRUE(std::filesystem::is_empty(directory_));
+}
+
 TEST_F(BenchTest, VerifierDetectsWrongSizeStaleContentAndWrongExistence) {
   const std::string path = directory_ + "/file";
   ASSERT_TRUE(verifier_.WriteFile(path, {7, 4096}));

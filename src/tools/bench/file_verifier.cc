@@ -33,7 +33,10 @@ const char* GenerateContent(uint64_t key, size_t offset, size_t size) {
 }  // namespace
 
 bool FileVerifier::WriteFile(const std::string& path, FileContent content) {
-  const int descriptor = open(path.c_str(), O_WRONLY | O_CREAT | O_TRUNC, 0644);
+  return WriteAndClose(open(path.c_str(), O_WRONLY | O_CREAT | O_TRUNC, 0644), path, content);
+}
+
+bool FileVerifier::WriteAndClose(int descriptor, const std::string& path, FileContent content) {
   if (descriptor < 0) {
     ReportError("create", path, errno);
     return false;
@@ -54,8 +57,20 @@ bool FileVerifier::WriteFile(const std::string& path, FileContent content) {
 bool FileVerifier::WriteAndRenameFile(const std::string& path, FileContent content,
                                       std::string temporary_path) {
   if (temporary_path.empty()) temporary_path = path + ".tmp";
-  if (!WriteFile(temporary_path, content)) return false;
-  if (rename(temporary_path.c_str(), path.c_str()) == 0) return true;
+  return WriteFile(temporary_path, content) && RenameFile(temporary_path, path);
+}
+
+bool FileVerifier::WriteThroughMkstemp(const std::string& path, FileContent content) {
+  std::string temporary_path = path + ".XXXXXX.tmp";
+  const int descriptor = mkstemps(temporary_path.data(), std::strlen(".tmp"));
+  if (WriteAndClose(descriptor, temporary_path, content) && RenameFile(temporary_path, path))
+    return true;
+  if (descriptor >= 0) unlink(temporary_path.c_str());
+  return false;
+}
+
+bool FileVerifier::RenameFile(const std::string& source_path, const std::string& path) {
+  if (rename(source_path.c_str(), path.c_str()) == 0) return true;
   ReportError("rename", path, errno);
   return false;
 }

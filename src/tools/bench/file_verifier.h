@@ -31,6 +31,8 @@ class FileVerifier {
   // Writes `temporary_path`, by default `path` + ".tmp", and renames it to `path`.
   bool WriteAndRenameFile(const std::string& path, FileContent content,
                           std::string temporary_path = "");
+  // The same with a temporary file of mkstemps(3).
+  bool WriteThroughMkstemp(const std::string& path, FileContent content);
   // Like `mkdir -p`.
   bool MakeDirectories(const std::string& path);
   // Uses O_EXCL. Returns false, and counts no error, if `path` exists.
@@ -52,6 +54,9 @@ class FileVerifier {
   uint64_t GetWrongAnswerCount() const { return wrong_answer_count_; }
 
  private:
+  // `descriptor` is the result of opening `path`, with errno if that has failed.
+  bool WriteAndClose(int descriptor, const std::string& path, FileContent content);
+  bool RenameFile(const std::string& source_path, const std::string& path);
   void ReportFailureOnExistingFile(std::string_view operation, const std::string& path, int error);
   // `error` is 0 if the operation succeeded.
   bool VerifyNotFound(std::string_view operation, const std::string& path, int error);

@@ -1,6 +1,8 @@
 // The names, directories and contents of published files, which any host can recompute.
 #pragma once
 
+#include <sys/stat.h>
+
 #include <cmath>
 
 #include "bench/distributions.h"
@@ -23,7 +25,8 @@ class FrameSequences {
         worker_count_(worker_count) {}
 
   std::string GetDirectory(size_t mount_index, size_t directory_index) const {
-    return fmt::format("{}/shot{}/", options_.GetRoot(mount_index), directory_index);
+    return fmt::format("{}/shot{}/", GetParent(mount_index, options_.parent_count),
+                       directory_index);
   }
 
   std::string GetPath(size_t mount_index, const PublishedFile& file) const {
@@ -31,7 +34,12 @@ class FrameSequences {
   }
 
   Result<> MakeDirectories() const {
-    for (size_t i = 0; i < options_.directory_count; ++i) TRY(MakeDirectory(GetDirectory(0, i)));
+    for (size_t depth = 1; depth <= options_.parent_count; ++depth)
+      TRY(MakeDirectory(GetParent(0, depth)));
+    for (size_t i = 0; i < options_.directory_count; ++i) {
+      TRY(MakeDirectory(GetDirectory(0, i)));
+      if (options_.uid != 0) chmod(GetDirectory(0, i).c_str(), ACCESSPERMS);
+    }
     return {};
   }
 
@@ -47,6 +55,12 @@ class FrameSequences {
   }
 
  private:
+  std::string GetParent(size_t mount_index, size_t depth) const {
+    std::string path = options_.GetRoot(mount_index);
+    for (size_t index = 0; index < depth; ++index) path += fmt::format("/level{}", index);
+    return path;
+  }
+
   size_t SampleSize(uint64_t key) const {
     if (const std::optional<SizeRange>& range = options_.file_size) {
       return range->minimum + HashWords(key, 1) % (range->maximum - range->minimum + 1);

@@ -1,5 +1,7 @@
 // Every mount publishes files into shared directories. Other mounts then list, read back and unlink
 // every file.
+#include <sys/fsuid.h>
+
 #include <mutex>
 #include <thread>
 
@@ -7,6 +9,7 @@
 #include "bench/frames.h"
 #include "bench/publish_results.h"
 #include "bench/remote_reader.h"
+#include "bench/renderer_state.h"
 #include "bench/workloads.h"
 
 namespace wutong::bench {
@@ -26,6 +29,9 @@ class PublishWorkload {
         frames_(options, worker_count_) {}
 
   Result<Report> RunPhases() {
+    if (options_.uid != 0 && geteuid() != 0) {
+      return MakeError(ErrorCode::kInvalidArgument, "--uid {} needs root", options_.uid);
+    }
     TRY(MakeRunDirectory(options_));
     // The other hosts first touch the directories when they publish, so their locks are cold.
     if (options_.host_index == 0) TRY(frames_.MakeDirectories());
@@ -33,11 +39,18 @@ class PublishWorkload {
       remote_reader_ = TRY(StartRemoteReader(options_, verifier_, local_worker_count_,
                                              std::bind_front(&PublishWorkload::ReadBack, this)));
     }
+    std::unique_ptr<RendererState> renderer_state;
+    if (options_.has_renderer_state) {
+      std::vector<std::string> roots;
+      while (roots.size() < options_.mounts.size()) roots.push_back(options_.GetRoot(roots.size()));
+      renderer_state = TRY(RendererState::Create(roots, options_.host_index));
+    }
     start_time_ = TRY(AgreeOnStartTime(options_));
     std::this_thread::sleep_until(start_time_);
 
     Report report;
     PublishFiles(report);
+    renderer_state.reset();
     TRY(CombineHostResults());
     results_.AddToReport(report);
     report.AddValue("mib_per_second", results_.byte_count / results_.phase.seconds / kMiB);
@@ -70,6 +83,7 @@ class PublishWorkload {
  private:
   bool PublishFile(size_t mount_index, const PublishedFile& file) {
     const std::string path = frames_.GetPath(mount_index, file);
+    if (options_.uses_mkstemp) return verifier_.WriteThroughMkstemp(path, file.content);
     if (!options_.uses_rename) return verifier_.WriteFile(path, file.content);
     std::string temporary_path;
     if (options_.uses_random_names) {
@@ -90,6 +104,11 @@ class PublishWorkload {
   void RunWorker(size_t thread_index, Histogram& latency) {
     const size_t worker_index = options_.host_index * local_worker_count_ + thread_index;
     WorkerRecord& worker = results_.workers[thread_index];
+    // Unlike setuid(2), these apply only to the thread.
+    if (options_.uid != 0) {
+      setfsgid(options_.uid);
+      setfsuid(options_.uid);
+    }
     while (GetSecondsSince(start_time_) < options_.seconds &&
            byte_count_ / kMiB < options_.max_mib) {
       const uint64_t file_index = worker.attempt_count;

@@ -25,6 +25,8 @@ struct WorkloadOptions {
   size_t threads_per_mount = 4;
   size_t writer_mount_count = 0;  // 0: every mount writes.
   size_t directory_count = 1;
+  size_t parent_count = 0;  // Directories between the run's and those of the files.
+  uint32_t uid = 0;         // Of the publishing threads; 0: that of the process.
   std::optional<SizeRange> file_size =
       SizeRange{4096, 4096};  // Unset: the size mix of rendered frames.
   uint64_t file_count = 0;    // Over all hosts; 0: no limit.
@@ -44,6 +46,8 @@ struct WorkloadOptions {
   bool keeps_cores_busy = false;
   bool reads_back = false;         // A publish ends when another mount has verified the file.
   bool uses_random_names = false;  // For temporary files.
+  bool uses_mkstemp = false;
+  bool has_renderer_state = false;
   bool uses_fsync = false;
   bool uses_rename = false;
   bool keeps_files = false;
