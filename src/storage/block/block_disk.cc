@@ -11,6 +11,7 @@ static_assert(store::kReservedGroup >=
 
 // A map is the first block of this range, and the following ones that have its version.
 constexpr BlockRange kMapRange{MakeBlockNumber(store::kReservedGroup, 0), 64};
+constexpr BlockNumber kMapDeltasBlock = kMapRange.first + kMapRange.count - 1;
 
 }  // namespace
 
@@ -27,6 +28,7 @@ Task<Result<>> BlockDisk::LoadVersionOfDamagedMap() {
 }
 
 Task<Result<Buffer>> BlockDisk::LoadMap() {
+  std::ignore = co_await LoadMapDeltas();  // For its version, which can be the highest.
   const Result<Block> first = co_await store_->Read({kMapRange.first});
   if (!first) {
     CO_TRY(co_await LoadVersionOfDamagedMap());
@@ -51,7 +53,26 @@ Task<Result<>> BlockDisk::SaveMap(Buffer contents) {
     blocks.push_back(
         MakeBlock(kMapRange.first + blocks.size(), map_version_, contents.Slice(offset, size)));
   }
+  if (may_have_map_deltas_) {
+    blocks.push_back(MakeTombstone({kMapDeltasBlock, 1}, map_version_));
+  }
   return store_->Write(std::move(blocks), {});
+}
+
+Task<Result<Buffer>> BlockDisk::LoadMapDeltas() {
+  const Result<Block> block = co_await store_->Read({kMapDeltasBlock});
+  may_have_map_deltas_ |= !block || block->IsPresent();
+  if (!block) {
+    CO_TRY(co_await LoadVersionOfDamagedMap());
+    co_return std::unexpected(block.error());
+  }
+  map_version_ = std::max(map_version_, block->version);
+  co_return block->data;
+}
+
+Task<Result<>> BlockDisk::SaveMapDeltas(Buffer contents) {
+  may_have_map_deltas_ = true;
+  return store_->Write({MakeBlock(kMapDeltasBlock, ++map_version_, std::move(contents))}, {});
 }
 
 }  // namespace wutong::block

@@ -38,6 +38,8 @@ class BlockDisk final : public cluster::LocalDisk {
   bool CanSaveMap() const override { return true; }
   Task<Result<Buffer>> LoadMap() override;
   Task<Result<>> SaveMap(Buffer contents) override;
+  Task<Result<Buffer>> LoadMapDeltas() override;
+  Task<Result<>> SaveMapDeltas(Buffer contents) override;
 
  private:
   Task<Result<>> LoadVersionOfDamagedMap();
@@ -45,6 +47,7 @@ class BlockDisk final : public cluster::LocalDisk {
   std::shared_ptr<store::BlockStore> store_;
   const Disk* device_;
   Version map_version_ = 0;  // The highest among the blocks of the map, from LoadMap on.
+  bool may_have_map_deltas_ = false;
 };
 
 }  // namespace wutong::block

@@ -26,6 +26,24 @@ TEST(BlockDiskTest, LoadsLastSavedMapOfAnySize) {
   EXPECT_EQ(store->ListGroups(), groups);
 }
 
+TEST(BlockDiskTest, SavedMapEndsDeltasOfEarlierProcess) {
+  BlockScenario cluster;
+  cluster.StartHealthy();
+  cluster.GetSimulator().RunFor(5s);
+  const std::shared_ptr<store::BlockStore> store(std::shared_ptr<void>(), &cluster.GetStore(0));
+  for (const std::string contents : {"first", "second"}) {
+    BlockDisk writer(store);
+    ASSERT_TRUE(cluster.RunTask(0, writer.LoadMap()));
+    ASSERT_TRUE(cluster.RunTask(0, writer.SaveMap(Buffer::CopyFrom("map"))));
+    BlockDisk reader(store);
+    EXPECT_TRUE(cluster.RunTask(0, reader.LoadMapDeltas()).value().empty());
+    for (const std::string& deltas : {std::string("earlier"), contents}) {
+      ASSERT_TRUE(cluster.RunTask(0, writer.SaveMapDeltas(Buffer::CopyFrom(deltas))));
+    }
+    EXPECT_EQ(cluster.RunTask(0, reader.LoadMapDeltas()).value().GetView(), contents);
+  }
+}
+
 // No replica can repair the map's range, so the next save must replace it.
 TEST(BlockDiskTest, SaveReplacesAMapInALostRange) {
   BlockScenario cluster;

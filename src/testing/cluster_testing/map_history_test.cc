@@ -1,6 +1,7 @@
 // Nodes whose saved maps or disks belong to another history than the consensus store.
 #include <gtest/gtest.h>
 
+#include "cluster/map/map_delta.h"
 #include "cluster/map/map_persister.h"
 #include "cluster_testing/simulated_cluster.h"
 
@@ -113,6 +114,19 @@ TEST_P(MapHistoryTest, MapOnDataDisksReplacesOldSystemDisks) {
   RollBackCluster(old_state_, {0, 1, 2, 3, 4, kWorkstation});
   EXPECT_TRUE(HasLog(writer));
   EXPECT_TRUE(HasLease(0));
+}
+
+TEST_P(MapHistoryTest, DataDiskHasEachEpochAsSnapshotOrDelta) {
+  EnableMapsOnDisks();
+  const FakeDisk& disk = *cluster_.GetNode(4).disk;
+  for (const bool is_first : {true, false, false}) {
+    ASSERT_TRUE(cluster_.RunTask(4, cluster_.GetMembership(4).ChangeMap(SetLogGroups{})));
+    RestartWithLog(3);
+    const ClusterMap saved = cluster_.RunTask(4, cluster_.GetNode(4).disks->LoadLatestMap());
+    EXPECT_EQ(saved.epoch, cluster_.GetMembership(4).GetMap().epoch);
+    EXPECT_FALSE(ComputeDelta(saved, cluster_.GetMembership(4).GetMap()).HasRecords());
+    EXPECT_TRUE(is_first || !disk.saved_map_deltas.empty());
+  }
 }
 
 TEST_P(MapHistoryTest, StallsWhileDataDiskHasWritesOfAnotherHistory) {

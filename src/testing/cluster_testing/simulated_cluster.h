@@ -41,6 +41,12 @@ struct FakeDisk final : cluster::LocalDisk {
   Task<Result<Buffer>> LoadMap() override { co_return saved_map; }
   Task<Result<>> SaveMap(Buffer contents) override {
     saved_map = std::move(contents);
+    saved_map_deltas = {};
+    co_return {};
+  }
+  Task<Result<Buffer>> LoadMapDeltas() override { co_return saved_map_deltas; }
+  Task<Result<>> SaveMapDeltas(Buffer contents) override {
+    saved_map_deltas = std::move(contents);
     co_return {};
   }
 
@@ -49,6 +55,7 @@ struct FakeDisk final : cluster::LocalDisk {
   bool is_making_progress = true;
   bool can_save_map = false;
   Result<Buffer> saved_map = MakeError(ErrorCode::kNotFound, "the disk has no map");
+  Buffer saved_map_deltas;
 };
 
 struct SimulatedNode {

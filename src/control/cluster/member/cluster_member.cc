@@ -43,6 +43,21 @@ Result<> DecompressChanges(WatchMapResponse& changes) {
   return {};
 }
 
+// Returns what IsAncestor reads, and the tick, of the map that `deltas` make of `base`.
+Result<ClusterMap> ComputeHistory(const ClusterMap& base, const std::vector<Buffer>& deltas) {
+  ClusterMap history{.epoch = base.epoch, .cluster_id = base.cluster_id};
+  history.lineage = base.lineage;
+  history.tick = base.tick;
+  for (const Buffer& encoded : deltas) {
+    MapDelta delta = TRY(DecodeDelta(encoded, history.epoch));
+    history.epoch = delta.epoch;
+    history.cluster_id = delta.cluster_id;
+    history.tick = delta.tick;
+    if (delta.lineage) history.lineage = *std::move(delta.lineage);
+  }
+  return history;
+}
+
 }  // namespace
 
 ClusterMember::ClusterMember(EventLoop& loop, rpc::RpcEndpoint& rpc,
@@ -226,6 +241,15 @@ Task<Result<>> ClusterMember::PersistChanges(const WatchMapResponse& changes) {
   if ((changes.snapshot.empty() && changes.deltas.empty() && !is_tick_due) ||
       !next_map_saver_.IsSaveNeeded(map_) || !IsRuleEnabled("map_persisted_before_use")) {
     co_return {};
+  }
+  if (changes.snapshot.empty() && next_map_saver_.CanSaveDeltas(map_, changes.deltas)) {
+    const ClusterMap history = CO_TRY(ComputeHistory(map_, changes.deltas));
+    // Otherwise the whole map shows the same below.
+    if (IsAncestor(map_, history)) {
+      saved_tick_ = std::max(history.tick, tick_);
+      co_await next_map_saver_.SaveDeltas(changes.deltas, history.epoch, saved_tick_);
+      co_return {};
+    }
   }
   ClusterMap map = changes.snapshot.empty() ? map_ : CO_TRY(DecodeSnapshot(changes.snapshot));
   for (const Buffer& encoded : changes.deltas) {

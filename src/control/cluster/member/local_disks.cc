@@ -6,6 +6,7 @@
 #include "cluster/map/compression.h"
 #include "cluster/map/map_delta.h"
 #include "cluster/map/map_lineage.h"
+#include "cluster/member/saved_deltas.h"
 #include "runtime/combinators.h"
 
 namespace wutong::cluster {
@@ -22,7 +23,15 @@ constexpr Duration kAttachDelayLifetime = 10min;
 
 Task<Result<ClusterMap>> ReadSavedMap(LocalDisk& disk) {
   const Buffer contents = CO_TRY(co_await disk.LoadMap());
-  co_return DecodeSnapshot(CO_TRY(DecompressBuffer(contents)));
+  const Buffer encoded_deltas = CO_TRY(co_await disk.LoadMapDeltas());
+  ClusterMap map = CO_TRY(DecodeSnapshot(CO_TRY(DecompressBuffer(contents))));
+  if (encoded_deltas.empty()) co_return map;
+  const auto saved = CO_TRY(DecodeTagged<SavedDeltas>(encoded_deltas));
+  for (const Buffer& delta : saved.deltas) {
+    ApplyDelta(CO_TRY(DecodeDelta(CO_TRY(DecompressBuffer(delta)), map.epoch)), map);
+  }
+  map.tick = std::max(map.tick, saved.tick);
+  co_return map;
 }
 
 // Returns nullopt if `disk` has no valid map.

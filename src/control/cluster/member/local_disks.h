@@ -32,6 +32,9 @@ class LocalDisk {
   virtual Task<Result<Buffer>> LoadMap() = 0;
   // Replaces the copy atomically and durably. Of concurrent calls, the last takes effect.
   virtual Task<Result<>> SaveMap(Buffer contents) = 0;
+  // A record of up to kMaxBlockSize that belongs to the copy; SaveMap empties it atomically.
+  virtual Task<Result<Buffer>> LoadMapDeltas() = 0;
+  virtual Task<Result<>> SaveMapDeltas(Buffer contents) = 0;
 };
 
 Task<> WaitUntilStalled(const LocalDisk& disk);

@@ -1,5 +1,6 @@
 #include "cluster/member/next_map_saver.h"
 
+#include "base/block.h"
 #include "cluster/map/compression.h"
 #include "cluster/map/feature_level.h"
 #include "cluster/map/map_delta.h"
@@ -10,6 +11,14 @@ namespace {
 
 // After this time, the node waits only for the copies without which it must not continue.
 constexpr Duration kSaveTimeout = 100ms;
+// Each save rewrites all deltas since the snapshot. Beyond this size, it writes a new snapshot.
+constexpr size_t kMaxSavedDeltaBytes = 32 * kKiB;
+
+size_t SumSizes(const std::vector<Buffer>& buffers) {
+  size_t size = 0;
+  for (const Buffer& buffer : buffers) size += buffer.size();
+  return size;
+}
 
 // Whether the consensus store runs on one node, as it does until a third controller has joined.
 bool HasSingleConsensusMember(const ClusterMap& map) {
@@ -34,11 +43,18 @@ Task<Result<>> NextMapSaver::SaveMap(const ClusterMap& installed, ClusterMap nex
   const auto progress = std::make_shared<Progress>();
   const bool uses_data_disks = next.feature_level >= kDiskMapFeatureLevel;
   bool has_data_disk = false;
+  for (const auto& snapshot : std::exchange(snapshots_, {})) snapshot->is_unusable = true;
+  saved_deltas_ = {};
+  saved_epoch_ = next.epoch;
   if (auto disks = options_.disks->ListMapDisks(); uses_data_disks && !disks.empty()) {
     has_data_disk = true;
     progress->running_count = disks.size();
     const Buffer contents = CompressBuffer(EncodeSnapshot(next));
-    for (auto& disk : disks) scope_.Spawn(SaveOnDataDisk(std::move(disk), contents, progress));
+    ++scope_.GetLoop().GetMetrics().GetValue("cluster_map_snapshots_saved_total");
+    for (const auto& disk : disks) {
+      snapshots_.push_back(std::make_shared<DiskSnapshot>(disk));
+      scope_.Spawn(SaveOnDataDisk(snapshots_.back(), contents, /*is_deltas=*/false, progress));
+    }
   }
   if (UsesSystemDisk(installed)) {
     ++progress->running_count;
@@ -46,10 +62,7 @@ Task<Result<>> NextMapSaver::SaveMap(const ClusterMap& installed, ClusterMap nex
     if (!std::exchange(is_system_disk_busy_, true)) scope_.Spawn(SaveOnSystemDisk());
   }
   const EventLoop& loop = scope_.GetLoop();
-  const TimePoint deadline = loop.GetTime() + kSaveTimeout;
-  while (progress->running_count > 0 && loop.GetTime() < deadline) {
-    co_await save_finished_.WaitUntil(deadline);
-  }
+  co_await WaitForSaves(*progress);
   if (!UsesSystemDisk(installed)) co_return {};
 
   for (;; co_await save_finished_.WaitUntil(loop.GetTime() + kSaveTimeout)) {
@@ -62,14 +75,51 @@ Task<Result<>> NextMapSaver::SaveMap(const ClusterMap& installed, ClusterMap nex
   }
 }
 
-Task<> NextMapSaver::SaveOnDataDisk(std::shared_ptr<LocalDisk> disk, Buffer contents,
-                                    std::shared_ptr<Progress> progress) {
-  const std::optional<Result<>> result =
-      co_await RunUntil(disk->SaveMap(std::move(contents)), WaitUntilStalled(*disk));
-  if (result && !*result) {
-    Log(LogLevel::kWarning, "cannot save the map on a data disk: {}", result->error().message);
+bool NextMapSaver::CanSaveDeltas(const ClusterMap& installed,
+                                 const std::vector<Buffer>& deltas) const {
+  const auto has_snapshot = [](const auto& disk, const auto& snapshot) {
+    return snapshot->disk.lock() == disk && !snapshot->is_unusable;
+  };
+  return installed.feature_level >= kSavedDeltasFeatureLevel && installed.epoch == saved_epoch_ &&
+         SumSizes(saved_deltas_.deltas) < kMaxSavedDeltaBytes &&
+         SumSizes(deltas) < kMaxBlockSize / 2 && !UsesSystemDisk(installed) &&
+         std::ranges::equal(options_.disks->ListMapDisks(), snapshots_, has_snapshot);
+}
+
+Task<> NextMapSaver::SaveDeltas(const std::vector<Buffer>& deltas, Epoch epoch, uint64_t tick) {
+  for (const Buffer& delta : deltas) saved_deltas_.deltas.push_back(CompressBuffer(delta));
+  saved_deltas_.tick = tick;
+  saved_epoch_ = epoch;
+  const Buffer contents = EncodeTagged(saved_deltas_);
+  const auto progress = std::make_shared<Progress>(snapshots_.size());
+  for (const auto& snapshot : snapshots_) {
+    scope_.Spawn(SaveOnDataDisk(snapshot, contents, /*is_deltas=*/true, progress));
   }
-  if (result && *result) progress->is_on_data_disk = true;
+  co_await WaitForSaves(*progress);
+}
+
+Task<> NextMapSaver::WaitForSaves(const Progress& progress) {
+  const EventLoop& loop = scope_.GetLoop();
+  const TimePoint deadline = loop.GetTime() + kSaveTimeout;
+  while (progress.running_count > 0 && loop.GetTime() < deadline) {
+    co_await save_finished_.WaitUntil(deadline);
+  }
+}
+
+Task<> NextMapSaver::SaveOnDataDisk(std::shared_ptr<DiskSnapshot> snapshot, Buffer contents,
+                                    bool is_deltas, std::shared_ptr<Progress> progress) {
+  // Until the snapshot is durable, the disk needs the deltas of its predecessor.
+  if (is_deltas) co_await snapshot->save_ended.Wait();
+  if (const auto disk = snapshot->disk.lock(); disk && !snapshot->is_unusable) {
+    const std::optional<Result<>> result = co_await RunUntil(
+        is_deltas ? disk->SaveMapDeltas(std::move(contents)) : disk->SaveMap(std::move(contents)),
+        WaitUntilStalled(*disk));
+    if (result && !*result) {
+      Log(LogLevel::kWarning, "cannot save the map on a data disk: {}", result->error().message);
+    }
+    (result && *result ? progress->is_on_data_disk : snapshot->is_unusable) = true;
+  }
+  snapshot->save_ended.Set();
   --progress->running_count;
   save_finished_.NotifyAll();
 }

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "cluster/member/local_disks.h"
+#include "cluster/member/saved_deltas.h"
 
 namespace wutong::cluster {
 
@@ -18,6 +19,10 @@ class NextMapSaver {
   bool IsSaveNeeded(const ClusterMap& installed) const;
   // Returns once the node may use `next`. The saves on slower disks continue in the background.
   Task<Result<>> SaveMap(const ClusterMap& installed, ClusterMap next);
+  // Whether SaveDeltas may replace SaveMap. Its cost does not depend on the size of the map.
+  bool CanSaveDeltas(const ClusterMap& installed, const std::vector<Buffer>& deltas) const;
+  // Like SaveMap, for the `deltas` that lead from the installed map to `epoch`.
+  Task<> SaveDeltas(const std::vector<Buffer>& deltas, Epoch epoch, uint64_t tick);
 
  private:
   struct Progress {
@@ -26,12 +31,24 @@ class NextMapSaver {
     std::optional<Result<>> system_disk_result;
   };
 
+  // The latest snapshot on one data disk.
+  struct DiskSnapshot {
+    std::weak_ptr<LocalDisk> disk;
+    Event save_ended;
+    bool is_unusable = false;  // Its save has failed, or a later snapshot is replacing it.
+  };
+
   bool UsesSystemDisk(const ClusterMap& installed) const;
-  Task<> SaveOnDataDisk(std::shared_ptr<LocalDisk> disk, Buffer contents,
+  // Saves `contents` as `snapshot`, or with `is_deltas` as the deltas that follow it.
+  Task<> SaveOnDataDisk(std::shared_ptr<DiskSnapshot> snapshot, Buffer contents, bool is_deltas,
                         std::shared_ptr<Progress> progress);
+  Task<> WaitForSaves(const Progress& progress);
   Task<> SaveOnSystemDisk();
 
   const JoinOptions& options_;
+  std::vector<std::shared_ptr<DiskSnapshot>> snapshots_;
+  SavedDeltas saved_deltas_;  // Since `snapshots_`.
+  Epoch saved_epoch_ = 0;
   // A slow system disk has one save in flight, and skips all but the latest of the further maps.
   std::optional<std::pair<ClusterMap, std::shared_ptr<Progress>>> queued_save_;
   bool is_system_disk_busy_ = false;
