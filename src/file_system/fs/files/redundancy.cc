@@ -55,14 +55,6 @@ Task<Result<>> RewriteBlocks(Session& session, OpenFile& file, CachedInode* pinn
   co_return {};
 }
 
-std::vector<GroupId> ListGroupsWithoutRedundancy(const cluster::ClusterMap& map, Epoch epoch) {
-  std::vector<GroupId> groups;
-  for (size_t group = 0; epoch < map.epoch && group < map.groups.size(); ++group) {
-    if (LacksRedundancy(map, group, epoch)) groups.push_back(group);
-  }
-  return groups;
-}
-
 // Striping moves an entry from the directory's inode to a bucket, which can be in any group.
 Task<Result<>> UpdateEntryBlock(Session& session, OpenFile& file) {
   const UnflushedName name = *file.unflushed_name;
@@ -85,7 +77,13 @@ Task<Result<>> UpdateEntryBlock(Session& session, OpenFile& file) {
 
 Task<Result<>> RestoreMovedData(Session& session, OpenFile& file, CachedInode* pinned) {
   const std::optional<Epoch> epoch = file.unflushed_blocks.FindEarliestEpoch();
-  if (!epoch) co_return {};
+  if (!epoch || *epoch == session.membership.GetMap().epoch) co_return {};
+  if (const std::shared_ptr<CachedInode> cached = session.inodes.Find(file.inode);
+      cached && session.membership.HasLease() &&
+      (session.locks.GetRights(file.inode) & lock::kRead) != 0 &&
+      !file.unflushed_blocks.HasPeerWrittenInode(cached->inode_version)) {
+    co_return {};
+  }
   const std::vector<GroupId> groups =
       ListGroupsWithoutRedundancy(session.membership.GetMap(), *epoch);
   if (groups.empty()) co_return {};

@@ -6,23 +6,48 @@
 #include "cluster/map/domain_numbering.h"
 
 namespace wutong::fs {
+namespace {
 
-bool LacksRedundancy(const cluster::ClusterMap& map, GroupId group, Epoch epoch) {
+// Builds `numbering`, which reads the whole map, only if the answer depends on it.
+bool LacksRedundancy(const cluster::ClusterMap& map, GroupId group, Epoch epoch,
+                     std::optional<cluster::DomainNumbering>& numbering) {
   const cluster::GroupRecord& record = map.groups[group];
   if (record.write_set_epoch <= epoch || !IsRuleEnabled("rewrite_at_close")) return false;
-  cluster::DomainNumbering numbering(map);
+  const auto has_writes = [epoch](const cluster::Replica& replica) {
+    return replica.is_complete || replica.join_epoch <= epoch;
+  };
   std::set<NodeId> nodes;
+  for (const cluster::Replica& replica : record.write_set) {
+    if (has_writes(replica)) nodes.insert(replica.node);
+  }
+  if (record.loss_epoch > epoch || nodes.size() < 2 || !record.IsWritable()) return true;
+  if (std::ranges::all_of(record.write_set, has_writes)) return false;
+
+  if (!numbering) numbering.emplace(map);
   std::set<uint32_t> domains;
   std::set<uint32_t> write_set_domains;
   for (const cluster::Replica& replica : record.write_set) {
-    const uint32_t domain = numbering.GetNumber(map.nodes.at(replica.node));
+    const uint32_t domain = numbering->GetNumber(map.nodes.at(replica.node));
     write_set_domains.insert(domain);
-    if (!replica.is_complete && replica.join_epoch > epoch) continue;
-    nodes.insert(replica.node);
-    domains.insert(domain);
+    if (has_writes(replica)) domains.insert(domain);
   }
-  return record.loss_epoch > epoch || nodes.size() < 2 || !record.IsWritable() ||
-         domains.size() < std::min<size_t>(map.replica_count, write_set_domains.size());
+  return domains.size() < std::min<size_t>(map.replica_count, write_set_domains.size());
+}
+
+}  // namespace
+
+bool LacksRedundancy(const cluster::ClusterMap& map, GroupId group, Epoch epoch) {
+  std::optional<cluster::DomainNumbering> numbering;
+  return LacksRedundancy(map, group, epoch, numbering);
+}
+
+std::vector<GroupId> ListGroupsWithoutRedundancy(const cluster::ClusterMap& map, Epoch epoch) {
+  std::optional<cluster::DomainNumbering> numbering;
+  std::vector<GroupId> groups;
+  for (size_t group = 0; epoch < map.epoch && group < map.groups.size(); ++group) {
+    if (LacksRedundancy(map, group, epoch, numbering)) groups.push_back(group);
+  }
+  return groups;
 }
 
 void UnflushedBlocks::Add(const cluster::ClusterMap& map, const WrittenBlocks& added) {

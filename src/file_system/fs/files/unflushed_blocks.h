@@ -13,6 +13,8 @@ enum class BlockKind : uint8_t { kData, kMapPage, kInode };
 // Whether the writes to `group` from `epoch` on are known to be on fewer than two live nodes, or in
 // fewer failure domains than a new write would reach.
 bool LacksRedundancy(const cluster::ClusterMap& map, GroupId group, Epoch epoch);
+// Reads every group of the map.
+std::vector<GroupId> ListGroupsWithoutRedundancy(const cluster::ClusterMap& map, Epoch epoch);
 
 // Blocks of one file that the same write set has acknowledged. Metadata may go home to a later one.
 struct WrittenBlocks {
