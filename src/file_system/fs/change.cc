@@ -64,6 +64,7 @@ void Change::FreeBlocks(Inode& owner, BlockRange blocks, uint64_t byte_count) {
 }
 
 void Change::AttachBlock(BlockNumber number, Buffer data) {
+  session_.data.RecordWrite(number, data);
   transaction_.attachments.emplace_back(number, std::move(data));
 }
 

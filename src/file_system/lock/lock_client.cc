@@ -86,6 +86,22 @@ class CachingLockClient final : public LockClient,
     AdvanceLock(*lock);
   }
 
+  void ReleaseForReaders(BlockNumber name) override {
+    CachedLock* lock = FindLock(name);
+    if (lock == nullptr || (lock->GetUsableRights() & kWrite) == 0 || !router_.TakeReaderCredit()) {
+      return;
+    }
+    lock->requested |= kModeIS;
+    ReleaseWhenUnpinned(name, kModeX);
+  }
+
+  void AttachToRelease(BlockNumber name, Block block) override {
+    releaser_.AttachToRelease(name, std::move(block));
+  }
+  std::optional<Block> TakeGrantAttachment() override {
+    return std::exchange(grant_attachment_, std::nullopt);
+  }
+
   Task<> FlushReleases(BlockNumber name) override {
     for (CachedLock* lock = FindLock(name);
          lock != nullptr && (lock->releasing | lock->GetReleasableRights()) != 0;
@@ -318,7 +334,9 @@ class CachingLockClient final : public LockClient,
     if (lock.activity && grant.id != 0) CompleteRequest(*lock.activity, grant);
     if (lock.activity) AdvanceWaiters(lock);
     // The owner may call this class, which erases no entry that holds rights.
+    grant_attachment_ = std::move(grant.attachment);
     if (grant.rights & kIntentRead) owner_.OnBlockGranted(lock.tag, *grant.block);
+    grant_attachment_.reset();
     AdvanceLock(lock);
     EvictExcessLocks();
   }
@@ -350,6 +368,7 @@ class CachingLockClient final : public LockClient,
     if (revoke.rights & (lock->held | lock->releasing) & ~kOpen) {
       lock->requested |= revoke.requested;
       lock->has_fallback |= revoke.has_fallback;
+      lock->is_polled = revoke.is_polled;
     }
     if (lock->activity && !lock->activity->postponed_messages.empty()) {
       lock->activity->postponed_messages.emplace_back(revoke);
@@ -397,6 +416,7 @@ class CachingLockClient final : public LockClient,
   // One failure can change the masters of a thousand groups, whose reports start in one turn.
   std::map<GroupId, GroupLockList> locks_by_group_;
   boost::intrusive::list<CachedLock> idle_locks_;  // Least recently used first.
+  std::optional<Block> grant_attachment_;          // Set only during OnBlockGranted.
   MasterRouter router_;
   LockReleaser releaser_;
 };

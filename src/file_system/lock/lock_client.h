@@ -37,6 +37,7 @@ struct LockRelease {
   // The minimum that the peer asked for; 0 if the release is voluntary.
   LockRights requested = 0;
   bool has_fallback = false;  // The peer's request has a `fallback`.
+  bool is_polled = false;     // Each recent request for X has had to revoke many readers.
 };
 
 // The layer whose caches the locks cover.
@@ -124,6 +125,13 @@ class LockClient {
   virtual void EndDeferral(BlockNumber name) = 0;
   // Like Release, but admits no new pins and waits for the present ones. Only for rights of kModeX.
   virtual void ReleaseWhenUnpinned(BlockNumber name, LockRights rights) = 0;
+  // Gives up X once it is unpinned, without batching, if peers have lately read other blocks that
+  // this node had locked. A Read of `name` then needs no answer from this node.
+  virtual void ReleaseForReaders(BlockNumber name) = 0;
+  // Call during PrepareRelease. The master may pass `block` on with its next grant of S.
+  virtual void AttachToRelease(BlockNumber name, Block block) = 0;
+  // Call during OnBlockGranted. Returns the block that the last holder has attached, if any.
+  virtual std::optional<Block> TakeGrantAttachment() = 0;
   // Returns once the master has handled the releases of `name` that wait for no pin.
   virtual Task<> FlushReleases(BlockNumber name) = 0;
   // A node that uses a lock asks for its preferred mode once per quiet period, and gets it if

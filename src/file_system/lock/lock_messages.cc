@@ -21,6 +21,9 @@ size_t EstimateSize(const ScanPage& page) {
 size_t EstimateSize(const ClientBody& body) {
   size_t size = kFixedFieldsSize;
   if (const auto* stage = std::get_if<StageMessage>(&body)) size += EstimateBlockSize(stage->block);
+  if (const auto* release = std::get_if<ReleaseMessage>(&body); release && release->attachment) {
+    size += EstimateBlockSize(*release->attachment);
+  }
   if (const auto* report = std::get_if<ReportMessage>(&body)) {
     size += report->locks.size() * kHeldLockSize;
   }
@@ -31,6 +34,7 @@ size_t EstimateSize(const MasterBody& body) {
   size_t size = kFixedFieldsSize;
   if (const auto* grant = std::get_if<GrantMessage>(&body); grant != nullptr && grant->block) {
     size += EstimateBlockSize(*grant->block);
+    if (grant->attachment) size += EstimateBlockSize(*grant->attachment);
   }
   if (const auto* result = std::get_if<ReadResultMessage>(&body))
     size += EstimateSize(result->page);

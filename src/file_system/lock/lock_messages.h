@@ -39,8 +39,10 @@ struct StageMessage {
   Block block;
 };
 struct ReleaseMessage {
+  static constexpr size_t kBaseFieldCount = 2;
   BlockNumber name = 0;
   LockRights rights = 0;
+  std::optional<Block> attachment;  // For the next grant of S. The master may drop it.
 };
 struct ReadMessage {
   RequestId id = 0;
@@ -63,6 +65,7 @@ struct ReportMessage {
 };
 
 struct GrantMessage {
+  static constexpr size_t kBaseFieldCount = 7;
   RequestId id = 0;
   BlockNumber name = 0;
   LockRights rights = 0;
@@ -70,13 +73,16 @@ struct GrantMessage {
   uint8_t quiet_period_seconds = 0;
   std::optional<Block> block;  // Present if `rights` includes kIntentRead.
   std::optional<Error> error;
+  std::optional<Block> attachment;  // From a ReleaseMessage.
 };
 struct RevokeMessage {
+  static constexpr size_t kBaseFieldCount = 5;
   BlockNumber name = 0;
   LockRights rights = 0;
   LockRights requested = 0;  // 0 if no request waits.
   bool has_fallback = false;
   uint8_t quiet_period_seconds = 0;
+  bool is_polled = false;  // See SharingPolicy::IsPolled.
 };
 // Answers a ScanMessage, or a ReadMessage with a page of one block.
 struct ReadResultMessage {

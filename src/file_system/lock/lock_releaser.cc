@@ -33,8 +33,8 @@ Task<> LockReleaser::RunReleases(CachedLock& lock) {
   co_await Sleep(0ns);
   while (const LockRights dropped = lock.GetReleasableRights()) {
     CHECK(lock.releasing == 0 && HasAllRights(lock.held, dropped) && (dropped & lock.pinned) == 0);
-    const LockRelease release{lock.name, lock.tag,       lock.held,
-                              dropped,   lock.requested, lock.has_fallback};
+    const LockRelease release{lock.name,      lock.tag,          lock.held,     dropped,
+                              lock.requested, lock.has_fallback, lock.is_polled};
     lock.held &= ~dropped;
     lock.revoking &= ~dropped;
     lock.releasing = dropped;
@@ -43,14 +43,16 @@ Task<> LockReleaser::RunReleases(CachedLock& lock) {
     const GroupId group = GetGroupId(lock.name);
     const Urgency urgency = lock.requested != 0 ? Urgency::kImmediate : Urgency::kDeferred;
     if (block) router_.Send(group, StageMessage{*std::move(block)}, urgency);
-    router_.Send(
-        group,
-        ReleaseMessage{lock.name, static_cast<LockRights>(dropped | DropUnusedOpenRight(lock))},
-        urgency);
+    ReleaseMessage message{lock.name, static_cast<LockRights>(dropped | DropUnusedOpenRight(lock))};
+    if (const auto attachment = attachments_.find(lock.name); attachment != attachments_.end()) {
+      message.attachment = std::move(attachment->second);
+      attachments_.erase(attachment);
+    }
+    router_.Send(group, std::move(message), urgency);
     lock.releasing = 0;
     if (lock.revoking == 0) {
       lock.requested = 0;
-      lock.has_fallback = false;
+      lock.has_fallback = lock.is_polled = false;
     }
     if (lock.activity) listener_.ResumeAfterRelease(lock, dropped);
   }

@@ -28,6 +28,9 @@ class LockReleaser {
   // nothing, if one of them is pinned.
   bool MarkForRelease(CachedLock& lock, LockRights rights);
 
+  // See LockClient::AttachToRelease.
+  void AttachToRelease(BlockNumber name, Block block) { attachments_[name] = std::move(block); }
+
   // Starts the tasks that the state of `lock` requires. None calls the owner before it suspends.
   void StartDueReleases(CachedLock& lock) {
     TaskScope& scope = membership_.GetScope();
@@ -72,6 +75,7 @@ class LockReleaser {
   Listener& listener_;
   // By lock: notifies the task that waits for its open deadline.
   boost::unordered_flat_map<BlockNumber, Condition*> open_waits_;
+  boost::unordered_flat_map<BlockNumber, Block> attachments_;  // By lock, during PrepareRelease.
 };
 
 }  // namespace wutong::lock

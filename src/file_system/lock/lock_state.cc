@@ -77,7 +77,10 @@ std::vector<LockState::Request> LockState::ListRequests() const {
 bool LockState::Compact() {
   if (HasRequests()) return false;
   if (queue_ && !queue_->policy.HasHistory()) queue_.reset();
-  if (queue_) queue_->requests.shrink_to_fit();
+  if (queue_) {
+    queue_->requests.shrink_to_fit();
+    queue_->attachment.reset();
+  }
   return holders_.empty();
 }
 
@@ -114,6 +117,10 @@ void LockState::RemoveRights(Incarnation client, LockRights rights, TimePoint no
 void LockState::AddRequest(Request request) {
   if (!queue_) queue_ = std::make_unique<Queue>();
   queue_->requests.push_back(request);
+}
+
+void LockState::AttachToNextGrant(Block block) {
+  if (HasRequests()) queue_->attachment = std::make_unique<Block>(std::move(block));
 }
 
 bool LockState::RemoveRequests(Incarnation client, RequestId id) {
@@ -157,7 +164,13 @@ LockState::Grants LockState::TakeGrants(BlockNumber name, TimePoint now) {
   }
   const uint8_t quiet_period_seconds = policy.GetQuietPeriodSeconds(std::ranges::count_if(
       holders_, [](const Holder& holder) { return (holder.rights & kIntentWrite) != 0; }));
-  for (Grant& grant : grants) grant.message.quiet_period_seconds = quiet_period_seconds;
+  std::unique_ptr<Block> attachment = std::move(queue_->attachment);
+  for (Grant& grant : grants) {
+    grant.message.quiet_period_seconds = quiet_period_seconds;
+    if (attachment && (grant.message.rights & kModeX) == kModeS) {
+      grant.message.attachment = std::move(*std::exchange(attachment, nullptr));
+    }
+  }
   queue_->requests.resize(remaining_count);
   return grants;
 }
@@ -209,12 +222,16 @@ std::vector<LockState::Revoke> LockState::TakeRevokes(BlockNumber name, TimePoin
       }
     }
     if (!(conflicts & unrevoked_of_others)) continue;
+    const size_t earlier_count = revokes.size();
     for (Holder& holder : holders_) {
       if (holder.client == request.client) continue;
       AddRevoke(holder,
                 {name, conflicts, request.minimum, request.fallback != 0,
-                 queue_->policy.GetQuietPeriodSeconds()},
+                 queue_->policy.GetQuietPeriodSeconds(), queue_->policy.IsPolled(now)},
                 revokes);
+    }
+    if (request.fallback != 0) {
+      queue_->policy.RecordExclusiveRevocation(now, revokes.size() - earlier_count);
     }
     unrevoked = SumHeldRights(holders_, /*includes_revoked=*/false);
   }

@@ -48,6 +48,9 @@ class LockState {
   void AddRights(Incarnation client, LockRights rights);
   void RemoveRights(Incarnation client, LockRights rights, TimePoint now);
   void AddRequest(Request request);
+  // Gives `block` to the first of the next TakeGrants that grants S. Does nothing without a
+  // request.
+  void AttachToNextGrant(Block block);
   // Removes one request, or with an `id` of 0 all those of `client`. Returns whether there was any.
   bool RemoveRequests(Incarnation client, RequestId id);
 
@@ -63,6 +66,7 @@ class LockState {
   struct Queue {
     std::vector<Request> requests;
     SharingPolicy policy;
+    std::unique_ptr<Block> attachment;
   };
 
   Holders::iterator FindHolder(Incarnation client);

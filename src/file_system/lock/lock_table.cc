@@ -38,6 +38,7 @@ void LockTable::Release(Incarnation client, const ReleaseMessage& release) {
   const auto lock = locks_.find(release.name);
   if (lock == locks_.end()) return;
   RemoveRights(lock->second.state, client, release.rights);
+  if (release.attachment) lock->second.state.AttachToNextGrant(*release.attachment);
   AdvanceLock(lock);
 }
 

@@ -10,6 +10,8 @@ namespace wutong::lock {
 namespace {
 
 constexpr size_t kMaxLocksPerReport = 8192;
+// An early release prevents the collection that would show its use, so one in this many is omitted.
+constexpr int kReaderCreditPerCollection = 32;
 constexpr Duration kPublishRetryInterval = 500ms;
 constexpr Epoch kUnknownEpoch = std::numeric_limits<Epoch>::max();
 
@@ -126,6 +128,7 @@ void MasterRouter::HandleReadResult(ReadResultMessage result) {
 }
 
 Task<> MasterRouter::AnswerCollect(GroupId group, Epoch primary_epoch, CollectMessage collect) {
+  if (collect.range.count == 1) reader_credit_ = kReaderCreditPerCollection;
   std::vector<Block> blocks = co_await owner_.CollectBlocks(collect.range);
   // Staging is valid at any master, and the owner may rely on it having been requested.
   for (Block& block : blocks) Send(group, StageMessage{std::move(block)}, Urgency::kImmediate);

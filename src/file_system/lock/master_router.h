@@ -36,6 +36,8 @@ class MasterRouter {
   Task<Result<Block>> Read(BlockNumber name, std::optional<uint64_t> tag);
   // Sets `scan.id`.
   Task<Result<ScanPage>> Scan(ScanMessage scan);
+  // Returns true a few times after each collection of a single block, which a peer's Read causes.
+  bool TakeReaderCredit() { return reader_credit_ > 0 && reader_credit_-- > 0; }
 
  private:
   struct PendingRead {
@@ -72,6 +74,7 @@ class MasterRouter {
   std::vector<bool> is_relayed_;       // By GroupId: the report went only to the controller.
   Epoch last_epoch_ = 0;
   bool is_starting_reports_ = false;
+  int reader_credit_ = 0;
   // An entry stays until it is answered, even if its caller is cancelled, since it may be granted.
   std::map<RequestId, std::shared_ptr<PendingRead>> pending_reads_;
   int64_t& message_count_ =

@@ -1,6 +1,7 @@
 #include "lock/sharing_policy.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace wutong::lock {
 namespace {
@@ -9,6 +10,7 @@ namespace {
 constexpr Duration kConflictInterval = 5s;
 // Reached by four alternations between X and S, or two between writers.
 constexpr int kSharingScore = 4;
+constexpr size_t kMinPollerCount = 8;
 constexpr size_t kWritersPerQuietSecond = 24;
 
 }  // namespace
@@ -26,10 +28,21 @@ void SharingPolicy::RecordRevocation(TimePoint now, bool is_between_writers) {
     shared_until_ = now + quiet_period_;
     return;
   }
-  if (HasBeenShared() || now > last_conflict_time_ + kConflictInterval) *this = {};
+  if (HasBeenShared() || now > last_conflict_time_ + kConflictInterval) {
+    shared_until_ = TimePoint::min();
+    quiet_period_ = kMinQuietPeriod;
+    conflict_score_ = 0;
+  }
   last_conflict_time_ = now;
   conflict_score_ += is_between_writers ? 2 : 1;
   if (conflict_score_ >= kSharingScore) shared_until_ = now + quiet_period_;
+}
+
+void SharingPolicy::RecordExclusiveRevocation(TimePoint now, size_t holder_count) {
+  if (holder_count < kMinPollerCount) return;
+  if (now < std::exchange(mass_revocation_time_, now) + kMaxQuietPeriod) {
+    polled_until_ = now + kMaxQuietPeriod;
+  }
 }
 
 void SharingPolicy::RecordIntentWriteGrant(TimePoint now, bool has_other_writer) {

@@ -5,6 +5,9 @@ namespace {
 
 // Up to this size, a part of a block costs about as much as all of it.
 constexpr size_t kSmallBlockSize = 128 * kKiB;
+constexpr size_t kMaxRecentWriteCount = 64;
+// A later lookup of the file is more likely for a listing than for a read.
+constexpr Duration kRecentWriteLifetime = 500ms;
 
 }  // namespace
 
@@ -13,6 +16,8 @@ DataCache::DataCache(cluster::Membership& membership, block::BlockClient& blocks
     : membership_(membership),
       blocks_(blocks),
       is_cooperative_(options.is_cooperative),
+      max_recent_write_count_(
+          std::min(options.budget_bytes / 8 / kSmallBlockSize, kMaxRecentWriteCount)),
       table_(membership.GetLoop(), options.budget_bytes),
       peers_(membership) {
   ServeCachedSlices(membership, table_);
@@ -56,6 +61,36 @@ bool DataCache::Prefetch(BlockNumber number, uint32_t block_size) {
   prefetched_bytes_ += block_size;
   StartFetch({number}, block_size);
   return true;
+}
+
+void DataCache::InsertBlock(Block block) {
+  const BlockSlice slice{block.range.first};
+  if (table_.Find(slice) || !table_.HasPrefetchSpace(block.data.size()) || !ValidateBlock(block)) {
+    return;
+  }
+  peer_bytes_ += std::ssize(block.data);
+  const std::shared_ptr<CachedSlice> entry = table_.Insert(slice, block.data.size());
+  table_.CompleteFetch(*entry, std::move(block));
+}
+
+void DataCache::RecordWrite(BlockNumber number, const Buffer& data) {
+  if (data.size() > kSmallBlockSize) return;
+  const TimePoint now = membership_.GetLoop().GetTime();
+  recent_writes_.push_back({number, data, now + kRecentWriteLifetime});
+  while (!recent_writes_.empty() && (recent_writes_.size() > max_recent_write_count_ ||
+                                     recent_writes_.front().expiry_time < now)) {
+    recent_writes_.pop_front();
+  }
+}
+
+std::optional<Block> DataCache::TakeRecentWrite(BlockNumber number) {
+  const auto found = std::ranges::find(recent_writes_, number, &RecentWrite::number);
+  if (found == recent_writes_.end()) return std::nullopt;
+  RecentWrite write = std::move(*found);
+  recent_writes_.erase(found);
+  if (write.expiry_time < membership_.GetLoop().GetTime()) return std::nullopt;
+  // No reader of a data block uses its version.
+  return MakeBlock(number, membership_.GetVersionClock().GetHighest(), std::move(write.data));
 }
 
 std::shared_ptr<CachedSlice> DataCache::StartFetch(BlockSlice slice, size_t size) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <deque>
+
 #include "cache/peer_reader.h"
 
 namespace wutong::cache {
@@ -31,8 +33,21 @@ class DataCache {
   Task<Result<Buffer>> Read(BlockBytes bytes, bool fetches_whole_block);
   // Starts to fetch a block whose write has completed. Returns false if there is no space.
   bool Prefetch(BlockNumber number, uint32_t block_size);
+  // Adds a whole block that a peer has sent without a request, unless it is damaged.
+  void InsertBlock(Block block);
+
+  // Keeps a small block that this node is writing for a moment, for the peer that opens its file.
+  void RecordWrite(BlockNumber number, const Buffer& data);
+  // Returns such a block at most once.
+  std::optional<Block> TakeRecentWrite(BlockNumber number);
 
  private:
+  struct RecentWrite {
+    BlockNumber number = 0;
+    Buffer data;
+    TimePoint expiry_time;
+  };
+
   std::shared_ptr<CachedSlice> StartFetch(BlockSlice slice, size_t size);
   Task<> RunFetch(std::shared_ptr<CachedSlice> entry);
   Task<Result<Block>> FetchSlice(CachedSlice& entry);
@@ -41,6 +56,8 @@ class DataCache {
   cluster::Membership& membership_;
   block::BlockClient& blocks_;
   const bool is_cooperative_;
+  const size_t max_recent_write_count_;
+  std::deque<RecentWrite> recent_writes_;  // The oldest first.
   SliceTable table_;
   PeerReader peers_;
   int64_t& hit_count_ = GetMetric("cache_hits_total");

@@ -3,6 +3,7 @@
 #include <sys/stat.h>
 
 #include "fs/files/file_read.h"
+#include "fs/names/directory.h"
 #include "fs/names/listing.h"
 
 namespace wutong::fs {
@@ -28,6 +29,21 @@ Task<> AcquireLock(Session& session, lock::LockRequest request) {
     std::ignore = co_await LockInodeBlock(session, request);  // Also loads a directory's times.
   } else {
     std::ignore = co_await session.locks.Acquire(request);
+  }
+}
+
+Task<> PrefetchName(Session& session, InodeNumber parent, std::string name, bool is_present) {
+  const std::optional<LockedInode> directory = TryLockInode(session, {parent, lock::kModeIX});
+  if (!directory || !directory->GetInode().IsStriped() || name.size() > kMaxNameLength ||
+      (session.locks.GetRights(parent) & lock::kWrite) != 0) {
+    co_return;
+  }
+  // The rename reports any error.
+  if (is_present) {
+    const BlockNumber bucket = GetBucketNumber(directory->GetInode(), name);
+    std::ignore = co_await LockBucket(session, *directory->cached, bucket);
+  } else {
+    std::ignore = co_await FindEntry(session, *directory, name);
   }
 }
 
@@ -131,6 +147,15 @@ void InodePrefetcher::RecordUnlink(InodeNumber directory, InodeNumber file) {
 void InodePrefetcher::PrefetchForUnlink(InodeNumber file) {
   if (lock::HasAllRights(session_.locks.GetRights(file), lock::kModeX)) return;
   session_.membership.GetScope().Spawn(AcquireLock(session_, {file, lock::kModeX, lock::kDelete}));
+}
+
+bool InodePrefetcher::PrefetchForRename(InodeNumber directory, const std::string& name) {
+  std::optional<std::string> target = renames_.PredictTarget(name);
+  if (!target) return false;
+  TaskScope& scope = session_.membership.GetScope();
+  scope.Spawn(PrefetchName(session_, directory, name, /*is_present=*/true));
+  scope.Spawn(PrefetchName(session_, directory, *std::move(target), /*is_present=*/false));
+  return true;
 }
 
 void InodePrefetcher::PrefetchForLookup(InodeNumber inode, uint32_t type) {

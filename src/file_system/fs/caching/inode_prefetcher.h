@@ -4,6 +4,7 @@
 #include <list>
 #include <span>
 
+#include "fs/caching/rename_predictor.h"
 #include "fs/caching/traversal.h"
 #include "lock/lock_client.h"
 
@@ -34,6 +35,13 @@ class InodePrefetcher {
   void PrefetchForUnlink(InodeNumber file);
   // Requests the lock that a lookup of `inode` needs, unless this node holds it.
   void PrefetchForLookup(InodeNumber inode, uint32_t type);
+  // Call after the rename of a file within its directory.
+  void RecordRename(std::string_view source, std::string_view target) {
+    renames_.RecordRename(source, target);
+  }
+  // Call when the first flush of a new file starts. If its rename is likely, requests the locks of
+  // both names, so that their round trip overlaps the flush, and returns true.
+  bool PrefetchForRename(InodeNumber directory, const std::string& name);
 
  private:
   struct Order : Traversal {
@@ -81,6 +89,7 @@ class InodePrefetcher {
   size_t entry_count_ = 0;
   std::list<Listing> listings_;  // The most recently used first.
   boost::unordered_flat_map<InodeNumber, std::list<Listing>::iterator> listings_by_directory_;
+  RenamePredictor renames_;
   int64_t& prefetch_count_;
 };
 

@@ -17,8 +17,9 @@ bool ShouldStripe(const Session& session, const CachedInode& directory,
                   const lock::LockRelease& release) {
   const bool is_for_writer = (release.requested & lock::kIntentWrite) != 0 &&
                              ((release.requested & lock::kWrite) == 0 || release.has_fallback);
-  return is_for_writer && directory.inode.IsDirectory() && directory.inode.status.link_count > 0 &&
-         directory.last_write_lock_time != TimePoint() &&
+  const bool is_for_poller = release.is_polled && (release.requested & lock::kWrite) == 0;
+  return (is_for_writer || is_for_poller) && directory.inode.IsDirectory() &&
+         directory.inode.status.link_count > 0 && directory.last_write_lock_time != TimePoint() &&
          session.loop.GetTime() < directory.last_write_lock_time + kContentionWindow;
 }
 
@@ -85,13 +86,28 @@ void PassInodeToLocalMaster(Session& session, InodeNumber number) {
   }
 }
 
+// Saves the peer that opens a small new file the round trip to a replica.
+void AttachDataForReader(Session& session, const lock::LockRelease& release) {
+  const std::shared_ptr<CachedInode> cached = session.inodes.Find(release.name);
+  if (!cached || (release.dropped & lock::kWrite) == 0 ||
+      (release.requested & lock::kModeX) != lock::kModeS) {
+    return;
+  }
+  const std::vector<Extent>& extents = cached->inode.first_page.extents;
+  if (extents.size() != 1) return;
+  if (std::optional<Block> block = session.data.TakeRecentWrite(extents.front().block)) {
+    session.locks.AttachToRelease(release.name, *std::move(block));
+  }
+}
+
 }  // namespace
 
 void CacheGrantedBlock(Session& session, uint64_t tag, const Block& block) {
-  if (tag == kUncachedTag) return;
+  if (tag == kUncachedTag) return session.counters.RecordGrantedBlock(block);
   // A block that is not cached here is read again when it is needed, which also reports damage.
   if (tag == kInodeTag) {
     std::ignore = session.inodes.Insert(block);
+    if (auto data = session.locks.TakeGrantAttachment()) session.data.InsertBlock(*std::move(data));
     return;
   }
   session.idle_locks.Push(block.range.first);
@@ -132,6 +148,7 @@ Task<std::optional<Block>> PrepareLockRelease(Session& session, KernelCache* ker
   }
 
   if (release.tag == kInodeTag) {
+    AttachDataForReader(session, release);
     if (const auto file = session.open_files.FindFile(release.name)) {
       session.write_back.ReleaseDurableChanges(*file);
     }

@@ -226,6 +226,13 @@ Task<> WriteBack::CommitBeforeLockRelease(CachedInode& cached) {
 Task<Result<>> WriteBack::Flush(OpenFile& file, CachedInode* pinned, FlushKind kind) {
   co_await WaitForRevalidation(file.inode);
   CHECK(file.fence_state == FenceState::kCurrent);
+  std::optional<BlockNumber> final_bucket;  // Has the name under which peers will open the file.
+  if (const UnflushedName* name = file.unflushed_name.get();
+      name != nullptr && pinned == nullptr && kind == FlushKind::kRequested &&
+      name->block != name->parent &&
+      !session_.inode_prefetcher.PrefetchForRename(name->parent, name->name)) {
+    final_bucket = name->block;
+  }
   if (pinned != nullptr) {
     co_await session_.log.WaitForCapacity();
     CO_TRY(co_await Commit(*pinned, UploadScope::kCompleteAppends));
@@ -264,6 +271,7 @@ Task<Result<>> WriteBack::Flush(OpenFile& file, CachedInode* pinned, FlushKind k
   }
   ReleaseDurableChanges(file);
   ReleaseDurableData();
+  if (final_bucket) session_.locks.ReleaseForReaders(*final_bucket);
   co_return {};
 }
 

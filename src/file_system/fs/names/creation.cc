@@ -79,6 +79,7 @@ class NameInsertion {
         IsRuleEnabled("new_inode_locks")
             ? CO_TRY(co_await LockInodeBlock(session_, {number, rights}))
             : LockedInode{{}, *session_.inodes.Insert(MakeTombstone({number, 1}, 0))};
+    if (is_directory) names_.ExpectCompetitors();  // Each task of a job runs `mkdir -p`.
     CO_TRY(co_await LockAbsentName());
     co_return child;
   }

@@ -252,7 +252,10 @@ Task<> LoadFirstBuckets(Session& session, LockedInode directory) {
 void RecordBucketMiss(Session& session, CachedInode& directory) {
   // Scanning the stripes costs about as much as this many more misses.
   constexpr uint64_t kPrefetchMissCount = 8;
-  if (++directory.bucket_miss_count != kPrefetchMissCount) return;
+  // The nodes that have filled a directory often read a few files each, and all would scan it.
+  const size_t stripe_count = directory.inode.stripes.size();
+  const uint64_t factor = stripe_count > session.options.stripe_count ? stripe_count : 1;
+  if (++directory.bucket_miss_count != factor * kPrefetchMissCount) return;
   if (std::optional<LockedInode> locked = TryLockInode(session, {directory.number, lock::kModeS})) {
     session.membership.GetScope().Spawn(LoadFirstBuckets(session, *std::move(locked)));
   }

@@ -22,6 +22,15 @@ bool NeedsInodeWrite(const Inode& directory) {
   return !directory.IsStriped() || directory.has_explicit_time;
 }
 
+// Like LockBucket, but returns S if another node has had X meanwhile.
+Task<Result<lock::LockPin>> LockContendedBucket(Session& session, CachedInode& directory,
+                                                BlockNumber number) {
+  BucketRequest request{.number = number, .is_outdated = session.log.HasPendingBlocks({number, 1})};
+  directory.bucket_requests.push_back(request);
+  co_return co_await session.locks.Acquire(
+      {.name = number, .minimum = lock::kModeX, .fallback = lock::kModeS, .tag = directory.number});
+}
+
 }  // namespace
 
 NameLocks::NameLocks(Session& session, std::initializer_list<NameRequest> requests,
@@ -39,6 +48,12 @@ Task<Result<>> NameLocks::Acquire() {
     Unlock();
     CO_TRY(co_await LockInodes(children));
     CO_TRY(co_await LockBuckets());
+    if (const lock::LockPin& pin = slots_.front().bucket_pin;
+        pin && (pin.GetRights() & lock::kWrite) == 0) {
+      if (GetEntry(0) != nullptr) co_return MakePosixError(EEXIST);
+      expects_competitors_ = false;
+      continue;
+    }
 
     children.clear();
     for (size_t i = 0; i < slots_.size(); ++i) {
@@ -149,7 +164,9 @@ Task<Result<>> NameLocks::LockBuckets() {
     const LockedInode& parent = GetLocked(slot->request.parent);
     const bool is_pinned = previous != nullptr && previous->bucket_number == slot->bucket_number;
     if (!parent.HasRights(lock::kWrite) && !is_pinned) {
-      slot->bucket_pin = CO_TRY(co_await LockBucket(session_, *parent.cached, slot->bucket_number));
+      const auto lock_bucket = expects_competitors_ ? LockContendedBucket : LockBucket;
+      slot->bucket_pin =
+          CO_TRY(co_await lock_bucket(session_, *parent.cached, slot->bucket_number));
     }
     slot->bucket = CO_TRY(co_await LoadBucket(session_, *parent.cached, slot->bucket_number));
     previous = slot;

@@ -26,6 +26,9 @@ class NameLocks {
 
   // Also asks for kDelete on the inodes that it locks in X, where no other node has them open.
   void PreferDeleteRight() { preferred_rights_ = lock::kDelete; }
+  // For one insertion that many nodes may attempt at once. If a peer's comes first, Acquire fails
+  // with EEXIST, for which the losers share the bucket's lock instead of taking turns.
+  void ExpectCompetitors() { expects_competitors_ = true; }
   // On success IsCurrent holds. Fails with ENOENT if a parent has been removed, and with ENOSPC if
   // a name that may be inserted does not fit in its bucket.
   Task<Result<>> Acquire();
@@ -71,6 +74,7 @@ class NameLocks {
   Session& session_;
   InodeNumber extra_inode_;
   lock::LockRights preferred_rights_ = 0;
+  bool expects_competitors_ = false;
   InodeMap<LockedInode> inodes_;
   boost::container::small_vector<Slot, 2> slots_;
 };

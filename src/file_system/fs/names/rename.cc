@@ -164,7 +164,14 @@ Task<Result<RenameOutcome>> RenameEntry(Session& session, const RenameRequest& r
     CO_TRY(CheckExpectedSource(pending.call, source->number));
     const wal::Sequence sequence = CommitRename(session, request, names, *source, target);
     const UnreturnedUnlink unlink(is_exchange ? nullptr : target);
-    co_return co_await WaitForCommit<RenameOutcome>(session, pending, sequence, outcome);
+    if (S_ISREG(source->inode.status.mode) && request.source_parent == request.target_parent) {
+      session.inode_prefetcher.RecordRename(request.source_name, request.target_name);
+    }
+    CO_TRY(co_await WaitForCommit<RenameOutcome>(session, pending, sequence, outcome));
+    if (const BlockNumber bucket = names.GetEntryBlock(kTarget); bucket != request.target_parent) {
+      session.locks.ReleaseForReaders(bucket);
+    }
+    co_return outcome;
   }
 }
 

@@ -11,16 +11,23 @@ ReservedNumbers ReservedNumbers::ExtractPrefix(uint64_t count) {
   return {prefix, sequence};
 }
 
+void GroupCounters::RecordGrantedBlock(const Block& block) {
+  const auto header = granted_headers_.find(block.range.first);
+  if (header != granted_headers_.end()) header->second = block;
+}
+
 Task<Result<ReservedNumbers>> GroupCounters::ReserveNumbers(GroupId group, Region region,
                                                             uint64_t count) {
   const BlockNumber header_number = MakeBlockNumber(group, 0);
   const Semaphore::Permit permit = co_await header_mutexes_[group].Acquire();
+  granted_headers_[header_number].reset();
   const lock::LockPin pin = CO_TRY(co_await session_.locks.Acquire(
       {.name = header_number, .minimum = lock::kModeX, .tag = kUncachedTag}));
   // If this node failed while it held the lock, the group could not be used until its recovery.
   session_.idle_locks.Push(header_number);
-  auto header =
-      CO_TRY(DecodeBlock<GroupHeader>(CO_TRY(co_await session_.metadata.Read(header_number))));
+  std::optional<Block> block = std::move(granted_headers_.extract(header_number).mapped());
+  if (!block) block = CO_TRY(co_await session_.metadata.Read(header_number));
+  auto header = CO_TRY(DecodeBlock<GroupHeader>(*block));
   const cluster::ClusterMap& map = session_.membership.GetMap();
   const uint32_t loss_count = map.groups[group].CountCounterLosses();
   header.SkipLostReservations(group, loss_count, map.lost_logs.size());

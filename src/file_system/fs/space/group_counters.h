@@ -27,12 +27,16 @@ class GroupCounters {
   // Fails with ENOSPC if `region` of `group` is used up. A transaction must claim each number of
   // Region::kData that is used.
   Task<Result<ReservedNumbers>> ReserveNumbers(GroupId group, Region region, uint64_t count);
+  // Call for the block of each grant that no cache keeps.
+  void RecordGrantedBlock(const Block& block);
   // The largest used share of Region::kRanges in the headers that this node has read.
   double GetUsedRangeShare() const { return used_range_share_; }
 
  private:
   Session& session_;
   std::map<GroupId, Semaphore> header_mutexes_;
+  // The headers whose locks are being acquired, and the block that the grant has brought.
+  std::map<BlockNumber, std::optional<Block>> granted_headers_;
   double used_range_share_ = 0;
 };
 
