@@ -43,6 +43,7 @@ ModelKernel::Thread& ModelKernel::AddThread(uint32_t uid) {
 }
 
 Duration ModelKernel::DrawDelay(bool may_starve) {
+  if (is_quiet_) return 10us;
   const uint64_t choice = loop_.GenerateRandom() % 1000;
   Duration limit = 20us;
   if (choice < 150) limit = 4ms;
@@ -156,7 +157,7 @@ void ModelKernel::QueueForget(FuseNodeId node, uint64_t lookup_count) {
 
 // Like memory pressure, frees entries that nothing uses.
 Task<> ModelKernel::EvictEntries() {
-  while (true) {
+  while (!is_quiet_) {
     co_await Sleep(50ms);
     const InodePointer directory =
         std::next(inodes_.begin(), static_cast<int>(loop_.GenerateRandom() % inodes_.size()))

@@ -64,6 +64,8 @@ class ModelKernel final : public KernelConnection, public ProcessInspector {
   EventLoop& GetLoop() const { return loop_; }
   const InodePointer& GetRoot() const { return root_; }
   Semaphore& GetRenameLock() { return rename_lock_; }
+  // From now on, every step takes the same short time.
+  void DisableDelaysAndEvictions() { is_quiet_ = true; }
   Thread& AddThread(uint32_t uid);
   void AddWorkingDirectory(FuseNodeId node) { working_directories_.insert(node); }
 
@@ -210,6 +212,7 @@ class ModelKernel final : public KernelConnection, public ProcessInspector {
   EventLoop& loop_;
   KernelFeatures features_;
   std::function<void(DeviceMessage)> receiver_;
+  bool is_quiet_ = false;
   uint64_t version_ = 1;
   uint64_t last_unique_ = 0;
   uint64_t delivery_limit_ = UINT64_MAX;

@@ -299,6 +299,47 @@ Task<Result<ModelProcess::Descriptor>> ModelProcess::OpenFile(std::string path, 
       });
 }
 
+Task<Result<ModelProcess::Descriptor>> ModelProcess::CreateFile(std::string path) {
+  co_return co_await RunSystemCall(
+      SystemCall::kOpen, [&](bool revalidates) -> Task<Result<Descriptor>> {
+        const Location location = CO_TRY(co_await WalkToParent(path, revalidates));
+        ModelInode& parent = *location.parent;
+        const Semaphore::Permit lock = co_await parent.lock.Acquire(kExclusive);
+        CO_TRY(co_await CheckPermission(parent, W_OK | X_OK));
+        if (CO_TRY(co_await FindEntry(location, revalidates, /*has_lock=*/true))->inode) {
+          co_return MakePosixError(EEXIST);
+        }
+        const fuse_create_in arguments{O_WRONLY | O_CREAT, S_IFREG | 0644};
+        const std::string reply = CO_TRY(co_await SendRequest(
+            FUSE_CREATE, parent, EncodeArguments(arguments) + location.name + '\0'));
+        const EntryPointer entry = CO_TRY(co_await AddEntry(location, reply, /*version=*/0));
+        parent.has_invalid_size = true;
+        const auto opened = DecodeReply<fuse_open_out>(reply.substr(sizeof(fuse_entry_out)));
+        co_return Descriptor{entry->inode, opened.fh, O_WRONLY};
+      });
+}
+
+Task<Result<size_t>> ModelProcess::ListDirectory(std::string path) {
+  const InodePointer inode = CO_TRY(co_await ResolvePath(path))->inode;
+  const auto opened = DecodeReply<fuse_open_out>(
+      CO_TRY(co_await SendRequest(FUSE_OPENDIR, *inode, EncodeArguments(fuse_open_in{}))));
+  size_t entry_count = 0;
+  for (fuse_read_in arguments{opened.fh, 0, 32 * kKiB};;) {
+    const Semaphore::Permit lock = co_await inode->lock.Acquire();
+    const std::string reply =
+        CO_TRY(co_await SendRequest(FUSE_READDIR, *inode, EncodeArguments(arguments)));
+    if (reply.empty()) break;
+    for (std::string_view rest = reply; !rest.empty(); ++entry_count) {
+      const auto entry = DecodeReply<fuse_dirent>(rest);
+      arguments.offset = entry.off;
+      rest.remove_prefix(FUSE_DIRENT_SIZE(&entry));
+    }
+  }
+  CO_TRY(
+      co_await SendRequest(FUSE_RELEASEDIR, *inode, EncodeArguments(fuse_release_in{opened.fh})));
+  co_return entry_count;
+}
+
 Task<> ModelProcess::CloseFile(Descriptor file) {
   if ((file.flags & O_ACCMODE) != O_RDONLY) {
     std::ignore =

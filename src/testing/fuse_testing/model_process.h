@@ -36,6 +36,10 @@ class ModelProcess {
   Task<Result<>> RenamePath(std::string source, std::string target, uint32_t flags = 0);
 
   Task<Result<Descriptor>> OpenFile(std::string path, uint32_t flags);
+  // An open with O_WRONLY and O_CREAT of a name that must be absent.
+  Task<Result<Descriptor>> CreateFile(std::string path);
+  // Returns the number of entries, including "." and "..".
+  Task<Result<size_t>> ListDirectory(std::string path);
   Task<> CloseFile(Descriptor file);
   // Reads through the page cache, up to the end of one page.
   Task<Result<std::string>> ReadPage(Descriptor file, uint64_t offset);
