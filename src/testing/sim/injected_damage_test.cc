@@ -107,6 +107,7 @@ TEST_F(InjectedDamageTest, FindsABlockReferencedTwiceAndTheOneItReplaced) {
 TEST_F(InjectedDamageTest, FindsAMissingDataBlockWhichReadsAsAnError) {
   WriteBlock(ReadInode("/first").first_page.extents.at(0).block, {});
   ExpectFindings({"missing_block"}, {{"/first"}});
+  farm_.GetSimulator().RunFor(1s);  // Until then, the writer passes its own copy to a reader.
   EXPECT_EQ(GetErrno(farm_.TryCall(1, &PathClient::ReadFile, "/first")), EIO);
 }
 
