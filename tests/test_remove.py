@@ -127,3 +127,66 @@ def test_read_only_mounts_and_nested_mounts_are_respected(cluster):
     assert result.stderr.count("Read-only file system") == 101
     assert "cross-device" in result.stderr
     assert len(os.listdir(mount / "kept")) == 100
+
+
+def list_paths(directory):
+    return sorted(str(path.relative_to(directory)) for path in directory.rglob("*"))
+
+
+def test_older_than_removes_exactly_what_its_dry_run_prints(directories):
+    root = directories[0] / "cache"
+    for name in ("old", "mixed", "recent/old"):
+        create_files(root / name, 2)
+    (root / "new").mkdir()
+    (root / "old/link").symlink_to("../mixed/frame.1")
+    kept_names = ["mixed/frame.1", "new", "recent"]
+    for name in {".", *list_paths(root)} - set(kept_names):
+        os.utime(root / name, (time.time() - 8 * 86400,) * 2, follow_symlinks=False)
+    os.utime(root / "mixed/frame.1", (time.time() - 6 * 86400,) * 2)
+    all_names = list_paths(root)
+
+    printed_paths = run_wutong("rm", "-rn", "--older-than", "7 days", root).stdout.splitlines()
+    assert list_paths(root) == all_names
+    run_wutong("rm", "-r", "--older-than", "1w", root)
+
+    assert list_paths(directories[1] / "cache") == ["mixed", *kept_names]
+    assert sorted(printed_paths) == [f"{root}/{name}" for name in all_names
+                                     if name not in ["mixed", *kept_names]]
+    os.utime(root / "new", (0, 0))
+    run_wutong("rm", "-r", "--older-than", "1w", root / "new")
+    assert (root / "new").is_dir()
+
+
+@pytest.mark.parametrize("uses_input", [False, True])
+def test_list_is_unlinked_in_batches(cluster, uses_input):
+    for name in "ab":
+        create_files(cluster.mounts[1] / name, 200)
+    paths = [f"{cluster.mounts[0]}/{name}/frame.{index}" for index in range(1, 200) for name in "ab"]
+    if uses_input:
+        run_wutong("rm", "--stdin", "-0", input="\0".join(paths))
+    else:
+        run_wutong("rm", *paths)
+    metrics = cluster.get_metrics(0)
+    assert metrics["fuse_unlink_requests_total"] + metrics["fuse_lookup_requests_total"] < 40
+    assert list_paths(cluster.mounts[2]) == ["a", "a/frame.0", "b", "b/frame.0"]
+
+
+@pytest.mark.parametrize("text, expected_names", [
+    ("\ufeffa\r\n\r\nb c\r\n", ["d", "d\r"]), ("a\n\nb c", ["d", "d\r"]),
+    ("d\r\na\n", ["b c", "d"])])
+def test_list_may_come_from_an_editor(directories, text, expected_names):
+    for name in ("a", "b c", "d", "d\r"):
+        (directories[0] / name).touch()
+    run_wutong("rm", "--stdin", input=text, cwd=directories[0])
+    assert list_paths(directories[0]) == expected_names
+
+
+def test_list_continues_after_errors_unless_its_format_is_wrong(directories):
+    create_files(directories[0] / "shot", 2)
+    for options, text, message in [
+            (["--stdin"], "shot/frame.0\nshot/frame.1\0", "add -0"), ([], "shot/frame.0", "--stdin"),
+            (["--stdin", "--older-than", "7"], "shot/frame.0", "is not an age"),
+            (["--stdin"], "absent/frame\nshot\nshot/frame.1\n", "2 entries could not be removed")]:
+        result = run_wutong("rm", *options, input=text, cwd=directories[0], check=False)
+        assert result.returncode != 0 and message in result.stderr
+    assert list_paths(directories[0]) == ["shot", "shot/frame.0"]

@@ -3,6 +3,8 @@
 
 #include <fmt/core.h>
 
+#include <charconv>
+
 namespace wutong::cli {
 
 void SetAction(CLI::App& command, std::function<Result<>()> action) {
@@ -41,6 +43,29 @@ void AddSettingsOption(CLI::App& command, std::vector<std::string>& settings) {
   command.add_option("--set", settings, "Set a configuration key; may be repeated")
       ->type_name("KEY=VALUE")
       ->allow_extra_args(false);
+}
+
+void AddAgeOption(CLI::App& command, const std::string& name, std::optional<double>& seconds,
+                  const std::string& description) {
+  constexpr double kMaxSeconds = 100 * 365 * 86'400.0;
+  std::map<std::string, double> units = {{"sec", 1}, {"min", 60}};
+  for (const auto& [unit, factor] : std::map<std::string, double>{
+           {"second", 1}, {"minute", 60}, {"hour", 3600}, {"day", 86'400}, {"week", 604'800}}) {
+    units[unit] = units[unit + "s"] = units[unit.substr(0, 1)] = factor;
+  }
+  // An uppercase M could mean months, so the units are case-sensitive.
+  const auto parse_age = [units, name, &seconds](const std::string& text) {
+    double number = 0;
+    const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), number);
+    const auto unit = units.find(CLI::detail::trim_copy(end));
+    if (error != std::errc() || unit == units.end() || !(number >= 0) ||
+        number * unit->second > kMaxSeconds) {
+      throw CLI::ValidationError(name,
+                                 fmt::format("{:?} is not an age such as 30m, 12h or 7d", text));
+    }
+    seconds = number * unit->second;
+  };
+  command.add_option_function<std::string>(name, parse_age, description)->type_name("AGE");
 }
 
 void AddJsonFlag(CLI::App& command, bool& prints_json) {

@@ -18,6 +18,7 @@ void AddMountCommands(CLI::App& app);
 void AddStatusCommand(CLI::App& app);
 void AddStatsCommand(CLI::App& app);
 void AddDfCommand(CLI::App& app);
+void AddDuCommand(CLI::App& app);
 void AddInfoCommand(CLI::App& app);
 void AddDoctorCommand(CLI::App& app);
 void AddNodeCommands(CLI::App& app);
@@ -48,6 +49,9 @@ T& CreateArguments(CLI::App& command) {
 
 void AddConfigOption(CLI::App& command, std::string& config_path);
 void AddSettingsOption(CLI::App& command, std::vector<std::string>& settings);
+// Accepts a number with a unit from seconds to weeks, such as "90m", "1.5 h" or "7 days".
+void AddAgeOption(CLI::App& command, const std::string& name, std::optional<double>& seconds,
+                  const std::string& description);
 void AddJsonFlag(CLI::App& command, bool& prints_json);
 void PrintResult(const monitor::Json& result, bool prints_json,
                  const std::function<void(const monitor::Json&)>& print_text);

@@ -1,4 +1,6 @@
+#include <cmath>
 #include <future>
+#include <iostream>
 
 #include "cli/command.h"
 #include "cli/progress_bar.h"
@@ -9,28 +11,52 @@ namespace {
 
 struct RemoveArguments {
   std::vector<std::string> paths;
-  bool is_recursive = false;
+  bool reads_standard_input = false;
+  bool uses_null_separator = false;
   size_t thread_count = 4;
-  // A higher rate raises the latency of other calls (journal/131-pacing-deletion.md).
-  size_t max_rate = 12'000;
+  std::optional<double> min_age_seconds;
+  RemovalOptions options;
 };
 
-Result<> RemovePaths(const RemoveArguments& arguments) {
+void RunWorkers(TreeRemover& remover, size_t thread_count, std::optional<ProgressBar>& progress) {
   constexpr std::chrono::milliseconds kRedrawInterval{100};
-  TreeRemover remover(static_cast<double>(arguments.max_rate));
-  for (const std::string& path : arguments.paths) {
-    TRY(remover.AddPath(path, arguments.is_recursive));
-  }
-  ProgressBar progress("removing", "entries");
   std::vector<std::future<void>> workers;
-  while (workers.size() < arguments.thread_count) {
+  while (workers.size() < thread_count) {
     workers.push_back(std::async(std::launch::async, &TreeRemover::RunWorker, &remover));
   }
   for (const std::future<void>& worker : workers) {
     do {
       // The total grows while directories are being listed.
-      progress.Update(remover.GetRemovedCount(), remover.GetFoundCount());
+      if (progress) progress->Update(remover.GetRemovedCount(), remover.GetFoundCount());
     } while (worker.wait_for(kRedrawInterval) != std::future_status::ready);
+  }
+}
+
+Result<> RemovePaths(RemoveArguments arguments) {
+  // Bounds the memory for a list of any length.
+  constexpr size_t kMaxPathCount = 200'000;
+  if (arguments.paths.empty() && !arguments.reads_standard_input) {
+    return MakeError(ErrorCode::kInvalidArgument, "name the paths to remove, or add --stdin");
+  }
+  if (arguments.min_age_seconds) {
+    arguments.options.min_kept_time =
+        time(nullptr) - static_cast<time_t>(std::ceil(*arguments.min_age_seconds));
+  }
+  TreeRemover remover(arguments.options);
+  std::optional<ProgressBar> progress;
+  if (!arguments.options.is_dry_run) progress.emplace("removing", "entries");
+  if (const std::vector<Error> errors = remover.AddPaths(arguments.paths); !errors.empty()) {
+    return std::unexpected(errors.front());
+  }
+  RunWorkers(remover, arguments.thread_count, progress);
+  for (PathListReader reader(std::cin, arguments.uses_null_separator);
+       arguments.reads_standard_input;) {
+    const std::vector<std::string> paths = TRY(reader.ReadPaths(kMaxPathCount));
+    if (paths.empty()) break;
+    for (const Error& error : remover.AddPaths(paths)) {
+      fmt::print(stderr, "wutong: {}\n", DescribeError(error));
+    }
+    RunWorkers(remover, arguments.thread_count, progress);
   }
   if (remover.GetErrorCount() == 0) return {};
   return MakeError(ErrorCode::kIo, "{} entries could not be removed", remover.GetErrorCount());
@@ -44,19 +70,33 @@ void AddRemoveCommand(CLI::App& app) {
   // CLI11 splits "[a,b]" into two values if the option allows extra arguments. Without those, it
   // takes arguments up to the expected minimum, which take_all() does not enforce.
   command.add_option("paths", arguments.paths, "What to delete; symbolic links are not followed")
-      ->required()
       ->expected(CLI::detail::expected_max_vector_size, CLI::detail::expected_max_vector_size)
       ->allow_extra_args(false)
       ->take_all();
-  command.add_flag("-r,--recursive", arguments.is_recursive,
+  command.add_flag("-r,--recursive", arguments.options.is_recursive,
                    "Delete directories and their contents");
+  CLI::Option* input = command
+                           .add_flag("--stdin", arguments.reads_standard_input,
+                                     "Read the paths from standard input, one on each line")
+                           ->excludes("paths");
+  command.add_flag("-0,--null", arguments.uses_null_separator, "Those paths end with a null byte")
+      ->needs(input);
+  AddAgeOption(command, "--older-than", arguments.min_age_seconds,
+               "Delete only what has not been modified for this long, such as 7d");
+  command.add_flag("-n,--dry-run", arguments.options.is_dry_run,
+                   "Print what would be deleted, and delete nothing");
   command.add_option("--threads", arguments.thread_count, "Concurrent batches")
       ->capture_default_str()
       ->check(CLI::Range(1, 128));
-  command.add_option("--rate", arguments.max_rate, "Files per second at most; 0 means no limit")
+  command
+      .add_option("--rate", arguments.options.max_rate,
+                  "Files per second at most; 0 means no limit")
       ->capture_default_str()
       ->check(CLI::Range(size_t{0}, size_t{1'000'000'000}));
-  command.footer("Example:\n  wutong rm -r /farm/renders/last-night");
+  command.footer(
+      "Examples:\n  wutong rm -r /farm/renders/last-night\n"
+      "  wutong rm -r --older-than 7d /farm/cache\n"
+      "  find /farm/renders -name '*.tmp' -print0 | wutong rm --stdin -0");
   SetAction(command, [&arguments] { return RemovePaths(arguments); });
 }
 

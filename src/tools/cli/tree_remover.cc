@@ -1,30 +1,25 @@
 #include "cli/tree_remover.h"
 
-#include <dirent.h>
 #include <fcntl.h>
-#include <linux/openat2.h>
 #include <sys/stat.h>
-#include <sys/syscall.h>
 
 #include <algorithm>
 #include <filesystem>
+#include <span>
 #include <thread>
 
 #include "base/ids.h"
+#include "cli/directory_stream.h"
 #include "fs/space/regions.h"
 #include "fuse/unlink_batch.h"
 #include "fuse_linux/mounts/mount_table.h"
-#include "real_runtime/posix.h"
+#include "monitor/json.h"
 
 namespace wutong::cli {
 namespace {
 
 // Bounds the memory for a directory of any size.
 constexpr size_t kMaxListedCount = 65536;
-
-struct StreamCloser {
-  void operator()(DIR* stream) const { closedir(stream); }
-};
 
 bool IsDirectory(DIR* stream, const dirent& entry) {
   if (entry.d_type != DT_UNKNOWN) return entry.d_type == DT_DIR;
@@ -33,11 +28,9 @@ bool IsDirectory(DIR* stream, const dirent& entry) {
          S_ISDIR(status.st_mode);
 }
 
-using FileList = std::vector<std::pair<ino_t, std::string>>;
-
 // The inodes of a group have the same lock master. A run of them shares messages, and alternating
 // between the groups keeps any one master from being saturated.
-std::vector<std::string> OrderForUnlinking(FileList files) {
+std::vector<std::string> OrderForUnlinking(std::vector<std::pair<ino_t, std::string>> files) {
   constexpr size_t kRunLength = 32;
   std::ranges::sort(files);
   const auto get_group = [&](size_t index) { return files[index].first / fs::kGroupSerialCount; };
@@ -59,43 +52,37 @@ struct TreeRemover::Directory {
   std::shared_ptr<Directory> parent;  // Null for the directory that holds an argument.
   std::string name;
   real_runtime::OwnedDescriptor descriptor;
-  std::unique_ptr<DIR, StreamCloser> stream;
+  DirectoryStream stream;
+  DirectoryEntries arguments;             // If `parent` is null.
   std::atomic<size_t> pending_count = 0;  // Its jobs and its open subdirectories.
-  std::atomic<bool> has_failed = false;
+  std::atomic<bool> is_kept = false;      // It, or an entry, is too recent or has failed.
+
+  std::string GetPath(const std::string& entry_name) const {
+    std::filesystem::path path = entry_name;
+    for (const Directory* ancestor = this; ancestor != nullptr; ancestor = ancestor->parent.get()) {
+      path = ancestor->name / path;
+    }
+    return path;
+  }
 };
 
-TreeRemover::TreeRemover(double max_rate) : max_rate_(max_rate) {
-  for (const auto& [path, stack] : fuse::ReadMountStacks())
+TreeRemover::TreeRemover(RemovalOptions options) : options_(options) {
+  for (const auto& [path, stack] : fuse::ReadMountStacks()) {
     mount_point_names_.insert(path.filename());
+  }
 }
 
-Result<> TreeRemover::AddPath(const std::string& path, bool is_recursive) {
-  const std::filesystem::path trimmed = path.substr(0, path.find_last_not_of('/') + 1);
-  const std::string name = trimmed.filename();
-  if (name.empty() || name == "." || name == "..") {
-    return MakeError(ErrorCode::kInvalidArgument, "refusing to remove {:?}", path);
+std::vector<Error> TreeRemover::AddPaths(const std::vector<std::string>& paths) {
+  RemovalTargets targets = FindRemovalTargets(paths, options_.is_recursive, mount_point_names_);
+  for (auto& [path, entries] : targets.directories) {
+    found_count_ += entries.files.size() + entries.subdirectories.size();
+    const auto directory = std::make_shared<Directory>();
+    directory->name = std::move(path);
+    directory->arguments = std::move(entries);
+    PushJob({Job::Kind::kOpenParent, directory});
   }
-  const auto parent = std::make_shared<Directory>();
-  parent->name = trimmed.parent_path();
-  parent->descriptor = real_runtime::OwnedDescriptor(
-      open(parent->name.empty() ? "." : parent->name.c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC));
-  struct statx status{};
-  if (!parent->descriptor || statx(parent->descriptor.Get(), name.c_str(), AT_SYMLINK_NOFOLLOW,
-                                   STATX_TYPE, &status) != 0) {
-    const int error_number = errno;
-    return real_runtime::MakeErrnoError(ErrorCode::kIo, fmt::format("cannot remove {:?}", path),
-                                        error_number);
-  }
-  if ((status.stx_attributes & STATX_ATTR_MOUNT_ROOT) != 0) {
-    return MakeError(ErrorCode::kInvalidArgument, "refusing to remove the mount point {:?}", path);
-  }
-  const bool is_directory = S_ISDIR(status.stx_mode);
-  if (is_directory && !is_recursive) {
-    return MakeError(ErrorCode::kInvalidArgument, "{:?} is a directory; add -r", path);
-  }
-  ++found_count_;
-  PushJob({is_directory ? Job::Kind::kOpenSubdirectory : Job::Kind::kUnlinkFiles, parent, {name}});
-  return {};
+  error_count_ += targets.errors.size();
+  return std::move(targets.errors);
 }
 
 void TreeRemover::PushJob(Job job) {
@@ -122,31 +109,47 @@ void TreeRemover::RunWorker() {
   changed_.notify_all();
 }
 
-void TreeRemover::RunJob(const Job& job) {
+void TreeRemover::RunJob(Job& job) {
   switch (job.kind) {
+    case Job::Kind::kOpenParent:
+      return EnterParent(job.directory);
     case Job::Kind::kOpenSubdirectory:
-      return OpenSubdirectory(job.directory, job.names.front());
+      return EnterSubdirectory(job.directory, job.names.front());
     case Job::Kind::kList:
       return ListEntries(job.directory);
     case Job::Kind::kUnlinkFiles:
-      return UnlinkFiles(*job.directory, job.names);
+      return UnlinkFiles(*job.directory, std::move(job.names));
   }
 }
 
-void TreeRemover::OpenSubdirectory(const std::shared_ptr<Directory>& parent,
-                                   const std::string& name) {
-  open_how how{.flags = O_RDONLY | O_DIRECTORY | O_CLOEXEC,
-               .resolve = RESOLVE_NO_SYMLINKS | RESOLVE_NO_XDEV};
+void TreeRemover::EnterParent(const std::shared_ptr<Directory>& directory) {
+  directory->descriptor = OpenParent(directory->name);
+  if (!directory->descriptor) {
+    // Another of the paths may have contained it.
+    if (errno != ENOENT) ReportError(*directory, ".", errno);
+    return;
+  }
+  // A batch needs a readable descriptor, and a single unlink no permission to read.
+  if (auto readable = OpenSubdirectory(directory->descriptor, ".")) {
+    directory->descriptor = std::move(readable);
+  }
+  PushEntries(directory, std::move(directory->arguments));
+}
+
+void TreeRemover::EnterSubdirectory(const std::shared_ptr<Directory>& parent,
+                                    const std::string& name) {
   const auto directory = std::make_shared<Directory>();
   directory->parent = parent;
   directory->name = name;
-  directory->descriptor = real_runtime::OwnedDescriptor(static_cast<int>(
-      syscall(SYS_openat2, parent->descriptor.Get(), name.c_str(), &how, sizeof(how))));
-  if (directory->descriptor) directory->stream.reset(fdopendir(dup(directory->descriptor.Get())));
+  directory->is_kept = options_.min_kept_time && (!parent->parent || !IsOldEnough(*parent, name));
+  directory->descriptor = OpenSubdirectory(parent->descriptor, name);
+  directory->stream = OpenStream(directory->descriptor);
   if (!directory->stream) {
     const int error_number = errno;
     // An empty directory can be removed without permission to read it.
-    if (unlinkat(parent->descriptor.Get(), name.c_str(), AT_REMOVEDIR) == 0 || errno == ENOENT) {
+    if (error_number == ENOENT ||
+        (!directory->is_kept && !options_.is_dry_run &&
+         unlinkat(parent->descriptor.Get(), name.c_str(), AT_REMOVEDIR) == 0)) {
       ++removed_count_;
       return;
     }
@@ -157,8 +160,8 @@ void TreeRemover::OpenSubdirectory(const std::shared_ptr<Directory>& parent,
 }
 
 void TreeRemover::ListEntries(const std::shared_ptr<Directory>& directory) {
-  std::vector<std::string> subdirectories;
-  FileList files;
+  DirectoryEntries entries;
+  auto& [files, subdirectories] = entries;
   while (directory->stream && subdirectories.size() + files.size() < kMaxListedCount) {
     errno = 0;
     const dirent* entry = readdir(directory->stream.get());
@@ -175,15 +178,20 @@ void TreeRemover::ListEntries(const std::shared_ptr<Directory>& directory) {
     }
   }
   if (directory->stream) PushJob({Job::Kind::kList, directory});
-  for (std::string& name : subdirectories) {
+  PushEntries(directory, std::move(entries));
+}
+
+void TreeRemover::PushEntries(const std::shared_ptr<Directory>& directory,
+                              DirectoryEntries entries) {
+  for (std::string& name : entries.subdirectories) {
     PushJob({Job::Kind::kOpenSubdirectory, directory, {std::move(name)}});
   }
-  std::vector<std::string> names = OrderForUnlinking(std::move(files));
+  std::vector<std::string> names = OrderForUnlinking(std::move(entries.files));
   // The rate limit paces whole batches, so a batch takes at most a tenth of a second of it.
   const size_t max_batch_count =
-      max_rate_ == 0
+      options_.max_rate == 0
           ? fuse::kMaxUnlinkBatchCount
-          : std::clamp<size_t>(static_cast<size_t>(max_rate_ / 10), 1, fuse::kMaxUnlinkBatchCount);
+          : std::clamp<size_t>(options_.max_rate / 10, 1, fuse::kMaxUnlinkBatchCount);
   for (auto name = names.begin(); name != names.end();) {
     Job job{Job::Kind::kUnlinkFiles, directory};
     for (size_t size = 0; name != names.end() && job.names.size() < max_batch_count; ++name) {
@@ -195,10 +203,30 @@ void TreeRemover::ListEntries(const std::shared_ptr<Directory>& directory) {
   }
 }
 
-void TreeRemover::UnlinkFiles(Directory& directory, std::span<const std::string> names) {
+bool TreeRemover::IsOldEnough(Directory& directory, const std::string& name) {
+  struct stat status{};
+  if (fstatat(directory.descriptor.Get(), name.c_str(), &status, AT_SYMLINK_NOFOLLOW) != 0) {
+    if (errno != ENOENT) ReportError(directory, name, errno);
+    return false;
+  }
+  if (status.st_mtime < options_.min_kept_time) return true;
+  directory.is_kept = true;
+  return false;
+}
+
+void TreeRemover::UnlinkFiles(Directory& directory, std::vector<std::string> names) {
+  // The times are read after this wait, so that they are current.
   WaitForRateLimit(names.size());
-  RemoveEntry(directory, names.front(), 0);
-  names = names.subspan(1);
+  if (options_.min_kept_time) {
+    found_count_ -= std::erase_if(
+        names, [&](const std::string& name) { return !IsOldEnough(directory, name); });
+  }
+  // The first call has the kernel check the directory's permissions.
+  while (!names.empty()) {
+    RemoveEntry(directory, names.back(), 0);
+    names.pop_back();
+    if (!options_.is_dry_run) break;
+  }
   if (names.empty()) return;
   fuse::UnlinkBatch batch;
   char* output = batch.names.data();
@@ -216,7 +244,14 @@ void TreeRemover::UnlinkFiles(Directory& directory, std::span<const std::string>
 }
 
 void TreeRemover::RemoveEntry(Directory& directory, const std::string& name, int flags) {
-  if (unlinkat(directory.descriptor.Get(), name.c_str(), flags) != 0 && errno != ENOENT) {
+  if (options_.is_dry_run) {
+    fmt::print("{}\n", monitor::EscapeName(directory.GetPath(name)));
+  } else if (unlinkat(directory.descriptor.Get(), name.c_str(), flags) != 0 && errno != ENOENT) {
+    // A file that has appeared since the listing is recent.
+    if (options_.min_kept_time && errno == ENOTEMPTY) {
+      directory.is_kept = true;
+      return;
+    }
     return ReportError(directory, name, errno);
   }
   ++removed_count_;
@@ -226,8 +261,8 @@ void TreeRemover::EndJob(std::shared_ptr<Directory> directory) {
   while (--directory->pending_count == 0 && directory->parent) {
     std::shared_ptr<Directory> parent = std::move(directory->parent);
     directory->descriptor = real_runtime::OwnedDescriptor();
-    if (directory->has_failed) {
-      parent->has_failed = true;
+    if (directory->is_kept) {
+      parent->is_kept = true;
     } else {
       RemoveEntry(*parent, directory->name, AT_REMOVEDIR);
     }
@@ -237,23 +272,20 @@ void TreeRemover::EndJob(std::shared_ptr<Directory> directory) {
 
 void TreeRemover::WaitForRateLimit(size_t entry_count) {
   using Clock = std::chrono::steady_clock;
-  if (max_rate_ == 0) return;
+  if (options_.max_rate == 0 || options_.is_dry_run) return;
   std::unique_lock lock(mutex_);
   const Clock::time_point start_time = std::max(next_start_time_, Clock::now());
-  next_start_time_ = start_time + std::chrono::duration_cast<Clock::duration>(
-                                      std::chrono::duration<double>(entry_count / max_rate_));
+  next_start_time_ =
+      start_time + std::chrono::duration_cast<Clock::duration>(
+                       std::chrono::duration<double>(1.0 * entry_count / options_.max_rate));
   lock.unlock();
   std::this_thread::sleep_until(start_time);
 }
 
 void TreeRemover::ReportError(Directory& directory, const std::string& name, int error_number) {
-  directory.has_failed = true;
+  directory.is_kept = true;
   ++error_count_;
-  std::filesystem::path path = name;
-  for (const Directory* ancestor = &directory; ancestor; ancestor = ancestor->parent.get()) {
-    path = ancestor->name / path;
-  }
-  fmt::print(stderr, "wutong: cannot remove {:?}: {}\n", path.native(),
+  fmt::print(stderr, "wutong: cannot remove {:?}: {}\n", directory.GetPath(name),
              std::generic_category().message(error_number));
 }
 

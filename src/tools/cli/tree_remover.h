@@ -5,25 +5,33 @@
 #include <memory>
 #include <mutex>
 #include <set>
-#include <span>
 #include <string>
 #include <vector>
 
-#include "base/result.h"
+#include "cli/removal_targets.h"
 
 namespace wutong::cli {
+
+struct RemovalOptions {
+  bool is_recursive = false;
+  bool is_dry_run = false;  // Prints each path instead of removing it.
+  // In entries per second; 0 means no limit. A higher rate raises the latency of other calls
+  // (journal/131-pacing-deletion.md).
+  size_t max_rate = 12'000;
+  // Keeps what has this st_mtime or a later one, and the directories among the given paths.
+  std::optional<time_t> min_kept_time;
+};
 
 // Deletes trees on several threads, with the caller's permissions. It reaches every entry through
 // the descriptor of its directory, so it follows no symbolic link and enters no mount point, even
 // if the tree changes meanwhile. It prints each failure to standard error and continues.
 class TreeRemover {
  public:
-  // `max_rate` is in entries per second; 0 means no limit.
-  explicit TreeRemover(double max_rate);
+  explicit TreeRemover(RemovalOptions options);
 
-  // Queues `path`. Refuses ".", "..", a mount point, and a directory unless `is_recursive`.
-  Result<> AddPath(const std::string& path, bool is_recursive);
-  // Returns when no work is left. Call it from each thread, after AddPath.
+  // Queues `paths`, except those for which it returns the error of FindRemovalTargets.
+  std::vector<Error> AddPaths(const std::vector<std::string>& paths);
+  // Returns when no work is left. Call it from each thread, after AddPaths.
   void RunWorker();
 
   uint64_t GetFoundCount() const { return found_count_; }
@@ -33,24 +41,27 @@ class TreeRemover {
  private:
   struct Directory;
   struct Job {
-    enum class Kind : uint8_t { kOpenSubdirectory, kList, kUnlinkFiles };
+    enum class Kind : uint8_t { kOpenParent, kOpenSubdirectory, kList, kUnlinkFiles };
     Kind kind;
     std::shared_ptr<Directory> directory;
     std::vector<std::string> names;
   };
 
   void PushJob(Job job);
-  void RunJob(const Job& job);
-  void OpenSubdirectory(const std::shared_ptr<Directory>& parent, const std::string& name);
+  void RunJob(Job& job);
+  void EnterParent(const std::shared_ptr<Directory>& directory);
+  void EnterSubdirectory(const std::shared_ptr<Directory>& parent, const std::string& name);
   void ListEntries(const std::shared_ptr<Directory>& directory);
-  void UnlinkFiles(Directory& directory, std::span<const std::string> names);
+  void PushEntries(const std::shared_ptr<Directory>& directory, DirectoryEntries entries);
+  bool IsOldEnough(Directory& directory, const std::string& name);
+  void UnlinkFiles(Directory& directory, std::vector<std::string> names);
   void RemoveEntry(Directory& directory, const std::string& name, int flags);
   // Removes each directory, from `directory` upward, whose last job has ended.
   void EndJob(std::shared_ptr<Directory> directory);
   void WaitForRateLimit(size_t entry_count);
   void ReportError(Directory& directory, const std::string& name, int error_number);
 
-  const double max_rate_;
+  const RemovalOptions options_;
   std::set<std::string> mount_point_names_;  // The last components only.
   std::atomic<uint64_t> found_count_ = 0;
   std::atomic<uint64_t> removed_count_ = 0;
