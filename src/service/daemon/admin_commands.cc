@@ -12,6 +12,7 @@
 #include "daemon/demoted_members.h"
 #include "daemon/disk_commands.h"
 #include "daemon/stop_request.h"
+#include "daemon/usage_commands.h"
 #include "fuse/policy/timeouts.h"
 #include "fuse_linux/connection/timeout_guard.h"
 
@@ -198,6 +199,7 @@ AdminCommands MakeAdminCommands(AdminContext context) {
                          {"trust-disk", action(TrustEtcdData)},
                          {"remove", action(DeleteNode)}};
   commands.merge(MakeCheckCommands(context.node, context.config));
+  commands.merge(MakeUsageCommands(context.node, context.config));
   commands.merge(MakeDiskCommands(context.node));
   commands.merge(MakeMonitorCommands(context.monitor));
   return commands;

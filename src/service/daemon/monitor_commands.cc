@@ -1,18 +1,13 @@
 #include "daemon/monitor_commands.h"
 
 #include <absl/strings/escaping.h>
-#include <linux/limits.h>
-#include <sys/stat.h>
-#include <sys/xattr.h>
 
+#include "daemon/caller_access.h"
 #include "daemon/json_codec.h"
-#include "daemon/mount_lookup.h"
 #include "monitor/status_json.h"
 
 namespace wutong::daemon {
 namespace {
-
-constexpr const char* kAccessAclName = "system.posix_acl_access";
 
 Task<Result<monitor::Json>> GetStatus(Monitor& monitor, monitor::Json /*request*/) {
   const Result<cluster::ClusterStatus> status = co_await monitor.observer.QueryStatus();
@@ -67,33 +62,6 @@ Task<Result<monitor::Json>> GetWebLink(Monitor& monitor, monitor::Json /*request
       {"url", CO_TRY(monitor.web.GetUrl()) + "#key=" + monitor.web.GetViewKey()}};
 }
 
-bool MaySearchHostDirectory(const host::Path& path, const fs::UserIdentity& user) {
-  struct stat status{};
-  if (stat(path.c_str(), &status) != 0) return false;
-  fs::Inode inode{.status = {.mode = status.st_mode, .uid = status.st_uid, .gid = status.st_gid}};
-  std::string acl(XATTR_SIZE_MAX, '\0');
-  if (const ssize_t size = getxattr(path.c_str(), kAccessAclName, acl.data(), acl.size());
-      size > 0) {
-    inode.extended_attributes[kAccessAclName] = acl.substr(0, size);
-  }
-  return fs::MaySearchDirectory(inode, user);
-}
-
-// Succeeds if the kernel would let `user` reach the root of this node's mount.
-Result<> CheckMountAccess(const host::Path& runtime_directory, const fs::UserIdentity& user) {
-  for (const auto& [mount_point, mount] : TRY(ListMounts())) {
-    if (mount.runtime_directory != runtime_directory || !mount.allows_other_users ||
-        mount.root != "/") {
-      continue;
-    }
-    host::Path ancestor = mount_point.parent_path();
-    for (; MaySearchHostDirectory(ancestor, user); ancestor = ancestor.parent_path()) {
-      if (!ancestor.has_relative_path()) return {};
-    }
-  }
-  return MakePosixError(EACCES);
-}
-
 Task<Result<monitor::Json>> InspectPath(Monitor& monitor, monitor::Json request) {
   std::string path;
   if (!absl::CUnescape(request.value("path", ""), &path)) {
@@ -103,13 +71,8 @@ Task<Result<monitor::Json>> InspectPath(Monitor& monitor, monitor::Json request)
   if (!absl::CUnescape(request.value("mount_root", "/"), &mount_root)) {
     co_return MakeError(ErrorCode::kInvalidArgument, "\"mount_root\" is not a C-escaped string");
   }
-  fs::UserIdentity user{request.at("caller").at("uid"), request.at("caller").at("gids")};
-  if (user.uid == geteuid()) user.uid = 0;  // It can read the disk and the credentials.
-  if (user.uid != 0) {
-    CO_TRY(co_await RunBlocking([directory = monitor.config.runtime_directory, user] {
-      return CheckMountAccess(directory, user);
-    }));
-  }
+  fs::UserIdentity user =
+      CO_TRY(co_await AdmitMountUser(monitor.config.runtime_directory, request));
   co_return co_await monitor.inspector.InspectPath(std::move(path), std::move(user),
                                                    std::move(mount_root));
 }

@@ -1,1 +1,1 @@
-wutong_add_layer(node LAYERS fsck)
+wutong_add_layer(node LAYERS fsck usage)

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "runtime/combinators.h"
+#include "usage/usage_scan.h"
 
 namespace wutong::node {
 namespace {
@@ -221,6 +222,7 @@ void Node::BeginIncarnation(std::unique_ptr<cluster::Membership> joined) {
                                                   MakeLockMasterOptions(budget_.lock_master_bytes));
   components.check_service = std::make_unique<fsck::CheckService>(
       *rpc_, membership, *components.block_client, *components.block_server);
+  usage::ServeUsageScans(membership, *components.block_client);
   components.log = wal::CreateWriteAheadLog(membership, *components.block_client,
                                             {.memory_budget_bytes = budget_.log_bytes});
   file_system_->Attach(membership, *components.block_client, components.block_server.get(),

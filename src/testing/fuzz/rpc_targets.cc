@@ -17,6 +17,7 @@
 #include "security/node_authenticator.h"
 #include "sim/path_client.h"
 #include "sim/simulated_farm.h"
+#include "usage/messages.h"
 
 namespace wutong::fuzz {
 namespace {
@@ -76,8 +77,9 @@ constexpr auto kRequestTypes = ListRequestTypes<
     file_lock::ReportRequest, cluster::RegisterKeyRequest, security::FetchKeyringRequest,
     security::ExchangeKeysRequest, security::TokenRegistrationRequest, fsck::ScanGroupRequest,
     fsck::ScanRangesRequest, fsck::CompareReplicasRequest, fs::PendingWorkRequest,
-    monitor::ActivityReportRequest, monitor::ClusterActivityRequest, fsck::DiscardLostRangesRequest,
-    fs::QueryTimeRequest, fs::SettleTimeRequest, fs::EndEstimatesRequest>();
+    usage::ScanUsageRequest, monitor::ActivityReportRequest, monitor::ClusterActivityRequest,
+    fsck::DiscardLostRangesRequest, fs::QueryTimeRequest, fs::SettleTimeRequest,
+    fs::EndEstimatesRequest>();
 
 rpc::HelloFrame GenerateHello(FuzzInput& input) {
   const Buffer message = input.ReadIndex(2) == 0

@@ -22,6 +22,7 @@ int main(int argc, char** argv) {
   wutong::cli::AddStatsCommand(app);
   wutong::cli::AddRemoveCommand(app);
   wutong::cli::AddDfCommand(app);
+  wutong::cli::AddDuCommand(app);
   wutong::cli::AddInfoCommand(app);
   wutong::cli::AddDoctorCommand(app);
   wutong::cli::AddFsckCommand(app);

@@ -1,0 +1,1 @@
+wutong_add_layer(usage LAYERS fs)
