@@ -161,7 +161,8 @@ def test_older_than_removes_exactly_what_its_dry_run_prints(directories):
 def test_list_is_unlinked_in_batches(cluster, uses_input):
     for name in "ab":
         create_files(cluster.mounts[1] / name, 200)
-    paths = [f"{cluster.mounts[0]}/{name}/frame.{index}" for index in range(1, 200) for name in "ab"]
+    paths = [f"{cluster.mounts[0]}/{name}/frame.{index}"
+             for index in range(1, 200) for name in "ab"]
     if uses_input:
         run_wutong("rm", "--stdin", "-0", input="\0".join(paths))
     else:
@@ -184,7 +185,8 @@ def test_list_may_come_from_an_editor(directories, text, expected_names):
 def test_list_continues_after_errors_unless_its_format_is_wrong(directories):
     create_files(directories[0] / "shot", 2)
     for options, text, message in [
-            (["--stdin"], "shot/frame.0\nshot/frame.1\0", "add -0"), ([], "shot/frame.0", "--stdin"),
+            (["--stdin"], "shot/frame.0\nshot/frame.1\0", "add -0"),
+            ([], "shot/frame.0", "--stdin"),
             (["--stdin", "--older-than", "7"], "shot/frame.0", "is not an age"),
             (["--stdin"], "absent/frame\nshot\nshot/frame.1\n", "2 entries could not be removed")]:
         result = run_wutong("rm", *options, input=text, cwd=directories[0], check=False)

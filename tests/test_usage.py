@@ -32,7 +32,8 @@ def walk_tree(root):
 
 def assert_equals_walk(row, root):
     expected_owners = walk_tree(root)
-    assert {owner["uid"]: [owner[key] for key in KEYS] for owner in row["owners"]} == expected_owners
+    owners = {owner["uid"]: [owner[key] for key in KEYS] for owner in row["owners"]}
+    assert owners == expected_owners
     assert [row[key] for key in KEYS] == [sum(column) for column in zip(*expected_owners.values())]
 
 
