@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "config/byte_size.h"
+#include "fs/space/fill_limits.h"
 
 namespace wutong::monitor {
 namespace {
@@ -37,7 +38,28 @@ size_t CountNodesWithoutDomain(const cluster::ClusterStatus& status) {
   });
 }
 
+bool IsFull(const cluster::ClusterStatus& status) {
+  return status.space.used_bytes > 0 && ComputeAvailableBytes(status) == 0;
+}
+
 }  // namespace
+
+uint64_t ComputeAvailableBytes(const cluster::ClusterStatus& status) {
+  uint64_t raw_bytes = 0;
+  size_t disk_count = 0;
+  for (const cluster::NodeStatus& node : status.nodes) {
+    for (const cluster::DiskSummary& disk : node.disks) raw_bytes += disk.record.capacity_bytes;
+    disk_count += node.disks.size();
+  }
+  const fs::FillLimits limits = fs::ComputeFillLimits(raw_bytes / std::max<size_t>(disk_count, 1));
+  const auto limit_bytes = static_cast<uint64_t>(status.space.capacity_bytes * limits.full);
+  return limit_bytes - std::min(limit_bytes, status.space.used_bytes + fs::kUnreportedBytes);
+}
+
+cluster::ClusterHealth ComputeOverallHealth(const cluster::ClusterStatus& status) {
+  return IsFull(status) ? std::max(status.health, cluster::ClusterHealth::kDegraded)
+                        : status.health;
+}
 
 std::vector<HealthWarning> ListStorageWarnings(const cluster::ClusterStatus& status) {
   std::vector<HealthWarning> warnings;
@@ -47,6 +69,10 @@ std::vector<HealthWarning> ListStorageWarnings(const cluster::ClusterStatus& sta
       warnings.push_back({code, false, fmt::format("{}: {}", condition, disks), std::move(remedy)});
     }
   };
+  if (IsFull(status)) {
+    warnings.push_back({"CLUSTER_FULL", true, "no space is free, so writes fail with ENOSPC",
+                        "delete files, or add disks with 'wutong disk add'"});
+  }
   if (status.unplaced_replica_count > 0 || status.missing_bytes > 0) {
     warnings.push_back(
         {"SPACE_MISSING", false,

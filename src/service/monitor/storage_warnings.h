@@ -4,6 +4,11 @@
 
 namespace wutong::monitor {
 
+// As statfs does, omits the share of the capacity that files cannot use.
+uint64_t ComputeAvailableBytes(const cluster::ClusterStatus& status);
+// `status.health`, but at best kDegraded while the cluster is full.
+cluster::ClusterHealth ComputeOverallHealth(const cluster::ClusterStatus& status);
+
 // The part of ListHealthWarnings that is about disks, space and failure domains.
 std::vector<HealthWarning> ListStorageWarnings(const cluster::ClusterStatus& status);
 
