@@ -4,8 +4,13 @@
 
 #include <numeric>
 
+#include "fuse/request.h"
+
 namespace wutong::fuse {
 namespace {
+
+// Of each map. Further threads count as an unknown one of their user, and further files not at all.
+constexpr size_t kMaxSampledCount = 4096;
 
 struct OpcodeClass {
   int8_t operation_index = -1;
@@ -79,6 +84,30 @@ std::vector<TopInodeSketch::Item> TopInodeSketch::TakeTopItems(size_t max_count)
   items.resize(std::min(items.size(), max_count));
   *this = {};
   return items;
+}
+
+CallerLoad& CallerLoad::operator+=(const CallerLoad& other) {
+  request_count += other.request_count;
+  read_bytes += other.read_bytes;
+  written_bytes += other.written_bytes;
+  return *this;
+}
+
+void RequestStatistics::RecordCaller(const Request& request, uint32_t thread_id) {
+  std::pair caller(request.header.uid, thread_id);
+  if (callers.size() >= kMaxSampledCount && !callers.contains(caller)) caller.second = 0;
+  CallerLoad& load = callers[caller];
+  ++load.request_count;
+  ArgumentReader arguments = request.arguments;
+  if (request.header.opcode == FUSE_READ) {
+    load.read_bytes += arguments.ReadStruct<fuse_read_in>().size;
+  } else if (request.header.opcode == FUSE_WRITE) {
+    load.written_bytes += arguments.ReadStruct<fuse_write_in>().size;
+    if (file_write_counts.size() < kMaxSampledCount) file_write_counts.try_emplace(request.inode);
+    if (const auto file = file_write_counts.find(request.inode); file != file_write_counts.end()) {
+      ++file->second;
+    }
+  }
 }
 
 void RequestStatistics::RecordRequest(uint32_t opcode, fs::InodeNumber inode, Duration latency) {

@@ -1,9 +1,11 @@
-// What a mount records about its requests besides counters. Recording allocates nothing.
+// What a mount records about its requests besides counters. Recording allocates nothing
+// unless callers are being sampled.
 #pragma once
 
 #include <algorithm>
 #include <array>
 #include <bit>
+#include <map>
 #include <string_view>
 #include <vector>
 
@@ -61,11 +63,30 @@ inline constexpr auto kTimedOperationNames =
 
 using OperationLatencies = std::array<LatencyHistogram, kTimedOperationNames.size()>;
 
+struct CallerLoad {
+  // In requests. Each 64 KiB count as a further one.
+  uint64_t GetCost() const { return request_count + ((read_bytes + written_bytes) / (64 * kKiB)); }
+  CallerLoad& operator+=(const CallerLoad& other);
+
+  uint64_t request_count = 0;
+  uint64_t read_bytes = 0;
+  uint64_t written_bytes = 0;
+};
+// By uid and thread id. Thread 0 is an unknown one.
+using CallerLoads = std::map<std::pair<uint32_t, uint32_t>, CallerLoad>;
+
+class Request;
+
 struct RequestStatistics {
   void RecordRequest(uint32_t opcode, fs::InodeNumber inode, Duration latency);
+  // Call it before the request's arguments are read, if it starts before `sampling_end`.
+  void RecordCaller(const Request& request, uint32_t thread_id);
 
   OperationLatencies latencies;  // In the order of kTimedOperationNames.
   TopInodeSketch directories;    // Of the requests that read or change a directory's entries.
+  TimePoint sampling_end;
+  CallerLoads callers;
+  std::map<fs::InodeNumber, uint64_t> file_write_counts;
 };
 
 }  // namespace wutong::fuse
