@@ -15,6 +15,8 @@ struct NodeLatencies {
   Duration loop_delay{};     // Its timers were repeatedly this late.
   Duration network_delay{};  // Round trips to each of several peers repeatedly took this long.
   Duration disk_latency{};   // Of its slowest disk; see LocalDisk::GetWriteLatency.
+  // Of its last heartbeat. The cause can be this node or the controller.
+  Duration heartbeat_delay{};
 };
 
 }  // namespace wutong::cluster

@@ -92,6 +92,8 @@ struct HeartbeatResponse {
   DiskCounters write_counters;  // A few, for a storage node to witness.
   // From the request's arrival to this answer. The default accounts for any delay.
   Duration hold_time = kLeaseDuration;
+  // For a controller, whose own heartbeats may use no network: those of other nodes are late.
+  bool requests_measurement = false;
 };
 
 struct HeartbeatRequest {

@@ -50,6 +50,12 @@ void SlowNodeDetector::RecordLatencies(NodeId node, const NodeLatencies& latenci
   }
 }
 
+bool SlowNodeDetector::AreHeartbeatsLate() const {
+  return std::ranges::count_if(reports_ | std::views::values, [](const Report& report) {
+           return report.latencies.heartbeat_delay >= kMinSlowDelay;
+         }) >= 2;
+}
+
 bool SlowNodeDetector::UpdateMarks(ClusterMap& map, TimePoint now) {
   std::erase_if(reports_, [&map](const auto& entry) {
     const auto node = map.nodes.find(entry.first);

@@ -18,6 +18,8 @@ class SlowNodeDetector {
   explicit SlowNodeDetector(TimePoint term_start) : term_start_(term_start) {}
 
   void RecordLatencies(NodeId node, const NodeLatencies& latencies, TimePoint now);
+  // Whether the controller's own node may be what delays the heartbeats.
+  bool AreHeartbeatsLate() const;
   // Demotes and promotes nodes. Returns whether it has changed `map`.
   bool UpdateMarks(ClusterMap& map, TimePoint now);
 
