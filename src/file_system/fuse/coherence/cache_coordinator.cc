@@ -202,10 +202,10 @@ bool CacheCoordinator::AdmitFileTimeout(InodeRecord& record, const fs::Attribute
   if (record.GetHandleCount() > 0) {
     if (record.ForbidsTimeouts()) return false;
     const Duration age = ComputeAge(attributes.status.change_time, loop_.GetWallTime());
-    const bool is_quiet =
-        reader_scan_time_ && loop_.GetTime() < *reader_scan_time_ + kQuietFileAge
-            ? age >= kQuietFileAge
-            : age >= kMinOpenFileAge || ++record.unchanged_request_count > kMinUnchangedRequestCount;
+    const bool is_quiet = reader_scan_time_ && loop_.GetTime() < *reader_scan_time_ + kQuietFileAge
+                              ? age >= kQuietFileAge
+                              : age >= kMinOpenFileAge ||
+                                    ++record.unchanged_request_count > kMinUnchangedRequestCount;
     if (!is_quiet) return false;
     record.RecordUnknownReaders();
   }
