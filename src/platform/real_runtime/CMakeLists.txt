@@ -1,4 +1,4 @@
-wutong_add_layer(real_runtime LAYERS runtime LIBRARIES uring TEST_LAYERS rpc)
+wutong_add_layer(real_runtime LAYERS runtime LIBRARIES uring TEST_LAYERS rpc tls)
 target_link_libraries(real_runtime_test PRIVATE seccomp)
 
 add_executable(runtime_benchmark benchmark/main.cc)

@@ -5,6 +5,9 @@
 #include <algorithm>
 #include <array>
 #include <boost/container/static_vector.hpp>
+#include <ranges>
+
+#include "runtime/bulk_work.h"
 
 namespace wutong::real_runtime {
 namespace {
@@ -14,17 +17,41 @@ constexpr size_t kReadAheadSize = 16 * kKiB;
 // Past this size, batching saves little compared with the cost of the bytes.
 constexpr size_t kMaxBatchSize = 32 * kKiB;
 constexpr size_t kMaxIoVectorCount = 128;
+constexpr size_t kMaxWrittenSegmentCount = kMaxIoVectorCount / 2;
+
+// These two return the number of bytes, or the negated errno.
+ssize_t SendSegments(const OwnedDescriptor& socket, const auto& segments, size_t skipped_size) {
+  boost::container::static_vector<iovec, kMaxIoVectorCount> vectors;
+  for (const auto& segment : segments | std::views::take(kMaxWrittenSegmentCount)) {
+    for (std::string_view bytes : {std::string_view(segment.bytes), segment.buffer.GetView()}) {
+      const size_t prefix_size = std::min(skipped_size, bytes.size());
+      skipped_size -= prefix_size;
+      bytes.remove_prefix(prefix_size);
+      if (!bytes.empty()) vectors.push_back({const_cast<char*>(bytes.data()), bytes.size()});
+    }
+  }
+  const msghdr message{.msg_iov = vectors.data(), .msg_iovlen = vectors.size()};
+  const ssize_t size = sendmsg(socket.Get(), &message, MSG_NOSIGNAL);
+  return size < 0 ? -errno : size;
+}
+
+ssize_t ReceiveBytes(const OwnedDescriptor& socket, char* output, size_t max_size) {
+  const ssize_t size = recv(socket.Get(), output, max_size, 0);
+  return size < 0 ? -errno : size;
+}
 
 }  // namespace
 
 TcpConnection::TcpConnection(RealEventLoop& loop, OwnedDescriptor socket, Address peer_address)
     : loop_(loop),
-      socket_(std::move(socket)),
-      watcher_(loop, socket_.Get()),
+      socket_(std::make_shared<OwnedDescriptor>(std::move(socket))),
+      watcher_(loop, socket_->Get()),
       peer_address_(std::move(peer_address)),
-      blocked_writer_(loop) {}
+      background_writer_(loop) {}
 
-TcpConnection::~TcpConnection() { WriteSegments(); }
+TcpConnection::~TcpConnection() {
+  if (!has_offloaded_write_) WriteSegments();
+}
 
 void TcpConnection::Send(const Encoder& header, const Encoder& body) {
   if (send_error_number_ != 0) return;
@@ -51,40 +78,50 @@ TcpConnection::Segment& TcpConnection::GetOpenSegment() {
 }
 
 void TcpConnection::FlushOutput() {
-  if (blocked_writer_.IsEmpty() && !WriteSegments()) blocked_writer_.Spawn(WriteWhenWritable());
+  if (!background_writer_.IsEmpty()) return;
+  const bool is_offloaded = ShouldOffload(unsent_size_);
+  if (is_offloaded || !WriteSegments()) {
+    background_writer_.Spawn(WriteInBackground(/*is_socket_full=*/!is_offloaded));
+  }
 }
 
-Task<> TcpConnection::WriteWhenWritable() {
-  do {
-    co_await watcher_.WaitUntilWritable();
-  } while (!WriteSegments());
+Task<> TcpConnection::WriteInBackground(bool is_socket_full) {
+  while (unsent_size_ > 0) {
+    if (is_socket_full) co_await watcher_.WaitUntilWritable();
+    if (ShouldOffload(unsent_size_)) {
+      is_socket_full = !co_await OffloadWrite();
+    } else {
+      is_socket_full = !WriteSegments();
+    }
+  }
   output_.shrink_to_fit();
 }
 
 bool TcpConnection::WriteSegments() {
   while (unsent_size_ > 0) {
-    boost::container::static_vector<iovec, kMaxIoVectorCount> vectors;
-    size_t skipped_size = sent_size_;
-    for (const Segment& segment : output_) {
-      if (vectors.size() + 2 > kMaxIoVectorCount) break;
-      for (std::string_view bytes : {std::string_view(segment.bytes), segment.buffer.GetView()}) {
-        const size_t prefix_size = std::min(skipped_size, bytes.size());
-        skipped_size -= prefix_size;
-        bytes.remove_prefix(prefix_size);
-        if (!bytes.empty()) vectors.push_back({const_cast<char*>(bytes.data()), bytes.size()});
-      }
-    }
-    const msghdr message{.msg_iov = vectors.data(), .msg_iovlen = vectors.size()};
-    const ssize_t size = sendmsg(socket_.Get(), &message, MSG_NOSIGNAL);
-    if (size >= 0) {
-      DropSentBytes(size);
-    } else if (errno == EAGAIN) {
-      return false;
-    } else {
-      send_error_number_ = errno;
-      DropSentBytes(unsent_size_);
-      shutdown(socket_.Get(), SHUT_RDWR);  // Wakes Receive, which reports the error.
-    }
+    if (!RecordWrite(SendSegments(*socket_, output_, sent_size_))) return false;
+  }
+  return true;
+}
+
+// Send may extend the last segment meanwhile, so the work has copies.
+Task<bool> TcpConnection::OffloadWrite() {
+  const auto segments = output_ | std::views::take(kMaxWrittenSegmentCount);
+  has_offloaded_write_ = true;
+  const ssize_t result = co_await RunBulkWork(
+      unsent_size_,
+      [socket = socket_, copies = std::vector<Segment>(segments.begin(), segments.end()),
+       skipped_size = sent_size_] { return SendSegments(*socket, copies, skipped_size); });
+  has_offloaded_write_ = false;
+  co_return RecordWrite(result);
+}
+
+bool TcpConnection::RecordWrite(ssize_t result) {
+  if (result == -EAGAIN) return false;
+  DropSentBytes(result >= 0 ? result : unsent_size_);
+  if (result < 0) {
+    send_error_number_ = static_cast<int>(-result);
+    shutdown(socket_->Get(), SHUT_RDWR);  // Wakes Receive, which reports the error.
   }
   return true;
 }
@@ -114,7 +151,10 @@ Task<Result<Buffer>> TcpConnection::Receive(size_t max_size) {
   size_t position = input_.size();
   std::ranges::copy(TakeInput(position).GetView(), frame.GetMutableData());
   while (true) {
-    position += CO_TRY(ReadSome(frame.GetMutableData() + position, size - position));
+    const auto receive_rest = [socket = socket_, rest = frame.Slice(position, size - position)] {
+      return ReceiveBytes(*socket, auto(rest).GetMutableData(), rest.size());
+    };
+    position += CO_TRY(CheckRead(co_await RunBulkWork(size - position, receive_rest)));
     if (position == size) co_return frame;
     co_await watcher_.WaitUntilReadable();
   }
@@ -124,20 +164,20 @@ Result<> TcpConnection::ReadAhead() {
   // On the stack, so that an idle connection holds no buffer.
   std::array<char, kReadAheadSize> bytes;
   std::ranges::copy(input_.GetView(), bytes.data());
-  const size_t size = TRY(ReadSome(bytes.data() + input_.size(), bytes.size() - input_.size()));
+  const size_t size = TRY(CheckRead(
+      ReceiveBytes(*socket_, bytes.data() + input_.size(), bytes.size() - input_.size())));
   input_ = Buffer::CopyFrom({bytes.data(), input_.size() + size});
   return {};
 }
 
-Result<size_t> TcpConnection::ReadSome(char* output, size_t size) {
-  const ssize_t result = recv(socket_.Get(), output, size, 0);
+Result<size_t> TcpConnection::CheckRead(ssize_t result) const {
   if (result > 0) return result;
   if (send_error_number_ != 0) {
     return MakeErrnoError(ErrorCode::kUnavailable, "send", send_error_number_);
   }
   if (result == 0) return MakeError(ErrorCode::kUnavailable, "connection closed by the peer");
-  if (errno == EAGAIN) return 0;
-  return MakeErrnoError(ErrorCode::kUnavailable, "recv");
+  if (result == -EAGAIN) return 0;
+  return MakeErrnoError(ErrorCode::kUnavailable, "recv", static_cast<int>(-result));
 }
 
 Buffer TcpConnection::TakeInput(size_t size) {

@@ -9,7 +9,8 @@
 
 namespace wutong::real_runtime {
 
-// Frames on a connected stream socket, each preceded by its size as a FrameSize.
+// Frames on a connected stream socket, each preceded by its size as a FrameSize. The system calls
+// of large transfers are bulk work.
 class TcpConnection final : public Connection, private BatchedOutput {
  public:
   TcpConnection(RealEventLoop& loop, OwnedDescriptor socket, Address peer_address);
@@ -30,15 +31,18 @@ class TcpConnection final : public Connection, private BatchedOutput {
   void FlushOutput() override;
   // Returns false if the socket is full.
   bool WriteSegments();
+  Task<bool> OffloadWrite();
+  // `result` is a number of bytes, or a negated errno. Returns false if the socket is full.
+  bool RecordWrite(ssize_t result);
   void DropSentBytes(size_t size);
-  Task<> WriteWhenWritable();
-  // Returns 0 if no byte is available.
-  Result<size_t> ReadSome(char* output, size_t size);
+  Task<> WriteInBackground(bool is_socket_full);
+  // `result` is as for RecordWrite. Returns 0 if no byte was available.
+  Result<size_t> CheckRead(ssize_t result) const;
   Result<> ReadAhead();
   Buffer TakeInput(size_t size);
 
   RealEventLoop& loop_;
-  OwnedDescriptor socket_;
+  std::shared_ptr<const OwnedDescriptor> socket_;  // Shared with bulk work.
   DescriptorWatcher watcher_;
   Address peer_address_;
   Buffer input_;
@@ -46,7 +50,8 @@ class TcpConnection final : public Connection, private BatchedOutput {
   size_t sent_size_ = 0;  // Of the first segment.
   size_t unsent_size_ = 0;
   int send_error_number_ = 0;
-  TaskScope blocked_writer_;
+  bool has_offloaded_write_ = false;
+  TaskScope background_writer_;
 };
 
 }  // namespace wutong::real_runtime

@@ -14,12 +14,19 @@ constexpr size_t kNonceSize = 12;
 }  // namespace
 
 FrameCipher::FrameCipher(Direction direction, std::string secret, uint64_t max_bytes_per_key)
-    : direction_(direction),
-      secret_(std::move(secret)),
-      max_bytes_per_key_(max_bytes_per_key),
-      context_(EVP_CIPHER_CTX_new(), EVP_CIPHER_CTX_free) {
-  CHECK(context_ != nullptr);
+    : direction_(direction), secret_(std::move(secret)), max_bytes_per_key_(max_bytes_per_key) {
   InstallNextKey();
+}
+
+FrameCipher::FrameCipher(Direction direction, std::string key, uint64_t frame_index,
+                         std::in_place_t /*tag*/)
+    : direction_(direction), key_(std::move(key)), frame_index_(frame_index) {
+  InstallKey();
+}
+
+FrameCipher FrameCipher::DetachFrame(size_t plaintext_size) {
+  const uint64_t frame_index = CountFrame(plaintext_size);
+  return {direction_, key_, frame_index, std::in_place};
 }
 
 Buffer FrameCipher::EncryptFrame(const Encoder& header, const Encoder& body) {
@@ -53,21 +60,32 @@ Result<Buffer> FrameCipher::DecryptFrame(Buffer frame) {
                    frame.size());
 }
 
-void FrameCipher::StartFrame(size_t plaintext_size) {
+uint64_t FrameCipher::CountFrame(size_t plaintext_size) {
+  // A detached cipher has no secret. Its second frame would repeat a nonce.
+  CHECK(!secret_.empty() || key_byte_count_ == 0);
   if (key_byte_count_ >= max_bytes_per_key_) InstallNextKey();
   key_byte_count_ += plaintext_size + kTagSize;
+  return frame_index_++;
+}
+
+void FrameCipher::StartFrame(size_t plaintext_size) {
+  const uint64_t frame_index = CountFrame(plaintext_size);
   std::array<unsigned char, kNonceSize> nonce{};
-  std::memcpy(nonce.data(), &frame_index_, sizeof(frame_index_));
-  ++frame_index_;
+  std::memcpy(nonce.data(), &frame_index, sizeof(frame_index));
   CHECK(EVP_CipherInit_ex2(context_.get(), nullptr, nullptr, nonce.data(),
                            std::to_underlying(direction_), nullptr) == 1);
 }
 
 void FrameCipher::InstallNextKey() {
-  const std::string key = ComputeHmacSha256(secret_, "key");
+  key_ = ComputeHmacSha256(secret_, "key");
   secret_ = ComputeHmacSha256(secret_, "next secret");
   key_byte_count_ = 0;
-  CHECK(EVP_CipherInit_ex2(context_.get(), FetchLinkCipher().value(), CastToBytes(key), nullptr,
+  InstallKey();
+}
+
+void FrameCipher::InstallKey() {
+  CHECK(context_ != nullptr);
+  CHECK(EVP_CipherInit_ex2(context_.get(), FetchLinkCipher().value(), CastToBytes(key_), nullptr,
                            std::to_underlying(direction_), nullptr) == 1);
 }
 

@@ -29,9 +29,17 @@ class FrameCipher {
   Buffer EncryptFrame(const Encoder& header, const Encoder& body);
   // Decrypts in place. Fails with kUnauthenticated, after which the cipher must not be used.
   Result<Buffer> DecryptFrame(Buffer frame);
+  // Skips the next frame, which has `plaintext_size` bytes. Returns a cipher for only that frame,
+  // which any thread may use.
+  FrameCipher DetachFrame(size_t plaintext_size);
 
  private:
+  FrameCipher(Direction direction, std::string key, uint64_t frame_index, std::in_place_t /*tag*/);
+
+  // Returns the frame's index.
+  uint64_t CountFrame(size_t plaintext_size);
   void StartFrame(size_t plaintext_size);
+  void InstallKey();
   void InstallNextKey();
   // Returns the end of the output. An incomplete block is held back until the next call.
   char* TransformBytes(std::string_view input, char* output);
@@ -39,10 +47,12 @@ class FrameCipher {
 
   Direction direction_;
   std::string secret_;  // Of the next key.
-  uint64_t max_bytes_per_key_;
+  std::string key_;
+  uint64_t max_bytes_per_key_ = kMaxBytesPerKey;
   uint64_t key_byte_count_ = 0;
   uint64_t frame_index_ = 0;
-  std::unique_ptr<EVP_CIPHER_CTX, decltype(&EVP_CIPHER_CTX_free)> context_;
+  std::unique_ptr<EVP_CIPHER_CTX, decltype(&EVP_CIPHER_CTX_free)> context_{EVP_CIPHER_CTX_new(),
+                                                                           EVP_CIPHER_CTX_free};
 };
 
 }  // namespace wutong::tls

@@ -30,6 +30,20 @@ TEST(FrameCipherTest, DecryptsInPlaceAcrossKeyChanges) {
   }
 }
 
+TEST(FrameCipherTest, DetachedFramesWorkInAnyOrderAcrossKeyChanges) {
+  FrameCipher sender(Direction::kEncrypt, "secret", /*max_bytes_per_key=*/40);
+  FrameCipher receiver(Direction::kDecrypt, "secret", /*max_bytes_per_key=*/40);
+  const size_t size = Encode(std::string("text")).size();
+  for (int round = 0; round < 4; ++round) {
+    FrameCipher first_sender = sender.DetachFrame(size);
+    const Buffer second = EncryptText(sender, "next");
+    const Buffer first = EncryptText(first_sender, "text");
+    EXPECT_EQ(Decode<std::string>(receiver.DecryptFrame(first).value()).value(), "text");
+    const Buffer plaintext = receiver.DetachFrame(size).DecryptFrame(second).value();
+    EXPECT_EQ(Decode<std::string>(plaintext).value(), "next");
+  }
+}
+
 TEST(FrameCipherTest, ChangesKeyAtLimit) {
   FrameCipher sender(Direction::kEncrypt, "secret", /*max_bytes_per_key=*/1);
   FrameCipher receiver(Direction::kDecrypt, "secret");

@@ -19,6 +19,7 @@
 #include "daemon/node_keys.h"
 #include "daemon/upgrade_barrier.h"
 #include "host/pause_detector.h"
+#include "real_runtime/bulk_pool.h"
 #include "real_runtime/tcp_network.h"
 #include "security/key_service.h"
 #include "security/node_authenticator.h"
@@ -226,6 +227,7 @@ Result<bool> RunDaemon(config::NodeConfig config) {
   real_runtime::RealEventLoopOptions loop_options;
   if (!config.uses_busy_polling) loop_options.max_poll_duration = 0ns;
   real_runtime::RealEventLoop loop(loop_options);
+  real_runtime::BulkPool bulk_pool(loop, real_runtime::ChooseBulkThreadCount());
   const Result<> priority =
       config.uses_realtime_priority ? loop.EnableRealTimePriority() : Result<>();
   if (!priority) Log(LogLevel::kWarning, "{}", priority.error().message);

@@ -10,6 +10,7 @@
 #include "block/read_window.h"
 #include "block/replica_selector.h"
 #include "block/retry_backoff.h"
+#include "runtime/bulk_work.h"
 #include "runtime/combinators.h"
 
 namespace wutong::block {
@@ -55,12 +56,12 @@ std::vector<std::vector<Block>> SplitIntoBatches(std::vector<Block> blocks) {
   return batches;
 }
 
-bool HasValidChecksums(const Block& block) { return block.HasValidChecksums(); }
-bool HasValidChecksums(const BlockOrRedirect& response) {
-  return response.block.HasValidChecksums();
+Task<bool> VerifyResponse(const Block& block) { return VerifyChecksums(block); }
+Task<bool> VerifyResponse(const BlockOrRedirect& response) {
+  return VerifyChecksums(response.block);
 }
-bool HasValidChecksums(const ScanPage& page) {
-  return std::ranges::all_of(page.blocks, &Block::HasValidChecksums);
+Task<bool> VerifyResponse(const ScanPage& page) {
+  co_return std::ranges::all_of(page.blocks, &Block::HasValidChecksums);
 }
 
 // Holds the horizon at or below `version` while it is in the client's list.
@@ -271,7 +272,7 @@ class BlockClientImpl final : public BlockClient {
   rpc::ResponseTask<Request> CallReplica(NodeId node, Request request, rpc::CallOptions options) {
     auto response = CO_TRY(co_await membership_.Call(node, request, options));
     // The local store has just verified the same bytes.
-    if (node != membership_.GetNodeId() && !HasValidChecksums(response)) {
+    if (node != membership_.GetNodeId() && !co_await VerifyResponse(response)) {
       co_return MakeError(ErrorCode::kCorrupt, "checksum mismatch in a response from node {}",
                           node);
     }

@@ -3,6 +3,7 @@
 #include "block/disk_server.h"
 #include "block/recent_blocks.h"
 #include "block/sync_source.h"
+#include "runtime/bulk_work.h"
 
 namespace wutong::block {
 namespace {
@@ -180,9 +181,16 @@ class BlockServerImpl final : public BlockServer {
   }
 
   Task<Result<WriteBlocksResponse>> HandleWrite(Incarnation writer, WriteBlocksRequest request) {
+    for (const Block& block : request.blocks) {
+      // File data is written once, so a later request may overtake it.
+      if (request.is_file_data && ShouldOffload(block.data.size())) {
+        CO_TRY(co_await RunBulkWork(block.data.size(), [block] { return ValidateBlock(block); }));
+      } else {
+        CO_TRY(ValidateBlock(block));
+      }
+    }
     cluster::DiskList disks;
     for (const Block& block : request.blocks) {
-      CO_TRY(ValidateBlock(block));
       if (!block.IsPresent()) recent_blocks_.EraseRange(block.range);
       const cluster::DiskList destinations = ListDestinations(request, block);
       if (destinations.empty()) {

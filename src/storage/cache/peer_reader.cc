@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/safety_rules.h"
+#include "runtime/bulk_work.h"
 
 namespace wutong::cache {
 namespace {
@@ -91,7 +92,7 @@ Task<std::optional<Block>> PeerReader::ReadFromPeer(NodeId peer, ReadCachedSlice
     Block& block = response->block;
     if (!block.IsPresent()) co_return std::nullopt;
     if ((block.range.first != request.slice.number || block.data.size() != size ||
-         !block.HasValidChecksums()) &&
+         !co_await VerifyChecksums(block)) &&
         IsRuleEnabled("peer_checksums")) {
       Log(LogLevel::kWarning, "node {} sent a corrupt copy of block {:#x} from its cache", peer,
           request.slice.number);

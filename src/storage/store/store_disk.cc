@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/concatenate_buffers.h"
+#include "runtime/bulk_work.h"
 #include "runtime/combinators.h"
 #include "store/damaged_ranges.h"
 #include "store/superblock.h"
@@ -15,6 +16,8 @@ constexpr Duration kFullHostRetryInterval = 100ms;
 constexpr Duration kMinWarningInterval = 10s;
 
 // Returns `data` in whole aligned pages, padded with zeros.
+}  // namespace
+
 Buffer AlignToPages(Buffer data) {
   if ((reinterpret_cast<uintptr_t>(data.data()) | data.size()) % kPageSize == 0) return data;
   Buffer pages = Buffer::AllocateAligned(CountPages(data.size()) * kPageSize);
@@ -22,8 +25,6 @@ Buffer AlignToPages(Buffer data) {
   std::fill_n(end, pages.size() - data.size(), 0);
   return pages;
 }
-
-}  // namespace
 
 void AddDiskWrite(std::vector<DiskWrite>& writes, uint64_t offset, Buffer segment) {
   if (writes.empty() || writes.back().offset + writes.back().size != offset ||
@@ -171,7 +172,7 @@ Task<Result<Block>> StoreDisk::ReadBlock(BlockSlice slice, Entry entry) {
   } else {
     block.data = entry.data.Slice(offset, size);
   }
-  if (block.HasValidChecksums()) co_return block;
+  if (co_await VerifyChecksums(block)) co_return block;
   co_return co_await ClassifyReadError(fmt::format(
       "checksum mismatch: block_number={:#x} version={:#x}", slice.number, entry.version));
 }

@@ -13,6 +13,8 @@ namespace wutong::store {
 
 // Appends a write of `segment`, or extends the last write if the two are adjacent.
 void AddDiskWrite(std::vector<DiskWrite>& writes, uint64_t offset, Buffer segment);
+// Returns `data` if it consists of aligned pages, and otherwise a copy that is padded with zeros.
+Buffer AlignToPages(Buffer data);
 
 enum class CopySelection : uint8_t { kFirstValid, kAll };
 

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "runtime/bulk_work.h"
+
 namespace wutong::store {
 namespace {
 
@@ -32,6 +34,22 @@ Result<> ValidateStoredBlock(const Block& block) {
                    "malformed block: first={:#x} count={} version={:#x} size={} checksum_count={}",
                    block.range.first, block.range.count, block.version, block.data.size(),
                    block.checksums.size());
+}
+
+using DirectBlocks = std::vector<std::pair<size_t, Buffer>>;
+
+std::optional<uint64_t> ComputeDataHash(const DirectBlocks& blocks) {
+  std::optional<uint64_t> hash;
+  for (const auto& [index, data] : blocks) hash = ExtendDataHash(hash, data);
+  return hash;
+}
+
+// Makes the copy that StoreDisk::AddDataWrites would otherwise make of each block of whole pages.
+DirectBlocks AlignBlocks(DirectBlocks blocks) {
+  for (auto& [index, data] : blocks) {
+    if (data.size() % kPageSize == 0) data = AlignToPages(std::move(data));
+  }
+  return blocks;
 }
 
 }  // namespace
@@ -83,8 +101,7 @@ Result<StoreWriter::PreparedWrite> StoreWriter::Prepare(std::vector<Block> block
     if (size >= min_direct_size || (size > kMaxInlineSize && is_record_full)) {
       write.direct_page_count += CountPages(size);
       write.record_size += kExtentSize * CountPages(size);
-      if (!write.record.data_hash) write.record_size += kDataHashSize;
-      write.record.data_hash = ExtendDataHash(write.record.data_hash, block.data);
+      if (write.direct_blocks.empty()) write.record_size += kDataHashSize;
       write.direct_blocks.emplace_back(write.record.entries.size(), std::move(block.data));
     } else {
       journaled_bytes += size;
@@ -241,6 +258,12 @@ Task<Result<>> StoreWriter::WritePacedData(std::vector<DiskWrite> writes, WriteP
 }
 
 Task<Result<uint64_t>> StoreWriter::WriteDataAndAppend(PreparedWrite write) {
+  std::tie(write.record.data_hash, write.direct_blocks) = co_await RunBulkWork(
+      write.direct_page_count * kPageSize, [blocks = std::move(write.direct_blocks)]() mutable {
+        blocks = AlignBlocks(std::move(blocks));
+        const std::optional<uint64_t> hash = ComputeDataHash(blocks);
+        return std::pair(hash, std::move(blocks));
+      });
   auto write_data = write.pacer ? WritePacedData(TakeDataWrites(write), *write.pacer)
                                 : state_.disk.Write(TakeDataWrites(write), /*is_durable=*/false);
   CO_TRY(co_await write_data);
@@ -283,6 +306,7 @@ Task<Result<>> StoreWriter::Write(std::vector<Block> blocks, StoreWriteOptions o
     CO_TRY(co_await Admit(write, options));
     write.pacer = std::move(options.pacer);
     if (write.direct_page_count <= (write.pacer ? 0 : kMaxBatchedPageCount)) {
+      write.record.data_hash = ComputeDataHash(write.direct_blocks);
       std::vector<DiskWrite> data_writes = TakeDataWrites(write);
       sequence = Append(std::move(write), std::move(data_writes));
     } else {

@@ -2,6 +2,7 @@
 
 #include "base/concatenate_buffers.h"
 #include "fs/files/file_read.h"
+#include "runtime/bulk_work.h"
 #include "runtime/combinators.h"
 
 namespace wutong::fs {
@@ -112,6 +113,14 @@ Task<Result<>> WindowBatch::BuildBlock(WindowWrite& window) {
     if (!result && !window.is_compaction_optional) co_return result;
     window.is_compaction = result.has_value();
   }
+  if (!window.is_compaction && ShouldOffload(window.data.GetByteCount())) {
+    std::tie(window.bytes, window.checksums) =
+        co_await RunBulkWork(window.data.GetByteCount(), [data = window.data] {
+          const Buffer bytes = data.ConcatenateRuns();
+          return std::pair(bytes, ComputeChunkChecksums(bytes));
+        });
+    co_return {};
+  }
   if (!window.is_compaction) {
     window.bytes = window.data.ConcatenateRuns();
     co_return {};
@@ -158,8 +167,11 @@ Task<Result<>> WindowBatch::WriteBlocks(std::span<WindowWrite> windows) {
     window.epoch = session_.membership.GetMap().epoch;
     if (may_attach_ && GetGroupId(window.block) == session_.log.GetGroup()) continue;
     written.push_back(&window);
-    blocks.push_back(MakeBlock(window.block, session_.membership.GetVersionClock().IssueVersion(),
-                               window.bytes));
+    if (window.checksums.empty()) window.checksums = ComputeChunkChecksums(window.bytes);
+    blocks.push_back({{window.block, 1},
+                      session_.membership.GetVersionClock().IssueVersion(),
+                      window.bytes,
+                      window.checksums});
   }
   if (blocks.empty()) co_return {};
   const Epoch epoch =

@@ -22,6 +22,7 @@ struct WindowWrite {
   std::optional<GroupId> preferred_group;
   BlockNumber block = 0;
   Buffer bytes;  // Cleared once it is stored; otherwise it is attached to the log record.
+  ChunkChecksums checksums;  // Of `bytes`, if they were computed with it.
   Epoch epoch{};
 };
 
