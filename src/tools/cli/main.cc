@@ -3,7 +3,18 @@
 #include "bench/bench_commands.h"
 #include "cli/command.h"
 
+namespace {
+
+// The self-contained archive has its etcd in this directory.
+void AddBundledProgramsToPath() {
+  const char* path = std::getenv("PATH");
+  setenv("PATH", fmt::format("/usr/libexec/wutong:{}", path ? path : "/usr/bin:/bin").c_str(), 1);
+}
+
+}  // namespace
+
 int main(int argc, char** argv) {
+  AddBundledProgramsToPath();
   constexpr int kUsageExitCode = 2;
   CLI::App app("Wutong, a shared-disk cluster file system", "wutong");
   app.set_version_flag("--version", "wutong " WUTONG_VERSION);
@@ -39,6 +50,12 @@ int main(int argc, char** argv) {
   } catch (const CLI::RuntimeError& error) {
     return error.get_exit_code();
   } catch (const CLI::ParseError& error) {
+    // CLI11 reports an unknown command as a missing one.
+    const std::vector<std::string> unknown_arguments = app.remaining(/*recurse=*/true);
+    if (dynamic_cast<const CLI::RequiredError*>(&error) != nullptr && !unknown_arguments.empty()) {
+      app.exit(CLI::ExtrasError({unknown_arguments.front()}));
+      return kUsageExitCode;
+    }
     return app.exit(error) == 0 ? 0 : kUsageExitCode;
   } catch (const std::exception& error) {
     fmt::print(stderr, "wutong: {}\n", error.what());
