@@ -2,16 +2,75 @@
 
 #include <algorithm>
 
+#include "fs/snapshots/block_history.h"
+
 namespace wutong::fs {
 
 void Change::PutInode(CachedInode& cached) {
   if (std::ranges::find(inodes_, &cached) == inodes_.end()) inodes_.push_back(&cached);
 }
 
+void Change::PreserveBlock(BlockHistory& history, InodeNumber owner, uint64_t max_generation,
+                           auto encode_block) {
+  const cluster::SnapshotTable& table = session_.membership.GetMap().snapshots;
+  if (!table.HasSnapshotIn(0, table.generation)) return;
+  if (table.FindInPhase(cluster::SnapshotPhase::kStarting) != nullptr &&
+      IsRuleEnabled("snapshot_holds_records")) {
+    transaction_.is_held = true;
+  }
+  history.owner = owner;
+  const uint64_t generation = std::min(table.generation, max_generation);
+  if (history.generation >= generation) return;
+  const uint64_t first_generation = std::exchange(history.generation, generation);
+  if (!table.HasSnapshotIn(first_generation, generation - 1)) return;
+  Buffer block = encode_block();
+  if (block.empty()) return;
+  const BlockNumber number = session_.pre_images.TakeNumber();
+  history.pre_images.push_back(
+      {first_generation, generation - 1, number, static_cast<uint32_t>(block.size())});
+  history.unshared_blocks.clear();
+  transaction_.claimed.push_back(number);
+  AttachBlock(number, std::move(block));
+}
+
+// An inode keeps the generation in which it lost its last link. No later snapshot has it or its
+// map.
+void Change::PreserveInode(CachedInode& cached) {
+  BlockHistory& history = cached.inode.GetHistory();
+  if (history.is_excluded || cached.inode.status.link_count == 0) return;
+  PreserveBlock(history, 0, UINT64_MAX, [&cached] { return cached.image; });
+}
+
+void Change::PreservePage(const CachedInode& file, MapPage& page) {
+  const BlockHistory& history = file.inode.GetHistory();
+  if (history.is_excluded) return;
+  PreserveBlock(page.history, file.number,
+                file.inode.status.link_count == 0 ? history.generation : UINT64_MAX,
+                [&page] { return page.extents.empty() ? Buffer() : EncodeTagged(page); });
+}
+
+void Change::PreserveBucket(const CachedInode& directory, Bucket& bucket) {
+  if (directory.inode.GetHistory().excludes_entries) return;
+  PreserveBlock(bucket.history, directory.number, UINT64_MAX,
+                [&bucket] { return bucket.entries.empty() ? Buffer() : EncodeTagged(bucket); });
+}
+
+void Change::PutInodeHistory(CachedInode& cached, const Buffer& stored) {
+  PutInode(cached);
+  // The times of a cached directory can be later than the stored ones.
+  if (stored.GetView() == cached.image.GetView()) unpreserved_inode_ = &cached;
+}
+
+void Change::PutBucketHistory(CachedInode& directory, BlockNumber number, const Bucket& bucket,
+                              bool is_exclusive) {
+  buckets_.push_back({&directory, number, is_exclusive, /*writes_inode=*/false});
+  PutBlock(number, EncodeBlock(bucket));
+}
+
 void Change::PutBucket(CachedInode& directory, BlockNumber number, const Bucket& bucket,
                        bool is_exclusive) {
-  buckets_.push_back({&directory, number, is_exclusive});
-  PutBlock(number, bucket.entries.empty() ? Buffer() : EncodeTagged(bucket));
+  buckets_.push_back({&directory, number, is_exclusive, /*writes_inode=*/is_exclusive});
+  PutBlock(number, EncodeBlock(bucket));
   if (is_exclusive) return;
   PutDirectoryTime(directory, time_);
   directory.time.has_logged_change =
@@ -63,6 +122,17 @@ void Change::FreeBlocks(Inode& owner, BlockRange blocks, uint64_t byte_count) {
   transaction_.discards.push_back(blocks);
 }
 
+void Change::DropDataBlock(Inode& owner, MapPage& page, BlockNumber number, uint64_t byte_count) {
+  std::vector<BlockNumber>& unshared = page.history.unshared_blocks;
+  if (const auto entry = std::ranges::equal_range(unshared, number); !entry.empty()) {
+    unshared.erase(entry.begin());
+  } else if (!page.history.pre_images.empty() && IsRuleEnabled("snapshot_keeps_shared_data")) {
+    owner.status.allocated_bytes -= byte_count;
+    return;
+  }
+  FreeBlocks(owner, {number, 1}, byte_count);
+}
+
 void Change::AttachBlock(BlockNumber number, Buffer data) {
   session_.data.RecordWrite(number, data);
   transaction_.attachments.emplace_back(number, std::move(data));
@@ -86,8 +156,9 @@ void Change::CheckLockCoverage() const {
 }
 
 void Change::EncodeInode(CachedInode& cached) {
+  if (cached.exists && &cached != unpreserved_inode_) PreserveInode(cached);
   Buffer image = cached.exists ? EncodeTagged(cached.inode) : Buffer();
-  session_.inodes.SetEncodedSize(cached, image.size());
+  session_.inodes.SetImage(cached, image);
   PutBlock(cached.number, std::move(image));
 }
 
@@ -96,7 +167,7 @@ wal::Sequence Change::Commit(Visibility visibility) {
   for (CachedInode* cached : inodes_) EncodeInode(*cached);
   const CachedInode* encoded_directory = nullptr;
   for (const BucketChange& bucket : buckets_) {
-    if (!bucket.is_exclusive || bucket.directory == encoded_directory) continue;
+    if (!bucket.writes_inode || bucket.directory == encoded_directory) continue;
     EncodeInode(*bucket.directory);
     encoded_directory = bucket.directory;
   }
@@ -114,7 +185,7 @@ wal::Sequence Change::Commit(Visibility visibility) {
     }
     record_change(*cached, /*is_inode_written=*/true);
   }
-  for (const BucketChange& bucket : buckets_) record_change(*bucket.directory, bucket.is_exclusive);
+  for (const BucketChange& bucket : buckets_) record_change(*bucket.directory, bucket.writes_inode);
   if (visibility == Visibility::kWhenDurable) MarkProvisional(sequence);
   return sequence;
 }

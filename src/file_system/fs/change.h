@@ -25,6 +25,17 @@ class Change {
 
   // Logs the inode as it is at Commit, or its removal if it does not exist.
   void PutInode(CachedInode& cached);
+  // Call these before removing an inode's last link, or changing the extents of an inode or map
+  // page, or the entries of a bucket. They attach a pre-image if a snapshot needs one. PutInode
+  // does that for any other change.
+  void PreserveInode(CachedInode& cached);
+  void PreservePage(const CachedInode& file, MapPage& page);
+  void PreserveBucket(const CachedInode& directory, Bucket& bucket);
+  // Like PutInode, after a change that no snapshot can observe. `stored` is the inode without it.
+  void PutInodeHistory(CachedInode& cached, const Buffer& stored);
+  // Logs `bucket`, of which only the history has changed.
+  void PutBucketHistory(CachedInode& directory, BlockNumber number, const Bucket& bucket,
+                        bool is_exclusive);
   // Logs `bucket` as block `number` of a striped directory, and the directory's modification time:
   // in its inode if `is_exclusive`, and otherwise in this node's DirectoryTime.
   void PutBucket(CachedInode& directory, BlockNumber number, const Bucket& bucket,
@@ -45,8 +56,12 @@ class Change {
   void AddBlocks(Inode& owner, BlockRange blocks, uint64_t byte_count);
   // Frees blocks of `owner`. `byte_count` is that of AddBlocks, and 0 for metadata.
   void FreeBlocks(Inode& owner, BlockRange blocks, uint64_t byte_count);
+  // Frees a data block to which the preserved `page` no longer refers, unless a snapshot has it.
+  void DropDataBlock(Inode& owner, MapPage& page, BlockNumber number, uint64_t byte_count);
   // Stores the contents of an added block together with the log record.
   void AttachBlock(BlockNumber number, Buffer data);
+  // Frees a pre-image, or a data block that only pre-images have referred to.
+  void DiscardRetainedBlock(BlockNumber number) { transaction_.discards.push_back({number, 1}); }
   // Frees an allocated data block that no inode has owned.
   void DiscardUnusedBlock(BlockNumber number);
 
@@ -59,8 +74,12 @@ class Change {
     CachedInode* directory = nullptr;
     BlockNumber number = 0;
     bool is_exclusive = false;
+    bool writes_inode = false;
   };
 
+  // `encode_block()` returns the block before this change, or no bytes if it was empty.
+  void PreserveBlock(BlockHistory& history, InodeNumber owner, uint64_t max_generation,
+                     auto encode_block);
   void CheckLockCoverage() const;
   void EncodeInode(CachedInode& cached);
 
@@ -68,6 +87,7 @@ class Change {
   Timestamp time_;
   wal::Transaction transaction_;
   boost::container::small_vector<CachedInode*, 4> inodes_;
+  const CachedInode* unpreserved_inode_ = nullptr;
   boost::container::small_vector<BucketChange, 2> buckets_;
 };
 

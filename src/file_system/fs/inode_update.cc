@@ -13,6 +13,8 @@
 #include "fs/files/staged_appends.h"
 #include "fs/names/directory_times.h"
 #include "fs/permissions.h"
+#include "fs/snapshots/block_history.h"
+#include "fs/snapshots/exclusion.h"
 
 namespace wutong::fs {
 namespace {
@@ -22,6 +24,9 @@ Task<Result<LockedInode>> LockForUpdate(Session& session, InodeNumber inode,
                                         lock::LockRights extra_rights = 0) {
   LockedInode locked = CO_TRY(co_await LockInodeForWrite(session, inode, extra_rights));
   CO_TRY(co_await session.write_back.Commit(*locked.cached));
+  if (locked.GetInode().status.link_count > 0) {
+    CO_TRY(CheckPreImageSpace(session, locked.GetInode().GetHistory()));
+  }
   co_return locked;
 }
 
@@ -213,7 +218,9 @@ Task<Result<>> ChangeExtendedAttribute(Session& session, InodeNumber inode, cons
   const LockedInode locked = CO_TRY(co_await LockForUpdate(session, inode));
   CO_TRY(CheckNotAbandoned(pending.call));
   CO_TRY(CheckExtendedAttributeChange(pending.call, *locked.cached, name));
-  CO_TRY(UpdateExtendedAttribute(locked.GetInode(), name, value, flags));
+  CO_TRY(name == kExclusionAttribute && value
+             ? ExcludeEntries(session.membership.GetMap(), locked.GetInode())
+             : UpdateExtendedAttribute(locked.GetInode(), name, value, flags));
   Change change(session);
   locked.GetInode().status.change_time = change.GetTime();
   change.PutInode(*locked.cached);

@@ -25,6 +25,7 @@
 #include "fs/names/rename.h"
 #include "fs/path_description.h"
 #include "fs/session_runner.h"
+#include "fs/snapshots/snapshot_service.h"
 #include "runtime/combinators.h"
 
 namespace wutong::fs {
@@ -66,6 +67,12 @@ class SharedDiskFileSystem final : public NodeFileSystem {
 
   Task<Result<Block>> ReadMetadataBlock(BlockNumber number) override {
     return runner_.Run<Block>([=](Session& session) { return session.metadata.Read(number); });
+  }
+
+  Task<Result<Buffer>> CallSnapshotService(Buffer request) override {
+    return runner_.Run<Buffer>([request = std::move(request)](Session& session) {
+      return HandleSnapshotRequest(session, request);
+    });
   }
 
   Task<Result<>> ApplyRepairs(std::vector<Repair> repairs) override {

@@ -68,6 +68,8 @@ class NodeFileSystem : public FileSystem {
   // Returns the latest state of a metadata block. Takes no lock, but stalls while a node that holds
   // the block's lock for writing does not answer.
   virtual Task<Result<Block>> ReadMetadataBlock(BlockNumber number) = 0;
+  // The transport of a SnapshotClient.
+  virtual Task<Result<Buffer>> CallSnapshotService(Buffer request) = 0;
 };
 
 std::unique_ptr<NodeFileSystem> CreateFileSystem(FileSystemOptions options);

@@ -59,6 +59,7 @@ Task<Result<Version>> EditInode(Session& session, InodeNumber inode, Version ver
     co_return 0;
   }
   Change change(session);
+  change.PreserveInode(*locked.cached);
   edit(change, locked.GetInode());
   session.names.Erase(inode);
   change.PutInode(*locked.cached);
@@ -81,7 +82,7 @@ Task<Result<>> ApplyRepair(Session& session, const ReattachInode& repair) {
   const auto edit = [&](Change&, Inode& inode) {
     inode.status.link_count = 1;
     inode.reattachment_epoch = session.membership.GetMap().epoch;
-    inode.is_salvaged = false;
+    inode.is_salvaged = inode.GetHistory().is_excluded = false;
     if (!inode.IsDirectory()) return;
     inode.parent = parent;
     inode.name = repair.name;

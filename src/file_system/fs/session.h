@@ -16,6 +16,7 @@
 #include "fs/files/write_back.h"
 #include "fs/files/write_marks.h"
 #include "fs/node_file_system.h"
+#include "fs/snapshots/pre_image_allocator.h"
 #include "fs/space/allocator.h"
 #include "fs/space/serial_numbers.h"
 
@@ -59,6 +60,7 @@ struct Session {
   SpaceManager space{membership, local_server, log, groups};
   GroupCounters counters{*this};
   Allocator allocator{membership, locks, log, counters, groups, space};
+  PreImageAllocator pre_images{*this};
   SerialTable serial_table{*this};
   InodeCache inodes{locks, options.memory_budget_bytes / 8 * 3};
   cache::DataCache data{

@@ -7,6 +7,7 @@
 #include "fs/names/creation.h"
 #include "fs/names/directory_times.h"
 #include "fs/pending_work.h"
+#include "fs/snapshots/snapshot_service.h"
 
 namespace wutong::fs {
 namespace {
@@ -48,6 +49,7 @@ void SessionRunner::Attach(cluster::Membership& membership, block::BlockClient& 
   ServeDirectoryTimes(*session_);
   ServeInodeRefreshes(*session_);
   ServePendingWork(membership, log);
+  ServeSnapshots(*session_);
   membership.GetScope().Spawn(reclaimer_->Run());
   membership.GetScope().Spawn(ReleaseIdleLocks());
   membership.GetScope().Spawn(session_->inodes.FreeErasedBuckets());

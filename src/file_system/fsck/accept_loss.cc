@@ -177,6 +177,9 @@ Task<Result<UnverifiedInodes>> AcceptLoss(CheckSource& source, LossReport loss,
 
   for (int round = 1;; ++round) {
     std::vector<Finding> findings = CO_TRY(co_await CheckFileSystem(source)).findings;
+    std::erase_if(findings, [](const Finding& finding) {
+      return finding.kind == FindingKind::kDamagedSnapshot;
+    });
     if (findings.empty()) findings = CO_TRY(co_await FindUnverifiedInodes(source)).findings;
     if (findings.empty()) break;
     if (const auto ranges = ListLostRanges(findings); !ranges.empty() && round <= kMaxRoundCount) {

@@ -8,10 +8,6 @@
 namespace wutong::fsck {
 namespace {
 
-bool HasInodeTag(const Block& block) {
-  return Decoder(block.data).ReadValue<uint8_t>() == fs::Inode::kFormatTag;
-}
-
 // `is_allowed(name)` tells whether the bucket may hold that name.
 void CheckBucket(fs::InodeNumber directory, BlockNumber number, const fs::Bucket& bucket,
                  ReferenceRecorder& recorder, const auto& is_allowed) {
@@ -62,6 +58,10 @@ Result<> CheckOwnedBlock(const OwnedRangeItem& item, const Block& block,
 }
 
 }  // namespace
+
+bool HasInodeTag(const Block& block) {
+  return Decoder(block.data).ReadValue<uint8_t>() == fs::Inode::kFormatTag;
+}
 
 void GroupCheck::SetHeader(const Block& block) {
   if (const Result<fs::GroupHeader> header = fs::DecodeBlock<fs::GroupHeader>(block)) {
@@ -122,6 +122,7 @@ Result<> GroupCheck::CheckInode(const Block& block) {
   }
   InodeRecord record{number, block.version, inode.status.mode & S_IFMT, inode.status.link_count,
                      !inode.stale_pages.empty()};
+  record.is_stub = inode.GetHistory().is_stub;
   if (inode.IsDirectory()) {
     record.parent = inode.parent;
     record.name = std::move(inode.name);

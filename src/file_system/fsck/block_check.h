@@ -6,6 +6,8 @@
 
 namespace wutong::fsck {
 
+bool HasInodeTag(const Block& block);
+
 // The state of one ScanGroupRequest. Blocks are passed in ascending order.
 class GroupCheck {
  public:

@@ -5,6 +5,7 @@
 #include "block/past_members.h"
 #include "block/replica_comparison.h"
 #include "fsck/block_check.h"
+#include "fsck/history_check.h"
 #include "fsck/range_loss.h"
 #include "runtime/combinators.h"
 #include "wal/write_ahead_log.h"
@@ -120,6 +121,16 @@ Task<Result<ScanPage>> CheckService::ReadPage(BlockRange range, bool includes_da
   co_return std::move(page);
 }
 
+Task<Result<>> CheckService::CheckHistories(const std::vector<Block>& blocks,
+                                            ReferenceRecorder& recorder) {
+  const cluster::ClusterMap& map = membership_.GetMap();
+  for (const BlockNumber number :
+       CO_TRY(co_await RecordHistories(map, blocks_, blocks, recorder))) {
+    recorder.AddFinding(MakeLostBlockFinding(map, {{number, 1}, /*version=*/1}));
+  }
+  co_return {};
+}
+
 Task<Result<ScanGroupResponse>> CheckService::HandleRequest(ScanGroupRequest request) {
   CO_TRY(ValidateMode(request.mode));
   ScanGroupResponse response{.reports_losses = true};
@@ -131,6 +142,10 @@ Task<Result<ScanGroupResponse>> CheckService::HandleRequest(ScanGroupRequest req
     const BlockNumber header_number = MakeBlockNumber(GetGroupId(range.first), 0);
     const ScanPage page = CO_TRY(
         co_await ReadPage(range, GetBlockIndex(range.first) < fs::kFirstDataIndex, recorder));
+    // HandleRequest(ScanRangesRequest) checks the other blocks.
+    std::vector<Block> inodes;
+    std::ranges::copy_if(page.blocks, std::back_inserter(inodes), HasInodeTag);
+    CO_TRY(co_await CheckHistories(inodes, recorder));
     bool is_header_current = false;
     for (const Block& block : page.blocks) {
       // The counters advance during the scan.
@@ -160,6 +175,9 @@ Task<Result<ScanRangesResponse>> CheckService::HandleRequest(ScanRangesRequest r
                           cursor.GetItem().owner, kMaxStripeBitCount, fs::kMaxBucketBitCount);
     }
     const ScanPage page = CO_TRY(co_await ReadPage(cursor.GetRange(), true, recorder));
+    // The blocks of an unowned range are inodes, which have been checked, or orphans.
+    if (cursor.GetItem().kind != RangeKind::kUnowned)
+      CO_TRY(co_await CheckHistories(page.blocks, recorder));
     for (const Block& block : page.blocks) {
       CheckRangeBlock(cursor.GetItem(), block, recorder, response);
     }

@@ -24,6 +24,7 @@ class CheckService {
   Task<Result<ScanRangesResponse>> HandleRequest(ScanRangesRequest request);
   Task<Result<CompareReplicasResponse>> HandleRequest(CompareReplicasRequest request);
   rpc::ResponseTask<DiscardLostRangesRequest> HandleRequest(DiscardLostRangesRequest request);
+  Task<Result<>> CheckHistories(const std::vector<Block>& blocks, ReferenceRecorder& recorder);
   Task<Result<ScanPage>> ReadPage(BlockRange range, bool includes_data,
                                   ReferenceRecorder& recorder);
 

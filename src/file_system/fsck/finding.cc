@@ -9,7 +9,8 @@ std::string_view GetFindingName(FindingKind kind) {
                                  "torn_directory",    "dangling_entry",   "wrong_link_count",
                                  "directory_cycle",   "missing_block",    "block_referenced_twice",
                                  "orphaned_block",    "unreserved_block", "unavailable_path",
-                                 "lost_block",        "loss_survivor",    "unverified_inode"};
+                                 "lost_block",        "loss_survivor",    "unverified_inode",
+                                 "damaged_snapshot"};
   return kNames.at(static_cast<size_t>(kind));
 }
 

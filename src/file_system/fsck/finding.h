@@ -25,6 +25,7 @@ enum class FindingKind : uint8_t {
   // Only FindUnverifiedInodes returns these, except for a salvaged map page.
   kLossSurvivor,
   kUnverifiedInode,
+  kDamagedSnapshot,  // It has no repair, and ends with the snapshots that it concerns.
 };
 
 // Returns a stable identifier such as "dangling_entry".

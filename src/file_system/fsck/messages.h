@@ -18,6 +18,8 @@ inline constexpr Duration kCheckRequestTimeout = 30s;
 inline constexpr uint64_t kOccupiedRangeSize = uint64_t{1} << 24;
 
 struct InodeRecord {
+  static constexpr size_t kBaseFieldCount = 7;
+
   fs::InodeNumber number = 0;
   Version version = 0;
   uint32_t type = 0;  // The S_IFMT bits.
@@ -25,6 +27,7 @@ struct InodeRecord {
   bool has_stale_pages = false;
   fs::InodeNumber parent = 0;  // Only a directory has `parent` and `name`.
   std::string name;
+  bool is_stub = false;
 };
 
 struct EntryRecord {
@@ -33,10 +36,13 @@ struct EntryRecord {
 };
 
 struct DataReference {
+  static constexpr size_t kBaseFieldCount = 4;
+
   BlockNumber block = 0;
   fs::InodeNumber file = 0;
   BlockNumber page = 0;  // The inode or the map page that holds the reference.
   bool is_stale = false;
+  bool is_retained = false;  // Only the history of `page` refers to the block.
 };
 
 // Targets, and the references to them.

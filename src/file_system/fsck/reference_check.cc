@@ -111,7 +111,8 @@ class ReferenceCheck {
       if (finding.IsCorruptBlock() && finding.affected_inode == 0) {
         for (const DataReference& reference : std::ranges::equal_range(
                  references_.data_references, finding.block, {}, &DataReference::block)) {
-          if (!reference.is_stale) finding.affected_inode = reference.file;
+          if (!reference.is_stale && !reference.is_retained)
+            finding.affected_inode = reference.file;
         }
       }
       if (finding.affected_inode != 0) {
@@ -203,12 +204,22 @@ class ReferenceCheck {
                 {fs::RemoveEntry{entry.inode, 0, directory, entry.name}}});
   }
 
+  void ReportMissingData(const DataReference& reference) {
+    if (!reference.is_retained) {
+      ReportDamagedFile(reference.file, reference.block, reference.file, !reference.is_stale,
+                        "data block");
+    } else if (inventory_.IsAvailable(reference.block)) {
+      AddFinding({FindingKind::kDamagedSnapshot, reference.block, reference.file,
+                  fmt::format("a snapshot lacks block {:#x} of inode {}", reference.block,
+                              reference.file)});
+    }
+  }
+
   void CheckDataReferences() {
     const DataReference* previous = nullptr;
     for (const DataReference& reference : references_.data_references) {
       if (!std::ranges::binary_search(references_.data_blocks, reference.block)) {
-        ReportDamagedFile(reference.file, reference.block, reference.file, !reference.is_stale,
-                          "data block");
+        ReportMissingData(reference);
       } else if (previous != nullptr && previous->block == reference.block) {
         AddFinding({.kind = FindingKind::kBlockReferencedTwice,
                     .block = reference.block,
@@ -255,7 +266,7 @@ class ReferenceCheck {
                                              inode.number, inode.link_count, count),
                   .repairs = PlanLinkRepair(inode),
                   .affected_inode = inode.number});
-    } else if ((count == 0 || inode.has_stale_pages) &&
+    } else if (((count == 0 && !inode.is_stub) || inode.has_stale_pages) &&
                !std::ranges::binary_search(inventory_.state.pending_work.orphans, inode.number)) {
       AddFinding({.kind = FindingKind::kOrphanedBlock,
                   .block = inode.number,

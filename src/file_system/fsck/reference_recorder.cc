@@ -37,7 +37,7 @@ void ReferenceRecorder::AddInode(const InodeRecord& inode) {
   const uint64_t entry_count = uint64_t{inode.link_count} - (inode.number == fs::kRootInode);
   uint64_t term = -entry_count * HashLink(inode.number, inode.type, inode.parent, inode.name);
   // Nothing cancels this: only the listed inodes are compared with the orphan lists.
-  if (inode.link_count == 0 || inode.has_stale_pages) {
+  if ((inode.link_count == 0 && !inode.is_stub) || inode.has_stale_pages) {
     term += HashTarget(inode.number, kPendingFreeTag);
   }
   AddToSum(inode.number, term);
@@ -59,18 +59,19 @@ void ReferenceRecorder::AddDataBlock(BlockNumber number) {
   output_.references.data_blocks.push_back(number);
 }
 
+void ReferenceRecorder::AddDataReference(const DataReference& reference) {
+  if (!SelectTarget(reference.block)) return;
+  if (mode_.cells) return AddToSum(reference.block, HashTarget(reference.block, kDataBlockTag));
+  byte_count_ += sizeof(reference);
+  output_.references.data_references.push_back(reference);
+}
+
 uint64_t ReferenceRecorder::AddMapPage(fs::InodeNumber file, BlockNumber page_number,
                                        const fs::MapPage& page, bool is_stale) {
   uint64_t mapped_bytes = 0;
   for (const auto& [block, size] : fs::GetBlockSizes(page.extents)) {
     mapped_bytes += size;
-    if (!SelectTarget(block)) continue;
-    if (mode_.cells) {
-      AddToSum(block, HashTarget(block, kDataBlockTag));
-    } else {
-      byte_count_ += sizeof(DataReference);
-      output_.references.data_references.push_back({block, file, page_number, is_stale});
-    }
+    AddDataReference({block, file, page_number, is_stale});
   }
   return mapped_bytes;
 }

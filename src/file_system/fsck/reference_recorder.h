@@ -15,6 +15,7 @@ class ReferenceRecorder {
   void AddInode(const InodeRecord& inode);
   void AddEntry(fs::InodeNumber directory, const fs::StoredEntry& entry);
   void AddDataBlock(BlockNumber number);
+  void AddDataReference(const DataReference& reference);
   // `page` is stored in block `page_number`. Returns the total size of its data blocks.
   uint64_t AddMapPage(fs::InodeNumber file, BlockNumber page_number, const fs::MapPage& page,
                       bool is_stale);

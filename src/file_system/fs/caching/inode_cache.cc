@@ -7,7 +7,7 @@
 namespace wutong::fs {
 namespace {
 
-constexpr size_t kBucketBytes = 192;
+constexpr size_t kBucketBytes = 256;
 constexpr size_t kMaxPageCountPerFile = 32;
 constexpr size_t kMaxPageBytesPerFile = 2 * kMiB;
 
@@ -34,7 +34,9 @@ Result<std::shared_ptr<CachedInode>> InodeCache::Insert(const Block& block) {
   cached->version = cached->inode_version = block.version;
   inodes_.emplace(cached->number, cached);
   recency_order_.push_back(*cached);
-  SetEncodedSize(*cached, block.data.size());
+  SetImage(*cached, block.data);
+  // A copy does not keep a larger message allocated.
+  if (!cached->image.empty()) cached->image = Buffer::CopyFrom(block.data.GetView());
   return cached;
 }
 
@@ -81,12 +83,28 @@ void InodeCache::MarkUsed(CachedInode& cached) {
   }
 }
 
-void InodeCache::SetEncodedSize(CachedInode& cached, size_t encoded_size) {
+void InodeCache::SetImage(CachedInode& cached, const Buffer& image) {
+  cached.encoded_size = image.size();
+  // The cached times of a directory can differ from the stored ones, so it cannot be encoded later.
+  cached.image = keeps_images_ || cached.inode.IsDirectory() ? image : Buffer();
+  UpdateAccountedBytes(cached);
+}
+
+void InodeCache::SetKeepsImages(bool keeps_images) {
+  if (std::exchange(keeps_images_, keeps_images) || !keeps_images) return;
+  for (CachedInode& cached : recency_order_) {
+    if (!cached.exists || !cached.image.empty()) continue;
+    cached.image = EncodeTagged(cached.inode);
+    UpdateAccountedBytes(cached);
+  }
+}
+
+void InodeCache::UpdateAccountedBytes(CachedInode& cached) {
+  const size_t encoded_size = cached.encoded_size;
   // Entries and extents take about three times their encoded size in memory.
   const size_t data_size = std::min(encoded_size, cached.inode.inline_data.size());
-  const size_t byte_count =
-      sizeof(CachedInode) + data_size + (3 * (encoded_size - data_size)) + CountPageBytes(cached);
-  cached.encoded_size = encoded_size;
+  const size_t byte_count = sizeof(CachedInode) + data_size + (3 * (encoded_size - data_size)) +
+                            CountPageBytes(cached) + cached.image.size();
   inode_bytes_ += byte_count - std::exchange(cached.accounted_bytes, byte_count);
 }
 
@@ -96,7 +114,7 @@ void InodeCache::InsertPage(CachedInode& file, uint32_t index, MapPage page) {
     std::erase_if(file.pages, [](const auto& entry) { return entry.second.use_count() == 1; });
   }
   file.pages.try_emplace(index, std::make_shared<MapPage>(std::move(page)));
-  SetEncodedSize(file, file.encoded_size);
+  UpdateAccountedBytes(file);
 }
 
 void InodeCache::ReleaseExcessLocks(size_t min_bytes) {

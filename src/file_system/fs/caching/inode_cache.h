@@ -51,6 +51,9 @@ struct CachedInode : IntrusiveListHook {
   wal::Sequence provisional_bucket_sequence = 0;
   uint32_t unreturned_unlink_count = 0;  // See UnreturnedUnlink.
   size_t encoded_size = 0;
+  // The block as it was last read or logged, from which a pre-image is made. That of a file is kept
+  // only while the cache keeps images.
+  Buffer image;
   size_t accounted_bytes = 0;
   // Serializes changes to a file's contents, and the striping of a directory. Taken under X.
   Semaphore content_mutex;
@@ -100,7 +103,10 @@ class InodeCache {
   // Returns the block of a cached inode that has inline data, unless a change to it is in progress.
   std::optional<Block> CopyInlineFile(InodeNumber number) const;
   void MarkUsed(CachedInode& cached);
-  void SetEncodedSize(CachedInode& cached, size_t encoded_size);
+  // `image` is the inode's block, as it has just been read or logged.
+  void SetImage(CachedInode& cached, const Buffer& image);
+  // Call between two changes.
+  void SetKeepsImages(bool keeps_images);
   // Caches a map page, and evicts the file's unused ones if they are many or large.
   void InsertPage(CachedInode& file, uint32_t index, MapPage page);
 
@@ -119,12 +125,14 @@ class InodeCache {
   Task<> FreeErasedBuckets();
 
  private:
+  void UpdateAccountedBytes(CachedInode& cached);
   void ReleaseExcessLocks(size_t min_bytes);
   // Makes `directory` the most recently used of those with buckets, or removes it from them.
   void UpdateBucketRecency(CachedInode& directory);
 
   lock::LockClient& locks_;
   size_t budget_bytes_;
+  bool keeps_images_ = false;
   size_t inode_bytes_ = 0;
   size_t bucket_count_ = 0;
   boost::unordered_flat_map<InodeNumber, std::shared_ptr<CachedInode>> inodes_;

@@ -15,7 +15,10 @@ Task<Result<LockedInode>> LockInodeBlock(Session& session, lock::LockRequest req
          !session.log.HasCapacityForGroup(GetGroupId(request.name))) {
     co_await session.membership.GetChangeCondition().Wait();
   }
-  if ((request.minimum & lock::kIntentWrite) != 0) PrepareForIntentWrite(session, request.name);
+  if ((request.minimum & lock::kIntentWrite) != 0) {
+    if (!session.pre_images.IsReady()) co_await session.pre_images.WaitUntilReady();
+    PrepareForIntentWrite(session, request.name);
+  }
   LockedInode locked{CO_TRY(co_await session.locks.Acquire(request))};
   locked.cached = session.inodes.Find(request.name);
   if (!locked.cached) {
@@ -27,7 +30,14 @@ Task<Result<LockedInode>> LockInodeBlock(Session& session, lock::LockRequest req
     locked.cached->serial_number =
         CO_TRY(co_await session.serial_table.GetSerialNumber(request.name));
   }
-  if (NeedsTimeLoad(session, locked)) CO_TRY(co_await LoadDirectoryTimes(session, locked));
+  if (NeedsTimeLoad(session, locked)) {
+    // Under X, that can change the inode.
+    if (!session.pre_images.IsReady() &&
+        (session.locks.GetRights(request.name) & lock::kWrite) != 0) {
+      co_await session.pre_images.WaitUntilReady();
+    }
+    CO_TRY(co_await LoadDirectoryTimes(session, locked));
+  }
   co_return locked;
 }
 

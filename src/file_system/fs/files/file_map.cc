@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "fs/files/map_verification.h"
+#include "fs/snapshots/block_history.h"
 
 namespace wutong::fs {
 namespace {
@@ -163,7 +164,13 @@ std::optional<uint64_t> FileMap::FindOversizedWindow(size_t max_extent_count) co
 void FileMap::ReplaceExtents(Change& change, uint64_t begin, uint64_t end,
                              std::span<const Extent> extents) {
   const uint32_t index = begin / kPageSpan;
-  std::vector<Extent>& page = GetPage(index).extents;
+  MapPage& map_page = GetPage(index);
+  if (index == 0) {
+    change.PreserveInode(file_);
+  } else if (IsPageStored(file_.inode, index)) {
+    change.PreservePage(file_, map_page);
+  }
+  std::vector<Extent>& page = map_page.extents;
   // All extents of a block are in one window, so whole windows show which blocks are still in use.
   const auto [first, last] = FindExtents(page, begin / kWindowSize * kWindowSize,
                                          (end + kWindowSize - 1) / kWindowSize * kWindowSize);
@@ -173,8 +180,14 @@ void FileMap::ReplaceExtents(Change& change, uint64_t begin, uint64_t end,
   std::ranges::sort(updated, {}, &Extent::offset);
 
   const BlockSizes kept_blocks = GetBlockSizes(updated);
-  for (const auto& [block, size] : GetBlockSizes(previous)) {
-    if (!kept_blocks.contains(block)) change.FreeBlocks(file_.inode, {block, 1}, size);
+  const BlockSizes previous_blocks = GetBlockSizes(previous);
+  for (const auto& [block, size] : previous_blocks) {
+    if (!kept_blocks.contains(block)) change.DropDataBlock(file_.inode, map_page, block, size);
+  }
+  std::vector<BlockNumber>& unshared = map_page.history.unshared_blocks;
+  for (const auto& [block, size] : kept_blocks) {
+    if (map_page.history.pre_images.empty() || previous_blocks.contains(block)) continue;
+    unshared.insert(std::ranges::lower_bound(unshared, block), block);
   }
   page.insert(page.erase(page.begin() + first, page.begin() + last), updated.begin(),
               updated.end());
@@ -218,9 +231,7 @@ void FileMap::RemoveRange(Change& change, uint64_t begin, uint64_t end) {
 
 void FileMap::PutPages(Change& change, bool changes_contents) {
   for (const uint32_t index : std::exchange(changed_pages_, {})) {
-    const MapPage& page = GetPage(index);
-    change.PutBlock(file_.inode.GetPageNumber(index),
-                    page.extents.empty() ? Buffer() : EncodeTagged(page));
+    change.PutBlock(file_.inode.GetPageNumber(index), EncodeBlock(GetPage(index)));
   }
   // A new `data_version` fails the uncommitted writes of a fenced peer.
   if (changes_contents) {
@@ -229,10 +240,11 @@ void FileMap::PutPages(Change& change, bool changes_contents) {
   change.PutInode(file_);
 }
 
-void DiscardPageBlocks(Change& change, Inode& inode, const MapPage& page) {
+void DiscardPageBlocks(Change& change, Inode& inode, MapPage& page) {
   for (const auto& [block, size] : GetBlockSizes(page.extents)) {
-    change.FreeBlocks(inode, {block, 1}, size);
+    change.DropDataBlock(inode, page, block, size);
   }
+  page.extents.clear();
 }
 
 Task<Result<>> FreeStalePages(Session& session, CachedInode& file, uint32_t first_page) {
@@ -244,6 +256,7 @@ Task<Result<>> FreeStalePages(Session& session, CachedInode& file, uint32_t firs
     freed.first = std::max(freed.first, first_page);
   }
   BlockRange range = inode.GetPageBlocks(freed);
+  const BlockNumber range_first = range.first;
   const BlockNumber range_end = range.GetEnd();
   const uint32_t scanned_end = freed.first + range.count;
   ScanPage scan;
@@ -262,10 +275,17 @@ Task<Result<>> FreeStalePages(Session& session, CachedInode& file, uint32_t firs
 
   Change change(session);
   for (size_t i = 0; i < pages.size(); ++i) {
-    DiscardPageBlocks(change, inode, pages[i]);
-    change.FreeBlocks(inode, scan.blocks[i].range, /*byte_count=*/0);
+    const BlockNumber number = scan.blocks[i].range.first;
+    if (!pages[i].extents.empty()) {
+      change.PreservePage(file, pages[i]);
+      DiscardPageBlocks(change, inode, pages[i]);
+      change.PutBlock(number, EncodeBlock(pages[i]));
+    }
+    // A stale page is cached without being read.
+    const auto cached = file.pages.find(freed.first + (number - range_first));
+    if (cached != file.pages.end()) cached->second->history = pages[i].history;
   }
-  // The pages below the remainder are now absent, which also reads as empty.
+  // The pages below the remainder are now absent or empty.
   if (scanned_end - range.count < inode.GetPageCount()) freed.end = scanned_end - range.count;
   ErasePageRange(inode.stale_pages, freed);
   change.PutInode(file);

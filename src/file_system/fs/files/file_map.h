@@ -57,8 +57,8 @@ using BlockSizes = boost::container::flat_map<BlockNumber, uint32_t>;
 // Returns the size of each block that `extents` refer to.
 BlockSizes GetBlockSizes(std::span<const Extent> extents);
 
-// Discards the blocks of `page`, which is being dropped as a whole.
-void DiscardPageBlocks(Change& change, Inode& inode, const MapPage& page);
+// Removes all extents of the preserved `page`, and drops their blocks.
+void DiscardPageBlocks(Change& change, Inode& inode, MapPage& page);
 // Frees a bounded number of stale pages, if possible from `first_page` on. There must be one at or
 // after `first_page`. Requires X and `content_mutex`.
 Task<Result<>> FreeStalePages(Session& session, CachedInode& file, uint32_t first_page = 0);

@@ -8,16 +8,45 @@ namespace wutong::fs {
 namespace {
 
 constexpr Duration kErrorRetryInterval = 60s;
+constexpr uint32_t kScanBlockCount = 512;
 // Bounds the time for which a count holds the event loop.
 constexpr size_t kMaxCountedOrphanCount = 16384;
 // A step that takes longer is waiting for another node to close the file.
 constexpr Duration kStepTimeout = OpenDeadlines::kGracePeriod + 1s;
 
-void FreeInode(Change& change, CachedInode& cached) {
+// Whether a bucket or map page of the removed `inode` remains for its pre-images.
+Task<Result<bool>> HasStubs(Session& session, const Inode& inode) {
+  if (session.membership.GetMap().snapshots.generation == 0 ||
+      !IsRuleEnabled("snapshot_keeps_occupied_ranges")) {
+    co_return false;
+  }
+  for (BlockRange range : inode.GetRanges()) {
+    while (range.count > 0 && range != inode.GetTimeRange()) {
+      const ScanPage page = CO_TRY(co_await session.metadata.Scan({range, kScanBlockCount, false}));
+      if (!page.blocks.empty()) co_return true;
+      range = page.remainder;
+    }
+  }
+  co_return false;
+}
+
+// The cleaner makes the inode an orphan again when it drops a pre-image of it or of its ranges.
+void ReduceToStub(Change& change, CachedInode& cached) {
+  Inode& inode = cached.inode;
+  inode.GetHistory().is_stub = true;
+  inode.data_version = inode.status.size = inode.staged_end = inode.preallocated_end = 0;
+  inode.inline_data = {};
+  inode.extended_attributes.clear();
+  change.PutInode(cached);
+}
+
+void FreeInode(Change& change, CachedInode& cached, bool has_stubs = false) {
   DiscardPageBlocks(change, cached.inode, cached.inode.first_page);
+  if (has_stubs) return ReduceToStub(change, cached);
   for (const BlockRange range : cached.inode.GetRanges()) {
     change.FreeBlocks(cached.inode, range, /*byte_count=*/0);
   }
+  if (!cached.inode.GetHistory().pre_images.empty()) return ReduceToStub(change, cached);
   cached.exists = false;
   cached.inode.inline_data = {};
   change.PutInode(cached);
@@ -116,11 +145,15 @@ Task<Result<bool>> OrphanReclaimer::RunStep(InodeNumber inode) {
       CO_TRY(co_await FreeStalePages(session_, cached));
       continue;
     }
+    const Version version = cached.version;
+    const bool has_stubs =
+        cached.exists && is_unlinked && CO_TRY(co_await HasStubs(session_, cached.inode));
+    if (cached.version != version) continue;  // This node's cleaner may have removed the last.
     Change change(session_);
-    if (cached.exists && is_unlinked) FreeInode(change, cached);
+    if (cached.exists && is_unlinked) FreeInode(change, cached, has_stubs);
     change.RemoveOrphan(inode);
     change.Commit();
-    if (!cached.exists) session_.idle_locks.Push(inode);
+    if (is_unlinked || !cached.exists) session_.idle_locks.Push(inode);
     co_return true;
   }
 }

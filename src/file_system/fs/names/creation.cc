@@ -9,6 +9,7 @@
 #include "fs/names/naming_flush.h"
 #include "fs/permissions.h"
 #include "fs/repair.h"
+#include "fs/snapshots/exclusion.h"
 
 namespace wutong::fs {
 namespace {
@@ -28,6 +29,8 @@ Inode BuildInode(Session& session, const NewInode& request, const Inode& parent)
   inode.inline_data = Buffer::CopyFrom(request.symlink_target);
   inode.data_version = session.membership.GetVersionClock().IssueVersion();
   if (inode.IsDirectory()) inode.hash_seed = session.loop.GenerateRandom();
+  inode.GetHistory().is_excluded = parent.GetHistory().excludes_entries;
+  inode.GetHistory().excludes_entries = inode.GetHistory().is_excluded && inode.IsDirectory();
   return inode;
 }
 
@@ -102,6 +105,7 @@ class NameInsertion {
       child.last_write_lock_time = session_.loop.GetTime();
       session_.names.Insert(child.number, {parent_, name_});
     }
+    UpdateExclusion(child, GetLocked(parent_).GetInode());
     Change change(session_);
     change.PutInode(child);
     names_.SetEntry(change, 0, child.number, child.inode.status.mode & S_IFMT);

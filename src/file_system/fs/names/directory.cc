@@ -21,8 +21,13 @@ Task<Result<bool>> IsRangeEmpty(Session& session, BlockRange range) {
   // A page ends after this many blocks or tombstones, and each recent unlink has left a tombstone.
   constexpr uint32_t kPageBlockCount = 512;
   while (range.count > 0) {
-    const ScanPage page = CO_TRY(co_await session.metadata.Scan({range, kPageBlockCount, false}));
-    if (!page.blocks.empty()) co_return false;
+    // An empty bucket remains while it has pre-images.
+    const bool includes_data = session.membership.GetMap().snapshots.generation > 0;
+    const ScanPage page =
+        CO_TRY(co_await session.metadata.Scan({range, kPageBlockCount, includes_data}));
+    for (const Block& block : page.blocks) {
+      if (!includes_data || !CO_TRY(DecodeBlock<Bucket>(block)).entries.empty()) co_return false;
+    }
     range = page.remainder;
   }
   co_return true;
@@ -151,13 +156,14 @@ Task<Result<>> StripeDirectory(Session& session, CachedInode& directory, bool is
   ranges.pop_back();
   inode.stripes = std::move(ranges);
 
+  Change change(session);
   std::map<BlockNumber, Bucket> buckets;
   for (StoredEntry& entry : std::exchange(inode.inline_bucket.entries, {})) {
     const BlockNumber number = GetBucketNumber(inode, entry.name);
+    change.PreserveBucket(directory, buckets[number]);
     buckets[number].entries.push_back(std::move(entry));
   }
   directory.has_all_buckets = directory.time.is_current = true;
-  Change change(session);
   for (auto& [number, bucket] : buckets) {
     change.PutBlock(number, EncodeTagged(bucket));
     session.inodes.InsertBucket(directory, number, std::move(bucket));

@@ -4,6 +4,7 @@
 
 #include "base/safety_rules.h"
 #include "fs/names/directory.h"
+#include "fs/snapshots/block_history.h"
 
 namespace wutong::fs {
 namespace {
@@ -76,6 +77,7 @@ Task<Result<>> NameLocks::Acquire() {
     }
     if (!HasRequiredLocks()) continue;
     if (HasBucketConflict()) co_return MakePosixError(ENOSPC);
+    CO_TRY(CheckSpaceForPreImages());
     const std::optional<BlockNumber> full_block = FindBlockWithoutSpace();
     if (!full_block) co_return {};
     Unlock();
@@ -86,6 +88,17 @@ Task<Result<>> NameLocks::Acquire() {
 void NameLocks::Unlock() {
   for (Slot& slot : slots_) slot = {slot.request};
   inodes_.clear();
+}
+
+Result<> NameLocks::CheckSpaceForPreImages() const {
+  for (const Slot& slot : slots_) {
+    if (slot.locked_child == 0) continue;
+    const BlockHistory& parent = GetLocked(slot.request.parent).GetInode().GetHistory();
+    TRY(CheckPreImageSpace(session_, GetLocked(slot.locked_child).GetInode().GetHistory()));
+    if (parent.excludes_entries) continue;
+    TRY(CheckPreImageSpace(session_, slot.bucket ? slot.bucket->history : parent));
+  }
+  return {};
 }
 
 std::optional<BlockNumber> NameLocks::FindBlockWithoutSpace() const {
@@ -225,6 +238,7 @@ void NameLocks::PutUnchangedEntry(Change& change, size_t index) const {
 void NameLocks::SetEntry(Change& change, size_t index, InodeNumber inode, uint32_t type) {
   const Slot& slot = slots_[index];
   Bucket& bucket = GetBucket(slot);
+  if (slot.bucket) change.PreserveBucket(*GetLocked(slot.request.parent).cached, bucket);
   std::erase_if(bucket.entries,
                 [&](const StoredEntry& entry) { return entry.name == slot.request.name; });
   if (inode != 0) bucket.entries.push_back({std::string(slot.request.name), inode, type});

@@ -64,6 +64,8 @@ class NameLocks {
   Task<Result<>> LockInodes(InodeMap<lock::LockRights> exclusive_rights);
   Task<Result<LockedInode>> LockParent(InodeNumber parent);
   Task<Result<>> LockBuckets();
+  // For the names that are about to be removed or replaced.
+  Result<> CheckSpaceForPreImages() const;
   // Returns a block that would gain an entry, if its disks have no room for that.
   std::optional<BlockNumber> FindBlockWithoutSpace() const;
   // Whether a name that may be inserted has a full bucket, or the position of another name.

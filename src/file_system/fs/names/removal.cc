@@ -66,6 +66,7 @@ bool HasSpaceToDropLink(Session& session, const CachedInode& child) {
 
 void DropLink(Session& session, Change& change, CachedInode& child, InodeNumber parent,
               std::string_view name) {
+  change.PreserveInode(child);
   if (child.inode.status.link_count > 1 && child.inode.parent == parent &&
       child.inode.name == name) {
     child.inode.parent = 0;

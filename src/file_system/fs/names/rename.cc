@@ -11,6 +11,7 @@
 #include "fs/names/name_locks.h"
 #include "fs/names/naming_flush.h"
 #include "fs/names/removal.h"
+#include "fs/snapshots/exclusion.h"
 
 namespace wutong::fs {
 namespace {
@@ -91,6 +92,7 @@ wal::Sequence CommitRename(Session& session, const RenameRequest& request, NameL
   Change change(session);
   if (request.mode == RenameMode::kExchange) {
     names.SetEntry(change, kSource, target->number, target->inode.status.mode & S_IFMT);
+    UpdateExclusion(*target, names.GetLocked(request.source_parent).GetInode());
     MoveInode(session, change, *target, request.source_parent, request.source_name);
   } else {
     names.SetEntry(change, kSource, 0);
@@ -99,6 +101,7 @@ wal::Sequence CommitRename(Session& session, const RenameRequest& request, NameL
     }
   }
   names.SetEntry(change, kTarget, source.number, source.inode.status.mode & S_IFMT);
+  UpdateExclusion(source, names.GetLocked(request.target_parent).GetInode());
   MoveInode(session, change, source, request.target_parent, request.target_name);
   return change.Commit();
 }
@@ -141,6 +144,12 @@ Task<Result<RenameOutcome>> RenameEntry(Session& session, const RenameRequest& r
       }
     }
 
+    CO_TRY(
+        CheckExclusionBoundary(source->inode, names.GetLocked(request.target_parent).GetInode()));
+    if (is_exchange) {
+      CO_TRY(
+          CheckExclusionBoundary(target->inode, names.GetLocked(request.source_parent).GetInode()));
+    }
     CO_TRY(CheckRenamePermission(request, names, *source, target, pending.call));
     if (!session.groups.HasSpaceForUpdate(outcome.moved_inode)) {
       names.Unlock();

@@ -1,0 +1,30 @@
+// What writers, readers, the cleaner and the checker share about the history of a block.
+#pragma once
+
+#include <optional>
+
+#include "fs/change.h"
+
+namespace wutong::fs {
+
+// Fails with ENOSPC if the next change of a block with `history` stores a pre-image on overfull
+// disks. Such a removal would free nothing, and would take the space of log records.
+Result<> CheckPreImageSpace(Session& session, const BlockHistory& history);
+
+// The history of an inode, bucket or map page, and the data blocks that it refers to.
+struct BlockReferences {
+  BlockHistory history;
+  std::vector<BlockNumber> data_blocks;  // Ascending.
+};
+// Returns nullopt for a block of another kind, or one that does not decode.
+std::optional<BlockReferences> DecodeReferences(const Buffer& data);
+std::vector<BlockNumber> ListDataBlocks(const MapPage& page);  // Ascending.
+
+// These return no bytes for a block that has neither contents nor pre-images.
+Buffer EncodeBlock(const Bucket& bucket);
+Buffer EncodeBlock(const MapPage& page);
+
+// Returns the blocks of a prefix of `range` whose versions are at least `min_version`.
+Task<Result<ScanPage>> ScanChangedBlocks(Session& session, BlockRange range, Version min_version);
+
+}  // namespace wutong::fs

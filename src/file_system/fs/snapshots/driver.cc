@@ -1,0 +1,197 @@
+#include "fs/snapshots/driver.h"
+
+#include <fmt/chrono.h>
+
+#include "block/local_replicas.h"
+#include "fs/snapshots/cleaner.h"
+#include "fs/snapshots/messages.h"
+#include "runtime/combinators.h"
+
+namespace wutong::fs {
+namespace {
+
+using cluster::SnapshotOrigin;
+using cluster::SnapshotPhase;
+using cluster::SnapshotRecord;
+
+constexpr Duration kBarrierTimeout = 10s;
+constexpr Duration kCleaningTimeout = 1min;  // Of one request.
+constexpr Duration kRetryInterval = 200ms;
+constexpr Duration kErrorRetryInterval = 1min;
+
+bool RequiresHomeWrites(SnapshotPhase phase) {
+  return (phase == SnapshotPhase::kSettling && IsRuleEnabled("snapshot_waits_for_home_writes")) ||
+         (phase == SnapshotPhase::kCleaning &&
+          IsRuleEnabled("snapshot_cleaner_waits_for_home_writes"));
+}
+
+class SnapshotDriver {
+ public:
+  explicit SnapshotDriver(Session& session)
+      : session_(session), membership_(session.membership), map_(membership_.GetMap()) {}
+
+  Task<> AdvancePhases() {
+    for (;;) {
+      co_await WaitUntilDriver();
+      const SnapshotRecord* record = nullptr;
+      // Writers wait during the first of these.
+      for (const SnapshotPhase phase : {SnapshotPhase::kStarting, SnapshotPhase::kDeleting,
+                                        SnapshotPhase::kSettling, SnapshotPhase::kPreparing}) {
+        if (record == nullptr) record = map_.snapshots.FindInPhase(phase);
+      }
+      if (record == nullptr) {
+        co_await membership_.GetChangeCondition().Wait();
+        continue;
+      }
+      const cluster::EndSnapshotPhase change{record->id, record->phase};
+      if (!co_await RunBarrier(change.phase) || !co_await membership_.ChangeMap(change)) {
+        co_await Sleep(kRetryInterval);
+      }
+    }
+  }
+
+  Task<> CleanDeletedSnapshots() {
+    for (;; co_await membership_.GetChangeCondition().Wait()) {
+      co_await WaitUntilDriver();
+      std::vector<cluster::SnapshotId> ids;
+      uint64_t min_tick = UINT64_MAX;
+      for (const SnapshotRecord& record : map_.snapshots.records) {
+        if (record.phase != SnapshotPhase::kCleaning) continue;
+        ids.push_back(record.id);
+        min_tick = std::min(min_tick, record.tick);
+      }
+      if (ids.empty() || !co_await RunBarrier(SnapshotPhase::kCleaning)) continue;
+      if (const Result<> result = co_await CleanAllGroups(GetFirstVersion(min_tick)); !result) {
+        Log(LogLevel::kError, "cannot free the space of a deleted snapshot: {}",
+            DescribeError(result.error()));
+        co_await Sleep(kErrorRetryInterval);
+        continue;
+      }
+      for (const cluster::SnapshotId id : ids) {
+        std::ignore =
+            co_await membership_.ChangeMap(cluster::EndSnapshotPhase{id, SnapshotPhase::kCleaning});
+      }
+    }
+  }
+
+  Task<> FollowSchedule() {
+    for (;; co_await Sleep(1s)) {
+      co_await WaitUntilDriver();
+      for (const SnapshotOrigin origin : {SnapshotOrigin::kHourly, SnapshotOrigin::kDaily}) {
+        const std::optional<cluster::SnapshotChange> change = PlanScheduledChange(origin);
+        if (!change) continue;
+        if (const Result<> result = co_await membership_.ChangeMap(*change); !result) {
+          Log(LogLevel::kWarning, "cannot take a scheduled snapshot: {}", result.error().message);
+          co_await Sleep(kErrorRetryInterval);
+        }
+      }
+    }
+  }
+
+ private:
+  Task<> WaitUntilDriver() {
+    const auto is_live = [](const auto& entry) { return entry.second.incarnation != 0; };
+    while (std::ranges::find_if(map_.nodes, is_live)->first != membership_.GetNodeId()) {
+      co_await membership_.GetChangeCondition().Wait();
+    }
+  }
+
+  // A node that joins later starts with the current map, and one that is fenced has no lease.
+  Task<Result<>> RunBarrier(SnapshotPhase phase) {
+    std::vector<rpc::ResponseTask<SnapshotBarrierRequest>> calls;
+    for (const auto& [incarnation, record] : map_.incarnations) {
+      if (record.state == cluster::IncarnationState::kLive) {
+        calls.push_back(membership_.Call(record.node, SnapshotBarrierRequest{phase},
+                                         {rpc::Channel::kForeground, kBarrierTimeout}));
+      } else if (!record.IsReplayed() && RequiresHomeWrites(phase)) {
+        co_return MakeError(ErrorCode::kUnavailable, "the log of node {} is not replayed",
+                            record.node);
+      }
+    }
+    CO_TRY(co_await WhenAllSucceed(std::move(calls)));
+    co_return {};
+  }
+
+  // Each node cleans one of its groups at a time.
+  Task<Result<>> CleanAllGroups(Version min_version) {
+    std::map<NodeId, std::vector<GroupId>> groups;
+    for (size_t group = 0; group < map_.groups.size(); ++group) {
+      groups[map_.groups[group].GetPrimary().value_or(0)].push_back(group);
+    }
+    std::vector<Task<Result<>>> tasks;
+    tasks.reserve(groups.size());
+    for (auto& [node, own] : groups) tasks.push_back(CleanGroups(std::move(own), min_version));
+    CO_TRY(co_await WhenAllSucceed(std::move(tasks)));
+    co_return {};
+  }
+
+  // Continues with the other groups after damage in one.
+  Task<Result<>> CleanGroups(std::vector<GroupId> groups, Version min_version) {
+    Result<> result;
+    for (const GroupId group : groups) {
+      for (BlockRange range = GetHistoryRange(group); range.count > 0;) {
+        Result<BlockRange> remainder = MakeError(ErrorCode::kUnavailable, "no primary");
+        if (const std::optional<NodeId> primary = map_.groups[group].GetPrimary()) {
+          remainder = co_await membership_.Call(*primary, CleanHistoryRequest{range, min_version},
+                                                {rpc::Channel::kBackground, kCleaningTimeout});
+        }
+        if (block::IsCorrupt(remainder)) {
+          result = std::unexpected(remainder.error());
+          break;
+        }
+        if (!remainder) co_await Sleep(kRetryInterval);
+        range = remainder.value_or(range);
+      }
+    }
+    co_return result;
+  }
+
+  std::optional<cluster::SnapshotChange> PlanScheduledChange(SnapshotOrigin origin) const {
+    const cluster::SnapshotTable& table = map_.snapshots;
+    const bool is_hourly = origin == SnapshotOrigin::kHourly;
+    const uint32_t kept_count =
+        is_hourly ? table.schedule.hourly_count : table.schedule.daily_count;
+    if (kept_count == 0) return std::nullopt;
+    std::vector<cluster::SnapshotId> ready_ids;
+    for (const SnapshotRecord& record : table.records) {
+      if (record.origin != origin) continue;
+      if (record.phase < SnapshotPhase::kReady) return std::nullopt;
+      if (record.phase == SnapshotPhase::kReady) ready_ids.push_back(record.id);
+    }
+    if (ready_ids.size() > kept_count) return cluster::DeleteSnapshot{ready_ids.front()};
+    const int64_t period = (is_hourly ? 1h : 24h) / 1s;
+    const int64_t now = session_.GetTimestamp().seconds;
+    const int64_t last = is_hourly ? table.last_hourly_seconds : table.last_daily_seconds;
+    // A time far in the future is from a wrong clock, and must not stop the schedule.
+    if (last / period == now / period || last / period == (now / period) + 1) return std::nullopt;
+    const std::tm time = fmt::gmtime(now);
+    return cluster::CreateSnapshot{
+        session_.loop.GenerateRandom(),
+        is_hourly ? fmt::format("hourly-{:%FT%H}", time) : fmt::format("daily-{:%F}", time), origin,
+        now};
+  }
+
+  Session& session_;
+  cluster::Membership& membership_;
+  const cluster::ClusterMap& map_;
+};
+
+}  // namespace
+
+rpc::ResponseTask<SnapshotBarrierRequest> PassBarrier(Session& session,
+                                                      SnapshotBarrierRequest request) {
+  if (request.phase == SnapshotPhase::kPreparing) co_await session.pre_images.WaitUntilReady();
+  if (RequiresHomeWrites(request.phase)) co_await session.log.Checkpoint();
+  co_return rpc::EmptyResponse{};
+}
+
+Task<> RunSnapshotDriver(Session& session) {
+  SnapshotDriver driver(session);
+  std::vector<Task<>> tasks;
+  tasks.push_back(driver.AdvancePhases());
+  tasks.push_back(driver.CleanDeletedSnapshots());
+  tasks.push_back(driver.FollowSchedule());
+  co_await WhenAll(std::move(tasks));
+}
+
+}  // namespace wutong::fs

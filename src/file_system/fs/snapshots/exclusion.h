@@ -1,0 +1,18 @@
+// Directories whose contents no snapshot keeps. See docs/snapshots.md#excluded-directories.
+#pragma once
+
+#include "fs/session.h"
+
+namespace wutong::fs {
+
+// Setting this extended attribute excludes a directory. It is not stored.
+inline constexpr std::string_view kExclusionAttribute = "user.wutong.exclude";
+
+// Fails unless `directory` is a directory that is empty and not striped, or is excluded already.
+Result<> ExcludeEntries(const cluster::ClusterMap& map, Inode& directory);
+// Fails with EXDEV if a move to `parent` would change whether the directory `moved` is excluded.
+Result<> CheckExclusionBoundary(const Inode& moved, const Inode& parent);
+// Call before logging `child`, which has got a name in `parent`.
+void UpdateExclusion(CachedInode& child, const Inode& parent);
+
+}  // namespace wutong::fs

@@ -1,0 +1,94 @@
+#include "fs/snapshots/snapshot_service.h"
+
+#include "cluster/edits/snapshot_edits.h"
+#include "fs/snapshots/cleaner.h"
+#include "fs/snapshots/driver.h"
+#include "fs/snapshots/snapshot_reader.h"
+
+namespace wutong::fs {
+namespace {
+
+using cluster::SnapshotPhase;
+
+Task<> StartDriver(Session& session) {
+  co_await Sleep(0ns);  // The caller is installing a map.
+  co_await RunSnapshotDriver(session);
+}
+
+Task<Result<SnapshotList>> HandleRequest(Session& session, ListSnapshotsRequest /*request*/) {
+  co_await session.membership.WaitForLease();
+  const cluster::ClusterMap& map = session.membership.GetMap();
+  SnapshotList list{.table = map.snapshots,
+                    .group_count = static_cast<uint32_t>(map.groups.size())};
+  for (const cluster::SnapshotRecord& record : map.snapshots.records) {
+    if (cluster::IsSnapshotDamaged(map, record)) list.damaged_ids.push_back(record.id);
+  }
+  co_return list;
+}
+
+Task<Result<bool>> HandleRequest(Session& session, ChangeSnapshotsRequest request) {
+  cluster::Membership& membership = session.membership;
+  const cluster::SnapshotTable& table = membership.GetMap().snapshots;
+  // An earlier controller cannot decode the change.
+  CO_TRY(cluster::CheckSnapshotFeatureLevel(membership.GetMap()));
+  if (std::holds_alternative<cluster::EndSnapshotPhase>(request.change)) {
+    co_return MakeError(ErrorCode::kInvalidArgument, "only the cluster ends a snapshot's phase");
+  }
+  CO_TRY(co_await membership.ChangeMap(request.change));
+  for (;; co_await membership.GetChangeCondition().Wait()) {
+    if (const auto* creation = std::get_if<cluster::CreateSnapshot>(&request.change)) {
+      const cluster::SnapshotRecord* record = table.FindById(creation->id);
+      if (record == nullptr || record->phase > SnapshotPhase::kReady) {
+        co_return MakeError(ErrorCode::kConflict, "snapshot {:?} was deleted during its creation",
+                            creation->name);
+      }
+      if (record->phase < SnapshotPhase::kReady) continue;
+    } else if (const auto* deletion = std::get_if<cluster::DeleteSnapshot>(&request.change)) {
+      const cluster::SnapshotRecord* record = table.FindById(deletion->id);
+      if (record != nullptr && record->phase == SnapshotPhase::kDeleting) continue;
+    }
+    co_return true;
+  }
+}
+
+auto HandleRequest(Session& session, auto request) {
+  return ReadSnapshot(session, std::move(request));
+}
+
+template <typename T>
+Task<Result<Buffer>> EncodeResponse(Task<Result<T>> response) {
+  co_return Encode(CO_TRY(co_await response));
+}
+
+}  // namespace
+
+void ServeSnapshots(Session& session) {
+  cluster::Membership& membership = session.membership;
+  membership.Serve<SnapshotBarrierRequest>(
+      [&session](rpc::CallHeader, auto request) { return PassBarrier(session, request); });
+  membership.Serve<CleanHistoryRequest>(
+      [&session](rpc::CallHeader, auto request) { return CleanHistory(session, request); });
+  membership.Serve<CompareSnapshotsRequest>(
+      [&session](rpc::CallHeader, auto request) { return ReadSnapshot(session, request); });
+  auto follow_map = [&session, has_driver = false](const std::vector<GroupId>&) mutable {
+    const cluster::SnapshotTable& table = session.membership.GetMap().snapshots;
+    session.inodes.SetKeepsImages(!table.records.empty());
+    if (table.FindInPhase(SnapshotPhase::kStarting) == nullptr) session.log.ReleaseHeldRecords();
+    if (!has_driver && table != cluster::SnapshotTable()) {
+      has_driver = true;
+      session.membership.GetScope().Spawn(StartDriver(session));
+    }
+  };
+  follow_map({});
+  membership.AddMapObserver(std::move(follow_map));
+}
+
+Task<Result<Buffer>> HandleSnapshotRequest(Session& session, Buffer request) {
+  co_return co_await std::visit(
+      [&session](auto alternative) {
+        return EncodeResponse(HandleRequest(session, std::move(alternative)));
+      },
+      CO_TRY(Decode<SnapshotRequest>(std::move(request))));
+}
+
+}  // namespace wutong::fs
