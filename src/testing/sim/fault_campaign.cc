@@ -4,6 +4,7 @@
 
 #include "sim/fault_injector.h"
 #include "sim/history_checker.h"
+#include "sim/snapshot_workload.h"
 #include "sim/unreadable_logs.h"
 
 namespace wutong::sim {
@@ -129,17 +130,31 @@ std::vector<std::string> CheckFarm(SimulatedFarm& farm, RandomWorkload& workload
 
 }  // namespace
 
-SeedResult RunSeed(uint64_t seed, size_t node_count) {
+SeedResult RunSeed(uint64_t seed, size_t node_count, bool takes_snapshots) {
   SimulatedFarm farm(SelectFarmOptions(seed, node_count));
+  std::optional<SnapshotWorkload> snapshots;
   RandomWorkload workload(farm);
+  if (takes_snapshots && farm.GetDiskSize() > kSmallDiskSize) {
+    snapshots.emplace(farm, workload.GetFillerDirectory());
+    workload.AddProcessTasks(std::bind_front(&SnapshotWorkload::StartTasks, &*snapshots));
+  }
   FaultInjector injector(farm, workload);
   injector.Run();
   std::vector<std::string> violations = injector.GetViolations();
+  if (snapshots) snapshots->StopTasks();
   std::ranges::move(CheckFarm(farm, workload, injector.HasDamagedPages()),
                     std::back_inserter(violations));
+  if (snapshots && violations.empty()) {
+    snapshots->CheckAndDeleteAll();
+    violations = CheckStoredState(farm, 0, workload.GetHistory());
+  }
+  if (snapshots) {
+    std::ranges::move(snapshots->ListViolations(injector.HasDamagedPages()),
+                      std::back_inserter(violations));
+  }
   std::ranges::copy(farm.GetLastCopyViolations(), std::inserter(violations, violations.begin()));
   return {std::move(violations), workload.GetHistory().operations.size(),
-          farm.GetSimulator().GetTime(), farm.GetSimulator().GetTraceHash()};
+          farm.GetSimulator().GetTime(), farm.GetSimulator().GetTraceHash(), snapshots.has_value()};
 }
 
 std::string DescribeFailure(uint64_t seed, const SeedResult& result, size_t node_count) {
@@ -147,8 +162,9 @@ std::string DescribeFailure(uint64_t seed, const SeedResult& result, size_t node
   for (const std::string& violation : result.violations) {
     text += fmt::format("seed {}: {}\n", seed, violation);
   }
-  return fmt::format("{}replay: build/wutong_simulate --first-seed {} --count 1 --verbose{}\n",
-                     text, seed, node_count == 0 ? "" : fmt::format(" --nodes {}", node_count));
+  return fmt::format("{}replay: build/wutong_simulate --first-seed {} --count 1 --verbose{}{}\n",
+                     text, seed, node_count == 0 ? "" : fmt::format(" --nodes {}", node_count),
+                     result.has_snapshots ? " --snapshots" : "");
 }
 
 }  // namespace wutong::sim

@@ -13,12 +13,14 @@ struct SeedResult {
   size_t operation_count = 0;
   Duration simulated_time{};
   uint64_t trace_hash = 0;  // Equal for equal executions.
+  bool has_snapshots = false;
 };
 
 // Runs a random workload under random faults on a cluster with a random configuration. Once the
 // faults have ended, every call must complete and the cluster must become healthy. Then checks the
-// history and runs fsck. A `node_count` of 0 lets the seed select a small one.
-SeedResult RunSeed(uint64_t seed, size_t node_count = 0);
+// history and runs fsck. A `node_count` of 0 lets the seed select a small one. With
+// `takes_snapshots`, a SnapshotWorkload runs too, unless the seed fills the disks.
+SeedResult RunSeed(uint64_t seed, size_t node_count = 0, bool takes_snapshots = false);
 
 // Lists the violations and the command that replays the seed.
 std::string DescribeFailure(uint64_t seed, const SeedResult& result, size_t node_count = 0);

@@ -19,6 +19,7 @@ struct Campaign {
   uint64_t seed_count = 1000;
   uint64_t max_failure_count = 20;
   size_t node_count = 0;
+  bool takes_snapshots = false;
   std::string removed_rule;
 
   std::atomic<uint64_t> started_count;
@@ -62,10 +63,12 @@ void RunSeeds(Campaign& campaign) {
     const uint64_t index = campaign.started_count++;
     if (index >= campaign.seed_count) return;
     const uint64_t seed = campaign.first_seed + index;
-    crash_message = DescribeFailure(seed, {{"the simulation crashed or did not terminate"}},
+    crash_message = DescribeFailure(seed,
+                                    {.violations = {"the simulation crashed or did not terminate"},
+                                     .has_snapshots = campaign.takes_snapshots},
                                     campaign.node_count);
     const CpuTimeout timeout;
-    const SeedResult result = RunSeed(seed, campaign.node_count);
+    const SeedResult result = RunSeed(seed, campaign.node_count, campaign.takes_snapshots);
     ++campaign.completed_count;
     campaign.operation_count += result.operation_count;
     campaign.simulated_seconds += result.simulated_time / 1s;
@@ -89,6 +92,7 @@ int RunProgram(int argument_count, char** arguments) {
       ->check(CLI::Range(3, 64))
       ->default_str("");
   app.add_option("--max-failures", campaign.max_failure_count, "Stop after this many failed seeds");
+  app.add_flag("--snapshots", campaign.takes_snapshots, "Also create, read and delete snapshots");
   app.add_option("--remove-rule", campaign.removed_rule, "A safety rule to disable");
   app.add_flag("--verbose", verbosity, "Log faults and replies; if repeated, also requests");
   CLI11_PARSE(app, argument_count, arguments);

@@ -86,6 +86,12 @@ void RandomWorkload::RestartNode(size_t node) {
   farm_.StartNode(node);
   CreateProcess(node);
   StartClients(node);
+  if (start_other_tasks_) start_other_tasks_(node);
+}
+
+void RandomWorkload::AddProcessTasks(std::function<void(size_t)> start_tasks) {
+  start_other_tasks_ = std::move(start_tasks);
+  for (size_t node = 0; node < farm_.GetNodeCount(); ++node) start_other_tasks_(node);
 }
 
 size_t RandomWorkload::GetClientNodeStride() const {

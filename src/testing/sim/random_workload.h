@@ -30,6 +30,10 @@ class RandomWorkload {
   // Reads every name, mode and slot through `node`, and returns the inodes that the root leads to.
   Task<std::set<fs::InodeNumber>> ReadTree(size_t node);
 
+  // Calls `start_tasks(node)` for each process that runs now or starts later.
+  void AddProcessTasks(std::function<void(size_t)> start_tasks);
+  fs::InodeNumber GetFillerDirectory() const { return filler_directory_; }
+
   // Permits ENOSPC from now on. Returns a directory that no client enters.
   fs::InodeNumber BeginFillingDisks();
   // Between these calls, a call may fail on a corrupt block.
@@ -59,6 +63,7 @@ class RandomWorkload {
   History history_;
   std::vector<Process*> processes_;  // Valid while the node is running.
   Condition burst_requested_;
+  std::function<void(size_t)> start_other_tasks_;
 
   std::vector<size_t> slot_sizes_;
   std::vector<size_t> action_indexes_;  // Each action as many times as its weight.

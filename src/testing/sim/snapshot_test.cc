@@ -1,0 +1,356 @@
+#include <fcntl.h>
+#include <gmock/gmock.h>
+
+#include <filesystem>
+
+#include "fs/snapshots/exclusion.h"
+#include "fs/snapshots/snapshot_diff.h"
+#include "fsck/accept_loss.h"
+#include "node/node_check_source.h"
+#include "sim/small_farm.h"
+#include "sim/snapshot_workload.h"
+
+namespace wutong::sim {
+namespace {
+
+using cluster::SnapshotPhase;
+using ::testing::ElementsAre;
+using ::testing::IsEmpty;
+
+class SnapshotFarm : public SmallFarm {
+ public:
+  explicit SnapshotFarm(FarmOptions options = {}) : SmallFarm(std::move(options)) {}
+
+  template <typename Request>
+  auto TryRequest(Request request, size_t index = 0) {
+    const fs::SnapshotClient client = MakeSnapshotClient(GetFileSystem(index));
+    return RunTask(index, client.Call(std::move(request)));
+  }
+  PendingCall<bool> StartChange(size_t index, cluster::SnapshotChange change) {
+    const auto& client = GetMachine(index).Adopt(
+        std::make_unique<fs::SnapshotClient>(MakeSnapshotClient(GetFileSystem(index))));
+    return StartTask(index, client.Call(fs::ChangeSnapshotsRequest{std::move(change)}));
+  }
+  const cluster::SnapshotTable& GetTable(size_t index = 0) {
+    return GetMembership(index).GetMap().snapshots;
+  }
+
+  fs::SnapshotId Create() {
+    ++last_id_;
+    EXPECT_TRUE(
+        WaitForCall(StartChange(0, cluster::CreateSnapshot{last_id_, std::to_string(last_id_)})));
+    return last_id_;
+  }
+  // Returns when its space has been freed.
+  void Delete(fs::SnapshotId id) {
+    EXPECT_TRUE(WaitForCall(StartChange(0, cluster::DeleteSnapshot{id})));
+    EXPECT_TRUE(WaitUntil([&] { return GetTable().FindById(id) == nullptr; }));
+    RunFor(15s);
+  }
+
+  Result<fs::SnapshotInode> Resolve(fs::SnapshotId id, const std::string& path) {
+    std::optional inode = TRY(TryRequest(fs::SnapshotLookupRequest{id, fs::kRootInode}));
+    for (const auto& name : std::filesystem::path(path).relative_path()) {
+      if (inode) inode = TRY(TryRequest(fs::SnapshotLookupRequest{id, inode->number, name}));
+    }
+    if (!inode) return MakePosixError(ENOENT);
+    return *inode;
+  }
+  // Returns the error's text if the read fails.
+  std::string Read(fs::SnapshotId id, const std::string& path, uint64_t offset = 0) {
+    const Result<fs::SnapshotInode> inode = Resolve(id, path);
+    if (!inode) return DescribeError(inode.error());
+    const Result<Buffer> data =
+        TryRequest(fs::SnapshotReadRequest{id, inode->number, offset, kMiB});
+    return data ? std::string(data->GetView()) : DescribeError(data.error());
+  }
+  size_t CountEntries(fs::SnapshotId id, const std::string& path) {
+    const fs::SnapshotClient client = MakeSnapshotClient(GetFileSystem(0));
+    return RunTask(0, client.ListDirectory(id, Resolve(id, path).value().number)).value().size();
+  }
+  std::vector<std::string> Compare(fs::SnapshotId old_id, fs::SnapshotId new_id) {
+    const fs::SnapshotClient client = MakeSnapshotClient(GetFileSystem(0));
+    std::vector<std::string> lines;
+    const auto changes = RunTask(0, fs::CompareSnapshots(client, old_id, new_id));
+    for (const auto& [path, kind] : changes.value()) {
+      lines.push_back(fmt::format("{} {}", "AMD"[std::to_underlying(kind)], path));
+    }
+    return lines;
+  }
+
+  void WriteAt(size_t index, const std::string& path, uint64_t offset, std::string data) {
+    const fs::HandleId handle = Call(index, &PathClient::Open, path, O_WRONLY | O_CREAT);
+    Call(index, &PathClient::Write, handle, offset, std::move(data));
+    Call(index, &PathClient::Close, handle);
+  }
+  void MakeFiles(const std::string& directory, int first, int end) {
+    for (int i = first; i < end; ++i) {
+      Call(1, &PathClient::WriteFile, fmt::format("{}/{}", directory, i), std::to_string(i));
+    }
+  }
+  void RemoveDirectory(const std::string& path) {
+    for (const std::string& name : Call(2, &PathClient::ListDirectory, path)) {
+      Call(2, &PathClient::Unlink, fmt::format("{}/{}", path, name));
+    }
+    Call(1, &PathClient::RemoveDirectory, path);
+  }
+  Result<> Exclude(const std::string& path) {
+    return RunTask(
+        1, GetFileSystem(1).SetExtendedAttribute(Call(1, &PathClient::GetAttributes, path).inode,
+                                                 std::string(fs::kExclusionAttribute), "", 0));
+  }
+  uint64_t CountDataBlocks() {
+    RunFor(10s);
+    return RunFileSystemCheck().value().data_block_count;
+  }
+
+ private:
+  fs::SnapshotId last_id_ = 0;
+};
+
+std::string MakeData(uint64_t seed) { return GenerateBytes(seed, 100 * kKiB); }
+
+TEST(SnapshotTest, KeepsARemovedTreeUntilItIsDeleted) {
+  ExpectRuleIsNeeded("snapshot_keeps_occupied_ranges", [] {
+    SnapshotFarm farm;
+    farm.Call(1, &PathClient::MakeDirectory, "/assets");
+    farm.MakeFiles("/assets", 0, 100);
+    farm.WriteAt(1, "/assets/large", 3 * fs::kPageSpan, MakeData(1));
+    const fs::SnapshotId id = farm.Create();
+    farm.RemoveDirectory("/assets");
+    farm.RunFor(20s);
+    if (farm.Read(id, "/assets/large", 3 * fs::kPageSpan) != MakeData(1)) return false;
+    EXPECT_EQ(farm.CountEntries(id, "/assets"), 101);
+    EXPECT_EQ(farm.Read(id, "/assets/57"), "57");
+    farm.ExpectClean();
+    farm.Delete(id);
+    EXPECT_EQ(farm.Resolve(id, "/").error().code, ErrorCode::kNotFound);
+    farm.ExpectOnlyRootAfterFrees();
+    return true;
+  });
+}
+
+TEST(SnapshotTest, KeepsOverwrittenData) {
+  ExpectRuleIsNeeded("snapshot_keeps_shared_data", [] {
+    SnapshotFarm farm;
+    farm.WriteAt(1, "/file", 0, MakeData(1));
+    const fs::SnapshotId id = farm.Create();
+    farm.WriteAt(2, "/file", 0, MakeData(2));
+    farm.RunFor(10s);
+    return farm.Read(id, "/file") == MakeData(1) && farm.IsClean();
+  });
+}
+
+TEST(SnapshotTest, DeletionOfTheMiddleOneKeepsWhatItSharesWithAnOlderOne) {
+  ExpectRuleIsNeeded("snapshot_cleaner_compares_older_states", [] {
+    SnapshotFarm farm;
+    farm.WriteAt(1, "/file", 0, MakeData(1));
+    const fs::SnapshotId first = farm.Create();
+    farm.WriteAt(1, "/file", kMiB, MakeData(2));
+    const fs::SnapshotId second = farm.Create();
+    farm.Call(1, &PathClient::WriteFile, "/file", MakeData(3));
+    const fs::SnapshotId third = farm.Create();
+    farm.Delete(second);
+    EXPECT_TRUE(farm.Read(third, "/file") == MakeData(3));
+    return farm.IsClean() && farm.Read(first, "/file") == MakeData(1) &&
+           farm.CountDataBlocks() == 3;
+  });
+}
+
+TEST(SnapshotTest, FilesThatLiveBetweenTwoSnapshotsHoldNoSpace) {
+  SnapshotFarm farm;
+  farm.WriteAt(1, "/kept", 0, MakeData(0));
+  farm.Create();
+  for (int round = 1; round < 5; ++round) {
+    farm.WriteAt(1, "/temporary", fs::kPageSpan, MakeData(round));
+    farm.Call(1, &PathClient::Unlink, "/temporary");
+    farm.WriteAt(1, "/kept", 0, MakeData(round));
+  }
+  farm.Create();
+  // Two states of the file's data, and a pre-image each of the file and the root.
+  EXPECT_EQ(farm.CountDataBlocks(), 4);
+  EXPECT_EQ(ListBlocksWithHistory(farm).size(), 2);
+}
+
+TEST(SnapshotTest, EachHasItsOwnBytesAcrossStalePages) {
+  constexpr uint64_t kOffset = 5 * fs::kPageSpan;
+  SnapshotFarm farm;
+  farm.WriteAt(1, "/file", kOffset, MakeData(1));
+  const fs::SnapshotId first = farm.Create();
+  farm.Call(1, &PathClient::WriteFile, "/file", "");
+  farm.WriteAt(1, "/file", kOffset + fs::kPageSpan, "end");
+  const fs::SnapshotId second = farm.Create();
+  farm.WriteAt(1, "/file", kOffset, MakeData(3));
+  const fs::SnapshotId third = farm.Create();
+  farm.Call(2, &PathClient::Unlink, "/file");
+  farm.RunFor(10s);
+  EXPECT_TRUE(farm.Read(second, "/file", kOffset) == std::string(kMiB, '\0'));
+  farm.Delete(second);
+  EXPECT_TRUE(farm.Read(first, "/file", kOffset) == MakeData(1));
+  farm.Delete(first);
+  EXPECT_TRUE(farm.Read(third, "/file", kOffset).starts_with(MakeData(3)));
+  farm.ExpectClean();
+  farm.Delete(third);
+  farm.ExpectOnlyRootAfterFrees();
+}
+
+TEST(SnapshotTest, DiffNamesEachChange) {
+  SnapshotFarm farm;
+  for (const char* path : {"/growing", "/moved", "/removed", "/same"}) {
+    farm.Call(1, &PathClient::MakeDirectory, path);
+    farm.MakeFiles(path, 0, 2);
+  }
+  farm.MakeFiles("/growing", 2, fs::kMaxInlineEntryCount);
+  // The file then records no name.
+  farm.Call(1, &PathClient::Link, "/same/1", "/link");
+  farm.Call(1, &PathClient::Unlink, "/link");
+  const fs::SnapshotId first = farm.Create();
+  EXPECT_THAT(farm.Compare(first, farm.Create()), IsEmpty());
+  farm.MakeFiles("/growing", 100, 101);
+  farm.Call(1, &PathClient::Rename, "/moved", "/renamed", fs::RenameMode::kReplace);
+  farm.RemoveDirectory("/removed");
+  farm.WriteAt(2, "/same/0", 0, "x");
+  farm.WriteAt(2, "/same/1", 0, "x");
+  EXPECT_THAT(farm.Compare(first, farm.Create()),
+              ElementsAre("M ./", "M growing/", "A growing/100", "D moved/", "D removed/",
+                          "A renamed/", "A renamed/0", "A renamed/1", "M same/0", "M same/1"));
+}
+
+TEST(SnapshotTest, FileThatLeavesAnExcludedDirectoryIsCovered) {
+  ExpectRuleIsNeeded("snapshot_covers_linked_file", [] {
+    SnapshotFarm farm;
+    farm.Call(1, &PathClient::MakeDirectory, "/cache");
+    EXPECT_TRUE(farm.Exclude("/cache"));
+    farm.WriteAt(1, "/cache/file", 0, MakeData(1));
+    farm.Call(1, &PathClient::Rename, "/cache/file", "/file", fs::RenameMode::kReplace);
+    const fs::SnapshotId id = farm.Create();
+    farm.WriteAt(2, "/file", 0, MakeData(2));
+    farm.RunFor(10s);
+    return farm.Read(id, "/file") == MakeData(1);
+  });
+}
+
+TEST(SnapshotTest, ExcludedDirectoryHoldsNoSpace) {
+  SnapshotFarm farm;
+  farm.Call(1, &PathClient::MakeDirectory, "/cache");
+  EXPECT_EQ(GetErrno(farm.Exclude("/")), ENOTEMPTY);
+  ASSERT_TRUE(farm.Exclude("/cache"));
+  farm.Call(1, &PathClient::MakeDirectory, "/cache/job");
+  farm.MakeFiles("/cache/job", 0, 100);
+  farm.WriteAt(1, "/cache/job/large", fs::kPageSpan, MakeData(1));
+  EXPECT_EQ(GetErrno(farm.TryCall(1, &PathClient::Rename, "/cache/job", "/job",
+                                  fs::RenameMode::kReplace)),
+            EXDEV);
+  const fs::SnapshotId id = farm.Create();
+  EXPECT_EQ(farm.CountEntries(id, "/cache"), 0);
+  farm.RemoveDirectory("/cache/job");
+  EXPECT_EQ(farm.CountDataBlocks(), 1);  // The pre-image of "/cache".
+}
+
+TEST(SnapshotTest, BadRequestsFail) {
+  SnapshotFarm farm;
+  farm.Create();
+  const auto get_code = [&](cluster::SnapshotChange change) {
+    return farm.WaitForCall(farm.StartChange(1, std::move(change))).error().code;
+  };
+  EXPECT_EQ(get_code(cluster::CreateSnapshot{7, "1"}), ErrorCode::kConflict);
+  for (const char* name : {"", "..", "a/b", "-a", "a+damaged", "hourly-1"}) {
+    EXPECT_EQ(get_code(cluster::CreateSnapshot{7, name}), ErrorCode::kInvalidArgument) << name;
+  }
+  EXPECT_EQ(get_code(cluster::SnapshotSchedule{UINT32_MAX, 1}), ErrorCode::kInvalidArgument);
+  while (farm.GetTable().records.size() < cluster::kMaxSnapshotCount) farm.Create();
+  EXPECT_EQ(get_code(cluster::CreateSnapshot{1000, "last"}), ErrorCode::kConflict);
+}
+
+class SnapshotPhaseTest : public testing::TestWithParam<SnapshotPhase> {};
+
+TEST_P(SnapshotPhaseTest, CompletesAfterAPowerLoss) {
+  SnapshotFarm farm;
+  farm.WriteAt(1, "/file", 0, MakeData(1));
+  if (GetParam() < SnapshotPhase::kReady) {
+    farm.StartChange(1, cluster::CreateSnapshot{1, "1"});
+  } else {
+    farm.Create();
+    farm.Call(1, &PathClient::Unlink, "/file");
+    farm.StartChange(1, cluster::DeleteSnapshot{1});
+  }
+  ASSERT_TRUE(farm.GetSimulator().RunUntil(
+      [&] { return farm.GetTable().FindInPhase(GetParam()) != nullptr; }, 10s));
+  for (size_t i = 0; i < farm.GetNodeCount(); ++i) farm.KillNode(i, /*is_power_loss=*/true);
+  for (size_t i = 0; i < farm.GetNodeCount(); ++i) farm.StartNode(i);
+  ASSERT_TRUE(farm.WaitUntilHealthy());
+  farm.RunFor(10s);
+  if (GetParam() < SnapshotPhase::kReady) {
+    farm.Call(2, &PathClient::Unlink, "/file");
+    EXPECT_TRUE(farm.Read(1, "/file") == MakeData(1));
+    farm.Delete(1);
+  }
+  farm.ExpectOnlyRootAfterFrees();
+}
+
+INSTANTIATE_TEST_SUITE_P(Phases, SnapshotPhaseTest,
+                         testing::Values(SnapshotPhase::kPreparing, SnapshotPhase::kStarting,
+                                         SnapshotPhase::kSettling, SnapshotPhase::kDeleting,
+                                         SnapshotPhase::kCleaning));
+
+TEST(SnapshotTest, CleanerFindsAHistoryThatWasOnlyInALog) {
+  ExpectRuleIsNeeded("snapshot_cleaner_waits_for_home_writes", [] {
+    SnapshotFarm farm({.node_count = 5, .diskless_node_count = 2});
+    farm.WriteAt(4, "/file", 0, MakeData(1));
+    const fs::SnapshotId id = farm.Create();
+    farm.WriteAt(4, "/file", 0, MakeData(2));
+    farm.Delete(id);
+    return ListBlocksWithHistory(farm).empty();
+  });
+}
+
+TEST(SnapshotTest, DeletionReturnsSpaceOnAFullClusterWithANodeDown) {
+  SnapshotFarm farm({.node_count = 4, .disk_size = kSmallDiskSize});
+  farm.MakeFiles("", 0, 20);
+  farm.FillFile(1, "/fill");
+  const fs::SnapshotId id = farm.Create();
+  farm.KillAndRecover(3, 0);
+  farm.Call(1, &PathClient::Unlink, "/0");
+  farm.RunFor(20min);
+  const Result<> result = farm.TryCall(1, &PathClient::Unlink, "/fill");
+  EXPECT_TRUE(result || GetErrno(result) == ENOSPC);
+  EXPECT_LT(farm.FillFile(0, "/second"), 8 * kMiB);
+  farm.Delete(id);
+  if (!result) farm.Call(1, &PathClient::Unlink, "/fill");
+  EXPECT_GT(farm.FillFile(0, "/third"), 100 * kMiB);
+}
+
+TEST(SnapshotTest, ScheduleKeepsTheLatestOnes) {
+  SnapshotFarm farm({.node_count = 3});
+  ASSERT_TRUE(farm.WaitForCall(farm.StartChange(1, cluster::SnapshotSchedule{1, 1})));
+  farm.RunFor(10s);
+  ASSERT_EQ(farm.GetTable().records.size(), 2);
+  const cluster::SnapshotRecord first = farm.GetTable().records.front();
+  EXPECT_THAT(first.name, testing::StartsWith("hourly-"));
+  farm.RunFor(Duration(1h) - (first.time_seconds % 3600 * 1s) + 10s);
+  EXPECT_EQ(farm.GetTable().FindById(first.id), nullptr);
+  EXPECT_EQ(farm.GetTable().records.size(), 2);
+}
+
+TEST(SnapshotTest, AcceptedLossMarksThemAsDamagedAndTheyCanBeDeleted) {
+  SnapshotFarm farm({.node_count = 6});
+  for (size_t i = 0; i < 12; ++i) farm.WriteAt(i % 6, fmt::format("/{}", i), 0, MakeData(i));
+  const fs::SnapshotId id = farm.Create();
+  for (size_t i = 0; i < 12; ++i) farm.WriteAt(i / 2, fmt::format("/{}", i), 0, MakeData(i + 20));
+  farm.RunFor(10s);
+  for (const size_t node : {3, 4, 5}) farm.KillNode(node);
+  farm.RunFor(2min);
+  node::NodeCheckSource source(*farm.GetNode(0));
+  const fsck::LossReport loss = farm.RunTask(0, fsck::AssessLoss(source, {})).value();
+  ASSERT_THAT(loss.groups, testing::Not(IsEmpty()));
+  const auto accepted = farm.RunTask(0, fsck::AcceptLoss(source, loss, [](const auto&) {}));
+  ASSERT_TRUE(accepted) << accepted.error().message;
+  EXPECT_THAT(farm.TryRequest(fs::ListSnapshotsRequest{}).value().damaged_ids, ElementsAre(id));
+  farm.Delete(id);
+  EXPECT_THAT(ListBlocksWithHistory(farm), IsEmpty());
+  ASSERT_TRUE(farm.RunTask(0, fsck::AcceptLoss(source, {}, [](const auto&) {})));
+  farm.ExpectClean();
+}
+
+}  // namespace
+}  // namespace wutong::sim
