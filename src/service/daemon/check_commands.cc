@@ -38,6 +38,12 @@ Task<Result<monitor::Json>> ServeRepairs(node::Node& node, monitor::Json request
   co_return EncodeAsJson(rpc::EmptyResponse{});
 }
 
+Task<Result<monitor::Json>> ServeSnapshotRequest(node::Node& node, monitor::Json request) {
+  Buffer encoded = CO_TRY(DecodeFromJson<Buffer>(request));
+  co_return EncodeAsJson(
+      CO_TRY(co_await node.GetFileSystem().CallSnapshotService(std::move(encoded))));
+}
+
 Task<Result<monitor::Json>> ListInterrupted(bool removes_records, node::Node& node,
                                             monitor::Json request) {
   fs::InterruptedWritesQuery query{.removes_records = removes_records};
@@ -83,6 +89,7 @@ AdminCommands MakeCheckCommands(node::Node& node, const config::NodeConfig& conf
       {"check_map", bind(ServeMap)},
       {"check_change_map", bind(ServeMapChange)},
       {"check_repair", bind(ServeRepairs)},
+      {"snapshot", bind(ServeSnapshotRequest)},
       {"clear_interrupted", bind(std::bind_front(ListInterrupted, true))},
       {"interrupted",
        {.is_read_only = true, .handler = std::bind_front(ListInterrupted, false, std::ref(node))}}};
