@@ -1,0 +1,226 @@
+#include "fuse_linux/snapshots/snapshot_handlers.h"
+
+#include <dirent.h>
+#include <linux/xattr.h>
+#include <sys/stat.h>
+
+#include "fs/space/serial_numbers.h"
+#include "fuse/handlers/replies.h"
+
+namespace wutong::fuse {
+namespace {
+
+constexpr uint64_t kTimeoutSeconds = 3600;
+// The node encodes each reply in one turn of its event loop.
+constexpr uint32_t kMaxReadSize = 256 * kKiB;
+constexpr int kSerialBitCount = 53;
+
+template <typename T>
+std::string CopyBytes(const T& value) {
+  return {reinterpret_cast<const char*>(&value), sizeof(value)};
+}
+
+std::string NegotiateFeatures(const fuse_init_in& offer) {
+  constexpr uint32_t kFlags = FUSE_ASYNC_READ | FUSE_PARALLEL_DIROPS | FUSE_POSIX_ACL |
+                              FUSE_MAX_PAGES | FUSE_CACHE_SYMLINKS;
+  return CopyBytes(fuse_init_out{.major = FUSE_KERNEL_VERSION,
+                                 .minor = FUSE_KERNEL_MINOR_VERSION,
+                                 .max_readahead = offer.max_readahead,
+                                 .flags = offer.flags & kFlags,
+                                 .max_write = Buffer::kPageSize,
+                                 .time_gran = 1,
+                                 .max_pages = kMaxReadSize / Buffer::kPageSize});
+}
+
+// For getxattr(2) and listxattr(2), whose `buffer_size` of 0 asks for the size.
+Result<std::string> MakeSizedReply(std::string value, uint32_t buffer_size) {
+  if (buffer_size == 0) {
+    return CopyBytes(fuse_getxattr_out{.size = static_cast<uint32_t>(value.size())});
+  }
+  if (value.size() > buffer_size) return MakePosixError(ERANGE);
+  return value;
+}
+
+std::string ListAttributeNames(const fs::SnapshotInode& inode, uint32_t caller_uid) {
+  std::string names;
+  // Programs copy attributes in this order, and an ACL can remove their permission to set others.
+  std::string acl_names;
+  for (const auto& [name, value] : inode.extended_attributes) {
+    if (caller_uid != 0 && name.starts_with(XATTR_TRUSTED_PREFIX)) continue;
+    (name.starts_with(XATTR_SYSTEM_PREFIX) ? acl_names : names).append(name).push_back('\0');
+  }
+  return names + acl_names;
+}
+
+}  // namespace
+
+SnapshotHandlers::SnapshotHandlers(fs::SnapshotClient client) : client_(std::move(client)) {
+  nodes_[FUSE_ROOT_ID].inode = {.serial_number = 1,
+                                .status = {.mode = S_IFDIR | 0555, .link_count = 1}};
+}
+
+bool SnapshotHandlers::HandleNotification(const DeviceMessage& message) {
+  ArgumentReader arguments = message.GetArguments();
+  switch (message.header.opcode) {
+    case FUSE_FORGET:
+      ForgetNode(message.header.nodeid, arguments.ReadStruct<fuse_forget_in>().nlookup);
+      return true;
+    case FUSE_BATCH_FORGET:
+      for (uint32_t count = arguments.ReadStruct<fuse_batch_forget_in>().count; count > 0;
+           --count) {
+        const auto forget = arguments.ReadStruct<fuse_forget_one>();
+        ForgetNode(forget.nodeid, forget.nlookup);
+      }
+      return true;
+    default:
+      return false;
+  }
+}
+
+Task<Result<std::string>> SnapshotHandlers::HandleRequest(DeviceMessage message) {
+  ArgumentReader arguments = message.GetArguments();
+  const uint32_t opcode = message.header.opcode;
+  if (opcode == FUSE_INIT) co_return NegotiateFeatures(arguments.ReadStruct<fuse_init_in>());
+  const auto entry = nodes_.find(message.header.nodeid);
+  // Without support for FUSE_INTERRUPT, which has no node, the kernel sends no other.
+  if (entry == nodes_.end()) co_return MakePosixError(ENOSYS);
+  const Node& node = entry->second;  // The kernel does not forget it during its request.
+  switch (opcode) {
+    case FUSE_LOOKUP:
+      co_return co_await LookUp(node, arguments.ReadName());
+    case FUSE_GETATTR:
+      co_return CopyBytes(
+          fuse_attr_out{.attr_valid = kTimeoutSeconds, .attr = GetAttributes(node)});
+    case FUSE_READLINK:
+      co_return node.inode.symlink_target;
+    case FUSE_OPEN:
+      co_return CopyBytes(fuse_open_out{.open_flags = FOPEN_KEEP_CACHE});
+    case FUSE_READ: {
+      const auto read = arguments.ReadStruct<fuse_read_in>();
+      const fs::SnapshotReadRequest request{node.snapshot, node.inode.number, read.offset,
+                                            read.size};
+      co_return std::string(CO_TRY(co_await client_.Call(request)).GetView());
+    }
+    case FUSE_OPENDIR:
+      co_return co_await OpenDirectory(node);
+    case FUSE_READDIR:
+      co_return ReadDirectory(arguments.ReadStruct<fuse_read_in>());
+    case FUSE_RELEASEDIR:
+      listings_.erase(arguments.ReadStruct<fuse_release_in>().fh);
+      co_return "";
+    case FUSE_RELEASE:
+      co_return "";
+    case FUSE_GETXATTR: {
+      const uint32_t buffer_size = arguments.ReadStruct<fuse_getxattr_in>().size;
+      const auto value = node.inode.extended_attributes.find(arguments.ReadName());
+      if (value == node.inode.extended_attributes.end()) co_return MakePosixError(ENODATA);
+      co_return MakeSizedReply(value->second, buffer_size);
+    }
+    case FUSE_LISTXATTR:
+      co_return MakeSizedReply(ListAttributeNames(node.inode, message.header.uid),
+                               arguments.ReadStruct<fuse_getxattr_in>().size);
+    case FUSE_STATFS:
+      co_return CopyBytes(
+          fuse_statfs_out{{.bsize = Buffer::kPageSize, .namelen = fs::kMaxNameLength}});
+    default:
+      co_return MakePosixError(ENOSYS);
+  }
+}
+
+Task<Result<std::string>> SnapshotHandlers::LookUp(const Node& parent, std::string name) {
+  fs::SnapshotLookupRequest request{parent.snapshot, parent.inode.number, name};
+  if (IsRoot(parent)) {
+    const auto snapshots = CO_TRY(co_await ListSnapshots());
+    if (!snapshots.contains(name)) co_return MakePosixError(ENOENT);
+    request = {snapshots.at(name), fs::kRootInode};
+  }
+  std::optional<fs::SnapshotInode> inode = CO_TRY(co_await client_.Call(request));
+  if (!inode) co_return MakePosixError(ENOENT);
+  const auto [id, is_new] = node_ids_.try_emplace({request.snapshot, inode->number}, last_id_ + 1);
+  if (is_new) nodes_[++last_id_] = {request.snapshot, *std::move(inode)};
+  Node& node = nodes_.at(id->second);
+  ++node.lookup_count;
+  // A snapshot can be deleted, and its name used again, at any time.
+  co_return CopyBytes(fuse_entry_out{.nodeid = id->second,
+                                     .entry_valid = IsRoot(parent) ? 0 : kTimeoutSeconds,
+                                     .attr_valid = kTimeoutSeconds,
+                                     .attr = GetAttributes(node)});
+}
+
+Task<Result<std::string>> SnapshotHandlers::OpenDirectory(const Node& directory) {
+  std::vector<fs::StoredEntry> entries{{".", GetAttributes(directory).ino, S_IFDIR},
+                                       {"..", 1, S_IFDIR}};
+  const auto add_entry = [&](fs::SnapshotId snapshot, fs::StoredEntry entry) {
+    entry.inode = GetSerialNumber(snapshot, fs::GetDisplayNumber(entry.inode));
+    entries.push_back(std::move(entry));
+  };
+  if (IsRoot(directory)) {
+    for (const auto& [name, id] : CO_TRY(co_await ListSnapshots())) {
+      add_entry(id, {name, fs::kRootInode, S_IFDIR});
+    }
+  } else {
+    if (directory.inode.number != fs::kRootInode) {
+      entries.pop_back();
+      add_entry(directory.snapshot, {"..", directory.inode.parent, S_IFDIR});
+    }
+    for (fs::StoredEntry& entry :
+         CO_TRY(co_await client_.ListDirectory(directory.snapshot, directory.inode.number))) {
+      add_entry(directory.snapshot, std::move(entry));
+    }
+  }
+  listings_[++last_id_] = std::move(entries);
+  co_return CopyBytes(fuse_open_out{.fh = last_id_});
+}
+
+std::string SnapshotHandlers::ReadDirectory(const fuse_read_in& arguments) const {
+  const std::vector<fs::StoredEntry>& entries = listings_.at(arguments.fh);
+  std::string reply;
+  for (uint64_t index = arguments.offset; index < entries.size(); ++index) {
+    const fs::StoredEntry& entry = entries[index];
+    const size_t end = reply.size() + FUSE_DIRENT_ALIGN(FUSE_NAME_OFFSET + entry.name.size());
+    if (end > arguments.size) break;
+    reply += CopyBytes(fuse_dirent{.ino = entry.inode,
+                                   .off = index + 1,
+                                   .namelen = static_cast<uint32_t>(entry.name.size()),
+                                   .type = IFTODT(entry.type)});
+    reply += entry.name;
+    reply.resize(end);
+  }
+  return reply;
+}
+
+Task<Result<std::map<std::string, fs::SnapshotId>>> SnapshotHandlers::ListSnapshots() const {
+  const fs::SnapshotList list = CO_TRY(co_await client_.Call(fs::ListSnapshotsRequest{}));
+  std::map<std::string, fs::SnapshotId> snapshots;
+  for (const cluster::SnapshotRecord& record : list.table.records) {
+    if (record.phase != cluster::SnapshotPhase::kReady) continue;
+    const bool is_damaged = std::ranges::count(list.damaged_ids, record.id) > 0;
+    snapshots[record.name + (is_damaged ? "+damaged" : "")] = record.id;
+  }
+  co_return snapshots;
+}
+
+uint64_t SnapshotHandlers::GetSerialNumber(fs::SnapshotId snapshot, uint64_t serial_number) {
+  const uint64_t prefix =
+      serial_prefixes_.try_emplace(snapshot, serial_prefixes_.size() + 1).first->second;
+  return (prefix << kSerialBitCount) | serial_number;
+}
+
+fuse_attr SnapshotHandlers::GetAttributes(const Node& node) {
+  return ConvertAttributes(
+      {.status = node.inode.status,
+       .serial_number = IsRoot(node) ? node.inode.serial_number
+                                     : GetSerialNumber(node.snapshot, node.inode.serial_number)});
+}
+
+void SnapshotHandlers::ForgetNode(uint64_t id, uint64_t count) {
+  const auto entry = nodes_.find(id);
+  if (entry == nodes_.end() || id == FUSE_ROOT_ID) return;
+  Node& node = entry->second;
+  node.lookup_count -= std::min(count, node.lookup_count);
+  if (node.lookup_count > 0) return;
+  node_ids_.erase({node.snapshot, node.inode.number});
+  nodes_.erase(entry);
+}
+
+}  // namespace wutong::fuse

@@ -1,0 +1,56 @@
+#include "fuse_linux/snapshots/snapshot_mount.h"
+
+#define FUSE_USE_VERSION 35
+#include <fuse3/fuse.h>
+#include <unistd.h>
+
+#include "fuse_linux/connection/device.h"
+#include "fuse_linux/snapshots/snapshot_handlers.h"
+#include "real_runtime/descriptor_watcher.h"
+#include "runtime/task_scope.h"
+
+namespace wutong::fuse {
+namespace {
+
+Task<> AnswerRequest(SnapshotHandlers& handlers, int device, DeviceMessage message) {
+  const uint64_t unique = message.header.unique;
+  const Result<std::string> reply = co_await handlers.HandleRequest(std::move(message));
+  if (reply) {
+    WriteMessage(device, unique, 0, {{MakeByteSegment(*reply)}});
+  } else if (reply.error().code == ErrorCode::kPosix && reply.error().posix_errno != 0) {
+    WriteMessage(device, unique, -reply.error().posix_errno, {});
+  } else {
+    WriteMessage(device, unique, reply.error().code == ErrorCode::kNotFound ? -ESTALE : -EIO, {});
+  }
+}
+
+}  // namespace
+
+Result<real_runtime::OwnedDescriptor> MountSnapshots(const std::filesystem::path& mount_point) {
+  // An old set-user-ID program may have been replaced for a reason.
+  real_runtime::OwnedDescriptor device(
+      fuse_open_channel(mount_point.c_str(),
+                        "ro,nosuid,nodev,default_permissions,allow_other,fsname=wutong-snapshots,"
+                        "subtype=wutong-snapshots"));
+  if (device) return device;
+  return MakeError(ErrorCode::kIo, "cannot mount {:?}; libfuse wrote the cause to standard error",
+                   mount_point.native());
+}
+
+Task<> ServeSnapshotMount(real_runtime::RealEventLoop& loop, int device,
+                          fs::SnapshotClient client) {
+  SnapshotHandlers handlers(std::move(client));
+  real_runtime::DescriptorWatcher watcher(loop, device);
+  Device reader(device);
+  TaskScope requests(loop);
+  for (;;) {
+    co_await watcher.WaitUntilReadable();
+    Result<DeviceMessage> message = reader.ReadMessage();
+    if (!message && message.error().posix_errno != EAGAIN) co_return;
+    if (message && !handlers.HandleNotification(*message)) {
+      requests.Spawn(AnswerRequest(handlers, device, *std::move(message)));
+    }
+  }
+}
+
+}  // namespace wutong::fuse
