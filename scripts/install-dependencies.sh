@@ -7,7 +7,7 @@ packages=(
   ccache clang-19 cmake dpkg-dev etcd-server file fuse3 libabsl-dev libboost1.81-dev libcli11-dev
   libcpp-httplib-dev libfmt-dev libfuse3-dev libgmock-dev libgtest-dev libisal-dev libjemalloc-dev
   librocksdb-dev libspdlog-dev libssl-dev libsystemd-dev libtomlplusplus-dev liburing-dev
-  libseccomp-dev libxxhash-dev libzstd-dev lld-19 ninja-build nlohmann-json3-dev pkg-config
+  libseccomp-dev libxxhash-dev libzstd-dev lld-19 ninja-build nlohmann-json3-dev patchelf pkg-config
 )
 if [[ ${1:-build} == test ]]; then
   packages+=(
