@@ -116,6 +116,36 @@ std::vector<uint64_t> FileLockClient::ListHandles() const {
   return handles;
 }
 
+std::vector<SavedLocks> FileLockClient::SaveLocks() const {
+  std::vector<SavedLocks> saved;
+  for (const auto& [inode, locks] : inodes_) {
+    if (locks.held.empty()) continue;
+    saved.push_back({.inode = inode, .confirmed_handles = locks.confirmed_handles});
+    for (const FileLock& lock : locks.held) {
+      saved.back().locks.emplace_back(lock.range, lock.owner, lock.handle, lock.pid);
+    }
+  }
+  return saved;
+}
+
+void FileLockClient::RestoreLocks(const std::vector<SavedLocks>& saved) {
+  CHECK(inodes_.empty());
+  for (const SavedLocks& file : saved) {
+    const InodeCall locks = BeginCall(file.inode);
+    for (const SavedLocks::Lock& lock : file.locks) {
+      locks->held.emplace_back(lock.range, lock.owner, lock.handle, lock.pid);
+    }
+    locks->confirmed_handles = file.confirmed_handles;
+    lock_count_ += file.locks.size();
+  }
+}
+
+Task<> FileLockClient::ReportLocks(BlockNumber inode) {
+  const InodeCall locks = BeginCall(inode);
+  const Semaphore::Permit permit = co_await locks->mutex.Acquire();
+  co_await CallMaster(UpdateRequest{.inode = inode, .held = ListRanges(locks->held)});
+}
+
 bool FileLockClient::InodeLocks::HasLockThrough(uint64_t handle) const {
   return std::ranges::find(held, handle, &FileLock::handle) != held.end();
 }

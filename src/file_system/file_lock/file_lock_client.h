@@ -18,6 +18,20 @@ inline constexpr size_t kMaxFileLockCountPerInode = 4096;
 // lock it, and the file system uses the two bytes before it.
 inline constexpr uint64_t kWriterLockOffset = LockedRange::kLastOffset + 3;
 
+// The locks on one file that pass to the node's next process. See docs/restarts.md#the-saved-state.
+struct SavedLocks {
+  struct Lock {
+    LockedRange range;
+    uint64_t owner = 0;
+    uint64_t handle = 0;
+    uint32_t pid = 0;
+  };
+
+  BlockNumber inode = 0;
+  std::vector<Lock> locks;
+  std::set<uint64_t> confirmed_handles;
+};
+
 // The file locks of one incarnation's processes. Calls stall while a master is unavailable, and may
 // be cancelled only after the membership's scope is closed.
 class FileLockClient {
@@ -51,6 +65,14 @@ class FileLockClient {
   bool HasSharedMemoryLock(BlockNumber inode) const;
   // The handles that hold a lock whose grant was confirmed.
   std::vector<uint64_t> ListHandles() const;
+
+  // Ascending by inode.
+  std::vector<SavedLocks> SaveLocks() const;
+  // Counts `saved` as held, without any check. Call it first. The locks are valid only if a
+  // cluster::RestartReservation has covered them until the end of ReportLocks.
+  void RestoreLocks(const std::vector<SavedLocks>& saved);
+  // Returns when the master of `inode` knows this node's locks on it.
+  Task<> ReportLocks(BlockNumber inode);
 
  private:
   using ConflictResponse = ConflictResponse;

@@ -46,7 +46,7 @@ Task<Result<FileLockMaster::ConflictResponse>> FileLockMaster::HandleUpdate(rpc:
                                                                             UpdateRequest request) {
   const Incarnation client = header.sender;
   const std::shared_ptr<Term> term =
-      CO_TRY(co_await WaitForTerm(client, request.inode, request.primary_epoch));
+      CO_TRY(co_await WaitForTerm(header, request.inode, request.primary_epoch, request.requested));
   CHECK(term->is_rebuilt && !term->has_ended);
   uint64_t& failed_call_count = failed_call_counts_[client];
   if (request.failed_call_count < failed_call_count) {
@@ -80,7 +80,7 @@ Task<Result<FileLockMaster::ConflictResponse>> FileLockMaster::HandleQuery(rpc::
                                                                            QueryRequest request) {
   const Incarnation client = header.sender;
   const std::shared_ptr<Term> term =
-      CO_TRY(co_await WaitForTerm(client, request.inode, request.primary_epoch));
+      CO_TRY(co_await WaitForTerm(header, request.inode, request.primary_epoch, request.range));
   if (request.is_blocking) co_await WaitInQueue(term, client, request);
   const ConflictResponse response{
       GetInodeLocks(*term, request.inode)->FindConflict(client, request.range)};
@@ -124,15 +124,22 @@ Task<> FileLockMaster::ReserveWhenUnlocked(std::shared_ptr<Term> term, BlockNumb
 }
 
 Task<Result<std::shared_ptr<FileLockMaster::Term>>> FileLockMaster::WaitForTerm(
-    Incarnation client, BlockNumber inode, Epoch primary_epoch) {
+    rpc::CallHeader header, BlockNumber inode, Epoch primary_epoch,
+    std::optional<LockedRange> range) {
   const GroupId group = GetGroupId(inode);
   if (!terms_.contains(group)) StartMissingTerms();
   const auto found = terms_.find(group);
   const std::shared_ptr<Term> term = found == terms_.end() ? nullptr : found->second;
   while (term && !term->is_rebuilt && !term->has_ended) co_await term_changed_.Wait();
-  co_await membership_.WaitForLease();
+  const auto is_reserved = [&] {
+    return range && IsRuleEnabled("restart_reserves_locks") &&
+           restart_reservations_.HasConflict(
+               header.sender_node,
+               {inode, range->first, range->last, range->type == FileLockType::kExclusive});
+  };
+  while (!membership_.HasLease() || is_reserved()) co_await membership_.GetChangeCondition().Wait();
   if (!term || term->has_ended || term->primary_epoch != primary_epoch ||
-      !membership_.GetMap().IsLive(client)) {
+      !membership_.GetMap().IsLive(header.sender)) {
     co_return MakeError(ErrorCode::kStaleEpoch, "group {} has another master than in epoch {}",
                         group, primary_epoch);
   }

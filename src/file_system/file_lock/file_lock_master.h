@@ -3,6 +3,7 @@
 #include <map>
 #include <memory>
 
+#include "cluster/map/reservation_index.h"
 #include "cluster/membership.h"
 #include "file_lock/messages.h"
 
@@ -55,9 +56,11 @@ class FileLockMaster {
   Task<> WaitInQueue(std::shared_ptr<Term> term, Incarnation client, QueryRequest request);
   Task<> ReserveWhenUnlocked(std::shared_ptr<Term> term, BlockNumber inode,
                              std::shared_ptr<QueuedWait> wait);
-  // Returns the rebuilt term, while `client` is live and this node has its lease.
-  Task<Result<std::shared_ptr<Term>>> WaitForTerm(Incarnation client, BlockNumber inode,
-                                                  Epoch primary_epoch);
+  // Returns the rebuilt term, while the sender is live, this node has its lease, and no restarting
+  // node has reserved a lock that conflicts with `range`.
+  Task<Result<std::shared_ptr<Term>>> WaitForTerm(rpc::CallHeader header, BlockNumber inode,
+                                                  Epoch primary_epoch,
+                                                  std::optional<LockedRange> range);
   void StartMissingTerms();
   Task<> RebuildTerms(Terms terms);
   Task<> CollectReport(Incarnation client, const Terms& terms);
@@ -68,6 +71,7 @@ class FileLockMaster {
   Task<> EraseAfterReservation(std::shared_ptr<Term> term, BlockNumber inode);
 
   cluster::Membership& membership_;
+  cluster::ReservationIndex restart_reservations_{membership_.GetMap()};
   Terms terms_;
   std::map<Incarnation, uint64_t> failed_call_counts_;
   Condition term_changed_;

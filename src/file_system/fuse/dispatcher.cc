@@ -172,6 +172,23 @@ std::vector<FuseNodeId> RequestDispatcher::ListMappedFiles() {
   return nodes;
 }
 
+std::optional<std::string> RequestDispatcher::DescribeRunningCall() const {
+  if (running_handler_count_ == 0) return std::nullopt;
+  if (unanswered_requests_.empty()) return "a close or the call of a killed process";
+  const Request& request = unanswered_requests_.front();
+  return fmt::format("a call of thread {} on {:?}", request.header.pid,
+                     context_.file_system.DescribePath(request.inode));
+}
+
+void RequestDispatcher::WithdrawLockWaits(const std::function<void(DeviceMessage)>& sink) {
+  for (const Request& request : unanswered_requests_) {
+    const uint64_t unique = request.header.unique;
+    if (request.header.opcode != FUSE_SETLKW || !file_locks_.MayInterruptWait(unique)) continue;
+    withdrawn_waits_.emplace(unique, sink);
+    file_locks_.InterruptWait(unique);
+  }
+}
+
 void RequestDispatcher::InvalidateInode(fs::InodeNumber inode) {
   context_.checksums.RecordLockRelease(inode);
   for (const FuseNodeId node : context_.policy.nodes.ListNodes(inode)) {
@@ -256,7 +273,9 @@ void RequestDispatcher::DispatchMessage(DeviceMessage message) {
   }
   // Every handled signal sends one, and applications expect EINTR only from a wait for a lock.
   if (opcode == FUSE_INTERRUPT) {
-    return file_locks_.InterruptWait(arguments.ReadStruct<fuse_interrupt_in>().unique);
+    const uint64_t unique = arguments.ReadStruct<fuse_interrupt_in>().unique;
+    withdrawn_waits_.erase(unique);
+    return file_locks_.InterruptWait(unique);
   }
   if (AnswerWriteBackRequest(context_, message)) return;
   tasks_.Spawn(RunRequest(std::move(message)));
@@ -283,7 +302,11 @@ Task<> RequestDispatcher::RunRequest(DeviceMessage message) {
   context_.cache.ScheduleSweep();
   statistics_.RecordRequest(request.header.opcode, request.inode,
                             context_.loop.GetTime() - request.start_time);
+  const auto withdrawal = withdrawn_waits_.extract(request.header.unique);
   if (result) co_return;
+  if (withdrawal && GetPosixErrno(result.error()) == EINTR && request.MarkAnswered()) {
+    co_return withdrawal.mapped()({request.header, request.argument_bytes, {}, request.alive_time});
+  }
   if (result.error().code != ErrorCode::kPosix) {
     Log(LogLevel::kError, "FUSE request failed: opcode={} path={:?}: {}", request.header.opcode,
         context_.file_system.DescribePath(request.inode), result.error().message);

@@ -43,6 +43,18 @@ class RequestDispatcher final : public fs::KernelCache {
     context_.pending_mounts = std::move(mounts);
   }
 
+  // For RequestDrain.
+  HandlerContext& GetContext() { return context_; }
+  // Returns nullopt if no handler is running.
+  std::optional<std::string> DescribeRunningCall() const;
+  // Each request that is waiting for a file lock ends without a reply, and is passed to `sink`.
+  void WithdrawLockWaits(const std::function<void(DeviceMessage)>& sink);
+  // Requires a complete drain. No message may be dispatched afterwards.
+  SavedHandlers SaveState();
+  // Call it first, in place of LockHolders::StartTracking.
+  void RestoreState(const SavedHandlers& saved, std::unique_ptr<LockHolderStore> store,
+                    uint64_t device);
+
   Task<bool> IsHandleClosed(fs::HandleId handle) override {
     return file_locks_.IsHandleClosed(handle);
   }
@@ -97,6 +109,7 @@ class RequestDispatcher final : public fs::KernelCache {
   OpenHandlers opens_{context_, handles_, overlay_, file_locks_};
   std::array<int64_t*, kOpcodeLimit> request_counts_{};
   int64_t& aborted_count_ = context_.loop.GetMetrics().GetValue("fuse_aborted_requests_total");
+  std::map<uint64_t, std::function<void(DeviceMessage)>> withdrawn_waits_;  // By `unique`.
   std::optional<TimePoint> disconnect_time_;
   bool has_refused_caller_ = false;
   int handle_change_count_ = 0;

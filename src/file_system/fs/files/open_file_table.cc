@@ -25,16 +25,21 @@ Result<HandleId> OpenFileTable::AddHandle(InodeNumber inode, bool is_writable) {
       (is_writable && writable_handle_count_ == kMaxWritableHandleCount)) {
     return MakePosixError(ENFILE);
   }
+  InsertHandle(++last_handle_id_, inode, is_writable);
+  return last_handle_id_;
+}
+
+Handle& OpenFileTable::InsertHandle(HandleId id, InodeNumber inode, bool is_writable) {
   std::shared_ptr<OpenFile>& file = files_[inode];
   if (!file) file = std::make_shared<OpenFile>();
   file->inode = inode;
   ++file->handle_count;
   file->writable_handle_count += is_writable;
   writable_handle_count_ += is_writable;
-  handles_[++last_handle_id_] = std::make_shared<Handle>(
+  const std::shared_ptr<Handle>& handle = handles_[id] = std::make_shared<Handle>(
       Handle{file, is_writable, false, file->failure_count, file->reported_drop_number});
-  if (is_writable) file->writable_handles[last_handle_id_] = handles_[last_handle_id_].get();
-  return last_handle_id_;
+  if (is_writable) file->writable_handles[id] = handle.get();
+  return *handle;
 }
 
 void OpenFileTable::RemoveHandle(HandleId id) {

@@ -180,7 +180,14 @@ class OpenFileTable {
 
   // Fails with ENFILE if the node has too many.
   Result<HandleId> AddHandle(InodeNumber inode, bool is_writable);
+  // Checks no limit. Only a handle of the node's previous process has a given `id`.
+  Handle& InsertHandle(HandleId id, InodeNumber inode, bool is_writable);
   void RemoveHandle(HandleId id);
+  const std::unordered_map<HandleId, std::shared_ptr<Handle>>& GetHandles() const {
+    return handles_;
+  }
+  HandleId GetLastHandleId() const { return last_handle_id_; }
+  void SetLastHandleId(HandleId id) { last_handle_id_ = id; }
   // Both return null if there is none.
   std::shared_ptr<Handle> FindHandle(HandleId id) const;
   std::shared_ptr<OpenFile> FindFile(InodeNumber inode) const;

@@ -24,6 +24,22 @@ void UnlinkedInodes::CloseAllHandles() {
   while (!entries_.empty()) RemoveEntry(entries_.begin()->first);
 }
 
+bool UnlinkedInodes::OpenAllHandles() {
+  bool are_all_open = true;
+  for (auto& [node, entry] : entries_) {
+    if (entry.handle || IsOpenInKernel(node)) continue;
+    entry.check_time = loop_.GetTime();
+    are_all_open = false;
+  }
+  if (!are_all_open) check_requested_.NotifyAll();
+  return are_all_open;
+}
+
+bool UnlinkedInodes::IsOpenInKernel(FuseNodeId node) const {
+  const InodePointer record = policy_.inodes.FindRecord(node);
+  return record && record->GetHandleCount() > 0;
+}
+
 void UnlinkedInodes::RemoveEntry(FuseNodeId node) {
   const auto entry = entries_.extract(node);
   if (entry && entry.mapped().handle) tasks_.Spawn(file_system_.Close(*entry.mapped().handle));
@@ -32,12 +48,10 @@ void UnlinkedInodes::RemoveEntry(FuseNodeId node) {
 Task<> UnlinkedInodes::RunChecks() {
   for (;;) {
     while (entries_.empty()) co_await entry_added_.Wait();
-    co_await Sleep(kFirstCheckDelay);
+    co_await check_requested_.WaitUntil(loop_.ComputeDeadline(kFirstCheckDelay));
     std::vector<FuseNodeId> nodes;
     for (const auto& [node, entry] : entries_) {
-      const InodePointer record = policy_.inodes.FindRecord(node);
-      const bool is_open = record && record->GetHandleCount() > 0;
-      if (entry.check_time <= loop_.GetTime() && !is_open) nodes.push_back(node);
+      if (entry.check_time <= loop_.GetTime() && !IsOpenInKernel(node)) nodes.push_back(node);
     }
     if (!nodes.empty()) co_await CheckNodes(std::move(nodes));
   }

@@ -6,6 +6,8 @@
 
 namespace wutong::fuse {
 
+struct SavedHandlers;
+
 // The kernel sends no OPEN for a FIFO, an O_PATH descriptor, a working directory or a bind mount.
 // If this node removes the last name of such an inode, this keeps it open while it is in use.
 // FIFOs are rare, so it keeps each one that is in use, whichever node removes it.
@@ -25,6 +27,10 @@ class UnlinkedInodes {
   void RecordFifoLookup(FuseNodeId node) { RecordLastUnlink(node); }
   void RecordForget(FuseNodeId node);
   void CloseAllHandles();
+  // Starts the first check of each inode at once. Returns whether all have a handle.
+  bool OpenAllHandles();
+  void SaveState(SavedHandlers& saved) const;
+  void RestoreState(const SavedHandlers& saved);
 
  private:
   struct Entry {
@@ -34,6 +40,7 @@ class UnlinkedInodes {
 
   Task<> RunChecks();
   Task<> CheckNodes(std::vector<FuseNodeId> nodes);
+  bool IsOpenInKernel(FuseNodeId node) const;
   void RemoveEntry(FuseNodeId node);
 
   EventLoop& loop_;
@@ -42,6 +49,7 @@ class UnlinkedInodes {
   CachePolicy& policy_;
   std::map<FuseNodeId, Entry> entries_;
   Condition entry_added_;
+  Condition check_requested_;
   TaskScope tasks_;
 };
 

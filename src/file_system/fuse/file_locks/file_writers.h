@@ -30,6 +30,11 @@ class FileWriters {
   // Call when the file system has closed any handle.
   void RemoveHandle(fs::InodeNumber inode, fs::HandleId handle);
   void RecordLock(fs::InodeNumber inode, fs::HandleId handle, ThreadId process_id);
+  std::optional<ThreadId> FindLocker(fs::InodeNumber inode, fs::HandleId handle) const {
+    const auto file = files_.find(inode);
+    if (file == files_.end() || !file->second.handles.contains(handle)) return std::nullopt;
+    return file->second.handles.at(handle).locker_id;
+  }
   // Call around a change through a writable handle. The first returns the thread's process.
   ThreadId BeginChange(fs::InodeNumber inode, fs::HandleId handle, ThreadId thread_id);
   void EndChange(fs::InodeNumber inode, ThreadId process_id, bool has_written);

@@ -5,6 +5,8 @@
 
 namespace wutong::fuse {
 
+struct SavedLostLock;
+
 // A lock can guard any file, and nothing tells its holder that a fence or the end of the mount has
 // ended it. From then until it closes the locked file, that process and its descendants are former
 // holders, which must change nothing.
@@ -17,6 +19,9 @@ class FormerHolders {
   void LoadLostLocks(LockHolderStore& store, uint64_t device);
   // Leaves the records in the store, for the next mount.
   void ForgetLostLocks() { lost_locks_.clear(); }
+  std::vector<SavedLostLock> SaveLostLocks() const;
+  // Replaces LoadLostLocks.
+  void RestoreLostLocks(LockHolderStore& store, const std::vector<SavedLostLock>& saved);
   // Takes over `slot` of the store. `owner` is the lock's FileLock::owner.
   void AddLostLock(size_t slot, fs::HandleId handle, uint64_t owner);
   void RemoveLostLocks(fs::HandleId closed_handle);

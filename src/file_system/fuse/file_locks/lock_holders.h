@@ -10,6 +10,8 @@
 
 namespace wutong::fuse {
 
+struct SavedHandlers;
+
 // Tracks the processes that hold exclusive file locks. A release first commits the writes that its
 // lock may have guarded. A fence drops those of the holder, because the next holder may have read
 // their files without them, and passes the lock to FormerHolders.
@@ -21,6 +23,10 @@ class LockHolders {
   // Locks are tracked between these two calls. `device` is the st_dev of this mount.
   void StartTracking(std::unique_ptr<LockHolderStore> store, uint64_t device);
   void StopTracking();
+  // For a restart of the node, these two replace StopTracking and StartTracking.
+  void SaveState(SavedHandlers& saved);
+  void RestoreState(const SavedHandlers& saved, std::unique_ptr<LockHolderStore> store,
+                    uint64_t device);
 
   FormerHolders& GetFormerHolders() { return former_holders_; }
   LockNames& GetNames() { return names_; }

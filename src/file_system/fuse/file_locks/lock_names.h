@@ -4,6 +4,8 @@
 
 namespace wutong::fuse {
 
+struct SavedLockNames;
+
 // A name whose creation fails if it exists can be a lock, which its removal releases. Most such
 // names are temporary files, so no fence drops a write because of one.
 class LockNames {
@@ -32,6 +34,9 @@ class LockNames {
   Task<> CommitBeforeRemoval(Removal removal);
   // Implements KernelCache::PrepareRemovalByPeer.
   Task<> CommitBeforeRemovalByPeer(fs::InodeNumber inode);
+
+  SavedLockNames SaveState() const;
+  void RestoreState(const SavedLockNames& saved);
 
  private:
   using Key = std::pair<fs::InodeNumber, std::string>;  // The directory and the name.

@@ -8,6 +8,8 @@
 
 namespace wutong::fuse {
 
+struct SavedSharedMemoryFile;
+
 // Recognizes the files that databases map as shared memory, which is coherent only within one node.
 // The kernel reports no mmap, but each process holds a lock on one known byte of such a file for as
 // long as it has the mapping. That lock must exclude other nodes.
@@ -34,6 +36,9 @@ class SharedMemoryFiles {
   // This node is removing the file's name.
   void RecordLocalRemoval(uint64_t node);
   bool IsRemovedLocally(uint64_t node) const;
+
+  std::vector<SavedSharedMemoryFile> SaveState() const;
+  void RestoreState(const std::vector<SavedSharedMemoryFile>& saved);
 
  private:
   struct File {

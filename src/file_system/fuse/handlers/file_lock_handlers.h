@@ -26,6 +26,9 @@ class FileLockHandlers {
   Task<Result<>> SetHandleLock(Request& request, fs::HandleId handle);
   // Ends the wait of request `unique` with EINTR, if it is a SETLKW.
   void InterruptWait(uint64_t unique);
+  bool MayInterruptWait(uint64_t unique) const {
+    return interrupts_.contains(unique) && !interrupts_.at(unique).IsSet();
+  }
   // Implements KernelCache::IsHandleClosed.
   Task<bool> IsHandleClosed(fs::HandleId handle);
 

@@ -10,6 +10,8 @@
 
 namespace wutong::fuse {
 
+struct SavedOpenFile;
+
 inline bool IsWritable(uint32_t open_flags) { return (open_flags & O_ACCMODE) != O_RDONLY; }
 
 // The handles that the kernel has, and the calls in progress on each.
@@ -47,6 +49,8 @@ class HandleTable {
   // Without `kind`, the handle's WriterState decides.
   Task<> CloseHandle(fs::HandleId handle, std::optional<fs::CloseKind> kind = {});
   void CloseAllHandles(TaskScope& scope);
+  std::vector<SavedOpenFile> SaveHandles() const;
+  void RestoreHandle(const SavedOpenFile& saved);
 
   void ReportWriteFailure(std::string_view operation, fs::InodeNumber inode, const Error& error);
 

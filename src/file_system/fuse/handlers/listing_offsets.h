@@ -19,6 +19,7 @@ class ListingOffsets {
     if (index >= offsets_.size()) return MakePosixError(EINVAL);
     return offsets_[index];
   }
+  const std::vector<uint64_t>& GetOffsets() const { return offsets_; }
 
  private:
   std::vector<uint64_t> offsets_{0};

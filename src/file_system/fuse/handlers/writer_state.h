@@ -7,6 +7,8 @@
 
 namespace wutong::fuse {
 
+struct SavedWriterState;
+
 // Decides from the requests on one writable handle whether its writer has completed the file. A
 // FLUSH alone does not show that: the kernel sends one for each inherited or duplicated descriptor,
 // and for those of a process that has been killed.
@@ -27,6 +29,9 @@ class WriterState {
 
   // For the RELEASE.
   fs::CloseKind GetCloseKind() const;
+
+  SavedWriterState SaveState() const;
+  void RestoreState(const SavedWriterState& saved);
 
  private:
   struct Writer {

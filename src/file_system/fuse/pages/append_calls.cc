@@ -187,6 +187,21 @@ void AppendCalls::RequestEnd(fs::InodeNumber inode) {
   tasks_.Spawn(ProbeInodeLock(inode, append->second, /*has_waiting_peer=*/true));
 }
 
+bool AppendCalls::EndAllCalls() {
+  for (const auto& [inode, append] : auto(appends_)) {
+    if ((append->next_kernel_offset || append->is_truncation) && !append->has_timed_out &&
+        ending_inodes_.insert(inode).second) {
+      tasks_.Spawn(RunUntilCallEnds(inode, append));
+    }
+  }
+  return !ending_inodes_.empty();
+}
+
+Task<> AppendCalls::RunUntilCallEnds(fs::InodeNumber inode, std::shared_ptr<Append> append) {
+  co_await ProbeInodeLock(inode, std::move(append), /*has_waiting_peer=*/true);
+  ending_inodes_.erase(inode);
+}
+
 Task<> AppendCalls::ProbeInodeLock(fs::InodeNumber inode, std::shared_ptr<Append> append,
                                    bool has_waiting_peer) {
   TaskScope timer(loop_);

@@ -42,6 +42,10 @@ class AppendCalls {
   bool MayBeTruncating(fs::InodeNumber inode) const;
   // Implements KernelCache::RequestAppendEnd.
   void RequestEnd(fs::InodeNumber inode);
+  // Does the same for each call that may send another request. Returns whether there is one.
+  bool EndAllCalls();
+  // Whether that waits for the requests of a call on `inode`.
+  bool IsEnding(fs::InodeNumber inode) const { return ending_inodes_.contains(inode); }
 
  private:
   // The request that a positioned WRITE may continue.
@@ -79,6 +83,7 @@ class AppendCalls {
   void EndWrite(fs::InodeNumber inode, std::optional<uint64_t> end_offset);
   Task<> ProbeInodeLock(fs::InodeNumber inode, std::shared_ptr<Append> append,
                         bool has_waiting_peer);
+  Task<> RunUntilCallEnds(fs::InodeNumber inode, std::shared_ptr<Append> append);
   Task<> EndTruncationAfterDelay(fs::InodeNumber inode, std::shared_ptr<Append> append);
   Task<> ProbeAfterDelay(fs::InodeNumber inode, Duration delay);
   Task<> ReleaseAfterTimeout(fs::InodeNumber inode, Append& append);
@@ -94,6 +99,7 @@ class AppendCalls {
   std::map<fs::InodeNumber, std::shared_ptr<Append>> appends_;
   std::map<ThreadId, fs::InodeNumber> inodes_by_thread_;  // Of `appends_`.
   std::set<fs::InodeNumber> delayed_probes_;
+  std::set<fs::InodeNumber> ending_inodes_;  // Of RunUntilCallEnds.
   Condition write_ended_;
   TaskScope tasks_;
 };

@@ -11,6 +11,8 @@
 
 namespace wutong::fuse {
 
+struct SavedChecksums;
+
 // The kernel writes a mapped page back whole, so it would undo a peer's change to other bytes of
 // that page. This class keeps a checksum of each page that a mapping could dirty, as the kernel got
 // it, so that such a write-back is refused. Where a byte-range lock ends within the page, the two
@@ -76,6 +78,12 @@ class PageChecksums {
 
   // For a write-back of `data` at `offset`, whose handle must outlive the check.
   fs::WritebackCheck MakeCheck(fs::InodeNumber inode, uint64_t offset, const Buffer& data) const;
+
+  bool IsEvicting() const { return is_evicting_; }
+  // Requires that it is not.
+  std::vector<SavedChecksums> SaveState() const;
+  // Call it after AddHandle, and before RecordLockRelease.
+  void RestoreState(const SavedChecksums& saved);
 
  private:
   struct Page {

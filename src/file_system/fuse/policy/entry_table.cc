@@ -20,6 +20,7 @@ bool CachedEntry::MayBeValid(TimePoint now) {
 bool EntryTable::TryGrant(const EntryKey& key, FuseNodeId node, Duration timeout,
                           const CallPointer& call, TimePoint now) {
   CHECK(timeout > 0ns && timeout <= kMaxCacheTimeout);
+  if (are_all_grants_suspended_) return false;
   // Nothing shows when an invisible thread starts the timeout.
   if (call->thread_id == ThreadId::kInvisible || IsBlocked(key.parent, now)) return false;
   if (const auto directory = directories_.find(key.parent);
@@ -170,6 +171,13 @@ void EntryTable::RemoveExpiredEntries(TimePoint now) {
     return covered_entries.empty() && suspect_entries.empty() && suspension.expired();
   });
   std::erase_if(changes_, [](const Change& change) { return change.call->IsApplied(); });
+}
+
+bool EntryTable::HasValidEntries(TimePoint now) {
+  RemoveExpiredEntries(now);
+  return entry_count_ > 0 || std::ranges::any_of(directories_, [](const auto& item) {
+           return !item.second.suspect_entries.empty();
+         });
 }
 
 void EntryTable::InsertCoveredEntry(std::shared_ptr<CachedEntry> entry) {

@@ -33,6 +33,7 @@ class EntryTable {
                 TimePoint now);
   // Until the result is destroyed, no entry of `directory` is granted.
   std::shared_ptr<void> SuspendGrants(FuseNodeId directory);
+  void SetAllGrantsSuspended(bool is_suspended) { are_all_grants_suspended_ = is_suspended; }
   // Returns null if the kernel must send a LOOKUP before it uses `key`.
   std::shared_ptr<CachedEntry> FindEntry(const EntryKey& key) const;
 
@@ -59,6 +60,7 @@ class EntryTable {
   CallList ListPublishedChanges(FuseNodeId directory) const;
 
   void RemoveExpiredEntries(TimePoint now);
+  bool HasValidEntries(TimePoint now);
   size_t GetEntryCount() const { return entry_count_; }
   bool IsEmpty() const { return directories_.empty() && changes_.empty(); }
 
@@ -80,6 +82,7 @@ class EntryTable {
   EntryList SuspectEntries(const EntryList& entries, TimePoint now);
 
   size_t max_entry_count_;
+  bool are_all_grants_suspended_ = false;
   size_t entry_count_ = 0;  // Of the covered entries.
   std::map<FuseNodeId, Directory> directories_;
   // A node has at most one covered entry.

@@ -15,6 +15,8 @@ enum class ReplyKind : uint8_t {
   kChange,  // SETATTR, CREATE, MKNOD, MKDIR, SYMLINK and LINK, which it applies however late.
 };
 
+struct SavedInode;
+
 // What a kernel inode may have cached. The kernel's own copy of the attributes decides permission
 // checks and bounds cached reads and mappings, so a reply may show only attributes for which
 // IsCurrent holds. Otherwise the inode must be *synchronized* first.
@@ -142,6 +144,10 @@ class KernelInode {
   std::vector<ThreadId> TakeReaders();
   bool MatchesCopy(const fs::InodeStatus& copy) const;
   void EndSynchronization(ThreadId thread_id);
+
+  // For a restart of the node. Both require a handle.
+  SavedInode SaveState() const;
+  void RestoreState(const SavedInode& saved);
 
  private:
   enum class CopyState : uint8_t {

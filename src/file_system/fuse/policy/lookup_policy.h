@@ -8,6 +8,8 @@
 
 namespace wutong::fuse {
 
+struct SavedThread;
+
 // Chooses the reply to a LOOKUP where the true one would mislead the kernel. There are two cases.
 //
 // rename(2) looks up its source and then its target, and decides from the pair: it succeeds without
@@ -113,6 +115,11 @@ class LookupPolicy {
   std::vector<std::shared_ptr<bool>> ExpireRecentMoves();
   void RemoveIdleThreads(CallTable& calls, TimePoint now);
   bool IsEmpty() const { return threads_.empty() && recent_moves_.empty(); }
+  bool HasRecentMoves() const { return !recent_moves_.empty(); }
+
+  // Requires that no retry is in progress, and no move is recent.
+  std::vector<SavedThread> SaveThreads() const;
+  void RestoreThreads(const std::vector<SavedThread>& saved, TimePoint now);
 
  private:
   enum class RetryState : uint8_t {

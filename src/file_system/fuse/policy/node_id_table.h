@@ -8,6 +8,8 @@
 
 namespace wutong::fuse {
 
+struct SavedNodeIds;
+
 // Maps inodes to node ids, and records under which name the kernel has each directory.
 //
 // A node id is the inode's number, and needs no state. The exception is an *alias*: a further
@@ -81,6 +83,9 @@ class NodeIdTable {
   // Counts the open descriptors of a directory.
   void AddHandles(FuseNodeId node, int count);
   bool HasHandles(FuseNodeId node) const;
+
+  SavedNodeIds SaveState() const;
+  void RestoreState(const SavedNodeIds& saved);
 
  private:
   // Inodes are in the lower half of each group.

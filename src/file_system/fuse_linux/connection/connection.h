@@ -34,6 +34,11 @@ class Connection {
   bool SendReply(uint64_t unique, int posix_errno, std::span<const iovec> segments);
   // Requires that no handlers are attached.
   void CloseDescriptor();
+  // The same, but the caller must close the result.
+  int ReleaseDescriptor() {
+    CHECK(!reader_);
+    return descriptor_.ReleaseOwnership();
+  }
 
   bool IsOpen() const { return descriptor_.IsValid(); }
   // False after CloseDescriptor, or once a read has shown that the kernel has ended the connection.

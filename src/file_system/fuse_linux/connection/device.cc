@@ -102,15 +102,21 @@ Result<> Device::NegotiateFeatures() {
     return MakeError(ErrorCode::kIo, "the reply to FUSE_INIT failed: {}", std::strerror(error));
   }
   CHECK(fcntl(fd_, F_SETFL, O_NONBLOCK) == 0);
+  SetProtocol({offer.minor, offered_flags, flags});
+  return {};
+}
+
+void Device::SetProtocol(const SavedProtocol& protocol) {
+  protocol_ = protocol;
+  const auto [minor_version, offered_flags, flags] = protocol;
   constexpr uint32_t kStableNamesVersion = 42;    // Of Linux 6.14.
   constexpr uint32_t kFuseblkSyncfsVersion = 45;  // Of Linux 6.18.
   features_ = {.supports_entry_expiry = (offered_flags & FUSE_HAS_EXPIRE_ONLY) != 0,
                .supports_direct_mappings =
                    (flags & kDirectIoAllowMmap) != 0 && IsRuleEnabled("direct_mappings"),
-               .reads_lookup_names_late = offer.minor < kStableNamesVersion,
+               .reads_lookup_names_late = minor_version < kStableNamesVersion,
                .sends_syncfs = (flags & kHasSyncfs) != 0,
-               .sends_fuseblk_syncfs = offer.minor >= kFuseblkSyncfsVersion};
-  return {};
+               .sends_fuseblk_syncfs = minor_version >= kFuseblkSyncfsVersion};
 }
 
 Result<DeviceMessage> Device::ReadMessage() {

@@ -11,6 +11,7 @@
 #include "base/result.h"
 #include "fuse/kernel_connection.h"
 #include "fuse/message.h"
+#include "fuse_linux/connection/saved_mount.h"
 #include "real_runtime/posix.h"
 
 namespace wutong::fuse {
@@ -33,6 +34,9 @@ class Device {
 
   // Answers the INIT request, and makes the descriptor non-blocking.
   Result<> NegotiateFeatures();
+  // Replaces that for a connection of the node's previous process.
+  void SetProtocol(const SavedProtocol& protocol);
+  const SavedProtocol& GetProtocol() const { return protocol_; }
   // Fails with the errno of read(2): EAGAIN if no request is waiting, ENODEV after an unmount.
   Result<DeviceMessage> ReadMessage();
   // Waits up to 1 ms for a request, and answers it with ENOTCONN.
@@ -56,6 +60,7 @@ class Device {
   Buffer TakeWriteData(size_t size);
 
   int fd_;
+  SavedProtocol protocol_;
   KernelFeatures features_;
   Buffer buffer_;
 };

@@ -72,7 +72,8 @@ void LookUpDirectory(const std::string& path) {
 
 Result<std::unique_ptr<LinuxKernel>> LinuxKernel::Create(Connection& connection,
                                                          std::filesystem::path mount_point,
-                                                         std::string mount_device) {
+                                                         std::string mount_device,
+                                                         const SavedWatchdog* predecessor) {
   const Device& device = connection.GetDevice();
   std::unique_ptr<LinuxKernel> kernel(
       new LinuxKernel(connection, TRY(CloneDevice(device.GetDescriptor()))));
@@ -82,7 +83,8 @@ Result<std::unique_ptr<LinuxKernel>> LinuxKernel::Create(Connection& connection,
       connection.GetLoop(), kernel->mount_point_, ParseDeviceNumber(kernel->mount_device_),
       kernel->cloned_fd_.Get());
   kernel->guard_ = TRY(TimeoutGuard::Create());
-  kernel->watchdog_ = TRY(Watchdog::Start(device.GetDescriptor(), kernel->mount_device_));
+  kernel->watchdog_ =
+      TRY(Watchdog::Start(device.GetDescriptor(), kernel->mount_device_, predecessor));
   return kernel;
 }
 

@@ -18,10 +18,12 @@ class LinuxKernel final : public KernelConnection {
   // `connection` must outlive the result. `mount_device` is the "MAJOR:MINOR" of the mount.
   static Result<std::unique_ptr<LinuxKernel>> Create(Connection& connection,
                                                      std::filesystem::path mount_point,
-                                                     std::string mount_device);
+                                                     std::string mount_device,
+                                                     const SavedWatchdog* predecessor);
 
   WorkerPool& GetWorkers() { return workers_; }
   WorkerPool& GetWriteBackWorkers() { return mapped_files_->GetWorkers(); }
+  MappedFileDescriptors& GetMappedFiles() { return *mapped_files_; }
   Watchdog& GetWatchdog() { return *watchdog_; }
   // Only starts the drop. Call Disconnect next.
   void DropPagesOfOpenFiles();

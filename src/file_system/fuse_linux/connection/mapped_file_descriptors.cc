@@ -99,6 +99,19 @@ Task<bool> MappedFileDescriptors::WriteBackPages(FuseNodeId node, bool locks_ino
   co_return is_written || file->handle_count == 0;
 }
 
+bool MappedFileDescriptors::CloseDescriptors() {
+  bool has_descriptor = false;
+  for (auto& [node, file] : files_) {
+    if (!file->needs_descriptor) continue;
+    has_descriptor = true;
+    const std::shared_ptr<File> closed = std::exchange(file, std::make_shared<File>());
+    file->handle_count = std::exchange(closed->handle_count, 0);
+    closed->changed.NotifyAll();
+    tasks_.Spawn(MaintainDescriptor(node, file));
+  }
+  return has_descriptor;
+}
+
 Task<> MappedFileDescriptors::MaintainDescriptor(FuseNodeId node, std::shared_ptr<File> file) {
   ++mount_user_count_;
   if (const Semaphore::Permit permit = co_await mount_mutex_.Acquire(); mount_fd_ < 0) {

@@ -24,6 +24,8 @@ class MappedFileDescriptors {
   void RemoveMappableHandle(FuseNodeId node);
   Task<> PrepareWriteBack(FuseNodeId node);
   Task<bool> WriteBackPages(FuseNodeId node, bool locks_inode);
+  // Starts to close the descriptors, which later calls open again. Returns whether there was one.
+  bool CloseDescriptors();
 
   // Stopping them closes the descriptors.
   WorkerPool& GetWorkers() { return workers_; }

@@ -1,10 +1,12 @@
 #include "fuse_linux/connection/mount.h"
 
+#include <poll.h>
 #include <sys/sysmacros.h>
 
 #include <fstream>
 
 #include "fuse/dispatcher.h"
+#include "fuse/handover/request_drain.h"
 #include "fuse_linux/connection/linux_kernel.h"
 #include "fuse_linux/connection/lock_holder_file.h"
 #include "fuse_linux/mounts/mount_point.h"
@@ -29,6 +31,21 @@ void RaiseReadAhead(const std::string& mount_device) {
   std::ofstream("/sys/class/bdi/" + mount_device + "/read_ahead_kb") << kReadAheadSize / kKiB;
 }
 
+SavedRequest SaveRequest(const DeviceMessage& message) {
+  std::string bytes(reinterpret_cast<const char*>(&message.header), sizeof(message.header));
+  bytes.append(message.argument_bytes.data(), message.argument_bytes.size());
+  return {std::move(bytes), message.write_data};
+}
+
+// Its `read_time` is the earliest, because the caller may have been killed since.
+DeviceMessage RestoreRequest(const SavedRequest& saved) {
+  ArgumentReader reader(saved.bytes);
+  const auto header = reader.ReadStruct<fuse_in_header>();
+  const std::string_view arguments = reader.ReadBytes(saved.bytes.size());
+  return {header, ArgumentBytes(arguments.begin(), arguments.end()),
+          Buffer::CopyFrom(saved.write_data.GetView())};
+}
+
 // What a mount has apart from its handlers. Creating these can fail.
 struct MountParts {
   std::unique_ptr<Connection> connection;
@@ -43,20 +60,32 @@ struct MountParts {
   NestedMountRecord nested_mounts;
 };
 
-// Passes each message through SyncCalls to the RequestDispatcher.
+// Passes each message through RequestDrain and SyncCalls to the RequestDispatcher.
 class MountHandlers final : public MessageHandlers {
  public:
-  MountHandlers(real_runtime::RealEventLoop& loop, fs::FileSystem& file_system, MountParts& parts)
-      : workers_(parts.kernel->GetWorkers()),
+  MountHandlers(real_runtime::RealEventLoop& loop, fs::FileSystem& file_system, MountParts& parts,
+                const SavedMount* saved)
+      : kernel_(*parts.kernel),
+        processes_(*parts.processes),
+        workers_(parts.kernel->GetWorkers()),
         dispatcher_(loop, file_system, *parts.kernel, *parts.processes,
                     parts.connection->GetState(), *parts.statistics),
         sync_calls_(loop, file_system, *parts.kernel, *parts.processes, dispatcher_,
                     parts.mount_point, parts.kernel->GetWatchdog()) {
-    dispatcher_.GetLockHolders().StartTracking(std::move(parts.lock_holder_file),
-                                               parts.device_number);
     dispatcher_.SetPendingMounts(parts.pending_mounts);
+    if (saved == nullptr) {
+      dispatcher_.GetLockHolders().StartTracking(std::move(parts.lock_holder_file),
+                                                 parts.device_number);
+      return;
+    }
+    dispatcher_.RestoreState(saved->handlers, std::move(parts.lock_holder_file),
+                             parts.device_number);
+    sync_calls_.GetSentinel().RestoreState(saved->sentinel);
+    sync_calls_.Suspend();
+    sync_calls_.Resume();
   }
 
+  RequestDrain& GetDrain() { return drain_; }
   RequestDispatcher& GetDispatcher() { return dispatcher_; }
   SyncCalls& GetSyncCalls() { return sync_calls_; }
 
@@ -68,28 +97,48 @@ class MountHandlers final : public MessageHandlers {
     co_await RunWithTimeout(dispatcher_.GetWriteMemory().WaitUntilAvailable(), kWorkerPollInterval);
   }
   void DispatchMessage(DeviceMessage message) override {
-    sync_calls_.DispatchMessage(std::move(message));
+    if (!kernel_.GetFeatures().sends_syncfs && sync_calls_.GetSentinel().HandleMessage(message)) {
+      return;
+    }
+    if (drain_.IsDeferring() && message.header.pid != 0 &&
+        processes_.IsThreadOfProcess(message.header.pid, getpid())) {
+      return sync_calls_.DispatchMessage(std::move(message));
+    }
+    drain_.HandleMessage(std::move(message));
   }
   void RecordConnectionEnd() override {
+    drain_.ResumeRequests();
     sync_calls_.Disconnect();
     dispatcher_.FailRequests();
   }
 
  private:
+  KernelConnection& kernel_;
+  ProcessInspector& processes_;
   WorkerPool& workers_;
   RequestDispatcher dispatcher_;
   SyncCalls sync_calls_;
+  RequestDrain drain_{dispatcher_, [this](DeviceMessage message) {
+                        sync_calls_.Resume();
+                        sync_calls_.DispatchMessage(std::move(message));
+                      }};
 };
 
 class FuseMount final : public Mount {
  public:
-  FuseMount(real_runtime::RealEventLoop& loop, fs::FileSystem& file_system, MountParts parts)
+  FuseMount(real_runtime::RealEventLoop& loop, fs::FileSystem& file_system, MountParts parts,
+            const SavedMount* saved = nullptr)
       : loop_(loop),
         file_system_(file_system),
         parts_(std::move(parts)),
-        handlers_(loop, file_system, parts_),
+        handlers_(loop, file_system, parts_, saved),
         readers_(loop) {
     file_system.SetKernelCache(&handlers_.GetDispatcher());
+    if (saved != nullptr) {
+      for (const SavedRequest& request : saved->requests) {
+        handlers_.DispatchMessage(RestoreRequest(request));
+      }
+    }
     parts_.connection->AttachHandlers(handlers_);
     readers_.Spawn(PublishLeaseDeadline());
     completion_reader_.Spawn(ReadCompletions(parts_.kernel->GetWorkers()));
@@ -101,6 +150,7 @@ class FuseMount final : public Mount {
 
   void Disconnect() override {
     if (!parts_.connection->IsOpen()) return;
+    handlers_.GetDrain().ResumeRequests();
     file_system_.SetKernelCache(nullptr);
     readers_.Close();
     parts_.connection->DetachHandlers();
@@ -131,7 +181,63 @@ class FuseMount final : public Mount {
   Task<> WriteBackMappings() override { return handlers_.GetDispatcher().WriteBackMappings(); }
   bool IsMounted() const override { return parts_.connection->IsConnected(); }
   bool IsRestoringViews() const override {
-    return parts_.view_restoration.wait_for(0s) != std::future_status::ready;
+    return parts_.view_restoration.valid() &&
+           parts_.view_restoration.wait_for(0s) != std::future_status::ready;
+  }
+
+  void SetNameCaching(bool is_enabled) override {
+    parts_.connection->GetState().policy.entries.SetAllGrantsSuspended(!is_enabled);
+  }
+  bool HasCachedNames() override {
+    return parts_.connection->GetState().policy.entries.HasValidEntries(loop_.GetTime());
+  }
+
+  std::optional<std::string> DrainRequests() override {
+    if (IsRestoringViews() || parts_.pending_mounts->HasPaths()) {
+      return "the nested mounts of the previous mount are not restored";
+    }
+    return handlers_.GetDrain().AdvanceDrain(
+        !parts_.kernel->GetWorkers().IsIdle() ||
+        parts_.kernel->GetWriteBackWorkers().MayWaitForRequest());
+  }
+
+  // The close of a file waits for a reply, and execve(2) waits for the close.
+  std::optional<std::string> CloseOwnFiles() override {
+    const bool is_suspended = handlers_.GetSyncCalls().Suspend();
+    if (parts_.kernel->GetMappedFiles().CloseDescriptors() || !is_suspended ||
+        !parts_.kernel->GetWriteBackWorkers().IsIdle() || !parts_.kernel->GetWorkers().IsIdle()) {
+      return "the node is still using its mount";
+    }
+    // A write-back that the kernel has started belongs to this process.
+    pollfd device{.fd = parts_.connection->GetDevice().GetDescriptor(), .events = POLLIN};
+    if (poll(&device, 1, /*timeout=*/0) != 0) return "requests keep arriving";
+    return std::nullopt;
+  }
+
+  void ResumeRequests() override {
+    handlers_.GetSyncCalls().Resume();
+    handlers_.GetDrain().ResumeRequests();
+  }
+
+  SavedMount HandOver() override {
+    file_system_.SetKernelCache(nullptr);
+    readers_.Close();
+    parts_.connection->DetachHandlers();
+    handlers_.GetSyncCalls().Disconnect();
+    parts_.kernel->GetWriteBackWorkers().Stop();
+    parts_.kernel->GetWorkers().Stop();
+    const uint64_t device = parts_.device_number;
+    SavedMount saved{.mount_point = parts_.mount_point,
+                     .device_number = fmt::format("{}:{}", major(device), minor(device)),
+                     .device_fd = parts_.connection->ReleaseDescriptor(),
+                     .protocol = parts_.connection->GetDevice().GetProtocol(),
+                     .watchdog = parts_.kernel->GetWatchdog().ReleaseProcess(),
+                     .sentinel = handlers_.GetSyncCalls().GetSentinel().SaveState(),
+                     .handlers = handlers_.GetDispatcher().SaveState()};
+    for (const DeviceMessage& message : handlers_.GetDrain().TakeDeferredMessages()) {
+      saved.requests.push_back(SaveRequest(message));
+    }
+    return saved;
   }
 
  private:
@@ -218,7 +324,7 @@ Result<std::unique_ptr<Mount>> MountFileSystem(real_runtime::RealEventLoop& loop
   TRY(connection->GetDevice().NegotiateFeatures());
   const std::string& mount_device = mount.device_number;
   RaiseReadAhead(mount_device);
-  auto kernel = TRY(LinuxKernel::Create(*connection, path, mount_device));
+  auto kernel = TRY(LinuxKernel::Create(*connection, path, mount_device, /*predecessor=*/nullptr));
   TRY(kernel->GetWatchdog().LaunchProcess(nested_mounts));
   auto processes = std::make_unique<LinuxProcessInspector>(
       kernel->GetWorkers(), mount_device, kernel->GetFeatures().supports_direct_mappings);
@@ -227,6 +333,27 @@ Result<std::unique_ptr<Mount>> MountFileSystem(real_runtime::RealEventLoop& loop
       MountParts{std::move(connection), std::move(kernel), std::move(processes), options.statistics,
                  std::move(lock_holder_file), ParseDeviceNumber(mount_device), path,
                  RestoreMountViews(path, mount, pending_mounts), pending_mounts, nested_mounts});
+}
+
+Result<std::unique_ptr<Mount>> ContinueMount(real_runtime::RealEventLoop& loop,
+                                             fs::FileSystem& file_system,
+                                             const MountOptions& options, const SavedMount& saved) {
+  MountParts parts{.connection = std::make_unique<Connection>(
+                       loop, real_runtime::OwnedDescriptor(saved.device_fd)),
+                   .statistics = options.statistics,
+                   .lock_holder_file = TRY(LockHolderFile::Open(options.lock_holder_path)),
+                   .device_number = ParseDeviceNumber(saved.device_number),
+                   .mount_point = saved.mount_point,
+                   .pending_mounts = std::make_shared<PendingMounts>(options.pending_mount_path),
+                   .nested_mounts = {saved.mount_point, options.nested_mount_path}};
+  parts.connection->GetDevice().SetProtocol(saved.protocol);
+  parts.kernel = TRY(LinuxKernel::Create(*parts.connection, saved.mount_point, saved.device_number,
+                                         &saved.watchdog));
+  TRY(parts.kernel->GetWatchdog().LaunchProcess(parts.nested_mounts));
+  parts.processes =
+      std::make_unique<LinuxProcessInspector>(parts.kernel->GetWorkers(), saved.device_number,
+                                              parts.kernel->GetFeatures().supports_direct_mappings);
+  return std::make_unique<FuseMount>(loop, file_system, std::move(parts), &saved);
 }
 
 }  // namespace wutong::fuse

@@ -13,6 +13,8 @@ class RealEventLoop;
 
 namespace wutong::fuse {
 
+struct SavedMount;
+
 struct MountOptions {
   std::string mount_point;        // An existing directory.
   std::string source = "wutong";  // The device name in the mount table.
@@ -49,6 +51,19 @@ class Mount {
   // Whether some mount namespace may still see the dead mount; see
   // fuse_linux/mounts/view_restoration.h.
   virtual bool IsRestoringViews() const = 0;
+
+  // The rest passes the connection to the node's next process; see docs/restarts.md. Each method
+  // that returns a string is polled, and returns what it waits for.
+  virtual void SetNameCaching(bool is_enabled) = 0;
+  virtual bool HasCachedNames() = 0;
+  // Defers new requests until ResumeRequests or HandOver, and waits for the others.
+  virtual std::optional<std::string> DrainRequests() = 0;
+  // Closes the node's own files on the mount. Requires a drain, and that all changes are durable.
+  virtual std::optional<std::string> CloseOwnFiles() = 0;
+  virtual void ResumeRequests() = 0;
+  // Call it directly after both have returned nullopt. This object is then disconnected, but the
+  // connection is not, and requests wait in the kernel.
+  virtual SavedMount HandOver() = 0;
 };
 
 // Mounts `file_system`, which is served on `loop`, and registers itself as its KernelCache.
@@ -57,5 +72,9 @@ class Mount {
 Result<std::unique_ptr<Mount>> MountFileSystem(real_runtime::RealEventLoop& loop,
                                                fs::FileSystem& file_system,
                                                const MountOptions& options);
+// The same for the mount of the node's previous process. The file system must have its files.
+Result<std::unique_ptr<Mount>> ContinueMount(real_runtime::RealEventLoop& loop,
+                                             fs::FileSystem& file_system,
+                                             const MountOptions& options, const SavedMount& saved);
 
 }  // namespace wutong::fuse

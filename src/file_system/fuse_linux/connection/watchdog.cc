@@ -166,7 +166,8 @@ Result<> RunWatchdog() {
 
 void Watchdog::SetExitSocket(int exit_socket) { process_exit_socket = exit_socket; }
 
-Result<std::unique_ptr<Watchdog>> Watchdog::Start(int device_fd, const std::string& mount_device) {
+Result<std::unique_ptr<Watchdog>> Watchdog::Start(int device_fd, const std::string& mount_device,
+                                                  const SavedWatchdog* predecessor) {
   CHECK(process_exit_socket >= 0);
   auto watchdog = std::make_unique<Watchdog>(device_fd);
   watchdog->table_ = TRY(GrantTable::Create());
@@ -175,11 +176,16 @@ Result<std::unique_ptr<Watchdog>> Watchdog::Start(int device_fd, const std::stri
     *timer = real_runtime::OwnedDescriptor(timerfd_create(CLOCK_BOOTTIME, TFD_CLOEXEC));
     if (!*timer) return real_runtime::MakeErrnoError(ErrorCode::kIo, "timerfd_create failed");
   }
-  watchdog->exit_state_ = real_runtime::OwnedDescriptor(memfd_create("exit-state", MFD_CLOEXEC));
+  watchdog->exit_state_ = real_runtime::OwnedDescriptor(
+      predecessor != nullptr ? predecessor->exit_state_fd
+                             : memfd_create("exit-state", MFD_CLOEXEC));
   if (!watchdog->exit_state_)
     return real_runtime::MakeErrnoError(ErrorCode::kIo, "memfd_create failed");
-  if (Result<real_runtime::OwnedDescriptor> pipe =
-          StartConnectionAborter(mount_device, device_fd, watchdog->exit_state_.Get())) {
+  if (predecessor != nullptr) {
+    watchdog->aborter_pipe_ = real_runtime::OwnedDescriptor(predecessor->aborter_pipe_fd);
+    watchdog->predecessor_pid_ = predecessor->pid;
+  } else if (Result<real_runtime::OwnedDescriptor> pipe =
+                 StartConnectionAborter(mount_device, device_fd, watchdog->exit_state_.Get())) {
     watchdog->aborter_pipe_ = *std::move(pipe);
   } else {
     Log(LogLevel::kWarning,
@@ -245,7 +251,23 @@ Result<> Watchdog::LaunchProcess(const NestedMountRecord& record) {
   CHECK(pwrite(exit_state_.Get(), paths.data(), paths.size(), sizeof(fuse_out_header)) ==
         std::ssize(paths));
   record_lock_ = TRY(record.MarkUnknown());
-  return StartProcess();
+  TRY(StartProcess());
+  if (predecessor_pid_ != 0) {
+    kill(predecessor_pid_, SIGKILL);
+    // Its drop of pages can wait for a request.
+    std::thread([pid = predecessor_pid_] {
+      TEMP_FAILURE_RETRY(waitpid(pid, nullptr, 0));
+    }).detach();
+  }
+  return {};
+}
+
+SavedWatchdog Watchdog::ReleaseProcess() {
+  const SavedWatchdog saved{IsProcessRunning() ? pid_ : 0, exit_state_.ReleaseOwnership(),
+                            aborter_pipe_.ReleaseOwnership()};
+  pid_ = 0;
+  Stop();
+  return saved;
 }
 
 void Watchdog::SetHeldWriteBack(uint64_t unique) {

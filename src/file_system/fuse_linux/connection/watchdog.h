@@ -9,6 +9,7 @@
 #include <memory>
 
 #include "fuse_linux/connection/grant_table.h"
+#include "fuse_linux/connection/saved_mount.h"
 #include "fuse_linux/mounts/view_isolation.h"
 #include "runtime/event_loop.h"
 
@@ -28,8 +29,10 @@ class Watchdog {
  public:
   // The argument of ConfirmInvalidation, for all watchdogs of this process. Set it before Start.
   static void SetExitSocket(int exit_socket);
-  // Creates the timers and tables, and calls StartConnectionAborter for `mount_device`.
-  static Result<std::unique_ptr<Watchdog>> Start(int device_fd, const std::string& mount_device);
+  // Creates the timers and tables. Without a `predecessor`, calls StartConnectionAborter for
+  // `mount_device`. With one, takes its descriptors, and LaunchProcess ends its process.
+  static Result<std::unique_ptr<Watchdog>> Start(int device_fd, const std::string& mount_device,
+                                                 const SavedWatchdog* predecessor);
   explicit Watchdog(int device_fd) : device_fd_(device_fd) {}
   Watchdog(const Watchdog&) = delete;
   ~Watchdog() { Stop(); }
@@ -47,6 +50,8 @@ class Watchdog {
   void SetLeaseDeadline(TimePoint deadline);
   // Fails requests until the process has exited, and closes the timers and tables. Idempotent.
   void Stop();
+  // Like Stop, but the process keeps running until the node's next program has its own.
+  SavedWatchdog ReleaseProcess();
   // After Stop, closing the result aborts the connection.
   real_runtime::OwnedDescriptor TakeAborterPipe();
 
@@ -67,6 +72,7 @@ class Watchdog {
   real_runtime::OwnedDescriptor record_lock_;
   real_runtime::OwnedDescriptor aborter_pipe_;
   pid_t pid_ = 0;
+  pid_t predecessor_pid_ = 0;
   TimePoint armed_cutoff_;
 };
 

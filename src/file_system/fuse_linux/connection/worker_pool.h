@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <condition_variable>
 #include <deque>
 #include <mutex>
@@ -50,6 +51,13 @@ class WorkerPool {
   Task<> RunWork(WorkKind kind, std::move_only_function<void()> work);
   // Whether running work may wait for a request.
   bool MayWaitForRequest();
+  // Whether all work has ended, and its completion has been collected.
+  bool IsIdle() {
+    const std::scoped_lock lock(mutex_);
+    return completions_.empty() && std::ranges::all_of(queues_, [](const Queue& queue) {
+             return queue.running_count == 0 && queue.jobs.empty();
+           });
+  }
   bool IsWorkerThread(pid_t thread_id) const;
 
   // Call CollectCompletions on the event loop whenever this descriptor is readable.

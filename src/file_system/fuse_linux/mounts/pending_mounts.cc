@@ -46,6 +46,11 @@ void PendingMounts::RemovePath(const Path& path) {
   states_.erase(path);
 }
 
+bool PendingMounts::HasPaths() {
+  const std::scoped_lock lock(mutex_);
+  return !states_.empty();
+}
+
 bool PendingMounts::IsPathPending(const Path& path) {
   const std::scoped_lock lock(mutex_);
   return std::ranges::any_of(states_, [&path](const auto& item) {

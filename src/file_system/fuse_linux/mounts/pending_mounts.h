@@ -27,6 +27,7 @@ class PendingMounts final : public PendingMountTracker {
   void TrackPath(const Path& path);
   void MarkPending(const Path& path);
   void RemovePath(const Path& path);
+  bool HasPaths();
   // Whether `path` or an ancestor is pending.
   bool IsPathPending(const Path& path);
   // Returns the pending paths that lookups have found since the previous call, which may be none.

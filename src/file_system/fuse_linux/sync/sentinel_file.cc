@@ -209,6 +209,12 @@ Task<Result<>> SentinelFile::RenewWriteBack(int posix_errno) {
   co_return {};
 }
 
+void SentinelFile::RestoreState(const SavedSentinel& saved) {
+  directory_name_ = saved.directory_name;
+  size_ = saved.size;
+  was_looked_up_ = saved.was_looked_up;
+}
+
 void SentinelFile::Disconnect() {
   AnswerHeldWriteBack(ENOTCONN);
   AnswerHeldWrite();

@@ -30,6 +30,10 @@ class SentinelFile {
   // fails if the connection ends. This starts a new one, and ends the old one with `posix_errno`.
   Task<Result<>> RenewWriteBack(int posix_errno);
 
+  // Both require that the file is closed. The kernel keeps its entries and its size.
+  SavedSentinel SaveState() const { return {directory_name_, size_, was_looked_up_}; }
+  void RestoreState(const SavedSentinel& saved);
+
   bool WasLookedUp() const { return was_looked_up_; }
   // True unless the file is open through a private copy of the mount.
   bool KeepsMountBusy() const { return mount_copy_fd_ < 0; }
@@ -53,7 +57,7 @@ class SentinelFile {
 
   KernelConnection& kernel_;
   const std::filesystem::path mount_point_;
-  const std::string directory_name_;
+  std::string directory_name_;
   const std::function<void(uint64_t)> on_inode_write_;
   Watchdog& watchdog_;
   const uint64_t page_size_;

@@ -58,13 +58,15 @@ SyncCalls::SyncCalls(real_runtime::RealEventLoop& loop, fs::FileSystem& file_sys
 
 void SyncCalls::DispatchMessage(DeviceMessage message) {
   if (kernel_.GetFeatures().sends_syncfs) return dispatcher_.DispatchMessage(std::move(message));
-  if (sentinel_.HandleMessage(message)) return;
   const uint32_t opcode = message.header.opcode;
   if (opcode == FUSE_RELEASE && is_dirty_ && sentinel_.KeepsMountBusy()) {
     fast_poll_deadline_ = loop_.GetTime() + kFastPollDuration;
     state_changed_.NotifyAll();
   }
-  if (!MayLeaveUnflushedChange(message)) return dispatcher_.DispatchMessage(std::move(message));
+  // A mapping can store into the page of a READ.
+  if (!MayLeaveUnflushedChange(message) && (opcode != FUSE_READ || !defers_reads_)) {
+    return dispatcher_.DispatchMessage(std::move(message));
+  }
   last_use_time_ = loop_.GetTime();
   if (is_dirty_) return dispatcher_.DispatchMessage(std::move(message));
 
@@ -88,9 +90,26 @@ void SyncCalls::Disconnect() {
   sync_mount_.Disconnect();
 }
 
+bool SyncCalls::Suspend() {
+  if (!std::exchange(is_suspended_, true)) state_changed_.NotifyAll();
+  return is_idle_ && !has_new_change_ && deferred_messages_.empty() &&
+         std::ranges::all_of(GetWorkers(), &WorkerPool::IsIdle);
+}
+
+void SyncCalls::Resume() {
+  if (!std::exchange(is_suspended_, false) || kernel_.GetFeatures().sends_syncfs || is_dirty_ ||
+      !dispatcher_.HasWriters()) {
+    return;
+  }
+  has_new_change_ = defers_reads_ = true;
+  state_changed_.NotifyAll();
+}
+
 Task<> SyncCalls::MaintainSentinel() {
   while (true) {
+    is_idle_ = true;
     while (!has_new_change_) co_await state_changed_.Wait();
+    is_idle_ = false;
     renewal_time_ = loop_.GetTime();
     do {
       has_new_change_ = false;
@@ -122,6 +141,7 @@ Task<> SyncCalls::MarkSentinelDirty() {
   has_failed_ = !result;
   if (inode_write_ != earlier_inode_write) co_return;
   is_dirty_ = result.has_value();
+  defers_reads_ = false;
   deferral_deadline_.reset();
   DispatchDeferredMessages();
 }
@@ -185,9 +205,11 @@ Task<> SyncCalls::RenewWriteBack(int posix_errno) {
 }
 
 bool SyncCalls::IsSentinelNeeded() const {
+  const bool is_recently_used =
+      !sentinel_.KeepsMountBusy() && loop_.GetTime() < last_use_time_ + kIdleTimeout;
   return has_new_change_ || inode_write_ != 0 || reported_drop_count_ != CountDrops() ||
-         (!sentinel_.KeepsMountBusy() && loop_.GetTime() < last_use_time_ + kIdleTimeout) ||
-         !synchronizations_.IsEmpty() || dispatcher_.HasWriters();
+         !synchronizations_.IsEmpty() ||
+         (!is_suspended_ && (is_recently_used || dispatcher_.HasWriters()));
 }
 
 // Closing the sentinel waits for this reply. Every change is durable by then.

@@ -16,10 +16,16 @@ class SyncCalls {
             KernelConnection& kernel, ProcessInspector& processes, RequestDispatcher& dispatcher,
             std::filesystem::path mount_point, Watchdog& watchdog);
 
-  // Passes `message` to the dispatcher. One that can leave an unflushed change first waits until
-  // the sentinel is dirty.
+  SentinelFile& GetSentinel() { return sentinel_; }
+  // Passes `message`, which is not the sentinel's, to the dispatcher. One that can leave an
+  // unflushed change first waits until the sentinel is dirty.
   void DispatchMessage(DeviceMessage message);
   void Disconnect();
+  // Starts to close the sentinel although files are open, and returns whether that is complete.
+  // Every change must be durable, and no mapping may have a page.
+  bool Suspend();
+  // Call it before the next message that can lead to a change.
+  void Resume();
   std::array<WorkerPool*, 2> GetWorkers() {
     return {&sentinel_.GetWorkers(), &sync_mount_.GetWorkers()};
   }
@@ -54,7 +60,10 @@ class SyncCalls {
   SyncMount sync_mount_;
   bool is_dirty_ = false;
   bool is_closing_ = false;
-  bool has_failed_ = false;  // The latest attempt to mark the sentinel dirty.
+  bool is_idle_ = true;  // MaintainSentinel waits for a change.
+  bool is_suspended_ = false;
+  bool defers_reads_ = false;  // From Resume until the sentinel is dirty.
+  bool has_failed_ = false;    // The latest attempt to mark the sentinel dirty.
   bool has_new_change_ = false;
   uint64_t inode_write_ = 0;  // The `unique` of the unanswered SETATTR, or 0.
   const int64_t& file_drop_count_ = loop_.GetMetrics().GetValue("fs_write_drops_total");

@@ -1,0 +1,264 @@
+#include "fs/restart/file_handover.h"
+
+#include "file_lock/messages.h"
+#include "fs/files/running_programs.h"
+#include "fs/path_description.h"
+#include "runtime/combinators.h"
+
+namespace wutong::fs {
+namespace {
+
+using cluster::RestartReservation;
+
+// These bound the size of the reservation, which every node receives.
+constexpr size_t kMaxReservedInodeCount = 1024;
+constexpr size_t kMaxReservedRangeCount = 256;
+// The next process needs the rest of the reservation's lifetime.
+constexpr uint64_t kMinRemainingTicks = 20;
+constexpr Duration kAnnouncementTimeout = 5s;
+
+const RestartReservation& GetOwnReservation(const cluster::Membership& membership) {
+  return membership.GetMap().nodes.at(membership.GetNodeId()).restart;
+}
+
+bool HasActiveReservation(const cluster::Membership& membership, Incarnation incarnation) {
+  const RestartReservation& reservation = GetOwnReservation(membership);
+  return reservation.state == RestartReservation::State::kActive &&
+         reservation.incarnation == incarnation;
+}
+
+bool HasDroppedCreate(const OpenFile& file) {
+  return file.unflushed_name && file.unflushed_name->is_dropped;
+}
+
+bool IsFlushed(const OpenFile& file) {
+  return file.fence_state == FenceState::kCurrent && !file.HasVolatileChanges() &&
+         (!file.NeedsFlush() || HasDroppedCreate(file));
+}
+
+// One range per file covers all its locks, apart from those of running programs.
+cluster::ReservedFiles ListReservedFiles(const Session& session) {
+  cluster::ReservedFiles files;
+  for (const std::shared_ptr<OpenFile>& file : session.open_files.ListFiles()) {
+    files.open_inodes.push_back(file->inode);
+  }
+  for (const file_lock::SavedLocks& file : session.file_locks.SaveLocks()) {
+    std::map<uint64_t, bool> is_exclusive_by_offset;
+    for (const file_lock::SavedLocks::Lock& lock : file.locks) {
+      const bool is_internal = lock.range.first > file_lock::LockedRange::kLastOffset;
+      is_exclusive_by_offset[is_internal ? lock.range.first : 0] |=
+          lock.range.IsExclusiveAcrossNodes();
+    }
+    for (const auto& [offset, is_exclusive] : is_exclusive_by_offset) {
+      files.ranges.emplace_back(
+          file.inode, offset, std::max(offset, file_lock::LockedRange::kLastOffset), is_exclusive);
+    }
+  }
+  files.covers_all_inodes = files.open_inodes.size() > kMaxReservedInodeCount;
+  if (files.covers_all_inodes) files.open_inodes.clear();
+  files.covers_all_ranges = files.ranges.size() > kMaxReservedRangeCount;
+  if (files.covers_all_ranges) files.ranges.clear();
+  return files;
+}
+
+// A node frees a file without asking a master, so each must know the reservation. A handler starts
+// only once its node has the sender's epoch.
+Task<bool> AnnounceEpoch(cluster::Membership& membership) {
+  std::vector<rpc::ResponseTask<file_lock::ReportRequest>> calls;
+  for (const auto& [id, node] : membership.GetMap().nodes) {
+    if (node.incarnation == 0) continue;
+    calls.push_back(
+        membership.Call(id, file_lock::ReportRequest{}, {.timeout = kAnnouncementTimeout}));
+  }
+  co_return (co_await WhenAllSucceed(std::move(calls))).has_value();
+}
+
+SavedFile SaveFile(const Session& session, const OpenFile& file) {
+  SavedFile saved{.inode = file.inode,
+                  .path = session.DescribePath(file.inode),
+                  .has_write_mark = file.has_write_mark,
+                  .is_synced = file.is_synced,
+                  .has_unmarked_writers = file.has_unmarked_writers,
+                  .known_data_version = file.known_data_version,
+                  .emptied_version = file.emptied_version,
+                  .peer_version = file.peer_version,
+                  .failure_count = file.failure_count,
+                  .last_errno = file.last_errno,
+                  .last_drop_number = file.last_drop_number,
+                  .reported_drop_number = file.reported_drop_number};
+  if (HasDroppedCreate(file)) {
+    const UnflushedName& name = *file.unflushed_name;
+    saved.dropped_create = {name.parent, name.name, name.uid};
+  }
+  return saved;
+}
+
+void RestoreFile(OpenFileTable& table, const SavedFile& saved) {
+  for (const SavedHandle& saved_handle : saved.handles) {
+    Handle& handle = table.InsertHandle(saved_handle.id, saved.inode, saved_handle.is_writable);
+    handle.is_directory = saved_handle.is_directory;
+    handle.has_lost_lock = saved_handle.has_lost_lock;
+    handle.failure_count = saved_handle.failure_count;
+    handle.reported_drop_number = saved_handle.reported_drop_number;
+    if (saved_handle.has_program_lock) handle.file->program_handles.insert(saved_handle.id);
+  }
+  OpenFile& file = *table.FindFile(saved.inode);
+  file.last_known_path = saved.path;
+  file.has_write_mark = saved.has_write_mark;
+  file.is_synced = saved.is_synced;
+  file.has_unmarked_writers = saved.has_unmarked_writers;
+  file.known_data_version = saved.known_data_version;
+  file.emptied_version = saved.emptied_version;
+  file.peer_version = saved.peer_version;
+  file.failure_count = saved.failure_count;
+  file.last_errno = saved.last_errno;
+  file.last_drop_number = saved.last_drop_number;
+  file.reported_drop_number = saved.reported_drop_number;
+  if (const std::optional<DroppedCreate>& create = saved.dropped_create) {
+    file.unflushed_name = std::make_unique<UnflushedName>(UnflushedName{
+        .parent = create->parent, .name = create->name, .is_dropped = true, .uid = create->uid});
+  }
+}
+
+Task<> RunCounted(Task<> task, std::shared_ptr<size_t> pending_count, Condition& completed) {
+  co_await task;
+  if (--*pending_count == 0) completed.NotifyAll();
+}
+
+}  // namespace
+
+std::optional<std::string> FileHandover::AdvanceHandover() {
+  TaskScope& scope = session_.membership.GetScope();
+  if (is_flushing_) return "open files are being flushed";
+  for (const std::shared_ptr<OpenFile>& file : session_.open_files.ListFiles()) {
+    if (IsFlushed(*file)) continue;
+    scope.Spawn(FlushFiles());
+    return fmt::format("{:?} is not flushed",
+                       ConvertToDisplayPath(session_.DescribePath(file->inode)));
+  }
+  if (!std::exchange(has_registered_writers_, true)) scope.Spawn(RegisterProgramWriters());
+  if (is_flushing_) return "open programs are being locked";
+  if (!session_.open_files.GetInterruptionBacklog().unrecorded_paths.empty()) {
+    return "interrupted files are not recorded";
+  }
+  cluster::ReservedFiles files = ListReservedFiles(session_);
+  if (files == cluster::ReservedFiles() || IsReserved(files)) return std::nullopt;
+  if (const uint32_t level = session_.membership.GetMap().feature_level;
+      level < cluster::kRestartFeatureLevel) {
+    return fmt::format("files are open, and the cluster has feature level {} instead of {}", level,
+                       cluster::kRestartFeatureLevel);
+  }
+  if (reservation_mutex_.IsIdle()) scope.Spawn(ReserveFiles(std::move(files)));
+  return "a controller or another node has not confirmed the reservation of the open files";
+}
+
+void FileHandover::CancelHandover() {
+  has_registered_writers_ = false;
+  if (std::exchange(has_requested_reservation_, false)) {
+    session_.membership.GetScope().Spawn(CancelReservation());
+  }
+}
+
+SavedFiles FileHandover::SaveFiles() const {
+  const OpenFileTable& table = session_.open_files;
+  SavedFiles saved{
+      .incarnation = session_.membership.GetIncarnation(),
+      .last_handle_id = table.GetLastHandleId(),
+      .locks = session_.file_locks.SaveLocks(),
+      .marking_incarnations = session_.open_files.GetInterruptionBacklog().marking_incarnations};
+  std::map<InodeNumber, std::vector<SavedHandle>> handles;
+  for (const auto& [id, handle] : table.GetHandles()) {
+    handles[handle->file->inode].emplace_back(id, handle->is_writable, handle->is_directory,
+                                              handle->has_lost_lock,
+                                              handle->file->program_handles.contains(id),
+                                              handle->failure_count, handle->reported_drop_number);
+  }
+  for (const std::shared_ptr<OpenFile>& file : table.ListFiles()) {
+    CHECK(IsFlushed(*file));
+    saved.files.push_back(SaveFile(session_, *file));
+    saved.files.back().handles = std::move(handles.at(file->inode));
+  }
+  return saved;
+}
+
+Task<> FileHandover::FlushFiles() {
+  is_flushing_ = true;
+  // A failure has been logged, and has failed the handles of its file.
+  std::ignore = co_await session_.write_back.FlushAll();
+  is_flushing_ = false;
+}
+
+// The end of this incarnation releases the lock of each file.
+Task<> FileHandover::RegisterProgramWriters() {
+  is_flushing_ = true;
+  for (const std::shared_ptr<OpenFile>& file : session_.open_files.ListFiles()) {
+    const std::shared_ptr<CachedInode> cached = session_.inodes.Find(file->inode);
+    if (!cached || file->writable_handle_count == 0) continue;
+    co_await RegisterWritersBeforeRelease(session_, *cached, {.dropped = lock::kWrite});
+  }
+  is_flushing_ = false;
+}
+
+Task<> FileHandover::ReserveFiles(cluster::ReservedFiles files) {
+  has_requested_reservation_ = true;
+  const Semaphore::Permit permit = co_await reservation_mutex_.Acquire();
+  announced_files_.reset();
+  if (co_await session_.membership.ChangeMap(cluster::ReserveForRestart{files}) &&
+      co_await AnnounceEpoch(session_.membership)) {
+    announced_files_ = std::move(files);
+  }
+}
+
+Task<> FileHandover::CancelReservation() {
+  const Semaphore::Permit permit = co_await reservation_mutex_.Acquire();
+  announced_files_.reset();
+  std::ignore = co_await session_.membership.ChangeMap(
+      cluster::EndRestartReservation{session_.membership.GetIncarnation()});
+}
+
+bool FileHandover::IsReserved(const cluster::ReservedFiles& files) const {
+  const cluster::Membership& membership = session_.membership;
+  return reservation_mutex_.IsIdle() && announced_files_ == files &&
+         HasActiveReservation(membership, membership.GetIncarnation()) &&
+         GetOwnReservation(membership).expiry_tick >= membership.GetTick() + kMinRemainingTicks;
+}
+
+void RestoreOpenFiles(OpenFileTable& table, const SavedFiles& saved) {
+  CHECK(table.GetHandles().empty());
+  table.SetLastHandleId(saved.last_handle_id);
+  for (const SavedFile& file : saved.files) RestoreFile(table, file);
+  table.GetInterruptionBacklog().marking_incarnations = saved.marking_incarnations;
+}
+
+// A file in an unavailable group delays this until the reservation expires.
+Task<bool> ReclaimFiles(Session& session, Incarnation incarnation) {
+  cluster::Membership& membership = session.membership;
+  std::vector<Task<>> tasks;
+  for (const std::shared_ptr<OpenFile>& file : session.open_files.ListFiles()) {
+    tasks.push_back(session.PinOpenFile(file->inode));
+  }
+  for (const file_lock::SavedLocks& file : session.file_locks.SaveLocks()) {
+    tasks.push_back(session.file_locks.ReportLocks(file.inode));
+  }
+  const auto pending_count = std::make_shared<size_t>(tasks.size());
+  for (Task<>& task : tasks) {
+    membership.GetScope().Spawn(
+        RunCounted(std::move(task), pending_count, membership.GetChangeCondition()));
+    co_await YieldIfOverdue();
+  }
+  while (*pending_count > 0 && HasActiveReservation(membership, incarnation)) {
+    co_await membership.GetChangeCondition().Wait();
+  }
+  if (!HasActiveReservation(membership, incarnation)) co_return false;
+  co_return (co_await membership.ChangeMap(
+                 cluster::EndRestartReservation{incarnation, /*is_reclaimed=*/true}))
+      .has_value();
+}
+
+Task<> EndAbandonedReservation(cluster::Membership& membership) {
+  const Incarnation incarnation = GetOwnReservation(membership).incarnation;
+  if (!HasActiveReservation(membership, incarnation)) co_return;
+  std::ignore = co_await membership.ChangeMap(cluster::EndRestartReservation{incarnation});
+}
+
+}  // namespace wutong::fs

@@ -1,0 +1,47 @@
+// What the file system passes to the node's next process. See docs/restarts.md#the-saved-state.
+#pragma once
+
+#include "file_lock/file_lock_client.h"
+#include "fs/layout.h"
+
+namespace wutong::fs {
+
+class OpenFileTable;
+
+// The fields have the meanings of those of Handle and OpenFile.
+struct SavedHandle {
+  HandleId id = 0;
+  bool is_writable = false;
+  bool is_directory = false;
+  bool has_lost_lock = false;
+  bool has_program_lock = false;
+  uint64_t failure_count = 0;
+  uint64_t reported_drop_number = 0;
+};
+
+struct SavedFile {
+  InodeNumber inode = 0;
+  std::vector<SavedHandle> handles;
+  std::string path;
+  bool has_write_mark = false;
+  bool is_synced = false;
+  bool has_unmarked_writers = false;
+  Version known_data_version = 0;
+  Version emptied_version = 0;
+  Version peer_version = 0;
+  uint64_t failure_count = 0;
+  int last_errno = 0;
+  uint64_t last_drop_number = 0;
+  uint64_t reported_drop_number = 0;
+  std::optional<DroppedCreate> dropped_create;
+};
+
+struct SavedFiles {
+  Incarnation incarnation = 0;  // That has made the cluster::RestartReservation.
+  HandleId last_handle_id = 0;
+  std::vector<SavedFile> files;
+  std::vector<file_lock::SavedLocks> locks;
+  std::set<Incarnation> marking_incarnations;
+};
+
+}  // namespace wutong::fs
