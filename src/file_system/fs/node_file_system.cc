@@ -60,6 +60,16 @@ class SharedDiskFileSystem final : public NodeFileSystem {
     return std::ranges::any_of(runner_.GetOpenFiles().ListFiles(), &OpenFile::NeedsFlush);
   }
 
+  std::optional<std::string> AdvanceHandover() override {
+    FileHandover* const handover = runner_.FindHandover();
+    return handover == nullptr ? "the node is not a member" : handover->AdvanceHandover();
+  }
+  void CancelHandover() override {
+    if (FileHandover* const handover = runner_.FindHandover()) handover->CancelHandover();
+  }
+  SavedFiles SaveFiles() override { return runner_.FindHandover()->SaveFiles(); }
+  void RestoreFiles(SavedFiles saved) override { runner_.RestoreFiles(std::move(saved)); }
+
   Task<Result<InterruptedWritesPage>> ListInterruptedWrites(InterruptedWritesQuery query) override {
     return runner_.Run<InterruptedWritesPage>(
         [=](Session& session) { return fs::ListInterruptedWrites(session, query); });

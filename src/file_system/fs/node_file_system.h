@@ -12,6 +12,8 @@
 
 namespace wutong::fs {
 
+struct SavedFiles;
+
 struct FileSystemOptions {
   // Bounds the caches, the write buffers and the lock table together.
   size_t memory_budget_bytes = 64 * kMiB;
@@ -61,6 +63,15 @@ class NodeFileSystem : public FileSystem {
   // last file system call and before Synchronize. Waits for 1 s at most.
   virtual Task<> SettleDirectoryTimes() = 0;
   virtual bool HasUnflushedFiles() const = 0;
+  // For a restart that keeps the open files; see docs/restarts.md. Poll this while no call is in
+  // progress. It flushes and reserves the files in the background, and returns what it waits for.
+  virtual std::optional<std::string> AdvanceHandover() = 0;
+  virtual void CancelHandover() = 0;
+  // Call it directly after AdvanceHandover has returned nullopt, and then leave the cluster.
+  virtual SavedFiles SaveFiles() = 0;
+  // In the next process, before the first Attach. If the reservation expires before the node has
+  // joined, that counts as a fence.
+  virtual void RestoreFiles(SavedFiles saved) = 0;
   // Lists the files that have a stored change, and whose writers ended without a successful close.
   // They may be incomplete. Omits those that have been deleted since.
   virtual Task<Result<InterruptedWritesPage>> ListInterruptedWrites(

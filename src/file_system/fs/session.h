@@ -4,6 +4,7 @@
 
 #include "base/safety_rules.h"
 #include "cache/data_cache.h"
+#include "cluster/map/reservation_index.h"
 #include "file_lock/file_lock_client.h"
 #include "fs/caching/inode_cache.h"
 #include "fs/caching/inode_prefetcher.h"
@@ -70,6 +71,7 @@ struct Session {
                                  inodes.GetMaxBucketCount()};
   NameCache names;
   OpenDeadlines open_deadlines;
+  cluster::ReservationIndex restart_reservations{membership.GetMap()};
   ProvisionalChanges provisional{log};
   WriteBack write_back{*this, options.memory_budget_bytes / 3};
   WriteMarks write_marks{*this};

@@ -37,6 +37,7 @@ void SessionRunner::Attach(cluster::Membership& membership, block::BlockClient& 
   }
   session_->kernel_cache = kernel_cache_;
   reclaimer_ = std::make_unique<OrphanReclaimer>(*session_);
+  handover_ = std::make_unique<FileHandover>(*session_);
   session_->space.SetReclaimer([this] { return reclaimer_->CountPendingFrees(); });
   session_->space.SetWriteBack(
       {[this] { return session_->write_back.GetUnstoredBytes(); },
@@ -89,6 +90,7 @@ void SessionRunner::Detach() {
     }
     kernel_cache_->InvalidateAll();
   }
+  handover_.reset();
   reclaimer_.reset();
   session_.reset();
   file_locks_.reset();
@@ -96,8 +98,32 @@ void SessionRunner::Detach() {
   locks_.reset();
 }
 
+void SessionRunner::RestoreFiles(SavedFiles saved) {
+  CHECK(!session_ && !outcome_);
+  RestoreOpenFiles(open_files_, saved);
+  saved_files_ = std::move(saved);
+}
+
+// A peer may have taken a file lock after the reservation's expiry. The fence fails its holders.
+Task<> SessionRunner::ReclaimSavedFiles(Incarnation incarnation) {
+  const bool has_file_locks = !file_locks_->SaveLocks().empty();
+  if (co_await ReclaimFiles(*session_, incarnation) || !has_file_locks) co_return;
+  Log(LogLevel::kError, "the restart has taken too long, so this node's file locks are lost");
+  co_await session_->membership.Leave(/*waits_for_replicas=*/false);
+  co_await std::suspend_always();
+}
+
 Task<> SessionRunner::StartSession() {
   cluster::Membership& membership = session_->membership;
+  std::optional<Task<>> lock_reclaim;
+  if (const std::optional<SavedFiles> saved = std::exchange(saved_files_, std::nullopt)) {
+    // From here on, a fence finds these locks.
+    file_locks_->RestoreLocks(saved->locks);
+    lock_reclaim.emplace(ReclaimSavedFiles(saved->incarnation));
+    if (saved->locks.empty()) membership.GetScope().Spawn(*std::exchange(lock_reclaim, {}));
+  } else {
+    membership.GetScope().Spawn(EndAbandonedReservation(membership));
+  }
   if (outcome_) {
     co_await MarkFormerHolderFiles();
     outcome_->last_sequence = co_await membership.WaitForLastSequence(outcome_->incarnation);
@@ -112,6 +138,7 @@ Task<> SessionRunner::StartSession() {
   }
   outcome_ = std::make_shared<Outcome>(Outcome{membership.GetIncarnation()});
   while (membership.GetMap().groups.empty()) co_await membership.GetChangeCondition().Wait();
+  if (lock_reclaim) co_await *lock_reclaim;
   if (const Result<> result = co_await EnsureRootDirectory(*session_); !result) {
     Log(LogLevel::kError, "cannot read the root directory: {}", DescribeError(result.error()));
   }

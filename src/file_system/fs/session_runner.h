@@ -5,6 +5,7 @@
 
 #include "file_lock/file_lock_master.h"
 #include "fs/files/orphan_reclaimer.h"
+#include "fs/restart/file_handover.h"
 #include "fs/session.h"
 #include "wal/recovery.h"
 
@@ -28,6 +29,10 @@ class SessionRunner : private lock::LockOwner {
     kernel_cache_ = cache;
     if (session_) session_->kernel_cache = cache;
   }
+
+  void RestoreFiles(SavedFiles saved);
+  // Null unless the session is ready.
+  FileHandover* FindHandover() { return is_ready_ ? handover_.get() : nullptr; }
 
   // Null between incarnations.
   Session* GetSession() const { return session_.get(); }
@@ -114,6 +119,7 @@ class SessionRunner : private lock::LockOwner {
   Task<bool> WaitForLogCapacity();
   Task<bool> WaitForProvisionalChanges();
   Task<> StartSession();
+  Task<> ReclaimSavedFiles(Incarnation incarnation);
   Task<> MarkFormerHolderFiles();
   Task<> ReleaseIdleLocks();
   Task<> FlushBeforeUnlock(InodeNumber inode);
@@ -134,6 +140,8 @@ class SessionRunner : private lock::LockOwner {
   std::optional<file_lock::FileLockClient> file_locks_;
   std::unique_ptr<Session> session_;
   std::unique_ptr<OrphanReclaimer> reclaimer_;
+  std::unique_ptr<FileHandover> handover_;
+  std::optional<SavedFiles> saved_files_;  // Until the first session starts.
   std::shared_ptr<Outcome> outcome_;  // Of the latest incarnation whose log open files depend on.
   bool is_ready_ = false;
   Condition became_ready_;

@@ -52,9 +52,12 @@ void FreeInode(Change& change, CachedInode& cached, bool has_stubs = false) {
   change.PutInode(cached);
 }
 
-bool IsInLocalUse(const Session& session, InodeNumber inode) {
+// The lock shows the use by any other node that is running.
+bool MayBeInUse(const Session& session, InodeNumber inode) {
   return session.open_files.FindFile(inode) ||
-         session.open_deadlines.GetDeadline(inode) > session.loop.GetTime();
+         session.open_deadlines.GetDeadline(inode) > session.loop.GetTime() ||
+         (session.restart_reservations.IsInodeReserved(inode) &&
+          IsRuleEnabled("restart_reserves_inodes"));
 }
 
 }  // namespace
@@ -62,7 +65,7 @@ bool IsInLocalUse(const Session& session, InodeNumber inode) {
 void FreeOrOrphanInode(Session& session, Change& change, CachedInode& cached) {
   if ((session.locks.GetRights(cached.number) & lock::kDelete) == 0 || cached.inode.IsDirectory() ||
       cached.inode.HasMapPages() || !cached.content_mutex.IsIdle() ||
-      IsInLocalUse(session, cached.number)) {
+      MayBeInUse(session, cached.number)) {
     return change.AddOrphan(cached.number);
   }
   FreeInode(change, cached);
@@ -120,7 +123,7 @@ Task<Result<bool>> OrphanReclaimer::RunStep(InodeNumber inode) {
   if (is_unlinked && !IsRuleEnabled("free_under_exclusive_lock")) outdated = known->inode;
   // Each round pins the lock anew, so that other nodes can use a large file between the steps.
   for (;;) {
-    if (is_unlinked && IsInLocalUse(session_, inode)) co_return false;
+    if (is_unlinked && MayBeInUse(session_, inode)) co_return false;
     co_await session_.log.WaitForCapacity();
     step_start_times_[inode] = session_.loop.GetTime();
     const LockedInode locked = CO_TRY(co_await LockInodeBlock(
@@ -132,7 +135,7 @@ Task<Result<bool>> OrphanReclaimer::RunStep(InodeNumber inode) {
     if (outdated) cached.inode = *std::exchange(outdated, std::nullopt);
     if (cached.exists && cached.inode.status.link_count == 0 &&
         (is_unlinked || cached.inode.stale_pages.empty())) {
-      if (!std::exchange(is_unlinked, true) || IsInLocalUse(session_, inode)) continue;
+      if (!std::exchange(is_unlinked, true) || MayBeInUse(session_, inode)) continue;
       if (cached.inode.HasMapPages() && cached.inode.GetMappedEnd() > kPageSpan) {
         cached.inode.staged_end = cached.inode.preallocated_end = 0;
         cached.inode.status.size = kPageSpan;
