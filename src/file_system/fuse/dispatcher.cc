@@ -292,6 +292,9 @@ Task<> RequestDispatcher::RunRequest(DeviceMessage message) {
   Request request(context_.kernel, std::move(message), policy.nodes.ResolveNode(node),
                   policy.calls.BeginCall(thread_id, is_synchronous, now), now);
   unanswered_requests_.push_back(request);
+  if (now < statistics_.sampling_end) {
+    statistics_.RecordCaller(request, std::to_underlying(thread_id));
+  }
   if (is_synchronous || opcode == FUSE_GETXATTR) {
     policy.lookups.RecordRequest(request.call, GetRequestKind(opcode), node, now);
   }

@@ -17,6 +17,7 @@
 #include "daemon/file_map_storage.h"
 #include "daemon/heap.h"
 #include "daemon/node_keys.h"
+#include "daemon/restarter.h"
 #include "daemon/upgrade_barrier.h"
 #include "host/pause_detector.h"
 #include "real_runtime/bulk_pool.h"
@@ -29,6 +30,8 @@ namespace wutong::daemon {
 namespace {
 
 constexpr int kNiceValue = -10;
+// Calls wait meanwhile, and the peers replay the log of a node that has not left.
+constexpr Duration kRestartLeaveTimeout = 5s;
 
 // Renders saturate the CPUs and memory, and a node that misses its heartbeats stalls its peers.
 // Threads and the etcd child inherit the settings. The node also works where they are not
@@ -143,8 +146,26 @@ security::KeyServiceOptions MakeKeyServiceOptions(const config::NodeConfig& conf
           .on_refusal = std::bind_front(&node::Node::RecordFailure, &node)};
 }
 
-Task<> WaitForStopSignal(real_runtime::RealEventLoop& loop) {
+// A signal that is blocked stays pending for the node's next program.
+void SetStopSignalsBlocked(bool is_blocked) {
+  sigset_t signals;
+  sigemptyset(&signals);
+  sigaddset(&signals, SIGTERM);
+  sigaddset(&signals, SIGINT);
+  pthread_sigmask(is_blocked ? SIG_BLOCK : SIG_UNBLOCK, &signals, nullptr);
+}
+
+Task<> UnblockStopSignals() {
+  co_await Sleep(1ms);
+  SetStopSignalsBlocked(false);
+}
+
+Task<> WaitForStopSignal(real_runtime::RealEventLoop& loop, Event& stop_requested) {
+  TaskScope scope(loop);
+  scope.Spawn(UnblockStopSignals());
   co_await loop.WaitForSignal({SIGTERM, SIGINT});
+  std::signal(SIGTERM, SIG_IGN);  // A second `wutong node stop` must not discard the node's writes.
+  stop_requested.Set();
 }
 
 Task<> WaitForInterrupt(real_runtime::RealEventLoop& loop) {
@@ -164,16 +185,50 @@ Task<> LeaveCluster(node::Node& node, etcd::EtcdSupervisor* etcd, host::Path mar
   co_await node.Leave(/*waits_for_replicas=*/true);
 }
 
+Task<> StopEtcd(etcd::EtcdSupervisor* etcd) {
+  if (etcd == nullptr) co_return;
+  if (const Result<> result = co_await RunBlocking([etcd] { return etcd->StopAndRecord(); });
+      !result) {
+    Log(LogLevel::kWarning, "cannot record the stop of the etcd member: {}",
+        result.error().message);
+  }
+}
+
+Task<> LeaveForRestart(node::Node& node, etcd::EtcdSupervisor* etcd) {
+  const auto leave_cluster = [&]() -> Task<> {
+    co_await node.GetFileSystem().SettleDirectoryTimes();
+    if (etcd != nullptr) co_await etcd->HandOverLeadership();
+    co_await node.Leave(/*waits_for_replicas=*/false);
+  };
+  if (!co_await RunWithTimeout(leave_cluster(), kRestartLeaveTimeout)) {
+    Log(LogLevel::kWarning, "restarting before leaving the cluster; peers will replay the log");
+    co_await RunWithTimeout(node.SealDisks(), node::Node::kSealTimeout);
+  }
+  co_await StopEtcd(etcd);
+}
+
+// Also returns, with true, once the node has left the cluster for a restart.
 Task<Result<bool>> ServeUntilStopped(real_runtime::RealEventLoop& loop, node::Node& node,
-                                     NodeMount& mount, etcd::EtcdSupervisor* etcd,
-                                     std::chrono::seconds stop_timeout, host::Path marker_path) {
+                                     NodeMount& mount, Restarter& restarter,
+                                     etcd::EtcdSupervisor* etcd, std::chrono::seconds stop_timeout,
+                                     host::Path marker_path) {
   unlink(marker_path.c_str());
-  if (std::optional<Error> failure =
-          co_await RunUntil(node.WaitForFailure(), WaitForStopSignal(loop))) {
+  Event stop_requested;
+  TaskScope signal_scope(loop);
+  signal_scope.Spawn(WaitForStopSignal(loop, stop_requested));
+  const auto wait_for_end = [&]() -> Task<> {
+    co_await RunUntil(restarter.WaitForHandover(), stop_requested.Wait());
+  };
+  if (std::optional<Error> failure = co_await RunUntil(node.WaitForFailure(), wait_for_end())) {
     co_return std::unexpected(*std::move(failure));
   }
-  // A second `wutong node stop` must not discard the node's writes.
-  std::signal(SIGTERM, SIG_IGN);
+  restarter.RecordStop();
+  if (restarter.GetHandover()) {
+    co_await LeaveForRestart(node, etcd);
+    SetStopSignalsBlocked(true);
+    if (stop_requested.IsSet()) std::raise(SIGINT);
+    co_return true;
+  }
   Log(LogLevel::kInfo, "stopping; SIGINT stops without waiting");
   // The default exceeds one failover, and keeps the whole stop within the unit's TimeoutStopSec.
   const bool has_mapped_stores = !co_await mount.WriteBackMappings(stop_timeout / 2 + 1s);
@@ -187,27 +242,13 @@ Task<Result<bool>> ServeUntilStopped(real_runtime::RealEventLoop& loop, node::No
     Log(LogLevel::kWarning, "stopped before leaving the cluster; peers will replay the log");
     co_await RunWithTimeout(node.SealDisks(), node::Node::kSealTimeout);
   }
-  if (etcd == nullptr) co_return are_writes_saved;
-  if (const Result<> result = co_await RunBlocking([etcd] { return etcd->StopAndRecord(); });
-      !result) {
-    Log(LogLevel::kWarning, "cannot record the stop of the etcd member: {}",
-        result.error().message);
-  }
+  co_await StopEtcd(etcd);
   co_return are_writes_saved;
 }
 
-}  // namespace
-
-Result<bool> RunDaemon(config::NodeConfig config) {
-  SetLogLevel(GetEnvironmentLogLevel().value_or(ParseLogLevel(config.log_level).value()));
-  // Operators send SIGHUP to reload a configuration, and systemd restarts no service that it ends.
-  std::signal(SIGHUP, SIG_IGN);
-  // Fails before anything is created. OpenKeyStore may write, so it needs the pid file's lock.
-  TRY(security::ReadCredentials(config.credentials_file));
-  TRY(security::CheckCredentialsOwner(config.credentials_file));
-  TRY(host::CreateDirectories(config.runtime_directory));
-  const real_runtime::OwnedDescriptor pid_file =
-      TRY(host::LockPidFile(config.runtime_directory / kPidFile));
+// Sets `handover` instead of stopping, after `wutong node restart`.
+Result<bool> RunNode(config::NodeConfig config, std::optional<SavedNode> saved,
+                     std::optional<Restarter::Handover>& handover) {
   TRY(ReserveMountPoint(config));
   TRY(CheckDependencies(config));
   ConfigureSockets();
@@ -261,19 +302,55 @@ Result<bool> RunDaemon(config::NodeConfig config) {
   // Mounted before the node has joined, so that early callers stall instead of writing into the
   // directory underneath.
   NodeMount mount(loop, node->GetFileSystem(), config, exit_reporter);
-  TRY(mount.MountAtStart());
+  if (saved && saved->mount) {
+    node->GetFileSystem().RestoreFiles(std::move(saved->files));
+    TRY(mount.ContinueMount(*saved->mount));
+  } else if (!saved) {
+    TRY(mount.MountAtStart());
+  }
+  saved.reset();
   Monitor monitor(loop, *node, mount.GetStatistics(), config);
   monitor.priority = priority;
-  const std::unique_ptr<AdminServer> admin_server = TRY(AdminServer::Start(
-      loop, config.runtime_directory,
-      MakeAdminCommands({loop, config, *node, mount, monitor, resources.etcd.get()})));
+  Restarter restarter(loop, *node, mount, config);
+  AdminCommands commands =
+      MakeAdminCommands({loop, config, *node, mount, monitor, resources.etcd.get()});
+  commands.merge(restarter.MakeCommands());
+  const std::unique_ptr<AdminServer> admin_server =
+      TRY(AdminServer::Start(loop, config.runtime_directory, std::move(commands)));
   TaskScope background_scope(loop);
   background_scope.Spawn(TrimHeapWhenIdle());
   if (resources.etcd) background_scope.Spawn(RemoveDemotedMembers(*node, *resources.etcd));
   sd_notify(/*unset_environment=*/0, "READY=1");
-  return loop.RunTask(ServeUntilStopped(loop, *node, mount, resources.etcd.get(),
-                                        std::chrono::seconds(config.stop_timeout_seconds),
-                                        config.runtime_directory / kUnsavedWritesFile));
+  const Result<bool> are_writes_saved =
+      loop.RunTask(ServeUntilStopped(loop, *node, mount, restarter, resources.etcd.get(),
+                                     std::chrono::seconds(config.stop_timeout_seconds),
+                                     config.runtime_directory / kUnsavedWritesFile));
+  if (are_writes_saved) handover = std::move(restarter.GetHandover());
+  if (handover) exit_reporter.StopChild();
+  return are_writes_saved;
+}
+
+}  // namespace
+
+Result<bool> RunDaemon(config::NodeConfig config, std::optional<int> saved_state_fd) {
+  std::optional<SavedNode> saved;
+  if (saved_state_fd) saved = TRY(LoadSavedNode(*saved_state_fd));
+  SetLogLevel(GetEnvironmentLogLevel().value_or(ParseLogLevel(config.log_level).value()));
+  // Operators send SIGHUP to reload a configuration, and systemd restarts no service that it ends.
+  std::signal(SIGHUP, SIG_IGN);
+  // Fails before anything is created. OpenKeyStore may write, so it needs the pid file's lock.
+  TRY(security::ReadCredentials(config.credentials_file));
+  TRY(security::CheckCredentialsOwner(config.credentials_file));
+  TRY(host::CreateDirectories(config.runtime_directory));
+  const real_runtime::OwnedDescriptor pid_file =
+      saved ? real_runtime::OwnedDescriptor(saved->pid_file_fd)
+            : TRY(host::LockPidFile(config.runtime_directory / kPidFile));
+  std::optional<Restarter::Handover> handover;
+  const bool are_writes_saved = TRY(RunNode(std::move(config), std::move(saved), handover));
+  if (!handover) return are_writes_saved;
+  handover->saved.pid_file_fd = pid_file.Get();
+  return std::unexpected(
+      ExecuteSuccessor(handover->program, handover->config_path, handover->saved).error());
 }
 
 uint64_t ConfigureSockets() {

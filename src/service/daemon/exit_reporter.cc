@@ -85,10 +85,16 @@ Result<ExitReporter> ExitReporter::Start(const config::NodeConfig& config,
   if (write(own_socket.Get(), settings.data(), settings.size()) < 0) {
     return host::MakeSystemError("start", kExitReporterCommand);
   }
-  std::ignore = TRY(host::StartChildProcess({.arguments = {"/proc/self/exe", kExitReporterCommand},
-                                             .descriptors = {child_socket.Get(), pidfd.Get()}}));
+  const pid_t child_pid =
+      TRY(host::StartChildProcess({.arguments = {"/proc/self/exe", kExitReporterCommand},
+                                   .descriptors = {child_socket.Get(), pidfd.Get()}}));
   fuse::Watchdog::SetExitSocket(own_socket.Get());
-  return ExitReporter(std::move(own_socket));
+  return ExitReporter(std::move(own_socket), child_pid);
+}
+
+void ExitReporter::StopChild() const {
+  kill(child_pid_, SIGKILL);
+  TEMP_FAILURE_RETRY(waitpid(child_pid_, nullptr, 0));
 }
 
 // If the child has exited, it reports nothing.

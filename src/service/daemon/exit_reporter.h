@@ -24,11 +24,15 @@ class ExitReporter {
   // fuse::ConfirmInvalidation of GetDescriptor() by another process.
   void RecordMount() const;
   void RecordInvalidation() const;
+  // Ends the child without a report, because this process continues with another program.
+  void StopChild() const;
 
  private:
-  explicit ExitReporter(real_runtime::OwnedDescriptor socket) : socket_(std::move(socket)) {}
+  ExitReporter(real_runtime::OwnedDescriptor socket, pid_t child_pid)
+      : socket_(std::move(socket)), child_pid_(child_pid) {}
 
   real_runtime::OwnedDescriptor socket_;
+  pid_t child_pid_;
 };
 
 }  // namespace wutong::daemon

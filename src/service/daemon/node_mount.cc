@@ -101,7 +101,43 @@ Result<> NodeMount::MountAtStart() {
   return mount_point ? MountAt(*mount_point) : Result<>();
 }
 
+fuse::MountOptions NodeMount::MakeOptions(const host::Path& mount_point) const {
+  return {.mount_point = mount_point,
+          .source = GetMountSource(config_),
+          .allows_other_users = config_.allows_other_users,
+          .statistics = statistics_,
+          .lock_holder_path = config_.runtime_directory / "lock-holders",
+          .pending_mount_path = config_.runtime_directory / "pending-mounts",
+          .nested_mount_path = config_.runtime_directory / kNestedMountFile};
+}
+
+Result<> NodeMount::ContinueMount(const fuse::SavedMount& saved) {
+  mount_point_ = saved.mount_point;
+  mounts_.push_back(
+      TRY(fuse::ContinueMount(loop_, file_system_, MakeOptions(mount_point_), saved)));
+  exit_reporter_.RecordMount();
+  Log(LogLevel::kInfo, "continuing the mount at {:?}", saved.mount_point);
+  return {};
+}
+
+fuse::Mount* NodeMount::FindConnectedMount() {
+  return mounts_.empty() || !mounts_.back()->IsMounted() ? nullptr : mounts_.back().get();
+}
+
+std::optional<fuse::SavedMount> NodeMount::HandOver() {
+  is_restarting_ = true;
+  if (fuse::Mount* const mount = FindConnectedMount()) return mount->HandOver();
+  Disconnect();
+  return std::nullopt;
+}
+
+Result<> NodeMount::CheckNotRestarting() const {
+  if (!is_restarting_) return {};
+  return MakeError(ErrorCode::kUnavailable, "node {:?} is restarting", config_.name);
+}
+
 Result<> NodeMount::MountAt(const host::Path& mount_point) {
+  TRY(CheckNotRestarting());
   // The event loop must not look up a path that waits for this node: one inside its own mount, or
   // an automount point, whose mount helper is the caller.
   const Result<MountEntry> enclosing = FindMount(mount_point);
@@ -138,17 +174,7 @@ Result<> NodeMount::MountAt(const host::Path& mount_point) {
       mounts.contains(path) && mounts.at(path).runtime_directory == config_.runtime_directory) {
     std::ignore = fuse::AbortConnection(path);
   }
-  const host::Path holder_path = config_.runtime_directory / "lock-holders";
-  const host::Path pending_path = config_.runtime_directory / "pending-mounts";
-  mounts_.push_back(TRY(
-      fuse::MountFileSystem(loop_, file_system_,
-                            {.mount_point = mount_point,
-                             .source = GetMountSource(config_),
-                             .allows_other_users = config_.allows_other_users,
-                             .statistics = statistics_,
-                             .lock_holder_path = holder_path,
-                             .pending_mount_path = pending_path,
-                             .nested_mount_path = config_.runtime_directory / kNestedMountFile})));
+  mounts_.push_back(TRY(fuse::MountFileSystem(loop_, file_system_, MakeOptions(mount_point))));
   exit_reporter_.RecordMount();  // The loop has not run, so no request has been answered.
   mount_point_ = mount_point;
   Log(LogLevel::kInfo, "mounted at {:?}", mount_point.string());
@@ -171,6 +197,7 @@ void NodeMount::Disconnect() {
 }
 
 Result<> NodeMount::Unmount() {
+  TRY(CheckNotRestarting());
   Disconnect();
   return mounts_.empty() ? Result<>() : fuse::RemoveDeadMount(mount_point_);
 }

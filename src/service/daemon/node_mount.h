@@ -6,6 +6,7 @@
 #include "config/node_config.h"
 #include "daemon/exit_reporter.h"
 #include "fuse_linux/connection/mount.h"
+#include "fuse_linux/connection/saved_mount.h"
 
 namespace wutong::daemon {
 
@@ -35,6 +36,12 @@ class NodeMount {
   // Mounts at the configured mount point. Without one, replaces the dead mount that this node
   // has left, if there is one.
   Result<> MountAtStart();
+  // Replaces that if the node's previous program has handed its mount over.
+  Result<> ContinueMount(const fuse::SavedMount& saved);
+  // Returns null if there is none.
+  fuse::Mount* FindConnectedMount();
+  // Calls Mount::HandOver of that. No mount can be added or removed afterwards.
+  std::optional<fuse::SavedMount> HandOver();
   // Creates `mount_point` if necessary. Fails with kConflict if the node is mounted elsewhere.
   // Fails if the host does not meet fuse_linux/host_requirements.h.
   // If its mount was detached or covered, the remaining users of that mount are disconnected.
@@ -49,6 +56,9 @@ class NodeMount {
   const std::shared_ptr<fuse::RequestStatistics>& GetStatistics() const { return statistics_; }
 
  private:
+  fuse::MountOptions MakeOptions(const host::Path& mount_point) const;
+  Result<> CheckNotRestarting() const;
+
   real_runtime::RealEventLoop& loop_;
   fs::FileSystem& file_system_;
   const config::NodeConfig& config_;
@@ -56,6 +66,7 @@ class NodeMount {
   std::shared_ptr<fuse::RequestStatistics> statistics_ =
       std::make_shared<fuse::RequestStatistics>();
   host::Path mount_point_;
+  bool is_restarting_ = false;
   // Only the last can be mounted. The others are kept, because their requests may be in progress.
   std::vector<std::unique_ptr<fuse::Mount>> mounts_;
 };

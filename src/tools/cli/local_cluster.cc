@@ -74,7 +74,7 @@ Result<> CheckMount(const host::Path& mount_point) {
 
 Result<> CheckHealth(const NodeProcess& node) {
   const monitor::Json status = TRY(node.Call("status", 10s));
-  if (status.at("health") == "ok") return {};
+  if (status.at("health") == "ok" || status.value("data_health", "") == "ok") return {};
   // These follow from the configuration, so waiting may never end them.
   const bool has_domain_warning =
       std::ranges::any_of(status.at("warnings"), [](const auto& warning) {
@@ -141,6 +141,12 @@ bool HasControllerMajority(const std::vector<NodeProcess>& nodes) {
   return 2 * running_count > nodes[0].GetConfig().controllers.size();
 }
 
+Result<> CheckNodeIndex(const std::vector<NodeProcess>& nodes, uint32_t index) {
+  if (index < nodes.size()) return {};
+  return MakeError(ErrorCode::kInvalidArgument, "there is no node {}: the last one is {}", index,
+                   nodes.size() - 1);
+}
+
 }  // namespace
 
 Result<std::vector<std::string>> StartLocalCluster(const host::Path& directory,
@@ -170,12 +176,15 @@ Result<std::vector<std::string>> StartLocalCluster(const host::Path& directory,
   return mount_points;
 }
 
+Result<> RestartLocalNode(const host::Path& directory, uint32_t index) {
+  const std::vector<NodeProcess> nodes = TRY(LoadLocalNodes(directory));
+  TRY(CheckNodeIndex(nodes, index));
+  return nodes[index].Restart();
+}
+
 Result<> StartLocalNode(const host::Path& directory, uint32_t index) {
   std::vector<NodeProcess> nodes = TRY(LoadLocalNodes(directory));
-  if (index >= nodes.size()) {
-    return MakeError(ErrorCode::kInvalidArgument, "there is no node {}: the last one is {}", index,
-                     nodes.size() - 1);
-  }
+  TRY(CheckNodeIndex(nodes, index));
   NodeProcess& node = nodes[index];
   TRY(LocalKeyRegistrar(nodes).RegisterKeyIfNeeded(node));
   TRY(PrepareSingleController(node));

@@ -27,6 +27,8 @@ Result<std::vector<std::string>> StartLocalCluster(const host::Path& directory,
                                                    const LocalClusterOptions& options);
 // Returns when the node's mount answers, or sooner if the cluster is unavailable.
 Result<> StartLocalNode(const host::Path& directory, uint32_t index);
+// Calls NodeProcess::Restart.
+Result<> RestartLocalNode(const host::Path& directory, uint32_t index);
 // Returns the names of the nodes that could not save the writes to their open files.
 Result<std::vector<std::string>> StopLocalCluster(const host::Path& directory);
 

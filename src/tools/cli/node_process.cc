@@ -18,6 +18,7 @@ namespace {
 constexpr Duration kExitTimeout = 5s;
 constexpr Duration kChildExitTimeout = 20s;
 constexpr Duration kStartTimeout = 120s;
+constexpr Duration kRejoinTimeout = 30s;
 
 std::string ReadLastLine(const host::Path& path) {
   std::ifstream file(path);
@@ -76,6 +77,23 @@ Result<> NodeProcess::Start() {
   }
   return MakeError(ErrorCode::kTimeout, "node {:?} did not answer within {} s", config_.name,
                    kStartTimeout / 1s);
+}
+
+Result<> NodeProcess::Restart() const {
+  const host::Path program = std::filesystem::read_symlink("/proc/self/exe");
+  const monitor::Json previous_id = TRY(daemon::CallNode(
+      config_.runtime_directory, "restart",
+      {{"program", program.native()}, {"config", config_path_.native()}}, kStartTimeout));
+  const auto is_replaced = [&] { return Call("run-id", 1s).value_or(previous_id) != previous_id; };
+  const bool has_ended = WaitUntil([&] { return !IsRunning() || is_replaced(); }, kStartTimeout);
+  if (has_ended) WaitUntil([&] { return !IsRunning() || IsReady(); }, kRejoinTimeout);
+  if (!IsRunning()) {
+    return MakeError(ErrorCode::kIo, "node {:?} has exited during its restart; read its log",
+                     config_.name);
+  }
+  if (IsReady() && has_ended) return {};
+  return MakeError(ErrorCode::kTimeout, "node {:?} is restarting, and has not joined yet",
+                   config_.name);
 }
 
 Result<> NodeProcess::CheckChild() const {

@@ -32,6 +32,9 @@ class NodeProcess {
   Result<> Launch();
   // Launches it and waits until it answers. Fails with kConflict if it is running.
   Result<> Start();
+  // Has the running node execute this program, which keeps its mount. Waits until that answers, and
+  // for a bounded time until it has joined.
+  Result<> Restart() const;
   // Fails, with the end of the log, if the process that Launch started has exited.
   Result<> CheckChild() const;
   // CheckChild after Start. If the node is exiting, first waits until it has.

@@ -1,0 +1,113 @@
+#include "daemon/restarter.h"
+
+#include "daemon/mount_lookup.h"
+#include "runtime/combinators.h"
+
+namespace wutong::daemon {
+namespace {
+
+// Calls wait for one attempt, and then for the restart.
+constexpr Duration kAttemptTimeout = 1s;
+constexpr Duration kAttemptInterval = 300ms;
+constexpr int kMaxAttemptCount = 6;
+constexpr Duration kPollInterval = 1ms;
+// Calls continue during each of these.
+constexpr Duration kReplicaTimeout = 10s;
+constexpr Duration kNameExpiryTimeout = 3s;
+constexpr Duration kFlushTimeout = 5s;
+
+}  // namespace
+
+AdminCommands Restarter::MakeCommands() {
+  const auto get_run_id = [](Restarter* self, monitor::Json) -> Task<Result<monitor::Json>> {
+    co_return monitor::Json(self->run_id_);
+  };
+  return {{"restart", {.handler = std::bind_front(&Restarter::HandleRestart, this)}},
+          {"run-id", {.is_read_only = true, .handler = std::bind_front(get_run_id, this)}}};
+}
+
+Task<Result<monitor::Json>> Restarter::HandleRestart(monitor::Json request) {
+  if (std::exchange(is_restarting_, true)) {
+    co_return MakeError(ErrorCode::kConflict, "node {:?} is already restarting", config_.name);
+  }
+  const Result<> result =
+      co_await RunRestart(request.value("program", ""), request.value("config", ""));
+  if (result) co_return monitor::Json(run_id_);
+  is_restarting_ = false;
+  node_.GetFileSystem().CancelHandover();
+  if (fuse::Mount* const mount = mount_.FindConnectedMount()) mount->SetNameCaching(true);
+  Log(LogLevel::kWarning, "restart refused: {}", result.error().message);
+  co_return MakeError(result.error().code, "node {:?} has not restarted: {}", config_.name,
+                      result.error().message);
+}
+
+Task<Result<>> Restarter::RunRestart(host::Path program, host::Path config_path) {
+  for (const host::Path& path : {program, config_path}) {
+    if (const Result<MountEntry> mount = FindMount(path);
+        mount && mount->runtime_directory == config_.runtime_directory) {
+      co_return MakeError(ErrorCode::kInvalidArgument, "{:?} is on the node's own mount",
+                          path.native());
+    }
+  }
+  const cluster::Membership* const membership = FindMembership();
+  CO_TRY(co_await CheckSuccessor(program, config_path, config_,
+                                 membership == nullptr ? 0 : membership->GetMap().feature_level));
+  // Otherwise some groups are unavailable during the restart.
+  const auto is_redundant = [this] {
+    const cluster::Membership* const current = FindMembership();
+    return current != nullptr && current->GetMap().IsRedundant(current->GetNodeId());
+  };
+  co_await PollUntil(is_redundant, kReplicaTimeout);
+  const auto has_no_cached_name = [this] {
+    fuse::Mount* const mount = mount_.FindConnectedMount();
+    if (mount != nullptr) mount->SetNameCaching(false);
+    return mount == nullptr || !mount->HasCachedNames();
+  };
+  co_await PollUntil(has_no_cached_name, kNameExpiryTimeout);
+
+  std::optional<std::string> obstacle = "the node is stopping";
+  for (int count = 0; count < kMaxAttemptCount && !is_stopping_; ++count) {
+    if (count > 0) co_await Sleep(kAttemptInterval);
+    std::ignore = co_await mount_.WriteBackMappings(kFlushTimeout);
+    co_await RunWithTimeout(node_.Synchronize(), kFlushTimeout);
+    const TimePoint start_time = loop_.GetTime();
+    co_await PollUntil([&] { return !(obstacle = AdvanceHandover()); }, kAttemptTimeout);
+    if (!obstacle) {
+      handover_ = {program, config_path, {.mount = mount_.HandOver()}};
+      // Without a mount, no process can use a handle that is still closing.
+      if (handover_->saved.mount) handover_->saved.files = node_.GetFileSystem().SaveFiles();
+      Log(LogLevel::kInfo, "restarting as {:?}: open_files={} locked_files={} drain_ms={}",
+          program.native(), handover_->saved.files.files.size(),
+          handover_->saved.files.locks.size(), (loop_.GetTime() - start_time) / 1ms);
+      handed_over_.Set();
+      co_return {};
+    }
+    if (fuse::Mount* const mount = mount_.FindConnectedMount()) mount->ResumeRequests();
+    node_.GetFileSystem().CancelHandover();
+    Log(LogLevel::kInfo, "the restart is delayed: {}", *obstacle);
+  }
+  co_return MakeError(ErrorCode::kTimeout, "{}", *obstacle);
+}
+
+Task<> Restarter::PollUntil(std::function<bool()> predicate, Duration timeout) {
+  const TimePoint deadline = loop_.ComputeDeadline(timeout);
+  while (!is_stopping_ && !predicate() && loop_.GetTime() < deadline) co_await Sleep(kPollInterval);
+}
+
+std::optional<std::string> Restarter::AdvanceHandover() {
+  fuse::Mount* const mount = mount_.FindConnectedMount();
+  if (mount == nullptr) {
+    if (node_.GetFileSystem().HasUnflushedFiles()) return "closed files are not flushed";
+    return std::nullopt;
+  }
+  std::optional<std::string> obstacle = mount->DrainRequests();
+  if (!obstacle) obstacle = node_.GetFileSystem().AdvanceHandover();
+  return obstacle ? obstacle : mount->CloseOwnFiles();
+}
+
+const cluster::Membership* Restarter::FindMembership() {
+  const node::IncarnationComponents* const incarnation = node_.GetIncarnation();
+  return incarnation == nullptr ? nullptr : incarnation->membership.get();
+}
+
+}  // namespace wutong::daemon
