@@ -7,6 +7,10 @@
 
 namespace wutong::cluster {
 
+// The groups that a node has left get new lock masters, which need a report from it too. A power
+// loss before that stalls them until its fence.
+inline constexpr Duration kLockReportTime = 3s;
+
 struct StopAssessment {
   // The groups that no other node could serve.
   size_t dependent_group_count = 0;

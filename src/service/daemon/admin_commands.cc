@@ -11,6 +11,7 @@
 #include "daemon/check_commands.h"
 #include "daemon/demoted_members.h"
 #include "daemon/disk_commands.h"
+#include "daemon/node_set_commands.h"
 #include "daemon/stop_request.h"
 #include "daemon/usage_commands.h"
 #include "fuse/policy/timeouts.h"
@@ -20,8 +21,6 @@ namespace wutong::daemon {
 namespace {
 
 constexpr Duration kSynchronizeTimeout = 10s;
-constexpr Duration kEpochTimeout = 2s;
-constexpr Duration kEpochPollInterval = 20ms;
 constexpr Duration kEtcdRestartTimeout = 8s;
 constexpr Duration kEtcdRetryInterval = 200ms;
 
@@ -129,16 +128,10 @@ Result<> RemoveEtcdMember(etcd::EtcdClient& client, const cluster::NodeRecord& n
 // Applies the controller's check to the map of `local_node`. Succeeds if that node does not install
 // `min_epoch`, because it may be unable to join until the removal.
 Task<Result<>> CheckRemovalLocally(node::Node& local_node, std::string name, Epoch min_epoch) {
-  for (Duration delay{}; delay < kEpochTimeout; delay += kEpochPollInterval) {
-    if (const auto* incarnation = local_node.GetIncarnation();
-        incarnation != nullptr && incarnation->membership->GetMap().epoch >= min_epoch) {
-      const cluster::ClusterMap& map = incarnation->membership->GetMap();
-      const std::optional<NodeId> node = cluster::FindNodeByName(map, name);
-      co_return node ? cluster::CheckNodeIsExpendable(map, *node) : Result<>();
-    }
-    co_await Sleep(kEpochPollInterval);
-  }
-  co_return {};
+  const cluster::ClusterMap* map = co_await WaitForMap(local_node, min_epoch);
+  if (map == nullptr) co_return {};
+  const std::optional<NodeId> node = cluster::FindNodeByName(*map, name);
+  co_return node ? cluster::CheckNodeIsExpendable(*map, *node) : Result<>();
 }
 
 Task<Result<>> RemoveMemberOfNode(AdminContext context, std::string name) {
@@ -201,6 +194,7 @@ AdminCommands MakeAdminCommands(AdminContext context) {
   commands.merge(MakeCheckCommands(context.node, context.config));
   commands.merge(MakeUsageCommands(context.node, context.config));
   commands.merge(MakeDiskCommands(context.node));
+  commands.merge(MakeNodeSetCommands(context.node));
   commands.merge(MakeMonitorCommands(context.monitor));
   return commands;
 }

@@ -160,6 +160,10 @@ Task<Result<>> PrepareStore(node::Node& node, std::string path, store::BlockStor
 Task<Result<Json>> OpenDisk(node::Node& node, Json request) {
   const config::ByteSize size = CO_TRY(config::ParseByteSize(request.value("size", "")));
   const std::string path = request.value("path", "");
+  if (node.GetOptions().is_ephemeral) {
+    co_return MakeError(ErrorCode::kInvalidArgument, "node {:?} is ephemeral, and can have no disk",
+                        node.GetOptions().name);
+  }
   // The event loop would wait for its own reply.
   if (FindMount(path)) {
     co_return MakeError(ErrorCode::kInvalidArgument, "disk {:?} is on a Wutong mount", path);

@@ -145,7 +145,9 @@ void AddKeyWarnings(const cluster::ClusterStatus& status, std::vector<HealthWarn
   auto unused_records = status.keyring.records;
   for (const cluster::NodeStatus& node : status.nodes) unused_records.erase(node.record.name);
   Names names;
-  for (const auto& [name, record] : unused_records) names.push_back(name);
+  for (const auto& [name, record] : unused_records) {
+    if (!record.is_ephemeral) names.push_back(name);
+  }
   if (names.empty()) return;
   warnings.push_back({"NODE_NEVER_STARTED", false,
                       "has a key, but has not run: " + DescribeNodes(names),
@@ -168,12 +170,18 @@ std::vector<HealthWarning> ListHealthWarnings(const cluster::ClusterStatus& stat
   if (!status.unavailable_groups.empty()) {
     warnings.push_back(DescribeUnavailableGroups(status, map));
   }
-  warn_about_nodes("NODE_DOWN", "down", "start it, or delete it with 'wutong node remove NAME'",
-                   IsDown);
+  warn_about_nodes(
+      "NODE_DOWN", "down", "start it, or delete it with 'wutong node remove NAME'",
+      [](const cluster::NodeStatus& node) { return IsDown(node) && !node.record.IsTransient(); });
+  warn_about_nodes("NODE_IN_MAINTENANCE", "in maintenance",
+                   "no backfill replaces its replicas until it restarts, or until 'wutong node "
+                   "maintenance --end NAME'",
+                   [](const cluster::NodeStatus& node) { return node.record.IsInMaintenance(); });
   warn_about_nodes("NODE_UNRESPONSIVE", "heartbeats overdue",
                    "check its network and load; it is fenced when its lease expires",
                    [](const cluster::NodeStatus& node) {
-                     return !IsDown(node) && node.has_reported && !node.is_responsive;
+                     return !IsDown(node) && node.has_reported && !node.is_responsive &&
+                            !node.record.is_ephemeral;
                    });
   warn_about_nodes("NODE_UNKNOWN", "no report to the new controller yet", "wait a few seconds",
                    [](const cluster::NodeStatus& node) { return !node.has_reported; });

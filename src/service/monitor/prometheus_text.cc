@@ -137,7 +137,7 @@ std::string FormatClusterMetrics(const Result<cluster::ClusterStatus>& status) {
                    status->resync.remaining_bytes);
   writer.BeginFamily("cluster_node_up", "1 if the node is a member and its heartbeats arrive.");
   for (const cluster::NodeStatus& node : status->nodes) {
-    if (!node.has_reported) continue;
+    if (!node.has_reported || node.record.IsTransient()) continue;
     writer.AddSample(FormatLabel("node", node.record.name), node.is_responsive ? 1 : 0);
   }
   return writer.TakeText();

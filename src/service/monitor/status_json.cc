@@ -64,6 +64,8 @@ Json ConvertNode(const cluster::NodeStatus& node) {
           {"max_feature_level", node.record.max_feature_level},
           {"is_voting", node.is_voting},
           {"is_draining", node.record.is_draining},
+          {"is_in_maintenance", node.record.IsInMaintenance()},
+          {"is_ephemeral", node.record.is_ephemeral},
           {"has_disk", !node.disks.empty()},
           {"capacity_bytes", sum.record.capacity_bytes},
           {"used_bytes", sum.used_bytes ? Json(*sum.used_bytes) : Json()},

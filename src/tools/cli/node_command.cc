@@ -7,6 +7,7 @@
 #include "cli/key_registration.h"
 #include "cli/local_keys.h"
 #include "cli/node_process.h"
+#include "cli/node_set_commands.h"
 #include "cli/node_stop.h"
 #include "daemon/daemon.h"
 #include "daemon/exit_reporter.h"
@@ -149,27 +150,6 @@ CLI::App& AddProcessCommand(CLI::App& parent, const char* name, const char* desc
   return command;
 }
 
-void AddMemberCommand(CLI::App& parent, const char* name, const char* description) {
-  struct Arguments {
-    std::string name;
-    NodeSelector node;
-    bool waits = false;
-  };
-  CLI::App& command = *parent.add_subcommand(name, description);
-  auto& arguments = CreateArguments<Arguments>(command);
-  command.add_option("NAME", arguments.name, "The node, as in 'wutong node list'")->required();
-  arguments.node.AddOptions(command);
-  command.footer(fmt::format("Example:\n  sudo wutong node {} render017", name));
-  if (std::string_view(name) == "drain") {
-    command.add_flag("--wait", arguments.waits,
-                     "Return once it has no replicas and no group is degraded");
-  }
-  SetAction(command, [&arguments, name]() -> Result<> {
-    TRY(arguments.node.Call(name, {{"name", arguments.name}}));
-    return arguments.waits ? WaitUntilDrained(arguments.node, arguments.name) : Result<>();
-  });
-}
-
 void PrintNodes(const monitor::Json& nodes) {
   constexpr std::string_view kRow = "{:<20} {:<21} {:<12} {:<20} {:>8} {:>10} {:>10} {:>10}\n";
   fmt::print(kRow, "NAME", "ADDRESS", "STATE", "ROLES", "REPLICAS", "INCOMPLETE", "USED",
@@ -178,6 +158,8 @@ void PrintNodes(const monitor::Json& nodes) {
     std::string roles = node.at("is_draining") ? "draining"
                         : node.at("has_disk")  ? "storage"
                                                : "client";
+    if (node.value("is_ephemeral", false)) roles = "ephemeral";
+    if (node.value("is_in_maintenance", false)) roles = "maintenance";
     if (node.at("is_controller")) roles += ",controller";
     fmt::print(kRow, node.value("name", ""), node.value("address", ""), node.value("state", ""),
                roles, node.value("replica_count", 0), node.value("incomplete_replica_count", 0),
@@ -209,12 +191,10 @@ void AddNodeCommands(CLI::App& app) {
   AddQueryCommand(node, "list", "List the nodes of the cluster", "nodes", PrintNodes)
       .footer("Example:\n  wutong node list /farm");
   AddWaitCommand(node);
-  AddMemberCommand(node, "drain", "Move a node's replicas to other nodes");
-  AddMemberCommand(node, "undrain", "Let a drained node store replicas again");
+  AddNodeSetCommands(node);
   AddProcessCommand(node, "trust-disk",
                     "Confirm that this controller's disk is not an old copy, so that it votes",
                     TrustEtcdData);
-  AddMemberCommand(node, "remove", "Delete a node that is down, and revoke its key");
   AddRekeyCommand(node);
   AddProcessCommand(node, "take-over", "Make this stopped controller the only etcd member",
                     TakeOverConsensus)
