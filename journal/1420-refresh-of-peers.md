@@ -21,6 +21,10 @@ got `EPERM` with seed 2: the kernel compared a file's new owner with its directo
 The wait also let peers see a rename before the local kernel had applied it, which `test_unapplied_changes.py` found. The node now expires its own entries first.
 Nine tests of lookups that move an entry lost their precondition. They now make their moves without the refresh.
 
+One run of `test_contended_trees_are_linearizable` got `EISDIR` for a directory's old name, and 18 more runs did not. Its history has a lookup of that name that was answered together with the refresh.
+By reading, that lookup moved the entry back while the refresh's reply set its timeout. Two ordinary lookups can do the same, which `NewNameGetsNoTimeoutUntilReplyForOldNameIsApplied` shows.
+A name now gets no timeout while a lookup of an earlier one is unapplied, and the refresh first waits for the answered ones. That this was the run's cause is not proven.
+
 **What remains.** A lookup of the old name during the peer's `rename` still detaches mounts, because no reply to a revalidation keeps the entry except `EINTR` and `ENOMEM`.
 Before Linux 6.14, only working directories move. A node that had lost NAME S earlier is not called.
 

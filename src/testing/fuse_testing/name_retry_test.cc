@@ -223,6 +223,21 @@ TEST(NameRetryTest, RepeatedOpenCreatesItsFileInLookup) {
   EXPECT_EQ(farm.LookUpName("c").value().attr.mode, S_IFREG | 0644);
 }
 
+TEST(NameRetryTest, NewNameGetsNoTimeoutUntilReplyForOldNameIsApplied) {
+  ScriptedFarm farm(SystemCall::kPathWalk);
+  ModelKernel& kernel = farm.GetKernel();
+  ModelKernel::Thread& late_thread = kernel.AddThread(0);
+  const auto reply = farm.RunTask(
+      kMountedNode, kernel.SendRequest(late_thread, FUSE_LOOKUP, FuseNodeId::kRoot, {'a', '\0'}));
+  const auto entry = DecodeReply<fuse_entry_out>(reply.value());
+  farm.GetMount().PinInode(kernel.AcquireInode(FuseNodeId{entry.nodeid}, entry.attr));
+  farm.RenameOnPeer("/a", "/c");
+  EXPECT_EQ(farm.LookUpName("c").value().entry_valid, 0U);
+  late_thread.state = {};
+  farm.RunFor(200ms);
+  EXPECT_GT(farm.LookUpName("c").value().entry_valid, 0U);
+}
+
 TEST(NameRetryTest, MovedDirectoryGetsAliasIfKernelReadsNamesLate) {
   ScriptedFarm farm(SystemCall::kPathWalk, {.reads_lookup_names_late = true});
   const fuse_entry_out before = farm.LookUpName("a").value();

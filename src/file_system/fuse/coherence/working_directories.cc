@@ -61,6 +61,12 @@ Task<> WorkingDirectories::RunLookups() {
 
 // This takes the name lock again, so the next move is noticed too.
 Task<> WorkingDirectories::LookUpDirectory(fs::InodeNumber directory) {
+  // The walk does not wait for suspect entries, and an earlier reply would move the entry back.
+  for (const FuseNodeId node : context_.policy.nodes.ListNodes(directory)) {
+    if (const InodePointer record = context_.policy.inodes.FindRecord(node)) {
+      co_await context_.cache.WaitForCalls(record->ListCalls(KernelInode::Effect::kNone));
+    }
+  }
   const Result<std::string> path = co_await context_.file_system.FindDirectoryPath(directory);
   if (!path) co_return;
   co_await context_.kernel.LookUpPath(*path);

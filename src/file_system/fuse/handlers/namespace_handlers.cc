@@ -326,6 +326,9 @@ Task<Result<bool>> TryLookup(HandlerContext& context, Request& request, const En
   const InodePointer& record = reply.record =
       context.cache.GetRecord(decision.node, Presence::kUnknown);
   if (!record->name_lock_time) record->name_lock_time = policy.lookups.GetTime();
+  if (S_ISDIR(entry->attributes.status.mode)) {
+    record->RecordLookupName(key.ComputeHash(), lookup.thread_id);
+  }
   record->RecordCall(request.call, KernelInode::Effect::kNone);
   ++record->unsent_lookup_count;
   const auto prepared = co_await context.cache.PrepareAttributes(record, entry->attributes,
@@ -341,6 +344,7 @@ Task<Result<bool>> TryLookup(HandlerContext& context, Request& request, const En
   if (is_covered && (record->lookup_count > 0 || is_attempt)) reply.entry_timeout = entry_timeout;
   // A repeated rename might have to wait for that timeout.
   if (!is_attempt && policy.lookups.HasRetryInProgress()) reply.entry_timeout = 0ns;
+  if (record->MayReturnToEarlierName()) reply.entry_timeout = 0ns;
   InvalidateChangedStickyParents(context, request);
   SendEntry(context, request, reply);
   co_return true;

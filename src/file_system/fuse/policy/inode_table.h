@@ -21,6 +21,20 @@ struct InodeRecord : KernelInode, IntrusiveListHook {
     if (previous.acl_checksum != 0 && GetAttributes().acl_checksum == 0) acl_removal_time = time;
   }
 
+  // Call for each lookup that finds a directory, before RecordCall.
+  void RecordLookupName(size_t key_hash, ThreadId thread_id) {
+    if (std::exchange(lookup_key_hash, key_hash) == key_hash) return;
+    earlier_name_calls = ListCalls(Effect::kNone);
+    std::erase_if(earlier_name_calls,
+                  [=](const auto& call) { return call->thread_id == thread_id; });
+  }
+  // A directory has one entry, which each reply moves to its own name. If that overlaps another
+  // caller's reply, the earlier name can get the timeout of the present one.
+  bool MayReturnToEarlierName() {
+    std::erase_if(earlier_name_calls, [](const auto& call) { return call->IsApplied(); });
+    return !earlier_name_calls.empty();
+  }
+
   uint64_t lookup_count = 0;         // Omits the replies that preceded the record.
   bool counts_all_lookups = false;   // There were none.
   uint32_t unsent_lookup_count = 0;  // That NodeIdTable has counted, and whose reply is waiting.
@@ -33,6 +47,8 @@ struct InodeRecord : KernelInode, IntrusiveListHook {
   std::optional<uint64_t> name_lock_time;
   std::optional<size_t> granted_key_hash;  // Of the latest entry that got a timeout.
   std::weak_ptr<CachedEntry> suspect_entry;
+  size_t lookup_key_hash = 0;  // Of the latest lookup of a directory.
+  CallList earlier_name_calls;
   // Set from a CREATE with O_EXCL until that thread's next GETATTR of the file.
   std::optional<ThreadId> exclusive_creator_id;
   std::optional<uint32_t> naming_count;
