@@ -215,7 +215,7 @@ class GroupCopier {
 
   Task<Result<>> CopyOtherThanRecords(BlockRange group_range) {
     std::vector<BlockRange> ranges{group_range};
-    // Digests cover all versions, so they do not locate the recent ones.
+    // Digests cover all versions, so they do not locate the recent ones. The index does.
     if (context_.kind == SyncKind::kRecentWrites) {
       ranges.front().count = kFirstCommitRecordIndex;
       co_return co_await CopyRanges(std::move(ranges));
@@ -285,8 +285,8 @@ class GroupCopier {
     CHECK(!ranges.empty());
     const size_t range_count = std::min(ranges.size(), ListRangesRequest::kMaxRangeCount);
     std::vector<BlockRange> page_ranges(ranges.begin(), ranges.begin() + range_count);
-    ListRangesRequest request{context_, page_ranges,
-                              policy_.is_source_authoritative ? 0 : policy_.floor};
+    const Version first_version = policy_.is_source_authoritative ? 0 : policy_.floor;
+    ListRangesRequest request{context_, page_ranges, first_version};
     RangeListing source =
         CO_TRY(co_await server_.membership.Call(source_, std::move(request), kBackground));
     // A source that has left and resynced meanwhile has dropped tombstones that this pass needs.
@@ -297,7 +297,7 @@ class GroupCopier {
                           context_.group, source_, policy_.floor, source.floor);
     }
     CO_TRY(co_await RecordSourceDamage(source.damaged_ranges));
-    RangeListing local = CO_TRY(co_await ListRanges(server_.store, page_ranges));
+    RangeListing local = CO_TRY(co_await ListRanges(server_.store, page_ranges, first_version));
 
     BlockNumber last = page_ranges.back().GetEnd() - 1;
     for (const RangeListing* listing : {&source, &local}) {

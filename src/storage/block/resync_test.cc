@@ -292,6 +292,27 @@ TEST(RepairTest, ScrubRepairsUnreadBlock) {
   ExpectStoredData(cluster, 0, 20);
 }
 
+TEST(RepairTest, ScrubResumesAfterEachRestart) {
+  constexpr uint64_t kBlockCount = 100;
+  constexpr size_t kBlockSize = 64 * kKiB;
+  BlockScenario cluster;
+  cluster.server_options.scrub_pause = 1min;
+  cluster.server_options.scrub_bytes_per_second = kBlockCount * kBlockSize / 300;
+  cluster.StartHealthy();
+  for (uint64_t index = 0; index < kBlockCount; ++index) {
+    cluster.WriteText(index, std::string(kBlockSize, 'x'));
+  }
+  // Each run scrubs for 130 s of the 300 s that the group takes.
+  for (int run_index = 0; run_index < 3; ++run_index) {
+    ASSERT_EQ(cluster.GetMetric(0, "scrub_passes_total"), 0);
+    cluster.KillAndFence(0);
+    cluster.RestartAndSettle();
+    cluster.GetSimulator().RunFor(190s);
+  }
+  EXPECT_EQ(cluster.GetMetric(0, "scrub_passes_total"), 1);
+  EXPECT_GE(cluster.GetMetric(0, "scrub_bytes_total"), kBlockCount * kBlockSize);
+}
+
 TEST(RepairTest, ReadFailsIfEveryCopyIsCorrupt) {
   BlockScenario cluster;
   cluster.StartHealthy();

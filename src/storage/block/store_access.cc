@@ -20,17 +20,21 @@ Task<Result<Block>> ReadInSlices(store::BlockStore& store, BackgroundThrottle& t
 
 }  // namespace
 
-Task<Result<RangeListing>> ListRanges(store::BlockStore& store, std::vector<BlockRange> ranges) {
+Task<Result<RangeListing>> ListRanges(store::BlockStore& store, std::vector<BlockRange> ranges,
+                                      Version first_version) {
   RangeListing listing;
+  size_t row_count = 0;
   for (BlockRange range : ranges) {
     while (range.count > 0) {
-      if (listing.summaries.size() >= kMaxSummaryCount) {
+      if (row_count >= kMaxSummaryCount) {
         listing.resume_number = range.first;
         co_return listing;
       }
-      const store::SummaryPage page = CO_TRY(co_await store.ListSummaries(range, kMaxSummaryCount));
-      listing.summaries.insert(listing.summaries.end(), page.summaries.begin(),
-                               page.summaries.end());
+      const store::SummaryPage page =
+          CO_TRY(co_await store.ListSummariesSince(range, kMaxSummaryCount, first_version));
+      row_count += page.summaries.size();
+      std::ranges::copy_if(page.summaries, std::back_inserter(listing.summaries),
+                           [=](const auto& summary) { return summary.version >= first_version; });
       listing.damaged_ranges.insert(page.damaged_ranges.begin(), page.damaged_ranges.end());
       range = page.remainder;
     }

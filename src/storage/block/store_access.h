@@ -12,7 +12,8 @@ namespace wutong::block {
 
 // Lists a prefix of `ranges`, which are ascending and disjoint, in at most a few thousand
 // summaries.
-Task<Result<RangeListing>> ListRanges(store::BlockStore& store, std::vector<BlockRange> ranges);
+Task<Result<RangeListing>> ListRanges(store::BlockStore& store, std::vector<BlockRange> ranges,
+                                      Version first_version = 0);
 
 // Returns the digests of the children of all `parents`.
 Task<Result<std::vector<store::RangeDigest>>> ListChildDigests(store::BlockStore& store,

@@ -87,12 +87,10 @@ rpc::ResponseTask<ListRangesRequest> ListRequestedRanges(ServerContext& server,
                                                          ListRangesRequest request) {
   CO_TRY(CheckLimit("range count", request.ranges.size(), request.kMaxRangeCount));
   for (const BlockRange range : request.ranges) CO_TRY(ValidateRange(range));
-  RangeListing listing = CO_TRY(co_await ListRanges(server.store, std::move(request.ranges)));
+  RangeListing listing =
+      CO_TRY(co_await ListRanges(server.store, std::move(request.ranges), request.first_version));
   CO_TRY(CheckContext(server, request.context));
   listing.floor = server.store.GetFloor(request.context.group);
-  std::erase_if(listing.summaries, [&](const store::BlockSummary& summary) {
-    return summary.version < request.first_version;
-  });
   co_return listing;
 }
 

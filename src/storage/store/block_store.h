@@ -120,7 +120,13 @@ class BlockStore {
   virtual Task<Result<ScanPage>> Scan(ScanRequest request) = 0;
   // Lists blocks, and the tombstones that intersect `range`, unclipped: a range tombstone may recur
   // on the next page. Sees every write that was visible when it started.
-  virtual Task<Result<SummaryPage>> ListSummaries(BlockRange range, uint32_t max_count) = 0;
+  Task<Result<SummaryPage>> ListSummaries(BlockRange range, uint32_t max_count) {
+    return ListSummariesSince(range, max_count, 0);
+  }
+  // Reads no index node whose versions are all below `first_version`. The caller must ignore the
+  // summaries below it, which are incomplete and may be outdated.
+  virtual Task<Result<SummaryPage>> ListSummariesSince(BlockRange range, uint32_t max_count,
+                                                       Version first_version) = 0;
 
   // Makes ListDigests and GetUsage cover every Write that started earlier. Costs a checkpoint.
   virtual Task<Result<>> RefreshDigests() = 0;

@@ -33,8 +33,9 @@ class LocalStore final : public BlockStore {
     return reader_.Read({number}, /*ignores_damage=*/true);
   }
   Task<Result<ScanPage>> Scan(ScanRequest request) override { return reader_.Scan(request); }
-  Task<Result<SummaryPage>> ListSummaries(BlockRange range, uint32_t max_count) override {
-    return reader_.ListSummaries(range, max_count);
+  Task<Result<SummaryPage>> ListSummariesSince(BlockRange range, uint32_t max_count,
+                                               Version first_version) override {
+    return reader_.ListSummaries(range, max_count, first_version);
   }
   Task<Result<>> RefreshDigests() override;
   Task<Result<std::vector<RangeDigest>>> ListDigests(BlockRange parent) override {

@@ -79,7 +79,8 @@ Task<Result<Block>> StoreReader::Read(BlockSlice slice, bool ignores_damage) {
   co_return co_await ReadBlock(slice, std::move(found));
 }
 
-Task<Result<StoreReader::Listing>> StoreReader::ListRange(BlockRange range, size_t max_count) {
+Task<Result<StoreReader::Listing>> StoreReader::ListRange(BlockRange range, size_t max_count,
+                                                          Version first_version) {
   CO_TRY(state_.disk.GetStatus());
   CO_TRY(ValidateRange(range));
   if (max_count >= kRowsPerStep) co_await YieldToOtherTasks();
@@ -104,6 +105,11 @@ Task<Result<StoreReader::Listing>> StoreReader::ListRange(BlockRange range, size
   listing.damaged_ranges = state_.ListDamagedRanges(range);
   if (const std::optional<Subtree> root = state_.memtable.FindRoot(group)) {
     TreeVisitor visitor{.read_ahead_count = 1 + std::min(max_count / 32, kMaxReadAheadCount)};
+    if (first_version > 0) {
+      visitor.is_selected = [=](const Subtree& subtree) {
+        return subtree.newest_version >= first_version;
+      };
+    }
     visitor.visit_lost = [&](const Subtree& subtree) {
       listing.damaged_ranges.insert(MakeDamagedRange(subtree));
     };
@@ -163,11 +169,12 @@ Task<Result<ScanPage>> StoreReader::Scan(ScanRequest request) {
   co_return page;
 }
 
-Task<Result<SummaryPage>> StoreReader::ListSummaries(BlockRange range, uint32_t max_count) {
+Task<Result<SummaryPage>> StoreReader::ListSummaries(BlockRange range, uint32_t max_count,
+                                                     Version first_version) {
   if (range.count == 0) co_return SummaryPage{};
   const OperationTracker::Operation read(state_.reads);
   max_count = std::clamp<size_t>(max_count, 1, kMaxPageRowCount);
-  Listing listing = CO_TRY(co_await ListRange(range, max_count));
+  Listing listing = CO_TRY(co_await ListRange(range, max_count, first_version));
 
   SummaryPage page;
   for (const RangeTombstone& tombstone :

@@ -17,7 +17,8 @@ class StoreReader {
 
   Task<Result<Block>> Read(BlockSlice slice, bool ignores_damage = false);
   Task<Result<ScanPage>> Scan(ScanRequest request);
-  Task<Result<SummaryPage>> ListSummaries(BlockRange range, uint32_t max_count);
+  Task<Result<SummaryPage>> ListSummaries(BlockRange range, uint32_t max_count,
+                                          Version first_version);
   Task<Result<std::vector<RangeDigest>>> ListDigests(BlockRange parent);
   Task<Result<IndexVerification>> VerifyIndex(BlockRange range);
 
@@ -30,7 +31,7 @@ class StoreReader {
     BlockNumber last = 0;
   };
 
-  Task<Result<Listing>> ListRange(BlockRange range, size_t max_count);
+  Task<Result<Listing>> ListRange(BlockRange range, size_t max_count, Version first_version = 0);
   Task<Result<Block>> ReadBlock(BlockSlice slice, JournaledEntry found);
 
   StoreState& state_;

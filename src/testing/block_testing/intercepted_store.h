@@ -20,9 +20,10 @@ class InterceptedStore : public store::BlockStore {
   InterceptedStore(std::unique_ptr<store::BlockStore> store, const Hooks& hooks)
       : store_(std::move(store)), hooks_(hooks) {}
 
-  Task<Result<store::SummaryPage>> ListSummaries(BlockRange range, uint32_t max_count) override {
+  Task<Result<store::SummaryPage>> ListSummariesSince(BlockRange range, uint32_t max_count,
+                                                      Version first_version) override {
     if (hooks_.before_listing) co_await hooks_.before_listing(range);
-    co_return co_await store_->ListSummaries(range, max_count);
+    co_return co_await store_->ListSummariesSince(range, max_count, first_version);
   }
   Task<Result<Block>> ReadHiddenBlock(BlockNumber number) override {
     return store_->ReadHiddenBlock(number);
