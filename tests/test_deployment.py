@@ -81,6 +81,33 @@ def create_three_node_cluster(machines):
         machine.wait_until_voting()
 
 
+def test_ephemeral_node_is_deleted_with_its_key(machines):
+    a, b, c, d, e = machines
+    retention = ("--set", "ephemeral_retention_seconds=3")
+    a.configure_node("init", *retention)
+    a.run_command("node", "start")
+    d.configure_node("join", "--ephemeral", input=a.run_command("token").stdout)
+    for machine in (b, c):
+        machine.join_cluster(a, *retention)
+    d.run_command("node", "start")
+    a.wait_for_nodes(dict.fromkeys("abcd", "up"))
+    assert [node["name"] for node in a.get_status()["nodes"] if node["is_controller"]] == [*"abc"]
+    files = publish_files(d.mount, "frame")
+    assert "ephemeral" in d.run_command("disk", "add", d.directory / "disk", check=False).stderr
+    assert "is_ephemeral" in e.configure_node(
+        "join", "--ephemeral", "--set", "is_controller=true", input=a.run_command("token").stdout,
+        check=False).stderr
+
+    d.kill_node()
+    a.wait_for_nodes(dict.fromkeys("abc", "up"))
+    assert "no node named" in a.run_command("node", "remove", "d", check=False).stderr
+    verify_files(b.mount, files)
+    d.run_command("node", "rekey", input=a.run_command("token").stdout)
+    d.run_command("node", "start")
+    a.wait_for_nodes(dict.fromkeys("abcd", "up"))
+    verify_files(d.mount, files)
+
+
 def test_cluster_grows_and_survives_replacement_of_first_controller(machines):
     a, b, c, d, e = machines
     create_three_node_cluster(machines)

@@ -57,6 +57,7 @@ node::NodeOptions MakeNodeOptions(const config::NodeConfig& config, security::Ke
       .name = config.name,
       .failure_domain = config.failure_domain,
       .address = config.address.ToString(),
+      .is_ephemeral = config.is_ephemeral,
       .authenticator = &authenticator,
       .cluster_id = keys.GetCredentials().cluster_id,
       .connects_in_advance = config.connects_in_advance,
@@ -64,7 +65,9 @@ node::NodeOptions MakeNodeOptions(const config::NodeConfig& config, security::Ke
       .memory_budget_bytes = config.memory_budget.bytes,
       .controller = {.replica_count = config.replica_count,
                      .initial_storage_node_count = config.initial_storage_node_count,
-                     .backfill_delay = std::chrono::seconds(config.backfill_delay_seconds)},
+                     .backfill_delay = std::chrono::seconds(config.backfill_delay_seconds),
+                     .ephemeral_retention =
+                         std::chrono::seconds(config.ephemeral_retention_seconds)},
       .block_server = {.is_background_throttled = config.is_background_throttled,
                        .scrub_bytes_per_second = config.scrub_rate.bytes},
       .file_system = {.uses_name_locks = config.uses_name_locks,

@@ -9,3 +9,7 @@ add_executable(wutong_simulate_cold_read cold_read/main.cc)
 set_target_properties(wutong_simulate_cold_read PROPERTIES
   RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
 target_link_libraries(wutong_simulate_cold_read PRIVATE wutong_sim CLI11::CLI11)
+
+add_executable(wutong_simulate_farm farm/main.cc)
+set_target_properties(wutong_simulate_farm PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
+target_link_libraries(wutong_simulate_farm PRIVATE wutong_sim CLI11::CLI11)

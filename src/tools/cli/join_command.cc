@@ -8,6 +8,9 @@
 namespace wutong::cli {
 namespace {
 
+// An earlier controller would keep the node permanently.
+constexpr uint32_t kEphemeralFeatureLevel = 3;
+
 // Two nodes of one machine in different failure domains could hold all replicas of a block.
 Result<> CheckFailureDomain(const config::NodeConfig& config,
                             const cluster::ClusterStatus& status) {
@@ -51,22 +54,33 @@ Result<config::NodeConfig> MakeDefaultConfig(const MachineArguments& arguments,
   return config;
 }
 
-Result<> ConfigureMachine(const MachineArguments& arguments, const std::string& token_argument) {
+Result<> ConfigureMachine(const MachineArguments& arguments, const std::string& token_argument,
+                          bool is_ephemeral) {
   const security::JoinToken token = TRY(ReadJoinToken(token_argument));
   security::TokenClient client(token);
   const cluster::ClusterStatus status = TRY(client.QueryStatus());
   config::NodeConfig defaults = TRY(MakeDefaultConfig(arguments, token, status));
+  defaults.is_ephemeral = is_ephemeral;
+  defaults.has_disk = !is_ephemeral;
   config::NodeConfig config = TRY(ApplyMachineArguments(defaults, arguments));
+  if (config.is_ephemeral && status.feature_level < kEphemeralFeatureLevel) {
+    return MakeError(ErrorCode::kConflict,
+                     "an ephemeral node needs feature level {}, and the cluster has {}; upgrade "
+                     "the nodes that 'wutong status' names",
+                     kEphemeralFeatureLevel, status.feature_level);
+  }
   TRY(CheckMachineConfig(arguments.config_path, config));
   TRY(CheckFailureDomain(config, status));
 
   // Unless a setting names the role, the controller chooses it, as joins may be concurrent.
   defaults.is_controller = true;
-  const bool has_default_role = TRY(ApplyMachineArguments(defaults, arguments)) != config;
+  const bool has_default_role =
+      !config.is_ephemeral && TRY(ApplyMachineArguments(defaults, arguments)) != config;
   const security::Credentials credentials = security::GenerateCredentials(token.cluster_id);
-  const cluster::Keyring keyring = TRY(client.RegisterKey(
-      {config.name, credentials.MakeKeyRecord(config.address.ToString(), config.is_controller),
-       has_default_role}));
+  cluster::KeyRecord key =
+      credentials.MakeKeyRecord(config.address.ToString(), config.is_controller);
+  key.is_ephemeral = config.is_ephemeral;
+  const cluster::Keyring keyring = TRY(client.RegisterKey({config.name, key, has_default_role}));
   config.is_controller = keyring.records.at(config.name).is_controller;
   IgnoreTerminationSignals();
   TRY(WriteMachineFiles(arguments.config_path, config, credentials, keyring));
@@ -82,15 +96,22 @@ void AddJoinCommand(CLI::App& app) {
   struct Arguments {
     MachineArguments machine;
     std::string token;
+    bool is_ephemeral = false;
   };
   CLI::App& command = *app.add_subcommand("join", "Add this machine to a cluster");
   auto& arguments = CreateArguments<Arguments>(command);
   AddTokenArgument(command, arguments.token);
   arguments.machine.AddOptions(command);
+  command
+      .add_flag("--ephemeral", arguments.is_ephemeral,
+                "Join without a disk, and be deleted from the cluster soon after stopping")
+      ->excludes("--disk");
   command.footer(
       "The first three machines become controllers.\n"
       "Example:\n  wutong join --disk /dev/nvme1n1 --mount /farm < token.txt");
-  SetAction(command, [&arguments] { return ConfigureMachine(arguments.machine, arguments.token); });
+  SetAction(command, [&arguments] {
+    return ConfigureMachine(arguments.machine, arguments.token, arguments.is_ephemeral);
+  });
 }
 
 }  // namespace wutong::cli

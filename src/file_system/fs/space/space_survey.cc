@@ -1,5 +1,7 @@
 #include "fs/space/space_survey.h"
 
+#include <ranges>
+
 #include "block/block_disk.h"
 #include "cluster/edits/write_sets.h"
 #include "runtime/combinators.h"
@@ -15,6 +17,8 @@ constexpr Duration kRetryDelay = 50ms;
 // survey therefore requests a checkpoint once discards may have freed this share of the capacity.
 constexpr double kMaxUnappliedDiscardShare = 0.01;
 constexpr Duration kDiscardCheckpointTimeout = 1s;
+// Among many ephemeral nodes, some have always just vanished.
+constexpr Duration kEphemeralAnswerTimeout = 100ms;
 
 struct SurveyRequest {
   static constexpr rpc::MethodId kMethod = 90;
@@ -36,11 +40,11 @@ struct MeasureDisksRequest {
   uint64_t max_buffered_bytes = 0;  // Only earlier releases set it.
 };
 
-// In ascending order.
+// In ascending order, without the ephemeral ones.
 std::vector<NodeId> ListLiveNodes(const cluster::ClusterMap& map) {
   std::vector<NodeId> nodes;
   for (const auto& [id, node] : map.nodes) {
-    if (node.incarnation != 0) nodes.push_back(id);
+    if (node.incarnation != 0 && !node.is_ephemeral) nodes.push_back(id);
   }
   return nodes;
 }
@@ -107,8 +111,11 @@ Task<Result<SpaceSurvey>> SpaceSurveyor::JoinNextRound(SurveyDepth depth) {
 
 Task<Result<SpaceSurvey>> SpaceSurveyor::RunRound(SurveyDepth depth) {
   SpaceSurvey survey;
-  const auto promises = CO_TRY(co_await CallLiveNodes(membership_, ReportPromisesRequest{depth}));
-  for (const PromisedSpace& promised : promises) {
+  std::vector<Task<Result<std::vector<PromisedSpace>>>> collections;
+  collections.push_back(CallLiveNodes(membership_, ReportPromisesRequest{depth}));
+  collections.push_back(CollectEphemeralPromises(depth));
+  const auto promises = CO_TRY(co_await WhenAllSucceed(std::move(collections)));
+  for (const PromisedSpace& promised : std::views::join(promises)) {
     survey.promised.unstored_bytes += promised.unstored_bytes;
     survey.promised.credit_bytes += promised.credit_bytes;
     survey.promised.incomplete_append_bytes += promised.incomplete_append_bytes;
@@ -120,6 +127,45 @@ Task<Result<SpaceSurvey>> SpaceSurveyor::RunRound(SurveyDepth depth) {
     survey.disks.insert(survey.disks.end(), disks.begin(), disks.end());
   }
   co_return survey;
+}
+
+// A deeper survey decides on ENOSPC, so it needs each node's answer or fence.
+Task<Result<std::vector<PromisedSpace>>> SpaceSurveyor::CollectEphemeralPromises(
+    SurveyDepth depth) {
+  const cluster::ClusterMap& map = membership_.GetMap();
+  std::vector<std::pair<Incarnation, std::shared_ptr<Event>>> calls;
+  for (const auto& [id, node] : map.nodes) {
+    if (node.incarnation != 0 && node.is_ephemeral) {
+      calls.emplace_back(node.incarnation, std::make_shared<Event>());
+    }
+  }
+  for (const auto& [incarnation, done] : calls) {
+    membership_.GetScope().Spawn(UpdateEphemeralPromise(incarnation, depth, done));
+  }
+  const auto wait_for_calls = [&calls]() -> Task<> {
+    for (const auto& [incarnation, done] : calls) co_await done->Wait();
+  };
+  if (depth > SurveyDepth::kMeasure) {
+    co_await wait_for_calls();
+  } else if (!calls.empty()) {
+    co_await RunWithTimeout(wait_for_calls(), kEphemeralAnswerTimeout);
+  }
+  std::erase_if(ephemeral_promises_,
+                [&map](const auto& entry) { return !map.IsLive(entry.first); });
+  const auto promises = std::views::values(ephemeral_promises_);
+  co_return std::vector(promises.begin(), promises.end());
+}
+
+Task<> SpaceSurveyor::UpdateEphemeralPromise(Incarnation incarnation, SurveyDepth depth,
+                                             std::shared_ptr<Event> done) {
+  const cluster::ClusterMap& map = membership_.GetMap();
+  for (; map.IsLive(incarnation); co_await Sleep(kRetryDelay)) {
+    const Result<PromisedSpace> promised = co_await membership_.Call(
+        map.incarnations.at(incarnation).node, ReportPromisesRequest{depth});
+    if (promised) ephemeral_promises_[incarnation] = *promised;
+    if (promised || depth == SurveyDepth::kMeasure) break;
+  }
+  done->Set();
 }
 
 Task<Result<PromisedSpace>> SpaceSurveyor::ReportPromises(SurveyDepth depth) {

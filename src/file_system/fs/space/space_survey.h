@@ -62,12 +62,16 @@ class SpaceSurveyor {
   SpaceSurveyor(cluster::Membership& membership, block::BlockServer* local_server,
                 PromiseSource report_promises);
 
-  // Returns a survey that started after this call. Stalls while a live node is unreachable.
+  // Returns a survey that started after this call. Stalls while a live node is unreachable,
+  // unless that is ephemeral and `depth` is kMeasure. Its previous answer then counts.
   Task<SpaceSurvey> RunSurvey(SurveyDepth depth);
 
  private:
   Task<Result<SpaceSurvey>> JoinNextRound(SurveyDepth depth);
   Task<Result<SpaceSurvey>> RunRound(SurveyDepth depth);
+  Task<Result<std::vector<PromisedSpace>>> CollectEphemeralPromises(SurveyDepth depth);
+  Task<> UpdateEphemeralPromise(Incarnation incarnation, SurveyDepth depth,
+                                std::shared_ptr<Event> done);
   Task<Result<PromisedSpace>> ReportPromises(SurveyDepth depth);
   Task<Result<std::vector<DiskUsage>>> MeasureDisks(SurveyDepth depth);
 
@@ -82,6 +86,7 @@ class SpaceSurveyor {
   std::shared_ptr<Round> next_round_;
   Semaphore round_mutex_;
   TimePoint next_round_time_;
+  std::map<Incarnation, PromisedSpace> ephemeral_promises_;  // The last answer of each.
   // BlockServer::GetDiscardedDataBlockCount at the last checkpoint that a survey requested.
   std::map<cluster::DiskId, uint64_t> applied_discard_counts_;
 };
