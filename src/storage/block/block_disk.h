@@ -31,6 +31,7 @@ class BlockDisk final : public cluster::LocalDisk {
   }
   std::optional<Error> GetFailure() const override { return store_->GetFailure(); }
   bool IsMakingProgress() const override { return store_->IsMakingProgress(); }
+  Duration GetWriteLatency() const override { return store_->GetWriteLatency(); }
   bool IsFileDeleted() const override { return device_ != nullptr && device_->IsFileDeleted(); }
   Task<Result<>> RaiseWriteCounter(uint64_t minimum) override {
     return store_->RaiseWriteCounter(minimum);

@@ -21,6 +21,8 @@ class LocalDisk {
   // Set once the disk has stopped permanently.
   virtual std::optional<Error> GetFailure() const = 0;
   virtual bool IsMakingProgress() const = 0;
+  // The shortest time that any of its last few durable writes took.
+  virtual Duration GetWriteLatency() const { return {}; }
   // Whether the disk works, but its contents end with this process.
   virtual bool IsFileDeleted() const { return false; }
   // Durably raises the write counter to at least `minimum`.
