@@ -94,11 +94,15 @@ def main() -> None:
     parser.add_argument("directory", type=Path)
     parser.add_argument("--nodes", type=int, default=6)
     parser.add_argument("--mib", type=int, default=2048, help="of each case")
+    parser.add_argument("--read-ahead-kib", type=int, help="replaces that of the mounts")
     parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE",
                         help="a setting; the loop's CPU time includes its busy polling")
     options = parser.parse_args()
     with start_local_cluster(options.directory, options.nodes, options.set,
-                             f"{8 * options.mib}M"):
+                             f"{8 * options.mib}M") as mounts:
+        for mount in mounts if options.read_ahead_kib else ():
+            Path(f"/sys/class/bdi/0:{os.minor(mount.stat().st_dev)}/read_ahead_kb").write_text(
+                str(options.read_ahead_kib))
         figures = measure_cluster(options.directory, options.nodes, options.mib)
     print_report(**{key: round(value, 2) for key, value in figures.items()})
 

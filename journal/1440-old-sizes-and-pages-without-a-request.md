@@ -35,6 +35,7 @@ size as a peer's truncation. Unlike a wait for the follower's refresh, this need
 So it replaces an old size by one that the file never had. Also, the release waits for the page drop, which waits for a READ, which waits for the release:
 a timeout of 100 ms ended that 190 times in 100 appends. The other design, in which each `write` waits until all followers have refreshed, was not built.
 It would let a starved reader on any node stall the writer.
+With the 1 s bound of `RefreshPeers`, a `close` could do that, for one more round trip. So the case stays an open bug.
 
 ## Old pages after `umount -f`: given up
 
