@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import mmap
 import os
 import random
 import subprocess
@@ -99,3 +100,16 @@ def test_cold_read_uses_peers_unless_disabled(create_cluster):
         peer_bytes = sum(cluster.get_metrics(index)["cache_peer_received_bytes_total"]
                          for index in range(6))
         assert (peer_bytes > 0) == is_cooperative
+
+
+def test_scattered_reads_of_mapping_fetch_a_tenth_of_its_file(cluster):
+    contents = os.urandom(MIB) * 64
+    (cluster.mounts[0] / "layer").write_bytes(contents)
+
+    def read_scattered_bytes():
+        with (open(cluster.mounts[1] / "layer", "rb") as file,
+              mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ) as mapping):
+            for offset in random.Random(0).sample(range(len(contents)), 16):
+                assert mapping[offset] == contents[offset]
+
+    assert get_fetched_bytes(cluster.measure_counters(1, read_scattered_bytes)) < len(contents) / 10

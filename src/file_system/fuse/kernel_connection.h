@@ -49,6 +49,9 @@ class KernelConnection {
 
   // Returns false if the kernel did not receive the reply.
   virtual bool SendReply(uint64_t unique, int posix_errno, std::span<const iovec> segments) = 0;
+  // Sends the data of a READ, possibly from another thread, so later messages can overtake it.
+  // There must be fewer than IOV_MAX `pieces`.
+  virtual Task<> SendLargeReply(uint64_t unique, std::vector<Buffer> pieces) = 0;
   // Zeroes the fields if the next reply is sent after `cutoff`, even if this process is paused.
   virtual void GuardTimeouts(TimePoint cutoff, TimeoutFields attribute_timeout,
                              TimeoutFields entry_timeout) = 0;

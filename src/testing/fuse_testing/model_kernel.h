@@ -6,6 +6,7 @@
 #include <deque>
 #include <map>
 
+#include "base/concatenate_buffers.h"
 #include "fuse/kernel_connection.h"
 #include "fuse/message.h"
 #include "fuse/process_inspector.h"
@@ -95,6 +96,10 @@ class ModelKernel final : public KernelConnection, public ProcessInspector {
 
   const KernelFeatures& GetFeatures() const override { return features_; }
   bool SendReply(uint64_t unique, int posix_errno, std::span<const iovec> segments) override;
+  Task<> SendLargeReply(uint64_t unique, std::vector<Buffer> pieces) override {
+    co_await Sleep(DrawDelay());
+    SendReply(unique, 0, {{MakeByteSegment(ConcatenateBuffers(pieces).GetView())}});
+  }
   void GuardTimeouts(TimePoint cutoff, TimeoutFields attribute_timeout,
                      TimeoutFields entry_timeout) override;
   GrantSlot AddGrant(FuseNodeId /*node*/) override { return {}; }

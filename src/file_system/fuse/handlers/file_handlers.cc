@@ -9,6 +9,7 @@
 
 #include "fuse/handlers/metadata_handlers.h"
 #include "fuse/pages/mapped_stores.h"
+#include "runtime/bulk_work.h"
 #include "runtime/combinators.h"
 
 namespace wutong::fuse {
@@ -74,8 +75,17 @@ Task<Result<>> FileHandlers::HandleRead(Request& request) {
     CO_TRY(co_await CopyToMappedBuffers(context_, request, file->serial_number, arguments.offset,
                                         pieces));
   }
-  SendPieces(request, pieces);
-  for (const Buffer& piece : pieces) read_bytes_ += piece.size();
+  size_t size = 0;
+  for (const Buffer& piece : pieces) size += piece.size();
+  read_bytes_ += static_cast<int64_t>(size);
+  // A drop of the pages waits for their reply. But the kernel's size must not change before a short
+  // reply, and PageChecksums takes the pages of a mappable file as filled.
+  if (!fills_pages || size < arguments.size || context_.checksums.IsMappable(request.inode) ||
+      pieces.size() >= IOV_MAX || !ShouldOffload(size)) {
+    SendPieces(request, pieces);
+  } else if (request.MarkAnswered()) {
+    co_await context_.kernel.SendLargeReply(request.header.unique, pieces);
+  }
   co_return Result<>{};
 }
 

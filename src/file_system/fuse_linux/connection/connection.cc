@@ -17,10 +17,7 @@ void Connection::AttachHandlers(MessageHandlers& handlers) {
 
 bool Connection::SendReply(uint64_t unique, int posix_errno, std::span<const iovec> segments) {
   const int error = WriteMessage(descriptor_.Get(), unique, -posix_errno, segments);
-  // These two mean that the connection was aborted.
-  if (error != 0 && error != ENOENT && error != ENODEV) {
-    Log(LogLevel::kError, "FUSE reply failed: unique={}: {}", unique, std::strerror(error));
-  }
+  ReportReplyError(unique, error);
   return error == 0;
 }
 

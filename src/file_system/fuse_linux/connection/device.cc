@@ -49,6 +49,12 @@ int WriteMessage(int fd, uint64_t unique, int32_t code, std::span<const iovec> s
   return writev(fd, message.data(), static_cast<int>(message.size())) < 0 ? errno : 0;
 }
 
+void ReportReplyError(uint64_t unique, int error) {
+  if (error != 0 && error != ENOENT && error != ENODEV) {
+    Log(LogLevel::kError, "FUSE reply failed: unique={}: {}", unique, std::strerror(error));
+  }
+}
+
 bool InvalidateInode(int fd, FuseNodeId node, int64_t offset, int64_t size) {
   const fuse_notify_inval_inode_out message{
       .ino = std::to_underlying(node), .off = offset, .len = size};

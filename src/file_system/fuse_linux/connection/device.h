@@ -18,6 +18,8 @@ namespace wutong::fuse {
 
 // Writes a reply, or with a `unique` of 0 a notification. Returns 0 or an errno.
 int WriteMessage(int fd, uint64_t unique, int32_t code, std::span<const iovec> segments);
+// Logs such a result, unless it is 0 or means that the connection was aborted.
+void ReportReplyError(uint64_t unique, int error);
 
 // Invalidates the attributes of `node`, and unless `offset` is negative, its pages. Only the latter
 // can block. Returns false if the kernel does not have the inode.

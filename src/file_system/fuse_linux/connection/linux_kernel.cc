@@ -93,6 +93,7 @@ void LinuxKernel::DropPagesOfOpenFiles() {
 }
 
 void LinuxKernel::Disconnect() {
+  large_replies_.WaitForWrites();
   GetWriteBackWorkers().TryStop();
   const auto try_stop = [this] {
     return workers_.TryStop() && final_page_drop_.wait_for(0ns) == std::future_status::ready;

@@ -5,6 +5,7 @@
 
 #include "fuse/kernel_connection.h"
 #include "fuse_linux/connection/connection.h"
+#include "fuse_linux/connection/large_replies.h"
 #include "fuse_linux/connection/mapped_file_descriptors.h"
 #include "fuse_linux/connection/timeout_guard.h"
 #include "fuse_linux/connection/watchdog.h"
@@ -33,6 +34,9 @@ class LinuxKernel final : public KernelConnection {
 
   const KernelFeatures& GetFeatures() const override { return device_.GetFeatures(); }
   bool SendReply(uint64_t unique, int posix_errno, std::span<const iovec> segments) override;
+  Task<> SendLargeReply(uint64_t unique, std::vector<Buffer> pieces) override {
+    return large_replies_.SendReply(device_.GetDescriptor(), unique, std::move(pieces));
+  }
   void GuardTimeouts(TimePoint cutoff, TimeoutFields attribute_timeout,
                      TimeoutFields entry_timeout) override;
   GrantSlot AddGrant(FuseNodeId node) override { return watchdog_->GetGrants().AddGrant(node); }
@@ -82,6 +86,7 @@ class LinuxKernel final : public KernelConnection {
   std::string mount_device_;
   bool has_reported_refresh_failure_ = false;
   std::unique_ptr<MappedFileDescriptors> mapped_files_;
+  LargeReplies large_replies_;
   std::unique_ptr<TimeoutGuard> guard_;
   std::unique_ptr<Watchdog> watchdog_;
   WorkerPool workers_{cloned_fd_.Get()};

@@ -24,7 +24,9 @@ namespace {
 constexpr Duration kWorkerPollInterval = 1ms;
 constexpr Duration kLeaseUpdateInterval = 500ms;
 constexpr Duration kQueueDrainTimeout = 20ms;
-constexpr size_t kReadAheadSize = 4 * kMiB;
+// The kernel also reads this much around each page fault. The node prefetches further for a
+// sequential reader. See journal/1442-bulk-pool-and-readahead.md.
+constexpr size_t kReadAheadSize = 256 * kKiB;
 
 // INIT can only lower the read-ahead. This setting belongs to the one mount, and needs root.
 void RaiseReadAhead(const std::string& mount_device) {
