@@ -82,6 +82,8 @@ def run_command(arguments):
         case ["restart", "wutong"]:
             stop_service()
             start_service()
+        case ["reload", "wutong"]:
+            subprocess.run(read_unit()["Service"]["ExecReload"].split(), cwd="/", check=True)
         case ["disable", "--now", name]:
             subprocess.run([*OFFLINE_SYSTEMCTL, "disable", name], check=True)
             if name == "wutong":

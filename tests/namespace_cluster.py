@@ -38,6 +38,9 @@ class NamespaceCluster(LocalCluster):
     def start_node(self, index):
         self._run_on_node(index, "node", "start")
 
+    def restart_node(self, index):
+        self._run_on_node(index, "node", "restart")
+
     def stop_node(self, index):
         self._run_on_node(index, *get_forced_stop_arguments(local_cluster.WUTONG))
 

@@ -15,7 +15,7 @@ from namespace_cluster import NamespaceCluster
 
 from .checker import find_violations
 from .client_processes import run_client, start_process, verify_tree
-from .faults import DISK_DAMAGE, FAULT_KINDS, draw_faults, inject_fault
+from .faults import DISK_DAMAGE, FAULT_KINDS, RESTART_KINDS, draw_faults, inject_fault
 from .history import Fault, load_faults, load_operations, save_faults
 from .recorded_load import RecordedLoad
 from .report import format_report
@@ -40,7 +40,7 @@ def run_faults(cluster, load, options):
                 DISK_DAMAGE[kind](cluster.get_data_directory(nodes[0]) / "disk")
                 time.sleep(DAMAGE_SECONDS)
                 load.faults.append(Fault(kind, [], start, time.time()))
-            with load.record_fault(kind, nodes):
+            with load.record_fault(kind, [] if kind in RESTART_KINDS else nodes):
                 inject_fault(cluster, kind, nodes, seconds)
     # So that the final reads come from the disks.
     with load.record_fault("kill_all", all_nodes := list(range(cluster.node_count))):

@@ -31,6 +31,11 @@ def stop_nodes(cluster, nodes, seconds):
         cluster.start_node(index)
 
 
+def restart_nodes(cluster, nodes, _seconds):
+    for index in nodes:
+        cluster.restart_node(index)
+
+
 def erase_disk(cluster, nodes, seconds):
     [index] = nodes
     cluster.erase_nodes(index)
@@ -130,7 +135,10 @@ FAULT_KINDS = {
     "pause_two": (pause_nodes, 2), "isolate_two": (isolate_nodes, 2),
     "kill_all": (kill_nodes, None), "pause_all": (pause_nodes, None),
     "crash_loop": (crash_repeatedly, 1), "reimage": (reimage_nodes, 1),
-    "corrupt_disk": (erase_disk, 1), "fail_disk": (erase_disk, 1)}
+    "corrupt_disk": (erase_disk, 1), "fail_disk": (erase_disk, 1),
+    "restart": (restart_nodes, 1), "restart_all": (restart_nodes, None)}
+# The clients keep their descriptors, so these excuse no error on any node.
+RESTART_KINDS = ("restart", "restart_all")
 # These precede the fault of the same name, which replaces the disk. Until then no call may fail.
 DISK_DAMAGE = {"corrupt_disk": corrupt_sectors, "fail_disk": lambda path: os.truncate(path, 0)}
 

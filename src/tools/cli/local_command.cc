@@ -58,6 +58,12 @@ void AddLocalCommands(CLI::App& app) {
   SetAction(start,
             [&arguments] { return StartLocalNode(arguments.directory, arguments.node_index); });
 
+  CLI::App& restart = add_command("restart", "Restart one running node, and keep its open files");
+  restart.footer("Example:\n  wutong local restart /var/tmp/farm 2");
+  restart.add_option("INDEX", arguments.node_index, "The node, from 0")->required();
+  SetAction(restart,
+            [&arguments] { return RestartLocalNode(arguments.directory, arguments.node_index); });
+
   SetAction(add_command("down", "Unmount and stop every node; keep the data"),
             [&arguments] { return RunDown(arguments); });
 }

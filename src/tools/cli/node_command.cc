@@ -9,6 +9,7 @@
 #include "cli/node_process.h"
 #include "cli/node_set_commands.h"
 #include "cli/node_stop.h"
+#include "cli/restart_command.h"
 #include "daemon/daemon.h"
 #include "daemon/exit_reporter.h"
 #include "daemon/node_keys.h"
@@ -204,6 +205,7 @@ void AddNodeCommands(CLI::App& app) {
           "Confirms that they are not running; nodes that still reach only them lose what they "
           "write")
       ->required();
+  AddRestartCommands(app);
 }
 
 }  // namespace wutong::cli

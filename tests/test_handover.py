@@ -1,0 +1,192 @@
+"""`wutong node restart` keeps the mount, with its open files, mappings and locks."""
+
+import contextlib
+import errno
+import fcntl
+import json
+import mmap
+import os
+import shutil
+import signal
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+from local_cluster import WUTONG, is_waiting_for_reply, run_wutong, wait_until
+from posix_support import get_errno, requires_root, run_command
+from remote_interpreter import RemoteInterpreter
+
+LOCK = "fcntl.flock(file, fcntl.LOCK_EX)"
+WORKLOADS = Path(__file__).with_name("restart_workloads.py")
+
+
+def restart_node(cluster, index=2):
+    run_wutong("local", "restart", cluster.directory, index)
+
+
+def list_interrupted_paths(mount):
+    failures = json.loads(run_wutong("interrupted", mount, "--json").stdout)
+    return {file["path"] for failure in failures for file in failure["files"]}
+
+
+def test_open_files_continue(cluster):
+    peer, _, mount = cluster.mounts
+    (peer / "shot").mkdir()
+    for name in ("texture", "replaced", "changed", "mapped", *map(str, range(3000, 3300))):
+        (peer / "shot" / name).write_bytes(name.encode())
+    with contextlib.ExitStack() as stack:
+        def open_file(name, mode):
+            return stack.enter_context(open(mount / "shot" / name, mode, buffering=0))
+
+        readers = {name: open_file(name, "rb") for name in ("texture", "replaced", "changed")}
+        changed_mapping = mmap.mmap(readers["changed"].fileno(), 0, access=mmap.ACCESS_READ)
+        assert changed_mapping[:] == b"changed"
+        log, unlinked = open_file("log", "ab"), open_file("unlinked", "w+b")
+        mapping = stack.enter_context(mmap.mmap(open_file("mapped", "r+b").fileno(), 0))
+        directory = os.open(mount / "shot", os.O_PATH)
+        os.unlink("unlinked", dir_fd=directory)
+        (peer / "shot/replaced").unlink()
+        expected_names = sorted(os.listdir(mount / "shot"))
+        listing = stack.enter_context(os.scandir(mount / "shot"))
+        names = [next(listing).name]
+        identity = cluster.get_pid(2), mount.stat().st_dev
+
+        for index in range(2):
+            log.write(b"line\n")
+            unlinked.write(b"data")
+            mapping[index] = ord("X")
+            restart_node(cluster)
+            assert (peer / "shot/mapped").read_bytes()[index] == ord("X")
+
+        assert (cluster.get_pid(2), mount.stat().st_dev) == identity
+        (peer / "shot/changed").write_bytes(b"by peer")
+        assert {name: file.read() for name, file in readers.items()} == {
+            "texture": b"texture", "replaced": b"replaced", "changed": b"by peer"}
+        assert changed_mapping[:] == b"by peer"
+        assert os.pread(unlinked.fileno(), 100, 0) == b"datadata"
+        assert os.stat("texture", dir_fd=directory).st_size == len("texture")
+        assert sorted(names + [entry.name for entry in listing]) == expected_names
+        log.write(b"end\n")
+        mapping[2] = ord("X")
+        mapping.flush()
+        changed_mapping.close()
+        os.close(directory)
+    assert (peer / "shot/log").read_bytes() == b"line\nline\nend\n"
+    assert (peer / "shot/mapped").read_bytes() == b"XXXped"
+    wait_until(lambda: not list_interrupted_paths(peer))
+    cluster.check_file_system()
+
+
+def test_locks_and_their_waiters_continue(cluster):
+    paths = [mount / "lock" for mount in cluster.mounts]
+    paths[2].touch()
+    with (RemoteInterpreter(paths[2]) as holder, RemoteInterpreter(paths[2]) as local_waiter,
+          RemoteInterpreter(paths[2]) as signalled_waiter,
+          RemoteInterpreter(paths[0]) as peer_waiter):
+        assert holder.evaluate_expression(LOCK) == "None"
+        assert holder.evaluate_expression("fcntl.lockf(file, fcntl.LOCK_EX, 1, 5)") == "None"
+        waiters = [local_waiter, peer_waiter]
+        for waiter in (*waiters, signalled_waiter):
+            waiter.send_expression(f"{LOCK} or (file.read(), fcntl.flock(file, fcntl.LOCK_UN))[0]")
+            wait_until(lambda: is_waiting_for_reply(waiter.process.pid))
+        restart_node(cluster)
+
+        signalled_waiter.process.send_signal(signal.SIGUSR1)
+        assert signalled_waiter.read_result() == "EINTR"
+        with open(paths[1], "r+b") as file:
+            assert get_errno(fcntl.lockf, file, fcntl.LOCK_EX | fcntl.LOCK_NB, 1, 5) == errno.EAGAIN
+            fcntl.lockf(file, fcntl.LOCK_EX | fcntl.LOCK_NB, 1, 6)
+        assert holder.evaluate_expression("file.write(b'guarded')") == "7"
+        assert holder.evaluate_expression("fcntl.flock(file, fcntl.LOCK_UN)") == "None"
+        assert [waiter.read_result() for waiter in waiters] == ["b'guarded'"] * 2
+
+
+def test_lost_lock_stays_lost_and_crash_ends_kept_lock(cluster):
+    mount = cluster.mounts[2]
+    for name in ("lost", "kept"):
+        (mount / name).touch()
+    with RemoteInterpreter(mount / "lost") as former, RemoteInterpreter(mount / "kept") as holder:
+        assert former.evaluate_expression(LOCK) == "None"
+        with cluster.keep_nodes_paused(2):
+            wait_until(lambda: cluster.get_node_statuses()[2]["state"] == "down")
+        cluster.wait_for_recovery()
+        assert holder.evaluate_expression(LOCK) == "None"
+        restart_node(cluster)
+        make_directory = f"os.mkdir('{mount}/new') or os.rmdir('{mount}/new')"
+        assert former.evaluate_expression("file.write(b'late')") == "EIO"
+        assert former.evaluate_expression(make_directory) == "EIO"
+        assert holder.evaluate_expression(make_directory) == "None"
+
+        cluster.kill_nodes(2)
+        assert holder.evaluate_expression("file.write(b'late')") in ("ENOTCONN", "ECONNABORTED")
+        cluster.start_node(2)
+        assert holder.evaluate_expression(make_directory) == "EIO"
+
+
+@requires_root
+def test_bind_mounts_and_nested_mounts_continue(cluster, tmp_path):
+    mount = cluster.mounts[2]
+    (mount / "scratch").mkdir()
+    run_command("mount", "-t", "tmpfs", "none", mount / "scratch")
+    (mount / "scratch/local").touch()
+    run_command("mount", "--bind", mount, tmp_path)
+    try:
+        restart_node(cluster)
+        (tmp_path / "frame").write_text("frame")
+        assert os.listdir(mount / "scratch") == ["local"]
+    finally:
+        run_command("umount", tmp_path, mount / "scratch")
+    assert (cluster.mounts[0] / "frame").read_text() == "frame"
+
+
+def test_node_runs_program_of_command_and_leaves_no_process_behind(cluster, local_directory):
+    process = Path(f"/proc/{cluster.get_pid(2)}")
+    children = process / "task" / process.name / "children"
+    child_count = len(children.read_text().split())
+    program = shutil.copy(WUTONG, local_directory)
+    run_command(program, "node", "restart", "--config", cluster.get_config_path(2))
+    assert os.readlink(process / "exe") == str(program)
+    wait_until(lambda: len(children.read_text().split()) == child_count)
+    cluster.stop_node(2)
+    assert get_errno(os.listdir, cluster.mounts[2]) == errno.ENOTCONN
+
+
+@pytest.mark.parametrize("setting, cause", [("allows_other_users = false", "needs a stop"),
+                                            ("unknown_setting = 1", "unknown_setting")])
+def test_node_keeps_running_if_its_next_program_cannot_take_over(cluster, setting, cause):
+    config_path = cluster.get_config_path(2)
+    config = config_path.read_text()
+    with open(cluster.mounts[2] / "frame", "wb", buffering=0) as file:
+        config_path.write_text(f"{setting}\n{config}")
+        request = json.dumps({"command": "restart", "program": str(WUTONG),
+                              "config": str(config_path)})
+        response = cluster.send_admin_request(2, request.encode())
+        config_path.write_text(config)
+        assert cause in response["error"]
+        file.write(b"frame")
+    assert (cluster.mounts[0] / "frame").read_bytes() == b"frame"
+
+
+@pytest.mark.skipif(os.environ.get("WUTONG_FULL_SIZE") != "1", reason="saturates several cores")
+def test_workloads_see_no_error_while_every_node_restarts(cluster):
+    workloads = [subprocess.Popen([sys.executable, WORKLOADS, mount, str(index)],
+                                  stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
+                 for index, mount in enumerate(cluster.mounts)]
+    try:
+        assert [workload.stdout.readline() for workload in workloads] == ["started\n"] * 3
+        for index in (2, 1, 0):
+            restart_node(cluster, index)
+            cluster.wait_for_health()
+        for workload in workloads:
+            workload.stdin.close()
+        reports = [json.loads(workload.stdout.readline()) for workload in workloads]
+    finally:
+        for workload in workloads:
+            workload.kill()
+            workload.wait(60)
+    print(reports)
+    assert [report["errors"] for report in reports] == [[]] * 3
+    run_command(sys.executable, WORKLOADS, "--verify", cluster.mounts[0], json.dumps(reports))
+    cluster.check_file_system()
