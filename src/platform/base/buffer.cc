@@ -13,7 +13,7 @@ namespace wutong {
 // Uses glibc's heap even where jemalloc has replaced malloc. That heap has huge pages and no size
 // classes, which suits large buffers but not small objects (journal/161-two-heaps.md).
 Buffer Buffer::AllocateLarge(size_t size) {
-#if __has_feature(address_sanitizer)
+#if __has_feature(address_sanitizer) || __has_feature(thread_sanitizer)
   return {std::make_shared_for_overwrite<char[]>(size), size};
 #else
   char* const bytes = static_cast<char*>(__libc_malloc(size));
