@@ -62,7 +62,13 @@ Node::Node(NodeEnvironment environment, NodeOptions options, std::unique_ptr<rpc
                      .memory_budget_bytes = budget_.store_bytes,
                      .index_cache_bytes = budget_.index_bytes,
                      .journal_bytes = options_.journal_bytes,
-                     .format1_index = options_.format1_index},
+                     .format1_index = options_.format1_index,
+                     .may_stamp_batches =
+                         [this] {
+                           return incarnation_ &&
+                                  incarnation_->membership->GetMap().feature_level >=
+                                      store::kStampedBatchFeatureLevel;
+                         }},
                     environment_.wrap_store),
       scope_(environment_.loop) {
   fs::FileSystemOptions file_system_options = options_.file_system;
