@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Times find, du, ls -lR and wutong rm -r on trees of several shapes and sizes.
+"""Times find, du, ls -lR, wutong du and wutong rm on trees of several shapes and sizes.
 
 Prints JSON lines. The cluster is restarted before each walk, so no node has a cached lock or
 block.
@@ -7,7 +7,9 @@ block.
 
 import argparse
 import itertools
+import json
 import os
+import subprocess
 import time
 from collections.abc import Iterator
 from concurrent.futures import ProcessPoolExecutor
@@ -88,6 +90,36 @@ def time_removal(wutong: Path, tree: Path) -> float:
     return time.monotonic() - start_time
 
 
+def time_list_removal(wutong: Path, tree: Path) -> float:
+    """Returns the duration in seconds, with that of the find that lists the files."""
+    start_time = time.monotonic()
+    paths = run_command("find", tree, "-type", "f", "-print0")
+    subprocess.run([wutong, "rm", "--stdin", "-0", "--rate=0"], input=paths, text=True, check=True)
+    seconds = time.monotonic() - start_time
+    run_command(wutong, "rm", "-r", tree)
+    return seconds
+
+
+def time_usage_scan(wutong: Path, tree: Path, file_count: int) -> float:
+    """Returns the duration in seconds. The scan also reads the cluster's other trees."""
+    start_time = time.monotonic()
+    found_count = json.loads(run_command(wutong, "du", "--json", tree))["file_count"]
+    if found_count != file_count:
+        raise RuntimeError(f"wutong du {tree}: found_count={found_count}, expected {file_count}")
+    return time.monotonic() - start_time
+
+
+def time_program(program: str, wutong: Path, tree: Path, file_count: int) -> float:
+    match program:
+        case "rm":
+            return time_removal(wutong, tree)
+        case "rm-list":
+            return time_list_removal(wutong, tree)
+        case "wutong-du":
+            return time_usage_scan(wutong, tree, file_count)
+    return time_walk(program, tree, file_count)
+
+
 def parse_options() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("cluster", type=Path,
@@ -95,7 +127,8 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--shapes", nargs="+", choices=SHAPES, default=["flat"])
     parser.add_argument("--files", nargs="+", type=int, default=[100_000, 1_000_000],
                         help="file counts, each a multiple of 1000")
-    parser.add_argument("--programs", nargs="+", choices=[*PROGRAMS, "rm"], default=list(PROGRAMS),
+    parser.add_argument("--programs", nargs="+", default=list(PROGRAMS),
+                        choices=[*PROGRAMS, "wutong-du", "rm", "rm-list"],
                         help="after rm, the tree is created again for the next run")
     parser.add_argument("--runs", type=int, default=3, help="0 only creates the trees")
     parser.add_argument("--wutong", nargs="+", type=Path, default=[WUTONG],
@@ -127,8 +160,7 @@ def main() -> None:
                 range(options.runs), trees, options.programs, options.wutong):
             tree = prepare_tree(shape, file_count)
             restart_cluster(wutong, cluster)
-            seconds = (time_removal(wutong, tree) if program == "rm"
-                       else time_walk(program, tree, file_count))
+            seconds = time_program(program, wutong, tree, file_count)
             print_report(wutong=wutong.name, shape=shape, files=file_count, program=program,
                          per_second=round(file_count / seconds),
                          peak_resident_mib=round(get_resident_mib(cluster, NODE_COUNT - 1, True)))

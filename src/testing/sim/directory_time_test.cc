@@ -148,7 +148,8 @@ TEST(DirectoryTimeMasterTest, RiseOfFeatureLevelEndsTimeThatReaderHasCached) {
   const Duration cached_time = farm.GetModifyTime(2);
   const Duration estimated_time = farm.GetModifyTime(1);
   ASSERT_GT(estimated_time, cached_time);
-  farm.TryCall(1, &PathClient::GetAttributes, "/shot/absent");  // A path walk settles nothing.
+  // A path walk settles nothing.
+  EXPECT_FALSE(farm.TryCall(1, &PathClient::GetAttributes, "/shot/absent").has_value());
   ASSERT_EQ(farm.GetMembership(0).GetMap().feature_level, 2U);
 
   farm.RunFor(1s);

@@ -4,6 +4,7 @@
 
 #include "fs/names/directory_times.h"
 #include "fs/permissions.h"
+#include "fs/stored_size.h"
 
 namespace wutong::fs {
 
@@ -128,10 +129,7 @@ Attributes MakeAttributes(Session& session, const LockedInode& locked) {
     }
     return attributes;
   }
-  if (!inode.stale_pages.empty()) {
-    status.allocated_bytes = std::min(status.allocated_bytes, status.size);
-  }
-  status.allocated_bytes += inode.inline_data.size();
+  status.allocated_bytes = GetStoredBytes(inode);
   const std::shared_ptr<OpenFile> file = session.open_files.FindFile(attributes.inode);
   if (file && file->buffer.HasUncommittedData()) {
     status.size = std::max(status.size, file->buffer.GetUncommittedEnd());
