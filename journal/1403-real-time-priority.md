@@ -16,7 +16,7 @@ A thread of priority 2 checks every 50 ms, so the bounds hold even if the loop s
 | Danger | Bound | Rejected |
 | --- | --- | --- |
 | A spinning or flooded loop | It has the priority for at most 90% of one CPU and a quarter of all. | `RLIMIT_RTTIME` restarts at each sleep, so a flood evades it. |
-| Hundreds of nodes on one machine, each within its share | A real-time thread waits only if others have every CPU. A loop that has waited for over a quarter of its CPU time pauses for 250 ms. | `/proc/stat` does not separate real-time from other time. |
+| Hundreds of nodes on one machine, each within its share | A real-time thread waits only if others have every CPU. A loop that has waited for over a quarter of its CPU time pauses for a part of the next 50 ms that grows with the wait. All nodes take those intervals from one clock, so their pauses coincide. | `/proc/stat` does not separate real-time from other time. The first version paused for 250 ms: a hypervisor's stalls count as such waits too, and one paused node delays most publishes. |
 | Scans of `/proc`, etcd and other children | `SCHED_RESET_ON_FORK`. It also resets the nice value, which the pools and children restore. | Promoting all threads |
 
 The disk's threads have no budget of their own: they only make system calls for bytes that the loop has already handled, and follow its priority.

@@ -99,6 +99,8 @@ def test_write_back_on_detached_mount_drops_no_page(cluster, call, is_detached_f
         lock = open_file("lock", "wb")
         if is_detached_first:
             run_command("umount", "--lazy", cluster.mounts[0])
+            # Unlike a create, this open waits for the node's new mount, which syncfs would block.
+            open_file("lock", "r+b")
         target = open_file("target", "w+b")
         target.truncate(mmap.PAGESIZE)
         mapping = files.enter_context(mmap.mmap(target.fileno(), 0))

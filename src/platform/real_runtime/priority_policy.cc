@@ -11,7 +11,7 @@ constexpr Duration kInterval = 50ms;
 constexpr Duration kActiveInterval = 20ms;
 constexpr double kMinActiveCpuShare = 0.05;
 // The cost of reading /proc/stat grows with the CPUs and interrupts of the machine.
-constexpr Duration kTicksInterval = 500ms;
+constexpr Duration kTicksInterval = 1s;
 constexpr int64_t kMinTickCount = 24;
 constexpr double kMaxIdleShareForPromotion = 0.08;
 constexpr double kMinIdleShareForDemotion = 0.2;
@@ -21,11 +21,12 @@ constexpr double kMaxShareOfOneCpu = 0.9;
 constexpr double kMaxShareOfAllCpus = 0.25;
 
 // A real-time thread waits only while other such threads have every CPU, as with hundreds of nodes
-// on one machine. They would then starve the programs that they serve.
+// on one machine. They would then starve the programs that they serve, so they all pause at the
+// start of the next interval. The pause is short, because a hypervisor also causes such waits.
 constexpr double kMaxWaitPerCpuTime = 0.25;
-constexpr double kMaxWaitPerWallTime = 0.005;
-constexpr Duration kMaxExcessWaitTime = 20ms;
-constexpr Duration kContentionPause = 250ms;
+constexpr double kMaxWaitPerWallTime = 0.04;
+constexpr double kPausePerExcessWait = 2;
+constexpr double kMaxPauseShare = 0.9;
 
 Duration ScaleDuration(Duration duration, double factor) {
   return std::chrono::duration_cast<Duration>(duration * factor);
@@ -45,14 +46,13 @@ void PriorityPolicy::RecordThreadTimes(TimePoint now, ThreadTimes times) {
   if (!was_real_time) return;
 
   pause_end_time_ = now + ScaleDuration(cpu_time, 1 / max_cpu_share_) - wall_time;
-  excess_wait_time_ += times.run_queue_time - previous.run_queue_time -
-                       ScaleDuration(cpu_time, kMaxWaitPerCpuTime) -
-                       ScaleDuration(wall_time, kMaxWaitPerWallTime);
-  if (excess_wait_time_ > kMaxExcessWaitTime) {
-    pause_end_time_ = std::max(pause_end_time_, now + kContentionPause);
-    excess_wait_time_ = 0ns;
-  }
-  excess_wait_time_ = std::max(excess_wait_time_, 0ns);
+  const Duration excess_wait_time = times.run_queue_time - previous.run_queue_time -
+                                    ScaleDuration(cpu_time, kMaxWaitPerCpuTime) -
+                                    ScaleDuration(wall_time, kMaxWaitPerWallTime);
+  if (excess_wait_time <= 0ns || wall_time <= 0ns) return;
+  const double pause_share =
+      std::min(kPausePerExcessWait * excess_wait_time / wall_time, kMaxPauseShare);
+  pause_end_time_ = std::max(pause_end_time_, now + ScaleDuration(kInterval, pause_share));
 }
 
 bool PriorityPolicy::NeedsCpuTicks() const {
@@ -72,7 +72,9 @@ void PriorityPolicy::RecordCpuTicks(CpuTicks ticks) {
 
 Duration PriorityPolicy::GetInterval() const {
   if (pause_end_time_ > now_) return pause_end_time_ - now_;
-  return is_loop_active_ && !is_machine_busy_ ? kActiveInterval : kInterval;
+  if (is_loop_active_ && !is_machine_busy_) return kActiveInterval;
+  // The nodes of a machine share the clock, and so the intervals.
+  return kInterval - (now_.time_since_epoch() % kInterval);
 }
 
 }  // namespace wutong::real_runtime

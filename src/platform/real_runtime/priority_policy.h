@@ -40,7 +40,6 @@ class PriorityPolicy {
   TimePoint now_;
   ThreadTimes times_;
   bool is_loop_active_ = false;
-  Duration excess_wait_time_{};
   TimePoint pause_end_time_;
 
   CpuTicks ticks_;

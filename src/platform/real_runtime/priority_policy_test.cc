@@ -54,7 +54,7 @@ TEST(PriorityPolicyTest, PromotesOnlyWhileMachineIsBusy) {
   runner.RunLoad({.cpu_share = 0.5}, 40ms);
   EXPECT_EQ(runner.RunLoad({.cpu_share = 0.5, .wait_share = 0.05}, 10s), 1);
   EXPECT_EQ(runner.RunLoad({.idle_share = 0.15}, 10s), 1);
-  runner.RunLoad({.idle_share = 0.5}, 1s);
+  runner.RunLoad({.idle_share = 0.5}, 2s);
   EXPECT_EQ(runner.RunLoad({.idle_share = 0.5}, 10s), 0);
 }
 
@@ -65,7 +65,14 @@ TEST(PriorityPolicyTest, SpinningLoopHasBoundedShare) {
 }
 
 TEST(PriorityPolicyTest, LoopsThatWaitForEachOtherAreMostlyDemoted) {
-  EXPECT_LT(PolicyRunner(32).RunLoad({.cpu_share = 0.08, .wait_share = 0.3}, 60s), 0.3);
+  EXPECT_LT(PolicyRunner(32).RunLoad({.cpu_share = 0.08, .wait_share = 0.5}, 60s), 0.3);
+}
+
+TEST(PriorityPolicyTest, StallOfHypervisorCausesOnlyShortPause) {
+  PolicyRunner runner(32);
+  runner.RunLoad({.cpu_share = 0.1}, 1s);
+  runner.RunLoad({.wait_share = 1}, 50ms);
+  EXPECT_GT(runner.RunLoad({.cpu_share = 0.1}, 1s), 0.95);
 }
 
 }  // namespace
