@@ -282,6 +282,28 @@ def test_dead_node_dead_disk_and_retirement(farm):
 
 
 @requires_root
+def test_weekend_and_cloud_nodes(farm):
+    first, second, third, fourth = farm.create_cluster(4)
+    begin_maintenance, wait_for_nodes, end_maintenance, ask = read_runbook(
+        "Power off a part of the farm")
+    first.run_script(ask, nodes=fourth.name)
+    first.run_script(begin_maintenance, nodes=f"{third.name} {fourth.name}")
+    third.power_off()
+    join_node, replace_key = read_runbook("Cloud nodes")
+    cloud_machine = farm.join_machine(first, join_node)
+    farm.publish_frames(first, cloud_machine)
+    farm.verify_frames(second)
+    cloud_machine.run_script(replace_key)
+    farm.verify_frames(cloud_machine)
+    cloud_machine.power_off()
+
+    third.power_on()
+    first.run_script(end_maintenance, node=fourth.name)
+    first.run_script(wait_for_nodes)
+    farm.verify_frames(third, fourth)
+
+
+@requires_root
 def test_replace_controller(farm):
     first, second, third = farm.create_cluster(3)
     remove_node, join_node = read_runbook("Replace a controller")

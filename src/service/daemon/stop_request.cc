@@ -15,6 +15,16 @@ constexpr Duration kLastReplicaTimeout = 10s;
 // A node without a last replica asks only because of concurrent stops.
 constexpr Duration kRedundantNodeTimeout = cluster::kLeaseDuration;
 
+// Such a controller starts no copy for a stop.
+bool HasOldController(const cluster::ClusterMap& map) {
+  constexpr uint32_t kCopyFeatureLevel = 3;
+  return std::ranges::any_of(map.nodes, [](const auto& entry) {
+    const cluster::NodeRecord& node = entry.second;
+    return node.is_controller && node.incarnation != 0 &&
+           node.max_feature_level < kCopyFeatureLevel;
+  });
+}
+
 // The controller may count the node as leaving, so it stops even if the command is interrupted.
 monitor::Json BeginStop() {
   kill(getpid(), SIGTERM);
@@ -33,13 +43,16 @@ Task<Result<monitor::Json>> HandleStopRequest(node::Node& node) {
   if (!map.HasDisk(id) || (last_replica_count == 0 && !membership.HasLease()))
     co_return BeginStop();
 
+  const bool has_old_controller = HasOldController(map);
   const rpc::CallHeader header{
       .sender_node = id, .sender = membership.GetIncarnation(), .epoch = map.epoch};
   const Result<bool> may_leave = co_await cluster::RequestLeaveAfterCopy(
       node.GetRpcEndpoint(), node.GetControllers(), header,
       last_replica_count > 0 ? kLastReplicaTimeout : kRedundantNodeTimeout);
   if (may_leave.value_or(true)) co_return BeginStop();
-  co_return monitor::Json{{"is_stopping", false}, {"last_replica_count", last_replica_count}};
+  co_return monitor::Json{{"is_stopping", false},
+                          {"last_replica_count", last_replica_count},
+                          {"has_old_controller", has_old_controller}};
 }
 
 }  // namespace wutong::daemon
