@@ -45,7 +45,7 @@ On a shared machine with a load average near 100, with the cluster and its clien
 | Case | Result |
 | --- | --- |
 | Drain beside publishes, locked counters, split appends and a busy mapper | 18 to 44 ms in 8 restarts, and 294 ms after a failed attempt in one |
-| From the drain's end until the node has joined again | 0.29 s on a standby controller, 0.73 s on the active one |
+| From the drain's end until the node has joined again | 0.29 to 0.74 s in four restarts of controllers |
 | The campaign, 4 nodes, 10 restarts, 92,172 operations | No violation and no failed call. The longest operation of each round took 0.85 to 2.06 s; several consist of many calls. |
 
 ## The crash is not covered

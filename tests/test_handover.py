@@ -125,6 +125,24 @@ def test_lost_lock_stays_lost_and_crash_ends_kept_lock(cluster):
         assert holder.evaluate_expression(make_directory) == "EIO"
 
 
+def test_working_directory_follows_move_by_peer(cluster):
+    peer, _, mount = cluster.mounts
+    (peer / "old/shot").mkdir(parents=True)
+    (peer / "new").mkdir()
+    with RemoteInterpreter("/dev/null") as shell:
+        assert shell.evaluate_expression(f"os.chdir('{mount}/old/shot')") == "None"
+        restart_node(cluster)
+        (peer / "old/shot").rename(peer / "new/shot")
+        wait_until(lambda: shell.evaluate_expression("os.getcwd()") == f"'{mount}/new/shot'", 10)
+
+
+def test_restart_replaces_dead_mount(cluster):
+    run_wutong("umount", cluster.mounts[2])
+    restart_node(cluster)
+    (cluster.mounts[2] / "frame").touch()
+    assert os.listdir(cluster.mounts[0]) == ["frame"]
+
+
 @requires_root
 def test_bind_mounts_and_nested_mounts_continue(cluster, tmp_path):
     mount = cluster.mounts[2]

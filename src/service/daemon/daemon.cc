@@ -308,7 +308,7 @@ Result<bool> RunNode(config::NodeConfig config, std::optional<SavedNode> saved,
   if (saved && saved->mount) {
     node->GetFileSystem().RestoreFiles(std::move(saved->files));
     TRY(mount.ContinueMount(*saved->mount));
-  } else if (!saved) {
+  } else {
     TRY(mount.MountAtStart());
   }
   saved.reset();

@@ -254,6 +254,7 @@ void RequestDispatcher::RestoreState(const SavedHandlers& saved,
     // A peer may have changed the file since the previous process had its lock.
     InvalidateInode(std::to_underlying(inode.node));
   }
+  working_directories_.RecordLostNameLock(std::nullopt);
 }
 
 }  // namespace wutong::fuse
