@@ -154,6 +154,8 @@ the [manual](../README.md#manual) describes the present.
 - [Writable mappings before Linux 6.6](213-write-through.md)
 - [A namespace for each layer](281-namespaces.md)
 - [A file's timeouts outlived their lock](402-no-timeouts-for-files.md)
+- [Timeouts for the attributes of files](1441-timeouts-for-file-attributes.md)
+- [Bulk work off the event loop, and a smaller readahead](1442-bulk-pool-and-readahead.md)
 - [A node refuses to mount on a restricted host](1220-host-requirements.md)
 - [Mapped stores from before a fence replaced a rerun's bytes](1241-mapped-pages-across-a-fence.md)
 - [A split write interleaved with a peer's, and a crash left a prefix of an append](1242-split-writes-and-peers.md)
@@ -193,6 +195,7 @@ the [manual](../README.md#manual) describes the present.
 - [The tests on real mounts run from one queue](1190-one-queue-for-ci.md)
 - [The campaign could not see a dropped write of a process without a lock](1360-bystanders-in-the-campaign.md)
 - [Which known issues have no fix](1370-which-known-issues-have-no-fix.md)
+- [Old sizes and pages that the kernel uses without a request](1440-old-sizes-and-pages-without-a-request.md)
 
 ## Single bugs
 
