@@ -63,6 +63,8 @@ TEST_F(LastCopyCheckerTest, DetectsPlaceholder) {
 }
 
 TEST_F(LastCopyCheckerTest, CorruptCopyDoesNotCount) {
+  // In the journal, parity would repair the block.
+  CallStore(0, [](store::BlockStore& store) { return store.RefreshDigests(); });
   sim_runtime::SimulatedDisk& disk =
       farm_.GetMachine(farm_.ListReplicaIndexes(kGroup)[0]).GetDisk();
   for (const auto& [page_index, page] : disk.CopyImage()) {
