@@ -34,6 +34,8 @@ void GroupMaster::Start() {
 void GroupMaster::Stop() {
   mastership_->has_ended = true;
   rebuilt_.Set();
+  activated_.Set();
+  report_completed_.NotifyAll();
   collector_->AbandonRounds();
 }
 
@@ -65,7 +67,30 @@ void GroupMaster::HandleDepartures() {
 void GroupMaster::CompleteReport(Incarnation client) {
   if (unreported_.erase(client) == 0) return;
   if (has_requested_reports_) mastership_->EndWait(client);
+  if (auto entry = pending_reports_.extract(client)) {
+    PendingReport& report = entry.mapped();
+    const cluster::ClusterMap& map = mastership_->membership.GetMap();
+    if (map.MayHoldLocks(client)) table_->ApplyReport(client, report.locks, report.inherited_names);
+    if (!map.IsLive(client)) report.postponed_requests.clear();
+    for (ClientBody& request : report.postponed_requests) CHECK(!HandleMessage(client, request));
+  }
+  report_completed_.NotifyAll();
   ActivateIfRebuilt();
+}
+
+void GroupMaster::InheritTable(const std::vector<LockHolder>& holders) {
+  if (has_table_ || mastership_->has_ended) return;
+  for (const LockHolder& holder : holders) {
+    if (!unreported_.contains(holder.client)) continue;
+    table_->AddHolder(holder);
+    pending_reports_[holder.client].inherited_names.push_back(holder.lock.name);
+  }
+  // The controller relays no empty report while it waits for that of a silent client.
+  for (const auto& [client, report] : pending_reports_) {
+    mastership_->Send(client, RequestReportMessage{});
+  }
+  ++mastership_->membership.GetLoop().GetMetrics().GetValue("lock_inherited_tables_total");
+  Activate();
 }
 
 bool GroupMaster::RequestReports() {
@@ -83,6 +108,12 @@ bool GroupMaster::RequestReports() {
 void GroupMaster::ActivateIfRebuilt() {
   if (!unreported_.empty()) return;
   rebuilt_.Set();
+  Activate();
+}
+
+void GroupMaster::Activate() {
+  if (mastership_->has_ended || std::exchange(has_table_, true)) return;
+  activated_.Set();
   table_->Activate();
 }
 
@@ -93,7 +124,7 @@ Task<> GroupMaster::LoadFencedLocks(Self /*self*/, std::vector<Incarnation> inca
     const auto locks = co_await LoadStoredLocks(*mastership_, fenced);
     if (mastership_->has_ended) co_return;
     if (!locks || !unreported_.contains(fenced)) continue;
-    table_->AddReportedLocks(fenced, *locks);
+    pending_reports_[fenced].locks = *locks;
     CompleteReport(fenced);
   }
 }
@@ -120,29 +151,48 @@ Task<> GroupMaster::CleanUpStoredLocks(Self /*self*/) {
 }
 
 std::optional<Task<>> GroupMaster::HandleMessage(Incarnation client, ClientBody& body) {
-  if (const auto* request = std::get_if<AcquireMessage>(&body)) {
+  if (auto* stage = std::get_if<StageMessage>(&body)) {
+    return StageBlock(shared_from_this(), client, std::move(stage->block));
+  }
+  if (unreported_.contains(client)) {
+    HandleMessageBeforeReport(client, body);
+  } else if (const auto* request = std::get_if<AcquireMessage>(&body)) {
     table_->Acquire(client, *request);
   } else if (const auto* release = std::get_if<ReleaseMessage>(&body)) {
     table_->Release(client, *release);
   } else if (const auto* read = std::get_if<ReadMessage>(&body)) {
-    if (!read->acquires_if_absent || !rebuilt_.IsSet() ||
-        !table_->TryAcquireAbsent(client, *read)) {
+    if (!read->acquires_if_absent || !has_table_ || !table_->TryAcquireAbsent(client, *read)) {
       Spawn(ServeRead(shared_from_this(), client, *read));
     }
-  } else if (auto* stage = std::get_if<StageMessage>(&body)) {
-    return StageBlock(shared_from_this(), client, std::move(stage->block));
   } else if (const auto* scan = std::get_if<ScanMessage>(&body)) {
     Spawn(ServeScan(shared_from_this(), client, *scan));
   } else if (const auto* collected = std::get_if<CollectedMessage>(&body)) {
     collector_->HandleAnswer(client, collected->round_id);
   } else if (const auto* cancel = std::get_if<CancelMessage>(&body)) {
     table_->Cancel(client, *cancel);
-  } else if (unreported_.contains(client)) {
-    const auto& report = std::get<ReportMessage>(body);
-    table_->AddReportedLocks(client, report.locks);
-    if (report.is_last) CompleteReport(client);
   }
   return std::nullopt;
+}
+
+// The report supersedes the releases that precede it.
+void GroupMaster::HandleMessageBeforeReport(Incarnation client, ClientBody& body) {
+  if (const auto* report = std::get_if<ReportMessage>(&body)) {
+    std::ranges::copy(report->locks, std::back_inserter(pending_reports_[client].locks));
+    if (report->is_last) CompleteReport(client);
+  } else if (!std::holds_alternative<ReleaseMessage>(body)) {
+    std::vector<ClientBody>& requests = pending_reports_[client].postponed_requests;
+    if (has_table_ && requests.empty()) mastership_->Send(client, RequestReportMessage{});
+    requests.push_back(std::move(body));
+  }
+}
+
+// Such a client may not know this master yet, and would drop its CollectMessage.
+Task<> GroupMaster::WaitForReportsOfWriters(BlockRange range) {
+  const auto is_unreported = [this](Incarnation client) { return unreported_.contains(client); };
+  while (!mastership_->has_ended &&
+         std::ranges::any_of(table_->ListWriters(range, /*excluded=*/0), is_unreported)) {
+    co_await report_completed_.Wait();
+  }
 }
 
 // The release that follows must not be handled unless the block is staged, so this returns only on
@@ -160,7 +210,8 @@ Task<> GroupMaster::StageBlock(Self /*self*/, Incarnation writer, Block block) {
 
 Task<> GroupMaster::ServeRead(Self /*self*/, Incarnation client, ReadMessage read) {
   if (!rebuilt_.IsSet()) {
-    co_await rebuilt_.Wait();
+    co_await activated_.Wait();
+    co_await WaitForReportsOfWriters({read.name});
     if (read.acquires_if_absent && table_->TryAcquireAbsent(client, read)) co_return;
   }
   co_await collector_->Collect({read.name}, client);
@@ -172,7 +223,10 @@ Task<> GroupMaster::ServeRead(Self /*self*/, Incarnation client, ReadMessage rea
 }
 
 Task<> GroupMaster::ServeScan(Self /*self*/, Incarnation client, ScanMessage scan) {
-  co_await rebuilt_.Wait();
+  co_await activated_.Wait();
+  if (scan.collects_from_holders && !rebuilt_.IsSet()) {
+    co_await WaitForReportsOfWriters(scan.request.range);
+  }
   if (scan.collects_from_holders) co_await collector_->Collect(scan.request.range, client);
   std::optional<SharedScans::Request> request(std::in_place, mastership_->scans,
                                               mastership_->primary_epoch, scan.request);
@@ -199,7 +253,7 @@ void GroupMaster::SendPage(Incarnation client, RequestId id, Result<ScanPage> pa
 
 LockStatus GroupMaster::GetStatus(BlockNumber name) const {
   LockStatus status = table_->GetStatus(name);
-  status.unreported.assign(unreported_.begin(), unreported_.end());
+  if (!has_table_) status.unreported.assign(unreported_.begin(), unreported_.end());
   return status;
 }
 

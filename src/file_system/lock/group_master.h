@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <memory>
 #include <set>
 
@@ -10,7 +11,8 @@
 namespace wutong::lock {
 
 // The master of one group for one primary epoch. It first rebuilds the lock table from the clients'
-// reports, and then serves locks, reads and scans. Must be owned by a shared_ptr.
+// reports, or inherits that of the previous master, and then serves locks, reads and scans. The
+// requests of a client wait for its own report. Must be owned by a shared_ptr.
 class GroupMaster : public std::enable_shared_from_this<GroupMaster> {
  public:
   GroupMaster(std::shared_ptr<Mastership> mastership, block::BlockClient& block_client,
@@ -25,6 +27,11 @@ class GroupMaster : public std::enable_shared_from_this<GroupMaster> {
   // Asks the live clients that have not reported. Returns false if there are none.
   bool RequestReports();
   bool IsRebuilt() const { return rebuilt_.IsSet(); }
+  // Starts to serve with the final `holders` of the previous master, whose staged blocks must be
+  // staged here. Each client's report replaces its entries.
+  void InheritTable(const std::vector<LockHolder>& holders);
+  // Whether the table has every right that a client may believe it holds.
+  bool HasTable() const { return has_table_; }
 
   // See ClientSessions::Handler.
   std::optional<Task<>> HandleMessage(Incarnation client, ClientBody& body);
@@ -36,12 +43,22 @@ class GroupMaster : public std::enable_shared_from_this<GroupMaster> {
  private:
   using Self = std::shared_ptr<GroupMaster>;
 
+  // Of a client that has not reported.
+  struct PendingReport {
+    std::vector<HeldLock> locks;
+    std::vector<BlockNumber> inherited_names;
+    std::vector<ClientBody> postponed_requests;
+  };
+
   void Spawn(Task<> task) { mastership_->membership.GetScope().Spawn(std::move(task)); }
   Task<> StageBlock(Self self, Incarnation writer, Block block);
   Task<> ServeRead(Self self, Incarnation client, ReadMessage read);
   Task<> ServeScan(Self self, Incarnation client, ScanMessage scan);
   void SendPage(Incarnation client, RequestId id, Result<ScanPage> page);
 
+  void HandleMessageBeforeReport(Incarnation client, ClientBody& body);
+  Task<> WaitForReportsOfWriters(BlockRange range);
+  void Activate();
   void ActivateIfRebuilt();
   Task<> LoadFencedLocks(Self self, std::vector<Incarnation> incarnations);
   Task<> StoreFencedLocks(Self self, std::vector<Incarnation> incarnations);
@@ -53,7 +70,11 @@ class GroupMaster : public std::enable_shared_from_this<GroupMaster> {
   std::shared_ptr<LockTable> table_;
   std::shared_ptr<BlockCollector> collector_;
   std::set<Incarnation> unreported_;
+  std::map<Incarnation, PendingReport> pending_reports_;
+  Condition report_completed_;
   bool has_requested_reports_ = false;
+  bool has_table_ = false;
+  Event activated_;               // Also set when the mastership ends.
   std::set<Incarnation> fenced_;  // Those whose logs are not replayed.
   Event rebuilt_;                 // Also set when the mastership ends.
   bool may_have_stored_locks_ = false;

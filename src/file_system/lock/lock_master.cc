@@ -6,12 +6,16 @@
 
 #include "lock/group_master.h"
 #include "lock/report_collection.h"
+#include "lock/table_handover.h"
+#include "runtime/combinators.h"
 
 namespace wutong::lock {
 namespace {
 
 constexpr Duration kEvictionInterval = 200ms;
 constexpr Duration kStatusQueryTimeout = 3s;
+// The groups of a leaving node have no master meanwhile.
+constexpr Duration kLeaveHandoverTimeout = 300ms;
 
 class MultiGroupLockMaster final : public LockMaster, private ClientSessions::Handler {
  public:
@@ -23,7 +27,9 @@ class MultiGroupLockMaster final : public LockMaster, private ClientSessions::Ha
         lock_count_(membership.GetLoop().GetMetrics().GetValue("lock_master_locks")),
         block_client_(std::move(block_client)),
         scans_(options.max_page_count),
-        sessions_(membership, *this, options.max_page_count) {
+        sessions_(membership, *this, options.max_page_count),
+        table_receiver_(membership, groups_) {
+    membership_.SetLeaveHook([this] { return HandOverAllTables(); });
     membership_.Serve<LockStatusRequest>(
         [this](rpc::CallHeader /*header*/, LockStatusRequest request) {
           return GetStatus(request.name);
@@ -75,6 +81,9 @@ class MultiGroupLockMaster final : public LockMaster, private ClientSessions::Ha
           continue;
         }
         old->second->Stop();
+        if (const std::optional<NodeId> primary = record.GetPrimary()) {
+          membership_.GetScope().Spawn(SendTable(old->second, {*primary}));
+        }
         groups_.erase(old);
       }
       if (is_primary) new_groups.push_back(group);
@@ -95,6 +104,23 @@ class MultiGroupLockMaster final : public LockMaster, private ClientSessions::Ha
     for (auto& [epoch, masters] : rebuilding) {
       membership_.GetScope().Spawn(CollectReports(membership_, epoch, std::move(masters)));
     }
+    table_receiver_.HandleMapChange(changed_groups);
+  }
+
+  // Without a lease, this node grants and stages nothing, so its tables are final.
+  Task<> HandOverAllTables() {
+    CHECK(!membership_.HasLease());
+    std::vector<Task<>> tasks;
+    for (const auto& [group, master] : groups_) {
+      cluster::NodeList successors;
+      for (const cluster::Replica& replica : membership_.GetMap().groups[group].write_set) {
+        if (replica.is_complete && replica.node != membership_.GetNodeId()) {
+          successors.push_back(replica.node);
+        }
+      }
+      tasks.push_back(SendTable(master, std::move(successors)));
+    }
+    co_await RunWithTimeout(WhenAll(std::move(tasks)), kLeaveHandoverTimeout);
   }
 
   // Returns whether an incarnation has been fenced or replayed since the last call.
@@ -134,6 +160,7 @@ class MultiGroupLockMaster final : public LockMaster, private ClientSessions::Ha
   SharedScans scans_;
   ClientSessions sessions_;
   GroupMasters groups_;
+  TableReceiver table_receiver_;
   std::vector<std::pair<Incarnation, cluster::IncarnationState>> incarnation_states_;  // Sorted.
   bool has_table_size_check_ = false;
 };

@@ -114,6 +114,11 @@ void LockState::RemoveRights(Incarnation client, LockRights rights, TimePoint no
   }
 }
 
+void LockState::CancelRevokes(Incarnation client) {
+  const auto holder = FindHolder(client);
+  if (holder != holders_.end() && holder->client == client) holder->revoked = 0;
+}
+
 void LockState::AddRequest(Request request) {
   if (!queue_) queue_ = std::make_unique<Queue>();
   queue_->requests.push_back(request);

@@ -47,6 +47,9 @@ class LockState {
 
   void AddRights(Incarnation client, LockRights rights);
   void RemoveRights(Incarnation client, LockRights rights, TimePoint now);
+  // Forgets the revokes that `client` has been sent, so that TakeRevokes repeats those still
+  // needed.
+  void CancelRevokes(Incarnation client);
   void AddRequest(Request request);
   // Gives `block` to the first of the next TakeGrants that grants S. Does nothing without a
   // request.

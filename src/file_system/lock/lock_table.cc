@@ -48,8 +48,27 @@ void LockTable::RemoveRights(LockState& state, Incarnation client, LockRights ri
   state.RemoveRights(client, rights, mastership_->GetTime());
 }
 
-void LockTable::AddReportedLocks(Incarnation client, const std::vector<HeldLock>& locks) {
-  for (const HeldLock& lock : locks) locks_[lock.name].state.AddRights(client, lock.rights);
+void LockTable::AddHolder(const LockHolder& holder) {
+  locks_[holder.lock.name].state.AddRights(holder.client, holder.lock.rights);
+}
+
+void LockTable::ApplyReport(Incarnation client, const std::vector<HeldLock>& locks,
+                            const std::vector<BlockNumber>& inherited_names) {
+  std::map<BlockNumber, LockRights> reported_rights;
+  for (const HeldLock& lock : locks) {
+    AddHolder({client, lock});
+    if (!inherited_names.empty()) reported_rights[lock.name] |= lock.rights;
+  }
+  for (const BlockNumber name : inherited_names) {
+    const auto lock = locks_.find(name);
+    if (lock == locks_.end()) continue;
+    LockState& state = lock->second.state;
+    // The client has dropped any revoke that arrived before it knew this master.
+    if ((state.GetHolder(client).revoked & ~kOpen) != 0) mastership_->EndWait(client);
+    state.CancelRevokes(client);
+    RemoveRights(state, client, ~reported_rights[name]);
+    AdvanceLock(lock);
+  }
 }
 
 // Grants and revokes what it can, and may erase `lock`.
@@ -204,6 +223,16 @@ std::vector<HeldLock> LockTable::ListHeldLocks(Incarnation client) const {
     }
   }
   return held_locks;
+}
+
+std::vector<LockHolder> LockTable::ListHolders() const {
+  std::vector<LockHolder> holders;
+  for (const auto& [name, entry] : locks_) {
+    for (const LockState::Holder& holder : entry.state.GetHolders()) {
+      holders.push_back({holder.client, {name, holder.rights}});
+    }
+  }
+  return holders;
 }
 
 LockStatus LockTable::GetStatus(BlockNumber name) const {

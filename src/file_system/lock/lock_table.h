@@ -9,6 +9,11 @@
 
 namespace wutong::lock {
 
+struct LockHolder {
+  Incarnation client = 0;
+  HeldLock lock;
+};
+
 // The locks of one group at its master. It queues requests from the start, and grants once it has
 // been activated. Must be owned by a shared_ptr.
 class LockTable : public std::enable_shared_from_this<LockTable> {
@@ -24,7 +29,10 @@ class LockTable : public std::enable_shared_from_this<LockTable> {
   // Answers `read`, with kModeX if the block is absent. Returns false, having done nothing, if the
   // lock is in use.
   bool TryAcquireAbsent(Incarnation client, const ReadMessage& read);
-  void AddReportedLocks(Incarnation client, const std::vector<HeldLock>& locks);
+  void AddHolder(const LockHolder& holder);
+  // Makes `locks` the rights of `client`, which has rights only on `inherited_names` so far.
+  void ApplyReport(Incarnation client, const std::vector<HeldLock>& locks,
+                   const std::vector<BlockNumber>& inherited_names);
 
   // Removes the requests of incarnations that are not live, and the rights of replayed ones.
   void RemoveDepartedClients();
@@ -35,6 +43,7 @@ class LockTable : public std::enable_shared_from_this<LockTable> {
   // The holders of kWrite in `range` other than `excluded`, sorted.
   std::vector<Incarnation> ListWriters(BlockRange range, Incarnation excluded) const;
   std::vector<HeldLock> ListHeldLocks(Incarnation client) const;
+  std::vector<LockHolder> ListHolders() const;
   LockStatus GetStatus(BlockNumber name) const;
 
  private:

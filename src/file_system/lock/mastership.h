@@ -18,6 +18,7 @@ class Mastership {
         scans(scans),
         group(group),
         primary_epoch(membership.GetMap().groups[group].primary_epoch),
+        disk(membership.GetMap().groups[group].FindPrimaryReplica()->disk),
         sessions_(sessions) {}
 
   TimePoint GetTime() const { return membership.GetLoop().GetTime(); }
@@ -70,6 +71,7 @@ class Mastership {
   SharedScans& scans;
   const GroupId group;
   const Epoch primary_epoch;
+  const cluster::DiskId disk;  // Of the primary replica.
   bool has_ended = false;
 
  private:
