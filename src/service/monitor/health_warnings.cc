@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "cluster/controller/slow_node_detector.h"
 #include "monitor/storage_warnings.h"
 
 namespace wutong::monitor {
@@ -98,6 +99,19 @@ std::optional<HealthWarning> CheckMajorityMargin(const cluster::ClusterStatus& s
                            : "stop no voting controller, and start or replace the others"};
 }
 
+std::optional<HealthWarning> DescribeSlowNodes(const cluster::ClusterStatus& status) {
+  Names names;
+  for (const cluster::NodeStatus& node : status.nodes) {
+    if (!node.record.slowness.IsSlow()) continue;
+    names.push_back(fmt::format("{} [{}]", node.record.name,
+                                cluster::GetSlowCauseName(node.record.slowness.cause)));
+  }
+  if (names.empty()) return std::nullopt;
+  return HealthWarning{"NODE_SLOW", false, "slower than the others: " + DescribeNodes(names),
+                       "check that part of the machine; until it recovers, it masters no locks and "
+                       "gets no new blocks"};
+}
+
 void AddMapWarnings(const cluster::ClusterStatus& status, std::vector<HealthWarning>& warnings) {
   const auto& [awaited_nodes, nodes_beyond_map, diverged_nodes] = status.map_problems;
   if (!awaited_nodes.empty()) {
@@ -189,6 +203,7 @@ std::vector<HealthWarning> ListHealthWarnings(const cluster::ClusterStatus& stat
       "NODE_ON_PROBATION", "failed repeatedly",
       "read its log; it gets its replicas back when it has kept running, after 10 minutes at most",
       [](const cluster::NodeStatus& node) { return !node.record.stability.IsTrusted(); });
+  if (auto warning = DescribeSlowNodes(status)) warnings.push_back(*std::move(warning));
   warn_about_nodes(
       "CONTROLLER_DOWN", "controller down",
       "start or replace it: the cluster stops without a majority of its controllers",

@@ -74,6 +74,7 @@ ClusterMember::ClusterMember(EventLoop& loop, rpc::RpcEndpoint& rpc,
       search_time_(loop.GetTime() + kSearchDelay),
       search_interval_(kSearchInterval),
       peer_monitor_(loop, rpc, map_, admission.node),
+      latency_monitor_(loop, rpc, map_, admission.node, *options_.disks),
       counter_witness_(loop, options_, map_),
       next_map_saver_(loop, options_),
       internal_scope_(loop),
@@ -126,6 +127,7 @@ Task<> ClusterMember::Leave(bool waits_for_replicas) {
     }
   }
   ReleaseLease();
+  if (leave_hook_ && !fenced_.IsSet()) co_await leave_hook_();
   // If the request fails, the incarnation is fenced when its lease expires.
   if (!fenced_.IsSet()) std::ignore = co_await link_->Call(MakeHeader(0), LeaveRequest{});
   SetFenced();
@@ -351,6 +353,7 @@ Task<> ClusterMember::SendHeartbeats() {
         .join_id = join_id_,
         .known_tick = tick_};
     if (!scope_.IsClosed()) request.preallocated_bytes = GetPreallocatedBytes();
+    request.latencies = latency_monitor_.SampleLatencies();
     request.accepted_connection_count =
         loop_.GetMetrics().GetValue(rpc::kAcceptedConnectionsMetric);
     // Heartbeats overlap, so that one slow answer does not delay the next renewal.
@@ -387,6 +390,8 @@ Task<> ClusterMember::SendHeartbeat(size_t controller_index, HeartbeatRequest re
     co_return;
   }
   search_time_ = loop_.GetTime() + kSearchDelay;
+  latency_monitor_.RecordHeartbeatDelay(loop_.GetTime() - send_time - response->hold_time);
+  if (response->requests_measurement) latency_monitor_.RequestMeasurement();
   if (send_time > last_answered_time_) {
     last_answered_time_ = send_time;
     second_connection_time_ = send_time + kSecondConnectionDelay;

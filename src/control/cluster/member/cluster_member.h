@@ -10,6 +10,7 @@
 #include "cluster/member/controller_link.h"
 #include "cluster/member/counter_witness.h"
 #include "cluster/member/join.h"
+#include "cluster/member/latency_monitor.h"
 #include "cluster/member/next_map_saver.h"
 #include "cluster/member/peer_monitor.h"
 #include "cluster/protocol.h"
@@ -134,6 +135,7 @@ class ClusterMember final : public Membership {
   Event fenced_;
 
   PeerMonitor peer_monitor_;
+  LatencyMonitor latency_monitor_;
   CounterWitness counter_witness_;
   NextMapSaver next_map_saver_;
   uint64_t saved_tick_ = 0;

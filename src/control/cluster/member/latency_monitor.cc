@@ -1,0 +1,165 @@
+#include "cluster/member/latency_monitor.h"
+
+#include <array>
+#include <ranges>
+#include <set>
+
+#include "cluster/member/local_disks.h"
+#include "cluster/protocol.h"
+#include "runtime/combinators.h"
+
+namespace wutong::cluster {
+namespace {
+
+constexpr size_t kReferencePeerCount = 3;
+constexpr Duration kSampleInterval = 25ms;
+constexpr Duration kProbeTimeout = 500ms;
+// A measurement without any slow sample ends after this many intervals.
+constexpr int kMinSampleCount = 12;
+// Long enough for three retransmissions on each path at a loss of 10%.
+constexpr Duration kMaxMeasurementTime = 3s;
+// The pause between measurements doubles, which bounds their cost while every node is overloaded.
+constexpr Duration kMinPause = 250ms;
+constexpr Duration kMaxPause = 8s;
+constexpr Duration kPauseLifetime = 20s;
+static_assert(kMaxPause + kMaxMeasurementTime < kMaxLatencyAge);
+
+}  // namespace
+
+// Keeps the highest few samples, so that a single pause makes no node slow.
+class LatencyMonitor::DelaySeries {
+ public:
+  void AddSample(Duration delay) {
+    highest_.front() = std::max(highest_.front(), delay);
+    std::ranges::sort(highest_);
+  }
+  Duration GetRepeatedDelay() const { return highest_.front(); }
+  bool HasSlowSample() const { return highest_.back() >= kMinSlowDelay || is_waiting; }
+
+  bool is_waiting = false;  // For the first sample.
+
+ private:
+  std::array<Duration, 3> highest_{};
+};
+
+LatencyMonitor::LatencyMonitor(EventLoop& loop, rpc::RpcEndpoint& rpc, const ClusterMap& map,
+                               NodeId own_node, const LocalDisks& disks)
+    : rpc_(rpc), map_(map), own_node_(own_node), disks_(disks), scope_(loop) {
+  scope_.Spawn(RunMeasurements());
+}
+
+void LatencyMonitor::RecordHeartbeatDelay(Duration delay) {
+  latencies_.heartbeat_delay = std::max<Duration>(delay, 0s);
+  if (delay >= kMinSlowDelay) RequestMeasurement();
+}
+
+NodeLatencies LatencyMonitor::SampleLatencies() {
+  latencies_.disk_latency = 0s;
+  for (const std::shared_ptr<LocalDisk>& disk : disks_.ListMapDisks()) {
+    latencies_.disk_latency = std::max(latencies_.disk_latency, disk->GetWriteLatency());
+  }
+  const auto record = map_.nodes.find(own_node_);
+  if (latencies_.disk_latency >= kMinSlowDiskLatency ||
+      std::max(latencies_.loop_delay, latencies_.network_delay) >= kMinSlowDelay ||
+      (record != map_.nodes.end() && record->second.slowness.IsSlow())) {
+    RequestMeasurement();
+  }
+  return latencies_;
+}
+
+void LatencyMonitor::RequestMeasurement() {
+  is_requested_ = true;
+  requested_.NotifyAll();
+}
+
+Task<> LatencyMonitor::RunMeasurements() {
+  EventLoop& loop = scope_.GetLoop();
+  for (Duration pause = kMinPause;; pause = std::min(2 * pause, kMaxPause)) {
+    const TimePoint idle_start = loop.GetTime();
+    while (!std::exchange(is_requested_, false)) co_await requested_.Wait();
+    if (loop.GetTime() - idle_start > kPauseLifetime) pause = kMinPause;
+    std::vector<Address> peers = SelectReferencePeers();
+    if (peers.empty()) {
+      latencies_.loop_delay = latencies_.network_delay = 0s;
+      continue;
+    }
+    ++loop.GetMetrics().GetValue("node_latency_measurements_total");
+    std::vector<Task<>> tasks;
+    tasks.push_back(MeasureDelays(std::move(peers)));
+    tasks.push_back(ProbeSlowDisks());
+    co_await WhenAll(std::move(tasks));
+    co_await Sleep(pause);
+  }
+}
+
+// A demoted or idle disk would otherwise keep the latency of its last writes.
+Task<> LatencyMonitor::ProbeSlowDisks() const {
+  const EventLoop& loop = scope_.GetLoop();
+  const TimePoint deadline = loop.GetTime() + kMaxMeasurementTime;
+  for (const std::shared_ptr<LocalDisk>& disk : disks_.ListMapDisks()) {
+    if (disk->GetWriteLatency() < kMinSlowDiskLatency) continue;
+    // LocalDisks handles a failure.
+    std::ignore = co_await RunWithTimeout(
+        disk->RaiseWriteCounter(disk->GetStatus().write_counter + 1), deadline - loop.GetTime());
+  }
+}
+
+Task<> LatencyMonitor::MeasureDelays(std::vector<Address> peers) {
+  EventLoop& loop = scope_.GetLoop();
+  DelaySeries loop_delays;
+  std::array<DelaySeries, kReferencePeerCount> round_trips;
+  const auto get_network_delay = [&round_trips] {
+    return std::ranges::min(round_trips | std::views::transform(&DelaySeries::GetRepeatedDelay));
+  };
+  TaskScope probes(loop);
+  for (size_t index = 0; index < peers.size(); ++index) {
+    probes.Spawn(ProbePeer(peers[index], round_trips[index]));
+  }
+  const TimePoint deadline = loop.GetTime() + kMaxMeasurementTime;
+  for (int count = 1; loop.GetTime() < deadline; ++count) {
+    const TimePoint due_time = loop.GetTime() + kSampleInterval;
+    co_await Sleep(kSampleInterval);
+    loop_delays.AddSample(loop.GetTime() - due_time);
+    if (std::max(loop_delays.GetRepeatedDelay(), get_network_delay()) >= kMinSlowDelay) break;
+    if (count >= kMinSampleCount && !loop_delays.HasSlowSample() &&
+        std::ranges::none_of(round_trips, &DelaySeries::HasSlowSample)) {
+      break;
+    }
+  }
+  latencies_.loop_delay = loop_delays.GetRepeatedDelay();
+  latencies_.network_delay = get_network_delay();
+}
+
+// On the foreground connection, whose delays are those of the peers' calls.
+Task<> LatencyMonitor::ProbePeer(Address address, DelaySeries& series) {
+  const EventLoop& loop = scope_.GetLoop();
+  for (series.is_waiting = true;; co_await Sleep(kSampleInterval)) {
+    const TimePoint start_time = loop.GetTime();
+    std::ignore = co_await rpc_.Call(address, {}, ReachabilityProbeRequest{},
+                                     {rpc::Channel::kForeground, kProbeTimeout});
+    series.AddSample(loop.GetTime() - start_time);
+    series.is_waiting = false;
+  }
+}
+
+// Returns storage nodes that are far apart in the map, and so probably in different racks, or none
+// if there are too few.
+std::vector<Address> LatencyMonitor::SelectReferencePeers() const {
+  std::set<NodeId> unique_nodes;
+  for (const DiskRecord& disk : map_.disks | std::views::values) {
+    if (disk.state == DiskState::kOnline && disk.node != own_node_ &&
+        !map_.nodes.at(disk.node).slowness.IsSlow()) {
+      unique_nodes.insert(disk.node);
+    }
+  }
+  const std::vector<NodeId> nodes(unique_nodes.begin(), unique_nodes.end());
+  std::vector<Address> addresses;
+  if (nodes.size() < kReferencePeerCount) return addresses;
+  for (size_t index = 0; index < kReferencePeerCount; ++index) {
+    const size_t offset = own_node_ + (index * nodes.size() / kReferencePeerCount);
+    addresses.push_back(map_.nodes.at(nodes[offset % nodes.size()]).address);
+  }
+  return addresses;
+}
+
+}  // namespace wutong::cluster
