@@ -117,11 +117,14 @@ TEST(WrongTakeoverTest, NoGroupIsWritableInBothClusters) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(split_group_count, 0), "split_group_count");
 }
 
-// An open bug: the controller takes the cut for congestion, and postpones its evictions.
-TEST(RackPartitionTest, DelaysCallByUnderSixSeconds) {
+// Returns the time until no call across a cut between two racks is pending.
+Duration MeasureRackPartition(bool has_failure_domains) {
   constexpr size_t kRackSize = 4;
   SimulatedCluster cluster({.node_count = 3 * kRackSize, .completes_replicas = true});
-  ASSERT_TRUE(cluster.StartAll());
+  for (size_t index = 0; has_failure_domains && index < cluster.GetNodeCount(); ++index) {
+    cluster.GetNode(index).join_options.failure_domain = std::to_string(index / kRackSize);
+  }
+  CHECK(cluster.StartAll() && cluster.WaitUntilHealthy());
   sim_runtime::Simulator& simulator = cluster.GetSimulator();
   simulator.RunFor(5s);
   // The first rack has the controllers, and reaches both others.
@@ -140,8 +143,25 @@ TEST(RackPartitionTest, DelaysCallByUnderSixSeconds) {
   const auto is_call_pending = [&](const auto& pair) {
     return cluster.GetLatestMap().IsLive(pair.first) && cluster.GetLatestMap().IsLive(pair.second);
   };
-  ASSERT_TRUE(cluster.WaitUntil([&] { return std::ranges::none_of(pairs, is_call_pending); }, 20s));
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(simulator.GetTime() - start_time, 6s), "start_time");
+  EXPECT_TRUE(cluster.WaitUntil([&] { return std::ranges::none_of(pairs, is_call_pending); }, 20s));
+  std::set<std::string> fenced_domains;
+  for (const auto& [id, node] : cluster.GetLatestMap().nodes) {
+    if (node.incarnation == 0) fenced_domains.insert(node.failure_domain);
+  }
+  EXPECT_TRUE(!has_failure_domains || fenced_domains.size() == 1);
+  return simulator.GetTime() - start_time;
+}
+
+TEST(RackPartitionTest, EvictsOneSideWithinSixSeconds) {
+  EXPECT_LT(MeasureRackPartition(/*has_failure_domains=*/true), 6s);
+  const ScopedRuleRemoval removal("cut_is_no_congestion");
+  EXPECT_GT(MeasureRackPartition(/*has_failure_domains=*/true), 6s);
+}
+
+// An open bug: the controller takes the cut for congestion, and postpones its evictions.
+TEST(RackPartitionTest, DelaysCallByUnderSixSecondsWithoutFailureDomains) {
+  const Duration delay = MeasureRackPartition(/*has_failure_domains=*/false);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(delay, 6s), "delay");
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, PartialPartitionTest, testing::Range<uint64_t>(1, 21));

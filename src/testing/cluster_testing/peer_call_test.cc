@@ -200,7 +200,6 @@ TEST_P(PeerCallTest, EvictsOneEndOfPathThatDropsLargePacketsUntilItIsRepaired) {
   EXPECT_TRUE(cluster_.WaitUntilHealthy());
 }
 
-// An open bug.
 TEST_P(PeerCallTest, EvictsNodeThatDropsLargePacketsWithinSixSeconds) {
   for (const size_t peer : {0, 2, 3}) StartBulkCalls(peer, {ids_[1]});
   simulator_.RunFor(1s);
@@ -209,7 +208,7 @@ TEST_P(PeerCallTest, EvictsNodeThatDropsLargePacketsWithinSixSeconds) {
                                            cluster_.GetMachine(peer).GetNetwork(), 1400);
   }
   simulator_.RunFor(5500ms);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(ListFencedNodes().empty()), "ListFencedNodes");
+  EXPECT_EQ(ListFencedNodes(), std::vector<size_t>{1});
 }
 
 // An open bug. KeepsSlowNodeWhoseConnectionsAreReset forbids the eviction that would end the call.

@@ -236,7 +236,7 @@ TermUpdate ActiveController::PrepareUpdate() {
     horizon = 0;  // It has advanced without regard to the logs of the restored map.
   }
   if (verifier_.IsVerified()) {
-    detector_.EvictReportedNodes(now);
+    detector_.EvictReportedNodes(draft_, now);
     for (const Incarnation incarnation : detector_.ListExpired(now)) {
       Fence(incarnation, FenceCause::kLeaseExpiry);
     }
@@ -570,7 +570,8 @@ Task<Result<HeartbeatResponse>> ActiveController::HandleHeartbeat(rpc::CallHeade
       .nodes_to_probe = detector_.ListNodesToProbe(header.sender, loop_.GetTime()),
       .write_counters =
           request.disks.empty() ? DiskCounters() : disk_reports_.SelectCounters(first_uuid),
-      .hold_time = loop_.GetTime() - arrival_time};
+      .hold_time = loop_.GetTime() - arrival_time,
+      .requests_measurement = request.is_voting && slow_nodes_.AreHeartbeatsLate()};
 }
 
 // Needs no check of the term: every epoch that it returns is committed.

@@ -7,6 +7,7 @@
 #include <tuple>
 
 #include "base/safety_rules.h"
+#include "cluster/controller/domain_cut.h"
 
 namespace wutong::cluster {
 namespace {
@@ -31,6 +32,7 @@ constexpr size_t kMaxUnreachedPeerCount = 8;
 constexpr size_t kMaxProbedNodeCount = 4;
 // Exceeds a joining node's round of probes.
 constexpr Duration kCounterpartRejoinTime = 8s;
+constexpr Duration kCutLifetime = 1min;
 
 }  // namespace
 
@@ -155,16 +157,31 @@ size_t FailureDetector::CountDisjointReports(const std::vector<Report>& reports)
   return involved.size() / 2;
 }
 
-void FailureDetector::EvictReportedNodes(TimePoint now) {
+bool FailureDetector::DetectDomainCut(const ClusterMap& map, const std::vector<Report>& reports,
+                                      TimePoint now) {
+  std::vector<Link> links;
+  for (const Report& report : reports) {
+    if (report.age < kMinReportAge) continue;
+    links.emplace_back(members_.at(report.reporter).node, members_.at(report.peer).node);
+  }
+  const std::optional<std::string> domain = FindCutDomain(map, links, cut_domain_);
+  if (!domain || !IsRuleEnabled("cut_is_no_congestion")) return false;
+  cut_domain_ = *domain;
+  cut_end_ = now + kCutLifetime;
+  return true;
+}
+
+void FailureDetector::EvictReportedNodes(const ClusterMap& map, TimePoint now) {
   std::vector<Report> reports = ListReports(now);
   // Unrelated pairs of nodes lose contact together if the network is congested. Evictions would add
   // recovery traffic to it.
-  if (CountDisjointReports(reports) >= kMinMassFailureCount) {
+  if (CountDisjointReports(reports) >= kMinMassFailureCount &&
+      !DetectDomainCut(map, reports, now)) {
     congestion_end_ = now + kMassFailureDelay;
   }
   const bool is_congested = now < congestion_end_;
   const Duration eviction_age = kEvictionReportAge + (is_congested ? kMassFailureDelay : 0s);
-  while (EvictMostReportedNode(reports, eviction_age, now)) reports = ListReports(now);
+  while (EvictMostReportedNode(map, reports, eviction_age, now)) reports = ListReports(now);
 
   for (auto& [incarnation, member] : members_) member.oldest_report_start.reset();
   if (is_congested) return;
@@ -183,7 +200,8 @@ size_t FailureDetector::CountEvictedCounterparts(NodeId node) const {
   });
 }
 
-bool FailureDetector::EvictMostReportedNode(const std::vector<Report>& reports,
+bool FailureDetector::EvictMostReportedNode(const ClusterMap& map,
+                                            const std::vector<Report>& reports,
                                             Duration eviction_age, TimePoint now) {
   std::map<Incarnation, std::set<Incarnation>> neighbors;
   std::set<Incarnation> suspects;
@@ -197,7 +215,9 @@ bool FailureDetector::EvictMostReportedNode(const std::vector<Report>& reports,
   }
   if (suspects.empty()) return false;
   const Incarnation evicted = std::ranges::max(suspects, {}, [&](Incarnation suspect) {
-    return std::tuple(neighbors[suspect].size(),
+    const bool is_cut_off =
+        now < cut_end_ && map.nodes.at(members_.at(suspect).node).failure_domain == cut_domain_;
+    return std::tuple(is_cut_off, neighbors[suspect].size(),
                       CountEvictedCounterparts(members_.at(suspect).node),
                       reported.contains(suspect), !members_.at(suspect).is_controller);
   });

@@ -40,7 +40,8 @@ class FailureDetector {
   void StopRenewing(Incarnation incarnation) { members_.at(incarnation).is_evicted = true; }
   // Stops renewing the nodes that are common to the lasting reports of silent peers. The leases of
   // both ends of a report count from its start, so they run out while the controller waits.
-  void EvictReportedNodes(TimePoint now);
+  // `map` gives the failure domains.
+  void EvictReportedNodes(const ClusterMap& map, TimePoint now);
   // Returns the incarnations to fence. Their leases have expired.
   std::vector<Incarnation> ListExpired(TimePoint now);
 
@@ -109,12 +110,18 @@ class FailureDetector {
   // faulty node that calls one peer at a time would otherwise have each of them evicted in turn.
   size_t CountEvictedCounterparts(NodeId node) const;
   // Returns whether a report had reached `eviction_age`.
-  bool EvictMostReportedNode(const std::vector<Report>& reports, Duration eviction_age,
-                             TimePoint now);
+  bool EvictMostReportedNode(const ClusterMap& map, const std::vector<Report>& reports,
+                             Duration eviction_age, TimePoint now);
+  // Returns whether one failure domain's uplink explains all lasting reports.
+  bool DetectDomainCut(const ClusterMap& map, const std::vector<Report>& reports, TimePoint now);
 
   std::map<Incarnation, Member> members_;
   std::map<NodeId, Eviction> evictions_;
   TimePoint congestion_end_;
+  // Until `cut_end_`, this domain's end of a report is evicted. Evictions on both sides of a cut
+  // would take both replicas of some groups.
+  std::string cut_domain_;
+  TimePoint cut_end_;
   TimePoint mass_failure_end_ = TimePoint::min();
   size_t silent_count_ = 0;  // As of the last round.
   TimePoint earliest_fence_time_ = TimePoint::min();

@@ -23,7 +23,7 @@ size_t CountEvictions(size_t pair_count, Duration duration, uint64_t connections
       request.accepted_connection_count = connections_per_second * (now - start) / 1s;
       std::ignore = detector.RecordHeartbeat(id, request, now);
     }
-    detector.EvictReportedNodes(now);
+    detector.EvictReportedNodes({}, now);
   }
   return detector.ListExpired(now).size();
 }

@@ -15,6 +15,10 @@ constexpr Duration kMinSuspiciousConnectDelay = 400ms;
 // Exceeds the time after which TCP repeats a lost SYN.
 constexpr Duration kMaxConnectDelay = 1200ms;
 constexpr size_t kReferencePeerCount = 3;
+// A path that answers a small probe in this time has no queue that could delay a large one by
+// more than the second.
+constexpr Duration kMaxIdleRoundTrip = 20ms;
+constexpr Duration kIdlePathReportDelay = 400ms;
 
 Task<Result<Buffer>> AnswerProbe(rpc::CallHeader /*header*/, ReachabilityProbeRequest request) {
   co_return std::move(request.padding);
@@ -54,7 +58,9 @@ void PeerMonitor::UpdatePeer(NodeId node, bool has_response, bool has_unanswered
   }
   if (const auto probe = probes_.find(record.incarnation); probe != probes_.end()) {
     probe->second.is_peer_silent = !has_response;
-    if (probe->second.is_answered) probes_.erase(probe);
+    if (!probe->second.is_answered) return;
+    probes_.erase(probe);
+    if (has_unanswered_call && !has_response) CheckPath(node);
   } else if (has_unanswered_call && !has_response) {
     probes_.emplace(record.incarnation, Probe());
     scope_.Spawn(ProbeUntilAnswered(record.incarnation, record.address));
@@ -78,9 +84,13 @@ void PeerMonitor::CheckPath(NodeId node) {
 Task<> PeerMonitor::ProbePathUntilAnswered(Incarnation peer, Address address) {
   for (; map_.IsLive(peer); co_await Sleep(kHeartbeatInterval)) {
     // A peer that answers nothing is left to UpdatePeer, and gets no large probes.
+    const TimePoint start_time = scope_.GetLoop().GetTime();
     if (!co_await SendProbe(rpc_, address, rpc::Channel::kPathProbe)) continue;
+    const TimePoint now = scope_.GetLoop().GetTime();
     TimePoint& report_time = path_report_times_.at(peer);
-    report_time = std::min(report_time, scope_.GetLoop().GetTime() + kLeaseDuration);
+    report_time = std::min(
+        report_time,
+        now + (now - start_time <= kMaxIdleRoundTrip ? kIdlePathReportDelay : kLeaseDuration));
     if (co_await ProbePath(rpc_, address)) break;
   }
   path_report_times_.erase(peer);
