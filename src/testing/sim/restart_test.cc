@@ -1,0 +1,140 @@
+// The file system's part of a restart that keeps the open files. See docs/restarts.md.
+#include <fcntl.h>
+
+#include "base/codec.h"
+#include "fs/restart/saved_files.h"
+#include "sim/farm_test_fixture.h"
+
+namespace wutong::sim {
+namespace {
+
+constexpr size_t kPeer = 3;
+constexpr size_t kRestarting = 4;  // Neither is a controller.
+constexpr file_lock::LockedRange kExclusive{file_lock::FileLockType::kExclusive};
+
+Task<> SaveFilesAndLeave(node::Node& node, Buffer& saved) {
+  while (node.GetFileSystem().AdvanceHandover()) co_await Sleep(1ms);
+  saved = Encode(node.GetFileSystem().SaveFiles());
+  co_await node.Leave(/*waits_for_replicas=*/false);
+}
+
+Task<> StoreErrno(Task<Result<>> call, std::optional<int>& posix_errno) {
+  posix_errno = GetErrno(co_await call);
+}
+
+class RestartFarm : public TestFarm {
+ public:
+  RestartFarm() : TestFarm({.node_count = 5}) {
+    Call(kPeer, &PathClient::WriteFile, "/file", "old");
+    handle = Call(kRestarting, &PathClient::Open, "/file", O_RDWR);
+  }
+
+  void EndFirstProcess() {
+    RunTask(kRestarting, SaveFilesAndLeave(*GetNode(kRestarting), saved_));
+    KillNode(kRestarting);
+  }
+
+  void StartNextProcess() {
+    StartNode(kRestarting);
+    GetFileSystem(kRestarting).RestoreFiles(Decode<fs::SavedFiles>(saved_).value());
+  }
+
+  void LockFile() {
+    ASSERT_TRUE(RunTask(kRestarting,
+                        GetFileSystem(kRestarting).SetFileLock({kExclusive, 1, handle}, nullptr)));
+  }
+
+  void StartLockOnPeer(std::optional<int>& posix_errno) {
+    const fs::HandleId peer_handle = Call(kPeer, &PathClient::Open, "/file", O_RDONLY);
+    GetMachine(kPeer).GetScope().Spawn(StoreErrno(
+        GetFileSystem(kPeer).SetFileLock({kExclusive, 1, peer_handle}, nullptr), posix_errno));
+  }
+
+  fs::HandleId handle = 0;
+
+ private:
+  Buffer saved_;
+};
+
+// Returns the errno of a peer's attempt during the restart.
+std::optional<int> TryLockDuringRestart() {
+  RestartFarm farm;
+  farm.LockFile();
+  farm.EndFirstProcess();
+  std::optional<int> posix_errno;
+  farm.StartLockOnPeer(posix_errno);
+  farm.GetSimulator().RunFor(5s);
+  farm.StartNextProcess();
+  farm.Call(kRestarting, &PathClient::Write, farm.handle, 0, "new");
+  farm.GetSimulator().RunFor(1s);
+  return posix_errno;
+}
+
+TEST(RestartTest, PeerGetsNoFileLockOfRestartingNode) {
+  EXPECT_EQ(TryLockDuringRestart(), EAGAIN);
+  const ScopedRuleRemoval removal("restart_reserves_locks");
+  EXPECT_EQ(TryLockDuringRestart(), 0);
+}
+
+TEST(RestartTest, LockIsLostIfReservationExpires) {
+  RestartFarm farm;
+  farm.LockFile();
+  farm.EndFirstProcess();
+  std::optional<int> posix_errno;
+  farm.StartLockOnPeer(posix_errno);
+  ASSERT_TRUE(farm.GetSimulator().RunUntil([&] { return posix_errno == 0; }, 35s));
+  farm.StartNextProcess();
+  EXPECT_EQ(GetErrno(farm.TryCall(kRestarting, &PathClient::Write, farm.handle, 0, "new")), EIO);
+  EXPECT_EQ(farm.Call(kRestarting, &PathClient::ReadFile, "/file"), "old");
+}
+
+TEST(RestartTest, StartWithoutSavedFilesEndsReservation) {
+  RestartFarm farm;
+  farm.LockFile();
+  farm.EndFirstProcess();
+  std::optional<int> posix_errno;
+  farm.StartLockOnPeer(posix_errno);
+  farm.StartNode(kRestarting);
+  EXPECT_TRUE(farm.GetSimulator().RunUntil([&] { return posix_errno == 0; }, 3s));
+}
+
+// Returns the errno of a read after the restart.
+int ReadFileThatPeerHasUnlinked(bool is_unlinked_during_restart) {
+  RestartFarm farm;
+  if (!is_unlinked_during_restart) farm.Call(kPeer, &PathClient::Unlink, "/file");
+  farm.EndFirstProcess();
+  if (is_unlinked_during_restart) farm.Call(kPeer, &PathClient::Unlink, "/file");
+  farm.GetSimulator().RunFor(10s);
+  farm.StartNextProcess();
+  farm.GetSimulator().RunFor(10s);
+  const int posix_errno = GetErrno(farm.TryCall(kRestarting, &PathClient::Read, farm.handle, 0, 3));
+  std::ignore = farm.TryCall(kRestarting, &PathClient::Close, farm.handle);
+  farm.ExpectOnlyRootAfterFrees();
+  return posix_errno;
+}
+
+TEST(RestartTest, UnlinkedFileStaysUntilItIsClosed) {
+  for (const bool is_unlinked_during_restart : {false, true}) {
+    EXPECT_EQ(ReadFileThatPeerHasUnlinked(is_unlinked_during_restart), 0);
+    const ScopedRuleRemoval removal("restart_reserves_inodes");
+    EXPECT_EQ(ReadFileThatPeerHasUnlinked(is_unlinked_during_restart), ESTALE);
+  }
+}
+
+TEST(RestartTest, OpenFileIsListedOnlyIfNextProcessCrashes) {
+  RestartFarm farm;
+  const auto count_records = [&farm] {
+    farm.GetSimulator().RunFor(10s);
+    return farm.RunTask(0, farm.GetFileSystem(0).ListInterruptedWrites({}))->records.size();
+  };
+  farm.Call(kRestarting, &PathClient::Write, farm.handle, 0, "new");
+  farm.EndFirstProcess();
+  EXPECT_EQ(farm.Call(kPeer, &PathClient::ReadFile, "/file"), "new");
+  farm.StartNextProcess();
+  EXPECT_EQ(count_records(), 0);
+  farm.KillNode(kRestarting);
+  EXPECT_EQ(count_records(), 1);
+}
+
+}  // namespace
+}  // namespace wutong::sim
