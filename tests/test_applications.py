@@ -1,7 +1,12 @@
 """Pipeline programs write on one mount, and their output is checked on another."""
 
+import itertools
 import os
+from concurrent.futures import ThreadPoolExecutor
 
+import pytest
+
+from local_cluster import run_wutong
 from posix_support import MIB, run_command, run_in_parallel
 
 FRAME_COUNT = 6
@@ -55,6 +60,19 @@ def test_render_on_several_nodes_equals_local_render(create_cluster, local_direc
     cluster = create_cluster(4)
     hashes, expected_hashes = run_in_parallel(render_shot, [cluster.mounts, [local_directory] * 2])
     assert [len(set(frame_hashes)) for frame_hashes in expected_hashes] == [FRAME_COUNT] * 2
+    assert hashes == expected_hashes
+
+
+@pytest.mark.skipif(os.environ.get("WUTONG_FULL_SIZE") != "1", reason="saturates several cores")
+def test_render_continues_while_its_nodes_restart(create_cluster, local_directory):
+    cluster = create_cluster(4)
+    with ThreadPoolExecutor() as executor:
+        render = executor.submit(run_in_parallel, render_shot,
+                                 [cluster.mounts, [local_directory] * 2])
+        for index in itertools.takewhile(lambda _: not render.done(), itertools.cycle(range(4))):
+            run_wutong("local", "restart", cluster.directory, index)
+            cluster.wait_for_health()
+    hashes, expected_hashes = render.result()
     assert hashes == expected_hashes
 
 
