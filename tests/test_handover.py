@@ -187,6 +187,21 @@ def test_node_keeps_running_if_its_next_program_cannot_take_over(cluster, settin
     assert (cluster.mounts[0] / "frame").read_bytes() == b"frame"
 
 
+@pytest.mark.skipif(os.environ.get("WUTONG_FULL_SIZE") != "1", reason="waits for every timeout")
+def test_stalled_call_refuses_restart_and_completes_later(cluster):
+    path = cluster.mounts[2] / "lock"
+    path.touch()
+    with RemoteInterpreter(path) as holder, RemoteInterpreter(path) as waiter:
+        assert holder.evaluate_expression("file.write(b'data')") == "4"
+        with cluster.keep_nodes_paused(0, 1):
+            waiter.send_expression(f"os.mkdir('{path}.directory')")
+            result = run_wutong("local", "restart", cluster.directory, 2, check=False)
+        assert "has not restarted: a call of thread" in result.stderr
+        assert waiter.read_result() == "None"
+        assert holder.evaluate_expression("file.close()") == "None"
+    assert (cluster.mounts[0] / "lock").read_bytes() == b"data"
+
+
 @pytest.mark.skipif(os.environ.get("WUTONG_FULL_SIZE") != "1", reason="saturates several cores")
 def test_workloads_see_no_error_while_every_node_restarts(cluster):
     workloads = [subprocess.Popen([sys.executable, WORKLOADS, mount, str(index)],
