@@ -16,6 +16,9 @@ readers changes, the node drops its pages, and waits until each thread that coul
 busy ones on one core. None used the mount, but a read after a peer's append took 2.3 to 2.9 s, and a local append 2.1 to 2.4 s. With the filter, that read took 0.1 s on a loaded machine.
 The filter reads `/proc/TID/fd`. It omits a process without a descriptor that has never sent a request for the file, and [the manual](../docs/caching.md#limits) lists that.
 
+**Second wrong guess.** A closed file with many pages first got timeouts too, since its eviction within that second seemed unlikely. But a lookup of its new name after a peer's rename
+coincides with the eviction, and the invalidation then blocked the loop until a fence (`names_inode_eviction_fences_node.py`). Such a file gets none, and its release ends the present one.
+
 Rejected without a trial:
 
 - `FUSE_NOTIFY_STORE` could put the appended bytes into the held page, but it raises the size first.

@@ -92,6 +92,10 @@ bool CacheCoordinator::MayHaveManyPages(const InodeRecord& record) {
 
 void CacheCoordinator::ReleaseLargeFile(FuseNodeId node, uint64_t unique) {
   large_files_.insert(node);
+  // Until the reply, the kernel cannot be evicting the inode.
+  if (const InodePointer record = policy_.inodes.FindRecord(node); record->has_file_timeout) {
+    InvalidateAttributes(record);
+  }
   tasks_.Spawn(kernel_.ReleaseLargeFile(unique));
 }
 
@@ -208,6 +212,8 @@ bool CacheCoordinator::AdmitFileTimeout(InodeRecord& record, const fs::Attribute
                                     ++record.unchanged_request_count > kMinUnchangedRequestCount;
     if (!is_quiet) return false;
     record.RecordUnknownReaders();
+  } else if (large_files_.contains(record.GetNode())) {
+    return false;  // The event loop's invalidation could wait for the eviction of its pages.
   }
   record.has_file_timeout = true;
   return true;
