@@ -20,10 +20,10 @@ Task<Result<>> RecordHistory(const cluster::ClusterMap& map, block::BlockClient&
     if (block::IsCorrupt(stored)) {
       corrupt_blocks.push_back(image.number);
     } else if (const auto references = fs::DecodeReferences(CO_TRY(stored).data)) {
-      retained.insert(references->data_blocks.begin(), references->data_blocks.end());
+      for (const auto& [block, size] : references->data_blocks) retained.insert(block);
     }
   }
-  for (const BlockNumber block : live.data_blocks) retained.erase(block);
+  for (const auto& [block, size] : live.data_blocks) retained.erase(block);
   const fs::InodeNumber owner = live.history.owner == 0 ? number : live.history.owner;
   for (const BlockNumber block : retained) {
     recorder.AddDataReference({.block = block, .file = owner, .page = number, .is_retained = true});

@@ -26,10 +26,10 @@ class SnapshotFarm : public SmallFarm {
     const fs::SnapshotClient client = MakeSnapshotClient(GetFileSystem(index));
     return RunTask(index, client.Call(std::move(request)));
   }
-  PendingCall<bool> StartChange(size_t index, cluster::SnapshotChange change) {
+  PendingCall<void> StartChange(size_t index, cluster::SnapshotChange change) {
     const auto& client = GetMachine(index).Adopt(
         std::make_unique<fs::SnapshotClient>(MakeSnapshotClient(GetFileSystem(index))));
-    return StartTask(index, client.Call(fs::ChangeSnapshotsRequest{std::move(change)}));
+    return StartTask(index, client.ChangeSnapshots(std::move(change)));
   }
   const cluster::SnapshotTable& GetTable(size_t index = 0) {
     return GetMembership(index).GetMap().snapshots;
@@ -172,6 +172,22 @@ TEST(SnapshotTest, FilesThatLiveBetweenTwoSnapshotsHoldNoSpace) {
   EXPECT_EQ(ListBlocksWithHistory(farm).size(), 2);
 }
 
+TEST(SnapshotTest, UsageSeparatesExclusiveFromSharedBytes) {
+  SnapshotFarm farm;
+  for (const char* path : {"/first", "/both", "/live"}) farm.WriteAt(1, path, 0, MakeData(1));
+  const fs::SnapshotId first = farm.Create();
+  farm.Call(1, &PathClient::Unlink, "/first");
+  const fs::SnapshotId second = farm.Create();
+  farm.Call(1, &PathClient::Unlink, "/both");
+  farm.WriteAt(1, "/live", kMiB, "x");
+  farm.RunFor(10s);
+  const fs::SnapshotClient client = MakeSnapshotClient(farm.GetFileSystem(0));
+  fs::SnapshotUsage usage = farm.RunTask(0, client.MeasureUsage()).value();
+  EXPECT_EQ(usage.total_bytes / MakeData(1).size(), 2);
+  EXPECT_EQ(usage.exclusive_bytes[first] / MakeData(1).size(), 1);
+  EXPECT_LT(usage.exclusive_bytes[second], kKiB);
+}
+
 TEST(SnapshotTest, EachHasItsOwnBytesAcrossStalePages) {
   constexpr uint64_t kOffset = 5 * fs::kPageSpan;
   SnapshotFarm farm;
@@ -260,6 +276,18 @@ TEST(SnapshotTest, BadRequestsFail) {
   EXPECT_EQ(get_code(cluster::SnapshotSchedule{UINT32_MAX, 1}), ErrorCode::kInvalidArgument);
   while (farm.GetTable().records.size() < cluster::kMaxSnapshotCount) farm.Create();
   EXPECT_EQ(get_code(cluster::CreateSnapshot{1000, "last"}), ErrorCode::kConflict);
+}
+
+TEST(SnapshotTest, InterruptedRequestDoesNotCreateADeletedOneAgain) {
+  SnapshotFarm farm;
+  const auto call = farm.StartChange(3, cluster::CreateSnapshot{1, "1"});
+  ASSERT_TRUE(farm.GetSimulator().RunUntil([&] { return !farm.GetTable().records.empty(); }, 10s));
+  farm.GetMachine(3).Pause();
+  farm.RunFor(20s);
+  farm.Delete(1);
+  farm.GetMachine(3).Resume();
+  EXPECT_FALSE(farm.WaitForCall(call));
+  EXPECT_THAT(farm.GetTable().records, IsEmpty());
 }
 
 class SnapshotPhaseTest : public testing::TestWithParam<SnapshotPhase> {};

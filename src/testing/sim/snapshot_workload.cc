@@ -100,16 +100,14 @@ Task<Result<>> SnapshotWorkload::RunAction(fs::SnapshotClient client) {
     const fs::SnapshotId id = snapshots_.size() + 1;
     snapshots_[id].start_order = ++last_order_;
     busy_end_time_ = farm_.GetSimulator().GetTime() + 60ms;
-    std::ignore = CO_TRY(co_await client.Call(
-        fs::ChangeSnapshotsRequest{cluster::CreateSnapshot{id, std::to_string(id)}}));
+    CO_TRY(co_await client.ChangeSnapshots(cluster::CreateSnapshot{id, std::to_string(id)}));
     snapshots_[id].ready_order = ++last_order_;
     co_return co_await CheckSnapshot(client, id);
   }
   if (records.empty() || !list.damaged_ids.empty()) co_return {};
   const fs::SnapshotId id = records[random_.GenerateIndex(records.size())].id;
   if (random_.GenerateBool(0.25)) {
-    std::ignore =
-        CO_TRY(co_await client.Call(fs::ChangeSnapshotsRequest{cluster::DeleteSnapshot{id}}));
+    CO_TRY(co_await client.ChangeSnapshots(cluster::DeleteSnapshot{id}));
     co_return {};
   }
   CO_TRY(co_await CheckSnapshot(client, id));
@@ -230,8 +228,7 @@ void SnapshotWorkload::CheckAndDeleteAll() {
       const fs::SnapshotList list = CO_TRY(co_await client.Call(fs::ListSnapshotsRequest{}));
       if (list.table.records.empty()) co_return {};
       for (const cluster::SnapshotRecord& record : list.table.records) {
-        std::ignore = CO_TRY(
-            co_await client.Call(fs::ChangeSnapshotsRequest{cluster::DeleteSnapshot{record.id}}));
+        CO_TRY(co_await client.ChangeSnapshots(cluster::DeleteSnapshot{record.id}));
       }
     }
   };

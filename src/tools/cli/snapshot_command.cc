@@ -65,7 +65,7 @@ Task<Result<>> CreateSnapshot(const fs::SnapshotClient& client,
   EventLoop& loop = co_await GetCurrentLoop();
   const cluster::CreateSnapshot change{
       .id = loop.GenerateRandom(), .name = arguments.name, .time_seconds = loop.GetWallTime() / 1s};
-  std::ignore = CO_TRY(co_await client.Call(fs::ChangeSnapshotsRequest{change}));
+  CO_TRY(co_await client.ChangeSnapshots(change));
   co_return {};
 }
 
@@ -73,7 +73,7 @@ Task<Result<>> DeleteSnapshot(const fs::SnapshotClient& client,
                               const SnapshotArguments& arguments) {
   fs::SnapshotList list = CO_TRY(co_await client.Call(fs::ListSnapshotsRequest{}));
   const cluster::DeleteSnapshot change{CO_TRY(FindSnapshot(list, arguments.name)).id};
-  std::ignore = CO_TRY(co_await client.Call(fs::ChangeSnapshotsRequest{change}));
+  CO_TRY(co_await client.ChangeSnapshots(change));
   while (arguments.waits && list.table.FindById(change.id) != nullptr) {
     co_await Sleep(200ms);
     list = CO_TRY(co_await client.Call(fs::ListSnapshotsRequest{}));
@@ -98,13 +98,35 @@ Task<Result<>> ListSnapshots(const fs::SnapshotClient& client, const SnapshotArg
   co_return {};
 }
 
+Task<Result<>> PrintUsage(const fs::SnapshotClient& client, const SnapshotArguments& arguments) {
+  fs::SnapshotUsage usage = CO_TRY(co_await client.MeasureUsage());
+  const fs::SnapshotList list = CO_TRY(co_await client.Call(fs::ListSnapshotsRequest{}));
+  monitor::Json snapshots = monitor::Json::array();
+  for (const SnapshotRecord& record : list.table.records) {
+    if (record.phase > SnapshotPhase::kReady) continue;
+    snapshots.push_back(
+        {{"name", record.name}, {"exclusive_bytes", usage.exclusive_bytes[record.id]}});
+  }
+  const auto print_text = [](const monitor::Json& result) {
+    constexpr std::string_view kRow = "{:<24} {:>10}\n";
+    fmt::print(kRow, "", "HELD ALONE");
+    for (const monitor::Json& row : result.at("snapshots")) {
+      fmt::print(kRow, row.value("name", ""), FormatReportedBytes(row.at("exclusive_bytes")));
+    }
+    fmt::print(kRow, "all snapshots together", FormatReportedBytes(result.at("total_bytes")));
+  };
+  PrintResult({{"snapshots", std::move(snapshots)}, {"total_bytes", usage.total_bytes}},
+              arguments.prints_json, print_text);
+  co_return {};
+}
+
 Task<Result<>> SetSchedule(const fs::SnapshotClient& client, const SnapshotArguments& arguments) {
   cluster::SnapshotSchedule schedule =
       CO_TRY(co_await client.Call(fs::ListSnapshotsRequest{})).table.schedule;
   if (arguments.hourly_count || arguments.daily_count) {
     schedule = {arguments.hourly_count.value_or(schedule.hourly_count),
                 arguments.daily_count.value_or(schedule.daily_count)};
-    std::ignore = CO_TRY(co_await client.Call(fs::ChangeSnapshotsRequest{schedule}));
+    CO_TRY(co_await client.ChangeSnapshots(schedule));
   }
   fmt::print("hourly: {}\ndaily: {}\n", schedule.hourly_count, schedule.daily_count);
   co_return {};
@@ -202,6 +224,10 @@ void AddSnapshotCommands(CLI::App& app) {
 
   CLI::App& list = add_command("list", "List the snapshots", "/farm");
   AddJsonFlag(list, SetClientAction(list, ListSnapshots).prints_json);
+
+  CLI::App& usage =
+      add_command("df", "Show what the deletion of each snapshot would free", "/farm");
+  AddJsonFlag(usage, SetClientAction(usage, PrintUsage).prints_json);
 
   CLI::App& remove = add_command("delete", "Delete a snapshot", "/farm monday --wait");
   SnapshotArguments& deletion = SetClientAction(remove, DeleteSnapshot);

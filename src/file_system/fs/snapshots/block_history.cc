@@ -1,8 +1,5 @@
 #include "fs/snapshots/block_history.h"
 
-#include "fs/files/file_map.h"
-#include "runtime/combinators.h"
-
 namespace wutong::fs {
 
 Result<> CheckPreImageSpace(Session& session, const BlockHistory& history) {
@@ -14,15 +11,9 @@ Result<> CheckPreImageSpace(Session& session, const BlockHistory& history) {
   return {};
 }
 
-std::vector<BlockNumber> ListDataBlocks(const MapPage& page) {
-  std::vector<BlockNumber> numbers;
-  for (const auto& [number, size] : GetBlockSizes(page.extents)) numbers.push_back(number);
-  return numbers;
-}
-
 std::optional<BlockReferences> DecodeReferences(const Buffer& data) {
   const auto from_page = [](const MapPage& page) {
-    return BlockReferences{page.history, ListDataBlocks(page)};
+    return BlockReferences{page.history, GetBlockSizes(page.extents)};
   };
   const auto tag = Decoder(data).ReadValue<uint8_t>();
   if (tag == Inode::kFormatTag) {
@@ -47,22 +38,8 @@ Buffer EncodeBlock(const MapPage& page) {
   return page.extents.empty() && page.history.pre_images.empty() ? Buffer() : EncodeTagged(page);
 }
 
-Task<Result<ScanPage>> ScanChangedBlocks(Session& session, BlockRange range, Version min_version) {
-  constexpr uint32_t kListedBlockCount = 4096;
-  constexpr size_t kMaxReadCount = 64;
-  ScanPage page = CO_TRY(co_await session.blocks.Scan({range, kListedBlockCount, false}));
-  std::vector<Task<Result<Block>>> reads;
-  for (const Block& block : page.blocks) {
-    if (block.version < min_version) continue;
-    if (reads.size() == kMaxReadCount) {
-      page.remainder = range.GetSuffix(block.range.first);
-      break;
-    }
-    reads.push_back(session.blocks.Read({block.range.first}));
-  }
-  page.blocks = CO_TRY(co_await WhenAllSucceed(std::move(reads)));
-  std::erase_if(page.blocks, [](const Block& block) { return !block.IsPresent(); });
-  co_return page;
+Task<Result<Buffer>> ReadPreImage(Session& session, const PreImage& image) {
+  return session.data.Read({image.number, image.size, 0, image.size}, /*fetches_whole_block=*/true);
 }
 
 }  // namespace wutong::fs

@@ -3,7 +3,7 @@
 
 #include <optional>
 
-#include "fs/change.h"
+#include "fs/files/file_map.h"
 
 namespace wutong::fs {
 
@@ -14,17 +14,16 @@ Result<> CheckPreImageSpace(Session& session, const BlockHistory& history);
 // The history of an inode, bucket or map page, and the data blocks that it refers to.
 struct BlockReferences {
   BlockHistory history;
-  std::vector<BlockNumber> data_blocks;  // Ascending.
+  BlockSizes data_blocks;
 };
 // Returns nullopt for a block of another kind, or one that does not decode.
 std::optional<BlockReferences> DecodeReferences(const Buffer& data);
-std::vector<BlockNumber> ListDataBlocks(const MapPage& page);  // Ascending.
 
 // These return no bytes for a block that has neither contents nor pre-images.
 Buffer EncodeBlock(const Bucket& bucket);
 Buffer EncodeBlock(const MapPage& page);
 
-// Returns the blocks of a prefix of `range` whose versions are at least `min_version`.
-Task<Result<ScanPage>> ScanChangedBlocks(Session& session, BlockRange range, Version min_version);
+// Fails with kNotFound if it has been freed.
+Task<Result<Buffer>> ReadPreImage(Session& session, const PreImage& image);
 
 }  // namespace wutong::fs

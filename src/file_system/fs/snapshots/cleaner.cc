@@ -2,12 +2,10 @@
 
 #include "fs/names/directory.h"
 #include "fs/snapshots/block_history.h"
-#include "runtime/combinators.h"
+#include "fs/snapshots/group_scan.h"
 
 namespace wutong::fs {
 namespace {
-
-using BlockSet = std::set<BlockNumber>;
 
 // Returns the index of a pre-image that no snapshot needs.
 std::optional<size_t> FindObsoletePreImage(const Session& session, const BlockHistory& history) {
@@ -27,8 +25,8 @@ std::optional<size_t> FindObsoletePreImage(const Session& session, const BlockHi
 struct PreImageDrop {
   std::vector<PreImage> pre_images;  // Before it.
   size_t index = 0;
-  BlockSet dropped_blocks;  // The data blocks of that pre-image.
-  BlockSet kept_blocks;     // Those of the others.
+  BlockSizes dropped_blocks;  // The data blocks of that pre-image.
+  BlockSizes kept_blocks;     // Those of the others.
 };
 
 Task<Result<PreImageDrop>> PlanDrop(Session& session, std::vector<PreImage> pre_images,
@@ -37,8 +35,7 @@ Task<Result<PreImageDrop>> PlanDrop(Session& session, std::vector<PreImage> pre_
   for (size_t i = 0; has_data && i < drop.pre_images.size(); ++i) {
     const PreImage& image = drop.pre_images[i];
     if (i < index && !IsRuleEnabled("snapshot_cleaner_compares_older_states")) continue;
-    const Result<Buffer> data = co_await session.data.Read(
-        {image.number, image.size, 0, image.size}, /*fetches_whole_block=*/true);
+    const Result<Buffer> data = co_await ReadPreImage(session, image);
     // After an accepted loss, the repair frees the data that only this pre-image referred to.
     if (!data && data.error().code == ErrorCode::kNotFound) continue;
     const std::optional<BlockReferences> references = DecodeReferences(CO_TRY(data));
@@ -51,20 +48,21 @@ Task<Result<PreImageDrop>> PlanDrop(Session& session, std::vector<PreImage> pre_
   co_return drop;
 }
 
-// `live_blocks` are those that the block with `history` refers to, ascending.
+// `live_blocks` are those that the block with `history` refers to.
 void ApplyDrop(Change& change, const PreImageDrop& drop, BlockHistory& history,
-               const std::vector<BlockNumber>& live_blocks) {
+               const BlockSizes& live_blocks) {
   change.DiscardRetainedBlock(drop.pre_images[drop.index].number);
   history.pre_images.erase(history.pre_images.begin() + static_cast<ptrdiff_t>(drop.index));
-  for (const BlockNumber number : drop.dropped_blocks) {
-    if (!drop.kept_blocks.contains(number) && !std::ranges::binary_search(live_blocks, number)) {
+  for (const auto& [number, size] : drop.dropped_blocks) {
+    if (!drop.kept_blocks.contains(number) && !live_blocks.contains(number)) {
       change.DiscardRetainedBlock(number);
     }
   }
   history.unshared_blocks.clear();
   if (history.pre_images.empty()) return;
-  std::ranges::copy_if(live_blocks, std::back_inserter(history.unshared_blocks),
-                       [&drop](BlockNumber number) { return !drop.kept_blocks.contains(number); });
+  for (const auto& [number, size] : live_blocks) {
+    if (!drop.kept_blocks.contains(number)) history.unshared_blocks.push_back(number);
+  }
 }
 
 // Each of these takes the usual locks, and drops at most one pre-image. It returns true if the
@@ -85,7 +83,7 @@ CleaningStep CleanInode(Session& session, InodeNumber number) {
   if (history.pre_images != drop.pre_images) co_return false;
   Change change(session);
   change.PutInodeHistory(cached, EncodeTagged(cached.inode));
-  ApplyDrop(change, drop, history, ListDataBlocks(cached.inode.first_page));
+  ApplyDrop(change, drop, history, GetBlockSizes(cached.inode.first_page.extents));
   if (history.is_stub && history.pre_images.empty()) change.AddOrphan(number);
   change.Commit(Visibility::kImmediate);
   co_return false;
@@ -104,7 +102,7 @@ CleaningStep CleanPage(Session& session, InodeNumber owner, BlockNumber number) 
   Change change(session);
   // The inode's new version also makes a concurrent load of the page start again.
   change.PutInodeHistory(file, EncodeTagged(file.inode));
-  ApplyDrop(change, drop, page.history, ListDataBlocks(page));
+  ApplyDrop(change, drop, page.history, GetBlockSizes(page.extents));
   change.PutBlock(number, EncodeBlock(page));
   for (const auto& [page_index, cached] : file.pages) {
     if (page_index < file.inode.GetPageCount() && file.inode.GetPageNumber(page_index) == number) {

@@ -2,10 +2,9 @@
 
 #include <fmt/chrono.h>
 
-#include "block/local_replicas.h"
 #include "fs/snapshots/cleaner.h"
+#include "fs/snapshots/group_scan.h"
 #include "fs/snapshots/messages.h"
-#include "runtime/combinators.h"
 
 namespace wutong::fs {
 namespace {
@@ -15,7 +14,6 @@ using cluster::SnapshotPhase;
 using cluster::SnapshotRecord;
 
 constexpr Duration kBarrierTimeout = 10s;
-constexpr Duration kCleaningTimeout = 1min;  // Of one request.
 constexpr Duration kRetryInterval = 200ms;
 constexpr Duration kErrorRetryInterval = 1min;
 
@@ -130,17 +128,10 @@ class SnapshotDriver {
     Result<> result;
     for (const GroupId group : groups) {
       for (BlockRange range = GetHistoryRange(group); range.count > 0;) {
-        Result<BlockRange> remainder = MakeError(ErrorCode::kUnavailable, "no primary");
-        if (const std::optional<NodeId> primary = map_.groups[group].GetPrimary()) {
-          remainder = co_await membership_.Call(*primary, CleanHistoryRequest{range, min_version},
-                                                {rpc::Channel::kBackground, kCleaningTimeout});
-        }
-        if (block::IsCorrupt(remainder)) {
-          result = std::unexpected(remainder.error());
-          break;
-        }
-        if (!remainder) co_await Sleep(kRetryInterval);
-        range = remainder.value_or(range);
+        const Result<BlockRange> remainder =
+            co_await CallPrimary(session_, CleanHistoryRequest{range, min_version});
+        if (!remainder) result = std::unexpected(remainder.error());
+        range = remainder.value_or(BlockRange{0, 0});
       }
     }
     co_return result;

@@ -6,7 +6,7 @@
 namespace wutong::fs {
 
 // Setting this extended attribute excludes a directory. It is not stored.
-inline constexpr std::string_view kExclusionAttribute = "user.wutong.exclude";
+inline constexpr std::string_view kExclusionAttribute = "trusted.wutong.exclude";
 
 // Fails unless `directory` is a directory that is empty and not striped, or is excluded already.
 Result<> ExcludeEntries(const cluster::ClusterMap& map, Inode& directory);

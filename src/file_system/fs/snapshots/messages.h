@@ -15,6 +15,7 @@ struct SnapshotList {
   cluster::SnapshotTable table;
   std::vector<SnapshotId> damaged_ids;  // See cluster::IsSnapshotDamaged.
   uint32_t group_count = 0;
+  Incarnation incarnation = 0;  // Of the node that has answered.
 };
 struct ListSnapshotsRequest {
   using Response = SnapshotList;
@@ -24,6 +25,8 @@ struct ListSnapshotsRequest {
 struct ChangeSnapshotsRequest {
   using Response = bool;
   cluster::SnapshotChange change;
+  // From an earlier SnapshotList. A node repeats each request after a fence.
+  Incarnation first_incarnation = 0;
 };
 
 struct SnapshotInode {
@@ -82,6 +85,26 @@ struct SnapshotChangesRequest {
   std::vector<BlockRange> ranges;
 };
 
+// In bytes of one replica.
+struct SnapshotUsage {
+  uint64_t total_bytes = 0;                        // What no live file uses.
+  std::map<SnapshotId, uint64_t> exclusive_bytes;  // What the deletion of only that one would free.
+
+  void Add(const SnapshotUsage& other) {
+    total_bytes += other.total_bytes;
+    for (const auto& [id, byte_count] : other.exclusive_bytes) exclusive_bytes[id] += byte_count;
+  }
+};
+struct SnapshotUsagePage {
+  SnapshotUsage usage;
+  std::vector<BlockRange> remainders;
+};
+// Measures a prefix of each of `ranges`, likewise.
+struct SnapshotUsageRequest {
+  using Response = SnapshotUsagePage;
+  std::vector<BlockRange> ranges;
+};
+
 // The blocks of `group` that can have a history.
 inline BlockRange GetHistoryRange(GroupId group) {
   return {MakeBlockNumber(group, 1), kFirstDataIndex - 1};
@@ -89,6 +112,7 @@ inline BlockRange GetHistoryRange(GroupId group) {
 
 using SnapshotRequest =
     std::variant<ListSnapshotsRequest, ChangeSnapshotsRequest, SnapshotLookupRequest,
-                 SnapshotListingRequest, SnapshotReadRequest, SnapshotChangesRequest>;
+                 SnapshotListingRequest, SnapshotReadRequest, SnapshotChangesRequest,
+                 SnapshotUsageRequest>;
 
 }  // namespace wutong::fs

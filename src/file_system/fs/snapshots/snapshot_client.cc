@@ -15,4 +15,17 @@ Task<Result<std::vector<StoredEntry>>> SnapshotClient::ListDirectory(SnapshotId 
   co_return entries;
 }
 
+Task<Result<>> SnapshotClient::ChangeSnapshots(cluster::SnapshotChange change) const {
+  const Incarnation incarnation = CO_TRY(co_await Call(ListSnapshotsRequest{})).incarnation;
+  std::ignore = CO_TRY(co_await Call(ChangeSnapshotsRequest{std::move(change), incarnation}));
+  co_return {};
+}
+
+Task<Result<SnapshotUsage>> SnapshotClient::MeasureUsage() const {
+  SnapshotUsage usage;
+  const auto add_page = [&usage](const SnapshotUsagePage& page) { usage.Add(page.usage); };
+  CO_TRY(co_await ScanAllGroups(SnapshotUsageRequest(), add_page));
+  co_return usage;
+}
+
 }  // namespace wutong::fs

@@ -10,7 +10,6 @@
 namespace wutong::fs {
 namespace {
 
-constexpr size_t kRangeCountPerRequest = 128;
 constexpr size_t kConcurrentLookupCount = 8;
 
 // What one name refers to in the two snapshots. An `inode` of 0 is an absent name.
@@ -29,7 +28,8 @@ class SnapshotDiff {
       : client_(client), old_snapshot_(old_snapshot), new_snapshot_(new_snapshot) {}
 
   Task<Result<std::vector<PathChange>>> Run() {
-    CO_TRY(co_await CollectChangedBlocks());
+    CO_TRY(co_await client_.ScanAllGroups(SnapshotChangesRequest{old_snapshot_, new_snapshot_},
+                                          std::bind_front(&SnapshotDiff::AddChanges, this)));
     for (const auto& [location, pair] : entries_) {
       if (pair.old_entry.inode == pair.new_entry.inode) continue;
       // In any other directory, the comparison of one of its ancestors covers it.
@@ -57,27 +57,12 @@ class SnapshotDiff {
   }
 
  private:
-  Task<Result<>> CollectChangedBlocks() {
-    const SnapshotList list = CO_TRY(co_await client_.Call(ListSnapshotsRequest{}));
-    std::vector<BlockRange> ranges;
-    ranges.reserve(list.group_count);
-    for (uint32_t group = 0; group < list.group_count; ++group) {
-      ranges.push_back(GetHistoryRange(group));
+  void AddChanges(SnapshotChangePage& page) {
+    for (ChangedEntry& changed : page.entries) {
+      EntryPair& pair = entries_[{changed.directory, changed.entry.name}];
+      (changed.is_added ? pair.new_entry : pair.old_entry) = std::move(changed.entry);
     }
-    while (!ranges.empty()) {
-      SnapshotChangesRequest request{old_snapshot_, new_snapshot_};
-      for (; !ranges.empty() && request.ranges.size() < kRangeCountPerRequest; ranges.pop_back()) {
-        request.ranges.push_back(ranges.back());
-      }
-      SnapshotChangePage page = CO_TRY(co_await client_.Call(std::move(request)));
-      for (ChangedEntry& changed : page.entries) {
-        EntryPair& pair = entries_[{changed.directory, changed.entry.name}];
-        (changed.is_added ? pair.new_entry : pair.old_entry) = std::move(changed.entry);
-      }
-      modified_inodes_.insert(page.modified_inodes.begin(), page.modified_inodes.end());
-      ranges.insert(ranges.end(), page.remainders.begin(), page.remainders.end());
-    }
-    co_return {};
+    modified_inodes_.insert(page.modified_inodes.begin(), page.modified_inodes.end());
   }
 
   // Returns the path of `directory`, if the same directories lead to it in both snapshots.

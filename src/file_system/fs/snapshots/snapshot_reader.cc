@@ -3,16 +3,14 @@
 #include <sys/stat.h>
 
 #include "base/concatenate_buffers.h"
-#include "block/local_replicas.h"
 #include "fs/files/file_map.h"
 #include "fs/snapshots/block_history.h"
-#include "runtime/combinators.h"
+#include "fs/snapshots/group_scan.h"
 
 namespace wutong::fs {
 namespace {
 
 constexpr uint32_t kListedBucketCount = 128;  // Of each stripe, in one page.
-constexpr Duration kRetryInterval = 200ms;
 
 const BlockHistory& GetHistory(const Inode& inode) { return inode.GetHistory(); }
 const BlockHistory& GetHistory(const auto& structure) { return structure.history; }
@@ -33,9 +31,7 @@ template <typename T>
 Task<Result<T>> VerifyRead(Session& session, std::vector<SnapshotId> ids, Task<Result<T>> task) {
   Result<T> result = co_await task;
   co_await session.membership.WaitForLease();
-  for (const SnapshotId id : ids) {
-    if (IsRuleEnabled("snapshot_reads_are_verified")) CO_TRY(FindReadySnapshot(session, id));
-  }
+  for (const SnapshotId id : ids) CO_TRY(FindReadySnapshot(session, id));
   if (!result && result.error().code == ErrorCode::kNotFound) {
     result.error().code = ErrorCode::kCorrupt;  // A data block is absent.
   }
@@ -54,8 +50,7 @@ class SnapshotReader {
     if (GetHistory(value).generation <= generation_) co_return value;
     for (const PreImage& image : GetHistory(value).pre_images) {
       if (image.first_generation > generation_ || image.last_generation < generation_) continue;
-      co_return DecodeStructure<T>(CO_TRY(co_await session_.data.Read(
-          {image.number, image.size, 0, image.size}, /*fetches_whole_block=*/true)));
+      co_return DecodeStructure<T>(CO_TRY(co_await ReadPreImage(session_, image)));
     }
     co_return T{};
   }
@@ -225,22 +220,6 @@ Task<Result<SnapshotChangePage>> CompareRange(Session& session, cluster::Snapsho
   co_return changes;
 }
 
-Task<Result<SnapshotChangePage>> CompareOnPrimary(Session& session,
-                                                  CompareSnapshotsRequest request) {
-  CO_TRY(ValidateRange(request.range));
-  for (;; co_await Sleep(kRetryInterval)) {
-    const cluster::ClusterMap& map = session.membership.GetMap();
-    const GroupId group = GetGroupId(request.range.first);
-    if (group >= map.groups.size()) {
-      co_return MakeError(ErrorCode::kInvalidArgument, "group {} does not exist", group);
-    }
-    const std::optional<NodeId> primary = map.groups[group].GetPrimary();
-    if (!primary) continue;
-    auto page = co_await session.membership.Call(*primary, request, {rpc::Channel::kBackground});
-    if (page || page.error().code == ErrorCode::kNotFound || block::IsCorrupt(page)) co_return page;
-  }
-}
-
 }  // namespace
 
 Task<Result<std::optional<SnapshotInode>>> ReadSnapshot(Session& session,
@@ -276,13 +255,10 @@ Task<Result<SnapshotChangePage>> ReadSnapshot(Session& session, CompareSnapshots
 }
 
 Task<Result<SnapshotChangePage>> ReadSnapshot(Session& session, SnapshotChangesRequest request) {
-  std::vector<Task<Result<SnapshotChangePage>>> calls;
-  calls.reserve(request.ranges.size());
-  for (const BlockRange range : request.ranges) {
-    calls.push_back(CompareOnPrimary(session, {request.old_snapshot, request.new_snapshot, range}));
-  }
+  const CompareSnapshotsRequest comparison{request.old_snapshot, request.new_snapshot};
   SnapshotChangePage changes;
-  for (SnapshotChangePage& page : CO_TRY(co_await WhenAllSucceed(std::move(calls)))) {
+  for (SnapshotChangePage& page :
+       CO_TRY(co_await CallPrimaries(session, comparison, request.ranges))) {
     std::ranges::move(page.entries, std::back_inserter(changes.entries));
     std::ranges::copy(page.modified_inodes, std::back_inserter(changes.modified_inodes));
     std::ranges::copy(page.remainders, std::back_inserter(changes.remainders));

@@ -4,6 +4,7 @@
 #include "fs/snapshots/cleaner.h"
 #include "fs/snapshots/driver.h"
 #include "fs/snapshots/snapshot_reader.h"
+#include "fs/snapshots/space_usage.h"
 
 namespace wutong::fs {
 namespace {
@@ -23,6 +24,7 @@ Task<Result<SnapshotList>> HandleRequest(Session& session, ListSnapshotsRequest 
   for (const cluster::SnapshotRecord& record : map.snapshots.records) {
     if (cluster::IsSnapshotDamaged(map, record)) list.damaged_ids.push_back(record.id);
   }
+  list.incarnation = session.membership.GetIncarnation();
   co_return list;
 }
 
@@ -34,9 +36,19 @@ Task<Result<bool>> HandleRequest(Session& session, ChangeSnapshotsRequest reques
   if (std::holds_alternative<cluster::EndSnapshotPhase>(request.change)) {
     co_return MakeError(ErrorCode::kInvalidArgument, "only the cluster ends a snapshot's phase");
   }
-  CO_TRY(co_await membership.ChangeMap(request.change));
+  const auto* creation = std::get_if<cluster::CreateSnapshot>(&request.change);
+  // The first attempt may have created a snapshot that has been deleted since. A second one with
+  // its id would have other contents.
+  if (creation == nullptr || request.first_incarnation == membership.GetIncarnation()) {
+    CO_TRY(co_await membership.ChangeMap(request.change));
+  } else if (table.FindById(creation->id) == nullptr) {
+    co_return MakeError(
+        ErrorCode::kConflict,
+        "this node was fenced, and snapshot {:?} does not exist; repeat the command",
+        creation->name);
+  }
   for (;; co_await membership.GetChangeCondition().Wait()) {
-    if (const auto* creation = std::get_if<cluster::CreateSnapshot>(&request.change)) {
+    if (creation != nullptr) {
       const cluster::SnapshotRecord* record = table.FindById(creation->id);
       if (record == nullptr || record->phase > SnapshotPhase::kReady) {
         co_return MakeError(ErrorCode::kConflict, "snapshot {:?} was deleted during its creation",
@@ -49,6 +61,10 @@ Task<Result<bool>> HandleRequest(Session& session, ChangeSnapshotsRequest reques
     }
     co_return true;
   }
+}
+
+Task<Result<SnapshotUsagePage>> HandleRequest(Session& session, SnapshotUsageRequest request) {
+  return MeasureSnapshots(session, std::move(request));
 }
 
 auto HandleRequest(Session& session, auto request) {
@@ -70,6 +86,8 @@ void ServeSnapshots(Session& session) {
       [&session](rpc::CallHeader, auto request) { return CleanHistory(session, request); });
   membership.Serve<CompareSnapshotsRequest>(
       [&session](rpc::CallHeader, auto request) { return ReadSnapshot(session, request); });
+  membership.Serve<MeasureHistoryRequest>(
+      [&session](rpc::CallHeader, auto request) { return MeasureHistory(session, request); });
   auto follow_map = [&session, has_driver = false](const std::vector<GroupId>&) mutable {
     const cluster::SnapshotTable& table = session.membership.GetMap().snapshots;
     session.inodes.SetKeepsImages(!table.records.empty());
