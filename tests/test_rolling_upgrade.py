@@ -50,7 +50,15 @@ def test_cluster_is_upgraded_node_by_node_under_load(create_cluster, monkeypatch
     assert cluster.get_status()["feature_level"] == initial_level + 1
     assert "UPGRADE_INCOMPLETE" not in str(cluster.get_status()["warnings"])
 
+    def check_refusal(message):
+        run_wutong("local", "start", cluster.directory, 3, check=False)
+        wait_until(lambda: not cluster.is_node_running(3))
+        assert message in cluster.read_log(3)
+
     cluster.stop_node(3)
-    run_wutong("local", "start", cluster.directory, 3, check=False)
-    wait_until(lambda: not cluster.is_node_running(3))
-    assert f"the cluster has feature level {initial_level + 1}" in cluster.read_log(3)
+    if old_program == LAST_RELEASE:
+        # It opens its disk before it joins.
+        check_refusal("the disk has format version 4")
+        config_path = cluster.get_config_path(3)
+        config_path.write_text("has_disk = false\n" + config_path.read_text())
+    check_refusal(f"the cluster has feature level {initial_level + 1}")
