@@ -41,6 +41,11 @@ def run_on_terminal(*arguments):
     return output
 
 
+def get_data_health(status):
+    """Ignores whether the cluster is full. Earlier releases report only that as `health`."""
+    return status.get("data_health", status["health"])
+
+
 def wait_until(predicate, timeout=60, interval=0.05):
     deadline = time.monotonic() + timeout
     while not predicate():
@@ -209,7 +214,7 @@ class LocalCluster:
         return self.get_status(index)["this_node"]["web_url"]
 
     def wait_for_health(self, expected_health="ok", index=0, timeout=60):
-        wait_until(lambda: self.get_status(index)["health"] == expected_health, timeout)
+        wait_until(lambda: get_data_health(self.get_status(index)) == expected_health, timeout)
 
     def get_node_statuses(self, index=0):
         """Returns the status of each member by its index, as node `index` reports it."""
@@ -227,7 +232,7 @@ class LocalCluster:
             if not all(map(self.is_node_ready, range(self.node_count))):
                 return False
             status = self.get_status()
-            return status["health"] == "ok" and (
+            return get_data_health(status) == "ok" and (
                 [node["state"] for node in status["nodes"]] == ["up"] * self.node_count)
 
         wait_until(has_recovered, timeout)

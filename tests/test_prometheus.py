@@ -79,7 +79,7 @@ def test_alerts_fire_when_node_is_killed_and_end_when_it_returns(cluster, promet
 
     cluster.kill_nodes(2)
     expected_alerts = {("WutongNodeDown", "node2"), ("WutongClusterDegraded", None),
-                       ("WutongControllerDown", None)}
+                       ("WutongControllerDown", None), ("WutongHealthWarning", None)}
     wait_until(lambda: prometheus.list_firing_alerts() == expected_alerts)
     cluster.start_node(2)
     wait_until(lambda: prometheus.list_firing_alerts() == set())
@@ -93,6 +93,34 @@ def test_alerts_fire_when_node_is_killed_and_end_when_it_returns(cluster, promet
         finally:
             caller.kill()
     wait_until(lambda: cluster.get_metrics(0)["fuse_stalled_requests"] == 0)
+
+
+def test_every_warning_raises_an_alert(tmp_path):
+    codes = {code for path in (SOURCE_ROOT / "src/service/monitor").glob("*_warnings.cc")
+             for code in re.findall(r'"([A-Z]+(?:_[A-Z]+)+)"', path.read_text())}
+    assert "DISK_FAILED" in codes
+    # A controller exports these together with the warning.
+    companions = {"NO_CONTROLLER": ("wutong_cluster_health", 2),
+                  "GROUPS_UNAVAILABLE": ("wutong_cluster_health", 2),
+                  "GROUPS_DEGRADED": ("wutong_cluster_health", 1),
+                  "NODE_DOWN": ('wutong_cluster_node_up{node="node0"}', 0),
+                  "NODE_SLOW": ('wutong_cluster_node_slow{node="node0",cause="cpu"}', 1),
+                  "RECOVERY_PENDING": ("wutong_cluster_pending_recoveries", 1)}
+
+    def make_test(code, is_alert_expected):
+        values = {"wutong_cluster_health": 0, f'wutong_cluster_warning{{code="{code}"}}': 1}
+        values.update([companions[code]] if code in companions else [])
+        return {"name": code, "interval": "1m",
+                "input_series": [{"series": series, "values": f"{value}+0x20"}
+                                 for series, value in values.items()],
+                "promql_expr_test": [{
+                    "expr": 'count(ALERTS{alertstate="firing"})', "eval_time": "20m",
+                    "exp_samples": [{"labels": "{}", "value": 1}] * is_alert_expected}]}
+
+    (tmp_path / "test.yml").write_text(json.dumps({
+        "rule_files": [str(MONITORING_DIRECTORY / "alerts.yml")],
+        "tests": [make_test(code, code != "NODE_IN_MAINTENANCE") for code in sorted(codes)]}))
+    subprocess.run(["promtool", "test", "rules", tmp_path / "test.yml"], check=True)
 
 
 def test_metrics_are_well_formed_and_cover_rules_and_dashboard(cluster):

@@ -31,6 +31,31 @@ groups:
         annotations:
           summary: "A controller is down, and the cluster stops without a majority of them"
           description: "Start or replace the controller that 'wutong status' names."
+      - alert: WutongNodeSlow
+        expr: max by (node, cause) (wutong_cluster_node_slow) == 1
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "Node {{ $labels.node }} is demoted because of its slow {{ $labels.cause }}"
+          description: "Check that part of the machine. 'wutong top' shows who loads it."
+      - alert: WutongClusterFull
+        expr: max(wutong_cluster_warning{code="CLUSTER_FULL"}) == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "The cluster has no free space, so writes fail"
+          description: "Delete files, or add disks."
+      # Every warning that is not planned, and that no other rule covers.
+      - alert: WutongHealthWarning
+        expr: >-
+          max by (code) (wutong_cluster_warning{
+            code!~"NO_CONTROLLER|GROUPS_UNAVAILABLE|GROUPS_DEGRADED|NODE_DOWN|CONTROLLER_DOWN",
+            code!~"RECOVERY_PENDING|NODE_SLOW|CLUSTER_FULL|NODE_IN_MAINTENANCE"}) == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The cluster has the warning {{ $labels.code }}"
+          description: "Run 'wutong status' for its details and its remedy."
       - alert: WutongClusterMetricsAbsent
         expr: absent(wutong_cluster_health)
         for: 1m

@@ -3,8 +3,10 @@
 #include <absl/strings/str_replace.h>
 #include <fmt/format.h>
 
+#include "cluster/controller/slow_node_detector.h"
 #include "monitor/health_warnings.h"
 #include "monitor/metric_catalog.h"
+#include "monitor/storage_warnings.h"
 
 namespace wutong::monitor {
 namespace {
@@ -110,9 +112,9 @@ std::string FormatNodeMetrics(std::string_view node_name, const Metrics& metrics
 
 std::string FormatClusterMetrics(const Result<cluster::ClusterStatus>& status) {
   TextWriter writer;
-  writer.AddScalar(
-      "cluster_health", "0 if ok, 1 if degraded, 2 if unavailable.",
-      std::to_underlying(status ? status->health : cluster::ClusterHealth::kUnavailable));
+  writer.AddScalar("cluster_health", "0 if ok, 1 if degraded, 2 if unavailable.",
+                   std::to_underlying(status ? ComputeOverallHealth(*status)
+                                             : cluster::ClusterHealth::kUnavailable));
   writer.BeginFamily("cluster_warning", "1 for each warning of 'wutong status'.");
   for (const HealthWarning& warning : status
                                           ? ListHealthWarnings(*status, nullptr)
@@ -135,6 +137,14 @@ std::string FormatClusterMetrics(const Result<cluster::ClusterStatus>& status) {
                    status->pending_recoveries.size());
   writer.AddScalar("cluster_resync_remaining_bytes", "Estimated bytes that resync must still copy.",
                    status->resync.remaining_bytes);
+  writer.BeginFamily("cluster_node_slow", "1 for each node that is demoted, with the cause.");
+  for (const cluster::NodeStatus& node : status->nodes) {
+    if (!node.record.slowness.IsSlow()) continue;
+    writer.AddSample(
+        FormatLabel("node", node.record.name) + "," +
+            FormatLabel("cause", cluster::GetSlowCauseName(node.record.slowness.cause)),
+        1);
+  }
   writer.BeginFamily("cluster_node_up", "1 if the node is a member and its heartbeats arrive.");
   for (const cluster::NodeStatus& node : status->nodes) {
     if (!node.has_reported || node.record.IsTransient()) continue;

@@ -1,6 +1,7 @@
 #include "monitor/status_json.h"
 
-#include "fs/space/fill_limits.h"
+#include "cluster/controller/slow_node_detector.h"
+#include "monitor/storage_warnings.h"
 
 namespace wutong::monitor {
 namespace {
@@ -64,6 +65,9 @@ Json ConvertNode(const cluster::NodeStatus& node) {
           {"max_feature_level", node.record.max_feature_level},
           {"is_voting", node.is_voting},
           {"is_draining", node.record.is_draining},
+          {"slow_cause", node.record.slowness.IsSlow()
+                             ? Json(cluster::GetSlowCauseName(node.record.slowness.cause))
+                             : Json()},
           {"is_in_maintenance", node.record.IsInMaintenance()},
           {"is_ephemeral", node.record.is_ephemeral},
           {"has_disk", !node.disks.empty()},
@@ -74,19 +78,6 @@ Json ConvertNode(const cluster::NodeStatus& node) {
           {"disks", std::move(disks)},
           {"resync",
            ConvertResync(node.resync, sum.incomplete_replica_count - sum.idle_substitute_count)}};
-}
-
-// As statfs does, omits the share of the capacity that files cannot use.
-uint64_t ComputeAvailableBytes(const cluster::ClusterStatus& status) {
-  uint64_t raw_bytes = 0;
-  size_t disk_count = 0;
-  for (const cluster::NodeStatus& node : status.nodes) {
-    for (const cluster::DiskSummary& disk : node.disks) raw_bytes += disk.record.capacity_bytes;
-    disk_count += node.disks.size();
-  }
-  const fs::FillLimits limits = fs::ComputeFillLimits(raw_bytes / std::max<size_t>(disk_count, 1));
-  const auto limit_bytes = static_cast<uint64_t>(status.space.capacity_bytes * limits.full);
-  return limit_bytes - std::min(limit_bytes, status.space.used_bytes + fs::kUnreportedBytes);
 }
 
 }  // namespace
@@ -125,7 +116,8 @@ Json ConvertStatusToJson(const Result<cluster::ClusterStatus>& result,
     return strverscmp(left.at("name").get_ref<const std::string&>().c_str(),
                       right.at("name").get_ref<const std::string&>().c_str()) < 0;
   });
-  return {{"health", cluster::GetHealthName(status.health)},
+  return {{"health", cluster::GetHealthName(ComputeOverallHealth(status))},
+          {"data_health", cluster::GetHealthName(status.health)},
           {"warnings", ConvertWarnings(ListHealthWarnings(status, map))},
           {"epoch", status.epoch},
           {"feature_level", status.feature_level},

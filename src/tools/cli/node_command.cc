@@ -78,7 +78,8 @@ Result<> CheckNodeIsHealthy(const host::Path& runtime_directory, bool& has_print
   const std::string name = state.at("name");
   const bool has_joined = state.at("has_joined");
   const monitor::Json status = TRY(daemon::CallNode(runtime_directory, "status"));
-  const std::string health = status.at("health");
+  // A full cluster can still be restarted node by node.
+  const std::string health = status.value("data_health", status.value("health", ""));
   if (has_joined && health == "ok") {
     if (const Result<> spare = CheckSpareDomain(status); !spare) {
       // Release 0.2.0 documents this command as the wait before a failed disk is replaced.

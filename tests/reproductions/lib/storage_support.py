@@ -138,7 +138,8 @@ class Cluster(LocalCluster):
     def is_settled(self):
         """Whether health is ok and no replica is being copied."""
         status = self.get_status()
-        return status["health"] == "ok" and status["resync"]["replica_count"] == 0
+        health = status.get("data_health", status["health"])
+        return health == "ok" and status["resync"]["replica_count"] == 0
 
     def describe_status(self, index=0):
         status = self.get_status(index)
