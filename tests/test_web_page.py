@@ -72,9 +72,13 @@ def test_page_follows_real_cluster_and_keeps_names_as_text(cluster, browser):
     cluster.kill_nodes(2)
     wait_until(lambda: get_texts(browser, "#map .down") == ["node2\ndown\ndisk use unknown"])
     assert "NODE_DOWN" in get_texts(browser, "#warnings b")
+    assert get_texts(browser, "#nodes .secondary") == ["2 of 3 controllers up; down: node2"]
     cluster.kill_nodes(0)
     wait_until(lambda: get_texts(browser, "#warnings b") == ["NO_CONTROLLER"])
     assert get_texts(browser, ".headline") == ["Unknown"] * 4
+    addresses = ["%s:%d" % cluster.get_address(index) for index in (0, 2)]
+    wait_until(lambda: all(address in get_texts(browser, "#warnings .secondary")[0]
+                           for address in addresses))
     assert get_texts(browser, "#legend > span")[0].endswith("3 in an unknown state")
     cluster.kill_nodes(1)
     wait_until(lambda: get_texts(browser, "#health") == ["this node does not answer"])
@@ -94,7 +98,7 @@ def open_synthetic_page(browser, has_racks=True):
     with synthetic_overview.create_server(has_racks) as server:
         threading.Thread(target=server.serve_forever, daemon=True).start()
         browser.get("http://{}:{}/".format(*server.server_address))
-        wait_until(lambda: len(get_texts(browser, "#map .node")) == 600)
+        wait_until(lambda: len(get_texts(browser, "#map .node")) == synthetic_overview.NODE_COUNT)
         yield
         browser.get("about:blank")
         server.shutdown()
@@ -125,6 +129,30 @@ def test_map_of_600_nodes_fits_one_screen(browser, has_racks):
         assert get_texts(browser, "#node-detail")[0].startswith("render342 (10.0.8.22:7400): down")
         browser.find_element("css selector", "option[value=disk]").click()
         assert len(get_texts(browser, "#map .scaled")) == 595
+
+
+def test_map_of_100_nodes_names_slow_node_and_its_cause(browser, monkeypatch):
+    monkeypatch.setattr(synthetic_overview, "NODE_COUNT", 100)
+    edit_overviews(monkeypatch,
+                   lambda overview: overview["status"]["nodes"][17].update(slow_cause="disk"))
+    with open_synthetic_page(browser):
+        assert get_texts(browser, "#map .slow") == ["S"]
+        assert "S1 slow" in get_texts(browser, "#legend > span")
+        assert get_bottom_position(browser, "legend") < 720
+        browser.find_element("id", "filter").send_keys("render017")
+        assert "up, slow disk" in get_texts(browser, "#node-detail")[0]
+
+
+def test_long_path_is_wholly_visible(browser, monkeypatch):
+    path = "/" + "/".join(["sequence"] * 50)
+    edit_overviews(monkeypatch,
+                   lambda overview: overview["activity"]["directories"][0].update(path=path))
+    with open_synthetic_page(browser):
+        assert get_texts(browser, ".path")[0] == path
+        assert browser.execute_script("""
+            const [cell, text] = [".path", ".path span"].map(
+                selector => document.querySelector(selector).getBoundingClientRect());
+            return cell.left <= text.left && text.right <= cell.right + 1;""")
 
 
 def test_refresh_keeps_focus_and_selected_text(browser):

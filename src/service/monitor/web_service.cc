@@ -87,9 +87,13 @@ Task<std::shared_ptr<const WebService::Overview>> WebService::BuildOverview() {
   queries.push_back(StoreStatus(observer_, status));
   queries.push_back(StoreActivity(observer_, activity));
   co_await WhenAll(std::move(queries));
-  const std::string prefix =
-      fmt::format(R"({{"node":{},"status":{},"activity":)", FormatJson(config_.name),
-                  FormatJson(ConvertStatusToJson(status, observer_.GetMap())));
+  Json status_json = ConvertStatusToJson(status, observer_.GetMap());
+  if (!status) {
+    status_json["warnings"] =
+        ConvertWarnings({co_await observer_.DiagnoseControllers(status.error())});
+  }
+  const std::string prefix = fmt::format(R"({{"node":{},"status":{},"activity":)",
+                                         FormatJson(config_.name), FormatJson(status_json));
   const auto format_body = [&](bool includes_paths) {
     return prefix +
            FormatJson(activity ? ConvertActivityToJson(*activity, includes_paths) : Json()) + "}";

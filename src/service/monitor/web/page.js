@@ -10,8 +10,8 @@ const MAX_LABELLED_NODE_COUNT = 30;
 const NODES_PER_BLOCK = 40;
 const NEARLY_FULL_UTILIZATION = 0.85;
 const NODE_SYMBOLS = {
-  up: "", down: "×", unresponsive: "?", stalled: "!", full: "F", resyncing: "R", draining: "D",
-  unknown: "·",
+  up: "", down: "×", unresponsive: "?", slow: "S", stalled: "!", full: "F", resyncing: "R",
+  draining: "D", unknown: "·",
 };
 const NODE_LABELS = {
   up: "healthy", full: "nearly full", stalled: "with stalled requests", unknown: "in an unknown state",
@@ -125,11 +125,13 @@ function renderSummaries(status) {
     return unknownCount === 0 ? `${upCount} of ${among.length}${noun} up`
       : `${unknownCount} of ${among.length}${noun} unknown` + (upCount ? `, ${upCount} up` : "");
   };
+  const downNames = controllers.filter(node => node.state === "down").map(node => node.name);
   renderSummary(
     "nodes", describeStates(nodes, ""),
     [["ok", "up"], ["warning", "unresponsive"], ["critical", "down"]]
       .map(([className, state]) => [className, countNodes(state) / nodes.length]),
-    describeStates(controllers, " controllers"));
+    describeStates(controllers, " controllers") +
+      (downNames.length ? `; down: ${downNames.join(", ")}` : ""));
 
   const utilization = getUtilization(status);
   const diskUtilizations = nodes.flatMap(node => node.disks).map(getUtilization);
@@ -171,6 +173,7 @@ function renderSummaries(status) {
 function classifyNode(node, activity) {
   if (!isStatusCurrent) return "unknown";
   if (node.state !== "up") return node.state;
+  if (node.slow_cause) return "slow";
   if (activity?.stalled_request_count > 0) return "stalled";
   if (getUtilization(node) > NEARLY_FULL_UTILIZATION) return "full";
   if (node.is_draining) return "draining";
@@ -181,6 +184,7 @@ function describeNode(node, activity) {
   if (!isStatusCurrent) return `${node.name} (${node.address}): unknown`;
   return [
     `${node.name} (${node.address}): ${node.state}`,
+    node.slow_cause && `slow ${node.slow_cause}`,
     node.is_controller && "controller",
     node.is_draining && "draining",
     !node.has_disk ? "no disk"
@@ -362,13 +366,11 @@ function renderCharts() {
               {formatValue: formatLatency, isLogarithmic: true});
 }
 
-// One line, which shows the end of a long path. Its names run from left to right, and the
-// characters of each name in the direction of their script.
+// The names run from left to right, and the characters of each name in the direction of their
+// script.
 function createPathCell(path) {
   const names = path.split("/").flatMap(name => ["/", createElement("bdi", "", name)]).slice(1);
-  const cell = createElement("div", "path", createElement("span", "", ...names));
-  cell.title = path;
-  return cell;
+  return createElement("div", "path", createElement("span", "", ...names));
 }
 
 // Moving a row would drop its selected text, so rows are added or removed above it until it has
